@@ -1,6 +1,7 @@
 package api
 
-// A Plan lists the cells that are not simply left to their homes, and the groups that do not deliver plain frames.
+// A Plan lists the cells whose readings are not all saved by their home, the nearest station, and the
+// stations that send their readings to the mergers in a smaller form than the one in which they store them.
 type Plan struct {
 	Mode       string     `json:"mode"` // off, fractions or full
 	Cells      []CellPlan `json:"cells"`
@@ -8,11 +9,11 @@ type Plan struct {
 	Link       Link       `json:"link"`
 }
 
-// A Link is the link from the stations to the centre, and the sum by which the forms of delivery are chosen for it.
+// A Link is the link from the stations to the centre, and an estimate of what each form of delivery would take of it.
 type Link struct {
 	WidthMbit float64      `json:"width_mbit"`     // as the city file states it; 0 if it does not
 	Mbit      float64      `json:"mbit"`           // that live frames take now, without headers
-	Readings  int          `json:"readings_per_s"` // that the sum is for
+	Readings  int          `json:"readings_per_s"` // that the estimates are for
 	Options   []LinkOption `json:"options"`        // from the largest form to the smallest that is allowed
 
 	ShedGroups int `json:"shed_groups"` // always 0; earlier releases did without some groups, and their clients expect it

@@ -29,6 +29,7 @@ type Limits struct {
 	Vertices     int `json:"vertices,omitempty" minimum:"0" maximum:"1000000000000" doc:"Of one area."`
 	QueryCost    int `json:"query_cost,omitempty" minimum:"0" maximum:"1000000000000" doc:"The costs of all its queries added up, over the whole cluster. The cheapest query costs 1."`
 	HistoryPerS  int `json:"history_per_s,omitempty" minimum:"0" maximum:"1000000000000" doc:"Cell-seconds of saved readings that its new queries and questions may read, at each gateway."`
+	StoredPerDay int `json:"stored_bytes_per_day,omitempty" minimum:"0" maximum:"1000000000000" doc:"Bytes that its imports, and the records of its queries, may add to the store of history, at each gateway."`
 	Rules        int `json:"rules,omitempty" minimum:"0" maximum:"1000000000000" doc:"Alert rules."`
 }
 

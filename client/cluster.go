@@ -55,7 +55,7 @@ func (c *Client) ResumeCoordinators(ctx context.Context) error {
 
 // ReplaceGroup gives up one epoch of a station's log as lost for good, and returns the next.
 // Windows that need the lost seconds stay incomplete. Set earlierStopped only if you have made
-// sure that no station which was started elsewhere still runs in its former place.
+// sure that the log's lost members have stopped for good: if two are only cut off, answers can be wrong.
 func (c *Client) ReplaceGroup(ctx context.Context, group int, epoch uint32, earlierStopped bool) (g api.Group, err error) {
 	err = c.call(ctx, http.MethodPost, fmt.Sprintf("/v1/groups/%d/replace", group), map[string]any{"epoch": epoch, "earlier_stopped": earlierStopped}, &g)
 	return g, err

@@ -39,7 +39,7 @@ type SendOptions struct {
 	// The rest are for a Sender only.
 
 	// Silence is how long a station may acknowledge nothing while batches wait, before their readings go to another station as well.
-	// It should be a little over the city's commit_ms. The default is 650 ms.
+	// It should be a little over the city's commit_ms. The default is 650 ms. A station that has lately been slow gets up to 1.8 times as long.
 	Silence time.Duration
 	// Grace is the city's grace_ms, by which the sender knows which readings can still be saved. The default is 500 ms.
 	Grace time.Duration
@@ -67,6 +67,9 @@ type Stream struct {
 	pending  map[uint32]pendingBatch
 	readings int // how many are in pending, plus one for each batch so that empty batches count towards the backlog
 	err      error
+
+	expectedSince time.Time // zero if no ack is awaited
+	longestGap    time.Duration
 }
 
 type pendingBatch struct {
@@ -242,8 +245,18 @@ func (s *Stream) readAcks() error {
 		}
 		in = append(in[:0], rest...)
 		s.mu.Lock()
+		s.noteGap()
 		s.expectAck()
 		s.mu.Unlock()
+	}
+}
+
+// noteGap remembers the longest recent wait for an ack, which fades by 10 ms a second. A station that is often
+// slow is then given longer, as TCP does, since hedges would only add to its machine's load. The caller holds the lock.
+func (s *Stream) noteGap() {
+	if !s.expectedSince.IsZero() {
+		gap := time.Since(s.expectedSince)
+		s.longestGap = max(s.longestGap-gap/100, min(gap, 3*s.silence/2))
 	}
 }
 
@@ -253,8 +266,9 @@ func (s *Stream) expectAck() {
 		return
 	}
 	var deadline time.Time
-	if len(s.pending) > 0 {
-		deadline = time.Now().Add(s.silence)
+	if s.expectedSince = (time.Time{}); len(s.pending) > 0 {
+		s.expectedSince = time.Now()
+		deadline = s.expectedSince.Add(max(s.silence, s.longestGap*6/5))
 	}
 	_ = s.conn.SetReadDeadline(deadline) // a connection that refuses is broken, and the next read says so
 }

@@ -25,7 +25,7 @@ type stationLink struct {
 	stream     *Stream
 	unacked    map[*attempt]bool
 	avoidUntil time.Time
-	silences   int // periods of silence since the last ack
+	silences   int // how many times SendOptions.Silence has passed since the last ack
 
 	dialling  bool
 	dialledAt time.Time

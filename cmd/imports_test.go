@@ -47,7 +47,7 @@ func goList(t *testing.T, args ...string) string {
 }
 
 func TestPackagesImportOnlyFromLowerLayers(t *testing.T) {
-	for line := range strings.Lines(goList(t, "-f", `{{if .GoFiles}}{{.ImportPath}} {{join .Imports " "}}{{end}}`, module+"...")) {
+	for line := range strings.Lines(goList(t, "-f", `{{if .GoFiles}}{{.ImportPath}} {{join .Imports " "}}{{end}}`, "../...")) {
 		paths := strings.Fields(line)
 		pkg := strings.TrimPrefix(paths[0], module)
 		layer, folder := layerOf(pkg)

@@ -1441,6 +1441,14 @@ components:
           type:
             - integer
             - "null"
+        stored_bytes_per_day:
+          description: Bytes that its imports, and the records of its queries, may add to the store of history, at each gateway.
+          format: int64
+          maximum: 1000000000000
+          minimum: 0
+          type:
+            - integer
+            - "null"
         subscribers:
           description: Streams of answers and exports, at each gateway.
           format: int64
@@ -2128,7 +2136,7 @@ components:
       additionalProperties: false
       properties:
         earlier_stopped:
-          description: You have made sure that no station which was started elsewhere still runs in its former place.
+          description: Go on although too few stations are up to stop the old log. You have made sure that its lost members have stopped for good. If two are only cut off, answers will lack readings that they acknowledge.
           type:
             - boolean
             - "null"

@@ -10,6 +10,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 |---|---|
 | [The earlier prototype](earlier-prototype.md) | Its real fault was work in proportion to cells times queries, so nothing here may do that. |
 | [The baseline](baseline.md) | Speed is measured against the first commit that ran end to end. |
+| [Measurements of earlier versions](measurements.md) | Single runs at many commits could not be compared, so the documents now keep one table from one commit. |
 
 ## Counting: the main job
 
@@ -23,7 +24,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [Clips with many edges](many-edges.md) | A raster decides most points, and a segment tree the rest. |
 | [Compact windows](compact-windows.md) | Each window and pane takes the smallest form that holds it, and queries with one area share their panes. |
 | [Both mergers answer every query](sharing-a-pair.md) | Sharing the work would save 2% of the cores, and cost latency and failover time. |
-| [When a merger stops waiting](waiting.md) | Build what has come, and add the rest as an instalment. |
+| [When a merger stops waiting](waiting.md) | Build each query when its frames have come. If some stay away, build what is there and add the rest as an instalment. |
 | [Filling windows from history](history.md) | Old seconds take the way of live ones, and stations thin them for a lone query. |
 | [Months of history](bins.md) | A query sums its own panes into bins, and mergers compare the store with what it should hold. An eighth of the bound is kept for rounding bins. |
 | [Isolation](isolation.md) | Each query is timed, and one that overruns is stopped and put behind the others. Counting its cost beforehand was fooled in many ways. |
@@ -88,6 +89,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [What was observed](observed.md) | A leader logs the seconds that its group missed, and their frames are marked. |
 | [Overload](overload.md) | Stations move no load without the coordinator. The admission control described there has been replaced. |
 | [Admission by waiting time](admission.md) | One controller sheds whole vehicles when work keeps waiting, senders have one retry budget, and the other remedies were switched off one at a time. |
+| [Admission on a shared machine](idle-cores.md) | Stations also read their cores' idle share, so that all of a machine's shed alike. Shedding works only above what the cluster costs with no readings. |
 
 ## Finding out whether it is true
 
@@ -98,7 +100,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [Faults on real processes](faults.md) | Disks, networks and clocks are broken underneath the program that ships. |
 | [Quick tests](quick-tests.md) | One switch for the long tests, and ports that no outgoing connection can take. |
 | [An independent review](independent-review.md) | A second checker, which shares nothing with the program, and what it found. |
-| [An independent reading](code-reading.md) | Bugs that random faults seldom reach. |
+| [An independent reading](code-reading.md) | Bugs that random faults seldom reach. The size of the code, and its mechanisms. |
 | [Tried by someone new](newcomer.md) | Five tasks from the documents alone. What had been tried only on the demo stumbled on a second city. |
 | [Scaling out](scaling-out.md) | What broke on the way to many machines. |
-| [Against ClickHouse and Flink](peers.md) | The aim of a tenth of their CPU was missed, and why. |
+| [Against Kafka, Flink and ClickHouse](peers.md) | A rival that is tuned with our own ideas takes fewer cores than Gridline. |

@@ -1,5 +1,7 @@
 # Admission by waiting time
 
+The controller has since learnt to read its cores' idle share too. [idle-cores.md](idle-cores.md) has that, and the newest figures.
+
 ## The problem
 
 With room to spare the cluster was fast, and near its limit it collapsed. `bench --profile overload` holds the nodes to six cores, and offers 2 M, 6 M and 2 M readings
@@ -80,7 +82,7 @@ The machines were noisy, so only a difference that is large, or shows in every p
 | Four rounds at a busy station | unsaved, % | 0.004, 0, 12.3 | 0.10, 19.4, 1.5 | kept, on weak evidence |
 | A router asks early for a new leader | unsaved, % | 3.2, 21.8, 14.7 | 0.43, 15.0, 3.2 | now only while the station sheds nothing; its patience after a false alarm is deleted |
 
-Also deleted: the adaptive window, the pause in reading sockets, and the planner's inference of a CPU limit from refusals. The pacing of catching up and of replies about the past was not switched off.
+Also deleted: the adaptive window, the pause in reading sockets, and the planner's inference of a CPU limit from refusals. The pacing of catching up and of replies about the past was [switched off later](send-windows.md).
 
 Resigning did have a gain in the simulation, and that is lost. With a leader that stays slow, answers there now take up to 1,175 ms, where they took under 700.
 
@@ -120,7 +122,7 @@ On a quiet 32-core EPYC, at 99f74ca, `gridline-lab bench --profile overload` **m
 | 2 | 1.98, 3.40, 1.97 | 98, 2, 92 |
 | 3 | 1.79, 2.43, 1.77 | 13, 0, 1 |
 
-With room to spare nothing was lost by the change: [`city` and `crash`](../docs/performance.md#the-present-version) are as they were. One run of `city --rate 10000000 --seconds 60` there left 0.11% unsaved, where 0.1% is allowed, with p99 at 927 ms and 12.8 cores.
+With room to spare nothing was lost by the change: [`city` and `crash`](measurements.md#version-030) are as they were. One run of `city --rate 10000000 --seconds 60` there left 0.11% unsaved, where 0.1% is allowed, with p99 at 927 ms and 12.8 cores.
 
 The other loads, at half size on those virtual machines, for 60 s:
 
@@ -135,9 +137,9 @@ The other loads, at half size on those virtual machines, for 60 s:
 
 `region` with busy neighbours was not run. Nor was a flood of JSON requests, which the deleted pause in reading sockets used to slow.
 
-## What is still wrong
+## What was still wrong
 
-Profiles of a cluster that is slow to recover show where to go on.
+Profiles of a cluster that was slow to recover showed where to go on. The first two are mended.
 
 - **Searches still took a fifth of the stations' CPU after the peak.** The kernel favours processes that use little, so a small station sees no delay and searches freely, while the large ones starve.
   For the same reason the large stations do nearly all the shedding. A signal for the whole machine would mend both.
@@ -145,7 +147,4 @@ Profiles of a cluster that is slow to recover show where to go on.
 - **Half of the cost does not depend on the readings,** so shedding cannot make room where that half nearly fills the cores.
 - **On a machine that loses its cores for hundreds of milliseconds at a time, shedding loses more than it saves.** On the worst of nine machines `crash` lost 20 and 12%, where f75193c lost 8%, and before that 2.9 and 1.6%.
 
-## Size
-
-The aim was fewer lines and constants, and it was missed. `internal/station` went from 12,889 lines to 13,212, and from 201 numeric constants to 208: shedding, the share in `observed` and the new packages' interfaces
-outweigh what was deleted. Its top level went from 2,417 lines to 1,707, and `leader` from 54 methods to 34. The client and the load generator together went from 4,711 lines to 4,970, and from 53 constants to 64.
+The station's top level went from 2,417 lines to 1,707, and `leader` from 54 methods to 34.

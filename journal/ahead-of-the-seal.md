@@ -28,7 +28,7 @@ its account has taken, and builds what is left over. What remains after the grac
 ## What it gave
 
 `gridline bench --profile city --seconds 40`, on an otherwise idle 32-core AMD EPYC virtual machine, one run each. Longer and later runs are in
-[performance.md](../docs/performance.md).
+[measurements.md](measurements.md).
 
 | | p50, ms | a second's p99, after the first second | acknowledgement p99 |
 |---|---|---|---|

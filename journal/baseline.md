@@ -14,4 +14,4 @@ Nothing in it was held back. It already has the rounds, the tiles and the vector
 | 2 | 890 ms | all | no |
 | 3 | 864 ms | all | no |
 
-[docs/performance.md](../docs/performance.md) has the comparison with the present version.
+[docs/performance.md](../docs/performance.md) is for the comparison with the present version, and [measurements.md](measurements.md#headline) has an earlier one.

@@ -4,7 +4,7 @@
 its 6 bytes of a frame into three archives. Roadside stations have thin uplinks and flash that wears out. The aim was 28 and 40, while the stations' cores fall too.
 
 **Decision.** The leader compresses each entry with a dictionary of the vehicles in its last few seconds of entries, and frames are bit-packed, on disk and on their way to mergers.
-In `city` a reading now costs 26.8 bytes between nodes and 34.0 written (one run of 50 s at 45b0d4d, [report](../docs/performance/bytes.jsonl)).
+In `city` a reading now costs 26.8 bytes between nodes and 34.0 written (one run of 50 s at 45b0d4d, [report](measurements/bytes.jsonl)).
 **It is not free: see [what it costs](#what-it-costs).**
 
 ## Log entries

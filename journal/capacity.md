@@ -1,6 +1,6 @@
 # What gives way first on one machine
 
-The aims were 10 M readings a second, and separately 50,000 queries, with a p99 under 1 s. Neither was shown. The runs are in [performance.md](../docs/performance.md); there was one at each load and commit.
+The aims were 10 M readings a second, and separately 50,000 queries, with a p99 under 1 s. Neither was shown. The runs are in [measurements.md](measurements.md); there was one at each load and commit.
 
 ## Readings
 

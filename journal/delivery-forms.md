@@ -6,7 +6,7 @@ and went again in full if one reading came after its speculative frame. With the
 
 ## What it costs now
 
-One run of 45 s each, on an idle machine with 32 cores and no limit on the link, with the form forced by `--form` ([reports](../docs/performance/forms.jsonl), commit aa0c619).
+One run of 45 s each, on an idle machine with 32 cores and no limit on the link, with the form forced by `--form` ([reports](measurements/forms.jsonl), commit aa0c619).
 All windows were complete, and none of about 3,700 checked answers in each run was wrong. The link's load is all that both mergers received, less the frames that they relayed
 to each other. So it includes the messages' headers and the past of two new queries a second, but not TCP's headers or the stations' heartbeats.
 

@@ -26,7 +26,7 @@ It also means that these runs are overloaded for a quarter of the time, and that
    "no coordinator has an undamaged copy". The short run in `go test` now has two blackouts.
 3. **Catching up took the group down.** A member that came back empty asked for a copy of the log twice a second, although a leader was already sending it, and was sent all of it each time.
    Raft added up to 4 MB of its own. On a 3.8 Mbit/s uplink heartbeats waited seconds behind that, leaders resigned, and it began again. Three runs never recovered within 90 s,
-   one of them with 2,344 of 6,664 answers incomplete; others took 24 to 86 s. Now a lagging member's appends are 48 KB, and leave only while little is queued (`replica/pace.go`),
+   one of them with 2,344 of 6,664 answers incomplete; others took 24 to 86 s. Now a lagging member's appends are small, and leave only while little is queued (`replica/throttle.go`),
    and nothing is borrowed while a leader is heard. `TestCatchingUpOverASlowLinkLeavesRoomForOtherMessages` did not settle in 20 simulated seconds before, and now no message waits 500 ms.
    No run has been stuck since. Recovery during a surge can still take half a minute.
 4. **A deleted query was shown as if it stood,** by a gateway that was cut off from the coordinators. The list of queries said `stale` in that case, and a single query did not. Now it does.
@@ -96,3 +96,15 @@ The short run in `go test` took 88 s on two cores of the same busy machine. The 
 
 At `15b11e2`, ten runs side by side of `gridline faults --faults 55`: seeds 901 to 908, and 911 and 912 with `--tls --mergers 4 --together 5`.
 550 faults broke no promise. 33.1 M readings were saved and 547,482 answers checked. 16% of the readings ended `late`, as the uplinks are undersized on purpose.
+
+## A thousand faults
+
+At 4a04d78, twenty runs of `gridline-lab faults --faults 50`, five to a machine of 8 cores. The seeds were 300001 to 300020, and those that end in 9 or 0 had `--tls --mergers 4 --together 5`.
+They dealt 999 faults, of all 122 kinds, since one run stopped at its 49th. 82.9 M readings were saved and 1,553,598 answers checked exactly. **No count or value was wrong, but one promise was broken.**
+
+**A deleted query came back,** in seed 300008. It showed after a blackout in which a coordinator lost its disk, so we first suspected the store. But 240 faults of `--only split` brought it out once more, with no restart at all.
+The likely cause is a gateway's call to the leader that times out in a cut. The gateway tries again, and the creation succeeds once the cut has healed. The kernel meanwhile goes on sending the first try from the closed socket,
+at intervals that double. If the query is deleted within seconds, that try arrives afterwards and creates it anew. We did not capture the packet.
+
+A try that is given up is now reset, which drops its unsent bytes. A key for each creation, remembered after the deletion, would also cover a try that waits inside a coordinator, but needs a new table in the store.
+After that, 480 splits and 250 other faults broke no promise. At the rate of before, 480 splits would pass by chance about one time in seven, so this is weak evidence.

@@ -38,6 +38,24 @@ The compact form moves each reading to a cheap point that lies in the same clips
 
 `gridline-lab bench --profile streets --seed 1 --seconds 60`, one run on 16 cores: p50 708 ms, p99 1,170 ms, every window complete, none of 3,737 checked answers wrong, and 4.2 cores at the two mergers. The client's parser was still slow then; see below.
 
+### Headings first
+
+A stretch of street touches six cells, with 750 readings, and takes about 100 of them. They were clipped first, and the survivors' headings were then tested one by one. Two changes avoid most of that.
+The figures are from the same benchmark, three runs at a time on a busy machine, so only those in one column and one table compare.
+
+| | AVX-512 | AVX2 |
+|---|---|---|
+| Clip, and then test the survivors | 773, 785, 804 | 825, 919, 929 |
+| **Test headings and classes in the vector code that clips.** A heading that is not sure is an uncertain point, like one on an edge | 577, 578, 647 | 688, 706, 719 |
+
+| | AVX-512 | AVX2 |
+|---|---|---|
+| That, with each share in order of speed | 503, 555, 592 | 580, 602, 629 |
+| **Copy each share in order of heading, once for all queries,** and clip only the sectors that can count | 422, 464, 492 | 489, 543, 546 |
+
+The copy is made only when it will be read four times. Its readings are no longer in order of speed, so all that are taken are counted, and the whole bound is spent on rounding.
+A branch in place of the arithmetic that ends each part of a clip made no difference that we could measure.
+
 ## Weighing by distance
 
 A sample of a sorted run keeps its bound by count, not by weight. Sampling by weight would need running sums in every tile, for all queries. Instead a query by distance counts exactly, from the histograms that exact queries already share,

@@ -91,7 +91,7 @@ for plain frames. A crowd still fetches frames, which it shares.
 
 Extracts are small, so a stretch is now always 64 s, where one of the whole city was 5. The rate limit counts a sixteenth of the bytes that stations read for them.
 
-`docs/performance/history -city.workers 4` at `ca228b9`: a city 900 s old, on a Xeon with a load average of over 100. The stand-in stations' time is now counted apart, and leaves out their disks.
+`journal/measurements/history -city.workers 4` at `ca228b9`: a city 900 s old, on a Xeon with a load average of over 100. The stand-in stations' time is now counted apart, and leaves out their disks.
 
 | | merger, core-s a second | stations | fetched, MB/s | newcomers' wait p50 / p90 / p99, s |
 |---|---|---|---|---|

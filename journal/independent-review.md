@@ -324,7 +324,7 @@ The changes to checks in this section were made by one person, and have not yet 
 |---|---|---|
 | 8830128, 710446 | The system | Mended, as said above. Each passes at its own commit with that mend applied. |
 | 8840134 | The system | Mended, as below. It passes at e854230 with that mend applied. |
-| 8840037 | The system | **Not mended:** see below. |
+| 8840037 | The system | Mended later, by smaller appends: see below. |
 | 88104 | The recorder and the checker | The senders kept an old list of stations after a restart of the launcher, and so still used the dead one. Over MQTT one reading in doubt leaves its whole message `unknown`, so those are now asked again over HTTP, and the record names the protocol. A reading in doubt is excused even if it was once `early`. |
 | 88101 | The system | The log of a dead leader is now stopped sooner ([successor logs](successor-logs.md)). It was not run again. |
 
@@ -332,7 +332,7 @@ The changes to checks in this section were made by one person, and have not yet 
 A scenario that forces the case missed the 15 s in 30 of 300 seeds. With [two mends](successor-logs.md) it misses in none of 1,000. We first took the limit to be wrong for a full link, and had written a looser check. That is withdrawn.
 
 In 8840037 the link was held by a new member's catch-up instead: an append of 48 KB, sent twice, at 46 KB/s. With appends of 8 KB the seed passes at e854230.
-That change made no difference to the forced scenario, and its cost to a busy group has not been measured, so it is not made.
+That change made no difference to the forced scenario, so it was made only [later](#looking-for-failures).
 
 Before those mends the scenario also failed in another way, in about one seed of 300. After the dead station returned, the planner went on moving slots for 20 s and more, since it took stations to be
 "heading for 650% of their CPU" with 15 readings a second, and one window was up to 1.1 s late. It did not happen in the last 1,000 seeds, but nothing was done about it.
@@ -445,12 +445,171 @@ The four looser tests cannot be restored without the mechanisms that were delete
 
 ### 16,000 more seeds
 
-At d4de19c, 12,000 new seeds of `TestThePromisesHoldThroughAnyFaults` and 4,000 of `TestThePromisesHoldWhileAMemberIsDead` gave no wrong count or value. Six failed, and their causes have not been looked for:
+At d4de19c, 12,000 new seeds of `TestThePromisesHoldThroughAnyFaults` and 4,000 of `TestThePromisesHoldWhileAMemberIsDead` gave no wrong count or value. Six failed, and so did seed 103 of the test that replaces a group that is only cut off.
 
-| seed | what it reported |
+| seed | what it reported | why | the mend |
+|---|---|---|---|
+| 1102394, 1102514, 1103238 | An answer took 1.9 s, and windows were `incomplete` during a drain. | Mergers ended their subscription to a station as soon as the view dropped it from a group. If it was the leader, it went on leading for up to 4 s. | They stay subscribed until it has left the log. |
+| 1003870 | A group had no leader 21 s after all faults had healed. | For 44 ms, while leadership went back to the group's own station. `/healthz` said 503 meanwhile. | A member is healthy for as long as it would still refuse to vote for another. |
+| 1200482, 103 | `observed` was 0.63 and 0.50, though nothing kept a reading from being saved. | Resends from the time of a cut looked like a late feed. | The stamps of a late feed [must move on](observed.md#resends-or-a-late-feed). |
+| 1100076 | A reading was called `expired` too soon. | **The check was wrong.** A replaced group's new log waits for the groups that had its slots, and one of those had just started a successor, which began a second later. That is a documented limit. | The check allowed 3 s after the healing. It now also allows the first second of such a successor, which is **looser** by that case. |
+
+## The fourth round
+
+### Looking for failures
+
+At 0f925a5, 84,000 new seeds of ten scenarios and 150 faults on real processes (seeds 200001 to 200003) ran on separate machines. **No count or value was wrong.** The real processes kept every promise. Fourteen seeds failed:
+
+| seeds | what was reported | why | the mend |
+|---|---|---|---|
+| 2100725, a dead member | **A station panicked.** | Two chunks of a peer's log overlapped while the first was being written. Its entries were then evicted from memory, though the next write needed them. | They stay until that write. |
+| 2000000, lost commits | A group saved nothing for over 15 s beside a dead member. | A new member's catch-up filled a narrow link, as in 8840037. | Smaller appends: see below. |
+| 2120692, a dead member | The same. | A station forwarded 45 KB of old resends over an uplink of 46 KB/s. | None. |
+| 2012045 | After mergers and gateways had restarted, a subscriber waited for over 20 s. | The query's patience was longer than the retention, and the gateway waited for windows that the mergers had skipped as too old. | It gives a gap for those. |
+| 2060674 | A query's first window ended 3 s before it was made. | One wrong clock, and one heartbeat that had waited in a cut, outvoted the third station. | A node that has missed a heartbeat does not move an agreed time. |
+| 2151921 | An answer was 1 s late after a merger was killed. | Its partner had restarted 5 s before, and was still fetching its windows. That is two faults at once, but the scenario waits only for the stations. | None. |
+| 2002146, 2012427, 2062331 | `observed` was 0.92 to 0.99 after a drain. | Three seconds' late readings were compared with the timely ones of only the last. | Each second is compared. |
+| 2020263, 2110186, 2110246, 2120305, 2130092 | `observed` was 0.70 to 0.94 after a cut. | Resends again. | The stamps must follow each other for three seconds. |
+
+Each mend has a test of its own, and the seeds pass with it at the commit where they failed.
+
+A scenario that forces the catch-up (a full uplink, a dead member that is replaced after 3 or 5 s, and a restart) ran for 1,200 seeds with each of three settings:
+
+| bytes in an append | bytes queued, above which appends wait | seeds that missed the 15 s |
+|---|---|---|
+| 48 KB | 32 KB | 9 |
+| 8 KB | 32 KB | 1 |
+| **8 KB** | **16 KB** | 0 |
+
+A follower that is in sync is sent each entry as it is proposed, so neither limit applies to it. One that is behind still gets 16 KB or one entry every 4 ms.
+
+In `gridline-lab bench --profile stadium --seconds 70`, the stations took 3.85, 3.78 and 3.83 cores with appends of 8 KB, and 3.54 and 3.59 with 48 KB. That looked like a cost of 7%, so we tried 8 KB only for entries that are read back from disk.
+It took 3.52 and 3.93, so one program differs by more than the settings do, and it was not kept. The machine's other cores were busy. Latency and bytes did not differ.
+
+At 2c9f37c, about 61,000 more seeds and 200 faults on real processes (seeds 210001 to 210004) again gave no wrong count or value. The real processes kept every promise. Five seeds failed, and a sixth was found by hand:
+
+| seeds | what was reported | why | the mend |
+|---|---|---|---|
+| 2210048, history | **A coordinator panicked.** | A station joined after a bootstrap had been cut short, when there were groups but no city. | It is checked. |
+| 2240030, lost commits | **A subscriber missed a query's first window.** | The store had lost a whole term, and the next one gave a query a lower key than a lost one. An offset from a gateway that still had the lost query then seemed to cover the new one. Keys rise again as soon as any node reports its view, here after 0.4 s. | A new leader serves no request until a gateway has reported, or 2 s have passed. To cover nodes that are all cut off would take a new field in every event's id, so that is a [documented limit](../docs/guarantees.md). |
+| 2250190, lost commits | A group saved nothing for over 15 s beside a dead member. | Two surges offered a remaining member twice what its uplink could carry. | None. A scenario that forces this fails for 19 of 800 seeds, and for 14 if a leader of two voters waits three times as long for its quorum. |
+| 2213269, 2261634 | An answer was 0.4 and 0.5 s late. | A layout was retired at the moment of a seal, a second after a merger had restarted. In 2261634 a packed frame was therefore relayed to a new partner, and the old one had to fetch it. | None. |
+| 26 of `the-operator-is-wrong` | A resend was `unknown` long after the healing. | A drained station has no peer to confirm its clock, so it never said `expired`. | It lets the group's leader decide. A station that starts an hour ahead now saves a fresh reading at once, and its test demands that. |
+
+At fe7133e, 53,900 more seeds and 300 faults on real processes (seeds 220071 to 220073 and 220081 to 220083) gave no wrong count or value either. The real processes kept every promise. Six seeds failed:
+
+| seeds | what was reported | why | the mend |
+|---|---|---|---|
+| 2300303, 2320458, partial views | A reading was called `expired` too soon. | A successor had waited for a destination for longer than the retention. Its predecessor had been dropped, so it was taken to follow a lost log. | The view says whether it does. |
+| 2320087, 2350086, lost commits | A subscriber missed a query's first window. | As 2240030, before its mend. | That one. |
+| 2310147, lost commits; 2320139, a wrong centre | A group saved nothing for over 15 s beside a dead member. | A surge filled a remaining member's uplink, as in 2250190. | None. In three such seeds a new member was copying the log during the election, but 8f10faf forbade that and gained nothing: 40 of 2,000 forced seeds failed, against 39. |
+
+### The review
+
+A reader who wrote none of the code read what had changed since 3dfabaf, and aimed at it. There are two new faults. In `careless_operator`, nodes are cut off, frozen and killed while somebody tries
+`drain`, `forget`, `replace-group` and `resume-coordinators` on any target, some hundreds of times a run. In `many_directions`, 150 queries ask for a heading while stations and mergers keep freezing.
+History was also checked on separate machines for the first time, in a bucket.
+
+**No run gave a wrong answer, lost or doubled a saved reading, lost a query, or skipped a window.** That covers 21 aimed runs (seeds 3101 to 3114, 3201 to 3206 and 3403), two of `run.py` and one on separate machines.
+Thirteen separate reproductions of the faults in [two-histories.md](two-histories.md) and [two-coordinators.md](two-coordinators.md), written before their mends, all held at f70e19c.
+
+| what was found | how | the mend |
+|---|---|---|
+| **After one outage, old resends were shed for the rest of the run,** on a machine that was 70% idle. `observed` fell to 0.8, and false alerts of no data fired. | R2 and L2, in `run.py --seed 3401 --faults 12 --rate 3000`, in seed 3402, and on separate machines | Searches of the log slow down only on cores that are over half full. |
+| A dead former member held up a group's fetches in every pass. | A test that had been deleted with its mechanism | Both are back. |
+
+Searches were paced by the square of the idle share, so a half-idle machine made them four times slower. A horizon's lookups then took longer than a router waits, and each refusal brought another resend.
+We first blamed the random wait before a search, and were wrong. These runs of seed 3401 shared eight cores with others:
+
+| | the cores | readings that never settled, of 1.5 to 1.8 M |
+|---|---|---|
+| as it was | mostly idle | 10,390 |
+| as it was | full | 19,364 |
+| without the random wait | full | 23,060 |
+| with that wait only after 10 s, and shorter least pauses | full | 19,590 |
+| without the wait or any slowing | full | 70 |
+| **as mended** | 70% idle | 19 |
+
+So a machine whose cores are full still leaves resends unsettled, on purpose: there, searches keep an overload going.
+Two runs also reported one speed alert as wrong. In the one that was examined, 306 readings of that second had never settled, and 263 of them were rightly counted. The check of alerts knows only those that were called saved.
+
+### Changes to fault tests since 3dfabaf
+
+The reviewer judged all but the reviewer's own two, which are marked, and which another reader checked.
+
+| change | verdict |
 |---|---|
-| 1003870 | A group had no leader 21 s after all faults had healed. |
-| 1100076 | A reading was called `expired` too soon. |
-| 1102394 | An answer took 1.9 s. |
-| 1102514, 1103238 | An early window was `incomplete`, with no fault to justify that. |
-| 1200482, with a dead member | `observed` was 0.63, though nothing kept a reading from being saved. |
+| `TestAFormerMemberThatIsDead...` was deleted with its mechanism | **Looser, and restored** (own). It failed without the mechanism, which had mended [a failure in the simulation](simulation.md). |
+| The benchmark put every unsaved reading in doubt while a backlog's feeds were live | **Wider than needed, and made exact** (own). A reading now counts if a feed's copy was saved, and is in doubt only if that copy is. With 35,342 unsaved readings, 5,585 answers were right. |
+| After a stall in a surge, a station had to be overloaded at the round's end, where it had to shed at once | **Looser, and restored.** It passes. The limit must now end within 2 s, not 16, which is stricter. |
+| Old readings give way before live ones: the load before was 9,000, not 7,000 | **Was looser.** The old case is back, for a shortage that is not of cores. On full cores, a rise of over a fifth is now shed by design. |
+| Admission's tests offer ten batches a round, and have an idle clock | Fair, since real readings come that way. With one batch, one case takes 99.1% a second after a stall, and not all. |
+| `TestAStationThatIsLateItselfDoesNotBlameTheLink` was deleted, and a station reports a full window a second sooner | **Looser** for a mechanism that is gone. The simulation's `TestAShortageOfCPUIsNotTakenForANarrowLink` checks the outcome, and is unchanged. |
+| A late frame is fetched once its group is silent, and not before | Follows the new rule, and checks both sides of the moment. No limit on an answer's time has moved. |
+| After a cut, live windows must be prompt from 5 s, not 8, with the backlog seen at 5 to 7 s | As strict or stricter. The seed, the load and the end are the same. |
+| A lost group's new log may wait for a destination's successor | **Looser** by that case, which is a documented limit. It excuses all groups' seconds until then, as the check already did for a lost log. |
+| A station that starts an hour ahead must save a fresh reading at once | Stricter. |
+| Two tests of moved members start them with a folder, not empty | Forced, since a second empty one is no longer admitted. A new test covers that. |
+| An empty station gets its view from its peers, where the test copied a file | Stricter. |
+| The simulation's cut-off processes can be dialled, and senders reach them | Stricter. |
+| A group is settled if it is healthy and also has a leader | As strict. Health used to imply that. |
+| A window's sum may be emptied in one step | Fair, since that is one operation. Its count is checked as before. |
+| The planted bugs follow the code that moved | As strict, with five more. |
+| The found disk gets 48 seeds, not 12; a second scenario has two surges; the trace includes views | Stricter. |
+| The review waits for deliveries that are under way before its record ends | Fair. One that ended later was never resent, and looked unsettled. |
+| The review does not ask for the time before a doubt that begins with the run | Fair. That span is empty. Only the new `emptied_group` has one. |
+| A test of successors has two surges as well as one; new tests of clocks, of a reset try and of a leaving voter | They only add. |
+
+### After the last fixes of this round
+
+**No run gave a wrong answer, lost or doubled a saved reading, lost a query, or skipped a window.** Each ran once, with a new seed, and most beside others on eight cores.
+
+| commit | run | readings saved | broken |
+|---|---|---|---|
+| 4a04d78 | all 21 aimed faults, in 22 runs: seeds 52001 to 52022 | | none |
+| | the 53 probes of the documents, and the 13 reproductions | | none |
+| | `run.py` 51001 `--faults 30 --rate 3000` | 2,527,396 | R2 for 6 readings |
+| | 51002 `--faults 20 --tls --form compact` | 751,036 | none |
+| | 51003 `--faults 12 --form panes --for-good --rate 2000` | 1,137,384 | R2 for 17 |
+| | 51004 `--faults 9 --rate 8000` | 3,851,395 | R2 for 2,052; L2, by false alerts of no data |
+| | 51005 `--faults 3`, on a machine with a load average of over 100 | 390,489 | R2 for 288 |
+| | separate machines, 53001 | 2,724,550 | R2 for 3; R3 and T1, by two wrong clocks |
+| d7d8c7f | separate machines, 53002 | 3,174,807 | R2 for 23; H2 for one bin, which was the recorder's fault |
+| with the next mend | seven aimed faults: seeds 62001 to 62007 | | none |
+| | `run.py` 61001 `--faults 20 --rate 2000` | 1,461,128 | R2 for 25 |
+| | 61002 `--faults 9 --form compact --for-good` | 538,222 | R2 for 1 |
+| 8e91c51 | separate machines, 53003 | 829,627 | R3 and T1, by two wrong clocks |
+| a937984, the last | `run.py` 71001 `--faults 15`, at a load average of about 70 | 744,091 | R2 for 526 |
+| | `twins_of_a_group`, `careless_operator` and `emptied_group`: seeds 71002 to 71004 | | none |
+
+The separate machines were three for the centre and six with three stations each, of one core, and a recorder. Times are from a window's end.
+
+| fault | windows not whole | slowest answer, ms |
+|---|---|---|
+| a machine of stations is cut off; is unheard; is deaf for good | 0 | 652; 603; 1,296 |
+| it loses power; its disk too | 0 | 532; 707 |
+| its clock is an hour ahead; its disk does 10 operations a second | 0 | 601; 664 |
+| a machine of the centre is paused; for good | 0 | 587; 597 |
+| 10% loss, delay, reordering and repeats everywhere | 0 | 1,435 |
+| the centre is 15 s behind, and two machines lose power | 0 | 658 |
+| all nine lose power for 6 s | 0 | 10,825 |
+| the cluster is split in two for 20 s | 553 | 13,010 |
+| two machines are cut off for a minute, and `replace-group` is tried on every group | 1,094 | 12,128 |
+| all lose power, and two stay away for 40 s | 765 | 15,817 |
+| a machine loses power for good, while long windows still span the replaced logs | 9 | 5,057 |
+
+The recorder's clock was about 35 ms behind the others, so those times are that much too short. For the same reason it demanded a bin that began 20 ms before its query was made.
+
+**One group could lead a merger's time away.** In 53001 two machines were 3 s ahead for 20 s. Their groups sealed early, as documented, which is the R3. But queries with a patience of 2 s were `incomplete` all over the city, and still were 30 s after the clocks were put right.
+A merger let one group move its time by only 2 s at once, and a group that catches up with its clock seals one second after another. In a test it led the merger by 8 s, which is more than the default patience.
+The limit is now 2 s ahead of most groups. In 53003, with two machines 8 s ahead, only queries with a patience of 2 s were `incomplete`. The guarantees now say so.
+
+### What still fails
+
+- **Some old resends never settle,** even on a machine with room: up to 15 in a million at `--rate 3000` or less, and 500 in a million at 8,000. On a full machine it was 600 in a million. None is counted wrongly, but its sender cannot learn its fate.
+  A leader searches 20 entries of its log at a time, and pauses after each search, so a busy group's horizon takes longer than routers wait. While they shed resends, `observed` can fall, and an alert of no data can fire.
+  Letting the pause go on shrinking above half idle cut seed 51004's 2,052 to 105, with no false alert. It was not kept, since its cost to live readings under `bench --backlogs` was not measured.
+- `tamper.py` was not run in this round. It needs a record that breaks nothing, and the one that was made for it broke R2. The checker has not changed.
+- **With two wrong clocks in a group,** any query whose patience is under 3 s can be `incomplete`.
+- **A flood of JSON** is decoded before it is shed. With nine stations on one core and 600,000 readings a second, five windows were `incomplete`, and the slowest answer took 3.9 s.
+- The 15 s for a successor were missed once, on full cores, in a trial of the searches that was not kept.

@@ -46,6 +46,22 @@ The mark was true: the slots had no owner in that second, and a reading that cam
 | Let the giver's leader name the second by its clock | It changes the entry, and a wrong clock could put a hand-over off. |
 | **A hand-over never begins with the giver's next second to be sealed** | Chosen. The taker has about a second to adopt, and the log alone decides. A giver with readings in that second did so already. |
 
+## Resends, or a late feed?
+
+A feed that is wholly late must lower `observed`, and a backlog of resends must not. The leader leaves out the seconds of its own outages, but knows nothing of a router's that was cut off.
+About one seed of the simulation in 10,000 failed for that.
+
+| option | why, or why not |
+|---|---|
+| A late feed's age is steady | It misses a feed that is catching up, whose roads look just as empty. |
+| Count only readings newer than any late one before | The usual few stragglers are always newer, and would hide a feed that is later than they are. |
+| **Three seconds in a row have been mostly late, each newer than any before, and that run is still growing** | Chosen. A backlog has an end, and resends come in any order. |
+
+Resends that come oldest first still look like a late feed, and now and then three fall in order by chance. Both make `observed` too low, which is the safer error.
+
+It can be too high while a station is paused, since its readings come after their frames are made. A leader could charge a missing router with its usual count,
+but senders move to another station when one dies, so every crash would then lower `observed` for nothing. That was not built.
+
 ## What is left
 
 One refused reading marks the whole of its group's second, so under a long overload `observed` is far below the share of readings that were saved.

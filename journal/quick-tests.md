@@ -39,6 +39,10 @@ At 93659d4, with an empty build cache, the quick set took 267, 265 and 266 s on 
 
 At d4de19c, with all the features of 0.3.0, three such runs in a row took 318, 352 and 321 s. On 16 cores one took 70 s, and 37 s without compilation. `.ci/run` took 18 minutes on 16 cores.
 
+At 4a04d78 the README's two commands ran on a new machine with 2 cores and 8 GB, each with an empty build cache. It had no network, so the modules were copied to it beforehand and their download is not in the times.
+The demo printed its address after 102 s, of which 98 were compilation. It then took a seventh of the cores and about 700 MB, and left nothing behind after Ctrl-C. `go test ./...` took 381 s, and one test failed:
+that of the layers listed packages by a pattern that makes Go fetch modules which nothing needs. It now lists them by path. With that, all passed on the same machine, in 446 s.
+
 ## What the split costs
 
 A change can now break a long test unnoticed. Within minutes, a renamed parameter left two mutants without their place in the code.

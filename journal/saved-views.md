@@ -26,6 +26,11 @@ That was deliberate. A fresh view gave a starting node three things: an incarnat
 We considered copying the newest view from another station, which would also keep revoked tokens out. But a stolen station could then forge tokens and groups. A reply
 about logs can only hold a station back.
 
+That left two stations waiting for the coordinators, and their groups with them: one with an empty folder, and one whose saved view lacked a successor log.
+The runbook said to copy a peer's file by hand, which trusts one station and checks nothing. Such a station now borrows a view that **two** others agree on, so one stolen station can forge nothing.
+It is then like a station with an old copy of its folder, which the checks above already cover. Partial views differ between stations, so a large city still waits.
+A successor with two voters waits too: with only one peer to ask, a member cannot tell whether it had stopped that log.
+
 Changes are never applied to a saved view. If the coordinators were restored from a backup, its revision may belong to another history.
 
 ## The cost

@@ -61,3 +61,38 @@ So dialling was at most part of it, and memory that the host provides only at fi
 
 We asked several times for about 380 machines, for the points at 100 and 250, and were offered between 48 and 86, and later none; nor could 105 be had. So the curve stops early, and the
 claim is 67 machines, not 1,000.
+
+## 177 machines
+
+At 4a04d78, `region` ran on 150 machines for the stations and their senders, and 20 for the mergers, each with 3 cores and 12 GB. Four gateways and three coordinators had 2 cores each.
+We wanted room to spare, since at f75193c it had collapsed on 116 machines that were just about full, and had lost 1.4% on 295 that were three quarters busy.
+This time cost was the limit, and we did not ask for more. Starting them took as long as two runs, so there were two runs and not four.
+
+| | p50, ms | p99 | p99 of complete windows | complete | unsaved | wrong |
+|---|---|---|---|---|---|---|
+| [the first run after booting](../docs/performance/region-1.json) | 730 | 1,040 | 1,040 | all but 186 of 11.1 M | 208 of 2.4 billion | 0 of 3,626 |
+| [three station machines with a busy neighbour](../docs/deployment/region-177-neighbours.json) | 738 | never | 1,090 | 97.1% | 0.0066% | 0 of 3,539 |
+
+The stations took 43 cores, their senders 21, and the machines' tunnels and kernels 85. The cold start that spoilt earlier first runs did not show.
+
+**Busy neighbours.** Each was twelve endless loops on three cores, at the stations' own priority, from before the load until its end. The aim was at most 0.1% unsaved and a p99 of at most 1.2 s.
+The first half was met. The second was missed as measured, but for another reason.
+
+**The mergers were short of memory.** A merger takes half of its machine's memory by default, and reserves about a third of that for queries: 2.1 GB here. With the second run's seed, three territories needed more.
+Five of their six mergers suspended 559 to 4,080 queries each, with their reservations at the ceiling for resuming one. That made 262,186 gaps, and 63,072 `incomplete` windows, most of them at mergers that had suspended next to nothing
+and must have lacked those territories' panes. The fault was in our sizing, which said 8 GB for a merger and did not say that half of a machine's is left unused. The 186 gaps of the first run may have the same cause; we kept no metrics of it.
+
+**Again, with enough memory.** The same seed [ran once more](../docs/deployment/region-77-neighbour.json) at a937984, on 77 new machines, with `--memory-mb 10500` for the mergers. There were 50 machines of 6 cores for the stations, and one had 24 endless loops.
+No query was suspended, and the fullest merger reserved 2.2 GB for them. Every window was complete, p99 was 1,130 ms, and 0.086% of the readings were unsaved. So both aims were met, narrowly and in one run.
+The senders on the busy machine lost 3.8% of their readings, mostly in the first 20 s. With three smaller machines the worst had lost 0.3%. That machine had three times the stations, and was also newly booted; we do not know which mattered.
+
+A small trial at 5b102a9 had enough memory. It had 240 stations on twelve machines of 2 cores, and ran for 60 s. All windows were complete, and none that was checked was wrong:
+
+| | p99, ms | unsaved |
+|---|---|---|
+| no neighbour | 666 | 0.005% |
+| eight loops on one machine, each competing with the stations as an equal | 734 | 0.001% |
+| the same in a session of their own, which Linux schedules as one group | 697 | 0.007% |
+
+**Needless successor logs at the first start.** The 4,000 stations took over ten seconds to be running with their first views. For 273 groups in one run and 438 in the other, two members waited long enough for the third that they were given a
+[successor](successor-logs.md). All had settled about a minute later, before the load began. It was left as it is.

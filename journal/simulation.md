@@ -88,6 +88,39 @@ That is now a fault of its own, and the bug shows as two different frames for on
 The first clean run of 10,000 was 179 hours of cluster time with 293,799 faults, 74,927 receipts for hand-overs and 3,306 replaced groups. 7,723,019 answers were checked exactly, and 122,646 loosely because the fate of
 some reading stayed unknown. 8,844 seeds were well within 5 s of healing, and all within 25 s. 300 seeds were played twice, with the same digest of all messages each time.
 
+## 100,000 seeds
+
+At 4a04d78, seeds 3,000,000 to 3,099,999 ran on separate machines. Of each thousand, 545 were of `TestThePromisesHoldThroughAnyFaults`, 150 had a dead member, and the rest were shared among six other tests.
+The eleven rare cases count as eleven runs of the same seeds. A seed took about 0.6 core-seconds.
+
+    GRIDLINE_LONG=1 GOGC=400 go test ./internal/lab/sim -run 'ThroughAnyFaults$' -seed 3009100 -seeds 10900 -timeout 2h
+
+**No count or value was wrong** in 92.0 M answers that were checked exactly. Twelve seeds failed. The table also has 3969 from an earlier trial, and three that failed among 24,000 more at 8cd215f, after the first mends.
+No check was changed. Each mend has a test that fails without it, and its seeds pass with it at the commit where they failed or just after.
+
+| seeds | what was reported | why | the mend |
+|---|---|---|---|
+| 3037955, 3055802 | **A group saved nothing after all had healed, and would not have for an hour.** | The leader had heard only one member of a stopped log, whose clock was an hour ahead. The successor's first second came from that clock. | No successor starts until two members' clocks are known. |
+| 3066034, partial views | **Two groups waited for an operator.** | One voter was lost for good, and another's disk was emptied. Half a second later the view gave the second one's seat away. Having no copy and no seat, it did not join, so nobody reported whom the log waited for. | A voter that is leaving joins, unless it knows that it was removed. |
+| 3073531 | **A group waited for an operator,** in the same way. | The emptied voter was taken off the list of those leaving, on the last report of a dead leader. That was from before it had joined. | Only a leader that has missed no heartbeat counts. |
+| 3125611, at 8cd215f | The same. | The emptied voter deleted its copy on the word of a new member, which knew only the log's first membership. | A peer that has applied nothing proves no removal. One with another old membership could still mislead it. |
+| 3017075 | A sound station stopped as superseded. | Its name was held by an earlier process that had died before saving its view. Two new leaders in turn took that holder for alive, as they take everyone at first. | It stops only for a holder that the leader has heard. |
+| 3017910 | A query's first window ended 3 s before it was made. | Two of three live stations' heartbeats had waited in a cut, and set the leader's time back. | If the leader's own clock confirms its time, a step back must last two heartbeats. |
+| 3969, of the scenario with two surges, at 6574c12 | Two fresh readings were `late`. | They were redirected after their last round, and waited for the seal to be sent on. Their group's leader had changed, and finding it took 50 ms too long. | They are sent on at once. |
+| 3027992, 3047962, two surges | A group saved nothing for over 15 s beside a dead member. | The leader's own appends filled its link to the other voter. | None. [An earlier mend](successor-logs.md#twice-what-the-uplink-carries) made it rare: these are 2 of 1,000 forced seeds. |
+| 3006271, 3098097 | An answer took 2.1 and 1.8 s when a merger was lost. | The lost merger was to relay the frame. A frame that is delivered before its seal cannot be fetched until the next round, here a second later, and by then the fetches had backed off. | None. Both had `commit_ms` 1000. The leader could serve that frame. |
+| 3097831 | An answer took 1.7 s. | A layout was retired at the moment of a seal, just as a merger had restarted. It looks like [2213269](independent-review.md#looking-for-failures), but was not traced to its end. | None. |
+| 3054688 | `observed` was 0.19, though nothing kept a reading from being saved. | After a station's suspension, its senders resent four seconds' readings in order, each 4 s late. To a leader that is a late feed. | None. It is a [documented limit](../docs/guarantees.md), and errs on the low side. |
+| 3124540, at 8cd215f | `observed` was 0.66 during a drain. | Not traced. Nothing was shed. The lead changed twice around that seal, with `commit_ms` 1000, so a new leader probably marked an outage. | None. |
+| 3125736, at 8cd215f | A station stopped "for no fault of its disk". | **The check is wrong.** The disk had failed, but the station was then suspended for longer than the check waits for the error. | None. The check is unchanged. |
+
+After the mends, 21,000 seeds ran at 5ccb802, and 4,905 with the last two mends as well. Three failed, and are not mended:
+
+| seeds | what was reported | why |
+|---|---|---|
+| 3225660 | **A window stayed `incomplete` for ever.** | A lost group was replaced, and its new log was stopped for a successor before it had begun. No member has frames for its last seconds, in which nothing was saved. Why closing it made none was not traced. The seed also fails without 5ccb802. |
+| 3301001, 3310898 | An answer took 2.1 and 1.8 s when a merger was lost. | They have the settings and the times of 3006271 and 3098097. |
+
 ## What it does not try
 
 etcd itself (a store in memory plays its part, fenced by terms), HTTP, TLS and the ingest protocols, the real Go client, alerts, CPU starvation (a station's CPU is a model that feeds the planner;

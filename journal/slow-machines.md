@@ -19,7 +19,7 @@ An answer waits for the last frame that it needs, so one [trace](../internal/mod
 and otherwise one byte. The merger adds two times, and the gateway sums the traces up for `status`. Collecting them at the coordinator would have missed the gateway's stage,
 and would have counted a late merger whose partner had already answered.
 
-`city` for 45 s on an idle machine of 32 cores ([figures](../docs/performance/slow-stations.jsonl)). The later build also has other work on stations and mergers.
+`city` for 45 s on an idle machine of 32 cores ([figures](measurements/slow-stations.jsonl)). The later build also has other work on stations and mergers.
 
 | seed | p99 before | after | late before | after | slow answers before, by stage | after |
 |---|---|---|---|---|---|---|

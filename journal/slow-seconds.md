@@ -42,7 +42,7 @@ Traffic begins all at once, which it does in a benchmark and after an outage. Ea
 | the Go client learnt each answer's layout, since all before were `empty` | it learns from those too |
 
 They were changed together, so we cannot say what each was worth. In three `city` runs at `133ae5b` the first second then took 534 to 538 ms, like any other;
-at `aa89daf` it took 864. It still stands out at other settings and greater loads ([performance.md](../docs/performance.md)).
+at `aa89daf` it took 864. It still stands out at other settings and greater loads ([measurements.md](measurements.md)).
 
 **One cause is not ours to remove.** In the first run on a freshly started virtual machine, the first second took 1,240 ms, and in later runs on the same machine 570 and 575.
 The host counted 47 s in which the machine's cores waited for it, against 0.5 and 1.9 in those runs. We take that for the host supplying memory at first touch, of which

@@ -9,7 +9,7 @@ that we made. The other two were missed.**
 
 ## The schedule
 
-Two rounds a second had been [tried](../docs/performance.md#the-commit-interval), and made answers 90 ms slower and acknowledgements too slow. Rounds were counted
+Two rounds a second had been [tried](measurements.md#the-commit-interval), and made answers 90 ms slower and acknowledgements too slow. Rounds were counted
 from the seal, so none fell between the last reading and the seal, and all stations queued for the disk at once. Now (`145a0a2`):
 
 - **One round falls half way through the grace, and the other half a second later.** The seal has no round of its own. Its frame goes out on the strength

@@ -86,6 +86,26 @@ A successor sometimes took over 15 s when a surge had filled the narrow uplink o
 The group that the dead station had led was stopped two seconds after the others, because its leader still counted as alive. Timing its wait from the first missed heartbeat left 2 of 100.
 The rest were resends that the leader passed to the other voter, ahead of Raft's messages. With a limit of 4 KB on that queue, none missed.
 
+## Twice what the uplink carries
+
+Searches of the simulation kept finding seeds that missed the 15 s, at about one in 20,000. In each, a surge offered one of a successor's two voters more than its uplink could carry.
+The bytes on that link showed why. Forwarded readings could queue up to 1 MB, which is over 20 s of such an uplink, and Raft's messages waited behind them. After a second of that the leader
+stepped down, and the next election had to cross the same queue. A scenario now forces the case:
+
+| | seeds that missed the 15 s | |
+|---|---|---|
+| before | 15 of 1,500 | |
+| old readings wait while 4 KB are queued | 6 of 1,500 | The same limit on a follower's catching up added nothing. |
+| no readings are queued beyond 100 ms of a stated uplink | 4 of 3,000 | In those four, the leader's own appends filled the link. |
+| and a leader of two voters waits 4 s for its quorum | 0 of 3,000 | |
+| **both, but only while a log has two voters and the other is heard** | 0 of 3,000 | Chosen. |
+
+In a [later search](simulation.md#100000-seeds), 2 of 1,000 such seeds still missed.
+
+The short queue is kept to that case because it cost latency elsewhere. On real processes with overloaded uplinks and no fault, p99 went from 743, 701, 1,890 and 1,900 ms to 745, 1,240, 2,250 and 4,710, with as much saved
+(`--profile stadium --stations 48 --queries 600 --station-mbit 20` twice, then `--stations 16 --queries 200 --rate 400000 --station-mbit 4` twice; 60 s each, on 8 cores). We did not find out why.
+The longer wait is kept to a voter that is still heard because no successor starts while a log has a leader. Without that condition, 37 of 722 recoveries in the other scenarios took over 14 s; with it, 26.
+
 ## Limits
 
 - It needs a leading coordinator, for a few seconds.

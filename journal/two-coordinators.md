@@ -75,3 +75,11 @@ In one run with 100 stations and no traffic, everything was killed, and one coor
 - An operator is still needed when a coordinator was out of sync, and then both others stopped, and only one of those returns. That includes a power cut
   that takes one coordinator more than 0.75 s before the others, if a write falls in between and a different one never returns. `gridline resume-coordinators` then goes on with the better log.
 - A new cluster needs all three once.
+
+## Returning to the in-sync set
+
+A member at first returned only if both of the leader's peers, asked in turn, confirmed within a quarter of the election timeout. So where all were slow, the set stayed at two until a write happened to find
+the third on time, and one more failure could need an operator. It showed twice, when the race detector filled a slow machine and nine or ten tests waited a minute in vain.
+Both peers are now asked at once, and the second may take that much longer than the first (`TestAMemberIsInSyncAgainIfItIsNoSlowerThanTheOther`). With 16 tests at once on two cores, two failed before, and none after.
+
+In one of those runs a test also lost a lease of 3 s for lack of a core, as it should. So `.ci/run` now runs this package's race tests before the others.

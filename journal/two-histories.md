@@ -64,16 +64,64 @@ Only the old side can prevent the wrong answer, by ceasing to acknowledge, and i
 
 Attacking this fix found one more way in. If all three members are started elsewhere with empty folders, their log counts as lost while the old processes may still run it. Such a log is now given up in the same way.
 
-An [independent review](independent-review.md#the-third-round) found another. An empty station that is started elsewhere in a cut-off one's name makes up the majority, while the old process still grants leases.
-Nothing can reach that process, and to refuse for good would strand a small city whose machines are really lost. So the command then asks for the operator's word, `--earlier-stopped`.
+An [independent review](independent-review.md#the-third-round) found that the two sides could count different grantors. That has [its own section](#the-grantors-are-a-quorum).
 
 The price:
 
 - A leader that reaches neither a coordinator nor half of its group's grantors saves nothing after 10 s. Before, two members alone went on. Those seconds are marked as unobserved.
-- `replace-group` is refused unless more than half of the grantors are up. In a city of three or four stations the operator first starts an empty one in a lost one's name.
+- `replace-group` is refused unless more than half of the grantors are up. In a city of three or four stations the operator must restart a lost one in its place, or give their word.
 - The leader confirms its term once a second. A lease rides on a reply that was sent anyway. Without coordinators, each group's leader asks its grantors every 7 s.
 
 With a very small `--neighbourhood` a group had only two grantors, and the simulation soon lost both. There are now at least five. A station is sent their addresses, and no longer their groups' rows, which it never used.
+
+## The grantors are a quorum
+
+Half of the grantors give a lease and more than half refuse, so some station is in both sets. But both sides counted names, in their own views. The first patch asked for the operator's word
+while a grantor that was started elsewhere had yet to vote in its own groups, which has nothing to do with the leader that counts it. Four ways in were left:
+
+| beyond a cut run | and on this side | simulated seeds that failed, of 12 | wrong answers on real processes |
+|---|---|---|---|
+| two members and most grantors | three of those grantors are started elsewhere | 12 | 424 |
+| the same | they are forgotten | 6 | 331 |
+| two members and half of the grantors | more grantors join | 5 | not tried |
+| two or three members | they are started elsewhere, empty | 9 | 1,184 |
+
+The third was not known before, and needs no mistake at all. In the fourth, `replace-group` is not even run: two empty members and a third that is behind are a majority of the *same* log.
+After the change, no seed fails and no answer is wrong. The real runs are `review/aimed.py`, with routing rules for the cut.
+
+| option | verdict |
+|---|---|
+| Fix the grantors when a log begins | A city that retires its first stations would lose its leases. It also leaves moved ones. |
+| Never again count a grantor that has changed | The simplest. But after one restart on new ports the flag would be needed for ever, and become a habit. |
+| Have a majority of the old grantors agree to each change, and refuse leaders that lack it | A leader that is merely cut off from the coordinators would then stop saving. |
+| End every lease after an hour or a day without a coordinator | Needs no flag. But a city would stop in a long outage of its centre, and a lost group would be down for that long. |
+| **A grant names its place, and a change counts once every member has it on disk** | Chosen. Only a member can lead, so only members need to know. Until then the changed grantor is taken to grant. |
+
+A place, and not an incarnation, names a grantor because a station that restarts without coordinators has no new incarnation. Two processes cannot share a place.
+
+For the fourth row we first meant to give the log up when the second empty member joins. But an operator who replaces machines one by one can be a second ahead of the heartbeats, and would lose a sound log.
+So the second member only waits. If the cut heals, nothing is lost at all.
+
+Reading the argument again closed five smaller gaps:
+
+- A grantor's refusal counted while it was only in memory, and a restart within 2 s would undo it. Heartbeats now say how far the view is on disk, while a row waits for that.
+- A grantor that was starting granted by its saved view, which may be an old copy, before the leader's had reached it. The simulation found this one, in 9 of 100 seeds with a false `--earlier-stopped`.
+- A group whose grantors had all been forgotten had both a lease and a majority against it.
+- A lost log got its successor at once if one member had moved, although that one and a former member could be a majority.
+- A coordinator that is started elsewhere and then forced to resume may leave two others leading beyond the cut.
+
+Replacing a silent member needs no such care. It is a change of Raft's own membership, which the log's majority commits, so there is still one log. A successor needs the word of all members but one, none of which may have moved.
+So without an operator no cut gives two logs.
+
+## What cannot be closed
+
+Take a city of four, two of whose stations keep a log. In one world they and everything else are cut apart. In a second, all but those two have died. In a third, only those two have.
+The two cannot tell the first world from the second, in which they must go on, since readings are saved without coordinators for as long as that lasts.
+The rest cannot tell the first from the third, in which the log must in the end be replaced. So in the first world both happen, unless somebody who can see the machines says which world it is.
+
+That is `--earlier-stopped`. It used to be about other stations' earlier processes, and a majority had to be made up with empty stations as well, which was the dangerous step. Now it is about the lost members alone, and needs no majority.
+It is recorded only if it was needed, and the grantors that are up still refuse first. So a false word does harm only if half of the grantors are really beyond the cut.
+On real processes it gave no wrong answer when two of nine stations were cut off and two more were dead, and 452 when two of four were cut off.
 
 ## Checks
 

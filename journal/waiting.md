@@ -32,6 +32,27 @@ The same benchmark at larger sizes (`-bench City/steady -benchtime 10x`), in clu
 | `-city.queries 50000 -city.age 10` | 8 | 1.51 | 203 ms |
 | `-city.rate 10000000 -city.age 25` | 4 | 0.36 | 81 ms |
 
+## Once for each query
+
+Instalments made a merger's work grow just when cores were short. Under an [overload](admission.md) frames trickle in for a second or more, a second was built every 120 ms,
+and each large query made a pane and merged it every time.
+
+So the first option now applies while it is safe: for 1.8 s after the seal, and only while a group that is not silent owes something. In that time a second is built just for the queries
+that have all their frames, and keeps its data for the others. After that it is built for all, and the rest comes in instalments, so a group that stays away ties up no frames.
+A query whose patience could end within that time is still told what it is missing.
+
+| `-bench City -city.age 20 -city.workers 6`, core-s a second, single runs on a busy machine | instalments | once |
+|---|---|---|
+| no late frames | 0.205 | 0.182 |
+| 20 groups late | 0.251 | 0.201 |
+| 200 groups late | 0.280 | 0.186 |
+| `trickle`: 20 bursts, 40 ms apart | 1.202 | 0.313 |
+
+What still grows is the pyramid, whose tiles are merged again for each set of queries that becomes complete. The price is that a large query's whole pane is made after its last frame, unless it was precomputed.
+Three kinds of wait became one: 10 ms of quiet, or 120 ms after the first frame.
+
+We also considered doubling the wait after each instalment. That bounds their number, but a query that needs one slightly late station would then wait for another that it does not need.
+
 ## Whose clock
 
 `incomplete` is due at a time, and the merger's wall clock may be an hour off. A frame proves that its second and the grace have passed, by two

@@ -1,31 +1,55 @@
 #!/usr/bin/env bash
-# Runs the entrants of docs/peers.md one after another, each as tuned, and prints a line of JSON for each.
+# Runs Gridline, and then Kafka with Flink on the same readings and queries, and prints a line of JSON for each.
 #
-#   peers/compare.sh [ENTRANT ...]      by default all of them, which takes ten minutes and a quiet machine
+#   peers/compare.sh                  three pairs of each kind: about 25 minutes on a quiet machine with 32 cores
+#   peers/compare.sh steady kill      one pair for each word; in "kill" two processes die, one after the other
+#   peers/compare.sh install          only fetches and builds
 #
-# Flink needs JAVA_HOME set to Java 25.
-# SEED (default 1) picks the city, the traffic and the queries. LENGTH (70) is a run's seconds; the snapped ones get 30 fewer.
+# JAVA_HOME must name Java 25. STATIONS (400), QUERIES (5000) and SEED (a new one for each pair) change the load,
+# and RIVAL holds further flags for the referee.
 set -euo pipefail
 cd "$(dirname "$0")"
-exact=(--seed "${SEED:-1}" --seconds "${LENGTH:-70}")
-snapped=(--seed "${SEED:-1}" --seconds $((${LENGTH:-70} - 30)) --snapped)
+: "${JAVA_HOME:?set it to a JDK of version 25 or later}"
 
-run() {
-	case $1 in
-	gridline) ./gridline.sh "${exact[@]}" ;;
-	gridline-no-churn) ./gridline.sh "${exact[@]}" --churn 0 ;;
-	flink-counts) PARALLELISM=3 ./flink.sh counts "${exact[@]}" --warm-up 20 --cell-m 25 --levels 2,3,4,5,6 ;;
-	flink-kll) PARALLELISM=16 ./flink.sh kll "${exact[@]}" --warm-up 20 --cell-m 50 --levels 1,2,3,4 ;;
-	clickhouse) THREADS=12 ./clickhouse.sh "${exact[@]}" --warm-up 20 --cell-m 50 --levels 3,4,5,6 ;;
-	flink-counts-snapped) PARALLELISM=3 ./flink.sh counts "${snapped[@]}" --warm-up 20 --levels 1,2,3,4,5 ;;
-	flink-kll-snapped) PARALLELISM=16 ./flink.sh kll "${snapped[@]}" --warm-up 20 --levels 1,2,3,4 ;;
-	clickhouse-snapped) THREADS=12 ./clickhouse.sh "${snapped[@]}" --warm-up 20 --levels 2,3,4,5 ;;
-	*) echo "no entrant $1" >&2 && return 1 ;;
-	esac
+go -C .. build -o peers/.cache/ ./cmd/...
+go build -o .cache/referee ./referee
+if [[ ! -e .cache/built || -n $(find flink -newer .cache/built -type f) ]]; then
+	rm -rf .cache/flink
+	mvn -q -B -f flink/pom.xml compile dependency:copy-dependencies >&2
+	mvn -q -B -f ../deploy/kafka/pom.xml dependency:copy-dependencies -DoutputDirectory="$PWD/.cache/kafka" >&2
+	touch .cache/built
+fi
+
+# Shortens a report to the figures that both systems have. The windows of the 20 s from each kill on are charged to it.
+summary() {
+	python3 -c '
+import json, sys
+system, kind, *kills = sys.argv[1:]
+r = json.loads(sys.stdin.readlines()[-1])
+out = {"system": system, "kind": kind, **{k: r["profile"][k] for k in ("seed", "stations", "queries")}}
+out |= {k: {p: r[k][p] for p in ("p50", "p99", "max")} for k in ("latency_ms", "ack_ms")}
+for name, second in (kill.removeprefix("--kill=").split("=") for kill in kills):
+    waits = r["by_second"]["latency_max_ms"][int(second) - 1 :][:20]
+    out.setdefault("slowest_ms", {})[name] = None if None in waits else max(waits)
+out["memory_mb"] = {role: round(mb) for role, mb in r["memory_mb"].items()}
+figures = "cores compiler_cores unsaved_fraction complete_fraction checked wrong worst_error_over_bound miscounted worst_miscount repeated void"
+print(json.dumps(out | {k: r[k] for k in figures.split() if k in r}, separators=(",", ":")))' "$@"
 }
 
-(($#)) || set -- gridline gridline-no-churn flink-counts flink-kll clickhouse flink-counts-snapped flink-kll-snapped clickhouse-snapped
-for entrant; do
-	report=$(run "$entrant")
-	echo "{\"entrant\":\"$entrant\",${report#\{}"
+(($#)) || set -- steady kill steady kill steady kill
+for kind; do
+	case $kind in
+	install) continue ;;
+	steady) ours=() theirs=() ;;
+	kill) ours=(--kill=merger=30 --kill=station=55) theirs=(--kill=taskmanager-1=30 --kill=broker-1=55) ;;
+	*) echo "want steady, kill or install" >&2 && exit 2 ;;
+	esac
+	load=(--stations "${STATIONS:-400}" --queries "${QUERIES:-5000}" --seed "${SEED:-$((1 + SRANDOM % 1000000000))}" --seconds 80)
+	# A void run fails, but its report counts too.
+	.cache/gridline-lab bench --profile city "${load[@]}" --churn 0 --no-history --json "${ours[@]}" >.cache/gridline.json || true
+	summary gridline "$kind" "${ours[@]}" <.cache/gridline.json
+	origin=$(grep -o '"start_ms":[0-9]*' .cache/gridline.json | cut -d: -f2)
+	# shellcheck disable=SC2086 # RIVAL is a list of words
+	.cache/referee "${load[@]}" --origin-ms "$origin" "${theirs[@]}" ${RIVAL:-} >.cache/rival.json
+	summary kafka-flink "$kind" "${theirs[@]}" <.cache/rival.json
 done

@@ -93,14 +93,16 @@ class Local:
         for name in names:
             self.nodes[name]["pid"] = self.spawn([*self.nodes[name]["argv"], *flags], name, self.nodes[name].get("user")).pid
 
-    def duplicate(self, name):
-        """Starts a second process under a node's name, with an empty folder and other ports. Returns the name that it has here."""
+    def duplicate(self, name, new_id=None):
+        """Starts a second process under a node's name, or a new id, with an empty folder and other ports. Returns the name that it has here."""
         argv, twin = list(self.nodes[name]["argv"]), name + "-twin"
         with socket.create_server(("127.0.0.1", 0)) as probe:
             address = f"127.0.0.1:{probe.getsockname()[1]}"
         for flag, value in (("--dir", tempfile.mkdtemp(dir=self.folder)), ("--http", address), ("--listen", "127.0.0.1:0"), ("--mqtt", "127.0.0.1:0")):
             if flag in argv:
                 argv[argv.index(flag) + 1] = value
+        if new_id:
+            argv[argv.index("--id") + 1] = new_id
         scheme = self.nodes[name]["http"].partition(":")[0]
         self.nodes[twin] = {"role": "twin", "argv": argv, "http": f"{scheme}://{address}"}
         self.restart([twin])

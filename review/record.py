@@ -86,7 +86,8 @@ class Recorder:
             worker.join()
         random = Random(f"finish {self.seed}")
         if in_doubt:
-            self.ask_for_all(random, self.began, in_doubt[0])
+            if self.began < in_doubt[0]:
+                self.ask_for_all(random, self.began, in_doubt[0])
             self.ask_for_all(random, in_doubt[1], now_ms() - 2000)
         else:
             self.put(random, "everything", self.census(window=3600) | {"patience_s": 20})
@@ -187,6 +188,7 @@ def main():
     parser.add_argument("--seed", type=int, required=True, help="the seed that the city file was made with")
     parser.add_argument("--seconds", type=int, default=120)
     parser.add_argument("--rate", type=int, default=1000, help="ordinary readings a second; surges and resends come on top")
+    parser.add_argument("--in-doubt", type=int, nargs=2, metavar=("FROM", "TO"), help="the seconds of the run that replace-group may give up")
     parser.add_argument("--out", required=True)
     options = parser.parse_args()
     cluster = Cluster(options.api.split(","), [], options.token)
@@ -194,7 +196,7 @@ def main():
     recorder = Recorder(cluster, Record(options.out), options.seed, options.rate)
     recorder.start()
     time.sleep(options.seconds)
-    recorder.finish()
+    recorder.finish(options.in_doubt and [recorder.began + 1000 * second for second in options.in_doubt])
 
 
 if __name__ == "__main__":

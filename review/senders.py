@@ -27,6 +27,7 @@ class Senders:
         self.lock = threading.Lock()
         self.resends = []  # a heap of (when, reading)
         self.unsettled = set()
+        self.under_way = set()  # deliveries, which may yet leave readings unsettled
         self.fleet = [(next(self.vehicles), town.route(self.random)) for _ in range(300)]
         self.past = deque(maxlen=600)  # batches, of about the last 50 s
 
@@ -87,7 +88,10 @@ class Senders:
         stations = self.cluster.stations
         station = self.random.choices(stations, [1 / (rank + 2) for rank in range(len(stations))])[0]
         way = self.random.choice(self.ways)
-        self.pool.submit(self.record.guard(self.deliver), way, station, readings, timeout)
+        delivery = self.pool.submit(self.record.guard(self.deliver), way, station, readings, timeout)
+        if not all(isinstance(reading, Altered) for reading in readings):
+            self.under_way.add(delivery)
+            delivery.add_done_callback(self.under_way.discard)
 
     def deliver(self, way, station, readings, timeout):
         sent = now_ms()
@@ -124,4 +128,4 @@ class Senders:
 
     def in_doubt(self):
         with self.lock:
-            return any(now_ms() - reading[1] < RESEND_FOR_MS for reading in self.unsettled)
+            return bool(self.under_way) or any(now_ms() - reading[1] < RESEND_FOR_MS for reading in self.unsettled)

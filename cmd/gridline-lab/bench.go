@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -134,6 +135,7 @@ type benchRunCommand struct {
 	Gateways       int               `group:"Changing the cluster" default:"2" help:"Number of gateways."`
 	Plan           string            `group:"Changing the cluster" enum:",off,fractions,full" default:"" help:"What the planner may do for a hot station: off, fractions or full."`
 	RollingRestart bool              `group:"Changing the cluster" help:"Stop and start every node in turn during the run."`
+	Kill           map[view.Role]int `group:"Changing the cluster" placeholder:"ROLE=SECOND" help:"Kill one node of a role so far into the run, and start it again 10 s later. Of the stations it is the busiest."`
 	SlowStations   string            `group:"Changing the cluster" enum:",frozen,disk,both" default:"" help:"Every 3 s, draw 2% of the stations, never two in a group. Each is frozen for 300 ms (frozen), has its disk stalled for 1 s (disk), or gets either (both)."`
 	NodeCores      int               `group:"Changing the cluster" placeholder:"N" help:"Keep all nodes to N cores, and the senders to the others. With overload the default is 6."`
 	StationCores   []float64         `group:"Changing the cluster" placeholder:"CORES" help:"Limit each station's CPU by a control group, which needs root. Several limits are assigned to the stations in turn."`
@@ -158,6 +160,11 @@ func (c *benchRunCommand) Run(ctx context.Context) error {
 		return err
 	}
 	profile.NodeCores = cmp.Or(c.NodeCores, profile.NodeCores)
+	for role := range c.Kill {
+		if !slices.Contains([]view.Role{view.Station, view.Merger, view.Gateway, view.Coordinator}, role) {
+			return errors.New("--kill: want station, merger, gateway or coordinator")
+		}
+	}
 	cleanUp, err := c.findNodeBinary(ctx)
 	if err != nil {
 		return err
@@ -175,7 +182,7 @@ func (c *benchRunCommand) Run(ctx context.Context) error {
 	}
 	report, err := bench.Run(ctx, bench.Options{
 		Profile: profile, Keep: c.Keep, CPUProfiles: c.CPUProfiles, Progress: c.progress(),
-		StationLimits: bench.StationLimits{Cores: c.StationCores, Mbit: c.StationMbit}, RollingRestart: c.RollingRestart,
+		StationLimits: bench.StationLimits{Cores: c.StationCores, Mbit: c.StationMbit}, RollingRestart: c.RollingRestart, Kill: c.Kill,
 		Attack: bench.Attack{Name: c.Attack, Queries: c.AttackQueries}, SlowStations: bench.Slowness(c.SlowStations), Backlogs: c.Backlogs,
 		Cluster: cluster.Config{
 			City: place, Dir: c.Dir, Mergers: c.Mergers, Gateways: c.Gateways, Binary: c.NodeBinary, Args: c.nodeArgs,

@@ -92,7 +92,7 @@ type replaceGroupCommand struct {
 	Station int  `arg:"" help:"The id of the station whose log is lost."`
 	Yes     bool `help:"Really do it. This cannot be undone."`
 
-	EarlierStopped bool `help:"You have made sure that no station which was started elsewhere still runs in its former place. If one does, answers can be wrong."`
+	EarlierStopped bool `help:"Go on although too few stations are up to stop the old log. You have made sure that its lost members have stopped for good. If two are only cut off, answers will lack readings that they acknowledge, and will not say so."`
 	jsonFlag
 	flags.Cluster
 }
@@ -132,7 +132,8 @@ type resumeCoordinatorsCommand struct {
 func (*resumeCoordinatorsCommand) Help() string {
 	return "Two coordinators resume by themselves when they can show that they have every acknowledged change. Use this when " +
 		`"gridline status" says that they cannot, and the third will never come back. Changes that only it had are lost: ` +
-		"the newest queries and alert rules may be missing, and tokens that were lately revoked may work again."
+		"the newest queries and alert rules may be missing, and tokens that were lately revoked may work again. " +
+		"If you have started a coordinator in a new place, first make sure that its earlier process has stopped: it could go on leading with the third."
 }
 
 func (c *resumeCoordinatorsCommand) Run(ctx context.Context, apiClient *client.Client) error {

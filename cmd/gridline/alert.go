@@ -123,13 +123,5 @@ type alertRemoveCommand struct {
 }
 
 func (c *alertRemoveCommand) Run(ctx context.Context, apiClient *client.Client) error {
-	for _, id := range c.IDs {
-		if err := apiClient.DeleteRule(ctx, id); err != nil {
-			return err
-		}
-		if err := c.say(map[string]string{"deleted": id}, "Deleted %s.", id); err != nil {
-			return err
-		}
-	}
-	return nil
+	return c.deleteEach(ctx, c.IDs, apiClient.DeleteRule)
 }

@@ -120,19 +120,13 @@ func TestTwoCoordinatorsResumeBesideOneWhoseDiskHangs(t *testing.T) {
 	awaitQueries(t, tc, "after", "before")
 }
 
-// These are the two ways that the runbook gives for a stopped log while no coordinator leads.
+// This is the runbook's way on for a stopped log while no coordinator leads.
 func TestAnEmptyStationRestartsAStoppedLogOnceItHasAView(t *testing.T) {
 	long.Waits(t, "stations start from their saved views")
 	t.Parallel()
 	for name, giveView := range map[string]func(d *diskLossTest, empty string){
 		"from coordinators": func(d *diskLossTest, _ string) { restartEach(d.t, d.Cluster, coordinatorNames...) },
-		"from a peer's folder": func(d *diskLossTest, empty string) {
-			saved, err := os.ReadFile(filepath.Join(d.Node(d.members[0]).DataDir, node.Folder, "view"))
-			check(d.t, err)
-			folder := filepath.Join(d.Node(empty).DataDir, node.Folder)
-			check(d.t, os.MkdirAll(folder, 0o700))
-			check(d.t, os.WriteFile(filepath.Join(folder, "view"), saved, 0o600))
-		},
+		"from its peers":    func(*diskLossTest, string) {},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

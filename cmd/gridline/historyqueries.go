@@ -23,6 +23,7 @@ func matchingQueries(ctx context.Context, c *client.Client, patterns []string, w
 			return nil, err
 		}
 		id := regexp.MustCompile("^" + strings.ReplaceAll(regexp.QuoteMeta(pattern), `\*`, ".*") + "$")
+		// A registered query has History set only if it keeps none.
 		found := slices.DeleteFunc(list.Queries, func(q api.Registered) bool { return q.History != nil || !id.MatchString(q.ID) })
 		if len(found) == 0 && words != "" {
 			return nil, fmt.Errorf("--search %q finds no query that keeps history", words)

@@ -19,12 +19,12 @@ import (
 	"github.com/gridline/gridline/internal/history/store"
 	"github.com/gridline/gridline/internal/lab/harness"
 	"github.com/gridline/gridline/internal/load/traffic"
-	"github.com/gridline/gridline/internal/merger/parallel"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/quantile/pane"
+	"github.com/gridline/gridline/internal/quantile/parallel"
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
@@ -43,7 +43,8 @@ func must[T any](v T, err error) T {
 // The panes spend a share of each bound.
 func sampleBins(streets int, share float64) (bins []history.Bin, bounds []float64) {
 	c, workers := must(city.New(traffic.NewCity(400, 1))), runtime.GOMAXPROCS(0)
-	model, set := traffic.New(c, 2_000_000, 1), pane.NewSet(&c.Grid, workers)
+	model, builder := traffic.New(c, 2_000_000, 1), pane.NewBuilder(&c.Grid, workers)
+	var queries []*pane.Query
 	model.Attributes = streets > 0
 	for n := range 5000 + streets {
 		drawn := model.Query(n%5000, traffic.Mix{})
@@ -53,7 +54,7 @@ func sampleBins(streets int, share float64) (bins []history.Bin, bounds []float6
 		q := must(httpapi.Compile(drawn.ID, drawn.Request(), c))
 		bins, bounds = append(bins, history.Bin{Query: q.ID, Generation: uint64(n + 1), Seconds: sampleS, Observed: 1}), append(bounds, q.Epsilon)
 		q.Key, q.Epsilon = uint64(n), share*q.Epsilon
-		set.Add(pane.Compile(&c.Grid, &q, nil))
+		queries = append(queries, pane.Compile(&c.Grid, &q, nil))
 	}
 	sums := make([][]sketch.Pane, len(bins))
 	for first := 0; first < sampleS; first += workers {
@@ -62,8 +63,8 @@ func sampleBins(streets int, share float64) (bins []history.Bin, bounds []float6
 			seconds[i] = sharesOf(&c.Grid, model.Readings(nil, reading.Second(1_800_000_000+first+i), 0))
 		})
 		for _, shares := range seconds {
-			for _, r := range set.Panes(shares) {
-				sums[r.Query.Key] = append(sums[r.Query.Key], r.Pane)
+			for i, p := range builder.Panes(queries, shares) {
+				sums[i] = append(sums[i], p)
 			}
 		}
 		parallel.For(workers, len(sums), func(i int) { sums[i] = []sketch.Pane{sketch.Merge(0, sums[i]...)} })

@@ -36,7 +36,7 @@ func (c *mergerCommand) Run(ctx context.Context) error {
 		debug.SetGCPercent(merger.GCPercent)
 	}
 	limit := p.LimitMemory(c.MemoryMB)
-	process.PreferHugePages(min(3*c.HistoryMB<<20, limit/2))
+	process.PreferHugePages(min(limit/2, 16<<30))
 	m := merger.New(p, merger.Config{
 		Name:         c.Name,
 		Run:          rand.Uint64(),
@@ -46,8 +46,9 @@ func (c *mergerCommand) Run(ctx context.Context) error {
 		Metrics:      p.Metrics,
 		Store:        history,
 		MemoryLimit:  limit,
-		Cores:        min(p.Cores(), float64(cmp.Or(c.Workers, merger.MaxWorkers))),
+		Cores:        min(process.Cores(), float64(cmp.Or(c.Workers, merger.MaxWorkers))),
 		Clock:        process.Stopwatch,
+		ThreadClock:  process.ThreadTime,
 		Lull:         process.EarlyCollector(),
 		Wall:         func() int64 { return time.Now().UnixMilli() },
 	})

@@ -2,6 +2,7 @@ package main
 
 import (
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -15,6 +16,18 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 )
+
+func TestThePlanPrintsHowLongEachFormWouldTakeToCrossTheLink(t *testing.T) {
+	var out strings.Builder
+	printLink(&out, api.Link{WidthMbit: 12, Mbit: 5.3, Readings: 6_000_000, Options: []api.LinkOption{
+		{Form: "compact", Mbit: 48}, {Form: "panes", ErrorBudget: 0.5, Mbit: 5.4, Chosen: true},
+	}})
+	for _, want := range []string{"has 12 Mbit/s, of which frames take 5.3", "For 6000000 readings", "compact\t0%\t48.0\t4000 ms\t\n", "panes\t50%\t5.4\t450 ms\tchosen\n"} {
+		if !strings.Contains(out.String(), want) {
+			t.Errorf("%q is not in:\n%s", want, &out)
+		}
+	}
+}
 
 // hotCell is a source of readings in one cell, all of them received by the first station.
 func hotCell(cell grid.Box, rate *atomic.Int32) load.Source {

@@ -281,11 +281,15 @@ type queryRemoveCommand struct {
 }
 
 func (c *queryRemoveCommand) Run(ctx context.Context, apiClient *client.Client) error {
-	for _, id := range c.IDs {
-		if err := apiClient.DeleteQuery(ctx, id); err != nil {
+	return c.deleteEach(ctx, c.IDs, apiClient.DeleteQuery)
+}
+
+func (f jsonFlag) deleteEach(ctx context.Context, ids []string, remove func(context.Context, string) error) error {
+	for _, id := range ids {
+		if err := remove(ctx, id); err != nil {
 			return err
 		}
-		if err := c.say(map[string]string{"deleted": id}, "Deleted %s.", id); err != nil {
+		if err := f.say(map[string]string{"deleted": id}, "Deleted %s.", id); err != nil {
 			return err
 		}
 	}

@@ -82,10 +82,7 @@ func BenchmarkRows(b *testing.B) {
 func BenchmarkSubCells(b *testing.B) {
 	for _, split := range []int32{1, 2, 4} {
 		g, seconds, queries := load(b, split)
-		set := pane.NewSet(g, 1)
-		for _, q := range queries {
-			set.Add(q)
-		}
-		run(b, fmt.Sprintf("%dx%d", split, split), seconds, func(shares []frame.Share) { set.Panes(shares) })
+		builder := pane.NewBuilder(g, 1)
+		run(b, fmt.Sprintf("%dx%d", split, split), seconds, func(shares []frame.Share) { builder.Panes(queries, shares) })
 	}
 }

@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 """Draws p99 against the link's width: plot.py < ROWS > plot.svg
 
-ROWS is what sweep.sh prints."""
+ROWS is what sweep.sh prints. Each run is a dot, and the lines join the medians."""
 import csv
 import math
+import statistics
 import sys
 
 LEFT, RIGHT, TOP, BOTTOM = 70, 520, 70, 300
@@ -38,7 +39,8 @@ for mbit in widths:
 text((LEFT + RIGHT) / 2, BOTTOM + 40, "width of the link, Mbit/s")
 for row, (bound, colour) in enumerate(COLOURS.items()):
     points = sorted((x(float(run["mbit"])), y(HIGHEST if run["p99_ms"] == "null" else float(run["p99_ms"]))) for run in runs if run["bound"] == bound)
-    print(f'<polyline points="{" ".join(f"{a:.0f},{b:.0f}" for a, b in points)}" fill="none" stroke="{colour}" stroke-width="2"/>')
+    medians = [(x(mbit), statistics.median(b for a, b in points if a == x(mbit))) for mbit in widths]
+    print(f'<polyline points="{" ".join(f"{a:.0f},{b:.0f}" for a, b in medians)}" fill="none" stroke="{colour}" stroke-width="2"/>')
     for a, b in points:
         print(f'<circle cx="{a:.0f}" cy="{b:.0f}" r="3.5" fill="{colour}"/>')
     text(RIGHT + 25, TOP + 20 * row + 4, "exact" if bound == "0" else f"bound {bound}", "start", colour)

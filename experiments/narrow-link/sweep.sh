@@ -6,7 +6,7 @@ for bound in $2; do
 	plan=full
 	[ "$bound" = 0 ] && plan=fractions
 	for mbit in $1; do
-		gridline-lab bench --profile backhaul --stations 40 --rate 600000 --queries 50 --churn 0 --seconds 30 --checks 2000 \
+		gridline-lab bench --profile backhaul --stations 40 --rate 600000 --queries 50 --churn 0 --seconds 60 --checks 2000 \
 			--centre-mbit "$mbit" --epsilon "$bound" --plan $plan --json 2>/dev/null |
 			jq -r --arg bound "$bound" '[$bound, .profile.centre_mbit, .profile.seed, .latency_ms.p50, .latency_ms.p99,
 				(.complete_fraction * 1000 | round / 1000), .wrong, .plan_response.links[-1].mbit] | map(tostring) | join(",")' &

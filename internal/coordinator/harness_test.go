@@ -29,6 +29,8 @@ type simCluster struct {
 	mergerRoom    *wire.MergerRoom // what every merger reports
 	gatewayMemory int              // and every gateway
 
+	coordinatorsMachine string // where the next coordinator is started
+
 	testing.TB
 	*sim.World
 	city   *city.City
@@ -108,7 +110,7 @@ func (w *simCluster) startCoordinator(name string, c *city.City) {
 	h := w.newHost(name)
 	h.Start(func(env node.Env) node.Logic {
 		h.coordinator = New(Config{
-			Self: view.Node{Name: name, Role: view.Coordinator, HTTP: "http://" + name, Run: uint64(h.Starts())}, City: c, ClusterID: "bootstrapped by " + name,
+			Self: view.Node{Name: name, Role: view.Coordinator, HTTP: "http://" + name, Machine: w.coordinatorsMachine, Run: uint64(h.Starts())}, City: c, ClusterID: "bootstrapped by " + name,
 			Log: slog.New(slog.DiscardHandler), Plan: plan.Settings{Mode: plan.Full, ErrorBudget: 0.5}, ReplaceAfter: 30 * time.Second, BootstrapAfter: time.Minute,
 		}, env)
 		return h.coordinator

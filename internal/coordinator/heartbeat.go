@@ -21,7 +21,7 @@ func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 		return
 	}
 	if h.Node != nil {
-		l.registry.RequestJoin(now, *h.Node, h.Replaces)
+		l.registry.RequestJoin(now, h)
 	}
 	m := l.registry.ByName[from]
 	if m == nil {

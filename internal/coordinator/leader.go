@@ -111,8 +111,7 @@ func (l *leader) tick(now node.Now) {
 	if now.Mono-l.nextTick > pausedAfter-nodes.TickInterval {
 		l.mustConfirm = true
 	}
-	own := l.owner.ownHeartbeat(now)
-	l.registry.RequestJoin(now, *own.Node, own.Replaces)
+	l.registry.RequestJoin(now, l.owner.ownHeartbeat(now))
 	l.registry.MarkAlive(now, l.registry.ByName[l.config.Self.Name], now.Wall)
 	l.registry.Tick(now)
 	l.clock.Update(l.registry.ClockSamples(now))
@@ -133,7 +132,7 @@ func (l *leader) startCommit(now node.Now) (wake time.Duration) {
 	if l.planner.Due() > now.Mono {
 		wake = min(wake, l.planner.Due())
 	}
-	serving := len(l.queue.waiting) > 0 && l.clockKnown(now)
+	serving := len(l.queue.waiting) > 0 && l.clockKnown(now) && l.revisionsKnown(now)
 	joining := waiting && now.Mono >= admitAt
 	if !serving && !joining && !l.decisionsDue && !l.mustSkip() && !l.mustConfirm && !l.groups.Due() && l.planner.Due() > now.Mono {
 		return wake
@@ -150,7 +149,7 @@ func (l *leader) startCommit(now node.Now) (wake time.Duration) {
 		l.groups.RestoreRecalled(now, b)
 	}
 	if joining {
-		l.registry.Admit(now, b)
+		l.registry.Admit(now, b, l.groups.AdmitEmpty)
 		l.groups.NoteRelocations(b)
 	}
 	if l.decisionsDue {
@@ -170,6 +169,13 @@ func (l *leader) startCommit(now node.Now) (wake time.Duration) {
 
 func (l *leader) clockKnown(now node.Now) bool {
 	return l.clock.Known(now, l.registry.ClockSamples(now), l.registry.Started)
+}
+
+// revisionsKnown reports whether a gateway has said what revision it has, or has had time to. If the store has lost a whole term, a query
+// that was made before then could get a lower key than a lost one, and a subscriber's offset would seem to cover it.
+func (l *leader) revisionsKnown(now node.Now) bool {
+	reported := func(m *nodes.Member) bool { return m.Role == view.Gateway && m.Alive(now) }
+	return now.Mono-l.registry.Started >= 2*nodes.TickInterval || slices.ContainsFunc(l.registry.Central, reported)
 }
 
 // decide adds the leader's periodic decisions to b.

@@ -56,7 +56,8 @@ func TestTheClusterIsBootstrappedWithoutAStationThatIsLate(t *testing.T) {
 	}
 }
 
-func TestAnInterruptedBootstrapIsRepeated(t *testing.T) {
+// interruptBootstrap returns a cluster whose store has only some of the rows that its bootstrap wrote.
+func interruptBootstrap(t *testing.T) *simCluster {
 	w := newSimCluster(t, 9)
 	w.startAll()
 	for len(w.view().Nodes) < 15 {
@@ -64,9 +65,28 @@ func TestAnInterruptedBootstrapIsRepeated(t *testing.T) {
 	}
 	w.term.Tear(11)
 	w.Run(3 * time.Second)
+	return w
+}
+
+func TestAnInterruptedBootstrapIsRepeated(t *testing.T) {
+	w := interruptBootstrap(t)
 	w.elect("coordinator-1")
 	w.expectViewsInSync()
 	if v := w.view(); v.Cluster.ID != "bootstrapped by coordinator-1" || len(v.Layouts) != 1 || v.Groups[0].First != v.Cluster.First {
+		t.Fatalf("%+v", v)
+	}
+}
+
+func TestAStationMayJoinAfterAnInterruptedBootstrap(t *testing.T) {
+	w := interruptBootstrap(t)
+	w.kill("coordinator-0")
+	w.kill("station-0")
+	w.elect("coordinator-1")
+	w.startStation(9)
+	w.Run(3 * time.Second)
+	w.startStation(0)
+	w.Run(3 * time.Second)
+	if v := w.view(); v.City == nil || v.Nodes["station-9"].Role != view.Station {
 		t.Fatalf("%+v", v)
 	}
 }

@@ -64,7 +64,7 @@ func TestALogIsStoppedWhenOnlyAMemberThatIsLeavingWaits(t *testing.T) {
 func TestAStationThatHasMovedCannotPromiseForItsEarlierProcess(t *testing.T) {
 	w := bootstrappedCluster(t, 3)
 	w.kill("station-1")
-	w.start(view.Node{Name: "station-1", Role: view.Station, Station: 1, Machine: "another"}, "")
+	w.start(view.Node{Name: "station-1", Role: view.Station, Station: 1, Machine: "another"}, w.view().Cluster.ID)
 	w.stall(0)
 	w.Run(time.Minute)
 	if g := w.view().Groups[1]; g.Epoch != 0 || g.Stopping {
@@ -81,6 +81,39 @@ func TestAStoreThatHasForgottenASuccessorGivesItTheSameFirstSecond(t *testing.T)
 	w.stall(end)
 	w.Run(8 * time.Second)
 	if g := w.view().Groups[1]; g.Epoch == 0 || g.First != end {
+		t.Fatalf("%+v", g)
+	}
+}
+
+func TestOneWrongClockDoesNotPutASuccessorInTheFuture(t *testing.T) {
+	w := bootstrappedCluster(t, 3)
+	w.kill("station-0")
+	w.kill("station-2")
+	w.Run(5 * time.Second)
+	alone := w.hosts["station-1"]
+	alone.Skew = time.Hour
+	alone.role.editLoad = func(load *wire.GroupLoad) { *load = wire.GroupLoad{Group: load.Group, Stopped: true} }
+	w.Run(8 * time.Second)
+	if g := w.view().Groups[1]; !g.Stopping && g.Epoch == 0 || g.First > w.Second()+10 {
+		t.Fatalf("at second %d: %+v", w.Second(), g)
+	}
+}
+
+func TestADeadLeadersLastReportDoesNotShowThatAMemberHasLeft(t *testing.T) {
+	w := bootstrappedCluster(t, 4)
+	members := w.view().Groups[1].Members
+	leader, leaving := members[0], members[2]
+	spare := 0 + 1 + 2 + 3 - members[0] - members[1] - members[2]
+	w.hosts[leader.Name()].role.editLoad = func(load *wire.GroupLoad) { load.Involved = []city.StationID{leader, members[1], spare} }
+	w.Run(2 * time.Second)
+	w.kill(leader.Name())
+	for _, s := range w.city.Stations {
+		w.hosts[s.ID.Name()].role.stuck = true
+	}
+	w.Run(1200 * time.Millisecond)
+	w.expect(nil, control.Request{Drain: new(leaving.Name())})
+	w.Run(5 * time.Second)
+	if g := w.view().Groups[1]; slices.Contains(g.Members, leaving) || !slices.Contains(g.Leaving, leaving) {
 		t.Fatalf("%+v", g)
 	}
 }

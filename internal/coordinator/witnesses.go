@@ -11,8 +11,9 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// Witnesses implements etcd.Witnesses with the stations of the city file. That list never changes, so any two majorities share
-// a station. A coordinator can reach a station once that has connected to it, which each does while it looks for the leader.
+// Witnesses implements etcd.Witnesses with the stations of the city file. A majority of them record which coordinators
+// have every acknowledged write. That list of stations never changes, so any two majorities share one.
+// A coordinator can reach a station once that has connected to it, which each does while it looks for the leader.
 type Witnesses struct {
 	process  *process.Process
 	stations map[string]bool

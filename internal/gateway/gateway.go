@@ -36,6 +36,8 @@ const tick = 200 * time.Millisecond
 type Gateway struct {
 	// Memory is the bytes that queries and their answers may take, or 0 for no limit. The coordinators refuse queries beyond it.
 	Memory int
+	// FaultIn, if set, is given the memory of new rings in the background. Otherwise other answers would wait for their first.
+	FaultIn func([]byte)
 
 	env   node.Env
 	view  *view.View
@@ -99,6 +101,7 @@ func (g *Gateway) ApplyView(now node.Now, v *view.View, u *view.Update) {
 			g.dropRing(g.byID[id])
 		}
 	}
+	var fresh [][]byte
 	for _, id := range slices.Sorted(maps.Keys(u.Queries.Put)) {
 		q := u.Queries.Put[id]
 		if old := g.byID[id]; old != nil && old.Key != q.Key {
@@ -106,7 +109,15 @@ func (g *Gateway) ApplyView(now node.Now, v *view.View, u *view.Update) {
 		}
 		if g.byID[id] == nil {
 			g.addRing(now, q)
+			fresh = append(fresh, g.byID[id].entries)
 		}
+	}
+	if g.FaultIn != nil && len(fresh) > 0 {
+		g.env.Background(func() {
+			for _, entries := range fresh {
+				g.FaultIn(entries)
+			}
+		}, func(node.Now) {})
 	}
 }
 

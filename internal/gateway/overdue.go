@@ -69,6 +69,7 @@ type overdueCheck struct {
 	mono        time.Duration
 	millis      int64
 	replayUntil reading.Second // windows that end by then may still be replayed
+	lostBefore  reading.Second // no merger has kept an earlier window, or no station its readings
 	gapAfter    int64
 	pair        bool // only two mergers answer each query
 }
@@ -79,6 +80,7 @@ func (g *Gateway) settleOverdue(now node.Now) {
 		return
 	}
 	check := overdueCheck{mono: now.Mono, millis: g.clock.Millis(now), gapAfter: gapAfterSilence.Milliseconds(), pair: len(g.view.Layouts) <= 1}
+	check.lostBefore = reading.SecondOf(check.millis) - reading.Second(min(limits.GatewayRetentionSeconds, g.view.City.RetentionS))
 	for _, s := range g.sources {
 		check.replayUntil = max(check.replayUntil, reading.SecondOf(s.replayPendingUntil(now)))
 	}
@@ -94,9 +96,9 @@ func (g *Gateway) settleOverdue(now node.Now) {
 }
 
 // expireLost gives gaps for old windows that a merger has skipped, and whose answers can no longer be replayed. A query's patience
-// may be far longer than the mergers keep answers, and waiting it out would bring none back.
+// may be far longer than answers or readings are kept, and waiting it out would bring none back.
 func (r *windowRing) expireLost(check *overdueCheck) {
-	before := min(r.answered, reading.SecondOf(check.millis)-limits.GatewayRetentionSeconds)
+	before := min(r.answered, check.lostBefore)
 	if r.firstUnsettled >= before {
 		return
 	}

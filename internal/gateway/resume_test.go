@@ -94,6 +94,15 @@ func TestAnswersThatNoMergerKeepsAreAGapHoweverPatientTheQuery(t *testing.T) {
 	h.expect(s, "q gap 1-70, q ok 71-405")
 }
 
+func TestSkippedWindowsBeyondTheRetentionAreAGapHoweverPatientTheQuery(t *testing.T) {
+	h := newHarness(t, 500)
+	h.view.City.RetentionS = 30
+	q := h.patient()
+	s := h.subscribe(Subscription{})
+	h.answer(11, 45, q)
+	h.expect(s, "q gap 1-10, q ok 11-45")
+}
+
 func TestAPatientQueryGetsNoGapWhileTheMergersAreStillWaiting(t *testing.T) {
 	h := newHarness(t, 500)
 	q := h.patient()

@@ -26,6 +26,7 @@ type file struct {
 	path        string
 	from, to    reading.Second
 	first, last uint64 // generations
+	hash        uint64
 }
 
 func (h *History) folderOf(midnight reading.Second) string {
@@ -68,7 +69,7 @@ func (h *History) parse(midnight reading.Second, entries []store.Entry) (files [
 	folder := h.folderOf(midnight)
 	for _, e := range entries {
 		f := file{Entry: e, path: path.Join(folder, e.Name)}
-		if _, err := fmt.Sscanf(e.Name, fileName, &f.from, &f.to, &f.first, &f.last, new(uint64)); err == nil {
+		if _, err := fmt.Sscanf(e.Name, fileName, &f.from, &f.to, &f.first, &f.last, &f.hash); err == nil {
 			f.from, f.to = midnight+f.from, midnight+f.to
 			files = append(files, f)
 		}

@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -40,18 +43,37 @@ func Imported(q *view.Query, counts *api.ImportedBin, seconds int, importedMS in
 	return b, err
 }
 
-// MostFiles returns the greatest number of files that the day of any of some bins has.
-func (h *History) MostFiles(ctx context.Context, bins []Bin) (most int, _ error) {
+// Whoever records or reads a day's bins has to list all its files, and each import makes one. So imports stop at these numbers.
+const MaxFilesOfDay, MaxFilesOfToken = 2000, 500
+
+// LeastFileBytes is what a file is taken to need, however small it is.
+const LeastFileBytes = 4 << 10
+
+// ErrTooManyFiles is the refusal of an import.
+var ErrTooManyFiles = errors.New("one of these days has too many files")
+
+// Import is Write for a token, and returns the bytes that it has stored. The root, whose name is empty, may make any number of files.
+//
+// The hashes in the names of a token's files all begin alike, so every gateway can count those that have not been compacted yet.
+func (h *History) Import(ctx context.Context, bins []Bin, token string) (bytes int, _ error) {
+	w := writer{History: h}
+	if token != "" {
+		w.mark = xxhash.Sum64String(token)>>markShift | 1
+	}
 	listed := map[reading.Second]bool{}
-	for i := range bins {
+	for i := 0; i < len(bins) && token != ""; i++ {
 		if midnight := bins[i].Start() / day * day; !listed[midnight] {
 			listed[midnight] = true
 			entries, err := h.Store.List(ctx, h.folderOf(midnight))
 			if err != nil {
 				return 0, err
 			}
-			most = max(most, len(entries))
+			own := slices.DeleteFunc(h.parse(midnight, entries), func(f file) bool { return f.hash>>markShift != w.mark })
+			if len(entries) >= MaxFilesOfDay || len(own) >= MaxFilesOfToken {
+				return 0, ErrTooManyFiles
+			}
 		}
 	}
-	return most, nil
+	err := w.writeAll(ctx, bins)
+	return w.bytes, err
 }

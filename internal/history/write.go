@@ -23,10 +23,13 @@ const (
 
 // Write adds bins, in any order. It sorts the slice.
 func (h *History) Write(ctx context.Context, bins []Bin) error {
+	return (&writer{History: h}).writeAll(ctx, bins)
+}
+
+func (w *writer) writeAll(ctx context.Context, bins []Bin) error {
 	slices.SortFunc(bins, func(a, b Bin) int {
 		return cmp.Or(cmp.Compare(a.Start()/day, b.Start()/day), compareBins(&a, &b))
 	})
-	w := writer{History: h}
 	for i := range bins {
 		if err := w.add(ctx, &bins[i]); err != nil {
 			return err
@@ -35,10 +38,14 @@ func (h *History) Write(ctx context.Context, bins []Bin) error {
 	return w.finish(ctx)
 }
 
+const markShift = 48
+
 // A writer makes files of bins that come in order of day and key.
 type writer struct {
 	*History
 	replaced string // the names of the files that the bins are from
+	mark     uint64 // unless 0, it takes the place of each hash's bits from markShift up
+	bytes    int    // stored so far
 
 	parquet         *parquet.GenericWriter[Bin]
 	data            bytes.Buffer
@@ -83,6 +90,10 @@ func (w *writer) finish(ctx context.Context) error {
 	}
 	// With the names in the hash, no file can take the name of one that it stems from, and be removed in that one's place.
 	hash := xxhash.Sum64(w.data.Bytes()) ^ xxhash.Sum64String(w.replaced)
+	if w.mark != 0 {
+		hash = w.mark<<markShift | hash%(1<<markShift)
+	}
+	w.bytes += max(w.data.Len(), LeastFileBytes)
 	midnight := f.from / day * day
 	name := fmt.Sprintf(fileName, f.from-midnight, f.to-midnight, f.first, f.last, hash)
 	err := w.Store.Write(ctx, path.Join(w.folderOf(midnight), name), w.data.Bytes())

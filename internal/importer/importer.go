@@ -48,7 +48,8 @@ type Importer struct {
 	oldestMS, endMS int64 // of the bins that the cluster takes
 	fromMS, toMS    int64 // of the bins that the readings are known to cover; 0 if not given
 	ids             []string
-	queries         *pane.Set
+	queries         []*pane.Query
+	builder         *pane.Builder
 	needed          []bool // by cell
 
 	mu      sync.Mutex
@@ -61,18 +62,18 @@ func New(c *city.City, queries []api.Registered) (*Importer, error) {
 	now, binMS := time.Now(), int64(c.HistoryBinS)*1000
 	im := &Importer{
 		city: c, binMS: binMS, oldestMS: now.AddDate(0, 0, -c.HistoryDays).Add(time.Hour).UnixMilli()/binMS*binMS + binMS, endMS: now.Add(-5*time.Second).UnixMilli() / binMS * binMS,
-		queries: pane.NewSet(&c.Grid, runtime.GOMAXPROCS(0)), needed: make([]bool, c.Grid.Cells()),
+		builder: pane.NewBuilder(&c.Grid, runtime.GOMAXPROCS(0)), needed: make([]bool, c.Grid.Cells()),
 		bins: map[int64][]reading.Reading{}, skipped: map[string]int{},
 	}
-	for i, r := range queries {
+	for _, r := range queries {
 		q, err := httpapi.Compile(r.ID, r.Query, c)
 		if err != nil {
 			return nil, fmt.Errorf("query %q: %w", r.ID, err)
 		}
-		q.Key, q.Epsilon, q.Weight = uint64(i), 0, reading.ByTime // the gateway weighs and rounds
+		q.Epsilon, q.Weight = 0, reading.ByTime // the gateway weighs and rounds
 		compiled := pane.Compile(&c.Grid, &q, nil)
 		im.need(compiled.Cover)
-		im.queries.Add(compiled)
+		im.queries = append(im.queries, compiled)
 		im.ids = append(im.ids, r.ID)
 	}
 	return im, nil
@@ -136,10 +137,7 @@ func (im *Importer) Send(ctx context.Context, c *client.Client, progress func(Re
 		if bytes == 0 {
 			request.Queries = make([]api.ImportedQuery, len(im.ids))
 		}
-		panes := make([]sketch.Pane, len(im.ids))
-		for _, r := range im.queries.Panes(im.shares(start)) {
-			panes[r.Query.Key] = r.Pane
-		}
+		panes := im.builder.Panes(im.queries, im.shares(start))
 		for i, id := range im.ids {
 			b := countsOf(start, panes[i])
 			request.Queries[i] = api.ImportedQuery{Query: id, Bins: append(request.Queries[i].Bins, b)}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"os"
 	"strconv"
 	"strings"
 	"sync"
@@ -67,8 +66,7 @@ type Recording struct {
 	Reason     string         // why one of them is unusable
 	First, End reading.Second // the offsets at which rows are sent
 
-	city     *city.City
-	stations map[city.StationID]int
+	city *city.City
 
 	mu      sync.Mutex
 	seconds map[secondKey][]recorded
@@ -87,28 +85,16 @@ type recorded struct {
 
 // ReadRecording reads a CSV or Parquet file, to be replayed in a city. A row
 // without a station goes to the nearest, and one without send_ms is sent at t_ms.
-func ReadRecording(path string, c *city.City) (*Recording, error) {
-	f, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer f.Close()
-	info, err := f.Stat()
-	if err != nil {
-		return nil, err
-	}
-	r, err := readRecording(io.NewSectionReader(f, 0, info.Size()), c)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return r, nil
+func ReadRecording(path string, c *city.City) (r *Recording, err error) {
+	err = withFile(path, func(file *io.SectionReader) error {
+		r, err = readRecording(file, c)
+		return err
+	})
+	return r, err
 }
 
 func readRecording(file *io.SectionReader, c *city.City) (*Recording, error) {
-	r := &Recording{First: math.MaxInt64, End: math.MinInt64, city: c, stations: map[city.StationID]int{}, seconds: map[secondKey][]recorded{}}
-	for i, s := range c.Stations {
-		r.stations[s.ID] = i
-	}
+	r := &Recording{First: math.MaxInt64, End: math.MinInt64, city: c, seconds: map[secondKey][]recorded{}}
 	if err := scanFile(file, r.add); err != nil {
 		return nil, err
 	}
@@ -207,11 +193,10 @@ func (r *row) reading() (sent client.Reading, sendMS int64, problem string) {
 
 func (r *Recording) stationFor(id float64, at grid.Point) (int, error) {
 	if math.IsNaN(id) {
-		box := r.city.Grid.Box
-		cell, _, _ := r.city.Grid.Locate(grid.Point{X: max(box.Min.X, min(at.X, box.Max.X)), Y: max(box.Min.Y, min(at.Y, box.Max.Y))})
-		return r.stations[r.city.Home(cell)], nil
+		cell, _, _ := r.city.Grid.Locate(r.city.Grid.Box.Clamp(at))
+		id = float64(r.city.Home(cell))
 	}
-	station, known := r.stations[city.StationID(id)]
+	station, known := r.city.Index(city.StationID(id))
 	if !known || float64(city.StationID(id)) != id {
 		return 0, fmt.Errorf("station %v is not in the cluster's city", id)
 	}

@@ -29,6 +29,25 @@ type Scanned struct {
 
 // Scan reads a file of the form that ReadRecording takes, with its times as they are. It calls take from several goroutines.
 func Scan(ctx context.Context, path string, take func(Scanned)) error {
+	return withFile(path, func(file *io.SectionReader) error {
+		counted := &countingReader{ReaderAt: file}
+		return scanFile(io.NewSectionReader(counted, 0, file.Size()), func(rows []row) error {
+			s := Scanned{Bad: map[string]int{}, Progress: min(1, float64(counted.bytes.Load())/float64(file.Size()))}
+			for i := range rows {
+				if r, _, problem := rows[i].reading(); problem != "" {
+					s.Bad[problem]++
+				} else {
+					s.Readings = append(s.Readings, r)
+				}
+			}
+			take(s)
+			return ctx.Err()
+		})
+	})
+}
+
+// withFile opens a file for read, and adds its path to the error.
+func withFile(path string, read func(*io.SectionReader) error) error {
 	f, err := os.Open(path)
 	if err != nil {
 		return err
@@ -38,20 +57,7 @@ func Scan(ctx context.Context, path string, take func(Scanned)) error {
 	if err != nil {
 		return err
 	}
-	counted := &countingReader{ReaderAt: f}
-	err = scanFile(io.NewSectionReader(counted, 0, info.Size()), func(rows []row) error {
-		s := Scanned{Bad: map[string]int{}, Progress: min(1, float64(counted.bytes.Load())/float64(info.Size()))}
-		for i := range rows {
-			if r, _, problem := rows[i].reading(); problem != "" {
-				s.Bad[problem]++
-			} else {
-				s.Readings = append(s.Readings, r)
-			}
-		}
-		take(s)
-		return ctx.Err()
-	})
-	if err != nil {
+	if err := read(io.NewSectionReader(f, 0, info.Size())); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil

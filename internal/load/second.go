@@ -65,7 +65,7 @@ func (ss *StationSecond) enqueueDue(to *feed, due time.Time) bool {
 	}
 	n := int(due.Sub(ss.first) / tick)
 	ss.enqueue(to, request{indexes: ss.own.at(n), due: due})
-	neighbour := ss.sender.feeds[ss.sender.target.route(ss.Station)[1]]
+	neighbour := ss.sender.feeds[ss.sender.target.routes[ss.Station][1]]
 	ss.enqueue(neighbour, request{indexes: ss.duplicates.at(n), due: due, duplicate: true})
 	if !neighbour.paced.Load() {
 		neighbour.flush()

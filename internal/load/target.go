@@ -14,7 +14,7 @@ type Target struct {
 	City *city.City
 	URLs []string // in the order of the city's stations; empty for one that has not joined
 
-	routes [][]int
+	routes [][]int // for each station, itself and then its neighbours: the order in which its readings are offered
 }
 
 // Discover asks a cluster about its city.
@@ -51,12 +51,9 @@ func NewTarget(c *city.City, urls []string) *Target {
 	return t
 }
 
-// route is a station and then its neighbours: the order in which its readings are offered.
-func (t *Target) route(station int) []int { return t.routes[station] }
-
 // urlsFor returns the URLs of the stations on a route that have joined.
 func (t *Target) urlsFor(station int) (urls []string) {
-	for _, i := range t.route(station) {
+	for _, i := range t.routes[station] {
 		if t.URLs[i] != "" {
 			urls = append(urls, t.URLs[i])
 		}

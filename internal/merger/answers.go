@@ -2,15 +2,17 @@ package merger
 
 import (
 	"math"
+	"slices"
 	"time"
 
+	"github.com/gridline/gridline/internal/merger/build"
 	"github.com/gridline/gridline/internal/merger/outbox"
-	"github.com/gridline/gridline/internal/merger/parallel"
 	"github.com/gridline/gridline/internal/merger/query"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/clustertime"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/quantile/parallel"
 	"github.com/gridline/gridline/internal/quantile/timebox"
 )
 
@@ -35,12 +37,12 @@ type answerer struct {
 	workers int
 	evict   func(*query.State) // suspends a query that has outgrown the memory
 
-	// The second merger of a pair takes the slices from the last to the first, so that between them they answer all in half the time.
+	// Queries are answered in slices. The second merger of a pair takes those from the last to the first, so that between them they answer all in half the time.
 	backwards bool
 
 	resumed      node.Now        // when the merger last started or resumed after a pause
 	nextDeadline int64           // when to check the deadlines again
-	behind       []*query.State  // those that have further windows due
+	behind       []*query.State  // those that have used up their turn with further windows due
 	buffers      []*answerBuffer // one for each chunk of queries
 }
 
@@ -51,19 +53,44 @@ type answerBuffer struct {
 	scratch answer.Answer
 
 	behind, evicted []*query.State
+	skipped         []int
+	clock           timebox.Clock
 	time            time.Duration // when it finished the last query
 }
 
 // answerDue answers the windows of the queries that are due, up to the one that ends with the newest second.
 func (a *answerer) answerDue(now node.Now, queries []*query.State, newest reading.Second) {
-	a.updateAndAnswer(now, queries, newest, nil, nil)
+	a.pass(now, queries, newest, nil, nil, timebox.Clocks{})
 }
 
 // updateAndAnswer is answerDue, but for each query it first calls update, on the same goroutine, so that the
-// window enters the CPU cache only once. Each query is charged the time that this takes by the clock.
-func (a *answerer) updateAndAnswer(now node.Now, queries []*query.State, newest reading.Second, update func(i int), clock timebox.Clock) {
+// window enters the CPU cache only once. Each query is charged the time that this takes.
+func (a *answerer) updateAndAnswer(now node.Now, queries []*query.State, newest reading.Second, update func(i int), clocks timebox.Clocks) {
+	a.pass(now, queries, newest, update, nil, clocks)
+}
+
+// count is updateAndAnswer for an increment's queries. Those whose windows need more memory come last:
+// thousands may grow in one second, and the kernel is slow to supply fresh memory.
+func (a *answerer) count(now node.Now, in *build.Increment, newest reading.Second, clocks timebox.Clocks) {
+	growing := a.pass(now, in.Queries, newest, in.Apply, in.Grows, clocks)
+	if len(growing) == 0 {
+		return
+	}
+	a.outbox.Flush(now)
+	slices.Sort(growing)
+	queries := make([]*query.State, len(growing))
+	for j, i := range growing {
+		queries[j] = in.Queries[i]
+	}
+	a.updateAndAnswer(now, queries, newest, func(j int) { in.Apply(growing[j]) }, clocks)
+}
+
+// pass updates and answers the queries, except those that skip chooses, whose indexes it returns. Either function may be nil.
+func (a *answerer) pass(now node.Now, queries []*query.State, newest reading.Second, update func(i int), skip func(i int) bool, clocks timebox.Clocks) (skipped []int) {
+	const prefetched = 16
 	// The gateways can start on the answers of one slice while the next is computed.
-	const slice, prefetched = 8192, 16
+	slice := 256 * a.workers
+	var evicted []*query.State
 	millis := a.clock.Millis(now)
 	for i := 0; i < len(queries); i += slice {
 		first := i
@@ -84,10 +111,15 @@ func (a *answerer) updateAndAnswer(now node.Now, queries []*query.State, newest 
 			if i%prefetched == 0 && n > prefetched {
 				query.Prefetch(queries[first+i:][:min(prefetched, n-i)])
 			}
-			began := b.time
-			if began == 0 {
-				began = clock.Now()
+			if skip != nil && skip(first+i) {
+				b.skipped = append(b.skipped, first+i)
+				return
 			}
+			if b.clock == nil {
+				b.clock = clocks.Stopwatch()
+				b.time = b.clock.Now()
+			}
+			began := b.time
 			update(first + i)
 			a.answer(q, b, newest, millis)
 			if !q.Done() {
@@ -98,25 +130,31 @@ func (a *answerer) updateAndAnswer(now node.Now, queries []*query.State, newest 
 				q.Outgrown = false
 				b.evicted = append(b.evicted, q)
 			}
-			b.time = clock.Now()
+			b.time = b.clock.Now()
 			q.Account.Spent += b.time - began
 		})
 		for _, b := range a.buffers[:chunks] {
 			a.outbox.Add(now, b.encoded)
 			a.metrics.countAnswers(b.counts)
 			a.behind = append(a.behind, b.behind...)
-			for _, q := range b.evicted {
-				a.evict(q)
-			}
+			evicted = append(evicted, b.evicted...)
+			skipped = append(skipped, b.skipped...)
 			*b = answerBuffer{encoded: b.encoded[:0], scratch: b.scratch}
 		}
+		if update != nil && (len(queries) > slice || len(evicted) > 0) {
+			a.outbox.Flush(now)
+		}
 	}
+	for _, q := range evicted {
+		a.evict(q)
+	}
+	return skipped
 }
 
 // answer answers the next few windows of a query, if they are due. If more are, it leaves them to catchUp.
 func (a *answerer) answer(q *query.State, b *answerBuffer, newest reading.Second, millis int64) {
 	for answered := 0; !q.Behind && !q.Done(); answered++ {
-		summed := q.Slide()
+		summed := q.Slide() // false while the sum of panes is still on its way to the next window
 		if !q.Answers() || q.End() > newest+1 {
 			return
 		}
@@ -144,7 +182,7 @@ func (a *answerer) catchUp(now node.Now, newest reading.Second) bool {
 	for _, q := range queries {
 		q.Behind = false
 	}
-	a.updateAndAnswer(now, queries, newest, func(int) {}, nil)
+	a.updateAndAnswer(now, queries, newest, func(int) {}, timebox.Clocks{})
 	a.watchDeadlines(queries)
 	return len(queries) > 0
 }

@@ -34,6 +34,7 @@ type received struct {
 	answer.Answer
 	from *host
 	late time.Duration // since the window's end
+	turn int           // how many answers of any query came before it
 }
 
 func (w *harness) watch(q view.Query) *record {
@@ -61,7 +62,7 @@ func (w *harness) gatewayReceives(from *host, m wire.Message) {
 	}
 	w.trace.Write(batch.Answers)
 	for rest := batch.Answers; len(rest) > 0; {
-		h := received{from: from}
+		h := received{from: from, turn: w.checked}
 		var err error
 		if rest, err = h.Read(rest); err != nil {
 			w.t.Fatal(err)

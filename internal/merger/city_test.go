@@ -46,7 +46,7 @@ var (
 func BenchmarkCity(b *testing.B) {
 	defer debug.SetGCPercent(debug.SetGCPercent(GCPercent))
 	if *cityHuge {
-		process.PreferHugePages(3 << 30)
+		process.PreferHugePages(16 << 30)
 	}
 	c := newBenchCity(b)
 	for range *cityAge {
@@ -60,6 +60,11 @@ func BenchmarkCity(b *testing.B) {
 			c.late = 0
 		})
 	}
+	b.Run("trickle", func(b *testing.B) {
+		c.bursts = 20
+		c.measure(b, func() {})
+		c.bursts = 0
+	})
 	b.Run("new-queries", func(b *testing.B) {
 		c.waiting = map[uint64]newQuery{}
 		c.waits = map[int][]time.Duration{}
@@ -96,6 +101,7 @@ type benchCity struct {
 	selected []byte
 
 	late     int             // groups whose frames come after the others' have been built
+	bursts   int             // in which the frames come, 40 ms apart; 0 for all at once
 	latency  []time.Duration // from a second's first frame, or its first late one, until its answers are sent
 	fetched  int
 	stations time.Duration           // CPU time that the stations spent on fetches
@@ -167,7 +173,7 @@ func framesOf(c *city.City, readings []reading.Reading) (encoded [][]byte) {
 }
 
 func (c *benchCity) start() {
-	c.merger = New(c, Config{Name: "a", Clock: process.Stopwatch, Workers: *cityWorkers, HistoryBytes: *cityHistory << 20})
+	c.merger = New(c, Config{Name: "a", Clock: process.Stopwatch, ThreadClock: process.ThreadTime, Workers: *cityWorkers, HistoryBytes: *cityHistory << 20})
 	c.merger.ApplyView(c.clock(), &c.view, c.view.Snapshot())
 }
 
@@ -249,7 +255,7 @@ func (c *benchCity) second() {
 	frames := make([]wire.Message, groups)
 	for group := range city.StationID(groups) {
 		encoded := c.frame(group, c.next-1)
-		if frames[group] = (&wire.Delivery{Frame: encoded}); !*cityPlain && c.late == 0 {
+		if frames[group] = (&wire.Delivery{Frame: encoded}); !*cityPlain && c.late+c.bursts == 0 {
 			c.receive(&wire.SpeculativeFrame{Frame: encoded})
 			frames[group] = &wire.ConfirmFrame{Group: group, Second: c.next - 1, Sum: xxhash.Sum64(encoded)}
 		}
@@ -260,6 +266,11 @@ func (c *benchCity) second() {
 	for i := range groups {
 		if i == groups-c.late {
 			c.now += 200 * time.Millisecond
+			c.merger.Advance(c.clock())
+			began = time.Now()
+		}
+		if c.bursts > 0 && i > 0 && i%(groups/c.bursts) == 0 {
+			c.now += 40 * time.Millisecond
 			c.merger.Advance(c.clock())
 			began = time.Now()
 		}
@@ -325,7 +336,7 @@ func (c *benchCity) serve(m *wire.FetchRequest) {
 	c.selected = c.selected[:0]
 	for s := m.From; s <= reply.Through; s++ {
 		start := len(c.selected)
-		c.selected, _ = frame.Select(c.selected, c.frame(m.Group, s), m.Cells)
+		c.selected = frame.Select(c.selected, c.frame(m.Group, s), m.Cells)
 		reply.Frames = append(reply.Frames, c.selected[start:])
 	}
 	if m.Form != view.Plain && !*cityPlain {

@@ -13,7 +13,6 @@ import (
 	"github.com/gridline/gridline/internal/merger/layout"
 	"github.com/gridline/gridline/internal/merger/orders"
 	"github.com/gridline/gridline/internal/merger/outbox"
-	"github.com/gridline/gridline/internal/merger/parallel"
 	"github.com/gridline/gridline/internal/merger/pending"
 	"github.com/gridline/gridline/internal/merger/query"
 	"github.com/gridline/gridline/internal/merger/recorder"
@@ -26,6 +25,7 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/quantile/form"
+	"github.com/gridline/gridline/internal/quantile/parallel"
 	"github.com/gridline/gridline/internal/quantile/timebox"
 )
 
@@ -44,7 +44,7 @@ type engine struct {
 	budget  *budget.Scheduler
 	metrics *metrics
 	workers int
-	timer   timebox.Clock
+	clocks  timebox.Clocks
 
 	queries    *query.Table
 	standing   *orders.Book // the queries for which live frames are packed
@@ -63,20 +63,20 @@ func (m *Merger) newEngine(l *layout.Layout, index int) *engine {
 	workers := m.config.Workers
 	e := &engine{
 		layout: l, index: index, territory: territory,
-		env: m.env, view: m.view, clock: &m.clock, outbox: m.outbox, budget: m.budget, metrics: m.metrics, workers: workers, timer: m.config.Clock,
+		env: m.env, view: m.view, clock: &m.clock, outbox: m.outbox, budget: m.budget, metrics: m.metrics, workers: workers, clocks: timebox.Clocks{Wall: m.config.Clock, Thread: m.config.ThreadClock},
 	}
 	e.queries = query.NewTable(l, index)
 	e.standing = orders.NewBook(l.City, territory)
-	e.precompute = speculative.NewPrecomputer(m.speculative, territory, workers)
 	e.pending = pending.NewTable(pending.Config{
 		Territory: territory, Fetcher: m.fetcher, Cache: m.cache, Recent: &m.recent,
-		Standing: e.standing, Precomputed: e.precompute.Covers, Overlap: m.rejections.overlapping, Workers: workers,
+		Standing: e.standing, Overlap: m.rejections.overlapping, Workers: workers,
 	})
 	e.backfill = backfill.New(backfill.Config{
 		View: m.view, Territory: territory, Pending: e.pending, Fetcher: m.fetcher, Cache: m.cache, MaxUnbuilt: m.memory.unbuilt,
 	})
-	builders := build.Config{Grid: &l.City.Grid, Workers: workers, Clock: e.timer, MaxBytes: m.memory.unbuilt}
+	builders := build.Config{Grid: &l.City.Grid, Workers: workers, Clocks: e.clocks, MaxBytes: m.memory.unbuilt}
 	e.live = build.NewLive(builders, territory.Size())
+	e.precompute = speculative.NewPrecomputer(m.speculative, territory, e.live)
 	e.background = build.NewBackground(m.env, builders)
 	e.exchange = exchange.New(loopback{m.env, m.config.Name, m.Receive}, m.view, l, index, e.queries)
 	e.answers = &answerer{clock: &m.clock, outbox: m.outbox, metrics: m.metrics, workers: workers}
@@ -94,14 +94,9 @@ func (e *engine) stop() {
 
 func (e *engine) applyQueries(changes view.Changes[string, view.Query]) {
 	for _, q := range e.queries.Apply(changes) {
-		e.removeFromLive(q)
+		e.standing.Remove(q)
 	}
 	e.queries.NoteLastKey(e.view.LastKey)
-}
-
-func (e *engine) removeFromLive(q *query.State) {
-	e.live.Remove(q)
-	e.standing.Remove(q)
 }
 
 // admit starts those newly compiled queries for which there is room: they are backfilled up to the newest second, and built live after it.
@@ -165,7 +160,7 @@ func (e *engine) moveOn(newest reading.Second) (prompt, deferred []*query.State)
 			e.answers.nextDeadline = 0 // the window that is now next may be due
 		}
 		if v.finished {
-			e.removeFromLive(all[i])
+			e.standing.Remove(all[i])
 		}
 	}
 	return prompt, deferred
@@ -180,7 +175,7 @@ func (e *engine) advance(now node.Now, ticked bool) time.Duration {
 	newest := e.pending.Newest()
 	e.queries.Compile(e.env, e.workers, e.admit)
 	wake := e.pending.BuildDue(now, e.build)
-	if e.precompute.Due(newest) <= now.Mono {
+	if e.precompute.Due(e.pending.NewestBuilt()) <= now.Mono {
 		e.buildEarly()
 	}
 	worked := e.catchUp(now)
@@ -196,15 +191,15 @@ func (e *engine) advance(now node.Now, ticked bool) time.Duration {
 	}
 	deadline := e.answers.enforceDeadlines(now, e.queries.All(), newest)
 	e.exchange.Flush()
-	return min(wake, e.precompute.Due(newest), deadline)
+	return min(wake, e.precompute.Due(e.pending.NewestBuilt()), deadline)
 }
 
 // buildEarly precomputes the next second.
 func (e *engine) buildEarly() {
-	in := e.precompute.Build(e.live, e.queries.All())
+	in := e.precompute.Build(e.queries.All())
 	for i := range in.Results {
-		if after := in.Results[i].GivenUp; after > 0 {
-			e.overran(in.Queries[i], after)
+		if r := &in.Results[i]; r.GivenUp {
+			e.overran(in.Queries[i], r.Took)
 		}
 	}
 	e.metrics.builds.WithLabelValues("speculative").Inc()
@@ -215,41 +210,50 @@ const catchUpTime = 3 * time.Millisecond
 
 // catchUp counts what has been built in the background, and answers the queries that are behind. It reports whether there was any such work.
 func (e *engine) catchUp(now node.Now) (worked bool) {
-	for began := e.timer.Now(); ; {
+	for began := e.clocks.Wall.Now(); ; {
 		in := e.background.Next()
 		if in != nil {
 			e.count(now, in)
 			e.metrics.builds.WithLabelValues("background").Inc()
 		}
 		more := e.answers.catchUp(now, e.pending.Newest()) || in != nil
-		if worked = worked || more; !more || e.timer.Now()-began > catchUpTime {
+		if worked = worked || more; !more || e.clocks.Wall.Now()-began > catchUpTime {
 			return worked
 		}
 	}
 }
 
-// build builds a pending second, or queues it. It returns false if it has postponed some of the queries.
+// build builds a pending second, or queues it. It returns false if the second holds its data for some of the queries.
 func (e *engine) build(now node.Now, p *pending.Second) bool {
 	if !e.pending.IsLive(p) {
 		e.background.Enqueue(now, p)
 		return true
 	}
-	if complete, waiting := e.precompute.Split(now, p); complete != nil {
-		e.buildLive(now, complete)
-		p.Postpone(waiting)
-		return false
+	if !e.pending.Expects(now, p) {
+		e.buildLive(now, e.live.Take(p), false)
+		e.precompute.Drop(p.Second())
+		return true
 	}
-	in := e.live.Take(p)
-	if wasted := e.precompute.Consume(in); wasted {
-		e.metrics.wastedPrecomputes.Inc()
+	complete, waiting := e.live.TakeComplete(p)
+	e.buildLive(now, complete, true)
+	p.Hold(waiting)
+	for _, q := range waiting {
+		// An incomplete answer says what is missing, and this query's may be due before the hold ends.
+		if q.Wait(e.clock.Grace) < e.clock.Grace+minWait+pending.MaxHold.Milliseconds() && q.Needs(p.Second()) {
+			q.Local().Coverage.Set(p.Second(), p.Second()+1, p.Coverage.Missing(q.Footprint))
+			e.exchange.Publish(q, p.Second())
+		}
 	}
-	e.buildLive(now, in)
-	return true
+	return false
 }
 
-func (e *engine) buildLive(now node.Now, in *build.Increment) {
+func (e *engine) buildLive(now node.Now, in *build.Increment, noneMissing bool) {
+	if wasted := e.precompute.Use(in, noneMissing); wasted {
+		e.metrics.wastedPrecomputes.Inc()
+	}
 	e.live.Build(in)
 	e.traced(now, in.Pending.Second(), in.Pending.Last, func() { e.count(now, in) })
+	e.live.Recycle(in)
 	e.metrics.builds.WithLabelValues("live").Inc()
 	e.metrics.buildWait.Observe(in.Pending.Waited(now).Seconds())
 }
@@ -264,17 +268,17 @@ func (e *engine) traced(now node.Now, s reading.Second, last trace.Arrival, work
 // count adds an increment's panes to their queries, and sends the answers and panes that this completes.
 func (e *engine) count(now node.Now, in *build.Increment) {
 	s := in.Pending.Second()
-	var timer timebox.Clock
+	var clocks timebox.Clocks
 	if in.Timed {
-		timer = e.timer
+		clocks = e.clocks
 	}
-	e.answers.updateAndAnswer(now, in.Queries, e.pending.Newest(), in.Apply, timer)
+	e.answers.count(now, in, e.pending.Newest(), clocks)
 	var remaining []*query.State
 	for i, q := range in.Queries {
 		switch r := &in.Results[i]; {
 		case r.Unusable && q.Needs(s): // backfill takes only what the query can use
-			if r.GivenUp > 0 {
-				e.overran(q, r.GivenUp)
+			if r.GivenUp {
+				e.overran(q, r.Took)
 			}
 			e.backfill.Add(q, s, s+1)
 			e.metrics.unusable.Inc()
@@ -289,8 +293,9 @@ func (e *engine) count(now node.Now, in *build.Increment) {
 	}
 }
 
+// receiveSpeculative takes a frame of the next second. Packed ones may queue on a narrow link until theirs has been opened.
 func (e *engine) receiveSpeculative(now node.Now, f *form.Frame) {
-	if e.clock.Known() && f.Second == e.pending.Newest()+1 {
+	if newest := e.pending.Newest(); e.clock.Known() && (f.Second == newest+1 || f.Second == newest && len(f.Parts) > 0) {
 		e.precompute.Received(now, f, e.clock.UntilSealed(now, f.Second))
 	}
 }
@@ -302,7 +307,7 @@ func (e *engine) receivePanes(now node.Now, from string, m *wire.Panes) error {
 		return nil
 	}
 	e.traced(now, e.pending.Newest(), trace.Arrival{Wall: now.Wall, From: from}, func() {
-		e.answers.updateAndAnswer(now, in.Queries, e.pending.Newest(), in.Apply, nil)
+		e.answers.updateAndAnswer(now, in.Queries, e.pending.Newest(), in.Apply, timebox.Clocks{})
 	})
 	err := in.Err()
 	if err == nil && m.More {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
@@ -153,6 +154,37 @@ func TestAPauseInTheMiddleOfAQueryDoesNotSuspendIt(t *testing.T) {
 	w.wantComplete(r, 2, 12, normal)
 }
 
+func TestAMergerThatWaitsForACoreDefersNoQuery(t *testing.T) {
+	var used time.Duration
+	w := newHarness(t, options{configure: func(w *harness) {
+		w.useClock(func() time.Duration { return 50 * time.Millisecond })
+		w.config.ThreadClock = func() time.Duration { used += 100 * time.Microsecond; return used }
+	}})
+	r := w.addQuery(view.Query{Area: w.intricate(32), Window: 3})
+	w.hot = 6000
+	w.run(8)
+	if overruns := testutil.ToFloat64(w.hosts["a"].merger.metrics.overruns); overruns > 0 || r.usage.Service != answer.Prompt {
+		t.Errorf("it overran %v times, and its usage is %+v", overruns, r.usage)
+	}
+	w.wantComplete(r, 2, 7, prompt)
+}
+
+func TestAQueryTakesNoLongerWhenItsFramesTrickleIn(t *testing.T) {
+	work := func(apart time.Duration) time.Duration {
+		w := newShortHarness(t, time.Microsecond, func(*Config) {})
+		for station := range city.StationID(stationCount) {
+			w.lag[station] = time.Duration(station) * apart
+		}
+		r := w.addQuery(view.Query{Area: everywhere})
+		w.run(10)
+		w.wantComplete(r, 2, 8, normal)
+		return r.usage.Work
+	}
+	if together, trickling := work(0), work(40*time.Millisecond); trickling != together {
+		t.Errorf("a second takes %v, and %v when its frames come together", trickling, together)
+	}
+}
+
 func TestATwofoldOverloadHurtsOnlyNewcomersOfWhichTheCheapestAreServed(t *testing.T) {
 	w := newShortHarness(t, 100*time.Microsecond, func(c *Config) { c.Cores = 0.05 })
 	w.hot = 6000
@@ -263,6 +295,23 @@ func TestQueriesThatAllGrowInOneSecondNeverExceedTheMemory(t *testing.T) {
 	}
 	w.wantComplete(growing, 2, 25, prompt)
 	w.wantComplete(steady, 2, 25, prompt)
+}
+
+func TestQueriesWhoseWindowsGrowAreAnsweredAfterTheOthers(t *testing.T) {
+	w := newHarness(t, options{})
+	growing := w.addQuery(view.Query{Area: w.intricate(1), Window: 1})
+	steady := w.addQuery(view.Query{Area: northEast, Window: 1})
+	w.run(5)
+	w.hot = 3000
+	w.run(4)
+	end := origin + 2
+	for growing.best(end).Count < 1000 {
+		end++
+	}
+	if growing.best(end).turn < steady.best(end).turn {
+		t.Error("the steady query waited for the other's memory")
+	}
+	w.wantComplete(growing, 2, 8, prompt)
 }
 
 func TestAQueryThatIsSuspendedReservesNothingForItsIndexes(t *testing.T) {

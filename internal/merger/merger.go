@@ -44,6 +44,8 @@ type Config struct {
 	Cores       float64 // that it may use
 	// Clock times the queries. Without it they take no time, so none is deferred or suspended for lack of CPU.
 	Clock timebox.Clock
+	// ThreadClock, if set, reads the calling thread's CPU time, so that no query is charged for a wait for a core.
+	ThreadClock timebox.Clock
 	// Lull, if set, is called once a second, between one second's answers and the next second's work.
 	Lull func()
 	// Wall reads the wall clock in Unix milliseconds, so that traces can include the time that a build takes.

@@ -71,27 +71,20 @@ func (e *engine) carryOut(now node.Now, decisions []budget.Decision) (changed []
 // serve makes a query prompt or deferred. One that was suspended starts with an empty window, which is backfilled.
 func (e *engine) serve(now node.Now, q *query.State, service answer.Service) {
 	newest := e.pending.Newest()
-	standing := q.NeedsFrom(newest - pending.LiveSeconds)
 	if q.Suspended() {
 		e.backfill.Add(q, q.Start(), newest+1)
 		q.Account.Since = newest
 		q.Admitted = e.clock.Millis(now)
-		if standing {
+		if q.NeedsFrom(newest - pending.LiveSeconds) {
 			e.standing.Add(q)
 		}
 	}
 	q.Account.Service = service
-	if service == answer.Prompt && standing {
-		e.live.Add(q)
-	} else {
-		e.live.Remove(q)
-	}
 }
 
 // overran puts a query behind the others, after a build has given up on it.
 func (e *engine) overran(q *query.State, after time.Duration) {
 	e.metrics.overruns.Inc()
-	e.live.Remove(q)
 	q.Account.Overran(after)
 	q.Account.Service = answer.Deferred
 }
@@ -99,7 +92,7 @@ func (e *engine) overran(q *query.State, after time.Duration) {
 // suspend returns the empty State that takes the query's place.
 func (e *engine) suspend(q *query.State, shortage answer.Shortage) *query.State {
 	if !q.Suspended() || q.Done() {
-		e.removeFromLive(q)
+		e.standing.Remove(q)
 		q = e.queries.Reset(q, e.view.Cluster.First, e.pending.Newest())
 	}
 	q.Account.Service, q.Account.Shortage = answer.Suspended, shortage

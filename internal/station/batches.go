@@ -33,7 +33,7 @@ func (s *Station) shedding(now node.Now) wire.Shedding {
 
 // unsent returns about how many bytes the next round will send. A leader sends its backlog to two followers.
 func (s *Station) unsent() int {
-	bytes := s.router.Unsent()
+	bytes := s.router.Unsent() + s.router.Blocked()
 	for l := range s.leaders {
 		backlog, _ := l.proposer.Bytes()
 		bytes += 2 * backlog

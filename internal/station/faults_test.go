@@ -89,7 +89,7 @@ func TestAClockThatIsAnHourOffChangesNothing(t *testing.T) {
 }
 
 func TestAStationThatStartsWithAWrongClockCallsNoFreshReadingExpiredOrEarly(t *testing.T) {
-	for _, skew := range []time.Duration{time.Hour, -time.Hour} {
+	for skew, atOnce := range map[time.Duration]reading.Status{time.Hour: reading.Saved, -time.Hour: reading.Unknown} {
 		w := newTestCluster(t, 1)
 		w.Run(time.Second)
 		w.nodes[0].kill()
@@ -97,7 +97,7 @@ func TestAStationThatStartsWithAWrongClockCallsNoFreshReadingExpiredOrEarly(t *t
 		w.nodes[0].start()
 		got := w.nodes[0].offer(w.reading(9, w.Millis()))
 		w.Run(time.Second)
-		expect(t, got, reading.Unknown)
+		expect(t, got, atOnce)
 		got = w.nodes[0].offer(w.reading(9, w.Millis()), w.reading(9, w.Millis()-100_000))
 		w.Run(time.Second)
 		expect(t, got, reading.Saved, reading.Expired)

@@ -123,5 +123,7 @@ func (l *leader) computeRates(rate func(int) int) {
 		}
 	}
 	slices.SortStableFunc(others, func(a, b wire.CellLoad) int { return cmp.Compare(b.Readings, a.Readings) })
-	l.rates = wire.GroupLoad{Readings: rate(total), Cells: append(transferred, others[:min(len(others), busiestCells)]...)}
+	cells := append(transferred, others[:min(len(others), busiestCells)]...)
+	slices.SortFunc(cells, func(a, b wire.CellLoad) int { return cmp.Compare(a.Cell, b.Cell) }) // which packs best
+	l.rates = wire.GroupLoad{Readings: rate(total), Cells: cells}
 }

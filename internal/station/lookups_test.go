@@ -8,6 +8,7 @@ import (
 	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
 )
 
 func TestOldResendsAreLookedUpOnDiskByAnyLeaderWhileLiveWorkGoesOn(t *testing.T) {
@@ -81,5 +82,31 @@ func TestAResendIsAnsweredByWhicheverMemberOfAStoppedLogKnowsItsSecond(t *testin
 		got := w.nodes[3].offer(w.reading(0, w.Millis()), saved, neverSent, inDoubt)
 		w.Run(time.Second)
 		expect(t, got, reading.Saved, reading.Saved, reading.Late, reading.Unknown)
+	}
+}
+
+// Shedding them for a moment makes a lull. That must not delay the next search so much that they are shed again.
+func TestResendsThatKeepComingAreLookedUpOnAHalfIdleMachine(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		w := newTestCluster(t, seed)
+		w.nodes[0].station.admission.IdleTime = func() time.Duration { return w.Elapsed() / 2 }
+		var resends []reading.Reading
+		refused := 0
+		for tick := range 320 {
+			r := w.reading(0, w.Millis())
+			w.nodes[0].offer(r)
+			if resends = append(resends, r); tick >= 200 {
+				w.nodes[3].Do(func(now node.Now) {
+					w.nodes[3].station.Offer(now, resends[tick-200:], func(statuses []reading.Status) {
+						refused += len(slices.DeleteFunc(slices.Clone(statuses), func(s reading.Status) bool { return s == reading.Saved }))
+					})
+				})
+			}
+			w.Run(250 * ms)
+		}
+		if refused > 0 {
+			t.Errorf("seed %d: %d resends were refused", seed, refused)
+		}
 	}
 }

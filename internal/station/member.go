@@ -20,6 +20,7 @@ import (
 	"github.com/gridline/gridline/internal/station/lookups"
 	"github.com/gridline/gridline/internal/station/proposer"
 	"github.com/gridline/gridline/internal/station/replica"
+	"github.com/gridline/gridline/internal/station/router"
 	"github.com/gridline/gridline/internal/station/transfers"
 )
 
@@ -47,8 +48,6 @@ const (
 	redelivered = 2
 	// After an outage or a slow slot transfer, frames of this many seconds are delivered. Mergers fetch older ones at their own pace.
 	deliveredBack = 10
-	// watchLease is how long a router's request for the leader is remembered.
-	watchLease = 10 * time.Second
 )
 
 func (s *Station) join(_ node.Now, g *replica.Group) replica.StateMachine {
@@ -105,16 +104,16 @@ func (s *Station) leaders(yield func(*leader) bool) {
 
 // askedForLeader replies to a router if this member leads, or knows of a leader that the router cannot find in the view.
 // Otherwise the router is told if this member later takes the lead: asking again and again would add to an overload.
-func (m *member) askedForLeader(now node.Now, router string) {
+func (m *member) askedForLeader(now node.Now, asker string) {
 	s := m.station
-	m.watchers[router] = now.Mono + watchLease
+	m.watchers[asker] = now.Mono + router.WatchLease
 	if id, known := m.log.Leader(); m.leader != nil || known && id != s.ID && !slices.Contains(s.view.Groups[m.log.ID].Members, id) {
-		m.announce(router, id)
+		m.announce(asker, id)
 	}
 }
 
-func (m *member) announce(router string, leader city.StationID) {
-	m.station.replies.Announce(router, wire.Leader{Group: m.log.ID, Station: leader})
+func (m *member) announce(to string, leader city.StationID) {
+	m.station.replies.Announce(to, wire.Leader{Group: m.log.ID, Station: leader})
 }
 
 // Restore implements replica.StateMachine.
@@ -176,9 +175,9 @@ func (m *member) Lead(now node.Now, leading bool) {
 		for _, f := range m.recent {
 			m.leader.deliver(now, f.encoded)
 		}
-		for _, router := range slices.Sorted(maps.Keys(m.watchers)) {
-			if now.Mono < m.watchers[router] {
-				m.announce(router, s.ID)
+		for _, watcher := range slices.Sorted(maps.Keys(m.watchers)) {
+			if now.Mono < m.watchers[watcher] {
+				m.announce(watcher, s.ID)
 			}
 		}
 		clear(m.watchers)

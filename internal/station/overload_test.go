@@ -29,6 +29,7 @@ func newSharedLoad(t *testing.T, seed uint64) *sharedLoad {
 	cpu := &sim.CPU{PerTurn: 300 * time.Microsecond, PerByte: time.Microsecond}
 	for _, s := range l.nodes {
 		s.CPU = cpu
+		s.station.admission.IdleTime = func() time.Duration { return cpu.IdleTime(l.Elapsed()) }
 	}
 	l.Every(loadTick, func() {
 		for id := city.StationID(0); id < citySize && !l.stopped; id++ {

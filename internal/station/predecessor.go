@@ -2,7 +2,9 @@ package station
 
 import (
 	"slices"
+	"time"
 
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/ownership"
@@ -121,10 +123,22 @@ func (s *Station) hasRoomForLookup(now node.Now, peer city.StationID) bool {
 	return s.Env.Queued(peer.Name()) <= maxQueued || s.Usage == nil || s.Usage(now).UplinkLimit == 0
 }
 
+// forwardQueueLimit returns the bytes in a peer's queue at which no more readings are added to it. While a log has only
+// two voters, it stalls whenever their messages wait behind readings. So a narrow uplink then gets a short queue.
+func (s *Station) forwardQueueLimit() int {
+	const maxWait = 100 * time.Millisecond
+	width := s.meter.UplinkLimit()
+	if width > 0 && slices.ContainsFunc(s.members, func(m *member) bool { return m.log.HasTwoVoters() }) {
+		return min(limits.ForwardQueueBytes, 1+int(width*maxWait.Seconds()))
+	}
+	return limits.ForwardQueueBytes
+}
+
 // withholdExpired keeps a sender from giving up on a reading of the seconds in which a successor waited for its
 // destinations. Such a reading has not expired, and one of the destinations may have saved it.
 func (m *member) withholdExpired(second reading.Second, statuses []reading.Status) []reading.Status {
-	if second < m.ledger.Self.First || second < m.ledger.Horizon() || !m.followsPredecessor() {
+	first := m.ledger.Self.First
+	if followsLostLog := m.station.view.Groups[m.log.ID].LostAt >= first; followsLostLog || second < max(first, m.ledger.Horizon()) {
 		return statuses
 	}
 	statuses = slices.Clone(statuses)
@@ -136,12 +150,8 @@ func (m *member) withholdExpired(second reading.Second, statuses []reading.Statu
 	return statuses
 }
 
-func (m *member) followsPredecessor() bool {
-	return slices.ContainsFunc(m.station.view.Groups[m.log.ID].Predecessors, func(p view.Group) bool { return p.End == m.ledger.Self.First })
-}
-
 // transfersOf returns the transfers of a cell that a router should be told of.
-// A predecessor's end with its log, and are followed by those of the current one.
+// If the log is a predecessor, its transfers end where it does, and are followed by those of the group's current log.
 func (m *member) transfersOf(cell grid.Cell) []ownership.Transfer {
 	transfers := m.ledger.Transfers(cell)
 	current := m.station.memberOf(m.log.ID)

@@ -58,6 +58,29 @@ func TestAReadingOfASecondInDoubtIsLateOnceThatIsSettledAsUnobserved(t *testing.
 	w.mustNotHaveObserved(0, onTime.Second(), end)
 }
 
+func TestAReadingFromBeforeASuccessorHasBegunIsNotExpiredThoughItsPredecessorIsDropped(t *testing.T) {
+	w := newTestCluster(t, 1)
+	w.plan(0, view.Transfer{To: 3, Slots: 0xffff_ffff})
+	w.Run(3 * time.Second)
+	for _, s := range w.nodes[3:] {
+		s.kill()
+	}
+	w.succeed(0)
+	successor := w.view.Groups[0]
+	successor.Predecessors, successor.Destinations = nil, []city.StationID{3}
+	w.regroup(0, successor)
+	w.Run(6 * time.Second)
+	r := w.reading(1, w.Millis())
+	w.regroup(3, view.Group{Members: []city.StationID{3, 4, 5}, InitialMembers: []city.StationID{3, 4, 5}, Epoch: 1, First: w.Second() + 3})
+	for _, s := range w.nodes[3:] {
+		s.start()
+	}
+	w.Run(6 * time.Second)
+	got := w.nodes[0].offer(r)
+	w.Run(4 * time.Second)
+	expect(t, got, reading.Unknown)
+}
+
 func TestALogThatFollowsALostOneAndIsStoppedBeforeItBeginsStillMakesItsFrames(t *testing.T) {
 	w := newTestCluster(t, 1)
 	first, end := w.stopBeforeBeginning()

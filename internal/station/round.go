@@ -17,7 +17,7 @@ func (s *Station) knowsTime(now node.Now) bool {
 // advanceRound takes the steps of the schedule that are due.
 func (s *Station) advanceRound(now node.Now) {
 	if now.Mono >= s.schedule.ForwardAt {
-		s.admission.NoteWait(s.meter.UplinkWait(now, func() int { return 0 }))
+		s.admission.NoteWait(s.meter.UplinkWait(now, s.router.Blocked))
 		s.admission.NoteWait(now.Mono - s.schedule.ForwardAt)
 		s.admission.EndRound(now)
 		if s.CPUTime != nil {
@@ -63,8 +63,7 @@ func (s *Station) commitRound(now node.Now) {
 		l.startCommit(now)
 	}
 	s.syncArchive(now)
-	s.archive.Spare(s.meter.SpareUplink(now))
-	s.archive.SpareCores(s.meter.SpareCores(now, s.admission.HasRoomForThePast()))
+	s.archive.Limit(s.meter.ForThePast(now, s.admission.HasRoomForThePast()))
 	s.router.PruneTransfers(now)
 	s.publishGauges(now)
 

@@ -121,7 +121,7 @@ func (l *leader) sealed(now node.Now) {
 	if l.ledger.Sealed() > l.speculation.delivered {
 		l.observeSealDelay(now, l.ledger.Sealed())
 	}
-	l.log.SuggestCheckpoint()
+	l.log.SuggestTransfer()
 	l.member.lookups.Retry(now)
 	// The quorum time may have allowed fewer seconds than were due. Waiting for a round would leave every later seal as far behind.
 	if l.nextSealIsDue(now) {

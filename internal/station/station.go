@@ -64,6 +64,8 @@ type Config struct {
 	Usage func(node.Now) node.Usage
 	// CPUTime, if set, lets the station give up packing a frame that takes too long, and tell its own work from a wait for a core.
 	CPUTime func() time.Duration
+	// IdleTime, if set, says for how long the cores that the station shares have had nothing to do.
+	IdleTime func() time.Duration
 }
 
 // A Station is a node.Role, and an ingest.Station.
@@ -96,7 +98,7 @@ type Station struct {
 func Open(c Config) (*Station, error) {
 	s := &Station{Config: c, name: c.ID.Name(), metrics: newMetrics(c.Metrics)}
 	s.Log = cmp.Or(s.Log, slog.New(slog.DiscardHandler))
-	s.meter.Usage = c.Usage
+	s.meter.Usage, s.admission.IdleTime = c.Usage, c.IdleTime
 	logs, err := c.Disk.Sub("logs")
 	if err != nil {
 		return nil, fmt.Errorf("folder for logs: %w", err)
@@ -153,6 +155,7 @@ func (s *Station) start(now node.Now, v *view.View) error {
 		View:         v,
 		Schedule:     s.schedule,
 		ForwardLocal: func(now node.Now, f *wire.Forward) { s.receiveForward(now, s.name, f) },
+		QueueLimit:   s.forwardQueueLimit,
 		Strained:     func() bool { return !s.admission.HasRoomForThePast() },
 		KnowsTime:    s.knowsTime,
 		Answered:     s.metrics.answered,
@@ -214,9 +217,9 @@ func (s *Station) Advance(now node.Now) time.Duration {
 	s.receiveLoopback(now)
 	s.advanceRound(now)
 	s.router.Advance(now)
-	if s.admission.MaySearch() {
+	if s.admission.HasRoomForThePast() {
 		for _, m := range s.members {
-			m.lookups.Search(now)
+			m.lookups.Search(now, s.admission.Idle())
 		}
 	}
 	for l := range s.leaders {
@@ -250,16 +253,16 @@ func (s *Station) noteDelay(now node.Now) {
 	if s.CPUTime != nil {
 		late -= s.CPUTime() - s.roundCPU
 	}
-	s.admission.NoteDelay(late)
+	s.admission.NoteDelay(now, late)
 	s.wakeAt = 0
 }
 
 // Healthy returns nil once the station votes in each of its groups, each has a leader, and it has their old frames.
-func (s *Station) Healthy(node.Now) error {
+func (s *Station) Healthy(now node.Now) error {
 	if s.view == nil {
 		return errors.New("waiting for the coordinators")
 	}
-	if err := s.host.Healthy(); err != nil {
+	if err := s.host.Healthy(now); err != nil {
 		return err
 	}
 	for _, m := range s.members {

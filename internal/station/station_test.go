@@ -211,7 +211,7 @@ func TestAHeartbeatHasRatesByGroupAndByCell(t *testing.T) {
 		w.Run(time.Second)
 		w.nodes[0].Do(func(now node.Now) { w.nodes[0].station.FillHeartbeat(now, &r) })
 	}
-	want := []wire.CellLoad{{Cell: 1, Slots: reading.AllSlots, Readings: 200}, {Cell: 0, Slots: reading.AllSlots, Readings: 100}}
+	want := []wire.CellLoad{{Cell: 0, Slots: reading.AllSlots, Readings: 100}, {Cell: 1, Slots: reading.AllSlots, Readings: 200}}
 	if g := r.Station.Groups[0]; r.Station.Received != 300 || !g.Leading || g.Readings != 300 || !slices.Equal(g.Cells, want) {
 		t.Errorf("the heartbeat has %+v", *r.Station)
 	}

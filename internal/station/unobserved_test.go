@@ -186,6 +186,24 @@ func TestAFeedThatIsWhollyLateDoesNotLookLikeEmptyRoads(t *testing.T) {
 	}
 }
 
+func TestOneQuietSecondDoesNotMakeAFeedWithSomeLateReadingsALateFeed(t *testing.T) {
+	w := newTestCluster(t, 1)
+	w.Run(5 * time.Second)
+	w.runTo(100 * ms)
+	for _, onTime := range []int{100, 100, 100, 5, 100} {
+		readings := make([]reading.Reading, 20+onTime)
+		for i := range readings {
+			if readings[i] = w.reading(w.view.City.CellsOf(0)[0], w.Millis()); i >= onTime {
+				readings[i].Time -= 3000
+			}
+		}
+		w.nodes[0].offer(readings...)
+		w.Run(time.Second)
+	}
+	w.Run(4 * time.Second)
+	w.mustHaveObservedAll()
+}
+
 func TestResendsOfWhatWasShedAreNotTakenForALateFeed(t *testing.T) {
 	w := newTestCluster(t, 1)
 	w.Run(5 * time.Second)
@@ -210,6 +228,23 @@ func TestResendsOfWhatWasShedAreNotTakenForALateFeed(t *testing.T) {
 	if got := w.unobservedOf(0); !slices.Equal(got, []reading.Second{second}) {
 		t.Errorf("readings of %d were shed, and %v are unobserved", second, got)
 	}
+}
+
+// A station that was cut off leaves such a backlog, and the leader knows of no outage.
+func TestResendsOfABacklogAreNotTakenForALateFeed(t *testing.T) {
+	w := newTestCluster(t, 1)
+	w.Run(12 * time.Second)
+	ended := w.Millis() - 2000
+	for _, age := range []int64{6000, 3000, 0, 5000, 4000, 1000, 2000} {
+		backlog := make([]reading.Reading, 50)
+		for i := range backlog {
+			backlog[i] = w.reading(w.view.City.CellsOf(0)[0], ended-age)
+		}
+		w.nodes[3].offer(backlog...)
+		w.Run(time.Second)
+	}
+	w.Run(4 * time.Second)
+	w.mustHaveObservedAll()
 }
 
 // The simulation objects only to a reading that is called late inside its grace, so it accepts this refusal without looking further.

@@ -1,17 +1,18 @@
 package main
 
 import (
-	"bufio"
+	"context"
 	"encoding/binary"
-	"io"
-	"net"
+	"slices"
 	"sync"
 	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// An answer is what a peer said about one window.
+// An answer is what the job said about one window.
 type answer struct {
 	came   bool
 	wait   time.Duration // from the window's end
@@ -22,54 +23,61 @@ type answer struct {
 // An audience keeps the answers to all windows that end in a run.
 type audience struct {
 	*workload
-	start reading.Second
 
-	mu      sync.Mutex
-	answers [][]answer // by seconds from the start to the window's end, and by query
-	owed    int
-	strays  int // answers that came twice, or that nobody asked for
+	mu            sync.Mutex
+	answers       [][]answer    // by seconds from the start to the window's end, and by query
+	lastWait      time.Duration // of any answer, in the run or before it
+	repeated      int           // answers that came again
+	contradictory int           // of those, the ones that differed from the first
 }
 
-func newAudience(w *workload, start reading.Second) *audience {
-	a := &audience{workload: w, start: start, answers: make([][]answer, w.Seconds+1)}
+func newAudience(w *workload) *audience {
+	a := &audience{workload: w, answers: make([][]answer, w.Seconds+1)}
 	for offset := range a.answers {
 		a.answers[offset] = make([]answer, w.Queries)
-		for query := range w.Queries {
-			if a.due(offset, query) {
-				a.owed++
-			}
-		}
 	}
 	return a
 }
 
 func (a *audience) due(offset, query int) bool {
-	return 0 < offset && offset <= a.Seconds && query < a.Queries && (int(a.start)+offset)%a.queries[query].Refresh == 0
+	return 0 < offset && offset <= a.Seconds && (int(a.start())+offset)%a.queries[query].Refresh == 0
 }
 
+// prompt reports whether the job is answering, and has caught up.
+func (a *audience) prompt() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return 0 < a.lastWait && a.lastWait < time.Second
+}
+
+// complete reports whether the answers to the run's last windows have come.
 func (a *audience) complete() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.owed == 0
+	for query, got := range a.answers[a.Seconds] {
+		if !got.came && a.due(a.Seconds, query) {
+			return false
+		}
+	}
+	return true
 }
 
-// listen takes answers from any number of connections, until the listener is closed.
-func (a *audience) listen(l net.Listener) {
-	for {
-		conn, err := l.Accept()
-		if err != nil {
-			return
-		}
-		go func() {
-			defer conn.Close()
-			var record [24]byte
-			for in := bufio.NewReaderSize(conn, 1<<16); ; a.take(record[:]) {
-				if _, err := io.ReadFull(in, record[:]); err != nil {
-					return
-				}
-			}
-		}()
+// listen takes answers from Kafka until ctx ends.
+func (a *audience) listen(ctx context.Context, brokers kgo.Opt) error {
+	client, err := kgo.NewClient(brokers, kgo.ConsumeTopics("answers"), kgo.MetadataMinAge(250*time.Millisecond),
+		kgo.RetryBackoffFn(func(int) time.Duration { return 100 * time.Millisecond }))
+	if err != nil {
+		return err
 	}
+	defer client.Close()
+	for ctx.Err() == nil {
+		for _, record := range client.PollFetches(ctx).Records() {
+			for one := range slices.Chunk(record.Value, 24) {
+				a.take(one)
+			}
+		}
+	}
+	return ctx.Err()
 }
 
 func (a *audience) take(record []byte) {
@@ -80,10 +88,18 @@ func (a *audience) take(record []byte) {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if offset := int(end - a.start); a.due(offset, query) && !a.answers[offset][query].came {
-		a.answers[offset][query] = got
-		a.owed--
-	} else {
-		a.strays++
+	a.lastWait = got.wait
+	offset := int(end - a.start())
+	if !a.due(offset, query) {
+		return
+	}
+	first := &a.answers[offset][query]
+	if !first.came {
+		*first = got
+		return
+	}
+	a.repeated++
+	if first.count != got.count || first.speeds != got.speeds {
+		a.contradictory++
 	}
 }

@@ -3,95 +3,126 @@ package main
 import (
 	"context"
 	"encoding/binary"
-	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kgo"
+
 	"github.com/gridline/gridline/internal/load"
+	"github.com/gridline/gridline/internal/load/latency"
 	"github.com/gridline/gridline/internal/load/traffic"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-const (
-	batchMS = 50
-	// batches is how many a second's readings are spread over, the radio's delay included.
-	batches = (1000 + traffic.MaxDelay) / batchMS
-	// sealBatch is the one in whose turn a second is declared complete.
-	sealBatch = int(time.Second+grace)/int(batchMS*time.Millisecond) - 1
-)
+// tickMS is how often Gridline's senders send. An acknowledgement's wait counts from the same ticks here.
+const tickMS = 50
 
-// A batch is readings of one second, column by column.
-type batch struct{ vehicles, times, xs, ys, speeds []byte }
+var codecs = map[string]kgo.CompressionCodec{"none": kgo.NoCompression(), "lz4": kgo.Lz4Compression(), "zstd": kgo.ZstdCompression()}
 
-func (b *batch) add(r *reading.Reading) {
-	b.vehicles = binary.LittleEndian.AppendUint64(b.vehicles, r.Vehicle)
-	b.times = binary.LittleEndian.AppendUint64(b.times, uint64(r.Time))
-	b.xs = binary.LittleEndian.AppendUint32(b.xs, uint32(r.Position.X))
-	b.ys = binary.LittleEndian.AppendUint32(b.ys, uint32(r.Position.Y))
-	b.speeds = binary.LittleEndian.AppendUint16(b.speeds, uint16(r.Speed))
+// feeds are the stations' producers.
+type feeds struct {
+	*workload
+	offered, unsaved atomic.Int64 // readings, with their repeats
+
+	mu   sync.Mutex
+	acks latency.Histogram
 }
 
-// appendTo encodes the batch and empties it. An empty one, which would read as a seal, is left out.
-func (b *batch) appendTo(message []byte, second reading.Second) []byte {
-	if len(b.speeds) > 0 {
-		message = appendHeader(message, second, len(b.speeds)/2)
+func newFeeds(w *workload) *feeds { return &feeds{workload: w, acks: latency.Histogram{}} }
+
+// send plays one station's traffic in real time until ctx ends. It never waits for Kafka.
+func (f *feeds) send(ctx context.Context, brokers kgo.Opt, station int) error {
+	// The client's defaults are acks=all, idempotence, and endless retries.
+	client, err := kgo.NewClient(brokers, kgo.DefaultProduceTopic("readings"), kgo.RecordPartitioner(kgo.ManualPartitioner()),
+		kgo.ProducerLinger(0), kgo.ProducerBatchCompression(codecs[f.Compression]), kgo.ProducerBatchMaxBytes(8<<20),
+		kgo.MetadataMinAge(250*time.Millisecond), kgo.RetryBackoffFn(func(int) time.Duration { return 100 * time.Millisecond }))
+	if err != nil {
+		return err
 	}
-	for _, column := range []*[]byte{&b.vehicles, &b.times, &b.xs, &b.ys, &b.speeds} {
-		message, *column = append(message, *column...), (*column)[:0]
-	}
-	return message
-}
+	defer client.Close()
 
-func appendHeader(message []byte, second reading.Second, count int) []byte {
-	return binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(message, uint32(second)), uint32(count))
-}
-
-// send plays the traffic in real time, until the run ends or the peer hangs up. A peer that
-// reads slowly holds it up, which is charged to the peer: latency counts from a window's end.
-func (w *workload) send(ctx context.Context, to io.Writer, start reading.Second) {
-	const turns = 1000 / batchMS
-	prepared := make(chan *[batches]batch)
-	go w.prepare(ctx, prepared, start)
-	var previous, current *[batches]batch
-	var message []byte
-	for second := start; second <= start+reading.Second(w.Seconds); second++ {
-		previous, current = current, <-prepared
-		for turn := range turns {
-			message = message[:0]
-			if late := turns + turn; previous != nil && late < batches {
-				message = previous[late].appendTo(message, second-1)
-			} else if previous != nil && late == sealBatch {
-				message = appendHeader(message, second-1, 0)
-			}
-			if current != nil {
-				message = current[turn].appendTo(message, second)
-			}
-			load.SleepUntil(ctx, instant(second).Add(time.Duration(turn+1)*batchMS*time.Millisecond))
-			if _, err := to.Write(message); err != nil {
-				return
-			}
+	// The stations take turns, such that each sends the last readings of a second well within its grace.
+	made := reading.SecondOf(time.Now().UnixMilli())
+	period := int64(f.SendMS)
+	var waiting, due []traffic.Reception
+	for at := (made + 1).Millis() + traffic.MaxDelay + int64(station)*min(period, 250)/int64(f.Stations); ; at += period {
+		for ; made < reading.SecondOf(at); made++ {
+			waiting = f.heard(waiting, station, made+1)
 		}
+		due = due[:0]
+		waiting = slices.DeleteFunc(waiting, func(r traffic.Reception) bool {
+			heard := r.Time+int64(r.Delay) < at
+			if heard {
+				due = append(due, r)
+			}
+			return heard
+		})
+		record := &kgo.Record{Partition: int32(station % f.Partitions), Value: encode(station, at, period, due)}
+		acknowledged := f.note(at, due)
+		if !load.SleepUntil(ctx, time.UnixMilli(at)) {
+			return ctx.Err()
+		}
+		client.Produce(ctx, record, acknowledged)
 	}
 }
 
-// prepare deals each second's readings into batches by when they are heard, a second ahead of the sender.
-// The sender holds two seconds at a time, so of four buffers one is always free.
-func (w *workload) prepare(ctx context.Context, prepared chan<- *[batches]batch, start reading.Second) {
-	defer close(prepared)
-	var buffers [4][batches]batch
-	var reports []traffic.Reception
-	for i := range w.Seconds {
-		second, dealt := start+reading.Second(i), &buffers[i%len(buffers)]
-		for station := range w.Stations {
-			reports = w.model.Received(reports[:0], station, second, 0)
-			for j := range reports {
-				r := &reports[j]
-				dealt[(r.Time-second.Millis()+int64(r.Delay))/batchMS].add(&r.Reading)
-			}
-		}
-		select {
-		case prepared <- dealt:
-		case <-ctx.Done():
+// heard appends a station's readings of one second, and the one in a hundred that it repeats from the next station.
+func (f *feeds) heard(all []traffic.Reception, station int, second reading.Second) []traffic.Reception {
+	start := f.start()
+	if start == 0 || second < start || second >= start+reading.Second(f.Seconds) {
+		return all
+	}
+	played, from := f.played(second), len(all)
+	all = f.model.Received(all, (station+1)%f.Stations, played, 0)
+	all = all[:from+len(slices.DeleteFunc(all[from:], func(r traffic.Reception) bool { return !r.Duplicate }))]
+	all = f.model.Received(all, station, played, 0)
+	for i := range all[from:] {
+		all[from+i].Time += second.Millis() - played.Millis()
+	}
+	return all
+}
+
+// encode makes the record that is sent at some time. ../README.md has its layout.
+func encode(station int, at, period int64, readings []traffic.Reception) []byte {
+	first, finished := reading.SecondOf(at-period-traffic.MaxDelay), reading.SecondOf(at-traffic.MaxDelay)-1
+	le, n := binary.LittleEndian, len(readings)
+	record := make([]byte, 12+20*n)
+	le.PutUint32(record, uint32(station))
+	le.PutUint32(record[4:], uint32(finished))
+	le.PutUint32(record[8:], uint32(first))
+	columns := record[12:]
+	for i, r := range readings {
+		le.PutUint64(columns[8*i:], r.Vehicle)
+		le.PutUint16(columns[8*n+2*i:], uint16(r.Time-first.Millis()))
+		le.PutUint32(columns[10*n+4*i:], uint32(r.Position.X))
+		le.PutUint32(columns[14*n+4*i:], uint32(r.Position.Y))
+		le.PutUint16(columns[18*n+2*i:], uint16(r.Speed))
+	}
+	return record
+}
+
+// note counts a record's readings as unsaved, and returns what to do when Kafka answers.
+func (f *feeds) note(at int64, readings []traffic.Reception) func(*kgo.Record, error) {
+	count, byTicksWaited := int64(len(readings)), make([]int, f.SendMS/tickMS)
+	for _, r := range readings {
+		byTicksWaited[(at-1-r.Time-int64(r.Delay))/tickMS]++
+	}
+	f.offered.Add(count)
+	f.unsaved.Add(count)
+	return func(_ *kgo.Record, err error) {
+		if err != nil {
 			return
+		}
+		f.unsaved.Add(-count)
+		if at < (f.start() + reading.Second(f.WarmUp)).Millis() {
+			return
+		}
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		for ticks, n := range byTicksWaited {
+			f.acks.Add(time.Since(time.UnixMilli(at-int64(ticks)*tickMS)), n)
 		}
 	}
 }

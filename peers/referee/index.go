@@ -61,10 +61,9 @@ func turn(ring []grid.Point) int64 {
 	return int64(cmp.Compare(twiceArea, 0))
 }
 
-// coverOf cuts an area into cells. Snapped, it is the cells whose centres it holds, or failing those, all that it touches.
-func coverOf(g *grid.Grid, area [][][]grid.Point, snapped bool) cover {
+// coverOf cuts an area into cells.
+func coverOf(g *grid.Grid, area [][][]grid.Point) cover {
 	var c cover
-	var centred []int
 	edges, width, height := edgesOf(area), int64(g.Width), int64(g.Height)
 	for row := range g.Rows {
 		south := int64(g.Box.Min.Y) + int64(row)*height
@@ -75,32 +74,12 @@ func coverOf(g *grid.Grid, area [][][]grid.Point, snapped bool) cover {
 			if whole {
 				c.inner = append(c.inner, cell)
 			}
-			if c.border = append(c.border, terms...); winding(terms, width/2, height/2) > 0 {
-				centred = append(centred, cell)
-			}
+			c.border = append(c.border, terms...)
 		}
-	}
-	if snapped {
-		if c.inner = append(c.inner, centred...); len(c.inner) == 0 {
-			for _, t := range c.border {
-				c.inner = append(c.inner, t.cell)
-			}
-		}
-		c.border = nil
 	}
 	slices.Sort(c.inner)
-	c.inner = slices.Compact(c.inner)
 	slices.SortStableFunc(c.border, func(a, b term) int { return cmp.Compare(a.cell, b.cell) })
 	return c
-}
-
-func winding(terms []term, x, y int64) (sum int64) {
-	for _, t := range terms {
-		if t.holds(x, y) {
-			sum += t.sign
-		}
-	}
-	return sum
 }
 
 // termsOf reduces the edges of a row to the terms of one cell. An edge that passes east of the cell

@@ -6,13 +6,13 @@ import (
 )
 
 func TestTheIndexHoldsExactlyTheReadingsOfEachArea(t *testing.T) {
-	w, err := newWorkload(Options{Stations: 16, Rate: 20_000, Queries: 200, Seed: 1, CellM: 100})
+	w, err := newWorkload(&Options{Stations: 16, Queries: 200, Seed: 1, CellM: 100})
 	if err != nil {
 		t.Fatal(err)
 	}
 	readings := w.model.Readings(nil, 0, 0)
 	for i, q := range w.queries {
-		c, whole, border := coverOf(&w.grid, q.Area, false), map[int]int64{}, map[int][]term{}
+		c, whole, border := coverOf(&w.grid, q.Area), map[int]int64{}, map[int][]term{}
 		for _, tile := range tilesOf(c.inner, []int{0, 1, 3}) {
 			for cell := range 1 << (2 * tile.level) {
 				whole[tile.number<<(2*tile.level)+cell]++
@@ -30,4 +30,13 @@ func TestTheIndexHoldsExactlyTheReadingsOfEachArea(t *testing.T) {
 			}
 		}
 	}
+}
+
+func winding(terms []term, x, y int64) (sum int64) {
+	for _, t := range terms {
+		if t.holds(x, y) {
+			sum += t.sign
+		}
+	}
+	return sum
 }

@@ -1,110 +1,81 @@
-// Referee puts the load of `gridline-lab bench` on another system, and judges its answers.
+// Referee puts the load of `gridline-lab bench` on Kafka and Flink, and judges their answers.
 //
 // It makes the same city, traffic and queries from the same seed, and writes the queries and a
-// ready-made cell index to a folder. It starts the peer, sends it the readings in real time, notes
-// when each answer comes, and reads the peer's CPU time from the kernel. Then it holds a sample of
-// the answers against the exact ones, with the checker that judges Gridline.
+// ready-made cell index to a folder. It starts the processes, sends the readings to Kafka in real time,
+// notes when each answer comes, and reads the processes' costs from the kernel. Then it holds a sample
+// of the answers against the exact ones, with the checker that judges Gridline.
 //
-// Wherever there was a choice, the peer gets the easier task. ../README.md lists those favours,
-// and describes the files and the two streams.
+// ../README.md describes the files and the two topics.
 package main
 
 import (
 	"context"
 	"encoding/json"
 	"errors"
-	"flag"
 	"fmt"
-	"net"
 	"os"
-	"os/exec"
 	"os/signal"
-	"strconv"
-	"strings"
+	"sync"
 	"syscall"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/bench"
+	"github.com/alecthomas/kong"
+
 	"github.com/gridline/gridline/internal/load"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
 const (
-	// grace is how long after its end a second is declared complete, as in Gridline.
-	grace = 500 * time.Millisecond
-	// lastCall is how long answers are waited for after the last window's end.
-	lastCall = 10 * time.Second
-	// startUp is how long a peer may take to load the index and connect.
+	// startUp is how long the processes may take to give their first answers.
 	startUp = 3 * time.Minute
+	// lastCall is how long answers and acknowledgements are waited for after the last window's end.
+	lastCall = 30 * time.Second
 )
 
 // Options describe a run.
 type Options struct {
-	Stations int     `json:"stations"`
-	Rate     int     `json:"rate"`
-	Queries  int     `json:"queries"`
-	Seed     uint64  `json:"seed"`
-	Seconds  int     `json:"seconds"`
-	WarmUp   int     `json:"warm_up_s"`
-	Checks   int     `json:"checks"`
-	Snapped  bool    `json:"snapped"`
-	CellM    float64 `json:"cell_m"`
-	Levels   []int   `json:"levels"`
+	Stations int            `json:"stations" default:"400" help:"Number of stations, each with 5,000 readings a second and a Kafka producer."`
+	Queries  int            `json:"queries" default:"5000" help:"Number of standing queries."`
+	Seed     uint64         `json:"seed" default:"1" help:"Seed of the city, the traffic and the queries."`
+	OriginMS int64          `json:"origin_ms" help:"Send the readings that a benchmark with this start_ms sent."`
+	Seconds  int            `json:"seconds" default:"80" help:"Length of the run."`
+	WarmUp   int            `json:"warm_up_s" default:"20" help:"Seconds whose cores and latencies do not count."`
+	Checks   int            `json:"-" default:"4000" help:"About how many answers to check exactly."`
+	Kill     map[string]int `json:"kill,omitempty" placeholder:"NAME=SECOND" help:"Kill a process, such as broker-1 or taskmanager-1, and start it again 10 s later."`
 
-	Command []string `json:"-"`
+	SendMS      int     `json:"send_ms" default:"500" enum:"50,100,250,500" help:"Time between a station's records."`
+	Compression string  `json:"compression" default:"none" enum:"none,lz4,zstd" help:"What the producers compress with."`
+	Partitions  int     `json:"partitions" default:"4" help:"Partitions of the topic of readings."`
+	CellM       float64 `json:"cell_m" default:"25" help:"Side of the index's cells, in metres."`
+	Levels      []int   `json:"levels" default:"0,2,3,4,5,6" help:"Sizes of the shared tiles, rising from 0. One of level n is 2^n cells wide."`
+
+	Node string `json:"-" type:"existingfile" default:"node.sh" help:"The script that becomes a process."`
+	Port int    `json:"-" default:"19092" help:"The first of ten free ports."`
+	Keep bool   `json:"-" help:"Keep the run's folder, with the processes' data and logs."`
 }
 
 func main() {
-	o, keep, err := parseFlags()
-	if err == nil {
-		err = run(o, keep)
-	}
-	if err != nil {
-		fmt.Fprintln(os.Stderr, "referee:", err)
-		os.Exit(1)
-	}
+	var o Options
+	kong.Parse(&o).FatalIfErrorf(run(&o))
 }
 
-func parseFlags() (o Options, keep string, err error) {
-	scale := flag.Float64("scale", 1, "stations, readings and queries, as a multiple of the city profile's")
-	levels := flag.String("levels", "2,4", "the sizes of shared tiles: one of level n is 2^n cells wide")
-	flag.Uint64Var(&o.Seed, "seed", 1, "of the city, the traffic and the queries")
-	flag.IntVar(&o.Seconds, "seconds", 120, "length of the run")
-	flag.IntVar(&o.WarmUp, "warm-up", 10, "seconds whose cores and latencies do not count")
-	flag.IntVar(&o.Checks, "checks", 20_000, "about how many answers to check exactly")
-	flag.BoolVar(&o.Snapped, "snapped", false, "give the peer each area as the cells whose centres it holds")
-	flag.Float64Var(&o.CellM, "cell-m", 100, "side of the index's cells, in metres")
-	flag.StringVar(&keep, "keep", "", "write the queries and the index to this folder, and leave them there")
-	flag.Parse()
-
-	city, _ := bench.Named("city")
-	scaled := func(n int) int { return int(float64(n)**scale + 0.5) }
-	o.Stations, o.Rate, o.Queries, o.Command = scaled(city.Stations), scaled(city.Rate), scaled(city.Queries), flag.Args()
-	o.Levels = []int{0}
-	for text := range strings.FieldsFuncSeq(*levels, func(r rune) bool { return r == ',' }) {
-		level, err := strconv.Atoi(text)
-		if err != nil || level <= o.Levels[len(o.Levels)-1] || level > 7 {
-			return o, "", errors.New("--levels: want rising numbers from 1 to 7")
-		}
-		o.Levels = append(o.Levels, level)
+func run(o *Options) error {
+	if o.Seconds <= o.WarmUp {
+		return errors.New("want more --seconds than --warm-up")
 	}
-	if len(o.Command) == 0 || o.Stations < 3 || o.WarmUp < 0 || o.Seconds <= o.WarmUp {
-		return o, "", errors.New("want a --scale of at least 0.01, more --seconds than --warm-up, and after the flags the peer's command")
-	}
-	return o, keep, nil
-}
-
-func run(o Options, dir string) error {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	w, err := newWorkload(o)
 	if err != nil {
 		return err
 	}
-	if dir == "" {
-		if dir, err = os.MkdirTemp("", "gridline-peer-"); err != nil {
-			return err
-		}
+	dir, err := os.MkdirTemp("", "gridline-peer-")
+	if err != nil {
+		return err
+	}
+	if o.Keep {
+		fmt.Fprintln(os.Stderr, "The run's folder is", dir)
+	} else {
 		defer os.RemoveAll(dir)
 	}
 	if err := w.write(dir); err != nil {
@@ -114,59 +85,56 @@ func run(o Options, dir string) error {
 	if err != nil {
 		return err
 	}
-	report.judge(ctx, w, heard)
-	if ctx.Err() != nil {
+	if report.judge(ctx, heard); ctx.Err() != nil {
 		return ctx.Err()
 	}
 	return json.NewEncoder(os.Stdout).Encode(report)
 }
 
-// race runs the peer under the load. The peer has ended when it returns.
+// race runs the processes under the load. They have ended when it returns.
 func race(ctx context.Context, w *workload, dir string) (*Report, *audience, error) {
-	readings, err1 := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
-	answers, err2 := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
-	if err := errors.Join(err1, err2); err != nil {
+	var beside sync.WaitGroup
+	defer beside.Wait()
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	slow := time.AfterFunc(startUp, func() { fail(errors.New("no answers came; --keep keeps the logs")) })
+
+	nodes := &cluster{Options: w.Options, dir: dir, fail: fail, beside: &beside}
+	nodes.start(ctx, "broker-1", "broker-2", "broker-3")
+	if err := nodes.createTopics(ctx); err != nil {
 		return nil, nil, err
 	}
-	defer answers.Close()
-	ctx, cancel := context.WithCancelCause(ctx)
-	context.AfterFunc(ctx, func() { readings.Close() })
+	nodes.start(ctx, "jobmanager", "taskmanager-1", "taskmanager-2")
 
-	peer := exec.CommandContext(ctx, w.Command[0], w.Command[1:]...)
-	peer.Env = append(os.Environ(), "PEER_DIR="+dir, "PEER_READINGS="+port(readings), "PEER_ANSWERS="+port(answers))
-	peer.Stdout, peer.Stderr = os.Stderr, os.Stderr
-	if err := peer.Start(); err != nil {
-		cancel(err)
-		return nil, nil, err
+	// Until the run starts, the stations send records without readings.
+	heard, sent := newAudience(w), newFeeds(w)
+	beside.Go(func() { fail(heard.listen(ctx, nodes.brokers())) })
+	for station := range w.Stations {
+		beside.Go(func() { fail(sent.send(ctx, nodes.brokers(), station)) })
 	}
-	ended := make(chan struct{})
-	go func() {
-		cancel(fmt.Errorf("the peer ended early: %v", peer.Wait()))
-		close(ended)
-	}()
-	defer func() { cancel(nil); <-ended }()
-
-	readings.SetDeadline(time.Now().Add(startUp))
-	feed, err := readings.Accept()
-	if err != nil {
-		return nil, nil, errors.Join(context.Cause(ctx), err)
-	}
-	context.AfterFunc(ctx, func() { feed.Close() })
+	await(ctx, heard.prompt)
+	slow.Stop()
 	start := reading.SecondOf(time.Now().UnixMilli()) + 3
-	heard := newAudience(w, start)
-	go heard.listen(answers)
-	go w.send(ctx, feed, start)
+	w.begins.Store(int64(start))
+	for name, second := range w.Kill {
+		// As in Gridline's benchmark, the seed picks the moment within the second.
+		beside.Go(func() {
+			nodes.crash(ctx, name, instant(start+reading.Second(second)).Add(time.Duration(w.Seed%1000)*time.Millisecond))
+		})
+	}
 
-	report := &Report{Options: w.Options, Cells: w.grid.Cells()}
-	if err := report.meter(ctx, peer.Process.Pid, start); err != nil {
-		return nil, nil, errors.Join(context.Cause(ctx), err)
-	}
-	for giveUp := time.Now().Add(lastCall); !heard.complete() && time.Now().Before(giveUp); {
-		load.SleepUntil(ctx, time.Now().Add(50*time.Millisecond))
-	}
+	report := &Report{Options: w.Options}
+	report.meter(ctx, nodes, start)
+	waiting, cancel := context.WithTimeout(ctx, lastCall)
+	defer cancel()
+	await(waiting, func() bool { return heard.complete() && sent.unsaved.Load() == 0 })
+	report.addFeeds(sent)
 	return report, heard, context.Cause(ctx)
 }
 
-func port(l *net.TCPListener) string { return strconv.Itoa(l.Addr().(*net.TCPAddr).Port) }
+func await(ctx context.Context, done func() bool) {
+	for !done() && load.SleepUntil(ctx, time.Now().Add(100*time.Millisecond)) {
+	}
+}
 
 func instant(s reading.Second) time.Time { return time.UnixMilli(s.Millis()) }

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/lab/audit"
@@ -19,19 +20,22 @@ import (
 
 // A workload is the traffic and the standing queries of a run. Queries are known by their place in the list.
 type workload struct {
-	Options
+	*Options
+	rate    int
+	begins  atomic.Int64 // the run's first second, or 0 until that is known
 	model   *traffic.Model
-	grid    grid.Grid // of the peer's index, which need not be the city's
+	grid    grid.Grid // of the job's index, which need not be the city's
 	queries []traffic.Query
 	audited []*audit.Query
 }
 
-func newWorkload(o Options) (*workload, error) {
+func newWorkload(o *Options) (*workload, error) {
 	c, err := city.New(traffic.NewCity(o.Stations, o.Seed))
 	if err != nil {
 		return nil, err
 	}
-	w := &workload{Options: o, model: traffic.New(c, o.Rate, o.Seed)}
+	w := &workload{Options: o, rate: 5000 * o.Stations}
+	w.model = traffic.New(c, w.rate, o.Seed)
 	if w.grid, err = grid.New(c.Grid.Box, o.CellM); err != nil {
 		return nil, err
 	}
@@ -46,11 +50,15 @@ func newWorkload(o Options) (*workload, error) {
 	return w, nil
 }
 
-// write leaves in dir all that a peer is told beforehand.
+func (w *workload) start() reading.Second { return reading.Second(w.begins.Load()) }
+
+// played returns the model's second whose readings are sent in a second of the run.
+func (w *workload) played(second reading.Second) reading.Second {
+	return reading.SecondOf(w.OriginMS) + second - w.start()
+}
+
+// write leaves in dir all that the job is told beforehand.
 func (w *workload) write(dir string) (err error) {
-	if err := os.MkdirAll(dir, 0o755); err != nil {
-		return err
-	}
 	table := func(name string, rows func(out *bufio.Writer)) {
 		file, failure := os.Create(filepath.Join(dir, name))
 		if failure == nil {
@@ -64,13 +72,13 @@ func (w *workload) write(dir string) (err error) {
 	covers := make([]cover, len(w.queries))
 	var cutting sync.WaitGroup
 	for i, q := range w.queries {
-		cutting.Go(func() { covers[i] = coverOf(&w.grid, q.Area, w.Snapped) })
+		cutting.Go(func() { covers[i] = coverOf(&w.grid, q.Area) })
 	}
 	cutting.Wait()
 	table("city.properties", func(out *bufio.Writer) {
 		g := &w.grid
-		fmt.Fprintf(out, "west=%d\nsouth=%d\nwidth=%d\nheight=%d\ncolumns=%d\nrows=%d\nspeeds=%d\nlevels=%s\n",
-			g.Box.Min.X, g.Box.Min.Y, g.Width, g.Height, g.Cols, g.Rows, speeds, commas(w.Levels))
+		fmt.Fprintf(out, "west=%d\nsouth=%d\nwidth=%d\nheight=%d\ncolumns=%d\nrows=%d\nspeeds=%d\nlevels=%s\nstations=%d\npartitions=%d\n",
+			g.Box.Min.X, g.Box.Min.Y, g.Width, g.Height, g.Cols, g.Rows, speeds, commas(w.Levels), w.Stations, w.Partitions)
 	})
 	table("loads.tsv", func(out *bufio.Writer) {
 		for cell, n := range loads {

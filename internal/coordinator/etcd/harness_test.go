@@ -34,6 +34,18 @@ type testCluster struct {
 	saved   map[string]string // what has been acknowledged
 
 	copying func(*http.Request, *http.Response) // called as each copy of a database begins, by members that start from now on
+	farAway time.Duration                       // how much longer their calls take in which a peer confirms a write
+}
+
+// slowCalls makes every call take longer.
+type slowCalls struct {
+	http.RoundTripper
+	by time.Duration
+}
+
+func (s slowCalls) RoundTrip(r *http.Request) (*http.Response, error) {
+	time.Sleep(s.by)
+	return s.RoundTripper.RoundTrip(r)
 }
 
 // watchedCopies shows a test the copies of a peer's database.
@@ -127,6 +139,9 @@ func (c *testCluster) start(members ...int) {
 		must(c.T, err)
 		ctx, cancel := context.WithCancel(context.Background())
 		e.http.Transport = watchedCopies{e.http.Transport, c.copying}
+		if c.farAway > 0 {
+			e.keepAlive.Transport = slowCalls{e.keepAlive.Transport, c.farAway}
+		}
 		c.members[i] = e
 		done := make(chan struct{})
 		c.stops[i] = func() {

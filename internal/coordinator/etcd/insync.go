@@ -130,17 +130,30 @@ func (s *inSyncSet) readmit(ctx context.Context) {
 	}
 }
 
-// canGrow reports whether one of the peers is not in the set with its present run, and both keep up.
+// canGrow reports whether one of the peers is not in the set with its present run, and neither is much slower than the other.
 func (s *inSyncSet) canGrow(ctx context.Context, set map[string]uint64) bool {
 	holders, peers := s.e.status().Holders, s.e.otherNames()
-	ctx, cancel := context.WithTimeout(ctx, s.e.lagLimit()/2)
-	defer cancel()
-	isNew := func(peer string) bool { return set[peer] != holders[peer].Run }
-	lags := func(peer string) bool {
-		_, err := s.ask(ctx, peer)
-		return err != nil
+	if !slices.ContainsFunc(peers, func(peer string) bool { return set[peer] != holders[peer].Run }) {
+		return false
 	}
-	return slices.ContainsFunc(peers, isNew) && !slices.ContainsFunc(peers, lags)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	replies := make(chan error, len(peers))
+	for _, peer := range peers {
+		go func() {
+			_, err := s.ask(ctx, peer)
+			replies <- err
+		}()
+	}
+	if <-replies != nil {
+		return false
+	}
+	select {
+	case err := <-replies:
+		return err == nil
+	case <-time.After(s.e.lagLimit() / 2):
+		return false
+	}
 }
 
 func (s *inSyncSet) poll(ctx context.Context, name string, replies chan<- syncReply) {

@@ -16,11 +16,12 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// A member may enter Raft only with a log that covers its past. Package quorum decides how it gets one, and this file takes
-// the steps. The member keeps its identity, so etcd's membership never changes.
+// A member may enter Raft only with a log that has everything which it ever acknowledged, and its disk may have lost some of that.
+// Package quorum decides whose log it takes, and this file takes the steps. It fetches an image, which is a copy of a member's log and
+// database, stages that in a temporary folder, and installs it in place of its own. It keeps its identity, so etcd's membership never changes.
 
 const (
-	voteFile     = "generation" // holds the highest in which the member has voted
+	voteFile     = "generation" // holds the highest generation of the log in which the member has voted
 	warnInterval = 30 * time.Second
 )
 

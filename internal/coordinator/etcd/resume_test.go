@@ -21,15 +21,19 @@ func (c *testCluster) awaitAllInSync() {
 	c.Helper()
 	c.await("all to be in sync", func() bool {
 		c.lead()
-		c.witness.mu.Lock()
-		defer c.witness.mu.Unlock()
-		for _, e := range c.members {
-			if c.witness.record.InSync.Runs[e.config.Name] != e.status().Run {
-				return false
-			}
-		}
-		return true
+		return c.allInSync()
 	})
+}
+
+func (c *testCluster) allInSync() bool {
+	c.witness.mu.Lock()
+	defer c.witness.mu.Unlock()
+	for _, e := range c.members {
+		if c.witness.record.InSync.Runs[e.config.Name] != e.status().Run {
+			return false
+		}
+	}
+	return true
 }
 
 // force gives the operator's order once one of the members asks for it.
@@ -91,6 +95,19 @@ func TestAMemberRestartsEmptyWhileAnotherIsDead(t *testing.T) {
 		c.start(member)
 	}
 	c.write(1)
+}
+
+func TestAMemberIsInSyncAgainIfItIsNoSlowerThanTheOther(t *testing.T) {
+	c := newStoppedTestCluster(t)
+	c.farAway = c.configs[0].Election / 4
+	c.start(0, 1, 2)
+	c.write(3)
+	member, _ := c.others()
+	c.stop(member)
+	c.write(3)
+	c.start(member)
+	c.awaitRunning(member)
+	c.await("all to be in sync without a further write", c.allInSync)
 }
 
 func TestAMemberThatNeverStoppedVouchesForOneThatWasOutOfSync(t *testing.T) {

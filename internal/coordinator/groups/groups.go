@@ -4,7 +4,7 @@
 //
 //   - one member is dead and another has restarted (successors.go, predecessors.go);
 //   - its members have lost their disks (lostlogs.go);
-//   - an operator gives it up (replace.go).
+//   - an operator gives it up (replace.go, leases.go).
 //
 // In each case the old log is first made unable to save anything, and the new one begins at a second that the old one cannot have used.
 package groups
@@ -46,13 +46,15 @@ type Manager struct {
 	leasedAt map[city.StationID]time.Duration // when each station was last given a lease
 	fence    int64                            // a view at this revision shows every log that has been given up
 	fencedAt time.Duration
+	written  map[city.StationID]int64 // by group: the revision at which this term last wrote its row
 }
 
 // NewManager returns the manager for one term.
 func NewManager(c nodes.Cluster) *Manager {
 	return &Manager{
 		Cluster: c, indexes: commitIndexes{view: c.View, highest: map[control.GroupRef]uint64{}},
-		wanted: map[city.StationID][]city.StationID{}, recalledAt: map[string]int64{}, leasedAt: map[city.StationID]time.Duration{},
+		wanted: map[city.StationID][]city.StationID{}, recalledAt: map[string]int64{},
+		leasedAt: map[city.StationID]time.Duration{}, written: map[city.StationID]int64{},
 	}
 }
 
@@ -76,6 +78,7 @@ func (gm *Manager) Decide(now node.Now, b *state.Batch) {
 	gm.replaceGivenUpLogs(now, b)
 	gm.noteReportedDestinations(now, b)
 	gm.trackVoters(now, b)
+	gm.confirmGrantors(b)
 	gm.stopStalledLogs(now, b)
 	gm.dropPredecessors(now, b)
 }
@@ -89,7 +92,11 @@ func (gm *Manager) Finish(now node.Now, b *state.Batch, clockKnown bool) {
 	gm.successorsDue = false
 	gm.indexes.write(now, b)
 	gm.notePlannedDestinations(b)
+	gm.noteChangedGrantors(b)
 	gm.keepWatchers(b)
+	for id := range b.Groups.Put {
+		gm.written[id] = b.Revision
+	}
 }
 
 // row returns a group's row as it will be once b is committed.
@@ -112,7 +119,7 @@ func (gm *Manager) Repair(now node.Now, b *state.Batch) {
 }
 
 // nextEpoch returns a group's row with a new log in place of the current one, which must no longer be able to save anything.
-func (gm *Manager) nextEpoch(id city.StationID, g view.Group, members []city.StationID, first reading.Second) view.Group {
+func (gm *Manager) nextEpoch(g view.Group, members []city.StationID, first reading.Second) view.Group {
 	next := plan.NewGroup(members, max(g.Epoch+1, uint32(first-gm.View.Cluster.First)), first)
 	next.Destinations = g.Destinations
 	next.LostAt = g.LostAt

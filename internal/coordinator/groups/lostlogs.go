@@ -91,8 +91,8 @@ func (c *commitIndexes) write(now node.Now, b *state.Batch) {
 }
 
 // replaceLostLogs starts a new epoch for each group whose log most members report as lost. Those members stay in recovery
-// and do not vote, so the old epoch can commit nothing more. But if they were started elsewhere, their earlier processes may
-// still be running it. It is then given up as if by an operator, so that the new log waits for their leases to end.
+// and do not vote, so the old epoch can commit nothing more. But former members, and the earlier processes of those that were started
+// elsewhere, may still be running it. It is then given up as if by an operator, so that the new log waits for their leases to end.
 func (gm *Manager) replaceLostLogs(now node.Now, b *state.Batch) {
 	if !gm.Registry.AnyLogInTrouble(now) {
 		return
@@ -106,11 +106,11 @@ func (gm *Manager) replaceLostLogs(now node.Now, b *state.Batch) {
 			continue
 		}
 		gm.Log.Error("saved readings are lost, so the group begins a new log", "group", id, "members", g.Members, "epoch", g.Epoch)
-		if len(g.Unfenced) > 1 {
+		if len(with(g.Unfenced, g.Leaving...)) > 1 {
 			gm.markGivenUp(now, b, id, g)
 			continue
 		}
-		next := gm.nextEpoch(id, g, g.Members, gm.firstUnusedSecond(now, id, g, g.Members))
+		next := gm.nextEpoch(g, g.Members, gm.firstUnusedSecond(now, id, g, g.Members))
 		next.LostAt = next.First
 		state.Put(&b.Groups, id, next)
 	}

@@ -50,14 +50,16 @@ func (gm *Manager) RestoreRecalled(now node.Now, b *state.Batch) {
 
 // mergeRows combines a stored row with one from a node's view, which may be older or newer.
 func mergeRows(g, recalled view.Group) view.Group {
-	destinations := union(g.Destinations, recalled.Destinations)
+	destinations := with(g.Destinations, recalled.Destinations...)
 	switch {
 	case len(g.Members) == 0 || recalled.Epoch > g.Epoch:
 		g = recalled
 	case recalled.Epoch == g.Epoch && recalled.First == g.First:
-		mayVote := union(g.Leaving, slices.Concat(recalled.Members, recalled.Leaving))
+		mayVote := with(g.Leaving, slices.Concat(recalled.Members, recalled.Leaving)...)
 		g.Leaving = without(mayVote, func(s city.StationID) bool { return slices.Contains(g.Members, s) })
-		g.Unfenced = union(g.Unfenced, recalled.Unfenced)
+		g.Unfenced = with(g.Unfenced, recalled.Unfenced...)
+		g.Emptied = with(g.Emptied, recalled.Emptied...)
+		g.Unconfirmed = with(g.Unconfirmed, recalled.Unconfirmed...)
 		g.Committed = max(g.Committed, recalled.Committed)
 		g.Bootstrapping = g.Bootstrapping && recalled.Bootstrapping
 		g.Stopping = g.Stopping || recalled.Stopping
@@ -78,10 +80,10 @@ func mergeRows(g, recalled view.Group) view.Group {
 	return g
 }
 
-// union and without leave their arguments as they are, since rows share memory.
+// with and without leave their arguments as they are, since rows share memory.
 
-func union(a, b []city.StationID) []city.StationID {
-	for _, s := range b {
+func with(a []city.StationID, more ...city.StationID) []city.StationID {
+	for _, s := range more {
 		if !slices.Contains(a, s) {
 			a = append(slices.Clip(a), s)
 		}

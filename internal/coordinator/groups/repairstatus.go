@@ -64,10 +64,15 @@ func (gm *Manager) describeLog(now node.Now, id city.StationID, g view.Group) st
 	down := gm.down(now, g.Members)
 	absent, awaitsOne := gm.awaitsOne(now, id, g)
 	switch {
+	case g.GivenUp && !g.Forced && !gm.canEndLeases(now, id, g):
+		return "Its log is given up, but " + gm.describeLeases(now, id, g) + "."
 	case g.GivenUp:
-		return fmt.Sprintf("Its log is given up. A new one begins when more than half of the stations %v have been up for %v.", gm.View.Grantors(id), limits.LogLease)
+		return fmt.Sprintf("Its log is given up. A new one begins when the stations %v have saved that, and have been up for %v.", gm.View.Grantors(id), limits.LogLease)
 	case len(down) > 1:
 		return fmt.Sprintf("It saves nothing while %s are down. If neither will return, run replace-group %d.", joinNames(down), id)
+	case len(down) == 1 && len(g.Emptied) == 1 && g.Emptied[0] != down[0]:
+		return fmt.Sprintf("It waits for %s with its folder, because %s was started empty. A second empty member in a new place is not admitted. "+
+			"If %[1]s will not return, run replace-group %[3]d.", down[0].Name(), g.Emptied[0].Name(), id)
 	case awaitsOne && slices.ContainsFunc(g.Unfenced, func(s city.StationID) bool { return s != absent }):
 		return fmt.Sprintf("It waits for %s, because the earlier process of %s ran elsewhere and may still be working with it. "+
 			"If %[1]s will not return, start an empty station in its name.", absent.Name(), joinNames(g.Unfenced))
@@ -77,6 +82,18 @@ func (gm *Manager) describeLog(now node.Now, id city.StationID, g view.Group) st
 		return fmt.Sprintf("It waits for %s, and goes on without it in a few seconds.", absent.Name())
 	}
 	return "It has no leader at the moment."
+}
+
+// describeLeases tells an operator the two ways on when too few grantors are up to stop a log.
+func (gm *Manager) describeLeases(now node.Now, id city.StationID, g view.Group) string {
+	remedy := fmt.Sprintf("Stopping it takes more than half of the stations %v, in their former places, with empty folders if theirs are lost",
+		with(gm.View.Grantors(id), g.Unconfirmed...))
+	if len(g.Unconfirmed) > 0 {
+		remedy += fmt.Sprintf(". Of those, %v cannot help, because the members do not all know where they or the coordinators now run", g.Unconfirmed)
+	}
+	return fmt.Sprintf("it may still be saving readings beyond a cut. %s. Otherwise make sure that the earlier processes of %v have stopped for good, "+
+		"and run replace-group with --earlier-stopped. If two of them still run, answers will lack readings that they acknowledge, and will not say so",
+		remedy, with(gm.down(now, slices.Concat(g.Members, g.Leaving)), g.Unfenced...))
 }
 
 func (gm *Manager) describePredecessor(now node.Now, id city.StationID, p view.Group) string {

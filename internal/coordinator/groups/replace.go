@@ -5,19 +5,18 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gridline/gridline/internal/coordinator/nodes"
 	"github.com/gridline/gridline/internal/coordinator/state"
-	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
-	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 // An operator replaces a log that has lost most of its members. They may only be cut off, and still saving readings, so it takes two steps.
-// First the view says that the log is given up, and whoever has that view gives no more leases on it (platform/node/lease.go).
-// Then, when the leases that were given before have run out, a new log begins. If the members are dead, that takes a second or two.
+// First the view says that the log is given up, and whoever has that view gives no more leases on it (leases.go).
+// Then, when the leases that were given before have run out, a new log begins. If the members are dead, that takes a few seconds.
+//
+// If half of the grantors are out of reach, nothing can stop the old log, or show that it has stopped. Only the operator's word can then replace it.
 
 const (
 	// A group may be replaced only after most of its members have been silent for this long.
@@ -25,8 +24,6 @@ const (
 	// It may also be replaced after this long without a leader: its Raft membership may need stations that the view no longer
 	// lists.
 	StuckAfter = 3 * lostAfter
-	// A coordinator renews leases for this long after it last confirmed that it leads.
-	confirmedFor = 2500 * time.Millisecond
 )
 
 // GiveUp takes the first step, and returns the group's row. Repeating the request is harmless, and shows when the row has a new epoch.
@@ -37,41 +34,29 @@ func (gm *Manager) GiveUp(now node.Now, b *state.Batch, ref control.GroupRef, ea
 		return nil, control.ErrNotFound.WithDetail("there is no group %d", ref.Group)
 	case g.Epoch < ref.Epoch:
 		return nil, control.ErrConflict.WithDetail("group %d is in epoch %d, not %d", ref.Group, g.Epoch, ref.Epoch)
-	case g.Epoch > ref.Epoch || g.GivenUp:
+	case g.Epoch > ref.Epoch || g.Forced || g.GivenUp && !earlierStopped:
 		return &g, nil
 	}
-	stuck := now.Mono-gm.Registry.LastLed(ref.Group) >= StuckAfter
+	stuck := g.GivenUp || now.Mono-gm.Registry.LastLed(ref.Group) >= StuckAfter
 	if holders := gm.holders(now, ref.Group, g); 2*len(holders) > len(g.Members) && !stuck {
 		return nil, control.ErrConflict.WithDetail("group %d may not be lost: %v sent a heartbeat in the last %v, or this leader is too new to tell",
 			ref.Group, holders, lostAfter)
 	}
 	if gm.Topology.PlaceNextEpoch(gm.Registry.ClusterState(now), ref.Group) == nil {
-		return nil, control.ErrConflict.WithDetail("a new group needs %d healthy stations", city.GroupSize)
+		return nil, control.ErrConflict.WithDetail("a new group needs %d healthy stations: start more, with new ids", city.GroupSize)
 	}
-	if !gm.mostGrantors(ref.Group, func(m *nodes.Member) bool { return m.Alive(now) }) {
-		return nil, control.ErrConflict.WithDetail("group %d may still be saving readings, unless more than half of the stations %v are up: "+
-			"start some of them, with empty folders if theirs are lost", ref.Group, gm.View.Grantors(ref.Group))
+	g.Forced = !gm.canEndLeases(now, ref.Group, g)
+	if g.Forced && !earlierStopped {
+		return nil, control.ErrConflict.WithDetail("group %d: %s", ref.Group, gm.describeLeases(now, ref.Group, g))
 	}
-	unfenced := gm.unfenced()
-	if !earlierStopped && !gm.mostGrantors(ref.Group, func(m *nodes.Member) bool { return m.Alive(now) && !slices.Contains(unfenced, m.Station) }) {
-		return nil, control.ErrConflict.WithDetail("group %d may still be saving readings, which no answer would count, if an earlier process of %s "+
-			"is only cut off: make sure that none runs in its former place, and say so with --earlier-stopped", ref.Group, joinNames(unfenced))
+	if g.Forced || !g.GivenUp {
+		g = gm.markGivenUp(now, b, ref.Group, g)
 	}
-	g = gm.markGivenUp(now, b, ref.Group, g)
 	return &g, nil
 }
 
-// unfenced returns the stations whose earlier processes may be running elsewhere. Those would grant leases that the present ones refuse.
-func (gm *Manager) unfenced() (stations []city.StationID) {
-	for _, g := range gm.View.Groups {
-		stations = append(stations, g.Unfenced...)
-	}
-	slices.Sort(stations)
-	return slices.Compact(stations)
-}
-
 func (gm *Manager) markGivenUp(now node.Now, b *state.Batch, id city.StationID, g view.Group) view.Group {
-	gm.Log.Warn("giving up a log", "group", id, "epoch", g.Epoch)
+	gm.Log.Warn("giving up a log", "group", id, "epoch", g.Epoch, "forced", g.Forced)
 	g.GivenUp = true
 	g.Stopping = true
 	state.Put(&b.Groups, id, g)
@@ -95,23 +80,6 @@ func (gm *Manager) holders(now node.Now, group city.StationID, g view.Group) (ho
 	return holders
 }
 
-// RenewLease returns the lease for the reply to a station's heartbeat, or nil. Every second reply has one, and so does
-// each reply to a new process. None is given unless this coordinator has lately confirmed that it still leads.
-func (gm *Manager) RenewLease(now node.Now, station city.StationID, h *wire.Heartbeat, confirmedAt time.Duration) *wire.Lease {
-	last, leased := gm.leasedAt[station]
-	if leased && h.Node == nil && now.Mono-last <= nodes.TickInterval*3/2 || now.Mono-confirmedAt > confirmedFor {
-		return nil
-	}
-	gm.leasedAt[station] = now.Mono
-	return &wire.Lease{From: wire.Stamp{Mono: h.UptimeMS, Wall: h.Clock}, Revision: gm.fence}
-}
-
-// NoteFence makes all leases from now on depend on a view that includes b.
-func (gm *Manager) NoteFence(now node.Now, b *state.Batch) {
-	gm.fence = b.Revision
-	gm.fencedAt = now.Mono
-}
-
 // replaceGivenUpLogs takes the second step for each log that is ready for it.
 func (gm *Manager) replaceGivenUpLogs(now node.Now, b *state.Batch) {
 	for _, id := range slices.Sorted(maps.Keys(gm.View.Groups)) {
@@ -120,36 +88,10 @@ func (gm *Manager) replaceGivenUpLogs(now node.Now, b *state.Batch) {
 			continue
 		}
 		if members := gm.Topology.PlaceNextEpoch(gm.Registry.ClusterState(now), id); members != nil {
-			next := gm.nextEpoch(id, g, members, gm.firstUnusedSecond(now, id, g, members))
+			next := gm.nextEpoch(g, members, gm.firstUnusedSecond(now, id, g, members))
 			next.LostAt = next.First
 			gm.Log.Warn("replacing a lost group", "group", id, "epoch", next.Epoch, "members", members, "first", next.First)
 			state.Put(&b.Groups, id, next)
 		}
 	}
-}
-
-// mayBeLeased reports whether some station may still have a lease on a log that was given up, or be able to get one.
-func (gm *Manager) mayBeLeased(now node.Now, id city.StationID, g view.Group) bool {
-	for _, station := range slices.Concat(g.Members, g.Leaving) {
-		last := gm.Registry.Started + confirmedFor // the last term's leader may have renewed it until then
-		if m := gm.Registry.ByID[station]; m != nil {
-			if m.Revision >= gm.fence && m.RanFor(limits.LogLease) {
-				continue // It has stopped the log, and the leases of its earlier processes are over.
-			}
-			last = max(last, min(gm.leasedAt[station], gm.fencedAt))
-		}
-		if now.Mono-last <= limits.LogLease {
-			return true
-		}
-	}
-	return !gm.mostGrantors(id, func(m *nodes.Member) bool {
-		return m.Revision >= gm.fence && m.RanFor(limits.LogLease) && !slices.Contains(m.Leased, id)
-	})
-}
-
-// mostGrantors reports whether test is true of so many of a group's grantors that the rest cannot give a lease.
-func (gm *Manager) mostGrantors(id city.StationID, test func(*nodes.Member) bool) bool {
-	grantors := gm.View.Grantors(id)
-	rest := without(grantors, func(s city.StationID) bool { return test(gm.Registry.ByID[s]) })
-	return 2*len(rest) < max(len(grantors), 1)
 }

@@ -113,7 +113,8 @@ func (gm *Manager) reportsStop(load *wire.StationLoad) bool {
 // startSuccessors takes the third step for each log that has stopped.
 func (gm *Manager) startSuccessors(now node.Now, b *state.Batch) {
 	for _, id := range slices.Sorted(maps.Keys(gm.View.Groups)) {
-		if g := gm.row(b, id); g.Stopping && !g.GivenUp {
+		// The successor's first second comes from the members' clocks. One that is alone could put it far into the future.
+		if g := gm.row(b, id); g.Stopping && !g.GivenUp && len(gm.Registry.Clocks(now, g.Members)) >= min(2, len(g.Members)) {
 			if absent, stopped := gm.hasStopped(now, id, g); stopped {
 				state.Put(&b.Groups, id, gm.withSuccessor(now, id, g, absent))
 			}
@@ -158,7 +159,7 @@ func (gm *Manager) withSuccessor(now node.Now, id city.StationID, g view.Group, 
 			old.End = r.End
 		}
 	}
-	next := gm.nextEpoch(id, g, g.Members, old.End)
+	next := gm.nextEpoch(g, g.Members, old.End)
 	next.Absent = absent
 	next.Predecessors = append(slices.Clone(g.Predecessors), old)
 	gm.Log.Warn("starting a successor log", "group", id, "epoch", next.Epoch, "first", next.First, "without", absent)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/gridline/gridline/internal/coordinator/state"
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -14,22 +15,49 @@ import (
 // A former member may still be in the log's actual membership (Leaving), and a station that was started
 // somewhere else may have an earlier process that is still running (Unfenced). This file keeps those two lists.
 
-// NoteRelocations marks the stations in b that were started at another address or on another machine.
-// Two processes cannot listen at one address on one machine, so after any other start the earlier process has ended.
+// moved reports whether a node's new row adds a station, or puts it in another place. A zero row removes it, which counts too.
+func (gm *Manager) moved(name string, n view.Node) bool {
+	listed := gm.View.Nodes[name]
+	return (n.Role == view.Station || listed.Role == view.Station) && (n.Role != listed.Role || n.Place() != listed.Place())
+}
+
+// NoteRelocations marks the members that b admits in another place.
 func (gm *Manager) NoteRelocations(b *state.Batch) {
 	for _, name := range slices.Sorted(maps.Keys(b.Nodes.Put)) {
 		n := b.Nodes.Put[name]
-		old, listed := gm.View.Nodes[name]
-		if n.Role != view.Station || !listed || n.Address == old.Address && n.Machine == old.Machine {
+		if !gm.moved(name, n) {
 			continue
 		}
 		for id := range gm.View.Groups {
-			if g := gm.row(b, id); g.MayVote(n.Station) && !slices.Contains(g.Unfenced, n.Station) {
-				g.Unfenced = append(slices.Clone(g.Unfenced), n.Station)
+			if g := gm.row(b, id); g.MayVote(n.Station) {
+				g.Unfenced = with(g.Unfenced, n.Station)
 				state.Put(&b.Groups, id, g)
 			}
 		}
 	}
+}
+
+// AdmitEmpty decides whether a process with an empty folder may take a name now.
+//
+// Two such members in new places would be a majority that knows nothing of the log, while their earlier processes may be
+// another that still adds to it. So the second waits until the first has voted, or until the log is given up.
+func (gm *Manager) AdmitEmpty(b *state.Batch, n view.Node) bool {
+	if !gm.moved(n.Name, n) {
+		return true
+	}
+	rows := map[city.StationID]view.Group{}
+	for id := range gm.View.Groups {
+		if g := gm.row(b, id); g.MayVote(n.Station) && !g.GivenUp {
+			if g.Emptied = with(g.Emptied, n.Station); len(g.Emptied) > 1 {
+				return false
+			}
+			rows[id] = g
+		}
+	}
+	for id, g := range rows {
+		state.Put(&b.Groups, id, g)
+	}
+	return true
 }
 
 // trackVoters takes stations off the lists of those that are leaving or unfenced, once heartbeats show that they no longer are.
@@ -40,8 +68,10 @@ func (gm *Manager) trackVoters(now node.Now, b *state.Batch) {
 		if before == 0 {
 			continue
 		}
-		_, leader := gm.Registry.GroupLeader(now, id)
-		if leader != nil && !slices.ContainsFunc(g.Members, func(s city.StationID) bool { return !slices.Contains(leader.Involved, s) }) {
+		// A leader that has missed a heartbeat may have reported before the members changed, and then changed back.
+		station, leader := gm.Registry.GroupLeader(now, id)
+		current := leader != nil && now.Mono-gm.Registry.ByID[station].LastSeen <= limits.MaxHeartbeatInterval
+		if current && !slices.ContainsFunc(g.Members, func(s city.StationID) bool { return !slices.Contains(leader.Involved, s) }) {
 			g.Leaving = slices.DeleteFunc(slices.Clone(g.Leaving), func(s city.StationID) bool { return !slices.Contains(leader.Involved, s) })
 		}
 		g.Unfenced = slices.DeleteFunc(slices.Clone(g.Unfenced), func(s city.StationID) bool {
@@ -50,6 +80,7 @@ func (gm *Manager) trackVoters(now node.Now, b *state.Batch) {
 			return !g.MayVote(s) || !registering && r != nil && r.Voting
 		})
 		if len(g.Leaving)+len(g.Unfenced) < before {
+			g.Emptied = without(g.Emptied, func(s city.StationID) bool { return !slices.Contains(g.Unfenced, s) })
 			state.Put(&b.Groups, id, g)
 		}
 	}

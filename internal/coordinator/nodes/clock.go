@@ -35,14 +35,19 @@ func (r *Registry) StationsKeepTime(now node.Now) bool {
 	return false
 }
 
-// ClockOf returns the median of some stations' clocks, in Unix milliseconds. The cluster's time breaks a tie.
-func (r *Registry) ClockOf(now node.Now, stations []city.StationID, clusterTime int64) int64 {
-	var clocks []int64
+// Clocks returns the clocks of those of some stations that are alive, in Unix milliseconds.
+func (r *Registry) Clocks(now node.Now, stations []city.StationID) (clocks []int64) {
 	for _, id := range stations {
 		if m := r.ByID[id]; m != nil && m.Alive(now) {
 			clocks = append(clocks, now.Mono.Milliseconds()+m.ClockOffset)
 		}
 	}
+	return clocks
+}
+
+// ClockOf returns the median of some stations' clocks, in Unix milliseconds. The cluster's time breaks a tie.
+func (r *Registry) ClockOf(now node.Now, stations []city.StationID, clusterTime int64) int64 {
+	clocks := r.Clocks(now, stations)
 	if len(clocks) == 0 {
 		return clusterTime
 	}

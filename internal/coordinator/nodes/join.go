@@ -22,6 +22,7 @@ import (
 type joinRequest struct {
 	view.Node
 	replaces int64 // the incarnation that it expects to replace
+	empty    bool  // its folder has never been part of the cluster
 }
 
 // valid reports whether the request may replace the listed row, which is zero if there is none.
@@ -34,8 +35,8 @@ func (j joinRequest) valid(listed view.Node) bool {
 }
 
 // RequestJoin queues a process for admission, unless the view already describes it correctly.
-func (r *Registry) RequestJoin(now node.Now, n view.Node, replaces int64) {
-	j := joinRequest{n, replaces}
+func (r *Registry) RequestJoin(now node.Now, h *wire.Heartbeat) {
+	j := joinRequest{*h.Node, h.Replaces, h.Cluster == ""}
 	m := r.add(now, j.Node)
 	j.Draining = m.Draining
 	if (!m.Listed || j.Node != m.Node) && j.valid(r.view.Nodes[j.Name]) {
@@ -43,13 +44,16 @@ func (r *Registry) RequestJoin(now node.Now, n view.Node, replaces int64) {
 	}
 }
 
-// Admit adds the queued processes to b.
-func (r *Registry) Admit(now node.Now, b *state.Batch) {
+// Admit adds the queued processes to b. One with an empty folder must also pass admitEmpty, or else ask again.
+func (r *Registry) Admit(now node.Now, b *state.Batch, admitEmpty func(*state.Batch, view.Node) bool) {
 	for _, name := range slices.Sorted(maps.Keys(r.joining)) {
 		j := r.joining[name]
 		listed := r.view.Nodes[name]
 		if !j.valid(listed) {
 			continue // another was admitted while it waited
+		}
+		if j.empty && !admitEmpty(b, j.Node) {
+			continue
 		}
 		n := j.Node
 		n.Draining = listed.Draining
@@ -113,7 +117,7 @@ func (m *Member) DescribeHolder(now node.Now) *wire.ViewUpdate {
 func (m *Member) NoteNewHolder(now node.Now) {
 	m.Load = nil
 	m.namedAt = now.Mono
-	m.uptimeMS = 0
+	m.uptimeMS, m.Synced = 0, 0
 	m.troubles.noteRestart()
 }
 

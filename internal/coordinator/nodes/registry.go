@@ -37,7 +37,7 @@ type Member struct {
 	AliveSince time.Duration // the start of its current unbroken series of heartbeats
 
 	// From its last heartbeat.
-	Revision      int64             // of its view
+	Synced        int64             // how far its view is on its disk, if it has said
 	ClockOffset   int64             // its wall clock minus the leader's monotonic clock, in milliseconds
 	Load          *wire.StationLoad // of a station
 	Leased        []city.StationID  // of a station: the groups that may have a lease from it
@@ -179,7 +179,7 @@ func (r *Registry) Health(now node.Now, m *Member) plan.Health {
 func (r *Registry) Record(now node.Now, m *Member, h *wire.Heartbeat) {
 	r.MarkAlive(now, m, h.Clock)
 	m.uptimeMS = h.UptimeMS
-	m.Revision = h.Revision
+	m.Synced = h.Synced
 	m.Leased = h.Leased
 	m.GatewayMemory = h.GatewayMemory
 	if h.Station != nil && m.Role == view.Station {

@@ -26,7 +26,7 @@ const (
 	plainBytes, compactBytes, entryBytes = 4.2, 1.0, 1.0
 
 	// While the groups have fewer than quietReadings a second each, the link is made ready for expectedReadings.
-	// Packing costs little then, and a change of form would come seconds too late when traffic begins.
+	// A smaller form costs little CPU then, and a change of form would come seconds too late when traffic begins.
 	quietReadings, expectedReadings = 100, 5000
 )
 

@@ -107,7 +107,7 @@ func (s *station) room(w work, ceiling float64) float64 {
 
 // record takes a heartbeat. best is the busiest station's coresPerCost, which fixed overhead distorts least.
 func (s *station) record(now time.Duration, load *wire.StationLoad, best float64) {
-	// Readings that were refused unread are resent repeatedly, and would look like a steep rise in very cheap readings.
+	// Readings that admission control has shed cost almost nothing, and would look like a steep rise in very cheap readings.
 	w := work{received: float64(load.Received - load.RefusedUnread), replicated: float64(load.Replicated)}
 	for _, g := range load.Groups {
 		w.owned += float64(g.Readings)

@@ -88,7 +88,7 @@ func (pr *proposal) transferOut(g *group, s *station, r resource, reason string)
 			moved := pr.fillAssignment(shares, q, ceiling, reason)
 			movable -= moved
 			if moved > 0 {
-				pr.recordTransferOut(g, s)
+				pr.recordTransferOut(g)
 			}
 		}
 	}
@@ -102,7 +102,7 @@ func btoi(b bool) int {
 }
 
 // recordTransferOut doubles a group's hold if its slots had only just returned, and resets it after a long quiet time.
-func (pr *proposal) recordTransferOut(g *group, s *station) {
+func (pr *proposal) recordTransferOut(g *group) {
 	if pr.now-g.returnedAt < 2*g.hold {
 		g.hold = min(2*g.hold, maxHold)
 	} else if pr.now-g.returnedAt > 2*maxHold {

@@ -1,96 +1,115 @@
 package httpapi
 
 import (
+	"fmt"
+	"io"
 	"slices"
 	"strconv"
-
-	"github.com/prometheus/client_golang/prometheus"
+	"strings"
 
 	"github.com/gridline/gridline/api"
 )
 
-var (
-	speedMetric     = describeAnswer("speed_meters_per_second", "A percentile of the speeds in the newest window. Absent unless that answer is ok.", "percentile")
-	lowMetric       = describeAnswer("speed_low_meters_per_second", "The exact percentile is at least this.", "percentile")
-	highMetric      = describeAnswer("speed_high_meters_per_second", "The exact percentile is at most this.", "percentile")
-	meanMetric      = describeAnswer("mean_speed_meters_per_second", "The mean of the speeds in the newest window. Absent unless that answer is ok.")
-	shareMetric     = describeAnswer("above_ratio", "The share of the newest window that is above a speed. Absent unless that answer is ok.", "threshold_mps")
-	shareLowMetric  = describeAnswer("above_low_ratio", "The exact share is at least this.", "threshold_mps")
-	shareHighMetric = describeAnswer("above_high_ratio", "The exact share is at most this.", "threshold_mps")
-	countMetric     = describeAnswer("readings", "Saved readings in the newest window. Absent unless that answer is ok or empty.")
-	errorMetric     = describeAnswer("rank_error", "The rank error proved for the newest answer.")
-	coveredMetric   = describeAnswer("covered_ratio", "The fraction of the newest window that is covered. Absent in a gap.")
-	observedMetric  = describeAnswer("observed_ratio", "The fraction of the newest window in which readings could be saved. Absent when incomplete or in a gap.")
-	statusMetric    = describeAnswer("status", "1 for the status of the newest answer.", "status")
-	endMetric       = describeAnswer("window_end_seconds", "Unix time of the end of the newest window.")
-	alertMetric     = prometheus.NewDesc("gridline_alert_state", "1 for the state of an alert rule.", []string{"rule", "query", "state"}, nil)
-	failingMetric   = prometheus.NewDesc("gridline_alert_delivery_failing", "1 while a rule's webhook does not take its alerts.", []string{"rule", "query"}, nil)
-)
-
-func describeAnswer(name, help string, labels ...string) *prometheus.Desc {
-	return prometheus.NewDesc("gridline_answer_"+name, help, append([]string{"query"}, labels...), nil)
+// A family is one metric of the newest answers. They are written as text at once, because
+// Prometheus's library would first build and sort all the series, of which there can be millions.
+type family struct {
+	name, help string
+	label      string // besides the query
+	series     func(a *api.Answer, add func(label string, value float64))
 }
 
-// A snapshot is the newest answers and the alerts' states, as metrics.
-type snapshot struct {
-	answers []api.Answer
-	alerts  []api.Alert
+var families = []family{
+	{"status", "1 for the status of the newest answer.", "status", func(a *api.Answer, add func(string, float64)) { add(a.Status, 1) }},
+	single("window_end_seconds", "Unix time of the end of the newest window.", func(a *api.Answer) float64 { return float64(a.EndMS / 1000) }),
+	single("covered_ratio", "The fraction of the newest window that is covered. Absent in a gap.", covered, api.OK, api.Empty, api.Withheld, api.Incomplete),
+	single("observed_ratio", "The fraction of the newest window in which readings could be saved. Absent when incomplete or in a gap.",
+		func(a *api.Answer) float64 { return a.Observed }, api.OK, api.Empty, api.Withheld),
+	single("readings", "Saved readings in the newest window. Absent unless that answer is ok or empty.",
+		func(a *api.Answer) float64 { return float64(a.Count) }, api.OK, api.Empty),
+	single("rank_error", "The rank error proved for the newest answer.", func(a *api.Answer) float64 { return a.Error }, api.OK, api.Empty),
+	single("mean_speed_meters_per_second", "The mean of the speeds in the newest window. Absent unless that answer is ok.",
+		func(a *api.Answer) float64 { return a.MeanMPS }, api.OK),
+	byPercentile("speed_meters_per_second", "A percentile of the speeds in the newest window. Absent unless that answer is ok.", func(v api.Value) float64 { return v.SpeedMPS }),
+	byPercentile("speed_low_meters_per_second", "The exact percentile is at least this.", func(v api.Value) float64 { return v.LowMPS }),
+	byPercentile("speed_high_meters_per_second", "The exact percentile is at most this.", func(v api.Value) float64 { return v.HighMPS }),
+	byThreshold("above_ratio", "The share of the newest window that is above a speed. Absent unless that answer is ok.", func(s api.Share) float64 { return s.Share }),
+	byThreshold("above_low_ratio", "The exact share is at least this.", func(s api.Share) float64 { return s.Low }),
+	byThreshold("above_high_ratio", "The exact share is at most this.", func(s api.Share) float64 { return s.High }),
 }
 
-func (snapshot) Describe(chan<- *prometheus.Desc) {}
-
-func (s snapshot) Collect(to chan<- prometheus.Metric) {
-	for _, a := range s.answers {
-		collectAnswer(to, &a)
+func covered(a *api.Answer) float64 {
+	if a.Status == api.Incomplete {
+		return a.Covered
 	}
-	for _, a := range s.alerts {
-		failing := 0.0
-		if a.DeliveryError != "" {
-			failing = 1
+	return 1
+}
+
+// single is a family with a series for each answer that has one of some statuses, or any status if none is given.
+func single(name, help string, value func(*api.Answer) float64, statuses ...string) family {
+	return family{name, help, "", func(a *api.Answer, add func(string, float64)) {
+		if len(statuses) == 0 || slices.Contains(statuses, a.Status) {
+			add("", value(a))
 		}
-		to <- prometheus.MustNewConstMetric(alertMetric, prometheus.GaugeValue, 1, a.ID, a.Query, a.State)
-		to <- prometheus.MustNewConstMetric(failingMetric, prometheus.GaugeValue, failing, a.ID, a.Query)
-	}
+	}}
 }
 
-func collectAnswer(to chan<- prometheus.Metric, a *api.Answer) {
-	gauge := func(d *prometheus.Desc, value float64, labels ...string) {
-		to <- prometheus.MustNewConstMetric(d, prometheus.GaugeValue, value, append([]string{a.Query}, labels...)...)
-	}
-	gauge(statusMetric, 1, a.Status)
-	gauge(endMetric, float64(a.EndMS/1000))
-	switch a.Status {
-	case api.Incomplete:
-		gauge(coveredMetric, a.Covered)
-	case api.Withheld:
-		gauge(coveredMetric, 1)
-		gauge(observedMetric, a.Observed)
-	case api.OK, api.Empty:
-		gauge(coveredMetric, 1)
-		gauge(observedMetric, a.Observed)
-		gauge(countMetric, float64(a.Count))
-		gauge(errorMetric, a.Error)
-	}
-	if a.Status == api.OK {
-		gauge(meanMetric, a.MeanMPS)
-	}
-	for i, s := range a.Above {
-		if threshold := strconv.FormatFloat(s.SpeedMPS, 'f', -1, 64); !slices.Contains(a.Above[:i], s) {
-			gauge(shareMetric, s.Share, threshold)
-			gauge(shareLowMetric, s.Low, threshold)
-			gauge(shareHighMetric, s.High, threshold)
+// byPercentile has labels such as "85". Prometheus keeps the label "quantile" for its own summaries.
+func byPercentile(name, help string, value func(api.Value) float64) family {
+	return family{name, help, "percentile", func(a *api.Answer, add func(string, float64)) {
+		for _, v := range a.Values {
+			add(strconv.FormatFloat(100*v.Quantile, 'g', 12, 64), value(v))
 		}
-	}
-	for i, v := range a.Values {
-		if slices.ContainsFunc(a.Values[:i], func(earlier api.Value) bool { return percentileLabel(earlier) == percentileLabel(v) }) {
-			continue // a query may name a quantile twice, but a scrape may not
-		}
-		percentile := percentileLabel(v)
-		gauge(speedMetric, v.SpeedMPS, percentile)
-		gauge(lowMetric, v.LowMPS, percentile)
-		gauge(highMetric, v.HighMPS, percentile)
-	}
+	}}
 }
 
-// percentileLabel is such as "85". Prometheus keeps the label "quantile" for its own summaries.
-func percentileLabel(v api.Value) string { return strconv.FormatFloat(100*v.Quantile, 'g', 12, 64) }
+func byThreshold(name, help string, value func(api.Share) float64) family {
+	return family{name, help, "threshold_mps", func(a *api.Answer, add func(string, float64)) {
+		for _, s := range a.Above {
+			add(strconv.FormatFloat(s.SpeedMPS, 'f', -1, 64), value(s))
+		}
+	}}
+}
+
+var escapeLabel = strings.NewReplacer(`\`, `\\`, `"`, `\"`, "\n", `\n`).Replace
+
+func writeHeading(w io.Writer, name, help string) {
+	fmt.Fprintf(w, "# HELP %s %s\n# TYPE %[1]s gauge\n", name, help)
+}
+
+// writeMetrics writes answers and the alerts' states in Prometheus's text format. It stops at the first error.
+func writeMetrics(w io.Writer, answers []api.Answer, alerts []api.Alert) error {
+	var text []byte
+	var labels []string
+	for _, f := range families {
+		name := "gridline_answer_" + f.name
+		writeHeading(w, name, f.help)
+		for i := range answers {
+			query := escapeLabel(answers[i].Query)
+			text, labels = text[:0], labels[:0]
+			f.series(&answers[i], func(label string, value float64) {
+				if slices.Contains(labels, label) {
+					return // a query may name a quantile twice, but a scrape may not
+				}
+				labels = append(labels, label)
+				text = append(append(text, name...), '{')
+				if f.label != "" {
+					text = append(text, f.label+`="`+label+`",`...)
+				}
+				text = append(text, `query="`+query+`"} `...)
+				text = append(strconv.AppendFloat(text, value, 'g', -1, 64), '\n')
+			})
+			if _, err := w.Write(text); err != nil {
+				return err
+			}
+		}
+	}
+	writeHeading(w, "gridline_alert_state", "1 for the state of an alert rule.")
+	for _, a := range alerts {
+		fmt.Fprintf(w, "gridline_alert_state{query=\"%s\",rule=\"%s\",state=\"%s\"} 1\n", escapeLabel(a.Query), escapeLabel(a.ID), a.State)
+	}
+	writeHeading(w, "gridline_alert_delivery_failing", "1 while a rule's webhook does not take its alerts.")
+	for _, a := range alerts {
+		fmt.Fprintf(w, "gridline_alert_delivery_failing{query=\"%s\",rule=\"%s\"} %d\n", escapeLabel(a.Query), escapeLabel(a.ID), min(len(a.DeliveryError), 1))
+	}
+	return nil
+}

@@ -1,17 +1,22 @@
 package httpapi
 
 import (
+	"context"
 	"io"
 	"net/http"
+	"sync"
+
+	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/gridline/gridline/internal/platform/access"
 )
 
-// A bodyInTurn lets a token have only one large body decoded at a time, since a malformed one takes a hundred times its size.
-// It waits for its turn when it has been read to the end, and until it has been decoded it counts against the token's quota.
+// A bodyInTurn lets the gateway decode only one large body at a time. It waits for its turn when it has been read to the end,
+// first among its token's bodies, so that no token has more than one in the queue. Until then it counts against the token's quota.
 type bodyInTurn struct {
 	io.ReadCloser
 	principal      *access.Principal
+	turn           *sync.Mutex
 	reserved, read int
 	hasTurn        bool
 }
@@ -19,10 +24,14 @@ type bodyInTurn struct {
 // bodyKey finds the bodyInTurn in a request's context.
 type bodyKey struct{}
 
-func newBodyInTurn(r *http.Request, p *access.Principal) (*bodyInTurn, error) {
-	b := &bodyInTurn{ReadCloser: r.Body, principal: p, reserved: int(r.ContentLength)}
+func newBodyInTurn(r *http.Request, p *access.Principal, turn *sync.Mutex) (*bodyInTurn, error) {
+	b := &bodyInTurn{ReadCloser: r.Body, principal: p, turn: turn, reserved: int(r.ContentLength)}
 	if r.ContentLength < 0 {
 		b.reserved = p.Limits.BodyBytes
+	}
+	const copies = 3 // the text, what is decoded from it, and what the handler makes of that
+	if err := reserve(r.Context(), copies*b.reserved); err != nil {
+		return nil, err
 	}
 	return b, p.Acquire(access.BodyBytes, b.reserved)
 }
@@ -32,6 +41,7 @@ func (b *bodyInTurn) Read(to []byte) (int, error) {
 	n, err := b.ReadCloser.Read(to)
 	if b.read += n; err != nil && b.read > small && !b.hasTurn {
 		b.principal.Decoding.Lock()
+		b.turn.Lock()
 		b.hasTurn = true
 	}
 	return n, err
@@ -40,8 +50,22 @@ func (b *bodyInTurn) Read(to []byte) (int, error) {
 // decoded ends the body's turn, and gives back its quota. It may be called again.
 func (b *bodyInTurn) decoded() {
 	if b.hasTurn {
+		b.turn.Unlock()
 		b.principal.Decoding.Unlock()
 	}
 	b.principal.Release(access.BodyBytes, b.reserved)
 	b.hasTurn, b.reserved = false, 0
+}
+
+// endTurn says that a request's body, if it has one, has been decoded.
+func endTurn(ctx context.Context) {
+	if body, ok := ctx.Value(bodyKey{}).(*bodyInTurn); ok {
+		body.decoded()
+	}
+}
+
+// endTurnBeforeReply is for a body that is refused, and so reaches no handler. Its sender may never read the refusal.
+func endTurnBeforeReply(ctx huma.Context, _ string, reply any) (any, error) {
+	endTurn(ctx.Context())
+	return reply, nil
 }

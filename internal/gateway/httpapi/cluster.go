@@ -78,7 +78,7 @@ func (h *clusterHandlers) replaceGroup(ctx context.Context, in *struct {
 	Body  struct {
 		Epoch uint32 `json:"epoch" maximum:"4294967295" doc:"The epoch to give up, as the status shows it, so that a repeated request replaces only once."`
 
-		EarlierStopped bool `json:"earlier_stopped,omitempty" doc:"You have made sure that no station which was started elsewhere still runs in its former place."`
+		EarlierStopped bool `json:"earlier_stopped,omitempty" doc:"Go on although too few stations are up to stop the old log. You have made sure that its lost members have stopped for good. If two are only cut off, answers will lack readings that they acknowledge."`
 	}
 }) (*reply[api.Group], error) {
 	g, err := h.backend.control.ReplaceGroup(ctx, city.StationID(in.Group), in.Body.Epoch, in.Body.EarlierStopped)

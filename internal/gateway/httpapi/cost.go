@@ -6,6 +6,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
+	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
@@ -95,6 +96,7 @@ func positionsIn(coordinates []byte) (n int) {
 
 // chargeHistory charges the caller's token for the cell-seconds that mergers will read to backfill the new ones among some
 // queries. Queries that come together share one scan, so the charge is at most that for the entire city.
+// It also charges for the record that the store of history will keep of each new query when that is deleted.
 func (b *backend) chargeHistory(ctx context.Context, queries ...view.Query) error {
 	principal := access.PrincipalOf(ctx)
 	if !principal.Limited() {
@@ -108,13 +110,24 @@ func (b *backend) chargeHistory(ctx context.Context, queries ...view.Query) erro
 		g := &b.View().City.Grid
 		each := 0
 		longest := 0
+		stored := 0
 		for i, q := range queries {
 			if b.Query(q.ID) == nil || q.Changed != nil {
 				each = each + cellsUnder(g, boxes[i])*q.Window
 				longest = max(longest, q.Window)
 			}
+			if b.Query(q.ID) == nil && q.KeepsHistory() {
+				stored += max(len(q.Request), history.LeastFileBytes)
+			}
 		}
-		return principal.ReadHistory(min(each, g.Cells()*longest))
+		if err := principal.MayStore(); err != nil && stored > 0 {
+			return err
+		}
+		if err := principal.ReadHistory(min(each, g.Cells()*longest)); err != nil {
+			return err
+		}
+		principal.ChargeStore(stored)
+		return nil
 	})
 }
 

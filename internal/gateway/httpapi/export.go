@@ -1,15 +1,16 @@
 package httpapi
 
 import (
+	"bufio"
+	"bytes"
 	"context"
+	"io"
 	"net/http"
 	"slices"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
@@ -22,9 +23,8 @@ import (
 // exportLimit ends an export whose reader is too slow to finish within the answers that are kept.
 const exportLimit = 10 * time.Minute
 
-// An answer counts this much against a token's rate, or each of its rows if that is more, besides its real bytes.
-// Those may be few, but are no less work to make.
-const bytesPerAnswer, bytesPerRow = 300, 100
+// exportBytes is about the memory that it takes to write a table.
+const exportBytes = 10 << 20
 
 // exportHandlers serve recent answers as tables and as Prometheus metrics.
 type exportHandlers struct {
@@ -40,7 +40,7 @@ func (h *exportHandlers) register(rs *routes) {
 		replies:  map[string]*huma.Response{"200": content[string](rs, "The table.", export.Formats["csv"].MediaType, export.Formats["parquet"].MediaType)},
 	}, h.export)
 	register(rs, operation{
-		route: "GET /v1/metrics", right: Read, id: "answer-metrics", summary: "Show the newest answers and the alerts' states as Prometheus metrics",
+		route: "GET /v1/metrics", right: Read, compress: true, id: "answer-metrics", summary: "Show the newest answers and the alerts' states as Prometheus metrics",
 		refusals: []int{http.StatusNotFound}, replies: map[string]*huma.Response{"200": content[string](rs, "The metrics.", "text/plain")},
 	}, h.answerMetrics)
 }
@@ -65,6 +65,9 @@ func (h *exportHandlers) export(ctx context.Context, in *struct {
 	if in.after == nil {
 		in.AfterMS = millis - (5 * time.Minute).Milliseconds()
 	}
+	if err := reserve(ctx, exportBytes); err != nil {
+		return nil, err
+	}
 	principal := access.PrincipalOf(ctx)
 	if err := principal.Acquire(access.Exports, 1); err != nil {
 		return nil, err
@@ -81,30 +84,38 @@ func (h *exportHandlers) export(ctx context.Context, in *struct {
 		w.Header().Set("Content-Type", export.Formats[in.Format].MediaType)
 		w.Header().Set("Content-Disposition", "attachment; filename=answers."+in.Format)
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(exportLimit))
-		if f.copyTo(export.Formats[in.Format].New(w), reading.SecondOf(millis), principal) != nil {
+		if f.copyTo(w, export.Formats[in.Format].New, reading.SecondOf(millis), principal) != nil {
 			panic(http.ErrAbortHandler) // so that the client cannot mistake a truncated table for a complete one
 		}
 	}}, nil
 }
 
-// copyTo writes what is settled of the windows that end by last.
-func (f *feed) copyTo(table export.Writer, last reading.Second, principal *access.Principal) error {
-	for {
-		events, err := f.read()
-		bytes := 0
-		for i := 0; err == nil && i < len(events); i++ {
-			if e := &events[i]; e.Answer.End <= last || e.Gap != "" && e.GapFrom <= last {
-				err = table.Write(new(answerOf(e)))
-				bytes += max(bytesPerAnswer, bytesPerRow*(len(e.Answer.Values)+len(e.Answer.Above)))
+// copyTo writes what is settled of the windows that end by last. Making the table counts as the token's expensive work, and waiting for the reader does not.
+func (f *feed) copyTo(w io.Writer, newTable func(io.Writer) export.Writer, last reading.Second, principal *access.Principal) error {
+	var made bytes.Buffer
+	table := newTable(&made)
+	for more := true; more; {
+		var err error
+		principal.RunExpensive(func() {
+			var events []gateway.Event
+			events, err = f.read()
+			for i := 0; err == nil && i < len(events); i++ {
+				if e := &events[i]; e.Answer.End <= last || e.Gap != "" && e.GapFrom <= last {
+					err = table.Write(new(answerOf(e)))
+				}
 			}
+			if more = f.full(events); !more && err == nil {
+				err = table.Close()
+			}
+		})
+		if err == nil {
+			_, err = made.WriteTo(w)
 		}
-		if principal.ThrottleOutput(bytes); err != nil {
+		if err != nil {
 			return err
 		}
-		if !f.full(events) {
-			return table.Close()
-		}
 	}
+	return nil
 }
 
 // answerMetrics is separate from /metrics, which is about the node, because it has several series for each query.
@@ -112,40 +123,44 @@ func (h *exportHandlers) answerMetrics(ctx context.Context, in *struct{ QueryIDs
 	if err := h.backend.requireQueries(ctx, "query.query", in.Queries...); err != nil {
 		return nil, err
 	}
-	var found snapshot
-	var err error
-	if found.answers, err = h.newestAnswers(slices.Compact(slices.Sorted(slices.Values(in.Queries)))); err != nil {
+	ids := slices.Compact(slices.Sorted(slices.Values(in.Queries)))
+	queries, _ := inspect(h.backend, func(node.Now) (queries []*gateway.Query) {
+		if len(ids) == 0 {
+			return h.backend.Queries()
+		}
+		for _, id := range ids {
+			if q := h.backend.Query(id); q != nil {
+				queries = append(queries, q)
+			}
+		}
+		return queries
+	})
+	answers, err := h.backend.latestOf(ctx, queries)
+	if err != nil {
 		return nil, err
 	}
-	if found.alerts, err = h.alerts.list(); err != nil {
+	alerts, err := h.alerts.list()
+	if err != nil {
 		return nil, err
 	}
-	found.alerts = slices.DeleteFunc(found.alerts, func(a api.Alert) bool { return len(in.Queries) > 0 && !slices.Contains(in.Queries, a.Query) })
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(found)
+	alerts = slices.DeleteFunc(alerts, func(a api.Alert) bool { return len(ids) > 0 && !slices.Contains(ids, a.Query) })
+	principal := access.PrincipalOf(ctx)
 	return &huma.StreamResponse{Body: func(ctx huma.Context) {
-		r, w := humago.Unwrap(ctx)
-		promhttp.HandlerFor(registry, promhttp.HandlerOpts{}).ServeHTTP(w, r)
+		ctx.SetHeader("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
+		text := bufio.NewWriterSize(throttled{ctx.BodyWriter(), principal}, 64<<10)
+		if writeMetrics(text, answers, alerts) == nil {
+			_ = text.Flush()
+		}
 	}}, nil
 }
 
-// newestAnswers takes the node's lock for a few queries at a time, so that a scrape makes no stream late.
-func (h *exportHandlers) newestAnswers(ids []string) (answers []api.Answer, err error) {
-	if len(ids) == 0 {
-		queries, _ := inspect(h.backend, func(node.Now) []*gateway.Query { return h.backend.Queries() })
-		for _, q := range queries {
-			ids = append(ids, q.ID)
-		}
-	}
-	for some := range slices.Chunk(ids, maxRead) {
-		err = h.backend.do(func(node.Now) error {
-			for _, id := range some {
-				if e, ok := h.backend.Latest(id); ok {
-					answers = append(answers, answerOf(&e))
-				}
-			}
-			return nil
-		})
-	}
-	return answers, err
+// throttled counts text against a token's rate before it is compressed, since it is no less work to make.
+type throttled struct {
+	io.Writer
+	principal *access.Principal
+}
+
+func (t throttled) Write(text []byte) (int, error) {
+	t.principal.ThrottleOutput(len(text))
+	return t.Writer.Write(text)
 }

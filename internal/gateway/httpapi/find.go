@@ -102,6 +102,9 @@ func (h *findHandlers) find(in *querySearch) (found []*gateway.Query, total int,
 func (h *findHandlers) listQueries(ctx context.Context, in *querySearch) (*reply[api.QueryList], error) {
 	stale := h.backend.catchUp(ctx)
 	queries, total, err := h.find(in)
+	if err == nil {
+		err = reserveList(ctx, queries, func(q *gateway.Query) int { return len(q.Request) })
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -111,30 +114,61 @@ func (h *findHandlers) listQueries(ctx context.Context, in *querySearch) (*reply
 			return nil, err
 		}
 	}
-	err = h.inChunks(queries, func(i int) { list.Queries[i].Usage = usageOf(h.backend.Usage(queries[i].ID)) })
+	err = h.backend.inChunks(queries, func(i int) { list.Queries[i].Usage = usageOf(h.backend.Usage(queries[i].ID)) })
 	return &reply[api.QueryList]{list}, err
 }
 
-func (h *findHandlers) listLatest(_ context.Context, in *querySearch) (*reply[api.LatestAnswers], error) {
+func (h *findHandlers) listLatest(ctx context.Context, in *querySearch) (*reply[api.LatestAnswers], error) {
 	queries, total, err := h.find(in)
 	if err != nil {
 		return nil, err
 	}
-	list := api.LatestAnswers{Answers: make([]api.Answer, 0, len(queries)), Total: total}
-	err = h.inChunks(queries, func(i int) {
-		if e, ok := h.backend.Latest(queries[i].ID); ok {
-			list.Answers = append(list.Answers, answerOf(&e))
-		}
-	})
-	return &reply[api.LatestAnswers]{list}, err
+	answers, err := h.backend.latestOf(ctx, queries)
+	return &reply[api.LatestAnswers]{api.LatestAnswers{Answers: answers, Total: total}}, err
 }
 
+// latestOf returns the newest answers of those of some queries that have one.
+func (b *backend) latestOf(ctx context.Context, queries []*gateway.Query) ([]api.Answer, error) {
+	const perValue = 80
+	if err := reserveList(ctx, queries, func(q *gateway.Query) int { return perValue * (len(q.Quantiles) + len(q.Thresholds)) }); err != nil {
+		return nil, err
+	}
+	answers := make([]api.Answer, 0, len(queries))
+	events := make([]gateway.Event, 0, listChunk)
+	for some := range slices.Chunk(queries, listChunk) {
+		events = events[:0]
+		err := b.inChunks(some, func(i int) {
+			if e, ok := b.Latest(some[i].ID); ok {
+				events = append(events, e)
+			}
+		})
+		if err != nil {
+			return nil, err
+		}
+		for i := range events {
+			answers = append(answers, answerOf(&events[i]))
+		}
+	}
+	return answers, nil
+}
+
+// reserveList reserves the memory for a reply with an item for each query, given the part of its text that varies.
+func reserveList(ctx context.Context, queries []*gateway.Query, varying func(*gateway.Query) int) error {
+	const fixed, copies = 400, 3 // the item, and its text in a buffer that has grown by doubling
+	bytes := 0
+	for _, q := range queries {
+		bytes += fixed + varying(q)
+	}
+	return reserve(ctx, copies*bytes)
+}
+
+const listChunk = 500
+
 // inChunks calls f for each query with the node's lock held. It lets go of the lock often, so that a long list delays no answers.
-func (h *findHandlers) inChunks(queries []*gateway.Query, f func(i int)) (err error) {
-	const chunk = 500
-	for first := 0; first < len(queries) && err == nil; first += chunk {
-		err = h.backend.do(func(node.Now) error {
-			for i := first; i < min(first+chunk, len(queries)); i++ {
+func (b *backend) inChunks(queries []*gateway.Query, f func(i int)) (err error) {
+	for first := 0; first < len(queries) && err == nil; first += listChunk {
+		err = b.do(func(node.Now) error {
+			for i := first; i < min(first+listChunk, len(queries)); i++ {
 				f(i)
 			}
 			return nil
@@ -143,6 +177,8 @@ func (h *findHandlers) inChunks(queries []*gateway.Query, f func(i int)) (err er
 	return err
 }
 
-func (h *findHandlers) listStreets(_ context.Context, in *Search) (*reply[api.Streets], error) {
-	return &reply[api.Streets]{h.streets.Find(in.box, search.Parse(in.Text), in.Limit)}, nil
+func (h *findHandlers) listStreets(ctx context.Context, in *Search) (*reply[api.Streets], error) {
+	const perStreet = 1000
+	found := h.streets.Find(in.box, search.Parse(in.Text), in.Limit)
+	return &reply[api.Streets]{found}, reserve(ctx, perStreet*len(found.Features))
 }

@@ -171,6 +171,9 @@ func (h *historyHandlers) answer(ctx context.Context, r *api.HistoryRequest, fie
 	if err != nil {
 		return nil, err
 	}
+	if err := reserve(ctx, replyBytes); err != nil {
+		return nil, err
+	}
 	answers, err := useStore(ctx, h, func(ctx context.Context, kept *history.History) ([]api.Answer, error) {
 		if most := h.backend.Memory / maxStoreUsers; most > 0 {
 			if kept.MaxBytes = most - replyBytes; kept.MaxBytes <= 0 {

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -15,9 +16,6 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/quantile/area"
 )
-
-// maxFilesOfDay stops a token's imports. Each makes a file, and whoever records or reads a day's bins has to list them all.
-const maxFilesOfDay = 2000
 
 func (h *historyHandlers) importHistory(ctx context.Context, in *struct{ Body api.Import }) (*struct{}, error) {
 	ids := make([]string, len(in.Body.Queries))
@@ -57,16 +55,19 @@ func (h *historyHandlers) importHistory(ctx context.Context, in *struct{ Body ap
 			bins = append(bins, b)
 		}
 	}
-	return useStore(ctx, h, func(ctx context.Context, kept *history.History) (*struct{}, error) {
-		if access.PrincipalOf(ctx).Limited() {
-			if files, err := kept.MostFiles(ctx, bins); err != nil {
-				return nil, err
-			} else if files >= maxFilesOfDay {
-				return nil, refuse(http.StatusTooManyRequests, "body.queries", "one of these days has %d files; try again when they have been compacted, with more bins in each request", files)
-			}
-		}
-		return nil, kept.Write(ctx, bins)
+	principal := access.PrincipalOf(ctx)
+	if err := principal.MayStore(); err != nil {
+		return nil, err
+	}
+	_, err = useStore(ctx, h, func(ctx context.Context, kept *history.History) (int, error) {
+		bytes, err := kept.Import(ctx, bins, principal.Name)
+		principal.ChargeStore(bytes)
+		return bytes, err
 	})
+	if errors.Is(err, history.ErrTooManyFiles) {
+		return nil, refuse(http.StatusTooManyRequests, "body.queries", "%v; try again when they have been compacted, with more bins in each request", history.ErrTooManyFiles)
+	}
+	return nil, err
 }
 
 // A deletedWriter stores the records of deleted queries, without holding up a deletion when the store fails.

@@ -1,17 +1,21 @@
 package httpapi
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"reflect"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/platform/access"
 )
 
@@ -82,6 +86,7 @@ func TestEachLimitRefusesByNameAndDoesNotAffectOtherTokens(t *testing.T) {
 		{"vertices", api.Limits{Vertices: 4}, put, 0, 422},
 		{"bytes", api.Limits{BodyBytes: 50}, put, 0, 413},
 		{"history_per_s", api.Limits{HistoryPerS: 1}, put, 1, 429},
+		{"stored_bytes_per_day", api.Limits{StoredPerDay: 6000}, put, 2, 429},
 		{"subscribers", api.Limits{Subscribers: 2}, watch, 2, 429},
 		{"followed", api.Limits{Followed: 5}, watch, 2, 429},
 		{"rules", api.Limits{Rules: 2}, rule, 2, 429},
@@ -122,7 +127,7 @@ func TestARefusedQuestionAndAFinishedExportGiveBackTheirQuotas(t *testing.T) {
 
 func TestOnlyALargeBodyWaitsForItsTurnToBeDecoded(t *testing.T) {
 	for size, waits := range map[int]bool{1000: false, 100_000: true} {
-		body := &bodyInTurn{ReadCloser: io.NopCloser(strings.NewReader(strings.Repeat(" ", size))), principal: &access.Principal{}}
+		body := &bodyInTurn{ReadCloser: io.NopCloser(strings.NewReader(strings.Repeat(" ", size))), principal: &access.Principal{}, turn: new(sync.Mutex)}
 		if _, err := io.ReadAll(body); err != nil || body.hasTurn != waits {
 			t.Errorf("%d bytes: %v, %v", size, body.hasTurn, err)
 		}
@@ -140,16 +145,87 @@ func TestOnlyALargeBodyWaitsForItsTurnToBeDecoded(t *testing.T) {
 	}
 }
 
+// An unreadReply is that of a client who reads nothing.
+type unreadReply struct {
+	*httptest.ResponseRecorder
+	begin func()
+	end   <-chan struct{}
+}
+
+func (w unreadReply) Write([]byte) (int, error) {
+	w.begin()
+	<-w.end
+	return 0, io.ErrClosedPipe
+}
+
+func TestARefusalThatIsNeverReadHoldsUpNoOtherTokensBody(t *testing.T) {
+	r := newHarnessWithTokens(t)
+	token, err := r.as("root").CreateToken(t.Context(), "deaf", api.Grant{Rights: []string{api.RightManage}})
+	r.must(err)
+	request := httptest.NewRequest(http.MethodPut, "/v1/queries/q", strings.NewReader(strings.Repeat("[", 20_000)))
+	request.Header.Set("Authorization", "Bearer "+token.Secret)
+	begun, begin := context.WithCancel(t.Context())
+	go r.gateways[0].web.Config.Handler.ServeHTTP(unreadReply{httptest.NewRecorder(), begin, t.Context().Done()}, request)
+	<-begun.Done()
+
+	large := someQuery()
+	large.Area.Coordinates = []byte("[[" + strings.Repeat("[0,0],", 5000) + "[0.01,0],[0,0.01],[0,0]]]")
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	r.must(errorOf(r.tenant("other", api.Limits{}).PutQuery(ctx, "q", large)))
+}
+
 func TestATokenCannotImportToADayThatHasTooManyFiles(t *testing.T) {
 	r, ctx := newHarnessWithTokens(t), t.Context()
 	c := r.tenant("tenant", api.Limits{})
 	r.must(errorOf(c.PutQuery(ctx, "a", someQuery())))
 	r.must(c.ImportHistory(ctx, twoBins("a")))
-	for i := range maxFilesOfDay {
+	for i := range history.MaxFilesOfDay {
 		r.must(r.files.Write(ctx, fmt.Sprintf("test/day=%s/%d", time.UnixMilli(hourAgo).UTC().Format(time.DateOnly), i), nil))
 	}
 	r.refused(c.ImportHistory(ctx, twoBins("a")), http.StatusTooManyRequests, "files")
 	r.must(r.as("root").ImportHistory(ctx, twoBins("a")))
+}
+
+func TestOneTokenCannotUseUpADaysFilesOrStoreMoreThanItsQuota(t *testing.T) {
+	r, ctx := newHarnessWithTokens(t), t.Context()
+	greedy, other := r.tenant("greedy", api.Limits{}), r.tenant("other", api.Limits{StoredPerDay: 5 * history.LeastFileBytes / 2})
+	r.must(errorOf(greedy.PutQuery(ctx, "a", someQuery())))
+	r.must(errorOf(other.PutQuery(ctx, "b", someQuery())))
+	r.must(greedy.ImportHistory(ctx, twoBins("a")))
+	folder := "test/day=" + time.UnixMilli(hourAgo).UTC().Format(time.DateOnly)
+	made, err := r.files.List(ctx, folder)
+	r.must(err)
+	for i := range history.MaxFilesOfToken { // as if it had made more
+		r.must(r.files.Write(ctx, folder+"/"+strings.Replace(made[0].Name, "_g", fmt.Sprint("_g", i+1), 1), nil))
+	}
+	r.refused(greedy.ImportHistory(ctx, twoBins("a")), http.StatusTooManyRequests, "files")
+	r.must(other.ImportHistory(ctx, twoBins("b")))
+	for i := 0; i < 2 && err == nil; i++ {
+		err = other.ImportHistory(ctx, twoBins("b"))
+	}
+	r.refused(err, http.StatusTooManyRequests, "stored_bytes_per_day")
+}
+
+func TestTheLargeRequestsOfAllTokensShareOneLimit(t *testing.T) {
+	const mb = 1 << 20
+	pool := &requestMemory{queries: new(40 * mb), byToken: map[*access.Principal]int{}}
+	a, b, c := new(access.Principal), new(access.Principal), new(access.Principal)
+	request := func(p *access.Principal, bytes int, fits bool) *reservation {
+		t.Helper()
+		held := &reservation{pool: pool, principal: p}
+		if err := reserve(context.WithValue(t.Context(), reservationKey{}, held), bytes); (err == nil) != fits {
+			t.Fatalf("%d bytes on top of %d: %v", bytes, pool.used, err)
+		}
+		return held
+	}
+	first := request(a, 100*mb, true)
+	request(a, mb, false)
+	request(b, 10*mb, true)
+	request(c, mb, false)
+	request(c, smallRequest, true)
+	first.release()
+	request(c, mb, true)
 }
 
 func TestAQueryOrRuleIsItsOwnersAndAWebhookIsHiddenFromOthers(t *testing.T) {

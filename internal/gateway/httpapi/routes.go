@@ -24,16 +24,18 @@ type routes struct {
 	huma       huma.API
 	methods    map[string][]string // by path
 	operations []operation
+	memory     requestMemory
 }
 
-func newRoutes() *routes {
+func newRoutes(queryMemory *int) *routes {
 	rs := &routes{mux: http.NewServeMux(), methods: map[string][]string{}}
+	rs.memory.queries, rs.memory.byToken = queryMemory, map[*access.Principal]int{}
 	config := huma.DefaultConfig("Gridline", "1")
 	config.Info.Description = "Standing percentile queries over live vehicle speeds, with guaranteed bounds."
 	config.DocsPath = ""
 	config.SchemasPath = ""
 	config.CreateHooks = nil
-	config.Transformers = []huma.Transformer{rs.explainUnknownKeys, tidyProblem}
+	config.Transformers = []huma.Transformer{rs.explainUnknownKeys, tidyProblem, endTurnBeforeReply}
 	format := huma.Format{Marshal: marshal, Unmarshal: unmarshal}
 	config.Formats = map[string]huma.Format{"application/json": format, "json": format}
 	config.Components.SecuritySchemes = map[string]*huma.SecurityScheme{"token": {Type: "http", Scheme: "bearer"}}
@@ -66,8 +68,16 @@ func (rs *routes) serve(w http.ResponseWriter, r *http.Request) {
 	if r.Method == http.MethodPut || r.Method == http.MethodPatch {
 		r.Header.Set("Content-Type", "application/json")
 	}
-	if p := access.PrincipalOf(r.Context()); p != nil && p.Limited() && r.ContentLength != 0 {
-		body, err := newBodyInTurn(r, p)
+	p := access.PrincipalOf(r.Context())
+	if p == nil || !p.Limited() {
+		rs.mux.ServeHTTP(w, r)
+		return
+	}
+	held := &reservation{pool: &rs.memory, principal: p}
+	defer held.release()
+	r = r.WithContext(context.WithValue(r.Context(), reservationKey{}, held))
+	if r.ContentLength != 0 {
+		body, err := newBodyInTurn(r, p, &rs.memory.decoding)
 		if err != nil {
 			writeProblem(w, http.StatusTooManyRequests, err.Error())
 			return
@@ -113,9 +123,7 @@ func register[I, O any](rs *routes, o operation, handler func(context.Context, *
 		Errors: refusals, Responses: o.replies, MaxBodyBytes: o.maxBody, BodyReadTimeout: 30 * time.Second,
 		DefaultStatus: o.status, SkipValidateBody: o.unchecked, Security: []map[string][]string{{"token": o.right.Names()}},
 	}, func(ctx context.Context, in *I) (*O, error) {
-		if body, ok := ctx.Value(bodyKey{}).(*bodyInTurn); ok {
-			body.decoded()
-		}
+		endTurn(ctx)
 		out, err := handler(ctx, in)
 		return out, asProblem(err)
 	})

@@ -56,7 +56,7 @@ func New(ctx context.Context, host Host, o Options) *Server {
 	s := &Server{
 		backend: b,
 		Control: b.control,
-		routes:  newRoutes(),
+		routes:  newRoutes(&b.Memory),
 		alerts:  &alertHandlers{backend: b, name: o.Name, ctx: ctx, log: o.Log, webhooks: o.Webhooks, monitors: map[string]*monitor{}},
 		tokens:  &tokenHandlers{backend: b},
 	}

@@ -10,6 +10,8 @@ import (
 
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/load"
+	"github.com/gridline/gridline/internal/load/acks"
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
@@ -23,8 +25,8 @@ const (
 // oldest first and without a pause, on the stream that then carries its live readings. It returns a note for the report.
 //
 // The old readings are new to the cluster, and so are late. The live ones are copies of readings that the city's vehicles send too,
-// so that the checker knows of them (see doubtCopies).
-func replayBacklogs(ctx context.Context, runner *Runner, start reading.Second, feeds int) (note string, err error) {
+// so that the checker knows of them (see noteCopies).
+func replayBacklogs(ctx context.Context, runner *Runner, start reading.Second, feeds int) (note string, told copies, err error) {
 	back := start + reading.Second(runner.Profile.Seconds/2)
 	random := rand.New(rand.NewPCG(runner.Profile.Seed, 23))
 	sample := func(from, until reading.Second) (seconds [][]client.Reading) {
@@ -40,6 +42,7 @@ func replayBacklogs(ctx context.Context, runner *Runner, start reading.Second, f
 	}
 	live := sample(back, back+liveSeconds)
 
+	told = copies{}
 	var mu sync.Mutex
 	var slowest time.Duration
 	var old, fresh [client.Shed + 1]int
@@ -56,6 +59,9 @@ func replayBacklogs(ctx context.Context, runner *Runner, start reading.Second, f
 			}
 			if counts == &fresh {
 				slowest = max(slowest, time.Since(sent))
+				for i, r := range readings {
+					told[r] = told[r].With(statuses[i])
+				}
 			}
 		}
 		if stream.Send(readings, settled) != nil {
@@ -66,7 +72,7 @@ func replayBacklogs(ctx context.Context, runner *Runner, start reading.Second, f
 		url := runner.Target.URLs[random.IntN(len(runner.Target.URLs))]
 		stream, err := client.DialStream(ctx, url, client.SendOptions{Token: runner.Cluster.Token, TLS: runner.Cluster.TLS})
 		if err != nil {
-			return "", err
+			return "", nil, err
 		}
 		defer stream.Close()
 		sending.Go(func() {
@@ -87,14 +93,34 @@ func replayBacklogs(ctx context.Context, runner *Runner, start reading.Second, f
 	}
 	sending.Wait()
 	return fmt.Sprintf("%d feeds replayed %d s each after %d s: %d of those readings were late, %d shed and %d unknown; of their %d live readings %d were saved, the slowest in %d ms",
-		feeds, backlogSeconds, back-start, old[client.Late], old[client.Shed], old[client.Unknown], feeds*feedRate*liveSeconds, fresh[client.Saved], slowest.Milliseconds()), nil
+		feeds, backlogSeconds, back-start, old[client.Late], old[client.Shed], old[client.Unknown], feeds*feedRate*liveSeconds, fresh[client.Saved], slowest.Milliseconds()), told, nil
 }
 
-// doubtCopies marks as in doubt what the vehicles could not save while the feeds were live, since a feed's copy may have been saved.
-func (s *Sent) doubtCopies(p Profile) {
+// copies holds what the feeds were told about their live readings.
+type copies map[client.Reading]acks.Set
+
+// noteCopies corrects the record of readings that their vehicles could not save, if a feed's copy was saved or is in doubt.
+func (s *Sent) noteCopies(c *city.City, source load.Source, start reading.Second, told copies) {
+	seconds := map[reading.Second]bool{}
+	for r := range told {
+		seconds[r.Second()] = true
+	}
+	var batch load.StationSecond
 	for i, e := range s.Exceptions {
-		if since := e.Second - p.Seconds/2; since >= 0 && since < liveSeconds {
-			s.Exceptions[i].Doubtful = e.Unsaved
+		second := start + reading.Second(e.Second)
+		if !seconds[second] {
+			continue
 		}
+		batch.Reset(e.Station, second)
+		source(&batch)
+		order := sendingOrder(c, &batch)
+		statuses := slices.Repeat([]acks.Set{acks.Set(0).With(client.Saved)}, len(order))
+		for place := range e.Unsaved.below(len(order)) {
+			statuses[order[place]] = told[batch.Readings[order[place]]]
+		}
+		for place := range e.Doubtful.below(len(order)) {
+			statuses[order[place]] = statuses[order[place]].With(client.Unknown)
+		}
+		s.Exceptions[i] = exceptionOf(e.Station, e.Second, order, statuses)
 	}
 }

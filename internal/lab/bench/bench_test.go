@@ -135,6 +135,25 @@ func TestARecordOfExceptionsGivesBackExactlyTheSavedReadings(t *testing.T) {
 	}
 }
 
+func TestOnlyAFeedsOwnCopiesChangeWhatIsSavedOrInDoubt(t *testing.T) {
+	r, m, saved, doubtful := sentWithLosses(t)
+	source := r.Profile.source(m, start)
+	late := &load.StationSecond{Station: 1, Second: start + 1}
+	source(late)
+	var none acks.Set
+	r.Sent.noteCopies(m.City, source, start, copies{
+		late.Readings[0]: none.With(client.Saved), late.Readings[1]: none.With(client.Unknown), late.Readings[2]: none.With(client.Shed),
+	})
+	got := map[bool]int{}
+	truth := r.truth(m)
+	for second := truth.First; second < truth.End; second++ {
+		truth.Second(second, func(batch []client.Reading, doubtful bool) { got[doubtful] += len(batch) })
+	}
+	if got[false] != len(saved)+1 || got[true] != len(doubtful)+1 {
+		t.Errorf("%d saved and %d doubtful, where the vehicles alone had %d and %d", got[false], got[true], len(saved), len(doubtful))
+	}
+}
+
 func TestReadingsAreInDoubtIfTheirPartsRecordIsMissingOrHasNoRoomForThem(t *testing.T) {
 	r, m, _, _ := sentWithLosses(t)
 	count := func(r *Record) map[bool]int {

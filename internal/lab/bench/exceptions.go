@@ -25,6 +25,14 @@ type Exception struct {
 	Unlisted          bool // there are no lists, so all the readings are in doubt
 }
 
+func exceptionOf(station, second int, order []int32, statuses []acks.Set) Exception {
+	return Exception{
+		Station: station, Second: second,
+		Unsaved:  placesOf(order, statuses, func(f acks.Set) bool { return !f.Saved() }),
+		Doubtful: placesOf(order, statuses, acks.Set.Doubtful),
+	}
+}
+
 func (e Exception) size() int { return len(e.Unsaved) + len(e.Doubtful) }
 
 // sendingOrder sorts the indexes of a station's readings of one second by their home, and then by when they were sent. A group
@@ -106,12 +114,7 @@ func (s *Sent) note(lock *sync.Mutex, c *city.City, batch *load.StationSecond, s
 	}
 	var exceptions []Exception
 	if saved < len(batch.Statuses) {
-		order := sendingOrder(c, batch)
-		exceptions = append(exceptions, Exception{
-			Station: batch.Station, Second: second,
-			Unsaved:  placesOf(order, batch.Statuses, func(f acks.Set) bool { return !f.Saved() }),
-			Doubtful: placesOf(order, batch.Statuses, acks.Set.Doubtful),
-		})
+		exceptions = append(exceptions, exceptionOf(batch.Station, second, sendingOrder(c, batch), batch.Statuses))
 	}
 	lock.Lock()
 	defer lock.Unlock()

@@ -23,7 +23,8 @@ type Options struct {
 	Profile        Profile
 	Cluster        cluster.Config // its Dir is the parent of the run's own folder; by default the system's temporary one
 	StationLimits  StationLimits
-	RollingRestart bool // restart every node in turn during the run
+	RollingRestart bool              // restart every node in turn during the run
+	Kill           map[view.Role]int // the second in which one node of a role is killed
 	Attack         Attack
 	SlowStations   Slowness
 	Backlogs       int // feeds that replay a minute of old readings
@@ -99,6 +100,9 @@ func (o *Options) record(ctx context.Context) (*Record, error) {
 	if p.Crash {
 		beside.Go(func() { crashNote, crashErr = crash(ctx, running, runner, start) })
 	}
+	for role, second := range o.Kill {
+		beside.Go(func() { killOne(ctx, running, runner, role, start+reading.Second(second)) })
+	}
 	if o.CPUProfiles != "" {
 		beside.Go(func() { profileErr = takeProfiles(ctx, o.CPUProfiles, runner, start) })
 	}
@@ -131,8 +135,9 @@ func (o *Options) record(ctx context.Context) (*Record, error) {
 	}
 	var backlogNote string
 	var backlogErr error
+	var told copies
 	if o.Backlogs > 0 {
-		beside.Go(func() { backlogNote, backlogErr = replayBacklogs(ctx, runner, start, o.Backlogs) })
+		beside.Go(func() { backlogNote, told, backlogErr = replayBacklogs(ctx, runner, start, o.Backlogs) })
 	}
 	record, err := runner.Run(ctx, start)
 	beside.Wait()
@@ -140,7 +145,7 @@ func (o *Options) record(ctx context.Context) (*Record, error) {
 		record.Void = append(record.Void, "the backlogs were not replayed: "+backlogErr.Error())
 	} else if backlogNote != "" {
 		record.Notes = append(record.Notes, backlogNote)
-		record.Sent.doubtCopies(p)
+		record.Sent.noteCopies(runner.model.City, p.source(runner.model, start), start, told)
 	}
 	if slowErr != nil {
 		record.Void = append(record.Void, "the stations were not slowed as planned: "+slowErr.Error())

@@ -9,6 +9,8 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
@@ -16,8 +18,8 @@ import (
 // node reads a missing one as zero, which for these is harmless. Their names must not be used again.
 var retired = []string{"Costs", "Lacking", "SpareWork", "Standby", "Claim", "Sent", "Delays", "Read", "SealedMS", "WorstMS", "Width", "Shed", "Slow", "Refused"}
 
-// retiredKeys are the same for the Raft message, whose fields are numbered.
-var retiredKeys = []uint64{11, 12}
+// retiredKeys are the same for single messages. A station's load has had another key since version 3.
+var retiredKeys = map[string][]any{"Raft": {uint64(11), uint64(12)}, "Heartbeat": {"Station"}}
 
 // retiredKinds are the messages that only versions before 3 send, with which a node does not talk.
 var retiredKinds = []byte{65, 68, 69}
@@ -50,14 +52,21 @@ func TestNoMessageLosesAField(t *testing.T) {
 		if err := errors.Join(cbor.Unmarshal(b[1:], &was), cbor.Unmarshal(wire.EncodeOnce(m)[1:], &is)); err != nil {
 			t.Fatal(err)
 		}
-		if _, isRaft := m.(*wire.Raft); isRaft {
-			for _, key := range retiredKeys {
-				delete(was.(map[any]any), key)
-			}
+		for _, key := range retiredKeys[reflect.TypeOf(m).Elem().Name()] {
+			delete(was.(map[any]any), key)
 		}
 		if where, lost := lost(was, is); lost {
 			t.Errorf("%T has lost %s", m, where)
 		}
+	}
+}
+
+func TestAStationsLoad(t *testing.T) {
+	group := wire.GroupLoad{Group: 4, Epoch: 1, Leading: true, Voting: true, Sealed: 9, Committed: 70, Members: []city.StationID{4, 5}, Readings: 800}
+	group.Cells = wire.CellLoads{{Cell: 300, Slots: reading.AllSlots, Readings: 600}, {Cell: 2, Slots: 6, Readings: 200}}
+	h := &wire.Heartbeat{Station: &wire.StationLoad{CPU: 0.1, CPULimit: 1, Received: 900, Groups: []wire.GroupLoad{group}}}
+	if got, err := wire.Decode(golden(t, "load.3", wire.EncodeOnce(h))); err != nil || !reflect.DeepEqual(got, h) {
+		t.Errorf("got %+v, %v", got, err)
 	}
 }
 

@@ -228,6 +228,22 @@ func TestAMergerBehindANarrowLinkOfItsOwnCostsItsPartnerNothing(t *testing.T) {
 	b.finish()
 }
 
+func TestPackedFramesGoAroundAMergerWhoseOwnLinkIsSlow(t *testing.T) {
+	t.Parallel()
+	b := newBackhaul(t)
+	b.link.Rate = b.watch(5 * s).fit(0.9)
+	b.watch(20 * s)
+	slow := b.all(view.Merger)[1].Name
+	own := &sim.Bottleneck{Rate: b.watch(5*s).live / 10}
+	b.heal()
+	heal := b.Impair(func(from, to string) bool { return b.toCentre(from, to) && to == slow }, sim.Conditions{Shared: own})
+	if in := b.watch(15 * s); in.prompt != len(b.standing()) {
+		t.Errorf("%+v", in)
+	}
+	heal()
+	b.finish()
+}
+
 func TestAShortageOfCPUIsNotTakenForANarrowLink(t *testing.T) {
 	t.Parallel()
 	for role, longest := range map[view.Role]time.Duration{view.Station: s, view.Merger: 3 * s} {
@@ -263,11 +279,11 @@ func TestAfterACutLiveWindowsComeFirstAndTheBacklogFollows(t *testing.T) {
 	heal := b.Impair(sim.Around(names(b.all(view.Station)...)...), sim.Conditions{Cut: true})
 	b.Run(time.Minute)
 	heal()
-	b.watch(8 * s)
-	if in := b.watch(10 * s); in.prompt != len(b.standing())-1 || in.fetched == 0 {
+	b.watch(5 * s) // the backlog takes about 8 s
+	if in := b.watch(2 * s); in.prompt != len(b.standing())-1 || in.fetched == 0 {
 		t.Errorf("just after the cut: %+v", in)
 	}
-	if in := b.watch(70 * s); in.prompt < len(b.standing())-1 {
+	if in := b.watch(81 * s); in.prompt < len(b.standing())-1 {
 		t.Errorf("while the backlog is fetched: %+v", in)
 	}
 	if got := b.subscribers[0].got[spanning]; got[len(got)-1].Status != api.OK {

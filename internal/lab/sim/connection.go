@@ -89,12 +89,16 @@ func (s *socket) dial(deadline time.Duration) {
 	p := s.owner
 	host := s.owner.Host(s.peer)
 	p.After(p.conditions(p.host.Name, s.peer).Delay+p.conditions(s.peer, p.host.Name).Delay, func() {
-		reached := p.Reaches(p.host.Name, s.peer) && !host.offline && (!host.Running() || host.process.isolated == p.isolated)
+		listener := host.process
+		if i := slices.IndexFunc(host.superseded, func(old *process) bool { return old.isolated }); p.isolated && i >= 0 {
+			listener = host.superseded[i]
+		}
+		reached := p.Reaches(p.host.Name, s.peer) && !host.offline && (listener == nil || listener.isolated == p.isolated)
 		switch {
 		case s.closed || s.other != nil:
-		case reached && host.Awake():
-			host.process.accept(s)
-		case reached && !host.Running() || p.now >= deadline:
+		case reached && listener != nil && !listener.paused:
+			listener.accept(s)
+		case reached && listener == nil || p.now >= deadline:
 			p.unreachable[s.peer] = p.now + redialAfter
 			s.lose()
 		default:

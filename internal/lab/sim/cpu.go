@@ -14,7 +14,12 @@ type CPU struct {
 
 	queue []*process
 	busy  bool
+
+	used, usedUntil time.Duration // by all turns so far, and when the last of them ends
 }
+
+// IdleTime returns for how long the core has had nothing to do, at a time of the world.
+func (c *CPU) IdleTime(now time.Duration) time.Duration { return max(now, c.usedUntil) - c.used }
 
 // await has f called in the process's next turn.
 func (c *CPU) await(p *process, f func(node.Now)) {
@@ -39,5 +44,7 @@ func (c *CPU) next() {
 			f(now)
 		}
 	})
-	p.After(c.PerTurn+c.PerByte*time.Duration(p.host.Sent-sent), c.next)
+	turn := c.PerTurn + c.PerByte*time.Duration(p.host.Sent-sent)
+	c.used, c.usedUntil = c.used+turn, p.Elapsed()+turn
+	p.After(turn, c.next)
 }

@@ -21,6 +21,11 @@ var directedScenarios = map[string]func(*cluster){
 	"only-the-dead-member-has-it-all": (*cluster).onlyTheDeadMemberHasItAll,
 	"a-destination-is-not-told":       (*cluster).destinationIsNotTold,
 	"a-replaced-log-has-a-lease":      (*cluster).replacedLogHasALease,
+	"grantors-are-started-elsewhere":  (*cluster).grantorsAreStartedElsewhere,
+	"grantors-are-forgotten":          (*cluster).grantorsAreForgotten,
+	"grantors-join":                   (*cluster).grantorsJoin,
+	"members-are-started-elsewhere":   (*cluster).membersAreStartedElsewhere,
+	"the-operator-is-wrong":           (*cluster).operatorIsWrong,
 }
 
 func TestThePromisesHoldInRareCases(t *testing.T) {

@@ -144,22 +144,35 @@ func (c *cluster) linksToCoordinators(side []string) sim.Links {
 // replaceBeyond cuts some links for a while, and keeps asking to replace the groups that have most of their members on the far side.
 func (c *cluster) replaceBeyond(cut sim.Links, side []string) {
 	heal := c.Impair(cut, sim.Conditions{Cut: true})
-	var groups []control.GroupRef
+	groups := c.groupsBeyond(side)
+	c.keepReplacing(groups, c.Between(12*s, 40*s), false)
+	heal()
+	c.awaitReplacement(groups)
+}
+
+// groupsBeyond returns the groups that have most of their members on one side of a cut.
+func (c *cluster) groupsBeyond(side []string) (groups []control.GroupRef) {
 	for _, id := range slices.Sorted(maps.Keys(c.view.Groups)) {
 		g := c.view.Groups[id]
 		if len(slices.DeleteFunc(slices.Clone(g.Members), func(s city.StationID) bool { return slices.Contains(side, s.Name()) })) < 2 {
 			groups = append(groups, control.GroupRef{Group: id, Epoch: g.Epoch})
 		}
 	}
-	for end := c.Elapsed() + c.Between(12*s, 40*s); c.Elapsed() < end; c.Run(s) {
+	return groups
+}
+
+func (c *cluster) keepReplacing(groups []control.GroupRef, span time.Duration, earlierStopped bool) {
+	for end := c.Elapsed() + span; c.Elapsed() < end; c.Run(s) {
 		for _, ref := range groups {
-			c.call(control.Request{ReplaceGroup: &ref}, func(*control.Reply) {})
+			c.call(control.Request{ReplaceGroup: &ref, EarlierStopped: earlierStopped}, func(*control.Reply) {})
 		}
 		if c.Chance(0.03) {
 			c.inject(crash, c.leader(), s)
 		}
 	}
-	heal()
+}
+
+func (c *cluster) awaitReplacement(groups []control.GroupRef) {
 	c.await(time.Minute, func() bool {
 		return !slices.ContainsFunc(groups, func(ref control.GroupRef) bool { return c.view.Groups[ref.Group].GivenUp })
 	})

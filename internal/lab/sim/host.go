@@ -166,13 +166,33 @@ func (h *Host) Supersede(failed func(error)) (wake func()) {
 	return p.resume
 }
 
-// Isolate supersedes the process without pausing it. Until rejoin is called, it and
-// the process of a partner reach each other, and nothing else.
-func (h *Host) Isolate(partner *Host, failed func(error)) (rejoin func()) {
-	old, other := h.process, partner.process
-	old.isolated, other.isolated = true, true
-	h.Supersede(failed)()
-	return func() { old.isolated, other.isolated = false, false }
+// Isolate has the present processes of some hosts reach each other and nothing else, until rejoin is called. That holds even if they are superseded.
+func Isolate(hosts ...*Host) (rejoin func()) {
+	var processes []*process
+	for _, h := range hosts {
+		h.process.isolated = true
+		processes = append(processes, h.process)
+	}
+	return func() {
+		for _, p := range processes {
+			p.isolated = false
+		}
+	}
+}
+
+// DoSuperseded is Do for the processes that are superseded.
+func (h *Host) DoSuperseded(f func(node.Now)) {
+	for _, p := range slices.Clone(h.superseded) {
+		p.call(f)
+	}
+}
+
+// KillSuperseded ends those processes.
+func (h *Host) KillSuperseded() {
+	for _, p := range h.superseded {
+		p.closeSockets()
+	}
+	h.superseded = nil
 }
 
 // Superseded counts the superseded processes that have not stopped.

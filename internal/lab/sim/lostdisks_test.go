@@ -147,7 +147,8 @@ func (c *cluster) findLostDisk() {
 
 func TestADiskThatIsFoundAfterAGroupsLossHasItsFramesServedAgain(t *testing.T) {
 	t.Parallel()
-	checkSeeds(t, 12, func(c *cluster) {
+	// Only about one seed in four starts the members far enough apart.
+	checkSeeds(t, 48, func(c *cluster) {
 		f := c.city.File
 		f.RetentionS = 3600
 		var err error

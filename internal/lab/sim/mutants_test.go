@@ -56,11 +56,17 @@ var successorBugs = []mutants.Bug{
 var rareBugs = map[string]mutants.Bug{
 	"a-leader-wakes-after-the-end":  bug("a-predecessor-has-no-end", "station/ledger", "func (l *Ledger) seal(through reading.Second, o Observer) {", "l.sealThrough(through, o); return"),
 	"a-member-is-started-elsewhere": bug("a-relocated-station-can-promise", "coordinator/groups", "func (gm *Manager) NoteRelocations(b *state.Batch) {", "return"),
-	"two-members-miss-the-stop":     bug("a-stopped-member-stays-in-raft", "station/replica", "func (g *Group) suspended() bool {", "return false"),
-	"only-the-dead-member-has-it-all": bug("a-predecessor-trusts-two-members", "station/replica", "r, sum := &g.recovery, g.summary()",
-		"sum.enough = sum.enough || g.End() != 0 && len(r.statuses) > 0; r.committed = min(r.committed, sum.best.Last.Index)"),
+	"two-members-miss-the-stop":     bug("a-stopped-member-stays-in-raft", "station/replica", "func (s stopState) suspended() bool {", "return false"),
+	"only-the-dead-member-has-it-all": bug("a-predecessor-trusts-two-members", "station/replica", "r, sum := j.recovery, j.summary()",
+		"sum.enough = sum.enough || j.log.stop.end != 0 && len(r.statuses) > 0; r.committed = min(r.committed, sum.best.Last.Index)"),
 	"a-replaced-log-has-a-lease": bug("a-new-log-awaits-no-lease", "coordinator/groups", "func (gm *Manager) mayBeLeased(now node.Now, id city.StationID, g view.Group) bool {", "return false"),
 	"a-destination-is-not-told":  bug("a-successor-asks-no-destination", "coordinator/groups", "func (gm *Manager) noteDestination(b *state.Batch, cell grid.Cell, to city.StationID) {", "return"),
+
+	"grantors-are-started-elsewhere": bug("a-moved-grantor-counts-at-once", "coordinator/groups", "func (gm *Manager) noteChangedGrantors(b *state.Batch) {", "b = &state.Batch{}"),
+	"grantors-are-forgotten":         bug("a-forgotten-grantor-is-not-counted", "coordinator/groups", "func (gm *Manager) noteChangedGrantors(b *state.Batch) {", "if len(b.Nodes.Drop) > 0 { return }"),
+	"grantors-join":                  bug("a-change-of-grantors-needs-no-member", "coordinator/groups", "behind := func(s city.StationID) bool {", "return false"),
+	"members-are-started-elsewhere":  bug("two-empty-members-are-admitted", "coordinator/groups", "func (gm *Manager) AdmitEmpty(b *state.Batch, n view.Node) bool {", "return true"),
+	"the-operator-is-wrong":          bug("a-forced-log-awaits-no-grantor", "coordinator/groups", "func (gm *Manager) mayBeLeased(now node.Now, id city.StationID, g view.Group) bool {", "if g.Forced { return false }"),
 }
 
 // These need the coordinators to be wrong: about what they have committed, about the time, or about a group's members being dead.

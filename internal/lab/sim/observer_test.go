@@ -156,6 +156,7 @@ func (c *cluster) observeUpdate(u view.Update, to view.Role) {
 			}
 		}
 	}
+	c.observeDestinationsOfLostLogs(u)
 	if own := u; to == view.Gateway && u.Since <= c.gatewayView.Revision && u.Revision > c.gatewayView.Revision {
 		must(c.gatewayView.Apply(&own))
 	}
@@ -163,6 +164,18 @@ func (c *cluster) observeUpdate(u view.Update, to view.Role) {
 		must(c.view.Apply(&u))
 		if len(u.Plan.Put)+len(u.Plan.Drop) > 0 {
 			c.logf("    the plan: %s", describePlan(c.view.Plan))
+		}
+	}
+}
+
+// observeDestinationsOfLostLogs allows a lost group's new log to begin no sooner than a new log of one of its destinations,
+// if that was started while it waited. The destination's earlier log may have had the slots until then.
+func (c *cluster) observeDestinationsOfLostLogs(u view.Update) {
+	for source := range c.lostSources {
+		for _, id := range c.view.Groups[source].Destinations {
+			if c.begun[source] == ownership.Forever {
+				c.completeFrom = max(c.completeFrom, u.Groups.Put[id].First)
+			}
 		}
 	}
 }

@@ -5,10 +5,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
 )
 
 // restartWithoutCoordinators cuts the power of everything, and starts all but the coordinators. Damage is done meanwhile.
@@ -46,6 +48,48 @@ func (c *cluster) offlineCity() {
 	}
 	startCoordinators()
 	c.Run(s)
+}
+
+// offlineWithoutAView demands the same when a station has an empty disk, or has joined successor logs that its saved view lacks.
+func (c *cluster) offlineWithoutAView() {
+	c.settle()
+	standing := slices.Clone(c.queries)
+	members := c.someMembers()
+	damage := func() {
+		c.lostData = members[0]
+		members[0].disk.Wipe()
+		members[0].cluster = ""
+	}
+	if c.Chance(0.5) {
+		old := members[0].disk.Snapshot()
+		comeBack := powerLoss(c, members[0])
+		crash(c, members[1])()
+		c.demandProgress(members[0])
+		comeBack()
+		c.Run(s)
+		c.steady()
+		damage = func() {
+			image := members[0].disk.Snapshot()
+			image[node.Folder] = old[node.Folder]
+			members[0].disk.Rollback(image)
+		}
+	}
+	c.Run(5 * s)
+	startCoordinators := c.restartWithoutCoordinators(damage)
+	from := c.Millis()
+	if !c.await(time.Minute, func() bool { return c.completeAfter(from+20_000, standing) }) {
+		c.violation("a standing query gets no complete answer without the coordinators")
+	}
+	startCoordinators()
+	c.Run(s)
+}
+
+func TestAStationWhoseViewIsMissingOrOutOfDateBorrowsOne(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, 24, func(c *cluster) {
+		c.replaceAfter = time.Minute
+		c.runScenario((*cluster).offlineWithoutAView)
+	}, nil)
 }
 
 // completeAfter reports whether each of the queries has had a complete answer for a window that ends after a time.

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
@@ -29,18 +28,24 @@ func TestThePromisesHoldWhileAMemberIsDead(t *testing.T) {
 }
 
 func TestThePromisesHoldWhileAMemberIsDeadAndAnothersUplinkIsFull(t *testing.T) {
-	checkSeeds(t, 30, func(c *cluster) { c.runScenario((*cluster).deadMemberBesideFullUplink) }, nil)
+	checkSeeds(t, 30, func(c *cluster) { c.runScenario(func(c *cluster) { c.deadMemberBesideFullUplink(1) }) }, nil)
 }
 
-// deadMemberBesideFullUplink kills one peer of a station whose uplink is too narrow for a surge, and restarts the other.
-func (c *cluster) deadMemberBesideFullUplink() {
+func TestThePromisesHoldWhileAMemberIsDeadAndAnotherIsOfferedTwiceItsUplink(t *testing.T) {
+	checkSeeds(t, 90, func(c *cluster) { c.runScenario(func(c *cluster) { c.deadMemberBesideFullUplink(2) }) }, nil)
+}
+
+// deadMemberBesideFullUplink kills one peer of a station that has some surges, of which one fills its uplink, and restarts the other.
+func (c *cluster) deadMemberBesideFullUplink(surges int) {
 	c.Run(2 * s)
 	c.steady()
 	hot := &surge{grid.Cell(c.Random.IntN(c.city.Grid.Cells())), pick(c, 60, 120)}
 	id := c.city.Home(hot.cell)
 	home := c.machine(id.Name())
 	home.SetUplink(hot.narrowUplink())
-	c.surges = append(c.surges, hot)
+	for range surges {
+		c.surges = append(c.surges, &surge{hot.cell, hot.perTick})
+	}
 	c.Run(c.Between(s, 6*s))
 
 	peers := slices.DeleteFunc(slices.Clone(c.view.Groups[id].Members), func(member city.StationID) bool { return member == id })
@@ -194,11 +199,8 @@ func (c *cluster) splitMember() {
 	m, partner := members[0], members[1]
 	c.announce("%s and %s are cut off together, and %[1]s is started again elsewhere", m.Name, partner.Name)
 	c.lostData = m
-	rejoin := m.Isolate(partner.Host, func(err error) { c.logf("the old %s stops: %v", m.Name, err) })
-	m.disk = memdisk.New(c.Random.Uint64())
-	m.cluster = ""
-	m.self.Machine += "'"
-	c.start(m)
+	rejoin := sim.Isolate(m.Host, partner.Host)
+	c.startElsewhere(m)
 	c.Run(c.Between(15*s, 20*s))
 	rejoin()
 }

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/fxamacker/cbor/v2"
 
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -101,6 +102,8 @@ func (w *World) Run(d time.Duration) {
 // Trace is a digest of every message that has arrived, with its time and its ends.
 func (w *World) Trace() uint64 { return w.trace.Sum64() }
 
+var sortedEncoding, _ = cbor.EncOptions{Sort: cbor.SortBytewiseLexical}.EncMode()
+
 func (w *World) record(from, to string, m wire.Message, encoded []byte) {
 	var head [16]byte
 	binary.LittleEndian.PutUint64(head[:], uint64(w.now))
@@ -108,9 +111,11 @@ func (w *World) record(from, to string, m wire.Message, encoded []byte) {
 	w.trace.Write(head[:])
 	w.trace.WriteString(from)
 	w.trace.WriteString(to)
-	if _, hasMaps := m.(*wire.ViewUpdate); !hasMaps { // which are encoded in any order
-		w.trace.Write(encoded)
+	switch m.(type) {
+	case *wire.ViewUpdate, *wire.LogsReply: // a view's maps are sent in any order
+		encoded, _ = sortedEncoding.Marshal(m)
 	}
+	w.trace.Write(encoded)
 	if w.Tap != nil {
 		w.Tap(from, to, m)
 	}

@@ -25,9 +25,8 @@ const (
 
 // Traffic is the vehicles of one city. Add its fleets before the first call of Fill.
 type Traffic struct {
-	city     *city.City
-	stations map[city.StationID]int // their indexes in the city file
-	fleets   []*fleet
+	city   *city.City
+	fleets []*fleet
 
 	mu      sync.Mutex
 	random  *rand.Rand
@@ -55,11 +54,7 @@ type vehicle struct {
 
 // New returns a city's traffic, with no vehicles yet.
 func New(c *city.City, seed uint64) *Traffic {
-	t := &Traffic{city: c, stations: map[city.StationID]int{}, random: rand.New(rand.NewPCG(seed, 0)), waiting: map[stationSecond][]reading.Reading{}}
-	for i, s := range c.Stations {
-		t.stations[s.ID] = i
-	}
-	return t
+	return &Traffic{city: c, random: rand.New(rand.NewPCG(seed, 0)), waiting: map[stationSecond][]reading.Reading{}}
 }
 
 // AddCars puts cars, with some trucks and motorcycles among them, on the roads.
@@ -130,7 +125,8 @@ func (t *Traffic) move(second reading.Second) {
 			out[i].move(f.roads, at, t.random)
 			r := out[i].report(second)
 			r.Position = t.city.Grid.Box.Clamp(r.Position)
-			key := stationSecond{t.stations[t.home(r.Position)], second}
+			station, _ := t.city.Index(t.home(r.Position))
+			key := stationSecond{station, second}
 			t.waiting[key] = append(t.waiting[key], r)
 		}
 	}

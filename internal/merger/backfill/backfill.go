@@ -82,10 +82,7 @@ func (t *task) end() reading.Second {
 }
 
 // isHeavy is also true of a query whose area is so large that describing it to each station would hold up the merger.
-func (t *task) isHeavy() bool {
-	const largeBytes = 256 << 10
-	return t.query.Account.Heavy() || t.query.Account.Fixed > largeBytes
-}
+func (t *task) isHeavy() bool { return t.query.Account.Heavy() || t.query.Account.Large() }
 
 // An openRange is some consecutive pending seconds. It ends when each has been built
 // once. Whatever is still missing then is slow to arrive, and must not hold up other ranges.

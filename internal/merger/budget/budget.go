@@ -18,11 +18,11 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/limits"
-	"github.com/gridline/gridline/internal/merger/parallel"
 	"github.com/gridline/gridline/internal/merger/query"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/quantile/parallel"
 )
 
 const (
@@ -93,6 +93,8 @@ func (s *Scheduler) Admit(queries []*query.State) (decisions []Decision) {
 		d := Decision{Query: r.query, Shortage: s.place(r.query, newcomer)}
 		if d.Shortage != answer.NoShortage {
 			d.Service = answer.Suspended
+		} else if a := &r.query.Account; a.Large() { // it would overrun until its indexes are built
+			d.Service, a.Doubtful = answer.Deferred, true
 		}
 		decisions = append(decisions, d)
 	}

@@ -7,11 +7,9 @@ import (
 
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/merger/fetch"
-	"github.com/gridline/gridline/internal/merger/parallel"
 	"github.com/gridline/gridline/internal/merger/pending"
 	"github.com/gridline/gridline/internal/merger/query"
 	"github.com/gridline/gridline/internal/platform/node"
-	"github.com/gridline/gridline/internal/quantile/pane"
 )
 
 const (
@@ -26,9 +24,10 @@ type method int
 
 const (
 	separately method = iota // a few queries, one by one
-	together                 // many queries, in a pane.Set
-	deferred                 // likewise, in a set that keeps the deferred queries from one second to the next
-	alone                    // one heavy query
+	together                 // many queries, from tiles that they share
+	deferred                 // likewise, for the new seconds of the deferred queries
+	alone                    // a new second of one heavy query
+	pastAlone                // a past second of one
 	methods
 )
 
@@ -44,8 +43,8 @@ type Background struct {
 	queue   []piece
 	changed bool // a job may be able to start
 	idle    [methods]int
-	sets    [methods]*sharedSet // nil until they are needed
-	built   []*job              // whose increments have yet to be counted
+	shared  [methods]*sharedBuilder // nil until they are needed
+	built   []*job                  // whose increments have yet to be counted
 }
 
 // A piece is an Increment in the queue: one second's new data, and the queries that are to be built from it.
@@ -72,28 +71,29 @@ type job struct {
 	pieces []piece
 }
 
-// NewBackground returns an idle builder.
+// NewBackground returns an idle builder. Work on the past gets few goroutines, since a live second would have to wait for its turn on their cores.
 func NewBackground(env node.Env, c Config) *Background {
-	return &Background{env: env, config: c, idle: [...]int{separately: 3, together: 1, deferred: 1, alone: (c.Workers + 1) / 2}}
+	share := func(part int) int { return (c.Workers + part - 1) / part }
+	return &Background{env: env, config: c, idle: [...]int{separately: share(4), together: 1, deferred: 1, alone: share(2), pastAlone: share(8)}}
 }
 
 // Enqueue queues the data that a pending second has collected. A heavy query, which takes over limits.HeavyWork,
 // gets a piece to itself, so that the others do not wait for it.
 func (b *Background) Enqueue(now node.Now, p *pending.Second) {
 	p.Building = true
-	in := Take(p, b.config.Workers)
+	in := take(p, b.config.Workers, make([]Result, len(p.Queries)))
 	in.Timed = p.Deferred
-	m := separately
+	m, ifHeavy := separately, pastAlone
 	switch {
 	case p.Deferred:
-		m = deferred
+		m, ifHeavy = deferred, alone
 	case p.Priority == fetch.Live || len(in.Queries) > maxSeparateQueries:
 		m = together
 	}
 	if p.Deferred || len(in.Queries) == 1 {
 		for _, heavy := range in.extract(func(q *query.State) bool { return q.Account.Heavy() }) {
 			heavy.Timed = true
-			b.insert(piece{heavy, alone, heavy.Queries[0].Account.Work, now.Mono})
+			b.insert(piece{heavy, ifHeavy, heavy.Queries[0].Account.Work, now.Mono})
 		}
 	}
 	if len(in.Queries) > 0 || in.whole.uncounted == 0 {
@@ -128,7 +128,7 @@ func (b *Background) startJob(now node.Now, m method) bool {
 	j := &job{method: m}
 	queries := 0
 	b.queue = slices.DeleteFunc(b.queue, func(p piece) bool {
-		if p.method != m || queries >= sliceQueries || m == alone && len(j.pieces) > 0 {
+		if p.method != m || queries >= sliceQueries || m >= alone && len(j.pieces) > 0 {
 			return false
 		}
 		b.leaveOut(now, p)
@@ -139,15 +139,17 @@ func (b *Background) startJob(now node.Now, m method) bool {
 	if len(j.pieces) == 0 {
 		return false
 	}
-	build, clock := b.builderFor(m), b.config.Clock
+	build, clock := b.builderFor(m), b.config.Clocks.Wall
 	done := 0
 	b.env.Background(func() {
 		for began := clock.Now(); done == 0 || done < len(j.pieces) && clock.Now()-began < jobTime; done++ {
 			build(j.pieces[done].Increment)
 		}
 	}, func(node.Now) {
-		b.queue = slices.Concat(j.pieces[done:], b.queue)
-		slices.SortStableFunc(b.queue, piece.compare)
+		for _, p := range slices.Backward(j.pieces[done:]) { // ahead of their equals
+			i, _ := slices.BinarySearchFunc(b.queue, p, piece.compare)
+			b.queue = slices.Insert(b.queue, i, p)
+		}
 		j.pieces = j.pieces[:done]
 		b.built = append(b.built, j)
 	})
@@ -157,32 +159,27 @@ func (b *Background) startJob(now node.Now, m method) bool {
 // leaveOut marks the queries to skip in a piece: those that no longer need its second or have become heavy, or all if it has waited too long.
 func (b *Background) leaveOut(now node.Now, p piece) {
 	s, expired := p.Pending.Second(), p.Pending.Deferred && now.Mono-p.queued > maxWait
-	leaves := func(q *query.State) bool { return expired || !q.Needs(s) || q.Account.Heavy() && p.method != alone }
-	for i, left := range parallel.Map(b.config.Workers, p.Queries, leaves) {
-		if left {
-			p.Results[i].Unusable = true
-		}
-	}
+	p.prepare(b.config.Workers, func(q *query.State) bool { return expired || !q.Needs(s) || q.Account.Heavy() && p.method < alone })
 }
 
 func (b *Background) builderFor(m method) func(*Increment) {
 	c := b.config
 	switch m {
 	case separately:
-		return func(in *Increment) { in.buildEach(c.Clock, maxShared) }
-	case alone:
-		return func(in *Increment) { in.buildEach(c.Clock, limits.MaxWork) }
+		return func(in *Increment) { in.buildEach(c.Clocks, maxShared) }
+	case alone, pastAlone:
+		return func(in *Increment) { in.buildEach(c.Clocks, limits.MaxWork) }
 	case together:
 		c.Workers /= 4
 	default:
 		c.Workers /= 2
 	}
-	if b.sets[m] == nil {
+	if b.shared[m] == nil {
 		c.Workers = max(c.Workers, 1)
-		b.sets[m] = &sharedSet{config: c, set: pane.NewSet(c.Grid, c.Workers)}
-		b.sets[m].set.Limits = c.limits(limits.MaxWork, false)
+		b.shared[m] = newSharedBuilder(c)
+		b.shared[m].Limits = c.limits(limits.MaxWork, false)
 	}
-	return b.sets[m].build
+	return b.shared[m].build
 }
 
 // sliceQueries is how many queries' results are counted at a time, while live seconds may be waiting.

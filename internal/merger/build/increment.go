@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/limits"
-	"github.com/gridline/gridline/internal/merger/parallel"
 	"github.com/gridline/gridline/internal/merger/pending"
 	"github.com/gridline/gridline/internal/merger/query"
 	"github.com/gridline/gridline/internal/merger/timeline"
@@ -20,23 +19,24 @@ import (
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/quantile/form"
 	"github.com/gridline/gridline/internal/quantile/pane"
+	"github.com/gridline/gridline/internal/quantile/parallel"
 	"github.com/gridline/gridline/internal/quantile/sketch"
 	"github.com/gridline/gridline/internal/quantile/timebox"
 )
 
-// maxShared is how long one query may take in a build that others share. Twice the time of the dearest that belongs there allows for noise.
+// maxShared is how long one query may take in a build that others share. It is twice the most that such a query should take, to allow for noise.
 const maxShared = 2 * limits.HeavyWork
 
 // Config is what builders depend on.
 type Config struct {
 	Grid     *grid.Grid
 	Workers  int
-	Clock    timebox.Clock
+	Clocks   timebox.Clocks
 	MaxBytes int // of the panes of one build
 }
 
 func (c Config) limits(slack time.Duration, urgent bool) pane.Limits {
-	return pane.Limits{Clock: c.Clock, Each: maxShared, Slack: slack, Bytes: c.MaxBytes, Urgent: urgent}
+	return pane.Limits{Clocks: c.Clocks, Each: maxShared, Slack: slack, Bytes: c.MaxBytes, Urgent: urgent}
 }
 
 // An Increment is the data that a pending second has taken since its last build, and the panes that are built from it.
@@ -48,7 +48,6 @@ type Increment struct {
 	Results []Result       // one for each query
 	Timed   bool           // its time counts as the queries' work, unlike that of backfill
 
-	live  bool
 	whole *progress // shared with the increments that have its other queries
 }
 
@@ -60,39 +59,35 @@ type progress struct {
 
 // A Result is what an increment adds to one query.
 type Result struct {
-	Pane     sketch.Pane
+	pane.Task
 	Prebuilt sketch.Pane      // of other readings, which were precomputed
 	Sketched sketch.Pane      // of others again, which the stations sent as panes
 	Missing  timeline.Missing // what the second is still missing after this increment
-	Unusable bool             // the pane lacks some readings, so the query must start the second again
-	GivenUp  time.Duration    // if that is because it overran, after how long
-	Took     time.Duration
+	Unusable bool             // the panes lack some readings, so the query must start the second again
 }
 
-// Peek returns the next increment of a pending second, but leaves the data in the pending second too.
-func Peek(p *pending.Second, workers int) *Increment {
-	return peek(p, workers, make([]Result, len(p.Queries)))
+func newIncrement(p *pending.Second, data pending.Data, queries []*query.State, results []Result) *Increment {
+	return &Increment{Pending: p, Data: data, Queries: queries, Results: results, whole: &progress{uncounted: len(queries)}}
 }
 
-func peek(p *pending.Second, workers int, results []Result) *Increment {
-	in := &Increment{Pending: p, Data: p.Data, Queries: p.Queries, Results: results, whole: &progress{uncounted: len(p.Queries)}}
+// take moves a pending second's data into a new increment.
+func take(p *pending.Second, workers int, results []Result) *Increment {
+	in := newIncrement(p, p.Data, p.Queries, results)
+	p.Data = pending.Data{}
 	if !p.Coverage.Complete() {
 		parallel.ForChunked(workers, len(in.Queries), func(_, i int) { in.Results[i].Missing = p.Coverage.Missing(in.Queries[i].Footprint) })
 	}
 	return in
 }
 
-// Take moves a pending second's data into a new increment.
-func Take(p *pending.Second, workers int) *Increment {
-	in := Peek(p, workers)
-	p.Data = pending.Data{}
-	return in
-}
-
-// Select returns an increment for only some of the queries, which has no results yet.
-func (in *Increment) Select(queries []*query.State) *Increment {
-	data := pending.Data{Shares: in.Shares, Reduced: in.Reduced}
-	return &Increment{Pending: in.Pending, Data: data, Queries: queries, Results: make([]Result, len(queries)), whole: &progress{uncounted: len(queries)}}
+// prepare reads from the queries what building needs, and marks those that are to be left out.
+func (in *Increment) prepare(workers int, leaves func(*query.State) bool) {
+	parallel.Each(workers, len(in.Queries), func(i int) {
+		q, r := in.Queries[i], &in.Results[i]
+		if r.Unusable = r.Unusable || leaves(q); !r.Unusable {
+			r.Assign(q.Compiled, q.Account.Usual())
+		}
+	})
 }
 
 // cut moves the first n queries to an increment of their own.
@@ -105,18 +100,20 @@ func (in *Increment) cut(n int) *Increment {
 
 // extract moves each of some queries to an increment of its own.
 func (in *Increment) extract(wanted func(*query.State) bool) (extracted []*Increment) {
-	rest := *in
-	rest.Queries, rest.Results = nil, nil
-	for i, q := range in.Queries {
-		to := &rest
-		if wanted(q) {
-			to = new(*in)
-			to.Queries, to.Results = nil, nil
-			extracted = append(extracted, to)
-		}
-		to.Queries, to.Results = append(to.Queries, q), append(to.Results, in.Results[i])
+	if !slices.ContainsFunc(in.Queries, wanted) {
+		return nil
 	}
-	*in = rest
+	queries, results := in.Queries, in.Results
+	in.Queries, in.Results = nil, results[:0]
+	for i, q := range queries {
+		if wanted(q) {
+			one := *in
+			one.Queries, one.Results = []*query.State{q}, []Result{results[i]}
+			extracted = append(extracted, &one)
+		} else {
+			in.Queries, in.Results = append(in.Queries, q), append(in.Results, results[i])
+		}
+	}
 	return extracted
 }
 
@@ -134,20 +131,25 @@ func (in *Increment) Counted(remaining []*query.State) (all []*query.State, last
 	return w.remaining, true
 }
 
+// Grows reports whether the ith query's window will need more memory for its result.
+func (in *Increment) Grows(i int) bool {
+	r := &in.Results[i]
+	return in.Queries[i].Grows(r.Prebuilt, r.Pane, r.Sketched)
+}
+
 // Apply adds the result for the ith query to that query. It may be called for different queries in parallel.
 func (in *Increment) Apply(i int) {
 	q, r := in.Queries[i], &in.Results[i]
 	s := in.Pending.Second()
 	const ahead = 4
-	if i+ahead < len(in.Results) && in.live {
+	if i+ahead < len(in.Results) {
 		in.Results[i+ahead].Prebuilt.Prefetch()
 	}
 	if !q.Needs(s) || q.Footprint.Empty() { // an area outside the city is complete from the start, and is never filled again
 		return
 	}
 	local := q.Local()
-	// A query that has been deferred since the second was opened has left the live set, so its pane was not built.
-	if r.Unusable = r.Unusable || in.live && q.Account.Live == nil; r.Unusable {
+	if r.Unusable {
 		q.Discard(local, s)
 		return
 	}
@@ -164,7 +166,7 @@ func (in *Increment) Apply(i int) {
 }
 
 // useReduced finds the queries that cannot use some reduced part, and gives the others their panes from the sketched ones.
-func (in *Increment) useReduced(clock timebox.Clock, workers int) {
+func (in *Increment) useReduced(clocks timebox.Clocks, workers int) {
 	if len(in.Reduced) == 0 {
 		return
 	}
@@ -174,7 +176,8 @@ func (in *Increment) useReduced(clock timebox.Clock, workers int) {
 	}
 	territory := in.Pending.Coverage.Territory()
 	const queriesPerWorker = 200
-	parallel.For(min(workers, 1+len(in.Queries)/queriesPerWorker), len(in.Queries), func(i int) {
+	stopwatches := make([]timebox.Clock, parallel.Chunks(len(in.Queries)))
+	parallel.ForChunked(min(workers, 1+len(in.Queries)/queriesPerWorker), len(in.Queries), func(chunk, i int) {
 		q, r := in.Queries[i], &in.Results[i]
 		if r.Unusable {
 			return
@@ -193,48 +196,61 @@ func (in *Increment) useReduced(clock timebox.Clock, workers int) {
 			}
 		}
 		if len(panes) > 0 {
-			began := clock.Now()
+			if stopwatches[chunk] == nil {
+				stopwatches[chunk] = clocks.Stopwatch()
+			}
+			began := stopwatches[chunk].Now()
 			r.Sketched = sketch.Merge(q.Epsilon, panes...)
-			r.Took = clock.Now() - began
+			r.Took += stopwatches[chunk].Now() - began
 		}
 	})
 }
 
 // buildEach builds each query's pane separately, within a limit.
-func (in *Increment) buildEach(clock timebox.Clock, limit time.Duration) {
-	in.useReduced(clock, 1)
+func (in *Increment) buildEach(clocks timebox.Clocks, limit time.Duration) {
+	in.useReduced(clocks, 1)
+	clock := clocks.Stopwatch()
 	for i, q := range in.Queries {
 		if r := &in.Results[i]; !r.Unusable {
 			began := clock.Now()
 			box := new(timebox.New(clock, began, limit, false))
-			r.Pane = q.Compiled.PaneWithin(box, in.Shares...)
-			if r.Took += clock.Now() - began; box.Expired() {
-				r.Unusable, r.GivenUp = true, r.Took
-			}
+			r.Pane = q.Compiled.Pane(box, in.Shares...)
+			r.Took += clock.Now() - began
+			r.Unusable, r.GivenUp = box.Expired(), box.Expired()
 		}
 	}
 }
 
-// buildTogether builds all the panes with a method of a pane.Set, which must hold every
-// query of the increment that still needs its second. It returns scratch for reuse.
-func (in *Increment) buildTogether(panes func([]frame.Share) []pane.Result, scratch []frame.Share) []frame.Share {
+// A sharedBuilder builds an increment's panes together, from tiles that they share.
+type sharedBuilder struct {
+	*pane.Builder
+	workers int
+	shares  []frame.Share
+	tasks   []*pane.Task
+}
+
+func newSharedBuilder(c Config) *sharedBuilder {
+	return &sharedBuilder{Builder: pane.NewBuilder(c.Grid, c.Workers), workers: c.Workers}
+}
+
+func (b *sharedBuilder) build(in *Increment) {
+	in.useReduced(b.Limits.Clocks, b.workers)
+	for i := range in.Results {
+		if r := &in.Results[i]; !r.Unusable {
+			b.tasks = append(b.tasks, &r.Task)
+		}
+	}
 	for _, shares := range in.Shares {
-		scratch = append(scratch, shares...)
+		b.shares = append(b.shares, shares...)
 	}
-	if len(scratch) == 0 {
-		return scratch
+	if len(b.tasks) > 0 && len(b.shares) > 0 {
+		b.Build(b.tasks, b.shares)
 	}
-	i := 0
-	for _, r := range panes(scratch) {
-		for i < len(in.Queries) && in.Queries[i].Compiled != r.Query && in.Queries[i].Key < r.Query.Key { // comparing pointers first avoids a cache miss
-			i++
-		}
-		if i < len(in.Queries) && in.Queries[i].Compiled == r.Query {
-			to := &in.Results[i]
-			to.Pane, to.GivenUp = r.Pane, r.GivenUp
-			to.Unusable = to.Unusable || r.GivenUp > 0
-		}
+	for i := range in.Results {
+		r := &in.Results[i]
+		r.Unusable = r.Unusable || r.GivenUp
 	}
-	clear(scratch)
-	return scratch[:0]
+	clear(b.shares)
+	clear(b.tasks)
+	b.shares, b.tasks = b.shares[:0], b.tasks[:0]
 }

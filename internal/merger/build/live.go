@@ -4,11 +4,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gridline/gridline/internal/merger/parallel"
 	"github.com/gridline/gridline/internal/merger/pending"
 	"github.com/gridline/gridline/internal/merger/query"
+	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/frame"
-	"github.com/gridline/gridline/internal/quantile/pane"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/quantile/parallel"
 )
 
 const (
@@ -19,69 +20,68 @@ const (
 	slack, earlySlack = 25 * time.Millisecond, 80 * time.Millisecond
 )
 
-// Live builds live seconds. It holds the prompt queries that need new seconds.
+// Live builds the live seconds of the prompt queries.
 type Live struct {
 	config  Config
-	set     *pane.Set
-	scratch []frame.Share
-
-	early, sealed []Result // reused, since with many queries they would be much of the garbage
+	builder *sharedBuilder
+	spare   [][]Result // reused, since with many queries they would be much of the garbage
 }
 
-// NewLive returns a builder without queries, for a territory with the given number of cells.
+// NewLive returns a builder for a territory with the given number of cells.
 func NewLive(c Config, cells int) *Live {
-	l := &Live{config: c, set: pane.NewSet(c.Grid, c.Workers)}
-	l.set.Reserve(typicalReadings * cells)
+	l := &Live{config: c, builder: newSharedBuilder(c)}
+	l.builder.Reserve(typicalReadings * cells)
 	return l
 }
 
-// Add adds a query.
-func (l *Live) Add(q *query.State) { q.Account.Live = l.set.Add(q.Compiled) }
-
-// Remove removes a query, if it is there.
-func (l *Live) Remove(q *query.State) {
-	if q.Account.Live != nil {
-		q.Account.Live = nil
-		l.set.Remove(q.Key)
-	}
-}
-
-// Take is like the function of that name, but the increment is valid only until the next call.
+// Take moves a pending second's data into a new increment, which should be recycled once it is counted.
 func (l *Live) Take(p *pending.Second) *Increment {
-	in := peek(p, l.config.Workers, reuse(&l.sealed, len(p.Queries)))
-	p.Data = pending.Data{}
-	return in
+	return take(p, l.config.Workers, l.results(len(p.Queries)))
 }
 
-func reuse(buffer *[]Result, n int) []Result {
-	clear(*buffer)
-	*buffer = slices.Grow((*buffer)[:0], n)[:n]
-	return *buffer
+// TakeComplete returns an increment for only those queries of a second that are missing nothing. The second keeps its data for the others.
+func (l *Live) TakeComplete(p *pending.Second) (complete *Increment, waiting []*query.State) {
+	queries := make([]*query.State, 0, len(p.Queries))
+	for i, lacks := range parallel.Map(l.config.Workers, p.Queries, func(q *query.State) bool { return p.Coverage.Lacks(q.Footprint) }) {
+		if lacks {
+			waiting = append(waiting, p.Queries[i])
+		} else {
+			queries = append(queries, p.Queries[i])
+		}
+	}
+	return newIncrement(p, pending.Data{Shares: p.Data.Shares, Reduced: p.Data.Reduced}, queries, l.results(len(queries))), waiting
+}
+
+func (l *Live) results(n int) (results []Result) {
+	if last := len(l.spare) - 1; last >= 0 {
+		results, l.spare = l.spare[last], l.spare[:last]
+	}
+	return slices.Grow(results, n)[:n]
+}
+
+// Recycle takes back an increment that is no longer used.
+func (l *Live) Recycle(in *Increment) {
+	clear(in.Results)
+	l.spare = append(l.spare, in.Results[:0])
+	in.Results = nil
 }
 
 // Build builds an increment's panes as quickly as it can.
 func (l *Live) Build(in *Increment) {
-	in.Timed, in.live = true, true
-	if len(in.Queries) > 0 {
-		l.set.Limits = l.config.limits(slack, true)
-		in.useReduced(l.config.Clock, l.config.Workers)
-		l.scratch = in.buildTogether(l.set.Panes, l.scratch)
+	in.Timed = true
+	if len(in.Shares) > 0 || len(in.Reduced) > 0 {
+		in.prepare(l.config.Workers, func(q *query.State) bool { return q.Account.Service != answer.Prompt })
+		l.builder.Limits = l.config.limits(slack, true)
+		l.builder.build(in)
 	}
 }
 
-// BuildEarly builds panes that no answer waits for yet, for those of the queries that were added.
-// The increment that it returns belongs to no pending second, and is valid until the next call.
-func (l *Live) BuildEarly(shares []frame.Share, queries []*query.State) *Increment {
-	in := &Increment{Data: pending.Data{Shares: [][]frame.Share{shares}}, Queries: make([]*query.State, 0, len(queries))}
-	for i, added := range parallel.Map(l.config.Workers, queries, func(q *query.State) bool { return q.Account.Live != nil }) {
-		if added {
-			in.Queries = append(in.Queries, queries[i])
-		}
-	}
-	in.Results = reuse(&l.early, len(in.Queries))
-	clear(l.sealed) // now, while nothing waits
-	l.sealed = l.sealed[:0]
-	l.set.Limits = l.config.limits(earlySlack, false)
-	l.scratch = in.buildTogether(l.set.PanesInBackground, l.scratch)
+// BuildEarly builds panes that no answer waits for yet, for those of the queries that are prompt and need the second.
+// The increment that it returns belongs to no pending second.
+func (l *Live) BuildEarly(s reading.Second, shares []frame.Share, queries []*query.State) *Increment {
+	in := &Increment{Data: pending.Data{Shares: [][]frame.Share{shares}}, Queries: queries, Results: l.results(len(queries))}
+	in.prepare(l.config.Workers, func(q *query.State) bool { return q.Account.Service != answer.Prompt || !q.Needs(s) })
+	l.builder.Limits = l.config.limits(earlySlack, false)
+	l.builder.build(in)
 	return in
 }

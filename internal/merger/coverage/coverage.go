@@ -244,6 +244,16 @@ func (c *Coverage) appendResponsible(groups []city.StationID, home int, cell gri
 	return groups
 }
 
+// Lacks reports whether Missing would return anything.
+func (c *Coverage) Lacks(f Footprint) bool {
+	for _, part := range f.parts {
+		if p := c.pending[part.home]; p != nil && (p.slots == nil || slices.ContainsFunc(part.cells, c.Needs)) {
+			return true
+		}
+	}
+	return false
+}
+
 // Missing returns what is still missing of an area's footprint, which must lie within the one given to Open.
 func (c *Coverage) Missing(f Footprint) (m timeline.Missing) {
 	if c.Complete() {

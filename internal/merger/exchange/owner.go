@@ -13,6 +13,9 @@ import (
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
+// A query that spans several territories is answered by one of them, its owner. The owner keeps a query.Part
+// for each territory, which has the panes from there and records which seconds they complete.
+
 // An Incoming is a message of panes, grouped by query.
 type Incoming struct {
 	Queries []*query.State

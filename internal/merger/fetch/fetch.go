@@ -38,32 +38,25 @@ const (
 	priorityCount
 )
 
+func (p Priority) timeout() time.Duration { return liveTimeout << p }
+
 func (p Priority) String() string { return [...]string{"live", "new query", "bulk"}[p] }
 
 const (
-	maxSeconds   = 64              // in one fetch
+	maxSeconds   = 64                     // in one fetch
+	liveTimeout  = 500 * time.Millisecond // for a reply; it doubles with each lower priority
+	firstBackoff = 50 * time.Millisecond
 	demoteAfter  = 4 * time.Second // a request that still fails by then gets Bulk priority
 	maxBackoff   = time.Second     // of a queue that keeps failing
 	maxRetryWait = 8 * time.Second // between attempts at a request that no member can satisfy
 )
 
-// A scheduler holds the limits and the queues of one priority.
+// A scheduler holds the queues of one priority.
 type scheduler struct {
-	maxFlights int
-	timeout    time.Duration
-
 	busy          []*queue // those with requests, the least recently served first
 	flights       int
 	narrowFlights int  // those that cross a narrow link
 	dirty         bool // something has changed since the queues were last served
-}
-
-func newSchedulers() [priorityCount]scheduler {
-	return [...]scheduler{
-		Live:     {maxFlights: 512, timeout: 500 * time.Millisecond},
-		NewQuery: {maxFlights: 64, timeout: time.Second},
-		Bulk:     {maxFlights: 64, timeout: 2 * time.Second},
-	}
 }
 
 // A queue is the requests of one priority to one group. It has at most one fetch in flight.
@@ -127,18 +120,24 @@ type flight struct {
 }
 
 // Ask fetches from a group until r misses nothing from it.
-//
-// Both mergers of a pair usually need the same. So across a narrow link, the one to which the group's
-// frames are relayed gives the other time to fetch them first, and to relay the reply (WorthRelaying).
 func (f *Fetcher) Ask(now node.Now, id city.StationID, p Priority, r Request) {
 	if _, exists := f.view.Groups[id]; exists {
 		g := f.group(id)
 		waiting := &pending{Request: r, since: now.Mono}
-		if g.narrow() && g.relayed && f.partner != "" {
-			waiting.due = now.Mono + f.schedulers[p].timeout
+		if wait := f.partnersTurn(g, p); wait > 0 {
+			waiting.due = now.Mono + wait
 		}
 		f.enqueue(&g.queues[p], waiting)
 	}
+}
+
+// partnersTurn is how long a fetch is left to the partner. Both mergers of a pair usually need the same. So across a narrow
+// link, the one to which a group's frames are relayed gives the other time to fetch first, and to relay the reply (WorthRelaying).
+func (f *Fetcher) partnersTurn(g *group, p Priority) time.Duration {
+	if g.narrow() && g.relayed && f.partner != "" {
+		return p.timeout()
+	}
+	return 0
 }
 
 func (f *Fetcher) enqueue(q *queue, r *pending) {
@@ -171,7 +170,7 @@ func (f *Fetcher) serve(now node.Now, s *scheduler, open bool) {
 		if q.flight != nil && q.flight.deadline <= now.Mono {
 			f.abandon(now, q)
 		}
-		ready := open && q.flight == nil && f.hasRoom(s, q.group) && max(q.pausedUntil, q.idleUntil) <= now.Mono
+		ready := open && q.flight == nil && f.hasRoom(q) && max(q.pausedUntil, q.idleUntil) <= now.Mono
 		switch {
 		case ready && f.launch(now, q):
 			served = append(served, q)
@@ -209,16 +208,10 @@ func (f *Fetcher) launch(now node.Now, q *queue) bool {
 	for i := range members {
 		member := (next + i) % len(members)
 		if peer := members[member].Name(); f.env.Send(peer, m) {
-			// A slow link looks like a dead one, so the wait for a current member grows with the failures.
-			wait := s.timeout
-			if member < len(q.group.members) {
-				wait *= time.Duration(min(1+q.failures/len(members), 4))
-			}
 			if q.group.narrow() {
-				wait += narrowWait
 				s.narrowFlights++
 			}
-			q.flight = &flight{id: m.ID, peer: peer, member: member, requests: requests, deadline: now.Mono + wait, narrow: q.group.narrow()}
+			q.flight = &flight{id: m.ID, peer: peer, member: member, requests: requests, deadline: now.Mono + q.priority.timeout(), narrow: q.group.narrow()}
 			f.flights[m.ID] = q
 			s.flights++
 			return true
@@ -347,6 +340,7 @@ func (f *Fetcher) abandon(now node.Now, q *queue) {
 	f.fail(now, q)
 }
 
+// fail gives up on a fetch that had an empty reply, or will have none.
 func (f *Fetcher) fail(now node.Now, q *queue) {
 	flight := f.finishFlight(q)
 	q.postpone(now, flight.requests, flight.member)
@@ -365,7 +359,7 @@ func (q *queue) postpone(now node.Now, requests []*pending, tried int) {
 			r.member = q.group.after(tried)
 		}
 		if r.tries%city.GroupSize == 0 {
-			r.due += min(50*time.Millisecond<<min(r.tries/city.GroupSize, 10), maxRetryWait)
+			r.due += min(firstBackoff<<min(r.tries/city.GroupSize, 10), maxRetryWait)
 		}
 	}
 }
@@ -373,20 +367,5 @@ func (q *queue) postpone(now node.Now, requests []*pending, tried int) {
 // backOff counts a failure, and pauses the queue for longer the more there were in a row.
 func (q *queue) backOff(now node.Now) {
 	q.failures++
-	q.pausedUntil = now.Mono + min(time.Duration(q.failures/city.GroupSize)*50*time.Millisecond, maxBackoff)
-}
-
-// resetBackoff makes all of a queue's requests due at once.
-func (f *Fetcher) resetBackoff(now node.Now, q *queue) {
-	if q.flight != nil && q.failures > 0 {
-		f.finishFlight(q)
-	}
-	for _, r := range q.requests {
-		r.tries = 0
-		r.due = 0
-	}
-	q.failures = 0
-	q.pausedUntil = now.Mono
-	q.idleUntil = 0
-	f.schedulers[q.priority].dirty = true
+	q.pausedUntil = now.Mono + min(time.Duration(q.failures/city.GroupSize)*firstBackoff, maxBackoff)
 }

@@ -39,9 +39,8 @@ type Fetcher struct {
 	subscriptions
 	partner string // the other merger of the pair, while it is alive
 
-	arrived   [8]arrivals // of the newest seconds, indexed by the second modulo 8
-	congested bool        // many groups' live frames are waiting at their stations
-	liveBytes int         // of all groups' last frames
+	congested bool // many groups' live frames are waiting at their stations
+	liveBytes int  // of all groups' last frames
 
 	schedulers [priorityCount]scheduler
 	flights    map[uint64]*queue // by the id of the fetch
@@ -49,19 +48,10 @@ type Fetcher struct {
 	skipped    map[string]time.Duration // former members, and until when each is skipped
 }
 
-// arrivals counts the groups that have delivered a second.
-type arrivals struct {
-	second reading.Second
-	groups int
-}
-
-func (f *Fetcher) arrivalsOf(s reading.Second) *arrivals {
-	return &f.arrived[uint(s)%uint(len(f.arrived))]
-}
-
 type group struct {
 	id              city.StationID
 	members         []city.StationID
+	leaving         []city.StationID // former members that may still lead
 	formers         []city.StationID // former members, the latest to leave first
 	lastDelivery    time.Duration    // when it last delivered, or was first subscribed to
 	size            int              // of its last delivery
@@ -80,7 +70,7 @@ type group struct {
 
 // New returns a Fetcher that subscribes to nothing yet.
 func New(env node.Env, v *view.View) *Fetcher {
-	return &Fetcher{env: env, view: v, groups: map[city.StationID]*group{}, schedulers: newSchedulers(), flights: map[uint64]*queue{}, skipped: map[string]time.Duration{}}
+	return &Fetcher{env: env, view: v, groups: map[city.StationID]*group{}, flights: map[uint64]*queue{}, skipped: map[string]time.Duration{}}
 }
 
 func (f *Fetcher) group(id city.StationID) *group {
@@ -91,18 +81,18 @@ func (f *Fetcher) group(id city.StationID) *group {
 		for p := range g.queues {
 			g.queues[p] = newQueue(g, Priority(p))
 		}
-		g.setMembers(f.view.Groups[id].Members)
+		g.setMembers(f.view.Groups[id])
 		f.groups[id] = g
 	}
 	return g
 }
 
 // setMembers changes the group's members, and remembers those that left.
-func (g *group) setMembers(members []city.StationID) {
+func (g *group) setMembers(row view.Group) {
 	formers := slices.DeleteFunc(slices.Concat(g.members, g.formers), func(id city.StationID) bool {
-		return slices.Contains(members, id)
+		return slices.Contains(row.Members, id)
 	})
-	g.members = members
+	g.members, g.leaving = row.Members, row.Leaving
 	g.formers = formers[:min(len(formers), maxFormers)]
 }
 
@@ -123,32 +113,21 @@ func (f *Fetcher) ApplyView(u *view.Update) {
 		}
 	}
 	for id, row := range u.Groups.Put {
-		if g := f.groups[id]; g != nil && !slices.Equal(g.members, row.Members) {
-			g.setMembers(row.Members)
+		if g := f.groups[id]; g != nil && (!slices.Equal(g.members, row.Members) || !slices.Equal(g.leaving, row.Leaving)) {
+			g.setMembers(row)
 			f.stale = true
 		}
 	}
 }
 
-// Delivered notes a frame that came by subscription. A group that delivers again after a silence has probably sealed
-// all its missing seconds, so it is asked at once, however often it has failed.
+// Delivered notes a frame that came by subscription.
 func (f *Fetcher) Delivered(now node.Now, id city.StationID, second reading.Second, size int, relayed bool) {
 	g := f.groups[id]
 	if g == nil {
 		return
 	}
-	if now.Mono-g.lastDelivery > silence {
-		for p := range g.queues {
-			f.resetBackoff(now, &g.queues[p])
-		}
-	}
 	g.lastDelivery = now.Mono
 	g.size = size
-	if a := f.arrivalsOf(second); a.second != second {
-		*a = arrivals{second, 1}
-	} else if g.newest != second {
-		a.groups++
-	}
 	g.newest = second
 	g.relayed = relayed
 }

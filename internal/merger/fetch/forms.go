@@ -25,9 +25,8 @@ const (
 	busyWait = 300 * time.Millisecond
 )
 
-// forms is what a merger has chosen for all its groups.
+// forms is the state of those choices that belongs to no one group.
 type forms struct {
-	shared    step
 	busyUntil time.Duration
 	narrowed  []*group // those that have left the plain form since Narrowed was called
 }
@@ -71,7 +70,7 @@ func (f *Fetcher) Blocked(now node.Now, b *wire.Blocked) {
 		return
 	}
 	g.form.blockedAt = now.Mono
-	if now.Mono < max(g.form.settlesAt, f.forms.shared.settlesAt) {
+	if now.Mono < g.form.settlesAt {
 		return
 	}
 	next := min(g.wanted.Form+1, view.Panes)
@@ -82,15 +81,17 @@ func (f *Fetcher) Blocked(now node.Now, b *wire.Blocked) {
 			alike++
 		}
 	}
-	if !f.few(alike) && next >= f.forms.shared.Form {
-		f.forms.shared.take(now, next)
+	for _, other := range f.groups {
+		if !f.few(alike) && other.form.Form < next {
+			other.form.take(now, next)
+		}
 	}
 	f.applyForms()
 }
 
 // reviewForms goes back to larger forms where no frame has had to wait for a long time.
 func (f *Fetcher) reviewForms(now node.Now) {
-	changed := f.forms.shared.relax(now)
+	changed := false
 	for _, g := range f.groups {
 		changed = g.form.relax(now) || changed
 	}
@@ -114,7 +115,7 @@ func (f *Fetcher) applyForms() {
 
 func (f *Fetcher) formOf(g *group) wire.GroupSubscription {
 	d := f.view.DeliveryOf(g.id)
-	switch own := min(max(g.form.Form, f.forms.shared.Form), d.Smallest); {
+	switch own := min(g.form.Form, d.Smallest); {
 	case own == view.Panes:
 		return wire.GroupSubscription{Group: g.id, Form: own, ErrorBudget: d.MaxErrorBudget}
 	case own > d.Form:

@@ -93,8 +93,9 @@ func TestAMergerThatIsShortOfCPUDoesNotBlameTheLink(t *testing.T) {
 	w.want(t, "it read the frames late", view.Plain, 0)
 }
 
-func TestLateFramesAreFetchedOnlyWhenTheyAreFew(t *testing.T) {
-	for late, fetches := range map[city.StationID]int{2: 2, townGroups / 2: 0} {
+func TestALateFrameIsFetchedOnceItsGroupIsSilentUnlessItsStationSaysThatItWaits(t *testing.T) {
+	// If all are silent, their frames may be in one queue, so only one is asked for at a time.
+	for late, fetches := range map[city.StationID]int{3: 2, townGroups: 1} {
 		w := newTown()
 		for id := range city.StationID(townGroups) {
 			w.Delivered(w.now, id, 9, 1, false)
@@ -108,7 +109,11 @@ func TestLateFramesAreFetchedOnlyWhenTheyAreFew(t *testing.T) {
 				w.Delivered(w.now, id, 10, 1, false)
 			}
 		}
-		if w.run(time.Second); w.fetches != fetches || w.subscriptions > 0 {
+		w.Blocked(w.now, &wire.Blocked{Group: 0})
+		if w.run(silence - time.Second); w.fetches > 0 {
+			t.Errorf("%d frames that are a little late caused %d fetches", late, w.fetches)
+		}
+		if w.run(time.Millisecond); w.fetches != fetches || w.subscriptions > 0 {
 			t.Errorf("%d late frames caused %d fetches and %d subscriptions", late, w.fetches, w.subscriptions)
 		}
 	}

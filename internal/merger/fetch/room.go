@@ -11,38 +11,37 @@ import (
 // are only so many under way, each for only so many bytes. Their rate is then whatever the link has left.
 
 const (
+	// Of history, a priority has at most this many fetches under way. A group has at most one of each priority.
+	maxFlights     = 64
 	wideReplyBytes = 128 << 10
-	// Across a narrow link a priority has one fetch under way for every narrowGroups groups, and each reply
-	// is about as large as two live frames. Together they are under a tenth of a second's live frames.
-	narrowGroups     = 25
+	// Across a narrow link only few are under way, and each reply is about as large as two live frames.
 	narrowReplyBytes = 1 << 10 // at least
-	// narrowWait is how much longer such a reply may take, since it waits behind the live frames.
-	narrowWait = 500 * time.Millisecond
 
-	// Trouble that affects at most one group in this many is taken to be those groups' own, and not the shared link's.
-	exceptions = 16
-	// A group that has delivered nothing for this long is fetched from, however many others are silent.
+	// The frames of a group that has been silent for this long are not just in a queue.
 	lostAfter = 5 * time.Second
 )
 
-func (f *Fetcher) few(groups int) bool { return groups <= 2+f.count/exceptions }
+// few reports whether so many groups are a small part of all. Their trouble is then taken to be their own, and not a shared link's.
+func (f *Fetcher) few(groups int) bool { return groups <= 2+f.count/25 }
 
-// reviewRoom leaves each priority only one fetch while many groups' live frames wait at their stations, since those come first.
+// reviewRoom leaves each priority only one fetch while many groups' live frames are held up, since those come first.
+// Their stations say so, or they have just gone silent, and what they say may be held up too.
 func (f *Fetcher) reviewRoom(now node.Now) {
 	waiting := 0
 	for _, g := range f.groups {
-		if now.Mono < g.waitsUntil {
+		if now.Mono < g.waitsUntil || f.Silent(now, g.id) && now.Mono-g.lastDelivery < lostAfter {
 			waiting++
 		}
 	}
 	f.congested = !f.few(waiting)
 }
 
-func (f *Fetcher) hasRoom(s *scheduler, g *group) bool {
+func (f *Fetcher) hasRoom(q *queue) bool {
+	s := &f.schedulers[q.priority]
 	if f.congested {
 		return s.flights == 0
 	}
-	return s.flights < s.maxFlights && (!g.narrow() || s.narrowFlights < 2+f.count/narrowGroups)
+	return (q.priority == Live || s.flights < maxFlights) && (!q.group.narrow() || f.few(s.narrowFlights+1))
 }
 
 func (f *Fetcher) replyBytes(g *group) int {
@@ -53,20 +52,12 @@ func (f *Fetcher) replyBytes(g *group) int {
 }
 
 // mayStillCome reports whether a frame is probably only late, so that asking for it would add to whatever delays it.
-// A group's frames come in order, so one is lost if a later one has come. One that is missing when nearly all
-// other groups' have come is worth asking for too. When many are missing, the link or the machines are slow.
+// A group's frames come in order, so one is lost if a later one has come. Otherwise it is awaited until the group
+// has gone silent, or for as long as its station says that frames are waiting.
 func (f *Fetcher) mayStillCome(now node.Now, g *group, s reading.Second) bool {
 	lostWithPartner := g.relayed && f.partner == ""
 	if !g.subscribed || lostWithPartner || s <= g.newest {
 		return false
 	}
-	if now.Mono < g.waitsUntil {
-		return true // its station says so
-	}
-	if now.Mono-g.lastDelivery > lostAfter {
-		return false
-	}
-	a := f.arrivalsOf(s)
-	exception := a.second == s && f.few(f.count-a.groups)
-	return !exception || g.narrow() && !f.Silent(now, g.id)
+	return now.Mono < g.waitsUntil || now.Mono-g.lastDelivery <= silence+f.partnersTurn(g, Live)
 }

@@ -108,7 +108,7 @@ func (f *Fetcher) SetPartner(name string) {
 }
 
 func (f *Fetcher) resubscribe(g *group) {
-	for _, id := range g.members {
+	for _, id := range slices.Concat(g.members, g.leaving) {
 		if m := f.byName[id.Name()]; m != nil {
 			m.due = 0
 		}
@@ -149,7 +149,7 @@ func (f *Fetcher) groupsByMember(now node.Now) map[city.StationID][]*group {
 		}
 		if g.subscribed = g.isWanted(now); g.subscribed {
 			f.count++
-			for _, member := range g.members {
+			for _, member := range slices.Concat(g.members, g.leaving) {
 				wanted[member] = append(wanted[member], g)
 			}
 		}

@@ -38,3 +38,18 @@ func TestOnlyAMemberThatMayHaveRestartedIsRemindedOfItsSubscription(t *testing.T
 		t.Errorf("it sent %v", sent.to)
 	}
 }
+
+// A leader that the view has replaced goes on leading until a wanted member has been in sync for some seconds.
+func TestAFormerMemberStaysSubscribedToUntilItHasLeftTheLog(t *testing.T) {
+	f := New(sendCounts{to: map[string]int{}}, &view.View{Groups: map[city.StationID]view.Group{0: {Members: []city.StationID{0, 1, 2}}}})
+	f.Need([]city.StationID{0})
+	for _, leaving := range [][]city.StationID{{0}, nil} {
+		var u view.Update
+		u.Groups.Put = map[city.StationID]view.Group{0: {Members: []city.StationID{1, 2, 3}, Leaving: leaving}}
+		f.ApplyView(&u)
+		f.RenewSubscriptions(node.Now{})
+		if subscribed := f.byName["station-0"] != nil; subscribed != (leaving != nil) {
+			t.Errorf("leaving: %v, subscribed: %v", leaving, subscribed)
+		}
+	}
+}

@@ -6,11 +6,11 @@ import (
 	"slices"
 
 	"github.com/gridline/gridline/internal/merger/coverage"
-	"github.com/gridline/gridline/internal/merger/parallel"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/quantile/area"
+	"github.com/gridline/gridline/internal/quantile/parallel"
 )
 
 // A Layout is a view.Layout with the cells of each territory worked out. It is immutable, so it
@@ -87,8 +87,5 @@ func (l *Layout) Assign(q *view.Query, cover *area.Cover) (touched []int, owner 
 func (l *Layout) Bounds(q *view.Query) grid.Box {
 	box := area.Bounds(q.Area)
 	all := l.City.Grid.Box
-	clamp := func(p grid.Point) grid.Point {
-		return grid.Point{X: min(max(p.X, all.Min.X), all.Max.X), Y: min(max(p.Y, all.Min.Y), all.Max.Y)}
-	}
-	return grid.Box{Min: clamp(box.Min), Max: clamp(box.Max)}
+	return grid.Box{Min: all.Clamp(box.Min), Max: all.Clamp(box.Max)}
 }

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// If a station's frames still list the old queries this long after an order was sent, the order is sent again.
+	// If a frame still lists the old queries this long after an order was sent, the order is sent again. Silence shows nothing.
 	resendAfter = 2500 * time.Millisecond
 	// A station that has sent no frame with a home's cells for this long gets no more orders for that home.
 	idleAfter = 3 * time.Second
@@ -80,14 +80,14 @@ func (s *Sender) update(now node.Now, at address, f *follower) {
 	if book == nil || len(book.territory.CellsOf(at.home)) == 0 {
 		return
 	}
-	maps.DeleteFunc(f.defined, func(_ uint64, sent time.Duration) bool { return now.Mono-sent >= resendAfter })
+	maps.DeleteFunc(f.defined, func(_ uint64, sent time.Duration) bool { return f.heardAt-sent >= resendAfter })
 	o := book.order(at.home, func(key uint64) bool {
 		_, listed := slices.BinarySearch(f.listed.Keys, key)
 		_, sent := f.defined[key]
 		return !listed && !sent
 	})
 	upToDate := f.ordered && same(o.Demand, f.listed)
-	if now.Mono-f.sentAt < resendAfter {
+	if f.heardAt-f.sentAt < resendAfter {
 		upToDate = len(o.Queries) == 0 && same(o.Demand, f.sent)
 	}
 	if upToDate || !s.env.Send(at.station, &wire.Orders{Orders: form.EncodeOrders(o)}) {

@@ -5,7 +5,11 @@
 // so frames may come from anywhere, in any order, any number of times.
 //
 // A pending second that has new data is dirty. It is due to be built at once if nothing is missing, and otherwise after a
-// short wait. So a query waits only for the stations that it needs, and late data costs only in proportion to its size.
+// short wait. So a query waits only for the stations that it needs.
+//
+// While a live second's missing frames can still be expected, it is built only for the queries that have all their data, and
+// holds that data for the others. So each query is built once, however the frames trickle in. After that it is built for all
+// of them, and what comes later is added in increments, so that a station that stays away ties up no frames.
 package pending
 
 import (
@@ -42,7 +46,9 @@ type Second struct {
 	pushdown bool         // there is one query, and the stations may compute its panes
 	fetching bool         // the fetcher has been asked for what is missing
 
+	opened     time.Duration
 	dirty      bool
+	held       bool // it is dirty only because it holds data for some queries
 	dirtySince time.Duration
 	due        time.Duration // when to build, if it is dirty
 }
@@ -71,8 +77,7 @@ func (p *Second) MissingFrom(group city.StationID) []grid.Cell {
 // Waited returns how long the second has been dirty.
 func (p *Second) Waited(now node.Now) time.Duration { return now.Mono - p.dirtySince }
 
-// Postpone leaves only the given queries, and puts off their build for as long as a live second may wait.
-func (p *Second) Postpone(queries []*query.State) {
-	p.Queries = queries
-	p.due = p.dirtySince + MaxLiveWait
+// Hold leaves only the given queries, and puts off their build until more data comes, or is no longer expected.
+func (p *Second) Hold(queries []*query.State) {
+	p.Queries, p.held, p.due = queries, true, p.opened+MaxHold
 }

@@ -9,12 +9,12 @@ import (
 	"github.com/gridline/gridline/internal/merger/fetch"
 	"github.com/gridline/gridline/internal/merger/framecache"
 	"github.com/gridline/gridline/internal/merger/orders"
-	"github.com/gridline/gridline/internal/merger/parallel"
 	"github.com/gridline/gridline/internal/merger/query"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/quantile/parallel"
 )
 
 const (
@@ -22,8 +22,8 @@ const (
 	LiveSeconds = 3
 	// FetchAfter is how long after the first frames of a second the missing ones are fetched.
 	FetchAfter = 250 * time.Millisecond
-	// MaxLiveWait is the longest that a live second's data waits for more before it is built.
-	MaxLiveWait = 120 * time.Millisecond
+	// MaxHold is for how long after its seal a second's missing frames are expected.
+	MaxHold = 1800 * time.Millisecond
 	// MostUnbuilt is how many bytes may wait to be built before backfill pauses, if memory is plentiful.
 	MostUnbuilt = 192 << 20
 )
@@ -32,23 +32,20 @@ const (
 type debounce struct{ quiet, limit time.Duration }
 
 var (
-	liveWait        = debounce{30 * time.Millisecond, MaxLiveWait}
-	precomputedWait = debounce{10 * time.Millisecond, MaxLiveWait}
-	silentWait      = debounce{3 * time.Millisecond, MaxLiveWait} // only silent groups are missing
-	lateWait        = debounce{200 * time.Millisecond, time.Second}
-	backfillWait    = debounce{time.Second, 5 * time.Second}
+	liveWait     = debounce{10 * time.Millisecond, 120 * time.Millisecond}
+	lateWait     = debounce{200 * time.Millisecond, time.Second}
+	backfillWait = debounce{time.Second, 5 * time.Second}
 )
 
 // Config is what a Table depends on.
 type Config struct {
-	Territory   *coverage.Territory
-	Fetcher     *fetch.Fetcher
-	Cache       *framecache.Store
-	Recent      *framecache.Recent
-	Standing    *orders.Book                                            // of the queries that need new seconds
-	Precomputed func(reading.Second) bool                               // whether a second is cheap to build, and so should wait less
-	Overlap     func(now node.Now, f *framecache.Frame, cell grid.Cell) // reports a share of which only some slots were missing
-	Workers     int
+	Territory *coverage.Territory
+	Fetcher   *fetch.Fetcher
+	Cache     *framecache.Store
+	Recent    *framecache.Recent
+	Standing  *orders.Book                                            // of the queries that need new seconds
+	Overlap   func(now node.Now, f *framecache.Frame, cell grid.Cell) // reports a share of which only some slots were missing
+	Workers   int
 }
 
 // A Table is the pending seconds of one territory.
@@ -122,7 +119,7 @@ func (t *Table) OpenPast(now node.Now, s reading.Second, priority fetch.Priority
 }
 
 func (t *Table) add(now node.Now, s reading.Second, priority fetch.Priority, queries []*query.State, book *orders.Book, f coverage.Footprint) *Second {
-	p := &Second{second: s, book: book, Priority: priority, Queries: make([]*query.State, 0, len(queries))}
+	p := &Second{second: s, opened: now.Mono, book: book, Priority: priority, Queries: make([]*query.State, 0, len(queries))}
 	for i, needs := range parallel.Map(t.config.Workers, queries, func(q *query.State) bool { return q.Needs(s) }) {
 		if needs {
 			p.Queries = append(p.Queries, queries[i])
@@ -156,18 +153,15 @@ func (t *Table) FetchOverdue(now node.Now, overdue reading.Second) {
 // markDirty sets the time of a pending second's next build.
 func (t *Table) markDirty(now node.Now, p *Second) {
 	if !p.dirty {
-		p.dirty = true
-		p.dirtySince = now.Mono
 		t.dirty = append(t.dirty, p)
+	}
+	if !p.dirty || p.held {
+		p.dirty, p.held, p.dirtySince = true, false, now.Mono
 	}
 	var wait debounce
 	switch {
 	case p.Coverage.Complete():
-	case !p.Coverage.Awaits(func(group city.StationID) bool { return !t.config.Fetcher.Silent(now, group) }):
-		wait = silentWait
-	case t.IsLive(p) && t.config.Precomputed(p.second):
-		wait = precomputedWait
-	case t.IsLive(p):
+	case t.IsLive(p) && now.Mono < p.opened+MaxHold, !t.awaits(now, p):
 		wait = liveWait
 	case p.Priority == fetch.Live:
 		wait = lateWait
@@ -177,8 +171,18 @@ func (t *Table) markDirty(now node.Now, p *Second) {
 	p.due = min(now.Mono+wait.quiet, p.dirtySince+wait.limit)
 }
 
+// awaits reports whether any group from which something is missing has been heard from lately.
+func (t *Table) awaits(now node.Now, p *Second) bool {
+	return p.Coverage.Awaits(func(group city.StationID) bool { return !t.config.Fetcher.Silent(now, group) })
+}
+
+// Expects reports whether a live second is missing data that is likely to come soon.
+func (t *Table) Expects(now node.Now, p *Second) bool {
+	return now.Mono < p.opened+MaxHold && t.awaits(now, p)
+}
+
 // BuildDue calls build for each dirty second that is due, and returns when the next one will be.
-// A second stays dirty if build returns false, which it does after Postpone.
+// A second stays dirty if build returns false, which it does after Hold.
 func (t *Table) BuildDue(now node.Now, build func(node.Now, *Second) bool) time.Duration {
 	wake := time.Duration(math.MaxInt64)
 	t.dirty = slices.DeleteFunc(t.dirty, func(p *Second) bool {

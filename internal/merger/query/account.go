@@ -6,7 +6,6 @@ import (
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
-	"github.com/gridline/gridline/internal/quantile/pane"
 )
 
 // An Account is what a query takes, and how the merger serves it. Package budget decides that.
@@ -14,7 +13,7 @@ type Account struct {
 	Service   answer.Service
 	Shortage  answer.Shortage // why it is suspended, or was until it has caught up
 	Redundant bool            // the merger also runs an older layout, which comes first
-	Doubtful  bool            // it has overrun, and has not been measured since
+	Doubtful  bool            // it has overrun, or is new and large, and has not been measured since
 	Newcomer  bool            // it has not been served for long
 	Since     reading.Second  // when it was last resumed
 	Grew      reading.Second  // when it last came to need twice its usual work or memory
@@ -24,8 +23,7 @@ type Account struct {
 	Work    time.Duration
 	samples [3]time.Duration
 	Spent   time.Duration // since the last sample
-	Live    *pane.Meter   // what live builds have spent; nil unless it is prompt
-	seconds int           // that were built in the background since the last sample
+	seconds int           // that were built since the last sample
 	last    reading.Second
 
 	Fixed    int // bytes that it holds even when suspended
@@ -42,7 +40,13 @@ type Account struct {
 // Heavy reports whether the query takes so long that no other should wait for it.
 func (a *Account) Heavy() bool { return a.Work > limits.HeavyWork }
 
-// Built notes that some of a second was built in the background, and that its time is in Spent.
+// Large reports whether the query's area has thousands of edges.
+func (a *Account) Large() bool { return a.Fixed > 256<<10 }
+
+// Usual is the longest of the recent samples, or 0 if there has been none.
+func (a *Account) Usual() time.Duration { return max(a.samples[0], a.samples[1], a.samples[2]) }
+
+// Built notes that some of a second was built, and that its time is in Spent.
 func (a *Account) Built(s reading.Second) {
 	if s != a.last {
 		a.last = s
@@ -52,12 +56,10 @@ func (a *Account) Built(s reading.Second) {
 
 // Sample brings Work up to date. It is called once a second.
 func (a *Account) Sample() {
-	if a.Live != nil {
-		a.Spent += a.Live.Take()
-	} else if a.seconds == 0 {
+	if a.seconds == 0 {
 		return
 	}
-	sample := a.Spent / time.Duration(max(a.seconds, 1))
+	sample := a.Spent / time.Duration(a.seconds)
 	a.Spent, a.seconds = 0, 0
 	if a.Doubtful {
 		a.Assume(min(sample, limits.MaxWork/2))

@@ -1,11 +1,13 @@
 package query
 
 import (
+	"slices"
 	"sync/atomic"
 	"unsafe"
 
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/quantile/area"
+	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
 // EmptySize is about the memory of a query without its area and its panes. It includes its entries in the view and in the merger's tables.
@@ -37,6 +39,11 @@ func (q *State) Weigh() {
 	a := &q.Account
 	a.Held = rest + panes
 	a.Needed = a.indexes + rest + max(panes, panes*q.Window/max(seconds, 1))
+}
+
+// Grows reports whether the window's sum would need more memory for one of some panes.
+func (q *State) Grows(panes ...sketch.Pane) bool {
+	return slices.ContainsFunc(panes, func(p sketch.Pane) bool { return p.Size() > 0 && q.sum.Growth(p) > 0 })
 }
 
 // Room is the bytes that no query has reserved. Queries take from it in parallel.

@@ -18,6 +18,7 @@ func Prefetch(queries []*State) {
 		prefetch.Start(q.Parts)
 		prefetch.Line(unsafe.SliceData(q.Quantiles))
 		q.sum.Prefetch()
+		prefetch.Line(unsafe.SliceData(q.bins.panes))
 	}
 	for _, q := range queries {
 		p := q.Local()

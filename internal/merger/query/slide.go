@@ -5,8 +5,8 @@ import (
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
-// slideSteps is how many seconds one call of Slide may add to the sum or take from it.
-const slideSteps = 4
+// One call of Slide may add so many seconds to the sum or take them from it, or free freeSteps times as many.
+const slideSteps, freeSteps = 4, 16
 
 // Slide moves the sum a few seconds towards the next window, and reports whether it is there.
 //
@@ -21,9 +21,17 @@ func (q *State) Slide() bool {
 	for i := range q.Parts {
 		end = max(end, q.Parts[i].panes.end())
 	}
-	steps := slideSteps
+	if q.summed <= start && q.summed-q.kept > slideSteps { // no second stays
+		q.sum.Clear()
+		q.summed = q.kept
+	}
+	steps := slideSteps * freeSteps
 	for ; q.kept < min(start, end) && steps > 0; q.kept++ {
-		steps -= q.forEachPane(q.kept, func(p sketch.Pane) {
+		cost := 1
+		if q.kept < q.summed {
+			cost = freeSteps
+		}
+		steps -= cost * q.forEachPane(q.kept, func(p sketch.Pane) {
 			if q.kept < q.summed {
 				q.sum.Subtract(p)
 			}
@@ -41,7 +49,7 @@ func (q *State) Slide() bool {
 		return q.kept == start
 	}
 	for ; q.summed < min(q.end, end) && steps > 0; q.summed++ {
-		steps -= q.forEachPane(q.summed, q.sum.Add)
+		steps -= freeSteps * q.forEachPane(q.summed, q.sum.Add)
 	}
 	if q.summed >= end {
 		q.summed = q.end

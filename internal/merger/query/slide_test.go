@@ -12,17 +12,17 @@ func TestAWindowThatMovesFarAtATimeIsSummedAFewSecondsAtATime(t *testing.T) {
 		q := &State{Query: view.Query{Window: 200, Refresh: refresh, FirstEnd: 1000}, Owned: true, Parts: make([]Part, 1)}
 		q.begin(0, 0)
 		for s := q.Start(); s < 2000; s++ {
-			before := q.sum.Count()
+			before := q.sum.Totals().Count
 			if q.Needs(s) {
 				q.Add(q.Local(), s, one)
 			}
 			if summed := q.Slide(); s+1 == q.End() {
-				if !summed || q.sum.Count() != 200*one.Count() {
-					t.Fatalf("refresh %d: the window that ends at %d has %d readings", refresh, q.End(), q.sum.Count())
+				if !summed || q.sum.Totals().Count != 200*one.Count() {
+					t.Fatalf("refresh %d: the window that ends at %d has %d readings", refresh, q.End(), q.sum.Totals().Count)
 				}
 				q.SkipTo(q.End() + 1)
 			}
-			if after := q.sum.Count(); max(after, before)-min(after, before) > (1+2*slideSteps)*one.Count() {
+			if after := q.sum.Totals().Count; after > 0 && max(after, before)-min(after, before) > (1+2*slideSteps)*one.Count() { // emptying it is one step
 				t.Fatalf("refresh %d: in second %d the sum went from %d readings to %d", refresh, s, before, after)
 			}
 		}

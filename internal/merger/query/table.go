@@ -6,11 +6,11 @@ import (
 	"slices"
 
 	"github.com/gridline/gridline/internal/merger/layout"
-	"github.com/gridline/gridline/internal/merger/parallel"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/quantile/pane"
+	"github.com/gridline/gridline/internal/quantile/parallel"
 )
 
 // A Table is the queries of one territory. A query from the view is first compiled in the background, and then admitted.
@@ -98,6 +98,9 @@ func (t *Table) Compile(env node.Env, workers int, then func(node.Now, []*State)
 		t.loaded = true
 		t.countedKey = lastKey
 		return
+	}
+	if t.loaded { // live seconds must not have to wait for a core
+		workers = (workers + 1) / 2
 	}
 	t.uncompiled = nil
 	t.compiling = len(rows)

@@ -17,7 +17,7 @@ type check struct {
 
 // expected is the bins that one query should have.
 type expected struct {
-	key, firstKey uint64
+	key, firstKey uint64 // a query that is changed gets a new key, but its bins stay under its first
 	from          reading.Second
 	present       []bool // for each bin from then on
 }

@@ -15,11 +15,11 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/history"
-	"github.com/gridline/gridline/internal/merger/parallel"
 	"github.com/gridline/gridline/internal/merger/query"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/quantile/parallel"
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 

@@ -1,7 +1,9 @@
 package speculative
 
 import (
+	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/gridline/gridline/internal/merger/build"
@@ -25,18 +27,22 @@ const (
 type Precomputer struct {
 	frames    Frames
 	territory *coverage.Territory
-	workers   int
+	live      *build.Live
 	next      precompute
+	built     map[reading.Second]*precomputed // until their seconds are built for all queries
 }
 
-// precompute is the work on one second.
+// precompute is the wait for one second's speculative frames.
 type precompute struct {
 	second   reading.Second
 	received int           // speculative frames from the territory's homes
 	due      time.Duration // when to build; 0 if not at all
+}
 
-	built  *build.Increment // nil until it is built
-	shares []frame.Share    // what it was built from
+// precomputed is the panes of one second.
+type precomputed struct {
+	*build.Increment
+	shares []frame.Share    // what they were built from
 	index  map[shareKey]int // into shares
 }
 
@@ -46,127 +52,109 @@ type shareKey struct {
 }
 
 // NewPrecomputer returns a precomputer that reads the given frames.
-func NewPrecomputer(frames Frames, territory *coverage.Territory, workers int) *Precomputer {
-	return &Precomputer{frames: frames, territory: territory, workers: workers}
+func NewPrecomputer(frames Frames, territory *coverage.Territory, live *build.Live) *Precomputer {
+	return &Precomputer{frames: frames, territory: territory, live: live, built: map[reading.Second]*precomputed{}}
 }
 
-// Received notes a speculative frame of the next second to be sealed, and decides when to build.
+// Received notes a speculative frame of the next second to be built, and decides when to build.
 func (p *Precomputer) Received(now node.Now, f *form.Frame, untilSeal time.Duration) {
-	if !p.territory.IsHome(f.Group) {
+	next := &p.next
+	if !p.territory.IsHome(f.Group) || f.Second < next.second {
 		return
 	}
-	next := &p.next
 	if next.second != f.Second {
 		*next = precompute{second: f.Second}
 	}
 	next.received++
 	switch homes := len(p.territory.Homes()); {
-	case next.built != nil:
+	case p.built[f.Second] != nil:
 	case next.received >= homes:
 		next.due = now.Mono
+	case len(f.Parts) > 0 && 8*next.received >= 7*homes: // the rest cross a narrow link during the build
+		next.due = now.Mono + max(0, untilSeal-sealLead)
 	case 2*next.received > homes: // with fewer, it would cost more than it saves
 		next.due = now.Mono + max(quietWait, untilSeal-sealLead)
 	}
 }
 
-// Due returns when Build should be called, given the newest sealed second.
-func (p *Precomputer) Due(sealed reading.Second) time.Duration {
-	if p.next.due == 0 || p.next.second <= sealed {
+// Due returns when Build should be called, given the newest second of which anything has been built.
+func (p *Precomputer) Due(built reading.Second) time.Duration {
+	if p.next.due == 0 || p.next.second <= built {
 		return math.MaxInt64
 	}
 	return p.next.due
 }
 
 // Build precomputes the queries' panes from the speculative frames that have arrived, and returns them.
-func (p *Precomputer) Build(live *build.Live, queries []*query.State) *build.Increment {
-	next := &p.next
-	next.due = 0
-	next.shares = make([]frame.Share, 0, p.territory.Size())
-	next.index = make(map[shareKey]int, p.territory.Size())
+func (p *Precomputer) Build(queries []*query.State) *build.Increment {
+	second := p.next.second
+	p.next.due = 0
+	maps.DeleteFunc(p.built, func(s reading.Second, _ *precomputed) bool { return s < second-pending.LiveSeconds })
+	c := &precomputed{shares: make([]frame.Share, 0, p.territory.Size()), index: make(map[shareKey]int, p.territory.Size())}
 	for _, home := range p.territory.Homes() {
 		f, held := p.frames[home]
-		if !held || f.Second != next.second {
+		if !held || f.Second != second {
 			continue
 		}
 		for _, s := range f.Shares {
 			key := shareKey{s.Cell, s.Slots}
-			if _, twice := next.index[key]; !twice && len(s.Speeds) > 0 && p.territory.Has(s.Cell) {
-				next.index[key] = len(next.shares)
-				next.shares = append(next.shares, s)
+			if _, twice := c.index[key]; !twice && len(s.Speeds) > 0 && p.territory.Has(s.Cell) {
+				c.index[key] = len(c.shares)
+				c.shares = append(c.shares, s)
 			}
 		}
 	}
-	next.built = live.BuildEarly(next.shares, queries)
-	return next.built
+	c.Increment = p.live.BuildEarly(second, c.shares, slices.Clone(queries))
+	p.built[second] = c
+	return c.Increment
 }
 
-// Covers reports whether nearly all of a second has been precomputed.
-func (p *Precomputer) Covers(s reading.Second) bool {
-	return p.next.second == s && p.next.built != nil && 8*p.next.received >= 7*len(p.territory.Homes())
+// Drop frees the precomputed panes of a second.
+func (p *Precomputer) Drop(s reading.Second) {
+	if c := p.built[s]; c != nil {
+		p.live.Recycle(c.Increment)
+		delete(p.built, s)
+	}
 }
 
-// Split returns an increment for only those queries of an incomplete live second that are missing nothing, and the
-// other queries, for which the pending second keeps all its data. A slightly late station thus causes no extra building.
-// The increment is nil if the precomputed panes cannot be used, or if the second has waited long enough.
-func (p *Precomputer) Split(now node.Now, second *pending.Second) (complete *build.Increment, waiting []*query.State) {
-	if !p.Covers(second.Second()) || second.Coverage.Complete() || second.Waited(now) >= pending.MaxLiveWait {
-		return nil, nil
-	}
-	all := build.Peek(second, p.workers)
-	var whole []*query.State
-	for i, q := range all.Queries {
-		if all.Results[i].Missing.None() {
-			whole = append(whole, q)
-		} else {
-			waiting = append(waiting, q)
-		}
-	}
-	complete = all.Select(whole)
-	// A query that is missing nothing touches no cell from which anything is missing, so those cells can be ignored.
-	if !p.use(complete, second.Coverage.Needs) {
-		return nil, nil
-	}
-	return complete, waiting
-}
-
-// Consume gives an increment the precomputed panes of its second, if there are any, and frees them.
-// It reports whether they were wasted, because they could not be used.
-func (p *Precomputer) Consume(in *build.Increment) (wasted bool) {
-	if p.next.second == in.Pending.Second() && p.next.built != nil {
-		wasted = len(in.Queries) > 0 && !p.use(in, func(grid.Cell) bool { return false })
-		p.next = precompute{}
-	}
-	return wasted
-}
-
-// use gives an increment the precomputed panes, and leaves it only the readings that are not in them. It does
-// nothing and returns false if a precomputed reading, outside the ignored cells, is not in the increment.
-func (p *Precomputer) use(in *build.Increment, ignored func(grid.Cell) bool) bool {
-	rest, ok := p.next.subtractFrom(in.Shares, ignored)
-	if !ok {
+// Use is called with an increment, the final readings that are about to be built. It gives that the precomputed
+// panes of its second, if there are any, and leaves it only the readings that are not in them.
+// If they have a reading that the increment lacks, it drops them and reports that they were wasted.
+//
+// If none of the queries is missing anything, the cells from which something is missing do not matter, since none of them touches one.
+func (p *Precomputer) Use(in *build.Increment, noneMissing bool) (wasted bool) {
+	c := p.built[in.Pending.Second()]
+	if c == nil || len(in.Queries) == 0 {
 		return false
 	}
-	in.Shares = [][]frame.Share{rest}
-	built, at := p.next.built, 0
+	rest, ok := c.subtractFrom(in.Shares, func(cell grid.Cell) bool { return noneMissing && in.Pending.Coverage.Needs(cell) })
+	if !ok {
+		p.Drop(in.Pending.Second())
+		return true
+	}
+	if in.Shares = nil; len(rest) > 0 {
+		in.Shares = [][]frame.Share{rest}
+	}
+	at := 0
 	for i, q := range in.Queries {
-		for at < len(built.Queries) && built.Queries[at] != q && built.Queries[at].Key < q.Key { // comparing pointers first avoids cache misses
+		for at < len(c.Queries) && c.Queries[at] != q && c.Queries[at].Key < q.Key { // comparing pointers first avoids cache misses
 			at++
 		}
-		if at < len(built.Queries) && built.Queries[at] == q {
-			in.Results[i].Prebuilt, in.Results[i].Unusable = built.Results[at].Pane, built.Results[at].Unusable
+		if r := &in.Results[i]; at < len(c.Queries) && c.Queries[at] == q {
+			r.Prebuilt, r.Took, r.Unusable = c.Results[at].Pane, c.Results[at].Took, c.Results[at].Unusable
 			at++
 		} else {
-			in.Results[i].Unusable = true // it has become prompt since, and is backfilled so that no other query waits for it
+			r.Unusable = true // it is new, and is backfilled so that no other query waits for it
 		}
 	}
-	return true
+	return false
 }
 
-// subtractFrom returns the taken readings that were not precomputed, and
-// whether every precomputed reading, outside the ignored cells, was taken.
-func (c *precompute) subtractFrom(taken [][]frame.Share, ignored func(grid.Cell) bool) (rest []frame.Share, ok bool) {
+// subtractFrom returns the final readings that were not precomputed, and
+// whether every precomputed reading, outside the ignored cells, is among the final ones.
+func (c *precomputed) subtractFrom(final [][]frame.Share, ignored func(grid.Cell) bool) (rest []frame.Share, ok bool) {
 	found := make([]bool, len(c.shares))
-	for _, shares := range taken {
+	for _, shares := range final {
 		for _, s := range shares {
 			if i, precomputed := c.index[shareKey{s.Cell, s.Slots}]; precomputed {
 				s, found[i] = s.Without(&c.shares[i])

@@ -154,3 +154,9 @@ func (f *File) applyDefaults(box grid.Box) error {
 	}
 	return nil
 }
+
+// Index returns a station's place in the city file, if it has one.
+func (c *City) Index(id StationID) (int, bool) {
+	i, listed := c.index[id]
+	return int(i), listed
+}

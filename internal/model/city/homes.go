@@ -23,13 +23,8 @@ func (c *City) Home(cell grid.Cell) StationID {
 
 // CellsOf returns, in order, the cells whose home is the given station.
 func (c *City) CellsOf(id StationID) []grid.Cell {
-	own := -1
-	for i, s := range c.Stations {
-		if s.ID == id {
-			own = i
-		}
-	}
-	if own < 0 {
+	own, listed := c.Index(id)
+	if !listed {
 		return nil
 	}
 	// Most cells are ruled out by the station that ruled out the cell before,

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"slices"
 	"sync"
@@ -37,8 +38,18 @@ type Client struct {
 
 // NewClient returns a client of the coordinators at the given URLs, which may also come later, by ApplyView.
 func NewClient(urls ...string) *Client {
-	transport := &http.Transport{MaxIdleConnsPerHost: 256, IdleConnTimeout: time.Minute}
+	transport := &http.Transport{DialContext: dial, MaxIdleConnsPerHost: 256, IdleConnTimeout: time.Minute}
 	return &Client{HTTP: &http.Client{Transport: transport}, urls: urls}
+}
+
+// dial opens a connection that drops its unsent bytes when it is closed. Otherwise the kernel would go on sending a try that was
+// given up, and it could arrive seconds after a later one has succeeded, and create a query that has been deleted in between.
+func dial(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		_ = tcp.SetLinger(0) // it fails only if the connection has already ended
+	}
+	return conn, err
 }
 
 // SetCredentials sets the token or the certificate that the client presents. It must come before any call.

@@ -47,7 +47,7 @@ type Request struct {
 	Undrain      *string   `cbor:",omitempty"`
 	Forget       *string   `cbor:",omitempty"`
 	ReplaceGroup *GroupRef `cbor:",omitempty"`
-	// EarlierStopped is the operator's word, with ReplaceGroup, that no station which was started elsewhere still runs in its former place.
+	// EarlierStopped is the operator's word, with ReplaceGroup, that the processes of the log's lost members have stopped for good.
 	EarlierStopped bool `cbor:",omitempty"`
 }
 

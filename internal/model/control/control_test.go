@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"syscall"
 	"testing"
 
 	"github.com/fxamacker/cbor/v2"
@@ -74,4 +76,27 @@ func FuzzDecode(f *testing.F) {
 		Decode[Request](b)
 		Decode[Reply](b)
 	})
+}
+
+func TestATryThatIsGivenUpIsResetSoThatItCannotArriveLater(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	ctx, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	go NewClient("http://"+listener.Addr().String()).Call(ctx, &Request{})
+	conn, err := listener.Accept()
+	if err == nil {
+		defer conn.Close()
+		_, err = conn.Read(make([]byte, 1))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	giveUp()
+	if _, err := io.ReadAll(conn); !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("the connection ended with %v", err)
+	}
 }

@@ -15,15 +15,15 @@ func Peek(b []byte) (group city.StationID, second reading.Second, ok bool) {
 }
 
 // Select appends to dst the frame b with only the shares and transfers of the given cells, which
-// are in order. It copies bytes and looks at no reading. It reports false if b is not a frame.
-func Select(dst, b []byte, cells []grid.Span) ([]byte, bool) {
+// are in order. It copies bytes and looks at no reading. It appends nothing if b is not a frame.
+func Select(dst, b []byte, cells []grid.Span) []byte {
 	if _, _, ok := Peek(b); !ok {
-		return dst, false
+		return dst
 	}
 	shares, transfers := int(le.Uint32(b[16:])), int(le.Uint32(b[20:]))
 	rows := b[headerSize:]
 	if len(rows)/rowSize < shares+transfers {
-		return dst, false
+		return dst
 	}
 	shareRows := rows[:rowSize*shares]
 	transferRows := rows[rowSize*shares:][:rowSize*transfers]
@@ -40,14 +40,14 @@ func Select(dst, b []byte, cells []grid.Span) ([]byte, bool) {
 		cell, word, _ := readRow(shareRows)
 		size := shape(word).size()
 		if len(columns) < size {
-			return dst[:start], false
+			return dst[:start]
 		}
 		if wanted.advanceTo(cell) {
 			dst = append(dst, columns[:size]...)
 		}
 		columns = columns[size:]
 	}
-	return dst, true
+	return dst
 }
 
 func selectRows(dst, rows []byte, wanted spans) (_ []byte, kept uint32) {

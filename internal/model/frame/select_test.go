@@ -20,7 +20,7 @@ func FuzzSelectAgreesWithDecodingAndFiltering(f *testing.F) {
 	f.Fuzz(func(t *testing.T, b []byte, first, length, gap uint8) {
 		a := grid.Span{First: grid.Cell(first), Last: grid.Cell(first) + grid.Cell(length)}
 		next := a.Last + 1 + grid.Cell(gap)
-		got, ok := Select(nil, b, []grid.Span{a, {First: next, Last: next}})
+		got := Select(nil, b, []grid.Span{a, {First: next, Last: next}})
 		want, err := Decode(b)
 		inOrder := slices.IsSortedFunc(want.Shares, func(s, t Share) int { return int(s.Cell) - int(t.Cell) }) &&
 			slices.IsSortedFunc(want.Transfers, func(l, m Transfer) int { return int(l.Cell) - int(m.Cell) })
@@ -30,7 +30,7 @@ func FuzzSelectAgreesWithDecodingAndFiltering(f *testing.F) {
 		unwanted := func(c grid.Cell) bool { return (c < a.First || c > a.Last) && c != next }
 		want.Shares = slices.DeleteFunc(want.Shares, func(s Share) bool { return unwanted(s.Cell) })
 		want.Transfers = slices.DeleteFunc(want.Transfers, func(l Transfer) bool { return unwanted(l.Cell) })
-		if !ok || !bytes.Equal(got, want.Encode()) {
+		if !bytes.Equal(got, want.Encode()) {
 			t.Fatalf("got % x, want %+v", got, want)
 		}
 	})

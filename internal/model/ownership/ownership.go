@@ -42,7 +42,7 @@ type Transfer struct {
 func (t *Transfer) Covers(second reading.Second) bool { return t.From <= second && second < t.Until }
 
 // Open reports whether no end has been set.
-func (t *Transfer) Open() bool { return t.Until == Forever }
+func (t Transfer) Open() bool { return t.Until == Forever }
 
 // A Release says that the source no longer owns some slots, from a second on.
 type Release struct {

@@ -56,16 +56,17 @@ func (c Class) String() string {
 // The zero value is no heading and the class Other, which batches and frames spend no bytes on.
 type Attributes uint16
 
-const classBits = 3
+// ClassBits is how many of the low bits of Attributes are the class.
+const ClassBits = 3
 
 // AttributesOf combines a heading and a class.
-func AttributesOf(h Heading, c Class) Attributes { return Attributes(h)<<classBits | Attributes(c) }
+func AttributesOf(h Heading, c Class) Attributes { return Attributes(h)<<ClassBits | Attributes(c) }
 
 // Heading returns the heading, which may be NoHeading.
-func (a Attributes) Heading() Heading { return Heading(a >> classBits) }
+func (a Attributes) Heading() Heading { return Heading(a >> ClassBits) }
 
 // Class returns the class.
-func (a Attributes) Class() Class { return Class(a % (1 << classBits)) }
+func (a Attributes) Class() Class { return Class(a % (1 << ClassBits)) }
 
 // Valid reports whether both fields are in range. Only such readings are saved.
 func (a Attributes) Valid() bool { return a.Heading() <= 360 && a.Class() <= Bicycle }

@@ -1,10 +1,5 @@
 package reading
 
-import (
-	"cmp"
-	"math"
-)
-
 // A Filter says which of the readings in a query's area and window are counted, and what each weighs.
 // The zero Filter keeps them all, and gives each a weight of 1.
 type Filter struct {
@@ -22,30 +17,6 @@ func (f Filter) OfAttributes() Filter { return Filter{Headings: f.Headings, Clas
 
 // ReadsAttributes reports whether the filter depends on a reading's heading or class.
 func (f Filter) ReadsAttributes() bool { return f.Classes != 0 || f.Headings.First != NoHeading }
-
-// Matches reports whether the filter keeps a reading with these attributes, if it is fast enough.
-func (f Filter) Matches(a Attributes) bool {
-	return f.Classes.Has(a.Class()) && f.Headings.Has(a.Heading())
-}
-
-// A Matcher is a filter's Matches without branches, which the headings of real traffic would make the processor mispredict.
-type Matcher struct{ classes, first, span, least uint32 }
-
-// Matcher returns the filter's matcher.
-func (f Filter) Matcher() Matcher {
-	m := Matcher{classes: uint32(cmp.Or(f.Classes, math.MaxUint8)), span: math.MaxUint16}
-	if r := f.Headings; r.First != NoHeading {
-		m.first, m.span, m.least = uint32(r.First), uint32(r.Last-r.First), 1
-	}
-	return m
-}
-
-// Count is 1 if the attributes match, and otherwise 0.
-func (m Matcher) Count(a Attributes) int {
-	h := uint32(a.Heading())
-	outside := ((m.span - uint32(uint16(h-m.first))) | (h - m.least)) >> 31
-	return int(m.classes >> a.Class() & 1 &^ outside)
-}
 
 // Headings are those that run clockwise from First to Last, both included. The zero value has all, and NoHeading too.
 type Headings struct{ First, Last Heading }
@@ -67,9 +38,6 @@ type Classes uint8
 
 // With returns the set with one more class. From the zero value it makes a set of that class alone.
 func (s Classes) With(c Class) Classes { return s | 1<<c }
-
-// Has reports whether a class is in the set.
-func (s Classes) Has(c Class) bool { return s == 0 || s>>c&1 != 0 }
 
 // A Weight says what a reading counts for.
 type Weight uint8

@@ -18,6 +18,10 @@ type Group struct {
 	// Unfenced members were started in another place than before, and have not voted since.
 	// Their earlier processes may still be running.
 	Unfenced []city.StationID `cbor:",omitempty"`
+	// Emptied are those of them that were started with an empty folder.
+	Emptied []city.StationID `cbor:",omitempty"`
+	// Unconfirmed grantors have joined, moved or been forgotten, and some member may not know that.
+	Unconfirmed []city.StationID `cbor:",omitempty"`
 	// Destinations are the groups to which any plan has ever transferred slots of this group's cells.
 	Destinations []city.StationID `cbor:",omitempty"`
 	// Watchers are stations with partial views that need this row, although it does not otherwise name them: mostly former members.
@@ -43,6 +47,8 @@ type Group struct {
 	Stopping bool `cbor:",omitempty"`
 	// GivenUp says that an operator has replaced this log. The next epoch begins once nobody can have a lease on it.
 	GivenUp bool `cbor:",omitempty"`
+	// Forced says that too few grantors were up to end the leases, and that an operator has vouched that the lost members have stopped.
+	Forced bool `cbor:",omitempty"`
 	// Predecessors are the stopped logs that have yet to settle their last seconds, oldest first.
 	Predecessors []Group `cbor:",omitempty"`
 	// End is set only in a predecessor. It is the First of its successor.

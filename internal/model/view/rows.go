@@ -33,6 +33,12 @@ type Node struct {
 	Incarnation int64  `cbor:",omitempty"` // greater than that of any process that had the name before
 }
 
+// A Place is where a process listens. Two cannot share one, so a node that starts in its former place has no earlier process.
+type Place struct{ Address, Machine string }
+
+// Place returns where the node's process listens.
+func (n Node) Place() Place { return Place{n.Address, n.Machine} }
+
 // A Layout divides the city among pairs of mergers. Each layout can answer every query by
 // itself, so mergers are added or drained by running a new layout beside the old one until it has caught up.
 type Layout struct {

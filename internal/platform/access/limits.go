@@ -22,6 +22,7 @@ func WithDefaults(l api.Limits) api.Limits {
 		Vertices:     cmp.Or(l.Vertices, 10_000),
 		QueryCost:    cmp.Or(l.QueryCost, 5000),
 		HistoryPerS:  cmp.Or(l.HistoryPerS, 20_000),
+		StoredPerDay: cmp.Or(l.StoredPerDay, 1<<30),
 		Rules:        cmp.Or(l.Rules, 200),
 	}
 }
@@ -61,8 +62,8 @@ type meter struct {
 	freeAt time.Time // when the rate will have caught up with all that has been spent
 }
 
-// maxPenalty keeps a huge amount at a tiny rate from overflowing.
-const maxPenalty = 24 * time.Hour
+// maxPenalty keeps a huge amount at a tiny rate from overflowing. It is longer than any burst.
+const maxPenalty = 48 * time.Hour
 
 // spend takes an amount, unless the wait is already longer than tolerated. It returns the wait before and after.
 func (m *meter) spend(now time.Time, amount int, tolerated time.Duration) (before, after time.Duration) {

@@ -18,8 +18,10 @@ const (
 	revokeDelay = 250 * time.Millisecond
 	// maxConcurrent is how many of a token's short requests a gateway works on at a time.
 	maxConcurrent = 4
-	// cpuShare is the part of a core that checking a token's areas may take.
+	// cpuShare is the part of a core that a token's expensive work may take.
 	cpuShare = 0.25
+
+	day = 24 * time.Hour
 )
 
 // A Principal is one token at one node: its rights, and what it is using. It is safe for concurrent use.
@@ -36,7 +38,7 @@ type Principal struct {
 	revoked context.Context
 	revoke  context.CancelFunc
 
-	requests, in, out, history, cpu meter
+	requests, in, out, history, stored, cpu meter
 
 	running     chan struct{} // a semaphore for LimitConcurrency
 	expensiveMu sync.Mutex
@@ -55,6 +57,7 @@ func newPrincipal(r Record, record string) *Principal {
 		in:       meter{perSecond: float64(l.BytesInPerS), burst: time.Second},
 		out:      meter{perSecond: float64(l.BytesOutPerS), burst: time.Second},
 		history:  meter{perSecond: float64(l.HistoryPerS), burst: 10 * time.Minute},
+		stored:   meter{perSecond: float64(l.StoredPerDay) / day.Seconds(), burst: day},
 		cpu:      meter{perSecond: cpuShare * float64(time.Second), burst: 20 * time.Second},
 		running:  make(chan struct{}, maxConcurrent), left: quotasOf(l),
 	}
@@ -159,12 +162,32 @@ func (p *Principal) ReadHistory(cellSeconds int) error {
 	if !p.Limited() || cellSeconds == 0 {
 		return nil
 	}
-	if wait, _ := p.history.spend(time.Now(), cellSeconds, 0); wait > 0 {
-		r := p.Exceeds("history_per_s", p.Limits.HistoryPerS)
-		r.RetryAfter = wait
-		return r
+	wait, _ := p.history.spend(time.Now(), cellSeconds, 0)
+	return p.refuseFor(wait, "history_per_s", p.Limits.HistoryPerS)
+}
+
+// MayStore refuses a token that has put more into the store of history than its rate allows.
+func (p *Principal) MayStore() error {
+	if !p.Limited() {
+		return nil
 	}
-	return nil
+	return p.refuseFor(p.stored.charge(0), "stored_bytes_per_day", p.Limits.StoredPerDay)
+}
+
+// ChargeStore counts bytes that the token has put into the store of history.
+func (p *Principal) ChargeStore(bytes int) {
+	if p.Limited() {
+		p.stored.charge(bytes)
+	}
+}
+
+func (p *Principal) refuseFor(wait time.Duration, limit string, value int) error {
+	if wait <= 0 {
+		return nil
+	}
+	r := p.Exceeds(limit, value)
+	r.RetryAfter = wait
+	return r
 }
 
 // LimitConcurrency calls f once fewer than maxConcurrent of the token's other calls are running, unless ctx ends first.

@@ -1,6 +1,7 @@
 package clustertime
 
 import (
+	"cmp"
 	"iter"
 	"math"
 	"time"
@@ -19,6 +20,7 @@ type Leader struct {
 	agreed    bool // a majority of at least three clocks agreed with the offset
 	lastTry   time.Duration
 	ownOffset int64         // of the leader's own wall clock
+	backSince time.Duration // since when the samples have shown an earlier time than the leader's own clock confirms; or 0
 	validFrom time.Duration // heartbeats that were read before this may have waited through a pause
 }
 
@@ -38,11 +40,20 @@ func (c *Leader) DetectPause(now node.Now, paused bool) {
 }
 
 // Update takes the median of the samples. Once a majority has agreed on a time, only another majority changes it,
-// so the estimate does not follow the last few nodes that the leader can still hear.
+// so the estimate does not follow the last few nodes that the leader can still hear. Nor does it follow a node that
+// has missed a heartbeat, whose last one may have been held up on the way.
 func (c *Leader) Update(samples Samples) {
+	var newest time.Duration
+	for readAt := range samples {
+		newest = max(newest, readAt)
+	}
+	validFrom := c.validFrom
+	if c.agreed {
+		validFrom = max(validFrom, newest-limits.MaxHeartbeatInterval-backlogTime)
+	}
 	var offsets []int64
 	for readAt, offset := range samples {
-		if readAt >= c.validFrom {
+		if readAt >= validFrom {
 			offsets = append(offsets, offset)
 		}
 	}
@@ -50,6 +61,9 @@ func (c *Leader) Update(samples Samples) {
 		return
 	}
 	median := Median(offsets, math.MaxInt64)
+	if c.doubtsStepBack(median, newest) {
+		return
+	}
 	agreeing := 0
 	for _, offset := range offsets {
 		if Agree(offset, median) {
@@ -60,6 +74,18 @@ func (c *Leader) Update(samples Samples) {
 		c.offset = median
 		c.agreed = majority
 	}
+}
+
+// doubtsStepBack reports whether an earlier time may come only from heartbeats that waited in a cut. If the leader's
+// own clock agrees with the estimate, that is assumed until every node has had time to send another.
+func (c *Leader) doubtsStepBack(offset int64, readAt time.Duration) bool {
+	confirmed := c.agreed && c.ownOffset != 0 && Agree(c.ownOffset, c.offset)
+	if !confirmed || offset > c.offset || Agree(offset, c.offset) {
+		c.backSince = 0
+		return false
+	}
+	c.backSince = cmp.Or(c.backSince, readAt)
+	return readAt-c.backSince < 2*limits.MaxHeartbeatInterval
 }
 
 // Known reports whether the estimate can be used. A new leader waits for a majority of clocks to agree, but not for ever.

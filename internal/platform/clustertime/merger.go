@@ -11,8 +11,8 @@ import (
 const (
 	// offsetPeriod is how often a Merger drops old offsets, so that a monotonic clock that runs fast cannot drift ahead.
 	offsetPeriod = 30 * time.Second
-	// maxJump is how many milliseconds one group alone can move the estimate forward at a time.
-	maxJump = 2000
+	// maxLead is how many milliseconds ahead of most groups one group alone can move the estimate.
+	maxLead = 2000
 	// Every healthy group delivers a frame within frameInterval.
 	frameInterval = 1200 * time.Millisecond
 )
@@ -24,7 +24,7 @@ const (
 // longer than their patience, so frames that have waited in a queue must not pull the estimate back (see floor).
 //
 // Being ahead is not safe, because a window that has been given up cannot be answered again. One group with two
-// wrong clocks must not do that to every query, so the estimate jumps forward only when most groups have.
+// wrong clocks must not do that to every query, so the estimate moves forward only when most groups have come about as far.
 type Merger struct {
 	Grace int64 // the city's, in milliseconds
 
@@ -53,7 +53,7 @@ func (c *Merger) Sealed(now node.Now, group city.StationID, s reading.Second, gr
 	c.seals[group] = seal{offset, now.Mono}
 	c.latestAt = now.Mono
 	switch {
-	case (!c.known || offset > max(c.offset, c.previous)+maxJump) && !c.majorityReached(now, offset, groups):
+	case (!c.known || offset > max(c.offset, c.previous)) && !c.majorityReached(now, offset, groups):
 		return false
 	case !c.known:
 		c.known = true
@@ -75,7 +75,7 @@ func (c *Merger) majorityReached(now node.Now, offset int64, groups int) bool {
 	live, agreeing := 0, 0
 	for _, s := range c.seals {
 		if now.Mono-s.at < frameInterval {
-			if live++; s.offset >= offset-maxJump {
+			if live++; s.offset >= offset-maxLead {
 				agreeing++
 			}
 		}

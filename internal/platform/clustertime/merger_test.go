@@ -32,3 +32,16 @@ func TestAMergersEstimateJumpsWithMostGroupsAndNotWithTheFirstAfterASilence(t *t
 		t.Errorf("the only group that is left put the clock %d s ahead, want 7200", ahead)
 	}
 }
+
+func TestAGroupThatSealsSecondsEarlyCannotLeadAMergersEstimateAwayStepByStep(t *testing.T) {
+	c, now := Merger{}, node.Now{Mono: time.Second}
+	for group := range city.StationID(5) {
+		c.Sealed(now, group, epoch, 5)
+	}
+	for ahead := range reading.Second(9) {
+		c.Sealed(now, 0, epoch+ahead, 5)
+	}
+	if ahead := c.Newest(now) - epoch; ahead > maxLead/1000 {
+		t.Errorf("one group of five put the clock %d s ahead", ahead)
+	}
+}

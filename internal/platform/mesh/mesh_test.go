@@ -117,12 +117,12 @@ func TestTheQueueForASlowPeerIsBounded(t *testing.T) {
 	}
 }
 
-func TestTheGreetingOfVersion3IsReadAndThatOfAnyOtherRefused(t *testing.T) {
+func TestTheGreetingOfVersion4IsReadAndThatOfAnyOtherRefused(t *testing.T) {
 	const rest = "\x02\x07\x00\x00\x00\x00\x00\x00\x00me\x05\x00\x00\x00\x00\x00\x00\x00"
-	if g, err := readGreeting(strings.NewReader("gridline\x03" + rest)); err != nil || g != (greeting{"me", 7, 5}) {
+	if g, err := readGreeting(strings.NewReader("gridline\x04" + rest)); err != nil || g != (greeting{"me", 7, 5}) {
 		t.Errorf("got %+v, %v", g, err)
 	}
-	for _, version := range []string{"\x02", "\x04"} {
+	for _, version := range []string{"\x03", "\x05"} {
 		if _, err := readGreeting(strings.NewReader("gridline" + version + rest)); !errors.Is(err, errVersion) {
 			t.Errorf("version %q: got %v", version, err)
 		}

@@ -57,6 +57,7 @@ func Attach(role Role, env Env, self view.Node, cluster string, coordinators []s
 		role: role, env: env, registration: Registration{Self: self}, cluster: cluster,
 		coordinators: slices.Sorted(slices.Values(coordinators)),
 		leases:       leases{fromPeers: map[city.StationID]*peerLease{}, granted: map[city.StationID]time.Duration{}},
+		offline:      offlineStart{loan: viewLoan{offers: map[string]*view.Update{}}},
 		seeking:      true, retry: firstRetry,
 	}
 }
@@ -72,6 +73,9 @@ func (a *Attached) HeartbeatNow() { a.due = 0 }
 
 // Receive handles view updates, and gives the role everything else.
 func (a *Attached) Receive(now Now, from string, m wire.Message) {
+	if !a.started {
+		a.offline.loan.noteCaller(from)
+	}
 	switch m := m.(type) {
 	case *wire.ViewUpdate:
 		a.receiveViewUpdate(now, from, m)
@@ -88,9 +92,17 @@ func (a *Attached) Receive(now Now, from string, m wire.Message) {
 	case *wire.LeaseGrant:
 		a.leases.noteGrant(from, m)
 	case *wire.LogsRequest:
-		a.describeLogs(from, m)
+		if m.WantView {
+			a.lendView(from)
+		} else {
+			a.describeLogs(from, m)
+		}
 	case *wire.LogsReply:
-		a.compareLogs(from, m)
+		if m.View != nil {
+			a.borrowView(from, m.View)
+		} else {
+			a.compareLogs(from, m)
+		}
 	default:
 		if a.started {
 			a.role.Receive(now, from, m)
@@ -160,6 +172,7 @@ func (a *Attached) sendHeartbeat(now Now) {
 		h.Groups = a.newestGroups()
 	}
 	h.Leased = a.leases.grantedTo(now)
+	h.Synced = a.syncedRevision()
 	self := &a.registration.Self
 	listed := a.view.Nodes[self.Name]
 	listed.Draining = false
@@ -290,7 +303,7 @@ func (a *Attached) start(now Now) error {
 	}
 	a.cluster = a.view.Cluster.ID
 	a.started = true
-	a.offline.saved = nil
+	a.offline.saved, a.offline.loan.offers = nil, nil
 	a.role.ApplyView(now, &a.view, a.view.Snapshot())
 	return nil
 }

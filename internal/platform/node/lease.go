@@ -17,6 +17,8 @@ import (
 // The leading coordinator renews leases in its replies to heartbeats. Readings must be saved without the coordinators too, so a lease can
 // also come from half of the group's grantors: about nine stations, spread over the city. Before a new log begins, more
 // than half of them must have the view that gives up the old one, after which they refuse. See coordinator/groups/replace.go.
+//
+// A name can be given to another process while the first still runs. So a grant counts only from the place that the leader's view lists.
 
 // leases are those that a station holds, and those that it has granted.
 type leases struct {
@@ -31,7 +33,7 @@ type leases struct {
 type peerLease struct {
 	epoch  uint32
 	askAt  time.Duration
-	grants map[string]wire.Stamp
+	grants map[string]wire.LeaseGrant
 }
 
 // age is the time since a stamp by whichever clock says more, because a monotonic clock stands still while its machine is suspended.
@@ -49,36 +51,45 @@ func (a *Attached) Leased(now Now, group city.StationID, epoch uint32) bool {
 		return true
 	}
 	lease := a.leases.of(group, epoch)
-	request := &wire.LeaseRequest{Group: group, Epoch: epoch, From: wire.Stamp{Mono: now.Mono.Milliseconds(), Wall: now.Wall}}
 	ask := now.Mono >= lease.askAt
 	grantors, granted := a.view.Grantors(group), 0
 	for _, id := range grantors {
 		name := id.Name()
-		switch {
-		case !ask || age(now, lease.grants[name]) < limits.LogLeaseRenewal:
-		case id != a.registration.Self.Station:
-			a.env.Send(name, request)
-			lease.askAt = now.Mono + askInterval
-		case a.grantLease(now, request):
-			lease.grants[name] = request.From
+		place := a.view.Nodes[name].Place()
+		if ask && lease.age(now, name, place) >= limits.LogLeaseRenewal {
+			request := &wire.LeaseRequest{Group: group, Epoch: epoch, From: wire.Stamp{Mono: now.Mono.Milliseconds(), Wall: now.Wall}, To: place}
+			if id != a.registration.Self.Station {
+				a.env.Send(name, request)
+				lease.askAt = now.Mono + askInterval
+			} else if a.grantLease(now, request) {
+				lease.grants[name] = wire.LeaseGrant(*request)
+			}
 		}
-		if age(now, lease.grants[name]) < limits.LogLease {
+		if lease.age(now, name, place) < limits.LogLease {
 			granted++
 		}
 	}
 	return 2*granted >= len(grantors) || age(now, a.leases.fromLeader) < limits.LogLease
 }
 
+// age is that of the last grant from a grantor in a place.
+func (l *peerLease) age(now Now, grantor string, place view.Place) time.Duration {
+	if grant := l.grants[grantor]; grant.To == place {
+		return age(now, grant.From)
+	}
+	return never
+}
+
 func (l *leases) of(group city.StationID, epoch uint32) *peerLease {
 	if lease := l.fromPeers[group]; lease == nil || lease.epoch != epoch {
-		l.fromPeers[group] = &peerLease{epoch: epoch, grants: map[string]wire.Stamp{}}
+		l.fromPeers[group] = &peerLease{epoch: epoch, grants: map[string]wire.LeaseGrant{}}
 	}
 	return l.fromPeers[group]
 }
 
 func (l *leases) noteGrant(from string, m *wire.LeaseGrant) {
 	if lease := l.fromPeers[m.Group]; lease != nil && lease.epoch == m.Epoch {
-		lease.grants[from] = m.From
+		lease.grants[from] = *m
 	}
 }
 
@@ -90,10 +101,13 @@ func (l *leases) applyView(v *view.View) {
 	}
 }
 
-// grantLease agrees to a request, unless the station has no view or knows that the log has been replaced.
+// grantLease agrees to a request, unless it is for another process, or the station knows that the log has been replaced.
+// Nor does it while it starts, or runs on a borrowed view, since its own last view may have said so.
 func (a *Attached) grantLease(now Now, m *wire.LeaseRequest) bool {
-	groups := a.newestGroups()
-	if g := groups[m.Group]; len(groups) == 0 || g.Epoch > m.Epoch || g.Epoch == m.Epoch && g.GivenUp {
+	if m.To != a.registration.Self.Place() || !a.started || a.borrowed() {
+		return false
+	}
+	if g := a.view.Groups[m.Group]; g.Epoch > m.Epoch || g.Epoch == m.Epoch && g.GivenUp {
 		return false
 	}
 	a.leases.granted[m.Group] = now.Mono
@@ -104,4 +118,18 @@ func (a *Attached) grantLease(now Now, m *wire.LeaseRequest) bool {
 func (l *leases) grantedTo(now Now) []city.StationID {
 	maps.DeleteFunc(l.granted, func(_ city.StationID, at time.Duration) bool { return now.Mono-at > limits.LogLease })
 	return slices.Sorted(maps.Keys(l.granted))
+}
+
+// syncedRevision says how far a station's view is on its disk, if the coordinators are waiting for that, and is otherwise 0.
+// They cannot rely on a refusal, or on a change of grantors, that a restart would undo.
+func (a *Attached) syncedRevision() int64 {
+	if a.registration.Self.Role != view.Station || a.view.Offline {
+		return 0
+	}
+	for _, g := range a.view.Groups {
+		if g.GivenUp || len(g.Unconfirmed) > 0 {
+			return a.file.synced(&a.view)
+		}
+	}
+	return 0
 }

@@ -43,7 +43,7 @@ func TestHalfOfTheGrantorsGiveALeaseOnOneLog(t *testing.T) {
 		if n.Leased(n.now, 0, 0) {
 			t.Fatalf("leased after %d grants", i)
 		}
-		n.Receive(n.now, grantor, &wire.LeaseGrant{From: n.stamp()})
+		n.Receive(n.now, grantor, &wire.LeaseGrant{From: n.stamp(), To: n.view.Nodes[grantor].Place()})
 	}
 	if !n.Leased(n.now, 0, 0) || n.Leased(n.now, 1, 0) || n.Leased(n.now, 0, 9) {
 		t.Errorf("%+v", n.leases)
@@ -62,5 +62,34 @@ func TestAStationGrantsNoLeaseOnALogThatItKnowsToBeGivenUp(t *testing.T) {
 	}
 	if n.pass(limits.LogLease - time.Second); len(n.leases.grantedTo(n.now)) != 1 {
 		t.Error("it does not report the lease that it has granted")
+	}
+}
+
+func TestAGrantCountsOnlyFromThePlaceThatTheLeadersViewLists(t *testing.T) {
+	n := startStation()
+	if n.grantLease(n.now, &wire.LeaseRequest{To: view.Place{Machine: "another"}}) {
+		t.Error("it grants in the name of a process elsewhere")
+	}
+	n.Leased(n.now, 0, 0)
+	for _, grantor := range []string{"station-1", "station-2"} {
+		n.Receive(n.now, grantor, &wire.LeaseGrant{From: n.stamp(), To: n.view.Nodes[grantor].Place()})
+	}
+	leased := n.Leased(n.now, 0, 0)
+	u := &view.Update{Since: 5, Revision: 6}
+	u.Nodes.Put = map[string]view.Node{"station-1": {Name: "station-1", Role: view.Station, Station: 1, Machine: "another"}}
+	if n.apply(u); !leased || n.Leased(n.now, 0, 0) {
+		t.Errorf("%+v", n.leases)
+	}
+}
+
+func TestAStationVouchesForAViewOnlyOnceItIsOnDisk(t *testing.T) {
+	n := startStation()
+	n.pass(3 * time.Second)
+	u := &view.Update{Since: 5, Revision: 6}
+	u.Groups.Put = map[city.StationID]view.Group{1: {GivenUp: true}}
+	n.apply(u)
+	before := n.syncedRevision()
+	if n.pass(3 * time.Second); before != 5 || n.syncedRevision() != 6 {
+		t.Errorf("%d, and then %d", before, n.syncedRevision())
 	}
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// A node that finds no leader starts from the view on its disk, and takes its name when one appears.
+// A node that finds no leading coordinator starts from the view on its disk, and registers its name when one appears.
 //
 // That disk may be old, which mostly costs only time. But a station relies on its first view to notice that its groups' logs
 // were lost or given up, and an old copy of a folder has a view that matches its old logs. So it first asks other stations,
@@ -39,6 +39,7 @@ type offlineStart struct {
 
 	replied map[string]bool // nil until the other stations are asked
 	askAt   time.Duration
+	loan    viewLoan
 
 	// What the leader has lately said of a process that holds the name, and may be the later one.
 	holderAlive              bool
@@ -70,14 +71,18 @@ func (a *Attached) advanceOffline(now Now) error {
 		})
 	}
 	// A leader that answers but cannot commit is waited for only a little longer.
-	if o.saved != nil && (now.Mono-o.leaderHeard > limits.OfflineStartAfter || now.Mono > 3*limits.OfflineStartAfter) {
+	leaderless := now.Mono-o.leaderHeard > limits.OfflineStartAfter || now.Mono > 3*limits.OfflineStartAfter
+	if leaderless && a.needsView() {
+		a.askForViews(now)
+	}
+	if leaderless && o.saved != nil {
 		if o.saved.Revision > a.view.Revision {
 			if err := a.view.Apply(o.saved); err != nil {
 				return err
 			}
 		}
 		a.view.Offline = true
-		o.saved = nil
+		o.saved, o.replied = nil, nil
 	}
 	if !a.view.Offline || a.registration.Self.Role == view.Station && !a.groupsChecked(now) {
 		return nil
@@ -103,7 +108,7 @@ func (a *Attached) groupsChecked(now Now) bool {
 	samples := a.samples(request.Groups)
 	if o.replied == nil {
 		o.replied = map[string]bool{}
-	} else if !slices.ContainsFunc(samples, o.awaits) && !slices.Contains(slices.Collect(maps.Values(o.replied)), false) {
+	} else if !slices.ContainsFunc(samples, o.awaits) && !o.outOfDate() {
 		return true
 	}
 	for _, name := range slices.Concat(samples...) {
@@ -112,6 +117,11 @@ func (a *Attached) groupsChecked(now Now) bool {
 		}
 	}
 	return false
+}
+
+// outOfDate reports whether some station knows that one of this one's logs has been replaced.
+func (o *offlineStart) outOfDate() bool {
+	return slices.Contains(slices.Collect(maps.Values(o.replied)), false)
 }
 
 // awaits reports whether fewer than half of a sample have replied.
@@ -182,7 +192,7 @@ func (a *Attached) describeLogs(from string, request *wire.LogsRequest) {
 }
 
 // compareLogs raises the commit indexes that the station's logs must reach. If one of the logs has been
-// replaced, the station waits for the coordinators.
+// replaced, the station waits for a newer view.
 func (a *Attached) compareLogs(from string, reply *wire.LogsReply) {
 	o := &a.offline
 	if a.started || o.replied == nil || !a.view.Offline {
@@ -192,7 +202,7 @@ func (a *Attached) compareLogs(from string, reply *wire.LogsReply) {
 	for _, known := range reply.Logs {
 		switch g, listed := a.view.Groups[known.Group]; {
 		case listed && known.Epoch > g.Epoch:
-			o.log.Warn("waiting for the coordinators, since the saved view is out of date", "group", known.Group, "says", from)
+			o.log.Warn("the saved view is out of date", "group", known.Group, "says", from)
 			o.replied[from] = false
 		case listed && known.Epoch == g.Epoch && known.Committed > g.Committed:
 			g.Committed = known.Committed
@@ -221,7 +231,8 @@ func (a *Attached) yieldsTo(now Now, m *wire.ViewUpdate) bool {
 	if now.Mono-o.yieldingSince <= 2*limits.NodeTimeout {
 		return true
 	}
-	if m.HolderAlive {
+	// A new leader takes every holder for alive at first. It knows the uptime only of one that it has heard.
+	if m.HolderAlive && m.HolderUptimeMS > 0 {
 		a.env.Fail(fmt.Errorf("%w: while this process ran without the coordinators, another held the name %s, at %s on %s; "+
 			"starting this one again would take the name from it", ErrSuperseded, self.Name, m.Holder.Address, m.Holder.Machine))
 	}

@@ -208,6 +208,18 @@ func TestAProcessThatRanOfflineGivesAHolderThatTheLeaderNeverHeardAsLongToReturn
 	}
 }
 
+func TestAProcessThatRanOfflineDoesNotStopForAHolderThatNoLeaderHasHeard(t *testing.T) {
+	n := restarted(view.Merger)
+	holder := &view.Node{Name: "merger-0", Run: 3, Incarnation: 7}
+	for range 10 { // as from one new leader after another
+		n.Receive(n.now, "leader", &wire.ViewUpdate{Leading: true, Holder: holder, HolderAlive: true})
+		n.pass(time.Second)
+	}
+	if n.failed != nil || n.registration.replaces == holder.Incarnation {
+		t.Errorf("it asks to replace incarnation %d: %v", n.registration.replaces, n.failed)
+	}
+}
+
 func TestAProcessThatRanOfflineDoesNotYieldToAnEarlierOne(t *testing.T) {
 	earlier := restarted(view.Gateway)
 	startOn(earlier.file.folder, view.Gateway, 3).pass(limits.OfflineStartAfter + 2*time.Second)
@@ -290,5 +302,31 @@ func BenchmarkSavingAView(b *testing.B) {
 		measure("clone", func() { n.view.Snapshot().Clone() })
 		measure("read", func() { readView(folder) })
 		measure("one more query", func() { n.putQueries(queries, 1); n.pass(time.Second) })
+	}
+}
+
+func TestAnEmptyStationBorrowsOnlyAViewThatTwoStationsAgreeOnAndThatListsItsPlace(t *testing.T) {
+	lender := startStation()
+	forged, moved := lender.view.Snapshot().Clone(), lender.view.Snapshot().Clone()
+	forged.Records.Put = map[string][]byte{"token/forged": nil}
+	moved.Nodes.Put["station-0"] = view.Node{Name: "station-0", Role: view.Station, Machine: "another"}
+	for name, c := range map[string]struct {
+		second        string
+		first, other  *view.Update
+		shouldBeTaken bool
+	}{
+		"the same":     {"station-2", lender.view.Snapshot(), lender.view.Snapshot(), true},
+		"one station":  {"station-1", forged, forged, false},
+		"not stations": {"merger-0", forged, forged, false},
+		"different":    {"station-2", lender.view.Snapshot(), forged, false},
+		"elsewhere":    {"station-2", moved, moved, false},
+	} {
+		n := startOn(memdisk.New(1), view.Station, 2)
+		n.pass(limits.OfflineStartAfter)
+		n.Receive(n.now, "station-1", &wire.LogsReply{View: c.first})
+		n.Receive(n.now, c.second, &wire.LogsReply{View: c.other})
+		if n.pass(time.Second); n.view.Offline != c.shouldBeTaken || n.grantLease(n.now, &wire.LeaseRequest{}) {
+			t.Errorf("%s: taken: %v", name, n.view.Offline)
+		}
 	}
 }

@@ -35,6 +35,7 @@ type viewFile struct {
 	skipped      int64 // the revision after which updates were left out because they had no rows, or 0
 	size         int64 // 0 unless the file is known to be whole
 	snapshotSize int64
+	written      int64 // the revision of the last write that succeeded
 	busy         bool
 	nextWrite    time.Duration
 }
@@ -101,7 +102,7 @@ func (f *viewFile) advance(now Now, v *view.View) (wake time.Duration) {
 	if now.Mono < f.nextWrite {
 		return f.nextWrite
 	}
-	updates, offset := f.unsaved, f.size
+	updates, offset, revision := f.unsaved, f.size, v.Revision
 	f.unsaved = nil
 	if offset == 0 || offset > 2*f.snapshotSize+updateAllowance {
 		updates = []*view.Update{v.Snapshot().Clone()}
@@ -121,9 +122,19 @@ func (f *viewFile) advance(now Now, v *view.View) (wake time.Duration) {
 			f.log.Warn("cannot save the view", "error", err)
 			f.nextWrite = now.Mono + saveRetry
 			f.add(&view.Update{})
+		} else {
+			f.written = revision
 		}
 	})
 	return never
+}
+
+// synced returns the newest revision of a view whose rows would outlast a power cut. A node without a file cannot start from an older one.
+func (f *viewFile) synced(v *view.View) int64 {
+	if f != nil && (f.busy || len(f.unsaved) > 0 || f.size == 0) {
+		return f.written
+	}
+	return v.Revision
 }
 
 // writeUpdates appends to the file, or with offset 0 replaces it.

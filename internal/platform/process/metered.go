@@ -5,6 +5,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/platform/cgroup"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -22,7 +24,7 @@ type meter struct {
 
 func (m *meter) limit(now node.Now) float64 {
 	if now.Mono >= m.coresExpiry {
-		m.cores = cpuLimit()
+		m.cores = Cores()
 		m.coresExpiry = now.Mono + 10*time.Second
 	}
 	return m.cores
@@ -48,8 +50,12 @@ var programStart = time.Now()
 // Stopwatch returns the time since the program started. It takes a few tens of nanoseconds.
 func Stopwatch() time.Duration { return time.Since(programStart) }
 
-// Cores returns how many cores the process may use.
-func (p *Process) Cores() float64 { return cpuLimit() }
+// ThreadTime returns the CPU time that the calling thread has used. It takes a system call.
+func ThreadTime() time.Duration {
+	var used unix.Timespec
+	unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &used)
+	return time.Duration(used.Nano())
+}
 
 // Leased is node.Attached.Leased. It is called as a method of the logic.
 func (p *Process) Leased(now node.Now, group city.StationID, epoch uint32) bool {
@@ -89,8 +95,8 @@ func (m *metered) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 	m.sent = sent
 }
 
-// cpuLimit is the cores that this process may use.
-func cpuLimit() float64 { return min(float64(runtime.GOMAXPROCS(0)), cgroup.Cores()) }
+// Cores returns how many cores this process may use.
+func Cores() float64 { return min(float64(runtime.GOMAXPROCS(0)), cgroup.Cores()) }
 
 // CPUTime returns the CPU time that the process has used.
 func CPUTime() time.Duration {

@@ -4,3 +4,6 @@ package process
 
 // PreferHugePages does nothing: only Linux takes such advice.
 func PreferHugePages(int) {}
+
+// FaultIn does nothing either.
+func FaultIn([]byte) {}

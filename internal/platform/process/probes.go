@@ -10,7 +10,7 @@ import (
 	"github.com/gridline/gridline/internal/platform/access"
 )
 
-// A optionalTLSListener speaks TLS, but lets a health check or metrics scraper on this machine use plain HTTP.
+// An optionalTLSListener speaks TLS, but lets a health check or metrics scraper on this machine use plain HTTP.
 type optionalTLSListener struct {
 	net.Listener
 	security        *tls.Config

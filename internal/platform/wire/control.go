@@ -2,7 +2,6 @@ package wire
 
 import (
 	"github.com/gridline/gridline/internal/model/city"
-	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 )
@@ -28,6 +27,7 @@ type Heartbeat struct {
 	City     uint64     `cbor:",omitempty"` // from a coordinator: the digest of its city file
 
 	SavedRevision int64 `cbor:",omitempty"` // of the view on its disk, until the leader has sent it one
+	Synced        int64 `cbor:",omitempty"` // how far its view is on disk; sent only while a group's row waits for that
 
 	Wanted []city.StationID `cbor:",omitempty"` // groups that a partial view lacks, although the station's logs depend on them
 	Leased []city.StationID `cbor:",omitempty"` // groups on whose logs the station has granted leases that may still hold
@@ -39,7 +39,7 @@ type Heartbeat struct {
 	Replaces    int64  `cbor:",omitempty"` // until then: the incarnation from which it asks to take the name
 	UptimeMS    int64  `cbor:",omitempty"`
 
-	Station *StationLoad `cbor:",omitempty"`
+	Station *StationLoad `cbor:"1,keyasint,omitempty"`
 	Merger  *MergerLoad  `cbor:",omitempty"`
 
 	GatewayMemory int `cbor:",omitempty"` // the bytes that a gateway has for queries and their answers
@@ -73,7 +73,8 @@ type Lease struct {
 type LeaseRequest struct {
 	Group city.StationID
 	Epoch uint32
-	From  Stamp // when it was sent
+	From  Stamp      // when it was sent
+	To    view.Place // where the grantor is, as far as the leader knows; a process of that name elsewhere does not reply
 }
 
 // A LeaseGrant repeats a LeaseRequest, to say that the sender's view does not show the log as replaced.
@@ -86,64 +87,22 @@ type DirectoryRequest struct{ Groups []city.StationID }
 type DirectoryReply struct{ view.Directory }
 
 // A LogsRequest is from a station that starts without the coordinators. It asks what another's view says about some groups.
-type LogsRequest struct{ Groups []city.StationID }
+type LogsRequest struct {
+	Groups   []city.StationID
+	WantView bool `cbor:",omitempty"` // its own view is missing or out of date
+}
 
 // A LogsReply answers a LogsRequest.
-type LogsReply struct{ Logs []KnownLog }
+type LogsReply struct {
+	Logs []KnownLog
+	View *view.Update `cbor:",omitempty"`
+}
 
 // A KnownLog is a group's newest epoch, and an index that it has committed.
 type KnownLog struct {
 	Group     city.StationID
 	Epoch     uint32
 	Committed uint64
-}
-
-// StationLoad is a station's last second. Rates are per second.
-type StationLoad struct {
-	CPU, CPULimit       float64 // cores; the limit is what the station may use
-	Uplink, UplinkLimit float64 // bytes sent to other nodes; a limit of 0 means none
-	Received            int     // readings from senders
-	Refused             int     // of those, refused for lack of capacity
-	RefusedUnread       int     `cbor:",omitempty"` // of those, before they were decoded
-	Replicated          int     // readings logged for groups that others lead
-	Groups              []GroupLoad
-	PendingHandoffs     int `cbor:",omitempty"` // groups that it has left, and whose members may lack some of its frames
-}
-
-// GroupLoad is one member's view of a group.
-type GroupLoad struct {
-	Group   city.StationID
-	Epoch   uint32
-	Leading bool
-	Voting  bool // false while the member is catching up
-	Sealed  reading.Second
-	Newest  reading.Second `cbor:",omitempty"` // of a log without a leader: the newest second that is sealed or has a saved reading
-
-	Committed uint64 `cbor:",omitempty"` // an index of the log that is committed
-	Lost      bool   `cbor:",omitempty"` // no member has as much of the log as the view says was committed
-
-	// Awaited are the stations that the member waits for. While the log is being stopped, those are the ones that may not have stopped.
-	Awaited  []city.StationID `cbor:",omitempty"`
-	Stopped  bool             `cbor:",omitempty"` // the member's disk says that the log is stopped
-	End      reading.Second   `cbor:",omitempty"` // of a predecessor: the first second of its successor
-	Begun    reading.Second   `cbor:",omitempty"` // the log owns the group's cells from this second on; 0 until it does
-	Closed   bool             `cbor:",omitempty"` // of a predecessor: it has sealed all its seconds, and Begun is final
-	Settled  bool             `cbor:",omitempty"` // of a predecessor: it has made all its frames, and they are on the member's disk
-	Offering bool             `cbor:",omitempty"` // it has released slots that their destination has yet to adopt
-
-	// From the leader only.
-	Members  []city.StationID `cbor:",omitempty"` // the voters that are caught up
-	Involved []city.StationID `cbor:",omitempty"` // all that are in the membership, or that the leader's view wants in it
-	Readings int              `cbor:",omitempty"` // offered to the group, whether saved or refused
-	Cells    []CellLoad       `cbor:",omitempty"` // the busiest cells and all that are part of a slot transfer
-}
-
-// CellLoad is the readings offered to one group in one cell, and the slots that it owns there.
-type CellLoad struct {
-	_        struct{} `cbor:",toarray"`
-	Cell     grid.Cell
-	Slots    reading.Slots
-	Readings int
 }
 
 // MergerLoad is a merger's progress in each layout that it has a part in.

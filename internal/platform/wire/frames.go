@@ -67,7 +67,7 @@ type Blocked struct {
 	_          struct{} `cbor:",toarray"`
 	Group      city.StationID
 	Number     uint64 // of the group's last frame
-	Persistent bool   // that keeps happening, although the station is on time
+	Persistent bool   // that keeps happening
 }
 
 // A FrameAck says that a group's frames up to a number have been read, or lost. It makes room in the group's window.

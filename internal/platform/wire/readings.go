@@ -64,8 +64,8 @@ type Acks struct {
 // An Ack answers a batch in which not every reading was saved.
 type Ack struct {
 	ID        uint64
-	Statuses  []reading.Status     `cbor:",omitempty"` // one for each reading, perhaps ledger.NotMine; none means all are unknown
-	Transfers []ownership.Transfer `cbor:",omitempty"` // all that the group has made in the cells where it says NotMine
+	Statuses  []reading.Status     `cbor:",omitempty"` // one for each reading, perhaps ownership.NotOwner; none means all are unknown
+	Transfers []ownership.Transfer `cbor:",omitempty"` // all that the group has made in the cells where it says NotOwner
 }
 
 // Leader says which station is believed to lead a group.

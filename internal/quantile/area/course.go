@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"unsafe"
 
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -158,12 +159,12 @@ func (c *Course) In(cell grid.Cell) *Bend {
 	return nil
 }
 
-// Clip returns the clip of a bend's cell, if that is on the corridor's border.
-func (c *Course) Clip(b *Bend) (Clip, bool) {
+// Clip returns the clip of a bend's cell.
+func (c *Course) Clip(b *Bend) Clip {
 	if b.clip < 0 {
-		return Clip{}, false
+		return Everywhere
 	}
-	return c.cover.Clip(int(b.clip)), true
+	return c.cover.Clip(int(b.clip))
 }
 
 // Headings returns those that count at a point of a bend that is not straight, given as offsets from the cell's corner.
@@ -186,5 +187,5 @@ func (c *Course) Size() int {
 	if c == nil {
 		return 0
 	}
-	return 80 + 20*cap(c.segments) + 24*cap(c.bends) + 2*cap(c.near)
+	return int(unsafe.Sizeof(*c)) + sizeOf(c.segments) + sizeOf(c.bends) + sizeOf(c.near)
 }

@@ -3,6 +3,7 @@ package area
 import (
 	"slices"
 	"sort"
+	"sync"
 	"unsafe"
 
 	"github.com/gridline/gridline/internal/model/grid"
@@ -24,6 +25,9 @@ type Cover struct {
 	terms  []term
 	edges  []edge
 
+	weighed sync.Once
+	weights []float64 // of each border cell
+
 	crowded    map[int32]*crowdedCell // by index in border
 	indexBytes int
 }
@@ -42,13 +46,10 @@ func (c *Cover) Border() []grid.Cell { return c.border }
 func (c *Cover) Bounds() grid.Box { return c.bounds }
 
 // Touches reports whether a cell is in one of the spans.
-func (c *Cover) Touches(cell grid.Cell) bool {
-	_, found := spanOf(c.spans, cell)
-	return found
-}
+func (c *Cover) Touches(cell grid.Cell) bool { return inSpans(c.spans, cell) }
 
-// InnerSpan returns the span of Inner that holds a cell, if there is one.
-func (c *Cover) InnerSpan(cell grid.Cell) (grid.Span, bool) { return spanOf(c.inner, cell) }
+// Holds reports whether a cell is wholly in the area.
+func (c *Cover) Holds(cell grid.Cell) bool { return inSpans(c.inner, cell) }
 
 // Clip returns the clip of the cell at an index of Border.
 func (c *Cover) Clip(i int) Clip { return Clip{c.terms[c.starts[i]:c.starts[i+1]], c, int32(i)} }
@@ -61,56 +62,67 @@ func (c *Cover) ClipOf(cell grid.Cell) (Clip, bool) {
 	return Clip{}, false
 }
 
-func spanOf(spans []grid.Span, cell grid.Cell) (grid.Span, bool) {
+func inSpans(spans []grid.Span, cell grid.Cell) bool {
 	i := sort.Search(len(spans), func(i int) bool { return spans[i].Last >= cell })
-	if i == len(spans) || spans[i].First > cell {
-		return grid.Span{}, false
-	}
-	return spans[i], true
+	return i < len(spans) && spans[i].First <= cell
 }
 
 // Weight is how much of the area lies in a cell, in whole cells: above 0 exactly when Touches.
-// It takes a few microseconds for a cell on the border.
+// The first call takes a few microseconds for each cell on the border.
 func (c *Cover) Weight(cell grid.Cell) float64 {
-	if !c.Touches(cell) {
+	if i, found := slices.BinarySearch(c.border, cell); found {
+		c.weighed.Do(c.weighBorder)
+		return c.weights[i]
+	}
+	if !c.Holds(cell) {
 		return 0
 	}
-	clip, clipped := c.ClipOf(cell)
-	switch {
-	case !clipped:
-		return c.cellsIn(c.grid.Bounds(cell))
-	case len(clip.terms) > maxPlainTerms:
-		return c.crowded[clip.index].weight()
-	}
-	return clip.weight()
+	return c.cellsIn(c.grid.Bounds(cell))
 }
 
-func (c Clip) weight() float64 {
+func (c *Cover) weighBorder() {
+	c.weights = make([]float64, len(c.border))
+	l := lattices.Get().(*lattice)
+	defer lattices.Put(l)
+	for i := range c.weights {
+		c.weights[i] = c.Clip(i).weight(l)
+	}
+}
+
+func (c Clip) weight(l *lattice) float64 {
 	box, bounds := c.cover.grid.Bounds(c.cover.border[c.index]), c.cover.bounds
 	corner := box.Min
 	box.Min = grid.Point{X: max(box.Min.X, bounds.Min.X), Y: max(box.Min.Y, bounds.Min.Y)}
 	box.Max = grid.Point{X: min(box.Max.X, bounds.Max.X), Y: min(box.Max.Y, bounds.Max.Y)}
-	return c.cover.cellsIn(box) * c.fractionOf(box, corner)
+	return c.cover.cellsIn(box) * l.fractionOf(c, box, corner)
 }
 
 func (c *Cover) cellsIn(box grid.Box) float64 {
 	return float64(box.Max.X-box.Min.X+1) / float64(c.grid.Width) * float64(box.Max.Y-box.Min.Y+1) / float64(c.grid.Height)
 }
 
-// fractionOf estimates the fraction of a box that is in the clip, and is never 0. It tries the points
-// of a Fibonacci lattice, which lie evenly along every direction that an edge may have.
-func (c Clip) fractionOf(box grid.Box, corner grid.Point) float64 {
-	const points, step = 610, 377
-	var x, y [points]uint16
-	var stopped [points]reading.Speed
+// A lattice is the points of a Fibonacci lattice, which lie evenly along every direction that an edge may have.
+type lattice struct {
+	x, y      [latticePoints]uint16
+	stopped   [latticePoints]reading.Speed
+	selection Selection
+}
+
+const latticePoints, latticeStep = 610, 377
+
+var lattices = sync.Pool{New: func() any { return new(lattice) }}
+
+// fractionOf estimates the fraction of a box that is in a clip, and is never 0.
+func (l *lattice) fractionOf(c Clip, box grid.Box, corner grid.Point) float64 {
 	width, height := int(box.Max.X-box.Min.X)+1, int(box.Max.Y-box.Min.Y)+1
-	for i := range points {
-		x[i] = uint16(box.Min.X-corner.X) + uint16((2*i+1)*width/(2*points))
-		y[i] = uint16(box.Min.Y-corner.Y) + uint16((2*(i*step%points)+1)*height/(2*points))
+	for i := range latticePoints {
+		l.x[i] = uint16(box.Min.X-corner.X) + uint16((2*i+1)*width/(2*latticePoints))
+		l.y[i] = uint16(box.Min.Y-corner.Y) + uint16((2*(i*latticeStep%latticePoints)+1)*height/(2*latticePoints))
 	}
-	s := Selection{Box: new(timebox.Box)} // which builds no index
-	s.Add(c, stopped[:], x[:], y[:])
-	return max(float64(s.Select(func([]reading.Speed) {})), 0.5) / points
+	l.selection.Box = new(timebox.Box) // which builds no index
+	l.selection.Add(c, l.stopped[:], l.x[:], l.y[:])
+	_, inside := l.selection.SelectAll()
+	return max(float64(inside), 0.5) / latticePoints
 }
 
 // Prefetch asks for the first clips, which are all that a small area has.
@@ -139,7 +151,7 @@ func (c *Cover) MostEdges() (most int) {
 // Size is about the memory that the cover takes, without its indexes.
 func (c *Cover) Size() int {
 	const perCrowdedCell = 200
-	return int(unsafe.Sizeof(*c)) + sizeOf(c.spans) + sizeOf(c.inner) + sizeOf(c.border) + sizeOf(c.starts) + sizeOf(c.terms) + sizeOf(c.edges) + perCrowdedCell*len(c.crowded)
+	return int(unsafe.Sizeof(*c)) + sizeOf(c.spans) + sizeOf(c.inner) + sizeOf(c.border) + 8*len(c.border) + sizeOf(c.starts) + sizeOf(c.terms) + sizeOf(c.edges) + perCrowdedCell*len(c.crowded)
 }
 
 func sizeOf[T any](list []T) int {

@@ -135,7 +135,7 @@ func checkScene(t *testing.T, seed uint64) {
 		var all, want []reading.Speed
 		var xs, ys []uint16
 		clip, cut := cover.ClipOf(cell)
-		_, inner := cover.InnerSpan(cell)
+		inner := cover.Holds(cell)
 		if cover.Touches(cell) != (cut || inner) || cut && inner || cover.Touches(cell) != (cover.Weight(cell) > 0) {
 			t.Fatalf("seed %d: cell %d is cut %v, inner %v, of weight %v", seed, cell, cut, inner, cover.Weight(cell))
 		}

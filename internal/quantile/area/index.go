@@ -23,8 +23,7 @@ const (
 
 // A crowdedCell is a border cell that many edges pass through.
 type crowdedCell struct {
-	weight   func() float64 // it is slow to work out, so it is kept
-	tested   atomic.Int64   // points, until the index is built
+	tested   atomic.Int64 // points, until the index is built
 	building sync.Mutex
 	index    atomic.Pointer[index]
 }
@@ -55,7 +54,7 @@ func (c *Cover) findCrowdedCells() {
 			if c.crowded == nil {
 				c.crowded = map[int32]*crowdedCell{}
 			}
-			c.crowded[clip.index] = &crowdedCell{weight: sync.OnceValue(clip.weight)}
+			c.crowded[clip.index] = new(crowdedCell)
 			c.indexBytes += rasterBytes(len(clip.terms)) + treeBytes(len(clip.terms))
 		}
 	}
@@ -172,8 +171,8 @@ func (in *index) search(x, y uint16) pixel {
 	return outside
 }
 
-// filter copies to kept the speeds of the readings that are in the area, and returns their number.
-func (in *index) filter(kept, speeds []reading.Speed, xs, ys []uint16, box *timebox.Box) (n int) {
+// filter copies to kept the speeds of the readings that are in the area and match, and returns their number.
+func (in *index) filter(kept, speeds []reading.Speed, xs, ys []uint16, m *Match, attributes []reading.Attributes, box *timebox.Box) (n int) {
 	const chunk = 256
 	var pixels [chunk]pixel
 	for len(speeds) > 0 && box.Spend(batch*chunk) {
@@ -189,6 +188,14 @@ func (in *index) filter(kept, speeds []reading.Speed, xs, ys []uint16, box *time
 				return 0
 			}
 			found[at] = in.search(xs[at], ys[at])
+		}
+		if m.classes != 0 {
+			for i, a := range attributes[:len(found)] {
+				if found[i] &= pixel(m.maybe(a)); found[i] == inside && !m.counts(a, xs[i], ys[i], box) {
+					found[i] = outside
+				}
+			}
+			attributes = attributes[len(found):]
 		}
 		n += keepInside(kept[n:], speeds, found)
 		speeds, xs, ys = speeds[len(found):], xs[len(found):], ys[len(found):]

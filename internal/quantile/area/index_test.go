@@ -29,7 +29,7 @@ func TestAnIndexAgreesWithTheTerms(t *testing.T) {
 			for _, p := range s.probes(s.grid.Bounds(cell)) {
 				_, x, y := s.grid.Locate(p)
 				want := clip.Contains(x, y)
-				kept := in.filter(make([]reading.Speed, 1), []reading.Speed{1}, []uint16{x}, []uint16{y}, nil)
+				kept := in.filter(make([]reading.Speed, 1), []reading.Speed{1}, []uint16{x}, []uint16{y}, &Match{}, nil, nil)
 				if (in.search(x, y) == inside) != want || (kept == 1) != want {
 					t.Fatalf("seed %d: the index is wrong about %v, which is inside: %v", seed, p, want)
 				}
@@ -113,9 +113,9 @@ func BenchmarkManyEdges(b *testing.B) {
 	}{{"comb", comb}, {"circle", raggedCircle}} {
 		for _, vertices := range []int{50, 100, 1000, 10_000} {
 			indexed := NewCover(&oneCell, shape.make(vertices))
-			plain := *indexed
+			plain := NewCover(&oneCell, shape.make(vertices))
 			plain.crowded = nil
-			for i, cover := range []*Cover{&plain, indexed} {
+			for i, cover := range []*Cover{plain, indexed} {
 				b.Run(fmt.Sprintf("%s-%d/%s", shape.name, vertices, []string{"terms", "index"}[i]), func(b *testing.B) {
 					var s Selection
 					for b.Loop() {

@@ -18,11 +18,10 @@ func init() {
 
 func (s *Selection) runAVX2() {
 	for s.job < len(s.jobs) {
-		if inside, uncertain := selectAVX2(s); uncertain != 0 {
+		if inside, uncertain := selectAVX2(s); inside|uncertain != 0 && s.job < len(s.jobs) {
 			s.finishBatch(inside, uncertain)
 		} else if s.job < len(s.jobs) {
-			j := &s.jobs[s.job]
-			s.finishBatch(j.clip.test(j.batchAt(s.point)))
+			s.finishBatch(s.jobs[s.job].test(s.point))
 		}
 	}
 }
@@ -50,13 +49,13 @@ var packings = func() (table [256][16]byte) {
 
 func (s *Selection) runAVX512() {
 	for s.job < len(s.jobs) {
-		if inside, uncertain := selectAVX512(s); uncertain != 0 {
+		if inside, uncertain := selectAVX512(s); s.job < len(s.jobs) {
 			s.finishBatch(inside, uncertain)
 		}
 	}
 }
 
-// selectAVX512 runs to the end, or to the first batch that has an uncertain point, and returns that batch's test result.
+// selectAVX512 runs to the end, or to the first batch that has an uncertain point or heading, and returns that batch's test result.
 //
 //go:noescape
 func selectAVX512(s *Selection) (inside, uncertain uint32)

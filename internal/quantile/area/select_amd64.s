@@ -5,6 +5,7 @@
 
 #define LOOKAHEAD 8 // batches between the one being tested and the one being fetched
 #define LENGTH 8 // of a slice
+#define MATCH(field) (job_match+field)(R9)
 #define PROGRESS(field) (Selection_progress+field)(R12)
 
 // PREFETCH_NEXT prefetches the batch of job R10 at point R11, and moves those on to the next, or stays in the last job.
@@ -15,6 +16,8 @@
 	PREFETCHT0 (AX)(R11*2)                   \
 	PREFETCHT0 62(AX)(R11*2)                 \
 	MOVQ       job_speeds(R10), AX           \
+	PREFETCHT0 (AX)(R11*2)                   \
+	MOVQ       job_attributes(R10), AX       \
 	PREFETCHT0 (AX)(R11*2)                   \
 	MOVQ       (job_clip+Clip_terms)(R10), AX \
 	PREFETCHT0 32(AX)                        \
@@ -87,6 +90,13 @@ done:                                  \
 	MOVQ DI, PROGRESS(progress_moving) \
 	MOVQ R13, PROGRESS(progress_taken)
 
+// BEYOND_512 sets a mask for those of the headings in Z23, among K1, that are outside a range.
+#define BEYOND_512(first, span, mask) \
+	VPBROADCASTW MATCH(first), Z24 \
+	VPSUBW       Z24, Z23, Z22     \
+	VPBROADCASTW MATCH(span), Z24  \
+	VPCMPUW      $6, Z24, Z22, K1, mask
+
 // func selectAVX512(s *Selection) (inside, uncertain uint32)
 TEXT ·selectAVX512(SB), NOSPLIT, $8-16
 	MOVQ         s+0(FP), R12
@@ -95,6 +105,10 @@ TEXT ·selectAVX512(SB), NOSPLIT, $8-16
 	VPBROADCASTW AX, Z16
 	MOVL         $const_uncertainWidth, AX
 	VPBROADCASTW AX, Z17
+	MOVL         $1, AX
+	VPBROADCASTW AX, Z28
+	MOVL         $(1<<const_classBits-1), AX
+	VPBROADCASTW AX, Z29
 
 job:
 	MOVQ         (job_clip+Clip_cover)(R9), AX
@@ -114,6 +128,25 @@ batch:
 	VMOVDQU16.Z (AX)(CX*2), K1, Z20
 	MOVQ        job_speeds(R9), AX
 	VMOVDQU16.Z (AX)(CX*2), K1, Z21
+	KXORD       K3, K3, K3    // the headings that are not sure
+	CMPW        MATCH(Match_classes), $0
+	JEQ         clip
+
+	MOVQ         job_attributes(R9), AX
+	VMOVDQU16.Z  (AX)(CX*2), K1, Z22
+	VPSRLW       $const_classBits, Z22, Z23 // the heading
+	VPANDD       Z29, Z22, Z22              // the class
+	VPBROADCASTW MATCH(Match_classes), Z24
+	VPSRLVW      Z22, Z24, Z24
+	VPTESTMW     Z28, Z24, K1, K1
+	VPBROADCASTW MATCH(Match_least), Z24
+	VPCMPUW      $5, Z24, Z23, K1, K1
+	BEYOND_512(Match_first, Match_span, K2)
+	KANDND       K1, K2, K1
+	BEYOND_512(Match_sureFirst, Match_sureSpan, K3)
+	KMOVD        K1, R15
+
+clip:
 	VPSLLVW     Z26, Z18, Z18 // x and y, scaled and centred on 0
 	VPSLLVW     Z27, Z20, Z19
 	VPXORD      Z16, Z18, Z18
@@ -152,7 +185,9 @@ flip:
 	ANDL    R15, BX
 	VPCMPUW $1, Z17, Z25, K1, K2 // 0 <= d < uncertainWidth for some term
 	KMOVD   K2, DX
-	TESTL   DX, DX
+	KMOVD   K3, AX
+	ANDL    BX, AX
+	ORL     DX, AX
 	JNZ     done
 
 	KMOVD       BX, K2
@@ -210,8 +245,33 @@ flip:
 	POPCNTL AX, AX               \
 	ADDQ    AX, DI
 
+// BEYOND makes a word of result nonzero for each heading that is outside a range.
+#define BEYOND(first, span, headings, result) \
+	VPBROADCASTW MATCH(first), Y15      \
+	VPSUBW       Y15, headings, result  \
+	VPBROADCASTW MATCH(span), Y15       \
+	VPSUBUSW     Y15, result, result
+
+// MATCH_HALF tests the attributes of 16 readings at SI. It takes zeros in Y9, the bit of each class in Y10, and a mask for the class in Y11.
+#define MATCH_HALF(offset, maybe, sure) \
+	VMOVDQU      offset(SI)(CX*2), Y4          \
+	VPSRLW       $const_classBits, Y4, Y5      \
+	VPAND        Y11, Y4, Y4                   \
+	VPSHUFB      Y4, Y10, Y4                   \
+	VPBROADCASTW MATCH(Match_classes), Y15     \
+	VPAND        Y15, Y4, Y4                   \
+	VPCMPEQW     Y9, Y4, Y4                    \
+	VPBROADCASTW MATCH(Match_least), Y15       \
+	VPSUBUSW     Y5, Y15, Y15                  \
+	VPOR         Y15, Y4, Y4                   \
+	BEYOND(Match_first, Match_span, Y5, maybe) \
+	VPOR         Y4, maybe, maybe              \
+	VPCMPEQW     Y9, maybe, maybe              \
+	BEYOND(Match_sureFirst, Match_sureSpan, Y5, sure) \
+	VPCMPEQW     Y9, sure, sure
+
 // func selectAVX2(s *Selection) (inside, uncertain uint32)
-TEXT ·selectAVX2(SB), NOSPLIT, $8-16
+TEXT ·selectAVX2(SB), NOSPLIT, $16-16
 	MOVQ         s+0(FP), R12
 	LOAD_PROGRESS
 	MOVL         $(const_uncertainWidth-1), AX
@@ -230,11 +290,31 @@ batch:
 	CROSSES_PAGE(job_x)
 	CROSSES_PAGE(job_y)
 	CROSSES_PAGE(job_speeds)
+	CROSSES_PAGE(job_attributes)
 	XORL  BX, BX     // inside
 	TESTL $4096, DX
 	MOVL  BX, DX     // odd
 	JNZ   done
 
+	MOVL $-1, sure-16(SP)
+	CMPW MATCH(Match_classes), $0
+	JEQ  clip
+
+	VPXOR        Y9, Y9, Y9
+	MOVQ         $0x8040201008040201, AX
+	VMOVQ        AX, X10
+	VPBROADCASTQ X10, Y10
+	VPCMPEQW     Y11, Y11, Y11
+	VPSRLW       $(16-const_classBits), Y11, Y11
+	MOVQ         job_attributes(R9), SI
+	MATCH_HALF(0, Y0, Y2)
+	MATCH_HALF(32, Y1, Y3)
+	BITS(Y0, Y1)
+	ANDL         AX, R15
+	BITS(Y2, Y3)
+	MOVL         AX, sure-16(SP)
+
+clip:
 	MOVQ     job_x(R9), AX
 	VMOVDQU  (AX)(CX*2), Y0
 	VMOVDQU  32(AX)(CX*2), Y1
@@ -284,6 +364,9 @@ term:
 	BITS(Y6, Y7)
 	MOVL     AX, DX
 	ANDL     R15, DX
+	MOVL     sure-16(SP), AX
+	ANDNL    BX, AX, AX
+	ORL      DX, AX
 	JNZ      done
 
 	POPCNTL  BX, AX

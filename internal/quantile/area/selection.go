@@ -6,6 +6,7 @@ import (
 	"slices"
 	"unsafe"
 
+	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/quantile/prefetch"
 	"github.com/gridline/gridline/internal/quantile/timebox"
@@ -27,11 +28,13 @@ type Selection struct {
 
 // A job is one list of readings and its clip.
 type job struct {
-	clip   Clip
-	speeds []reading.Speed
-	x, y   *uint16
-	end    int  // of its speeds in the buffer
-	more   bool // its list goes on in the next job
+	clip       Clip
+	speeds     []reading.Speed
+	x, y       *uint16
+	attributes *reading.Attributes // any column, if the readings have none
+	match      Match
+	end        int  // of its speeds in the buffer
+	more       bool // its list goes on in the next job
 }
 
 // progress is the next point to test, how many points were inside so far, and how many of those have a speed above 0.
@@ -45,26 +48,33 @@ const batch = 32
 
 // Add adds readings of a clip's cell, as three columns. They must not change until Select is called.
 func (s *Selection) Add(c Clip, speeds []reading.Speed, x, y []uint16) {
-	if len(speeds) == 0 {
-		return
-	}
-	_, _ = x[len(speeds)-1], y[len(speeds)-1]
-	if len(c.terms) > maxPlainTerms {
-		c, speeds = s.filter(c, speeds, x, y)
-	}
-	for s.points += len(speeds); len(speeds) > 0; {
-		n := len(speeds)
-		if n*len(c.terms) > timebox.Stride { // a job cannot be interrupted
-			n = min(n, (timebox.Stride/len(c.terms)/batch+1)*batch)
-		}
-		s.jobs = append(s.jobs, job{})
+	s.AddMatching(c, &frame.Share{Speeds: speeds, X: x, Y: y}, 0, len(speeds), &reading.Filter{}, nil, nil)
+}
+
+// AddMatching adds those of a share's readings from first up to end that have a filter's headings and classes.
+// Unless bend is nil, they must follow a course in place of those headings.
+func (s *Selection) AddMatching(c Clip, share *frame.Share, first, end int, f *reading.Filter, course *Course, bend *Bend) {
+	for crowded := len(c.terms) > maxPlainTerms; first < end; crowded = false {
+		s.jobs = slices.Grow(s.jobs, 1)[:len(s.jobs)+1]
 		j := &s.jobs[len(s.jobs)-1]
-		j.clip = c
-		j.speeds = speeds[:n]
-		j.x = &x[0]
-		j.y = &y[0]
-		j.more = n < len(speeds)
-		speeds, x, y = speeds[n:], x[n:], y[n:]
+		j.match.Set(f, course, bend)
+		j.clip, j.speeds, j.x, j.y, j.more = c, share.Speeds[first:end], &share.X[:end][first], &share.Y[:end][first], false
+		if len(share.Attributes) > 0 {
+			j.attributes = &share.Attributes[:end][first]
+		} else {
+			j.withoutAttributes()
+		}
+		if crowded && len(j.clip.terms) == len(c.terms) {
+			s.useIndex(j)
+		}
+		if terms := len(j.clip.terms); len(j.speeds)*terms > timebox.Stride && terms == len(c.terms) { // a job cannot be interrupted
+			n := min(len(j.speeds), (timebox.Stride/terms/batch+1)*batch)
+			j.speeds, j.more = j.speeds[:n], n < len(j.speeds)
+		}
+		if s.points += len(j.speeds); !j.more {
+			return
+		}
+		first += len(j.speeds)
 	}
 }
 
@@ -78,47 +88,62 @@ var Ordinals = func() (list [2048]reading.Speed) {
 
 // Clips that need no test.
 var (
-	everywhere = Clip{terms: []term{{offset: -uncertainWidth, top: math.MaxUint16, closing: endOfPart, edge: noEdge}}, cover: &Cover{}}
+	Everywhere = Clip{terms: []term{{offset: -uncertainWidth, top: math.MaxUint16, closing: endOfPart, edge: noEdge}}, cover: &Cover{}}
 	nowhere    = Clip{terms: []term{{offset: -uncertainWidth, top: math.MaxUint16, closing: endOfInvertedPart, edge: noEdge}}, cover: &Cover{}}
 )
 
-// filter applies a clip's index, if it has one. It returns a clip and at least one speed, which select the same readings.
-func (s *Selection) filter(c Clip, speeds []reading.Speed, x, y []uint16) (Clip, []reading.Speed) {
-	in := c.indexFor(len(speeds), s.Box)
+// withoutAttributes decides the match for all of a job's readings, which have no attributes.
+func (j *job) withoutAttributes() {
+	if j.match.classes != 0 && j.match.maybe(0) == 0 {
+		j.clip, j.speeds = nowhere, j.speeds[:1]
+	}
+	j.match, j.attributes = Match{}, (*reading.Attributes)(j.x)
+}
+
+// useIndex applies the index of a job's clip, if it has one. It leaves the job a clip and at least one speed, which select the same readings.
+func (s *Selection) useIndex(j *job) {
+	n := len(j.speeds)
+	in := j.clip.indexFor(n, s.Box)
 	if in == nil {
-		return c, speeds
+		return
 	}
 	start := len(s.kept)
-	s.kept = slices.Grow(s.kept, len(speeds))
-	n := in.filter(s.kept[start:start+len(speeds)], speeds, x, y, s.Box)
-	if n == 0 {
-		return nowhere, speeds[:1]
-	}
+	s.kept = slices.Grow(s.kept, n)
+	n = in.filter(s.kept[start:start+n], j.speeds, unsafe.Slice(j.x, n), unsafe.Slice(j.y, n), &j.match, unsafe.Slice(j.attributes, n), s.Box)
 	s.kept = s.kept[:start+n]
-	return everywhere, s.kept[start:]
+	if j.match = (Match{}); n == 0 {
+		j.clip, j.speeds = nowhere, j.speeds[:1]
+	} else {
+		j.clip, j.speeds = Everywhere, s.kept[start:]
+	}
 }
 
 // Select finds the readings that are in their clips, and empties the selection. It returns the number that
 // are stopped, and gives take the others' speeds, list by list and in their order. Those are valid until the next Select.
 func (s *Selection) Select(take func([]reading.Speed)) (stopped int) {
-	if len(s.jobs) == 0 {
-		return 0
-	}
-	s.prepare()
-	s.run()
+	jobs := s.jobs
+	_, stopped = s.SelectAll()
 	start := 0
-	for i := range s.jobs {
-		if j := &s.jobs[i]; i >= s.job && !j.more {
+	for i := range jobs {
+		if j := &jobs[i]; i >= s.job && !j.more {
 			take(nil)
 		} else if !j.more {
 			take(s.buffer[start:j.end])
 			start = j.end
 		}
 	}
-	s.jobs = s.jobs[:0]
-	s.kept = s.kept[:0]
-	s.points = 0
-	return s.taken - s.moving
+	return stopped
+}
+
+// SelectAll is Select, but returns the speeds of all the lists end to end.
+func (s *Selection) SelectAll() (moving []reading.Speed, stopped int) {
+	if len(s.jobs) == 0 {
+		return nil, 0
+	}
+	s.prepare()
+	s.run()
+	s.jobs, s.kept, s.points = s.jobs[:0], s.kept[:0], 0
+	return s.buffer[:s.moving], s.taken - s.moving
 }
 
 // run runs the jobs, a few at a time, until they are done or the time is up.
@@ -155,7 +180,7 @@ func (s *Selection) runPortable() {
 			prefetch.Start(y)
 			prefetch.Start(next.speeds)
 		}
-		s.finishBatch(j.clip.test(j.batchAt(s.point)))
+		s.finishBatch(j.test(s.point))
 	}
 }
 
@@ -163,6 +188,23 @@ func (j *job) batchAt(first int) (x, y []uint16) {
 	n := len(j.speeds)
 	end := min(first+batch, n)
 	return unsafe.Slice(j.x, n)[first:end], unsafe.Slice(j.y, n)[first:end]
+}
+
+func (j *job) attributesAt(first int) []reading.Attributes {
+	return unsafe.Slice(j.attributes, len(j.speeds))[first:min(first+batch, len(j.speeds))]
+}
+
+// test is the clip's test of a batch, for only those readings that may match.
+func (j *job) test(first int) (inside, uncertain uint32) {
+	inside, uncertain = j.clip.test(j.batchAt(first))
+	if j.match.classes == 0 {
+		return inside, uncertain
+	}
+	var maybe uint32
+	for i, a := range j.attributesAt(first) {
+		maybe |= j.match.maybe(a) << i
+	}
+	return inside & maybe, uncertain & maybe
 }
 
 // test returns a bit for each point that is inside by the approximate test, and one for each that is too near a line to tell.
@@ -198,13 +240,22 @@ func (t term) test(by scaleBits, xs, ys []uint16) (flips, near uint32) {
 	return flips, near
 }
 
-// finishBatch finishes the next batch, given the result of its approximate test. It tests the uncertain points exactly.
+// finishBatch finishes the next batch, given the result of its approximate test. It tests the uncertain points exactly,
+// and asks the course about the headings that are not sure.
 func (s *Selection) finishBatch(inside, uncertain uint32) {
 	j := &s.jobs[s.job]
 	x, y := j.batchAt(s.point)
 	for inside &^= uncertain; uncertain != 0; uncertain &= uncertain - 1 {
 		if i := bits.TrailingZeros32(uncertain); j.clip.Contains(x[i], y[i]) {
 			inside |= 1 << i
+		}
+	}
+	if j.match.bend != nil {
+		attributes := j.attributesAt(s.point)
+		for left := inside; left != 0; left &= left - 1 {
+			if i := bits.TrailingZeros32(left); !j.match.counts(attributes[i], x[i], y[i], s.Box) {
+				inside &^= 1 << i
+			}
 		}
 	}
 	s.taken += bits.OnesCount32(inside)

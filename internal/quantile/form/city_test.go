@@ -47,7 +47,7 @@ func (t *town) add(q view.Query) {
 
 // needs reports whether a query needs some, and whether all, of the readings of some cells.
 func needs(q *pane.Query, cells []grid.Cell) (some, all bool) {
-	onlyPart := func(cell grid.Cell) bool { _, inner := q.Cover.InnerSpan(cell); return !inner }
+	onlyPart := func(cell grid.Cell) bool { return !q.Cover.Holds(cell) }
 	return slices.ContainsFunc(cells, q.Cover.Touches), q.Filter.KeepsAll() && !slices.ContainsFunc(cells, onlyPart)
 }
 

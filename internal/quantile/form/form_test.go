@@ -35,7 +35,7 @@ func (t *town) check(tb testing.TB, plain []byte, f *Frame) (unusable []uint64) 
 			unusable = append(unusable, q.Key)
 			continue
 		}
-		got, want := sketch.Merge(0, more, q.Pane(f.Shares)), q.Pane(frame.Reopen(plain).Shares)
+		got, want := sketch.Merge(0, more, q.Pane(nil, f.Shares)), q.Pane(nil, frame.Reopen(plain).Shares)
 		if got.Count() != want.Count() || !got.Within(bound) || distance(got, want) > got.Slack() || f.Parts[0].Kind != Sketched && got.Slack() > 0 {
 			tb.Fatalf("query %d has %d of %d readings, with ranks wrong by %d and slack %d", q.Key, got.Count(), want.Count(), distance(got, want), got.Slack())
 		}

@@ -101,13 +101,11 @@ func TestFiltersAndWeightsAreExactInEveryForm(t *testing.T) {
 	var checked [queries]*audit.Query
 	var rows [queries]*view.Query
 	var compiled [queries]*pane.Query
-	set := pane.NewSet(&c.Grid, 2)
 	for n := range queries {
 		var asked api.Query
 		asked, rows[n] = measuredQuery(t, m, n)
 		checked[n], _ = audit.NewQuery(asked, api.Registered{ID: fmt.Sprint(n)})
 		compiled[n] = pane.Compile(&c.Grid, rows[n], nil)
-		set.Add(compiled[n])
 	}
 	check := func(way string, panesOf func(n int) []sketch.Pane) {
 		var claims []audit.Claim
@@ -118,12 +116,9 @@ func TestFiltersAndWeightsAreExactInEveryForm(t *testing.T) {
 			t.Errorf("%s: %v", way, result.Err())
 		}
 	}
-	var together [queries]sketch.Pane
-	for _, r := range set.Panes(shares) {
-		together[r.Query.Key] = r.Pane
-	}
+	together := pane.NewBuilder(&c.Grid, 2).Panes(compiled[:], shares)
 	check("together", func(n int) []sketch.Pane { return together[n : n+1] })
-	check("alone", func(n int) []sketch.Pane { return []sketch.Pane{compiled[n].Pane(shares)} })
+	check("alone", func(n int) []sketch.Pane { return []sketch.Pane{compiled[n].Pane(nil, shares)} })
 
 	for kind, form := range map[Kind]view.Form{Compact: view.Compact, Sketched: view.Panes} {
 		var panes [queries][]sketch.Pane
@@ -144,7 +139,7 @@ func TestFiltersAndWeightsAreExactInEveryForm(t *testing.T) {
 			}
 			for n, q := range compiled {
 				sketched, ok := f.Parts[0].Use(q.Key, q.Epsilon, false)
-				if panes[n] = append(panes[n], sketched, q.Pane(f.Shares)); !ok {
+				if panes[n] = append(panes[n], sketched, q.Pane(nil, f.Shares)); !ok {
 					t.Fatalf("%v: query %d cannot use its part", form, n)
 				}
 			}

@@ -138,7 +138,7 @@ func (p *Packer) compile(o *Order) (*home, error) {
 	return h, nil
 }
 
-// ready reports whether the order can be followed for a second. It compiles the queries for which there is time.
+// ready reports whether a second's frame can be packed for the order's queries. It compiles the queries for which there is time.
 func (h *home) ready(s reading.Second, box *timebox.Box) bool {
 	// If the order lacks many queries, they would all have to fetch the frame again.
 	if s < h.restUntil || h.unknown > len(h.queries)/8 {
@@ -157,7 +157,7 @@ func (h *home) ready(s reading.Second, box *timebox.Box) bool {
 }
 
 // staleAfter is for how many seconds an order outlives its last use. Mergers update only the orders that are in use.
-// It outlasts a cut, after which frames without orders would fill a narrow link.
+// It outlasts a network partition, after which frames without orders would fill a narrow link.
 const staleAfter = 600
 
 func (p *Packer) forgetStale(s reading.Second) {

@@ -2,66 +2,81 @@ package pane
 
 import (
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 	"unsafe"
 
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/quantile/area"
+	"github.com/gridline/gridline/internal/quantile/parallel"
 	"github.com/gridline/gridline/internal/quantile/prefetch"
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
-// A call is what all queries share during one call of Panes.
+// A call is what all queries share during one call of Build.
 type call struct {
 	*pyramid
 	allowance
-	roots   []subtree
-	workers int
-	layer   *layer // that the tiles hold now
-	extent  tile   // around the shares
+	sectored *sectored
+	roots    []subtree
+	workers  int
+	extent   tile // around the shares
 }
 
-func (c *call) buildLayer(l *layer) {
-	c.layer = l
-	inParallel(c.workers, len(c.roots), 1, func(_ *worker, i int) { c.build(l, c.roots[i], 0, false) })
+// buildLayer fills the tiles that some subjects use with the readings that pass a filter on attributes, and returns the time that it took.
+func (c *call) buildLayer(subjects []subject, filter reading.Filter) time.Duration {
+	c.filter = filter
+	clear(c.uses)
+	for _, s := range subjects {
+		if t := s[0]; t.hasTiles && t.query.Filter.OfAttributes() == filter && t.query.extent.overlaps(c.extent) {
+			c.use(t.query)
+		}
+	}
+	var took atomic.Int64
+	parallel.For(c.workers, len(c.roots), func(i int) {
+		clock := c.Clocks.Stopwatch()
+		began := clock.Now()
+		c.build(c.roots[i], 0, false)
+		took.Add(int64(clock.Now() - began))
+	})
+	return time.Duration(took.Load())
 }
 
 // makeFiltered makes the panes of some subjects that have the same filter on attributes, from tiles of their own.
 // They share the time that those take.
-func (c *call) makeFiltered(subjects [][]*member) {
-	isNew := !slices.ContainsFunc(subjects, func(members []*member) bool { return !members[0].isNew() })
+func (c *call) makeFiltered(subjects []subject) {
+	isNew := !slices.ContainsFunc(subjects, func(s subject) bool { return !s[0].isNew() })
 	if isNew && c.slack.Load() < 0 {
-		for _, members := range subjects {
-			giveUp(members, 0)
+		for _, s := range subjects {
+			giveUp(s)
 		}
 		return
 	}
-	began := c.Clock.Now()
-	c.filtered.filter = subjects[0][0].Query.Filter.OfAttributes()
-	clear(c.filtered.users)
-	for _, members := range subjects {
-		for _, t := range members[0].Query.tiles {
-			c.filtered.users[t]++
-		}
-	}
-	c.buildLayer(&c.filtered)
-	took := (c.Clock.Now() - began) * time.Duration(min(c.workers, len(c.roots)))
-	for _, members := range subjects {
-		members[0].spent += took / time.Duration(len(subjects))
-	}
+	took := c.buildLayer(subjects, subjects[0][0].query.Filter.OfAttributes())
 	if isNew {
 		c.slack.Add(-int64(took))
 	}
 	c.makeAll(subjects)
+	for _, s := range subjects {
+		s[0].Took += took / time.Duration(len(subjects))
+	}
 }
 
-func (c *call) makeAll(subjects [][]*member) {
+func (c *call) makeAll(subjects []subject) {
 	const neighbours = 16
-	inParallel(c.workers, len(subjects), neighbours, func(w *worker, i int) {
-		if i%neighbours == 0 && len(subjects) > manySubjects {
-			prefetchQueries(subjects[i:min(i+neighbours, len(subjects))])
+	chunk := neighbours * (1 + len(subjects)/(10*manySubjects))
+	parallel.For(c.workers, (len(subjects)+chunk-1)/chunk, func(i int) {
+		w := &worker{Collector: GetCollector(), clock: c.Clocks.Stopwatch()}
+		defer w.Release()
+		w.Within(&w.box)
+		for some := range slices.Chunk(subjects[i*chunk:min((i+1)*chunk, len(subjects))], neighbours) {
+			if len(subjects) > manySubjects {
+				prefetchQueries(some)
+			}
+			for _, s := range some {
+				c.makePanes(w, s)
+			}
 		}
-		c.makePanes(w, subjects[i])
 	})
 }
 
@@ -69,71 +84,72 @@ func (c *call) makeAll(subjects [][]*member) {
 const manySubjects = 1000
 
 // prefetchQueries follows each step from a subject to its clips for all the subjects before the next step, so that their cache misses overlap.
-func prefetchQueries(subjects [][]*member) {
-	for _, members := range subjects {
-		prefetch.Line(members[0])
+func prefetchQueries(subjects []subject) {
+	for _, s := range subjects {
+		prefetch.Line(s[0])
 	}
-	for _, members := range subjects {
-		prefetch.At(members[0].Query)
+	for _, s := range subjects {
+		prefetch.At(s[0].query)
 	}
-	for _, members := range subjects {
-		q := members[0].Query
+	for _, s := range subjects {
+		q := s[0].query
 		prefetch.At(q.Cover)
 		prefetch.Line(q.course)
 		prefetch.Line(unsafe.SliceData(q.border))
 	}
-	for _, members := range subjects {
-		q := members[0].Query
+	for _, s := range subjects {
+		q := s[0].query
 		if q.Cover.Prefetch(); q.course != nil {
 			prefetch.Start(q.course.Bends())
 		}
 	}
 }
 
-// makePanes makes the panes of queries that have the same subject, and are in order of bound. Only the first reads
-// the readings. Each of the others gets the same pane, or that pane rounded further if its bound allows more.
-func (c *call) makePanes(w *worker, members []*member) {
-	first := members[0]
-	q := first.Query
+// makePanes makes the panes of one subject. Only its first task reads the readings.
+// Each of the others gets the same pane, or that pane rounded further if its bound allows more.
+func (c *call) makePanes(w *worker, s subject) {
+	first := s[0]
+	q := first.query
 	if !q.extent.overlaps(c.extent) {
 		return
 	}
 	if !c.begin(w, first) {
-		giveUp(members, 0)
+		giveUp(s)
 		return
 	}
 	c.collectInner(w.Collector, q)
 	c.collectBorder(w.Collector, q)
-	first.Pane = w.Pane(q.Epsilon, q.Filter.Weight)
-	if took, ok := c.end(w, &first.Meter, first.Pane); !ok {
-		giveUp(members, took)
+	if first.Pane = w.Pane(q.Epsilon, q.Filter.Weight); !c.end(w, first) {
+		giveUp(s)
+		for _, t := range s[1:] {
+			t.Took = first.Took // since any of them would have taken as long
+		}
 		return
 	}
-	for i, m := range members[1:] {
-		switch before := members[i]; {
-		case m.Query.Epsilon == before.Query.Epsilon:
-			m.Pane = before.Pane
-		case c.begin(w, m):
-			m.Pane = sketch.Merge(m.Query.Epsilon, first.Pane)
-			if _, ok := c.end(w, &m.Meter, m.Pane); ok {
+	for i, t := range s[1:] {
+		switch before := s[i]; {
+		case t.query.Epsilon == before.query.Epsilon:
+			t.Pane = before.Pane
+		case c.begin(w, t):
+			if t.Pane = sketch.Merge(t.query.Epsilon, first.Pane); c.end(w, t) {
 				continue
 			}
 			fallthrough
 		default:
-			giveUp(members[i+1:], 0)
+			giveUp(s[i+1:])
 			return
 		}
 	}
 }
 
-func giveUp(members []*member, after time.Duration) {
-	for _, m := range members {
-		m.Result = Result{Query: m.Query, GivenUp: max(after, 1)}
+func giveUp(tasks []*Task) {
+	for _, t := range tasks {
+		t.Pane, t.GivenUp = sketch.Pane{}, true
 	}
 }
 
 func (c *call) collectInner(g *Collector, q *Query) {
-	shared, histograms := q.Filter.OfAttributes() == c.layer.filter, q.usesHistograms()
+	shared, histograms := q.Filter.OfAttributes() == c.filter, q.usesHistograms()
 	for _, number := range q.tiles {
 		switch t := &c.tiles[number]; {
 		case !shared:
@@ -152,42 +168,32 @@ func (c *call) collectInner(g *Collector, q *Query) {
 }
 
 func (c *call) collectBorder(g *Collector, q *Query) {
+	bySector := len(c.sectored.shares) > 0 && q.readsSectors()
 	for _, b := range q.border {
 		shares := c.tileShares[b.tile]
+		if shares.first == shares.last {
+			continue
+		}
+		var clip area.Clip
+		var bend *area.Bend
+		headings := q.Filter.Headings
+		if q.course == nil {
+			clip = q.Cover.Clip(int(b.clip))
+		} else {
+			bend = &q.course.Bends()[b.clip]
+			clip, headings = q.course.Clip(bend), bend.Maybe
+		}
 		for i := shares.first; i < shares.last; i++ {
-			if s := &c.shares[i]; q.course == nil {
-				g.AddClipped(s, q.Cover.Clip(int(b.clip)), q.Filter)
-			} else {
-				g.addOnCourse(s, q.course, &q.course.Bends()[b.clip], q.Filter)
+			if !bySector {
+				g.addMatching(&c.shares[i], clip, &q.Filter, q.course, bend)
+				continue
+			}
+			s := &c.sectored.shares[i]
+			one, other := s.within(headings)
+			g.unsorted.AddMatching(clip, &s.Share, int(one.first), int(one.last), &q.Filter, q.course, bend)
+			if other.first < other.last {
+				g.unsorted.AddMatching(clip, &s.Share, int(other.first), int(other.last), &q.Filter, q.course, bend)
 			}
 		}
 	}
-}
-
-// inParallel calls do for each number below n. A worker takes a chunk of numbers at a time, and has its own collector.
-func inParallel(workers, n, chunk int, do func(*worker, int)) {
-	chunks := (n + chunk - 1) / chunk
-	var taken atomic.Int64
-	var left sync.WaitGroup // chunks and not goroutines, of which a busy machine may start some only after all is done
-	left.Add(chunks)
-	work := func() {
-		w := &worker{Collector: GetCollector()}
-		defer w.Release()
-		w.Within(&w.box)
-		done := 0
-		for c := int(taken.Add(1)) - 1; c < chunks; c = int(taken.Add(1)) - 1 {
-			for i := c * chunk; i < min((c+1)*chunk, n); i++ {
-				do(w, i)
-			}
-			done++
-		}
-		if done > 0 {
-			left.Add(-done)
-		}
-	}
-	for range min(workers, chunks) - 1 {
-		go work()
-	}
-	work()
-	left.Wait()
 }

@@ -67,12 +67,8 @@ func newLoad(b *testing.B) *load {
 	return l
 }
 
-func (l *load) set() *Set {
-	set := NewSet(l.grid, runtime.GOMAXPROCS(0))
-	for _, q := range l.compiled {
-		set.Add(q)
-	}
-	return set
+func (l *load) builder() *Builder {
+	return NewBuilder(l.grid, runtime.GOMAXPROCS(0))
 }
 
 // loop runs a benchmark, and reports its CPU time: wall time says little on a busy machine or many cores.
@@ -104,8 +100,8 @@ func BenchmarkCity(b *testing.B) {
 		})
 	})
 	b.Run("fifty-late-cells", func(b *testing.B) {
-		set := l.set()
-		loop(b, func(i int) { set.Panes(l.seconds[0][i*977%(l.grid.Cells()-50):][:50]) })
+		builder := l.builder()
+		loop(b, func(i int) { builder.Panes(l.compiled, l.seconds[0][i*977%(l.grid.Cells()-50):][:50]) })
 	})
 	b.Run("one-past-second-of-one-query", func(b *testing.B) {
 		loop(b, func(i int) {
@@ -114,26 +110,29 @@ func BenchmarkCity(b *testing.B) {
 			for _, span := range q.Cover.Spans() {
 				touched = append(touched, shares[span.First:span.Last+1])
 			}
-			q.Pane(touched...)
+			q.Pane(nil, touched...)
 		})
 	})
 }
 
 func (l *load) benchmarkPanes(b *testing.B) {
-	set, size := l.set(), 0
-	for _, r := range set.Panes(l.seconds[0]) {
-		size += r.Pane.Size()
+	builder, size := l.builder(), 0
+	for _, p := range builder.Panes(l.compiled, l.seconds[0]) {
+		size += p.Size()
 	}
-	loop(b, func(i int) { set.Panes(l.seconds[i%len(l.seconds)]) })
+	loop(b, func(i int) { builder.Panes(l.compiled, l.seconds[i%len(l.seconds)]) })
 	b.ReportMetric(float64(size)/float64(len(l.queries)), "B/pane")
 }
 
 func (l *load) benchmarkPyramid(b *testing.B) {
-	p := l.set().pyramid
+	p := l.builder().pyramid
+	for _, q := range l.compiled {
+		p.use(q)
+	}
 	loop(b, func(i int) {
 		roots := p.load(l.seconds[i%len(l.seconds)])
 		for _, root := range roots {
-			p.build(&p.unfiltered, root, 0, false)
+			p.build(root, 0, false)
 		}
 		p.unload(roots)
 	})
@@ -142,14 +141,13 @@ func (l *load) benchmarkPyramid(b *testing.B) {
 // benchmarkWindows slides every window by a second, and finds its quantiles.
 func (l *load) benchmarkWindows(b *testing.B) {
 	const kept = 32 // seconds, so that old panes are not in the cache
-	set := l.set()
+	builder := l.builder()
 	var panes [kept][]sketch.Pane
 	windows := make([]sketch.Window, len(l.queries))
 	for second := range panes {
-		panes[second] = make([]sketch.Pane, len(l.queries))
-		for _, r := range set.Panes(l.seconds[second%len(l.seconds)]) {
-			panes[second][r.Query.Key] = r.Pane
-			windows[r.Query.Key].Add(r.Pane)
+		panes[second] = builder.Panes(l.compiled, l.seconds[second%len(l.seconds)])
+		for n, p := range panes[second] {
+			windows[n].Add(p)
 		}
 	}
 	loop(b, func(i int) {
@@ -158,7 +156,7 @@ func (l *load) benchmarkWindows(b *testing.B) {
 			w.Add(panes[(i+1)%kept][n])
 			w.Subtract(panes[(i+1+kept/2+1)%kept][n])
 			for _, quantile := range q.Quantiles {
-				if w.Count() > 0 {
+				if w.Totals().Count > 0 {
 					w.Quantile(quantile)
 				}
 			}

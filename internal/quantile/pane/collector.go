@@ -17,7 +17,7 @@ type Collector struct {
 	builder   *sketch.Builder
 	unclipped []unclipped
 	clipped   area.Selection
-	picker    picker // for the readings whose attributes matter
+	unsorted  area.Selection // from sectored shares
 }
 
 // unclipped is a list of speeds from cells that are wholly in the area.
@@ -38,12 +38,12 @@ func (c *Collector) Release() {
 }
 
 // Within limits the collector's time. A pane that it makes after the box has expired lacks readings.
-func (c *Collector) Within(box *timebox.Box) { c.clipped.Box, c.picker.selection.Box = box, box }
+func (c *Collector) Within(box *timebox.Box) { c.clipped.Box, c.unsorted.Box = box, box }
 
 // Add adds the readings of a share that pass a filter.
 func (c *Collector) Add(s *frame.Share, f reading.Filter) {
 	if f.ReadsAttributes() {
-		c.picker.add(pick{share: s, filter: f})
+		c.AddClipped(s, area.Everywhere, f)
 	} else {
 		c.unclipped = append(c.unclipped, unclipped{s.Speeds, f.MinSpeed})
 	}
@@ -51,15 +51,15 @@ func (c *Collector) Add(s *frame.Share, f reading.Filter) {
 
 // AddClipped adds the readings of a share that are within a clip and pass a filter.
 func (c *Collector) AddClipped(s *frame.Share, clip area.Clip, f reading.Filter) {
-	if f.ReadsAttributes() {
-		c.picker.addClipped(pick{share: s, filter: f}, clip)
-		return
-	}
+	c.addMatching(s, clip, &f, nil, nil)
+}
+
+func (c *Collector) addMatching(s *frame.Share, clip area.Clip, f *reading.Filter, course *area.Course, bend *area.Bend) {
 	slow := 0
 	if f.MinSpeed > 0 {
 		slow = below(s.Speeds, f.MinSpeed)
 	}
-	c.clipped.Add(clip, s.Speeds[slow:], s.X[slow:], s.Y[slow:])
+	c.clipped.AddMatching(clip, s, slow, len(s.Speeds), f, course, bend)
 }
 
 // AddCovered adds the readings of a share that are in a cover, pass a filter and, unless the course is nil, follow it.
@@ -67,21 +67,12 @@ func (c *Collector) AddClipped(s *frame.Share, clip area.Clip, f reading.Filter)
 func (c *Collector) AddCovered(s *frame.Share, cell grid.Cell, cover *area.Cover, course *area.Course, f reading.Filter) {
 	if course != nil {
 		if bend := course.In(cell); bend != nil {
-			c.addOnCourse(s, course, bend, f)
+			c.addMatching(s, course.Clip(bend), &f, course, bend)
 		}
+	} else if cover.Holds(cell) {
+		c.Add(s, f)
 	} else if clip, clipped := cover.ClipOf(cell); clipped {
 		c.AddClipped(s, clip, f)
-	} else if cover.Touches(cell) {
-		c.Add(s, f)
-	}
-}
-
-func (c *Collector) addOnCourse(s *frame.Share, course *area.Course, bend *area.Bend, f reading.Filter) {
-	f.Headings = bend.Maybe
-	if clip, clipped := course.Clip(bend); clipped {
-		c.picker.addClipped(pick{share: s, filter: f, course: course, bend: bend}, clip)
-	} else {
-		c.picker.add(pick{share: s, filter: f, course: course, bend: bend})
 	}
 }
 
@@ -98,7 +89,9 @@ func (c *Collector) Pane(epsilon float64, weight reading.Weight) sketch.Pane {
 	}
 	c.unclipped = c.unclipped[:0]
 	c.builder.AddStopped(c.clipped.Select(c.builder.AddSpeeds))
-	c.picker.moveTo(c.builder)
+	moving, stopped := c.unsorted.SelectAll()
+	c.builder.AddUnsorted(moving)
+	c.builder.AddStopped(stopped)
 	if weight == reading.ByDistance {
 		return c.builder.PaneByDistance(epsilon)
 	}

@@ -4,22 +4,23 @@ import (
 	"math/bits"
 	"slices"
 	"sort"
+	"sync"
 
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/quantile/area"
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
-// A pyramid holds the readings of every tile for one call of Panes: first all of them, and then those of each shared filter in turn.
+// A pyramid holds the readings of every tile for one call of Build: first all of them, and then those of each shared filter in turn.
 type pyramid struct {
 	grid       *grid.Grid
-	leaves     []uint32 // by cell: the number of its tile
-	unfiltered layer
-	filtered   layer
-	tiles      []sketch.Run        // by tile; set only for those that have users
-	exactUsers []int32             // by tile: how many of its users read histograms
-	histograms []*sketch.Histogram // by tile; set only for those that have such users, and are worth counting
+	leaves     []uint32            // by cell: the number of its tile
+	filter     reading.Filter      // on attributes, which the readings in the tiles pass
+	uses       []use               // by tile
+	tiles      []sketch.Run        // by tile; set only for those that are used
+	histograms []*sketch.Histogram // by tile; set only for those whose histogram is used, and worth counting
 	tileShares []interval          // by tile: its shares
 
 	// The shares that have readings, in order of tile. Those of any tile are then consecutive.
@@ -32,11 +33,16 @@ type pyramid struct {
 	subsamples []reading.Speed // the same for the tiles' subsamples
 }
 
-// A layer is the tiles of the readings that pass one filter on attributes.
-type layer struct {
-	filter reading.Filter
-	users  []int32 // by tile: how many queries use it
-}
+// A use is how much of a tile the queries read.
+type use uint8
+
+const (
+	unused use = iota
+	asRun
+	asHistogram // and as a run
+)
+
+var histograms = sync.Pool{New: func() any { return new(sketch.Histogram) }}
 
 // contents are a tile's readings.
 type contents struct {
@@ -51,8 +57,7 @@ type interval struct{ first, last int32 }
 func newPyramid(g *grid.Grid) *pyramid {
 	tiles := 2*g.Cells() - 1
 	p := &pyramid{grid: g, leaves: make([]uint32, g.Cells()), tiles: make([]sketch.Run, tiles), tileShares: make([]interval, tiles)}
-	p.unfiltered.users, p.filtered.users = make([]int32, tiles), make([]int32, tiles)
-	p.exactUsers = make([]int32, tiles)
+	p.uses = make([]use, tiles)
 	p.histograms = make([]*sketch.Histogram, tiles)
 	p.numberLeaves(wholeGrid(g))
 	return p
@@ -63,16 +68,14 @@ func (q *Query) usesHistograms() bool {
 	return q.Epsilon < 0.0005 && q.Filter.KeepsAll() || q.Filter == reading.Filter{Weight: reading.ByDistance}
 }
 
-// addUser counts a query among the users of its tiles, or with a change of -1 no longer.
-func (p *pyramid) addUser(q *Query, change int32) {
+// use notes that a query reads its tiles.
+func (p *pyramid) use(q *Query) {
+	how := asRun
+	if q.usesHistograms() {
+		how = asHistogram
+	}
 	for _, t := range q.tiles {
-		p.unfiltered.users[t] += change
-		if !q.usesHistograms() {
-			continue
-		}
-		if p.exactUsers[t] += change; p.exactUsers[t] == 0 {
-			p.histograms[t] = nil
-		}
+		p.uses[t] = max(p.uses[t], how)
 	}
 }
 
@@ -151,45 +154,45 @@ func (p *pyramid) split(b subtree) (subtree, subtree) {
 }
 
 // build fills in the tiles of a subtree. It merges speeds only where a query uses the tile, or one that contains it.
-func (p *pyramid) build(l *layer, b subtree, depth int, used bool) contents {
+func (p *pyramid) build(b subtree, depth int, used bool) contents {
 	if b.first == b.last {
 		return contents{}
 	}
 	p.tileShares[b.number] = interval{int32(b.first), int32(b.last)}
-	used = used || l.users[b.number] > 0
+	used = used || p.uses[b.number] != unused
 	var c contents
 	if b.cells() > 1 {
 		first, second := p.split(b)
-		one, other := p.build(l, first, depth+1, used), p.build(l, second, depth+1, used)
+		one, other := p.build(first, depth+1, used), p.build(second, depth+1, used)
 		if used {
 			c = p.join(one, other, depth, b.first)
 		}
 	} else if used {
-		c = p.joinShares(l, b.first, b.last, depth)
+		c = p.joinShares(b.first, b.last, depth)
 	}
-	if l.users[b.number] > 0 {
+	if p.uses[b.number] != unused {
 		p.tiles[b.number] = sketch.NewRun(c.stopped, c.moving, c.sum, p.subsamples[p.offsetOf(depth, b.first)/sketch.SubsampleStep:])
 	}
-	if run := &p.tiles[b.number]; l == &p.unfiltered && p.exactUsers[b.number] > 0 && run.WorthCounting() {
-		if p.histograms[b.number] == nil {
-			p.histograms[b.number] = new(sketch.Histogram)
-		}
+	if run := &p.tiles[b.number]; p.uses[b.number] == asHistogram && run.WorthCounting() {
+		p.histograms[b.number] = histograms.Get().(*sketch.Histogram)
 		p.histograms[b.number].Set(run)
 	}
 	return c
 }
 
-func (p *pyramid) joinShares(l *layer, first, last, depth int) contents {
+func (p *pyramid) joinShares(first, last, depth int) contents {
 	if last-first == 1 {
 		speeds := p.shares[first].Speeds
-		if l.filter.ReadsAttributes() {
-			speeds = appendMatches(p.buffer[p.offsetOf(depth, first):][:0], &p.shares[first], l.filter)
+		if p.filter.ReadsAttributes() {
+			var m area.Match
+			m.Set(&p.filter, nil, nil)
+			speeds = m.Append(p.buffer[p.offsetOf(depth, first):][:0], speeds, p.shares[first].Attributes)
 		}
 		stopped := below(speeds, 1)
 		return contents{moving: speeds[stopped:], stopped: stopped, sum: sketch.SumOf(speeds[stopped:])}
 	}
 	middle := (first + last) / 2
-	return p.join(p.joinShares(l, first, middle, depth+1), p.joinShares(l, middle, last, depth+1), depth, first)
+	return p.join(p.joinShares(first, middle, depth+1), p.joinShares(middle, last, depth+1), depth, first)
 }
 
 func (p *pyramid) join(a, b contents, depth, firstShare int) contents {
@@ -213,6 +216,12 @@ func (p *pyramid) offsetOf(depth, firstShare int) int {
 // unload empties the tiles of the subtrees, and drops its references to the shares.
 func (p *pyramid) unload(roots []subtree) {
 	for _, b := range roots {
+		for i, h := range p.histograms[b.number:][:2*b.cells()-1] {
+			if h != nil {
+				histograms.Put(h)
+				p.histograms[int(b.number)+i] = nil
+			}
+		}
 		clear(p.tiles[b.number:][:2*b.cells()-1])
 		clear(p.tileShares[b.number:][:2*b.cells()-1])
 	}

@@ -26,6 +26,7 @@ type Query struct {
 	course *area.Course // nil unless the direction follows a line that bends
 
 	areaSum [sha256.Size]byte // of the area and the course
+	place   uint64
 
 	extent    tile         // the cells of the area's bounding box, with the tile number of its middle cell
 	tiles     []uint32     // that are wholly in the area
@@ -60,9 +61,15 @@ func Compile(g *grid.Grid, q *view.Query, t *Territory) *Query {
 			c.border = append(c.border, borderCell{root.leaf(col, row), int32(i)})
 		}
 	}
+	c.place = placeOf(c)
 	c.tiles = slices.Clone(c.tiles)
 	c.border = slices.Clone(c.border)
 	return c
+}
+
+// readsSectors reports whether the query asks for a direction, and has no use for the order of a share's speeds.
+func (q *Query) readsSectors() bool {
+	return (q.course != nil || q.Filter.Headings.First != reading.NoHeading) && q.Filter.MinSpeed == 0
 }
 
 // A Subject is an area and a filter. Queries with the same subject count the same readings each second.
@@ -114,28 +121,14 @@ func innerCells(g *grid.Grid, spans []grid.Span, t tile) (some, all bool) {
 
 // Pane returns this query's pane of some lists of shares, such as those of several frames, in any order.
 // Its cost grows with the shares given, so leave out frames that the query does not touch.
-func (q *Query) Pane(shares ...[]frame.Share) sketch.Pane { return q.PaneWithin(nil, shares...) }
-
-// PaneWithin is Pane with a limit on its time. The pane is useless if the box has expired.
-func (q *Query) PaneWithin(box *timebox.Box, shares ...[]frame.Share) sketch.Pane {
+// The box, which may be nil, limits its time. The pane is useless if the box has expired.
+func (q *Query) Pane(box *timebox.Box, shares ...[]frame.Share) sketch.Pane {
 	g := GetCollector()
 	defer g.Release()
 	g.Within(box)
-	var (
-		inner   grid.Span // of the last share: the next is usually in it too
-		isInner bool
-	)
 	for _, list := range shares {
 		for i := range list {
-			share := &list[i]
-			if !isInner || share.Cell < inner.First || share.Cell > inner.Last {
-				inner, isInner = q.Cover.InnerSpan(share.Cell)
-			}
-			if isInner && q.course == nil {
-				g.Add(share, q.Filter)
-			} else {
-				g.AddCovered(share, share.Cell, q.Cover, q.course, q.Filter)
-			}
+			g.AddCovered(&list[i], list[i].Cell, q.Cover, q.course, q.Filter)
 		}
 	}
 	return g.Pane(q.Epsilon, q.Filter.Weight)

@@ -1,93 +1,99 @@
 package pane
 
 import (
-	"bytes"
 	"cmp"
+	"encoding/binary"
 	"slices"
 
-	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// subjects is the results of a Set's queries, in one list for each Subject. A list is in order of bound, and then of key.
+// A subject is the tasks whose queries have the same Subject, in order of bound.
+type subject []*Task
+
+// A query's place is, from the highest bit down, the tile of its middle cell, a hash of its Subject, and room for an index.
+// In order of place, neighbours are together, so that one finds in the CPU cache what the one before it read.
+const hashBits, indexBits = 18, 24
+
+func placeOf(q *Query) uint64 {
+	f := q.Filter
+	filter := uint64(f.MinSpeed)<<48 | uint64(f.Headings.First)<<32 | uint64(f.Headings.Last)<<16 | uint64(f.Classes)<<8 | uint64(f.Weight)
+	hash := (binary.LittleEndian.Uint64(q.areaSum[:]) ^ filter) * 0x9e3779b97f4a7c15 >> (64 - hashBits)
+	return (uint64(q.extent.number)<<hashBits | hash) << indexBits
+}
+
+// subjects groups tasks by Subject. Its fields are only buffers.
 type subjects struct {
-	byTile [][][]*member // by the tile of their middle cell, and then in order of area
-
-	// All the lists of byTile, as byLayer returns them. The map is nil after a change.
-	rest     [][]*member
-	byFilter [][][]*member
+	places []uint64
+	sorted []*Task
+	list   []subject
 }
 
-func newSubjects(g *grid.Grid) subjects { return subjects{byTile: make([][][]*member, 2*g.Cells()-1)} }
-
-// find returns the lists of a query's tile, and the position among them of its subject's, or where that belongs.
-func (s *subjects) find(q *Query) (lists *[][]*member, i int, found bool) {
-	lists = &s.byTile[q.extent.number]
-	i, _ = slices.BinarySearchFunc(*lists, q, func(list []*member, q *Query) int { return bytes.Compare(list[0].Query.areaSum[:], q.areaSum[:]) })
-	for ; i < len(*lists) && (*lists)[i][0].Query.areaSum == q.areaSum; i++ {
-		if (*lists)[i][0].Query.Subject() == q.Subject() {
-			return lists, i, true
+// of returns the subjects of some tasks, in order of place.
+func (s *subjects) of(tasks []*Task) []subject {
+	for i, t := range tasks {
+		s.places = append(s.places, t.place|uint64(i))
+	}
+	slices.Sort(s.places)
+	for _, place := range s.places {
+		s.sorted = append(s.sorted, tasks[place%(1<<indexBits)])
+	}
+	for first, end := 0, 1; first < len(tasks); first, end = end, end+1 {
+		for end < len(tasks) && s.places[end]>>indexBits == s.places[first]>>indexBits {
+			end++
 		}
+		s.add(s.sorted[first:end])
 	}
-	return lists, i, false
+	return s.list
 }
 
-func compareBound(a, b *member) int {
-	return cmp.Or(cmp.Compare(a.Query.Epsilon, b.Query.Epsilon), cmp.Compare(a.Query.Key, b.Query.Key))
-}
-
-func (s *subjects) add(r *member) {
-	s.byFilter = nil
-	lists, i, found := s.find(r.Query)
-	if !found {
-		*lists = slices.Insert(*lists, i, []*member{r})
-		return
+// add adds tasks that have the same place. They are of one subject, unless two hashes collide.
+func (s *subjects) add(tasks []*Task) {
+	slices.SortStableFunc(tasks, func(a, b *Task) int { return cmp.Compare(a.query.Epsilon, b.query.Epsilon) })
+	for len(tasks) > 0 {
+		n := 1
+		for n < len(tasks) && tasks[n].query.Subject() == tasks[0].query.Subject() {
+			n++
+		}
+		s.list, tasks = append(s.list, tasks[:n]), tasks[n:]
 	}
-	at, _ := slices.BinarySearchFunc((*lists)[i], r, compareBound)
-	(*lists)[i] = slices.Insert((*lists)[i], at, r)
 }
 
-func (s *subjects) remove(r *member) {
-	s.byFilter = nil
-	lists, i, _ := s.find(r.Query)
-	if len((*lists)[i]) == 1 {
-		*lists = slices.Delete(*lists, i, i+1)
-		return
-	}
-	at, _ := slices.BinarySearchFunc((*lists)[i], r, compareBound)
-	(*lists)[i] = slices.Delete((*lists)[i], at, at+1)
+func (s *subjects) release() {
+	clear(s.sorted)
+	s.places, s.sorted, s.list = s.places[:0], s.sorted[:0], s.list[:0]
 }
 
-// byLayer returns the lists of each filter on attributes that gets tiles of its own, and the rest. Neighbours are together,
-// so that one finds in the CPU cache what the one before it read.
+var noFilter reading.Filter
+
+// byLayer returns the subjects of each filter on attributes that gets tiles of its own, and the rest.
 //
 // A filter gets tiles when those of its subjects add up to half the grid. With fewer it is quicker to read their cells.
-func (s *subjects) byLayer() (rest [][]*member, byFilter [][][]*member) {
-	if s.byFilter != nil {
-		return s.rest, s.byFilter
-	}
-	all := slices.Concat(s.byTile...)
+func byLayer(all []subject, gridCells int) (rest []subject, byFilter [][]subject) {
 	cells := map[reading.Filter]int{}
-	for _, list := range all {
-		if q := list[0].Query; q.tileCells > 0 && q.Filter.ReadsAttributes() {
-			cells[q.Filter.OfAttributes()] += q.tileCells
+	for _, s := range all {
+		if t := s[0]; t.hasTiles && t.query.Filter.ReadsAttributes() {
+			cells[t.query.Filter.OfAttributes()] += t.query.tileCells
 		}
 	}
-	s.byFilter = [][][]*member{}
+	if len(cells) == 0 {
+		return all, nil
+	}
 	layers := map[reading.Filter]int{}
-	gridCells := (len(s.byTile) + 1) / 2
-	s.rest = slices.DeleteFunc(all, func(list []*member) bool {
-		q := list[0].Query
-		f := q.Filter.OfAttributes()
-		shared := q.tileCells > 0 && 2*cells[f] >= gridCells
-		if shared {
-			if _, known := layers[f]; !known {
-				layers[f] = len(s.byFilter)
-				s.byFilter = append(s.byFilter, nil)
-			}
-			s.byFilter[layers[f]] = append(s.byFilter[layers[f]], list)
+	rest = slices.DeleteFunc(all, func(s subject) bool {
+		if !s[0].hasTiles {
+			return false
 		}
-		return shared
+		f := s[0].query.Filter.OfAttributes()
+		if 2*cells[f] < gridCells {
+			return false
+		}
+		if _, known := layers[f]; !known {
+			layers[f] = len(byFilter)
+			byFilter = append(byFilter, nil)
+		}
+		byFilter[layers[f]] = append(byFilter[layers[f]], s)
+		return true
 	})
-	return s.rest, s.byFilter
+	return rest, byFilter
 }

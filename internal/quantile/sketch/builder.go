@@ -18,7 +18,7 @@ type Builder struct {
 	strides  []stride
 }
 
-// samplingShare is the part of the error budget that is spent on skipping readings, which
+// samplingShare is the part of the allowed rank error that is spent on skipping readings, which
 // saves time. What is left is spent on rounding the sum, which saves memory.
 const samplingShare = 0.5
 
@@ -41,6 +41,18 @@ func (b *Builder) AddSpeeds(ascending []reading.Speed) {
 	} else {
 		b.speedSum += SumOf(b.unsummed)
 		b.unsummed = ascending
+	}
+}
+
+// AddUnsorted counts speeds that are in any order. None of them can be skipped.
+func (b *Builder) AddUnsorted(list []reading.Speed) {
+	least, greatest := reading.MaxSpeed, reading.Speed(0)
+	for _, speed := range list {
+		b.counts[speed%speeds]++
+		least, greatest = min(least, speed), max(greatest, speed)
+	}
+	if n := uint64(len(list)); n > 0 {
+		b.sum.include(summary{Totals: Totals{Count: n, Weight: n, Sum: SumOf(list)}, least: uint64(least), greatest: uint64(greatest)})
 	}
 }
 
@@ -75,7 +87,7 @@ func (b *Builder) Pane(epsilon float64) Pane {
 
 // PaneByDistance is Pane with each reading weighing its speed. No pane may have been added.
 //
-// A bound on ranks by count says nothing of ranks by weight, so it skips no reading, and spends its budget on rounding.
+// A bound on ranks by count says nothing of ranks by weight, so it skips no reading, and spends all of the allowed error on rounding.
 func (b *Builder) PaneByDistance(epsilon float64) Pane {
 	if b.count(0); b.sum.Count == 0 {
 		return Pane{}
@@ -98,7 +110,7 @@ func (b *Builder) PaneByDistance(epsilon float64) Pane {
 	return m.pane(epsilon)
 }
 
-// count moves the readings that were added into counts and sum. It skips as many as its share of the budget allows.
+// count moves the readings that were added into counts and sum. It skips as many as samplingShare allows.
 func (b *Builder) count(epsilon float64) {
 	sum := &b.sum
 	sum.include(stoppedSummary(b.stopped))

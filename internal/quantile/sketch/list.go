@@ -12,7 +12,7 @@ type list []reading.Speed
 // maxList is the most weight that a window keeps in a list. Adding to a longer one would take longer than adding to a table.
 const maxList = 256
 
-// listOf appends to an empty buffer the list of some contents.
+// listOf appends to an empty buffer the list of a decoded pane, whichever of its three encodings holds each speed (see contents).
 func listOf(c *contents, buffer list) list {
 	repeat := func(speed uint, weight uint64) {
 		for range weight {

@@ -73,8 +73,8 @@ func drawPane(t *rapid.T, epsilon float64) (Pane, []reading.Speed) {
 func checkWindow(t rapid.TB, w *Window, truth []reading.Speed, epsilon float64) {
 	slices.Sort(truth)
 	n := len(truth)
-	if w.Count() != uint64(n) || w.Error() > epsilon {
-		t.Fatalf("count %d of %d, error %v of at most %v", w.Count(), n, w.Error(), epsilon)
+	if w.Totals().Count != uint64(n) || w.Error() > epsilon {
+		t.Fatalf("count %d of %d, error %v of at most %v", w.Totals().Count, n, w.Error(), epsilon)
 	}
 	if n == 0 {
 		return
@@ -234,8 +234,8 @@ func TestAWindowCountsBeyond32Bits(t *testing.T) {
 	w.Add(stopped)
 	w.Add(Merge(0, stopped, stopped))
 	w.Add(fast)
-	if w.Count() != 9<<30+1 || w.Quantile(0.999).High != 0 || w.Quantile(1).Speed != 9000 {
-		t.Fatalf("count %d, p99.9 %+v, greatest %+v", w.Count(), w.Quantile(0.999), w.Quantile(1))
+	if w.Totals().Count != 9<<30+1 || w.Quantile(0.999).High != 0 || w.Quantile(1).Speed != 9000 {
+		t.Fatalf("count %d, p99.9 %+v, greatest %+v", w.Totals().Count, w.Quantile(0.999), w.Quantile(1))
 	}
 	for range 3 {
 		w.Subtract(stopped)

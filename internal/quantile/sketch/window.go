@@ -12,7 +12,8 @@ import (
 
 // A Window is a sum of panes. The zero Window is empty. It is not safe for concurrent use.
 //
-// It takes the smallest form that its weight has needed so far: a sorted list of speeds, and then a table whose weights
+// Its weight is the number of its readings, or the sum of their speeds if they are weighted by distance.
+// It uses the smallest representation that its weight has needed so far: a sorted list of speeds, and then a table whose weights
 // have 16, 32 or 64 bits. Only one of these is in use.
 type Window struct {
 	totals Totals
@@ -59,11 +60,16 @@ func (w *Window) Subtract(p Pane) {
 // Reset empties the window.
 func (w *Window) Reset() { *w = Window{} }
 
+// Clear empties the window, but keeps its representation and its memory.
+func (w *Window) Clear() {
+	clear(w.small)
+	clear(w.medium)
+	clear(w.large)
+	w.totals, w.slack, w.list = Totals{}, 0, w.list[:0]
+}
+
 // Size is about the memory that the window takes.
 func (w *Window) Size() int { return 2*cap(w.list) + 2*cap(w.small) + 4*cap(w.medium) + 8*cap(w.large) }
-
-// Count is the exact number of readings.
-func (w *Window) Count() uint64 { return w.totals.Count }
 
 // Totals returns the window's exact sums.
 func (w *Window) Totals() Totals { return w.totals }
@@ -87,7 +93,7 @@ func (w *Window) Answer(q *view.Query, a *answer.Answer) {
 	}
 }
 
-// Error is the rank error proved for every quantile. It is at most any epsilon that all the panes are within.
+// Error is the rank error proved for every quantile. If no pane's rank error is above some epsilon, then neither is this.
 func (w *Window) Error() float64 {
 	if w.slack == 0 {
 		return 0
@@ -95,17 +101,14 @@ func (w *Window) Error() float64 {
 	return float64(w.slack)/float64(w.totals.Weight) + margin/4
 }
 
-// A Value is a percentile, with a band that holds the exact one.
-type Value = answer.Value
-
 // Quantile answers for q from 0 to 1. The window must have some weight.
-func (w *Window) Quantile(q float64) Value {
+func (w *Window) Quantile(q float64) answer.Value {
 	rank, lowest, highest := nearestRank(q, w.totals.Weight)
 	v := w.at(rank)
 	if highest == 1 || lowest == w.totals.Weight || w.slack == 0 && lowest == highest {
-		return Value{Speed: v, Low: v, High: v}
+		return answer.Value{Speed: v, Low: v, High: v}
 	}
-	return Value{Speed: v, Low: w.at(lowest - min(w.slack, lowest-1)), High: w.at(min(highest+w.slack, w.totals.Weight))}
+	return answer.Value{Speed: v, Low: w.at(lowest - min(w.slack, lowest-1)), High: w.at(min(highest+w.slack, w.totals.Weight))}
 }
 
 // nearestRank returns the least rank r for which r/n, in floating point, is at least q. That is
@@ -177,7 +180,7 @@ func (w *Window) Growth(p Pane) int {
 	return max(0, bytesPerSpeed*int(c.greatest)-w.Size())
 }
 
-// widen changes to a form that can hold so much weight.
+// widen changes to a representation that can hold so much weight.
 func (w *Window) widen(weight uint64) {
 	if w.small == nil && w.medium == nil && w.large == nil && weight > maxList {
 		w.small = w.list.table()

@@ -17,6 +17,35 @@ func (c Clock) Now() time.Duration {
 	return c()
 }
 
+// Clocks are the time that passes, and the CPU time of the calling thread.
+type Clocks struct{ Wall, Thread Clock }
+
+// Stopwatch returns a clock for one goroutine, which stands still while its thread waits for a core. Without a Thread clock it is Wall.
+//
+// Reading a thread's time takes a system call, which is too slow to make for each query. So short intervals go by the wall.
+func (c Clocks) Stopwatch() Clock {
+	if c.Thread == nil {
+		return c.Wall
+	}
+	const short = 500 * time.Microsecond
+	wall, thread := c.Wall(), c.Thread() // when both were last read
+	total, shown := wall, wall           // the stopwatch's time then, and the latest that it has returned
+	return func() time.Duration {
+		now := c.Wall()
+		if passed := now - wall; passed > short {
+			before := thread
+			wall, thread = now, c.Thread()
+			if used := thread - before; used >= 0 && used <= passed+short {
+				total += used
+			} else { // the goroutine has waited, and has moved to another thread
+				total = shown
+			}
+		}
+		shown = max(shown, total+now-wall)
+		return shown
+	}
+}
+
 // Stride is how many steps are taken between two looks at the clock. A step is the test of one point against one edge, or as much work.
 const Stride = 1 << 18
 

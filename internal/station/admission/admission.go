@@ -1,19 +1,18 @@
 // Package admission decides how much of its work a station sheds, so that the rest is done on time.
 //
-// Its main signal is how long work has waited, whether for a core, for room in a log or for the uplink. That notices a
-// shortage whatever its cause, also on a machine that many stations share. As in CoDel, only a wait that lasts counts,
-// so one stall sheds nothing. A disk or a link that is merely slow makes no queue, and sheds nothing either.
+// It reads how long work has waited, whether for a core, for room in a log or for the uplink. That notices a shortage whatever
+// its cause. As in CoDel, only a wait that lasts counts, so one stall sheds nothing. A disk or a link that is merely slow makes
+// no queue, and sheds nothing either.
 //
-// Readings that are too old to be saved give way first. If work waits longer still, the station limits the readings that it
-// takes each second, at first to about what it last took without trouble. After each round it moves that limit towards the
-// rate at which work waits targetWait.
+// Where many stations share a machine, only the largest wait long, and they alone cannot make room. So even a short wait
+// counts while the machine's cores are hardly ever idle. All its stations see that at once, and shed alike.
 //
-// Late timers are a second, earlier signal. They begin a limit when demand has also risen steeply, keep a limit from rising, and
-// stop searches of the log.
+// A shortage is met in three steps. Readings that are too old to be saved are shed. The station takes little more each second
+// than it did before the shortage. And if the shortage goes on, it lowers that limit in each round, and raises it when there is room.
 package admission
 
 import (
-	"math"
+	"cmp"
 	"time"
 
 	"github.com/gridline/gridline/internal/model/reading"
@@ -21,53 +20,52 @@ import (
 )
 
 const (
-	// Once work has waited pastWait in two rounds running, old readings are shed for pastSpan.
-	pastWait, pastSpan = 30 * time.Millisecond, 2 * time.Second
-	// Once it has waited overloadWait in every round for overloadSpan, live ones are limited too. From then on the limit aims at targetWait.
-	overloadWait, overloadSpan, targetWait = 150 * time.Millisecond, 900 * time.Millisecond, 60 * time.Millisecond
-	// A rise in demand by the factor surge does not get that long. It is limited as soon as two timers have been
-	// shortDelay late, or one has been so late that readings are lost anyway.
-	surge, shortDelay, ruinousDelay = 1.6, 100 * time.Millisecond, 750 * time.Millisecond
-	// A round's work comes in a burst, so work begins to wait only when the cores are quite full. A timer that is longDelay
-	// late is the warning before that, and keeps the limit from rising.
-	longDelay = 200 * time.Millisecond
-	// The demand of the first rounds with traffic is still rising from nothing, and is not compared with.
-	firstRounds = 6
+	// Work that waits longWait in two rounds running shows a shortage. If the cores are full, so does mediumWait.
+	// A busy neighbour can cause shortWait by itself, so that counts only if demand has surged as well.
+	shortWait, mediumWait, longWait = 30 * time.Millisecond, 75 * time.Millisecond, 150 * time.Millisecond
+	// They are full if they are idle for less than leastIdle of a second. A limit costs nothing
+	// unless demand has risen, so it begins as soon as they are idle for less than lowIdle of one round.
+	leastIdle, lowIdle = 0.07, 0.1
+	// Old readings are shed for pastSpan after a shortage, or after a shortWait in two rounds running.
+	pastSpan = 2 * time.Second
 
-	// The limit is multiplied by one of these in each round. A change takes a few rounds to show, so above the untroubled
-	// rate it rises slowly. After slowRounds calm rounds in a row it rises faster and faster, as in TCP's CUBIC.
-	cut, deepCut, rise, recovery = 0.9, 0.7, 1.04, 2
-	slowRounds                   = 12
-	// It is lifted when the demand has fallen to ebb times its peak, or when the limit is margin times the demand.
-	ebb, margin = 0.65, 1.2
+	// The first limit is margin times the demand before the shortage. It is lifted when it is that much above the demand.
+	margin = 1.2
+	// It is lowered only once the shortage has lasted for patience, or if demand has surged to margin times that.
+	patience = 1500 * time.Millisecond
+	// Where the cores are short, their idle share says how far to move the limit, and it rises by at least the factor creep.
+	// Otherwise it is multiplied by cut or by rise. A change takes two rounds to show, so these steps are small.
+	creep, cut, rise = 1.01, 0.9, 1.03
 	// leastLimit is so few readings a second that a station's cost hardly depends on them, so shedding more would not help.
 	leastLimit = 1000
 )
 
 // A round is what happened between two calls of EndRound.
 type round struct {
-	span        time.Duration
-	wait, delay time.Duration // the longest
-	delays      int           // timers that were shortDelay late
-	live, old   int           // readings that were offered
-	surged      bool          // a surge began the limit
+	span, idle time.Duration
+	wait       time.Duration // the longest of a round's work
+	delay      time.Duration // the longest of any timer
+	live, old  int           // readings that were offered
+	demand     float64       // live readings a second, in this round and the one before
+	taken      float64       // of those, what the limit allowed
 }
 
 // A Controller is one station's admission control. Its zero value admits everything.
 type Controller struct {
-	began         time.Duration // the present round
-	present, last round
-	rounds        int // in a row, with traffic
+	// IdleTime, if set, says for how long the cores that the station shares have had nothing to do.
+	IdleTime func() time.Duration
+
+	present           round
+	began, idleBefore time.Duration
+	ended             [5]round // newest first
 
 	// These are in live readings a second.
-	demand, smoothDemand, peakDemand float64
-	untroubled                       float64 // the last rate after which work did not wait long
-	limit                            float64 // 0 for none
-	cutting                          bool    // the last change of the limit was a cut
+	limit      float64 // 0 for none
+	firstLimit float64
+	untroubled float64 // a little less than the limit that was last too high
 
-	waitingSince time.Duration // the end of the first of the latest rounds with a wait over overloadWait
-	calmRounds   int           // in a row under the limit, with no wait over pastWait and no long delay
-
+	ofCores     bool          // the last shortage was
+	calmAt      time.Duration // when there last was none
 	noPastUntil time.Duration
 	noPast      bool
 }
@@ -75,11 +73,20 @@ type Controller struct {
 // NoteWait says that some work has waited for so long.
 func (c *Controller) NoteWait(d time.Duration) { c.present.wait = max(c.present.wait, d) }
 
-// NoteDelay says that a timer was so late. That happens on a busy machine that keeps up too, so by itself it sheds nothing.
-func (c *Controller) NoteDelay(d time.Duration) {
-	if c.present.delay = max(c.present.delay, d); d > shortDelay {
-		c.present.delays++
+// NoteDelay says that a timer was so late. If the cores are full too, the limit begins before the readings that have piled up are taken.
+func (c *Controller) NoteDelay(now node.Now, d time.Duration) {
+	if c.present.delay = max(c.present.delay, d); d > longWait && c.limit == 0 && isLow(c.idleSoFar(now), now.Mono-c.began) {
+		c.beginLimit(true)
 	}
+}
+
+func isLow(idle, span time.Duration) bool { return float64(idle) < lowIdle*float64(span) }
+
+func (c *Controller) idleSoFar(now node.Now) time.Duration {
+	if c.IdleTime == nil {
+		return now.Mono - c.began
+	}
+	return c.IdleTime() - c.idleBefore
 }
 
 // NoteOffered counts readings that the station was asked to forward or to save, whether it took them or not.
@@ -90,97 +97,98 @@ func (c *Controller) NoteOffered(live, old int) {
 
 // EndRound adjusts what is shed.
 func (c *Controller) EndRound(now node.Now) {
-	c.present.span = now.Mono - c.began
-	seconds := max(c.present.span+c.last.span, overloadWait).Seconds()
-	lastDemand := c.demand
-	c.demand = float64(c.present.live+c.last.live) / seconds
-	c.smoothDemand += (c.demand - c.smoothDemand) / 3
-	c.peakDemand = max(c.peakDemand, c.smoothDemand)
-	if c.rounds++; c.demand == 0 {
-		c.rounds = 0
-	}
+	copy(c.ended[1:], c.ended[:])
+	c.ended[0], c.present = c.present, round{}
+	last, before := &c.ended[0], &c.ended[1]
+	last.span, last.idle = now.Mono-c.began, c.idleSoFar(now)
+	c.began = now.Mono
+	c.idleBefore += last.idle
+	// Readings that wait in a socket are counted a round later than others, so these two rounds' readings came in parts of three.
+	seconds := max(before.span+(last.span+c.ended[2].span)/2, longWait).Seconds()
+	last.demand = float64(last.live+before.live) / seconds
+	last.taken = min(cmp.Or(c.limit, last.demand), last.demand)
 
-	lasting := min(c.present.wait, c.last.wait)
-	if lasting <= overloadWait {
-		c.waitingSince = now.Mono
-	}
-	if c.calmRounds++; c.limit == 0 || c.present.wait > pastWait || c.present.delay > longDelay {
-		c.calmRounds = 0
+	wait := min(last.wait, before.wait)
+	room := (1 - leastIdle) / max(1-c.Idle(), 0.01) // the factor by which the cores' work may grow
+	delay := min(last.delay, before.delay)
+	surged := c.limit > 0 && last.demand > margin*c.firstLimit
+	full := room < 1 && (delay > mediumWait || surged && delay > shortWait)
+	if !full && wait <= longWait {
+		c.calmAt = now.Mono
 	}
 	switch {
-	case c.last.surged && c.present.delays == 0 && c.present.wait <= pastWait:
-		c.limit, c.untroubled = 0, c.demand // a true shortage would have left a backlog, so that was a stall
-	case c.limit > 0:
-		c.moveLimit(lasting)
-	case now.Mono-c.waitingSince >= overloadSpan:
-		if c.rounds <= firstRounds || c.untroubled > c.demand {
-			c.untroubled = c.demand
-		}
-		c.beginLimit(cut)
-	case !c.delayed() || c.demand < margin*c.untroubled:
-		c.untroubled = lastDemand
+	case c.limit == 0 && last.delay > shortWait && isLow(last.idle, last.span):
+		c.beginLimit(true)
+	case c.limit == 0 && wait > longWait:
+		c.beginLimit(false)
+	case c.calmAt == now.Mono:
+		c.raiseLimit(room)
+	case surged || now.Mono-c.calmAt > patience:
+		c.lowerLimit(room)
 	}
-	if lasting > pastWait {
+	if full || wait > shortWait {
 		c.noPastUntil = now.Mono + pastSpan
 	}
-	c.noPast = now.Mono < c.noPastUntil && c.demand+float64(c.present.old+c.last.old)/seconds > leastLimit
-	c.began, c.last, c.present = now.Mono, c.present, round{}
+	c.noPast = now.Mono < c.noPastUntil && last.demand+float64(last.old+before.old)/seconds > leastLimit
 }
 
-func (c *Controller) delayed() bool {
-	return c.present.delays+c.last.delays > 1 || max(c.present.delay, c.last.delay) > ruinousDelay
-}
-
-func (c *Controller) beginLimit(factor float64) {
-	c.limit = max(c.untroubled*factor, leastLimit)
-	c.peakDemand = c.smoothDemand
-	c.cutting = true
-}
-
-func (c *Controller) moveLimit(wait time.Duration) {
-	switch {
-	case wait > targetWait:
-		c.limit = min(c.limit, c.demand)
-		if !c.cutting {
-			c.untroubled = c.limit * cut
-		}
-		factor := cut
-		if wait > 2*overloadWait {
-			factor = deepCut
-		}
-		c.limit, c.cutting = max(c.limit*factor, leastLimit), true
-	case c.smoothDemand < ebb*c.peakDemand || c.limit > margin*c.smoothDemand:
-		c.limit, c.untroubled = 0, c.demand
-	default:
-		steps := max(min(c.calmRounds, 1), c.calmRounds-slowRounds)
-		c.limit, c.cutting = max(min(c.limit*recovery, c.untroubled), c.limit*math.Pow(rise, float64(steps))), false
+func (c *Controller) beginLimit(ofCores bool) {
+	if c.ended[4].demand > 0 { // or traffic has only just begun, and the demand before says nothing
+		c.limit = max(margin*max(c.ended[2].demand, c.ended[3].demand), leastLimit)
+		c.firstLimit, c.untroubled, c.ofCores = c.limit, c.limit, ofCores
 	}
 }
 
-// Shedding returns the share of the vehicles whose readings are now shed. It sees a surge before the round ends.
+func (c *Controller) raiseLimit(room float64) {
+	// Cores that stay full while nothing waits are being used by a program that gives way, so they say nothing.
+	if c.ofCores && room > 1 {
+		c.limit = max(creep*c.limit, min(c.limit, c.ended[1].taken, c.ended[2].taken)*room)
+	} else {
+		c.limit = max(rise*c.limit, min(margin*c.limit, c.untroubled))
+	}
+	if c.limit > margin*c.ended[0].demand {
+		c.limit = 0
+	}
+}
+
+func (c *Controller) lowerLimit(room float64) {
+	factor, taken := cut, c.ended[0].taken
+	if room < 1 {
+		factor, taken = max(cut, room), c.ended[1].taken // since the cores are still at work on that
+	}
+	c.limit = max(min(c.limit, factor*taken), leastLimit)
+	c.ofCores = room < margin
+	shortageIsNew := c.calmAt == c.began-c.ended[0].span
+	if shortageIsNew || c.untroubled > c.ended[0].demand {
+		c.untroubled = cut * c.limit
+	}
+}
+
+// Idle returns the share of the last two rounds in which the cores had nothing to do.
+func (c *Controller) Idle() float64 {
+	return float64(c.ended[0].idle+c.ended[1].idle) / float64(max(c.ended[0].span+c.ended[1].span, 1))
+}
+
+// Shedding returns the share of the vehicles whose readings are now shed.
 func (c *Controller) Shedding(now node.Now) reading.Share {
-	soFar := float64(c.present.live) / max(now.Mono-c.began, c.last.span, 500*time.Millisecond).Seconds()
-	demand := max(c.demand, soFar/margin)
-	if c.limit == 0 && c.rounds > firstRounds && c.delayed() && demand > surge*c.untroubled {
-		c.beginLimit(deepCut)
-		c.present.surged = true
-	}
-	if c.limit == 0 || c.limit >= demand {
+	if c.limit == 0 {
 		return 0
 	}
-	return reading.Share((1 - c.limit/demand) * float64(reading.Whole))
+	last, before := c.ended[0], c.ended[1]
+	soFar := float64(c.present.live) / max(now.Mono-c.began, last.span, 500*time.Millisecond).Seconds()
+	// A burst that is over, such as a neighbour's readings that its sender has hedged, is no reason to shed what follows it.
+	lasting := float64(min(last.live, before.live)) / max(min(last.span, before.span), longWait).Seconds()
+	demand := max(min(last.demand, lasting), soFar/margin)
+	if soFar > c.limit {
+		demand = max(demand, last.demand)
+	}
+	return reading.Share(max(0, 1-c.limit/demand) * float64(reading.Whole))
 }
 
 // Overloaded reports whether the station limits its readings, or has just been kept waiting long.
-func (c *Controller) Overloaded() bool { return c.limit > 0 || c.present.delay > longDelay }
+func (c *Controller) Overloaded() bool { return c.limit > 0 || c.present.delay > longWait }
 
 // HasRoomForThePast reports whether work that no live answer needs may be done.
 func (c *Controller) HasRoomForThePast() bool {
-	return !c.noPast && (c.limit == 0 || c.limit >= c.demand)
-}
-
-// MaySearch reports whether a log may be searched for old readings. That costs many times what saving them did, and resends
-// reach all the stations of a machine at once. So it stops at the first sign that cores are short, unless the log is small.
-func (c *Controller) MaySearch() bool {
-	return c.HasRoomForThePast() && (c.demand <= leastLimit || max(c.present.delay, c.last.delay) <= pastWait)
+	return !c.noPast && (c.limit == 0 || c.limit >= c.ended[0].demand)
 }

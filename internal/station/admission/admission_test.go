@@ -13,18 +13,27 @@ type server struct {
 	Controller
 	now              node.Now
 	capacity, queued float64
+	idle             time.Duration
+	elsewhere        bool // the shortage is not of cores
 }
 
 // offer runs for some seconds, and returns the readings a second that were taken and the longest wait.
 func (s *server) offer(rate float64, seconds int) (taken float64, longest time.Duration) {
 	for range 2 * seconds {
-		admitted := rate / 2 * (1 - float64(s.Shedding(s.now))/float64(reading.Whole))
-		s.NoteOffered(int(rate/2), 0)
+		var admitted float64
+		for range 10 { // batches
+			admitted += rate / 20 * (1 - float64(s.Shedding(s.now))/float64(reading.Whole))
+			s.NoteOffered(int(rate/20), 0)
+		}
+		if s.IdleTime == nil && !s.elsewhere {
+			s.IdleTime = func() time.Duration { return s.idle }
+		}
+		s.idle += time.Duration(max(0, s.capacity/2-s.queued-admitted) / s.capacity * float64(time.Second))
 		s.queued = max(0, s.queued+admitted-s.capacity/2)
 		wait := time.Duration(s.queued / s.capacity * float64(time.Second))
 		s.NoteWait(wait)
-		s.NoteDelay(wait)
 		s.now.Mono += 500 * time.Millisecond
+		s.NoteDelay(s.now, wait)
 		s.EndRound(s.now)
 		taken, longest = taken+admitted/float64(seconds), max(longest, wait)
 	}
@@ -34,15 +43,17 @@ func (s *server) offer(rate float64, seconds int) (taken float64, longest time.D
 func TestWhatIsTakenStaysNearTheCapacityHoweverMuchIsOffered(t *testing.T) {
 	t.Parallel()
 	for _, rate := range []float64{15_000, 30_000, 100_000} {
-		s := &server{capacity: 10_000}
-		s.offer(7000, 10)
-		s.offer(rate, 20)
-		if taken, wait := s.offer(rate, 60); taken < 0.85*s.capacity || wait > 500*time.Millisecond {
-			t.Errorf("of %v a second it took %.0f, and work waited %v", rate, taken, wait)
-		}
-		s.offer(7000, 5)
-		if taken, _ := s.offer(7000, 10); taken < 7000 || !s.HasRoomForThePast() {
-			t.Errorf("5 s after a peak of %v it takes only %.0f of 7000", rate, taken)
+		for _, elsewhere := range []bool{false, true} {
+			s := &server{capacity: 10_000, elsewhere: elsewhere}
+			s.offer(7000, 10)
+			s.offer(rate, 20)
+			if taken, wait := s.offer(rate, 60); taken < 0.85*s.capacity || wait > 500*time.Millisecond {
+				t.Errorf("of %v a second it took %.0f, and work waited %v", rate, taken, wait)
+			}
+			s.offer(7000, 5)
+			if taken, _ := s.offer(7000, 10); taken < 7000 || !s.HasRoomForThePast() {
+				t.Errorf("5 s after a peak of %v it takes only %.0f of 7000", rate, taken)
+			}
 		}
 	}
 }
@@ -52,7 +63,7 @@ func TestOneStallShedsNothing(t *testing.T) {
 	s := &server{capacity: 10_000}
 	s.offer(7000, 10)
 	s.NoteWait(3 * time.Second)
-	s.NoteDelay(3 * time.Second)
+	s.NoteDelay(s.now, 3*time.Second)
 	if taken, _ := s.offer(7000, 2); taken < 7000 || !s.HasRoomForThePast() {
 		t.Errorf("it took %.0f of 7000", taken)
 	}
@@ -60,25 +71,42 @@ func TestOneStallShedsNothing(t *testing.T) {
 
 func TestOldReadingsGiveWayBeforeLiveOnes(t *testing.T) {
 	t.Parallel()
-	s := &server{capacity: 10_000}
-	s.offer(7000, 10)
-	s.queued = 500
-	if taken, _ := s.offer(10_000, 2); taken < 10_000 || s.HasRoomForThePast() {
-		t.Errorf("it took %.0f of 10000 live ones, and has room for old ones: %v", taken, s.HasRoomForThePast())
+	// Where the cores are full, demand may rise by only a fifth at once.
+	for before, elsewhere := range map[float64]bool{7000: true, 9000: false} {
+		s := &server{capacity: 10_000, elsewhere: elsewhere}
+		s.offer(before, 10)
+		s.queued = 500
+		if taken, _ := s.offer(10_000, 2); taken < 10_000 || s.HasRoomForThePast() {
+			t.Errorf("it took %.0f of 10000 live ones, and has room for old ones: %v", taken, s.HasRoomForThePast())
+		}
+	}
+}
+
+func TestABusyNeighbourThatDelaysTimersShedsNothing(t *testing.T) {
+	t.Parallel()
+	s := &server{capacity: 1_000_000}
+	s.IdleTime = func() time.Duration { return 0 }
+	for round := range 60 {
+		s.NoteDelay(s.now, 60*time.Millisecond)
+		s.NoteOffered(5000, 0)
+		s.now.Mono += 500 * time.Millisecond
+		if s.EndRound(s.now); s.Shedding(s.now) > 0 {
+			t.Fatalf("it sheds in round %d", round)
+		}
 	}
 }
 
 func TestALimitThatStallsCausedDuringASurgeSoonEnds(t *testing.T) {
 	t.Parallel()
-	for stalls, seconds := range map[int]int{1: 1, 3: 16} {
+	for stalls, seconds := range map[int]int{1: 1, 3: 2} {
 		s := &server{capacity: 1_000_000}
 		s.offer(5000, 10)
 		for range stalls {
 			s.NoteOffered(50_000, 0)
-			if s.NoteDelay(time.Second); s.Shedding(s.now) == 0 {
+			s.now.Mono += 500 * time.Millisecond
+			if s.NoteDelay(s.now, time.Second); s.Shedding(s.now) == 0 {
 				t.Fatal("the surge was not limited")
 			}
-			s.now.Mono += 500 * time.Millisecond
 			s.EndRound(s.now)
 		}
 		s.offer(100_000, seconds)

@@ -13,10 +13,9 @@ const (
 	uplinkEfficiency = 0.95
 	// MaxUplinkWait is the wait for the uplink at which all readings are shed, since they would only delay the seals.
 	MaxUplinkWait = 500 * time.Millisecond
-	// Old frames may fill the uplink and the CPU up to these fractions, which leave room for a round that is larger than the last.
-	uplinkCeiling, cpuCeiling = 0.8, 0.6
-	// They get these fractions however busy the station is, or a peer that is missing frames could wait for ever.
-	uplinkFloor, cpuFloor = 0.1, 0.03
+	// Old frames get this fraction of the uplink and of the CPU. Without room for them they
+	// still get leastCPU, or a peer that is missing frames could wait for ever.
+	pastFraction, leastCPU = 0.25, 0.03
 )
 
 // A Meter follows a station's use of its stated uplink and of its CPU.
@@ -63,18 +62,15 @@ func (m *Meter) UplinkWait(now node.Now, unsent func() int) time.Duration {
 	return m.queued + time.Duration(float64(unsent())/m.used.UplinkLimit*float64(time.Second))
 }
 
-// SpareUplink returns the bytes a second that live traffic leaves for old frames, or 0 if the uplink has no limit.
-func (m *Meter) SpareUplink(now node.Now) float64 {
-	m.sample(now)
-	return m.used.UplinkLimit * max(uplinkCeiling-m.uplink, uplinkFloor)
-}
+// UplinkLimit returns the uplink's stated width in bytes a second, or 0 if it has none.
+func (m *Meter) UplinkLimit() float64 { return m.used.UplinkLimit }
 
-// SpareCores returns the cores that are left for old frames, or 0 if they are not known.
-func (m *Meter) SpareCores(now node.Now, hasRoom bool) float64 {
+// ForThePast returns the bytes a second and the cores that old frames may take. Each is 0 if there is no limit.
+func (m *Meter) ForThePast(now node.Now, hasRoom bool) (uplink, cores float64) {
 	if m.sample(now); !hasRoom {
-		return m.used.CPULimit * cpuFloor
+		return m.used.UplinkLimit * pastFraction, m.used.CPULimit * leastCPU
 	}
-	return m.used.CPULimit * max(cpuCeiling-m.cpu, cpuFloor)
+	return m.used.UplinkLimit * pastFraction, m.used.CPULimit * pastFraction
 }
 
 // Busy reports whether the station uses so much of a resource that a round's work, coming all at once, would take long.

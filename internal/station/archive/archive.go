@@ -164,7 +164,6 @@ func (a *Archive) Close() error {
 
 // Stats describe an archive.
 type Stats struct {
-	Frames    int
 	Bytes     int64
 	Unwritten int // bytes that wait in memory
 	Damaged   int // frames that could not be read, and are not yet repaired
@@ -178,7 +177,6 @@ func (a *Archive) Stats() Stats {
 	for _, idx := range a.indexes {
 		stats.Missing += a.missing(idx)
 		for _, e := range idx.entries {
-			stats.Frames++
 			stats.Bytes += int64(e.size)
 			if e.damaged {
 				stats.Damaged++

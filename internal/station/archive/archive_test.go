@@ -93,8 +93,8 @@ func TestDiskAndIndexLevelOffBeyondTheRetention(t *testing.T) {
 	c.seal(1000, 1)
 	const kept = 100 + Margin
 	s.mustHold(c.made[len(c.made)-kept:])
-	if size := len(c.made[1]); s.Stats().Frames > kept+20 || s.diskBytes() > 2*kept*size {
-		t.Errorf("%d frames and %d bytes are kept", s.Stats().Frames, s.diskBytes())
+	if size := len(c.made[1]); s.frames() > kept+20 || s.diskBytes() > 2*kept*size {
+		t.Errorf("%d frames and %d bytes are kept", s.frames(), s.diskBytes())
 	}
 }
 
@@ -211,4 +211,11 @@ func FuzzAnySegmentServesOnlyFramesThatMatchTheirChecksums(f *testing.F) {
 			}
 		}
 	})
+}
+
+func (a *Archive) frames() (n int) {
+	for _, idx := range a.indexes {
+		n += len(idx.entries)
+	}
+	return n
 }

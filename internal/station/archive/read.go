@@ -112,7 +112,7 @@ func (j *readJob) take(b []byte) {
 	case j.checkOnly:
 	case j.packing != nil:
 		if len(j.cells) > 0 {
-			j.selected, _ = frame.Select(j.selected[:0], b, j.cells)
+			j.selected = frame.Select(j.selected[:0], b, j.cells)
 			b = j.selected
 		}
 		j.reply = append(j.reply, j.packing.Pack(b, j.packing.form, j.packing.errorBudget)...)
@@ -120,7 +120,7 @@ func (j *readJob) take(b []byte) {
 	case len(j.cells) == 0:
 		j.reply = append(j.reply, b...)
 	default:
-		j.reply, _ = frame.Select(j.reply, b, j.cells)
+		j.reply = frame.Select(j.reply, b, j.cells)
 	}
 	if len(j.reply) > start {
 		j.frames = append(j.frames, j.reply[start:])

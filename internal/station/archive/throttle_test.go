@@ -40,11 +40,11 @@ func TestAQueryThatIsCostlyToClipGetsPlainFramesAndNotPanes(t *testing.T) {
 	}
 }
 
-func TestRepliesAboutThePastUseOnlyTheSpareCPU(t *testing.T) {
+func TestRepliesAboutThePastUseOnlyTheirPartOfTheCPU(t *testing.T) {
 	c, s := singleStation(t, 1)
 	c.seal(70, 2000)
 	const cores = 0.002
-	s.SpareCores(cores)
+	s.Limit(0, cores)
 	began := c.now.Mono
 	for m := pushdownOf(s.view.City, 1); m.From <= m.To; {
 		m.From = s.fetch(m).Through + 1

@@ -33,8 +33,6 @@ const (
 	maxWait = 20 * time.Second
 	// relayedWithin is how long after it was sent a frame may still be on its way through a merger.
 	relayedWithin = 500 * time.Millisecond
-	// A station whose frames are this late is short of CPU. It reads acknowledgements late too, so its windows say nothing about the link.
-	busyAfter = 250 * time.Millisecond
 )
 
 // Config is what a Sender needs.
@@ -61,7 +59,6 @@ type group struct {
 	number  uint64             // of the last frame that was sent
 	windows map[string]*window // by merger
 	relay   string             // the partner that its packed frames go to, once it has proved the quicker
-	late    bool               // its last frame was, by busyAfter
 
 	speculative []byte
 	copies      map[string]sentCopy // what each subscriber was sent of it
@@ -165,7 +162,6 @@ func (s *Sender) Speculate(now node.Now, id city.StationID, plain []byte) {
 // Deliver sends a group's final frame, with the reason why it is late, if it is.
 func (s *Sender) Deliver(now node.Now, id city.StationID, plain []byte, holdup *trace.Holdup) {
 	g := s.group(id)
-	g.late = holdup != nil && holdup.LateMS > busyAfter.Milliseconds()
 	f := &final{plain: plain, holdup: holdup, readyAt: now.Mono}
 	for _, r := range s.wishes(now, id) {
 		f.owed = append(f.owed, r.to)
@@ -183,7 +179,7 @@ func (s *Sender) reportBlocked(now node.Now, g *group) {
 		}
 		for _, merger := range []string{r.to, r.relayTo} {
 			if merger != "" {
-				s.config.Env.Send(merger, &wire.Blocked{Group: g.id, Number: g.number, Persistent: !g.late && g.window(merger).noteShortage(now)})
+				s.config.Env.Send(merger, &wire.Blocked{Group: g.id, Number: g.number, Persistent: g.window(merger).noteShortage(now)})
 			}
 		}
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/reading"
-	"github.com/gridline/gridline/internal/model/trace"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -26,7 +25,6 @@ type harness struct {
 	t       *testing.T
 	now     node.Now
 	second  reading.Second
-	holdup  *trace.Holdup
 	sent    []string
 	numbers map[string]uint64
 }
@@ -83,7 +81,7 @@ func (h *harness) run(seconds int, prompt ...string) {
 		h.Speculate(h.now, 0, plain)
 		h.ack(prompt...)
 		h.now.Mono += 300 * time.Millisecond
-		h.Deliver(h.now, 0, plain, h.holdup)
+		h.Deliver(h.now, 0, plain, nil)
 		h.ack(prompt...)
 	}
 }
@@ -129,11 +127,11 @@ func TestFramesWaitForRoomInOrderAndSayWhenThatKeepsHappening(t *testing.T) {
 	h.subscribe("a", "", view.Plain)
 	h.run(2)
 	h.ack("a")
-	h.want("one slow second", "a?1 a=1 a2")
+	h.want("one frame waits for over a second", "a?1 a=1 a! a2")
 	h.run(3, "a")
 	h.sent = nil
 	h.run(4)
-	h.want("nothing is acknowledged", "a?6 a=6 a! a! a!")
+	h.want("nothing is acknowledged", "a?6 a=6 a! a! a! a! a!")
 	h.ack("a")
 	h.want("there is room for two", "a7 a8")
 	h.ack("a")
@@ -141,15 +139,6 @@ func TestFramesWaitForRoomInOrderAndSayWhenThatKeepsHappening(t *testing.T) {
 	h.sent = nil
 	h.run(1, "a")
 	h.want("all is well again", "a?12 a=12")
-}
-
-func TestAStationThatIsLateItselfDoesNotBlameTheLink(t *testing.T) {
-	h := newHarness(t)
-	h.holdup = &trace.Holdup{LateMS: 900}
-	h.subscribe("a", "", view.Plain)
-	h.run(4)
-	h.ack("a")
-	h.want("it is short of CPU", "a?1 a=1 a2 a3")
 }
 
 func TestLittleIsKeptForAMergerThatAcknowledgesNothing(t *testing.T) {

@@ -14,7 +14,7 @@ const (
 	// It has run out while one of them has been unacknowledged for this long, since the link then has hardly room for a frame a second.
 	windowTime = 750 * time.Millisecond
 	// It keeps running out once so many frames, speculative or final, have found it so, with no pause of forgetAfter.
-	persistentAfter = 4
+	persistentAfter = 2
 	forgetAfter     = 2 * time.Second
 )
 

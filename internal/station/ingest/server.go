@@ -3,8 +3,8 @@
 //
 // Each protocol turns bytes into batches of readings, offers them to the station's logic (its single-threaded
 // node.Logic), and returns each reading's status to the sender. The logic decides the status, with two exceptions: a
-// reading that cannot be converted to integers is invalid, and one that arrives during overload is unknown. Each
-// protocol bounds its memory, and a sender that is slow to write or to read holds up nobody else.
+// reading that cannot be converted to integers is invalid, and one for which the server itself has no room is refused.
+// Each protocol bounds its memory, and a sender that is slow to write or to read holds up nobody else.
 //
 // A station's costs are its wake-ups and system calls far more than its readings. So a busy stream does not wake the
 // station when a batch arrives: the batches wait in the socket until the station polls it for its next round

@@ -103,7 +103,7 @@ func (l *Ledger) endEpoch(p *peer, end reading.Second, o Observer) {
 			continue
 		}
 		if h.home {
-			gained = append(gained, h.takeBack(p.ID.Group, reading.AllSlots, end, func(ownership.Transfer) bool { return true })...)
+			gained = append(gained, h.end(p.ID.Group, reading.AllSlots, end, func(ownership.Transfer) bool { return true })...)
 		}
 		o.Moved(h.cell)
 	}

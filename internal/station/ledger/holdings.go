@@ -61,28 +61,14 @@ func (l *Ledger) Cells() iter.Seq2[grid.Cell, bool] {
 	}
 }
 
-// end sets an end, no earlier than their start, to the open transfers of some slots to one group.
-// It returns the parts that it ended.
-func (h *holding) end(to city.StationID, slots reading.Slots, until reading.Second) []ownership.Transfer {
-	var ended []ownership.Transfer
-	for i := range h.transfers {
-		if t := &h.transfers[i]; t.Open() && t.To == to && t.Slots&slots != 0 {
-			ended = append(ended, ownership.Transfer{Cell: h.cell, Slots: t.Slots & slots, To: to, From: t.From, Until: max(until, t.From)})
-			t.Slots &^= slots
-		}
-	}
-	h.transfers = append(slices.DeleteFunc(h.transfers, func(t ownership.Transfer) bool { return t.Slots == 0 }), ended...)
-	return ended
-}
-
-// takeBack ends, at a second, those transfers of some slots of a home cell to one group that would have
-// lasted until later, and of which wanted is true. It returns the slots and seconds that the home has gained.
-func (h *holding) takeBack(from city.StationID, slots reading.Slots, at reading.Second, wanted func(ownership.Transfer) bool) (gained []ownership.Transfer) {
+// end ends, at a second or at their start, those transfers of some slots to one group that would have
+// lasted until later, and of which wanted is true. It returns the slots and seconds that the cell's home has gained.
+func (h *holding) end(to city.StationID, slots reading.Slots, at reading.Second, wanted func(ownership.Transfer) bool) (gained []ownership.Transfer) {
 	var shortened []ownership.Transfer
 	for i := range h.transfers {
 		t := &h.transfers[i]
-		if end := max(at, t.From); t.To == from && t.Slots&slots != 0 && end < t.Until && wanted(*t) {
-			shortened = append(shortened, ownership.Transfer{Cell: h.cell, Slots: t.Slots & slots, To: from, From: t.From, Until: end})
+		if end := max(at, t.From); t.To == to && t.Slots&slots != 0 && end < t.Until && wanted(*t) {
+			shortened = append(shortened, ownership.Transfer{Cell: h.cell, Slots: t.Slots & slots, To: to, From: t.From, Until: end})
 			gained = append(gained, ownership.Transfer{Cell: h.cell, Slots: t.Slots & slots, From: end, Until: t.Until})
 			t.Slots &^= slots
 		}

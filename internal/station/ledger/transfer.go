@@ -92,9 +92,9 @@ func (l *Ledger) transferOut(h *holding, slots reading.Slots, to *peer) {
 
 // transferBack releases adopted slots to their home.
 func (l *Ledger) transferBack(h *holding, slots reading.Slots, home *peer, from reading.Second) {
-	for _, t := range h.end(l.Self.Group, slots, min(from, l.end)) {
-		home.Unconfirmed = append(home.Unconfirmed, ownership.Release{Cell: h.cell, Slots: t.Slots, From: t.Until})
-		home.Returned = max(home.Returned, t.Until)
+	for _, t := range h.end(l.Self.Group, slots, min(from, l.end), ownership.Transfer.Open) {
+		home.Unconfirmed = append(home.Unconfirmed, ownership.Release{Cell: h.cell, Slots: t.Slots, From: t.From})
+		home.Returned = max(home.Returned, t.From)
 	}
 }
 
@@ -139,7 +139,7 @@ func (l *Ledger) receiveBack(p *peer, release ownership.Release) []ownership.Tra
 	if p.Former {
 		until = p.End
 	}
-	l.holdings.of(release.Cell).takeBack(p.ID.Group, release.Slots, release.From, func(t ownership.Transfer) bool { return t.Until == until })
+	l.holdings.of(release.Cell).end(p.ID.Group, release.Slots, release.From, func(t ownership.Transfer) bool { return t.Until == until })
 	// The transfer itself is forgotten if it ended long ago.
 	return []ownership.Transfer{{Cell: release.Cell, Slots: release.Slots, From: release.From, Until: until}}
 }
@@ -222,12 +222,5 @@ func (l *Ledger) is(p ownership.GroupEpoch) bool {
 
 // HasOpenTransfers reports whether any slots that the group has transferred out or adopted are yet to go back.
 func (l *Ledger) HasOpenTransfers() bool {
-	for _, h := range l.holdings.all {
-		for _, t := range h.transfers {
-			if t.Until == ownership.Forever {
-				return true
-			}
-		}
-	}
-	return false
+	return slices.ContainsFunc(l.holdings.all, func(h *holding) bool { return slices.ContainsFunc(h.transfers, ownership.Transfer.Open) })
 }

@@ -26,8 +26,15 @@ const (
 	searchEntries = 20
 	entryPause    = 10 * time.Millisecond
 	minRate       = 4 << 20
-	// minPause lets lookups gather, so that they share a search.
-	minPause = 100 * time.Millisecond
+	// Resends reach all the stations of a machine at once. So the pause grows fourfold each time that the cores' idle share halves,
+	// from ampleIdle down to leastIdle. A machine of the advised size has ampleIdle.
+	ampleIdle, leastIdle = 0.5, 0.1
+	// For the same reason, the first search after a lull waits for a random part of spread.
+	// Routers that are told to shed lookups pause for less than lull, or each such pause would cause the next.
+	spread, lull = time.Second, 10 * time.Second
+	// A least pause lets lookups gather, so that they share a search. It is shorter on idle cores, since
+	// a minute of small entries can take twenty searches, and the queue must not be Behind for that.
+	leastIdlePause, leastBusyPause = 20 * time.Millisecond, 100 * time.Millisecond
 
 	// OlderInMemory is how many older seconds a leader's ledger should keep in memory. That covers the resends that follow a routing timeout.
 	OlderInMemory = 4
@@ -125,11 +132,16 @@ func (q *Queue) Wake(now node.Now) time.Duration {
 }
 
 // Search starts to search the log for the lookups that have waited longest, if a search is due.
-func (q *Queue) Search(now node.Now) {
+// Idle is the share of the time in which the machine's cores have nothing to do.
+func (q *Queue) Search(now node.Now, idle float64) {
 	if len(q.waiting) == 0 || q.searching || now.Mono < q.resumeAt {
 		return
 	}
 	searched := q.config.Ledger()
+	if q.resumeAt < q.waiting[0].since-lull {
+		q.resumeAt = now.Mono + time.Duration(searched.Salt%uint64(spread))
+		return
+	}
 	search := searched.NewSearch()
 	var included []*lookup
 	for _, w := range q.waiting {
@@ -141,7 +153,7 @@ func (q *Queue) Search(now node.Now) {
 		return
 	}
 	q.config.Read(search.Indexes(), func(now node.Now, entries [][]byte) {
-		if q.resumeAt = now.Mono + pauseAfter(entries); entries == nil {
+		if q.resumeAt = now.Mono + pauseAfter(entries, idle); entries == nil {
 			q.searching = false
 			return
 		}
@@ -160,10 +172,13 @@ func (q *Queue) Search(now node.Now) {
 	})
 }
 
-func pauseAfter(entries [][]byte) time.Duration {
+func pauseAfter(entries [][]byte, idle float64) time.Duration {
 	bytes := 0
 	for _, entry := range entries {
 		bytes += len(entry)
 	}
-	return max(minPause, min(time.Duration(len(entries))*entryPause, time.Duration(bytes)*time.Second/minRate))
+	pause := min(time.Duration(len(entries))*entryPause, time.Duration(bytes)*time.Second/minRate)
+	ratio := ampleIdle / min(max(idle, leastIdle), ampleIdle)
+	stretch := func(d time.Duration) time.Duration { return time.Duration(float64(d) * ratio * ratio) }
+	return max(stretch(pause), min(stretch(leastIdlePause), leastBusyPause))
 }

@@ -5,6 +5,7 @@
 package observed
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -22,6 +23,7 @@ const (
 	// A leader that misses its rounds for this long will seal seconds whose readings are still in its sockets.
 	maxHarmlessStall = time.Second
 	// A feed is taken to be late if, for LateSeconds in a row, at least minLate readings came too late, and more than came in time.
+	// Its stamps must also move on meanwhile, second by second, which those of resent readings do not.
 	LateSeconds, minLate = 3, 10
 )
 
@@ -37,9 +39,13 @@ type Tracker struct {
 
 	second reading.Second       // the present one
 	onTime int                  // readings that came in it
-	late   [LateSeconds + 1]int // readings that came too late, in it and in each before
+	late   [LateSeconds + 1]int // readings that came too late, in it, and in each before in which most did
 	// troubled is the newest second of an outage, or in which readings were shed. Resends of those are no sign of a late feed.
 	troubled reading.Second
+
+	lateByStamp           map[reading.Second]int // of the seconds after newestLate
+	firstLate, newestLate reading.Second         // the newest run of seconds of which most readings came too late
+	movedOn               reading.Second         // when that run last grew
 
 	// These are yet to be proposed.
 	outages []ledger.Unobserved
@@ -48,7 +54,10 @@ type Tracker struct {
 
 // New returns the tracker of a leader that has just taken the lead.
 func New(now node.Now, schedule *rounds.Schedule, resendHorizonS int) *Tracker {
-	return &Tracker{schedule: schedule, horizon: reading.Second(resendHorizonS), lastRound: now.Mono, resumed: now.Mono}
+	return &Tracker{
+		schedule: schedule, horizon: reading.Second(resendHorizonS), lastRound: now.Mono, resumed: now.Mono,
+		lateByStamp: map[reading.Second]int{},
+	}
 }
 
 // NoteRound detects when the leader itself has been held up, or without a lease.
@@ -91,6 +100,7 @@ func (t *Tracker) NoteShed(now node.Now, second reading.Second, readings int, cl
 		t.charge(second, readings)
 	case present > t.troubled+t.horizon: // A router does not say how old they were.
 		t.late[0] += readings
+		t.movedOn = present
 	}
 }
 
@@ -110,6 +120,7 @@ func (t *Tracker) NoteLookup(second reading.Second, statuses []reading.Status) {
 	for _, status := range statuses {
 		if status == reading.Late && second > t.troubled {
 			t.late[0]++
+			t.lateByStamp[second]++
 		}
 	}
 }
@@ -121,12 +132,35 @@ func (t *Tracker) expectLate(now node.Now, closed reading.Second) {
 	if second == t.second {
 		return
 	}
+	if !t.mostlyLate(t.late[0]) {
+		t.late[0] = 0
+	}
 	copy(t.late[1:], t.late[:])
-	if expected := slices.Min(t.late[1:]); expected >= minLate && expected > t.onTime && second-1 > closed {
+	t.followStamps()
+	if expected := slices.Min(t.late[1:]); expected > 0 && t.movedOn > second-LateSeconds && second-1 > closed {
 		t.charge(second-1, expected)
 	}
 	t.second = second
 	t.late[0], t.onTime = 0, 0
+}
+
+func (t *Tracker) mostlyLate(late int) bool { return late >= minLate && late > t.onTime }
+
+// followStamps notices when late readings have come from LateSeconds in a row, all newer than any before.
+func (t *Tracker) followStamps() {
+	for _, stamp := range slices.Sorted(maps.Keys(t.lateByStamp)) {
+		if stamp > t.newestLate && t.mostlyLate(t.lateByStamp[stamp]) {
+			if stamp > t.newestLate+1 {
+				t.firstLate = stamp
+			}
+			if t.newestLate = stamp; stamp-t.firstLate >= LateSeconds-1 {
+				t.movedOn = t.second
+			}
+		}
+		if stamp <= max(t.newestLate, t.second-t.horizon) {
+			delete(t.lateByStamp, stamp)
+		}
+	}
 }
 
 // Propose offers the entries for the seconds up to through, with the oldest second that each changes. It reports

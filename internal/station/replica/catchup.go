@@ -16,8 +16,8 @@ const (
 	readAheadLife  = 3 * time.Second
 )
 
-// catchUp holds the evicted entries that a leader has read back for the followers that are behind.
-// They are committed, so they cannot become wrong.
+// catchUp holds entries that had been evicted from memory, and that a leader has read back from its
+// disk for the followers that are behind. They are committed, so they cannot become wrong.
 type catchUp struct {
 	ranges  []readAhead // oldest first
 	wanted  uint64      // an index that Raft has asked for in vain, or 0
@@ -43,28 +43,28 @@ func (c *catchUp) from(index uint64) []*raftpb.Entry {
 }
 
 // readAhead reads the entries that Raft has asked for, and drops those that it has had time to send.
-func (g *Group) readAhead(now node.Now) {
-	c := &g.catchUp
-	c.ranges = slices.DeleteFunc(c.ranges, func(r readAhead) bool { return now.Mono-r.readAt > readAheadLife })
+func (c *consensus) readAhead(now node.Now) {
+	u := &c.catchUp
+	u.ranges = slices.DeleteFunc(u.ranges, func(r readAhead) bool { return now.Mono-r.readAt > readAheadLife })
 	var indexes []uint64
-	for index, size := c.wanted, 0; index > g.log.base.At.Index && index <= g.log.evicted && size < readAheadBytes; index++ {
+	for index, size := u.wanted, 0; index > c.log.base.At.Index && index <= c.log.evicted && size < readAheadBytes; index++ {
 		indexes = append(indexes, index)
-		size += g.log.sizeAt(index)
+		size += c.log.sizeAt(index)
 	}
-	if c.wanted = 0; len(indexes) == 0 {
+	if u.wanted = 0; len(indexes) == 0 {
 		return
 	}
-	c.reading = true
-	g.read(indexes, func(now node.Now, entries []*raftpb.Entry, ok bool) {
-		if c.reading = false; !ok || g.leader == nil {
+	u.reading = true
+	c.read(indexes, func(now node.Now, entries []*raftpb.Entry, ok bool) {
+		if u.reading = false; !ok || c.leader == nil {
 			return
 		}
-		c.ranges = append(slices.Delete(c.ranges, 0, len(c.ranges)/maxReadAheads), readAhead{entries, now.Mono})
-		for _, f := range g.leader.followers {
-			if f.match < g.log.evicted {
-				g.heartbeat(now, f) // its reply makes Raft ask again
+		u.ranges = append(slices.Delete(u.ranges, 0, len(u.ranges)/maxReadAheads), readAhead{entries, now.Mono})
+		for _, f := range c.leader.followers {
+			if f.match < c.log.evicted {
+				c.leader.heartbeat(now, f) // its reply makes Raft ask again
 			}
 		}
-		g.dirty = true
+		c.dirty = true
 	})
 }

@@ -55,7 +55,7 @@ func (h *Host) ClocksAgree(now node.Now, millis int64) bool {
 func (g *Group) QuorumTime(now node.Now) (int64, bool) {
 	clocks := make([]int64, 0, 8)
 	for _, s := range g.membership.Voters {
-		if s == g.host.Self {
+		if s == g.self {
 			clocks = append(clocks, now.Wall)
 		} else if wall, ok := g.host.findPeer(s).read(now.Mono); ok {
 			clocks = append(clocks, wall)

@@ -176,7 +176,7 @@ func (c *cluster) String() string {
 		}
 		for _, g := range s.host.groups {
 			out += fmt.Sprintf("station %d, group %d.%d: %v term=%d last=%v applied=%d membership=%v recovering=%v target=%v done=%v\n",
-				s.id, g.ID, g.Epoch, g.soft, g.log.term, g.log.last(), g.applied, g.membership, g.node == nil, g.recovery.target, g.recovery.done)
+				s.id, g.ID, g.Epoch, g.raft.soft, g.log.term, g.log.last(), g.applied, g.membership, g.raft.node == nil, g.recovery.target, g.recovery.done)
 		}
 	}
 	return out
@@ -209,7 +209,7 @@ func (c *cluster) settled() bool {
 				}
 				continue
 			}
-			if g.Epoch != row.Epoch || g.healthy() != nil || g.Leading() != (s.id == row.Members[0]) ||
+			if g.Epoch != row.Epoch || g.healthy(s.clocks()) != nil || g.raft.soft.Lead == 0 || g.Leading() != (s.id == row.Members[0]) ||
 				!slices.Equal(g.membership.Voters, union(row.Members)) || len(g.membership.Learners)+len(g.membership.Leaving) > 0 {
 				return false
 			}
@@ -344,7 +344,7 @@ func (s *station) applyView(now node.Now) {
 
 func (s *station) rounds() {
 	s.call(round-s.now%round+s.upTo(3*ms), func(node.Now) {
-		for _, g := range s.host.Groups() {
+		for _, g := range s.host.groups {
 			if g.Leading() && !s.idle {
 				g.machine.(*machine).propose()
 			}
@@ -444,7 +444,7 @@ func (m *machine) Apply(_ node.Now, index uint64, data []byte) {
 	if m.recent = append(m.recent, [2]uint64{index, m.digest}); len(m.recent) >= retainedEntries+4 {
 		m.group.Compact(m.recent[3][0], binary.BigEndian.AppendUint64(nil, m.recent[3][1]))
 		m.recent = m.recent[4:]
-		m.group.SuggestCheckpoint()
+		m.group.SuggestTransfer()
 	}
 }
 
@@ -475,3 +475,13 @@ func (m *machine) Lead(_ node.Now, leading bool) {
 }
 
 func (m *machine) Close(node.Now) {}
+
+// Group returns the station's member of the newest epoch that it is in, or nil.
+func (h *Host) Group(id city.StationID) *Group {
+	for _, g := range slices.Backward(h.groups) {
+		if g.ID == id {
+			return g
+		}
+	}
+	return nil
+}

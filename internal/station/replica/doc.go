@@ -1,20 +1,21 @@
 // Package replica hosts the replicated logs of which one station is a member.
 //
 // Consensus is etcd's Raft library, used without its ticks. A Host holds all of a station's members, and a Group
-// is one of them. A Group drives Raft (raft.go) and connects it to parts that own their state and never call back:
+// is one of them. A Group serves the state machine. Its parts own their state, and each calls only those below it:
 //
-//	part                  rules          driven by
-//	recovery              recovery.go    rejoin.go
-//	election timers       election.go    campaign.go
-//	followers' progress   progress.go    leader.go
-//	membership changes    membership.go  leader.go
+//	rejoiner   compares logs with the other members, and starts Raft   rejoin.go
+//	consensus  drives the Raft node                                    raft.go, campaign.go, lead.go
+//	leader     the followers' progress, in one term                    leader.go
+//	election   when to campaign, and for whom to vote                  election.go
+//	recovery   when a member that has started may take part            recovery.go
+//	member     what they all share: the log and its members            member.go
 //
 // # Rounds
 //
 // The cost of replication is in wake-ups, messages and syncs, not in bytes. So everything for one peer goes in one
 // message (peer.go), and everything for the disk in one batch of one shared write-ahead log, which lingers briefly
 // for the other groups' entries of the same round (store.go). Entries serve as heartbeats and carry the commit
-// index, so followers apply up to a round late. Between rounds only one follower is sent heartbeats (progress.go).
+// index, so followers apply up to a round late. Between rounds only one follower is sent heartbeats (leader.go).
 //
 // # Disks that lose data
 //

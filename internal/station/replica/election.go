@@ -129,6 +129,6 @@ func (s *stallDetector) check(now time.Duration) {
 // BackOff says that this station is short of CPU. Its peers probably are too, so their silence is borne for longer.
 func (h *Host) BackOff(now node.Now) {
 	for _, g := range h.groups {
-		g.election.backoffUntil = max(g.election.backoffUntil, now.Mono+2*time.Second)
+		g.raft.election.backoffUntil = max(g.raft.election.backoffUntil, now.Mono+2*time.Second)
 	}
 }

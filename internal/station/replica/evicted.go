@@ -54,11 +54,12 @@ func (c *logCopy) changeAt(index uint64) (change, bool) {
 	return change{}, false
 }
 
-// noteDurable notes where the write-ahead log has put some entries, except for those that a new leader has overwritten meanwhile.
+// noteDurable notes where the write-ahead log has put some entries, except for those that were overwritten meanwhile.
+// Even one that was overwritten by its equal must stay in memory, since the next record holds it again.
 func (c *logCopy) noteDurable(r *wal.Record, at wal.Location) {
 	for i, e := range r.Entries {
 		written := wire.Position{Term: e.Term, Index: r.After.Index + 1 + uint64(i)}
-		if written.Index == c.lastDurable()+1 && written.Index <= c.last().Index && c.at(written.Index) == written {
+		if written.Index == c.lastDurable()+1 && written.Index <= c.saved && c.at(written.Index) == written {
 			c.durable = append(c.durable, newDurableEntry(c.after(written.Index - 1)[0], at))
 		}
 	}
@@ -73,16 +74,16 @@ func (c *logCopy) evict(index uint64) {
 }
 
 // evict drops from memory the entries that are durable and applied, and that no follower is about to need.
-func (g *Group) evict() {
-	index := min(g.applied, g.log.lastDurable())
-	if g.leader != nil {
-		for _, f := range g.leader.followers {
+func (c *consensus) evict() {
+	index := min(c.applied, c.log.lastDurable())
+	if c.leader != nil {
+		for _, f := range c.leader.followers {
 			if f.inSync {
 				index = min(index, f.match)
 			}
 		}
 	}
-	g.log.evict(index)
+	c.log.evict(index)
 }
 
 // Read reads, in the background, the data of some entries that have been applied and not compacted. It calls done later,
@@ -101,8 +102,8 @@ func (g *Group) Read(indexes []uint64, done func(node.Now, [][]byte)) {
 //
 // If the disk has lost one, the station stops, as it does when a write fails. At its next
 // start it finds the damage, and recovers the entries from the other members before it votes.
-func (g *Group) read(indexes []uint64, done func(now node.Now, entries []*raftpb.Entry, ok bool)) {
-	c := g.log
+func (m *member) read(indexes []uint64, done func(now node.Now, entries []*raftpb.Entry, ok bool)) {
+	c := m.log
 	var evicted []evictedEntry
 	var inMemory []*raftpb.Entry
 	for _, index := range indexes {
@@ -114,15 +115,15 @@ func (g *Group) read(indexes []uint64, done func(now node.Now, entries []*raftpb
 	}
 	var entries []*raftpb.Entry
 	var err error
-	log, group, epoch := g.host.store.wal, g.ID, g.Epoch
-	g.host.Env.Background(func() { entries, err = readEvicted(log, group, epoch, evicted) }, func(now node.Now) {
+	log, group, epoch := m.host.store.wal, m.ID, m.Epoch
+	m.host.Env.Background(func() { entries, err = readEvicted(log, group, epoch, evicted) }, func(now node.Now) {
 		switch {
 		case err == nil:
 			done(now, append(entries, inMemory...), true)
-		case errors.Is(err, wal.ErrGone) && g.host.store.copy(g.ID, g.Epoch) == c && indexes[0] > c.base.At.Index:
-			g.host.stop(fmt.Errorf("reading group %d from the write-ahead log: %w", g.ID, err))
+		case errors.Is(err, wal.ErrGone) && m.host.store.copy(m.ID, m.Epoch) == c && indexes[0] > c.base.At.Index:
+			m.host.stop(fmt.Errorf("reading group %d from the write-ahead log: %w", m.ID, err))
 		default:
-			g.logger.Debug("cannot read entries", "error", err)
+			m.logger.Debug("cannot read entries", "error", err)
 			done(now, nil, false)
 		}
 	})

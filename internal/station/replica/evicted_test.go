@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/gridline/gridline/internal/platform/disk"
+	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/station/replica/wal"
 )
 
@@ -18,7 +19,7 @@ func TestAMemberThatWasAwayIsServedFromTheDisk(t *testing.T) {
 		}
 	}
 	c.stations[2].start()
-	c.await("it is healthy", sec, func() bool { return c.stations[2].host.Healthy() == nil })
+	c.await("it is healthy", sec, func() bool { return c.stations[2].host.Healthy(c.stations[2].clocks()) == nil })
 	c.settle(8 * sec)
 }
 
@@ -38,4 +39,18 @@ func TestALeaderWhoseDiskHasLostEvictedEntriesStopsAndRecoversThem(t *testing.T)
 	leader.failure = nil
 	leader.start()
 	c.settle(8 * sec)
+}
+
+// Two chunks of a peer's log overlap like this.
+func TestEntriesThatAreReplacedByTheirEqualsDuringAWriteAreWrittenAgain(t *testing.T) {
+	c := &logCopy{}
+	c.install(&wire.Snapshot{})
+	c.extend(raftEntries(0, []wire.Entry{{Term: 1}, {Term: 1}}))
+	first := c.record(false)
+	c.extend(raftEntries(0, []wire.Entry{{Term: 1}, {Term: 1}, {Term: 1}}))
+	c.noteDurable(&first, wal.Location{})
+	c.evict(c.lastDurable())
+	if next := c.record(false); len(next.Entries) != 3 {
+		t.Errorf("the next record has %d entries after %v", len(next.Entries), next.After)
+	}
 }

@@ -75,9 +75,7 @@ func (h *Host) beginRun(now node.Now, above uint64) {
 	h.fence.run = run
 	h.store.saveRuns(now, func(node.Now) { h.fence.savedRun = run })
 	for _, g := range h.groups {
-		clear(g.recovery.statuses)
-		g.stoppedPeers = nil
-		g.pollNow()
+		g.rejoiner.forgetAll()
 	}
 }
 
@@ -107,9 +105,7 @@ func (h *Host) raiseRun(now node.Now, p *peer, run uint64) {
 		h.resendStatuses(p)
 	})
 	for _, g := range h.groups {
-		delete(g.recovery.statuses, p.id)
-		g.stoppedPeers = without(g.stoppedPeers, p.id)
-		g.pollNow()
+		g.rejoiner.forget(p.id)
 	}
 }
 

@@ -18,7 +18,7 @@ func eachDisk(t *testing.T, test func(t *testing.T, copyDisk bool)) {
 
 func (s *station) awaitHealth() {
 	s.t.Helper()
-	s.await(fmt.Sprint("station ", s.id, " is healthy"), 5*sec, func() bool { return s.host != nil && s.host.Healthy() == nil })
+	s.await(fmt.Sprint("station ", s.id, " is healthy"), 5*sec, func() bool { return s.host != nil && s.host.Healthy(s.clocks()) == nil })
 }
 
 func (s *station) mustBeSuperseded() {

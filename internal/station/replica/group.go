@@ -3,15 +3,14 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"log/slog"
 	"slices"
 	"strings"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
@@ -44,60 +43,38 @@ var (
 	ErrBusy       = errors.New("too much is waiting to be committed")
 )
 
-// A Group is this station's member of one epoch of one log.
+// A Group is this station's member of one epoch of one log. It takes the state machine's proposals, and gives it what is committed.
 type Group struct {
-	ID    city.StationID
-	Epoch uint32
+	*member
+	recovery recovery
+	raft     consensus
+	rejoiner rejoiner
 
-	host    *Host
-	log     *logCopy
-	logger  *slog.Logger
-	machine StateMachine
-	wanted  []city.StationID // the members that the view asks for, in order of preference as leader
-	leaving []city.StationID // the former members that, by the view, may still be in the membership
-
-	node      *raft.RawNode // nil until recovery starts it, and once closing
-	soft      raft.SoftState
-	closing   bool // the station has left the group, and the machine has yet to be told
-	recovery  recovery
-	election  election
-	transfers transferBackoff
-	leader    *leader // set while Raft leads
-	catchUp   catchUp
-
-	stoppedPeers []city.StationID // those whose current runs have said that they have stopped: see stop.go
-	sendingChunk bool             // one is being read: see logchunk.go
-
-	applied     uint64
-	membership  wire.Membership // as of applied
-	restore     bool            // the machine has yet to be given the log's base
-	ledTerm     uint64          // the term in which the machine believes that it leads, or 0
+	machine     StateMachine
+	given       uint64 // the index that the machine has reached; below applied if it has yet to be given a snapshot
+	ledTerm     uint64 // the term in which the machine believes that it leads, or 0
 	uncommitted int
-	pin         uint64 // the highest index that it has pinned: see pin.go
-
-	dirty bool          // something has happened that advance must look at
-	due   time.Duration // when it next has work, unless it is dirty
+	closing     bool // the station has left the group, and the machine has yet to be told
 }
 
 func newGroup(h *Host, c *logCopy) *Group {
-	g := &Group{
-		ID: c.group, Epoch: c.epoch, host: h, log: c, logger: h.Log.With("group", c.group),
-		applied: c.base.At.Index, membership: c.base.Membership, restore: c.base.At.Index > 0, dirty: true,
-		recovery: recovery{self: h.Self, statuses: map[city.StationID]wire.LogStatus{}},
-		election: election{random: h.random},
+	m := &member{
+		ID: c.group, Epoch: c.epoch, self: h.Self, host: h, log: c, logger: h.Log.With("group", c.group),
+		applied: c.base.At.Index, membership: c.base.Membership, dirty: true,
 	}
+	g := &Group{member: m, recovery: recovery{self: h.Self, statuses: map[city.StationID]wire.LogStatus{}}}
+	g.raft = consensus{member: m, recovery: &g.recovery, election: election{random: h.random}}
+	g.rejoiner = rejoiner{member: m, recovery: &g.recovery, raft: &g.raft}
 	if log, ok := h.view.Groups[c.group].Log(c.epoch); ok {
 		g.recovery.committed = log.Committed
 	}
 	return g
 }
 
-func (g *Group) setWanted(members []city.StationID) {
-	g.wanted = slices.Clone(members)
-	g.election.preferred = g.wanted
-	if i := slices.Index(g.wanted, g.host.Self); i >= 0 {
-		g.election.preferred = g.wanted[:i]
-	}
+// follow takes the view's description of the log.
+func (g *Group) follow(log view.Group) {
+	g.wanted, g.leaving = slices.Clone(log.Members), log.Leaving
+	g.raft.election.preferred = g.preferred()
 	g.dirty = true
 }
 
@@ -108,7 +85,7 @@ func (g *Group) Propose(data []byte) error {
 		return ErrNotLeading
 	case g.Room() <= 0:
 		return ErrBusy
-	case g.node.Propose(data) != nil:
+	case g.raft.node.Propose(data) != nil:
 		return ErrNotLeading
 	}
 	g.uncommitted += len(data)
@@ -118,21 +95,26 @@ func (g *Group) Propose(data []byte) error {
 
 // Room is how many more bytes may wait to be committed. Propose takes an entry of any size while it is above 0.
 func (g *Group) Room() int {
-	if g.leader != nil && g.leader.transfer.draining {
+	if g.raft.leader != nil && g.raft.leader.transfer.draining {
 		return 0
 	}
 	return max(0, maxUncommitted-g.uncommitted)
 }
 
+// HasTwoVoters reports whether the log has no voter to spare, as a successor has none at first.
+func (g *Group) HasTwoVoters() bool { return len(g.membership.Voters) == 2 }
+
 // Leading is what StateMachine.Lead was last told.
 func (g *Group) Leading() bool { return g.ledTerm != 0 }
 
 // leads reports whether Raft still leads in the term that the machine was told of.
-func (g *Group) leads() bool { return g.node != nil && g.leader != nil && g.leader.term == g.ledTerm }
+func (g *Group) leads() bool {
+	return g.raft.node != nil && g.raft.leader != nil && g.raft.leader.term == g.ledTerm
+}
 
 // Leader is the station that is believed to lead.
 func (g *Group) Leader() (city.StationID, bool) {
-	return stationOf(g.soft.Lead), g.soft.Lead != raft.None
+	return stationOf(g.raft.soft.Lead), g.raft.soft.Lead != raft.None
 }
 
 // Compact drops the entries up to index, which has been applied. They soon leave the disk.
@@ -149,56 +131,48 @@ func (g *Group) Compact(index uint64, snapshot []byte) {
 
 // Load fills in what the log knows, and nothing about readings.
 func (g *Group) Load(now node.Now) wire.GroupLoad {
-	load := wire.GroupLoad{Group: g.ID, Epoch: g.Epoch, Leading: g.Leading(), Voting: g.voting(), Committed: g.applied, Lost: g.recovery.lost}
+	load := wire.GroupLoad{Group: g.ID, Epoch: g.Epoch, Leading: g.Leading(), Voting: g.raft.voting(), Committed: g.applied, Lost: g.rejoiner.lost}
 	load.Stopped = g.log.stop.saved
 	load.End = g.End()
-	load.Awaited = g.awaited(now)
+	load.Awaited = g.rejoiner.awaited(now)
 	if g.leads() {
 		load.Involved = union(g.membership.Voters, g.membership.Learners, g.membership.Leaving, g.wanted)
-		load.Members = slices.DeleteFunc(slices.Clone(g.membership.Voters), func(s city.StationID) bool { return !g.leader.inSync(s) })
+		load.Members = slices.DeleteFunc(slices.Clone(g.membership.Voters), func(s city.StationID) bool { return !g.raft.leader.inSync(s) })
 	}
 	return load
 }
 
-func (g *Group) voting() bool {
-	return g.recovery.done && slices.Contains(g.membership.Voters, g.host.Self)
-}
-
-func (g *Group) healthy() error {
+func (g *Group) healthy(now node.Now) error {
 	switch {
-	case !slices.Contains(g.wanted, g.host.Self) || g.End() != 0:
+	case !g.isWanted(g.self) || g.End() != 0:
 		return nil
-	case g.suspended():
+	case g.log.stop.suspended():
 		return errors.New("its log is stopped, and it waits for the coordinators to begin a successor")
-	case g.recovery.lost:
+	case g.rejoiner.lost:
 		return errors.New("its log is lost, and it waits for the coordinators to begin a new one")
-	case g.node == nil && g.mayHaveStopped(g.summary().best):
+	case g.raft.node == nil && g.rejoiner.mayHaveStopped(g.rejoiner.summary().best):
 		return errors.New("its log has only two voters, so it waits for the coordinators")
-	case g.node == nil:
-		return fmt.Errorf("waiting to compare logs with %s", strings.Join(g.unansweredNames(), " and "))
-	case !g.voting() || g.applied < g.log.commit:
+	case g.raft.node == nil:
+		return fmt.Errorf("waiting to compare logs with %s", strings.Join(g.rejoiner.unansweredNames(), " and "))
+	case !g.raft.voting() || g.applied < g.log.commit:
 		return errors.New("catching up")
-	case g.soft.Lead == raft.None:
+	case g.raft.soft.Lead == raft.None && now.Mono >= g.raft.election.stickyUntil: // A transfer of leadership is no outage.
 		return errors.New("no leader")
 	}
 	return nil
 }
 
 func (g *Group) advance(now node.Now) {
-	g.processReady(now)
+	g.raft.processReady(now)
 	g.apply(now)
-	g.processReady(now)
+	g.raft.processReady(now)
 	g.dirty = false
-	g.due = g.pollStatuses(now)
-	switch {
-	case g.leader != nil:
-		g.due = min(g.due, g.advanceLeader(now))
-	case g.node != nil && !g.suspended():
-		g.due = min(g.due, g.advanceElection(now))
-	}
-	g.processReady(now)
-	g.evict()
-	g.readAhead(now)
+	g.due = g.rejoiner.advance(now)
+	due := g.raft.advance(now, g.leads())
+	g.due = min(g.due, due)
+	g.raft.processReady(now)
+	g.raft.evict()
+	g.raft.readAhead(now)
 	g.dirty = g.dirty || g.applied < g.log.commit || g.Leading() && !g.leads()
 }
 
@@ -207,48 +181,22 @@ func (g *Group) apply(now node.Now) {
 	if !g.leads() {
 		g.notifyLead(now, 0)
 	}
-	if g.restore {
-		g.restore = false
+	if g.given < g.applied {
 		g.machine.Restore(now, g.applied, g.log.base.State)
 	}
 	for budget := maxApply; g.applied < g.log.commit && budget > 0; {
 		e := g.log.after(g.applied)[0]
-		g.applied++
 		budget -= len(e.Data)
-		change, isChange := changeIn(e)
-		if isChange {
-			g.applyChange(now, change)
-		}
-		if g.node != nil {
-			g.stepRaft(&raftpb.Message{Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: []*raftpb.Entry{e}})
-		}
-		if !isChange && len(e.Data) > 0 {
+		g.raft.noteApplied(now, e)
+		if e.GetType() != raftpb.EntryConfChange && len(e.Data) > 0 {
 			g.uncommitted = max(0, g.uncommitted-len(e.Data))
 			g.machine.Apply(now, g.applied, e.Data)
 		}
-		if g.leader != nil && e.GetTerm() == g.leader.term {
-			g.notifyLead(now, g.leader.term)
+		if g.raft.leader != nil && e.GetTerm() == g.raft.leader.term {
+			g.notifyLead(now, g.raft.leader.term)
 		}
 	}
-}
-
-func (g *Group) applyChange(now node.Now, c change) {
-	c = c.validFor(g.membership)
-	g.membership = c.apply(g.membership)
-	g.raisePin(g.applied)
-	if g.node == nil {
-		return
-	}
-	g.node.ApplyConfChange(c.raft())
-	if g.leader != nil {
-		g.logger.Info("changed the membership", "voters", g.membership.Voters, "learners", g.membership.Learners)
-		g.leader.changing = false
-		g.leader.track(now, g.membership, g.log.last().Index)
-	}
-	// The commit index is saved, so that recovery after a restart does not wait for stations that have left.
-	g.log.unsaved = true
-	g.host.store.markDirty(now, false)
-	g.processReady(now)
+	g.given = g.applied
 }
 
 // notifyLead lets the machine know that it leads in a term, or with 0 that it does not.
@@ -262,8 +210,8 @@ func (g *Group) notifyLead(now node.Now, term uint64) {
 
 func (g *Group) close(now node.Now) {
 	g.logger.Info("left the group", "epoch", g.Epoch)
-	g.leader = nil
-	g.soft = raft.SoftState{}
+	g.raft.leader = nil
+	g.raft.soft = raft.SoftState{}
 	g.notifyLead(now, 0)
 	g.machine.Close(now)
 }

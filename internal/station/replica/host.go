@@ -67,16 +67,6 @@ func Open(c Config) (*Host, error) {
 // Close releases the files. No background work may be running.
 func (h *Host) Close() error { return h.store.wal.Close() }
 
-// Group returns the station's member of the newest epoch that it is in, or nil.
-func (h *Host) Group(id city.StationID) *Group {
-	for _, g := range slices.Backward(h.groups) {
-		if g.ID == id {
-			return g
-		}
-	}
-	return nil
-}
-
 // member returns nil unless the station is in that epoch of the group.
 func (h *Host) member(id city.StationID, epoch uint32) *Group {
 	for _, g := range h.groups {
@@ -87,16 +77,13 @@ func (h *Host) member(id city.StationID, epoch uint32) *Group {
 	return nil
 }
 
-// Groups returns the station's groups in order of id and epoch. The caller must not keep or change the list.
-func (h *Host) Groups() []*Group { return h.groups }
-
 // Healthy returns nil when the station votes in each of its groups and each has a leader.
-func (h *Host) Healthy() error {
+func (h *Host) Healthy(now node.Now) error {
 	if h.view == nil {
 		return fmt.Errorf("station %d does not know its groups yet", h.Self)
 	}
 	for _, g := range h.groups {
-		if err := g.healthy(); err != nil {
+		if err := g.healthy(now); err != nil {
 			return fmt.Errorf("group %d: %w", g.ID, err)
 		}
 	}
@@ -155,7 +142,7 @@ func (h *Host) Advance(now node.Now) time.Duration {
 	due := never
 	for _, g := range h.groups {
 		if due = min(due, g.due); g.dirty { // One machine proposed to another's group, or has more to apply.
-			g.processReady(now)
+			g.raft.processReady(now)
 			due = now.Mono
 		}
 	}
@@ -172,7 +159,7 @@ func (h *Host) stop(err error) {
 }
 
 // followView joins and leaves groups. The view alone is enough to join, which promises nothing, and to stop or drop a log.
-// Leaving a log that goes on needs a committed membership change: see Group.removedBy.
+// Leaving a log that goes on needs a committed membership change: see member.removedBy.
 func (h *Host) followView(now node.Now) {
 	for _, c := range h.store.copies {
 		if !c.dropped && h.view.Groups[c.group].HasDropped(c.epoch) {
@@ -207,12 +194,18 @@ func (h *Host) followView(now node.Now) {
 
 // needsCopy reports whether a station is to take part in a log, or to promise that it never will again.
 func needsCopy(log view.Group, s city.StationID) bool {
-	return slices.Contains(log.Members, s) || slices.Contains(log.InitialMembers, s) || log.Stopping && slices.Contains(log.Leaving, s)
+	return slices.Contains(log.Members, s) || mayHaveForgotten(log, s)
+}
+
+// mayHaveForgotten reports whether a station may be a voter although the view does not want it. If it has no record of
+// its removal, it joins until a peer tells it, since the others may need it for an election or a successor.
+func mayHaveForgotten(log view.Group, s city.StationID) bool {
+	return slices.Contains(log.InitialMembers, s) || slices.Contains(log.Leaving, s)
 }
 
 func (h *Host) followLog(now node.Now, c *logCopy, log view.Group) {
-	initial := slices.Contains(log.InitialMembers, h.Self) && c.statusAtRemoval == nil
-	if (initial || slices.Contains(log.Members, h.Self)) && !c.exists() && len(log.InitialMembers) > 0 {
+	unsure := mayHaveForgotten(log, h.Self) && c.statusAtRemoval == nil
+	if (unsure || slices.Contains(log.Members, h.Self)) && !c.exists() && len(log.InitialMembers) > 0 {
 		c.install(&wire.Snapshot{Membership: wire.Membership{Voters: log.InitialVoters()}})
 		h.store.markDirty(now, true)
 	}
@@ -233,8 +226,7 @@ func (h *Host) join(now node.Now, c *logCopy) {
 		g.machine = h.Join(now, g)
 	}
 	if log, ok := h.view.Groups[g.ID].Log(g.Epoch); ok && len(log.Members) > 0 {
-		g.setWanted(log.Members)
-		g.leaving = log.Leaving
+		g.follow(log)
 	}
 }
 
@@ -247,7 +239,7 @@ func (h *Host) drop(c *logCopy) {
 func (h *Host) replaceCopy(c *logCopy) {
 	h.store.put(c)
 	if g := h.member(c.group, c.epoch); g != nil {
-		g.node = nil
+		g.raft.node = nil
 		g.closing = true
 		h.groupsChanged = true
 	}

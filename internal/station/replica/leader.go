@@ -6,127 +6,153 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 const (
-	quorumTimeout  = time.Second // without hearing from a majority, after which a leader steps down
-	heartbeatQueue = 256 << 10   // bytes queued for a follower, behind which a heartbeat is pointless
+	// A follower that hears from its leader refuses pre-votes, and in a group of three that prevents an election. So one
+	// follower is sent a heartbeat after heartbeatAfter without sending. For the other, rounds are usually enough.
+	heartbeatAfter     = 300 * time.Millisecond
+	slowHeartbeatAfter = 560 * time.Millisecond
+	probeDelay         = 150 * time.Millisecond // how much longer a follower may go without a reply
+	heartbeatQueue     = 256 << 10              // bytes queued for a follower, behind which a heartbeat is pointless
+
+	maxLag = 1500 * time.Millisecond // of a follower that counts as in sync
 )
 
-// advanceLeader sends heartbeats, checks the quorum, and changes the membership or
-// the leader if the view asks for it. It returns when it next has work.
-func (g *Group) advanceLeader(now node.Now) time.Duration {
-	due := min(now.Mono+slowHeartbeatAfter, g.widenPin(now))
+// A leader is what a member knows only for the term in which it leads: above all, its followers' progress.
+type leader struct {
+	*member
+	term      uint64
+	followers []*follower // voters and learners
+	changing  bool        // a membership change is proposed and not yet applied
+	transfer  leadershipTransfer
+	pinning   pinning
+}
+
+// A follower is one member's progress, as its leader sees it.
+type follower struct {
+	id                           city.StationID
+	sentAt, heartbeatAt, heardAt time.Duration
+	match                        uint64             // the highest index that it has acknowledged
+	pin                          uint64             // the highest that it has reported in this term
+	held                         []wire.RaftMessage // throttled appends: see throttle.go
+
+	// A follower is in sync while it keeps reaching, within maxLag, the index at which the log ended at goalAt.
+	goal        uint64
+	goalAt      time.Duration
+	inSync      bool
+	inSyncSince time.Duration
+}
+
+// track makes the followers match the membership.
+func (l *leader) track(now node.Now) {
+	var followers []*follower
+	for _, s := range union(l.membership.Voters, l.membership.Learners) {
+		if f := l.follower(s); f != nil {
+			followers = append(followers, f)
+		} else if s != l.self {
+			followers = append(followers, &follower{id: s, heardAt: now.Mono, sentAt: now.Mono, goal: l.log.last().Index, goalAt: now.Mono})
+		}
+	}
+	l.followers = followers
+}
+
+// follower returns nil for any other station, and also if l is nil.
+func (l *leader) follower(id city.StationID) *follower {
+	if l != nil {
+		for _, f := range l.followers {
+			if f.id == id {
+				return f
+			}
+		}
+	}
+	return nil
+}
+
+// inSync reports whether a member keeps up with this leader.
+func (l *leader) inSync(id city.StationID) bool {
+	f := l.follower(id)
+	return id == l.self || f != nil && f.inSync
+}
+
+func (l *leader) hearsQuorum(now node.Now, within time.Duration) bool {
 	heard := 1
-	spare := g.spareFollower()
-	for _, f := range g.leader.followers {
-		f.inSync = f.inSync && now.Mono-f.goalAt < maxLag
-		after := heartbeatAfter
-		if f == spare {
-			after = slowHeartbeatAfter
-		}
-		if due = min(due, g.host.sendHeld(now, f)); now.Mono >= f.heartbeatDue(after) {
-			g.heartbeat(now, f)
-		}
-		due = min(due, f.heartbeatDue(after))
-		if now.Mono-f.heardAt < g.election.timeout(now, quorumTimeout) && slices.Contains(g.membership.Voters, f.id) {
+	for _, f := range l.followers {
+		if now.Mono-f.heardAt < within && l.isVoter(f.id) {
 			heard++
 		}
 	}
-	if heard < g.quorum() && now.Mono >= g.host.stalls.graceUntil {
-		g.logger.Warn("stepping down for lack of a quorum", "term", g.leader.term)
-		g.stepDown(now)
-		return now.Mono
-	}
-	if g.leads() {
-		g.proposeChange()
-		g.transferLeadership(now)
-	}
-	return due
+	return heard >= l.quorum()
+}
+
+// hearsOnlyOtherVoter reports whether the log has just two voters, and messages of any group still come from the other.
+func (l *leader) hearsOnlyOtherVoter(now node.Now) bool {
+	return len(l.membership.Voters) == 2 && slices.ContainsFunc(l.followers, func(f *follower) bool {
+		return l.isVoter(f.id) && l.host.heardRecently(now, f.id)
+	})
 }
 
 // spareFollower returns a follower that a majority can do without, or nil unless all is well in a group of three.
 // It is the one that is preferred as the next leader, whose election timer may then run out first.
-func (g *Group) spareFollower() *follower {
-	followers := g.leader.followers
-	if len(g.membership.Voters) != city.GroupSize || len(followers) != 2 || !followers[0].inSync || !followers[1].inSync {
+func (l *leader) spareFollower() *follower {
+	if len(l.membership.Voters) != city.GroupSize || len(l.followers) != 2 || !l.followers[0].inSync || !l.followers[1].inSync {
 		return nil
 	}
-	for _, id := range g.wanted {
-		if f := g.leader.follower(id); f != nil {
+	for _, id := range l.wanted {
+		if f := l.follower(id); f != nil {
 			return f
 		}
 	}
 	return nil
 }
 
-func (g *Group) quorum() int { return len(g.membership.Voters)/2 + 1 }
-
-func (g *Group) followerLost(id city.StationID) {
-	if f := g.leader.follower(id); f != nil && g.node != nil {
-		f.inSync = false
-		f.held = nil
-		g.node.ReportUnreachable(raftID(id))
-	}
-}
-
-func (g *Group) receiveFromFollower(now node.Now, from city.StationID, m *raftpb.Message) {
-	if f := g.leader.follower(from); f != nil && m.GetTerm() == g.leader.term {
-		f.heardAt = now.Mono
-		switch {
-		case !m.GetReject() && m.GetIndex() > g.log.last().Index:
-			return // It acknowledges what was never sent.
-		case m.GetReject() && m.GetRejectHint() < f.match:
-			// Raft never resends what a follower has acknowledged in this term, so a new term is needed.
-			g.logger.Warn("a member has lost entries", "station", from, "had", f.match, "has", m.GetRejectHint())
-			g.startRaft(now)
-			g.stepRaft(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum()})
-			return
-		case m.GetType() == raftpb.MsgAppResp && !m.GetReject():
-			f.acknowledged(now, m.GetIndex(), g.log.last().Index)
+// sendHeartbeats sends those that are due, and the appends that were held back. It returns when to look again.
+func (l *leader) sendHeartbeats(now node.Now) time.Duration {
+	due := now.Mono + slowHeartbeatAfter
+	spare := l.spareFollower()
+	for _, f := range l.followers {
+		f.inSync = f.inSync && now.Mono-f.goalAt < maxLag
+		after := heartbeatAfter
+		if f == spare {
+			after = slowHeartbeatAfter
 		}
+		if due = min(due, l.sendHeld(now, f)); now.Mono >= f.heartbeatDue(after) {
+			l.heartbeat(now, f)
+		}
+		due = min(due, f.heartbeatDue(after))
 	}
-	g.stepRaft(m)
-	g.processReadyWith(now, nil, m.GetReject() || m.GetType() == raftpb.MsgHeartbeatResp)
+	return due
 }
 
 // heartbeat replaces the Raft library's, whose commit index assumes that the follower still has what it
 // acknowledged. Here the commit index goes in an empty append, which the follower checks against its log.
-func (g *Group) heartbeat(now node.Now, f *follower) {
+func (l *leader) heartbeat(now node.Now, f *follower) {
 	f.sentAt, f.heartbeatAt = now.Mono, now.Mono
-	if g.host.Env.Queued(g.host.peer(f.id).name) > heartbeatQueue {
+	if l.host.Env.Queued(l.host.peer(f.id).name) > heartbeatQueue {
 		return
 	}
-	g.enqueue(now, f.id, wire.RaftMessage{Type: int32(raftpb.MsgHeartbeat), Term: g.leader.term})
-	if last := g.log.last(); f.match == last.Index {
-		g.enqueue(now, f.id, wire.RaftMessage{Type: int32(raftpb.MsgApp), Term: g.leader.term, LogTerm: last.Term, Index: last.Index, Commit: g.log.commit})
+	l.send(now, f, wire.RaftMessage{Type: int32(raftpb.MsgHeartbeat), Term: l.term})
+	if last := l.log.last(); f.match == last.Index {
+		l.send(now, f, wire.RaftMessage{Type: int32(raftpb.MsgApp), Term: l.term, LogTerm: last.Term, Index: last.Index, Commit: l.log.commit})
 	}
 }
 
-// stepDown becomes a follower, and tells the members that can still be reached.
-func (g *Group) stepDown(now node.Now) {
-	followers := g.leader.followers
-	g.startRaft(now)
-	g.election.campaignAt = now.Mono + limits.ElectionTimeout/2
-	for _, f := range followers {
-		// A receiver reads statuses first, so a heartbeat in the same message would make it trust this leader again.
-		p := g.host.peer(f.id)
-		p.out.Messages = slices.DeleteFunc(p.out.Messages, func(m wire.RaftMessage) bool { return m.Group == g.ID })
-		g.host.sendStatus(p, g.ID, g.Epoch, false)
-	}
-}
-
-// proposeChange proposes the next membership change, if one is due and none is under way.
-func (g *Group) proposeChange() {
-	if g.leader.changing {
+// acknowledged records that the follower has the log up to index. The log ends at last.
+func (f *follower) acknowledged(now node.Now, index, last uint64) {
+	if f.match = max(f.match, index); index < f.goal {
 		return
 	}
-	if c, ok := nextChange(g.membership, g.wanted, g.leader); ok && g.node.ProposeConfChange(c.raft()) == nil {
-		g.leader.changing = true
-		g.dirty = true
+	timely := now.Mono-f.goalAt < maxLag
+	if timely && !f.inSync {
+		f.inSyncSince = now.Mono
 	}
+	f.inSync = timely
+	f.goal, f.goalAt = last, now.Mono
+}
+
+func (f *follower) heartbeatDue(after time.Duration) time.Duration {
+	return min(f.sentAt+after, max(f.heardAt+after+probeDelay, f.heartbeatAt+heartbeatAfter))
 }

@@ -23,32 +23,32 @@ const copyAfter = time.Second
 // nothing, so it commits nothing new.
 
 // requestChunk asks for the next part of the best log, if there is no other way to get it.
-func (g *Group) requestChunk(now node.Now) {
-	r := &g.recovery
-	if g.node == nil || g.suspended() || r.reached || now.Mono < g.election.campaignAt+copyAfter {
+func (j *rejoiner) requestChunk(now node.Now) {
+	r := j.recovery
+	if j.raft.node == nil || j.log.stop.suspended() || r.reached || now.Mono < j.raft.election.campaignAt+copyAfter {
 		return
 	}
-	if slices.ContainsFunc(r.answered(), func(s city.StationID) bool { return r.statuses[s].Leading && g.host.heardRecently(now, s) }) {
+	if slices.ContainsFunc(r.answered(), func(s city.StationID) bool { return r.statuses[s].Leading && j.host.heardRecently(now, s) }) {
 		return // the leader is sending it, however slowly
 	}
 	sources := slices.DeleteFunc(r.answered(), func(s city.StationID) bool { return r.statuses[s].Last.Compare(r.target) < 0 })
 	if len(sources) > 0 {
-		out := &g.host.peer(sources[r.polls%len(sources)]).out
-		out.Statuses = append(out.Statuses, wire.LogStatus{Group: g.ID, Epoch: g.Epoch, WantChunk: true, Stopped: g.log.stop.stopped, Last: g.log.last(), Applied: g.log.at(g.applied)})
+		out := &j.host.peer(sources[j.polls%len(sources)]).out
+		out.Statuses = append(out.Statuses, wire.LogStatus{Group: j.ID, Epoch: j.Epoch, WantChunk: true, Stopped: j.log.stop.stopped, Last: j.log.last(), Applied: j.log.at(j.applied)})
 	}
 }
 
 // sendChunk sends the entries after the requester's applied index, up to which the two logs are surely equal. It
 // goes on until about maxMessage bytes past the end of the requester's log.
-func (g *Group) sendChunk(to *peer, requester wire.LogStatus) {
-	c := g.log
+func (j *rejoiner) sendChunk(to *peer, requester wire.LogStatus) {
+	c := j.log
 	if requester.Stopped != c.stop.stopped {
 		return
 	}
-	if c.last().Compare(requester.Last) <= 0 || requester.Applied.Index > c.last().Index || g.host.backedUp(to) || g.sendingChunk {
+	if c.last().Compare(requester.Last) <= 0 || requester.Applied.Index > c.last().Index || j.host.backedUp(to) || j.sendingChunk {
 		return
 	}
-	chunk := wire.LogChunk{Group: g.ID, Epoch: g.Epoch, After: requester.Applied, Commit: c.commit}
+	chunk := wire.LogChunk{Group: j.ID, Epoch: j.Epoch, After: requester.Applied, Commit: c.commit}
 	if chunk.After.Index < c.base.At.Index {
 		chunk.After, chunk.Snapshot = c.base.At, c.base
 	}
@@ -59,21 +59,21 @@ func (g *Group) sendChunk(to *peer, requester wire.LogStatus) {
 			extra += c.sizeAt(index)
 		}
 	}
-	g.sendingChunk = true
-	g.read(indexes, func(_ node.Now, entries []*raftpb.Entry, ok bool) {
-		if g.sendingChunk = false; ok {
+	j.sendingChunk = true
+	j.read(indexes, func(_ node.Now, entries []*raftpb.Entry, ok bool) {
+		if j.sendingChunk = false; ok {
 			chunk.Entries = wireEntries(entries)
 			to.out.Chunks = append(to.out.Chunks, chunk)
 		}
 	})
 }
 
-func (g *Group) receiveChunk(now node.Now, chunk *wire.LogChunk) {
-	if g.node == nil || g.suspended() || g.recovery.reached {
+func (j *rejoiner) receiveChunk(now node.Now, chunk *wire.LogChunk) {
+	if j.raft.node == nil || j.log.stop.suspended() || j.recovery.reached {
 		return
 	}
-	g.processReady(now)
-	c, last := g.log, chunk.After
+	j.raft.processReady(now)
+	c, last := j.log, chunk.After
 	if n := len(chunk.Entries); n > 0 {
 		last = wire.Position{Term: chunk.Entries[n-1].Term, Index: chunk.After.Index + uint64(n)}
 	}
@@ -82,17 +82,17 @@ func (g *Group) receiveChunk(now node.Now, chunk *wire.LogChunk) {
 	if !fits || last.Compare(c.last()) <= 0 || last.Term > c.term {
 		return
 	}
-	g.logger.Info("copying the log of a member that cannot lead", "index", last.Index)
+	j.logger.Info("copying the log of a member that cannot lead", "index", last.Index)
 	if !joins {
-		g.install(now, chunk.Snapshot)
+		j.install(now, chunk.Snapshot)
 	}
 	// Evicted entries are committed, so the chunk has the same ones.
 	if after := max(chunk.After.Index, c.evicted); after < last.Index {
 		c.extend(raftEntries(after, chunk.Entries[after-chunk.After.Index:]))
 	}
 	c.commit = max(c.commit, min(chunk.Commit, last.Index))
-	g.host.store.markDirty(now, true)
-	g.node = nil // The old Raft node has no output pending, and must not see the new log.
-	g.startRaft(now)
-	g.recovery.pollAt = 0
+	j.host.store.markDirty(now, true)
+	j.raft.node = nil // The old Raft node has no output pending, and must not see the new log.
+	j.raft.start(now)
+	j.pollAt = 0
 }

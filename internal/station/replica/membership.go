@@ -22,7 +22,8 @@ const (
 	remove     = raftpb.ConfChangeRemoveNode
 
 	// A removed voter can still win an election under the old membership, until the new membership has committed a later
-	// change. Until then recovery needs its status. So a no-op change follows a removal, if no other is due.
+	// change. Until then it is listed as Leaving, and a member that restarts must hear from it too (recovery.go).
+	// So a no-op change follows a removal, if no other is due.
 	noop = raftpb.ConfChangeUpdateNode
 )
 
@@ -58,14 +59,15 @@ func (c change) apply(r wire.Membership) wire.Membership {
 	return next
 }
 
-// nextChange returns the next step from a membership towards the wanted members, if any. It never removes a voter
-// before a replacement has caught up.
-func nextChange(r wire.Membership, wanted []city.StationID, l *leader) (change, bool) {
+// nextChange returns the next step towards the members that the view wants, if any. It never removes
+// a voter before a replacement is in sync, which means that it keeps up with the leader's log.
+func (l *leader) nextChange() (change, bool) {
+	r, wanted := l.membership, l.wanted
 	if len(wanted) == 0 {
 		return change{}, false
 	}
 	for _, s := range r.Learners {
-		if !slices.Contains(wanted, s) {
+		if !l.isWanted(s) {
 			return change{remove, s}, true
 		}
 	}
@@ -73,14 +75,14 @@ func nextChange(r wire.Membership, wanted []city.StationID, l *leader) (change, 
 	surplus := len(r.Voters) > len(wanted)
 	// A voter that is out of sync goes before its replacement is promoted: of four voters, the other three would all be
 	// needed.
-	if s, ok := removableVoter(r, wanted, l); ok && (surplus || ready >= 0 && !l.inSync(s) && len(r.Voters) > 2) {
+	if s, ok := l.removableVoter(); ok && (surplus || ready >= 0 && !l.inSync(s) && len(r.Voters) > 2) {
 		return change{remove, s}, true
 	}
 	if ready >= 0 && !surplus {
 		return change{promote, r.Learners[ready]}, true
 	}
 	for _, s := range wanted {
-		if !slices.Contains(r.Voters, s) && !slices.Contains(r.Learners, s) {
+		if !l.isVoter(s) && !slices.Contains(r.Learners, s) {
 			return change{addLearner, s}, true
 		}
 	}
@@ -89,12 +91,12 @@ func nextChange(r wire.Membership, wanted []city.StationID, l *leader) (change, 
 
 // removableVoter returns an unwanted voter, preferably one that is out of sync, without which a majority is in sync.
 // An unwanted leader transfers leadership instead.
-func removableVoter(r wire.Membership, wanted []city.StationID, l *leader) (found city.StationID, ok bool) {
-	for _, s := range r.Voters {
-		if s == l.self || slices.Contains(wanted, s) || ok && l.inSync(s) {
+func (l *leader) removableVoter() (found city.StationID, ok bool) {
+	for _, s := range l.membership.Voters {
+		if s == l.self || l.isWanted(s) || ok && l.inSync(s) {
 			continue
 		}
-		rest, inSync := without(r.Voters, s), 0
+		rest, inSync := without(l.membership.Voters, s), 0
 		for _, o := range rest {
 			if l.inSync(o) {
 				inSync++

@@ -12,15 +12,18 @@ import (
 
 const (
 	maxMessage = 1 << 20 // bytes of entries after which a message is sent without waiting for more
+
+	// peerMemory is how long the clock and run number of a silent peer are kept.
 	peerMemory = 10 * time.Minute
 )
 
-// A peer is another station that shares, or asks about, a group.
+// A peer is another station that shares, or asks about, a group. Each time that it starts it takes a higher
+// run number, and messages that carry a lower one are from an earlier process and are dropped (fencing.go).
 type peer struct {
 	id       city.StationID
 	name     string
 	run      uint64 // the highest that is known, or 0
-	savedRun uint64
+	savedRun uint64 // the highest that is on this station's disk
 	indirect bool   // it is known only through other peers
 	number   uint64 // of its newest message
 	heardAt  time.Duration
@@ -87,13 +90,13 @@ func (h *Host) Receive(now node.Now, from string, m wire.Message) {
 	}
 	for _, x := range in.Chunks {
 		if g := h.member(x.Group, x.Epoch); g != nil {
-			g.receiveChunk(now, &x)
+			g.rejoiner.receiveChunk(now, &x)
 		}
 	}
 	for i := range in.Messages {
 		s := &in.Messages[i]
 		if g := h.member(s.Group, s.Epoch); g != nil {
-			g.receive(now, p.id, s)
+			g.raft.receive(now, p.id, s)
 		}
 		if c := h.store.copy(s.Group, s.Epoch); h.hasDropped(s.Group, s.Epoch) || c != nil && c.stop.saved && !s.Ended {
 			h.sendStatus(p, s.Group, s.Epoch, false)
@@ -132,19 +135,7 @@ func (h *Host) Lost(now node.Now, name string) {
 
 func (h *Host) peerLost(now node.Now, id city.StationID) {
 	for _, g := range h.groups {
-		g.suspectLeader(now, id)
-		g.followerLost(id)
-	}
-}
-
-func (h *Host) enqueue(now node.Now, to city.StationID, s wire.RaftMessage) {
-	p := h.peer(to)
-	p.out.Messages = append(p.out.Messages, s)
-	for _, e := range s.Entries {
-		p.outSize += len(e.Data)
-	}
-	if p.outSize >= maxMessage {
-		h.sendTo(now, p)
+		g.raft.peerLost(now, id)
 	}
 }
 
@@ -186,8 +177,4 @@ func (h *Host) heardRecently(now node.Now, id city.StationID) bool {
 // sharesGroup reports whether a station shares a group with this one.
 func (h *Host) sharesGroup(id city.StationID) bool {
 	return slices.ContainsFunc(h.groups, func(g *Group) bool { return g.includes(id) })
-}
-
-func (g *Group) includes(id city.StationID) bool {
-	return inMembership(g.membership, id) || slices.Contains(g.wanted, id)
 }

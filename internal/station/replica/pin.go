@@ -33,71 +33,66 @@ type pinning struct {
 // Pin asks the members to pin all that this leader has applied, and returns that index. It costs one round trip, and no sync.
 func (g *Group) Pin(now node.Now) uint64 {
 	if g.leads() {
-		g.raisePin(g.applied)
-		g.leader.pinning = pinning{g.applied, now.Mono, g.spareFollower()}
-		for _, f := range g.leader.followers {
-			if f != g.leader.pinning.unasked {
-				g.sendPin(now, f)
-			}
-		}
-		g.dirty = true
+		g.raft.pin = max(g.raft.pin, g.applied)
+		g.raft.leader.startPin(now)
 	}
 	return g.applied
-}
-
-// widenPin asks the spare follower if the other is slow to reply. It returns when to look again.
-func (g *Group) widenPin(now node.Now) time.Duration {
-	p := &g.leader.pinning
-	if p.unasked != nil && !g.Pinned(p.index) {
-		if now.Mono < p.at+pinRetry {
-			return p.at + pinRetry
-		}
-		g.sendPin(now, p.unasked)
-	}
-	p.unasked = nil
-	return never
-}
-
-func (g *Group) sendPin(now node.Now, f *follower) {
-	g.enqueue(now, f.id, wire.RaftMessage{Type: int32(raftpb.MsgHeartbeat), Term: g.leader.term, Pin: g.leader.pinning.index})
 }
 
 // Pinned reports whether a majority has taken a pin at or past an index from this leader.
 // MayBePinned is then true on every later leader.
 func (g *Group) Pinned(index uint64) bool {
-	if !g.leads() {
-		return false
-	}
-	taken := 0
-	for _, s := range g.membership.Voters {
-		if f := g.leader.follower(s); s == g.host.Self && g.pin >= index || f != nil && f.pin >= index {
-			taken++
-		}
-	}
-	return taken >= g.quorum()
+	return g.leads() && g.raft.leader.pinned(index, g.raft.pin)
 }
 
 // MayBePinned is for a member that has just become leader. If it is false, no
 // earlier leader has found an index Pinned, and none ever will.
-func (g *Group) MayBePinned(index uint64) bool { return g.pin >= index }
+func (g *Group) MayBePinned(index uint64) bool { return g.raft.pin >= index }
 
-func (g *Group) raisePin(index uint64) { g.pin = max(g.pin, index) }
-
-// receivePin keeps the pin that a message carries. One from an earlier term can no longer help its leader to a majority.
-func (g *Group) receivePin(from city.StationID, s *wire.RaftMessage) {
-	if s.Term < g.log.term {
-		return
+func (l *leader) startPin(now node.Now) {
+	l.pinning = pinning{l.applied, now.Mono, l.spareFollower()}
+	for _, f := range l.followers {
+		if f != l.pinning.unasked {
+			l.sendPin(now, f)
+		}
 	}
-	g.raisePin(s.Pin)
-	if f := g.leader.follower(from); f != nil && s.Term == g.leader.term && raftpb.MessageType(s.Type) == raftpb.MsgHeartbeatResp {
-		f.pin = max(f.pin, s.Pin)
-	}
+	l.dirty = true
 }
 
-// knownPin is nil until the member has recovered its pins.
-func (g *Group) knownPin() *uint64 {
-	if g.node == nil {
-		return nil
+// widenPin asks the spare follower if the other is slow to reply. It returns when to look again.
+func (l *leader) widenPin(now node.Now, ownPin uint64) time.Duration {
+	p := &l.pinning
+	if p.unasked != nil && !l.pinned(p.index, ownPin) {
+		if now.Mono < p.at+pinRetry {
+			return p.at + pinRetry
+		}
+		l.sendPin(now, p.unasked)
 	}
-	return new(g.pin)
+	p.unasked = nil
+	return never
+}
+
+func (l *leader) sendPin(now node.Now, f *follower) {
+	l.send(now, f, wire.RaftMessage{Type: int32(raftpb.MsgHeartbeat), Term: l.term, Pin: l.pinning.index})
+}
+
+func (l *leader) pinned(index, ownPin uint64) bool {
+	taken := 0
+	for _, s := range l.membership.Voters {
+		if f := l.follower(s); s == l.self && ownPin >= index || f != nil && f.pin >= index {
+			taken++
+		}
+	}
+	return taken >= l.quorum()
+}
+
+// receivePin keeps the pin that a message carries. One from an earlier term can no longer help its leader to a majority.
+func (c *consensus) receivePin(from city.StationID, s *wire.RaftMessage) {
+	if s.Term < c.log.term {
+		return
+	}
+	c.pin = max(c.pin, s.Pin)
+	if f := c.leader.follower(from); f != nil && s.Term == c.leader.term && raftpb.MessageType(s.Type) == raftpb.MsgHeartbeatResp {
+		f.pin = max(f.pin, s.Pin)
+	}
 }

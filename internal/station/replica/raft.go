@@ -3,6 +3,7 @@ package replica
 import (
 	"math"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -14,199 +15,240 @@ import (
 )
 
 const (
-	maxAppend = 48 << 10 // bytes of entries in a message, unless one alone is larger
+	maxAppend = 8 << 10 // bytes of entries in a message, unless one alone is larger
 )
 
-// startRaft starts a new Raft node, as a follower, on the current log. Raft is never ticked: its timeouts come from
+// A consensus drives one member's Raft node. It saves and sends what the node asks for, and keeps
+// the time for it: as a follower or candidate in campaign.go, and as the leader in lead.go.
+type consensus struct {
+	*member
+	recovery *recovery
+
+	node      *raft.RawNode // nil until recovery starts it, and once closing
+	soft      raft.SoftState
+	election  election
+	leader    *leader // set while Raft leads
+	transfers transferBackoff
+	catchUp   catchUp
+	pin       uint64 // the highest index that it has pinned: see pin.go
+}
+
+// start starts a new Raft node, as a follower, on the current log. Raft is never ticked: its timeouts come from
 // a random source that cannot be seeded, and every tick would wake the station.
-func (g *Group) startRaft(now node.Now) {
-	g.processReady(now)
+func (c *consensus) start(now node.Now) {
+	c.processReady(now)
 	n, err := raft.NewRawNode(&raft.Config{
-		ID: raftID(g.host.Self), Storage: storage{g.log, &g.catchUp, g.membership}, Applied: g.applied, Logger: raftLogger{g.logger},
+		ID: raftID(c.self), Storage: storage{c.log, &c.catchUp, c.membership}, Applied: c.applied, Logger: raftLogger{c.logger},
 		ElectionTick: 2, HeartbeatTick: 1,
 		PreVote: true, AsyncStorageWrites: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
-		MaxSizePerMsg: maxAppend, MaxInflightMsgs: 256, MaxInflightBytes: limits.ReplicationWindowBytes, MaxCommittedSizePerReady: math.MaxUint64,
+		MaxSizePerMsg: maxAppend, MaxInflightMsgs: 512, MaxInflightBytes: limits.ReplicationWindowBytes, MaxCommittedSizePerReady: math.MaxUint64,
 	})
 	if err != nil {
 		panic(err)
 	}
-	g.node = n
-	g.soft = raft.SoftState{}
-	g.leader = nil
-	g.dirty = true
+	c.node = n
+	c.soft = raft.SoftState{}
+	c.leader = nil
+	c.dirty = true
 }
 
-// stepRaft gives Raft a message. It refuses only replies from stations that have left the membership.
-func (g *Group) stepRaft(m *raftpb.Message) { _ = g.node.Step(m) }
+// step gives Raft a message. It refuses only replies from stations that have left the membership.
+func (c *consensus) step(m *raftpb.Message) { _ = c.node.Step(m) }
 
-// receive takes a message from another member.
-func (g *Group) receive(now node.Now, from city.StationID, s *wire.RaftMessage) {
-	if g.node == nil || s.Term == 0 || !g.speaksWith(s) {
+func (c *consensus) voting() bool {
+	return c.recovery.done && c.isVoter(c.self)
+}
+
+// advance does what the passing of time calls for, and returns when it next has work.
+// Established says that the state machine knows of the present leadership.
+func (c *consensus) advance(now node.Now, established bool) time.Duration {
+	switch {
+	case c.leader != nil:
+		return c.lead(now, established)
+	case c.node != nil && !c.log.stop.suspended():
+		return c.advanceElection(now)
+	}
+	return never
+}
+
+// noteApplied tells Raft that the next committed entry is being applied.
+func (c *consensus) noteApplied(now node.Now, e *raftpb.Entry) {
+	c.applied++
+	if next, ok := changeIn(e); ok {
+		c.applyChange(now, next.validFor(c.membership))
+	}
+	if c.node != nil {
+		c.step(&raftpb.Message{Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: []*raftpb.Entry{e}})
+	}
+}
+
+func (c *consensus) applyChange(now node.Now, next change) {
+	c.membership = next.apply(c.membership)
+	c.pin = max(c.pin, c.applied)
+	if c.node == nil {
 		return
 	}
-	g.processReady(now)
-	g.dirty = true
-	g.receivePin(from, s)
-	m := raftMessage(from, g.host.Self, s)
-	switch m.GetType() {
-	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
-		g.receiveFromLeader(now, from, m, s.Snapshot)
-	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
-		g.receiveFromFollower(now, from, m)
-	case raftpb.MsgPreVote, raftpb.MsgVote:
-		g.receiveVoteRequest(now, from, m)
-	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
-		g.stepRaft(m)
-	case raftpb.MsgTimeoutNow:
-		if g.voting() {
-			g.stepRaft(m)
-		}
+	c.node.ApplyConfChange(next.raft())
+	if c.leader != nil {
+		c.logger.Info("changed the membership", "voters", c.membership.Voters, "learners", c.membership.Learners)
+		c.leader.changing = false
+		c.leader.track(now)
 	}
-	g.processReady(now)
+	// The commit index is saved, so that recovery after a restart does not wait for stations that have left.
+	c.log.unsaved = true
+	c.host.store.markDirty(now, false)
+	c.processReady(now)
 }
 
-func (g *Group) receiveFromLeader(now node.Now, from city.StationID, m *raftpb.Message, snapshot *wire.Snapshot) {
-	if m.GetTerm() >= g.log.term {
-		g.election.heardLeader(now, from, m.GetTerm())
+// receive takes a message from another member.
+func (c *consensus) receive(now node.Now, from city.StationID, s *wire.RaftMessage) {
+	if c.node == nil || s.Term == 0 || !c.log.stop.admits(s) {
+		return
+	}
+	c.processReady(now)
+	c.dirty = true
+	c.receivePin(from, s)
+	m := raftMessage(from, c.self, s)
+	switch m.GetType() {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
+		c.receiveFromLeader(now, from, m, s.Snapshot)
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		c.receiveFromFollower(now, from, m)
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		c.receiveVoteRequest(now, from, m)
+	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
+		c.step(m)
+	case raftpb.MsgTimeoutNow:
+		if c.voting() {
+			c.step(m)
+		}
+	}
+	c.processReady(now)
+}
+
+func (c *consensus) receiveFromLeader(now node.Now, from city.StationID, m *raftpb.Message, snapshot *wire.Snapshot) {
+	if m.GetTerm() >= c.log.term {
+		c.election.heardLeader(now, from, m.GetTerm())
 	}
 	if m.GetType() != raftpb.MsgSnap {
-		g.stepRaft(m)
+		c.step(m)
 		return
 	}
 	// A snapshot usually predates a new member, and Raft refuses one whose membership leaves out the receiver.
 	membership := snapshot.Membership
-	if !slices.Contains(membership.Voters, g.host.Self) {
-		membership.Learners = with(membership.Learners, g.host.Self)
+	if !slices.Contains(membership.Voters, c.self) {
+		membership.Learners = with(membership.Learners, c.self)
 	}
 	m.Snapshot = raftSnapshot(snapshot.At, membership)
-	g.stepRaft(m)
-	g.processReadyWith(now, snapshot, false)
+	c.step(m)
+	c.processReadyWith(now, snapshot, false)
 }
 
 // processReady does all that Raft has asked for, except applying entries.
-func (g *Group) processReady(now node.Now) { g.processReadyWith(now, nil, false) }
+func (c *consensus) processReady(now node.Now) { c.processReadyWith(now, nil, false) }
 
 // processReadyWith is processReady after a message that offered a snapshot, or that calls for a probe, which is an
 // append without entries. Raft also sends empty appends whenever the commit index moves. Those would double a
 // round's messages, and are dropped, since the next entries or heartbeat carry the commit index anyway.
-func (g *Group) processReadyWith(now node.Now, offered *wire.Snapshot, probe bool) {
-	for g.node != nil && g.node.HasReady() {
-		ready := g.node.Ready()
-		g.persist(now, &ready, offered)
+func (c *consensus) processReadyWith(now node.Now, offered *wire.Snapshot, probe bool) {
+	for c.node != nil && c.node.HasReady() {
+		ready := c.node.Ready()
+		c.persist(now, &ready, offered)
 		if ready.SoftState != nil {
-			g.changeState(now, *ready.SoftState)
+			c.changeState(now, *ready.SoftState)
 		}
 		for _, m := range ready.Messages {
 			switch m.GetType() {
 			case raftpb.MsgStorageApply: // apply works from the copy.
 			case raftpb.MsgStorageAppend:
 				for _, reply := range m.Responses {
-					g.sendWhenDurable(now, reply)
+					c.sendWhenDurable(now, reply)
 				}
 			case raftpb.MsgVote: // Recovery counts on a candidate to remember the term in which it campaigned.
-				g.sendWhenDurable(now, m)
+				c.sendWhenDurable(now, m)
 			case raftpb.MsgApp:
 				if probe || len(m.Entries) > 0 {
-					g.send(now, m)
+					c.send(now, m)
 				}
 			default:
-				g.send(now, m)
+				c.send(now, m)
 			}
 		}
 	}
 }
 
 // persist copies Raft's new state into the log copy, and has it saved if a vote or an acknowledgement depends on it.
-func (g *Group) persist(now node.Now, ready *raft.Ready, offered *wire.Snapshot) {
-	c := g.log
+func (c *consensus) persist(now node.Now, ready *raft.Ready, offered *wire.Snapshot) {
 	if !raft.IsEmptySnap(ready.Snapshot) {
-		g.install(now, offered)
+		c.install(now, offered)
 	}
 	if len(ready.Entries) > 0 {
-		c.extend(ready.Entries)
-		c.appendedAt = now.Mono
-		g.host.store.markDirty(now, !g.committedInTerm())
+		c.log.extend(ready.Entries)
+		c.log.appendedAt = now.Mono
+		c.host.store.markDirty(now, !c.committedInTerm())
 	}
 	if s := ready.HardState; !raft.IsEmptyHardState(s) {
-		if s.GetTerm() != c.term || s.GetVote() != c.vote {
-			c.unsaved = true
-			g.host.store.markDirty(now, true)
+		if s.GetTerm() != c.log.term || s.GetVote() != c.log.vote {
+			c.log.unsaved = true
+			c.host.store.markDirty(now, true)
 		}
-		c.term, c.vote, c.commit = s.GetTerm(), s.GetVote(), s.GetCommit()
+		c.log.term, c.log.vote, c.log.commit = s.GetTerm(), s.GetVote(), s.GetCommit()
 	}
-}
-
-func (g *Group) install(now node.Now, s *wire.Snapshot) {
-	g.logger.Info("restoring a snapshot", "index", s.At.Index)
-	g.log.install(s)
-	g.applied = s.At.Index
-	g.membership = s.Membership
-	g.restore = true
-	g.host.store.markDirty(now, true)
 }
 
 // committedInTerm is false until the term's first entry is committed. The whole group waits for that entry.
-func (g *Group) committedInTerm() bool { return g.log.at(g.log.commit).Term == g.log.term }
+func (c *consensus) committedInTerm() bool { return c.log.at(c.log.commit).Term == c.log.term }
 
 // sendWhenDurable delivers a vote or an acknowledgement, to a peer or to Raft itself, once all that is in the copy is durable.
-func (g *Group) sendWhenDurable(now node.Now, m *raftpb.Message) {
+func (c *consensus) sendWhenDurable(now node.Now, m *raftpb.Message) {
 	if m.GetType() == raftpb.MsgStorageAppendResp {
 		// This one promises nothing. It lets Raft read the entries from the copy, and lets a leader
 		// with a slow disk apply what both of its followers have saved.
-		g.stepRaft(m)
+		c.step(m)
 		return
 	}
 	isVote := m.GetType() == raftpb.MsgVote || m.GetType() == raftpb.MsgVoteResp && !m.GetReject()
 	if isVote {
-		g.election.unsavedVotes++
+		c.election.unsavedVotes++
 	}
 	to := stationOf(m.GetTo())
-	self := to == g.host.Self
-	if !self && !isVote && g.host.store.overloaded() {
+	self := to == c.self
+	if !self && !isVote && c.host.store.overloaded() {
 		return
 	}
 	var run uint64
 	if !self {
-		run = g.host.peer(to).run
+		run = c.host.peer(to).run
 	}
 	since := now.Mono
-	g.host.store.whenDurable(now, func(now node.Now) {
+	c.host.store.whenDurable(now, func(now node.Now) {
 		if isVote {
-			g.voteSaved(now, now.Mono-since)
+			c.voteSaved(now, now.Mono-since)
 		}
 		switch {
-		case g.node == nil:
+		case c.node == nil:
 		case self:
-			g.stepRaft(m)
-			g.dirty = true
-		case run == 0 || run == g.host.peer(to).run: // A reply is only for the process that asked: a later one may lack its log.
-			g.send(now, m)
+			c.step(m)
+			c.dirty = true
+		case run == 0 || run == c.host.peer(to).run: // A reply is only for the process that asked: a later one may lack its log.
+			c.send(now, m)
 		}
 	})
 }
 
-func (g *Group) send(now node.Now, m *raftpb.Message) {
+func (c *consensus) send(now node.Now, m *raftpb.Message) {
 	to, s := stationOf(m.GetTo()), wireMessage(m)
 	switch m.GetType() {
 	case raftpb.MsgHeartbeatResp, raftpb.MsgVoteResp:
-		s.Pin = g.pin
+		s.Pin = c.pin
 	case raftpb.MsgSnap:
 		// It is as small as any message, and like any it is sent again if its effect does not show.
-		s.Snapshot = g.log.base
-		g.node.ReportSnapshot(m.GetTo(), raft.SnapshotFinish)
+		s.Snapshot = c.log.base
+		c.node.ReportSnapshot(m.GetTo(), raft.SnapshotFinish)
 	}
-	g.enqueue(now, to, s)
-}
-
-func (g *Group) enqueue(now node.Now, to city.StationID, s wire.RaftMessage) {
-	s.Group, s.Epoch = g.ID, g.Epoch
-	s.Ended = g.End() != 0
-	if f := g.leader.follower(to); f != nil && raftpb.MessageType(s.Type) != raftpb.MsgAppResp {
-		if f.hold(s) {
-			g.due = min(g.due, g.host.sendHeld(now, f))
-			return
-		}
-		f.sentAt = now.Mono
+	if f := c.leader.follower(to); f != nil && m.GetType() != raftpb.MsgAppResp {
+		c.leader.send(now, f, s)
+	} else {
+		c.enqueue(now, to, s)
 	}
-	g.host.enqueue(now, to, s)
 }

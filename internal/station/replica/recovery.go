@@ -4,16 +4,9 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/gridline/gridline/internal/model/city"
-	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
-)
-
-const (
-	minPollInterval = 100 * time.Millisecond
-	maxPollInterval = 500 * time.Millisecond
 )
 
 // A recovery decides when a member that has just started may take part in Raft again. It does no I/O: see rejoin.go.
@@ -41,10 +34,6 @@ type recovery struct {
 	done     bool // and so has the log on disk
 
 	committed uint64 // the commit index in the view with which the member started
-	lost      bool   // every member has answered, and none has the log up to committed
-
-	polls  int
-	pollAt time.Duration
 }
 
 // A statusSummary is what the statuses received so far amount to.
@@ -117,11 +106,6 @@ func (r *recovery) pin() (pin uint64) {
 		}
 	}
 	return pin
-}
-
-func (r *recovery) polled(now node.Now) {
-	r.polls++
-	r.pollAt = now.Mono + min(time.Duration(r.polls)*minPollInterval, maxPollInterval)
 }
 
 // compareStatuses orders log statuses, the more up to date one last.

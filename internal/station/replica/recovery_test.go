@@ -27,7 +27,7 @@ func TestARestartedMemberVotesWithinASecondWhateverItsDisk(t *testing.T) {
 			s.powerOff()
 			damage(s.disk, old)
 			s.start()
-			c.await("it is healthy", sec, func() bool { return s.host.Healthy() == nil })
+			c.await("it is healthy", sec, func() bool { return s.host.Healthy(s.clocks()) == nil })
 			c.stations[1].kill()
 			c.commitsWithin(2*round, 0)
 		})

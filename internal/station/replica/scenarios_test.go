@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -105,6 +106,20 @@ func TestTheNextMemberTakesOverFromALostLeader(t *testing.T) {
 	}
 }
 
+func TestStationsStayHealthyWhileLeadershipIsTransferred(t *testing.T) {
+	c := running(t, 3)
+	c.jitter = 20 * ms
+	c.setMembers(0, 1, 0, 2)
+	c.await("station 1 leads", 8*sec, func() bool {
+		for _, s := range c.stations {
+			if err := s.host.Healthy(s.clocks()); err != nil {
+				t.Fatalf("station %d: %v", s.id, err)
+			}
+		}
+		return c.leads(1, 0)
+	})
+}
+
 func TestALeaderWithoutAQuorumResigns(t *testing.T) {
 	c := running(t, 3)
 	c.isolate(0, true, true)
@@ -179,6 +194,20 @@ func TestCatchingUpOverASlowLinkLeavesRoomForOtherMessages(t *testing.T) {
 	c.stations[2].disk.Wipe()
 	c.stations[2].start()
 	if c.settle(20 * sec); c.longestQueue > 500*ms {
+		t.Errorf("a message waited %v behind others", c.longestQueue)
+	}
+}
+
+func TestCatchingUpOverAVeryNarrowLinkDeposesNoLeader(t *testing.T) {
+	c := running(t, 3)
+	c.padding = 4 << 10
+	c.run(10 * sec)
+	c.padding = 0
+	c.linkRate = 46_000
+	c.stations[2].powerOff()
+	c.stations[2].disk.Wipe()
+	c.stations[2].start()
+	if c.settle(30 * sec); c.longestQueue >= limits.ElectionTimeout {
 		t.Errorf("a message waited %v behind others", c.longestQueue)
 	}
 }

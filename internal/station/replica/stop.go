@@ -33,6 +33,12 @@ type stopState struct {
 	end     reading.Second // 0 until it is known
 }
 
+// suspended reports whether the member is out of Raft, between the first step and the third.
+func (s stopState) suspended() bool { return s.stopped && s.end == 0 }
+
+// admits reports whether the member may take a Raft message.
+func (s stopState) admits(m *wire.RaftMessage) bool { return !s.suspended() && m.Ended == s.stopped }
+
 // End is the first second of the log's successor, or 0 if the member knows of none. The machine must
 // save nothing from that second on. No entry that was applied while End was 0 does.
 func (g *Group) End() reading.Second { return g.log.stop.end }
@@ -40,21 +46,13 @@ func (g *Group) End() reading.Second { return g.log.stop.end }
 // Stopped reports whether the log saves no more readings.
 func (g *Group) Stopped() bool { return g.log.stop.stopped }
 
-// suspended reports whether the member is out of Raft, between the first step and the third.
-func (g *Group) suspended() bool { return g.Stopped() && g.End() == 0 }
-
-// speaksWith reports whether the member may take a Raft message.
-func (g *Group) speaksWith(s *wire.RaftMessage) bool {
-	return !g.suspended() && s.Ended == g.Stopped()
-}
-
 func (h *Host) stopLog(now node.Now, c *logCopy) {
 	if c.stop.stopped {
 		return
 	}
 	g := h.member(c.group, c.epoch)
-	if g != nil && g.node != nil {
-		g.startRaft(now) // as a follower
+	if g != nil && g.raft.node != nil {
+		g.raft.start(now) // as a follower
 	}
 	c.stop.stopped = true
 	h.saveStopState(now, c)
@@ -62,7 +60,7 @@ func (h *Host) stopLog(now node.Now, c *logCopy) {
 		h.store.copy(c.group, c.epoch).stop.saved = true
 		if g != nil {
 			g.logger.Warn("stopped the log, so that a successor can begin", "epoch", g.Epoch)
-			g.pollNow()
+			g.rejoiner.pollNow()
 		}
 	})
 }
@@ -84,36 +82,36 @@ func (h *Host) saveStopState(now node.Now, c *logCopy) {
 
 // mayHaveStopped reports whether a member that is recovering can have forgotten that it stopped, with nobody to remind it.
 // Of two other voters one has stopped too. But if there is only one, it may be the absent station, and only a current view can tell.
-func (g *Group) mayHaveStopped(best wire.LogStatus) bool {
-	return g.host.view.Offline && !g.Stopped() && len(recentVoters(best)) < city.GroupSize
+func (j *rejoiner) mayHaveStopped(best wire.LogStatus) bool {
+	return j.host.view.Offline && !j.log.stop.stopped && len(recentVoters(best)) < city.GroupSize
 }
 
 // needsPeers reports whether the member can be held up by the absence of one other station.
-func (g *Group) needsPeers() bool {
-	return g.suspended() || !g.recovery.reached || g.soft.Lead == raft.None && len(g.membership.Voters) < city.GroupSize
+func (j *rejoiner) needsPeers() bool {
+	return j.log.stop.suspended() || !j.recovery.reached || j.raft.soft.Lead == raft.None && len(j.membership.Voters) < city.GroupSize
 }
 
 // awaited returns the stations that hold the member up, if any.
 //
 // It considers all that may be voters. A member that is behind, or has lost its disk, cannot tell those from its log,
 // but the view lists every station that it has ever asked for and that is not known to have left.
-func (g *Group) awaited(now node.Now) []city.StationID {
-	if !g.needsPeers() {
+func (j *rejoiner) awaited(now node.Now) []city.StationID {
+	if !j.needsPeers() {
 		return nil
 	}
-	best := g.summary().best
-	current := best.Last.Index >= g.recovery.committed
-	others := union(g.wanted, g.leaving)
+	best := j.summary().best
+	current := best.Last.Index >= j.recovery.committed
+	others := union(j.wanted, j.leaving)
 	if current && best.Last.Index > 0 {
 		others = union(others, recentVoters(best))
 	}
-	others = without(others, g.host.Self)
-	if g.suspended() {
-		return slices.DeleteFunc(others, func(s city.StationID) bool { return slices.Contains(g.stoppedPeers, s) })
+	others = without(others, j.self)
+	if j.log.stop.suspended() {
+		return slices.DeleteFunc(others, func(s city.StationID) bool { return slices.Contains(j.stoppedPeers, s) })
 	}
 	silent := slices.DeleteFunc(others, func(s city.StationID) bool {
-		_, answered := g.recovery.statuses[s]
-		return g.host.heardRecently(now, s) && (answered || g.node != nil)
+		_, answered := j.recovery.statuses[s]
+		return j.host.heardRecently(now, s) && (answered || j.raft.node != nil)
 	})
 	if current && !slices.ContainsFunc(silent, func(s city.StationID) bool { return slices.Contains(recentVoters(best), s) }) {
 		return nil

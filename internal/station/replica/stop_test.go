@@ -6,6 +6,7 @@ import (
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 // stop asks the members of group 0 to stop its log, and waits until one of them lacks the word of only the absent station.
@@ -85,4 +86,29 @@ func TestAPredecessorCommitsOnlyAmongMembersThatKnowItsEnd(t *testing.T) {
 	c.stations[0].stale = false
 	c.stations[0].call(0, c.stations[0].applyView)
 	c.await("that member catches up too", 2*sec, func() bool { return absent.applied > inDoubt })
+}
+
+func TestAVoterThatIsLeavingAndHasLostItsDiskStillSaysWhomItWaitsFor(t *testing.T) {
+	c := running(t, 4)
+	c.setMembers(0, 0, 1, 3)
+	c.settle(20 * sec)
+	c.stations[0].powerOff()
+	c.stations[3].powerOff()
+	c.stations[3].disk.Wipe()
+	row := c.groups[0]
+	row.Members, row.Leaving = ids{0, 1, 2}, ids{3}
+	c.setGroup(0, row)
+	c.stations[3].start()
+	c.await("it waits for the dead voter", 5*sec, func() bool {
+		g := c.member(3, 0)
+		return g != nil && slices.Equal(g.Load(c.stations[3].clocks()).Awaited, ids{0})
+	})
+}
+
+func TestAMemberWithAnEmptyDiskIsNotRemovedByAPeerThatKnowsOnlyTheFirstMembership(t *testing.T) {
+	first := wire.LogStatus{Membership: wire.Membership{Voters: ids{0, 1, 2}}}
+	m := &member{self: 3, wanted: ids{0, 1, 2}, log: &logCopy{}}
+	if m.removedBy(first) {
+		t.Error("it would delete its copy")
+	}
 }

@@ -16,32 +16,33 @@ import (
 // and its own limit on bytes in flight bounds what is held.
 
 const (
-	shortQueue    = 32 << 10 // bytes
+	shortQueue    = 16 << 10 // bytes; with one append more, half a second of an uplink of 0.4 Mbit/s
 	throttleRetry = 4 * time.Millisecond
 )
 
 func (h *Host) backedUp(p *peer) bool { return p.outSize+h.Env.Queued(p.name) >= shortQueue }
 
-// hold keeps a message if it must be throttled, and reports whether it did.
-func (f *follower) hold(m wire.RaftMessage) bool {
-	kind := raftpb.MessageType(m.Type)
-	if kind != raftpb.MsgApp && kind != raftpb.MsgSnap || f.inSync && len(f.held) == 0 {
-		return false
+// send sends a follower a message, unless it must be throttled.
+func (l *leader) send(now node.Now, f *follower, m wire.RaftMessage) {
+	if kind := raftpb.MessageType(m.Type); kind != raftpb.MsgApp && kind != raftpb.MsgSnap || f.inSync && len(f.held) == 0 {
+		f.sentAt = now.Mono
+		l.enqueue(now, f.id, m)
+		return
 	}
 	// When Raft goes back to an earlier index, it will resend all that follows.
 	f.held = append(slices.DeleteFunc(f.held, func(old wire.RaftMessage) bool { return old.Index >= m.Index }), m)
-	return true
+	l.due = min(l.due, l.sendHeld(now, f))
 }
 
 // sendHeld sends the held messages that there is room for, and returns when to look again.
-func (h *Host) sendHeld(now node.Now, f *follower) time.Duration {
-	for p := h.peer(f.id); len(f.held) > 0; f.held = slices.Delete(f.held, 0, 1) {
-		if h.backedUp(p) {
+func (l *leader) sendHeld(now node.Now, f *follower) time.Duration {
+	for p := l.host.peer(f.id); len(f.held) > 0; f.held = slices.Delete(f.held, 0, 1) {
+		if l.host.backedUp(p) {
 			return now.Mono + throttleRetry
 		}
 		f.sentAt = now.Mono
-		if h.enqueue(now, f.id, f.held[0]); p.outSize >= shortQueue {
-			h.sendTo(now, p)
+		if l.enqueue(now, f.id, f.held[0]); p.outSize >= shortQueue {
+			l.host.sendTo(now, p)
 		}
 	}
 	return never

@@ -1,13 +1,9 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/gridline/gridline/internal/platform/node"
-	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 const (
@@ -16,7 +12,7 @@ const (
 	maxBounces   = 4                // each bounce after the first doubles minInSync
 	maxSyncStall = 2 * time.Second  // of the leader's disk, after which any follower that is in sync is preferred
 
-	hintSpan  = 100 * time.Millisecond  // for which SuggestCheckpoint holds
+	hintSpan  = 100 * time.Millisecond  // for which SuggestTransfer holds
 	hintWait  = 2500 * time.Millisecond // after which leadership is transferred without that hint
 	drainSpan = 400 * time.Millisecond  // the longest that proposals are refused in order to transfer
 )
@@ -24,7 +20,7 @@ const (
 // A leadershipTransfer picks the moment to make a preferred member the leader. It waits
 // until no entry is outstanding, so that the outcome of every proposal is known.
 type leadershipTransfer struct {
-	hinted     bool // SuggestCheckpoint was called since the last check
+	hinted     bool // SuggestTransfer was called since the last check
 	hintUntil  time.Duration
 	draining   bool // proposals are refused, so that the log comes to rest
 	drainUntil time.Duration
@@ -73,45 +69,25 @@ func (b *transferBackoff) becameLeader(now node.Now) {
 
 func (b *transferBackoff) delay() time.Duration { return minInSync << max(b.bounces-1, 0) }
 
-// SuggestCheckpoint says that now, just after a seal was applied, is a good moment to transfer
+// SuggestTransfer says that now, just after a seal was applied, is a good moment to transfer
 // leadership to a preferred member. Without this hint the transfer happens a few seconds later.
-func (g *Group) SuggestCheckpoint() {
-	if g.leader != nil {
-		g.leader.transfer.hinted = true
+func (g *Group) SuggestTransfer() {
+	if l := g.raft.leader; l != nil {
+		l.transfer.hinted = true
 		g.dirty = true
 	}
 }
 
-// successor returns the follower that should lead instead, if any, and from when.
-func (g *Group) successor(now node.Now) (*follower, time.Duration) {
-	candidates := g.election.preferred
-	if g.host.store.stuck(now, maxSyncStall) {
-		candidates = g.wanted
+// successor returns the follower that should lead instead, if any, and from when: once it has been in sync for delay.
+func (l *leader) successor(now node.Now, delay time.Duration) (*follower, time.Duration) {
+	candidates := l.preferred()
+	if l.host.store.stuck(now, maxSyncStall) {
+		candidates = l.wanted
 	}
 	for _, s := range candidates {
-		if f := g.leader.follower(s); f != nil && f.inSync && slices.Contains(g.membership.Voters, s) {
-			return f, f.inSyncSince + g.transfers.delay()
+		if f := l.follower(s); f != nil && f.inSync && l.isVoter(s) {
+			return f, f.inSyncSince + delay
 		}
 	}
 	return nil, never
-}
-
-func (g *Group) transferLeadership(now node.Now) {
-	l := g.leader
-	successor, eligibleAt := g.successor(now)
-	if !l.transfer.due(now, eligibleAt) {
-		return
-	}
-	g.processReady(now)
-	if last := g.log.last().Index; g.applied != last || successor.match != last {
-		if !l.transfer.drain(now, eligibleAt) {
-			successor.inSyncSince = now.Mono // It has to qualify again.
-		}
-		return
-	}
-	g.logger.Info("transferring leadership", "to", successor.id)
-	g.enqueue(now, successor.id, wire.RaftMessage{Type: int32(raftpb.MsgTimeoutNow), Term: l.term})
-	g.startRaft(now)
-	g.election.support(now, successor.id)
-	g.transfers.transferredAt = now.Mono
 }

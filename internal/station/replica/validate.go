@@ -25,7 +25,7 @@ func validRaftMessage(s wire.RaftMessage) bool {
 	}
 	switch raftpb.MessageType(s.Type) {
 	case raftpb.MsgHeartbeat:
-		return s.Commit == 0 // see Group.heartbeat
+		return s.Commit == 0 // see leader.heartbeat
 	case raftpb.MsgApp:
 		return termsRise(s.LogTerm, s.Entries, s.Term)
 	case raftpb.MsgSnap:

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/gridline/gridline/internal/model/ownership"
+	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -35,7 +36,7 @@ func (r *Router) ReceiveAcks(now node.Now, from string, acks *wire.Acks) {
 			r.SetLeader(now, leader.Group, name)
 		} else if q := r.queueFor(leader.Group); q.leaderHint != name {
 			q.leaderHint = name
-			q.askAt = 0
+			q.askAt, q.watchedUntil = 0, 0
 			r.wake = now.Mono
 		}
 	}
@@ -65,5 +66,19 @@ func (r *Router) receiveStatuses(now node.Now, b *batch, ack *wire.Ack) {
 			r.routes.end(cell, b.group, b.second)
 		}
 	}
+	second, block := b.second, b.block
 	r.finish(now, b, reading.Unknown, ack.Statuses)
+	if slices.Contains(ack.Statuses, ownership.NotOwner) && r.Schedule.HadLastRound(second) {
+		r.hurry(now, second, block)
+	}
+}
+
+// hurry sends redirected readings on at once. If they waited for the seal, there would be no time to find their group's leader.
+func (r *Router) hurry(now node.Now, second reading.Second, block packed.Block) {
+	for _, q := range r.queues {
+		if b := r.filling[batchKey{second, q.group, block}]; b != nil {
+			r.close(b)
+			r.wake = now.Mono
+		}
+	}
 }

@@ -33,15 +33,18 @@ type sendQueue struct {
 	spares  []*batch
 	held    int           // readings
 	added   int           // readings since the last flush
+	blocked int           // bytes that were due, but found the queue to the leader full
 	usedAt  time.Duration // when its newest batch was begun
 
 	shed          []wire.ShedCount // of which the leader is yet to be told
+	shedDue       bool             // some are of a second that is closing
 	shedding      wire.Shedding    // what the leader has asked for
 	sheddingUntil time.Duration
 
-	leader     string // empty if unknown
-	leaderHint string // a leader that some member has named, who may not be in the view yet
-	askAt      time.Duration
+	leader       string // empty if unknown
+	leaderHint   string // a leader that some member has named, who may not be in the view yet
+	askAt        time.Duration
+	watchedUntil time.Duration // the members remember the last question until then
 
 	lookUpAt  time.Duration // a distant group is not looked up again before then
 	lookingUp bool
@@ -92,6 +95,14 @@ func (r *Router) Unsent() (bytes int) {
 	return bytes
 }
 
+// Blocked returns how many bytes are due to be forwarded, and wait here for room in a peer's queue.
+func (r *Router) Blocked() (bytes int) {
+	for _, q := range r.queues {
+		bytes += q.blocked
+	}
+	return bytes
+}
+
 func (r *Router) hasBurst() bool {
 	added := 0
 	for _, q := range r.queues {
@@ -107,10 +118,9 @@ type Flush uint8
 
 // A round flushes remote groups in its first step, and local ones in its second.
 const (
-	flushNone    Flush = iota
-	flushClosing       // none, since the batches of the closing second are already closed
-	FlushRemote        // the groups that other stations lead
-	FlushLocal         // those that this station leads
+	flushNone   Flush = iota
+	FlushRemote       // the groups that other stations lead
+	FlushLocal        // those that this station leads
 )
 
 // Wake returns when Advance next has something to do.
@@ -127,7 +137,7 @@ func (r *Router) Advance(now node.Now) {
 	}
 }
 
-// FlushThrough sends the batches of a second and of all before it, wherever their groups are led.
+// FlushThrough sends the batches of a second and of all before it, and how much of it was shed, wherever their groups are led.
 func (r *Router) FlushThrough(now node.Now, second reading.Second) {
 	for _, q := range r.queues {
 		for _, b := range q.batches {
@@ -135,8 +145,9 @@ func (r *Router) FlushThrough(now node.Now, second reading.Second) {
 				r.close(b)
 			}
 		}
+		q.shedDue = slices.ContainsFunc(q.shed, func(c wire.ShedCount) bool { return c.Second == second })
 	}
-	r.Dispatch(now, flushClosing)
+	r.Dispatch(now, flushNone)
 }
 
 // Dispatch sends all that is due, in one message to each peer, and gives up on the batches that have timed out.
@@ -147,13 +158,14 @@ func (r *Router) Dispatch(now node.Now, which Flush) {
 	var distant lookup
 	for _, q := range slices.Clone(r.queues) { // a sender that is answered may offer more
 		r.expire(now, q)
+		q.blocked = 0
 		local := q.leader == r.Self
 		flush := which == FlushLocal && local || which == FlushRemote && !local
 		if flush {
 			q.added = 0
 		}
-		closing := func(c wire.ShedCount) bool { return c.Second == r.Schedule.Sealing() }
-		if flush || which == flushClosing && slices.ContainsFunc(q.shed, closing) {
+		if flush || q.shedDue {
+			q.shedDue = false
 			r.sendShedCounts(now, q, &out)
 		}
 		if len(q.batches) == 0 {
@@ -195,11 +207,11 @@ func (r *Router) expire(now node.Now, q *sendQueue) {
 
 // sendBatches puts the batches that are due in the leader's message. It reports whether any ack is overdue.
 func (r *Router) sendBatches(now node.Now, q *sendQueue, out *outbox.Outbox[wire.Forward], flush bool) (overdue bool) {
-	queued := 0
+	queued, room := 0, limits.ForwardQueueBytes
 	if q.leader != r.Self && q.leader != "" {
 		queued = r.Env.Queued(q.leader)
+		room = r.QueueLimit() - queued // the rest wait here, where they can time out
 	}
-	room := limits.ForwardQueueBytes - queued // the rest wait here, where they can time out
 	// A batch is due if its second will have begun by the commit.
 	begun := reading.SecondOf(r.Schedule.Clock(now) + rounds.ForwardMargin.Milliseconds())
 	for _, b := range q.batches {
@@ -219,6 +231,7 @@ func (r *Router) sendBatches(now node.Now, q *sendQueue, out *outbox.Outbox[wire
 		switch {
 		case b.stage != ready || q.leader == "":
 		case room <= 0:
+			q.blocked += len(b.contents)
 			r.wake = min(r.wake, now.Mono+rounds.ForwardMargin/5)
 		default:
 			f := out.For(q.leader)
@@ -226,7 +239,7 @@ func (r *Router) sendBatches(now node.Now, q *sendQueue, out *outbox.Outbox[wire
 			room -= len(b.contents)
 			b.stage = sent
 			b.sentAt = now.Mono
-			b.ackDue = r.Schedule.NextCommit(now, q.group, b.second) + r.ackTimeout()
+			b.ackDue = r.Schedule.NextCommit(now, q.group, b.second) + ackTimeout
 		}
 		if b.stage == sent && b.ackDue > now.Mono {
 			r.overdueAt = min(r.overdueAt, b.ackDue)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -11,30 +12,24 @@ import (
 )
 
 const (
-	// askEvery is how often a router asks for a group's leader, while it has none or its acks are overdue.
+	// askEvery is how often a router asks for a group's leader, while it has none or its batches have to be sent again.
 	askEvery = 500 * time.Millisecond
 	// A question may have been lost with a connection, such as an idle one to a station that has since restarted. It is then repeated this soon.
 	askAgainAfter = 50 * time.Millisecond
 	// An ack is overdue this long after its commit, and the router then looks for a new leader.
 	// That leaves time to find one, and to send again, before the seal.
 	ackTimeout = 120 * time.Millisecond
-	// While the station's own work waits, so probably does the leader's, and asking in every round would add to that.
-	strainedAckTimeout = 500 * time.Millisecond
+	// A member that was asked says so by itself if it takes the lead within WatchLease. So a leader that is merely slow causes few questions.
+	WatchLease = 30 * time.Second
 )
 
-func (r *Router) ackTimeout() time.Duration {
-	if r.Strained() {
-		return strainedAckTimeout
-	}
-	return ackTimeout
-}
-
-// askForLeader asks a group's other members to reply if they lead it, now or in the next few seconds.
+// askForLeader asks a group's other members to reply if they lead it, now or within WatchLease.
 func (r *Router) askForLeader(now node.Now, q *sendQueue, out *outbox.Outbox[wire.Forward]) {
-	if now.Mono < q.askAt {
+	resent := func(b *batch) bool { return b.resent }
+	if now.Mono < q.askAt || now.Mono < q.watchedUntil && q.leader != "" && !slices.ContainsFunc(q.batches, resent) {
 		return
 	}
-	q.askAt = now.Mono + askEvery
+	q.askAt, q.watchedUntil = now.Mono+askEvery, now.Mono+WatchLease-limits.RoutingTimeout
 	asked := []string{q.leaderHint}
 	for _, id := range r.View.MembersOf(q.group) {
 		asked = append(asked, id.Name())
@@ -54,7 +49,7 @@ func (r *Router) SetLeader(now node.Now, group city.StationID, leader string) {
 		return
 	}
 	q.leader = leader
-	q.askAt = 0
+	q.askAt, q.watchedUntil = 0, 0
 	r.wake = now.Mono
 	for _, b := range q.batches {
 		if b.stage == sent {
@@ -73,7 +68,10 @@ func (r *Router) Lost(now node.Now, peer string) {
 	r.forgetLeader(now, peer)
 	isPeer := func(id city.StationID) bool { return id.Name() == peer }
 	for _, q := range r.queues {
-		if q.leader == "" && len(q.batches) > 0 && slices.ContainsFunc(r.View.MembersOf(q.group), isPeer) {
+		if !slices.ContainsFunc(r.View.MembersOf(q.group), isPeer) {
+			continue
+		}
+		if q.watchedUntil = 0; q.leader == "" && len(q.batches) > 0 {
 			q.askAt = min(q.askAt, now.Mono+askAgainAfter)
 			r.wake = min(r.wake, q.askAt)
 		}

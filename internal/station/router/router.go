@@ -39,6 +39,8 @@ type Config struct {
 
 	// ForwardLocal is called in place of Env.Send for the groups that are led by this station.
 	ForwardLocal func(node.Now, *wire.Forward)
+	// QueueLimit returns the bytes in a peer's queue at which no more readings are added to it.
+	QueueLimit func() int
 	// Strained reports whether the station's work has lately had to wait.
 	Strained func() bool
 	// KnowsTime reports whether the clock is reliable enough to call a reading early or expired.
@@ -115,14 +117,14 @@ func (r *Router) Offer(now node.Now, readings []reading.Reading, shedding wire.S
 		switch in := &readings[i]; {
 		case !g.Box.Contains(in.Position) || in.Speed > reading.MaxSpeed || !in.Attributes.Valid():
 			req.statuses[i] = reading.Invalid
-		case (in.Time > newest || in.Time < oldest) && !r.KnowsTime(now):
+		case in.Time > newest && !r.KnowsTime(now):
 			req.statuses[i] = reading.Unknown
 		case in.Time > newest && in.Time <= now.Wall+limits.MaxReadingAheadMS:
 			// Peers whose messages are held up seem to have slow clocks, so they cannot overrule this station's own.
 			req.statuses[i] = reading.Unknown
 		case in.Time > newest:
 			req.statuses[i] = reading.Early
-		case in.Time < oldest:
+		case in.Time < 0 || in.Time < oldest && r.KnowsTime(now): // Otherwise the leader decides: a station in no group has no clock but its own.
 			req.statuses[i] = reading.Expired
 		case in.Time >= liveFrom && shedding.Vehicles.Includes(in.Vehicle):
 			// This must cost very little, so the groups' counts of a large request are estimated from a sample.

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -69,6 +71,40 @@ func TestAQuestionForTheLeaderThatIsLostWithItsConnectionIsSoonRepeated(t *testi
 	now.Mono += askAgainAfter
 	if r.Advance(now); asked.of["station-1"] != 2 {
 		t.Errorf("it asked %v", asked.of)
+	}
+}
+
+// forwarded keeps the batches that are sent.
+type forwarded struct {
+	node.Env
+	batches []wire.ForwardedBatch
+}
+
+func (f *forwarded) Queued(string) int { return 0 }
+
+func (f *forwarded) Send(_ string, m wire.Message) bool {
+	f.batches = append(f.batches, m.(*wire.Forward).Batches...)
+	return true
+}
+
+func TestAReadingThatIsRedirectedAfterItsLastRoundIsSentOnAtOnce(t *testing.T) {
+	now := node.Now{Mono: time.Second, Wall: 1_800_000_001_300}
+	r, c := newSpareRouter(t, now)
+	sent := &forwarded{}
+	r.Env, r.QueueLimit = sent, func() int { return 1 << 20 }
+	r.SetLeader(now, 0, "station-0")
+	r.SetLeader(now, 1, "station-1")
+	cell := c.CellsOf(0)[0]
+	r.Offer(now, []reading.Reading{{Time: now.Wall - 400, Position: c.Grid.Bounds(cell).Min}}, wire.Shedding{}, func([]reading.Status) {})
+	r.Schedule.Next(now, now.Wall, false)
+	r.Schedule.NextSeal(now)
+	r.Dispatch(now, FlushRemote)
+
+	moved := ownership.Transfer{Cell: cell, Slots: math.MaxUint64, To: 1, Until: ownership.Forever}
+	refusal := wire.Ack{ID: sent.batches[0].ID, Statuses: []reading.Status{ownership.NotOwner}, Transfers: []ownership.Transfer{moved}}
+	r.ReceiveAcks(now, "station-0", &wire.Acks{Others: []wire.Ack{refusal}})
+	if r.Advance(now); len(sent.batches) != 2 || sent.batches[1].Group != 1 {
+		t.Errorf("it sent %v", sent.batches)
 	}
 }
 

@@ -160,19 +160,15 @@ func (t *Manager) sendOffer(offer ownership.TransferOffer) {
 	group := offer.To.Group
 	log, _ := t.view.Groups[group].Log(offer.To.Epoch)
 	members := log.Members
-	if log.End != 0 {
-		for _, id := range members { // Predecessors seldom get offers, so no effort is spent on finding their leaders.
-			t.config.Send(id.Name(), &wire.TransferRequest{Offer: offer, Revision: t.view.Revision})
+	if log.End == 0 { // Predecessors seldom get offers, so no effort is spent on finding their leaders.
+		if offer.To.Epoch > t.view.Groups[group].Epoch { // This view is behind.
+			members = t.view.Groups[group].Members
 		}
-		return
+		if !t.unanswered[group] {
+			members = members[:min(1, len(members))]
+		}
+		t.unanswered[group] = true
 	}
-	if offer.To.Epoch > t.view.Groups[group].Epoch { // This view is behind.
-		members = t.view.Groups[group].Members
-	}
-	if !t.unanswered[group] {
-		members = members[:min(1, len(members))]
-	}
-	t.unanswered[group] = true
 	for _, id := range members {
 		t.config.Send(id.Name(), &wire.TransferRequest{Offer: offer, Revision: t.view.Revision})
 	}

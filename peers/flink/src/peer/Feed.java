@@ -1,63 +1,51 @@
 package peer;
 
-import java.io.DataInputStream;
-import java.io.IOException;
-import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import org.apache.flink.api.common.functions.OpenContext;
+import org.apache.flink.api.common.functions.RichFlatMapFunction;
 import org.apache.flink.api.java.tuple.Tuple3;
-import org.apache.flink.streaming.api.functions.source.legacy.SourceFunction;
-import org.apache.flink.streaming.api.watermark.Watermark;
+import org.apache.flink.util.Collector;
 
-/** Reads batches of readings, finds their cells, and deals them out by territory. */
-final class Feed implements SourceFunction<Tuple3<Integer, Long, byte[]>> {
-  /** A reading goes on as its cell (4 bytes), its offsets in the cell and its speed (2 each). */
-  static final int PLACED = 10;
-  private static final int SENT = 26;
+/** Finds the cells of a Kafka record's readings, and divides them by territory and second. ../README.md has the record's layout. */
+final class Feed extends RichFlatMapFunction<byte[], Tuple3<Integer, Long, byte[]>> {
+  private static final int HEADER = 12, READING = 20;
 
-  private final int territories;
-  private volatile boolean cancelled;
+  private transient Index index;
+  private transient byte[] territoryOf;
+  /** For each territory, the rows of the record's first second and of the next. */
+  private transient ByteBuffer[] rows;
 
-  Feed(int territories) {
-    this.territories = territories;
+  @Override
+  public void open(OpenContext context) {
+    int territories = getRuntimeContext().getTaskInfo().getNumberOfParallelSubtasks();
+    index = Index.get();
+    territoryOf = index.territories(territories);
+    rows = new ByteBuffer[2 * territories];
+    Arrays.fill(rows, buffer(0));
   }
 
   @Override
-  public void run(SourceContext<Tuple3<Integer, Long, byte[]>> out) throws IOException {
-    byte[] territoryOf = Index.get().territories(territories);
-    ByteBuffer header = buffer(8), batch = buffer(0);
-    ByteBuffer[] lots = new ByteBuffer[territories];
-    try (Socket socket = Job.connect("PEER_READINGS")) {
-      for (DataInputStream in = new DataInputStream(socket.getInputStream()); !cancelled; ) {
-        in.readFully(header.array());
-        long second = Integer.toUnsignedLong(header.getInt(0));
-        int count = header.getInt(4);
-        if (count == 0) {
-          out.emitWatermark(new Watermark(second));
-          continue;
-        }
-        if (batch.capacity() < SENT * count) {
-          batch = buffer(2 * SENT * count);
-          Arrays.setAll(lots, i -> buffer(2 * PLACED * count));
-        }
-        in.readFully(batch.array(), 0, SENT * count);
-        deal(batch, count, territoryOf, lots);
-        for (int i = 0; i < territories; i++) {
-          out.collect(Tuple3.of(i, second, Arrays.copyOf(lots[i].array(), lots[i].position())));
-          lots[i].clear();
-        }
-      }
+  public void flatMap(byte[] record, Collector<Tuple3<Integer, Long, byte[]>> out) {
+    ByteBuffer in = wrap(record);
+    long first = Integer.toUnsignedLong(in.getInt(8));
+    int count = (record.length - HEADER) / READING;
+    if (rows[0].capacity() < Readings.ROW * count) {
+      Arrays.setAll(rows, i -> buffer(2 * Readings.ROW * count));
     }
-  }
-
-  private static void deal(ByteBuffer batch, int count, byte[] territoryOf, ByteBuffer[] lots) {
-    Index index = Index.get();
+    int times = HEADER + 8 * count, xs = times + 2 * count, ys = xs + 4 * count, speeds = ys + 4 * count;
     for (int i = 0; i < count; i++) {
-      int x = batch.getInt(16 * count + 4 * i) - index.west, y = batch.getInt(20 * count + 4 * i) - index.south;
+      int x = in.getInt(xs + 4 * i) - index.west, y = in.getInt(ys + 4 * i) - index.south, time = in.getChar(times + 2 * i);
       int column = x / index.width, row = y / index.height, cell = Index.morton(column, row);
-      lots[territoryOf[cell]].putInt(cell).putChar((char) (x - column * index.width)).putChar((char) (y - row * index.height))
-          .putChar(batch.getChar(24 * count + 2 * i));
+      long place = Readings.place(cell, x - column * index.width, y - row * index.height, time % 1000);
+      rows[2 * territoryOf[cell] + time / 1000].putLong(in.getLong(HEADER + 8 * i)).putLong(place).putChar(in.getChar(speeds + 2 * i));
+    }
+    for (int i = 0; i < rows.length; i++) {
+      if (rows[i].position() > 0) {
+        out.collect(Tuple3.of(i / 2, first + i % 2, Arrays.copyOf(rows[i].array(), rows[i].position())));
+        rows[i].clear();
+      }
     }
   }
 
@@ -67,10 +55,5 @@ final class Feed implements SourceFunction<Tuple3<Integer, Long, byte[]>> {
 
   static ByteBuffer wrap(byte[] bytes) {
     return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
-  }
-
-  @Override
-  public void cancel() {
-    cancelled = true;
   }
 }

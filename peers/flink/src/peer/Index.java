@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 final class Index {
   record Query(int id, int window, int refresh, double epsilon, double[] quantiles, List<long[]> tiles, List<long[]> terms) {}
 
-  final int west, south, width, height, speeds, topLevel;
+  final int west, south, width, height, speeds, topLevel, stations, partitions;
   /** Above every cell's number, and a whole number of the largest tiles. */
   final int cells;
   final List<Query> queries = new ArrayList<>();
@@ -43,6 +43,8 @@ final class Index {
     width = number(city, "width");
     height = number(city, "height");
     speeds = number(city, "speeds");
+    stations = number(city, "stations");
+    partitions = number(city, "partitions");
     topLevel = Integer.parseInt(city.getProperty("levels").replaceAll(".*,", ""));
     int last = morton(number(city, "columns") - 1, number(city, "rows") - 1);
     cells = ((last >> 2 * topLevel) + 1) << 2 * topLevel;

@@ -1,77 +1,79 @@
 package peer;
 
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.Socket;
-import org.apache.flink.api.common.functions.OpenContext;
+import java.net.URI;
+import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.api.common.functions.Partitioner;
+import org.apache.flink.api.common.serialization.AbstractDeserializationSchema;
+import org.apache.flink.api.common.serialization.SerializationSchema;
 import org.apache.flink.api.common.typeinfo.TypeInformation;
 import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.api.java.tuple.Tuple3;
-import org.apache.flink.configuration.Configuration;
-import org.apache.flink.streaming.api.datastream.DataStream;
+import org.apache.flink.connector.base.DeliveryGuarantee;
+import org.apache.flink.connector.kafka.sink.KafkaRecordSerializationSchema;
+import org.apache.flink.connector.kafka.sink.KafkaSink;
+import org.apache.flink.connector.kafka.source.KafkaSource;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
-import org.apache.flink.streaming.api.functions.sink.legacy.RichSinkFunction;
 
 /**
- * All the standing queries as one Flink job, on a mini-cluster in this process:
+ * All the standing queries as one Flink job:
  *
- * <pre>Feed -(by territory)-> Panes -(by query)-> Windows -> Subscriber</pre>
+ * <pre>Kafka -> Feed -(by territory)-> Panes -(by query)-> Windows -> Kafka</pre>
  *
  * <p>Records are (key, second, bytes) and hold a whole batch of readings or a whole pane, so Flink's
- * cost for each record hardly matters. A watermark seals a second. State is in plain fields, and
- * there are no checkpoints: this is the least that Flink can cost, and it survives no failure.
+ * cost for each record hardly matters. State is exactly-once. Answers are written at least once, because
+ * a transactional sink would hold each one back until the next checkpoint.
  */
 public final class Job {
+  static final TypeInformation<byte[]> BYTES = TypeInformation.of(byte[].class);
+
   private Job() {}
 
+  /** The arguments are the brokers' addresses and the job manager's URL. ../node.sh has the settings. */
   public static void main(String[] args) throws Exception {
-    Summary summary = switch (args[0]) {
-      case "counts" -> new Counts();
-      case "kll" -> new Kll(Double.parseDouble(System.getProperty("kll.tighten", "1")));
-      default -> throw new IllegalArgumentException("no summary " + args[0] + ": want counts or kll");
-    };
-    int parallelism = Integer.parseInt(args[1]);
-    Index.get(); // before the feed is opened, which starts the clock
+    KafkaSource<byte[]> readings = KafkaSource.<byte[]>builder().setBootstrapServers(args[0]).setTopics("readings")
+        .setProperty("fetch.min.bytes", "1048576").setProperty("fetch.max.wait.ms", "50")
+        .setProperty("max.partition.fetch.bytes", "8388608").setProperty("receive.buffer.bytes", "-1")
+        .setValueOnlyDeserializer(new Unchanged()).build();
+    KafkaSink<byte[]> answers = KafkaSink.<byte[]>builder().setBootstrapServers(args[0])
+        .setDeliveryGuarantee(DeliveryGuarantee.AT_LEAST_ONCE).setProperty("linger.ms", "0")
+        .setRecordSerializer(KafkaRecordSerializationSchema.<byte[]>builder().setTopic("answers")
+            .setValueSerializationSchema(new Unchanged()).build())
+        .build();
 
-    Configuration settings = new Configuration();
-    settings.setString("taskmanager.memory.network.min", "512m");
-    settings.setString("taskmanager.memory.network.max", "512m");
-    settings.setString("taskmanager.memory.segment-size", "128kb");
-    StreamExecutionEnvironment env = StreamExecutionEnvironment.createLocalEnvironment(parallelism, settings);
-    env.getConfig().enableObjectReuse();
-    env.setBufferTimeout(Long.getLong("flush.ms", 20));
-
-    TypeInformation<byte[]> bytes = TypeInformation.of(byte[].class);
-    TypeInformation<Tuple3<Integer, Long, byte[]>> keyed = Types.TUPLE(Types.INT, Types.LONG, bytes);
-    DataStream<Tuple3<Integer, Long, byte[]>> readings = env.addSource(new Feed(parallelism), "feed", keyed);
-    DataStream<Tuple3<Integer, Long, byte[]>> panes = byKey(readings).transform("panes", keyed, new Panes(summary));
-    byKey(panes).transform("windows", bytes, new Windows(summary)).addSink(new Subscriber());
+    TypeInformation<Tuple3<Integer, Long, byte[]>> keyed = Types.TUPLE(Types.INT, Types.LONG, BYTES);
+    StreamExecutionEnvironment env = StreamExecutionEnvironment.getExecutionEnvironment();
+    env.fromSource(readings, WatermarkStrategy.forGenerator(context -> new Seals()), "readings")
+        .flatMap(new Feed(), keyed)
+        .partitionCustom((Partitioner<Integer>) (territory, tasks) -> territory, record -> record.f0)
+        .transform("panes", keyed, new Panes())
+        .keyBy(record -> record.f0, Types.INT)
+        .transform("windows", BYTES, new Windows())
+        .sinkTo(answers);
+    awaitTaskManagers(args[1]);
     env.execute("percentiles");
   }
 
-  /** Unlike keyBy, this spreads a few keys evenly. */
-  private static DataStream<Tuple3<Integer, Long, byte[]>> byKey(DataStream<Tuple3<Integer, Long, byte[]>> records) {
-    return records.partitionCustom((Partitioner<Integer>) (key, tasks) -> key % tasks, record -> record.f0);
+  /** Without this wait, the task manager that registers first would get the whole job. */
+  private static void awaitTaskManagers(String jobManager) throws Exception {
+    for (String overview = ""; !overview.contains("\"taskmanagers\":2"); Thread.sleep(200)) {
+      try (var in = URI.create(jobManager + "/overview").toURL().openStream()) {
+        overview = new String(in.readAllBytes());
+      } catch (IOException starting) {
+        overview = "";
+      }
+    }
   }
 
-  static Socket connect(String portVariable) throws IOException {
-    Socket socket = new Socket(InetAddress.getLoopbackAddress(), Integer.parseInt(System.getenv(portVariable)));
-    socket.setTcpNoDelay(true);
-    return socket;
-  }
-
-  private static final class Subscriber extends RichSinkFunction<byte[]> {
-    private transient Socket socket;
-
+  private static final class Unchanged extends AbstractDeserializationSchema<byte[]> implements SerializationSchema<byte[]> {
     @Override
-    public void open(OpenContext context) throws IOException {
-      socket = connect("PEER_ANSWERS");
+    public byte[] serialize(byte[] record) {
+      return record;
     }
 
     @Override
-    public void invoke(byte[] answers, Context context) throws IOException {
-      socket.getOutputStream().write(answers);
+    public byte[] deserialize(byte[] record) {
+      return record;
     }
   }
 }

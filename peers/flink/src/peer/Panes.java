@@ -1,19 +1,27 @@
 package peer;
 
-import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.TreeMap;
+import org.apache.flink.api.common.state.ListState;
+import org.apache.flink.api.common.state.ListStateDescriptor;
+import org.apache.flink.api.common.typeinfo.Types;
+import org.apache.flink.api.java.tuple.Tuple2;
 import org.apache.flink.api.java.tuple.Tuple3;
+import org.apache.flink.runtime.state.StateInitializationContext;
+import org.apache.flink.runtime.state.StateSnapshotContext;
 import org.apache.flink.streaming.api.operators.AbstractStreamOperator;
 import org.apache.flink.streaming.api.operators.OneInputStreamOperator;
 import org.apache.flink.streaming.api.watermark.Watermark;
 import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
 
-/** Makes, of each second in one territory, a pane for every query that reaches into it. */
+/**
+ * Makes, of each second in one territory, a pane for every query that reaches into it.
+ * Its checkpoint is the readings of the seconds that are still open.
+ */
 final class Panes extends AbstractStreamOperator<Tuple3<Integer, Long, byte[]>>
     implements OneInputStreamOperator<Tuple3<Integer, Long, byte[]>, Tuple3<Integer, Long, byte[]>> {
 
@@ -26,17 +34,28 @@ final class Panes extends AbstractStreamOperator<Tuple3<Integer, Long, byte[]>>
 
   private static final int TERM = 7;
 
-  private final Summary summary;
-  private transient Summary.Builder builder;
+  private transient Counts counts;
   private transient List<Part> parts;
-  private transient Map<Long, List<byte[]>> open;
+  private transient int height;
+  private transient TreeMap<Long, Readings> open;
+  private transient ArrayDeque<Readings> spare;
+  private transient ListState<Tuple2<Long, byte[]>> saved;
 
   // The sealed second's readings in order of cell, and room to clip them.
   private transient int[] starts, windings;
   private transient char[] xs, ys, speeds, inside;
 
-  Panes(Summary summary) {
-    this.summary = summary;
+  @Override
+  public void initializeState(StateInitializationContext context) throws Exception {
+    open = new TreeMap<>();
+    spare = new ArrayDeque<>();
+    saved = context.getOperatorStateStore().getListState(new ListStateDescriptor<>("open", Types.TUPLE(Types.LONG, Job.BYTES)));
+    saved.get().forEach(second -> take(second.f0, second.f1));
+  }
+
+  @Override
+  public void snapshotState(StateSnapshotContext context) throws Exception {
+    saved.update(open.entrySet().stream().map(second -> Tuple2.of(second.getKey(), second.getValue().rows())).toList());
   }
 
   @Override
@@ -54,34 +73,41 @@ final class Panes extends AbstractStreamOperator<Tuple3<Integer, Long, byte[]>>
       }
     }
     parts.sort(Comparator.comparingLong(Part::firstCell)); // neighbours find their cells in cache
-    builder = summary.builder();
-    open = new HashMap<>();
+    counts = new Counts(index.speeds);
+    height = index.height;
     starts = new int[index.cells + 2];
     speeds = new char[0];
   }
 
   @Override
-  public void processElement(StreamRecord<Tuple3<Integer, Long, byte[]>> lot) {
-    open.computeIfAbsent(lot.getValue().f1, second -> new ArrayList<>()).add(lot.getValue().f2);
+  public void processElement(StreamRecord<Tuple3<Integer, Long, byte[]>> record) {
+    take(record.getValue().f1, record.getValue().f2);
+  }
+
+  private void take(long second, byte[] rows) {
+    open.computeIfAbsent(second, s -> spare.isEmpty() ? new Readings() : spare.pop()).addAll(rows);
   }
 
   @Override
   public void processWatermark(Watermark seal) throws Exception {
-    List<byte[]> lots = open.remove(seal.getTimestamp());
-    if (lots != null) {
-      sort(lots);
-      builder.beginSecond();
+    while (!open.isEmpty() && open.firstKey() <= seal.getTimestamp()) {
+      var second = open.pollFirstEntry();
+      sort(second.getValue());
+      counts.forgetTiles();
       for (Part part : parts) {
-        output.collect(new StreamRecord<>(Tuple3.of(part.query.id(), seal.getTimestamp(), pane(part))));
+        output.collect(new StreamRecord<>(Tuple3.of(part.query.id(), second.getKey(), pane(part))));
+      }
+      super.processWatermark(new Watermark(second.getKey()));
+      if (spare.size() < 2) {
+        spare.push(second.getValue().cleared());
       }
     }
     super.processWatermark(seal);
   }
 
-  private void sort(List<byte[]> lots) {
-    int count = lots.stream().mapToInt(lot -> lot.length / Feed.PLACED).sum();
-    if (speeds.length <= count) {
-      int room = count + count / 4 + 1;
+  private void sort(Readings readings) {
+    if (speeds.length <= readings.size) {
+      int room = readings.size + readings.size / 4 + 1;
       xs = new char[room];
       ys = new char[room];
       speeds = new char[room];
@@ -89,32 +115,25 @@ final class Panes extends AbstractStreamOperator<Tuple3<Integer, Long, byte[]>>
       windings = new int[room];
     }
     Arrays.fill(starts, 0);
-    lots.forEach(lot -> count(Feed.wrap(lot)));
+    for (int i = 0; i < readings.size; i++) {
+      starts[Readings.cell(readings.places[i]) + 2]++;
+    }
     for (int cell = 1; cell < starts.length; cell++) {
       starts[cell] += starts[cell - 1];
     }
-    lots.forEach(lot -> place(Feed.wrap(lot)));
-  }
-
-  private void count(ByteBuffer lot) {
-    for (int at = 0; at < lot.limit(); at += Feed.PLACED) {
-      starts[lot.getInt(at) + 2]++;
-    }
-  }
-
-  private void place(ByteBuffer lot) {
-    for (int at = 0; at < lot.limit(); at += Feed.PLACED) {
-      int to = starts[lot.getInt(at) + 1]++;
-      xs[to] = lot.getChar(at + 4);
-      ys[to] = lot.getChar(at + 6);
-      speeds[to] = lot.getChar(at + 8);
+    for (int i = 0; i < readings.size; i++) {
+      long place = readings.places[i];
+      int to = starts[Readings.cell(place) + 1]++;
+      xs[to] = Readings.x(place);
+      ys[to] = Readings.y(place);
+      speeds[to] = readings.speeds[i];
     }
   }
 
   private byte[] pane(Part part) {
-    builder.beginPane(part.query);
+    counts.clear();
     for (int i = 0; i < part.tiles.length; i += 2) {
-      builder.addTile(speeds, starts[part.tiles[i]], starts[part.tiles[i + 1]]);
+      counts.addTile(speeds, starts[part.tiles[i]], starts[part.tiles[i + 1]]);
     }
     long[] terms = part.terms;
     int found = 0;
@@ -123,11 +142,11 @@ final class Panes extends AbstractStreamOperator<Tuple3<Integer, Long, byte[]>>
       while (end < terms.length && terms[end] == cell) {
         end += TERM;
       }
-      boolean halfPlane = end - first == TERM && terms[first + 1] == 0 && terms[first + 2] == builder.index.height;
+      boolean halfPlane = end - first == TERM && terms[first + 1] == 0 && terms[first + 2] == height;
       found = halfPlane ? clip(terms, first, from, to, found) : wind(terms, first, end, from, to, found);
     }
-    builder.add(inside, 0, found);
-    return builder.endPane();
+    counts.add(inside, 0, found);
+    return counts.pane(part.query.epsilon());
   }
 
   /** Appends the speeds on one side of a line to inside. Like wind, it has no branch to mispredict. */

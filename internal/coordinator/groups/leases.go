@@ -1,0 +1,117 @@
+package groups
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/coordinator/nodes"
+	"github.com/gridline/gridline/internal/coordinator/state"
+	"github.com/gridline/gridline/internal/limits"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// A log's leader needs a lease, from the leading coordinator or from half of the group's grantors (platform/node/lease.go).
+// So the log has stopped once the coordinator and more than half of the grantors refuse, provided that both sides count the same processes.
+//
+// They may not. A leader that is cut off still counts a grantor that has since been forgotten, or the earlier process of one that was
+// started elsewhere. And it does not count one that has since joined. So any such change is listed in the group's row as Unconfirmed,
+// until every station that could lead has it on disk. Meanwhile that grantor is taken to grant, whatever its present process says.
+
+// confirmedFor is how long a coordinator renews leases after it last confirmed that it leads.
+const confirmedFor = 2500 * time.Millisecond
+
+// RenewLease returns the lease for the reply to a station's heartbeat, or nil. Every second reply has one, and so does
+// each reply to a new process. None is given unless this coordinator has lately confirmed that it still leads.
+func (gm *Manager) RenewLease(now node.Now, station city.StationID, h *wire.Heartbeat, confirmedAt time.Duration) *wire.Lease {
+	last, leased := gm.leasedAt[station]
+	if leased && h.Node == nil && now.Mono-last <= nodes.TickInterval*3/2 || now.Mono-confirmedAt > confirmedFor {
+		return nil
+	}
+	gm.leasedAt[station] = now.Mono
+	return &wire.Lease{From: wire.Stamp{Mono: h.UptimeMS, Wall: h.Clock}, Revision: gm.fence}
+}
+
+// NoteFence makes all leases from now on depend on a view that includes b.
+func (gm *Manager) NoteFence(now node.Now, b *state.Batch) {
+	gm.fence = b.Revision
+	gm.fencedAt = now.Mono
+}
+
+// noteChangedGrantors lists the grantors that join, move or are forgotten in b. If a coordinator moves, it lists them all:
+// the earlier process may lead with a second beyond a cut, and give leases to members that know no better.
+func (gm *Manager) noteChangedGrantors(b *state.Batch) {
+	changed, all := map[string]bool{}, false
+	for _, name := range slices.AppendSeq(slices.Clone(b.Nodes.Drop), maps.Keys(b.Nodes.Put)) {
+		n, listed := b.Nodes.Put[name], gm.View.Nodes[name]
+		all = all || n.Role == view.Coordinator && listed.Role == view.Coordinator && n.Place() != listed.Place()
+		if gm.moved(name, n) {
+			changed[name] = true
+		}
+	}
+	if len(changed) == 0 && !all || gm.View.City == nil { // An interrupted bootstrap leaves groups without a city, which the next one replaces.
+		return
+	}
+	for id := range gm.View.Groups {
+		if grantors := without(gm.View.SampleFor(id), func(s city.StationID) bool { return !all && !changed[s.Name()] }); len(grantors) > 0 {
+			g := gm.row(b, id)
+			g.Unconfirmed = with(g.Unconfirmed, grantors...)
+			state.Put(&b.Groups, id, g)
+		}
+	}
+}
+
+// confirmGrantors empties that list in each row that is on the disks of all who could lead the log.
+func (gm *Manager) confirmGrantors(b *state.Batch) {
+	for id, g := range gm.View.Groups {
+		if _, changing := b.Groups.Put[id]; changing || len(g.Unconfirmed) == 0 || len(g.Unfenced) > 0 {
+			continue
+		}
+		behind := func(s city.StationID) bool {
+			m := gm.Registry.ByID[s]
+			return m == nil || m.Synced < max(gm.written[id], gm.fence)
+		}
+		if !slices.ContainsFunc(slices.Concat(g.Members, g.Leaving), behind) {
+			g.Unconfirmed = nil
+			state.Put(&b.Groups, id, g)
+		}
+	}
+}
+
+// mayBeLeased reports whether some station may still have a lease on a log that was given up, or be able to get one.
+func (gm *Manager) mayBeLeased(now node.Now, id city.StationID, g view.Group) bool {
+	for _, station := range slices.Concat(g.Members, g.Leaving) {
+		if m := gm.Registry.ByID[station]; m != nil && m.Synced >= gm.fence && !slices.Contains(g.Unfenced, station) {
+			continue // It has stopped the log.
+		}
+		// The last term's leader may have renewed leases for a while after this term began.
+		if now.Mono-max(gm.Registry.Started+confirmedFor, min(gm.leasedAt[station], gm.fencedAt)) <= limits.LogLease {
+			return true
+		}
+	}
+	refuses := func(m *nodes.Member) bool { // An earlier process may have granted a lease until this one started.
+		return m.Synced >= gm.fence && m.RanFor(limits.LogLease) && !slices.Contains(m.Leased, id)
+	}
+	if g.Forced { // All who are up still refuse first, which stops the log in most cases if the operator is wrong.
+		return slices.ContainsFunc(gm.View.Grantors(id), func(s city.StationID) bool {
+			m := gm.Registry.ByID[s]
+			return m.Alive(now) && !refuses(m)
+		})
+	}
+	return !gm.mostGrantors(id, g, refuses)
+}
+
+// canEndLeases reports whether enough grantors are up to stop a log.
+func (gm *Manager) canEndLeases(now node.Now, id city.StationID, g view.Group) bool {
+	return gm.mostGrantors(id, g, func(m *nodes.Member) bool { return m.Alive(now) })
+}
+
+// mostGrantors reports whether test is true of so many of a group's grantors that the rest cannot give a lease, whichever of them a leader counts.
+func (gm *Manager) mostGrantors(id city.StationID, g view.Group, test func(*nodes.Member) bool) bool {
+	grantors := with(gm.View.Grantors(id), g.Unconfirmed...)
+	rest := without(grantors, func(s city.StationID) bool { return !slices.Contains(g.Unconfirmed, s) && test(gm.Registry.ByID[s]) })
+	return 2*len(rest) < len(grantors)
+}

@@ -1,0 +1,68 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+	"sync"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"github.com/gridline/gridline/internal/platform/access"
+)
+
+// smallRequest is the bytes that a request may hold without reserving them, so that large ones cannot lock the others out.
+const smallRequest = 64 << 10
+
+// requestMemory limits what the requests of all tokens but the root hold together. They may have half as much as
+// the gateway's queries, and those of one token half of that.
+type requestMemory struct {
+	queries *int // the bytes that queries may take; 0 for no limit
+
+	mu      sync.Mutex
+	used    int
+	byToken map[*access.Principal]int
+
+	// decoding is held while a large body is decoded, since a malformed one takes a hundred times its size.
+	decoding sync.Mutex
+}
+
+// A reservation is the memory that one request holds, until its reply has been written.
+type reservation struct {
+	pool      *requestMemory
+	principal *access.Principal
+	bytes     int
+}
+
+type reservationKey struct{}
+
+// reserve adds to the memory of a request, or refuses it.
+func reserve(ctx context.Context, bytes int) error {
+	r, limited := ctx.Value(reservationKey{}).(*reservation)
+	if !limited || bytes <= smallRequest || *r.pool.queries == 0 {
+		return nil
+	}
+	pool, all := r.pool, *r.pool.queries/2
+	bytes = min(bytes, all/2-r.bytes) // a request that is alone always fits
+	pool.mu.Lock()
+	defer pool.mu.Unlock()
+	if pool.used+bytes > all || pool.byToken[r.principal]+bytes > all/2 {
+		busy := huma.Error429TooManyRequests("this gateway has no memory for another large request now; ask again shortly, or for less at a time")
+		return huma.ErrorWithHeaders(busy, http.Header{"Retry-After": {"1"}})
+	}
+	pool.used += bytes
+	pool.byToken[r.principal] += bytes
+	r.bytes += bytes
+	return nil
+}
+
+func (r *reservation) release() {
+	if r.bytes == 0 {
+		return
+	}
+	r.pool.mu.Lock()
+	defer r.pool.mu.Unlock()
+	r.pool.used -= r.bytes
+	if r.pool.byToken[r.principal] -= r.bytes; r.pool.byToken[r.principal] == 0 {
+		delete(r.pool.byToken, r.principal)
+	}
+}

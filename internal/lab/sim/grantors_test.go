@@ -1,0 +1,154 @@
+package sim_test
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/lab/memdisk"
+	"github.com/gridline/gridline/internal/lab/sim"
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// In these scenarios a log goes on beyond a cut, and an operator who takes that side for dead changes the stations on this one.
+
+func (c *cluster) grantorsAreStartedElsewhere() {
+	idle := c.drainHalf()
+	c.replaceIsolated(slices.Concat(idle, c.someMembers()[:2]), func() {
+		for _, m := range idle {
+			c.startElsewhere(m)
+		}
+	})
+}
+
+func (c *cluster) grantorsAreForgotten() {
+	idle := c.drainHalf()
+	c.replaceIsolated(slices.Concat(idle, c.someMembers()[:2]), func() { c.forget(idle) })
+}
+
+func (c *cluster) grantorsJoin() {
+	idle := c.drainHalf()
+	startAgain := c.powerOff(idle...)
+	c.forget(idle)
+	c.Run(5 * s)
+	side := c.someMembers()[:2]
+	for _, m := range c.all(view.Station)[len(idle):len(c.city.Stations)] {
+		if !slices.Contains(side, m) {
+			side = append(side, m)
+		}
+	}
+	c.replaceIsolated(side, startAgain)
+}
+
+// membersAreStartedElsewhere gives the names of two or three members to empty stations. In the end
+// the operator does stop the old processes, and says so, which loses their disks.
+func (c *cluster) membersAreStartedElsewhere() {
+	c.addSpares()
+	side := c.someMembers()[:pick(c, 2, 3)]
+	groups := c.groupsBeyond(names(side...))
+	c.announce("%v are cut off together", names(side...))
+	sim.Isolate(hostsOf(side)...)
+	c.disksLost = true
+	for _, m := range side {
+		c.Run(c.Between(0, 2*s))
+		c.startElsewhere(m)
+	}
+	c.Run(c.Between(15*s, 25*s))
+	c.announce("the old processes are stopped")
+	for _, m := range side {
+		m.KillSuperseded()
+	}
+	c.keepReplacing(groups, 45*s, true)
+}
+
+// operatorIsWrong has an operator say that members have stopped which reach all but the coordinators. Some other
+// stations have stopped indeed, so the word is needed. Those that are up must still end the members' lease.
+func (c *cluster) operatorIsWrong() {
+	idle := c.drainHalf()
+	startAgain := c.powerOff(idle[:(len(c.city.Stations)-1)/2]...)
+	side := names(c.someMembers()...)
+	c.announce("%v are cut off from the coordinators", side)
+	heal := c.Impair(c.linksToCoordinators(side), sim.Conditions{Cut: true})
+	groups := c.groupsBeyond(side)
+	// If the stations on that side are half of the grantors, nothing can stop them.
+	farGrantors := slices.DeleteFunc(names(c.all(view.Station)[:len(c.city.Stations)]...), func(name string) bool { return !slices.Contains(side, name) })
+	c.keepReplacing(groups, 40*s, 2*len(farGrantors) < len(c.city.Stations))
+	heal()
+	startAgain()
+	c.awaitReplacement(groups)
+}
+
+// addSpares adds stations that are not in the city file, and so are nobody's grantors.
+func (c *cluster) addSpares() {
+	for range 6 {
+		c.start(c.add(view.Station))
+	}
+	c.settle()
+	c.Run(5 * s)
+}
+
+// drainHalf leaves half of the grantors running, with no part in any group.
+func (c *cluster) drainHalf() (idle []*machine) {
+	c.addSpares()
+	idle = c.all(view.Station)[:(len(c.city.Stations)+1)/2]
+	for _, m := range idle {
+		c.call(control.Request{Drain: &m.Name}, func(*control.Reply) {})
+	}
+	c.await(2*time.Minute, func() bool {
+		for _, g := range c.view.Groups {
+			if slices.ContainsFunc(idle, func(m *machine) bool { return g.MayVote(m.self.Station) }) {
+				return false
+			}
+		}
+		return true
+	})
+	c.Run(10 * s)
+	return idle
+}
+
+func (c *cluster) forget(machines []*machine) {
+	c.Run(5 * s)
+	c.announce("%v are forgotten", names(machines...))
+	for _, m := range machines {
+		c.call(control.Request{Forget: &m.Name}, func(*control.Reply) {})
+	}
+}
+
+// replaceIsolated cuts some stations off together, and has the operator change others and keep asking to replace the groups that are beyond the cut.
+func (c *cluster) replaceIsolated(side []*machine, change func()) {
+	c.announce("%v are cut off together", names(side...))
+	rejoin := sim.Isolate(hostsOf(side)...)
+	groups := c.groupsBeyond(names(side...))
+	change()
+	c.keepReplacing(groups, 35*s, false)
+	rejoin()
+	c.awaitReplacement(groups)
+}
+
+// startElsewhere starts an empty station in the name of one that goes on running. Senders still reach both.
+func (c *cluster) startElsewhere(m *machine) {
+	c.announce("%s is started elsewhere with an empty folder", m.Name)
+	old := m.station
+	m.Supersede(func(err error) { c.logf("the old %s stops: %v", m.Name, err) })()
+	m.disk = memdisk.New(c.Random.Uint64())
+	m.cluster = ""
+	m.self.Machine += "'"
+	c.start(m)
+	c.Every(trafficTick, func() {
+		m.DoSuperseded(func(now node.Now) {
+			r := reading.Reading{Vehicle: c.Random.Uint64(), Time: c.Millis(), Position: c.pointIn(grid.Cell(c.Random.IntN(c.city.Grid.Cells())))}
+			c.record.Ack(r, reading.Unknown)
+			old.Offer(now, []reading.Reading{r}, func(statuses []reading.Status) { c.record.Ack(r, statuses[0]) })
+		})
+	})
+}
+
+func hostsOf(machines []*machine) (hosts []*sim.Host) {
+	for _, m := range machines {
+		hosts = append(hosts, m.Host)
+	}
+	return hosts
+}

@@ -1,0 +1,18 @@
+package process
+
+import (
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestOnlyTheProcessesOwnCoresCountAsIdle(t *testing.T) {
+	t.Parallel()
+	const stat = "cpu  9 9 9 900 90 9\ncpu0 1 1 1 100 10 1\ncpu1 1 1 1 200 20 1\ncpu2 1 1 1 400 40 1\nintr 1 2 3 4 5 6\n"
+	var cores unix.CPUSet
+	cores.Set(0)
+	cores.Set(2)
+	if got := idleTicks([]byte(stat), &cores); got != 550 {
+		t.Errorf("got %d ticks, want 550", got)
+	}
+}

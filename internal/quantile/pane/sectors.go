@@ -1,0 +1,72 @@
+package pane
+
+import (
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/quantile/parallel"
+)
+
+// Where streets cross, about a quarter of a cell's readings head the way that one query asks for. If many queries ask for
+// a direction, each share is therefore copied in order of heading, and a query clips only the part that can count.
+
+const (
+	sectorDegrees = 24
+	sectors       = 1 + 360/sectorDegrees // the first is for the readings that have no heading
+	// The copies pay when each is read so many times.
+	leastReadsOfCopy = 4
+)
+
+func sectorOf(h reading.Heading) int { return int(h+sectorDegrees-1) / sectorDegrees % sectors }
+
+// A sectoredShare has its readings in order of sector, and not of speed.
+type sectoredShare struct {
+	starts [sectors + 1]uint32
+	frame.Share
+}
+
+// sectored is the copies of a call's shares.
+type sectored struct {
+	shares  []sectoredShare // empty if the call makes no copies
+	columns frame.Share     // the memory for all of them
+}
+
+// fill copies those of a pyramid's shares that have attributes.
+func (s *sectored) fill(p *pyramid, workers int) {
+	if n := p.starts[len(p.shares)]; len(s.columns.Speeds) < n {
+		n += n / 4
+		s.columns = frame.Share{Speeds: make([]reading.Speed, n), X: make([]uint16, n), Y: make([]uint16, n), Attributes: make([]reading.Attributes, n)}
+	}
+	s.shares = append(s.shares[:0], make([]sectoredShare, len(p.shares))...)
+	parallel.ForChunked(workers, len(p.shares), func(_, i int) {
+		all, first, n := &s.columns, p.starts[i], len(p.shares[i].Attributes)
+		s.shares[i].Share = frame.Share{Speeds: all.Speeds[first:][:n], X: all.X[first:][:n], Y: all.Y[first:][:n], Attributes: all.Attributes[first:][:n]}
+		s.shares[i].copy(&p.shares[i])
+	})
+}
+
+// copy is a counting sort.
+func (s *sectoredShare) copy(from *frame.Share) {
+	var next [sectors]uint32
+	for _, a := range from.Attributes {
+		next[sectorOf(a.Heading())]++
+	}
+	for i, n := range next {
+		next[i], s.starts[i+1] = s.starts[i], s.starts[i]+n
+	}
+	speeds, x, y, attributes := s.Speeds, s.X, s.Y, s.Attributes
+	for i, a := range from.Attributes {
+		sector := sectorOf(a.Heading())
+		to := next[sector]
+		next[sector]++
+		speeds[to], x[to], y[to], attributes[to] = from.Speeds[i], from.X[i], from.Y[i], a
+	}
+}
+
+// within returns where the readings lie that may have some headings. Unless those pass north, the second interval is empty.
+func (s *sectoredShare) within(h reading.Headings) (_, _ interval) {
+	first, end := int32(s.starts[sectorOf(h.First)]), int32(s.starts[sectorOf(h.Last)+1])
+	if h.First <= h.Last {
+		return interval{first, end}, interval{}
+	}
+	return interval{first, int32(s.starts[sectors])}, interval{int32(s.starts[1]), min(end, first)}
+}
