@@ -150,7 +150,10 @@ func Embed(c Config) (*Embedded, error) {
 	mux.HandleFunc("GET "+commitPath, e.serveCommit)
 	mux.HandleFunc("GET "+syncPath, e.serveSync)
 	mux.HandleFunc("/", e.serveRaft)
-	e.server = &http.Server{Handler: mux, ConnContext: withConn, ReadHeaderTimeout: requestTimeout, ErrorLog: slog.NewLogLogger(c.Log.Handler(), slog.LevelDebug)}
+	e.server = &http.Server{
+		Handler: refuseBrowsers(mux), ConnContext: withConn, ConnState: new(newcomers).stateChanged,
+		ReadHeaderTimeout: requestTimeout, MaxHeaderBytes: maxHeaderBytes, ErrorLog: slog.NewLogLogger(c.Log.Handler(), slog.LevelDebug),
+	}
 	go e.server.Serve(listener)
 	return e, nil
 }

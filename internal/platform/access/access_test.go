@@ -152,7 +152,7 @@ func TestOtherOriginsMayCallOnlyTheirPrefixAndStillNeedAToken(t *testing.T) {
 
 func TestIdleConnectionsCountAgainstTheirTokenUntilTheyClose(t *testing.T) {
 	server := httptest.NewUnstartedServer(routerOf(api.Limits{Connections: 1}, "a", "b"))
-	NewAuthenticator(server.Config)
+	server.Listener = NewAuthenticator(server.Config, server.Listener)
 	server.Start()
 	defer server.Close()
 	get := func(over *http.Transport, token string) int {

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"time"
 )
 
 // An Authenticator tracks which token each of an HTTP server's connections belongs to, if any.
@@ -15,8 +16,10 @@ type Authenticator struct {
 }
 
 // NewAuthenticator puts an Authenticator in front of a server whose handler leads to a Router.
-func NewAuthenticator(server *http.Server) {
+// The server must serve the listener that is returned in place of l.
+func NewAuthenticator(server *http.Server, l net.Listener) net.Listener {
 	a := new(Authenticator)
+	server.MaxHeaderBytes = maxHeaderBytes
 	server.ConnContext = a.opened
 	server.ConnState = a.stateChanged
 	next := server.Handler
@@ -27,13 +30,20 @@ func NewAuthenticator(server *http.Server) {
 				c.leave()
 			}
 		}()
+		if headerFields(r.Header) > maxHeaderFields {
+			w.Header().Set("Connection", "close")
+			_ = http.NewResponseController(w).SetReadDeadline(time.Now())
+			refuse(http.StatusRequestHeaderFieldsTooLarge, "a header may have at most %d fields", maxHeaderFields).Write(w)
+			return
+		}
 		next.ServeHTTP(w, r)
 	})
+	return countingListener{l, &anonymousBytes{byConn: map[*countedConn]int{}}}
 }
 
 // A connState is the state of one connection. It has one request at a time, so only one goroutine uses it.
 type connState struct {
-	socket    net.Conn
+	socket    *countedConn
 	principal *Principal // of its last request that had one
 	leave     func()
 	hijacked  bool
@@ -47,18 +57,23 @@ func connStateOf(r *http.Request) *connState {
 }
 
 func (a *Authenticator) opened(ctx context.Context, conn net.Conn) context.Context {
-	c := &connState{socket: SocketOf(conn)}
+	c := &connState{socket: SocketOf(conn).(*countedConn)}
+	c.socket.startCounting()
 	c.leave = a.unauthenticated.Add(c.socket)
 	a.conns.Store(conn, c)
 	return context.WithValue(ctx, connStateKey{}, c)
 }
 
 func (a *Authenticator) stateChanged(conn net.Conn, state http.ConnState) {
+	if state == http.StateIdle {
+		SocketOf(conn).(*countedConn).startCounting()
+	}
 	if state != http.StateClosed && state != http.StateHijacked {
 		return
 	}
 	if found, ok := a.conns.LoadAndDelete(conn); ok {
 		c := found.(*connState)
+		c.socket.stopCounting()
 		if c.hijacked = state == http.StateHijacked; !c.hijacked {
 			c.leave()
 		}
@@ -67,11 +82,16 @@ func (a *Authenticator) stateChanged(conn net.Conn, state http.ConnState) {
 
 // assign counts the connection as a token's. Behind a proxy, each request may come with another token.
 func (c *connState) assign(p *Principal) error {
-	if c == nil || c.principal == p {
+	if c == nil {
+		return nil
+	}
+	if c.principal == p {
+		c.socket.stopCounting()
 		return nil
 	}
 	leave, err := p.Connect(c.socket)
 	if err == nil {
+		c.socket.stopCounting()
 		c.leave()
 		c.principal = p
 		c.leave = leave

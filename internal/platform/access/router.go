@@ -55,6 +55,9 @@ func (r *Router) Handle(pattern string, needs Rights, h http.Handler, parameters
 	r.routes = append(r.routes, Route{pattern, needs.Names()})
 	r.mux.HandleFunc(pattern, func(w http.ResponseWriter, request *http.Request) {
 		if needs&Public != 0 || needs&Local != 0 && FromThisMachine(request) {
+			if request.ContentLength != 0 {
+				_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(maxWait)) // no such route wants a body
+			}
 			h.ServeHTTP(w, request)
 			return
 		}

@@ -3,6 +3,7 @@ package process
 import (
 	"fmt"
 	"runtime"
+	"runtime/debug"
 	"time"
 
 	"github.com/gridline/gridline/internal/platform/node"
@@ -21,12 +22,21 @@ func (p *Process) Do(f func(node.Now)) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	defer p.failOnPanic()
 	p.waiting.Add(-1)
 	if p.logic == nil || p.failed.Load() {
 		return
 	}
 	if f(p.now()); !p.failed.Load() {
 		p.advance(p.now())
+	}
+}
+
+// failOnPanic stops the node. Otherwise net/http would swallow a panic of the logic, and leave that running half changed.
+func (p *Process) failOnPanic() {
+	if reason := recover(); reason != nil {
+		p.Fail(fmt.Errorf("panic: %v\n\n%s", reason, debug.Stack()))
+		panic(reason)
 	}
 }
 

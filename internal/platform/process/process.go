@@ -192,7 +192,7 @@ func (p *Process) Run(ctx context.Context, logic node.Logic) error {
 		server.Handler = requireTLSExceptProbes(server.Handler)
 		p.clients = newOptionalTLSListener(p.clients, p.clientTLS)
 	}
-	access.NewAuthenticator(server)
+	p.clients = access.NewAuthenticator(server, p.clients)
 	go p.mesh.Accept()
 	go func() { p.Fail(server.Serve(p.clients)) }()
 	p.Log.Info("listening", "nodes", p.Self.Address, "clients", p.Self.HTTP)

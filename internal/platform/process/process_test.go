@@ -77,3 +77,15 @@ func TestAStationsHeartbeatCarriesTheLimitsOfItsProcess(t *testing.T) {
 		t.Errorf("the heartbeat has %+v", h.Station)
 	}
 }
+
+func TestAPanicOfTheLogicStopsTheNodeEvenIfItsCallerRecovers(t *testing.T) {
+	p := &Process{logic: &advances{}, timer: time.NewTimer(time.Hour), failure: make(chan error, 1)}
+	func() {
+		defer func() { _ = recover() }() // as net/http does
+		p.Do(func(node.Now) { panic("half changed") })
+	}()
+	p.Do(func(node.Now) { t.Error("the logic ran again") })
+	if len(p.failure) == 0 || !strings.Contains((<-p.failure).Error(), "half changed") {
+		t.Error("the node was not stopped with the reason")
+	}
+}

@@ -75,7 +75,7 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer s.streams.Release(1)
-	conn, buffered, err := http.NewResponseController(w).Hijack()
+	conn, buffered, err := access.Hijack(w)
 	if err != nil {
 		refuse(w, http.StatusInternalServerError, err.Error())
 		return
