@@ -12,7 +12,7 @@ def bug(name):
     """
 
     def mark(test):
-        if os.environ.get('GRIDLINE_KNOWN_BUGS') == 'fail':
+        if os.environ.get("GRIDLINE_KNOWN_BUGS") == "fail":
             return test
 
         @functools.wraps(test)
@@ -20,12 +20,12 @@ def bug(name):
             try:
                 test(*args, **kwargs)
             except unittest.SkipTest:
-                outcome = 'not tried'
+                outcome = "not tried"
             except Exception:
-                outcome = 'failed, as expected'
+                outcome = "failed, as expected"
             else:
-                outcome = 'did not show this time'
-            raise unittest.SkipTest(f'known bug {name}: {outcome}')
+                outcome = "did not show this time"
+            raise unittest.SkipTest(f"known bug {name}: {outcome}")
 
         return run
 

@@ -173,5 +173,13 @@ class Api(Probe):
             with self.subTest(name):
                 self.assertLessEqual({"name", "role", "http", "pid", "argv", "data_dir"}, node.keys())
                 self.assertTrue(node["role"] != "station" or name == f"station-{node['station']}")
-                for path in ("/healthz", "/metrics"):
-                    self.assertEqual(self.local.cluster.call("GET", node["http"] + path).status, 200)
+                self.assertEqual(self.local.cluster.call("GET", node["http"] + "/metrics").status, 200)
+                health = self.health_outside_elections(node)
+                self.assertEqual(health.status, 200, health.body)
+
+    def health_outside_elections(self, node):
+        """A stall of the machine can cause an election, during which "no leader" is the truth. No other complaint is waited out."""
+        deadline = time.monotonic() + 10
+        while "no leader" in str((health := self.local.cluster.call("GET", node["http"] + "/healthz")).body) and time.monotonic() < deadline:
+            time.sleep(0.1)
+        return health

@@ -28,6 +28,7 @@ func TestAnOutageAndTheTimeBeforeTheClusterAreNotObserved(t *testing.T) {
 	awaitObserved := func() (fromMS int64) {
 		b.Await("a second that is observed", func() bool {
 			fromMS = nextSecond()
+			time.Sleep(time.Until(time.UnixMilli(fromMS))) // a gateway's time may lag a little, and it refuses an end that is over 2 s ahead
 			return observed(fromMS, fromMS+1000) == 1
 		})
 		return fromMS

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"os"
 	"os/exec"
 	"runtime"
 	"strings"
@@ -46,7 +47,9 @@ func TestAReleaseRunsTheDemoAndReadsItsAnswersInPython(t *testing.T) {
 	t.Parallel()
 	dist := t.TempDir()
 	release := exec.Command("../../deploy/release", dist)
-	release.Env = append(release.Environ(), "ARCHITECTURES="+runtime.GOARCH)
+	// The wheel is built with what is installed already, so that the test needs no network. To pip, that 0 turns isolation off.
+	release.Env = append(release.Environ(), "ARCHITECTURES="+runtime.GOARCH,
+		"PATH="+installed(t, "venv/bin")+":"+os.Getenv("PATH"), "PIP_NO_BUILD_ISOLATION=0", "PIP_NO_INDEX=1")
 	for _, command := range []*exec.Cmd{release, exec.Command("bash", "-ec", tryRelease, "bash", dist, installed(t, "venv/bin/python"))} {
 		if output, err := command.CombinedOutput(); err != nil {
 			t.Fatalf("%v\n%s", err, strings.TrimSpace(string(output)))

@@ -44,6 +44,7 @@ func TestEverythingKilledUnderLoadComesBackWithExactCounts(t *testing.T) {
 	<-tc.Ended
 	killedMS := time.Now().UnixMilli()
 	tc.Up(t)
+	c = tc.Connect(t) // another test may have taken the gateways' ports meanwhile
 
 	if back, err := c.Queries(t.Context()); err != nil || len(back) != len(w.Queries) {
 		t.Fatalf("%d of %d queries are back: %v", len(back), len(w.Queries), err)

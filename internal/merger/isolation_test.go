@@ -1,6 +1,7 @@
 package merger
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -343,7 +344,7 @@ func TestAHeavyQuestionDelaysNoNewQuery(t *testing.T) {
 
 // For the first minute the clock keeps jumping and the memory runs out, so queries change their service amid all the other faults.
 func TestChangesOfServiceUnderRandomFaultsCostTimeButNeverARightAnswer(t *testing.T) {
-	for seed := range max(*seeds/2, 1) {
+	for seed := range cmp.Or(*seeds, long.Choose(1, 8)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			runRandomFaults(t, uint64(seed), seed%2 == 0, (*harness).keepChangingServices)

@@ -71,7 +71,7 @@ func TestTwoGoOnWhenTheSourceOfACopyFreezes(t *testing.T) {
 }
 
 func TestTwoGoOnWhenTheReceiverOfACopyFreezes(t *testing.T) {
-	long.Waits(t, "a copy stalls until it is given up")
+	long.Only(t, "it copies 16 MB twice, which under the race detector can take all the time that two members are allowed")
 	c := newTestCluster(t)
 	for n := 0; n < 16; { // megabytes, which is more than two sockets hold
 		if c.lead().Commit([]Row{{fmt.Sprint("large-", n), bytes.Repeat([]byte{1}, 1<<20)}}) == nil {

@@ -46,6 +46,8 @@ type cluster struct {
 	idle     bool // nothing is proposed
 	padding  int  // bytes in each entry beyond its serial number
 
+	beforeAdvance func(*station)
+
 	linkRate     int // bytes a second from each station to each other; 0 is no limit
 	busyUntil    map[[2]string]time.Duration
 	longestQueue time.Duration
@@ -319,6 +321,9 @@ func (s *station) call(delay time.Duration, f func(node.Now)) {
 }
 
 func (s *station) advance() {
+	if s.beforeAdvance != nil {
+		s.beforeAdvance(s)
+	}
 	at := s.now + max(s.host.Advance(s.clocks()), 10*time.Microsecond)
 	if at < s.wakeAt {
 		s.wakeAt = at

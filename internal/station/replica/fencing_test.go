@@ -1,11 +1,13 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/model/city"
 )
@@ -147,7 +149,7 @@ func TestAReplacementDoesNotCountTheAnswerOfAPeerThatHasRestartedSince(t *testin
 }
 
 func TestNoCommittedEntryIsLostWhenSupersededProcessesWakeAmidRandomFaults(t *testing.T) {
-	for seed := range uint64(*seeds / 2) {
+	for seed := range uint64(cmp.Or(*seeds, long.Choose(10, 100))) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			m := faultInjector{cluster: newCluster(t, seed, 3+int(seed%3)), images: map[city.StationID][]memdisk.Image{}}

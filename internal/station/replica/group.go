@@ -54,6 +54,7 @@ type Group struct {
 	given       uint64 // the index that the machine has reached; below applied if it has yet to be given a snapshot
 	ledTerm     uint64 // the term in which the machine believes that it leads, or 0
 	uncommitted int
+	behind      bool // the last turn could not apply all that was committed; what has come since then does not count
 	closing     bool // the station has left the group, and the machine has yet to be told
 }
 
@@ -154,7 +155,7 @@ func (g *Group) healthy(now node.Now) error {
 		return errors.New("its log has only two voters, so it waits for the coordinators")
 	case g.raft.node == nil:
 		return fmt.Errorf("waiting to compare logs with %s", strings.Join(g.rejoiner.unansweredNames(), " and "))
-	case !g.raft.voting() || g.applied < g.log.commit:
+	case !g.raft.voting() || g.behind:
 		return errors.New("catching up")
 	case g.raft.soft.Lead == raft.None && now.Mono >= g.raft.election.stickyUntil: // A transfer of leadership is no outage.
 		return errors.New("no leader")
@@ -173,7 +174,8 @@ func (g *Group) advance(now node.Now) {
 	g.raft.processReady(now)
 	g.raft.evict()
 	g.raft.readAhead(now)
-	g.dirty = g.dirty || g.applied < g.log.commit || g.Leading() && !g.leads()
+	g.behind = g.applied < g.log.commit
+	g.dirty = g.dirty || g.behind || g.Leading() && !g.leads()
 }
 
 // apply gives the machine committed entries, up to maxApply bytes of them.

@@ -120,6 +120,24 @@ func TestStationsStayHealthyWhileLeadershipIsTransferred(t *testing.T) {
 	})
 }
 
+// A real process may be asked about its health after it has received a message, and before it has advanced.
+func TestAStationIsHealthyBetweenHearingOfACommitAndApplyingIt(t *testing.T) {
+	c := running(t, 3)
+	asked := 0
+	c.beforeAdvance = func(s *station) {
+		if g := s.host.Group(0); g.applied < g.log.commit {
+			asked++
+		}
+		if err := s.host.Healthy(s.clocks()); err != nil {
+			t.Fatalf("station %d: %v", s.id, err)
+		}
+	}
+	c.run(3 * sec)
+	if asked == 0 {
+		t.Error("no station was asked with a commit left to apply")
+	}
+}
+
 func TestALeaderWithoutAQuorumResigns(t *testing.T) {
 	c := running(t, 3)
 	c.isolate(0, true, true)

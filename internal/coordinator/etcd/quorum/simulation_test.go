@@ -127,10 +127,15 @@ func TestThreeThatArePutBackFromOldCopiesOvertakeTheWitnesses(t *testing.T) {
 }
 
 // obeyAdvice waits, and then gives the operator's order to any of the two other members that asks for it.
+// A member does not ask while it takes part in a vote, so an operator who finds nobody asking and nothing written looks a little longer.
 func (w *world) obeyAdvice(victim string) {
+	asks := func(name string) bool {
+		return name != victim && strings.Contains(w.hosts[name].process.reason(), "resume-coordinators")
+	}
 	w.pass(recoveryLimit)
+	w.runUntil(2*time.Second, func() bool { return w.lastWrite > w.now-time.Second || slices.ContainsFunc(names, asks) })
 	for _, name := range names {
-		if p := w.hosts[name].process; name != victim && strings.Contains(p.reason(), "resume-coordinators") && p.force() {
+		if asks(name) && w.hosts[name].process.force() {
 			w.say("%s is forced", name)
 			w.forced = true
 		}
