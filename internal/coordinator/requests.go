@@ -1,8 +1,14 @@
 package coordinator
 
 import (
+	"cmp"
+	"encoding/json"
+	"slices"
+
 	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
@@ -14,12 +20,18 @@ func (l *leader) serve(now node.Now, b *state.Batch, r *control.Request) *contro
 		reply.Status = l.status(now)
 	case !l.state.Bootstrapped():
 		reply.Failure = control.ErrUnavailable.WithDetail("the cluster is not bootstrapped yet")
+	case r.Origin.Cluster != "" && r.Origin.Cluster != l.state.View.Cluster.ID:
+		reply.Failure = control.ErrUnavailable.WithDetail("this gateway belongs to cluster %s, and the coordinators to %s", r.Origin.Cluster, l.state.View.Cluster.ID)
+	case r.Writes() && l.revoked(b, r.Origin.Token):
+		reply.Failure = control.ErrRevoked
+	case l.stale(b, r):
+		reply.Stale = true
 	case len(r.PutQueries) > 0:
 		reply.Puts = l.catalog.PutQueries(now, b, r.PutQueries)
 	case r.GetQuery != nil:
 		reply.Query, reply.Failure = l.catalog.GetQuery(b, *r.GetQuery)
 	case r.DeleteQuery != nil:
-		if q, _ := l.catalog.GetQuery(b, r.DeleteQuery.ID); q != nil && q.Key == r.DeleteQuery.Key {
+		if q, _ := l.catalog.GetQuery(b, r.DeleteQuery.ID); q != nil && q.FirstKey() <= r.DeleteQuery.Key && r.DeleteQuery.Key <= q.Key {
 			state.Drop(&b.Queries, q.ID)
 		}
 	case r.GetRecord != nil:
@@ -41,4 +53,34 @@ func (l *leader) serve(now node.Now, b *state.Batch, r *control.Request) *contro
 		reply.Group, reply.Failure = l.groups.GiveUp(now, b, *r.ReplaceGroup, r.EarlierStopped)
 	}
 	return reply
+}
+
+// revoked reports whether a user's token is gone once b is committed.
+func (l *leader) revoked(b *state.Batch, token control.Token) bool {
+	if token == (control.Token{}) {
+		return false
+	}
+	text, _ := state.LookUp(l.state.View.Records, &b.Records, access.RecordPrefix+token.Name)
+	var record access.Record
+	return json.Unmarshal(text, &record) != nil || string(record.Digest) != token.Digest
+}
+
+// stale reports whether a request could undo a change that its caller had not seen. It may be a try that was given up and
+// has arrived late, after a later try has succeeded. Writes that name what they replace need no such check.
+func (l *leader) stale(b *state.Batch, r *control.Request) bool {
+	seen, subject := r.Origin.Seen, cmp.Or(r.Drain, r.Undrain, r.Forget)
+	switch w := r.WriteRecord; {
+	case seen == 0 || !r.Writes():
+		return false
+	case seen > l.state.View.Revision: // it is of commits that were lost, and would pass for any change until the term skips it
+		return true
+	case w != nil && len(w.Old) == 0:
+		return state.Touches(&b.Records, w.Key) || l.state.MayHaveChanged(state.TopicOfRecord(w.Key), w.Key, seen)
+	case subject != nil:
+		return state.Touches(&b.Nodes, *subject) || l.state.MayHaveChanged(state.NodeTopic, *subject, seen)
+	}
+	return slices.ContainsFunc(r.PutQueries, func(q view.Query) bool {
+		_, exists := state.LookUp(l.state.View.Queries, &b.Queries, q.ID)
+		return !exists && (state.Touches(&b.Queries, q.ID) || l.state.MayHaveChanged(state.QueryTopic, q.ID, seen))
+	})
 }

@@ -70,16 +70,24 @@ var tables = [topics]table{
 	deliveryTopic: keyed[city.StationID, view.Delivery]{
 		func(u *view.Update) *view.Changes[city.StationID, view.Delivery] { return &u.Deliveries },
 		func(v *view.View) map[city.StationID]view.Delivery { return v.Deliveries }, nil},
-	TokenTopic:   records(true),
-	recordTopic:  records(false),
+	TokenTopic:   records(TokenTopic),
+	recordTopic:  records(recordTopic),
 	clusterTopic: clusterTable{},
 }
 
-func records(tokens bool) table {
+// TopicOfRecord returns the topic that a record is in.
+func TopicOfRecord(key string) Topic {
+	if strings.HasPrefix(key, access.RecordPrefix) {
+		return TokenTopic
+	}
+	return recordTopic
+}
+
+func records(t Topic) table {
 	return keyed[string, []byte]{
 		func(u *view.Update) *view.Changes[string, []byte] { return &u.Records },
 		func(v *view.View) map[string][]byte { return v.Records },
-		func(key string) bool { return strings.HasPrefix(key, access.RecordPrefix) == tokens }}
+		func(key string) bool { return TopicOfRecord(key) == t }}
 }
 
 type key interface {
@@ -168,6 +176,12 @@ func Put[K comparable, V any](c *view.Changes[K, V], k K, row V) {
 func Drop[K comparable, V any](c *view.Changes[K, V], k K) {
 	delete(c.Put, k)
 	c.Drop = append(c.Drop, k)
+}
+
+// Touches reports whether a row is put or dropped.
+func Touches[K comparable, V any](c *view.Changes[K, V], k K) bool {
+	_, put := c.Put[k]
+	return put || slices.Contains(c.Drop, k)
 }
 
 // LookUp finds a row as it will be once the changes are applied.

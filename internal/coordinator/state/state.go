@@ -248,6 +248,11 @@ func (s *State) LastChange(t Topic) int64 { return s.history[t].last() }
 // RevisionOf returns the revision at which a row last changed, or 0.
 func (s *State) RevisionOf(t Topic, id string) int64 { return s.history[t].newest[id].Revision }
 
+// MayHaveChanged reports whether a row has changed since a revision, or its tombstone may have been deleted since.
+func (s *State) MayHaveChanged(t Topic, id string, revision int64) bool {
+	return max(s.RevisionOf(t, id), s.head.Horizons[t]) > revision
+}
+
 // ChangedAfter yields the newest change of each row of a topic that has changed since a revision.
 func (s *State) ChangedAfter(t Topic, revision int64) iter.Seq[change] {
 	h := &s.history[t]

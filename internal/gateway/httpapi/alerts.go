@@ -47,7 +47,8 @@ func (h *alertHandlers) register(rs *routes) {
 		route: "GET /v1/alerts/{id}", right: Read, id: "get-alert", summary: "Show a rule and its state", refusals: []int{http.StatusNotFound},
 	}, h.getAlert)
 	register(rs, operation{
-		route: "DELETE /v1/alerts/{id}", right: Manage, id: "delete-rule", summary: "Remove a rule, and resolve its alerts", refusals: []int{http.StatusNotFound},
+		route: "DELETE /v1/alerts/{id}", right: Manage, id: "delete-rule", summary: "Remove a rule, and resolve its alerts",
+		refusals: []int{http.StatusNotFound, http.StatusConflict},
 	}, h.deleteRule)
 	register(rs, operation{route: "GET /v1/alerts", right: Read, id: "list-alerts", summary: "List the rules and their states"}, h.listAlerts)
 }
@@ -186,9 +187,9 @@ func (h *alertHandlers) deleteRule(ctx context.Context, in *Named) (*struct{}, e
 	if _ = json.Unmarshal(record, &rule); !access.PrincipalOf(ctx).Owns(rule.Owner) {
 		return nil, notOwner(in.ID)
 	}
-	// A conflict means that the rule is gone already, and that a newer one has its id.
+	// After a conflict, another has either replaced the rule, or made a new one after a first try had deleted it. Only the user can say.
 	if err = h.backend.control.SwapRecord(ctx, ruleRecord+in.ID, record, nil); errors.Is(err, control.ErrConflict) {
-		err = nil
+		err = refuse(http.StatusConflict, "path.id", "rule %q was replaced meanwhile, and is still there; delete it again", in.ID)
 	}
 	return nil, err
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
@@ -29,7 +30,17 @@ type backend struct {
 }
 
 func newBackend(host Host) *backend {
-	return &backend{Gateway: gateway.New(host), host: host, control: control.NewClient(), changed: make(chan struct{})}
+	b := &backend{Gateway: gateway.New(host), host: host, control: control.NewClient(), changed: make(chan struct{})}
+	b.control.TokenOf = tokenOf
+	return b
+}
+
+// tokenOf returns the token of a request's user. There is none for the root, or for the gateway's own work.
+func tokenOf(ctx context.Context) control.Token {
+	if p := access.PrincipalOf(ctx); p != nil {
+		return control.Token{Name: p.Name, Digest: string(p.Digest())}
+	}
+	return control.Token{}
 }
 
 // ApplyView passes a view update on, and wakes the requests that wait in catchUp.

@@ -44,6 +44,7 @@ type harness struct {
 	view     view.View
 	gateways []*host
 	batches  []*wire.Answers
+	arriving func(*control.Request) // if set, it is shown each request before the leader serves it
 }
 
 // A host runs one gateway. Its view trails the leader's by some milliseconds.
@@ -160,6 +161,9 @@ func (r *harness) serveLeader(w http.ResponseWriter, request *http.Request) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.arriving != nil {
+		r.arriving(in)
+	}
 	var out control.Reply
 	switch {
 	case in.PutQueries != nil:

@@ -28,12 +28,16 @@ const (
 
 // A Client calls whichever coordinator leads. It is safe for concurrent use.
 type Client struct {
-	HTTP  *http.Client
+	HTTP *http.Client
+	// TokenOf, if set before any call, returns the token of the user for whom a call is made.
+	TokenOf func(context.Context) Token
+
 	token string
 
 	mu     sync.Mutex
 	urls   []string
 	leader string // the best guess
+	origin Origin // from the view
 }
 
 // NewClient returns a client of the coordinators at the given URLs, which may also come later, by ApplyView.
@@ -58,8 +62,11 @@ func (c *Client) SetCredentials(token string, security *tls.Config) {
 	c.HTTP.Transport.(*http.Transport).TLSClientConfig = security
 }
 
-// ApplyView takes the coordinators' URLs from a view that has just changed by u.
+// ApplyView takes the cluster, the revision and the coordinators' URLs from a view that has just changed by u.
 func (c *Client) ApplyView(v *view.View, u *view.Update) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.origin = Origin{Cluster: v.Cluster.ID, Seen: v.Revision}
 	if len(u.Nodes.Put) == 0 && len(u.Nodes.Drop) == 0 {
 		return
 	}
@@ -70,19 +77,35 @@ func (c *Client) ApplyView(v *view.View, u *view.Update) {
 		}
 	}
 	slices.Sort(urls)
-	c.mu.Lock()
-	defer c.mu.Unlock()
 	c.urls = urls
 }
 
 // Call sends a request until the leader answers it. The reply is never nil, and the error is always a *Failure.
 func (c *Client) Call(ctx context.Context, request *Request) (*Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, LeaderTimeout)
+	defer cancel()
+	own := *request
+	c.mu.Lock()
+	own.Origin = c.origin
+	c.mu.Unlock()
+	if c.TokenOf != nil {
+		own.Origin.Token = c.TokenOf(ctx)
+	}
+	for {
+		reply, err := c.send(ctx, &own)
+		if !reply.Stale {
+			return reply, err
+		}
+		own.Origin.Seen = reply.Revision
+	}
+}
+
+// send tries the coordinators in turn.
+func (c *Client) send(ctx context.Context, request *Request) (*Reply, error) {
 	body, err := cbor.Marshal(request)
 	if err != nil || len(body) > MaxRequestBytes {
 		return &Reply{}, ErrInvalid.WithDetail("the request cannot be encoded in %d bytes", MaxRequestBytes)
 	}
-	ctx, cancel := context.WithTimeout(ctx, LeaderTimeout)
-	defer cancel()
 	for start := time.Now(); ; {
 		url := c.likelyLeader()
 		reply, err := c.try(ctx, url, body, firstTimeout+time.Since(start)/2)

@@ -5,7 +5,8 @@
 // answers. A Reply leaves the leader after etcd has confirmed that it still leads and that the
 // change is durable, so a read sees every write that was acknowledged before it, through any
 // gateway. Every request is idempotent: that is what lets a client try again, at another
-// coordinator, when it cannot tell whether the first try took effect.
+// coordinator, when it cannot tell whether the first try took effect. A try that was given up
+// may still arrive after its effect has been undone, so each says what its caller had seen (Origin).
 package control
 
 import (
@@ -30,8 +31,22 @@ const (
 	MaxRowBytes = 4 << 20
 )
 
-// A Request has one field set. One with none asks only for the leader's revision.
+// An Origin says where a request comes from. The leader skips the check of any field that is zero.
+type Origin struct {
+	Cluster string `cbor:",omitempty"`
+	// Seen is a revision from before the request was sent. A write to a row that has changed since gets a reply that is Stale.
+	Seen int64 `cbor:",omitempty"`
+	// Token is that of the user for whom a gateway writes. The gateway may not have heard that it is revoked.
+	Token Token `cbor:",omitzero"`
+}
+
+// A Token is a token's name and the digest of its secret.
+type Token struct{ Name, Digest string }
+
+// A Request has one field set, beside its Origin. One with none asks only for the leader's revision.
 type Request struct {
+	Origin Origin `cbor:",omitzero"`
+
 	PutQueries  []view.Query `cbor:",omitempty"`
 	GetQuery    *string      `cbor:",omitempty"`
 	DeleteQuery *QueryRef    `cbor:",omitempty"`
@@ -51,7 +66,13 @@ type Request struct {
 	EarlierStopped bool `cbor:",omitempty"`
 }
 
-// A QueryRef names a query by the id that its user chose and by the key that is unique to one registration.
+// Writes reports whether the request may change anything.
+func (r *Request) Writes() bool {
+	return len(r.PutQueries) > 0 || r.DeleteQuery != nil || r.WriteRecord != nil ||
+		r.Drain != nil || r.Undrain != nil || r.Forget != nil || r.ReplaceGroup != nil
+}
+
+// A QueryRef names a query by the id that its user chose and by a key that it has had since it was registered.
 // So a repeated delete does not remove a newer query with the same id.
 type QueryRef struct {
 	ID  string
@@ -76,6 +97,7 @@ type RecordWrite struct {
 type Reply struct {
 	Revision int64    // a view at this revision or later shows the request's effect
 	Failure  *Failure `cbor:",omitempty"`
+	Stale    bool     `cbor:",omitempty"` // nothing was done; a caller that still waits asks again, having seen Revision
 
 	Puts   []PutResult        `cbor:",omitempty"`
 	Query  *view.Query        `cbor:",omitempty"`
@@ -94,6 +116,7 @@ type Failure struct {
 // The kinds of Failure.
 var (
 	ErrInvalid     = &Failure{http.StatusUnprocessableEntity, "invalid"}
+	ErrRevoked     = &Failure{http.StatusUnauthorized, "the token has been revoked"}
 	ErrNotFound    = &Failure{http.StatusNotFound, "not found"}
 	ErrConflict    = &Failure{http.StatusConflict, "conflict"}
 	ErrOverLimit   = &Failure{http.StatusTooManyRequests, "over a limit"}

@@ -100,3 +100,18 @@ func TestATryThatIsGivenUpIsResetSoThatItCannotArriveLater(t *testing.T) {
 		t.Errorf("the connection ended with %v", err)
 	}
 }
+
+func TestACallSaysWhatItHasSeenAndAsksAgainIfThatIsStale(t *testing.T) {
+	origins := make(chan Origin, 10)
+	c := NewClient(leader(t, func(r *Request) Reply {
+		origins <- r.Origin
+		return Reply{Revision: 9, Stale: r.Origin.Seen < 9}
+	}))
+	c.ApplyView(&view.View{Revision: 5, Cluster: view.Cluster{ID: "city"}}, &view.Update{})
+	if err := c.Drain(t.Context(), "station-0"); err != nil || len(origins) != 2 {
+		t.Fatalf("%d tries: %v", len(origins), err)
+	}
+	if first, second := <-origins, <-origins; first != (Origin{Cluster: "city", Seen: 5}) || second.Seen != 9 {
+		t.Errorf("it sent %+v and %+v", first, second)
+	}
+}

@@ -68,6 +68,9 @@ func newPrincipal(r Record, record string) *Principal {
 // Limited reports whether the token has limits, as all but the root do.
 func (p *Principal) Limited() bool { return p.revoke != nil }
 
+// Digest is that of the token's secret. It is empty for the root.
+func (p *Principal) Digest() Digest { return p.digest }
+
 // Has reports whether the token has all of some rights.
 func (p *Principal) Has(r Rights) bool { return r&allRights&^p.rights == 0 }
 

@@ -91,6 +91,10 @@ func (a *Attached) Receive(now Now, from string, m wire.Message) {
 		}
 	case *wire.LeaseGrant:
 		a.leases.noteGrant(from, m)
+	case *wire.TokensRequest:
+		a.describeTokens(from, m)
+	case *wire.TokensReply:
+		a.dropRevoked(now, from, m)
 	case *wire.LogsRequest:
 		if m.WantView {
 			a.lendView(from)
@@ -129,6 +133,9 @@ func (a *Attached) Advance(now Now) time.Duration {
 			a.env.Fail(err)
 			return sleep
 		}
+	}
+	if a.started && a.view.Offline {
+		a.tokensChecked(now)
 	}
 	if a.started {
 		sleep = a.role.Advance(now)

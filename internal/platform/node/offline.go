@@ -40,6 +40,7 @@ type offlineStart struct {
 	replied map[string]bool // nil until the other stations are asked
 	askAt   time.Duration
 	loan    viewLoan
+	tokens  tokenCheck
 
 	// What the leader has lately said of a process that holds the name, and may be the later one.
 	holderAlive              bool
@@ -82,9 +83,13 @@ func (a *Attached) advanceOffline(now Now) error {
 			}
 		}
 		a.view.Offline = true
-		o.saved, o.replied = nil, nil
+		o.saved, o.replied, o.tokens = nil, nil, tokenCheck{}
 	}
-	if !a.view.Offline || a.registration.Self.Role == view.Station && !a.groupsChecked(now) {
+	if !a.view.Offline {
+		return nil
+	}
+	tokensChecked := a.tokensChecked(now)
+	if a.registration.Self.Role == view.Station && !a.groupsChecked(now) || !tokensChecked {
 		return nil
 	}
 	o.log.Warn("no coordinator leads, so starting from the saved view", "revision", a.view.Revision)
@@ -157,7 +162,7 @@ func (a *Attached) sampleOfStations() (names []string) {
 	self := a.registration.Self.Station
 	var others []city.StationID
 	for _, n := range a.view.Nodes {
-		if n.Role == view.Station && n.Station != self && !n.Draining {
+		if n.Role == view.Station && n.Name != a.registration.Self.Name && !n.Draining {
 			others = append(others, n.Station)
 		}
 	}

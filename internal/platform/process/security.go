@@ -137,7 +137,7 @@ func (w *viewWatcher) ApplyView(now node.Now, v *view.View, u *view.Update) {
 // stolen node can do to that of its role: a station cannot forge answers, or ask for them.
 func maySend(from view.Role, m wire.Message) bool {
 	switch m.(type) {
-	case *wire.Heartbeat:
+	case *wire.Heartbeat, *wire.TokensRequest, *wire.TokensReply:
 		return true
 	case *wire.ViewUpdate, *wire.WitnessRequest:
 		return from == view.Coordinator

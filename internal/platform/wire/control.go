@@ -16,6 +16,8 @@ func init() {
 	register[LeaseGrant](15)
 	register[DirectoryRequest](17)
 	register[DirectoryReply](18)
+	register[TokensRequest](28)
+	register[TokensReply](29)
 }
 
 // A Heartbeat goes to the leader once a second. It is also how a node joins.
@@ -96,6 +98,15 @@ type LogsRequest struct {
 type LogsReply struct {
 	Logs []KnownLog
 	View *view.Update `cbor:",omitempty"`
+}
+
+// A TokensRequest asks which tokens a node has, if its view is newer than Revision. It is sent by a node that starts from its saved view.
+type TokensRequest struct{ Revision int64 }
+
+// A TokensReply answers a TokensRequest.
+type TokensReply struct {
+	Revision int64
+	Hashes   []uint64 // of the tokens' records, sorted
 }
 
 // A KnownLog is a group's newest epoch, and an index that it has committed.

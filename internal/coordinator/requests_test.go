@@ -1,0 +1,96 @@
+package coordinator
+
+import (
+	"encoding/json"
+	"testing"
+
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/access"
+)
+
+func makeToken(name string, digest access.Digest) control.Request {
+	record, _ := json.Marshal(access.Record{Digest: digest})
+	return control.Request{WriteRecord: &control.RecordWrite{Key: access.RecordPrefix + name, Value: record, Swap: true}}
+}
+
+func revokeToken(name string) control.Request {
+	return control.Request{WriteRecord: &control.RecordWrite{Key: access.RecordPrefix + name}}
+}
+
+func TestATryThatArrivesAfterItsEffectWasUndoneChangesNothing(t *testing.T) {
+	w := bootstrappedCluster(t, 6)
+	for name, c := range map[string]struct {
+		do     control.Request
+		undo   func()
+		stands func() bool
+	}{
+		"query": {
+			control.Request{PutQueries: testQueries("q", 1)},
+			func() { w.remove("q0") },
+			func() bool { return len(w.view().Queries) > 0 },
+		},
+		"token": {
+			makeToken("t", "secret"),
+			func() { w.expect(nil, revokeToken("t")) },
+			func() bool { return len(w.view().Records) > 0 },
+		},
+		"drain": {
+			control.Request{Drain: new("station-1")},
+			func() { w.expect(nil, control.Request{Undrain: new("station-1")}) },
+			func() bool { return w.view().Nodes["station-1"].Draining },
+		},
+	} {
+		c.do.Origin.Seen = w.view().Revision
+		w.expect(nil, c.do)
+		c.undo()
+		late := w.expect(nil, c.do)
+		if !late.Stale || c.stands() {
+			t.Errorf("%s: the late try took effect", name)
+		}
+		c.do.Origin.Seen = late.Revision
+		if w.expect(nil, c.do); !c.stands() {
+			t.Errorf("%s: a caller that still waits cannot do it again", name)
+		}
+	}
+}
+
+func TestARevokedTokenWritesNothingThroughAGatewayThatHasNotHeard(t *testing.T) {
+	w := bootstrappedCluster(t, 6)
+	w.expect(nil, makeToken("admin", "old"))
+	as := func(digest string, r control.Request) control.Request {
+		r.Origin.Token = control.Token{Name: "admin", Digest: digest}
+		return r
+	}
+	w.expect(nil, as("old", revokeToken("admin")))
+	w.expect(control.ErrRevoked, as("old", makeToken("mine", "lasting")))
+	w.expect(nil, as("old", control.Request{})) // the gateway still catches up, and so learns of it
+
+	w.expect(nil, makeToken("admin", "new"))
+	w.expect(control.ErrRevoked, as("old", control.Request{PutQueries: testQueries("q", 1)}))
+	w.expect(nil, as("new", control.Request{PutQueries: testQueries("q", 1)}))
+}
+
+func TestAGatewayOfAnotherClusterIsNotServed(t *testing.T) {
+	w := bootstrappedCluster(t, 6)
+	w.expect(control.ErrUnavailable, control.Request{Origin: control.Origin{Cluster: "former"}, PutQueries: testQueries("q", 1)})
+	w.expect(nil, control.Request{Origin: control.Origin{Cluster: w.view().Cluster.ID}, PutQueries: testQueries("q", 1)})
+}
+
+func TestADeletionRemovesAQueryThatWasChangedSinceItWasRead(t *testing.T) {
+	w := bootstrappedCluster(t, 6)
+	read := w.put(testQuery("a"))[0]
+	changed := testQuery("a")
+	changed.Request, changed.Changed = []byte("renamed"), &view.Change{Replaces: read.Key, FirstKey: read.Key}
+	if !w.put(changed)[0].IsNew {
+		t.Fatal("the change was refused")
+	}
+	deletion := control.Request{DeleteQuery: &control.QueryRef{ID: "a", Key: read.Key}}
+	if w.expect(nil, deletion); len(w.view().Queries) != 0 {
+		t.Fatal("the query outlived its deletion")
+	}
+	w.put(testQuery("a"))
+	if w.expect(nil, deletion); len(w.view().Queries) != 1 {
+		t.Error("the repeated deletion removed a newer query")
+	}
+}

@@ -1,0 +1,53 @@
+package httpapi
+
+import (
+	"encoding/json"
+	"net/http"
+	"testing"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/platform/access"
+)
+
+func TestARuleThatIsReplacedDuringItsDeletionIsNotCalledDeleted(t *testing.T) {
+	t.Parallel()
+	r := newHarness(t, 1)
+	r.add("q")
+	_, err := r.client(0).PutRule(t.Context(), "jam", api.Rule{Query: "q", Quantile: 0.5, BelowMPS: new(5.0)})
+	r.must(err)
+	r.mu.Lock()
+	r.arriving = func(in *control.Request) {
+		if w := in.WriteRecord; w != nil && w.Key == ruleRecord+"jam" {
+			r.swap(&control.RecordWrite{Key: w.Key, Old: w.Old, Value: append([]byte(" "), w.Old...)})
+		}
+	}
+	r.mu.Unlock()
+	if err := r.client(0).DeleteRule(t.Context(), "jam"); client.StatusOf(err) != http.StatusConflict {
+		t.Errorf("the rule is still there, and the reply is %v", err)
+	}
+}
+
+func TestTheLeaderIsToldWhoseWriteItIs(t *testing.T) {
+	t.Parallel()
+	r := newHarness(t, 0)
+	r.root = access.DigestOf("the root's secret")
+	record, _ := json.Marshal(access.Record{
+		Token: api.Token{Name: "admin", Grant: api.Grant{Rights: []string{api.RightAdminister}}}, Digest: access.DigestOf("secret"),
+	})
+	r.swap(&control.RecordWrite{Key: access.RecordPrefix + "admin", Value: record})
+	writers := make(chan control.Token, 1)
+	r.arriving = func(in *control.Request) {
+		if in.Writes() {
+			writers <- in.Origin.Token
+		}
+	}
+	r.start()
+	if reply := r.request("PUT", "/v1/tokens/mine", `{"rights": ["read"]}`, "Authorization", "Bearer secret"); reply.StatusCode != http.StatusCreated {
+		t.Fatal(r.text(reply))
+	}
+	if got := <-writers; got != (control.Token{Name: "admin", Digest: string(access.DigestOf("secret"))}) {
+		t.Errorf("the write was made for %+v", got)
+	}
+}

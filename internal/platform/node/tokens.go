@@ -1,0 +1,105 @@
+package node
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/access"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// A saved view may hold tokens that were revoked while the node was down. So a node that starts from one asks the gateways, the mergers
+// and some stations which tokens they have, and drops each that a newer view lacks. A reply can only take away, so it needs no trust.
+
+// tokensWait is how long a start waits for the nodes that do not reply. They are asked until they do, or a leader is back.
+const tokensWait = 2 * time.Second
+
+// A tokenCheck is that inquiry.
+type tokenCheck struct {
+	unheard map[string]bool // nil until it has begun
+	began   time.Duration
+	askAt   time.Duration
+}
+
+// tokensChecked asks the nodes that have yet to reply, and reports whether the node may start.
+func (a *Attached) tokensChecked(now Now) bool {
+	c := &a.offline.tokens
+	if c.unheard == nil {
+		c.unheard, c.began = map[string]bool{}, now.Mono
+		if len(hashTokens(a.view.Records)) > 0 {
+			for name, n := range a.view.Nodes {
+				if (n.Role == view.Gateway || n.Role == view.Merger) && name != a.registration.Self.Name {
+					c.unheard[name] = true
+				}
+			}
+			for _, name := range a.sampleOfStations() {
+				c.unheard[name] = true
+			}
+		}
+	}
+	if now.Mono >= c.askAt {
+		c.askAt = now.Mono + askInterval
+		for _, name := range slices.Sorted(maps.Keys(c.unheard)) {
+			a.env.Send(name, &wire.TokensRequest{Revision: a.view.Revision})
+		}
+	}
+	return len(c.unheard) == 0 || now.Mono-c.began >= tokensWait
+}
+
+// describeTokens answers another node's request, from the newest view that this one has.
+func (a *Attached) describeTokens(to string, request *wire.TokensRequest) {
+	revision, records := a.view.Revision, a.view.Records
+	if saved := a.offline.saved; saved != nil && saved.Revision > revision {
+		revision, records = saved.Revision, saved.Records.Put
+	} else if a.view.City == nil {
+		return
+	}
+	reply := &wire.TokensReply{Revision: revision}
+	if revision > request.Revision {
+		reply.Hashes = slices.Sorted(maps.Values(hashTokens(records)))
+	}
+	a.env.Send(to, reply)
+}
+
+// dropRevoked removes the tokens that a newer view lacks.
+func (a *Attached) dropRevoked(now Now, from string, reply *wire.TokensReply) {
+	c := &a.offline.tokens
+	if !a.view.Offline || !c.unheard[from] {
+		return
+	}
+	delete(c.unheard, from)
+	if reply.Revision <= a.view.Revision {
+		return
+	}
+	u := &view.Update{Since: a.view.Revision, Revision: a.view.Revision}
+	for key, hash := range hashTokens(a.view.Records) {
+		if _, kept := slices.BinarySearch(reply.Hashes, hash); !kept {
+			u.Records.Drop = append(u.Records.Drop, key)
+			delete(a.view.Records, key)
+		}
+	}
+	if len(u.Records.Drop) == 0 {
+		return
+	}
+	slices.Sort(u.Records.Drop)
+	a.offline.log.Warn("the saved view has tokens that were revoked", "tokens", u.Records.Drop, "says", from)
+	if a.started {
+		a.role.ApplyView(now, &a.view, u)
+	}
+}
+
+// hashTokens returns a hash of each token's record, by its key.
+func hashTokens(records map[string][]byte) map[string]uint64 {
+	hashes := map[string]uint64{}
+	for key, record := range records {
+		if strings.HasPrefix(key, access.RecordPrefix) {
+			hashes[key] = xxhash.Sum64(record)
+		}
+	}
+	return hashes
+}

@@ -1,0 +1,66 @@
+package node
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/lab/memdisk"
+	"github.com/gridline/gridline/internal/limits"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/access"
+	"github.com/gridline/gridline/internal/platform/disk"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// withTokens returns a gateway whose view at some revision has the given tokens, and has been saved.
+func withTokens(folder disk.Folder, revision int64, names ...string) *diskNode {
+	n := startOn(folder, view.Gateway, 1)
+	n.admit(revision-1, 3)
+	u := &view.Update{Since: revision - 1, Revision: revision}
+	u.Records.Put = map[string][]byte{}
+	for _, name := range names {
+		u.Records.Put[access.RecordPrefix+name] = []byte(name)
+	}
+	n.apply(u)
+	n.pass(time.Second)
+	return n
+}
+
+// hearTokens has another node answer this one's latest request, under a name.
+func (n *diskNode) hearTokens(name string, other *diskNode) {
+	for _, m := range slices.Backward(n.sent) {
+		if request, ok := m.(*wire.TokensRequest); ok {
+			other.Receive(other.now, "gateway-0", request)
+			n.Receive(n.now, name, other.sent[len(other.sent)-1])
+			return
+		}
+	}
+}
+
+func TestANodeOnASavedViewDropsTheTokensThatANewerViewLacks(t *testing.T) {
+	folder := memdisk.New(1)
+	withTokens(folder, 10, "kept", "revoked", "revoked-later")
+	n := startOn(folder, view.Gateway, 2)
+	if n.pass(limits.OfflineStartAfter); n.Started() {
+		t.Fatal("it started before it had heard from any other node")
+	}
+	expect := func(want ...string) {
+		t.Helper()
+		if got := slices.Sorted(maps.Keys(n.view.Records)); !slices.Equal(got, want) {
+			t.Fatalf("it has %v, want %v", got, want)
+		}
+	}
+	n.hearTokens("station-0", withTokens(memdisk.New(2), 5))
+	n.hearTokens("station-1", withTokens(memdisk.New(3), 20, "kept", "revoked-later", "new"))
+	expect("token/kept", "token/revoked-later")
+
+	if n.pass(tokensWait); !n.Started() {
+		t.Fatal("it waits for a node that is down")
+	}
+	n.sent = nil
+	n.pass(time.Second)
+	n.hearTokens("station-2", withTokens(memdisk.New(4), 30, "kept"))
+	expect("token/kept")
+}

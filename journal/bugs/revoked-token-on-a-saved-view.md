@@ -1,0 +1,17 @@
+# A node that started from its saved view accepted a token that had been revoked while it was down
+
+Fixed. Security.
+
+**How it showed.** A gateway was down when a token was revoked, and started while no coordinator led. It accepted the token, although every other node refused
+it.
+
+**Cause.** Only stations asked others before they started from their disks, and not about tokens.
+
+**Fix.** Every node that starts so asks the gateways, the mergers and a sample of stations, and drops each token that a newer view lacks. It goes on asking
+those that have not replied. A node that reaches no newer view cannot know of the revocation, like one that is cut off, and the tokens must go on working
+without coordinators.
+
+**Cost.** Two new messages. Such a start takes up to 2 s longer if the cluster has tokens and one of those nodes is down. A stolen station can make such a node
+refuse good tokens until a coordinator leads.
+
+**Test.** `TestANodeOnASavedViewDropsTheTokensThatANewerViewLacks` in internal/platform/node.
