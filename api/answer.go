@@ -20,7 +20,7 @@ type Answer struct {
 	Area    Area    `json:"area"`
 	Epsilon float64 `json:"epsilon"`
 
-	Generation uint64 `json:"generation" doc:"Tells apart queries that have had the same id. One that was made later has a greater one."`
+	Generation uint64 `json:"generation" doc:"Tells apart queries that have had the same id. One that was made later has a greater one, unless the coordinators have lost changes."`
 
 	Observed float64 `json:"observed,omitempty" doc:"When ok, empty or withheld: the fraction of the area's cell-seconds in which a reading that came on time could have been saved. It is 1 in normal running."`
 

@@ -118,17 +118,32 @@ func (s *Subscription) read(a *api.Answer) (fresh bool, err error) {
 
 // A position is how far the answers under one id have been read.
 type position struct {
-	generation uint64
+	generation uint64 // of the last answer
 	endMS      int64
+
+	greatest      uint64 // of all generations
+	greatestEndMS int64  // of that one's last answer
+	furthestMS    int64  // the latest end in any generation
 }
 
 // advance moves on to an answer, and reports whether it is new. A query that was made again under the same id starts afresh,
-// because a gateway that learnt of it late has meanwhile streamed later windows of the old one.
+// because a gateway that learnt of it late has meanwhile streamed later windows of the old one. A smaller generation goes on
+// after the windows that have been read: the coordinators may have lost the greater one.
 func (p *position) advance(a *api.Answer) bool {
-	if a.Generation < p.generation || a.Generation == p.generation && a.EndMS <= p.endMS {
+	switch {
+	case a.Generation < p.greatest:
+		if a.EndMS <= p.furthestMS {
+			return false
+		}
+		if a.Status == api.Gap {
+			a.FirstEndMS = max(a.FirstEndMS, p.furthestMS+1000)
+		}
+	case a.Generation == p.greatest && a.EndMS <= p.greatestEndMS:
 		return false
+	default:
+		p.greatest, p.greatestEndMS = a.Generation, a.EndMS
 	}
-	*p = position{a.Generation, a.EndMS}
+	p.generation, p.endMS, p.furthestMS = a.Generation, a.EndMS, max(p.furthestMS, a.EndMS)
 	return true
 }
 

@@ -182,7 +182,7 @@ components:
             - integer
             - "null"
         generation:
-          description: Tells apart queries that have had the same id. One that was made later has a greater one.
+          description: Tells apart queries that have had the same id. One that was made later has a greater one, unless the coordinators have lost changes.
           format: int64
           minimum: 0
           type: integer

@@ -112,6 +112,7 @@ func (h *answerHandlers) watch(ctx context.Context, r api.WatchRequest, queriesF
 	if err != nil {
 		return nil, err
 	}
+	h.backend.catchUpWith(ctx, r.GenerationOf)
 	f, err := h.backend.subscribeWithinLimits(ctx, sub)
 	if err != nil {
 		return nil, err

@@ -15,8 +15,12 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// catchUpTimeout is long enough for a change of leader.
-const catchUpTimeout = 4 * time.Second
+const (
+	// catchUpTimeout is long enough for a change of leader.
+	catchUpTimeout = 4 * time.Second
+	// resumeTimeout is less than a subscriber waits for a gateway to accept it.
+	resumeTimeout = 250 * time.Millisecond
+)
 
 // A backend is how request goroutines reach the gateway and the leading coordinator.
 //
@@ -89,6 +93,24 @@ func (b *backend) catchUp(ctx context.Context) error {
 		}
 	}
 	return err
+}
+
+// catchUpWith briefly tries to catch up if a subscriber has read a greater generation of some query than the view has. Unless
+// that one was lost, the subscriber would get windows of a query that has been replaced.
+func (b *backend) catchUpWith(ctx context.Context, generations map[string]uint64) {
+	behind, _ := inspect(b, func(node.Now) bool {
+		for id, generation := range generations {
+			if q := b.Query(id); q != nil && q.Key < generation {
+				return true
+			}
+		}
+		return false
+	})
+	if behind {
+		ctx, cancel := context.WithTimeout(ctx, resumeTimeout)
+		defer cancel()
+		_ = b.catchUp(ctx) // without a leader, nobody can tell which generation holds
+	}
 }
 
 // learnTime runs until the gateway knows the cluster's time. One that starts while

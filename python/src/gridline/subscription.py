@@ -3,6 +3,7 @@
 import json
 import logging
 import time
+from collections import defaultdict
 from collections.abc import Generator, Sequence
 from typing import Any, Self
 
@@ -18,6 +19,32 @@ _RETRY_S = 0.25  # the pause after every gateway has been tried
 _PROBE_S = 1.0  # how often a subscription at an isolated gateway tries the others
 
 
+class _Position:
+    """How far the answers under one id have been read."""
+
+    def __init__(self) -> None:
+        self.last = -1, 0  # the generation and the end of the last answer
+        self._greatest = -1, 0  # the same of the greatest generation
+        self._furthest_ms = 0  # the latest end in any generation
+
+    def advance(self, answer: dict[str, Any]) -> bool:
+        """Moves on to an answer, if it is new.
+
+        A query that was made again has a greater generation, and starts afresh.
+        A smaller one goes on after the windows that have been read: the coordinators may have lost the greater one.
+        """
+        generation, end_ms = position = answer["generation"], answer["end_ms"]
+        if position > self._greatest:
+            self._greatest = position
+        elif generation == self._greatest[0] or end_ms <= self._furthest_ms:
+            return False
+        elif answer["status"] == "gap":
+            answer["first_end_ms"] = max(answer["first_end_ms"], self._furthest_ms + 1000)
+        self.last = position
+        self._furthest_ms = max(self._furthest_ms, end_ms)
+        return True
+
+
 class Subscription:
     """An iterator over every window of some queries, once and in order. `Client.watch` makes one.
 
@@ -31,7 +58,7 @@ class Subscription:
         self._request: dict[str, Any] = {"queries": list(queries), "keep_alive_ms": min(max(int(silence_s * 250), 20), 60_000)}
         if after_ms is not None:
             self._request["after_ms"] = after_ms
-        self._positions: dict[str, tuple[int, int]] = {}  # the generation and the end of each query's last answer
+        self._positions: dict[str, _Position] = defaultdict(_Position)
         self._connect(gateways.urls)
         self._answers = self._follow()
 
@@ -58,8 +85,8 @@ class Subscription:
 
     def _connect(self, urls: Sequence[str], **more: bool) -> None:
         request = self._request | more | {
-            "generation_of": {query: generation for query, (generation, _) in self._positions.items()},
-            "after_ms_of": {query: end for query, (_, end) in self._positions.items()},
+            "generation_of": {query: position.last[0] for query, position in self._positions.items()},
+            "after_ms_of": {query: position.last[1] for query, position in self._positions.items()},
         }
         self._url, self._response = self._gateways.open("POST", "/v1/answers", request, timeout=self._silence_s, stream=True, urls=urls)
         self._request["last_event_id"] = self._response.headers["Gridline-Start"]
@@ -86,10 +113,7 @@ class Subscription:
             elif line.startswith(b"data: "):
                 answer = json.loads(line[6:])
                 self._request["last_event_id"] = event_id
-                # A query that was made again has a greater generation, and starts afresh.
-                position = answer["generation"], answer["end_ms"]
-                if position > self._positions.get(answer["query"], (-1, 0)):
-                    self._positions[answer["query"]] = position
+                if self._positions[answer["query"]].advance(answer):
                     yield Answer.from_json(answer)
             elif line == b": isolated" and time.monotonic() - probed > _PROBE_S:
                 try:

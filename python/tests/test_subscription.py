@@ -1,0 +1,33 @@
+"""What a subscription yields of a stream in which a query's generation changes."""
+
+import json
+from types import SimpleNamespace
+
+from gridline.subscription import Subscription
+
+
+def watch(*windows: tuple[int, int]) -> list[tuple[int, int]]:
+    """Streams gaps of the given generations and seconds, then a last one that must be yielded, and returns those before that."""
+    last = 99, 99
+    events = (
+        {"query": "q", "status": "gap", "reason": "expired", "generation": generation, "start_ms": 0, "first_end_ms": end * 1000, "end_ms": end * 1000,
+         "area": {"digest": "0", "bbox": [0, 0, 1, 1]}, "epsilon": 0}
+        for generation, end in (*windows, last)
+    )
+    stream = b"".join(b"data: %s\n\n" % json.dumps(event).encode() for event in events)
+    response = SimpleNamespace(headers={"Gridline-Start": "0"}, iter_bytes=lambda: [stream], close=lambda: None)
+    gateways = SimpleNamespace(urls=["gateway"], open=lambda *_, **__: ("gateway", response))
+    yielded = []
+    for answer in Subscription(gateways, ["q"], None, None, 1):
+        if answer.generation == last[0]:
+            break
+        yielded.append((answer.generation, int(answer.end.timestamp())))
+    return yielded
+
+
+def test_a_generation_that_goes_back_is_followed_from_the_next_window() -> None:
+    assert watch((1, 1), (2, 2), (2, 3), (1, 2), (1, 3), (1, 4), (1, 4), (1, 5)) == [(1, 1), (2, 2), (2, 3), (1, 4), (1, 5)]
+
+
+def test_no_window_is_lost_or_repeated_after_a_gateway_that_was_behind() -> None:
+    assert watch((2, 1), (1, 2), (1, 3), (2, 1), (2, 2), (1, 3), (2, 3)) == [(2, 1), (1, 2), (1, 3), (2, 2), (2, 3)]
