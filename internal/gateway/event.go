@@ -25,14 +25,25 @@ type Query struct {
 
 func newQuery(of view.Query) Query {
 	q := Query{Query: of, Digest: area.Digest(of.Area), BBox: area.Bounds(of.Area).Degrees(), SearchText: search.Fold(of.ID + " " + of.Name)}
+	q.prepareText()
+	return q
+}
+
+// as returns the query as it was in an earlier generation, as far as a gap shows that.
+func (q Query) as(g *view.Generation) *Query {
+	q.Key, q.Window, q.Refresh, q.FirstEnd, q.Quantiles = g.Key, g.Window, g.Refresh, g.FirstEnd, nil
+	q.prepareText()
+	return &q
+}
+
+func (q *Query) prepareText() {
 	id, _ := json.Marshal(q.ID)
 	box, _ := json.Marshal(q.BBox)
-	q.text = addFragment(q.text, fmt.Appendf(nil, `{"query":%s,"status":"`, id))
+	q.text = addFragment(nil, fmt.Appendf(nil, `{"query":%s,"status":"`, id))
 	q.text = addFragment(q.text, appendFloat(fmt.Appendf(nil, `,"area":{"digest":%q,"bbox":%s},"generation":%d,"epsilon":`, q.Digest, box, q.Key), q.Epsilon))
 	for _, quantile := range q.Quantiles {
 		q.text = addFragment(q.text, append(appendFloat([]byte(`{"quantile":`), quantile), `,"speed_mps":`...))
 	}
-	return q
 }
 
 func addFragment(fragments, fragment []byte) []byte {
@@ -51,6 +62,7 @@ type Reason string
 const (
 	Unanswered Reason = "no merger answered in time"
 	Expired    Reason = "these answers are no longer kept"
+	Changed    Reason = "the query was changed, and these answers were not made yet or are no longer kept"
 	NoCPU      Reason = "the mergers are short of CPU for this query; a larger epsilon or a simpler area needs less"
 	NoMemory   Reason = "the mergers are short of memory for this query; a shorter window or a larger epsilon needs less"
 )

@@ -104,11 +104,12 @@ func (g *Gateway) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	var fresh [][]byte
 	for _, id := range slices.Sorted(maps.Keys(u.Queries.Put)) {
 		q := u.Queries.Put[id]
-		if old := g.byID[id]; old != nil && old.Key != q.Key {
+		old := g.byID[id]
+		if old != nil && old.Key != q.Key {
 			g.dropRing(old)
 		}
 		if g.byID[id] == nil {
-			g.addRing(now, q)
+			g.addRing(now, q, old)
 			fresh = append(fresh, g.byID[id].entries)
 		}
 	}
@@ -121,7 +122,8 @@ func (g *Gateway) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	}
 }
 
-func (g *Gateway) addRing(now node.Now, q view.Query) {
+// addRing adds a query, which may take the id of an old one.
+func (g *Gateway) addRing(now node.Now, q view.Query, old *windowRing) {
 	capacity := capacityFor(&q, g.grace())
 	// This gateway has less memory than those that were up when the query was accepted. Keeping fewer answers is better than dying.
 	if g.Memory > 0 && g.ringBytes+capacity*entrySize(&q) > g.Memory {
@@ -135,8 +137,14 @@ func (g *Gateway) addRing(now node.Now, q view.Query) {
 	g.byID[q.ID] = r
 	g.byKey[q.Key] = r
 	g.maxKey = max(g.maxKey, q.Key)
-	for _, s := range g.subscribers {
-		s.attachIfSubscribed(r)
+	if old != nil && old.FirstKey() == q.FirstKey() {
+		for _, c := range old.cursors {
+			c.successor = c.subscriber.attach(r, c.subscriber.start(r), c.position())
+		}
+	} else {
+		for _, s := range g.subscribers {
+			s.attachIfSubscribed(r)
+		}
 	}
 	for _, o := range g.orphans.take(q.Key) {
 		g.applyBatch(now, o.from, o.answer)

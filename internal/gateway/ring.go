@@ -85,10 +85,15 @@ func (r *windowRing) step() reading.Second { return reading.Second(r.Refresh) }
 
 // after returns the query's first window that ends after s.
 func (r *windowRing) after(s reading.Second) reading.Second {
-	if s < r.FirstEnd {
-		return r.FirstEnd
+	return endAfter(s, r.FirstEnd, r.Refresh)
+}
+
+func endAfter(s, firstEnd reading.Second, refresh int) reading.Second {
+	if s < firstEnd {
+		return firstEnd
 	}
-	return s - (s-r.FirstEnd)%r.step() + r.step()
+	step := reading.Second(refresh)
+	return s - (s-firstEnd)%step + step
 }
 
 // deadline is when a window's patience ends.

@@ -59,10 +59,13 @@ type cursor struct {
 	next       reading.Second
 	queued     bool
 
+	earlier   Position // how far the query's earlier generations have been read
+	successor *cursor  // on the next generation, once the query has been changed
+
 	inSubscriber, inRing int32 // indexes in their cursors
 }
 
-func (c *cursor) readable() bool { return c.ring.settled(c.next) }
+func (c *cursor) readable() bool { return c.ring.settled(c.next) || c.missedEarlier() }
 func (c *cursor) ready() bool    { return c.readable() || c.ring.deleted }
 
 // Subscribe starts a subscriber, which must be closed.
@@ -87,11 +90,12 @@ func (g *Gateway) Subscribe(now node.Now, sub Subscription) (*Subscriber, error)
 		if !s.subscribes(r) {
 			continue
 		}
-		next := s.start(r)
+		next, earlier := s.start(r), Position{}
 		if _, hasPosition := sub.AfterOf[r.ID]; sub.Live && !hasPosition {
 			next = max(next, r.current(g.clock.Millis(now)))
+			earlier = Position{After: next - 1, Key: r.Key}
 		}
-		s.attach(r, next)
+		s.attach(r, next, earlier)
 	}
 	if s.origin = sub.Offset.origin(); sub.Live {
 		s.origin = s.position(now)
@@ -115,29 +119,36 @@ func (s *Subscriber) subscribes(r *windowRing) bool {
 	return s.named[r.ID] || s.named == nil && !r.Once
 }
 
-func (s *Subscriber) start(r *windowRing) reading.Second {
+func (s *Subscriber) start(r *windowRing) reading.Second { return r.after(s.wantsAfter(r.ID, r.Key)) }
+
+// wantsAfter returns the end after which the subscription wants the windows of one generation of a query.
+func (s *Subscriber) wantsAfter(id string, key uint64) reading.Second {
 	shared := s.sub.Offset.positionFor(s.gateway.view.Revision)
-	return r.after(max(s.sub.After, shared.of(r.Key), s.sub.AfterOf[r.ID].of(r.Key)))
+	return max(s.sub.After, shared.of(key), s.sub.AfterOf[id].of(key))
 }
 
 // attachIfSubscribed adds a cursor for a query that has just appeared, if the subscription includes it.
 func (s *Subscriber) attachIfSubscribed(r *windowRing) {
 	if s.subscribes(r) {
-		s.attach(r, s.start(r))
+		s.attach(r, s.start(r), Position{})
 	}
 }
 
-func (s *Subscriber) attach(r *windowRing, next reading.Second) {
-	c := &cursor{subscriber: s, ring: r, next: next, inSubscriber: int32(len(s.cursors)), inRing: int32(len(r.cursors))}
+func (s *Subscriber) attach(r *windowRing, next reading.Second, earlier Position) *cursor {
+	c := &cursor{subscriber: s, ring: r, next: next, earlier: earlier, inSubscriber: int32(len(s.cursors)), inRing: int32(len(r.cursors))}
 	s.cursors = append(s.cursors, c)
 	r.cursors = append(r.cursors, c)
 	s.gateway.cursors++
 	if c.ready() {
 		s.queue(c)
 	}
+	return c
 }
 
 func (s *Subscriber) detach(c *cursor) {
+	if c.successor != nil {
+		c.successor.earlier = c.position()
+	}
 	s.gateway.unread -= c.ring.unreadBytes()
 	s.cursors[len(s.cursors)-1].inSubscriber = c.inSubscriber
 	s.cursors = swapOut(s.cursors, c.inSubscriber)
@@ -148,6 +159,7 @@ func (s *Subscriber) detach(c *cursor) {
 }
 
 // skipDeleted drops the unread answers of deleted queries, to free their memory. A subscriber that reconnected would not get them either.
+// Those of a changed query become a gap, which the cursor on its newest generation gives.
 func (s *Subscriber) skipDeleted() {
 	s.ready = slices.DeleteFunc(s.ready, func(c *cursor) bool {
 		if c != nil && c.ring.deleted {
@@ -206,6 +218,10 @@ func (s *Subscriber) Read(events []Event) (n int) {
 // read moves a cursor over one answer, or over a run of windows that have none.
 func (s *Subscriber) read(c *cursor, e *Event) {
 	r := c.ring
+	if c.missedEarlier() {
+		c.readEarlier(e)
+		return
+	}
 	if c.next < r.oldest {
 		s.gateway.counts.Overruns++
 		*e = Event{Query: &r.Query, Gap: Expired, GapFrom: c.next}
@@ -239,6 +255,9 @@ func (s *Subscriber) position(now node.Now) Position {
 	p := Position{After: reading.SecondOf(s.gateway.clock.Millis(now)), Key: s.gateway.maxKey}
 	for _, c := range s.cursors {
 		p.After = min(p.After, c.next-1)
+		if g, first := c.firstMissed(); g != nil {
+			p.After = min(p.After, first-1)
+		}
 	}
 	return p
 }

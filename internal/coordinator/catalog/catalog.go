@@ -78,6 +78,10 @@ func (c *Catalog) GetQuery(b *state.Batch, id string) (*view.Query, *control.Fai
 func (c *Catalog) putQuery(now node.Now, b *state.Batch, q view.Query, quota *quota) control.PutResult {
 	old, exists := state.LookUp(c.View.Queries, &b.Queries, q.ID)
 	limit := c.maxRowBytes
+	created := c.Clock.Millis(now)
+	if exists && q.Changed != nil && q.Changed.Replaces == old.Key {
+		q.Changed = old.ChangeAt(c.sealedAt(created))
+	}
 	switch {
 	case exists && bytes.Equal(old.Request, q.Request) && (q.Changed == nil || q.FirstKey() == old.FirstKey()):
 		return control.PutResult{Key: old.Key, Created: old.Created, FirstEnd: old.FirstEnd}
@@ -102,7 +106,7 @@ func (c *Catalog) putQuery(now node.Now, b *state.Batch, q view.Query, quota *qu
 	c.owners.add(&q)
 	q.Key = b.NextKey()
 	c.room.add(now, &q)
-	q.Created = c.Clock.Millis(now)
+	q.Created = created
 	if !q.Once || q.FirstEnd == 0 {
 		q.FirstEnd = c.firstEnd(&q)
 	}
@@ -114,8 +118,12 @@ func (c *Catalog) putQuery(now node.Now, b *state.Batch, q view.Query, quota *qu
 // its answer for it, so the new one is answered together with them. Mergers that hear of the query too late backfill it.
 func (c *Catalog) firstEnd(q *view.Query) reading.Second {
 	refresh := reading.Second(q.Refresh)
-	sealed := reading.SecondOf(q.Created - min(int64(c.City.GraceMS), maxFirstEndAgeMS))
-	return (sealed/refresh + 1) * refresh
+	return (c.sealedAt(q.Created)/refresh + 1) * refresh
+}
+
+// sealedAt returns the latest end of a window that a query made at some time does not have.
+func (c *Catalog) sealedAt(millis int64) reading.Second {
+	return reading.SecondOf(millis - min(int64(c.City.GraceMS), maxFirstEndAgeMS))
 }
 
 // ExpireQueries removes the one-off queries whose answers need no longer be kept.

@@ -48,6 +48,9 @@ func (r *Rule) Evaluate(a *api.Answer) (Outcome, api.Value) {
 	v, found := r.measure(a)
 	wellObserved := a.Observed >= answer.WellObserved
 	switch {
+	case a.Status == api.Empty && a.Count > 0:
+		// By distance, vehicles that stand still weigh nothing. Every speed is 0, and so is every share above one.
+		v = api.Value{Quantile: r.Quantile}
 	case (a.Status == api.Empty || a.Status == api.Withheld) && wellObserved:
 		return NoTraffic, api.Value{}
 	case a.Status != api.OK || !found:

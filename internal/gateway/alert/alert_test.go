@@ -16,7 +16,7 @@ import (
 	"github.com/gridline/gridline/api"
 )
 
-// window is an answer for a rule of "below 5": Breach, Uncertain, Clear, Empty, Incomplete, or a Gap of one window.
+// window is an answer for a rule of "below 5": Breach, Uncertain, Clear, Empty, a Standstill by distance, Incomplete, or a Gap of one window.
 // A small letter is the same in a window that was hardly observed.
 func window(kind rune, end int) *api.Answer {
 	a := &api.Answer{Status: api.OK, EndMS: int64(end) * 5000, Observed: 1}
@@ -32,6 +32,8 @@ func window(kind rune, end int) *api.Answer {
 		a.Values = []api.Value{{Quantile: 0.5, LowMPS: 5, SpeedMPS: 6, HighMPS: 7}}
 	case 'E':
 		a.Status = api.Empty
+	case 'S':
+		a.Status, a.Count = api.Empty, 5
 	case 'I':
 		a.Status = api.Incomplete
 	case 'G':
@@ -52,6 +54,8 @@ func TestRulesFireOnlyOnWhatIsCertain(t *testing.T) {
 		{"an uncertain band resolves nothing", "BBBUUB", api.Firing, "3 Speed firing"},
 		{"a clear band resolves", "BBBC", api.Normal, "3 Speed firing, 4 Speed resolved"},
 		{"an empty road is no jam", "BBBE", api.NoTraffic, "3 Speed firing, 4 Speed resolved"},
+		{"a standstill is no empty road", "BBBS", api.Firing, "3 Speed firing"},
+		{"it is a jam", "CSSS", api.Firing, "4 Speed firing"},
 		{"an outage is no empty road", "Ce", api.NoData, ""},
 		{"a barely observed clear road resolves nothing", "BBBcB", api.Firing, "3 Speed firing"},
 		{"a long outage is missing data", "BBBeucC", api.Normal, "3 Speed firing, 6 NoData firing, 7 Speed resolved, 7 NoData resolved"},

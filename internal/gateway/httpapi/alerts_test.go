@@ -8,7 +8,11 @@ import (
 	"testing"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/gateway/alert"
+	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
 )
 
 func TestAGatewayThatStartsLaterResolvesAnAlertUnderTheSameID(t *testing.T) {
@@ -57,6 +61,23 @@ func TestAGatewayThatStartsLaterResolvesAnAlertUnderTheSameID(t *testing.T) {
 	}
 	r.must(r.client(0).DeleteRule(t.Context(), "jam"))
 	await(records(0))
+}
+
+func TestWindowsThatAQueryDidNotHaveCountTowardsNoHoldTime(t *testing.T) {
+	rule := alert.Rule{Rule: api.Rule{Quantile: 0.5, BelowMPS: new(5.0), HoldS: 10}}
+	q := &gateway.Query{Query: view.Query{Quantiles: []float64{0.5}, Refresh: 1}}
+	breach := func(end reading.Second) gateway.Event {
+		return gateway.Event{Query: q, Answer: answer.Answer{End: testStart + end, Observed: 1, Values: []answer.Value{{}}}}
+	}
+	changed := gateway.Event{Query: q, Gap: gateway.Changed, GapFrom: testStart + 2, Answer: answer.Answer{End: testStart + 19}}
+	for name, events := range map[string][]gateway.Event{"changed": {breach(1), changed, breach(20)}, "made again": {breach(1), breach(20)}} {
+		m := &monitor{rule: rule, notifier: alert.NewNotifier(rule.Rule, nil, nil)}
+		for i := range events {
+			if m.evaluate(&events[i]); m.state.Speed.Firing || m.state.Data.Firing {
+				t.Errorf("%s: event %d raised an alert: %+v", name, i, m.state)
+			}
+		}
+	}
 }
 
 func TestThreeGatewaysPostEachMessageToSlackOnce(t *testing.T) {

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -161,10 +162,13 @@ func (m *monitor) watch(ctx context.Context) error {
 }
 
 func (m *monitor) evaluate(e *gateway.Event) {
-	if a := answerOf(e); e.Gap == gateway.Expired {
-		m.moveTo(m.current().Skip(a.EndMS))
+	a := answerOf(e)
+	// A query that was deleted and made again has no gap for the windows between, and they must not count towards a hold time.
+	state := m.current().Skip(cmp.Or(a.FirstEndMS, a.EndMS) - 1000*int64(e.Query.Refresh))
+	if e.Gap == gateway.Expired || e.Gap == gateway.Changed {
+		m.moveTo(state.Skip(a.EndMS))
 	} else {
-		m.moveTo(m.rule.Step(m.current(), &a))
+		m.moveTo(m.rule.Step(state, &a))
 	}
 }
 

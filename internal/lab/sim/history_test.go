@@ -103,10 +103,11 @@ func (c *cluster) disturbHistory() {
 	}
 }
 
-// change gives a query another window and refresh. For its subscribers that is a deletion and a new query.
+// change gives a query another window and refresh. For its subscribers that is a new query, after a gap for what is left of the old one.
 func (c *cluster) change(old *query) {
 	old.deleted = true
-	q := &query{asked: old.asked, row: old.row}
+	q := &query{asked: old.asked, row: old.row, replaces: old}
+	old.replacedBy = q
 	q.asked.WindowS, q.asked.RefreshS = pick(c, 1, 3, 12), pick(c, 1, 1, 5)
 	q.row.Window, q.row.Refresh, q.row.Request = q.asked.WindowS, q.asked.RefreshS, fmt.Append(nil, len(c.queries))
 	q.row.Changed = &view.Change{Replaces: old.row.Key, FirstKey: old.row.FirstKey(), FirstCreated: old.row.FirstCreated()}

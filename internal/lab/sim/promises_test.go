@@ -203,6 +203,8 @@ func (c *cluster) audit() {
 			}
 			if !q.deleted && !q.row.Once {
 				stream.Due(c.dueThrough.Millis())
+			} else if q.replacedBy != nil && q.lives() {
+				stream.Due(min(c.dueThrough.Millis(), q.replacedBy.row.Created-1000))
 			}
 		}
 	}

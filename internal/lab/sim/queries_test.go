@@ -21,6 +21,8 @@ type query struct {
 	ackedAt   int64
 	deleted   bool // or about to be
 	footprint *footprint
+
+	replaces, replacedBy *query // by a change
 }
 
 // call puts a request to one coordinator after another, as a gateway would, until one gives a definite reply.
@@ -137,6 +139,11 @@ func (c *cluster) delete(q *query, then func()) {
 // standing returns the acknowledged queries that must go on getting answers.
 func (c *cluster) standing() []*query {
 	return slices.DeleteFunc(slices.Clone(c.queries), func(q *query) bool { return q.acked == nil || q.deleted || q.row.Once })
+}
+
+// lives reports whether a query goes on, changed or not.
+func (q *query) lives() bool {
+	return q.acked != nil && (!q.deleted || q.replacedBy != nil && q.replacedBy.lives())
 }
 
 // query finds a query by its request, since an id may be used again.

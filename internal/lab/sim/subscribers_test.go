@@ -81,7 +81,11 @@ func (c *cluster) read(sub *subscriber) {
 		for i := range events[:n] {
 			var a api.Answer
 			must(json.Unmarshal(events[i].AppendJSON(nil), &a))
-			c.take(sub, c.query(events[i].Query.Request), a)
+			q := c.query(events[i].Query.Request)
+			for events[i].Gap == gateway.Changed && q.row.Key != a.Generation {
+				q = q.replaces
+			}
+			c.take(sub, q, a)
 		}
 		if sub.offset = sub.feed.Offset(now); n == len(events) {
 			c.After(c.Delay, func() { c.read(sub) })
@@ -100,7 +104,9 @@ func (c *cluster) take(sub *subscriber, q *query, a api.Answer) {
 	}
 	sub.last[a.Query] = gateway.Position{After: reading.SecondOf(a.EndMS), Key: a.Generation}
 	sub.got[q] = append(sub.got[q], a)
-	c.checkTiming(q, &a, sub)
+	if a.Reason != string(gateway.Changed) { // a change ends the old windows, whatever their patience
+		c.checkTiming(q, &a, sub)
+	}
 }
 
 // lastOf returns the end of the last window that a subscriber got of a query, or 0.

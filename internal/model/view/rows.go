@@ -102,6 +102,35 @@ type Change struct {
 	Replaces     uint64 // the key of the query just before
 	FirstKey     uint64 // the key of the original query
 	FirstCreated int64  // and when that was registered
+
+	// Earlier is what the query was before, oldest first. Gateways need it to say which windows a subscriber has missed.
+	Earlier []Generation `cbor:",omitempty"`
+}
+
+// A Generation is the windows that a query had until it was changed.
+type Generation struct {
+	Key             uint64
+	Window, Refresh int
+	FirstEnd        reading.Second
+	Until           reading.Second // windows that end later belong to the next generation
+}
+
+// maxGenerations bounds Change.Earlier. The oldest that is kept also stands for all before it.
+const maxGenerations = 8
+
+// ChangeAt returns the link to q for a query that has the windows which end after until.
+func (q *Query) ChangeAt(until reading.Second) *Change {
+	var earlier []Generation
+	if q.Changed != nil {
+		earlier = slices.Clone(q.Changed.Earlier)
+	}
+	earlier = append(earlier, Generation{Key: q.Key, Window: q.Window, Refresh: q.Refresh, FirstEnd: q.FirstEnd, Until: until})
+	if len(earlier) > maxGenerations {
+		oldest, refresh := &earlier[1], reading.Second(earlier[1].Refresh)
+		oldest.FirstEnd -= max(0, oldest.FirstEnd-earlier[0].FirstEnd) / refresh * refresh
+		earlier = earlier[1:]
+	}
+	return &Change{Replaces: q.Key, FirstKey: q.FirstKey(), FirstCreated: q.FirstCreated(), Earlier: earlier}
 }
 
 // KeepsHistory reports whether the query's readings are summed in bins.

@@ -1,0 +1,51 @@
+package gateway
+
+import (
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+)
+
+// A changed query has a new ring, and the mergers answer no more of its old windows. So a cursor begins with a gap for each earlier
+// generation that its subscriber has not read to the end. These gaps come from the query's row, so every gateway can give them,
+// even one that started after the change.
+
+// firstMissed returns the first window of the earlier generations that the subscriber has yet to hear of, or a nil generation.
+func (c *cursor) firstMissed() (*view.Generation, reading.Second) {
+	r := c.ring
+	if r.Changed == nil || c.next > r.FirstEnd {
+		return nil, 0
+	}
+	for i := range r.Changed.Earlier {
+		g := &r.Changed.Earlier[i]
+		key := g.Key
+		if i == 0 { // it stands for all before it
+			key = r.FirstKey()
+		}
+		read := max(c.earlier.of(key), c.subscriber.wantsAfter(r.ID, key))
+		if first := endAfter(read, g.FirstEnd, g.Refresh); first <= g.Until {
+			return g, first
+		}
+	}
+	return nil, 0
+}
+
+func (c *cursor) missedEarlier() bool {
+	g, _ := c.firstMissed()
+	return g != nil
+}
+
+// readEarlier moves the cursor over the rest of the first generation that it has missed windows of.
+func (c *cursor) readEarlier(e *Event) {
+	g, first := c.firstMissed()
+	*e = Event{Query: c.ring.as(g), Gap: Changed, GapFrom: first}
+	e.Answer.End = g.Until - (g.Until-first)%reading.Second(g.Refresh)
+	c.earlier = Position{After: max(c.earlier.After, g.Until), Key: max(c.earlier.Key, g.Key)}
+}
+
+// position returns how far the cursor has read its query, in whichever generation.
+func (c *cursor) position() Position {
+	if c.next == c.ring.FirstEnd {
+		return c.earlier
+	}
+	return Position{After: c.next - 1, Key: c.ring.Key}
+}

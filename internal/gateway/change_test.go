@@ -1,0 +1,102 @@
+package gateway
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+)
+
+// changed returns the query that takes over the windows of an old one that end after some time.
+func (h *harness) changed(old view.Query, until, refresh int) view.Query {
+	q := h.newQuery(old.ID, (until/refresh+1)*refresh, refresh)
+	q.Changed = old.ChangeAt(testStart + reading.Second(until))
+	return q
+}
+
+func TestWindowsThatWaitWhenAQueryIsChangedAreAGap(t *testing.T) {
+	h, q, s := begin(t)
+	h.answer(11, 12, q)
+	q = h.changed(q, 15, 1)
+	h.put(q)
+	h.answer(16, 17, q)
+	h.expect(s, "q ok 11-12, q gap 13-15, q ok 16-17")
+}
+
+func TestAChangeThatCutsOffNoWindowGivesNoGap(t *testing.T) {
+	h, q, s := begin(t)
+	q = h.changed(q, 10, 5)
+	h.put(q)
+	h.answer(11, 15, q)
+	h.expect(s, "q ok 15")
+}
+
+func TestTheGapOfAChangeHasTheWindowsOfItsOwnGeneration(t *testing.T) {
+	h := newHarness(t, 500)
+	old := h.add("q", 5, 5)
+	s := h.subscribe(Subscription{})
+	q := h.changed(old, 17, 1)
+	q.Window = 3
+	h.put(q)
+	events := drain(s)
+	if len(events) != 1 {
+		t.Fatalf("read %+v", events)
+	}
+	text := string(events[0].AppendJSON(nil))
+	for _, want := range []string{
+		fmt.Sprintf(`"start_ms":%d,"end_ms":%d,`, (testStart + 5).Millis(), (testStart + 15).Millis()),
+		fmt.Sprintf(`"generation":%d,`, old.Key), fmt.Sprintf(`"first_end_ms":%d,`, old.FirstEnd.Millis()),
+	} {
+		if !strings.Contains(text, want) {
+			t.Errorf("%s lacks %s", text, want)
+		}
+	}
+}
+
+func TestASubscriberThatResumesAfterChangesGetsGapsForThem(t *testing.T) {
+	h, q, s := begin(t)
+	offset, position := h.offsetOf(s), Position{After: testStart + 10, Key: q.Key}
+	q = h.changed(h.changed(q, 13, 1), 16, 1)
+	h.put(q)
+	h.restart()
+	h.answer(17, 20, q)
+	for _, sub := range []Subscription{{Offset: offset}, {After: position.After}, {Live: true, AfterOf: map[string]Position{"q": position}}} {
+		h.expect(h.subscribe(sub), "q gap 11-13, q gap 14-16, q ok 17-20")
+	}
+	h.expect(h.subscribe(Subscription{Live: true}), "q ok 17-20")
+	h.expect(h.subscribe(Subscription{After: q.FirstEnd - 1}), "q ok 17-20")
+}
+
+func TestAnOffsetDoesNotPassTheUnreadGapOfAChange(t *testing.T) {
+	h, q, _ := begin(t)
+	q = h.changed(q, 15, 1)
+	h.put(q)
+	h.answer(16, 17, q)
+	offset := h.offsetOf(h.subscribe(Subscription{After: testStart + 10}))
+	h.expect(h.subscribe(Subscription{Offset: offset}), "q gap 11-15, q ok 16-17")
+}
+
+func TestAStalledSubscriberHearsOfEveryWindowHoweverOftenTheQueryIsChanged(t *testing.T) {
+	h, q, stalled := begin(t)
+	h.g.Memory = 20 * MemoryFor(&q, 500)
+	for end := 11; end <= 100; end++ {
+		h.answer(end, end, q)
+		q = h.changed(q, end, 1)
+		h.put(q)
+	}
+	if len(stalled.cursors) > 20 {
+		t.Errorf("it holds %d generations", len(stalled.cursors))
+	}
+	next := testStart + 11
+	for _, e := range drain(stalled) {
+		if firstOf(&e) != next {
+			t.Fatalf("window %d came where %d was next", firstOf(&e)-testStart, next-testStart)
+		}
+		next = e.Answer.End + 1
+	}
+	if next != q.FirstEnd {
+		t.Errorf("it stopped before window %d", next-testStart)
+	}
+}
