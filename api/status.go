@@ -89,11 +89,12 @@ type Load struct {
 type GroupStatus struct {
 	Group    int32   `json:"group"`
 	Epoch    uint32  `json:"epoch"`
-	Leader   string  `json:"leader,omitempty"` // empty when no member says that it leads
-	Members  []int32 `json:"members"`          // as the plan wants them
-	Voting   []int32 `json:"voting"`           // alive and caught up
-	SealedMS int64   `json:"sealed_ms"`        // the end of its newest sealed second
-	LagMS    int64   `json:"lag_ms"`           // from then until its last heartbeat, or until now if that is old
+	Leader   string  `json:"leader,omitempty"`  // empty when no member says that it leads
+	Members  []int32 `json:"members"`           // as the plan wants them
+	Voting   []int32 `json:"voting"`            // alive and caught up
+	Copying  []int32 `json:"copying,omitempty"` // those of voting that may still lack older frames, and so are not yet full copies
+	SealedMS int64   `json:"sealed_ms"`         // the end of its newest sealed second
+	LagMS    int64   `json:"lag_ms"`            // from then until its last heartbeat, or until now if that is old
 	Readings int     `json:"readings_per_s"`
 	Repair   string  `json:"repair,omitempty"` // of a group that is stopped or has seconds in doubt: a sentence on what is being done about it
 }

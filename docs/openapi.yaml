@@ -1125,6 +1125,13 @@ components:
     GroupStatus:
       additionalProperties: false
       properties:
+        copying:
+          items:
+            format: int32
+            type: integer
+          type:
+            - array
+            - "null"
         epoch:
           format: int32
           minimum: 0

@@ -11,7 +11,11 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/cmd/internal/flags"
+	"github.com/gridline/gridline/internal/model/view"
 )
+
+// drainSilence is how long drain --wait waits for a station that sends no heartbeats.
+const drainSilence = 2 * time.Minute
 
 type drainCommand struct {
 	Node string `arg:"" help:"The node's name, such as station-7 or merger-1."`
@@ -51,6 +55,11 @@ func (c *drainCommand) awaitDrained(ctx context.Context, apiClient *client.Clien
 		}
 		if s.Leader != "" && slices.ContainsFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Name == c.Node && !n.Draining }) {
 			return errors.New("somebody has given the node work again")
+		}
+		if slices.ContainsFunc(s.Nodes, func(n api.NodeStatus) bool {
+			return n.Name == c.Node && n.Role == string(view.Station) && n.SilentMS > drainSilence.Milliseconds()
+		}) {
+			return fmt.Errorf("%s is silent, and has not reported that others have its frames: start it again, or if it is lost for good, undo the drain and forget it", c.Node)
 		}
 		if waited%10 == 0 {
 			fmt.Fprintf(os.Stderr, "Waiting for %s to be drained (%d s) ...\n", c.Node, waited)

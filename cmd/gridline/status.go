@@ -149,6 +149,9 @@ func problemOf(n api.NodeStatus) string {
 	return ""
 }
 
+// copies counts the members that have both the log and the older frames.
+func copies(g api.GroupStatus) int { return len(g.Voting) - len(g.Copying) }
+
 func (c *statusCommand) listStations(w io.Writer, s *api.Status) {
 	nodes := map[string]api.NodeStatus{}
 	for _, n := range s.Nodes {
@@ -157,7 +160,7 @@ func (c *statusCommand) listStations(w io.Writer, s *api.Status) {
 	groups := slices.Clone(s.Groups)
 	if !c.All {
 		slices.SortStableFunc(groups, func(a, b api.GroupStatus) int {
-			return cmp.Or(len(a.Voting)-len(b.Voting), b.Readings-a.Readings)
+			return cmp.Or(copies(a)-copies(b), b.Readings-a.Readings)
 		})
 		groups = groups[:min(len(groups), listed)]
 	}
@@ -170,7 +173,7 @@ func (c *statusCommand) listStations(w io.Writer, s *api.Status) {
 			cores = load.CPU
 		}
 		fmt.Fprintf(w, "%d\t%d\t%d\t%.2f\t%s\t%d of %d\t%d\t%.1f s\n",
-			g.Group, g.Readings, refused, cores, cmp.Or(g.Leader, "nobody"), len(g.Voting), len(g.Members), g.Epoch, float64(g.LagMS)/1000)
+			g.Group, g.Readings, refused, cores, cmp.Or(g.Leader, "nobody"), copies(g), len(g.Members), g.Epoch, float64(g.LagMS)/1000)
 	}
 	if more := len(s.Groups) - len(groups); more > 0 {
 		fmt.Fprintf(w, "... and %d more; --all lists them.\n", more)

@@ -193,6 +193,7 @@ func (l *leader) decide(now node.Now, b *state.Batch) {
 			l.layouts.reconcile(now, b)
 		}
 		l.groups.Decide(now, b)
+		l.registry.NoteDrained(now, b)
 	}
 }
 

@@ -209,6 +209,20 @@ func TestAStationIsNotDrainedWhileOthersMayLackItsFrames(t *testing.T) {
 	}
 }
 
+func TestAStationThatFallsSilentDuringItsHandOffIsNeitherDrainedNorForgotten(t *testing.T) {
+	w := bootstrappedCluster(t, 7)
+	w.hosts["station-2"].role.pendingHandoffs = 1
+	w.expect(nil, control.Request{Drain: new("station-2")})
+	w.Run(time.Minute)
+	w.kill("station-2")
+	if w.Run(time.Minute); w.drained("station-2") {
+		t.Error("its silence is taken for the end of its hand-off")
+	}
+	w.expect(control.ErrConflict, control.Request{Forget: new("station-2")})
+	w.expect(nil, control.Request{Undrain: new("station-2")})
+	w.expect(nil, control.Request{Forget: new("station-2")})
+}
+
 func TestADrainedStationCanBeForgotten(t *testing.T) {
 	w := bootstrappedCluster(t, 7)
 	w.expect(nil, control.Request{Drain: new("station-2")})

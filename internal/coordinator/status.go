@@ -49,7 +49,7 @@ func (l *leader) nodeStatus(now node.Now, m *nodes.Member) api.NodeStatus {
 	s := api.NodeStatus{
 		Name: m.Name, Role: string(m.Role), HTTP: m.HTTP, Machine: m.Machine, Zone: m.Zone,
 		Alive: m.Alive(now), SilentMS: (now.Mono - m.LastSeen).Milliseconds(),
-		Draining: m.Draining, Drained: m.Draining && !l.registry.HasWork(now, m),
+		Draining: m.Draining, Drained: l.registry.Drained(now, m),
 	}
 	if m.Role == view.Station {
 		s.Repair = l.groups.DescribeStation(now, m)
@@ -80,6 +80,9 @@ func (l *leader) groupStatus(now node.Now, id city.StationID) api.GroupStatus {
 		s.Members = append(s.Members, int32(m))
 		if reported := l.registry.Report(now, m, id); reported != nil && reported.Voting {
 			s.Voting = append(s.Voting, int32(m))
+			if reported.Copying {
+				s.Copying = append(s.Copying, int32(m))
+			}
 		}
 	}
 	sealed, _ := l.registry.NewestSeconds(id)

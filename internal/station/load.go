@@ -53,6 +53,7 @@ func (s *Station) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 	for _, m := range s.members {
 		g := m.log.Load(now)
 		m.reportSuccession(&g)
+		g.Copying = s.archive.Copying(g.Group)
 		g.Sealed = m.ledger.Sealed()
 		if _, led := m.log.Leader(); !led || m.log.Stopped() {
 			g.Newest = m.ledger.FirstUnusedSecond() - 1

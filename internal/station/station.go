@@ -125,6 +125,9 @@ func (s *Station) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	}
 	s.router.ApplyPlan(now, u.Plan)
 	s.host.ApplyView(now, v, u)
+	if len(u.Groups.Put)+len(u.Groups.Drop) > 0 {
+		s.archive.FollowView()
+	}
 	if len(u.Plan.Put)+len(u.Plan.Drop)+len(u.Groups.Put)+len(u.Groups.Drop) > 0 {
 		for _, m := range s.members {
 			if m.leader != nil {

@@ -71,7 +71,8 @@ function cellsOf({ id, name, alive, draining, load, group, cpu, uplink, utilisat
   const title = `Processor ${percent(cpu)}` + (load?.uplink_limit_bytes_per_s ? `, uplink ${percent(uplink)}` : "");
   const standIn = group?.leader && group.leader !== name ? ` (${group.leader.slice("station-".length)} stands in)` : "";
   const refusing = load?.refused_per_s > 0 && h("span.warn", { title: `${formatInt(load.refused_per_s)} readings a second` }, " refusing");
-  const short = group && group.voting.length < group.members.length;
+  const copies = group && group.voting.length - (group.copying?.length ?? 0);
+  const short = group && copies < group.members.length;
   return [
     h("td", h("b", id)),
     !alive && h("td.bad", { colSpan: 3 }, `Down${standIn}`),
@@ -80,7 +81,7 @@ function cellsOf({ id, name, alive, draining, load, group, cpu, uplink, utilisat
       h("td.number", formatInt(load?.received_per_s ?? 0)),
       h("td.number", formatInt(load?.owned_per_s ?? 0)),
     ],
-    h(`td.number.${short ? "warn" : ""}`, { title: group ? `Kept by stations ${group.members.join(", ")}` : "" }, group ? `${group.voting.length} of ${group.members.length}` : "–"),
+    h(`td.number.${short ? "warn" : ""}`, { title: group ? `Kept by stations ${group.members.join(", ")}` : "" }, group ? `${copies} of ${group.members.length}` : "–"),
     h(`td.number.${late ? "bad" : ""}`, group ? `${(group.lag_ms / 1000).toFixed(1)} s` : "–"),
   ];
 }

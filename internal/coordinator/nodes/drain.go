@@ -29,9 +29,28 @@ func (r *Registry) Drain(now node.Now, b *state.Batch, name string, draining boo
 	if draining && others < needed {
 		return control.ErrConflict.WithDetail("%d other nodes could take the work of %s, and %d are needed", others, name, needed)
 	}
-	n.Draining = draining
+	n.Draining, n.Drained = draining, false
 	state.Put(&b.Nodes, name, n)
 	return nil
+}
+
+// NoteDrained records which stations have handed off everything. It takes their own word, since one that is silent may hold the last copy of some frames.
+func (r *Registry) NoteDrained(now node.Now, b *state.Batch) {
+	for _, m := range r.All {
+		if !m.Draining || m.Drained || !m.Alive(now) || m.Load == nil || r.HasWork(now, m) {
+			continue
+		}
+		if _, changing := b.Nodes.Put[m.Name]; !changing && len(m.Load.Groups) == 0 {
+			n := r.view.Nodes[m.Name]
+			n.Drained = true
+			state.Put(&b.Nodes, m.Name, n)
+		}
+	}
+}
+
+// Drained reports whether a node that is being drained may be stopped for good.
+func (r *Registry) Drained(now node.Now, m *Member) bool {
+	return m.Draining && (m.Drained || m.Role != view.Station) && !r.HasWork(now, m)
 }
 
 // Forget removes a stopped node that has no work from the view.
@@ -44,6 +63,9 @@ func (r *Registry) Forget(now node.Now, b *state.Batch, name string) *control.Fa
 		return control.ErrConflict.WithDetail("%s may still be running: stop it, and wait a few seconds", name)
 	case r.HasWork(now, m):
 		return control.ErrConflict.WithDetail("%s still has work: drain it first", name)
+	case m.Draining && !r.Drained(now, m):
+		return control.ErrConflict.WithDetail("%s has not reported that others have its frames, and may hold the last copy: start it again, and wait until it is drained. "+
+			"If it is lost for good, undo the drain, and then forget it", name)
 	}
 	state.Drop(&b.Nodes, name)
 	return nil

@@ -38,7 +38,7 @@ func (j joinRequest) valid(listed view.Node) bool {
 func (r *Registry) RequestJoin(now node.Now, h *wire.Heartbeat) {
 	j := joinRequest{*h.Node, h.Replaces, h.Cluster == ""}
 	m := r.add(now, j.Node)
-	j.Draining = m.Draining
+	j.Draining, j.Drained = m.Draining, m.Drained
 	if (!m.Listed || j.Node != m.Node) && j.valid(r.view.Nodes[j.Name]) {
 		r.joining[j.Name] = j
 	}
@@ -56,7 +56,7 @@ func (r *Registry) Admit(now node.Now, b *state.Batch, admitEmpty func(*state.Ba
 			continue
 		}
 		n := j.Node
-		n.Draining = listed.Draining
+		n.Draining, n.Drained = listed.Draining, listed.Drained && n.Run == listed.Run
 		if n.Run == listed.Run {
 			n.Incarnation = max(n.Incarnation, listed.Incarnation)
 		}

@@ -182,7 +182,7 @@ func (a *Attached) sendHeartbeat(now Now) {
 	h.Synced = a.syncedRevision()
 	self := &a.registration.Self
 	listed := a.view.Nodes[self.Name]
-	listed.Draining = false
+	listed.Draining, listed.Drained = false, false
 	if listed != *self || a.seeking {
 		h.Node = self
 	}

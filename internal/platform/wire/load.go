@@ -46,6 +46,7 @@ type GroupLoad struct {
 	Closed   bool             `cbor:"13,keyasint,omitempty"` // of a predecessor: it has sealed all its seconds, and Begun is final
 	Settled  bool             `cbor:"14,keyasint,omitempty"` // of a predecessor: it has made all its frames, and they are on the member's disk
 	Offering bool             `cbor:"15,keyasint,omitempty"` // it has released slots that their destination has yet to adopt
+	Copying  bool             `cbor:"30,keyasint,omitempty"` // the member may still lack frames from before its log
 
 	// From the leader only.
 	Members  []city.StationID `cbor:"16,keyasint,omitempty"` // the voters that are caught up

@@ -14,7 +14,7 @@
 //
 // Repair is by anti-entropy: a station that holds frames of a group periodically sends digests of them to the
 // group's members, and a member fetches what it is missing (repair.go). That one mechanism covers a new member, an
-// emptied disk, a lost file and a flipped bit. A station that starts is not healthy until it has compared its frames
+// emptied disk, a lost file and a flipped bit. A station that starts or joins a group is not healthy until it has compared its frames
 // with every other member (restore.go). A station that has left a group keeps sending digests until its frames
 // expire, and if it is being drained it waits to hear that they were copied (handoff.go).
 //
@@ -195,7 +195,7 @@ func (a *Archive) expire() {
 	oldest := a.oldest()
 	a.indexes = slices.DeleteFunc(a.indexes, func(idx *groupIndex) bool {
 		idx.entries = idx.entries[idx.search(oldest):]
-		return len(idx.entries) == 0 && !a.isMember(idx.group)
+		return len(idx.entries) == 0 && !a.isMember(idx.group) && !idx.startupRepair.due
 	})
 	var expired []string
 	a.segments = slices.DeleteFunc(a.segments, func(s segment) bool {

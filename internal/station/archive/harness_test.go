@@ -68,6 +68,11 @@ func newTestCluster(t *testing.T, seed uint64, stations int) *testCluster {
 
 func (c *testCluster) setMembers(members ...city.StationID) {
 	c.view.Groups = map[city.StationID]view.Group{0: {Members: members}}
+	for _, s := range c.stations {
+		if s.Archive != nil {
+			s.FollowView()
+		}
+	}
 }
 
 func (s *station) start() {

@@ -65,6 +65,7 @@ func (a *Archive) sendDigests(now node.Now) {
 		}
 		handsOff := a.handsOff(idx)
 		_, restoring := a.awaited(idx)
+		idx.startupRepair.due = restoring // The station that it waited for may have been replaced.
 		if now.Mono < timer.at && !handsOff && !restoring {
 			continue
 		}
@@ -86,7 +87,7 @@ func (a *Archive) sendDigests(now node.Now) {
 }
 
 func (a *Archive) digests(idx *groupIndex) *wire.FrameDigests {
-	m := &wire.FrameDigests{Group: idx.group, To: idx.newest}
+	m := &wire.FrameDigests{Group: idx.group, To: idx.newest, Restored: idx.startupRepair.member && !a.Copying(idx.group)}
 	if a.isMember(idx.group) && idx.newest > a.newest-recentSeconds {
 		m.To = a.newest - recentSeconds
 	}
@@ -106,6 +107,9 @@ func (a *Archive) receiveDigests(from string, m *wire.FrameDigests) {
 		a.env.Send(from, a.digests(idx))
 	}
 	if !a.isMember(m.Group) {
+		if idx := a.index(m.Group); idx != nil && m.Restored {
+			a.stopAwaiting(idx, from)
+		}
 		return
 	}
 	idx := a.indexFor(m.Group)

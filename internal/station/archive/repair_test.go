@@ -138,3 +138,33 @@ func TestMembersRegainEveryFrameAfterAnyDamageToOneDiskAtATime(t *testing.T) {
 		}
 	}
 }
+
+// awaitRestored runs the cluster until a station says that it is restored.
+func (c *testCluster) awaitRestored(s *station) {
+	c.Helper()
+	for began := c.now.Mono; s.Restored() != nil; c.run(tick) {
+		if c.now.Mono-began > time.Minute {
+			c.Fatal(s.Restored())
+		}
+	}
+}
+
+func TestASubstituteIsNotRestoredUntilItHasTheFrames(t *testing.T) {
+	c := newTestCluster(t, 1, 4)
+	c.seal(200, 1500)
+	c.run(time.Minute)
+	c.setMembers(1, 2, 3)
+	c.awaitRestored(c.stations[3])
+	c.stations[3].mustHold(c.made[:len(c.made)-recentSeconds])
+}
+
+func TestAStationThatLostItsSeatWithItsDiskIsNotRestoredUntilItsSubstituteIs(t *testing.T) {
+	c := newTestCluster(t, 1, 4)
+	c.seal(200, 1500)
+	c.run(time.Minute)
+	c.setMembers(1, 2, 3)
+	c.stations[0].disk.Wipe()
+	c.stations[0].start()
+	c.awaitRestored(c.stations[0])
+	c.stations[3].mustHold(c.made[:len(c.made)-recentSeconds])
+}

@@ -12,21 +12,37 @@ import (
 // A station that starts cannot tell what its disk has lost, and the log brings back only the last minute. An
 // operator who replaces disks one at a time must wait until the older frames are back too, or the last copy is lost
 // with the third disk. So the station is not healthy until it has finished a repair from each other member.
+//
+// The same goes for a station that is given a seat. And a change of disks usually takes so long that substitutes have the
+// station's seats when it returns. It is then not healthy until each member of those groups says that it has the frames.
 
-// A startupRepair tracks with which members a group's frames have been compared since the station started.
+// A startupRepair tracks with which members a group's frames have been compared since the station started, or became a member.
 type startupRepair struct {
 	due      bool
-	compared []string // the stations whose frames are all on this station's disk
+	member   bool
+	compared []string // the stations whose frames are all on this station's disk; if it is no member, those that have said that they are restored
 }
 
 // Restored says which frames the station may be missing, or returns nil.
 func (a *Archive) Restored() error {
 	for _, idx := range a.indexes {
-		if peer, ok := a.awaited(idx); ok {
-			return fmt.Errorf("group %d: copying any frames that it is missing from %s", idx.group, peer.Name())
+		if peer, ok := a.awaited(idx); ok && idx.startupRepair.member {
+			return fmt.Errorf("group %d: copying any frames that it is missing from %s", idx.group, peer)
+		} else if ok {
+			return fmt.Errorf("group %d: another station has its seat, and %s may still be copying frames", idx.group, peer)
 		}
 	}
 	return nil
+}
+
+// Copying reports whether the station is a member of a group, and may still lack some of its frames.
+func (a *Archive) Copying(group city.StationID) bool {
+	idx := a.index(group)
+	if idx == nil || !idx.startupRepair.member {
+		return false
+	}
+	_, copying := a.awaited(idx)
+	return copying
 }
 
 // missing counts the seconds that a member is still missing after it has copied what the others have.
@@ -45,33 +61,55 @@ func (a *Archive) missing(idx *groupIndex) int {
 	return missing
 }
 
+// beginStartupRepair makes the station wait for the groups that it is in, and for those in which it may have been replaced while it was down.
 func (a *Archive) beginStartupRepair() {
+	for group, g := range a.view.Groups {
+		if group == a.self || slices.Contains(g.InitialMembers, a.self) {
+			a.indexFor(group).startupRepair.due = true
+		}
+	}
+	a.FollowView()
+}
+
+// FollowView must be called when the view's groups have changed.
+func (a *Archive) FollowView() {
 	for group := range a.view.Groups {
 		if a.isMember(group) {
-			a.indexFor(group).startupRepair.due = true
+			a.indexFor(group)
+		}
+	}
+	for _, idx := range a.indexes {
+		if member := a.isMember(idx.group); member != idx.startupRepair.member {
+			idx.startupRepair = startupRepair{member: member, due: member || idx.startupRepair.due}
 		}
 	}
 }
 
-// awaited returns a member with which a group's frames have yet to be compared.
-func (a *Archive) awaited(idx *groupIndex) (city.StationID, bool) {
-	if idx.startupRepair.due && a.isMember(idx.group) {
-		for _, member := range a.view.Groups[idx.group].Members {
-			if member != a.self && !slices.Contains(idx.startupRepair.compared, member.Name()) {
-				return member, true
-			}
+// awaited names a station that may have frames which this one lacks. If this one has no seat in the group, it names a member that may lack some.
+func (a *Archive) awaited(idx *groupIndex) (string, bool) {
+	r, members := &idx.startupRepair, a.view.Groups[idx.group].Members
+	if !r.due || !r.member && a.view.Nodes[a.self.Name()].Draining {
+		return "", false
+	}
+	for _, member := range members {
+		if member != a.self && !slices.Contains(r.compared, member.Name()) {
+			return member.Name(), true
 		}
 	}
-	return 0, false
+	for _, task := range a.repairs.tasks { // If all the members are new, only a former one has the frames.
+		if task.group == idx.group && !slices.Contains(r.compared, task.peer) {
+			return task.peer, true
+		}
+	}
+	return "", false
 }
 
 // noteCompared records a finished task, once what it fetched is on the disk.
 func (a *Archive) noteCompared(task *repairTask) {
 	idx := a.indexFor(task.group)
 	note := func(_ node.Now, err error) {
-		if err == nil && idx.startupRepair.due {
-			idx.startupRepair.compared = append(idx.startupRepair.compared, task.peer)
-			_, idx.startupRepair.due = a.awaited(idx)
+		if err == nil && idx.startupRepair.member {
+			a.stopAwaiting(idx, task.peer)
 		}
 	}
 	switch {
@@ -80,5 +118,12 @@ func (a *Archive) noteCompared(task *repairTask) {
 		note(node.Now{}, nil)
 	case len(a.writes.waiters) < maxRepairTasks:
 		a.Sync(note)
+	}
+}
+
+func (a *Archive) stopAwaiting(idx *groupIndex, peer string) {
+	if r := &idx.startupRepair; r.due && !slices.Contains(r.compared, peer) {
+		r.compared = append(r.compared, peer)
+		_, r.due = a.awaited(idx)
 	}
 }
