@@ -40,7 +40,7 @@ func (l *leader) serve(now node.Now, b *state.Batch, r *control.Request) *contro
 			reply.Failure = control.ErrNotFound.WithDetail("there is no record %q", *r.GetRecord)
 		}
 	case r.WriteRecord != nil:
-		reply.Failure = l.catalog.WriteRecord(b, r.WriteRecord)
+		reply.Failure = l.catalog.WriteRecord(now, b, r.WriteRecord)
 	case r.Plan:
 		reply.Plan = l.plan(now)
 	case r.Drain != nil:

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -47,5 +48,28 @@ func TestANodeCannotTakeAnotherRoleThanItsNameSays(t *testing.T) {
 	w.Run(3 * time.Second)
 	if n, joined := w.view().Nodes["station-99"]; joined {
 		t.Errorf("it joined as a %s", n.Role)
+	}
+}
+
+func TestTheLargeRowsOfAllTokensAreLimitedTogetherAndSmallOnesPass(t *testing.T) {
+	w := bootstrappedCluster(t, 3)
+	query := func(i, bytes int) view.Query {
+		q := testQuery(fmt.Sprint(i))
+		q.Owner, q.Request = fmt.Sprint("token-", i), make([]byte, bytes)
+		return q
+	}
+	made := 0
+	for ; w.put(query(made, 1e6))[0].Failure == nil; made++ {
+		if w.remove(fmt.Sprint(made)); made == 300 {
+			t.Fatal("300 MB were written at once")
+		}
+	}
+	w.expect(control.ErrOverLimit, control.Request{WriteRecord: &control.RecordWrite{Key: "rule/large", Value: make([]byte, 1_040_000)}})
+	if failure := w.put(query(made, 100))[0].Failure; failure != nil {
+		t.Errorf("a small query: %v", failure)
+	}
+	w.Run(time.Second)
+	if failure := w.put(query(made+1, 1e6))[0].Failure; failure != nil {
+		t.Errorf("a second later: %v", failure)
 	}
 }

@@ -33,13 +33,14 @@ type Catalog struct {
 	expiry      map[string]int64 // when each one-off query is to be removed, in milliseconds
 	owners      owners
 	room        roomKeeper
+	writes      writeLimit
 }
 
 // New returns the catalog for one term, in a store that takes rows up to some size.
 func New(info nodes.Cluster, maxRowBytes int) *Catalog {
 	return &Catalog{
 		Cluster: info, maxRowBytes: min(maxRowBytes, control.MaxRowBytes),
-		expiry: map[string]int64{}, owners: owners{}, room: roomKeeper{Cluster: info},
+		expiry: map[string]int64{}, owners: owners{}, room: roomKeeper{Cluster: info}, writes: newWriteLimit(),
 	}
 }
 
@@ -102,6 +103,11 @@ func (c *Catalog) putQuery(now node.Now, b *state.Batch, q view.Query, quota *qu
 	if refusal := c.room.refusal(now, b, &q); refusal != nil {
 		return control.PutResult{Failure: refusal}
 	}
+	if q.Owner != "" {
+		if refusal := c.writes.spend(now, control.Size(&q)); refusal != nil {
+			return control.PutResult{Failure: refusal}
+		}
+	}
 	quota.spent += q.Cost - old.Cost
 	c.owners.add(&q)
 	q.Key = b.NextKey()
@@ -137,7 +143,7 @@ func (c *Catalog) ExpireQueries(now node.Now, b *state.Batch) {
 }
 
 // WriteRecord sets or removes a record.
-func (c *Catalog) WriteRecord(b *state.Batch, w *control.RecordWrite) *control.Failure {
+func (c *Catalog) WriteRecord(now node.Now, b *state.Batch, w *control.RecordWrite) *control.Failure {
 	old, exists := state.LookUp(c.View.Records, &b.Records, w.Key)
 	limit := c.maxRowBytes - 2*maxIDBytes
 	switch {
@@ -153,6 +159,9 @@ func (c *Catalog) WriteRecord(b *state.Batch, w *control.RecordWrite) *control.F
 	case !exists && len(c.View.Records)+len(b.Records.Put) >= maxRecords:
 		return control.ErrInvalid.WithDetail("the cluster has %d records already", maxRecords)
 	default:
+		if refusal := c.writes.spend(now, len(w.Value)); refusal != nil {
+			return refusal
+		}
 		state.Put(&b.Records, w.Key, w.Value)
 	}
 	return nil

@@ -111,6 +111,17 @@ func appliedIndex(path string) (applied uint64, err error) {
 	return applied, err
 }
 
+// appliedState is appliedIndex with the voters at that entry. It is zero for a database that cannot be read.
+func appliedState(path string) (applied uint64, voters *raftpb.ConfState) {
+	voters = new(raftpb.ConfState)
+	if readDatabase(path, func(tx *bbolt.Tx) error {
+		return json.Unmarshal(tx.Bucket(schema.Meta.Name()).Get(schema.MetaConfStateName), voters)
+	}) == nil {
+		applied, _ = appliedIndex(path)
+	}
+	return applied, voters
+}
+
 func readDatabase(path string, read func(*bbolt.Tx) error) (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer recoverAsError(&err)

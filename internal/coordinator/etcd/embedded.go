@@ -41,6 +41,8 @@ const (
 	token = "gridline"
 	// etcd's leader sends no heartbeat while it waits for a sync, and may share its disk with hundreds of stations.
 	defaultElection = 1500 * time.Millisecond
+	// entryBytes is the most that an entry of the log holds on average. So the 1,000 between two snapshots take 64 MB.
+	entryBytes = 64 << 10
 )
 
 var embeddedLimits = limits{rows: 2000, bytes: 4<<20 + 64<<10}
@@ -351,6 +353,7 @@ func (e *Embedded) Campaign(ctx context.Context, follow func(leader string)) (*T
 		return nil, err
 	}
 	term := newTerm(ctx, member.client, Prefix, embeddedLimits, r.Header.Revision)
+	term.entryBytes = entryBytes
 	if len(e.config.Peers) > 1 {
 		set := newInSyncSet(e, member, r.Header.RaftTerm, r.Header.Revision)
 		term.awaitInSync = set.await

@@ -174,8 +174,9 @@ func (f folder) database(log *raftLog) string {
 	return f.path("snap", "db")
 }
 
-// readLog reads up to a torn tail, and fails on any other damage.
-func (f folder) readLog() (log *raftLog, err error) {
+// readLog reads up to a torn tail, and fails on any other damage. Unless the member is running, a log that might not fit
+// in memory is read only from the last entry that the database has applied.
+func (f folder) readLog(running bool) (log *raftLog, err error) {
 	defer recoverAsError(&err)
 	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), f.path("wal"))
 	if err != nil {
@@ -185,16 +186,53 @@ func (f folder) readLog() (log *raftLog, err error) {
 		return nil, errors.New("write-ahead log: its start is missing")
 	}
 	log = &raftLog{owner: &etcdserverpb.Metadata{}, snapshot: snapshots[len(snapshots)-1]}
-	w, err := wal.OpenForRead(zap.NewNop(), f.path("wal"), log.snapshot)
+	if !running && f.logBytes() > maxLogBytes && f.database(log) == f.path("snap", "db") {
+		if applied, voters := appliedState(f.database(log)); applied > log.snapshot.GetIndex()+1 {
+			return log, f.readAfterApplied(log, applied, voters)
+		}
+	}
+	return log, f.readAfter(log, log.snapshot)
+}
+
+// maxLogBytes is more than the files of a log take when its transactions have been padded.
+const maxLogBytes = 96 << 20
+
+func (f folder) logBytes() (bytes int64) {
+	files, _ := os.ReadDir(f.path("wal"))
+	for _, file := range files {
+		if info, err := file.Info(); err == nil {
+			bytes += info.Size()
+		}
+	}
+	return bytes
+}
+
+func (f folder) readAfter(log *raftLog, start *walpb.Snapshot) error {
+	w, err := wal.OpenForRead(zap.NewNop(), f.path("wal"), start)
 	if err != nil {
-		return nil, fmt.Errorf("write-ahead log: %w", err)
+		return fmt.Errorf("write-ahead log: %w", err)
 	}
 	defer w.Close()
 	var owner []byte
-	if owner, log.state, log.entries, err = w.ReadAll(); err != nil {
-		return nil, fmt.Errorf("write-ahead log: %w", err)
+	owner, log.state, log.entries, err = w.ReadAll()
+	if err != nil && (start == log.snapshot || !errors.Is(err, wal.ErrSnapshotNotFound)) {
+		return fmt.Errorf("write-ahead log: %w", err)
 	}
-	return log, proto.Unmarshal(owner, log.owner)
+	return proto.Unmarshal(owner, log.owner)
+}
+
+// readAfterApplied reads the log as if etcd had taken a snapshot at the last entry that it applied.
+func (f folder) readAfterApplied(log *raftLog, applied uint64, voters *raftpb.ConfState) error {
+	if err := f.readAfter(log, &walpb.Snapshot{Index: new(applied - 1)}); err != nil {
+		return err
+	}
+	if len(log.entries) == 0 {
+		return fmt.Errorf("write-ahead log: it ends before entry %d, which the database has applied", applied)
+	}
+	log.snapshot = &walpb.Snapshot{Index: new(applied), Term: new(log.entries[0].GetTerm()), ConfState: voters}
+	log.entries = log.entries[1:]
+	log.state.Commit = new(max(log.state.GetCommit(), applied))
+	return nil
 }
 
 func (f folder) writeLog(log *raftLog) error {

@@ -152,7 +152,7 @@ func (e *Embedded) inspect() (_ quorum.Log, generation uint64) {
 		return quorum.Log{}, 0
 	}
 	var revision int64
-	log, err := folder.readLog()
+	log, err := folder.readLog(false)
 	if err == nil {
 		err = checkDatabase(folder.database(log), log, e.config.Peers)
 	}
@@ -236,13 +236,13 @@ func (e *Embedded) openFiles() (_ *raftLog, size int64, _ databaseReader, _ erro
 			return nil, 0, nil, ErrStopped
 		}
 		database := member.Server.Backend().Snapshot()
-		log, err := folder.readLog()
+		log, err := folder.readLog(true)
 		if err != nil {
 			return nil, 0, nil, errors.Join(err, database.Close())
 		}
 		return log, database.Size(), database, nil
 	}
-	log, err := folder.readLog()
+	log, err := folder.readLog(false)
 	if err != nil {
 		return nil, 0, nil, err
 	}

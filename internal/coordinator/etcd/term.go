@@ -17,6 +17,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -91,6 +92,7 @@ type Term struct {
 	cancel context.CancelCauseFunc
 
 	awaitInSync func(context.Context) error // nil unless there are three embedded members
+	entryBytes  int                         // a transaction is padded to one log entry for each so many bytes; 0 for no padding
 
 	hashes map[string]uint64
 	digest uint64 // the sum of the hashes
@@ -171,12 +173,13 @@ func (t *Term) Commit(rows []Row) error {
 	}
 	for len(rows) > 0 {
 		var ops []clientv3.Op
-		for size := 0; len(rows) > 0 && len(ops) < t.limits.rows; rows = rows[1:] {
+		size := 0
+		for ; len(rows) > 0 && len(ops) < t.limits.rows; rows = rows[1:] {
 			row := rows[0]
-			size += len(row.Key) + len(row.Value)
-			if size > t.limits.bytes && len(ops) > 0 {
+			if size+len(row.Key)+len(row.Value) > t.limits.bytes && len(ops) > 0 {
 				break
 			}
+			size += len(row.Key) + len(row.Value)
 			t.updateDigest(row)
 			if key := t.prefix + rowsKey + row.Key; len(row.Value) == 0 {
 				ops = append(ops, clientv3.OpDelete(key))
@@ -187,8 +190,24 @@ func (t *Term) Commit(rows []Row) error {
 		if _, err := t.fenced(append(ops, clientv3.OpPut(t.prefix+digestKey, encodeDigest(t.digest)))...); err != nil {
 			return err
 		}
+		t.pad(size)
 	}
 	return t.secure()
+}
+
+// pad follows a large transaction with small ones. etcd keeps a number of entries in memory, and reads a number
+// back when it starts, whatever their size. This makes those numbers limits on bytes too.
+func (t *Term) pad(size int) {
+	if t.entryBytes == 0 || size < t.entryBytes {
+		return
+	}
+	ctx, cancel := context.WithTimeout(t.ctx, requestTimeout)
+	defer cancel()
+	var puts sync.WaitGroup
+	for range size / t.entryBytes {
+		puts.Go(func() { _, _ = t.client.Put(ctx, t.prefix+probeKey, "") }) // if etcd is failing, so will the next transaction
+	}
+	puts.Wait()
 }
 
 // secure waits until all that is committed may be acknowledged.

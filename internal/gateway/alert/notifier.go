@@ -78,6 +78,13 @@ func (c *Notifier) Send(notifications []Notification) {
 	}
 }
 
+// Idle reports whether no notification waits.
+func (c *Notifier) Idle() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.waiting) == 0
+}
+
 // Failure returns the error of the last try.
 func (c *Notifier) Failure() error {
 	c.mu.Lock()

@@ -24,6 +24,9 @@ import (
 const (
 	maxRules     = 5000
 	maxRuleBytes = 16 << 10
+	// maxRuleMemory bounds what the monitors of large rules take together. A rule of up to smallRuleMemory is never refused for it.
+	maxRuleMemory   = 32 << 20
+	smallRuleMemory = 4 << 10
 )
 
 // alertHandlers save, show and delete alert rules, and run a monitor for each, which evaluates it on its query's answers.
@@ -34,6 +37,7 @@ type alertHandlers struct {
 	log      *slog.Logger
 	webhooks alert.Allowlist
 	monitors map[string]*monitor // by rule id; guarded by the lock of the gateway's state machine, which backend.do holds
+	retiring map[*monitor]bool   // of rules that are gone, until they have sent their resolutions; guarded likewise
 }
 
 func (h *alertHandlers) register(rs *routes) {
@@ -80,8 +84,39 @@ func (h *alertHandlers) checkRule(ctx context.Context, id string, r *api.Rule) e
 		if principal := access.PrincipalOf(ctx); principal.Limited() && h.monitors[id] == nil && h.rulesOf(principal.Name) >= principal.Limits.Rules {
 			return principal.Exceeds("rules", principal.Limits.Rules)
 		}
+		if err := h.checkRoom(access.PrincipalOf(ctx), r); err != nil {
+			return err
+		}
 		return h.backend.Ready(now)
 	})
+}
+
+// checkRoom refuses a rule while too many of those that are gone still hold memory, or if large rules would hold too much.
+// It must be called inside backend.do.
+func (h *alertHandlers) checkRoom(principal *access.Principal, r *api.Rule) error {
+	own, memory := 0, memoryOfRule(r)
+	for m := range h.retiring {
+		if memory += m.memory; m.rule.Owner == principal.Name {
+			own++
+		}
+	}
+	if principal.Limited() && own >= principal.Limits.Rules || len(h.retiring) >= maxRules {
+		return huma.Error429TooManyRequests("too many deleted or replaced rules have yet to send their resolutions; try again in a minute")
+	}
+	for _, m := range h.monitors {
+		memory += m.memory
+	}
+	if memory > maxRuleMemory && memoryOfRule(r) > smallRuleMemory {
+		return huma.Error429TooManyRequests("the gateways have no memory for another large rule; use fewer or shorter labels")
+	}
+	return nil
+}
+
+// memoryOfRule is about the bytes that a rule's text takes at a gateway: as it is saved, decoded, and in a notification.
+func memoryOfRule(r *api.Rule) int {
+	const copies, perLabel = 3, 100
+	text, _ := json.Marshal(r)
+	return copies*len(text) + perLabel*len(r.Labels)
 }
 
 // rulesOf counts the rules that one principal has made. It must be called inside backend.do.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/gridline/gridline/api"
@@ -31,6 +32,8 @@ type backend struct {
 	host    Host
 	control *control.Client
 	changed chan struct{} // closed and replaced when the view changes; guarded by the node's lock
+
+	diskNearlyFull atomic.Bool // of the store of history
 }
 
 func newBackend(host Host) *backend {

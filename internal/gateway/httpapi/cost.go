@@ -120,7 +120,7 @@ func (b *backend) chargeHistory(ctx context.Context, queries ...view.Query) erro
 				stored += max(len(q.Request), history.LeastFileBytes)
 			}
 		}
-		if err := principal.MayStore(); err != nil && stored > 0 {
+		if err := b.mayStore(principal); err != nil && stored > 0 {
 			return err
 		}
 		if err := principal.ReadHistory(min(each, g.Cells()*longest)); err != nil {

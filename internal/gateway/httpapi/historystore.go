@@ -56,7 +56,7 @@ func (h *historyHandlers) importHistory(ctx context.Context, in *struct{ Body ap
 		}
 	}
 	principal := access.PrincipalOf(ctx)
-	if err := principal.MayStore(); err != nil {
+	if err := h.backend.mayStore(principal); err != nil {
 		return nil, err
 	}
 	_, err = useStore(ctx, h, func(ctx context.Context, kept *history.History) (int, error) {
@@ -87,6 +87,7 @@ func (h *historyHandlers) keepDeleted(q *view.Query) {
 	}
 	d := &history.Deleted{BBox: area.Bounds(q.Area).Degrees()}
 	d.Registered, _ = registered(q, area.Digest(q.Area))
+	d.Area.Coordinates = []byte("[]") // they can be a megabyte, and reading the bins needs only the digest and the box
 	d.DeletedMS, _ = inspect(h.backend, h.backend.Millis)
 	select {
 	case h.deleted.waiting <- struct{}{}:

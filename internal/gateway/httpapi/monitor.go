@@ -36,6 +36,7 @@ type monitor struct {
 	backend  *backend
 	record   string // the rule as it is saved
 	rule     alert.Rule
+	memory   int // the bytes that the rule takes
 	notifier *alert.Notifier
 	receipts receipts
 	deleted  chan struct{}
@@ -53,6 +54,7 @@ func (h *alertHandlers) updateMonitors(v *view.View, u *view.Update) {
 		if m.record != string(v.Records[ruleRecord+id]) {
 			close(m.deleted)
 			delete(h.monitors, id)
+			h.retiring[m] = true
 		}
 	}
 	for key, record := range u.Records.Put {
@@ -68,8 +70,12 @@ func (h *alertHandlers) updateMonitors(v *view.View, u *view.Update) {
 		m.receipts = receipts{h.backend, fmt.Sprint(receiptsRecord, m.rule.CreatedMS, "-", id), h.name}
 		m.notifier = alert.NewNotifier(m.rule.Rule, h.webhooks, m.receipts)
 		m.state = m.saved(v.Records[stateRecord+id])
+		m.memory = memoryOfRule(&m.rule.Rule)
 		h.monitors[id] = m
-		go m.run(h.ctx)
+		go func() {
+			m.run(h.ctx)
+			h.backend.host.Do(func(node.Now) { delete(h.retiring, m) })
+		}()
 	}
 }
 
@@ -94,8 +100,8 @@ func (m *monitor) moveTo(next alert.State) {
 	m.state = next
 }
 
-func (m *monitor) run(ctx context.Context) {
-	ctx, stop := context.WithCancel(ctx)
+func (m *monitor) run(life context.Context) {
+	ctx, stop := context.WithCancel(life)
 	defer stop()
 	go m.notifier.Run(ctx)
 	var saver sync.WaitGroup
@@ -107,10 +113,11 @@ func (m *monitor) run(ctx context.Context) {
 	}
 	m.moveTo(alert.State{EndMS: m.current().EndMS})
 	saver.Wait()
-	select {
-	case <-time.After(resolveTimeout):
-		_ = m.backend.control.PutRecord(ctx, m.receipts.record, nil)
-	case <-ctx.Done():
+	if m.rule.Webhook != "" {
+		m.receipts.removeAfter(life, resolveTimeout) // by when every gateway has finished with them
+	}
+	for began := time.Now(); !m.notifier.Idle() && time.Since(began) < resolveTimeout && ctx.Err() == nil; {
+		time.Sleep(100 * time.Millisecond)
 	}
 }
 

@@ -46,6 +46,10 @@ func (r receipts) Delivered(notification string) bool {
 	return i >= 0 && list[i].Delivered
 }
 
+func (r receipts) removeAfter(ctx context.Context, wait time.Duration) {
+	time.AfterFunc(wait, func() { _ = r.backend.control.PutRecord(ctx, r.record, nil) })
+}
+
 func findReceipt(record []byte, notification string) (list []receipt, index int) {
 	_ = json.Unmarshal(record, &list) // an absent record is an empty list
 	return list, slices.IndexFunc(list, func(r receipt) bool { return r.Notification == notification })

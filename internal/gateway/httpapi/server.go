@@ -57,7 +57,7 @@ func New(ctx context.Context, host Host, o Options) *Server {
 		backend: b,
 		Control: b.control,
 		routes:  newRoutes(&b.Memory),
-		alerts:  &alertHandlers{backend: b, name: o.Name, ctx: ctx, log: o.Log, webhooks: o.Webhooks, monitors: map[string]*monitor{}},
+		alerts:  &alertHandlers{backend: b, name: o.Name, ctx: ctx, log: o.Log, webhooks: o.Webhooks, monitors: map[string]*monitor{}, retiring: map[*monitor]bool{}},
 		tokens:  &tokenHandlers{backend: b},
 	}
 	history := newHistoryHandlers(ctx, b, o)
@@ -77,6 +77,9 @@ func New(ctx context.Context, host Host, o Options) *Server {
 	allowNulls(s.routes.huma.OpenAPI())
 	go b.learnTime(ctx)
 	go history.keepCompacting()
+	if s, ok := o.History.(storeOnDisk); ok {
+		go b.watchDisk(ctx, s)
+	}
 	return s
 }
 

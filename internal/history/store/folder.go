@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/gridline/gridline/internal/platform/disk"
 )
@@ -73,6 +74,12 @@ func (f Folder) Remove(_ context.Context, name string) error {
 	err := os.Remove(f.path(name))
 	_ = os.Remove(filepath.Dir(f.path(name))) // if it is empty now
 	return unlessAbsent(err)
+}
+
+// NearlyFull reports whether the folder's disk has less than a tenth of its space left, and less than a gigabyte.
+func (f Folder) NearlyFull() bool {
+	var s syscall.Statfs_t
+	return syscall.Statfs(string(f), &s) == nil && s.Bavail < s.Blocks/10 && s.Bavail*uint64(s.Bsize) < 1<<30
 }
 
 // makeFolder durably makes a folder, and those above it.

@@ -1,0 +1,126 @@
+package httpapi
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// largeQuery has a body of 30 kB.
+func largeQuery() api.Query {
+	q := someQuery()
+	q.Area.Coordinates = []byte("[[" + strings.Repeat("[0,0],", 5000) + "[0.01,0],[0,0.01],[0,0]]]")
+	return q
+}
+
+func TestAChangeCountsAsIfTheWholeQueryHadBeenSent(t *testing.T) {
+	r := newHarnessWithTokens(t)
+	c := r.tenant("tenant", api.Limits{BytesInPerS: 30_000})
+	r.must(errorOf(c.PutQuery(t.Context(), "q", largeQuery())))
+	began := time.Now()
+	for _, name := range []string{"a", "b"} {
+		r.must(errorOf(c.ChangeQuery(t.Context(), "q", api.Change{Name: &name})))
+	}
+	if took := time.Since(began); took < 900*time.Millisecond { // a second's worth can be saved up
+		t.Errorf("60 kB were stored in %v", took)
+	}
+}
+
+// retiring counts the monitors of rules that are gone, once the first gateway has seen all changes.
+func (r *harness) retiring() (n int) {
+	h := r.gateways[0]
+	r.must(h.catchUp(r.t.Context()))
+	h.Do(func(node.Now) { n = len(h.alerts.retiring) })
+	return n
+}
+
+func TestADeletedRuleWithNothingToSendIsFreedAtOnce(t *testing.T) {
+	r := newHarness(t, 1)
+	r.add("q")
+	r.must(errorOf(r.client(0).PutRule(t.Context(), "r", api.Rule{Query: "q", Quantile: 0.5, BelowMPS: new(1.0)})))
+	r.must(r.client(0).DeleteRule(t.Context(), "r"))
+	began := time.Now()
+	if await(func() bool { return r.retiring() == 0 }); time.Since(began) > resolveTimeout*9/10 {
+		t.Error("it was kept for as long as resolutions are retried")
+	}
+}
+
+func TestDeletedRulesThatCannotSendTheirResolutionsAreLimited(t *testing.T) {
+	const deaf = "http://127.0.0.1:9/hook"
+	r, ctx := newHarnessWithTokens(t, deaf), t.Context()
+	c := r.tenant("tenant", api.Limits{Rules: 1})
+	rule := api.Rule{Query: "q", Quantile: 0.5, BelowMPS: new(100.0), Webhook: deaf}
+	r.must(errorOf(c.PutQuery(ctx, "q", someQuery())))
+	r.must(errorOf(c.PutRule(ctx, "r", rule)))
+	r.send(r.ok("q", 1, 500))
+	await(func() bool { a, _ := c.Alert(ctx, "r"); return a.State == api.Firing })
+	r.must(c.DeleteRule(ctx, "r"))
+	r.must(r.gateways[0].catchUp(ctx))
+	r.refused(errorOf(c.PutRule(ctx, "r", rule)), http.StatusTooManyRequests, "resolutions")
+	r.must(errorOf(r.tenant("other", api.Limits{}).PutRule(ctx, "r", rule)))
+}
+
+func TestTheLargeRulesOfAllTokensShareOneLimit(t *testing.T) {
+	h := &alertHandlers{monitors: map[string]*monitor{"a": {memory: maxRuleMemory / 2}}, retiring: map[*monitor]bool{{memory: maxRuleMemory / 2}: true}}
+	root, _ := newHarness(t, 1).gateways[0].tokens.keyring.Find(t.Context(), "")
+	for label, fits := range map[string]bool{"short": true, strings.Repeat("long", 1000): false} {
+		if err := h.checkRoom(root, &api.Rule{Labels: map[string]string{"a": label}}); (err == nil) != fits {
+			t.Errorf("with a label of %d bytes: %v", len(label), err)
+		}
+	}
+}
+
+func TestTheRecordOfADeletedQueryIsSmall(t *testing.T) {
+	r, ctx := newHarness(t, 1), t.Context()
+	r.must(errorOf(r.client(0).PutQuery(ctx, "q", largeQuery())))
+	r.must(r.client(0).DeleteQuery(ctx, "q"))
+	await(func() bool {
+		records, _ := r.files.List(ctx, "test/_deleted")
+		if len(records) > 0 && records[0].Size > 2000 {
+			t.Errorf("it has %d bytes", records[0].Size)
+		}
+		return len(records) > 0
+	})
+}
+
+type nearlyFullDisk struct{}
+
+func (nearlyFullDisk) NearlyFull() bool { return true }
+
+func TestNoTokenAddsToAStoreWhoseDiskIsNearlyFull(t *testing.T) {
+	r, ctx := newHarnessWithTokens(t), t.Context()
+	c := r.tenant("tenant", api.Limits{})
+	r.must(errorOf(c.PutQuery(ctx, "a", someQuery())))
+	once, cancel := context.WithCancel(ctx)
+	cancel()
+	r.gateways[0].watchDisk(once, nearlyFullDisk{})
+
+	r.refused(c.ImportHistory(ctx, twoBins("a")), http.StatusTooManyRequests, "nearly full")
+	r.refused(errorOf(c.PutQuery(ctx, "b", someQuery())), http.StatusTooManyRequests, "nearly full")
+	withoutHistory := someQuery()
+	withoutHistory.History = new(false)
+	r.must(errorOf(c.PutQuery(ctx, "b", withoutHistory)))
+	r.must(errorOf(r.as("root").PutQuery(ctx, "c", someQuery())))
+	r.must(c.DeleteQuery(ctx, "a"))
+}
+
+func TestAStreamsBodyCountsForAsLongAsTheStreamLasts(t *testing.T) {
+	r := newHarnessWithTokens(t)
+	r.gateways[0].Do(func(node.Now) { r.gateways[0].Memory = 4 << 20 })
+	body := fmt.Sprintf(`{"after_ms_of": {%q: 0}}`, strings.Repeat("x", 300_000))
+	var statuses []int
+	for _, name := range []string{"a", "b", "c"} {
+		token, err := r.as("root").CreateToken(t.Context(), name, api.Grant{Rights: []string{api.RightRead}})
+		r.must(err)
+		statuses = append(statuses, r.request("POST", "/v1/answers", body, "Authorization", "Bearer "+token.Secret, "Content-Type", "application/json").StatusCode)
+	}
+	if got := fmt.Sprint(statuses); got != "[200 200 429]" {
+		t.Errorf("three tokens got %s", got)
+	}
+}
