@@ -32,13 +32,19 @@ func TestAMosquittoBridgeDeliversPastBadAndLateMessages(t *testing.T) {
 	documented := matches("(?s)```conf\n(.*?)```", readText(t, "../../docs/feeds.md"))[0]
 	documented = strings.NewReplacer("station-0.example:1883", nodesOf(cluster, view.Station)[0].MQTT, "TOKEN", cluster.Token).Replace(documented)
 	plain, _, _ := strings.Cut(documented, "topic ")
-	variants := []string{
+	delivering := []string{
 		documented,
-		plain + "topic fleet/# out 1 \"\" gridline/readings/\n",
-		plain + "topic fleet/# out 2 \"\" gridline/readings/\nbridge_protocol_version mqttv31\n",
-		plain + "topic fleet/# both 1 \"\" gridline/readings/\n",
+		plain + "topic fleet/# out 0 \"\" gridline/readings/\nbridge_protocol_version mqttv31\n",
+		plain + "topic fleet/# both 0 \"\" gridline/readings/\n",
 		plain + "topic fleet/# out 1 \"\" gridline/readings/\nbridge_protocol_version mqttv50\n",
+		plain + "topic fleet/# out 2 \"\" gridline/readings/\nbridge_protocol_version mqttv50\n",
 	}
+	// These could not be told that a reading was late, so none of theirs is taken.
+	variants := append(delivering,
+		plain+"topic fleet/# out 1 \"\" gridline/readings/\n",
+		plain+"topic fleet/# out 2 \"\" gridline/readings/\nbridge_protocol_version mqttv31\n",
+		plain+"topic fleet/# both 1 \"\" gridline/readings/\n",
+	)
 	const each = 30
 	for v, bridge := range variants {
 		address := harness.FreeAddress(t)
@@ -67,7 +73,7 @@ func TestAMosquittoBridgeDeliversPastBadAndLateMessages(t *testing.T) {
 	answer, err := cluster.Connect(t).Ask(t.Context(), api.Question{
 		Area: api.Box(file.BBox[0], file.BBox[1], file.BBox[2], file.BBox[3]), Quantiles: []float64{0.5}, WindowS: 600, EndMS: end.UnixMilli(),
 	})
-	if err != nil || int(answer.Count) != each*len(variants) {
-		t.Errorf("got %+v, %v; want %d readings", answer, err, each*len(variants))
+	if err != nil || int(answer.Count) != each*len(delivering) {
+		t.Errorf("got %+v, %v; want %d readings", answer, err, each*len(delivering))
 	}
 }

@@ -38,6 +38,7 @@ func (c *Command) Run(ctx context.Context) error {
 		return err
 	}
 	senders := ingest.New(p.Do, logic)
+	senders.Log = p.Log
 	senders.Mount(p.Mux)
 	logic.Collect = senders.Collect
 	if c.MQTT != "" {

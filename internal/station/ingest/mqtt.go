@@ -178,6 +178,11 @@ func (c *mqttClient) next(messages chan<- *message) error {
 	memory := &reservation{bodies: c.server.bodies, principal: c.principal}
 	p, err := c.read(memory)
 	if publish, ok := p.(*packets.Publish); ok {
+		if c.cannotBeRefused(publish) {
+			memory.release()
+			c.logRefusedBridge(publish)
+			return violation(packets.DisconnectQoSNotSupported)
+		}
 		messages <- c.take(publish, memory)
 		return nil
 	}

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"io"
+	"log/slog"
 	"net"
 	"strings"
 	"testing"
@@ -157,16 +158,46 @@ func TestMQTT3TellsASubscriberOfARefusalBeforeAcknowledgingIt(t *testing.T) {
 	d.expectHangUp() // unknown must be sent again
 }
 
-func TestABridgeIsNeverHeldUpByAMessageThatIsNotSaved(t *testing.T) {
-	d := newStation().connectDevice(t)
+func (s *fakeStation) connectBridge(t *testing.T) device {
+	d := s.connectDevice(t)
 	(&old.ConnectPacket{FixedHeader: old.FixedHeader{MessageType: old.Connect}, ProtocolName: "MQTT", ProtocolVersion: 4 | bridgeFlag}).Write(d)
 	if p := expect3[*old.ConnackPacket](d); p.ReturnCode != 0 {
 		t.Fatal(p)
 	}
-	for i, payload := range []string{with("90817", "1"), with("90817", "4"), "{", goodJSON} {
-		d.publish3(uint16(i+1), payload)
-		expect3[*old.PubackPacket](d)
+	return d
+}
+
+func (d device) publishTo(topic string, qos byte, payload string) {
+	(&old.PublishPacket{FixedHeader: old.FixedHeader{MessageType: old.Publish, Qos: qos}, TopicName: topic, MessageID: 1, Payload: []byte(payload)}).Write(d)
+}
+
+func TestABridgeThatCannotBeToldOfARefusalGetsNoAcknowledgement(t *testing.T) {
+	for _, topic := range []string{ReadingsTopic, "fleet/bus"} {
+		for qos := byte(1); qos <= 2; qos++ {
+			s := newStation()
+			var log strings.Builder
+			s.Log = slog.New(slog.NewTextHandler(&log, nil))
+			d := s.connectBridge(t)
+			d.publishTo(topic, qos, with("90817", "1"))
+			if n, _ := d.Read(make([]byte, 1)); n > 0 {
+				t.Fatalf("a late reading on %s was acknowledged with QoS %d", topic, qos)
+			}
+			if !strings.Contains(log.String(), "bridge_protocol_version") {
+				t.Errorf("the log does not name the setting: %q", &log)
+			}
+		}
 	}
+}
+
+func TestABridgeWithQoS0IsNeverHeldUpByAMessageThatIsNotSaved(t *testing.T) {
+	s := newStation()
+	d := s.connectBridge(t)
+	for _, payload := range []string{with("90817", "1"), with("90817", "4"), "{", goodJSON} {
+		d.publishTo(ReadingsTopic, 0, payload)
+	}
+	d.publishTo("$SYS/broker/connection/gridline/state", 1, "1")
+	expect3[*old.PubackPacket](d)
+	s.awaitOffered(t, 3)
 }
 
 func TestMQTTRefusesAnOversizedPacketUnread(t *testing.T) {
@@ -182,6 +213,7 @@ type recording struct{ net.Conn }
 
 func (recording) SetReadDeadline(time.Time) error  { return nil }
 func (recording) SetWriteDeadline(time.Time) error { return nil }
+func (recording) RemoteAddr() net.Addr             { return nil }
 func (recording) Close() error                     { return nil }
 func (recording) SetDeadline(time.Time) error      { return nil }
 

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/eclipse/paho.golang/packets"
 
@@ -66,9 +68,6 @@ func (c *mqttClient) sendAcks(messages <-chan *message) {
 // Before version 5 an acknowledgement has no room for a reason. So a message that was not saved gets one only if the
 // client has just been told the reason on RefusalsTopic, and sending it again would not help. Any other message stays
 // unacknowledged, which makes the client send it again when it has reconnected.
-//
-// A bridge is the exception. Its broker has long since acknowledged the message to the vehicle, and it cannot drop
-// one: it would offer a late message for ever, and hold back every other vehicle's behind it.
 func (c *mqttClient) acknowledge(m *message) bool {
 	r := refusal{PacketID: m.id, Topic: m.topic, result: result{Others: []unsavedReading{}}}
 	if m.pending != nil {
@@ -84,13 +83,35 @@ func (c *mqttClient) acknowledge(m *message) bool {
 	if m.qos == 0 {
 		return true
 	}
-	if c.version < mqtt5 && !c.bridge && code != packets.PubackSuccess && (!m.subscribed || code == sendAgain) {
+	if c.version < mqtt5 && !c.isBridgeState(m.topic) && code != packets.PubackSuccess && (!m.subscribed || code == sendAgain) {
 		return false
 	}
 	if !c.wantsReasons || !c.send(acknowledgement(m, code, reason)) {
 		c.send(acknowledgement(m, code, ""))
 	}
 	return true
+}
+
+// cannotBeRefused reports whether a message asks for an ack, and its sender has no way to take no for an answer. That is
+// so of a bridge before version 5: it cannot drop a message, so it would offer a late one for ever, and hold back all
+// behind it. It is turned away at its first message, where its operator will notice, and not at its first late one.
+func (c *mqttClient) cannotBeRefused(p *packets.Publish) bool {
+	return c.bridge && c.version < mqtt5 && p.QoS > 0 && !c.isBridgeState(p.Topic)
+}
+
+// isBridgeState reports whether a topic is one on which a bridge says that it is connected. Such a message holds no reading.
+func (c *mqttClient) isBridgeState(topic string) bool {
+	return c.bridge && strings.HasPrefix(topic, "$SYS/")
+}
+
+// logRefusedBridge logs at most once a minute, since a bridge keeps coming back.
+func (c *mqttClient) logRefusedBridge(p *packets.Publish) {
+	last, now := c.server.bridgeLoggedAt.Load(), time.Now().Unix()
+	if now-last >= 60 && c.server.bridgeLoggedAt.CompareAndSwap(last, now) {
+		c.server.Log.Error("refusing an MQTT bridge that asks for acknowledgements, since before version 5 it cannot be told that a reading was not saved: "+
+			"set the QoS in its topic line to 0, or add bridge_protocol_version mqttv50",
+			"address", c.conn.RemoteAddr(), "token", c.principal.Name, "topic", fmt.Sprintf("%.80s", p.Topic), "qos", p.QoS)
+	}
 }
 
 func acknowledgement(m *message, code byte, reason string) packets.Packet {

@@ -12,7 +12,9 @@
 package ingest
 
 import (
+	"log/slog"
 	"net/http"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -32,11 +34,15 @@ type Station interface {
 
 // A Server takes readings from senders and offers them to a station.
 type Server struct {
+	Log *slog.Logger // it may be replaced before the server is used
+
 	do      func(func(node.Now))
 	station Station
 
 	bodies  *semaphore.Weighted // bytes of the JSON requests and MQTT messages that are being handled
 	streams *semaphore.Weighted
+
+	bridgeLoggedAt atomic.Int64 // in Unix seconds
 
 	// Only the station's logic uses these.
 	collecting bool              // the station calls Collect
@@ -48,6 +54,7 @@ type Server struct {
 // New returns a server that reaches the station's logic through do.
 func New(do func(func(node.Now)), station Station) *Server {
 	return &Server{
+		Log:     slog.Default(),
 		do:      do,
 		station: station,
 		bodies:  semaphore.NewWeighted(maxBodiesBytes),
