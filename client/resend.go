@@ -11,6 +11,10 @@ import (
 const (
 	// A reading that can no longer be saved is sent again only to learn its status. The pause before that doubles each time.
 	firstPause, longestPause = 250 * time.Millisecond, 8 * time.Second
+	// A reading that can still be saved waits no longer than this, so that it does not sleep past its seal.
+	longestLivePause = time.Second
+	// A reading that is this far ahead, or still early after this long, cannot have been saved by an earlier attempt.
+	surelyEarly = time.Minute
 	// maxOldSent is how many such readings may wait for an ack, so that a backlog never fills the connection ahead of live ones.
 	maxOldSent = 2 * MaxBatch
 	// pollInterval is how often the attempts that wait are looked at.
@@ -54,7 +58,7 @@ const certain = 3 // a final status
 func (a *attempt) record(statuses []ReadingStatus) (learnt, open int) {
 	for j, i := range a.indexes {
 		was, is := certainty[a.statuses[i]], certainty[statuses[j]]
-		if is > was {
+		if is > was || statuses[j] == Early && a.statuses[i] == Unknown && a.isSurelyEarly(i) {
 			a.statuses[i] = statuses[j]
 		}
 		switch {
@@ -66,6 +70,11 @@ func (a *attempt) record(statuses []ReadingStatus) (learnt, open int) {
 		}
 	}
 	return learnt, open
+}
+
+// isSurelyEarly reports whether Early settles a reading that was Unknown. Otherwise one with a wrong date would be resent for ever.
+func (a *attempt) isSurelyEarly(i int32) bool {
+	return a.readings[i].Time > time.Now().Add(surelyEarly).UnixMilli() || time.Since(a.began) > surelyEarly
 }
 
 // start sends an attempt, or has it wait.
@@ -191,8 +200,8 @@ func (s *Sender) retry(now time.Time, a *attempt, link *stationLink, broken bool
 	if next := with(Unknown); len(next.indexes) > 0 {
 		if !hasty {
 			pause := min(firstPause<<min(a.tries, 8), longestPause)
-			if s.options.NoRetryBudget {
-				pause = min(pause, time.Second)
+			if s.options.NoRetryBudget || next.newest >= s.liveFrom(now) {
+				pause = min(pause, longestLivePause)
 			}
 			next.notBefore = now.Add(pause/2 + rand.N(pause/2))
 		}

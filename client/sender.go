@@ -63,8 +63,8 @@ func NewSender(stations []string, o SendOptions) (*Sender, error) {
 }
 
 // Send returns a status for each of any number of readings. Shed means that the cluster had no room for a reading, which is
-// then not counted. None is Unknown unless there is an error: ctx or GiveUpAfter has ended, the sender is closed, or a station
-// has refused the token. The statuses hold even then, with Shed for a reading that no station was sent.
+// then not counted. None is Unknown unless there is an error: ctx or GiveUpAfter has ended, the sender is closed, or the stations
+// have refused the token. The statuses hold even then, with Shed for a reading that no station was sent.
 func (s *Sender) Send(ctx context.Context, readings []Reading) ([]ReadingStatus, error) {
 	result := make(chan []ReadingStatus, 1)
 	sub := s.submit(readings, func(statuses []ReadingStatus) { result <- statuses })

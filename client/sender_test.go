@@ -211,3 +211,30 @@ func TestABacklogDoesNotHoldUpLiveReadings(t *testing.T) {
 		t.Errorf("the live reading came at %d of %d; error %v", slices.Index(order, true), len(order), err)
 	}
 }
+
+func TestASenderOutlastsAStationThatDoesNotKnowItsToken(t *testing.T) {
+	stale := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusUnauthorized) }))
+	defer stale.Close()
+	// The first two are dialled together, so the third is reached only after a refusal.
+	sender := startSender(t, client.SendOptions{Token: stationToken}, stale.URL, stale.URL, startStation(t, always(client.Saved)).url)
+	if statuses, err := sender.Send(t.Context(), liveReadings(1)); err != nil || statuses[0] != client.Saved {
+		t.Errorf("got %v, %v", statuses, err)
+	}
+	if _, err := startSender(t, client.SendOptions{}, stale.URL, stale.URL).Send(t.Context(), liveReadings(1)); !client.RefusesToken(err) {
+		t.Errorf("where every station refuses, got %v", err)
+	}
+}
+
+func TestEarlySettlesAReadingWithAWrongDateThatWasUnknown(t *testing.T) {
+	status := client.Unknown
+	station := startStation(t, func(client.Reading) client.ReadingStatus {
+		defer func() { status = client.Early }()
+		return status
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	statuses, err := connectedSender(t, client.SendOptions{}, station).Send(ctx, []client.Reading{{Time: time.Now().UnixMicro()}})
+	if err != nil || statuses[0] != client.Early {
+		t.Errorf("got %v, %v", statuses, err)
+	}
+}

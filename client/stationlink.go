@@ -17,6 +17,8 @@ const (
 	avoidSpan = 10 * time.Second
 	// If this many are avoided, the trouble is one that they share, and a station further off would do no better.
 	mostAvoided = 3
+	// So many stations that refuse a token speak for all, unless one has taken it.
+	mostRefusals = 5
 )
 
 // A stationLink is a Sender's stream to one station. The sender's lock guards it.
@@ -81,10 +83,11 @@ func (s *Sender) dial(now time.Time, l *stationLink) {
 		l.dialling = false
 		l.stream, l.failure = stream, err
 		l.avoidUntil = time.Time{}
-		s.cause = cmp.Or(err, s.cause)
-		refusal, _ := errors.AsType[*StreamRefusal](err)
+		if s.cause = cmp.Or(err, s.cause); RefusesToken(err) {
+			s.cause = errors.New(err.Error()) // so that a caller does not take it for the whole cluster's word
+		}
 		switch {
-		case refusal != nil && (refusal.Code == http.StatusUnauthorized || refusal.Code == http.StatusForbidden):
+		case RefusesToken(err) && s.tokenIsRefused():
 			s.fail(err)
 		case stream != nil && s.fatal != nil:
 			stream.fail(s.fatal)
@@ -92,4 +95,24 @@ func (s *Sender) dial(now time.Time, l *stationLink) {
 			s.sendWaiting()
 		}
 	}()
+}
+
+// tokenIsRefused reports whether the cluster refuses the token. One station's word is not enough, since it may not have heard of a new token.
+func (s *Sender) tokenIsRefused() bool {
+	refusals := 0
+	for _, l := range s.links {
+		if l.stream != nil && l.stream.Err() == nil {
+			return false
+		}
+		if RefusesToken(l.failure) {
+			refusals++
+		}
+	}
+	return refusals >= min(len(s.links), mostRefusals)
+}
+
+// RefusesToken reports whether an error of a Stream or a Sender means that its token is unknown, or may not send.
+func RefusesToken(err error) bool {
+	refusal, ok := errors.AsType[*StreamRefusal](err)
+	return ok && (refusal.Code == http.StatusUnauthorized || refusal.Code == http.StatusForbidden)
 }

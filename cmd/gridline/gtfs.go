@@ -17,6 +17,7 @@ import (
 	"github.com/gridline/gridline/cmd/internal/flags"
 	"github.com/gridline/gridline/internal/gtfs"
 	"github.com/gridline/gridline/internal/load"
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
@@ -68,7 +69,7 @@ func (c *gtfsCommand) Run(ctx context.Context) error {
 			if err := c.say(poll, "%s  %s", time.Now().Format(time.TimeOnly), describePoll(poll)); err != nil || polls == c.Polls {
 				return err
 			}
-		case c.Polls > 0:
+		case c.Polls > 0 || client.RefusesToken(err):
 			return err
 		default:
 			fmt.Fprintf(os.Stderr, "%s  %v\n", time.Now().Format(time.TimeOnly), err)
@@ -82,19 +83,24 @@ func (c *gtfsCommand) Run(ctx context.Context) error {
 }
 
 func (c *gtfsCommand) sender(ctx context.Context) (*client.Sender, error) {
-	options, err := c.Options()
-	stations := c.Station
-	if len(stations) == 0 { // only then are the gateways needed
+	if len(c.Station) > 0 {
+		options, err := c.Credentials()
 		if err != nil {
 			return nil, err
 		}
-		target, err := load.Discover(ctx, options)
-		if err != nil {
-			return nil, err
-		}
-		stations = slices.DeleteFunc(target.URLs, func(url string) bool { return url == "" })
+		// The city's grace is not known, so a report is taken to be live for as long as it could be.
+		return client.NewSender(c.Station, client.SendOptions{Token: options.Token, TLS: options.TLS, Grace: city.MaxGraceMS * time.Millisecond})
 	}
-	return client.NewSender(stations, client.SendOptions{Token: options.Token, TLS: options.TLS})
+	options, err := c.Options()
+	if err != nil {
+		return nil, err
+	}
+	target, err := load.Discover(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	stations := slices.DeleteFunc(target.URLs, func(url string) bool { return url == "" })
+	return client.NewSender(stations, client.SendOptions{Token: options.Token, TLS: options.TLS, Grace: time.Duration(target.City.GraceMS) * time.Millisecond})
 }
 
 func describePoll(p gtfs.Poll) string {

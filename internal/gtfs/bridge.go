@@ -21,9 +21,6 @@ import (
 	"net/url"
 	"time"
 
-	realtime "github.com/MobilityData/gtfs-realtime-bindings/golang/gtfs"
-	"google.golang.org/protobuf/proto"
-
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
@@ -104,7 +101,7 @@ func (b *Bridge) send(ctx context.Context, readings []reading.Reading, poll *Pol
 }
 
 // fetch returns nil if the feed has not changed. Its errors leave out the URL, which often holds a key.
-func (b *Bridge) fetch(ctx context.Context) (*realtime.FeedMessage, error) {
+func (b *Bridge) fetch(ctx context.Context) (*feed, error) {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
 	response, err := b.get(ctx)
@@ -145,13 +142,4 @@ func (b *Bridge) get(ctx context.Context) (*http.Response, error) {
 		request.Header.Set("If-None-Match", b.etag)
 	}
 	return http.DefaultClient.Do(request)
-}
-
-// decode lets a required field be missing, so that one bad vehicle does not cost the whole feed.
-func decode(body []byte) (*realtime.FeedMessage, error) {
-	feed := new(realtime.FeedMessage)
-	if err := (proto.UnmarshalOptions{AllowPartial: true, DiscardUnknown: true}).Unmarshal(body, feed); err != nil || feed.Header == nil {
-		return nil, fmt.Errorf("the feed is not GTFS-realtime in protobuf form: it begins %.24q", body)
-	}
-	return feed, nil
 }

@@ -8,6 +8,7 @@ import (
 	"math"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -156,4 +157,47 @@ func FuzzAnyFeedGivesOnlyReadingsInRange(f *testing.F) {
 			}
 		}
 	})
+}
+
+// unnamedBus has no id of its own, in a feed that numbers its entities afresh each time.
+func unnamedBus(place int, at uint64, lat float32, speed *float32) *realtime.FeedEntity {
+	entity := bus("", at, lat, speed)
+	entity.Id = new(fmt.Sprint(place))
+	entity.Vehicle.Vehicle.Label = new("line 5")
+	return entity
+}
+
+func TestAReportWithoutAVehicleIDIsOneReadingWhereverTheFeedListsIt(t *testing.T) {
+	r := newHarness(t)
+	r.poll(feedOf(unnamedBus(0, noon, 53, ten), unnamedBus(1, noon, 53.01, ten)))
+	r.poll(feedOf(unnamedBus(0, noon, 53.01, ten), unnamedBus(1, noon, 53, ten)))
+	if len(r.saved) != 2 {
+		t.Errorf("two reports became %+v", r.saved)
+	}
+}
+
+func TestNoSpeedIsDerivedForAVehicleThatCannotBeFollowed(t *testing.T) {
+	r := newHarness(t)
+	r.DeriveSpeed = true
+	r.poll(feedOf(unnamedBus(0, noon, 53, nil), unnamedBus(1, noon, 53.01, nil)))
+	poll, _ := r.poll(feedOf(unnamedBus(0, noon+30, 53.01, nil), unnamedBus(1, noon+30, 53, nil)))
+	if len(r.saved) > 0 || poll.Skipped[NoSpeed] != 2 {
+		t.Errorf("two buses that stand became %+v, and %v were skipped", r.saved, poll.Skipped)
+	}
+}
+
+func TestAFeedOfEmptyEntitiesTakesLittleMemory(t *testing.T) {
+	const entities = 1 << 20
+	feed := append(feedOf(bus("a", noon, 53, ten)), strings.Repeat("\x12\x00", entities)...)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write(feed) }))
+	defer server.Close()
+	r := newHarness(t)
+	r.URL = server.URL
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	_, err := r.Poll(t.Context())
+	runtime.ReadMemStats(&after)
+	if each := (after.TotalAlloc - before.TotalAlloc) / entities; err != nil || len(r.saved) != 1 || each > 32 {
+		t.Errorf("each entity took %d bytes; %d readings were saved, with error %v", each, len(r.saved), err)
+	}
 }

@@ -2,6 +2,7 @@ package gtfs
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -14,7 +15,7 @@ import (
 
 // Reasons why a report cannot become a reading.
 const (
-	NoID       = "no_id"
+	BadEntity  = "bad_entity"
 	NoTime     = "no_time"
 	NoPosition = "no_position"
 	NoSpeed    = "no_speed"
@@ -31,15 +32,19 @@ type fix struct {
 }
 
 // newReadings remembers this feed's vehicles in place of the last one's, so memory is bounded by a feed's size.
-func (b *Bridge) newReadings(feed *realtime.FeedMessage, poll *Poll) []reading.Reading {
+func (b *Bridge) newReadings(feed *feed, poll *Poll) []reading.Reading {
 	var readings []reading.Reading
 	fixes := make(map[uint64]fix, len(b.last))
-	for _, entity := range feed.Entity {
+	for entity, err := range feed.entities {
+		if err != nil {
+			poll.Skipped[BadEntity]++
+			continue
+		}
 		if entity.Vehicle == nil || entity.GetIsDeleted() {
 			continue
 		}
 		poll.Vehicles++
-		r, why := b.locate(feed.Header, entity)
+		r, why := b.locate(feed.header, entity)
 		if why == "" {
 			last, known := fixes[r.Vehicle]
 			if !known {
@@ -64,10 +69,6 @@ func (b *Bridge) newReadings(feed *realtime.FeedMessage, poll *Poll) []reading.R
 // locate returns a reading that lacks only its speed, or why there is none.
 func (b *Bridge) locate(header *realtime.FeedHeader, entity *realtime.FeedEntity) (r reading.Reading, why string) {
 	report := entity.Vehicle
-	id := cmp.Or(report.Vehicle.GetId(), report.Vehicle.GetLicensePlate(), entity.GetId())
-	if id == "" {
-		return r, NoID
-	}
 	seconds := cmp.Or(report.GetTimestamp(), header.GetTimestamp())
 	if seconds == 0 || seconds > math.MaxUint32 {
 		return r, NoTime
@@ -80,6 +81,12 @@ func (b *Bridge) locate(header *realtime.FeedHeader, entity *realtime.FeedEntity
 	heading := reading.NoHeading
 	if bearing := report.Position.Bearing; bearing != nil {
 		heading, _ = reading.HeadingOf(float64(*bearing)) // some feeds write -1 for none
+	}
+	id := cmp.Or(report.Vehicle.GetId(), report.Vehicle.GetLicensePlate())
+	if id == "" {
+		// An entity's id may change with each feed, and several vehicles may have one label. So the report stands for
+		// itself: it is the same reading whenever it is seen, and has no earlier report to derive a speed from.
+		id = fmt.Sprintf("%s/%d/%d/%d", report.Vehicle.GetLabel(), seconds, position.X, position.Y)
 	}
 	return reading.Reading{
 		Vehicle: reading.VehicleID(b.Fleet + "/" + id), Time: int64(seconds) * 1000, Position: position, Attributes: reading.AttributesOf(heading, b.Class),

@@ -2,9 +2,7 @@ package kafka
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
-	"net/http"
 	"slices"
 	"time"
 
@@ -77,8 +75,7 @@ func (s *Stations) send(ctx context.Context, readings []reading.Reading, tally *
 	var sending errgroup.Group
 	for home, readings := range byHome {
 		sending.Go(func() error {
-			err := s.settle(ctx, s.senders[home], readings, tally)
-			if r, ok := errors.AsType[*client.StreamRefusal](err); ok && (r.Code == http.StatusUnauthorized || r.Code == http.StatusForbidden) {
+			if err := s.settle(ctx, s.senders[home], readings, tally); client.RefusesToken(err) {
 				return err
 			}
 			return nil

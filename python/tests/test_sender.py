@@ -1,10 +1,12 @@
 """The sender's manners, against stations whose replies the tests choose."""
 
+import asyncio
 import json
 import threading
 import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
+import pandas as pd
 import pytest
 
 import gridline
@@ -15,13 +17,13 @@ def station():
     """Starts a station that gives each reading the status that a function returns. Its `got` lists the batches."""
     servers = []
 
-    def start(status_of):
+    def start(status_of, code=200):
         class Handler(BaseHTTPRequestHandler):
             def do_POST(self):
                 readings = json.loads(self.rfile.read(int(self.headers["Content-Length"])))["readings"]
                 server.got.append(readings)
                 others = [{"index": i, "status": status} for i, r in enumerate(readings) if (status := status_of(r)) != "saved"]
-                self.send_response(200)
+                self.send_response(code)
                 self.end_headers()
                 self.wfile.write(json.dumps({"saved": len(readings) - len(others), "others": others}).encode())
 
@@ -101,3 +103,28 @@ def test_what_no_station_could_be_sent_is_shed_and_says_why():
     with gridline.Sender(["http://127.0.0.1:1"], give_up_s=3) as s:
         outcome = s.send([reading()])
     assert outcome.statuses == ["shed"] and "cannot reach" in outcome.details[0]
+
+
+def test_a_missing_id_does_not_rename_the_other_vehicles(station):
+    only = station(lambda r: "saved")
+    with sender(only) as s:
+        s.send(pd.DataFrame([reading(7), reading(None), reading(2**60 + 1)]))
+    assert [r.get("vehicle") for r in only.got[0]] == ["7", None, None]
+
+
+def test_a_token_is_refused_only_when_every_station_refuses_it(station):
+    stale = station(lambda r: "saved", code=401)
+    with sender(stale, station(lambda r: "saved")) as s:
+        assert s.send([reading()]).statuses == ["saved"]
+    with sender(stale, station(lambda r: "saved", code=401)) as s, pytest.raises(gridline.GridlineError):
+        s.send([reading()])
+
+
+def test_a_live_reading_waits_at_most_a_second_to_be_resent(station, monkeypatch):
+    pauses, sleep = [], asyncio.sleep
+    monkeypatch.setattr(asyncio, "sleep", lambda seconds: pauses.append(seconds) or sleep(0))
+    monkeypatch.setattr(gridline.sender._RetryBudget, "spend", lambda *_: True)
+    replies = iter(["unknown"] * 8 + ["saved"])
+    with sender(station(lambda r: next(replies))) as s:
+        assert s.send([reading()]).statuses == ["saved"]
+    assert max(pauses) <= 1

@@ -33,6 +33,19 @@ func (f *Cluster) Options() (client.Options, error) {
 			return client.Options{}, err
 		}
 	}
+	return f.override(m)
+}
+
+// Credentials is Options for a command that has its addresses already, and so works without --api or a cluster in --dir.
+func (f *Cluster) Credentials() (client.Options, error) {
+	if _, err := cluster.ReadManifest(f.Dir); err != nil {
+		return f.override(&cluster.Manifest{})
+	}
+	return f.Options()
+}
+
+// override puts the flags' token and authority in place of a manifest's.
+func (f *Cluster) override(m *cluster.Manifest) (client.Options, error) {
 	m.Token = cmp.Or(f.Token, strings.TrimSpace(string(f.TokenFile)), m.Token)
 	m.CA = cmp.Or(f.CA, m.CA)
 	return m.Options()

@@ -135,7 +135,7 @@ func (f *File) applyDefaults(box grid.Box) error {
 		value                 *int
 		fallback, least, most int
 	}{
-		{"grace_ms", &f.GraceMS, defaultGraceMS, 50, 120_000},
+		{"grace_ms", &f.GraceMS, defaultGraceMS, 50, MaxGraceMS},
 		{"commit_ms", &f.CommitMS, min(500, cmp.Or(f.GraceMS, defaultGraceMS)), 10, 1000},
 		{"retention_s", &f.RetentionS, 3600, 1, 7 * 86400},
 		{"resend_horizon_s", &f.ResendHorizonS, 60 + f.GraceMS/1000, 2 + f.GraceMS/1000, 3600},
@@ -160,3 +160,6 @@ func (c *City) Index(id StationID) (int, bool) {
 	i, listed := c.index[id]
 	return int(i), listed
 }
+
+// MaxGraceMS is the longest grace that a city can have.
+const MaxGraceMS = 120_000

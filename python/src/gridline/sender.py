@@ -34,7 +34,9 @@ _BATCH = 4096
 _ACK_TIMEOUT_S = 10
 _AVOID_S = 10  # how long a station that failed is passed over
 _FIRST_PAUSE_S, _LONGEST_PAUSE_S = 0.25, 8
+_LONGEST_LIVE_PAUSE_S = 1  # a longer one could outlast the grace
 _HASTY_TRIES = 3  # live readings get so many without a pause
+_MOST_REFUSALS = 5  # so many stations that refuse a token speak for all
 _OLD_BATCHES = 4  # of readings that can no longer be saved, under way at once
 
 # "shed" and "early" speak only of one request, so they do not undo an "unknown" from another. Every other status is final.
@@ -95,6 +97,7 @@ class _Station:
     url: str
     heard: float = -math.inf
     failed: float = -math.inf
+    refuses_token: bool = False
 
 
 @dataclass
@@ -179,6 +182,10 @@ class Sender:
         horizon = time.monotonic() - _AVOID_S
         return min(self._stations, key=lambda s: (s is but, max(s.failed, horizon)))
 
+    def _token_is_refused(self) -> bool:
+        """One station's word is not enough, since it may not have heard of a new token."""
+        return sum(s.refuses_token for s in self._stations) >= min(len(self._stations), _MOST_REFUSALS)
+
     async def _settle(self, batch: _Batch) -> None:
         station = None
         resend = False
@@ -196,7 +203,8 @@ class Sender:
             if not batch.indexes:
                 return
             if not live or failures >= _HASTY_TRIES:
-                await asyncio.sleep(min(_FIRST_PAUSE_S * 2 ** min(failures - 1, 8), _LONGEST_PAUSE_S) * random.uniform(0.5, 1))
+                longest = _LONGEST_LIVE_PAUSE_S if live else _LONGEST_PAUSE_S
+                await asyncio.sleep(min(_FIRST_PAUSE_S * 2 ** min(failures - 1, 8), longest) * random.uniform(0.5, 1))
             while taken and not self._budget.spend(len(batch.indexes)):
                 batch.indexes = batch.having("unknown")  # that chance was now or never
                 if not batch.indexes:
@@ -222,13 +230,17 @@ class Sender:
             await _cancel(posts)
 
     async def _post(self, batch: _Batch, station: _Station, resend: bool) -> bool:
-        """Makes one request, and notes the statuses. Returns False if the station could not be reached."""
+        """Makes one request, and notes the statuses. Returns False if the station could not be reached, or refused the token."""
         others: dict[int, dict[str, Any]] = dict.fromkeys(range(len(batch.indexes)), {"status": "unknown"})
         try:
             response = await self._http.post(station.url, content=encode({"readings": [batch.readings[i] for i in batch.indexes]}))
+            station.refuses_token = response.status_code in (401, 403)
             if response.is_success:
                 others = {other["index"]: other for other in response.json()["others"]}
                 station.heard = time.monotonic()
+            elif station.refuses_token and not self._token_is_refused():
+                others = dict.fromkeys(others, {"status": "shed", "detail": f"{station.url} refuses the token"})
+                return False
             elif not response.is_server_error and response.status_code != 429:
                 raise refusal_in(response)
         except (httpx.ConnectError, httpx.ConnectTimeout) as error:
@@ -259,5 +271,8 @@ def _plain(reading: Mapping[str, Any]) -> dict[str, Any]:
         value = reading.get(name)
         value = value.item() if value is not None and hasattr(value, "item") else value
         if value is not None and value is not pd.NA and not (isinstance(value, float) and not math.isfinite(value)):
-            plain[name] = str(value) if name == "vehicle" else value
-    return plain
+            plain[name] = value
+    if isinstance(vehicle := plain.pop("vehicle", None), float) and vehicle.is_integer():
+        # One missing id makes pandas hold all the others as floats. Beyond 2**53 they have lost digits, and would name other vehicles.
+        vehicle = int(vehicle) if abs(vehicle) < 2**53 else None
+    return plain if vehicle is None else {"vehicle": str(vehicle), **plain}

@@ -1,0 +1,45 @@
+package main
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"testing"
+	"time"
+
+	realtime "github.com/MobilityData/gtfs-realtime-bindings/golang/gtfs"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/cmd/internal/flags"
+)
+
+func TestTheGTFSBridgePresentsItsTokenToANamedStationAndStopsIfItIsRefused(t *testing.T) {
+	feed, err := proto.MarshalOptions{AllowPartial: true}.Marshal(&realtime.FeedMessage{
+		Header: &realtime.FeedHeader{Timestamp: new(uint64(time.Now().Unix()))},
+		Entity: []*realtime.FeedEntity{{Vehicle: &realtime.VehiclePosition{
+			Vehicle:  &realtime.VehicleDescriptor{Id: new("bus")},
+			Position: &realtime.Position{Longitude: new(float32(5)), Latitude: new(float32(52)), Speed: new(float32(9))},
+		}}},
+	})
+	check(t, err)
+	agency := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write(feed) }))
+	defer agency.Close()
+	station := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if got := r.Header.Get("Authorization"); got != "Bearer revoked" {
+			t.Errorf("the station was given %q", got)
+		}
+		w.WriteHeader(http.StatusUnauthorized)
+	}))
+	defer station.Close()
+
+	command := gtfsCommand{Every: time.Second, Station: []string{station.URL}, Cluster: flags.Cluster{Token: "revoked", Dir: t.TempDir()}}
+	command.Feed, err = url.Parse(agency.URL)
+	check(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	if err := command.Run(ctx); !client.RefusesToken(err) {
+		t.Errorf("the bridge ended with %v", err)
+	}
+}
