@@ -11,7 +11,7 @@ import (
 func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 	// A refused node exits. So before refusing one from an unknown cluster, the leader confirms its term: a newer leader may
 	// have bootstrapped that cluster.
-	if h.Cluster != "" && !l.state.Bootstrapped() && now.Mono-l.confirmedAt > nodes.TickInterval*3/2 {
+	if h.Cluster != "" && !l.state.Bootstrapped() && now.Mono-l.confirmed.Mono > nodes.TickInterval*3/2 {
 		l.mustConfirm = true
 		return
 	}
@@ -55,8 +55,11 @@ func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 		return
 	}
 	var lease *wire.Lease
-	if m.Role == view.Station && known {
-		lease = l.groups.RenewLease(now, m.Station, h, l.confirmedAt)
+	if m.Role == view.Station {
+		l.groups.NoteHeard(m.Station)
+		if known && !l.mustConfirm { // Rows that nodes have sent back may not be in the store yet.
+			lease = l.groups.RenewLease(now, m.Station, h, l.confirmed)
+		}
 	}
 	l.publisher.Reply(now, m, h, lease)
 }

@@ -45,9 +45,9 @@ type leader struct {
 	layouts   layoutManager
 	planner   *plan.Planner
 
-	committing  bool          // a commit is in flight
-	mustConfirm bool          // the term may be over, so no view is published until a commit has succeeded
-	confirmedAt time.Duration // when the last successful commit was started
+	committing  bool     // a commit is in flight
+	mustConfirm bool     // the term may be over, so no view is published until a commit has succeeded
+	confirmed   node.Now // when the last successful commit was started
 	ended       bool
 	inherited   bool // the term has yet to leave the range of revisions that an earlier one used
 
@@ -70,7 +70,7 @@ func newLeader(now node.Now, config *Config, env node.Env, owner termOwner, stor
 	}
 	l := &leader{
 		config: config, env: env, owner: owner, store: store, state: stored, nextTick: now.Mono,
-		confirmedAt: -time.Hour, inherited: stored.Bootstrapped(),
+		confirmed: node.Now{Mono: -time.Hour, Wall: now.Wall}, inherited: stored.Bootstrapped(),
 		registry: info.Registry, clock: info.Clock, topology: info.Topology,
 
 		publisher: publish.New(env, stored, info.Registry),
@@ -163,7 +163,7 @@ func (l *leader) startCommit(now node.Now) (wake time.Duration) {
 		l.queue.takeBatch(func(r *control.Request) *control.Reply { return l.serve(now, b, r) })
 	}
 	l.groups.Finish(now, b, l.clockKnown(now))
-	l.commit(now.Mono, b)
+	l.commit(now, b)
 	return min(wake, max(l.planner.Due(), now.Mono+time.Millisecond))
 }
 
@@ -199,10 +199,10 @@ func (l *leader) decide(now node.Now, b *state.Batch) {
 
 // commit writes b in the background, and then applies it and replies to its requests. Any error ends the term.
 // A batch without changes only confirms the term, which leases depend on.
-func (l *leader) commit(started time.Duration, b *state.Batch) {
+func (l *leader) commit(started node.Now, b *state.Batch) {
 	writes := l.state.Changes(b)
 	confirms := l.mustConfirm
-	if !writes && !confirms && len(l.queue.committing) == 0 && started-l.confirmedAt < nodes.TickInterval/2 {
+	if !writes && !confirms && len(l.queue.committing) == 0 && started.Mono-l.confirmed.Mono < nodes.TickInterval/2 {
 		return
 	}
 	if writes {
@@ -233,7 +233,7 @@ func (l *leader) commit(started time.Duration, b *state.Batch) {
 		}
 		l.committing = false
 		l.mustConfirm = l.mustConfirm && !confirms
-		l.confirmedAt = started
+		l.confirmed = started
 		l.queue.acknowledge(l.state.View.Revision)
 	})
 }

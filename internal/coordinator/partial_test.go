@@ -44,7 +44,7 @@ func (w *simCluster) transfer(home, to city.StationID) {
 			state.Put(&b.Plan, cell, view.CellPlan{Transfers: []view.Transfer{{To: to, Slots: 1}}})
 		}
 		l.groups.Finish(now, b, true)
-		l.commit(now.Mono, b)
+		l.commit(now, b)
 	})
 	w.Run(20 * time.Millisecond)
 }

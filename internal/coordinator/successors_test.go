@@ -99,6 +99,60 @@ func TestOneWrongClockDoesNotPutASuccessorInTheFuture(t *testing.T) {
 	}
 }
 
+func TestOneSlowClockDoesNotEndALogInThePast(t *testing.T) {
+	w := bootstrappedCluster(t, 3)
+	w.kill("station-0")
+	w.kill("station-2")
+	w.Run(5 * time.Second)
+	alone := w.hosts["station-1"]
+	alone.Skew = -time.Hour
+	alone.role.editLoad = func(load *wire.GroupLoad) { *load = wire.GroupLoad{Group: load.Group, Stopped: true} }
+	w.Run(8 * time.Second)
+	if g := w.view().Groups[1]; !g.Stopping || g.Epoch != 0 {
+		t.Fatalf("%+v", g)
+	}
+}
+
+func TestASuccessorWaitsWhileNothingTellsWhichOfTwoClocksIsRight(t *testing.T) {
+	for _, skew := range []time.Duration{-time.Minute, time.Hour} {
+		w := bootstrappedCluster(t, 3)
+		oneMachine := []string{"station-1", "coordinator-0", "merger-0", "gateway-0"}
+		for _, name := range oneMachine {
+			w.hosts[name].Skew = skew
+		}
+		w.stall(0)
+		w.Run(20 * time.Second)
+		if g := w.view().Groups[1]; g.Epoch != 0 {
+			t.Fatalf("with a clock that is off by %v, at second %d: %+v", skew, w.Second(), g)
+		}
+		if said := w.expect(nil, control.Request{Status: true}).Status.Groups[1].Repair; !strings.Contains(said, "clocks of the other two disagree") {
+			t.Error(said)
+		}
+		mended := w.Second()
+		for _, name := range oneMachine {
+			w.hosts[name].Skew = 0
+		}
+		w.Run(5 * time.Second)
+		if g := w.view().Groups[1]; g.First < mended || g.First > w.Second()+5 {
+			t.Fatalf("at second %d: %+v", w.Second(), g)
+		}
+	}
+}
+
+func TestOtherStationsTellWhichOfTwoClocksIsRight(t *testing.T) {
+	for _, skew := range []time.Duration{-time.Minute, time.Hour} {
+		w := bootstrappedCluster(t, 3)
+		w.startStation(3)
+		w.hosts["station-1"].Skew = skew
+		w.stall(0)
+		stalled := w.Second()
+		w.Run(8 * time.Second)
+		if g := w.view().Groups[1]; g.First < stalled || g.First > w.Second()+5 {
+			t.Fatalf("with a clock that is off by %v, at second %d: %+v", skew, w.Second(), g)
+		}
+	}
+}
+
 func TestADeadLeadersLastReportDoesNotShowThatAMemberHasLeft(t *testing.T) {
 	w := bootstrappedCluster(t, 4)
 	members := w.view().Groups[1].Members

@@ -28,6 +28,8 @@ const (
 	// A new epoch starts this many seconds in the future, after any second for which the old one can have acknowledged a
 	// reading. A leader takes readings up to two seconds ahead, and a further second allows for clocks that differ.
 	epochLead = 4
+	// Of two clocks that differ by no more than this, the later is taken even if nothing shows that it is right.
+	tolerableSkew = 10 * time.Second
 )
 
 // A Manager decides the members and epochs of groups.
@@ -47,15 +49,27 @@ type Manager struct {
 	fence    int64                            // a view at this revision shows every log that has been given up
 	fencedAt time.Duration
 	written  map[city.StationID]int64 // by group: the revision at which this term last wrote its row
+
+	heard      map[city.StationID]bool // the stations whose views this term has compared with the store
+	unverified map[city.StationID]bool // the groups that this term has inherited, until it has heard half of their grantors
+	withheld   map[city.StationID]bool // their members, which get no lease
 }
 
 // NewManager returns the manager for one term.
 func NewManager(c nodes.Cluster) *Manager {
-	return &Manager{
+	gm := &Manager{
 		Cluster: c, indexes: commitIndexes{view: c.View, highest: map[control.GroupRef]uint64{}},
 		wanted: map[city.StationID][]city.StationID{}, recalledAt: map[string]int64{},
 		leasedAt: map[city.StationID]time.Duration{}, written: map[city.StationID]int64{},
+		heard: map[city.StationID]bool{}, unverified: map[city.StationID]bool{}, withheld: map[city.StationID]bool{},
 	}
+	if c.View.City != nil {
+		for id := range c.View.Groups {
+			gm.unverified[id] = true
+		}
+		gm.withholdLeases(&state.Batch{})
+	}
+	return gm
 }
 
 // Record takes what a station's heartbeat says about logs.
@@ -94,6 +108,7 @@ func (gm *Manager) Finish(now node.Now, b *state.Batch, clockKnown bool) {
 	gm.notePlannedDestinations(b)
 	gm.noteChangedGrantors(b)
 	gm.keepWatchers(b)
+	gm.withholdLeases(b)
 	for id := range b.Groups.Put {
 		gm.written[id] = b.Revision
 	}
@@ -127,13 +142,39 @@ func (gm *Manager) nextEpoch(g view.Group, members []city.StationID, first readi
 	return next
 }
 
-// firstUnusedSecond returns a second from which a group's logs have saved nothing, for a new one on some members.
+// clockOf returns a time, in Unix milliseconds, that is not behind a right clock among some stations, nor far ahead of it, if one of them is wrong.
+// Too early a time would end a log before seconds that it has saved, and too late a one would stop the group until then.
+//
+// So one clock is not enough. Nor does the cluster's time decide between two, since it may come from the machine that has the wrong one.
+func (gm *Manager) clockOf(now node.Now, stations []city.StationID) (millis int64, known bool) {
+	clocks := gm.Registry.Clocks(now, stations)
+	slices.Sort(clocks)
+	switch {
+	case len(clocks) < 2:
+		return 0, false
+	case len(clocks) > 2:
+		return clocks[len(clocks)/2], true
+	case gm.Registry.HalfAgree(now, clocks[1]):
+		return clocks[1], true
+	case gm.Registry.HalfAgree(now, clocks[0]):
+		return clocks[0], true
+	}
+	return clocks[1], clocks[1]-clocks[0] <= tolerableSkew.Milliseconds()
+}
+
+// knowsTime reports whether a new log on some members can be given a first second.
+func (gm *Manager) knowsTime(now node.Now, members []city.StationID) bool {
+	_, known := gm.clockOf(now, members)
+	return known
+}
+
+// firstUnusedSecond returns a second from which a group's logs have saved nothing, for a new one on members whose time is known.
 //
 // The old log's members say how far it got. But one of them may have forgotten, and another is away, so their word is not enough.
 // The stations' clocks bound the rest, since a leader takes no readings that are far ahead of those.
 func (gm *Manager) firstUnusedSecond(now node.Now, id city.StationID, g view.Group, members []city.StationID) reading.Second {
-	clock := gm.Registry.ClockOf(now, members, gm.Clock.Millis(now))
-	if gm.Registry.StationsKeepTime(now) {
+	clock, _ := gm.clockOf(now, members)
+	if gm.Registry.HalfAgree(now, gm.Clock.Millis(now)) {
 		clock = max(clock, gm.Clock.Millis(now))
 	}
 	_, used := gm.Registry.NewestSeconds(id)

@@ -26,13 +26,40 @@ const confirmedFor = 2500 * time.Millisecond
 
 // RenewLease returns the lease for the reply to a station's heartbeat, or nil. Every second reply has one, and so does
 // each reply to a new process. None is given unless this coordinator has lately confirmed that it still leads.
-func (gm *Manager) RenewLease(now node.Now, station city.StationID, h *wire.Heartbeat, confirmedAt time.Duration) *wire.Lease {
-	last, leased := gm.leasedAt[station]
-	if leased && h.Node == nil && now.Mono-last <= nodes.TickInterval*3/2 || now.Mono-confirmedAt > confirmedFor {
+// That is timed by both clocks, because a monotonic clock stands still while its machine is suspended.
+func (gm *Manager) RenewLease(now node.Now, station city.StationID, h *wire.Heartbeat, confirmed node.Now) *wire.Lease {
+	sinceConfirmed := max(now.Mono-confirmed.Mono, time.Duration(now.Wall-confirmed.Wall)*time.Millisecond)
+	if sinceConfirmed > confirmedFor || gm.withheld[station] {
+		return nil
+	}
+	if last, leased := gm.leasedAt[station]; leased && h.Node == nil && now.Mono-last <= nodes.TickInterval*3/2 {
 		return nil
 	}
 	gm.leasedAt[station] = now.Mono
 	return &wire.Lease{From: wire.Stamp{Mono: h.UptimeMS, Wall: h.Clock}, Revision: gm.fence}
+}
+
+// NoteHeard records that a station's view has no rows that the store lacks, or that it has sent them.
+func (gm *Manager) NoteHeard(station city.StationID) { gm.heard[station] = true }
+
+// withholdLeases lists the stations that may lead a log which was given up in commits that the store has lost.
+// More than half of that log's grantors have those commits on disk, so hearing from half of them is sure to bring them back.
+func (gm *Manager) withholdLeases(b *state.Batch) {
+	clear(gm.withheld)
+	for id := range gm.unverified {
+		if 2*len(gm.unheardGrantors(id)) <= len(gm.View.Grantors(id)) {
+			delete(gm.unverified, id)
+			continue
+		}
+		g := gm.row(b, id)
+		for _, station := range slices.Concat(g.Members, g.Leaving) {
+			gm.withheld[station] = true
+		}
+	}
+}
+
+func (gm *Manager) unheardGrantors(id city.StationID) []city.StationID {
+	return without(gm.View.Grantors(id), func(s city.StationID) bool { return gm.heard[s] })
 }
 
 // NoteFence makes all leases from now on depend on a view that includes b.

@@ -102,7 +102,7 @@ func (gm *Manager) replaceLostLogs(now node.Now, b *state.Batch) {
 		if g.GivenUp || !gm.Registry.MostReport(now, id, g, func(r *wire.GroupLoad) bool { return r.Lost }) {
 			continue
 		}
-		if _, leader := gm.Registry.GroupLeader(now, id); leader != nil {
+		if _, leader := gm.Registry.GroupLeader(now, id); leader != nil || !gm.knowsTime(now, g.Members) {
 			continue
 		}
 		gm.Log.Error("saved readings are lost, so the group begins a new log", "group", id, "members", g.Members, "epoch", g.Epoch)

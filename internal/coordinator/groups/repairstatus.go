@@ -56,6 +56,10 @@ func (gm *Manager) DescribeGroup(now node.Now, id city.StationID) string {
 
 func (gm *Manager) describeLog(now node.Now, id city.StationID, g view.Group) string {
 	if _, leader := gm.Registry.GroupLeader(now, id); leader != nil {
+		if gm.unverified[id] && now.Mono-gm.Registry.Started > limits.NodeTimeout {
+			return fmt.Sprintf("It gets no lease until half of the stations %v have reported, since only they would know if its log had been replaced. "+
+				"Start some of %v, or drain and forget those that will not return.", gm.View.Grantors(id), gm.unheardGrantors(id))
+		}
 		if leader.Begun == 0 && len(g.Destinations) > 0 {
 			return fmt.Sprintf("Its new log waits to hear from groups %v, which may have slots of its cells.", g.Destinations)
 		}
@@ -76,6 +80,9 @@ func (gm *Manager) describeLog(now node.Now, id city.StationID, g view.Group) st
 	case awaitsOne && slices.ContainsFunc(g.Unfenced, func(s city.StationID) bool { return s != absent }):
 		return fmt.Sprintf("It waits for %s, because the earlier process of %s ran elsewhere and may still be working with it. "+
 			"If %[1]s will not return, start an empty station in its name.", absent.Name(), joinNames(g.Unfenced))
+	case len(down) == 1 && !gm.knowsTime(now, g.Members):
+		return fmt.Sprintf("It waits for %s, because the clocks of the other two disagree, and too few stations are up to tell which is right. "+
+			"Put the wrong one right.", down[0].Name())
 	case g.Stopping:
 		return "Its log is being stopped, so that a successor can begin."
 	case awaitsOne:

@@ -87,7 +87,7 @@ func (gm *Manager) replaceGivenUpLogs(now node.Now, b *state.Batch) {
 		if !g.GivenUp || gm.mayBeLeased(now, id, g) {
 			continue
 		}
-		if members := gm.Topology.PlaceNextEpoch(gm.Registry.ClusterState(now), id); members != nil {
+		if members := gm.Topology.PlaceNextEpoch(gm.Registry.ClusterState(now), id); gm.knowsTime(now, members) {
 			next := gm.nextEpoch(g, members, gm.firstUnusedSecond(now, id, g, members))
 			next.LostAt = next.First
 			gm.Log.Warn("replacing a lost group", "group", id, "epoch", next.Epoch, "members", members, "first", next.First)

@@ -113,8 +113,7 @@ func (gm *Manager) reportsStop(load *wire.StationLoad) bool {
 // startSuccessors takes the third step for each log that has stopped.
 func (gm *Manager) startSuccessors(now node.Now, b *state.Batch) {
 	for _, id := range slices.Sorted(maps.Keys(gm.View.Groups)) {
-		// The successor's first second comes from the members' clocks. One that is alone could put it far into the future.
-		if g := gm.row(b, id); g.Stopping && !g.GivenUp && len(gm.Registry.Clocks(now, g.Members)) >= min(2, len(g.Members)) {
+		if g := gm.row(b, id); g.Stopping && !g.GivenUp && gm.knowsTime(now, g.Members) {
 			if absent, stopped := gm.hasStopped(now, id, g); stopped {
 				state.Put(&b.Groups, id, gm.withSuccessor(now, id, g, absent))
 			}

@@ -45,11 +45,13 @@ func (r *Registry) Clocks(now node.Now, stations []city.StationID) (clocks []int
 	return clocks
 }
 
-// ClockOf returns the median of some stations' clocks, in Unix milliseconds. The cluster's time breaks a tie.
-func (r *Registry) ClockOf(now node.Now, stations []city.StationID, clusterTime int64) int64 {
-	clocks := r.Clocks(now, stations)
-	if len(clocks) == 0 {
-		return clusterTime
+// HalfAgree reports whether at least half of all stations, and at least two, have clocks that say a time.
+func (r *Registry) HalfAgree(now node.Now, millis int64) bool {
+	agreed := 0
+	for _, m := range r.ByID {
+		if m.Alive(now) && clustertime.Agree(now.Mono.Milliseconds()+m.ClockOffset, millis) {
+			agreed++
+		}
 	}
-	return clustertime.Median(clocks, clusterTime)
+	return 2*agreed >= max(len(r.ByID), 4)
 }

@@ -26,6 +26,8 @@ var directedScenarios = map[string]func(*cluster){
 	"grantors-join":                   (*cluster).grantorsJoin,
 	"members-are-started-elsewhere":   (*cluster).membersAreStartedElsewhere,
 	"the-operator-is-wrong":           (*cluster).operatorIsWrong,
+	"a-deposed-leader-wakes":          (*cluster).leaderWakesBesideAReplacedLog,
+	"the-store-forgets-a-replacement": (*cluster).storeForgetsAReplacement,
 }
 
 func TestThePromisesHoldInRareCases(t *testing.T) {

@@ -67,6 +67,9 @@ var rareBugs = map[string]mutants.Bug{
 	"grantors-join":                  bug("a-change-of-grantors-needs-no-member", "coordinator/groups", "behind := func(s city.StationID) bool {", "return false"),
 	"members-are-started-elsewhere":  bug("two-empty-members-are-admitted", "coordinator/groups", "func (gm *Manager) AdmitEmpty(b *state.Batch, n view.Node) bool {", "return true"),
 	"the-operator-is-wrong":          bug("a-forced-log-awaits-no-grantor", "coordinator/groups", "func (gm *Manager) mayBeLeased(now node.Now, id city.StationID, g view.Group) bool {", "if g.Forced { return false }"),
+
+	"a-deposed-leader-wakes":          bug("a-term-is-timed-by-one-clock", "coordinator/groups", "h *wire.Heartbeat, confirmed node.Now) *wire.Lease {", "confirmed.Wall = now.Wall"),
+	"the-store-forgets-a-replacement": bug("a-lease-awaits-no-grantor", "coordinator/groups", "func (gm *Manager) withholdLeases(b *state.Batch) {", "clear(gm.unverified)"),
 }
 
 // These need the coordinators to be wrong: about what they have committed, about the time, or about a group's members being dead.

@@ -1,0 +1,59 @@
+package coordinator
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// countLeases counts, from now on, the leases that a coordinator gives.
+func (w *simCluster) countLeases(coordinator string) *int {
+	count := new(int)
+	w.Tap = func(from, _ string, m wire.Message) {
+		if reply, ok := m.(*wire.ViewUpdate); ok && reply.Lease != nil && from == coordinator {
+			*count++
+		}
+	}
+	return count
+}
+
+func TestALeaderWhoseMachineWasSuspendedGivesNoLeaseUntilItHasConfirmedItsTerm(t *testing.T) {
+	w := bootstrappedCluster(t, 6)
+	deposed := w.leader
+	deposed.Suspend()
+	w.Run(time.Minute)
+	w.elect("coordinator-1", deposed.Name)
+	leases := w.countLeases(deposed.Name)
+	deposed.Resume()
+	if w.Run(5 * time.Second); *leases > 0 {
+		t.Errorf("it has given %d", *leases)
+	}
+}
+
+func TestANewLeaderGivesNoLeaseUntilHalfOfTheGrantorsHaveReported(t *testing.T) {
+	w := bootstrappedCluster(t, 6)
+	members := w.view().Groups[0].Members[:2]
+	var away []*host
+	for _, s := range w.city.Stations {
+		if s.ID != members[0] && s.ID != members[1] {
+			away = append(away, w.hosts[s.ID.Name()])
+			w.hosts[s.ID.Name()].Pause()
+		}
+	}
+	w.Run(5 * time.Second)
+	w.elect("coordinator-1")
+	leases := w.countLeases("coordinator-1")
+	if w.Run(20 * time.Second); *leases > 0 {
+		t.Errorf("it has given %d", *leases)
+	}
+	if said := w.expect(nil, control.Request{Status: true}).Status.Groups[0].Repair; !strings.Contains(said, "gets no lease") {
+		t.Error(said)
+	}
+	away[0].Resume()
+	if w.Run(10 * time.Second); *leases == 0 {
+		t.Error("it gives none")
+	}
+}

@@ -1,0 +1,52 @@
+package sim_test
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/gridline/gridline/internal/lab/sim"
+	"github.com/gridline/gridline/internal/model/view"
+)
+
+// In these scenarios a log has been replaced, and its members beyond a cut reach a coordinator that does not know it.
+
+// leaderWakesBesideAReplacedLog suspends a machine that has the leading coordinator and two members. It wakes before its network does.
+func (c *cluster) leaderWakesBesideAReplacedLog() {
+	c.addSpares()
+	site := slices.Concat(c.someMembers()[:2], []*machine{c.leader()})
+	c.announce("%v are suspended and cut off together", names(site...))
+	for _, m := range site {
+		m.Suspend()
+	}
+	heal := c.Impair(sim.Around(names(site...)...), sim.Conditions{Cut: true})
+	groups := c.groupsBeyond(names(site...))
+	c.keepReplacing(groups, 35*s, false)
+	for _, m := range site {
+		m.Resume()
+	}
+	c.Run(8 * s)
+	heal()
+	c.awaitReplacement(groups)
+}
+
+// storeForgetsAReplacement puts the store back to before a log was replaced. At first only that log's members reach the coordinators.
+func (c *cluster) storeForgetsAReplacement() {
+	c.addSpares()
+	side, backup := names(c.someMembers()[:2]...), maps.Clone(c.store.Rows)
+	c.announce("%v are cut off together", side)
+	heal := c.Impair(sim.Around(side...), sim.Conditions{Cut: true})
+	groups := c.groupsBeyond(side)
+	c.keepReplacing(groups, 35*s, false)
+
+	c.announce("the store loses its newest commits, and the coordinators change sides")
+	coordinators := c.all(view.Coordinator)
+	startAgain := c.powerOff(coordinators...)
+	c.store.Rows = backup
+	healAgain := c.Impair(sim.Around(slices.Concat(side, names(coordinators...))...), sim.Conditions{Cut: true})
+	heal()
+	startAgain()
+	c.Run(12 * s)
+	healAgain()
+	c.Run(5 * s)
+	c.awaitReplacement(groups)
+}
