@@ -109,7 +109,8 @@ type replaceGroupCommand struct {
 func (*replaceGroupCommand) Help() string {
 	return "Use it when two of the three stations that keep a log will never come back. A new log takes over the station's " +
 		"cells from now on. Windows that need the lost seconds stay incomplete until they have moved past them. " +
-		"If only one is lost, start a station with its id and an empty folder instead, which loses nothing."
+		"If only one is lost, start a station with its id and an empty folder instead, which loses nothing. " +
+		"A log that waits only because a member's machine has rebooted is not given up by --earlier-stopped: it gets a successor."
 }
 
 func (c *replaceGroupCommand) Run(ctx context.Context, apiClient *client.Client) error {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -72,6 +73,75 @@ func TestAStationThatHasMovedCannotPromiseForItsEarlierProcess(t *testing.T) {
 	}
 	if said := w.expect(nil, control.Request{Status: true}).Status.Groups[1].Repair; !strings.Contains(said, "start an empty station") {
 		t.Error(said)
+	}
+}
+
+// boot starts a station again in its place, as its machine would after a boot, and as a copy of that machine would.
+func (w *simCluster) boot(id city.StationID) {
+	w.start(view.Node{Name: id.Name(), Role: view.Station, Station: id, Socket: w.view().Nodes[id.Name()].Socket + 1}, w.view().Cluster.ID)
+}
+
+// stallAfterABoot is stall in a city of three stations whose second has just booted.
+func stallAfterABoot(t *testing.T) *simCluster {
+	w := bootstrappedCluster(t, 3)
+	w.boot(1)
+	w.Run(5 * time.Second)
+	w.boot(1)
+	w.stall(0)
+	w.Run(time.Minute)
+	if g := w.view().Groups[1]; g.Epoch != 0 {
+		t.Fatalf("a successor has begun, although two stations may keep a lease beyond a cut: %+v", g)
+	}
+	return w
+}
+
+func TestAnOperatorsWordGivesASuccessorToALogWhoseMemberHasRebooted(t *testing.T) {
+	w := stallAfterABoot(t)
+	if said := w.expect(nil, control.Request{Status: true}).Status.Groups[1].Repair; !strings.Contains(said, "--earlier-stopped") {
+		t.Error(said)
+	}
+	replace := control.Request{ReplaceGroup: &control.GroupRef{Group: 1}}
+	w.expect(control.ErrConflict, replace)
+	replace.EarlierStopped = true
+	if g := w.expect(nil, replace).Group; g.Epoch == 0 || g.LostAt != 0 || len(g.Predecessors) != 1 {
+		t.Errorf("%+v", g)
+	}
+}
+
+func TestALogWhoseMembersHaveRebootedGoesOnWhenTheLastReturns(t *testing.T) {
+	w := stallAfterABoot(t)
+	w.boot(0)
+	for _, s := range w.city.Stations {
+		w.hosts[s.ID.Name()].role.editLoad = func(load *wire.GroupLoad) {
+			*load = wire.GroupLoad{Group: load.Group, Epoch: load.Epoch, Stopped: load.Epoch == 0}
+		}
+	}
+	if w.Run(3 * time.Second); w.view().Groups[1].Epoch == 0 {
+		t.Errorf("%+v", w.view().Groups[1])
+	}
+}
+
+func TestASuccessorBesideARebootedMemberBeginsWhenTheLeasesAreOver(t *testing.T) {
+	w := bootstrappedCluster(t, 5)
+	members := w.view().Groups[1].Members
+	dead := members[0]
+	w.boot(members[1])
+	w.Run(5 * time.Second)
+	w.boot(members[1])
+	w.kill(dead.Name())
+	for _, id := range members[1:] {
+		r := w.hosts[id.Name()].role
+		r.editLoad = func(load *wire.GroupLoad) {
+			if load.Group == 1 && load.Epoch == 0 {
+				*load = wire.GroupLoad{Group: 1, Awaited: []city.StationID{dead}, Stopped: r.seen.Groups[1].Stopping}
+			}
+		}
+	}
+	if w.Run(limits.LogLease); w.view().Groups[1].Epoch != 0 {
+		t.Fatal("it has begun while a lease may hold")
+	}
+	if w.Run(limits.LogLease); w.view().Groups[1].Epoch == 0 {
+		t.Errorf("%+v", w.view().Groups[1])
 	}
 }
 

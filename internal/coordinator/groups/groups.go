@@ -6,7 +6,9 @@
 //   - its members have lost their disks (lostlogs.go);
 //   - an operator gives it up (replace.go, leases.go).
 //
-// In each case the old log is first made unable to save anything, and the new one begins at a second that the old one cannot have used.
+// In each case one rule holds. The new log begins only when no processes that may still run can add to the old one, and at a second that
+// the old one cannot have used. Either so many have said that they have stopped that the rest are no majority, or every lease is over.
+// What a process says holds for itself alone, and not for an earlier one with its name. Without that evidence the group waits.
 package groups
 
 import (
@@ -99,6 +101,7 @@ func (gm *Manager) Decide(now node.Now, b *state.Batch) {
 
 // Finish adds to b what follows from its other changes, and what heartbeats have made due. It must be the last to change b's groups.
 func (gm *Manager) Finish(now node.Now, b *state.Batch, clockKnown bool) {
+	gm.fenceStoppedLogs(now, b)
 	if gm.successorsDue && clockKnown {
 		gm.Clock.Update(gm.Registry.ClockSamples(now))
 		gm.startSuccessors(now, b)

@@ -68,6 +68,15 @@ func (gm *Manager) NoteFence(now node.Now, b *state.Batch) {
 	gm.fencedAt = now.Mono
 }
 
+// fenceStoppedLogs notes a fence for each log that comes to await the end of its leases in b.
+func (gm *Manager) fenceStoppedLogs(now node.Now, b *state.Batch) {
+	for id, g := range b.Groups.Put {
+		if g.AwaitsLeases() && !gm.View.Groups[id].AwaitsLeases() {
+			gm.NoteFence(now, b)
+		}
+	}
+}
+
 // noteChangedGrantors lists the grantors that join, move or are forgotten in b. If a coordinator moves, it lists them all:
 // the earlier process may lead with a second beyond a cut, and give leases to members that know no better.
 func (gm *Manager) noteChangedGrantors(b *state.Batch) {
@@ -94,7 +103,7 @@ func (gm *Manager) noteChangedGrantors(b *state.Batch) {
 // confirmGrantors empties that list in each row that is on the disks of all who could lead the log.
 func (gm *Manager) confirmGrantors(b *state.Batch) {
 	for id, g := range gm.View.Groups {
-		if _, changing := b.Groups.Put[id]; changing || len(g.Unconfirmed) == 0 || len(g.Unfenced) > 0 {
+		if _, changing := b.Groups.Put[id]; changing || len(g.Unconfirmed) == 0 || len(g.Unfenced)+len(g.Rebooted) > 0 {
 			continue
 		}
 		behind := func(s city.StationID) bool {
@@ -108,10 +117,10 @@ func (gm *Manager) confirmGrantors(b *state.Batch) {
 	}
 }
 
-// mayBeLeased reports whether some station may still have a lease on a log that was given up, or be able to get one.
+// mayBeLeased reports whether some station may still have a lease on a log that awaits the end of its leases, or be able to get one.
 func (gm *Manager) mayBeLeased(now node.Now, id city.StationID, g view.Group) bool {
 	for _, station := range slices.Concat(g.Members, g.Leaving) {
-		if m := gm.Registry.ByID[station]; m != nil && m.Synced >= gm.fence && !slices.Contains(g.Unfenced, station) {
+		if m := gm.Registry.ByID[station]; m != nil && m.Synced >= gm.fence && !g.MayRunTwice(station) {
 			continue // It has stopped the log.
 		}
 		// The last term's leader may have renewed leases for a while after this term began.
@@ -139,6 +148,8 @@ func (gm *Manager) canEndLeases(now node.Now, id city.StationID, g view.Group) b
 // mostGrantors reports whether test is true of so many of a group's grantors that the rest cannot give a lease, whichever of them a leader counts.
 func (gm *Manager) mostGrantors(id city.StationID, g view.Group, test func(*nodes.Member) bool) bool {
 	grantors := with(gm.View.Grantors(id), g.Unconfirmed...)
-	rest := without(grantors, func(s city.StationID) bool { return !slices.Contains(g.Unconfirmed, s) && test(gm.Registry.ByID[s]) })
+	rest := without(grantors, func(s city.StationID) bool {
+		return !slices.Contains(g.Unconfirmed, s) && !g.MayRunTwice(s) && test(gm.Registry.ByID[s])
+	})
 	return 2*len(rest) < len(grantors)
 }

@@ -106,7 +106,7 @@ func (gm *Manager) replaceLostLogs(now node.Now, b *state.Batch) {
 			continue
 		}
 		gm.Log.Error("saved readings are lost, so the group begins a new log", "group", id, "members", g.Members, "epoch", g.Epoch)
-		if len(with(g.Unfenced, g.Leaving...)) > 1 {
+		if len(with(g.Unfenced, slices.Concat(g.Rebooted, g.Leaving)...)) > 1 {
 			gm.markGivenUp(now, b, id, g)
 			continue
 		}

@@ -58,6 +58,7 @@ func mergeRows(g, recalled view.Group) view.Group {
 		mayVote := with(g.Leaving, slices.Concat(recalled.Members, recalled.Leaving)...)
 		g.Leaving = without(mayVote, func(s city.StationID) bool { return slices.Contains(g.Members, s) })
 		g.Unfenced = with(g.Unfenced, recalled.Unfenced...)
+		g.Rebooted = with(g.Rebooted, recalled.Rebooted...)
 		g.Emptied = with(g.Emptied, recalled.Emptied...)
 		g.Unconfirmed = with(g.Unconfirmed, recalled.Unconfirmed...)
 		g.Committed = max(g.Committed, recalled.Committed)

@@ -83,6 +83,10 @@ func (gm *Manager) describeLog(now node.Now, id city.StationID, g view.Group) st
 	case len(down) == 1 && !gm.knowsTime(now, g.Members):
 		return fmt.Sprintf("It waits for %s, because the clocks of the other two disagree, and too few stations are up to tell which is right. "+
 			"Put the wrong one right.", down[0].Name())
+	case gm.awaitsOnlyLeases(now, id, g) && !gm.canEndLeases(now, id, g):
+		return fmt.Sprintf("It waits for all its members. The machine of %s has booted again, or is a copy of one that still saves readings beyond a cut, "+
+			"and too few other stations are up to rule that out. If it is no copy, run replace-group %d --earlier-stopped, which then loses nothing.",
+			joinNames(g.Rebooted), id)
 	case g.Stopping:
 		return "Its log is being stopped, so that a successor can begin."
 	case awaitsOne:
@@ -98,9 +102,12 @@ func (gm *Manager) describeLeases(now node.Now, id city.StationID, g view.Group)
 	if len(g.Unconfirmed) > 0 {
 		remedy += fmt.Sprintf(". Of those, %v cannot help, because the members do not all know where they or the coordinators now run", g.Unconfirmed)
 	}
+	if len(g.Rebooted) > 0 {
+		remedy += fmt.Sprintf(". The members %v do not count, because their machines have booted again, or are copies", g.Rebooted)
+	}
 	return fmt.Sprintf("it may still be saving readings beyond a cut. %s. Otherwise make sure that the earlier processes of %v have stopped for good, "+
 		"and run replace-group with --earlier-stopped. If two of them still run, answers will lack readings that they acknowledge, and will not say so",
-		remedy, with(gm.down(now, slices.Concat(g.Members, g.Leaving)), g.Unfenced...))
+		remedy, with(gm.down(now, slices.Concat(g.Members, g.Leaving)), slices.Concat(g.Unfenced, g.Rebooted)...))
 }
 
 func (gm *Manager) describePredecessor(now node.Now, id city.StationID, p view.Group) string {

@@ -36,6 +36,11 @@ func (gm *Manager) GiveUp(now node.Now, b *state.Batch, ref control.GroupRef, ea
 		return nil, control.ErrConflict.WithDetail("group %d is in epoch %d, not %d", ref.Group, g.Epoch, ref.Epoch)
 	case g.Epoch > ref.Epoch || g.Forced || g.GivenUp && !earlierStopped:
 		return &g, nil
+	case earlierStopped && gm.awaitsOnlyLeases(now, ref.Group, g): // The word is enough for a successor, which gives nothing up.
+		absent, _ := gm.hasStopped(now, ref.Group, g)
+		g = gm.withSuccessor(now, ref.Group, g, absent)
+		state.Put(&b.Groups, ref.Group, g)
+		return &g, nil
 	}
 	stuck := g.GivenUp || now.Mono-gm.Registry.LastLed(ref.Group) >= StuckAfter
 	if holders := gm.holders(now, ref.Group, g); 2*len(holders) > len(g.Members) && !stuck {

@@ -22,6 +22,8 @@ import (
 //  2. The other two members leave Raft, and report that they have. The absent one can commit nothing alone.
 //  3. The leader starts the successor on those two, from a second that the old log cannot have used.
 //
+// If one of those two has rebooted, its earlier process may still run beside the absent one. The third step then waits for their lease to end.
+//
 // The old log is kept as a predecessor, until the absent station returns to settle its last seconds (predecessors.go).
 // The members' side is in station/replica/stop.go.
 
@@ -114,11 +116,23 @@ func (gm *Manager) reportsStop(load *wire.StationLoad) bool {
 func (gm *Manager) startSuccessors(now node.Now, b *state.Batch) {
 	for _, id := range slices.Sorted(maps.Keys(gm.View.Groups)) {
 		if g := gm.row(b, id); g.Stopping && !g.GivenUp && gm.knowsTime(now, g.Members) {
-			if absent, stopped := gm.hasStopped(now, id, g); stopped {
+			if absent, stopped := gm.hasStopped(now, id, g); stopped && (!mayGoOnBeside(g, absent) || !gm.mayBeLeased(now, id, g)) {
 				state.Put(&b.Groups, id, gm.withSuccessor(now, id, g, absent))
 			}
 		}
 	}
+}
+
+// mayGoOnBeside reports whether the earlier processes of rebooted members can be a majority with the absent station.
+// If none is absent, the members have all compared their logs, as after any power cut.
+func mayGoOnBeside(g view.Group, absent []city.StationID) bool {
+	return len(absent) > 0 && len(with(g.Rebooted, absent...)) > 1
+}
+
+// awaitsOnlyLeases reports whether a log would have its successor by now if no member had rebooted.
+func (gm *Manager) awaitsOnlyLeases(now node.Now, id city.StationID, g view.Group) bool {
+	absent, stopped := gm.hasStopped(now, id, g)
+	return g.Stopping && !g.GivenUp && stopped && mayGoOnBeside(g, absent) && gm.knowsTime(now, g.Members)
 }
 
 // hasStopped reports whether a log can commit nothing more, and which station, if any, the successor must begin without.

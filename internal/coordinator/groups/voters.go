@@ -13,7 +13,8 @@ import (
 
 // Before a log can be stopped, the leader must know every process that may vote in it. The members are not always all of them.
 // A former member may still be in the log's actual membership (Leaving), and a station that was started
-// somewhere else may have an earlier process that is still running (Unfenced). This file keeps those two lists.
+// somewhere else may have an earlier process that is still running (Unfenced). So may one whose machine seems to have
+// booted again, since that may be a copy (Rebooted). This file keeps those lists.
 
 // moved reports whether a node's new row adds a station, or puts it in another place. A zero row removes it, which counts too.
 func (gm *Manager) moved(name string, n view.Node) bool {
@@ -21,16 +22,21 @@ func (gm *Manager) moved(name string, n view.Node) bool {
 	return (n.Role == view.Station || listed.Role == view.Station) && (n.Role != listed.Role || n.Place() != listed.Place())
 }
 
-// NoteRelocations marks the members that b admits in another place.
+// NoteRelocations marks the members that b admits in another place, or after a boot.
 func (gm *Manager) NoteRelocations(b *state.Batch) {
 	for _, name := range slices.Sorted(maps.Keys(b.Nodes.Put)) {
 		n := b.Nodes.Put[name]
-		if !gm.moved(name, n) {
+		moved := gm.moved(name, n)
+		if !moved && (n.Role != view.Station || !n.MayRunBeside(gm.View.Nodes[name])) {
 			continue
 		}
 		for id := range gm.View.Groups {
 			if g := gm.row(b, id); g.MayVote(n.Station) {
-				g.Unfenced = with(g.Unfenced, n.Station)
+				if moved {
+					g.Unfenced = with(g.Unfenced, n.Station)
+				} else {
+					g.Rebooted = with(g.Rebooted, n.Station)
+				}
 				state.Put(&b.Groups, id, g)
 			}
 		}
@@ -60,11 +66,11 @@ func (gm *Manager) AdmitEmpty(b *state.Batch, n view.Node) bool {
 	return true
 }
 
-// trackVoters takes stations off the lists of those that are leaving or unfenced, once heartbeats show that they no longer are.
+// trackVoters takes stations off the lists of those that are leaving, unfenced or rebooted, once heartbeats show that they no longer are.
 func (gm *Manager) trackVoters(now node.Now, b *state.Batch) {
 	for id := range gm.View.Groups {
 		g := gm.row(b, id)
-		before := len(g.Leaving) + len(g.Unfenced)
+		before := len(g.Leaving) + len(g.Unfenced) + len(g.Rebooted)
 		if before == 0 {
 			continue
 		}
@@ -74,12 +80,14 @@ func (gm *Manager) trackVoters(now node.Now, b *state.Batch) {
 		if current && !slices.ContainsFunc(g.Members, func(s city.StationID) bool { return !slices.Contains(leader.Involved, s) }) {
 			g.Leaving = slices.DeleteFunc(slices.Clone(g.Leaving), func(s city.StationID) bool { return !slices.Contains(leader.Involved, s) })
 		}
-		g.Unfenced = slices.DeleteFunc(slices.Clone(g.Unfenced), func(s city.StationID) bool {
+		fenced := func(s city.StationID) bool {
 			_, registering := b.Nodes.Put[s.Name()] // Its last heartbeat is then from the earlier process.
 			r := gm.Registry.Report(now, s, id)
 			return !g.MayVote(s) || !registering && r != nil && r.Voting
-		})
-		if len(g.Leaving)+len(g.Unfenced) < before {
+		}
+		g.Unfenced = slices.DeleteFunc(slices.Clone(g.Unfenced), fenced)
+		g.Rebooted = without(g.Rebooted, fenced)
+		if len(g.Leaving)+len(g.Unfenced)+len(g.Rebooted) < before {
 			g.Emptied = without(g.Emptied, func(s city.StationID) bool { return !slices.Contains(g.Unfenced, s) })
 			state.Put(&b.Groups, id, g)
 		}

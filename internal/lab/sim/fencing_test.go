@@ -8,7 +8,7 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 )
 
-// In these scenarios a log has been replaced, and its members beyond a cut reach a coordinator that does not know it.
+// In these scenarios something false suggests that a log has stopped, or that it has not been replaced.
 
 // leaderWakesBesideAReplacedLog suspends a machine that has the leading coordinator and two members. It wakes before its network does.
 func (c *cluster) leaderWakesBesideAReplacedLog() {
@@ -49,4 +49,21 @@ func (c *cluster) storeForgetsAReplacement() {
 	healAgain()
 	c.Run(5 * s)
 	c.awaitReplacement(groups)
+}
+
+// machineIsCopied cuts two members off together, and starts a copy of the machine of one, with the same name and address.
+func (c *cluster) machineIsCopied() {
+	c.settle()
+	side := c.someMembers()[:2]
+	original := side[1]
+	original.self.Socket = 1
+	crash(c, original)()
+	c.settle()
+	c.announce("%v are cut off together, and the machine of %s is copied", names(side...), original.Name)
+	rejoin := sim.Isolate(hostsOf(side)...)
+	c.Run(c.Between(0, 3*s))
+	original.self.Socket = 2
+	c.startBeside(original)
+	c.Run(c.Between(20*s, 30*s))
+	rejoin()
 }

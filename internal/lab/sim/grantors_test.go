@@ -131,11 +131,16 @@ func (c *cluster) replaceIsolated(side []*machine, change func()) {
 // startElsewhere starts an empty station in the name of one that goes on running. Senders still reach both.
 func (c *cluster) startElsewhere(m *machine) {
 	c.announce("%s is started elsewhere with an empty folder", m.Name)
+	m.self.Machine += "'"
+	c.startBeside(m)
+}
+
+// startBeside starts an empty station as a machine now describes it, and leaves the machine's earlier process running.
+func (c *cluster) startBeside(m *machine) {
 	old := m.station
 	m.Supersede(func(err error) { c.logf("the old %s stops: %v", m.Name, err) })()
 	m.disk = memdisk.New(c.Random.Uint64())
 	m.cluster = ""
-	m.self.Machine += "'"
 	c.start(m)
 	c.Every(trafficTick, func() {
 		m.DoSuperseded(func(now node.Now) {

@@ -20,6 +20,8 @@ type Group struct {
 	Unfenced []city.StationID `cbor:",omitempty"`
 	// Emptied are those of them that were started with an empty folder.
 	Emptied []city.StationID `cbor:",omitempty"`
+	// Rebooted members were started in their former place after a boot, and have not voted since. Their machines may be copies.
+	Rebooted []city.StationID `cbor:",omitempty"`
 	// Unconfirmed grantors have joined, moved or been forgotten, and some member may not know that.
 	Unconfirmed []city.StationID `cbor:",omitempty"`
 	// Destinations are the groups to which any plan has ever transferred slots of this group's cells.
@@ -69,6 +71,14 @@ func (g Group) InitialVoters() []city.StationID {
 func (g Group) MayVote(s city.StationID) bool {
 	return slices.Contains(g.Members, s) || slices.Contains(g.Leaving, s)
 }
+
+// MayRunTwice reports whether an earlier process of a station may still be taking part in the log.
+func (g Group) MayRunTwice(s city.StationID) bool {
+	return slices.Contains(g.Unfenced, s) || slices.Contains(g.Rebooted, s)
+}
+
+// AwaitsLeases reports whether the log is to end, and can be shown to have stopped only by the end of its leases.
+func (g Group) AwaitsLeases() bool { return g.GivenUp || g.Stopping && len(g.Rebooted) > 0 }
 
 // Stations returns the stations that have a part in any of the group's logs. Some are repeated.
 func (g Group) Stations() []city.StationID {

@@ -32,9 +32,17 @@ type Node struct {
 
 	Run         uint64 `cbor:",omitempty"` // drawn at random when the process starts
 	Incarnation int64  `cbor:",omitempty"` // greater than that of any process that had the name before
+	// Socket stands for the port that the process has bound, in one network of one running kernel. It is 0 from older versions.
+	Socket uint64 `cbor:",omitempty"`
 }
 
-// A Place is where a process listens. Two cannot share one, so a node that starts in its former place has no earlier process.
+// MayRunBeside reports whether an earlier process in the same place can still be running. Two processes cannot bind one socket.
+// But a machine that has booted again cannot be told from a copy of it, with the same name and address, on the other side of a cut.
+func (n Node) MayRunBeside(earlier Node) bool {
+	return earlier.Socket != 0 && n.Socket != earlier.Socket
+}
+
+// A Place is where others reach a process. Two share one only if a machine has been copied.
 type Place struct{ Address, Machine string }
 
 // Place returns where the node's process listens.

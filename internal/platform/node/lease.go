@@ -101,13 +101,13 @@ func (l *leases) applyView(v *view.View) {
 	}
 }
 
-// grantLease agrees to a request, unless it is for another process, or the station knows that the log has been replaced.
+// grantLease agrees to a request, unless it is for another process, or the station knows that the log is being replaced.
 // Nor does it while it starts, or runs on a borrowed view, since its own last view may have said so.
 func (a *Attached) grantLease(now Now, m *wire.LeaseRequest) bool {
 	if m.To != a.registration.Self.Place() || !a.started || a.borrowed() {
 		return false
 	}
-	if g := a.view.Groups[m.Group]; g.Epoch > m.Epoch || g.Epoch == m.Epoch && g.GivenUp {
+	if g := a.view.Groups[m.Group]; g.Epoch > m.Epoch || g.Epoch == m.Epoch && g.AwaitsLeases() {
 		return false
 	}
 	a.leases.granted[m.Group] = now.Mono
@@ -127,7 +127,7 @@ func (a *Attached) syncedRevision() int64 {
 		return 0
 	}
 	for _, g := range a.view.Groups {
-		if g.GivenUp || len(g.Unconfirmed) > 0 {
+		if g.AwaitsLeases() || len(g.Unconfirmed) > 0 {
 			return a.file.synced(&a.view)
 		}
 	}

@@ -125,6 +125,7 @@ func (p *Process) bind() error {
 		p.mesh.TLS = p.Identity.PeerConfig()
 	}
 	p.Self.Address = advertised(o.Advertise, nodes)
+	p.Self.Socket = socketID(nodes)
 	p.Self.HTTP = scheme + advertised(o.Advertise, p.clients)
 	return nil
 }

@@ -1,0 +1,21 @@
+package process
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// socketID returns a view.Node's Socket. No two running processes have the same, and one that is started again without a boot gets it again.
+// Where the system does not tell, every start counts as a boot.
+func socketID(l net.Listener) uint64 {
+	boot, bootErr := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	network, networkErr := os.Readlink("/proc/thread-self/ns/net")
+	if bootErr != nil || networkErr != nil {
+		return rand.Uint64() | 1
+	}
+	return xxhash.Sum64(fmt.Append(boot, network, l.Addr())) | 1
+}
