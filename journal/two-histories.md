@@ -97,7 +97,7 @@ After the change, no seed fails and no answer is wrong. The real runs are `revie
 | End every lease after an hour or a day without a coordinator | Needs no flag. But a city would stop in a long outage of its centre, and a lost group would be down for that long. |
 | **A grant names its place, and a change counts once every member has it on disk** | Chosen. Only a member can lead, so only members need to know. Until then the changed grantor is taken to grant. |
 
-A place, and not an incarnation, names a grantor because a station that restarts without coordinators has no new incarnation. Two processes cannot share a place.
+A place, and not an incarnation, names a grantor because a station that restarts without coordinators has no new incarnation. Two processes share a place only if [a machine is copied](bugs/a-copied-machine-was-taken-for-a-restart.md).
 
 For the fourth row we first meant to give the log up when the second empty member joins. But an operator who replaces machines one by one can be a second ahead of the heartbeats, and would lose a sound log.
 So the second member only waits. If the cut heals, nothing is lost at all.

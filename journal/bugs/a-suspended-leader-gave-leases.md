@@ -1,0 +1,13 @@
+# A deposed coordinator whose machine had been suspended renewed the lease of a replaced log
+
+Fixed. Wrong answer.
+
+**How it showed.** A machine with the leading coordinator and two members was suspended, and their group replaced. It woke before its network did. The old log acknowledged 1,500 readings, whose answer was `empty`.
+
+**Cause.** The time since the term was last confirmed was read from the monotonic clock alone, which stands still in a suspension.
+
+**Fix.** It is read from both clocks, and the one that says more counts. If both stood still, members on that machine take only readings from before the suspension, and lose the lease when their clock is put right.
+
+**Cost.** After its clock steps forward, a leader gives no lease for up to a second.
+
+**Test.** `TestALeaderWhoseMachineWasSuspendedGivesNoLeaseUntilItHasConfirmedItsTerm` in internal/coordinator; `TestThePromisesHoldInRareCases/a-deposed-leader-wakes` in internal/lab/sim.
