@@ -31,7 +31,7 @@ type benchCommand struct {
 
 // cityFlags choose a made-up city.
 type cityFlags struct {
-	Profile    string     `default:"town" enum:"town,city,stadium,crash,cellular,field,overload,tight,streets,backhaul,region" help:"The load: town, city, stadium, crash, cellular, field, overload, tight, streets, backhaul or region."`
+	Profile    string     `default:"town" enum:"town,city,stadium,crash,cellular,field,overload,resends,tight,streets,backhaul,region" help:"The load: town, city, stadium, crash, cellular, field, overload, resends, tight, streets, backhaul or region."`
 	Stations   int        `help:"Number of stations, in place of the profile's. Each has about 50 cells."`
 	Seed       uint64     `help:"Seed of the city, the traffic and the queries. By default a new one."`
 	CommitMS   int        `help:"Time between a station's commits."`
@@ -59,7 +59,7 @@ type loadFlags struct {
 	Rate          int        `group:"Changing the load" help:"Readings a second. By default 5,000 for each station."`
 	Queries       int        `group:"Changing the load" help:"Number of standing queries."`
 	Streets       int        `group:"Changing the load" help:"Number of further queries about stretches of street."`
-	Seconds       int        `group:"Changing the load" help:"Length of the run. By default 120, and 90 with overload."`
+	Seconds       int        `group:"Changing the load" help:"Length of the run. By default 120, 90 with overload and 60 with resends."`
 	PeakRate      int        `group:"Changing the load" help:"Readings a second in the middle third of the run. With overload the default is 6,000,000."`
 	Churn         int        `group:"Changing the load" default:"2" help:"Queries that are added, and deleted, each second."`
 	AreaCells     float64    `group:"Changing the load" help:"Give every query an area of this many cells."`
@@ -84,7 +84,7 @@ func (f *loadFlags) profile(name string, stations int, seed uint64) (bench.Profi
 	p.PeakRate = cmp.Or(f.PeakRate, p.PeakRate)
 	p.Churn = f.Churn
 	p.NoHistory = f.NoHistory
-	p.NoRetryBudget = f.NoRetryBudget
+	p.NoRetryBudget = p.NoRetryBudget || f.NoRetryBudget
 	p.Mix = traffic.Mix{Cells: f.AreaCells, Window: int(f.Window), Epsilon: f.Epsilon}
 	if f.Checks != nil {
 		p.Checks = *f.Checks

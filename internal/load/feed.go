@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/load/acks"
 )
 
 // A feed sends what one station hears by radio, as a program beside that station would.
@@ -25,7 +26,8 @@ type request struct {
 	second    *StationSecond
 	indexes   []int32
 	due       time.Time
-	duplicate bool // it holds the neighbour's copies, whose latency is not counted
+	duplicate bool // it holds further copies, whose latency is not counted
+	sheds     int  // how often its readings have been shed since their seal
 }
 
 // send sends the readings that are due at a tick, and reports whether there will be more.
@@ -63,7 +65,7 @@ func (f *feed) flush() {
 	settled := func(statuses []client.ReadingStatus) {
 		batches.Put(batch)
 		for _, r := range requests {
-			r.settle(statuses[:len(r.indexes)])
+			r.settle(f, statuses[:len(r.indexes)])
 			statuses = statuses[len(r.indexes):]
 		}
 	}
@@ -74,17 +76,48 @@ func (f *feed) flush() {
 	f.sender.Submit(readings, settled)
 }
 
-func (r request) settle(statuses []client.ReadingStatus) {
-	unknown := 0
+func (r request) settle(f *feed, statuses []client.ReadingStatus) {
+	sender := r.second.sender
+	resends := time.Since(r.due) < sender.resendShedFor
+	var shed []int32
+	unknown, unsettled := 0, 0
 	r.second.mu.Lock()
 	for i, index := range r.indexes {
 		if r.second.Statuses[index] = r.second.Statuses[index].With(statuses[i]); statuses[i] == client.Unknown {
 			unknown++
 		}
+		if statuses[i] == client.Shed && resends {
+			shed = append(shed, index)
+		} else if !acks.Set(0).With(statuses[i]).Settled() {
+			unsettled++
+		}
 	}
 	r.second.mu.Unlock()
 	if !r.duplicate {
-		r.second.sender.noteAck(r, unknown)
+		sender.noteAck(r, unknown)
 	}
-	r.second.unref()
+	if len(shed)+unsettled > 0 {
+		sender.noteUnsettled(len(shed), unsettled)
+	}
+	if len(shed) > 0 {
+		r.resend(f, shed)
+	} else {
+		r.second.unref()
+	}
+}
+
+// resend sends readings that were shed again: live ones at the next tick, and old ones after the pauses of docs/ingest.md.
+func (r request) resend(f *feed, shed []int32) {
+	const firstPause, doublings = 250 * time.Millisecond, 5
+	var pause time.Duration
+	if time.Now().UnixMilli() >= (r.second.Second+1).Millis()+int64(r.second.sender.target.City.GraceMS) {
+		pause = firstPause << min(r.sheds, doublings)
+		r.sheds++
+	}
+	r.indexes, r.duplicate = shed, true
+	time.AfterFunc(pause, func() {
+		if f.enqueue(r); !f.paced.Load() {
+			f.flush()
+		}
+	})
 }

@@ -39,6 +39,10 @@ type Load struct {
 	Source     Source
 	Stations   []int          // whose traffic to send, by index in the city file; nil for all
 	First, End reading.Second // the seconds [First, End)
+	Ahead      reading.Second // how long before a second's start its first readings may be sent
+
+	// ResendShedFor is how long readings that were shed are sent again, which a client.Sender does not do.
+	ResendShedFor time.Duration
 
 	// Done, if set, is given each StationSecond once no more acks will come for it. Calls may be concurrent, and must not
 	// keep their argument.
@@ -54,6 +58,8 @@ type Sender struct {
 	feeds   []*feed // in the order of the city's stations
 	done    func(*StationSecond)
 	pending sync.WaitGroup // counts the StationSeconds that are not done
+
+	resendShedFor time.Duration
 
 	mu     sync.Mutex
 	totals Totals
@@ -127,6 +133,7 @@ func (s *Sender) orAll(stations []int) []int {
 // ends first it sends nothing new, and waits a moment for outstanding acks.
 func (s *Sender) Run(ctx context.Context, load Load) {
 	s.done = load.Done
+	s.resendShedFor = load.ResendShedFor
 	stations := s.orAll(load.Stations)
 	pacers := make([]pacer, min(len(stations), maxPacers))
 	for i, station := range stations {
@@ -166,7 +173,7 @@ type pacer struct {
 
 func (p *pacer) run(ctx context.Context) {
 	defer p.finish()
-	origin := time.UnixMilli(p.load.First.Millis()).Add(p.phase)
+	origin := time.UnixMilli((p.load.First - p.load.Ahead).Millis()).Add(p.phase)
 	for n := -ticksPerSecond; ; n++ {
 		due := origin.Add(time.Duration(n) * tick)
 		if !SleepUntil(ctx, due) {
@@ -176,7 +183,7 @@ func (p *pacer) run(ctx context.Context) {
 		for _, station := range p.stations {
 			busy = p.sender.feeds[station].send(due) || busy
 		}
-		if n > 0 {
+		if n > int(p.load.Ahead)*ticksPerSecond {
 			p.sender.noteLag(time.Since(due))
 		}
 		// Each second is made during the one before, a few stations at each tick.
@@ -186,7 +193,7 @@ func (p *pacer) run(ctx context.Context) {
 		}
 		for i := (n + ticksPerSecond) % ticksPerSecond; i < len(p.stations) && next < p.load.End; i += ticksPerSecond {
 			f := p.sender.feeds[p.stations[i]]
-			f.seconds = append(f.seconds, p.sender.newSecond(p.load.Source, p.stations[i], next, p.phase))
+			f.seconds = append(f.seconds, p.sender.newSecond(p.load, p.stations[i], next, p.phase))
 		}
 	}
 }

@@ -16,17 +16,25 @@ type StationSecond struct {
 	Second  reading.Second
 
 	Readings   []client.Reading
-	ReceivedMS []uint16 // when the station receives each, from the second's start
-	Duplicates []int32  // indexes of those that its nearest neighbour receives too
+	ReceivedMS []uint16    // when the station receives each, from the second's start less the load's Ahead
+	Duplicates []int32     // indexes of those that its nearest neighbour receives too
+	Repeats    [2][]Repeat // that the station receives, and that its nearest neighbour does
 	Statuses   []acks.Set
 
 	sender     *Sender
 	own        schedule
 	duplicates schedule
+	repeats    [2]schedule
 	first      time.Time // of tick 0
 
 	mu   sync.Mutex // guards Statuses too
 	refs int        // a reference count: one for each request under way, and one until the last has been queued
+}
+
+// A Repeat is a further copy of a reading.
+type Repeat struct {
+	Index      int32
+	ReceivedMS uint16
 }
 
 // Reset empties ss, for a Source to fill with another second.
@@ -34,26 +42,30 @@ func (ss *StationSecond) Reset(station int, second reading.Second) {
 	ss.Station = station
 	ss.Second = second
 	ss.Readings, ss.ReceivedMS, ss.Duplicates = ss.Readings[:0], ss.ReceivedMS[:0], ss.Duplicates[:0]
+	ss.Repeats[0], ss.Repeats[1] = ss.Repeats[0][:0], ss.Repeats[1][:0]
 }
 
 // secondPool reuses memory, since allocating millions of readings a second would keep the garbage collector busy.
 var secondPool = sync.Pool{New: func() any { return new(StationSecond) }}
 
-func (s *Sender) newSecond(source Source, station int, second reading.Second, phase time.Duration) *StationSecond {
+func (s *Sender) newSecond(load Load, station int, second reading.Second, phase time.Duration) *StationSecond {
 	ss := secondPool.Get().(*StationSecond)
 	ss.Reset(station, second)
 	ss.sender = s
 	ss.refs = 1
-	source(ss)
+	load.Source(ss)
 	ss.Statuses = slices.Grow(ss.Statuses[:0], len(ss.Readings))[:len(ss.Readings)]
 	clear(ss.Statuses)
 
-	ss.first = time.UnixMilli(second.Millis()).Add(phase)
+	ss.first = time.UnixMilli((second - load.Ahead).Millis()).Add(phase)
 	const tickMS = int(tick / time.Millisecond)
 	late := tickMS - 1 - int(phase/time.Millisecond)
-	tickOf := func(i int32) int { return (int(ss.ReceivedMS[i]) + late) / tickMS }
-	ss.own.fill(len(ss.Readings), func(i int) int32 { return int32(i) }, tickOf)
-	ss.duplicates.fill(len(ss.Duplicates), func(i int) int32 { return ss.Duplicates[i] }, tickOf)
+	tickOf := func(ms uint16) int { return (int(ms) + late) / tickMS }
+	ss.own.fill(len(ss.Readings), func(i int) (int32, int) { return int32(i), tickOf(ss.ReceivedMS[i]) })
+	ss.duplicates.fill(len(ss.Duplicates), func(i int) (int32, int) { return ss.Duplicates[i], tickOf(ss.ReceivedMS[ss.Duplicates[i]]) })
+	for to, repeats := range ss.Repeats {
+		ss.repeats[to].fill(len(repeats), func(i int) (int32, int) { return repeats[i].Index, tickOf(repeats[i].ReceivedMS) })
+	}
 	s.pending.Add(1)
 	return ss
 }
@@ -67,10 +79,12 @@ func (ss *StationSecond) enqueueDue(to *feed, due time.Time) bool {
 	ss.enqueue(to, request{indexes: ss.own.at(n), due: due})
 	neighbour := ss.sender.feeds[ss.sender.target.routes[ss.Station][1]]
 	ss.enqueue(neighbour, request{indexes: ss.duplicates.at(n), due: due, duplicate: true})
+	ss.enqueue(to, request{indexes: ss.repeats[0].at(n), due: due, duplicate: true})
+	ss.enqueue(neighbour, request{indexes: ss.repeats[1].at(n), due: due, duplicate: true})
 	if !neighbour.paced.Load() {
 		neighbour.flush()
 	}
-	if n+1 < ss.own.ticks() {
+	if n+1 < max(ss.own.ticks(), ss.repeats[0].ticks(), ss.repeats[1].ticks()) {
 		return true
 	}
 	ss.unref()
@@ -109,11 +123,11 @@ type schedule struct {
 	ends    []int32 // by tick
 }
 
-func (s *schedule) fill(n int, index func(int) int32, tickOf func(int32) int) {
+func (s *schedule) fill(n int, item func(int) (index int32, tick int)) {
 	s.indexes = slices.Grow(s.indexes[:0], n)[:n]
 	s.ends = s.ends[:0]
 	for i := range n {
-		at := tickOf(index(i))
+		_, at := item(i)
 		for len(s.ends) <= at {
 			s.ends = append(s.ends, 0)
 		}
@@ -124,9 +138,9 @@ func (s *schedule) fill(n int, index func(int) int32, tickOf func(int32) int) {
 		s.ends[at], start = start, start+count
 	}
 	for i := range n {
-		next := &s.ends[tickOf(index(i))]
-		s.indexes[*next] = index(i)
-		*next++
+		index, at := item(i)
+		s.indexes[s.ends[at]] = index
+		s.ends[at]++
 	}
 }
 

@@ -52,10 +52,11 @@ func (f *Outcomes) add(statuses acks.Set, n uint64) {
 
 // Totals is what a sender has seen so far.
 type Totals struct {
-	Outcomes Outcomes
-	Resent   uint64            // times that a reading was sent again
-	Acks     latency.Histogram // from when each reading was due to be sent, until its last ack
-	Lag      latency.Histogram // by how much the sender itself was behind at each tick
+	Outcomes  Outcomes
+	Resent    uint64            // times that a reading was sent again
+	Unsettled uint64            // copies of readings that were given up, and neither saved, late nor invalid
+	Acks      latency.Histogram // from when each reading was due to be sent, until its last ack
+	Lag       latency.Histogram // by how much the sender itself was behind at each tick
 
 	Contradictions []acks.Contradiction
 }
@@ -95,6 +96,13 @@ func (s *Sender) noteAck(r request, unknown int) {
 	defer s.mu.Unlock()
 	s.totals.Acks.Add(time.Since(r.due), len(r.indexes)-unknown)
 	s.totals.Acks.AddEndless(unknown)
+}
+
+func (s *Sender) noteUnsettled(resent, givenUp int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.totals.Resent += uint64(resent)
+	s.totals.Unsettled += uint64(givenUp)
 }
 
 func (s *Sender) addToTotals(ss *StationSecond) {

@@ -92,6 +92,7 @@ func addUp(records []*Record) (*Record, error) {
 func (s *Sent) merge(other *Sent) {
 	s.Outcomes.Merge(other.Outcomes)
 	s.Resent += other.Resent
+	s.Unsettled += other.Unsettled
 	s.Acks.Merge(other.Acks)
 	s.Lag.Merge(other.Lag)
 	s.Contradictions = append(s.Contradictions, other.Contradictions...)

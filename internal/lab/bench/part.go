@@ -92,13 +92,17 @@ func (p *Runner) Run(ctx context.Context, start reading.Second) (*Record, error)
 func (p *Runner) send(ctx context.Context, r *Record) {
 	var noting sync.Mutex
 	r.Sent = newSent(p.Profile.Seconds)
-	p.sender.Run(ctx, load.Load{
+	l := load.Load{
 		Source:   p.Profile.source(p.model, r.Start),
 		Stations: p.stations,
 		First:    r.Start,
 		End:      r.Start + reading.Second(p.Profile.Seconds),
 		Done:     func(batch *load.StationSecond) { r.Sent.note(&noting, p.Target.City, batch, r.Start) },
-	})
+	}
+	if p.Profile.Resends {
+		l.Ahead, l.ResendShedFor = clocksAhead, resendShedFor
+	}
+	p.sender.Run(ctx, l)
 	r.Sent.Totals = p.sender.Totals()
 }
 

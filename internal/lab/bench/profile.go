@@ -34,6 +34,7 @@ type Profile struct {
 	Cellular       bool `json:"cellular,omitempty"` // some readings are delayed further: see traffic.Model
 	Untidy         bool `json:"untidy,omitempty"`   // ids change, and readings jitter and come in any order
 
+	Resends       bool `json:"resends,omitempty"`         // readings are repeated, and nodes fail in turn: see resends.go
 	NoRetryBudget bool `json:"no_retry_budget,omitempty"` // the senders resend without limit
 
 	PeakRate  int `json:"peak_rate,omitempty"`  // readings a second in the middle third of the run; 0 for no peak
@@ -80,6 +81,10 @@ func Named(name string) (Profile, error) {
 		p.Seconds = 90
 		p.PeakRate = 6_000_000
 		p.NodeCores = 6
+	case "resends":
+		p.Seconds = 60
+		p.Resends = true
+		p.NoRetryBudget = true
 	case "tight":
 		p.Tight = true
 	case "streets":
@@ -91,7 +96,7 @@ func Named(name string) (Profile, error) {
 		p.Rate = 20_000_000
 		p.Queries = 100_000
 	default:
-		return p, fmt.Errorf("no profile %q: want town, city, stadium, crash, cellular, field, overload, tight, streets, backhaul or region", name)
+		return p, fmt.Errorf("no profile %q: want town, city, stadium, crash, cellular, field, overload, resends, tight, streets, backhaul or region", name)
 	}
 	return p, nil
 }
@@ -131,7 +136,7 @@ func (p Profile) standing() int { return p.StadiumQueries + p.Streets + p.Querie
 
 // unsavedLimit is the part of the readings that may end unsaved.
 func (p Profile) unsavedLimit() float64 {
-	if p.Crash {
+	if p.Crash || p.Resends {
 		return 0.01
 	}
 	return 0.001

@@ -30,6 +30,7 @@ type Report struct {
 
 	Outcomes                 load.Outcomes   `json:"outcomes"`
 	Resent                   uint64          `json:"resent"`
+	Unsettled                uint64          `json:"unsettled"`
 	IncompleteWindows        int             `json:"incomplete_windows"`
 	GapWindows               int             `json:"gap_windows"`
 	GatewayMoves             int             `json:"gateway_moves"`
@@ -75,7 +76,7 @@ func newReport(combined *Record, c *city.City, machines []Machine, checked audit
 	r := &Report{
 		Series: newSeries(combined, machines), Machines: machines, PlanResponse: combined.PlanResponse,
 		Profile: combined.Profile, Cells: c.Grid.Cells(), CommitMS: c.CommitMS, GraceMS: c.GraceMS, Parts: combined.Part.Count, StartMS: combined.Start.Millis(),
-		Outcomes: sent.Outcomes, Resent: sent.Resent, Ack: sent.Acks.Summary(), SendLag: sent.Lag.Summary(),
+		Outcomes: sent.Outcomes, Resent: sent.Resent, Unsettled: sent.Unsettled, Ack: sent.Acks.Summary(), SendLag: sent.Lag.Summary(),
 		IncompleteWindows: seen.Incomplete, GapWindows: seen.Gaps, GatewayMoves: seen.Moves,
 		Latency: seen.Latency.Summary(), FarLatency: seen.Far.Summary(),
 		FirstAnswer: seen.First.Summary(), FirstAnswerOfEverySecond: seen.FirstOfEverySecond.Summary(),
@@ -173,6 +174,7 @@ func (r *Report) checkValidity(unsaved float64) {
 	voidIf(r.Wrong > 0, "%d checks failed", r.Wrong)
 	voidIf(unsaved > r.Profile.unsavedLimit(), "%.3g%% of the readings were not saved, and the limit is %g%%",
 		100*unsaved, 100*r.Profile.unsavedLimit())
+	voidIf(r.Profile.Resends && r.Unsettled > 0, "%d copies of readings never got a final status", r.Unsettled)
 	complete := int(r.Latency.Count - r.Latency.Endless)
 	needed := complete
 	if r.Profile.Checks > 0 || r.Profile.Used {
@@ -216,7 +218,7 @@ func (r *Report) Print(w io.Writer) {
 	costs("memory, MB", 0, r.MemoryMB)
 	t.Flush()
 
-	fmt.Fprintf(w, "\nReadings:  %.0f saved a second, %.4g%% unsaved, %d resent\n", r.SavedPerS, 100*r.UnsavedFraction, r.Resent)
+	fmt.Fprintf(w, "\nReadings:  %.0f saved a second, %.4g%% unsaved, %d resent, %d never settled\n", r.SavedPerS, 100*r.UnsavedFraction, r.Resent, r.Unsettled)
 	fmt.Fprintf(w, "Bytes:     %.1f written, %.1f stored and %.1f sent between nodes, for each reading\n",
 		r.DiskBytesPerReading, r.StoredBytesPerReading, r.NetworkBytesPerReading)
 	fmt.Fprintf(w, "Windows:   %.6g%% complete, %d incomplete, %d in gaps\n", 100*r.CompleteFraction, r.IncompleteWindows, r.GapWindows)

@@ -100,6 +100,9 @@ func (o *Options) record(ctx context.Context) (*Record, error) {
 	if p.Crash {
 		beside.Go(func() { crashNote, crashErr = crash(ctx, running, runner, start) })
 	}
+	if p.Resends {
+		beside.Go(func() { crashNote, crashErr = failInTurn(ctx, running, p, start) })
+	}
 	for role, second := range o.Kill {
 		beside.Go(func() { killOne(ctx, running, runner, role, start+reading.Second(second)) })
 	}
@@ -160,7 +163,7 @@ func (o *Options) record(ctx context.Context) (*Record, error) {
 	}
 	if crashErr != nil {
 		record.Void = append(record.Void, "the crash did not go as planned: "+crashErr.Error())
-	} else if p.Crash {
+	} else if crashNote != "" {
 		record.Notes = append(record.Notes, crashNote)
 	}
 	if o.CPUProfiles != "" {
