@@ -88,7 +88,7 @@ func (w *testCluster) drive(receivers ...int) {
 	send = func(readings []reading.Reading) {
 		result := w.nodes[receivers[w.Random.IntN(len(receivers))]].offer(readings...)
 		w.After(3*time.Second, func() {
-			if *result == nil || slices.Contains(*result, reading.Unknown) {
+			if *result == nil || slices.Contains(*result, reading.Unknown) || slices.Contains(*result, reading.Shed) {
 				send(readings)
 			}
 		})

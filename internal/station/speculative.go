@@ -108,6 +108,9 @@ func (l *leader) deliverBeforeSeal(now node.Now) time.Duration {
 	if !l.proposeUnobserved(now, second) || l.proposer.BacklogMayChange(second) {
 		return 0
 	}
+	if left <= 0 { // A reading that came during the waits below would need a further commit after them.
+		l.seals.closed = second
+	}
 	// A pin, or a commit that is well under way, ends sooner than a further commit for the seal would.
 	patient := -left < rounds.CloseMargin
 	if newest, may := l.proposer.ProposalsMayChange(second); may {
@@ -128,7 +131,6 @@ func (l *leader) deliverBeforeSeal(now node.Now) time.Duration {
 		}
 		return 0
 	}
-	l.seals.closed = second
 	sp.delivered = second
 	sp.deliveredFrame = l.ledger.SpeculativeFrame()
 	l.deliver(now, sp.deliveredFrame)

@@ -48,6 +48,30 @@ func TestReadingsReceivedAnywhereAreSavedOnceAndDeliveredJustAfterTheGrace(t *te
 	}
 }
 
+func TestReadingsThatComeAroundTheEndOfTheGraceDelayTheFrameByOneCommitAtMost(t *testing.T) {
+	t.Parallel()
+	for first := 450 * ms; first < 500*ms; first += 9 * ms {
+		for second := 500 * ms; second < 530*ms; second += 9 * ms {
+			w := newTestCluster(t, 1)
+			w.Delay = 20 * ms
+			offer := func(ago int64) {
+				for cell := range grid.Cell(w.view.City.Grid.Cells()) {
+					w.nodes[3].offer(w.reading(cell, w.Millis()-ago))
+				}
+			}
+			w.Every(100*ms, func() { offer(0) })
+			w.Run(3 * time.Second)
+			for _, phase := range []time.Duration{first, second} {
+				w.runTo(phase)
+				offer(1000)
+			}
+			w.Run(time.Second)
+			w.audit(firstSecond, w.Second()-2)
+			w.mustBePrompt(525*ms + 3*w.Delay)
+		}
+	}
+}
+
 func TestEachReadingOfABatchGetsItsOwnStatus(t *testing.T) {
 	w := newTestCluster(t, 1, func(f *city.File) { f.ResendHorizonS = 8 })
 	w.Run(5 * time.Second)
@@ -117,25 +141,41 @@ func TestARoundCostsOneMessageEachWayForEachPeer(t *testing.T) {
 }
 
 // A resend into a sealed second is answered at once, so each Forward that carries one may cost one more message.
+// How many Forwards there are between the rounds depends on when the resends come, so their number is limited only on average.
 func TestResendsCostAtMostOneMoreAcksMessageForEachForward(t *testing.T) {
-	for seed := range uint64(20) {
+	const seeds, inRounds, mostOnAverage = 20, 2 * (citySize - 1), 4 * (citySize - 1)
+	total := 0
+	for seed := range uint64(seeds) {
 		w := newTestCluster(t, seed)
 		w.drive(0)
 		w.Run(2 * time.Second)
 		clear(w.sent)
-		withResends := 0
+		withResends, withFresh := 0, 0
 		w.Tap = func(from, to string, m wire.Message) {
 			w.tap(from, to, m)
-			if f, is := m.(*wire.Forward); is && slices.ContainsFunc(f.Batches, w.isPastItsGrace) {
+			f, is := m.(*wire.Forward)
+			if is && slices.ContainsFunc(f.Batches, w.isPastItsGrace) {
 				withResends++
+			}
+			if is && (len(f.Batches) == 0 || slices.ContainsFunc(f.Batches, w.canWaitForARound)) {
+				withFresh++
 			}
 		}
 		w.Run(time.Second)
-		const least, most = 2 * (citySize - 1), 4 * (citySize - 1)
-		if forwards, acks := w.sent["*wire.Forward"], w.sent["*wire.Acks"]; forwards < least || forwards > most || acks < least || acks > forwards+withResends {
-			t.Errorf("seed %d: %d forwards, %d with resends, and %d acks in two rounds to %d peers", seed, forwards, withResends, acks, citySize-1)
+		forwards, acks := w.sent["*wire.Forward"], w.sent["*wire.Acks"]
+		if total += forwards; withFresh != inRounds || acks < inRounds || acks > forwards+withResends {
+			t.Errorf("seed %d: %d forwards, %d with fresh readings, %d with resends, and %d acks in two rounds to %d peers",
+				seed, forwards, withFresh, withResends, acks, citySize-1)
 		}
 	}
+	if total > seeds*mostOnAverage {
+		t.Errorf("%d forwards in %d runs of two rounds to %d peers", total, seeds, citySize-1)
+	}
+}
+
+// canWaitForARound reports whether a batch's second has yet to be closed.
+func (w *testCluster) canWaitForARound(p wire.ForwardedBatch) bool {
+	return (p.Batch.Second()+1).Millis()+int64(w.view.City.GraceMS)-rounds.CloseMargin.Milliseconds() > w.Millis()
 }
 
 // isPastItsGrace reports whether a batch that is sent now is too late for its second.

@@ -1,0 +1,17 @@
+# Two seeded tests of the station passed only by the luck of their draws
+
+Fixed. Faulty test.
+
+**How it showed.** An independent review shifted the random draws. `TestCountsStayExactThroughRandomFaultsAndPlans` then failed for 3 seeds of 400,
+and `TestResendsCostAtMostOneMoreAcksMessageForEachForward` in a quarter of its runs.
+
+**Cause.** The first test's sender gave up on a reading that was `unknown` and then `shed`, and the audit demanded its status.
+The second allowed each peer four forwards a second. Two are the rounds'. The others carry resends of a second that is closing or closed, and go at the close,
+as each comes after that, and at the seal. How many there are depends on when the resends come, and 12 seeds of 800 had five.
+
+**Fix.** The sender resends `shed` too. The second test now demands exactly two forwards with fresh readings to each peer, so that only resends can cause more,
+and keeps the limit of four as an average over its seeds. Its limits on acks are the same. They pass 400 and 800 seeds.
+
+**Cost.** None.
+
+**Test.** Those two, in internal/station.
