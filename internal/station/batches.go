@@ -28,7 +28,7 @@ func (s *Station) shedding(now node.Now) wire.Shedding {
 	if s.meter.UplinkWait(now, s.unsent) > admission.MaxUplinkWait {
 		return wire.Shedding{Vehicles: reading.Whole, Old: true}
 	}
-	return wire.Shedding{Vehicles: s.admission.Shedding(now), Old: !s.admission.HasRoomForThePast()}
+	return wire.Shedding{Vehicles: s.admission.Shedding(now), Old: s.admission.ShedsOld()}
 }
 
 // unsent returns about how many bytes the next round will send. A leader sends its backlog to two followers.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/lab/memdisk"
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -82,6 +83,54 @@ func TestAResendIsAnsweredByWhicheverMemberOfAStoppedLogKnowsItsSecond(t *testin
 		got := w.nodes[3].offer(w.reading(0, w.Millis()), saved, neverSent, inDoubt)
 		w.Run(time.Second)
 		expect(t, got, reading.Saved, reading.Saved, reading.Late, reading.Unknown)
+	}
+}
+
+// A search decodes seconds of the log. If each resend needed one, the searches of a machine's stations would fill its cores.
+func TestASteadyTrickleOfOldResendsIsAnsweredFromMemory(t *testing.T) {
+	t.Parallel()
+	w := newTestCluster(t, 1)
+	var sent []reading.Reading
+	for second := range 60 {
+		sent = append(sent, w.reading(0, w.Millis()))
+		w.nodes[3].offer(sent[second])
+		if second < 25 {
+			w.Run(time.Second)
+			continue
+		}
+		resends := []reading.Reading{sent[second-25], sent[second-5-second*7%20]}
+		for _, r := range resends {
+			if second > 35 && w.nodes[0].station.leaderOf(0).ledger.Evicted(r.Second()) {
+				t.Fatalf("after %d s of resends, one of %d s ago needs a search", second-25, w.Second()-r.Second())
+			}
+		}
+		got := w.nodes[3].offer(resends...)
+		if w.Run(time.Second); second > 35 {
+			expect(t, got, reading.Saved, reading.Saved)
+		}
+	}
+}
+
+func TestAFewOldResendsAreSettledOnAMachineThatStaysFull(t *testing.T) {
+	t.Parallel()
+	l := newSharedLoad(t, 1)
+	l.Run(6 * time.Second)
+	old := l.reading(0, l.Millis())
+	l.nodes[0].offer(old)
+	l.Run(time.Second)
+	l.perTick *= 4
+	l.Run(8 * time.Second)
+	if l.nodes[0].station.admission.HasRoomForThePast() {
+		t.Fatal("the leader has room")
+	}
+	var got []reading.Status
+	for pause := 250 * ms; pause <= 8*time.Second && !slices.Contains(got, reading.Saved); pause *= 2 {
+		result := l.nodes[3].offer(old)
+		l.Run(max(pause, limits.RoutingTimeout))
+		got = append(got, *result...)
+	}
+	if !slices.Contains(got, reading.Saved) {
+		t.Errorf("the resends were %v", got)
 	}
 }
 

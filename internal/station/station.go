@@ -220,10 +220,8 @@ func (s *Station) Advance(now node.Now) time.Duration {
 	s.receiveLoopback(now)
 	s.advanceRound(now)
 	s.router.Advance(now)
-	if s.admission.HasRoomForThePast() {
-		for _, m := range s.members {
-			m.lookups.Search(now, s.admission.Idle())
-		}
+	for _, m := range s.members {
+		m.lookups.Search(now, s.admission.Idle())
 	}
 	for l := range s.leaders {
 		l.advance(now)

@@ -7,7 +7,7 @@
 // Where many stations share a machine, only the largest wait long, and they alone cannot make room. So even a short wait
 // counts while the machine's cores are hardly ever idle. All its stations see that at once, and shed alike.
 //
-// A shortage is met in three steps. Readings that are too old to be saved are shed. The station takes little more each second
+// A shortage is met in three steps. Readings that are too old to be saved are shed, if they are many. The station takes little more each second
 // than it did before the shortage. And if the shortage goes on, it lowers that limit in each round, and raises it when there is room.
 package admission
 
@@ -48,6 +48,7 @@ type round struct {
 	live, old  int           // readings that were offered
 	demand     float64       // live readings a second, in this round and the one before
 	taken      float64       // of those, what the limit allowed
+	oldDemand  float64       // old readings a second, likewise
 }
 
 // A Controller is one station's admission control. Its zero value admits everything.
@@ -106,6 +107,7 @@ func (c *Controller) EndRound(now node.Now) {
 	// Readings that wait in a socket are counted a round later than others, so these two rounds' readings came in parts of three.
 	seconds := max(before.span+(last.span+c.ended[2].span)/2, longWait).Seconds()
 	last.demand = float64(last.live+before.live) / seconds
+	last.oldDemand = float64(last.old+before.old) / seconds
 	last.taken = min(cmp.Or(c.limit, last.demand), last.demand)
 
 	wait := min(last.wait, before.wait)
@@ -129,7 +131,7 @@ func (c *Controller) EndRound(now node.Now) {
 	if full || wait > shortWait {
 		c.noPastUntil = now.Mono + pastSpan
 	}
-	c.noPast = now.Mono < c.noPastUntil && last.demand+float64(last.old+before.old)/seconds > leastLimit
+	c.noPast = now.Mono < c.noPastUntil && last.demand+last.oldDemand > leastLimit
 }
 
 func (c *Controller) beginLimit(ofCores bool) {
@@ -187,6 +189,12 @@ func (c *Controller) Shedding(now node.Now) reading.Share {
 
 // Overloaded reports whether the station limits its readings, or has just been kept waiting long.
 func (c *Controller) Overloaded() bool { return c.limit > 0 || c.present.delay > longWait }
+
+// ShedsOld reports whether readings that are too old to be saved are now shed. A few never are. Their senders would only ask
+// again, and on a machine that stays full they would never learn what became of them.
+func (c *Controller) ShedsOld() bool {
+	return !c.HasRoomForThePast() && max(c.ended[0].oldDemand, float64(c.present.old)) > leastLimit
+}
 
 // HasRoomForThePast reports whether work that no live answer needs may be done.
 func (c *Controller) HasRoomForThePast() bool {

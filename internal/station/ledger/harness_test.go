@@ -102,15 +102,14 @@ func (g *group) Accepted(b packed.Batch, statuses []reading.Status) {
 }
 
 func (g *group) Missed(b packed.Batch) {
-	search := g.NewSearch()
 	if g.Evicted(b.Second()) {
-		g.Include(search, b, 0)
+		g.load(b.Second())
 	}
-	g.run(search)
-	g.statuses, _ = g.Lookup(b, search)
+	g.statuses, _ = g.Lookup(b)
 }
 
-func (g *group) run(search *Search) {
+func (g *group) load(second reading.Second) {
+	search := g.NewSearch(second)
 	var entries [][]byte
 	for _, index := range search.Indexes() {
 		entries = append(entries, g.log[index])
@@ -118,6 +117,7 @@ func (g *group) run(search *Search) {
 	if err := search.Run(entries); err != nil {
 		panic(err)
 	}
+	g.Load(search)
 }
 
 func (g *group) Framed(_ reading.Second, b []byte) { g.frames = append(g.frames, b) }

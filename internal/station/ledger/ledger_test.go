@@ -46,13 +46,17 @@ func TestASealedSecondLeavesMemoryAndIsLookedUpInTheLog(t *testing.T) {
 	w.deliverOffer(home.Offers()[0])
 	expect(t, "one that comes after", g.offer(saved), reading.Saved)
 	g.seal(second + 1)
-	if _, ok := g.Lookup(batchOf(&w.city.Grid, saved), nil); ok || g.saved[second].blocks != nil {
+	if _, ok := g.Lookup(batchOf(&w.city.Grid, saved)); ok || g.saved[second].blocks != nil {
 		t.Fatal("the second is still in memory")
 	}
 	expect(t, "the resend of the saved one", g.offer(saved), reading.Saved)
 	expect(t, "the resend of the refused one, which is in the log too", g.offer(refused), reading.Late)
-	if !g.Evicted(second) {
-		t.Error("the second is back in memory")
+	for through := second + 2; through < second+12; through++ {
+		g.offer(w.reading(2, 0, through, 10))
+		g.seal(through)
+	}
+	if !g.Evicted(second + 10) {
+		t.Error("sealed seconds stay in memory long after the last lookup")
 	}
 }
 
@@ -62,7 +66,7 @@ func TestASecondWithNothingSavedNeedsNoEntriesThatMayBeCompacted(t *testing.T) {
 	refused := w.reading(1, 0, firstSecond+1, 10)
 	expect(t, "a reading of another group", g.offer(refused), ownership.NotOwner)
 	g.seal(firstSecond + 3)
-	if _, ok := g.Lookup(batchOf(&w.city.Grid, refused), nil); !ok {
+	if _, ok := g.Lookup(batchOf(&w.city.Grid, refused)); !ok {
 		t.Error("the lookup needs a search")
 	}
 }
@@ -285,15 +289,13 @@ func TestOneSearchServesManySecondsAndIgnoresCopiesThatCameAfterTheirSeal(t *tes
 		batches = append(batches, batchOf(&w.city.Grid, saved, late))
 	}
 	g.seal(firstSecond + 21)
-	search := g.NewSearch()
 	for _, b := range batches {
-		if !g.Include(search, b, len(g.log)) {
-			t.Fatalf("second %d is left out", b.Second()-firstSecond)
+		if beginsDictionary := b.Second()%3 == 1 || b.Second() == firstSecond; g.Evicted(b.Second()) != beginsDictionary {
+			t.Fatalf("second %d needs a search: %v", b.Second()-firstSecond, !beginsDictionary)
+		} else if beginsDictionary {
+			g.load(b.Second())
 		}
-	}
-	g.run(search)
-	for _, b := range batches {
-		statuses, _ := g.Lookup(b, search)
+		statuses, _ := g.Lookup(b)
 		expect(t, "the saved reading", statuses[0], reading.Saved)
 		expect(t, "the late one", statuses[1], reading.Late)
 	}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/gridline/gridline/internal/model/ownership"
@@ -9,14 +10,19 @@ import (
 )
 
 // Few readings are sent again after their seal, and the log has all of them on disk until the resend horizon.
-// So a second is soon evicted from memory, and a lookup then searches the log (search.go).
+// So a second is soon evicted from memory, and is loaded from the log if a lookup needs it (search.go).
+// Senders that have asked about old seconds go on doing so. Seconds therefore stay until they are as old as
+// any that was lately asked about, and a steady trickle of resends has the log searched only at its start.
+
+// maxCached bounds the readings that stay in memory for that reason, unless one second alone has more.
+const maxCached = 1 << 21
 
 // Lookup returns the status of each reading in a batch whose second is sealed.
-// It reports false if that second is evicted, unless it is given a search that has included the batch and has run.
+// It reports false if that second is evicted.
 //
 // Late is final: the group owned the slot when it sealed the second, and a
 // slot is only ever transferred from a second that is not yet sealed.
-func (l *Ledger) Lookup(b packed.Batch, search *Search) ([]reading.Status, bool) {
+func (l *Ledger) Lookup(b packed.Batch) ([]reading.Status, bool) {
 	second := b.Second()
 	switch {
 	case second < l.ClusterStart:
@@ -27,11 +33,10 @@ func (l *Ledger) Lookup(b packed.Batch, search *Search) ([]reading.Status, bool)
 		return slices.Repeat([]reading.Status{reading.Expired}, b.Len()), true
 	}
 	s := l.saved[second]
-	if l.Evicted(second) {
-		if search == nil {
+	if s != nil {
+		if s.askedAtAge = l.sealed - second; s.evicted {
 			return nil, false
 		}
-		s = &search.seconds[second].found
 	}
 	statuses := make([]reading.Status, b.Len())
 	places := l.holdings.in(b.Block())
@@ -61,13 +66,32 @@ func (l *Ledger) indexOf(s *savedBlock) *recordSet {
 
 // evictOld is called after a seal. The newest sealed second stays, since most late readings are of that one.
 func (l *Ledger) evictOld() {
-	l.evictedBefore = l.sealed - l.OlderInMemory
+	maps.DeleteFunc(l.saved, func(second reading.Second, _ *savedSecond) bool { return second < l.Horizon() })
+	keep := l.OlderInMemory
+	for _, s := range l.saved {
+		keep = max(keep, s.askedAtAge)
+	}
+	l.evictedBefore = l.sealed - keep
 	for second, s := range l.saved {
-		if second < l.Horizon() {
-			delete(l.saved, second)
-		} else if second < l.evictedBefore {
-			s.blocks = nil
-			s.evicted = len(s.entries) > 0
+		if second < l.evictedBefore {
+			s.evict()
 		}
 	}
+	l.makeRoom(0)
+}
+
+// makeRoom evicts the oldest seconds, until so many more readings fit in maxCached.
+func (l *Ledger) makeRoom(readings int) {
+	for second := l.sealed - l.OlderInMemory - 1; second >= l.Horizon(); second-- {
+		if s := l.saved[second]; s.inMemory() != nil {
+			if readings += s.count; readings > maxCached {
+				s.evict()
+			}
+		}
+	}
+}
+
+func (s *savedSecond) evict() {
+	s.blocks = nil
+	s.evicted = len(s.entries) > 0
 }

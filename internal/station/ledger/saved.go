@@ -12,9 +12,11 @@ import (
 type savedSecond struct {
 	entries  []uint64                     // the log indexes of the entries that are needed to decode its saved readings, in order
 	refusals map[batchID][]reading.Status // of the batches that were not saved in full
+	count    int                          // of its saved readings, duplicates included
 
-	blocks  []*savedBlock // nil once it is evicted: see lookup.go
-	evicted bool
+	blocks     []*savedBlock // nil while it is evicted: see lookup.go
+	evicted    bool
+	askedAtAge reading.Second // how many later seconds were sealed at its last lookup
 }
 
 // A batchID is the log index of a batch's entry, and the batch's number within that entry.
@@ -111,6 +113,7 @@ func (s *savedSecond) keep(b packed.Batch, statuses []reading.Status) {
 	}
 	block.batches = append(block.batches, savedBatch{b, statuses})
 	block.count += saved
+	s.count += saved
 	block.hasAttributes = block.hasAttributes || b.HasAttributes()
 }
 

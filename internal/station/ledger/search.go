@@ -8,34 +8,21 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// A Search looks in the log for the readings of some batches whose seconds have been evicted.
+// A Search finds the readings of some evicted seconds in the log, so that Load can bring them back into memory.
 //
-// An entry can be decoded only after all those that share its dictionary, which span several seconds. So one search serves
-// any number of batches and seconds in a single pass, and keeps only the readings of the vehicles that were asked about.
+// An entry can be decoded only after all those that share its dictionary, which span several seconds.
+// So one search serves all the seconds that begin in one dictionary, in a single pass.
 type Search struct {
 	grid    *grid.Grid
 	indexes []uint64
 	seconds map[reading.Second]*searchedSecond
+	count   int // of their readings
 }
 
 type searchedSecond struct {
 	lastIndex uint64 // batches in later entries saved nothing
 	refusals  map[batchID][]reading.Status
-	asked     vehicleFilter
 	found     savedSecond
-}
-
-// A vehicleFilter is a Bloom filter with one hash.
-type vehicleFilter [64]uint64
-
-func (f *vehicleFilter) bit(vehicle uint64) (*uint64, uint64) {
-	hash := (vehicle ^ vehicle>>32) * 0xd6e8feb86659fd93
-	return &f[hash>>58], 1 << (hash >> 52 % 64)
-}
-
-// NewSearch returns a search for nothing.
-func (l *Ledger) NewSearch() *Search {
-	return &Search{grid: &l.City.Grid, seconds: map[reading.Second]*searchedSecond{}}
 }
 
 // Evicted reports whether a second's readings are only in the log, so that a lookup needs a Search.
@@ -44,26 +31,25 @@ func (l *Ledger) Evicted(second reading.Second) bool {
 	return s != nil && s.evicted
 }
 
-// Include adds a batch of an evicted second to a search. It reports false if the search would then read over so many entries,
-// unless the batch is its first.
-func (l *Ledger) Include(search *Search, b packed.Batch, maxEntries int) bool {
-	searched := search.seconds[b.Second()]
-	if searched == nil {
-		s := l.saved[b.Second()]
-		indexes := slices.Concat(search.indexes, s.entries)
-		slices.Sort(indexes)
-		if indexes = slices.Compact(indexes); len(indexes) > max(maxEntries, len(search.indexes)) && len(search.indexes) > 0 {
-			return false
+// NewSearch returns a search for an evicted second, and for as many of the others that begin in its dictionary as fit in memory.
+func (l *Ledger) NewSearch(wanted reading.Second) *Search {
+	search := &Search{grid: &l.City.Grid, seconds: map[reading.Second]*searchedSecond{}}
+	search.include(wanted, l.saved[wanted])
+	dictionary := search.indexes[0]
+	for second := l.sealed; second >= l.Horizon(); second-- {
+		if s := l.saved[second]; second != wanted && l.Evicted(second) && s.entries[0] == dictionary && search.count+s.count <= maxCached {
+			search.include(second, s)
 		}
-		search.indexes = indexes
-		searched = &searchedSecond{lastIndex: s.entries[len(s.entries)-1], refusals: s.refusals}
-		search.seconds[b.Second()] = searched
 	}
-	for i := range b.Len() {
-		word, bit := searched.asked.bit(b.At(i).Vehicle)
-		*word |= bit
-	}
-	return true
+	slices.Sort(search.indexes)
+	search.indexes = slices.Compact(search.indexes)
+	return search
+}
+
+func (s *Search) include(second reading.Second, saved *savedSecond) {
+	s.indexes = append(s.indexes, saved.entries...)
+	s.seconds[second] = &searchedSecond{lastIndex: saved.entries[len(saved.entries)-1], refusals: saved.refusals}
+	s.count += saved.count
 }
 
 // Indexes returns the log indexes of the entries that Run needs.
@@ -86,17 +72,17 @@ func (s *Search) Run(entries [][]byte) error {
 }
 
 func (s *Search) scan(id batchID, b packed.Batch) {
-	searched := s.seconds[b.Second()]
-	if searched == nil || id.index > searched.lastIndex {
-		return
+	if searched := s.seconds[b.Second()]; searched != nil && id.index <= searched.lastIndex {
+		searched.found.keep(slices.Clone(b), searched.refusals[id])
 	}
-	statuses := searched.refusals[id]
-	found := packed.NewBatch(nil, b.Second(), b.Block())
-	for i := range b.Len() {
-		r := b.At(i)
-		if word, bit := searched.asked.bit(r.Vehicle); *word&bit != 0 && (statuses == nil || statuses[i] == reading.Saved) {
-			found = found.Append(r)
+}
+
+// Load brings the seconds of a search that has run back into memory. They stay at least until the next seal or Load.
+func (l *Ledger) Load(search *Search) {
+	l.makeRoom(search.count)
+	for second, searched := range search.seconds {
+		if l.Evicted(second) {
+			l.saved[second].blocks, l.saved[second].evicted = searched.found.blocks, false
 		}
 	}
-	searched.found.keep(found, nil)
 }

@@ -21,20 +21,18 @@ import (
 const (
 	// maxBytes bounds the batches that wait.
 	maxBytes = 16 << 20
-	// A search reads about searchEntries, which is one dictionary's. A pause of entryPause for each follows, so that a minute of the log is
-	// searched within a routing timeout. Small entries cost little, so the pause is no longer than reading minRate bytes a second needs.
-	searchEntries = 20
-	entryPause    = 10 * time.Millisecond
-	minRate       = 4 << 20
+	// A search is followed by a pause of entryPause for each entry that it read, so that a minute of the log is searched
+	// within a routing timeout. Small entries cost little, so the pause is no longer than reading minRate bytes a second needs.
+	entryPause = 10 * time.Millisecond
+	minRate    = 4 << 20
 	// Resends reach all the stations of a machine at once. So the pause grows fourfold each time that the cores' idle share halves,
 	// from ampleIdle down to leastIdle. A machine of the advised size has ampleIdle.
 	ampleIdle, leastIdle = 0.5, 0.1
 	// For the same reason, the first search after a lull waits for a random part of spread.
 	// Routers that are told to shed lookups pause for less than lull, or each such pause would cause the next.
 	spread, lull = time.Second, 10 * time.Second
-	// A least pause lets lookups gather, so that they share a search. It is shorter on idle cores, since
-	// a minute of small entries can take twenty searches, and the queue must not be Behind for that.
-	leastIdlePause, leastBusyPause = 20 * time.Millisecond, 100 * time.Millisecond
+	// After a read that failed, the next waits for retryPause.
+	retryPause = 100 * time.Millisecond
 
 	// OlderInMemory is how many older seconds a leader's ledger should keep in memory. That covers the resends that follow a routing timeout.
 	OlderInMemory = 4
@@ -62,10 +60,9 @@ type Queue struct {
 }
 
 type lookup struct {
-	from   acks.Origin
-	batch  packed.Batch
-	since  time.Duration
-	search *ledger.Search // that has been run for it
+	from  acks.Origin
+	batch packed.Batch
+	since time.Duration
 }
 
 // New returns an empty queue.
@@ -74,7 +71,7 @@ func New(c Config) *Queue { return &Queue{config: c} }
 // Add answers a batch of a closed second, at once if it can.
 func (q *Queue) Add(now node.Now, from acks.Origin, b packed.Batch) {
 	switch {
-	case q.answer(from, b, nil):
+	case q.answer(from, b):
 	case q.bytes+len(b) > maxBytes:
 		q.config.Replies.Unknown(from)
 	default:
@@ -84,12 +81,12 @@ func (q *Queue) Add(now node.Now, from acks.Origin, b packed.Batch) {
 }
 
 // answer reports false if the ledger cannot tell yet.
-func (q *Queue) answer(from acks.Origin, b packed.Batch, search *ledger.Search) bool {
+func (q *Queue) answer(from acks.Origin, b packed.Batch) bool {
 	l := q.config.Ledger()
 	if b.Second() > l.Sealed() {
 		return false
 	}
-	statuses, ok := l.Lookup(b, search)
+	statuses, ok := l.Lookup(b)
 	if ok {
 		q.config.Answer(from, b, statuses)
 	}
@@ -99,7 +96,7 @@ func (q *Queue) answer(from acks.Origin, b packed.Batch, search *ledger.Search) 
 // Retry answers those that it can, and drops those that their routers have given up on.
 func (q *Queue) Retry(now node.Now) {
 	q.waiting = slices.DeleteFunc(q.waiting, func(w *lookup) bool {
-		if !q.answer(w.from, w.batch, w.search) {
+		if !q.answer(w.from, w.batch) {
 			if now.Mono-w.since < limits.RoutingTimeout {
 				return false
 			}
@@ -131,41 +128,36 @@ func (q *Queue) Wake(now node.Now) time.Duration {
 	return rounds.Never
 }
 
-// Search starts to search the log for the lookups that have waited longest, if a search is due.
+// Search starts to search the log for the lookup that has waited longest, if a search is due.
 // Idle is the share of the time in which the machine's cores have nothing to do.
 func (q *Queue) Search(now node.Now, idle float64) {
 	if len(q.waiting) == 0 || q.searching || now.Mono < q.resumeAt {
 		return
 	}
 	searched := q.config.Ledger()
-	if q.resumeAt < q.waiting[0].since-lull {
+	first := slices.IndexFunc(q.waiting, func(w *lookup) bool { return searched.Evicted(w.batch.Second()) })
+	if first < 0 {
+		return
+	}
+	if q.resumeAt < q.waiting[first].since-lull {
 		q.resumeAt = now.Mono + time.Duration(searched.Salt%uint64(spread))
 		return
 	}
-	search := searched.NewSearch()
-	var included []*lookup
-	for _, w := range q.waiting {
-		if searched.Evicted(w.batch.Second()) && searched.Include(search, w.batch, searchEntries) {
-			included = append(included, w)
-		}
-	}
-	if q.searching = len(included) > 0; !q.searching {
-		return
-	}
+	search := searched.NewSearch(q.waiting[first].batch.Second())
+	q.searching = true
 	q.config.Read(search.Indexes(), func(now node.Now, entries [][]byte) {
-		if q.resumeAt = now.Mono + pauseAfter(entries, idle); entries == nil {
-			q.searching = false
+		if entries == nil {
+			q.searching, q.resumeAt = false, now.Mono+retryPause
 			return
 		}
+		q.resumeAt = now.Mono + pauseAfter(entries, idle)
 		var err error
 		q.config.Env.Background(func() { err = search.Run(entries) }, func(now node.Now) {
 			switch q.searching = false; {
 			case err != nil:
 				q.config.Env.Fail(fmt.Errorf("searching the log of group %d: %w", searched.Self.Group, err))
 			case q.config.Ledger() == searched: // unless a snapshot has replaced it
-				for _, w := range included {
-					w.search = search
-				}
+				searched.Load(search)
 				q.Retry(now)
 			}
 		})
@@ -179,6 +171,5 @@ func pauseAfter(entries [][]byte, idle float64) time.Duration {
 	}
 	pause := min(time.Duration(len(entries))*entryPause, time.Duration(bytes)*time.Second/minRate)
 	ratio := ampleIdle / min(max(idle, leastIdle), ampleIdle)
-	stretch := func(d time.Duration) time.Duration { return time.Duration(float64(d) * ratio * ratio) }
-	return max(stretch(pause), min(stretch(leastIdlePause), leastBusyPause))
+	return time.Duration(float64(pause) * ratio * ratio)
 }
