@@ -103,7 +103,7 @@ func (c *coordinatorCommand) backend(p *process.Process, witnesses etcd.Witnesse
 	return etcd.Embed(etcd.Config{
 		Name: c.Name, Dir: filepath.Join(c.Dir, "etcd"), Log: p.Log, Identity: p.Identity,
 		Peers: c.EtcdPeers, Listen: c.EtcdListen, ClientURL: c.EtcdClient,
-		Witnesses: witnesses, RevisionOf: state.RevisionOf,
+		Witnesses: witnesses, RevisionOf: state.RevisionOf, ClusterKey: state.ClusterKey, ClusterOf: state.ClusterOf,
 	})
 }
 

@@ -24,7 +24,7 @@ type fakeStation struct {
 
 func (e *fakeStation) Lost(string) { e.leader.Store(rand.Int64N(3)) }
 
-func (e *fakeStation) Receive(_ string, messages []wire.Message) {
+func (e *fakeStation) Receive(_, _ string, messages []wire.Message) {
 	for _, m := range messages {
 		switch b := m.(*wire.ViewUpdate); {
 		case b.Update != nil:

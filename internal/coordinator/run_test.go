@@ -92,7 +92,7 @@ func (r *realCluster) startCoordinator(name string) {
 	witnesses := NewWitnesses(p, r.city)
 	backend, err := etcd.Embed(etcd.Config{
 		Name: name, Dir: filepath.Join(r.dir, name, "etcd"), Peers: r.peers, Election: 500 * time.Millisecond, Log: p.Log,
-		Witnesses: witnesses, RevisionOf: state.RevisionOf,
+		Witnesses: witnesses, RevisionOf: state.RevisionOf, ClusterKey: state.ClusterKey, ClusterOf: state.ClusterOf,
 	})
 	must(r, err)
 	config := Config{

@@ -250,34 +250,30 @@ func readdress(path string, peers map[string]string, name string) (id types.ID, 
 	return id, errors.Join(err, db.Close())
 }
 
-// newestRevision is the highest revision among the rows of a database, and those that its log has yet to write.
-func newestRevision(path string, log *raftLog, revisionOf func(Row) int64) (newest int64, _ error) {
-	if revisionOf == nil {
-		return 0, nil
-	}
-	note := func(key, value []byte) {
+// eachWrite calls f with every row that a log or its database has written, and says whether that is known to be committed.
+func eachWrite(path string, log *raftLog, f func(row Row, committed bool)) error {
+	note := func(key, value []byte, committed bool) {
 		if name, isRow := strings.CutPrefix(string(key), Prefix+rowsKey); isRow {
-			newest = max(newest, revisionOf(Row{name, value}))
+			f(Row{name, value}, committed)
 		}
 	}
 	for _, entry := range log.entries {
 		var request etcdserverpb.InternalRaftRequest
 		if entry.GetType() == raftpb.EntryNormal && proto.Unmarshal(entry.GetData(), &request) == nil {
 			for _, op := range request.GetTxn().GetSuccess() {
-				note(op.GetRequestPut().GetKey(), op.GetRequestPut().GetValue())
+				note(op.GetRequestPut().GetKey(), op.GetRequestPut().GetValue(), entry.GetIndex() <= log.state.GetCommit())
 			}
 		}
 	}
 	if applied, err := appliedIndex(path); applied == 0 {
-		return newest, err
+		return err
 	}
-	err := readDatabase(path, func(tx *bbolt.Tx) error {
+	return readDatabase(path, func(tx *bbolt.Tx) error {
 		return tx.Bucket(schema.Key.Name()).ForEach(func(_, text []byte) error {
 			var kv mvccpb.KeyValue
 			err := proto.Unmarshal(text, &kv)
-			note(kv.Key, kv.Value)
+			note(kv.Key, kv.Value, true)
 			return err
 		})
 	})
-	return newest, err
 }

@@ -60,9 +60,11 @@ type Config struct {
 	Election  time.Duration     // silence after which a member stands for election; 0 for the default
 	Log       *slog.Logger
 
-	// Three members need both of these.
+	// Three members need all of these.
 	Witnesses  Witnesses
-	RevisionOf func(Row) int64 // the revision that wrote a row
+	RevisionOf func(Row) int64  // the revision that wrote a row
+	ClusterKey string           // of the row that creates a cluster
+	ClusterOf  func(Row) string // the id in that row
 
 	// Identity, if set, makes the member talk to coordinators only. All URLs must then be https.
 	Identity *trust.Identity

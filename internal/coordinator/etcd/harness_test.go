@@ -85,6 +85,12 @@ func (w *witness) Ask(request wire.WitnessRequest) <-chan wire.WitnessReply {
 	return reply
 }
 
+func (w *witness) forget() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.record = wire.WitnessRecord{}
+}
+
 func (w *witness) NewestRevision() int64 { return w.revision.Load() }
 
 type heldTerm struct {
@@ -124,6 +130,7 @@ func newStoppedTestCluster(t *testing.T) *testCluster {
 	for i := range c.configs {
 		c.configs[i] = testConfig(t, fmt.Sprint("member-", i), peers)
 		c.configs[i].Witnesses = &c.witness
+		c.configs[i].ClusterKey, c.configs[i].ClusterOf = "cluster", func(row Row) string { return string(row.Value) }
 		c.configs[i].RevisionOf = func(row Row) (n int64) {
 			fmt.Sscanf(row.Key, "row-%d", &n)
 			return n

@@ -67,6 +67,7 @@ func (e *Embedded) takeSteps(ctx context.Context) error {
 				return ErrStopped
 			}
 			led = member.Server.Leader() != 0
+			e.learnCluster(ctx)
 		}
 		seen := e.config.Witnesses.NewestRevision()
 		var step quorum.Step
@@ -151,18 +152,40 @@ func (e *Embedded) inspect() (_ quorum.Log, generation uint64) {
 	if folder.empty() {
 		return quorum.Log{}, 0
 	}
-	var revision int64
+	var found quorum.Log
 	log, err := folder.readLog(false)
 	if err == nil {
 		err = checkDatabase(folder.database(log), log, e.config.Peers)
 	}
 	if err == nil {
-		revision, err = newestRevision(folder.database(log), log, e.config.RevisionOf)
+		err = eachWrite(folder.database(log), log, func(row Row, committed bool) { e.noteWrite(&found, row, committed) })
 	}
 	if err != nil {
 		return quorum.Log{Damage: err.Error()}, 0
 	}
-	return quorum.Log{Last: log.last(), Revision: revision}, quorum.GenerationOf(log.state.GetTerm())
+	found.Last = log.last()
+	return found, quorum.GenerationOf(log.state.GetTerm())
+}
+
+// noteWrite adds what a row says to the description of a log.
+func (e *Embedded) noteWrite(log *quorum.Log, row Row, committed bool) {
+	if e.config.RevisionOf != nil {
+		log.Revision = max(log.Revision, e.config.RevisionOf(row))
+	}
+	if e.config.ClusterOf != nil && row.Key == e.config.ClusterKey && (committed || !log.Committed) {
+		log.Founding = quorum.Founding{Cluster: e.config.ClusterOf(row), Committed: committed}
+	}
+}
+
+// learnCluster tells a member that is in Raft which cluster it belongs to, once that has been created.
+func (e *Embedded) learnCluster(ctx context.Context) {
+	if e.config.ClusterOf == nil || e.status().Committed {
+		return
+	}
+	if rows, _ := e.ReadLocal(ctx, e.config.ClusterKey); len(rows) > 0 {
+		cluster := e.config.ClusterOf(rows[0])
+		e.decide(func(m *quorum.Member, _ time.Duration) { m.Founded(cluster) })
+	}
 }
 
 func (e *Embedded) saveVote(generation uint64) error {

@@ -237,3 +237,14 @@ func RevisionOf(row etcd.Row) int64 {
 	revision, _, _ := splitRow(row)
 	return revision
 }
+
+// ClusterKey is the key of the stored row that creates the cluster.
+var ClusterKey = rowKey(clusterTopic, "")
+
+// ClusterOf returns the cluster's id from that row.
+func ClusterOf(row etcd.Row) string {
+	var cluster struct{ ID string }
+	_, value, _ := splitRow(row)
+	_ = decoding.Unmarshal(value, &cluster) // the store's digest guards against damage
+	return cluster.ID
+}

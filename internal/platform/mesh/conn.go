@@ -24,20 +24,28 @@ const (
 	pacedChunk    = 8 << 10 // small, so that peers share a limited uplink evenly
 )
 
-var errVersion = errors.New("the other node speaks another version of the protocol")
+var (
+	errVersion = errors.New("the other node speaks another version of the protocol")
+	errCluster = errors.New("the other node belongs to another cluster")
+)
 
 type greeting struct {
 	Name string
 	Run  uint64 // differs after a restart
 
 	Incarnation int64 // 0 for a process that has not yet been given its name, and for a coordinator
+
+	// Cluster is empty for a node that has yet to join one. So it is for a coordinator, which checks each
+	// heartbeat, and must be able to tell a node of another cluster to stop.
+	Cluster string
 }
 
 func (g greeting) encode() []byte {
 	b := append([]byte(magic), wire.Version, byte(len(g.Name)))
 	b = binary.LittleEndian.AppendUint64(b, g.Run)
 	b = append(b, g.Name...)
-	return binary.LittleEndian.AppendUint64(b, uint64(g.Incarnation))
+	b = binary.LittleEndian.AppendUint64(b, uint64(g.Incarnation))
+	return append(append(b, byte(len(g.Cluster))), g.Cluster...)
 }
 
 func readGreeting(r io.Reader) (greeting, error) {
@@ -53,9 +61,16 @@ func readGreeting(r io.Reader) (greeting, error) {
 		return greeting{}, fmt.Errorf("%w: it has %d, and this one %d", errVersion, rest[0], wire.Version)
 	}
 	nameSize := int(rest[1])
-	tail := make([]byte, nameSize+8)
-	_, err := io.ReadFull(r, tail)
-	return greeting{string(tail[:nameSize]), binary.LittleEndian.Uint64(rest[2:]), int64(binary.LittleEndian.Uint64(tail[nameSize:]))}, err
+	tail := make([]byte, nameSize+9)
+	if _, err := io.ReadFull(r, tail); err != nil {
+		return greeting{}, err
+	}
+	cluster := make([]byte, tail[nameSize+8])
+	_, err := io.ReadFull(r, cluster)
+	return greeting{
+		Name: string(tail[:nameSize]), Run: binary.LittleEndian.Uint64(rest[2:]),
+		Incarnation: int64(binary.LittleEndian.Uint64(tail[nameSize:])), Cluster: string(cluster),
+	}, err
 }
 
 type conn struct {
@@ -63,6 +78,7 @@ type conn struct {
 	socket  net.Conn // under any TLS
 	remote  greeting
 	dialled bool // by this side
+	named   bool // this side's greeting named its cluster
 	since   time.Time
 }
 
@@ -82,6 +98,8 @@ func (m *Mesh) greet(socket net.Conn, dialled bool) (*conn, error) {
 	c.SetDeadline(c.since.Add(dialTimeout))
 	self := m.self
 	self.Incarnation = m.peer(self.Name).incarnation.Load()
+	self.Cluster = m.ownCluster()
+	c.named = self.Cluster != ""
 	_, err := c.Write(self.encode())
 	if err == nil {
 		c.remote, err = readGreeting(c)
@@ -94,8 +112,11 @@ func (m *Mesh) greet(socket net.Conn, dialled bool) (*conn, error) {
 	if err == nil && m.superseded(c) {
 		err = fmt.Errorf("this process of %s is superseded", c.remote.Name)
 	}
-	if errors.Is(err, errVersion) {
-		m.versionWarning.Do(func() { m.log.Error("cannot talk to a node", "address", socket.RemoteAddr(), "error", err) })
+	if err == nil && m.Foreign(c.remote.Cluster) {
+		err = fmt.Errorf("%w: %s has %s, and this one %s", errCluster, c.remote.Name, c.remote.Cluster, m.ownCluster())
+	}
+	if errors.Is(err, errVersion) || errors.Is(err, errCluster) {
+		m.refusalWarning.Do(func() { m.log.Error("cannot talk to a node", "address", socket.RemoteAddr(), "error", err) })
 	}
 	if err != nil {
 		c.Close()
@@ -146,7 +167,7 @@ func (m *Mesh) read(c *conn) error {
 			return errors.New("its process is superseded")
 		}
 		if len(messages) > 0 {
-			m.handler.Receive(c.remote.Name, messages)
+			m.handler.Receive(c.remote.Name, c.remote.Cluster, messages)
 			clear(messages)
 		}
 		if use.Oversized(len(buf), cap(buf), 64) {

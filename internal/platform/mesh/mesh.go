@@ -4,6 +4,9 @@
 // can answer a peer whose address it does not know. Nothing is retried here: when a connection
 // breaks, what was queued for that peer is dropped, and both sides are told.
 //
+// Nodes of different clusters have the same names, and often the same addresses. So each greeting names its
+// node's cluster, and a connection between two clusters is refused.
+//
 // With TLS, both sides present a certificate, and the name in each side's greeting must match its certificate.
 package mesh
 
@@ -12,6 +15,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"runtime"
@@ -22,7 +26,9 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
+	"github.com/gridline/gridline/internal/platform/trust"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
@@ -38,7 +44,8 @@ const (
 
 // A Handler is told what arrives. Its methods are called from many goroutines.
 type Handler interface {
-	Receive(from string, messages []wire.Message)
+	// Receive is also told the sender's cluster. A handler that calls SetCluster while messages wait for it must drop those that are then Foreign.
+	Receive(from, cluster string, messages []wire.Message)
 	Lost(peer string)
 }
 
@@ -49,6 +56,7 @@ type Mesh struct {
 
 	unauthenticated access.Unauthenticated
 	self            greeting
+	cluster         atomic.Value // of string
 	listener        net.Listener
 	handler         Handler
 	log             *slog.Logger
@@ -56,7 +64,7 @@ type Mesh struct {
 	// A process with one thread gains nothing by writing from another goroutine, unless it has to wait.
 	writeInline bool
 
-	versionWarning rate.Sometimes
+	refusalWarning rate.Sometimes
 
 	ctx   context.Context
 	close context.CancelFunc
@@ -80,7 +88,7 @@ func New(name string, listener net.Listener, uplink float64, handler Handler, lo
 		peers:    map[string]*peer{},
 
 		writeInline:    uplink == 0 && runtime.GOMAXPROCS(0) == 1,
-		versionWarning: rate.Sometimes{Interval: 10 * time.Second},
+		refusalWarning: rate.Sometimes{Interval: 10 * time.Second},
 	}
 	if uplink > 0 {
 		m.uplink = rate.NewLimiter(rate.Limit(uplink), 4*pacedChunk)
@@ -154,6 +162,40 @@ func (m *Mesh) SetIncarnation(name string, incarnation int64) {
 
 func (m *Mesh) superseded(c *conn) bool {
 	return c.remote.Incarnation != 0 && c.remote.Incarnation < m.peer(c.remote.Name).incarnation.Load()
+}
+
+// SetCluster says which cluster this node belongs to. It closes the connections that may be with another.
+func (m *Mesh) SetCluster(id string) {
+	m.cluster.Store(id)
+	m.mu.Lock()
+	peers := slices.Collect(maps.Values(m.peers))
+	m.mu.Unlock()
+	for _, p := range peers {
+		p.mu.Lock()
+		for _, c := range p.conns {
+			m.closeIfForeign(c)
+		}
+		p.mu.Unlock()
+	}
+}
+
+func (m *Mesh) ownCluster() string {
+	id, _ := m.cluster.Load().(string)
+	return id
+}
+
+// Foreign reports whether this node is known to belong to another cluster than the given one.
+func (m *Mesh) Foreign(cluster string) bool {
+	own := m.ownCluster()
+	return own != "" && cluster != "" && cluster != own
+}
+
+// closeIfForeign also closes a connection whose greetings named no cluster, since neither side could ever check the other.
+func (m *Mesh) closeIfForeign(c *conn) {
+	unchecked := !c.named && c.remote.Cluster == "" && trust.RoleOf(c.remote.Name) != view.Coordinator
+	if m.Foreign(c.remote.Cluster) || unchecked && m.ownCluster() != "" {
+		c.Close() // its reader tells the handler
+	}
 }
 
 // Queued is the number of bytes that wait to be sent to a peer.

@@ -18,7 +18,7 @@ type testNode struct {
 	lost     chan string
 }
 
-func (n *testNode) Receive(_ string, messages []wire.Message) {
+func (n *testNode) Receive(_, _ string, messages []wire.Message) {
 	for _, m := range messages {
 		n.messages <- m
 	}
@@ -107,6 +107,31 @@ func TestASupersededProcessCannotTakeItsSuccessorsMessages(t *testing.T) {
 	}
 }
 
+func TestNodesOfTwoClustersDoNotTalk(t *testing.T) {
+	// Each case says which of the two know their clusters when they connect.
+	for _, known := range [][2]bool{{true, true}, {true, false}, {false, true}, {false, false}} {
+		a, b := start(t, "a", 0), start(t, "b", 0)
+		if known[0] {
+			a.SetCluster("former")
+		}
+		if known[1] {
+			b.SetCluster("present")
+		}
+		if !known[0] || !known[1] {
+			a.Send("b", b.address, &wire.SubscribeAnswers{})
+			<-b.messages
+		}
+		a.SetCluster("former")
+		b.SetCluster("present")
+		a.Send("b", b.address, &wire.SubscribeAnswers{})
+		select {
+		case <-a.lost:
+		case <-b.messages:
+			t.Errorf("with %v, a message has arrived", known)
+		}
+	}
+}
+
 func TestTheQueueForASlowPeerIsBounded(t *testing.T) {
 	a, b := start(t, "a", 1000), start(t, "b", 0)
 	for range 40 {
@@ -118,8 +143,8 @@ func TestTheQueueForASlowPeerIsBounded(t *testing.T) {
 }
 
 func TestTheGreetingOfVersion4IsReadAndThatOfAnyOtherRefused(t *testing.T) {
-	const rest = "\x02\x07\x00\x00\x00\x00\x00\x00\x00me\x05\x00\x00\x00\x00\x00\x00\x00"
-	if g, err := readGreeting(strings.NewReader("gridline\x04" + rest)); err != nil || g != (greeting{"me", 7, 5}) {
+	const rest = "\x02\x07\x00\x00\x00\x00\x00\x00\x00me\x05\x00\x00\x00\x00\x00\x00\x00\x04city"
+	if g, err := readGreeting(strings.NewReader("gridline\x04" + rest)); err != nil || g != (greeting{"me", 7, 5, "city"}) {
 		t.Errorf("got %+v, %v", g, err)
 	}
 	for _, version := range []string{"\x03", "\x05"} {

@@ -186,6 +186,7 @@ func (p *peer) serve(c *conn) {
 func (p *peer) add(c *conn) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.mesh.closeIfForeign(c) // this node may have learnt its cluster since the greeting
 	// Both sides prefer the same connection, so that TCP's acknowledgements are sent together with replies.
 	if c.dialled == (p.mesh.self.Name < p.name) {
 		p.conns = append(p.conns, c)

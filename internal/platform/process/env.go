@@ -115,8 +115,11 @@ func (p *Process) Fail(err error) {
 // meshHandler passes the mesh's events (messages and lost connections) to the logic.
 type meshHandler Process
 
-func (a *meshHandler) Receive(from string, messages []wire.Message) {
+func (a *meshHandler) Receive(from, cluster string, messages []wire.Message) {
 	(*Process)(a).Do(func(now node.Now) {
+		if a.mesh.Foreign(cluster) {
+			return
+		}
 		for _, m := range messages {
 			if a.Identity == nil || maySend(trust.RoleOf(from), m) {
 				a.learnAddresses(m)

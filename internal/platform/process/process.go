@@ -161,7 +161,11 @@ func (p *Process) Serve(ctx context.Context, role node.Role) error {
 		go logic.neighbours.keepConnected(ctx, p.mesh.Connect)
 	}
 	p.attached = node.Attach(logic, p, p.Self, p.folder.Cluster, coordinators)
-	p.attached.OnFirstJoin = p.folder.join
+	p.mesh.SetCluster(p.folder.Cluster)
+	p.attached.OnFirstJoin = func(cluster string) error {
+		p.mesh.SetCluster(cluster)
+		return p.folder.join(cluster)
+	}
 	folder, err := disk.OS(filepath.Join(p.options.Dir, node.Folder))
 	if err != nil {
 		return fmt.Errorf("--dir: %w", err)

@@ -50,7 +50,7 @@ func (m *Member) elect(now time.Duration, seen int64) Step {
 		return m.stand()
 	case len(voters)+len(waiting) == 0:
 		m.witnesses = consultation{}
-	case now-m.since < LagLimit(m.election) && (len(voters) == 0 || len(m.peers) == 2): // the third may be a moment behind
+	case now-m.since < LagLimit(m.election) && (len(voters) == 0 || len(m.answering()) == 2): // the third may be a moment behind
 	case len(voters) == 1 && latestGeneration(m.witnesses.record) <= promise.Generation:
 		if m.witnesses.promise != promise {
 			return m.ask(now, promise)

@@ -135,10 +135,10 @@ func (m *Member) Done(now time.Duration, step Step, log Log, err error) {
 	}
 }
 
-// answering returns the statuses of the peers that answer, by name.
+// answering returns the statuses of the peers that answer and are no strangers, by name.
 func (m *Member) answering() (peers []Status) {
 	for _, name := range m.names {
-		if peer, ok := m.peers[name]; ok {
+		if peer, ok := m.peers[name]; ok && !m.isStranger(peer) {
 			peers = append(peers, peer)
 		}
 	}
@@ -162,11 +162,14 @@ func (m *Member) whileRunning(now time.Duration, led bool) Step {
 	}
 	stuck := now-m.ledUntil >= m.election
 	calls := func(peer Status) bool {
-		onlyOther := !led && len(m.peers) == 1 && !m.own.admits(peer)
+		onlyOther := !led && len(m.answering()) == 1 && !m.own.admits(peer)
 		return peer.Generation > m.own.Generation || peer.Waiting && (stuck || onlyOther)
 	}
 	if m.refused || slices.ContainsFunc(m.answering(), calls) {
-		m.own = Status{Name: m.own.Name, EarlierRuns: append(m.own.EarlierRuns, m.own.Run), Generation: m.own.Generation, Forced: m.own.Forced}
+		m.own = Status{
+			Name: m.own.Name, EarlierRuns: append(m.own.EarlierRuns, m.own.Run), Generation: m.own.Generation,
+			Log: Log{Founding: m.own.Founding}, Forced: m.own.Forced,
+		}
 		m.refused = false
 		return Step{Action: Leave}
 	}

@@ -56,6 +56,8 @@ func (m *Member) describe(name string) string {
 	switch peer, answers := m.peers[name]; {
 	case !answers:
 		return name + " is down"
+	case m.isStranger(peer):
+		return m.describeStranger(peer)
 	case peer.Running && peer.Leaderless:
 		return name + " knows of no leader"
 	case peer.Running:

@@ -46,6 +46,7 @@ type Log struct {
 	Last     Position
 	Revision int64  // the highest among its rows
 	Damage   string // why its files cannot be used
+	Founding
 }
 
 // An Incarnation is a member from when it enters the Raft group until it leaves. Run is a random id. Of two with the same name, the higher Number holds it.

@@ -1,0 +1,80 @@
+package etcd
+
+import (
+	"strings"
+	"testing"
+)
+
+// found writes the row that creates a cluster, and waits until every member knows of it.
+func (c *testCluster) found(id string) {
+	c.Helper()
+	c.await("the row to be written", func() bool { return c.lead().Commit([]Row{{"cluster", []byte(id)}}) == nil })
+	c.saved["cluster"] = id
+	for _, e := range c.members {
+		c.await("the members to know their cluster", func() bool { return e.status().Committed })
+	}
+}
+
+// awaitRefusal waits until a member says that it will not go on with its peers, and checks that it has kept its own log.
+func (c *testCluster) awaitRefusal(member int, cluster string) {
+	c.Helper()
+	e := c.members[member]
+	c.await("a refusal", func() bool { return strings.Count(e.Obstacle(), "has the folder of") == 2 || e.status().Running })
+	if s := e.status(); s.Running || s.Cluster != cluster {
+		c.Fatalf("it has gone on with the others: %+v", s)
+	}
+}
+
+// beginAgain empties every folder, and starts the members.
+func (c *testCluster) beginAgain() {
+	for i := range c.members {
+		c.wipe(i)
+	}
+	c.saved = map[string]string{}
+	c.start(0, 1, 2)
+}
+
+func TestTheFolderOfAFormerClusterNeitherReplacesThePresentLogNorIsReplaced(t *testing.T) {
+	c := newTestCluster(t)
+	c.found("former")
+	c.stop(0, 1, 2)
+	c.start(0, 1, 2) // so that its generation is the higher
+	c.write(1)
+	c.stop(0, 1, 2)
+	restore := c.backUp(2)
+
+	c.witness.forget()
+	c.beginAgain()
+	c.found("present")
+	c.write(3)
+	c.stop(2)
+	restore()
+	c.start(2)
+	c.awaitRefusal(2, "former")
+	c.write(3)
+
+	c.stop(2)
+	c.wipe(2)
+	c.start(2)
+	c.awaitAllInSync()
+}
+
+func TestRealFoldersThatArePutBackOneByOneOutlastAStartOnEmptyOnes(t *testing.T) {
+	c := newTestCluster(t)
+	c.found("real")
+	c.write(3)
+	c.stop(0, 1, 2)
+	saved, restores := c.saved, []func(){c.backUp(0), c.backUp(1), c.backUp(2)}
+
+	c.beginAgain()
+	c.awaitAllInSync()
+	for i, restore := range restores {
+		c.stop(i)
+		restore()
+		if c.start(i); i == 0 {
+			c.awaitRefusal(0, "real")
+		}
+	}
+	c.saved = saved
+	c.write(1)
+}

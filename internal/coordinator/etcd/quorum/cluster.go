@@ -1,0 +1,47 @@
+package quorum
+
+import "slices"
+
+// Logs can be compared only within one cluster. A folder may be left from a former one, or the coordinators may have run on empty
+// folders while the real ones were away. So a member takes no notice of a peer whose log has another history, and neither log replaces the other.
+
+// A Founding says which cluster a log belongs to. It is zero until the log has the row that creates a cluster.
+type Founding struct {
+	Cluster   string
+	Committed bool // the row is known to be committed, so every log that is further on has it too
+}
+
+// Founded notes that the member has applied the row that creates a cluster.
+func (m *Member) Founded(cluster string) { m.own.Founding = Founding{cluster, true} }
+
+// disowns reports whether the other's log cannot be of the same cluster as s. One that merely lacks the row may be from before it.
+func (s Status) disowns(other Status) bool {
+	switch {
+	case !s.Committed || other.Cluster == s.Cluster:
+		return false
+	case other.Committed || other.Running && !other.Leaderless:
+		return true
+	case s.Running: // its Last is from when it entered Raft
+		return GenerationOf(other.Last.Term) > s.Generation
+	}
+	return other.Last.Compare(s.Last) > 0
+}
+
+func unrelated(a, b Status) bool { return a.disowns(b) || b.disowns(a) }
+
+// isStranger reports whether the member must take no notice of a peer. If it knows no cluster itself, it does not choose between two.
+func (m *Member) isStranger(peer Status) bool {
+	disputes := func(name string) bool { return unrelated(peer, m.peers[name]) }
+	return unrelated(m.own, peer) || !m.own.Committed && slices.ContainsFunc(m.names, disputes)
+}
+
+// describeStranger tells the operator whose folder a peer has.
+func (m *Member) describeStranger(peer Status) string {
+	of := func(s Status) string {
+		if s.Cluster == "" {
+			return "no cluster"
+		}
+		return "cluster " + s.Cluster
+	}
+	return peer.Name + " has the folder of " + of(peer) + ", while this one has that of " + of(m.own) + " (stop whichever is wrong, and put its folder back or empty it)"
+}
