@@ -115,6 +115,7 @@ func (l *leader) tick(now node.Now) {
 	l.registry.MarkAlive(now, l.registry.ByName[l.config.Self.Name], now.Wall)
 	l.registry.Tick(now)
 	l.clock.Update(l.registry.ClockSamples(now))
+	l.catalog.StationTime(now) // so that it is remembered if the stations fall silent
 	l.decisionsDue = true
 	l.nextTick = now.Mono + nodes.TickInterval
 	if !l.state.Bootstrapped() {
@@ -132,7 +133,7 @@ func (l *leader) startCommit(now node.Now) (wake time.Duration) {
 	if l.planner.Due() > now.Mono {
 		wake = min(wake, l.planner.Due())
 	}
-	serving := len(l.queue.waiting) > 0 && l.clockKnown(now) && l.revisionsKnown(now)
+	serving := len(l.queue.waiting) > 0 && l.clockKnown(now) && l.revisionsKnown(now) && l.stationsHeard(now)
 	joining := waiting && now.Mono >= admitAt
 	if !serving && !joining && !l.decisionsDue && !l.mustSkip() && !l.mustConfirm && !l.groups.Due() && l.planner.Due() > now.Mono {
 		return wake
@@ -169,6 +170,15 @@ func (l *leader) startCommit(now node.Now) (wake time.Duration) {
 
 func (l *leader) clockKnown(now node.Now) bool {
 	return l.clock.Known(now, l.registry.ClockSamples(now), l.registry.Started)
+}
+
+// stationsHeard reports whether the stations have confirmed the time, or have had time to. Queries are refused until they do.
+func (l *leader) stationsHeard(now node.Now) bool {
+	if !l.state.Bootstrapped() || now.Mono-l.registry.Started > limits.NodeTimeout {
+		return true
+	}
+	_, known := l.catalog.StationTime(now)
+	return known
 }
 
 // revisionsKnown reports whether a gateway has said what revision it has, or has had time to. If the store has lost a whole term, a query

@@ -77,6 +77,57 @@ func TestTheFirstWindowIgnoresTheLeadersWrongClock(t *testing.T) {
 	}
 }
 
+// putCentreAhead sets the clocks of all nodes but the stations an hour ahead.
+func (w *simCluster) putCentreAhead() {
+	for _, h := range w.hosts {
+		if h.role == nil || h.role.self.Role != view.Station {
+			h.Skew = time.Hour
+		}
+	}
+	w.Run(5 * time.Second)
+}
+
+func TestAQueryIsDatedByTheStationsHoweverFewAreLeft(t *testing.T) {
+	for _, c := range []struct {
+		dead     int
+		failover bool
+	}{{0, true}, {1, false}, {1, true}, {3, false}} {
+		w := bootstrappedCluster(t, 3)
+		w.putCentreAhead()
+		for id := range c.dead {
+			w.kill(w.city.Stations[id].ID.Name())
+		}
+		if w.Run(5 * time.Second); c.failover {
+			w.kill("coordinator-0")
+			w.elect("coordinator-1")
+		}
+		if ahead := w.put(testQuery("a"))[0].Created - w.Millis(); max(ahead, -ahead) > 100 {
+			t.Errorf("%+v: the query is dated %d ms ahead", c, ahead)
+		}
+	}
+}
+
+func TestALeaderThatHasHeardNoStationDatesNoQueryAndGivesGatewaysNoTime(t *testing.T) {
+	w := bootstrappedCluster(t, 3)
+	w.putCentreAhead()
+	for _, s := range w.city.Stations {
+		w.kill(s.ID.Name())
+	}
+	w.Run(time.Second)
+	w.elect("coordinator-1")
+	w.expect(control.ErrUnavailable, control.Request{PutQueries: testQueries("a", 1)})
+	if millis := w.expect(nil, control.Request{Status: true}).StationTimeMS; millis != 0 {
+		t.Errorf("it gives a time that is %d ms ahead", millis-w.Millis())
+	}
+	for _, s := range w.city.Stations {
+		w.startStation(s.ID)
+	}
+	w.Run(8 * time.Second)
+	if ahead := w.expect(nil, control.Request{Status: true}).StationTimeMS - w.Millis(); max(ahead, -ahead) > 100 {
+		t.Errorf("with the stations back, its time is %d ms ahead", ahead)
+	}
+}
+
 func TestALeaderThatWakesDoesNotTakeTheTimeFromBeforeItsSleep(t *testing.T) {
 	for _, sleep := range []func(*sim.Host){(*sim.Host).Pause, (*sim.Host).Suspend} {
 		for _, leadingFor := range []time.Duration{0, 2 * time.Second} {

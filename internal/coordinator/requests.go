@@ -18,6 +18,9 @@ func (l *leader) serve(now node.Now, b *state.Batch, r *control.Request) *contro
 	switch {
 	case r.Status:
 		reply.Status = l.status(now)
+		if millis, known := l.catalog.StationTime(now); known {
+			reply.StationTimeMS = millis
+		}
 	case !l.state.Bootstrapped():
 		reply.Failure = control.ErrUnavailable.WithDetail("the cluster is not bootstrapped yet")
 	case r.Origin.Cluster != "" && r.Origin.Cluster != l.state.View.Cluster.ID:
@@ -27,7 +30,7 @@ func (l *leader) serve(now node.Now, b *state.Batch, r *control.Request) *contro
 	case l.stale(b, r):
 		reply.Stale = true
 	case len(r.PutQueries) > 0:
-		reply.Puts = l.catalog.PutQueries(now, b, r.PutQueries)
+		reply.Puts, reply.Failure = l.catalog.PutQueries(now, b, r.PutQueries)
 	case r.GetQuery != nil:
 		reply.Query, reply.Failure = l.catalog.GetQuery(b, *r.GetQuery)
 	case r.DeleteQuery != nil:

@@ -45,12 +45,16 @@ func New(info nodes.Cluster, maxRowBytes int) *Catalog {
 }
 
 // PutQueries registers the queries of one request, which has one sender.
-func (c *Catalog) PutQueries(now node.Now, b *state.Batch, queries []view.Query) (results []control.PutResult) {
+func (c *Catalog) PutQueries(now node.Now, b *state.Batch, queries []view.Query) (results []control.PutResult, _ *control.Failure) {
+	created, known := c.StationTime(now)
+	if !known {
+		return nil, control.ErrUnavailable.WithDetail("no station has confirmed the time yet, and a query's first window depends on it")
+	}
 	quota := c.quotaOf(b, queries[0].Owner)
 	for _, q := range queries {
-		results = append(results, c.putQuery(now, b, q, quota))
+		results = append(results, c.putQuery(now, b, q, quota, created))
 	}
-	return results
+	return results, nil
 }
 
 // ApplyView updates the catalog's indexes after a commit.
@@ -76,10 +80,9 @@ func (c *Catalog) GetQuery(b *state.Batch, id string) (*view.Query, *control.Fai
 }
 
 // putQuery registers a query, or puts a changed one in its place. Repeating an identical request returns the first result.
-func (c *Catalog) putQuery(now node.Now, b *state.Batch, q view.Query, quota *quota) control.PutResult {
+func (c *Catalog) putQuery(now node.Now, b *state.Batch, q view.Query, quota *quota, created int64) control.PutResult {
 	old, exists := state.LookUp(c.View.Queries, &b.Queries, q.ID)
 	limit := c.maxRowBytes
-	created := c.Clock.Millis(now)
 	if exists && q.Changed != nil && q.Changed.Replaces == old.Key {
 		q.Changed = old.ChangeAt(c.sealedAt(created))
 	}

@@ -1,6 +1,8 @@
 package nodes
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/gridline/gridline/internal/model/city"
@@ -33,6 +35,11 @@ func (r *Registry) StationsKeepTime(now node.Now) bool {
 		}
 	}
 	return false
+}
+
+// StationTime returns the cluster's time as the stations' clocks back it, or false if they have not in this term.
+func (c Cluster) StationTime(now node.Now) (millis int64, known bool) {
+	return c.Clock.Confirmed(now, c.Registry.Clocks(now, slices.Collect(maps.Keys(c.Registry.ByID))))
 }
 
 // Clocks returns the clocks of those of some stations that are alive, in Unix milliseconds.

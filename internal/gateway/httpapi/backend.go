@@ -128,9 +128,16 @@ func (b *backend) learnTime(ctx context.Context) {
 		if b.do(b.Ready) == nil {
 			return
 		}
-		if status, err := b.leaderStatus(ctx); err == nil {
-			b.host.Do(func(now node.Now) { b.SetClusterTime(now, status.TimeMS) })
-		}
+		b.askTime(ctx)
+	}
+}
+
+// askTime takes the leader's time only if the stations' clocks back it. A window that is given up too early cannot be answered again.
+func (b *backend) askTime(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	if reply, err := b.control.Call(ctx, &control.Request{Status: true}); err == nil && reply.StationTimeMS != 0 {
+		b.host.Do(func(now node.Now) { b.SetClusterTime(now, reply.StationTimeMS) })
 	}
 }
 

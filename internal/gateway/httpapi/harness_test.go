@@ -44,7 +44,9 @@ type harness struct {
 	view     view.View
 	gateways []*host
 	batches  []*wire.Answers
-	arriving func(*control.Request) // if set, it is shown each request before the leader serves it
+
+	stationTimeMS int64                  // as the leader gives it
+	arriving      func(*control.Request) // if set, it is shown each request before the leader serves it
 }
 
 // A host runs one gateway. Its view trails the leader's by some milliseconds.
@@ -179,7 +181,8 @@ func (r *harness) serveLeader(w http.ResponseWriter, request *http.Request) {
 	case in.WriteRecord != nil:
 		out.Failure = r.swap(in.WriteRecord)
 	case in.Status:
-		out.Status = &api.ClusterStatus{Leader: "leader"}
+		out.Status = &api.ClusterStatus{Leader: "leader", TimeMS: testStart.Millis()}
+		out.StationTimeMS = r.stationTimeMS
 	}
 	out.Revision = r.view.Revision
 	cbor.NewEncoder(w).Encode(out)

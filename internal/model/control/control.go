@@ -105,6 +105,8 @@ type Reply struct {
 	Group  *view.Group        `cbor:",omitempty"`
 	Status *api.ClusterStatus `cbor:",omitempty"`
 	Plan   *api.Plan          `cbor:",omitempty"`
+
+	StationTimeMS int64 `cbor:",omitempty"` // with Status: the cluster's time, if the stations' clocks back it
 }
 
 // A Failure is a request's refusal by the leader. It matches the error of its kind under errors.Is.

@@ -22,6 +22,9 @@ type Leader struct {
 	ownOffset int64         // of the leader's own wall clock
 	backSince time.Duration // since when the samples have shown an earlier time than the leader's own clock confirms; or 0
 	validFrom time.Duration // heartbeats that were read before this may have waited through a pause
+
+	confirmed       bool // the stations' clocks have backed a time
+	confirmedOffset int64
 }
 
 // Samples yields, for each live node, when its last heartbeat was read and the offset of its wall clock.
@@ -101,6 +104,31 @@ func (c *Leader) Known(now node.Now, samples Samples, elected time.Duration) boo
 		c.Update(samples)
 	}
 	return c.agreed && !doubtful() || now.Mono-max(elected, c.validFrom) > 2*limits.NodeTimeout
+}
+
+// Confirmed returns the cluster's time as the stations' clocks back it, given those of the live ones, or false if they never have.
+// The estimate follows the centre's clocks while few stations report. Those may all be ahead, and a query that was dated by them
+// would have no window for that long.
+func (c *Leader) Confirmed(now node.Now, stations []int64) (millis int64, known bool) {
+	mono := now.Mono.Milliseconds()
+	estimate := c.Millis(now)
+	if len(stations) > 0 {
+		median := Median(stations, estimate)
+		agreeing := 0
+		for _, clock := range stations {
+			if Agree(clock, median) {
+				agreeing++
+			}
+		}
+		switch {
+		case Agree(median, estimate):
+			c.confirmed, c.confirmedOffset = true, c.offset
+		case c.confirmed && Agree(c.confirmedOffset, c.offset): // their heartbeats may have waited
+		case agreeing >= 2:
+			c.confirmed, c.confirmedOffset = true, median-mono
+		}
+	}
+	return mono + c.confirmedOffset, c.confirmed
 }
 
 // Skew returns how far a wall clock with the given offset is ahead of the cluster's time.
