@@ -69,11 +69,14 @@ const (
 // A large query may fill only three quarters of the capacity, which leaves room for small ones.
 // Coordinators refuse queries by this rule, and mergers suspend them by it.
 func RoomFor[T ~int | ~int64](size, capacity T) T {
-	if size > capacity/500 {
+	if !Small(size, capacity) {
 		return capacity / 4 * 3
 	}
 	return capacity / 10 * 9
 }
+
+// Small reports whether a query may use the room that large ones must leave.
+func Small[T ~int | ~int64](size, capacity T) bool { return size <= capacity/500 }
 
 // FetchOrdersBytes limits the orders that a merger sends with a fetch of old frames. They describe its queries, so that the station
 // can pack the frames for them. Larger orders are left out, and the station then sends every reading.

@@ -330,6 +330,21 @@ func TestAQueryThatIsSuspendedReservesNothingForItsIndexes(t *testing.T) {
 	w.wantComplete(later, 9, 10, normal)
 }
 
+func TestAHeavyQueryWhoseOnlyGroupIsLostIsIncomplete(t *testing.T) {
+	w := newShortHarness(t, time.Millisecond, func(c *Config) { c.Cores = 16 })
+	heavy := w.addQuery(view.Query{Area: w.intricate(32), Window: 3})
+	w.hot = 40_000
+	w.run(10)
+	if heavy.usage.Service != answer.Deferred {
+		t.Fatalf("its usage is %+v", heavy.usage)
+	}
+	w.silent[0] = true
+	w.run(15)
+	if h := heavy.best(origin + 16); h == nil || h.Status != answer.Incomplete || !slices.Contains(h.Missing, 0) {
+		t.Errorf("the answer is %+v", h)
+	}
+}
+
 func TestAHeavyQuestionDelaysNoNewQuery(t *testing.T) {
 	w := newShortHarness(t, 4*time.Millisecond, func(c *Config) { c.Cores, c.HistoryBytes = 1, 50_000 })
 	w.hot = 5000

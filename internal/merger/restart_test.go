@@ -97,3 +97,15 @@ func TestTheFramesOfAnOutageDoNotCutShortTheWaitAfterARestart(t *testing.T) {
 	w.run(6)
 	w.wantComplete(r, 5, int(back-origin), forever)
 }
+
+func TestAQuestionThatIsAnsweredButNotDeletedDoesNotKeepARestartedMergerCatchingUp(t *testing.T) {
+	w := newHarness(t, options{})
+	w.run(10)
+	w.addQuery(view.Query{Area: everywhere, Window: 5, Once: true, FirstEnd: origin + 8})
+	w.run(2)
+	w.outage("a", 1)
+	w.run(5)
+	if progress := w.hosts["a"].load()[0]; progress.Backfilling > 0 {
+		t.Errorf("its progress is %+v", progress)
+	}
+}

@@ -64,6 +64,7 @@ type Scheduler struct {
 	promptWork     time.Duration // that all prompt queries may take
 	promptUpTo     time.Duration // the Work of the most expensive query for which that leaves room
 	unreserved     query.Room
+	inheritedSmall int // bytes of the small queries that were in the view at the start
 }
 
 // A Decision changes how a query is served.
@@ -107,7 +108,11 @@ func (s *Scheduler) Plan(second reading.Second, queries []*query.State) (decisio
 	var fixed, served load
 	var unsure, kept []*query.State
 	accounts := parallel.Map(s.workers, queries, func(q *query.State) summary { return update(q, second) })
+	s.inheritedSmall = 0
 	for i, a := range accounts {
+		if a.inherited && limits.Small(a.bytes, s.capacity.bytes) {
+			s.inheritedSmall += a.fixed + a.bytes
+		}
 		switch fixed.bytes += a.fixed; {
 		case a.unsure:
 			unsure = append(unsure, queries[i])
@@ -142,6 +147,7 @@ type summary struct {
 	load
 	fixed        int
 	done, unsure bool // an unsure query may get no room even if the merger has some
+	inherited    bool
 }
 
 // update brings a query's account up to date. A suspended query cannot be measured, and the traffic may
@@ -153,11 +159,13 @@ func update(q *query.State, second reading.Second) summary {
 		a.Reserved = max(a.Needed, sevenEighths(a.Reserved))
 	} else {
 		a.Sample()
-		a.Reserved = max(a.Needed, a.Reserved/2)
+		a.Reserved = max(a.Needed+q.Backlog(second), a.Reserved/2)
 	}
 	a.NoteGrowth(second)
+	a.Grown = a.Grew > second-newcomerSeconds
+	a.Inherited = max(0, a.Inherited-1)
 	a.Newcomer = q.Suspended() || a.Since > second-newcomerSeconds
-	return summary{demand(q), a.Fixed, q.Done(), !q.Done() && (q.Suspended() || a.Work > limits.MaxWork)}
+	return summary{demand(q), a.Fixed, q.Done(), !q.Done() && (q.Suspended() || a.Work > limits.MaxWork), a.Inherited > 0 && !q.Suspended()}
 }
 
 // A class says which queries get room first.
@@ -207,6 +215,10 @@ func (s *Scheduler) place(q *query.State, c class) answer.Shortage {
 	}
 	if c == suspended {
 		room, most = load{sevenEighths(room.work), sevenEighths(room.bytes)}, sevenEighths(most)
+	}
+	// Before the start it may have had its place first, and the small queries have then filled the room that is kept for them.
+	if q.Account.Inherited > 0 && !q.Account.Redundant {
+		room.bytes = min(room.bytes+s.inheritedSmall, s.capacity.bytes)
 	}
 	switch after := s.used.plus(d); {
 	case after.bytes > room.bytes:

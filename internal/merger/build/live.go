@@ -15,6 +15,8 @@ import (
 const (
 	// typicalReadings is about how many readings a cell has each second in a busy city.
 	typicalReadings = 100
+	// readingBytes is about the memory that a builder needs for each.
+	readingBytes = 42
 	// slack is by how much new queries, and those that have become slower, may delay a live build.
 	// One that is ahead of the seal has more, since answers do not wait for it yet.
 	slack, earlySlack = 25 * time.Millisecond, 80 * time.Millisecond
@@ -30,7 +32,7 @@ type Live struct {
 // NewLive returns a builder for a territory with the given number of cells.
 func NewLive(c Config, cells int) *Live {
 	l := &Live{config: c, builder: newSharedBuilder(c)}
-	l.builder.Reserve(typicalReadings * cells)
+	l.builder.Reserve(min(typicalReadings*cells, c.MaxBytes/readingBytes)) // it grows by itself if more come
 	return l
 }
 

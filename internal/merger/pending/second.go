@@ -51,6 +51,8 @@ type Second struct {
 	held       bool // it is dirty only because it holds data for some queries
 	dirtySince time.Duration
 	due        time.Duration // when to build, if it is dirty
+
+	shrunkAtAge reading.Second
 }
 
 // Data is what a pending second has taken.

@@ -145,7 +145,12 @@ func (t *Table) fetch(now node.Now, p *Second) {
 // FetchOverdue fetches the frames, up to the given second, that should have arrived by subscription and have not.
 func (t *Table) FetchOverdue(now node.Now, overdue reading.Second) {
 	for ; len(t.unfetched) > 0 && t.unfetched[0].second <= overdue; t.unfetched = t.unfetched[1:] {
-		t.fetch(now, t.unfetched[0])
+		p := t.unfetched[0]
+		t.fetch(now, p)
+		// If all its groups are lost, nothing will arrive to have it built, and only a build records what is missing.
+		if p.Deferred && len(p.Queries) > 0 && !p.dirty && !p.Coverage.Complete() {
+			t.markDirty(now, p)
+		}
 		t.unfetched[0] = nil
 	}
 }
@@ -217,6 +222,7 @@ func (t *Table) Sweep(oldestRetained reading.Second) {
 			p.Queries = p.Queries[:n-1]
 		}
 		if len(p.Queries) > 0 {
+			t.shrink(p)
 			return false
 		}
 		p.Queries = nil
@@ -226,6 +232,15 @@ func (t *Table) Sweep(oldestRetained reading.Second) {
 		}
 		return true
 	})
+}
+
+// shrink moves the queries that still need a second to a list of their own size, each time that its age has doubled.
+// In a long outage, one query would otherwise keep room for all the others in every second.
+func (t *Table) shrink(p *Second) {
+	if age := t.newest - p.second; age > max(LiveSeconds, 2*p.shrunkAtAge) {
+		p.shrunkAtAge = age
+		p.Queries = slices.Clone(slices.DeleteFunc(p.Queries, func(q *query.State) bool { return !q.Needs(p.second) }))
+	}
 }
 
 // Stop makes every pending second need nothing, so that the fetcher stops asking for them.

@@ -17,6 +17,8 @@ type Account struct {
 	Newcomer  bool            // it has not been served for long
 	Since     reading.Second  // when it was last resumed
 	Grew      reading.Second  // when it last came to need twice its usual work or memory
+	Grown     bool            // that was not long ago
+	Inherited int             // for so many more seconds, it counts as having been served before the merger started
 
 	// Work is the time of one core that a second of the query takes. It is the median of three
 	// samples, since a thread that loses its core makes any query seem slow.
@@ -84,7 +86,12 @@ func (a *Account) NoteGrowth(now reading.Second) {
 	}
 	if grew || 2*a.Work+noise < a.usualWork || 2*bytes < a.usualBytes {
 		a.usualWork, a.usualBytes = a.Work, bytes
+		return
 	}
+	// Otherwise a query that had crept up to nearly twice its usual needs would double with its next small step.
+	const driftSeconds = 16
+	a.usualWork += (a.Work - a.usualWork) / driftSeconds
+	a.usualBytes += (bytes - a.usualBytes) / driftSeconds
 }
 
 // Assume replaces the measurements by a guess.

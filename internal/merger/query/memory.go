@@ -6,6 +6,7 @@ import (
 	"unsafe"
 
 	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/quantile/area"
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
@@ -41,6 +42,14 @@ func (q *State) Weigh() {
 	a.Needed = a.indexes + rest + max(panes, panes*q.Window/max(seconds, 1))
 }
 
+// Backlog is the bytes that a standing query takes in the lists of the pending seconds while it waits for a window that has ended.
+func (q *State) Backlog(now reading.Second) int {
+	if q.Once || q.done {
+		return 0
+	}
+	return int(max(0, now-max(q.end, q.Account.Since))) * int(unsafe.Sizeof(q))
+}
+
 // Grows reports whether the window's sum would need more memory for one of some panes.
 func (q *State) Grows(panes ...sketch.Pane) bool {
 	return slices.ContainsFunc(panes, func(p sketch.Pane) bool { return p.Size() > 0 && q.sum.Growth(p) > 0 })
@@ -49,11 +58,11 @@ func (q *State) Grows(panes ...sketch.Pane) bool {
 // Room is the bytes that no query has reserved. Queries take from it in parallel.
 type Room struct {
 	atomic.Int64
-	Floor int64 // what newcomers must leave
+	Floor int64 // what is left to the small steps of steady queries
 }
 
-func (r *Room) take(bytes int64, newcomer bool) bool {
-	if left := r.Add(-bytes); left < 0 || newcomer && left < r.Floor {
+func (r *Room) take(bytes int64, steady bool) bool {
+	if left := r.Add(-bytes); left < 0 || !steady && left < r.Floor {
 		r.Add(bytes)
 		return false
 	}
@@ -65,9 +74,10 @@ func (r *Room) take(bytes int64, newcomer bool) bool {
 func (q *State) Reserve(more int) bool {
 	a := &q.Account
 	lacking := int64(a.Held + more - a.Reserved)
+	steady := !a.Newcomer && !a.Grown && a.Fixed+a.Held+more <= 2*a.usualBytes
 	switch {
 	case lacking <= 0 || a.Room == nil:
-	case a.Room.take(lacking, a.Newcomer):
+	case a.Room.take(lacking, steady):
 		a.Reserved += int(lacking)
 	default:
 		a.Needed = max(a.Needed, a.Held+more)

@@ -29,6 +29,9 @@ type Table struct {
 	lastKey, countedKey uint64 // the greatest key in the view, and the one up to which all have been admitted
 }
 
+// inheritedSeconds is time enough after a start for the queries to fill their windows, and to become established.
+const inheritedSeconds = 300
+
 // NewTable returns an empty table for a territory of a layout.
 func NewTable(l *layout.Layout, territory int) *Table {
 	tiles := pane.NewTerritory(&l.City.Grid, l.Territories[territory].Cells())
@@ -135,6 +138,9 @@ func (t *Table) Admit(compiled []*State, clusterFirst, newest reading.Second, mi
 		if q.Account = q.openAccount(); t.loaded && q.Remake == nil { // Until it has been measured, it is taken to need what the coordinators allowed for.
 			q.Account.Reserved = max(q.Account.Reserved, q.Memory-q.Account.Fixed)
 		}
+		if q.initial {
+			q.Account.Inherited = inheritedSeconds
+		}
 	}
 	last := max(len(t.admitted)-1, 0)
 	t.admitted = append(t.admitted, compiled...)
@@ -166,7 +172,7 @@ func (t *Table) Progress(from, to reading.Second) (owned, backfilling int) {
 			continue
 		}
 		owned++
-		q.initial = q.initial && !q.Suspended() && q.hasUnknown(from, to)
+		q.initial = q.initial && !q.done && !q.Suspended() && q.hasUnknown(from, to)
 		if q.initial {
 			backfilling++
 		}

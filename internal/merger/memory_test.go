@@ -1,0 +1,97 @@
+package merger
+
+import (
+	"runtime"
+	"testing"
+
+	"github.com/gridline/gridline/internal/merger/build"
+	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/view"
+)
+
+func TestSteadyQueriesKeepTheirRoomWhenOlderOnesOutgrowTheMemory(t *testing.T) {
+	w := newShortHarness(t, 0, func(c *Config) { c.MemoryLimit = 100 << 20 })
+	growing := w.addQueries(1500, view.Query{Area: w.intricate(1), Window: 1})
+	steady := w.addQueries(200, view.Query{Area: rectangle(4.5, 0, 12, 12), Window: 30, Epsilon: 0.01})
+	w.run(60)
+	w.hot = 3000
+	w.run(20)
+	if skipped(growing, 62, answer.ShortOfMemory) == 0 {
+		t.Fatal("all fit on a busy road")
+	}
+	for end := 58; end <= 78; end++ {
+		if n := skipped(steady, end, answer.ShortOfMemory); n > 0 {
+			t.Fatalf("%d steady queries were skipped at %d", n, end)
+		}
+	}
+}
+
+func TestQueriesThatFilledAMergerAreAllServedAfterItsRestart(t *testing.T) {
+	w := newShortHarness(t, 0, func(c *Config) { c.MemoryLimit = 30 << 20 })
+	w.hot = 3000
+	large := w.addQueries(10, view.Query{Area: everywhere, Window: 3})
+	w.run(25)
+	for room := w.room(); room.MemoryUsed < room.Memory/100*85; room = w.room() {
+		w.addQueries(20, view.Query{Area: northEast, Window: 1, Epsilon: 0.1})
+		w.run(1)
+	}
+	w.run(2)
+	back := w.outage("a", 1)
+	w.run(25)
+	for _, r := range large {
+		w.wantComplete(r, back-2, back+22, forever)
+	}
+}
+
+func TestABuilderOfManyCellsReservesOnlyItsShareOfTheMemory(t *testing.T) {
+	const share = 10 << 20
+	w := newHarness(t, options{})
+	before := heapBytes()
+	live := build.NewLive(build.Config{Grid: &w.view.City.Grid, Workers: 1, MaxBytes: share}, 50_000)
+	if took := heapBytes() - before; took > 2*share {
+		t.Errorf("it took %d MB", took>>20)
+	}
+	runtime.KeepAlive(live)
+	runtime.KeepAlive(w)
+}
+
+func heapBytes() int {
+	var m runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&m)
+	return int(m.HeapAlloc)
+}
+
+func (w *harness) silenceAll() {
+	for group := range w.silent {
+		w.silent[group] = true
+	}
+}
+
+func TestInALongOutageOneLongWindowKeepsNoRoomForTheOtherQueries(t *testing.T) {
+	const queries, seconds = 4000, 500
+	w := newShortHarness(t, 0, func(*Config) {})
+	w.addQuery(view.Query{Area: northEast, Window: 3600, Epsilon: 0.1})
+	w.addQueries(queries, view.Query{Area: northEast, Window: 1, Refresh: 3600, Epsilon: 0.1, NoHistory: true})
+	w.run(5)
+	w.silenceAll()
+	before := heapBytes()
+	w.run(seconds)
+	if grown := heapBytes() - before; grown > queries*seconds*8/2 {
+		t.Errorf("the heap grew by %d MB", grown>>20)
+	}
+	runtime.KeepAlive(w)
+}
+
+func TestAPatientQueryIsChargedForTheSecondsThatItWaitsFor(t *testing.T) {
+	w := newShortHarness(t, 0, func(*Config) {})
+	w.addQuery(view.Query{Area: northEast, Window: 1, Patience: 3600_000})
+	w.run(5)
+	w.silenceAll()
+	w.run(100)
+	before := w.room().MemoryUsed
+	w.run(200)
+	if grown := w.room().MemoryUsed - before; grown < 200*8 {
+		t.Errorf("200 seconds added %d bytes", grown)
+	}
+}
