@@ -44,7 +44,7 @@ func Run(ctx context.Context, p *process.Process, config Config, backend etcd.Ba
 		defer close(campaigned)
 		select {
 		case <-logic.started:
-			if err := campaign(ctx, p, c, backend); ctx.Err() == nil {
+			if err := campaign(ctx, p, c, backend, &logic.reach); ctx.Err() == nil {
 				p.Fail(err)
 			}
 		case <-ctx.Done():
@@ -62,12 +62,14 @@ func Run(ctx context.Context, p *process.Process, config Config, backend etcd.Ba
 type processLogic struct {
 	node.Logic
 	witnesses *Witnesses
+	reach     reach
 	started   chan struct{}
 	running   bool
 }
 
 func (a *processLogic) Receive(now node.Now, from string, m wire.Message) {
 	a.witnesses.observe(from, m)
+	a.reach.observe(m)
 	a.Logic.Receive(now, from, m)
 }
 
@@ -80,7 +82,7 @@ func (a *processLogic) Advance(now node.Now) time.Duration {
 }
 
 // campaign serves one term after another.
-func campaign(ctx context.Context, p *process.Process, c *Coordinator, backend etcd.Backend) error {
+func campaign(ctx context.Context, p *process.Process, c *Coordinator, backend etcd.Backend, reach *reach) error {
 	if err := backend.Start(ctx); err != nil {
 		return err
 	}
@@ -89,6 +91,7 @@ func campaign(ctx context.Context, p *process.Process, c *Coordinator, backend e
 	for {
 		term, err := backend.Campaign(ctx, follow)
 		if err == nil {
+			go reach.watch(ctx, term, backend, p.Log)
 			err = serveTerm(p, c, term)
 			term.Resign()
 			follow("")

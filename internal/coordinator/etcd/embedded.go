@@ -23,6 +23,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
@@ -184,6 +185,7 @@ func (e *Embedded) Start(ctx context.Context) error {
 	if _, err := e.settings(); err != nil {
 		return err
 	}
+	e.tasks.Go(func() { e.keepRoom(e.life) })
 	if len(e.config.Peers) == 1 {
 		return e.startAlone(ctx)
 	}
@@ -303,7 +305,7 @@ func (e *Embedded) settings() (*embed.Config, error) {
 
 	c.MaxTxnOps = uint(2 * embeddedLimits.rows)
 	c.MaxRequestBytes = uint(2 * embeddedLimits.bytes)
-	c.QuotaBackendBytes = 8 << 30
+	c.QuotaBackendBytes = quotaBytes
 	c.AutoCompactionMode = embed.CompactorModePeriodic
 	c.AutoCompactionRetention = "1m"
 	c.SnapshotCount = 1000 // entries are large, and stay in memory until then
@@ -384,6 +386,27 @@ func (e *Embedded) awaitLead(ctx context.Context, follow func(leader string)) (*
 			follow("")
 		}
 	}
+}
+
+// HandOver implements Backend. It goes round the members in order of id, so that each gets a turn.
+func (e *Embedded) HandOver(ctx context.Context) bool {
+	member := e.running.Load()
+	if member == nil {
+		return false
+	}
+	all := member.Server.Cluster().Members()
+	own := slices.IndexFunc(all, func(m *membership.Member) bool { return m.ID == member.Server.MemberID() })
+	for _, peer := range slices.Concat(all[own+1:], all[:own]) {
+		if status, err := e.fetchStatus(ctx, peer.Name, nil); err != nil || !status.Running {
+			continue
+		}
+		try, cancel := context.WithTimeout(ctx, e.config.Election)
+		err := member.Server.MoveLeader(try, uint64(member.Server.MemberID()), uint64(peer.ID))
+		if cancel(); err == nil {
+			return true
+		}
+	}
+	return false
 }
 
 // Obstacle implements Backend.

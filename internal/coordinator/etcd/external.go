@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 )
@@ -21,6 +22,7 @@ var externalLimits = limits{rows: 120, bytes: 5 << 18}
 type External struct {
 	client       *clientv3.Client
 	name, prefix string
+	compactEvery time.Duration
 }
 
 // Dial returns the etcd at the given URLs, as used by the coordinator of that name. All keys start with prefix.
@@ -32,11 +34,14 @@ func Dial(urls []string, prefix, name string, security *tls.Config) (*External, 
 	if err != nil {
 		return nil, fmt.Errorf("--etcd: %w", err)
 	}
-	return &External{client, name, prefix}, nil
+	return &External{client, name, prefix, time.Minute}, nil
 }
 
 // Start implements Backend.
 func (o *External) Start(context.Context) error { return nil }
+
+// HandOver implements Backend. The others are waiting for the leader key to go.
+func (o *External) HandOver(context.Context) bool { return true }
 
 // Obstacle implements Backend.
 func (o *External) Obstacle() string { return "" }
@@ -65,7 +70,9 @@ func (o *External) Campaign(ctx context.Context, follow func(leader string)) (*T
 		if len(r.Kvs) > 0 {
 			follow(string(r.Kvs[0].Value))
 			awaitChange(ctx, o.client, key, r.Header.Revision)
-		} else if term, err := o.acquire(ctx, key); !errors.Is(err, ErrDeposed) {
+		} else if term, err := o.acquire(ctx, key); errors.Is(err, rpctypes.ErrNoSpace) {
+			return nil, errors.Join(err, o.makeRoom(ctx))
+		} else if !errors.Is(err, ErrDeposed) {
 			return term, err
 		}
 	}
@@ -89,6 +96,7 @@ func (o *External) acquire(ctx context.Context, key string) (*Term, error) {
 	}
 	term := newTerm(ctx, o.client, o.prefix, externalLimits, r.Header.Revision)
 	go o.keepAlive(term, lease.ID)
+	go o.keepCompacting(term.ctx, r.Header.Revision)
 	return term, nil
 }
 

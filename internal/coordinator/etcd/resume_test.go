@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 func (c *testCluster) await(what string, happened func() bool) {
@@ -209,4 +211,31 @@ func TestADeadMemberIsReplacedAtAnotherAddress(t *testing.T) {
 	c.awaitAllInSync()
 	c.stop(1)
 	c.write(1)
+}
+
+// Reads, repeated requests and stations' leases all rest on a commit without rows.
+func TestALeaderThatTheWitnessesHaveGivenUpConfirmsNothing(t *testing.T) {
+	c := newTestCluster(t)
+	c.write(1)
+	c.awaitAllInSync()
+	old := c.lead()
+	// This is how it looks to a leader that is cut off with one peer, when the third has resumed with that peer's replacement.
+	third, _ := c.others()
+	c.stop(third)
+	c.witness.Ask(wire.WitnessRequest{Promise: &wire.Promise{Generation: 1000, Run: 1}})
+	if old.Commit(nil) == nil {
+		t.Error("it confirms its term")
+	}
+}
+
+func TestALeaderHandsOverToAPeerThatRuns(t *testing.T) {
+	c := newTestCluster(t)
+	c.write(1)
+	c.awaitAllInSync()
+	first := c.lead().member
+	down, up := c.others()
+	c.stop(down)
+	c.await("the other to lead", func() bool {
+		return c.lead().member == up || c.members[first].HandOver(t.Context()) && c.lead().member == up
+	})
 }

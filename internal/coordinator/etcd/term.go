@@ -58,6 +58,8 @@ type Backend interface {
 	Campaign(ctx context.Context, follow func(leader string)) (*Term, error)
 	// ReadLocal returns the rows whose keys have a prefix. It needs no leader, and may be out of date.
 	ReadLocal(ctx context.Context, prefix string) ([]Row, error)
+	// HandOver asks another coordinator to lead. It reports whether one may, once this one has resigned.
+	HandOver(ctx context.Context) bool
 	// Obstacle says, for the operator, why this coordinator can neither lead nor follow. It is usually empty.
 	Obstacle() string
 	// Force makes two coordinators go on without the third, though writes may be lost. It reports whether that was the obstacle.
@@ -168,8 +170,10 @@ func (t *Term) Load() ([]Row, error) {
 // the term still holds. After an error the term is over, and any prefix of the rows may be written.
 func (t *Term) Commit(rows []Row) error {
 	if len(rows) == 0 {
-		_, err := t.fenced()
-		return err
+		// Raft alone would not do: a leader that is cut off with a peer which has been replaced still has a majority.
+		if _, err := t.fenced(); err != nil {
+			return err
+		}
 	}
 	for len(rows) > 0 {
 		var ops []clientv3.Op
