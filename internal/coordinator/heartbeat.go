@@ -28,15 +28,16 @@ func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 		l.env.Send(from, &wire.ViewUpdate{Leader: l.config.Self.Name}) // prompts the node to send its description
 		return
 	}
+	keepToRole(&l.state.View, m, h)
 	// The view lists another process under this name, or the sender has not heard that it is the one listed.
 	if m.Listed && (h.Run != m.Run || h.Incarnation != m.Incarnation) {
 		l.env.Send(from, m.DescribeHolder(now))
 	}
 	if revision := max(h.Revision, h.SavedRevision); l.state.Bootstrapped() && revision < 1<<62 {
-		l.nodeRevision = max(l.nodeRevision, revision)
+		l.nodeRevision = max(l.nodeRevision, l.claims.believe(m, revision, l.state.View.Revision))
 	}
 	known := l.state.Knows(h.Revision)
-	ready := l.recallGroups(m, h)
+	ready := l.recallGroups(now, m, h)
 	if m.Listed && h.Run != m.Run {
 		return // heartbeats count only from the process that holds the name
 	}
@@ -67,7 +68,7 @@ func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 // recallGroups handles a node whose view has changes that etcd has lost, as after a restore from an old copy. That view will be
 // replaced. But it may be the only record of a group's newest log, so the node is first asked for its rows about groups.
 // It reports whether the node may be sent a view yet.
-func (l *leader) recallGroups(m *nodes.Member, h *wire.Heartbeat) bool {
+func (l *leader) recallGroups(now node.Now, m *nodes.Member, h *wire.Heartbeat) bool {
 	lost := h.SavedRevision
 	if !l.state.Knows(h.Revision) {
 		lost, h.Revision = h.Revision, 0
@@ -80,8 +81,11 @@ func (l *leader) recallGroups(m *nodes.Member, h *wire.Heartbeat) bool {
 		l.env.Send(m.Name, &wire.ViewUpdate{Leading: true, WantGroups: true})
 		return false
 	}
+	if !l.claims.mayRecall(now, m) {
+		return false
+	}
 	l.config.Log.Warn("a node has a view that the store does not know", "name", m.Name, "revision", lost)
-	l.groups.NoteRecalled(m, lost, h.Groups)
+	l.groups.NoteRecalled(now, m, lost, h.Groups)
 	return true
 }
 

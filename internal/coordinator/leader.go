@@ -44,6 +44,7 @@ type leader struct {
 	groups    *groups.Manager
 	layouts   layoutManager
 	planner   *plan.Planner
+	claims    stationClaims
 
 	committing  bool     // a commit is in flight
 	mustConfirm bool     // the term may be over, so no view is published until a commit has succeeded
@@ -78,6 +79,7 @@ func newLeader(now node.Now, config *Config, env node.Env, owner termOwner, stor
 		groups:    groups.NewManager(info),
 		layouts:   layoutManager{Cluster: info, progress: map[string]map[int64]bool{}},
 		planner:   plan.NewPlanner(config.Plan, config.City, info.Topology, info.View),
+		claims:    newStationClaims(),
 	}
 	l.applyView(now, stored.View.Snapshot())
 	return l

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/gridline/gridline/internal/coordinator/etcd/quorum"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/process"
@@ -21,9 +22,8 @@ type Witnesses struct {
 	mu       sync.Mutex
 	request  *wire.WitnessRequest
 	asked    map[string]time.Time
-	replied  map[string]bool
-	merged   wire.WitnessReply
-	result   chan wire.WitnessReply // nil once most have replied
+	replies  map[string]wire.WitnessReply
+	result   chan wire.WitnessReply // nil once it has been given
 	revision int64
 }
 
@@ -46,16 +46,18 @@ func (w *Witnesses) Ask(request wire.WitnessRequest) <-chan wire.WitnessReply {
 	w.process.Do(func(node.Now) {
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		w.request = &request
-		w.asked = map[string]time.Time{}
-		w.replied = map[string]bool{}
-		w.merged = wire.WitnessReply{Granted: true}
-		w.result = result
+		w.begin(&request, result)
 		for name := range w.stations {
 			w.send(name)
 		}
 	})
 	return result
+}
+
+func (w *Witnesses) begin(request *wire.WitnessRequest, result chan wire.WitnessReply) {
+	w.request, w.result = request, result
+	w.asked = map[string]time.Time{}
+	w.replies = map[string]wire.WitnessReply{}
 }
 
 func (w *Witnesses) send(to string) {
@@ -79,19 +81,75 @@ func (w *Witnesses) observe(from string, m wire.Message) {
 	case *wire.Heartbeat:
 		w.revision = max(w.revision, m.Revision, m.SavedRevision)
 		// A station that has just started may have lost its record.
-		if w.request != nil && w.stations[from] && (!w.replied[from] || m.Incarnation == 0) && time.Since(w.asked[from]) > askAgainAfter {
+		if _, replied := w.replies[from]; w.request != nil && w.stations[from] && (!replied || m.Incarnation == 0) && time.Since(w.asked[from]) > askAgainAfter {
 			w.send(from)
 		}
 	case *wire.WitnessReply:
 		if w.request == nil || m.ID != w.request.ID || !w.stations[from] {
 			return
 		}
-		w.replied[from] = true
-		w.merged.Granted = w.merged.Granted && m.Granted
-		w.merged.Record.Merge(m.Record)
-		if w.result != nil && 2*len(w.replied) > len(w.stations) {
-			w.result <- w.merged
-			w.result = nil
+		_, again := w.replies[from]
+		w.replies[from] = *m
+		if w.settle(false); w.result != nil && !again && 2*len(w.replies) > len(w.stations) {
+			time.AfterFunc(askAgainAfter, func() {
+				w.mu.Lock()
+				defer w.mu.Unlock()
+				if w.request.ID == m.ID {
+					w.settle(true)
+				}
+			})
 		}
 	}
+}
+
+// settle gives the result, if the replies decide it. One witness may have been stolen, so a request that most grant is granted
+// whatever another says, and a lone refusal counts only when the rest have had their time.
+func (w *Witnesses) settle(waited bool) {
+	grants, all := wire.WitnessReply{Granted: true}, wire.WitnessReply{}
+	granted, refused := 0, 0
+	for name, reply := range w.replies {
+		if !w.plausible(name) {
+			continue
+		}
+		if all.Record.Merge(reply.Record); reply.Granted {
+			grants.Record.Merge(reply.Record)
+			granted++
+		} else {
+			refused++
+		}
+	}
+	switch {
+	case w.result == nil:
+		return
+	case 2*granted > len(w.stations):
+		w.result <- grants
+	case 2*(granted+refused) > len(w.stations) && (waited || refused > 1):
+		w.result <- all
+	default:
+		return
+	}
+	w.result = nil
+}
+
+// maxLoneLeap is how far one witness's generation may be above every other that is known. The coordinators would go on from
+// there, and Raft's term has room for only so many. It allows for ten generations that an operator has forced.
+const maxLoneLeap = 10_000
+
+func (w *Witnesses) plausible(name string) bool {
+	var asked wire.WitnessRecord
+	asked.Grant(w.request)
+	claimed := generationOf(w.replies[name].Record)
+	near := func(r wire.WitnessRecord) bool {
+		return claimed <= maxLoneLeap || claimed-maxLoneLeap <= generationOf(r)
+	}
+	for other, reply := range w.replies {
+		if other != name && near(reply.Record) {
+			return true
+		}
+	}
+	return near(asked) || len(w.stations) == 1
+}
+
+func generationOf(r wire.WitnessRecord) uint64 {
+	return max(r.Promise.Generation, r.InSync.Generation, quorum.GenerationOf(r.InSync.Term))
 }

@@ -16,8 +16,8 @@ import (
 
 // Witnesses are nodes other than coordinators, of a fixed set, that each keep a wire.WitnessRecord.
 type Witnesses interface {
-	// Ask sends a request to all witnesses until the next call, and does not block. When most have replied, the channel
-	// yields their records merged, and whether all of those granted the request.
+	// Ask sends a request to all witnesses until the next call, and does not block. When most have granted it, or most have
+	// replied and it seems that too few will, the channel yields which of the two, and those witnesses' records merged.
 	Ask(request wire.WitnessRequest) <-chan wire.WitnessReply
 	// NewestRevision is the highest revision that any node has reported.
 	NewestRevision() int64

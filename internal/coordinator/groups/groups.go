@@ -44,8 +44,9 @@ type Manager struct {
 	indexes       commitIndexes
 	successorsDue bool // a log may have stopped
 
-	recalledAt map[string]int64                // by node: the revision of a view that the store does not know, whose rows it has sent
-	recalled   []map[city.StationID]view.Group // the rows of nodes' views that the store does not know
+	recalledAt map[string]int64                                 // by node: the revision of a view that the store does not know, whose rows it has sent
+	recalled   []map[city.StationID]view.Group                  // the rows of nodes' views that the store does not know
+	unseconded map[city.StationID]map[city.StationID]view.Group // by group and station: such rows that need a second station's word
 
 	leasedAt map[city.StationID]time.Duration // when each station was last given a lease
 	fence    int64                            // a view at this revision shows every log that has been given up
@@ -62,7 +63,8 @@ func NewManager(c nodes.Cluster) *Manager {
 	gm := &Manager{
 		Cluster: c, indexes: commitIndexes{view: c.View, highest: map[control.GroupRef]uint64{}},
 		wanted: map[city.StationID][]city.StationID{}, recalledAt: map[string]int64{},
-		leasedAt: map[city.StationID]time.Duration{}, written: map[city.StationID]int64{},
+		unseconded: map[city.StationID]map[city.StationID]view.Group{},
+		leasedAt:   map[city.StationID]time.Duration{}, written: map[city.StationID]int64{},
 		heard: map[city.StationID]bool{}, unverified: map[city.StationID]bool{}, withheld: map[city.StationID]bool{},
 	}
 	if c.View.City != nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/gridline/gridline/internal/coordinator/nodes"
 	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 )
@@ -15,15 +16,50 @@ import (
 // When the store has lost commits, most of what they said is simply undone. But a group's row describes logs on the stations' disks,
 // which cannot be undone. So the leader takes those rows back from the nodes' views before it replaces them.
 
-// NoteRecalled takes the rows that a node has sent. A station may have been stolen, so it is believed only about groups that it has a part in.
-func (gm *Manager) NoteRecalled(from *nodes.Member, revision int64, rows map[city.StationID]view.Group) {
+// NoteRecalled takes the rows that a node has sent. A station may have been stolen, so alone it is believed only about its own groups.
+func (gm *Manager) NoteRecalled(now node.Now, from *nodes.Member, revision int64, rows map[city.StationID]view.Group) {
 	if from.Role == view.Station {
-		maps.DeleteFunc(rows, func(id city.StationID, _ view.Group) bool {
-			return id != from.Station && !slices.Contains(slices.Concat(gm.View.Groups[id].Stations(), gm.View.SampleFor(id)), from.Station)
-		})
+		for id, row := range rows {
+			stored := gm.View.Groups[id]
+			own := id == from.Station || slices.Contains(stored.Stations(), from.Station)
+			if own && gm.plausible(now, stored, row) {
+				continue
+			}
+			var ok bool
+			if rows[id], ok = gm.seconded(from.Station, id, row); !ok {
+				delete(rows, id)
+			}
+		}
 	}
 	gm.recalled = append(gm.recalled, rows)
 	gm.recalledAt[from.Name] = revision
+}
+
+// plausible reports whether a lost commit could have changed a stored row to another.
+func (gm *Manager) plausible(now node.Now, stored, row view.Group) bool {
+	const ahead = 3600
+	return len(row.Members) >= len(stored.Members) && row.First <= reading.SecondOf(now.Wall)+ahead &&
+		int64(row.Epoch) <= max(int64(stored.Epoch), int64(row.First-gm.View.Cluster.First))+ahead
+}
+
+// seconded returns a row if another station has sent the same, with the lesser of their commit indexes. Otherwise it is kept until one does.
+func (gm *Manager) seconded(station, id city.StationID, row view.Group) (_ view.Group, ok bool) {
+	if gm.unseconded[id] == nil {
+		if _, known := gm.View.Groups[id]; !known && len(gm.unseconded) > 2*len(gm.City.Stations) {
+			return row, false // or one station could invent groups without end
+		}
+		gm.unseconded[id] = map[city.StationID]view.Group{}
+	}
+	gm.unseconded[id][station] = row
+	for _, other := range slices.Sorted(maps.Keys(gm.unseconded[id])) {
+		said := gm.unseconded[id][other]
+		least := min(said.Committed, row.Committed)
+		if said.Committed = row.Committed; other != station && reflect.DeepEqual(said, row) {
+			row.Committed = least
+			return row, true
+		}
+	}
+	return row, false
 }
 
 // HasRecalled reports whether a node has sent the rows of its view at a revision.

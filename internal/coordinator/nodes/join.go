@@ -18,6 +18,10 @@ import (
 // This file is the leader's side of node.Registration. A node's row in the view says which process (Run) holds the name, and
 // how late that process got it (Incarnation).
 
+// maxClaimed is the highest incarnation that a process may say it was given, unless the view has it. All later ones are higher, so
+// this must leave them room. They follow the clock in seconds, which reaches it in 2097.
+const maxClaimed = 1<<32 - 1<<28
+
 // A joinRequest is a process's request to be listed in the view.
 type joinRequest struct {
 	view.Node
@@ -85,7 +89,7 @@ func (r *Registry) Refusal(from string, h *wire.Heartbeat) string {
 		return ""
 	case n.Name != from || n.Role == view.Station && (n.Station < 0 || n.Station.Name() != from):
 		return fmt.Sprintf("it connected as %s, but calls itself %s", from, n.Name)
-	case n.Incarnation < 0 || n.Incarnation >= 1<<62:
+	case n.Incarnation < 0 || n.Incarnation > max(maxClaimed, r.view.Nodes[from].Incarnation):
 		return fmt.Sprintf("%d is not an incarnation", n.Incarnation)
 	case !slices.Contains([]view.Role{view.Station, view.Merger, view.Gateway, view.Coordinator}, n.Role):
 		return fmt.Sprintf("%q is not a role", n.Role)

@@ -1,0 +1,150 @@
+package coordinator
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// forge sends the leader a heartbeat in the name of a station's present process.
+func (w *simCluster) forge(station city.StationID, h wire.Heartbeat) {
+	n := w.view().Nodes[station.Name()]
+	w.leader.Do(func(now node.Now) {
+		h.Run, h.Incarnation, h.Clock = n.Run, n.Incarnation, now.Wall
+		w.leader.coordinator.Receive(now, n.Name, &h)
+	})
+	w.Run(100 * time.Millisecond)
+}
+
+// stolenStation stops a station, and returns a group that it has no part in.
+func stolenStation(t *testing.T, station city.StationID) (w *simCluster, foreign city.StationID) {
+	w = bootstrappedCluster(t, 6)
+	w.kill(station.Name())
+	for slices.Contains(w.view().Groups[foreign].Stations(), station) {
+		foreign++
+	}
+	return w, foreign
+}
+
+func TestNoIncarnationThatAStationClaimsKeepsOtherNodesOut(t *testing.T) {
+	for _, claimed := range []int64{1<<32 - 1<<28, 1<<62 - 1} {
+		w, _ := stolenStation(t, 5)
+		w.heartbeatFrom(view.Node{Name: "station-5", Role: view.Station, Station: 5, Run: 99, Incarnation: claimed}, 0)
+		restarted := w.start(view.Node{Name: "gateway-0", Role: view.Gateway}, "")
+		w.Run(5 * time.Second)
+		if given := w.view().Nodes["gateway-0"].Incarnation; restarted.failure != nil || restarted.role.seen == nil || given >= 1<<32 {
+			t.Errorf("after %d, a gateway is given %d: %v", claimed, given, restarted.failure)
+		}
+	}
+}
+
+func TestOneStationRaisesTheRevisionOnlyOnceAndALittleButTwoAreBelieved(t *testing.T) {
+	w, _ := stolenStation(t, 5)
+	before := w.view().Revision
+	for range 10 {
+		w.forge(5, wire.Heartbeat{SavedRevision: w.view().Revision + maxLoneLead})
+	}
+	w.forge(5, wire.Heartbeat{SavedRevision: 1<<62 - 1})
+	if raised := w.view().Revision - before; raised <= maxLoneLead || raised > 2*maxLoneLead {
+		t.Errorf("one station raised it by %d", raised)
+	}
+	if w.forge(4, wire.Heartbeat{SavedRevision: 1 << 50}); w.view().Revision>>50 != 1 {
+		t.Errorf("two stations raised it to %d", w.view().Revision)
+	}
+}
+
+func TestALostRowIsTakenFromOneStationOnlyIfItIsItsOwnAndPlausible(t *testing.T) {
+	w, foreign := stolenStation(t, 5)
+	lost := w.view().Revision + 1000
+	recall := func(from, group city.StationID, edit func(*view.Group)) (taken bool) {
+		row := w.view().Groups[group]
+		row.First = w.view().Cluster.First + 5
+		row.Epoch = 5
+		edit(&row)
+		w.Run(recallGap)
+		lost++
+		w.forge(from, wire.Heartbeat{SavedRevision: lost, Groups: map[city.StationID]view.Group{group: row}})
+		return w.view().Groups[group].Epoch == row.Epoch
+	}
+	asItIs := func(*view.Group) {}
+	second := city.StationID(0)
+	for slices.Contains(w.view().Groups[foreign].Stations(), second) {
+		second++
+	}
+	got := []bool{
+		recall(5, foreign, asItIs),
+		recall(5, foreign, asItIs),
+		recall(5, 5, func(g *view.Group) { g.Members = g.Members[:1] }),
+		recall(5, 5, func(g *view.Group) { g.Epoch = 1<<32 - 1 }),
+		recall(5, 5, func(g *view.Group) { g.First += 1 << 20 }),
+		recall(5, 5, asItIs),
+		recall(second, foreign, asItIs),
+	}
+	if want := []bool{false, false, false, false, false, true, true}; !slices.Equal(got, want) {
+		t.Errorf("taken: %v, want %v", got, want)
+	}
+}
+
+func TestAStationIsNotBelievedAboutOtherRolesOrOthersLogs(t *testing.T) {
+	w, foreign := stolenStation(t, 5)
+	lie := wire.Heartbeat{
+		GatewayMemory: 1, Merger: &wire.MergerLoad{History: "a lie"},
+		Station: &wire.StationLoad{CPULimit: 1, Groups: []wire.GroupLoad{{Group: foreign, Leading: true, Sealed: w.Second() + 100, Committed: 1 << 40}}},
+	}
+	w.forge(5, lie)
+	w.leader.Do(func(now node.Now) {
+		registry := w.leader.coordinator.leader.registry
+		if leader, _ := registry.GroupLeader(now, foreign); leader == 5 || registry.ByID[5].History != "" {
+			t.Errorf("station %d leads, and the stolen one's history is %q", leader, registry.ByID[5].History)
+		}
+	})
+	q := testQuery("q")
+	if q.Kept = 1000; w.put(q)[0].Failure != nil {
+		t.Error("a query is refused")
+	}
+	// A member that could not find this index would give up the log as lost.
+	if w.Run(12 * time.Second); w.view().Groups[foreign].Committed == 1<<40 {
+		t.Error("its commit index was stored")
+	}
+}
+
+func TestOneWitnessCanNeitherVetoARequestNorExhaustTheGenerations(t *testing.T) {
+	at := func(generation uint64, granted bool) wire.WitnessReply {
+		return wire.WitnessReply{Granted: granted, Record: wire.WitnessRecord{Promise: wire.Promise{Generation: generation}}}
+	}
+	const huge = 1<<32 - 7
+	for name, c := range map[string]struct {
+		replies []wire.WitnessReply
+		want    string
+	}{
+		"most grant after one has refused": {[]wire.WitnessReply{at(9, false), at(6, true), at(6, true)}, "true 6"},
+		"a huge generation is refused":     {[]wire.WitnessReply{at(huge, false), at(6, true)}, "none"},
+		"a huge generation is granted":     {[]wire.WitnessReply{at(1<<64-1, true), at(6, true), at(6, true)}, "true 6"},
+		"one refuses and one is down":      {[]wire.WitnessReply{at(9, false), at(6, true)}, "false 9"},
+		"two agree on a distant one":       {[]wire.WitnessReply{at(1e6, false), at(1e6, false)}, "false 1000000"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			w, result := NewWitnesses(nil, testCity(t, 3)), make(chan wire.WitnessReply, 1)
+			w.begin(&wire.WitnessRequest{Promise: &wire.Promise{Generation: 6}}, result)
+			for i, reply := range c.replies {
+				w.observe(city.StationID(i).Name(), &reply)
+			}
+			got := "none"
+			select {
+			case r := <-result:
+				got = fmt.Sprint(r.Granted, r.Record.Promise.Generation)
+			case <-time.After(time.Minute):
+			}
+			if got != c.want {
+				t.Errorf("%s: got %s, want %s", name, got, c.want)
+			}
+		})
+	}
+}
