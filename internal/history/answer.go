@@ -21,10 +21,13 @@ import (
 // chunkSteps steps in all, unless a single query has more.
 const chunkQueries, chunkSteps = 256, 2048
 
+// workerBytes is enough for the files of a large city's day that one goroutine has open, if that day is compacted by the hour.
+const workerBytes = 64 << 20
+
 // maxWeight keeps a step's sums from overflowing. Only made-up counts come near it, and a bin that would exceed it is taken as missing.
 const maxWeight = 1 << 62
 
-// ErrTooLarge is the error of a request whose sums would exceed MaxBytes.
+// ErrTooLarge is the error of a request whose sums and open files would exceed MaxBytes.
 var ErrTooLarge = errors.New("it needs more memory than this gateway has for one request")
 
 // An Answer is one query's result for one step of a Period, such as one hour of a week that is asked for by the hour.
@@ -53,6 +56,9 @@ func (h *History) Answer(ctx context.Context, queries []*view.Query, p *Period, 
 
 	// Half of the cores are left to live answers.
 	workers := max(2, min(8, runtime.GOMAXPROCS(0)/2))
+	if h.MaxBytes > 0 {
+		workers = min(workers, max(1, h.MaxBytes/workerBytes))
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	memory := &allowance{most: int64(h.MaxBytes), cancel: cancel}
@@ -85,7 +91,7 @@ func (h *History) Answer(ctx context.Context, queries []*view.Query, p *Period, 
 	return ErrTooLarge
 }
 
-// An allowance limits the memory that one request's sums take, and cancels the request when they exceed it. A complete sum
+// An allowance limits the memory that one request's sums and open files take, and cancels it when they exceed that. A complete sum
 // is freed at once, but one that lacks a bin stays until its chunk ends, so a patchy history takes the most.
 type allowance struct {
 	most     int64
@@ -95,7 +101,7 @@ type allowance struct {
 }
 
 func (a *allowance) add(bytes int) {
-	if bytes != 0 && a.most > 0 && a.used.Add(int64(bytes)) > a.most {
+	if a != nil && bytes != 0 && a.most > 0 && a.used.Add(int64(bytes)) > a.most {
 		a.exceeded.Store(true)
 		a.cancel()
 	}
@@ -121,7 +127,7 @@ type sum struct {
 }
 
 func newChunk(queries []*view.Query, indexes []int, p *Period, emit func(*Answer), memory *allowance) *chunk {
-	c := &chunk{queries: queries, indexes: indexes, period: p, want: selection{from: p.from, to: p.to}, emit: emit, memory: memory, sums: make([]sum, len(indexes)*p.Steps())}
+	c := &chunk{queries: queries, indexes: indexes, period: p, want: selection{from: p.from, to: p.to, memory: memory}, emit: emit, memory: memory, sums: make([]sum, len(indexes)*p.Steps())}
 	for _, i := range indexes {
 		c.want.generations = append(c.want.generations, queries[i].FirstKey())
 	}

@@ -15,16 +15,32 @@ import (
 )
 
 // Compact merges the files of each hour that has ended, and then of each day, so that a query's bins come to lie in one file
-// a day. It leaves alone what has ended or was written after the time settled, and removes what ended before the time expired.
+// a day. It leaves alone what has ended or was written after the time settled, and removes what ended before the time expired,
+// as far as confirmExpiry allows.
 //
 // Two nodes may compact at once. That wastes work, and leaves copies for the next time.
 func (h *History) Compact(ctx context.Context, settled, expired time.Time) error {
 	midnights, err := h.days(ctx, everything.from, everything.to)
-	failures := []error{err, h.expireDeleted(ctx, expired)}
+	if err != nil {
+		return err
+	}
+	expired = confirmExpiry(midnights, settled, expired)
+	var failures []error
 	for _, midnight := range midnights {
 		failures = append(failures, h.compactDay(ctx, midnight, settled, expired))
 	}
-	return errors.Join(failures...)
+	return errors.Join(append(failures, h.expireDeleted(ctx, expired), h.expireTombstones(ctx, settled))...)
+}
+
+// confirmExpiry moves the time of expiry back to where the store agrees, since that time comes from a clock, and the store is the only copy.
+// Whatever the clock says, the newest days stay: as many as are to be kept, the present one, and one for the day of a wrong clock.
+func confirmExpiry(midnights []reading.Second, settled, expired time.Time) time.Time {
+	const oneDay = 24 * time.Hour
+	staying := int(max(0, settled.Sub(expired).Round(oneDay)/oneDay)) + 2
+	if len(midnights) == 0 {
+		return expired
+	}
+	return time.Unix(min(expired.Unix(), int64(midnights[max(0, len(midnights)-staying)])), 0)
 }
 
 func (h *History) compactDay(ctx context.Context, midnight reading.Second, settled, expired time.Time) error {
@@ -42,16 +58,20 @@ func (h *History) compactDay(ctx context.Context, midnight reading.Second, settl
 	if midnight+day > ended {
 		span = hour
 	}
-	files := h.parse(midnight, entries)
+	files, rewritten := h.parse(midnight, entries), false
 	for from := midnight; from+span <= min(ended, midnight+day); from += span {
 		within := slices.DeleteFunc(slices.Clone(files), func(f file) bool { return f.from < from || f.to > from+span || f.Modified.After(settled) })
 		for _, group := range overlapping(within) {
-			if len(group) > 1 {
-				if failure := h.replace(ctx, group, 0); !errors.Is(failure, fs.ErrNotExist) { // another node was first
+			for _, batch := range batches(group) {
+				rewritten = true
+				if failure := h.replace(ctx, batch, nil); !errors.Is(failure, fs.ErrNotExist) { // another node was first
 					err = errors.Join(err, failure)
 				}
 			}
 		}
+	}
+	if rewritten { // perhaps with bins that were removed meanwhile
+		err = errors.Join(err, h.purge(ctx, midnight))
 	}
 	return err
 }
@@ -70,14 +90,34 @@ func overlapping(files []file) (groups [][]file) {
 	return groups
 }
 
-// replace writes the bins of some files to new ones, but for those of one generation, and then removes the old files.
-func (h *History) replace(ctx context.Context, files []file, without uint64) error {
+// mostOpenFiles bounds the memory of a compaction, since each open file holds a row group. What that leaves is merged the next time.
+const mostOpenFiles = 32
+
+// batches divides files, which are in order of their first generation, so that at most mostOpenFiles of a batch cover any one generation.
+// It leaves out a file that has no other to be merged with.
+func batches(files []file) (batches [][]file) {
+	var lanes []uint64 // the last generation in each; the files of a lane are open one after another
+	for _, f := range files {
+		lane := slices.IndexFunc(lanes, func(last uint64) bool { return last < f.first })
+		if lane < 0 {
+			lane, lanes = len(lanes), append(lanes, 0)
+		}
+		if lanes[lane] = f.last; lane/mostOpenFiles == len(batches) {
+			batches = append(batches, nil)
+		}
+		batches[lane/mostOpenFiles] = append(batches[lane/mostOpenFiles], f)
+	}
+	return slices.DeleteFunc(batches, func(batch []file) bool { return len(batch) == 1 })
+}
+
+// replace writes the bins of some files to new ones, but for those of some generations, and then removes the old files.
+func (h *History) replace(ctx context.Context, files []file, without []uint64) error {
 	w := writer{History: h}
 	for _, f := range files {
 		w.replaced += f.Name
 	}
 	err := h.merge(ctx, files, &everything, false, func(b *Bin) error {
-		if b.Generation == without {
+		if _, left := slices.BinarySearch(without, b.Generation); left {
 			return nil
 		}
 		return w.add(ctx, b)
@@ -87,30 +127,6 @@ func (h *History) replace(ctx context.Context, files []file, without uint64) err
 	}
 	for i := 0; err == nil && i < len(files); i++ {
 		err = h.Store.Remove(ctx, files[i].path)
-	}
-	return err
-}
-
-// removeBins rewrites the files that have bins of a generation, until it finds none.
-func (h *History) removeBins(ctx context.Context, generation uint64) error {
-	want := selection{to: everything.to, generations: []uint64{generation}, keysOnly: true}
-	midnights, err := h.days(ctx, want.from, want.to)
-	for err == nil && len(midnights) > 0 {
-		var files []file
-		files, err = h.files(ctx, midnights[0])
-		clean := true
-		for i := 0; err == nil && i < len(files); i++ {
-			found := false
-			err = h.merge(ctx, files[i:i+1], &want, true, func(*Bin) error { found = true; return nil })
-			if err == nil && found {
-				clean, err = false, h.replace(ctx, files[i:i+1], generation)
-			}
-		}
-		if errors.Is(err, fs.ErrNotExist) { // a compaction has moved the bins
-			err = nil
-		} else if clean {
-			midnights = midnights[1:]
-		}
 	}
 	return err
 }

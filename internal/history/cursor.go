@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"unsafe"
 
 	"github.com/parquet-go/parquet-go"
 )
@@ -38,9 +39,12 @@ type cursor struct {
 	file    file
 	want    *selection
 
-	bins    []Bin // what is left of the current row group
-	parquet *parquet.File
-	group   int // the next
+	bins      []Bin // what is left of the current row group
+	opened    bool
+	parquet   *parquet.File // nil once the last row group has been read
+	checksums []byte        // of the row groups; nil if the file has none
+	group     int           // the next
+	held      int           // bytes, about
 
 	buffer   []byte // the part of the file from bufferAt on
 	bufferAt int64
@@ -50,16 +54,23 @@ type cursor struct {
 	weights  []int64
 }
 
-// ReadAt implements io.ReaderAt.
+// load puts a part of the file into the buffer.
+func (c *cursor) load(offset, size int64) error {
+	if offset < 0 || size <= 0 || size > c.file.Size-offset {
+		return errors.New("a part of it lies outside it")
+	}
+	c.buffer, c.bufferAt = slices.Grow(c.buffer[:0], int(size))[:size], offset
+	c.failure = c.history.Store.ReadAt(c.ctx, c.file.path, c.buffer, offset)
+	return c.failure
+}
+
+// ReadAt implements io.ReaderAt. The library sees only the buffer, which has been verified.
 func (c *cursor) ReadAt(b []byte, offset int64) (int, error) {
-	if at := offset - c.bufferAt; at >= 0 && at+int64(len(b)) <= int64(len(c.buffer)) {
-		return copy(b, c.buffer[at:]), nil
+	at := offset - c.bufferAt
+	if at < 0 || at+int64(len(b)) > int64(len(c.buffer)) {
+		return 0, errors.New("a page lies outside its row group")
 	}
-	if err := c.history.Store.ReadAt(c.ctx, c.file.path, b, offset); err != nil {
-		c.failure = err
-		return 0, err
-	}
-	return len(b), nil
+	return copy(b, c.buffer[at:]), nil
 }
 
 // fill reads on until there are bins, or the file ends.
@@ -74,27 +85,27 @@ func (c *cursor) fill() (err error) {
 			err = fmt.Errorf("%s is %w: %v", c.file.path, errDamaged, err)
 		}
 	}()
-	if c.parquet == nil {
-		const footerBytes = 64 << 10
-		c.parquet, err = parquet.OpenFile(c, c.file.Size, parquet.SkipMagicBytes(true), parquet.SkipPageIndex(true),
-			parquet.SkipBloomFilters(true), parquet.OptimisticRead(true), parquet.ReadBufferSize(footerBytes))
+	if !c.opened {
+		c.opened, err = true, c.open()
 	}
-	for ; err == nil && len(c.bins) == 0 && c.group < len(c.parquet.RowGroups()); c.group++ {
-		chunks := c.parquet.RowGroups()[c.group].ColumnChunks()
-		if first, last, _ := chunks[generationColumn].(*parquet.FileColumnChunk).Bounds(); c.want.hasAny(first.Uint64(), last.Uint64()) {
-			err = c.decode(chunks)
+	for err == nil && len(c.bins) == 0 && c.parquet != nil {
+		if group := c.parquet.RowGroups()[c.group]; c.want.mayHave(group) {
+			err = c.decode(group.ColumnChunks())
+		}
+		if c.group++; c.group == len(c.parquet.RowGroups()) {
+			c.parquet, c.buffer = nil, nil
 		}
 	}
 	return err
 }
 
-// decode sets bins to those of a row group.
+// decode sets bins to the wanted ones of a row group.
 func (c *cursor) decode(chunks []parquet.ColumnChunk) error {
 	wanted := columns
 	if c.want.keysOnly {
 		wanted = queryColumn
 	}
-	if err := c.prefetch(wanted); err != nil {
+	if err := c.loadGroup(); err != nil {
 		return err
 	}
 	rows := int(chunks[generationColumn].NumValues())
@@ -106,6 +117,7 @@ func (c *cursor) decode(chunks []parquet.ColumnChunk) error {
 		}
 	}
 	c.bins = slices.DeleteFunc(c.rows, func(b Bin) bool { return !c.want.has(&b) })
+	c.bins = slices.CompactFunc(c.bins, func(a, b Bin) bool { return a.key() == b.key() })
 	for i := range c.bins {
 		if !c.want.keysOnly && !c.bins[i].consistent() {
 			return errors.New("a bin's entries do not match its totals")
@@ -114,22 +126,26 @@ func (c *cursor) decode(chunks []parquet.ColumnChunk) error {
 	return nil
 }
 
-// prefetch reads the first columns of the next row group with one call, since a bucket charges time and money for each.
-func (c *cursor) prefetch(columns int) error {
-	chunks := c.parquet.Metadata().RowGroups[c.group].Columns[:columns]
-	var size int64
-	for _, chunk := range chunks {
-		size += chunk.MetaData.TotalCompressedSize
+// trim frees the rest of a row group of which few bins are wanted, since many files may be open at once. It returns the bytes that are still held.
+func (c *cursor) trim() int {
+	const perBin, perEntry, perGroup = int(unsafe.Sizeof(Bin{})), 4 + 8, 16 << 10
+	if len(c.bins) == 0 {
+		return 0
 	}
-	start := chunks[0].MetaData.DataPageOffset
-	if start < 0 || start+size > c.file.Size {
-		return errors.New("a row group lies outside the file")
+	held := cap(c.buffer) + perBin*cap(c.rows) + perEntry*cap(c.speeds)
+	if len(c.bins) < len(c.rows)/2 {
+		c.bins = slices.Clone(c.bins)
+		c.buffer, c.rows, c.speeds, c.weights, held = nil, nil, nil, nil, 0
+		for i := range c.bins {
+			b := &c.bins[i]
+			b.Speeds, b.Weights = slices.Clone(b.Speeds), slices.Clone(b.Weights)
+			held += perBin + perEntry*len(b.Speeds)
+		}
 	}
-	buffer := slices.Grow(c.buffer[:0], int(size))[:size]
-	c.buffer = nil
-	_, err := c.ReadAt(buffer, start)
-	c.buffer, c.bufferAt = buffer, start
-	return err
+	if c.parquet != nil {
+		held += perGroup * len(c.parquet.RowGroups())
+	}
+	return held
 }
 
 func (c *cursor) decodeColumn(column int, chunk parquet.ColumnChunk) error {

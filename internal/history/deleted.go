@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"path"
 	"slices"
 	"time"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/history/store"
+	"github.com/gridline/gridline/internal/model/reading"
 )
 
 // The coordinators forget a query when it is deleted. What is needed to read its bins is then kept in a file of its own,
@@ -22,6 +24,12 @@ import (
 const (
 	deletedFolder = "_deleted"
 	deletedName   = "%016x_g%d-%d.json"
+)
+
+// A tombstone is a file that says that the bins of a generation are being removed.
+const (
+	tombstoneFolder = "_removed"
+	tombstoneName   = "g%d"
 )
 
 // A Deleted is the record of a deleted query.
@@ -74,19 +82,101 @@ func (h *History) ListDeleted(ctx context.Context, id string, limit int, wanted 
 }
 
 // Remove removes all the bins of a deleted query. Its record goes last, so a removal that was cut short can be repeated.
+//
+// Another node may have read those bins already, to write them to a new file. So a tombstone comes first, and whoever rewrites
+// files looks for tombstones afterwards. Either it finds this one, or its file is there in time to be found here.
 func (h *History) Remove(ctx context.Context, d *Deleted) error {
-	if err := h.removeBins(ctx, d.FirstGeneration); err != nil {
+	if err := h.Store.Write(ctx, path.Join(h.Cluster, tombstoneFolder, fmt.Sprintf(tombstoneName, d.FirstGeneration)), []byte(d.ID)); err != nil {
+		return err
+	}
+	if err := h.purgeAll(ctx); err != nil {
 		return err
 	}
 	return h.Store.Remove(ctx, h.pathOf(d))
 }
 
-// expireDeleted removes the records of the queries whose last bins have expired.
+// tombstones returns the generations that are being removed, in order. One that stands again, as after the coordinators were restored, is not.
+func (h *History) tombstones(ctx context.Context) (generations []uint64, _ error) {
+	entries, err := h.Store.List(ctx, path.Join(h.Cluster, tombstoneFolder))
+	for _, e := range entries {
+		var generation uint64
+		if _, malformed := fmt.Sscanf(e.Name, tombstoneName, &generation); malformed == nil && !h.Standing[generation] {
+			generations = append(generations, generation)
+		}
+	}
+	slices.Sort(generations)
+	return generations, err
+}
+
+func (h *History) purgeAll(ctx context.Context) error {
+	midnights, err := h.days(ctx, everything.from, everything.to)
+	for i := 0; err == nil && i < len(midnights); i++ {
+		err = h.purge(ctx, midnights[i])
+	}
+	return err
+}
+
+// purge rewrites those files of a day that have bins with a tombstone, until it finds none.
+func (h *History) purge(ctx context.Context, midnight reading.Second) error {
+	for clean := false; !clean; {
+		removed, err := h.tombstones(ctx)
+		if err != nil || len(removed) == 0 {
+			return err
+		}
+		clean = true
+		want := selection{to: everything.to, generations: removed, keysOnly: true}
+		err = h.eachFile(ctx, midnight, func(f file) error {
+			found := false
+			if err := h.merge(ctx, []file{f}, &want, true, func(*Bin) error { found = true; return nil }); err != nil || !found {
+				return err
+			}
+			clean = false
+			return h.replace(ctx, []file{f}, removed)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// expireTombstones removes the tombstones that are an hour old, after a last look for what a node wrote just before it crashed.
+func (h *History) expireTombstones(ctx context.Context, settled time.Time) error {
+	entries, err := h.Store.List(ctx, path.Join(h.Cluster, tombstoneFolder))
+	entries = slices.DeleteFunc(entries, func(e store.Entry) bool { return e.Modified.After(settled.Add(-time.Hour)) })
+	if err == nil && len(entries) > 0 {
+		err = h.purgeAll(ctx)
+	}
+	for i := 0; err == nil && i < len(entries); i++ {
+		err = h.Store.Remove(ctx, path.Join(h.Cluster, tombstoneFolder, entries[i].Name))
+	}
+	return err
+}
+
+// expireDeleted removes the records of the queries whose last bins have expired. A record's age is only a clock's word, so it stays while there is a bin of it.
 func (h *History) expireDeleted(ctx context.Context, expired time.Time) error {
 	entries, err := h.Store.List(ctx, path.Join(h.Cluster, deletedFolder))
+	old := map[uint64][]string{} // by first generation
 	for _, e := range entries {
+		var hash, first, last uint64
+		_, _ = fmt.Sscanf(e.Name, deletedName, &hash, &first, &last) // an unfinished file has generation 0, and so no bins
 		if e.Modified.Before(expired.Add(-24 * time.Hour)) {
-			err = errors.Join(err, h.Store.Remove(ctx, path.Join(h.Cluster, deletedFolder, e.Name)))
+			old[first] = append(old[first], e.Name)
+		}
+	}
+	if err != nil || len(old) == 0 {
+		return err
+	}
+	midnights, err := h.days(ctx, everything.from, everything.to)
+	for i := 0; err == nil && i < len(midnights) && len(old) > 0; i++ {
+		want := selection{to: everything.to, generations: slices.Sorted(maps.Keys(old)), keysOnly: true}
+		err = h.eachFile(ctx, midnights[i], func(f file) error {
+			return h.merge(ctx, []file{f}, &want, true, func(b *Bin) error { delete(old, b.Generation); return nil })
+		})
+	}
+	for _, name := range slices.Concat(slices.Collect(maps.Values(old))...) {
+		if err == nil {
+			err = h.Store.Remove(ctx, path.Join(h.Cluster, deletedFolder, name))
 		}
 	}
 	return err

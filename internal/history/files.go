@@ -29,6 +29,11 @@ type file struct {
 	hash        uint64
 }
 
+// covers reports whether the file, by its name, may hold a copy of a bin.
+func (f *file) covers(b *Bin) bool {
+	return f.from <= b.Start() && b.Start() < f.to && f.first <= b.Generation && b.Generation <= f.last
+}
+
 func (h *History) folderOf(midnight reading.Second) string {
 	return path.Join(h.Cluster, time.Unix(int64(midnight), 0).UTC().Format(dayFolder))
 }

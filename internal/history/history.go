@@ -25,7 +25,8 @@ type History struct {
 	Cluster string // names its folder, since another cluster numbers its queries afresh
 	Log     *slog.Logger
 
-	MaxBytes int // that the sums of one call of Answer may take; 0 for no limit
+	MaxBytes int             // that the sums and open files of one call of Answer may take; 0 for no limit
+	Standing map[uint64]bool // the first generations of the queries that exist, whose bins go only when they expire
 }
 
 // A Bin is one query's readings of some seconds, and a row of a file.

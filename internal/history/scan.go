@@ -8,6 +8,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/parquet-go/parquet-go"
+
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
@@ -16,6 +18,9 @@ type selection struct {
 	from, to    reading.Second
 	generations []uint64 // ascending; nil means all
 	keysOnly    bool     // only Generation, StartMS and ImportedMS are read
+	recorded    bool     // only the bins that were not imported
+
+	memory *allowance // is charged for the open files; nil for no limit
 }
 
 var everything = selection{to: math.MaxInt64}
@@ -27,20 +32,25 @@ func (s *selection) hasAny(first, last uint64) bool {
 }
 
 func (s *selection) has(b *Bin) bool {
-	return s.from <= b.Start() && b.Start() < s.to && s.hasAny(b.Generation, b.Generation)
+	return s.from <= b.Start() && b.Start() < s.to && s.hasAny(b.Generation, b.Generation) && (!s.recorded || b.ImportedMS == 0)
 }
 
-// Recorded calls visit for each bin that the cluster has recorded, and that starts in a span.
+// mayHave reports whether a row group can have a selected bin.
+func (s *selection) mayHave(group parquet.RowGroup) bool {
+	firstImport, _ := bounds(group, importedColumn)
+	return s.hasAny(bounds(group, generationColumn)) && (!s.recorded || firstImport == 0)
+}
+
+// mostListings is how often a day's files are listed for one reading of them, while compactions keep replacing them.
+const mostListings = 10
+
+// Recorded calls visit at least once for each bin that the cluster has recorded, and that starts in a span.
 func (h *History) Recorded(ctx context.Context, from, to reading.Second, visit func(generation uint64, start reading.Second)) error {
+	want := selection{from: from, to: to, keysOnly: true, recorded: true}
 	for midnight := from / day * day; midnight < to; midnight += day {
-		files, err := h.files(ctx, midnight)
-		if err == nil {
-			err = h.read(ctx, midnight, files, &selection{from: from, to: to, keysOnly: true}, func(b *Bin) {
-				if b.ImportedMS == 0 {
-					visit(b.Generation, b.Start())
-				}
-			})
-		}
+		err := h.eachFile(ctx, midnight, func(f file) error {
+			return h.merge(ctx, []file{f}, &want, true, func(b *Bin) error { visit(b.Generation, b.Start()); return nil })
+		})
 		if err != nil {
 			return err
 		}
@@ -48,10 +58,22 @@ func (h *History) Recorded(ctx context.Context, from, to reading.Second, visit f
 	return nil
 }
 
+// eachFile visits a day's files one at a time, so that their number costs no memory. It starts again if one has been compacted meanwhile.
+func (h *History) eachFile(ctx context.Context, midnight reading.Second, visit func(file) error) error {
+	for listings := 1; ; listings++ {
+		files, err := h.files(ctx, midnight)
+		for i := 0; err == nil && i < len(files); i++ {
+			err = visit(files[i])
+		}
+		if !errors.Is(err, fs.ErrNotExist) || listings == mostListings {
+			return err
+		}
+	}
+}
+
 // read visits each selected bin of a day once, in order. It starts with the files that were listed, and
 // lists them again if one has been compacted since. What a damaged file holds is missing.
 func (h *History) read(ctx context.Context, midnight reading.Second, files []file, want *selection, visit func(*Bin)) error {
-	const mostListings = 10
 	var done key
 	for listings := 1; ; listings++ {
 		err := h.merge(ctx, files, want, true, func(b *Bin) error {
@@ -73,6 +95,12 @@ func (h *History) read(ctx context.Context, midnight reading.Second, files []fil
 // merge visits the best copy of each selected bin in some files, in order. A bin is valid only during its visit.
 func (h *History) merge(ctx context.Context, files []file, want *selection, skipDamaged bool, visit func(*Bin) error) error {
 	var open cursors
+	var damaged []file
+	defer func() {
+		for _, c := range open {
+			want.memory.add(-c.held)
+		}
+	}()
 	for _, f := range files {
 		if f.from < want.to && f.to > want.from && want.hasAny(f.first, f.last) {
 			// A file is opened only when this stand-in for its first bin comes to the top.
@@ -82,19 +110,25 @@ func (h *History) merge(ctx context.Context, files []file, want *selection, skip
 	heap.Init(&open)
 	for last := (key{}); len(open) > 0; {
 		c := open[0]
-		if b := &c.bins[0]; c.parquet != nil && b.key() != last {
+		if b := &c.bins[0]; c.opened && b.key() != last {
 			last = b.key()
-			if err := visit(b); err != nil {
-				return err
+			// Recorded copies are all alike. But a damaged file may have held the copy that replaced an imported one.
+			if b.ImportedMS == 0 || !slices.ContainsFunc(damaged, func(f file) bool { return f.covers(b) }) {
+				if err := visit(b); err != nil {
+					return err
+				}
 			}
 		}
 		if c.bins = c.bins[1:]; len(c.bins) == 0 {
 			if err := errors.Join(ctx.Err(), c.fill()); errors.Is(err, errDamaged) && skipDamaged {
 				h.Log.Error("skipped a file of history", "error", err)
-				c.bins = nil
+				c.bins, damaged = nil, append(damaged, c.file)
 			} else if err != nil {
 				return err
 			}
+			held := c.trim()
+			want.memory.add(held - c.held)
+			c.held = held
 		}
 		if len(c.bins) == 0 {
 			heap.Pop(&open)

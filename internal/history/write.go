@@ -88,15 +88,19 @@ func (w *writer) finish(ctx context.Context) error {
 	if err := w.parquet.Close(); err != nil {
 		return err
 	}
+	data, err := withChecksums(w.data.Bytes())
+	if err != nil {
+		return err
+	}
 	// With the names in the hash, no file can take the name of one that it stems from, and be removed in that one's place.
-	hash := xxhash.Sum64(w.data.Bytes()) ^ xxhash.Sum64String(w.replaced)
+	hash := xxhash.Sum64(data) ^ xxhash.Sum64String(w.replaced)
 	if w.mark != 0 {
 		hash = w.mark<<markShift | hash%(1<<markShift)
 	}
-	w.bytes += max(w.data.Len(), LeastFileBytes)
+	w.bytes += max(len(data), LeastFileBytes)
 	midnight := f.from / day * day
 	name := fmt.Sprintf(fileName, f.from-midnight, f.to-midnight, f.first, f.last, hash)
-	err := w.Store.Write(ctx, path.Join(w.folderOf(midnight), name), w.data.Bytes())
+	err = w.Store.Write(ctx, path.Join(w.folderOf(midnight), name), data)
 	w.data.Reset()
 	w.parquet.Reset(&w.data)
 	w.open, w.entries, w.groups = nil, 0, 0

@@ -103,8 +103,8 @@ func TestOnlyItsOwnerChangesAQueryOrItsHistory(t *testing.T) {
 	r.refused(other.RemoveHistory(ctx, "a", changed.Generation), http.StatusForbidden, "another token")
 	r.send(answer.Answer{End: testStart + 10}) // time passes
 	r.must(owner.RemoveHistory(ctx, "a", changed.Generation))
-	if files := r.files.Files(); len(files) > 0 {
-		t.Errorf("%d files are left", len(files))
+	if files := r.files.Files(); len(files) != 1 || files[fmt.Sprint("test/_removed/g", changed.FirstGeneration)] == nil {
+		t.Errorf("%d files are left, and not just a tombstone", len(files))
 	}
 }
 

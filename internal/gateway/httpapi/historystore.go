@@ -180,7 +180,14 @@ func (h *historyHandlers) removeHistory(ctx context.Context, in *struct {
 	const lastWrite = 6 * time.Second // after a deletion, by when both mergers have written the query's last bin
 	millis, _ := inspect(h.backend, h.backend.Millis)
 	time.Sleep(lastWrite - time.Duration(max(millis-d.DeletedMS, 0))*time.Millisecond)
-	return useStore(ctx, h, func(ctx context.Context, kept *history.History) (*struct{}, error) { return nil, kept.Remove(ctx, d) })
+	standing, err := h.standingKeys()
+	if err != nil {
+		return nil, err
+	}
+	return useStore(ctx, h, func(ctx context.Context, kept *history.History) (*struct{}, error) {
+		kept.Standing = standing
+		return nil, kept.Remove(ctx, d)
+	})
 }
 
 // keepCompacting compacts the store from time to time. Each gateway leaves files alone for longer
@@ -204,11 +211,14 @@ func (h *historyHandlers) keepCompacting() {
 					gateways = append(gateways, name)
 				}
 			}
-			now = time.UnixMilli(min(h.backend.Millis(at), at.Wall)) // one wrong clock must not expire anything
+			now = time.UnixMilli(min(h.backend.Millis(at), at.Wall))
 			return nil
 		})
 		kept, c, noStore := h.open()
 		if err != nil || noStore != nil {
+			continue
+		}
+		if kept.Standing, err = h.standingKeys(); err != nil {
 			continue
 		}
 		slices.Sort(gateways)

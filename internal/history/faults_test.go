@@ -1,0 +1,316 @@
+package history
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"reflect"
+	"runtime"
+	"runtime/metrics"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/encoding/thrift"
+	"github.com/parquet-go/parquet-go/format"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/memfiles"
+	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+)
+
+// emptyFixture has some queries, with the generations from 1 on, and no bins.
+func emptyFixture(t *testing.T, queries int) *fixture {
+	f := &fixture{t: t, files: &memfiles.Store{}}
+	f.History = &History{Store: f.files, Cluster: "c", Log: slog.New(slog.DiscardHandler)}
+	for i := range queries {
+		f.queries = append(f.queries, &view.Query{ID: fmt.Sprint("q", i), Key: uint64(1 + i), Epsilon: 0.05, Quantiles: []float64{0.5, 0.85}})
+	}
+	return f
+}
+
+// write makes one file, and returns its name.
+func (f *fixture) write(bins ...Bin) string {
+	before := f.files.Files()
+	f.check(f.Write(f.t.Context(), bins))
+	for name := range f.files.Files() {
+		if before[name] == nil {
+			return name
+		}
+	}
+	panic("no new file")
+}
+
+func (f *fixture) keepDeleted(q *view.Query) *Deleted {
+	d := &Deleted{}
+	d.ID, d.FirstGeneration, d.Generation = q.ID, q.Key, q.Key
+	f.check(f.KeepDeleted(f.t.Context(), d))
+	return d
+}
+
+// count returns the number of files that have some text in their path.
+func (f *fixture) count(text string) int {
+	return len(slices.DeleteFunc(slices.Collect(maps.Keys(f.files.Files())), func(name string) bool { return !strings.Contains(name, text) }))
+}
+
+func (f *fixture) recorded() (bins int) {
+	f.check(f.Recorded(f.t.Context(), reading.Second(saturday.Unix()), reading.Second(tuesday.Unix()), func(uint64, reading.Second) { bins++ }))
+	return bins
+}
+
+var firstBin = api.HistoryRequest{FromMS: saturday.UnixMilli(), ToMS: saturday.UnixMilli() + 1000*binS}
+
+func TestAClockThatIsAheadExpiresNothing(t *testing.T) {
+	const days = 30
+	f := emptyFixture(t, 1)
+	live := func(now time.Time) {
+		f.write(f.bin(f.queries[0], now, 0, nil))
+		f.check(f.Compact(t.Context(), now, now.AddDate(0, 0, -days)))
+	}
+	for i := range 2 * days {
+		live(saturday.AddDate(0, 0, i+1-2*days))
+	}
+	if n := f.count("day="); n > days+2 {
+		t.Errorf("%d days are kept", n)
+	}
+	live(saturday.AddDate(2, 0, 0))
+	for i := range days + 1 {
+		if f.count(saturday.AddDate(0, 0, -i).Format(dayFolder)) != 1 {
+			t.Fatalf("the day of %d days ago is gone", i)
+		}
+	}
+}
+
+func TestADeletedQuerysRecordStaysWhileItHasBins(t *testing.T) {
+	f := emptyFixture(t, 2) // whose store dates every file in the year 1
+	f.write(f.bin(f.queries[0], saturday, 0, nil))
+	f.keepDeleted(f.queries[0])
+	f.keepDeleted(f.queries[1])
+	f.check(f.Compact(t.Context(), tuesday, tuesday.AddDate(0, 0, -30)))
+	found, err := f.ListDeleted(t.Context(), "", 10, func(uint64, uint64) bool { return true })
+	if f.check(err); len(found) != 1 || found[0].ID != "q0" {
+		t.Errorf("the records are %v", found)
+	}
+}
+
+// withoutChecksums returns a file as earlier versions wrote it.
+func withoutChecksums(file []byte) []byte {
+	footerAt := len(file) - int(footerLength(file))
+	groups := int(binary.LittleEndian.Uint64(file[footerAt-trailerBytes:]))
+	return slices.Concat(file[:footerAt-trailerBytes-8*groups], file[footerAt:])
+}
+
+func TestFilesWithoutChecksumsStayReadable(t *testing.T) {
+	f := emptyFixture(t, 40)
+	var bins []Bin
+	for i, q := range f.queries { // several row groups and pages, and some with no entries at all
+		q.Epsilon = 0
+		speeds := make([]uint16, i/20*i*200)
+		for j := range speeds {
+			speeds[j] = uint16(j)
+		}
+		for j := range 8 {
+			bins = append(bins, f.bin(q, saturday.Add(time.Duration(j)*binS*time.Second), int64(i%2), speeds))
+		}
+	}
+	names, twoHours := []string{f.write(bins[:80]...), f.write(bins[80:]...)}, api.HistoryRequest{FromMS: saturday.UnixMilli(), ToMS: saturday.UnixMilli() + 7200_000}
+	want := f.ask(twoHours)
+	for _, name := range names {
+		f.check(f.files.Write(t.Context(), name, withoutChecksums(f.files.Files()[name])))
+	}
+	if got := f.ask(twoHours); got[0][0].Status != answer.Empty || got[39][0].Status != answer.OK || !reflect.DeepEqual(got, want) {
+		t.Error("the answers differ")
+	}
+	if f.check(f.Compact(t.Context(), later, saturday)); f.recorded() != len(bins)/2 {
+		t.Errorf("%d bins are recorded", f.recorded())
+	}
+}
+
+func allocated() uint64 {
+	sample := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
+	metrics.Read(sample)
+	return sample[0].Value.Uint64()
+}
+
+func TestNoFlippedBitGivesAWrongNumberFailsTheStoreOrExhaustsMemory(t *testing.T) {
+	f := emptyFixture(t, 2)
+	var bins []Bin
+	for i, q := range f.queries {
+		speeds := make([]uint16, 300+i)
+		for j := range speeds {
+			speeds[j] = uint16(j * j % 3000)
+		}
+		bins = append(bins, f.bin(q, saturday, 0, speeds))
+	}
+	name, want := f.write(bins...), f.ask(firstBin)
+	today := f.files.Files()[name]
+	for version, whole := range map[string][]byte{"with checksums": today, "without": withoutChecksums(today)} {
+		if f.check(f.files.Write(t.Context(), name, whole)); want[0][0].Count != 300 || !reflect.DeepEqual(f.ask(firstBin), want) {
+			t.Fatalf("%s, the file cannot be read", version)
+		}
+		for bit := range 8 * len(whole) {
+			damaged := slices.Clone(whole)
+			damaged[bit/8] ^= 1 << (bit % 8)
+			f.check(f.files.Write(t.Context(), name, damaged))
+			before := allocated()
+			for q, got := range f.ask(firstBin) {
+				if got[0].Status != answer.Incomplete && !reflect.DeepEqual(got, want[q]) {
+					t.Errorf("%s, bit %d gives %+v", version, bit, got[0].Answer)
+				}
+			}
+			if took := allocated() - before; took > 32<<20 {
+				t.Errorf("%s, bit %d takes %d MB", version, bit, took>>20)
+			}
+		}
+	}
+}
+
+func TestAColumnIsNotReadFromAnothersPages(t *testing.T) {
+	f := emptyFixture(t, 1)
+	name := f.write(f.bin(f.queries[0], saturday, 0, []uint16{700, 900}))
+	file := withoutChecksums(f.files.Files()[name])
+	footerAt := len(file) - int(footerLength(file))
+	var footer format.FileMetaData
+	_, err := decodeThrift(slices.Clone(file[footerAt:]), &footer)
+	f.check(err)
+	sum, slack := &footer.RowGroups[0].Columns[sumColumn].MetaData, &footer.RowGroups[0].Columns[slackColumn].MetaData
+	sum.DataPageOffset = slack.DataPageOffset
+	moved, err := thrift.Marshal(new(thrift.CompactProtocol), &footer)
+	f.check(err)
+	f.check(f.files.Write(t.Context(), name, slices.Concat(file[:footerAt], moved, binary.LittleEndian.AppendUint32(nil, uint32(len(moved))), []byte("PAR1"))))
+	if a := f.ask(firstBin)[0][0]; a.Status != answer.Incomplete {
+		t.Errorf("%+v", a)
+	}
+}
+
+func TestTheBinsOfAShortOrDamagedFileCountAsMissing(t *testing.T) {
+	f := emptyFixture(t, 1)
+	name := f.write(f.bin(f.queries[0], saturday, 0, []uint16{700, 900}))
+	whole := f.files.Files()[name]
+	damaged := [][]byte{nil, whole[:3], whole[:len(whole)/2], whole[len(whole)/2:]}
+	for _, file := range [][]byte{slices.Clone(whole), withoutChecksums(whole)} {
+		opened, err := parquet.OpenFile(bytes.NewReader(file), int64(len(file)))
+		f.check(err)
+		start, size := extent(&opened.Metadata().RowGroups[0])
+		file[start+size-1] ^= 1 // in a weight
+		damaged = append(damaged, file)
+	}
+	for i, file := range damaged {
+		f.check(f.files.Write(t.Context(), name, file))
+		if a := f.ask(firstBin)[0][0]; a.Status != answer.Incomplete || f.recorded() != 0 {
+			t.Errorf("damage %d gives %+v, and %d recorded bins", i, a, f.recorded())
+		}
+	}
+}
+
+func TestDamageDoesNotBringBackAnImportThatWasReplaced(t *testing.T) {
+	f := emptyFixture(t, 3)
+	f.write(f.bin(f.queries[0], saturday, 1, []uint16{1}), f.bin(f.queries[1], saturday, 0, []uint16{1}), f.bin(f.queries[2], saturday, 1, []uint16{1}))
+	name := f.write(f.bin(f.queries[0], saturday, 2, []uint16{2, 2}), f.bin(f.queries[1], saturday, 2, []uint16{2, 2}))
+	f.check(f.files.Write(t.Context(), name, f.files.Files()[name][:500]))
+	for range 2 {
+		if a := f.ask(firstBin); a[0][0].Status != answer.Incomplete || a[1][0].Count != 1 || a[2][0].Count != 1 {
+			t.Errorf("%+v", a)
+		}
+		if err := f.Compact(t.Context(), later, saturday); !errors.Is(err, errDamaged) {
+			t.Errorf("the compaction gives %v", err)
+		}
+	}
+}
+
+// peakHeap returns by how much the live heap grows during some work, as seen at the store's reads.
+func (f *fixture) peakHeap(work func()) (peak int) {
+	live := func() int {
+		var m runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&m)
+		return int(m.HeapAlloc)
+	}
+	before, reads := live(), 0
+	f.files.Before = func(call, _ string) error {
+		if reads++; call == "read" && reads%25 == 0 {
+			peak = max(peak, live()-before)
+		}
+		return nil
+	}
+	work()
+	f.files.Before = nil
+	return peak
+}
+
+func TestManyImportsToOneDayTakeLittleMemory(t *testing.T) {
+	const files, binsOfDay = 150, 86400 / binS
+	f := emptyFixture(t, 80)
+	var bins []Bin
+	for _, q := range f.queries {
+		for i := range binsOfDay {
+			bins = append(bins, f.bin(q, saturday.Add(time.Duration(i)*binS*time.Second), 1, nil))
+		}
+	}
+	name := f.write(bins...) // which takes a megabyte when it is read
+	for i := range files {
+		f.check(f.files.Write(t.Context(), fmt.Sprintf("%s_%016x.parquet", name[:strings.LastIndex(name, "_")], i), f.files.Files()[name]))
+	}
+	all, wholeDay := f.queries, api.HistoryRequest{FromMS: saturday.UnixMilli(), ToMS: saturday.UnixMilli() + 86400_000}
+	period, err := NewPeriod(&wholeDay, binS)
+	f.check(err)
+	f.MaxBytes = 16 << 20
+	answerFor := func(queries []*view.Query, want error) func() {
+		return func() {
+			if err := f.Answer(t.Context(), queries, period, func(*Answer) {}); !errors.Is(err, want) {
+				t.Errorf("a request for %d queries gives %v", len(queries), err)
+			}
+		}
+	}
+	compact := func() { f.check(f.Compact(t.Context(), later, saturday)) }
+	for i, work := range []func(){func() { f.recorded() }, answerFor(all[:1], nil), answerFor(all, ErrTooLarge), compact, compact, answerFor(all, nil)} {
+		if peak := f.peakHeap(work); peak > 80<<20 {
+			t.Errorf("step %d holds %d MB", i, peak>>20)
+		}
+	}
+	if a := f.ask(wholeDay)[79][0]; a.Status != answer.Empty || f.count("day=") != 1 {
+		t.Errorf("%d files give %+v", f.count("day="), a)
+	}
+}
+
+func TestBinsThatAreRemovedWhileAnotherNodeRewritesThemStayRemoved(t *testing.T) {
+	for name, rewrite := range map[string]func(*fixture, context.Context) error{
+		"a compaction":    func(f *fixture, ctx context.Context) error { return f.Compact(ctx, later, saturday) },
+		"another removal": func(f *fixture, ctx context.Context) error { return f.Remove(ctx, f.keepDeleted(f.queries[0])) },
+	} {
+		f := newFixture(t)
+		d := f.keepDeleted(f.queries[1])
+		f.files.Before = func(call, name string) error {
+			if call == "write" && strings.HasSuffix(name, ".parquet") {
+				f.files.Before = nil
+				f.check(f.Remove(t.Context(), d))
+			}
+			return nil
+		}
+		f.check(rewrite(f, t.Context()))
+		if a := f.ask(api.HistoryRequest{}); a[1][0].Status != answer.Incomplete || a[1][0].Covered != 0 || a[2][0].Status != answer.OK {
+			t.Errorf("after %s: %+v", name, a)
+		}
+		if f.check(f.Compact(t.Context(), later, saturday)); f.count(tombstoneFolder) > 0 {
+			t.Errorf("after %s, a tombstone stays", name)
+		}
+	}
+}
+
+func TestATombstoneSparesAQueryThatStandsAgain(t *testing.T) {
+	f := emptyFixture(t, 1)
+	f.check(f.Remove(t.Context(), f.keepDeleted(f.queries[0])))
+	f.write(f.bin(f.queries[0], saturday, 0, nil))
+	f.Standing = map[uint64]bool{1: true}
+	if f.check(f.Compact(t.Context(), later, saturday)); f.recorded() != 1 {
+		t.Error("its bin is gone")
+	}
+}
