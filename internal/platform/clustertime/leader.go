@@ -121,7 +121,7 @@ func (c *Leader) Confirmed(now node.Now, stations []int64) (millis int64, known 
 			}
 		}
 		switch {
-		case Agree(median, estimate):
+		case Agree(median, estimate) && (c.agreed || len(stations) > 1): // or the estimate may be just that one clock
 			c.confirmed, c.confirmedOffset = true, c.offset
 		case c.confirmed && Agree(c.confirmedOffset, c.offset): // their heartbeats may have waited
 		case agreeing >= 2:

@@ -37,3 +37,16 @@ func TestATimeThatTheLeadersOwnClockConfirmsGoesBackOnlyForHeartbeatsThatKeepSay
 		}
 	}
 }
+
+func TestOneStationCannotConfirmATimeThatCameFromItsOwnClock(t *testing.T) {
+	const right, ahead = 0, 3600_000
+	var c Leader
+	c.Update(maps.All(map[time.Duration]int64{1: right, 2: ahead}))
+	if millis, known := c.Confirmed(node.Now{}, []int64{ahead}); known {
+		t.Errorf("it confirmed %d", millis)
+	}
+	c.Update(maps.All(map[time.Duration]int64{1: right, 2: right, 3: right}))
+	if millis, known := c.Confirmed(node.Now{}, []int64{right}); !known || millis != right {
+		t.Errorf("beside a majority it gave %d, %v", millis, known)
+	}
+}
