@@ -66,6 +66,9 @@ func newLeader(now node.Now, m *member) *leader {
 	l.transfers = transfers.New(transfers.Config{
 		View: s.view, Ledger: m.ledger, Stopped: m.log.Stopped, Send: s.send, Propose: l.proposeTransferStep, Begun: l.reconcileSoon,
 	})
+	if m.log.FollowsRestart() {
+		l.observed.NoteRestart()
+	}
 	l.honourPin()
 	l.reconcileSoon(now)
 	return l

@@ -8,6 +8,7 @@ import (
 	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/station/ledger"
 	"github.com/gridline/gridline/internal/station/rounds"
 )
@@ -72,12 +73,18 @@ func (l *leader) proposeIntent(now node.Now) {
 }
 
 func (l *leader) sendSpeculativeFrame(now node.Now) {
+	l.noteCommit()
 	l.station.delivery.Speculate(now, l.log.ID, l.ledger.SpeculativeFrame())
+}
+
+func (l *leader) noteCommit() {
+	l.station.delivery.NoteCommit(&wire.CommitNote{Group: l.log.ID, Epoch: l.log.Epoch, Committed: l.log.Applied()})
 }
 
 // deliver sends a final frame to the group's subscribers.
 func (l *leader) deliver(now node.Now, plain []byte) {
 	_, second, _ := frame.Peek(plain)
+	l.noteCommit()
 	l.station.delivery.Deliver(now, l.log.ID, plain, l.holdup(now, second))
 }
 

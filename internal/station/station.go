@@ -103,7 +103,10 @@ func Open(c Config) (*Station, error) {
 	if err != nil {
 		return nil, fmt.Errorf("folder for logs: %w", err)
 	}
-	s.host, err = replica.Open(replica.Config{Self: c.ID, Env: c.Env, Disk: logs, Run: c.Run, Log: s.Log, Join: s.join})
+	s.host, err = replica.Open(replica.Config{
+		Self: c.ID, Env: c.Env, Disk: logs, Run: c.Run, Log: s.Log, Join: s.join,
+		Witnesses: func(group city.StationID) []string { return node.CommitWitnesses(s.view, group) },
+	})
 	if err != nil {
 		return nil, err
 	}

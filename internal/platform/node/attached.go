@@ -39,6 +39,7 @@ type Attached struct {
 	offline offlineStart
 	witness *witness // nil unless the node is a station with a disk
 	leases  leases
+	commits commits
 
 	leader        int           // index of the coordinator that gets the heartbeats
 	lastContact   time.Duration // when its last message arrived, or was first tried
@@ -57,6 +58,7 @@ func Attach(role Role, env Env, self view.Node, cluster string, coordinators []s
 		role: role, env: env, registration: Registration{Self: self}, cluster: cluster,
 		coordinators: slices.Sorted(slices.Values(coordinators)),
 		leases:       leases{fromPeers: map[city.StationID]*peerLease{}, granted: map[city.StationID]time.Duration{}},
+		commits:      commits{highest: map[wire.CommitRequest]uint64{}},
 		offline:      offlineStart{loan: viewLoan{offers: map[string]*view.Update{}}},
 		seeking:      true, retry: firstRetry,
 	}
@@ -95,6 +97,10 @@ func (a *Attached) Receive(now Now, from string, m wire.Message) {
 		a.describeTokens(from, m)
 	case *wire.TokensReply:
 		a.dropRevoked(now, from, m)
+	case *wire.CommitNote:
+		a.noteCommit(from, m)
+	case *wire.CommitRequest:
+		a.env.Send(from, &wire.CommitReply{Group: m.Group, Epoch: m.Epoch, Committed: a.commits.highest[*m]})
 	case *wire.LogsRequest:
 		if m.WantView {
 			a.lendView(from)
@@ -188,6 +194,7 @@ func (a *Attached) sendHeartbeat(now Now) {
 	}
 	if a.started {
 		a.role.FillHeartbeat(now, h)
+		a.tellGrantors(now, h.Station)
 	}
 	a.lastHeartbeat = now.Mono
 	a.due = never

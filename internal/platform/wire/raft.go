@@ -106,6 +106,11 @@ type LogStatus struct {
 	Stopped    bool             `cbor:"11,keyasint,omitempty"` // the station's disk says that the log is stopped
 	Dropped    bool             `cbor:"12,keyasint,omitempty"` // the log is no longer needed, and nothing else is said of it
 
+	// LostEntries says that the station knows that its disk has lost entries, and that it has yet to catch up.
+	LostEntries bool `cbor:"13,keyasint,omitempty"`
+	// Resuming says that the station restarted together with another voter, and has seen nothing committed since.
+	Resuming bool `cbor:"14,keyasint,omitempty"`
+
 	// Pin is the highest index that the station has pinned, or nil if a restart may have erased it. See RaftMessage.Pin.
 	Pin *uint64 `cbor:"20,keyasint,omitempty"`
 }

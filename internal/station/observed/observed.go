@@ -73,6 +73,9 @@ func (t *Tracker) NoteRound(now node.Now, leased bool, closed reading.Second) {
 	}
 }
 
+// NoteRestart says that the log stood still for a restart. However short that was, readings of those seconds may be missing.
+func (t *Tracker) NoteRestart() { t.stalled = true }
+
 // NoteOutage is called before each seal. The last seal shows when the group last worked, unless that is before the log's first second.
 // It goes by the quorum time, so that one wrong clock cannot mark future seconds.
 func (t *Tracker) NoteOutage(now node.Now, quorumTime int64, first, lastSeal, closed reading.Second) {

@@ -105,6 +105,9 @@ func (g *Group) Room() int {
 // HasTwoVoters reports whether the log has no voter to spare, as a successor has none at first.
 func (g *Group) HasTwoVoters() bool { return len(g.membership.Voters) == 2 }
 
+// Applied is the index of the last entry that was applied, and so committed.
+func (g *Group) Applied() uint64 { return g.applied }
+
 // Leading is what StateMachine.Lead was last told.
 func (g *Group) Leading() bool { return g.ledTerm != 0 }
 
@@ -153,6 +156,8 @@ func (g *Group) healthy(now node.Now) error {
 		return errors.New("its log is lost, and it waits for the coordinators to begin a new one")
 	case g.raft.node == nil && g.rejoiner.mayHaveStopped(g.rejoiner.summary().best):
 		return errors.New("its log has only two voters, so it waits for the coordinators")
+	case g.raft.node == nil && len(g.rejoiner.inquiry.waiting) > 0 && now.Mono < g.rejoiner.inquiry.until:
+		return errors.New("asking other nodes how far its log was committed")
 	case g.raft.node == nil:
 		return fmt.Errorf("waiting to compare logs with %s", strings.Join(g.rejoiner.unansweredNames(), " and "))
 	case !g.raft.voting() || g.behind:
@@ -190,6 +195,9 @@ func (g *Group) apply(now node.Now) {
 		e := g.log.after(g.applied)[0]
 		budget -= len(e.Data)
 		g.raft.noteApplied(now, e)
+		if r := &g.recovery; r.interrupted && r.resumedIn == 0 && e.GetTerm() > r.target.Term {
+			r.resumedIn = e.GetTerm()
+		}
 		if e.GetType() != raftpb.EntryConfChange && len(e.Data) > 0 {
 			g.uncommitted = max(0, g.uncommitted-len(e.Data))
 			g.machine.Apply(now, g.applied, e.Data)

@@ -28,6 +28,9 @@ type Config struct {
 	Run  uint64      // random, not 0, and different each time that the station starts
 	Log  *slog.Logger
 
+	// Witnesses, if set, names the nodes outside a group that may remember how far its log was committed.
+	Witnesses func(group city.StationID) []string
+
 	// Join makes the machine of a group that the station is found to be a member of.
 	Join func(now node.Now, g *Group) StateMachine
 }
@@ -46,6 +49,9 @@ type Host struct {
 	store         store
 	stalls        stallDetector
 	stopped       bool
+
+	emptied  bool // the disk held no run of this station
+	restored bool // it held RestoredFile
 }
 
 // Open reads the disk. Groups are joined from the first ApplyView on.
@@ -61,6 +67,11 @@ func Open(c Config) (*Host, error) {
 		h.store.copies = append(h.store.copies, copyFrom(r))
 	}
 	h.loadRuns(log.Runs())
+	names, err := c.Disk.List()
+	if err != nil {
+		return nil, fmt.Errorf("listing the write-ahead log: %w", err)
+	}
+	h.emptied, h.restored = h.fence.run == 0, slices.Contains(names, RestoredFile)
 	return h, nil
 }
 
@@ -112,12 +123,16 @@ func (h *Host) GroupsOnDisk() (groups []city.StationID) {
 
 // ApplyView follows the view's groups.
 func (h *Host) ApplyView(now node.Now, v *view.View, u *view.Update) {
-	if h.view == nil {
+	first := h.view == nil
+	if first {
 		h.firstRun(now, v)
 	}
-	if h.view == nil || len(u.Groups.Put) > 0 {
+	if first || len(u.Groups.Put) > 0 {
 		h.view = v
 		h.followView(now)
+	}
+	if first {
+		h.markLostEntries(now)
 	}
 }
 

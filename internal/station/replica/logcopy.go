@@ -20,6 +20,7 @@ type logCopy struct {
 	statusAtRemoval *wire.LogStatus // set if the station has ever left this epoch
 	stop            stopState
 	dropped         bool // nothing else is remembered, and the station never joins the log again
+	lostEntries     bool // the disk was emptied or put back from a copy, and the member has yet to catch up
 
 	term, vote, commit uint64
 	base               *wire.Snapshot  // nil if the station is not in the group
@@ -37,7 +38,7 @@ type logCopy struct {
 func copyFrom(r wal.Record) *logCopy {
 	c := &logCopy{
 		group: r.Group, epoch: r.Epoch, statusAtRemoval: r.Base.StatusAtRemoval,
-		stop: stopState{stopped: r.Base.Stopped, saved: r.Base.Stopped, end: r.Base.End}, dropped: r.Base.Dropped,
+		stop: stopState{stopped: r.Base.Stopped, saved: r.Base.Stopped, end: r.Base.End}, dropped: r.Base.Dropped, lostEntries: r.Base.LostEntries,
 		term: r.Term, vote: r.Vote, commit: r.Commit,
 		base: r.Base.Snapshot, entries: raftEntries(r.After.Index, r.Entries), evicted: r.After.Index,
 	}
@@ -56,11 +57,16 @@ func (c *logCopy) record(checkpoint bool) wal.Record {
 		r.Entries = wireEntries(c.after(c.saved))
 	}
 	if checkpoint || c.baseUnsaved {
-		r.Base = &wal.Base{Snapshot: c.base, StatusAtRemoval: c.statusAtRemoval, Stopped: c.stop.stopped, End: c.stop.end, Dropped: c.dropped}
+		r.Base = &wal.Base{Snapshot: c.base, StatusAtRemoval: c.statusAtRemoval, Stopped: c.stop.stopped, End: c.stop.end, Dropped: c.dropped, LostEntries: c.lostEntries}
 	}
 	c.unsaved, c.baseUnsaved = false, false
 	c.saved = c.last().Index
 	return r
+}
+
+func (c *logCopy) setLostEntries(lost bool) {
+	c.lostEntries = lost
+	c.unsaved, c.baseUnsaved = true, true
 }
 
 // exists is false if the station is not in the group, and remembers only how it left.

@@ -52,8 +52,14 @@ func (h *Host) peer(id city.StationID) *peer {
 	return p
 }
 
-// Receive takes a *wire.Raft, and ignores other messages.
+// Receive takes a *wire.Raft or a *wire.CommitReply, and ignores other messages.
 func (h *Host) Receive(now node.Now, from string, m wire.Message) {
+	if reply, ok := m.(*wire.CommitReply); ok {
+		if g := h.member(reply.Group, reply.Epoch); g != nil {
+			g.rejoiner.receiveWitness(from, reply.Committed)
+		}
+		return
+	}
 	in, ok := m.(*wire.Raft)
 	if !ok || h.view == nil || h.stopped || h.fence.savedRun != h.fence.run || in.From == h.Self {
 		return

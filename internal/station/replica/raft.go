@@ -52,6 +52,13 @@ func (c *consensus) start(now node.Now) {
 	c.dirty = true
 }
 
+// stop takes a follower out of Raft, until recovery starts it again.
+func (c *consensus) stop(now node.Now) {
+	c.processReady(now)
+	c.node = nil
+	c.soft = raft.SoftState{}
+}
+
 // step gives Raft a message. It refuses only replies from stations that have left the membership.
 func (c *consensus) step(m *raftpb.Message) { _ = c.node.Step(m) }
 

@@ -25,7 +25,7 @@ import (
 //
 // If several members have lost their disks, their statuses agree on a log that is too short. The view guards
 // against that: it holds an index that was committed before this member asked for any status. Unless the group
-// has lost entries, the most up-to-date status reaches that index. Until one does, Raft is not started.
+// has lost entries, the most up-to-date status reaches that index. Until one does, Raft is not started. See loss.go.
 type recovery struct {
 	self     city.StationID
 	statuses map[city.StationID]wire.LogStatus // the newest of each station, until the target is reached
@@ -33,7 +33,10 @@ type recovery struct {
 	reached  bool // the log in memory has reached the target
 	done     bool // and so has the log on disk
 
-	committed uint64 // the commit index in the view with which the member started
+	committed uint64 // the commit index in the view with which the member started, or a witness's
+
+	interrupted bool   // another voter had restarted too, so the log stood still
+	resumedIn   uint64 // if so, the first term after the target's that has committed an entry
 }
 
 // A statusSummary is what the statuses received so far amount to.
@@ -79,10 +82,11 @@ func (r *recovery) unanswered(stations []city.StationID) (missing []city.Station
 }
 
 // showsLoss reports whether the best log lacks committed entries, and nobody who may have more has yet to answer.
-func (r *recovery) showsLoss(best wire.LogStatus, wanted []city.StationID) bool {
+// The voters of a log that is too short may have left long ago. The view lists all that still may be voters.
+func (r *recovery) showsLoss(best wire.LogStatus, wanted, leaving []city.StationID) bool {
 	asked := wanted
-	if best.Last.Index > 0 { // The voters of an empty log are the initial members, who may have left long ago.
-		asked = union(asked, recentVoters(best))
+	if best.Last.Index > 0 {
+		asked = union(asked, slices.DeleteFunc(recentVoters(best), func(s city.StationID) bool { return !slices.Contains(leaving, s) }))
 	}
 	return best.Last.Index < r.committed && len(r.unanswered(asked)) == 0
 }

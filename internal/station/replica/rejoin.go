@@ -22,7 +22,8 @@ type rejoiner struct {
 
 	polls        int
 	pollAt       time.Duration
-	lost         bool             // every member has answered, and none has all that was committed
+	lost         bool // every member has answered, and none is sure to have all that was committed
+	inquiry      inquiry
 	stoppedPeers []city.StationID // those whose current runs have said that they have stopped
 	sendingChunk bool             // one is being read
 }
@@ -69,6 +70,7 @@ func (j *rejoiner) advance(now node.Now) time.Duration {
 			}
 		}
 		j.requestChunk(now)
+		j.askWitnesses()
 		j.polls++
 		j.pollAt = now.Mono + min(time.Duration(j.polls)*minPollInterval, maxPollInterval)
 	}
@@ -85,14 +87,20 @@ func (j *rejoiner) summary() statusSummary { return j.recovery.summarize(j.host.
 
 func (j *rejoiner) advanceRecovery(now node.Now) {
 	r, sum := j.recovery, j.summary()
-	lost := j.raft.node == nil && r.showsLoss(sum.best, j.wanted)
+	twoLost := sum.enough && j.twoVoters(sum.best, lostEntries)
+	if twoLost && j.raft.node != nil { // The second disk was lost while this member was catching up.
+		j.raft.stop(now)
+	}
+	lost := twoLost || j.raft.node == nil && r.showsLoss(sum.best, j.wanted, j.leaving)
 	if lost && !j.lost {
-		j.logger.Error("the log is lost: no member has all that was committed", "committed", r.committed, "found", sum.best.Last.Index)
+		j.logger.Error("the log is lost: no member is sure to have all that was committed",
+			"committed", r.committed, "found", sum.best.Last.Index, "two_disks_lost", twoLost)
 	}
 	j.lost = lost
 	switch {
-	case sum.best.Last.Index < r.committed: // Going on from that log would silently drop saved entries.
+	case lost, sum.best.Last.Index < r.committed: // Going on from that log could silently drop saved entries.
 	case j.raft.node == nil && j.mayHaveStopped(sum.best):
+	case sum.enough && j.raft.node == nil && j.awaitsWitnesses(now, sum.best):
 	case sum.enough && j.raft.node == nil:
 		j.rejoin(now, sum)
 	case sum.enough && sum.best.Last.Compare(r.target) < 0:
@@ -102,6 +110,10 @@ func (j *rejoiner) advanceRecovery(now node.Now) {
 	if j.raft.node != nil && j.log.last().Compare(r.target) >= 0 {
 		r.reached = true
 		r.statuses = nil
+		if j.log.lostEntries {
+			j.log.setLostEntries(false)
+			j.host.store.markDirty(now, true)
+		}
 		j.host.store.whenDurable(now, func(node.Now) {
 			r.done = true
 			j.dirty = true
@@ -119,6 +131,7 @@ func (j *rejoiner) rejoin(now node.Now, sum statusSummary) {
 	j.host.store.markDirty(now, true)
 	j.host.fence.participated = true
 	j.recovery.target = sum.best.Last
+	j.recovery.interrupted = j.twoVoters(sum.best, func(s wire.LogStatus) bool { return restarted(s) || s.Resuming })
 	j.raft.pin = max(j.raft.pin, j.recovery.pin())
 	j.raft.start(now)
 	j.raft.election.started(now)

@@ -15,11 +15,12 @@ func (h *Host) status(group city.StationID, epoch uint32) wire.LogStatus {
 	if dropped := h.hasDropped(group, epoch); c == nil || dropped {
 		return wire.LogStatus{Group: group, Epoch: epoch, Dropped: dropped}
 	}
-	s := wire.LogStatus{Group: group, Epoch: epoch, Term: c.term, Stopped: c.stop.saved}
+	s := wire.LogStatus{Group: group, Epoch: epoch, Term: c.term, Stopped: c.stop.saved, LostEntries: c.lostEntries}
 	if g := h.member(group, epoch); g != nil && !g.closing {
 		s.Last, s.Applied = c.last(), c.at(g.applied)
 		s.Membership = g.membership
 		s.Leading = g.raft.leader != nil
+		s.Resuming = g.recovery.interrupted && g.recovery.resumedIn == 0
 		if g.raft.node != nil { // It has recovered its pins.
 			s.Pin = new(g.raft.pin)
 		}

@@ -38,6 +38,7 @@ type Base struct {
 	Stopped         bool            `cbor:"3,keyasint,omitempty"` // the station takes no part in the log until it knows End
 	End             reading.Second  `cbor:"4,keyasint,omitempty"` // the first second of the log's successor
 	Dropped         bool            `cbor:"5,keyasint,omitempty"` // the log is no longer needed
+	LostEntries     bool            `cbor:"6,keyasint,omitempty"` // the disk is known to have lost entries, and the member has yet to catch up
 }
 
 func (r *Record) lastIndex() uint64 { return r.After.Index + uint64(len(r.Entries)) }

@@ -1,0 +1,187 @@
+package sim_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/known"
+	"github.com/gridline/gridline/internal/lab/memdisk"
+	"github.com/gridline/gridline/internal/lab/sim"
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/disk"
+	"github.com/gridline/gridline/internal/station/replica"
+)
+
+// copyDisks copies the disks of some stations, and returns a function that puts the copies back.
+func (c *cluster) copyDisks(stations ...*machine) (putBack func()) {
+	var copies []memdisk.Image
+	for _, m := range stations {
+		copies = append(copies, m.disk.Snapshot())
+	}
+	return func() {
+		c.announce("the disks of %v are put back from copies", names(stations...))
+		for i, m := range stations {
+			m.disk.Rollback(copies[i])
+		}
+		c.expectLoss()
+	}
+}
+
+// expectLoss allows the past to be incomplete, though never wrong.
+func (c *cluster) expectLoss() {
+	c.disksLost = true
+	c.completeFrom = c.Second() + 1
+}
+
+// checkLoss runs a scenario in which saved readings are lost, and demands that this is noticed. It leaves out cities that are too small.
+func checkLoss(t *testing.T, stations int, scenario func(*cluster)) {
+	checkSeeds(t, 12, func(c *cluster) {
+		if len(c.city.Stations) < stations {
+			return
+		}
+		c.replaceAfter = time.Minute
+		c.runScenario(func(c *cluster) {
+			c.settle()
+			scenario(c)
+			c.Run(s)
+			c.steady()
+		})
+		if !c.reported(lossReport) {
+			c.violation("the loss of a log is not reported")
+		}
+	}, nil)
+}
+
+func TestTwoEmptiedMembersDoNotTrustAThirdThatWasBehind(t *testing.T) {
+	t.Parallel()
+	checkLoss(t, 3, func(c *cluster) {
+		members := c.someMembers()
+		startCoordinators := c.powerOff(c.all(view.Coordinator)...)
+		startThird := c.powerOff(members[2])
+		c.Run(4 * s)
+		startOthers := c.powerOff(slices.Concat(members[:2], c.all(view.Merger))...)
+		members[0].disk.Rollback(nil)
+		members[1].disk.Rollback(nil)
+		c.expectLoss()
+		startCoordinators()
+		startThird()
+		startOthers()
+	})
+}
+
+// oldCopiesBesideWitnesses puts back a group's disks while no coordinator leads. Some other machines restart with the members, and so forget.
+func (c *cluster) oldCopiesBesideWitnesses(members, forgetful []*machine) {
+	startCoordinators := c.powerOff(c.all(view.Coordinator)...)
+	c.Run(5 * s)
+	putBack := c.copyDisks(members...)
+	c.Run(3 * s)
+	heal := c.powerOff(slices.Concat(members, forgetful)...)
+	putBack()
+	heal()
+	c.Run(20 * s)
+	startCoordinators()
+}
+
+func TestAMergerShowsThatAGroupsDisksAreOldCopies(t *testing.T) {
+	t.Parallel()
+	checkLoss(t, 3, func(c *cluster) {
+		members := c.someMembers()
+		c.oldCopiesBesideWitnesses(members, slices.DeleteFunc(c.all(view.Station), func(m *machine) bool { return slices.Contains(members, m) }))
+	})
+}
+
+func TestGrantorsShowThatAGroupsDisksAreOldCopies(t *testing.T) {
+	t.Parallel()
+	checkLoss(t, 4, func(c *cluster) { c.oldCopiesBesideWitnesses(c.someMembers(), c.all(view.Merger)) })
+}
+
+func TestOldCopiesDoNotWaitForAStationThatWasRetiredSince(t *testing.T) {
+	t.Parallel()
+	checkLoss(t, 5, func(c *cluster) {
+		group := c.city.Stations[0].ID
+		putBack := c.copyDisks(c.all(view.Station)...)
+		retired := c.machine(c.view.Groups[group].Members[2].Name())
+		c.call(control.Request{Drain: &retired.Name}, func(*control.Reply) { c.retire(retired) })
+		if !c.await(2*time.Minute, func() bool { return retired.retired }) {
+			c.violation("%s is never drained", retired.Name)
+		}
+		c.Run(10 * s)
+		heal := c.powerOff(slices.DeleteFunc(c.all(view.Station), func(m *machine) bool { return m == retired })...)
+		putBack()
+		heal()
+	})
+}
+
+// restoreSnapshot puts back the disks of all stations, from a time since which no other node has recorded anything.
+func (c *cluster) restoreSnapshot(prepare func(*machine)) {
+	startCoordinators := c.powerOff(c.all(view.Coordinator)...)
+	putBack := c.copyDisks(c.all(view.Station)...)
+	c.Run(5 * s)
+	heal := c.powerOff(c.all(view.Station, view.Merger, view.Gateway)...)
+	putBack()
+	for _, m := range c.all(view.Station) {
+		prepare(m)
+	}
+	startCoordinators()
+	heal()
+}
+
+func TestASnapshotThatIsMarkedAsRestoredGivesNoWrongAnswer(t *testing.T) {
+	t.Parallel()
+	checkLoss(t, 3, func(c *cluster) {
+		c.restoreSnapshot(func(m *machine) {
+			logs, err := m.disk.Sub("logs")
+			must(err)
+			must(disk.WriteFile(logs, replica.RestoredFile, nil))
+		})
+		c.Run(s)
+		c.steady()
+		losses := c.tally["coordinator: "+lossReport]
+		c.powerOff(c.all(view.Station)...)()
+		c.Run(s)
+		if c.steady(); losses == 0 || c.tally["coordinator: "+lossReport] > losses {
+			c.violation("%d logs are lost with the snapshot, and more at the next power cut", losses)
+		}
+	})
+}
+
+func TestASnapshotThatIsNotMarkedAsRestoredGivesNoWrongAnswer(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "snapshot-looks-like-a-power-cut")
+	checkLoss(t, 3, func(c *cluster) { c.restoreSnapshot(func(*machine) {}) })
+}
+
+func TestEvenTheShortestRestartOfAWholeGroupIsNotFullyObserved(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, 12, func(c *cluster) {
+		c.runScenario(func(c *cluster) {
+			c.settle()
+			c.Run(time.Duration(1700-c.Millis()%1000) * ms)
+			end := c.Second() + 1
+			c.powerOff(c.all(view.Station)...)()
+			c.Run(s)
+			c.steady()
+			q := c.create(api.Query{Area: everywhere, Quantiles: []float64{0.5}, WindowS: 1, RefreshS: 1, PatienceS: new(15.0)}, end)
+			c.Run(10 * s)
+			for _, sub := range c.subscribers {
+				if got := sub.got[q]; sub.subscribesTo(q) && (len(got) == 0 || got[0].Observed == 1) {
+					c.violation("the second of the restart is called fully observed: %+v", got)
+				}
+			}
+		})
+	}, nil)
+}
+
+// A real process handles all the messages that have come before it advances, which the other seeds never do.
+func TestThePromisesHoldWhenStationsTakeSeveralMessagesAtOnce(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, 48, func(c *cluster) {
+		for _, m := range c.all(view.Station) {
+			m.CPU = &sim.CPU{PerTurn: pick(c, ms, 3*ms)}
+		}
+		c.runScenario((*cluster).overlappingFaults)
+	}, nil)
+}

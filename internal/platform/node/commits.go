@@ -1,0 +1,71 @@
+package node
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/limits"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// Members whose disks were all put back from copies cannot tell that from a power cut, so other nodes remember how far each log
+// was committed. Its leader tells the mergers before it sends them a frame, and the grantors once a second while no
+// coordinator records it. Members that restart ask them all (station/replica/loss.go). The indexes are kept only in memory.
+
+// commits are the highest indexes that a node has been told.
+type commits struct {
+	highest map[wire.CommitRequest]uint64
+	tellAt  time.Duration
+}
+
+// CommitWitnesses names the mergers, and the grantors that are not members of a group.
+func CommitWitnesses(v *view.View, group city.StationID) []string {
+	names := outsideGrantors(v, group)
+	for _, n := range v.Nodes {
+		if n.Role == view.Merger {
+			names = append(names, n.Name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+func outsideGrantors(v *view.View, group city.StationID) (names []string) {
+	for _, id := range v.Grantors(group) {
+		if _, listed := v.Nodes[id.Name()]; listed && !slices.Contains(v.Groups[group].Members, id) {
+			names = append(names, id.Name())
+		}
+	}
+	return names
+}
+
+// noteCommit believes only a station that has a part in the group.
+func (a *Attached) noteCommit(from string, m *wire.CommitNote) {
+	g := a.view.Groups[m.Group]
+	if m.Epoch != g.Epoch || !slices.ContainsFunc(g.Stations(), func(s city.StationID) bool { return s.Name() == from }) {
+		return
+	}
+	c, log := &a.commits, wire.CommitRequest{Group: m.Group, Epoch: m.Epoch}
+	if _, known := c.highest[log]; !known {
+		maps.DeleteFunc(c.highest, func(old wire.CommitRequest, _ uint64) bool { return a.view.Groups[old.Group].HasDropped(old.Epoch) })
+	}
+	c.highest[log] = max(c.highest[log], m.Committed)
+}
+
+// tellGrantors sends them the commit indexes of a heartbeat, if the coordinators may not be getting it.
+func (a *Attached) tellGrantors(now Now, load *wire.StationLoad) {
+	if load == nil || now.Mono < a.commits.tellAt || !a.seeking && age(now, a.leases.fromLeader) < limits.LogLeaseRenewal {
+		return
+	}
+	a.commits.tellAt = now.Mono + limits.HeartbeatInterval
+	for _, g := range load.Groups {
+		for _, name := range outsideGrantors(&a.view, g.Group) {
+			if g.Leading && name != a.registration.Self.Name {
+				a.env.Send(name, &wire.CommitNote{Group: g.Group, Epoch: g.Epoch, Committed: g.Committed})
+			}
+		}
+	}
+}
