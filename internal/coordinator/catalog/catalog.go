@@ -161,6 +161,8 @@ func (c *Catalog) WriteRecord(now node.Now, b *state.Batch, w *control.RecordWri
 		state.Drop(&b.Records, w.Key)
 	case !exists && len(c.View.Records)+len(b.Records.Put) >= maxRecords:
 		return control.ErrInvalid.WithDetail("the cluster has %d records already", maxRecords)
+	case !c.room.takesRecord(w):
+		return control.ErrOverLimit.WithDetail("the coordinators are short of room: the alert rules take %.0f MB", float64(c.room.recordBytes)/megabyte)
 	default:
 		if refusal := c.writes.spend(now, len(w.Value)); refusal != nil {
 			return refusal

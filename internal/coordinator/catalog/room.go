@@ -19,8 +19,11 @@ import (
 // A merger that has not counted a query after this long never will: the query was deleted, or never committed.
 const uncountedFor = 10 * time.Second
 
-// maxStoredBytes bounds all queries together, well within etcd's quota.
-const maxStoredBytes = 2 << 30
+// All queries together, and all records, are bounded so that a whole view fits in a message. That is well within etcd's quota too.
+const (
+	maxStoredBytes = limits.MessageBytes / 8 * 5
+	maxRecordBytes = limits.MessageBytes / 8
+)
 
 // roomKeeper refuses the queries for which there is no room, whatever the token. What a query takes at the coordinators and
 // the gateways is known beforehand. For the mergers it goes by their heartbeats, and by an estimate for the queries that are
@@ -32,6 +35,9 @@ type roomKeeper struct {
 
 	sizes     map[string]querySize // of the committed queries
 	committed querySize            // their sum
+
+	recordSizes map[string]int // of the committed records
+	recordBytes int            // their sum
 
 	batch         *state.Batch // the newest that a query was offered to
 	added         querySize    // of its new queries
@@ -59,7 +65,15 @@ func (s *querySize) add(other querySize, times int) {
 
 func (k *roomKeeper) applyView(u *view.Update) {
 	if k.sizes == nil {
-		k.sizes = map[string]querySize{}
+		k.sizes, k.recordSizes = map[string]querySize{}, map[string]int{}
+	}
+	for _, key := range u.Records.Drop {
+		k.recordBytes -= k.recordSizes[key]
+		delete(k.recordSizes, key)
+	}
+	for key, value := range u.Records.Put {
+		k.recordBytes += len(key) + len(value) - k.recordSizes[key]
+		k.recordSizes[key] = len(key) + len(value)
 	}
 	for _, id := range u.Queries.Drop {
 		k.committed.add(k.sizes[id], -1)
@@ -118,6 +132,13 @@ func (k *roomKeeper) refusal(now node.Now, b *state.Batch, q *view.Query) *contr
 		}
 	}
 	return nil
+}
+
+// takesRecord reports whether there is room for a record. There always is for a token, since those are few. One
+// batch adds little, so only what is committed counts.
+func (k *roomKeeper) takesRecord(w *control.RecordWrite) bool {
+	growth := len(w.Key) + len(w.Value) - k.recordSizes[w.Key]
+	return growth <= 0 || k.recordBytes+growth <= maxRecordBytes || state.TopicOfRecord(w.Key) == state.TokenTopic
 }
 
 const megabyte = 1e6

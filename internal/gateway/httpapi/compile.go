@@ -32,6 +32,9 @@ func checkID(field, id string) error {
 	if n := utf8.RuneCountInString(id); n == 0 || n > maxIDLength || !utf8.ValidString(id) || strings.ContainsFunc(id, unicode.IsControl) {
 		return invalid(field, "an id is 1 to %d characters of UTF-8, with no control characters", maxIDLength)
 	}
+	if id == "/" {
+		return invalid(field, `an id cannot be "/" alone, which no path can name`)
+	}
 	return nil
 }
 

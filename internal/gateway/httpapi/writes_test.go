@@ -51,3 +51,15 @@ func TestTheLeaderIsToldWhoseWriteItIs(t *testing.T) {
 		t.Errorf("the write was made for %+v", got)
 	}
 }
+
+func TestACollectionCannotRegisterAnIDThatNoPathCanName(t *testing.T) {
+	t.Parallel()
+	r := newHarness(t, 1)
+	for id, want := range map[string]int{"/": http.StatusUnprocessableEntity, "a/b": http.StatusOK} {
+		reply := r.request("POST", "/v1/queries", `{"quantiles": [0.5], "window_s": 1, "refresh_s": 1, "epsilon": 0, "areas": {"type": "FeatureCollection", "features": [
+			{"type": "Feature", "id": "`+id+`", "geometry": {"type": "Polygon", "coordinates": [[[0, 0], [0.01, 0], [0, 0.01], [0, 0]]]}}]}}`)
+		if text := r.text(reply); reply.StatusCode != want {
+			t.Errorf("%q: status %d: %s", id, reply.StatusCode, text)
+		}
+	}
+}

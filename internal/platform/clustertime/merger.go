@@ -31,6 +31,7 @@ type Merger struct {
 	known            bool
 	offset, previous int64 // the greatest offset in this period, and in the one before
 	periodEnd        time.Duration
+	wallOffset       int64 // the same of the merger's own wall clock, when the period began
 
 	seals             map[city.StationID]seal // each group's latest
 	firstAt, latestAt time.Duration           // when the first and the latest seal arrived, since all groups were last silent
@@ -52,21 +53,30 @@ func (c *Merger) Sealed(now node.Now, group city.StationID, s reading.Second, gr
 	}
 	c.seals[group] = seal{offset, now.Mono}
 	c.latestAt = now.Mono
+	stepBack := c.wallOffset - (now.Wall - mono)
 	switch {
 	case (!c.known || offset > max(c.offset, c.previous)) && !c.majorityReached(now, offset, groups):
 		return false
 	case !c.known:
 		c.known = true
-		c.offset, c.previous = offset, offset
-		c.periodEnd = now.Mono + offsetPeriod
+		c.beginPeriod(now, offset, offset)
+	case stepBack > maxLead && offset < c.offset-maxLead:
+		// Both the stations' clocks and the merger's have been set back. Until the old offsets went, no window would be waited for.
+		offset = max(offset, c.offset-stepBack)
+		c.beginPeriod(now, offset, offset)
 	case now.Mono >= c.periodEnd:
 		lowest := floor(now, c.offset+mono, now.Mono-c.periodEnd+offsetPeriod) - mono
-		c.offset, c.previous = max(offset, lowest), c.offset
-		c.periodEnd = now.Mono + offsetPeriod
+		c.beginPeriod(now, max(offset, lowest), c.offset)
 	default:
 		c.offset = max(c.offset, offset)
 	}
 	return true
+}
+
+func (c *Merger) beginPeriod(now node.Now, offset, previous int64) {
+	c.offset, c.previous = offset, previous
+	c.periodEnd = now.Mono + offsetPeriod
+	c.wallOffset = now.Wall - now.Mono.Milliseconds()
 }
 
 // majorityReached reports whether most groups have come about as far as an offset.

@@ -45,3 +45,15 @@ func TestAGroupThatSealsSecondsEarlyCannotLeadAMergersEstimateAwayStepByStep(t *
 		t.Errorf("one group of five put the clock %d s ahead", ahead)
 	}
 }
+
+func TestAMergersEstimateGoesBackAtOnceOnlyIfItsOwnClockAndTheStationsDo(t *testing.T) {
+	for _, step := range []struct{ own, stations, want reading.Second }{{8, 8, 8}, {8, 0, 0}, {0, 8, 0}, {3600, 8, 8}} {
+		var c Merger
+		c.Sealed(node.Now{Wall: epoch.Millis()}, 0, epoch, 1)
+		now := node.Now{Mono: 10 * time.Second, Wall: (epoch + 10 - step.own).Millis()}
+		c.Sealed(now, 0, epoch+10-step.stations, 1)
+		if back := epoch + 10 - c.Newest(now); back != step.want {
+			t.Errorf("with steps of %+v, it goes back by %d s", step, back)
+		}
+	}
+}

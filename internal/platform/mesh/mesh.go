@@ -26,6 +26,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/trust"
@@ -33,7 +34,7 @@ import (
 )
 
 const (
-	maxMessage    = 1 << 30 // a whole view of a large cluster is one message
+	maxMessage    = limits.MessageBytes
 	maxKeptBuffer = 1 << 20 // larger buffers are given back after use
 	dialTimeout   = 2 * time.Second
 	redialAfter   = 100 * time.Millisecond
