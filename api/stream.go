@@ -11,7 +11,7 @@ const IsolatedComment = ": isolated"
 type WatchRequest struct {
 	Queries        []string          `json:"queries,omitempty" maxItems:"1000000" doc:"None means all of them, later ones too."`
 	AfterMS        *int64            `json:"after_ms,omitempty" doc:"Start with the windows that end after this time."`
-	LastEventID    string            `json:"last_event_id,omitempty" pattern:"^[0-9]{1,18}(-[0-9]{1,19}){0,4}$"`
+	LastEventID    string            `json:"last_event_id,omitempty" pattern:"^[0-9]{1,18}(-[0-9]{1,19}){0,6}$"`
 	AfterMSOf      map[string]int64  `json:"after_ms_of,omitempty" doc:"The end of the last window received of each query, so that none is repeated."`
 	GenerationOf   map[string]uint64 `json:"generation_of,omitempty" doc:"The generation of each of those windows. A query that has since been made again then starts with its first window."`
 	KeepAliveMS    int               `json:"keep_alive_ms,omitempty" minimum:"20" maximum:"60000" doc:"Write a comment after so much silence. By default 5000."`

@@ -2572,7 +2572,7 @@ components:
             - integer
             - "null"
         last_event_id:
-          pattern: ^[0-9]{1,18}(-[0-9]{1,19}){0,4}$
+          pattern: ^[0-9]{1,18}(-[0-9]{1,19}){0,6}$
           type:
             - string
             - "null"
@@ -2932,7 +2932,7 @@ paths:
           name: Last-Event-ID
           schema:
             description: Resumes exactly for one query. For several it may repeat answers.
-            pattern: ^[0-9]{1,18}(-[0-9]{1,19}){0,4}$
+            pattern: ^[0-9]{1,18}(-[0-9]{1,19}){0,6}$
             type: string
       responses:
         "200":

@@ -46,7 +46,8 @@ type Gateway struct {
 	byID      map[string]*windowRing
 	byKey     map[uint64]*windowRing
 	rings     []*windowRing
-	maxKey    uint64 // keys only grow, so a query with a greater one has not reached this gateway yet
+	maxKey    uint64         // keys only grow, so a query with a greater one has not reached this gateway yet
+	lastMade  reading.Second // when the newest query that has reached it was made
 	orphans   orphans
 	ringBytes int
 	unread    int // bytes of the deleted queries that some subscriber has yet to read to the end
@@ -137,6 +138,7 @@ func (g *Gateway) addRing(now node.Now, q view.Query, old *windowRing) {
 	g.byID[q.ID] = r
 	g.byKey[q.Key] = r
 	g.maxKey = max(g.maxKey, q.Key)
+	g.lastMade = max(g.lastMade, reading.SecondOf(q.Created))
 	if old != nil && old.FirstKey() == q.FirstKey() {
 		for _, c := range old.cursors {
 			c.successor = c.subscriber.attach(r, c.subscriber.start(r), c.position())

@@ -13,6 +13,16 @@ type Position struct {
 	After reading.Second // the windows that end by then have been read
 	// Unless Key is 0, queries with greater keys were not known yet, so After says nothing of them.
 	Key uint64
+	// Unless Made is 0, nor were queries that were made in a later second. They have smaller keys if the coordinators have lost commits.
+	Made reading.Second
+}
+
+// ofQueryMade returns the position as it holds for a query that was made at some time.
+func (p Position) ofQueryMade(millis int64) Position {
+	if p.Made != 0 && reading.SecondOf(millis) > p.Made {
+		return Position{}
+	}
+	return p
 }
 
 // of returns the end by which the windows of the query with the given key have been read.
@@ -52,7 +62,7 @@ func (o Offset) origin() Position { return o.positionFor(0) }
 // Append adds the offset as text, which is an event's id: its numbers with dashes between them, without trailing zeros.
 func (o Offset) Append(b []byte) []byte {
 	b = strconv.AppendInt(b, o.After.Millis(), 10)
-	rest := []uint64{o.Key, uint64(o.Revision), uint64(o.Origin.After.Millis()), o.Origin.Key}
+	rest := []uint64{o.Key, uint64(o.Revision), uint64(o.Origin.After.Millis()), o.Origin.Key, uint64(o.Made), uint64(o.Origin.Made)}
 	for len(rest) > 0 && rest[len(rest)-1] == 0 {
 		rest = rest[:len(rest)-1]
 	}
@@ -64,7 +74,7 @@ func (o Offset) Append(b []byte) []byte {
 
 // ParseOffset reads the text that Append writes.
 func ParseOffset(text string) (Offset, error) {
-	var n [5]uint64
+	var n [7]uint64
 	for i, field := range strings.SplitN(text, "-", len(n)) {
 		var err error
 		if n[i], err = strconv.ParseUint(field, 10, 62); err != nil {
@@ -72,8 +82,8 @@ func ParseOffset(text string) (Offset, error) {
 		}
 	}
 	return Offset{
-		Position: Position{After: reading.SecondOf(int64(n[0])), Key: n[1]},
+		Position: Position{After: reading.SecondOf(int64(n[0])), Key: n[1], Made: reading.Second(n[5])},
 		Revision: int64(n[2]),
-		Origin:   Position{After: reading.SecondOf(int64(n[3])), Key: n[4]},
+		Origin:   Position{After: reading.SecondOf(int64(n[3])), Key: n[4], Made: reading.Second(n[6])},
 	}, nil
 }

@@ -112,3 +112,16 @@ func TestAPatientQueryGetsNoGapWhileTheMergersAreStillWaiting(t *testing.T) {
 	h.answer(11, 500, q)
 	h.expect(s, "q ok 1-500")
 }
+
+func TestAnOffsetSkipsNothingOfAQueryWithASmallerKeyThanOneThatWasLost(t *testing.T) {
+	behind, current := newHarness(t, 500), newHarness(t, 500)
+	behind.keys = 1000
+	lost := behind.add("lost", 1, 1)
+	s := behind.subscribe(Subscription{Live: true})
+	behind.answer(1, 20, lost)
+	drain(s)
+
+	current.until(10)
+	current.answer(11, 20, current.add("q", 11, 1))
+	current.expect(current.subscribe(Subscription{Offset: behind.offsetOf(s)}), "q ok 11-20")
+}

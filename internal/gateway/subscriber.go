@@ -119,12 +119,14 @@ func (s *Subscriber) subscribes(r *windowRing) bool {
 	return s.named[r.ID] || s.named == nil && !r.Once
 }
 
-func (s *Subscriber) start(r *windowRing) reading.Second { return r.after(s.wantsAfter(r.ID, r.Key)) }
+func (s *Subscriber) start(r *windowRing) reading.Second {
+	return r.after(s.wantsAfter(r.ID, r.Key, r.Created))
+}
 
 // wantsAfter returns the end after which the subscription wants the windows of one generation of a query.
-func (s *Subscriber) wantsAfter(id string, key uint64) reading.Second {
+func (s *Subscriber) wantsAfter(id string, key uint64, created int64) reading.Second {
 	shared := s.sub.Offset.positionFor(s.gateway.view.Revision)
-	return max(s.sub.After, shared.of(key), s.sub.AfterOf[id].of(key))
+	return max(s.sub.After, shared.ofQueryMade(created).of(key), s.sub.AfterOf[id].of(key))
 }
 
 // attachIfSubscribed adds a cursor for a query that has just appeared, if the subscription includes it.
@@ -252,7 +254,7 @@ func (s *Subscriber) position(now node.Now) Position {
 	if s.gateway.maxKey == 0 {
 		return Position{} // no query is known, so nothing has been read of any
 	}
-	p := Position{After: reading.SecondOf(s.gateway.clock.Millis(now)), Key: s.gateway.maxKey}
+	p := Position{After: reading.SecondOf(s.gateway.clock.Millis(now)), Made: s.gateway.lastMade, Key: s.gateway.maxKey}
 	for _, c := range s.cursors {
 		p.After = min(p.After, c.next-1)
 		if g, first := c.firstMissed(); g != nil {

@@ -87,7 +87,7 @@ func checkStarts(r api.WatchRequest) error {
 func (h *answerHandlers) watchByURL(ctx context.Context, in *struct {
 	Selection
 	KeepAliveMS int    `query:"keep_alive_ms" minimum:"20" maximum:"60000" doc:"Write a comment after so much silence. By default 5000."`
-	LastEventID string `header:"Last-Event-ID" pattern:"^[0-9]{1,18}(-[0-9]{1,19}){0,4}$" doc:"Resumes exactly for one query. For several it may repeat answers."`
+	LastEventID string `header:"Last-Event-ID" pattern:"^[0-9]{1,18}(-[0-9]{1,19}){0,6}$" doc:"Resumes exactly for one query. For several it may repeat answers."`
 }) (*huma.StreamResponse, error) {
 	request := api.WatchRequest{Queries: in.Queries, AfterMS: in.after, LastEventID: in.LastEventID, KeepAliveMS: in.KeepAliveMS}
 	return h.watch(ctx, request, "query.query", "header.Last-Event-ID")
