@@ -3754,12 +3754,12 @@ paths:
             format: int64
             minimum: 1
             type: integer
-        - description: By id, which is the default, or with the largest boxes first, as suits a map that cannot show all.
+        - description: By id, which is the default, or with the largest boxes first, as suits a map that cannot show all. Names that begin with the search then come before the other matches.
           explode: false
           in: query
           name: order
           schema:
-            description: By id, which is the default, or with the largest boxes first, as suits a map that cannot show all.
+            description: By id, which is the default, or with the largest boxes first, as suits a map that cannot show all. Names that begin with the search then come before the other matches.
             enum:
               - id
               - size
@@ -4161,12 +4161,12 @@ paths:
             format: int64
             minimum: 1
             type: integer
-        - description: By id, which is the default, or with the largest boxes first, as suits a map that cannot show all.
+        - description: By id, which is the default, or with the largest boxes first, as suits a map that cannot show all. Names that begin with the search then come before the other matches.
           explode: false
           in: query
           name: order
           schema:
-            description: By id, which is the default, or with the largest boxes first, as suits a map that cannot show all.
+            description: By id, which is the default, or with the largest boxes first, as suits a map that cannot show all. Names that begin with the search then come before the other matches.
             enum:
               - id
               - size

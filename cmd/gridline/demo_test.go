@@ -14,6 +14,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/cluster"
+	"github.com/gridline/gridline/internal/demo"
 	"github.com/gridline/gridline/internal/lab/harness"
 	"github.com/gridline/gridline/internal/lab/long"
 )
@@ -63,6 +64,15 @@ func TestDemosDoNotGetInEachOthersWayAndLeaveNothing(t *testing.T) {
 	}
 	if left, _ := os.ReadDir(filepath.Dir(dir)); len(left) > 0 {
 		t.Errorf("%v is left behind", left)
+	}
+}
+
+func TestNoRealClusterStartsInAFolderThatTheNextDemoWouldDelete(t *testing.T) {
+	left, err := demo.ClaimFolder(t.TempDir())
+	check(t, err)
+	defer left.Remove()
+	for _, command := range []string{"up", "machine --coordinators localhost"} {
+		mustRefuse(t, command+" --city "+harness.WriteCity(t, harness.SmallCity())+" --dir "+left.Path, "the next demo would delete it")
 	}
 }
 

@@ -104,11 +104,19 @@ func (f *binFlags) request(from, to flags.LocalTime, binS int64) (r api.HistoryR
 		return r, errors.New("give --step or --by, not both")
 	}
 	const unwrittenFor = 10 * time.Second
-	start, end := from.In(zone), min(to.In(zone).Unix(), time.Now().Add(-unwrittenFor).Unix())
+	start, end := from.In(zone), to.In(zone).Unix()
 	unit, first := max(int64(f.Step), binS), start.Unix()/binS*binS
-	if _, offset := start.Zone(); from.Relative() && unit%binS == 0 && 86400%unit == 0 {
+	_, offset := start.Zone()
+	if from.Relative() && unit%binS == 0 && 86400%unit == 0 {
 		first -= (first + int64(offset)) % unit
 	}
+	if _, offsetAtEnd := to.In(zone).Zone(); offsetAtEnd > offset && unit > int64(offsetAtEnd-offset) {
+		// The clocks went forward, so the last step ends that much later than they say.
+		if longer := end + int64(offsetAtEnd-offset); (longer-first)%unit == 0 {
+			end = longer
+		}
+	}
+	end = min(end, time.Now().Add(-unwrittenFor).Unix())
 	if end-first < unit {
 		return r, fmt.Errorf("the period has no whole step of %v that has ended", time.Duration(unit)*time.Second)
 	}

@@ -21,7 +21,7 @@ import (
 
 func TestAChangeIsReportedOnlyWhenTheBandsAreApart(t *testing.T) {
 	band := func(low, high float64) *step {
-		return &step{Answer: api.Answer{Status: api.OK, Values: []api.Value{{Quantile: 0.85, SpeedMPS: low, LowMPS: low, HighMPS: high}}}}
+		return &step{Answer: api.Answer{Status: api.OK, Observed: 1, Values: []api.Value{{Quantile: 0.85, SpeedMPS: low, LowMPS: low, HighMPS: high}}}}
 	}
 	for verdict, periods := range map[string][2]*step{
 		"faster": {band(10, 11), band(11.01, 12)}, "slower": {band(10, 11), band(9, 9.99)},
@@ -30,6 +30,52 @@ func TestAChangeIsReportedOnlyWhenTheBandsAreApart(t *testing.T) {
 	} {
 		if got := compare(periods[0], periods[1]); got[0].Verdict != verdict {
 			t.Errorf("%q, not %q", got[0].Verdict, verdict)
+		}
+	}
+}
+
+func TestAPeriodThatLacksDataGetsNoVerdict(t *testing.T) {
+	at := func(mps, observed float64) *step {
+		return &step{Answer: api.Answer{Status: api.OK, Observed: observed, Values: []api.Value{{SpeedMPS: mps, LowMPS: mps, HighMPS: mps}}}}
+	}
+	const dayLessABin = 287.0 / 288
+	for _, periods := range [][2]*step{{at(2, 1), at(12, dayLessABin)}, {at(12, dayLessABin), at(12, 1)}} {
+		if got := compare(periods[0], periods[1])[0].Verdict; got != dataMissing {
+			t.Errorf("the verdict is %q", got)
+		}
+	}
+}
+
+func TestOnlyStepsThatAreAlikeAreCompared(t *testing.T) {
+	hoursFrom := func(date string, firstNumber int) (steps []step) {
+		start, err := time.Parse(time.DateOnly, date)
+		check(t, err)
+		for i := range 48 {
+			steps = append(steps, step{api.Answer{StartMS: start.Add(time.Duration(i) * time.Hour).UnixMilli()}, firstNumber + i})
+		}
+		return steps
+	}
+	london := zoneFlag{TZ: "Europe/London"} // whose clocks went forward on 29 March 2020
+	byHour, inSteps := binFlags{By: "weekday-hour", zoneFlag: london}, binFlags{Step: 3600, zoneFlag: london}
+	monday := hoursFrom("2020-03-02", 0)
+	check(t, byHour.checkPairs(monday, hoursFrom("2020-03-09", 0)))
+	check(t, inSteps.checkPairs(monday, hoursFrom("2020-03-11", 0)))
+	if byHour.checkPairs(monday, hoursFrom("2020-03-11", 48)) == nil {
+		t.Error("Monday is set against Wednesday")
+	}
+	if inSteps.checkPairs(monday, hoursFrom("2020-03-28", 0)) == nil {
+		t.Error("noon is set against one o'clock")
+	}
+}
+
+func TestStepsOfADayIncludeTheLastWhenTheClocksChange(t *testing.T) {
+	for _, week := range []string{"2020-03-26..2020-04-02", "2020-10-22..2020-10-29"} {
+		var period flags.Period
+		check(t, period.UnmarshalText([]byte(week)))
+		f := binFlags{Step: 86400, zoneFlag: zoneFlag{TZ: "Europe/Helsinki"}}
+		r, err := f.request(period.From, period.To, 300)
+		if check(t, err); r.ToMS-r.FromMS != 7*86400_000 {
+			t.Errorf("%s has %d steps", week, (r.ToMS-r.FromMS)/86400_000)
 		}
 	}
 }

@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
+	"time"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
@@ -34,7 +34,13 @@ type comparison struct {
 	Verdict string     `json:"verdict"`
 }
 
-const tooClose = "cannot tell"
+const (
+	tooClose    = "cannot tell"
+	dataMissing = "data is missing"
+
+	// A period has rush hours and nights, so a verdict needs all of it, but for a restart or two. The page has the same figure.
+	wholePeriod = 0.999
+)
 
 func (c *historyCompareCommand) Run(ctx context.Context, apiClient *client.Client) error {
 	queries, err := c.chooseQueries(ctx, apiClient)
@@ -49,8 +55,8 @@ func (c *historyCompareCommand) Run(ctx context.Context, apiClient *client.Clien
 	if err != nil {
 		return fmt.Errorf("--after: %w", err)
 	}
-	if !slices.EqualFunc(before, after, func(a, b step) bool { return a.Query == b.Query }) {
-		return errors.New("the periods have different numbers of steps, so they cannot be set side by side")
+	if err := c.checkPairs(before, after); err != nil {
+		return fmt.Errorf("%w, so they cannot be set side by side", err)
 	}
 	var all []comparison
 	t := c.newTable(queries)
@@ -66,19 +72,43 @@ func (c *historyCompareCommand) Run(ctx context.Context, apiClient *client.Clien
 	return c.output(t, map[string]any{"comparisons": all})
 }
 
+// checkPairs makes sure that the steps at the same place in both periods are alike.
+func (f *binFlags) checkPairs(before, after []step) error {
+	if !slices.EqualFunc(before, after, func(a, b step) bool { return a.Query == b.Query }) {
+		return errors.New("the periods have different numbers of steps")
+	}
+	zone, _ := f.zone() // it has been checked
+	const day = 86400
+	onTheClocks := func(s step) int64 {
+		_, offset := time.UnixMilli(s.StartMS).In(zone).Zone()
+		return s.StartMS/1000 + int64(offset)
+	}
+	shift := func(i int) int64 { return onTheClocks(after[i]) - onTheClocks(before[i]) }
+	for i := range before {
+		switch {
+		case f.By != "" && before[i].number != after[i].number:
+			return errors.New("the periods do not have the same days and hours")
+		case f.Step%day != 0 && (shift(i)-shift(0))%day != 0:
+			return errors.New("the clocks change within a period, and later steps would be of different hours (--by follows the clocks)")
+		}
+	}
+	return nil
+}
+
 func compare(before, after *step) (rows []comparison) {
 	row := comparison{Query: before.Query, Step: before.number, Before: before.Answer, After: after.Answer}
 	if before.Status != api.OK || after.Status != api.OK {
 		row.Verdict = fmt.Sprintf("no figure: %s before, %s after", before.Status, after.Status)
 		return []comparison{row}
 	}
-	hundredths := func(mps float64) float64 { return math.Round(100*mps) / 100 }
 	for i, was := range before.Values[:min(len(before.Values), len(after.Values))] {
 		is := after.Values[i]
 		row.Change = &api.Value{
 			Quantile: was.Quantile, SpeedMPS: hundredths(is.SpeedMPS - was.SpeedMPS), LowMPS: hundredths(is.LowMPS - was.HighMPS), HighMPS: hundredths(is.HighMPS - was.LowMPS),
 		}
 		switch low, high := row.Change.LowMPS, row.Change.HighMPS; {
+		case min(before.Observed, after.Observed) < wholePeriod:
+			row.Verdict = dataMissing
 		case low > 0:
 			row.Verdict = "faster"
 		case high < 0:

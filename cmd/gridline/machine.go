@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/cluster"
+	"github.com/gridline/gridline/internal/demo"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/platform/trust"
 )
@@ -41,6 +42,9 @@ type machineCommand struct {
 }
 
 func (c *machineCommand) Run(ctx context.Context) error {
+	if err := demo.CheckNotADemos(c.Dir); err != nil {
+		return err
+	}
 	config, err := c.config()
 	if err != nil {
 		return err

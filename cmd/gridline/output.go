@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"math"
 	"os"
 	"text/tabwriter"
 	"time"
@@ -58,6 +59,9 @@ var speedUnits = map[string]struct {
 
 func (f unitFlag) toMPS(speed float64) float64 { return speed / speedUnits[f.Unit].perMPS }
 func (f unitFlag) fromMPS(mps float64) float64 { return mps * speedUnits[f.Unit].perMPS }
+
+// hundredths rounds a speed as a reading is rounded.
+func hundredths(mps float64) float64 { return math.Round(100*mps) / 100 }
 
 func (f unitFlag) allToMPS(speeds []float64) (mps []float64) {
 	for _, speed := range speeds {

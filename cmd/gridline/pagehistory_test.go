@@ -57,6 +57,7 @@ func (v pageTest) studyAStreet() {
 		answers, err := v.apiClient.History(v.t.Context(), api.HistoryRequest{Queries: []string{"stadium"}, FromMS: oldest.UnixMilli(), ToMS: oldest.UnixMilli() + 900_000})
 		return err == nil && answers[0].Count > 0
 	})
+	harness.Await(v.t, "the demo has imported all of it", func() bool { return v.demo.HasSaid("now have history") })
 	v.click("#look-back")
 	v.sees("#history", "made up")
 	zone, err := time.LoadLocation("Asia/Kathmandu")

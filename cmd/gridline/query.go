@@ -23,7 +23,7 @@ type queryCommand struct {
 	AddRoutes  queryAddRoutesCommand  `cmd:"" help:"Register a query for every stretch from stop to stop in a GTFS schedule."`
 	List       queryListCommand       `cmd:"" aliases:"ls" help:"List the queries."`
 	Show       queryShowCommand       `cmd:"" help:"Show a query and its newest answer."`
-	Change     queryChangeCommand     `cmd:"" help:"Change a query's percentiles, window or refresh, and keep its history."`
+	Change     queryChangeCommand     `cmd:"" help:"Change a query's percentiles, times, name or limit, and keep its history."`
 	Rm         queryRemoveCommand     `cmd:"" help:"End queries."`
 	Ask        queryAskCommand        `cmd:"" help:"Ask once, about now or about a past window."`
 }
@@ -49,6 +49,9 @@ func (b *box) UnmarshalText(text []byte) error {
 	if _, err := fmt.Sscanf(string(text), "%g,%g,%g,%g\n", &b.west, &b.south, &b.east, &b.north); err != nil {
 		return fmt.Errorf("%q is not four numbers: west, south, east, north", text)
 	}
+	if b.west > b.east || b.south > b.north {
+		return fmt.Errorf("%q is not west, south, east and north, in that order; a box cannot cross the 180th meridian", text)
+	}
 	return nil
 }
 
@@ -62,7 +65,8 @@ func (b *box) degrees() *[4]float64 {
 
 // query returns what the flags ask, and the features if the area is a collection.
 func (f *questionFlags) query(ctx context.Context, c *client.Client) (q api.Query, features []api.Feature, err error) {
-	q = api.Query{WidthM: f.Width, WindowS: int(f.Window), Epsilon: f.Epsilon, MinSpeedMPS: f.toMPS(f.MinSpeed), MinCount: f.MinCount}
+	q = api.Query{WidthM: f.Width, WindowS: int(f.Window), Epsilon: f.Epsilon, MinCount: f.MinCount}
+	q.MinSpeedMPS = hundredths(f.toMPS(f.MinSpeed)) // as readings are saved, so that those at exactly this speed count
 	q.Measures = f.measures(f.unitFlag)
 	q.Quantiles = quantilesOf(f.Percentiles)
 	if f.Patience != nil {
@@ -254,13 +258,22 @@ type queryChangeCommand struct {
 	Above       []float64    `placeholder:"SPEED" help:"Speeds, for the share of readings above each."`
 	Window      *flags.Span  `short:"w" help:"Length of the window."`
 	Refresh     *flags.Span  `short:"r" help:"Time between answers."`
+	Patience    *flags.Span  `placeholder:"5s" help:"How long to wait for missing data before answering incomplete."`
+	Name        *string      `help:"The name that people see."`
+	Limit       *float64     `placeholder:"SPEED" help:"The posted limit, or 0 for none."`
 	unitFlag
 	jsonFlag
 	flags.Cluster
 }
 
 func (c *queryChangeCommand) Run(ctx context.Context, apiClient *client.Client) error {
-	change := api.Change{WindowS: (*int)(c.Window), RefreshS: (*int)(c.Refresh)}
+	change := api.Change{WindowS: (*int)(c.Window), RefreshS: (*int)(c.Refresh), Name: c.Name}
+	if c.Patience != nil {
+		change.PatienceS = new(float64(*c.Patience))
+	}
+	if c.Limit != nil {
+		change.LimitMPS = new(c.toMPS(*c.Limit))
+	}
 	if c.Percentiles != nil {
 		change.Quantiles = new(quantilesOf(c.Percentiles))
 	}

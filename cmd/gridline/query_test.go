@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/gridline/gridline/internal/lab/harness"
+	"github.com/gridline/gridline/internal/model/reading"
 )
 
 func TestAPersonCanAskWatchAlertAndExport(t *testing.T) {
@@ -51,6 +52,7 @@ func TestAPersonCanAskWatchAlertAndExport(t *testing.T) {
 		{"watch unseen -n 3", "% observed"},
 		{"alert list", "no_data since"},
 		{"export all -n 3 -o " + filepath.Join(files, "answers.parquet"), "Wrote 3 answers"},
+		{"query change private --name Quay --limit 36 --patience 9s --json", `"limit_mps":10`},
 		{"status", "2 of 2 up"},
 		{"plan --json", `"mode"`},
 		{"alert rm moving", "Deleted moving"},
@@ -63,4 +65,19 @@ func TestAPersonCanAskWatchAlertAndExport(t *testing.T) {
 			t.Errorf("gridline %s printed no %q:\n%s", step[0], step[1], got)
 		}
 	}
+}
+
+func TestTheLeastSpeedIncludesTrafficAtExactlyThatSpeed(t *testing.T) {
+	for kmh := 1.0; kmh <= 130; kmh++ {
+		f := questionFlags{Box: &box{0, 0, 1, 1}, MinSpeed: kmh, unitFlag: unitFlag{Unit: "kmh"}}
+		q, _, err := f.query(t.Context(), nil)
+		saved, _ := reading.SpeedOf(kmh / 3.6)
+		if check(t, err); q.MinSpeedMPS != saved.MPS() {
+			t.Errorf("a least speed of %v km/h is %v m/s, and a reading of it %v", kmh, q.MinSpeedMPS, saved.MPS())
+		}
+	}
+}
+
+func TestABoxAcrossTheAntimeridianIsRefused(t *testing.T) {
+	mustRefuse(t, "query ask --box=179.99,-17,-179.99,-16", "cannot cross the 180th meridian")
 }

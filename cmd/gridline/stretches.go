@@ -69,10 +69,10 @@ func (f *stretchFlags) register(ctx context.Context, apiClient *client.Client, s
 	for _, set := range sets {
 		var fresh []streets.Stretch
 		for _, s := range set.stretches {
-			switch b := s.Line.Bounds().Degrees(); {
+			switch {
 			case exists[f.Prefix+s.ID]:
 				told.Existing++
-			case b[0] > place.BBox[2] || b[2] < place.BBox[0] || b[1] > place.BBox[3] || b[3] < place.BBox[1]:
+			case !reachesInto(s.Line, place.BBox):
 				told.Outside++
 			default:
 				fresh = append(fresh, s)
@@ -101,6 +101,16 @@ func (f *stretchFlags) register(ctx context.Context, apiClient *client.Client, s
 		words += fmt.Sprintf(" %d stretches are outside the city.", told.Outside)
 	}
 	return f.say(told, "%s To find one: gridline query list --search NAME", words)
+}
+
+// reachesInto looks at each segment, as a gateway does, since a line may bend round a corner of the box.
+func reachesInto(line streets.Line, box [4]float64) bool {
+	for i := 1; i < len(line); i++ {
+		if b := line[i-1 : i+1].Bounds().Degrees(); b[0] <= box[2] && b[2] >= box[0] && b[1] <= box[3] && b[3] >= box[1] {
+			return true
+		}
+	}
+	return false
 }
 
 // putPatiently sends a collection again if there was no room for it, since new queries count with a generous estimate at first.

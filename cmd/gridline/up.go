@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/cluster"
+	"github.com/gridline/gridline/internal/demo"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/streets"
@@ -36,6 +37,9 @@ type upCommand struct {
 func (c *upCommand) Run(ctx context.Context) error {
 	if min(c.Coordinators, c.Mergers, c.Gateways) < 1 {
 		return fmt.Errorf("--coordinators, --mergers and --gateways must each be at least 1")
+	}
+	if err := demo.CheckNotADemos(c.Dir); err != nil {
+		return err
 	}
 	place, err := city.Load(c.City)
 	if err != nil {

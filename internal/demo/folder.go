@@ -73,6 +73,15 @@ func hasMarker(path string) bool {
 	return string(text) == markerText
 }
 
+// CheckNotADemos refuses a folder that the next demo would delete. A demo that is killed leaves one.
+func CheckNotADemos(path string) error {
+	if hasMarker(path) {
+		return fmt.Errorf("--dir %s is a demo's folder, and the next demo would delete it: give another, or keep this one by removing %s",
+			path, filepath.Join(path, markerFile))
+	}
+	return nil
+}
+
 // Remove deletes the folder.
 func (f *Folder) Remove() error {
 	defer f.marker.Close()

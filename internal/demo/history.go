@@ -37,7 +37,7 @@ func (t Town) MakeUpHistory(ctx context.Context, apiClient *client.Client, ready
 	current := now.Truncate(bin)
 	today := time.Date(now.Year(), now.Month(), now.Day(), 0, 0, 0, 0, time.Local)
 	p := past{Town: t, random: rand.New(rand.NewPCG(seed, 0)), calmed: today.AddDate(0, 0, -7)}
-	for day, to := 0, current; day <= HistoryDays; day++ {
+	for day, to := 0, current; day <= HistoryDays+1; day++ { // one more, for a browser whose days begin earlier
 		from := today.AddDate(0, 0, -day)
 		if err := p.send(ctx, apiClient, from, to); err != nil {
 			return err

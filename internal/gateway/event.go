@@ -19,12 +19,16 @@ type Query struct {
 	BBox   [4]float64
 
 	SearchText string // its id and name, folded
+	SearchName string // the part of that by which people know it
 
 	text []byte // length-prefixed JSON fragments: up to the status; the area, generation and epsilon; the start of each value
 }
 
 func newQuery(of view.Query) Query {
 	q := Query{Query: of, Digest: area.Digest(of.Area), BBox: area.Bounds(of.Area).Degrees(), SearchText: search.Fold(of.ID + " " + of.Name)}
+	if q.SearchName = q.SearchText; of.Name != "" {
+		q.SearchName = q.SearchText[len(search.Fold(of.ID+" ")):]
+	}
 	q.prepareText()
 	return q
 }

@@ -47,12 +47,12 @@ type Map struct {
 
 // Load reads and checks a streets file.
 func Load(path string) (*Map, error) {
-	var file api.Streets
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("streets file: %w", err)
 	}
-	if err = json.Unmarshal(text, &file); err == nil {
+	file, err := parse(text)
+	if err == nil {
 		err = check(file.Features)
 	}
 	if err != nil {
@@ -67,6 +67,41 @@ func Load(path string) (*Map, error) {
 		m.names = append(m.names, search.Fold(s.Properties.Name))
 	}
 	return m, nil
+}
+
+// parse also takes a file as a GIS saves it: with each id among the properties, and a number for true.
+func parse(text []byte) (api.Streets, error) {
+	var file struct {
+		api.Streets
+		Features []struct {
+			api.Street
+			ID         any `json:"id"`
+			Properties struct {
+				api.StreetProperties
+				ID     any `json:"id"`
+				OneWay any `json:"one_way"`
+			} `json:"properties"`
+		} `json:"features"`
+	}
+	if err := json.Unmarshal(text, &file); err != nil {
+		return api.Streets{}, err
+	}
+	for i, f := range file.Features {
+		s := f.Street
+		s.Properties = f.Properties.StreetProperties
+		if s.ID, _ = f.Properties.ID.(string); s.ID == "" {
+			s.ID, _ = f.ID.(string)
+		}
+		switch f.Properties.OneWay {
+		case true, 1.0:
+			s.Properties.OneWay = true
+		case false, 0.0, nil:
+		default:
+			return api.Streets{}, fmt.Errorf("features[%d] has a one_way that is neither true nor false", i)
+		}
+		file.Streets.Features = append(file.Streets.Features, s)
+	}
+	return file.Streets, nil
 }
 
 func check(streets []api.Street) error {

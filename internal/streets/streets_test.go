@@ -67,3 +67,21 @@ func TestAFaultyStreetsFileIsRefused(t *testing.T) {
 		t.Errorf("a file that is cut short gave %v", err)
 	}
 }
+
+func TestAStreetsFileThatAGISHasSavedIsRead(t *testing.T) {
+	const line = `"geometry": {"type": "LineString", "coordinates": [[0, 0], [1, 1]]}`
+	path := filepath.Join(t.TempDir(), "streets.geojson")
+	text := `{"type": "FeatureCollection", "features": [
+		{"type": "Feature", "properties": {"id": "a", "kind": "minor", "name": null, "one_way": 1.0, "limit_mps": 8.3}, ` + line + `},
+		{"type": "Feature", "id": 2, "properties": {"id": "b", "kind": "minor", "one_way": null}, ` + line + `}]}`
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	m, err := Load(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if a, b := m.streets[0], m.streets[1]; a.ID != "a" || !a.Properties.OneWay || a.Properties.LimitMPS != 8.3 || b.ID != "b" || b.Properties.OneWay {
+		t.Errorf("read %+v", m.streets)
+	}
+}

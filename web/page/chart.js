@@ -1,10 +1,10 @@
 // The chart of one query: a line and a guaranteed band for each percentile.
-// A window with no number breaks the lines, and is hatched and named.
+// A window with no number breaks the lines, and is hatched and named. So is one of which much was not recorded, but it keeps its lines.
 
 import { condition } from "./alerts.js";
 import { h } from "./dom.js";
 import { now, unit } from "./state.js";
-import { fromMPS, numberless } from "./format.js";
+import { fromMPS, numberless, poorlyObserved } from "./format.js";
 import { timeOfDay } from "./time.js";
 
 export const LINE_COLOURS = ["#0f8f83", "#1f66b3", "#b0409b", "#9a6a12", "#5a8a1f", "#55606d", "#d1521b", "#6a4fc9"];
@@ -12,6 +12,9 @@ export const LINE_COLOURS = ["#0f8f83", "#1f66b3", "#b0409b", "#9a6a12", "#5a8a1
 const FIELDS = ["speed_mps", "high_mps", "low_mps"];
 const FONT = "11px Inter, system-ui, sans-serif";
 const ALERT = "#c8321f";
+const PARTIAL = { title: "Partly recorded", colour: "#a08a5f" };
+
+const caveatOf = (answer) => numberless(answer) ?? (poorlyObserved(answer) && PARTIAL);
 
 export const AXIS = { font: FONT, stroke: "#5d6b7a", ticks: { show: false }, grid: { stroke: "#edf0f4", width: 1 } };
 
@@ -80,15 +83,15 @@ export class Chart {
     return this.answers.find((answer) => this.timeRange(answer)[0] <= time && time < this.timeRange(answer)[1]);
   }
 
-  // blankRanges joins the neighbouring answers that have no number for the same reason.
-  blankRanges() {
-    const blankRanges = [];
-    for (const answer of this.answers.filter(numberless)) {
-      const [[from, to], last] = [this.timeRange(answer), blankRanges.at(-1)];
-      if (last?.kind === numberless(answer) && last.to >= from) last.to = to;
-      else blankRanges.push({ kind: numberless(answer), from, to });
+  // hatchedRanges joins the neighbouring answers that have the same caveat.
+  hatchedRanges() {
+    const ranges = [];
+    for (const answer of this.answers.filter(caveatOf)) {
+      const [[from, to], last] = [this.timeRange(answer), ranges.at(-1)];
+      if (last?.kind === caveatOf(answer) && last.to >= from) last.to = to;
+      else ranges.push({ kind: caveatOf(answer), from, to });
     }
-    return blankRanges;
+    return ranges;
   }
 
   annotate() {
@@ -101,7 +104,7 @@ export class Chart {
     ctx.scale(uPlot.pxRatio, uPlot.pxRatio);
     Object.assign(ctx, { font: `600 ${FONT}`, lineWidth: 1 });
     const [width, height] = [bbox.width / uPlot.pxRatio, bbox.height / uPlot.pxRatio];
-    for (const { kind, from, to } of this.blankRanges()) {
+    for (const { kind, from, to } of this.hatchedRanges()) {
       hatch(ctx, kind, Math.max(0, this.plot.valToPos(from, "x")), this.plot.valToPos(to, "x"), height);
     }
     const yOf = (mps) => this.plot.valToPos(fromMPS(mps), "y");

@@ -3,7 +3,7 @@
 import { every } from "./api.js";
 import { $, h, show } from "./dom.js";
 import { found, inView, narrowed, newestOf } from "./finder.js";
-import { capital, classesOf, figureOf, formatInt, fromMPS, measureName, vehicleNames } from "./format.js";
+import { asSaved, capital, classesOf, figureOf, formatInt, fromMPS, isWhole, measureName, poorlyObserved, vehicleNames } from "./format.js";
 import { askHistory } from "./history/request.js";
 import { chosen, chosenQuery, colouring, measure, now, search, signal, status, unit, vehicles, view, watch, zone } from "./state.js";
 import { WEEKDAYS, addDays, codeOf, hourOf, startOf, today, weekdayOf } from "./time.js";
@@ -17,41 +17,55 @@ export const MAP_MEASURES = ["0.85", "0.5", "mean"];
 
 const RETRY_MS = 10_000; // for a query without history, which may be being imported
 
-// Answers from history, by query: what is usual at this hour, and in the History tab those for its period and the one before.
+const USUAL_WEEKS = 4;
+
+// Answers from history, by a query's first generation, since its id may go to another:
+// what is usual at this hour, and in the History tab those for its period and the one before.
 export const usual = signal(new Map());
 export const past = signal({ answers: new Map(), before: new Map() });
 
 const looksBack = () => view.value === "history";
 
 export const showsCells = () => colouring.value === "cells" && !looksBack();
-export const answerOf = (query) => (looksBack() ? past.value.answers.get(query.id) : newestOf(query, (search.value ? found : inView).value));
+export const answerOf = (query) => (looksBack() ? past.value.answers.get(query.first_generation) : newestOf(query, (search.value ? found : inView).value));
 
 // referenceOf is what a query's figure is compared with.
 export function referenceOf(query) {
-  const limit = fromMPS(query.limit_mps);
-  if (colouring.value === "limit") return limit > 0 ? { value: limit, low: limit, high: limit } : undefined;
-  if (colouring.value === "usual") return figureOf(query, (looksBack() ? past.value.before : usual.value).get(query.id), measure.value);
+  if (colouring.value === "usual") return figureOf(query, (looksBack() ? past.value.before : usual.value).get(query.first_generation), measure.value);
+  if (colouring.value !== "limit" || !query.limit_mps) return undefined;
+  const [value, saved] = [fromMPS(query.limit_mps), fromMPS(asSaved(query.limit_mps))];
+  return { value, low: Math.min(value, saved), high: Math.max(value, saved), observed: 1 };
 }
+
+// supportsColour reports whether enough of an answer's time was recorded. No data is missing from before the cluster began.
+function supportsColour(answer) {
+  if (looksBack()) return isWhole(answer);
+  const { start_ms, end_ms, observed } = answer;
+  return !poorlyObserved({ observed: (observed * (end_ms - start_ms)) / (end_ms - Math.max(start_ms, status.value.first_ms ?? 0)) });
+}
+
+// What is usual needs as much as one of its weeks.
+const supportsComparison = (reference) => isWhole(looksBack() ? reference : { observed: USUAL_WEEKS * reference.observed });
 
 // sureRatio is a percentage of the reference: the one nearest to 100 that the two ranges allow. So a colour never overstates a difference.
 function sureRatio(query, answer) {
   const [figure, reference] = [figureOf(query, answer, measure.value), referenceOf(query)];
-  if (!figure || !reference) return undefined;
+  if (!figure || !reference || !supportsComparison(reference)) return undefined;
   return 100 * (figure.low > reference.high ? figure.low / reference.high : figure.high < reference.low ? figure.high / reference.low : 1);
 }
 
 function scales() {
   const speeds = { colours: SPEED_COLOURS, breaks: SPEED_BREAKS[unit.value], valueOf: (query, answer) => figureOf(query, answer, measure.value)?.value };
   const ratio = { colours: RATIO_COLOURS, sign: "%", valueOf: sureRatio };
-  const noLimit = "no known limit, or no figure";
+  const noLimit = "no known limit, no figure, or data missing";
   const hour = `${WEEKDAYS[weekdayOf(today())]}s at ${hourOf(now())}:00`;
   return {
     limit: {
       ...ratio, title: "Against the limit", breaks: [40, 60, 80, 100, 120], grey: noLimit, hint: "Of the posted limit. Blue and purple are surely above it.",
     },
     usual: {
-      ...ratio, breaks: [50, 70, 90, 110, 130], title: looksBack() ? "Against the period before" : "Against usual for this hour", grey: "no figure, or no such history",
-      hint: looksBack() ? "Of the speed before." : `Of the speed on the last four ${hour}.`,
+      ...ratio, breaks: [50, 70, 90, 110, 130], title: looksBack() ? "Against the period before" : "Against usual for this hour", grey: "no figure, no such history, or data missing",
+      hint: looksBack() ? "Of the speed before." : `Of the speed on the last four ${hour}, as far as they were recorded.`,
     },
     over: {
       title: "Share above the limit", colours: ["#3fae97", "#a9c75a", "#f2b43c", "#ec7143", "#c22f2a"], breaks: [15, 30, 50, 70], sign: "%", grey: noLimit,
@@ -66,10 +80,13 @@ function scales() {
 export function palette() {
   const { colours, breaks, valueOf } = scales()[colouring.value ?? "speed"];
   return (query) => {
-    const value = valueOf(query, answerOf(query));
+    const answer = answerOf(query);
+    const value = answer && supportsColour(answer) ? valueOf(query, answer) : undefined;
     return value === undefined ? NO_FIGURE : colours[breaks.findLastIndex((limit) => value > limit) + 1];
   };
 }
+
+const mayYetBeImported = (answer) => answer && !supportsComparison({ observed: answer.observed ?? 0 });
 
 export function startColours({ demo }) {
   let picked = false;
@@ -94,19 +111,19 @@ export function startColours({ demo }) {
     if (hour !== `${zone.value} ${date} ${start}`) usual.set(new Map());
     hour = `${zone.value} ${date} ${start}`;
     const retries = now() - retriedAt > RETRY_MS;
-    const lacking = narrowed(inView).filter(({ id }) => !usual.value.has(id) || (retries && usual.value.get(id)?.status === "incomplete"));
+    const lacking = narrowed(inView).filter(({ first_generation: key }) => !usual.value.has(key) || (retries && mayYetBeImported(usual.value.get(key))));
     if (lacking.length === 0) return;
     retriedAt = now();
-    const period = { from_ms: startOf(addDays(date, -28)), to_ms: startOf(date), days: codeOf(weekdayOf(date)), hours: `${start}-${start + 1}` };
+    const period = { from_ms: startOf(addDays(date, -7 * USUAL_WEEKS)), to_ms: startOf(date), days: codeOf(weekdayOf(date)), hours: `${start}-${start + 1}` };
     const answers = await askHistory(lacking, { ...period, quantiles: [0.5, 0.85] });
-    lacking.forEach(({ id }, i) => usual.value.set(id, answers[i][0]));
+    lacking.forEach(({ first_generation }, i) => usual.value.set(first_generation, answers[i][0]));
     usual.set(usual.value);
   });
 }
 
 function showLegend(demo) {
   const all = scales();
-  const { colours, breaks, sign = "", hint, grey = "no figure" } = all[colouring.value ?? "speed"];
+  const { colours, breaks, sign = "", hint, grey = "no figure, or data missing" } = all[colouring.value ?? "speed"];
   const classes = [...new Set(["", vehicles.value, ...[inView, found].flatMap(({ value }) => value.queries.map(classesOf))])].sort();
   show($("colouring"), Object.entries(all).map(([value, { title }]) => h("option", { value, disabled: value === "cells" && looksBack() }, title)));
   $("colouring").value = colouring.value === "cells" && looksBack() ? "speed" : colouring.value;

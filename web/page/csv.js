@@ -12,8 +12,10 @@ export function rowOf(query, answer, measures) {
     status: answer.status, readings: answer.count,
   };
   for (const measure of measures) Object.assign(row, columnsOf(measure, figureOf(query, answer, measure)));
-  return { ...row, recorded_percent: Math.floor(100 * (answer.observed ?? 0)) };
+  return { ...row, recorded_percent: recordedPercent(answer) };
 }
+
+export const recordedPercent = (answer) => Math.floor(100 * (answer?.observed ?? 0));
 
 // columnsOf names a figure's columns, such as p85_kmh, p85_low_kmh and p85_high_kmh.
 export function columnsOf(measure, figure, prefix = "") {

@@ -4,7 +4,7 @@
 import { every, get } from "./api.js";
 import { classesOf, nameOf } from "./format.js";
 import { bboxOf } from "./map.js";
-import { now, search, signal, status, study, vehicles, view, watch } from "./state.js";
+import { extraGraceMS, now, search, signal, status, study, vehicles, view, watch } from "./state.js";
 
 const MAX_LOADED = 3000;
 const RELOAD_MS = 10_000;
@@ -85,7 +85,7 @@ const alongTheRoute = (a, b) => collate(nameOf(a).split(",")[0], nameOf(b).split
 export function overdue(query, answer, slackMS = 2000) {
   const patience = query.patience_s ?? 5;
   const wait = { incomplete: patience, gap: patience + 8 }[answer.status] ?? 0;
-  return now() - answer.end_ms > 1000 * (query.refresh_s + wait) + slackMS;
+  return now() - answer.end_ms > 1000 * (query.refresh_s + wait) + extraGraceMS.value + slackMS;
 }
 
 // newestOf returns a query's newest answer among those loaded, unless that is out of date.

@@ -5,7 +5,7 @@ import { $, attempt, h, onSubmit } from "./dom.js";
 import { Districts, Drawing } from "./drawing.js";
 import { found, inView, reload } from "./finder.js";
 import { chosenID } from "./state.js";
-import { HEADINGS, capital, counted, hundredths, ordinal, span, toMPS } from "./format.js";
+import { HEADINGS, asSaved, capital, counted, hundredths, ordinal, span, toMPS } from "./format.js";
 
 const SPANS = [1, 5, 10, 30, 60, 300, 900, 1800, 3600];
 
@@ -94,7 +94,7 @@ async function register() {
     window_s: Number(fields.window.value),
     refresh_s: Number(fields.refresh.value),
     epsilon: Number(fields.epsilon.value),
-    min_speed_mps: toMPS(Number(fields.least_speed.value)),
+    min_speed_mps: asSaved(toMPS(Number(fields.least_speed.value))),
     min_count: Number(fields.least_count.value),
     width_m: drawnArea.kind === "area" ? undefined : Number(fields.width.value),
   };

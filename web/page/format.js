@@ -7,6 +7,7 @@ const PER_MPS = { "km/h": 3.6, mph: 3600 / 1609.344 };
 export const UNITS = Object.keys(PER_MPS);
 export const fromMPS = (mps) => mps * PER_MPS[unit.value];
 export const toMPS = (shown) => shown / PER_MPS[unit.value];
+export const asSaved = (mps) => Math.round(100 * mps) / 100; // what a reading of this speed is saved as
 export const speed = (mps) => fromMPS(mps).toFixed(1);
 export const threshold = (mps) => `${Number(speed(mps))} ${unit.value}`;
 
@@ -15,9 +16,10 @@ export const measureName = (measure) => ({ mean: "mean", over: "share above the 
 export const unitOf = (measure) => (measure === "over" ? "%" : unit.value);
 
 // figureOf returns an answer's value for a measure, in the unit shown, and the range that surely holds the exact one. It may have none.
+// The range says nothing of the time that was not recorded, so the figure carries `observed` too.
 export function figureOf(query, answer, measure) {
   if (answer?.status !== "ok") return undefined;
-  const figure = (scale, value, low = value, high = value) => ({ value: scale * value, low: scale * low, high: scale * high });
+  const figure = (scale, value, low = value, high = value) => ({ value: scale * value, low: scale * low, high: scale * high, observed: answer.observed });
   if (measure === "mean") return figure(fromMPS(1), answer.mean_mps ?? 0);
   if (measure === "over") {
     const above = answer.above?.find(({ speed_mps }) => Math.abs(speed_mps - query.limit_mps) < 0.01);
@@ -30,7 +32,13 @@ export function figureOf(query, answer, measure) {
 // The ends of a range are rounded outwards, so that what is shown still holds the exact value.
 export const outwards = ({ low, high }, digits) =>
   [Math.floor(low * 10 ** digits + 1e-9), Math.ceil(high * 10 ** digits - 1e-9)].map((end) => (end / 10 ** digits).toFixed(digits));
-export const band = (figure) => (figure.low === figure.high ? "exact" : `surely ${outwards(figure, 1).join(" to ")}`);
+
+// band says how sure a figure is. One that is of only part of its time says so, and is never called exact or sure.
+export function band(figure, write = String) {
+  const range = figure.low !== figure.high && outwards(figure, 1).map(write).join(" to ");
+  if (figure.observed < 1) return [range, observedShare(figure)].filter(Boolean).join(", ");
+  return range ? `surely ${range}` : "exact";
+}
 
 export const nameOf = (query) => query.name || query.id;
 export const classesOf = (query) => query.classes?.join() ?? "";
@@ -84,6 +92,10 @@ export function describeUsage({ cores, memory_bytes, service, reason }) {
 // As for alerts, a lack of readings says something about the road only if this much of the window was observed.
 const WELL_OBSERVED = 0.9;
 
+// A period of history has rush hours and nights, so a verdict or a colour needs all of it, but for a restart or two.
+const WHOLE = 0.999;
+
+export const isWhole = ({ observed }) => observed >= WHOLE;
 export const poorlyObserved = ({ observed }) => observed < WELL_OBSERVED;
 export const observedShare = ({ observed }) => `${observed > 0 && observed < 0.01 ? "under 1" : Math.floor(100 * observed)}% recorded`;
 

@@ -1,10 +1,12 @@
 // What the cluster's status means: for each station, and in a sentence.
 
-import { reachable, status } from "./state.js";
+import { extraGraceMS, reachable, status } from "./state.js";
 import { capital, stations, formatInt } from "./format.js";
 
 const BUSY = 0.8; // of a limit; above it the coordinator moves load away
 const LATE_MS = 3000;
+
+const isLate = (group) => group?.lag_ms > LATE_MS + extraGraceMS.value;
 
 // stationStates joins each station's node with the group that keeps its log.
 export function stationStates() {
@@ -18,7 +20,7 @@ export function stationStates() {
     const cpu = load?.cores_limit ? load.cores / load.cores_limit : 0;
     const uplink = load?.uplink_limit_bytes_per_s ? load.uplink_bytes_per_s / load.uplink_limit_bytes_per_s : 0;
     const utilisation = Math.max(cpu, uplink);
-    const late = group?.lag_ms > LATE_MS;
+    const late = isLate(group);
     const tone = !alive || late ? "bad" : utilisation > BUSY || load?.refused_per_s > 0 ? "warn" : "good";
     return { ...node, id, group, cpu, uplink, utilisation, late, tone };
   });
@@ -28,7 +30,7 @@ export function health() {
   if (!reachable.value) return { tone: "bad", words: "Gridline cannot be reached. Trying again…" };
   const { nodes, groups, leader } = status.value;
   if (!leader) return { tone: "warn", words: "Speeds are live, but nothing can be added or removed just now" };
-  const late = groups.filter((group) => group.lag_ms > LATE_MS).map(({ group }) => group);
+  const late = groups.filter(isLate).map(({ group }) => group);
   if (late.length > 0) return { tone: "bad", words: `Data from ${stations(late)} is held up` };
   const rate = `${formatInt(groups.reduce((sum, group) => sum + group.readings_per_s, 0))} readings a second`;
   const down = nodes.filter(({ alive }) => !alive);

@@ -2,9 +2,9 @@
 
 import { $, h, narrow, show } from "./dom.js";
 import { found, inView, listed, newestOf, showsMap } from "./finder.js";
-import { capital, counted, figureOf, formatInt, measureName, nameOf, numberless, observedShare, poorlyObserved, terms } from "./format.js";
+import { capital, counted, figureOf, formatInt, measureName, nameOf, numberless, observedShare, terms } from "./format.js";
 import { extentOf, reveal } from "./map.js";
-import { choose, chosenID, chosenQuery, measure, search, status, studied, study, ticked, unit, view, watch } from "./state.js";
+import { choose, chosenID, chosenQuery, measure, reachable, search, status, studied, study, ticked, unit, view, watch } from "./state.js";
 
 const MAX_LISTED = 100;
 const MAX_TICKED = 200;
@@ -22,7 +22,7 @@ export function startList(map) {
     if (first && !chosenID.value && inView.value.queries.length > 0) chosenID.set(inView.value.queries[0].id);
     first &&= !chosenID.value;
   });
-  watch([inView, found, search, view, chosenID, chosenQuery, ticked, measure, unit, status], () => showList(map));
+  watch([inView, found, search, view, chosenID, chosenQuery, ticked, measure, unit, status, reachable], () => showList(map));
 }
 
 // The list is one stop for the Tab key, and the arrow keys move within it. Enter in the search chooses the first match.
@@ -42,13 +42,14 @@ function showList(map) {
   const { queries, best, total, words } = source;
   const [looksBack, others] = [view.value === "history", new Set(queries).difference(new Set(best))];
   const [first, rest] = best.length > 0 ? [best, [...others]] : [queries, []];
-  const count = best.length > 0 ? best.length : total;
+  // The best matches are loaded first, so there may be more of them only if nothing else was loaded.
+  const count = best.length === 0 ? formatInt(total) : formatInt(best.length) + (others.size === 0 && total > best.length ? " or more" : "");
   const showAll = () => {
     ticked.set(first);
     if (first.length > 8 && !["change", "map"].includes(study.value.show)) study.set({ ...study.value, show: "table" });
   };
   show($("list-head"),
-    h("h2", search.value ? `${formatInt(count)} found` : `${counted(total, "place")}${looksBack ? "" : " in view"}`),
+    h("h2", search.value ? `${count} found` : `${counted(total, "place")}${looksBack ? "" : " in view"}`),
     looksBack && search.value && first.length > 1 && first.length <= MAX_TICKED && h("button.quiet", { id: "tick-all", onclick: showAll }, `Select all ${first.length}`),
     !looksBack && search.value && first.length > 0 && h("button.quiet", { onclick: () => map.fitBounds(extentOf(...first).pad(0.1), { maxZoom: 17 }) }, "Zoom to these"));
   const rows = (some, offset) => some.slice(0, Math.max(0, MAX_LISTED - offset)).map((query, i) => row(map, query, newestOf(query, source), i + offset > 0 ? -1 : 0));
@@ -83,6 +84,6 @@ function headline(query, answer) {
   const kind = numberless(answer);
   if (kind) return [h(`span.state.${kind.tone}`, kind.title)];
   const shown = figureOf(query, answer, measure.value) ? measure.value : answer.values[0].quantile;
-  const caption = poorlyObserved(answer) ? observedShare(answer) : measureName(shown).replace(" percentile", "");
+  const caption = answer.observed < 1 ? observedShare(answer) : measureName(shown).replace(" percentile", "");
   return [h("span.number", h("b", figureOf(query, answer, shown).value.toFixed(1)), h("small", ` ${unit.value}`)), caption];
 }

@@ -14,13 +14,16 @@ import { startList } from "./list.js";
 import { startMap } from "./map.js";
 import { startPlaces } from "./places.js";
 import { startSpeeds } from "./speeds.js";
-import { chosenID, keepUpToDate, loadStatus } from "./state.js";
+import { chosenID, extraGraceMS, keepUpToDate, loadStatus } from "./state.js";
 import { startStations } from "./stations.js";
 import { startStreets } from "./streets.js";
+
+const USUAL_GRACE_MS = 500;
 
 readFragment();
 const settings = await retry(() => get("page/settings.json"));
 const city = await retry(() => get("v1/city"));
+extraGraceMS.set(Math.max(0, city.grace_ms - USUAL_GRACE_MS));
 await retry(loadStatus);
 if (settings.demo && !chosenID.value) chosenID.set("stadium");
 

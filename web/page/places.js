@@ -3,7 +3,7 @@
 import { NO_FIGURE, answerOf, palette, past, referenceOf, showsCells, usual } from "./colours.js";
 import { $, h } from "./dom.js";
 import { found, inView, narrowed } from "./finder.js";
-import { capital, figureOf, measureName, nameOf, numberless, unitOf } from "./format.js";
+import { capital, figureOf, measureName, nameOf, numberless, observedShare, unitOf } from "./format.js";
 import { INK, isRoad, partsOf } from "./map.js";
 import { Sheet } from "./sheet.js";
 import { choose, chosen, chosenQuery, colouring, measure, reachable, search, side, study, unit, vehicles, view, watch } from "./state.js";
@@ -116,9 +116,10 @@ const scratch = h("canvas").getContext("2d");
 const holds = (rings, { x, y }) => scratch.isPointInPath(trace(rings), x, y, "evenodd");
 
 function describe(query) {
+  const share = (figure) => (figure.observed < 1 ? ` (${observedShare(figure)})` : "");
   const [answer, shown, reference] = [answerOf(query), colouring.value === "over" ? "over" : measure.value, referenceOf(query)];
   const figure = figureOf(query, answer, shown);
-  const against = reference && ` · ${colouring.value === "limit" ? "limit" : view.value === "history" ? "before" : "usually"} ${Number(reference.value.toFixed(1))}`;
-  const words = figure ? [`${capital(measureName(shown))} ${figure.value.toFixed(1)} ${unitOf(shown)}`, against] : (answer && numberless(answer)?.title) ?? "No figure";
+  const against = reference && ` · ${colouring.value === "limit" ? "limit" : view.value === "history" ? "before" : "usually"} ${Number(reference.value.toFixed(1))}${share(reference)}`;
+  const words = figure ? [`${capital(measureName(shown))} ${figure.value.toFixed(1)} ${unitOf(shown)}`, share(figure), against] : (answer && numberless(answer)?.title) ?? "No figure";
   return h("div", h("b", nameOf(query)), h("br"), words);
 }

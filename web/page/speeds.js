@@ -6,7 +6,7 @@
 import { every, get } from "./api.js";
 import { SPEED_BREAKS, SPEED_COLOURS, showsCells } from "./colours.js";
 import { $, h, show } from "./dom.js";
-import { colouring, signal, now, reachable, unit, view, watch } from "./state.js";
+import { colouring, extraGraceMS, signal, now, reachable, unit, view, watch } from "./state.js";
 import { fromMPS, stations, formatInt } from "./format.js";
 
 const UNKNOWN = "#8795a5";
@@ -19,7 +19,7 @@ export function startSpeeds(map, city) {
   const cellSpeeds = signal({ missing: [], end_ms: now() });
   const picture = new Picture(city);
   const layer = new Tiles({ picture, city, className: "speeds", maxZoom: 20, zIndex: 1 }).addTo(map);
-  const stale = () => now() - cellSpeeds.value.end_ms > STALE_MS;
+  const stale = () => now() - cellSpeeds.value.end_ms > STALE_MS + extraGraceMS.value;
   every(1000, async () => {
     if (!showsCells()) return;
     const told = await get("v1/cells");

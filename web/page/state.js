@@ -44,6 +44,7 @@ export const vehicles = signal(""); // the classes whose queries are on the map,
 
 // What the cluster says.
 export const status = signal();
+export const extraGraceMS = signal(0); // how much later than usual every answer comes, because the city waits longer for readings
 export const reachable = signal(true);
 export const chosenQuery = signal();
 export const usage = signal(); // what the chosen query takes at the mergers

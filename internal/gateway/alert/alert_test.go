@@ -14,6 +14,7 @@ import (
 	"unicode"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/model/reading"
 )
 
 // window is an answer for a rule of "below 5": Breach, Uncertain, Clear, Empty, a Standstill by distance, Incomplete, or a Gap of one window.
@@ -100,6 +101,27 @@ func TestOnlyAWindowThatWasNearlyAllObservedEndsAJam(t *testing.T) {
 	}
 }
 
+func TestTrafficAtExactlyARulesSpeedIsNotBeyondIt(t *testing.T) {
+	for kmh := 5.0; kmh <= 130; kmh += 5 {
+		saved, _ := reading.SpeedOf(kmh / 3.6)
+		mps := saved.MPS()
+		a := &api.Answer{Status: api.OK, Observed: 1, MeanMPS: mps, Values: []api.Value{{LowMPS: mps, SpeedMPS: mps, HighMPS: mps}}}
+		for _, mean := range []bool{false, true} {
+			breaches := func(rule api.Rule) bool {
+				rule.Mean = mean
+				outcome, _ := (&Rule{Rule: rule}).Evaluate(a)
+				return outcome == Breach
+			}
+			if breaches(api.Rule{AboveMPS: new(kmh / 3.6)}) || breaches(api.Rule{BelowMPS: new(kmh / 3.6)}) {
+				t.Errorf("traffic at %v km/h breaches a rule at that speed", kmh)
+			}
+			if !breaches(api.Rule{AboveMPS: new((kmh - 0.1) / 3.6)}) || !breaches(api.Rule{BelowMPS: new((kmh + 0.1) / 3.6)}) {
+				t.Errorf("traffic at %v km/h does not breach a rule that is 0.1 km/h away", kmh)
+			}
+		}
+	}
+}
+
 func TestEachEpisodeHasOneIDOfItsOwn(t *testing.T) {
 	rule := Rule{ID: "jam", Rule: api.Rule{Quantile: 0.5, BelowMPS: new(5.0)}}
 	first := rule.Step(rule.Start(), window('B', 1))
@@ -168,7 +190,7 @@ func TestRulesOnTheMeanAndOnSharesGoByTheirBands(t *testing.T) {
 		want    Outcome
 		summary string
 	}{
-		{api.Rule{Mean: true, BelowMPS: new(10.001)}, Breach, "the mean of q is 36.0 km/h (22.4 mph), below 36.0 km/h (22.4 mph)"},
+		{api.Rule{Mean: true, BelowMPS: new(10.006)}, Breach, "the mean of q is 36.0 km/h (22.4 mph), below 36.0 km/h (22.4 mph)"},
 		{api.Rule{Mean: true, AboveMPS: new(9.9999)}, Uncertain, ""},
 		{api.Rule{Mean: true, AboveMPS: new(11.0)}, Clear, ""},
 		{api.Rule{ThresholdMPS: new(13.889), AboveShare: new(0.15)}, Breach, "the share of q over 50.0 km/h (31.1 mph) is 20.0%, above 15.0%"},

@@ -33,9 +33,14 @@ func (r *Rule) limit() (limit float64, below bool) {
 	return *cmp.Or(r.BelowMPS, r.BelowShare, r.AboveMPS, r.AboveShare), r.BelowMPS != nil || r.BelowShare != nil
 }
 
+// beyond allows for the rounding of readings: traffic at exactly a rule's speed is saved as a little faster or slower.
 func (r *Rule) beyond(value float64) bool {
 	limit, below := r.limit()
-	return below && value < limit || !below && value > limit
+	saved := limit
+	if speed, ok := reading.SpeedOf(limit); ok && r.ThresholdMPS == nil {
+		saved = speed.MPS()
+	}
+	return below && value < min(limit, saved) || !below && value > max(limit, saved)
 }
 
 // annotate describes a breach.

@@ -67,16 +67,25 @@ func (s *Search) Resolve(huma.Context) []error {
 
 type querySearch struct {
 	Search
-	Order string `query:"order" enum:"id,size" doc:"By id, which is the default, or with the largest boxes first, as suits a map that cannot show all."`
+	Order string `query:"order" enum:"id,size" doc:"By id, which is the default, or with the largest boxes first, as suits a map that cannot show all. Names that begin with the search then come before the other matches."`
 }
 
 // find returns the queries that a search chooses, and how many match it.
 func (h *findHandlers) find(in *querySearch) (found []*gateway.Query, total int, err error) {
 	all, err := inspect(h.backend, func(node.Now) []*gateway.Query { return h.backend.Queries() })
 	size := func(q *gateway.Query) float64 { return q.BBox[2] - q.BBox[0] + q.BBox[3] - q.BBox[1] }
+	prefix := search.ParsePrefix(in.Text)
+	rank := func(q *gateway.Query) int {
+		if prefix.Begins(q.SearchName) {
+			return 0
+		}
+		return 1
+	}
 	compare := func(a, b *gateway.Query) int {
-		if in.Order == "size" && size(a) != size(b) {
-			return cmp.Compare(size(b), size(a))
+		if in.Order == "size" {
+			if order := cmp.Or(rank(a)-rank(b), cmp.Compare(size(b), size(a))); order != 0 {
+				return order
+			}
 		}
 		return strings.Compare(a.ID, b.ID)
 	}

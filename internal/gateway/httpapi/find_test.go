@@ -33,6 +33,7 @@ func TestQueriesAndTheirNewestAnswersAreFoundByBoxAndName(t *testing.T) {
 		"bbox=0.01,0,0.02,0.1":           "a b of 2",
 		"bbox=-400,-100,400,100&limit=1": "a of 3",
 		"order=size&limit=2":             "b c-7 of 3",
+		"order=size&limit=1&search=t":    "a of 3",
 		"bbox=0,0,0.05,1&search=market":  "b of 1",
 		"bbox=1,1,2,2":                   "of 0",
 	} {

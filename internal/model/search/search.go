@@ -33,3 +33,31 @@ func (t Terms) Match(folded string) bool {
 	}
 	return true
 }
+
+// A Prefix is what a person has typed, taken as the start of a name. Punctuation only parts words.
+type Prefix []string
+
+// ParsePrefix splits what was typed into the words of a prefix.
+func ParsePrefix(typed string) Prefix { return strings.FieldsFunc(Fold(typed), partsWords) }
+
+func partsWords(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsNumber(r) }
+
+// Begins reports whether a name that has been through Fold begins with the prefix.
+// Its last word may be cut short, unless that ends in a digit: "bus 1" does not begin "Bus 12".
+func (p Prefix) Begins(folded string) bool {
+	if len(p) == 0 {
+		return false
+	}
+	for word := range strings.FieldsFuncSeq(folded, partsWords) {
+		if last := p[0][len(p[0])-1]; len(p) == 1 && (last < '0' || last > '9') {
+			return strings.HasPrefix(word, p[0])
+		}
+		if word != p[0] {
+			return false
+		}
+		if p = p[1:]; len(p) == 0 {
+			return true
+		}
+	}
+	return false
+}

@@ -54,6 +54,10 @@ func TestWaysBecomeStretchesInEachDirection(t *testing.T) {
 			[]string{"highway=primary,oneway=yes,maxspeed=72: 0/0 0/0.1", "highway=primary,oneway=yes,maxspeed=36: 0/0.1 0/1", "highway=primary,oneway=yes: 0/1 0/1.2"},
 			[]string{"Unnamed road northbound 120 10"},
 		},
+		"a zone in a country that signs in mph is not taken for km/h": {
+			[]string{"highway=residential,oneway=yes,maxspeed=GB:zone20: 0/0 0/1"},
+			[]string{"Unnamed road northbound 100 0"},
+		},
 		"a long motorway is one-way, and is divided": {
 			[]string{"highway=motorway,ref=M,maxspeed=none: 9/0 0/0"},
 			[]string{"M westbound 450 0", "M westbound 450 0"},

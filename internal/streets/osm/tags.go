@@ -60,7 +60,10 @@ func numberedRoad(ref string) string {
 	return strings.ReplaceAll(ref, ";", "/")
 }
 
-var maxspeed = regexp.MustCompile(`^(?:[A-Z]{2}:zone:?)?(\d+(?:\.\d+)?) ?(mph|km/h)?$`)
+var maxspeed = regexp.MustCompile(`^(?:([A-Z]{2}):zone:?)?(\d+(?:\.\d+)?) ?(mph|km/h)?$`)
+
+// signedInMPH lists the countries and territories whose signs, or some of them, are in mph. A zone there that names no unit is not guessed at.
+var signedInMPH = strings.Fields("AG AI AS BS BZ DM FK FM GB GD GG GU IM JE KN KY LC LR MH MM MP MS PR PW SH TC UK US VC VG VI WS")
 
 // limitOf reads a posted limit as metres a second. It is 0 for one that is not a single number, such as "signals" or "DE:urban".
 func limitOf(tag string) float64 {
@@ -68,9 +71,13 @@ func limitOf(tag string) float64 {
 	if parts == nil {
 		return 0
 	}
-	perHour, _ := strconv.ParseFloat(parts[1], 64)
+	country, number, unit := parts[1], parts[2], parts[3]
+	if unit == "" && slices.Contains(signedInMPH, country) {
+		return 0
+	}
+	perHour, _ := strconv.ParseFloat(number, 64)
 	metres := 1000.0
-	if parts[2] == "mph" {
+	if unit == "mph" {
 		metres = 1609.344
 	}
 	mps := math.Round(perHour*metres/3600*1e4) / 1e4

@@ -5,7 +5,7 @@ import { download } from "../csv.js";
 import { $, attempt, h, narrow, show } from "../dom.js";
 import { found, inView, narrowed } from "../finder.js";
 import { capital, measureName } from "../format.js";
-import { chosenID, chosenQuery, measure, now, reachable, search, studied, study, ticked, unit, vehicles, view, watch, zone } from "../state.js";
+import { chosenID, chosenQuery, extraGraceMS, measure, now, reachable, search, studied, study, ticked, unit, vehicles, view, watch, zone } from "../state.js";
 import { addDays, daysBetween, today, weekdayOf } from "../time.js";
 import { DAYS, Study } from "./study.js";
 import { VIEWS } from "./views.js";
@@ -51,7 +51,7 @@ export function startHistory(city, { demo }) {
   watch([study, view, ticked, chosenID, chosenQuery, unit, zone, search, vehicles, found, inView, reachable], () => {
     const choices = withDefaults();
     const queries = choices.show === "ranking" ? narrowed(found) : choices.show === "map" ? narrowed(inView) : studied();
-    const newestBin = (choices.show === "today" ? choices.day : choices.to) >= today() && Math.floor((now() / 1000 - BIN_DELAY_S) / city.history_bin_s);
+    const newestBin = (choices.show === "today" ? choices.day : choices.to) >= today() && Math.floor(((now() - extraGraceMS.value) / 1000 - BIN_DELAY_S) / city.history_bin_s);
     const wanted = view.value === "history" && JSON.stringify([choices, newestBin, unit.value, zone.value, reachable.value, queries.map(({ generation }) => generation)]);
     if (wanted === shown && !(wanted && now() > retryAt)) return;
     retryAt = Infinity;

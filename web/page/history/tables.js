@@ -1,18 +1,20 @@
 // Tables of history, with a row for each query. An item is {query, answer}, and in a comparison also has `before` and `change`.
 
-import { columnsOf } from "../csv.js";
+import { columnsOf, recordedPercent } from "../csv.js";
 import { h } from "../dom.js";
-import { band, capital, figureOf, formatInt, measureName, nameOf, numberless, observedShare, outwards, poorlyObserved, unitOf } from "../format.js";
+import { band, capital, figureOf, formatInt, isWhole, measureName, nameOf, numberless, unitOf } from "../format.js";
 import { choose, study as form } from "../state.js";
 
-// changeOf compares two answers. `least` is the smallest size that the change can have, so 0 if their ranges overlap.
+// changeOf compares two answers. `least` is the smallest size that the change can have, so 0 if their ranges overlap or data is missing.
 export function changeOf(study, query, before, after) {
   const [a, b] = [study.figureOf(query, before), study.figureOf(query, after)];
   if (!a || !b) return undefined;
   const [low, high] = [b.low - a.high, b.high - a.low];
+  const change = { value: b.value - a.value, low, high, observed: Math.min(a.observed, b.observed) };
+  if (!isWhole(change)) return { ...change, least: 0, verdict: "data is missing" };
   const [down, up] = study.measure === "over" ? ["less speeding", "more speeding"] : ["slower", "faster"];
   const verdict = high < 0 ? down : low > 0 ? up : low === high ? "no change" : "too close to tell";
-  return { value: b.value - a.value, low, high, least: Math.max(0, low, -high), verdict };
+  return { ...change, least: Math.max(0, low, -high), verdict };
 }
 
 function nameCell(query) {
@@ -22,7 +24,7 @@ function nameCell(query) {
 
 const whyNone = (answer) => (!answer || answer.status === "incomplete" ? "No history" : numberless(answer)?.title ?? "–");
 const heading = (words, spec = "") => h(`th.number.${spec}`, { scope: "col" }, words);
-const countCell = (answer) => h("td.number.minor", answer?.count > 0 && [formatInt(answer.count), poorlyObserved(answer) && h("small", observedShare(answer))]);
+const countCell = (answer) => h("td.number.minor", answer?.count > 0 && formatInt(answer.count));
 
 function figureCell(figure, answer) {
   return figure ? h("td.number", h("b", figure.value.toFixed(1)), h("small", band(figure))) : h("td.number", h("small", whyNone(answer)));
@@ -48,7 +50,7 @@ export function speedTable(study, items, most = Infinity) {
 export function changeTable(study, items, most = Infinity) {
   const signed = (text) => (Number(text) > 0 ? `+${text}` : text.replace("-", "−"));
   const changeCells = (change) => [
-    h("td.number", h("b", signed(change.value.toFixed(1))), h("small", change.low === change.high ? "exact" : `surely ${outwards(change, 1).map(signed).join(" to ")}`)),
+    h("td.number", h("b", signed(change.value.toFixed(1))), h("small", band(change, signed))),
     h("td.verdict", h(`span.${change.least === 0 ? "" : (change.value < 0) === (study.measure === "over") ? "faster" : "slower"}`, capital(change.verdict))),
   ];
   const body = h("table.figures.changes",
@@ -60,8 +62,9 @@ export function changeTable(study, items, most = Infinity) {
     name: nameOf(query), query: query.id, before: study.before.join(" to "), after: study.period.join(" to "),
     ...columnsOf(study.measure, study.figureOf(query, before), "before_"), ...columnsOf(study.measure, study.figureOf(query, answer), "after_"),
     ...columnsOf(study.measure, change, "change_"), verdict: change?.verdict, readings_before: before?.count, readings_after: answer?.count,
+    recorded_percent_before: recordedPercent(before), recorded_percent_after: recordedPercent(answer),
     ...study.provenance({ imported: before?.imported || answer?.imported }),
   }));
-  const caveat = "A verdict is certain for these readings. It does not say whether the periods were typical, or what caused the change.";
+  const caveat = "A verdict needs both periods recorded, and is then certain for these readings. It does not say whether the periods were typical, or what caused the change.";
   return { body, note: [rest(items, most), caveat].filter(Boolean).join(" "), rows };
 }

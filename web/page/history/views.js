@@ -4,8 +4,8 @@ import { LINE_COLOURS } from "../chart.js";
 import { past } from "../colours.js";
 import { h, narrow } from "../dom.js";
 import { found } from "../finder.js";
-import { formatInt, fromMPS, nameOf, terms, unitOf } from "../format.js";
-import { WEEKDAYS, addDays, today } from "../time.js";
+import { formatInt, fromMPS, isWhole, nameOf, observedShare, terms, unitOf } from "../format.js";
+import { DAY_MS, WEEKDAYS, addDays, dateOf, daysBetween, minuteOf, today } from "../time.js";
 import { plot } from "./plot.js";
 import { datesOf } from "./study.js";
 import { changeOf, changeTable, speedTable } from "./tables.js";
@@ -34,16 +34,27 @@ function noFigures(study) {
   return new Error(`There are no figures for this time. History begins when a place is first watched, and grows every few minutes${advice}.`);
 }
 
+const isPartial = (figure) => figure && !isWhole(figure);
+
+// matchingSteps finds for each of a period's times the step of another period that is on the same day of it, at the same time on the clocks.
+function matchingSteps(times, others, stepMS) {
+  if (times === others || stepMS === DAY_MS) return [...times.keys()];
+  const placesOf = (all) => all.map((time) => `${daysBetween(dateOf(all[0]), dateOf(time))} ${minuteOf(time)}`);
+  const stepAt = new Map(placesOf(others).map((place, step) => [place, step]));
+  return placesOf(times).map((place) => stepAt.get(place));
+}
+
 // chart has a line for each query over a period, and perhaps a dotted one for an earlier period, laid over it.
 async function chart(study, period, earlier) {
   const queries = study.queries.slice(0, earlier ? LINE_COLOURS.length / 2 : LINE_COLOURS.length);
   const periods = [earlier, period].filter(Boolean);
   const replies = await Promise.all(periods.map((dates) => study.steps(dates, queries)));
+  const steps = replies.map(({ times }) => matchingSteps(replies.at(-1).times, times, study.stepMS));
   const lines = queries.flatMap((query, i) => periods.map((dates, p) => ({
     label: [(queries.length > 1 || !earlier) && nameOf(query), earlier && datesOf(dates)].filter(Boolean).join(": "),
     colour: dates === earlier && queries.length === 1 ? "#d1521b" : LINE_COLOURS[i < 2 ? 1 - i : i],
     dashed: dates === earlier && queries.length > 1,
-    figures: replies[p].answers[i].map((answer) => study.figureOf(query, answer)),
+    figures: steps[p].map((step) => study.figureOf(query, replies[p].answers[i][step])),
   })));
   if (!lines.some(({ figures }) => figures.some(Boolean))) throw noFigures(study);
   const limit = study.measure !== "over" && queries.every(({ limit_mps }) => limit_mps === queries[0].limit_mps) && fromMPS(queries[0].limit_mps);
@@ -52,7 +63,9 @@ async function chart(study, period, earlier) {
     caption: captionOf(study, queries, periods.map(datesOf).reverse().join(", against ")) + onlySome(study, queries),
     ...plot(replies.at(-1).times, lines, unitOf(study.measure), limit),
     note: [
-      "The exact figure is always within the shading.", limit && "The dashed line is the limit.",
+      "The exact figure is always within the shading.",
+      lines.some(({ figures }) => figures.some(isPartial)) && "Where data is missing, a ring shows the figure of the part that was recorded.",
+      limit && "The dashed line is the limit.",
       queries.length < study.queries.length && "The download has all the places.",
     ].filter(Boolean).join(" "),
     rows: async () => {
@@ -99,14 +112,14 @@ async function ranking(study) {
     },
     {
       title: "Most changed", caption: study.caption(againstBefore(study)),
-      ...(changed.length > 0 ? changeTable(study, changed, RANKED) : { body: h("p.empty", "Nothing has surely changed, or there is no history from before.") }),
+      ...(changed.length > 0 ? changeTable(study, changed, RANKED) : { body: h("p.empty", "Nothing has surely changed, or some of the history is missing.") }),
     },
   ];
 }
 
 async function map(study) {
   const items = await compare(study);
-  const byQuery = (field) => new Map(items.map((item) => [item.query.id, item[field]]));
+  const byQuery = (field) => new Map(items.map((item) => [item.query.first_generation, item[field]]));
   if (!study.signal.aborted) past.set({ answers: byQuery("answer"), before: byQuery("before") });
   return [];
 }
@@ -115,15 +128,16 @@ async function heatMaps(study) {
   const queries = study.queries.slice(0, MAX_HEAT_MAPS);
   const answers = await study.ask(study.period, queries, { group_by: "weekday_hour" });
   const figures = queries.map((query, i) => answers[i].map((answer) => study.figureOf(query, answer)));
-  const values = figures.flat().filter(Boolean).map(({ value }) => value);
-  if (values.length === 0) throw noFigures(study);
+  if (!figures.flat().some(Boolean)) throw noFigures(study);
+  const values = figures.flat().filter(Boolean).filter(isWhole).map(({ value }) => value);
   // All share one scale, which is never so narrow that small differences look large.
   const high = Math.max(...values);
   const low = Math.min(...values, 0.75 * high);
   const heatOf = (value) => (study.measure === "over" ? value - low : high - value) / (high - low || 1);
   return queries.map((query, i) => ({
     title: nameOf(query), caption: captionOf(study, [query]) + onlySome(study, queries), body: heatMap(figures[i], heatOf),
-    note: `Darker is ${study.measure === "over" ? "more speeding" : "slower"}. Each square sums up that hour of all such days in the period.`,
+    note: `Darker is ${study.measure === "over" ? "more speeding" : "slower"}. Each square sums up that hour of all such days in the period.` +
+      (figures[i].some(isPartial) ? " Where data is missing it has a star and no colour, and is of the part that was recorded." : ""),
     rows: () => answers[i].map((answer, n) => ({ weekday: WEEKDAYS[Math.floor(n / 24)], hour: n % 24, ...study.rowOf(query, answer) })),
   }));
 }
@@ -135,9 +149,12 @@ function heatMap(figures, heatOf) {
   const [rows, columns] = narrow.matches ? [hours, days] : [days, hours];
   const cell = (n) => {
     if (!figures[n]) return h("td", "–");
-    const heat = heatOf(figures[n].value);
+    const { value, observed } = figures[n];
+    const title = `${WEEKDAYS[Math.floor(n / 24)]} ${n % 24}:00: ${value.toFixed(1)}${observed < 1 ? `, ${observedShare(figures[n])}` : ""}`;
+    if (isPartial(figures[n])) return h("td", { title }, `${Math.round(value)}*`);
+    const heat = heatOf(value);
     const style = { background: `oklch(${0.97 - 0.47 * heat} ${0.03 + 0.15 * heat} ${100 - 78 * heat})`, color: heat > 0.75 ? "white" : "" };
-    return h("td", { style, title: `${WEEKDAYS[Math.floor(n / 24)]} ${n % 24}:00: ${figures[n].value.toFixed(1)}` }, Math.round(figures[n].value));
+    return h("td", { style, title }, Math.round(value));
   };
   return h("table.heat",
     h("tr", h("td"), columns.map(({ title }) => h("th", { scope: "col" }, title))),
