@@ -68,6 +68,9 @@ func TestRealFoldersThatArePutBackOneByOneOutlastAStartOnEmptyOnes(t *testing.T)
 
 	c.beginAgain()
 	c.awaitAllInSync()
+	c.stop(0, 1, 2)
+	c.start(0, 1, 2) // so that its generation is the higher
+	c.awaitAllInSync()
 	for i, restore := range restores {
 		c.stop(i)
 		restore()

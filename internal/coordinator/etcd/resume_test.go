@@ -218,10 +218,9 @@ func TestALeaderThatTheWitnessesHaveGivenUpConfirmsNothing(t *testing.T) {
 	c := newTestCluster(t)
 	c.write(1)
 	c.awaitAllInSync()
-	old := c.lead()
+	old := c.leader
 	// This is how it looks to a leader that is cut off with one peer, when the third has resumed with that peer's replacement.
-	third, _ := c.others()
-	c.stop(third)
+	c.stop((old.member + 1) % 3)
 	c.witness.Ask(wire.WitnessRequest{Promise: &wire.Promise{Generation: 1000, Run: 1}})
 	if old.Commit(nil) == nil {
 		t.Error("it confirms its term")
