@@ -33,13 +33,15 @@ type History struct {
 
 // An Import is bins that were made from old readings. Each replaces an earlier import of the same bin, but never one that the cluster recorded.
 type Import struct {
-	Queries []ImportedQuery `json:"queries" nullable:"false"`
+	Queries      []ImportedQuery `json:"queries" nullable:"false"`
+	KeepReadings bool            `json:"keep_readings,omitempty" doc:"Bins without readings replace nothing. They only stand where no other bin does."`
 }
 
 // An ImportedQuery is some bins of one query.
 type ImportedQuery struct {
-	Query string        `json:"query"`
-	Bins  []ImportedBin `json:"bins" nullable:"false"`
+	Query           string        `json:"query"`
+	FirstGeneration uint64        `json:"first_generation,omitempty" doc:"Of the query for which the bins were made. If another has the id now, the reply is 409."`
+	Bins            []ImportedBin `json:"bins" nullable:"false"`
 }
 
 // An ImportedBin counts the readings that a query's area and filters keep, by speed. Without any, it says that the road was empty.

@@ -1283,6 +1283,11 @@ components:
     Import:
       additionalProperties: false
       properties:
+        keep_readings:
+          description: Bins without readings replace nothing. They only stand where no other bin does.
+          type:
+            - boolean
+            - "null"
         queries:
           items:
             $ref: "#/components/schemas/ImportedQuery"
@@ -1325,6 +1330,13 @@ components:
           items:
             $ref: "#/components/schemas/ImportedBin"
           type: array
+        first_generation:
+          description: Of the query for which the bins were made. If another has the id now, the reply is 409.
+          format: int64
+          minimum: 0
+          type:
+            - integer
+            - "null"
         query:
           type: string
       required:
@@ -3678,6 +3690,12 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Request Timeout
+        "409":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Conflict
         "413":
           content:
             application/problem+json:

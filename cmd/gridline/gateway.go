@@ -31,10 +31,6 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("--webhook-allow: %w", err)
 	}
-	history, err := c.openStore(c.Dir)
-	if err != nil {
-		return err
-	}
 	var roads *streets.Map
 	if c.Streets != "" {
 		if roads, err = streets.Load(c.Streets); err != nil {
@@ -42,6 +38,10 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 		}
 	}
 	p, err := process.Open(c.Options, view.Node{Name: c.Name, Role: view.Gateway})
+	if err != nil {
+		return err
+	}
+	history, err := c.openStore(c.Dir)
 	if err != nil {
 		return err
 	}

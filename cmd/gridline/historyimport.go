@@ -28,7 +28,8 @@ type historyImportCommand struct {
 
 func (*historyImportCommand) Help() string {
 	return `Times are Unix milliseconds, RFC 3339 or Parquet timestamps, in a column t_ms, time_ms or time. Importing a bin again replaces it, so
-give all the files of a period at once. A bin that the cluster has recorded itself is never replaced. Example:
+give all the files of a period at once. Only with --covers does a bin without readings replace one that has some.
+A bin that the cluster has recorded itself is never replaced. Example:
 
   gridline history import march.parquet -q high-street -q 'route-7/*'`
 }

@@ -12,7 +12,7 @@ type storeFlag struct {
 	HistoryStore string `env:"GRIDLINE_HISTORY_STORE" placeholder:"FOLDER|s3://BUCKET/PREFIX" help:"Where history is kept. All mergers and gateways must share it. By default the folder history beside the nodes' own."`
 }
 
-// openStore opens the store of a node with a given folder.
+// openStore opens the store of a node with a given folder, which must have been opened.
 func (f storeFlag) openStore(dir string) (store.Store, error) {
 	if f.HistoryStore == "" {
 		return store.Folder(filepath.Join(filepath.Dir(dir), "history")), nil
@@ -20,6 +20,11 @@ func (f storeFlag) openStore(dir string) (store.Store, error) {
 	s, err := store.Open(f.HistoryStore)
 	if err != nil {
 		return nil, fmt.Errorf("--history-store: %w", err)
+	}
+	if folder, ok := s.(store.Folder); ok {
+		mounted := store.Mounted(folder, filepath.Join(dir, "history-store"))
+		go mounted.Verify() // now, while it is there; a store that hangs must not hold up the node
+		return mounted, nil
 	}
 	return s, nil
 }

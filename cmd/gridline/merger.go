@@ -24,11 +24,11 @@ type mergerCommand struct {
 }
 
 func (c *mergerCommand) Run(ctx context.Context) error {
-	history, err := c.openStore(c.Dir)
+	p, err := process.Open(c.Options, view.Node{Name: c.Name, Role: view.Merger})
 	if err != nil {
 		return err
 	}
-	p, err := process.Open(c.Options, view.Node{Name: c.Name, Role: view.Merger})
+	history, err := c.openStore(c.Dir)
 	if err != nil {
 		return err
 	}

@@ -14,6 +14,9 @@ import (
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
+// BeforeAllImports is the ImportedMS of a bin that replaces no other.
+const BeforeAllImports = 1
+
 // Imported weighs and rounds exact counts as a query asks, and returns them as a bin of so many seconds.
 func Imported(q *view.Query, counts *api.ImportedBin, seconds int, importedMS int64) (Bin, error) {
 	b := Bin{Query: q.ID, Generation: q.FirstKey(), StartMS: counts.StartMS, Seconds: int64(seconds), ImportedMS: importedMS, Observed: 1}
@@ -46,6 +49,9 @@ func Imported(q *view.Query, counts *api.ImportedBin, seconds int, importedMS in
 // Whoever records or reads a day's bins has to list all its files, and each import makes one. So imports stop at these numbers.
 const MaxFilesOfDay, MaxFilesOfToken = 2000, 500
 
+// SureFilesOfToken is how many a token may make even on a day that is full, so that others cannot shut it out.
+const SureFilesOfToken = 32
+
 // LeastFileBytes is what a file is taken to need, however small it is.
 const LeastFileBytes = 4 << 10
 
@@ -69,7 +75,7 @@ func (h *History) Import(ctx context.Context, bins []Bin, token string) (bytes i
 				return 0, err
 			}
 			own := slices.DeleteFunc(h.parse(midnight, entries), func(f file) bool { return f.hash>>markShift != w.mark })
-			if len(entries) >= MaxFilesOfDay || len(own) >= MaxFilesOfToken {
+			if len(entries) >= MaxFilesOfDay && len(own) >= SureFilesOfToken || len(own) >= MaxFilesOfToken {
 				return 0, ErrTooManyFiles
 			}
 		}

@@ -47,7 +47,7 @@ type Importer struct {
 	binMS           int64
 	oldestMS, endMS int64 // of the bins that the cluster takes
 	fromMS, toMS    int64 // of the bins that the readings are known to cover; 0 if not given
-	ids             []string
+	registered      []api.Registered
 	queries         []*pane.Query
 	builder         *pane.Builder
 	needed          []bool // by cell
@@ -62,7 +62,7 @@ func New(c *city.City, queries []api.Registered) (*Importer, error) {
 	now, binMS := time.Now(), int64(c.HistoryBinS)*1000
 	im := &Importer{
 		city: c, binMS: binMS, oldestMS: now.AddDate(0, 0, -c.HistoryDays).Add(time.Hour).UnixMilli()/binMS*binMS + binMS, endMS: now.Add(-5*time.Second).UnixMilli() / binMS * binMS,
-		builder: pane.NewBuilder(&c.Grid, runtime.GOMAXPROCS(0)), needed: make([]bool, c.Grid.Cells()),
+		registered: queries, builder: pane.NewBuilder(&c.Grid, runtime.GOMAXPROCS(0)), needed: make([]bool, c.Grid.Cells()),
 		bins: map[int64][]reading.Reading{}, skipped: map[string]int{},
 	}
 	for _, r := range queries {
@@ -74,7 +74,6 @@ func New(c *city.City, queries []api.Registered) (*Importer, error) {
 		compiled := pane.Compile(&c.Grid, &q, nil)
 		im.need(compiled.Cover)
 		im.queries = append(im.queries, compiled)
-		im.ids = append(im.ids, r.ID)
 	}
 	return im, nil
 }
@@ -88,7 +87,8 @@ func (im *Importer) need(cover *area.Cover) {
 }
 
 // Cover says, before any Add, that the readings are all that there were in a span. Every bin of it is then imported, and no other.
-// By default the bins run from the first reading to the last, without the pauses of a day or more.
+// By default the bins run from the first reading to the last, without the pauses of a day or more. That a bin
+// had no readings is then only a guess, so it replaces none that has some.
 func (im *Importer) Cover(from, to time.Time) {
 	im.fromMS = max(from.UnixMilli()+im.binMS-1, im.oldestMS) / im.binMS * im.binMS
 	im.toMS = min(to.UnixMilli(), im.endMS) / im.binMS * im.binMS
@@ -135,19 +135,19 @@ func (im *Importer) Send(ctx context.Context, c *client.Client, progress func(Re
 	bytes := 0
 	for n, start := range starts {
 		if bytes == 0 {
-			request.Queries = make([]api.ImportedQuery, len(im.ids))
+			request.Queries = make([]api.ImportedQuery, len(im.registered))
 		}
 		panes := im.builder.Panes(im.queries, im.shares(start))
-		for i, id := range im.ids {
+		for i, q := range im.registered {
 			b := countsOf(start, panes[i])
-			request.Queries[i] = api.ImportedQuery{Query: id, Bins: append(request.Queries[i].Bins, b)}
-			result.Counted[id] += int(panes[i].Count())
+			request.Queries[i] = api.ImportedQuery{Query: q.ID, FirstGeneration: q.FirstGeneration, Bins: append(request.Queries[i].Bins, b)}
+			result.Counted[q.ID] += int(panes[i].Count())
 			bytes += bytesOf(&b)
 		}
 		if bytes < requestBytes && n < len(starts)-1 {
 			continue
 		}
-		if err := send(ctx, c, request.Queries); err != nil {
+		if err := im.send(ctx, c, request.Queries); err != nil {
 			return result, err
 		}
 		result.Bins, result.FromMS, result.ToMS, bytes = n+1, starts[0], start+im.binMS, 0
@@ -159,7 +159,7 @@ func (im *Importer) Send(ctx context.Context, c *client.Client, progress func(Re
 }
 
 // send divides the queries among requests, since even one bin of each may be too much for one.
-func send(ctx context.Context, c *client.Client, queries []api.ImportedQuery) error {
+func (im *Importer) send(ctx context.Context, c *client.Client, queries []api.ImportedQuery) error {
 	for len(queries) > 0 {
 		n := 0
 		for bytes := 0; n < len(queries) && bytes < 2*requestBytes; n++ {
@@ -168,7 +168,7 @@ func send(ctx context.Context, c *client.Client, queries []api.ImportedQuery) er
 				bytes += bytesOf(&queries[n].Bins[i])
 			}
 		}
-		if err := c.ImportHistory(ctx, api.Import{Queries: queries[:n]}); err != nil {
+		if err := c.ImportHistory(ctx, api.Import{Queries: queries[:n], KeepReadings: im.fromMS == 0}); err != nil {
 			return err
 		}
 		queries = queries[n:]

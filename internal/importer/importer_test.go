@@ -51,7 +51,7 @@ func TestAFileBecomesBinsAndEveryRowIsAccountedFor(t *testing.T) {
 	defer gateway.Close()
 
 	c := must(city.New(city.File{BBox: []float64{0, 0, 0.1, 0.1}, Stations: []city.Station{{ID: 0}, {ID: 1}, {ID: 2}}}))
-	im := must(New(c, []api.Registered{{ID: "northbound buses", Query: api.Query{
+	im := must(New(c, []api.Registered{{ID: "northbound buses", FirstGeneration: 7, Query: api.Query{
 		Area: api.LineString([][2]float64{{0.01, 0}, {0.01, 0.02}}), WidthM: 10, WindowS: 1, RefreshS: 1, Epsilon: 0.3,
 		Measures: api.Measures{Direction: api.Along, Classes: []string{"bus"}, Weight: api.ByDistance},
 	}}}))
@@ -70,6 +70,9 @@ func TestAFileBecomesBinsAndEveryRowIsAccountedFor(t *testing.T) {
 		{StartMS: later.Add(10 * time.Hour).UnixMilli(), SpeedsCMPS: []uint16{300}, Counts: []uint32{1}},
 	}; !reflect.DeepEqual(sent.Queries[0].Bins, want) {
 		t.Errorf("sent %+v", sent)
+	}
+	if sent.Queries[0].FirstGeneration != 7 || !sent.KeepReadings {
+		t.Errorf("the import may reach another query, or empty an earlier one: %+v", sent)
 	}
 	if want := (map[string]int{Repeated: 1, OutsideCity: 1, TooOld: 1, TooNew: 1}); !reflect.DeepEqual(result.Skipped, want) || bad != 2 {
 		t.Errorf("%d bad rows, and %+v", bad, result)

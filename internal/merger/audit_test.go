@@ -48,7 +48,9 @@ func (w *harness) watch(q view.Query) *record {
 func (w *harness) gatewayReceives(from *host, m wire.Message) {
 	if u, ok := m.(*wire.QueryUsages); ok {
 		for _, usage := range u.Queries {
-			w.records[usage.Key].usage = usage
+			if isRemake := usage.Key >= 1<<63; !isRemake {
+				w.records[usage.Key].usage = usage
+			}
 		}
 		return
 	}

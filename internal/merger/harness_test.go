@@ -57,6 +57,7 @@ type options struct {
 	grace     int
 	retention int
 	history   int
+	bin       int
 	configure func(*harness) // changes the mergers' configuration
 }
 
@@ -68,7 +69,7 @@ func newHarness(t testing.TB, o options) *harness {
 	if o.configure != nil {
 		o.configure(w)
 	}
-	file := city.File{BBox: []float64{0, 0, 0.012, 0.012}, CellM: 112, GraceMS: o.grace, RetentionS: o.retention}
+	file := city.File{BBox: []float64{0, 0, 0.012, 0.012}, CellM: 112, GraceMS: o.grace, RetentionS: o.retention, HistoryBinS: o.bin}
 	u := &view.Update{Revision: 1, Cluster: &view.Cluster{ID: "test", First: origin}}
 	u.Groups.Put = map[city.StationID]view.Group{}
 	for id := range city.StationID(stationCount) {

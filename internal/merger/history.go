@@ -2,6 +2,7 @@ package merger
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/merger/recorder"
@@ -13,7 +14,8 @@ func (m *Merger) newRecorder(e *engine) *recorder.Recorder {
 		Env: loopback{m.env, m.config.Name, m.Receive}, Name: m.config.Name, Log: m.config.Log,
 		View: m.view, Layout: e.layout.ID, Territory: e.index, Queries: e.queries, Admit: e.admit,
 		Drop:    func(ids []string) { e.applyQueries(view.Changes[string, view.Query]{Drop: ids}) },
-		Workers: e.workers, MaxBytes: m.memory.unbuilt, SpareBytes: m.budget.Spare,
+		Workers: e.workers, SpareBytes: m.budget.Spare,
+		HasRoom: func() bool { return m.historyStatus().WaitingBytes < m.memory.unbuilt },
 	}
 	if m.config.Store != nil {
 		c.History = &history.History{Store: m.config.Store, Cluster: m.view.Cluster.ID, Log: m.config.Log}
@@ -21,13 +23,22 @@ func (m *Merger) newRecorder(e *engine) *recorder.Recorder {
 	return recorder.New(c)
 }
 
-// reportHistory sets the gauges of history, and returns any problem with its store.
-func (m *Merger) reportHistory() string {
-	var all recorder.Status
+// historyStatus adds up all the recorders.
+func (m *Merger) historyStatus() (all recorder.Status) {
+	recorders := slices.Clone(m.draining)
 	for _, e := range m.engines {
-		s := e.recorder.Status()
+		recorders = append(recorders, e.recorder)
+	}
+	for _, r := range recorders {
+		s := r.Status()
 		all = recorder.Status{Problem: cmp.Or(all.Problem, s.Problem), WaitingBytes: all.WaitingBytes + s.WaitingBytes, Missing: all.Missing + s.Missing}
 	}
+	return all
+}
+
+// reportHistory sets the gauges of history, and returns any problem with its store.
+func (m *Merger) reportHistory() string {
+	all := m.historyStatus()
 	m.metrics.missingBins.Set(float64(all.Missing))
 	m.metrics.storeFailing.Set(float64(min(len(all.Problem), 1)))
 	m.metrics.memory.WithLabelValues("bins").Set(float64(all.WaitingBytes))

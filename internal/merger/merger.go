@@ -19,6 +19,7 @@ import (
 	"github.com/gridline/gridline/internal/merger/layout"
 	"github.com/gridline/gridline/internal/merger/orders"
 	"github.com/gridline/gridline/internal/merger/outbox"
+	"github.com/gridline/gridline/internal/merger/recorder"
 	"github.com/gridline/gridline/internal/merger/speculative"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/city"
@@ -99,7 +100,8 @@ type Merger struct {
 	orders      *orders.Sender
 	ordered     int // the sum of the engines' additions to their books, when the orders were last refreshed
 	cellSpeeds  *cellspeeds.Server
-	engines     []*engine // in order of layout and territory
+	engines     []*engine            // in order of layout and territory
+	draining    []*recorder.Recorder // of stopped engines, whose bins still wait for the store
 	nextTick    time.Duration
 
 	budget   *budget.Scheduler
@@ -192,6 +194,8 @@ func (m *Merger) applyLayouts() {
 	for _, e := range m.engines {
 		if !slices.Contains(engines, e) {
 			e.stop()
+			e.recorder.Retire()
+			m.draining = append(m.draining, e.recorder)
 		}
 	}
 	m.engines = engines
@@ -247,6 +251,7 @@ func (m *Merger) Advance(now node.Now) time.Duration {
 		m.recent.Expire(now.Mono)
 		m.partner.send(m.env, &wire.PartnerAlive{})
 		m.renewSubscriptions(now)
+		m.draining = slices.DeleteFunc(m.draining, func(r *recorder.Recorder) bool { return r.Drain(now) })
 	}
 	wake := m.nextTick
 	unbuilt, additions := 0, 0

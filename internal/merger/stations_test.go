@@ -34,6 +34,7 @@ type stations struct {
 
 	silent         [stationCount]bool          // groups that neither deliver nor answer
 	lag            [stationCount]time.Duration // of groups' deliveries
+	sealLag        [stationCount]time.Duration // of groups' seals, which no fetch can overtake
 	down           [stationCount]bool          // stations
 	ignoreRequests bool                        // stations ignore subscriptions and orders
 	packers        [stationCount]*form.Packer
@@ -82,7 +83,7 @@ func (w *harness) seal(s reading.Second) {
 		w.noteUnobserved(f)
 		encoded := f.Encode()
 		w.archives[f.Group][s] = append(w.archives[f.Group][s], encoded)
-		w.after(w.lag[f.Group], func() { w.deliver(f.Group, encoded) })
+		w.after(w.lag[f.Group]+w.sealLag[f.Group], func() { w.deliver(f.Group, encoded) })
 	}
 	for _, archive := range w.archives {
 		delete(archive, s-reading.Second(w.view.City.RetentionS))
@@ -244,6 +245,9 @@ func (w *harness) stationReceives(from, to string, m wire.Message) {
 func (w *harness) fetch(m *wire.FetchRequest) *wire.FetchReply {
 	reply := &wire.FetchReply{ID: m.ID, Through: m.From - 1}
 	for s := m.From; s <= m.To && w.saved[s] != nil && len(reply.Frames) < 12; s++ {
+		if lag := w.sealLag[m.Group]; lag > 0 && s+2+reading.Second(lag/time.Second) > w.second() {
+			break
+		}
 		for _, encoded := range w.archives[m.Group][s] {
 			reply.Frames = append(reply.Frames, filter(encoded, m.Cells))
 		}

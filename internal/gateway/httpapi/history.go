@@ -64,7 +64,7 @@ func (h *historyHandlers) register(rs *routes) {
 	}, h.postHistory)
 	register(rs, operation{
 		route: "POST /v1/history/import", right: Manage, id: "import-history", summary: "Add bins that were made from old readings",
-		refusals: notFound, maxBody: maxHistoryBytes, unchecked: true,
+		refusals: []int{http.StatusNotFound, http.StatusConflict}, maxBody: maxHistoryBytes, unchecked: true,
 	}, h.importHistory)
 	register(rs, operation{
 		route: "GET /v1/history/deleted", right: Read, id: "list-deleted", summary: "List the deleted queries whose history is kept",
@@ -88,6 +88,26 @@ func (h *historyHandlers) open() (kept *history.History, c *city.City, err error
 	return kept, c, err
 }
 
+// takeTurn waits for a turn at the store. A token has one at a time, since its requests may take minutes.
+func (h *historyHandlers) takeTurn(ctx context.Context) (leave func(), _ error) {
+	own := make(chan struct{}, 1)
+	if p := access.PrincipalOf(ctx); p.Limited() {
+		own = p.StoreTurn
+	}
+	select {
+	case own <- struct{}{}:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	select {
+	case h.users <- struct{}{}:
+		return func() { <-h.users; <-own }, nil
+	case <-ctx.Done():
+		<-own
+		return nil, ctx.Err()
+	}
+}
+
 // useStore calls f in its turn. A folder that hangs ignores contexts, so f runs on a goroutine that can be left behind.
 func useStore[T any](ctx context.Context, h *historyHandlers, f func(context.Context, *history.History) (T, error)) (none T, _ error) {
 	kept, _, err := h.open()
@@ -97,17 +117,16 @@ func useStore[T any](ctx context.Context, h *historyHandlers, f func(context.Con
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	const longestWait = 30 * time.Second
-	select {
-	case h.users <- struct{}{}:
-	case <-time.After(longestWait):
+	waiting, stopWaiting := context.WithTimeout(ctx, longestWait)
+	defer stopWaiting()
+	leave, err := h.takeTurn(waiting)
+	if err != nil {
 		return none, errors.New("the store of history is busy or slow; try again later")
-	case <-ctx.Done():
-		return none, ctx.Err()
 	}
 	var result T
 	done := make(chan error, 1)
 	go func() {
-		defer func() { <-h.users }()
+		defer leave()
 		var err error
 		result, err = f(ctx, kept)
 		done <- err

@@ -6,10 +6,13 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/reading"
 )
 
 // hourAgo is a multiple of the default bin.
@@ -124,5 +127,77 @@ func TestAQueryAndItsRuleAreChangedWithoutLosingHistory(t *testing.T) {
 	answers, err := c.History(ctx, api.HistoryRequest{FromMS: hourAgo, ToMS: hourAgo + 600_000})
 	if r.must(err); len(answers) != 1 || answers[0].Count != 4 || answers[0].Values[0].SpeedMPS != 20 {
 		t.Errorf("%+v", answers)
+	}
+}
+
+func TestAnImportNeverReachesAnotherQueryWithTheSameID(t *testing.T) {
+	r, ctx := newHarness(t, 1), t.Context()
+	c := r.client(0)
+	first, err := c.PutQuery(ctx, "a", someQuery())
+	r.must(err)
+	bins := twoBins("a")
+	bins.Queries[0].FirstGeneration = first.FirstGeneration
+	r.must(errorOf(c.ChangeQuery(ctx, "a", api.Change{WindowS: new(5)})))
+	r.must(c.ImportHistory(ctx, bins))
+	r.must(c.DeleteQuery(ctx, "a"))
+	r.must(errorOf(c.PutQuery(ctx, "a", someQuery())))
+	r.refused(c.ImportHistory(ctx, bins), http.StatusConflict, "made again")
+}
+
+func TestAGatewayThatReachesNoLeaderRefusesImports(t *testing.T) {
+	r := newHarness(t, 1)
+	r.add("a")
+	r.must(r.client(0).ImportHistory(t.Context(), twoBins("a")))
+	r.leader.Close()
+	body, err := json.Marshal(twoBins("a"))
+	r.must(err)
+	if response := r.request("POST", "/v1/history/import", string(body)); response.StatusCode != http.StatusServiceUnavailable {
+		t.Errorf("the import gets %s", response.Status)
+	}
+}
+
+func TestAnEmptyBinThatIsAGuessReplacesNoReadings(t *testing.T) {
+	r, ctx := newHarness(t, 1), t.Context()
+	r.add("a")
+	r.must(r.client(0).ImportHistory(ctx, twoBins("a")))
+	empty := api.Import{Queries: []api.ImportedQuery{{Query: "a", Bins: []api.ImportedBin{{StartMS: hourAgo - 300_000}, {StartMS: hourAgo}}}}}
+	for i, want := range []uint64{4, 0} {
+		r.send(answer.Answer{End: testStart + reading.Second(10+10*i)}) // time passes
+		empty.KeepReadings = want > 0
+		r.must(r.client(0).ImportHistory(ctx, empty))
+		answers, err := r.client(0).History(ctx, api.HistoryRequest{FromMS: hourAgo - 300_000, ToMS: hourAgo + 300_000})
+		if r.must(err); answers[0].Count != want || answers[0].Imported != 1 {
+			t.Errorf("with keep_readings %v: %+v", empty.KeepReadings, answers[0])
+		}
+	}
+}
+
+func TestOneTokenHasOneTurnAtTheStore(t *testing.T) {
+	r, ctx := newHarnessWithTokens(t), t.Context()
+	greedy, other := r.tenant("greedy", api.Limits{}), r.tenant("other", api.Limits{})
+	r.must(errorOf(other.PutQuery(ctx, "a", someQuery())))
+	r.must(other.ImportHistory(ctx, twoBins("a")))
+	slow := api.HistoryRequest{FromMS: hourAgo, ToMS: hourAgo + 300_000}
+	var turns atomic.Int32
+	done := make(chan struct{})
+	r.files.Before = func(call, _ string) error {
+		if call == "read" {
+			turns.Add(1)
+			<-done
+		}
+		return nil
+	}
+	var requests sync.WaitGroup
+	for range maxStoreUsers {
+		requests.Go(func() { _, _ = greedy.History(ctx, slow) })
+	}
+	defer requests.Wait()
+	defer close(done)
+	await(func() bool { return turns.Load() > 0 })
+	for range 10 { // by when the other slow ones have arrived too
+		r.must(errorOf(other.History(ctx, api.HistoryRequest{FromMS: 0, ToMS: 300_000})))
+	}
+	if n := turns.Load(); n != 1 {
+		t.Errorf("one token has %d turns", n)
 	}
 }

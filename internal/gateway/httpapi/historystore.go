@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/danielgtaylor/huma/v2"
+
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/history"
@@ -29,6 +31,9 @@ func (h *historyHandlers) importHistory(ctx context.Context, in *struct{ Body ap
 	if err != nil {
 		return nil, err
 	}
+	if err := h.backend.catchUp(ctx); err != nil { // or the bins might be filed under a query that has been deleted
+		return nil, huma.Error503ServiceUnavailable(err.Error())
+	}
 	queries, err := h.standing(ctx, "body.queries", ids)
 	if err != nil {
 		return nil, err
@@ -44,13 +49,19 @@ func (h *historyHandlers) importHistory(ctx context.Context, in *struct{ Body ap
 		if !access.PrincipalOf(ctx).Owns(q.Owner) {
 			return nil, refuse(http.StatusForbidden, "body.queries", "%q was made with another token, so importing needs the right to administer", q.ID)
 		}
+		if imported.FirstGeneration != 0 && imported.FirstGeneration != q.FirstKey() {
+			return nil, refuse(http.StatusConflict, fmt.Sprintf("body.queries[%d].first_generation", i), "query %q has been deleted and made again since these bins were made", q.ID)
+		}
 		for j := range imported.Bins {
-			b, err := history.Imported(q, &imported.Bins[j], c.HistoryBinS, max(millis, 1))
+			b, err := history.Imported(q, &imported.Bins[j], c.HistoryBinS, max(millis, history.BeforeAllImports+1))
 			if b.StartMS%binMS != 0 || b.StartMS < oldest || b.StartMS > millis-binMS {
 				err = fmt.Errorf("start_ms %d is not the start of a bin of %d s that has ended, within the last %d days", b.StartMS, c.HistoryBinS, c.HistoryDays)
 			}
 			if err != nil {
 				return nil, invalid(fmt.Sprintf("body.queries[%d].bins[%d]", i, j), "%v", err)
+			}
+			if in.Body.KeepReadings && b.Count == 0 {
+				b.ImportedMS = history.BeforeAllImports
 			}
 			bins = append(bins, b)
 		}

@@ -183,6 +183,11 @@ func TestATokenCannotImportToADayThatHasTooManyFiles(t *testing.T) {
 	for i := range history.MaxFilesOfDay {
 		r.must(r.files.Write(ctx, fmt.Sprintf("test/day=%s/%d", time.UnixMilli(hourAgo).UTC().Format(time.DateOnly), i), nil))
 	}
+	for i := range uint32(history.SureFilesOfToken - 1) { // which others' files cannot take from it
+		different := twoBins("a")
+		different.Queries[0].Bins[0].Counts[0] = 2 + i
+		r.must(c.ImportHistory(ctx, different))
+	}
 	r.refused(c.ImportHistory(ctx, twoBins("a")), http.StatusTooManyRequests, "files")
 	r.must(r.as("root").ImportHistory(ctx, twoBins("a")))
 }

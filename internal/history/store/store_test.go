@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -58,5 +59,27 @@ func TestAFolderAndABucketBehaveAlike(t *testing.T) {
 	check(t, err)
 	if _, err := missing.List(ctx, "c"); err == nil {
 		t.Error("a bucket that does not exist seems empty")
+	}
+}
+
+func TestALostMountIsAFailureAndNotAnEmptyStore(t *testing.T) {
+	ctx, root := t.Context(), t.TempDir()
+	point, note := filepath.Join(root, "mount"), filepath.Join(root, "note")
+	for _, folder := range []Folder{Folder(point), Folder(filepath.Join(point, "history"))} {
+		check(t, Mounted(folder, note).Write(ctx, "c/a", []byte("a")))
+		check(t, errors.Join(os.Rename(point, point+".away"), os.Mkdir(point, 0o755)))
+		restarted := Mounted(folder, note)
+		_, listing := restarted.List(ctx, "c")
+		for _, err := range []error{listing, restarted.Write(ctx, "c/b", nil), restarted.Remove(ctx, "c/a")} {
+			if err == nil || errors.Is(err, fs.ErrNotExist) {
+				t.Errorf("without its mount, %s gives %v", folder, err)
+			}
+		}
+		check(t, errors.Join(os.Remove(point), os.Rename(point+".away", point))) // nothing was written to the mount point
+		if files, err := restarted.List(ctx, "c"); err != nil || len(files) != 1 {
+			t.Errorf("with its mount again, %s has %v, %v", folder, files, err)
+		}
+		check(t, errors.Join(os.RemoveAll(point), os.Remove(note)))
+		check(t, restarted.Write(ctx, "c/b", nil))
 	}
 }

@@ -13,7 +13,8 @@ const (
 	paneShare = 7.0 / 8
 	// sumEvery is how many seconds apart a bin's panes are added up. Each time costs about as much as the sum has entries.
 	sumEvery = 32
-	// BinPatience is for how many seconds after its end a bin waits for missing data. After that it has to be remade.
+	// BinPatience is for how many seconds after its end a bin waits for missing data, at least. It also waits
+	// while the query's own windows do. After that it has to be remade.
 	BinPatience = 5
 )
 
@@ -103,7 +104,7 @@ func (q *State) TakeBins(newest reading.Second) []Bin {
 	}
 	turn := (q.Key+uint64(newest))%sumEvery == 0
 	if turn || (newest+1)/b.length > b.next/b.length {
-		q.takePanes(newest+1, newest+1-BinPatience)
+		q.takePanes(newest+1, min(newest+1-BinPatience, q.end-reading.Second(q.Refresh)))
 	}
 	if turn && len(b.panes) > 1 {
 		b.panes = []sketch.Pane{sketch.Merge(0, b.panes...)}

@@ -25,6 +25,7 @@ type expected struct {
 // dueCheck returns a check of the bins that should have been written by a second, or nil if none is due.
 func (r *Recorder) dueCheck(due reading.Second) *check {
 	to := (due - query.BinPatience) / r.bin * r.bin
+	r.lookBackForNewQueries()
 	if !r.Queries.Loaded() || to <= r.checkedTo && (r.checkFrom >= to || r.newest < r.checkedAt+retryAfter) {
 		return nil
 	}
@@ -37,6 +38,22 @@ func (r *Recorder) dueCheck(due reading.Second) *check {
 		}
 	}
 	return c
+}
+
+// lookBackForNewQueries makes the next check begin with the first bin of each query that no check has covered. A merger may hear of one late.
+func (r *Recorder) lookBackForNewQueries() {
+	if r.Queries.Counted() == r.knownUpTo {
+		return
+	}
+	known := make(map[uint64]bool, len(r.known))
+	for _, q := range r.Queries.All() {
+		if q.Owned && q.KeepsHistory() {
+			if known[q.FirstKey()] = true; !r.known[q.FirstKey()] {
+				r.checkFrom = min(r.checkFrom, q.FirstBin(r.bin))
+			}
+		}
+	}
+	r.known, r.knownUpTo = known, r.Queries.Counted()
 }
 
 func (c *check) run(ctx context.Context, h *history.History) error {

@@ -46,8 +46,8 @@ type Config struct {
 	Admit      func(node.Now, []*query.State)
 	Drop       func(ids []string)
 	Workers    int
-	SpareBytes func() int // for remakes
-	MaxBytes   int        // of the bins that wait for the store
+	SpareBytes func() int  // for remakes
+	HasRoom    func() bool // for more bins to wait for the store
 }
 
 // queriesPerWorker is how many queries are worth a goroutine, since some of them add up their panes in each second.
@@ -69,6 +69,12 @@ type Recorder struct {
 	checkedTo reading.Second
 	checkedAt reading.Second
 	missing   int // bins, at the last check
+
+	known     map[uint64]bool // the first keys of the queries for which checkFrom holds
+	knownUpTo uint64          // the table's greatest key when they were noted
+
+	retired bool
+	retryAt time.Duration // of a retired recorder's next job
 }
 
 // A batch is the bins that were finished in one second.
@@ -99,7 +105,7 @@ func (r *Recorder) Tick(now node.Now, newest reading.Second) {
 		return
 	}
 	// When the queue is full it is the newest bins that are dropped, since the stations will have those longest.
-	if bins := slices.Concat(taken...); len(bins) > 0 && r.Status().WaitingBytes < r.MaxBytes {
+	if bins := slices.Concat(taken...); len(bins) > 0 && r.HasRoom() {
 		r.queue = append(r.queue, newBatch(newest, bins))
 	}
 	r.openAhead(now)
@@ -131,9 +137,28 @@ func (r *Recorder) startJob() {
 		n++
 	}
 	j := &job{batches: slices.Clone(r.queue[:n]), check: r.dueCheck(due)}
-	if n == 0 && j.check == nil {
-		return
+	if n > 0 || j.check != nil {
+		r.start(j)
 	}
+}
+
+// Retire lets go of the recorder's engine, which has stopped.
+func (r *Recorder) Retire() {
+	r.Queries, r.Admit, r.Drop = nil, nil, nil
+	r.retired, r.missing = true, 0
+}
+
+// Drain takes the place of Tick for a retired recorder, until it reports that no bins wait.
+// The stations may no longer have their seconds, so no other recorder could make them again.
+func (r *Recorder) Drain(now node.Now) (empty bool) {
+	if !r.running && len(r.queue) > 0 && now.Mono >= r.retryAt {
+		r.retryAt = now.Mono + retryAfter*time.Second
+		r.start(&job{batches: slices.Clone(r.queue)})
+	}
+	return len(r.queue) == 0
+}
+
+func (r *Recorder) start(j *job) {
 	r.running, r.began = true, r.newest
 	h, bin := r.History, r.bin
 	r.Env.Background(func() { j.run(h, bin) }, func(now node.Now) { r.finishJob(now, j) })
@@ -211,7 +236,7 @@ func (r *Recorder) finishJob(now node.Now, j *job) {
 		return
 	}
 	r.queue = slices.Delete(r.queue, 0, len(j.batches))
-	if _, running := r.View.Layouts[r.Layout]; running && j.check != nil {
+	if !r.retired && j.check != nil {
 		r.remakeMissing(now, j.check)
 	}
 }

@@ -55,8 +55,10 @@ func (r *Recorder) openAhead(now node.Now) {
 	r.admit(now, opened)
 }
 
-// remakeMissing opens a remake of each query's oldest missing bins. A query has only one at work
-// at a time, and none while its live seconds are incomplete, since that remake would only hold memory.
+// remakeMissing opens a remake of each query's oldest missing bins. A query has only one at work at a time.
+//
+// While its live seconds are incomplete a remake may only hold memory, so it is put off. But those seconds may just be late,
+// for longer than the stations retain them. So after a quarter of the retention the query gets one, and no second beside it.
 func (r *Recorder) remakeMissing(now node.Now, c *check) {
 	verified := r.checkFrom
 	r.checkFrom, r.checkedTo, r.checkedAt, r.missing = c.to, c.to, r.newest, 0
@@ -83,14 +85,19 @@ func (r *Recorder) remakeMissing(now node.Now, c *check) {
 				to = start + r.bin
 			}
 		}
-		if q := r.Queries.Find(e.key); from > 0 && q != nil && !busy[e.key] && r.isLive(q) {
+		q := r.Queries.Find(e.key)
+		if from == 0 || q == nil || q.Suspended() {
+			continue
+		}
+		atWork, hasOne := busy[e.key]
+		if r.isLive(q) && !atWork || from+r.bin <= r.newest-reading.Second(r.View.City.RetentionS/4) && !hasOne {
 			opened = r.open(opened, q, from, to)
 		}
 	}
 	r.admit(now, opened)
 }
 
-// coming returns the bins that are queued or being remade, and the queries that have a remake at work.
+// coming returns the bins that are queued or being remade, and for each query that has remakes, whether one is at work.
 func (r *Recorder) coming() (bins map[binKey]bool, busy map[uint64]bool) {
 	bins, busy = map[binKey]bool{}, map[uint64]bool{}
 	for _, batch := range r.queue {
@@ -112,7 +119,7 @@ func (r *Recorder) coming() (bins map[binKey]bool, busy map[uint64]bool) {
 // isLive reports whether a query has had all of a recent second, as far as it can tell.
 func (r *Recorder) isLive(q *query.State) bool {
 	recent := r.newest - pending.LiveSeconds
-	return !q.Suspended() && (!q.Needs(recent) || q.CompleteFrom(recent, recent+1))
+	return !q.Needs(recent) || q.CompleteFrom(recent, recent+1)
 }
 
 // tendRemakes drops the remakes that are over, and asks other territories for their part in the rest.

@@ -31,6 +31,8 @@ type Principal struct {
 
 	// Decoding is held while one of its large bodies is decoded.
 	Decoding sync.Mutex
+	// StoreTurn is a semaphore that is held while one of its requests uses the store of history.
+	StoreTurn chan struct{}
 
 	rights  Rights
 	digest  Digest
@@ -60,6 +62,7 @@ func newPrincipal(r Record, record string) *Principal {
 		stored:   meter{perSecond: float64(l.StoredPerDay) / day.Seconds(), burst: day},
 		cpu:      meter{perSecond: cpuShare * float64(time.Second), burst: 20 * time.Second},
 		running:  make(chan struct{}, maxConcurrent), left: quotasOf(l),
+		StoreTurn: make(chan struct{}, 1),
 	}
 	p.revoked, p.revoke = context.WithCancel(context.Background())
 	return p

@@ -1,0 +1,90 @@
+package store
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"strings"
+	"sync"
+
+	"github.com/gridline/gridline/internal/platform/disk"
+)
+
+// markFolder has an empty file for each node that has used a Mount.
+const markFolder = ".nodes/"
+
+// A Mount is a Folder that may be a mounted file system. When that is absent, the bare mount point looks like an empty store,
+// and what is written there is hidden when it returns. So a node leaves a mark in the folder when it first uses it, notes
+// that on its own disk, and from then on takes a folder without the mark for a failure.
+type Mount struct {
+	folder Folder
+	note   string // the path of the node's note
+
+	mu sync.Mutex // held while the note is read or written
+}
+
+// Mounted returns a folder as a Mount, for a node that keeps its note at a path. It touches nothing.
+func Mounted(folder Folder, note string) *Mount { return &Mount{folder: folder, note: note} }
+
+// Verify fails unless the folder is the one that the node first found at its path. The error never matches fs.ErrNotExist.
+func (m *Mount) Verify() error {
+	mark, err := m.ownMark()
+	if err == nil {
+		_, err = os.Stat(m.folder.path(mark))
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%s is not the store that it was: mount it, or if it was emptied on purpose, remove %s", m.folder, m.note)
+	}
+	return err
+}
+
+// ownMark returns the name of the node's mark, which it makes if the node has no note of this folder.
+func (m *Mount) ownMark() (string, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	note, err := os.ReadFile(m.note)
+	if mark, folder, _ := strings.Cut(string(note), " "); folder == string(m.folder) || unlessAbsent(err) != nil {
+		return mark, err
+	}
+	mark := markFolder + rand.Text()
+	if err := m.folder.Write(context.Background(), mark, nil); err != nil {
+		return "", err
+	}
+	return mark, disk.ReplacePrivate(m.note, []byte(mark+" "+string(m.folder)))
+}
+
+// do makes a call between two verifications, since the mount may go at any time.
+func (m *Mount) do(call func() error) error {
+	if err := m.Verify(); err != nil {
+		return err
+	}
+	err := call()
+	if absent := m.Verify(); absent != nil {
+		return absent
+	}
+	return err
+}
+
+// List implements Store.
+func (m *Mount) List(ctx context.Context, folder string) (entries []Entry, err error) {
+	err = m.do(func() error { entries, err = m.folder.List(ctx, folder); return err })
+	return entries, err
+}
+
+// ReadAt implements Store. A file that is absent makes its reader list the folder again, which fails if the mount is absent too.
+func (m *Mount) ReadAt(ctx context.Context, name string, b []byte, offset int64) error {
+	return m.folder.ReadAt(ctx, name, b, offset)
+}
+
+// Write implements Store.
+func (m *Mount) Write(ctx context.Context, name string, data []byte) error {
+	return m.do(func() error { return m.folder.Write(ctx, name, data) })
+}
+
+// Remove implements Store.
+func (m *Mount) Remove(ctx context.Context, name string) error {
+	return m.do(func() error { return m.folder.Remove(ctx, name) })
+}
