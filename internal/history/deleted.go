@@ -127,7 +127,7 @@ func (h *History) purge(ctx context.Context, midnight reading.Second) error {
 		want := selection{to: everything.to, generations: removed, keysOnly: true}
 		err = h.eachFile(ctx, midnight, func(f file) error {
 			found := false
-			if err := h.merge(ctx, []file{f}, &want, true, func(*Bin) error { found = true; return nil }); err != nil || !found {
+			if err := h.scan(ctx, f, &want, func(*Bin) { found = true }); err != nil || !found {
 				return err
 			}
 			clean = false
@@ -171,7 +171,7 @@ func (h *History) expireDeleted(ctx context.Context, expired time.Time) error {
 	for i := 0; err == nil && i < len(midnights) && len(old) > 0; i++ {
 		want := selection{to: everything.to, generations: slices.Sorted(maps.Keys(old)), keysOnly: true}
 		err = h.eachFile(ctx, midnights[i], func(f file) error {
-			return h.merge(ctx, []file{f}, &want, true, func(b *Bin) error { delete(old, b.Generation); return nil })
+			return h.scan(ctx, f, &want, func(b *Bin) { delete(old, b.Generation) })
 		})
 	}
 	for _, name := range slices.Concat(slices.Collect(maps.Values(old))...) {

@@ -49,7 +49,7 @@ func (h *History) Recorded(ctx context.Context, from, to reading.Second, visit f
 	want := selection{from: from, to: to, keysOnly: true, recorded: true}
 	for midnight := from / day * day; midnight < to; midnight += day {
 		err := h.eachFile(ctx, midnight, func(f file) error {
-			return h.merge(ctx, []file{f}, &want, true, func(b *Bin) error { visit(b.Generation, b.Start()); return nil })
+			return h.scan(ctx, f, &want, func(b *Bin) { visit(b.Generation, b.Start()) })
 		})
 		if err != nil {
 			return err
@@ -69,6 +69,11 @@ func (h *History) eachFile(ctx context.Context, midnight reading.Second, visit f
 			return err
 		}
 	}
+}
+
+// scan visits the selected bins of one file, as far as it is not damaged.
+func (h *History) scan(ctx context.Context, f file, want *selection, visit func(*Bin)) error {
+	return h.merge(ctx, []file{f}, want, true, func(bin *Bin) error { visit(bin); return nil })
 }
 
 // read visits each selected bin of a day once, in order. It starts with the files that were listed, and
