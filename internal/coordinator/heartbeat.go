@@ -38,6 +38,9 @@ func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 	}
 	known := l.state.Knows(h.Revision)
 	ready := l.recallGroups(now, m, h)
+	if m.Role == view.Station {
+		l.groups.NoteOverruns(m.Station, h)
+	}
 	if m.Listed && h.Run != m.Run {
 		return // heartbeats count only from the process that holds the name
 	}

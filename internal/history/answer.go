@@ -75,7 +75,7 @@ func (h *History) Answer(ctx context.Context, queries []*view.Query, p *Period, 
 					if err != nil {
 						return err
 					}
-					return h.read(ctx, midnight, files, &c.want, c.add)
+					return h.read(ctx, midnight, files, &c.want, h.Disputed.leaveOut(c.add))
 				})
 			}
 			err := days.Wait()

@@ -103,6 +103,7 @@ type Merger struct {
 	engines     []*engine            // in order of layout and territory
 	draining    []*recorder.Recorder // of stopped engines, whose bins still wait for the store
 	nextTick    time.Duration
+	disputed    map[city.StationID]reading.Second // how many seconds of each group two logs have used
 
 	budget   *budget.Scheduler
 	planned  reading.Second            // after whose seal the queries were last placed
@@ -125,6 +126,7 @@ func New(env node.Env, c Config) *Merger {
 		cache:       framecache.NewStore(memory.frames),
 		speculative: speculative.Frames{},
 		outbox:      answers,
+		disputed:    map[city.StationID]reading.Second{},
 		budget:      budget.New(c.Cores, memory.queries),
 	}
 }
@@ -159,7 +161,7 @@ func (m *Merger) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	for _, e := range m.engines {
 		e.applyQueries(u.Queries)
 	}
-	layoutsChanged := len(u.Layouts.Put)+len(u.Layouts.Drop) > 0
+	layoutsChanged := m.applyDisputes(u.Groups.Put) || len(u.Layouts.Put)+len(u.Layouts.Drop) > 0
 	if layoutsChanged {
 		m.applyLayouts()
 	}
@@ -167,6 +169,28 @@ func (m *Merger) ApplyView(now node.Now, v *view.View, u *view.Update) {
 		m.fetcher.Need(m.neededGroups())
 		m.nextTick = now.Mono
 	}
+}
+
+// applyDisputes forgets all that was counted, if two logs turn out to have saved readings of the same seconds. It reports whether it has stopped the engines.
+func (m *Merger) applyDisputes(groups map[city.StationID]view.Group) (stopped bool) {
+	for id, g := range groups {
+		var disputed reading.Second
+		for _, log := range g.Vouched {
+			disputed += max(0, log.RanThrough+1-log.End)
+		}
+		if disputed > m.disputed[id] {
+			m.disputed[id] = disputed
+			m.cache.Discard(id, g.Disputed)
+			stopped = true
+		}
+	}
+	if stopped {
+		for _, e := range m.engines {
+			e.stop()
+		}
+		m.engines, m.recent = nil, framecache.Recent{}
+	}
+	return stopped
 }
 
 // applyLayouts runs an engine for each territory that names this merger, and stops all others.

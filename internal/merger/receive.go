@@ -152,6 +152,9 @@ func (m *Merger) receiveSpeculative(now node.Now, f *form.Frame, sum uint64) {
 
 // offer offers a frame to the seconds that are pending now, and keeps it if it may serve those that are opened later.
 func (m *Merger) offer(now node.Now, f *framecache.Frame, relayed bool) {
+	if m.disputed[f.Group] > 0 && m.view.Groups[f.Group].Disputed(f.Second) {
+		return
+	}
 	for _, e := range m.engines {
 		e.pending.Offer(now, f)
 	}

@@ -41,6 +41,8 @@ type Manager struct {
 	settled map[control.GroupRef]time.Duration  // since when each predecessor has had nothing left to do
 	wanted  map[city.StationID][]city.StationID // by group: the stations that have asked for its row
 
+	overruns map[control.GroupRef]reading.Second // those that are not yet in the view
+
 	indexes       commitIndexes
 	successorsDue bool // a log may have stopped
 
@@ -62,7 +64,7 @@ type Manager struct {
 func NewManager(c nodes.Cluster) *Manager {
 	gm := &Manager{
 		Cluster: c, indexes: commitIndexes{view: c.View, highest: map[control.GroupRef]uint64{}},
-		wanted: map[city.StationID][]city.StationID{}, recalledAt: map[string]int64{},
+		wanted: map[city.StationID][]city.StationID{}, recalledAt: map[string]int64{}, overruns: map[control.GroupRef]reading.Second{},
 		unseconded: map[city.StationID]map[city.StationID]view.Group{},
 		leasedAt:   map[city.StationID]time.Duration{}, written: map[city.StationID]int64{},
 		heard: map[city.StationID]bool{}, unverified: map[city.StationID]bool{}, withheld: map[city.StationID]bool{},
@@ -92,6 +94,7 @@ func (gm *Manager) Due() bool {
 
 // Decide adds the decisions of one tick to b.
 func (gm *Manager) Decide(now node.Now, b *state.Batch) {
+	gm.recordOverruns(now, b)
 	gm.replaceLostLogs(now, b)
 	gm.replaceGivenUpLogs(now, b)
 	gm.noteReportedDestinations(now, b)
@@ -143,6 +146,7 @@ func (gm *Manager) nextEpoch(g view.Group, members []city.StationID, first readi
 	next := plan.NewGroup(members, max(g.Epoch+1, uint32(first-gm.View.Cluster.First)), first)
 	next.Destinations = g.Destinations
 	next.LostAt = g.LostAt
+	next.Vouched = g.Vouched
 	next.Predecessors = g.Predecessors
 	return next
 }

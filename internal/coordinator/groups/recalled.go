@@ -87,6 +87,7 @@ func (gm *Manager) RestoreRecalled(now node.Now, b *state.Batch) {
 // mergeRows combines a stored row with one from a node's view, which may be older or newer.
 func mergeRows(g, recalled view.Group) view.Group {
 	destinations := with(g.Destinations, recalled.Destinations...)
+	vouched := mergeVouched(g.Vouched, recalled.Vouched...)
 	switch {
 	case len(g.Members) == 0 || recalled.Epoch > g.Epoch:
 		g = recalled
@@ -113,6 +114,7 @@ func mergeRows(g, recalled view.Group) view.Group {
 		})
 	}
 	g.Destinations = destinations
+	g.Vouched = vouched
 	g.LostAt = max(g.LostAt, recalled.LostAt)
 	return g
 }

@@ -38,7 +38,7 @@ func (gm *Manager) GiveUp(now node.Now, b *state.Batch, ref control.GroupRef, ea
 		return &g, nil
 	case earlierStopped && gm.awaitsOnlyLeases(now, ref.Group, g): // The word is enough for a successor, which gives nothing up.
 		absent, _ := gm.hasStopped(now, ref.Group, g)
-		g = gm.withSuccessor(now, ref.Group, g, absent)
+		g = vouch(g, gm.withSuccessor(now, ref.Group, g, absent))
 		state.Put(&b.Groups, ref.Group, g)
 		return &g, nil
 	}
@@ -95,6 +95,9 @@ func (gm *Manager) replaceGivenUpLogs(now node.Now, b *state.Batch) {
 		if members := gm.Topology.PlaceNextEpoch(gm.Registry.ClusterState(now), id); gm.knowsTime(now, members) {
 			next := gm.nextEpoch(g, members, gm.firstUnusedSecond(now, id, g, members))
 			next.LostAt = next.First
+			if g.Forced {
+				next = vouch(g, next)
+			}
 			gm.Log.Warn("replacing a lost group", "group", id, "epoch", next.Epoch, "members", members, "first", next.First)
 			state.Put(&b.Groups, id, next)
 		}

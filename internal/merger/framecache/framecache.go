@@ -89,6 +89,18 @@ func (s *Store) Forget(before reading.Second) {
 	}
 }
 
+// Discard evicts a group's frames of some seconds.
+func (s *Store) Discard(group city.StationID, unwanted func(reading.Second) bool) {
+	for second, groups := range s.seconds {
+		if unwanted(second) {
+			for _, f := range groups[group] {
+				s.size -= f.size()
+			}
+			delete(groups, group)
+		}
+	}
+}
+
 // Frames returns what is kept of one group's second.
 func (s *Store) Frames(second reading.Second, group city.StationID) (frames []*Frame) {
 	for _, k := range s.seconds[second][group] {

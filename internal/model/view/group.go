@@ -51,6 +51,8 @@ type Group struct {
 	GivenUp bool `cbor:",omitempty"`
 	// Forced says that too few grantors were up to end the leases, and that an operator has vouched that the lost members have stopped.
 	Forced bool `cbor:",omitempty"`
+	// Vouched are the earlier logs that were taken to have stopped on an operator's word alone.
+	Vouched []VouchedLog `cbor:",omitempty"`
 	// Predecessors are the stopped logs that have yet to settle their last seconds, oldest first.
 	Predecessors []Group `cbor:",omitempty"`
 	// End is set only in a predecessor. It is the First of its successor.
@@ -58,6 +60,20 @@ type Group struct {
 	// Handover is the second from which a later log owns the group's cells. It is set in a predecessor once it is known.
 	// It is later than End if the successor had to wait for a destination.
 	Handover reading.Second `cbor:",omitempty"`
+}
+
+// A VouchedLog may have gone on beyond a cut, if the operator was wrong.
+type VouchedLog struct {
+	Epoch  uint32
+	Voters []city.StationID
+	End    reading.Second // the first second of the next log
+	// RanThrough is the last second that it may have used, once it is found to have gone on.
+	RanThrough reading.Second `cbor:",omitempty"`
+}
+
+// Disputed reports whether two logs may have saved readings of a second. The frames of neither then have them all.
+func (g Group) Disputed(s reading.Second) bool {
+	return slices.ContainsFunc(g.Vouched, func(log VouchedLog) bool { return log.End <= s && s <= log.RanThrough })
 }
 
 // InitialVoters returns the membership with which the log began.

@@ -34,6 +34,8 @@ type Heartbeat struct {
 	Wanted []city.StationID `cbor:",omitempty"` // groups that a partial view lacks, although the station's logs depend on them
 	Leased []city.StationID `cbor:",omitempty"` // groups on whose logs the station has granted leases that may still hold
 
+	Overruns []Overrun `cbor:",omitempty"` // of a station, until its view shows them
+
 	Groups map[city.StationID]view.Group `cbor:",omitempty"` // the rows of its view, in reply to WantGroups
 
 	Run         uint64 `cbor:",omitempty"` // of the process, as in its Node
@@ -45,6 +47,13 @@ type Heartbeat struct {
 	Merger  *MergerLoad  `cbor:",omitempty"`
 
 	GatewayMemory int `cbor:",omitempty"` // the bytes that a gateway has for queries and their answers
+}
+
+// An Overrun says that a log went on after an operator had said that it had stopped.
+type Overrun struct {
+	Group   city.StationID
+	Epoch   uint32
+	Through reading.Second // the last second that it may have used
 }
 
 // A ViewUpdate answers a Heartbeat, and is also sent unasked when the view changes. The leader answers

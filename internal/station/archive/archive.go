@@ -186,6 +186,15 @@ func (a *Archive) Stats() Stats {
 	return stats
 }
 
+// NewestByGroup returns the newest second of each group's frames.
+func (a *Archive) NewestByGroup() map[city.StationID]reading.Second {
+	newest := map[city.StationID]reading.Second{}
+	for _, idx := range a.indexes {
+		newest[idx.group] = idx.newest
+	}
+	return newest
+}
+
 // oldest is the first second that is still kept.
 func (a *Archive) oldest() reading.Second {
 	return a.newest - reading.Second(a.view.City.RetentionS+Margin)

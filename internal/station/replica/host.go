@@ -111,6 +111,12 @@ func (h *Host) Outdates(v *view.View) bool {
 	})
 }
 
+// HasOpenLog reports whether the disk holds a log that has not been given an end.
+func (h *Host) HasOpenLog(group city.StationID, epoch uint32) bool {
+	c := h.store.copy(group, epoch)
+	return c != nil && c.exists() && c.stop.end == 0
+}
+
 // GroupsOnDisk returns the groups of which the disk holds a log.
 func (h *Host) GroupsOnDisk() (groups []city.StationID) {
 	for _, c := range h.store.copies {

@@ -1,0 +1,93 @@
+package sim_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/known"
+	"github.com/gridline/gridline/internal/lab/sim"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// replaceOnAFalseWord cuts off two members and half of the grantors, so that the log keeps its lease, and has an operator say that they have stopped.
+func (c *cluster) replaceOnAFalseWord() (side []*machine, heal func()) {
+	c.addSpares()
+	members := c.someMembers()
+	side = members[:2:2]
+	grantors := c.all(view.Station)[:len(c.city.Stations)]
+	near := slices.DeleteFunc(slices.Clone(grantors), func(m *machine) bool { return slices.Contains(side, m) })
+	for len(near) > len(grantors)/2 {
+		side, near = append(side, near[0]), near[1:]
+	}
+	c.announce("%v are cut off together, and an operator says that they have stopped", names(side...))
+	heal = c.Impair(sim.Around(names(side...)...), sim.Conditions{Cut: true})
+	c.keepReplacing(c.groupsBeyond(names(side...)), 60*s, true)
+	return side, heal
+}
+
+// checkCounts runs a scenario in which two logs save the same seconds, and then asks about each of the last minute.
+// The usual checks cannot hold. This one only requires that no answer with a count lacks a reading that was saved.
+func checkCounts(t *testing.T, scenario func(*cluster)) {
+	simulateAll(*firstSeed, seeds(2, 8), func(c *cluster) {
+		saved := map[reading.Second]uint64{}
+		c.Every(250*ms, func() {
+			for _, m := range c.all(view.Station) {
+				r := reading.Reading{Vehicle: c.Random.Uint64(), Time: c.Millis(), Position: c.pointIn(grid.Cell(c.Random.IntN(c.city.Grid.Cells())))}
+				m.Do(func(now node.Now) {
+					m.station.Offer(now, []reading.Reading{r}, func(statuses []reading.Status) {
+						if statuses[0] == reading.Saved {
+							saved[r.Second()]++
+						}
+					})
+				})
+			}
+		})
+		scenario(c)
+		for end := c.Second() - 5; end > c.Second()-65; end-- {
+			c.create(api.Query{Area: everywhere, Quantiles: []float64{0.5}, WindowS: 1, RefreshS: 1, PatienceS: new(2.0)}, end)
+		}
+		c.Run(10 * s)
+		for _, sub := range c.subscribers {
+			for q, answers := range sub.got {
+				c.tally["questions answered"]++
+				if a, want := answers[0], saved[q.row.FirstEnd-1]; (a.Status == api.OK || a.Status == api.Empty) && uint64(a.Count) < want {
+					t.Errorf("seed %d: the second ending %.0f is %s with %d of %d readings", c.seed, at(a.EndMS), a.Status, a.Count, want)
+				}
+			}
+		}
+	}, func(seed uint64, c *cluster) bool {
+		if c.tally["questions answered"] == 0 {
+			t.Errorf("seed %d: no question was answered: %s", seed, c.violated)
+		}
+		return true
+	})
+}
+
+func TestTheSecondsThatTwoLogsHaveUsedAreIncompleteOnceTheCutHeals(t *testing.T) {
+	t.Parallel()
+	checkCounts(t, func(c *cluster) {
+		_, heal := c.replaceOnAFalseWord()
+		heal()
+		c.Run(10 * s)
+	})
+}
+
+func TestTheSecondsThatTwoLogsHaveUsedAreIncompleteOnceTheOldMembersRestart(t *testing.T) {
+	t.Parallel()
+	checkCounts(t, func(c *cluster) {
+		side, heal := c.replaceOnAFalseWord()
+		startAgain := c.powerOff(side...)
+		heal()
+		startAgain()
+		c.Run(10 * s)
+	})
+}
+
+func TestNoAnswerLacksReadingsWhileALogGoesOnAfterAFalseWord(t *testing.T) {
+	known.Bug(t, "a-false-word-leaves-two-logs")
+	checkCounts(t, func(c *cluster) { c.replaceOnAFalseWord() })
+}

@@ -1,0 +1,24 @@
+package merger
+
+import (
+	"testing"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/view"
+)
+
+func TestAStandingQueryForgetsTheSecondsThatTwoLogsTurnOutToHaveUsed(t *testing.T) {
+	w := newHarness(t, options{history: 100_000_000})
+	r := w.addQuery(view.Query{Area: everywhere, Window: 30, Patience: 2000})
+	w.run(20)
+	g := w.view.Groups[0]
+	g.Vouched = []view.VouchedLog{{End: origin + 10, RanThrough: origin + 12}}
+	w.change(&view.Update{Groups: view.Changes[city.StationID, view.Group]{Put: map[city.StationID]view.Group{0: g}}})
+	w.run(35)
+	for end := origin + 21; end <= origin+42; end++ {
+		if h := r.best(end); h == nil || h.Complete() {
+			t.Fatalf("for the window that ends at %d: %+v", end-origin, h)
+		}
+	}
+	w.wantComplete(r, 43, 50, forever)
+}
