@@ -14,6 +14,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/lab/harness"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/platform/node"
 )
@@ -155,4 +156,23 @@ func TestAnEmptyStationRestartsAStoppedLogOnceItHasAView(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestTwoCoordinatorsGoOnAfterMostOfTheFirstStationsAreRetired(t *testing.T) {
+	long.Waits(t, "stations are added and drained one after another")
+	known.Bug(t, "retired-stations-stay-witnesses")
+	tc := startWithOneQuery(t)
+	tc.AddNode("station-0", "--id", "8")
+	tc.AddNode("station-0", "--id", "9")
+	tc.AwaitStatus("five groups", func(s api.Status) bool { return len(s.Groups) == 5 })
+	for _, name := range []string{"station-1", "station-2"} {
+		tc.Command("drain --wait " + name).MustSucceed(t)
+		tc.Terminate(name)
+		tc.AwaitStatus(name+" to be down", func(s api.Status) bool {
+			return slices.ContainsFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Name == name && !n.Alive })
+		})
+		tc.Command("forget " + name).MustSucceed(t)
+	}
+	tc.Kill("coordinator-2")
+	tc.AddQuery("after", wholeCity(tc))
 }

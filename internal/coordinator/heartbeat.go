@@ -55,7 +55,7 @@ func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 		l.planner.RecordLink(now.Mono, m.Name, h.Merger.Link)
 		l.layouts.recordProgress(now, m, h.Merger)
 	}
-	if !ready {
+	if !ready || m.Role == view.Station && l.groups.KnowsBetter(m.Station) {
 		return
 	}
 	var lease *wire.Lease

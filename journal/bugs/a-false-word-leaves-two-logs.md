@@ -3,11 +3,12 @@
 Partly fixed. Wrong answer.
 
 **How it showed.** Two members and half of the grantors were cut off, and an operator said that they had stopped. Both logs saved readings. Answers were `ok` with those of one, also after the cut had healed.
+By reading, the same follows if a grantor is put back from a copy that is older than a `replace-group`, and starts beyond the cut.
 
 **Cause.** Nothing compared the old log, when it came back, with the second at which it was meant to have ended. Its members simply dropped it.
 
-**Fix.** A group's row remembers each log that ended on an operator's word. A member that comes back reports how far it had got, by its ledger or, after a restart, by its frames. The row then lists those seconds as disputed.
-Mergers forget what they have counted, and take no frame of the group for those seconds, so windows that need them are `incomplete`.
+**Fix.** A group's row remembers each log that was given up, or ended on an operator's word. A member that comes back reports how far it had got, by its ledger or, after a restart, by its frames. The row then lists those seconds as disputed.
+Mergers forget what they have counted, and take no frame of the group for those seconds, so windows that need them are `incomplete`. Gateways leave out the bins of history that were recorded in that time.
 
 No fix exists for the answers that are given while the cut lasts: [neither side can tell it from the other's death](../two-histories.md#what-cannot-be-closed). Still open, with what is left to try:
 
@@ -15,7 +16,8 @@ No fix exists for the answers that are given while the cut lasts: [neither side 
 - The report is kept in memory for the second until it is committed. It could be kept with the dropped log.
 - A merger may take panes from another territory's that has not yet heard of the dispute. A new layout would keep them apart.
 
-**Cost.** Both logs' readings of the disputed seconds are out of reach. Mergers rebuild their windows once. A group's row and the heartbeat each have one more field.
+**Cost.** Both logs' readings of the disputed seconds are out of reach, and so is every query's history of that time. Mergers rebuild their windows once. A group's row and the heartbeat each have one more field.
 
-**Test.** `TestTheSecondsThatTwoLogsHaveUsedAreIncompleteOnceTheCutHeals` and `...OnceTheOldMembersRestart` in internal/lab/sim; `TestAStandingQueryForgetsTheSecondsThatTwoLogsTurnOutToHaveUsed` in internal/merger.
+**Test.** `TestTheSecondsThatTwoLogsHaveUsedAreIncompleteOnceTheCutHeals` and `...OnceTheOldMembersRestart` in internal/lab/sim; `TestAStandingQueryForgetsTheSecondsThatTwoLogsTurnOutToHaveUsed` in internal/merger;
+`TestBinsThatWereRecordedWhileTwoLogsRanAreMissing` in internal/history.
 `TestNoAnswerLacksReadingsWhileALogGoesOnAfterAFalseWord` in internal/lab/sim is expected to fail.

@@ -42,6 +42,19 @@ func (gm *Manager) RenewLease(now node.Now, station city.StationID, h *wire.Hear
 // NoteHeard records that a station's view has no rows that the store lacks, or that it has sent them.
 func (gm *Manager) NoteHeard(station city.StationID) { gm.heard[station] = true }
 
+// KnowsBetter reports whether a station alone says that a log has been given up, while too few grantors have been heard to rule that out.
+// It must then keep its view, by which it refuses leases, and must not count as heard.
+func (gm *Manager) KnowsBetter(station city.StationID) bool {
+	for id, rows := range gm.unseconded {
+		row, said := rows[station]
+		stored := gm.View.Groups[id]
+		if said && gm.unverified[id] && (row.Epoch > stored.Epoch || row.Epoch == stored.Epoch && row.AwaitsLeases() && !stored.AwaitsLeases()) {
+			return true
+		}
+	}
+	return false
+}
+
 // withholdLeases lists the stations that may lead a log which was given up in commits that the store has lost.
 // More than half of that log's grantors have those commits on disk, so hearing from half of them is sure to bring them back.
 func (gm *Manager) withholdLeases(b *state.Batch) {

@@ -12,7 +12,8 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// An operator's word can be wrong, so the group's row remembers each log that ended on it. If a member of one comes back, and has used
+// An operator's word can be wrong, and a grantor's disk can be put back. So the group's row remembers each log that ended on their word.
+// If a member of one comes back, and has used
 // seconds of the next log, the row says which. Mergers then take no frame of the group for those seconds, and answers are incomplete.
 // The stations' side is in station/overruns.go.
 

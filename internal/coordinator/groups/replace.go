@@ -95,9 +95,7 @@ func (gm *Manager) replaceGivenUpLogs(now node.Now, b *state.Batch) {
 		if members := gm.Topology.PlaceNextEpoch(gm.Registry.ClusterState(now), id); gm.knowsTime(now, members) {
 			next := gm.nextEpoch(g, members, gm.firstUnusedSecond(now, id, g, members))
 			next.LostAt = next.First
-			if g.Forced {
-				next = vouch(g, next)
-			}
+			next = vouch(g, next)
 			gm.Log.Warn("replacing a lost group", "group", id, "epoch", next.Epoch, "members", members, "first", next.First)
 			state.Put(&b.Groups, id, next)
 		}

@@ -28,6 +28,7 @@ var directedScenarios = map[string]func(*cluster){
 	"the-operator-is-wrong":           (*cluster).operatorIsWrong,
 	"a-deposed-leader-wakes":          (*cluster).leaderWakesBesideAReplacedLog,
 	"the-store-forgets-a-replacement": (*cluster).storeForgetsAReplacement,
+	"one-grantor-remembers":           (*cluster).oneGrantorRemembersAReplacement,
 	"a-machine-is-copied":             (*cluster).machineIsCopied,
 }
 

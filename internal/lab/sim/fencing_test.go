@@ -30,13 +30,24 @@ func (c *cluster) leaderWakesBesideAReplacedLog() {
 }
 
 // storeForgetsAReplacement puts the store back to before a log was replaced. At first only that log's members reach the coordinators.
-func (c *cluster) storeForgetsAReplacement() {
+func (c *cluster) storeForgetsAReplacement() { c.forgetAReplacement(false) }
+
+// oneGrantorRemembersAReplacement is the same, but a station that has no part in the log reaches them too.
+func (c *cluster) oneGrantorRemembersAReplacement() { c.forgetAReplacement(true) }
+
+func (c *cluster) forgetAReplacement(withAGrantor bool) {
 	c.addSpares()
 	side, backup := names(c.someMembers()[:2]...), maps.Clone(c.store.Rows)
 	c.announce("%v are cut off together", side)
 	heal := c.Impair(sim.Around(side...), sim.Conditions{Cut: true})
 	groups := c.groupsBeyond(side)
+	outsiders := slices.DeleteFunc(c.all(view.Station)[:len(c.city.Stations)], func(m *machine) bool {
+		return slices.Contains(c.view.Groups[groups[0].Group].Stations(), m.self.Station)
+	})
 	c.keepReplacing(groups, 35*s, false)
+	if withAGrantor && len(outsiders) > 0 {
+		side = append(slices.Clip(side), outsiders[0].Name)
+	}
 
 	c.announce("the store loses its newest commits, and the coordinators change sides")
 	coordinators := c.all(view.Coordinator)

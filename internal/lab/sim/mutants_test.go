@@ -70,6 +70,7 @@ var rareBugs = map[string]mutants.Bug{
 
 	"a-deposed-leader-wakes":          bug("a-term-is-timed-by-one-clock", "coordinator/groups", "h *wire.Heartbeat, confirmed node.Now) *wire.Lease {", "confirmed.Wall = now.Wall"),
 	"the-store-forgets-a-replacement": bug("a-lease-awaits-no-grantor", "coordinator/groups", "func (gm *Manager) withholdLeases(b *state.Batch) {", "clear(gm.unverified)"),
+	"one-grantor-remembers":           bug("a-lone-grantor-is-overruled", "coordinator/groups", "func (gm *Manager) KnowsBetter(station city.StationID) bool {", "return false"),
 	"a-machine-is-copied":             bug("a-place-has-one-process", "model/view", "func (n Node) MayRunBeside(earlier Node) bool {", "return false"),
 }
 

@@ -51,7 +51,7 @@ type Group struct {
 	GivenUp bool `cbor:",omitempty"`
 	// Forced says that too few grantors were up to end the leases, and that an operator has vouched that the lost members have stopped.
 	Forced bool `cbor:",omitempty"`
-	// Vouched are the earlier logs that were taken to have stopped on an operator's word alone.
+	// Vouched are the earlier logs that were taken to have stopped on the word of an operator or of grantors, and not of their members.
 	Vouched []VouchedLog `cbor:",omitempty"`
 	// Predecessors are the stopped logs that have yet to settle their last seconds, oldest first.
 	Predecessors []Group `cbor:",omitempty"`
@@ -62,7 +62,7 @@ type Group struct {
 	Handover reading.Second `cbor:",omitempty"`
 }
 
-// A VouchedLog may have gone on beyond a cut, if the operator was wrong.
+// A VouchedLog may have gone on beyond a cut, if that word was wrong.
 type VouchedLog struct {
 	Epoch  uint32
 	Voters []city.StationID

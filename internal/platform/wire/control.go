@@ -49,7 +49,7 @@ type Heartbeat struct {
 	GatewayMemory int `cbor:",omitempty"` // the bytes that a gateway has for queries and their answers
 }
 
-// An Overrun says that a log went on after an operator had said that it had stopped.
+// An Overrun says that a log went on after it was taken to have stopped.
 type Overrun struct {
 	Group   city.StationID
 	Epoch   uint32
