@@ -31,6 +31,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/disk"
@@ -90,9 +91,7 @@ type Station struct {
 	loopback []wire.Message // sent by the station to itself
 	syncAt   time.Duration  // when the archive is next synced
 	load     load
-
-	overruns      []wire.Overrun                    // that the view does not show yet
-	framedAtStart map[city.StationID]reading.Second // by group: the newest second that the archive then had
+	overruns overruns
 
 	wakeAt   time.Duration // when Advance should be called next, or 0
 	roundCPU time.Duration // CPUTime when the round began
@@ -131,7 +130,7 @@ func (s *Station) ApplyView(now node.Now, v *view.View, u *view.Update) {
 		}
 	}
 	s.router.ApplyPlan(now, u.Plan)
-	s.noteOverruns(now, u.Groups.Put)
+	s.noteOverruns(u.Groups.Put)
 	s.host.ApplyView(now, v, u)
 	if len(u.Groups.Put)+len(u.Groups.Drop) > 0 {
 		s.archive.FollowView()
@@ -155,7 +154,7 @@ func (s *Station) start(now node.Now, v *view.View) error {
 	if s.archive, err = archive.Open(frames, s.Env, s.ID, v); err != nil {
 		return err
 	}
-	s.framedAtStart = s.archive.NewestByGroup()
+	s.overruns = overruns{closed: map[control.GroupRef]reading.Second{}, framedAtStart: s.archive.NewestByGroup(), startedIn: reading.SecondOf(now.Wall)}
 	s.view = v
 	s.archive.CPUTime = s.CPUTime
 	s.delivery = delivery.New(delivery.Config{Env: s.Env, City: v.City, Log: s.Log, CPUTime: s.CPUTime, Delivered: s.metrics.delivered, Undelivered: s.metrics.undelivered})

@@ -13,7 +13,7 @@ Mergers forget what they have counted, and take no frame of the group for those 
 No fix exists for the answers that are given while the cut lasts: [neither side can tell it from the other's death](../two-histories.md#what-cannot-be-closed). Still open, with what is left to try:
 
 - A member that loses power within 20 s of the new log's start may have no frame on disk to show it. It could read the end of its log instead.
-- The report is kept in memory for the second until it is committed. It could be kept with the dropped log.
+- The report is kept only in memory until it is committed. It could be kept with the dropped log.
 - A merger may take panes from another territory's that has not yet heard of the dispute. A new layout would keep them apart.
 
 **Cost.** Both logs' readings of the disputed seconds are out of reach, and so is every query's history of that time. Mergers rebuild their windows once. A group's row and the heartbeat each have one more field.

@@ -39,7 +39,8 @@ var Gridline string
 
 // Main must be the first call in TestMain. In a child of the tests, it runs main and exits.
 func Main(main func()) {
-	if os.Getenv(asProgram) != "" {
+	runsTests := len(os.Args) > 1 && strings.HasPrefix(os.Args[1], "-test.") // as it does for a known bug, which inherits the variable
+	if os.Getenv(asProgram) != "" && !runsTests {
 		main()
 		os.Exit(0)
 	}
