@@ -43,6 +43,11 @@ func (s *Station) unsent() int {
 
 // receiveForward gives each of a router's batches to its group, or sends it back if the station does not lead that group.
 func (s *Station) receiveForward(now node.Now, sender string, f *wire.Forward) {
+	for l := range s.leaders {
+		if sender != s.name {
+			l.observed.NoteRouter(now, sender, f.HasReadingsFor(l.log.ID))
+		}
+	}
 	for _, b := range f.Batches {
 		from := acks.Origin{Router: sender, ID: b.ID}
 		if l := s.leaderOf(b.Group); l != nil {
@@ -52,7 +57,9 @@ func (s *Station) receiveForward(now node.Now, sender string, f *wire.Forward) {
 		}
 	}
 	for _, count := range f.ShedCounts {
-		if l := s.leaderOf(count.Group); l != nil {
+		if l := s.leaderOf(count.Group); l != nil && count.Second == wire.Mistimed {
+			l.observed.NoteMistimed(now, int(count.Readings))
+		} else if l != nil {
 			l.observed.NoteShed(now, count.Second, int(count.Readings), l.seals.closed)
 			if sender != s.name {
 				l.noteForwarded(count.Second, int(count.Readings))

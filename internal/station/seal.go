@@ -88,6 +88,7 @@ func (l *leader) proposeSeal(now node.Now, through reading.Second) bool {
 		return false
 	}
 	l.proposer.RefuseThrough(now, through)
+	l.noteClosing(now, through)
 	if !l.proposeUnobserved(now, through) || l.endsDictionary(through) && !l.proposer.EmptyDictionary(now) ||
 		!l.proposer.Propose(now, ledger.SealEntry(through), ownership.Forever, l.sealed) {
 		return false
@@ -107,6 +108,10 @@ func (l *leader) endsDictionary(through reading.Second) bool {
 
 func (l *leader) noteOutage(now node.Now, quorumTime int64) {
 	l.observed.NoteOutage(now, quorumTime, l.ledger.Self.First, l.seals.proposed, l.seals.closed)
+}
+
+func (l *leader) noteClosing(now node.Now, through reading.Second) {
+	l.observed.NoteClosing(now, l.seals.closed, through, l.log.Silences(now), l.ledger)
 }
 
 // proposeUnobserved reports whether the log has all that is known of what some seconds' frames will not show.

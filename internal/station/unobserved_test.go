@@ -273,3 +273,102 @@ func TestAReadingThatTheSealOvertakesIsUnknownThenLateAndItsSecondUnobserved(t *
 		t.Errorf("second %d was refused, and %v are unobserved", r.Second(), got)
 	}
 }
+
+// lot returns readings of group 0 with one time.
+func (w *testCluster) lot(n int, millis int64) []reading.Reading {
+	readings := make([]reading.Reading, n)
+	for i := range readings {
+		readings[i] = w.reading(w.view.City.CellsOf(0)[0], millis)
+	}
+	return readings
+}
+
+func TestALateFeedIsNoticedWhateverItsPeriodAndItsClock(t *testing.T) {
+	for name, c := range map[string]struct{ every, age time.Duration }{
+		"every 2 s": {2 * time.Second, 3 * time.Second}, "polled": {5 * time.Second, 8 * time.Second},
+		"expired": {time.Second, time.Hour}, "expired and polled": {5 * time.Second, time.Hour}, "early": {time.Second, -time.Hour},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newTestCluster(t, 1)
+			w.nodes[0].kill() // so that the router has to find the leader
+			w.Run(10 * time.Second)
+			began := w.Second()
+			for w.Second() < began+25 {
+				w.nodes[3].offer(w.lot(50, w.Millis()-c.age.Milliseconds())...)
+				w.Run(c.every)
+			}
+			w.mustNotHaveObserved(0, began+12, began+22)
+
+			recovered := w.Second()
+			for range 5 {
+				w.nodes[3].offer(w.lot(50, w.Millis())...)
+				w.Run(time.Second)
+			}
+			if got := w.unobservedOf(0); len(got) > 0 && got[len(got)-1] > recovered+1 {
+				t.Errorf("the feed is on time from %d, and %v are unobserved", recovered, got)
+			}
+		})
+	}
+}
+
+func TestEveryShedReadingCountsForItsOwnGroupAndSecond(t *testing.T) {
+	for _, ahead := range []int64{0, 4000} {
+		w := newTestCluster(t, 1)
+		w.nodes[3].station.meter = admission.Meter{Usage: func(now node.Now) node.Usage { return node.Usage{Uplink: 2 * now.Mono, UplinkLimit: 1} }}
+		w.Run(3 * time.Second)
+		readings := w.lot(1, w.Millis()+ahead)
+		for range 2000 {
+			readings = append(readings, w.reading(w.view.City.CellsOf(3)[0], w.Millis()))
+		}
+		told := w.nodes[3].offer(readings...)
+		w.Run(8 * time.Second)
+		if got := w.unobservedOf(0); (*told)[0] != reading.Shed || !slices.Equal(got, []reading.Second{readings[0].Second()}) {
+			t.Errorf("a reading of %d is %v, and %v are unobserved", readings[0].Second(), (*told)[0], got)
+		}
+	}
+}
+
+func TestTheReadingsThatWaitAtAPausedStationAreUnobserved(t *testing.T) {
+	for name, receiver := range map[string]int{"the leader": 0, "a follower": 1, "another router": 4} {
+		for phase := time.Duration(0); phase < time.Second; phase += 130 * ms {
+			w := newTestCluster(t, uint64(phase))
+			paused := false
+			lost := map[reading.Second]int{}
+			w.Every(50*ms, func() {
+				if paused {
+					lost[w.Second()]++
+				} else {
+					w.nodes[receiver].offer(w.lot(5, w.Millis())...)
+				}
+			})
+			w.Run(4*time.Second + phase)
+			paused = true
+			w.nodes[receiver].Pause()
+			w.Run(1400 * ms)
+			resumed := w.Millis()
+			w.nodes[receiver].Resume()
+			paused = false
+			w.Run(4 * time.Second)
+			for second, lots := range lost {
+				// Of a second that was still open at the end, the station would have read them in time.
+				if sealed := (second+1).Millis()+500 < resumed; sealed && lots > 2 && !slices.Contains(w.unobservedOf(0), second) {
+					t.Errorf("%s, at %v: second %d lacks %d lots of 20, and %v are unobserved", name, phase, second, lots, w.unobservedOf(0))
+				}
+			}
+		}
+	}
+}
+
+func TestSendersThatStopLeaveAllObserved(t *testing.T) {
+	for _, receiver := range []int{0, 1, 4} {
+		w := newTestCluster(t, 1)
+		for _, pause := range []time.Duration{600 * ms, 1300 * ms, 2500 * ms, 5 * time.Second, 15 * time.Second} {
+			for range 30 {
+				w.nodes[receiver].offer(w.lot(20, w.Millis())...)
+				w.Run(100 * ms)
+			}
+			w.Run(pause)
+		}
+		w.mustHaveObservedAll()
+	}
+}

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"slices"
+
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/packed"
@@ -22,12 +24,22 @@ const (
 )
 
 // Forward is all that one station has for another in a round. Each batch is answered in an Acks.
+// An empty one tells a leader that the station has had no more readings, and is not held up.
 type Forward struct {
 	Batches []ForwardedBatch `cbor:",omitempty"`
 	// Seeking asks a member to reply if it leads one of these groups, now or in the next few seconds.
 	Seeking    []city.StationID `cbor:",omitempty"`
 	ShedCounts []ShedCount      `cbor:",omitempty"`
 }
+
+// HasReadingsFor reports whether the message has readings of a group, or counts of some that were shed.
+func (f *Forward) HasReadingsFor(group city.StationID) bool {
+	return slices.ContainsFunc(f.Batches, func(b ForwardedBatch) bool { return b.Group == group }) ||
+		slices.ContainsFunc(f.ShedCounts, func(c ShedCount) bool { return c.Group == group })
+}
+
+// Mistimed is the second of a ShedCount whose readings were not shed, but called expired or early.
+const Mistimed reading.Second = 0
 
 // A ShedCount tells a group's leader how many more of the group's readings of a second the sender has shed.
 type ShedCount struct {

@@ -25,6 +25,7 @@ const (
 	kindUnobserved // then CBOR
 	kindClose      // then CBOR
 	kindShed       // then CBOR
+	kindExpected   // then CBOR
 )
 
 // BatchesEntry makes an entry in buf of any number of checked batches that lie end to end. The log must have all of an
@@ -85,6 +86,8 @@ func (l *Ledger) Apply(index uint64, entry []byte, o Observer) error {
 		return applyCBOR(l.markUnobserved, body, o)
 	case kindShed:
 		return applyCBOR(l.countShed, body, o)
+	case kindExpected:
+		return applyCBOR(l.expect, body, o)
 	case kindClose:
 		return applyCBOR(l.close, body, o)
 	default:

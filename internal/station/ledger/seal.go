@@ -21,6 +21,9 @@ func (l *Ledger) sealThrough(through reading.Second, o Observer) {
 	l.sealed = through
 	for second := max(first, l.known, l.retained()); second <= through; second++ {
 		o.Framed(second, l.frame(second))
+		if !l.isUnobserved(second) {
+			l.usual = l.framed
+		}
 	}
 	l.speculative = nil
 	l.forgetUnobserved()
@@ -75,7 +78,9 @@ func (l *Ledger) frame(second reading.Second) []byte {
 			fb.addAttributes(f.Shares, places)
 		}
 	}
-	f.Shed = l.shedShare(second, len(fb.speeds))
+	lost := l.lost(second, len(fb.speeds))
+	l.framed = len(fb.speeds) + lost
+	f.Shed = reading.ShareOf(lost, max(l.framed, 1))
 	return f.Encode()
 }
 

@@ -19,6 +19,7 @@ type snapshot struct {
 	Closed                  bool                 `cbor:",omitempty"`
 	Unobserved              []Unobserved         `cbor:",omitempty"`
 	Shed                    []Shed               `cbor:",omitempty"`
+	Expected                []Expected           `cbor:",omitempty"`
 }
 
 // CanSnapshot reports whether the entries that follow can be applied to a ledger that is restored from a snapshot taken now.
@@ -27,7 +28,7 @@ func (l *Ledger) CanSnapshot() bool { return l.decoder.Len() == 0 }
 // Snapshot returns all the ledger's state apart from its readings. A ledger that is restored
 // from it has no frames or statuses for the seconds before the current FirstUnusedSecond.
 func (l *Ledger) Snapshot() []byte {
-	s := snapshot{Sealed: l.sealed, Accepted: l.accepted, Begun: l.begun, SealIntent: l.intent, Unobserved: l.unobserved, Shed: l.shed, Closed: l.closed}
+	s := snapshot{Sealed: l.sealed, Accepted: l.accepted, Begun: l.begun, SealIntent: l.intent, Unobserved: l.unobserved, Shed: l.shed, Expected: l.expected, Closed: l.closed}
 	for _, h := range l.holdings.all {
 		s.Transfers = append(s.Transfers, h.transfers...)
 	}
@@ -60,6 +61,7 @@ func Restore(c Config, b []byte) (*Ledger, error) {
 	l.closed = s.Closed
 	l.unobserved = s.Unobserved
 	l.shed = s.Shed
+	l.expected = s.Expected
 	l.known = l.FirstUnusedSecond()
 	for _, t := range s.Transfers {
 		if int(t.Cell) >= c.City.Grid.Cells() {

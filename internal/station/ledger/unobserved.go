@@ -45,16 +45,43 @@ func (l *Ledger) countShed(more Shed, _ Observer) {
 	}
 }
 
-// shedShare returns the share of a second's readings that were shed, given how many were saved.
-func (l *Ledger) shedShare(second reading.Second, saved int) reading.Share {
-	if i := slices.IndexFunc(l.shed, func(s Shed) bool { return s.Second == second }); i >= 0 {
-		return reading.ShareOf(int(l.shed[i].Readings), int(l.shed[i].Readings)+saved)
+// Expected says how many readings a second would have had, if a station that takes them had not been held up.
+// What waits in a paused station's sockets comes after the seal, so nobody can count it in time.
+type Expected Shed
+
+// Entry returns the entry by which the readings that the second lacks count as shed.
+func (e Expected) Entry() []byte { return encode(kindExpected, e) }
+
+func (l *Ledger) expect(e Expected, _ Observer) { l.expected = append(l.expected, e) }
+
+// fallsShort reports whether some readings are too few to be a usual second's.
+func fallsShort(readings, usual int) bool { return readings < usual-usual/10 }
+
+// Shortfall reports whether a second has so far had fewer readings than the last sealed one, and how many that had.
+func (l *Ledger) Shortfall(second reading.Second) (Expected, bool) {
+	readings := l.lost(second, 0)
+	for _, s := range l.saved[second].inMemory() {
+		readings += s.count
 	}
-	return 0
+	return Expected{Second: second, Readings: uint32(min(l.usual, math.MaxUint32))}, fallsShort(readings, l.usual)
+}
+
+// lost returns how many of a second's readings were shed or held up, given how many were saved.
+func (l *Ledger) lost(second reading.Second, saved int) (readings int) {
+	if i := slices.IndexFunc(l.shed, func(s Shed) bool { return s.Second == second }); i >= 0 {
+		readings = int(l.shed[i].Readings)
+	}
+	for _, e := range l.expected {
+		if e.Second == second && fallsShort(saved+readings, int(e.Readings)) {
+			readings = int(e.Readings) - saved
+		}
+	}
+	return readings
 }
 
 // forgetUnobserved drops the runs and counts whose frames have all been made.
 func (l *Ledger) forgetUnobserved() {
 	l.unobserved = slices.DeleteFunc(l.unobserved, func(u Unobserved) bool { return u.Through <= l.sealed })
 	l.shed = slices.DeleteFunc(l.shed, func(s Shed) bool { return s.Second <= l.sealed })
+	l.expected = slices.DeleteFunc(l.expected, func(e Expected) bool { return e.Second <= l.sealed })
 }

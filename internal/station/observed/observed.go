@@ -1,6 +1,7 @@
 // Package observed finds the seconds whose frames will not show all of the traffic, so that they are not mistaken for empty roads.
 //
-// There are three causes: the group was down, readings were shed, or a feed is wholly late. Only the leader can tell.
+// There are four causes: the group was down, readings were shed, a station that takes them was held up (heldup.go), or a
+// feed is wholly late. Only the leader can tell.
 // It logs what it knows of a second before it closes that second, and every member then marks the same frames.
 package observed
 
@@ -25,6 +26,8 @@ const (
 	// A feed is taken to be late if, for LateSeconds in a row, at least minLate readings came too late, and more than came in time.
 	// Its stamps must also move on meanwhile, second by second, which those of resent readings do not.
 	LateSeconds, minLate = 3, 10
+	// No router takes a reading that is more seconds ahead than this, even with a clock that is a little off.
+	maxAhead = limits.MaxReadingAheadMS/1000 + 2
 )
 
 // A Tracker lasts for one leader's term. Its methods take the newest second that is closed, whose frame must not change.
@@ -47,16 +50,23 @@ type Tracker struct {
 	firstLate, newestLate reading.Second         // the newest run of seconds of which most readings came too late
 	movedOn               reading.Second         // when that run last grew
 
+	bursts lateBursts
+
+	began   time.Duration // the term
+	routers map[string]router
+	judged  reading.Second // the newest second that was checked for stations that were held up
+
 	// These are yet to be proposed.
-	outages []ledger.Unobserved
-	shed    []ledger.Shed
+	expected []ledger.Expected
+	outages  []ledger.Unobserved
+	shed     []ledger.Shed
 }
 
 // New returns the tracker of a leader that has just taken the lead.
 func New(now node.Now, schedule *rounds.Schedule, resendHorizonS int) *Tracker {
 	return &Tracker{
 		schedule: schedule, horizon: reading.Second(resendHorizonS), lastRound: now.Mono, resumed: now.Mono,
-		lateByStamp: map[reading.Second]int{},
+		lateByStamp: map[reading.Second]int{}, began: now.Mono, routers: map[string]router{},
 	}
 }
 
@@ -94,10 +104,10 @@ func (t *Tracker) NoteOutage(now node.Now, quorumTime int64, first, lastSeal, cl
 }
 
 // NoteShed is called when readings of a second were turned away for lack of room.
-// Those of a second that has not begun can still be sent again in time.
+// They count even if there is time to send them again, since their sender may drop them.
 func (t *Tracker) NoteShed(now node.Now, second reading.Second, readings int, closed reading.Second) {
 	switch present := t.schedule.Second(now); {
-	case second > present:
+	case second > present+maxAhead:
 	case second > closed:
 		t.troubled = max(t.troubled, second)
 		t.charge(second, readings)
@@ -124,8 +134,15 @@ func (t *Tracker) NoteLookup(second reading.Second, statuses []reading.Status) {
 		if status == reading.Late && second > t.troubled {
 			t.late[0]++
 			t.lateByStamp[second]++
+			t.bursts.note(second, 1)
 		}
 	}
+}
+
+// NoteMistimed counts readings that a router called expired or early. A few may be resends, but not if they go on coming.
+func (t *Tracker) NoteMistimed(now node.Now, readings int) {
+	t.late[0] += readings
+	t.bursts.note(t.schedule.Second(now)-1, readings)
 }
 
 // expectLate charges the second that has just ended with as many late readings as have lately been coming.
@@ -140,7 +157,11 @@ func (t *Tracker) expectLate(now node.Now, closed reading.Second) {
 	}
 	copy(t.late[1:], t.late[:])
 	t.followStamps()
-	if expected := slices.Min(t.late[1:]); expected > 0 && t.movedOn > second-LateSeconds && second-1 > closed {
+	expected := t.bursts.endSecond(second-1, t.late[0], t.onTime)
+	if t.movedOn > second-LateSeconds {
+		expected = max(expected, slices.Min(t.late[1:]))
+	}
+	if expected > 0 && second-1 > closed {
 		t.charge(second-1, expected)
 	}
 	t.second = second
@@ -174,8 +195,9 @@ func (t *Tracker) Propose(closed, through reading.Second, propose func(entry []b
 			return false
 		}
 	}
+	t.expected = slices.DeleteFunc(t.expected, func(e ledger.Expected) bool { return e.Second <= closed || propose(e.Entry(), e.Second) })
 	t.shed = slices.DeleteFunc(t.shed, func(s ledger.Shed) bool {
 		return s.Second <= closed || s.Second <= through && propose(s.Entry(), s.Second)
 	})
-	return !slices.ContainsFunc(t.shed, func(s ledger.Shed) bool { return s.Second <= through })
+	return len(t.expected) == 0 && !slices.ContainsFunc(t.shed, func(s ledger.Shed) bool { return s.Second <= through })
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -178,6 +179,17 @@ func (p *peer) discard() {
 func (h *Host) heardRecently(now node.Now, id city.StationID) bool {
 	p := h.findPeer(id)
 	return p != nil && now.Mono-p.heardAt < maxLag
+}
+
+// Silences yields how long ago each other voter was last heard from, if it ever was.
+func (g *Group) Silences(now node.Now) iter.Seq[time.Duration] {
+	return func(yield func(time.Duration) bool) {
+		for _, id := range g.membership.Voters {
+			if p := g.host.findPeer(id); id != g.self && p != nil && !yield(now.Mono-p.heardAt) {
+				return
+			}
+		}
+	}
 }
 
 // sharesGroup reports whether a station shares a group with this one.

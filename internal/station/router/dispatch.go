@@ -35,6 +35,7 @@ type sendQueue struct {
 	added   int           // readings since the last flush
 	blocked int           // bytes that were due, but found the queue to the leader full
 	usedAt  time.Duration // when its newest batch was begun
+	fedAt   time.Duration // when its leader was last sent readings or counts of them; 0 if never
 
 	shed          []wire.ShedCount // of which the leader is yet to be told
 	shedDue       bool             // some are of a second that is closing
@@ -164,6 +165,12 @@ func (r *Router) Dispatch(now node.Now, which Flush) {
 		if flush {
 			q.added = 0
 		}
+		if flush && !local && q.leader != "" && q.fedAt != 0 && now.Mono-q.fedAt < recentSpan {
+			out.For(q.leader) // even if it stays empty, or the leader would take this station to be held up
+		}
+		if len(q.shed) > 0 && q.leader == "" && r.isDistant(q.group) {
+			distant.add(now, q)
+		}
 		if flush || q.shedDue {
 			q.shedDue = false
 			r.sendShedCounts(now, q, &out)
@@ -238,7 +245,7 @@ func (r *Router) sendBatches(now node.Now, q *sendQueue, out *outbox.Outbox[wire
 			f.Batches = append(f.Batches, wire.ForwardedBatch{ID: b.id, Group: q.group, Batch: b.contents})
 			room -= len(b.contents)
 			b.stage = sent
-			b.sentAt = now.Mono
+			b.sentAt, q.fedAt = now.Mono, now.Mono
 			b.ackDue = r.Schedule.NextCommit(now, q.group, b.second) + ackTimeout
 		}
 		if b.stage == sent && b.ackDue > now.Mono {

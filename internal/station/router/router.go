@@ -8,7 +8,6 @@ package router
 
 import (
 	"math"
-	"math/bits"
 	"time"
 
 	"github.com/gridline/gridline/internal/limits"
@@ -112,7 +111,6 @@ func (r *Router) Offer(now node.Now, readings []reading.Reading, shedding wire.S
 	if shedding.Vehicles == 0 {
 		liveFrom = math.MaxInt64
 	}
-	sample := 1 << bits.Len(uint(min(len(readings), 2047)/128))
 	for i := range readings {
 		switch in := &readings[i]; {
 		case !g.Box.Contains(in.Position) || in.Speed > reading.MaxSpeed || !in.Attributes.Valid():
@@ -124,15 +122,14 @@ func (r *Router) Offer(now node.Now, readings []reading.Reading, shedding wire.S
 			req.statuses[i] = reading.Unknown
 		case in.Time > newest:
 			req.statuses[i] = reading.Early
+			r.countShed(r.ownerOf(in, reading.SecondOf(clock)), wire.Mistimed, 1)
 		case in.Time < 0 || in.Time < oldest && r.KnowsTime(now): // Otherwise the leader decides: a station in no group has no clock but its own.
 			req.statuses[i] = reading.Expired
+			r.countShed(r.ownerOf(in, reading.SecondOf(clock)), wire.Mistimed, 1)
 		case in.Time >= liveFrom && shedding.Vehicles.Includes(in.Vehicle):
-			// This must cost very little, so the groups' counts of a large request are estimated from a sample.
 			req.statuses[i] = reading.Shed
-			if r.Counts.NotAdmitted++; r.Counts.NotAdmitted&(sample-1) == 0 {
-				cell, _, _ := g.Locate(in.Position)
-				r.countShed(r.routes.owner(cell, in.Vehicle, in.Second()), in.Second(), sample)
-			}
+			r.Counts.NotAdmitted++
+			r.countShed(r.ownerOf(in, in.Second()), in.Second(), 1)
 		default:
 			second := in.Second()
 			cell, block, record := packed.Pack(g, in, second)

@@ -48,6 +48,12 @@ func (r *Router) noteShedding(now node.Now, from string, asked wire.Shedding) {
 	}
 }
 
+// ownerOf returns the group that is thought to own a reading's slot in a second.
+func (r *Router) ownerOf(in *reading.Reading, second reading.Second) city.StationID {
+	cell, _, _ := r.View.City.Grid.Locate(in.Position)
+	return r.routes.owner(cell, in.Vehicle, second)
+}
+
 // countShed remembers to tell a group's leader of a reading that was shed, so that its second is not mistaken for one with little traffic.
 func (r *Router) countShed(group city.StationID, second reading.Second, readings int) {
 	q := r.queueFor(group)
@@ -62,9 +68,17 @@ func (r *Router) countShed(group city.StationID, second reading.Second, readings
 
 // sendShedCounts puts the counts in the leader's message. While there is no leader, each is kept until its second's grace ends.
 func (r *Router) sendShedCounts(now node.Now, q *sendQueue, out *outbox.Outbox[wire.Forward]) {
+	if len(q.shed) == 0 {
+		return
+	}
+	if len(q.batches) == 0 { // Counts get no ack, so nothing else would show that the leader has changed.
+		r.askForLeader(now, q, out)
+	}
 	if q.leader == "" {
-		q.shed = slices.DeleteFunc(q.shed, func(c wire.ShedCount) bool { return !r.Schedule.IsOpen(now, c.Second) })
-	} else if len(q.shed) > 0 {
+		oldBefore := r.oldBefore(now)
+		q.shed = slices.DeleteFunc(q.shed, func(c wire.ShedCount) bool { return c.Second <= oldBefore })
+	} else {
+		q.fedAt = now.Mono
 		f := out.For(q.leader)
 		f.ShedCounts = append(f.ShedCounts, q.shed...)
 		q.shed = q.shed[:0]

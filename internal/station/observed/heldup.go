@@ -1,0 +1,94 @@
+package observed
+
+import (
+	"iter"
+	"maps"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/station/ledger"
+)
+
+// The readings in the sockets of a station that is paused or cut off come after the seal, or never, and cannot be counted.
+// So when a station that takes a group's readings has been held up, what a second lacks of the usual number counts as lost.
+// If its senders moved to another station in time, the second lacks nothing.
+//
+// Silence shows that a station is held up, and not that its senders have stopped: members answer heartbeats, and a router
+// that has had readings for a group sends its leader a message in every round for some seconds more, if only an empty one.
+
+const (
+	// A router is held up if it is this late for a round, and a member if it is silent for memberSilence.
+	routerDelay   = 150 * time.Millisecond
+	memberSilence = 800 * time.Millisecond
+	// A router that has been heard this long after its last readings has no more.
+	idleAfter = time.Second
+	// By this many seconds into a silence, senders have given up on the station.
+	maxHeldUp = 10
+)
+
+// A router is a station that has lately had readings for the group.
+type router struct {
+	fedAt, heardAt time.Duration
+	// Its last silence began at stoppedAt, and ended at resumedAt.
+	stoppedAt, resumedAt time.Duration
+}
+
+// NoteRouter is called for each message from a router, with whether that had readings for the group.
+// The leader's own station counts as one, which is heard in each round.
+func (t *Tracker) NoteRouter(now node.Now, name string, fed bool) {
+	r, known := t.routers[name]
+	if known && t.isOverdue(now, r) {
+		r.stoppedAt, r.resumedAt = r.heardAt, now.Mono
+	}
+	if r.heardAt = now.Mono; fed {
+		r.fedAt = now.Mono
+	}
+	if fed || known && now.Mono-r.fedAt < idleAfter {
+		t.routers[name] = r
+	} else {
+		delete(t.routers, name)
+	}
+}
+
+func (t *Tracker) isOverdue(now node.Now, r router) bool {
+	return now.Mono-r.heardAt > t.schedule.Interval()+routerDelay
+}
+
+// NoteClosing is called before the seconds up to through are closed, with how long each other member has been silent.
+func (t *Tracker) NoteClosing(now node.Now, closed, through reading.Second, members iter.Seq[time.Duration], l *ledger.Ledger) {
+	for second := max(t.judged, closed, through-maxHeldUp) + 1; second <= through; second++ {
+		t.judged = second
+		// In an overload, word of what was shed may be held up too.
+		if second > t.troubled && !t.wasHeldUp(now, second, members) {
+			continue
+		}
+		if expected, short := l.Shortfall(second); short {
+			t.expected = append(t.expected, expected)
+		}
+	}
+	maps.DeleteFunc(t.routers, func(_ string, r router) bool { return t.secondAt(now, r.heardAt)+maxHeldUp < through })
+}
+
+func (t *Tracker) wasHeldUp(now node.Now, second reading.Second, members iter.Seq[time.Duration]) bool {
+	affects := func(stoppedAt time.Duration) bool {
+		first := t.secondAt(now, stoppedAt-t.schedule.Interval()) // it may have held readings since its last round
+		return first <= second && second <= first+maxHeldUp
+	}
+	for silence := range members {
+		if silence > min(memberSilence, now.Mono-t.began) && affects(now.Mono-silence) {
+			return true
+		}
+	}
+	for _, r := range t.routers {
+		// One that has just resumed is still working through its sockets.
+		if t.isOverdue(now, r) && affects(r.heardAt) || r.resumedAt != 0 && now.Mono-r.resumedAt < time.Second && affects(r.stoppedAt) {
+			return true
+		}
+	}
+	return false
+}
+
+func (t *Tracker) secondAt(now node.Now, mono time.Duration) reading.Second {
+	return reading.SecondOf(t.schedule.Clock(now) - (now.Mono - mono).Milliseconds())
+}
