@@ -42,7 +42,11 @@ func startStation(t *testing.T, status func(client.Reading) client.ReadingStatus
 	return s
 }
 
-func (s *scriptedStation) Offer(_ node.Now, readings []client.Reading, settled func([]client.ReadingStatus)) {
+// The server sheds nothing in these tests.
+func (*scriptedStation) Shed(node.Now, []client.Reading) []client.ReadingStatus { panic("shed") }
+func (*scriptedStation) LiveFrom(node.Now) int64                                { return 0 }
+
+func (s *scriptedStation) OfferWithProgress(_ node.Now, readings []client.Reading, _ func(int), settled func([]client.ReadingStatus)) {
 	if s.received += len(readings); s.status == nil {
 		return
 	}

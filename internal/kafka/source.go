@@ -2,7 +2,8 @@
 //
 // Delivery is at least once, and a reading counts once however often it is sent. An offset is committed only when every
 // reading before it is settled, so a source that is killed and started again within the city's grace loses nothing.
-// Readings whose second is sealed can no longer count. They are not sent, and a backlog of them is not even fetched.
+// Readings whose second is sealed can no longer count, so a backlog of them is not sent, or even fetched. But those that are
+// late when they reach a source which has caught up are sent, or the stations would take a late feed for empty roads.
 package kafka
 
 import (
@@ -10,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"sync"
 	"time"
 
@@ -33,7 +35,9 @@ const (
 	commitEvery    = 500 * time.Millisecond
 	brokerTimeout  = 5 * time.Second
 	warnEvery      = 15 * time.Second
-	maxBatches     = 1 << 16 // under way at once
+	// endSlack is how many offsets may follow the last message of a partition, such as the markers of transactions.
+	endSlack   = 16
+	maxBatches = 1 << 16 // under way at once
 )
 
 // A Decoder returns the readings in a message, and an error for each part of it that is bad.
@@ -51,6 +55,12 @@ type Source struct {
 	Tally      *Tally
 
 	consumer *kgo.Client
+	caughtUp map[topicPartition]bool // whether the last fetch reached its end
+}
+
+type topicPartition struct {
+	topic  string
+	number int32
 }
 
 // offsets holds, for some partitions of some topics, the offset of the next message.
@@ -149,7 +159,7 @@ func (s *Source) checkTopics(ctx context.Context) error {
 	return nil
 }
 
-// read decodes the partitions of a poll in parallel. It returns the readings that can still count.
+// read decodes the partitions of a poll in parallel. It returns the readings to send.
 func (s *Source) read(ctx context.Context, fetches kgo.Fetches) (readings []reading.Reading, next offsets) {
 	next = offsets{}
 	skips := offsets{}
@@ -159,9 +169,10 @@ func (s *Source) read(ctx context.Context, fetches kgo.Fetches) (readings []read
 		if len(p.Records) == 0 {
 			return
 		}
+		last := p.Records[len(p.Records)-1]
+		oldest := s.oldestToSend(topicPartition{p.Topic, p.Partition}, last.Offset+1+endSlack >= p.HighWatermark)
 		decoding.Go(func() {
-			live := s.decode(p.Records)
-			last := p.Records[len(p.Records)-1]
+			live := s.decode(p.Records, oldest)
 			at := kgo.EpochOffset{Epoch: last.LeaderEpoch, Offset: last.Offset + 1}
 			skipTo := at
 			if len(live) == 0 && at.Offset < p.HighWatermark {
@@ -184,10 +195,21 @@ func (s *Source) read(ctx context.Context, fetches kgo.Fetches) (readings []read
 	return readings, next
 }
 
-func (s *Source) decode(records []*kgo.Record) []reading.Reading {
+// oldestToSend returns the time before which the readings of a fetch are a backlog, and notes whether that reached the partition's end.
+func (s *Source) oldestToSend(p topicPartition, atEnd bool) int64 {
+	if s.caughtUp == nil {
+		s.caughtUp = map[topicPartition]bool{}
+	}
+	wasAtEnd := s.caughtUp[p]
+	if s.caughtUp[p] = atEnd; wasAtEnd && atEnd {
+		return math.MinInt64
+	}
+	return s.oldestUseful()
+}
+
+func (s *Source) decode(records []*kgo.Record, oldest int64) []reading.Reading {
 	live := make([]reading.Reading, 0, len(records))
 	var tooOld int64
-	oldest := s.oldestUseful()
 	for _, record := range records {
 		readings, problems := s.Decode(record.Value)
 		for _, err := range problems {

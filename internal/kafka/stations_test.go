@@ -21,7 +21,11 @@ type busyStation struct {
 	seen map[uint64]bool
 }
 
-func (s *busyStation) Offer(_ node.Now, readings []reading.Reading, done func([]reading.Status)) {
+// The server sheds nothing in these tests.
+func (*busyStation) Shed(node.Now, []reading.Reading) []reading.Status { panic("shed") }
+func (*busyStation) LiveFrom(node.Now) int64                           { return 0 }
+
+func (s *busyStation) OfferWithProgress(_ node.Now, readings []reading.Reading, _ func(int), done func([]reading.Status)) {
 	statuses := make([]reading.Status, len(readings))
 	for i, r := range readings {
 		if !s.seen[r.Vehicle] {

@@ -14,13 +14,34 @@ import (
 
 // Offer takes a sender's readings, and calls done exactly once with the status of each. It does not keep the slice.
 func (s *Station) Offer(now node.Now, readings []reading.Reading, done func([]reading.Status)) {
+	s.OfferWithProgress(now, readings, nil, done)
+}
+
+// OfferWithProgress implements ingest.Station.
+func (s *Station) OfferWithProgress(now node.Now, readings []reading.Reading, progress func(int), done func([]reading.Status)) {
 	if s.view == nil {
 		done(slices.Repeat([]reading.Status{reading.Unknown}, len(readings)))
 		return
 	}
 	s.noteDelay(now)
-	old := s.router.Offer(now, readings, s.shedding(now), done)
+	old := s.router.OfferWithProgress(now, readings, s.shedding(now), progress, done)
 	s.admission.NoteOffered(len(readings)-old, old)
+}
+
+// Shed implements ingest.Station.
+func (s *Station) Shed(now node.Now, readings []reading.Reading) []reading.Status {
+	if s.view == nil {
+		return slices.Repeat([]reading.Status{reading.Shed}, len(readings))
+	}
+	return s.router.Shed(now, readings)
+}
+
+// LiveFrom implements ingest.Station.
+func (s *Station) LiveFrom(now node.Now) int64 {
+	if s.view == nil {
+		return 0
+	}
+	return s.router.LiveFrom(now)
 }
 
 // shedding returns which readings the station has no room for.

@@ -372,3 +372,32 @@ func TestSendersThatStopLeaveAllObserved(t *testing.T) {
 		w.mustHaveObservedAll()
 	}
 }
+
+func TestReadingsThatTheServerShedsAreUnobserved(t *testing.T) {
+	w := newTestCluster(t, 1)
+	w.Run(5 * time.Second)
+	w.runTo(700 * ms)
+	second := w.Second()
+	router := w.nodes[3]
+	router.Do(func(now node.Now) {
+		router.station.Shed(now, append(w.lot(1, w.Millis()-2000), w.lot(1, w.Millis()+2000)...))
+	})
+	w.Run(6 * time.Second)
+	if got := w.unobservedOf(0); !slices.Equal(got, []reading.Second{second, second + 2}) {
+		t.Errorf("in second %d an old reading and one of %d were shed, and %v are unobserved", second, second+2, got)
+	}
+}
+
+func TestASenderIsToldHowManyReadingsOfABatchStillWait(t *testing.T) {
+	w := newTestCluster(t, 1)
+	w.Run(3 * time.Second)
+	waiting := 0
+	router := w.nodes[3]
+	readings := append(w.lot(9, w.Millis()), w.lot(1, w.Millis()+4000)...)
+	router.Do(func(now node.Now) {
+		router.station.OfferWithProgress(now, readings, func(n int) { waiting = n }, func([]reading.Status) {})
+	})
+	if w.Run(2 * time.Second); waiting != 1 {
+		t.Errorf("%d wait, where one is stamped ahead", waiting)
+	}
+}

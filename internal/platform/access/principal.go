@@ -148,6 +148,9 @@ func (p *Principal) ChargeInput(bytes int) {
 // InputExhausted reports whether no more bytes may come in for now.
 func (p *Principal) InputExhausted() bool { return p.Limited() && p.in.charge(0) > 0 }
 
+// InputIsScarce reports whether the token has used up its rate, or all but a moment of it.
+func (p *Principal) InputIsScarce() bool { return p.Limited() && p.in.charge(0) > -50*time.Millisecond }
+
 // ThrottleInput counts bytes that have come in, and waits until more may follow.
 func (p *Principal) ThrottleInput(bytes int) {
 	if p.Limited() {

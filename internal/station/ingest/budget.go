@@ -6,8 +6,6 @@ import (
 	"io"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/gridline/gridline/internal/platform/access"
 )
 
@@ -17,6 +15,8 @@ const (
 	maxBodiesBytes      = 128 << 20
 	minBodyBytes        = 2 << 10
 	invalidReadingBytes = 256
+	// Decoding can take many times a body's size, so bodies of more than this take turns.
+	smallBodyBytes = 4 << 10
 	// A body that has waited this long for memory is refused.
 	reserveTimeout = time.Second
 )
@@ -25,7 +25,7 @@ var errOverloaded = errors.New("the station is overloaded, and took none of thes
 
 // A reservation is the part of the server's memory budget that one body holds, from its first byte until its reply.
 type reservation struct {
-	bodies     *semaphore.Weighted
+	server     *Server
 	principal  *access.Principal // whose quota is only a part of the budget
 	used, held int64
 }
@@ -36,11 +36,15 @@ func (a *reservation) take(bytes int) error {
 	if a.principal.Acquire(access.BodyBytes, int(more)) != nil {
 		return errOverloaded
 	}
-	if more > 0 && !a.bodies.TryAcquire(more) {
+	if a.principal.Limited() && more > 0 && !a.server.bodyShares.take(a.principal, int(more)) {
+		a.principal.Release(access.BodyBytes, int(more))
+		return errOverloaded
+	}
+	if more > 0 && !a.server.bodies.TryAcquire(more) {
 		ctx, cancel := context.WithTimeout(context.Background(), reserveTimeout)
 		defer cancel()
-		if a.bodies.Acquire(ctx, more) != nil {
-			a.principal.Release(access.BodyBytes, int(more))
+		if a.server.bodies.Acquire(ctx, more) != nil {
+			a.releaseShare(more)
 			return errOverloaded
 		}
 	}
@@ -49,17 +53,39 @@ func (a *reservation) take(bytes int) error {
 }
 
 func (a *reservation) release() {
-	a.bodies.Release(a.held)
-	a.principal.Release(access.BodyBytes, int(a.held))
+	a.server.bodies.Release(a.held)
+	a.releaseShare(a.held)
 }
 
-func (a *reservation) decode(body []byte, decode func([]byte) (submission, error)) (submission, error) {
-	sent, err := decode(body)
-	if err == nil {
-		a.principal.ThrottleInput(invalidReadingBytes * len(sent.invalid))
-		err = a.take(invalidReadingBytes * len(sent.invalid))
+func (a *reservation) releaseShare(bytes int64) {
+	if a.principal.Limited() {
+		a.server.bodyShares.give(a.principal, int(bytes))
+		a.principal.Release(access.BodyBytes, int(bytes))
 	}
-	return sent, err
+}
+
+// decode charges the token for invalid readings, which slows its next body. To wait here would be to hold their memory meanwhile.
+func (a *reservation) decode(body []byte, decode func([]byte) (submission, error)) (submission, error) {
+	sent, err := a.server.decodeInTurn(a.principal, body, decode)
+	if err != nil {
+		return submission{}, err
+	}
+	charge := invalidReadingBytes * len(sent.invalid)
+	a.principal.ChargeInput(charge)
+	if err := a.take(charge); err != nil {
+		return submission{}, err
+	}
+	return sent, nil
+}
+
+func (s *Server) decodeInTurn(p *access.Principal, body []byte, decode func([]byte) (submission, error)) (submission, error) {
+	if p.Limited() && len(body) > smallBodyBytes {
+		p.Decoding.Lock() // so that a token has only one place in the queue
+		defer p.Decoding.Unlock()
+		_ = s.decoding.Acquire(context.Background(), 1) // it fails only when its context ends
+		defer s.decoding.Release(1)
+	}
+	return decode(body)
 }
 
 // A reservingReader reserves memory for bytes as they arrive. So a sender that announces a large body and then sends

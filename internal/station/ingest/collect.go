@@ -1,6 +1,8 @@
 package ingest
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -56,7 +58,10 @@ func (st *stream) readSocket() {
 		})
 		ended = ended || err != nil
 	}
-	st.server.do(func(node.Now) { st.ended = true })
+	st.server.do(func(now node.Now) {
+		st.ended, st.in = true, nil
+		st.countBuffer(now)
+	})
 }
 
 func (st *stream) noteWake(now node.Now) {
@@ -76,6 +81,8 @@ func (st *stream) mayRead() bool {
 func (st *stream) drain(now node.Now) (total int) {
 	for st.unread = true; st.unread && !st.ended && total < maxDrainBytes && st.mayRead(); {
 		n, err := st.readNow(st.freeSpace())
+		// The process may have been paused since now was taken, and what it has just read would then seem early.
+		now.Wall = time.Now().UnixMilli()
 		total += n
 		st.principal.ChargeInput(n)
 		st.unread = st.filled(n)
@@ -85,5 +92,38 @@ func (st *stream) drain(now node.Now) (total int) {
 	if st.ended {
 		st.socket.closeRead()
 	}
+	st.countBuffer(now)
+	st.server.limitBuffers(now)
 	return total
+}
+
+// countBuffer brings the server's sum of large buffers up to date.
+func (st *stream) countBuffer(now node.Now) {
+	s := st.server
+	s.buffered -= st.buffered
+	if cap(st.in) <= smallBufferBytes {
+		st.buffered = 0
+		delete(s.buffering, st)
+		return
+	}
+	if st.buffered == 0 {
+		st.batchAt = now.Mono
+		s.buffering[st] = true
+	}
+	st.buffered = cap(st.in)
+	s.buffered += st.buffered
+}
+
+// limitBuffers takes the buffers of the streams that have gone longest without completing a batch. One that needs its buffer is ended.
+func (s *Server) limitBuffers(now node.Now) {
+	for s.buffered > maxBufferedBytes && len(s.buffering) > 0 {
+		st := slices.MinFunc(slices.Collect(maps.Keys(s.buffering)), func(a, b *stream) int { return cmp.Compare(a.batchAt, b.batchAt) })
+		if len(st.in) <= minReadBytes {
+			st.in = slices.Clone(st.in)
+		} else {
+			st.ended, st.in = true, nil
+			go st.fail() // closing waits for the handler, which may be waiting for the logic
+		}
+		st.countBuffer(now)
+	}
 }

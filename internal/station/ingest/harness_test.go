@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"net/http/httptest"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -16,10 +17,14 @@ type fakeStation struct {
 	*Server
 	mux *access.Router
 
-	mu      sync.Mutex
-	holding bool
-	held    []func()
-	offered []reading.Reading
+	mu        sync.Mutex
+	holding   bool
+	held      []func()
+	offered   []reading.Reading
+	offeredAt node.Now
+	progress  []func(int) // of the batches that are held
+	shed      int
+	liveFrom  int64
 }
 
 func newStation() *fakeStation { return newStationWith(access.NewKeyring("")) }
@@ -27,6 +32,7 @@ func newStation() *fakeStation { return newStationWith(access.NewKeyring("")) }
 func newStationWith(keyring *access.Keyring) *fakeStation {
 	s := &fakeStation{mux: access.NewRouter(keyring)}
 	s.Server = New(s.do, s)
+	s.maxHoldUp = time.Hour // so that the order of acks does not depend on how fast a test runs
 	s.Mount(s.mux)
 	return s
 }
@@ -50,7 +56,15 @@ func statusOf(r reading.Reading) reading.Status {
 	return reading.Saved
 }
 
-func (s *fakeStation) Offer(_ node.Now, readings []reading.Reading, done func([]reading.Status)) {
+func (s *fakeStation) Shed(_ node.Now, readings []reading.Reading) []reading.Status {
+	s.shed += len(readings)
+	return slices.Repeat([]reading.Status{reading.Shed}, len(readings))
+}
+
+func (s *fakeStation) LiveFrom(node.Now) int64 { return s.liveFrom }
+
+func (s *fakeStation) OfferWithProgress(now node.Now, readings []reading.Reading, progress func(int), done func([]reading.Status)) {
+	s.offeredAt = now
 	s.offered = append(s.offered, readings...)
 	statuses := make([]reading.Status, len(readings))
 	for i, r := range readings {
@@ -59,6 +73,7 @@ func (s *fakeStation) Offer(_ node.Now, readings []reading.Reading, done func([]
 	complete := func() { done(statuses) }
 	if s.holding {
 		s.held = append(s.held, complete)
+		s.progress = append(s.progress, progress)
 	} else {
 		complete()
 	}
@@ -72,7 +87,7 @@ func (s *fakeStation) release() {
 		for i := len(s.held) - 1; i >= 0; i-- {
 			s.held[i]()
 		}
-		s.holding, s.held = false, nil
+		s.holding, s.held, s.progress = false, nil, nil
 	})
 }
 

@@ -78,3 +78,64 @@ func TestATokenCannotTakeTheWholeMemoryBudget(t *testing.T) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }
+
+func (s *fakeStation) limited(t *testing.T) *access.Principal {
+	p, err := s.mux.Keyring().Find(t.Context(), "limited")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return p
+}
+
+func TestABacklogThatATokensRateHasMadeLateIsShedAtAFractionOfItsCost(t *testing.T) {
+	const hour = 3600 // bytes
+	s := limitedStation(api.Limits{BytesInPerS: 1})
+	s.liveFrom = 1000
+	p := s.limited(t)
+	offer := func(millis int64, bytes int) {
+		p.ChargeInput(bytes)
+		s.newOffer(p).start(node.Now{}, []client.Reading{{Time: millis}, {Time: millis}, {Time: 5000}}, bytes)
+	}
+	if offer(999, 0); s.shed > 0 {
+		t.Error("a token that is within its rate may ask about old readings")
+	}
+	if offer(999, 4*hour); s.shed != 3 {
+		t.Errorf("over the rate, %d readings of a late batch were shed", s.shed)
+	}
+	if offer(1000, 0); s.shed != 3 {
+		t.Error("a live batch was shed")
+	}
+	if p.ChargeInput(-hour); p.InputExhausted() {
+		t.Error("the late batch cost more than a quarter of its bytes")
+	}
+}
+
+func TestTokensThatTakeAllTheyCanLeaveRoomForAnother(t *testing.T) {
+	room := shares{limit: maxWaiting}
+	token := func() *access.Principal { return limitedStation(api.Limits{}).limited(t) }
+	for range 8 {
+		for p := token(); room.take(p, batch.MaxReadings); {
+		}
+	}
+	if !room.take(token(), 1000) {
+		t.Errorf("eight tokens hold %d of %d", room.total, room.limit)
+	}
+}
+
+func TestInvalidReadingsAreNotKeptWhileTheirTokenPaysForThem(t *testing.T) {
+	s := limitedStation(api.Limits{BytesInPerS: 1})
+	memory := &reservation{server: s.Server, principal: s.limited(t)}
+	refused := make(chan error)
+	go func() {
+		_, err := memory.decode([]byte(`{"readings":[`+strings.Repeat("0,", 140_000)+`0]}`), decodeRequest)
+		refused <- err
+	}()
+	select {
+	case err := <-refused:
+		if err != errOverloaded || !memory.principal.InputExhausted() {
+			t.Errorf("got %v, or the token was not charged", err)
+		}
+	case <-time.After(time.Minute):
+		t.Error("the station still holds them")
+	}
+}

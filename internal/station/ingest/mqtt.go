@@ -30,7 +30,12 @@ const (
 	maxConnectBytes  = 8 << 10
 	maxUnacked       = 256  // messages on one connection; it is not read beyond that
 	maxBridgeUnacked = 8192 // a bridge carries a whole fleet
-	connectTimeout   = 10 * time.Second
+	// An ack may overtake that of a message which has waited this long, as one does whose clock is fast or whose group is down.
+	// Up to maxOvertaken such messages do not count as unacked.
+	maxHoldUp    = 400 * time.Millisecond
+	maxOvertaken = 8192
+
+	connectTimeout = 10 * time.Second
 )
 
 // ServeMQTT takes readings from MQTT clients until ctx ends. It closes the listener.
@@ -63,7 +68,7 @@ func (s *Server) ServeMQTT(ctx context.Context, listener net.Listener, keyring *
 	}
 }
 
-// An mqttClient is one connection. One goroutine reads it, and another acknowledges its messages in order.
+// An mqttClient is one connection. One goroutine reads it, and another acknowledges its messages.
 type mqttClient struct {
 	server *Server
 	conn   net.Conn
@@ -174,8 +179,9 @@ func (c *mqttClient) next(messages chan<- *message) error {
 	if _, err := c.in.Peek(1); err != nil {
 		return err
 	}
+	c.principal.ThrottleInput(0) // before the packet takes any memory
 	_ = c.conn.SetReadDeadline(time.Now().Add(senderTimeout))
-	memory := &reservation{bodies: c.server.bodies, principal: c.principal}
+	memory := &reservation{server: c.server, principal: c.principal}
 	p, err := c.read(memory)
 	if publish, ok := p.(*packets.Publish); ok {
 		if c.cannotBeRefused(publish) {
@@ -183,7 +189,11 @@ func (c *mqttClient) next(messages chan<- *message) error {
 			c.logRefusedBridge(publish)
 			return violation(packets.DisconnectQoSNotSupported)
 		}
-		messages <- c.take(publish, memory)
+		if publish.QoS == 0 && !c.subscribed {
+			c.takeWithoutReply(publish, memory)
+		} else {
+			messages <- c.take(publish, memory)
+		}
 		return nil
 	}
 	memory.release()
@@ -212,7 +222,7 @@ func (c *mqttClient) read(memory *reservation) (packets.Packet, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.principal.ThrottleInput(batchBytes + len(b))
+	c.principal.ChargeInput(batchBytes + len(b))
 	return decodePacket(b, c.version)
 }
 

@@ -12,6 +12,9 @@ import (
 
 	"github.com/eclipse/paho.golang/packets"
 	old "github.com/eclipse/paho.mqtt.golang/packets"
+
+	"github.com/gridline/gridline/internal/limits"
+	"github.com/gridline/gridline/internal/platform/node"
 )
 
 // A device is the client's end of an MQTT connection, packet by packet.
@@ -198,6 +201,34 @@ func TestABridgeWithQoS0IsNeverHeldUpByAMessageThatIsNotSaved(t *testing.T) {
 	d.publishTo("$SYS/broker/connection/gridline/state", 1, "1")
 	expect3[*old.PubackPacket](d)
 	s.awaitOffered(t, 3)
+}
+
+func TestMessagesWithQoS0DoNotWaitForEachOther(t *testing.T) {
+	s := newStation()
+	s.hold()
+	d := s.connect3(t)
+	for range 2 * maxUnacked {
+		d.publishTo(ReadingsTopic, 0, goodJSON)
+	}
+	(&old.PingreqPacket{FixedHeader: old.FixedHeader{MessageType: old.Pingreq}}).Write(d)
+	d.SetDeadline(time.Now().Add(limits.AckTimeout / 2)) // after which the first would be given up
+	expect3[*old.PingrespPacket](d)
+}
+
+func TestAMessageThatWaitsLongIsOvertakenAndStillAcknowledged(t *testing.T) {
+	s := newStation()
+	s.maxHoldUp = time.Millisecond
+	s.hold()
+	d := s.connect3(t)
+	d.publish3(1, goodJSON)
+	s.awaitOffered(t, 1)
+	s.do(func(node.Now) { s.holding = false })
+	d.publish3(2, goodJSON)
+	first := expect3[*old.PubackPacket](d)
+	s.release()
+	if second := expect3[*old.PubackPacket](d); first.MessageID != 2 || second.MessageID != 1 {
+		t.Error(first, second)
+	}
 }
 
 func TestMQTTRefusesAnOversizedPacketUnread(t *testing.T) {

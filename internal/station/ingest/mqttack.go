@@ -9,8 +9,10 @@ import (
 	"time"
 
 	"github.com/eclipse/paho.golang/packets"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
 )
 
 // A message is a PUBLISH that waits for its ack.
@@ -20,6 +22,7 @@ type message struct {
 	topic      string
 	subscribed bool // the client was subscribed to RefusalsTopic when it sent this
 	memory     *reservation
+	arrived    time.Time
 
 	pending *pendingRequest // nil if nothing was offered
 	err     error           // why nothing was offered
@@ -28,7 +31,7 @@ type message struct {
 var errTopic = errors.New("publish to " + ReadingsTopic + ", or to a topic below it")
 
 func (c *mqttClient) take(p *packets.Publish, memory *reservation) *message {
-	m := &message{id: p.PacketID, qos: p.QoS, topic: p.Topic, subscribed: c.subscribed, memory: memory, err: errTopic}
+	m := &message{id: p.PacketID, qos: p.QoS, topic: p.Topic, subscribed: c.subscribed, memory: memory, arrived: time.Now(), err: errTopic}
 	if takesReadings(p.Topic) {
 		var sent submission
 		if sent, m.err = memory.decode(p.Payload, decodeMessage); m.err == nil {
@@ -36,6 +39,19 @@ func (c *mqttClient) take(p *packets.Publish, memory *reservation) *message {
 		}
 	}
 	return m
+}
+
+// takeWithoutReply offers a message of which nothing need be kept, so it holds up no other.
+func (c *mqttClient) takeWithoutReply(p *packets.Publish, memory *reservation) {
+	defer memory.release()
+	if !takesReadings(p.Topic) {
+		return
+	}
+	if sent, err := memory.decode(p.Payload, decodeMessage); err == nil {
+		c.server.do(func(now node.Now) {
+			c.server.newOffer(c.principal).start(now, sent.readings, batchBytes+len(p.Payload))
+		})
+	}
 }
 
 // A refusal is what is published on RefusalsTopic about a message that was not wholly saved.
@@ -46,21 +62,44 @@ type refusal struct {
 	result
 }
 
-// sendAcks acknowledges messages in the order of their arrival, as MQTT demands. It writes only when it would otherwise wait.
+// sendAcks acknowledges messages in the order of their arrival, except those that take long. It writes only when it would otherwise wait.
 func (c *mqttClient) sendAcks(messages <-chan *message) {
+	var overtaken errgroup.Group
+	overtaken.SetLimit(maxOvertaken)
+	defer overtaken.Wait()
 	for m := range messages {
-		if m.pending != nil && !m.pending.isDone() {
-			c.flush()
+		if m.pending == nil || m.pending.isDone() || c.await(m) {
+			c.finish(m)
+		} else {
+			overtaken.Go(func() error {
+				c.finish(m)
+				c.flush()
+				return nil
+			})
 		}
-		if !c.acknowledge(m) {
-			c.flush()
-			c.conn.Close()
-		}
-		m.memory.release()
 		if len(messages) == 0 {
 			c.flush()
 		}
 	}
+}
+
+// await reports whether a message got its statuses before it had held up the others for too long.
+func (c *mqttClient) await(m *message) bool {
+	c.flush()
+	select {
+	case <-m.pending.done:
+		return true
+	case <-time.After(c.server.maxHoldUp - time.Since(m.arrived)):
+		return false
+	}
+}
+
+func (c *mqttClient) finish(m *message) {
+	if !c.acknowledge(m) {
+		c.flush()
+		c.conn.Close()
+	}
+	m.memory.release()
 }
 
 // acknowledge reports false if the only way to tell the client of a failure is to disconnect.

@@ -28,7 +28,7 @@ func (s *Server) post(w http.ResponseWriter, r *http.Request) {
 		refuseSize(w, MaxBodyBytes)
 		return
 	}
-	memory := &reservation{bodies: s.bodies, principal: access.PrincipalOf(r.Context())}
+	memory := &reservation{server: s, principal: access.PrincipalOf(r.Context())}
 	defer memory.release()
 	control := http.NewResponseController(w)
 	_ = control.SetReadDeadline(time.Now().Add(senderTimeout))

@@ -44,7 +44,7 @@ func (s *Server) submit(sent submission) *pendingRequest {
 	s.do(func(now node.Now) {
 		for first := 0; first < len(readings); first += batch.MaxReadings {
 			offered = true
-			s.station.Offer(now, readings[first:min(first+batch.MaxReadings, len(readings))], func(statuses []reading.Status) {
+			s.station.OfferWithProgress(now, readings[first:min(first+batch.MaxReadings, len(readings))], nil, func(statuses []reading.Status) {
 				if left -= copy(p.statuses[first:], statuses); left == 0 {
 					close(p.done)
 				}

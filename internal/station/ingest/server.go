@@ -14,7 +14,9 @@ package ingest
 import (
 	"log/slog"
 	"net/http"
+	"runtime"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -26,10 +28,14 @@ import (
 
 // A Station is the logic that decides each reading's status.
 type Station interface {
-	// Offer hands over a batch, which may hold any values at all. The station calls done exactly
-	// once, as part of its logic and perhaps before Offer returns, with a status for each reading.
-	// The station does not keep the readings, and done does not keep the statuses.
-	Offer(now node.Now, readings []reading.Reading, done func([]reading.Status))
+	// OfferWithProgress hands over a batch, which may hold any values at all. The station calls done exactly
+	// once, as part of its logic and perhaps at once, with a status for each reading. Until then it may tell progress, if that
+	// is not nil, how many still wait. The station does not keep the readings, and done does not keep the statuses.
+	OfferWithProgress(now node.Now, readings []reading.Reading, progress func(waiting int), done func([]reading.Status))
+	// Shed is for a batch that the server has no room for, so that it is not mistaken for little traffic. It returns the statuses.
+	Shed(now node.Now, readings []reading.Reading) []reading.Status
+	// LiveFrom returns the oldest time, in Unix milliseconds, of a reading that can still be saved.
+	LiveFrom(now node.Now) int64
 }
 
 // A Server takes readings from senders and offers them to a station.
@@ -39,8 +45,13 @@ type Server struct {
 	do      func(func(node.Now))
 	station Station
 
-	bodies  *semaphore.Weighted // bytes of the JSON requests and MQTT messages that are being handled
-	streams *semaphore.Weighted
+	bodies     *semaphore.Weighted // bytes of the JSON requests and MQTT messages that are being handled
+	bodyShares shares              // of those bytes
+	decoding   *semaphore.Weighted // large bodies
+	streams    *semaphore.Weighted
+	waiting    shares // the weight of the offers that wait for their statuses
+
+	maxHoldUp time.Duration // how long an MQTT message may keep the acks of later ones waiting
 
 	bridgeLoggedAt atomic.Int64 // in Unix seconds
 
@@ -48,17 +59,23 @@ type Server struct {
 	collecting bool              // the station calls Collect
 	collected  []*stream         // the streams that Collect reads
 	decoded    []reading.Reading // the memory of the last batch, for reuse
-	waiting    int               // readings from streams that wait for an ack
+	buffering  map[*stream]bool  // the streams that have a large buffer
+	buffered   int               // the bytes of those buffers
 }
 
 // New returns a server that reaches the station's logic through do.
 func New(do func(func(node.Now)), station Station) *Server {
 	return &Server{
-		Log:     slog.Default(),
-		do:      do,
-		station: station,
-		bodies:  semaphore.NewWeighted(maxBodiesBytes),
-		streams: semaphore.NewWeighted(maxStreams),
+		Log:        slog.Default(),
+		do:         do,
+		station:    station,
+		bodies:     semaphore.NewWeighted(maxBodiesBytes),
+		bodyShares: shares{limit: maxBodiesBytes},
+		decoding:   semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))),
+		streams:    semaphore.NewWeighted(maxStreams),
+		waiting:    shares{limit: maxWaiting},
+		maxHoldUp:  maxHoldUp,
+		buffering:  map[*stream]bool{},
 	}
 }
 

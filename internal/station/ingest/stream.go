@@ -10,7 +10,6 @@ import (
 
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/batch"
-	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/highwater"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -20,12 +19,13 @@ import (
 const (
 	maxStreams = 4096
 
-	// A stream is not read while this many of its readings wait for their acks to be given or
-	// written, each batch counting as batchWeight more. TCP then holds its sender back.
+	// A stream is not read while its offers, and its acks that are not yet written, weigh this much. TCP then holds its sender back.
 	streamWindow = 1 << 19
-	batchWeight  = 16
-	// Batches from all streams are shed while this many readings wait for an ack.
-	maxWaiting = 1 << 21
+	ackRunBytes  = 5
+
+	// The buffers of all streams, other than those of at most smallBufferBytes, may have maxBufferedBytes together.
+	maxBufferedBytes = 128 << 20
+	smallBufferBytes = 2 * minReadBytes
 
 	// A batch or an MQTT packet counts against its token's rate as this many bytes more than it has.
 	batchBytes = 256
@@ -53,6 +53,8 @@ type stream struct {
 	ended     bool
 	activeAt  time.Duration
 	collected bool
+	batchAt   time.Duration // when a batch was last complete, or the buffer became large
+	buffered  int           // its part of the server's
 
 	mu      sync.Mutex
 	changed sync.Cond // for the handler: window has shrunk, or broken is set
@@ -158,7 +160,12 @@ func (st *stream) offerBatches(now node.Now) {
 		if !complete {
 			break
 		}
-		st.offer(now, m)
+		o := st.server.newOffer(st.principal)
+		o.stream, o.number = st, m.Number
+		st.batchAt = now.Mono
+		st.principal.ChargeInput(batchBytes)
+		st.server.decoded = m.Readings(st.server.decoded)
+		o.start(now, st.server.decoded, batchBytes+m.Size())
 		rest = rest[m.Size():]
 	}
 	if oversized {
@@ -167,59 +174,10 @@ func (st *stream) offerBatches(now node.Now) {
 	st.in = append(st.in[:0], rest...)
 }
 
-// An offer is a batch that waits for its ack. Offers are reused, so that a stream makes no garbage.
-type offer struct {
-	stream *stream
-	number uint32
-	size   int
-	done   func([]reading.Status) // the method complete, bound once
-}
-
-var offerPool sync.Pool
-
-func (st *stream) offer(now node.Now, m batch.Message) {
-	o, _ := offerPool.Get().(*offer)
-	if o == nil {
-		o = new(offer)
-		o.done = o.complete
-	}
-	o.stream = st
-	o.number = m.Number
-	readings := m.Readings(st.server.decoded)
-	st.server.decoded = readings
-	o.size = len(readings)
-	st.principal.ChargeInput(batchBytes)
-	st.mu.Lock()
-	st.window += o.weight()
-	st.mu.Unlock()
-	if st.server.waiting += o.weight(); st.server.waiting > maxWaiting || o.size == 0 {
-		o.complete(slices.Repeat([]reading.Status{reading.Shed}, o.size))
-		return
-	}
-	st.server.station.Offer(now, readings, o.done)
-}
-
-func (o *offer) weight() int { return o.size + batchWeight }
-
-// complete queues the ack for the writer. The writer runs when the logic has finished, and so sends all the acks of
-// a round together.
-func (o *offer) complete(statuses []reading.Status) {
-	st := o.stream
-	st.server.waiting -= o.weight()
-	st.mu.Lock()
-	st.acks = batch.AppendAck(st.acks, o.number, statuses)
-	st.acked += o.weight()
-	st.mu.Unlock()
-	select {
-	case st.wake <- struct{}{}:
-	default:
-	}
-	o.stream = nil
-	offerPool.Put(o)
-}
-
 func (st *stream) write(stop <-chan struct{}) {
 	var acks []byte
+	giveUp := time.AfterFunc(senderTimeout, st.fail) // on a sender that does not read
+	giveUp.Stop()
 	for {
 		select {
 		case <-stop:
@@ -234,13 +192,28 @@ func (st *stream) write(stop <-chan struct{}) {
 		if len(acks) == 0 {
 			continue
 		}
-		if _, err := st.send(acks); err != nil {
+		giveUp.Reset(senderTimeout)
+		_, err := st.send(acks)
+		if giveUp.Stop(); err != nil {
 			st.fail()
 			return
 		}
-		st.mu.Lock()
-		st.window -= acked
-		st.mu.Unlock()
+		st.addToWindow(-acked)
+		if cap(acks) > maxReadBytes {
+			acks = nil
+		}
+	}
+}
+
+// addToWindow does nothing for a nil stream.
+func (st *stream) addToWindow(weight int) {
+	if st == nil {
+		return
+	}
+	st.mu.Lock()
+	st.window += weight
+	st.mu.Unlock()
+	if weight < 0 {
 		st.changed.Signal()
 	}
 }

@@ -4,11 +4,13 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"runtime"
 	"slices"
 	"strings"
@@ -149,15 +151,82 @@ func TestAStreamIsHeldBackWhileItsAcksAreOutstanding(t *testing.T) {
 	done.Wait()
 }
 
+func TestAFewReadingsThatWaitDoNotFillAStreamsWindow(t *testing.T) {
+	s := newStation()
+	s.hold()
+	stream := dial(t, s.listen(t), client.SendOptions{})
+	var done sync.WaitGroup
+	for range 2 * streamWindow / batch.MaxReadings {
+		sendChecked(t, stream, &done, batch.MaxReadings)
+	}
+	s.await(t, "all were taken in", func() bool {
+		for _, progress := range s.progress {
+			progress(1)
+		}
+		return len(s.offered) == 2*streamWindow
+	})
+	s.release()
+	done.Wait()
+	s.await(t, "nothing waits", func() bool { return s.waiting.total == 0 })
+}
+
+// The harness's clock stands at 0, as if the process had been paused ever since it was read.
+func TestABatchIsJudgedByTheTimeAtWhichItWasRead(t *testing.T) {
+	s := newStation()
+	stream := dial(t, s.listen(t), client.SendOptions{})
+	sent := time.Now().UnixMilli()
+	var done sync.WaitGroup
+	sendChecked(t, stream, &done, 1)
+	done.Wait()
+	s.do(func(node.Now) {
+		if s.offeredAt.Wall < sent {
+			t.Errorf("a batch that was sent at %d was offered at %d", sent, s.offeredAt.Wall)
+		}
+	})
+}
+
+func TestTheStreamThatHasLongestLeftABatchUnfinishedIsEndedForLackOfMemory(t *testing.T) {
+	s := newStation()
+	url := s.listen(t)
+	full := batch.Append(nil, 1, make([]reading.Reading, batch.MaxReadings))
+	conn, err := net.Dial("tcp", strings.TrimPrefix(url, "http://"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	conn.SetDeadline(time.Now().Add(time.Minute))
+	io.WriteString(conn, "GET "+batch.Path+" HTTP/1.1\r\nHost: station\r\nUpgrade: "+batch.Protocol+"\r\n\r\n")
+	if _, err := http.ReadResponse(bufio.NewReader(conn), nil); err != nil {
+		t.Fatal(err)
+	}
+	conn.Write(full[:len(full)-1])
+	s.await(t, "all but the last byte were read", func() bool {
+		for st := range s.buffering {
+			if len(st.in) == len(full)-1 {
+				st.batchAt = -time.Second
+				s.buffered += maxBufferedBytes - 3*len(full)/2 // as if other streams had the rest
+				return true
+			}
+		}
+		return false
+	})
+	var done sync.WaitGroup
+	sendChecked(t, dial(t, url, client.SendOptions{}), &done, batch.MaxReadings)
+	done.Wait()
+	if _, err := conn.Read(make([]byte, 1)); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("the stream was not ended: %v", err)
+	}
+}
+
 func TestAnOverloadedStationShedsWithoutOffering(t *testing.T) {
 	s := newStation()
-	s.waiting = maxWaiting
+	s.waiting.total = maxWaiting
 	ack := make(chan reading.Status)
 	if err := dial(t, s.listen(t), client.SendOptions{}).Send([]reading.Reading{good}, func(v []reading.Status) { ack <- v[0] }); err != nil {
 		t.Fatal(err)
 	}
-	if got := <-ack; got != reading.Shed || len(s.offered) > 0 {
-		t.Errorf("got %v, with %d offered", got, len(s.offered))
+	if got := <-ack; got != reading.Shed || len(s.offered) > 0 || s.shed != 1 {
+		t.Errorf("got %v, with %d offered and %d counted as shed", got, len(s.offered), s.shed)
 	}
 }
 

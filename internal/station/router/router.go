@@ -82,6 +82,7 @@ type request struct {
 	statuses []reading.Status
 	pending  int
 	offered  time.Duration
+	progress func(pending int) // may be nil
 	done     func([]reading.Status)
 }
 
@@ -102,7 +103,12 @@ func New(c Config) *Router {
 // keep the slice. It sheds what it is told to, and what the groups' leaders have asked for.
 // It returns how many of the readings were too old to be saved.
 func (r *Router) Offer(now node.Now, readings []reading.Reading, shedding wire.Shedding, done func([]reading.Status)) (oldReadings int) {
-	req := &request{statuses: make([]reading.Status, len(readings)), offered: now.Mono, done: done}
+	return r.OfferWithProgress(now, readings, shedding, nil, done)
+}
+
+// OfferWithProgress is Offer, and until it calls done also tells progress how many readings still wait for their status.
+func (r *Router) OfferWithProgress(now node.Now, readings []reading.Reading, shedding wire.Shedding, progress func(int), done func([]reading.Status)) (oldReadings int) {
+	req := &request{statuses: make([]reading.Status, len(readings)), offered: now.Mono, progress: progress, done: done}
 	g := &r.View.City.Grid
 	clock := r.Schedule.Clock(now)
 	oldest, newest := max(0, clock-1000*int64(r.View.City.ResendHorizonS)), clock+limits.MaxReadingAheadMS
@@ -164,6 +170,8 @@ func (r *Router) answerIfDone(now node.Now, req *request) {
 	if req.pending == 0 {
 		r.Answered(req.statuses, now.Mono-req.offered)
 		req.done(req.statuses)
+	} else if req.progress != nil {
+		req.progress(req.pending)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -47,6 +48,24 @@ func (r *Router) noteShedding(now node.Now, from string, asked wire.Shedding) {
 		}
 	}
 }
+
+// Shed turns readings away for a reason of the caller's, and tells their groups. Any that have waited past their own
+// second's seal count against the oldest second that is open, since that second's readings are waiting behind them.
+func (r *Router) Shed(now node.Now, readings []reading.Reading) []reading.Status {
+	oldest, newest := r.oldBefore(now)+1, reading.SecondOf(r.Schedule.Clock(now)+limits.MaxReadingAheadMS)
+	for i := range readings {
+		if in := &readings[i]; r.View.City.Grid.Box.Contains(in.Position) && in.Second() <= newest {
+			second := max(in.Second(), oldest)
+			r.countShed(r.ownerOf(in, second), second, 1)
+		}
+	}
+	statuses := slices.Repeat([]reading.Status{reading.Shed}, len(readings))
+	r.Answered(statuses, 0)
+	return statuses
+}
+
+// LiveFrom returns the start of the oldest second whose grace is not over, in Unix milliseconds.
+func (r *Router) LiveFrom(now node.Now) int64 { return (r.oldBefore(now) + 1).Millis() }
 
 // ownerOf returns the group that is thought to own a reading's slot in a second.
 func (r *Router) ownerOf(in *reading.Reading, second reading.Second) city.StationID {
