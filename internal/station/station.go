@@ -214,6 +214,9 @@ func (s *Station) Lost(now node.Now, peer string) {
 	}
 	s.host.Lost(now, peer)
 	s.router.Lost(now, peer)
+	for l := range s.leaders {
+		l.observed.NoteLost(peer)
+	}
 	s.delivery.Lost(now, peer)
 }
 

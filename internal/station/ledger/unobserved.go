@@ -66,6 +66,9 @@ func (l *Ledger) Shortfall(second reading.Second) (Expected, bool) {
 	return Expected{Second: second, Readings: uint32(min(l.usual, math.MaxUint32))}, fallsShort(readings, l.usual)
 }
 
+// HasShed reports whether any of a second's readings were shed.
+func (l *Ledger) HasShed(second reading.Second) bool { return l.lost(second, 0) > 0 }
+
 // lost returns how many of a second's readings were shed or held up, given how many were saved.
 func (l *Ledger) lost(second reading.Second, saved int) (readings int) {
 	if i := slices.IndexFunc(l.shed, func(s Shed) bool { return s.Second == second }); i >= 0 {

@@ -2,8 +2,12 @@ package observed
 
 import "github.com/gridline/gridline/internal/model/reading"
 
-// maxBurstGap is the most seconds between two bursts of one feed.
-const maxBurstGap = 120
+const (
+	// maxBurstGap is the most seconds between two bursts of one feed.
+	maxBurstGap = 120
+	// Bursts are taken for a late feed only while each has this many times the readings that come in time before the next.
+	lateForEachOnTime = 10
+)
 
 // lateBursts follows a late feed that comes only now and then, as one that is polled does. A burst is a second in
 // which most readings came too late. Resends come in bursts too, but all of a backlog was stamped before its first
@@ -12,36 +16,38 @@ type lateBursts struct {
 	first, last reading.Second // when bursts came; 0 if none has
 	gap         reading.Second // the longest time between two
 	size        int            // of the last
-	lead        int            // by how many readings that outnumbers those that have come in time since
+	onTime      int            // readings since then
 
-	fresh   int            // late readings in the present second that were stamped after the first burst
-	freshAt reading.Second // the last burst that had many of those
+	// A late reading is fresh if it was stamped after the first burst came, and after all in the bursts before its own.
+	freshAfter, newest reading.Second
+	fresh              int            // in the present second
+	feedUntil          reading.Second // by when more fresh readings must come, once some have
 }
 
 func (b *lateBursts) note(stamp reading.Second, readings int) {
-	if b.first != 0 && stamp > b.first {
+	if b.first != 0 && stamp > b.freshAfter {
 		b.fresh += readings
+		b.newest = max(b.newest, stamp)
 	}
 }
 
 // endSecond takes a second's readings, where late is 0 unless it had a burst. It returns how many of that second's will come too late.
 func (b *lateBursts) endSecond(second reading.Second, late, onTime int) (expected int) {
-	if b.lead -= onTime; b.lead <= 0 || second-b.last > maxBurstGap {
+	if b.onTime += onTime; b.onTime*lateForEachOnTime > max(b.size, late) || second-b.last > maxBurstGap {
 		*b = lateBursts{}
 	}
 	switch {
 	case late == 0:
 	case b.first == 0:
-		*b = lateBursts{first: second, last: second, gap: 1, lead: late}
+		*b = lateBursts{first: second, last: second, gap: 1, size: late, freshAfter: second}
 	default:
-		if b.fresh >= minLate && b.fresh > onTime {
-			b.freshAt = second
-		}
 		b.gap = max(b.gap, second-b.last)
-		b.last, b.size, b.lead = second, late, max(b.lead, late)
+		if b.fresh >= minLate {
+			b.feedUntil = second + 2*b.gap
+		}
+		b.last, b.size, b.onTime, b.freshAfter = second, late, 0, max(b.freshAfter, b.newest)
 	}
-	b.fresh = 0
-	if b.freshAt == 0 || second-b.freshAt > 2*b.gap {
+	if b.fresh = 0; second > b.feedUntil {
 		return 0
 	}
 	return max(1, b.size/int(b.gap))

@@ -3,6 +3,7 @@ package observed
 import (
 	"iter"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/gridline/gridline/internal/model/reading"
@@ -51,6 +52,9 @@ func (t *Tracker) NoteRouter(now node.Now, name string, fed bool) {
 	}
 }
 
+// NoteLost is called when the connection to a station breaks. If it has crashed, its senders know that as soon, and move on.
+func (t *Tracker) NoteLost(name string) { delete(t.routers, name) }
+
 func (t *Tracker) isOverdue(now node.Now, r router) bool {
 	return now.Mono-r.heardAt > t.schedule.Interval()+routerDelay
 }
@@ -59,8 +63,9 @@ func (t *Tracker) isOverdue(now node.Now, r router) bool {
 func (t *Tracker) NoteClosing(now node.Now, closed, through reading.Second, members iter.Seq[time.Duration], l *ledger.Ledger) {
 	for second := max(t.judged, closed, through-maxHeldUp) + 1; second <= through; second++ {
 		t.judged = second
-		// In an overload, word of what was shed may be held up too.
-		if second > t.troubled && !t.wasHeldUp(now, second, members) {
+		// Where some readings were shed, word of others may be held up.
+		shed := l.HasShed(second) || slices.ContainsFunc(t.shed, func(s ledger.Shed) bool { return s.Second == second })
+		if !shed && !t.wasHeldUp(now, second, members) {
 			continue
 		}
 		if expected, short := l.Shortfall(second); short {

@@ -26,6 +26,8 @@ const (
 	// A feed is taken to be late if, for LateSeconds in a row, at least minLate readings came too late, and more than came in time.
 	// Its stamps must also move on meanwhile, second by second, which those of resent readings do not.
 	LateSeconds, minLate = 3, 10
+	// longestResendPause is the most seconds that senders wait before they send a reading again.
+	longestResendPause = 8
 	// No router takes a reading that is more seconds ahead than this, even with a clock that is a little off.
 	maxAhead = limits.MaxReadingAheadMS/1000 + 2
 )
@@ -139,10 +141,13 @@ func (t *Tracker) NoteLookup(second reading.Second, statuses []reading.Status) {
 	}
 }
 
-// NoteMistimed counts readings that a router called expired or early. A few may be resends, but not if they go on coming.
+// NoteMistimed counts readings that a router called expired or early. Their stamps say nothing, so they go by when they came.
+// Until the resends from the last trouble have all expired, they may be those.
 func (t *Tracker) NoteMistimed(now node.Now, readings int) {
-	t.late[0] += readings
-	t.bursts.note(t.schedule.Second(now)-1, readings)
+	if present := t.schedule.Second(now); present > t.troubled+t.horizon+longestResendPause {
+		t.late[0] += readings
+		t.bursts.note(present-1, readings)
+	}
 }
 
 // expectLate charges the second that has just ended with as many late readings as have lately been coming.

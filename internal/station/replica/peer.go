@@ -28,6 +28,7 @@ type peer struct {
 	indirect bool   // it is known only through other peers
 	number   uint64 // of its newest message
 	heardAt  time.Duration
+	broken   bool // its connection has broken since then
 	clock    clustertime.Peer
 
 	out      wire.Raft
@@ -125,7 +126,7 @@ func (h *Host) accept(now node.Now, p *peer, in *wire.Raft) bool {
 		return false
 	}
 	p.number = in.Number
-	p.heardAt = now.Mono
+	p.heardAt, p.broken = now.Mono, false
 	p.indirect = false
 	p.clock.Sample(now.Mono, in.Wall)
 	return true
@@ -135,6 +136,7 @@ func (h *Host) accept(now node.Now, p *peer, in *wire.Raft) bool {
 func (h *Host) Lost(now node.Now, name string) {
 	for _, p := range h.peers {
 		if p.name == name {
+			p.broken = true
 			h.peerLost(now, p.id)
 		}
 	}
@@ -181,11 +183,11 @@ func (h *Host) heardRecently(now node.Now, id city.StationID) bool {
 	return p != nil && now.Mono-p.heardAt < maxLag
 }
 
-// Silences yields how long ago each other voter was last heard from, if it ever was.
+// Silences yields how long ago each other voter was last heard from, unless it never was, or its connection has broken since.
 func (g *Group) Silences(now node.Now) iter.Seq[time.Duration] {
 	return func(yield func(time.Duration) bool) {
 		for _, id := range g.membership.Voters {
-			if p := g.host.findPeer(id); id != g.self && p != nil && !yield(now.Mono-p.heardAt) {
+			if p := g.host.findPeer(id); id != g.self && p != nil && !p.broken && !yield(now.Mono-p.heardAt) {
 				return
 			}
 		}
