@@ -131,7 +131,9 @@ func (r *Router) OfferWithProgress(now node.Now, readings []reading.Reading, she
 			r.countShed(r.ownerOf(in, reading.SecondOf(clock)), wire.Mistimed, 1)
 		case in.Time < 0 || in.Time < oldest && r.KnowsTime(now): // Otherwise the leader decides: a station in no group has no clock but its own.
 			req.statuses[i] = reading.Expired
-			r.countShed(r.ownerOf(in, reading.SecondOf(clock)), wire.Mistimed, 1)
+			if in.Time < oldest-limits.AckTimeout.Milliseconds() { // A last resend may only just have missed the horizon.
+				r.countShed(r.ownerOf(in, reading.SecondOf(clock)), wire.Mistimed, 1)
+			}
 		case in.Time >= liveFrom && shedding.Vehicles.Includes(in.Vehicle):
 			req.statuses[i] = reading.Shed
 			r.Counts.NotAdmitted++
