@@ -59,8 +59,8 @@ About one seed of the simulation in 10,000 failed for that.
 
 Resends that come oldest first still look like a late feed, and now and then three fall in order by chance. Both make `observed` too low, which is the safer error.
 
-It can be too high while a station is paused, since its readings come after their frames are made. A leader could charge a missing router with its usual count,
-but senders move to another station when one dies, so every crash would then lower `observed` for nothing. That was not built.
+A paused station's readings come after their frames are made. Charging a missing router with its usual count would lower `observed` for nothing whenever its senders moved in time,
+so the leader charges only [what the second then lacks](bugs/paused-station-looked-like-empty-roads.md).
 
 ## What is left
 

@@ -1,0 +1,13 @@
+# A feed that was wholly late looked like empty roads
+
+Fixed. Wrong answer.
+
+**How it showed.** Answers were `empty` with `observed` 1, which resolves a jam alert, for a Kafka feed that lagged by 3 s, for `gridline gtfs` with its defaults, for a sender that posted every 2 s, and for one whose clock was an hour behind.
+
+**Cause.** The Kafka source dropped old readings unsent. A leader noticed only late readings that came in three seconds in a row. A router told nobody of readings that it called `expired` or `early`.
+
+**Fix.** The source sends old readings once it has caught up with a partition. A leader also follows bursts of late readings, and takes them for a feed once they hold readings that were made after the first burst came, which a backlog of resends never does. Routers count mistimed readings to the leader, and look for it if they have nothing else to send. docs/guarantees.md lists the feeds that still cannot be told from resends.
+
+**Cost.** A late Kafka feed now loads the stations with lookups. After a late feed falls silent, `observed` stays low for two of its periods. In the routers' counts, second 0 now stands for mistimed readings.
+
+**Test.** `TestALateFeedIsNoticedWhateverItsPeriodAndItsClock` in internal/station; `TestOldReadingsAreSentOnlyOnceTheSourceHasCaughtUp` in internal/kafka.
