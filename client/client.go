@@ -114,10 +114,15 @@ func (c *Client) callWithin(ctx context.Context, timeout time.Duration, method, 
 // anyGateway tries each gateway once, starting with the one that served last.
 func (c *Client) anyGateway(ctx context.Context, try func(gatewayURL string) error) error {
 	var failures []error
+	var unknownToken error // a gateway may not have heard of a new token
 	first := int(c.current.Load())
 	for i := range c.options.API {
 		at := (first + i) % len(c.options.API)
 		err := try(c.options.API[at])
+		if StatusOf(err) == http.StatusUnauthorized {
+			unknownToken = err
+			continue
+		}
 		if final(err) {
 			c.current.Store(int64(at))
 			return err
@@ -126,6 +131,9 @@ func (c *Client) anyGateway(ctx context.Context, try func(gatewayURL string) err
 			return ctx.Err()
 		}
 		failures = append(failures, err)
+	}
+	if unknownToken != nil {
+		return unknownToken
 	}
 	return fmt.Errorf("no gateway could serve: %w", errors.Join(failures...))
 }

@@ -199,13 +199,18 @@ func (s *Subscription) pause() {
 func (s *Subscription) reconnect() error {
 	gateways := s.client.options.API
 	limit := s.timeToAccept()
+	refusals := 0
 	for tries := 1; s.ctx.Err() == nil; tries++ {
 		s.at = (s.at + 1) % len(gateways)
 		err := s.connect(gateways[s.at], limit, false)
 		if StatusOf(err) == http.StatusNotFound {
 			return io.EOF
 		}
-		if final(err) {
+		// A gateway may not have heard of a new token.
+		if refusals++; StatusOf(err) != http.StatusUnauthorized {
+			refusals = 0
+		}
+		if final(err) && (refusals == 0 || refusals == len(gateways)) {
 			return err
 		}
 		if s.moved(s.at, err); tries%len(gateways) == 0 {

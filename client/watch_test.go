@@ -1,7 +1,11 @@
 package client
 
 import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/gridline/gridline/api"
@@ -32,5 +36,36 @@ func TestTheGapOfASmallerGenerationLeavesOutTheWindowsThatWereRead(t *testing.T)
 	p.advance(&api.Answer{Generation: 2, EndMS: 60_000})
 	if gap := (api.Answer{Generation: 1, Status: api.Gap, FirstEndMS: 1000, EndMS: 63_000}); !p.advance(&gap) || gap.FirstEndMS != 61_000 {
 		t.Errorf("got %+v", gap)
+	}
+}
+
+func TestAGatewayThatDoesNotKnowTheTokenIsPassedOver(t *testing.T) {
+	stale := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusUnauthorized) }))
+	defer stale.Close()
+	// It ends each stream after one answer, and refuses the token after two.
+	var streams atomic.Int64
+	current := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if n := streams.Add(1); n > 2 {
+			w.WriteHeader(http.StatusUnauthorized)
+		} else {
+			fmt.Fprintf(w, "data: {\"query\":\"q\",\"status\":\"empty\",\"generation\":1,\"end_ms\":%d}\n\n", 1000*n)
+		}
+	}))
+	defer current.Close()
+	c, err := New(Options{API: []string{stale.URL, current.URL}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s, err := c.Watch(t.Context(), WatchOptions{Queries: []string{"q"}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	answers := 0
+	for _, err = s.Next(); err == nil; _, err = s.Next() {
+		answers++
+	}
+	if answers != 2 || StatusOf(err) != http.StatusUnauthorized {
+		t.Errorf("got %d answers, and then %v", answers, err)
 	}
 }

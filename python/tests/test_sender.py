@@ -128,3 +128,9 @@ def test_a_live_reading_waits_at_most_a_second_to_be_resent(station, monkeypatch
     with sender(station(lambda r: next(replies))) as s:
         assert s.send([reading()]).statuses == ["saved"]
     assert max(pauses) <= 1
+
+
+def test_a_gateway_that_does_not_know_the_token_is_passed_over(station):
+    stale, current = station(lambda r: "saved", code=401), station(lambda r: "saved")
+    gateways = gridline.gateways.Gateways([stale.url, current.url], None, None, 10)
+    assert gateways.open("POST", "/", {"readings": []})[0] == current.url

@@ -48,6 +48,7 @@ class Gateways:
         """Tries each gateway once, beginning with the one that served last. Returns the one that served, and its response."""
         content = None if body is None else encode(body)
         failures = []
+        unknown_token = None  # a gateway may not have heard of a new token
         for url in self.urls if urls is None else urls:
             request = self.http.build_request(method, url + path, content=content, timeout=httpx.Timeout(timeout or self.timeout, connect=2))
             try:
@@ -59,7 +60,12 @@ class Gateways:
             except httpx.TransportError as error:
                 failures.append(f"{url}: {str(error) or type(error).__name__}")
                 continue
+            if response.status_code == 401:
+                unknown_token = refusal_in(response)
+                continue
             if not response.is_server_error:
                 raise refusal_in(response)
             failures.append(f"{url}: {refusal_in(response)}")
+        if unknown_token and not (failures and stream):  # a subscription waits for the gateways that are down
+            raise unknown_token
         raise Unavailable("no gateway could serve: " + "; ".join(failures))

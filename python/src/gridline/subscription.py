@@ -10,7 +10,7 @@ from typing import Any, Self
 import httpx
 
 from .answers import Answer
-from .errors import NotFound, Unavailable
+from .errors import NotAllowed, NotFound, Unavailable
 from .gateways import Gateways
 
 log = logging.getLogger("gridline")
@@ -119,7 +119,7 @@ class Subscription:
                 try:
                     self._connect(self._gateways.after(self._url), unless_isolated=True)
                     return
-                except (Unavailable, NotFound):  # no other can do better
+                except (Unavailable, NotFound, NotAllowed):  # no other can do better
                     probed = time.monotonic()
 
     def _reconnect(self) -> bool:
