@@ -220,14 +220,17 @@ func TestTheStreamThatHasLongestLeftABatchUnfinishedIsEndedForLackOfMemory(t *te
 
 func TestAnOverloadedStationShedsWithoutOffering(t *testing.T) {
 	s := newStation()
-	s.waiting.total = maxWaiting
+	s.do(func(node.Now) { s.waiting.total = maxWaiting })
 	ack := make(chan reading.Status)
 	if err := dial(t, s.listen(t), client.SendOptions{}).Send([]reading.Reading{good}, func(v []reading.Status) { ack <- v[0] }); err != nil {
 		t.Fatal(err)
 	}
-	if got := <-ack; got != reading.Shed || len(s.offered) > 0 || s.shed != 1 {
-		t.Errorf("got %v, with %d offered and %d counted as shed", got, len(s.offered), s.shed)
-	}
+	got := <-ack
+	s.do(func(node.Now) {
+		if got != reading.Shed || len(s.offered) > 0 || s.shed != 1 {
+			t.Errorf("got %v, with %d offered and %d counted as shed", got, len(s.offered), s.shed)
+		}
+	})
 }
 
 // exchange sends a request for a stream with bytes right behind it, closes its own side, and returns all that comes back.
