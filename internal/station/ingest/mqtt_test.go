@@ -174,19 +174,26 @@ func (d device) publishTo(topic string, qos byte, payload string) {
 	(&old.PublishPacket{FixedHeader: old.FixedHeader{MessageType: old.Publish, Qos: qos}, TopicName: topic, MessageID: 1, Payload: []byte(payload)}).Write(d)
 }
 
+type logLines chan string
+
+func (l logLines) Write(line []byte) (int, error) {
+	l <- string(line)
+	return len(line), nil
+}
+
 func TestABridgeThatCannotBeToldOfARefusalGetsNoAcknowledgement(t *testing.T) {
 	for _, topic := range []string{ReadingsTopic, "fleet/bus"} {
 		for qos := byte(1); qos <= 2; qos++ {
 			s := newStation()
-			var log strings.Builder
-			s.Log = slog.New(slog.NewTextHandler(&log, nil))
+			log := make(logLines, 1)
+			s.Log = slog.New(slog.NewTextHandler(log, nil))
 			d := s.connectBridge(t)
 			d.publishTo(topic, qos, with("90817", "1"))
 			if n, _ := d.Read(make([]byte, 1)); n > 0 {
 				t.Fatalf("a late reading on %s was acknowledged with QoS %d", topic, qos)
 			}
-			if !strings.Contains(log.String(), "bridge_protocol_version") {
-				t.Errorf("the log does not name the setting: %q", &log)
+			if line := <-log; !strings.Contains(line, "bridge_protocol_version") {
+				t.Errorf("the log does not name the setting: %q", line)
 			}
 		}
 	}
