@@ -1,6 +1,8 @@
 package merger
 
 import (
+	"fmt"
+
 	"github.com/gridline/gridline/internal/merger/outbox"
 	"github.com/gridline/gridline/internal/merger/pending"
 )
@@ -14,4 +16,13 @@ func (c *Config) memoryShares() memoryShares {
 	s := memoryShares{frames: min(c.HistoryBytes, limit/5), answers: min(outbox.MostBytes, limit/10), unbuilt: min(pending.MostUnbuilt, limit/20)}
 	s.queries = max(limit/100*65-s.frames-s.answers-s.unbuilt-base, limit/10)
 	return s
+}
+
+// checkGrid refuses a city whose cells alone would take more than the memory that the shares leave.
+func (c *Config) checkGrid(cells int) error {
+	const perCell = 500 // each builder has two tiles for every cell of the city
+	if needed := 3 * cells * perCell; needed > c.MemoryLimit {
+		return fmt.Errorf("a city of %d cells needs mergers of at least %d MB, and this one has %d; raise --memory-mb, or the city's cell_m", cells, needed>>20+1, c.MemoryLimit>>20)
+	}
+	return nil
 }

@@ -2,11 +2,13 @@ package merger
 
 import (
 	"runtime"
+	"strings"
 	"testing"
 
 	"github.com/gridline/gridline/internal/merger/build"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
 )
 
 func TestSteadyQueriesKeepTheirRoomWhenOlderOnesOutgrowTheMemory(t *testing.T) {
@@ -53,6 +55,23 @@ func TestABuilderOfManyCellsReservesOnlyItsShareOfTheMemory(t *testing.T) {
 	}
 	runtime.KeepAlive(live)
 	runtime.KeepAlive(w)
+}
+
+// A stoppingEnv records why its node was stopped.
+type stoppingEnv struct {
+	node.Env
+	err error
+}
+
+func (e *stoppingEnv) Fail(err error) { e.err = err }
+
+func TestAMergerWhoseMemoryCannotHoldTheCitysCellsStopsAndSaysSo(t *testing.T) {
+	w := newHarness(t, options{})
+	env := &stoppingEnv{Env: w.hosts["a"]}
+	New(env, Config{Name: "a", MemoryLimit: 100 * w.view.City.Grid.Cells()}).ApplyView(node.Now{}, &w.view, w.view.Snapshot())
+	if env.err == nil || !strings.Contains(env.err.Error(), "--memory-mb") {
+		t.Errorf("it was stopped for %v", env.err)
+	}
 }
 
 func heapBytes() int {

@@ -195,6 +195,10 @@ func (m *Merger) applyDisputes(groups map[city.StationID]view.Group) (stopped bo
 
 // applyLayouts runs an engine for each territory that names this merger, and stops all others.
 func (m *Merger) applyLayouts() {
+	if err := m.config.checkGrid(m.view.City.Grid.Cells()); err != nil {
+		m.env.Fail(err)
+		return
+	}
 	var engines []*engine
 	for _, id := range slices.Sorted(maps.Keys(m.view.Layouts)) {
 		row := m.view.Layouts[id]

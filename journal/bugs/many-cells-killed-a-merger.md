@@ -6,8 +6,8 @@ Fixed. Crash.
 
 **Cause.** The live builder reserved room for 100 readings in every cell.
 
-**Fix.** It reserves at most a twentieth of the limit, and grows if more readings come.
+**Fix.** It reserves at most a twentieth of the limit, and grows if more readings come. Each cell still takes up to 500 bytes, so a merger that has under three times that stops as it starts, and says how much it needs.
 
-**Cost.** A small merger's first busy second can be slower.
+**Cost.** A small merger's first busy second can be slower. The largest city, of 4 million cells, needs mergers of 6 GB.
 
-**Test.** `TestABuilderOfManyCellsReservesOnlyItsShareOfTheMemory` in internal/merger.
+**Test.** `TestABuilderOfManyCellsReservesOnlyItsShareOfTheMemory` and `TestAMergerWhoseMemoryCannotHoldTheCitysCellsStopsAndSaysSo` in internal/merger.
