@@ -18,7 +18,7 @@
 // with every other member (restore.go). A station that has left a group keeps sending digests until its frames
 // expire, and if it is being drained it waits to hear that they were copied (handoff.go).
 //
-// Frames expire by the newest sealed second, never by this station's clock, which may be wrong.
+// Frames expire when both the seals and this station's monotonic clock say so, since either may be wrong (expiry.go).
 package archive
 
 import (
@@ -93,6 +93,7 @@ func Open(folder disk.Folder, env node.Env, self city.StationID, v *view.View) (
 			}
 		}
 	}
+	a.resumeAges()
 	a.beginStartupRepair()
 	return a, nil
 }
@@ -108,8 +109,7 @@ func (a *Archive) Add(now node.Now, b []byte) bool {
 	if e := a.find(r.key()); e != nil && !e.damaged {
 		return false
 	}
-	if second < a.oldest() {
-		idx := a.indexFor(group)
+	if idx := a.indexFor(group); second < idx.age.second-a.kept() {
 		idx.newest = max(idx.newest, second)
 		return false
 	}
@@ -146,7 +146,7 @@ func (a *Archive) Receive(now node.Now, from string, m wire.Message) bool {
 func (a *Archive) Advance(now node.Now) time.Duration {
 	if now.Mono >= a.maintenanceAt {
 		a.maintenanceAt = now.Mono + maintenanceInterval
-		a.expire()
+		a.expire(now)
 		a.sendDigests(now)
 		a.scrub(now)
 	}
@@ -193,35 +193,6 @@ func (a *Archive) NewestByGroup() map[city.StationID]reading.Second {
 		newest[idx.group] = idx.newest
 	}
 	return newest
-}
-
-// oldest is the first second that is still kept.
-func (a *Archive) oldest() reading.Second {
-	return a.newest - reading.Second(a.view.City.RetentionS+Margin)
-}
-
-func (a *Archive) expire() {
-	oldest := a.oldest()
-	a.indexes = slices.DeleteFunc(a.indexes, func(idx *groupIndex) bool {
-		idx.entries = idx.entries[idx.search(oldest):]
-		return len(idx.entries) == 0 && !a.isMember(idx.group) && !idx.startupRepair.due
-	})
-	var expired []string
-	a.segments = slices.DeleteFunc(a.segments, func(s segment) bool {
-		if s.newest < oldest {
-			expired = append(expired, segmentName(s.number))
-		}
-		return s.newest < oldest
-	})
-	if len(expired) == 0 {
-		return
-	}
-	// A file that cannot be removed, or comes back after a power loss, expires again at the next start.
-	a.env.Background(func() {
-		for _, name := range expired {
-			_ = a.folder.Remove(name)
-		}
-	}, func(node.Now) {})
 }
 
 func (a *Archive) isMember(group city.StationID) bool {

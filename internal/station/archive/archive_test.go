@@ -98,6 +98,46 @@ func TestDiskAndIndexLevelOffBeyondTheRetention(t *testing.T) {
 	}
 }
 
+const twoYears = 2 * 365 * 86400
+
+func TestAnotherGroupsSealsExpireNoFrames(t *testing.T) {
+	c, s := singleStation(t, 1)
+	c.view.City.RetentionS = 100
+	const kept = 100 + Margin
+	for seconds := range 4 * kept {
+		if c.seal(1, 1); seconds >= kept/2 {
+			s.Add(c.now, frameOf(1, c.next+twoYears, 1, 1))
+		}
+		if seconds%(kept/2) == 5 {
+			s.mustHold(c.made[max(0, len(c.made)-kept):])
+		}
+	}
+	if size := len(c.made[1]); s.diskBytes() > 4*kept*size {
+		t.Errorf("%d bytes are kept", s.diskBytes())
+	}
+}
+
+func TestFramesFromBeforeALeapOfTheSealsHaveTheirTime(t *testing.T) {
+	c, s := singleStation(t, 1)
+	c.view.City.RetentionS = 100
+	const kept = 100 + Margin
+	c.seal(50, 1)
+	before := c.made
+	c.next += 10 * kept
+	c.seal(10, 1)
+	s.mustHold(before)
+	if err := s.sync(); err != nil {
+		t.Fatal(err)
+	}
+	s.start()
+	c.seal(1, 1)
+	s.mustHold(before[5:])
+	c.seal(3*kept, 1)
+	if s.frames() > kept+20 {
+		t.Errorf("%d frames are kept", s.frames())
+	}
+}
+
 // The station's part is played as a real one would: it compacts its log after a sync, and replays the rest after a restart.
 func TestWhatSyncConfirmedSurvivesCrashesFailedSyncsAndPowerLoss(t *testing.T) {
 	for seed := range uint64(seeds(200)) {

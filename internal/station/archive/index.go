@@ -38,6 +38,7 @@ type groupIndex struct {
 	group         city.StationID
 	entries       []entry        // in order of second
 	newest        reading.Second // the newest second that is known to be sealed
+	age           age
 	digestTimer   digestTimer
 	handoff       handoff
 	startupRepair startupRepair

@@ -95,7 +95,7 @@ func (a *Archive) digests(idx *groupIndex) *wire.FrameDigests {
 		return m
 	}
 	// Frames that are about to expire are left out too, since stations differ a little on when they do.
-	m.From = max(idx.entries[0].second, a.oldest()+Margin/2)
+	m.From = max(idx.entries[0].second, a.oldestCompared(idx)+Margin/2)
 	for from := m.From; from <= m.To; from += wire.DigestSpan {
 		m.Digests = append(m.Digests, idx.digest(from, min(from+wire.DigestSpan-1, m.To)))
 	}
@@ -117,7 +117,7 @@ func (a *Archive) receiveDigests(from string, m *wire.FrameDigests) {
 	for i, digest := range m.Digests {
 		first := m.From + reading.Second(i*wire.DigestSpan)
 		last := min(first+wire.DigestSpan-1, m.To)
-		if digest != 0 && last >= a.oldest() && digest != idx.digest(first, last) {
+		if digest != 0 && last >= a.oldestCompared(idx) && digest != idx.digest(first, last) {
 			task.spans = append(task.spans, span{first, last, digest, first})
 		}
 	}
