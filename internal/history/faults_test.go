@@ -21,6 +21,7 @@ import (
 	"github.com/parquet-go/parquet-go/format"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/memfiles"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -156,7 +157,7 @@ func TestNoFlippedBitGivesAWrongNumberFailsTheStoreOrExhaustsMemory(t *testing.T
 		if f.check(f.files.Write(t.Context(), name, whole)); want[0][0].Count != 300 || !reflect.DeepEqual(f.ask(firstBin), want) {
 			t.Fatalf("%s, the file cannot be read", version)
 		}
-		for bit := range 8 * len(whole) {
+		for bit := 0; bit < 8*len(whole); bit += long.Choose(7, 1) {
 			damaged := slices.Clone(whole)
 			damaged[bit/8] ^= 1 << (bit % 8)
 			f.check(f.files.Write(t.Context(), name, damaged))
