@@ -79,7 +79,7 @@ func (gm *Manager) describeLog(now node.Now, id city.StationID, g view.Group) st
 			"If %[1]s will not return, run replace-group %[3]d.", down[0].Name(), g.Emptied[0].Name(), id)
 	case awaitsOne && slices.ContainsFunc(g.Unfenced, func(s city.StationID) bool { return s != absent }):
 		return fmt.Sprintf("It waits for %s, because the earlier process of %s ran elsewhere and may still be working with it. "+
-			"If %[1]s will not return, start an empty station in its name.", absent.Name(), joinNames(g.Unfenced))
+			"If %[1]s has stopped for good, start an empty station in its name.", absent.Name(), joinNames(g.Unfenced))
 	case len(down) == 1 && !gm.knowsTime(now, g.Members):
 		return fmt.Sprintf("It waits for %s, because the clocks of the other two disagree, and too few stations are up to tell which is right. "+
 			"Put the wrong one right.", down[0].Name())
@@ -99,6 +99,9 @@ func (gm *Manager) describeLog(now node.Now, id city.StationID, g view.Group) st
 func (gm *Manager) describeLeases(now node.Now, id city.StationID, g view.Group) string {
 	remedy := fmt.Sprintf("Stopping it takes more than half of the stations %v, in their former places, with empty folders if theirs are lost",
 		with(gm.View.Grantors(id), g.Unconfirmed...))
+	if len(gm.View.Grantors(id))+len(g.Unconfirmed) == 0 {
+		remedy = "None of the stations that could stop it is part of the cluster any more"
+	}
 	if len(g.Unconfirmed) > 0 {
 		remedy += fmt.Sprintf(". Of those, %v cannot help, because the members do not all know where they or the coordinators now run", g.Unconfirmed)
 	}

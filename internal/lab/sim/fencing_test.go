@@ -3,7 +3,11 @@ package sim_test
 import (
 	"maps"
 	"slices"
+	"testing"
+	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
+	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/view"
 )
@@ -77,4 +81,28 @@ func (c *cluster) machineIsCopied() {
 	c.startBeside(original)
 	c.Run(c.Between(20*s, 30*s))
 	rejoin()
+}
+
+func TestNoAnswerLacksReadingsWhenCopiesOfTwoCutOffMembersAreStarted(t *testing.T) {
+	known.Bug(t, "copies-of-two-members-fork-a-log")
+	checkCounts(t, func(c *cluster) {
+		c.settle()
+		c.Run(time.Minute)
+		side := c.someMembers()[:2]
+		c.announce("%v are cut off together, and copies of their folders are started elsewhere", names(side...))
+		var copies []*memdisk.Disk
+		for _, m := range side {
+			copies = append(copies, memdisk.New(c.Random.Uint64()))
+			copies[len(copies)-1].Rollback(m.disk.Snapshot())
+		}
+		sim.Isolate(hostsOf(side)...)
+		c.Run(5 * s)
+		for i, m := range side {
+			m.Supersede(func(error) {})()
+			m.disk = copies[i]
+			m.self.Machine += "'"
+			c.start(m)
+		}
+		c.Run(20 * s)
+	})
 }
