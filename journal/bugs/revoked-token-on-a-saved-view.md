@@ -14,4 +14,5 @@ without coordinators.
 **Cost.** Two new messages. Such a start takes up to 2 s longer if the cluster has tokens and one of those nodes is down. A stolen station can make such a node
 refuse good tokens until a coordinator leads.
 
-**Test.** `TestANodeOnASavedViewDropsTheTokensThatANewerViewLacks` in internal/platform/node.
+**Test.** `TestANodeOnASavedViewDropsTheTokensThatANewerViewLacks` in internal/platform/node. `TestACityRestartsWithoutCoordinatorsAndAnOldDiskRevivesNoToken`
+in cmd/gridline used to wait for the revoked token to work. It now demands that it is refused before the coordinators return, and that another token works.
