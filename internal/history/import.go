@@ -80,6 +80,39 @@ func (h *History) Import(ctx context.Context, bins []Bin, token string) (bytes i
 			}
 		}
 	}
+	if err := h.dateAfterEarlierImports(ctx, bins); err != nil {
+		return 0, err
+	}
 	err := w.writeAll(ctx, bins)
 	return w.bytes, err
+}
+
+// dateAfterEarlierImports makes bins replace the imports that the store has, also those that were dated by a clock that was ahead.
+func (h *History) dateAfterEarlierImports(ctx context.Context, bins []Bin) error {
+	days := map[reading.Second]*selection{}
+	for i := range bins {
+		if b := &bins[i]; b.ImportedMS > BeforeAllImports {
+			midnight := b.Start() / day * day
+			if days[midnight] == nil {
+				days[midnight] = &selection{from: b.Start(), keysOnly: true, since: b.ImportedMS}
+			}
+			want := days[midnight]
+			want.from, want.to, want.generations = min(want.from, b.Start()), max(want.to, b.Start()+1), append(want.generations, b.Generation)
+		}
+	}
+	for midnight, want := range days {
+		slices.Sort(want.generations)
+		err := h.eachFile(ctx, midnight, func(f file) error {
+			return h.scan(ctx, f, want, func(b *Bin) { want.since = max(want.since, b.ImportedMS+1) })
+		})
+		if err != nil {
+			return err
+		}
+	}
+	for i := range bins {
+		if b := &bins[i]; b.ImportedMS > BeforeAllImports {
+			b.ImportedMS = max(b.ImportedMS, days[b.Start()/day*day].since)
+		}
+	}
+	return nil
 }

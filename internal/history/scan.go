@@ -19,6 +19,7 @@ type selection struct {
 	generations []uint64 // ascending; nil means all
 	keysOnly    bool     // only Generation, StartMS and ImportedMS are read
 	recorded    bool     // only the bins that were not imported
+	since       int64    // only the bins whose ImportedMS is at least this
 
 	memory *allowance // is charged for the open files; nil for no limit
 }
@@ -32,13 +33,13 @@ func (s *selection) hasAny(first, last uint64) bool {
 }
 
 func (s *selection) has(b *Bin) bool {
-	return s.from <= b.Start() && b.Start() < s.to && s.hasAny(b.Generation, b.Generation) && (!s.recorded || b.ImportedMS == 0)
+	return s.from <= b.Start() && b.Start() < s.to && s.hasAny(b.Generation, b.Generation) && (!s.recorded || b.ImportedMS == 0) && b.ImportedMS >= s.since
 }
 
 // mayHave reports whether a row group can have a selected bin.
 func (s *selection) mayHave(group parquet.RowGroup) bool {
-	firstImport, _ := bounds(group, importedColumn)
-	return s.hasAny(bounds(group, generationColumn)) && (!s.recorded || firstImport == 0)
+	firstImport, lastImport := bounds(group, importedColumn)
+	return s.hasAny(bounds(group, generationColumn)) && (!s.recorded || firstImport == 0) && lastImport >= uint64(s.since)
 }
 
 // mostListings is how often a day's files are listed for one reading of them, while compactions keep replacing them.
