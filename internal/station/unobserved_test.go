@@ -401,3 +401,19 @@ func TestASenderIsToldHowManyReadingsOfABatchStillWait(t *testing.T) {
 		t.Errorf("%d wait, where one is stamped ahead", waiting)
 	}
 }
+
+func TestARouterThatIsBackWithNoReadingsIsNoLongerTakenToBeHeldUp(t *testing.T) {
+	w := newTestCluster(t, 1)
+	for range 30 {
+		w.nodes[4].offer(w.lot(20, w.Millis())...)
+		w.Run(100 * ms)
+	}
+	w.nodes[4].isolated = true
+	w.Run(4 * time.Second)
+	w.nodes[4].isolated = false
+	back := w.Second()
+	w.Run(10 * time.Second)
+	if got := w.unobservedOf(0); len(got) == 0 || got[len(got)-1] > back+1 {
+		t.Errorf("it was back in second %d, and %v are unobserved", back, got)
+	}
+}

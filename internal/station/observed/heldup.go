@@ -55,6 +55,18 @@ func (t *Tracker) NoteRouter(now node.Now, name string, fed bool) {
 // NoteLost is called when the connection to a station breaks. If it has crashed, its senders know that as soon, and move on.
 func (t *Tracker) NoteLost(name string) { delete(t.routers, name) }
 
+// Overdue returns the routers that are silent. They must be told who leads, to which they reply: one that has
+// restarted, or was cut off for some seconds, may be well again and have no reason to say so.
+func (t *Tracker) Overdue(now node.Now) (names []string) {
+	for name, r := range t.routers {
+		if t.isOverdue(now, r) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
 func (t *Tracker) isOverdue(now node.Now, r router) bool {
 	return now.Mono-r.heardAt > t.schedule.Interval()+routerDelay
 }

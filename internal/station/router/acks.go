@@ -34,6 +34,7 @@ func (r *Router) ReceiveAcks(now node.Now, from string, acks *wire.Acks) {
 		name := leader.Station.Name()
 		if name == from {
 			r.SetLeader(now, leader.Group, name)
+			r.queueFor(leader.Group).pingUntil = now.Mono + recentSpan // it may be waiting to hear from this station
 		} else if q := r.queueFor(leader.Group); q.leaderHint != name {
 			q.leaderHint = name
 			q.askAt, q.watchedUntil = 0, 0

@@ -35,7 +35,8 @@ type sendQueue struct {
 	added   int           // readings since the last flush
 	blocked int           // bytes that were due, but found the queue to the leader full
 	usedAt  time.Duration // when its newest batch was begun
-	fedAt   time.Duration // when its leader was last sent readings or counts of them; 0 if never
+	// Until then its leader is sent a message in every round, or it would take this station to be held up.
+	pingUntil time.Duration
 
 	shed          []wire.ShedCount // of which the leader is yet to be told
 	shedDue       bool             // some are of a second that is closing
@@ -165,8 +166,8 @@ func (r *Router) Dispatch(now node.Now, which Flush) {
 		if flush {
 			q.added = 0
 		}
-		if flush && !local && q.leader != "" && q.fedAt != 0 && now.Mono-q.fedAt < recentSpan {
-			out.For(q.leader) // even if it stays empty, or the leader would take this station to be held up
+		if flush && !local && q.leader != "" && now.Mono < q.pingUntil {
+			out.For(q.leader) // even if it stays empty
 		}
 		if len(q.shed) > 0 && q.leader == "" && r.isDistant(q.group) {
 			distant.add(now, q)
@@ -245,7 +246,8 @@ func (r *Router) sendBatches(now node.Now, q *sendQueue, out *outbox.Outbox[wire
 			f.Batches = append(f.Batches, wire.ForwardedBatch{ID: b.id, Group: q.group, Batch: b.contents})
 			room -= len(b.contents)
 			b.stage = sent
-			b.sentAt, q.fedAt = now.Mono, now.Mono
+			b.sentAt = now.Mono
+			q.pingUntil = now.Mono + recentSpan
 			b.ackDue = r.Schedule.NextCommit(now, q.group, b.second) + ackTimeout
 		}
 		if b.stage == sent && b.ackDue > now.Mono {

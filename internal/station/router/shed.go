@@ -97,7 +97,7 @@ func (r *Router) sendShedCounts(now node.Now, q *sendQueue, out *outbox.Outbox[w
 		oldBefore := r.oldBefore(now)
 		q.shed = slices.DeleteFunc(q.shed, func(c wire.ShedCount) bool { return c.Second <= oldBefore })
 	} else {
-		q.fedAt = now.Mono
+		q.pingUntil = now.Mono + recentSpan
 		f := out.For(q.leader)
 		f.ShedCounts = append(f.ShedCounts, q.shed...)
 		q.shed = q.shed[:0]
