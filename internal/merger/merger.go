@@ -171,12 +171,15 @@ func (m *Merger) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	}
 }
 
-// applyDisputes forgets all that was counted, if two logs turn out to have saved readings of the same seconds. It reports whether it has stopped the engines.
+// applyDisputes forgets all that was counted, if a group's frames of some seconds turn out to lack saved readings. It reports whether it has stopped the engines.
 func (m *Merger) applyDisputes(groups map[city.StationID]view.Group) (stopped bool) {
 	for id, g := range groups {
 		var disputed reading.Second
 		for _, log := range g.Vouched {
 			disputed += max(0, log.RanThrough+1-log.End)
+		}
+		for _, void := range g.Void {
+			disputed += void.Through + 1 - void.From
 		}
 		if disputed > m.disputed[id] {
 			m.disputed[id] = disputed

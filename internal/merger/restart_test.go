@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -108,4 +110,21 @@ func TestAQuestionThatIsAnsweredButNotDeletedDoesNotKeepARestartedMergerCatching
 	if progress := w.hosts["a"].load()[0]; progress.Backfilling > 0 {
 		t.Errorf("its progress is %+v", progress)
 	}
+}
+
+func TestSecondsThatTurnOutToBeVoidAreNoLongerCounted(t *testing.T) {
+	w := newHarness(t, options{history: 100_000})
+	standing := w.addQuery(view.Query{Area: everywhere, Window: 20, Patience: 1000})
+	w.run(20)
+	g := w.view.Groups[0]
+	g.Void = []view.Span{{From: origin + 12, Through: origin + 15}}
+	w.change(&view.Update{Groups: view.Changes[city.StationID, view.Group]{Put: map[city.StationID]view.Group{0: g}}})
+	question := w.addQuery(view.Query{Area: everywhere, Once: true, FirstEnd: origin + 16, Patience: 1000})
+	w.run(25)
+	for r, end := range map[*record]reading.Second{standing: origin + 25, question: origin + 16} {
+		if h := r.best(end); h == nil || h.Status != answer.Incomplete {
+			t.Errorf("a window of %d s with void seconds is answered with %+v", r.Window, h)
+		}
+	}
+	w.wantComplete(standing, 37, 43, forever)
 }

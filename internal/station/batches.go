@@ -101,6 +101,14 @@ func (m *member) ack(to acks.Origin, b packed.Batch, statuses []reading.Status) 
 		return
 	}
 	statuses = m.withholdExpired(b.Second(), statuses)
+	if m.station.view.Groups[m.log.ID].IsVoid(b.Second()) {
+		statuses = slices.Clone(statuses)
+		for i, status := range statuses {
+			if status == reading.Late { // It may have been saved before the disks were lost.
+				statuses[i] = reading.Expired
+			}
+		}
+	}
 	var transfers []ownership.Transfer
 	for _, cell := range b.CellsWith(&m.ledger.City.Grid, statuses, ownership.NotOwner) {
 		transfers = append(transfers, m.transfersOf(cell)...)

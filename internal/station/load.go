@@ -55,6 +55,8 @@ func (s *Station) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 		g := m.log.Load(now)
 		m.reportSuccession(&g)
 		g.Copying = s.archive.Copying(g.Group)
+		m.forgetJumps()
+		g.Jumps = slices.Clone(m.jumps)
 		g.Sealed = m.ledger.Sealed()
 		if _, led := m.log.Leader(); !led || m.log.Stopped() {
 			g.Newest = m.ledger.FirstUnusedSecond() - 1

@@ -15,6 +15,7 @@ import (
 	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/station/ledger"
@@ -36,6 +37,7 @@ type member struct {
 	checkpoints checkpoints
 	lookups     *lookups.Queue           // of the leader, or of any member of a predecessor
 	recent      []sealedFrame            // those that a new leader delivers again
+	jumps       []view.Span              // see wire.GroupLoad
 	watchers    map[string]time.Duration // the routers that want to be told of a new leader, and until when
 }
 
@@ -49,6 +51,8 @@ const (
 	redelivered = 2
 	// After an outage or a slow slot transfer, frames of this many seconds are delivered. Mergers fetch older ones at their own pace.
 	deliveredBack = 10
+	// maxJumps is how many a member reports. The one that matters is among the first after a start.
+	maxJumps = 8
 )
 
 func (s *Station) join(_ node.Now, g *replica.Group) replica.StateMachine {
@@ -152,10 +156,22 @@ func (m *member) Apply(now node.Now, index uint64, entry []byte) {
 	if o.Then != nil {
 		o.Then(now)
 	}
+	if m.ledger.Sealed() > sealed+1 {
+		m.forgetJumps()
+		if len(m.jumps) < maxJumps {
+			m.jumps = append(m.jumps, view.Span{From: sealed + 1, Through: m.ledger.Sealed()})
+		}
+	}
 	if m.ledger.Sealed() > sealed {
 		m.recent = slices.DeleteFunc(m.recent, func(f sealedFrame) bool { return f.second <= m.ledger.Sealed()-redelivered })
 		m.checkpoint()
 	}
+}
+
+// forgetJumps drops those that the coordinators have recorded a later seal than.
+func (m *member) forgetJumps() {
+	g := m.station.view.Groups[m.log.ID]
+	m.jumps = slices.DeleteFunc(m.jumps, func(jump view.Span) bool { return g.Epoch != m.log.Epoch || jump.Through <= g.Sealed })
 }
 
 // Lead implements replica.StateMachine.

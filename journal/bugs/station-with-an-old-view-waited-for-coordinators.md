@@ -6,8 +6,8 @@ Fixed. Hang.
 
 **Cause.** Its saved view lacked the new logs. A peer told it so, and it waited for a coordinator, while the other two members waited for it.
 
-**Fix.** A station whose view is missing or out of date borrows one, if two stations send it the same.
+**Fix.** A station whose view is missing or out of date borrows one, if two stations send it the same. Of partial views, which differ, it borrows the newer rows of its own groups in the same way.
 
-**Cost.** It grants no leases on a borrowed view. Partial views are not lent, so in a city that has them it still waits for a coordinator.
+**Cost.** It grants no leases on a borrowed view. In a city with partial views, a station with an empty folder still waits for a coordinator.
 
-**Test.** `TestAStationWhoseViewIsMissingOrOutOfDateBorrowsOne` in internal/lab/sim.
+**Test.** `TestAStationWhoseViewIsMissingOrOutOfDateBorrowsOne` and `TestAStationWhosePartialViewIsOutOfDateBorrowsTheNewerRows` in internal/lab/sim.

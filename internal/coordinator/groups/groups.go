@@ -63,7 +63,7 @@ type Manager struct {
 // NewManager returns the manager for one term.
 func NewManager(c nodes.Cluster) *Manager {
 	gm := &Manager{
-		Cluster: c, indexes: commitIndexes{view: c.View, highest: map[control.GroupRef]uint64{}},
+		Cluster: c, indexes: commitIndexes{view: c.View, highest: map[control.GroupRef]uint64{}, sealed: map[control.GroupRef]reading.Second{}},
 		wanted: map[city.StationID][]city.StationID{}, recalledAt: map[string]int64{}, overruns: map[control.GroupRef]reading.Second{},
 		unseconded: map[city.StationID]map[city.StationID]view.Group{},
 		leasedAt:   map[city.StationID]time.Duration{}, written: map[city.StationID]int64{},
@@ -95,6 +95,7 @@ func (gm *Manager) Due() bool {
 // Decide adds the decisions of one tick to b.
 func (gm *Manager) Decide(now node.Now, b *state.Batch) {
 	gm.recordOverruns(now, b)
+	gm.voidLostSeconds(now, b)
 	gm.replaceLostLogs(now, b)
 	gm.replaceGivenUpLogs(now, b)
 	gm.noteReportedDestinations(now, b)
@@ -146,7 +147,7 @@ func (gm *Manager) nextEpoch(g view.Group, members []city.StationID, first readi
 	next := plan.NewGroup(members, max(g.Epoch+1, uint32(first-gm.View.Cluster.First)), first)
 	next.Destinations = g.Destinations
 	next.LostAt = g.LostAt
-	next.Vouched = g.Vouched
+	next.Vouched, next.Void = g.Vouched, g.Void
 	next.Predecessors = g.Predecessors
 	return next
 }

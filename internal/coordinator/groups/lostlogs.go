@@ -33,7 +33,8 @@ const (
 type commitIndexes struct {
 	view       *view.View
 	highest    map[control.GroupRef]uint64
-	newLogs    []city.StationID // they cannot save readings until their indexes are written
+	sealed     map[control.GroupRef]reading.Second // as reported with the highest index
+	newLogs    []city.StationID                    // they cannot save readings until their indexes are written
 	nextTurnAt time.Duration
 	turn       int // how many there have been; the first is of all groups
 }
@@ -43,7 +44,10 @@ func (c *commitIndexes) record(load *wire.StationLoad) {
 	for _, g := range load.Groups {
 		ref := control.GroupRef{Group: g.Group, Epoch: g.Epoch}
 		if row, exists := c.view.Groups[g.Group]; exists && row.Epoch == g.Epoch && g.Committed > c.highest[ref] {
-			c.highest[ref] = g.Committed
+			if _, disputed := jumpOver(row.Sealed, &g); disputed {
+				continue // The record must stay until voidLostSeconds has seen it.
+			}
+			c.highest[ref], c.sealed[ref] = g.Committed, g.Sealed
 			if row.Bootstrapping {
 				c.newLogs = append(c.newLogs, g.Group)
 			}
@@ -77,8 +81,8 @@ func (c *commitIndexes) write(now node.Now, b *state.Batch) {
 		if !exists || !inTurn && !row.Bootstrapping && !slices.ContainsFunc(row.Members, registers) {
 			continue
 		}
-		if index := c.highest[control.GroupRef{Group: id, Epoch: row.Epoch}]; index > row.Committed {
-			row.Committed = index
+		if ref := (control.GroupRef{Group: id, Epoch: row.Epoch}); c.highest[ref] > row.Committed {
+			row.Committed, row.Sealed = c.highest[ref], max(row.Sealed, c.sealed[ref])
 			row.Bootstrapping = false
 			state.Put(&b.Groups, id, row)
 		}
@@ -113,6 +117,46 @@ func (gm *Manager) replaceLostLogs(now node.Now, b *state.Batch) {
 		next := gm.nextEpoch(g, g.Members, gm.firstUnusedSecond(now, id, g, g.Members))
 		next.LostAt = next.First
 		state.Put(&b.Groups, id, next)
+	}
+}
+
+// jumpOver returns the run of seconds that a log sealed at once, if a second is in it and is not its last.
+func jumpOver(second reading.Second, r *wire.GroupLoad) (view.Span, bool) {
+	for _, jump := range r.Jumps {
+		if jump.From <= second && second < jump.Through {
+			return jump, true
+		}
+	}
+	return view.Span{}, false
+}
+
+// voidLostSeconds notices a loss after the fact, when members have started from old copies without a coordinator. They sealed
+// all the seconds since the copies at once, as after an outage. If one of those was recorded as the newest sealed, it was no outage.
+//
+// The log is then stopped for a successor, because it may have forgotten slot transfers too.
+func (gm *Manager) voidLostSeconds(now node.Now, b *state.Batch) {
+	if !gm.Registry.AnyLogInTrouble(now) {
+		return
+	}
+	for _, id := range slices.Sorted(maps.Keys(gm.View.Groups)) {
+		g := gm.row(b, id)
+		var lost view.Span
+		var committed uint64
+		if !gm.Registry.MostReport(now, id, g, func(r *wire.GroupLoad) bool {
+			jump, disputed := jumpOver(g.Sealed, r)
+			if disputed {
+				lost, committed = jump, r.Committed
+			}
+			return disputed
+		}) {
+			continue
+		}
+		gm.Log.Error("saved readings are lost, and their seconds were sealed again", "group", id, "from", lost.From, "through", lost.Through)
+		g.Void = append(slices.Clip(g.Void), lost)
+		g.LostAt = max(g.LostAt, lost.Through+1)
+		g.Committed, g.Sealed, g.Stopping = committed, lost.Through, true
+		delete(gm.indexes.highest, control.GroupRef{Group: id, Epoch: g.Epoch})
+		state.Put(&b.Groups, id, g)
 	}
 }
 

@@ -88,6 +88,7 @@ func (gm *Manager) RestoreRecalled(now node.Now, b *state.Batch) {
 func mergeRows(g, recalled view.Group) view.Group {
 	destinations := with(g.Destinations, recalled.Destinations...)
 	vouched := mergeVouched(g.Vouched, recalled.Vouched...)
+	void := append(slices.Clip(g.Void), without(recalled.Void, func(s view.Span) bool { return slices.Contains(g.Void, s) })...)
 	switch {
 	case len(g.Members) == 0 || recalled.Epoch > g.Epoch:
 		g = recalled
@@ -98,7 +99,7 @@ func mergeRows(g, recalled view.Group) view.Group {
 		g.Rebooted = with(g.Rebooted, recalled.Rebooted...)
 		g.Emptied = with(g.Emptied, recalled.Emptied...)
 		g.Unconfirmed = with(g.Unconfirmed, recalled.Unconfirmed...)
-		g.Committed = max(g.Committed, recalled.Committed)
+		g.Committed, g.Sealed = max(g.Committed, recalled.Committed), max(g.Sealed, recalled.Sealed)
 		g.Bootstrapping = g.Bootstrapping && recalled.Bootstrapping
 		g.Stopping = g.Stopping || recalled.Stopping
 		g.GivenUp = g.GivenUp || recalled.GivenUp
@@ -114,7 +115,7 @@ func mergeRows(g, recalled view.Group) view.Group {
 		})
 	}
 	g.Destinations = destinations
-	g.Vouched = vouched
+	g.Vouched, g.Void = vouched, void
 	g.LostAt = max(g.LostAt, recalled.LostAt)
 	return g
 }

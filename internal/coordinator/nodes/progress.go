@@ -25,7 +25,7 @@ type leadership struct {
 func (r *Registry) recordStation(now node.Now, m *Member, load *wire.StationLoad) {
 	m.Load = load
 	for _, g := range load.Groups {
-		if g.Lost || g.Stopped || len(g.Awaited) > 0 {
+		if g.Lost || g.Stopped || len(g.Awaited) > 0 || len(g.Jumps) > 0 {
 			r.quietFrom = now.Mono + limits.NodeTimeout
 		}
 		if row, exists := r.view.Groups[g.Group]; exists && g.Leading && g.Epoch == row.Epoch {
@@ -142,5 +142,5 @@ func (r *Registry) LastLed(group city.StationID) time.Duration {
 	return max(r.leads[group].at, r.Started)
 }
 
-// AnyLogInTrouble reports whether a live station may have said that a log is lost, is stopped or waits for a member.
+// AnyLogInTrouble reports whether a live station may have said that a log is lost, is stopped, waits for a member or has had an outage.
 func (r *Registry) AnyLogInTrouble(now node.Now) bool { return now.Mono <= r.quietFrom }

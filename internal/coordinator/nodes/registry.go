@@ -78,7 +78,7 @@ type Registry struct {
 	LastMergerArrival time.Duration
 	nextAdmit         time.Duration // no node is admitted before then
 	lastTick          time.Duration
-	quietFrom         time.Duration // after this, no live station has said that a log is lost, is stopped or waits for a member
+	quietFrom         time.Duration // after this, no live station has said that a log is lost, is stopped, waits for a member or has had an outage
 	MostAlive         bool          // more than half the stations are alive
 }
 

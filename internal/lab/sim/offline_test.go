@@ -61,19 +61,28 @@ func (c *cluster) offlineWithoutAView() {
 		members[0].cluster = ""
 	}
 	if c.Chance(0.5) {
-		old := members[0].disk.Snapshot()
-		comeBack := powerLoss(c, members[0])
-		crash(c, members[1])()
-		c.demandProgress(members[0])
-		comeBack()
-		c.Run(s)
-		c.steady()
-		damage = func() {
-			image := members[0].disk.Snapshot()
-			image[node.Folder] = old[node.Folder]
-			members[0].disk.Rollback(image)
-		}
+		damage = c.outdateView(members)
 	}
+	c.demandServiceWithoutCoordinators(standing, damage)
+}
+
+// outdateView has a group begin a successor log, and returns a function that puts back its first member's view from before that.
+func (c *cluster) outdateView(members []*machine) (damage func()) {
+	old := members[0].disk.Snapshot()
+	comeBack := powerLoss(c, members[0])
+	crash(c, members[1])()
+	c.demandProgress(members[0])
+	comeBack()
+	c.Run(s)
+	c.steady()
+	return func() {
+		image := members[0].disk.Snapshot()
+		image[node.Folder] = old[node.Folder]
+		members[0].disk.Rollback(image)
+	}
+}
+
+func (c *cluster) demandServiceWithoutCoordinators(standing []*query, damage func()) {
 	c.Run(5 * s)
 	startCoordinators := c.restartWithoutCoordinators(damage)
 	from := c.Millis()
@@ -82,6 +91,19 @@ func (c *cluster) offlineWithoutAView() {
 	}
 	startCoordinators()
 	c.Run(s)
+}
+
+func TestAStationWhosePartialViewIsOutOfDateBorrowsTheNewerRows(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, 12, func(c *cluster) {
+		c.usePartialViews()
+		c.replaceAfter = time.Minute
+		c.runScenario(func(c *cluster) {
+			c.settle()
+			standing, members := slices.Clone(c.queries), c.someMembers()
+			c.demandServiceWithoutCoordinators(standing, c.outdateView(members))
+		})
+	}, nil)
 }
 
 func TestAStationWhoseViewIsMissingOrOutOfDateBorrowsOne(t *testing.T) {

@@ -154,6 +154,46 @@ func TestASnapshotThatIsNotMarkedAsRestoredGivesNoWrongAnswer(t *testing.T) {
 	checkLoss(t, 3, func(c *cluster) { c.restoreSnapshot(func(*machine) {}) })
 }
 
+// startBeforeTheCoordinators puts back the disks of all stations after a power cut. Only the coordinators know better, and they start last.
+func (c *cluster) startBeforeTheCoordinators() (startCoordinators func()) {
+	putBack := c.copyDisks(c.all(view.Station)...)
+	c.Run(15 * s)
+	startCoordinators = c.restartWithoutCoordinators(putBack)
+	c.Run(15 * s)
+	return startCoordinators
+}
+
+func TestCoordinatorsThatStartLateVoidTheSecondsThatWereSealedAgain(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, 12, func(c *cluster) {
+		c.backups = map[*machine]memdisk.Image{}
+		c.Every(500*ms, c.watchDisks)
+		c.settle()
+		c.Tap = nil // Until they start, the stations contradict their earlier frames.
+		lost := c.Second() + 2
+		c.startBeforeTheCoordinators()()
+		c.Run(20 * s)
+		for _, station := range c.city.Stations {
+			g := c.all(view.Merger)[0].attached.View().Groups[station.ID]
+			if !g.IsVoid(lost) || g.IsVoid(c.Second()-20) || g.Epoch == 0 {
+				c.violation("second %d is lost, and group %d is %+v", lost, station.ID, g)
+			}
+		}
+		c.steady()
+	}, nil)
+}
+
+func TestOldCopiesGiveNoWrongAnswerBeforeTheCoordinatorsStart(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "old-copies-started-before-the-coordinators")
+	checkSeeds(t, 4, func(c *cluster) {
+		c.runScenario(func(c *cluster) {
+			c.settle()
+			c.startBeforeTheCoordinators()()
+		})
+	}, nil)
+}
+
 func TestEvenTheShortestRestartOfAWholeGroupIsNotFullyObserved(t *testing.T) {
 	t.Parallel()
 	checkSeeds(t, 12, func(c *cluster) {

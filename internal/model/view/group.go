@@ -38,6 +38,10 @@ type Group struct {
 	// Committed is an index that this epoch's log is known to have committed. If no member has reached it, the group has
 	// lost data.
 	Committed uint64 `cbor:",omitempty"`
+	// Sealed is a second that was once the newest that this epoch's log had sealed. It is recorded with Committed.
+	Sealed reading.Second `cbor:",omitempty"`
+	// Void are seconds that the group sealed a second time, after its disks had lost them. Their frames count for nothing.
+	Void []Span `cbor:",omitempty"`
 	// Bootstrapping is true until Committed is first recorded. The log saves no readings until then, because nobody could
 	// tell if they were lost.
 	Bootstrapping bool `cbor:",omitempty"`
@@ -71,9 +75,20 @@ type VouchedLog struct {
 	RanThrough reading.Second `cbor:",omitempty"`
 }
 
-// Disputed reports whether two logs may have saved readings of a second. The frames of neither then have them all.
+// Disputed reports whether two logs may have saved readings of a second. The frames of neither then have them all. Nor do those of a void second.
 func (g Group) Disputed(s reading.Second) bool {
-	return slices.ContainsFunc(g.Vouched, func(log VouchedLog) bool { return log.End <= s && s <= log.RanThrough })
+	return g.IsVoid(s) || slices.ContainsFunc(g.Vouched, func(log VouchedLog) bool { return log.End <= s && s <= log.RanThrough })
+}
+
+// A Span is the seconds From to Through inclusive.
+type Span struct {
+	_             struct{} `cbor:",toarray"`
+	From, Through reading.Second
+}
+
+// IsVoid reports whether the group sealed a second again after its disks had lost it.
+func (g Group) IsVoid(s reading.Second) bool {
+	return slices.ContainsFunc(g.Void, func(void Span) bool { return void.From <= s && s <= void.Through })
 }
 
 // InitialVoters returns the membership with which the log began.

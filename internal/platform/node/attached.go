@@ -59,7 +59,7 @@ func Attach(role Role, env Env, self view.Node, cluster string, coordinators []s
 		coordinators: slices.Sorted(slices.Values(coordinators)),
 		leases:       leases{fromPeers: map[city.StationID]*peerLease{}, granted: map[city.StationID]time.Duration{}},
 		commits:      commits{highest: map[wire.CommitRequest]uint64{}},
-		offline:      offlineStart{loan: viewLoan{offers: map[string]*view.Update{}}},
+		offline:      offlineStart{loan: viewLoan{offers: map[string]*view.Update{}, rows: map[rowOffer]view.Group{}}},
 		seeking:      true, retry: firstRetry,
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/trust"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -17,13 +18,19 @@ import (
 // A view holds tokens, and a stolen station could forge one. So it is taken only if two stations send the same. It must also list
 // this process's place, since only a coordinator can move a name. It is then used like the view in an old copy of the station's
 // folder, except that the station lends it to nobody, and grants no leases: the view that it lost may have refused them.
-// Partial views differ from station to station, and are not lent.
+// Partial views differ from station to station, so of those only the rows of single groups are lent.
 
 // A viewLoan is a station's attempt to borrow a view.
 type viewLoan struct {
 	offers map[string]*view.Update // by each station that has been heard from; nil until it has sent one
+	rows   map[rowOffer]view.Group
 	askAt  time.Duration
 	taken  bool
+}
+
+type rowOffer struct {
+	from  string
+	group city.StationID
 }
 
 func (l *viewLoan) noteCaller(name string) {
@@ -86,8 +93,27 @@ func essence(snapshot *view.Update) *view.Update {
 	u := snapshot.Clone()
 	u.Revision, u.LastKey = 0, 0
 	for id, g := range u.Groups.Put {
-		g.Committed, g.Bootstrapping = 0, false
-		u.Groups.Put[id] = g
+		u.Groups.Put[id] = essenceOfRow(g)
 	}
 	return u
+}
+
+func essenceOfRow(g view.Group) view.Group {
+	g.Committed, g.Sealed, g.Bootstrapping = 0, 0, false
+	return g
+}
+
+// borrowRow puts a group's newer row in a partial view, once a second station has offered the same. All are then asked again.
+func (a *Attached) borrowRow(from string, group city.StationID, row view.Group) {
+	o := &a.offline
+	for offer, other := range o.loan.rows {
+		if offer.group == group && offer.from != from && reflect.DeepEqual(essenceOfRow(other), essenceOfRow(row)) {
+			o.log.Warn("borrowing a group's row", "group", group, "epoch", row.Epoch)
+			a.view.Groups[group] = row
+			o.loan.taken = true
+			clear(o.replied)
+			return
+		}
+	}
+	o.loan.rows[rowOffer{from, group}] = row
 }

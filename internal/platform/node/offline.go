@@ -11,6 +11,7 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/disk"
+	"github.com/gridline/gridline/internal/platform/trust"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
@@ -191,7 +192,11 @@ func (a *Attached) describeLogs(from string, request *wire.LogsRequest) {
 	}
 	reply := &wire.LogsReply{}
 	for _, id := range request.Groups {
-		reply.Logs = append(reply.Logs, wire.KnownLog{Group: id, Epoch: groups[id].Epoch, Committed: groups[id].Committed})
+		known := wire.KnownLog{Group: id, Epoch: groups[id].Epoch, Committed: groups[id].Committed}
+		if known.Epoch > 0 && a.view.Partial() && !a.borrowed() && trust.RoleOf(from) == view.Station {
+			known.Row = new(groups[id])
+		}
+		reply.Logs = append(reply.Logs, known)
 	}
 	a.env.Send(from, reply)
 }
@@ -209,6 +214,9 @@ func (a *Attached) compareLogs(from string, reply *wire.LogsReply) {
 		case listed && known.Epoch > g.Epoch:
 			o.log.Warn("the saved view is out of date", "group", known.Group, "says", from)
 			o.replied[from] = false
+			if known.Row != nil && known.Row.Epoch == known.Epoch && a.view.Partial() && trust.RoleOf(from) == view.Station {
+				a.borrowRow(from, known.Group, *known.Row)
+			}
 		case listed && known.Epoch == g.Epoch && known.Committed > g.Committed:
 			g.Committed = known.Committed
 			g.Bootstrapping = false

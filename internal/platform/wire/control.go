@@ -123,6 +123,7 @@ type KnownLog struct {
 	Group     city.StationID
 	Epoch     uint32
 	Committed uint64
+	Row       *view.Group `cbor:",omitempty"` // from a partial view, which is not lent whole
 }
 
 // MergerLoad is a merger's progress in each layout that it has a part in.

@@ -8,6 +8,7 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
 )
 
 // Every station reports its load each second, across the link that its frames need. So these fields are keyed by number, and the cells are varints.
@@ -47,6 +48,9 @@ type GroupLoad struct {
 	Settled  bool             `cbor:"14,keyasint,omitempty"` // of a predecessor: it has made all its frames, and they are on the member's disk
 	Offering bool             `cbor:"15,keyasint,omitempty"` // it has released slots that their destination has yet to adopt
 	Copying  bool             `cbor:"30,keyasint,omitempty"` // the member may still lack frames from before its log
+
+	// Jumps are runs of seconds that the log sealed at once, as after an outage, and that end after the view's Sealed.
+	Jumps []view.Span `cbor:"31,keyasint,omitempty"`
 
 	// From the leader only.
 	Members  []city.StationID `cbor:"16,keyasint,omitempty"` // the voters that are caught up
