@@ -77,7 +77,7 @@ func (c *cluster) outdateView(members []*machine) (damage func()) {
 	c.steady()
 	return func() {
 		image := members[0].disk.Snapshot()
-		image[node.Folder] = old[node.Folder]
+		image[node.Folder+"/"] = old[node.Folder+"/"]
 		members[0].disk.Rollback(image)
 	}
 }
@@ -91,6 +91,21 @@ func (c *cluster) demandServiceWithoutCoordinators(standing []*query, damage fun
 	}
 	startCoordinators()
 	c.Run(s)
+}
+
+func TestASuccessorOfTwoVotersGoesOnWithoutCoordinatorsOnceItsThirdMemberIsBack(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, 12, func(c *cluster) {
+		c.replaceAfter = time.Minute
+		c.runScenario(func(c *cluster) {
+			c.settle()
+			standing, members := slices.Clone(c.queries), c.someMembers()
+			comeBack := powerLoss(c, members[0])
+			crash(c, members[1])()
+			c.demandProgress(members[0])
+			c.demandServiceWithoutCoordinators(standing, comeBack)
+		})
+	}, nil)
 }
 
 func TestAStationWhosePartialViewIsOutOfDateBorrowsTheNewerRows(t *testing.T) {

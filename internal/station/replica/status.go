@@ -24,17 +24,20 @@ func (h *Host) status(group city.StationID, epoch uint32) wire.LogStatus {
 		if g.raft.node != nil { // It has recovered its pins.
 			s.Pin = new(g.raft.pin)
 		}
+		s.Unchanging = true
 		for _, e := range c.after(g.applied) {
-			if change, ok := changeIn(e); ok && change.kind == promote {
+			change, ok := changeIn(e)
+			if ok && change.kind == promote {
 				s.Promoted = append(s.Promoted, change.station)
 			}
+			s.Unchanging = s.Unchanging && !ok
 		}
 	}
 	// Without this, stations that have all left a group could be taken for the initial members of a new one.
 	if old := c.statusAtRemoval; old != nil && compareStatuses(*old, s) >= 0 {
 		s.Last, s.Applied = old.Last, old.Applied
 		s.Membership = old.Membership
-		s.Promoted = nil
+		s.Promoted, s.Unchanging = nil, false
 	}
 	return s
 }

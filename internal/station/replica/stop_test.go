@@ -61,6 +61,8 @@ func TestALogOfTwoVotersStaysStoppedThoughOneForgetsAndTheOtherNeverKnew(t *test
 	c.stations[0].restartWith(oldRow)
 	c.stations[1].restartWith(oldRow)
 	c.commitsNothingFor(10*sec, 0)
+	c.stations[2].restartWith(oldRow) // The learner remembers.
+	c.commitsNothingFor(10*sec, 0)
 }
 
 func TestAPredecessorCommitsOnlyAmongMembersThatKnowItsEnd(t *testing.T) {
