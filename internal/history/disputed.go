@@ -15,6 +15,9 @@ type Disputed []view.VouchedLog
 func DisputedIn(v *view.View) (d Disputed) {
 	for _, g := range v.Groups {
 		d = append(d, g.Vouched...)
+		for _, void := range g.Void { // The log that was lost stands for the one that went on.
+			d = append(d, view.VouchedLog{End: void.From, RanThrough: void.Through})
+		}
 	}
 	return d
 }
