@@ -17,6 +17,7 @@ import (
 	"github.com/parquet-go/parquet-go"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/gateway/export"
 )
 
 // zoneFlag chooses the zone of the times that people type and read.
@@ -218,7 +219,11 @@ func (t *historyTable) cells(row map[string]any, timeLayout string) []string {
 func (t *historyTable) writeCSV(out io.Writer) error {
 	records := [][]string{t.columns}
 	for _, row := range t.rows {
-		records = append(records, t.cells(row, time.RFC3339))
+		cells := t.cells(row, time.RFC3339)
+		for i := range cells {
+			cells[i] = export.AsText(cells[i])
+		}
+		records = append(records, cells)
 	}
 	return csv.NewWriter(out).WriteAll(records)
 }

@@ -136,6 +136,25 @@ func TestAShareThatOverlapsWhatWasTakenIsReportedAndIsNotCounted(t *testing.T) {
 	}
 }
 
+func TestAStationCannotReplaceTheFramesOfAGroupThatItHasNoPartIn(t *testing.T) {
+	for name, forge := range map[string]func([]byte) wire.Message{
+		"delivered": func(b []byte) wire.Message { return &wire.Delivery{Group: 0, Frame: b, Relay: true} },
+		"disguised": func(b []byte) wire.Message { return &wire.Delivery{Group: 1, Frame: b, Relay: true} },
+		"fetched":   func(b []byte) wire.Message { return &wire.FetchReply{Frames: [][]byte{b}} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newHarness(t, options{})
+			r := w.addQuery(view.Query{Area: southWest})
+			w.run(6.6)
+			cell, _, _ := w.view.City.Grid.Locate(southWest[0][0][0])
+			forged := frame.Frame{Group: 0, Second: origin + 6, Shares: []frame.Share{{Cell: cell, Slots: reading.AllSlots}}}
+			w.send("station-1", "a", forge(forged.Encode()))
+			w.run(5)
+			w.wantComplete(r, 0, 10, normal)
+		})
+	}
+}
+
 func TestANewQueryIsBackfilledFromMemory(t *testing.T) {
 	w := newHarness(t, options{})
 	w.run(70.2)

@@ -55,6 +55,7 @@ func newMetrics(r prometheus.Registerer) *metrics {
 		services:     gauges("queries_by_service", "Queries that are answered promptly, deferred because they are expensive, or suspended for lack of room.", "service"),
 		memory:       gauges("memory_bytes", "Memory held by cached frames, by answers kept for replay and by data waiting to be built; reserved for queries; and the limits.", "kind"),
 	}
+	m.rejected.WithLabelValues("foreign")
 	m.rejected.WithLabelValues("malformed")
 	m.rejected.WithLabelValues("overlapping")
 	answers := counters("answers_total", "Answers sent.", "status")

@@ -1,9 +1,12 @@
 package merger
 
 import (
+	"slices"
+
 	"github.com/gridline/gridline/internal/merger/coverage"
 	"github.com/gridline/gridline/internal/merger/framecache"
 	"github.com/gridline/gridline/internal/merger/pending"
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/trace"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -15,14 +18,16 @@ func (m *Merger) Receive(now node.Now, from string, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.Delivery:
 		m.acknowledge(from, message)
-		m.relay(&message.Relay, message)
+		m.relay(from, message.Group, &message.Relay, message)
 		m.enqueue(now, from, message, message.Frame)
 	case *wire.SpeculativeFrame:
 		m.acknowledge(from, (*wire.Delivery)(message))
-		m.relay(&message.Relay, message)
+		m.relay(from, message.Group, &message.Relay, message)
 		m.enqueue(now, from, message, message.Frame)
 	case *wire.ConfirmFrame:
-		if m.relay(&message.Relay, message); len(message.More) > 0 {
+		if !m.fetcher.MayHave(from, message.Group) {
+			m.rejections.foreign(now, from, message.Group)
+		} else if m.relay(from, message.Group, &message.Relay, message); len(message.More) > 0 {
 			m.enqueue(now, from, message, message.More)
 		} else {
 			m.enqueue(now, from, message)
@@ -30,9 +35,6 @@ func (m *Merger) Receive(now node.Now, from string, message wire.Message) {
 	case *wire.Blocked:
 		m.receiveBlocked(now, from, message)
 	case *wire.FetchReply:
-		if m.fetcher.WorthRelaying(message) {
-			m.partner.send(m.env, &wire.FetchReply{Frames: message.Frames})
-		}
 		m.enqueue(now, from, message, message.Frames...)
 	case *wire.PartnerAlive:
 		m.partner.heard(now, from)
@@ -60,8 +62,8 @@ func (m *Merger) Receive(now node.Now, from string, message wire.Message) {
 }
 
 // relay passes a message on to the partner if its flag asks for that.
-func (m *Merger) relay(asked *bool, message wire.Message) {
-	if *asked {
+func (m *Merger) relay(from string, group city.StationID, asked *bool, message wire.Message) {
+	if *asked && m.fetcher.MayHave(from, group) {
 		*asked = false
 		m.partner.send(m.env, message)
 	}
@@ -73,6 +75,8 @@ func (m *Merger) receiveFrames(now node.Now, a *arrival) {
 		m.rejections.malformed(now, a.from, a.err)
 	}
 	relayed := a.from == m.partner.name
+	unpacked := len(a.frames)
+	a.frames = slices.DeleteFunc(a.frames, func(f *form.Frame) bool { return m.isForeign(now, a, f) })
 	bytes := m.metrics.deliveredBytes
 	var only *form.Frame
 	if len(a.frames) > 0 {
@@ -95,6 +99,9 @@ func (m *Merger) receiveFrames(now node.Now, a *arrival) {
 		}
 	case *wire.FetchReply:
 		bytes = m.metrics.fetchedBytes
+		if len(a.frames) == unpacked && m.fetcher.WorthRelaying(message) {
+			m.partner.send(m.env, &wire.FetchReply{Frames: message.Frames})
+		}
 		for _, f := range a.frames {
 			m.offer(now, &framecache.Frame{Frame: f}, relayed)
 		}
@@ -106,6 +113,25 @@ func (m *Merger) receiveFrames(now node.Now, a *arrival) {
 	for _, encoded := range a.encoded {
 		bytes.Add(float64(len(encoded)))
 	}
+}
+
+// isForeign reports a frame of a group that its station has no part in. A stolen station could otherwise replace any group's readings.
+// The partner relays a live frame before it has unpacked it, so it has checked only the group that the message names.
+func (m *Merger) isForeign(now node.Now, a *arrival, f *form.Frame) bool {
+	named := f.Group
+	switch message := a.message.(type) {
+	case *wire.Delivery:
+		named = message.Group
+	case *wire.SpeculativeFrame:
+		named = message.Group
+	case *wire.ConfirmFrame:
+		return false // it only adds to a frame of the group that it names
+	}
+	if m.fetcher.MayHave(a.from, f.Group) && (f.Group == named || a.from != m.partner.name) {
+		return false
+	}
+	m.rejections.foreign(now, a.from, f.Group)
+	return true
 }
 
 // checkOrders corrects the orders by which a live frame was packed, if this merger is the one that its station sends to.

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/gridline/gridline/internal/merger/framecache"
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/platform/node"
 )
@@ -20,6 +21,11 @@ type rejections struct {
 
 func (r *rejections) malformed(now node.Now, from string, err error) {
 	r.report(now, "malformed", "from", from, "error", err)
+}
+
+// foreign reports a frame from a station that has no part in its group.
+func (r *rejections) foreign(now node.Now, from string, group city.StationID) {
+	r.report(now, "foreign", "from", from, "group", group)
 }
 
 // overlapping reports a share of which some slots, but not all, had already been counted.

@@ -102,7 +102,7 @@ func (w *harness) speculate(s reading.Second) {
 	for _, f := range w.frames(s, readings)[:stationCount] {
 		w.speculativeFrames[f.Group] = f.Encode()
 		w.route(f.Group, func(leader city.StationID, g wire.GroupSubscription, relay bool) wire.Message {
-			m := &wire.SpeculativeFrame{Frame: w.pack(leader, g, w.speculativeFrames[f.Group]), Relay: relay}
+			m := &wire.SpeculativeFrame{Group: f.Group, Frame: w.pack(leader, g, w.speculativeFrames[f.Group]), Relay: relay}
 			w.speculativeSums[g] = m.Sum()
 			return m
 		})
@@ -178,7 +178,7 @@ func (w *harness) deliver(group city.StationID, encoded []byte) {
 			confirm.More = w.packers[leader].Pack(more, min(g.Form, view.Compact), 0)
 			return confirm
 		}
-		return &wire.Delivery{Frame: w.pack(leader, g, encoded), Relay: relay}
+		return &wire.Delivery{Group: group, Frame: w.pack(leader, g, encoded), Relay: relay}
 	})
 }
 

@@ -151,6 +151,7 @@ func TestWebhooksLieUnderAnAllowedPrefix(t *testing.T) {
 		"http://ops:9093/api/v22": false, "http://ops:9094/api/v2": false, "https://ops:9093/api/v2": false,
 		"http://ops:9093/api/v2/../../-/quit": false, "http://ops:9093/api/v2/%2e%2e/x": false, "http://ops:9093/api/v2/..;/x": false,
 		"https://hooks.example.com.evil.test": false, "https://hooks.example.com@evil.test": false, "file:///etc/passwd": false,
+		"http://ops:9093/api/v2/x?a= HTTP/1.0": false, "http://ops:9093/api/v2/..%3Fx": false, "http://ops:9093/api/v2/..%23x": false,
 	} {
 		if err := allowed.Check(url); (err == nil) != want {
 			t.Errorf("%s: %v", url, err)

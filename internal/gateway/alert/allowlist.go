@@ -50,10 +50,10 @@ func parseURL(text string) (*url.URL, error) {
 		return nil, fmt.Errorf("%q is not an http or https URL without a user name", text)
 	}
 	// Some receivers trim white space from a path, or read other scripts' dots and slashes as ours.
-	if strings.ContainsFunc(u.Host+u.Path, func(r rune) bool { return r <= ' ' || r > '~' }) {
-		return nil, fmt.Errorf("the host or path of %q has a space, or something that is not ASCII", text)
+	if strings.ContainsFunc(u.Host+u.Path+u.RawQuery, func(r rune) bool { return r <= ' ' || r > '~' }) {
+		return nil, fmt.Errorf("%q has a space, or something that is not ASCII", text)
 	}
-	if plain := strings.TrimSuffix(u.Path, "/"); u.RawPath != "" || strings.ContainsAny(plain, `\;%`) || plain != "" && path.Clean(plain) != plain {
+	if plain := strings.TrimSuffix(u.Path, "/"); u.RawPath != "" || strings.ContainsAny(plain, `\;%?#`) || plain != "" && path.Clean(plain) != plain {
 		return nil, fmt.Errorf("the path of %q is not plain", text)
 	}
 	return u, nil

@@ -8,6 +8,7 @@ import (
 	"reflect"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/parquet-go/parquet-go"
@@ -69,9 +70,26 @@ func formatCell(field reflect.Value) string {
 		return v.UTC().Format(time.RFC3339)
 	case float64:
 		return strconv.FormatFloat(v, 'f', -1, 64)
+	case string:
+		return AsText(v)
 	default:
 		return fmt.Sprint(v)
 	}
+}
+
+// AsText puts an apostrophe before a cell that a spreadsheet would otherwise run.
+func AsText(cell string) string {
+	if looksLikeFormula(cell) {
+		return "'" + cell
+	}
+	return cell
+}
+
+// looksLikeFormula reports whether a spreadsheet would run a text. Apostrophes before it do not count, so that adding one can be undone.
+func looksLikeFormula(text string) bool {
+	text = strings.TrimLeft(text, "'")
+	_, notNumber := strconv.ParseFloat(text, 64)
+	return text != "" && strings.ContainsRune("=+-@\t\r", rune(text[0])) && notNumber != nil
 }
 
 func parseCell(cell string, field reflect.Value) (err error) {
@@ -90,6 +108,9 @@ func parseCell(cell string, field reflect.Value) (err error) {
 	case *int64:
 		*v, err = strconv.ParseInt(cell, 10, 64)
 	default:
+		if looksLikeFormula(cell) {
+			cell = strings.TrimPrefix(cell, "'")
+		}
 		field.SetString(cell)
 	}
 	return err

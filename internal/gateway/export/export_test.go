@@ -2,6 +2,8 @@ package export
 
 import (
 	"bytes"
+	"errors"
+	"strings"
 	"testing"
 
 	"github.com/parquet-go/parquet-go"
@@ -54,5 +56,20 @@ func TestParquetTellsZeroFromUnknown(t *testing.T) {
 	if *rows[0].Speed != 0 || *rows[1].Low != 1.5 || *rows[2].Share != 0 || rows[2].Quantile != nil ||
 		*rows[3].Count != 0 || rows[3].Speed != nil || rows[4].Count != nil || rows[5].GapFrom.Unix() != 4 {
 		t.Errorf("%+v", rows)
+	}
+}
+
+func TestCSVHasNoFormulasAndItsIDsAreReadBackAsTheyWere(t *testing.T) {
+	for id, want := range map[string]string{"=1+1": "'=1+1", "@a": "'@a", "'=1": "''=1", "'a": "'a", "-5": "-5", "a=b": "a=b"} {
+		var file bytes.Buffer
+		table := newCSV(&file)
+		if err := errors.Join(table.Write(&api.Answer{Query: id, Status: api.Empty}), table.Close()); err != nil {
+			t.Fatal(err)
+		}
+		text, read := file.String(), ""
+		err := readCSV(&file, func(r *row, _ int64) error { read = r.Query; return nil })
+		if err != nil || read != id || !strings.Contains(text, "\n"+want+",") {
+			t.Errorf("%s is read back as %s, %v, from %s", id, read, err, text)
+		}
 	}
 }

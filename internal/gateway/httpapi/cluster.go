@@ -12,6 +12,7 @@ import (
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
@@ -153,7 +154,12 @@ func (h *clusterHandlers) describeCity(context.Context, *struct{}) (*reply[api.C
 	return &reply[api.City]{described}, err
 }
 
+// leastInCell is the readings that a cell needs in order to be shown to a token that cannot ask about an area of its choice.
+// That takes four vehicles that report once a second, so no such token can follow a lone one.
+const leastInCell = 10
+
 func (h *clusterHandlers) cells(ctx context.Context, _ *struct{}) (*reply[api.Cells], error) {
+	mayAsk := access.PrincipalOf(ctx).Has(Manage)
 	done := make(chan *wire.CellSpeedsReply, 1)
 	if err := h.backend.do(func(now node.Now) error {
 		h.backend.CellSpeeds(now, func(r *wire.CellSpeedsReply) { done <- r })
@@ -165,12 +171,14 @@ func (h *clusterHandlers) cells(ctx context.Context, _ *struct{}) (*reply[api.Ce
 	case r := <-done:
 		cells := api.Cells{
 			StartMS: (r.End - reading.Second(r.Seconds)).Millis(), EndMS: r.End.Millis(), Missing: ints(r.Silent),
-			Cell: make([]uint32, len(r.Cells)), Count: make([]uint32, len(r.Cells)), MedianMPS: make([]float64, len(r.Cells)),
+			Cell: []uint32{}, Count: []uint32{}, MedianMPS: []float64{},
 		}
 		for i, cell := range r.Cells {
-			cells.Cell[i] = uint32(cell)
-			cells.Count[i] = r.Counts[i]
-			cells.MedianMPS[i] = r.Medians[i].MPS()
+			if mayAsk || r.Counts[i] >= leastInCell {
+				cells.Cell = append(cells.Cell, uint32(cell))
+				cells.Count = append(cells.Count, r.Counts[i])
+				cells.MedianMPS = append(cells.MedianMPS, r.Medians[i].MPS())
+			}
 		}
 		return &reply[api.Cells]{cells}, nil
 	case <-ctx.Done():

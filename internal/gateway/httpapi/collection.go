@@ -43,7 +43,9 @@ func (h *queryHandlers) putCollection(ctx context.Context, in *struct{ Body api.
 		} else if put.Failure != nil {
 			return nil, refuse(put.Failure.Status, featureField(i), "%s", put.Failure.Detail)
 		}
-		put.Fill(q)
+		if put.Fill(q); !put.IsNew {
+			h.fillOwner(q)
+		}
 		if list.Queries[i], err = registered(q, area.Digest(q.Area)); err != nil {
 			return nil, err
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/quantile/area"
@@ -99,8 +100,21 @@ func (h *queryHandlers) putQuery(ctx context.Context, in *struct {
 	} else if err != nil {
 		return nil, err
 	}
+	if !fresh {
+		_ = h.backend.catchUp(ctx) // it is registered either way
+		h.fillOwner(&q)
+	}
 	r, err := registered(&q, area.Digest(q.Area))
 	return &putReply[api.Registered]{putStatus(fresh), r}, err
+}
+
+// fillOwner is for a query that was there already, and that another token may have made.
+func (h *queryHandlers) fillOwner(q *view.Query) {
+	h.backend.host.Do(func(node.Now) {
+		if stored := h.backend.Query(q.ID); stored != nil && stored.Key == q.Key {
+			q.Owner = stored.Owner
+		}
+	})
 }
 
 func idTaken(field, id string) error {

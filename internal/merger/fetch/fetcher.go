@@ -17,6 +17,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/trust"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
@@ -94,6 +95,14 @@ func (g *group) setMembers(row view.Group) {
 	})
 	g.members, g.leaving = row.Members, row.Leaving
 	g.formers = formers[:min(len(formers), maxFormers)]
+}
+
+// MayHave reports whether a node can have a group's frames: a station that is or was a member, or a merger that relays them.
+func (f *Fetcher) MayHave(name string, id city.StationID) bool {
+	is := func(s city.StationID) bool { return s.Name() == name }
+	row, g := f.view.Groups[id], f.groups[id]
+	return slices.ContainsFunc(row.Members, is) || trust.RoleOf(name) != view.Station ||
+		slices.ContainsFunc(row.Stations(), is) || g != nil && slices.ContainsFunc(g.formers, is)
 }
 
 // narrow reports whether the group's link has too little room for plain frames.

@@ -1,9 +1,13 @@
 package process
 
 import (
+	"net/http/httptest"
+	"regexp"
 	"testing"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
@@ -17,5 +21,18 @@ func TestAStationCannotSendTheMessagesOfOtherRoles(t *testing.T) {
 		if maySend(role, &wire.Raft{}) || maySend(role, &wire.Forward{}) {
 			t.Errorf("a %q may write to a station's log", role)
 		}
+	}
+}
+
+func TestATokenForMetricsNeedNotReadAnswers(t *testing.T) {
+	known.Bug(t, "prometheus-token-at-stations")
+	p, err := Open(Options{Dir: t.TempDir(), Listen: "127.0.0.1:0", HTTP: "127.0.0.1:0"}, view.Node{Name: "station-0"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	routes := httptest.NewRecorder()
+	p.Mux.ServeHTTP(routes, httptest.NewRequest("GET", access.RoutesPath, nil))
+	if found := regexp.MustCompile(`"GET /metrics","needs":[^}]*"read"`).FindString(routes.Body.String()); found != "" {
+		t.Error(found)
 	}
 }

@@ -77,9 +77,15 @@ func (h *Host) Receive(now node.Now, from string, m wire.Message) {
 		h.Log.Error("dropped a message that no member could have sent", "from", from)
 		return
 	}
-	h.learnRuns(now, in.Runs)
+	// A station may have been stolen. One that has no part in a log may ask about it, and changes nothing.
+	known := slices.ContainsFunc(h.groups, func(g *Group) bool { return g.knows(p.id) })
+	if known {
+		h.learnRuns(now, in.Runs)
+	}
 	if in.ToRun > h.fence.run {
-		h.handleHigherRun(now, p, in.ToRun)
+		if known || !h.fence.participated && now.Mono < h.fence.startupUntil {
+			h.handleHigherRun(now, p, in.ToRun)
+		}
 		return
 	}
 	// Only a message that names this run is sure to have been written after it began.
@@ -89,7 +95,7 @@ func (h *Host) Receive(now node.Now, from string, m wire.Message) {
 		if s.Ask {
 			h.sendStatus(p, s.Group, s.Epoch, false)
 		}
-		if fresh {
+		if fresh && (s.WantChunk && !s.Dropped || h.sharedWith(p.id, s.Group, s.Epoch) != nil) {
 			h.receiveStatus(now, p, s, in.Fenced)
 		}
 	}
@@ -97,19 +103,32 @@ func (h *Host) Receive(now node.Now, from string, m wire.Message) {
 		return
 	}
 	for _, x := range in.Chunks {
-		if g := h.member(x.Group, x.Epoch); g != nil {
+		if g := h.sharedWith(p.id, x.Group, x.Epoch); g != nil {
 			g.rejoiner.receiveChunk(now, &x)
 		}
 	}
 	for i := range in.Messages {
 		s := &in.Messages[i]
-		if g := h.member(s.Group, s.Epoch); g != nil {
+		if g := h.sharedWith(p.id, s.Group, s.Epoch); g != nil {
 			g.raft.receive(now, p.id, s)
 		}
 		if c := h.store.copy(s.Group, s.Epoch); h.hasDropped(s.Group, s.Epoch) || c != nil && c.stop.saved && !s.Ended {
 			h.sendStatus(p, s.Group, s.Epoch, false)
 		}
 	}
+}
+
+// sharedWith returns this station's member of a log, if another station has a part in it too.
+func (h *Host) sharedWith(station, group city.StationID, epoch uint32) *Group {
+	if g := h.member(group, epoch); g != nil && g.knows(station) {
+		return g
+	}
+	return nil
+}
+
+// knows reports whether a station is or was a member, by the view, by this copy of the log, or by the copies of those that are known.
+func (g *Group) knows(id city.StationID) bool {
+	return g.includes(id) || slices.Contains(g.host.view.Groups[g.ID].Stations(), id) || slices.Contains(recentVoters(g.rejoiner.summary().best), id)
 }
 
 // accept records a message's arrival, and reports whether to use it. One that arrives out of order is dropped, so a

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -142,4 +143,42 @@ func FuzzReceive(f *testing.F) {
 			forge(t, target, func(*Group) *wire.Raft { return m })
 		}
 	})
+}
+
+func TestAStationThatHasNoPartInALogCannotChangeIt(t *testing.T) {
+	for name, write := range map[string]func(g *Group, m *wire.Raft){
+		"leading it": func(g *Group, m *wire.Raft) {
+			m.Messages = []wire.RaftMessage{{Type: int32(raftpb.MsgHeartbeat), Term: g.log.term + 1}}
+		},
+		"stopping it":        func(_ *Group, m *wire.Raft) { m.Statuses = []wire.LogStatus{{Stopped: true}} },
+		"dropping it":        func(_ *Group, m *wire.Raft) { m.Statuses = []wire.LogStatus{{Dropped: true, WantChunk: true}} },
+		"fencing its leader": func(_ *Group, m *wire.Raft) { m.Runs = []wire.StationRun{{Station: 0, Run: 1 << 63}} },
+		"fencing the member": func(_ *Group, m *wire.Raft) { m.ToRun++ },
+	} {
+		c := newCluster(t, 1, 4)
+		c.run(1500 * ms)
+		to, stranger := c.stations[1], city.StationID(3)
+		h := to.host
+		h.Env = droppingEnv{to}
+		g := h.Group(0)
+		state := func() [5]any {
+			return [...]any{g.log.term, g.log.stop.stopped, g.log.dropped, h.peer(0).run, h.stopped}
+		}
+		before, m := state(), &wire.Raft{From: stranger, Run: 1 << 62, ToRun: h.fence.run, Number: 1}
+		write(g, m)
+		if h.Receive(to.clocks(), stranger.Name(), m); state() != before || h.Group(0) != g {
+			t.Errorf("%s: %v became %v", name, before, state())
+		}
+	}
+}
+
+func TestOneMemberCannotStopAnothersProcess(t *testing.T) {
+	known.Bug(t, "stolen-station-among-stations")
+	c := newCluster(t, 1, 3)
+	c.run(1500 * ms)
+	h := c.stations[1].host
+	p := h.peer(0)
+	if h.Receive(c.stations[1].clocks(), p.name, &wire.Raft{From: 0, Run: p.run, ToRun: h.fence.run + 1, Number: p.number + 1}); h.stopped {
+		t.Error("it has stopped on one peer's word")
+	}
 }
