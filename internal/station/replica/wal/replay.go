@@ -25,6 +25,11 @@ func Open(folder disk.Folder, station city.StationID, run uint64) (*Log, []Recor
 	}
 	var found []contents
 	for _, name := range names {
+		if strings.HasSuffix(name, suffix+unfinished) {
+			if err := folder.Remove(name); err != nil {
+				return nil, nil, err
+			}
+		}
 		if !strings.HasSuffix(name, suffix) {
 			continue
 		}
@@ -49,7 +54,8 @@ func Open(folder disk.Folder, station city.StationID, run uint64) (*Log, []Recor
 		}
 	}
 	if len(found) > 0 {
-		err = l.resync(found[len(found)-1])
+		// The last run may have been killed just after it had replaced a file, which this one may write over.
+		err = errors.Join(l.resync(found[len(found)-1]), folder.Sync())
 	}
 	return l, copies.result(), err
 }

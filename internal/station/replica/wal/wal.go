@@ -54,6 +54,7 @@ type segment struct {
 	used       int64             // by the batches of this segment
 	staleBytes int64             // up to here, the file may hold bytes of an earlier segment
 	lastIndex  map[copyID]uint64 // for each log, the highest index among this segment's entries
+	overdue    int               // for how many checkpoints it has been kept, with entries of a log that no longer needs it
 }
 
 type copyID struct {
@@ -74,10 +75,14 @@ func (s *segment) note(records []Record) {
 	}
 }
 
-func (s *segment) neededAfter(checkpoint []Record) bool {
-	return slices.ContainsFunc(checkpoint, func(r Record) bool {
-		return r.Base != nil && r.Base.Snapshot != nil && s.lastIndex[copyID{r.Group, r.Epoch}] > r.Base.Snapshot.At.Index
-	})
+// neededAfter returns the logs that have an entry in the segment which their snapshot does not cover.
+func (s *segment) neededAfter(checkpoint []Record) (logs []copyID) {
+	for _, r := range checkpoint {
+		if id := (copyID{r.Group, r.Epoch}); r.Base != nil && r.Base.Snapshot != nil && s.lastIndex[id] > r.Base.Snapshot.At.Index {
+			logs = append(logs, id)
+		}
+	}
+	return logs
 }
 
 // WantsCheckpoint reports whether the next batch begins a segment. That batch
@@ -99,6 +104,9 @@ func (l *Log) Append(records []Record, end bool) error {
 	}
 	if checkpoint {
 		if err := l.release(records); err != nil {
+			return err
+		}
+		if err := l.thinOverdue(records); err != nil {
 			return err
 		}
 	}
@@ -179,7 +187,7 @@ func (l *Log) eraseStale() error {
 // release gives up the segments that a durable checkpoint has made unnecessary.
 func (l *Log) release(checkpoint []Record) error {
 	l.ended = slices.DeleteFunc(l.ended, func(s *segment) bool {
-		if s.neededAfter(checkpoint) {
+		if len(s.neededAfter(checkpoint)) > 0 {
 			return false
 		}
 		l.free = append(l.free, s)
