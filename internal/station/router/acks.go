@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -16,12 +17,12 @@ import (
 func (r *Router) ReceiveAcks(now node.Now, from string, acks *wire.Acks) {
 	r.noteShedding(now, from, *cmp.Or(acks.Shedding, &wire.Shedding{}))
 	for _, id := range acks.Saved {
-		if b := r.batches[id]; b != nil && b.stage != filling {
+		if b := r.batches[id]; b != nil && b.stage != filling && r.mayAnswer(from, b) {
 			r.finish(now, b, reading.Saved, nil)
 		}
 	}
 	for i := range acks.Others {
-		if b := r.batches[acks.Others[i].ID]; b != nil && b.stage != filling {
+		if b := r.batches[acks.Others[i].ID]; b != nil && b.stage != filling && r.mayAnswer(from, b) {
 			r.receiveStatuses(now, b, &acks.Others[i])
 		}
 	}
@@ -31,6 +32,9 @@ func (r *Router) ReceiveAcks(now node.Now, from string, acks *wire.Acks) {
 		}
 	}
 	for _, leader := range acks.Leaders {
+		if !r.hasPartIn(from, leader.Group) {
+			continue
+		}
 		name := leader.Station.Name()
 		if name == from {
 			r.SetLeader(now, leader.Group, name)
@@ -44,6 +48,21 @@ func (r *Router) ReceiveAcks(now node.Now, from string, acks *wire.Acks) {
 	if !r.expectsAcks() {
 		r.overdueAt = rounds.Never
 	}
+}
+
+// hasPartIn reports whether a station is or was a member of a group, by the view or by a member's word. Any other may have been
+// stolen, and would lose the readings that it was sent.
+func (r *Router) hasPartIn(name string, group city.StationID) bool {
+	is := func(id city.StationID) bool { return id.Name() == name }
+	if name == r.Self || slices.ContainsFunc(r.View.MembersOf(group), is) || slices.ContainsFunc(r.View.Groups[group].Stations(), is) {
+		return true
+	}
+	return slices.ContainsFunc(r.queues, func(q *sendQueue) bool { return q.group == group && (q.leader == name || q.leaderHint == name) })
+}
+
+// mayAnswer reports whether a station's ack of a batch counts. A member of an earlier log may give it, and those of a distant group are not known.
+func (r *Router) mayAnswer(from string, b *batch) bool {
+	return b.queue.leader == from || r.isDistant(b.group) || r.hasPartIn(from, b.group)
 }
 
 func (r *Router) expectsAcks() bool {

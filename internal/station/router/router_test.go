@@ -108,6 +108,30 @@ func TestAReadingThatIsRedirectedAfterItsLastRoundIsSentOnAtOnce(t *testing.T) {
 	}
 }
 
+func TestOnlyAGroupsOwnStationsCanLeadItOrSayThatAReadingIsSaved(t *testing.T) {
+	now := node.Now{Mono: time.Second, Wall: 1_800_000_001_300}
+	r, c := newSpareRouter(t, now)
+	sent := &forwarded{}
+	r.Env, r.QueueLimit = sent, func() int { return 1 << 20 }
+	r.View.Groups = map[city.StationID]view.Group{0: {Members: []city.StationID{0, 1, 2}}}
+	var got []reading.Status
+	r.Offer(now, []reading.Reading{{Time: now.Wall - 400, Position: c.Grid.Bounds(c.CellsOf(0)[0]).Min}}, wire.Shedding{}, func(s []reading.Status) { got = s })
+	r.Schedule.Next(now, now.Wall, false)
+	r.Schedule.NextSeal(now)
+	r.Dispatch(now, FlushRemote)
+
+	claim := &wire.Acks{Saved: []uint64{sent.batches[0].ID}, Leaders: []wire.Leader{{Group: 0, Station: 5}}}
+	for range 2 {
+		if r.ReceiveAcks(now, "station-5", claim); got != nil || r.queueFor(0).leader == "station-5" {
+			t.Fatalf("on a stranger's word the reading is %v, and %s leads", got, r.queueFor(0).leader)
+		}
+	}
+	r.ReceiveAcks(now, "station-1", &wire.Acks{Leaders: claim.Leaders})
+	if r.ReceiveAcks(now, "station-5", claim); len(got) != 1 || r.queueFor(0).leader != "station-5" {
+		t.Errorf("once a member has named it the reading is %v, and %s leads", got, r.queueFor(0).leader)
+	}
+}
+
 // BenchmarkForwarding is a router's work for readings that other stations own, apart from sending them.
 func BenchmarkForwarding(b *testing.B) {
 	now := node.Now{Wall: 1_800_000_000_000}
