@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"net/http"
@@ -19,6 +20,20 @@ type bodyInTurn struct {
 	turn           *sync.Mutex
 	reserved, read int
 	hasTurn        bool
+
+	marks              string // each of these characters begins a value that takes memory to decode
+	values, mostValues int    // mostValues is 0 for no limit
+}
+
+// valueBytes is about what one value of a malformed body takes, since the validator keeps an error for each.
+const valueBytes = 300
+
+// limitValues refuses the body as too large once it has more values than could be decoded in some memory.
+// One that is not checked against the schema is decoded straight into its type, where only objects are large.
+func (b *bodyInTurn) limitValues(memory int, checked bool) {
+	if b.marks, b.mostValues = "{", memory/valueBytes; checked {
+		b.marks = "{[,"
+	}
 }
 
 // bodyKey finds the bodyInTurn in a request's context.
@@ -39,6 +54,12 @@ func newBodyInTurn(r *http.Request, p *access.Principal, turn *sync.Mutex) (*bod
 func (b *bodyInTurn) Read(to []byte) (int, error) {
 	const small = 16 << 10
 	n, err := b.ReadCloser.Read(to)
+	for _, mark := range []byte(b.marks) {
+		b.values += bytes.Count(to[:n], []byte{mark})
+	}
+	if b.mostValues > 0 && b.values > b.mostValues {
+		return 0, &http.MaxBytesError{Limit: int64(b.read)}
+	}
 	if b.read += n; err != nil && b.read > small && !b.hasTurn {
 		b.principal.Decoding.Lock()
 		b.turn.Lock()
@@ -68,4 +89,32 @@ func endTurn(ctx context.Context) {
 func endTurnBeforeReply(ctx huma.Context, _ string, reply any) (any, error) {
 	endTurn(ctx.Context())
 	return reply, nil
+}
+
+// A lateRefusal holds back the text of a refusal until the handler has returned. A client that
+// never reads it would otherwise keep all the validator's errors in memory, outside any turn.
+type lateRefusal struct {
+	http.ResponseWriter
+	text *bytes.Buffer // nil unless the status is a refusal
+}
+
+func (w *lateRefusal) WriteHeader(status int) {
+	if w.ResponseWriter.WriteHeader(status); status >= http.StatusBadRequest {
+		w.text = new(bytes.Buffer)
+	}
+}
+
+func (w *lateRefusal) Write(b []byte) (int, error) {
+	if w.text != nil {
+		return w.text.Write(b)
+	}
+	return w.ResponseWriter.Write(b)
+}
+
+func (w *lateRefusal) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func (w *lateRefusal) send() {
+	if w.text != nil {
+		_, _ = w.text.WriteTo(w.ResponseWriter)
+	}
 }

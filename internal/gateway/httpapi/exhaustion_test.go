@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
+	"runtime/debug"
 	"strings"
 	"testing"
 	"time"
@@ -122,5 +124,49 @@ func TestAStreamsBodyCountsForAsLongAsTheStreamLasts(t *testing.T) {
 	}
 	if got := fmt.Sprint(statuses); got != "[200 200 429]" {
 		t.Errorf("three tokens got %s", got)
+	}
+}
+
+func TestABodyWithMoreValuesThanCouldBeDecodedIsRefusedUnread(t *testing.T) {
+	r := newHarnessWithTokens(t)
+	r.gateways[0].Do(func(node.Now) { r.gateways[0].Memory = 10_000 * valueBytes })
+	token, err := r.as("root").CreateToken(t.Context(), "tenant", api.Grant{Rights: []string{api.RightRead, api.RightManage}})
+	r.must(err)
+	for _, c := range []struct {
+		path, value   string
+		count, status int
+	}{
+		{"/v1/history", "0,", 9000, 422},
+		{"/v1/history", "0,", 11_000, 413},
+		{"/v1/history/import", "0,", 11_000, 422},
+		{"/v1/history/import", "{},", 11_000, 413},
+	} {
+		body := `{"queries": [` + strings.Repeat(c.value, c.count) + "0]}"
+		response := r.request("POST", c.path, body, "Authorization", "Bearer "+token.Secret, "Content-Type", "application/json")
+		if text := r.text(response); response.StatusCode != c.status || text == "" {
+			t.Errorf("%d of %s at %s: got %d %.100s", c.count, c.value, c.path, response.StatusCode, text)
+		}
+	}
+}
+
+// A stackWatcher notes the calls within which a reply is written.
+type stackWatcher struct {
+	*httptest.ResponseRecorder
+	stack []byte
+}
+
+func (w *stackWatcher) Write(b []byte) (int, error) {
+	w.stack = debug.Stack()
+	return len(b), nil
+}
+
+func TestARefusalIsWrittenOnlyWhenTheValidatorHasLetGoOfItsErrors(t *testing.T) {
+	r := newHarnessWithTokens(t)
+	token, err := r.as("root").CreateToken(t.Context(), "deaf", api.Grant{Rights: []string{api.RightManage}})
+	r.must(err)
+	request, w := httptest.NewRequest(http.MethodPut, "/v1/queries/q", strings.NewReader("{}")), &stackWatcher{ResponseRecorder: httptest.NewRecorder()}
+	request.Header.Set("Authorization", "Bearer "+token.Secret)
+	if r.gateways[0].web.Config.Handler.ServeHTTP(w, request); w.stack == nil || strings.Contains(string(w.stack), "huma") {
+		t.Errorf("it is written within %s", w.stack)
 	}
 }

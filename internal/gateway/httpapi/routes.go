@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"reflect"
+	"slices"
 	"strings"
 	"time"
 
@@ -82,7 +83,11 @@ func (rs *routes) serve(w http.ResponseWriter, r *http.Request) {
 			writeProblem(w, http.StatusTooManyRequests, err.Error())
 			return
 		}
+		late := &lateRefusal{ResponseWriter: w}
+		w = late
+		defer late.send()
 		defer body.decoded()
+		body.limitValues(*rs.memory.queries, !slices.ContainsFunc(rs.operations, func(o operation) bool { return o.unchecked && o.route == r.Pattern }))
 		r = r.WithContext(context.WithValue(r.Context(), bodyKey{}, body))
 		r.Body = body
 	}
