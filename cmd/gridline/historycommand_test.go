@@ -144,7 +144,7 @@ func TestTheHistoryCommandWorksOnABucket(t *testing.T) {
 	run("history all --step 1h --from "+hour(0)+" --to "+hour(3)+" -o "+saved+generation, "Wrote 3 rows")
 	run("history rm all"+generation, "Removed")
 	run("history list", "No history")
-	if left, err := buckets.ListBucket("traffic", nil, gofakes3.ListBucketPage{}); err != nil || len(left.Contents) > 0 {
-		t.Errorf("the bucket still has %+v, %v", left, err)
+	if left, err := buckets.ListBucket("traffic", nil, gofakes3.ListBucketPage{}); err != nil || len(left.Contents) != 1 || !strings.Contains(left.Contents[0].Key, "/_removed/") {
+		t.Errorf("the bucket has %+v, %v, and not just a tombstone", left, err)
 	}
 }
