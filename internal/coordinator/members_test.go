@@ -188,6 +188,24 @@ func TestAGrantorThatWasStartedElsewhereCountsOnlyIfItsEarlierProcessHasStopped(
 	w.expect(nil, replace)
 }
 
+func TestASecondEmptyMemberInANewPlaceIsAdmittedOnlyOnceTheFirstHasVoted(t *testing.T) {
+	w := bootstrappedCluster(t, 3)
+	startElsewhere := func(id city.StationID) *host {
+		return w.start(view.Node{Name: id.Name(), Role: view.Station, Station: id, Machine: "elsewhere"}, "")
+	}
+	first := startElsewhere(0)
+	first.role.editLoad = func(load *wire.GroupLoad) { load.Voting, load.Leading = false, false }
+	w.Run(2 * time.Second)
+	startElsewhere(1)
+	if w.Run(20 * time.Second); w.view().Nodes["station-1"].Machine != "" {
+		t.Fatal("both are admitted")
+	}
+	first.role.editLoad = nil
+	if w.Run(5 * time.Second); w.view().Nodes["station-1"].Machine == "" {
+		t.Error("the second is never admitted")
+	}
+}
+
 func TestAGroupWhoseMembersReportButElectNobodyCanBeReplacedInTheEnd(t *testing.T) {
 	w := bootstrappedCluster(t, 6)
 	for _, id := range w.view().Groups[5].Members {

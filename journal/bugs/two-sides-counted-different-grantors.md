@@ -10,4 +10,5 @@ Fixed. Wrong answer.
 
 **Cost.** `replace-group` is refused more often, and then needs `--earlier-stopped`. Lease requests and groups' rows have more fields.
 
-**Test.** `TestThePromisesHoldInRareCases/grantors-*` and `/members-are-started-elsewhere` in internal/lab/sim, each of which catches its own deliberate bug in `TestTheSimulationCatchesMutants`.
+**Test.** `TestThePromisesHoldInRareCases/grantors-*` and `/members-are-started-elsewhere` in internal/lab/sim, each of which catches its own deliberate bug in `TestTheSimulationCatchesMutants`;
+`TestASecondEmptyMemberInANewPlaceIsAdmittedOnlyOnceTheFirstHasVoted` in internal/coordinator.

@@ -65,8 +65,12 @@ var rareBugs = map[string]mutants.Bug{
 	"grantors-are-started-elsewhere": bug("a-moved-grantor-counts-at-once", "coordinator/groups", "func (gm *Manager) noteChangedGrantors(b *state.Batch) {", "b = &state.Batch{}"),
 	"grantors-are-forgotten":         bug("a-forgotten-grantor-is-not-counted", "coordinator/groups", "func (gm *Manager) noteChangedGrantors(b *state.Batch) {", "if len(b.Nodes.Drop) > 0 { return }"),
 	"grantors-join":                  bug("a-change-of-grantors-needs-no-member", "coordinator/groups", "behind := func(s city.StationID) bool {", "return false"),
-	"members-are-started-elsewhere":  bug("two-empty-members-are-admitted", "coordinator/groups", "func (gm *Manager) AdmitEmpty(b *state.Batch, n view.Node) bool {", "return true"),
-	"the-operator-is-wrong":          bug("a-forced-log-awaits-no-grantor", "coordinator/groups", "func (gm *Manager) mayBeLeased(now node.Now, id city.StationID, g view.Group) bool {", "if g.Forced { return false }"),
+	"members-are-started-elsewhere": {Name: "two-empty-members-are-admitted", Edits: []mutants.Edit{
+		{Package: "internal/coordinator/groups", After: "func (gm *Manager) AdmitEmpty(b *state.Batch, n view.Node) bool {", Code: "return true"},
+		// They then find the log lost, and the new one would still wait for the leases of their earlier processes.
+		{Package: "internal/coordinator/groups", After: `so the group begins a new log", "group", id, "members", g.Members, "epoch", g.Epoch)`, Code: "g.Unfenced = nil"},
+	}},
+	"the-operator-is-wrong": bug("a-forced-log-awaits-no-grantor", "coordinator/groups", "func (gm *Manager) mayBeLeased(now node.Now, id city.StationID, g view.Group) bool {", "if g.Forced { return false }"),
 
 	"a-deposed-leader-wakes":          bug("a-term-is-timed-by-one-clock", "coordinator/groups", "h *wire.Heartbeat, confirmed node.Now) *wire.Lease {", "confirmed.Wall = now.Wall"),
 	"the-store-forgets-a-replacement": bug("a-lease-awaits-no-grantor", "coordinator/groups", "func (gm *Manager) withholdLeases(b *state.Batch) {", "clear(gm.unverified)"),
