@@ -408,9 +408,9 @@ func TestARouterThatIsBackWithNoReadingsIsNoLongerTakenToBeHeldUp(t *testing.T) 
 		w.nodes[4].offer(w.lot(20, w.Millis())...)
 		w.Run(100 * ms)
 	}
-	w.nodes[4].isolated = true
+	w.nodes[4].Pause()
 	w.Run(4 * time.Second)
-	w.nodes[4].isolated = false
+	w.nodes[4].Resume()
 	back := w.Second()
 	w.Run(10 * time.Second)
 	if got := w.unobservedOf(0); len(got) == 0 || got[len(got)-1] > back+1 {
