@@ -6,7 +6,7 @@ Fixed. Wrong answer.
 
 **Cause.** What waits in a paused station's sockets comes after the seal, and was counted nowhere.
 
-**Fix.** A leader notices that a member or a router has been silent, or that it was held up itself. It then logs how many readings the last second had, and what the closing second lacks of that counts as shed, if it is over a tenth. It does the same for any second in which readings were shed. A router that has had readings for a group sends its leader a message in every round for 3 s more, so that senders who merely stop leave `observed` at 1. The leader prompts one that is silent, since it may be well again.
+**Fix.** A leader notices that a member or a router has been silent, or that it was held up itself. It then logs how many readings the last seconds had, and what the closing second lacks of that counts as shed. If it does not know that the silent member had senders, a tenth is allowed for chance. It does the same for any second in which readings were shed. A router that has had readings for a group sends its leader a message in every round for 3 s more, so that senders who merely stop leave `observed` at 1. The leader prompts one that is silent, since it may be well again.
 
 **Cost.** Up to six empty messages after the last reading that a router has for a group. A new kind of log entry, and a field in snapshots, which older programs cannot read. It is an estimate: traffic that falls in such a second counts as lost, and traffic that rises hides a loss.
 

@@ -87,9 +87,10 @@ type Ledger struct {
 	shed       []Shed       // one for each open second that has any
 	expected   []Expected
 
-	// framed and usual are the readings, saved or lost, of the last frame that was made and the last that was sealed.
+	// framed and usual are the readings, saved or lost, of the last frame that was made and the last two that were sealed.
 	// Members may differ in them, so they reach a frame only by way of an entry.
-	framed, usual int
+	framed int
+	usual  [2]uint32
 
 	// known is the oldest second whose readings were all applied here. It alone
 	// differs between members, since each may have begun from another snapshot.

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"math"
 	"slices"
 	"sync"
 
@@ -22,7 +23,7 @@ func (l *Ledger) sealThrough(through reading.Second, o Observer) {
 	for second := max(first, l.known, l.retained()); second <= through; second++ {
 		o.Framed(second, l.frame(second))
 		if !l.isUnobserved(second) {
-			l.usual = l.framed
+			l.usual = [2]uint32{uint32(min(l.framed, math.MaxUint32)), l.usual[0]}
 		}
 	}
 	l.speculative = nil

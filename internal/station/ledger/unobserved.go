@@ -47,23 +47,30 @@ func (l *Ledger) countShed(more Shed, _ Observer) {
 
 // Expected says how many readings a second would have had, if a station that takes them had not been held up.
 // What waits in a paused station's sockets comes after the seal, so nobody can count it in time.
-type Expected Shed
+type Expected struct {
+	_        struct{} `cbor:",toarray"`
+	Second   reading.Second
+	Readings uint32
+	Margin   uint32 // how many it may lack by chance
+}
+
+func (e Expected) exceeds(readings int) bool { return readings < int(e.Readings)-int(e.Margin) }
 
 // Entry returns the entry by which the readings that the second lacks count as shed.
 func (e Expected) Entry() []byte { return encode(kindExpected, e) }
 
 func (l *Ledger) expect(e Expected, _ Observer) { l.expected = append(l.expected, e) }
 
-// fallsShort reports whether some readings are too few to be a usual second's.
-func fallsShort(readings, usual int) bool { return readings < usual-usual/10 }
+// Usual returns how many readings, saved or lost, each of the last two sealed seconds had, the newer first.
+func (l *Ledger) Usual() [2]uint32 { return l.usual }
 
-// Shortfall reports whether a second has so far had fewer readings than the last sealed one, and how many that had.
-func (l *Ledger) Shortfall(second reading.Second) (Expected, bool) {
-	readings := l.lost(second, 0)
-	for _, s := range l.saved[second].inMemory() {
+// FallsShort reports whether a second has so far had fewer readings than expected.
+func (l *Ledger) FallsShort(e Expected) bool {
+	readings := l.lost(e.Second, 0)
+	for _, s := range l.saved[e.Second].inMemory() {
 		readings += s.count
 	}
-	return Expected{Second: second, Readings: uint32(min(l.usual, math.MaxUint32))}, fallsShort(readings, l.usual)
+	return e.exceeds(readings)
 }
 
 // HasShed reports whether any of a second's readings were shed.
@@ -75,7 +82,7 @@ func (l *Ledger) lost(second reading.Second, saved int) (readings int) {
 		readings = int(l.shed[i].Readings)
 	}
 	for _, e := range l.expected {
-		if e.Second == second && fallsShort(saved+readings, int(e.Readings)) {
+		if e.Second == second && e.exceeds(saved+readings) {
 			readings = int(e.Readings) - saved
 		}
 	}

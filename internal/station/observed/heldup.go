@@ -22,6 +22,8 @@ const (
 	// A router is held up if it is this late for a round, and a member if it is silent for memberSilence.
 	routerDelay   = 150 * time.Millisecond
 	memberSilence = 800 * time.Millisecond
+	// A router that resumes within this time of a seal may not get through its sockets before it.
+	catchUpTime = 100 * time.Millisecond
 	// A router that has been heard this long after its last readings has no more.
 	idleAfter = time.Second
 	// By this many seconds into a silence, senders have given up on the station.
@@ -77,33 +79,46 @@ func (t *Tracker) NoteClosing(now node.Now, closed, through reading.Second, memb
 		t.judged = second
 		// Where some readings were shed, word of others may be held up.
 		shed := l.HasShed(second) || slices.ContainsFunc(t.shed, func(s ledger.Shed) bool { return s.Second == second })
-		if !shed && !t.wasHeldUp(now, second, members) {
-			continue
+		usual := l.Usual()
+		expected := ledger.Expected{Second: second}
+		switch {
+		case shed || t.routerWasHeldUp(now, second):
+			expected.Readings = max(usual[0], usual[1])
+		case t.memberIsHeldUp(now, second, members):
+			// A new leader cannot know whether that member had any senders, so chance gets the benefit of the doubt.
+			expected.Readings, expected.Margin = usual[0], usual[0]/10
 		}
-		if expected, short := l.Shortfall(second); short {
+		if l.FallsShort(expected) {
 			t.expected = append(t.expected, expected)
 		}
 	}
 	maps.DeleteFunc(t.routers, func(_ string, r router) bool { return t.secondAt(now, r.heardAt)+maxHeldUp < through })
 }
 
-func (t *Tracker) wasHeldUp(now node.Now, second reading.Second, members iter.Seq[time.Duration]) bool {
-	affects := func(stoppedAt time.Duration) bool {
-		first := t.secondAt(now, stoppedAt-t.schedule.Interval()) // it may have held readings since its last round
-		return first <= second && second <= first+maxHeldUp
-	}
-	for silence := range members {
-		if silence > min(memberSilence, now.Mono-t.began) && affects(now.Mono-silence) {
-			return true
-		}
-	}
+func (t *Tracker) routerWasHeldUp(now node.Now, second reading.Second) bool {
+	sealAt := now.Mono + t.schedule.UntilSeal(second, t.schedule.Clock(now))
 	for _, r := range t.routers {
-		// One that has just resumed is still working through its sockets.
-		if t.isOverdue(now, r) && affects(r.heardAt) || r.resumedAt != 0 && now.Mono-r.resumedAt < time.Second && affects(r.stoppedAt) {
+		if t.isOverdue(now, r) && t.affects(now, r.heardAt, second) ||
+			r.resumedAt != 0 && r.resumedAt > sealAt-catchUpTime && t.affects(now, r.stoppedAt, second) {
 			return true
 		}
 	}
 	return false
+}
+
+func (t *Tracker) memberIsHeldUp(now node.Now, second reading.Second, members iter.Seq[time.Duration]) bool {
+	for silence := range members {
+		if silence > min(memberSilence, now.Mono-t.began) && t.affects(now, now.Mono-silence, second) {
+			return true
+		}
+	}
+	return false
+}
+
+// affects reports whether a silence may have cost a second some readings. The station may have held some since its round before.
+func (t *Tracker) affects(now node.Now, since time.Duration, second reading.Second) bool {
+	first := t.secondAt(now, since-t.schedule.Interval())
+	return first <= second && second <= first+maxHeldUp
 }
 
 func (t *Tracker) secondAt(now node.Now, mono time.Duration) reading.Second {
