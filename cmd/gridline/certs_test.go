@@ -48,6 +48,7 @@ func greet(t *testing.T, n cluster.Node, security *tls.Config, name string) {
 	}
 	greeting := append(binary.LittleEndian.AppendUint64(append([]byte("gridline"), wire.Version, byte(len(name))), 1), name...)
 	greeting = binary.LittleEndian.AppendUint64(greeting, 0) // the incarnation
+	greeting = append(greeting, 0)                           // the length of its cluster's id
 	conn.Write(append(greeting, 0xff, 0xff, 0xff, 0xff))
 	io.Copy(io.Discard, conn)
 }
