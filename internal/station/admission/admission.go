@@ -65,6 +65,7 @@ type Controller struct {
 	firstLimit float64
 	untroubled float64 // a little less than the limit that was last too high
 
+	surged      bool          // demand is well above the first limit
 	ofCores     bool          // the last shortage was
 	calmAt      time.Duration // when there last was none
 	noPastUntil time.Duration
@@ -114,6 +115,10 @@ func (c *Controller) EndRound(now node.Now) {
 	room := (1 - leastIdle) / max(1-c.Idle(), 0.01) // the factor by which the cores' work may grow
 	delay := min(last.delay, before.delay)
 	surged := c.limit > 0 && last.demand > margin*c.firstLimit
+	if c.surged && !surged { // What was too much beside the surge says nothing now, and small steps up from a deep cut would take minutes.
+		c.untroubled = c.firstLimit
+	}
+	c.surged = surged
 	full := room < 1 && (delay > mediumWait || surged && delay > shortWait)
 	if !full && wait <= longWait {
 		c.calmAt = now.Mono

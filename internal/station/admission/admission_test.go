@@ -115,3 +115,20 @@ func TestALimitThatStallsCausedDuringASurgeSoonEnds(t *testing.T) {
 		}
 	}
 }
+
+func TestHoweverLowASurgeTookTheLimitItEndsSoonAfterTheSurge(t *testing.T) {
+	t.Parallel()
+	s := &server{capacity: 300_000, elsewhere: true}
+	s.offer(100_000, 10)
+	for ; s.capacity > 2000; s.capacity *= 0.8 {
+		s.offer(600_000, 10)
+	}
+	if taken, _ := s.offer(600_000, 10); taken > 3000 {
+		t.Fatalf("it took %.0f during the surge", taken)
+	}
+	s.capacity = 300_000
+	s.offer(100_000, 20)
+	if taken, _ := s.offer(100_000, 2); taken < 100_000 {
+		t.Errorf("20 s after the surge it takes %.0f of 100000", taken)
+	}
+}
