@@ -121,29 +121,27 @@ type position struct {
 	generation uint64 // of the last answer
 	endMS      int64
 
-	greatest      uint64 // of all generations
-	greatestEndMS int64  // of that one's last answer
-	furthestMS    int64  // the latest end in any generation
+	greatest   uint64 // of all generations
+	furthestMS int64  // the latest end in any generation
 }
 
-// advance moves on to an answer, and reports whether it is new. A query that was made again under the same id starts afresh,
-// because a gateway that learnt of it late has meanwhile streamed later windows of the old one. A smaller generation goes on
-// after the windows that have been read: the coordinators may have lost the greater one.
+// advance moves on to an answer, and reports whether it is new. A generation that is greater than all before starts afresh, because
+// a gateway that learnt of it late has meanwhile streamed later windows of the old one. Any other switch means that the coordinators
+// have lost a generation, and goes on after all the windows that have been read.
 func (p *position) advance(a *api.Answer) bool {
-	switch {
-	case a.Generation < p.greatest:
-		if a.EndMS <= p.furthestMS {
+	if a.Generation <= p.greatest {
+		read := p.furthestMS
+		if a.Generation == p.generation {
+			read = p.endMS
+		}
+		if a.EndMS <= read {
 			return false
 		}
 		if a.Status == api.Gap {
-			a.FirstEndMS = max(a.FirstEndMS, p.furthestMS+1000)
+			a.FirstEndMS = max(a.FirstEndMS, read+1000)
 		}
-	case a.Generation == p.greatest && a.EndMS <= p.greatestEndMS:
-		return false
-	default:
-		p.greatest, p.greatestEndMS = a.Generation, a.EndMS
 	}
-	p.generation, p.endMS, p.furthestMS = a.Generation, a.EndMS, max(p.furthestMS, a.EndMS)
+	*p = position{a.Generation, a.EndMS, max(p.greatest, a.Generation), max(p.furthestMS, a.EndMS)}
 	return true
 }
 

@@ -18,9 +18,13 @@ func TestWhichAnswersAreNewWhenAGenerationGoesBack(t *testing.T) {
 			windows{{1, 1}, {2, 2}, {2, 3}, {1, 2}, {1, 3}, {1, 4}, {1, 4}, {1, 5}},
 			windows{{1, 1}, {2, 2}, {2, 3}, {1, 4}, {1, 5}},
 		},
-		"a gateway is behind for a while": {
-			windows{{2, 1}, {1, 2}, {1, 3}, {2, 1}, {2, 2}, {1, 3}, {2, 3}},
-			windows{{2, 1}, {1, 2}, {1, 3}, {2, 2}, {2, 3}},
+		"a gateway still has the generation that was lost": {
+			windows{{2, 1}, {1, 2}, {1, 3}, {2, 1}, {2, 2}, {1, 3}, {2, 3}, {2, 4}, {1, 4}, {1, 5}},
+			windows{{2, 1}, {1, 2}, {1, 3}, {2, 4}, {1, 5}},
+		},
+		"a change that was heard of late is undone": {
+			windows{{1, 1}, {1, 2}, {1, 3}, {1, 4}, {2, 2}, {2, 3}, {1, 4}, {1, 5}},
+			windows{{1, 1}, {1, 2}, {1, 3}, {1, 4}, {2, 2}, {2, 3}, {1, 5}},
 		},
 	} {
 		var p position
@@ -31,11 +35,13 @@ func TestWhichAnswersAreNewWhenAGenerationGoesBack(t *testing.T) {
 	}
 }
 
-func TestTheGapOfASmallerGenerationLeavesOutTheWindowsThatWereRead(t *testing.T) {
-	var p position
-	p.advance(&api.Answer{Generation: 2, EndMS: 60_000})
-	if gap := (api.Answer{Generation: 1, Status: api.Gap, FirstEndMS: 1000, EndMS: 63_000}); !p.advance(&gap) || gap.FirstEndMS != 61_000 {
-		t.Errorf("got %+v", gap)
+func TestAGapLeavesOutTheWindowsThatWereRead(t *testing.T) {
+	for _, generation := range []uint64{1, 2} {
+		var p position
+		p.advance(&api.Answer{Generation: 2, EndMS: 60_000})
+		if gap := (api.Answer{Generation: generation, Status: api.Gap, FirstEndMS: 1000, EndMS: 63_000}); !p.advance(&gap) || gap.FirstEndMS != 61_000 {
+			t.Errorf("got %+v", gap)
+		}
 	}
 }
 

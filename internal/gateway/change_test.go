@@ -100,3 +100,15 @@ func TestAStalledSubscriberHearsOfEveryWindowHoweverOftenTheQueryIsChanged(t *te
 		t.Errorf("it stopped before window %d", next-testStart)
 	}
 }
+
+func TestAStreamRepeatsNoWindowWhenAChangeIsUndone(t *testing.T) {
+	h, old, s := begin(t)
+	q := h.changed(old, 10, 1)
+	h.put(q)
+	h.answer(11, 13, q)
+	h.expect(s, "q ok 11-13")
+	h.answer(14, 14, q)
+	h.put(old)
+	h.answer(1, 16, old)
+	h.expect(s, "q ok 14, q ok 15-16")
+}

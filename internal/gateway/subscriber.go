@@ -33,6 +33,10 @@ type Subscription struct {
 	Offset  Offset
 	AfterOf map[string]Position
 
+	// Ahead says that AfterOf names generations which the gateway lacks. Either it is behind, or the coordinators have lost them.
+	// The smaller generations of those queries are held back until Confirm.
+	Ahead bool
+
 	// Wake, if set, is called when there is something to Read after there was nothing. It must not call the gateway.
 	Wake func()
 }
@@ -58,6 +62,7 @@ type cursor struct {
 	ring       *windowRing
 	next       reading.Second
 	queued     bool
+	held       bool // the subscriber has read a greater generation, which may have replaced this one
 
 	earlier   Position // how far the query's earlier generations have been read
 	successor *cursor  // on the next generation, once the query has been changed
@@ -65,7 +70,7 @@ type cursor struct {
 	inSubscriber, inRing int32 // indexes in their cursors
 }
 
-func (c *cursor) readable() bool { return c.ring.settled(c.next) || c.missedEarlier() }
+func (c *cursor) readable() bool { return !c.held && (c.ring.settled(c.next) || c.missedEarlier()) }
 func (c *cursor) ready() bool    { return c.readable() || c.ring.deleted }
 
 // Subscribe starts a subscriber, which must be closed.
@@ -138,6 +143,7 @@ func (s *Subscriber) attachIfSubscribed(r *windowRing) {
 
 func (s *Subscriber) attach(r *windowRing, next reading.Second, earlier Position) *cursor {
 	c := &cursor{subscriber: s, ring: r, next: next, earlier: earlier, inSubscriber: int32(len(s.cursors)), inRing: int32(len(r.cursors))}
+	c.held = s.sub.Ahead && r.Key < s.sub.AfterOf[r.ID].Key
 	s.cursors = append(s.cursors, c)
 	r.cursors = append(r.cursors, c)
 	s.gateway.cursors++
@@ -147,9 +153,20 @@ func (s *Subscriber) attach(r *windowRing, next reading.Second, earlier Position
 	return c
 }
 
+// Confirm says that the gateway has caught up since the subscriber began, so the generations that it still lacks are lost.
+func (s *Subscriber) Confirm() {
+	s.sub.Ahead = false
+	for _, c := range s.cursors {
+		if c.held = c.held && c.ring.deleted; !c.queued && c.ready() {
+			s.queue(c)
+		}
+	}
+}
+
 func (s *Subscriber) detach(c *cursor) {
-	if c.successor != nil {
-		c.successor.earlier = c.position()
+	if heir := c.successor; heir != nil {
+		heir.earlier = c.position()
+		heir.next = max(heir.next, heir.ring.after(heir.earlier.of(heir.ring.Key))) // further on only if a change was undone
 	}
 	s.gateway.unread -= c.ring.unreadBytes()
 	s.cursors[len(s.cursors)-1].inSubscriber = c.inSubscriber

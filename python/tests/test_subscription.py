@@ -29,5 +29,9 @@ def test_a_generation_that_goes_back_is_followed_from_the_next_window() -> None:
     assert watch((1, 1), (2, 2), (2, 3), (1, 2), (1, 3), (1, 4), (1, 4), (1, 5)) == [(1, 1), (2, 2), (2, 3), (1, 4), (1, 5)]
 
 
-def test_no_window_is_lost_or_repeated_after_a_gateway_that_was_behind() -> None:
-    assert watch((2, 1), (1, 2), (1, 3), (2, 1), (2, 2), (1, 3), (2, 3)) == [(2, 1), (1, 2), (1, 3), (2, 2), (2, 3)]
+def test_no_window_is_repeated_by_a_gateway_that_still_has_a_lost_generation() -> None:
+    assert watch((2, 1), (1, 2), (1, 3), (2, 1), (2, 2), (1, 3), (2, 3), (2, 4), (1, 4), (1, 5)) == [(2, 1), (1, 2), (1, 3), (2, 4), (1, 5)]
+
+
+def test_a_generation_greater_than_all_before_starts_afresh() -> None:
+    assert watch((1, 2), (1, 3), (1, 4), (2, 2), (2, 3), (1, 4), (1, 5)) == [(1, 2), (1, 3), (1, 4), (2, 2), (2, 3), (1, 5)]

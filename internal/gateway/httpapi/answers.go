@@ -112,7 +112,7 @@ func (h *answerHandlers) watch(ctx context.Context, r api.WatchRequest, queriesF
 	if err != nil {
 		return nil, err
 	}
-	h.backend.catchUpWith(ctx, r.GenerationOf)
+	sub.Ahead = h.backend.isBehind(r.GenerationOf)
 	f, err := h.backend.subscribeWithinLimits(ctx, sub)
 	if err != nil {
 		return nil, err
@@ -120,6 +120,9 @@ func (h *answerHandlers) watch(ctx context.Context, r api.WatchRequest, queriesF
 	return &huma.StreamResponse{Body: func(ctx huma.Context) {
 		defer f.close()
 		request, w := humago.Unwrap(ctx)
+		if sub.Ahead {
+			go f.confirm(request.Context())
+		}
 		st := stream{feed: f, w: w, control: http.NewResponseController(w), single: len(r.Queries) == 1}
 		if st.begin() == nil && request.Method != http.MethodHead {
 			st.run(ctx.Context(), time.Duration(max(minKeepAliveMS, cmp.Or(r.KeepAliveMS, defaultKeepAliveMS)))*time.Millisecond)

@@ -16,12 +16,8 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-const (
-	// catchUpTimeout is long enough for a change of leader.
-	catchUpTimeout = 4 * time.Second
-	// resumeTimeout is less than a subscriber waits for a gateway to accept it.
-	resumeTimeout = 250 * time.Millisecond
-)
+// catchUpTimeout is long enough for a change of leader.
+const catchUpTimeout = 4 * time.Second
 
 // A backend is how request goroutines reach the gateway and the leading coordinator.
 //
@@ -98,22 +94,17 @@ func (b *backend) catchUp(ctx context.Context) error {
 	return err
 }
 
-// catchUpWith briefly tries to catch up if a subscriber has read a greater generation of some query than the view has. Unless
-// that one was lost, the subscriber would get windows of a query that has been replaced.
-func (b *backend) catchUpWith(ctx context.Context, generations map[string]uint64) {
+// isBehind reports whether a subscriber has read a generation of some query that the view has not reached.
+func (b *backend) isBehind(generations map[string]uint64) bool {
 	behind, _ := inspect(b, func(node.Now) bool {
 		for id, generation := range generations {
-			if q := b.Query(id); q != nil && q.Key < generation {
+			if q := b.Query(id); q == nil || q.Key < generation {
 				return true
 			}
 		}
 		return false
 	})
-	if behind {
-		ctx, cancel := context.WithTimeout(ctx, resumeTimeout)
-		defer cancel()
-		_ = b.catchUp(ctx) // without a leader, nobody can tell which generation holds
-	}
+	return behind
 }
 
 // learnTime runs until the gateway knows the cluster's time. One that starts while

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"time"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
@@ -74,6 +75,18 @@ func (b *backend) subscribeWithinLimits(ctx context.Context, sub gateway.Subscri
 		release()
 	}
 	return f, err
+}
+
+// confirm lets the subscriber have the generations that are held back, once the leader has shown that they are the present ones.
+func (f *feed) confirm(ctx context.Context) {
+	for f.backend.catchUp(ctx) != nil {
+		select {
+		case <-time.After(time.Second):
+		case <-ctx.Done():
+			return
+		}
+	}
+	f.backend.host.Do(func(node.Now) { f.subscriber.Confirm() })
 }
 
 // read returns events that are valid until the next call. Unless they fill the feed, there are no more until it wakes.

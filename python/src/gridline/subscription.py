@@ -24,23 +24,24 @@ class _Position:
 
     def __init__(self) -> None:
         self.last = -1, 0  # the generation and the end of the last answer
-        self._greatest = -1, 0  # the same of the greatest generation
+        self._greatest = -1  # of all generations
         self._furthest_ms = 0  # the latest end in any generation
 
     def advance(self, answer: dict[str, Any]) -> bool:
         """Moves on to an answer, if it is new.
 
-        A query that was made again has a greater generation, and starts afresh.
-        A smaller one goes on after the windows that have been read: the coordinators may have lost the greater one.
+        A generation that is greater than all before starts afresh. Any other switch means that
+        the coordinators have lost a generation, and goes on after all the windows that have been read.
         """
-        generation, end_ms = position = answer["generation"], answer["end_ms"]
-        if position > self._greatest:
-            self._greatest = position
-        elif generation == self._greatest[0] or end_ms <= self._furthest_ms:
-            return False
-        elif answer["status"] == "gap":
-            answer["first_end_ms"] = max(answer["first_end_ms"], self._furthest_ms + 1000)
-        self.last = position
+        generation, end_ms = answer["generation"], answer["end_ms"]
+        if generation <= self._greatest:
+            read_ms = self.last[1] if generation == self.last[0] else self._furthest_ms
+            if end_ms <= read_ms:
+                return False
+            if answer["status"] == "gap":
+                answer["first_end_ms"] = max(answer["first_end_ms"], read_ms + 1000)
+        self.last = generation, end_ms
+        self._greatest = max(self._greatest, generation)
         self._furthest_ms = max(self._furthest_ms, end_ms)
         return True
 
