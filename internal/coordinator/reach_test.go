@@ -1,10 +1,15 @@
 package coordinator
 
 import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -43,4 +48,20 @@ func TestALeaderThatNoNodeReachesLetsAnotherLead(t *testing.T) {
 		status, err := r.client.Status(t.Context())
 		return err == nil && status.Leader != first
 	})
+}
+
+func TestALeaderThatNoGatewayReachesLetsAnotherLead(t *testing.T) {
+	long.Waits(t, "a write waits for another leader")
+	known.Bug(t, "unreachable-leader")
+	r := newRealCluster(t, 3)
+	r.bootstrap()
+	cut := r.hosts[r.leader()]
+	r.client.HTTP.Transport = &http.Transport{DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+		if address == cut {
+			return nil, errors.New("the port is cut")
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}}
+	_, err := r.client.PutQuery(t.Context(), new(testQuery("q")))
+	must(t, err)
 }

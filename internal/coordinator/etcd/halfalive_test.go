@@ -51,8 +51,7 @@ func TestTwoGoOnWhenTheSourceOfACopyFreezes(t *testing.T) {
 	long.Waits(t, "a copy stalls until it is given up")
 	c := newTestCluster(t)
 	c.write(3)
-	c.awaitAllInSync()
-	receiver, _ := c.others()
+	receiver, _ := c.awaitAllInSync().others()
 	c.stop(receiver)
 
 	source := make(chan string, 1)

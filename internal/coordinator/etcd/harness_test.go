@@ -240,10 +240,9 @@ func (c *testCluster) awaitRunning(members ...int) {
 }
 
 // others returns the members that do not lead.
-func (c *testCluster) others() (int, int) {
-	leader := c.lead().member
-	return (leader + 1) % 3, (leader + 2) % 3
-}
+func (c *testCluster) others() (int, int) { return c.lead().others() }
+
+func (t heldTerm) others() (int, int) { return (t.member + 1) % 3, (t.member + 2) % 3 }
 
 // backUp copies a stopped member's folder, and returns a function that puts the copy back.
 func (c *testCluster) backUp(member int) (restore func()) {

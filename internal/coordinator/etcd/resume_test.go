@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
@@ -18,13 +19,15 @@ func (c *testCluster) await(what string, happened func() bool) {
 	}
 }
 
-// awaitAllInSync waits until the witnesses know that the three members, as they now run, are in sync.
-func (c *testCluster) awaitAllInSync() {
+// awaitAllInSync waits until the witnesses know that the three members, as they now run, are in sync. It returns the
+// leader, since asking for that again is a commit, which leaves out a member that happens to be slow.
+func (c *testCluster) awaitAllInSync() heldTerm {
 	c.Helper()
 	c.await("all to be in sync", func() bool {
 		c.lead()
 		return c.allInSync()
 	})
+	return c.leader
 }
 
 func (c *testCluster) allInSync() bool {
@@ -158,9 +161,8 @@ func TestTwoOldDisksAreExposedByANodesRevision(t *testing.T) {
 
 func TestTwoMembersAcknowledgeNothingThatTheWitnessesDoNotKnowOf(t *testing.T) {
 	c := newTestCluster(t)
-	c.awaitAllInSync()
-	leader := c.lead()
-	a, b := c.others()
+	leader := c.awaitAllInSync()
+	a, b := leader.others()
 	c.witness.down.Store(true)
 	c.stop(a)
 	committed := make(chan error, 1)
@@ -179,8 +181,7 @@ func TestTwoMembersAcknowledgeNothingThatTheWitnessesDoNotKnowOf(t *testing.T) {
 func TestAMemberThatWasOnlyCutOffJoinsTheNewGeneration(t *testing.T) {
 	c, routes := newRoutedTestCluster(t)
 	c.write(3)
-	c.awaitAllInSync()
-	a, b := c.others()
+	a, b := c.awaitAllInSync().others()
 	away := 3 - a - b
 	c.isolate(away, true)
 	routes[away].move("")
@@ -217,8 +218,7 @@ func TestADeadMemberIsReplacedAtAnotherAddress(t *testing.T) {
 func TestALeaderThatTheWitnessesHaveGivenUpConfirmsNothing(t *testing.T) {
 	c := newTestCluster(t)
 	c.write(1)
-	c.awaitAllInSync()
-	old := c.leader
+	old := c.awaitAllInSync()
 	// This is how it looks to a leader that is cut off with one peer, when the third has resumed with that peer's replacement.
 	c.stop((old.member + 1) % 3)
 	c.witness.Ask(wire.WitnessRequest{Promise: &wire.Promise{Generation: 1000, Run: 1}})
@@ -227,14 +227,26 @@ func TestALeaderThatTheWitnessesHaveGivenUpConfirmsNothing(t *testing.T) {
 	}
 }
 
+func TestALeaderWhoseSetOfTwoIsRecordedConfirmsNothingAfterAForcedResume(t *testing.T) {
+	known.Bug(t, "deposed-leader-confirms")
+	c := newTestCluster(t)
+	third, _ := c.awaitAllInSync().others()
+	c.stop(third)
+	c.write(1)
+	// The operator has made the third resume with a replacement of the leader's peer.
+	c.witness.Ask(wire.WitnessRequest{Promise: &wire.Promise{Generation: 1000, Run: 1}})
+	if time.Sleep(5 * c.configs[0].Election); c.leader.Commit(nil) == nil {
+		t.Error("it confirms its term")
+	}
+}
+
 func TestALeaderHandsOverToAPeerThatRuns(t *testing.T) {
 	c := newTestCluster(t)
 	c.write(1)
-	c.awaitAllInSync()
-	first := c.lead().member
-	down, up := c.others()
+	first := c.awaitAllInSync()
+	down, up := first.others()
 	c.stop(down)
 	c.await("the other to lead", func() bool {
-		return c.lead().member == up || c.members[first].HandOver(t.Context()) && c.lead().member == up
+		return c.lead().member == up || c.members[first.member].HandOver(t.Context()) && c.lead().member == up
 	})
 }

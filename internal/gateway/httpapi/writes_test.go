@@ -7,7 +7,9 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
 )
 
@@ -62,4 +64,16 @@ func TestACollectionCannotRegisterAnIDThatNoPathCanName(t *testing.T) {
 			t.Errorf("%q: status %d: %s", id, reply.StatusCode, text)
 		}
 	}
+}
+
+func TestAQueryThatIsAlreadyNamedSlashCanBeDeleted(t *testing.T) {
+	known.Bug(t, "query-named-slash")
+	r := newHarness(t, 1)
+	r.add("q")
+	r.mu.Lock()
+	q := r.view.Queries["q"]
+	q.ID, q.Key = "/", q.Key+1
+	r.commit(&view.Update{Queries: view.Changes[string, view.Query]{Put: map[string]view.Query{q.ID: q}}})
+	r.mu.Unlock()
+	r.must(r.client(0).DeleteQuery(t.Context(), q.ID))
 }

@@ -88,6 +88,9 @@ func (a *Attached) dropRevoked(now Now, from string, reply *wire.TokensReply) {
 	}
 	slices.Sort(u.Records.Drop)
 	a.offline.log.Warn("the saved view has tokens that were revoked", "tokens", u.Records.Drop, "says", from)
+	if a.registration.Self.Role != view.Station { // whose view may by now hold what others have lent it
+		a.file.add(u)
+	}
 	if a.started {
 		a.role.ApplyView(now, &a.view, u)
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/view"
@@ -63,4 +64,28 @@ func TestANodeOnASavedViewDropsTheTokensThatANewerViewLacks(t *testing.T) {
 	n.pass(time.Second)
 	n.hearTokens("station-2", withTokens(memdisk.New(4), 30, "kept"))
 	expect("token/kept")
+}
+
+func TestATokenThatWasDroppedStaysDroppedAfterARestart(t *testing.T) {
+	folder := memdisk.New(1)
+	withTokens(folder, 10, "revoked")
+	n := startOn(folder, view.Gateway, 2)
+	n.pass(limits.OfflineStartAfter)
+	n.hearTokens("station-1", withTokens(memdisk.New(2), 20))
+	n.pass(tokensWait + time.Second)
+
+	n = startOn(folder, view.Gateway, 3)
+	if n.pass(limits.OfflineStartAfter + tokensWait + time.Second); n.Started() && len(n.view.Records) > 0 {
+		t.Error("it reaches no newer view, and accepts the token again")
+	}
+}
+
+func TestANodeThatReachesNoNewerViewAcceptsNoTokenThatMayBeRevoked(t *testing.T) {
+	known.Bug(t, "revoked-token-on-a-saved-view")
+	folder := memdisk.New(1)
+	withTokens(folder, 10, "revoked-meanwhile")
+	n := startOn(folder, view.Gateway, 2)
+	if n.pass(limits.OfflineStartAfter + tokensWait + time.Second); n.Started() && len(n.view.Records) > 0 {
+		t.Error("it accepts the token")
+	}
 }
