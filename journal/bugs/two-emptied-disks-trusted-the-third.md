@@ -10,4 +10,4 @@ Fixed. Wrong answer.
 
 **Cost.** Two emptied disks now always mean a new log: the group saves nothing for some seconds, and the seconds that the third had not sealed are `incomplete` even if it had everything. The log's records and statuses have a new optional field.
 
-**Test.** `TestTwoEmptiedMembersDoNotTrustAThirdThatWasBehind` in internal/lab/sim.
+**Test.** `TestTwoEmptiedMembersDoNotTrustAThirdThatWasBehind` in internal/lab/sim, and `TestAMemberThatIsCatchingUpGivesUpWhenASecondDiskIsEmptied` in internal/station/replica.

@@ -170,3 +170,34 @@ func TestVotersCopyALongerLogThatOnlyALearnerHas(t *testing.T) {
 	}
 	c.commitsWithin(4*sec, 0)
 }
+
+// Station 2 lacks what the others have committed. Station 0 is emptied and has started Raft, but not caught up, when station 1 is emptied too.
+func TestAMemberThatIsCatchingUpGivesUpWhenASecondDiskIsEmptied(t *testing.T) {
+	c := running(t, 3)
+	for id, row := range c.groups {
+		row.Committed = 1
+		c.setGroup(id, row)
+	}
+	c.stations[2].powerOff()
+	c.run(2 * sec)
+	c.stations[0].powerOff()
+	c.stations[1].powerOff()
+	c.stations[0].disk.Wipe()
+	for _, s := range c.stations {
+		s.start()
+	}
+	for g := c.member(0, 0); g == nil || g.raft.node == nil; g = c.member(0, 0) {
+		if c.run(ms / 10); c.now > 30*sec {
+			t.Fatal("it never starts Raft")
+		}
+	}
+	c.stations[1].powerOff()
+	c.stations[1].disk.Wipe()
+	c.stations[1].start()
+	c.commitsNothingFor(10*sec, 0)
+	for _, s := range c.stations[:2] {
+		if !c.member(s.id, 0).Load(s.clocks()).Lost {
+			t.Errorf("station %d does not report the loss\n%s", s.id, c)
+		}
+	}
+}
