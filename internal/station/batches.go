@@ -78,8 +78,8 @@ func (s *Station) receiveForward(now node.Now, sender string, f *wire.Forward) {
 		}
 	}
 	for _, count := range f.ShedCounts {
-		if l := s.leaderOf(count.Group); l != nil && count.Second == wire.Mistimed {
-			l.observed.NoteMistimed(now, int(count.Readings))
+		if l := s.leaderOf(count.Group); l != nil && count.Second <= s.schedule.Second(now)-reading.Second(s.view.City.ResendHorizonS) {
+			l.observed.NoteMistimed(now, count.Second, int(count.Readings))
 		} else if l != nil {
 			l.observed.NoteShed(now, count.Second, int(count.Readings), l.seals.closed)
 			if sender != s.name {

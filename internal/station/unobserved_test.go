@@ -417,3 +417,15 @@ func TestARouterThatIsBackWithNoReadingsIsNoLongerTakenToBeHeldUp(t *testing.T) 
 		t.Errorf("it was back in second %d, and %v are unobserved", back, got)
 	}
 }
+
+func TestAFeedThatIsJustBeyondTheHorizonIsNoticedAfterItsOwnDelay(t *testing.T) {
+	w := newTestCluster(t, 1)
+	age := reading.Second(w.view.City.ResendHorizonS + 5)
+	w.Run(time.Duration(age) * time.Second)
+	began := w.Second()
+	for w.Second() < began+age+15 {
+		w.nodes[3].offer(w.lot(50, w.Millis()-age.Millis())...)
+		w.Run(2 * time.Second)
+	}
+	w.mustNotHaveObserved(0, began+age+5, began+age+12)
+}

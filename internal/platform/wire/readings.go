@@ -38,7 +38,8 @@ func (f *Forward) HasReadingsFor(group city.StationID) bool {
 		slices.ContainsFunc(f.ShedCounts, func(c ShedCount) bool { return c.Group == group })
 }
 
-// Mistimed is the second of a ShedCount whose readings were not shed, but called expired or early.
+// A ShedCount whose second is beyond the resend horizon is of readings that were not shed, but called expired.
+// Mistimed is the second of those that are far beyond it, and of those that were called early.
 const Mistimed reading.Second = 0
 
 // A ShedCount tells a group's leader how many more of the group's readings of a second the sender has shed.

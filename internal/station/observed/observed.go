@@ -13,6 +13,7 @@ import (
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/station/ledger"
 	"github.com/gridline/gridline/internal/station/rounds"
 )
@@ -141,12 +142,15 @@ func (t *Tracker) NoteLookup(second reading.Second, statuses []reading.Status) {
 	}
 }
 
-// NoteMistimed counts readings that a router called expired or early. Their stamps say nothing, so they go by when they came.
-// Until the resends from the last trouble have all expired, they may be those.
-func (t *Tracker) NoteMistimed(now node.Now, readings int) {
-	if present := t.schedule.Second(now); present > t.troubled+t.horizon+longestResendPause {
+// NoteMistimed counts readings that a router called expired or early. Those that have no stamp go by when
+// they came, unless the resends from the last trouble have not all expired yet.
+func (t *Tracker) NoteMistimed(now node.Now, stamp reading.Second, readings int) {
+	if present := t.schedule.Second(now); stamp == wire.Mistimed && present > t.troubled+t.horizon+longestResendPause {
+		stamp = present - 1
+	}
+	if stamp > t.troubled {
 		t.late[0] += readings
-		t.bursts.note(present-1, readings)
+		t.bursts.note(stamp, readings)
 	}
 }
 

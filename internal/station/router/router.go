@@ -131,9 +131,11 @@ func (r *Router) OfferWithProgress(now node.Now, readings []reading.Reading, she
 			r.countShed(r.ownerOf(in, reading.SecondOf(clock)), wire.Mistimed, 1)
 		case in.Time < 0 || in.Time < oldest && r.KnowsTime(now): // Otherwise the leader decides: a station in no group has no clock but its own.
 			req.statuses[i] = reading.Expired
-			if in.Time < oldest-limits.AckTimeout.Milliseconds() { // A last resend may only just have missed the horizon.
-				r.countShed(r.ownerOf(in, reading.SecondOf(clock)), wire.Mistimed, 1)
+			stamp := wire.Mistimed
+			if in.Time >= max(0, oldest-limits.AckTimeout.Milliseconds()) { // It may be a last resend, which the leader can tell by its stamp.
+				stamp = in.Second()
 			}
+			r.countShed(r.ownerOf(in, reading.SecondOf(clock)), stamp, 1)
 		case in.Time >= liveFrom && shedding.Vehicles.Includes(in.Vehicle):
 			req.statuses[i] = reading.Shed
 			r.Counts.NotAdmitted++
