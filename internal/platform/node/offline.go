@@ -193,7 +193,8 @@ func (a *Attached) describeLogs(from string, request *wire.LogsRequest) {
 	reply := &wire.LogsReply{}
 	for _, id := range request.Groups {
 		known := wire.KnownLog{Group: id, Epoch: groups[id].Epoch, Committed: groups[id].Committed}
-		if known.Epoch > 0 && a.view.Partial() && !a.borrowed() && trust.RoleOf(from) == view.Station {
+		// Its own view may still be on its disk, so it cannot yet tell whether views are partial.
+		if known.Epoch > 0 && !a.borrowed() && trust.RoleOf(from) == view.Station {
 			known.Row = new(groups[id])
 		}
 		reply.Logs = append(reply.Logs, known)
