@@ -7,7 +7,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -112,6 +114,55 @@ func TestAStationIsNotBelievedAboutOtherRolesOrOthersLogs(t *testing.T) {
 	// A member that could not find this index would give up the log as lost.
 	if w.Run(12 * time.Second); w.view().Groups[foreign].Committed == 1<<40 {
 		t.Error("its commit index was stored")
+	}
+}
+
+func TestOneStationCannotNameItsGroupAsAnothersDestination(t *testing.T) {
+	known.Bug(t, "stolen-station-joins-transfers")
+	w, foreign := stolenStation(t, 5)
+	cells := wire.CellLoads{{Cell: w.view().City.CellsOf(foreign)[0], Slots: reading.AllSlots}}
+	for range 30 {
+		w.forge(5, wire.Heartbeat{Station: &wire.StationLoad{CPULimit: 1, Groups: []wire.GroupLoad{{Group: 5, Leading: true, Sealed: w.Second() + 1, Cells: cells}}}})
+	}
+	if got := w.view().Groups[foreign].Destinations; len(got) > 0 {
+		t.Errorf("group %d, which never transferred a slot, has the destinations %v", foreign, got)
+	}
+}
+
+func TestARowNamesTheStationsThatHaveLeftItsGroup(t *testing.T) {
+	w := bootstrappedCluster(t, 6)
+	stranger := city.StationID(0)
+	for slices.Contains(w.view().Groups[5].Stations(), stranger) {
+		stranger++
+	}
+	before := w.view().Groups[5]
+	row := view.Group{Members: []city.StationID{5, before.Members[1], stranger}, Epoch: 5, First: w.view().Cluster.First + 5}
+	row.InitialMembers = row.Members
+	w.forge(5, wire.Heartbeat{SavedRevision: w.view().Revision + 1000, Groups: map[city.StationID]view.Group{5: row}})
+	if got := w.view().Groups[5].Formers; !slices.Equal(got, before.Members[2:]) {
+		t.Errorf("after %v were followed by %v, the former members are %v", before.Members, row.Members, got)
+	}
+}
+
+func TestOneWitnessCannotSayWhichCoordinatorsWereInSync(t *testing.T) {
+	known.Bug(t, "stolen-witness-is-believed")
+	w, result := NewWitnesses(nil, testCity(t, 5)), make(chan wire.WitnessReply, 1)
+	w.begin(&wire.WitnessRequest{}, result)
+	recorded := wire.InSyncSet{Generation: 3, Number: 1, Runs: map[string]uint64{"a": 1, "b": 1}}
+	invented := wire.InSyncSet{Generation: 3, Number: 2, Runs: map[string]uint64{"b": 1, "c": 1}}
+	for i, set := range []wire.InSyncSet{invented, recorded, recorded, recorded, recorded} {
+		w.observe(city.StationID(i).Name(), &wire.WitnessReply{Granted: true, Record: wire.WitnessRecord{InSync: set}})
+	}
+	if got := (<-result).Record.InSync; got.Number != recorded.Number {
+		t.Errorf("one witness of five has made it %+v", got)
+	}
+}
+
+func TestOneStationsRevisionDoesNotHoldUpTwoCoordinators(t *testing.T) {
+	known.Bug(t, "stolen-witness-is-believed")
+	w := NewWitnesses(nil, testCity(t, 3))
+	if w.observe("station-0", &wire.Heartbeat{SavedRevision: 1 << 60}); w.NewestRevision() == 1<<60 {
+		t.Error("two coordinators would wait for a third whose log reaches that revision")
 	}
 }
 

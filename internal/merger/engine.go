@@ -68,7 +68,7 @@ func (m *Merger) newEngine(l *layout.Layout, index int) *engine {
 	e.queries = query.NewTable(l, index)
 	e.standing = orders.NewBook(l.City, territory)
 	e.pending = pending.NewTable(pending.Config{
-		Territory: territory, Fetcher: m.fetcher, Cache: m.cache, Recent: &m.recent,
+		View: m.view, Territory: territory, Fetcher: m.fetcher, Cache: m.cache, Recent: &m.recent,
 		Standing: e.standing, Overlap: m.rejections.overlapping, Workers: workers,
 	})
 	e.backfill = backfill.New(backfill.Config{

@@ -122,6 +122,10 @@ func TestAShareThatOverlapsWhatWasTakenIsReportedAndIsNotCounted(t *testing.T) {
 	w := newHarness(t, options{})
 	r := w.addQuery(view.Query{Area: southWest})
 	w.transfers[hotCell] = frame.Transfer{Cell: hotCell, Slots: 0xffff, To: 7}
+	home := w.view.City.Home(hotCell)
+	row := w.view.Groups[home]
+	row.Destinations = []city.StationID{3, 7}
+	w.change(&view.Update{Groups: view.Changes[city.StationID, view.Group]{Put: map[city.StationID]view.Group{home: row}}})
 	w.lag[7] = 200 * time.Millisecond
 	w.run(6.6)
 	overlapping := frame.Frame{Group: 3, Second: origin + 5, Shares: []frame.Share{{Cell: hotCell, Slots: 0x1ffff, Speeds: []reading.Speed{7}, X: []uint16{1}, Y: []uint16{1}}}}
@@ -149,6 +153,24 @@ func TestAStationCannotReplaceTheFramesOfAGroupThatItHasNoPartIn(t *testing.T) {
 			cell, _, _ := w.view.City.Grid.Locate(southWest[0][0][0])
 			forged := frame.Frame{Group: 0, Second: origin + 6, Shares: []frame.Share{{Cell: cell, Slots: reading.AllSlots}}}
 			w.send("station-1", "a", forge(forged.Encode()))
+			w.run(5)
+			w.wantComplete(r, 0, 10, normal)
+		})
+	}
+}
+
+func TestAGroupsFrameCannotReplaceTheCellsOfAnother(t *testing.T) {
+	for name, claimsTransfer := range map[string]bool{"unannounced": false, "announced by the taker": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newHarness(t, options{})
+			r := w.addQuery(view.Query{Area: southWest})
+			w.run(6.6)
+			cell, _, _ := w.view.City.Grid.Locate(southWest[0][0][0])
+			forged := frame.Frame{Group: 1, Second: origin + 6, Shares: []frame.Share{{Cell: cell, Slots: reading.AllSlots}}}
+			if claimsTransfer {
+				forged.Transfers = []frame.Transfer{{Cell: cell, Slots: reading.AllSlots, To: 1}}
+			}
+			w.send("station-1", "a", &wire.Delivery{Group: 1, Frame: forged.Encode(), Relay: true})
 			w.run(5)
 			w.wantComplete(r, 0, 10, normal)
 		})

@@ -52,6 +52,8 @@ type Config struct {
 	Env  node.Env
 	Disk disk.Folder
 	Run  uint64 // random, and different each time that the station starts
+	// Secret is random too. Unlike Run, no other node can work it out.
+	Secret uint64
 
 	Log     *slog.Logger          // optional
 	Metrics prometheus.Registerer // optional
@@ -162,6 +164,7 @@ func (s *Station) start(now node.Now, v *view.View) error {
 	s.router = router.New(router.Config{
 		Self:         s.name,
 		Run:          s.Run,
+		Secret:       s.Secret,
 		Env:          s.Env,
 		View:         v,
 		Schedule:     s.schedule,
@@ -198,7 +201,7 @@ func (s *Station) Receive(now node.Now, from string, m wire.Message) {
 		}
 	case *wire.TransferReply:
 		if l := s.leaderOfEpoch(m.Ack.To); l != nil {
-			l.transfers.ReceiveAck(now, m.Ack)
+			l.transfers.ReceiveAck(now, from, m.Ack)
 		}
 	default:
 		if !s.delivery.Receive(now, from, m) && !s.archive.Receive(now, from, m) {

@@ -6,7 +6,7 @@ Fixed. Security.
 
 **Cause.** The first majority of replies was merged as it came, and one refusal among them refused the request.
 
-**Fix.** A request that most witnesses grant is granted, whatever another says, as in Paxos. A lone refusal counts only after the rest have had half a second. A reply whose generation is over 10,000 above every other that is known is not counted at all.
+**Fix.** A request that most witnesses grant is granted, whatever another says, as in Paxos. A lone refusal counts only after the rest have had half a second. A reply whose generation is over 10,000 above every other that is known is not counted at all. Smaller lies are [another matter](stolen-witness-is-believed.md).
 
 **Cost.** A leader that only one reachable witness knows to be deposed steps down half a second later. It acknowledges nothing meanwhile.
 

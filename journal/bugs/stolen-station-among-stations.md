@@ -1,18 +1,15 @@
-# A stolen station can harm other groups through its messages to other stations
+# A stolen station could act for any group in its messages to other stations
 
-Partly fixed. Security.
+Fixed. Lost data.
 
-**How it showed.** In a review of what a station can send, and then in tests. With one message, any station could lead, stop or delete another's copy of any log, or stop that process by naming a higher run. It could also tell a router that it leads any group, and that the readings which it was then sent were saved.
+**How it showed.** In a review of what a station can send, and then in tests. With one message, any station could lead, stop or delete another's copy of any log. It could tell a router that it leads any group, and that the readings which it was then sent were saved. It could offer or acknowledge slots in any group's name, or give back slots that it never had, so that past seconds had a second, empty frame. And an archive copied the frames that it had made up.
 
-**Cause.** A station checks that a message comes from a station, but not that the sender has a part in the group that it is about.
+**Cause.** A station checked that a message comes from a station, but not that the sender has a part in the group that it is about.
 
-**Fix.** Raft messages, chunks and statuses count only from a station that the view or the log names for that group. Runs count only from one that shares a group with the receiver. A router takes a claim to lead, or an ack, only from a group's own stations and a leader that one of them has named. What remains, with nothing tried yet:
+**Fix.** Raft messages, chunks and statuses count only from a station that the view or the log names for that group. A router takes a claim to lead, or an ack, only from a group's own stations and a leader that one of them has named. Offers and acknowledgements of slots count only from the stations of the group that they name, and slots are taken back only from a destination. An archive copies only from members and former members, which a group's row now lists.
 
-- A station that shares one group with another can still stop that process by naming a higher run, and so cost its other groups a member until it is restarted. Fencing relies on one peer's word, so this needs the coordinators' incarnation as a second.
-- For a group that its partial view lacks, a router takes an ack from any station that guesses the batch's id, since it does not know the members of earlier logs.
-- An archive copies frames from any station that offers them, since former members hand theirs off and the view does not keep their names.
-- A leader does not check who sends an offer or an acknowledgement of slots.
+A stolen station can still [stop a neighbour's process](stolen-member-stops-a-process.md), and [have its group listed as a destination](stolen-station-joins-transfers.md).
 
-**Cost.** A member whose view and log both lack a new member ignores it until one of them catches up. That costs time only while the coordinators are out of its reach.
+**Cost.** A station that knows a new member of some group neither by its view nor by its log ignores it until it does. That costs time only while the coordinators are out of its reach, and a transfer of slots may then wait for them. Rows have a new field. They do not name a substitute that left before the upgrade, so frames that only it has are not copied, and its drain waits until they expire.
 
-**Test.** `TestAStationThatHasNoPartInALogCannotChangeIt` in internal/station/replica, and `TestOnlyAGroupsOwnStationsCanLeadItOrSayThatAReadingIsSaved` in internal/station/router. `TestOneMemberCannotStopAnothersProcess` in the former is expected to fail.
+**Test.** `TestAStationThatHasNoPartInALogCannotChangeIt` in internal/station/replica, `TestOnlyAGroupsOwnStationsCanLeadItOrSayThatAReadingIsSaved` in internal/station/router, `TestAStationCannotOfferSlotsThatAreNotItsGroups` and `TestAStationCannotAcknowledgeSlotsInAnotherGroupsName` in internal/station, `TestFramesAreNotCopiedFromAStationThatNeverWasAMember` in internal/station/archive, and `TestARowNamesTheStationsThatHaveLeftItsGroup` in internal/coordinator.

@@ -31,7 +31,7 @@ func (c *Command) Run(ctx context.Context) error {
 		return err
 	}
 	logic, err := station.Open(station.Config{
-		ID: c.ID, Env: p, Disk: folder, Run: rand.Uint64(), Log: p.Log, Metrics: p.Metrics,
+		ID: c.ID, Env: p, Disk: folder, Run: rand.Uint64(), Secret: rand.Uint64(), Log: p.Log, Metrics: p.Metrics,
 		Usage: p.Usage, CPUTime: process.CPUTime, IdleTime: process.IdleClock(), HeartbeatNow: p.HeartbeatNow, Leased: p.Leased,
 	})
 	if err != nil {

@@ -116,6 +116,7 @@ func (gm *Manager) Finish(now node.Now, b *state.Batch, clockKnown bool) {
 	gm.indexes.write(now, b)
 	gm.notePlannedDestinations(b)
 	gm.noteChangedGrantors(b)
+	gm.keepFormers(b)
 	gm.keepWatchers(b)
 	gm.withholdLeases(b)
 	for id := range b.Groups.Put {

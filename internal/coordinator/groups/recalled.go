@@ -87,6 +87,7 @@ func (gm *Manager) RestoreRecalled(now node.Now, b *state.Batch) {
 // mergeRows combines a stored row with one from a node's view, which may be older or newer.
 func mergeRows(g, recalled view.Group) view.Group {
 	destinations := with(g.Destinations, recalled.Destinations...)
+	formers := with(g.Formers, recalled.Formers...)
 	vouched := mergeVouched(g.Vouched, recalled.Vouched...)
 	void := append(slices.Clip(g.Void), without(recalled.Void, func(s view.Span) bool { return slices.Contains(g.Void, s) })...)
 	switch {
@@ -114,7 +115,7 @@ func mergeRows(g, recalled view.Group) view.Group {
 			return overlaps
 		})
 	}
-	g.Destinations = destinations
+	g.Destinations, g.Formers = destinations, formers
 	g.Vouched, g.Void = vouched, void
 	g.LostAt = max(g.LostAt, recalled.LostAt)
 	return g

@@ -7,6 +7,14 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 )
 
+// keepFormers records the stations that the rows in b no longer name, so that the members still take frames from them.
+func (gm *Manager) keepFormers(b *state.Batch) {
+	for id, g := range b.Groups.Put {
+		g.Formers = g.FormersAfter(gm.View.Groups[id])
+		b.Groups.Put[id] = g
+	}
+}
+
 // keepWatchers makes watchers of the stations that the rows in b no longer name, and of those that have asked for a row.
 // Such a station may still have the group's log, and needs the row to learn when it may delete it.
 func (gm *Manager) keepWatchers(b *state.Batch) {

@@ -129,6 +129,11 @@ func (c *Coverage) RecordTransfer(t frame.Transfer) bool {
 	return true
 }
 
+// Transferred reports whether a transfer of some of a cell's slots to a group has been recorded.
+func (c *Coverage) Transferred(cell grid.Cell, to city.StationID) bool {
+	return slices.ContainsFunc(c.transfersOf(cell), func(t frame.Transfer) bool { return t.To == to })
+}
+
 const maxTransfersPerCell = 128
 
 func (c *Coverage) firstTransfer(cell grid.Cell) int {

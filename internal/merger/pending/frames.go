@@ -43,7 +43,7 @@ func (t *Table) offer(now node.Now, p *Second, f *framecache.Frame) {
 		p.Last = trace.Arrival{Wall: now.Wall, From: f.Group.Name(), Holdup: f.Holdup}
 	}
 	t.unbuilt += p.Data.Bytes - before
-	t.finishOffer(now, p, f.Transfers, took)
+	t.finishOffer(now, p, f, took)
 }
 
 // takePart takes a reduced part only if all the queries can use it. The exception is a live delivery,
@@ -55,7 +55,7 @@ func (t *Table) takePart(now node.Now, p *Second, f *framecache.Frame, part *for
 		return t.takeShares(now, p, f, shares)
 	case !(f.Delivered && p.Priority == fetch.Live) && !p.book.Accepts(part):
 	case part.Kind == form.Sketched:
-		took = takeSketched(p, f, shares)
+		took = t.takeSketched(p, f, shares)
 	default:
 		took = t.takeShares(now, p, f, shares)
 	}
@@ -67,8 +67,9 @@ func (t *Table) takePart(now node.Now, p *Second, f *framecache.Frame, part *for
 }
 
 // takeSketched takes all the shares or none, because a pane cannot be split.
-func takeSketched(p *Second, f *framecache.Frame, shares []frame.Share) bool {
-	if !p.Coverage.TakeAll(shares) {
+func (t *Table) takeSketched(p *Second, f *framecache.Frame, shares []frame.Share) bool {
+	foreign := func(s frame.Share) bool { return !t.mayOwn(p, f.Group, s.Cell) }
+	if slices.ContainsFunc(shares, foreign) || !p.Coverage.TakeAll(shares) {
 		return false
 	}
 	hasReadings := false
@@ -85,10 +86,10 @@ func takeSketched(p *Second, f *framecache.Frame, shares []frame.Share) bool {
 
 // finishOffer marks a pending second dirty if it has learnt anything, and
 // looks for the slots that a frame says were transferred to other groups.
-func (t *Table) finishOffer(now node.Now, p *Second, transfers []frame.Transfer, took bool) {
+func (t *Table) finishOffer(now node.Now, p *Second, f *framecache.Frame, took bool) {
 	var destinations []city.StationID
-	for _, transfer := range transfers {
-		if p.Coverage.RecordTransfer(transfer) && !slices.Contains(destinations, transfer.To) {
+	for _, transfer := range f.Transfers {
+		if t.mayOwn(p, f.Group, transfer.Cell) && p.Coverage.RecordTransfer(transfer) && !slices.Contains(destinations, transfer.To) {
 			destinations = append(destinations, transfer.To)
 		}
 	}
@@ -122,6 +123,9 @@ func (t *Table) takeShares(now node.Now, p *Second, f *framecache.Frame, shares 
 
 // take reports whether all the slots of a share were missing, so that its readings must be counted.
 func (t *Table) take(now node.Now, p *Second, f *framecache.Frame, cell grid.Cell, slots reading.Slots) bool {
+	if !t.mayOwn(p, f.Group, cell) {
+		return false
+	}
 	result := p.Coverage.Take(cell, slots)
 	if result == coverage.Overlaps {
 		t.config.Overlap(now, f, cell)
@@ -130,4 +134,15 @@ func (t *Table) take(now node.Now, p *Second, f *framecache.Frame, cell grid.Cel
 		p.Coverage.MarkUnobserved(cell, slots, f.Missed())
 	}
 	return result == coverage.Taken
+}
+
+// mayOwn reports whether a group is a cell's home, or has been given slots by it. A stolen station could otherwise replace
+// any cell's readings with its own group's frames. The view may be behind, so the home's word in a frame is enough.
+func (t *Table) mayOwn(p *Second, group city.StationID, cell grid.Cell) bool {
+	v := t.config.View
+	if int(cell) >= v.City.Grid.Cells() {
+		return false
+	}
+	home := v.City.Home(cell)
+	return home == group || slices.Contains(v.Groups[home].Destinations, group) || p.Coverage.Transferred(cell, group)
 }

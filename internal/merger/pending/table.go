@@ -13,6 +13,7 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/quantile/parallel"
 )
@@ -39,6 +40,7 @@ var (
 
 // Config is what a Table depends on.
 type Config struct {
+	View      *view.View
 	Territory *coverage.Territory
 	Fetcher   *fetch.Fetcher
 	Cache     *framecache.Store

@@ -26,6 +26,8 @@ type Group struct {
 	Unconfirmed []city.StationID `cbor:",omitempty"`
 	// Destinations are the groups to which any plan has ever transferred slots of this group's cells.
 	Destinations []city.StationID `cbor:",omitempty"`
+	// Formers are the stations that had a part in one of the group's logs, and are no longer named for any. They may still have its frames.
+	Formers []city.StationID `cbor:",omitempty"`
 	// Watchers are stations with partial views that need this row, although it does not otherwise name them: mostly former members.
 	Watchers []city.StationID `cbor:",omitempty"`
 
@@ -120,7 +122,14 @@ func (g Group) Stations() []city.StationID {
 	return stations
 }
 
-// Recipients returns the stations that the row names in any way. Some are repeated.
+// FormersAfter returns the Formers of a row that replaces an older one.
+func (g Group) FormersAfter(old Group) []city.StationID {
+	named := g.Stations()
+	formers := slices.DeleteFunc(slices.Concat(g.Formers, old.Formers, old.Stations()), func(s city.StationID) bool { return slices.Contains(named, s) })
+	return slices.Compact(slices.Sorted(slices.Values(formers)))
+}
+
+// Recipients returns the stations that must be sent the row. Some are repeated.
 func (g Group) Recipients() []city.StationID { return append(g.Stations(), g.Watchers...) }
 
 // Logs yields the group's predecessors, and then its current log.

@@ -66,6 +66,12 @@ func (v *View) MembersOf(group city.StationID) []city.StationID {
 	return v.Distant.Members[group]
 }
 
+// HasPartIn reports whether a station is known to keep one of a group's logs, or to have begun one.
+func (v *View) HasPartIn(name string, group city.StationID) bool {
+	is := func(id city.StationID) bool { return id.Name() == name }
+	return slices.ContainsFunc(v.MembersOf(group), is) || slices.ContainsFunc(v.Groups[group].Stations(), is)
+}
+
 // AddressOf returns the address of the latest process that is known to hold a name, or "".
 func (v *View) AddressOf(name string) string {
 	n := v.Nodes[name]

@@ -67,7 +67,9 @@ func newTestCluster(t *testing.T, seed uint64, stations int) *testCluster {
 }
 
 func (c *testCluster) setMembers(members ...city.StationID) {
-	c.view.Groups = map[city.StationID]view.Group{0: {Members: members}}
+	g := view.Group{Members: members}
+	g.Formers = g.FormersAfter(c.view.Groups[0])
+	c.view.Groups = map[city.StationID]view.Group{0: g}
 	for _, s := range c.stations {
 		if s.Archive != nil {
 			s.FollowView()

@@ -126,9 +126,14 @@ func (a *Archive) receiveDigests(from string, m *wire.FrameDigests) {
 	switch {
 	case len(task.spans) == 0:
 		a.finishTask(task)
-	case !underWay && len(a.repairs.tasks) < maxRepairTasks:
+	case !underWay && len(a.repairs.tasks) < maxRepairTasks && a.mayHaveFrames(from, m.Group):
 		a.repairs.tasks = append(a.repairs.tasks, task)
 	}
+}
+
+// mayHaveFrames reports whether a station is or was a member of a group. Any other may have been stolen, and have made its frames up.
+func (a *Archive) mayHaveFrames(name string, group city.StationID) bool {
+	return a.view.HasPartIn(name, group) || slices.ContainsFunc(a.view.Groups[group].Formers, func(id city.StationID) bool { return id.Name() == name })
 }
 
 // repair sends the next repair request if it is time to, and returns when to look again.

@@ -67,6 +67,14 @@ func TestFormerMembersHandOffTheirFrames(t *testing.T) {
 	c.mustBeComplete()
 }
 
+func TestFramesAreNotCopiedFromAStationThatNeverWasAMember(t *testing.T) {
+	c := newTestCluster(t, 1, 4)
+	c.seal(20, 5)
+	c.stations[3].Add(c.now, frameOf(0, first+5, 1, 0))
+	c.seal(60, 5)
+	c.mustBeComplete()
+}
+
 func TestADrainedStationIsNeededUntilEveryMemberHasItsFramesOnDisk(t *testing.T) {
 	c := newTestCluster(t, 1, 6)
 	c.seal(150, 1500)

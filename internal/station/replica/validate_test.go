@@ -173,7 +173,7 @@ func TestAStationThatHasNoPartInALogCannotChangeIt(t *testing.T) {
 }
 
 func TestOneMemberCannotStopAnothersProcess(t *testing.T) {
-	known.Bug(t, "stolen-station-among-stations")
+	known.Bug(t, "stolen-member-stops-a-process")
 	c := newCluster(t, 1, 3)
 	c.run(1500 * ms)
 	h := c.stations[1].host

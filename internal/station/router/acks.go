@@ -53,14 +53,14 @@ func (r *Router) ReceiveAcks(now node.Now, from string, acks *wire.Acks) {
 // hasPartIn reports whether a station is or was a member of a group, by the view or by a member's word. Any other may have been
 // stolen, and would lose the readings that it was sent.
 func (r *Router) hasPartIn(name string, group city.StationID) bool {
-	is := func(id city.StationID) bool { return id.Name() == name }
-	if name == r.Self || slices.ContainsFunc(r.View.MembersOf(group), is) || slices.ContainsFunc(r.View.Groups[group].Stations(), is) {
+	if name == r.Self || r.View.HasPartIn(name, group) {
 		return true
 	}
 	return slices.ContainsFunc(r.queues, func(q *sendQueue) bool { return q.group == group && (q.leader == name || q.leaderHint == name) })
 }
 
 // mayAnswer reports whether a station's ack of a batch counts. A member of an earlier log may give it, and those of a distant group are not known.
+// There the proof is that the station knows the id.
 func (r *Router) mayAnswer(from string, b *batch) bool {
 	return b.queue.leader == from || r.isDistant(b.group) || r.hasPartIn(from, b.group)
 }

@@ -1,6 +1,8 @@
 package router
 
 import (
+	"encoding/binary"
+	"math/rand/v2"
 	"time"
 
 	"github.com/gridline/gridline/internal/limits"
@@ -45,6 +47,15 @@ type batch struct {
 	ackDue   time.Duration
 	resent   bool // to the same leader
 	deadline time.Duration
+}
+
+// newIDs returns a source of ids for batches. An ack needs the id, so only a station that was sent a batch may be able to tell it.
+// And an ack for a batch of an earlier run may still be on its way, and must match none of this run's.
+func newIDs(run, secret uint64) *rand.ChaCha8 {
+	var seed [32]byte
+	binary.LittleEndian.PutUint64(seed[:], run)
+	binary.LittleEndian.PutUint64(seed[8:], secret)
+	return rand.NewChaCha8(seed)
 }
 
 // A run is the readings of a batch that are from one request: from start to the next run's start.
@@ -101,10 +112,9 @@ func (r *Router) batchFor(now node.Now, key batchKey) *batch {
 			untilBegun > 0 && q.held > MaxHeldPerGroup/2 {
 			return nil
 		}
-		r.lastID++
 		b = q.spare()
 		*b = batch{
-			batchKey: key, id: r.lastID, queue: q, old: key.second < r.oldBefore(now), deadline: now.Mono + untilBegun + limits.RoutingTimeout,
+			batchKey: key, id: r.ids.Uint64(), queue: q, old: key.second < r.oldBefore(now), deadline: now.Mono + untilBegun + limits.RoutingTimeout,
 			contents: packed.NewBatch(b.contents, key.second, key.block), positions: b.positions[:0], runs: b.runs[:0],
 		}
 		r.batches[b.id] = b

@@ -8,6 +8,7 @@ package router
 
 import (
 	"math"
+	"math/rand/v2"
 	"time"
 
 	"github.com/gridline/gridline/internal/limits"
@@ -32,6 +33,7 @@ const (
 type Config struct {
 	Self     string // the station's name
 	Run      uint64 // random, and different each time that the station starts
+	Secret   uint64 // likewise, and known to no other node
 	Env      node.Env
 	View     *view.View
 	Schedule *rounds.Schedule
@@ -70,7 +72,7 @@ type Router struct {
 	batches map[uint64]*batch   // all that are not done
 	filling map[batchKey]*batch // those that can take more readings
 	cache   [256]*batch         // of those, the last to be found under each hash
-	lastID  uint64
+	ids     *rand.ChaCha8
 	held    int // readings
 	heldOld int // of those, in batches that were too old to be saved
 
@@ -95,7 +97,7 @@ func New(c Config) *Router {
 		overdueAt: rounds.Never,
 		batches:   map[uint64]*batch{},
 		filling:   map[batchKey]*batch{},
-		lastID:    c.Run, // an ack for a batch of an earlier run may still be on its way, and must match none of this run's
+		ids:       newIDs(c.Run, c.Secret),
 	}
 }
 

@@ -132,6 +132,28 @@ func TestOnlyAGroupsOwnStationsCanLeadItOrSayThatAReadingIsSaved(t *testing.T) {
 	}
 }
 
+func TestAStationThatWasSentOneBatchCannotAcknowledgeTheNext(t *testing.T) {
+	now := node.Now{Mono: time.Second, Wall: 1_800_000_001_300}
+	r, c := newSpareRouter(t, now)
+	sent := &forwarded{}
+	r.Env, r.QueueLimit = sent, func() int { return 1 << 20 }
+	r.View.Cluster.Neighbourhood = 1 // so that both groups are distant
+	answered := map[city.StationID]bool{}
+	for _, group := range []city.StationID{5, 0} {
+		r.SetLeader(now, group, group.Name())
+		readings := []reading.Reading{{Time: now.Wall - 400, Position: c.Grid.Bounds(c.CellsOf(group)[1]).Min}}
+		r.Offer(now, readings, wire.Shedding{}, func([]reading.Status) { answered[group] = true })
+	}
+	r.Schedule.Next(now, now.Wall, false)
+	r.Schedule.NextSeal(now)
+	r.Dispatch(now, FlushRemote)
+
+	own := sent.batches[slices.IndexFunc(sent.batches, func(b wire.ForwardedBatch) bool { return b.Group == 5 })].ID
+	if r.ReceiveAcks(now, "station-5", &wire.Acks{Saved: []uint64{own - 1, own, own + 1}}); !answered[5] || answered[0] {
+		t.Errorf("the groups whose readings are called saved: %v", answered)
+	}
+}
+
 // BenchmarkForwarding is a router's work for readings that other stations own, apart from sending them.
 func BenchmarkForwarding(b *testing.B) {
 	now := node.Now{Wall: 1_800_000_000_000}

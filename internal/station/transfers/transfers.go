@@ -181,6 +181,9 @@ func (t *Manager) IsBehind(m *wire.TransferRequest) bool {
 
 // ReceiveOffer adopts the slots that another group has released.
 func (t *Manager) ReceiveOffer(now node.Now, from string, m *wire.TransferRequest) {
+	if !t.speaksFor(from, m.Offer.From.Group) || !t.mayRelease(m.Offer) {
+		return // If it is this view that is behind, a later copy of the offer is taken.
+	}
 	t.revision = max(t.revision, m.Revision)
 	reply := func(node.Now) {
 		if ack, _ := t.ledger.Consider(m.Offer); ack != nil {
@@ -194,8 +197,29 @@ func (t *Manager) ReceiveOffer(now node.Now, from string, m *wire.TransferReques
 	}
 }
 
+// speaksFor reports whether a station may lead another group. Any other may have been stolen.
+// A group's own station usually leads it, and is believed even before a partial view has the group's row.
+func (t *Manager) speaksFor(name string, group city.StationID) bool {
+	return name == group.Name() || t.view.HasPartIn(name, group)
+}
+
+// mayRelease reports false for an offer that gives back slots which its group was never given. Their past seconds would be declared empty.
+func (t *Manager) mayRelease(offer ownership.TransferOffer) bool {
+	self, peer := t.ledger.Self.Group, offer.From.Group
+	if slices.Contains(t.view.Groups[self].Destinations, peer) {
+		return true
+	}
+	toPeer := func(transfer ownership.Transfer) bool { return transfer.To == peer }
+	return !slices.ContainsFunc(offer.Releases, func(r ownership.Release) bool {
+		return int(r.Cell) < t.view.City.Grid.Cells() && t.view.City.Home(r.Cell) == self && !slices.ContainsFunc(t.ledger.Transfers(r.Cell), toPeer)
+	})
+}
+
 // ReceiveAck confirms that another group has adopted some slots.
-func (t *Manager) ReceiveAck(now node.Now, ack ownership.TransferAck) {
+func (t *Manager) ReceiveAck(now node.Now, from string, ack ownership.TransferAck) {
+	if !t.speaksFor(from, ack.From.Group) {
+		return
+	}
 	delete(t.unanswered, ack.From.Group)
 	if t.ledger.Awaits(ack) {
 		t.proposeStep(now, transferStep{stepConfirm, ack.From.Group, ack.From.Epoch}, ledger.AckEntry(ack), nil)

@@ -1,0 +1,69 @@
+package station
+
+import (
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/lab/known"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/ownership"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// thief has no part in the groups 0 and 3, and leads a group that has no cells.
+const thief city.StationID = citySize
+
+func firstLogOf(group city.StationID) ownership.GroupEpoch {
+	return ownership.GroupEpoch{Group: group, First: firstSecond}
+}
+
+// forge hands a station a message from the thief.
+func (s *testNode) forge(m wire.Message) {
+	s.Do(func(now node.Now) { s.station.Receive(now, thief.Name(), m) })
+}
+
+func TestAStationCannotOfferSlotsThatAreNotItsGroups(t *testing.T) {
+	for name, offer := range map[string]ownership.TransferOffer{
+		"in the home's name": {From: firstLogOf(0), To: firstLogOf(3)},
+		"back to their home": {From: firstLogOf(thief), To: firstLogOf(0)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newTestCluster(t, 1)
+			w.drive(everywhere...)
+			w.Run(3 * time.Second)
+			offer.Releases = []ownership.Release{{Cell: 0, Slots: reading.AllSlots, From: firstSecond}}
+			w.nodes[offer.To.Group].forge(&wire.TransferRequest{Offer: offer})
+			w.Run(3 * time.Second)
+			w.audit(firstSecond, w.stop())
+		})
+	}
+}
+
+func TestAStationCannotAcknowledgeSlotsInAnotherGroupsName(t *testing.T) {
+	w := newTestCluster(t, 1)
+	destination := w.nodes[3:citySize]
+	for _, s := range destination {
+		s.isolated = true
+	}
+	w.plan(0, view.Transfer{To: 3, Slots: reading.AllSlots})
+	w.Run(time.Second)
+	w.nodes[0].forge(&wire.TransferReply{Ack: ownership.TransferAck{From: firstLogOf(3), To: firstLogOf(0), Adopted: 1}})
+	w.Run(time.Second)
+	if len(w.nodes[0].station.leaderOf(0).ledger.Offers()) != 1 {
+		t.Error("the home no longer offers the slots, and no group has them")
+	}
+}
+
+func TestOneOfferCannotKeepAGroupFromReleasingSlots(t *testing.T) {
+	known.Bug(t, "stolen-station-joins-transfers")
+	w := newTestCluster(t, 1)
+	w.nodes[0].forge(&wire.TransferRequest{Offer: ownership.TransferOffer{From: firstLogOf(thief), To: firstLogOf(0)}, Revision: 1 << 60})
+	w.plan(0, view.Transfer{To: 3, Slots: reading.AllSlots})
+	w.Run(30 * time.Second)
+	if w.nodes[3].station.leaderOf(3).ledger.Owned(0, w.Second()) == 0 {
+		t.Error("the plan has not been carried out")
+	}
+}
