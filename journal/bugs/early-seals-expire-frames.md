@@ -6,8 +6,8 @@ Fixed. Lost data.
 
 **Cause.** All of a station's frames expired by the newest second that any of its groups had sealed.
 
-**Fix.** Each group's frames have their own age, which moves with the station's monotonic clock and never beyond the newest seal. It follows a leap of the group's own seals only after a whole retention. A segment stays while any frame in it does.
+**Fix.** Each group's frames have their own age, which moves with the station's monotonic clock and never beyond the newest seal. It follows a leap of the group's own seals only after a whole retention. A segment stays while any frame in it does. A second leap, or one soon after an outage, waits for a retention of its own.
 
-**Cost.** After a leap or a long outage, old frames stay for up to one more retention, so the frames can take up to twice their usual room. Frames from before a leap are served, but no longer repaired.
+**Cost.** After a leap or a long outage, old frames stay for up to one more retention, so the frames can take up to twice their usual room, and three times after two in a row. Frames from before a leap are served, but no longer repaired.
 
-**Test.** `TestAnotherGroupsSealsExpireNoFrames` and `TestFramesFromBeforeALeapOfTheSealsHaveTheirTime` in internal/station/archive.
+**Test.** `TestAnotherGroupsSealsExpireNoFrames`, `TestFramesFromBeforeALeapOfTheSealsHaveTheirTime` and `TestFramesFromBetweenTwoLeapsHaveTheirTime` in internal/station/archive.

@@ -138,6 +138,23 @@ func TestFramesFromBeforeALeapOfTheSealsHaveTheirTime(t *testing.T) {
 	}
 }
 
+func TestFramesFromBetweenTwoLeapsHaveTheirTime(t *testing.T) {
+	c, s := singleStation(t, 1)
+	c.view.City.RetentionS = 100
+	const kept = 100 + Margin
+	c.seal(10, 1)
+	c.next += Margin // as after an outage
+	c.seal(kept-20, 1)
+	before := c.made[len(c.made)-20:]
+	c.next += twoYears
+	c.seal(100, 1)
+	s.mustHold(before)
+	c.seal(3*kept, 1)
+	if s.frames() > kept+20 {
+		t.Errorf("%d frames are kept", s.frames())
+	}
+}
+
 // The station's part is played as a real one would: it compacts its log after a sync, and replays the rest after a restart.
 func TestWhatSyncConfirmedSurvivesCrashesFailedSyncsAndPowerLoss(t *testing.T) {
 	for seed := range uint64(seeds(200)) {

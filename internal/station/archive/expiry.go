@@ -15,6 +15,7 @@ type age struct {
 	second reading.Second // 0 until the group has a frame
 	at     time.Duration  // when it was last moved on; 0 if never
 	behind reading.Second // for how long the group's seals have been far ahead
+	leapTo reading.Second // their newest when that began
 }
 
 // kept is for how many seconds frames are kept.
@@ -44,8 +45,15 @@ func (a *Archive) moveAgeOn(now node.Now, idx *groupIndex) {
 	passed := (now.Mono - age.at) / time.Second
 	age.at += passed * time.Second
 	age.second = min(age.second+reading.Second(passed), a.newest)
-	if age.behind += reading.Second(passed); idx.newest <= age.second+Margin/2 || age.behind > a.kept() {
+	if age.behind == 0 {
+		age.leapTo = idx.newest
+	}
+	age.behind += reading.Second(passed)
+	switch {
+	case idx.newest <= age.second+Margin/2:
 		age.second, age.behind = max(age.second, idx.newest), 0
+	case age.behind > a.kept(): // a further leap since then has to wait in its turn
+		age.second, age.behind = max(age.second, min(age.leapTo+age.behind, idx.newest)), 0
 	}
 }
 

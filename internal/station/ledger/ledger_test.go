@@ -191,6 +191,17 @@ func TestARestoredLedgerSaysNothingOfSecondsThatWereOpenInItsSnapshot(t *testing
 	}
 }
 
+func TestASealThatLeapsOverTheRetentionMakesFramesOfWhatWasSaved(t *testing.T) {
+	w := newHarness(t)
+	g := w.groups[0]
+	expect(t, "a reading", g.offer(w.reading(1, 0, firstSecond, 10)), reading.Saved)
+	g.seal(firstSecond + reading.Second(10*g.City.RetentionS))
+	f, err := frame.Decode(g.frames[0])
+	if err != nil || f.Second != firstSecond || len(f.Shares[0].Speeds) != 1 {
+		t.Errorf("the first frame is of second %d and lacks the reading; %v", f.Second, err)
+	}
+}
+
 func TestASealAfterALongOutageMakesNoFramesBeyondRetention(t *testing.T) {
 	g := newHarness(t).groups[0]
 	g.seal(firstSecond + 1_000_000)

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -13,14 +14,21 @@ import (
 
 func (l *Ledger) seal(through reading.Second, o Observer) { l.sealThrough(min(through, l.end-1), o) }
 
-// sealThrough closes every second up to through, and makes the frames of those that are within retention.
+// sealThrough closes every second up to through, and makes the frames of those that are within retention or have saved readings.
 func (l *Ledger) sealThrough(through reading.Second, o Observer) {
 	if through <= l.sealed {
 		return
 	}
-	first := l.sealed + 1
+	first := max(l.sealed+1, l.known)
 	l.sealed = through
-	for second := max(first, l.known, l.retained()); second <= through; second++ {
+	if first < l.retained() { // perhaps by wrong clocks, so those seconds may still be asked for
+		for _, second := range slices.Sorted(maps.Keys(l.saved)) {
+			if first <= second && second < l.retained() {
+				o.Framed(second, l.frame(second))
+			}
+		}
+	}
+	for second := max(first, l.retained()); second <= through; second++ {
 		o.Framed(second, l.frame(second))
 		if !l.isUnobserved(second) {
 			l.usual = [2]uint32{uint32(min(l.framed, math.MaxUint32)), l.usual[0]}
