@@ -13,16 +13,15 @@ type storeFlag struct {
 }
 
 // openStore opens the store of a node with a given folder, which must have been opened.
-func (f storeFlag) openStore(dir string) (store.Store, error) {
+func (f storeFlag) openStore(dir string) (s store.Store, err error) {
+	asMount := store.Mounted
 	if f.HistoryStore == "" {
-		return store.Folder(filepath.Join(filepath.Dir(dir), "history")), nil
-	}
-	s, err := store.Open(f.HistoryStore)
-	if err != nil {
+		s, asMount = store.Folder(filepath.Join(filepath.Dir(dir), "history")), store.PerhapsMounted
+	} else if s, err = store.Open(f.HistoryStore); err != nil {
 		return nil, fmt.Errorf("--history-store: %w", err)
 	}
 	if folder, ok := s.(store.Folder); ok {
-		mounted := store.Mounted(folder, filepath.Join(dir, "history-store"))
+		mounted := asMount(folder, filepath.Join(dir, "history-store"))
 		go mounted.Verify() // now, while it is there; a store that hangs must not hold up the node
 		return mounted, nil
 	}

@@ -1,13 +1,15 @@
 # With the store's mount lost, bins and acknowledged imports went to the bare mount point
 
-Fixed. Lost data.
+Partly fixed. Lost data.
 
 **How it showed.** No status reported anything. When the mount returned, it hid what had been written.
 
 **Cause.** An absent folder was taken for an empty store, and made anew.
 
-**Fix.** A node that is given a folder leaves a mark in it, and notes that on its own disk. Without the mark the store fails: bins wait, imports and reads get 503, and the status says why.
+**Fix.** A node that is given a folder leaves a mark in it, and notes that on its own disk. Without the mark the store fails: bins wait, imports and reads get 503, and the status says why. The default folder is marked too if it is a mount point or a link. A note that is damaged counts as none.
 
-**Cost.** A given folder that was emptied on purpose is used again only when each node's note has been removed. Each call looks for the mark twice. A node that has never seen the store cannot tell: if it first starts without the mount it writes to the mount point, and reports that when the mount returns. The default folder is not marked.
+Still open: a node without a note, which is a new one or one with an empty disk, cannot tell the bare mount point from a new store. If it starts while the mount is lost, it writes there and acknowledges imports, and reports the store only when the mount returns. The files are then hidden under the mount, from where they can be copied. Left to try: keep one mark for the whole cluster at the coordinators.
 
-**Test.** `TestALostMountIsAFailureAndNotAnEmptyStore` in internal/history/store.
+**Cost.** A marked folder that was emptied on purpose is used again only when each node's note has been removed. Each call looks for the mark twice.
+
+**Test.** `TestALostMountIsAFailureAndNotAnEmptyStore` and `TestADamagedNoteDoesNotFailTheStore` in internal/history/store; `TestTheDefaultFolderOfHistoryFailsWithoutTheMountThatItLinksTo` and `TestTheDiskOfAnyFolderOfHistoryCanBeWatched` in cmd/gridline. `TestANodeThatFirstStartsWithoutTheMountLosesNothing` in internal/history/store is expected to fail.

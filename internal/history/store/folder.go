@@ -82,6 +82,13 @@ func (f Folder) NearlyFull() bool {
 	return syscall.Statfs(string(f), &s) == nil && s.Bavail < s.Blocks/10 && s.Bavail*uint64(s.Bsize) < 1<<30
 }
 
+// isElsewhere reports whether the folder is a link, or on another file system than its parent.
+func (f Folder) isElsewhere() bool {
+	var own, parent syscall.Stat_t
+	return syscall.Lstat(string(f), &own) == nil && syscall.Stat(filepath.Dir(string(f)), &parent) == nil &&
+		(own.Mode&syscall.S_IFMT == syscall.S_IFLNK || own.Dev != parent.Dev)
+}
+
 // makeFolder durably makes a folder, and those above it.
 func makeFolder(path string) error {
 	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {

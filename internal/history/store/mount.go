@@ -5,10 +5,12 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/gridline/gridline/internal/platform/disk"
 )
@@ -22,18 +24,29 @@ const markFolder = ".nodes/"
 type Mount struct {
 	folder Folder
 	note   string // the path of the node's note
+	lazy   bool   // it makes no mark while the folder is a plain one
 
-	mu sync.Mutex // held while the note is read or written
+	mu    sync.Mutex             // held while the note is read or written
+	found atomic.Pointer[string] // the mark that was last seen, so that a sound store does not depend on the node's own disk
 }
 
 // Mounted returns a folder as a Mount, for a node that keeps its note at a path. It touches nothing.
 func Mounted(folder Folder, note string) *Mount { return &Mount{folder: folder, note: note} }
 
+// PerhapsMounted is Mounted for a folder beside the node's own. That can go missing alone only if it is a mount point or a link,
+// so it is not marked until it is found to be one.
+func PerhapsMounted(folder Folder, note string) *Mount {
+	return &Mount{folder: folder, note: note, lazy: true}
+}
+
 // Verify fails unless the folder is the one that the node first found at its path. The error never matches fs.ErrNotExist.
 func (m *Mount) Verify() error {
+	if mark := m.found.Load(); mark != nil && m.lookFor(*mark) == nil {
+		return nil
+	}
 	mark, err := m.ownMark()
-	if err == nil {
-		_, err = os.Stat(m.folder.path(mark))
+	if err == nil && mark != "" {
+		err = m.lookFor(mark)
 	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%s is not the store that it was: mount it, or if it was emptied on purpose, remove %s", m.folder, m.note)
@@ -41,19 +54,35 @@ func (m *Mount) Verify() error {
 	return err
 }
 
-// ownMark returns the name of the node's mark, which it makes if the node has no note of this folder.
+func (m *Mount) lookFor(mark string) error {
+	_, err := os.Stat(m.folder.path(mark))
+	if err == nil {
+		m.found.Store(&mark)
+	}
+	return err
+}
+
+// noteOf returns the text of the note of a mark. Its checksum makes one that is damaged, or of another folder, count as none.
+func (m *Mount) noteOf(mark string) string {
+	return fmt.Sprintf("%s %08x\n", mark, crc32.ChecksumIEEE([]byte(mark+string(m.folder))))
+}
+
+// ownMark returns the name of the node's mark, which it makes if the node has no note of this folder. It is empty if none is needed.
 func (m *Mount) ownMark() (string, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	note, err := os.ReadFile(m.note)
-	if mark, folder, _ := strings.Cut(string(note), " "); folder == string(m.folder) || unlessAbsent(err) != nil {
+	if mark, _, _ := strings.Cut(string(note), " "); string(note) == m.noteOf(mark) || unlessAbsent(err) != nil {
 		return mark, err
+	}
+	if m.lazy && !m.folder.isElsewhere() {
+		return "", nil
 	}
 	mark := markFolder + rand.Text()
 	if err := m.folder.Write(context.Background(), mark, nil); err != nil {
 		return "", err
 	}
-	return mark, disk.ReplacePrivate(m.note, []byte(mark+" "+string(m.folder)))
+	return mark, disk.ReplacePrivate(m.note, []byte(m.noteOf(mark)))
 }
 
 // do makes a call between two verifications, since the mount may go at any time.
@@ -88,3 +117,6 @@ func (m *Mount) Write(ctx context.Context, name string, data []byte) error {
 func (m *Mount) Remove(ctx context.Context, name string) error {
 	return m.do(func() error { return m.folder.Remove(ctx, name) })
 }
+
+// NearlyFull is that of the folder.
+func (m *Mount) NearlyFull() bool { return m.folder.NearlyFull() }

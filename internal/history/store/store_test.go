@@ -10,6 +10,8 @@ import (
 
 	"github.com/johannesboyne/gofakes3"
 	"github.com/johannesboyne/gofakes3/backend/s3mem"
+
+	"github.com/gridline/gridline/internal/lab/known"
 )
 
 func check(t *testing.T, err error) {
@@ -82,4 +84,33 @@ func TestALostMountIsAFailureAndNotAnEmptyStore(t *testing.T) {
 		check(t, errors.Join(os.RemoveAll(point), os.Remove(note)))
 		check(t, restarted.Write(ctx, "c/b", nil))
 	}
+}
+
+func TestANodeThatFirstStartsWithoutTheMountLosesNothing(t *testing.T) {
+	known.Bug(t, "lost-mount-unnoticed")
+	ctx, root := t.Context(), t.TempDir()
+	point := filepath.Join(root, "mount")
+	first, added := Mounted(Folder(point), filepath.Join(root, "first")), Mounted(Folder(point), filepath.Join(root, "added"))
+	check(t, first.Write(ctx, "c/a", []byte("a")))
+	check(t, errors.Join(os.Rename(point, point+".away"), os.Mkdir(point, 0o755)))
+	refusal := added.Write(ctx, "c/b", []byte("b"))
+	check(t, errors.Join(os.Rename(point, point+".hidden"), os.Rename(point+".away", point)))
+	if refusal == nil && first.ReadAt(ctx, "c/b", make([]byte, 1), 0) != nil {
+		t.Error("a file that was written is hidden by the mount")
+	}
+}
+
+func TestADamagedNoteDoesNotFailTheStore(t *testing.T) {
+	ctx, root := t.Context(), t.TempDir()
+	folder, note := Folder(filepath.Join(root, "mount")), filepath.Join(root, "note")
+	running := Mounted(folder, note)
+	check(t, running.Write(ctx, "c/a", nil))
+	text, err := os.ReadFile(note)
+	check(t, err)
+	text[len(markFolder)] ^= 1
+	check(t, os.WriteFile(note, text, 0o600))
+	check(t, Mounted(folder, note).Write(ctx, "c/b", nil))
+
+	check(t, errors.Join(os.Remove(note), os.Mkdir(note, 0o755))) // which cannot be read at all
+	check(t, running.Write(ctx, "c/c", nil))
 }
