@@ -24,8 +24,8 @@ func (h *History) Compact(ctx context.Context, settled, expired time.Time) error
 	if err != nil {
 		return err
 	}
-	expired = confirmExpiry(midnights, settled, expired)
-	var failures []error
+	expired, err = h.confirmExpiry(ctx, midnights, settled, expired)
+	failures := []error{err}
 	for _, midnight := range midnights {
 		failures = append(failures, h.compactDay(ctx, midnight, settled, expired))
 	}
@@ -33,14 +33,34 @@ func (h *History) Compact(ctx context.Context, settled, expired time.Time) error
 }
 
 // confirmExpiry moves the time of expiry back to where the store agrees, since that time comes from a clock, and the store is the only copy.
-// Whatever the clock says, the newest days stay: as many as are to be kept, the present one, and one for the day of a wrong clock.
-func confirmExpiry(midnights []reading.Second, settled, expired time.Time) time.Time {
-	const oneDay = 24 * time.Hour
-	staying := int(max(0, settled.Sub(expired).Round(oneDay)/oneDay)) + 2
-	if len(midnights) == 0 {
-		return expired
+// A day goes only when the files of later days span as long as bins are kept, and a day more. The time that a clock has skipped is not in them.
+func (h *History) confirmExpiry(ctx context.Context, midnights []reading.Second, settled, expired time.Time) (time.Time, error) {
+	if len(midnights) == 0 || int64(midnights[0]) >= expired.Unix() {
+		return expired, nil
 	}
-	return time.Unix(min(expired.Unix(), int64(midnights[max(0, len(midnights)-staying)])), 0)
+	oldest := time.Unix(int64(midnights[0]), 0)
+	lacking := (reading.Second(settled.Unix()-expired.Unix())+day/2)/day*day + day
+	for _, midnight := range slices.Backward(midnights) {
+		entries, err := h.Store.List(ctx, h.folderOf(midnight))
+		if err != nil {
+			return oldest, err
+		}
+		if lacking -= spanned(h.parse(midnight, entries)); lacking <= 0 {
+			return time.Unix(min(expired.Unix(), int64(midnight)), 0), nil
+		}
+	}
+	return oldest, nil
+}
+
+// spanned returns how many seconds lie in the span of any of a day's files. It sorts them.
+func spanned(files []file) (seconds reading.Second) {
+	slices.SortFunc(files, func(a, b file) int { return cmp.Compare(a.from, b.from) })
+	var end reading.Second
+	for _, f := range files {
+		seconds += max(0, f.to-max(f.from, end))
+		end = max(end, f.to)
+	}
+	return seconds
 }
 
 func (h *History) compactDay(ctx context.Context, midnight reading.Second, settled, expired time.Time) error {
@@ -115,6 +135,10 @@ func (h *History) replace(ctx context.Context, files []file, without []uint64) e
 	w := writer{History: h}
 	for _, f := range files {
 		w.replaced += f.Name
+		// Damage that showed only after some new files were written would leave more copies at each attempt.
+		if err := h.merge(ctx, []file{f}, &everyKey, false, func(*Bin) error { return nil }); err != nil {
+			return err
+		}
 	}
 	err := h.merge(ctx, files, &everything, false, func(b *Bin) error {
 		if _, left := slices.BinarySearch(without, b.Generation); left {

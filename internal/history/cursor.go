@@ -89,14 +89,30 @@ func (c *cursor) fill() (err error) {
 		c.opened, err = true, c.open()
 	}
 	for err == nil && len(c.bins) == 0 && c.parquet != nil {
-		if group := c.parquet.RowGroups()[c.group]; c.want.mayHave(group) {
-			err = c.decode(group.ColumnChunks())
+		if c.groupIsWanted() {
+			err = c.decode(c.parquet.RowGroups()[c.group].ColumnChunks())
 		}
 		if c.group++; c.group == len(c.parquet.RowGroups()) {
 			c.parquet, c.buffer = nil, nil
 		}
 	}
 	return err
+}
+
+// groupIsWanted reports whether the next row group can have a selected bin.
+func (c *cursor) groupIsWanted() bool {
+	groups, want := c.parquet.RowGroups(), c.want
+	first, last := bounds(groups[c.group], generationColumn)
+	if c.checksums == nil { // a bound may be damaged, but then those of the neighbours are not
+		if c.group > 0 {
+			_, first = bounds(groups[c.group-1], generationColumn)
+		}
+		if c.group+1 < len(groups) {
+			last, _ = bounds(groups[c.group+1], generationColumn)
+		}
+	}
+	firstImport, lastImport := bounds(groups[c.group], importedColumn)
+	return want.hasAny(first, last) && (!want.recorded || firstImport == 0) && lastImport >= uint64(want.since)
 }
 
 // decode sets bins to the wanted ones of a row group.

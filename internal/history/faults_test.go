@@ -21,6 +21,7 @@ import (
 	"github.com/parquet-go/parquet-go/format"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/memfiles"
 	"github.com/gridline/gridline/internal/model/answer"
@@ -69,25 +70,64 @@ func (f *fixture) recorded() (bins int) {
 
 var firstBin = api.HistoryRequest{FromMS: saturday.UnixMilli(), ToMS: saturday.UnixMilli() + 1000*binS}
 
-func TestAClockThatIsAheadExpiresNothing(t *testing.T) {
-	const days = 30
+const keptDays = 30
+
+// liveThrough writes a bin at each of some times, and compacts by a clock that shows the last.
+func (f *fixture) liveThrough(times ...time.Time) {
+	var bins []Bin
+	for _, at := range times {
+		bins = append(bins, f.bin(f.queries[0], at, 0, nil))
+	}
+	f.write(bins...)
+	now := times[len(times)-1].Add(binS * time.Second)
+	f.check(f.Compact(f.t.Context(), now, now.AddDate(0, 0, -keptDays)))
+}
+
+// fullHistory has run for twice as long as its days are kept, until Saturday began.
+func fullHistory(t *testing.T) *fixture {
 	f := emptyFixture(t, 1)
-	live := func(now time.Time) {
-		f.write(f.bin(f.queries[0], now, 0, nil))
-		f.check(f.Compact(t.Context(), now, now.AddDate(0, 0, -days)))
+	for midnight := saturday.AddDate(0, 0, -2*keptDays); midnight.Before(saturday); midnight = midnight.AddDate(0, 0, 1) {
+		var times []time.Time
+		for i := range 86400 / binS {
+			times = append(times, midnight.Add(time.Duration(i)*binS*time.Second))
+		}
+		f.liveThrough(times...)
 	}
-	for i := range 2 * days {
-		live(saturday.AddDate(0, 0, i+1-2*days))
-	}
-	if n := f.count("day="); n > days+2 {
+	if n := f.count("day="); n > keptDays+2 {
 		t.Errorf("%d days are kept", n)
 	}
-	live(saturday.AddDate(2, 0, 0))
-	for i := range days + 1 {
-		if f.count(saturday.AddDate(0, 0, -i).Format(dayFolder)) != 1 {
-			t.Fatalf("the day of %d days ago is gone", i)
+	return f
+}
+
+func (f *fixture) mustHaveKeptDays() {
+	for ago := 1; ago <= keptDays+1; ago++ {
+		if f.count(saturday.AddDate(0, 0, -ago).Format(dayFolder)) != 1 {
+			f.t.Fatalf("the day of %d days ago is gone", ago)
 		}
 	}
+}
+
+func TestAClockThatIsAheadExpiresNothing(t *testing.T) {
+	f := fullHistory(t)
+	f.liveThrough(saturday.AddDate(2, 0, 0))
+	f.mustHaveKeptDays()
+}
+
+func TestAClockThatLeapsAgainAndAgainExpiresNothing(t *testing.T) {
+	f := fullHistory(t)
+	for leaps := range keptDays {
+		f.liveThrough(saturday.AddDate(2, 0, leaps))
+	}
+	f.mustHaveKeptDays()
+}
+
+func TestAClockThatLeapsWithinEachDayExpiresNothing(t *testing.T) {
+	known.Bug(t, "wrong-clock-expires-history")
+	f := fullHistory(t)
+	for leaps := range 2 * keptDays {
+		f.liveThrough(saturday.AddDate(2, 0, 0).Add(time.Duration(leaps) * 12 * time.Hour))
+	}
+	f.mustHaveKeptDays()
 }
 
 func TestADeletedQuerysRecordStaysWhileItHasBins(t *testing.T) {
@@ -174,19 +214,25 @@ func TestNoFlippedBitGivesAWrongNumberFailsTheStoreOrExhaustsMemory(t *testing.T
 	}
 }
 
-func TestAColumnIsNotReadFromAnothersPages(t *testing.T) {
-	f := emptyFixture(t, 1)
-	name := f.write(f.bin(f.queries[0], saturday, 0, []uint16{700, 900}))
-	file := withoutChecksums(f.files.Files()[name])
+// withFooter returns a copy of a file, with a change to its footer.
+func (f *fixture) withFooter(file []byte, change func(*format.FileMetaData)) []byte {
 	footerAt := len(file) - int(footerLength(file))
 	var footer format.FileMetaData
 	_, err := decodeThrift(slices.Clone(file[footerAt:]), &footer)
 	f.check(err)
-	sum, slack := &footer.RowGroups[0].Columns[sumColumn].MetaData, &footer.RowGroups[0].Columns[slackColumn].MetaData
-	sum.DataPageOffset = slack.DataPageOffset
-	moved, err := thrift.Marshal(new(thrift.CompactProtocol), &footer)
+	change(&footer)
+	changed, err := thrift.Marshal(new(thrift.CompactProtocol), &footer)
 	f.check(err)
-	f.check(f.files.Write(t.Context(), name, slices.Concat(file[:footerAt], moved, binary.LittleEndian.AppendUint32(nil, uint32(len(moved))), []byte("PAR1"))))
+	return slices.Concat(file[:footerAt], changed, binary.LittleEndian.AppendUint32(nil, uint32(len(changed))), []byte("PAR1"))
+}
+
+func TestAColumnIsNotReadFromAnothersPages(t *testing.T) {
+	f := emptyFixture(t, 1)
+	name := f.write(f.bin(f.queries[0], saturday, 0, []uint16{700, 900}))
+	f.check(f.files.Write(t.Context(), name, f.withFooter(withoutChecksums(f.files.Files()[name]), func(footer *format.FileMetaData) {
+		chunks := footer.RowGroups[0].Columns
+		chunks[sumColumn].MetaData.DataPageOffset = chunks[slackColumn].MetaData.DataPageOffset
+	})))
 	if a := f.ask(firstBin)[0][0]; a.Status != answer.Incomplete {
 		t.Errorf("%+v", a)
 	}
@@ -326,6 +372,64 @@ func TestALaterImportReplacesOneWhoseClockWasAhead(t *testing.T) {
 		_, err := f.Import(t.Context(), []Bin{f.bin(f.queries[0], saturday, c.importedMS, c.speeds)}, "")
 		if f.check(err); f.ask(firstBin)[0][0].Count != c.want {
 			t.Errorf("after the import of %v: %+v", c.speeds, f.ask(firstBin)[0][0])
+		}
+	}
+}
+
+func TestAWrongStatisticInAFileWithoutChecksumsHidesNoBin(t *testing.T) {
+	f := emptyFixture(t, 4)
+	for _, q := range f.queries {
+		f.write(f.bin(q, saturday, 1, []uint16{1}))
+	}
+	var bins []Bin
+	for _, q := range f.queries { // two to a row group
+		bins = append(bins, slices.Repeat([]Bin{f.bin(q, saturday, 2, []uint16{2, 2})}, groupEntries/(entriesPerRow+1)/2+1)...)
+	}
+	name, all := f.write(bins...), f.queries
+	file := withoutChecksums(f.files.Files()[name])
+	for group := range 2 {
+		for _, wrong := range []uint64{1, 2, 3, 4} {
+			for _, least := range []bool{true, false} {
+				f.check(f.files.Write(t.Context(), name, f.withFooter(file, func(footer *format.FileMetaData) {
+					if s := &footer.RowGroups[group].Columns[generationColumn].MetaData.Statistics; least {
+						s.MinValue = binary.LittleEndian.AppendUint64(nil, wrong)
+					} else {
+						s.MaxValue = binary.LittleEndian.AppendUint64(nil, wrong)
+					}
+				})))
+				for f.queries = range slices.Chunk(all, 1) {
+					if a := f.ask(firstBin)[0][0]; a.Status != answer.Incomplete && a.Count != 2 {
+						t.Errorf("with %d as a bound of group %d, %s has the import that was replaced", wrong, group, f.queries[0].ID)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestCompactionsThatMeetDamageLeaveNoCopies(t *testing.T) {
+	f := emptyFixture(t, fileGroups+2)
+	f.queries[0].Epsilon = 0
+	speeds := make([]uint16, reading.MaxSpeed)
+	for i := range speeds {
+		speeds[i] = uint16(i)
+	}
+	full := f.bin(f.queries[0], saturday, 0, speeds)
+	var bins []Bin
+	for _, q := range f.queries { // a row group each, so that the day takes two files
+		for i := range groupEntries / len(speeds) {
+			full.Query, full.Generation, full.StartMS = q.ID, q.Key, saturday.UnixMilli()+int64(i)*1000*binS
+			bins = append(bins, full)
+		}
+	}
+	f.write(bins...)
+	f.write(f.bin(f.queries[0], saturday, 1, nil), f.bin(f.queries[len(f.queries)-1], saturday, 1, nil))
+	damaged := f.write(f.bin(f.queries[len(f.queries)-1], saturday, 2, nil))
+	f.check(f.files.Write(t.Context(), damaged, nil))
+	before := f.count("day=")
+	for range 2 {
+		if err := f.Compact(t.Context(), later, saturday); !errors.Is(err, errDamaged) || f.count("day=") != before {
+			t.Errorf("the compaction gives %v, and %d files have become %d", err, before, f.count("day="))
 		}
 	}
 }

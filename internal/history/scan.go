@@ -8,8 +8,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/parquet-go/parquet-go"
-
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
@@ -24,7 +22,10 @@ type selection struct {
 	memory *allowance // is charged for the open files; nil for no limit
 }
 
-var everything = selection{to: math.MaxInt64}
+var (
+	everything = selection{to: math.MaxInt64}
+	everyKey   = selection{to: math.MaxInt64, keysOnly: true}
+)
 
 // hasAny reports whether any generation from first to last is selected.
 func (s *selection) hasAny(first, last uint64) bool {
@@ -34,12 +35,6 @@ func (s *selection) hasAny(first, last uint64) bool {
 
 func (s *selection) has(b *Bin) bool {
 	return s.from <= b.Start() && b.Start() < s.to && s.hasAny(b.Generation, b.Generation) && (!s.recorded || b.ImportedMS == 0) && b.ImportedMS >= s.since
-}
-
-// mayHave reports whether a row group can have a selected bin.
-func (s *selection) mayHave(group parquet.RowGroup) bool {
-	firstImport, lastImport := bounds(group, importedColumn)
-	return s.hasAny(bounds(group, generationColumn)) && (!s.recorded || firstImport == 0) && lastImport >= uint64(s.since)
 }
 
 // mostListings is how often a day's files are listed for one reading of them, while compactions keep replacing them.

@@ -6,8 +6,8 @@ Fixed. Wrong answer.
 
 **Cause.** Parquet has checksums only of the pages' data. The footer and the pages' headers went to the library unchecked.
 
-**Fix.** A file has checksums of its footer and of each row group, which are compared before anything is decoded. They lie before the footer, where other readers do not look. In a file of an earlier version, the footer must have the one layout that the writer makes, and the pages must add up to it.
+**Fix.** A file has checksums of its footer and of each row group, which are compared before anything is decoded. They lie before the footer, where other readers do not look. In a file of an earlier version, the footer must have the one layout that the writer makes, and the pages must add up to it. Its row groups are chosen by their neighbours' statistics, since one of a group's own that was wrong could hide it, and so bring back an import that it had replaced.
 
-**Cost.** 32 bytes a file, and 8 for each further row group; earlier versions can read the new files. Mergers read whole row groups where they read three columns. Old files are proved only against single flipped bits of one sample, and in one with several row groups a flipped statistic can hide a group, whose steps are then `incomplete` without a line in the log.
+**Cost.** 32 bytes a file, and 8 for each further row group; earlier versions can read the new files. Mergers read whole row groups where they read three columns. Old files cannot be given the same certainty: they are proved only against single flipped bits, and a read of one may take a row group more.
 
-**Test.** `TestNoFlippedBitGivesAWrongNumberFailsTheStoreOrExhaustsMemory`, `TestAColumnIsNotReadFromAnothersPages` and `TestFilesWithoutChecksumsStayReadable` in internal/history.
+**Test.** `TestNoFlippedBitGivesAWrongNumberFailsTheStoreOrExhaustsMemory`, `TestAColumnIsNotReadFromAnothersPages`, `TestAWrongStatisticInAFileWithoutChecksumsHidesNoBin` and `TestFilesWithoutChecksumsStayReadable` in internal/history.

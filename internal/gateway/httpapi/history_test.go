@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,8 +10,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
 )
@@ -200,4 +203,32 @@ func TestOneTokenHasOneTurnAtTheStore(t *testing.T) {
 	if n := turns.Load(); n != 1 {
 		t.Errorf("one token has %d turns", n)
 	}
+}
+
+func TestSeveralTokensLeaveATurnAtTheStoreToOthers(t *testing.T) {
+	known.Bug(t, "one-reader-takes-the-store")
+	r, ctx := newHarnessWithTokens(t), t.Context()
+	other := r.tenant("other", api.Limits{})
+	r.must(errorOf(other.PutQuery(ctx, "a", someQuery())))
+	r.must(other.ImportHistory(ctx, twoBins("a")))
+	var turns atomic.Int32
+	done := make(chan struct{})
+	r.files.Before = func(call, _ string) error {
+		if call == "read" {
+			turns.Add(1)
+			<-done
+		}
+		return nil
+	}
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	defer close(done)
+	for i := range maxStoreUsers {
+		greedy := r.tenant(fmt.Sprint("greedy", i), api.Limits{})
+		requests.Go(func() { _, _ = greedy.History(ctx, api.HistoryRequest{FromMS: hourAgo, ToMS: hourAgo + 300_000}) })
+	}
+	await(func() bool { return turns.Load() == maxStoreUsers })
+	soon, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	r.must(errorOf(other.History(soon, api.HistoryRequest{FromMS: 0, ToMS: 300_000})))
 }
