@@ -6,11 +6,15 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/gateway"
+	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
@@ -168,5 +172,37 @@ func TestARefusalIsWrittenOnlyWhenTheValidatorHasLetGoOfItsErrors(t *testing.T) 
 	request.Header.Set("Authorization", "Bearer "+token.Secret)
 	if r.gateways[0].web.Config.Handler.ServeHTTP(w, request); w.stack == nil || strings.Contains(string(w.stack), "huma") {
 		t.Errorf("it is written within %s", w.stack)
+	}
+}
+
+func TestTheStreamsOfAllTokensShareOneLimit(t *testing.T) {
+	r := newHarnessWithTokens(t)
+	r.gateways[0].Do(func(node.Now) { r.gateways[0].Memory = 4 << 20 })
+	open := func(name string, streams int) (accepted int) {
+		token, err := r.as("root").CreateToken(t.Context(), name, api.Grant{Rights: []string{api.RightRead}})
+		r.must(err)
+		for range streams {
+			if r.request("GET", "/v1/answers", "", "Authorization", "Bearer "+token.Secret).StatusCode == 200 {
+				accepted++
+			}
+		}
+		return accepted
+	}
+	if got := fmt.Sprint(open("a", 4), open("b", 4), open("c", 4)); got != "2 2 1" {
+		t.Errorf("three tokens have %s streams", got)
+	}
+}
+
+func TestAStreamHoldsLittleTextHoweverLongItsEventsAre(t *testing.T) {
+	r := newHarness(t, 1)
+	r.add("q")
+	r.request("GET", "/v1/queries/q", "")
+	q, _ := inspect(r.gateways[0].backend, func(node.Now) *gateway.Query { return r.gateways[0].Query("q") })
+	w := httptest.NewRecorder()
+	s := stream{feed: &feed{backend: r.gateways[0].backend}, w: w, control: http.NewResponseController(w)}
+	long := gateway.Event{Query: q, Answer: answer.Answer{Status: answer.Incomplete, Missing: make([]city.StationID, 4000)}}
+	r.must(s.send(slices.Repeat([]gateway.Event{long}, maxRead)))
+	if events := strings.Count(w.Body.String(), "\ndata: "); events != maxRead || cap(s.text) > 2*maxText {
+		t.Errorf("it wrote %d events, and holds %d bytes", events, cap(s.text))
 	}
 }

@@ -28,11 +28,18 @@ type feed struct {
 	release func() // gives back what it counts against a token's limits; may be nil
 }
 
-func (b *backend) subscribe(sub gateway.Subscription) (*feed, error) {
-	f := &feed{backend: b, wake: make(chan struct{}, 1), events: make([]gateway.Event, maxRead)}
+// A feed holds about this much for each event of a read, with its text, and for each query that it follows.
+const eventBytes, followedBytes = 1536, 100
+
+func eventsPerRead(sub gateway.Subscription) int {
 	if n := len(sub.Queries); n > 0 {
-		f.events = make([]gateway.Event, min(16*n, maxRead))
+		return min(16*n, maxRead)
 	}
+	return maxRead
+}
+
+func (b *backend) subscribe(sub gateway.Subscription) (*feed, error) {
+	f := &feed{backend: b, wake: make(chan struct{}, 1), events: make([]gateway.Event, eventsPerRead(sub))}
 	sub.Wake = func() {
 		select {
 		case f.wake <- struct{}{}:
@@ -51,7 +58,7 @@ func (b *backend) subscribe(sub gateway.Subscription) (*feed, error) {
 	})
 }
 
-// subscribeWithinLimits is subscribe within the limits of the caller's token.
+// subscribeWithinLimits is subscribe within the limits of the caller's token, and the memory that all tokens share.
 func (b *backend) subscribeWithinLimits(ctx context.Context, sub gateway.Subscription) (*feed, error) {
 	principal := access.PrincipalOf(ctx)
 	followed := len(sub.Queries)
@@ -69,6 +76,10 @@ func (b *backend) subscribeWithinLimits(ctx context.Context, sub gateway.Subscri
 	release := func() {
 		principal.Release(access.Subscribers, 1)
 		principal.Release(access.Followed, followed)
+	}
+	if err := reserve(ctx, eventBytes*eventsPerRead(sub)+followedBytes*followed); err != nil {
+		release()
+		return nil, err
 	}
 	f, err := b.subscribe(sub)
 	if f.release = release; err != nil {

@@ -12,6 +12,9 @@ import (
 // stallLimit is how long a subscriber may read nothing. It is well beyond the answers kept, so that it can see its gap.
 const stallLimit = 20 * time.Minute
 
+// maxText is more than the text of a full read of ordinary answers.
+const maxText = 128 << 10
+
 // A stream writes a feed as server-sent events.
 type stream struct {
 	*feed
@@ -36,7 +39,7 @@ func (s *stream) run(ctx context.Context, keepAlive time.Duration) {
 	defer idleTimer.Stop()
 	for checked := false; ; {
 		events, err := s.read()
-		if err != nil || len(events) > 0 && s.write(s.format(events), !s.full(events)) != nil {
+		if err != nil || len(events) > 0 && s.send(events) != nil {
 			return
 		}
 		if len(events) > 0 {
@@ -84,7 +87,8 @@ func (s *stream) comment(text []byte) []byte {
 	return append(text, ":\n\n"...)
 }
 
-func (s *stream) format(events []gateway.Event) []byte {
+// send writes the events of one read. Long ones take several writes, since the text is held for as long as the subscriber stalls.
+func (s *stream) send(events []gateway.Event) error {
 	var room [96]byte
 	id := s.offset.Append(room[:0])
 	text := s.text[:0]
@@ -92,6 +96,12 @@ func (s *stream) format(events []gateway.Event) []byte {
 		text = s.comment(text)
 	}
 	for i := range events {
+		if len(text) >= maxText {
+			if err := s.write(text, false); err != nil {
+				return err
+			}
+			text = text[:0]
+		}
 		if s.single {
 			id = gateway.Offset{Position: events[i].Position()}.Append(room[:0])
 		}
@@ -99,7 +109,7 @@ func (s *stream) format(events []gateway.Event) []byte {
 		text = append(events[i].AppendJSON(text), "\n\n"...)
 	}
 	s.text = text
-	return text
+	return s.write(text, !s.full(events))
 }
 
 func (s *stream) write(text []byte, flush bool) error {
