@@ -107,6 +107,47 @@ func TestAQueryIsDatedByTheStationsHoweverFewAreLeft(t *testing.T) {
 	}
 }
 
+// heardOnce makes the leader read one heartbeat of each of some stations, with a time that is off.
+func (w *simCluster) heardOnce(stations int, off time.Duration) {
+	w.leader.Do(func(now node.Now) {
+		registry := w.leader.coordinator.leader.registry
+		for _, s := range w.city.Stations[:stations] {
+			registry.MarkAlive(now, registry.ByID[s.ID], w.Millis()+off.Milliseconds())
+		}
+	})
+}
+
+func TestHeartbeatsThatWaitedInACutDateNoQuery(t *testing.T) {
+	w := bootstrappedCluster(t, 6)
+	for _, s := range w.city.Stations {
+		w.kill(s.ID.Name())
+	}
+	w.Run(5 * time.Second)
+	w.elect("coordinator-1")
+	w.heardOnce(6, -5*time.Second)
+	w.expect(control.ErrUnavailable, control.Request{PutQueries: testQueries("a", 1)})
+}
+
+func TestTwoWrongStationsThatANewLeaderHearsFirstDateNoQuery(t *testing.T) {
+	w := bootstrappedCluster(t, 6)
+	for _, s := range w.city.Stations[:2] {
+		w.hosts[s.ID.Name()].Skew = time.Hour
+	}
+	var heal []func()
+	for _, s := range w.city.Stations[2:] {
+		heal = append(heal, w.cut(sim.From(s.ID.Name())))
+	}
+	w.After(1500*time.Millisecond, func() {
+		for _, h := range heal {
+			h()
+		}
+	})
+	w.elect("coordinator-1")
+	if ahead := w.put(testQuery("a"))[0].Created - w.Millis(); max(ahead, -ahead) > 100 {
+		t.Errorf("the query is dated %d ms ahead", ahead)
+	}
+}
+
 func TestALeaderThatHasHeardNoStationDatesNoQueryAndGivesGatewaysNoTime(t *testing.T) {
 	w := bootstrappedCluster(t, 3)
 	w.putCentreAhead()

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/clustertime"
@@ -38,8 +39,34 @@ func (r *Registry) StationsKeepTime(now node.Now) bool {
 }
 
 // StationTime returns the cluster's time as the stations' clocks back it, or false if they have not in this term.
+//
+// A time that the leader's own clock contradicts counts only once the stations keep to it. Their first heartbeats may have waited
+// in a cut, or may be those of the few whose clocks are wrong.
 func (c Cluster) StationTime(now node.Now) (millis int64, known bool) {
-	return c.Clock.Confirmed(now, c.Registry.Clocks(now, slices.Collect(maps.Keys(c.Registry.ByID))))
+	clocks := c.Registry.Clocks(now, slices.Collect(maps.Keys(c.Registry.ByID)))
+	if len(clocks) > 0 {
+		if median := clustertime.Median(clocks, c.Clock.Millis(now)); !clustertime.Agree(median, now.Wall) && !c.Registry.keepTo(now, median) {
+			clocks = nil
+		}
+	}
+	return c.Clock.Confirmed(now, clocks)
+}
+
+// steadyAfter is how long a clock must have kept its offset to be steady, which takes three heartbeats.
+const steadyAfter = limits.MaxHeartbeatInterval * 3 / 2
+
+// keepTo reports whether most of the stations whose clocks say a time are steady.
+// Unless those are most of all stations, the others must have had time to find a new leader.
+func (r *Registry) keepTo(now node.Now, millis int64) bool {
+	agreed, steady := 0, 0
+	for _, m := range r.ByID {
+		if m.Alive(now) && clustertime.Agree(now.Mono.Milliseconds()+m.ClockOffset, millis) {
+			if agreed++; m.LastSeen-m.steadySince >= steadyAfter {
+				steady++
+			}
+		}
+	}
+	return 2*steady > agreed && (2*agreed > len(r.ByID) || now.Mono-r.Started > limits.NodeTimeout)
 }
 
 // Clocks returns the clocks of those of some stations that are alive, in Unix milliseconds.

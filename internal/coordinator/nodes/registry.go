@@ -13,6 +13,7 @@ import (
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/clustertime"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
@@ -50,6 +51,9 @@ type Member struct {
 	namedAt   time.Duration // when the name last passed to another process
 	silentFor time.Duration // how long it has been silent while most stations were alive
 	troubles  troubles      // of a station
+
+	steadyOffset int64 // with which every ClockOffset has agreed since steadySince
+	steadySince  time.Duration
 }
 
 // Alive reports whether the node has lately sent a heartbeat.
@@ -192,6 +196,10 @@ func (r *Registry) Record(now node.Now, m *Member, h *wire.Heartbeat) {
 
 // MarkAlive records a heartbeat, which carried the node's wall clock.
 func (r *Registry) MarkAlive(now node.Now, m *Member, clock int64) {
+	m.ClockOffset = clock - now.Mono.Milliseconds()
+	if !m.Alive(now) || !clustertime.Agree(m.ClockOffset, m.steadyOffset) {
+		m.steadyOffset, m.steadySince = m.ClockOffset, now.Mono
+	}
 	if !m.Alive(now) {
 		m.AliveSince = now.Mono
 		r.LastArrival = now.Mono
@@ -202,5 +210,4 @@ func (r *Registry) MarkAlive(now node.Now, m *Member, clock int64) {
 	m.reported = true
 	m.LastSeen = now.Mono
 	m.silentFor = 0
-	m.ClockOffset = clock - now.Mono.Milliseconds()
 }
