@@ -69,6 +69,16 @@ func TestASubscriberThatResumesAfterChangesGetsGapsForThem(t *testing.T) {
 	h.expect(h.subscribe(Subscription{After: q.FirstEnd - 1}), "q ok 17-20")
 }
 
+func TestTheOldestGenerationStandsForEarlierOnesOfAnotherRefresh(t *testing.T) {
+	h, q, _ := begin(t)
+	position := Position{After: testStart + 10, Key: q.Key}
+	for range 9 {
+		q = h.changed(q, 15, 60)
+	}
+	h.put(q)
+	h.expect(h.subscribe(Subscription{AfterOf: map[string]Position{"q": position}}), "q gap 11-15")
+}
+
 func TestAnOffsetDoesNotPassTheUnreadGapOfAChange(t *testing.T) {
 	h, q, _ := begin(t)
 	q = h.changed(q, 15, 1)

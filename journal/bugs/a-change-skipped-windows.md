@@ -6,7 +6,7 @@ Fixed. Hang.
 
 **Cause.** A change gives the query a new generation. Gateways dropped the old one as if it had been deleted, and nothing said which windows it had had.
 
-**Fix.** The query's row lists its last eight generations and their windows; the oldest stands for all before it. A cursor begins with a gap, in the old generation, for each that its subscriber has not read to the end. So any gateway can give the gap, also after a restart, and it takes no memory while a subscriber stalls.
+**Fix.** The query's row lists its last eight generations and their windows; the oldest stands for all before it, with a refresh that takes in the ends of them all. A cursor begins with a gap, in the old generation, for each that its subscriber has not read to the end. So any gateway can give the gap, also after a restart, and it takes no memory while a subscriber stalls.
 
 **Cost.** A changed query's row has one more field, of up to about 500 bytes, which older nodes ignore. Changes that were made before the upgrade have no such list, and give no gap. The windows that a change cuts off are a gap, and are not answered.
 

@@ -72,6 +72,14 @@ func (c *cluster) checkTiming(q *query, a *api.Answer, sub *subscriber) {
 	}
 }
 
+// checkGapOfChange stands in for checkTiming. A change ends the old windows whatever their patience, but only those that have ended.
+func (c *cluster) checkGapOfChange(q *query, a *api.Answer) {
+	c.tally["answers: gap for a change"]++
+	if q.replacedBy == nil || a.EndMS > c.Millis() || q.replacedBy.acked != nil && a.EndMS > q.replacedBy.ackedAt {
+		c.violation("%s has a gap up to %.0f, which no change justifies", a.Query, at(a.EndMS))
+	}
+}
+
 // awaitRecovery waits for the faults to heal, and then for the cluster to recover fully.
 func (c *cluster) awaitRecovery() {
 	if !c.await(10*time.Minute, func() bool { return c.unhealed == 0 }) {

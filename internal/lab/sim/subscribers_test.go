@@ -104,7 +104,9 @@ func (c *cluster) take(sub *subscriber, q *query, a api.Answer) {
 	}
 	sub.last[a.Query] = gateway.Position{After: reading.SecondOf(a.EndMS), Key: a.Generation}
 	sub.got[q] = append(sub.got[q], a)
-	if a.Reason != string(gateway.Changed) { // a change ends the old windows, whatever their patience
+	if a.Reason == string(gateway.Changed) {
+		c.checkGapOfChange(q, &a)
+	} else {
 		c.checkTiming(q, &a, sub)
 	}
 }

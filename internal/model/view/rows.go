@@ -127,6 +127,14 @@ type Generation struct {
 // maxGenerations bounds Change.Earlier. The oldest that is kept also stands for all before it.
 const maxGenerations = 8
 
+// standFor gives a generation the ends of an older one too. Every end is a multiple of its refresh.
+func (g *Generation) standFor(older Generation) {
+	g.FirstEnd = min(g.FirstEnd, older.FirstEnd)
+	for other := older.Refresh; other != 0; { // their greatest common divisor
+		g.Refresh, other = other, g.Refresh%other
+	}
+}
+
 // ChangeAt returns the link to q for a query that has the windows which end after until.
 func (q *Query) ChangeAt(until reading.Second) *Change {
 	var earlier []Generation
@@ -135,8 +143,7 @@ func (q *Query) ChangeAt(until reading.Second) *Change {
 	}
 	earlier = append(earlier, Generation{Key: q.Key, Window: q.Window, Refresh: q.Refresh, FirstEnd: q.FirstEnd, Until: until})
 	if len(earlier) > maxGenerations {
-		oldest, refresh := &earlier[1], reading.Second(earlier[1].Refresh)
-		oldest.FirstEnd -= max(0, oldest.FirstEnd-earlier[0].FirstEnd) / refresh * refresh
+		earlier[1].standFor(earlier[0])
 		earlier = earlier[1:]
 	}
 	return &Change{Replaces: q.Key, FirstKey: q.FirstKey(), FirstCreated: q.FirstCreated(), Earlier: earlier}
