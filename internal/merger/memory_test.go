@@ -4,7 +4,10 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
+	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/merger/build"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/view"
@@ -12,18 +15,29 @@ import (
 )
 
 func TestSteadyQueriesKeepTheirRoomWhenOlderOnesOutgrowTheMemory(t *testing.T) {
-	w := newShortHarness(t, 0, func(c *Config) { c.MemoryLimit = 100 << 20 })
-	growing := w.addQueries(1500, view.Query{Area: w.intricate(1), Window: 1})
-	steady := w.addQueries(200, view.Query{Area: rectangle(4.5, 0, 12, 12), Window: 30, Epsilon: 0.01})
-	w.run(60)
-	w.hot = 3000
-	w.run(20)
-	if skipped(growing, 62, answer.ShortOfMemory) == 0 {
-		t.Fatal("all fit on a busy road")
-	}
-	for end := 58; end <= 78; end++ {
-		if n := skipped(steady, end, answer.ShortOfMemory); n > 0 {
-			t.Fatalf("%d steady queries were skipped at %d", n, end)
+	// In the second case, all that grow do so at once. It ends before they count as steady at their new size.
+	for _, c := range []struct {
+		alike              bool
+		steady, hot, until int
+	}{{false, 200, 3000, 78}, {true, 300, 1000, 72}} {
+		w := newShortHarness(t, 0, func(c *Config) { c.MemoryLimit = 100 << 20 })
+		var growing []*record
+		for q := (view.Query{Area: w.intricate(1), Window: 1}); len(growing) < 1500; {
+			if growing = append(growing, w.addQuery(q)); !c.alike {
+				q.MinSpeed++
+			}
+		}
+		steady := w.addQueries(c.steady, view.Query{Area: rectangle(4.5, 0, 12, 12), Window: 30, Epsilon: 0.01})
+		w.run(60)
+		w.hot = c.hot
+		w.run(20)
+		if skipped(growing, 62, answer.ShortOfMemory) == 0 {
+			t.Fatal("all fit on a busy road")
+		}
+		for end := 58; end <= c.until; end++ {
+			if n := skipped(steady, end, answer.ShortOfMemory); n > 0 {
+				t.Fatalf("%+v: %d steady queries were skipped at %d", c, n, end)
+			}
 		}
 	}
 }
@@ -42,6 +56,42 @@ func TestQueriesThatFilledAMergerAreAllServedAfterItsRestart(t *testing.T) {
 	w.run(25)
 	for _, r := range large {
 		w.wantComplete(r, back-2, back+22, forever)
+	}
+}
+
+func TestQueriesThatFilledAMergersCoresAreAllServedAfterItsRestart(t *testing.T) {
+	w := newShortHarness(t, 100*time.Microsecond, func(c *Config) { c.Cores = 0.2 })
+	w.hot = 500
+	large := w.addQueries(3, view.Query{Area: w.intricate(400), Window: 1})
+	w.run(20)
+	for used := 0.0; used < 0.085; used, _ = w.hosts["a"].merger.budget.Cores() {
+		w.addQueries(20, view.Query{Area: northEast, Window: 1, Epsilon: 0.1})
+		w.run(1)
+	}
+	w.run(5)
+	back := w.outage("a", 1)
+	w.run(25)
+	for _, r := range large {
+		w.wantComplete(r, back-2, back+22, forever)
+	}
+}
+
+func TestLargeQueriesThatGrewToFillAMergerAreAllServedAfterItsRestart(t *testing.T) {
+	long.Only(t, "it checks large windows by brute force")
+	known.Bug(t, "a-restart-suspends-queries-that-had-grown")
+	w := newShortHarness(t, 0, func(c *Config) { c.MemoryLimit = 30 << 20 })
+	w.hot = 1000
+	large := w.addQueries(40, view.Query{Area: everywhere, Window: 30})
+	w.run(40)
+	for room := w.room(); room.MemoryUsed < room.Memory/100*80 && w.hot < 8000; room = w.room() {
+		w.hot += w.hot / 25
+		w.run(1)
+	}
+	w.run(20)
+	back := w.outage("a", 1)
+	w.run(20)
+	if before, after := skipped(large, back-3, answer.ShortOfMemory), skipped(large, back+15, answer.ShortOfMemory); after > before {
+		t.Errorf("%d were skipped before the restart, and %d after it", before, after)
 	}
 }
 

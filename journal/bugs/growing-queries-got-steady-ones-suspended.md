@@ -10,4 +10,4 @@ Fixed. Late answers.
 
 **Cost.** A growing query is suspended a little sooner.
 
-**Test.** `TestASlowDriftIsNotTakenForADoubling` and `TestOnlyTheSmallStepsOfSteadyQueriesMayTakeTheLastOfTheRoom` in internal/merger/query. `TestSteadyQueriesKeepTheirRoomWhenOlderOnesOutgrowTheMemory` in internal/merger runs the whole case, but passes without this fix too, since other changes have left its steady queries a little room.
+**Test.** `TestASlowDriftIsNotTakenForADoubling` and `TestOnlyTheSmallStepsOfSteadyQueriesMayTakeTheLastOfTheRoom` in internal/merger/query. `TestSteadyQueriesKeepTheirRoomWhenOlderOnesOutgrowTheMemory` in internal/merger runs the whole case.

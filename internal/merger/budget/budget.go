@@ -64,7 +64,7 @@ type Scheduler struct {
 	promptWork     time.Duration // that all prompt queries may take
 	promptUpTo     time.Duration // the Work of the most expensive query for which that leaves room
 	unreserved     query.Room
-	inheritedSmall int // bytes of the small queries that were in the view at the start
+	inheritedSmall load // of the small queries that were in the view at the start
 }
 
 // A Decision changes how a query is served.
@@ -108,10 +108,13 @@ func (s *Scheduler) Plan(second reading.Second, queries []*query.State) (decisio
 	var fixed, served load
 	var unsure, kept []*query.State
 	accounts := parallel.Map(s.workers, queries, func(q *query.State) summary { return update(q, second) })
-	s.inheritedSmall = 0
+	s.inheritedSmall = load{}
 	for i, a := range accounts {
 		if a.inherited && limits.Small(a.bytes, s.capacity.bytes) {
-			s.inheritedSmall += a.fixed + a.bytes
+			s.inheritedSmall.bytes += a.fixed + a.bytes
+		}
+		if a.inherited && limits.Small(a.work, s.capacity.work) {
+			s.inheritedSmall.work += a.work
 		}
 		switch fixed.bytes += a.fixed; {
 		case a.unsure:
@@ -218,7 +221,8 @@ func (s *Scheduler) place(q *query.State, c class) answer.Shortage {
 	}
 	// Before the start it may have had its place first, and the small queries have then filled the room that is kept for them.
 	if q.Account.Inherited > 0 && !q.Account.Redundant {
-		room.bytes = min(room.bytes+s.inheritedSmall, s.capacity.bytes)
+		room = room.plus(s.inheritedSmall)
+		room = load{min(room.work, s.capacity.work), min(room.bytes, s.capacity.bytes)}
 	}
 	switch after := s.used.plus(d); {
 	case after.bytes > room.bytes:
