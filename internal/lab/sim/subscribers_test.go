@@ -82,8 +82,10 @@ func (c *cluster) read(sub *subscriber) {
 			var a api.Answer
 			must(json.Unmarshal(events[i].AppendJSON(nil), &a))
 			q := c.query(events[i].Query.Request)
-			for events[i].Gap == gateway.Changed && q.row.Key != a.Generation {
-				q = q.replaces
+			if events[i].Gap == gateway.Changed { // never of the newest generation, which has the old key until it is acknowledged
+				for q = q.replaces; q.row.Key != a.Generation; {
+					q = q.replaces
+				}
 			}
 			c.take(sub, q, a)
 		}
