@@ -1,5 +1,6 @@
 """Marks the tests that show a bug which is still open, as internal/lab/known does in Go."""
 
+import contextlib
 import functools
 import os
 import unittest
@@ -17,11 +18,13 @@ def bug(name):
 
         @functools.wraps(test)
         def run(*args, **kwargs):
+            if args and isinstance(args[0], unittest.TestCase):  # a subtest would report its failure straight to the runner
+                args[0].subTest = lambda *_, **__: contextlib.nullcontext()
             try:
                 test(*args, **kwargs)
             except unittest.SkipTest:
                 outcome = "not tried"
-            except Exception:
+            except (Exception, SystemExit):
                 outcome = "failed, as expected"
             else:
                 outcome = "did not show this time"
