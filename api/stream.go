@@ -4,7 +4,8 @@ package api
 const StartHeader = "Gridline-Start"
 
 // IsolatedComment is a line in a stream of answers. It says that the gateway is out of
-// touch with the mergers, and will give gaps for windows that another may have.
+// touch with the mergers, and will give gaps for windows that another may have;
+// or that it holds a query back, because it is behind and reaches no leading coordinator.
 const IsolatedComment = ": isolated"
 
 // A WatchRequest is the body of POST /v1/answers, which has room for many queries and a time for each.

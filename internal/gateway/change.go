@@ -47,5 +47,5 @@ func (c *cursor) position() Position {
 	if c.next == c.ring.FirstEnd {
 		return c.earlier
 	}
-	return Position{After: c.next - 1, Key: c.ring.Key}
+	return Position{After: c.next - c.ring.step(), Key: c.ring.Key} // no further, since another generation may have windows in between
 }

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 )
@@ -121,4 +122,25 @@ func TestAStreamRepeatsNoWindowWhenAChangeIsUndone(t *testing.T) {
 	h.put(old)
 	h.answer(1, 16, old)
 	h.expect(s, "q ok 14, q ok 15-16")
+}
+
+func TestAStreamSkipsNoWindowWhenAChangeToASlowerRefreshIsUndone(t *testing.T) {
+	h, old, s := begin(t)
+	q := h.changed(old, 10, 20)
+	h.put(q)
+	h.answer(20, 20, q)
+	h.expect(s, "q ok 20")
+	h.put(old)
+	h.answer(1, 23, old)
+	h.expect(s, "q ok 21-23")
+}
+
+func TestAStreamRepeatsNoWindowWhenADeletionIsUndone(t *testing.T) {
+	known.Bug(t, "undone-deletion-repeats-windows")
+	h, q, s := begin(t)
+	h.drop(q.ID)
+	h.expect(s, "")
+	h.put(q)
+	h.answer(1, 12, q)
+	h.expect(s, "q ok 11-12")
 }

@@ -48,6 +48,11 @@ type Offset struct {
 	Origin   Position
 }
 
+// OfOneQuery reports whether the offset is only an event's Position, so that its key is that event's generation.
+func (o Offset) OfOneQuery() bool {
+	return o.Key != 0 && o == Offset{Position: Position{After: o.After, Key: o.Key}}
+}
+
 // positionFor returns where a gateway resumes if its view is at the given revision.
 func (o Offset) positionFor(revision int64) Position {
 	if revision < o.Revision {

@@ -153,6 +153,11 @@ func (s *Subscriber) attach(r *windowRing, next reading.Second, earlier Position
 	return c
 }
 
+// HoldsBack reports whether some query waits for Confirm.
+func (s *Subscriber) HoldsBack() bool {
+	return slices.ContainsFunc(s.cursors, func(c *cursor) bool { return c.held && !c.ring.deleted })
+}
+
 // Confirm says that the gateway has caught up since the subscriber began, so the generations that it still lacks are lost.
 func (s *Subscriber) Confirm() {
 	s.sub.Ahead = false

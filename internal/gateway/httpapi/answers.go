@@ -112,7 +112,7 @@ func (h *answerHandlers) watch(ctx context.Context, r api.WatchRequest, queriesF
 	if err != nil {
 		return nil, err
 	}
-	sub.Ahead = h.backend.isBehind(r.GenerationOf)
+	sub.Ahead = h.backend.isBehind(sub.AfterOf)
 	f, err := h.backend.subscribeWithinLimits(ctx, sub)
 	if err != nil {
 		return nil, err
@@ -141,6 +141,9 @@ func subscriptionOf(r api.WatchRequest) (sub gateway.Subscription, err error) {
 	sub.AfterOf = make(map[string]gateway.Position, len(r.AfterMSOf))
 	for id, millis := range r.AfterMSOf {
 		sub.AfterOf[id] = gateway.Position{After: reading.SecondOf(millis), Key: r.GenerationOf[id]}
+	}
+	if len(r.Queries) == 1 && len(sub.AfterOf) == 0 && sub.Offset.OfOneQuery() {
+		sub.AfterOf[r.Queries[0]] = sub.Offset.Position
 	}
 	return sub, err
 }

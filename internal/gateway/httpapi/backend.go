@@ -95,10 +95,10 @@ func (b *backend) catchUp(ctx context.Context) error {
 }
 
 // isBehind reports whether a subscriber has read a generation of some query that the view has not reached.
-func (b *backend) isBehind(generations map[string]uint64) bool {
+func (b *backend) isBehind(positions map[string]gateway.Position) bool {
 	behind, _ := inspect(b, func(node.Now) bool {
-		for id, generation := range generations {
-			if q := b.Query(id); q == nil || q.Key < generation {
+		for id, read := range positions {
+			if q := b.Query(id); read.Key != 0 && (q == nil || q.Key < read.Key) {
 				return true
 			}
 		}

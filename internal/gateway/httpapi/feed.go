@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/gridline/gridline/api"
@@ -24,6 +25,7 @@ type feed struct {
 
 	offset gateway.Offset // from before the events last read
 	ended  bool
+	stuck  atomic.Bool // it holds a query back, and has failed to catch up
 
 	release func() // gives back what it counts against a token's limits; may be nil
 }
@@ -91,12 +93,14 @@ func (b *backend) subscribeWithinLimits(ctx context.Context, sub gateway.Subscri
 // confirm lets the subscriber have the generations that are held back, once the leader has shown that they are the present ones.
 func (f *feed) confirm(ctx context.Context) {
 	for f.backend.catchUp(ctx) != nil {
+		f.backend.host.Do(func(node.Now) { f.stuck.Store(f.subscriber.HoldsBack()) })
 		select {
 		case <-time.After(time.Second):
 		case <-ctx.Done():
 			return
 		}
 	}
+	f.stuck.Store(false)
 	f.backend.host.Do(func(node.Now) { f.subscriber.Confirm() })
 }
 

@@ -79,9 +79,12 @@ func (s *stream) idle(ctx context.Context, idleTimer *time.Timer, keepAlive time
 	}
 }
 
+// isolated reports whether another gateway may serve the subscriber better.
+func (s *stream) isolated() bool { return s.backend.Isolated() || s.stuck.Load() }
+
 // comment appends a keep-alive comment, which also warns the subscriber if this gateway is isolated.
 func (s *stream) comment(text []byte) []byte {
-	if s.backend.Isolated() {
+	if s.isolated() {
 		return append(text, api.IsolatedComment+"\n\n"...)
 	}
 	return append(text, ":\n\n"...)
@@ -92,7 +95,7 @@ func (s *stream) send(events []gateway.Event) error {
 	var room [96]byte
 	id := s.offset.Append(room[:0])
 	text := s.text[:0]
-	if s.backend.Isolated() {
+	if s.isolated() {
 		text = s.comment(text)
 	}
 	for i := range events {
