@@ -47,7 +47,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	}
 	server := httpapi.New(ctx, p, httpapi.Options{Name: c.Name, Log: p.Log, Webhooks: webhooks, History: history, Streets: roads})
 	server.Memory = p.LimitMemory(c.MemoryMB) / 2 // the rest is for requests, subscribers and garbage
-	process.PreferHugePages(min(server.Memory, 4<<30))
+	process.PreferHugePages(server.Memory)
 	server.FaultIn = process.FaultIn
 	server.Control.SetCredentials(p.CoordinatorCredentials())
 	server.Mount(p.Mux)

@@ -36,7 +36,7 @@ func (c *mergerCommand) Run(ctx context.Context) error {
 		debug.SetGCPercent(merger.GCPercent)
 	}
 	limit := p.LimitMemory(c.MemoryMB)
-	process.PreferHugePages(min(limit/2, 16<<30))
+	process.PreferHugePages(limit / 2)
 	m := merger.New(p, merger.Config{
 		Name:         c.Name,
 		Run:          rand.Uint64(),
