@@ -111,14 +111,33 @@ func TestASteadyTrickleOfOldResendsIsAnsweredFromMemory(t *testing.T) {
 	}
 }
 
-func TestAFewOldResendsAreSettledOnAMachineThatStaysFull(t *testing.T) {
+func TestASecondThatIsAskedAboutStaysInMemoryThroughASendersLongestPause(t *testing.T) {
+	t.Parallel()
+	w := newTestCluster(t, 1)
+	r := w.reading(0, w.Millis())
+	w.nodes[3].offer(r)
+	w.Run(20 * time.Second)
+	for range 4 {
+		got := w.nodes[3].offer(r)
+		w.Run(8 * time.Second)
+		if expect(t, got, reading.Saved); w.nodes[0].station.leaderOf(0).ledger.Evicted(r.Second()) {
+			t.Fatal("the next resend needs another search")
+		}
+	}
+}
+
+func TestAFewOldResendsAreSettledOnAMachineThatStaysBusy(t *testing.T) {
 	t.Parallel()
 	l := newSharedLoad(t, 1)
 	l.Run(6 * time.Second)
 	old := l.reading(0, l.Millis())
 	l.nodes[0].offer(old)
 	l.Run(time.Second)
-	l.perTick *= 4
+	l.Every(100*ms, func() {
+		for _, s := range l.nodes {
+			s.station.admission.NoteWait(50 * ms)
+		}
+	})
 	l.Run(8 * time.Second)
 	if l.nodes[0].station.admission.HasRoomForThePast() {
 		t.Fatal("the leader has room")

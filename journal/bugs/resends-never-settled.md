@@ -16,9 +16,10 @@ Nearly all the unsaved readings are those of vehicles with slow clocks.
 **Cause.** A search decoded up to ten seconds of a log, answered the few readings that waited, and kept nothing. So every leader decoded its log again several times a second.
 That filled the cores, which slowed or stopped the searches and had all old readings shed. Their senders then asked again.
 
-**Fix.** A search brings its seconds back into memory, and a second stays there until it is as old as any that was lately asked about. So a trickle has the log searched only at its start.
-Searches are paced but never stopped, and a station sheds old readings only if it is offered over 1,000 a second.
+**Fix.** A search brings its seconds back into memory, and a second stays there until it is 10 s older than any that was lately asked about. So a trickle has the log searched only at its start.
+Searches are paced but never stopped, and a station sheds old readings only if it is offered over 1,000 a second, or is shedding live ones.
+The figures above are from before the 10 s and that last condition were added.
 
 **Cost.** Memory, while old resends keep coming: about 35 bytes for each reading of the seconds that they span, for up to 2 million readings in each group.
 
-**Test.** `TestASteadyTrickleOfOldResendsIsAnsweredFromMemory` and `TestAFewOldResendsAreSettledOnAMachineThatStaysFull` in internal/station.
+**Test.** `TestASteadyTrickleOfOldResendsIsAnsweredFromMemory`, `TestASecondThatIsAskedAboutStaysInMemoryThroughASendersLongestPause` and `TestAFewOldResendsAreSettledOnAMachineThatStaysBusy` in internal/station.

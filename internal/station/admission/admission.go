@@ -7,7 +7,7 @@
 // Where many stations share a machine, only the largest wait long, and they alone cannot make room. So even a short wait
 // counts while the machine's cores are hardly ever idle. All its stations see that at once, and shed alike.
 //
-// A shortage is met in three steps. Readings that are too old to be saved are shed, if they are many. The station takes little more each second
+// A shortage is met in three steps. Readings that are too old to be saved are shed. The station takes little more each second
 // than it did before the shortage. And if the shortage goes on, it lowers that limit in each round, and raises it when there is room.
 package admission
 
@@ -195,13 +195,15 @@ func (c *Controller) Shedding(now node.Now) reading.Share {
 // Overloaded reports whether the station limits its readings, or has just been kept waiting long.
 func (c *Controller) Overloaded() bool { return c.limit > 0 || c.present.delay > longWait }
 
-// ShedsOld reports whether readings that are too old to be saved are now shed. A few never are. Their senders would only ask
-// again, and on a machine that stays full they would never learn what became of them.
+// ShedsOld reports whether readings that are too old to be saved are now shed. A few are shed only if live ones are too.
+// Their senders would ask again, and on a machine that stays busy they would never learn what became of them.
 func (c *Controller) ShedsOld() bool {
-	return !c.HasRoomForThePast() && max(c.ended[0].oldDemand, float64(c.present.old)) > leastLimit
+	return c.shedsLive() || c.noPast && max(c.ended[0].oldDemand, float64(c.present.old)) > leastLimit
 }
+
+func (c *Controller) shedsLive() bool { return c.limit > 0 && c.limit < c.ended[0].demand }
 
 // HasRoomForThePast reports whether work that no live answer needs may be done.
 func (c *Controller) HasRoomForThePast() bool {
-	return !c.noPast && (c.limit == 0 || c.limit >= c.ended[0].demand)
+	return !c.noPast && !c.shedsLive()
 }

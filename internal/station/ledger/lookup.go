@@ -11,11 +11,15 @@ import (
 
 // Few readings are sent again after their seal, and the log has all of them on disk until the resend horizon.
 // So a second is soon evicted from memory, and is loaded from the log if a lookup needs it (search.go).
-// Senders that have asked about old seconds go on doing so. Seconds therefore stay until they are as old as
-// any that was lately asked about, and a steady trickle of resends has the log searched only at its start.
+// Senders that have asked about old seconds go on doing so. Seconds therefore stay until they are older than
+// any that was lately asked about, and a stream of resends has the log searched only at its start.
 
-// maxCached bounds the readings that stay in memory for that reason, unless one second alone has more.
-const maxCached = 1 << 21
+const (
+	// They stay until they are so much older, which is more than a sender pauses before it asks about the same second again.
+	askedAgainWithin = 10
+	// maxCached bounds the readings that stay in memory for that reason, unless one second alone has more.
+	maxCached = 1 << 21
+)
 
 // Lookup returns the status of each reading in a batch whose second is sealed.
 // It reports false if that second is evicted.
@@ -69,7 +73,9 @@ func (l *Ledger) evictOld() {
 	maps.DeleteFunc(l.saved, func(second reading.Second, _ *savedSecond) bool { return second < l.Horizon() })
 	keep := l.OlderInMemory
 	for _, s := range l.saved {
-		keep = max(keep, s.askedAtAge)
+		if s.askedAtAge > l.OlderInMemory {
+			keep = max(keep, s.askedAtAge+askedAgainWithin)
+		}
 	}
 	l.evictedBefore = l.sealed - keep
 	for second, s := range l.saved {
