@@ -22,6 +22,7 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/trust"
+	"github.com/gridline/gridline/internal/station/replica"
 )
 
 const (
@@ -107,10 +108,28 @@ func (c *Cluster) prepare(config Config) (err error) {
 	if c.nodes, err = config.nodes(c.ports); err != nil {
 		return err
 	}
+	if config.Part == nil {
+		if err := c.vouchForFolders(); err != nil {
+			return err
+		}
+	}
 	c.token, c.ca = config.credentials()
 	security, err := trust.ClientConfig(c.ca)
 	c.healthClient = &http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: security}}
 	return errors.Join(err, config.issueCertificates(c.nodes))
+}
+
+// vouchForFolders lets a single-machine cluster go on after its folder was moved, or its machine renamed. All its stations move together.
+func (c *Cluster) vouchForFolders() error {
+	for _, n := range c.nodes {
+		if n.Role != view.Station {
+			continue
+		}
+		if err := os.WriteFile(filepath.Join(n.DataDir, "logs", replica.MovedFile), nil, 0o600); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
 }
 
 func open(dir string) (*Cluster, error) {

@@ -58,6 +58,10 @@ type Config struct {
 	Log     *slog.Logger          // optional
 	Metrics prometheus.Registerer // optional
 
+	// Site and ReplacedSite are as in replica.Config.
+	Site         uint64
+	ReplacedSite func() uint64
+
 	// Collect, if set, is called at the start of each round and just before each seal, and may call Offer.
 	Collect func(node.Now)
 	// HeartbeatNow, if set, has the next heartbeat sent at once.
@@ -109,7 +113,7 @@ func Open(c Config) (*Station, error) {
 		return nil, fmt.Errorf("folder for logs: %w", err)
 	}
 	s.host, err = replica.Open(replica.Config{
-		Self: c.ID, Env: c.Env, Disk: logs, Run: c.Run, Log: s.Log, Join: s.join,
+		Self: c.ID, Env: c.Env, Disk: logs, Run: c.Run, Log: s.Log, Join: s.join, Site: c.Site, ReplacedSite: c.ReplacedSite,
 		Witnesses: func(group city.StationID) []string { return node.CommitWitnesses(s.view, group) },
 	})
 	if err != nil {

@@ -67,6 +67,10 @@ func (gm *Manager) describeLog(now node.Now, id city.StationID, g view.Group) st
 	}
 	down := gm.down(now, g.Members)
 	absent, awaitsOne := gm.awaitsOne(now, id, g)
+	moved := without(g.Members, func(s city.StationID) bool {
+		r := gm.Registry.ReportIn(now, s, id, g.Epoch)
+		return r == nil || !r.Moved
+	})
 	switch {
 	case g.GivenUp && !g.Forced && !gm.canEndLeases(now, id, g):
 		return "Its log is given up, but " + gm.describeLeases(now, id, g) + "."
@@ -74,6 +78,9 @@ func (gm *Manager) describeLog(now node.Now, id city.StationID, g view.Group) st
 		return fmt.Sprintf("Its log is given up. A new one begins when the stations %v have saved that, and have been up for %v.", gm.View.Grantors(id), limits.LogLease)
 	case len(down) > 1:
 		return fmt.Sprintf("It saves nothing while %s are down. If neither will return, run replace-group %d.", joinNames(down), id)
+	case len(down) == 0 && len(moved) > 0:
+		return fmt.Sprintf("It waits, because %s last ran somewhere else, and may still be saving readings there. Stop that process, "+
+			"and start the station with its newest folder, in which you have created the file logs/moved. If that is out of reach, run replace-group %d.", joinNames(moved), id)
 	case len(down) == 1 && len(g.Emptied) == 1 && g.Emptied[0] != down[0]:
 		return fmt.Sprintf("It waits for %s with its folder, because %s was started empty. A second empty member in a new place is not admitted. "+
 			"If %[1]s will not return, run replace-group %[3]d.", down[0].Name(), g.Emptied[0].Name(), id)

@@ -147,7 +147,15 @@ func (gm *Manager) hasStopped(now node.Now, id city.StationID, g view.Group) (ab
 		}
 		stopped = stopped || r.Stopped && len(r.Awaited) == 0
 	}
-	return nil, stopped
+	return nil, stopped && !gm.mayBeTwoCopies(now, id, g)
+}
+
+// mayBeTwoCopies reports whether two members in new places may have originals that have not stopped (station/replica/moved.go).
+func (gm *Manager) mayBeTwoCopies(now node.Now, id city.StationID, g view.Group) bool {
+	return len(without(g.Unfenced, func(s city.StationID) bool {
+		r := gm.Registry.ReportIn(now, s, id, g.Epoch)
+		return r != nil && !r.Moved && !slices.Contains(g.Emptied, s)
+	})) > 1
 }
 
 // othersReportStop checks a member's word against the heartbeats of all but the absent station. It may have heard a process that no longer holds its name.

@@ -161,6 +161,9 @@ func (c *cluster) start(m *machine) {
 	}
 	coordinators := names(c.all(view.Coordinator)...)
 	m.self.Run = uint64(m.Starts() + 1)
+	if m.self.Role == view.Station {
+		m.self.Site = uint64(len(m.self.Machine)) // The name grows with each move.
+	}
 	m.Start(func(env node.Env) node.Logic {
 		if m.self.Role == view.Coordinator {
 			m.Knows = func(peer string) bool { return slices.Contains(coordinators, peer) }
@@ -212,6 +215,7 @@ func (c *cluster) role(m *machine, env node.Env, attached func() *node.Attached)
 	before := m.Sending
 	m.station, err = station.Open(station.Config{
 		ID: m.self.Station, Env: env, Disk: m.disk, Run: run, Log: c.logOf(m),
+		Site: m.self.Site, ReplacedSite: func() uint64 { return attached().ReplacedSite() },
 		Leased: func(now node.Now, group city.StationID, epoch uint32) bool {
 			return attached().Leased(now, group, epoch)
 		},

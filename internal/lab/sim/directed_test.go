@@ -13,7 +13,7 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// Random faults meet these cases in one seed of hundreds. Each scenario aims at one, and has a bug in mutants_test.go that shows that it hits.
+// Random faults meet these cases in one seed of hundreds. Each scenario aims at one, and most have a bug in mutants_test.go that shows that they hit.
 var directedScenarios = map[string]func(*cluster){
 	"a-leader-wakes-after-the-end":    (*cluster).leaderWakesAfterTheEnd,
 	"a-member-is-started-elsewhere":   (*cluster).splitMember,
@@ -30,6 +30,8 @@ var directedScenarios = map[string]func(*cluster){
 	"the-store-forgets-a-replacement": (*cluster).storeForgetsAReplacement,
 	"one-grantor-remembers":           (*cluster).oneGrantorRemembersAReplacement,
 	"a-machine-is-copied":             (*cluster).machineIsCopied,
+	"two-folders-are-moved":           (*cluster).twoFoldersAreMoved,
+	"the-city-reboots-but-one":        (*cluster).cityRebootsButOneStation,
 }
 
 func TestThePromisesHoldInRareCases(t *testing.T) {

@@ -6,10 +6,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/lab/sim"
+	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/disk"
+	"github.com/gridline/gridline/internal/station/replica"
 )
 
 // In these scenarios something false suggests that a log has stopped, or that it has not been replaced.
@@ -83,26 +85,116 @@ func (c *cluster) machineIsCopied() {
 	rejoin()
 }
 
+// copyOfFolder returns what a station's disk holds now.
+func (c *cluster) copyOfFolder(m *machine) *memdisk.Disk {
+	folder := memdisk.New(c.Random.Uint64())
+	folder.Rollback(m.disk.Snapshot())
+	return folder
+}
+
+// startOn starts a station on a machine, and leaves its earlier process running, if it has one.
+func (c *cluster) startOn(m *machine, machine string, folder *memdisk.Disk) {
+	if m.Running() {
+		m.Supersede(func(error) {})()
+	}
+	m.disk, m.self.Machine = folder, machine
+	c.start(m)
+}
+
 func TestNoAnswerLacksReadingsWhenCopiesOfTwoCutOffMembersAreStarted(t *testing.T) {
-	known.Bug(t, "copies-of-two-members-fork-a-log")
-	checkCounts(t, func(c *cluster) {
-		c.settle()
-		c.Run(time.Minute)
-		side := c.someMembers()[:2]
-		c.announce("%v are cut off together, and copies of their folders are started elsewhere", names(side...))
-		var copies []*memdisk.Disk
-		for _, m := range side {
-			copies = append(copies, memdisk.New(c.Random.Uint64()))
-			copies[len(copies)-1].Rollback(m.disk.Snapshot())
-		}
-		sim.Isolate(hostsOf(side)...)
-		c.Run(5 * s)
-		for i, m := range side {
-			m.Supersede(func(error) {})()
-			m.disk = copies[i]
-			m.self.Machine += "'"
+	t.Parallel()
+	// Each case returns what starts the stand-in of one of the two members.
+	copied := func(c *cluster, m *machine, _ int) func() {
+		folder := c.copyOfFolder(m)
+		return func() { c.startOn(m, m.Name+"'", folder) }
+	}
+	for name, prepare := range map[string]func(c *cluster, m *machine, i int) func(){
+		"two copies": copied,
+		"a copy and an empty folder": func(c *cluster, m *machine, i int) func() {
+			if i == 0 {
+				return copied(c, m, i)
+			}
+			return func() { m.cluster = ""; c.startOn(m, m.Name+"'", memdisk.New(c.Random.Uint64())) }
+		},
+		"the folders that an earlier move left behind": func(c *cluster, m *machine, _ int) func() {
+			m.Kill()
+			left := c.copyOfFolder(m)
+			c.startOn(m, m.Name+"'", m.disk)
+			c.settle()
+			return func() { c.startOn(m, m.Name, left) }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			checkCounts(t, func(c *cluster) {
+				c.settle()
+				c.Run(time.Minute)
+				side := c.someMembers()[:2]
+				first, second := prepare(c, side[0], 0), prepare(c, side[1], 1)
+				c.announce("%v are cut off together, and started elsewhere", names(side...))
+				sim.Isolate(hostsOf(side)...)
+				c.Run(5 * s)
+				first()
+				second()
+				c.Run(20 * s)
+			})
+		})
+	}
+}
+
+// twoFoldersAreMoved moves two members at once. They wait until an operator says of one folder that it is no copy, and lose nothing.
+func (c *cluster) twoFoldersAreMoved() {
+	c.settle()
+	pair := c.someMembers()[:2]
+	c.announce("the folders of %v are moved", names(pair...))
+	for _, m := range pair {
+		m.Kill()
+	}
+	for _, m := range pair {
+		c.startOn(m, m.Name+"'", m.disk)
+	}
+	c.Run(c.Between(5*s, 15*s))
+	pair[0].Kill()
+	logs, err := pair[0].disk.Sub("logs")
+	must(err)
+	must(disk.WriteFile(logs, replica.MovedFile, nil))
+	c.start(pair[0])
+}
+
+// cityRebootsButOneStation cuts the power of all machines, and one station stays down. The others must go on within half a minute.
+// A city of under seven stations may have to be told that no machine is a copy, which must lose nothing.
+func (c *cluster) cityRebootsButOneStation() {
+	c.settle()
+	for _, m := range c.machines {
+		m.self.Socket = 1
+	}
+	c.powerOff(c.machines...)()
+	c.settle()
+	c.Run(5 * s)
+	dead := pick(c, c.all(view.Station)...)
+	c.announce("all machines lose power, and all but %s boot again", dead.Name)
+	c.powerOff(c.machines...)
+	for _, m := range c.machines {
+		if m.self.Socket = 2; m != dead {
 			c.start(m)
 		}
-		c.Run(20 * s)
-	})
+	}
+	waiting := func() (groups []control.GroupRef) {
+		for _, id := range slices.Sorted(maps.Keys(c.view.Groups)) {
+			if g := c.view.Groups[id]; len(g.Rebooted) > 0 {
+				groups = append(groups, control.GroupRef{Group: id, Epoch: g.Epoch})
+			}
+		}
+		return groups
+	}
+	c.Run(30 * s)
+	if len(c.city.Stations) < 7 {
+		for _, ref := range waiting() {
+			c.call(control.Request{ReplaceGroup: &ref, EarlierStopped: true}, func(*control.Reply) {})
+		}
+		c.Run(10 * s)
+	}
+	if groups := waiting(); len(groups) > 0 {
+		c.violation("the groups %v have not gone on without %s", groups, dead.Name)
+	}
+	c.start(dead)
 }

@@ -34,6 +34,8 @@ type Node struct {
 	Incarnation int64  `cbor:",omitempty"` // greater than that of any process that had the name before
 	// Socket stands for the port that the process has bound, in one network of one running kernel. It is 0 from older versions.
 	Socket uint64 `cbor:",omitempty"`
+	// Site stands for a station's machine, host and folder. It is 0 from older versions.
+	Site uint64 `cbor:",omitempty"`
 }
 
 // MayRunBeside reports whether an earlier process in the same place can still be running. Two processes cannot bind one socket.

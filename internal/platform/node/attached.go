@@ -70,6 +70,9 @@ func (a *Attached) View() *view.View { return &a.view }
 // Started reports whether the role has seen a bootstrapped cluster.
 func (a *Attached) Started() bool { return a.started }
 
+// ReplacedSite returns the site of the process from which this one has taken its name, or 0.
+func (a *Attached) ReplacedSite() uint64 { return a.registration.replacedSite }
+
 // HeartbeatNow causes a heartbeat to be sent at once. It is for the role to call.
 func (a *Attached) HeartbeatNow() { a.due = 0 }
 

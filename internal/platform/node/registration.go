@@ -19,6 +19,8 @@ var ErrSuperseded = errors.New("superseded")
 type Registration struct {
 	Self     view.Node // its Incarnation is 0 until the name is given
 	replaces int64
+
+	replacedSite uint64 // of the last process that this one has asked to replace
 }
 
 // FillHeartbeat returns a heartbeat with the process's identity and clock filled in.
@@ -35,7 +37,7 @@ func (r *Registration) ApplyView(holder view.Node) (changed bool, _ error) {
 		r.Self.Incarnation = max(r.Self.Incarnation, holder.Incarnation)
 		r.replaces = 0
 	case r.Self.Incarnation == 0:
-		r.replaces = holder.Incarnation
+		r.replaces, r.replacedSite = holder.Incarnation, holder.Site
 	case holder.Incarnation > r.Self.Incarnation:
 		return false, fmt.Errorf("%w: another process has been started as %s, at %s on %s; "+
 			"starting this one again would take the name from it", ErrSuperseded, holder.Name, holder.Address, holder.Machine)

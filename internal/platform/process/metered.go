@@ -62,6 +62,9 @@ func (p *Process) Leased(now node.Now, group city.StationID, epoch uint32) bool 
 	return p.attached.Leased(now, group, epoch)
 }
 
+// ReplacedSite is node.Attached.ReplacedSite. It is called as a method of the logic.
+func (p *Process) ReplacedSite() uint64 { return p.attached.ReplacedSite() }
+
 // HeartbeatNow causes a heartbeat to be sent at once. It is called as a method of the logic.
 func (p *Process) HeartbeatNow() { p.attached.HeartbeatNow() }
 

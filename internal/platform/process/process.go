@@ -102,6 +102,9 @@ func Open(o Options, self view.Node) (_ *Process, err error) {
 	if o.Machine == "" {
 		p.Self.Machine, _ = os.Hostname()
 	}
+	if self.Role == view.Station {
+		p.Self.Site = siteID(p.Self, o.Dir)
+	}
 	p.addOperatorRoutes()
 	p.publishCapacity()
 	return p, nil

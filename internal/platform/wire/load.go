@@ -48,6 +48,7 @@ type GroupLoad struct {
 	Settled  bool             `cbor:"14,keyasint,omitempty"` // of a predecessor: it has made all its frames, and they are on the member's disk
 	Offering bool             `cbor:"15,keyasint,omitempty"` // it has released slots that their destination has yet to adopt
 	Copying  bool             `cbor:"30,keyasint,omitempty"` // the member may still lack frames from before its log
+	Moved    bool             `cbor:"40,keyasint,omitempty"` // the member's folder may be a copy, whose original the others have yet to fence
 
 	// Jumps are runs of seconds that the log sealed at once, as after an outage, and that end after the view's Sealed.
 	Jumps []view.Span `cbor:"31,keyasint,omitempty"`

@@ -137,6 +137,7 @@ func (g *Group) Compact(index uint64, snapshot []byte) {
 func (g *Group) Load(now node.Now) wire.GroupLoad {
 	load := wire.GroupLoad{Group: g.ID, Epoch: g.Epoch, Leading: g.Leading(), Voting: g.raft.voting(), Committed: g.applied, Lost: g.rejoiner.lost}
 	load.Stopped = g.log.stop.saved
+	load.Moved = g.host.moved(g.log)
 	load.End = g.End()
 	load.Awaited = g.rejoiner.awaited(now)
 	if g.leads() {
@@ -154,6 +155,8 @@ func (g *Group) healthy(now node.Now) error {
 		return errors.New("its log is stopped, and it waits for the coordinators to begin a successor")
 	case g.rejoiner.lost:
 		return errors.New("its log is lost, and it waits for the coordinators to begin a new one")
+	case g.raft.node == nil && g.rejoiner.awaitsOperator(g.rejoiner.summary().best):
+		return errors.New("two members have folders that may be copies, so it waits for an operator")
 	case g.raft.node == nil && g.rejoiner.mayHaveStopped(g.rejoiner.summary().best):
 		return errors.New("its log has only two voters, so it waits for the coordinators")
 	case g.raft.node == nil && len(g.rejoiner.inquiry.waiting) > 0 && now.Mono < g.rejoiner.inquiry.until:

@@ -28,6 +28,10 @@ type Config struct {
 	Run  uint64      // random, not 0, and different each time that the station starts
 	Log  *slog.Logger
 
+	// Site stands for the machine and the folder. ReplacedSite, if set, returns that of the process from which this one took its name, or 0.
+	Site         uint64
+	ReplacedSite func() uint64
+
 	// Witnesses, if set, names the nodes outside a group that may remember how far its log was committed.
 	Witnesses func(group city.StationID) []string
 
@@ -52,6 +56,7 @@ type Host struct {
 
 	emptied  bool // the disk held no run of this station
 	restored bool // it held RestoredFile
+	vouched  bool // it held MovedFile
 }
 
 // Open reads the disk. Groups are joined from the first ApplyView on.
@@ -72,6 +77,7 @@ func Open(c Config) (*Host, error) {
 		return nil, fmt.Errorf("listing the write-ahead log: %w", err)
 	}
 	h.emptied, h.restored = h.fence.run == 0, slices.Contains(names, RestoredFile)
+	h.vouched = slices.Contains(names, MovedFile)
 	return h, nil
 }
 
@@ -139,6 +145,7 @@ func (h *Host) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	}
 	if first {
 		h.markLostEntries(now)
+		h.markMoved(now)
 	}
 }
 

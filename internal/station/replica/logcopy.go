@@ -19,8 +19,9 @@ type logCopy struct {
 	epoch           uint32
 	statusAtRemoval *wire.LogStatus // set if the station has ever left this epoch
 	stop            stopState
-	dropped         bool // nothing else is remembered, and the station never joins the log again
-	lostEntries     bool // the disk was emptied or put back from a copy, and the member has yet to catch up
+	dropped         bool   // nothing else is remembered, and the station never joins the log again
+	lostEntries     bool   // the disk was emptied or put back from a copy, and the member has yet to catch up
+	site            uint64 // at which the member last took part, or 0 (moved.go)
 
 	term, vote, commit uint64
 	base               *wire.Snapshot  // nil if the station is not in the group
@@ -39,7 +40,7 @@ func copyFrom(r wal.Record) *logCopy {
 	c := &logCopy{
 		group: r.Group, epoch: r.Epoch, statusAtRemoval: r.Base.StatusAtRemoval,
 		stop: stopState{stopped: r.Base.Stopped, saved: r.Base.Stopped, end: r.Base.End}, dropped: r.Base.Dropped, lostEntries: r.Base.LostEntries,
-		term: r.Term, vote: r.Vote, commit: r.Commit,
+		term: r.Term, vote: r.Vote, commit: r.Commit, site: r.Base.Site,
 		base: r.Base.Snapshot, entries: raftEntries(r.After.Index, r.Entries), evicted: r.After.Index,
 	}
 	for i, e := range c.entries {
@@ -57,7 +58,7 @@ func (c *logCopy) record(checkpoint bool) wal.Record {
 		r.Entries = wireEntries(c.after(c.saved))
 	}
 	if checkpoint || c.baseUnsaved {
-		r.Base = &wal.Base{Snapshot: c.base, StatusAtRemoval: c.statusAtRemoval, Stopped: c.stop.stopped, End: c.stop.end, Dropped: c.dropped, LostEntries: c.lostEntries}
+		r.Base = &wal.Base{Snapshot: c.base, StatusAtRemoval: c.statusAtRemoval, Stopped: c.stop.stopped, End: c.stop.end, Dropped: c.dropped, LostEntries: c.lostEntries, Site: c.site}
 	}
 	c.unsaved, c.baseUnsaved = false, false
 	c.saved = c.last().Index
@@ -67,6 +68,13 @@ func (c *logCopy) record(checkpoint bool) wal.Record {
 func (c *logCopy) setLostEntries(lost bool) {
 	c.lostEntries = lost
 	c.unsaved, c.baseUnsaved = true, true
+}
+
+func (c *logCopy) setSite(site uint64) {
+	if c.site != site {
+		c.site = site
+		c.unsaved, c.baseUnsaved = true, true
+	}
 }
 
 // exists is false if the station is not in the group, and remembers only how it left.

@@ -38,15 +38,20 @@ func (h *Host) markLostEntries(now node.Now) {
 		return
 	}
 	h.Log.Warn("the folder was put back from a copy, so its logs are taken to lack entries")
+	h.removeOnceDurable(now, RestoredFile)
+}
+
+// removeOnceDurable removes an operator's file when the logs on the disk have taken note of it.
+func (h *Host) removeOnceDurable(now node.Now, name string) {
 	h.store.whenDurable(now, func(node.Now) {
 		var err error
 		h.Env.Background(func() {
-			if err = h.Disk.Remove(RestoredFile); err == nil {
+			if err = h.Disk.Remove(name); err == nil {
 				err = h.Disk.Sync()
 			}
 		}, func(node.Now) {
 			if err != nil {
-				h.stop(fmt.Errorf("removing the file %q: %w", RestoredFile, err))
+				h.stop(fmt.Errorf("removing the file %q: %w", name, err))
 			}
 		})
 	})

@@ -99,7 +99,7 @@ func (j *rejoiner) advanceRecovery(now node.Now) {
 	j.lost = lost
 	switch {
 	case lost, sum.best.Last.Index < r.committed: // Going on from that log could silently drop saved entries.
-	case j.raft.node == nil && j.mayHaveStopped(sum.best):
+	case j.raft.node == nil && (j.mayHaveStopped(sum.best) || j.awaitsOperator(sum.best)):
 	case sum.enough && j.raft.node == nil && j.awaitsWitnesses(now, sum.best):
 	case sum.enough && j.raft.node == nil:
 		j.rejoin(now, sum)
@@ -128,6 +128,7 @@ func (j *rejoiner) rejoin(now node.Now, sum statusSummary) {
 		j.log.term, j.log.vote = sum.term, raftID(j.self)
 	}
 	j.log.unsaved = true
+	j.log.setSite(j.host.Site)
 	j.host.store.markDirty(now, true)
 	j.host.fence.participated = true
 	j.recovery.target = sum.best.Last

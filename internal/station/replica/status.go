@@ -15,7 +15,7 @@ func (h *Host) status(group city.StationID, epoch uint32) wire.LogStatus {
 	if dropped := h.hasDropped(group, epoch); c == nil || dropped {
 		return wire.LogStatus{Group: group, Epoch: epoch, Dropped: dropped}
 	}
-	s := wire.LogStatus{Group: group, Epoch: epoch, Term: c.term, Stopped: c.stop.saved, LostEntries: c.lostEntries}
+	s := wire.LogStatus{Group: group, Epoch: epoch, Term: c.term, Stopped: c.stop.saved, LostEntries: c.lostEntries, Moved: h.moved(c)}
 	if g := h.member(group, epoch); g != nil && !g.closing {
 		s.Last, s.Applied = c.last(), c.at(g.applied)
 		s.Membership = g.membership

@@ -39,6 +39,7 @@ type Base struct {
 	End             reading.Second  `cbor:"4,keyasint,omitempty"` // the first second of the log's successor
 	Dropped         bool            `cbor:"5,keyasint,omitempty"` // the log is no longer needed
 	LostEntries     bool            `cbor:"6,keyasint,omitempty"` // the disk is known to have lost entries, and the member has yet to catch up
+	Site            uint64          `cbor:"7,keyasint,omitempty"` // stands for the machine and folder from which the member last took part
 }
 
 func (r *Record) lastIndex() uint64 { return r.After.Index + uint64(len(r.Entries)) }
