@@ -171,6 +171,7 @@ func TestTwoCoordinatorsGoOnAfterMostOfTheFirstStationsAreRetired(t *testing.T) 
 		tc.AwaitStatus(name+" to be down", func(s api.Status) bool {
 			return slices.ContainsFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Name == name && !n.Alive })
 		})
+		tc.Command("drain --undo " + name).MustSucceed(t) // A drained witness is not forgotten.
 		tc.Command("forget " + name).MustSucceed(t)
 	}
 	tc.Kill("coordinator-2")

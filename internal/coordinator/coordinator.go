@@ -64,6 +64,8 @@ type Config struct {
 	Log       *slog.Logger
 	Addresses map[string]string // of all coordinators, for nodes that were started before one moved
 
+	HasWitnesses bool // the store is the embedded one, which needs them
+
 	Plan           plan.Settings
 	Neighbourhood  int           // for view.Cluster, if this coordinator bootstraps a city of over three times as many stations
 	ReplaceAfter   time.Duration // silence after which a node's work goes to others

@@ -1,10 +1,13 @@
 package coordinator
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/coordinator/groups"
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
@@ -30,6 +33,43 @@ func TestALeaderWhoseMachineWasSuspendedGivesNoLeaseUntilItHasConfirmedItsTerm(t
 	deposed.Resume()
 	if w.Run(5 * time.Second); *leases > 0 {
 		t.Errorf("it has given %d", *leases)
+	}
+}
+
+func TestALeaderWhoseClocksBothStoodStillGivesNoLeaseUntilItHasConfirmedItsTerm(t *testing.T) {
+	w := bootstrappedCluster(t, 6)
+	deposed := w.leader
+	deposed.Suspend()
+	w.Run(time.Minute)
+	w.elect("coordinator-1", deposed.Name)
+	leases := w.countLeases(deposed.Name)
+	deposed.Skew -= time.Minute
+	deposed.WorkTime = 5 * time.Second // so that it is slow to learn that it is deposed
+	deposed.Resume()
+	if w.Run(5 * time.Second); *leases > 0 {
+		t.Errorf("it has given %d", *leases)
+	}
+}
+
+// Its original may be with the two lost members beyond a cut, and those three would keep their lease.
+func TestAGrantorThatMayBeACopyDoesNotMakeUpAMajority(t *testing.T) {
+	for _, bootsFirst := range []bool{true, false} {
+		w := bootstrappedCluster(t, 6)
+		members := w.view().Groups[0].Members
+		grantor := w.city.Stations[slices.IndexFunc(w.city.Stations, func(s city.Station) bool { return !slices.Contains(members, s.ID) })].ID
+		for range 2 {
+			w.boot(grantor)
+			w.Run(10 * time.Second)
+		}
+		w.kill(members[0].Name())
+		w.kill(members[1].Name())
+		var want *control.Failure
+		if !bootsFirst {
+			w.boot(grantor)
+			want = control.ErrConflict
+		}
+		w.Run(groups.StuckAfter + 5*time.Second)
+		w.expect(want, control.Request{ReplaceGroup: &control.GroupRef{Group: 0}})
 	}
 }
 

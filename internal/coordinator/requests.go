@@ -51,7 +51,12 @@ func (l *leader) serve(now node.Now, b *state.Batch, r *control.Request) *contro
 	case r.Undrain != nil:
 		reply.Failure = l.registry.Drain(now, b, *r.Undrain, false)
 	case r.Forget != nil:
-		reply.Failure = l.registry.Forget(now, b, *r.Forget)
+		if l.config.HasWitnesses {
+			reply.Failure = l.registry.KeepWitness(b, *r.Forget)
+		}
+		if reply.Failure == nil {
+			reply.Failure = l.registry.Forget(now, b, *r.Forget)
+		}
 	case r.ReplaceGroup != nil:
 		reply.Group, reply.Failure = l.groups.GiveUp(now, b, *r.ReplaceGroup, r.EarlierStopped)
 	}

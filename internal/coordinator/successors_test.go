@@ -121,6 +121,29 @@ func TestALogWhoseMembersHaveRebootedGoesOnWhenTheLastReturns(t *testing.T) {
 	}
 }
 
+func TestTwoMembersThatMayBeCopiesCannotSayThatALogHasStopped(t *testing.T) {
+	w := bootstrappedCluster(t, 3)
+	moved := true
+	for id := range city.StationID(3) {
+		if id > 0 {
+			w.start(view.Node{Name: id.Name(), Role: view.Station, Station: id, Machine: "another"}, w.view().Cluster.ID)
+		}
+		w.hosts[id.Name()].role.editLoad = func(load *wire.GroupLoad) {
+			*load = wire.GroupLoad{Group: load.Group, Epoch: load.Epoch, Stopped: load.Epoch == 0, Moved: moved && id > 0}
+		}
+	}
+	if w.Run(time.Minute); w.view().Groups[1].Epoch != 0 {
+		t.Fatalf("%+v", w.view().Groups[1])
+	}
+	if said := w.expect(nil, control.Request{Status: true}).Status.Groups[1].Repair; !strings.Contains(said, "logs/moved") {
+		t.Error(said)
+	}
+	moved = false
+	if w.Run(3 * time.Second); w.view().Groups[1].Epoch == 0 {
+		t.Errorf("%+v", w.view().Groups[1])
+	}
+}
+
 func TestASuccessorBesideARebootedMemberBeginsWhenTheLeasesAreOver(t *testing.T) {
 	w := bootstrappedCluster(t, 5)
 	members := w.view().Groups[1].Members

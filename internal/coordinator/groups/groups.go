@@ -51,7 +51,8 @@ type Manager struct {
 	unseconded map[city.StationID]map[city.StationID]view.Group // by group and station: such rows that need a second station's word
 
 	leasedAt map[city.StationID]time.Duration // when each station was last given a lease
-	fence    int64                            // a view at this revision shows every log that has been given up
+	arrivals map[city.StationID]arrivals
+	fence    int64 // a view at this revision shows every log that has been given up
 	fencedAt time.Duration
 	written  map[city.StationID]int64 // by group: the revision at which this term last wrote its row
 
@@ -66,7 +67,7 @@ func NewManager(c nodes.Cluster) *Manager {
 		Cluster: c, indexes: commitIndexes{view: c.View, highest: map[control.GroupRef]uint64{}, sealed: map[control.GroupRef]reading.Second{}},
 		wanted: map[city.StationID][]city.StationID{}, recalledAt: map[string]int64{}, overruns: map[control.GroupRef]reading.Second{},
 		unseconded: map[city.StationID]map[city.StationID]view.Group{},
-		leasedAt:   map[city.StationID]time.Duration{}, written: map[city.StationID]int64{},
+		leasedAt:   map[city.StationID]time.Duration{}, written: map[city.StationID]int64{}, arrivals: map[city.StationID]arrivals{},
 		heard: map[city.StationID]bool{}, unverified: map[city.StationID]bool{}, withheld: map[city.StationID]bool{},
 	}
 	if c.View.City != nil {

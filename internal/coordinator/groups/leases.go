@@ -20,15 +20,18 @@ import (
 // They may not. A leader that is cut off still counts a grantor that has since been forgotten, or the earlier process of one that was
 // started elsewhere. And it does not count one that has since joined. So any such change is listed in the group's row as Unconfirmed,
 // until every station that could lead has it on disk. Meanwhile that grantor is taken to grant, whatever its present process says.
+//
+// A grantor that has rebooted may be a copy, whose original still grants. But if none of those counted, no log could end after a power cut.
+// So one machine is taken to be a copy, and the others to have rebooted.
 
 // confirmedFor is how long a coordinator renews leases after it last confirmed that it leads.
 const confirmedFor = 2500 * time.Millisecond
 
 // RenewLease returns the lease for the reply to a station's heartbeat, or nil. Every second reply has one, and so does
 // each reply to a new process. None is given unless this coordinator has lately confirmed that it still leads.
-// That is timed by both clocks, because a monotonic clock stands still while its machine is suspended.
+// That is timed by both its clocks and by the station's, because either or both of its own may stand still while its machine is suspended.
 func (gm *Manager) RenewLease(now node.Now, station city.StationID, h *wire.Heartbeat, confirmed node.Now) *wire.Lease {
-	sinceConfirmed := max(now.Mono-confirmed.Mono, time.Duration(now.Wall-confirmed.Wall)*time.Millisecond)
+	sinceConfirmed := max(now.Mono-confirmed.Mono, time.Duration(now.Wall-confirmed.Wall)*time.Millisecond, gm.timeByStation(now, station, h, confirmed))
 	if sinceConfirmed > confirmedFor || gm.withheld[station] {
 		return nil
 	}
@@ -37,6 +40,27 @@ func (gm *Manager) RenewLease(now node.Now, station city.StationID, h *wire.Hear
 	}
 	gm.leasedAt[station] = now.Mono
 	return &wire.Lease{From: wire.Stamp{Mono: h.UptimeMS, Wall: h.Clock}, Revision: gm.fence}
+}
+
+// An arrival is when a heartbeat was sent by its station's monotonic clock, and when it came by the coordinator's.
+type arrival struct{ sent, received time.Duration }
+
+// arrivals are a station's last heartbeat, and its last before the term was confirmed.
+type arrivals struct{ last, beforeConfirmed arrival }
+
+// timeByStation returns how long after the term was confirmed a heartbeat was sent, as measured by the clock of its station.
+func (gm *Manager) timeByStation(now node.Now, station city.StationID, h *wire.Heartbeat, confirmed node.Now) time.Duration {
+	this := arrival{time.Duration(h.UptimeMS) * time.Millisecond, now.Mono}
+	a, known := gm.arrivals[station]
+	switch {
+	case !known:
+		a.beforeConfirmed = this
+	case a.last.received <= confirmed.Mono:
+		a.beforeConfirmed = a.last
+	}
+	a.last = this
+	gm.arrivals[station] = a
+	return this.sent - a.beforeConfirmed.sent - (confirmed.Mono - a.beforeConfirmed.received)
 }
 
 // NoteHeard records that a station's view has no rows that the store lacks, or that it has sent them.
@@ -113,10 +137,10 @@ func (gm *Manager) noteChangedGrantors(b *state.Batch) {
 	}
 }
 
-// confirmGrantors empties that list in each row that is on the disks of all who could lead the log.
+// confirmGrantors empties the lists of changed grantors in each row that is on the disks of all who could lead the log.
 func (gm *Manager) confirmGrantors(b *state.Batch) {
 	for id, g := range gm.View.Groups {
-		if _, changing := b.Groups.Put[id]; changing || len(g.Unconfirmed) == 0 || len(g.Unfenced)+len(g.Rebooted) > 0 {
+		if _, changing := b.Groups.Put[id]; changing || len(g.Unconfirmed)+len(g.RebootedGrantors) == 0 || len(g.Unfenced)+len(g.Rebooted) > 0 {
 			continue
 		}
 		behind := func(s city.StationID) bool {
@@ -124,7 +148,7 @@ func (gm *Manager) confirmGrantors(b *state.Batch) {
 			return m == nil || m.Synced < max(gm.written[id], gm.fence)
 		}
 		if !slices.ContainsFunc(slices.Concat(g.Members, g.Leaving), behind) {
-			g.Unconfirmed = nil
+			g.Unconfirmed, g.RebootedGrantors = nil, nil
 			state.Put(&b.Groups, id, g)
 		}
 	}
@@ -161,8 +185,15 @@ func (gm *Manager) canEndLeases(now node.Now, id city.StationID, g view.Group) b
 // mostGrantors reports whether test is true of so many of a group's grantors that the rest cannot give a lease, whichever of them a leader counts.
 func (gm *Manager) mostGrantors(id city.StationID, g view.Group, test func(*nodes.Member) bool) bool {
 	grantors := with(gm.View.Grantors(id), g.Unconfirmed...)
-	rest := without(grantors, func(s city.StationID) bool {
-		return !slices.Contains(g.Unconfirmed, s) && !g.MayRunTwice(s) && test(gm.Registry.ByID[s])
+	refusing := without(grantors, func(s city.StationID) bool {
+		return slices.Contains(g.Unconfirmed, s) || slices.Contains(g.Unfenced, s) || !test(gm.Registry.ByID[s])
 	})
-	return 2*len(rest) < len(grantors)
+	among := func(stations []city.StationID) int {
+		return len(without(refusing, func(s city.StationID) bool { return !slices.Contains(stations, s) }))
+	}
+	copies := among(g.Rebooted)
+	if g.GivenUp || !g.AwaitsLeases() { // Otherwise the members have stopped the log, and it can go on only if the copy is one of them.
+		copies = max(copies, min(1, among(g.RebootedGrantors)))
+	}
+	return 2*(len(refusing)-copies) > len(grantors)
 }

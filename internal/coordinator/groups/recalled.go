@@ -100,6 +100,7 @@ func mergeRows(g, recalled view.Group) view.Group {
 		g.Rebooted = with(g.Rebooted, recalled.Rebooted...)
 		g.Emptied = with(g.Emptied, recalled.Emptied...)
 		g.Unconfirmed = with(g.Unconfirmed, recalled.Unconfirmed...)
+		g.RebootedGrantors = with(g.RebootedGrantors, recalled.RebootedGrantors...)
 		g.Committed, g.Sealed = max(g.Committed, recalled.Committed), max(g.Sealed, recalled.Sealed)
 		g.Bootstrapping = g.Bootstrapping && recalled.Bootstrapping
 		g.Stopping = g.Stopping || recalled.Stopping

@@ -115,6 +115,9 @@ func (gm *Manager) describeLeases(now node.Now, id city.StationID, g view.Group)
 	if len(g.Rebooted) > 0 {
 		remedy += fmt.Sprintf(". The members %v do not count, because their machines have booted again, or are copies", g.Rebooted)
 	}
+	if len(g.RebootedGrantors) > 0 {
+		remedy += fmt.Sprintf(". The machines of %v have booted again, and one of them may be a copy", g.RebootedGrantors)
+	}
 	return fmt.Sprintf("it may still be saving readings beyond a cut. %s. Otherwise make sure that the earlier processes of %v have stopped for good, "+
 		"and run replace-group with --earlier-stopped. If two of them still run, answers will lack readings that they acknowledge, and will not say so",
 		remedy, with(gm.down(now, slices.Concat(g.Members, g.Leaving)), slices.Concat(g.Unfenced, g.Rebooted)...))

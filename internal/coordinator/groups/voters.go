@@ -22,7 +22,7 @@ func (gm *Manager) moved(name string, n view.Node) bool {
 	return (n.Role == view.Station || listed.Role == view.Station) && (n.Role != listed.Role || n.Place() != listed.Place())
 }
 
-// NoteRelocations marks the members that b admits in another place, or after a boot.
+// NoteRelocations marks the members that b admits in another place, and the members and grantors that it admits after a boot.
 func (gm *Manager) NoteRelocations(b *state.Batch) {
 	for _, name := range slices.Sorted(maps.Keys(b.Nodes.Put)) {
 		n := b.Nodes.Put[name]
@@ -37,6 +37,9 @@ func (gm *Manager) NoteRelocations(b *state.Batch) {
 				} else {
 					g.Rebooted = with(g.Rebooted, n.Station)
 				}
+				state.Put(&b.Groups, id, g)
+			} else if !moved && slices.Contains(gm.View.SampleFor(id), n.Station) {
+				g.RebootedGrantors = with(g.RebootedGrantors, n.Station)
 				state.Put(&b.Groups, id, g)
 			}
 		}

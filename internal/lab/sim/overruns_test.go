@@ -3,6 +3,7 @@ package sim_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/lab/known"
@@ -90,4 +91,27 @@ func TestTheSecondsThatTwoLogsHaveUsedAreIncompleteOnceTheOldMembersRestart(t *t
 func TestNoAnswerLacksReadingsWhileALogGoesOnAfterAFalseWord(t *testing.T) {
 	known.Bug(t, "a-false-word-leaves-two-logs")
 	checkCounts(t, func(c *cluster) { c.replaceOnAFalseWord() })
+}
+
+// The members are cut off with one grantor too few for a lease. They get it from one that has forgotten that their log was replaced.
+func TestNoAnswerLacksReadingsWhenAGrantorIsPutBackBeyondACut(t *testing.T) {
+	known.Bug(t, "an-old-copy-of-a-grantor-renews-a-lease")
+	checkCounts(t, func(c *cluster) {
+		c.settle()
+		c.Run(time.Minute)
+		side := c.someMembers()[:2:2]
+		near := slices.DeleteFunc(c.all(view.Station), func(m *machine) bool { return slices.Contains(side, m) })
+		for 2*(len(side)+1) < len(c.city.Stations) {
+			side, near = append(side, near[0]), near[1:]
+		}
+		grantor, old := near[0], c.copyOfFolder(near[0])
+		heal := c.Impair(sim.Around(names(side...)...), sim.Conditions{Cut: true})
+		c.keepReplacing(c.groupsBeyond(names(side...)), 40*s, false)
+		c.announce("%s is put back from a copy, beyond the cut", grantor.Name)
+		grantor.Kill()
+		c.Impair(sim.Around(append(names(side...), grantor.Name)...), sim.Conditions{Cut: true})
+		heal()
+		c.startOn(grantor, grantor.Name, old)
+		c.Run(40 * s)
+	})
 }

@@ -24,6 +24,8 @@ type Group struct {
 	Rebooted []city.StationID `cbor:",omitempty"`
 	// Unconfirmed grantors have joined, moved or been forgotten, and some member may not know that.
 	Unconfirmed []city.StationID `cbor:",omitempty"`
+	// RebootedGrantors are other stations whose machines have booted again, or are copies, since all members were last in touch.
+	RebootedGrantors []city.StationID `cbor:",omitempty"`
 	// Destinations are the groups to which any plan has ever transferred slots of this group's cells.
 	Destinations []city.StationID `cbor:",omitempty"`
 	// Formers are the stations that had a part in one of the group's logs, and are no longer named for any. They may still have its frames.

@@ -127,7 +127,7 @@ func (a *Attached) syncedRevision() int64 {
 		return 0
 	}
 	for _, g := range a.view.Groups {
-		if g.AwaitsLeases() || len(g.Unconfirmed) > 0 {
+		if g.AwaitsLeases() || len(g.Unconfirmed)+len(g.RebootedGrantors) > 0 {
 			return a.file.synced(&a.view)
 		}
 	}
