@@ -3,7 +3,6 @@
 Partly fixed. Wrong answer.
 
 **How it showed.** Two members and half of the grantors were cut off, and an operator said that they had stopped. Both logs saved readings. Answers were `ok` with those of one, also after the cut had healed.
-By reading, the same follows if a grantor is put back from a copy that is older than a `replace-group`, and starts beyond the cut.
 
 **Cause.** Nothing compared the old log, when it came back, with the second at which it was meant to have ended. Its members simply dropped it.
 

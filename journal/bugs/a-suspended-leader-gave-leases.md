@@ -6,8 +6,9 @@ Fixed. Wrong answer.
 
 **Cause.** The time since the term was last confirmed was read from the monotonic clock alone, which stands still in a suspension.
 
-**Fix.** It is read from both clocks, and the one that says more counts. If both stood still, members on that machine take only readings from before the suspension, and lose the lease when their clock is put right.
+**Fix.** It is read from both clocks, and the one that says more counts. In case both stood still, it is also measured by the clock of the station that asks.
+Members whose own clocks stood still as well take only readings from before the suspension, and lose the lease when their clock is put right.
 
-**Cost.** After its clock steps forward, a leader gives no lease for up to a second.
+**Cost.** After its clock steps forward, or a heartbeat was held up for seconds, a leader gives no lease for up to a second.
 
-**Test.** `TestALeaderWhoseMachineWasSuspendedGivesNoLeaseUntilItHasConfirmedItsTerm` in internal/coordinator; `TestThePromisesHoldInRareCases/a-deposed-leader-wakes` in internal/lab/sim.
+**Test.** `TestALeaderWhoseMachineWasSuspendedGivesNoLeaseUntilItHasConfirmedItsTerm` and `TestALeaderWhoseClocksBothStoodStill...` in internal/coordinator; `TestThePromisesHoldInRareCases/a-deposed-leader-wakes` in internal/lab/sim.

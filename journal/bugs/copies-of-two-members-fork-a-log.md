@@ -1,15 +1,18 @@
 # Copies of two members' folders, started beside their cut-off originals, fork the log
 
-Open. Wrong answer.
+Partly fixed. Wrong answer.
 
-**How it showed.** In the simulation, two members are cut off together, and copies of their folders are started elsewhere. With the third member they go on with the same log. Answers are `ok`, and lack what the originals have acknowledged.
+**How it showed.** In the simulation, two members are cut off together, and copies of their folders are started elsewhere. With the third member they go on with the same log. Answers are `ok`, and lack what the originals have acknowledged. On real processes an answer was `empty` for 1,500 saved readings.
 
-**Cause.** A copy cannot be told from a folder that was moved, so both are admitted, and two of three are a majority. By reading, one copy and one empty station do the same.
+**Cause.** A copy cannot be told from a folder that was moved, so both are admitted, and two of three are a majority. One copy and one empty station do the same, and so do two folders that an earlier move left behind.
 
-**Fix.** None was built. Refusing the second, as is done for empty folders, is not enough: a station that is not admitted starts from its saved view after 24 s, and needs only its peers.
-Left to try: a station whose machine or folder is not the one in its saved view does not start until an operator says that its earlier process has stopped, or the other two members have fenced that.
-Until then, make sure that the originals have stopped before starting a second member anywhere else.
+**Fix.** Each log remembers the machine, host and folder from which the member last took part. A member that starts with others, or takes its name from a process that had others, counts as moved until the other two have fenced its original.
+While two voters are moved, or one is and another has lost its disk, none starts Raft, and they are not believed if they say that the log has stopped. An operator ends the wait with the file `logs/moved`, or with `replace-group`.
 
-**Cost.** None.
+Still open are copies that look like their originals: [of whole machines](a-copied-machine-was-taken-for-a-restart.md), or taken before this version first ran, if they replace processes of an older version or start without coordinators.
+So are left-behind folders that are started in their former places while no coordinator leads. Left to try for those is that each member remembers where the other two last took part.
 
-**Test.** `TestNoAnswerLacksReadingsWhenCopiesOfTwoCutOffMembersAreStarted` in internal/lab/sim, which is expected to fail.
+**Cost.** Moving or renaming two members of a group at once needs an operator's word. A log's record on disk, its status, a group's load and a station's row each have one more field.
+
+**Test.** `TestNoAnswerLacksReadingsWhenCopiesOfTwoCutOffMembersAreStarted` and `TestThePromisesHoldInRareCases/two-folders-are-moved` in internal/lab/sim; `TestTwoMembersThatMayBeCopiesCannotSayThatALogHasStopped` in internal/coordinator.
+`TestNoAnswerLacksReadingsWhenTheMachinesOfTwoCutOffMembersAreCopied` in internal/lab/sim is expected to fail.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/control"
@@ -139,6 +140,23 @@ func TestNoAnswerLacksReadingsWhenCopiesOfTwoCutOffMembersAreStarted(t *testing.
 			})
 		})
 	}
+}
+
+func TestNoAnswerLacksReadingsWhenTheMachinesOfTwoCutOffMembersAreCopied(t *testing.T) {
+	known.Bug(t, "a-copied-machine-was-taken-for-a-restart")
+	checkCounts(t, func(c *cluster) {
+		c.settle()
+		c.Run(time.Minute)
+		side := c.someMembers()[:2]
+		folders := []*memdisk.Disk{c.copyOfFolder(side[0]), c.copyOfFolder(side[1])}
+		sim.Isolate(hostsOf(side)...)
+		c.Run(5 * s)
+		for i, m := range side {
+			m.self.Socket++
+			c.startOn(m, m.Name, folders[i])
+		}
+		c.Run(20 * s)
+	})
 }
 
 // twoFoldersAreMoved moves two members at once. They wait until an operator says of one folder that it is no copy, and lose nothing.

@@ -93,12 +93,14 @@ func TestNoAnswerLacksReadingsWhileALogGoesOnAfterAFalseWord(t *testing.T) {
 	checkCounts(t, func(c *cluster) { c.replaceOnAFalseWord() })
 }
 
-// The members are cut off with one grantor too few for a lease. They get it from one that has forgotten that their log was replaced.
+// The members are cut off with one grantor too few for a lease. They must not get it from one that has forgotten that their log was replaced.
 func TestNoAnswerLacksReadingsWhenAGrantorIsPutBackBeyondACut(t *testing.T) {
-	known.Bug(t, "an-old-copy-of-a-grantor-renews-a-lease")
+	t.Parallel()
 	checkCounts(t, func(c *cluster) {
 		c.settle()
-		c.Run(time.Minute)
+		if c.Run(time.Minute); len(c.city.Stations) < 5 {
+			return // Two members are half of the grantors.
+		}
 		side := c.someMembers()[:2:2]
 		near := slices.DeleteFunc(c.all(view.Station), func(m *machine) bool { return slices.Contains(side, m) })
 		for 2*(len(side)+1) < len(c.city.Stations) {

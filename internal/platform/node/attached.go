@@ -92,7 +92,7 @@ func (a *Attached) Receive(now Now, from string, m wire.Message) {
 		a.env.Send(from, &wire.DirectoryReply{Directory: a.view.LookUp(m.Groups)})
 	case *wire.LeaseRequest:
 		if a.grantLease(now, m) {
-			a.env.Send(from, (*wire.LeaseGrant)(m))
+			a.env.Send(from, a.grant(m))
 		}
 	case *wire.LeaseGrant:
 		a.leases.noteGrant(from, m)

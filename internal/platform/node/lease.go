@@ -19,6 +19,7 @@ import (
 // than half of them must have the view that gives up the old one, after which they refuse. See coordinator/groups/replace.go.
 //
 // A name can be given to another process while the first still runs. So a grant counts only from the place that the leader's view lists.
+// And a grantor that has started without the coordinators may have an old copy of its folder, which has forgotten that it refuses. So one such grant does not count.
 
 // leases are those that a station holds, and those that it has granted.
 type leases struct {
@@ -52,7 +53,7 @@ func (a *Attached) Leased(now Now, group city.StationID, epoch uint32) bool {
 	}
 	lease := a.leases.of(group, epoch)
 	ask := now.Mono >= lease.askAt
-	grantors, granted := a.view.Grantors(group), 0
+	grantors, granted, doubtful := a.view.Grantors(group), 0, false
 	for _, id := range grantors {
 		name := id.Name()
 		place := a.view.Nodes[name].Place()
@@ -62,14 +63,31 @@ func (a *Attached) Leased(now Now, group city.StationID, epoch uint32) bool {
 				a.env.Send(name, request)
 				lease.askAt = now.Mono + askInterval
 			} else if a.grantLease(now, request) {
-				lease.grants[name] = wire.LeaseGrant(*request)
+				lease.grants[name] = *a.grant(request)
 			}
 		}
 		if lease.age(now, name, place) < limits.LogLease {
 			granted++
+			doubtful = doubtful || lease.grants[name].Offline && !a.checkedByItsPeers(group, id)
 		}
 	}
+	if doubtful {
+		granted--
+	}
 	return 2*granted >= len(grantors) || age(now, a.leases.fromLeader) < limits.LogLease
+}
+
+// checkedByItsPeers reports whether a grantor cannot have forgotten a refusal and still take part in the log. A member that starts compares
+// its log with both others. Among four grantors or fewer, one of those is in any majority that refuses.
+func (a *Attached) checkedByItsPeers(group, grantor city.StationID) bool {
+	return len(a.view.Grantors(group)) <= 4 && a.view.Groups[group].MayVote(grantor)
+}
+
+// grant returns the reply to a request that the station has agreed to.
+func (a *Attached) grant(m *wire.LeaseRequest) *wire.LeaseGrant {
+	grant := wire.LeaseGrant(*m)
+	grant.Offline = a.view.Offline
+	return &grant
 }
 
 // age is that of the last grant from a grantor in a place.

@@ -86,6 +86,8 @@ type LeaseRequest struct {
 	Epoch uint32
 	From  Stamp      // when it was sent
 	To    view.Place // where the grantor is, as far as the leader knows; a process of that name elsewhere does not reply
+
+	Offline bool `cbor:",omitempty"` // in a grant: the grantor has heard no coordinator since it started
 }
 
 // A LeaseGrant repeats a LeaseRequest, to say that the sender's view does not show the log as replaced.
