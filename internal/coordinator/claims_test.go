@@ -117,15 +117,43 @@ func TestAStationIsNotBelievedAboutOtherRolesOrOthersLogs(t *testing.T) {
 	}
 }
 
+// claimSlots has a station report that its group owns a cell of another's, and returns that one's destinations.
+func (w *simCluster) claimSlots(station, home city.StationID) []city.StationID {
+	cells := wire.CellLoads{{Cell: w.view().City.CellsOf(home)[0], Slots: reading.AllSlots}}
+	for range 30 {
+		load := wire.GroupLoad{Group: station, Leading: true, Sealed: w.Second() + 1, Cells: cells}
+		w.forge(station, wire.Heartbeat{Station: &wire.StationLoad{CPULimit: 1, Groups: []wire.GroupLoad{load}}})
+	}
+	return w.view().Groups[home].Destinations
+}
+
+// claimSlotsOfAStoppingLog is claimSlots while the home's members say that its log has stopped.
+func claimSlotsOfAStoppingLog(t *testing.T) []city.StationID {
+	w, foreign := stolenStation(t, 5)
+	for _, id := range w.view().Groups[foreign].Members {
+		w.hosts[id.Name()].role.editLoad = func(load *wire.GroupLoad) {
+			if load.Group == foreign && load.Epoch == 0 {
+				*load = wire.GroupLoad{Group: foreign, Stopped: true}
+			}
+		}
+	}
+	return w.claimSlots(5, foreign)
+}
+
+func TestAGroupsClaimToAnothersSlotsCountsOnlyWhileThatOneGetsANewLog(t *testing.T) {
+	w, foreign := stolenStation(t, 5)
+	if got := w.claimSlots(5, foreign); len(got) > 0 {
+		t.Errorf("a group that works has the destinations %v", got)
+	}
+	if got := claimSlotsOfAStoppingLog(t); !slices.Equal(got, []city.StationID{5}) {
+		t.Errorf("a group that gets a new log has the destinations %v", got)
+	}
+}
+
 func TestOneStationCannotNameItsGroupAsAnothersDestination(t *testing.T) {
 	known.Bug(t, "stolen-station-joins-transfers")
-	w, foreign := stolenStation(t, 5)
-	cells := wire.CellLoads{{Cell: w.view().City.CellsOf(foreign)[0], Slots: reading.AllSlots}}
-	for range 30 {
-		w.forge(5, wire.Heartbeat{Station: &wire.StationLoad{CPULimit: 1, Groups: []wire.GroupLoad{{Group: 5, Leading: true, Sealed: w.Second() + 1, Cells: cells}}}})
-	}
-	if got := w.view().Groups[foreign].Destinations; len(got) > 0 {
-		t.Errorf("group %d, which never transferred a slot, has the destinations %v", foreign, got)
+	if got := claimSlotsOfAStoppingLog(t); len(got) > 0 {
+		t.Errorf("a group that never transferred a slot has the destinations %v", got)
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -58,7 +57,6 @@ func TestAStationCannotAcknowledgeSlotsInAnotherGroupsName(t *testing.T) {
 }
 
 func TestOneOfferCannotKeepAGroupFromReleasingSlots(t *testing.T) {
-	known.Bug(t, "stolen-station-joins-transfers")
 	w := newTestCluster(t, 1)
 	w.nodes[0].forge(&wire.TransferRequest{Offer: ownership.TransferOffer{From: firstLogOf(thief), To: firstLogOf(0)}, Revision: 1 << 60})
 	w.plan(0, view.Transfer{To: 3, Slots: reading.AllSlots})

@@ -99,10 +99,10 @@ func (gm *Manager) Decide(now node.Now, b *state.Batch) {
 	gm.voidLostSeconds(now, b)
 	gm.replaceLostLogs(now, b)
 	gm.replaceGivenUpLogs(now, b)
-	gm.noteReportedDestinations(now, b)
 	gm.trackVoters(now, b)
 	gm.confirmGrantors(b)
 	gm.stopStalledLogs(now, b)
+	gm.noteReportedDestinations(now, b)
 	gm.dropPredecessors(now, b)
 }
 

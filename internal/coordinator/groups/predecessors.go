@@ -115,11 +115,13 @@ func (gm *Manager) notePlannedDestinations(b *state.Batch) {
 }
 
 // noteReportedDestinations does the same for the slots that leaders say they own, in case the store was restored from a backup.
+// A leader may have been stolen, so it is believed only when that is needed: while the home is getting a new log, which must ask its destinations.
 func (gm *Manager) noteReportedDestinations(now node.Now, b *state.Batch) {
+	renewing := func(g view.Group) bool { return g.Stopping || g.Bootstrapping && g.Epoch > 0 }
 	for _, id := range slices.Sorted(maps.Keys(gm.View.Groups)) {
 		if _, leader := gm.Registry.GroupLeader(now, id); leader != nil {
 			for _, c := range leader.Cells {
-				if int(c.Cell) < gm.City.Grid.Cells() {
+				if int(c.Cell) < gm.City.Grid.Cells() && renewing(gm.row(b, gm.City.Home(c.Cell))) {
 					gm.noteDestination(b, c.Cell, id)
 				}
 			}

@@ -38,9 +38,9 @@ type Manager struct {
 	ledger *ledger.Ledger
 	dirty  bool // the ledger may differ from the plan
 
-	// revision is the highest revision of the view that came with another group's offer. While this leader's
-	// view is older it releases nothing, since its old plan could make it send back the slots that it just got.
-	revision int64
+	// revisions has the highest revision of the view that came with each group's offers. While this leader's view is
+	// older it releases nothing to that group, since its old plan could make it send back the slots that it just got.
+	revisions map[city.StationID]int64
 
 	pending    map[transferStep]bool                    // proposed, and not yet applied
 	unanswered map[city.StationID]bool                  // the groups that have not replied to an offer
@@ -65,7 +65,7 @@ const (
 // New returns a manager with no step under way.
 func New(c Config) *Manager {
 	return &Manager{
-		config: c, view: c.View, ledger: c.Ledger,
+		config: c, view: c.View, ledger: c.Ledger, revisions: map[city.StationID]int64{},
 		pending: map[transferStep]bool{}, unanswered: map[city.StationID]bool{}, acks: map[city.StationID]ownership.TransferAck{},
 	}
 }
@@ -85,10 +85,13 @@ func (t *Manager) currentEpoch(id city.StationID) ownership.GroupEpoch {
 
 // Reconcile releases the slots that the plan puts elsewhere, and repeats the offers that have no ack.
 func (t *Manager) Reconcile(now node.Now) {
-	if t.dirty && t.view.Revision >= t.revision {
+	if t.dirty {
 		slots := t.slotsToRelease()
 		t.dirty = len(slots) > 0
 		for _, group := range slices.Sorted(maps.Keys(slots)) {
+			if t.view.Revision < t.revisions[group] {
+				continue
+			}
 			out := ledger.TransferOut{To: t.currentEpoch(group), Parts: slots[group]}
 			t.proposeStep(now, transferStep{stepRelease, group, out.To.Epoch}, out.Entry(), func(node.Now) { t.sendOffersTo(group) })
 		}
@@ -176,7 +179,7 @@ func (t *Manager) sendOffer(offer ownership.TransferOffer) {
 
 // IsBehind reports whether an offer shows for the first time that the view is out of date.
 func (t *Manager) IsBehind(m *wire.TransferRequest) bool {
-	return m.Revision > max(t.revision, t.view.Revision)
+	return m.Revision > max(t.revisions[m.Offer.From.Group], t.view.Revision)
 }
 
 // ReceiveOffer adopts the slots that another group has released.
@@ -184,7 +187,7 @@ func (t *Manager) ReceiveOffer(now node.Now, from string, m *wire.TransferReques
 	if !t.speaksFor(from, m.Offer.From.Group) || !t.mayRelease(m.Offer) {
 		return // If it is this view that is behind, a later copy of the offer is taken.
 	}
-	t.revision = max(t.revision, m.Revision)
+	t.revisions[m.Offer.From.Group] = max(t.revisions[m.Offer.From.Group], m.Revision)
 	reply := func(node.Now) {
 		if ack, _ := t.ledger.Consider(m.Offer); ack != nil {
 			t.config.Send(from, &wire.TransferReply{Ack: *ack})
