@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
@@ -33,6 +34,15 @@ func TestThePromisesHoldWhileAMemberIsDeadAndAnothersUplinkIsFull(t *testing.T) 
 
 func TestThePromisesHoldWhileAMemberIsDeadAndAnotherIsOfferedTwiceItsUplink(t *testing.T) {
 	checkSeeds(t, 90, func(c *cluster) { c.runScenario(func(c *cluster) { c.deadMemberBesideFullUplink(2) }) }, nil)
+}
+
+func TestAllIsObservedSomeTimeAfterAFullUplinkHasHealed(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "observed-low-after-a-full-uplink")
+	c := simulateWith(10822, func(c *cluster) { c.runScenario(func(c *cluster) { c.deadMemberBesideFullUplink(2) }) })
+	if c.violated != "" {
+		t.Error(c.violated)
+	}
 }
 
 // deadMemberBesideFullUplink kills one peer of a station that has some surges, of which one fills its uplink, and restarts the other.
