@@ -76,7 +76,7 @@ Version 3.1.1 cannot refuse a message. The options:
 | Hang up | True, and right for `unknown`. But a client that keeps its session resends a `late` message for ever. |
 | Publish the refusal, then acknowledge | Only a client that listens for it learns the truth. |
 
-We hang up, unless the client has subscribed to its refusals by their exact topic. Tried with `mosquitto_pub` 2.0.11 in all three versions.
+We hang up, and first publish the refusal if the client has subscribed to those by their exact topic. Tried with `mosquitto_pub` 2.0.11 in all three versions.
 
 ## GTFS-realtime
 

@@ -39,7 +39,7 @@ def receive(incoming):
 
 
 def publish(cluster, version, station, readings, timeout):
-    """Returns a verdict for each reading. An acknowledgement counts as saved, unless a refusal came before it."""
+    """Returns a verdict for each reading. An acknowledgement that says success counts as saved, and no refusal may come with it."""
     properties = b"\0" if version == V5 else b""
     messages = {number: range(first, min(first + READINGS_PER_MESSAGE, len(readings)))
                 for number, first in enumerate(range(0, len(readings), READINGS_PER_MESSAGE), 2)}
@@ -59,11 +59,13 @@ def publish(cluster, version, station, readings, timeout):
                 kind, body = receive(incoming)
                 if kind == PUBLISH:
                     refusal = json.loads(body[len(text("gridline/refusals") + properties):])
-                    refusals[refusal["packet_id"]] = {other["index"]: other["status"] for other in refusal["others"]}
+                    others = refusals[refusal["packet_id"]] = {other["index"]: other["status"] for other in refusal["others"]}
+                    for index, place in enumerate(messages[refusal["packet_id"]]):  # in 3.1.1 no acknowledgement follows
+                        verdicts[place] = others.get(index, "saved")
                 elif kind == PUBACK:
                     number, is_success = int.from_bytes(body[:2]), body[2:3] in (b"", b"\0")
                     others = refusals.get(number, {})
-                    agrees = version == V3 or is_success == (not others)
+                    agrees = is_success == (not others)
                     for index, place in enumerate(messages.pop(number)):
                         verdicts[place] = others.get(index, "saved") if agrees else "a reason code at odds with the refusal"
     except OSError:

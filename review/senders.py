@@ -98,7 +98,7 @@ class Senders:
         verdicts = way(station, readings, timeout)
         self.record.write("readings", sent=sent, station=station, way=getattr(way, "func", way).__name__, readings=readings, verdicts=verdicts)
         if isinstance(way, partial) and "unknown" in verdicts:
-            # Over MQTT one reading in doubt ends the connection, and leaves all the others unknown. HTTP answers for each.
+            # Over MQTT 3.1.1 one reading that is not saved ends the connection, and leaves all the others unknown. HTTP answers for each.
             doubtful = [r for r, verdict in zip(readings, verdicts) if verdict == "unknown"]
             with self.lock:
                 self.unsettled.update(doubtful)

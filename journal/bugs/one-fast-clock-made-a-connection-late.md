@@ -6,8 +6,8 @@ Fixed. Lost data.
 
 **Cause.** Such a reading waits for seconds. MQTT messages were settled strictly in order, even with QoS 0, and the socket was not read once 256 or 8,192 were queued. In a stream a whole batch stayed in the window while one of its readings waited.
 
-**Fix.** A message with QoS 0 is not queued, unless its sender has subscribed to refusals. Any other is overtaken once it has waited for 400 ms. A batch weighs only as much as its readings that still wait.
+**Fix.** A message with QoS 0 is not queued, unless its sender has subscribed to refusals. Any other is overtaken once it has waited for 400 ms, though never by the newest message: `mosquitto_pub -l` takes that one's acknowledgement for all, and leaves. A batch weighs only as much as its readings that still wait.
 
 **Cost.** MQTT acknowledgements can come out of order. Clients match them by packet id.
 
-**Test.** `TestMessagesWithQoS0DoNotWaitForEachOther`, `TestAMessageThatWaitsLongIsOvertakenAndStillAcknowledged` and `TestAFewReadingsThatWaitDoNotFillAStreamsWindow` in internal/station/ingest.
+**Test.** `TestMessagesWithQoS0DoNotWaitForEachOther`, `TestAMessageThatWaitsLongIsOvertakenButNotByTheNewest` and `TestAFewReadingsThatWaitDoNotFillAStreamsWindow` in internal/station/ingest.

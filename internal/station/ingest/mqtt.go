@@ -85,6 +85,8 @@ type mqttClient struct {
 
 	subscribed bool // to RefusalsTopic; only the reading goroutine uses it
 
+	changed chan struct{} // tells sendAcks that a message has arrived, or that one which was overtaken is finished
+
 	mu  sync.Mutex
 	out *bufio.Writer
 }
@@ -95,6 +97,7 @@ func (c *mqttClient) run() {
 		limit = maxBridgeUnacked
 	}
 	messages := make(chan *message, limit)
+	c.changed = make(chan struct{}, 1)
 	var acking sync.WaitGroup
 	acking.Go(func() { c.sendAcks(messages) })
 	var err error
@@ -193,6 +196,7 @@ func (c *mqttClient) next(messages chan<- *message) error {
 			c.takeWithoutReply(publish, memory)
 		} else {
 			messages <- c.take(publish, memory)
+			c.wakeAcks()
 		}
 		return nil
 	}

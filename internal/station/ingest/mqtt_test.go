@@ -143,22 +143,25 @@ func TestMQTT3HangsUpRatherThanAcknowledgeWhatIsNotSaved(t *testing.T) {
 	s.await(t, "all memory was released", func() bool { return s.bodies.TryAcquire(maxBodiesBytes) })
 }
 
-func TestMQTT3TellsASubscriberOfARefusalBeforeAcknowledgingIt(t *testing.T) {
-	d := newStation().connect3(t)
-	(&old.SubscribePacket{FixedHeader: old.FixedHeader{MessageType: old.Subscribe, Qos: 1}, MessageID: 1, Topics: []string{"#", RefusalsTopic}, Qoss: []byte{0, 1}}).Write(d)
-	if p := expect3[*old.SubackPacket](d); !bytes.Equal(p.ReturnCodes, []byte{0x80, 0}) {
-		t.Error(p)
-	}
-	d.publish3(2, with("90817", "1"))
-	want := `{"packet_id":2,"topic":"gridline/readings","saved":0,"others":[{"index":0,"status":"late"}]}`
-	if p := expect3[*old.PublishPacket](d); string(p.Payload) != want {
-		t.Errorf("got %s", p.Payload)
-	}
-	expect3[*old.PubackPacket](d)
+func TestMQTT3TellsASubscriberOfARefusalAndDoesNotAcknowledgeIt(t *testing.T) {
+	for vehicle, status := range map[string]string{"1": "late", "4": "unknown"} {
+		d := newStation().connect3(t)
+		(&old.SubscribePacket{FixedHeader: old.FixedHeader{MessageType: old.Subscribe, Qos: 1}, MessageID: 1, Topics: []string{"#", RefusalsTopic}, Qoss: []byte{0, 1}}).Write(d)
+		if p := expect3[*old.SubackPacket](d); !bytes.Equal(p.ReturnCodes, []byte{0x80, 0}) {
+			t.Error(p)
+		}
+		d.publishTo(ReadingsTopic, 0, with("90817", vehicle))
+		expect3[*old.PublishPacket](d) // and with QoS 0 the connection goes on
 
-	d.publish3(3, with("90817", "4"))
-	expect3[*old.PublishPacket](d)
-	d.expectHangUp() // unknown must be sent again
+		d.publish3(2, with("90817", vehicle))
+		want := `{"packet_id":2,"topic":"gridline/readings","saved":0,"others":[{"index":0,"status":"` + status + `"}]}`
+		if p := expect3[*old.PublishPacket](d); string(p.Payload) != want {
+			t.Errorf("got %s", p.Payload)
+		}
+		if p, err := old.ReadPacket(d); err != io.EOF {
+			t.Errorf("after the refusal of a reading that is %s came %v, %v", status, p, err)
+		}
+	}
 }
 
 func (s *fakeStation) connectBridge(t *testing.T) device {
@@ -222,7 +225,8 @@ func TestMessagesWithQoS0DoNotWaitForEachOther(t *testing.T) {
 	expect3[*old.PingrespPacket](d)
 }
 
-func TestAMessageThatWaitsLongIsOvertakenAndStillAcknowledged(t *testing.T) {
+// Some clients take the acknowledgement of their last message for that of all, and leave.
+func TestAMessageThatWaitsLongIsOvertakenButNotByTheNewest(t *testing.T) {
 	s := newStation()
 	s.maxHoldUp = time.Millisecond
 	s.hold()
@@ -231,10 +235,13 @@ func TestAMessageThatWaitsLongIsOvertakenAndStillAcknowledged(t *testing.T) {
 	s.awaitOffered(t, 1)
 	s.do(func(node.Now) { s.holding = false })
 	d.publish3(2, goodJSON)
+	d.publish3(3, goodJSON)
 	first := expect3[*old.PubackPacket](d)
+	time.Sleep(50 * time.Millisecond) // in which the third would be acknowledged
 	s.release()
-	if second := expect3[*old.PubackPacket](d); first.MessageID != 2 || second.MessageID != 1 {
-		t.Error(first, second)
+	second, third := expect3[*old.PubackPacket](d), expect3[*old.PubackPacket](d)
+	if first.MessageID != 2 || second.MessageID != 1 || third.MessageID != 3 {
+		t.Error(first, second, third)
 	}
 }
 

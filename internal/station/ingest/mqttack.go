@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/eclipse/paho.golang/packets"
@@ -67,19 +68,35 @@ func (c *mqttClient) sendAcks(messages <-chan *message) {
 	var overtaken errgroup.Group
 	overtaken.SetLimit(maxOvertaken)
 	defer overtaken.Wait()
+	var outstanding atomic.Int32 // of those
 	for m := range messages {
+		// The newest message overtakes none, since some clients take its ack for that of all, and leave.
+		for outstanding.Load() > 0 && len(messages) == 0 {
+			c.flush()
+			<-c.changed
+		}
 		if m.pending == nil || m.pending.isDone() || c.await(m) {
 			c.finish(m)
 		} else {
+			outstanding.Add(1)
 			overtaken.Go(func() error {
 				c.finish(m)
 				c.flush()
+				outstanding.Add(-1)
+				c.wakeAcks()
 				return nil
 			})
 		}
 		if len(messages) == 0 {
 			c.flush()
 		}
+	}
+}
+
+func (c *mqttClient) wakeAcks() {
+	select {
+	case c.changed <- struct{}{}:
+	default:
 	}
 }
 
@@ -104,9 +121,8 @@ func (c *mqttClient) finish(m *message) {
 
 // acknowledge reports false if the only way to tell the client of a failure is to disconnect.
 //
-// Before version 5 an acknowledgement has no room for a reason. So a message that was not saved gets one only if the
-// client has just been told the reason on RefusalsTopic, and sending it again would not help. Any other message stays
-// unacknowledged, which makes the client send it again when it has reconnected.
+// Before version 5 an acknowledgement has no room for a reason. So a message that was not saved gets none, even if the
+// client has been told why on RefusalsTopic: its library would report success, perhaps before it hands over the refusal.
 func (c *mqttClient) acknowledge(m *message) bool {
 	r := refusal{PacketID: m.id, Topic: m.topic, result: result{Others: []unsavedReading{}}}
 	if m.pending != nil {
@@ -122,7 +138,7 @@ func (c *mqttClient) acknowledge(m *message) bool {
 	if m.qos == 0 {
 		return true
 	}
-	if c.version < mqtt5 && !c.isBridgeState(m.topic) && code != packets.PubackSuccess && (!m.subscribed || code == sendAgain) {
+	if c.version < mqtt5 && !c.isBridgeState(m.topic) && code != packets.PubackSuccess {
 		return false
 	}
 	if !c.wantsReasons || !c.send(acknowledgement(m, code, reason)) {
