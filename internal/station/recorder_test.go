@@ -22,7 +22,8 @@ type recorder struct {
 
 	shares      map[cellSecond][]frame.Share
 	completeAt  map[cellSecond]time.Duration
-	unobserved  map[cellSecond]bool // in some share
+	unobserved  map[cellSecond]bool    // in some share
+	missed      map[cellSecond]float64 // the most in any share
 	fetched     reading.Second
 	speculative map[uint64][]byte
 }
@@ -36,7 +37,7 @@ func newRecorder() recorder {
 	return recorder{
 		statuses: map[reading.Reading]reading.Status{}, told: map[reading.Status]int{},
 		shares: map[cellSecond][]frame.Share{}, completeAt: map[cellSecond]time.Duration{}, speculative: map[uint64][]byte{},
-		unobserved: map[cellSecond]bool{},
+		unobserved: map[cellSecond]bool{}, missed: map[cellSecond]float64{},
 	}
 }
 
@@ -128,7 +129,9 @@ func (w *testCluster) merge(m wire.Message) {
 	for _, encoded := range frames {
 		f := w.unpack(encoded)
 		for _, share := range f.Shares {
-			w.mergeShare(cellSecond{share.Cell, f.Second}, share, f.Missed() > 0)
+			at := cellSecond{share.Cell, f.Second}
+			w.mergeShare(at, share, f.Missed() > 0)
+			w.missed[at] = max(w.missed[at], f.Missed())
 		}
 	}
 }

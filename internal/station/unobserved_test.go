@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -428,4 +429,73 @@ func TestAFeedThatIsJustBeyondTheHorizonIsNoticedAfterItsOwnDelay(t *testing.T) 
 		w.Run(2 * time.Second)
 	}
 	w.mustNotHaveObserved(0, began+age+5, began+age+12)
+}
+
+func TestTrafficThatFallsBesideALittleSheddingIsNotTakenToBeLostForEver(t *testing.T) {
+	w := newTestCluster(t, 1)
+	router, size := w.nodes[3], 100
+	w.Every(100*ms, func() {
+		router.offer(w.lot(size, w.Millis())...)
+		router.Do(func(now node.Now) { router.station.Shed(now, w.lot(1, w.Millis())) })
+	})
+	w.Run(5 * time.Second)
+	size = 19
+	w.Run(5 * time.Second)
+	second := w.Second()
+	w.Run(3 * time.Second)
+	if got := w.missed[cellSecond{w.view.City.CellsOf(0)[0], second}]; got < 0.04 || got > 0.06 {
+		t.Errorf("one reading in twenty was shed, and %.2f of the second is unobserved", got)
+	}
+}
+
+func TestReadingsThatAStationNeverReadsAreUnobserved(t *testing.T) {
+	known.Bug(t, "paused-station-looked-like-empty-roads")
+	for name, c := range map[string]struct {
+		stop     func(*testNode)
+		lasts    time.Duration
+		newcomer bool
+	}{
+		"it crashes":                 {(*testNode).kill, 3 * time.Second, false},
+		"it is paused for long":      {(*testNode).Pause, 15 * time.Second, false},
+		"traffic rises in its pause": {(*testNode).Pause, 3 * time.Second, true},
+	} {
+		w := newTestCluster(t, 1)
+		stopped := false
+		w.Every(100*ms, func() { // its senders can reach no other station
+			if !stopped {
+				w.nodes[4].offer(w.lot(10, w.Millis())...)
+			} else if c.newcomer {
+				w.nodes[3].offer(w.lot(10, w.Millis())...)
+			}
+		})
+		w.Run(4 * time.Second)
+		stopped = true
+		c.stop(w.nodes[4])
+		w.Run(c.lasts)
+		second := w.Second()
+		if w.Run(3 * time.Second); !slices.Contains(w.unobservedOf(0), second) {
+			t.Errorf("%s: a second that lacks all of a station's readings is wholly observed", name)
+		}
+	}
+}
+
+func TestALateFeedOfFewVehiclesIsUnobserved(t *testing.T) {
+	known.Bug(t, "late-feed-looked-like-empty-roads")
+	w := newTestCluster(t, 1)
+	w.Every(2*time.Second, func() { w.nodes[3].offer(w.lot(5, w.Millis()-3000)...) })
+	w.Run(30 * time.Second)
+	w.mustNotHaveObserved(0, w.Second()-8, w.Second()-3)
+}
+
+func TestAShedReadingIsUnobservedAfterAChangeOfLeader(t *testing.T) {
+	known.Bug(t, "shed-readings-left-out-of-observed")
+	w := newTestCluster(t, 1)
+	w.Run(5 * time.Second)
+	ahead := w.lot(1, w.Millis()+4000)
+	router := w.nodes[3]
+	router.Do(func(now node.Now) { router.station.Shed(now, ahead) })
+	w.Run(time.Second)
+	w.nodes[0].kill()
+	w.Run(8 * time.Second)
+	w.mustNotHaveObserved(0, ahead[0].Second(), ahead[0].Second()+1)
 }

@@ -10,4 +10,4 @@ Fixed. Security.
 
 **Cost.** A token with limits decodes one large body at a time.
 
-**Test.** `TestInvalidReadingsAreNotKeptWhileTheirTokenPaysForThem` in internal/station/ingest.
+**Test.** `TestATokensLargeBodiesAreDecodedOneAtATime` and `TestInvalidReadingsAreNotKeptWhileTheirTokenPaysForThem` in internal/station/ingest.

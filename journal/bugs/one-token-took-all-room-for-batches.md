@@ -10,4 +10,4 @@ Fixed. Security.
 
 **Cost.** A token with limits can have at most a million readings waiting at a station.
 
-**Test.** `TestTokensThatTakeAllTheyCanLeaveRoomForAnother`, `TestAnOverloadedStationShedsWithoutOffering` and `TestTheStreamThatHasLongestLeftABatchUnfinishedIsEndedForLackOfMemory` in internal/station/ingest; `TestReadingsThatTheServerShedsAreUnobserved` in internal/station.
+**Test.** `TestTokensWithLargeBodiesLeaveMemoryForAnother`, `TestTokensThatTakeAllTheyCanLeaveRoomForAnother`, `TestAnOverloadedStationShedsWithoutOffering` and `TestTheStreamThatHasLongestLeftABatchUnfinishedIsEndedForLackOfMemory` in internal/station/ingest; `TestReadingsThatTheServerShedsAreUnobserved` in internal/station.

@@ -3,13 +3,16 @@ package ingest
 import (
 	"encoding/json"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/batch"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -138,4 +141,56 @@ func TestInvalidReadingsAreNotKeptWhileTheirTokenPaysForThem(t *testing.T) {
 	case <-time.After(time.Minute):
 		t.Error("the station still holds them")
 	}
+}
+
+func TestASenderFarAboveItsRateHasSomeReadingsSaved(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a-burst-made-everything-late")
+	const rate, tick, lasts = 100_000, 100 * time.Millisecond, 6 * time.Second
+	s := limitedStation(api.Limits{BytesInPerS: rate})
+	stream := dial(t, s.listen(t), client.SendOptions{Token: "limited", Timeout: time.Minute})
+	for began := time.Now(); time.Since(began) < lasts; time.Sleep(tick) {
+		now := time.Now().UnixMilli()
+		s.do(func(node.Now) { s.liveFrom = now - 1000 })
+		stream.Send(slices.Repeat([]client.Reading{{Time: now}}, 4000), func([]client.ReadingStatus) {}) // about ten times the rate
+	}
+	s.do(func(node.Now) {
+		if behind := s.liveFrom - s.offered[len(s.offered)-1].Time; behind > 1000 {
+			t.Errorf("the last reading that was taken has been too old for %d ms", behind)
+		}
+	})
+}
+
+func TestTokensWithLargeBodiesLeaveMemoryForAnother(t *testing.T) {
+	s := newStation()
+	reserve := func() *reservation {
+		return &reservation{server: s.Server, principal: limitedStation(api.Limits{}).limited(t)}
+	}
+	for range 8 {
+		for memory := reserve(); memory.take(64<<10) == nil; {
+		}
+	}
+	if err := reserve().take(minBodyBytes); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestATokensLargeBodiesAreDecodedOneAtATime(t *testing.T) {
+	s := limitedStation(api.Limits{})
+	p := s.limited(t)
+	var decoding atomic.Int32
+	var done sync.WaitGroup
+	for range 8 {
+		done.Go(func() {
+			s.decodeInTurn(p, make([]byte, smallBodyBytes+1), func([]byte) (submission, error) {
+				if decoding.Add(1) > 1 {
+					t.Error("two are decoded at once")
+				}
+				time.Sleep(5 * time.Millisecond)
+				decoding.Add(-1)
+				return submission{}, nil
+			})
+		})
+	}
+	done.Wait()
 }

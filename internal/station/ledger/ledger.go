@@ -87,10 +87,10 @@ type Ledger struct {
 	shed       []Shed       // one for each open second that has any
 	expected   []Expected
 
-	// framed and usual are the readings, saved or lost, of the last frame that was made and the last two that were sealed.
+	// framed and usual are the traffic of the last frame that was made, and of the last two that were sealed.
 	// Members may differ in them, so they reach a frame only by way of an entry.
-	framed int
-	usual  [2]uint32
+	framed Traffic
+	usual  [2]Traffic
 
 	// known is the oldest second whose readings were all applied here. It alone
 	// differs between members, since each may have begun from another snapshot.

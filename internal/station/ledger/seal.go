@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"maps"
-	"math"
 	"slices"
 	"sync"
 
@@ -31,7 +30,7 @@ func (l *Ledger) sealThrough(through reading.Second, o Observer) {
 	for second := max(first, l.retained()); second <= through; second++ {
 		o.Framed(second, l.frame(second))
 		if !l.isUnobserved(second) {
-			l.usual = [2]uint32{uint32(min(l.framed, math.MaxUint32)), l.usual[0]}
+			l.usual = [2]Traffic{l.framed, l.usual[0]}
 		}
 	}
 	l.speculative = nil
@@ -87,9 +86,10 @@ func (l *Ledger) frame(second reading.Second) []byte {
 			fb.addAttributes(f.Shares, places)
 		}
 	}
-	lost := l.lost(second, len(fb.speeds))
-	l.framed = len(fb.speeds) + lost
-	f.Shed = reading.ShareOf(lost, max(l.framed, 1))
+	saved := len(fb.speeds)
+	lost := l.lost(second, saved)
+	l.framed = Traffic{Counted: saturated(saved + l.shedIn(second)), Estimated: saturated(saved + lost)}
+	f.Shed = reading.ShareOf(lost, max(saved+lost, 1))
 	return f.Encode()
 }
 

@@ -61,8 +61,16 @@ func (e Expected) Entry() []byte { return encode(kindExpected, e) }
 
 func (l *Ledger) expect(e Expected, _ Observer) { l.expected = append(l.expected, e) }
 
-// Usual returns how many readings, saved or lost, each of the last two sealed seconds had, the newer first.
-func (l *Ledger) Usual() [2]uint32 { return l.usual }
+// Traffic is how many readings a second had.
+type Traffic struct {
+	Counted   uint32 // those that were saved or shed
+	Estimated uint32 // with those that are thought to have been held up
+}
+
+func saturated(readings int) uint32 { return uint32(min(readings, math.MaxUint32)) }
+
+// Usual returns the traffic of the last two sealed seconds, the newer first.
+func (l *Ledger) Usual() [2]Traffic { return l.usual }
 
 // FallsShort reports whether a second has so far had fewer readings than expected.
 func (l *Ledger) FallsShort(e Expected) bool {
@@ -74,13 +82,18 @@ func (l *Ledger) FallsShort(e Expected) bool {
 }
 
 // HasShed reports whether any of a second's readings were shed.
-func (l *Ledger) HasShed(second reading.Second) bool { return l.lost(second, 0) > 0 }
+func (l *Ledger) HasShed(second reading.Second) bool { return l.shedIn(second) > 0 }
+
+func (l *Ledger) shedIn(second reading.Second) int {
+	if i := slices.IndexFunc(l.shed, func(s Shed) bool { return s.Second == second }); i >= 0 {
+		return int(l.shed[i].Readings)
+	}
+	return 0
+}
 
 // lost returns how many of a second's readings were shed or held up, given how many were saved.
-func (l *Ledger) lost(second reading.Second, saved int) (readings int) {
-	if i := slices.IndexFunc(l.shed, func(s Shed) bool { return s.Second == second }); i >= 0 {
-		readings = int(l.shed[i].Readings)
-	}
+func (l *Ledger) lost(second reading.Second, saved int) int {
+	readings := l.shedIn(second)
 	for _, e := range l.expected {
 		if e.Second == second && e.exceeds(saved+readings) {
 			readings = int(e.Readings) - saved

@@ -77,16 +77,18 @@ func (t *Tracker) isOverdue(now node.Now, r router) bool {
 func (t *Tracker) NoteClosing(now node.Now, closed, through reading.Second, members iter.Seq[time.Duration], l *ledger.Ledger) {
 	for second := max(t.judged, closed, through-maxHeldUp) + 1; second <= through; second++ {
 		t.judged = second
-		// Where some readings were shed, word of others may be held up.
 		shed := l.HasShed(second) || slices.ContainsFunc(t.shed, func(s ledger.Shed) bool { return s.Second == second })
 		usual := l.Usual()
 		expected := ledger.Expected{Second: second}
-		switch {
-		case shed || t.routerWasHeldUp(now, second):
-			expected.Readings = max(usual[0], usual[1])
-		case t.memberIsHeldUp(now, second, members):
+		switch memberHeldUp := t.memberIsHeldUp(now, second, members); {
+		case t.routerWasHeldUp(now, second) || memberHeldUp && shed:
+			expected.Readings = max(usual[0].Estimated, usual[1].Estimated)
+		case memberHeldUp:
 			// A new leader cannot know whether that member had any senders, so chance gets the benefit of the doubt.
-			expected.Readings, expected.Margin = usual[0], usual[0]/10
+			expected.Readings, expected.Margin = usual[0].Estimated, usual[0].Estimated/10
+		case shed:
+			// Word of more may be on its way. Shedding can last for hours, so an estimate must not rest on the one before.
+			expected.Readings = max(usual[0].Counted, usual[1].Counted)
 		}
 		if l.FallsShort(expected) {
 			t.expected = append(t.expected, expected)
