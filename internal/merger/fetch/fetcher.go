@@ -42,6 +42,9 @@ type Fetcher struct {
 
 	congested bool // many groups' live frames are waiting at their stations
 	liveBytes int  // of all groups' last frames
+	// The last frame that was delivered was of this second, and came at this time.
+	arriving  reading.Second
+	arrivedAt time.Duration
 
 	schedulers [priorityCount]scheduler
 	flights    map[uint64]*queue // by the id of the fetch
@@ -135,6 +138,7 @@ func (f *Fetcher) Delivered(now node.Now, id city.StationID, second reading.Seco
 	if g == nil {
 		return
 	}
+	f.arriving, f.arrivedAt = second, now.Mono
 	g.lastDelivery = now.Mono
 	g.size = size
 	g.newest = second

@@ -118,3 +118,23 @@ func TestALateFrameIsFetchedOnceItsGroupIsSilentUnlessItsStationSaysThatItWaits(
 		}
 	}
 }
+
+func TestAFrameIsNotFetchedAcrossANarrowLinkWhileOthersOfItsSecondAreStillComing(t *testing.T) {
+	w := newTown()
+	w.block(townGroups)
+	w.run(settleTime)
+	for id := range city.StationID(townGroups) {
+		w.Delivered(w.now, id, 9, 1, false)
+	}
+	w.Ask(w.now, 0, Live, &need{second: 10})
+	for id := range city.StationID(10) {
+		w.Delivered(w.now, id+1, 10, 1, false)
+		w.run(drainGap / 2)
+	}
+	if w.fetches > 0 {
+		t.Errorf("a frame at the back of the queue was fetched %d times", w.fetches)
+	}
+	if w.run(drainGap); w.fetches != 1 {
+		t.Errorf("once the queue had drained, the frame was fetched %d times", w.fetches)
+	}
+}

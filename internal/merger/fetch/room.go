@@ -19,6 +19,8 @@ const (
 
 	// The frames of a group that has been silent for this long are not just in a queue.
 	lostAfter = 5 * time.Second
+	// While frames come no further apart than this, a narrow link's queue is still draining.
+	drainGap = 400 * time.Millisecond
 )
 
 // few reports whether so many groups are a small part of all. Their trouble is then taken to be their own, and not a shared link's.
@@ -59,5 +61,11 @@ func (f *Fetcher) mayStillCome(now node.Now, g *group, s reading.Second) bool {
 	if !g.subscribed || lostWithPartner || s <= g.newest {
 		return false
 	}
-	return now.Mono < g.waitsUntil || now.Mono-g.lastDelivery <= silence+f.partnersTurn(g, Live)
+	return now.Mono < g.waitsUntil || now.Mono-g.lastDelivery <= silence+f.partnersTurn(g, Live) || f.mayBeQueued(now, g, s)
+}
+
+// mayBeQueued reports whether frames that are no newer are still coming across a narrow link.
+// That is the first sign that it has narrowed further: the stations say so only seconds later, and from the back of its queue.
+func (f *Fetcher) mayBeQueued(now node.Now, g *group, s reading.Second) bool {
+	return g.narrow() && f.arriving <= s && now.Mono-f.arrivedAt < drainGap && now.Mono-g.lastDelivery < lostAfter
 }
