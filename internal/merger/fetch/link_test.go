@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -119,6 +120,12 @@ func TestALateFrameIsFetchedOnceItsGroupIsSilentUnlessItsStationSaysThatItWaits(
 	}
 }
 
+// A packedNeed has the book that a fetch across a narrow link needs.
+type packedNeed struct{ *need }
+
+func (n packedNeed) Book() (Book, bool)      { return n, false }
+func (packedNeed) Orders([]grid.Span) []byte { return nil }
+
 func TestAFrameIsNotFetchedAcrossANarrowLinkWhileOthersOfItsSecondAreStillComing(t *testing.T) {
 	w := newTown()
 	w.block(townGroups)
@@ -126,7 +133,7 @@ func TestAFrameIsNotFetchedAcrossANarrowLinkWhileOthersOfItsSecondAreStillComing
 	for id := range city.StationID(townGroups) {
 		w.Delivered(w.now, id, 9, 1, false)
 	}
-	w.Ask(w.now, 0, Live, &need{second: 10})
+	w.Ask(w.now, 0, Live, packedNeed{&need{second: 10}})
 	for id := range city.StationID(10) {
 		w.Delivered(w.now, id+1, 10, 1, false)
 		w.run(drainGap / 2)
