@@ -22,7 +22,6 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/trust"
-	"github.com/gridline/gridline/internal/station/replica"
 )
 
 const (
@@ -125,7 +124,7 @@ func (c *Cluster) vouchForFolders() error {
 		if n.Role != view.Station {
 			continue
 		}
-		if err := os.WriteFile(filepath.Join(n.DataDir, "logs", replica.MovedFile), nil, 0o600); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := os.WriteFile(filepath.Join(n.DataDir, "logs", city.MovedFile), nil, 0o600); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}

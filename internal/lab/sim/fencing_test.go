@@ -9,10 +9,10 @@ import (
 	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/lab/sim"
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/disk"
-	"github.com/gridline/gridline/internal/station/replica"
 )
 
 // In these scenarios something false suggests that a log has stopped, or that it has not been replaced.
@@ -174,7 +174,7 @@ func (c *cluster) twoFoldersAreMoved() {
 	pair[0].Kill()
 	logs, err := pair[0].disk.Sub("logs")
 	must(err)
-	must(disk.WriteFile(logs, replica.MovedFile, nil))
+	must(disk.WriteFile(logs, city.MovedFile, nil))
 	c.start(pair[0])
 }
 

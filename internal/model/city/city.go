@@ -163,3 +163,6 @@ func (c *City) Index(id StationID) (int, bool) {
 
 // MaxGraceMS is the longest grace that a city can have.
 const MaxGraceMS = 120_000
+
+// MovedFile is put among a station's logs by an operator, to say that this is the very folder with which it last ran. The station removes it.
+const MovedFile = "moved"

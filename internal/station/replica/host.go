@@ -77,7 +77,7 @@ func Open(c Config) (*Host, error) {
 		return nil, fmt.Errorf("listing the write-ahead log: %w", err)
 	}
 	h.emptied, h.restored = h.fence.run == 0, slices.Contains(names, RestoredFile)
-	h.vouched = slices.Contains(names, MovedFile)
+	h.vouched = slices.Contains(names, city.MovedFile)
 	return h, nil
 }
 

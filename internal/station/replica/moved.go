@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
@@ -12,9 +13,6 @@ import (
 //
 // So each log remembers the site at which the member last took part in it. A member that is at another site counts as moved until it has
 // started Raft. While two voters are moved, or one is and another has lost entries, nobody starts Raft, until an operator says that a folder is no copy.
-
-// MovedFile is put in the host's folder by an operator, to say that it is the very folder with which the station last ran. The host removes it.
-const MovedFile = "moved"
 
 // markMoved works out, at the first view, which logs the station last took part in somewhere else.
 func (h *Host) markMoved(now node.Now) {
@@ -40,7 +38,7 @@ func (h *Host) markMoved(now node.Now) {
 		h.store.markDirty(now, true)
 	}
 	if h.vouched {
-		h.removeOnceDurable(now, MovedFile)
+		h.removeOnceDurable(now, city.MovedFile)
 	}
 }
 
