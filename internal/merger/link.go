@@ -12,18 +12,26 @@ import (
 
 // acknowledge gives a station room for another frame, before any work is done on this one.
 func (m *Merger) acknowledge(station string, d *wire.Delivery) {
-	if d.Number == 0 {
+	switch {
+	case !m.fetcher.MayHave(station, d.Group):
+	case d.Number == 0:
 		m.fetcher.Crossed(d.Group, "", len(d.Frame))
+	default:
+		m.fetcher.Crossed(d.Group, station, len(d.Frame))
+	}
+	if d.Number == 0 {
 		return
 	}
-	m.fetcher.Crossed(d.Group, station, len(d.Frame))
 	m.env.Send(station, &wire.FrameAck{Group: d.Group, Number: d.Number})
 	d.Number = 0
 }
 
+// receiveBlocked believes only the group's own stations. Any other is acknowledged too, since it may be a member that the view lacks.
 func (m *Merger) receiveBlocked(now node.Now, station string, b *wire.Blocked) {
 	m.fetcher.Waited(now, now.Mono-m.nextTick) // after a stall, the notices come before the timer
-	m.fetcher.Blocked(now, b)
+	if m.fetcher.MayHave(station, b.Group) {
+		m.fetcher.Blocked(now, b)
+	}
 	m.env.Send(station, &wire.FrameAck{Group: b.Group, Number: b.Number})
 }
 

@@ -155,7 +155,7 @@ func (m *Merger) ApplyView(now node.Now, v *view.View, u *view.Update) {
 		m.clock.Grace = int64(v.City.GraceMS)
 		m.fetcher = fetch.New(m.env, v)
 		m.orders = orders.NewSender(m.env, m.bookOf)
-		m.cellSpeeds = cellspeeds.NewServer(m.env, m.fetcher, m.cache)
+		m.cellSpeeds = cellspeeds.NewServer(m.env, v, m.fetcher, m.cache)
 	}
 	m.fetcher.ApplyView(u)
 	for _, e := range m.engines {

@@ -275,6 +275,42 @@ func TestAStationThatForgetsItsSubscribersIsSubscribedToAgain(t *testing.T) {
 	w.wantComplete(r, 6, 9, prompt)
 }
 
+func TestCellSpeedsHaveOnlyTheSharesOfACellsHomeAndItsDestinations(t *testing.T) {
+	for _, destination := range []bool{false, true} {
+		w := newHarness(t, options{})
+		w.silent[8] = true
+		if row := w.view.Groups[8]; destination {
+			row.Destinations = []city.StationID{1}
+			w.change(&view.Update{Groups: view.Changes[city.StationID, view.Group]{Put: map[city.StationID]view.Group{8: row}}})
+		}
+		w.run(9.9)
+		cell := w.view.City.CellsOf(8)[0]
+		share := frame.Share{Cell: cell, Slots: reading.AllSlots, Speeds: []reading.Speed{7}, X: []uint16{1}, Y: []uint16{1}}
+		w.send("station-1", "a", &wire.FetchReply{Frames: [][]byte{(&frame.Frame{Group: 1, Second: origin + 8, Shares: []frame.Share{share}}).Encode()}})
+		w.run(0.1)
+		w.send("gateway", "a", &wire.CellSpeedsRequest{ID: 7})
+		w.run(1)
+		if shown := slices.Contains(w.others[0].(*wire.CellSpeedsReply).Cells, cell); shown != destination {
+			t.Errorf("the group is a destination: %v; its share is shown: %v", destination, shown)
+		}
+	}
+}
+
+func TestOnlyAGroupsOwnStationsCanSayThatItsLinkIsFull(t *testing.T) {
+	for station, believed := range map[string]bool{"station-0": true, "station-1": false} {
+		w := newHarness(t, options{})
+		w.addQuery(view.Query{Area: southWest})
+		w.run(10)
+		a, now := w.hosts["a"].merger, w.hosts["a"].clock()
+		before := a.linkLoad(now).Bytes
+		a.Receive(now, station, &wire.Delivery{Group: 0, Number: 1, Frame: make([]byte, 1<<20)})
+		a.Receive(now, station, &wire.Blocked{Group: 0, Persistent: true})
+		if load := a.linkLoad(now); len(load.Smaller) > 0 != believed || load.Bytes > before != believed {
+			t.Errorf("after the word of %s, the link's load is %+v, and was %d bytes", station, load, before)
+		}
+	}
+}
+
 func TestCellSpeedsHaveEachCellsCountAndMedian(t *testing.T) {
 	w := newHarness(t, options{})
 	w.repeats = 0.5

@@ -12,8 +12,10 @@ import (
 	"github.com/gridline/gridline/internal/merger/coverage"
 	"github.com/gridline/gridline/internal/merger/fetch"
 	"github.com/gridline/gridline/internal/merger/framecache"
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/quantile/form"
@@ -27,6 +29,7 @@ const (
 // A Server replies to the gateways' requests for cell speeds.
 type Server struct {
 	env     node.Env
+	view    *view.View
 	fetcher *fetch.Fetcher
 	cache   *framecache.Store
 
@@ -40,8 +43,8 @@ type request struct {
 }
 
 // NewServer returns a server that reads the given cache.
-func NewServer(env node.Env, fetcher *fetch.Fetcher, cache *framecache.Store) *Server {
-	return &Server{env: env, fetcher: fetcher, cache: cache}
+func NewServer(env node.Env, v *view.View, fetcher *fetch.Fetcher, cache *framecache.Store) *Server {
+	return &Server{env: env, view: v, fetcher: fetcher, cache: cache}
 }
 
 // Request sends a gateway the speeds in some territories during the few seconds before end.
@@ -69,8 +72,10 @@ func (s *Server) reply() {
 
 func (s *Server) start(now node.Now, territories []*coverage.Territory, end reading.Second) {
 	reply := wire.CellSpeedsReply{End: end, Seconds: windowSeconds}
+	owners := owners{s.view.City, map[city.StationID][]city.StationID{}}
 	for _, t := range territories {
 		for _, home := range t.Homes() {
+			owners.destinations[home] = slices.Clone(s.view.Groups[home].Destinations)
 			if s.fetcher.Silent(now, home) {
 				reply.Silent = append(reply.Silent, home)
 			}
@@ -83,10 +88,25 @@ func (s *Server) start(now node.Now, territories []*coverage.Territory, end read
 			frames[i] = append(frames[i], s.cache.Frames(second, group)...)
 		}
 	}
-	s.env.Background(func() { compute(&reply, territories, frames[:]) }, func(node.Now) {
+	s.env.Background(func() { compute(&reply, territories, owners, frames[:]) }, func(node.Now) {
 		s.last = reply
 		s.reply()
 	})
+}
+
+// owners are the groups that may have slots of each cell, copied from the view for use in the background.
+// A stolen station could otherwise paint any cell with its own group's frames.
+type owners struct {
+	city         *city.City
+	destinations map[city.StationID][]city.StationID // by home
+}
+
+func (o owners) include(group city.StationID, cell grid.Cell) bool {
+	if int(cell) >= o.city.Grid.Cells() {
+		return false
+	}
+	home := o.city.Home(cell)
+	return home == group || slices.Contains(o.destinations[home], group)
 }
 
 // A sample is one cell's readings over the window.
@@ -96,13 +116,13 @@ type sample struct {
 	largest form.Summary      // of the shares that came as panes
 }
 
-func compute(reply *wire.CellSpeedsReply, territories []*coverage.Territory, seconds [][]*framecache.Frame) {
+func compute(reply *wire.CellSpeedsReply, territories []*coverage.Territory, owners owners, seconds [][]*framecache.Frame) {
 	samples := map[grid.Cell]sample{}
 	for _, t := range territories {
 		for _, frames := range seconds {
 			covered := t.Open(t.Everything())
 			for _, f := range frames {
-				collect(samples, covered, f)
+				collect(samples, covered, owners, f)
 			}
 		}
 	}
@@ -114,10 +134,10 @@ func compute(reply *wire.CellSpeedsReply, territories []*coverage.Territory, sec
 	}
 }
 
-func collect(samples map[grid.Cell]sample, covered *coverage.Coverage, f *framecache.Frame) {
+func collect(samples map[grid.Cell]sample, covered *coverage.Coverage, owners owners, f *framecache.Frame) {
 	for share, summary := range f.Summaries {
 		count := uint64(len(share.Speeds)) + uint64(summary.Count)
-		if covered.Take(share.Cell, share.Slots) != coverage.Taken || count == 0 {
+		if !owners.include(f.Group, share.Cell) || covered.Take(share.Cell, share.Slots) != coverage.Taken || count == 0 {
 			continue
 		}
 		s := samples[share.Cell]
