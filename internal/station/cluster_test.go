@@ -27,7 +27,8 @@ type testCluster struct {
 	view  view.View
 	nodes []*testNode
 
-	sent map[string]int // messages, by type
+	sent        map[string]int // messages, by type
+	lateRepeats int            // how often drive has repeated readings that could not wait for a round
 	recorder
 }
 

@@ -104,7 +104,12 @@ func (w *testCluster) drive(receivers ...int) {
 		}
 		send(readings)
 		if w.Random.IntN(5) == 0 {
-			w.After(time.Duration(w.Random.IntN(2000))*time.Millisecond, func() { send(readings) })
+			w.After(time.Duration(w.Random.IntN(2000))*time.Millisecond, func() {
+				if slices.ContainsFunc(readings, func(r reading.Reading) bool { return w.isClosing(r.Second()) }) {
+					w.lateRepeats++
+				}
+				send(readings)
+			})
 		}
 	})
 }

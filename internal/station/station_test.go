@@ -141,7 +141,7 @@ func TestARoundCostsOneMessageEachWayForEachPeer(t *testing.T) {
 }
 
 // A resend into a sealed second is answered at once, so each Forward that carries one may cost one more message.
-// How many Forwards there are between the rounds depends on when the resends come, so their number is limited only on average.
+// How many Forwards there are between the rounds depends on when the resends come, since each that comes after the close takes one.
 func TestResendsCostAtMostOneMoreAcksMessageForEachForward(t *testing.T) {
 	const seeds, inRounds, mostOnAverage = 20, 2 * (citySize - 1), 4 * (citySize - 1)
 	total := 0
@@ -150,6 +150,7 @@ func TestResendsCostAtMostOneMoreAcksMessageForEachForward(t *testing.T) {
 		w.drive(0)
 		w.Run(2 * time.Second)
 		clear(w.sent)
+		w.lateRepeats = 0
 		withResends, withFresh := 0, 0
 		w.Tap = func(from, to string, m wire.Message) {
 			w.tap(from, to, m)
@@ -163,9 +164,10 @@ func TestResendsCostAtMostOneMoreAcksMessageForEachForward(t *testing.T) {
 		}
 		w.Run(time.Second)
 		forwards, acks := w.sent["*wire.Forward"], w.sent["*wire.Acks"]
-		if total += forwards; withFresh != inRounds || acks < inRounds || acks > forwards+withResends {
-			t.Errorf("seed %d: %d forwards, %d with fresh readings, %d with resends, and %d acks in two rounds to %d peers",
-				seed, forwards, withFresh, withResends, acks, citySize-1)
+		most := inRounds + (1+w.lateRepeats)*(citySize-1) // the one is at the close
+		if total += forwards; forwards > most || withFresh != inRounds || acks < inRounds || acks > forwards+withResends {
+			t.Errorf("seed %d: %d forwards, %d with fresh readings, %d with resends, and %d acks in two rounds and %d late repeats to %d peers",
+				seed, forwards, withFresh, withResends, acks, w.lateRepeats, citySize-1)
 		}
 	}
 	if total > seeds*mostOnAverage {
@@ -175,7 +177,12 @@ func TestResendsCostAtMostOneMoreAcksMessageForEachForward(t *testing.T) {
 
 // canWaitForARound reports whether a batch's second has yet to be closed.
 func (w *testCluster) canWaitForARound(p wire.ForwardedBatch) bool {
-	return (p.Batch.Second()+1).Millis()+int64(w.view.City.GraceMS)-rounds.CloseMargin.Milliseconds() > w.Millis()
+	return !w.isClosing(p.Batch.Second())
+}
+
+// isClosing reports whether a second is closing or closed.
+func (w *testCluster) isClosing(second reading.Second) bool {
+	return (second+1).Millis()+int64(w.view.City.GraceMS)-rounds.CloseMargin.Milliseconds() <= w.Millis()
 }
 
 // isPastItsGrace reports whether a batch that is sent now is too late for its second.

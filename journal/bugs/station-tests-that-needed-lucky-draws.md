@@ -10,7 +10,7 @@ The second allowed each peer four forwards a second. Two are the rounds'. The ot
 as each comes after that, and at the seal. How many there are depends on when the resends come, and 12 seeds of 800 had five.
 
 **Fix.** The sender resends `shed` too. The second test now demands exactly two forwards with fresh readings to each peer, so that only resends can cause more,
-and keeps the limit of four as an average over its seeds. Its limits on acks are the same. They pass 400 and 800 seeds.
+and in each seed at most one for the close and one for each resend that came after it. It keeps the limit of four as an average over its seeds. Its limits on acks are the same. They pass 400 and 800 seeds.
 
 **Cost.** None.
 
