@@ -312,6 +312,30 @@ func TestALateFeedIsNoticedWhateverItsPeriodAndItsClock(t *testing.T) {
 	}
 }
 
+func TestABacklogThatGrewAfterItsFirstResendsIsNotTakenForALateFeed(t *testing.T) {
+	w := newTestCluster(t, 1)
+	w.Run(10 * time.Second)
+	began := w.Millis()
+	w.nodes[3].offer(w.lot(50, began-2000)...)
+	w.Run(9 * time.Second)
+	w.nodes[3].offer(w.lot(50, began+1000)...)
+	w.Run(15 * time.Second)
+	if got := w.unobservedOf(0); len(got) > 0 && got[len(got)-1] > reading.SecondOf(began) {
+		t.Errorf("resends came in %d and 9 s later, and %v are unobserved", reading.SecondOf(began), got)
+	}
+}
+
+func TestAFeedThatFallsEverFurtherBehindIsNoticed(t *testing.T) {
+	w := newTestCluster(t, 1)
+	w.Run(10 * time.Second)
+	began := w.Second()
+	for stamp := began - 2; w.Second() < began+30; stamp += 2 {
+		w.nodes[3].offer(w.lot(50, stamp.Millis())...)
+		w.Run(5 * time.Second)
+	}
+	w.mustNotHaveObserved(0, began+17, began+27)
+}
+
 func TestEveryShedReadingCountsForItsOwnGroupAndSecond(t *testing.T) {
 	for _, ahead := range []int64{0, 4000} {
 		w := newTestCluster(t, 1)

@@ -6,7 +6,7 @@ Partly fixed. Wrong answer.
 
 **Cause.** The Kafka source dropped old readings unsent. A leader noticed only late readings that came in three seconds in a row. A router told nobody of readings that it called `expired` or `early`.
 
-**Fix.** The source sends old readings once it has caught up with a partition. A leader also follows bursts of late readings, and takes them for a feed once they hold readings that were made after the first burst came, which a backlog of resends never does. Routers count mistimed readings to the leader, and look for it if they have nothing else to send. docs/guarantees.md lists the feeds that still cannot be told from resends.
+**Fix.** The source sends old readings once it has caught up with a partition. A leader also follows bursts of late readings, and takes them for a feed once they hold readings that were made after the first burst came. Routers count mistimed readings to the leader, and look for it if they have nothing else to send. docs/guarantees.md lists the feeds that still cannot be told from resends.
 
 Still open: a late feed of under ten readings a burst, for one group, leaves `observed` at 1. A lower threshold would take a few stray late readings on a quiet road for an outage. Left to try: add up the bursts of a longer span in which nothing came in time.
 

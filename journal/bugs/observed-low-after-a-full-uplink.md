@@ -1,14 +1,15 @@
-# `observed` is sometimes too low for a second, some time after a full uplink and a dead member have healed
+# `observed` was sometimes too low long after a full uplink and a dead member had healed
 
-Open. Misleading output.
+Fixed. Misleading output.
 
-**How it showed.** In 3 of 2,000 seeds of `TestThePromisesHoldWhileAMemberIsDeadAndAnotherIsOfferedTwiceItsUplink`, one window's `observed` was 0.84 to 0.94 about 14 s after the healing,
-though nothing kept a reading from being saved. No count was wrong. In one more seed, 11663, one window was answered after 4.1 s, long after the healing. That seed passes now only because the draws have moved.
+**How it showed.** In 3 of 2,000 seeds of `TestThePromisesHoldWhileAMemberIsDeadAndAnotherIsOfferedTwiceItsUplink`, a window's `observed` was 0.84 to 0.95, from 14 s to a minute after the healing,
+though nothing kept a reading from being saved. No count was wrong.
 
-**Cause.** Not traced. 2,000 other seeds passed before leaders began to lower `observed` for routers that are held up, and for feeds that come in bursts.
+**Cause.** A leader took two bursts of late readings for a feed if the second had any that were stamped after the first came, and then expected more for twice the time between them.
+But a backlog has such readings too, if its cause outlasts its first resends.
 
-**Fix.** None was tried. The first step is to learn which of the leader's rules lowers it in seed 10822.
+**Fix.** The second burst counts only if its newest stamp has moved on by at least half the time since the burst before, as a feed's does. Otherwise it takes a further burst with newer stamps.
 
-**Cost.** None.
+**Cost.** A feed in bursts that falls behind by over half a second in each second is noticed one burst later. Resends that come oldest first, in three bursts, can still look like a feed, as docs/guarantees.md says.
 
-**Test.** `TestAllIsObservedSomeTimeAfterAFullUplinkHasHealed` in internal/lab/sim.
+**Test.** `TestABacklogThatGrewAfterItsFirstResendsIsNotTakenForALateFeed` and `TestAFeedThatFallsEverFurtherBehindIsNoticed` in internal/station, and `TestAllIsObservedSomeTimeAfterAFullUplinkHasHealed` in internal/lab/sim.

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
@@ -38,10 +37,11 @@ func TestThePromisesHoldWhileAMemberIsDeadAndAnotherIsOfferedTwiceItsUplink(t *t
 
 func TestAllIsObservedSomeTimeAfterAFullUplinkHasHealed(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "observed-low-after-a-full-uplink")
-	c := simulateWith(10822, func(c *cluster) { c.runScenario(func(c *cluster) { c.deadMemberBesideFullUplink(2) }) })
-	if c.violated != "" {
-		t.Error(c.violated)
+	for _, seed := range []uint64{10411, 10822} {
+		c := simulateWith(seed, func(c *cluster) { c.runScenario(func(c *cluster) { c.deadMemberBesideFullUplink(2) }) })
+		if c.violated != "" {
+			t.Errorf("seed %d: %s", seed, c.violated)
+		}
 	}
 }
 

@@ -1,6 +1,10 @@
 package observed
 
-import "github.com/gridline/gridline/internal/model/reading"
+import (
+	"cmp"
+
+	"github.com/gridline/gridline/internal/model/reading"
+)
 
 const (
 	// maxBurstGap is the most seconds between two bursts of one feed.
@@ -10,8 +14,8 @@ const (
 )
 
 // lateBursts follows a late feed that comes only now and then, as one that is polled does. A burst is a second in
-// which most readings came too late. Resends come in bursts too, but all of a backlog was stamped before its first
-// burst came, and a feed goes on to readings that were stamped later.
+// which most readings came too late. Resends come in bursts too, but a feed goes on to readings that were stamped after
+// its first burst came. So does a backlog whose cause outlasts that burst, but its stamps do not keep up with the time.
 type lateBursts struct {
 	first, last reading.Second // when bursts came; 0 if none has
 	gap         reading.Second // the longest time between two
@@ -22,9 +26,13 @@ type lateBursts struct {
 	freshAfter, newest reading.Second
 	fresh              int            // in the present second
 	feedUntil          reading.Second // by when more fresh readings must come, once some have
+
+	reached, reaching reading.Second // the newest stamp in the last burst, and in the present second
+	movedOn           bool           // some burst has had fresh readings
 }
 
 func (b *lateBursts) note(stamp reading.Second, readings int) {
+	b.reaching = max(b.reaching, stamp)
 	if b.first != 0 && stamp > b.freshAfter {
 		b.fresh += readings
 		b.newest = max(b.newest, stamp)
@@ -33,21 +41,26 @@ func (b *lateBursts) note(stamp reading.Second, readings int) {
 
 // endSecond takes a second's readings, where late is 0 unless it had a burst. It returns how many of that second's will come too late.
 func (b *lateBursts) endSecond(second reading.Second, late, onTime int) (expected int) {
+	reached := cmp.Or(b.reaching, second) // Readings that were shed as too old have no stamps.
 	if b.onTime += onTime; b.onTime*lateForEachOnTime > max(b.size, late) || second-b.last > maxBurstGap {
 		*b = lateBursts{}
 	}
 	switch {
 	case late == 0:
 	case b.first == 0:
-		*b = lateBursts{first: second, last: second, gap: 1, size: late, freshAfter: second}
+		*b = lateBursts{first: second, last: second, gap: 1, size: late, freshAfter: second, reached: reached}
 	default:
 		b.gap = max(b.gap, second-b.last)
 		if b.fresh >= minLate {
-			b.feedUntil = second + 2*b.gap
+			if keptUp := 2*(reached-b.reached) >= second-b.last; keptUp || b.movedOn {
+				b.feedUntil = second + 2*b.gap
+			}
+			b.movedOn = true
 		}
+		b.reached = reached
 		b.last, b.size, b.onTime, b.freshAfter = second, late, 0, max(b.freshAfter, b.newest)
 	}
-	if b.fresh = 0; second > b.feedUntil {
+	if b.fresh, b.reaching = 0, 0; second > b.feedUntil {
 		return 0
 	}
 	return max(1, b.size/int(b.gap))
