@@ -241,6 +241,17 @@ func TestAStationThatFallsSilentDuringItsHandOffIsNeitherDrainedNorForgotten(t *
 	w.expect(nil, control.Request{Forget: new("station-2")})
 }
 
+func TestTheStatusNamesAMemberThatIsStillCopyingFrames(t *testing.T) {
+	w := bootstrappedCluster(t, 7)
+	w.hosts["station-2"].role.editLoad = func(load *wire.GroupLoad) { load.Copying = load.Group == 2 }
+	w.Run(5 * time.Second)
+	for _, g := range w.expect(nil, control.Request{Status: true}).Status.Groups {
+		if copying := slices.Equal(g.Copying, []int32{2}); copying != (g.Group == 2) {
+			t.Errorf("group %d: %v are copying", g.Group, g.Copying)
+		}
+	}
+}
+
 func TestADrainedStationCanBeForgotten(t *testing.T) {
 	w := bootstrappedCluster(t, 7)
 	w.expect(nil, control.Request{Drain: new("station-2")})

@@ -56,7 +56,7 @@ func (s *Station) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 		m.reportSuccession(&g)
 		g.Copying = s.archive.Copying(g.Group)
 		m.forgetJumps()
-		g.Jumps = slices.Clone(m.jumps)
+		g.Jumps = slices.Clone(m.ledger.Jumps)
 		g.Sealed = m.ledger.Sealed()
 		if _, led := m.log.Leader(); !led || m.log.Stopped() {
 			g.Newest = m.ledger.FirstUnusedSecond() - 1

@@ -37,7 +37,6 @@ type member struct {
 	checkpoints checkpoints
 	lookups     *lookups.Queue           // of the leader, or of any member of a predecessor
 	recent      []sealedFrame            // those that a new leader delivers again
-	jumps       []view.Span              // see wire.GroupLoad
 	watchers    map[string]time.Duration // the routers that want to be told of a new leader, and until when
 }
 
@@ -158,8 +157,8 @@ func (m *member) Apply(now node.Now, index uint64, entry []byte) {
 	}
 	if m.ledger.Sealed() > sealed+1 {
 		m.forgetJumps()
-		if len(m.jumps) < maxJumps {
-			m.jumps = append(m.jumps, view.Span{From: sealed + 1, Through: m.ledger.Sealed()})
+		if len(m.ledger.Jumps) < maxJumps {
+			m.ledger.Jumps = append(m.ledger.Jumps, view.Span{From: sealed + 1, Through: m.ledger.Sealed()})
 		}
 	}
 	if m.ledger.Sealed() > sealed {
@@ -171,7 +170,7 @@ func (m *member) Apply(now node.Now, index uint64, entry []byte) {
 // forgetJumps drops those that the coordinators have recorded a later seal than.
 func (m *member) forgetJumps() {
 	g := m.station.view.Groups[m.log.ID]
-	m.jumps = slices.DeleteFunc(m.jumps, func(jump view.Span) bool { return g.Epoch != m.log.Epoch || jump.Through <= g.Sealed })
+	m.ledger.Jumps = slices.DeleteFunc(m.ledger.Jumps, func(jump view.Span) bool { return g.Epoch != m.log.Epoch || jump.Through <= g.Sealed })
 }
 
 // Lead implements replica.StateMachine.

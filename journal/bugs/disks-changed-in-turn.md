@@ -6,8 +6,8 @@ Fixed. Lost data.
 
 **Cause.** A station waited for frames only in the groups that it was in when it started. One that had been replaced was in none, and neither it nor its substitute waited when given a seat.
 
-**Fix.** A station waits whenever it becomes a member, also for a former member from which it is fetching. One that starts without its original seats is not healthy until each member of those groups says that it has the frames. `status` and the page count a copy only once it has them.
+**Fix.** A station waits whenever it becomes a member, also for a former member from which it is fetching. One that starts is not healthy until each member of its former groups says that it has the frames. `status` and the page count a copy only once it has them.
 
-**Cost.** A station that is given a seat says 503 until it has copied that group's frames, though it takes readings meanwhile. Digests, heartbeats and the status each have a new optional field.
+**Cost.** A station that is given a seat says 503 until it has copied that group's frames, though it takes readings meanwhile. One that restarts says 503 while a member of a former group is down and not yet replaced. Digests, heartbeats and the status each have a new optional field.
 
-**Test.** `TestASubstituteIsNotRestoredUntilItHasTheFrames` and `TestAStationThatLostItsSeatWithItsDiskIsNotRestoredUntilItsSubstituteIs` in internal/station/archive.
+**Test.** `TestASubstituteIsNotRestoredUntilItHasTheFrames`, `TestASubstituteThatLostItsSeatWithItsDiskIsNotRestoredUntilTheNextOneIs` and `TestAStationThatLostItsSeatWithItsDiskIsNotRestoredUntilItsSubstituteIs` in internal/station/archive, and `TestTheStatusNamesAMemberThatIsStillCopyingFrames` in internal/coordinator.

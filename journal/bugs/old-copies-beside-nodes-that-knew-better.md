@@ -1,13 +1,15 @@
 # A group on three old copies sealed seconds again, although running nodes had seen them sealed
 
-Fixed. Wrong answer.
+Partly fixed. Wrong answer.
 
 **How it showed.** While no coordinator led, a group's three folders were put back from copies that were 6 to 25 s old. Windows were `ok` or `empty` without thousands of saved readings, and those were later called `late`.
 
 **Cause.** Only the coordinators recorded how far a log was committed.
 
-**Fix.** A leader tells each merger its commit index before it sends it a frame, and tells the grantors once a second while no coordinator hears it. When two voters have restarted, they ask those nodes before they start Raft, and the log is lost if it is shorter. A witness that is down or cut off is waited for only 1.5 s, since a group must come back from a power cut without it.
+**Fix.** A leader tells each merger its commit index before it sends it a frame, and tells the grantors once a second while no coordinator hears it. When two voters have restarted, they ask those nodes before they start Raft, and the log is lost if it is shorter. A member saves what a witness has shown it, since that may restart too.
 
-**Cost.** Three new messages, one of them about 10 bytes with each frame. A restart of two members takes a round trip longer, or 1.5 s if a witness is down. A stolen grantor can make such a restart end in a new log.
+A witness that is down, paused or cut off is waited for only 1.5 s, since a group must come back from a power cut without it. If all that know better are silent for so long, the seconds are sealed again, and their answers stay wrong. A later reply cannot be used as it is, because by then the witness has been told the new indexes. What is left to try is for a witness to keep the newest seal that it saw before each silence, and for the coordinators to test those as they do [their own record](old-copies-started-before-the-coordinators.md).
 
-**Test.** `TestAMergerShowsThatAGroupsDisksAreOldCopies` and `TestGrantorsShowThatAGroupsDisksAreOldCopies` in internal/lab/sim.
+**Cost.** Three new messages, one of them about 10 bytes with each frame. A restart of two members takes a round trip longer, or 1.5 s if a witness is down. A [stolen grantor](stolen-grantor-says-a-log-is-lost.md) can make such a restart end in a new log.
+
+**Test.** `TestAMergerShowsThatAGroupsDisksAreOldCopies`, `TestGrantorsShowThatAGroupsDisksAreOldCopies` and `TestMembersThatAMergerHasShownToBeOldCopiesRememberThat` in internal/lab/sim. `TestAMergerThatIsPausedWhileOldCopiesStartStillShowsWhatTheyAre` there is expected to fail.

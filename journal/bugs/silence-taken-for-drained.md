@@ -10,4 +10,4 @@ Fixed. Lost data.
 
 **Cost.** A drain takes up to a second longer. A station that is lost in the middle of its drain is forgotten only after `drain --undo`. A node's row has a new optional field.
 
-**Test.** `TestAStationThatFallsSilentDuringItsHandOffIsNeitherDrainedNorForgotten` in internal/coordinator.
+**Test.** `TestAStationThatFallsSilentDuringItsHandOffIsNeitherDrainedNorForgotten` in internal/coordinator, and `TestWaitingForADrainEndsInAnErrorIfTheStationStaysSilent` in cmd/gridline.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/coordinator/state"
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -151,13 +152,20 @@ func (gm *Manager) voidLostSeconds(now node.Now, b *state.Batch) {
 		}) {
 			continue
 		}
+		g.Committed, g.Sealed, g.Stopping = committed, lost.Through, true
+		lost.Through += gm.openAtRestart()
 		gm.Log.Error("saved readings are lost, and their seconds were sealed again", "group", id, "from", lost.From, "through", lost.Through)
 		g.Void = append(slices.Clip(g.Void), lost)
 		g.LostAt = max(g.LostAt, lost.Through+1)
-		g.Committed, g.Sealed, g.Stopping = committed, lost.Through, true
 		delete(gm.indexes.highest, control.GroupRef{Group: id, Epoch: g.Epoch})
 		state.Put(&b.Groups, id, g)
 	}
+}
+
+// openAtRestart is how many seconds after its first seal a log may have had readings of, before its members started again without
+// a coordinator. That seal lags by the grace, which may be longer than the members have waited.
+func (gm *Manager) openAtRestart() reading.Second {
+	return max(0, reading.SecondOf(int64(gm.City.GraceMS)-limits.OfflineStartAfter.Milliseconds())+1+epochLead)
 }
 
 // LostLogs counts the groups whose log was given up so recently that a window may still need the old one.

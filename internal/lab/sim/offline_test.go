@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -55,15 +56,19 @@ func (c *cluster) offlineWithoutAView() {
 	c.settle()
 	standing := slices.Clone(c.queries)
 	members := c.someMembers()
-	damage := func() {
-		c.lostData = members[0]
-		members[0].disk.Wipe()
-		members[0].cluster = ""
-	}
+	damage := c.emptyFolder(members[0])
 	if c.Chance(0.5) {
 		damage = c.outdateView(members)
 	}
 	c.demandServiceWithoutCoordinators(standing, damage)
+}
+
+func (c *cluster) emptyFolder(m *machine) (damage func()) {
+	return func() {
+		c.lostData = m
+		m.disk.Wipe()
+		m.cluster = ""
+	}
 }
 
 // outdateView has a group begin a successor log, and returns a function that puts back its first member's view from before that.
@@ -117,6 +122,18 @@ func TestAStationWhosePartialViewIsOutOfDateBorrowsTheNewerRows(t *testing.T) {
 			c.settle()
 			standing, members := slices.Clone(c.queries), c.someMembers()
 			c.demandServiceWithoutCoordinators(standing, c.outdateView(members))
+		})
+	}, nil)
+}
+
+func TestAnEmptyStationStartsWithoutCoordinatorsWhereViewsArePartial(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "station-with-an-old-view-waited-for-coordinators")
+	checkSeeds(t, 4, func(c *cluster) {
+		c.usePartialViews()
+		c.runScenario(func(c *cluster) {
+			c.settle()
+			c.demandServiceWithoutCoordinators(slices.Clone(c.queries), c.emptyFolder(c.someMembers()[0]))
 		})
 	}, nil)
 }

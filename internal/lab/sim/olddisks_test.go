@@ -10,8 +10,11 @@ import (
 	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/disk"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/station/replica"
 )
 
@@ -98,6 +101,63 @@ func TestGrantorsShowThatAGroupsDisksAreOldCopies(t *testing.T) {
 	checkLoss(t, 4, func(c *cluster) { c.oldCopiesBesideWitnesses(c.someMembers(), c.all(view.Merger)) })
 }
 
+func TestMembersThatAMergerHasShownToBeOldCopiesRememberThat(t *testing.T) {
+	t.Parallel()
+	checkLoss(t, 3, func(c *cluster) {
+		startCoordinators := c.powerOff(c.all(view.Coordinator)...)
+		putBack := c.copyDisks(c.all(view.Station)...)
+		c.Run(5 * s)
+		heal := c.powerOff(c.all(view.Station)...)
+		putBack()
+		heal()
+		c.Run(20 * s)
+		c.powerOff(c.all(view.Station, view.Merger)...)()
+		c.Run(20 * s)
+		startCoordinators()
+	})
+}
+
+func TestAMergerThatIsPausedWhileOldCopiesStartStillShowsWhatTheyAre(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "old-copies-beside-nodes-that-knew-better")
+	checkLoss(t, 3, func(c *cluster) {
+		startCoordinators := c.powerOff(c.all(view.Coordinator)...)
+		putBack := c.copyDisks(c.all(view.Station)...)
+		c.Run(5 * s)
+		heal := c.powerOff(c.all(view.Station)...)
+		putBack()
+		for _, m := range c.all(view.Merger) {
+			c.inject(pause, m, 15*s)
+		}
+		heal()
+		c.Run(30 * s)
+		startCoordinators()
+	})
+}
+
+func TestAStolenGrantorCannotMakeARestartEndInANewLog(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "stolen-grantor-says-a-log-is-lost")
+	checkSeeds(t, 4, func(c *cluster) {
+		c.runScenario(func(c *cluster) {
+			c.settle()
+			group := c.city.Stations[0].ID
+			members := c.view.Groups[group].Members
+			for _, thief := range c.all(view.Station) {
+				if !slices.Contains(members, thief.self.Station) {
+					thief.Do(func(now node.Now) {
+						thief.attached.Receive(now, members[0].Name(), &wire.CommitNote{Group: group, Committed: 1 << 40})
+					})
+					break
+				}
+			}
+			c.powerOff(c.machine(members[0].Name()), c.machine(members[1].Name()))()
+			c.Run(s)
+			c.steady()
+		})
+	}, nil)
+}
+
 func TestOldCopiesDoNotWaitForAStationThatWasRetiredSince(t *testing.T) {
 	t.Parallel()
 	checkLoss(t, 5, func(c *cluster) {
@@ -180,6 +240,71 @@ func TestCoordinatorsThatStartLateVoidTheSecondsThatWereSealedAgain(t *testing.T
 			}
 		}
 		c.steady()
+	}, nil)
+}
+
+// demandVoid saves a reading just before the stations start from old copies, and starts the coordinators only after some more has happened.
+// From then on its second must be incomplete, and a resend must not be told that it was late.
+func (c *cluster) demandVoid(meanwhile func()) {
+	c.backups = map[*machine]memdisk.Image{}
+	c.Every(500*ms, c.watchDisks)
+	c.settle()
+	grace := time.Duration(c.city.GraceMS) * ms
+	c.Run(grace)
+	c.Tap = nil // Until the coordinators start, the stations contradict their earlier frames.
+	putBack := c.copyDisks(c.all(view.Station)...)
+	c.Run(15 * s)
+	lost := reading.Reading{Vehicle: 1, Time: c.Millis(), Position: c.pointIn(0), Speed: 1389}
+	if status := c.offer(lost); status != reading.Saved {
+		c.violation("the reading is %v", status)
+	}
+	startCoordinators := c.restartWithoutCoordinators(putBack)
+	c.Run(15 * s)
+	meanwhile()
+	startCoordinators()
+	c.Run(20*s + grace)
+	c.steady()
+
+	if status := c.offer(lost); status != reading.Expired {
+		c.violation("a resend of the lost reading is %v", status)
+	}
+	c.create(api.Query{Area: everywhere, Quantiles: []float64{0.5}, WindowS: 1, RefreshS: 1, PatienceS: new(5.0)}, lost.Second()+1)
+	if !c.await(time.Minute, func() bool { return c.tally["answers: incomplete"] > 0 }) {
+		c.violation("the second of the lost reading is not incomplete")
+	}
+}
+
+// offer sends a reading once, and waits for its status.
+func (c *cluster) offer(r reading.Reading) reading.Status {
+	var statuses []reading.Status
+	to := c.all(view.Station)[0]
+	to.Do(func(now node.Now) {
+		to.station.Offer(now, []reading.Reading{r}, func(got []reading.Status) { statuses = slices.Clone(got) })
+	})
+	if !c.await(replyTimeout, func() bool { return statuses != nil }) {
+		return reading.Unknown
+	}
+	return statuses[0]
+}
+
+// With a long grace, some of the lost seconds are still open when the stations start again.
+func TestLostSecondsThatWereNotYetSealedAreVoidToo(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, 6, func(c *cluster) {
+		c.city.GraceMS, c.city.ResendHorizonS, c.city.RetentionS = 20_000, 80, 3600
+		c.demandVoid(func() {})
+	}, nil)
+}
+
+func TestSecondsAreVoidEvenIfTheStationsRestartAgainBeforeTheCoordinators(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, 6, func(c *cluster) {
+		c.city.ResendHorizonS, c.city.RetentionS = 8, 3600
+		c.demandVoid(func() {
+			c.Run(30 * s) // in which the logs are compacted
+			c.powerOff(c.all(view.Station)...)()
+			c.Run(15 * s)
+		})
 	}, nil)
 }
 

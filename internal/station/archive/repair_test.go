@@ -177,6 +177,18 @@ func TestASubstituteIsNotRestoredUntilItHasTheFrames(t *testing.T) {
 	c.stations[3].mustHold(c.made[:len(c.made)-recentSeconds])
 }
 
+func TestASubstituteThatLostItsSeatWithItsDiskIsNotRestoredUntilTheNextOneIs(t *testing.T) {
+	c := newTestCluster(t, 1, 5)
+	c.seal(200, 1500)
+	c.setMembers(1, 2, 3)
+	c.run(time.Minute)
+	c.setMembers(1, 2, 4)
+	c.stations[3].disk.Wipe()
+	c.stations[3].start()
+	c.awaitRestored(c.stations[3])
+	c.stations[4].mustHold(c.made[:len(c.made)-recentSeconds])
+}
+
 func TestAStationThatLostItsSeatWithItsDiskIsNotRestoredUntilItsSubstituteIs(t *testing.T) {
 	c := newTestCluster(t, 1, 4)
 	c.seal(200, 1500)

@@ -64,7 +64,7 @@ func (a *Archive) missing(idx *groupIndex) int {
 // beginStartupRepair makes the station wait for the groups that it is in, and for those in which it may have been replaced while it was down.
 func (a *Archive) beginStartupRepair() {
 	for group, g := range a.view.Groups {
-		if group == a.self || slices.Contains(g.InitialMembers, a.self) {
+		if group == a.self || slices.Contains(slices.Concat(g.Stations(), g.Formers), a.self) {
 			a.indexFor(group).startupRepair.due = true
 		}
 	}

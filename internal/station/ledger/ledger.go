@@ -44,6 +44,7 @@ import (
 	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
 )
 
 // Config is the same for all members of a group, except for its salt.
@@ -71,6 +72,8 @@ type Ledger struct {
 	Config
 	// OlderInMemory is how many seconds before the newest sealed one can be looked up without a Search. It changes no result.
 	OlderInMemory reading.Second
+	// Jumps are runs of seconds that were sealed at once. The caller chooses which to keep, and snapshots hold them. They change no result.
+	Jumps []view.Span
 
 	sealed   reading.Second // the newest sealed second
 	accepted reading.Second // the newest second in which a reading was saved

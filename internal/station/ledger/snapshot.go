@@ -6,6 +6,7 @@ import (
 
 	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
 )
 
 const snapshotVersion = 2
@@ -20,6 +21,7 @@ type snapshot struct {
 	Unobserved              []Unobserved         `cbor:",omitempty"`
 	Shed                    []Shed               `cbor:",omitempty"`
 	Expected                []Expected           `cbor:",omitempty"`
+	Jumps                   []view.Span          `cbor:",omitempty"`
 }
 
 // CanSnapshot reports whether the entries that follow can be applied to a ledger that is restored from a snapshot taken now.
@@ -28,7 +30,10 @@ func (l *Ledger) CanSnapshot() bool { return l.decoder.Len() == 0 }
 // Snapshot returns all the ledger's state apart from its readings. A ledger that is restored
 // from it has no frames or statuses for the seconds before the current FirstUnusedSecond.
 func (l *Ledger) Snapshot() []byte {
-	s := snapshot{Sealed: l.sealed, Accepted: l.accepted, Begun: l.begun, SealIntent: l.intent, Unobserved: l.unobserved, Shed: l.shed, Expected: l.expected, Closed: l.closed}
+	s := snapshot{
+		Sealed: l.sealed, Accepted: l.accepted, Begun: l.begun, SealIntent: l.intent, Closed: l.closed,
+		Unobserved: l.unobserved, Shed: l.shed, Expected: l.expected, Jumps: l.Jumps,
+	}
 	for _, h := range l.holdings.all {
 		s.Transfers = append(s.Transfers, h.transfers...)
 	}
@@ -62,6 +67,7 @@ func Restore(c Config, b []byte) (*Ledger, error) {
 	l.unobserved = s.Unobserved
 	l.shed = s.Shed
 	l.expected = s.Expected
+	l.Jumps = s.Jumps
 	l.known = l.FirstUnusedSecond()
 	for _, t := range s.Transfers {
 		if int(t.Cell) >= c.City.Grid.Cells() {

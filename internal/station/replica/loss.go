@@ -81,6 +81,7 @@ func restarted(s wire.LogStatus) bool { return s.Pin == nil }
 type inquiry struct {
 	until   time.Duration // 0 until it has begun
 	waiting []string      // those that have not replied
+	raised  bool          // one of them knew of more than the members had said
 }
 
 // awaitsWitnesses asks the witnesses if they may know better than the members, and reports whether to wait for their replies.
@@ -113,8 +114,16 @@ func (j *rejoiner) receiveWitness(from string, committed uint64) {
 	j.inquiry.waiting = slices.Delete(j.inquiry.waiting, i, i+1)
 	j.dirty = true
 	if committed > max(j.recovery.committed, j.summary().best.Last.Index) {
-		j.recovery.committed = committed
+		j.recovery.committed, j.inquiry.raised = committed, true
 		j.forgetAll()
+	}
+}
+
+// rememberLoss saves what a witness has shown, since that may have restarted by the time that this member next asks.
+func (j *rejoiner) rememberLoss(now node.Now) {
+	if j.inquiry.raised && !j.log.lostEntries {
+		j.log.setLostEntries(true)
+		j.host.store.markDirty(now, true)
 	}
 }
 

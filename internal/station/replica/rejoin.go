@@ -95,6 +95,7 @@ func (j *rejoiner) advanceRecovery(now node.Now) {
 	if lost && !j.lost {
 		j.logger.Error("the log is lost: no member is sure to have all that was committed",
 			"committed", r.committed, "found", sum.best.Last.Index, "two_disks_lost", twoLost)
+		j.rememberLoss(now)
 	}
 	j.lost = lost
 	switch {
