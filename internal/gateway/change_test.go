@@ -135,6 +135,15 @@ func TestAStreamSkipsNoWindowWhenAChangeToASlowerRefreshIsUndone(t *testing.T) {
 	h.expect(s, "q ok 21-23")
 }
 
+func TestAStreamThatBeganAfterAChangeSkipsNoWindowWhenThatIsUndone(t *testing.T) {
+	h, old, _ := begin(t)
+	h.put(h.changed(old, 10, 20))
+	s := h.subscribe(Subscription{Live: true})
+	h.put(old)
+	h.answer(1, 23, old)
+	h.expect(s, "q ok 11-23")
+}
+
 func TestAStreamRepeatsNoWindowWhenADeletionIsUndone(t *testing.T) {
 	known.Bug(t, "undone-deletion-repeats-windows")
 	h, q, s := begin(t)

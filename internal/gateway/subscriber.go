@@ -97,8 +97,9 @@ func (g *Gateway) Subscribe(now node.Now, sub Subscription) (*Subscriber, error)
 		}
 		next, earlier := s.start(r), Position{}
 		if _, hasPosition := sub.AfterOf[r.ID]; sub.Live && !hasPosition {
-			next = max(next, r.current(g.clock.Millis(now)))
-			earlier = Position{After: next - 1, Key: r.Key}
+			millis := g.clock.Millis(now)
+			next = max(next, r.current(millis))
+			earlier = Position{After: min(next-1, reading.SecondOf(millis)), Key: r.Key} // no later, since the change may be undone
 		}
 		s.attach(r, next, earlier)
 	}

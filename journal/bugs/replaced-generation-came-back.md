@@ -11,11 +11,11 @@ when a change was undone, a running stream began the old generation again, from 
 **Fix.** A gateway that lacks a generation which the subscriber has read holds that query back until it has caught up with the leader. Its other queries go on.
 So a smaller generation means a loss, and the clients never go back for one, nor for the lost one. The event id of a stream of one query says its generation too.
 A gateway that fails to catch up says that it is isolated, so that the clients move to another. When a change is undone, a running stream goes on after the
-last window that it gave. [When a deletion is undone](undone-deletion-repeats-windows.md), it does not.
+last window that it gave, or after the moment at which it began. [When a deletion is undone](undone-deletion-repeats-windows.md), it does not.
 
 **Cost.** At a gateway that is behind and reaches no leader, that query is silent until it does, or until the client moves on, after about 4 s. No window is lost by that, unless it expires into a gap.
 
 **Test.** `TestAGatewayThatIsBehindStreamsNoReplacedGeneration`, `TestASmallerGenerationIsStreamedOnceTheLeaderHasConfirmedIt`,
 `TestTheIDOfAnEventOfOneQuerySaysWhichGenerationWasRead` and `TestAGatewayThatCannotCatchUpTellsItsSubscriberToTryAnother` in internal/gateway/httpapi;
-`TestAStreamRepeatsNoWindowWhenAChangeIsUndone` and `TestAStreamSkipsNoWindowWhenAChangeToASlowerRefreshIsUndone` in internal/gateway; `TestWhichAnswersAreNewWhenAGenerationGoesBack` and `TestAGapLeavesOutTheWindowsThatWereRead`
+`TestAStreamRepeatsNoWindowWhenAChangeIsUndone`, `TestAStreamThatBeganAfterAChangeSkipsNoWindowWhenThatIsUndone` and `TestAStreamSkipsNoWindowWhenAChangeToASlowerRefreshIsUndone` in internal/gateway; `TestWhichAnswersAreNewWhenAGenerationGoesBack` and `TestAGapLeavesOutTheWindowsThatWereRead`
 in client; `test_no_window_is_repeated_by_a_gateway_that_still_has_a_lost_generation` in python/tests.
