@@ -25,18 +25,22 @@ type Mount struct {
 	folder Folder
 	note   string // the path of the node's note
 	lazy   bool   // it makes no mark while the folder is a plain one
+	tables mountTables
 
 	mu    sync.Mutex             // held while the note is read or written
+	fresh string                 // the mark that this process makes, however often it has to try
 	found atomic.Pointer[string] // the mark that was last seen, so that a sound store does not depend on the node's own disk
 }
 
 // Mounted returns a folder as a Mount, for a node that keeps its note at a path. It touches nothing.
-func Mounted(folder Folder, note string) *Mount { return &Mount{folder: folder, note: note} }
+func Mounted(folder Folder, note string) *Mount {
+	return &Mount{folder: folder, note: note, tables: systemMounts}
+}
 
 // PerhapsMounted is Mounted for a folder beside the node's own. That can go missing alone only if it is a mount point or a link,
 // so it is not marked until it is found to be one.
 func PerhapsMounted(folder Folder, note string) *Mount {
-	return &Mount{folder: folder, note: note, lazy: true}
+	return &Mount{folder: folder, note: note, lazy: true, tables: systemMounts}
 }
 
 // Verify fails unless the folder is the one that the node first found at its path. The error never matches fs.ErrNotExist.
@@ -75,14 +79,20 @@ func (m *Mount) ownMark() (string, error) {
 	if mark, _, _ := strings.Cut(string(note), " "); string(note) == m.noteOf(mark) || unlessAbsent(err) != nil {
 		return mark, err
 	}
+	// A mount that the node's own folder does without is one that the table should not list.
+	if point := m.tables.absentMountOf(string(m.folder)); point != "" && point != m.tables.absentMountOf(m.note) {
+		return "", fmt.Errorf("%s lies in %s, which %s lists and is not mounted", m.folder, point, m.tables.expected)
+	}
 	if m.lazy && !m.folder.isElsewhere() {
 		return "", nil
 	}
-	mark := markFolder + rand.Text()
-	if err := m.folder.Write(context.Background(), mark, nil); err != nil {
+	if m.fresh == "" {
+		m.fresh = markFolder + rand.Text()
+	}
+	if err := m.folder.Write(context.Background(), m.fresh, nil); err != nil {
 		return "", err
 	}
-	return mark, disk.ReplacePrivate(m.note, []byte(m.noteOf(mark)))
+	return m.fresh, disk.ReplacePrivate(m.note, []byte(m.noteOf(m.fresh)))
 }
 
 // do makes a call between two verifications, since the mount may go at any time.

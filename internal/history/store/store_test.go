@@ -100,6 +100,43 @@ func TestANodeThatFirstStartsWithoutTheMountLosesNothing(t *testing.T) {
 	}
 }
 
+func TestANewNodeWaitsForAMountThatTheMachineExpects(t *testing.T) {
+	root, err := filepath.EvalSymlinks(t.TempDir())
+	check(t, err)
+	point, link := filepath.Join(root, "the mount"), filepath.Join(root, "link")
+	check(t, errors.Join(os.Mkdir(point, 0o755), os.Symlink(point, link)))
+	tables := mountTables{filepath.Join(root, "expected"), filepath.Join(root, "present")}
+	line := "server:/export " + root + `/the\040mount nfs defaults 0 0` + "\n"
+	check(t, os.WriteFile(tables.expected, []byte("# "+root+"\n\n/dev/a / ext4\n/dev/b none swap\n"+line), 0o644))
+	write := func(folder, own string) error {
+		m := Mounted(Folder(folder), filepath.Join(own, "note"))
+		m.tables = tables
+		return m.Write(t.Context(), "c/a", nil)
+	}
+	for _, folder := range []string{point, filepath.Join(point, "a", "b"), filepath.Join(link, "a")} {
+		check(t, os.WriteFile(tables.present, nil, 0o644))
+		if err := write(folder, t.TempDir()); err == nil || errors.Is(err, fs.ErrNotExist) {
+			t.Errorf("without its mount, %s gives %v", folder, err)
+		}
+		check(t, errors.Join(write(point+"ain", t.TempDir()), write(folder, point)))
+		check(t, os.WriteFile(tables.present, []byte(line), 0o644))
+		check(t, write(folder, t.TempDir()))
+	}
+}
+
+func TestAMarkThatCannotBeNotedIsNotLeftBehind(t *testing.T) {
+	root := t.TempDir()
+	check(t, os.Symlink("absent", filepath.Join(root, "node"))) // so that no note can be written
+	folder := Folder(filepath.Join(root, "mount"))
+	m := Mounted(folder, filepath.Join(root, "node", "note"))
+	for range 3 {
+		_ = m.Verify()
+	}
+	if marks, err := folder.List(t.Context(), markFolder); err != nil || len(marks) > 1 {
+		t.Errorf("there are %d marks: %v", len(marks), err)
+	}
+}
+
 func TestADamagedNoteDoesNotFailTheStore(t *testing.T) {
 	ctx, root := t.Context(), t.TempDir()
 	folder, note := Folder(filepath.Join(root, "mount")), filepath.Join(root, "note")
