@@ -32,37 +32,6 @@ func (h *History) Compact(ctx context.Context, settled, expired time.Time) error
 	return errors.Join(append(failures, h.expireDeleted(ctx, expired), h.expireTombstones(ctx, settled))...)
 }
 
-// confirmExpiry moves the time of expiry back to where the store agrees, since that time comes from a clock, and the store is the only copy.
-// A day goes only when the files of later days span as long as bins are kept, and a day more. The time that a clock has skipped is not in them.
-func (h *History) confirmExpiry(ctx context.Context, midnights []reading.Second, settled, expired time.Time) (time.Time, error) {
-	if len(midnights) == 0 || int64(midnights[0]) >= expired.Unix() {
-		return expired, nil
-	}
-	oldest := time.Unix(int64(midnights[0]), 0)
-	lacking := (reading.Second(settled.Unix()-expired.Unix())+day/2)/day*day + day
-	for _, midnight := range slices.Backward(midnights) {
-		entries, err := h.Store.List(ctx, h.folderOf(midnight))
-		if err != nil {
-			return oldest, err
-		}
-		if lacking -= spanned(h.parse(midnight, entries)); lacking <= 0 {
-			return time.Unix(min(expired.Unix(), int64(midnight)), 0), nil
-		}
-	}
-	return oldest, nil
-}
-
-// spanned returns how many seconds lie in the span of any of a day's files. It sorts them.
-func spanned(files []file) (seconds reading.Second) {
-	slices.SortFunc(files, func(a, b file) int { return cmp.Compare(a.from, b.from) })
-	var end reading.Second
-	for _, f := range files {
-		seconds += max(0, f.to-max(f.from, end))
-		end = max(end, f.to)
-	}
-	return seconds
-}
-
 func (h *History) compactDay(ctx context.Context, midnight reading.Second, settled, expired time.Time) error {
 	entries, err := h.Store.List(ctx, h.folderOf(midnight))
 	gone := midnight+day <= reading.Second(expired.Unix())

@@ -12,7 +12,7 @@ import (
 	"github.com/parquet-go/parquet-go"
 )
 
-// The columns, in the order of Bin's fields. Those before queryColumn are enough to tell which bins there are.
+// The columns, in the order of Bin's fields. Those before queryColumn, and secondsColumn, are enough to tell which bins there are.
 const (
 	generationColumn = iota
 	startColumn
@@ -117,17 +117,16 @@ func (c *cursor) groupIsWanted() bool {
 
 // decode sets bins to the wanted ones of a row group.
 func (c *cursor) decode(chunks []parquet.ColumnChunk) error {
-	wanted := columns
-	if c.want.keysOnly {
-		wanted = queryColumn
-	}
 	if err := c.loadGroup(); err != nil {
 		return err
 	}
 	rows := int(chunks[generationColumn].NumValues())
 	c.rows = slices.Grow(c.rows[:0], rows)[:rows]
 	c.speeds, c.weights = c.speeds[:0], c.weights[:0]
-	for column, chunk := range chunks[:wanted] {
+	for column, chunk := range chunks[:columns] {
+		if c.want.keysOnly && column >= queryColumn && column != secondsColumn {
+			continue
+		}
 		if err := c.decodeColumn(column, chunk); err != nil {
 			return err
 		}

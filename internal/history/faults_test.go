@@ -21,7 +21,6 @@ import (
 	"github.com/parquet-go/parquet-go/format"
 
 	"github.com/gridline/gridline/api"
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/memfiles"
 	"github.com/gridline/gridline/internal/model/answer"
@@ -122,12 +121,28 @@ func TestAClockThatLeapsAgainAndAgainExpiresNothing(t *testing.T) {
 }
 
 func TestAClockThatLeapsWithinEachDayExpiresNothing(t *testing.T) {
-	known.Bug(t, "wrong-clock-expires-history")
 	f := fullHistory(t)
 	for leaps := range 2 * keptDays {
 		f.liveThrough(saturday.AddDate(2, 0, 0).Add(time.Duration(leaps) * 12 * time.Hour))
 	}
 	f.mustHaveKeptDays()
+}
+
+func TestDaysOfManyShortLivedQueriesExpire(t *testing.T) {
+	const days, atOnce = 5, 8
+	f := emptyFixture(t, 24*atOnce)
+	for ago := range days {
+		var bins []Bin
+		for i, q := range f.queries { // each has one hour
+			for second := 0; second < 3600; second += binS {
+				bins = append(bins, f.bin(q, saturday.AddDate(0, 0, -1-ago).Add(time.Duration(i/atOnce*3600+second)*time.Second), 0, nil))
+			}
+		}
+		f.write(bins...)
+	}
+	if f.check(f.Compact(t.Context(), saturday, saturday.AddDate(0, 0, -2))); f.count("day=") != 3 {
+		t.Errorf("%d days are kept", f.count("day="))
+	}
 }
 
 func TestADeletedQuerysRecordStaysWhileItHasBins(t *testing.T) {

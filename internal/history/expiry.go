@@ -1,0 +1,93 @@
+package history
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// A span is the seconds from one up to another.
+type span struct{ from, to reading.Second }
+
+// confirmExpiry moves the time of expiry back to where the store agrees, since that time comes from a clock, and the store is the only copy.
+// A day goes only when the bins of later days cover as long as bins are kept, and a day more. The time that a clock has skipped is not in them.
+func (h *History) confirmExpiry(ctx context.Context, midnights []reading.Second, settled, expired time.Time) (time.Time, error) {
+	needed := (reading.Second(settled.Unix()-expired.Unix())+day/2)/day*day + day
+	for _, readBins := range []bool{false, true} { // the files' names are enough to tell, most of the time, that nothing is due
+		if len(midnights) == 0 || int64(midnights[0]+day) > expired.Unix() {
+			break
+		}
+		lacking, first := needed, len(midnights)
+		for lacking > 0 && first > 0 {
+			first--
+			seconds, err := h.secondsOf(ctx, midnights[first], readBins)
+			if err != nil {
+				return time.Time{}, err
+			}
+			lacking -= seconds
+		}
+		expired = time.Unix(min(expired.Unix(), int64(midnights[first])), 0)
+	}
+	return expired, nil
+}
+
+// secondsOf returns how many seconds of a day lie in the span of a file, or if it is to read them, in a bin.
+func (h *History) secondsOf(ctx context.Context, midnight reading.Second, readBins bool) (reading.Second, error) {
+	entries, err := h.Store.List(ctx, h.folderOf(midnight))
+	if err != nil {
+		return 0, err
+	}
+	oldest := map[span]file{} // of the files with one span, that with the oldest query
+	for _, f := range h.parse(midnight, entries) {
+		if other, found := oldest[span{f.from, f.to}]; !found || f.first < other.first {
+			oldest[span{f.from, f.to}] = f
+		}
+	}
+	if !readBins {
+		return covered(slices.Collect(maps.Keys(oldest))), nil
+	}
+	spans := map[span]bool{}
+	for _, f := range oldest {
+		if err := h.addSpans(ctx, f, spans); err != nil && !errors.Is(err, fs.ErrNotExist) { // one that was just compacted counts next time
+			return 0, err
+		}
+	}
+	return covered(slices.Collect(maps.Keys(spans))), nil
+}
+
+// addSpans adds the seconds of a file's bins to a set. Every query lacks the time that a clock skips, so of a large file
+// it reads only the first queries. Before and after all of their bins, it believes the file's name.
+func (h *History) addSpans(ctx context.Context, f file, spans map[span]bool) error {
+	enough := errors.New("enough has been read")
+	left, read := 2*day, span{f.to, f.from}
+	err := h.merge(ctx, []file{f}, &everyKey, true, func(b *Bin) error {
+		bin := span{b.Start(), b.Start() + reading.Second(b.Seconds)}
+		spans[bin], read = true, span{min(read.from, bin.from), max(read.to, bin.to)}
+		if left -= bin.to - bin.from; left <= 0 {
+			return enough
+		}
+		return nil
+	})
+	if err != enough {
+		return err
+	}
+	spans[span{f.from, read.from}], spans[span{read.to, f.to}] = true, true
+	return nil
+}
+
+// covered returns how many seconds lie in any of some spans. It sorts them.
+func covered(spans []span) (seconds reading.Second) {
+	slices.SortFunc(spans, func(a, b span) int { return cmp.Compare(a.from, b.from) })
+	var end reading.Second
+	for _, s := range spans {
+		seconds += max(0, s.to-max(s.from, end))
+		end = max(end, s.to)
+	}
+	return seconds
+}
