@@ -105,6 +105,9 @@ func (w *Witnesses) observe(from string, m wire.Message) {
 // settle gives the result, if the replies decide it. One witness may have been stolen, so a request that most grant is granted
 // whatever another says, and a lone refusal counts only when the rest have had their time.
 func (w *Witnesses) settle(waited bool) {
+	if w.result == nil || 2*len(w.replies) <= len(w.stations) {
+		return
+	}
 	grants, all := wire.WitnessReply{Granted: true}, wire.WitnessReply{}
 	granted, refused := 0, 0
 	for name, reply := range w.replies {
@@ -119,8 +122,6 @@ func (w *Witnesses) settle(waited bool) {
 		}
 	}
 	switch {
-	case w.result == nil:
-		return
 	case 2*granted > len(w.stations):
 		w.result <- grants
 	case 2*(granted+refused) > len(w.stations) && (waited || refused > 1):

@@ -8,12 +8,18 @@ without rows still succeeded. So it could serve old lists as current, acknowledg
 **Cause.** Such a commit asked only Raft, in which the old leader still had a majority. Only writes waited for the in-sync set, which the witnesses refuse to a
 deposed leader.
 
-**Fix.** Every commit waits for the in-sync set.
-One case is open. A leader whose set of two is already recorded asks the witnesses nothing more. If its peer is replaced while it still runs, and
-`resume-coordinators` is given, both sides confirm and acknowledge, and what the old side acknowledged is lost. The runbook says to make sure first that the
-earlier process has stopped. Asking the witnesses at every commit would not close it, since a forced resume does without them. It would narrow it, and is not tried.
+**Fix.** Every commit waits for the in-sync set. While that has only two members, every commit also asks the witnesses again. Before, a leader whose set of
+two was recorded asked them nothing more, and went on acknowledging beside two that had been given `resume-coordinators`. Now it acknowledges nothing once most
+stations know of the other side, or if it cannot reach them.
 
-**Cost.** A read takes one more round among the coordinators. With one of them down and most stations too, reads and leases now wait as writes do.
+One case is open, and no fix exists for it: `resume-coordinators` is given to two that do not reach most stations, while the earlier process of one still leads with
+the third and does. Both sides acknowledge, and what the old side acknowledged is lost. To the two, that is the same as when the others are dead, which is what
+the command is for. To the old side, it is the same as one dead coordinator, which it must outlast. The same holds if the old side has been given that command too.
+The runbook says to make sure first that the earlier process has stopped.
 
-**Test.** `TestALeaderThatTheWitnessesHaveGivenUpConfirmsNothing` in internal/coordinator/etcd.
-`TestALeaderWhoseSetOfTwoIsRecordedConfirmsNothingAfterAForcedResume`, in the same package, is expected to fail.
+**Cost.** A read takes one more round among the coordinators. With one of them down or slow, every commit also takes a message to each station and the replies of most,
+but no write to their disks. With one down and most stations too, in either order, reads, writes and leases wait for them or for `resume-coordinators`.
+
+**Test.** `TestALeaderThatTheWitnessesHaveGivenUpConfirmsNothing`, `TestALeaderWhoseSetOfTwoIsRecordedConfirmsNothingAfterAForcedResume` and
+`TestALeaderOfTwoWaitsForTheWitnessesUntilOneOrderWaivesThem` in internal/coordinator/etcd.
+`TestOneSideLeadsAfterAResumeThatWasForcedWithoutTheWitnesses`, in the same package, is expected to fail.

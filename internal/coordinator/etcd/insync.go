@@ -38,6 +38,7 @@ type inSyncSet struct {
 	mu        sync.Mutex // held for a round
 	set       quorum.InSync
 	witnessed <-chan wire.WitnessReply // about the set that was last announced
+	waived    bool                     // an operator has said to go on with that set without the witnesses
 }
 
 // newInSyncSet is given the revision at which the Term began. One of etcd's terms can hold several, whose sets that orders.
@@ -65,6 +66,9 @@ func (s *inSyncSet) round(ctx context.Context, patient bool) error {
 	ticks := time.NewTicker(s.e.lagLimit())
 	defer ticks.Stop()
 	s.set.Begin()
+	if !s.waived {
+		s.consult(s.set.Reconfirm())
+	}
 	for late := false; !s.set.All() && (!s.set.Complete() || patient && !late); {
 		select {
 		case r := <-replies:
@@ -77,18 +81,25 @@ func (s *inSyncSet) round(ctx context.Context, patient bool) error {
 				return err
 			}
 		case <-s.e.orders:
+			s.waived = true
 			s.set.Recorded()
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
-		if set := s.set.Announce(late); set != nil {
-			s.witnessed = s.e.config.Witnesses.Ask(wire.WitnessRequest{InSync: set})
-			if s.e.status().Forced {
-				s.set.Recorded()
-			}
-		}
+		s.consult(s.set.Announce(late))
 	}
 	return nil
+}
+
+// consult asks the witnesses to record a set, unless it is nil.
+func (s *inSyncSet) consult(set *wire.InSyncSet) {
+	if set == nil {
+		return
+	}
+	s.witnessed = s.e.config.Witnesses.Ask(wire.WitnessRequest{InSync: set})
+	if s.waived = s.e.status().Forced; s.waived {
+		s.set.Recorded()
+	}
 }
 
 func (s *inSyncSet) noteSilentWitnesses() {

@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"errors"
 	"net/http"
 	"strings"
 	"testing"
@@ -228,15 +229,57 @@ func TestALeaderThatTheWitnessesHaveGivenUpConfirmsNothing(t *testing.T) {
 }
 
 func TestALeaderWhoseSetOfTwoIsRecordedConfirmsNothingAfterAForcedResume(t *testing.T) {
-	known.Bug(t, "deposed-leader-confirms")
 	c := newTestCluster(t)
 	third, _ := c.awaitAllInSync().others()
 	c.stop(third)
 	c.write(1)
 	// The operator has made the third resume with a replacement of the leader's peer.
 	c.witness.Ask(wire.WitnessRequest{Promise: &wire.Promise{Generation: 1000, Run: 1}})
-	if time.Sleep(5 * c.configs[0].Election); c.leader.Commit(nil) == nil {
+	if c.leader.Commit(nil) == nil {
 		t.Error("it confirms its term")
+	}
+}
+
+func TestALeaderOfTwoWaitsForTheWitnessesUntilOneOrderWaivesThem(t *testing.T) {
+	c := newTestCluster(t)
+	third, _ := c.awaitAllInSync().others()
+	c.stop(third)
+	c.write(1)
+	c.witness.down.Store(true)
+	leader, committed := c.leader, make(chan error, 1)
+	go func() { committed <- errors.Join(leader.Commit([]Row{{"row", []byte("x")}}), leader.Commit(nil)) }()
+	ordered := false
+	c.await("both commits", func() bool {
+		ordered = ordered || c.members[leader.member].Force()
+		return len(committed) > 0
+	})
+	if <-committed == nil && !ordered {
+		t.Error("the write was acknowledged")
+	}
+}
+
+func TestOneSideLeadsAfterAResumeThatWasForcedWithoutTheWitnesses(t *testing.T) {
+	known.Bug(t, "deposed-leader-confirms")
+	c := newTestCluster(t)
+	c.write(1)
+	third, peer := c.awaitAllInSync().others()
+	c.stop(third)
+
+	// Beyond a cut, which the stations are not, the third is given a replacement of the leader's peer.
+	beyond := &testCluster{T: t, configs: c.configs, terms: make(chan heldTerm, 1000), failed: make(chan error, 100), saved: map[string]string{}}
+	beyond.witness.down.Store(true)
+	peers := map[string]string{}
+	for i := range beyond.configs {
+		config := &beyond.configs[i]
+		peers[config.Name], config.Peers, config.Witnesses = freeURL(t), peers, &beyond.witness
+	}
+	beyond.configs[peer].Dir = t.TempDir()
+	beyond.start(third, peer)
+	defer beyond.stop(third, peer)
+	beyond.force(third, peer)
+	beyond.write(2)
+	if c.leader.Commit(nil) == nil {
+		t.Error("both sides lead")
 	}
 }
 

@@ -38,6 +38,16 @@ func (s *InSync) Announce(late bool) *wire.InSyncSet {
 	return new(s.Announced)
 }
 
+// Reconfirm returns the announced set if it leaves a member out, and then counts it as not recorded. The member that is left out
+// may have been forced to resume with a replacement of the other, which only the witnesses can tell.
+func (s *InSync) Reconfirm() *wire.InSyncSet {
+	if len(s.Announced.Runs) != 2 {
+		return nil
+	}
+	s.recorded = false
+	return new(s.Announced)
+}
+
 // Recorded notes that most witnesses have the announced set, or that an operator has said to do without them.
 func (s *InSync) Recorded() { s.recorded = true }
 
