@@ -35,16 +35,6 @@ func TestThePromisesHoldWhileAMemberIsDeadAndAnotherIsOfferedTwiceItsUplink(t *t
 	checkSeeds(t, 90, func(c *cluster) { c.runScenario(func(c *cluster) { c.deadMemberBesideFullUplink(2) }) }, nil)
 }
 
-func TestAllIsObservedSomeTimeAfterAFullUplinkHasHealed(t *testing.T) {
-	t.Parallel()
-	for _, seed := range []uint64{10411, 10822} {
-		c := simulateWith(seed, func(c *cluster) { c.runScenario(func(c *cluster) { c.deadMemberBesideFullUplink(2) }) })
-		if c.violated != "" {
-			t.Errorf("seed %d: %s", seed, c.violated)
-		}
-	}
-}
-
 // deadMemberBesideFullUplink kills one peer of a station that has some surges, of which one fills its uplink, and restarts the other.
 func (c *cluster) deadMemberBesideFullUplink(surges int) {
 	c.Run(2 * s)

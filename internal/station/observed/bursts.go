@@ -1,10 +1,6 @@
 package observed
 
-import (
-	"cmp"
-
-	"github.com/gridline/gridline/internal/model/reading"
-)
+import "github.com/gridline/gridline/internal/model/reading"
 
 const (
 	// maxBurstGap is the most seconds between two bursts of one feed.
@@ -27,12 +23,14 @@ type lateBursts struct {
 	fresh              int            // in the present second
 	feedUntil          reading.Second // by when more fresh readings must come, once some have
 
-	reached, reaching reading.Second // the newest stamp in the last burst, and in the present second
-	movedOn           bool           // some burst has had fresh readings
+	stamps, stamped int64          // the sum and the number of the stamps of late readings, in the present second
+	reached         reading.Second // the mean stamp in the last burst
+	movedOn         bool           // a burst has had fresh readings after a pause
 }
 
 func (b *lateBursts) note(stamp reading.Second, readings int) {
-	b.reaching = max(b.reaching, stamp)
+	b.stamps += int64(stamp) * int64(readings)
+	b.stamped += int64(readings)
 	if b.first != 0 && stamp > b.freshAfter {
 		b.fresh += readings
 		b.newest = max(b.newest, stamp)
@@ -41,7 +39,10 @@ func (b *lateBursts) note(stamp reading.Second, readings int) {
 
 // endSecond takes a second's readings, where late is 0 unless it had a burst. It returns how many of that second's will come too late.
 func (b *lateBursts) endSecond(second reading.Second, late, onTime int) (expected int) {
-	reached := cmp.Or(b.reaching, second) // Readings that were shed as too old have no stamps.
+	reached := second // Readings that were shed as too old have no stamps.
+	if b.stamped > 0 {
+		reached = reading.Second(b.stamps / b.stamped)
+	}
 	if b.onTime += onTime; b.onTime*lateForEachOnTime > max(b.size, late) || second-b.last > maxBurstGap {
 		*b = lateBursts{}
 	}
@@ -52,15 +53,16 @@ func (b *lateBursts) endSecond(second reading.Second, late, onTime int) (expecte
 	default:
 		b.gap = max(b.gap, second-b.last)
 		if b.fresh >= minLate {
-			if keptUp := 2*(reached-b.reached) >= second-b.last; keptUp || b.movedOn {
+			paused := second-b.last > 1
+			if keptUp := 2*(reached-b.reached) >= second-b.last; keptUp || b.movedOn && paused {
 				b.feedUntil = second + 2*b.gap
 			}
-			b.movedOn = true
+			b.movedOn = b.movedOn || paused
 		}
 		b.reached = reached
 		b.last, b.size, b.onTime, b.freshAfter = second, late, 0, max(b.freshAfter, b.newest)
 	}
-	if b.fresh, b.reaching = 0, 0; second > b.feedUntil {
+	if b.fresh, b.stamps, b.stamped = 0, 0, 0; second > b.feedUntil {
 		return 0
 	}
 	return max(1, b.size/int(b.gap))
