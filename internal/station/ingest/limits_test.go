@@ -13,6 +13,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/lab/known"
+	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/model/batch"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -145,6 +146,7 @@ func TestInvalidReadingsAreNotKeptWhileTheirTokenPaysForThem(t *testing.T) {
 
 func TestASenderFarAboveItsRateHasSomeReadingsSaved(t *testing.T) {
 	t.Parallel()
+	long.Only(t, "it sends for six seconds")
 	known.Bug(t, "a-burst-made-everything-late")
 	const rate, tick, lasts = 100_000, 100 * time.Millisecond, 6 * time.Second
 	s := limitedStation(api.Limits{BytesInPerS: rate})
