@@ -22,3 +22,22 @@ func TestAStandingQueryForgetsTheSecondsThatTwoLogsTurnOutToHaveUsed(t *testing.
 	}
 	w.wantComplete(r, 43, 50, forever)
 }
+
+func TestAnOwnerTakesNoDisputedSecondFromATerritoryThatHasNotHeardOfTheDispute(t *testing.T) {
+	w := threeTerritories(t, options{})
+	r := w.addQuery(view.Query{Area: rectangle(1, 1, 3, 4.8), Window: 30, Patience: 2000}) // mostly station 0's, and the rest station 3's
+	w.run(20)
+	behind := w.hosts["b"]
+	delete(w.hosts, "b")
+	g := w.view.Groups[3]
+	g.Vouched = []view.VouchedLog{{End: origin + 10, RanThrough: origin + 12}}
+	w.change(&view.Update{Groups: view.Changes[city.StationID, view.Group]{Put: map[city.StationID]view.Group{3: g}}})
+	w.hosts["b"] = behind
+	w.run(35)
+	for end := origin + 21; end <= origin+42; end++ {
+		if h := r.best(end); h == nil || h.Complete() {
+			t.Fatalf("for the window that ends at %d: %+v", end-origin, h)
+		}
+	}
+	w.wantComplete(r, 43, 50, forever)
+}

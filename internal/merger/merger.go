@@ -174,14 +174,7 @@ func (m *Merger) ApplyView(now node.Now, v *view.View, u *view.Update) {
 // applyDisputes forgets all that was counted, if a group's frames of some seconds turn out to lack saved readings. It reports whether it has stopped the engines.
 func (m *Merger) applyDisputes(groups map[city.StationID]view.Group) (stopped bool) {
 	for id, g := range groups {
-		var disputed reading.Second
-		for _, log := range g.Vouched {
-			disputed += max(0, log.RanThrough+1-log.End)
-		}
-		for _, void := range g.Void {
-			disputed += void.Through + 1 - void.From
-		}
-		if disputed > m.disputed[id] {
+		if disputed := g.DisputedSeconds(); disputed > m.disputed[id] {
 			m.disputed[id] = disputed
 			m.cache.Discard(id, g.Disputed)
 			stopped = true

@@ -42,7 +42,7 @@ func (l *load) risesSteeply(now node.Now, routed router.Counts) bool {
 // FillHeartbeat implements node.Role.
 func (s *Station) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 	h.Wanted = s.unlistedGroups()
-	h.Overruns = slices.Clone(s.overruns.unrecorded)
+	h.Overruns = slices.Clone(s.overruns)
 	if s.view == nil {
 		return
 	}

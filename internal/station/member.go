@@ -10,7 +10,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/gridline/gridline/internal/model/city"
-	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/packed"
@@ -216,9 +215,6 @@ func (m *member) leased(now node.Now) bool {
 // Close implements replica.StateMachine.
 func (m *member) Close(now node.Now) {
 	m.Lead(now, false)
-	if m.log.End() == 0 {
-		m.station.overruns.closed[control.GroupRef{Group: m.log.ID, Epoch: m.log.Epoch}] = m.ledger.FirstUnusedSecond() - 1
-	}
 	m.station.members = slices.DeleteFunc(m.station.members, func(other *member) bool { return other == m })
 }
 

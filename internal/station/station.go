@@ -31,8 +31,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/gridline/gridline/internal/model/city"
-	"github.com/gridline/gridline/internal/model/control"
-	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/disk"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -97,7 +95,7 @@ type Station struct {
 	loopback []wire.Message // sent by the station to itself
 	syncAt   time.Duration  // when the archive is next synced
 	load     load
-	overruns overruns
+	overruns []wire.Overrun // those that the view does not show yet
 
 	wakeAt   time.Duration // when Advance should be called next, or 0
 	roundCPU time.Duration // CPUTime when the round began
@@ -113,7 +111,7 @@ func Open(c Config) (*Station, error) {
 		return nil, fmt.Errorf("folder for logs: %w", err)
 	}
 	s.host, err = replica.Open(replica.Config{
-		Self: c.ID, Env: c.Env, Disk: logs, Run: c.Run, Log: s.Log, Join: s.join, Site: c.Site, ReplacedSite: c.ReplacedSite,
+		Self: c.ID, Env: c.Env, Disk: logs, Run: c.Run, Log: s.Log, Join: s.join, NewestSecond: s.newestSecond, Site: c.Site, ReplacedSite: c.ReplacedSite,
 		Witnesses: func(group city.StationID) []string { return node.CommitWitnesses(s.view, group) },
 	})
 	if err != nil {
@@ -136,8 +134,8 @@ func (s *Station) ApplyView(now node.Now, v *view.View, u *view.Update) {
 		}
 	}
 	s.router.ApplyPlan(now, u.Plan)
-	s.noteOverruns(u.Groups.Put)
 	s.host.ApplyView(now, v, u)
+	s.noteOverruns(u.Groups.Put)
 	if len(u.Groups.Put)+len(u.Groups.Drop) > 0 {
 		s.archive.FollowView()
 	}
@@ -160,7 +158,6 @@ func (s *Station) start(now node.Now, v *view.View) error {
 	if s.archive, err = archive.Open(frames, s.Env, s.ID, v); err != nil {
 		return err
 	}
-	s.overruns = overruns{closed: map[control.GroupRef]reading.Second{}, framedAtStart: s.archive.NewestByGroup(), startedIn: reading.SecondOf(now.Wall)}
 	s.view = v
 	s.archive.CPUTime = s.CPUTime
 	s.delivery = delivery.New(delivery.Config{Env: s.Env, City: v.City, Log: s.Log, CPUTime: s.CPUTime, Delivered: s.metrics.delivered, Undelivered: s.metrics.undelivered})

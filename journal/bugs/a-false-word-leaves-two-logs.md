@@ -6,17 +6,13 @@ Partly fixed. Wrong answer.
 
 **Cause.** Nothing compared the old log, when it came back, with the second at which it was meant to have ended. Its members simply dropped it.
 
-**Fix.** A group's row remembers each log that was given up, or ended on an operator's word. A member that comes back reports how far it had got, by its ledger or, after a restart, by its frames. The row then lists those seconds as disputed.
-Mergers forget what they have counted, and take no frame of the group for those seconds, so windows that need them are `incomplete`. Gateways leave out the bins of history that were recorded in that time.
+**Fix.** A group's row remembers each log that was given up, or ended on an operator's word. A member that comes back reports how far it had got, by its ledger and by the entries that it has yet to apply. That second stays on its disk when it drops the log, so no restart loses the report. The row then lists those seconds as disputed.
+Mergers forget what they have counted, and take no frame of the group for those seconds, nor panes of them from a territory that has yet to hear of the dispute, so windows that need them are `incomplete`. Gateways leave out the bins of history that were recorded in that time.
 
-No fix exists for the answers that are given while the cut lasts: [neither side can tell it from the other's death](../two-histories.md#what-cannot-be-closed). Still open, with what is left to try:
+No fix exists for the answers that are given while the cut lasts: [neither side can tell it from the other's death](../two-histories.md#what-cannot-be-closed). Nor does one exist if neither old member ever returns with its disk.
 
-- A member that loses power within 20 s of the new log's start may have no frame on disk to show it. It could read the end of its log instead.
-- The report is kept only in memory until it is committed. It could be kept with the dropped log.
-- A merger may take panes from another territory's that has not yet heard of the dispute. A new layout would keep them apart.
+**Cost.** Both logs' readings of the disputed seconds are out of reach, and so is every query's history of that time. Mergers rebuild their windows once. A group's row, the heartbeat, a message of panes and a log's record on disk each have one more field.
 
-**Cost.** Both logs' readings of the disputed seconds are out of reach, and so is every query's history of that time. Mergers rebuild their windows once. A group's row and the heartbeat each have one more field.
-
-**Test.** `TestTheSecondsThatTwoLogsHaveUsedAreIncompleteOnceTheCutHeals` and `...OnceTheOldMembersRestart` in internal/lab/sim; `TestAStandingQueryForgetsTheSecondsThatTwoLogsTurnOutToHaveUsed` in internal/merger;
+**Test.** `TestTheSecondsThatTwoLogsHaveUsedAreIncompleteOnceTheCutHeals`, `...OnceTheOldMembersRestart`, `...IfTheOldMembersLosePowerAtOnce` and `...IfTheOldMembersRestartBeforeTheyReport` in internal/lab/sim; `TestAStandingQueryForgetsTheSecondsThatTwoLogsTurnOutToHaveUsed` and `TestAnOwnerTakesNoDisputedSecond...` in internal/merger;
 `TestBinsThatWereRecordedWhileTwoLogsRanAreMissing` in internal/history.
 `TestNoAnswerLacksReadingsWhileALogGoesOnAfterAFalseWord` in internal/lab/sim is expected to fail.

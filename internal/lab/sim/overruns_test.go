@@ -15,7 +15,7 @@ import (
 )
 
 // replaceOnAFalseWord cuts off two members and half of the grantors, so that the log keeps its lease, and has an operator say that they have stopped.
-func (c *cluster) replaceOnAFalseWord() (side []*machine, heal func()) {
+func (c *cluster) replaceOnAFalseWord(span time.Duration) (side []*machine, heal func()) {
 	c.addSpares()
 	members := c.someMembers()
 	side = members[:2:2]
@@ -26,7 +26,7 @@ func (c *cluster) replaceOnAFalseWord() (side []*machine, heal func()) {
 	}
 	c.announce("%v are cut off together, and an operator says that they have stopped", names(side...))
 	heal = c.Impair(sim.Around(names(side...)...), sim.Conditions{Cut: true})
-	c.keepReplacing(c.groupsBeyond(names(side...)), 60*s, true)
+	c.keepReplacing(c.groupsBeyond(names(side...)), span, true)
 	return side, heal
 }
 
@@ -71,7 +71,7 @@ func checkCounts(t *testing.T, scenario func(*cluster)) {
 func TestTheSecondsThatTwoLogsHaveUsedAreIncompleteOnceTheCutHeals(t *testing.T) {
 	t.Parallel()
 	checkCounts(t, func(c *cluster) {
-		_, heal := c.replaceOnAFalseWord()
+		_, heal := c.replaceOnAFalseWord(60 * s)
 		heal()
 		c.Run(10 * s)
 	})
@@ -80,7 +80,7 @@ func TestTheSecondsThatTwoLogsHaveUsedAreIncompleteOnceTheCutHeals(t *testing.T)
 func TestTheSecondsThatTwoLogsHaveUsedAreIncompleteOnceTheOldMembersRestart(t *testing.T) {
 	t.Parallel()
 	checkCounts(t, func(c *cluster) {
-		side, heal := c.replaceOnAFalseWord()
+		side, heal := c.replaceOnAFalseWord(60 * s)
 		startAgain := c.powerOff(side...)
 		heal()
 		startAgain()
@@ -88,9 +88,42 @@ func TestTheSecondsThatTwoLogsHaveUsedAreIncompleteOnceTheOldMembersRestart(t *t
 	})
 }
 
+// Frames reach the disk long after the log does.
+func TestTheSecondsThatTwoLogsHaveUsedAreIncompleteIfTheOldMembersLosePowerAtOnce(t *testing.T) {
+	t.Parallel()
+	checkCounts(t, func(c *cluster) {
+		side, heal := c.replaceOnAFalseWord(0)
+		groups := c.groupsBeyond(names(side...))
+		for range 60 {
+			if c.keepReplacing(groups, s, true); c.view.Groups[groups[0].Group].Epoch > groups[0].Epoch {
+				break
+			}
+		}
+		c.Run(time.Duration(c.view.Groups[groups[0].Group].First.Millis()-c.Millis())*ms + c.Between(0, 3*s))
+		startAgain := c.powerOff(side...)
+		heal()
+		startAgain()
+		c.Run(30 * s)
+	})
+}
+
+// The old members hear from their peers that the log is over, and drop it, while they cannot tell the coordinators how far it had got.
+func TestTheSecondsThatTwoLogsHaveUsedAreIncompleteIfTheOldMembersRestartBeforeTheyReport(t *testing.T) {
+	t.Parallel()
+	checkCounts(t, func(c *cluster) {
+		side, heal := c.replaceOnAFalseWord(60 * s)
+		reconnect := c.Impair(sim.Around(names(c.all(view.Coordinator)...)...), sim.Conditions{Cut: true})
+		heal()
+		c.Run(5 * s)
+		c.powerOff(side...)()
+		reconnect()
+		c.Run(20 * s)
+	})
+}
+
 func TestNoAnswerLacksReadingsWhileALogGoesOnAfterAFalseWord(t *testing.T) {
 	known.Bug(t, "a-false-word-leaves-two-logs")
-	checkCounts(t, func(c *cluster) { c.replaceOnAFalseWord() })
+	checkCounts(t, func(c *cluster) { c.replaceOnAFalseWord(60 * s) })
 }
 
 // The members are cut off with one grantor too few for a lease. They must not get it from one that has forgotten that their log was replaced.

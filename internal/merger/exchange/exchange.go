@@ -33,14 +33,24 @@ type Exchange struct {
 	territory int
 	queries   *query.Table
 
+	disputes []view.Group   // the groups that have disputed seconds
+	disputed reading.Second // how many they have
+
 	outgoing  []batch // by destination territory
 	nextRetry time.Duration
 	retries   int // so far; the mergers of a pair are asked in turn
 }
 
 // New returns the exchange of a territory. One merger may serve two territories, so env must be able to send to itself.
+// It must be made anew, with its queries, when more seconds are disputed.
 func New(env node.Env, v *view.View, l *layout.Layout, territory int, queries *query.Table) *Exchange {
-	return &Exchange{env: env, view: v, layout: l.ID, territory: territory, queries: queries, outgoing: make([]batch, len(l.Territories))}
+	x := &Exchange{env: env, view: v, layout: l.ID, territory: territory, queries: queries, outgoing: make([]batch, len(l.Territories))}
+	for _, g := range v.Groups {
+		if n := g.DisputedSeconds(); n > 0 {
+			x.disputes, x.disputed = append(x.disputes, g), x.disputed+n
+		}
+	}
+	return x
 }
 
 func (x *Exchange) mergersOf(territory int) []string {
@@ -68,7 +78,7 @@ func (x *Exchange) Flush() {
 				bytes += rangeOverhead + len(ranges[n].Panes)
 			}
 			for _, peer := range x.mergersOf(to) {
-				x.env.Send(peer, &wire.Panes{Layout: x.layout, From: x.territory, To: to, Parts: ranges[:n]})
+				x.env.Send(peer, &wire.Panes{Layout: x.layout, From: x.territory, To: to, Parts: ranges[:n], Disputed: x.disputed})
 			}
 			ranges = ranges[n:]
 		}
@@ -83,7 +93,7 @@ func (x *Exchange) Resend(from string, m *wire.PanesRequest, newest reading.Seco
 	var b batch
 	all := x.addWanted(&b, m, newest)
 	if len(b.ranges) > 0 {
-		x.env.Send(from, &wire.Panes{Layout: x.layout, From: x.territory, To: m.From, Parts: b.ranges, More: !all})
+		x.env.Send(from, &wire.Panes{Layout: x.layout, From: x.territory, To: m.From, Parts: b.ranges, More: !all, Disputed: x.disputed})
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/gridline/gridline/internal/merger/query"
 	"github.com/gridline/gridline/internal/merger/timeline"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/quantile/sketch"
@@ -24,6 +25,8 @@ type Incoming struct {
 	errors []error            // for each query
 	from   int
 	newest reading.Second // the last second that is accepted
+
+	disputes []view.Group // set if the sender has yet to hear of some of them, and so may have counted their seconds
 }
 
 // Receive groups a message's panes by query, given this territory's newest second.
@@ -33,6 +36,9 @@ func (x *Exchange) Receive(m *wire.Panes, newest reading.Second) *Incoming {
 		return nil
 	}
 	in := &Incoming{from: m.From, newest: newest + maxAhead}
+	if m.Disputed < x.disputed {
+		in.disputes = x.disputes
+	}
 	index := map[*query.State]int{}
 	for _, r := range m.Parts {
 		q := x.queries.Find(r.Seconds.Query)
@@ -88,12 +94,16 @@ func (in *Incoming) applyRange(q *query.State, r wire.PaneRange) error {
 		if !pane.Within(q.Epsilon) {
 			return errors.New("a pane exceeds its query's error bound")
 		}
-		if q.Needs(s) && !part.Coverage.At(s).Complete() {
+		if q.Needs(s) && !part.Coverage.At(s).Complete() && !in.disputed(s) {
 			q.Add(part, s, pane)
 			part.MarkComplete(s, r.Unobserved)
 		}
 	}
 	return nil
+}
+
+func (in *Incoming) disputed(s reading.Second) bool {
+	return slices.ContainsFunc(in.disputes, func(g view.Group) bool { return g.Disputed(s) })
 }
 
 // recordMissing leaves alone the seconds that are known to be missing less, since messages may arrive out of order.

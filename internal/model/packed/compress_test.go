@@ -50,12 +50,16 @@ func TestAnyBatchesAreDecodedExactlyWithEachVehiclesRecordsInOrder(t *testing.T)
 			if err != nil || len(decoded) != len(given) {
 				t.Fatalf("%d bytes were decoded as %d: %v", len(given), len(decoded), err)
 			}
+			var newest reading.Second
 			for len(given) > 0 {
 				var want, got Batch
 				want, given, _ = CutBatch(given)
 				got, decoded, _ = CutBatch(decoded)
 				mustBeReordered(t, e, got, want, order[:want.Len()])
-				order = order[want.Len():]
+				order, newest = order[want.Len():], max(newest, want.Second())
+			}
+			if got := NewestSecond(g, compressed); got != newest {
+				t.Fatalf("without the dictionary the newest second is %d, and not %d", got, newest)
 			}
 		}
 	}

@@ -71,6 +71,20 @@ func (d *Decoder) Append(dst, compressed []byte) ([]byte, error) {
 	return dst[:len(dst)+int(size)], nil
 }
 
+// NewestSecond returns the newest second of some compressed batches, or 0 if they are malformed. It needs none that came before them.
+func NewestSecond(g *grid.Grid, compressed []byte) (newest reading.Second) {
+	// Only the records depend on what a dictionary holds, so any of the right size will do.
+	r, d := bitpack.Reader{Rest: compressed}, NewDecoder(g)
+	d.vehicles = make([]latest, min(r.Uvarint(), maxVehicles))
+	batches, _ := d.Append(nil, compressed)
+	for len(batches) > 0 {
+		var b Batch
+		b, batches, _ = CutBatch(batches) // Append has cut them once
+		newest = max(newest, b.Second())
+	}
+	return newest
+}
+
 // readRecords fills a batch that has only its header.
 func (d *Decoder) readRecords(r *bitpack.Reader, b Batch) {
 	var (

@@ -84,6 +84,17 @@ func (g Group) Disputed(s reading.Second) bool {
 	return g.IsVoid(s) || slices.ContainsFunc(g.Vouched, func(log VouchedLog) bool { return log.End <= s && s <= log.RanThrough })
 }
 
+// DisputedSeconds counts the seconds of each dispute. It never falls, so of two rows the one with more knows more.
+func (g Group) DisputedSeconds() (n reading.Second) {
+	for _, log := range g.Vouched {
+		n += max(0, log.RanThrough+1-log.End)
+	}
+	for _, void := range g.Void {
+		n += void.Through + 1 - void.From
+	}
+	return n
+}
+
 // A Span is the seconds From to Through inclusive.
 type Span struct {
 	_             struct{} `cbor:",toarray"`

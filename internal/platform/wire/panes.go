@@ -19,6 +19,8 @@ type Panes struct {
 	From, To int // territories, by their place in the layout
 	Parts    []PaneRange
 	More     bool `cbor:",omitempty"` // a reply to a PanesRequest was truncated: ask again
+
+	Disputed reading.Second `cbor:",omitempty"` // how many seconds the sender knows to be disputed, in all groups
 }
 
 // A PaneRange is what a territory has of consecutive seconds of one query. Either the seconds are complete and each

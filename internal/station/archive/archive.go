@@ -186,15 +186,6 @@ func (a *Archive) Stats() Stats {
 	return stats
 }
 
-// NewestByGroup returns the newest second of each group's frames.
-func (a *Archive) NewestByGroup() map[city.StationID]reading.Second {
-	newest := map[city.StationID]reading.Second{}
-	for _, idx := range a.indexes {
-		newest[idx.group] = idx.newest
-	}
-	return newest
-}
-
 func (a *Archive) isMember(group city.StationID) bool {
 	return slices.Contains(a.view.Groups[group].Members, a.self)
 }

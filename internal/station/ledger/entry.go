@@ -8,6 +8,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -93,6 +94,17 @@ func (l *Ledger) Apply(index uint64, entry []byte, o Observer) error {
 	default:
 		return fmt.Errorf("entry is of kind %d, which a newer version must have written", kind)
 	}
+}
+
+// NewestSecondIn returns the newest second that an entry seals or has a reading of, or 0. The entry need not have been applied.
+func NewestSecondIn(g *grid.Grid, entry []byte) reading.Second {
+	switch {
+	case len(entry) == 9 && entry[0] == kindSeal:
+		return reading.Second(le.Uint64(entry[1:]))
+	case len(entry) > 0 && entry[0] == kindBatches:
+		return packed.NewestSecond(g, entry[1:])
+	}
+	return 0
 }
 
 func (l *Ledger) applyBatches(index uint64, body []byte, o Observer) error {

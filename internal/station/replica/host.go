@@ -9,7 +9,10 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/disk"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -34,6 +37,9 @@ type Config struct {
 
 	// Witnesses, if set, names the nodes outside a group that may remember how far its log was committed.
 	Witnesses func(group city.StationID) []string
+
+	// NewestSecond, if set, returns the newest second that a log has used, by what its machine has applied and by some entries that it may not have.
+	NewestSecond func(group city.StationID, epoch uint32, entries [][]byte) reading.Second
 
 	// Join makes the machine of a group that the station is found to be a member of.
 	Join func(now node.Now, g *Group) StateMachine
@@ -117,10 +123,22 @@ func (h *Host) Outdates(v *view.View) bool {
 	})
 }
 
-// HasOpenLog reports whether the disk holds a log that has not been given an end.
-func (h *Host) HasOpenLog(group city.StationID, epoch uint32) bool {
+// LastUsedSecond says how far the station's copy of a log had got while it knew of no end. That is remembered when the log is dropped.
+func (h *Host) LastUsedSecond(group city.StationID, epoch uint32) reading.Second {
 	c := h.store.copy(group, epoch)
-	return c != nil && c.exists() && c.stop.end == 0
+	if c == nil {
+		return 0
+	}
+	if !c.exists() || c.stop.end != 0 || h.NewestSecond == nil {
+		return c.lastUsed
+	}
+	var inMemory [][]byte
+	for _, e := range c.entries {
+		if e.GetType() != raftpb.EntryConfChange {
+			inMemory = append(inMemory, e.Data)
+		}
+	}
+	return max(c.lastUsed, h.NewestSecond(group, epoch, inMemory))
 }
 
 // GroupsOnDisk returns the groups of which the disk holds a log.
@@ -265,6 +283,7 @@ func (h *Host) drop(c *logCopy) {
 
 // replaceCopy discards the entries of a log. Its member leaves Raft at once, and followView closes it.
 func (h *Host) replaceCopy(c *logCopy) {
+	c.lastUsed = h.LastUsedSecond(c.group, c.epoch)
 	h.store.put(c)
 	if g := h.member(c.group, c.epoch); g != nil {
 		g.raft.node = nil

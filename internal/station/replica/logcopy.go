@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/station/replica/wal"
 )
@@ -22,6 +23,8 @@ type logCopy struct {
 	dropped         bool   // nothing else is remembered, and the station never joins the log again
 	lostEntries     bool   // the disk was emptied or put back from a copy, and the member has yet to catch up
 	site            uint64 // at which the member last took part, or 0 (moved.go)
+
+	lastUsed reading.Second // how far the log had got when it was given an end, or its entries were discarded
 
 	term, vote, commit uint64
 	base               *wire.Snapshot  // nil if the station is not in the group
@@ -40,7 +43,7 @@ func copyFrom(r wal.Record) *logCopy {
 	c := &logCopy{
 		group: r.Group, epoch: r.Epoch, statusAtRemoval: r.Base.StatusAtRemoval,
 		stop: stopState{stopped: r.Base.Stopped, saved: r.Base.Stopped, end: r.Base.End}, dropped: r.Base.Dropped, lostEntries: r.Base.LostEntries,
-		term: r.Term, vote: r.Vote, commit: r.Commit, site: r.Base.Site,
+		term: r.Term, vote: r.Vote, commit: r.Commit, site: r.Base.Site, lastUsed: r.Base.LastUsed,
 		base: r.Base.Snapshot, entries: raftEntries(r.After.Index, r.Entries), evicted: r.After.Index,
 	}
 	for i, e := range c.entries {
@@ -58,7 +61,10 @@ func (c *logCopy) record(checkpoint bool) wal.Record {
 		r.Entries = wireEntries(c.after(c.saved))
 	}
 	if checkpoint || c.baseUnsaved {
-		r.Base = &wal.Base{Snapshot: c.base, StatusAtRemoval: c.statusAtRemoval, Stopped: c.stop.stopped, End: c.stop.end, Dropped: c.dropped, LostEntries: c.lostEntries, Site: c.site}
+		r.Base = &wal.Base{
+			Snapshot: c.base, StatusAtRemoval: c.statusAtRemoval, Stopped: c.stop.stopped, End: c.stop.end,
+			Dropped: c.dropped, LostEntries: c.lostEntries, Site: c.site, LastUsed: c.lastUsed,
+		}
 	}
 	c.unsaved, c.baseUnsaved = false, false
 	c.saved = c.last().Index

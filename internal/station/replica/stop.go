@@ -67,6 +67,7 @@ func (h *Host) stopLog(now node.Now, c *logCopy) {
 
 func (h *Host) endLog(now node.Now, c *logCopy, end reading.Second) {
 	if c.stop.end == 0 {
+		c.lastUsed = h.LastUsedSecond(c.group, c.epoch)
 		c.stop.end = end
 		h.saveStopState(now, c)
 	}
