@@ -15,11 +15,11 @@ import (
 )
 
 func TestSteadyQueriesKeepTheirRoomWhenOlderOnesOutgrowTheMemory(t *testing.T) {
-	// In the second case, all that grow do so at once. It ends before they count as steady at their new size.
+	// In the second case, all that grow do so at once.
 	for _, c := range []struct {
-		alike              bool
-		steady, hot, until int
-	}{{false, 200, 3000, 78}, {true, 300, 1000, 72}} {
+		alike       bool
+		steady, hot int
+	}{{false, 200, 3000}, {true, 300, 1000}} {
 		w := newShortHarness(t, 0, func(c *Config) { c.MemoryLimit = 100 << 20 })
 		var growing []*record
 		for q := (view.Query{Area: w.intricate(1), Window: 1}); len(growing) < 1500; {
@@ -30,11 +30,11 @@ func TestSteadyQueriesKeepTheirRoomWhenOlderOnesOutgrowTheMemory(t *testing.T) {
 		steady := w.addQueries(c.steady, view.Query{Area: rectangle(4.5, 0, 12, 12), Window: 30, Epsilon: 0.01})
 		w.run(60)
 		w.hot = c.hot
-		w.run(20)
+		w.run(40)
 		if skipped(growing, 62, answer.ShortOfMemory) == 0 {
 			t.Fatal("all fit on a busy road")
 		}
-		for end := 58; end <= c.until; end++ {
+		for end := 58; end <= 98; end++ {
 			if n := skipped(steady, end, answer.ShortOfMemory); n > 0 {
 				t.Fatalf("%+v: %d steady queries were skipped at %d", c, n, end)
 			}

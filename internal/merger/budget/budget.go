@@ -65,6 +65,7 @@ type Scheduler struct {
 	promptUpTo     time.Duration // the Work of the most expensive query for which that leaves room
 	unreserved     query.Room
 	inheritedSmall load // of the small queries that were in the view at the start
+	short          bool // the last plan left some query without room
 }
 
 // A Decision changes how a query is served.
@@ -107,7 +108,7 @@ func (s *Scheduler) Admit(queries []*query.State) (decisions []Decision) {
 func (s *Scheduler) Plan(second reading.Second, queries []*query.State) (decisions []Decision) {
 	var fixed, served load
 	var unsure, kept []*query.State
-	accounts := parallel.Map(s.workers, queries, func(q *query.State) summary { return update(q, second) })
+	accounts := parallel.Map(s.workers, queries, func(q *query.State) summary { return update(q, second, s.short) })
 	s.inheritedSmall = load{}
 	for i, a := range accounts {
 		if a.inherited && limits.Small(a.bytes, s.capacity.bytes) {
@@ -128,10 +129,15 @@ func (s *Scheduler) Plan(second reading.Second, queries []*query.State) (decisio
 	if s.used.work > limits.RoomFor(s.capacity.work, s.capacity.work) || s.used.bytes > limits.RoomFor(s.capacity.bytes, s.capacity.bytes) {
 		s.used, unsure, kept = fixed, append(unsure, kept...), nil
 	}
+	s.short = false
 	for _, r := range s.ranked(unsure, second-newcomerSeconds) {
-		if q, shortage := r.query, s.place(r.query, r.class); shortage == answer.NoShortage {
+		q, shortage := r.query, s.place(r.query, r.class)
+		if shortage == answer.NoShortage {
 			kept = append(kept, q)
-		} else if !q.Suspended() || shortage != q.Account.Shortage {
+			continue
+		}
+		s.short = true
+		if !q.Suspended() || shortage != q.Account.Shortage {
 			decisions = append(decisions, Decision{q, answer.Suspended, shortage})
 		}
 	}
@@ -155,7 +161,7 @@ type summary struct {
 
 // update brings a query's account up to date. A suspended query cannot be measured, and the traffic may
 // have fallen. So it is taken to need less and less, until it fits and is tried again.
-func update(q *query.State, second reading.Second) summary {
+func update(q *query.State, second reading.Second, short bool) summary {
 	a := &q.Account
 	if q.Suspended() {
 		a.Assume(sevenEighths(a.Work))
@@ -165,6 +171,10 @@ func update(q *query.State, second reading.Second) summary {
 		a.Reserved = max(a.Needed+q.Backlog(second), a.Reserved/2)
 	}
 	a.NoteGrowth(second)
+	// One that grew after it was established does not become so again while others lack room, or it would then take theirs.
+	if short && a.Grown && a.Grew > a.Since+newcomerSeconds {
+		a.Grew = max(a.Grew, second-newcomerSeconds+1)
+	}
 	a.Grown = a.Grew > second-newcomerSeconds
 	a.Inherited = max(0, a.Inherited-1)
 	a.Newcomer = q.Suspended() || a.Since > second-newcomerSeconds
