@@ -15,8 +15,9 @@ func (c *cursor) firstMissed() (*view.Generation, reading.Second) {
 	if r.Changed == nil || c.next > r.FirstEnd {
 		return nil, 0
 	}
-	for i := range r.Changed.Earlier {
-		g := &r.Changed.Earlier[i]
+	earlier := r.Earlier()
+	for i := range earlier {
+		g := &earlier[i]
 		key := g.Key
 		if i == 0 { // it stands for all before it
 			key = r.FirstKey()

@@ -80,6 +80,21 @@ func TestTheOldestGenerationStandsForEarlierOnesOfAnotherRefresh(t *testing.T) {
 	h.expect(h.subscribe(Subscription{AfterOf: map[string]Position{"q": position}}), "q gap 11-15")
 }
 
+func TestAChangeThatAnOlderVersionMadeGivesAGapToo(t *testing.T) {
+	h, old, _ := begin(t)
+	resume := Subscription{AfterOf: map[string]Position{"q": {After: testStart + 10, Key: old.Key}}}
+	q := h.changed(old, 15, 1)
+	q.Created, q.Changed.Earlier = (testStart + 16).Millis(), nil
+	h.put(q)
+	h.answer(16, 17, q)
+	h.expect(h.subscribe(resume), "q gap 11-15, q ok 16-17")
+
+	q = h.changed(q, 17, 1)
+	h.put(q)
+	h.restart()
+	h.expect(h.subscribe(resume), "q gap 11-15, q gap 16-17")
+}
+
 func TestAnOffsetDoesNotPassTheUnreadGapOfAChange(t *testing.T) {
 	h, q, _ := begin(t)
 	q = h.changed(q, 15, 1)

@@ -137,13 +137,22 @@ func (g *Generation) standFor(older Generation) {
 	}
 }
 
+// Earlier returns what the query was before its changes, oldest first.
+// Version 0.3.0 did not record that. For its changes, one generation stands for every window that there may have been.
+func (q *Query) Earlier() []Generation {
+	switch {
+	case q.Changed == nil:
+		return nil
+	case len(q.Changed.Earlier) > 0:
+		return q.Changed.Earlier
+	}
+	first, until := reading.SecondOf(q.Changed.FirstCreated), min(reading.SecondOf(q.Created), q.FirstEnd-1)
+	return []Generation{{Key: q.Changed.Replaces, Window: q.Window, Refresh: 1, FirstEnd: first, Until: until}}
+}
+
 // ChangeAt returns the link to q for a query that has the windows which end after until.
 func (q *Query) ChangeAt(until reading.Second) *Change {
-	var earlier []Generation
-	if q.Changed != nil {
-		earlier = slices.Clone(q.Changed.Earlier)
-	}
-	earlier = append(earlier, Generation{Key: q.Key, Window: q.Window, Refresh: q.Refresh, FirstEnd: q.FirstEnd, Until: until})
+	earlier := append(slices.Clone(q.Earlier()), Generation{Key: q.Key, Window: q.Window, Refresh: q.Refresh, FirstEnd: q.FirstEnd, Until: until})
 	if len(earlier) > maxGenerations {
 		earlier[1].standFor(earlier[0])
 		earlier = earlier[1:]
