@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/coordinator/catalog"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
@@ -145,6 +146,58 @@ func TestTwoWrongStationsThatANewLeaderHearsFirstDateNoQuery(t *testing.T) {
 	w.elect("coordinator-1")
 	if ahead := w.put(testQuery("a"))[0].Created - w.Millis(); max(ahead, -ahead) > 100 {
 		t.Errorf("the query is dated %d ms ahead", ahead)
+	}
+}
+
+func TestANewLeaderFollowsAMinorityOfStationsOnlyIfTheCentreAgrees(t *testing.T) {
+	for _, c := range []struct {
+		wrong []string
+		want  *control.Failure
+	}{
+		{[]string{"station-0", "station-1"}, control.ErrUnavailable},
+		{[]string{"coordinator-1"}, nil},
+	} {
+		w := bootstrappedCluster(t, 6)
+		for _, name := range c.wrong {
+			w.hosts[name].Skew = time.Hour
+		}
+		for _, s := range w.city.Stations[2:] {
+			w.cut(sim.From(s.ID.Name()))
+		}
+		w.elect("coordinator-1")
+		w.Run(10 * time.Second)
+		for _, put := range w.expect(c.want, control.Request{PutQueries: testQueries("a", 1)}).Puts {
+			if ahead := put.Created - w.Millis(); max(ahead, -ahead) > 100 {
+				t.Errorf("with %v wrong, the query is dated %d ms ahead", c.wrong, ahead)
+			}
+		}
+	}
+}
+
+func TestALeaderThatSharesTheWrongClockOfTheOnlyStationsThatItHearsDatesNoQuery(t *testing.T) {
+	known.Bug(t, "first-heartbeats-dated-queries")
+	w := bootstrappedCluster(t, 6)
+	for _, name := range []string{"station-0", "station-1", "coordinator-1"} {
+		w.hosts[name].Skew = time.Hour
+	}
+	for _, s := range w.city.Stations[2:] {
+		w.cut(sim.From(s.ID.Name()))
+	}
+	w.elect("coordinator-1")
+	w.Run(10 * time.Second)
+	w.expect(control.ErrUnavailable, control.Request{PutQueries: testQueries("a", 1)})
+}
+
+func TestAQueryThatWasDatedAheadIsDatedAgain(t *testing.T) {
+	known.Bug(t, "queries-dated-ahead-stay-so")
+	w := bootstrappedCluster(t, 6)
+	w.put(testQuery("a"))
+	q := w.view().Queries["a"]
+	q.Created, q.FirstEnd = q.Created+3600_000, q.FirstEnd+3600
+	w.view().Queries["a"] = q
+	w.Run(time.Minute)
+	if ahead := w.view().Queries["a"].FirstEnd.Millis() - w.Millis(); ahead > 0 {
+		t.Errorf("its first window is still %d ms away", ahead)
 	}
 }
 

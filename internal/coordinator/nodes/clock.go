@@ -56,17 +56,32 @@ func (c Cluster) StationTime(now node.Now) (millis int64, known bool) {
 const steadyAfter = limits.MaxHeartbeatInterval * 3 / 2
 
 // keepTo reports whether most of the stations whose clocks say a time are steady.
-// Unless those are most of all stations, the others must have had time to find a new leader.
+// Unless those are most of all stations, most of the centre's clocks must say it too, or they may be just the wrong ones.
 func (r *Registry) keepTo(now node.Now, millis int64) bool {
 	agreed, steady := 0, 0
 	for _, m := range r.ByID {
-		if m.Alive(now) && clustertime.Agree(now.Mono.Milliseconds()+m.ClockOffset, millis) {
+		if m.says(now, millis) {
 			if agreed++; m.LastSeen-m.steadySince >= steadyAfter {
 				steady++
 			}
 		}
 	}
-	return 2*steady > agreed && (2*agreed > len(r.ByID) || now.Mono-r.Started > limits.NodeTimeout)
+	return 2*steady > agreed && (2*agreed > len(r.ByID) || r.centreAgrees(now, millis))
+}
+
+func (r *Registry) centreAgrees(now node.Now, millis int64) bool {
+	agreed := 0
+	for _, m := range r.Central {
+		if m.says(now, millis) {
+			agreed++
+		}
+	}
+	return 2*agreed > len(r.Central)
+}
+
+// says reports whether a node is alive, and its clock agrees with a time.
+func (m *Member) says(now node.Now, millis int64) bool {
+	return m.Alive(now) && clustertime.Agree(now.Mono.Milliseconds()+m.ClockOffset, millis)
 }
 
 // Clocks returns the clocks of those of some stations that are alive, in Unix milliseconds.
@@ -83,7 +98,7 @@ func (r *Registry) Clocks(now node.Now, stations []city.StationID) (clocks []int
 func (r *Registry) HalfAgree(now node.Now, millis int64) bool {
 	agreed := 0
 	for _, m := range r.ByID {
-		if m.Alive(now) && clustertime.Agree(now.Mono.Milliseconds()+m.ClockOffset, millis) {
+		if m.says(now, millis) {
 			agreed++
 		}
 	}
