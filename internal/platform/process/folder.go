@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -24,9 +25,11 @@ type folder struct {
 
 const (
 	ownerFile = "owner.json"
-	// A later version first creates an empty file "format-3" before it writes anything that this one would misread.
+	// Each version first creates an empty file "format-N" before it writes anything that an earlier one would misread.
 	// Corrupt contents cannot forge a file name, and it also covers files without a version of ours, such as etcd's.
-	folderFormat = 2
+	folderFormat = 3
+	// ownerFormat is the format in which the owner file last changed.
+	ownerFormat = 2
 )
 
 func openFolder(path, name string) (*folder, error) {
@@ -72,8 +75,8 @@ func (f *folder) lockAndCheck(name string) error {
 	// The owner file guards against an operator's mistake. A damaged one must not keep the node down.
 	readable := json.Unmarshal(text, f) == nil
 	if readable && string(text) == string(f.format1OwnerText()) {
-		return fmt.Errorf("an older version wrote it in format 1, and this one reads only format %d: "+
-			"save the queries with that version's `gridline backup`, start on empty folders, and use `gridline restore`", folderFormat)
+		return errors.New("an older version wrote it in format 1, and this one reads only later ones: " +
+			"save the queries with that version's `gridline backup`, start on empty folders, and use `gridline restore`")
 	}
 	if !readable || string(text) != string(f.ownerText()) {
 		f.Node, f.Cluster = name, ""
@@ -81,21 +84,29 @@ func (f *folder) lockAndCheck(name string) error {
 	if f.Node != name {
 		return fmt.Errorf("it holds the data of %s, not %s", f.Node, name)
 	}
+	if marker := fmt.Sprint("format-", folderFormat); !slices.Contains(names, marker) {
+		return f.mark(marker)
+	}
 	return nil
+}
+
+// mark creates an empty file that outlasts a power cut.
+func (f *folder) mark(name string) error {
+	if err := os.WriteFile(filepath.Join(f.dir.Name(), name), nil, 0o600); err != nil {
+		return err
+	}
+	return f.dir.Sync()
 }
 
 // join records which cluster the folder belongs to.
 func (f *folder) join(cluster string) error {
 	f.Cluster = cluster
-	if err := os.WriteFile(filepath.Join(f.dir.Name(), fmt.Sprint("format-", folderFormat)), nil, 0o600); err != nil {
-		return err
-	}
 	return os.WriteFile(filepath.Join(f.dir.Name(), ownerFile), f.ownerText(), 0o600)
 }
 
 func (f *folder) ownerText() []byte {
-	sum := crc32.ChecksumIEEE(fmt.Appendf(nil, "%s %s %d", f.Node, f.Cluster, folderFormat))
-	return fmt.Appendf(nil, `{"node": %q, "cluster": %q, "format": %d, "checksum": %d}`+"\n", f.Node, f.Cluster, folderFormat, sum)
+	sum := crc32.ChecksumIEEE(fmt.Appendf(nil, "%s %s %d", f.Node, f.Cluster, ownerFormat))
+	return fmt.Appendf(nil, `{"node": %q, "cluster": %q, "format": %d, "checksum": %d}`+"\n", f.Node, f.Cluster, ownerFormat, sum)
 }
 
 // format1OwnerText is the owner file of format 1. A missing file "format-2" would not identify that format, since a disk can lose one.

@@ -34,8 +34,25 @@ func TestAFolderOrPortThatCannotBeUsedIsRefusedWithTheReason(t *testing.T) {
 	refused(options, "merger-1", "holds the data of merger-0")
 	os.WriteFile(filepath.Join(options.Dir, ownerFile), first.folder.format1OwnerText(), 0o600)
 	refused(options, "merger-0", "an older version wrote it in format 1")
-	os.WriteFile(filepath.Join(options.Dir, "format-3"), nil, 0o600)
-	refused(options, "merger-0", "format 3")
+	os.WriteFile(filepath.Join(options.Dir, "format-4"), nil, 0o600)
+	refused(options, "merger-0", "format 4")
+}
+
+func TestAFolderOfFormat2KeepsItsClusterAndIsClosedToOlderVersions(t *testing.T) {
+	dir := t.TempDir()
+	os.WriteFile(filepath.Join(dir, "format-2"), nil, 0o600)
+	os.WriteFile(filepath.Join(dir, ownerFile), []byte(`{"node": "merger-0", "cluster": "ours", "format": 2, "checksum": 256696514}`+"\n"), 0o600)
+	f, err := openFolder(dir, "merger-0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer f.close()
+	if f.Cluster != "ours" {
+		t.Errorf("it belongs to the cluster %q", f.Cluster)
+	}
+	if _, err := os.Stat(filepath.Join(dir, "format-3")); err != nil {
+		t.Error(err)
+	}
 }
 
 // advances counts the calls of Advance.
