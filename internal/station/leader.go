@@ -88,7 +88,7 @@ func (l *leader) admit(now node.Now, from acks.Origin, b packed.Batch) {
 		}
 	}
 	switch {
-	case b.Second() < l.ledger.Self.First && l.askPredecessor(now, from, b):
+	case b.Second() < l.ledger.Beginning() && l.askPredecessor(now, from, b):
 	case b.Second() <= l.seals.closed:
 		l.member.lookups.Add(now, from, b)
 	default:

@@ -70,7 +70,7 @@ func (m *member) reportSuccession(g *wire.GroupLoad) {
 func (l *leader) askPredecessor(now node.Now, from acks.Origin, b packed.Batch) bool {
 	s := l.station
 	group := s.view.Groups[l.log.ID]
-	predecessor, found := predecessorOf(group, b.Second())
+	predecessor, found := s.predecessorOf(l.log.ID, b)
 	if !found {
 		return false
 	}
@@ -82,14 +82,31 @@ func (l *leader) askPredecessor(now node.Now, from acks.Origin, b packed.Batch) 
 	return true
 }
 
-// predecessorOf returns the log that knows about a second. A group's first log also knows that it owned nothing before it began.
-func predecessorOf(g view.Group, second reading.Second) (view.Group, bool) {
+// predecessorOf returns the log that knows about a batch. A group's first log also knows that it owned nothing before it began.
+//
+// While a successor waits for its destinations, the group's own cells still belong to the log before it, but slots of
+// other groups' cells may already be the successor's. It answers a batch that has both, and the rest is then sent again alone.
+func (s *Station) predecessorOf(id city.StationID, b packed.Batch) (view.Group, bool) {
+	g, second := s.view.Groups[id], b.Second()
 	for _, p := range g.Predecessors {
-		if (p.First <= second || p.Epoch == 0) && second < p.End {
+		if second < p.First && p.Epoch > 0 {
+			continue
+		}
+		if second < p.End || second < p.Handover && !g.Disputed(second) && isAtHome(s.view.City, id, b) {
 			return p, true
 		}
 	}
 	return view.Group{}, false
+}
+
+// isAtHome reports whether a group is the home of all a batch's cells.
+func isAtHome(c *city.City, id city.StationID, b packed.Batch) bool {
+	for i := range b.Len() {
+		if cell := b.At(i).Cell(&c.Grid, b.Block()); int(cell) >= c.Grid.Cells() || c.Home(cell) != id {
+			return false
+		}
+	}
+	return true
 }
 
 // receiveLookup answers if the station has applied the seal of the batch's second. If not, its disk may be the one that
@@ -100,7 +117,7 @@ func (s *Station) receiveLookup(now node.Now, lookup *wire.Lookup) {
 		return
 	}
 	from := acks.Origin{Router: lookup.Router, ID: lookup.Batch.ID}
-	predecessor, found := predecessorOf(s.view.Groups[lookup.Batch.Group], b.Second())
+	predecessor, found := s.predecessorOf(lookup.Batch.Group, b)
 	for _, m := range s.members {
 		if found && m.log.ID == lookup.Batch.Group && m.log.Epoch == predecessor.Epoch && b.Second() <= m.ledger.Sealed() {
 			m.lookups.Add(now, from, b)
@@ -151,7 +168,7 @@ func (m *member) withholdExpired(second reading.Second, statuses []reading.Statu
 }
 
 // transfersOf returns the transfers of a cell that a router should be told of.
-// If the log is a predecessor, its transfers end where it does, and are followed by those of the group's current log.
+// If the log is a predecessor, its transfers end at its handover, and are followed by those of the group's current log.
 func (m *member) transfersOf(cell grid.Cell) []ownership.Transfer {
 	transfers := m.ledger.Transfers(cell)
 	current := m.station.memberOf(m.log.ID)
@@ -160,7 +177,7 @@ func (m *member) transfersOf(cell grid.Cell) []ownership.Transfer {
 	}
 	transfers = slices.Clone(transfers)
 	for i := range transfers {
-		transfers[i].Until = min(transfers[i].Until, m.log.End())
+		transfers[i].Until = min(transfers[i].Until, max(m.log.End(), m.handover()))
 	}
 	return append(transfers, current.ledger.Transfers(cell)...)
 }

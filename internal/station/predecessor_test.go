@@ -26,6 +26,14 @@ func (w *testCluster) succeed(id city.StationID) reading.Second {
 	return old.End
 }
 
+// handOver sets the handover of a group's oldest predecessor.
+func (w *testCluster) handOver(id city.StationID, at reading.Second) {
+	row := w.view.Groups[id]
+	row.Predecessors = slices.Clone(row.Predecessors)
+	row.Predecessors[0].Handover = at
+	w.regroup(id, row)
+}
+
 func (w *testCluster) mustNotHaveObserved(home city.StationID, from, until reading.Second) {
 	w.t.Helper()
 	unobserved := w.unobservedOf(home)
@@ -56,6 +64,120 @@ func TestAReadingOfASecondInDoubtIsLateOnceThatIsSettledAsUnobserved(t *testing.
 	expect(t, got, reading.Late)
 	w.fetch()
 	w.mustNotHaveObserved(0, onTime.Second(), end)
+}
+
+func TestAReadingOfASecondInWhichASuccessorWaitedIsLate(t *testing.T) {
+	w := newTestCluster(t, 1)
+	w.nodes[1].kill()
+	w.nodes[2].kill()
+	w.Run(time.Second)
+	old := w.view.Groups[0]
+	old.Stopping = true
+	w.regroup(0, old)
+	w.Run(time.Second)
+	old.Stopping, old.End = false, w.Second()+3
+	waiting := view.Group{Members: old.Members, InitialMembers: old.Members, Destinations: []city.StationID{3}, Epoch: 1, First: old.End}
+	stopping := waiting
+	stopping.Stopping, stopping.Predecessors = true, []view.Group{old}
+	w.regroup(0, stopping)
+	w.Run(4 * time.Second)
+	r := w.reading(0, w.Millis())
+
+	w.nodes[1].start()
+	w.Run(2 * time.Second)
+	waiting.End = w.Second() + 4
+	old.Handover, waiting.Handover = waiting.End, waiting.End
+	w.regroup(0, view.Group{
+		Members: old.Members, InitialMembers: old.Members, Absent: old.Members[2:], Destinations: waiting.Destinations,
+		Epoch: 2, First: waiting.End, Predecessors: []view.Group{old, waiting},
+	})
+	w.Run(5 * time.Second)
+	w.nodes[2].start()
+	w.Run(8 * time.Second)
+	got := w.nodes[3].offer(r)
+	w.Run(4 * time.Second)
+	expect(t, got, reading.Late)
+}
+
+// Group 0's successor adopts half of another group's cell, and saves readings in it, before it owns any cell of its own.
+func TestReadingsThatWereSavedWhileASuccessorWaitedAreNotLate(t *testing.T) {
+	w := newTestCluster(t, 1)
+	const half = reading.Slots(0xffff_ffff)
+	foreign := w.view.City.CellsOf(3)[0]
+	w.plan(0, view.Transfer{To: 3, Slots: half})
+	w.plan(foreign, view.Transfer{To: 0, Slots: half})
+	w.Run(3 * time.Second)
+	row := w.view.Groups[0]
+	row.Destinations = []city.StationID{3, 4}
+	w.regroup(0, row)
+	// Group 4 has no log that could answer the successor, until it gets a new one.
+	silent := w.view.Groups[4]
+	silent.Stopping = true
+	w.regroup(4, silent)
+	w.succeed(0)
+	w.handOver(0, 0)
+	w.Run(10 * time.Second)
+
+	var readings []reading.Reading
+	for range 16 {
+		readings = append(readings, w.reading(0, w.Millis()), w.reading(foreign, w.Millis()))
+	}
+	first := w.nodes[3].offer(readings...)
+	w.Run(5 * time.Second)
+	w.regroup(4, view.Group{Members: silent.Members, InitialMembers: silent.Members, Epoch: 1, First: w.Second() + 3})
+	w.Run(6 * time.Second)
+	w.handOver(0, w.nodes[0].station.memberOf(0).ledger.Beginning())
+	w.Run(4 * time.Second)
+
+	again := w.nodes[5].offer(readings...)
+	w.Run(4 * time.Second)
+	var unsaved []reading.Reading
+	for i, r := range readings {
+		if saved := (*first)[i] == reading.Saved; saved != ((*again)[i] == reading.Saved) {
+			t.Fatalf("the statuses were %v, and are now %v", *first, *again)
+		} else if !saved {
+			unsaved = append(unsaved, r)
+		}
+	}
+	last := w.nodes[5].offer(unsaved...)
+	w.Run(4 * time.Second)
+	expect(t, last, slices.Repeat([]reading.Status{reading.Late}, len(unsaved))...)
+}
+
+func TestAReadingThatADestinationSavedWhileASuccessorWaitedIsFoundThere(t *testing.T) {
+	w := newTestCluster(t, 1)
+	w.plan(0, view.Transfer{To: 3, Slots: reading.AllSlots})
+	row := w.view.Groups[0]
+	row.Destinations = []city.StationID{3}
+	w.regroup(0, row)
+	w.Run(3 * time.Second)
+	for _, s := range w.nodes[3:] {
+		s.stale = true
+	}
+	w.succeed(0)
+	w.handOver(0, 0)
+	w.Run(8 * time.Second)
+	r := w.reading(0, w.Millis())
+	got := w.nodes[3].offer(r)
+	w.Run(2 * time.Second)
+	expect(t, got, reading.Saved)
+
+	for _, s := range w.nodes[3:] {
+		s.stale = false
+		s.updateView()
+	}
+	w.Run(5 * time.Second)
+	w.handOver(0, w.nodes[0].station.memberOf(0).ledger.Beginning())
+	w.Run(4 * time.Second)
+	w.plan(0)
+	w.Run(3 * time.Second)
+	outsider := w.nodes[citySize]
+	outsider.kill() // so that its router knows nothing of the transfer, and asks the home
+	outsider.start()
+	w.Run(3 * time.Second)
+	got = outsider.offer(r)
+	w.Run(4 * time.Second)
+	expect(t, got, reading.Saved)
 }
 
 func TestAReadingFromBeforeASuccessorHasBegunIsNotExpiredThoughItsPredecessorIsDropped(t *testing.T) {
