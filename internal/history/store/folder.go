@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -87,6 +88,15 @@ func (f Folder) isElsewhere() bool {
 	var own, parent syscall.Stat_t
 	return syscall.Lstat(string(f), &own) == nil && syscall.Stat(filepath.Dir(string(f)), &parent) == nil &&
 		(own.Mode&syscall.S_IFMT == syscall.S_IFLNK || own.Dev != parent.Dev)
+}
+
+// identity tells the folder from any other that may come to be at its path, by its device and inode. It is empty if there is none.
+func (f Folder) identity() string {
+	var s syscall.Stat_t
+	if syscall.Stat(string(f), &s) != nil {
+		return ""
+	}
+	return fmt.Sprint(s.Dev, ":", s.Ino)
 }
 
 // makeFolder durably makes a folder, and those above it.

@@ -20,7 +20,7 @@ const markFolder = ".nodes/"
 
 // A Mount is a Folder that may be a mounted file system. When that is absent, the bare mount point looks like an empty store,
 // and what is written there is hidden when it returns. So a node leaves a mark in the folder when it first uses it, notes
-// that on its own disk, and from then on takes a folder without the mark for a failure.
+// that on its own disk, and from then on takes a folder without the mark for a failure, unless it is the very same folder and was only emptied.
 type Mount struct {
 	folder Folder
 	note   string // the path of the node's note
@@ -48,9 +48,11 @@ func (m *Mount) Verify() error {
 	if mark := m.found.Load(); mark != nil && m.lookFor(*mark) == nil {
 		return nil
 	}
-	mark, err := m.ownMark()
+	mark, identity, err := m.ownMark()
 	if err == nil && mark != "" {
-		err = m.lookFor(mark)
+		if err = m.lookFor(mark); errors.Is(err, fs.ErrNotExist) {
+			err = m.markAgain(mark, identity)
+		}
 	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%s is not the store that it was: mount it, or if it was emptied on purpose, remove %s", m.folder, m.note)
@@ -66,33 +68,49 @@ func (m *Mount) lookFor(mark string) error {
 	return err
 }
 
+// markAgain puts back the mark of a folder that was emptied. It returns fs.ErrNotExist if another folder is at the path.
+func (m *Mount) markAgain(mark, identity string) error {
+	isSame := func() bool { return identity != "" && m.folder.identity() == identity }
+	if !isSame() {
+		return fs.ErrNotExist
+	}
+	err := m.folder.Write(context.Background(), mark, nil)
+	if !isSame() { // the mount went just now, and the bare mount point must not keep the mark
+		return errors.Join(fs.ErrNotExist, m.folder.Remove(context.Background(), mark))
+	}
+	return err
+}
+
 // noteOf returns the text of the note of a mark. Its checksum makes one that is damaged, or of another folder, count as none.
-func (m *Mount) noteOf(mark string) string {
-	return fmt.Sprintf("%s %08x\n", mark, crc32.ChecksumIEEE([]byte(mark+string(m.folder))))
+func (m *Mount) noteOf(mark, identity string) string {
+	return fmt.Sprintf("%s %s %08x\n", mark, identity, crc32.ChecksumIEEE([]byte(mark+identity+string(m.folder))))
 }
 
 // ownMark returns the name of the node's mark, which it makes if the node has no note of this folder. It is empty if none is needed.
-func (m *Mount) ownMark() (string, error) {
+// It also returns the identity that the folder had then.
+func (m *Mount) ownMark() (mark, identity string, _ error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	note, err := os.ReadFile(m.note)
-	if mark, _, _ := strings.Cut(string(note), " "); string(note) == m.noteOf(mark) || unlessAbsent(err) != nil {
-		return mark, err
+	mark, rest, _ := strings.Cut(string(note), " ")
+	if identity, _, _ = strings.Cut(rest, " "); string(note) == m.noteOf(mark, identity) || unlessAbsent(err) != nil {
+		return mark, identity, err
 	}
 	// A mount that the node's own folder does without is one that the table should not list.
 	if point := m.tables.absentMountOf(string(m.folder)); point != "" && point != m.tables.absentMountOf(m.note) {
-		return "", fmt.Errorf("%s lies in %s, which %s lists and is not mounted", m.folder, point, m.tables.expected)
+		return "", "", fmt.Errorf("%s lies in %s, which %s lists and is not mounted", m.folder, point, m.tables.expected)
 	}
 	if m.lazy && !m.folder.isElsewhere() {
-		return "", nil
+		return "", "", nil
 	}
 	if m.fresh == "" {
 		m.fresh = markFolder + rand.Text()
 	}
 	if err := m.folder.Write(context.Background(), m.fresh, nil); err != nil {
-		return "", err
+		return "", "", err
 	}
-	return m.fresh, disk.ReplacePrivate(m.note, []byte(m.noteOf(m.fresh)))
+	identity = m.folder.identity()
+	return m.fresh, identity, disk.ReplacePrivate(m.note, []byte(m.noteOf(m.fresh, identity)))
 }
 
 // do makes a call between two verifications, since the mount may go at any time.

@@ -86,6 +86,22 @@ func TestALostMountIsAFailureAndNotAnEmptyStore(t *testing.T) {
 	}
 }
 
+func TestAFolderThatIsEmptiedInPlaceIsUsedAgainWithNoOperator(t *testing.T) {
+	ctx, root := t.Context(), t.TempDir()
+	point, note := filepath.Join(root, "mount"), filepath.Join(root, "note")
+	running := Mounted(Folder(point), note)
+	check(t, running.Write(ctx, "c/a", nil))
+	for _, node := range []*Mount{running, Mounted(Folder(point), note)} {
+		check(t, errors.Join(os.RemoveAll(filepath.Join(point, "c")), os.RemoveAll(filepath.Join(point, markFolder))))
+		check(t, node.Write(ctx, "c/b", nil))
+	}
+
+	check(t, errors.Join(os.Rename(point, point+".away"), os.Mkdir(point, 0o755)))
+	if running.Write(ctx, "c/c", nil) == nil {
+		t.Error("after the folder was emptied, the loss of its mount goes unnoticed")
+	}
+}
+
 func TestANodeThatFirstStartsWithoutTheMountLosesNothing(t *testing.T) {
 	known.Bug(t, "lost-mount-unnoticed")
 	ctx, root := t.Context(), t.TempDir()
