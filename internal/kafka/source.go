@@ -170,12 +170,13 @@ func (s *Source) read(ctx context.Context, fetches kgo.Fetches) (readings []read
 			return
 		}
 		last := p.Records[len(p.Records)-1]
-		oldest := s.oldestToSend(topicPartition{p.Topic, p.Partition}, last.Offset+1+endSlack >= p.HighWatermark)
+		end := p.LastStableOffset // the messages of an open transaction cannot be read yet
+		oldest := s.oldestToSend(topicPartition{p.Topic, p.Partition}, last.Offset+1+endSlack >= end)
 		decoding.Go(func() {
 			live := s.decode(p.Records, oldest)
 			at := kgo.EpochOffset{Epoch: last.LeaderEpoch, Offset: last.Offset + 1}
 			skipTo := at
-			if len(live) == 0 && at.Offset < p.HighWatermark {
+			if len(live) == 0 && at.Offset < end {
 				skipTo = s.firstUseful(ctx, p)
 			}
 			mu.Lock()
