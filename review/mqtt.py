@@ -61,7 +61,7 @@ def publish(cluster, version, station, readings, timeout):
                     refusal = json.loads(body[len(text("gridline/refusals") + properties):])
                     others = refusals[refusal["packet_id"]] = {other["index"]: other["status"] for other in refusal["others"]}
                     for index, place in enumerate(messages[refusal["packet_id"]]):  # in 3.1.1 no acknowledgement follows
-                        verdicts[place] = others.get(index, "saved")
+                        verdicts[place] = others.get(index, "unknown" if "error" in refusal else "saved")
                 elif kind == PUBACK:
                     number, is_success = int.from_bytes(body[:2]), body[2:3] in (b"", b"\0")
                     others = refusals.get(number, {})
