@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
@@ -146,11 +147,16 @@ func TestReadingsThatWereSavedWhileASuccessorWaitedAreNotLate(t *testing.T) {
 
 func TestAReadingThatADestinationSavedWhileASuccessorWaitedIsFoundThere(t *testing.T) {
 	w := newTestCluster(t, 1)
+	outsider := w.nodes[citySize]
+	outsider.kill() // so that its router knows nothing of the transfer, and asks the home
 	w.plan(0, view.Transfer{To: 3, Slots: reading.AllSlots})
 	row := w.view.Groups[0]
 	row.Destinations = []city.StationID{3}
 	w.regroup(0, row)
 	w.Run(3 * time.Second)
+	cut := true
+	beyond := func(name string) bool { return w.node(name).id >= 3 }
+	w.Impair(func(from, to string) bool { return cut && from != merger && to != merger && beyond(from) != beyond(to) }, sim.Conditions{Loses: 1})
 	for _, s := range w.nodes[3:] {
 		s.stale = true
 	}
@@ -162,6 +168,7 @@ func TestAReadingThatADestinationSavedWhileASuccessorWaitedIsFoundThere(t *testi
 	w.Run(2 * time.Second)
 	expect(t, got, reading.Saved)
 
+	cut = false
 	for _, s := range w.nodes[3:] {
 		s.stale = false
 		s.updateView()
@@ -171,8 +178,6 @@ func TestAReadingThatADestinationSavedWhileASuccessorWaitedIsFoundThere(t *testi
 	w.Run(4 * time.Second)
 	w.plan(0)
 	w.Run(3 * time.Second)
-	outsider := w.nodes[citySize]
-	outsider.kill() // so that its router knows nothing of the transfer, and asks the home
 	outsider.start()
 	w.Run(3 * time.Second)
 	got = outsider.offer(r)
