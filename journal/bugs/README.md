@@ -1,0 +1,190 @@
+# Bugs
+
+One file for each bug: how it showed, what caused it, the fix and its cost, and the test that shows it. Most were found by independent reviews of 0.3.0, and some by reviews of the fixes.
+Of these 162, 132 are fixed. The others come first under each heading, and are the [known issues](../../README.md#known-issues).
+
+## Lost data
+
+- [After a burst over a token's rate, every reading was late for long after](a-burst-made-everything-late.md) **Partly fixed.**
+- [With the store's mount lost, bins and acknowledged imports went to the bare mount point](lost-mount-unnoticed.md) **Partly fixed.**
+- [A store of history that was emptied was taken for a lost mount, and got no more bins](an-emptied-store-was-taken-for-a-lost-mount.md)
+- [A stolen station could guess the id of another group's batch, and have it called saved](batch-ids-can-be-guessed.md)
+- [A station acknowledged readings to an MQTT 3.1.1 bridge that it had not saved](bridge-acknowledged-unsaved-readings.md)
+- [One cluster's coordinator data replaced another's](coordinators-of-two-clusters.md)
+- [With one damaged file, every compaction added another copy of its day to the store](damage-multiplies-history.md)
+- [`gridline demo` deleted a real cluster that had been started in a killed demo's folder](demo-deleted-a-real-cluster.md)
+- [Changing a group's disks one at a time, as the runbook says, lost its frames](disks-changed-in-turn.md)
+- [Seals that were ahead deleted every frame of a station, also those of its other groups](early-seals-expire-frames.md)
+- [A query that the mergers heard of late never got its first bins](late-query-lacks-first-bins.md)
+- [While one group's seals were late, no bin was written](late-seals-leave-no-bins.md)
+- [A seal that leapt over the retention dropped the readings of the seconds that were open](leaping-seal-drops-open-seconds.md)
+- [Senders let live readings sleep past their seal, so Kafka lost readings inside the grace](live-readings-slept-past-their-seal.md)
+- [A new layout threw away the bins that waited for the store](new-layout-drops-waiting-bins.md)
+- [One wrong clock chose the second at which a log ends](one-clock-ended-a-log.md)
+- [One fast clock, or one dead group, made nearly all of a connection's readings late](one-fast-clock-made-a-connection-late.md)
+- [An MQTT 3.1.1 client that had subscribed to refusals got a PUBACK for readings that were not saved](puback-followed-a-refusal.md)
+- [A second import wiped an earlier one with which it shared no bin of readings](second-import-empties-the-first.md)
+- [An empty file of history was taken for a failing store, so missed bins were never made again](short-history-file-fails-the-store.md)
+- [`drain --wait` called a station drained when the leader merely had no report from it](silence-taken-for-drained.md)
+- [A stolen station could act for any group in its messages to other stations](stolen-station-among-stations.md)
+- [One machine's wrong clock deleted all history](wrong-clock-expires-history.md)
+
+## Wrong answer
+
+- [A copy of a machine was taken for a restart, and a successor began while the original still saved readings](a-copied-machine-was-taken-for-a-restart.md) **Partly fixed.**
+- [After a false `--earlier-stopped`, answers lacked the old log's readings for good](a-false-word-leaves-two-logs.md) **Partly fixed.**
+- [Copies of two members' folders, started beside their cut-off originals, fork the log](copies-of-two-members-fork-a-log.md) **Partly fixed.**
+- [A deposed leading coordinator went on confirming its term](deposed-leader-confirms.md) **Partly fixed.**
+- [A feed that was wholly late looked like empty roads](late-feed-looked-like-empty-roads.md) **Partly fixed.**
+- [A group on three old copies sealed seconds again, although running nodes had seen them sealed](old-copies-beside-nodes-that-knew-better.md) **Partly fixed.**
+- [Stations that start from unmarked old copies before the coordinators give wrong answers until those are up](old-copies-started-before-the-coordinators.md) **Partly fixed.**
+- [`observed` left out the readings that a paused station made late](paused-station-looked-like-empty-roads.md) **Partly fixed.**
+- [`observed` was 1 for seconds whose readings were mostly shed](shed-readings-left-out-of-observed.md) **Partly fixed.**
+- [After a snapshot is restored without notice, answers lack the readings that were saved since](snapshot-looks-like-a-power-cut.md) **No fix exists.**
+- [A stolen station can make its own group a destination of another group's slots](stolen-station-joins-transfers.md) **Partly fixed.**
+- [A stolen station could replace the readings of any group at the mergers](stolen-station-replaces-frames.md) **Partly fixed.**
+- [A jam alert on a query by distance was resolved when all traffic stood still](a-standstill-resolved-a-jam.md)
+- [A deposed coordinator whose machine had been suspended renewed the lease of a replaced log](a-suspended-leader-gave-leases.md)
+- [Two short breaches fired an alert, after a query was changed and a gateway restarted](an-alert-fired-across-missing-windows.md)
+- [A grantor that was put back from an old copy renewed the lease of a replaced log](an-old-copy-of-a-grantor-renewed-a-lease.md)
+- [A `--box` across the 180th meridian was taken for the rest of the globe](box-across-the-antimeridian.md)
+- [Comparisons set one weekday against another, and one hour against another across a change of the clocks](comparisons-paired-by-position.md)
+- [Damage to a file brought back an import that had been replaced](damage-revives-replaced-import.md)
+- [The GTFS bridge took entity ids for vehicles, so reports counted twice and speeds were made up](gtfs-entity-ids-taken-for-vehicles.md)
+- [One flipped bit in a file of history gave wrong numbers, or killed every node that read it](history-footer-unchecked.md)
+- [An import went to whichever query had the id when it arrived](import-reaches-another-query.md)
+- [An import did not replace an earlier one whose clock had been ahead](later-import-loses-to-earlier.md)
+- [Coordinators that had lost commits gave a lease on a log that had been replaced](lease-after-lost-commits.md)
+- [With no gateway in reach, the page's list went on showing the last speeds](list-kept-stale-speeds.md)
+- ["Against usual" coloured a new place by the history of a deleted one](new-place-coloured-by-a-deleted-one.md)
+- [A gateway of a former cluster served another query's answers as `ok`](nodes-of-two-clusters.md)
+- [A late Kafka feed that was written in transactions looked like empty roads](open-transaction-hid-a-late-feed.md)
+- [The page gave the figure of a sliver of a period as the whole period's, called it exact, and gave a verdict](part-of-a-period-shown-as-whole.md)
+- [In Python, one missing id renamed every vehicle of a table, so a resend counted twice](python-missing-id-renamed-vehicles.md)
+- [Resends from an outage looked like a late feed, and lowered `observed`](resends-looked-like-a-late-feed.md)
+- [Searching for a route in a large network found only its longer stretches](search-found-part-of-a-route.md)
+- [While any readings were shed, `observed` took every fall in traffic for a loss, without end](shedding-kept-the-busiest-second-as-usual.md)
+- [A panic in a node's logic was swallowed if an HTTP request happened to run it](swallowed-panic.md)
+- [Traffic at exactly a limit was "surely above" it, fired a rule, and fell out of `--min-speed`](traffic-at-the-limit-was-above-it.md)
+- [Two members with emptied disks trusted a third that was behind](two-emptied-disks-trusted-the-third.md)
+- [A log was replaced while it kept its lease, because the two sides of a cut counted different grantors](two-sides-counted-different-grantors.md)
+- [`maxspeed=GB:zone20` became 20 km/h](zone-limit-in-mph-taken-for-kmh.md)
+
+## Crash
+
+- [A merger that was cut off from the stations outgrew its memory limit](a-cut-off-merger-outgrew-its-memory.md)
+- [An older program started on folders that it could not read properly](an-older-program-took-newer-folders.md)
+- [Renaming a large query killed the coordinators, and they could not start again](changes-kill-coordinators.md)
+- [A station panicked when a chunk of the log arrived while the same entries were being synced](chunk-during-a-sync.md)
+- [Making and deleting a query filled the disk, and the stations stopped](deletions-fill-the-disk.md)
+- [A feed of empty entities ran the GTFS bridge out of memory](gtfs-feed-of-empty-entities.md)
+- [About a hundred connections without a token killed any node](headers-without-a-token.md)
+- [Many imports to one day killed the mergers and the gateways, again at each restart](imports-exhaust-memory.md)
+- [A coordinator panicked when a station joined after a bootstrap had been cut short](interrupted-bootstrap-panic.md)
+- [A merger took 4 kB for every cell at its start, whatever its memory limit](many-cells-killed-a-merger.md)
+- [A merger mapped 16 GB at its start, and died under a limit on its address space](merger-maps-too-much.md)
+- [A few tokens that may only read killed a gateway](readers-kill-a-gateway.md)
+- [Replacing alert rules killed all gateways at once](replaced-rules-kill-gateways.md)
+- [The streams of many tokens could kill a gateway](streams-kill-a-gateway.md)
+
+## Security
+
+- [A stolen station is handed the token with which Prometheus scrapes it](prometheus-token-at-stations.md) **Open.**
+- [A node that started from its saved view accepted a token that had been revoked while it was down](revoked-token-on-a-saved-view.md) **Partly fixed.**
+- [A stolen grantor can make two members that restart give up their log](stolen-grantor-says-a-log-is-lost.md) **Open.**
+- [A stolen station can stop a neighbour's process by naming a higher run of it](stolen-member-stops-a-process.md) **Open.**
+- [While one coordinator is down, a stolen station can mislead the other two about whether they may go on](stolen-witness-is-believed.md) **Open.**
+- [`/v1/cells` showed a lone vehicle to a token that cannot ask](cells-show-a-lone-vehicle.md)
+- [A compaction wrote back the bins that `history rm` had removed](compaction-revives-removed-history.md)
+- [An id such as `=1+1` was written to CSV as it is](formulas-in-csv.md)
+- [A working group's vehicle ids stayed on disk while another group had no majority](ids-outlast-their-horizon.md)
+- [One token's imports stopped all others' imports to a day](imports-lock-out-others.md)
+- [A token with default limits could take 600 MB of a station with invalid readings](invalid-readings-held-a-stations-memory.md)
+- [A request that had been given up arrived late, and brought back a revoked token and a deleted query](late-request-undoes-a-deletion.md)
+- [One stolen station could wedge the coordinators for good, as a witness](lying-witness.md)
+- [One token could take all of a station's room for batches, and the others' losses were not in `observed`](one-token-took-all-room-for-batches.md)
+- [A revoked token made itself a lasting one, at a gateway that had not heard of the revocation](revoked-token-makes-another.md)
+- [One stolen station could stop the whole cluster with a few heartbeats](stolen-station-heartbeats.md)
+- [A stolen station could tell a merger that any group's link was full](stolen-station-narrows-links.md)
+- [etcd's port kept any number of connections without a certificate](unlimited-connections-to-etcd.md)
+- [Without TLS, a web page could stop all three coordinators](web-page-stops-coordinators.md)
+- [Webhooks with a space in the query, or a disguised dot segment, were accepted](webhooks-with-hidden-segments.md)
+
+## Hang
+
+- [A new leader dated queries by the first heartbeats that it read](first-heartbeats-dated-queries.md) **Partly fixed.**
+- [Once half of the city file's stations are retired, the loss of one coordinator stops all writes](retired-stations-stay-witnesses.md) **Partly fixed.**
+- [After a restart without coordinators, groups whose three stations were all up never served](station-with-an-old-view-waited-for-coordinators.md) **Partly fixed.**
+- [A coordinator that no node could reach led for as long as its etcd port worked](unreachable-leader.md) **Partly fixed.**
+- [Changing a query left windows with neither an answer nor a gap](a-change-skipped-windows.md)
+- [A gateway that started before the stations gave up an hour of future windows](a-gateway-took-the-centres-clock.md)
+- [A question whose gateway had died kept restarted mergers unhealthy for minutes](an-answered-question-kept-mergers-unhealthy.md)
+- [A coordinator that had caught up was not taken back into the in-sync set until the next write](distant-coordinator-stayed-out-of-sync.md)
+- [A group waited for an operator after an emptied voter had lost its seat](emptied-voter-without-a-seat.md)
+- [A full etcd stopped the coordinators for good, and an outside one was never compacted](full-etcd.md)
+- [When a query's generation went back, the Go and Python clients dropped all its answers for ever](generation-goes-back.md)
+- [After old copies were put back, a group waited for ever for a station that had been retired](old-copies-waited-for-a-retired-station.md)
+- [One station that had not heard of a token stopped a sender for good](one-stale-station-stopped-a-sender.md)
+- [A steady trickle of old resends had the logs searched without end, and some resends never got a final status](resends-never-settled.md)
+- [`Sender.Send` never returned if a reading with a wrong date had once been `unknown`](send-never-returned-for-a-wrong-date.md)
+- [With the centre's clocks ahead, a new or changed query was silent for as long](the-centres-clock-dated-queries.md)
+- [Readings of the seconds in which a successor waited for its destinations stayed `unknown` on every resend](unknown-while-a-successor-waited.md)
+- [The coordinators accepted more queries than a view could carry](view-outgrows-a-message.md)
+
+## Late answers
+
+- [Beside a dead member, a group whose uplink was full could save nothing for over 15 s](a-full-uplink-beside-a-dead-member.md) **Partly fixed.**
+- [After a restart, large queries that had grown to fill a merger do not all come back](a-restart-suspends-queries-that-had-grown.md) **Open.**
+- [Frames are not copied from a substitute that left its group before the upgrade](a-substitute-from-before-the-upgrade-is-a-stranger.md) **Open.**
+- [One reader shut all others out of history](one-reader-takes-the-store.md) **Partly fixed.**
+- [A query that was dated ahead has no windows until that time comes](queries-dated-ahead-stay-so.md) **Open.**
+- [Draining all of a group's stations made answers late or incomplete](a-drain-made-answers-late.md)
+- [A reading that came after the grace could hold its second's frame up for a further commit](a-frame-waited-for-two-commits.md)
+- [After a restart of well-filled mergers, large queries kept getting gaps](a-restart-suspended-large-queries.md)
+- [After every clock had stepped back by 8 s, 48 windows were `incomplete`](all-clocks-step-back.md)
+- [An overload went on after its peak had ended](an-overload-outlasted-its-cause.md)
+- [A merger that waited for a core deferred and suspended cheap queries](busy-cores-made-queries-seem-slow.md)
+- [A patient query waited for windows whose readings had expired](expired-readings-held-up-a-patient-query.md)
+- [Queries that grew got steady ones suspended, and these did not come back](growing-queries-got-steady-ones-suspended.md)
+- [Thousands of windows that grew in one second delayed other queries' answers](growing-windows-delayed-other-answers.md)
+- [Frames that trickled in multiplied a large query's cost](late-frames-made-queries-seem-slow.md)
+- [One group with wrong clocks made queries incomplete all over the city](one-group-led-a-mergers-time-away.md)
+- [When a narrow link narrowed further, mergers fetched frames that were only in its queue](queued-frames-were-fetched-too.md)
+- [Readings that were redirected after their last round could be late](redirected-readings-waited-for-the-seal.md)
+
+## Misleading output
+
+- [A collection could register a query with the id `/`, which could not be deleted](query-named-slash.md) **Partly fixed.**
+- [A running stream gives a query's windows again when the coordinators lose its deletion](undone-deletion-repeats-windows.md) **Open.**
+- [A heavy query over a lost group got gaps for lack of CPU on an idle merger](a-lost-group-looked-like-a-lack-of-cpu.md)
+- [`--step 1d` left out the last day if the clocks had gone forward in the period](daily-steps-dropped-the-last-day.md)
+- [A deletion was acknowledged, and the query or rule stayed, if another client changed it at that moment](deletion-beside-a-change.md)
+- [`gridline gtfs --station` dropped its token unless `--api` was given too](gtfs-station-flag-dropped-the-token.md)
+- [A healthy station's /healthz said "catching up" now and then](healthy-station-said-catching-up.md)
+- [/healthz said "no leader" during a planned transfer of leadership](no-leader-during-a-hand-over.md)
+- [`observed` was sometimes too low long after a full uplink and a dead member had healed](observed-low-after-a-full-uplink.md)
+- [With a long grace, the Live tab never showed a figure](page-ignored-the-grace.md)
+- [`gridline query change` could not change the patience, the name or the limit, though the documents said so](query-change-lacked-three-fields.md)
+- [A query that was made just after lost commits could get a smaller key than a lost one, and subscribers missed its windows](query-with-a-smaller-key.md)
+- [A subscriber could get a replaced query's windows after those of its successor, and some windows twice](replaced-generation-came-back.md)
+- [A stolen station could set any cell's count and speed in `/v1/cells`](stolen-station-paints-cells.md)
+- [A streets file that a GIS had saved was refused, and `up` did not start](streets-file-from-a-gis-was-refused.md)
+- [One stretch that passed outside a corner of the city stopped `add-routes`](stretch-round-a-corner-stopped-add-routes.md)
+- [A query's first window ended seconds before it was made](waiting-heartbeats-set-the-time-back.md)
+- [A station that woke from a pause called good readings `early`](woken-station-called-readings-early.md)
+- [A token that repeated another's query was told that it was the owner](wrong-owner-of-a-repeated-query.md)
+
+## Faulty test
+
+- [The simulation expected a replaced group to know a second from before its new log began](check-of-a-replaced-log-ended-too-soon.md)
+- [CI could pass on a full disk, and fail for a known bug in Python](ci-verdict-could-be-wrong.md)
+- [A test of the coordinators' recovery asserted a speed under the race detector](copy-test-asserted-a-speed.md)
+- [The test of `observed` asked about a window at the very limit of the future](observed-test-asked-too-far-ahead.md)
+- [The test of a release downloaded a package as it ran](release-test-needed-a-network.md)
+- [The test that kills a whole cluster lost its ports to another test](restart-test-lost-its-ports.md)
+- [The simulated operator looked for advice only once, during a vote](simulated-operator-looked-once.md)
+- [The simulation's subscriber filed the gap of a change under the wrong generation](simulated-subscriber-misfiled-a-gap.md)
+- [CI printed "ok" for tests that it had skipped](skipped-tests-looked-passed.md)
+- [Two seeded tests of the station passed only by the luck of their draws](station-tests-that-needed-lucky-draws.md)
+- [The test of borrowed views never put back the old view](test-never-put-back-the-old-view.md)
+- [Two tests of random faults silently ran one seed and none](tests-ran-too-few-seeds.md)
