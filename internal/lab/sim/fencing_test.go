@@ -142,6 +142,32 @@ func TestNoAnswerLacksReadingsWhenCopiesOfTwoCutOffMembersAreStarted(t *testing.
 	}
 }
 
+func TestNoAnswerLacksReadingsWhenFoldersThatWereLeftBehindStartWithoutCoordinators(t *testing.T) {
+	t.Parallel()
+	checkCounts(t, func(c *cluster) {
+		c.settle()
+		c.Run(time.Minute)
+		side := c.someMembers()[:2]
+		var left []*memdisk.Disk
+		for _, m := range side {
+			m.Kill()
+			left = append(left, c.copyOfFolder(m))
+			c.startOn(m, m.Name+"'", m.disk)
+			c.settle()
+		}
+		startCoordinators := c.powerOff(c.all(view.Coordinator)...)
+		c.announce("%v are cut off together, and started in their former places", names(side...))
+		sim.Isolate(hostsOf(side)...)
+		c.Run(5 * s)
+		for i, m := range side {
+			c.startOn(m, m.Name, left[i])
+		}
+		c.Run(30 * s)
+		startCoordinators()
+		c.Run(10 * s)
+	})
+}
+
 func TestNoAnswerLacksReadingsWhenTheMachinesOfTwoCutOffMembersAreCopied(t *testing.T) {
 	known.Bug(t, "a-copied-machine-was-taken-for-a-restart")
 	checkCounts(t, func(c *cluster) {

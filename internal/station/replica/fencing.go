@@ -88,6 +88,7 @@ func (h *Host) handleHigherRun(now node.Now, by *peer, run uint64) {
 			ErrSuperseded, by.name, h.Self.Name()))
 		return
 	}
+	h.markLeftBehind()
 	h.beginRun(now, run)
 }
 

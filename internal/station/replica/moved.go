@@ -42,6 +42,20 @@ func (h *Host) markMoved(now node.Now) {
 	}
 }
 
+// unknownSite is no process's, since theirs are odd.
+const unknownSite = 2
+
+// markLeftBehind is called when a peer knows of a run that this folder has never held. So the station has since run with another,
+// and may still do. Without the coordinators nothing else would show that.
+func (h *Host) markLeftBehind() {
+	if h.emptied || h.restored || h.vouched {
+		return
+	}
+	for _, g := range h.groups {
+		g.log.setSite(unknownSite)
+	}
+}
+
 // moved reports whether an earlier process may still be adding to a log from another site. Nobody can add to one that has an end.
 func (h *Host) moved(c *logCopy) bool { return c.site != 0 && c.site != h.Site && c.stop.end == 0 }
 
