@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/coordinator/groups"
+	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -49,6 +50,28 @@ func TestALeaderWhoseClocksBothStoodStillGivesNoLeaseUntilItHasConfirmedItsTerm(
 	if w.Run(5 * time.Second); *leases > 0 {
 		t.Errorf("it has given %d", *leases)
 	}
+}
+
+func TestALeaderWhoseClocksBothStoodStillGivesNoLeaseToAStationThatItHadNeverHeard(t *testing.T) {
+	w := bootstrappedCluster(t, 6)
+	heal := w.Impair(sim.Around("station-0"), sim.Conditions{Loses: 1})
+	w.elect("coordinator-2")
+	w.Run(3500 * time.Millisecond)
+	deposed := w.leader
+	deposed.Suspend()
+	w.Run(time.Minute)
+	w.elect("coordinator-1", deposed.Name)
+	w.Tap = func(from, to string, m wire.Message) {
+		if reply, ok := m.(*wire.ViewUpdate); ok && reply.Lease != nil && from == deposed.Name && to == "station-0" {
+			t.Error("it has given one")
+		}
+	}
+	deposed.Skew -= time.Minute
+	deposed.WorkTime = 5 * time.Second
+	deposed.Resume()
+	w.Impair(sim.Around("coordinator-0", "coordinator-1"), sim.Conditions{Loses: 1})
+	heal()
+	w.Run(5 * time.Second)
 }
 
 // Its original may be with the two lost members beyond a cut, and those three would keep their lease.

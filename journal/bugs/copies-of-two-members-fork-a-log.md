@@ -7,12 +7,13 @@ Partly fixed. Wrong answer.
 **Cause.** A copy cannot be told from a folder that was moved, so both are admitted, and two of three are a majority. One copy and one empty station do the same, and so do two folders that an earlier move left behind.
 
 **Fix.** Each log remembers the machine, host and folder from which the member last took part. A member that starts with others, or takes its name from a process that had others, counts as moved until the other two have fenced its original.
+So does one whose peers know of a later run than its folder has held, which shows a left-behind folder even while no coordinator leads. To make sure of that, a moved folder skips 32 runs.
 While two voters are moved, or one is and another has lost its disk, none starts Raft, and they are not believed if they say that the log has stopped. An operator ends the wait with the file `logs/moved`, or with `replace-group`.
 
 Still open are copies that look like their originals: [of whole machines](a-copied-machine-was-taken-for-a-restart.md), or taken before this version first ran, if they replace processes of an older version or start without coordinators.
-So are left-behind folders that are started in their former places while no coordinator leads. Left to try for those is that each member remembers where the other two last took part.
+So is a left-behind folder whose process dies between taking its name and its first write, and is started again. Left to try for that is that each member remembers where the other two last took part.
 
-**Cost.** Moving or renaming two members of a group at once needs an operator's word. A log's record on disk, its status, a group's load and a station's row each have one more field.
+**Cost.** Moving or renaming two members of a group at once needs an operator's word. So may two unmarked old copies that start without coordinators. A log's record on disk, its status, a group's load and a station's row each have one more field.
 
-**Test.** `TestNoAnswerLacksReadingsWhenCopiesOfTwoCutOffMembersAreStarted` and `TestThePromisesHoldInRareCases/two-folders-are-moved` in internal/lab/sim; `TestTwoMembersThatMayBeCopiesCannotSayThatALogHasStopped` in internal/coordinator.
+**Test.** `TestNoAnswerLacksReadingsWhenCopiesOfTwoCutOffMembersAreStarted`, `...WhenLeftBehindFoldersStartWithoutCoordinators`, `...WhenFoldersWereAlsoLeftBehindWithoutCoordinators` and `TestThePromisesHoldInRareCases/two-folders-are-moved` in internal/lab/sim; `TestTwoMembersThatMayBeCopiesCannotSayThatALogHasStopped` in internal/coordinator.
 `TestNoAnswerLacksReadingsWhenTheMachinesOfTwoCutOffMembersAreCopied` in internal/lab/sim is expected to fail.

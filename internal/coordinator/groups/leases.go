@@ -2,6 +2,7 @@ package groups
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -46,21 +47,21 @@ func (gm *Manager) RenewLease(now node.Now, station city.StationID, h *wire.Hear
 type arrival struct{ sent, received time.Duration }
 
 // arrivals are a station's last heartbeat, and its last before the term was confirmed.
-type arrivals struct{ last, beforeConfirmed arrival }
+type arrivals struct{ last, beforeConfirmed *arrival }
 
 // timeByStation returns how long after the term was confirmed a heartbeat was sent, as measured by the clock of its station.
+// If the station had not been heard by then, that may be any time.
 func (gm *Manager) timeByStation(now node.Now, station city.StationID, h *wire.Heartbeat, confirmed node.Now) time.Duration {
-	this := arrival{time.Duration(h.UptimeMS) * time.Millisecond, now.Mono}
-	a, known := gm.arrivals[station]
-	switch {
-	case !known:
-		a.beforeConfirmed = this
-	case a.last.received <= confirmed.Mono:
+	a := gm.arrivals[station]
+	if a.last != nil && a.last.received <= confirmed.Mono {
 		a.beforeConfirmed = a.last
 	}
-	a.last = this
+	a.last = &arrival{time.Duration(h.UptimeMS) * time.Millisecond, now.Mono}
 	gm.arrivals[station] = a
-	return this.sent - a.beforeConfirmed.sent - (confirmed.Mono - a.beforeConfirmed.received)
+	if a.beforeConfirmed == nil {
+		return math.MaxInt64
+	}
+	return a.last.sent - a.beforeConfirmed.sent - (confirmed.Mono - a.beforeConfirmed.received)
 }
 
 // NoteHeard records that a station's view has no rows that the store lacks, or that it has sent them.

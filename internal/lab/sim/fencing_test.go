@@ -142,30 +142,41 @@ func TestNoAnswerLacksReadingsWhenCopiesOfTwoCutOffMembersAreStarted(t *testing.
 	}
 }
 
-func TestNoAnswerLacksReadingsWhenFoldersThatWereLeftBehindStartWithoutCoordinators(t *testing.T) {
+// startLeftBehindFolders moves two members, cuts them off, and starts the folders that they left behind while the coordinators are down.
+func (c *cluster) startLeftBehindFolders(downForTheMove bool) {
+	c.settle()
+	c.Run(time.Minute)
+	side, coordinators := c.someMembers()[:2], c.all(view.Coordinator)
+	if downForTheMove {
+		c.powerOff(coordinators...)
+	}
+	var left []*memdisk.Disk
+	for _, m := range side {
+		m.Kill()
+		left = append(left, c.copyOfFolder(m))
+		c.startOn(m, m.Name+"'", m.disk)
+		c.Run(15 * s)
+	}
+	startCoordinators := c.powerOff(coordinators...)
+	c.announce("%v are cut off together, and started in their former places", names(side...))
+	sim.Isolate(hostsOf(side)...)
+	c.Run(5 * s)
+	for i, m := range side {
+		c.startOn(m, m.Name, left[i])
+	}
+	c.Run(30 * s)
+	startCoordinators()
+	c.Run(10 * s)
+}
+
+func TestNoAnswerLacksReadingsWhenLeftBehindFoldersStartWithoutCoordinators(t *testing.T) {
 	t.Parallel()
-	checkCounts(t, func(c *cluster) {
-		c.settle()
-		c.Run(time.Minute)
-		side := c.someMembers()[:2]
-		var left []*memdisk.Disk
-		for _, m := range side {
-			m.Kill()
-			left = append(left, c.copyOfFolder(m))
-			c.startOn(m, m.Name+"'", m.disk)
-			c.settle()
-		}
-		startCoordinators := c.powerOff(c.all(view.Coordinator)...)
-		c.announce("%v are cut off together, and started in their former places", names(side...))
-		sim.Isolate(hostsOf(side)...)
-		c.Run(5 * s)
-		for i, m := range side {
-			c.startOn(m, m.Name, left[i])
-		}
-		c.Run(30 * s)
-		startCoordinators()
-		c.Run(10 * s)
-	})
+	checkCounts(t, func(c *cluster) { c.startLeftBehindFolders(false) })
+}
+
+func TestNoAnswerLacksReadingsWhenFoldersWereAlsoLeftBehindWithoutCoordinators(t *testing.T) {
+	t.Parallel()
+	checkCounts(t, func(c *cluster) { c.startLeftBehindFolders(true) })
 }
 
 func TestNoAnswerLacksReadingsWhenTheMachinesOfTwoCutOffMembersAreCopied(t *testing.T) {

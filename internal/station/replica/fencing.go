@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/gridline/gridline/internal/model/city"
@@ -36,6 +37,9 @@ const (
 	lastIncarnation = 1<<32 - 1<<16 // which leaves room for higher runs
 )
 
+// leadOfAMove is how many runs a moved folder skips. One that it has left behind then takes a lower run, and so is found out (moved.go).
+const leadOfAMove = 32
+
 // startupSpan is how long after its start a process assumes that it is the latest, whatever its peers know.
 const startupSpan = 5 * time.Second
 
@@ -66,7 +70,11 @@ func (h *Host) firstRun(now node.Now, v *view.View) {
 	if v.Offline {
 		h.fence.startupUntil = never // its incarnation is an earlier process's, so only its peers can tell it how high to go
 	}
-	h.beginRun(now, max(h.fence.run, incarnation<<(runCounterBits+runRandomBits)))
+	above := h.fence.run
+	if slices.ContainsFunc(h.store.copies, h.moved) {
+		above += leadOfAMove << runRandomBits
+	}
+	h.beginRun(now, max(above, incarnation<<(runCounterBits+runRandomBits)))
 }
 
 // beginRun takes a run above a given one. Log statuses that were given to the former run do not count for it.
