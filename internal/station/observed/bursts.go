@@ -59,6 +59,9 @@ func (b *lateBursts) endSecond(second reading.Second, late, onTime int) (expecte
 			}
 			b.movedOn = b.movedOn || paused
 		}
+		if b.gap == 1 && 2*b.stamped < int64(late) { // The first burst is still being shed, so its cause is not over.
+			b.freshAfter = second
+		}
 		b.reached = reached
 		b.last, b.size, b.onTime, b.freshAfter = second, late, 0, max(b.freshAfter, b.newest)
 	}

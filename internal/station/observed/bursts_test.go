@@ -14,12 +14,14 @@ func TestBurstsAreAFeedOnlyIfTheirStampsKeepUpOrGoOnMoving(t *testing.T) {
 		arrivals arrivals
 		feed     bool
 	}{
-		"a polled feed":                 {arrivals{10: {7: 50}, 20: {17: 50}}, true},
-		"a feed that falls behind":      {arrivals{10: {8: 50}, 20: {11: 50}, 30: {14: 50}}, true},
-		"a backlog that grew":           {arrivals{10: {8: 50}, 20: {11: 50}}, false},
-		"one that was shed at first":    {arrivals{10: {shed: 50}, 20: {11: 50}}, false},
-		"one beside a few stragglers":   {arrivals{10: {8: 50}, 20: {11: 50, 18: 4}}, false},
-		"one whose first burst is long": {arrivals{10: {shed: 50}, 11: {shed: 50}, 12: {11: 50}, 25: {13: 50}}, false},
+		"a polled feed":                   {arrivals{10: {7: 50}, 20: {17: 50}}, true},
+		"a feed that falls behind":        {arrivals{10: {8: 50}, 20: {11: 50}, 30: {14: 50}}, true},
+		"a backlog that grew":             {arrivals{10: {8: 50}, 20: {11: 50}}, false},
+		"one that was shed at first":      {arrivals{10: {shed: 50}, 20: {11: 50}}, false},
+		"one beside a few stragglers":     {arrivals{10: {8: 50}, 20: {11: 50, 18: 4}}, false},
+		"one whose first burst is long":   {arrivals{10: {shed: 50}, 11: {shed: 50}, 12: {11: 50}, 25: {13: 50}}, false},
+		"one that grew while it was shed": {arrivals{10: {shed: 50}, 11: {shed: 50}, 12: {shed: 50, 3: 10}, 25: {12: 50}}, false},
+		"a feed that was shed at first":   {arrivals{10: {shed: 50}, 11: {shed: 50}, 20: {17: 50}, 30: {27: 50}}, true},
 	} {
 		var b lateBursts
 		expected := 0
