@@ -6,10 +6,10 @@ Partly fixed. Lost data.
 
 **Cause.** An absent folder was taken for an empty store, and made anew.
 
-**Fix.** A node that is given a folder leaves a mark in it, and notes that on its own disk. Without the mark the store fails: bins wait, imports and reads get 503, and the status says why. The default folder is marked too if it is a mount point or a link. A note that is damaged counts as none. A node without a note, which is a new one or one with an empty disk, waits for a mount that `/etc/fstab` lists at or above the folder. One that cannot write its note leaves one mark, and not another at each try.
+**Fix.** A node that is given a folder leaves a mark in it, and notes that on its own disk. Without the mark the store fails: bins wait, imports and reads get 503, and the status says why. The default folder is marked too if it is a mount point or a link. A note that is damaged counts as none. A node without a note, which is a new one or one with an empty disk, waits for a mount that `/etc/fstab` lists at or above the folder. One that cannot write its note leaves one mark, and not another at each try. Once that is noted, a later store gets a new mark, so that a mount which returns over it is reported.
 
 Still open: if the mount is made in another way, a node without a note cannot tell the bare mount point from a new store. If it starts while the mount is lost, it writes there and acknowledges imports, and reports the store only when the mount returns. The files are then hidden under the mount, from where they can be copied. Left to try: keep one mark for the whole cluster at the coordinators. That needs a new row, and a command that forgets the mark when a store is emptied or moved. It would not cover the first node of a cluster.
 
 **Cost.** A marked folder that was replaced on purpose, or emptied after its device's number had changed, is used again only when each node's note has been removed. [One that is only emptied](an-emptied-store-was-taken-for-a-lost-mount.md) needs nothing. Each call looks for the mark twice, or in a plain default folder reads `/etc/fstab` twice. A line there that is no longer wanted has to be removed before a new node uses a folder below it.
 
-**Test.** `TestALostMountIsAFailureAndNotAnEmptyStore`, `TestANewNodeWaitsForAMountThatTheMachineExpects`, `TestAMarkThatCannotBeNotedIsNotLeftBehind` and `TestADamagedNoteDoesNotFailTheStore` in internal/history/store; `TestTheDefaultFolderOfHistoryFailsWithoutTheMountThatItLinksTo` and `TestTheDiskOfAnyFolderOfHistoryCanBeWatched` in cmd/gridline. `TestANodeThatFirstStartsWithoutTheMountLosesNothing` in internal/history/store is expected to fail.
+**Test.** `TestALostMountIsAFailureAndNotAnEmptyStore`, `TestANewNodeWaitsForAMountThatTheMachineExpects`, `TestAMarkThatCannotBeNotedIsNotLeftBehind`, `TestAMountThatReturnsOverANewStoreIsAFailure` and `TestADamagedNoteDoesNotFailTheStore` in internal/history/store; `TestTheDefaultFolderOfHistoryFailsWithoutTheMountThatItLinksTo` and `TestTheDiskOfAnyFolderOfHistoryCanBeWatched` in cmd/gridline. `TestANodeThatFirstStartsWithoutTheMountLosesNothing` in internal/history/store is expected to fail.

@@ -28,7 +28,7 @@ type Mount struct {
 	tables mountTables
 
 	mu    sync.Mutex             // held while the note is read or written
-	fresh string                 // the mark that this process makes, however often it has to try
+	fresh string                 // the mark that is not yet noted, so that each try writes the same one
 	found atomic.Pointer[string] // the mark that was last seen, so that a sound store does not depend on the node's own disk
 }
 
@@ -110,7 +110,11 @@ func (m *Mount) ownMark() (mark, identity string, _ error) {
 		return "", "", err
 	}
 	identity = m.folder.identity()
-	return m.fresh, identity, disk.ReplacePrivate(m.note, []byte(m.noteOf(m.fresh, identity)))
+	if err := disk.ReplacePrivate(m.note, []byte(m.noteOf(m.fresh, identity))); err != nil {
+		return "", "", err
+	}
+	mark, m.fresh = m.fresh, "" // a later store needs another mark, or this one would pass for it
+	return mark, identity, nil
 }
 
 // do makes a call between two verifications, since the mount may go at any time.

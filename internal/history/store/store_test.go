@@ -153,6 +153,19 @@ func TestAMarkThatCannotBeNotedIsNotLeftBehind(t *testing.T) {
 	}
 }
 
+func TestAMountThatReturnsOverANewStoreIsAFailure(t *testing.T) {
+	root := t.TempDir()
+	point, note := filepath.Join(root, "mount"), filepath.Join(root, "note")
+	m := Mounted(Folder(point), note)
+	check(t, m.Verify())
+	check(t, errors.Join(os.Rename(point, point+".away"), os.Remove(note))) // the operator takes it for lost
+	check(t, m.Write(t.Context(), "c/a", nil))
+	check(t, errors.Join(os.Rename(point, point+".hidden"), os.Rename(point+".away", point)))
+	if m.Verify() == nil {
+		t.Error("a file is hidden by the mount, and the store seems sound")
+	}
+}
+
 func TestADamagedNoteDoesNotFailTheStore(t *testing.T) {
 	ctx, root := t.Context(), t.TempDir()
 	folder, note := Folder(filepath.Join(root, "mount")), filepath.Join(root, "note")
