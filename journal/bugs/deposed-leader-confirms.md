@@ -18,7 +18,7 @@ the command is for. To the old side, it is the same as one dead coordinator, whi
 The runbook says to make sure first that the earlier process has stopped.
 
 **Cost.** A read takes one more round among the coordinators. With one of them down or slow, every commit also takes a message to each station and the replies of most,
-but no write to their disks. With one down and most stations too, in either order, reads, writes and leases wait for them or for `resume-coordinators`.
+but no write to their disks. With 250 stations in one process, on a busy machine, that made a write take 11 ms in place of 4. With one down and most stations too, in either order, reads, writes and leases wait for them or for `resume-coordinators`.
 
 **Test.** `TestALeaderThatTheWitnessesHaveGivenUpConfirmsNothing`, `TestALeaderWhoseSetOfTwoIsRecordedConfirmsNothingAfterAForcedResume` and
 `TestALeaderOfTwoWaitsForTheWitnessesUntilOneOrderWaivesThem` in internal/coordinator/etcd.
