@@ -6,8 +6,8 @@ Fixed. Lost data.
 
 **Cause.** [The fix for a lost mount](lost-mount-unnoticed.md) brought it: the mark was deleted with everything else.
 
-**Fix.** A node's note also has the folder's device and inode. If the mark is missing from that very folder, the node puts it back. A bare mount point is another folder.
+**Fix.** A node's note also has the folder's device and inode. If the mark is missing from that very folder, the node puts it back. A bare mount point is another folder. An independent review found that it is not, if the store began there and was moved to a volume that is mounted over it: the loss of that mount went unnoticed. So a node that starts and finds its mark in another folder notes that one.
 
-**Cost.** None.
+**Cost.** A store that is moved in that way while nodes run looks emptied, and they mark the folder that it left. So does another file system that gets the same device and inode. [A lost mount then goes unnoticed](lost-mount-unnoticed.md).
 
-**Test.** `TestAFolderThatIsEmptiedInPlaceIsUsedAgainWithNoOperator` in internal/history/store.
+**Test.** `TestAFolderThatIsEmptiedInPlaceIsUsedAgainWithNoOperator` and `TestTheFolderThatAStoreWasMovedOutOfIsNotTakenForItEmptied` in internal/history/store.

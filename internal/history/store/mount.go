@@ -50,8 +50,11 @@ func (m *Mount) Verify() error {
 	}
 	mark, identity, err := m.ownMark()
 	if err == nil && mark != "" {
+		present := m.folder.identity()
 		if err = m.lookFor(mark); errors.Is(err, fs.ErrNotExist) {
 			err = m.markAgain(mark, identity)
+		} else if err == nil && present != identity && present == m.folder.identity() {
+			m.noteMove(mark, present)
 		}
 	}
 	if errors.Is(err, fs.ErrNotExist) {
@@ -79,6 +82,13 @@ func (m *Mount) markAgain(mark, identity string) error {
 		return errors.Join(fs.ErrNotExist, m.folder.Remove(context.Background(), mark))
 	}
 	return err
+}
+
+// noteMove records that the mark is now in another folder. The one that it left may be a bare mount point, and must not pass for the store emptied.
+func (m *Mount) noteMove(mark, identity string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	disk.ReplacePrivate(m.note, []byte(m.noteOf(mark, identity))) // A sound store does not depend on the node's own disk.
 }
 
 // noteOf returns the text of the note of a mark. Its checksum makes one that is damaged, or of another folder, count as none.

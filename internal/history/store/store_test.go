@@ -102,6 +102,32 @@ func TestAFolderThatIsEmptiedInPlaceIsUsedAgainWithNoOperator(t *testing.T) {
 	}
 }
 
+func TestTheFolderThatAStoreWasMovedOutOfIsNotTakenForItEmptied(t *testing.T) {
+	ctx, root := t.Context(), t.TempDir()
+	point, note := filepath.Join(root, "mount"), filepath.Join(root, "note")
+	bare, volume := point+".bare", point+".volume"
+	check(t, Mounted(Folder(point), note).Write(ctx, "c/a", nil))
+
+	// While the node is stopped, the files move to a new volume, which is mounted over their old folder.
+	check(t, os.Mkdir(volume, 0o755))
+	for _, name := range []string{"c", markFolder} {
+		check(t, os.Rename(filepath.Join(point, name), filepath.Join(volume, name)))
+	}
+	check(t, errors.Join(os.Rename(point, bare), os.Rename(volume, point)))
+	running := Mounted(Folder(point), note)
+	check(t, running.Write(ctx, "c/b", nil))
+
+	check(t, errors.Join(os.Rename(point, volume), os.Rename(bare, point)))
+	for _, node := range []*Mount{running, Mounted(Folder(point), note)} {
+		if node.Write(ctx, "c/c", nil) == nil {
+			t.Error("the loss of the mount goes unnoticed")
+		}
+	}
+
+	check(t, errors.Join(os.Rename(point, bare), os.Rename(volume, point), os.RemoveAll(filepath.Join(point, markFolder))))
+	check(t, running.Write(ctx, "c/c", nil))
+}
+
 func TestANodeThatFirstStartsWithoutTheMountLosesNothing(t *testing.T) {
 	known.Bug(t, "lost-mount-unnoticed")
 	ctx, root := t.Context(), t.TempDir()
