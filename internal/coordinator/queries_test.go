@@ -222,6 +222,20 @@ func TestALeaderThatHasHeardNoStationDatesNoQueryAndGivesGatewaysNoTime(t *testi
 	}
 }
 
+func TestGatewaysGetTheTimeForGapsWhileEveryStationIsDown(t *testing.T) {
+	known.Bug(t, "no-gaps-until-a-station-reports")
+	w := bootstrappedCluster(t, 3)
+	for _, s := range w.city.Stations {
+		w.kill(s.ID.Name())
+	}
+	w.Run(time.Second)
+	w.elect("coordinator-1")
+	w.Run(time.Minute)
+	if w.expect(nil, control.Request{Status: true}).StationTimeMS == 0 {
+		t.Error("the centre's clocks are right, and the leader gives no time")
+	}
+}
+
 func TestALeaderThatWakesDoesNotTakeTheTimeFromBeforeItsSleep(t *testing.T) {
 	for _, sleep := range []func(*sim.Host){(*sim.Host).Pause, (*sim.Host).Suspend} {
 		for _, leadingFor := range []time.Duration{0, 2 * time.Second} {

@@ -8,6 +8,6 @@ Fixed. Hang.
 
 **Fix.** The leader gives gateways a time only if [the stations back it](the-centres-clock-dated-queries.md).
 
-**Cost.** If the whole centre starts while every station is down, its gateways are not ready, and give no gaps, until a station has reported. The reply to a request for the status has one more field, so an upgraded gateway gets no time from an older leader.
+**Cost.** If the whole centre starts while every station is down, its gateways are not ready, and [give no gaps](no-gaps-until-a-station-reports.md), until a station has reported. The reply to a request for the status has one more field, so an upgraded gateway gets no time from an older leader.
 
 **Test.** `TestAGatewayTakesNoTimeFromALeaderThatNoStationBacks` in internal/gateway/httpapi.

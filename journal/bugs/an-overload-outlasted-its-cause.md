@@ -1,6 +1,6 @@
 # An overload went on after its peak had ended
 
-Fixed. Late answers.
+Partly fixed. Late answers.
 
 **How it showed.** Two of three runs of `bench --profile overload` had not recovered 30 s after the peak.
 
@@ -26,4 +26,4 @@ Their searches showed that cause. The mend has not been run on such a machine.
 **Cost.** None, but for that memory.
 
 **Test.** `TestHoweverLowASurgeTookTheLimitItEndsSoonAfterTheSurge` in internal/station/admission. `TestASecondThatIsAskedAboutStaysInMemoryThroughASendersLongestPause`
-and `TestAnOverloadShedsWhatDoesNotFitAndEndsWhenItsCauseDoes` in internal/station.
+and `TestAnOverloadShedsWhatDoesNotFitAndEndsWhenItsCauseDoes` in internal/station. No test shows what is left: the dips, and a slow recovery on a machine that loses its cores.

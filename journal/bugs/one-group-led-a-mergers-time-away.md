@@ -1,6 +1,6 @@
 # One group with wrong clocks made queries incomplete all over the city
 
-Fixed. Late answers.
+Partly fixed. Late answers.
 
 **How it showed.** Two machines were 3 s ahead for 20 s. Queries that did not need their groups were `incomplete`, and still were 30 s after the clocks were put right.
 
@@ -8,6 +8,8 @@ Fixed. Late answers.
 
 **Fix.** A group can put the time at most 2 s ahead of most groups.
 
-**Cost.** None. A query whose patience is under 3 s can still be `incomplete` meanwhile.
+Still open: those 2 s can make any query whose patience is under 3 s `incomplete`. Left to try: take the median of the groups' offsets. Queries would then wait beyond their patience when most links are slow.
 
-**Test.** `TestAGroupThatSealsSecondsEarlyCannotLeadAMergersEstimateAwayStepByStep` in internal/platform/clustertime.
+**Cost.** None.
+
+**Test.** `TestAGroupThatSealsSecondsEarlyCannotLeadAMergersEstimateAwayStepByStep` in internal/platform/clustertime. `TestOneGroupThatSealsSecondsEarlyDoesNotMoveAMergersEstimateAtAll` there is expected to fail.

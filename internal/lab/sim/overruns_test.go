@@ -1,12 +1,15 @@
 package sim_test
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/lab/known"
+	"github.com/gridline/gridline/internal/lab/long"
+	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -32,8 +35,10 @@ func (c *cluster) replaceOnAFalseWord(span time.Duration) (side []*machine, heal
 
 // checkCounts runs a scenario in which two logs save the same seconds, and then asks about each of the last minute.
 // The usual checks cannot hold. This one only requires that no answer with a count lacks a reading that was saved.
-func checkCounts(t *testing.T, scenario func(*cluster)) {
-	simulateAll(*firstSeed, seeds(2, 8), func(c *cluster) {
+func checkCounts(t *testing.T, scenario func(*cluster)) { checkCountsOfSeeds(t, seeds(2, 8), scenario) }
+
+func checkCountsOfSeeds(t *testing.T, count uint64, scenario func(*cluster)) {
+	simulateAll(*firstSeed, count, func(c *cluster) {
 		saved := map[reading.Second]uint64{}
 		c.Every(250*ms, func() {
 			for _, m := range c.all(view.Station) {
@@ -129,24 +134,59 @@ func TestNoAnswerLacksReadingsWhileALogGoesOnAfterAFalseWord(t *testing.T) {
 // The members are cut off with one grantor too few for a lease. They must not get it from one that has forgotten that their log was replaced.
 func TestNoAnswerLacksReadingsWhenAGrantorIsPutBackBeyondACut(t *testing.T) {
 	t.Parallel()
+	checkCounts(t, func(c *cluster) { c.putGrantorsBackBeyondACut(1) })
+}
+
+func TestNoAnswerLacksReadingsWhenTwoGrantorsArePutBackBeyondACut(t *testing.T) {
+	long.Only(t, "about one seed in twelve shows it")
+	t.Parallel()
+	known.Bug(t, "an-old-copy-of-a-grantor-renewed-a-lease")
+	checkCountsOfSeeds(t, seeds(24, 24), func(c *cluster) { c.putGrantorsBackBeyondACut(2) })
+}
+
+func (c *cluster) putGrantorsBackBeyondACut(count int) {
+	c.settle()
+	if c.Run(time.Minute); len(c.city.Stations) < 5 {
+		return // Two members are half of the grantors.
+	}
+	side := c.someMembers()[:2:2]
+	near := slices.DeleteFunc(c.all(view.Station), func(m *machine) bool { return slices.Contains(side, m) })
+	for 2*(len(side)+1) < len(c.city.Stations) {
+		side, near = append(side, near[0]), near[1:]
+	}
+	grantors := near[:count]
+	var old []*memdisk.Disk
+	for _, m := range grantors {
+		old = append(old, c.copyOfFolder(m))
+	}
+	heal := c.Impair(sim.Around(names(side...)...), sim.Conditions{Cut: true})
+	c.keepReplacing(c.groupsBeyond(names(side...)), 40*s, false)
+	c.announce("%v are put back from copies, beyond the cut", names(grantors...))
+	for _, m := range grantors {
+		m.Kill()
+	}
+	c.Impair(sim.Around(names(slices.Concat(side, grantors)...)...), sim.Conditions{Cut: true})
+	heal()
+	for i, m := range grantors {
+		c.startOn(m, m.Name, old[i])
+	}
+	c.Run(40 * s)
+}
+
+func TestNoAnswerLacksReadingsWhenEveryDiskIsEmptied(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a-new-cluster-calls-the-past-empty")
 	checkCounts(t, func(c *cluster) {
 		c.settle()
-		if c.Run(time.Minute); len(c.city.Stations) < 5 {
-			return // Two members are half of the grantors.
+		c.Run(20 * s)
+		c.Tap = nil // The new cluster contradicts the old one's frames.
+		startAgain := c.powerOff(c.machines...)
+		c.store.Rows = map[string][]byte{}
+		for _, m := range c.machines {
+			cmp.Or(m.disk, m.viewDisk).Wipe()
+			m.cluster = ""
 		}
-		side := c.someMembers()[:2:2]
-		near := slices.DeleteFunc(c.all(view.Station), func(m *machine) bool { return slices.Contains(side, m) })
-		for 2*(len(side)+1) < len(c.city.Stations) {
-			side, near = append(side, near[0]), near[1:]
-		}
-		grantor, old := near[0], c.copyOfFolder(near[0])
-		heal := c.Impair(sim.Around(names(side...)...), sim.Conditions{Cut: true})
-		c.keepReplacing(c.groupsBeyond(names(side...)), 40*s, false)
-		c.announce("%s is put back from a copy, beyond the cut", grantor.Name)
-		grantor.Kill()
-		c.Impair(sim.Around(append(names(side...), grantor.Name)...), sim.Conditions{Cut: true})
-		heal()
-		c.startOn(grantor, grantor.Name, old)
-		c.Run(40 * s)
+		startAgain()
+		c.Run(20 * s)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -46,6 +47,18 @@ func TestAGroupThatSealsSecondsEarlyCannotLeadAMergersEstimateAwayStepByStep(t *
 	}
 }
 
+func TestOneGroupThatSealsSecondsEarlyDoesNotMoveAMergersEstimateAtAll(t *testing.T) {
+	known.Bug(t, "one-group-led-a-mergers-time-away")
+	c, now := Merger{}, node.Now{Mono: time.Second}
+	for group := range city.StationID(5) {
+		c.Sealed(now, group, epoch, 5)
+	}
+	c.Sealed(now, 0, epoch+2, 5)
+	if ahead := c.Newest(now) - epoch; ahead > 0 {
+		t.Errorf("one group of five put the clock %d s ahead", ahead)
+	}
+}
+
 func TestAMergersEstimateGoesBackAtOnceOnlyIfItsOwnClockAndTheStationsDo(t *testing.T) {
 	for _, step := range []struct{ own, stations, want reading.Second }{{8, 8, 8}, {8, 0, 0}, {0, 8, 0}, {3600, 8, 8}} {
 		var c Merger
@@ -55,5 +68,21 @@ func TestAMergersEstimateGoesBackAtOnceOnlyIfItsOwnClockAndTheStationsDo(t *test
 		if back := epoch + 10 - c.Newest(now); back != step.want {
 			t.Errorf("with steps of %+v, it goes back by %d s", step, back)
 		}
+	}
+}
+
+func TestAMergersEstimateGoesBackSoonIfOnlyTheStationsClocksDo(t *testing.T) {
+	known.Bug(t, "all-clocks-step-back")
+	const step = 8
+	var c Merger
+	at := func(second reading.Second) node.Now {
+		return node.Now{Mono: time.Duration(second) * time.Second, Wall: (epoch + second).Millis()}
+	}
+	c.Sealed(at(0), 0, epoch, 1)
+	for second := reading.Second(1); second <= 2*step; second++ {
+		c.Sealed(at(second+step), 0, epoch+second, 1)
+	}
+	if ahead := c.Newest(at(3*step)) - (epoch + 2*step); ahead > 0 {
+		t.Errorf("after three times the step, it is still %d s ahead", ahead)
 	}
 }
