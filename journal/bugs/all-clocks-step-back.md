@@ -9,8 +9,8 @@ Partly fixed. Late answers.
 **Fix.** It drops the old offset at once when its own clock has stepped back and a frame shows that the stations' have too. The same run then had 4 such
 windows.
 
-Still open: if only the stations' clocks step back, it cannot tell that from frames that waited, and gives up windows too soon for a minute or more. Left to try: send the leader's own time with each frame, beside a measure of the link's delay.
+Still open: if only the stations' clocks step back, it cannot tell that from frames that waited, and its time goes back by only a second in every half hour. Until its own clock is set back too, or it is restarted, a query whose patience is shorter than the step is `incomplete`. Left to try: send the leader's own time with each frame, beside a measure of the link's delay.
 
 **Cost.** None.
 
-**Test.** `TestAMergersEstimateGoesBackAtOnceOnlyIfItsOwnClockAndTheStationsDo` in internal/platform/clustertime. `TestAMergersEstimateGoesBackSoonIfOnlyTheStationsClocksDo` there is expected to fail.
+**Test.** `TestAMergersEstimateGoesBackAtOnceOnlyIfItsOwnClockAndTheStationsDo` in internal/platform/clustertime. `TestAMergersEstimateGoesBackIfOnlyTheStationsClocksDo` there is expected to fail.

@@ -71,18 +71,18 @@ func TestAMergersEstimateGoesBackAtOnceOnlyIfItsOwnClockAndTheStationsDo(t *test
 	}
 }
 
-func TestAMergersEstimateGoesBackSoonIfOnlyTheStationsClocksDo(t *testing.T) {
+func TestAMergersEstimateGoesBackIfOnlyTheStationsClocksDo(t *testing.T) {
 	known.Bug(t, "all-clocks-step-back")
-	const step = 8
+	const step, later = 8, 600
 	var c Merger
 	at := func(second reading.Second) node.Now {
 		return node.Now{Mono: time.Duration(second) * time.Second, Wall: (epoch + second).Millis()}
 	}
 	c.Sealed(at(0), 0, epoch, 1)
-	for second := reading.Second(1); second <= 2*step; second++ {
+	for second := reading.Second(1); second <= later; second++ {
 		c.Sealed(at(second+step), 0, epoch+second, 1)
 	}
-	if ahead := c.Newest(at(3*step)) - (epoch + 2*step); ahead > 0 {
-		t.Errorf("after three times the step, it is still %d s ahead", ahead)
+	if ahead := c.Newest(at(later+step)) - (epoch + later); ahead > 0 {
+		t.Errorf("after ten minutes, it is still %d s ahead", ahead)
 	}
 }
