@@ -120,3 +120,14 @@ func TestANewLeaderGivesNoLeaseUntilHalfOfTheGrantorsHaveReported(t *testing.T) 
 		t.Error("it gives none")
 	}
 }
+
+func TestANewLeaderGivesLeasesThoughEachCommitTakesLongerThanAHeartbeat(t *testing.T) {
+	w := bootstrappedCluster(t, 6)
+	w.elect("coordinator-2")
+	w.leader.WorkTime = 1100 * time.Millisecond
+	w.Run(10 * time.Second)
+	leases := w.countLeases(w.leader.Name)
+	if w.Run(5 * time.Second); *leases < 6 {
+		t.Errorf("it has given %d to six stations", *leases)
+	}
+}

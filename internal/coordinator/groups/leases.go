@@ -46,22 +46,26 @@ func (gm *Manager) RenewLease(now node.Now, station city.StationID, h *wire.Hear
 // An arrival is when a heartbeat was sent by its station's monotonic clock, and when it came by the coordinator's.
 type arrival struct{ sent, received time.Duration }
 
-// arrivals are a station's last heartbeat, and its last before the term was confirmed.
-type arrivals struct{ last, beforeConfirmed *arrival }
+// arrivals are a station's last heartbeat, and one from before the term was confirmed. Its first stands in until there is such a one.
+type arrivals struct{ last, beforeConfirmed arrival }
 
 // timeByStation returns how long after the term was confirmed a heartbeat was sent, as measured by the clock of its station.
 // If the station had not been heard by then, that may be any time.
 func (gm *Manager) timeByStation(now node.Now, station city.StationID, h *wire.Heartbeat, confirmed node.Now) time.Duration {
-	a := gm.arrivals[station]
-	if a.last != nil && a.last.received <= confirmed.Mono {
+	this := arrival{time.Duration(h.UptimeMS) * time.Millisecond, now.Mono}
+	a, known := gm.arrivals[station]
+	switch {
+	case !known:
+		a.beforeConfirmed = this
+	case a.last.received <= confirmed.Mono:
 		a.beforeConfirmed = a.last
 	}
-	a.last = &arrival{time.Duration(h.UptimeMS) * time.Millisecond, now.Mono}
+	a.last = this
 	gm.arrivals[station] = a
-	if a.beforeConfirmed == nil {
+	if a.beforeConfirmed.received > confirmed.Mono {
 		return math.MaxInt64
 	}
-	return a.last.sent - a.beforeConfirmed.sent - (confirmed.Mono - a.beforeConfirmed.received)
+	return this.sent - a.beforeConfirmed.sent - (confirmed.Mono - a.beforeConfirmed.received)
 }
 
 // NoteHeard records that a station's view has no rows that the store lacks, or that it has sent them.
