@@ -23,7 +23,7 @@ def station():
                 readings = json.loads(self.rfile.read(int(self.headers["Content-Length"])))["readings"]
                 server.got.append(readings)
                 others = [{"index": i, "status": status} for i, r in enumerate(readings) if (status := status_of(r)) != "saved"]
-                self.send_response(code)
+                self.send_response(server.code)
                 self.end_headers()
                 self.wfile.write(json.dumps({"saved": len(readings) - len(others), "others": others}).encode())
 
@@ -34,7 +34,7 @@ def station():
         server.request_queue_size = 1024
         server.server_bind()
         server.server_activate()
-        server.got, server.url = [], f"http://127.0.0.1:{server.server_port}"
+        server.code, server.got, server.url = code, [], f"http://127.0.0.1:{server.server_port}"
         threading.Thread(target=server.serve_forever, args=[0.05], daemon=True).start()
         servers.append(server)
         return server
@@ -118,6 +118,14 @@ def test_a_token_is_refused_only_when_every_station_refuses_it(station):
         assert s.send([reading()]).statuses == ["saved"]
     with sender(stale, station(lambda r: "saved", code=401)) as s, pytest.raises(gridline.GridlineError):
         s.send([reading()])
+
+
+def test_a_refusal_from_before_the_token_was_last_taken_does_not_count(station):
+    first, second = station(lambda r: "saved", code=401), station(lambda r: "saved")
+    with sender(first, second) as s:
+        assert s.send([reading()]).statuses == ["saved"]
+        first.code, second.code = 200, 401
+        assert s.send([reading()]).statuses == ["saved"]
 
 
 def test_a_live_reading_waits_at_most_a_second_to_be_resent(station, monkeypatch):

@@ -238,6 +238,8 @@ class Sender:
             if response.is_success:
                 others = {other["index"]: other for other in response.json()["others"]}
                 station.heard = time.monotonic()
+                for each in self._stations:  # They may have heard of the token by now.
+                    each.refuses_token = False
             elif station.refuses_token and not self._token_is_refused():
                 others = dict.fromkeys(others, {"status": "shed", "detail": f"{station.url} refuses the token"})
                 return False
