@@ -11,6 +11,6 @@ But a backlog has such readings too, if its cause outlasts its first resends.
 **Fix.** The second burst counts only if its mean stamp has moved on by at least half the time since the burst before, as a feed's does. Otherwise it takes a further burst with newer stamps, after a pause.
 And the first burst lasts for as long as most of it is shed, so readings that were stamped meanwhile are no sign of a feed. After that, 1,400 seeds of 1,400 passed.
 
-**Cost.** A feed in bursts that falls behind by over half a second in each second is noticed one burst later. Resends that come oldest first, in three bursts, can still look like a feed, as docs/guarantees.md says.
+**Cost.** A feed in bursts that falls behind by over half a second in each second is noticed one burst later, and one of which every other burst is wholly shed a few bursts later. Resends that come oldest first, in three bursts, can still look like a feed, as docs/guarantees.md says.
 
 **Test.** `TestABacklogThatGrewAfterItsFirstResendsIsNotTakenForALateFeed` and `TestAFeedThatFallsEverFurtherBehindIsNoticed` in internal/station, and `TestBurstsAreAFeedOnlyIfTheirStampsKeepUpOrGoOnMoving` in internal/station/observed, which has the patterns of the seeds that failed.
