@@ -67,8 +67,8 @@ func TestAReadingOfASecondInDoubtIsLateOnceThatIsSettledAsUnobserved(t *testing.
 	w.mustNotHaveObserved(0, onTime.Second(), end)
 }
 
-func TestAReadingOfASecondInWhichASuccessorWaitedIsLate(t *testing.T) {
-	w := newTestCluster(t, 1)
+// waitAsSuccessor has group 0 go through a log that never owns its cells, and returns a reading of that time.
+func (w *testCluster) waitAsSuccessor() reading.Reading {
 	w.nodes[1].kill()
 	w.nodes[2].kill()
 	w.Run(time.Second)
@@ -95,9 +95,26 @@ func TestAReadingOfASecondInWhichASuccessorWaitedIsLate(t *testing.T) {
 	w.Run(5 * time.Second)
 	w.nodes[2].start()
 	w.Run(8 * time.Second)
-	got := w.nodes[3].offer(r)
+	return r
+}
+
+func TestAReadingOfASecondInWhichASuccessorWaitedIsLate(t *testing.T) {
+	w := newTestCluster(t, 1)
+	got := w.nodes[3].offer(w.waitAsSuccessor())
 	w.Run(4 * time.Second)
 	expect(t, got, reading.Late)
+}
+
+func TestAReadingOfADisputedSecondInWhichASuccessorWaitedIsNotLate(t *testing.T) {
+	w := newTestCluster(t, 1)
+	r := w.waitAsSuccessor()
+	row := w.view.Groups[0]
+	row.Vouched = []view.VouchedLog{{End: r.Second(), RanThrough: r.Second()}}
+	w.regroup(0, row)
+	w.Run(time.Second)
+	got := w.nodes[3].offer(r)
+	w.Run(4 * time.Second)
+	expect(t, got, reading.Unknown)
 }
 
 // Group 0's successor adopts half of another group's cell, and saves readings in it, before it owns any cell of its own.

@@ -10,4 +10,4 @@ Fixed. Hang.
 
 **Cost.** If a batch has both kinds, the readings of the group's own cells are settled one resend later.
 
-**Test.** `TestAReadingOfASecondInWhichASuccessorWaitedIsLate`, `TestAReadingThatADestinationSavedWhileASuccessorWaitedIsFoundThere` and `TestReadingsThatWereSavedWhileASuccessorWaitedAreNotLate` in internal/station.
+**Test.** `TestAReadingOfASecondInWhichASuccessorWaitedIsLate`, `TestAReadingOfADisputedSecondInWhichASuccessorWaitedIsNotLate`, `TestAReadingThatADestinationSavedWhileASuccessorWaitedIsFoundThere` and `TestReadingsThatWereSavedWhileASuccessorWaitedAreNotLate` in internal/station.
