@@ -201,7 +201,8 @@ func (f *Fetcher) launch(now node.Now, q *queue) bool {
 			m.Form = min(q.group.wanted.Form, view.Compact)
 		}
 	}
-	members := slices.DeleteFunc(slices.Concat(q.group.members, q.group.formers), func(id city.StationID) bool {
+	formers := q.group.formers[:min(len(q.group.formers), maxFormers)]
+	members := slices.DeleteFunc(slices.Concat(q.group.members, formers), func(id city.StationID) bool {
 		return now.Mono < f.skipped[id.Name()] && !slices.Contains(q.group.members, id)
 	})
 	s := &f.schedulers[q.priority]

@@ -93,11 +93,10 @@ func (f *Fetcher) group(id city.StationID) *group {
 
 // setMembers changes the group's members, and remembers those that left.
 func (g *group) setMembers(row view.Group) {
-	formers := slices.DeleteFunc(slices.Concat(g.members, g.formers), func(id city.StationID) bool {
+	g.formers = slices.DeleteFunc(slices.Concat(g.members, g.formers), func(id city.StationID) bool {
 		return slices.Contains(row.Members, id)
 	})
 	g.members, g.leaving = row.Members, row.Leaving
-	g.formers = formers[:min(len(formers), maxFormers)]
 }
 
 // MayHave reports whether a node can have a group's frames: a station that is or was a member, or a merger that relays them.
