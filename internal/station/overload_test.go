@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
@@ -96,6 +97,53 @@ func TestAnOverloadShedsWhatDoesNotFitAndEndsWhenItsCauseDoes(t *testing.T) {
 		l.mustBePrompt(2 * time.Second)
 		l.fetch()
 		l.audit(began+settling, last)
+	}
+}
+
+// neighbour adds a program to the core that the stations share. It returns a function that has it work for some time, and then call done.
+func (w *testCluster) neighbour(name string) func(work time.Duration, done func()) {
+	h := w.Host(name)
+	h.CPU = w.nodes[0].CPU
+	h.Start(func(node.Env) node.Logic { return listener{} })
+	return func(work time.Duration, done func()) {
+		h.Do(func(node.Now) {
+			h.Sent += int(work / h.CPU.PerByte) // which is what a turn is charged for
+			w.After(work, done)
+		})
+	}
+}
+
+func TestALoadThatFittedBeforeAPeakIsSavedInFullSoonAfterIt(t *testing.T) {
+	long.Only(t, "it simulates three minutes of load")
+	t.Parallel()
+	known.Bug(t, "an-overload-outlasted-its-cause")
+	const settling, watched = 5, 20
+	for _, machine := range []struct {
+		name    string
+		perTick int
+		taken   time.Duration // from the core, in every 1.3 s
+	}{{"a busy core", 110, 0}, {"a core that is often taken away", 100, 200 * ms}} {
+		// leastSaved returns the smallest share of a second's readings that is saved once the stations should have settled.
+		leastSaved := func(peak int) float64 {
+			l := newSharedLoad(t, 1)
+			l.perTick = machine.perTick
+			work := l.neighbour("host")
+			l.Run(6 * time.Second)
+			l.Every(1300*ms, func() { work(machine.taken, func() {}) })
+			l.Run(4 * time.Second)
+			l.perTick *= peak
+			l.Run(8 * time.Second)
+			l.perTick = machine.perTick
+			ended, least := l.Second(), 1.0
+			l.Run(watched * time.Second)
+			for second, last := ended+settling, l.stop(); second < last; second++ {
+				least = min(least, float64(l.saved[second])/float64(l.offered[second]))
+			}
+			return least
+		}
+		if without, with := leastSaved(1), leastSaved(5); with < without-0.01 {
+			t.Errorf("on %s, a second long after the peak has %.2f of its readings saved, and without a peak each has %.2f", machine.name, with, without)
+		}
 	}
 }
 

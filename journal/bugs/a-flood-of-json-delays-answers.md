@@ -10,4 +10,4 @@ Open. Late answers.
 
 **Cost.** None.
 
-**Test.** No test shows it: it takes real cores that are full, and the simulation decodes no JSON. `review/aimed.py flood` makes such a flood, but demands only recovery afterwards.
+**Test.** `TestAFloodOfJSONDelaysNoFrame` in internal/station is expected to fail. Real ingest servers decode the requests, and a simulated core is charged for each byte that they read, at a price that the test chooses. A frame comes after 3.2 s, and after 0.7 s if decoding costs nothing. `review/aimed.py flood` makes such a flood on real cores, but demands only recovery afterwards.

@@ -10,4 +10,4 @@ Open. Late answers.
 
 **Cost.** None.
 
-**Test.** No test shows it. In 240 runs that paused a merger or cut its power, at each twentieth of a second, no answer took over 1.6 s.
+**Test.** `TestAWindowComesInTimeThoughTheMergerThatWasToRelayItsFrameIsLost` in internal/lab/sim is expected to fail. It cuts the merger's power as the frame's confirmation reaches it, and makes the stations' disks take 400 ms from then on. A window takes 2.0 to 2.2 s, and 1.1 s with those disks alone. With quick disks the loss made it take 1.3 to 1.7 s. With slow ones and links of 10 ms, a loss at the speculative frame made it take up to 3.4 s.

@@ -26,4 +26,6 @@ Their searches showed that cause. The mend has not been run on such a machine.
 **Cost.** None, but for that memory.
 
 **Test.** `TestHoweverLowASurgeTookTheLimitItEndsSoonAfterTheSurge` in internal/station/admission. `TestASecondThatIsAskedAboutStaysInMemoryThroughASendersLongestPause`
-and `TestAnOverloadShedsWhatDoesNotFitAndEndsWhenItsCauseDoes` in internal/station. No test shows what is left: the dips, and a slow recovery on a machine that loses its cores.
+and `TestAnOverloadShedsWhatDoesNotFitAndEndsWhenItsCauseDoes` in internal/station.
+`TestALoadThatFittedBeforeAPeakIsSavedInFullSoonAfterIt` there is expected to fail. On a busy simulated core, and on one that is often taken away, saving recovers and then dips to about 65%, 7 s after the peak. Without the peak all is saved.
+Whether these dips have the same cause as the real ones is not known. No test shows a recovery as slow as the worst above: with 14 to 36% of the core taken away in seven patterns, each second from the twenty-first on had at least 98% saved.

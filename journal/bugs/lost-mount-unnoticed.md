@@ -10,6 +10,8 @@ Partly fixed. Lost data.
 
 Still open: if the mount is made in another way, a node without a note cannot tell the bare mount point from a new store. If it starts while the mount is lost, it writes there and acknowledges imports, and reports the store only when the mount returns. The files are then hidden under the mount, from where they can be copied. Left to try: keep one mark for the whole cluster at the coordinators. That needs a new row, and a command that forgets the mark when a store is emptied or moved. It would not cover the first node of a cluster.
 
+Also open: a lost mount goes unnoticed if the store began in the bare mount point, and was moved to the volume while the node ran, or the node could not write its note when it next started, or the store was copied there and the old files were left under the mount. So does another file system that gets the store's device and inode. So stop the nodes for a move, and leave no copy of `.nodes` behind. Left to try: compare the folder with the noted one at each call, and give a store that has moved a new mark.
+
 **Cost.** A marked folder that was replaced on purpose, or emptied after its device's number had changed, is used again only when each node's note has been removed. [One that is only emptied](an-emptied-store-was-taken-for-a-lost-mount.md) needs nothing. Each call looks for the mark twice, or in a plain default folder reads `/etc/fstab` twice. A line there that is no longer wanted has to be removed before a new node uses a folder below it.
 
-**Test.** `TestALostMountIsAFailureAndNotAnEmptyStore`, `TestANewNodeWaitsForAMountThatTheMachineExpects`, `TestAMarkThatCannotBeNotedIsNotLeftBehind`, `TestAMountThatReturnsOverANewStoreIsAFailure` and `TestADamagedNoteDoesNotFailTheStore` in internal/history/store; `TestTheDefaultFolderOfHistoryFailsWithoutTheMountThatItLinksTo` and `TestTheDiskOfAnyFolderOfHistoryCanBeWatched` in cmd/gridline. `TestANodeThatFirstStartsWithoutTheMountLosesNothing` in internal/history/store is expected to fail.
+**Test.** `TestALostMountIsAFailureAndNotAnEmptyStore`, `TestANewNodeWaitsForAMountThatTheMachineExpects`, `TestAMarkThatCannotBeNotedIsNotLeftBehind`, `TestAMountThatReturnsOverANewStoreIsAFailure` and `TestADamagedNoteDoesNotFailTheStore` in internal/history/store; `TestTheDefaultFolderOfHistoryFailsWithoutTheMountThatItLinksTo` and `TestTheDiskOfAnyFolderOfHistoryCanBeWatched` in cmd/gridline. These in internal/history/store are expected to fail: `TestANodeThatFirstStartsWithoutTheMountLosesNothing`, `TestTheLossOfAVolumeThatTheStoreMovedToWhileANodeRanIsNoticed`, `TestTheLossOfAVolumeIsNoticedThoughTheMoveToItCouldNotBeNotedAtFirst`, `TestTheLossOfAVolumeThatTheStoreWasCopiedToIsNoticed` and `TestAnotherFileSystemWithTheSameDeviceAndInodeIsNotTakenForTheStore`.

@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/johannesboyne/gofakes3"
@@ -126,6 +127,74 @@ func TestTheFolderThatAStoreWasMovedOutOfIsNotTakenForItEmptied(t *testing.T) {
 
 	check(t, errors.Join(os.Rename(point, bare), os.Rename(volume, point), os.RemoveAll(filepath.Join(point, markFolder))))
 	check(t, running.Write(ctx, "c/c", nil))
+}
+
+func TestTheLossOfAVolumeThatTheStoreMovedToWhileANodeRanIsNoticed(t *testing.T) {
+	known.Bug(t, "lost-mount-unnoticed")
+	running, _, unmount := moveToAVolume(t)
+	check(t, running.Write(t.Context(), "c/b", nil))
+	unmount()
+	if running.Write(t.Context(), "c/c", nil) == nil {
+		t.Error("the loss of the mount goes unnoticed")
+	}
+}
+
+// moveToAVolume moves the store of a running node to a new volume, and mounts that over the old folder.
+func moveToAVolume(t *testing.T) (running *Mount, note string, unmount func()) {
+	root := t.TempDir()
+	point, note := filepath.Join(root, "mount"), filepath.Join(root, "note")
+	bare, volume := point+".bare", point+".volume"
+	running = Mounted(Folder(point), note)
+	check(t, errors.Join(running.Write(t.Context(), "c/a", nil), os.Mkdir(volume, 0o755)))
+	for _, name := range []string{"c", markFolder} {
+		check(t, os.Rename(filepath.Join(point, name), filepath.Join(volume, name)))
+	}
+	check(t, errors.Join(os.Rename(point, bare), os.Rename(volume, point)))
+	return running, note, func() { check(t, errors.Join(os.Rename(point, volume), os.Rename(bare, point))) }
+}
+
+func TestTheLossOfAVolumeIsNoticedThoughTheMoveToItCouldNotBeNotedAtFirst(t *testing.T) {
+	known.Bug(t, "lost-mount-unnoticed")
+	stopped, note, unmount := moveToAVolume(t)
+	unwritable := note + strings.Repeat("-", 250) // too long a name for its temporary file
+	running := Mounted(stopped.folder, unwritable)
+	check(t, errors.Join(os.Rename(note, unwritable), running.Verify(), os.Rename(unwritable, note)))
+	running.note = note
+	check(t, running.Write(t.Context(), "c/b", nil))
+	unmount()
+	if running.Write(t.Context(), "c/c", nil) == nil {
+		t.Error("the loss of the mount goes unnoticed")
+	}
+}
+
+func TestTheLossOfAVolumeThatTheStoreWasCopiedToIsNoticed(t *testing.T) {
+	known.Bug(t, "lost-mount-unnoticed")
+	root := t.TempDir()
+	point, note := filepath.Join(root, "mount"), filepath.Join(root, "note")
+	check(t, Mounted(Folder(point), note).Write(t.Context(), "c/a", nil))
+	check(t, errors.Join(os.Rename(point, point+".bare"), os.CopyFS(point, os.DirFS(point+".bare"))))
+	running := Mounted(Folder(point), note)
+	check(t, running.Write(t.Context(), "c/b", nil))
+	check(t, errors.Join(os.Rename(point, point+".volume"), os.Rename(point+".bare", point)))
+	if running.Write(t.Context(), "c/c", nil) == nil {
+		t.Error("a file is written to the old copy under the mount point")
+	}
+}
+
+// The roots of two file systems of one kind have the same inode, and a device's number is given out again.
+// A test cannot mount them, so one folder plays both, with the contents of each in turn.
+func TestAnotherFileSystemWithTheSameDeviceAndInodeIsNotTakenForTheStore(t *testing.T) {
+	known.Bug(t, "lost-mount-unnoticed")
+	root := t.TempDir()
+	point, note := filepath.Join(root, "mount"), filepath.Join(root, "note")
+	check(t, Mounted(Folder(point), note).Write(t.Context(), "c/a", nil))
+	for _, name := range []string{"c", markFolder} {
+		check(t, os.Rename(filepath.Join(point, name), filepath.Join(root, name)))
+	}
+	check(t, os.WriteFile(filepath.Join(point, "somebody else's"), nil, 0o644))
+	if Mounted(Folder(point), note).Write(t.Context(), "c/b", nil) == nil {
+		t.Error("a file is written to the other file system")
+	}
 }
 
 func TestANodeThatFirstStartsWithoutTheMountLosesNothing(t *testing.T) {

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
+	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
@@ -33,6 +35,34 @@ func TestThePromisesHoldWhileAMemberIsDeadAndAnothersUplinkIsFull(t *testing.T) 
 
 func TestThePromisesHoldWhileAMemberIsDeadAndAnotherIsOfferedTwiceItsUplink(t *testing.T) {
 	checkSeeds(t, 90, func(c *cluster) { c.runScenario(func(c *cluster) { c.deadMemberBesideFullUplink(2) }) }, nil)
+}
+
+// The uplink is wide enough for the usual traffic, but the appends of a surge queue in it.
+func TestSavingResumesInTimeWhileAMemberIsDeadAndAnotherIsOfferedEightTimesItsUplink(t *testing.T) {
+	long.Only(t, "about two seeds in five show it")
+	t.Parallel()
+	known.Bug(t, "a-full-uplink-beside-a-dead-member")
+	simulateAll(*firstSeed, seeds(16, 16), func(c *cluster) {
+		c.Every(trafficTick, c.drive)
+		c.Run(2 * s)
+		c.steady()
+		hot := &surge{grid.Cell(c.Random.IntN(c.city.Grid.Cells())), 60}
+		id := c.city.Home(hot.cell)
+		c.machine(id.Name()).SetUplink(hot.narrowUplink() / 4)
+		c.surges = append(c.surges, hot, hot)
+		c.Run(3 * s)
+
+		peers := slices.DeleteFunc(slices.Clone(c.view.Groups[id].Members), func(member city.StationID) bool { return member == id })
+		dead := c.machine(peers[0].Name())
+		powerLoss(c, dead)
+		powerLoss(c, c.machine(peers[1].Name()))()
+		c.demandProgress(dead)
+	}, func(seed uint64, c *cluster) bool {
+		if c.violated != "" {
+			t.Errorf("seed %d: %s", seed, c.violated)
+		}
+		return !t.Failed()
+	})
 }
 
 // deadMemberBesideFullUplink kills one peer of a station that has some surges, of which one fills its uplink, and restarts the other.
