@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -40,51 +41,52 @@ func TestHistoryIsKeptThroughFaultsOfItsStore(t *testing.T) {
 	}
 }
 
-// Each bug that only faults expose, the faults that do, and the violations that it may cause.
+// Each bug that only faults expose, how often which fault is injected, and the violations that it may cause.
 var bugsUnderFaults = []struct {
 	mutants.Bug
-	faults string
-	shows  []audit.Kind
+	times int
+	fault string
+	shows []audit.Kind
 }{
 	{
 		mutants.Bug{Name: "skipped-sync", Edits: []mutants.Edit{ // the log's, and only for every other batch
 			{Package: "internal/station/replica/wal", After: "s.note(records)", Code: "if !end && s.used/4096%2 == 0 { return nil }"}}},
 		// It shows only if all three members of a group have just skipped a sync, which is so in about one blackout in five.
-		"--faults 30 --only blackout", []audit.Kind{audit.Contradiction, audit.WrongCount},
+		30, "blackout", []audit.Kind{audit.Contradiction, audit.WrongCount},
 	},
 	{
 		mutants.Bug{Name: "no-repeat-check", Edits: []mutants.Edit{
 			{Package: "internal/station/ledger", After: "r := b.batch.At(i)", Code: "if *set.find(r) != 0 { set.records = append(set.records, r) }"}}},
-		"--faults 1 --only kill-station", []audit.Kind{audit.WrongCount},
+		1, "kill-station", []audit.Kind{audit.WrongCount},
 	},
 	{
 		mutants.Bug{Name: "acknowledgement-after-the-seal", Edits: []mutants.Edit{
 			{Package: "internal/station/ledger", After: "} else if !saved.has(r) {", Code: "continue"}}},
-		"--faults 1 --only pause-station", []audit.Kind{audit.WrongCount},
+		1, "pause-station", []audit.Kind{audit.WrongCount},
 	},
 	{
 		mutants.Bug{Name: "a-remade-bin-lacks-a-second", Edits: []mutants.Edit{
 			{Package: "internal/merger/query", After: "func (q *State) appendPanes(panes []sketch.Pane, from, to reading.Second) []sketch.Pane {",
 				Code: "if q.Remake != nil && !q.SkipsSeconds() { from++ }"}}},
-		"--faults 2 --only lost-store", []audit.Kind{audit.WrongCount},
+		2, "lost-store", []audit.Kind{audit.WrongCount},
 	},
 	{
 		mutants.Bug{Name: "unfenced-leader", Edits: []mutants.Edit{
 			{Package: "internal/coordinator/etcd", After: "t.ctx, t.cancel = context.WithCancelCause(ctx)", Code: "t.cancel = func(error) {}"},
 			{Package: "internal/coordinator/etcd", After: "func (t *Term) fenced(ops ...clientv3.Op) (*clientv3.TxnResponse, error) {",
 				Code: "return t.client.Txn(t.ctx).Then(ops...).Commit()"}}},
-		"--faults 8 --only pause-leader", []audit.Kind{faults.LostQuery, audit.Missing, faults.Stuck, faults.Crash},
+		8, "pause-leader", []audit.Kind{faults.LostQuery, audit.Missing, faults.Stuck, faults.Crash},
 	},
 	{
 		mutants.Bug{Name: "headings-lost-from-the-log", Edits: []mutants.Edit{
 			{Package: "internal/model/packed", After: "*kept = reading.AttributesOf(heading, kept.Class()^reading.Class(changes[classField][at]))",
 				Code: "*kept = reading.AttributesOf(reading.NoHeading, kept.Class())"}}},
-		"--faults 1 --only kill-station", []audit.Kind{audit.WrongCount},
+		1, "kill-station", []audit.Kind{audit.WrongCount},
 	},
 	{
 		mutants.Bug{Name: "weighed-by-time", Edits: []mutants.Edit{
 			{Package: "internal/gateway/httpapi", After: "q.Weight = reading.ByDistance", Code: "q.Weight = reading.ByTime"}}},
-		"--faults 1 --only kill-merger", []audit.Kind{audit.WrongRank},
+		1, "kill-merger", []audit.Kind{audit.WrongRank},
 	},
 	{
 		mutants.Bug{Name: "mean-of-the-sample", Edits: []mutants.Edit{
@@ -93,12 +95,12 @@ var bugsUnderFaults = []struct {
 					sampled.Sum, sum.Sum = 0, 0
 					for speed, n := range b.counts { sampled.Sum += uint64(speed) * uint64(n) }
 				}`}}},
-		"--faults 1 --only kill-merger", []audit.Kind{audit.WrongMean},
+		1, "kill-merger", []audit.Kind{audit.WrongMean},
 	},
 	{
 		mutants.Bug{Name: "share-without-a-band", Edits: []mutants.Edit{
 			{Package: "internal/model/answer", After: "func (a *Answer) Band(share float64) (low, high float64) {", Code: "return share, share"}}},
-		"--faults 1 --only kill-gateway", []audit.Kind{audit.WrongShare},
+		1, "kill-gateway", []audit.Kind{audit.WrongShare},
 	},
 }
 
@@ -119,11 +121,17 @@ func TestFaultsExposeMutants(t *testing.T) {
 	for _, b := range bugsUnderFaults {
 		t.Run(b.Name, func(t *testing.T) {
 			t.Parallel()
-			report, succeeded := injectFaults(t, b.faults+" --node-binary "+filepath.Join(programs, b.Name))
-			if succeeded || !slices.ContainsFunc(b.shows, func(kind audit.Kind) bool { return report.Kinds[kind] > 0 }) {
-				t.Fatalf("it did not show as any of %v: %v", b.shows, report.Kinds)
+			// A bug may end a run before it has shown as it should: a skipped sync can cost a log or a slot
+			// transfer, and no reading. The faults that are left then strike a new cluster.
+			for left := b.times; left > 0; {
+				report, succeeded := injectFaults(t, fmt.Sprintf("--faults %d --only %s --node-binary %s", left, b.fault, filepath.Join(programs, b.Name)))
+				t.Logf("after %d faults: %v, such as %v", report.Faults, report.Kinds, report.Examples[:min(1, len(report.Examples))])
+				if !succeeded && slices.ContainsFunc(b.shows, func(kind audit.Kind) bool { return report.Kinds[kind] > 0 }) {
+					return
+				}
+				left -= max(1, report.Faults)
 			}
-			t.Logf("after %d faults: %v, such as %v", report.Faults, report.Kinds, report.Examples[0])
+			t.Fatalf("it did not show as any of %v", b.shows)
 		})
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/ownership"
@@ -49,8 +50,9 @@ const (
 	redelivered = 2
 	// After an outage or a slow slot transfer, frames of this many seconds are delivered. Mergers fetch older ones at their own pace.
 	deliveredBack = 10
-	// maxJumps is how many a member reports. The one that matters is among the first after a start.
-	maxJumps = 8
+	// A member reports so many jumps. An old copy brings its own, and they must not crowd out the one that
+	// matters, which is long: it spans the time in which the members looked for a coordinator.
+	maxShortJumps, maxJumps = 8, 256
 )
 
 func (s *Station) join(_ node.Now, g *replica.Group) replica.StateMachine {
@@ -155,14 +157,19 @@ func (m *member) Apply(now node.Now, index uint64, entry []byte) {
 		o.Then(now)
 	}
 	if m.ledger.Sealed() > sealed+1 {
-		m.forgetJumps()
-		if len(m.ledger.Jumps) < maxJumps {
-			m.ledger.Jumps = append(m.ledger.Jumps, view.Span{From: sealed + 1, Through: m.ledger.Sealed()})
-		}
+		m.noteJump(view.Span{From: sealed + 1, Through: m.ledger.Sealed()})
 	}
 	if m.ledger.Sealed() > sealed {
 		m.recent = slices.DeleteFunc(m.recent, func(f sealedFrame) bool { return f.second <= m.ledger.Sealed()-redelivered })
 		m.checkpoint()
+	}
+}
+
+func (m *member) noteJump(jump view.Span) {
+	m.forgetJumps()
+	long := jump.Through-jump.From+1 >= reading.SecondOf(limits.OfflineStartAfter.Milliseconds())
+	if kept := len(m.ledger.Jumps); kept < maxShortJumps || long && kept < maxJumps {
+		m.ledger.Jumps = append(m.ledger.Jumps, jump)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/lab/known"
+	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/control"
@@ -32,6 +33,8 @@ func (c *cluster) copyDisks(stations ...*machine) (putBack func()) {
 		c.expectLoss()
 	}
 }
+
+func (c *cluster) copyStations() (putBack func()) { return c.copyDisks(c.all(view.Station)...) }
 
 // expectLoss allows the past to be incomplete, though never wrong.
 func (c *cluster) expectLoss() {
@@ -245,14 +248,14 @@ func TestCoordinatorsThatStartLateVoidTheSecondsThatWereSealedAgain(t *testing.T
 
 // demandVoid saves a reading just before the stations start from old copies, and starts the coordinators only after some more has happened.
 // From then on its second must be incomplete, and a resend must not be told that it was late.
-func (c *cluster) demandVoid(meanwhile func()) {
+func (c *cluster) demandVoid(takeCopies func() (putBack func()), meanwhile func()) {
 	c.backups = map[*machine]memdisk.Image{}
 	c.Every(500*ms, c.watchDisks)
 	c.settle()
 	grace := time.Duration(c.city.GraceMS) * ms
 	c.Run(grace)
 	c.Tap = nil // Until the coordinators start, the stations contradict their earlier frames.
-	putBack := c.copyDisks(c.all(view.Station)...)
+	putBack := takeCopies()
 	c.Run(15 * s)
 	lost := reading.Reading{Vehicle: 1, Time: c.Millis(), Position: c.pointIn(0), Speed: 1389}
 	if status := c.offer(lost); status != reading.Saved {
@@ -292,7 +295,7 @@ func TestLostSecondsThatWereNotYetSealedAreVoidToo(t *testing.T) {
 	t.Parallel()
 	checkSeeds(t, 6, func(c *cluster) {
 		c.city.GraceMS, c.city.ResendHorizonS, c.city.RetentionS = 20_000, 80, 3600
-		c.demandVoid(func() {})
+		c.demandVoid(c.copyStations, func() {})
 	}, nil)
 }
 
@@ -300,11 +303,31 @@ func TestSecondsAreVoidEvenIfTheStationsRestartAgainBeforeTheCoordinators(t *tes
 	t.Parallel()
 	checkSeeds(t, 6, func(c *cluster) {
 		c.city.ResendHorizonS, c.city.RetentionS = 8, 3600
-		c.demandVoid(func() {
+		c.demandVoid(c.copyStations, func() {
 			c.Run(30 * s) // in which the logs are compacted
 			c.powerOff(c.all(view.Station)...)()
 			c.Run(15 * s)
 		})
+	}, nil)
+}
+
+func TestSecondsAreVoidEvenIfTheCopiesWereTakenAfterManyOutages(t *testing.T) {
+	long.Only(t, "the city has ten outages first")
+	t.Parallel()
+	checkSeeds(t, 3, func(c *cluster) {
+		c.demandVoid(func() (putBack func()) {
+			startCoordinators := c.powerOff(c.all(view.Coordinator)...)
+			for range 10 {
+				for _, m := range c.all(view.Station) {
+					c.inject(pause, m, 2500*ms)
+				}
+				c.Run(5 * s)
+			}
+			putBack = c.copyStations()
+			startCoordinators()
+			c.Run(10 * s)
+			return putBack
+		}, func() {})
 	}, nil)
 }
 
@@ -316,6 +339,42 @@ func TestOldCopiesGiveNoWrongAnswerBeforeTheCoordinatorsStart(t *testing.T) {
 			c.settle()
 			c.startBeforeTheCoordinators()()
 		})
+	}, nil)
+}
+
+func TestSlotsGetAnOwnerAgainAfterAllMembersForgetThatTheyAdoptedThem(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "forgotten-adoption-leaves-slots-without-an-owner")
+	checkSeeds(t, 4, func(c *cluster) {
+		c.settle()
+		c.Every(trafficTick, c.drive)
+		c.subscribe()
+		q := c.create(api.Query{Area: everywhere, Quantiles: []float64{0.5}, WindowS: 1, RefreshS: 1, PatienceS: new(5.0)}, 0)
+		var putBack func()
+		c.triggers = append(c.triggers, func(_, _ string, m wire.Message) bool {
+			if r, is := m.(*wire.TransferRequest); is && len(r.Offer.Releases) > 0 {
+				var members []*machine
+				for _, id := range c.view.Groups[r.Offer.To.Group].Members {
+					members = append(members, c.machine(id.Name()))
+				}
+				putBack = c.copyDisks(members...)
+			}
+			return putBack != nil
+		})
+		calm := overload(c, nil)
+		if !c.await(30*s, func() bool { return putBack != nil }) {
+			return
+		}
+		c.Run(200 * ms)
+		c.Tap = nil // The stations may contradict their last frames.
+		heal := c.powerOff(c.all(allRoles...)...)
+		putBack()
+		calm()
+		heal()
+		c.Run(time.Minute)
+		if got := c.subscribers[0].got[q]; len(got) > 0 && got[len(got)-1].Status == api.Incomplete {
+			c.violation("groups %v are still missing", got[len(got)-1].Missing)
+		}
 	}, nil)
 }
 
