@@ -399,13 +399,22 @@ func TestEvenTheShortestRestartOfAWholeGroupIsNotFullyObserved(t *testing.T) {
 	}, nil)
 }
 
-// A real process handles all the messages that have come before it advances, which the other seeds never do.
+// runWithSeveralMessagesAtOnce has stations handle all the messages that have come before they advance, as a real process does, and as no other seeds do.
+func (c *cluster) runWithSeveralMessagesAtOnce() {
+	for _, m := range c.all(view.Station) {
+		m.CPU = &sim.CPU{PerTurn: pick(c, ms, 3*ms)}
+	}
+	c.runScenario((*cluster).overlappingFaults)
+}
+
 func TestThePromisesHoldWhenStationsTakeSeveralMessagesAtOnce(t *testing.T) {
 	t.Parallel()
-	checkSeeds(t, 48, func(c *cluster) {
-		for _, m := range c.all(view.Station) {
-			m.CPU = &sim.CPU{PerTurn: pick(c, ms, 3*ms)}
-		}
-		c.runScenario((*cluster).overlappingFaults)
-	}, nil)
+	checkSeeds(t, 48, (*cluster).runWithSeveralMessagesAtOnce, nil)
+}
+
+func TestAHealthyRouterIsNotTakenToBeHeldUp(t *testing.T) {
+	known.Bug(t, "a-healthy-router-was-taken-to-be-held-up")
+	if c := simulateWith(27010017, (*cluster).runWithSeveralMessagesAtOnce); c.violated != "" {
+		t.Error(c.violated)
+	}
 }
