@@ -1,0 +1,49 @@
+# What the fixes cost
+
+The [bugs](bugs) that were found since 0.3.0 were fixed whatever that cost. Answers come as soon as before. The nodes take 6 to 9% more cores, and 1 to 2% more memory.
+The larger price is in availability: after some faults a group now waits, or needs an operator, where it used to guess.
+
+## Speed
+
+Each profile had a new virtual machine of 32 cores (AMD EPYC), on a host that is shared with others. Its runs alternated between `3dfabaf` and the newest commit of that moment, each with a new seed. In a checkout of each commit:
+
+    go build -o out/ ./cmd/gridline ./cmd/gridline-lab
+    out/gridline-lab bench --json --profile city --seconds 60     # or crash, or stadium
+
+| profile | commit | p99, ms | cores | memory, GB |
+|---|---|---|---|---|
+| `city` | `3dfabaf` | 626, 567, 564 | 5.47, 5.20, 5.03 | 10.3, 10.5, 10.4 |
+| | `0dfdbca` | 588, 561, 568 | 5.44, 5.67, 5.73 | 10.5, 10.4, 10.6 |
+| `crash` | `3dfabaf` | 652, 649, 560 | 6.61, 6.70, 6.34 | 11.9, 12.1, 11.9 |
+| | `e7b90dc` | 588, 585, 561 | 6.98, 7.01, 6.56 | 12.2, 11.9, 12.1 |
+| `stadium` | `3dfabaf` | 614, 567, 572 | 6.62, 5.39, 5.92 | 12.1, 11.4, 11.5 |
+| | `036d63d` | 565, 568, 588 | 6.08, 6.25, 6.42 | 11.5, 11.6, 11.8 |
+
+No run is left out, and none was void. In each, every reading was saved, every window was complete, and none of about 3,700 checked answers was wrong.
+
+The percentages above compare medians. The ranges of the cores overlap in all three profiles, so the size of that cost is uncertain. Most of it is the stations', and it was not traced to single fixes.
+These runs are half as long as those in [Performance](../docs/performance.md), so compare them only with each other. Some fixes came after the commits that were measured.
+
+Old resends cost more: [stations keep the seconds that they span in memory](bugs/resends-never-settled.md), which in the profile `resends` is 11.1 GB in place of 6.8.
+
+## Availability
+
+- After a reboot beside a dead member, [the group goes on about 10 s later](bugs/a-copied-machine-was-taken-for-a-restart.md). In a city of up to four stations, or of up to six after a power cut to all, it needs an operator.
+- [Two emptied disks](bugs/two-emptied-disks-trusted-the-third.md) always mean a new log. The group saves nothing for some seconds, and what the third had not sealed is `incomplete`.
+- An operator's word is needed [to move two members of a group at once](bugs/copies-of-two-members-fork-a-log.md), and [more often for `replace-group`](bugs/two-sides-counted-different-grantors.md).
+  If that word [was false](bugs/a-false-word-leaves-two-logs.md), the disputed seconds of both logs are out of reach.
+- If the leading coordinator changes while most of a group's grantors are down, [the group saves nothing](bugs/lease-after-lost-commits.md) until half are up.
+- [A read takes one more round](bugs/deposed-leader-confirms.md) among the coordinators. With one of them down, each commit also asks the stations, and waits if most of those are down too.
+- New and changed queries get 503 [until a station has reported](bugs/the-centres-clock-dated-queries.md) to the leader, and imports get it [without a coordinator](bugs/import-reaches-another-query.md).
+- There are new limits, with 429 beyond them, on [large requests](bugs/readers-kill-a-gateway.md), [streams](bugs/streams-kill-a-gateway.md) and [large changes](bugs/changes-kill-coordinators.md).
+  A cluster holds [about 600 MB of queries](bugs/view-outgrows-a-message.md), where it held 1,900.
+
+## Formats and protocol
+
+- Nodes speak [version 4 of the protocol](bugs/nodes-of-two-clusters.md), so there is no rolling upgrade from 0.3.0. They read its folders, but [there is no way back](bugs/an-older-program-took-newer-folders.md).
+- Logs have [a new kind of entry](bugs/paused-station-looked-like-empty-roads.md), and many rows, records and heartbeats have new fields. Each frame comes with [about 10 more bytes](bugs/old-copies-beside-nodes-that-knew-better.md).
+- A file of history has [32 more bytes](bugs/history-footer-unchecked.md), and 8 for each further row group. Earlier versions can still read it.
+- [An MQTT bridge](bugs/bridge-acknowledged-unsaved-readings.md) with QoS 1 or 2 must speak version 5, and a client of 3.1.1 [is disconnected after a refusal](bugs/puback-followed-a-refusal.md).
+- A client that others wrote needs [the new rule for a query's generation](bugs/generation-goes-back.md).
+
+Each bug's file has its whole cost, and the [changelog](../CHANGELOG.md) says what to do differently.
