@@ -26,6 +26,15 @@ These runs are half as long as those in [Performance](../docs/performance.md), s
 
 Old resends cost more: [stations keep the seconds that they span in memory](bugs/resends-never-settled.md), which in the profile `resends` is 11.1 GB in place of 6.8.
 
+## Resends and overload
+
+These have no run of `3dfabaf` beside them. None had a wrong answer.
+
+- `bench --profile resends` at `d0677ad`, once: valid. It saved 99.84%, settled every copy and completed every window, with a p99 of 742 ms, 10.4 cores and 17.1 GB.
+- `bench --profile overload --node-cores 10 --peak-rate 12000000` at `bce6f4e`: **void,** with 4.97% unsaved where the limit is 0.1%. It took 7.5 cores and 18.4 GB, and the senders fell up to 4.4 s behind.
+  At the peak it saved 4.0 M a second, and 41% of the windows were complete. Afterwards every window was complete within 2 s, but saving was at 86% after 5 s and whole only after 24 s.
+  [Three earlier runs](bugs/an-overload-outlasted-its-cause.md) took 2 to 4 s. The difference was not traced. 74,409 readings were left `unknown` or `expired`.
+
 ## Availability
 
 - After a reboot beside a dead member, [the group goes on about 10 s later](bugs/a-copied-machine-was-taken-for-a-restart.md). In a city of up to four stations, or of up to six after a power cut to all, it needs an operator.
