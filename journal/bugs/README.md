@@ -1,12 +1,15 @@
 # Bugs
 
 One file for each bug: how it showed, what caused it, the fix and its cost, and the test that shows it. Most were found by independent reviews of 0.3.0, and some by reviews of the fixes.
-Of these 162, 132 are fixed. The others come first under each heading, and are the [known issues](../../README.md#known-issues).
+Of these 176, 131 are fixed. The others come first under each heading, and are the [known issues](../../README.md#known-issues).
 
 ## Lost data
 
 - [After a burst over a token's rate, every reading was late for long after](a-burst-made-everything-late.md) **Partly fixed.**
+- [`resume-coordinators` loses the changes that only the absent coordinator has](a-forced-resume-loses-changes.md) **No fix exists.**
 - [With the store's mount lost, bins and acknowledged imports went to the bare mount point](lost-mount-unnoticed.md) **Partly fixed.**
+- [Two coordinators on old copies of their disks go on without changes that were acknowledged](two-old-coordinator-disks.md) **Open.**
+- [Changes are lost if the witnesses and one coordinator all go back to old copies](witnesses-forget-with-a-coordinator.md) **No fix exists.**
 - [A store of history that was emptied was taken for a lost mount, and got no more bins](an-emptied-store-was-taken-for-a-lost-mount.md)
 - [A stolen station could guess the id of another group's batch, and have it called saved](batch-ids-can-be-guessed.md)
 - [A station acknowledged readings to an MQTT 3.1.1 bridge that it had not saved](bridge-acknowledged-unsaved-readings.md)
@@ -33,8 +36,11 @@ Of these 162, 132 are fixed. The others come first under each heading, and are t
 
 - [A copy of a machine was taken for a restart, and a successor began while the original still saved readings](a-copied-machine-was-taken-for-a-restart.md) **Partly fixed.**
 - [After a false `--earlier-stopped`, answers lacked the old log's readings for good](a-false-word-leaves-two-logs.md) **Partly fixed.**
+- [After every disk was emptied, windows whose readings had been saved were `empty`](a-new-cluster-calls-the-past-empty.md) **Open.**
+- [A grantor that was put back from an old copy renewed the lease of a replaced log](an-old-copy-of-a-grantor-renewed-a-lease.md) **Partly fixed.**
 - [Copies of two members' folders, started beside their cut-off originals, fork the log](copies-of-two-members-fork-a-log.md) **Partly fixed.**
 - [A deposed leading coordinator went on confirming its term](deposed-leader-confirms.md) **Partly fixed.**
+- [Old copies that were taken after eight outages were not found out](earlier-outages-hid-a-loss.md) **Partly fixed.**
 - [A feed that was wholly late looked like empty roads](late-feed-looked-like-empty-roads.md) **Partly fixed.**
 - [A group on three old copies sealed seconds again, although running nodes had seen them sealed](old-copies-beside-nodes-that-knew-better.md) **Partly fixed.**
 - [Stations that start from unmarked old copies before the coordinators give wrong answers until those are up](old-copies-started-before-the-coordinators.md) **Partly fixed.**
@@ -46,7 +52,6 @@ Of these 162, 132 are fixed. The others come first under each heading, and are t
 - [A jam alert on a query by distance was resolved when all traffic stood still](a-standstill-resolved-a-jam.md)
 - [A deposed coordinator whose machine had been suspended renewed the lease of a replaced log](a-suspended-leader-gave-leases.md)
 - [Two short breaches fired an alert, after a query was changed and a gateway restarted](an-alert-fired-across-missing-windows.md)
-- [A grantor that was put back from an old copy renewed the lease of a replaced log](an-old-copy-of-a-grantor-renewed-a-lease.md)
 - [A `--box` across the 180th meridian was taken for the rest of the globe](box-across-the-antimeridian.md)
 - [Comparisons set one weekday against another, and one hour against another across a change of the clocks](comparisons-paired-by-position.md)
 - [Damage to a file brought back an import that had been replaced](damage-revives-replaced-import.md)
@@ -113,6 +118,7 @@ Of these 162, 132 are fixed. The others come first under each heading, and are t
 ## Hang
 
 - [A new leader dated queries by the first heartbeats that it read](first-heartbeats-dated-queries.md) **Partly fixed.**
+- [Slots have no owner after all three members forget that they adopted them](forgotten-adoption-leaves-slots-without-an-owner.md) **Open.**
 - [Once half of the city file's stations are retired, the loss of one coordinator stops all writes](retired-stations-stay-witnesses.md) **Partly fixed.**
 - [After a restart without coordinators, groups whose three stations were all up never served](station-with-an-old-view-waited-for-coordinators.md) **Partly fixed.**
 - [A coordinator that no node could reach led for as long as its etcd port worked](unreachable-leader.md) **Partly fixed.**
@@ -127,35 +133,41 @@ Of these 162, 132 are fixed. The others come first under each heading, and are t
 - [One station that had not heard of a token stopped a sender for good](one-stale-station-stopped-a-sender.md)
 - [A steady trickle of old resends had the logs searched without end, and some resends never got a final status](resends-never-settled.md)
 - [`Sender.Send` never returned if a reading with a wrong date had once been `unknown`](send-never-returned-for-a-wrong-date.md)
+- [A new leading coordinator whose commits were slow gave no leases](slow-commits-withheld-every-lease.md)
 - [With the centre's clocks ahead, a new or changed query was silent for as long](the-centres-clock-dated-queries.md)
 - [Readings of the seconds in which a successor waited for its destinations stayed `unknown` on every resend](unknown-while-a-successor-waited.md)
 - [The coordinators accepted more queries than a view could carry](view-outgrows-a-message.md)
 
 ## Late answers
 
+- [A flood of JSON makes answers late or `incomplete`](a-flood-of-json-delays-answers.md) **Open.**
 - [Beside a dead member, a group whose uplink was full could save nothing for over 15 s](a-full-uplink-beside-a-dead-member.md) **Partly fixed.**
+- [With `commit_ms` 1000, the loss of a merger made an answer take 2.1 s](a-lost-relay-costs-a-round.md) **Open.**
 - [After a restart, large queries that had grown to fill a merger do not all come back](a-restart-suspends-queries-that-had-grown.md) **Open.**
 - [Frames are not copied from a substitute that left its group before the upgrade](a-substitute-from-before-the-upgrade-is-a-stranger.md) **Open.**
+- [After every clock had stepped back by 8 s, 48 windows were `incomplete`](all-clocks-step-back.md) **Partly fixed.**
+- [An overload went on after its peak had ended](an-overload-outlasted-its-cause.md) **Partly fixed.**
+- [A centre that starts while every station is down gives no gaps until one reports](no-gaps-until-a-station-reports.md) **No fix exists.**
+- [One group with wrong clocks made queries incomplete all over the city](one-group-led-a-mergers-time-away.md) **Partly fixed.**
 - [One reader shut all others out of history](one-reader-takes-the-store.md) **Partly fixed.**
 - [A query that was dated ahead has no windows until that time comes](queries-dated-ahead-stay-so.md) **Open.**
 - [Draining all of a group's stations made answers late or incomplete](a-drain-made-answers-late.md)
 - [A reading that came after the grace could hold its second's frame up for a further commit](a-frame-waited-for-two-commits.md)
 - [After a restart of well-filled mergers, large queries kept getting gaps](a-restart-suspended-large-queries.md)
-- [After every clock had stepped back by 8 s, 48 windows were `incomplete`](all-clocks-step-back.md)
-- [An overload went on after its peak had ended](an-overload-outlasted-its-cause.md)
 - [A merger that waited for a core deferred and suspended cheap queries](busy-cores-made-queries-seem-slow.md)
 - [A patient query waited for windows whose readings had expired](expired-readings-held-up-a-patient-query.md)
 - [Queries that grew got steady ones suspended, and these did not come back](growing-queries-got-steady-ones-suspended.md)
 - [Thousands of windows that grew in one second delayed other queries' answers](growing-windows-delayed-other-answers.md)
 - [Frames that trickled in multiplied a large query's cost](late-frames-made-queries-seem-slow.md)
-- [One group with wrong clocks made queries incomplete all over the city](one-group-led-a-mergers-time-away.md)
 - [When a narrow link narrowed further, mergers fetched frames that were only in its queue](queued-frames-were-fetched-too.md)
 - [Readings that were redirected after their last round could be late](redirected-readings-waited-for-the-seal.md)
 
 ## Misleading output
 
+- [`observed` was too low for one second, 10 s after all faults had healed](a-healthy-router-was-taken-to-be-held-up.md) **Open.**
 - [A collection could register a query with the id `/`, which could not be deleted](query-named-slash.md) **Partly fixed.**
 - [A running stream gives a query's windows again when the coordinators lose its deletion](undone-deletion-repeats-windows.md) **Open.**
+- [A merger refused the frames that it had asked a former member for](a-former-members-reply-was-refused.md)
 - [A heavy query over a lost group got gaps for lack of CPU on an idle merger](a-lost-group-looked-like-a-lack-of-cpu.md)
 - [`--step 1d` left out the last day if the clocks had gone forward in the period](daily-steps-dropped-the-last-day.md)
 - [A deletion was acknowledged, and the query or rule stayed, if another client changed it at that moment](deletion-beside-a-change.md)
@@ -163,6 +175,7 @@ Of these 162, 132 are fixed. The others come first under each heading, and are t
 - [A healthy station's /healthz said "catching up" now and then](healthy-station-said-catching-up.md)
 - [/healthz said "no leader" during a planned transfer of leadership](no-leader-during-a-hand-over.md)
 - [`observed` was sometimes too low long after a full uplink and a dead member had healed](observed-low-after-a-full-uplink.md)
+- [The Python sender counted long-past refusals of its token](old-refusals-stopped-a-python-send.md)
 - [With a long grace, the Live tab never showed a figure](page-ignored-the-grace.md)
 - [`gridline query change` could not change the patience, the name or the limit, though the documents said so](query-change-lacked-three-fields.md)
 - [A query that was made just after lost commits could get a smaller key than a lost one, and subscribers missed its windows](query-with-a-smaller-key.md)
@@ -176,6 +189,7 @@ Of these 162, 132 are fixed. The others come first under each heading, and are t
 
 ## Faulty test
 
+- [The test of the skipped sync could end before the bug had cost a reading](a-mutants-run-could-end-too-early.md) **Partly fixed.**
 - [The simulation expected a replaced group to know a second from before its new log began](check-of-a-replaced-log-ended-too-soon.md)
 - [CI could pass on a full disk, and fail for a known bug in Python](ci-verdict-could-be-wrong.md)
 - [A test of the coordinators' recovery asserted a speed under the race detector](copy-test-asserted-a-speed.md)

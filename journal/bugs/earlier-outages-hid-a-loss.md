@@ -1,6 +1,6 @@
 # Old copies that were taken after eight outages were not found out
 
-Fixed. Wrong answer.
+Partly fixed. Wrong answer.
 
 **How it showed.** In an independent review, in the simulation. The stations stood still ten times while no coordinator led, and were then copied. When the copies were [started before the coordinators](old-copies-started-before-the-coordinators.md), the lost seconds never became void.
 
