@@ -10,4 +10,4 @@ Partly fixed. Wrong answer.
 
 **Cost.** After many such outages, a heartbeat and a snapshot have up to 3 kB more for each group.
 
-**Test.** `TestSecondsAreVoidEvenIfTheCopiesWereTakenAfterManyOutages` in internal/lab/sim.
+**Test.** `TestSecondsAreVoidEvenIfTheCopiesWereTakenAfterManyOutages` in internal/lab/sim. `TestSecondsAreVoidEvenIfTheCopiesWereTakenAfterHundredsOfOutages`, there too, is expected to fail.

@@ -314,21 +314,33 @@ func TestSecondsAreVoidEvenIfTheStationsRestartAgainBeforeTheCoordinators(t *tes
 func TestSecondsAreVoidEvenIfTheCopiesWereTakenAfterManyOutages(t *testing.T) {
 	long.Only(t, "the city has ten outages first")
 	t.Parallel()
-	checkSeeds(t, 3, func(c *cluster) {
+	checkSeeds(t, 3, copiesAfterOutages(10, 2500*ms), nil)
+}
+
+func TestSecondsAreVoidEvenIfTheCopiesWereTakenAfterHundredsOfOutages(t *testing.T) {
+	long.Only(t, "the city has an hour of outages first")
+	t.Parallel()
+	known.Bug(t, "earlier-outages-hid-a-loss")
+	checkSeeds(t, 1, copiesAfterOutages(270, 12*s), nil)
+}
+
+// copiesAfterOutages pauses all stations again and again while no coordinator runs, and only then copies their disks.
+func copiesAfterOutages(outages int, length time.Duration) func(*cluster) {
+	return func(c *cluster) {
 		c.demandVoid(func() (putBack func()) {
 			startCoordinators := c.powerOff(c.all(view.Coordinator)...)
-			for range 10 {
+			for range outages {
 				for _, m := range c.all(view.Station) {
-					c.inject(pause, m, 2500*ms)
+					c.inject(pause, m, length)
 				}
-				c.Run(5 * s)
+				c.Run(length + 2500*ms)
 			}
 			putBack = c.copyStations()
 			startCoordinators()
 			c.Run(10 * s)
 			return putBack
 		}, func() {})
-	}, nil)
+	}
 }
 
 func TestOldCopiesGiveNoWrongAnswerBeforeTheCoordinatorsStart(t *testing.T) {
