@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/coordinator/groups"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/sim"
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -129,5 +131,33 @@ func TestANewLeaderGivesLeasesThoughEachCommitTakesLongerThanAHeartbeat(t *testi
 	leases := w.countLeases(w.leader.Name)
 	if w.Run(5 * time.Second); *leases < 6 {
 		t.Errorf("it has given %d to six stations", *leases)
+	}
+}
+
+func TestALeaderWhoseClocksBothStoodStillGivesNoLeaseToAStationThatHadRestarted(t *testing.T) {
+	known.Bug(t, "a-frozen-leader-times-a-restarted-station-by-its-earlier-process")
+	w := bootstrappedCluster(t, 6)
+	w.Run(3 * time.Minute) // The earlier process runs for longer than the leader will be suspended.
+	w.elect("coordinator-2")
+	deposed := w.leader
+	deposed.WorkTime = 1100 * time.Millisecond
+	w.Run(10 * time.Second)
+	w.boot(0)
+	w.Run(20 * time.Second)
+	deposed.Suspend()
+	w.Run(time.Minute)
+	w.elect("coordinator-1", deposed.Name)
+	leases := 0 // Those for the heartbeats that have waited since the suspension began are long over.
+	w.Tap = func(from, _ string, m wire.Message) {
+		if reply, ok := m.(*wire.ViewUpdate); ok && reply.Lease != nil && from == deposed.Name && w.Millis()-reply.Lease.From.Wall < limits.LogLease.Milliseconds() {
+			leases++
+		}
+	}
+	deposed.Skew -= time.Minute
+	deposed.WorkTime = 5 * time.Second
+	deposed.Resume()
+	w.Impair(sim.Around("coordinator-0", "coordinator-1"), sim.Conditions{Loses: 1})
+	if w.Run(5 * time.Second); leases > 0 {
+		t.Errorf("it has given %d", leases)
 	}
 }

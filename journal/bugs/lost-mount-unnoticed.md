@@ -12,6 +12,8 @@ Still open: if the mount is made in another way, a node without a note cannot te
 
 Also open: a lost mount goes unnoticed if the store began in the bare mount point, and was moved to the volume while the node ran, or the node could not write its note when it next started, or the store was copied there and the old files were left under the mount. So does another file system that gets the store's device and inode. So stop the nodes for a move, and leave no copy of `.nodes` behind. Left to try: compare the folder with the noted one at each call, and give a store that has moved a new mark.
 
+Also open: the default folder gets no new mark while it is a plain one. So if its mount is lost and the note is removed, a mount that returns over it is not reported. Left to try: mark it whenever the process has seen a mark before.
+
 **Cost.** A marked folder that was replaced on purpose, or emptied after its device's number had changed, is used again only when each node's note has been removed. [One that is only emptied](an-emptied-store-was-taken-for-a-lost-mount.md) needs nothing. Each call looks for the mark twice, or in a plain default folder reads `/etc/fstab` twice. A line there that is no longer wanted has to be removed before a new node uses a folder below it.
 
-**Test.** `TestALostMountIsAFailureAndNotAnEmptyStore`, `TestANewNodeWaitsForAMountThatTheMachineExpects`, `TestAMarkThatCannotBeNotedIsNotLeftBehind`, `TestAMountThatReturnsOverANewStoreIsAFailure` and `TestADamagedNoteDoesNotFailTheStore` in internal/history/store; `TestTheDefaultFolderOfHistoryFailsWithoutTheMountThatItLinksTo` and `TestTheDiskOfAnyFolderOfHistoryCanBeWatched` in cmd/gridline. These in internal/history/store are expected to fail: `TestANodeThatFirstStartsWithoutTheMountLosesNothing`, `TestTheLossOfAVolumeThatTheStoreMovedToWhileANodeRanIsNoticed`, `TestTheLossOfAVolumeIsNoticedThoughTheMoveToItCouldNotBeNotedAtFirst`, `TestTheLossOfAVolumeThatTheStoreWasCopiedToIsNoticed` and `TestAnotherFileSystemWithTheSameDeviceAndInodeIsNotTakenForTheStore`.
+**Test.** `TestALostMountIsAFailureAndNotAnEmptyStore`, `TestANewNodeWaitsForAMountThatTheMachineExpects`, `TestAMarkThatCannotBeNotedIsNotLeftBehind`, `TestAMountThatReturnsOverANewStoreIsAFailure` and `TestADamagedNoteDoesNotFailTheStore` in internal/history/store; `TestTheDefaultFolderOfHistoryFailsWithoutTheMountThatItLinksTo` and `TestTheDiskOfAnyFolderOfHistoryCanBeWatched` in cmd/gridline. These in internal/history/store are expected to fail: `TestANodeThatFirstStartsWithoutTheMountLosesNothing`, `TestTheLossOfAVolumeThatTheStoreMovedToWhileANodeRanIsNoticed`, `TestTheLossOfAVolumeIsNoticedThoughTheMoveToItCouldNotBeNotedAtFirst`, `TestTheLossOfAVolumeThatTheStoreWasCopiedToIsNoticed`, `TestAMountThatReturnsOverANewDefaultFolderIsAFailure` and `TestAnotherFileSystemWithTheSameDeviceAndInodeIsNotTakenForTheStore`.

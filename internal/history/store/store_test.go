@@ -275,3 +275,17 @@ func TestADamagedNoteDoesNotFailTheStore(t *testing.T) {
 	check(t, errors.Join(os.Remove(note), os.Mkdir(note, 0o755))) // which cannot be read at all
 	check(t, running.Write(ctx, "c/c", nil))
 }
+
+func TestAMountThatReturnsOverANewDefaultFolderIsAFailure(t *testing.T) {
+	known.Bug(t, "lost-mount-unnoticed")
+	root, volume := t.TempDir(), t.TempDir()
+	point, note := filepath.Join(root, "mount"), filepath.Join(root, "note")
+	m := PerhapsMounted(Folder(point), note)
+	check(t, errors.Join(os.Symlink(volume, point), m.Verify()))
+	check(t, errors.Join(os.Remove(point), os.Remove(note))) // the operator takes it for lost
+	check(t, m.Write(t.Context(), "c/a", nil))
+	check(t, errors.Join(os.Rename(point, point+".hidden"), os.Symlink(volume, point)))
+	if m.Verify() == nil {
+		t.Error("a file is hidden by the mount, and the store seems sound")
+	}
+}
