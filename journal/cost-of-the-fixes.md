@@ -31,9 +31,13 @@ Old resends cost more: [stations keep the seconds that they span in memory](bugs
 These have no run of `3dfabaf` beside them. None had a wrong answer.
 
 - `bench --profile resends` at `d0677ad`, once: valid. It saved 99.84%, settled every copy and completed every window, with a p99 of 742 ms, 10.4 cores and 17.1 GB.
-- `bench --profile overload --node-cores 10 --peak-rate 12000000` at `bce6f4e`: **void,** with 4.97% unsaved where the limit is 0.1%. It took 7.5 cores and 18.4 GB, and the senders fell up to 4.4 s behind.
-  At the peak it saved 4.0 M a second, and 41% of the windows were complete. Afterwards every window was complete within 2 s, but saving was at 86% after 5 s and whole only after 24 s.
-  [Three earlier runs](bugs/an-overload-outlasted-its-cause.md) took 2 to 4 s. The difference was not traced. 74,409 readings were left `unknown` or `expired`.
+- `bench --profile overload --node-cores 10 --peak-rate 12000000` at `bce6f4e`, twice: **both void.** After the peak every window was complete within 2 s, but saving took about 20 s to be whole.
+  [Three earlier runs](bugs/an-overload-outlasted-its-cause.md) took 2 to 4 s. The difference was not traced. The senders fell up to 5.4 s behind, and in the second run 3% of the windows before the peak were not complete.
+
+| unsaved, %, against a limit of 0.1 | saved at the peak, M/s | complete at the peak, % | saved in full, s after it | `unknown` or `expired` | cores | memory, GB |
+|---|---|---|---|---|---|---|
+| 4.97 | 4.0 | 41 | 24 | 74,409 | 7.5 | 18.4 |
+| 2.7 | 2.3 | 66 | 19 | 0 | 7.4 | 17.0 |
 
 ## Availability
 

@@ -23,7 +23,7 @@ The dips were not traced. Before seconds stayed through a sender's pause, six ru
 But three on a machine that often lost its cores to its host saved only 95, 99 and 68% in the thirtieth second, and in the last hardly a window was complete.
 Their searches showed that cause. The mend has not been run on such a machine.
 
-[A later run](../cost-of-the-fixes.md#resends-and-overload) of the same load was void, and saved everything again only 24 s after the peak. That was not traced either.
+[Two later runs](../cost-of-the-fixes.md#resends-and-overload) of the same load were void, and saved everything again only 24 and 19 s after the peak. That was not traced either.
 
 **Cost.** None, but for that memory.
 
