@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/coordinator/groups"
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
@@ -135,7 +134,6 @@ func TestANewLeaderGivesLeasesThoughEachCommitTakesLongerThanAHeartbeat(t *testi
 }
 
 func TestALeaderWhoseClocksBothStoodStillGivesNoLeaseToAStationThatHadRestarted(t *testing.T) {
-	known.Bug(t, "a-frozen-leader-times-a-restarted-station-by-its-earlier-process")
 	w := bootstrappedCluster(t, 6)
 	w.Run(3 * time.Minute) // The earlier process runs for longer than the leader will be suspended.
 	w.elect("coordinator-2")

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug: how it showed, what caused it, the fix and its cost, and the test that shows it. Most were found by independent reviews of 0.3.0, and some by reviews of the fixes.
-Of these 176, 131 are fixed. The others come first under each heading, and are the [known issues](../../README.md#known-issues).
+Of these 177, 132 are fixed. The others come first under each heading, and are the [known issues](../../README.md#known-issues).
 
 ## Lost data
 
@@ -49,6 +49,7 @@ Of these 176, 131 are fixed. The others come first under each heading, and are t
 - [After a snapshot is restored without notice, answers lack the readings that were saved since](snapshot-looks-like-a-power-cut.md) **No fix exists.**
 - [A stolen station can make its own group a destination of another group's slots](stolen-station-joins-transfers.md) **Partly fixed.**
 - [A stolen station could replace the readings of any group at the mergers](stolen-station-replaces-frames.md) **Partly fixed.**
+- [A deposed coordinator whose clocks had both stood still gave leases to a station that had restarted](a-frozen-leader-times-a-restarted-station-by-its-earlier-process.md)
 - [A jam alert on a query by distance was resolved when all traffic stood still](a-standstill-resolved-a-jam.md)
 - [A deposed coordinator whose machine had been suspended renewed the lease of a replaced log](a-suspended-leader-gave-leases.md)
 - [Two short breaches fired an alert, after a query was changed and a gateway restarted](an-alert-fired-across-missing-windows.md)

@@ -29,7 +29,7 @@ import (
 const confirmedFor = 2500 * time.Millisecond
 
 // RenewLease returns the lease for the reply to a station's heartbeat, or nil. Every second reply has one, and so does
-// each reply to a new process. None is given unless this coordinator has lately confirmed that it still leads.
+// each reply to a new process but the first. None is given unless this coordinator has lately confirmed that it still leads.
 // That is timed by both its clocks and by the station's, because either or both of its own may stand still while its machine is suspended.
 func (gm *Manager) RenewLease(now node.Now, station city.StationID, h *wire.Heartbeat, confirmed node.Now) *wire.Lease {
 	sinceConfirmed := max(now.Mono-confirmed.Mono, time.Duration(now.Wall-confirmed.Wall)*time.Millisecond, gm.timeByStation(now, station, h, confirmed))
@@ -47,7 +47,10 @@ func (gm *Manager) RenewLease(now node.Now, station city.StationID, h *wire.Hear
 type arrival struct{ sent, received time.Duration }
 
 // arrivals are a station's last heartbeat, and one from before the term was confirmed. Its first stands in until there is such a one.
-type arrivals struct{ last, beforeConfirmed arrival }
+type arrivals struct {
+	run                   uint64 // Each process has its own clock.
+	last, beforeConfirmed arrival
+}
 
 // timeByStation returns how long after the term was confirmed a heartbeat was sent, as measured by the clock of its station.
 // If the station had not been heard by then, that may be any time.
@@ -55,8 +58,8 @@ func (gm *Manager) timeByStation(now node.Now, station city.StationID, h *wire.H
 	this := arrival{time.Duration(h.UptimeMS) * time.Millisecond, now.Mono}
 	a, known := gm.arrivals[station]
 	switch {
-	case !known:
-		a.beforeConfirmed = this
+	case !known || a.run != h.Run:
+		a.run, a.beforeConfirmed = h.Run, this
 	case a.last.received <= confirmed.Mono:
 		a.beforeConfirmed = a.last
 	}
