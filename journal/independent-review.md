@@ -613,3 +613,18 @@ The limit is now 2 s ahead of most groups. In 53003, with two machines 8 s ahead
 - **With two wrong clocks in a group,** any query whose patience is under 3 s can be `incomplete`.
 - **A flood of JSON** is decoded before it is shed. With nine stations on one core and 600,000 readings a second, five windows were `incomplete`, and the slowest answer took 3.9 s.
 - The 15 s for a successor were missed once, on full cores, in a trial of the searches that was not kept.
+
+## The fifth round
+
+Independent reviews read the code of 0.3.0 and aimed at it. Each fix was then read or attacked by someone who had not written it, and those reviews found more: [the bugs](bugs) has them all.
+
+A checker that shares nothing with the program recorded what clients sent and got back while real processes failed under load. It ran 24 seeds of about nine faults each, with 564 million saved readings.
+**No answer was wrong, and no saved reading was lost.** Four seeds broke another promise:
+
+| when | seeds that held | what the others found |
+|---|---|---|
+| during the fixes | 6 of 8 | [Resends that never settled](bugs/unknown-while-a-successor-waited.md), and [an emptied store that got no bins](bugs/an-emptied-store-was-taken-for-a-lost-mount.md). Both are fixed. |
+| before the last fix | 7 of 8 | [Late answers at a gateway on an old copy](bugs/a-gateway-on-an-old-copy-joins-late.md). It is open. |
+| after it | 7 of 8 | [Shedding that outlasted a pause and a surge](bugs/an-overload-outlasted-its-cause.md). It is open. |
+
+Random faults do not reach the wrong answers that the [known issues](../README.md#known-issues) list. Each of those has an aimed test.

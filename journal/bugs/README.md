@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug: how it showed, what caused it, the fix and its cost, and the test that shows it. Most were found by independent reviews of 0.3.0, and some by reviews of the fixes.
-Of these 177, 132 are fixed. The others come first under each heading, and are the [known issues](../../README.md#known-issues).
+Of these 178, 132 are fixed. The others come first under each heading, and are the [known issues](../../README.md#known-issues).
 
 ## Lost data
 
@@ -143,6 +143,7 @@ Of these 177, 132 are fixed. The others come first under each heading, and are t
 
 - [A flood of JSON makes answers late or `incomplete`](a-flood-of-json-delays-answers.md) **Open.**
 - [Beside a dead member, a group whose uplink was full could save nothing for over 15 s](a-full-uplink-beside-a-dead-member.md) **Partly fixed.**
+- [A gateway that started from an old copy answers newer queries only about 12 s after a leader is back](a-gateway-on-an-old-copy-joins-late.md) **Open.**
 - [With `commit_ms` 1000, the loss of a merger made an answer take 2.1 s](a-lost-relay-costs-a-round.md) **Open.**
 - [After a restart, large queries that had grown to fill a merger do not all come back](a-restart-suspends-queries-that-had-grown.md) **Open.**
 - [Frames are not copied from a substitute that left its group before the upgrade](a-substitute-from-before-the-upgrade-is-a-stranger.md) **Open.**

@@ -25,6 +25,9 @@ Their searches showed that cause. The mend has not been run on such a machine.
 
 [Two later runs](../cost-of-the-fixes.md#resends-and-overload) of the same load were void, and saved everything again only 24 and 19 s after the peak. That was not traced either.
 
+The check of the promises found another dip. A station that had been paused during a surge still shed about 40% of its readings 7 s after it woke and the surge ended, and `observed` said so. It shed more from the moment that it led its group again.
+An aimed fault showed that in 1 of 10 tries, and in none of 4 with 0.3.0, so it may be new. We infer, and have not confirmed, that its limit was cut at the wake and then rose by only 3% a round. No test shows this form.
+
 **Cost.** None, but for that memory.
 
 **Test.** `TestHoweverLowASurgeTookTheLimitItEndsSoonAfterTheSurge` in internal/station/admission. `TestASecondThatIsAskedAboutStaysInMemoryThroughASendersLongestPause`

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
@@ -205,6 +206,23 @@ func TestAProcessThatRanOfflineGivesAHolderThatTheLeaderNeverHeardAsLongToReturn
 		if asks := n.registration.replaces == holder.Incarnation; asks != (second > 7) || n.failed != nil {
 			t.Fatalf("after %d s, it asks for the name: %v, and stops: %v", second, asks, n.failed)
 		}
+	}
+}
+
+// A gateway serves all the while, and cannot answer the queries that its saved view lacks.
+func TestAGatewayOnAnOldCopyLeavesItsSavedViewSoonAfterALeaderIsBack(t *testing.T) {
+	known.Bug(t, "a-gateway-on-an-old-copy-joins-late")
+	n := restarted(view.Gateway)
+	dead := &view.Node{Name: "gateway-0", Run: 3, Incarnation: 7}
+	back := n.now.Mono
+	for n.view.Offline && n.now.Mono-back < time.Minute {
+		n.Receive(n.now, "leader", &wire.ViewUpdate{Leading: true, Holder: dead})
+		if n.pass(time.Second); n.registration.replaces == dead.Incarnation {
+			n.admit(9, 3)
+		}
+	}
+	if took := n.now.Mono - back; took > 2*time.Second {
+		t.Errorf("it stayed on its saved view for %v", took)
 	}
 }
 
