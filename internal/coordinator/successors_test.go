@@ -168,6 +168,20 @@ func TestASuccessorBesideARebootedMemberBeginsWhenTheLeasesAreOver(t *testing.T)
 	}
 }
 
+func TestAnEmptyStationInANewPlaceCannotPromiseForItsEarlierProcess(t *testing.T) {
+	w := bootstrappedCluster(t, 3)
+	w.kill("station-1")
+	w.start(view.Node{Name: "station-1", Role: view.Station, Station: 1, Machine: "another"}, "")
+	w.stall(0)
+	w.Run(time.Minute)
+	if g := w.view().Groups[1]; g.Epoch != 0 || g.Stopping {
+		t.Fatalf("%+v", g)
+	}
+	if said := w.expect(nil, control.Request{Status: true}).Status.Groups[1].Repair; !strings.Contains(said, "waits for station-0 with its folder") {
+		t.Error(said)
+	}
+}
+
 func TestAStoreThatHasForgottenASuccessorGivesItTheSameFirstSecond(t *testing.T) {
 	w := bootstrappedCluster(t, 3)
 	end := w.Second() - 1

@@ -70,6 +70,23 @@ func TestAStationsLoad(t *testing.T) {
 	}
 }
 
+// The golden file of all messages is older than a load's keys, so it guards none of them.
+func TestAStationsLoadLosesNoField(t *testing.T) {
+	var today, read wire.StationLoad
+	fill(reflect.ValueOf(&today).Elem())
+	old := golden(t, "load.4", must(cbor.Marshal(today)))
+	var was, is any
+	if err := errors.Join(cbor.Unmarshal(old, &was), cbor.Unmarshal(old, &read)); err != nil {
+		t.Fatal(err)
+	}
+	if err := cbor.Unmarshal(must(cbor.Marshal(read)), &is); err != nil {
+		t.Fatal(err)
+	}
+	if where, lost := lost(was, is); lost {
+		t.Errorf("it has lost %s", where)
+	}
+}
+
 // fill gives every part of a value something other than zero. A struct that contains its own type is filled only at the top.
 func fill(v reflect.Value, within ...reflect.Type) {
 	if slices.Contains(within, v.Type()) {

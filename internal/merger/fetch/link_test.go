@@ -95,8 +95,8 @@ func TestAMergerThatIsShortOfCPUDoesNotBlameTheLink(t *testing.T) {
 }
 
 func TestALateFrameIsFetchedOnceItsGroupIsSilentUnlessItsStationSaysThatItWaits(t *testing.T) {
-	// If all are silent, their frames may be in one queue, so only one is asked for at a time.
-	for late, fetches := range map[city.StationID]int{3: 2, townGroups: 1} {
+	// If many are silent, their frames may be in one queue, so only one is asked for at a time.
+	for late, fetches := range map[city.StationID]int{3: 2, townGroups / 2: 1, townGroups: 1} {
 		w := newTown()
 		for id := range city.StationID(townGroups) {
 			w.Delivered(w.now, id, 9, 1, false)

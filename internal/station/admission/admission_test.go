@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 )
@@ -69,6 +70,18 @@ func TestOneStallShedsNothing(t *testing.T) {
 	}
 }
 
+func TestOneStallShedsNothingThoughTheCoresWereFullThroughout(t *testing.T) {
+	t.Parallel()
+	s := &server{capacity: 10_000}
+	s.offer(7000, 10)
+	s.now.Mono += 3 * time.Second
+	s.NoteWait(3 * time.Second)
+	s.NoteDelay(s.now, 3*time.Second)
+	if taken, _ := s.offer(7000, 2); taken < 7000 || !s.HasRoomForThePast() {
+		t.Errorf("it took %.0f of 7000", taken)
+	}
+}
+
 func TestOldReadingsGiveWayBeforeLiveOnes(t *testing.T) {
 	t.Parallel()
 	// Where the cores are full, demand may rise by only a fifth at once.
@@ -79,6 +92,17 @@ func TestOldReadingsGiveWayBeforeLiveOnes(t *testing.T) {
 		if taken, _ := s.offer(10_000, 2); taken < 10_000 || s.HasRoomForThePast() {
 			t.Errorf("it took %.0f of 10000 live ones, and has room for old ones: %v", taken, s.HasRoomForThePast())
 		}
+	}
+}
+
+func TestARiseInDemandThatTheCoresCanBearShedsNoLiveReading(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a-rise-in-demand-that-fits-is-shed")
+	s := &server{capacity: 10_000}
+	s.offer(7000, 10)
+	s.queued = 500
+	if taken, _ := s.offer(10_000, 2); taken < 10_000 || s.HasRoomForThePast() {
+		t.Errorf("it took %.0f of 10000 live ones, and has room for old ones: %v", taken, s.HasRoomForThePast())
 	}
 }
 
