@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net"
 	"net/url"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -72,6 +73,8 @@ func (c *coordinatorCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// The word holds for this start only. A flag would still be there after the disks were lost.
+	firstCluster := os.Remove(filepath.Join(c.Dir, city.FirstClusterFile)) == nil
 	witnesses := coordinator.NewWitnesses(p, place)
 	backend, err := c.backend(p, witnesses)
 	if err != nil {
@@ -83,7 +86,7 @@ func (c *coordinatorCommand) Run(ctx context.Context) error {
 	}
 	return coordinator.Run(ctx, p, coordinator.Config{
 		Self: p.Self, City: place, ClusterID: strings.ToLower(rand.Text()[:16]), Log: p.Log, Addresses: c.Coordinators, HasWitnesses: len(c.Etcd) == 0,
-		Plan: settings, Neighbourhood: c.Neighbourhood, ReplaceAfter: c.ReplaceAfter, BootstrapAfter: c.BootstrapAfter,
+		Plan: settings, Neighbourhood: c.Neighbourhood, ReplaceAfter: c.ReplaceAfter, BootstrapAfter: c.BootstrapAfter, FirstCluster: firstCluster,
 	}, backend, witnesses)
 }
 

@@ -92,6 +92,8 @@ func Launch(config Config) (*Cluster, error) {
 
 // prepare writes all that the nodes need, and works out their command lines.
 func (c *Cluster) prepare(config Config) (err error) {
+	_, err = os.Stat(filepath.Join(c.dir, portsFile))
+	isNew := errors.Is(err, fs.ErrNotExist)
 	if err := c.saveCity(config.City); err != nil {
 		return err
 	}
@@ -112,6 +114,11 @@ func (c *Cluster) prepare(config Config) (err error) {
 			return err
 		}
 	}
+	if config.Part == nil && isNew {
+		if err := c.markFirstCluster(); err != nil {
+			return err
+		}
+	}
 	c.token, c.ca = config.credentials()
 	security, err := trust.ClientConfig(c.ca)
 	c.healthClient = &http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: security}}
@@ -129,6 +136,16 @@ func (c *Cluster) vouchForFolders() error {
 		}
 	}
 	return nil
+}
+
+// markFirstCluster lets a single-machine cluster in a new folder answer at once. Its windows would otherwise be incomplete until they had filled.
+func (c *Cluster) markFirstCluster() (err error) {
+	for _, n := range c.nodes {
+		if n.Role == view.Coordinator {
+			err = errors.Join(err, os.MkdirAll(n.DataDir, 0o700), os.WriteFile(filepath.Join(n.DataDir, city.FirstClusterFile), nil, 0o600))
+		}
+	}
+	return err
 }
 
 func open(dir string) (*Cluster, error) {

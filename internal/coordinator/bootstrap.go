@@ -47,7 +47,7 @@ func (l *leader) bootstrap(now node.Now, b *state.Batch) {
 	}
 	// Start at the next second to be sealed. Otherwise a city with a long grace would have no answers for that long.
 	first := l.clock.Second(now) - reading.Second(l.config.City.GraceMS/1000)
-	b.Cluster = &view.Cluster{ID: l.config.ClusterID, City: l.config.City.File, First: first}
+	b.Cluster = &view.Cluster{ID: l.config.ClusterID, City: l.config.City.File, First: first, UnknownPast: !l.config.FirstCluster}
 	if len(l.config.City.Stations) > 3*l.config.Neighbourhood { // in a smaller city, nearly everything concerns every station
 		b.Cluster.Neighbourhood = l.config.Neighbourhood
 	}

@@ -106,7 +106,7 @@ func (e *engine) admit(now node.Now, compiled []*query.State) {
 	}
 	e.openNewSeconds(now)
 	newest := e.pending.Newest()
-	admitted := e.queries.Admit(compiled, e.view.Cluster.First, newest, e.clock.Millis(now))
+	admitted := e.queries.Admit(compiled, &e.view.Cluster, newest, e.clock.Millis(now))
 	admitted = e.carryOut(now, e.budget.Admit(admitted))
 	slices.SortFunc(admitted, query.ByKey)
 	e.reportUsage(admitted)

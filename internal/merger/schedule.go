@@ -93,7 +93,7 @@ func (e *engine) overran(q *query.State, after time.Duration) {
 func (e *engine) suspend(q *query.State, shortage answer.Shortage) *query.State {
 	if !q.Suspended() || q.Done() {
 		e.standing.Remove(q)
-		q = e.queries.Reset(q, e.view.Cluster.First, e.pending.Newest())
+		q = e.queries.Reset(q, &e.view.Cluster, e.pending.Newest())
 	}
 	q.Account.Service, q.Account.Shortage = answer.Suspended, shortage
 	return q

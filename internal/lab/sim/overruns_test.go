@@ -175,7 +175,6 @@ func (c *cluster) putGrantorsBackBeyondACut(count int) {
 
 func TestNoAnswerLacksReadingsWhenEveryDiskIsEmptied(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "a-new-cluster-calls-the-past-empty")
 	checkCounts(t, func(c *cluster) {
 		c.settle()
 		c.Run(20 * s)

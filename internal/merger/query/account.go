@@ -6,6 +6,7 @@ import (
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
 )
 
 // An Account is what a query takes, and how the merger serves it. Package budget decides that.
@@ -129,11 +130,11 @@ func (q *State) shortage() answer.Shortage {
 
 // Reset frees an admitted query's panes and indexes, and returns the empty State that takes its place. The old State is done,
 // so nothing that pending seconds and builds still have for it can be counted twice.
-func (t *Table) Reset(q *State, clusterFirst, newest reading.Second) *State {
+func (t *Table) Reset(q *State, cluster *view.Cluster, newest reading.Second) *State {
 	q.Finish()
 	q.Compiled.Cover.DropIndexes()
 	fresh := q.blank()
-	fresh.begin(clusterFirst, newest)
+	fresh.begin(cluster, newest)
 	fresh.SkipTo(q.end)
 	fresh.beginBins(t.binLength())
 	fresh.Account.Reserved = max(q.Account.Reserved, q.Account.Needed)

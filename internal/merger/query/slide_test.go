@@ -10,7 +10,7 @@ func TestAWindowThatMovesFarAtATimeIsSummedAFewSecondsAtATime(t *testing.T) {
 	one := paneOf(1)
 	for _, refresh := range []int{1, 30, 200, 500} {
 		q := &State{Query: view.Query{Window: 200, Refresh: refresh, FirstEnd: 1000}, Owned: true, Parts: make([]Part, 1)}
-		q.begin(0, 0)
+		q.begin(&view.Cluster{}, 0)
 		for s := q.Start(); s < 2000; s++ {
 			before := q.sum.Totals().Count
 			if q.Needs(s) {

@@ -90,20 +90,23 @@ func compile(l *layout.Layout, territory int, tiles *pane.Territory, row view.Qu
 	return q
 }
 
-// begin chooses the first window to answer. Seconds before the cluster's first are complete and unobserved.
-func (q *State) begin(clusterFirst, newest reading.Second) {
+// begin chooses the first window to answer. Seconds before the cluster's first are complete and unobserved,
+// unless an earlier cluster may have saved readings of them. They are then missing for good.
+func (q *State) begin(cluster *view.Cluster, newest reading.Second) {
 	q.end = q.FirstEnd
 	q.kept, q.summed = q.Start(), q.Start()
 	q.SkipOld(newest)
 	q.Slide()
-	completeUpTo := clusterFirst
-	if q.Footprint.Empty() { // an area outside the city never waits for data
-		completeUpTo = LastSecond
-	}
 	for i := range q.Parts {
-		p := &q.Parts[i]
-		p.markUnobserved(q.Start(), clusterFirst, p.all.Weight)
-		p.Coverage.Set(q.Start(), completeUpTo, timeline.Missing{})
+		switch p := &q.Parts[i]; {
+		case q.Footprint.Empty(): // an area outside the city never waits for data
+			p.Coverage.Set(q.Start(), LastSecond, timeline.Missing{})
+		case cluster.UnknownPast:
+			p.Coverage.Set(q.Start(), cluster.First, p.all)
+		default:
+			p.markUnobserved(q.Start(), cluster.First, p.all.Weight)
+			p.Coverage.Set(q.Start(), cluster.First, timeline.Missing{})
+		}
 	}
 }
 

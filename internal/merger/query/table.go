@@ -118,8 +118,8 @@ func (t *Table) Compile(env node.Env, workers int, then func(node.Now, []*State)
 }
 
 // Admit adds those of the compiled queries that are still in the view, and returns them in order of key. They start suspended.
-// It takes the cluster's first second, the newest sealed second, and the cluster's time in milliseconds.
-func (t *Table) Admit(compiled []*State, clusterFirst, newest reading.Second, millis int64) []*State {
+// It takes the cluster's row, the newest sealed second, and the cluster's time in milliseconds.
+func (t *Table) Admit(compiled []*State, cluster *view.Cluster, newest reading.Second, millis int64) []*State {
 	compiled = slices.DeleteFunc(compiled, func(q *State) bool {
 		if q == nil {
 			return true
@@ -130,7 +130,7 @@ func (t *Table) Admit(compiled []*State, clusterFirst, newest reading.Second, mi
 	slices.SortFunc(compiled, ByKey)
 	compiled = slices.CompactFunc(compiled, func(a, b *State) bool { return a.Key == b.Key })
 	for _, q := range compiled {
-		q.begin(clusterFirst, newest)
+		q.begin(cluster, newest)
 		q.beginBins(t.binLength())
 		t.subjects.add(q)
 		q.Admitted = millis

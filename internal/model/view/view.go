@@ -37,7 +37,10 @@ type View struct {
 type Cluster struct {
 	ID    string
 	City  city.File
-	First reading.Second // no earlier second has readings
+	First reading.Second // it has no readings of an earlier second
+
+	// UnknownPast says that another cluster, whose disks are lost, may have saved readings of those seconds.
+	UnknownPast bool `cbor:",omitempty"`
 
 	// Neighbourhood is how many of its nearest neighbours a station hears of. With 0 it hears of all.
 	Neighbourhood int `cbor:",omitempty"`

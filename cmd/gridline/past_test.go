@@ -1,0 +1,60 @@
+package main
+
+import (
+	"os"
+	"testing"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/lab/harness"
+	"github.com/gridline/gridline/internal/lab/known"
+	"github.com/gridline/gridline/internal/lab/long"
+)
+
+// statusOfThePast returns the status of the answer about the last second before the cluster began.
+func statusOfThePast(t *testing.T, gateways *client.Client) string {
+	t.Helper()
+	box := harness.SmallCity().BBox
+	var answer api.Answer
+	harness.Await(t, "an answer", func() bool {
+		status, err := gateways.Status(t.Context())
+		if err != nil || status.FirstMS == 0 {
+			return false
+		}
+		answer, err = gateways.Ask(t.Context(), api.Question{
+			Area: api.Box(box[0], box[1], box[2], box[3]), Quantiles: []float64{0.5}, WindowS: 1, EndMS: status.FirstMS, PatienceS: new(1.0),
+		})
+		return err == nil && answer.Status != api.Gap
+	})
+	return answer.Status
+}
+
+func TestThePastIsIncompleteOnceEveryNodeHasLostItsFolder(t *testing.T) {
+	long.Only(t, "it starts two clusters")
+	t.Parallel()
+	b := harness.Start(t, harness.SmallCity(), nil)
+	for _, n := range b.Nodes() {
+		b.Kill(n.Name)
+		b.EmptyFolder(n.Name)
+	}
+	for _, n := range b.Nodes() {
+		check(t, b.Restart(n.Name))
+	}
+	if got := statusOfThePast(t, b.Gateways); got != api.Incomplete {
+		t.Errorf("a second of the earlier cluster is %s", got)
+	}
+}
+
+func TestThePastIsIncompleteOnceTheWholeFolderOfUpIsLost(t *testing.T) {
+	long.Only(t, "it starts two clusters")
+	t.Parallel()
+	known.Bug(t, "a-new-cluster-calls-the-past-empty")
+	l := harness.Up(t, "")
+	check(t, l.Process.Signal(os.Interrupt))
+	l.MustSucceed(t)
+	check(t, os.RemoveAll(l.Dir))
+	l.Up(t)
+	if got := statusOfThePast(t, l.Connect(t)); got != api.Incomplete {
+		t.Errorf("a second of the earlier cluster is %s", got)
+	}
+}
