@@ -128,8 +128,10 @@ func (l *leader) refuse(now node.Now, from acks.Origin, b packed.Batch) {
 // startCommit begins a round's commit: the queued batches, any seal that is due, and the steps of slot transfers.
 func (l *leader) startCommit(now node.Now) {
 	l.observed.NoteRouter(now, l.station.name, true)
-	for _, router := range l.observed.Overdue(now) {
-		l.member.announce(router, l.station.ID)
+	if !l.log.Stopped() { // Routers would leave the successor's leader for this one.
+		for _, router := range l.observed.Overdue(now) {
+			l.member.announce(router, l.station.ID)
+		}
 	}
 	l.observed.NoteRound(now, l.member.leased(now), l.seals.closed)
 	l.proposer.MakeDue()

@@ -9,6 +9,8 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 // succeed stops a group's log and starts a successor without its third member. It returns the successor's first second.
@@ -263,4 +265,38 @@ func (w *testCluster) stopBeforeBeginning(destinations ...city.StationID) (first
 	w.nodes[2].start()
 	w.Run(8 * time.Second)
 	return first, end
+}
+
+// A router that believed it would leave the successor's leader, which would then take that router to be held up.
+func TestTheLeaderOfAPredecessorTellsNoRouterThatItLeads(t *testing.T) {
+	w := newTestCluster(t, 1)
+	old := w.view.Groups[0]
+	old.Stopping = true
+	w.regroup(0, old)
+	w.Run(2 * time.Second)
+	old.Stopping, old.End, old.Handover = false, w.Second()+2, w.Second()+2
+	members := []city.StationID{3, 4, 5}
+	w.regroup(0, view.Group{Members: members, InitialMembers: members, Epoch: 1, First: old.End, Predecessors: []view.Group{old}})
+	w.Run(6 * time.Second)
+
+	router := w.nodes[6]
+	for range 10 {
+		router.offer(w.lot(20, w.Millis())...)
+		w.Run(200 * ms)
+	}
+	began := w.Second()
+	misdirected := &wire.Forward{ShedCounts: []wire.ShedCount{{Group: 0, Second: began, Readings: 1}}}
+	for _, s := range w.nodes[:3] {
+		s.Do(func(now node.Now) { s.station.Receive(now, router.Name, misdirected) })
+	}
+	w.Tap = func(from, to string, m wire.Message) {
+		if acks, ok := m.(*wire.Acks); ok && slices.ContainsFunc(acks.Leaders, func(l wire.Leader) bool { return l.Station < members[0] }) {
+			t.Errorf("%s tells %s of the leaders %v", from, to, acks.Leaders)
+		}
+		w.tap(from, to, m)
+	}
+	w.Run(5 * time.Second)
+	if got := w.unobservedOf(0); len(got) > 0 && got[len(got)-1] >= began {
+		t.Errorf("all is well from %d, and %v are unobserved", began, got)
+	}
 }

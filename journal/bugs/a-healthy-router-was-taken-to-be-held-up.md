@@ -1,14 +1,14 @@
 # `observed` was too low for one second, 10 s after all faults had healed
 
-Open. Misleading output.
+Fixed. Misleading output.
 
 **How it showed.** In one seed of about 4,000 of the simulation, a window's `observed` was 0.969 though nothing kept a reading from being saved. No count was wrong.
 
-**Cause.** A group's leader had not heard a healthy station's router for 2.3 s, and so counted what the second lacked of the usual number as lost.
-The silence began about when the group's stopped log settled its last seconds. Why the router fell silent is not known.
+**Cause.** A leader prompts a silent router by telling it who leads. The leader of a group's stopped log did so too.
+The router believed it, and sent its empty messages there. The successor's leader heard nothing for 2.3 s, and counted what a second lacked of the usual number as lost.
 
-**Fix.** None was tried. Left to try is to trace that router's messages to the leader, and its reply when it is told who leads.
+**Fix.** The leader of a stopped log prompts nobody.
 
 **Cost.** None.
 
-**Test.** `TestAHealthyRouterIsNotTakenToBeHeldUp` in internal/lab/sim is expected to fail. It replays one seed, so a change that moves the draws can hide the bug.
+**Test.** `TestTheLeaderOfAPredecessorTellsNoRouterThatItLeads` in internal/station forces the case. `TestAHealthyRouterIsNotTakenToBeHeldUp` in internal/lab/sim replays the seed, whose draws have since moved.

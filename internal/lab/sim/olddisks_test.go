@@ -425,7 +425,6 @@ func TestThePromisesHoldWhenStationsTakeSeveralMessagesAtOnce(t *testing.T) {
 }
 
 func TestAHealthyRouterIsNotTakenToBeHeldUp(t *testing.T) {
-	known.Bug(t, "a-healthy-router-was-taken-to-be-held-up")
 	if c := simulateWith(27010017, (*cluster).runWithSeveralMessagesAtOnce); c.violated != "" {
 		t.Error(c.violated)
 	}
