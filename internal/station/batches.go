@@ -87,6 +87,11 @@ func (s *Station) receiveForward(now node.Now, sender string, f *wire.Forward) {
 			}
 		}
 	}
+	for _, count := range f.RepeatedCounts {
+		if l := s.leaderOf(count.Group); l != nil && count.Second > l.seals.closed {
+			l.observed.NoteShed(now, count.Second, int(count.Readings), l.seals.closed)
+		}
+	}
 	for _, group := range f.Seeking {
 		if m := s.memberOf(group); m != nil {
 			m.askedForLeader(now, sender)

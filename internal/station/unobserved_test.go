@@ -512,7 +512,6 @@ func TestALateFeedOfFewVehiclesIsUnobserved(t *testing.T) {
 }
 
 func TestAShedReadingIsUnobservedAfterAChangeOfLeader(t *testing.T) {
-	known.Bug(t, "shed-readings-left-out-of-observed")
 	w := newTestCluster(t, 1)
 	w.Run(5 * time.Second)
 	ahead := w.lot(1, w.Millis()+4000)
@@ -522,4 +521,32 @@ func TestAShedReadingIsUnobservedAfterAChangeOfLeader(t *testing.T) {
 	w.nodes[0].kill()
 	w.Run(8 * time.Second)
 	w.mustNotHaveObserved(0, ahead[0].Second(), ahead[0].Second()+1)
+}
+
+func TestNoWayOfLosingALeaderLosesACountOfShedReadings(t *testing.T) {
+	kill, cutOff := (*testNode).kill, func(s *testNode) { s.isolated = true }
+	for name, c := range map[string]struct {
+		router int
+		ahead  int64
+		before time.Duration // the loss
+		lose   func(*testNode)
+	}{
+		"it had shed them itself":   {0, 4000, 600 * ms, kill},
+		"it is killed as it's told": {3, 0, 0, kill},
+		"it is told while cut off":  {3, 0, 0, cutOff},
+		"a follower tells it":       {1, 0, 0, cutOff},
+	} {
+		for phase := time.Duration(0); phase < time.Second; phase += 70 * ms {
+			w := newTestCluster(t, uint64(phase))
+			w.Run(5*time.Second + phase)
+			shed, router := w.lot(1, w.Millis()+c.ahead), w.nodes[c.router]
+			router.Do(func(now node.Now) { router.station.Shed(now, shed) })
+			w.Run(c.before)
+			c.lose(w.nodes[0])
+			w.Run(8 * time.Second)
+			if got := w.unobservedOf(0); !slices.Contains(got, shed[0].Second()) {
+				t.Errorf("%s, at %v: a reading of %d was shed, and %v are unobserved", name, phase, shed[0].Second(), got)
+			}
+		}
+	}
 }

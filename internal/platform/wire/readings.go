@@ -30,6 +30,8 @@ type Forward struct {
 	// Seeking asks a member to reply if it leads one of these groups, now or in the next few seconds.
 	Seeking    []city.StationID `cbor:",omitempty"`
 	ShedCounts []ShedCount      `cbor:",omitempty"`
+	// RepeatedCounts were sent before, to a leader that may not have logged them.
+	RepeatedCounts []ShedCount `cbor:",omitempty"`
 }
 
 // HasReadingsFor reports whether the message has readings of a group, or counts of some that were shed.

@@ -63,6 +63,7 @@ type Tracker struct {
 	expected []ledger.Expected
 	outages  []ledger.Unobserved
 	shed     []ledger.Shed
+	shedDue  bool // a round has begun since all of shed was proposed
 }
 
 // New returns the tracker of a leader that has just taken the lead.
@@ -76,6 +77,7 @@ func New(now node.Now, schedule *rounds.Schedule, resendHorizonS int) *Tracker {
 // NoteRound detects when the leader itself has been held up, or without a lease.
 func (t *Tracker) NoteRound(now node.Now, leased bool, closed reading.Second) {
 	t.expectLate(now, closed)
+	t.shedDue = true
 	if now.Mono-t.lastRound > t.schedule.Interval()+maxHarmlessStall {
 		t.resumed = now.Mono
 		t.stalled = true
@@ -198,6 +200,7 @@ func (t *Tracker) followStamps() {
 
 // Propose offers the entries for the seconds up to through, with the oldest second that each changes. It reports
 // whether all were taken. None of those seconds may be closed until then.
+// Once in a round it offers the counts of later seconds too, since those of its own station's router would be lost with it.
 func (t *Tracker) Propose(closed, through reading.Second, propose func(entry []byte, oldest reading.Second) bool) bool {
 	for ; len(t.outages) > 0; t.outages = t.outages[1:] {
 		if !propose(t.outages[0].Entry(), t.outages[0].From) {
@@ -206,7 +209,8 @@ func (t *Tracker) Propose(closed, through reading.Second, propose func(entry []b
 	}
 	t.expected = slices.DeleteFunc(t.expected, func(e ledger.Expected) bool { return e.Second <= closed || propose(e.Entry(), e.Second) })
 	t.shed = slices.DeleteFunc(t.shed, func(s ledger.Shed) bool {
-		return s.Second <= closed || s.Second <= through && propose(s.Entry(), s.Second)
+		return s.Second <= closed || (s.Second <= through || t.shedDue) && propose(s.Entry(), s.Second)
 	})
+	t.shedDue = false
 	return len(t.expected) == 0 && !slices.ContainsFunc(t.shed, func(s ledger.Shed) bool { return s.Second <= through })
 }

@@ -40,6 +40,8 @@ type sendQueue struct {
 
 	shed          []wire.ShedCount // of which the leader is yet to be told
 	shedDue       bool             // some are of a second that is closing
+	told          []wire.ShedCount // of which a leader has been told, while their seconds may be open
+	repeatDue     bool             // the leader has changed since
 	shedding      wire.Shedding    // what the leader has asked for
 	sheddingUntil time.Duration
 
@@ -169,10 +171,10 @@ func (r *Router) Dispatch(now node.Now, which Flush) {
 		if flush && !local && q.leader != "" && now.Mono < q.pingUntil {
 			out.For(q.leader) // even if it stays empty
 		}
-		if len(q.shed) > 0 && q.leader == "" && r.isDistant(q.group) {
+		if q.hasShedCounts() && q.leader == "" && r.isDistant(q.group) {
 			distant.add(now, q)
 		}
-		if flush || q.shedDue {
+		if flush || q.shedDue || q.repeatDue {
 			q.shedDue = false
 			r.sendShedCounts(now, q, &out)
 		}

@@ -49,6 +49,7 @@ func (r *Router) SetLeader(now node.Now, group city.StationID, leader string) {
 		return
 	}
 	q.leader = leader
+	q.repeatDue = q.hasShedCounts()
 	q.askAt, q.watchedUntil = 0, 0
 	r.wake = now.Mono
 	for _, b := range q.batches {

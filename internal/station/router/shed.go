@@ -76,30 +76,51 @@ func (r *Router) ownerOf(in *reading.Reading, second reading.Second) city.Statio
 // countShed remembers to tell a group's leader of a reading that was shed, so that its second is not mistaken for one with little traffic.
 func (r *Router) countShed(group city.StationID, second reading.Second, readings int) {
 	q := r.queueFor(group)
-	for i := range slices.Backward(q.shed) {
-		if q.shed[i].Second == second {
-			q.shed[i].Readings += uint32(readings)
-			return
-		}
-	}
-	q.shed = append(q.shed, wire.ShedCount{Group: group, Second: second, Readings: uint32(readings)})
+	q.shed = addCount(q.shed, wire.ShedCount{Group: group, Second: second, Readings: uint32(readings)})
 }
 
-// sendShedCounts puts the counts in the leader's message. While there is no leader, each is kept until its second's grace ends.
+func addCount(counts []wire.ShedCount, more wire.ShedCount) []wire.ShedCount {
+	for i := range slices.Backward(counts) {
+		if counts[i].Second == more.Second {
+			counts[i].Readings += more.Readings
+			return counts
+		}
+	}
+	return append(counts, more)
+}
+
+func (q *sendQueue) hasShedCounts() bool { return len(q.shed)+len(q.told) > 0 }
+
+// sendShedCounts puts the counts in the leader's message. They get no ack, so each is kept for a new leader while one
+// could seal its second without calling that an outage. A count that both leaders log makes observed too low, which is the safe side.
 func (r *Router) sendShedCounts(now node.Now, q *sendQueue, out *outbox.Outbox[wire.Forward]) {
-	if len(q.shed) == 0 {
+	repeat := q.repeatDue
+	if q.repeatDue = false; !q.hasShedCounts() {
 		return
 	}
-	if len(q.batches) == 0 { // Counts get no ack, so nothing else would show that the leader has changed.
+	settled := r.Schedule.Sealable(r.Schedule.Clock(now) - limits.RoutingTimeout.Milliseconds())
+	isSettled := func(c wire.ShedCount) bool { return c.Second <= settled }
+	q.told = slices.DeleteFunc(q.told, isSettled)
+	if len(q.batches) == 0 { // Nothing else would show that the leader has changed.
 		r.askForLeader(now, q, out)
 	}
 	if q.leader == "" {
-		oldBefore := r.oldBefore(now)
-		q.shed = slices.DeleteFunc(q.shed, func(c wire.ShedCount) bool { return c.Second <= oldBefore })
-	} else {
+		q.shed = slices.DeleteFunc(q.shed, isSettled)
+		return
+	}
+	if repeat && len(q.told) > 0 {
+		f := out.For(q.leader)
+		f.RepeatedCounts = append(f.RepeatedCounts, q.told...)
+	}
+	if len(q.shed) > 0 {
 		q.pingUntil = now.Mono + recentSpan
 		f := out.For(q.leader)
 		f.ShedCounts = append(f.ShedCounts, q.shed...)
+		for _, count := range q.shed {
+			if !isSettled(count) {
+				q.told = addCount(q.told, count)
+			}
+		}
 		q.shed = q.shed[:0]
 	}
 }
