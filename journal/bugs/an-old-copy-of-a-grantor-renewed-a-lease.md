@@ -3,14 +3,18 @@
 Partly fixed. Wrong answer.
 
 **How it showed.** In the simulation two members were cut off, and their group was replaced. A grantor was then put back from an older copy, and started beyond the cut. The old log saved readings again, and answers were `ok` without them.
+After a first repair, which discounted one such grant, two copies did the same.
 
-**Cause.** The copy had forgotten that it refused, and the stations that it could ask knew no better. Its grant made up the half.
+**Cause.** The copies had forgotten that they refused, and the stations that they could ask knew no better. Their grants made up the half.
 
-**Fix.** A grant says whether its grantor has started without coordinators, and one such grant does not count. That covers one bad disk among a group's grantors, as elsewhere among its members.
-Among four grantors or fewer a member's grant still counts, since the members with which it must compare logs include one that refuses.
+**Fix.** A grant says whether its grantor has started without coordinators. Such grants make up the half only if every grantor grants, so one that remembers is enough to stop the log.
+A leader that has itself started without coordinators may do without one grantor, since a city that restarts must go on with a station dead.
+Among four grantors or fewer a member's grant always counts, since the members with which it must compare logs include one that refuses.
 
-Still open: two such copies make up the half, and answers are again `ok` without the old log's readings. To count no such grant would end that, but a city that restarts without coordinators would then save nothing. Left to try: count them only if every grantor has replied. One dead grantor would then stop its groups in such a city.
+What is left needs old copies of all the grantors that refused, or of all but one if the replaced members restart too. Every process and disk beyond the cut is then as in a city that has restarted
+without its coordinators and one station, and the other side is as if those stations had died. Each must go on in its own case, so no rule can stop one. Once the cut heals, the seconds that both logs have used are `incomplete`.
 
-**Cost.** After a restart without coordinators, a lease needs one grantor more than half. A grant has one more field.
+**Cost.** While no coordinator leads, a group stops saving if over half of its grantors have restarted or are dead, and one is dead; or two, if its leader has restarted too. A grant has one more field.
 
-**Test.** `TestNoAnswerLacksReadingsWhenAGrantorIsPutBackBeyondACut` in internal/lab/sim. `TestNoAnswerLacksReadingsWhenTwoGrantorsArePutBackBeyondACut` there is expected to fail.
+**Test.** `TestNoAnswerLacksReadingsWhenAGrantorIsPutBackBeyondACut` and `...WhenTwoGrantorsArePutBackBeyondACut` in internal/lab/sim; `TestGrantorsThatMayBeOldCopiesGiveALeaseOnlyIfNoneIsLeftThatMayRefuse` in internal/platform/node.
+`TestNoAnswerLacksReadingsWhenAllButOneOfTheRefusingGrantorsArePutBack` in internal/lab/sim is expected to fail.

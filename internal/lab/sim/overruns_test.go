@@ -11,6 +11,7 @@ import (
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/lab/sim"
+	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
@@ -140,8 +141,40 @@ func TestNoAnswerLacksReadingsWhenAGrantorIsPutBackBeyondACut(t *testing.T) {
 func TestNoAnswerLacksReadingsWhenTwoGrantorsArePutBackBeyondACut(t *testing.T) {
 	long.Only(t, "about one seed in twelve shows it")
 	t.Parallel()
-	known.Bug(t, "an-old-copy-of-a-grantor-renewed-a-lease")
 	checkCountsOfSeeds(t, seeds(24, 24), func(c *cluster) { c.putGrantorsBackBeyondACut(2) })
+}
+
+// Four of five stations start beyond a cut without coordinators, just as in a city that has restarted with one station dead.
+func TestNoAnswerLacksReadingsWhenAllButOneOfTheRefusingGrantorsArePutBack(t *testing.T) {
+	long.Only(t, "it needs a city of five")
+	t.Parallel()
+	known.Bug(t, "an-old-copy-of-a-grantor-renewed-a-lease")
+	checkCountsOfSeeds(t, seeds(24, 24), func(c *cluster) {
+		c.settle()
+		if c.Run(time.Minute); len(c.city.Stations) != 5 {
+			return
+		}
+		members := c.someMembers()
+		outsiders := slices.DeleteFunc(c.all(view.Station), func(m *machine) bool { return slices.Contains(members, m) })
+		side := append(members[:3:3], outsiders[0])
+		old := []*memdisk.Disk{c.copyOfFolder(side[2]), c.copyOfFolder(side[3])}
+		heal := c.Impair(sim.Around(names(side[:2]...)...), sim.Conditions{Cut: true})
+		groups := c.groupsBeyond(names(side[:2]...))
+		for range 9 { // for the new logs
+			c.start(c.add(view.Station))
+		}
+		c.keepReplacing(groups, 40*s, false)
+		for _, m := range side[2:] { // so that no group on this side misses them
+			c.call(control.Request{Drain: &m.Name}, func(*control.Reply) {})
+		}
+		c.Run(time.Minute)
+		startAgain := c.powerOff(side...)
+		side[2].disk, side[3].disk = old[0], old[1]
+		c.Impair(sim.Around(names(side...)...), sim.Conditions{Cut: true})
+		heal()
+		startAgain()
+		c.Run(40 * s)
+	})
 }
 
 func (c *cluster) putGrantorsBackBeyondACut(count int) {

@@ -19,7 +19,9 @@ import (
 // than half of them must have the view that gives up the old one, after which they refuse. See coordinator/groups/replace.go.
 //
 // A name can be given to another process while the first still runs. So a grant counts only from the place that the leader's view lists.
-// And a grantor that has started without the coordinators may have an old copy of its folder, which has forgotten that it refuses. So one such grant does not count.
+// And a grantor that has started without the coordinators may have an old copy of its folder, which has forgotten that it refuses.
+// So such grants make up the half only if no grantor is left that may remember. A city that has restarted must go on with a station dead,
+// so a leader that has itself started without the coordinators does without one grantor.
 
 // leases are those that a station holds, and those that it has granted.
 type leases struct {
@@ -53,7 +55,7 @@ func (a *Attached) Leased(now Now, group city.StationID, epoch uint32) bool {
 	}
 	lease := a.leases.of(group, epoch)
 	ask := now.Mono >= lease.askAt
-	grantors, granted, doubtful := a.view.Grantors(group), 0, false
+	grantors, granted, doubtful := a.view.Grantors(group), 0, 0
 	for _, id := range grantors {
 		name := id.Name()
 		place := a.view.Nodes[name].Place()
@@ -67,13 +69,15 @@ func (a *Attached) Leased(now Now, group city.StationID, epoch uint32) bool {
 			}
 		}
 		if lease.age(now, name, place) < limits.LogLease {
-			granted++
-			doubtful = doubtful || lease.grants[name].Offline && !a.checkedByItsPeers(group, id)
+			if granted++; lease.grants[name].Offline && !a.checkedByItsPeers(group, id) {
+				doubtful++
+			}
 		}
 	}
-	if doubtful {
-		granted--
+	if silent := len(grantors) - granted; silent == 0 || silent == 1 && a.view.Offline {
+		doubtful = min(doubtful, 1)
 	}
+	granted -= doubtful
 	return 2*granted >= len(grantors) || age(now, a.leases.fromLeader) < limits.LogLease
 }
 

@@ -50,6 +50,21 @@ func TestHalfOfTheGrantorsGiveALeaseOnOneLog(t *testing.T) {
 	}
 }
 
+func TestGrantorsThatMayBeOldCopiesGiveALeaseOnlyIfNoneIsLeftThatMayRefuse(t *testing.T) {
+	for restarted, needed := range map[bool]int{false: 5, true: 4} {
+		n := startStation()
+		n.view.Offline = restarted
+		for id := range city.StationID(5) { // The first is the leader's own.
+			if id > 0 {
+				n.Receive(n.now, id.Name(), &wire.LeaseGrant{From: n.stamp(), To: n.view.Nodes[id.Name()].Place(), Offline: true})
+			}
+			if grants := int(id) + 1; n.Leased(n.now, 0, 0) != (grants >= needed) {
+				t.Errorf("with %d grants of 5, and a leader that has restarted: %v", grants, restarted)
+			}
+		}
+	}
+}
+
 func TestAStationGrantsNoLeaseOnALogThatItKnowsToBeGivenUp(t *testing.T) {
 	n := startStation()
 	u := &view.Update{Since: 5, Revision: 6}
