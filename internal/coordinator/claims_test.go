@@ -140,18 +140,14 @@ func claimSlotsOfAStoppingLog(t *testing.T) []city.StationID {
 	return w.claimSlots(5, foreign)
 }
 
-func TestAGroupsClaimToAnothersSlotsCountsOnlyWhileThatOneGetsANewLog(t *testing.T) {
+func TestAGroupsClaimToTheSlotsOfOneThatWorksDoesNotCount(t *testing.T) {
 	w, foreign := stolenStation(t, 5)
 	if got := w.claimSlots(5, foreign); len(got) > 0 {
 		t.Errorf("a group that works has the destinations %v", got)
 	}
-	if got := claimSlotsOfAStoppingLog(t); !slices.Equal(got, []city.StationID{5}) {
-		t.Errorf("a group that gets a new log has the destinations %v", got)
-	}
 }
 
 func TestOneStationCannotNameItsGroupAsAnothersDestination(t *testing.T) {
-	known.Bug(t, "stolen-station-joins-transfers")
 	if got := claimSlotsOfAStoppingLog(t); len(got) > 0 {
 		t.Errorf("a group that never transferred a slot has the destinations %v", got)
 	}

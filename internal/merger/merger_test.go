@@ -177,6 +177,28 @@ func TestAGroupsFrameCannotReplaceTheCellsOfAnother(t *testing.T) {
 	}
 }
 
+func TestADestinationCannotReplaceSlotsThatItWasNotGiven(t *testing.T) {
+	for name, given := range map[string]reading.Slots{"it has given all back": 0, "it has others": 0xffff} {
+		t.Run(name, func(t *testing.T) {
+			w := newHarness(t, options{})
+			r := w.addQuery(view.Query{Area: southWest})
+			home := w.view.City.Home(hotCell)
+			row := w.view.Groups[home]
+			row.Destinations = []city.StationID{7}
+			w.change(&view.Update{Groups: view.Changes[city.StationID, view.Group]{Put: map[city.StationID]view.Group{home: row}}})
+			if given != 0 {
+				w.transfers[hotCell] = frame.Transfer{Cell: hotCell, Slots: given, To: 7}
+			}
+			w.lag[home], w.lag[7] = 200*time.Millisecond, 200*time.Millisecond
+			w.run(6.6)
+			forged := frame.Frame{Group: 7, Second: origin + 5, Shares: []frame.Share{{Cell: hotCell, Slots: reading.AllSlots}}}
+			w.send("station-7", "a", &wire.Delivery{Group: 7, Frame: forged.Encode(), Relay: true})
+			w.run(5)
+			w.wantComplete(r, 0, 10, normal)
+		})
+	}
+}
+
 func TestANewQueryIsBackfilledFromMemory(t *testing.T) {
 	w := newHarness(t, options{})
 	w.run(70.2)

@@ -8,7 +8,7 @@ Fixed. Lost data.
 
 **Fix.** Raft messages, chunks and statuses count only from a station that the view or the log names for that group. A router takes a claim to lead, or an ack, only from a group's own stations and a leader that one of them has named. Offers and acknowledgements of slots count only from the stations of the group that they name, and slots are taken back only from a destination. An archive copies only from members and former members, which a group's row now lists.
 
-A stolen station can still [stop a neighbour's process](stolen-member-stops-a-process.md), and [have its group listed as a destination](stolen-station-joins-transfers.md).
+That a stolen station could [stop a neighbour's process](stolen-member-stops-a-process.md), and [have its group listed as a destination](stolen-station-joins-transfers.md), had other causes.
 
 **Cost.** A station that knows a new member of some group neither by its view nor by its log ignores it until it does. That costs time only while the coordinators are out of its reach, and a transfer of slots may then wait for them. Rows have a new field. They do not name [a substitute that left before the upgrade](a-substitute-from-before-the-upgrade-is-a-stranger.md).
 

@@ -102,7 +102,6 @@ func (gm *Manager) Decide(now node.Now, b *state.Batch) {
 	gm.trackVoters(now, b)
 	gm.confirmGrantors(b)
 	gm.stopStalledLogs(now, b)
-	gm.noteReportedDestinations(now, b)
 	gm.dropPredecessors(now, b)
 }
 

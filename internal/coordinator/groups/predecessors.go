@@ -106,25 +106,13 @@ func (gm *Manager) partnersHaveSettled(now node.Now, id city.StationID) bool {
 
 // notePlannedDestinations lists the destinations of the transfers in b in the rows of their cells' homes.
 // They are written together, so no station knows of a transfer whose destination is not listed.
+//
+// A group's own claim to slots counts for nothing, since its leader may have been stolen. If the store has lost a transfer, the
+// row comes back from the nodes' views (recalled.go). And a leader whose view lacks the transfer gives the slots back unasked.
 func (gm *Manager) notePlannedDestinations(b *state.Batch) {
 	for _, cell := range slices.Sorted(maps.Keys(b.Plan.Put)) {
 		for _, t := range b.Plan.Put[cell].Transfers {
 			gm.noteDestination(b, cell, t.To)
-		}
-	}
-}
-
-// noteReportedDestinations does the same for the slots that leaders say they own, in case the store was restored from a backup.
-// A leader may have been stolen, so it is believed only when that is needed: while the home is getting a new log, which must ask its destinations.
-func (gm *Manager) noteReportedDestinations(now node.Now, b *state.Batch) {
-	renewing := func(g view.Group) bool { return g.Stopping || g.Bootstrapping && g.Epoch > 0 }
-	for _, id := range slices.Sorted(maps.Keys(gm.View.Groups)) {
-		if _, leader := gm.Registry.GroupLeader(now, id); leader != nil {
-			for _, c := range leader.Cells {
-				if int(c.Cell) < gm.City.Grid.Cells() && renewing(gm.row(b, gm.City.Home(c.Cell))) {
-					gm.noteDestination(b, c.Cell, id)
-				}
-			}
 		}
 	}
 }

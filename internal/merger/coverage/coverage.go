@@ -5,8 +5,7 @@
 // missing, and is complete when none is. So a cell is complete only when disjoint sets of slots cover it, and nothing
 // can be counted twice.
 //
-// Slot transfers are only hints. They say which group to ask and which to report as missing, and never make a slot
-// count as received.
+// Slot transfers say which group to ask, to believe, and to report as missing. They never make a slot count as received.
 package coverage
 
 import (
@@ -72,13 +71,26 @@ const (
 // Take offers a share. Its readings are to be counted if, and only if, it is Taken.
 func (c *Coverage) Take(cell grid.Cell, slots reading.Slots) Result {
 	home, i, missing := c.find(cell)
+	result := compare(slots, missing)
+	if result == Taken {
+		c.markReceived(home, i, slots)
+	}
+	return result
+}
+
+// Check returns what Take would, and takes nothing.
+func (c *Coverage) Check(cell grid.Cell, slots reading.Slots) Result {
+	_, _, missing := c.find(cell)
+	return compare(slots, missing)
+}
+
+func compare(slots, missing reading.Slots) Result {
 	switch {
 	case slots&missing == 0:
 		return Unwanted
 	case slots&^missing != 0:
 		return Overlaps
 	}
-	c.markReceived(home, i, slots)
 	return Taken
 }
 
@@ -129,9 +141,14 @@ func (c *Coverage) RecordTransfer(t frame.Transfer) bool {
 	return true
 }
 
-// Transferred reports whether a transfer of some of a cell's slots to a group has been recorded.
-func (c *Coverage) Transferred(cell grid.Cell, to city.StationID) bool {
-	return slices.ContainsFunc(c.transfersOf(cell), func(t frame.Transfer) bool { return t.To == to })
+// Transferred returns the slots of a cell whose transfer to a group has been recorded.
+func (c *Coverage) Transferred(cell grid.Cell, to city.StationID) (slots reading.Slots) {
+	for _, t := range c.transfersOf(cell) {
+		if t.To == to {
+			slots |= t.Slots
+		}
+	}
+	return slots
 }
 
 const maxTransfersPerCell = 128
