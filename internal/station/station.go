@@ -34,6 +34,7 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/disk"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/trust"
 	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/station/acks"
 	"github.com/gridline/gridline/internal/station/admission"
@@ -59,6 +60,9 @@ type Config struct {
 	// Site and ReplacedSite are as in replica.Config.
 	Site         uint64
 	ReplacedSite func() uint64
+
+	// Notary is nil without TLS.
+	Notary trust.Notary
 
 	// Collect, if set, is called at the start of each round and just before each seal, and may call Offer.
 	Collect func(node.Now)
@@ -112,6 +116,7 @@ func Open(c Config) (*Station, error) {
 	}
 	s.host, err = replica.Open(replica.Config{
 		Self: c.ID, Env: c.Env, Disk: logs, Run: c.Run, Log: s.Log, Join: s.join, NewestSecond: s.newestSecond, Site: c.Site, ReplacedSite: c.ReplacedSite,
+		Notary:    c.Notary,
 		Witnesses: func(group city.StationID) []string { return node.CommitWitnesses(s.view, group) },
 	})
 	if err != nil {

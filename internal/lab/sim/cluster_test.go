@@ -24,6 +24,7 @@ import (
 	"github.com/gridline/gridline/internal/lab/memstore"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/merger"
+	"github.com/gridline/gridline/internal/lab/notary"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -214,7 +215,7 @@ func (c *cluster) role(m *machine, env node.Env, attached func() *node.Attached)
 	var err error
 	before := m.Sending
 	m.station, err = station.Open(station.Config{
-		ID: m.self.Station, Env: env, Disk: m.disk, Run: run, Log: c.logOf(m),
+		ID: m.self.Station, Env: env, Disk: m.disk, Run: run, Log: c.logOf(m), Notary: notary.Of(m.Name),
 		Site: m.self.Site, ReplacedSite: func() uint64 { return attached().ReplacedSite() },
 		Leased: func(now node.Now, group city.StationID, epoch uint32) bool {
 			return attached().Leased(now, group, epoch)

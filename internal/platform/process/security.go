@@ -70,6 +70,14 @@ func (p *Process) configureClientTLS() error {
 
 func fromGateway(r *http.Request) bool { return trust.RoleOf(trust.PeerName(r.TLS)) == view.Gateway }
 
+// Notary returns what signs in the node's name, or nil without TLS.
+func (p *Process) Notary() trust.Notary {
+	if p.Identity == nil {
+		return nil
+	}
+	return p.Identity
+}
+
 // CoordinatorCredentials returns what a gateway presents to the coordinators' API: its certificate, or else the root token.
 func (p *Process) CoordinatorCredentials() (token string, security *tls.Config) {
 	if p.Identity != nil {

@@ -26,6 +26,9 @@ type Raft struct {
 	Chunks   []LogChunk     `cbor:"8,keyasint,omitempty"`
 	Fenced   bool           `cbor:"9,keyasint,omitempty"`  // the sender has synced ToRun, so it rejects the receiver's earlier runs even after a restart
 	Runs     []StationRun   `cbor:"10,keyasint,omitempty"` // the run numbers that the sender knows of other stations
+
+	Signed     []SignedRun `cbor:"20,keyasint,omitempty"` // for those of the runs above that the receiver may not know
+	WantSigned bool        `cbor:"21,keyasint,omitempty"` // the sender has dropped a message for lack of one
 }
 
 // A StationRun is a station's highest known run number. A process of that station with a lower number is fenced off.
@@ -33,6 +36,13 @@ type StationRun struct {
 	_       struct{} `cbor:",toarray"`
 	Station city.StationID
 	Run     uint64
+}
+
+// A SignedRun is a station's signature of the run that the same message or record gives for it.
+type SignedRun struct {
+	_         struct{} `cbor:",toarray"`
+	Station   city.StationID
+	Signature []byte
 }
 
 // A RaftMessage is one message of the Raft library, whose names its fields keep.

@@ -31,6 +31,8 @@ type ids = []city.StationID
 
 // A cluster runs hosts in simulated time, and checks everything that their machines are told.
 type cluster struct {
+	unsigned bool // stations that start have no certificates
+
 	t      testing.TB
 	random *rand.Rand
 	now    time.Duration
@@ -266,7 +268,7 @@ func (s *station) start() {
 			return a
 		}})).With("self", s.id)
 	}
-	host, err := Open(Config{Self: s.id, Env: s, Disk: s.disk, Run: s.random.Uint64() | 1, Log: log, Join: s.join})
+	host, err := Open(Config{Self: s.id, Env: s, Disk: s.disk, Run: s.random.Uint64() | 1, Log: log, Join: s.join, Notary: s.notary()})
 	if s.failure = err; err != nil {
 		return
 	}

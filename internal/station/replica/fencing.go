@@ -49,6 +49,9 @@ type fence struct {
 	savedRun     uint64 // the host neither sends nor receives until this equals run
 	startupUntil time.Duration
 	participated bool // it has started Raft in some group
+
+	signature     []byte // of run (signatures.go)
+	followsSigned bool   // the run that the disk held was signed, so any that the station has taken since is too
 }
 
 // loadRuns takes the runs that the disk holds.
@@ -80,7 +83,7 @@ func (h *Host) firstRun(now node.Now, v *view.View) {
 // beginRun takes a run above a given one. Log statuses that were given to the former run do not count for it.
 func (h *Host) beginRun(now node.Now, above uint64) {
 	run := (above>>runRandomBits+1)<<runRandomBits | h.Run%(1<<runRandomBits)
-	h.fence.run = run
+	h.fence.run, h.fence.signature = run, h.signRun(run)
 	h.store.saveRuns(now, func(node.Now) { h.fence.savedRun = run })
 	for _, g := range h.groups {
 		g.rejoiner.forgetAll()
@@ -91,7 +94,7 @@ func (h *Host) beginRun(now node.Now, above uint64) {
 // stops. But a process that has just started and has taken no part in Raft picks a higher run instead, since its
 // disk and its view may both have been out of date.
 func (h *Host) handleHigherRun(now node.Now, by *peer, run uint64) {
-	if h.fence.participated || now.Mono >= h.fence.startupUntil {
+	if !h.starting(now) {
 		h.stop(fmt.Errorf("%w: %s knows of another process that was started as %s; starting this one again would take its place",
 			ErrSuperseded, by.name, h.Self.Name()))
 		return
@@ -100,13 +103,31 @@ func (h *Host) handleHigherRun(now node.Now, by *peer, run uint64) {
 	h.beginRun(now, run)
 }
 
+// handleUnsignedRun is handleHigherRun for a run that may be invented, or else was saved before runs were signed. It stops nothing.
+// A process that has just started goes above it, since the peer would ignore it otherwise, but only once for each peer.
+func (h *Host) handleUnsignedRun(now node.Now, by *peer, run uint64) {
+	if !h.starting(now) || by.namedUnsigned || run>>(runCounterBits+runRandomBits) >= lastIncarnation {
+		return
+	}
+	by.namedUnsigned = true
+	if !h.fence.followsSigned {
+		h.markLeftBehind()
+	}
+	h.beginRun(now, run)
+}
+
+func (h *Host) starting(now node.Now) bool {
+	return !h.fence.participated && now.Mono < h.fence.startupUntil
+}
+
 // raiseRun fences all of a peer's runs below a given one, and forgets what came from them or was meant for them.
 func (h *Host) raiseRun(now node.Now, p *peer, run uint64) {
 	if p.run != 0 {
 		p.discard()
 		h.peerLost(now, p.id)
 	}
-	p.run = run
+	p.run, p.signature = run, nil
+	clear(p.shown)
 	p.number = 0
 	p.clock = clustertime.Peer{}
 	h.store.saveRuns(now, func(node.Now) {
@@ -128,8 +149,8 @@ func (h *Host) resendStatuses(p *peer) {
 }
 
 // learnRuns adopts the run numbers that a peer knows of other stations.
-func (h *Host) learnRuns(now node.Now, runs []wire.StationRun) {
-	for _, r := range runs {
+func (h *Host) learnRuns(now node.Now, in *wire.Raft) {
+	for _, r := range in.Runs {
 		if r.Station == h.Self {
 			continue
 		}
@@ -139,8 +160,10 @@ func (h *Host) learnRuns(now node.Now, runs []wire.StationRun) {
 			p.indirect = true
 			p.heardAt = now.Mono
 		}
+		p.namedAt = now.Mono
 		if r.Run > p.run {
 			h.raiseRun(now, p, r.Run)
+			p.signature = signatureOf(in.Signed, p.id)
 		}
 	}
 }
@@ -149,7 +172,7 @@ func (h *Host) learnRuns(now node.Now, runs []wire.StationRun) {
 // stations that share a group with this one, or every run would spread through the whole city.
 func (h *Host) appendRuns(runs []wire.StationRun, to city.StationID) []wire.StationRun {
 	for _, p := range h.peers {
-		if p.id != to && p.run != 0 && (!p.indirect || h.sharesGroup(p.id)) {
+		if p.id != to && p.run != 0 && (p.signature != nil || h.Notary == nil) && (!p.indirect || h.sharesGroup(p.id)) {
 			runs = append(runs, wire.StationRun{Station: p.id, Run: p.run})
 		}
 	}

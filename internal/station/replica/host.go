@@ -16,6 +16,7 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/disk"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/trust"
 	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/station/replica/wal"
 )
@@ -30,6 +31,9 @@ type Config struct {
 	Disk disk.Folder // for the host alone
 	Run  uint64      // random, not 0, and different each time that the station starts
 	Log  *slog.Logger
+
+	// Notary, if set, signs this station's runs, and what peers say of others' is then believed only with a signature.
+	Notary trust.Notary
 
 	// Site stands for the machine and the folder. ReplacedSite, if set, returns that of the process from which this one took its name, or 0.
 	Site         uint64
@@ -73,7 +77,7 @@ func Open(c Config) (*Host, error) {
 	}
 	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
 	h := &Host{Config: c, random: rand.New(rand.NewPCG(c.Run, uint64(c.Self)))}
-	h.store = store{env: c.Env, wal: log, runs: h.knownRuns, fail: h.stop}
+	h.store = store{env: c.Env, wal: log, runs: h.knownRuns, signed: h.knownSignatures, fail: h.stop}
 	for _, r := range records {
 		h.store.copies = append(h.store.copies, copyFrom(r))
 	}
@@ -155,6 +159,8 @@ func (h *Host) GroupsOnDisk() (groups []city.StationID) {
 func (h *Host) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	first := h.view == nil
 	if first {
+		h.view = v
+		h.loadSignatures(h.store.wal.Signed())
 		h.firstRun(now, v)
 	}
 	if first || len(u.Groups.Put) > 0 {

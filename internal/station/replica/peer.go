@@ -31,6 +31,11 @@ type peer struct {
 	broken   bool // its connection has broken since then
 	clock    clustertime.Peer
 
+	signature     []byte                    // of run, if it has one
+	shown         map[city.StationID]uint64 // the runs whose signatures it has been sent
+	namedAt       time.Duration             // when another peer last named its run
+	namedUnsigned bool                      // it has made this station go above an unsigned run
+
 	out      wire.Raft
 	outSize  int
 	mustSend bool // it needs even an empty message, to learn of this run or that its own is superseded
@@ -80,11 +85,18 @@ func (h *Host) Receive(now node.Now, from string, m wire.Message) {
 	// A station may have been stolen. One that has no part in a log may ask about it, and changes nothing.
 	known := slices.ContainsFunc(h.groups, func(g *Group) bool { return g.knows(p.id) })
 	if known {
-		h.learnRuns(now, in.Runs)
+		if !h.provesRuns(p, in, in.Runs...) {
+			return
+		}
+		h.learnRuns(now, in)
 	}
 	if in.ToRun > h.fence.run {
-		if known || !h.fence.participated && now.Mono < h.fence.startupUntil {
-			h.handleHigherRun(now, p, in.ToRun)
+		if known || h.starting(now) {
+			if h.proven(h.Self, in.ToRun, signatureOf(in.Signed, h.Self)) {
+				h.handleHigherRun(now, p, in.ToRun)
+			} else {
+				h.handleUnsignedRun(now, p, in.ToRun)
+			}
 		}
 		return
 	}
@@ -134,12 +146,17 @@ func (g *Group) knows(id city.StationID) bool {
 // accept records a message's arrival, and reports whether to use it. One that arrives out of order is dropped, so a
 // leader sees each follower's replies in order, and can tell when a follower has lost entries.
 func (h *Host) accept(now node.Now, p *peer, in *wire.Raft) bool {
-	if in.Run < p.run {
+	if in.Run < p.run || in.WantSigned {
 		p.mustSend = true
+		clear(p.shown)
+	}
+	if in.Run < p.run || !h.provesRuns(p, in, wire.StationRun{Station: p.id, Run: in.Run}) {
 		return false
 	}
 	if in.Run > p.run {
 		h.raiseRun(now, p, in.Run)
+		p.signature = signatureOf(in.Signed, p.id)
+		p.mustSend = p.mustSend || in.WantSigned
 	}
 	if in.Number <= p.number {
 		return false
@@ -156,6 +173,7 @@ func (h *Host) Lost(now node.Now, name string) {
 	for _, p := range h.peers {
 		if p.name == name {
 			p.broken = true
+			clear(p.shown)
 			h.peerLost(now, p.id)
 		}
 	}
@@ -174,7 +192,7 @@ func (h *Host) flush(now node.Now) {
 			h.sendTo(now, p)
 		}
 	}
-	h.peers = slices.DeleteFunc(h.peers, func(p *peer) bool { return now.Mono-p.heardAt > peerMemory && !h.sharesGroup(p.id) })
+	h.peers = slices.DeleteFunc(h.peers, func(p *peer) bool { return now.Mono-max(p.heardAt, p.namedAt) > peerMemory && !h.sharesGroup(p.id) })
 }
 
 // sendTo ignores a failure to send: like any loss, it shows in the reply to the next append or heartbeat.
@@ -186,7 +204,11 @@ func (h *Host) sendTo(now node.Now, p *peer) {
 	p.out.Wall = now.Wall
 	p.out.Fenced = len(p.out.Statuses) > 0 && p.savedRun == p.run
 	p.out.Runs = h.appendRuns(p.out.Runs, p.id)
-	h.Env.Send(p.name, &p.out)
+	if h.showSignatures(p); !h.Env.Send(p.name, &p.out) {
+		for _, s := range p.out.Signed {
+			delete(p.shown, s.Station)
+		}
+	}
 	p.discard()
 }
 

@@ -25,10 +25,11 @@ const (
 // A store holds the station's copies of its logs, and saves their changes in the
 // write-ahead log. One batch is on its way to the disk at a time, while the next gathers.
 type store struct {
-	env  node.Env
-	wal  *wal.Log
-	runs func() []wire.StationRun // each station's highest run number, by which its older processes are fenced off (fencing.go)
-	fail func(error)
+	env    node.Env
+	wal    *wal.Log
+	runs   func() []wire.StationRun // each station's highest run number, by which its older processes are fenced off (fencing.go)
+	signed func() []wire.SignedRun
+	fail   func(error)
 
 	copies      []*logCopy // in order of group and epoch; one for each log that the station is or was in
 	runsUnsaved bool
@@ -148,7 +149,7 @@ func (s *store) startBatch(now node.Now) {
 	}
 	if s.runsUnsaved || checkpoint {
 		s.runsUnsaved = false
-		records = append(records, wal.Record{Runs: s.runs()})
+		records = append(records, wal.Record{Runs: s.runs(), Signed: s.signed()})
 	}
 	s.dirty, s.urgent = false, false
 	s.writing, s.startedAt = true, now.Mono

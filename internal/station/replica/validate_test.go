@@ -9,7 +9,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -165,6 +164,7 @@ func TestAStationThatHasNoPartInALogCannotChangeIt(t *testing.T) {
 			return [...]any{g.log.term, g.log.stop.stopped, g.log.dropped, h.peer(0).run, h.stopped}
 		}
 		before, m := state(), &wire.Raft{From: stranger, Run: 1 << 62, ToRun: h.fence.run, Number: 1}
+		m.Signed = []wire.SignedRun{c.signedRun(stranger, stranger, m.Run)}
 		write(g, m)
 		if h.Receive(to.clocks(), stranger.Name(), m); state() != before || h.Group(0) != g {
 			t.Errorf("%s: %v became %v", name, before, state())
@@ -173,7 +173,6 @@ func TestAStationThatHasNoPartInALogCannotChangeIt(t *testing.T) {
 }
 
 func TestOneMemberCannotStopAnothersProcess(t *testing.T) {
-	known.Bug(t, "stolen-member-stops-a-process")
 	c := newCluster(t, 1, 3)
 	c.run(1500 * ms)
 	h := c.stations[1].host

@@ -15,7 +15,7 @@ import (
 )
 
 // A Record describes one epoch's log: it is as the earlier records left it up to After, and then has Entries and no
-// more. A record with Runs belongs to no group, and has no other field set.
+// more. A record with Runs belongs to no group, and has no other field set but Signed.
 type Record struct {
 	Group   city.StationID `cbor:"1,keyasint"`
 	Epoch   uint32         `cbor:"2,keyasint,omitempty"`
@@ -26,7 +26,8 @@ type Record struct {
 	Entries []wire.Entry   `cbor:"7,keyasint,omitempty"`
 	Base    *Base          `cbor:"8,keyasint,omitempty"` // nil if unchanged
 
-	Runs []wire.StationRun `cbor:"9,keyasint,omitempty"`
+	Runs   []wire.StationRun `cbor:"9,keyasint,omitempty"`
+	Signed []wire.SignedRun  `cbor:"20,keyasint,omitempty"` // of those runs
 
 	Locations []Location `cbor:"-"` // of each entry, in the records that Open returns
 }

@@ -47,7 +47,7 @@ func Open(folder disk.Folder, station city.StationID, run uint64) (*Log, []Recor
 		l.header.sequence = c.sequence
 		for _, r := range c.records {
 			if len(r.Runs) > 0 {
-				l.runs = r.Runs
+				l.runs, l.signed = r.Runs, r.Signed
 			} else {
 				copies.add(r)
 			}
@@ -62,6 +62,9 @@ func Open(folder disk.Folder, station city.StationID, run uint64) (*Log, []Recor
 
 // Runs returns the newest list of runs that Open read.
 func (l *Log) Runs() []wire.StationRun { return l.runs }
+
+// Signed returns the signatures that were saved with those runs.
+func (l *Log) Signed() []wire.SignedRun { return l.signed }
 
 // contents are what could be read from one file.
 type contents struct {

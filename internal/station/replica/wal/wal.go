@@ -38,6 +38,7 @@ type Log struct {
 	folder disk.Folder
 	header header // of the newest segment
 	runs   []wire.StationRun
+	signed []wire.SignedRun
 
 	ended  []*segment // oldest first
 	free   []*segment

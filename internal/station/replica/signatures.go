@@ -1,0 +1,104 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// A run fences a station in all of its groups, and is believed on one peer's word (fencing.go). So that a stolen station
+// cannot invent one, each station signs its own, and the signature is saved and passed on with the run.
+//
+// Signatures are large, so each is sent to a peer once. A message that names a new run without one is dropped as if it had been lost,
+// and the signatures are asked for. To use it without the run would let a member take part without having learnt of a fence.
+//
+// A run that was saved without a signature, or with one of a former authority, still fences at the station that has it. It
+// is not passed on, and need not be: the processes from before it have another protocol or authority, and cannot connect.
+
+func (h *Host) statementOf(station city.StationID, run uint64) string {
+	return fmt.Sprintf("in cluster %q, %s has taken run %d", h.view.Cluster.ID, station.Name(), run)
+}
+
+func (h *Host) signRun(run uint64) []byte {
+	if h.Notary == nil {
+		return nil
+	}
+	return h.Notary.Sign(h.statementOf(h.Self, run))
+}
+
+// proven reports whether a station has signed a run, or nobody signs any.
+func (h *Host) proven(station city.StationID, run uint64, signature []byte) bool {
+	return h.Notary == nil || h.Notary.Signer(h.statementOf(station, run), signature) == station.Name()
+}
+
+func signatureOf(signed []wire.SignedRun, station city.StationID) []byte {
+	if i := slices.IndexFunc(signed, func(s wire.SignedRun) bool { return s.Station == station }); i >= 0 {
+		return signed[i].Signature
+	}
+	return nil
+}
+
+// loadSignatures takes those on the disk that other stations would accept.
+func (h *Host) loadSignatures(saved []wire.SignedRun) {
+	for _, p := range h.peers {
+		if s := signatureOf(saved, p.id); h.proven(p.id, p.run, s) {
+			p.signature = s
+		}
+	}
+	h.fence.followsSigned = h.proven(h.Self, h.fence.run, signatureOf(saved, h.Self))
+}
+
+// knownSignatures lists the signatures that are saved with knownRuns.
+func (h *Host) knownSignatures() (signed []wire.SignedRun) {
+	if h.Notary == nil {
+		return nil
+	}
+	for _, p := range h.peers {
+		signed = append(signed, wire.SignedRun{Station: p.id, Signature: p.signature})
+	}
+	return append(signed, wire.SignedRun{Station: h.Self, Signature: h.fence.signature})
+}
+
+// provesRuns reports whether a message has the signatures of those of some runs that are news to this station.
+func (h *Host) provesRuns(from *peer, in *wire.Raft, runs ...wire.StationRun) bool {
+	if h.Notary == nil {
+		return true
+	}
+	for _, r := range runs {
+		if p := h.findPeer(r.Station); r.Station == h.Self || p != nil && r.Run <= p.run {
+			continue
+		}
+		switch s := signatureOf(in.Signed, r.Station); {
+		case s == nil:
+			from.out.WantSigned, from.mustSend = true, true
+			return false
+		case !h.proven(r.Station, r.Run, s):
+			h.Log.Error("dropped a message with a run that its station has not signed", "from", from.name, "station", r.Station)
+			return false
+		}
+	}
+	return true
+}
+
+// showSignatures adds to the message for a peer the signatures of its runs that the peer has not been sent.
+func (h *Host) showSignatures(to *peer) {
+	if h.Notary == nil {
+		return
+	}
+	if to.shown == nil {
+		to.shown = map[city.StationID]uint64{}
+	}
+	show := func(station city.StationID, run uint64, signature []byte) {
+		if signature != nil && to.shown[station] != run {
+			to.shown[station] = run
+			to.out.Signed = append(to.out.Signed, wire.SignedRun{Station: station, Signature: signature})
+		}
+	}
+	show(h.Self, h.fence.run, h.fence.signature)
+	show(to.id, to.run, to.signature)
+	for _, r := range to.out.Runs {
+		show(r.Station, r.Run, h.findPeer(r.Station).signature)
+	}
+}
