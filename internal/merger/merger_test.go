@@ -189,10 +189,13 @@ func TestADestinationCannotReplaceSlotsThatItWasNotGiven(t *testing.T) {
 			if given != 0 {
 				w.transfers[hotCell] = frame.Transfer{Cell: hotCell, Slots: given, To: 7}
 			}
-			w.lag[home], w.lag[7] = 200*time.Millisecond, 200*time.Millisecond
-			w.run(6.6)
-			forged := frame.Frame{Group: 7, Second: origin + 5, Shares: []frame.Share{{Cell: hotCell, Slots: reading.AllSlots}}}
-			w.send("station-7", "a", &wire.Delivery{Group: 7, Frame: forged.Encode(), Relay: true})
+			w.lag[home] = 200 * time.Millisecond
+			w.run(6)
+			forged := frame.Frame{Group: 7, Second: origin + 5, Shares: []frame.Share{{Cell: hotCell, Slots: ^given}}}
+			for range 20 { // before, and after, the home's frame
+				w.send("station-7", "a", &wire.Delivery{Group: 7, Frame: forged.Encode(), Relay: true})
+				w.run(0.05)
+			}
 			w.run(5)
 			w.wantComplete(r, 0, 10, normal)
 		})

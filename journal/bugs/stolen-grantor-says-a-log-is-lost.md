@@ -1,13 +1,13 @@
-# A stolen grantor can make two members that restart give up their log
+# A stolen grantor could make two members that restart give up their log
 
-Open. Security.
+Fixed. Security.
 
-**How it showed.** In an independent review, and then in the simulation. A station outside a group claims a commit index that the log never reached. When two members next restart together they believe it, and the group gets a new log. The seconds whose frames were not yet on a disk are `incomplete` for good. No answer is wrong.
+**How it showed.** In an independent review, and then in the simulation. A station outside a group claimed a commit index that the log never reached. When two members next restarted together they believed it, and the group got a new log. The seconds whose frames were not yet on a disk were `incomplete` for good. No answer was wrong.
 
-**Cause.** One witness's word is enough to show that [disks are old copies](old-copies-beside-nodes-that-knew-better.md), and an index cannot be checked.
+**Cause.** One witness's word is enough to show that [disks are old copies](old-copies-beside-nodes-that-knew-better.md), and an index could not be checked. Asking for a second word would give wrong answers with no thief at all, whenever one grantor alone knows better.
 
-**Fix.** None yet. Asking for a second word would give wrong answers with no thief at all, whenever one grantor alone knows better. What is left to try is to have the log's leader sign the index, so that a witness can withhold one but not invent one.
+**Fix.** With TLS, a leader signs the notes that it sends to grantors, and a member ignores a station's note unless another node has signed it. So a witness can withhold an index, but not invent one. Notes are kept only in memory, so none is left from before they were signed. While no coordinator leads, a thief still has [another way](stolen-station-inflates-a-saved-view.md).
 
-**Cost.** None so far.
+**Cost.** With TLS, one signature a second for each log, and about 550 bytes a second to each grantor, while the coordinators do not answer.
 
-**Test.** `TestAStolenGrantorCannotMakeARestartEndInANewLog` in internal/lab/sim is expected to fail.
+**Test.** `TestAStolenGrantorCannotMakeARestartEndInANewLog` in internal/lab/sim.

@@ -177,7 +177,7 @@ func (c *cluster) start(m *machine) {
 		}
 		var attached *node.Attached
 		attached = node.Attach(c.role(m, env, func() *node.Attached { return attached }), env, m.self, m.cluster, coordinators)
-		m.attached = attached
+		m.attached, attached.Notary = attached, notary.Of(m.Name)
 		if folder, err := cmp.Or(m.disk, m.viewDisk).Sub(node.Folder); err == nil {
 			attached.UseDisk(folder, c.logOf(m))
 		}

@@ -140,7 +140,6 @@ func TestAMergerThatIsPausedWhileOldCopiesStartStillShowsWhatTheyAre(t *testing.
 
 func TestAStolenGrantorCannotMakeARestartEndInANewLog(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "stolen-grantor-says-a-log-is-lost")
 	checkSeeds(t, 4, func(c *cluster) {
 		c.runScenario(func(c *cluster) {
 			c.settle()
@@ -155,6 +154,32 @@ func TestAStolenGrantorCannotMakeARestartEndInANewLog(t *testing.T) {
 				}
 			}
 			c.powerOff(c.machine(members[0].Name()), c.machine(members[1].Name()))()
+			c.Run(s)
+			c.steady()
+		})
+	}, nil)
+}
+
+func TestAStolenStationCannotMakeAStartWithoutCoordinatorsEndInANewLog(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "stolen-station-inflates-a-saved-view")
+	checkSeeds(t, 2, func(c *cluster) {
+		c.runScenario(func(c *cluster) {
+			c.settle()
+			group := c.city.Stations[0].ID
+			members := c.view.Groups[group].Members
+			startCoordinators := c.powerOff(c.all(view.Coordinator)...)
+			c.Run(s)
+			for _, thief := range c.all(view.Station) {
+				if row := thief.attached.View().Groups[group]; !slices.Contains(members, thief.self.Station) {
+					row.Committed = 1 << 40
+					thief.attached.View().Groups[group] = row
+					break
+				}
+			}
+			c.powerOff(c.machine(members[0].Name()), c.machine(members[1].Name()))()
+			c.Run(15 * s)
+			startCoordinators()
 			c.Run(s)
 			c.steady()
 		})

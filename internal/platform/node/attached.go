@@ -9,6 +9,7 @@ import (
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/trust"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
@@ -25,6 +26,8 @@ const (
 type Attached struct {
 	// OnFirstJoin, if set, is called with the cluster's id before the role's first ApplyView.
 	OnFirstJoin func(cluster string) error
+	// Notary, if set, signs what other stations are to repeat.
+	Notary trust.Notary
 
 	role         Role
 	env          Env
@@ -58,7 +61,7 @@ func Attach(role Role, env Env, self view.Node, cluster string, coordinators []s
 		role: role, env: env, registration: Registration{Self: self}, cluster: cluster,
 		coordinators: slices.Sorted(slices.Values(coordinators)),
 		leases:       leases{fromPeers: map[city.StationID]*peerLease{}, granted: map[city.StationID]time.Duration{}},
-		commits:      commits{highest: map[wire.CommitRequest]uint64{}},
+		commits:      commits{highest: map[wire.CommitRequest]wire.CommitNote{}},
 		offline:      offlineStart{loan: viewLoan{offers: map[string]*view.Update{}, rows: map[rowOffer]view.Group{}}},
 		seeking:      true, retry: firstRetry,
 	}
@@ -103,7 +106,14 @@ func (a *Attached) Receive(now Now, from string, m wire.Message) {
 	case *wire.CommitNote:
 		a.noteCommit(from, m)
 	case *wire.CommitRequest:
-		a.env.Send(from, &wire.CommitReply{Group: m.Group, Epoch: m.Epoch, Committed: a.commits.highest[*m]})
+		a.env.Send(from, a.commits.reply(m))
+	case *wire.CommitReply:
+		if a.invented(from, m) {
+			m = &wire.CommitReply{Group: m.Group, Epoch: m.Epoch}
+		}
+		if a.started {
+			a.role.Receive(now, from, m)
+		}
 	case *wire.LogsRequest:
 		if m.WantView {
 			a.lendView(from)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/trust"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
@@ -17,7 +19,7 @@ import (
 
 // commits are the highest indexes that a node has been told.
 type commits struct {
-	highest map[wire.CommitRequest]uint64
+	highest map[wire.CommitRequest]wire.CommitNote
 	tellAt  time.Duration
 }
 
@@ -50,9 +52,19 @@ func (a *Attached) noteCommit(from string, m *wire.CommitNote) {
 	}
 	c, log := &a.commits, wire.CommitRequest{Group: m.Group, Epoch: m.Epoch}
 	if _, known := c.highest[log]; !known {
-		maps.DeleteFunc(c.highest, func(old wire.CommitRequest, _ uint64) bool { return a.view.Groups[old.Group].HasDropped(old.Epoch) })
+		maps.DeleteFunc(c.highest, func(old wire.CommitRequest, _ wire.CommitNote) bool {
+			return a.view.Groups[old.Group].HasDropped(old.Epoch)
+		})
 	}
-	c.highest[log] = max(c.highest[log], m.Committed)
+	if m.Committed > c.highest[log].Committed {
+		c.highest[log] = *m
+	}
+}
+
+func (c *commits) reply(m *wire.CommitRequest) *wire.CommitReply {
+	note := c.highest[*m]
+	note.Group, note.Epoch = m.Group, m.Epoch
+	return (*wire.CommitReply)(&note)
 }
 
 // tellGrantors sends them the commit indexes of a heartbeat, if the coordinators may not be getting it.
@@ -62,10 +74,29 @@ func (a *Attached) tellGrantors(now Now, load *wire.StationLoad) {
 	}
 	a.commits.tellAt = now.Mono + limits.HeartbeatInterval
 	for _, g := range load.Groups {
+		note := &wire.CommitNote{Group: g.Group, Epoch: g.Epoch, Committed: g.Committed}
+		if g.Leading && a.Notary != nil {
+			note.Signature = a.Notary.Sign(statementOf(&a.view, *note))
+		}
 		for _, name := range outsideGrantors(&a.view, g.Group) {
 			if g.Leading && name != a.registration.Self.Name {
-				a.env.Send(name, &wire.CommitNote{Group: g.Group, Epoch: g.Epoch, Committed: g.Committed})
+				a.env.Send(name, note)
 			}
 		}
 	}
+}
+
+func statementOf(v *view.View, note wire.CommitNote) string {
+	note.Signature = nil
+	return fmt.Sprintf("in cluster %q, a leader has noted %x", v.Cluster.ID, []byte(wire.EncodeOnce(&note)))
+}
+
+// invented reports whether a witness has replied with a note that no other node has signed, as only a stolen station would.
+// The signer may be a member that the asker's view is too old to know, so any will do: an honest witness has checked its part in the group.
+func (a *Attached) invented(witness string, reply *wire.CommitReply) bool {
+	if a.Notary == nil || trust.RoleOf(witness) != view.Station || reply.Committed == 0 {
+		return false
+	}
+	signer := a.Notary.Signer(statementOf(&a.view, wire.CommitNote(*reply)), reply.Signature)
+	return signer == "" || signer == witness
 }

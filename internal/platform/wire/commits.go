@@ -14,6 +14,9 @@ type CommitNote struct {
 	Group     city.StationID
 	Epoch     uint32
 	Committed uint64
+
+	// Signature is the leader's, in a note to a station. A witness that was stolen can then withhold a note, but not invent one.
+	Signature []byte
 }
 
 // A CommitRequest is from a member that has restarted, to a witness.
