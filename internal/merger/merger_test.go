@@ -189,7 +189,7 @@ func TestADestinationCannotReplaceSlotsThatItWasNotGiven(t *testing.T) {
 			if given != 0 {
 				w.transfers[hotCell] = frame.Transfer{Cell: hotCell, Slots: given, To: 7}
 			}
-			w.lag[home] = 200 * time.Millisecond
+			w.hot, w.lag[home] = 50, 200*time.Millisecond
 			w.run(6)
 			forged := frame.Frame{Group: 7, Second: origin + 5, Shares: []frame.Share{{Cell: hotCell, Slots: ^given}}}
 			for range 20 { // before, and after, the home's frame
