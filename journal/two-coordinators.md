@@ -18,7 +18,7 @@ They were judged by counter-example. Only the last was built.
 | Acknowledge only when all three have a write | Any two can resume, but one dead coordinator stops every write. |
 | The same, but first record in etcd that a member is out of sync | Our first guess. That record is on B and C, and is rolled back with the query. |
 | Refuse to resume when any node has seen a later revision | A query is acknowledged before a node has saved it, and the gateways may be gone too. It is kept as a second check. |
-| Acknowledge each write only when other nodes have saved its revision | Safe, but every query would cost a sync on hundreds of stations, or depend on two gateways. |
+| Acknowledge each write only when other nodes have saved its revision | Safe, but every query would cost a sync on hundreds of stations, or depend on two gateways. It was [added later](bugs/two-old-coordinator-disks.md), against two bad disks. |
 | One vote for each witness on who is left out, until all three are in sync again | An old majority and a resumed pair can reuse the same vote, and both acknowledge. |
 | **An in-sync set, recorded by most stations, with a promise before each resumption** | Chosen. It is Kafka's in-sync set, with the stations in the part of Vertical Paxos's master. They are written to only when the set changes. |
 
@@ -27,7 +27,7 @@ They were judged by counter-example. Only the last was built.
 The code is in `internal/coordinator/etcd/quorum`. Steps 3 and 4 have since become [a vote](coordinator-recovery.md), with the same conditions.
 
 1. A write is acknowledged, or shown to any node, only when every member of the set has it on disk. Each term begins with all three.
-2. A member that is 0.75 s late is left out, once more than half of the city file's stations have the smaller set on disk. It is taken back when it has caught up.
+2. A member that is 0.75 s late is left out, once more than half of the [witnesses](bugs/retired-stations-stay-witnesses.md) have the smaller set on disk. It is taken back when it has caught up.
 3. Two members that cannot reach the third both leave Raft. They ask most stations for the latest set, and for a promise to refuse every set of an earlier *generation*, which is the upper half of Raft's term.
 4. They go on if both are in the set, or if one was in it as the very process that still runs. They take the better log, and end it with an entry of the new generation.
 

@@ -14,7 +14,6 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/lab/harness"
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/platform/node"
 )
@@ -160,7 +159,6 @@ func TestAnEmptyStationRestartsAStoppedLogOnceItHasAView(t *testing.T) {
 
 func TestTwoCoordinatorsGoOnAfterMostOfTheFirstStationsAreRetired(t *testing.T) {
 	long.Waits(t, "stations are added and drained one after another")
-	known.Bug(t, "retired-stations-stay-witnesses")
 	tc := startWithOneQuery(t)
 	tc.AddNode("station-0", "--id", "8")
 	tc.AddNode("station-0", "--id", "9")
@@ -171,7 +169,7 @@ func TestTwoCoordinatorsGoOnAfterMostOfTheFirstStationsAreRetired(t *testing.T) 
 		tc.AwaitStatus(name+" to be down", func(s api.Status) bool {
 			return slices.ContainsFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Name == name && !n.Alive })
 		})
-		tc.Command("drain --undo " + name).MustSucceed(t) // A drained witness is not forgotten.
+		tc.Command("drain --undo " + name).MustSucceed(t)
 		tc.Command("forget " + name).MustSucceed(t)
 	}
 	tc.Kill("coordinator-2")

@@ -14,6 +14,7 @@
 //   - package state: the view as it is stored, and the batch of changes for the next commit;
 //   - package nodes: which nodes exist, who holds each name, and what they last reported;
 //   - queue.go: requests that wait for a commit;
+//   - durable.go: replies that wait for the witnesses;
 //   - package catalog: queries, records and quotas;
 //   - package groups: the members of groups, and when a group gets a new log;
 //   - layouts.go: changes of the mergers' layout;
@@ -34,6 +35,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/gridline/gridline/internal/coordinator/etcd"
+	"github.com/gridline/gridline/internal/coordinator/etcd/quorum"
 	"github.com/gridline/gridline/internal/coordinator/nodes"
 	"github.com/gridline/gridline/internal/coordinator/plan"
 	"github.com/gridline/gridline/internal/coordinator/state"
@@ -50,6 +52,10 @@ type Store interface {
 	// Commit blocks until rows are durable, or with no rows until the term is confirmed.
 	// After an error, any prefix of the rows may have been written.
 	Commit(rows []etcd.Row) error
+	// AwaitWitnesses blocks until the witnesses have recorded the commits that have succeeded. Commits may go on meanwhile.
+	AwaitWitnesses() error
+	// Nominate says which stations there are to choose the witnesses from. It does not block.
+	Nominate(roster quorum.Roster)
 	// Resign gives up the term. It does not block.
 	Resign()
 	// MaxRowBytes is the size of the largest row that can be written.

@@ -39,6 +39,7 @@ type leader struct {
 	clock     *clustertime.Leader
 	topology  *plan.Topology
 	queue     writeQueue
+	held      heldReplies
 	publisher *publish.Publisher
 	catalog   *catalog.Catalog
 	groups    *groups.Manager
@@ -90,6 +91,12 @@ func (l *leader) end() {
 	l.ended = true
 	l.store.Resign()
 	l.queue.abort()
+	l.held.abort(nil)
+}
+
+func (l *leader) stepDown(now node.Now, err error) {
+	l.config.Log.Warn("stepping down as leader", "error", err)
+	l.owner.Follow(now, "")
 }
 
 // advance does the work that is due, and returns how long the leader may sleep.
@@ -98,6 +105,7 @@ func (l *leader) advance(now node.Now) time.Duration {
 	if now.Mono >= l.nextTick {
 		l.tick(now)
 	}
+	l.askWitnesses(now)
 	wake := l.nextTick
 	if !l.committing {
 		wake = min(wake, l.startCommit(now))
@@ -118,6 +126,7 @@ func (l *leader) tick(now node.Now) {
 	l.registry.Tick(now)
 	l.clock.Update(l.registry.ClockSamples(now))
 	l.catalog.StationTime(now) // so that it is remembered if the stations fall silent
+	l.nominateWitnesses(now)
 	l.decisionsDue = true
 	l.nextTick = now.Mono + nodes.TickInterval
 	if !l.state.Bootstrapped() {
@@ -236,8 +245,7 @@ func (l *leader) commit(started node.Now, b *state.Batch) {
 			err = l.state.Apply(b)
 		}
 		if err != nil {
-			l.config.Log.Warn("stepping down as leader", "error", err)
-			l.owner.Follow(now, "")
+			l.stepDown(now, err)
 			return
 		}
 		if writes {
@@ -246,7 +254,7 @@ func (l *leader) commit(started node.Now, b *state.Batch) {
 		l.committing = false
 		l.mustConfirm = l.mustConfirm && !confirms
 		l.confirmed = started
-		l.queue.acknowledge(l.state.View.Revision)
+		l.acknowledge(l.queue.takeCommitted())
 	})
 }
 

@@ -340,25 +340,3 @@ func TestTheOnlyPairIsNotRearrangedWhenOneMergerIsDown(t *testing.T) {
 		t.Fatal(w.view().Layouts)
 	}
 }
-
-func TestADrainedStationIsNotForgottenIfTooFewWitnessesWouldBeLeft(t *testing.T) {
-	w := bootstrappedCluster(t, 3)
-	w.leader.coordinator.config.HasWitnesses = true
-	for id := range city.StationID(3) {
-		w.startStation(3 + id)
-	}
-	w.Run(10 * time.Second)
-	retire := func(want *control.Failure, name string) {
-		t.Helper()
-		w.expect(nil, control.Request{Drain: &name})
-		if w.Run(2 * time.Minute); !w.drained(name) {
-			t.Fatal(name, "is not drained")
-		}
-		w.kill(name)
-		w.Run(10 * time.Second)
-		w.expect(want, control.Request{Forget: &name})
-	}
-	retire(nil, "station-0")
-	retire(nil, "station-5")
-	retire(control.ErrConflict, "station-1")
-}

@@ -57,13 +57,10 @@ func (q *writeQueue) takeBatch(serve func(*control.Request) *control.Reply) {
 	}
 }
 
-// acknowledge sends the results of a commit that has succeeded.
-func (q *writeQueue) acknowledge(revision int64) {
-	for _, c := range q.committing {
-		c.result.Revision = revision
-		c.reply(c.result)
-	}
-	q.committing = nil
+// takeCommitted returns the calls of a commit that has succeeded.
+func (q *writeQueue) takeCommitted() (calls []call) {
+	calls, q.committing = q.committing, nil
+	return calls
 }
 
 // abort replies nil to every request, which makes its client try the next leader.

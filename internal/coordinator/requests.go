@@ -27,6 +27,8 @@ func (l *leader) serve(now node.Now, b *state.Batch, r *control.Request) *contro
 		reply.Failure = control.ErrUnavailable.WithDetail("this gateway belongs to cluster %s, and the coordinators to %s", r.Origin.Cluster, l.state.View.Cluster.ID)
 	case r.Writes() && l.revoked(b, r.Origin.Token):
 		reply.Failure = control.ErrRevoked
+	case l.held.refuses(now, r):
+		reply.Failure = errNoWitnesses
 	case l.stale(b, r):
 		reply.Stale = true
 	case len(r.PutQueries) > 0:
@@ -51,12 +53,7 @@ func (l *leader) serve(now node.Now, b *state.Batch, r *control.Request) *contro
 	case r.Undrain != nil:
 		reply.Failure = l.registry.Drain(now, b, *r.Undrain, false)
 	case r.Forget != nil:
-		if l.config.HasWitnesses {
-			reply.Failure = l.registry.KeepWitness(b, *r.Forget)
-		}
-		if reply.Failure == nil {
-			reply.Failure = l.registry.Forget(now, b, *r.Forget)
-		}
+		reply.Failure = l.registry.Forget(now, b, *r.Forget)
 	case r.ReplaceGroup != nil:
 		reply.Group, reply.Failure = l.groups.GiveUp(now, b, *r.ReplaceGroup, r.EarlierStopped)
 	}

@@ -30,6 +30,7 @@ type realCluster struct {
 	testing.TB
 	city                *city.City
 	dir                 string
+	edits               []func(*Config)
 	nodes, peers, hosts map[string]string
 	stops               map[string]func()
 	client              *control.Client
@@ -50,9 +51,9 @@ func must(t testing.TB, err error) {
 	}
 }
 
-func newRealCluster(t testing.TB, stations int) *realCluster {
+func newRealCluster(t testing.TB, stations int, edits ...func(*Config)) *realCluster {
 	r := &realCluster{
-		TB: t, city: testCity(t, stations), dir: t.TempDir(), stops: map[string]func(){},
+		TB: t, edits: edits, city: testCity(t, stations), dir: t.TempDir(), stops: map[string]func(){},
 		nodes: map[string]string{}, peers: map[string]string{}, hosts: map[string]string{},
 	}
 	var urls []string
@@ -96,8 +97,11 @@ func (r *realCluster) startCoordinator(name string) {
 	})
 	must(r, err)
 	config := Config{
-		Self: p.Self, City: r.city, ClusterID: name, Log: p.Log,
+		Self: p.Self, City: r.city, ClusterID: name, Log: p.Log, HasWitnesses: true,
 		Plan: plan.Settings{Mode: plan.Off}, ReplaceAfter: time.Minute, BootstrapAfter: time.Minute,
+	}
+	for _, edit := range r.edits {
+		edit(&config)
 	}
 	r.launch(name, func(ctx context.Context) error { return Run(ctx, p, config, backend, witnesses) })
 }

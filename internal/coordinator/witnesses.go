@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -12,14 +13,16 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// Witnesses implements etcd.Witnesses with the stations of the city file. A majority of them record which coordinators
-// have every acknowledged write. That list of stations never changes, so any two majorities share one.
+// Witnesses implements etcd.Witnesses with stations. A majority of them record which coordinators have every acknowledged write,
+// and how far the log has got. They begin as the stations of the city file, and then follow the cluster's (quorum.Panel).
 // A coordinator can reach a station once that has connected to it, which each does while it looks for the leader.
 type Witnesses struct {
-	process  *process.Process
-	stations map[string]bool
+	process *process.Process
+	first   []string
 
 	mu       sync.Mutex
+	panel    quorum.Panel    // of the request
+	stations map[string]bool // all in that panel
 	request  *wire.WitnessRequest
 	asked    map[string]time.Time
 	replies  map[string]wire.WitnessReply
@@ -32,20 +35,33 @@ const askAgainAfter = 500 * time.Millisecond
 
 // NewWitnesses returns the witnesses of a city. They must be given to Run.
 func NewWitnesses(p *process.Process, place *city.City) *Witnesses {
-	w := &Witnesses{process: p, stations: map[string]bool{}}
+	w := &Witnesses{process: p}
 	for _, s := range place.Stations {
-		w.stations[s.ID.Name()] = true
+		w.first = append(w.first, s.ID.Name())
 	}
+	slices.Sort(w.first)
+	w.use(quorum.Panel{Stations: w.first})
 	return w
 }
 
-// Ask implements etcd.Witnesses.
-func (w *Witnesses) Ask(request wire.WitnessRequest) <-chan wire.WitnessReply {
+// First implements etcd.Witnesses.
+func (w *Witnesses) First() []string { return w.first }
+
+func (w *Witnesses) use(panel quorum.Panel) {
+	w.panel, w.stations = panel, map[string]bool{}
+	for _, name := range slices.Concat(panel.Stations, panel.Next) {
+		w.stations[name] = true
+	}
+}
+
+// Consult implements etcd.Witnesses.
+func (w *Witnesses) Consult(panel quorum.Panel, request wire.WitnessRequest) <-chan wire.WitnessReply {
 	request.ID = rand.Uint64()
 	result := make(chan wire.WitnessReply, 1)
 	w.process.Do(func(node.Now) {
 		w.mu.Lock()
 		defer w.mu.Unlock()
+		w.use(panel)
 		w.begin(&request, result)
 		for name := range w.stations {
 			w.send(name)
@@ -90,7 +106,7 @@ func (w *Witnesses) observe(from string, m wire.Message) {
 		}
 		_, again := w.replies[from]
 		w.replies[from] = *m
-		if w.settle(false); w.result != nil && !again && 2*len(w.replies) > len(w.stations) {
+		if w.settle(false); w.result != nil && !again && w.mostReplied() {
 			time.AfterFunc(askAgainAfter, func() {
 				w.mu.Lock()
 				defer w.mu.Unlock()
@@ -102,29 +118,36 @@ func (w *Witnesses) observe(from string, m wire.Message) {
 	}
 }
 
+func (w *Witnesses) mostReplied() bool {
+	return w.panel.Most(func(name string) bool {
+		_, replied := w.replies[name]
+		return replied
+	})
+}
+
 // settle gives the result, if the replies decide it. One witness may have been stolen, so a request that most grant is granted
 // whatever another says, and a lone refusal counts only when the rest have had their time.
 func (w *Witnesses) settle(waited bool) {
-	if w.result == nil || 2*len(w.replies) <= len(w.stations) {
+	if w.result == nil || !w.mostReplied() {
 		return
 	}
 	grants, all := wire.WitnessReply{Granted: true}, wire.WitnessReply{}
-	granted, refused := 0, 0
+	counted, refused := map[string]bool{}, 0
 	for name, reply := range w.replies {
 		if !w.plausible(name) {
 			continue
 		}
+		counted[name] = true
 		if all.Record.Merge(reply.Record); reply.Granted {
 			grants.Record.Merge(reply.Record)
-			granted++
 		} else {
 			refused++
 		}
 	}
 	switch {
-	case 2*granted > len(w.stations):
+	case w.panel.Most(func(name string) bool { return counted[name] && w.replies[name].Granted }):
 		w.result <- grants
-	case 2*(granted+refused) > len(w.stations) && (waited || refused > 1):
+	case w.panel.Most(func(name string) bool { return counted[name] }) && (waited || refused > 1):
 		w.result <- all
 	default:
 		return

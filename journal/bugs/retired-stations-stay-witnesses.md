@@ -1,18 +1,18 @@
-# Once half of the city file's stations are retired, the loss of one coordinator stops all writes
+# Once half of the city file's stations were retired, the loss of one coordinator stopped all writes
 
-Partly fixed. Hang.
+Fixed. Hang.
 
 **How it showed.** Two of a city's three stations were succeeded by spares, drained and forgotten. All nodes were healthy. When a coordinator died, no write succeeded until `resume-coordinators`.
 
-**Cause.** The witnesses are the stations of the city file, for good. Leaving a coordinator out takes more than half of them, and a forgotten one never replies.
+**Cause.** The witnesses were the stations of the city file, for good. Leaving a coordinator out takes more than half of them, and a forgotten one never replies.
 
-**Fix.** `forget` refuses a drained station if no more than half of the witnesses would be left, and says to keep it running on any machine. So a planned retirement no longer leads here unnoticed.
-A station that is lost for good can still be forgotten, since its groups may need that. A city that loses half of its first stations in that way, or has already forgotten them, still has the bug, until stations are started in their names.
+**Fix.** The coordinators' log names the witnesses, and they follow the cluster: stations that join are added, and those that are drained, forgotten or given up are removed, as long as three are left.
+Simply not counting those would be unsafe, so each change is a joint consensus. It ends only when most of the old witnesses have recorded a position beyond its start, which stops two coordinators whose logs still name them.
 
-Not counting forgotten stations is unsafe: a majority of the rest need not include one that has the last record, and coordinators with an old disk would count other witnesses. Either could lose an acknowledged write.
-Left to try is a real change of witnesses, in which a majority of the old ones stop granting before the new ones take over their record. It must agree on one new set, and hold against a stolen station that names itself. None was built.
+If half of the witnesses are not in the cluster, because they were forgotten or never started, it is enough that all three coordinators have the change. The same holds after `resume-coordinators`, for witnesses that were lost all at once.
+Two old disks from before such a change go unnoticed only if most of the old witnesses run again, and reply before any that has a later record.
 
-**Cost.** More than half of the city file's station ids must be kept running for good.
+**Cost.** Two commits, and two writes to each witness's disk, whenever a station joins or leaves. The log has a new row, which 0.4.0 would ignore, so it must not be started on these folders. `forget` no longer refuses a witness.
 
-**Test.** `TestADrainedStationIsNotForgottenIfTooFewWitnessesWouldBeLeft` in internal/coordinator.
-`TestTwoCoordinatorsGoOnAfterMostOfTheFirstStationsAreRetired` in cmd/gridline is expected to fail.
+**Test.** `TestTwoCoordinatorsGoOnAfterMostOfTheFirstStationsAreRetired` in cmd/gridline; `TestACityThatStartsWithFewOfItsStationsTakesQueries` in internal/coordinator;
+`TestTwoResumeWithWitnessesThatHaveTakenOver`, `TestNoWriteIsLostWhileTheWitnessesChange` and `TestTwoDisksFromAnyMomentOfAChangeOfWitnessesLoseNoWrite` in internal/coordinator/etcd/quorum.

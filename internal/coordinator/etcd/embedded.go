@@ -93,6 +93,9 @@ type Embedded struct {
 
 	leftOut atomic.Pointer[string] // set while a write waits for the witnesses to record that this member is out of sync
 	orders  chan struct{}          // an operator's order to finish that write without the witnesses
+
+	unwitnessed atomic.Bool   // set while users' changes wait for witnesses that are slow or down
+	waivers     chan struct{} // an operator's order to acknowledge those
 }
 
 // running is the etcd server, from when the member enters the Raft group until it leaves.
@@ -137,6 +140,7 @@ func Embed(c Config) (*Embedded, error) {
 		member:    quorum.NewMember(c.Name, slices.Collect(maps.Keys(c.Peers)), c.Election),
 		conns:     map[net.Conn]string{},
 		orders:    make(chan struct{}),
+		waivers:   make(chan struct{}),
 	}
 	e.life, e.end = context.WithCancelCause(context.Background())
 	if c.Listen == "" {
@@ -359,9 +363,13 @@ func (e *Embedded) Campaign(ctx context.Context, follow func(leader string)) (*T
 	term := newTerm(ctx, member.client, Prefix, embeddedLimits, r.Header.Revision)
 	term.entryBytes = entryBytes
 	if len(e.config.Peers) > 1 {
-		set := newInSyncSet(e, member, r.Header.RaftTerm, r.Header.Revision)
-		term.awaitInSync = set.await
-		go set.readmit(term.ctx)
+		panel, err := e.readPanel(try, member)
+		if err != nil {
+			term.Resign()
+			return nil, err
+		}
+		term.inSync = newInSyncSet(e, member, r.Header.RaftTerm, r.Header.Revision, panel)
+		go term.inSync.readmit(term.ctx)
 	}
 	go func() {
 		member.awaitOtherLeader(term.ctx, member.Server.MemberID())
@@ -423,15 +431,19 @@ func (e *Embedded) Obstacle() (sentence string) {
 // Force implements Backend.
 func (e *Embedded) Force() (applies bool) {
 	e.decide(func(m *quorum.Member, _ time.Duration) { applies = m.Force() })
-	if e.leftOut.Load() != nil {
+	orders, waits := e.orders, e.leftOut.Load() != nil
+	if !waits {
+		orders, waits = e.waivers, e.unwitnessed.Load()
+	}
+	if waits {
 		select {
-		case e.orders <- struct{}{}:
+		case orders <- struct{}{}:
 			applies = true
 		case <-time.After(e.lagLimit()):
 		}
 	}
 	if applies {
-		e.config.Log.Warn("an operator has ordered two coordinators to go on without the third")
+		e.config.Log.Warn("an operator has ordered the coordinators to go on without the third, or without the witnesses")
 	}
 	return applies
 }

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/cluster"
+	"github.com/gridline/gridline/internal/coordinator/etcd/quorum"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
@@ -68,6 +69,7 @@ type witness struct {
 	record   wire.WitnessRecord
 	down     atomic.Bool
 	revision atomic.Int64
+	panel    atomic.Pointer[quorum.Panel] // the last that was consulted
 
 	losePromises atomic.Bool // it records them, and its replies are lost
 }
@@ -83,6 +85,13 @@ func (w *witness) Ask(request wire.WitnessRequest) <-chan wire.WitnessReply {
 		}
 	}
 	return reply
+}
+
+func (w *witness) First() []string { return []string{"station-0", "station-1", "station-2"} }
+
+func (w *witness) Consult(panel quorum.Panel, request wire.WitnessRequest) <-chan wire.WitnessReply {
+	w.panel.Store(&panel)
+	return w.Ask(request)
 }
 
 func (w *witness) forget() {

@@ -8,17 +8,20 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/gridline/gridline/internal/coordinator/etcd/quorum"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// Witnesses are nodes other than coordinators, of a fixed set, that each keep a wire.WitnessRecord.
+// Witnesses are nodes other than coordinators that each keep a wire.WitnessRecord.
 type Witnesses interface {
-	// Ask sends a request to all witnesses until the next call, and does not block. When most have granted it, or most have
+	// First returns the witnesses of a log that names none, sorted.
+	First() []string
+	// Consult sends a request to a panel until the next call, and does not block. When most have granted it, or most have
 	// replied and it seems that too few will, the channel yields which of the two, and those witnesses' records merged.
-	Ask(request wire.WitnessRequest) <-chan wire.WitnessReply
+	Consult(panel quorum.Panel, request wire.WitnessRequest) <-chan wire.WitnessReply
 	// NewestRevision is the highest revision that any node has reported.
 	NewestRevision() int64
 }
@@ -34,28 +37,91 @@ type inSyncSet struct {
 	e      *Embedded
 	member *running
 	term   uint64 // etcd's
+	roster atomic.Pointer[quorum.Roster]
 
 	mu        sync.Mutex // held for a round
 	set       quorum.InSync
 	witnessed <-chan wire.WitnessReply // about the set that was last announced
-	waived    bool                     // an operator has said to go on with that set without the witnesses
+	waived    bool                     // an operator has said to go on without the witnesses, and they have not replied since
+	answered  bool                     // they have in this term, so an order from before it no longer counts
 }
 
 // newInSyncSet is given the revision at which the Term began. One of etcd's terms can hold several, whose sets that orders.
-func newInSyncSet(e *Embedded, member *running, term uint64, revision int64) *inSyncSet {
+func newInSyncSet(e *Embedded, member *running, term uint64, revision int64, panel quorum.Panel) *inSyncSet {
 	first := wire.InSyncSet{Generation: member.generation, Term: term, Number: uint64(revision) << 24}
-	return &inSyncSet{e: e, member: member, term: term, set: quorum.InSync{Announced: first}}
+	return &inSyncSet{e: e, member: member, term: term, set: quorum.InSync{Announced: first, Panel: panel}}
 }
 
 var errOutvoted = errors.New("the witnesses know of a later leader")
 
-// await returns when the set has saved all that is committed.
-func (s *inSyncSet) await(ctx context.Context) error { return s.round(ctx, false) }
-
-// round asks every member to confirm what is committed. If it is patient, it also waits a little for one that is not in the set.
-func (s *inSyncSet) round(ctx context.Context, patient bool) error {
+// await returns when the set has saved all that is committed. It is given the panel among that, if any.
+func (s *inSyncSet) await(ctx context.Context, panel *quorum.Panel) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if panel != nil {
+		s.set.UsePanel(*panel)
+	}
+	if err := s.round(ctx, false); err != nil || panel == nil {
+		return err
+	}
+	s.e.config.Log.Info("changing the witnesses", "stations", len(panel.Stations), "next", len(panel.Next))
+	s.consult(s.set.Renew())
+	return nil
+}
+
+// nextPanel returns the panel to commit now, if any.
+func (s *inSyncSet) nextPanel() *quorum.Panel {
+	roster := s.roster.Load()
+	if roster == nil {
+		return nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.set.NextPanel(*roster, s.waived)
+}
+
+// awaitWitnesses returns when they have recorded the last complete round. Further rounds go on meanwhile.
+func (s *inSyncSet) awaitWitnesses(ctx context.Context) error {
+	defer s.e.unwitnessed.Store(false)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	set, index := s.set.Advance()
+	s.consult(set)
+	for began := time.Now(); !s.set.Holds(index) && !s.waived; {
+		s.e.unwitnessed.Store(time.Since(began) > s.e.lagLimit())
+		if err := s.listen(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listen waits without the lock for the witnesses or an operator. It waits only a little, since a round may take the reply.
+func (s *inSyncSet) listen(ctx context.Context) error {
+	witnessed := s.witnessed
+	s.mu.Unlock()
+	select {
+	case reply := <-witnessed:
+		if s.mu.Lock(); witnessed == s.witnessed {
+			return s.hear(reply)
+		}
+	case <-s.e.waivers:
+		s.mu.Lock()
+		s.waive()
+	case <-time.After(s.e.lagLimit() / 100):
+		s.mu.Lock()
+	}
+	return context.Cause(ctx)
+}
+
+func (s *inSyncSet) waive() {
+	s.waived = true
+	s.set.Waive()
+}
+
+// round asks every member to confirm what is committed. If it is patient, it also waits a little for one that is not in the set.
+// The caller holds the lock.
+func (s *inSyncSet) round(ctx context.Context, patient bool) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer s.e.leftOut.Store(nil)
@@ -65,7 +131,7 @@ func (s *inSyncSet) round(ctx context.Context, patient bool) error {
 	}
 	ticks := time.NewTicker(s.e.lagLimit())
 	defer ticks.Stop()
-	s.set.Begin()
+	s.set.Begin(s.member.Server.CommittedIndex())
 	if !s.waived {
 		s.consult(s.set.Reconfirm())
 	}
@@ -81,13 +147,16 @@ func (s *inSyncSet) round(ctx context.Context, patient bool) error {
 				return err
 			}
 		case <-s.e.orders:
-			s.waived = true
-			s.set.Recorded()
+			s.waive()
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
-		s.consult(s.set.Announce(late))
+		if set := s.set.Announce(late); set != nil {
+			s.waived = !s.answered && s.e.status().Forced
+			s.consult(set)
+		}
 	}
+	s.set.Finish()
 	return nil
 }
 
@@ -96,9 +165,9 @@ func (s *inSyncSet) consult(set *wire.InSyncSet) {
 	if set == nil {
 		return
 	}
-	s.witnessed = s.e.config.Witnesses.Ask(wire.WitnessRequest{InSync: set})
-	if s.waived = s.e.status().Forced; s.waived {
-		s.set.Recorded()
+	s.witnessed = s.e.config.Witnesses.Consult(s.set.Panel, wire.WitnessRequest{InSync: set})
+	if s.waived {
+		s.set.Waive()
 	}
 }
 
@@ -117,6 +186,7 @@ func (s *inSyncSet) hear(reply wire.WitnessReply) error {
 		return errOutvoted
 	}
 	s.set.Recorded()
+	s.waived, s.answered = false, true
 	return nil
 }
 
@@ -132,7 +202,9 @@ func (s *inSyncSet) readmit(ctx context.Context) {
 		announced := s.set.Announced.Runs
 		s.mu.Unlock()
 		if s.canGrow(ctx, announced) {
+			s.mu.Lock()
 			s.round(ctx, true)
+			s.mu.Unlock()
 		}
 		select {
 		case <-time.After(s.e.lagLimit()):

@@ -77,7 +77,7 @@ func (e *Embedded) takeSteps(ctx context.Context) error {
 		switch step.Action {
 		case quorum.Wait:
 		case quorum.AskWitnesses:
-			witnessed = e.config.Witnesses.Ask(step.Request)
+			witnessed = e.config.Witnesses.Consult(e.resolve(step.Panel), step.Request)
 		case quorum.Leave:
 			witnessed = nil
 			e.leaveRaft()
@@ -169,6 +169,12 @@ func (e *Embedded) inspect() (_ quorum.Log, generation uint64) {
 
 // noteWrite adds what a row says to the description of a log.
 func (e *Embedded) noteWrite(log *quorum.Log, row Row, committed bool) {
+	if row.Key == panelKey {
+		if panel := decodePanel(row.Value); panel.Number > log.Panel.Number {
+			log.Panel = panel
+		}
+		return
+	}
 	if e.config.RevisionOf != nil {
 		log.Revision = max(log.Revision, e.config.RevisionOf(row))
 	}

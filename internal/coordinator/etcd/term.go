@@ -16,12 +16,15 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/gridline/gridline/internal/coordinator/etcd/quorum"
 )
 
 // Keys, after a prefix.
@@ -62,7 +65,7 @@ type Backend interface {
 	HandOver(ctx context.Context) bool
 	// Obstacle says, for the operator, why this coordinator can neither lead nor follow. It is usually empty.
 	Obstacle() string
-	// Force makes two coordinators go on without the third, though writes may be lost. It reports whether that was the obstacle.
+	// Force makes the coordinators go on without the third or without the witnesses, though writes may be lost. It reports whether that was the obstacle.
 	Force() bool
 	Close()
 }
@@ -83,7 +86,7 @@ func readLocal(ctx context.Context, client *clientv3.Client, start, prefix strin
 // limits are what one transaction may hold.
 type limits struct{ rows, bytes int }
 
-// A Term is the right to write. Its methods must be called one at a time, except for Done and Resign.
+// A Term is the right to write. Its methods must be called one at a time, except for Done, Resign, Nominate and AwaitWitnesses.
 type Term struct {
 	client *clientv3.Client
 	prefix string
@@ -93,8 +96,8 @@ type Term struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 
-	awaitInSync func(context.Context) error // nil unless there are three embedded members
-	entryBytes  int                         // a transaction is padded to one log entry for each so many bytes; 0 for no padding
+	inSync     *inSyncSet // nil unless there are three embedded members
+	entryBytes int        // a transaction is padded to one log entry for each so many bytes; 0 for no padding
 
 	hashes map[string]uint64
 	digest uint64 // the sum of the hashes
@@ -147,7 +150,9 @@ func (t *Term) Load() ([]Row, error) {
 		for _, kv := range found.Kvs {
 			row := Row{strings.TrimPrefix(string(kv.Key), start), kv.Value}
 			t.updateDigest(row)
-			rows = append(rows, row)
+			if row.Key != panelKey {
+				rows = append(rows, row)
+			}
 			from = string(kv.Key) + "\x00"
 		}
 		more = found.More
@@ -163,12 +168,19 @@ func (t *Term) Load() ([]Row, error) {
 	if written != encodeDigest(t.digest) {
 		return nil, ErrDamaged
 	}
-	return rows, t.secure() // the last leader may have left rows that only two members have
+	return rows, t.secure(nil) // the last leader may have left rows that only two members have
 }
 
 // Commit makes rows with distinct keys durable, in order. Without rows it only confirms that
 // the term still holds. After an error the term is over, and any prefix of the rows may be written.
 func (t *Term) Commit(rows []Row) error {
+	var panel *quorum.Panel
+	if t.inSync != nil {
+		panel = t.inSync.nextPanel()
+	}
+	if panel != nil {
+		rows = append(slices.Clip(rows), encodePanel(*panel))
+	}
 	if len(rows) == 0 {
 		// Raft alone would not do: a leader that is cut off with a peer which has been replaced still has a majority.
 		if _, err := t.fenced(); err != nil {
@@ -196,7 +208,22 @@ func (t *Term) Commit(rows []Row) error {
 		}
 		t.pad(size)
 	}
-	return t.secure()
+	return t.secure(panel)
+}
+
+// Nominate says which stations there are to choose the witnesses from. Later commits change those if need be. It does not block.
+func (t *Term) Nominate(roster quorum.Roster) {
+	if t.inSync != nil {
+		t.inSync.roster.Store(&roster)
+	}
+}
+
+// AwaitWitnesses returns when the commits that have succeeded would outlast two bad disks. After an error the term is over.
+func (t *Term) AwaitWitnesses() error {
+	if t.inSync == nil {
+		return nil
+	}
+	return t.endOn(t.inSync.awaitWitnesses(t.ctx))
 }
 
 // pad follows a large transaction with small ones. etcd keeps a number of entries in memory, and reads a number
@@ -214,16 +241,20 @@ func (t *Term) pad(size int) {
 	puts.Wait()
 }
 
-// secure waits until all that is committed may be acknowledged.
-func (t *Term) secure() error {
-	if t.awaitInSync == nil {
+// secure waits until all that is committed is on every member that is in sync. It is given the panel among that, if any.
+func (t *Term) secure(panel *quorum.Panel) error {
+	if t.inSync == nil {
 		return nil
 	}
-	if err := t.awaitInSync(t.ctx); err != nil {
-		t.cancel(err)
-		return t.Err()
+	return t.endOn(t.inSync.await(t.ctx, panel))
+}
+
+func (t *Term) endOn(err error) error {
+	if err == nil {
+		return nil
 	}
-	return nil
+	t.cancel(err)
+	return t.Err()
 }
 
 // fenced runs a linearizable transaction that takes effect only within the term.

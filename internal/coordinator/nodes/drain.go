@@ -70,25 +70,3 @@ func (r *Registry) Forget(now node.Now, b *state.Batch, name string) *control.Fa
 	state.Drop(&b.Nodes, name)
 	return nil
 }
-
-// KeepWitness refuses to forget a drained station if the coordinators need it as a witness. Those are the stations of the city file, for good.
-// One that is lost can still be forgotten, since its groups may need that, and it is no witness either way.
-func (r *Registry) KeepWitness(b *state.Batch, name string) *control.Failure {
-	m := r.ByName[name]
-	if m == nil || !m.Draining || r.view.City == nil {
-		return nil
-	}
-	witness, others := false, 0
-	for _, s := range r.view.City.Stations {
-		if _, listed := state.LookUp(r.view.Nodes, &b.Nodes, s.ID.Name()); listed && s.ID.Name() == name {
-			witness = true
-		} else if listed {
-			others++
-		}
-	}
-	if !witness || 2*others > len(r.view.City.Stations) {
-		return nil
-	}
-	return control.ErrConflict.WithDetail("the coordinators need more than half of the city file's stations as witnesses, or the loss of one coordinator stops all writes: "+
-		"keep %s running, drained, on any machine. If it is lost for good, undo the drain, and then forget it", name)
-}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/gridline/gridline/internal/coordinator/etcd"
+	"github.com/gridline/gridline/internal/coordinator/etcd/quorum"
 )
 
 // A Store is rows in memory, which only the newest term can write. The zero Store is empty.
@@ -67,6 +68,12 @@ func (t *Term) Commit(rows []etcd.Row) error {
 	t.store.Commits++
 	return err
 }
+
+// AwaitWitnesses implements coordinator.Store. This store needs none.
+func (t *Term) AwaitWitnesses() error { return nil }
+
+// Nominate implements coordinator.Store.
+func (t *Term) Nominate(quorum.Roster) {}
 
 // Resign implements coordinator.Store.
 func (t *Term) Resign() {

@@ -14,6 +14,8 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"slices"
+	"strings"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -72,11 +74,29 @@ func (r *Request) Writes() bool {
 		r.Drain != nil || r.Undrain != nil || r.Forget != nil || r.ReplaceGroup != nil
 }
 
+// A gateway keeps an alert rule's state and its receipts in records of these kinds. If they are lost, an alert is sent again.
+const (
+	RuleStateRecord    = "rule-state/"
+	RuleReceiptsRecord = "rule-receipts/"
+)
+
+// MustLast reports whether the request is a user's change: of a standing query, a token or a rule.
+func (r *Request) MustLast() bool {
+	switch w := r.WriteRecord; {
+	case w != nil:
+		return !strings.HasPrefix(w.Key, RuleStateRecord) && !strings.HasPrefix(w.Key, RuleReceiptsRecord)
+	case r.DeleteQuery != nil:
+		return !r.DeleteQuery.Once
+	}
+	return slices.ContainsFunc(r.PutQueries, func(q view.Query) bool { return !q.Once })
+}
+
 // A QueryRef names a query by the id that its user chose and by a key that it has had since it was registered.
 // So a repeated delete does not remove a newer query with the same id.
 type QueryRef struct {
-	ID  string
-	Key uint64
+	ID   string
+	Key  uint64
+	Once bool `cbor:",omitempty"` // it is a one-off question
 }
 
 // A GroupRef names one epoch of a group, so that a repeated command replaces it only once.

@@ -13,6 +13,7 @@ type InSyncSet struct {
 	Generation, Term uint64            // of the leader that chose it
 	Number           uint64            // orders the sets of one term
 	Runs             map[string]uint64 // by name
+	Index            uint64            `cbor:",omitempty"` // of an entry of that term, which they have all saved
 }
 
 // Compare orders sets, the later one last.

@@ -10,6 +10,7 @@ import (
 // A consultation is a member's latest request to the witnesses, and what they have said.
 type consultation struct {
 	asked    bool
+	panel    Panel
 	promise  wire.Promise // zero if it only reads their record
 	since    time.Duration
 	answered bool
@@ -52,8 +53,8 @@ func (m *Member) elect(now time.Duration, seen int64) Step {
 		m.witnesses = consultation{}
 	case now-m.since < LagLimit(m.election) && (len(voters) == 0 || len(m.answering()) == 2): // the third may be a moment behind
 	case len(voters) == 1 && latestGeneration(m.witnesses.record) <= promise.Generation:
-		if m.witnesses.promise != promise {
-			return m.ask(now, promise)
+		if m.witnesses.promise != promise || !m.askedFor(voters[0]) {
+			return m.ask(now, promise, voters[0])
 		}
 		if m.mayDoWithoutThird(now, voters[0], seen) && (m.witnesses.granted || !m.witnesses.answered) {
 			return m.begin(voters)
@@ -61,23 +62,30 @@ func (m *Member) elect(now time.Duration, seen int64) Step {
 		if len(waiting) == 1 && waiting[0].Name != voters[0].Name {
 			return m.stand()
 		}
-	case len(waiting) == 1 && !m.witnesses.asked:
-		return m.ask(now, wire.Promise{})
+	case len(waiting) == 1 && !m.askedFor(waiting[0]):
+		return m.ask(now, wire.Promise{}, waiting[0])
 	case len(waiting) == 1 && m.mayDoWithoutThird(now, waiting[0], seen):
 		return m.stand()
 	}
 	return Step{}
 }
 
-func (m *Member) ask(now time.Duration, promise wire.Promise) Step {
+// askedFor reports whether the member has asked the witnesses that it needs in order to go on with a peer.
+func (m *Member) askedFor(peer Status) bool {
+	return m.witnesses.asked && m.witnesses.panel.Equal(mostAdvanced(m.own, peer).Panel)
+}
+
+// ask consults the witnesses that the better of the two logs names.
+func (m *Member) ask(now time.Duration, promise wire.Promise, peer Status) Step {
 	if w := m.witnesses; w.asked && !w.answered {
 		now = w.since // they have been silent since then
 	}
-	m.witnesses = consultation{asked: true, promise: promise, since: now}
+	panel := mostAdvanced(m.own, peer).Panel
+	m.witnesses = consultation{asked: true, panel: panel, promise: promise, since: now}
 	if promise == (wire.Promise{}) {
-		return Step{Action: AskWitnesses}
+		return Step{Action: AskWitnesses, Panel: panel}
 	}
-	return Step{Action: AskWitnesses, Request: wire.WitnessRequest{Promise: &promise}}
+	return Step{Action: AskWitnesses, Panel: panel, Request: wire.WitnessRequest{Promise: &promise}}
 }
 
 // mayDoWithoutThird reports whether the witnesses' reply, or an operator's order, lets the member go on with one peer.

@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -13,16 +14,27 @@ import (
 // So a write is acknowledged only when every member of the in-sync set has saved it, as in Kafka. Each term begins with all
 // three. A member that falls behind is left out, but only after most witnesses have recorded the smaller set: a record on
 // the coordinators' own disks could be rolled back together with the writes.
+//
+// A set also says how far the log has got. A write that the witnesses hold in that way outlasts two bad disks as well.
 type InSync struct {
 	// Announced is the set that the witnesses were last asked to record. The leader begins it with its generation and term.
 	Announced wire.InSyncSet
+	// Panel is who the witnesses are.
+	Panel Panel
 
 	recorded bool
 	saved    map[string]uint64
+
+	index     uint64 // of the log, in this round
+	secured   uint64 // of the last round that was complete
+	witnessed uint64 // of the last set that was recorded
+
+	panelIndex   uint64 // of the first complete round under this panel
+	allHavePanel bool
 }
 
-// Begin starts a round, in which the members say that they have saved all that is committed by now.
-func (s *InSync) Begin() { s.saved = map[string]uint64{} }
+// Begin starts a round, in which the members say that they have saved all that is committed by now, which is up to an index.
+func (s *InSync) Begin(index uint64) { s.saved, s.index = map[string]uint64{}, index }
 
 // Saved notes one member's reply.
 func (s *InSync) Saved(name string, run uint64) { s.saved[name] = run }
@@ -33,6 +45,30 @@ func (s *InSync) Announce(late bool) *wire.InSyncSet {
 		return nil
 	}
 	s.Announced.Runs = maps.Clone(s.saved)
+	return s.announce(s.index)
+}
+
+// Finish ends a round that is complete.
+func (s *InSync) Finish() {
+	s.secured = s.index
+	s.panelIndex = cmp.Or(s.panelIndex, s.index)
+	s.allHavePanel = s.allHavePanel || s.All()
+}
+
+// Advance returns a new set for the witnesses to record, if the announced one is short of the last complete round.
+// It also returns that round's index.
+func (s *InSync) Advance() (*wire.InSyncSet, uint64) {
+	if s.Announced.Index >= s.secured {
+		return nil, s.secured
+	}
+	return s.Renew(), s.secured
+}
+
+// Renew returns a new set for the witnesses to record, which reaches the last complete round.
+func (s *InSync) Renew() *wire.InSyncSet { return s.announce(s.secured) }
+
+func (s *InSync) announce(index uint64) *wire.InSyncSet {
+	s.Announced.Index = index
 	s.Announced.Number++
 	s.recorded = false
 	return new(s.Announced)
@@ -48,8 +84,14 @@ func (s *InSync) Reconfirm() *wire.InSyncSet {
 	return new(s.Announced)
 }
 
-// Recorded notes that most witnesses have the announced set, or that an operator has said to do without them.
-func (s *InSync) Recorded() { s.recorded = true }
+// Recorded notes that most witnesses have the announced set.
+func (s *InSync) Recorded() { s.recorded, s.witnessed = true, s.Announced.Index }
+
+// Waive notes that an operator has said to go on with the announced set without the witnesses.
+func (s *InSync) Waive() { s.recorded = true }
+
+// Holds reports whether most witnesses have recorded that the log reaches an index.
+func (s *InSync) Holds(index uint64) bool { return s.witnessed >= index }
 
 // All reports whether all three members have replied in this round.
 func (s *InSync) All() bool { return len(s.saved) == 3 }
@@ -60,10 +102,11 @@ func (s *InSync) Complete() bool {
 }
 
 // holdsEverything reports whether the better log of two members has every acknowledged write, given the witnesses' latest set.
-// It has if both are in the set, since at most one disk is bad. It also has if one of them was in the set as this very process,
-// whose disk cannot have been changed.
+// It must reach the set's position, which covers the writes that have to outlast two bad disks. It has the rest if both are in the set,
+// and at most one disk is bad. It also has if one of them was in the set as this very process, whose disk cannot have been changed.
 func holdsEverything(set wire.InSyncSet, a, b Status) bool {
 	both := len(set.Runs) == 0 || set.Runs[a.Name] != 0 && set.Runs[b.Name] != 0
 	unchanged := func(s Status) bool { return s.Damage == "" && slices.Contains(s.EarlierRuns, set.Runs[s.Name]) }
-	return both || unchanged(a) || unchanged(b)
+	reaches := mostAdvanced(a, b).Last.Compare(Position{set.Term, set.Index}) >= 0
+	return reaches && (both || unchanged(a) || unchanged(b))
 }

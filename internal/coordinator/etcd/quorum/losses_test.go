@@ -29,7 +29,6 @@ func (w *world) killAll() {
 }
 
 func TestTwoOldDisksLoseNoWriteWhileTheThirdIsAway(t *testing.T) {
-	known.Bug(t, "two-old-coordinator-disks")
 	tell(t, func(w *world) {
 		copies := map[string]modelDisk{}
 		for _, name := range names[:2] {

@@ -129,7 +129,7 @@ func (m *Member) Done(now time.Duration, step Step, log Log, err error) {
 	case Begin, Copy, Join:
 		m.own.Holders, m.own.Forced, m.since = step.Holders, step.forced, now
 	case Start:
-		m.own.Running, m.own.Leaderless, m.own.Vote = true, true, 0
+		m.own.Running, m.own.Leaderless, m.own.Vote, m.own.Panel = true, true, 0, Panel{}
 		m.held, m.ledUntil = m.own.Holders[m.own.Name].Number, now+(firstElection-1)*m.election
 		m.obstacle = obstacle{}
 	}

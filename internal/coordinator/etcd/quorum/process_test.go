@@ -33,7 +33,7 @@ func (p *process) boot() {
 
 func (p *process) inspect() {
 	p.onDisk(func() {
-		p.member.Opened(p.now, p.newID(), Log{Last: p.disk.last()}, max(p.disk.generation, GenerationOf(p.disk.term)))
+		p.member.Opened(p.now, p.newID(), p.disk.describe(), max(p.disk.generation, GenerationOf(p.disk.term)))
 	})
 }
 
@@ -48,7 +48,8 @@ func (p *process) reason() string {
 
 func (p *process) force() bool {
 	if p.raft != nil && p.raft.obstacle != "" && p.raft.leader == p.raft {
-		p.raft.set.Recorded()
+		p.raft.waived = true
+		p.raft.set.Waive()
 		return true
 	}
 	return p.member.Force()
@@ -82,7 +83,7 @@ func (p *process) takeStep() {
 	step := p.member.Next(p.now, p.raft != nil && p.raft.leader != nil, 0)
 	switch step.Action {
 	case AskWitnesses:
-		p.askWitnesses(step.Request, p.member.Witnessed)
+		p.askWitnesses(step.Panel, step.Request, p.member.Witnessed)
 	case SaveVote:
 		p.onDisk(func() {
 			p.say("%s votes in generation %d for run %d", p.name, step.Generation, step.vote)
@@ -116,7 +117,7 @@ func (p *process) takeStep() {
 }
 
 func (p *process) done(step Step, err error) {
-	p.member.Done(p.now, step, Log{Last: p.disk.last()}, err)
+	p.member.Done(p.now, step, p.disk.describe(), err)
 	p.onChange()
 }
 

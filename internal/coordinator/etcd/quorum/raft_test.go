@@ -16,11 +16,15 @@ type raftNode struct {
 	applied         []entry
 
 	// While it leads.
-	write    []entry // the log up to the write that waits to be acknowledged
-	since    time.Duration
-	writeAt  time.Duration
-	set      InSync
-	obstacle string
+	write            []entry // the log up to the write that waits to be acknowledged
+	since            time.Duration
+	writeAt          time.Duration
+	set              InSync
+	obstacle         string
+	awaited          uint64 // the index of a user's write, which waits for the witnesses too
+	asked            time.Duration
+	waived, answered bool
+	panel            *Panel // in the write
 }
 
 func (d *modelDisk) last() Position {
@@ -30,8 +34,17 @@ func (d *modelDisk) last() Position {
 	return Position{d.log[len(d.log)-1].term, uint64(len(d.log))}
 }
 
+func (d *modelDisk) panel() *Panel {
+	if len(d.log) == 0 {
+		return &firstPanel
+	}
+	return d.log[len(d.log)-1].panel
+}
+
+func (d *modelDisk) describe() Log { return Log{Last: d.last(), Panel: *d.panel()} }
+
 func (p *process) appendEntry() {
-	p.disk.log = append(slices.Clip(p.disk.log), entry{p.disk.term, p.newID()})
+	p.disk.log = append(slices.Clip(p.disk.log), entry{p.disk.term, p.newID(), p.disk.panel()})
 }
 
 func (p *process) startRaft(run uint64) {
@@ -69,7 +82,8 @@ func (p *process) stand() {
 		q.disk.term, q.raft.leader = p.disk.term, nil
 		p.appendEntry()
 		p.raft.leader, p.raft.heard, p.raft.write, p.raft.writeAt = p.raft, p.now, nil, 0
-		p.raft.set = InSync{Announced: wire.InSyncSet{Generation: p.raft.generation, Term: p.disk.term}}
+		p.raft.set = InSync{Announced: wire.InSyncSet{Generation: p.raft.generation, Term: p.disk.term}, Panel: *p.disk.panel()}
+		p.raft.awaited, p.raft.waived, p.raft.answered, p.raft.panel = 0, false, false, nil
 		p.say("%s leads in term %x", p.name, p.disk.term)
 		return
 	}
@@ -106,13 +120,21 @@ func (p *process) commits() bool {
 // serveWrites has a leader write again and again, and asks every member whether it has saved each write.
 func (p *process) serveWrites() {
 	r := p.raft
+	if r.awaited != 0 && (r.set.Holds(r.awaited) || r.waived) {
+		r.awaited, p.lastWrite = 0, p.now
+	}
 	if r.write == nil {
 		if p.now < r.writeAt {
 			return
 		}
 		p.appendEntry()
+		if r.panel = r.set.NextPanel(p.roster, r.waived); r.panel != nil {
+			p.say("%s writes the panel %v", p.name, *r.panel)
+			p.disk.log[len(p.disk.log)-1].panel = r.panel
+			r.set.UsePanel(*r.panel)
+		}
 		r.write, r.since = p.disk.log, p.now
-		r.set.Begin()
+		r.set.Begin(uint64(len(r.write)))
 	}
 	if !extends(r.applied, r.write) {
 		r.since = p.now
@@ -127,22 +149,48 @@ func (p *process) serveWrites() {
 	}
 	late := p.now-r.since >= LagLimit(election)
 	if set := r.set.Announce(late); set != nil {
-		p.askWitnesses(wire.WitnessRequest{InSync: set}, func(reply wire.WitnessReply) {
-			if !reply.Granted {
-				p.say("the witnesses refuse the set of %s", p.name)
-				p.member.Refused(r.run, reply.Record)
-			} else if set.Compare(r.set.Announced) == 0 {
-				r.set.Recorded()
-			}
-		})
-		if p.status().Forced {
-			r.set.Recorded()
-		}
+		r.waived = !r.answered && p.status().Forced
+		p.consult(set)
 	}
 	if r.obstacle = ""; r.set.Complete() {
-		p.acknowledge(r.write)
-		r.write, r.writeAt = nil, p.now+p.upTo(election)
-	} else if late && len(r.set.Announced.Runs) == 2 {
+		p.finishWrite()
+	}
+	if r.write != nil && late && len(r.set.Announced.Runs) == 2 || r.awaited != 0 && p.now-r.asked > 2*election {
 		r.obstacle = AwaitingWitnesses("the third")
+	}
+}
+
+// finishWrite acknowledges a write as the leader's own. Unless a user is already waiting, it is also a user's.
+func (p *process) finishWrite() {
+	r := p.raft
+	r.set.Finish()
+	p.acknowledge(r.write)
+	r.write, r.writeAt = nil, p.now+p.upTo(election)
+	if r.panel != nil {
+		p.consult(r.set.Renew())
+	}
+	if r.awaited == 0 {
+		set, index := r.set.Advance()
+		r.awaited, r.asked = index, p.now
+		p.consult(set)
+	}
+}
+
+func (p *process) consult(set *wire.InSyncSet) {
+	r := p.raft
+	if set == nil {
+		return
+	}
+	p.askWitnesses(r.set.Panel, wire.WitnessRequest{InSync: set}, func(reply wire.WitnessReply) {
+		if !reply.Granted {
+			p.say("the witnesses refuse the set of %s", p.name)
+			p.member.Refused(r.run, reply.Record)
+		} else if set.Compare(r.set.Announced) == 0 {
+			r.set.Recorded()
+			r.waived, r.answered = false, true
+		}
+	})
+	if r.waived {
+		r.set.Waive()
 	}
 }

@@ -46,6 +46,7 @@ type Log struct {
 	Last     Position
 	Revision int64  // the highest among its rows
 	Damage   string // why its files cannot be used
+	Panel    Panel  // the last one in it
 	Founding
 }
 

@@ -12,7 +12,7 @@ type Action int
 // The actions. Those from SaveVote to Start must be followed by Member.Done, and Leave by Member.Opened.
 const (
 	Wait         Action = iota
-	AskWitnesses        // send Request to the witnesses, and pass their reply to Member.Witnessed
+	AskWitnesses        // send Request to the witnesses of Panel, and pass their reply to Member.Witnessed
 	SaveVote            // save Generation on the disk
 	Begin               // take the log of From, which ends at Last, and append the first entry of Generation
 	Copy                // take the log of From, which is of Generation
@@ -30,6 +30,7 @@ type Step struct {
 	From       string // a peer, or the member itself
 	Last       Position
 	Request    wire.WitnessRequest
+	Panel      Panel
 	Holders    map[string]Incarnation // whom it admits afterwards
 
 	vote   uint64

@@ -17,6 +17,12 @@ const (
 
 var names = []string{"a", "b", "c"}
 
+// The stations are the three first witnesses, and then the spares.
+var (
+	stations   = []string{"0", "1", "2", "3", "4", "5", "6"}
+	firstPanel = Panel{Stations: stations[:3]}
+)
+
 // A world is three coordinators and three witnesses in simulated time. The coordinators make their real decisions, and the
 // witnesses keep their real records. Disks and the network are modelled here, and etcd in raft_test.go.
 type world struct {
@@ -28,16 +34,18 @@ type world struct {
 	processes   []*process
 	cut         map[[2]string]bool // the first cannot open a connection to the second
 	witnesses   [3]witnessStation
+	spares      [4]witnessStation
+	roster      Roster // nil while the witnesses are to stay as they are
 	events      []event
 	slowest     time.Duration // the longest that a message or a disk takes
 	longestCopy time.Duration
 	ids         uint64
 
-	acknowledged []entry // the longest log that ends with an acknowledged write
-	lastWrite    time.Duration
-	forced       bool   // an operator has accepted the loss of writes
-	replaced     bool   // two processes have had one name
-	onChange     func() // called when a witness or a coordinator has saved a decision
+	acknowledged []entry       // the longest log that ends with an acknowledged write
+	lastWrite    time.Duration // when a user's was last acknowledged
+	forced       bool          // an operator has accepted the loss of writes
+	replaced     bool          // two processes have had one name
+	onChange     func()        // called when a witness or a coordinator has saved a decision
 	failure      string
 }
 
@@ -57,7 +65,10 @@ type modelDisk struct {
 	full       bool // it has room for a vote, but not for a copy of a log
 }
 
-type entry struct{ term, id uint64 }
+type entry struct {
+	term, id uint64
+	panel    *Panel // the last up to here
+}
 
 type witnessStation struct {
 	record wire.WitnessRecord
@@ -190,13 +201,22 @@ func (p *process) onDisk(do func()) {
 	})
 }
 
+func (w *world) station(name string) *witnessStation {
+	i := slices.Index(stations, name)
+	if i < len(w.witnesses) {
+		return &w.witnesses[i]
+	}
+	return &w.spares[i-len(w.witnesses)]
+}
+
 // askWitnesses sends a request to each witness until the process makes another. One that is on its way may outlive the process.
-func (p *process) askWitnesses(request wire.WitnessRequest, done func(wire.WitnessReply)) {
+func (p *process) askWitnesses(panel Panel, request wire.WitnessRequest, done func(wire.WitnessReply)) {
 	request.ID = p.newID()
 	p.request = request.ID
-	merged, replies := wire.WitnessReply{Granted: true}, 0
-	for i := range p.witnesses {
-		witness := &p.witnesses[i]
+	merged, replied := wire.WitnessReply{Granted: true}, map[string]bool{}
+	enough := func() bool { return panel.Most(func(name string) bool { return replied[name] }) }
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(panel.Stations, panel.Next)))) {
+		witness := p.station(name)
 		p.soon(func() bool {
 			if witness.down {
 				return p.dead || p.request != request.ID
@@ -206,12 +226,13 @@ func (p *process) askWitnesses(request wire.WitnessRequest, done func(wire.Witne
 			p.later(func() {
 				merged.Granted = merged.Granted && granted
 				merged.Record.Merge(record)
-				if replies++; replies == 2 && p.request == request.ID {
+				before := enough()
+				if replied[name] = true; !before && enough() && p.request == request.ID {
 					done(merged)
 				}
 			})
 			if changed {
-				p.say("witness %d records %v", i, record)
+				p.say("witness %s records %v", name, record)
 				p.onChange()
 			}
 			return true
@@ -227,7 +248,6 @@ func (w *world) acknowledge(log []entry) {
 	if len(log) > len(w.acknowledged) {
 		w.acknowledged = log
 	}
-	w.lastWrite = w.now
 }
 
 // extends compares one entry, since each has an id of its own and is only ever copied with all that precede it.

@@ -1,0 +1,71 @@
+package coordinator
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/gridline/gridline/internal/coordinator/etcd/quorum"
+	"github.com/gridline/gridline/internal/lab/long"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+func (r *realCluster) startStation(id city.StationID) {
+	r.startListener(view.Node{Name: id.Name(), Role: view.Station, Station: id})
+}
+
+// awaitPut repeats a request that is refused for the time being.
+func (r *realCluster) awaitPut(id string) {
+	r.Helper()
+	r.await("the query "+id, func() bool {
+		_, err := r.client.PutQuery(r.Context(), new(testQuery(id)))
+		return err == nil
+	})
+}
+
+func TestOnlyUsersChangesWaitForTheWitnesses(t *testing.T) {
+	long.Waits(t, "a change waits for stations that are down")
+	r := newRealCluster(t, 3)
+	r.bootstrap()
+	r.awaitPut("before")
+	r.stops["station-0"]()
+	r.stops["station-1"]()
+	rule := &control.Request{WriteRecord: &control.RecordWrite{Key: "rule/1", Value: []byte("x")}}
+	if _, err := r.client.Call(t.Context(), rule); !errors.Is(err, control.ErrUnavailable) {
+		t.Errorf("a change that one station of three has recorded gets %v", err)
+	}
+	question := testQuery("question")
+	question.Once = true
+	_, err := r.client.PutQuery(t.Context(), &question)
+	must(t, errors.Join(err, r.client.DeleteQuery(t.Context(), question.ID), r.client.PutRecord(t.Context(), control.RuleStateRecord+"1", []byte("x"))))
+	r.startListener(view.Node{Name: "gateway-0", Role: view.Gateway})
+	r.await("a node to join", func() bool { return r.withView.Load() == 6 })
+	r.startStation(0)
+	r.awaitPut("after")
+}
+
+func TestACityThatStartsWithFewOfItsStationsTakesQueries(t *testing.T) {
+	long.Waits(t, "the witnesses change")
+	r := newRealCluster(t, 7, func(c *Config) { c.BootstrapAfter = 0 })
+	r.startListener(view.Node{Name: "merger-0", Role: view.Merger})
+	r.startListener(view.Node{Name: "merger-1", Role: view.Merger})
+	for id := range city.StationID(3) {
+		r.startStation(id)
+	}
+	r.awaitPut("with three coordinators")
+	r.stops[r.leader()]()
+	r.awaitPut("with two")
+}
+
+func TestAJointPanelNeedsMostOfBothItsParts(t *testing.T) {
+	w, result := NewWitnesses(nil, testCity(t, 3)), make(chan wire.WitnessReply, 1)
+	w.use(quorum.Panel{Stations: []string{"a", "b", "c"}, Next: []string{"c", "d", "e"}})
+	w.begin(&wire.WitnessRequest{}, result)
+	for _, name := range []string{"c", "d", "e", "stranger", "a"} {
+		if w.observe(name, &wire.WitnessReply{Granted: true}); (len(result) > 0) != (name == "a") {
+			t.Errorf("after the reply of %s, there are %d results", name, len(result))
+		}
+	}
+}
