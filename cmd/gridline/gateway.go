@@ -57,5 +57,5 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	web.Mount(p.Mux, c.Page)
 	p.Metrics.MustRegister(server.Collector())
 	p.Ready(server.Healthy)
-	return p.Serve(ctx, server)
+	return p.Serve(ctx, withStore(ctx, server, history, server.Control.SwapRecord))
 }

@@ -53,5 +53,5 @@ func (c *mergerCommand) Run(ctx context.Context) error {
 		Wall:         func() int64 { return time.Now().UnixMilli() },
 	})
 	p.Ready(m.Ready)
-	return p.Serve(ctx, m)
+	return p.Serve(ctx, withStore(ctx, m, history, nil))
 }

@@ -6,8 +6,8 @@ Fixed. Lost data.
 
 **Cause.** [The fix for a lost mount](lost-mount-unnoticed.md) brought it: the mark was deleted with everything else.
 
-**Fix.** A node's note also has the folder's device and inode. If the mark is missing from that very folder, the node puts it back. A bare mount point is another folder. An independent review found that it is not, if the store began there and was moved to a volume that is mounted over it: the loss of that mount went unnoticed. So a node that starts and finds its mark in another folder notes that one.
+**Fix.** A node's note also has the folder's device, inode and time of birth. If marks that it has seen are missing from that very folder, the node puts them back. A bare mount point is another folder, even if the store began there: a node notes each folder to which the store moves.
 
-**Cost.** A store that is moved in that way while nodes run looks emptied, and they mark the folder that it left. So does another file system that gets the same device and inode. [A lost mount then goes unnoticed](lost-mount-unnoticed.md).
+**Cost.** A folder that is removed and made again is another folder, and so is one with files at its top that are not the store's. Those need an operator.
 
 **Test.** `TestAFolderThatIsEmptiedInPlaceIsUsedAgainWithNoOperator` and `TestTheFolderThatAStoreWasMovedOutOfIsNotTakenForItEmptied` in internal/history/store.

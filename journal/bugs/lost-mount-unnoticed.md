@@ -1,19 +1,25 @@
 # With the store's mount lost, bins and acknowledged imports went to the bare mount point
 
-Partly fixed. Lost data.
+Fixed. Lost data.
 
 **How it showed.** No status reported anything. When the mount returned, it hid what had been written.
 
-**Cause.** An absent folder was taken for an empty store, and made anew.
+**Cause.** An absent folder was taken for an empty store, and made anew. A mark for each node was not enough: a new node had none to look for, and a folder that the store
+had been moved or copied out of still passed for it.
 
-**Fix.** A node that is given a folder leaves a mark in it, and notes that on its own disk. Without the mark the store fails: bins wait, imports and reads get 503, and the status says why. The default folder is marked too if it is a mount point or a link. A note that is damaged counts as none. A node without a note, which is a new one or one with an empty disk, waits for a mount that `/etc/fstab` lists at or above the folder. One that cannot write its note leaves one mark, and not another at each try. Once that is noted, a later store gets a new mark, so that a mount which returns over it is reported.
+**Fix.** A folder is the store only if it has both the node's mark and the cluster's, which the coordinators keep. Otherwise bins wait, imports and reads get 503, and the status
+says why. A node that finds the store in a folder that is new to it makes a new mark, which no earlier copy has, and a gateway's new mark becomes the cluster's. Nodes look at each call,
+and each second. [A folder that was only emptied](an-emptied-store-was-taken-for-a-lost-mount.md) gets its marks back, and a new one. The default folder is marked once some node finds it to be a mount point or a link.
 
-Still open: if the mount is made in another way, a node without a note cannot tell the bare mount point from a new store. If it starts while the mount is lost, it writes there and acknowledges imports, and reports the store only when the mount returns. The files are then hidden under the mount, from where they can be copied. Left to try: keep one mark for the whole cluster at the coordinators. That needs a new row, and a command that forgets the mark when a store is emptied or moved. It would not cover the first node of a cluster.
+The store is still begun in whatever folder is at its path when a cluster first starts, unless `/etc/fstab` lists an absent mount for it. No node can do otherwise: an empty folder that is meant
+to be the store, and one over which somebody means to mount another, are the same to every call, and a cluster must start with the first. The mount is reported when it comes, and nothing is written to it.
+Likewise, a mount that brings a copy with the newest marks cannot be told from a backup that is restored on purpose, and has only the files that were copied.
 
-Also open: a lost mount goes unnoticed if the store began in the bare mount point, and was moved to the volume while the node ran, or the node could not write its note when it next started, or the store was copied there and the old files were left under the mount. So does another file system that gets the store's device and inode. So stop the nodes for a move, and leave no copy of `.nodes` behind. Left to try: compare the folder with the noted one at each call, and give a store that has moved a new mark.
+**Cost.** One record at the coordinators. Each call looks for both marks before and after, and a node leaves one more empty file whenever the folder's device changes. A store that was replaced on purpose, or emptied
+while it got another device, needs each node's note removed and the cluster's mark made. Machines that were each given a folder of their own, which never worked, now report it. The cluster learns of a move only through
+a gateway and a leader, so until then a node that is new, or was away, would accept a copy that was left behind.
 
-Also open: the default folder gets no new mark while it is a plain one. So if its mount is lost and the note is removed, a mount that returns over it is not reported. Left to try: mark it whenever the process has seen a mark before.
-
-**Cost.** A marked folder that was replaced on purpose, or emptied after its device's number had changed, is used again only when each node's note has been removed. [One that is only emptied](an-emptied-store-was-taken-for-a-lost-mount.md) needs nothing. Each call looks for the mark twice, or in a plain default folder reads `/etc/fstab` twice. A line there that is no longer wanted has to be removed before a new node uses a folder below it.
-
-**Test.** `TestALostMountIsAFailureAndNotAnEmptyStore`, `TestANewNodeWaitsForAMountThatTheMachineExpects`, `TestAMarkThatCannotBeNotedIsNotLeftBehind`, `TestAMountThatReturnsOverANewStoreIsAFailure` and `TestADamagedNoteDoesNotFailTheStore` in internal/history/store; `TestTheDefaultFolderOfHistoryFailsWithoutTheMountThatItLinksTo` and `TestTheDiskOfAnyFolderOfHistoryCanBeWatched` in cmd/gridline. These in internal/history/store are expected to fail: `TestANodeThatFirstStartsWithoutTheMountLosesNothing`, `TestTheLossOfAVolumeThatTheStoreMovedToWhileANodeRanIsNoticed`, `TestTheLossOfAVolumeIsNoticedThoughTheMoveToItCouldNotBeNotedAtFirst`, `TestTheLossOfAVolumeThatTheStoreWasCopiedToIsNoticed`, `TestAMountThatReturnsOverANewDefaultFolderIsAFailure` and `TestAnotherFileSystemWithTheSameDeviceAndInodeIsNotTakenForTheStore`.
+**Test.** In internal/history/store: `TestALostMountIsAFailureAndNotAnEmptyStore`, `TestANodeThatFirstStartsWithoutTheMountLosesNothing`, `TestNodesThatMissedAMoveDoNotUseWhatItLeftUnderTheMount`,
+`TestTheLossOfAVolumeThatTheStoreMovedToWhileANodeRanIsNoticed`, `TestTheLossOfAVolumeIsNoticedThoughTheMoveToItCouldNotBeNotedAtFirst`, `TestTheLossOfAVolumeThatTheStoreWasCopiedToIsNoticed`,
+`TestAVolumeThatHidesWhatWasWrittenDuringTheMoveToItIsAFailure`, `TestAMountThatReturnsOverANewDefaultFolderIsAFailure`, `TestAnotherFileSystemWithTheSameDeviceAndInodeIsNotTakenForTheStore` and
+`TestANewNodeWaitsForAMountThatTheMachineExpects`. In cmd/gridline: `TestANewMergerWithoutTheMountIsHeldBackByTheMarkThatAGatewayRecorded` and `TestTheDefaultFolderOfHistoryFailsWithoutTheMountThatItLinksTo`.

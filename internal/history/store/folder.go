@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"github.com/gridline/gridline/internal/platform/disk"
@@ -90,13 +91,20 @@ func (f Folder) isElsewhere() bool {
 		(own.Mode&syscall.S_IFMT == syscall.S_IFLNK || own.Dev != parent.Dev)
 }
 
-// identity tells the folder from any other that may come to be at its path, by its device and inode. It is empty if there is none.
+// identity tells the folder from any other that may come to be at its path, by its device, its inode and its time of birth.
+// It is empty if there is none.
 func (f Folder) identity() string {
 	var s syscall.Stat_t
 	if syscall.Stat(string(f), &s) != nil {
 		return ""
 	}
-	return fmt.Sprint(s.Dev, ":", s.Ino)
+	return fmt.Sprint(s.Dev, ":", s.Ino, ":", birthOf(string(f)))
+}
+
+// hasStrangeFiles reports whether the folder is in use for something else. A store has only folders at its top.
+func (f Folder) hasStrangeFiles() bool {
+	entries, err := os.ReadDir(string(f))
+	return err != nil || slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return !e.IsDir() })
 }
 
 // makeFolder durably makes a folder, and those above it.

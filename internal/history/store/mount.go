@@ -5,126 +5,166 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io/fs"
 	"os"
-	"strings"
+	"slices"
 	"sync"
 	"sync/atomic"
-
-	"github.com/gridline/gridline/internal/platform/disk"
 )
 
-// markFolder has an empty file for each node that has used a Mount.
+// markFolder has the marks, which are empty files with random names.
 const markFolder = ".nodes/"
 
 // A Mount is a Folder that may be a mounted file system. When that is absent, the bare mount point looks like an empty store,
-// and what is written there is hidden when it returns. So a node leaves a mark in the folder when it first uses it, notes
-// that on its own disk, and from then on takes a folder without the mark for a failure, unless it is the very same folder and was only emptied.
+// or has an old copy of it, and what is written there is hidden when it returns.
+//
+// So a folder is the store only if it has two marks: the node's own, which it notes on its disk, and the cluster's, which the
+// coordinators keep. A node that finds the store in a folder that is new to it makes a new mark there, which no earlier copy has.
+// A gateway's new mark then becomes the cluster's, and that holds back the nodes that are new, or were away.
+//
+// A folder that was only emptied is still the store, so a node puts back the marks that it has seen in that very folder.
+// It makes a new one too, since what was taken out may come back on a mount, and hide what is written from now on.
 type Mount struct {
 	folder Folder
 	note   string // the path of the node's note
-	lazy   bool   // it makes no mark while the folder is a plain one
 	tables mountTables
 
-	mu    sync.Mutex             // held while the note is read or written
-	fresh string                 // the mark that is not yet noted, so that each try writes the same one
-	found atomic.Pointer[string] // the mark that was last seen, so that a sound store does not depend on the node's own disk
+	expected atomic.Value // the cluster's mark, as a string
+
+	mu    sync.Mutex
+	lazy  bool // it makes no mark while the folder is a plain one
+	known note
+	saved bool // the note on the disk was the same as known, when it was last read or written
 }
 
 // Mounted returns a folder as a Mount, for a node that keeps its note at a path. It touches nothing.
 func Mounted(folder Folder, note string) *Mount {
-	return &Mount{folder: folder, note: note, tables: systemMounts}
+	return &Mount{folder: folder, note: note, tables: systemMounts, saved: true}
 }
 
 // PerhapsMounted is Mounted for a folder beside the node's own. That can go missing alone only if it is a mount point or a link,
-// so it is not marked until it is found to be one.
+// so it is not marked until some node finds it to be one.
 func PerhapsMounted(folder Folder, note string) *Mount {
-	return &Mount{folder: folder, note: note, lazy: true, tables: systemMounts}
+	m := Mounted(folder, note)
+	m.lazy = true
+	return m
 }
 
-// Verify fails unless the folder is the one that the node first found at its path. The error never matches fs.ErrNotExist.
+// Expect sets the cluster's mark, which is empty until it has one. It never waits.
+func (m *Mount) Expect(mark string) { m.expected.Store(mark) }
+
+// Verify fails unless the folder is the store. The error never matches fs.ErrNotExist.
 func (m *Mount) Verify() error {
-	if mark := m.found.Load(); mark != nil && m.lookFor(*mark) == nil {
-		return nil
+	_, _, err := m.Propose()
+	return err
+}
+
+// Propose is Verify, and also returns the cluster's mark and what that should be: the node's own, if that is the newer.
+func (m *Mount) Propose() (current, wanted string, _ error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	current, _ = m.expected.Load().(string)
+	if err := m.verify(current); err != nil {
+		return "", "", errors.New(err.Error()) // an absent store must not pass for an absent file
 	}
-	mark, identity, err := m.ownMark()
-	if err == nil && mark != "" {
-		present := m.folder.identity()
-		if err = m.lookFor(mark); errors.Is(err, fs.ErrNotExist) {
-			err = m.markAgain(mark, identity)
-		} else if err == nil && present != identity && present == m.folder.identity() {
-			m.noteMove(mark, present)
+	if !m.saved { // A sound store does not depend on the node's own disk, so a failure only means another try.
+		m.saved = m.known.write(m.note, m.folder) == nil
+	}
+	if slices.Index(m.known.seen, current) < slices.Index(m.known.seen, m.known.own) {
+		return current, m.known.own, nil
+	}
+	return current, current, nil
+}
+
+func (m *Mount) verify(clusters string) error {
+	here := m.folder.identity()
+	if m.saved && (m.known.own == "" || m.lacks(m.known.own)) { // An operator may have removed the note.
+		known, err := readNote(m.note, m.folder)
+		if err != nil {
+			return err
+		}
+		m.known = known
+	}
+	if m.known.own == "" && clusters == "" {
+		// A mount that the node's own folder does without is one that the table should not list.
+		if point := m.tables.absentMountOf(string(m.folder)); point != "" && point != m.tables.absentMountOf(m.note) {
+			return fmt.Errorf("%s lies in %s, which %s lists and is not mounted", m.folder, point, m.tables.expected)
+		}
+		if m.lazy && !m.folder.isElsewhere() {
+			return nil
+		}
+		if err := makeFolder(string(m.folder)); err != nil {
+			return err
+		}
+		here = m.folder.identity()
+	}
+	m.lazy = false
+	missing, err := m.emptiedOf(here, clusters)
+	if err != nil {
+		return err
+	}
+	for _, mark := range missing {
+		if err := m.leave(here, mark); err != nil {
+			return err
 		}
 	}
-	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%s is not the store that it was: mount it, or if it was emptied on purpose, remove %s", m.folder, m.note)
+	if clusters != "" && !slices.Contains(m.known.seen, clusters) {
+		m.known.see(clusters)
+		m.saved = false
 	}
-	return err
+	if here != m.known.identity || len(missing) > 0 {
+		mark := markFolder + rand.Text()
+		if err := m.leave(here, mark); err != nil {
+			return err
+		}
+		m.known.see(mark)
+		m.known.own, m.known.identity, m.saved = mark, here, false
+	}
+	return nil
 }
 
-func (m *Mount) lookFor(mark string) error {
+// emptiedOf returns the marks that the folder with an identity has lost by being emptied. It fails if one is missing for any other reason.
+func (m *Mount) emptiedOf(here, clusters string) (missing []string, _ error) {
+	for _, mark := range []string{m.known.own, clusters} {
+		if mark == "" {
+			continue
+		}
+		if _, err := os.Stat(m.folder.path(mark)); err == nil {
+			continue
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		if here != m.known.identity || !slices.Contains(m.known.seen, mark) || m.folder.hasStrangeFiles() {
+			remedy := "make the empty file " + m.folder.path(mark)
+			if mark == m.known.own {
+				remedy = "remove " + m.note
+			}
+			return nil, fmt.Errorf("%s is not the store that it was: mount it, or if it was replaced on purpose, %s", m.folder, remedy)
+		}
+		missing = append(missing, mark)
+	}
+	if m.folder.identity() != here {
+		return nil, m.errChanged()
+	}
+	return missing, nil
+}
+
+func (m *Mount) lacks(mark string) bool {
 	_, err := os.Stat(m.folder.path(mark))
-	if err == nil {
-		m.found.Store(&mark)
-	}
-	return err
+	return errors.Is(err, fs.ErrNotExist)
 }
 
-// markAgain puts back the mark of a folder that was emptied. It returns fs.ErrNotExist if another folder is at the path.
-func (m *Mount) markAgain(mark, identity string) error {
-	isSame := func() bool { return identity != "" && m.folder.identity() == identity }
-	if !isSame() {
-		return fs.ErrNotExist
-	}
+// leave writes a mark to the folder with an identity.
+func (m *Mount) leave(here, mark string) error {
 	err := m.folder.Write(context.Background(), mark, nil)
-	if !isSame() { // the mount went just now, and the bare mount point must not keep the mark
-		return errors.Join(fs.ErrNotExist, m.folder.Remove(context.Background(), mark))
+	if m.folder.identity() != here { // the mount came or went just now, and the other folder must not keep the mark
+		return errors.Join(m.errChanged(), m.folder.Remove(context.Background(), mark))
 	}
 	return err
 }
 
-// noteMove records that the mark is now in another folder. The one that it left may be a bare mount point, and must not pass for the store emptied.
-func (m *Mount) noteMove(mark, identity string) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	disk.ReplacePrivate(m.note, []byte(m.noteOf(mark, identity))) // A sound store does not depend on the node's own disk.
-}
-
-// noteOf returns the text of the note of a mark. Its checksum makes one that is damaged, or of another folder, count as none.
-func (m *Mount) noteOf(mark, identity string) string {
-	return fmt.Sprintf("%s %s %08x\n", mark, identity, crc32.ChecksumIEEE([]byte(mark+identity+string(m.folder))))
-}
-
-// ownMark returns the name of the node's mark, which it makes if the node has no note of this folder. It is empty if none is needed.
-// It also returns the identity that the folder had then.
-func (m *Mount) ownMark() (mark, identity string, _ error) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	note, err := os.ReadFile(m.note)
-	mark, rest, _ := strings.Cut(string(note), " ")
-	if identity, _, _ = strings.Cut(rest, " "); string(note) == m.noteOf(mark, identity) || unlessAbsent(err) != nil {
-		return mark, identity, err
-	}
-	// A mount that the node's own folder does without is one that the table should not list.
-	if point := m.tables.absentMountOf(string(m.folder)); point != "" && point != m.tables.absentMountOf(m.note) {
-		return "", "", fmt.Errorf("%s lies in %s, which %s lists and is not mounted", m.folder, point, m.tables.expected)
-	}
-	if m.lazy && !m.folder.isElsewhere() {
-		return "", "", nil
-	}
-	if m.fresh == "" {
-		m.fresh = markFolder + rand.Text()
-	}
-	if err := m.folder.Write(context.Background(), m.fresh, nil); err != nil {
-		return "", "", err
-	}
-	identity = m.folder.identity()
-	if err := disk.ReplacePrivate(m.note, []byte(m.noteOf(m.fresh, identity))); err != nil {
-		return "", "", err
-	}
-	mark, m.fresh = m.fresh, "" // a later store needs another mark, or this one would pass for it
-	return mark, identity, nil
+func (m *Mount) errChanged() error {
+	return fmt.Errorf("another folder has just come to be at %s", m.folder)
 }
 
 // do makes a call between two verifications, since the mount may go at any time.

@@ -2,6 +2,8 @@ package store
 
 import (
 	"errors"
+	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"net/http/httptest"
 	"os"
@@ -11,8 +13,6 @@ import (
 
 	"github.com/johannesboyne/gofakes3"
 	"github.com/johannesboyne/gofakes3/backend/s3mem"
-
-	"github.com/gridline/gridline/internal/lab/known"
 )
 
 func check(t *testing.T, err error) {
@@ -130,7 +130,6 @@ func TestTheFolderThatAStoreWasMovedOutOfIsNotTakenForItEmptied(t *testing.T) {
 }
 
 func TestTheLossOfAVolumeThatTheStoreMovedToWhileANodeRanIsNoticed(t *testing.T) {
-	known.Bug(t, "lost-mount-unnoticed")
 	running, _, unmount := moveToAVolume(t)
 	check(t, running.Write(t.Context(), "c/b", nil))
 	unmount()
@@ -154,7 +153,6 @@ func moveToAVolume(t *testing.T) (running *Mount, note string, unmount func()) {
 }
 
 func TestTheLossOfAVolumeIsNoticedThoughTheMoveToItCouldNotBeNotedAtFirst(t *testing.T) {
-	known.Bug(t, "lost-mount-unnoticed")
 	stopped, note, unmount := moveToAVolume(t)
 	unwritable := note + strings.Repeat("-", 250) // too long a name for its temporary file
 	running := Mounted(stopped.folder, unwritable)
@@ -168,7 +166,6 @@ func TestTheLossOfAVolumeIsNoticedThoughTheMoveToItCouldNotBeNotedAtFirst(t *tes
 }
 
 func TestTheLossOfAVolumeThatTheStoreWasCopiedToIsNoticed(t *testing.T) {
-	known.Bug(t, "lost-mount-unnoticed")
 	root := t.TempDir()
 	point, note := filepath.Join(root, "mount"), filepath.Join(root, "note")
 	check(t, Mounted(Folder(point), note).Write(t.Context(), "c/a", nil))
@@ -184,7 +181,6 @@ func TestTheLossOfAVolumeThatTheStoreWasCopiedToIsNoticed(t *testing.T) {
 // The roots of two file systems of one kind have the same inode, and a device's number is given out again.
 // A test cannot mount them, so one folder plays both, with the contents of each in turn.
 func TestAnotherFileSystemWithTheSameDeviceAndInodeIsNotTakenForTheStore(t *testing.T) {
-	known.Bug(t, "lost-mount-unnoticed")
 	root := t.TempDir()
 	point, note := filepath.Join(root, "mount"), filepath.Join(root, "note")
 	check(t, Mounted(Folder(point), note).Write(t.Context(), "c/a", nil))
@@ -198,17 +194,112 @@ func TestAnotherFileSystemWithTheSameDeviceAndInodeIsNotTakenForTheStore(t *test
 }
 
 func TestANodeThatFirstStartsWithoutTheMountLosesNothing(t *testing.T) {
-	known.Bug(t, "lost-mount-unnoticed")
 	ctx, root := t.Context(), t.TempDir()
 	point := filepath.Join(root, "mount")
 	first, added := Mounted(Folder(point), filepath.Join(root, "first")), Mounted(Folder(point), filepath.Join(root, "added"))
 	check(t, first.Write(ctx, "c/a", []byte("a")))
+	publish(t, first, added)
 	check(t, errors.Join(os.Rename(point, point+".away"), os.Mkdir(point, 0o755)))
 	refusal := added.Write(ctx, "c/b", []byte("b"))
 	check(t, errors.Join(os.Rename(point, point+".hidden"), os.Rename(point+".away", point)))
 	if refusal == nil && first.ReadAt(ctx, "c/b", make([]byte, 1), 0) != nil {
 		t.Error("a file that was written is hidden by the mount")
 	}
+}
+
+// publish does what a gateway and the coordinators do: it gives the mark that the gateway proposes to it and to other nodes.
+func publish(t *testing.T, gateway *Mount, others ...*Mount) (mark string) {
+	t.Helper()
+	_, mark, err := gateway.Propose()
+	check(t, err)
+	for _, m := range append(others, gateway) {
+		m.Expect(mark)
+	}
+	return mark
+}
+
+func TestNodesThatMissedAMoveDoNotUseWhatItLeftUnderTheMount(t *testing.T) {
+	for _, leavesACopy := range []bool{false, true} {
+		root := t.TempDir()
+		point := filepath.Join(root, "mount")
+		node := func(name string) *Mount { return Mounted(Folder(point), filepath.Join(root, name)) }
+		gateway, away, added := node("gateway"), node("away"), node("added")
+		publish(t, gateway, away)
+		check(t, away.Write(t.Context(), "c/a", nil))
+
+		check(t, errors.Join(os.Rename(point, point+".bare"), os.CopyFS(point, os.DirFS(point+".bare"))))
+		if !leavesACopy {
+			check(t, errors.Join(os.RemoveAll(point+".bare/c"), os.RemoveAll(point+".bare/"+markFolder)))
+		}
+		publish(t, gateway, away, added)
+		check(t, errors.Join(os.Rename(point, point+".volume"), os.Rename(point+".bare", point)))
+		for _, m := range []*Mount{gateway, away, added} {
+			if m.Write(t.Context(), "c/b", nil) == nil {
+				t.Errorf("with a copy: %v, %s writes under the mount", leavesACopy, filepath.Base(m.note))
+			}
+		}
+
+		check(t, errors.Join(os.Rename(point, point+".bare"), os.Rename(point+".volume", point)))
+		check(t, errors.Join(gateway.Verify(), away.Verify(), added.Verify()))
+	}
+}
+
+func TestAnEmptiedStoreGetsBackTheClustersMarkEvenIfTheCoordinatorsReturnToAnEarlierOne(t *testing.T) {
+	root := t.TempDir()
+	point := filepath.Join(root, "mount")
+	node := func(name string) *Mount { return Mounted(Folder(point), filepath.Join(root, name)) }
+	merger, second := node("merger"), node("second")
+	earlier := publish(t, node("first"), merger, second)
+	check(t, merger.Verify())
+	later := publish(t, second, merger)
+	check(t, errors.Join(merger.Verify(), os.RemoveAll(filepath.Join(point, markFolder))))
+	for _, mark := range []string{later, earlier} {
+		restarted, added := node("merger"), node("added")
+		restarted.Expect(mark)
+		added.Expect(mark)
+		check(t, errors.Join(restarted.Verify(), added.Verify(), os.Remove(added.note)))
+	}
+}
+
+func TestAVolumeThatHidesWhatWasWrittenDuringTheMoveToItIsAFailure(t *testing.T) {
+	root := t.TempDir()
+	point, volume := filepath.Join(root, "mount"), filepath.Join(root, "volume")
+	m := Mounted(Folder(point), filepath.Join(root, "note"))
+	check(t, errors.Join(m.Verify(), os.Mkdir(volume, 0o755), os.Rename(filepath.Join(point, markFolder), filepath.Join(volume, markFolder))))
+	check(t, m.Write(t.Context(), "c/a", nil))
+	check(t, errors.Join(os.Rename(point, point+".bare"), os.Rename(volume, point)))
+	if m.Verify() == nil {
+		t.Error("a file is hidden by the mount, and the store seems sound")
+	}
+}
+
+func TestGatewaysAgreeOnTheNewestMark(t *testing.T) {
+	root := t.TempDir()
+	point := Folder(filepath.Join(root, "mount"))
+	first, second := Mounted(point, filepath.Join(root, "first")), Mounted(point, filepath.Join(root, "second"))
+	earlier, later := publish(t, first, second), publish(t, second, first)
+	if earlier == later || publish(t, first, second) != later || publish(t, second, first) != later {
+		t.Error("the later mark does not stay the cluster's")
+	}
+}
+
+func TestAStoreThatWasReplacedOnPurposeIsUsedOnceItHasTheFileThatTheErrorNames(t *testing.T) {
+	root := t.TempDir()
+	m := Mounted(Folder(root), filepath.Join(t.TempDir(), "note"))
+	m.Expect(markFolder + "OLD")
+	_, file, _ := strings.Cut(fmt.Sprint(m.Verify()), "make the empty file ")
+	check(t, errors.Join(os.Mkdir(filepath.Dir(file), 0o755), os.WriteFile(file, nil, 0o644), m.Verify()))
+}
+
+func TestANoteOfVersion04StillHolds(t *testing.T) {
+	point, path := t.TempDir(), filepath.Join(t.TempDir(), "note")
+	const mark, identity = markFolder + "OLD", "1:2"
+	check(t, os.WriteFile(path, fmt.Appendf(nil, "%s %s %08x\n", mark, identity, crc32.ChecksumIEEE([]byte(mark+identity+point))), 0o600))
+	m := Mounted(Folder(point), path)
+	if m.Verify() == nil {
+		t.Error("a folder without its mark is taken for the store")
+	}
+	check(t, errors.Join(Folder(point).Write(t.Context(), mark, nil), m.Verify()))
 }
 
 func TestANewNodeWaitsForAMountThatTheMachineExpects(t *testing.T) {
@@ -277,7 +368,6 @@ func TestADamagedNoteDoesNotFailTheStore(t *testing.T) {
 }
 
 func TestAMountThatReturnsOverANewDefaultFolderIsAFailure(t *testing.T) {
-	known.Bug(t, "lost-mount-unnoticed")
 	root, volume := t.TempDir(), t.TempDir()
 	point, note := filepath.Join(root, "mount"), filepath.Join(root, "note")
 	m := PerhapsMounted(Folder(point), note)
