@@ -42,6 +42,9 @@ func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 		l.groups.NoteOverruns(m.Station, h)
 	}
 	if m.Listed && h.Run != m.Run {
+		if h.Waiting && ready && m.Role == view.Gateway {
+			l.publisher.SendOnce(now, m, h.Revision)
+		}
 		return // heartbeats count only from the process that holds the name
 	}
 	l.registry.Record(now, m, h)

@@ -170,6 +170,17 @@ func (p *Publisher) Reply(now node.Now, to *nodes.Member, r *wire.Heartbeat, lea
 	}
 }
 
+// SendOnce sends the changes since a revision to a gateway's process that does not hold the name. It tracks nothing, since each heartbeat asks again.
+func (p *Publisher) SendOnce(now node.Now, to *nodes.Member, since int64) {
+	newest := p.state.Newest(state.Gateways)
+	if since >= newest || p.env.Queued(to.Name) > 0 {
+		return
+	}
+	if u := p.updateFrom(now, cacheKey{state.Gateways, since, state.Everywhere}, newest); u.message != nil {
+		p.env.Send(to.Name, u.message)
+	}
+}
+
 // Advance runs the broadcasts that are due, and returns when the next is.
 func (p *Publisher) Advance(now node.Now) (wake time.Duration) {
 	wake = never

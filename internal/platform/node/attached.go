@@ -153,7 +153,7 @@ func (a *Attached) Advance(now Now) time.Duration {
 			return sleep
 		}
 	}
-	if a.started && a.view.Offline {
+	if a.started && a.view.Offline && !a.offline.following {
 		a.tokensChecked(now)
 	}
 	if a.started {
@@ -185,7 +185,8 @@ func (a *Attached) tryCoordinator(now Now, coordinator int) {
 func (a *Attached) sendHeartbeat(now Now) {
 	h := a.registration.FillHeartbeat(now)
 	h.Cluster = a.cluster
-	if a.view.Offline {
+	h.Waiting = a.waitsAsGateway()
+	if a.view.Offline && !a.offline.following {
 		h.SavedRevision = a.view.Revision
 	} else {
 		h.Revision = a.view.Revision
@@ -247,8 +248,12 @@ func (a *Attached) receiveViewUpdate(now Now, from string, m *wire.ViewUpdate) {
 		a.due = min(a.due, now.Mono+firstRetry)
 	}
 	var err error
+	waited := a.waitsAsGateway()
 	if m.Holder != nil && !a.yieldsTo(now, m) {
 		err = a.applyHolder(now, *m.Holder)
+	}
+	if a.waitsAsGateway() && !waited {
+		a.due = min(a.due, now.Mono)
 	}
 	if err == nil && m.Update != nil {
 		err = a.update(now, m.Update)
@@ -288,7 +293,8 @@ func (a *Attached) update(now Now, u *view.Update) error {
 		return fmt.Errorf("this node belongs to cluster %s, and the coordinators to %s", a.cluster, u.Cluster.ID)
 	}
 	self := &a.registration.Self
-	if a.view.Offline && (u.Since != 0 || u.Nodes.Put[self.Name].Run != self.Run) {
+	nameless := a.view.Offline && u.Nodes.Put[self.Name].Run != self.Run
+	if a.view.Offline && u.Since != 0 && !a.offline.following || nameless && !a.waitsAsGateway() {
 		return nil // the saved view may be of a history that the coordinators have lost, so no changes are applied to it
 	}
 	if u.Revision <= a.view.Revision {
@@ -297,6 +303,9 @@ func (a *Attached) update(now Now, u *view.Update) error {
 	if !u.AppliesTo(a.view.Revision) {
 		a.due = min(a.due, now.Mono+firstRetry) // the leader is wrong about our revision
 		return nil
+	}
+	if nameless {
+		return a.followWithoutName(now, u)
 	}
 	if err := a.view.Apply(u); err != nil {
 		return err

@@ -46,6 +46,8 @@ type offlineStart struct {
 	// What the leader has lately said of a process that holds the name, and may be the later one.
 	holderAlive              bool
 	yieldingSince, lastYield time.Duration
+
+	following bool // the view is the leader's, although the process does not hold its name yet
 }
 
 // UseDisk gives the node a folder for its view, and for what it witnesses. It must come before any other call.
@@ -251,4 +253,27 @@ func (a *Attached) yieldsTo(now Now, m *wire.ViewUpdate) bool {
 			"starting this one again would take the name from it", ErrSuperseded, self.Name, m.Holder.Address, m.Holder.Machine))
 	}
 	return m.HolderAlive
+}
+
+// waitsAsGateway reports whether the process is a gateway that leaves its name to a holder for now.
+func (a *Attached) waitsAsGateway() bool {
+	return a.registration.Self.Role == view.Gateway && a.started && a.view.Offline && (a.offline.yieldingSince != 0 || a.offline.following)
+}
+
+// followWithoutName applies the leader's update at a gateway that waits for its name. It serves all the while, so it needs the newest
+// queries and tokens. It keeps its own row, by which yieldsTo tells an earlier holder from a later one.
+func (a *Attached) followWithoutName(now Now, u *view.Update) error {
+	name := a.registration.Self.Name
+	u = u.Clone()
+	delete(u.Nodes.Put, name)
+	if own, listed := a.view.Nodes[name]; listed && u.Nodes.Put != nil {
+		u.Nodes.Put[name] = own
+	}
+	if err := a.view.Apply(u); err != nil {
+		return err
+	}
+	a.offline.following = true
+	a.file.add(u)
+	a.role.ApplyView(now, &a.view, u)
+	return nil
 }

@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"log/slog"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
@@ -211,19 +211,40 @@ func TestAProcessThatRanOfflineGivesAHolderThatTheLeaderNeverHeardAsLongToReturn
 
 // A gateway serves all the while, and cannot answer the queries that its saved view lacks.
 func TestAGatewayOnAnOldCopyLeavesItsSavedViewSoonAfterALeaderIsBack(t *testing.T) {
-	known.Bug(t, "a-gateway-on-an-old-copy-joins-late")
 	n := restarted(view.Gateway)
 	dead := &view.Node{Name: "gateway-0", Run: 3, Incarnation: 7}
-	back := n.now.Mono
-	for n.view.Offline && n.now.Mono-back < time.Minute {
+	n.Receive(n.now, "leader", &wire.ViewUpdate{Leading: true, Holder: dead})
+	if n.pass(100 * time.Millisecond); !n.newestHeartbeat().Waiting {
+		t.Fatal("it does not ask for the view at once")
+	}
+	leaders := n.view.Snapshot().Clone()
+	leaders.Revision, leaders.Nodes.Put[dead.Name], leaders.Queries.Put = 8, *dead, map[string]view.Query{"newer": {ID: "newer"}}
+	n.apply(leaders)
+	if n.putQueries(0, 1); len(n.view.Queries) != 2 {
+		t.Errorf("while it waits it has the queries %v", n.view.Queries)
+	}
+
+	for second := range 10 {
 		n.Receive(n.now, "leader", &wire.ViewUpdate{Leading: true, Holder: dead})
-		if n.pass(time.Second); n.registration.replaces == dead.Incarnation {
-			n.admit(9, 3)
+		n.pass(time.Second)
+		if asks := n.registration.replaces == dead.Incarnation; asks != (second > 6) || n.newestHeartbeat().Revision != 9 {
+			t.Fatalf("after %d s, it asks for the name: %v, with %+v", second, asks, n.newestHeartbeat())
 		}
 	}
-	if took := n.now.Mono - back; took > 2*time.Second {
-		t.Errorf("it stayed on its saved view for %v", took)
+	named := &view.Update{Since: 9, Revision: 10}
+	named.Nodes.Put = map[string]view.Node{dead.Name: {Name: dead.Name, Run: n.registration.Self.Run, Incarnation: 10}}
+	if n.apply(named); n.view.Offline || n.registration.Self.Incarnation != 10 || n.failed != nil {
+		t.Errorf("it has not joined: %v", n.failed)
 	}
+}
+
+func (n *diskNode) newestHeartbeat() *wire.Heartbeat {
+	for _, m := range slices.Backward(n.sent) {
+		if h, ok := m.(*wire.Heartbeat); ok {
+			return h
+		}
+	}
+	return nil
 }
 
 func TestAProcessThatRanOfflineDoesNotStopForAHolderThatNoLeaderHasHeard(t *testing.T) {

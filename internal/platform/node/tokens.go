@@ -69,7 +69,7 @@ func (a *Attached) describeTokens(to string, request *wire.TokensRequest) {
 // dropRevoked removes the tokens that a newer view lacks.
 func (a *Attached) dropRevoked(now Now, from string, reply *wire.TokensReply) {
 	c := &a.offline.tokens
-	if !a.view.Offline || !c.unheard[from] {
+	if !a.view.Offline || a.offline.following || !c.unheard[from] {
 		return
 	}
 	delete(c.unheard, from)

@@ -122,6 +122,7 @@ type viewWatcher struct {
 	process    *Process
 	neighbours *neighbours // nil except at a station
 	started    bool        // the first view has been applied
+	offline    bool        // as the last view was
 }
 
 func (w *viewWatcher) ApplyView(now node.Now, v *view.View, u *view.Update) {
@@ -130,6 +131,13 @@ func (w *viewWatcher) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	}
 	for name, n := range u.Nodes.Put {
 		w.process.coordinators.learn(name, n.Address)
+	}
+	changed := u.Nodes.Put
+	if w.offline { // nothing has been fenced yet
+		changed = v.Nodes
+	}
+	w.offline = v.Offline
+	for name, n := range changed {
 		if w.process.fencesOldIncarnationsOf(n) && !v.Offline {
 			w.process.mesh.SetIncarnation(name, n.Incarnation)
 		}

@@ -42,6 +42,7 @@ type Heartbeat struct {
 	Incarnation int64  `cbor:",omitempty"` // 0 until it has been given its name
 	Replaces    int64  `cbor:",omitempty"` // until then: the incarnation from which it asks to take the name
 	UptimeMS    int64  `cbor:",omitempty"`
+	Waiting     bool   `cbor:",omitempty"` // it is a gateway that serves, and leaves the name to its holder for now
 
 	Station *StationLoad `cbor:"1,keyasint,omitempty"`
 	Merger  *MergerLoad  `cbor:",omitempty"`
