@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,6 +33,8 @@ const (
 	// maxStoreUsers bounds the requests that use the store at once, and so the threads that one which hangs can hold.
 	maxStoreUsers = 4
 	storeTimeout  = 5 * time.Minute
+	// briefTimeout is the length of one more turn, which is for short requests.
+	briefTimeout = 2 * time.Second
 )
 
 // historyHandlers read, import and remove history, and look after its store.
@@ -41,14 +44,15 @@ type historyHandlers struct {
 	name    string
 	log     *slog.Logger
 	store   store.Store
-	users   chan struct{} // a semaphore
+	users   chan struct{} // a semaphore of the full turns
+	brief   chan struct{} // and one of the brief turn
 	deleted deletedWriter
 }
 
 func newHistoryHandlers(ctx context.Context, b *backend, o Options) *historyHandlers {
 	return &historyHandlers{
 		backend: b, ctx: ctx, name: o.Name, log: o.Log, store: o.History,
-		users: make(chan struct{}, maxStoreUsers), deleted: newDeletedWriter(),
+		users: make(chan struct{}, maxStoreUsers), brief: make(chan struct{}, 1), deleted: newDeletedWriter(),
 	}
 }
 
@@ -88,8 +92,20 @@ func (h *historyHandlers) open() (kept *history.History, c *city.City, err error
 	return kept, c, err
 }
 
-// takeTurn waits for a turn at the store. A token has one at a time, since its requests may take minutes.
-func (h *historyHandlers) takeTurn(ctx context.Context) (leave func(), _ error) {
+// A turn is the right to use the store.
+type turn struct {
+	leave  func()
+	time   time.Duration
+	memory int // bytes; 0 for no limit
+	brief  bool
+}
+
+// takeTurn waits for a turn at the store, which may be the brief one unless that is nil. A token has one at a time, since its requests may take minutes.
+func (h *historyHandlers) takeTurn(ctx context.Context, brief chan struct{}) (turn, error) {
+	const longestWait = 30 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, longestWait)
+	defer cancel()
+	busy := errors.New("the store of history is busy or slow; try again later")
 	own := make(chan struct{}, 1)
 	if p := access.PrincipalOf(ctx); p.Limited() {
 		own = p.StoreTurn
@@ -97,36 +113,64 @@ func (h *historyHandlers) takeTurn(ctx context.Context) (leave func(), _ error) 
 	select {
 	case own <- struct{}{}:
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return turn{}, busy
+	}
+	full := turn{leave: func() { <-h.users; <-own }, time: storeTimeout, memory: h.backend.Memory / maxStoreUsers}
+	select {
+	case h.users <- struct{}{}:
+		return full, nil
+	default:
 	}
 	select {
 	case h.users <- struct{}{}:
-		return func() { <-h.users; <-own }, nil
+		return full, nil
+	case brief <- struct{}{}:
+		return turn{leave: func() { <-brief; <-own }, time: briefTimeout, memory: full.memory / 4, brief: true}, nil
 	case <-ctx.Done():
 		<-own
-		return nil, ctx.Err()
+		return turn{}, busy
 	}
 }
 
-// useStore calls f in its turn. A folder that hangs ignores contexts, so f runs on a goroutine that can be left behind.
-func useStore[T any](ctx context.Context, h *historyHandlers, f func(context.Context, *history.History) (T, error)) (none T, _ error) {
-	kept, _, err := h.open()
+// A storeUse is what a request does in its turn.
+type storeUse[T any] = func(context.Context, *history.History) (T, error)
+
+// useStore calls f in a full turn.
+func useStore[T any](ctx context.Context, h *historyHandlers, f storeUse[T]) (none T, _ error) {
+	t, err := h.takeTurn(ctx, nil)
 	if err != nil {
 		return none, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
-	defer cancel()
-	const longestWait = 30 * time.Second
-	waiting, stopWaiting := context.WithTimeout(ctx, longestWait)
-	defer stopWaiting()
-	leave, err := h.takeTurn(waiting)
+	return inTurn(ctx, h, t, f)
+}
+
+// readStore is useStore for an f that changes nothing. While all full turns are taken, it is tried once in the brief one,
+// so that no number of long requests shuts out a short one.
+func readStore[T any](ctx context.Context, h *historyHandlers, f storeUse[T]) (none T, _ error) {
+	t, err := h.takeTurn(ctx, h.brief)
 	if err != nil {
-		return none, errors.New("the store of history is busy or slow; try again later")
+		return none, err
 	}
+	if result, err := inTurn(ctx, h, t, f); err == nil || !t.brief {
+		return result, err
+	}
+	return useStore(ctx, h, f)
+}
+
+// inTurn calls f, and ends the turn. A folder that hangs ignores contexts, so f runs on a goroutine that can be left behind.
+func inTurn[T any](ctx context.Context, h *historyHandlers, t turn, f storeUse[T]) (none T, _ error) {
+	kept, _, err := h.open()
+	if err = cmp.Or(err, ctx.Err()); err != nil {
+		t.leave()
+		return none, err
+	}
+	kept.MaxBytes = t.memory
+	ctx, cancel := context.WithTimeout(ctx, t.time)
+	defer cancel()
 	var result T
 	done := make(chan error, 1)
 	go func() {
-		defer leave()
+		defer t.leave()
 		var err error
 		result, err = f(ctx, kept)
 		done <- err
@@ -193,9 +237,9 @@ func (h *historyHandlers) answer(ctx context.Context, r *api.HistoryRequest, fie
 	if err := reserve(ctx, replyBytes); err != nil {
 		return nil, err
 	}
-	answers, err := useStore(ctx, h, func(ctx context.Context, kept *history.History) ([]api.Answer, error) {
-		if most := h.backend.Memory / maxStoreUsers; most > 0 {
-			if kept.MaxBytes = most - replyBytes; kept.MaxBytes <= 0 {
+	answers, err := readStore(ctx, h, func(ctx context.Context, kept *history.History) ([]api.Answer, error) {
+		if kept.MaxBytes > 0 {
+			if kept.MaxBytes -= replyBytes; kept.MaxBytes <= 0 {
 				return nil, history.ErrTooLarge
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -13,9 +14,10 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/api"
-	"github.com/gridline/gridline/internal/lab/known"
+	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/access"
 )
 
 // hourAgo is a multiple of the default bin.
@@ -206,7 +208,6 @@ func TestOneTokenHasOneTurnAtTheStore(t *testing.T) {
 }
 
 func TestSeveralTokensLeaveATurnAtTheStoreToOthers(t *testing.T) {
-	known.Bug(t, "one-reader-takes-the-store")
 	r, ctx := newHarnessWithTokens(t), t.Context()
 	other := r.tenant("other", api.Limits{})
 	r.must(errorOf(other.PutQuery(ctx, "a", someQuery())))
@@ -231,4 +232,27 @@ func TestSeveralTokensLeaveATurnAtTheStoreToOthers(t *testing.T) {
 	soon, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
 	r.must(errorOf(other.History(soon, api.HistoryRequest{FromMS: 0, ToMS: 300_000})))
+}
+
+func TestAReadThatFailsInTheBriefTurnGetsAFullOne(t *testing.T) {
+	r := newHarness(t, 1)
+	r.add("q")
+	h := newHistoryHandlers(t.Context(), r.gateways[0].backend, Options{History: &r.files})
+	for range maxStoreUsers {
+		h.users <- struct{}{}
+	}
+	var tries atomic.Int32
+	router := access.NewRouter(r.gateways[0].tokens.keyring)
+	router.HandleFunc("/", Read, func(_ http.ResponseWriter, request *http.Request) {
+		r.must(errorOf(readStore(request.Context(), h, func(context.Context, *history.History) (int, error) {
+			if tries.Add(1) > 1 {
+				return 0, nil
+			}
+			<-h.users
+			return 0, history.ErrTooLarge
+		})))
+	})
+	if router.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest("GET", "/", nil)); tries.Load() != 2 {
+		t.Errorf("it was tried %d times", tries.Load())
+	}
 }

@@ -130,7 +130,7 @@ func (h *historyHandlers) keepDeleted(q *view.Query) {
 }
 
 func (h *historyHandlers) findDeleted(ctx context.Context, field, id string, generation uint64) (*history.Deleted, error) {
-	found, err := useStore(ctx, h, func(ctx context.Context, kept *history.History) ([]*history.Deleted, error) {
+	found, err := readStore(ctx, h, func(ctx context.Context, kept *history.History) ([]*history.Deleted, error) {
 		return kept.ListDeleted(ctx, id, 1, func(first, last uint64) bool { return first <= generation && generation <= last })
 	})
 	if err != nil {
@@ -161,7 +161,7 @@ func (h *historyHandlers) listDeleted(ctx context.Context, in *struct {
 	if err != nil {
 		return nil, err
 	}
-	found, err := useStore(ctx, h, func(ctx context.Context, kept *history.History) ([]*history.Deleted, error) {
+	found, err := readStore(ctx, h, func(ctx context.Context, kept *history.History) ([]*history.Deleted, error) {
 		return kept.ListDeleted(ctx, in.Query, page+1, func(first, last uint64) bool { return !standing[first] && (in.Before == 0 || last < in.Before) })
 	})
 	list := api.DeletedQueries{Queries: []api.DeletedQuery{}, More: len(found) > page}
