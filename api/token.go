@@ -1,16 +1,17 @@
 package api
 
-// The rights that a token can have. None includes another.
+// The rights that a token can have. None includes another, except that RightRead includes RightMonitor.
 const (
 	RightSend       = "send"       // readings
 	RightRead       = "read"       // answers, queries, and the state of the cluster
 	RightManage     = "manage"     // its own queries and alert rules
 	RightAdminister = "administer" // tokens, nodes and groups, and with "manage" anybody's queries and rules
+	RightMonitor    = "monitor"    // the nodes' metrics and addresses
 )
 
 // A Grant is what a token allows.
 type Grant struct {
-	Rights []string `json:"rights" nullable:"false" minItems:"1" maxItems:"4" enum:"send,read,manage,administer"`
+	Rights []string `json:"rights" nullable:"false" minItems:"1" maxItems:"5" enum:"send,read,manage,administer,monitor"`
 	Limits Limits   `json:"limits,omitzero" required:"false"`
 }
 

@@ -1072,8 +1072,9 @@ components:
               - read
               - manage
               - administer
+              - monitor
             type: string
-          maxItems: 4
+          maxItems: 5
           minItems: 1
           type: array
       required:
@@ -2470,8 +2471,9 @@ components:
               - read
               - manage
               - administer
+              - monitor
             type: string
-          maxItems: 4
+          maxItems: 5
           minItems: 1
           type: array
         secret:
@@ -5146,7 +5148,7 @@ paths:
           description: Service Unavailable
       security:
         - token:
-            - read
+            - monitor
       summary: List the nodes, for Prometheus's service discovery
   /v1/tokens:
     get:

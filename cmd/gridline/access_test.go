@@ -33,7 +33,7 @@ var openRoutes = []string{
 	"GET /healthz", "GET /metrics", "GET /openapi.json", "GET /openapi.yaml", "GET /{$}", "GET /page/", "GET /page/settings.json",
 }
 
-var allRights = []string{api.RightSend, api.RightRead, api.RightManage, api.RightAdminister}
+var allRights = []string{api.RightSend, api.RightRead, api.RightManage, api.RightAdminister, api.RightMonitor}
 
 // An accessTest tries to reach a cluster's routes and ports, with and without the right credentials.
 type accessTest struct {
@@ -50,11 +50,16 @@ func newAccessTest(t *testing.T, flags string) *accessTest {
 	v.Options = v.ClientOptions()
 	v.root = v.Connect(t)
 	v.web = &http.Client{Transport: &http.Transport{TLSClientConfig: v.TLS, DisableKeepAlives: true}}
-	for i, right := range allRights {
+	for _, right := range allRights {
 		v.only[right] = v.newToken(t, "only-"+right, right)
-		v.without[right] = v.newToken(t, "without-"+right, slices.Delete(slices.Clone(allRights), i, i+1)...)
+		v.without[right] = v.newToken(t, "without-"+right, slices.DeleteFunc(slices.Clone(allRights), func(other string) bool { return includes(other, right) })...)
 	}
 	return v
+}
+
+// includes reports whether a token with one right has another too.
+func includes(right, other string) bool {
+	return right == other || right == api.RightRead && other == api.RightMonitor
 }
 
 func (v *accessTest) newToken(t *testing.T, name string, rights ...string) string {
@@ -147,7 +152,7 @@ func (v *accessTest) tryRoute(t *testing.T, n cluster.Node, route access.Route) 
 		expect("a made-up token", access.NewSecret(), func(status int) bool { return status == 401 })
 		expect("the root token's digest", string(access.DigestOf(v.Options.Token)), func(status int) bool { return status == 401 })
 		for _, right := range allRights {
-			if slices.Contains(route.Needs, right) {
+			if slices.ContainsFunc(route.Needs, func(needed string) bool { return includes(needed, right) }) {
 				expect("every right but "+right, v.without[right], func(status int) bool { return status == 403 })
 			} else {
 				expect("every right but "+right, v.without[right], admitted)

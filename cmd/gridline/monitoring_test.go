@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/lab/harness"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/model/city"
@@ -52,8 +53,9 @@ type prometheus struct {
 func startPrometheus(t *testing.T, r *harness.Launcher) prometheus {
 	dir := t.TempDir()
 	for name, text := range map[string]string{
-		"token":     r.Token,
-		"rules.yml": regexp.MustCompile(`for: \w+`).ReplaceAllString(readText(t, rulesFile), "for: 1s"),
+		"token":         must(r.Connect(t).CreateToken(t.Context(), "prometheus", api.Grant{Rights: []string{api.RightMonitor}})).Secret,
+		"answers-token": r.Token,
+		"rules.yml":     regexp.MustCompile(`for: \w+`).ReplaceAllString(readText(t, rulesFile), "for: 1s"),
 		"prometheus.yml": strings.NewReplacer("10s", "500ms", "127.0.0.1:8410", r.API[0][len("http://"):], "127.0.0.1:8411", r.API[1][len("http://"):]).
 			Replace(readText(t, "../../deploy/prometheus/prometheus.yml")),
 	} {

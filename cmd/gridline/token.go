@@ -23,7 +23,7 @@ type tokenCommand struct {
 
 type tokenCreateCommand struct {
 	Name   string         `arg:"" help:"Who or what the token is for."`
-	Rights []string       `required:"" enum:"send,read,manage,administer" placeholder:"RIGHT" help:"Any of send, read, manage and administer."`
+	Rights []string       `required:"" enum:"send,read,manage,administer,monitor" placeholder:"RIGHT" help:"Any of send, read, manage, administer and monitor."`
 	Limit  map[string]int `mapsep:"," placeholder:"NAME=N" help:"Limits other than the defaults, such as connections=5000. docs/security.md lists them."`
 	jsonFlag
 	flags.Cluster

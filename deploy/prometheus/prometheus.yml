@@ -10,7 +10,7 @@ scrape_configs:
   - job_name: gridline
     authorization: &token
       type: Bearer
-      credentials_file: token # a token with the right to read
+      credentials_file: token # every node is handed this one, so give it only the right to monitor
     # Any gateway lists all the nodes. Name two, so that a restart of Prometheus does not depend on one.
     http_sd_configs:
       - {url: "http://127.0.0.1:8410/v1/targets", refresh_interval: 30s, authorization: *token}
@@ -22,7 +22,9 @@ scrape_configs:
   # The answers themselves, for dashboards of traffic. Each query makes about ten series:
   # to take only some, add `params: {query: [harbor, ring-road]}`.
   - job_name: gridline-answers
-    authorization: *token
+    authorization:
+      type: Bearer
+      credentials_file: answers-token # one with the right to read, which only this gateway is handed
     metrics_path: /v1/metrics
     static_configs:
       - targets: ["127.0.0.1:8410"]

@@ -37,7 +37,7 @@ func (h *clusterHandlers) register(rs *routes) {
 	register(rs, operation{route: "GET /v1/plan", right: Read, id: "plan", summary: "Show the cells that are split and the forms of delivery, and why"}, h.plan)
 	register(rs, operation{route: "GET /v1/city", right: Read, id: "city", summary: "Show the city's box, stations, grid and settings"}, h.describeCity)
 	register(rs, operation{route: "GET /v1/cells", right: Read, id: "cells", summary: "Show each cell's current median speed, for a map"}, h.cells)
-	register(rs, operation{route: "GET /v1/targets", right: Read, id: "targets", summary: "List the nodes, for Prometheus's service discovery"}, h.targets)
+	register(rs, operation{route: "GET /v1/targets", right: access.Monitor, id: "targets", summary: "List the nodes, for Prometheus's service discovery"}, h.targets)
 
 	refusals := func() []int { return []int{http.StatusNotFound, http.StatusConflict} }
 	register(rs, operation{

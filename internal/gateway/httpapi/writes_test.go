@@ -77,3 +77,15 @@ func TestAQueryThatIsAlreadyNamedSlashCanBeDeleted(t *testing.T) {
 	r.mu.Unlock()
 	r.must(r.client(0).DeleteQuery(t.Context(), q.ID))
 }
+
+func TestATokenThatMayMonitorFindsTheNodesAndReadsNothingElse(t *testing.T) {
+	r := newHarnessWithTokens(t)
+	token, err := r.as("root").CreateToken(t.Context(), "prometheus", api.Grant{Rights: []string{api.RightMonitor}})
+	r.must(err)
+	for path, want := range map[string]int{"/v1/targets": http.StatusOK, "/v1/metrics": http.StatusForbidden, "/v1/latest": http.StatusForbidden, "/v1/status": http.StatusForbidden} {
+		reply := r.request("GET", path, "", "Authorization", "Bearer "+token.Secret)
+		if text := r.text(reply); reply.StatusCode != want {
+			t.Errorf("%s: status %d: %s", path, reply.StatusCode, text)
+		}
+	}
+}

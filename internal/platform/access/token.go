@@ -33,6 +33,7 @@ const (
 	Read
 	Manage
 	Administer
+	Monitor
 
 	// Public in a route's rights means that it needs no token, and Local that it needs none from this machine.
 	Public
@@ -41,10 +42,10 @@ const (
 	// AnyToken is for a route that only refuses, and should tell nothing to unauthenticated clients.
 	AnyToken Rights = 0
 
-	allRights = Send | Read | Manage | Administer
+	allRights = Send | Read | Manage | Administer | Monitor
 )
 
-var rightNames = []string{api.RightSend, api.RightRead, api.RightManage, api.RightAdminister, "public", "local"}
+var rightNames = []string{api.RightSend, api.RightRead, api.RightManage, api.RightAdminister, api.RightMonitor, "public", "local"}
 
 // Names lists the rights as the API spells them.
 func (r Rights) Names() []string {
@@ -65,6 +66,9 @@ func RightsOf(names []string) (r Rights) {
 				r |= 1 << i
 			}
 		}
+	}
+	if r&Read != 0 {
+		r |= Monitor
 	}
 	return r & allRights
 }

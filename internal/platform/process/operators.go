@@ -38,7 +38,7 @@ func (p *Process) addOperatorRoutes() {
 		expiry.Set(float64(p.Identity.Expiry().Unix()))
 		p.Metrics.MustRegister(expiry)
 	}
-	p.Mux.Handle("GET /metrics", access.Local|access.Read, promhttp.HandlerFor(p.Metrics, promhttp.HandlerOpts{DisableCompression: true}))
+	p.Mux.Handle("GET /metrics", access.Local|access.Monitor, promhttp.HandlerFor(p.Metrics, promhttp.HandlerOpts{DisableCompression: true}))
 	p.Mux.HandleFunc("GET /healthz", access.Public, p.serveHealth)
 	p.Mux.HandleFunc("GET /debug/pprof/", access.Administer, pprof.Index, access.AnyParameter)
 	p.Mux.HandleFunc("GET /debug/pprof/profile", access.Administer, pprof.Profile, access.AnyParameter)

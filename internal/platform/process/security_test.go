@@ -5,7 +5,6 @@ import (
 	"regexp"
 	"testing"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -25,7 +24,6 @@ func TestAStationCannotSendTheMessagesOfOtherRoles(t *testing.T) {
 }
 
 func TestATokenForMetricsNeedNotReadAnswers(t *testing.T) {
-	known.Bug(t, "prometheus-token-at-stations")
 	p, err := Open(Options{Dir: t.TempDir(), Listen: "127.0.0.1:0", HTTP: "127.0.0.1:0"}, view.Node{Name: "station-0"})
 	if err != nil {
 		t.Fatal(err)
