@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 )
@@ -160,11 +159,19 @@ func TestAStreamThatBeganAfterAChangeSkipsNoWindowWhenThatIsUndone(t *testing.T)
 }
 
 func TestAStreamRepeatsNoWindowWhenADeletionIsUndone(t *testing.T) {
-	known.Bug(t, "undone-deletion-repeats-windows")
 	h, q, s := begin(t)
 	h.drop(q.ID)
 	h.expect(s, "")
 	h.put(q)
 	h.answer(1, 12, q)
 	h.expect(s, "q ok 11-12")
+}
+
+func TestAStreamThatHasNotReachedADeletionRepeatsNoWindowWhenThatIsUndone(t *testing.T) {
+	h, q, s := begin(t)
+	h.answer(1, 12, q)
+	h.drop(q.ID)
+	h.put(q)
+	h.answer(1, 14, q)
+	h.expect(s, "q ok 11-12, q ok 13-14")
 }

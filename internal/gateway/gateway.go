@@ -56,6 +56,8 @@ type Gateway struct {
 
 	sources     []*source // in order of name
 	subscribers []*Subscriber
+	subscribed  uint64 // how many there have ever been
+	bookmarks   bookmarks
 	cursors     int
 	speeds      cellSpeeds
 
@@ -103,6 +105,7 @@ func (g *Gateway) ApplyView(now node.Now, v *view.View, u *view.Update) {
 		}
 	}
 	var fresh [][]byte
+	knownKey := g.maxKey
 	for _, id := range slices.Sorted(maps.Keys(u.Queries.Put)) {
 		q := u.Queries.Put[id]
 		old := g.byID[id]
@@ -110,7 +113,7 @@ func (g *Gateway) ApplyView(now node.Now, v *view.View, u *view.Update) {
 			g.dropRing(old)
 		}
 		if g.byID[id] == nil {
-			g.addRing(now, q, old)
+			g.addRing(now, q, old, q.FirstKey() <= knownKey)
 			fresh = append(fresh, g.byID[id].entries)
 		}
 	}
@@ -124,7 +127,7 @@ func (g *Gateway) ApplyView(now node.Now, v *view.View, u *view.Update) {
 }
 
 // addRing adds a query, which may take the id of an old one.
-func (g *Gateway) addRing(now node.Now, q view.Query, old *windowRing) {
+func (g *Gateway) addRing(now node.Now, q view.Query, old *windowRing, mayHaveReturned bool) {
 	capacity := capacityFor(&q, g.grace())
 	// This gateway has less memory than those that were up when the query was accepted. Keeping fewer answers is better than dying.
 	if g.Memory > 0 && g.ringBytes+capacity*entrySize(&q) > g.Memory {
@@ -145,7 +148,7 @@ func (g *Gateway) addRing(now node.Now, q view.Query, old *windowRing) {
 		}
 	} else {
 		for _, s := range g.subscribers {
-			s.attachIfSubscribed(r)
+			s.attachIfSubscribed(r, mayHaveReturned)
 		}
 	}
 	for _, o := range g.orphans.take(q.Key) {

@@ -44,6 +44,7 @@ type Subscription struct {
 // A Subscriber reads each window of its queries once, in order.
 type Subscriber struct {
 	gateway *Gateway
+	number  uint64 // unique at its gateway
 	sub     Subscription
 	named   map[string]bool
 
@@ -75,7 +76,8 @@ func (c *cursor) ready() bool    { return c.readable() || c.ring.deleted }
 
 // Subscribe starts a subscriber, which must be closed.
 func (g *Gateway) Subscribe(now node.Now, sub Subscription) (*Subscriber, error) {
-	s := &Subscriber{gateway: g, sub: sub}
+	g.subscribed++
+	s := &Subscriber{gateway: g, number: g.subscribed, sub: sub}
 	rings := g.rings
 	if len(sub.Queries) > 0 {
 		s.named = make(map[string]bool, len(sub.Queries))
@@ -136,8 +138,12 @@ func (s *Subscriber) wantsAfter(id string, key uint64, created int64) reading.Se
 }
 
 // attachIfSubscribed adds a cursor for a query that has just appeared, if the subscription includes it.
-func (s *Subscriber) attachIfSubscribed(r *windowRing) {
-	if s.subscribes(r) {
+func (s *Subscriber) attachIfSubscribed(r *windowRing, mayHaveReturned bool) {
+	switch {
+	case !s.subscribes(r):
+	case mayHaveReturned:
+		s.attachReturned(r)
+	default:
 		s.attach(r, s.start(r), Position{})
 	}
 }
@@ -173,6 +179,8 @@ func (s *Subscriber) detach(c *cursor) {
 	if heir := c.successor; heir != nil {
 		heir.earlier = c.position()
 		heir.next = max(heir.next, heir.ring.after(heir.earlier.of(heir.ring.Key))) // further on only if a change was undone
+	} else if c.ring.deleted && !c.ring.Once {
+		s.gateway.bookmarks.put(s.readerOf(c.ring), c.position())
 	}
 	s.gateway.unread -= c.ring.unreadBytes()
 	s.cursors[len(s.cursors)-1].inSubscriber = c.inSubscriber
