@@ -1,15 +1,13 @@
 # A collection could register a query with the id `/`, which could not be deleted
 
-Partly fixed. Misleading output.
+Fixed. Misleading output.
 
 **How it showed.** The query was answered, but reading, deleting or restoring it gave 404.
 
 **Cause.** The router takes a path segment that is only an escaped slash for the end of a path.
 
-**Fix.** That id is refused. A query that already has it stays until the cluster is restored from a backup without it.
-Left to try: a route of its own for deleting it.
+**Fix.** That id is refused for a new query. Requests for one that already has it are routed under another id, so it can be read and deleted like any other.
 
-**Cost.** None.
+**Cost.** A backup that has such a query cannot be restored until it is given another id there.
 
-**Test.** `TestACollectionCannotRegisterAnIDThatNoPathCanName` in internal/gateway/httpapi.
-`TestAQueryThatIsAlreadyNamedSlashCanBeDeleted`, in the same package, is expected to fail.
+**Test.** `TestACollectionCannotRegisterAnIDThatNoPathCanName` and `TestAQueryThatIsAlreadyNamedSlashCanBeDeleted` in internal/gateway/httpapi.

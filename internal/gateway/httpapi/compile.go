@@ -33,7 +33,7 @@ func checkID(field, id string) error {
 		return invalid(field, "an id is 1 to %d characters of UTF-8, with no control characters", maxIDLength)
 	}
 	if id == "/" {
-		return invalid(field, `an id cannot be "/" alone, which no path can name`)
+		return invalid(field, `an id cannot be "/" alone, which many routers and proxies take for the end of a path`)
 	}
 	return nil
 }

@@ -59,7 +59,10 @@ type Named struct {
 }
 
 // Resolve checks that the id is UTF-8, which a schema cannot.
-func (n *Named) Resolve(huma.Context) []error {
+func (n *Named) Resolve(ctx huma.Context) []error {
+	if n.ID == "/" && ctx.Method() != http.MethodPut { // no new query may have it, but an old one may
+		return nil
+	}
 	if problem, ok := errors.AsType[*huma.ErrorModel](checkID("path.id", n.ID)); ok {
 		return []error{problem.Errors[0]}
 	}

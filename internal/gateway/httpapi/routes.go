@@ -40,7 +40,7 @@ func newRoutes(queryMemory *int) *routes {
 	format := huma.Format{Marshal: marshal, Unmarshal: unmarshal}
 	config.Formats = map[string]huma.Format{"application/json": format, "json": format}
 	config.Components.SecuritySchemes = map[string]*huma.SecurityScheme{"token": {Type: "http", Scheme: "bearer"}}
-	rs.huma = humago.New(rs.mux, config)
+	rs.huma = humago.New(slashMux{rs.mux}, config)
 	return rs
 }
 
@@ -58,7 +58,7 @@ func (rs *routes) mount(mux *access.Router) {
 			}
 		}, o.parameters...)
 	}
-	mux.Handle("/v1/", access.AnyToken, rs.refusals(), access.AnyParameter)
+	mux.Handle("/v1/", access.AnyToken, routeSlash(mux, rs.refusals()), access.AnyParameter)
 	mux.HandleFunc("GET /openapi.json", access.Public, rs.serve)
 	mux.HandleFunc("GET /openapi.yaml", access.Public, rs.serve)
 }

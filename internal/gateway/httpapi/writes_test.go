@@ -7,7 +7,6 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
@@ -67,7 +66,6 @@ func TestACollectionCannotRegisterAnIDThatNoPathCanName(t *testing.T) {
 }
 
 func TestAQueryThatIsAlreadyNamedSlashCanBeDeleted(t *testing.T) {
-	known.Bug(t, "query-named-slash")
 	r := newHarness(t, 1)
 	r.add("q")
 	r.mu.Lock()
@@ -76,6 +74,9 @@ func TestAQueryThatIsAlreadyNamedSlashCanBeDeleted(t *testing.T) {
 	r.commit(&view.Update{Queries: view.Changes[string, view.Query]{Put: map[string]view.Query{q.ID: q}}})
 	r.mu.Unlock()
 	r.must(r.client(0).DeleteQuery(t.Context(), q.ID))
+	if _, err := r.client(0).PutQuery(t.Context(), q.ID, someQuery()); err == nil {
+		t.Error("it can be made again")
+	}
 }
 
 func TestATokenThatMayMonitorFindsTheNodesAndReadsNothingElse(t *testing.T) {
