@@ -7,16 +7,17 @@ it.
 
 **Cause.** Only stations asked others before they started from their disks, and not about tokens.
 
-**Fix.** Every node that starts so asks the gateways, the mergers and a sample of stations, and drops each token that a newer view lacks. It goes on asking
-those that have not replied. A node that reaches no newer view cannot know of the revocation, like one that is cut off, and the tokens must go on working
-without coordinators.
-That case stays open: such a node sees just the same whether or not a token was revoked, so it could only refuse them all. A gateway or merger saves what it has
-dropped. A station asks again after each restart.
+**Fix.** Every node that starts so asks the gateways, the mergers and a sample of stations, and drops each token that a newer view lacks. It asks them all again every 5 s, since one may get a newer view
+from a leader that this node cannot reach. A gateway that [waits for its name](a-gateway-on-an-old-copy-joins-late.md) gets the leader's view meanwhile. A gateway or merger saves what it has dropped. A station asks again after each restart.
 
-**Cost.** Two new messages. Such a start takes up to 2 s longer if the cluster has tokens and one of those nodes is down. A stolen station can make such a node
+No fix exists for a node that reaches none that knows. Take two runs in which it stops, and starts again with the same disk among the same nodes. In one, the token was revoked meanwhile, and all that heard of it are down. The node reads
+and receives the same in both, and in the other it must accept the token, since a city has to save readings without its coordinators. Acknowledging a revocation only once every node has it would not help: a disk may be an old copy.
+
+Still open between the two: the only nodes within reach that know may be stations outside the sample, or a coordinator without a majority. Asking all stations would let any stolen one make every such node refuse good tokens, and would
+take a connection between every two. Left to try: have a coordinator that does not lead answer from its own copy of the store.
+
+**Cost.** Two new messages, every 5 s while a node runs from its saved view. Such a start takes up to 2 s longer if the cluster has tokens and one of those nodes is down. A stolen station can make such a node
 refuse good tokens until a coordinator leads.
 
-**Test.** `TestANodeOnASavedViewDropsTheTokensThatANewerViewLacks` in internal/platform/node. `TestACityRestartsWithoutCoordinatorsAndAnOldDiskRevivesNoToken`
-in cmd/gridline used to wait for the revoked token to work. It now demands that it is refused before the coordinators return, and that another token works.
-`TestATokenThatWasDroppedStaysDroppedAfterARestart` in internal/platform/node; `TestANodeThatReachesNoNewerViewAcceptsNoTokenThatMayBeRevoked`, there too, is
-expected to fail.
+**Test.** `TestANodeOnASavedViewDropsTheTokensThatANewerViewLacks`, `TestANodeOnASavedViewHearsOfARevocationFromOneThatKnewNothingAtFirst` and `TestATokenThatWasDroppedStaysDroppedAfterARestart` in internal/platform/node, and
+`TestACityRestartsWithoutCoordinatorsAndAnOldDiskRevivesNoToken` in cmd/gridline. `TestANodeThatReachesNoNewerViewAcceptsNoTokenThatMayBeRevoked` in internal/platform/node is expected to fail.

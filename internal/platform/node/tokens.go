@@ -16,31 +16,29 @@ import (
 // A saved view may hold tokens that were revoked while the node was down. So a node that starts from one asks the gateways, the mergers
 // and some stations which tokens they have, and drops each that a newer view lacks. A reply can only take away, so it needs no trust.
 
-// tokensWait is how long a start waits for the nodes that do not reply. They are asked until they do, or a leader is back.
-const tokensWait = 2 * time.Second
+const (
+	// tokensWait is how long a start waits for the nodes that do not reply. They are asked until they do, or a leader is back.
+	tokensWait = 2 * time.Second
+	// tokensRound is how often all are asked again, since a leader that this node cannot reach may have given them a newer view.
+	tokensRound = 5 * time.Second
+)
 
 // A tokenCheck is that inquiry.
 type tokenCheck struct {
-	unheard map[string]bool // nil until it has begun
-	began   time.Duration
-	askAt   time.Duration
+	unheard   map[string]bool // in this round; nil until the first has begun
+	began     time.Duration
+	askAt     time.Duration
+	nextRound time.Duration
 }
 
 // tokensChecked asks the nodes that have yet to reply, and reports whether the node may start.
 func (a *Attached) tokensChecked(now Now) bool {
 	c := &a.offline.tokens
 	if c.unheard == nil {
-		c.unheard, c.began = map[string]bool{}, now.Mono
-		if len(hashTokens(a.view.Records)) > 0 {
-			for name, n := range a.view.Nodes {
-				if (n.Role == view.Gateway || n.Role == view.Merger) && name != a.registration.Self.Name {
-					c.unheard[name] = true
-				}
-			}
-			for _, name := range a.sampleOfStations() {
-				c.unheard[name] = true
-			}
-		}
+		c.began = now.Mono
+	}
+	if now.Mono >= c.nextRound {
+		c.unheard, c.nextRound = a.tokenSources(), now.Mono+tokensRound
 	}
 	if now.Mono >= c.askAt {
 		c.askAt = now.Mono + askInterval
@@ -49,6 +47,23 @@ func (a *Attached) tokensChecked(now Now) bool {
 		}
 	}
 	return len(c.unheard) == 0 || now.Mono-c.began >= tokensWait
+}
+
+// tokenSources returns the nodes to ask, which are none if the view has no tokens.
+func (a *Attached) tokenSources() map[string]bool {
+	names := map[string]bool{}
+	if len(hashTokens(a.view.Records)) == 0 {
+		return names
+	}
+	for name, n := range a.view.Nodes {
+		if (n.Role == view.Gateway || n.Role == view.Merger) && name != a.registration.Self.Name {
+			names[name] = true
+		}
+	}
+	for _, name := range a.sampleOfStations() {
+		names[name] = true
+	}
+	return names
 }
 
 // describeTokens answers another node's request, from the newest view that this one has.

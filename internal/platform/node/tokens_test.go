@@ -66,6 +66,18 @@ func TestANodeOnASavedViewDropsTheTokensThatANewerViewLacks(t *testing.T) {
 	expect("token/kept")
 }
 
+func TestANodeOnASavedViewHearsOfARevocationFromOneThatKnewNothingAtFirst(t *testing.T) {
+	folder := memdisk.New(1)
+	withTokens(folder, 10, "revoked")
+	n := startOn(folder, view.Gateway, 2)
+	n.pass(limits.OfflineStartAfter)
+	n.hearTokens("station-1", withTokens(memdisk.New(2), 10, "revoked"))
+	n.pass(10 * time.Second)
+	if n.hearTokens("station-1", withTokens(memdisk.New(2), 20)); len(n.view.Records) > 0 {
+		t.Error("it accepts the token")
+	}
+}
+
 func TestATokenThatWasDroppedStaysDroppedAfterARestart(t *testing.T) {
 	folder := memdisk.New(1)
 	withTokens(folder, 10, "revoked")
