@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/known"
+	"github.com/gridline/gridline/internal/lab/notary"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
@@ -169,13 +169,14 @@ func TestARowNamesTheStationsThatHaveLeftItsGroup(t *testing.T) {
 }
 
 func TestOneWitnessCannotSayWhichCoordinatorsWereInSync(t *testing.T) {
-	known.Bug(t, "stolen-witness-is-believed")
 	w, result := NewWitnesses(nil, testCity(t, 5)), make(chan wire.WitnessReply, 1)
+	w.notary = notary.Of("coordinator-0")
 	w.begin(&wire.WitnessRequest{}, result)
 	recorded := wire.InSyncSet{Generation: 3, Number: 1, Runs: map[string]uint64{"a": 1, "b": 1}}
 	invented := wire.InSyncSet{Generation: 3, Number: 2, Runs: map[string]uint64{"b": 1, "c": 1}}
+	signatures := wire.WitnessSignatures{InSync: w.notary.Sign(statementOfSet(recorded))}
 	for i, set := range []wire.InSyncSet{invented, recorded, recorded, recorded, recorded} {
-		w.observe(city.StationID(i).Name(), &wire.WitnessReply{Granted: true, Record: wire.WitnessRecord{InSync: set}})
+		w.observe(city.StationID(i).Name(), &wire.WitnessReply{Granted: true, Record: wire.WitnessRecord{InSync: set}, Signatures: signatures})
 	}
 	if got := (<-result).Record.InSync; got.Number != recorded.Number {
 		t.Errorf("one witness of five has made it %+v", got)
@@ -183,10 +184,57 @@ func TestOneWitnessCannotSayWhichCoordinatorsWereInSync(t *testing.T) {
 }
 
 func TestOneStationsRevisionDoesNotHoldUpTwoCoordinators(t *testing.T) {
-	known.Bug(t, "stolen-witness-is-believed")
 	w := NewWitnesses(nil, testCity(t, 3))
 	if w.observe("station-0", &wire.Heartbeat{SavedRevision: 1 << 60}); w.NewestRevision() == 1<<60 {
 		t.Error("two coordinators would wait for a third whose log reaches that revision")
+	}
+}
+
+func TestOneWitnessIsBelievedIfItsRecordIsSignedOrNoneIs(t *testing.T) {
+	reply := func(number uint64, signer notary.Of) wire.WitnessReply {
+		r := wire.WitnessReply{Record: wire.WitnessRecord{Promise: wire.Promise{Generation: number}, InSync: wire.InSyncSet{Number: number}}}
+		if signer != "" {
+			r.Signatures = wire.WitnessSignatures{Promise: signer.Sign(statementOfPromise(r.Record.Promise)), InSync: signer.Sign(statementOfSet(r.Record.InSync))}
+		}
+		return r
+	}
+	w := &Witnesses{notary: notary.Of("coordinator-0")}
+	for name, c := range map[string]struct {
+		replies []wire.WitnessReply
+		want    uint64
+	}{
+		"signed by a coordinator": {[]wire.WitnessReply{reply(1, "coordinator-0"), reply(2, "coordinator-1")}, 2},
+		"signed by a station":     {[]wire.WitnessReply{reply(1, "coordinator-0"), reply(2, "station-1")}, 1},
+		"unsigned":                {[]wire.WitnessReply{reply(1, "coordinator-0"), reply(2, "")}, 1},
+		"unsigned, from two":      {[]wire.WitnessReply{reply(1, "coordinator-0"), reply(2, ""), reply(2, "")}, 2},
+		"none is signed":          {[]wire.WitnessReply{reply(1, ""), reply(2, "")}, 2},
+	} {
+		if got := w.credible(c.replies); got.Promise.Generation != c.want || got.InSync.Number != c.want {
+			t.Errorf("%s: got %+v, want %d", name, got, c.want)
+		}
+	}
+}
+
+func TestARevisionCountsFromTwoStationsOrAnotherRoleOrWhileSetsHaveNoIndex(t *testing.T) {
+	w := NewWitnesses(nil, testCity(t, 3))
+	var got []int64
+	report := func(from string, revision int64) {
+		w.observe(from, &wire.Heartbeat{Revision: revision})
+		got = append(got, w.NewestRevision())
+	}
+	report("station-0", 90)
+	report("station-0", 80)
+	report("station-1", 10)
+	report("merger-0", 20)
+	for _, index := range []uint64{0, 7} {
+		w.begin(&wire.WitnessRequest{}, make(chan wire.WitnessReply, 1))
+		for _, name := range w.First() {
+			w.observe(name, &wire.WitnessReply{Granted: true, Record: wire.WitnessRecord{InSync: wire.InSyncSet{Number: 1, Index: index}}})
+		}
+		got = append(got, w.NewestRevision())
+	}
+	if want := []int64{0, 0, 10, 20, 90, 20}; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
 	}
 }
 

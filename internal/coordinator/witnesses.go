@@ -8,8 +8,10 @@ import (
 
 	"github.com/gridline/gridline/internal/coordinator/etcd/quorum"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/process"
+	"github.com/gridline/gridline/internal/platform/trust"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
@@ -18,6 +20,7 @@ import (
 // A coordinator can reach a station once that has connected to it, which each does while it looks for the leader.
 type Witnesses struct {
 	process *process.Process
+	notary  trust.Notary // nil without TLS
 	first   []string
 
 	mu       sync.Mutex
@@ -27,7 +30,13 @@ type Witnesses struct {
 	asked    map[string]time.Time
 	replies  map[string]wire.WitnessReply
 	result   chan wire.WitnessReply // nil once it has been given
-	revision int64
+
+	revision int64 // the highest that two stations have reported, or a node of another role
+	lone     struct {
+		station  string
+		revision int64 // the highest that any station has reported
+	}
+	unindexed bool // the witnesses' latest set does not say how far the log had got
 }
 
 // askAgainAfter is how long a witness has to reply. It is asked again at its next heartbeat after that.
@@ -36,6 +45,9 @@ const askAgainAfter = 500 * time.Millisecond
 // NewWitnesses returns the witnesses of a city. They must be given to Run.
 func NewWitnesses(p *process.Process, place *city.City) *Witnesses {
 	w := &Witnesses{process: p}
+	if p != nil {
+		w.notary = p.Notary()
+	}
 	for _, s := range place.Stations {
 		w.first = append(w.first, s.ID.Name())
 	}
@@ -57,6 +69,7 @@ func (w *Witnesses) use(panel quorum.Panel) {
 // Consult implements etcd.Witnesses.
 func (w *Witnesses) Consult(panel quorum.Panel, request wire.WitnessRequest) <-chan wire.WitnessReply {
 	request.ID = rand.Uint64()
+	w.sign(&request)
 	result := make(chan wire.WitnessReply, 1)
 	w.process.Do(func(node.Now) {
 		w.mu.Lock()
@@ -82,11 +95,28 @@ func (w *Witnesses) send(to string) {
 	}
 }
 
-// NewestRevision implements etcd.Witnesses.
+// NewestRevision implements etcd.Witnesses. One station may have been stolen, and its word is needed only while the witnesses' set
+// has no index. Otherwise that covers every change that cannot be recalled from the station's view.
 func (w *Witnesses) NewestRevision() int64 {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if w.unindexed {
+		return max(w.revision, w.lone.revision)
+	}
 	return w.revision
+}
+
+func (w *Witnesses) noteRevision(from string, revision int64) {
+	if trust.RoleOf(from) != view.Station {
+		w.revision = max(w.revision, revision)
+		return
+	}
+	if from != w.lone.station {
+		w.revision = max(w.revision, min(revision, w.lone.revision))
+	}
+	if revision > w.lone.revision {
+		w.lone.station, w.lone.revision = from, revision
+	}
 }
 
 // observe is shown every message that the coordinator receives.
@@ -95,7 +125,7 @@ func (w *Witnesses) observe(from string, m wire.Message) {
 	defer w.mu.Unlock()
 	switch m := m.(type) {
 	case *wire.Heartbeat:
-		w.revision = max(w.revision, m.Revision, m.SavedRevision)
+		w.noteRevision(from, max(m.Revision, m.SavedRevision))
 		// A station that has just started may have lost its record.
 		if _, replied := w.replies[from]; w.request != nil && w.stations[from] && (!replied || m.Incarnation == 0) && time.Since(w.asked[from]) > askAgainAfter {
 			w.send(from)
@@ -131,7 +161,8 @@ func (w *Witnesses) settle(waited bool) {
 	if w.result == nil || !w.mostReplied() {
 		return
 	}
-	grants, all := wire.WitnessReply{Granted: true}, wire.WitnessReply{}
+	var grants []wire.WitnessReply
+	var all wire.WitnessReply
 	counted, refused := map[string]bool{}, 0
 	for name, reply := range w.replies {
 		if !w.plausible(name) {
@@ -139,14 +170,16 @@ func (w *Witnesses) settle(waited bool) {
 		}
 		counted[name] = true
 		if all.Record.Merge(reply.Record); reply.Granted {
-			grants.Record.Merge(reply.Record)
+			grants = append(grants, reply)
 		} else {
 			refused++
 		}
 	}
 	switch {
 	case w.panel.Most(func(name string) bool { return counted[name] && w.replies[name].Granted }):
-		w.result <- grants
+		record := w.credible(grants)
+		w.unindexed = record.InSync.Index == 0
+		w.result <- wire.WitnessReply{Granted: true, Record: record}
 	case w.panel.Most(func(name string) bool { return counted[name] }) && (waited || refused > 1):
 		w.result <- all
 	default:

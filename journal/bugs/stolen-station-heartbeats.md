@@ -8,6 +8,6 @@ Fixed. Security.
 
 **Fix.** The fields of other roles are dropped, and so are reports on logs that the station has no part in. A claimed incarnation must leave room for later ones. Alone, a station raises the revision once in a term, by a bounded amount, and its lost rows are taken only for its own groups and if they are plausible. Anything more needs a second station, a merger or a gateway.
 
-**Cost.** After the store has lost commits, a log that has since moved to wholly new members is taken back only when two stations, a merger or a gateway report it. A station that names a revision that nobody has can still keep two coordinators from going on without the third until `resume-coordinators`, which is the safe side.
+**Cost.** After the store has lost commits, a log that has since moved to wholly new members is taken back only when two stations, a merger or a gateway report it.
 
 **Test.** `TestNoIncarnationThatAStationClaimsKeepsOtherNodesOut`, `TestOneStationRaisesTheRevisionOnlyOnceAndALittleButTwoAreBelieved`, `TestALostRowIsTakenFromOneStationOnlyIfItIsItsOwnAndPlausible` and `TestAStationIsNotBelievedAboutOtherRolesOrOthersLogs` in internal/coordinator.

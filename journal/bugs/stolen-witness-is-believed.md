@@ -1,13 +1,16 @@
-# While one coordinator is down, a stolen station can mislead the other two about whether they may go on
+# While one coordinator was down, a stolen station could mislead the other two about whether they may go on
 
-Open. Security.
+Fixed. Security.
 
-**How it showed.** In an independent review, and then in tests. A witness that reports a later in-sync set than the others is believed, and so is one station's revision. Either keeps two coordinators that restart waiting for the third, until an operator runs `resume-coordinators`. A false set could also let them go on when one was behind and the other has an old disk. Only the revisions that nodes report then keep acknowledged changes from being lost.
+**How it showed.** In an independent review, and then in tests. A witness that reported a later in-sync set than the others was believed, and so was one station's revision. Either kept two coordinators that restart waiting for the third, until an operator ran `resume-coordinators`. A false set could also let them go on when one was behind and the other had an old disk.
 
-**Cause.** Two majorities of the witnesses may share just one station, so the latest record must be believed on one station's word. Likewise one node may be the only one that has seen a revision.
+**Cause.** Two majorities of the witnesses may share just one station, so the latest record must be believed on one station's word. Likewise one node could be the only one that had seen a revision.
 
-**Fix.** None yet. Asking for a second word would lose acknowledged changes with no thief at all. What is left to try is to have the coordinators sign sets and revisions, so that a station can withhold one but not invent one.
+**Fix.** With TLS, coordinators sign their sets and promises, and witnesses keep the signatures. An unsigned record that one witness alone has is ignored, unless no reply has a signed set, as before the first leader after an upgrade or a change of authority.
+A revision now needs a second station, a merger or a gateway. One station's is not needed, since [sets say how far the log has got](two-old-coordinator-disks.md), and it still counts while the latest set does not.
 
-**Cost.** None so far.
+A stolen witness can still withhold its record. That cannot be told from a witness that has lost its disk, and matters only if no other that replies has the record.
 
-**Test.** `TestOneWitnessCannotSayWhichCoordinatorsWereInSync` and `TestOneStationsRevisionDoesNotHoldUpTwoCoordinators` in internal/coordinator are expected to fail.
+**Cost.** With TLS, one signature for each set, and about 550 bytes more in each request and reply. If two coordinators' disks are old copies, and only one station that knows better reaches them, they go on without the changes that no witness had to record. Those are made again or recalled from the nodes' views.
+
+**Test.** `TestOneWitnessCannotSayWhichCoordinatorsWereInSync`, `TestOneStationsRevisionDoesNotHoldUpTwoCoordinators`, `TestOneWitnessIsBelievedIfItsRecordIsSignedOrNoneIs` and `TestARevisionCountsFromTwoStationsOrAnotherRoleOrWhileSetsHaveNoIndex` in internal/coordinator, and `TestAWitnessKeepsTheSignaturesOfItsRecord` in internal/platform/node.

@@ -22,7 +22,7 @@ type Witnesses interface {
 	// Consult sends a request to a panel until the next call, and does not block. When most have granted it, or most have
 	// replied and it seems that too few will, the channel yields which of the two, and those witnesses' records merged.
 	Consult(panel quorum.Panel, request wire.WitnessRequest) <-chan wire.WitnessReply
-	// NewestRevision is the highest revision that any node has reported.
+	// NewestRevision is the highest revision that nodes have credibly reported.
 	NewestRevision() int64
 }
 

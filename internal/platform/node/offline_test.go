@@ -323,6 +323,30 @@ func TestAWitnessRepliesOnlyWithWhatIsOnItsDiskAndKeepsItsPromise(t *testing.T) 
 	}
 }
 
+func TestAWitnessKeepsTheSignaturesOfItsRecord(t *testing.T) {
+	folder := memdisk.New(1)
+	var got wire.WitnessSignatures
+	for _, request := range []wire.WitnessRequest{
+		{InSync: &wire.InSyncSet{Term: 3}, Signature: []byte("set")},
+		{InSync: &wire.InSyncSet{Term: 2}, Signature: []byte("refused")},
+		{Promise: &wire.Promise{Generation: 1}, Signature: []byte("promise")},
+		{},
+	} {
+		n := startOn(folder, view.Station, 1)
+		n.Receive(n.now, "leader", &request)
+		n.pass(time.Second)
+		for _, m := range n.sent {
+			if reply, ok := m.(*wire.WitnessReply); ok {
+				got = reply.Signatures
+			}
+		}
+		folder.PowerLoss()
+	}
+	if string(got.InSync) != "set" || string(got.Promise) != "promise" {
+		t.Errorf("it has %q", got)
+	}
+}
+
 func BenchmarkSavingAView(b *testing.B) {
 	for _, queries := range []int{0, 100_000} {
 		folder, _ := disk.OS(b.TempDir())

@@ -9,9 +9,10 @@ const witnessFile = "witness"
 
 // A witness keeps, for the coordinators, the record of which of them are in sync. Their package etcd says why.
 type witness struct {
-	env    Env
-	folder disk.Folder
-	record wire.WitnessRecord
+	env        Env
+	folder     disk.Folder
+	record     wire.WitnessRecord
+	signatures wire.WitnessSignatures
 
 	unsaved bool
 	saving  bool
@@ -28,7 +29,7 @@ func loadWitness(env Env, folder disk.Folder) *witness {
 	text, _ := disk.ReadFile(folder, witnessFile) // without one, it is like a new station
 	for m := range records(text) {
 		if saved, ok := m.(*wire.WitnessReply); ok {
-			w.record = saved.Record
+			w.record, w.signatures = saved.Record, saved.Signatures
 		}
 	}
 	return w
@@ -36,8 +37,13 @@ func loadWitness(env Env, folder disk.Folder) *witness {
 
 func (w *witness) receive(from string, request *wire.WitnessRequest) {
 	granted, changed := w.record.Grant(request)
+	if granted && request.Promise != nil {
+		w.signatures.Promise = request.Signature
+	} else if granted && request.InSync != nil {
+		w.signatures.InSync = request.Signature
+	}
 	w.unsaved = w.unsaved || changed
-	w.replies = append(w.replies, witnessReply{from, &wire.WitnessReply{ID: request.ID, Granted: granted, Record: w.record}})
+	w.replies = append(w.replies, witnessReply{from, &wire.WitnessReply{ID: request.ID, Granted: granted, Record: w.record, Signatures: w.signatures}})
 	w.flush()
 }
 
@@ -57,7 +63,7 @@ func (w *witness) flush() {
 		send()
 		return
 	}
-	text := appendRecord(nil, &wire.WitnessReply{Record: w.record})
+	text := appendRecord(nil, &wire.WitnessReply{Record: w.record, Signatures: w.signatures})
 	w.unsaved = false
 	w.saving = true
 	var err error

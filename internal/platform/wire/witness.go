@@ -35,6 +35,8 @@ type WitnessRequest struct {
 	ID      uint64
 	Promise *Promise   `cbor:",omitempty"`
 	InSync  *InSyncSet `cbor:",omitempty"`
+
+	Signature []byte `cbor:",omitempty"` // the coordinator's, of the promise or the set
 }
 
 // A WitnessReply is sent once its record is on the disk.
@@ -42,7 +44,12 @@ type WitnessReply struct {
 	ID      uint64
 	Granted bool
 	Record  WitnessRecord
+
+	Signatures WitnessSignatures `cbor:",omitzero"`
 }
+
+// WitnessSignatures are those that came with the two parts of a record.
+type WitnessSignatures struct{ Promise, InSync []byte }
 
 // Grant changes the record as asked, unless that would take it back or break its promise.
 func (r *WitnessRecord) Grant(request *WitnessRequest) (granted, changed bool) {
