@@ -2,7 +2,7 @@
 
 Open. Security.
 
-**How it showed.** By reading, and then in the simulation. A station that starts from its saved view asks others what their views say of its groups. One outside the group names a commit index that the log never reached. If two members start so, the group gets a new log when the coordinators return, and the seconds whose frames were not yet on a disk are `incomplete` for good. No answer is wrong.
+**How it showed.** By reading, and then in the simulation. A station that starts from its saved view asks others what their views say of its groups. One outside the group names a commit index that the log never reached. If two members start so, the group gets a new log when the coordinators return, and the seconds whose frames were not yet on a disk are `incomplete` for good. No answer is wrong. By naming a later epoch, it can also keep a station from starting until the coordinators return.
 
 **Cause.** The index comes from a row of the view, which nobody has signed, and one station may be the only one whose view shows that the members' disks are old copies.
 
