@@ -15,6 +15,7 @@
 //   - package nodes: which nodes exist, who holds each name, and what they last reported;
 //   - queue.go: requests that wait for a commit;
 //   - durable.go: replies that wait for the witnesses;
+//   - strays.go: nodes and calls that do not reach the leader;
 //   - package catalog: queries, records and quotas;
 //   - package groups: the members of groups, and when a group gets a new log;
 //   - layouts.go: changes of the mergers' layout;
@@ -93,6 +94,7 @@ type Coordinator struct {
 	nextHeartbeat time.Duration
 	lastReply     time.Duration
 	replied       bool // the leader has replied to a heartbeat
+	turnedAway    wire.TurnedAway
 }
 
 // New returns a coordinator that knows of no leader.
@@ -140,15 +142,18 @@ func (c *Coordinator) Follow(now node.Now, leader string) {
 		c.following = leader
 		c.nextHeartbeat = now.Mono
 		c.replied = false
+		c.turnedAway = wire.TurnedAway{}
 	}
 }
 
 // Handle carries out a caller's request. It calls reply once, now or later, with nil if this coordinator cannot answer.
 func (c *Coordinator) Handle(request *control.Request, reply func(*control.Reply)) {
 	if c.leader == nil {
+		c.turnedAway.Calls = true
 		reply(nil)
 		return
 	}
+	c.leader.strays.called = true
 	c.leader.queue.add(request, reply)
 }
 
@@ -171,7 +176,7 @@ func (c *Coordinator) Receive(now node.Now, from string, m wire.Message) {
 		if c.leader != nil {
 			c.leader.handleHeartbeat(now, from, m)
 		} else {
-			c.env.Send(from, &wire.ViewUpdate{Leader: c.following, Coordinators: c.config.Addresses})
+			c.turnAway(from)
 		}
 	case *wire.DirectoryRequest:
 		if c.leader != nil {
@@ -206,7 +211,9 @@ func (c *Coordinator) Advance(now node.Now) time.Duration {
 		return time.Minute
 	}
 	if now.Mono >= c.nextHeartbeat {
-		c.env.Send(c.following, c.ownHeartbeat(now))
+		h := c.ownHeartbeat(now)
+		h.TurnedAway, c.turnedAway = c.turnedAway, wire.TurnedAway{}
+		c.env.Send(c.following, h)
 		c.nextHeartbeat = now.Mono + time.Second
 		if !c.replied {
 			c.nextHeartbeat = now.Mono + 200*time.Millisecond

@@ -54,6 +54,9 @@ func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 			l.planner.RecordLoad(now.Mono, m.Station, h.Station)
 		}
 	}
+	if m.Role == view.Coordinator {
+		l.strays.note(now, l.registry, h.TurnedAway)
+	}
 	if h.Merger != nil {
 		l.planner.RecordLink(now.Mono, m.Name, h.Merger.Link)
 		l.layouts.recordProgress(now, m, h.Merger)

@@ -46,6 +46,7 @@ type leader struct {
 	layouts   layoutManager
 	planner   *plan.Planner
 	claims    stationClaims
+	strays    strays
 
 	committing  bool     // a commit is in flight
 	mustConfirm bool     // the term may be over, so no view is published until a commit has succeeded
@@ -81,6 +82,7 @@ func newLeader(now node.Now, config *Config, env node.Env, owner termOwner, stor
 		layouts:   layoutManager{Cluster: info, progress: map[string]map[int64]bool{}},
 		planner:   plan.NewPlanner(config.Plan, config.City, info.Topology, info.View),
 		claims:    newStationClaims(),
+		strays:    strays{nodes: map[string]time.Duration{}},
 	}
 	l.applyView(now, stored.View.Snapshot())
 	return l
@@ -105,6 +107,7 @@ func (l *leader) advance(now node.Now) time.Duration {
 	if now.Mono >= l.nextTick {
 		l.tick(now)
 	}
+	l.strays.advance(now)
 	l.askWitnesses(now)
 	wake := l.nextTick
 	if !l.committing {

@@ -13,17 +13,35 @@ import (
 
 // etcd elects a leader by its own port, which can work while the one for nodes is cut off. So a leader that hears from no station,
 // merger or gateway hands over to a peer. The nodes may all be down instead, so it waits twice as long each time.
+// So does one that is cut off from only some (strays.go), since the next leader may be no better off.
 
 const (
 	minUnreached = 10 * time.Second
 	maxDoublings = 8
+	// mendedAfter is how long a coordinator leads without being cut off before its earlier hand-overs no longer count.
+	mendedAfter = time.Minute
 )
 
 // A reach notes whether nodes get through to this coordinator. It is safe for concurrent use.
 type reach struct {
-	mu        sync.Mutex
-	silent    time.Duration // how long it has led since it last heard a node, or handed over
-	handOvers int           // since it last heard a node
+	mu      sync.Mutex
+	silence backoff       // since it last heard a node
+	cut     backoff       // while it is cut off from some
+	whole   time.Duration // how long it has led since it last was
+}
+
+// A backoff times the hand-overs for one reason.
+type backoff struct {
+	led       time.Duration // with that reason, since the last hand-over
+	handOvers int
+}
+
+func (b *backoff) pass(d time.Duration) (due bool) {
+	if b.led += d; b.led < minUnreached<<b.handOvers {
+		return false
+	}
+	b.led, b.handOvers = 0, min(b.handOvers+1, maxDoublings)
+	return true
 }
 
 // observe is shown every message that the coordinator receives.
@@ -31,30 +49,43 @@ func (r *reach) observe(m wire.Message) {
 	if h, ok := m.(*wire.Heartbeat); ok && (h.Node == nil || h.Node.Role != view.Coordinator) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		r.silent, r.handOvers = 0, 0
+		r.silence = backoff{}
 	}
 }
 
-// pass notes that the coordinator has led for some more time, and reports whether it should hand over.
+// pass notes that the coordinator has led for some more time, and reports whether it should hand over for lack of nodes.
 func (r *reach) pass(d time.Duration) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.silent += d; r.silent < minUnreached<<r.handOvers {
-		return false
+	return r.silence.pass(d)
+}
+
+// passCut is like pass, for a coordinator that may be cut off from some.
+func (r *reach) passCut(d time.Duration, cutOff bool) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if cutOff {
+		r.whole = 0
+		return r.cut.pass(d)
 	}
-	r.silent, r.handOvers = 0, min(r.handOvers+1, maxDoublings)
-	return true
+	r.cut.led = 0
+	if r.whole += d; r.whole >= mendedAfter {
+		r.cut = backoff{}
+	}
+	return false
 }
 
 // watch runs until a term ends. It counts ticks, so a leader that was paused does not take that for silence.
-func (r *reach) watch(ctx context.Context, term *etcd.Term, backend etcd.Backend, log *slog.Logger) {
+func (r *reach) watch(ctx context.Context, term *etcd.Term, backend etcd.Backend, cutOff func() bool, log *slog.Logger) {
 	ticks := time.NewTicker(time.Second)
 	defer ticks.Stop()
-	for {
+	for due := false; ; {
 		select {
 		case <-ticks.C:
-			if r.pass(time.Second) && backend.HandOver(ctx) {
-				log.Warn("no node has reached this coordinator, so it lets another lead")
+			cut := cutOff()
+			due = r.passCut(time.Second, cut) || due && cut // a hand-over that fails is tried again
+			if (r.pass(time.Second) || due) && backend.HandOver(ctx) {
+				log.Warn("nodes or gateways' calls do not reach this coordinator, so it lets another lead")
 				term.Resign()
 			}
 		case <-term.Done():

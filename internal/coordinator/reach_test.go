@@ -9,9 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
+	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
@@ -30,6 +31,74 @@ func TestALeaderThatHearsOnlyCoordinatorsHandsOverEverMoreSlowly(t *testing.T) {
 	}
 	if at := handOvers(view.Station); at != nil {
 		t.Errorf("it hears a station, and hands over after %v s", at)
+	}
+}
+
+func TestALeaderThatIsCutOffFromSomeHandsOverEverMoreSlowlyUntilThatIsMended(t *testing.T) {
+	var r reach
+	handOvers := func(seconds int, cutOff bool) (at []int) {
+		for second := 1; second <= seconds; second++ {
+			if r.passCut(time.Second, cutOff) {
+				at = append(at, second)
+			}
+		}
+		return at
+	}
+	got := slices.Concat(handOvers(35, true), handOvers(5, false), handOvers(45, true), handOvers(70, false), handOvers(15, true))
+	if !slices.Equal(got, []int{10, 30, 40, 10}) {
+		t.Errorf("it hands over after %v s", got)
+	}
+}
+
+// longestCutOff returns the most seconds in a row, of the next forty, for which the leader finds itself cut off.
+func (w *simCluster) longestCutOff(eachSecond func()) (longest int) {
+	inARow := 0
+	for range 40 {
+		eachSecond()
+		w.Run(time.Second)
+		w.leader.Do(func(now node.Now) {
+			if inARow++; !w.leader.coordinator.CutOff(now) {
+				inARow = 0
+			}
+		})
+		longest = max(longest, inARow)
+	}
+	return longest
+}
+
+func TestALeaderTellsNodesThatCannotReachItFromNodesThatAreDown(t *testing.T) {
+	most := []string{"station-0", "station-1", "station-2", "station-3"}
+	for name, c := range map[string]struct {
+		cut, down []string
+		handsOver bool
+	}{
+		"most stations are cut off": {cut: most, handsOver: true},
+		"so are the coordinators":   {cut: slices.Concat(most, coordinatorNames[1:]), handsOver: true},
+		"the mergers are cut off":   {cut: []string{"merger-0", "merger-1"}, handsOver: true},
+		"a few are cut off":         {cut: []string{"station-0", "merger-0"}},
+		"most nodes are down":       {down: slices.Concat(most, []string{"merger-0", "merger-1", "gateway-0", "coordinator-1"})},
+	} {
+		w := bootstrappedCluster(t, 6)
+		w.cut(func(from, to string) bool {
+			return from == w.leader.Name && slices.Contains(c.cut, to) || to == w.leader.Name && slices.Contains(c.cut, from)
+		})
+		for _, name := range c.down {
+			w.kill(name)
+		}
+		if got := w.longestCutOff(func() {}); (time.Duration(got)*time.Second >= minUnreached) != c.handsOver {
+			t.Errorf("%s: the leader is cut off for %d s in a row", name, got)
+		}
+	}
+}
+
+func TestCallsThatAreTurnedAwayCountOnlyWhileNoneReachesTheLeader(t *testing.T) {
+	w := bootstrappedCluster(t, 3)
+	turnAway := func() { w.hosts["coordinator-1"].ask(control.Request{}) }
+	if got := w.longestCutOff(func() { turnAway(); w.leader.ask(control.Request{}) }); got > 0 {
+		t.Errorf("a leader that is called is cut off for %d s", got)
+	}
+	if got := w.longestCutOff(turnAway); time.Duration(got)*time.Second < minUnreached {
+		t.Errorf("a leader that is not called is cut off for %d s", got)
 	}
 }
 
@@ -52,7 +121,6 @@ func TestALeaderThatNoNodeReachesLetsAnotherLead(t *testing.T) {
 
 func TestALeaderThatNoGatewayReachesLetsAnotherLead(t *testing.T) {
 	long.Waits(t, "a write waits for another leader")
-	known.Bug(t, "unreachable-leader")
 	r := newRealCluster(t, 3)
 	r.bootstrap()
 	cut := r.hosts[r.leader()]

@@ -88,10 +88,14 @@ func campaign(ctx context.Context, p *process.Process, c *Coordinator, backend e
 	}
 	go followTokens(ctx, backend, p.Mux.Keyring())
 	follow := func(leader string) { p.Do(func(now node.Now) { c.Follow(now, leader) }) }
+	cutOff := func() (is bool) {
+		p.Do(func(now node.Now) { is = c.CutOff(now) })
+		return is
+	}
 	for {
 		term, err := backend.Campaign(ctx, follow)
 		if err == nil {
-			go reach.watch(ctx, term, backend, p.Log)
+			go reach.watch(ctx, term, backend, cutOff, p.Log)
 			err = serveTerm(p, c, term)
 			term.Resign()
 			follow("")

@@ -48,6 +48,14 @@ type Heartbeat struct {
 	Merger  *MergerLoad  `cbor:",omitempty"`
 
 	GatewayMemory int `cbor:",omitempty"` // the bytes that a gateway has for queries and their answers
+
+	TurnedAway TurnedAway `cbor:",omitzero"` // from a coordinator
+}
+
+// TurnedAway is who has taken a coordinator for the leader since its last heartbeat.
+type TurnedAway struct {
+	Nodes []string `cbor:",omitempty"`
+	Calls bool     `cbor:",omitempty"`
 }
 
 // An Overrun says that a log went on after it was taken to have stopped.

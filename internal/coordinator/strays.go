@@ -1,0 +1,76 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/coordinator/nodes"
+	"github.com/gridline/gridline/internal/limits"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// Nodes and gateways' calls that cannot reach the leader keep trying the other coordinators, which turn them away and tell the leader.
+// That is how it can tell a cut from an outage, although some nodes still reach it.
+
+// strayFor is how long such a report counts. It outlasts a try at a leader that does not answer.
+const strayFor = 2*limits.CoordinatorTimeout + time.Second
+
+// strays is what the leader has been told of those that were turned away, as the times until which that counts.
+type strays struct {
+	nodes map[string]time.Duration
+	calls time.Duration
+
+	called   bool // a call has reached the leader itself since it last advanced
+	calledAt time.Duration
+}
+
+// note takes the report in a coordinator's heartbeat. A call that was turned away usually reaches the leader before that does.
+func (s *strays) note(now node.Now, registry *nodes.Registry, turned wire.TurnedAway) {
+	for _, name := range turned.Nodes {
+		if registry.ByName[name] != nil {
+			s.nodes[name] = now.Mono + strayFor
+		}
+	}
+	if turned.Calls && now.Mono-s.calledAt > 2*limits.HeartbeatInterval {
+		s.calls = now.Mono + strayFor
+	}
+}
+
+func (s *strays) advance(now node.Now) {
+	if s.called {
+		s.called, s.calledAt, s.calls = false, now.Mono, 0
+	}
+}
+
+// CutOff reports whether this coordinator leads, and is out of the reach of all calls, or of most of the nodes of some role that are looking for it.
+func (c *Coordinator) CutOff(now node.Now) bool {
+	l := c.leader
+	if l == nil {
+		return false
+	}
+	// If the other coordinators cannot report, any silent node may be looking for it.
+	peers := slices.DeleteFunc(slices.Clone(l.registry.Central), func(m *nodes.Member) bool {
+		return m.Role != view.Coordinator || m.Name == c.config.Self.Name
+	})
+	untold := len(peers) > 0 && !slices.ContainsFunc(peers, func(m *nodes.Member) bool { return m.Alive(now) })
+	missed := map[view.Role]int{} // less those that are heard
+	for _, m := range l.registry.All {
+		switch {
+		case m.Alive(now):
+			missed[m.Role]--
+		case untold || now.Mono < l.strays.nodes[m.Name]:
+			missed[m.Role]++
+		}
+	}
+	return now.Mono < l.strays.calls || max(missed[view.Station], missed[view.Merger], missed[view.Gateway]) > 0
+}
+
+// turnAway tells a node who leads.
+func (c *Coordinator) turnAway(name string) {
+	c.env.Send(name, &wire.ViewUpdate{Leader: c.following, Coordinators: c.config.Addresses})
+	if c.following != "" && !slices.Contains(c.turnedAway.Nodes, name) {
+		c.turnedAway.Nodes = append(c.turnedAway.Nodes, name)
+	}
+}
