@@ -45,6 +45,7 @@ func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 		if h.Waiting && ready && m.Role == view.Gateway {
 			l.publisher.SendOnce(now, m, h.Revision)
 		}
+		l.groups.NoteSuperseded(now, m, h)
 		return // heartbeats count only from the process that holds the name
 	}
 	l.registry.Record(now, m, h)

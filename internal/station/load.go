@@ -23,6 +23,8 @@ const (
 	urgentSpan = 450 * time.Millisecond
 	// busiestCells is how many cells of a group are reported, besides those with slot transfers.
 	busiestCells = 32
+	// cutOffAfter is how many unanswered heartbeats show a cut. They are counted, and not timed, because a pause is no cut.
+	cutOffAfter = 3
 )
 
 // load counts readings since the rates were last computed. The router has its own counts.
@@ -43,6 +45,9 @@ func (l *load) risesSteeply(now node.Now, routed router.Counts) bool {
 func (s *Station) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 	h.Wanted = s.unlistedGroups()
 	h.Overruns = slices.Clone(s.overruns)
+	if s.unanswered++; h.Node == nil {
+		s.unanswered = 0
+	}
 	if s.view == nil {
 		return
 	}
@@ -60,6 +65,9 @@ func (s *Station) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 		g.Sealed = m.ledger.Sealed()
 		if _, led := m.log.Leader(); !led || m.log.Stopped() {
 			g.Newest = m.ledger.FirstUnusedSecond() - 1
+		}
+		if row := s.view.Groups[g.Group]; row.Epoch == g.Epoch && (h.Node != nil || s.host.Superseded()) {
+			g.Recorded = max(row.Sealed, row.First-1)
 		}
 		if m.leader != nil {
 			g.Readings = m.leader.rates.Readings

@@ -10,10 +10,16 @@ An independent review of the first repair got the same answer with a copy of one
 **Fix.** A process registers its socket: the kernel's boot id, its network namespace and the address that it has bound. Only the same socket is proof. A member with another is listed as rebooted until it has voted. Meanwhile grantors refuse leases on its stopped log, and the successor waits until those are over. If too few grantors are up, the group waits for the third member or for `replace-group --earlier-stopped`, which then starts the successor and loses nothing.
 Of the other grantors that have rebooted since the members were last all in touch, one is taken to be a copy and to grant.
 
-What is left needs copies of several machines at once, beside their running originals: of two members, or of grantors. That looks exactly like a power cut, after which a city must go on by itself. One copy of a grantor is enough only if the members hear of it before they are cut off together with its original. Left to try is a setting that has an operator confirm every such start.
+Copies of two members' machines go on with the third, and fork the log. Grantors that know of a copy refuse its original a lease. When the cut heals, the originals report how far they got before they stop, and
+the seconds since their views last recorded a seal become void. That needs both originals to reach one leading coordinator, after a cut of over five seconds. So it misses one that has been switched off, or that had itself started without coordinators.
+Copies of grantors let a replaced log go on, and its seconds become `incomplete` [in the same way as after a false word](a-false-word-leaves-two-logs.md).
 
-**Cost.** After a real reboot beside a dead member, the successor begins about 10 s later. If the dead and the rebooted are half of the grantors, as in a city of three or four, or of up to six after a power cut to all, it needs an operator. So does a lost log there, if two members have rebooted. `replace-group` may need one more grantor after one has rebooted. A node's row has one more field, and a group's two.
+No fix exists for the time while the cut lasts. Take three runs. In the first, the third member dies, and the other two must go on acknowledging. In the second, those two lose power and boot again, and
+the three must count every reading of the open second, and answer. In the third, the two are cut off and acknowledge one more reading of that second, and copies of their machines boot.
+The originals cannot tell the third run from the first, and nobody else can tell it from the second. So its answer is `ok` without that reading.
+
+**Cost.** After a real reboot beside a dead member, the successor begins about 10 s later. If the dead and the rebooted are half of the grantors, as in a city of three or four, or of up to six after a power cut to all, it needs an operator. So does a lost log there, if two members have rebooted. `replace-group` may need one more grantor after one has rebooted. A node's row has one more field, and a group's two. A request for a lease has two more, and a group's load one. A superseded station that was cut off may take 10 s longer to exit.
 
 **Test.** `TestThePromisesHoldInRareCases/a-machine-is-copied` in internal/lab/sim; `TestAnOperatorsWordGivesASuccessorToALogWhoseMemberHasRebooted` and `TestASuccessorBesideARebootedMemberBeginsWhenTheLeasesAreOver` in internal/coordinator;
-`TestAGrantorThatMayBeACopyDoesNotMakeUpAMajority` there; `TestThePromisesHoldInRareCases/the-city-reboots-but-one` for the cost.
+`TestAGrantorThatMayBeACopyDoesNotMakeUpAMajority` there; `TestThePromisesHoldInRareCases/the-city-reboots-but-one` for the cost; `TestTheSecondsOfAForkedLogAreIncompleteOnceTheCutHeals` in internal/lab/sim.
 `TestNoAnswerLacksReadingsWhenTheMachinesOfTwoCutOffMembersAreCopied` in internal/lab/sim is expected to fail.

@@ -43,6 +43,9 @@ type Manager struct {
 
 	overruns map[control.GroupRef]reading.Second // those that are not yet in the view
 
+	forkReports map[city.StationID]map[city.StationID]forkReport // by group and station
+	forks       map[city.StationID]view.Span                     // by group: those that are not yet in the view
+
 	indexes       commitIndexes
 	successorsDue bool // a log may have stopped
 
@@ -66,6 +69,7 @@ func NewManager(c nodes.Cluster) *Manager {
 	gm := &Manager{
 		Cluster: c, indexes: commitIndexes{view: c.View, highest: map[control.GroupRef]uint64{}, sealed: map[control.GroupRef]reading.Second{}},
 		wanted: map[city.StationID][]city.StationID{}, recalledAt: map[string]int64{}, overruns: map[control.GroupRef]reading.Second{},
+		forkReports: map[city.StationID]map[city.StationID]forkReport{}, forks: map[city.StationID]view.Span{},
 		unseconded: map[city.StationID]map[city.StationID]view.Group{},
 		leasedAt:   map[city.StationID]time.Duration{}, written: map[city.StationID]int64{}, arrivals: map[city.StationID]arrivals{},
 		heard: map[city.StationID]bool{}, unverified: map[city.StationID]bool{}, withheld: map[city.StationID]bool{},
@@ -96,6 +100,7 @@ func (gm *Manager) Due() bool {
 // Decide adds the decisions of one tick to b.
 func (gm *Manager) Decide(now node.Now, b *state.Batch) {
 	gm.recordOverruns(now, b)
+	gm.voidForks(b)
 	gm.voidLostSeconds(now, b)
 	gm.replaceLostLogs(now, b)
 	gm.replaceGivenUpLogs(now, b)

@@ -6,7 +6,6 @@ import (
 	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
-	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -35,8 +34,7 @@ func (gm *Manager) NoteOverruns(from city.StationID, h *wire.Heartbeat) {
 	for _, r := range h.Station.Groups {
 		for _, log := range gm.View.Groups[r.Group].Vouched {
 			if log.Epoch == r.Epoch && r.End == 0 && max(r.Sealed, r.Newest) >= log.End {
-				open := reading.SecondOf(int64(gm.City.GraceMS)) + 1 + epochLead
-				gm.noteOverrun(from, wire.Overrun{Group: r.Group, Epoch: r.Epoch, Through: max(r.Sealed+open, r.Newest)})
+				gm.noteOverrun(from, wire.Overrun{Group: r.Group, Epoch: r.Epoch, Through: gm.mayHaveUsed(&r)})
 			}
 		}
 	}

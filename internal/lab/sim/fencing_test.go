@@ -181,19 +181,43 @@ func TestNoAnswerLacksReadingsWhenFoldersWereAlsoLeftBehindWithoutCoordinators(t
 
 func TestNoAnswerLacksReadingsWhenTheMachinesOfTwoCutOffMembersAreCopied(t *testing.T) {
 	known.Bug(t, "a-copied-machine-was-taken-for-a-restart")
-	checkCounts(t, func(c *cluster) {
-		c.settle()
-		c.Run(time.Minute)
-		side := c.someMembers()[:2]
-		folders := []*memdisk.Disk{c.copyOfFolder(side[0]), c.copyOfFolder(side[1])}
-		sim.Isolate(hostsOf(side)...)
-		c.Run(5 * s)
-		for i, m := range side {
-			m.self.Socket++
-			c.startOn(m, m.Name, folders[i])
-		}
-		c.Run(20 * s)
-	})
+	checkCounts(t, func(c *cluster) { c.copyTwoCutOffMachines() })
+}
+
+func (c *cluster) copyTwoCutOffMachines() (rejoin func()) {
+	c.settle()
+	c.Run(time.Minute)
+	side := c.someMembers()[:2]
+	folders := []*memdisk.Disk{c.copyOfFolder(side[0]), c.copyOfFolder(side[1])}
+	rejoin = sim.Isolate(hostsOf(side)...)
+	c.Run(5 * s)
+	for i, m := range side {
+		m.self.Socket++
+		c.startOn(m, m.Name, folders[i])
+	}
+	c.Run(20 * s)
+	return rejoin
+}
+
+func TestTheSecondsOfAForkedLogAreIncompleteOnceTheCutHeals(t *testing.T) {
+	t.Parallel()
+	for name, coordinatorsCutOffFor := range map[string]time.Duration{"with coordinators": 0, "for the peers first": 2 * s} {
+		t.Run(name, func(t *testing.T) {
+			checkCounts(t, func(c *cluster) {
+				rejoin := c.copyTwoCutOffMachines()
+				reconnect := c.Impair(sim.Around(names(c.all(view.Coordinator)...)...), sim.Conditions{Cut: true})
+				rejoin()
+				c.Run(coordinatorsCutOffFor)
+				reconnect()
+				c.Run(12 * s)
+				for _, m := range c.all(view.Station) {
+					if m.Superseded() > 0 {
+						t.Errorf("seed %d: the original of %s still runs", c.seed, m.Name)
+					}
+				}
+			})
+		})
+	}
 }
 
 // twoFoldersAreMoved moves two members at once. They wait until an operator says of one folder that it is no copy, and lose nothing.

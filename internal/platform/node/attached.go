@@ -94,7 +94,7 @@ func (a *Attached) Receive(now Now, from string, m wire.Message) {
 	case *wire.DirectoryRequest:
 		a.env.Send(from, &wire.DirectoryReply{Directory: a.view.LookUp(m.Groups)})
 	case *wire.LeaseRequest:
-		if a.grantLease(now, m) {
+		if !a.isSuperseded(from, m) && a.grantLease(now, m) {
 			a.env.Send(from, a.grant(m))
 		}
 	case *wire.LeaseGrant:

@@ -61,6 +61,7 @@ func (a *Attached) Leased(now Now, group city.StationID, epoch uint32) bool {
 		place := a.view.Nodes[name].Place()
 		if ask && lease.age(now, name, place) >= limits.LogLeaseRenewal {
 			request := &wire.LeaseRequest{Group: group, Epoch: epoch, From: wire.Stamp{Mono: now.Mono.Milliseconds(), Wall: now.Wall}, To: place}
+			request.Run, request.Incarnation = a.registration.Self.Run, a.registration.Self.Incarnation
 			if id != a.registration.Self.Station {
 				a.env.Send(name, request)
 				lease.askAt = now.Mono + askInterval
@@ -134,6 +135,12 @@ func (a *Attached) grantLease(now Now, m *wire.LeaseRequest) bool {
 	}
 	a.leases.granted[m.Group] = now.Mono
 	return true
+}
+
+// isSuperseded reports whether a request is from a process whose name a later one has taken. It may have a fork of the log.
+func (a *Attached) isSuperseded(from string, m *wire.LeaseRequest) bool {
+	holder := a.view.Nodes[from]
+	return m.Incarnation != 0 && holder.Incarnation > m.Incarnation && holder.Run != m.Run
 }
 
 // grantedTo returns the groups that may still have a lease from this process.

@@ -80,6 +80,18 @@ func TestAStationGrantsNoLeaseOnALogThatItKnowsToBeGivenUp(t *testing.T) {
 	}
 }
 
+func TestAProcessWhoseNameALaterOneHasTakenGetsNoGrant(t *testing.T) {
+	n := startStation()
+	n.view.Nodes["station-1"] = view.Node{Run: 7, Incarnation: 20}
+	for request, want := range map[wire.LeaseRequest]bool{
+		{Run: 3, Incarnation: 10}: true, {Run: 7, Incarnation: 10}: false, {Run: 9, Incarnation: 30}: false, {Run: 9}: false,
+	} {
+		if n.isSuperseded("station-1", &request) != want {
+			t.Errorf("%+v is superseded: %v", request, !want)
+		}
+	}
+}
+
 func TestAGrantCountsOnlyFromThePlaceThatTheLeadersViewLists(t *testing.T) {
 	n := startStation()
 	if n.grantLease(n.now, &wire.LeaseRequest{To: view.Place{Machine: "another"}}) {

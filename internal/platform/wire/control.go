@@ -96,6 +96,10 @@ type LeaseRequest struct {
 	From  Stamp      // when it was sent
 	To    view.Place // where the grantor is, as far as the leader knows; a process of that name elsewhere does not reply
 
+	// The leader's process, as in its Heartbeat.
+	Run         uint64 `cbor:",omitempty"`
+	Incarnation int64  `cbor:",omitempty"`
+
 	Offline bool `cbor:",omitempty"` // in a grant: the grantor has heard no coordinator since it started
 }
 

@@ -53,6 +53,9 @@ type GroupLoad struct {
 	// Jumps are runs of seconds that the log sealed at once, as after an outage, and that end after the view's Sealed.
 	Jumps []view.Span `cbor:"31,keyasint,omitempty"`
 
+	// Recorded is the Sealed of the member's view, up to which any later process has the same log. It is sent only while the process may be superseded.
+	Recorded reading.Second `cbor:"45,keyasint,omitempty"`
+
 	// From the leader only.
 	Members  []city.StationID `cbor:"16,keyasint,omitempty"` // the voters that are caught up
 	Involved []city.StationID `cbor:"17,keyasint,omitempty"` // all that are in the membership, or that the leader's view wants in it

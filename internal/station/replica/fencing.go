@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/clustertime"
@@ -43,6 +44,9 @@ const leadOfAMove = 32
 // startupSpan is how long after its start a process assumes that it is the latest, whatever its peers know.
 const startupSpan = 5 * time.Second
 
+// reportSpan is how long a superseded process may try to reach the leading coordinator, whose reply stops it.
+const reportSpan = 3 * limits.CoordinatorTimeout
+
 // A fence is the state of a host's own run number.
 type fence struct {
 	run          uint64
@@ -52,6 +56,9 @@ type fence struct {
 
 	signature     []byte // of run (signatures.go)
 	followsSigned bool   // the run that the disk held was signed, so any that the station has taken since is too
+
+	superseded error // why the station is to stop at stopAt
+	stopAt     time.Duration
 }
 
 // loadRuns takes the runs that the disk holds.
@@ -95,7 +102,7 @@ func (h *Host) beginRun(now node.Now, above uint64) {
 // disk and its view may both have been out of date.
 func (h *Host) handleHigherRun(now node.Now, by *peer, run uint64) {
 	if !h.starting(now) {
-		h.stop(fmt.Errorf("%w: %s knows of another process that was started as %s; starting this one again would take its place",
+		h.supersede(now, fmt.Errorf("%w: %s knows of another process that was started as %s; starting this one again would take its place",
 			ErrSuperseded, by.name, h.Self.Name()))
 		return
 	}
@@ -119,6 +126,20 @@ func (h *Host) handleUnsignedRun(now node.Now, by *peer, run uint64) {
 func (h *Host) starting(now node.Now) bool {
 	return !h.fence.participated && now.Mono < h.fence.startupUntil
 }
+
+// supersede stops the station. One that has been running beyond a cut may have forked a log, which the coordinators
+// can learn only from its heartbeats (coordinator/groups/forks.go). So at first it only leaves its groups.
+func (h *Host) supersede(now node.Now, err error) {
+	if f := &h.fence; f.participated && h.CutOff != nil && h.CutOff() {
+		h.stopped = true
+		f.superseded, f.stopAt = err, now.Mono+reportSpan
+		return
+	}
+	h.stop(err)
+}
+
+// Superseded reports whether the station has left its groups to a later process, and is about to stop.
+func (h *Host) Superseded() bool { return h.fence.superseded != nil }
 
 // raiseRun fences all of a peer's runs below a given one, and forgets what came from them or was meant for them.
 func (h *Host) raiseRun(now node.Now, p *peer, run uint64) {

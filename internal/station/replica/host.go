@@ -39,6 +39,9 @@ type Config struct {
 	Site         uint64
 	ReplacedSite func() uint64
 
+	// CutOff, if set, reports whether the station has been running without the coordinators.
+	CutOff func() bool
+
 	// Witnesses, if set, names the nodes outside a group that may remember how far its log was committed.
 	Witnesses func(group city.StationID) []string
 
@@ -176,6 +179,12 @@ func (h *Host) ApplyView(now node.Now, v *view.View, u *view.Update) {
 // Advance applies what is committed, and sends and writes all that was proposed since the
 // last call, together. So it is called after the caller's own proposals.
 func (h *Host) Advance(now node.Now) time.Duration {
+	if h.Superseded() {
+		if now.Mono < h.fence.stopAt {
+			return h.fence.stopAt - now.Mono
+		}
+		h.stop(h.fence.superseded)
+	}
 	if h.view == nil || h.stopped {
 		return time.Hour
 	}
