@@ -149,7 +149,14 @@ func TestASuccessorBesideARebootedMemberBeginsWhenTheLeasesAreOver(t *testing.T)
 	members := w.view().Groups[1].Members
 	dead := members[0]
 	w.boot(members[1])
+	var leasedUntil int64 // for the dead member, or for the earlier process of the rebooted one
+	w.Tap = func(_, to string, m wire.Message) {
+		if reply, ok := m.(*wire.ViewUpdate); ok && reply.Lease != nil && (to == dead.Name() || to == members[1].Name()) {
+			leasedUntil = w.Millis() + limits.LogLease.Milliseconds()
+		}
+	}
 	w.Run(5 * time.Second)
+	w.Tap = nil
 	w.boot(members[1])
 	w.kill(dead.Name())
 	for _, id := range members[1:] {
@@ -160,7 +167,7 @@ func TestASuccessorBesideARebootedMemberBeginsWhenTheLeasesAreOver(t *testing.T)
 			}
 		}
 	}
-	if w.Run(limits.LogLease); w.view().Groups[1].Epoch != 0 {
+	if w.Run(time.Duration(leasedUntil-w.Millis()) * time.Millisecond); leasedUntil == 0 || w.view().Groups[1].Epoch != 0 {
 		t.Fatal("it has begun while a lease may hold")
 	}
 	if w.Run(limits.LogLease); w.view().Groups[1].Epoch == 0 {

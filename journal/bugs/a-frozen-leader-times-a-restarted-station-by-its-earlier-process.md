@@ -6,8 +6,8 @@ Fixed. Wrong answer.
 
 **Cause.** [The time since the term was confirmed](a-suspended-leader-gave-leases.md) is also measured by the station's uptime, from an earlier heartbeat. That heartbeat may be of an earlier process, whose uptime was longer. It is replaced a second or two after the restart, but not while every commit takes longer than a heartbeat.
 
-**Fix.** A station's arrivals start anew when its run changes.
+**Fix.** A station's arrivals start anew when its run changes. A station that was suspended too has an uptime that stood still, so its wall clock is looked at as well.
 
 **Cost.** A station that has restarted gets its first lease from the coordinator one heartbeat later.
 
-**Test.** `TestALeaderWhoseClocksBothStoodStillGivesNoLeaseToAStationThatHadRestarted` in internal/coordinator.
+**Test.** `TestALeaderWhoseClocksBothStoodStillGivesNoLeaseToAStationThatHadRestarted` and `...ThatWasSuspendedToo` in internal/coordinator.

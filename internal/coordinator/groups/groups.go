@@ -53,7 +53,7 @@ type Manager struct {
 	recalled   []map[city.StationID]view.Group                  // the rows of nodes' views that the store does not know
 	unseconded map[city.StationID]map[city.StationID]view.Group // by group and station: such rows that need a second station's word
 
-	leasedAt map[city.StationID]time.Duration // when each station was last given a lease
+	leased   map[city.StationID]lastLease
 	arrivals map[city.StationID]arrivals
 	fence    int64 // a view at this revision shows every log that has been given up
 	fencedAt time.Duration
@@ -71,7 +71,7 @@ func NewManager(c nodes.Cluster) *Manager {
 		wanted: map[city.StationID][]city.StationID{}, recalledAt: map[string]int64{}, overruns: map[control.GroupRef]reading.Second{},
 		forkReports: map[city.StationID]map[city.StationID]forkReport{}, forks: map[city.StationID]view.Span{},
 		unseconded: map[city.StationID]map[city.StationID]view.Group{},
-		leasedAt:   map[city.StationID]time.Duration{}, written: map[city.StationID]int64{}, arrivals: map[city.StationID]arrivals{},
+		leased:     map[city.StationID]lastLease{}, written: map[city.StationID]int64{}, arrivals: map[city.StationID]arrivals{},
 		heard: map[city.StationID]bool{}, unverified: map[city.StationID]bool{}, withheld: map[city.StationID]bool{},
 	}
 	if c.View.City != nil {

@@ -36,15 +36,33 @@ func (gm *Manager) RenewLease(now node.Now, station city.StationID, h *wire.Hear
 	if sinceConfirmed > confirmedFor || gm.withheld[station] {
 		return nil
 	}
-	if last, leased := gm.leasedAt[station]; leased && h.Node == nil && now.Mono-last <= nodes.TickInterval*3/2 {
+	last, leased := gm.leased[station]
+	if leased && h.Node == nil && now.Mono-last.at <= nodes.TickInterval*3/2 {
 		return nil
 	}
-	gm.leasedAt[station] = now.Mono
+	gm.leased[station] = lastLease{run: h.Run, at: now.Mono, earlier: last.before(h.Run)}
 	return &wire.Lease{From: wire.Stamp{Mono: h.UptimeMS, Wall: h.Clock}, Revision: gm.fence}
 }
 
-// An arrival is when a heartbeat was sent by its station's monotonic clock, and when it came by the coordinator's.
-type arrival struct{ sent, received time.Duration }
+// A lastLease says when a station was last given a lease.
+type lastLease struct {
+	run         uint64        // the process that got it
+	at, earlier time.Duration // for that process, and for those before it
+}
+
+// before returns when the processes before the present one were last given a lease.
+func (l lastLease) before(present uint64) time.Duration {
+	if l.run == present {
+		return l.earlier
+	}
+	return l.at
+}
+
+// An arrival is when a heartbeat was sent by its station's clocks, and when it came by the coordinator's.
+type arrival struct {
+	sent     wire.Stamp
+	received time.Duration
+}
 
 // arrivals are a station's last heartbeat, and one from before the term was confirmed. Its first stands in until there is such a one.
 type arrivals struct {
@@ -52,10 +70,10 @@ type arrivals struct {
 	last, beforeConfirmed arrival
 }
 
-// timeByStation returns how long after the term was confirmed a heartbeat was sent, as measured by the clock of its station.
+// timeByStation returns how long after the term was confirmed a heartbeat was sent, by whichever clock of its station says more.
 // If the station had not been heard by then, that may be any time.
 func (gm *Manager) timeByStation(now node.Now, station city.StationID, h *wire.Heartbeat, confirmed node.Now) time.Duration {
-	this := arrival{time.Duration(h.UptimeMS) * time.Millisecond, now.Mono}
+	this := arrival{wire.Stamp{Mono: h.UptimeMS, Wall: h.Clock}, now.Mono}
 	a, known := gm.arrivals[station]
 	switch {
 	case !known || a.run != h.Run:
@@ -68,7 +86,8 @@ func (gm *Manager) timeByStation(now node.Now, station city.StationID, h *wire.H
 	if a.beforeConfirmed.received > confirmed.Mono {
 		return math.MaxInt64
 	}
-	return this.sent - a.beforeConfirmed.sent - (confirmed.Mono - a.beforeConfirmed.received)
+	between := max(this.sent.Mono-a.beforeConfirmed.sent.Mono, this.sent.Wall-a.beforeConfirmed.sent.Wall)
+	return time.Duration(between)*time.Millisecond - (confirmed.Mono - a.beforeConfirmed.received)
 }
 
 // NoteHeard records that a station's view has no rows that the store lacks, or that it has sent them.
@@ -165,11 +184,15 @@ func (gm *Manager) confirmGrantors(b *state.Batch) {
 // mayBeLeased reports whether some station may still have a lease on a log that awaits the end of its leases, or be able to get one.
 func (gm *Manager) mayBeLeased(now node.Now, id city.StationID, g view.Group) bool {
 	for _, station := range slices.Concat(g.Members, g.Leaving) {
-		if m := gm.Registry.ByID[station]; m != nil && m.Synced >= gm.fence && !g.MayRunTwice(station) {
-			continue // It has stopped the log.
+		leasedAt := gm.leased[station].at
+		if m := gm.Registry.ByID[station]; m != nil && m.Synced >= gm.fence { // Its present process has stopped the log.
+			if !g.MayRunTwice(station) {
+				continue
+			}
+			leasedAt = gm.leased[station].before(m.Run)
 		}
 		// The last term's leader may have renewed leases for a while after this term began.
-		if now.Mono-max(gm.Registry.Started+confirmedFor, min(gm.leasedAt[station], gm.fencedAt)) <= limits.LogLease {
+		if now.Mono-max(gm.Registry.Started+confirmedFor, min(leasedAt, gm.fencedAt)) <= limits.LogLease {
 			return true
 		}
 	}

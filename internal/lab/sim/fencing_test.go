@@ -239,6 +239,31 @@ func (c *cluster) twoFoldersAreMoved() {
 	c.start(pair[0])
 }
 
+func TestSavingResumesInTimeAfterARebootBesideADeadMember(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, 12, func(c *cluster) {
+		c.replaceAfter = time.Minute
+		c.runScenario(func(c *cluster) {
+			if c.settle(); len(c.city.Stations) < 5 {
+				return // The dead and the rebooted are half of the grantors.
+			}
+			members := c.someMembers()
+			members[1].self.Socket = 1
+			crash(c, members[1])()
+			c.settle()
+			c.Run(15 * s)
+			comeBack := powerLoss(c, members[0])
+			c.Run(c.Between(0, 3*s))
+			boot := powerLoss(c, members[1])
+			c.Run(5 * s)
+			members[1].self.Socket = 2
+			boot()
+			c.demandProgress(members[0])
+			comeBack()
+		})
+	}, nil)
+}
+
 // cityRebootsButOneStation cuts the power of all machines, and one station stays down. The others must go on within half a minute.
 // A city of under seven stations may have to be told that no machine is a copy, which must lose nothing.
 func (c *cluster) cityRebootsButOneStation() {
