@@ -10,10 +10,13 @@ Partly fixed. Wrong answer.
 So does one whose peers know of a later run than its folder has held, which shows a left-behind folder even while no coordinator leads. To make sure of that, a moved folder skips 32 runs.
 While two voters are moved, or one is and another has lost its disk, none starts Raft, and they are not believed if they say that the log has stopped. An operator ends the wait with the file `logs/moved`, or with `replace-group`.
 
-Still open are copies that look like their originals: [of whole machines](a-copied-machine-was-taken-for-a-restart.md), or taken before this version first ran, if they replace processes of an older version or start without coordinators.
-So is a left-behind folder whose process dies between taking its name and its first write, and is started again. Left to try for that is that each member remembers where the other two last took part.
+The group's row also lists a member as moved until it has voted, in case its process dies between taking its name and its first write.
+A folder of a version that recorded no site counts as moved if the machine's name has changed.
 
-**Cost.** Moving or renaming two members of a group at once needs an operator's word. So may two unmarked old copies that start without coordinators. A log's record on disk, its status, a group's load and a station's row each have one more field.
+What is left are copies that look like their originals in every way: [of whole machines](a-copied-machine-was-taken-for-a-restart.md), for which no fix exists while the cut lasts.
+A copy of a folder from 0.3.0 that is started under its original's machine name is such a one.
 
-**Test.** `TestNoAnswerLacksReadingsWhenCopiesOfTwoCutOffMembersAreStarted`, `...WhenLeftBehindFoldersStartWithoutCoordinators`, `...WhenFoldersWereAlsoLeftBehindWithoutCoordinators` and `TestThePromisesHoldInRareCases/two-folders-are-moved` in internal/lab/sim; `TestTwoMembersThatMayBeCopiesCannotSayThatALogHasStopped` in internal/coordinator.
+**Cost.** Moving or renaming two members of a group at once needs an operator's word. So may two unmarked old copies that start without coordinators. A log's record on disk, its status, a group's load, a group's row and a station's row each have one more field.
+
+**Test.** `TestNoAnswerLacksReadingsWhenCopiesOfTwoCutOffMembersAreStarted`, `...WhenLeftBehindFoldersStartWithoutCoordinators`, `...WhenFoldersWereAlsoLeftBehindWithoutCoordinators` and `TestThePromisesHoldInRareCases/two-folders-are-moved` in internal/lab/sim; `TestTwoMembersThatMayBeCopiesCannotSayThatALogHasStopped` in internal/coordinator; `TestAFolderThatRecordsNoSiteCountsAsMovedOnAnotherMachineWithoutCoordinators` in internal/platform/node.
 `TestNoAnswerLacksReadingsWhenTheMachinesOfTwoCutOffMembersAreCopied` in internal/lab/sim is expected to fail.

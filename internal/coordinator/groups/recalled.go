@@ -99,6 +99,7 @@ func mergeRows(g, recalled view.Group) view.Group {
 		g.Unfenced = with(g.Unfenced, recalled.Unfenced...)
 		g.Rebooted = with(g.Rebooted, recalled.Rebooted...)
 		g.Emptied = with(g.Emptied, recalled.Emptied...)
+		g.Moved = with(g.Moved, recalled.Moved...)
 		g.Unconfirmed = with(g.Unconfirmed, recalled.Unconfirmed...)
 		g.RebootedGrantors = with(g.RebootedGrantors, recalled.RebootedGrantors...)
 		g.Committed, g.Sealed = max(g.Committed, recalled.Committed), max(g.Sealed, recalled.Sealed)

@@ -34,6 +34,9 @@ func (gm *Manager) NoteRelocations(b *state.Batch) {
 			if g := gm.row(b, id); g.MayVote(n.Station) {
 				if moved {
 					g.Unfenced = with(g.Unfenced, n.Station)
+					if n.HasLeftSiteOf(gm.View.Nodes[name]) {
+						g.Moved = with(g.Moved, n.Station)
+					}
 				} else {
 					g.Rebooted = with(g.Rebooted, n.Station)
 				}
@@ -91,7 +94,8 @@ func (gm *Manager) trackVoters(now node.Now, b *state.Batch) {
 		g.Unfenced = slices.DeleteFunc(slices.Clone(g.Unfenced), fenced)
 		g.Rebooted = without(g.Rebooted, fenced)
 		if len(g.Leaving)+len(g.Unfenced)+len(g.Rebooted) < before {
-			g.Emptied = without(g.Emptied, func(s city.StationID) bool { return !slices.Contains(g.Unfenced, s) })
+			settled := func(s city.StationID) bool { return !slices.Contains(g.Unfenced, s) }
+			g.Emptied, g.Moved = without(g.Emptied, settled), without(g.Moved, settled)
 			state.Put(&b.Groups, id, g)
 		}
 	}

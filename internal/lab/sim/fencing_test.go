@@ -124,6 +124,18 @@ func TestNoAnswerLacksReadingsWhenCopiesOfTwoCutOffMembersAreStarted(t *testing.
 			c.settle()
 			return func() { c.startOn(m, m.Name, left) }
 		},
+		"those folders, after a start that has written nothing": func(c *cluster, m *machine, _ int) func() {
+			m.Kill()
+			left, spoilt := c.copyOfFolder(m), c.copyOfFolder(m)
+			c.startOn(m, m.Name+"'", m.disk)
+			c.settle()
+			return func() {
+				c.startOn(m, m.Name, spoilt)
+				c.Run(s)
+				m.Kill()
+				c.startOn(m, m.Name, left)
+			}
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			checkCounts(t, func(c *cluster) {

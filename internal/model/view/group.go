@@ -20,6 +20,8 @@ type Group struct {
 	Unfenced []city.StationID `cbor:",omitempty"`
 	// Emptied are those of them that were started with an empty folder.
 	Emptied []city.StationID `cbor:",omitempty"`
+	// Moved are those of them whose machine, host or folder has changed. Their folders may be copies.
+	Moved []city.StationID `cbor:",omitempty"`
 	// Rebooted members were started in their former place after a boot, and have not voted since. Their machines may be copies.
 	Rebooted []city.StationID `cbor:",omitempty"`
 	// Unconfirmed grantors have joined, moved or been forgotten, and some member may not know that.

@@ -257,3 +257,14 @@ func ParseForm(name string) (Form, bool) {
 	i := slices.Index(formNames[:], name)
 	return Form(max(i, 0)), i >= 0
 }
+
+// UnknownSite is no process's, since theirs are odd.
+const UnknownSite = 2
+
+// HasLeftSiteOf reports whether a station has another machine, host or folder than an earlier process. Of an older version's, only the machine is known.
+func (n Node) HasLeftSiteOf(earlier Node) bool {
+	if earlier.Site == 0 {
+		return earlier.Role == Station && n.Machine != earlier.Machine
+	}
+	return n.Site != earlier.Site
+}

@@ -74,7 +74,14 @@ func (a *Attached) View() *view.View { return &a.view }
 func (a *Attached) Started() bool { return a.started }
 
 // ReplacedSite returns the site of the process from which this one has taken its name, or 0.
-func (a *Attached) ReplacedSite() uint64 { return a.registration.replacedSite }
+// Without the coordinators only the saved view can say, and need only do so for a folder that is too old to record its site.
+func (a *Attached) ReplacedSite() uint64 {
+	self := a.registration.Self
+	if listed := a.view.Nodes[self.Name]; a.view.Offline && listed.Site == 0 && self.HasLeftSiteOf(listed) {
+		return view.UnknownSite
+	}
+	return a.registration.replacedSite
+}
 
 // HeartbeatNow causes a heartbeat to be sent at once. It is for the role to call.
 func (a *Attached) HeartbeatNow() { a.due = 0 }

@@ -368,6 +368,16 @@ func BenchmarkSavingAView(b *testing.B) {
 	}
 }
 
+func TestAFolderThatRecordsNoSiteCountsAsMovedOnAnotherMachineWithoutCoordinators(t *testing.T) {
+	n := startStation()
+	n.view.Offline = true
+	stayed := n.ReplacedSite()
+	n.registration.Self.Machine = "another"
+	if stayed != 0 || n.ReplacedSite() == 0 {
+		t.Errorf("%d, and on another machine %d", stayed, n.ReplacedSite())
+	}
+}
+
 func TestAnEmptyStationBorrowsOnlyAViewThatTwoStationsAgreeOnAndThatListsItsPlace(t *testing.T) {
 	lender := startStation()
 	forged, moved := lender.view.Snapshot().Clone(), lender.view.Snapshot().Clone()

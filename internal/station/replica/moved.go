@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
@@ -30,6 +31,8 @@ func (h *Host) markMoved(now node.Now) {
 			g.log.setSite(h.Site)
 		case elsewhere(holderSite) && !h.emptied: // The folder may be the one that was left behind when the station moved.
 			g.log.setSite(holderSite)
+		case !h.view.Offline && !h.emptied && slices.Contains(h.view.Groups[g.ID].Moved, h.Self): // The last start may have died before it wrote that.
+			g.log.setSite(view.UnknownSite)
 		case g.log.site == 0 && formerSite != 0: // The log may be newer than the copy.
 			g.log.setSite(formerSite)
 		default:
@@ -42,9 +45,6 @@ func (h *Host) markMoved(now node.Now) {
 	}
 }
 
-// unknownSite is no process's, since theirs are odd.
-const unknownSite = 2
-
 // markLeftBehind is called when a peer knows of a run that this folder has never held. So the station has since run with another,
 // and may still do. Without the coordinators nothing else would show that.
 func (h *Host) markLeftBehind() {
@@ -52,7 +52,7 @@ func (h *Host) markLeftBehind() {
 		return
 	}
 	for _, g := range h.groups {
-		g.log.setSite(unknownSite)
+		g.log.setSite(view.UnknownSite)
 	}
 }
 
