@@ -1,6 +1,6 @@
 # After a restart without coordinators, groups whose three stations were all up never served
 
-Partly fixed. Hang.
+Fixed. Hang.
 
 **How it showed.** A station slept while its groups began successor logs, and woke just before everything was killed. All but the coordinators restarted, and a third of the city's readings were not saved until they did.
 
@@ -8,8 +8,8 @@ Partly fixed. Hang.
 
 **Fix.** A station whose view is missing or out of date borrows one, if two stations send it the same. Of partial views, which differ, it borrows the newer rows of its own groups in the same way. A log of two voters is rejoined once its learner has answered too, because a stop takes two of those three.
 
-In a city with partial views, a station with an empty folder still waits for a coordinator, and so do its groups. No two stations have the view that it needs, and it does not know which rows to ask for. What is left to try is to let it put a view together from the parts on which two of its callers agree.
+With partial views, no two stations have the whole view that one with an empty folder needs. So it pieces one together from the rows on which the other two members of a group agree. It starts with its first group, and joins the others as their members call.
 
-**Cost.** It grants no leases on a borrowed view.
+**Cost.** It grants no leases on a borrowed view. A group whose other two members have saved different rows of it still needs a coordinator, since either may be lying.
 
-**Test.** `TestAStationWhoseViewIsMissingOrOutOfDateBorrowsOne` and `TestAStationWhosePartialViewIsOutOfDateBorrowsTheNewerRows` and `TestASuccessorOfTwoVotersGoesOnWithoutCoordinatorsOnceItsThirdMemberIsBack` in internal/lab/sim. `TestAnEmptyStationStartsWithoutCoordinatorsWhereViewsArePartial` there is expected to fail.
+**Test.** `TestAStationWhoseViewIsMissingOrOutOfDateBorrowsOne` and `TestAStationWhosePartialViewIsOutOfDateBorrowsTheNewerRows` and `TestASuccessorOfTwoVotersGoesOnWithoutCoordinatorsOnceItsThirdMemberIsBack` in internal/lab/sim. So are `TestAnEmptyStationStartsWithoutCoordinatorsWhereViewsArePartial` and `TestAnEmptyStationJoinsTheGroupsWhoseMembersStartLaterWhereViewsArePartial`.

@@ -88,7 +88,7 @@ func (a *Attached) HeartbeatNow() { a.due = 0 }
 
 // Receive handles view updates, and gives the role everything else.
 func (a *Attached) Receive(now Now, from string, m wire.Message) {
-	if !a.started {
+	if _, fromMember := m.(*wire.Raft); !a.started || fromMember && a.piecing() {
 		a.offline.loan.noteCaller(from)
 	}
 	switch m := m.(type) {
@@ -129,7 +129,7 @@ func (a *Attached) Receive(now Now, from string, m wire.Message) {
 		}
 	case *wire.LogsReply:
 		if m.View != nil {
-			a.borrowView(from, m.View)
+			a.borrowView(now, from, m.View)
 		} else {
 			a.compareLogs(from, m)
 		}
@@ -159,6 +159,9 @@ func (a *Attached) Advance(now Now) time.Duration {
 			a.env.Fail(err)
 			return sleep
 		}
+	}
+	if a.piecing() {
+		a.askForViews(now)
 	}
 	if a.started && a.view.Offline && !a.offline.following {
 		a.tokensChecked(now)
@@ -346,7 +349,9 @@ func (a *Attached) start(now Now) error {
 	}
 	a.cluster = a.view.Cluster.ID
 	a.started = true
-	a.offline.saved, a.offline.loan.offers = nil, nil
+	if a.offline.saved = nil; !a.piecing() {
+		a.offline.loan.offers = nil
+	}
 	a.role.ApplyView(now, &a.view, a.view.Snapshot())
 	return nil
 }

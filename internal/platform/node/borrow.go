@@ -18,7 +18,7 @@ import (
 // A view holds tokens, and a stolen station could forge one. So it is taken only if two stations send the same. It must also list
 // this process's place, since only a coordinator can move a name. It is then used like the view in an old copy of the station's
 // folder, except that the station lends it to nobody, and grants no leases: the view that it lost may have refused them.
-// Partial views differ from station to station, so of those only the rows of single groups are lent.
+// Partial views differ from station to station, so one that is out of date borrows the rows of single groups, and one that is missing is pieced together (pieces.go).
 
 // A viewLoan is a station's attempt to borrow a view.
 type viewLoan struct {
@@ -26,6 +26,7 @@ type viewLoan struct {
 	rows   map[rowOffer]view.Group
 	askAt  time.Duration
 	taken  bool
+	pieced bool
 }
 
 type rowOffer struct {
@@ -41,7 +42,7 @@ func (l *viewLoan) noteCaller(name string) {
 
 func (a *Attached) needsView() bool {
 	o := &a.offline
-	return a.registration.Self.Role == view.Station && !a.started && !o.reading && o.saved == nil && (!a.view.Offline || o.outOfDate())
+	return a.registration.Self.Role == view.Station && !a.started && !o.reading && o.saved == nil && (!a.view.Offline || o.outOfDate() && !a.view.Partial())
 }
 
 // borrowed reports whether the station runs on another's view.
@@ -61,19 +62,25 @@ func (a *Attached) askForViews(now Now) {
 }
 
 func (a *Attached) lendView(to string) {
-	if trust.RoleOf(to) == view.Station && a.started && !a.view.Partial() && !a.borrowed() {
+	if trust.RoleOf(to) == view.Station && a.started && !a.borrowed() {
 		a.env.Send(to, &wire.LogsReply{View: a.view.Snapshot()})
 	}
 }
 
 // borrowView takes an offered view in place of the saved one, once a second station has offered the same.
-func (a *Attached) borrowView(from string, offer *view.Update) {
+func (a *Attached) borrowView(now Now, from string, offer *view.Update) {
 	o, self := &a.offline, a.registration.Self
-	if _, asked := o.loan.offers[from]; !asked || !a.needsView() {
+	if _, asked := o.loan.offers[from]; !asked || !a.needsView() && !a.piecing() {
 		return
 	}
 	o.loan.offers[from] = offer
 	if offer.Cluster == nil || a.cluster != "" && a.cluster != offer.Cluster.ID || offer.Nodes.Put[self.Name].Place() != self.Place() {
+		return
+	}
+	if offer.Cluster.Neighbourhood > 0 || o.loan.pieced {
+		if a.view.City == nil || a.piecing() && a.view.Cluster.ID == offer.Cluster.ID {
+			a.addPieces(now, from)
+		}
 		return
 	}
 	for _, name := range slices.Sorted(maps.Keys(o.loan.offers)) {

@@ -189,7 +189,8 @@ func (a *Attached) newestGroups() map[city.StationID]view.Group {
 // describeLogs answers another station's request.
 func (a *Attached) describeLogs(from string, request *wire.LogsRequest) {
 	groups := a.newestGroups()
-	if len(groups) == 0 {
+	lacks := func(id city.StationID) bool { return len(groups[id].Members) == 0 }
+	if len(groups) == 0 || a.piecing() && slices.ContainsFunc(request.Groups, lacks) {
 		return
 	}
 	reply := &wire.LogsReply{}

@@ -28,17 +28,26 @@ const witnessWait = 1500 * time.Millisecond
 // markLostEntries marks, at the first view, the logs of which the disk is known to lack entries. No log commits
 // anything until each of its first voters has saved a run, so a voter without one has been emptied.
 func (h *Host) markLostEntries(now node.Now) {
+	h.markEmptiedLogs(now, nil)
+	if !h.restored {
+		return
+	}
 	for _, g := range h.groups {
-		if h.restored || h.emptied && g.recovery.committed > 0 {
+		g.log.setLostEntries(true)
+		h.store.markDirty(now, true)
+	}
+	h.Log.Warn("the folder was put back from a copy, so its logs are taken to lack entries")
+	h.removeOnceDurable(now, RestoredFile)
+}
+
+// markEmptiedLogs does that for the logs that a station with an empty folder has just joined.
+func (h *Host) markEmptiedLogs(now node.Now, joinedBefore []*Group) {
+	for _, g := range h.groups {
+		if !slices.Contains(joinedBefore, g) && h.emptied && g.recovery.committed > 0 {
 			g.log.setLostEntries(true)
 			h.store.markDirty(now, true)
 		}
 	}
-	if !h.restored {
-		return
-	}
-	h.Log.Warn("the folder was put back from a copy, so its logs are taken to lack entries")
-	h.removeOnceDurable(now, RestoredFile)
 }
 
 // removeOnceDurable removes an operator's file when the logs on the disk have taken note of it.
