@@ -36,6 +36,13 @@ func (s *Station) Shed(now node.Now, readings []reading.Reading) []reading.Statu
 	return s.router.Shed(now, readings)
 }
 
+// Refused implements ingest.Station.
+func (s *Station) Refused(now node.Now, readings int) {
+	if s.view != nil {
+		s.router.Refused(now, s.ID, readings)
+	}
+}
+
 // LiveFrom implements ingest.Station.
 func (s *Station) LiveFrom(now node.Now) int64 {
 	if s.view == nil {

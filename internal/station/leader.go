@@ -53,7 +53,7 @@ func newLeader(now node.Now, m *member) *leader {
 	s := m.station
 	l := &leader{
 		station: s, member: m, log: m.log, ledger: m.ledger, schedule: s.schedule,
-		observed:      observed.New(now, s.schedule, s.view.City.ResendHorizonS),
+		observed:      observed.New(now, s.schedule, m.ledger),
 		stragglers:    stragglers.New(s.schedule, time.Duration(s.view.City.GraceMS)*time.Millisecond),
 		extraCommitAt: rounds.Never,
 		seals:         newSeals(now, m.ledger.Sealed()),
@@ -92,7 +92,7 @@ func (l *leader) admit(now node.Now, from acks.Origin, b packed.Batch) {
 	case b.Second() <= l.seals.closed:
 		l.member.lookups.Add(now, from, b)
 	default:
-		l.observed.NoteOnTime(b.Len())
+		l.observed.NoteOnTime(from.Router, b.Second(), b.Len())
 		if l.proposer.Add(now, from, b) {
 			l.wake = now.Mono
 		}

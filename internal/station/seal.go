@@ -111,7 +111,7 @@ func (l *leader) noteOutage(now node.Now, quorumTime int64) {
 }
 
 func (l *leader) noteClosing(now node.Now, through reading.Second) {
-	l.observed.NoteClosing(now, l.seals.closed, through, l.log.Silences(now), l.ledger)
+	l.observed.NoteClosing(now, l.seals.closed, through, l.log)
 }
 
 // proposeUnobserved reports whether the log has all that is known of what some seconds' frames will not show.

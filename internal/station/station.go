@@ -144,6 +144,11 @@ func (s *Station) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	s.router.ApplyPlan(now, u.Plan)
 	s.host.ApplyView(now, v, u)
 	s.noteOverruns(u.Groups.Put)
+	for _, name := range u.Nodes.Drop {
+		for l := range s.leaders {
+			l.observed.Forget(name)
+		}
+	}
 	if len(u.Groups.Put)+len(u.Groups.Drop) > 0 {
 		s.archive.FollowView()
 	}
@@ -227,7 +232,7 @@ func (s *Station) Lost(now node.Now, peer string) {
 	s.host.Lost(now, peer)
 	s.router.Lost(now, peer)
 	for l := range s.leaders {
-		l.observed.NoteLost(peer)
+		l.observed.NoteLost(now, peer)
 	}
 	s.delivery.Lost(now, peer)
 }

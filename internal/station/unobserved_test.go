@@ -473,7 +473,6 @@ func TestTrafficThatFallsBesideALittleSheddingIsNotTakenToBeLostForEver(t *testi
 }
 
 func TestReadingsThatAStationNeverReadsAreUnobserved(t *testing.T) {
-	known.Bug(t, "paused-station-looked-like-empty-roads")
 	for name, c := range map[string]struct {
 		stop     func(*testNode)
 		lasts    time.Duration
@@ -549,4 +548,105 @@ func TestNoWayOfLosingALeaderLosesACountOfShedReadings(t *testing.T) {
 			}
 		}
 	}
+}
+
+// missedIn returns the share of a second that group 0 did not observe.
+func (w *testCluster) missedIn(second reading.Second) float64 {
+	return w.missed[cellSecond{w.view.City.CellsOf(0)[0], second}]
+}
+
+func TestStrandedSendersAreUnobservedUntilTheyOrTheirStationAreBack(t *testing.T) {
+	const nowhere = -1
+	stops := map[string]func(*testNode){"killed": (*testNode).kill, "cut off": func(s *testNode) { s.isolated = true }}
+	for how, stop := range stops {
+		for _, station := range []int{0, 1, 4} { // the leader, a follower, and neither
+			for _, end := range []string{"they move", "it is back without them", "it is forgotten"} {
+				w := newTestCluster(t, 1)
+				receiver := station
+				w.Every(100*ms, func() {
+					if w.nodes[3].offer(w.lot(1, w.Millis())...); receiver != nowhere {
+						w.nodes[receiver].offer(w.lot(3, w.Millis())...)
+					}
+				})
+				w.Run(12 * time.Second)
+				receiver = nowhere
+				stop(w.nodes[station])
+				began := w.Second()
+				w.Run(25 * time.Second)
+				for second := began + 1; second < began+22; second++ {
+					if got := w.missedIn(second); got < 0.7 {
+						t.Fatalf("station %d is %s with 3 readings in 4, and %d s later %.2f is unobserved", station, how, second-began, got)
+					}
+				}
+
+				switch s := w.nodes[station]; end {
+				case "they move":
+					receiver = 5
+				case "it is back without them":
+					s.kill()
+					s.isolated = false
+					s.start()
+				case "it is forgotten":
+					for _, other := range w.nodes {
+						other.Do(func(now node.Now) {
+							other.station.ApplyView(now, other.seen, &view.Update{Nodes: view.Changes[string, view.Node]{Drop: []string{s.Name}}})
+						})
+					}
+				}
+				ended := w.Second()
+				w.Run(10 * time.Second)
+				if got := w.unobservedOf(0); got[len(got)-1] > ended+2 {
+					t.Errorf("station %d is %s, %s in %d, and %v are unobserved", station, how, end, ended, got)
+				}
+			}
+		}
+	}
+}
+
+func TestAFallInTrafficIsObservedOnceADeadStationsSendersHaveMoved(t *testing.T) {
+	for _, receiver := range []int{0, 1, 4} {
+		w := newTestCluster(t, 1)
+		size := 10
+		w.Every(100*ms, func() { w.nodes[receiver].offer(w.lot(size, w.Millis())...) })
+		w.Run(12 * time.Second)
+		w.nodes[receiver].kill()
+		receiver = 5
+		moved := w.Second()
+		w.Run(5 * time.Second)
+		size = 1
+		w.Run(15 * time.Second)
+		if got := w.unobservedOf(0); len(got) > 0 && got[len(got)-1] > moved {
+			t.Errorf("they moved in %d, and %v are unobserved", moved, got)
+		}
+	}
+}
+
+func TestAFewIrregularSendersThatAreStrandedDoNotLookLikeEmptyRoads(t *testing.T) {
+	w := newTestCluster(t, 1)
+	for i := range 12 {
+		w.nodes[0].offer(w.lot(i%3, w.Millis())...)
+		w.Run(time.Second)
+	}
+	w.nodes[0].kill()
+	began := w.Second()
+	w.Run(25 * time.Second)
+	w.mustNotHaveObserved(0, began+12, began+22)
+}
+
+func TestReadingsThatAreRefusedUnreadCountForTheGroupsThatHadTheLastOnes(t *testing.T) {
+	w := newTestCluster(t, 1)
+	router, idle := w.nodes[3], w.nodes[5]
+	router.offer(w.lot(10, w.Millis())...)
+	w.Run(5 * time.Second)
+	began := w.Second()
+	w.Every(100*ms, func() {
+		w.nodes[0].offer(w.lot(10, w.Millis())...)
+		router.Do(func(now node.Now) { router.station.Refused(now, 30) })
+		idle.Do(func(now node.Now) { idle.station.Refused(now, 1) })
+	})
+	w.Run(20 * time.Second)
+	if got := w.missedIn(began + 15); got < 0.74 || got > 0.76 || w.unobservedOf(3) != nil {
+		t.Errorf("3 readings in 4 were refused, and %.2f is unobserved; of the router's own group, %v", got, w.unobservedOf(3))
+	}
+	w.mustNotHaveObserved(5, began+1, began+15)
 }

@@ -1,15 +1,23 @@
-# `observed` left out the readings that a paused station made late
+# `observed` left out the readings that a station never read
 
-Partly fixed. Wrong answer.
+Fixed. Wrong answer.
 
 **How it showed.** With stations paused in an overload, 62% of evenly spread, timely readings were saved where `observed` was 0.85, and 49% where it was 0.70.
+It also stayed 1 for senders that could reach no other station, if theirs had crashed or been silent for over ten seconds, or if other traffic rose meanwhile; and for JSON that was refused with 503.
 
-**Cause.** What waits in a paused station's sockets comes after the seal, and was counted nowhere.
+**Cause.** What waits in a paused station's sockets comes after the seal, and what is sent to a dead one never comes. Neither was counted anywhere, and nor was a body that was not decoded.
 
-**Fix.** A leader notices that a member or a router has been silent, or that it was held up itself. It then logs how many readings the last seconds had, and what the closing second lacks of that counts as shed. If it does not know that the silent member had senders, a tenth is allowed for chance. It does the same for any second in which readings were shed. A router that has had readings for a group sends its leader a message in every round for 3 s more, so that senders who merely stop leave `observed` at 1. The leader prompts one that is silent, since it may be well again.
+**Fix.** A leader notices that a member or a router has been silent, or that it was held up itself. It then logs how many readings the last seconds had, and what the closing second lacks of that counts as shed. If it does not know that the silent member had senders, a tenth is allowed for chance. It does the same for any second in which readings were shed.
+What a second lacks from a silent router counts even if others bring more.
+A router that has had readings for a group sends its leader a message in every round for 3 s more, so that senders who merely stop leave `observed` at 1. The leader prompts one that is silent, since it may be well again.
 
-Still open: `observed` stays 1 for the readings of senders that can reach no other station, if theirs has crashed or has been silent for over ten seconds, or if other traffic rises meanwhile. The same holds for JSON that is refused with 503 before it is decoded. To mark every shortfall after a crash would lower `observed` where all senders have moved on and nothing is lost. Left to try: keep the usual number for each router, and expect it until that router returns or others take as much more.
+After a crash, or ten seconds of silence, senders have normally moved, and `observed` must then be 1. So the leader keeps the least traffic of the eight seconds before, and counts what later ones lack of it beyond chance,
+until the station is heard, the traffic is back, or an operator forgets the station. A new leader does so for each member that it has not heard. JSON that is refused unread counts by its size.
 
-**Cost.** Up to six empty messages after the last reading that a router has for a group. A new kind of log entry, and a field in snapshots, which older programs cannot read. It is an estimate: traffic that falls in such a second counts as lost, and traffic that rises hides a loss.
+It remains an estimate. By their numbers, stranded senders beside as many new ones cannot be told from senders that moved, nor a few stranded ones from chance. A new leader does not know of a dead station that is no member. docs/guarantees.md lists the limits.
 
-**Test.** `TestTheReadingsThatWaitAtAPausedStationAreUnobserved` and `TestSendersThatStopLeaveAllObserved` in internal/station. Expected to fail: `TestReadingsThatAStationNeverReadsAreUnobserved`.
+**Cost.** Up to six empty messages after the last reading that a router has for a group, and a prompt in each round to an absent station. A new kind of log entry, and a field in snapshots, which programs before 0.4.0 cannot read.
+`observed` is too low for up to ten seconds when the senders of a silent station have moved. If traffic falls just as a station dies, it is too low until one of them is back.
+
+**Test.** `TestTheReadingsThatWaitAtAPausedStationAreUnobserved`, `TestReadingsThatAStationNeverReadsAreUnobserved`, `TestStrandedSendersAreUnobservedUntilTheyOrTheirStationAreBack`, `TestAFewIrregularSendersThatAreStrandedDoNotLookLikeEmptyRoads` and `TestSendersThatStopLeaveAllObserved` in internal/station;
+`TestTheStationIsToldOfJSONThatIsRefusedUnread` in internal/station/ingest.

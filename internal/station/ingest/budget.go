@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/platform/access"
+	"github.com/gridline/gridline/internal/platform/node"
 )
 
 const (
@@ -19,6 +20,8 @@ const (
 	smallBodyBytes = 4 << 10
 	// A body that has waited this long for memory is refused.
 	reserveTimeout = time.Second
+	// jsonReadingBytes is about the least that a reading takes in JSON.
+	jsonReadingBytes = 80
 )
 
 var errOverloaded = errors.New("the station is overloaded, and took none of these readings: send them again, to any station")
@@ -73,9 +76,17 @@ func (a *reservation) decode(body []byte, decode func([]byte) (submission, error
 	charge := invalidReadingBytes * len(sent.invalid)
 	a.principal.ChargeInput(charge)
 	if err := a.take(charge); err != nil {
+		a.server.do(func(now node.Now) { a.server.station.Shed(now, sent.readings) })
 		return submission{}, err
 	}
 	return sent, nil
+}
+
+// noteUnread tells the station of a body that there was no room to read, so that it is not mistaken for little traffic. Its size may be unknown.
+func (a *reservation) noteUnread(err error, size int64) {
+	if errors.Is(err, errOverloaded) {
+		a.server.do(func(now node.Now) { a.server.station.Refused(now, 1+int(max(size, a.used))/jsonReadingBytes) })
+	}
 }
 
 func (s *Server) decodeInTurn(p *access.Principal, body []byte, decode func([]byte) (submission, error)) (submission, error) {

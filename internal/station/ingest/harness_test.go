@@ -24,6 +24,7 @@ type fakeStation struct {
 	offeredAt node.Now
 	progress  []func(int) // of the batches that are held
 	shed      int
+	refused   int
 	liveFrom  int64
 }
 
@@ -60,6 +61,8 @@ func (s *fakeStation) Shed(_ node.Now, readings []reading.Reading) []reading.Sta
 	s.shed += len(readings)
 	return slices.Repeat([]reading.Status{reading.Shed}, len(readings))
 }
+
+func (s *fakeStation) Refused(_ node.Now, readings int) { s.refused += readings }
 
 func (s *fakeStation) LiveFrom(node.Now) int64 { return s.liveFrom }
 

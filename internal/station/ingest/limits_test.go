@@ -3,6 +3,7 @@ package ingest
 import (
 	"encoding/json"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync"
@@ -195,4 +196,15 @@ func TestATokensLargeBodiesAreDecodedOneAtATime(t *testing.T) {
 		})
 	}
 	done.Wait()
+}
+
+func TestTheStationIsToldOfJSONThatIsRefusedUnread(t *testing.T) {
+	s := newStation()
+	s.bodies.TryAcquire(maxBodiesBytes)
+	const one = `{"vehicle":1,"time_ms":1800000000000,"lon":24.941234,"lat":60.171234,"speed_mps":12.5}`
+	response := httptest.NewRecorder()
+	s.mux.ServeHTTP(response, httptest.NewRequest(http.MethodPost, "/v1/readings", strings.NewReader(`{"readings":[`+strings.Repeat(one+",", 999)+one+`]}`)))
+	if response.Code != http.StatusServiceUnavailable || s.refused < 1000 || s.refused > 1200 {
+		t.Errorf("1,000 readings got %d, and the station was told of %d", response.Code, s.refused)
+	}
 }

@@ -224,6 +224,7 @@ func (c *mqttClient) next(messages chan<- *message) error {
 func (c *mqttClient) read(memory *reservation) (packets.Packet, error) {
 	b, err := readPacket(c.in, reservingReader{memory, c.in}, maxPacketBytes)
 	if err != nil {
+		memory.noteUnread(err, 0)
 		return nil, err
 	}
 	c.principal.ChargeInput(batchBytes + len(b))

@@ -32,7 +32,7 @@ func (s *Server) post(w http.ResponseWriter, r *http.Request) {
 	defer memory.release()
 	control := http.NewResponseController(w)
 	_ = control.SetReadDeadline(time.Now().Add(senderTimeout))
-	sent, err := readBody(memory, http.MaxBytesReader(w, r.Body, MaxBodyBytes))
+	sent, err := readBody(memory, http.MaxBytesReader(w, r.Body, MaxBodyBytes), r.ContentLength)
 	switch tooLarge, _ := errors.AsType[*http.MaxBytesError](err); {
 	case tooLarge != nil:
 		refuseSize(w, tooLarge.Limit)
@@ -55,11 +55,12 @@ func refuseSize(w http.ResponseWriter, limit int64) {
 	refuse(w, http.StatusRequestEntityTooLarge, fmt.Sprintf("the body is larger than %d bytes: send smaller batches", limit))
 }
 
-func readBody(memory *reservation, r io.Reader) (submission, error) {
+func readBody(memory *reservation, r io.Reader, size int64) (submission, error) {
 	body := bodyPool.Get().(*bytes.Buffer)
 	defer bodyPool.Put(body)
 	body.Reset()
 	if _, err := body.ReadFrom(reservingReader{memory, r}); err != nil {
+		memory.noteUnread(err, size)
 		return submission{}, fmt.Errorf("reading the body: %w", err)
 	}
 	return memory.decode(body.Bytes(), decodeRequest)

@@ -34,6 +34,8 @@ type Station interface {
 	OfferWithProgress(now node.Now, readings []reading.Reading, progress func(waiting int), done func([]reading.Status))
 	// Shed is for a batch that the server has no room for, so that it is not mistaken for little traffic. It returns the statuses.
 	Shed(now node.Now, readings []reading.Reading) []reading.Status
+	// Refused is the same for about so many readings that the server has had no room to decode.
+	Refused(now node.Now, readings int)
 	// LiveFrom returns the oldest time, in Unix milliseconds, of a reading that can still be saved.
 	LiveFrom(now node.Now) int64
 }

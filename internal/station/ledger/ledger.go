@@ -93,7 +93,7 @@ type Ledger struct {
 	// framed and usual are the traffic of the last frame that was made, and of the last two that were sealed.
 	// Members may differ in them, so they reach a frame only by way of an entry.
 	framed Traffic
-	usual  [2]Traffic
+	usual  [UsualSeconds]Traffic
 
 	// known is the oldest second whose readings were all applied here. It alone
 	// differs between members, since each may have begun from another snapshot.

@@ -30,7 +30,8 @@ func (l *Ledger) sealThrough(through reading.Second, o Observer) {
 	for second := max(first, l.retained()); second <= through; second++ {
 		o.Framed(second, l.frame(second))
 		if !l.isUnobserved(second) {
-			l.usual = [2]Traffic{l.framed, l.usual[0]}
+			copy(l.usual[1:], l.usual[:])
+			l.usual[0] = l.framed
 		}
 	}
 	l.speculative = nil
@@ -88,7 +89,7 @@ func (l *Ledger) frame(second reading.Second) []byte {
 	}
 	saved := len(fb.speeds)
 	lost := l.lost(second, saved)
-	l.framed = Traffic{Counted: saturated(saved + l.shedIn(second)), Estimated: saturated(saved + lost)}
+	l.framed = Traffic{Second: second, Counted: saturated(saved + l.shedIn(second)), Estimated: saturated(saved + lost)}
 	f.Shed = reading.ShareOf(lost, max(saved+lost, 1))
 	return f.Encode()
 }

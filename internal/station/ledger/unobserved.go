@@ -63,14 +63,18 @@ func (l *Ledger) expect(e Expected, _ Observer) { l.expected = append(l.expected
 
 // Traffic is how many readings a second had.
 type Traffic struct {
+	Second    reading.Second
 	Counted   uint32 // those that were saved or shed
 	Estimated uint32 // with those that are thought to have been held up
 }
 
 func saturated(readings int) uint32 { return uint32(min(readings, math.MaxUint32)) }
 
-// Usual returns the traffic of the last two sealed seconds, the newer first.
-func (l *Ledger) Usual() [2]Traffic { return l.usual }
+// UsualSeconds is how many seconds' traffic a ledger remembers.
+const UsualSeconds = 8
+
+// Usual returns the traffic of the last sealed seconds in which the group was up, the newest first. Any that it does not know are zero.
+func (l *Ledger) Usual() [UsualSeconds]Traffic { return l.usual }
 
 // FallsShort reports whether a second has so far had fewer readings than expected.
 func (l *Ledger) FallsShort(e Expected) bool {

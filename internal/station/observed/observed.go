@@ -1,6 +1,6 @@
 // Package observed finds the seconds whose frames will not show all of the traffic, so that they are not mistaken for empty roads.
 //
-// There are four causes: the group was down, readings were shed, a station that takes them was held up (heldup.go), or a
+// There are four causes: the group was down, readings were shed, a station that takes them was held up or is gone (heldup.go, absent.go), or a
 // feed is wholly late. Only the leader can tell.
 // It logs what it knows of a second before it closes that second, and every member then marks the same frames.
 package observed
@@ -36,6 +36,7 @@ const (
 // A Tracker lasts for one leader's term. Its methods take the newest second that is closed, whose frame must not change.
 type Tracker struct {
 	schedule *rounds.Schedule
+	ledger   *ledger.Ledger
 	horizon  reading.Second // of resends
 
 	lastRound time.Duration
@@ -57,6 +58,7 @@ type Tracker struct {
 
 	began   time.Duration // the term
 	routers map[string]router
+	absent  map[string]absence
 	judged  reading.Second // the newest second that was checked for stations that were held up
 
 	// These are yet to be proposed.
@@ -67,10 +69,10 @@ type Tracker struct {
 }
 
 // New returns the tracker of a leader that has just taken the lead.
-func New(now node.Now, schedule *rounds.Schedule, resendHorizonS int) *Tracker {
+func New(now node.Now, schedule *rounds.Schedule, l *ledger.Ledger) *Tracker {
 	return &Tracker{
-		schedule: schedule, horizon: reading.Second(resendHorizonS), lastRound: now.Mono, resumed: now.Mono,
-		lateByStamp: map[reading.Second]int{}, began: now.Mono, routers: map[string]router{},
+		schedule: schedule, ledger: l, horizon: reading.Second(l.City.ResendHorizonS), lastRound: now.Mono, resumed: now.Mono,
+		lateByStamp: map[reading.Second]int{}, began: now.Mono, routers: map[string]router{}, absent: map[string]absence{},
 	}
 }
 
@@ -130,8 +132,13 @@ func (t *Tracker) charge(second reading.Second, readings int) {
 	}
 }
 
-// NoteOnTime counts readings that can be saved.
-func (t *Tracker) NoteOnTime(readings int) { t.onTime += readings }
+// NoteOnTime counts a router's readings of a second that can be saved.
+func (t *Tracker) NoteOnTime(router string, second reading.Second, readings int) {
+	t.onTime += readings
+	if r, known := t.routers[router]; known {
+		r.readings[second] += readings
+	}
+}
 
 // NoteLookup counts the late readings among some of one second that were looked up.
 func (t *Tracker) NoteLookup(second reading.Second, statuses []reading.Status) {

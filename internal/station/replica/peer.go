@@ -235,6 +235,16 @@ func (g *Group) Silences(now node.Now) iter.Seq[time.Duration] {
 	}
 }
 
+// Unheard returns the other voters that have not been heard from since a time, or whose connection has broken.
+func (g *Group) Unheard(since time.Duration) (ids []city.StationID) {
+	for _, id := range g.membership.Voters {
+		if p := g.host.findPeer(id); id != g.self && (p == nil || p.broken || p.heardAt < since) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
 // sharesGroup reports whether a station shares a group with this one.
 func (h *Host) sharesGroup(id city.StationID) bool {
 	return slices.ContainsFunc(h.groups, func(g *Group) bool { return g.includes(id) })

@@ -33,6 +33,7 @@ type sendQueue struct {
 	spares  []*batch
 	held    int           // readings
 	added   int           // readings since the last flush
+	lately  float64       // readings before that, of which each flush leaves a little less
 	blocked int           // bytes that were due, but found the queue to the leader full
 	usedAt  time.Duration // when its newest batch was begun
 	// Until then its leader is sent a message in every round, or it would take this station to be held up.
@@ -166,7 +167,7 @@ func (r *Router) Dispatch(now node.Now, which Flush) {
 		local := q.leader == r.Self
 		flush := which == FlushLocal && local || which == FlushRemote && !local
 		if flush {
-			q.added = 0
+			q.lately, q.added = q.lately*7/8+float64(q.added), 0
 		}
 		if flush && !local && q.leader != "" && now.Mono < q.pingUntil {
 			out.For(q.leader) // even if it stays empty

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -20,6 +21,8 @@ const (
 	maxHeldOld = 1 << 15
 	// What a leader has asked for lapses after this long, since a router that sheds everything gets no more acks.
 	sheddingLease = 1500 * time.Millisecond
+	// A group that has had less than this share of a router's last readings is taken to have none among those that were refused unread.
+	minRefusedShare = 1e-4
 )
 
 // sheds reports whether a reading is to be shed for the sake of its group's leader, or because it is old.
@@ -62,6 +65,24 @@ func (r *Router) Shed(now node.Now, readings []reading.Reading) []reading.Status
 	statuses := slices.Repeat([]reading.Status{reading.Shed}, len(readings))
 	r.Answered(statuses, 0)
 	return statuses
+}
+
+// Refused counts readings of which nothing is known as shed in the present second. It divides them among the groups
+// as the last that it took were divided, and gives them all to the station's own group if it has taken none.
+func (r *Router) Refused(now node.Now, own city.StationID, readings int) {
+	total := 0.0
+	for _, q := range r.queues {
+		total += q.lately + float64(q.added)
+	}
+	if total == 0 {
+		r.countShed(own, r.Schedule.Second(now), readings)
+		return
+	}
+	for _, q := range r.queues {
+		if share := (q.lately + float64(q.added)) / total; share >= minRefusedShare {
+			r.countShed(q.group, r.Schedule.Second(now), int(math.Ceil(share*float64(readings))))
+		}
+	}
 }
 
 // LiveFrom returns the start of the oldest second whose grace is not over, in Unix milliseconds.

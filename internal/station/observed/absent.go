@@ -1,0 +1,83 @@
+package observed
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/station/ledger"
+)
+
+// When a station has crashed, or stays silent, its senders normally move to another and lose nothing. Some may be able to reach no other.
+// Only the group's traffic tells which it is. So what that lacks of the traffic before counts as lost, if it is more than chance
+// would explain, until the station is back or the traffic is.
+
+const (
+	// Chance explains a fall of so many times the range of the last seconds' traffic. Steady senders leave it little room.
+	chanceRanges = 3
+	// It never explains more than so many times the square root of the traffic. Readings come in batches, so they vary by more than that root.
+	chanceRoots = 8
+)
+
+// An absence is that of a station which had readings for the group, or may have had.
+type absence struct {
+	from reading.Second // the first that it may have cost readings
+	// The seconds up to this one cannot show that its senders have moved: they have some of its own readings, or an estimate of those.
+	unclearThrough reading.Second
+
+	usual, margin uint32 // as in ledger.Expected
+}
+
+func (t *Tracker) noteAbsent(name string, from, unclearThrough reading.Second) {
+	a, known := t.absent[name]
+	if !known {
+		if a.usual, a.margin = usualAndMargin(t.ledger.Usual()); a.usual == 0 {
+			return
+		}
+		a.from = from
+	}
+	a.unclearThrough = unclearThrough
+	t.absent[name] = a
+}
+
+// Forget is called when a station has left the cluster for good.
+func (t *Tracker) Forget(name string) {
+	delete(t.routers, name)
+	delete(t.absent, name)
+}
+
+// usualAndMargin returns the least traffic of some seconds, but at least 1 if they had any, and by how much a later one may have less by chance.
+func usualAndMargin(seconds [ledger.UsualSeconds]ledger.Traffic) (usual, margin uint32) {
+	least, most := seconds[0].Estimated, uint32(0)
+	for _, s := range seconds {
+		if s.Second != 0 {
+			least, most = min(least, s.Estimated), max(most, s.Estimated)
+		}
+	}
+	chance := chanceRoots * math.Sqrt(float64(least))
+	if allKnown := seconds[len(seconds)-1].Second != 0; allKnown {
+		chance = min(chance, chanceRanges*float64(most-least))
+	}
+	return max(least, min(most, 1)), max(uint32(chance), least/10, 1)
+}
+
+// expectedOfAbsent returns how many readings a second should have, if no sender was stranded by a station that is absent.
+func (t *Tracker) expectedOfAbsent(second reading.Second) ledger.Expected {
+	expected := ledger.Expected{Second: second}
+	last := t.ledger.Usual()[0]
+	for _, name := range slices.Sorted(maps.Keys(t.absent)) {
+		a := t.absent[name]
+		if last.Second > a.unclearThrough && last.Counted >= a.usual-min(a.margin, a.usual-1) {
+			delete(t.absent, name)
+			continue
+		}
+		if second > a.from+maxHeldUp { // Chance may leave a road without any readings, but hardly for so long.
+			a.margin = min(a.margin, a.usual-1)
+		}
+		if second >= a.from && a.usual > a.margin && a.usual-a.margin > expected.Readings-expected.Margin {
+			expected.Readings, expected.Margin = a.usual, a.margin
+		}
+	}
+	return expected
+}
