@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -503,7 +502,6 @@ func TestReadingsThatAStationNeverReadsAreUnobserved(t *testing.T) {
 }
 
 func TestALateFeedOfFewVehiclesIsUnobserved(t *testing.T) {
-	known.Bug(t, "late-feed-looked-like-empty-roads")
 	w := newTestCluster(t, 1)
 	w.Every(2*time.Second, func() { w.nodes[3].offer(w.lot(5, w.Millis()-3000)...) })
 	w.Run(30 * time.Second)
@@ -649,4 +647,47 @@ func TestReadingsThatAreRefusedUnreadCountForTheGroupsThatHadTheLastOnes(t *test
 		t.Errorf("3 readings in 4 were refused, and %.2f is unobserved; of the router's own group, %v", got, w.unobservedOf(3))
 	}
 	w.mustNotHaveObserved(5, began+1, began+15)
+}
+
+func TestEvenOneVehicleThatIsAlwaysLateIsNoticed(t *testing.T) {
+	for name, c := range map[string]struct {
+		every, noticed reading.Second
+		age            time.Duration
+	}{
+		"every second": {1, 18, 3 * time.Second}, "polled": {30, 95, 8 * time.Second},
+		"expired": {5, 20, time.Hour}, "early": {1, 18, -time.Hour},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newTestCluster(t, 1)
+			w.Run(10 * time.Second)
+			began := w.Second()
+			for w.Second() < began+c.noticed+15 {
+				w.nodes[3].offer(w.lot(1, w.Millis()-c.age.Milliseconds())...)
+				w.Run(time.Duration(c.every) * time.Second)
+			}
+			w.mustNotHaveObserved(0, began+c.noticed, began+c.noticed+12)
+
+			recovered := w.Second()
+			w.nodes[3].offer(w.lot(1, w.Millis())...)
+			w.Run(10 * time.Second)
+			if got := w.unobservedOf(0); got[len(got)-1] > recovered+2 {
+				t.Errorf("it is on time in %d, and %v are unobserved", recovered, got)
+			}
+		})
+	}
+}
+
+func TestStrayLateReadingsAndSlowResendsOnAQuietRoadLeaveAllObserved(t *testing.T) {
+	w := newTestCluster(t, 1)
+	w.Run(10 * time.Second)
+	for _, age := range slices.Repeat([]int64{3000, 3000, 0, 0}, 5) {
+		w.nodes[3].offer(w.lot(1, w.Millis()-age)...)
+		w.Run(6 * time.Second)
+	}
+	resent := w.lot(2, w.Millis()-3000)
+	for range 10 {
+		w.nodes[3].offer(resent...)
+		w.Run(2 * time.Second)
+	}
+	w.mustHaveObservedAll()
 }

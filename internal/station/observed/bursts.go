@@ -38,7 +38,7 @@ func (b *lateBursts) note(stamp reading.Second, readings int) {
 }
 
 // endSecond takes a second's readings, where late is 0 unless it had a burst. It returns how many of that second's will come too late.
-func (b *lateBursts) endSecond(second reading.Second, late, onTime int) (expected int) {
+func (b *lateBursts) endSecond(second reading.Second, late, onTime, enoughFresh int) (expected int) {
 	reached := second // Readings that were shed as too old have no stamps.
 	if b.stamped > 0 {
 		reached = reading.Second(b.stamps / b.stamped)
@@ -52,7 +52,7 @@ func (b *lateBursts) endSecond(second reading.Second, late, onTime int) (expecte
 		*b = lateBursts{first: second, last: second, gap: 1, size: late, freshAfter: second, reached: reached}
 	default:
 		b.gap = max(b.gap, second-b.last)
-		if b.fresh >= minLate {
+		if b.fresh >= enoughFresh {
 			paused := second-b.last > 1
 			if keptUp := 2*(reached-b.reached) >= second-b.last; keptUp || b.movedOn && paused {
 				b.feedUntil = second + 2*b.gap

@@ -32,7 +32,7 @@ func TestBurstsAreAFeedOnlyIfTheirStampsKeepUpOrGoOnMoving(t *testing.T) {
 					b.note(stamp, readings)
 				}
 			}
-			expected = b.endSecond(second, late, 0)
+			expected = b.endSecond(second, late, 0, minLate)
 		}
 		if expected > 0 != c.feed {
 			t.Errorf("%s: %d more late readings are expected in each second", name, expected)

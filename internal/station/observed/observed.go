@@ -25,7 +25,7 @@ const (
 	// A leader that misses its rounds for this long will seal seconds whose readings are still in its sockets.
 	maxHarmlessStall = time.Second
 	// A feed is taken to be late if, for LateSeconds in a row, at least minLate readings came too late, and more than came in time.
-	// Its stamps must also move on meanwhile, second by second, which those of resent readings do not.
+	// Its stamps must also move on meanwhile, second by second, which those of resent readings do not. Fewer will do in a trickle.
 	LateSeconds, minLate = 3, 10
 	// longestResendPause is the most seconds that senders wait before they send a reading again.
 	longestResendPause = 8
@@ -54,7 +54,9 @@ type Tracker struct {
 	firstLate, newestLate reading.Second         // the newest run of seconds of which most readings came too late
 	movedOn               reading.Second         // when that run last grew
 
-	bursts lateBursts
+	bursts     lateBursts
+	trickle    trickle
+	enoughLate int // for the second that has just ended to count
 
 	began   time.Duration // the term
 	routers map[string]router
@@ -170,12 +172,13 @@ func (t *Tracker) expectLate(now node.Now, closed reading.Second) {
 	if second == t.second {
 		return
 	}
+	t.enoughLate = t.trickle.endSecond(second-1, t.late[0], t.onTime)
 	if !t.mostlyLate(t.late[0]) {
 		t.late[0] = 0
 	}
 	copy(t.late[1:], t.late[:])
 	t.followStamps()
-	expected := t.bursts.endSecond(second-1, t.late[0], t.onTime)
+	expected := t.bursts.endSecond(second-1, t.late[0], t.onTime, t.enoughLate)
 	if t.movedOn > second-LateSeconds {
 		expected = max(expected, slices.Min(t.late[1:]))
 	}
@@ -186,7 +189,7 @@ func (t *Tracker) expectLate(now node.Now, closed reading.Second) {
 	t.late[0], t.onTime = 0, 0
 }
 
-func (t *Tracker) mostlyLate(late int) bool { return late >= minLate && late > t.onTime }
+func (t *Tracker) mostlyLate(late int) bool { return late >= t.enoughLate && late > t.onTime }
 
 // followStamps notices when late readings have come from LateSeconds in a row, all newer than any before.
 func (t *Tracker) followStamps() {
