@@ -13,7 +13,6 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/model/batch"
 	"github.com/gridline/gridline/internal/platform/access"
@@ -148,7 +147,6 @@ func TestInvalidReadingsAreNotKeptWhileTheirTokenPaysForThem(t *testing.T) {
 func TestASenderFarAboveItsRateHasSomeReadingsSaved(t *testing.T) {
 	t.Parallel()
 	long.Only(t, "it sends for six seconds")
-	known.Bug(t, "a-burst-made-everything-late")
 	const rate, tick, lasts = 100_000, 100 * time.Millisecond, 6 * time.Second
 	s := limitedStation(api.Limits{BytesInPerS: rate})
 	stream := dial(t, s.listen(t), client.SendOptions{Token: "limited", Timeout: time.Minute})
@@ -206,5 +204,19 @@ func TestTheStationIsToldOfJSONThatIsRefusedUnread(t *testing.T) {
 	s.mux.ServeHTTP(response, httptest.NewRequest(http.MethodPost, "/v1/readings", strings.NewReader(`{"readings":[`+strings.Repeat(one+",", 999)+one+`]}`)))
 	if response.Code != http.StatusServiceUnavailable || s.refused < 1000 || s.refused > 1200 {
 		t.Errorf("1,000 readings got %d, and the station was told of %d", response.Code, s.refused)
+	}
+}
+
+func TestAllTokensTogetherShedOnlySoMuchOfTheirBacklogsAtNoCharge(t *testing.T) {
+	const bytes = freeStaleBytes / 8
+	s := newStation()
+	for _, now := range []node.Now{{Mono: time.Minute}, {Mono: time.Minute + time.Second}} {
+		var charges []int
+		for _, st := range []*stream{nil, {}, {}, {}, {}, {}} { // the first is a message in JSON
+			charges = append(charges, (&offer{server: s.Server, stream: st}).staleCharge(now, bytes))
+		}
+		if want := []int{0, 0, 0, 0, 0, bytes / staleDiscount}; !slices.Equal(charges, want) {
+			t.Errorf("at %v they cost %v, want %v", now.Mono, charges, want)
+		}
 	}
 }

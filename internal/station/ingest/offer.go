@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"sync"
+	"time"
 
 	"github.com/gridline/gridline/internal/model/batch"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -15,8 +16,10 @@ const (
 	batchWeight, settledPerWeight = 16, 16
 	// Offers are shed while all that wait weigh this much.
 	maxWaiting = 1 << 21
-	// Readings that are shed because they were held back for too long count against their token's rate as only this fraction of their bytes.
-	staleDiscount = 4
+	// Readings that are shed because they were held back for too long cost their token nothing, up to freeStaleBytes a second for
+	// all tokens together. A byte of JSON counts as jsonCost of those. Any more count against the token's rate as a fraction of their bytes.
+	freeStaleBytes, jsonCost = 32 << 20, 4
+	staleDiscount            = 4
 )
 
 // An offer is a stream's batch, or an MQTT message that wants no reply, while it waits for its statuses.
@@ -55,7 +58,7 @@ func (o *offer) start(now node.Now, readings []reading.Reading, bytes int) {
 		o.complete(nil)
 	case o.principal.InputIsScarce() && mostlyBefore(readings, s.station.LiveFrom(now)):
 		// A token is slowed down by not reading. If its backlog were worked off at its rate, all that is behind it would be late too.
-		o.principal.ChargeInput(bytes/staleDiscount - bytes)
+		o.principal.ChargeInput(o.staleCharge(now, bytes) - bytes)
 		o.complete(s.station.Shed(now, readings))
 	case !s.waiting.take(o.principal, weight):
 		o.complete(s.station.Shed(now, readings))
@@ -64,6 +67,20 @@ func (o *offer) start(now node.Now, readings []reading.Reading, bytes int) {
 		o.stream.addToWindow(weight)
 		s.station.OfferWithProgress(now, readings, o.progress, o.done)
 	}
+}
+
+// staleCharge returns what a token pays for so many bytes that are shed as too old.
+func (o *offer) staleCharge(now node.Now, bytes int) int {
+	cost := time.Duration(bytes) * time.Second / freeStaleBytes
+	if o.stream == nil {
+		cost *= jsonCost
+	}
+	s := o.server
+	if freeAt := max(s.staleFreeAt, now.Mono) + cost; freeAt <= now.Mono+time.Second {
+		s.staleFreeAt = freeAt
+		return 0
+	}
+	return bytes / staleDiscount
 }
 
 func mostlyBefore(readings []reading.Reading, millis int64) bool {

@@ -63,6 +63,8 @@ type Server struct {
 	decoded    []reading.Reading // the memory of the last batch, for reuse
 	buffering  map[*stream]bool  // the streams that have a large buffer
 	buffered   int               // the bytes of those buffers
+
+	staleFreeAt time.Duration // when freeStaleBytes a second will have paid for all that was shed at no charge
 }
 
 // New returns a server that reaches the station's logic through do.
