@@ -677,6 +677,22 @@ func TestEvenOneVehicleThatIsAlwaysLateIsNoticed(t *testing.T) {
 	}
 }
 
+func TestStrayLateReadingsAfterALongBacklogAreNotTakenForALateFeed(t *testing.T) {
+	w := newTestCluster(t, 1)
+	w.Run(10 * time.Second)
+	backlog := w.lot(50, w.Millis()-3000)
+	for range 12 {
+		w.nodes[3].offer(backlog...)
+		w.Run(time.Second)
+	}
+	for range 2 {
+		w.nodes[3].offer(w.lot(1, w.Millis()-3000)...)
+		w.Run(time.Second)
+	}
+	w.Run(5 * time.Second)
+	w.mustHaveObservedAll()
+}
+
 func TestStrayLateReadingsAndSlowResendsOnAQuietRoadLeaveAllObserved(t *testing.T) {
 	w := newTestCluster(t, 1)
 	w.Run(10 * time.Second)

@@ -9,8 +9,8 @@ const (
 	maxTrickleLead = 3 * minLate
 )
 
-// A trickle is a time in which more readings have come too late than in time, however few. A few late readings are usually
-// strays. But if they go on coming, and little else does, they may be all that a small feed has.
+// A trickle is a time in which more readings have come too late than in time, but never enough for a burst. So few are usually
+// strays, or the end of a backlog. But if they go on coming, and little else does, they may be all that a small feed has.
 type trickle struct {
 	first, last reading.Second // with late readings
 	seconds     int            // that had some
@@ -19,7 +19,8 @@ type trickle struct {
 
 // endSecond takes a second's readings, and returns how many late ones it needs in order to count.
 func (t *trickle) endSecond(second reading.Second, late, onTime int) (enough int) {
-	if t.lead = min(t.lead+late-onTime, maxTrickleLead); t.lead <= 0 || t.seconds > 0 && second-t.last > maxBurstGap {
+	t.lead = min(t.lead+late-onTime, maxTrickleLead)
+	if late >= minLate || t.lead <= 0 || t.seconds > 0 && second-t.last > maxBurstGap {
 		*t = trickle{}
 	} else if late > 0 {
 		if t.seconds == 0 {
