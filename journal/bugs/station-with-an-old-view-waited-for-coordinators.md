@@ -12,4 +12,4 @@ With partial views, no two stations have the whole view that one with an empty f
 
 **Cost.** It grants no leases on a borrowed view. A group whose other two members have saved different rows of it still needs a coordinator, since either may be lying.
 
-**Test.** `TestAStationWhoseViewIsMissingOrOutOfDateBorrowsOne` and `TestAStationWhosePartialViewIsOutOfDateBorrowsTheNewerRows` and `TestASuccessorOfTwoVotersGoesOnWithoutCoordinatorsOnceItsThirdMemberIsBack` in internal/lab/sim. So are `TestAnEmptyStationStartsWithoutCoordinatorsWhereViewsArePartial` and `TestAnEmptyStationJoinsTheGroupsWhoseMembersStartLaterWhereViewsArePartial`.
+**Test.** `TestAStationWhoseViewIsMissingOrOutOfDateBorrowsOne` and `TestAStationWhosePartialViewIsOutOfDateBorrowsTheNewerRows` and `TestASuccessorOfTwoVotersGoesOnWithoutCoordinatorsOnceItsThirdMemberIsBack` in internal/lab/sim. So is `TestAnEmptyStationStartsWithoutCoordinatorsWhereViewsArePartial`; `TestAnEmptyStationTakesEachOfItsGroupsFromTheOtherTwoMembers` is in internal/platform/node.

@@ -9,8 +9,6 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/lab/memdisk"
-	"github.com/gridline/gridline/internal/lab/sim"
-	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 )
@@ -134,29 +132,6 @@ func TestAnEmptyStationStartsWithoutCoordinatorsWhereViewsArePartial(t *testing.
 		c.runScenario(func(c *cluster) {
 			c.settle()
 			c.demandServiceWithoutCoordinators(slices.Clone(c.queries), c.emptyFolder(c.someMembers()[0]))
-		})
-	}, nil)
-}
-
-func TestAnEmptyStationJoinsTheGroupsWhoseMembersStartLaterWhereViewsArePartial(t *testing.T) {
-	t.Parallel()
-	checkSeeds(t, 4, func(c *cluster) {
-		c.usePartialViews()
-		c.runScenario(func(c *cluster) {
-			c.settle()
-			members := c.someMembers()
-			c.demandServiceWithoutCoordinators(slices.Clone(c.queries), func() {
-				c.emptyFolder(members[0])()
-				for _, m := range c.all(view.Station) {
-					sharesAGroup := slices.ContainsFunc(c.city.Stations, func(home city.Station) bool {
-						g := c.view.Groups[home.ID]
-						return g.MayVote(m.self.Station) && g.MayVote(members[0].self.Station)
-					})
-					if sharesAGroup && !slices.Contains(members, m) {
-						c.After(25*s, c.Impair(sim.Across(members[0].Name, m.Name), sim.Conditions{Cut: true}))
-					}
-				}
-			})
 		})
 	}, nil)
 }
