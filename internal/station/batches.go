@@ -113,11 +113,15 @@ func (m *member) ack(to acks.Origin, b packed.Batch, statuses []reading.Status) 
 		return
 	}
 	statuses = m.withholdExpired(b.Second(), statuses)
-	if m.station.view.Groups[m.log.ID].IsVoid(b.Second()) {
+	if m.mayLackReadings(b.Second()) || m.mayHaveResealed(b.Second()) {
+		instead := reading.Unknown
+		if m.station.view.Groups[m.log.ID].IsVoid(b.Second()) {
+			instead = reading.Expired
+		}
 		statuses = slices.Clone(statuses)
 		for i, status := range statuses {
 			if status == reading.Late { // It may have been saved before the disks were lost.
-				statuses[i] = reading.Expired
+				statuses[i] = instead
 			}
 		}
 	}

@@ -176,7 +176,12 @@ func (s *testNode) subscribe() {
 	for _, other := range s.nodes {
 		subscribe.Groups = append(subscribe.Groups, wire.GroupSubscription{Group: other.id})
 	}
-	s.Do(func(now node.Now) { s.station.Receive(now, merger, &subscribe) })
+	s.Do(func(now node.Now) {
+		for _, m := range s.station.members { // As a witness, this merger remembers nothing.
+			s.station.Receive(now, merger, &wire.CommitReply{Group: m.log.ID, Epoch: m.log.Epoch})
+		}
+		s.station.Receive(now, merger, &subscribe)
+	})
 }
 
 // kill ends a station, whose peers notice, and drops what it had not synced.

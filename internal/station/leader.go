@@ -44,6 +44,7 @@ type leader struct {
 	reconcileAt   time.Duration // when slot transfers are next looked at
 	seals         seals
 	speculation   speculation
+	loggingLoss   bool // such an entry is proposed, and not yet applied
 
 	offered packed.CellCounts // readings in each cell, since the rates were last computed
 	rates   wire.GroupLoad    // only its Readings and Cells
@@ -91,6 +92,8 @@ func (l *leader) admit(now node.Now, from acks.Origin, b packed.Batch) {
 	case b.Second() < l.ledger.Beginning() && l.askPredecessor(now, from, b):
 	case b.Second() <= l.seals.closed:
 		l.member.lookups.Add(now, from, b)
+	case l.mayReopen(now, b.Second()):
+		l.station.replies.Unknown(from)
 	default:
 		l.observed.NoteOnTime(from.Router, b.Second(), b.Len())
 		if l.proposer.Add(now, from, b) {
@@ -168,6 +171,7 @@ func (l *leader) advance(now node.Now) {
 	if now.Mono >= l.reconcileAt {
 		l.reconcileAt = rounds.Never
 		l.transfers.Reconcile(now)
+		l.logLosses(now)
 	}
 	l.wake = min(l.seals.dueAt, l.reconcileAt)
 	if l.proposer.Idle() {

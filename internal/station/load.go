@@ -60,8 +60,7 @@ func (s *Station) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 		g := m.log.Load(now)
 		m.reportSuccession(&g)
 		g.Copying = s.archive.Copying(g.Group)
-		m.forgetJumps()
-		g.Jumps = slices.Clone(m.ledger.Jumps)
+		g.Jumps = m.reportedJumps()
 		g.Sealed = m.ledger.Sealed()
 		if _, led := m.log.Leader(); !led || m.log.Stopped() {
 			g.Newest = m.ledger.FirstUnusedSecond() - 1
@@ -70,6 +69,7 @@ func (s *Station) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 			g.Recorded = max(row.Sealed, row.First-1)
 		}
 		if m.leader != nil {
+			g.Unsettled = m.unsettledWitnesses()
 			g.Readings = m.leader.rates.Readings
 			g.Cells = m.leader.rates.Cells
 		}

@@ -9,13 +9,11 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
-	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/station/ledger"
@@ -38,6 +36,11 @@ type member struct {
 	lookups     *lookups.Queue           // of the leader, or of any member of a predecessor
 	recent      []sealedFrame            // those that a new leader delivers again
 	watchers    map[string]time.Duration // the routers that want to be told of a new leader, and until when
+
+	sealNoted reading.Second   // the newest seal that was looked at for a jump
+	sealTerm  uint64           // the term of that seal
+	shownLost []reading.Second // a second of each jump that this member has been shown to follow a loss
+	witnesses witnesses
 }
 
 type sealedFrame struct {
@@ -50,9 +53,6 @@ const (
 	redelivered = 2
 	// After an outage or a slow slot transfer, frames of this many seconds are delivered. Mergers fetch older ones at their own pace.
 	deliveredBack = 10
-	// A member reports so many jumps. An old copy brings its own, and they must not crowd out the one that
-	// matters, which is long: it spans the time in which the members looked for a coordinator.
-	maxShortJumps, maxJumps = 8, 256
 )
 
 func (s *Station) join(_ node.Now, g *replica.Group) replica.StateMachine {
@@ -65,6 +65,7 @@ func (s *Station) join(_ node.Now, g *replica.Group) replica.StateMachine {
 	m.lookups = lookups.New(lookups.Config{
 		Env: s.Env, Replies: &s.replies, Ledger: func() *ledger.Ledger { return m.ledger }, Read: g.Read, Answer: m.ackLookup,
 	})
+	m.witnesses.notes = map[string]wire.CommitNote{}
 	s.members = append(s.members, m)
 	slices.SortStableFunc(s.members, func(a, b *member) int { return cmp.Compare(a.log.ID, b.log.ID) })
 	return m
@@ -136,19 +137,20 @@ func (m *member) Restore(_ node.Now, index uint64, snapshot []byte) {
 
 // Apply implements replica.StateMachine.
 func (m *member) Apply(now node.Now, index uint64, entry []byte) {
-	o := entryObserver{member: m, now: now}
+	sealed := m.ledger.Sealed()
+	o := entryObserver{member: m, now: now, sealedBefore: sealed}
 	if m.leader != nil {
 		o.Proposal = m.leader.committed(now)
 	}
 	if end := m.log.End(); end != 0 {
 		m.ledger.EndAt(end)
 	}
-	sealed := m.ledger.Sealed()
 	intent := m.ledger.SealIntent()
 	if err := m.ledger.Apply(index, entry, &o); err != nil {
 		m.station.Env.Fail(fmt.Errorf("group %d, entry %d: %w", m.log.ID, index, err))
 		return
 	}
+	m.noteSeal(sealed)
 	m.checkpoints.applied = index
 	if m.ledger.SealIntent() > intent {
 		m.intentIndex = index
@@ -156,27 +158,10 @@ func (m *member) Apply(now node.Now, index uint64, entry []byte) {
 	if o.Then != nil {
 		o.Then(now)
 	}
-	if m.ledger.Sealed() > sealed+1 {
-		m.noteJump(view.Span{From: sealed + 1, Through: m.ledger.Sealed()})
-	}
 	if m.ledger.Sealed() > sealed {
 		m.recent = slices.DeleteFunc(m.recent, func(f sealedFrame) bool { return f.second <= m.ledger.Sealed()-redelivered })
 		m.checkpoint()
 	}
-}
-
-func (m *member) noteJump(jump view.Span) {
-	m.forgetJumps()
-	long := jump.Through-jump.From+1 >= reading.SecondOf(limits.OfflineStartAfter.Milliseconds())
-	if kept := len(m.ledger.Jumps); kept < maxShortJumps || long && kept < maxJumps {
-		m.ledger.Jumps = append(m.ledger.Jumps, jump)
-	}
-}
-
-// forgetJumps drops those that the coordinators have recorded a later seal than.
-func (m *member) forgetJumps() {
-	g := m.station.view.Groups[m.log.ID]
-	m.ledger.Jumps = slices.DeleteFunc(m.ledger.Jumps, func(jump view.Span) bool { return g.Epoch != m.log.Epoch || jump.Through <= g.Sealed })
 }
 
 // Lead implements replica.StateMachine.
@@ -227,8 +212,9 @@ func (m *member) Close(now node.Now) {
 
 // An entryObserver is the ledger.Observer of one entry. Its proposal is empty unless the station leads.
 type entryObserver struct {
-	member *member
-	now    node.Now
+	member       *member
+	now          node.Now
+	sealedBefore reading.Second
 	proposer.Proposal
 }
 
@@ -251,6 +237,7 @@ func (o *entryObserver) Missed(b packed.Batch) {
 func (o *entryObserver) Framed(second reading.Second, encoded []byte) {
 	m := o.member
 	s := m.station
+	m.noteSeal(o.sealedBefore) // which may show that the frame must not be delivered
 	age := m.ledger.Sealed() - second
 	if l := m.leader; l != nil && !m.log.Stopped() && age < deliveredBack && !l.speculation.hasDelivered(second, encoded) {
 		l.deliver(o.now, encoded)

@@ -73,19 +73,23 @@ func (l *leader) proposeIntent(now node.Now) {
 }
 
 func (l *leader) sendSpeculativeFrame(now node.Now) {
-	l.noteCommit()
-	l.station.delivery.Speculate(now, l.log.ID, l.ledger.SpeculativeFrame())
+	if !l.member.mayLackReadings(l.ledger.SealIntent()) {
+		l.noteCommit()
+		l.station.delivery.Speculate(now, l.log.ID, l.ledger.SpeculativeFrame())
+	}
 }
 
 func (l *leader) noteCommit() {
-	l.station.delivery.NoteCommit(&wire.CommitNote{Group: l.log.ID, Epoch: l.log.Epoch, Committed: l.log.Applied()})
+	term, _ := l.log.AppliedTerm()
+	l.station.delivery.NoteCommit(&wire.CommitNote{Group: l.log.ID, Epoch: l.log.Epoch, Committed: l.log.Applied(), Term: term, Sealed: l.ledger.Sealed()})
 }
 
 // deliver sends a final frame to the group's subscribers.
 func (l *leader) deliver(now node.Now, plain []byte) {
-	_, second, _ := frame.Peek(plain)
-	l.noteCommit()
-	l.station.delivery.Deliver(now, l.log.ID, plain, l.holdup(now, second))
+	if _, second, _ := frame.Peek(plain); !l.member.mayLackReadings(second) {
+		l.noteCommit()
+		l.station.delivery.Deliver(now, l.log.ID, plain, l.holdup(now, second))
+	}
 }
 
 // pinIntent pins a committed seal intent when its second is closing. That leaves time for a round trip to a follower.

@@ -172,8 +172,12 @@ func (s *Station) start(now node.Now, v *view.View) error {
 		return err
 	}
 	s.view = v
-	s.archive.CPUTime = s.CPUTime
-	s.delivery = delivery.New(delivery.Config{Env: s.Env, City: v.City, Log: s.Log, CPUTime: s.CPUTime, Delivered: s.metrics.delivered, Undelivered: s.metrics.undelivered})
+	s.archive.CPUTime, s.archive.Withholds = s.CPUTime, s.withholds
+	s.delivery = delivery.New(delivery.Config{
+		Env: s.Env, City: v.City, Log: s.Log, CPUTime: s.CPUTime, Delivered: s.metrics.delivered, Undelivered: s.metrics.undelivered,
+		MayNote: s.mayNote,
+		Serves:  s.serves,
+	})
 	s.schedule = rounds.New(now, v, s.ID)
 	s.router = router.New(router.Config{
 		Self:         s.name,
@@ -197,6 +201,7 @@ func (s *Station) Receive(now node.Now, from string, m wire.Message) {
 	if s.view == nil {
 		return
 	}
+	s.noteWitness(from, m)
 	switch m := m.(type) {
 	case *wire.Forward:
 		s.receiveForward(now, from, m)
@@ -250,6 +255,7 @@ func (s *Station) Advance(now node.Now) time.Duration {
 	s.router.Advance(now)
 	for _, m := range s.members {
 		m.lookups.Search(now, s.admission.Idle())
+		m.askWitnesses(now)
 	}
 	for l := range s.leaders {
 		l.advance(now)

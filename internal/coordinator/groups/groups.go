@@ -67,7 +67,7 @@ type Manager struct {
 // NewManager returns the manager for one term.
 func NewManager(c nodes.Cluster) *Manager {
 	gm := &Manager{
-		Cluster: c, indexes: commitIndexes{view: c.View, highest: map[control.GroupRef]uint64{}, sealed: map[control.GroupRef]reading.Second{}},
+		Cluster: c, indexes: commitIndexes{view: c.View, highest: map[control.GroupRef]progress{}},
 		wanted: map[city.StationID][]city.StationID{}, recalledAt: map[string]int64{}, overruns: map[control.GroupRef]reading.Second{},
 		forkReports: map[city.StationID]map[city.StationID]forkReport{}, forks: map[city.StationID]view.Span{},
 		unseconded: map[city.StationID]map[city.StationID]view.Group{},

@@ -33,22 +33,27 @@ const (
 // commitIndexes tracks the highest commit index reported for each log, and writes it to the view.
 type commitIndexes struct {
 	view       *view.View
-	highest    map[control.GroupRef]uint64
-	sealed     map[control.GroupRef]reading.Second // as reported with the highest index
-	newLogs    []city.StationID                    // they cannot save readings until their indexes are written
+	highest    map[control.GroupRef]progress
+	newLogs    []city.StationID // they cannot save readings until their indexes are written
 	nextTurnAt time.Duration
 	turn       int // how many there have been; the first is of all groups
+}
+
+// progress is how far a log had got at one moment.
+type progress struct {
+	committed, term uint64
+	sealed          reading.Second
 }
 
 // record takes the commit indexes from a station's heartbeat.
 func (c *commitIndexes) record(load *wire.StationLoad) {
 	for _, g := range load.Groups {
 		ref := control.GroupRef{Group: g.Group, Epoch: g.Epoch}
-		if row, exists := c.view.Groups[g.Group]; exists && row.Epoch == g.Epoch && g.Committed > c.highest[ref] {
-			if _, disputed := jumpOver(row.Sealed, &g); disputed {
+		if row, exists := c.view.Groups[g.Group]; exists && row.Epoch == g.Epoch && g.Committed > c.highest[ref].committed {
+			if view.Contradicted(g.Jumps, row.Committed, row.Term, row.Sealed) >= 0 {
 				continue // The record must stay until voidLostSeconds has seen it.
 			}
-			c.highest[ref], c.sealed[ref] = g.Committed, g.Sealed
+			c.highest[ref] = progress{g.Committed, g.Term, g.Sealed}
 			if row.Bootstrapping {
 				c.newLogs = append(c.newLogs, g.Group)
 			}
@@ -82,8 +87,8 @@ func (c *commitIndexes) write(now node.Now, b *state.Batch) {
 		if !exists || !inTurn && !row.Bootstrapping && !slices.ContainsFunc(row.Members, registers) {
 			continue
 		}
-		if ref := (control.GroupRef{Group: id, Epoch: row.Epoch}); c.highest[ref] > row.Committed {
-			row.Committed, row.Sealed = c.highest[ref], max(row.Sealed, c.sealed[ref])
+		if p := c.highest[control.GroupRef{Group: id, Epoch: row.Epoch}]; p.committed > row.Committed {
+			row.Committed, row.Term, row.Sealed = p.committed, p.term, max(row.Sealed, p.sealed)
 			row.Bootstrapping = false
 			state.Put(&b.Groups, id, row)
 		}
@@ -121,18 +126,8 @@ func (gm *Manager) replaceLostLogs(now node.Now, b *state.Batch) {
 	}
 }
 
-// jumpOver returns the run of seconds that a log sealed at once, if a second is in it and is not its last.
-func jumpOver(second reading.Second, r *wire.GroupLoad) (view.Span, bool) {
-	for _, jump := range r.Jumps {
-		if jump.From <= second && second < jump.Through {
-			return jump, true
-		}
-	}
-	return view.Span{}, false
-}
-
-// voidLostSeconds notices a loss after the fact, when members have started from old copies without a coordinator. They sealed
-// all the seconds since the copies at once, as after an outage. If one of those was recorded as the newest sealed, it was no outage.
+// voidLostSeconds notices a loss after the fact, when members have started from old copies and nobody has told them so in time. They sealed
+// all the seconds since the copies at once, as after an outage. Either that jump contradicts the record, or a witness has since shown them the loss.
 //
 // The log is then stopped for a successor, because it may have forgotten slot transfers too.
 func (gm *Manager) voidLostSeconds(now node.Now, b *state.Batch) {
@@ -141,31 +136,50 @@ func (gm *Manager) voidLostSeconds(now node.Now, b *state.Batch) {
 	}
 	for _, id := range slices.Sorted(maps.Keys(gm.View.Groups)) {
 		g := gm.row(b, id)
-		var lost view.Span
-		var committed uint64
-		if !gm.Registry.MostReport(now, id, g, func(r *wire.GroupLoad) bool {
-			jump, disputed := jumpOver(g.Sealed, r)
-			if disputed {
-				lost, committed = jump, r.Committed
-			}
-			return disputed
-		}) {
-			continue
+		contradicting := func(jumps []view.Jump) int { return view.Contradicted(jumps, g.Committed, g.Term, g.Sealed) }
+		if jump, r := gm.mostReportJump(now, id, g, contradicting); r != nil {
+			g.Committed, g.Term, g.Sealed, g.Stopping = r.Committed, 0, jump.Through, true
+			delete(gm.indexes.highest, control.GroupRef{Group: id, Epoch: g.Epoch})
+			g = gm.withVoid(id, g, jump, limits.OfflineStartAfter)
+			state.Put(&b.Groups, id, g)
 		}
-		g.Committed, g.Sealed, g.Stopping = committed, lost.Through, true
-		lost.Through += gm.openAtRestart()
-		gm.Log.Error("saved readings are lost, and their seconds were sealed again", "group", id, "from", lost.From, "through", lost.Through)
-		g.Void = append(slices.Clip(g.Void), lost)
-		g.LostAt = max(g.LostAt, lost.Through+1)
-		delete(gm.indexes.highest, control.GroupRef{Group: id, Epoch: g.Epoch})
-		state.Put(&b.Groups, id, g)
+		shown := func(jumps []view.Jump) int {
+			return slices.IndexFunc(jumps, func(jump view.Jump) bool { return jump.Lost && !g.HasVoided(jump) })
+		}
+		for log := range g.Logs {
+			if jump, r := gm.mostReportJump(now, id, log, shown); r != nil {
+				g.Stopping = g.Stopping || log.Epoch == g.Epoch
+				g = gm.withVoid(id, g, jump, 0)
+				state.Put(&b.Groups, id, g)
+			}
+		}
 	}
 }
 
-// openAtRestart is how many seconds after its first seal a log may have had readings of, before its members started again without
-// a coordinator. That seal lags by the grace, which may be longer than the members have waited.
-func (gm *Manager) openAtRestart() reading.Second {
-	return max(0, reading.SecondOf(int64(gm.City.GraceMS)-limits.OfflineStartAfter.Milliseconds())+1+epochLead)
+// mostReportJump returns the jump that find chooses from a member's report, with that report, if it finds one in most members' reports.
+func (gm *Manager) mostReportJump(now node.Now, id city.StationID, log view.Group, find func([]view.Jump) int) (jump view.Jump, report *wire.GroupLoad) {
+	if !gm.Registry.MostReport(now, id, log, func(r *wire.GroupLoad) bool {
+		i := find(r.Jumps)
+		if i >= 0 {
+			jump, report = r.Jumps[i], r
+		}
+		return i >= 0
+	}) {
+		return jump, nil
+	}
+	return jump, report
+}
+
+// withVoid returns a row in which a jump's seconds are void, and the later ones that the log may have had readings of. The
+// jump lags by the grace, which may be longer than the time for which the members are known to have waited before they started.
+func (gm *Manager) withVoid(id city.StationID, g view.Group, jump view.Jump, waited time.Duration) view.Group {
+	open := max(0, reading.SecondOf(int64(gm.City.GraceMS)-waited.Milliseconds())+1+epochLead)
+	lost := view.Span{From: jump.From, Through: jump.Through + open}
+	gm.Log.Error("saved readings are lost, so the group begins a new log, and the seconds that it sealed again are void",
+		"group", id, "from", lost.From, "through", lost.Through)
+	g.Void = append(slices.Clip(g.Void), lost)
+	g.LostAt = max(g.LostAt, lost.Through+1)
+	return g
 }
 
 // LostLogs counts the groups whose log was given up so recently that a window may still need the old one.

@@ -7,7 +7,6 @@ import (
 	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
-	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -15,7 +14,7 @@ import (
 
 func TestCommitIndexesAreRecordedAFewGroupsAtATimeAndAtOnceForAMemberThatStarts(t *testing.T) {
 	for groups, every := range map[city.StationID]time.Duration{40: recordEvery, 400: time.Minute} {
-		c := commitIndexes{view: &view.View{Groups: map[city.StationID]view.Group{}}, highest: map[control.GroupRef]uint64{}, sealed: map[control.GroupRef]reading.Second{}}
+		c := commitIndexes{view: &view.View{Groups: map[city.StationID]view.Group{}}, highest: map[control.GroupRef]progress{}}
 		for id := range groups {
 			c.view.Groups[id] = view.Group{Members: []city.StationID{id}}
 		}

@@ -54,8 +54,8 @@ func (gm *Manager) seconded(station, id city.StationID, row view.Group) (_ view.
 	for _, other := range slices.Sorted(maps.Keys(gm.unseconded[id])) {
 		said := gm.unseconded[id][other]
 		least := min(said.Committed, row.Committed)
-		if said.Committed = row.Committed; other != station && reflect.DeepEqual(said, row) {
-			row.Committed = least
+		if said.Committed, said.Term = row.Committed, row.Term; other != station && reflect.DeepEqual(said, row) {
+			row.Committed, row.Term = least, 0
 			return row, true
 		}
 	}
@@ -102,7 +102,10 @@ func mergeRows(g, recalled view.Group) view.Group {
 		g.Moved = with(g.Moved, recalled.Moved...)
 		g.Unconfirmed = with(g.Unconfirmed, recalled.Unconfirmed...)
 		g.RebootedGrantors = with(g.RebootedGrantors, recalled.RebootedGrantors...)
-		g.Committed, g.Sealed = max(g.Committed, recalled.Committed), max(g.Sealed, recalled.Sealed)
+		if recalled.Committed > g.Committed {
+			g.Committed, g.Term = recalled.Committed, recalled.Term
+		}
+		g.Sealed = max(g.Sealed, recalled.Sealed)
 		g.Bootstrapping = g.Bootstrapping && recalled.Bootstrapping
 		g.Stopping = g.Stopping || recalled.Stopping
 		g.GivenUp = g.GivenUp || recalled.GivenUp

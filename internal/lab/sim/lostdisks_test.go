@@ -22,7 +22,7 @@ func (c *cluster) expectsError(message string) bool {
 	if strings.HasPrefix(message, "cannot write history") {
 		return c.tally["stores failed"] > 0
 	}
-	return c.disksLost && (message == lossReport || message == "saved readings are lost, and their seconds were sealed again" || c.startedApart && message == "saved readings are lost with a stopped log")
+	return c.disksLost && (strings.HasPrefix(message, lossReport) || c.startedApart && message == "saved readings are lost with a stopped log")
 }
 
 // A diskLoss says what the nth member of a group finds on its disk, given an old copy and what was there.

@@ -122,7 +122,6 @@ func TestMembersThatAMergerHasShownToBeOldCopiesRememberThat(t *testing.T) {
 
 func TestAMergerThatIsPausedWhileOldCopiesStartStillShowsWhatTheyAre(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "old-copies-beside-nodes-that-knew-better")
 	checkLoss(t, 3, func(c *cluster) {
 		startCoordinators := c.powerOff(c.all(view.Coordinator)...)
 		putBack := c.copyDisks(c.all(view.Station)...)
@@ -136,6 +135,65 @@ func TestAMergerThatIsPausedWhileOldCopiesStartStillShowsWhatTheyAre(t *testing.
 		c.Run(30 * s)
 		startCoordinators()
 	})
+}
+
+// oldCopiesBesidePausedMergers puts back the disks of all stations while no coordinator leads, and the mergers are paused as they start.
+func (c *cluster) oldCopiesBesidePausedMergers(age time.Duration) (startCoordinators func()) {
+	startCoordinators = c.powerOff(c.all(view.Coordinator)...)
+	putBack := c.copyStations()
+	c.Run(age)
+	heal := c.powerOff(c.all(view.Station)...)
+	putBack()
+	for _, m := range c.all(view.Merger) {
+		c.inject(pause, m, 15*s)
+	}
+	heal()
+	c.Run(25 * s)
+	return startCoordinators
+}
+
+func TestALossThatAMergerHasShownLateOutlastsAPowerCut(t *testing.T) {
+	t.Parallel()
+	checkLoss(t, 3, func(c *cluster) {
+		startCoordinators := c.oldCopiesBesidePausedMergers(5 * s)
+		c.powerOff(c.all(view.Station, view.Merger)...)()
+		c.Run(20 * s)
+		startCoordinators()
+	})
+}
+
+func TestAPausedMergerShowsOldCopiesThatLackNoSeal(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, 12, func(c *cluster) {
+		c.city.GraceMS, c.city.CommitMS = 500, 250
+		c.runScenario(func(c *cluster) {
+			c.settle()
+			c.Run(time.Duration(1850-c.Millis()%1000) * ms)
+			c.oldCopiesBesidePausedMergers(620 * ms)()
+			c.Run(s)
+			c.steady()
+		})
+		if !c.reported(lossReport) {
+			c.violation("the loss of a log is not reported")
+		}
+	}, nil)
+}
+
+func TestAPowerCutBesidePausedMergersLosesNothing(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, 12, func(c *cluster) {
+		c.runScenario(func(c *cluster) {
+			c.settle()
+			startCoordinators := c.powerOff(c.all(view.Coordinator)...)
+			c.Run(5 * s)
+			c.powerOff(c.all(view.Station)...)()
+			for _, m := range c.all(view.Merger) {
+				c.inject(pause, m, 15*s)
+			}
+			c.Run(25 * s)
+			startCoordinators()
+		})
+	}, nil)
 }
 
 func TestAStolenGrantorCannotMakeARestartEndInANewLog(t *testing.T) {
@@ -345,7 +403,6 @@ func TestSecondsAreVoidEvenIfTheCopiesWereTakenAfterManyOutages(t *testing.T) {
 func TestSecondsAreVoidEvenIfTheCopiesWereTakenAfterHundredsOfOutages(t *testing.T) {
 	long.Only(t, "the city has an hour of outages first")
 	t.Parallel()
-	known.Bug(t, "earlier-outages-hid-a-loss")
 	checkSeeds(t, 1, copiesAfterOutages(270, 12*s), nil)
 }
 

@@ -46,6 +46,8 @@ type Group struct {
 	Committed uint64 `cbor:",omitempty"`
 	// Sealed is a second that was once the newest that this epoch's log had sealed. It is recorded with Committed.
 	Sealed reading.Second `cbor:",omitempty"`
+	// Term is that of the entry at Committed, or 0 if it is not known.
+	Term uint64 `cbor:",omitempty"`
 	// Void are seconds that the group sealed a second time, after its disks had lost them or its log had forked. Their frames count for nothing.
 	Void []Span `cbor:",omitempty"`
 	// Bootstrapping is true until Committed is first recorded. The log saves no readings until then, because nobody could

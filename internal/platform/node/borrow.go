@@ -106,7 +106,7 @@ func essence(snapshot *view.Update) *view.Update {
 }
 
 func essenceOfRow(g view.Group) view.Group {
-	g.Committed, g.Sealed, g.Bootstrapping = 0, 0, false
+	g.Committed, g.Term, g.Sealed, g.Bootstrapping = 0, 0, 0, false
 	return g
 }
 

@@ -74,12 +74,12 @@ func (a *Attached) tellGrantors(now Now, load *wire.StationLoad) {
 	}
 	a.commits.tellAt = now.Mono + limits.HeartbeatInterval
 	for _, g := range load.Groups {
-		note := &wire.CommitNote{Group: g.Group, Epoch: g.Epoch, Committed: g.Committed}
+		note := &wire.CommitNote{Group: g.Group, Epoch: g.Epoch, Committed: g.Committed, Term: g.Term, Sealed: g.Sealed}
 		if g.Leading && a.Notary != nil {
 			note.Signature = a.Notary.Sign(statementOf(&a.view, *note))
 		}
 		for _, name := range outsideGrantors(&a.view, g.Group) {
-			if g.Leading && name != a.registration.Self.Name {
+			if g.Leading && name != a.registration.Self.Name && !slices.Contains(g.Unsettled, name) {
 				a.env.Send(name, note)
 			}
 		}

@@ -222,7 +222,7 @@ func (a *Attached) compareLogs(from string, reply *wire.LogsReply) {
 				a.borrowRow(from, known.Group, *known.Row)
 			}
 		case listed && known.Epoch == g.Epoch && known.Committed > g.Committed:
-			g.Committed = known.Committed
+			g.Committed, g.Term = known.Committed, 0
 			g.Bootstrapping = false
 			a.view.Groups[known.Group] = g
 		}

@@ -163,7 +163,7 @@ func maySend(from view.Role, m wire.Message) bool {
 		return from == view.Gateway
 	case *wire.Answers, *wire.ReplayReply, *wire.CellSpeedsReply, *wire.QueryUsages, *wire.Panes, *wire.PanesRequest, *wire.Remakes, *wire.SubscribeFrames, *wire.Orders, *wire.FetchRequest, *wire.PartnerAlive, *wire.FrameAck:
 		return from == view.Merger
-	case *wire.Delivery, *wire.SpeculativeFrame, *wire.ConfirmFrame, *wire.FetchReply:
+	case *wire.Delivery, *wire.SpeculativeFrame, *wire.ConfirmFrame, *wire.FetchReply, *wire.CommitReply:
 		return from == view.Station || from == view.Merger
 	}
 	return from == view.Station

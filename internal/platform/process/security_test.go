@@ -10,6 +10,12 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
+func TestAMergerMayReplyAsAWitness(t *testing.T) {
+	if !maySend(view.Merger, &wire.CommitReply{}) {
+		t.Error("with TLS, no member hears what a merger remembers")
+	}
+}
+
 func TestAStationCannotSendTheMessagesOfOtherRoles(t *testing.T) {
 	for _, m := range []wire.Message{&wire.ViewUpdate{}, &wire.Answers{}, &wire.Panes{}, &wire.SubscribeAnswers{}, &wire.ReplayRequest{}, &wire.SubscribeFrames{}, &wire.FetchRequest{}} {
 		if maySend(view.Station, m) {

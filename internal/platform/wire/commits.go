@@ -1,6 +1,9 @@
 package wire
 
-import "github.com/gridline/gridline/internal/model/city"
+import (
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
+)
 
 func init() {
 	register[CommitNote](25)
@@ -14,16 +17,18 @@ type CommitNote struct {
 	Group     city.StationID
 	Epoch     uint32
 	Committed uint64
+	Term      uint64         // of the entry at that index
+	Sealed    reading.Second // the newest sealed second then
 
 	// Signature is the leader's, in a note to a station. A witness that was stolen can then withhold a note, but not invent one.
 	Signature []byte
 }
 
-// A CommitRequest is from a member that has restarted, to a witness.
+// A CommitRequest is from a member to a witness.
 type CommitRequest struct {
 	Group city.StationID
 	Epoch uint32
 }
 
-// A CommitReply gives the highest index that the witness was told, or 0.
+// A CommitReply gives the note with the highest index that the witness was told. If there is none, the index is 0.
 type CommitReply CommitNote

@@ -36,8 +36,9 @@ type GroupLoad struct {
 	Sealed  reading.Second `cbor:"5,keyasint"`
 	Newest  reading.Second `cbor:"6,keyasint,omitempty"` // of a log without a leader: the newest second that is sealed or has a saved reading
 
-	Committed uint64 `cbor:"7,keyasint,omitempty"` // an index of the log that is committed
-	Lost      bool   `cbor:"8,keyasint,omitempty"` // no member has as much of the log as the view says was committed
+	Committed uint64 `cbor:"7,keyasint,omitempty"`  // an index of the log that is committed
+	Term      uint64 `cbor:"32,keyasint,omitempty"` // of the entry at that index
+	Lost      bool   `cbor:"8,keyasint,omitempty"`  // no member has as much of the log as the view says was committed
 
 	// Awaited are the stations that the member waits for. While the log is being stopped, those are the ones that may not have stopped.
 	Awaited  []city.StationID `cbor:"9,keyasint,omitempty"`
@@ -50,17 +51,18 @@ type GroupLoad struct {
 	Copying  bool             `cbor:"30,keyasint,omitempty"` // the member may still lack frames from before its log
 	Moved    bool             `cbor:"40,keyasint,omitempty"` // the member's folder may be a copy, whose original the others have yet to fence
 
-	// Jumps are runs of seconds that the log sealed at once, as after an outage, and that end after the view's Sealed.
-	Jumps []view.Span `cbor:"31,keyasint,omitempty"`
+	// Jumps are those that end after the view's Sealed, and those that are lost and not yet void.
+	Jumps []view.Jump `cbor:"31,keyasint,omitempty"`
 
 	// Recorded is the Sealed of the member's view, up to which any later process has the same log. It is sent only while the process may be superseded.
 	Recorded reading.Second `cbor:"45,keyasint,omitempty"`
 
 	// From the leader only.
-	Members  []city.StationID `cbor:"16,keyasint,omitempty"` // the voters that are caught up
-	Involved []city.StationID `cbor:"17,keyasint,omitempty"` // all that are in the membership, or that the leader's view wants in it
-	Readings int              `cbor:"18,keyasint,omitempty"` // offered to the group, whether saved or refused
-	Cells    CellLoads        `cbor:"19,keyasint,omitzero"`  // the busiest cells and all that are part of a slot transfer
+	Unsettled []string         `cbor:"-"`                     // the witnesses that must keep the notes that they have; not sent
+	Members   []city.StationID `cbor:"16,keyasint,omitempty"` // the voters that are caught up
+	Involved  []city.StationID `cbor:"17,keyasint,omitempty"` // all that are in the membership, or that the leader's view wants in it
+	Readings  int              `cbor:"18,keyasint,omitempty"` // offered to the group, whether saved or refused
+	Cells     CellLoads        `cbor:"19,keyasint,omitzero"`  // the busiest cells and all that are part of a slot transfer
 }
 
 // CellLoad is the readings offered to one group in one cell, and the slots that it owns there.

@@ -52,6 +52,8 @@ const (
 type Archive struct {
 	// CPUTime, if set, limits and paces the packing of old frames.
 	CPUTime func() time.Duration
+	// Withholds, if set, reports whether a merger must not be sent a group's frames of a second.
+	Withholds func(merger string, group city.StationID, second reading.Second) bool
 
 	folder disk.Folder
 	env    node.Env

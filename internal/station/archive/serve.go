@@ -49,6 +49,7 @@ type request struct {
 	except   []uint64    // sorted checksums of the frames to leave out
 	packing  *packing    // nil for plain frames
 	maxBytes int         // 0 if the peer sets no limit
+	fetch    bool        // from a merger
 	live     bool        // for the newest few seconds, and so not throttled
 	reply    func(*readJob) wire.Message
 	expires  time.Duration
@@ -62,7 +63,7 @@ type packing struct {
 }
 
 func (a *Archive) receiveFetch(now node.Now, from string, m *wire.FetchRequest) {
-	r := request{peer: from, group: m.Group, from: m.From, to: m.To, cells: m.Cells, maxBytes: m.MaxBytes}
+	r := request{peer: from, group: m.Group, from: m.From, to: m.To, cells: m.Cells, maxBytes: m.MaxBytes, fetch: true}
 	if idx := a.index(m.Group); idx != nil {
 		r.live = m.From > idx.newest-liveSeconds
 	}
@@ -156,7 +157,7 @@ func (a *Archive) prepareRead(r request) *readJob {
 			job.through = e.second - 1
 			break
 		}
-		if _, has := slices.BinarySearch(r.except, e.sum); has {
+		if _, has := slices.BinarySearch(r.except, e.sum); has || r.fetch && a.Withholds != nil && a.Withholds(r.peer, r.group, e.second) {
 			continue
 		}
 		it := item{entry: e}

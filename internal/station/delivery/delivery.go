@@ -42,6 +42,10 @@ type Config struct {
 	Log     *slog.Logger
 	CPUTime func() time.Duration // optional; it lets packing be given up when it takes too long
 
+	// Serves and MayNote, if set, report whether a merger may be sent a group's frames, and a note.
+	Serves  func(merger string, group city.StationID) bool
+	MayNote func(merger string, note *wire.CommitNote) bool
+
 	Delivered, Undelivered prometheus.Counter // bytes of frames, and frames
 }
 
@@ -167,7 +171,7 @@ func (s *Sender) NoteCommit(note *wire.CommitNote) { s.group(note.Group).commit 
 
 func (s *Sender) sendCommit(r route, note *wire.CommitNote) {
 	for _, merger := range []string{r.to, r.relayTo} {
-		if merger != "" && note != nil {
+		if merger != "" && note != nil && (s.config.MayNote == nil || s.config.MayNote(merger, note)) {
 			s.config.Env.Send(merger, note)
 		}
 	}

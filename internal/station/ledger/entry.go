@@ -27,6 +27,7 @@ const (
 	kindClose      // then CBOR
 	kindShed       // then CBOR
 	kindExpected   // then CBOR
+	kindLoss       // then a second
 )
 
 // BatchesEntry makes an entry in buf of any number of checked batches that lie end to end. The log must have all of an
@@ -43,6 +44,11 @@ func SealEntry(through reading.Second) []byte {
 // SealIntentEntry returns the entry that announces a second's seal.
 func SealIntentEntry(second reading.Second) []byte {
 	return le.AppendUint64([]byte{kindSealIntent}, uint64(second))
+}
+
+// LossEntry returns the entry that marks the jump with a second as Lost.
+func LossEntry(second reading.Second) []byte {
+	return le.AppendUint64([]byte{kindLoss}, uint64(second))
 }
 
 // Entry returns the entry that releases the slots.
@@ -75,6 +81,8 @@ func (l *Ledger) Apply(index uint64, entry []byte, o Observer) error {
 		return applySecond(l.seal, body, o)
 	case kindSealIntent:
 		return applySecond(l.recordIntent, body, o)
+	case kindLoss:
+		return applySecond(l.markLost, body, o)
 	case kindTransferOut:
 		return applyCBOR(l.release, body, o)
 	case kindTransferOffer:

@@ -73,7 +73,7 @@ type Ledger struct {
 	// OlderInMemory is how many seconds before the newest sealed one can be looked up without a Search. It changes no result.
 	OlderInMemory reading.Second
 	// Jumps are runs of seconds that were sealed at once. The caller chooses which to keep, and snapshots hold them. They change no result.
-	Jumps []view.Span
+	Jumps []view.Jump
 
 	sealed   reading.Second // the newest sealed second
 	accepted reading.Second // the newest second in which a reading was saved

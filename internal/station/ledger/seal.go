@@ -42,6 +42,12 @@ func (l *Ledger) sealThrough(through reading.Second, o Observer) {
 
 func (l *Ledger) recordIntent(second reading.Second, _ Observer) { l.intent = max(l.intent, second) }
 
+func (l *Ledger) markLost(second reading.Second, _ Observer) {
+	for i, jump := range l.Jumps {
+		l.Jumps[i].Lost = jump.Lost || jump.Has(second)
+	}
+}
+
 // SealIntent returns the newest second that has a seal intent.
 func (l *Ledger) SealIntent() reading.Second { return l.intent }
 

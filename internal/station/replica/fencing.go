@@ -146,6 +146,9 @@ func (h *Host) raiseRun(now node.Now, p *peer, run uint64) {
 	if p.run != 0 {
 		p.discard()
 		h.peerLost(now, p.id)
+		for _, g := range h.groups {
+			g.noteRestart(p.id)
+		}
 	}
 	p.run, p.signature = run, nil
 	clear(p.shown)

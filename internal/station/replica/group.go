@@ -50,8 +50,12 @@ type Group struct {
 	raft     consensus
 	rejoiner rejoiner
 
-	machine     StateMachine
-	given       uint64 // the index that the machine has reached; below applied if it has yet to be given a snapshot
+	machine   StateMachine
+	given     uint64        // the index that the machine has reached; below applied if it has yet to be given a snapshot
+	termStart wire.Position // see AppliedTerm
+
+	restarted   []city.StationID // the other members that have, since an entry was last applied
+	outlasted   int
 	ledTerm     uint64 // the term in which the machine believes that it leads, or 0
 	uncommitted int
 	behind      bool // the last turn could not apply all that was committed; what has come since then does not count
@@ -108,6 +112,20 @@ func (g *Group) HasTwoVoters() bool { return len(g.membership.Voters) == 2 }
 // Applied is the index of the last entry that was applied, and so committed.
 func (g *Group) Applied() uint64 { return g.applied }
 
+// Outlasted counts the times that two other members have restarted together while this one ran. It may be behind, so the log may then have lost entries.
+func (g *Group) Outlasted() int { return g.outlasted }
+
+func (g *Group) noteRestart(id city.StationID) {
+	if g.isWanted(id) || slices.Contains(g.membership.Voters, id) {
+		if g.restarted = with(g.restarted, id); len(g.restarted) > 1 {
+			g.outlasted++
+		}
+	}
+}
+
+// AppliedTerm is the term of the last entry that the machine was given, and an index from which no entry has an earlier one.
+func (g *Group) AppliedTerm() (term, start uint64) { return g.termStart.Term, g.termStart.Index }
+
 // Leading is what StateMachine.Lead was last told.
 func (g *Group) Leading() bool { return g.ledTerm != 0 }
 
@@ -136,6 +154,7 @@ func (g *Group) Compact(index uint64, snapshot []byte) {
 // Load fills in what the log knows, and nothing about readings.
 func (g *Group) Load(now node.Now) wire.GroupLoad {
 	load := wire.GroupLoad{Group: g.ID, Epoch: g.Epoch, Leading: g.Leading(), Voting: g.raft.voting(), Committed: g.applied, Lost: g.rejoiner.lost}
+	load.Term = g.log.at(g.applied).Term
 	load.Stopped = g.log.stop.saved
 	load.Moved = g.host.moved(g.log)
 	load.End = g.End()
@@ -192,12 +211,17 @@ func (g *Group) apply(now node.Now) {
 		g.notifyLead(now, 0)
 	}
 	if g.given < g.applied {
+		g.termStart = g.log.at(g.applied)
 		g.machine.Restore(now, g.applied, g.log.base.State)
 	}
 	for budget := maxApply; g.applied < g.log.commit && budget > 0; {
 		e := g.log.after(g.applied)[0]
 		budget -= len(e.Data)
 		g.raft.noteApplied(now, e)
+		g.restarted = nil
+		if e.GetTerm() != g.termStart.Term {
+			g.termStart = wire.Position{Term: e.GetTerm(), Index: e.GetIndex()}
+		}
 		if r := &g.recovery; r.interrupted && r.resumedIn == 0 && e.GetTerm() > r.target.Term {
 			r.resumedIn = e.GetTerm()
 		}

@@ -1,0 +1,146 @@
+package station
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// A log that restarts does not wait long for its witnesses (replica/loss.go), so one that was silent may still know better. Therefore:
+//
+//   - Each member asks each merger for its note, and sends it no frame until it has replied. A leader asks all witnesses until they do.
+//   - It tests each note against the log's jumps, those to come too, and sends nobody the frames of a jump that one contradicts.
+//   - It replaces a witness's note only once that has passed the test, or the loss is in the log.
+
+// askEvery is how often a leader asks the witnesses that have not replied.
+const askEvery = time.Second
+
+// witnesses is what a member has heard from those of its log.
+type witnesses struct {
+	notes     map[string]wire.CommitNote // the first reply of each
+	askAt     time.Duration
+	outlasted int // the log's count when the notes were asked for
+}
+
+// noteWitness takes a witness's reply, and asks for that of a merger which wants frames.
+func (s *Station) noteWitness(from string, message wire.Message) {
+	for _, m := range s.members {
+		switch message := message.(type) {
+		case *wire.CommitReply:
+			if message.Group == m.log.ID && message.Epoch == m.log.Epoch {
+				m.receiveNote(from, wire.CommitNote(*message))
+			}
+		case *wire.FetchRequest:
+			if message.Group == m.log.ID {
+				m.ask(from)
+			}
+		case *wire.SubscribeFrames:
+			if slices.ContainsFunc(message.Groups, func(g wire.GroupSubscription) bool { return g.Group == m.log.ID }) {
+				m.ask(from)
+			}
+		default:
+			return
+		}
+	}
+}
+
+func (m *member) hasHeard(witness string) bool {
+	if w := &m.witnesses; w.outlasted != m.log.Outlasted() {
+		*w = witnesses{notes: map[string]wire.CommitNote{}, outlasted: m.log.Outlasted()}
+	}
+	_, heard := m.witnesses.notes[witness]
+	return heard
+}
+
+func (m *member) ask(witness string) {
+	if !m.hasHeard(witness) && witness != m.station.name {
+		m.station.Env.Send(witness, &wire.CommitRequest{Group: m.log.ID, Epoch: m.log.Epoch})
+	}
+}
+
+func (m *member) askWitnesses(now node.Now) {
+	if m.leader == nil || now.Mono < m.witnesses.askAt {
+		return
+	}
+	m.witnesses.askAt = now.Mono + askEvery
+	for _, name := range node.CommitWitnesses(m.station.view, m.log.ID) {
+		m.ask(name)
+	}
+}
+
+func (m *member) receiveNote(from string, note wire.CommitNote) {
+	if m.hasHeard(from) {
+		return
+	}
+	m.witnesses.notes[from] = note
+	m.testWitnesses()
+}
+
+func (m *member) testWitnesses() {
+	for _, name := range slices.Sorted(maps.Keys(m.witnesses.notes)) {
+		if i := m.contradicted(m.witnesses.notes[name]); i >= 0 {
+			m.showLost(m.ledger.Jumps[i], name)
+		}
+	}
+}
+
+func (m *member) contradicted(note wire.CommitNote) int {
+	return view.Contradicted(m.ledger.Jumps, note.Committed, note.Term, note.Sealed)
+}
+
+// isSettled reports whether the log no longer needs the note that a witness had.
+func (m *member) isSettled(witness string) bool {
+	if !m.hasHeard(witness) {
+		return false
+	}
+	note := m.witnesses.notes[witness]
+	if i := m.contradicted(note); i >= 0 {
+		return m.ledger.Jumps[i].Lost
+	}
+	return note.Committed == 0 || note.Sealed < m.ledger.Sealed() // No jump to come can contradict it.
+}
+
+func (m *member) unsettledWitnesses() []string {
+	return slices.DeleteFunc(node.CommitWitnesses(m.station.view, m.log.ID), m.isSettled)
+}
+
+// doubtsThePast reports whether the member leads, has started without the coordinators' record, and has not heard every witness.
+func (m *member) doubtsThePast() bool {
+	v := m.station.view
+	return m.leader != nil && v.Offline && slices.ContainsFunc(node.CommitWitnesses(v, m.log.ID), func(name string) bool {
+		return name != m.station.name && !m.hasHeard(name)
+	})
+}
+
+// mayHaveResealed reports whether a silent witness may know that a second was sealed before, with more readings. None may then be called late.
+func (m *member) mayHaveResealed(second reading.Second) bool {
+	return m.doubtsThePast() && slices.ContainsFunc(m.ledger.Jumps, func(jump view.Jump) bool { return jump.From < jump.Through && jump.Has(second) })
+}
+
+// mayReopen reports whether a silent witness may have seen the seal of a second that is still open here. No more may then be saved in it.
+func (l *leader) mayReopen(now node.Now, second reading.Second) bool {
+	term, _ := l.log.AppliedTerm()
+	return l.member.sealTerm != term && l.log.FollowsRestart() && second <= l.schedule.Sealable(l.schedule.Clock(now)) && l.member.doubtsThePast()
+}
+
+func (s *Station) mayNote(merger string, note *wire.CommitNote) bool {
+	return !slices.ContainsFunc(s.members, func(m *member) bool {
+		return m.log.ID == note.Group && m.log.Epoch == note.Epoch && !m.isSettled(merger)
+	})
+}
+
+// serves reports whether a merger may be sent any of a group's frames.
+func (s *Station) serves(merger string, group city.StationID) bool {
+	return !slices.ContainsFunc(s.members, func(m *member) bool { return m.log.ID == group && !m.hasHeard(merger) })
+}
+
+// withholds reports whether a merger must not fetch a group's frames of a second.
+func (s *Station) withholds(merger string, group city.StationID, second reading.Second) bool {
+	return !s.serves(merger, group) || slices.ContainsFunc(s.members, func(m *member) bool { return m.log.ID == group && m.mayLackReadings(second) })
+}
