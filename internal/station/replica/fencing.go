@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -46,6 +47,9 @@ const startupSpan = 5 * time.Second
 
 // reportSpan is how long a superseded process may try to reach the leading coordinator, whose reply stops it.
 const reportSpan = 3 * limits.CoordinatorTimeout
+
+// signatureWait is how long a process that has just started waits for the signature of a higher run in its name.
+const signatureWait = 2 * time.Second
 
 // A fence is the state of a host's own run number.
 type fence struct {
@@ -115,6 +119,13 @@ func (h *Host) handleHigherRun(now node.Now, by *peer, run uint64) {
 func (h *Host) handleUnsignedRun(now node.Now, by *peer, run uint64) {
 	if !h.starting(now) || by.namedUnsigned || run>>(runCounterBits+runRandomBits) >= lastIncarnation {
 		return
+	}
+	// The peer may have sent the signature only to an earlier process. It would show that this folder was left behind.
+	if h.fence.followsSigned {
+		by.out.WantSigned, by.mustSend = true, true
+		if by.signatureDue = cmp.Or(by.signatureDue, now.Mono+signatureWait); now.Mono < by.signatureDue {
+			return
+		}
 	}
 	by.namedUnsigned = true
 	if !h.fence.followsSigned {

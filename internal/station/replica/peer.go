@@ -35,6 +35,7 @@ type peer struct {
 	shown         map[city.StationID]uint64 // the runs whose signatures it has been sent
 	namedAt       time.Duration             // when another peer last named its run
 	namedUnsigned bool                      // it has made this station go above an unsigned run
+	signatureDue  time.Duration             // when the station stops waiting for the signature of such a run
 
 	out      wire.Raft
 	outSize  int
