@@ -1,6 +1,10 @@
 package view
 
-import "github.com/gridline/gridline/internal/model/reading"
+import (
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/gridline/gridline/internal/model/reading"
+)
 
 // A Jump is the seconds that a log sealed at once, as it does after an outage, or with a new leader's first seal.
 // If its members started from old copies, one of its jumps passes over all that they had lost.
@@ -11,6 +15,27 @@ type Jump struct {
 	Term, TermStart uint64
 	// Lost says that the log is known to have lost entries before the jump.
 	Lost bool
+}
+
+// plainJump is a Jump without its methods.
+type plainJump Jump
+
+// MarshalCBOR writes a jump that is only its seconds as a Span, which is all that older snapshots have.
+func (j Jump) MarshalCBOR() ([]byte, error) {
+	if j == (Jump{From: j.From, Through: j.Through}) {
+		return cbor.Marshal(Span{From: j.From, Through: j.Through})
+	}
+	return cbor.Marshal(plainJump(j))
+}
+
+// UnmarshalCBOR reads either form.
+func (j *Jump) UnmarshalCBOR(b []byte) error {
+	var span Span
+	if cbor.Unmarshal(b, &span) == nil {
+		*j = Jump{From: span.From, Through: span.Through}
+		return nil
+	}
+	return cbor.Unmarshal(b, (*plainJump)(j))
 }
 
 // Has reports whether a second is in the jump.

@@ -21,8 +21,7 @@ type snapshot struct {
 	Unobserved              []Unobserved         `cbor:",omitempty"`
 	Shed                    []Shed               `cbor:",omitempty"`
 	Expected                []Expected           `cbor:",omitempty"`
-	Jumps                   []view.Jump          `cbor:"TermJumps,omitempty"`
-	PlainJumps              []view.Span          `cbor:"Jumps,omitempty"` // from version 0.4
+	Jumps                   []view.Jump          `cbor:",omitempty"`
 }
 
 // CanSnapshot reports whether the entries that follow can be applied to a ledger that is restored from a snapshot taken now.
@@ -69,9 +68,6 @@ func Restore(c Config, b []byte) (*Ledger, error) {
 	l.shed = s.Shed
 	l.expected = s.Expected
 	l.Jumps = s.Jumps
-	for _, span := range s.PlainJumps {
-		l.Jumps = append(l.Jumps, view.Jump{From: span.From, Through: span.Through})
-	}
 	l.known = l.FirstUnusedSecond()
 	for _, t := range s.Transfers {
 		if int(t.Cell) >= c.City.Grid.Cells() {
