@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -93,6 +94,7 @@ func TestAGatewayThatWaitsForItsNameIsSentTheQueries(t *testing.T) {
 	w := bootstrappedCluster(t, 3)
 	w.put(testQuery("first"))
 	w.kill("gateway-0")
+	w.Impair(func(_, to string) bool { return to == "gateway-0" }, sim.Conditions{PerByte: time.Microsecond}) // so that one reply queues behind another
 	holder, waiting := w.view().Nodes["gateway-0"], &waitingGateway{}
 	var env node.Env
 	w.newHost("gateway-0").Start(func(e node.Env) node.Logic { env = e; return waiting })

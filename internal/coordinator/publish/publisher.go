@@ -173,7 +173,7 @@ func (p *Publisher) Reply(now node.Now, to *nodes.Member, r *wire.Heartbeat, lea
 // SendOnce sends the changes since a revision to a gateway's process that does not hold the name. It tracks nothing, since each heartbeat asks again.
 func (p *Publisher) SendOnce(now node.Now, to *nodes.Member, since int64) {
 	newest := p.state.Newest(state.Gateways)
-	if since >= newest || p.env.Queued(to.Name) > 0 {
+	if since >= newest || p.env.Queued(to.Name) > backlogBytes {
 		return
 	}
 	if u := p.updateFrom(now, cacheKey{state.Gateways, since, state.Everywhere}, newest); u.message != nil {
