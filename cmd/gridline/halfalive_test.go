@@ -175,3 +175,15 @@ func TestTwoCoordinatorsGoOnAfterMostOfTheFirstStationsAreRetired(t *testing.T) 
 	tc.Kill("coordinator-2")
 	tc.AddQuery("after", wholeCity(tc))
 }
+
+func TestAQueryThatOnlyALostCoordinatorHadIsTakenBackFromTheGateways(t *testing.T) {
+	tc := startWithOneQuery(t)
+	tc.Kill("coordinator-0")
+	tc.AddQuery("on-two-disks", wholeCity(tc))
+	awaitQueries(t, tc, "before", "on-two-disks")
+	killEach(tc, coordinatorNames[1:]...)
+	tc.EmptyFolder("coordinator-1")
+	restartEach(t, tc, coordinatorNames[:2]...)
+	tc.Await("the order to be taken", func() bool { return tc.Gateways.ResumeCoordinators(t.Context()) == nil })
+	tc.AwaitStatus("a leader with both queries", func(s api.Status) bool { return s.Queries == 2 })
+}

@@ -69,3 +69,14 @@ func TestAJointPanelNeedsMostOfBothItsParts(t *testing.T) {
 		}
 	}
 }
+
+func TestALateWitnessThatKnowsMoreIsStillHeard(t *testing.T) {
+	w, result := NewWitnesses(nil, testCity(t, 3)), make(chan wire.WitnessReply, 1)
+	w.begin(&wire.WitnessRequest{}, result)
+	for i, number := range []uint64{1, 1, 2} {
+		w.observe(city.StationID(i).Name(), &wire.WitnessReply{Granted: true, Record: wire.WitnessRecord{InSync: wire.InSyncSet{Number: number}}})
+	}
+	if got := (<-result).Record.InSync; got.Number != 2 {
+		t.Errorf("the result is %+v", got)
+	}
+}

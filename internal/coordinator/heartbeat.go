@@ -87,8 +87,12 @@ func (l *leader) recallGroups(now node.Now, m *nodes.Member, h *wire.Heartbeat) 
 		return true
 	}
 	l.publisher.Disconnect(m.Name)
+	want := &wire.ViewUpdate{Leading: true, WantGroups: true}
+	if m.Role == view.Gateway {
+		want.WantQueriesFrom = l.salvage.from
+	}
 	if h.Groups == nil {
-		l.env.Send(m.Name, &wire.ViewUpdate{Leading: true, WantGroups: true})
+		l.env.Send(m.Name, want)
 		return false
 	}
 	if !l.claims.mayRecall(now, m) {
@@ -96,6 +100,9 @@ func (l *leader) recallGroups(now node.Now, m *nodes.Member, h *wire.Heartbeat) 
 	}
 	l.config.Log.Warn("a node has a view that the store does not know", "name", m.Name, "revision", lost)
 	l.groups.NoteRecalled(now, m, lost, h.Groups)
+	if want.WantQueriesFrom != 0 {
+		l.salvage.queries = append(l.salvage.queries, h.Queries...)
+	}
 	return true
 }
 

@@ -46,6 +46,7 @@ type leader struct {
 	layouts   layoutManager
 	planner   *plan.Planner
 	claims    stationClaims
+	salvage   salvage
 	strays    strays
 
 	committing  bool     // a commit is in flight
@@ -82,6 +83,7 @@ func newLeader(now node.Now, config *Config, env node.Env, owner termOwner, stor
 		layouts:   layoutManager{Cluster: info, progress: map[string]map[int64]bool{}},
 		planner:   plan.NewPlanner(config.Plan, config.City, info.Topology, info.View),
 		claims:    newStationClaims(),
+		salvage:   newSalvage(store, stored),
 		strays:    strays{nodes: map[string]time.Duration{}},
 	}
 	l.applyView(now, stored.View.Snapshot())
@@ -162,6 +164,7 @@ func (l *leader) startCommit(now node.Now) (wake time.Duration) {
 	if l.groups.Recalling() {
 		l.mustConfirm = true
 		l.groups.RestoreRecalled(now, b)
+		l.salvage.restore(l.state, b)
 	}
 	if joining {
 		l.registry.Admit(now, b, l.groups.AdmitEmpty)

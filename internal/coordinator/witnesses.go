@@ -30,6 +30,7 @@ type Witnesses struct {
 	asked    map[string]time.Time
 	replies  map[string]wire.WitnessReply
 	result   chan wire.WitnessReply // nil once it has been given
+	reading  chan wire.WitnessReply // the same, for good, if the request only reads
 
 	revision int64 // the highest that two stations have reported, or a node of another role
 	lone     struct {
@@ -84,7 +85,10 @@ func (w *Witnesses) Consult(panel quorum.Panel, request wire.WitnessRequest) <-c
 }
 
 func (w *Witnesses) begin(request *wire.WitnessRequest, result chan wire.WitnessReply) {
-	w.request, w.result = request, result
+	w.request, w.result, w.reading = request, result, nil
+	if request.Promise == nil && request.InSync == nil {
+		w.reading = result
+	}
 	w.asked = map[string]time.Time{}
 	w.replies = map[string]wire.WitnessReply{}
 }
@@ -135,6 +139,7 @@ func (w *Witnesses) observe(from string, m wire.Message) {
 			return
 		}
 		_, again := w.replies[from]
+		w.reopenFor(m)
 		w.replies[from] = *m
 		if w.settle(false); w.result != nil && !again && w.mostReplied() {
 			time.AfterFunc(askAgainAfter, func() {
@@ -146,6 +151,23 @@ func (w *Witnesses) observe(from string, m wire.Message) {
 			})
 		}
 	}
+}
+
+// reopenFor takes back the result of a read if a late reply has a later set than all others, since their disks may be old copies.
+func (w *Witnesses) reopenFor(late *wire.WitnessReply) {
+	if w.reading == nil || w.result != nil {
+		return
+	}
+	for _, reply := range w.replies {
+		if reply.Record.InSync.Compare(late.Record.InSync) >= 0 {
+			return
+		}
+	}
+	select {
+	case <-w.reading:
+	default:
+	}
+	w.result = w.reading
 }
 
 func (w *Witnesses) mostReplied() bool {

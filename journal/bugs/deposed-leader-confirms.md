@@ -12,14 +12,17 @@ deposed leader.
 two was recorded asked them nothing more, and went on acknowledging beside two that had been given `resume-coordinators`. Now it acknowledges nothing once most
 stations know of the other side, or if it cannot reach them.
 
-One case is open, and no fix exists for it: `resume-coordinators` is given to two that do not reach most stations, while the earlier process of one still leads with
+A gateway that reaches a leader gives `resume-coordinators` to no other coordinator. And an order to do without the witnesses ends as soon as they reply, so a leader that was once given it is fenced like any other.
+
+One case is open, and no fix exists for it: `resume-coordinators` is given, from where no leader can be reached, to two that do not reach most stations, while the earlier process of one still leads with
 the third and does. Both sides acknowledge, and what the old side acknowledged is lost. To the two, that is the same as when the others are dead, which is what
-the command is for. To the old side, it is the same as one dead coordinator, which it must outlast. The same holds if the old side has been given that command too.
+the command is for. To the old side, it is the same as one dead coordinator, which it must outlast. The same holds if the old side has been given that command too, and reaches no witnesses.
 The runbook says to make sure first that the earlier process has stopped.
 
 **Cost.** A read takes one more round among the coordinators. With one of them down or slow, every commit also takes a message to each station and the replies of most,
-but no write to their disks. With 250 stations in one process, on a busy machine, that made a write take 11 ms in place of 4. With one down and most stations too, in either order, reads, writes and leases wait for them or for `resume-coordinators`.
+but no write to their disks. With 250 stations in one process, on a busy machine, that made a write take 11 ms in place of 4. With one down and most stations too, in either order, reads, writes and leases wait for them or for `resume-coordinators`, which takes up to 2 s longer.
 
-**Test.** `TestALeaderThatTheWitnessesHaveGivenUpConfirmsNothing`, `TestALeaderWhoseSetOfTwoIsRecordedConfirmsNothingAfterAForcedResume` and
-`TestALeaderOfTwoWaitsForTheWitnessesUntilOneOrderWaivesThem` in internal/coordinator/etcd.
-`TestOneSideLeadsAfterAResumeThatWasForcedWithoutTheWitnesses`, in the same package, is expected to fail.
+**Test.** `TestALeaderThatTheWitnessesHaveGivenUpConfirmsNothing`, `TestALeaderWhoseSetOfTwoIsRecordedConfirmsNothingAfterAForcedResume`,
+`TestALeaderOfTwoWaitsForTheWitnessesUntilOneOrderWaivesThem` and `TestAnOrderEndsWhenTheWitnessesReplyAgain` in internal/coordinator/etcd;
+`TestCoordinatorsAreNotOrderedToResumeBesideOneThatLeads` in internal/model/control.
+`TestOneSideLeadsAfterAResumeThatWasForcedWithoutTheWitnesses` in internal/coordinator/etcd is expected to fail.

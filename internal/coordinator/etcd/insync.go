@@ -21,6 +21,7 @@ type Witnesses interface {
 	First() []string
 	// Consult sends a request to a panel until the next call, and does not block. When most have granted it, or most have
 	// replied and it seems that too few will, the channel yields which of the two, and those witnesses' records merged.
+	// For a request that only reads, it yields again if a later reply knows more.
 	Consult(panel quorum.Panel, request wire.WitnessRequest) <-chan wire.WitnessReply
 	// NewestRevision is the highest revision that nodes have credibly reported.
 	NewestRevision() int64
@@ -152,7 +153,7 @@ func (s *inSyncSet) round(ctx context.Context, patient bool) error {
 			return context.Cause(ctx)
 		}
 		if set := s.set.Announce(late); set != nil {
-			s.waived = !s.answered && s.e.status().Forced
+			s.waived = !s.answered && s.e.status().Waives(set)
 			s.consult(set)
 		}
 	}

@@ -293,3 +293,25 @@ func TestALeaderHandsOverToAPeerThatRuns(t *testing.T) {
 		return c.lead().member == up || c.members[first.member].HandOver(t.Context()) && c.lead().member == up
 	})
 }
+
+func TestAnOrderEndsWhenTheWitnessesReplyAgain(t *testing.T) {
+	c := newTestCluster(t)
+	c.awaitAllInSync()
+	c.stop(0, 1, 2)
+	c.witness.down.Store(true)
+	c.start(0, 1)
+	c.force(0, 1)
+	c.write(1)
+	c.witness.down.Store(false)
+	c.await("the witnesses to be needed again", func() bool {
+		c.writeForAUser()
+		set := c.leader.inSync
+		set.mu.Lock()
+		defer set.mu.Unlock()
+		return set.answered
+	})
+	c.witness.Ask(wire.WitnessRequest{Promise: &wire.Promise{Generation: 10_000, Run: 1}})
+	if c.leader.Commit(nil) == nil {
+		t.Error("it confirms its term")
+	}
+}

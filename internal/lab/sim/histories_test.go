@@ -21,6 +21,11 @@ func TestThePromisesHoldWhenTheCoordinatorsLoseCommits(t *testing.T) {
 	})
 }
 
+func TestQueriesOutlastAnOrderToResumeThatLosesThem(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, 12, func(c *cluster) { c.runScenario((*cluster).forcedResume) }, []string{"coordinator: a node has a view that the store does not know"})
+}
+
 func TestThePromisesHoldWhenTheCentresClockIsWrong(t *testing.T) {
 	t.Parallel()
 	checkSeeds(t, 12, func(c *cluster) { c.runScenario((*cluster).wrongCentre) }, []string{"coordinator: starting a successor log"})
@@ -83,6 +88,30 @@ func (c *cluster) lostCommits() {
 		c.Run(c.Between(0, 15*s))
 	}
 	comeBack()
+}
+
+// forcedResume loses some queries from the store while the gateways still have them. Some nodes hear of that late.
+func (c *cluster) forcedResume() {
+	c.warmUp()
+	backup := maps.Clone(c.store.Rows)
+	for range 1 + c.Random.IntN(3) {
+		c.create(c.drawQuery(), 0)
+	}
+	c.await(time.Minute, func() bool { return !slices.ContainsFunc(c.queries, func(q *query) bool { return q.acked == nil }) })
+	c.Run(c.Between(3*s, 6*s))
+	for _, m := range c.all(view.Merger, view.Gateway) {
+		if c.Chance(0.5) {
+			c.inject(pick[fault](c, pause, cutOff), m, c.Between(s, 12*s))
+		}
+	}
+	c.announce("the store loses its newest commits")
+	heal := c.powerOff(c.all(view.Coordinator)...)
+	c.store.Rows, c.store.Forced = backup, true
+	heal()
+	for range 8 {
+		c.create(c.drawQuery(), 0)
+		c.Run(c.Between(0, 2*s))
+	}
 }
 
 // wrongCentre has a log stopped for a successor while the clock of every node but the stations is wrong.

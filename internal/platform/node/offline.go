@@ -186,6 +186,23 @@ func (a *Attached) newestGroups() map[city.StationID]view.Group {
 	return a.view.Groups
 }
 
+// wantedQueries returns the standing queries that the coordinators have asked for, from the same view as newestGroups.
+func (a *Attached) wantedQueries() (wanted []view.Query) {
+	if a.queriesWanted == 0 {
+		return nil
+	}
+	queries := a.view.Queries
+	if saved := a.offline.saved; saved != nil && saved.Revision > a.view.Revision {
+		queries = saved.Queries.Put
+	}
+	for _, id := range slices.Sorted(maps.Keys(queries)) {
+		if q := queries[id]; !q.Once && q.Key >= a.queriesWanted {
+			wanted = append(wanted, q)
+		}
+	}
+	return wanted
+}
+
 // describeLogs answers another station's request.
 func (a *Attached) describeLogs(from string, request *wire.LogsRequest) {
 	groups := a.newestGroups()

@@ -36,6 +36,9 @@ func loadWitness(env Env, folder disk.Folder) *witness {
 }
 
 func (w *witness) receive(from string, request *wire.WitnessRequest) {
+	if !w.record.MayAnswer(request) {
+		return
+	}
 	granted, changed := w.record.Grant(request)
 	if granted && request.Promise != nil {
 		w.signatures.Promise = request.Signature

@@ -36,6 +36,8 @@ type WitnessRequest struct {
 	Promise *Promise   `cbor:",omitempty"`
 	InSync  *InSyncSet `cbor:",omitempty"`
 
+	NeedsSet bool `cbor:",omitempty"` // the cluster exists, so a witness with no set is new or has lost its disk
+
 	Signature []byte `cbor:",omitempty"` // the coordinator's, of the promise or the set
 }
 
@@ -50,6 +52,11 @@ type WitnessReply struct {
 
 // WitnessSignatures are those that came with the two parts of a record.
 type WitnessSignatures struct{ Promise, InSync []byte }
+
+// MayAnswer reports whether a witness with this record knows enough to count. One that does not stays silent.
+func (r *WitnessRecord) MayAnswer(request *WitnessRequest) bool {
+	return !request.NeedsSet || len(r.InSync.Runs) > 0
+}
 
 // Grant changes the record as asked, unless that would take it back or break its promise.
 func (r *WitnessRecord) Grant(request *WitnessRequest) (granted, changed bool) {

@@ -80,16 +80,17 @@ func (m *Member) ask(now time.Duration, promise wire.Promise, peer Status) Step 
 	if w := m.witnesses; w.asked && !w.answered {
 		now = w.since // they have been silent since then
 	}
-	panel := mostAdvanced(m.own, peer).Panel
-	m.witnesses = consultation{asked: true, panel: panel, promise: promise, since: now}
-	if promise == (wire.Promise{}) {
-		return Step{Action: AskWitnesses, Panel: panel}
+	best := mostAdvanced(m.own, peer)
+	m.witnesses = consultation{asked: true, panel: best.Panel, promise: promise, since: now}
+	step := Step{Action: AskWitnesses, Panel: best.Panel, Request: wire.WitnessRequest{NeedsSet: best.Committed}}
+	if promise != (wire.Promise{}) {
+		step.Request.Promise = &promise
 	}
-	return Step{Action: AskWitnesses, Panel: panel, Request: wire.WitnessRequest{Promise: &promise}}
+	return step
 }
 
 // mayDoWithoutThird reports whether the witnesses' reply, or an operator's order, lets the member go on with one peer.
-// As a guard against two bad disks, the better log must also reach every revision that a node has seen.
+// As a guard against two bad disks, the better log must also reach every revision that a node has seen. So two that have both restarted first give the nodes time to say.
 func (m *Member) mayDoWithoutThird(now time.Duration, peer Status, seen int64) bool {
 	third := m.names[slices.IndexFunc(m.names, func(name string) bool { return name != m.own.Name && name != peer.Name })]
 	switch best := mostAdvanced(m.own, peer); {
@@ -103,9 +104,9 @@ func (m *Member) mayDoWithoutThird(now time.Duration, peer Status, seen int64) b
 	case !holdsEverything(m.witnesses.record.InSync, m.own, peer) || best.Revision < seen:
 		m.obstacle = obstacle{mayBeAhead, third}
 	default:
-		return true
+		return len(m.own.EarlierRuns)+len(peer.EarlierRuns) > 0 || now-m.started >= listenFor*m.election
 	}
-	return m.own.Forced
+	return m.own.Without == third
 }
 
 // forcedLeap is added to a generation that an operator forces. The witnesses cannot be asked then, so it must exceed any that they may have recorded.
@@ -117,7 +118,7 @@ func (m *Member) stand() Step {
 	for _, peer := range m.answering() {
 		highest = max(highest, peer.Generation)
 	}
-	if m.own.Forced && !m.witnesses.answered {
+	if m.own.Without != "" && !m.witnesses.answered {
 		highest += forcedLeap
 	}
 	rank := uint64(slices.Index(m.names, m.own.Name))
@@ -135,7 +136,7 @@ func (m *Member) begin(voters []Status) Step {
 	for _, s := range all {
 		holders[s.Name] = Incarnation{FirstTerm(m.own.Generation), s.Run}
 	}
-	return Step{Action: Begin, Generation: m.own.Generation, From: best.Name, Last: best.Last, Holders: holders, forced: m.own.Forced}
+	return Step{Action: Begin, Generation: m.own.Generation, From: best.Name, Last: best.Last, Holders: holders, without: m.own.Without}
 }
 
 // mostAdvanced returns the first of those with the most advanced log.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/lab/known"
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
@@ -80,5 +81,46 @@ func TestAResumeThatIsForcedLosesNoWrite(t *testing.T) {
 		w.start(names[1])
 		w.obeyAdvice(names[2])
 		w.forced = false // so that the loss is not excused
+	})
+}
+
+func TestEmptiedWitnessesDoNotVouchForAnOldDisk(t *testing.T) {
+	tell(t, func(w *world) {
+		w.founded = true
+		old := w.copyDisk(names[1])
+		w.writeWithoutTheFirst()
+		w.witnesses = [3]witnessStation{}
+		*w.hosts[names[1]].disk = old
+		w.start(names[0])
+		w.start(names[1])
+	})
+}
+
+func TestANodeThatFirstWaitsForTheAbsentMemberStillExposesOldCopies(t *testing.T) {
+	tell(t, func(w *world) {
+		old := w.copyDisk(names[1])
+		for i, record := range w.writeWithoutTheFirst() {
+			w.witnesses[i].record = record
+		}
+		*w.hosts[names[1]].disk = old
+		w.start(names[0])
+		w.start(names[1])
+		w.pass(limits.CoordinatorTimeout + limits.HeartbeatInterval)
+		w.seen = int64(len(w.acknowledged))
+	})
+}
+
+func TestAnOrderToDoWithoutOneMemberDoesNotGiveUpAnother(t *testing.T) {
+	tell(t, func(w *world) {
+		w.writeWithoutTheFirst()
+		w.start(names[0])
+		w.start(names[1])
+		w.obeyAdvice(names[2])
+		w.forced = false
+
+		// The only member that the order kept the writes on is lost before it takes effect, and the absent one returns empty.
+		w.kill(names[1])
+		w.hosts[names[2]].disk = &modelDisk{bad: true}
+		w.start(names[2])
 	})
 }

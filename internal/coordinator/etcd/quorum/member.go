@@ -13,6 +13,7 @@ const (
 	firstElection = 3  // etcd's first election after a start takes up to two
 	witnessWait   = 2  // for the witnesses, before the operator is told
 	holdBack      = 2  // for a peer to stand, before a member whose last copy failed stands itself
+	listenFor     = 4  // for running nodes to find a process that has started. Each may first wait for one that is silent.
 	minPatience   = 3  // for a vote to lead to a new generation. It doubles each time that this runs out, since a copy may be long.
 	maxPatience   = 48 // so that a member that stalls is never waited for without end
 )
@@ -28,6 +29,7 @@ type Member struct {
 	own      Status
 	peers    map[string]Status // those that answer
 	held     uint64            // its incarnation's number when it last entered Raft
+	started  time.Duration     // when it first inspected its disk
 	busy     bool              // a step is being taken
 	since    time.Duration     // when it last inspected its disk, voted or took a log
 	patience time.Duration
@@ -51,6 +53,9 @@ func NewMember(name string, names []string, election time.Duration) *Member {
 
 // Opened gives a member that is out of Raft a new run, and what its disk holds: a log, and the generation of its term or vote.
 func (m *Member) Opened(now time.Duration, run uint64, log Log, generation uint64) {
+	if len(m.own.EarlierRuns) == 0 {
+		m.started = now
+	}
 	m.own.Run, m.own.Log = run, log
 	m.own.Generation = max(m.own.Generation, generation, m.floor)
 	m.busy, m.since, m.patience = false, now, minPatience*m.election
@@ -127,7 +132,7 @@ func (m *Member) Done(now time.Duration, step Step, log Log, err error) {
 		}
 		m.own.Generation, m.own.Vote, m.own.Holders, m.since = step.Generation, step.vote, nil, now
 	case Begin, Copy, Join:
-		m.own.Holders, m.own.Forced, m.since = step.Holders, step.forced, now
+		m.own.Holders, m.own.Without, m.since = step.Holders, step.without, now
 	case Start:
 		m.own.Running, m.own.Leaderless, m.own.Vote, m.own.Panel = true, true, 0, Panel{}
 		m.held, m.ledUntil = m.own.Holders[m.own.Name].Number, now+(firstElection-1)*m.election
@@ -168,7 +173,7 @@ func (m *Member) whileRunning(now time.Duration, led bool) Step {
 	if m.refused || slices.ContainsFunc(m.answering(), calls) {
 		m.own = Status{
 			Name: m.own.Name, EarlierRuns: append(m.own.EarlierRuns, m.own.Run), Generation: m.own.Generation,
-			Log: Log{Founding: m.own.Founding}, Forced: m.own.Forced,
+			Log: Log{Founding: m.own.Founding}, Without: m.own.Without,
 		}
 		m.refused = false
 		return Step{Action: Leave}
@@ -177,7 +182,7 @@ func (m *Member) whileRunning(now time.Duration, led bool) Step {
 		m.obstacle = obstacle{text: awaitingPeers}
 	}
 	if len(m.peersThat(m.runsWith)) == 2 {
-		m.own.Forced = false
+		m.own.Without = ""
 	}
 	return Step{}
 }
@@ -197,7 +202,7 @@ func (m *Member) whileOut(now time.Duration, seen int64) Step {
 			return Step{Action: Start, Generation: own.Generation}
 		}
 		if counted := peer.Holders[own.Name].Number == FirstTerm(own.Generation); counted && own.Vote != 0 {
-			return Step{Action: Copy, Generation: own.Generation, From: peer.Name, Holders: peer.Holders, forced: peer.Forced}
+			return Step{Action: Copy, Generation: own.Generation, From: peer.Name, Holders: peer.Holders, without: peer.Without}
 		}
 	}
 	led := m.peersThat(func(peer Status) bool { return peer.Running && !peer.Leaderless && peer.Generation >= own.Generation })

@@ -14,7 +14,7 @@ const (
 	// Each of these begins with what the member knows of its peers, or of the third.
 	awaitingPeers     = "It is waiting for another coordinator: %s. Start any that is down, with an empty folder if its own is lost, and check the way to its etcd port."
 	onlyCopy          = "%s, and the other two have no data. Start it with its folder."
-	awaitingWitnesses = "%s, and going on without it needs more than half of the stations. Start them, or start it." + forceAdvice
+	awaitingWitnesses = "%s, and going on without it needs more than half of the stations. Start them with their folders, or start it." + forceAdvice
 	mayBeAhead        = "%s, and may have changes that the other two lack. Start it with its folder." + forceAdvice
 
 	forceAdvice = ` If it is lost for good, run "gridline resume-coordinators". ` +
@@ -45,10 +45,12 @@ func AwaitingWitnesses(leftOut string) string {
 }
 
 // Force is the operator's order to go on with one peer, though writes may be lost. It reports whether that was the obstacle.
-// The order lasts until the third member is back in Raft.
+// The order lasts until the third member is back in Raft, and holds for no other pair.
 func (m *Member) Force() bool {
 	applies := strings.HasSuffix(m.obstacle.text, forceAdvice)
-	m.own.Forced = m.own.Forced || applies
+	if applies {
+		m.own.Without = m.obstacle.third
+	}
 	return applies
 }
 

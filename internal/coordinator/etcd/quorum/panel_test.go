@@ -94,3 +94,13 @@ func TestTwoResumeWithWitnessesThatHaveTakenOver(t *testing.T) {
 		})
 	}
 }
+
+func TestNewWitnessesDoNotTakeOverUntilTheOldOnesKnow(t *testing.T) {
+	tell(t, func(w *world) {
+		w.witnesses[0].down, w.witnesses[1].down = true, true
+		w.nominate(stations[3:6]...)
+		if w.pass(recoveryLimit); !w.hosts[names[0]].disk.panel().Joint() {
+			w.fail("the change is not waiting for the old witnesses")
+		}
+	})
+}

@@ -33,7 +33,7 @@ func (p *process) boot() {
 
 func (p *process) inspect() {
 	p.onDisk(func() {
-		p.member.Opened(p.now, p.newID(), p.disk.describe(), max(p.disk.generation, GenerationOf(p.disk.term)))
+		p.member.Opened(p.now, p.newID(), p.describeLog(), max(p.disk.generation, GenerationOf(p.disk.term)))
 	})
 }
 
@@ -80,7 +80,7 @@ func (p *process) takeStep() {
 			p.poll(name)
 		}
 	}
-	step := p.member.Next(p.now, p.raft != nil && p.raft.leader != nil, 0)
+	step := p.member.Next(p.now, p.raft != nil && p.raft.leader != nil, p.seen)
 	switch step.Action {
 	case AskWitnesses:
 		p.askWitnesses(step.Panel, step.Request, p.member.Witnessed)
@@ -117,7 +117,7 @@ func (p *process) takeStep() {
 }
 
 func (p *process) done(step Step, err error) {
-	p.member.Done(p.now, step, p.disk.describe(), err)
+	p.member.Done(p.now, step, p.describeLog(), err)
 	p.onChange()
 }
 

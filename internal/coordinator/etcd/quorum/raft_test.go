@@ -41,7 +41,13 @@ func (d *modelDisk) panel() *Panel {
 	return d.log[len(d.log)-1].panel
 }
 
-func (d *modelDisk) describe() Log { return Log{Last: d.last(), Panel: *d.panel()} }
+func (p *process) describeLog() Log {
+	log := Log{Last: p.disk.last(), Revision: int64(len(p.disk.log)), Panel: *p.disk.panel()}
+	if p.founded && len(p.disk.log) > 0 {
+		log.Founding = Founding{"the cluster", true}
+	}
+	return log
+}
 
 func (p *process) appendEntry() {
 	p.disk.log = append(slices.Clip(p.disk.log), entry{p.disk.term, p.newID(), p.disk.panel()})
@@ -149,7 +155,7 @@ func (p *process) serveWrites() {
 	}
 	late := p.now-r.since >= LagLimit(election)
 	if set := r.set.Announce(late); set != nil {
-		r.waived = !r.answered && p.status().Forced
+		r.waived = !r.answered && p.status().Waives(set)
 		p.consult(set)
 	}
 	if r.obstacle = ""; r.set.Complete() {

@@ -22,7 +22,11 @@
 // a still higher one, and an interrupted attempt leaves nothing that can hinder them.
 package quorum
 
-import "cmp"
+import (
+	"cmp"
+
+	"github.com/gridline/gridline/internal/platform/wire"
+)
 
 // generationShift places the generation in the upper half of Raft's term, and of an incarnation's number.
 const generationShift = 32
@@ -69,8 +73,12 @@ type Status struct {
 	Running    bool // it is in Raft
 	Leaderless bool // and knows of no leader
 	Waiting    bool // it is out of Raft, and has nothing to do
-	Forced     bool // an operator has ordered it to go on without the third member
+
+	Without string // the member that an operator has ordered it to go on without, if any
 }
+
+// Waives reports whether that order covers an in-sync set.
+func (s Status) Waives(set *wire.InSyncSet) bool { return s.Without != "" && set.Runs[s.Without] == 0 }
 
 func (s Status) stands() bool { return s.Vote != 0 && s.Vote == s.Run }
 

@@ -33,8 +33,8 @@ type Step struct {
 	Panel      Panel
 	Holders    map[string]Incarnation // whom it admits afterwards
 
-	vote   uint64
-	forced bool
+	vote    uint64
+	without string
 }
 
 // Registered reports whether a peer's reply to the registration of a Join shows that it admits the same three incarnations.

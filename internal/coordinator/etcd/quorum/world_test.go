@@ -44,6 +44,8 @@ type world struct {
 	acknowledged []entry       // the longest log that ends with an acknowledged write
 	lastWrite    time.Duration // when a user's was last acknowledged
 	forced       bool          // an operator has accepted the loss of writes
+	founded      bool          // every log that is not empty has the row that creates a cluster
+	seen         int64         // the highest revision that a node has reported
 	replaced     bool          // two processes have had one name
 	onChange     func()        // called when a witness or a coordinator has saved a decision
 	failure      string
@@ -218,7 +220,7 @@ func (p *process) askWitnesses(panel Panel, request wire.WitnessRequest, done fu
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(panel.Stations, panel.Next)))) {
 		witness := p.station(name)
 		p.soon(func() bool {
-			if witness.down {
+			if witness.down || !witness.record.MayAnswer(&request) {
 				return p.dead || p.request != request.ID
 			}
 			granted, changed := witness.record.Grant(&request)
