@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"net"
 	"net/url"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -46,6 +45,7 @@ type coordinatorCommand struct {
 	ReplaceAfter   time.Duration `default:"30s" env:"GRIDLINE_REPLACE_AFTER" help:"Silence after which a station's or a merger's work goes to others. The same holds for a station that keeps restarting or cannot replicate."`
 	Neighbourhood  int           `default:"32" env:"GRIDLINE_NEIGHBOURHOOD" help:"How many of its nearest neighbours a station hears of, in a city of over three times as many; 0 for all. It is fixed at bootstrap."`
 	BootstrapAfter time.Duration `default:"60s" env:"GRIDLINE_BOOTSTRAP_AFTER" help:"Time without a new node after which the cluster is bootstrapped without the stations that are missing."`
+	EarlierCluster bool          `env:"GRIDLINE_EARLIER_CLUSTER" help:"If a cluster is bootstrapped, it takes the place of one whose data is lost. Windows that reach back before it are then incomplete, not empty."`
 }
 
 func (c *coordinatorCommand) Validate() error {
@@ -73,8 +73,6 @@ func (c *coordinatorCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// The word holds for this start only. A flag would still be there after the disks were lost.
-	firstCluster := os.Remove(filepath.Join(c.Dir, city.FirstClusterFile)) == nil
 	witnesses := coordinator.NewWitnesses(p, place)
 	backend, err := c.backend(p, witnesses)
 	if err != nil {
@@ -86,7 +84,7 @@ func (c *coordinatorCommand) Run(ctx context.Context) error {
 	}
 	return coordinator.Run(ctx, p, coordinator.Config{
 		Self: p.Self, City: place, ClusterID: strings.ToLower(rand.Text()[:16]), Log: p.Log, Addresses: c.Coordinators, HasWitnesses: len(c.Etcd) == 0,
-		Plan: settings, Neighbourhood: c.Neighbourhood, ReplaceAfter: c.ReplaceAfter, BootstrapAfter: c.BootstrapAfter, FirstCluster: firstCluster,
+		Plan: settings, Neighbourhood: c.Neighbourhood, ReplaceAfter: c.ReplaceAfter, BootstrapAfter: c.BootstrapAfter, EarlierCluster: c.EarlierCluster,
 	}, backend, witnesses)
 }
 

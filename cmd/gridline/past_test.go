@@ -7,7 +7,6 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/lab/harness"
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
 )
 
@@ -29,30 +28,15 @@ func statusOfThePast(t *testing.T, gateways *client.Client) string {
 	return answer.Status
 }
 
-func TestThePastIsIncompleteOnceEveryNodeHasLostItsFolder(t *testing.T) {
+func TestThePastIsIncompleteOnceUpFindsItsNodesFoldersEmptied(t *testing.T) {
 	long.Only(t, "it starts two clusters")
 	t.Parallel()
-	b := harness.Start(t, harness.SmallCity(), nil)
-	for _, n := range b.Nodes() {
-		b.Kill(n.Name)
-		b.EmptyFolder(n.Name)
-	}
-	for _, n := range b.Nodes() {
-		check(t, b.Restart(n.Name))
-	}
-	if got := statusOfThePast(t, b.Gateways); got != api.Incomplete {
-		t.Errorf("a second of the earlier cluster is %s", got)
-	}
-}
-
-func TestThePastIsIncompleteOnceTheWholeFolderOfUpIsLost(t *testing.T) {
-	long.Only(t, "it starts two clusters")
-	t.Parallel()
-	known.Bug(t, "a-new-cluster-calls-the-past-empty")
 	l := harness.Up(t, "")
 	check(t, l.Process.Signal(os.Interrupt))
 	l.MustSucceed(t)
-	check(t, os.RemoveAll(l.Dir))
+	for _, n := range l.Nodes {
+		check(t, os.RemoveAll(n.DataDir))
+	}
 	l.Up(t)
 	if got := statusOfThePast(t, l.Connect(t)); got != api.Incomplete {
 		t.Errorf("a second of the earlier cluster is %s", got)

@@ -92,8 +92,6 @@ func Launch(config Config) (*Cluster, error) {
 
 // prepare writes all that the nodes need, and works out their command lines.
 func (c *Cluster) prepare(config Config) (err error) {
-	_, err = os.Stat(filepath.Join(c.dir, portsFile))
-	isNew := errors.Is(err, fs.ErrNotExist)
 	if err := c.saveCity(config.City); err != nil {
 		return err
 	}
@@ -103,19 +101,15 @@ func (c *Cluster) prepare(config Config) (err error) {
 	if err := c.awaitOldNodesGone(); err != nil {
 		return err
 	}
+	used := exists(filepath.Join(c.dir, portsFile))
 	if c.ports, err = openPorts(filepath.Join(c.dir, portsFile), config.Part != nil); err != nil {
 		return err
 	}
-	if c.nodes, err = config.nodes(c.ports); err != nil {
+	if c.nodes, err = config.nodes(c.ports, used); err != nil {
 		return err
 	}
 	if config.Part == nil {
 		if err := c.vouchForFolders(); err != nil {
-			return err
-		}
-	}
-	if config.Part == nil && isNew {
-		if err := c.markFirstCluster(); err != nil {
 			return err
 		}
 	}
@@ -136,16 +130,6 @@ func (c *Cluster) vouchForFolders() error {
 		}
 	}
 	return nil
-}
-
-// markFirstCluster lets a single-machine cluster in a new folder answer at once. Its windows would otherwise be incomplete until they had filled.
-func (c *Cluster) markFirstCluster() (err error) {
-	for _, n := range c.nodes {
-		if n.Role == view.Coordinator {
-			err = errors.Join(err, os.MkdirAll(n.DataDir, 0o700), os.WriteFile(filepath.Join(n.DataDir, city.FirstClusterFile), nil, 0o600))
-		}
-	}
-	return err
 }
 
 func open(dir string) (*Cluster, error) {

@@ -68,10 +68,11 @@ type nodeBuilder struct {
 	coordinators []string       // as name=address
 	etcdPeers    []string       // as name=URL
 	bind, host   string
+	used         bool // nodes have been started in this folder before
 }
 
 // nodes works out every node's ports and command line.
-func (c Config) nodes(ports *ports) ([]Node, error) {
+func (c Config) nodes(ports *ports, used bool) ([]Node, error) {
 	binary, err := os.Executable()
 	if c.Binary != "" {
 		binary, err = filepath.Abs(c.Binary)
@@ -79,7 +80,7 @@ func (c Config) nodes(ports *ports) ([]Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := nodeBuilder{Config: c, ports: ports, listen: map[string]int{}, bind: loopback, host: loopback}
+	b := nodeBuilder{Config: c, ports: ports, listen: map[string]int{}, bind: loopback, host: loopback, used: used}
 	if c.Part != nil {
 		b.listPart()
 	} else {
@@ -183,9 +184,13 @@ func (b *nodeBuilder) roleFlags(n *Node) []string {
 	case view.Station:
 		return []string{"--id", fmt.Sprint(*n.Station)}
 	case view.Coordinator:
-		return []string{"--name", n.Name, "--city", filepath.Join(b.Dir, cityFile),
+		flags := []string{"--name", n.Name, "--city", filepath.Join(b.Dir, cityFile),
 			"--etcd-peers", strings.Join(b.etcdPeers, ","),
 			"--etcd-listen", address(b.bind, b.listen[n.Name+" etcd"])}
+		if b.used && !exists(filepath.Join(n.DataDir, "etcd")) {
+			flags = append(flags, "--earlier-cluster")
+		}
+		return flags
 	}
 	store := b.HistoryStore
 	if store == "" {
@@ -198,3 +203,8 @@ func (b *nodeBuilder) roleFlags(n *Node) []string {
 }
 
 func address(host string, port int) string { return net.JoinHostPort(host, fmt.Sprint(port)) }
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
+}

@@ -47,10 +47,19 @@ func (l *leader) bootstrap(now node.Now, b *state.Batch) {
 	}
 	// Start at the next second to be sealed. Otherwise a city with a long grace would have no answers for that long.
 	first := l.clock.Second(now) - reading.Second(l.config.City.GraceMS/1000)
-	b.Cluster = &view.Cluster{ID: l.config.ClusterID, City: l.config.City.File, First: first, UnknownPast: !l.config.FirstCluster}
+	b.Cluster = &view.Cluster{ID: l.config.ClusterID, City: l.config.City.File, First: first, UnknownPast: l.config.EarlierCluster || l.metAnotherCluster}
 	if len(l.config.City.Stations) > 3*l.config.Neighbourhood { // in a smaller city, nearly everything concerns every station
 		b.Cluster.Neighbourhood = l.config.Neighbourhood
 	}
 	b.Groups.Put = l.topology.Place(present, b.Cluster.First)
 	l.config.Log.Info("bootstrapping the cluster", "id", b.Cluster.ID, "stations", len(present), "mergers", len(mergers))
+}
+
+// doubtThePast records that the city has had another cluster, if a node of that one has called only since the bootstrap.
+func (l *leader) doubtThePast(b *state.Batch) {
+	if cluster := l.state.View.Cluster; l.metAnotherCluster && !cluster.UnknownPast {
+		l.config.Log.Warn("a node belongs to another cluster, so windows that reach back before this one are incomplete")
+		cluster.UnknownPast = true
+		b.Cluster = &cluster
+	}
 }

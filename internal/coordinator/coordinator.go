@@ -74,8 +74,8 @@ type Config struct {
 	Log       *slog.Logger
 	Addresses map[string]string // of all coordinators, for nodes that were started before one moved
 
-	HasWitnesses bool // the store is the embedded one, which needs them
-	FirstCluster bool // no cluster has served the city before. Empty disks do not show that, since they may have been emptied.
+	HasWitnesses   bool // the store is the embedded one, which needs them
+	EarlierCluster bool // another has served the city before, if this coordinator bootstraps one
 
 	Plan           plan.Settings
 	Neighbourhood  int           // for view.Cluster, if this coordinator bootstraps a city of over three times as many stations

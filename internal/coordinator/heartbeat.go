@@ -15,6 +15,7 @@ func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 		l.mustConfirm = true
 		return
 	}
+	l.metAnotherCluster = l.metAnotherCluster || h.Cluster != "" && h.Cluster != l.state.View.Cluster.ID
 	if refusal := l.registry.Refusal(from, h); refusal != "" {
 		l.config.Log.Warn("refused a node", "name", from, "reason", refusal)
 		l.env.Send(from, &wire.ViewUpdate{Refusal: refusal})

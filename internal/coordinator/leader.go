@@ -52,8 +52,10 @@ type leader struct {
 	committing  bool     // a commit is in flight
 	mustConfirm bool     // the term may be over, so no view is published until a commit has succeeded
 	confirmed   node.Now // when the last successful commit was started
-	ended       bool
-	inherited   bool // the term has yet to leave the range of revisions that an earlier one used
+
+	metAnotherCluster bool // a node has called with a folder of one
+	ended             bool
+	inherited         bool // the term has yet to leave the range of revisions that an earlier one used
 
 	nextTick     time.Duration
 	decisionsDue bool  // the last tick's decisions are not yet in a batch
@@ -212,6 +214,7 @@ func (l *leader) decide(now node.Now, b *state.Batch) {
 	case !l.state.Bootstrapped():
 		l.bootstrap(now, b)
 	default:
+		l.doubtThePast(b)
 		l.catalog.ExpireQueries(now, b)
 		b.Deliveries = l.planner.ChooseDeliveries(now.Mono)
 		// A leader that is new, or gets heartbeats from few stations, knows too little to move any work.

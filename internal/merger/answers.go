@@ -159,7 +159,7 @@ func (a *answerer) answer(q *query.State, b *answerBuffer, newest reading.Second
 			return
 		}
 		complete := q.Complete()
-		if !complete && millis < a.deadline(q) && (!q.Suspended() || q.Once) {
+		if !complete && millis < a.deadline(q) && q.Awaits(q.End()) && (!q.Suspended() || q.Once) {
 			return
 		}
 		if q.Behind = complete && !summed || answered == windowsAtOnce; q.Behind {
@@ -234,7 +234,7 @@ func (a *answerer) skipExpired(q *query.State, oldestRetained reading.Second) (s
 	if q.Once || !q.Owned {
 		return false
 	}
-	for q.Start() < oldestRetained && q.End().Millis() < a.fetchingSince(q) && !q.CompleteBefore(min(oldestRetained, q.End())) {
+	for q.Start() < oldestRetained && q.End().Millis() < a.fetchingSince(q) && q.Awaits(min(oldestRetained, q.End())) {
 		q.SkipTo(q.End() + 1)
 		skipped = true
 	}

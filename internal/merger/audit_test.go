@@ -92,7 +92,8 @@ func (w *harness) check(r *record, h received) {
 		return
 	}
 	if h.Status == answer.Incomplete {
-		if !(h.Covered >= 0 && h.Covered < 1) || len(h.Missing) == 0 || h.late < time.Duration(r.Patience)*time.Millisecond {
+		canFill := !w.view.Cluster.UnknownPast || h.End-reading.Second(r.Window) >= origin
+		if !(h.Covered >= 0 && h.Covered < 1) || len(h.Missing) == 0 || canFill && h.late < time.Duration(r.Patience)*time.Millisecond {
 			fail("not a proper incomplete answer")
 		}
 		return

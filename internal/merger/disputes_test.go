@@ -41,3 +41,19 @@ func TestAnOwnerTakesNoDisputedSecondFromATerritoryThatHasNotHeardOfTheDispute(t
 	}
 	w.wantComplete(r, 43, 50, forever)
 }
+
+func TestAWindowThatReachesIntoAnUnknownPastDoesNotWaitForIt(t *testing.T) {
+	w := threeTerritories(t, options{})
+	r := w.addQuery(view.Query{Area: everywhere, Window: 20, Patience: 60_000})
+	w.run(5)
+	cluster := w.view.Cluster
+	cluster.UnknownPast = true
+	w.change(&view.Update{Cluster: &cluster})
+	w.run(25)
+	for end := origin + 8; end < origin+20; end++ {
+		if h := r.best(end); h == nil || h.Complete() {
+			t.Fatalf("for the window that ends at %d: %+v", end-origin, h)
+		}
+	}
+	w.wantComplete(r, 20, 27, forever)
+}

@@ -104,6 +104,7 @@ type Merger struct {
 	draining    []*recorder.Recorder // of stopped engines, whose bins still wait for the store
 	nextTick    time.Duration
 	disputed    map[city.StationID]reading.Second // how many seconds of each group two logs have used
+	unknownPast bool                              // as the engines take it
 
 	budget   *budget.Scheduler
 	planned  reading.Second            // after whose seal the queries were last placed
@@ -179,6 +180,9 @@ func (m *Merger) applyDisputes(groups map[city.StationID]view.Group) (stopped bo
 			m.cache.Discard(id, g.Disputed)
 			stopped = true
 		}
+	}
+	if m.view.Cluster.UnknownPast && !m.unknownPast { // The seconds before the cluster were taken to be empty.
+		m.unknownPast, stopped = true, true
 	}
 	if stopped {
 		for _, e := range m.engines {

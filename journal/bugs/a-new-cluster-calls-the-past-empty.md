@@ -4,14 +4,16 @@ Partly fixed. Wrong answer.
 
 **How it showed.** In the simulation, the coordinators and stations all started on empty disks. Questions about earlier seconds were `empty`, where they should be `incomplete`. The coordinators' disks and those of three stations are enough to start a new cluster; the other stations are then refused.
 
-**Cause.** Nothing tells that from a first start. A cluster took the time before it began to have no readings, and said only that it was not `observed`.
+**Cause.** A cluster took the time before it began to have no readings, and said only that it was not `observed`.
 
-**Fix.** A window that reaches back before the cluster began is `incomplete`, unless an operator has said that the city had no cluster before. That word is the file `first-cluster` in the coordinators' folders.
-A coordinator removes it as it starts, so it cannot outlast the disks as a flag would.
+**Fix.** That time is `incomplete` if anything shows that the city had an earlier cluster: a node that calls with a folder of one, even after the bootstrap; a `--dir` that `up` or `machine` has used before; or the coordinators' `--earlier-cluster`.
+Such a window is answered as soon as its other seconds are complete, so it holds up no later one. A history store of another cluster is not taken as a sign.
 
-`demo`, and `up` in a folder that has never held a cluster, write that file themselves. So what is left is `up` after its whole `--dir` is gone, and not only the nodes' folders in it.
-The command, the city file and every disk are then just as at a first trial, which is to give numbers at once. No rule can serve the one and refuse the other.
+What is left is a start on which every disk is empty, with no word from the operator, or the time until a node that kept its folder calls. Every command and every byte is then as at a first start, so both get the same answers.
+We tried to call the past `incomplete` in both, unless the operator vouched for a first start with a file. It closed the hole. But an independent review of a really new cluster then got no number, with no fault at all,
+for 96 of 774 windows, and a query over an hour would have had none for an hour. A first start is a normal condition, in which windows must be answered, so we undid that.
 
-**Cost.** Without the file, a new cluster gives a query no number until its window has filled. The cluster's row has one more field. Clusters that began before keep calling their past empty.
+**Cost.** The cluster's row has one more field. A node of an unrelated cluster that calls by mistake makes the past `incomplete` too, and the mergers count their windows afresh once.
 
-**Test.** `TestNoAnswerLacksReadingsWhenEveryDiskIsEmptied` in internal/lab/sim, and `TestThePastIsIncompleteOnceEveryNodeHasLostItsFolder` in cmd/gridline. `TestThePastIsIncompleteOnceTheWholeFolderOfUpIsLost` there is expected to fail.
+**Test.** `TestNoAnswerLacksReadingsWhenEveryDiskButOneIsEmptied` in internal/lab/sim; `TestAWindowThatReachesIntoAnUnknownPastDoesNotWaitForIt` in internal/merger; `TestThePastIsIncompleteOnceUpFindsItsNodesFoldersEmptied` in cmd/gridline.
+`TestNoAnswerLacksReadingsWhenEveryDiskIsEmptied` in internal/lab/sim is expected to fail.

@@ -162,7 +162,7 @@ func (clusterTable) decode(u *view.Update, _ string, value []byte) error {
 	return decoding.Unmarshal(value, &u.Cluster)
 }
 
-func (clusterTable) copy(u *view.Update, v *view.View, _ string) { u.Cluster = &v.Cluster }
+func (clusterTable) copy(u *view.Update, v *view.View, _ string) { u.Cluster = new(v.Cluster) }
 
 // Put adds a row to an update. A row that is both dropped and put is put.
 func Put[K comparable, V any](c *view.Changes[K, V], k K, row V) {

@@ -171,7 +171,7 @@ func (c *cluster) start(m *machine) {
 			m.coordinator = coordinator.New(coordinator.Config{
 				Self: m.self, City: c.city, ClusterID: fmt.Sprint(c.Random.Uint64()), Log: c.logOf(m),
 				Plan: plan.Settings{Mode: plan.Full, ErrorBudget: 0.5, Form: c.formOf(m)}, ReplaceAfter: c.replaceAfter, BootstrapAfter: 5 * s,
-				Neighbourhood: c.neighbourhood, FirstCluster: c.bootstrappedAt == 0,
+				Neighbourhood: c.neighbourhood,
 			}, env)
 			return m.coordinator
 		}

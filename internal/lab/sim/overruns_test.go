@@ -208,6 +208,7 @@ func (c *cluster) putGrantorsBackBeyondACut(count int) {
 
 func TestNoAnswerLacksReadingsWhenEveryDiskIsEmptied(t *testing.T) {
 	t.Parallel()
+	known.Bug(t, "a-new-cluster-calls-the-past-empty")
 	checkCounts(t, func(c *cluster) {
 		c.settle()
 		c.Run(20 * s)
@@ -221,4 +222,31 @@ func TestNoAnswerLacksReadingsWhenEveryDiskIsEmptied(t *testing.T) {
 		startAgain()
 		c.Run(20 * s)
 	})
+}
+
+func TestNoAnswerLacksReadingsWhenEveryDiskButOneIsEmptied(t *testing.T) {
+	t.Parallel()
+	for name, callsAfter := range map[string]time.Duration{"it calls at once": 0, "it calls after the bootstrap": 20 * s} {
+		t.Run(name, func(t *testing.T) {
+			checkCounts(t, func(c *cluster) {
+				c.settle()
+				c.Run(20 * s)
+				c.Tap = nil
+				kept := c.all(view.Merger)[0]
+				kept.failing = true // It is refused.
+				startKept := c.powerOff(kept)
+				others := slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return m == kept })
+				startOthers := c.powerOff(others...)
+				c.store.Rows = map[string][]byte{}
+				for _, m := range others {
+					cmp.Or(m.disk, m.viewDisk).Wipe()
+					m.cluster = ""
+				}
+				startOthers()
+				c.Run(callsAfter)
+				startKept()
+				c.Run(30*s - callsAfter)
+			})
+		})
+	}
 }

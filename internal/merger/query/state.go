@@ -34,6 +34,7 @@ type State struct {
 	Outgrown  bool    // it was finished for lack of memory, and must be Reset
 
 	end     reading.Second // of the oldest window that is not answered yet
+	lostEnd reading.Second // the seconds before it are missing for good
 	done    bool           // no window is left
 	initial bool           // it is older than the Table, and has not had all its history yet
 
@@ -102,6 +103,7 @@ func (q *State) begin(cluster *view.Cluster, newest reading.Second) {
 		case q.Footprint.Empty(): // an area outside the city never waits for data
 			p.Coverage.Set(q.Start(), LastSecond, timeline.Missing{})
 		case cluster.UnknownPast:
+			q.lostEnd = cluster.First
 			p.Coverage.Set(q.Start(), cluster.First, p.all)
 		default:
 			p.markUnobserved(q.Start(), cluster.First, p.all.Weight)
@@ -211,6 +213,12 @@ func (q *State) Complete() bool { return q.CompleteBefore(q.end) }
 
 // CompleteBefore reports whether nothing is missing from Start up to a later second.
 func (q *State) CompleteBefore(end reading.Second) bool { return q.CompleteFrom(q.Start(), end) }
+
+// Awaits reports whether anything that may yet come is missing from Start up to a later second.
+func (q *State) Awaits(end reading.Second) bool {
+	from := max(q.Start(), q.lostEnd)
+	return from < end && !q.CompleteFrom(from, end)
+}
 
 // CompleteFrom reports whether nothing is missing from a range of needed seconds.
 func (q *State) CompleteFrom(from, to reading.Second) bool {

@@ -166,6 +166,3 @@ const MaxGraceMS = 120_000
 
 // MovedFile is put among a station's logs by an operator, to say that this is the very folder with which it last ran. The station removes it.
 const MovedFile = "moved"
-
-// FirstClusterFile is put in a coordinator's folder by an operator, to say that no cluster has served the city before. The coordinator removes it.
-const FirstClusterFile = "first-cluster"

@@ -33,13 +33,13 @@ type View struct {
 	Distant Directory // of the groups that a station has looked up
 }
 
-// Cluster is fixed at bootstrap.
+// Cluster is fixed at bootstrap, but for UnknownPast.
 type Cluster struct {
 	ID    string
 	City  city.File
 	First reading.Second // it has no readings of an earlier second
 
-	// UnknownPast says that another cluster, whose disks are lost, may have saved readings of those seconds.
+	// UnknownPast says that another cluster, whose disks are lost, may have saved readings of those seconds. Once true, it stays so.
 	UnknownPast bool `cbor:",omitempty"`
 
 	// Neighbourhood is how many of its nearest neighbours a station hears of. With 0 it hears of all.
@@ -96,6 +96,9 @@ func (v *View) Apply(u *Update) error {
 		v.Cluster = *u.Cluster
 		v.City = c
 	}
+	if u.Cluster != nil && u.Cluster.UnknownPast && !v.Cluster.UnknownPast {
+		v.Cluster.UnknownPast = true
+	}
 	snapshot := u.Since == 0
 	apply(&v.Nodes, &u.Nodes, snapshot)
 	apply(&v.Groups, &u.Groups, snapshot)
@@ -113,7 +116,7 @@ func (v *View) Apply(u *Update) error {
 func (v *View) Snapshot() *Update {
 	u := &Update{Revision: v.Revision, LastKey: v.LastKey}
 	if v.City != nil {
-		u.Cluster = &v.Cluster
+		u.Cluster = new(v.Cluster)
 	}
 	u.Nodes.Put = v.Nodes
 	u.Groups.Put = v.Groups
