@@ -24,8 +24,12 @@ func (s *Station) OfferWithProgress(now node.Now, readings []reading.Reading, pr
 		return
 	}
 	s.noteDelay(now)
-	old := s.router.OfferWithProgress(now, readings, s.shedding(now), progress, done)
-	s.admission.NoteOffered(len(readings)-old, old)
+	shedding := s.shedding(now)
+	shedding.Old = shedding.Old || s.admission.HasTakenEnoughOld()
+	old := s.router.OfferWithProgress(now, readings, shedding, progress, done)
+	if s.admission.NoteOffered(len(readings)-old, old); !shedding.Old {
+		s.admission.NoteOldTaken(old)
+	}
 }
 
 // Shed implements ingest.Station.
@@ -90,7 +94,7 @@ func (s *Station) receiveForward(now node.Now, sender string, f *wire.Forward) {
 		} else if l != nil {
 			l.observed.NoteShed(now, count.Second, int(count.Readings), l.seals.closed)
 			if sender != s.name {
-				l.noteForwarded(count.Second, int(count.Readings))
+				l.noteForwarded(now, count.Second, int(count.Readings))
 			}
 		}
 	}

@@ -83,7 +83,7 @@ func (l *leader) admit(now node.Now, from acks.Origin, b packed.Batch) {
 	}
 	l.count(b)
 	if from.Router != l.station.name {
-		l.noteForwarded(b.Second(), b.Len())
+		l.noteForwarded(now, b.Second(), b.Len())
 		if l.stragglers.Note(now, from.Router, b, l.seals.closed) {
 			l.startSeal(now)
 		}
@@ -105,8 +105,9 @@ func (l *leader) admit(now node.Now, from acks.Origin, b packed.Batch) {
 }
 
 // noteForwarded tells admission control of readings that another station has received for this group.
-func (l *leader) noteForwarded(second reading.Second, readings int) {
-	if second >= l.seals.closed {
+// The clock says which are old. A leader whose seal is late would otherwise take a backlog for a surge, and shed live readings.
+func (l *leader) noteForwarded(now node.Now, second reading.Second, readings int) {
+	if second >= l.schedule.Sealable(l.schedule.Clock(now)) {
 		l.station.admission.NoteOffered(readings, 0)
 	} else {
 		l.station.admission.NoteOffered(0, readings)

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
@@ -116,7 +115,6 @@ func (w *testCluster) neighbour(name string) func(work time.Duration, done func(
 func TestALoadThatFittedBeforeAPeakIsSavedInFullSoonAfterIt(t *testing.T) {
 	long.Only(t, "it simulates three minutes of load")
 	t.Parallel()
-	known.Bug(t, "an-overload-outlasted-its-cause")
 	const settling, watched = 5, 20
 	for _, machine := range []struct {
 		name    string

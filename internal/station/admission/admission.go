@@ -9,10 +9,12 @@
 //
 // A shortage is met in three steps. Readings that are too old to be saved are shed. The station takes little more each second
 // than it did before the shortage. And if the shortage goes on, it lowers that limit in each round, and raises it when there is room.
+// Afterwards old readings are let in by degrees, since their senders all ask again at once.
 package admission
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"github.com/gridline/gridline/internal/model/reading"
@@ -36,8 +38,14 @@ const (
 	// Where the cores are short, their idle share says how far to move the limit, and it rises by at least the factor creep.
 	// Otherwise it is multiplied by cut or by rise. A change takes two rounds to show, so these steps are small.
 	creep, cut, rise = 1.01, 0.9, 1.03
+	// The steps grow while nothing waits. During a surge they do so only if the cores could do ampleRoom times their work.
+	ampleRoom = 2
 	// leastLimit is so few readings a second that a station's cost hardly depends on them, so shedding more would not help.
 	leastLimit = 1000
+	// The usual demand is an average over about so many rounds.
+	usualRounds = 20
+	// A round's allowance of old readings is halved by a shortage, down to leastOld, and grows by margin while it is used in full or is more than enough.
+	leastOld = 500
 )
 
 // A round is what happened between two calls of EndRound.
@@ -46,6 +54,7 @@ type round struct {
 	wait       time.Duration // the longest of a round's work
 	delay      time.Duration // the longest of any timer
 	live, old  int           // readings that were offered
+	oldTaken   int           // of those, from the station's own senders
 	demand     float64       // live readings a second, in this round and the one before
 	taken      float64       // of those, what the limit allowed
 	oldDemand  float64       // old readings a second, likewise
@@ -64,8 +73,11 @@ type Controller struct {
 	limit      float64 // 0 for none
 	firstLimit float64
 	untroubled float64 // a little less than the limit that was last too high
+	usual      float64 // the demand while there is no limit
 
-	surged      bool          // demand is well above the first limit
+	oldAllowance float64 // readings in a round; 0 for any number
+
+	surged      bool          // demand has been well above the first limit, and it has not been calm since without that
 	ofCores     bool          // the last shortage was
 	calmAt      time.Duration // when there last was none
 	noPastUntil time.Duration
@@ -97,6 +109,9 @@ func (c *Controller) NoteOffered(live, old int) {
 	c.present.old += old
 }
 
+// NoteOldTaken counts old readings that the station has taken from senders.
+func (c *Controller) NoteOldTaken(readings int) { c.present.oldTaken += readings }
+
 // EndRound adjusts what is shed.
 func (c *Controller) EndRound(now node.Now) {
 	copy(c.ended[1:], c.ended[:])
@@ -115,10 +130,7 @@ func (c *Controller) EndRound(now node.Now) {
 	room := (1 - leastIdle) / max(1-c.Idle(), 0.01) // the factor by which the cores' work may grow
 	delay := min(last.delay, before.delay)
 	surged := c.limit > 0 && last.demand > margin*c.firstLimit
-	if c.surged && !surged { // What was too much beside the surge says nothing now, and small steps up from a deep cut would take minutes.
-		c.untroubled = c.firstLimit
-	}
-	c.surged = surged
+	c.surged = c.surged || surged
 	full := room < 1 && (delay > mediumWait || surged && delay > shortWait)
 	if !full && wait <= longWait {
 		c.calmAt = now.Mono
@@ -129,29 +141,48 @@ func (c *Controller) EndRound(now node.Now) {
 	case c.limit == 0 && wait > longWait:
 		c.beginLimit(false)
 	case c.calmAt == now.Mono:
+		if c.surged && !surged { // What was too much beside the surge says nothing now.
+			c.limit, c.untroubled, c.surged = max(c.limit, c.firstLimit), c.firstLimit, false
+		}
 		c.raiseLimit(room)
 	case surged || now.Mono-c.calmAt > patience:
 		c.lowerLimit(room)
+	}
+	if c.limit == 0 {
+		c.usual += (min(last.demand, c.ended[2].demand) - c.usual) / usualRounds // A burst shows in only one of these.
+		c.surged = false
 	}
 	if full || wait > shortWait {
 		c.noPastUntil = now.Mono + pastSpan
 	}
 	c.noPast = now.Mono < c.noPastUntil && last.demand+last.oldDemand > leastLimit
+	switch {
+	case c.calmAt != now.Mono || c.shedsLive():
+		c.oldAllowance = max(min(cmp.Or(c.oldAllowance, math.Inf(1)), float64(last.oldTaken+before.oldTaken)/2)/2, leastOld)
+	case !c.noPast && (float64(last.oldTaken) >= c.oldAllowance || last.oldDemand < c.oldAllowance):
+		c.oldAllowance *= margin
+	}
 }
 
+// beginLimit allows at least the usual demand, since a station that was held up has lost its senders and its groups for a moment.
 func (c *Controller) beginLimit(ofCores bool) {
 	if c.ended[4].demand > 0 { // or traffic has only just begun, and the demand before says nothing
-		c.limit = max(margin*max(c.ended[2].demand, c.ended[3].demand), leastLimit)
+		c.limit = max(margin*max(c.ended[2].demand, c.ended[3].demand, c.ended[4].demand, c.usual), leastLimit)
 		c.firstLimit, c.untroubled, c.ofCores = c.limit, c.limit, ofCores
 	}
 }
 
 func (c *Controller) raiseLimit(room float64) {
+	before := c.limit
 	// Cores that stay full while nothing waits are being used by a program that gives way, so they say nothing.
 	if c.ofCores && room > 1 {
 		c.limit = max(creep*c.limit, min(c.limit, c.ended[1].taken, c.ended[2].taken)*room)
 	} else {
 		c.limit = max(rise*c.limit, min(margin*c.limit, c.untroubled))
+	}
+	// The further it has come with nothing waiting, the less the last shortage says. Small steps up from a deep cut would take minutes.
+	if c.ended[0].wait <= shortWait && (room > ampleRoom || room > margin && !c.surged) {
+		c.limit = max(c.limit, min(margin*before, before+(before-c.untroubled)/2))
 	}
 	if c.limit > margin*c.ended[0].demand {
 		c.limit = 0
@@ -199,6 +230,11 @@ func (c *Controller) Overloaded() bool { return c.limit > 0 || c.present.delay >
 // Their senders would ask again, and on a machine that stays busy they would never learn what became of them.
 func (c *Controller) ShedsOld() bool {
 	return c.shedsLive() || c.noPast && max(c.ended[0].oldDemand, float64(c.present.old)) > leastLimit
+}
+
+// HasTakenEnoughOld reports whether the station's own senders have had this round's allowance of old readings.
+func (c *Controller) HasTakenEnoughOld() bool {
+	return c.oldAllowance > 0 && float64(c.present.oldTaken) >= c.oldAllowance
 }
 
 func (c *Controller) shedsLive() bool { return c.limit > 0 && c.limit < c.ended[0].demand }

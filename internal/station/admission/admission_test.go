@@ -156,3 +156,50 @@ func TestHoweverLowASurgeTookTheLimitItEndsSoonAfterTheSurge(t *testing.T) {
 		t.Errorf("20 s after the surge it takes %.0f of 100000", taken)
 	}
 }
+
+// holdUp has the server fall behind for some rounds, in each of which it is offered so many readings.
+func (s *server) holdUp(rounds, readings int) {
+	for range rounds {
+		s.NoteOffered(readings, 0)
+		s.NoteWait(time.Second)
+		s.now.Mono += 500 * time.Millisecond
+		s.EndRound(s.now)
+	}
+}
+
+func TestAStationThatLostItsGroupsInAPauseTakesTheirReadingsWhenItLeadsAgain(t *testing.T) {
+	t.Parallel()
+	s := &server{capacity: 1_000_000, elsewhere: true}
+	s.offer(20_000, 30)
+	s.offer(5000, 2) // Its senders and its groups have left it.
+	s.holdUp(2, 100_000)
+	s.offer(20_000, 1)
+	if taken, _ := s.offer(20_000, 4); taken < 20_000 {
+		t.Errorf("it takes %.0f of its usual 20000", taken)
+	}
+}
+
+func TestTheUsualLoadIsTakenAsSoonAsASurgeAndItsShortageAreOver(t *testing.T) {
+	t.Parallel()
+	for _, elsewhere := range []bool{false, true} {
+		s := &server{capacity: 100_000, elsewhere: elsewhere}
+		s.offer(60_000, 30)
+		s.holdUp(60, 300_000)
+		s.holdUp(6, 30_000) // The shortage outlasts the surge.
+		s.offer(60_000, 2)
+		if taken, _ := s.offer(60_000, 5); taken < 60_000 {
+			t.Errorf("2 s later it takes %.0f of 60000", taken)
+		}
+	}
+}
+
+func TestALimitRisesEverFasterWhileNothingWaits(t *testing.T) {
+	t.Parallel()
+	s := &server{capacity: 1_000_000, elsewhere: true}
+	s.offer(5000, 30)
+	s.holdUp(2, 2500)
+	s.offer(20_000, 7) // It has become the leader of more groups.
+	if taken, _ := s.offer(20_000, 2); taken < 20_000 {
+		t.Errorf("7 s after a shortage it takes %.0f of 20000", taken)
+	}
+}
