@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/merger/build"
 	"github.com/gridline/gridline/internal/model/answer"
@@ -78,7 +77,6 @@ func TestQueriesThatFilledAMergersCoresAreAllServedAfterItsRestart(t *testing.T)
 
 func TestLargeQueriesThatGrewToFillAMergerAreAllServedAfterItsRestart(t *testing.T) {
 	long.Only(t, "it checks large windows by brute force")
-	known.Bug(t, "a-restart-suspends-queries-that-had-grown")
 	w := newShortHarness(t, 0, func(c *Config) { c.MemoryLimit = 30 << 20 })
 	w.hot = 1000
 	large := w.addQueries(40, view.Query{Area: everywhere, Window: 30})
@@ -92,6 +90,33 @@ func TestLargeQueriesThatGrewToFillAMergerAreAllServedAfterItsRestart(t *testing
 	w.run(20)
 	if before, after := skipped(large, back-3, answer.ShortOfMemory), skipped(large, back+15, answer.ShortOfMemory); after > before {
 		t.Errorf("%d were skipped before the restart, and %d after it", before, after)
+	}
+}
+
+func TestAMergerThatRestartsServesTheLargeQueriesThatItsPartnerDoesAndNoOthers(t *testing.T) {
+	w := newShortHarness(t, time.Millisecond, func(c *Config) { c.Cores = 1 })
+	w.putLayout(1, []string{"a", "b"})
+	w.start("b")
+	large := w.addQueries(40, view.Query{Area: everywhere, Window: 1, Epsilon: 0.01})
+	w.run(20)
+	for used, capacity := 0.0, 1.0; used < 0.85*capacity; used, capacity = w.hosts["a"].merger.budget.Cores() {
+		w.tick += w.tick / 40
+		w.run(1)
+	}
+	refused := w.addQueries(40, view.Query{Area: rectangle(1, 1, 11, 11), Window: 1, Epsilon: 0.01})
+	w.run(20)
+	w.outage("a", 1)
+	w.run(20)
+	suspended := func(records []*record) (n int) {
+		for _, r := range records {
+			if w.hosts["a"].merger.engines[0].queries.Find(r.Key).Suspended() {
+				n++
+			}
+		}
+		return n
+	}
+	if suspended(large) > 0 || suspended(refused) < len(refused) {
+		t.Errorf("it has suspended %d of those that it served, and %d of the %d that it did not", suspended(large), suspended(refused), len(refused))
 	}
 }
 

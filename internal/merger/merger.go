@@ -275,9 +275,12 @@ func (m *Merger) Advance(now node.Now) time.Duration {
 	if ticked {
 		m.noteWait(now)
 		m.nextTick = now.Mono + tick
-		m.plan(now)
+		alive := &wire.PartnerAlive{}
+		if m.plan(now) {
+			alive.Established = m.budget.Established()
+		}
 		m.recent.Expire(now.Mono)
-		m.partner.send(m.env, &wire.PartnerAlive{})
+		m.partner.send(m.env, alive)
 		m.renewSubscriptions(now)
 		m.draining = slices.DeleteFunc(m.draining, func(r *recorder.Recorder) bool { return r.Drain(now) })
 	}

@@ -38,6 +38,7 @@ func (m *Merger) Receive(now node.Now, from string, message wire.Message) {
 		m.enqueue(now, from, message, message.Frames...)
 	case *wire.PartnerAlive:
 		m.partner.heard(now, from)
+		m.noteEstablished(from, message.Established)
 	case *wire.Panes:
 		if e := m.engine(message.Layout, message.To); e != nil {
 			if err := e.receivePanes(now, from, message); err != nil {

@@ -16,10 +16,10 @@ import (
 // planAfter is how long after a seal the queries are placed afresh: its answers have left by then, and the next second's work has not begun.
 const planAfter = 300 * time.Millisecond
 
-// plan has the budget place all queries, once a second, and carries out its decisions.
-func (m *Merger) plan(now node.Now) {
+// plan has the budget place all queries, once a second, and carries out its decisions. It reports whether it was time to.
+func (m *Merger) plan(now node.Now) bool {
 	if !m.clock.Known() || m.clock.NewestFor(now, planAfter) == m.planned {
-		return
+		return false
 	}
 	m.planned = m.clock.NewestFor(now, planAfter)
 	var queries []*query.State
@@ -48,6 +48,21 @@ func (m *Merger) plan(now node.Now) {
 	}
 	if m.config.Lull != nil {
 		m.config.Lull()
+	}
+	return true
+}
+
+// noteEstablished marks the queries that the partner has served for a while.
+func (m *Merger) noteEstablished(from string, keys []uint64) {
+	if from != m.partner.name {
+		return
+	}
+	for _, e := range m.engines {
+		for _, key := range keys {
+			if q := e.queries.Find(key); q != nil {
+				q.Account.Vouched = true
+			}
+		}
 	}
 }
 

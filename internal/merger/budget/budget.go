@@ -10,6 +10,9 @@
 // Queries that are being served keep their place against newcomers. Otherwise anyone could evict them by
 // registering cheaper ones, and after the overload their windows would all have to be filled again. They also keep it against
 // queries that have just grown, or anyone could register cheap ones on a quiet road and wait for the traffic.
+//
+// A merger that has just started does not know which queries it served. Its partner names the large ones, and those get their place back.
+// So do all the others, if they fit together.
 package budget
 
 import (
@@ -34,7 +37,7 @@ const (
 	smallWork = 100 * time.Microsecond
 
 	// A query is a newcomer until it has been served for this many seconds. One that grows ranks lower for as long.
-	newcomerSeconds = 15
+	newcomerSeconds = query.NewcomerSeconds
 )
 
 // sevenEighths is used in two ways. A query must fit in this part of the room before it gets a better service, so that it does
@@ -64,8 +67,10 @@ type Scheduler struct {
 	promptWork     time.Duration // that all prompt queries may take
 	promptUpTo     time.Duration // the Work of the most expensive query for which that leaves room
 	unreserved     query.Room
-	inheritedSmall load // of the small queries that were in the view at the start
-	short          bool // the last plan left some query without room
+	inheritedSmall load     // of the small queries that were in the view at the start
+	overflowed     bool     // the queries that were in the view at the start have not all fitted, so some had no place before
+	established    []uint64 // the keys of the large queries in that class
+	short          bool     // the last plan left some query without room
 }
 
 // A Decision changes how a query is served.
@@ -109,13 +114,11 @@ func (s *Scheduler) Plan(second reading.Second, queries []*query.State) (decisio
 	var fixed, served load
 	var unsure, kept []*query.State
 	accounts := parallel.Map(s.workers, queries, func(q *query.State) summary { return update(q, second, s.short) })
-	s.inheritedSmall = load{}
+	s.weighInherited(accounts)
+	s.established = nil
 	for i, a := range accounts {
-		if a.inherited && limits.Small(a.bytes, s.capacity.bytes) {
-			s.inheritedSmall.bytes += a.fixed + a.bytes
-		}
-		if a.inherited && limits.Small(a.work, s.capacity.work) {
-			s.inheritedSmall.work += a.work
+		if a.established && !(limits.Small(a.bytes, s.capacity.bytes) && limits.Small(a.work, s.capacity.work)) {
+			s.established = append(s.established, queries[i].Key)
 		}
 		switch fixed.bytes += a.fixed; {
 		case a.unsure:
@@ -151,12 +154,36 @@ func (s *Scheduler) Plan(second reading.Second, queries []*query.State) (decisio
 	return decisions
 }
 
+// weighInherited adds up the queries that were in the view at the start.
+func (s *Scheduler) weighInherited(accounts []summary) {
+	all, some := load{}, false
+	s.inheritedSmall = load{}
+	for _, a := range accounts {
+		if all.bytes += a.fixed; !a.inherited {
+			continue
+		}
+		all, some = all.plus(a.load), true
+		if !a.suspended && limits.Small(a.bytes, s.capacity.bytes) {
+			s.inheritedSmall.bytes += a.fixed + a.bytes
+		}
+		if !a.suspended && limits.Small(a.work, s.capacity.work) {
+			s.inheritedSmall.work += a.work
+		}
+	}
+	// This is remembered, because the needs of those that are then suspended are soon underestimated.
+	s.overflowed = some && (s.overflowed || all.bytes > s.capacity.bytes || all.work > s.capacity.work)
+}
+
+// Established returns the keys of the large queries that had been served for a while at the last plan.
+func (s *Scheduler) Established() []uint64 { return s.established }
+
 // A summary is what Plan needs of each query's account.
 type summary struct {
 	load
 	fixed        int
 	done, unsure bool // an unsure query may get no room even if the merger has some
-	inherited    bool
+
+	inherited, established, suspended bool
 }
 
 // update brings a query's account up to date. A suspended query cannot be measured, and the traffic may
@@ -178,7 +205,10 @@ func update(q *query.State, second reading.Second, short bool) summary {
 	a.Grown = a.Grew > second-newcomerSeconds
 	a.Inherited = max(0, a.Inherited-1)
 	a.Newcomer = q.Suspended() || a.Since > second-newcomerSeconds
-	return summary{demand(q), a.Fixed, q.Done(), !q.Done() && (q.Suspended() || a.Work > limits.MaxWork), a.Inherited > 0 && !q.Suspended()}
+	return summary{
+		load: demand(q), fixed: a.Fixed, done: q.Done(), unsure: !q.Done() && (q.Suspended() || a.Work > limits.MaxWork),
+		inherited: a.Inherited > 0 && !a.Redundant, established: !a.Newcomer && !q.Done(), suspended: q.Suspended(),
+	}
 }
 
 // A class says which queries get room first.
@@ -187,6 +217,7 @@ type class int
 const (
 	established class = iota // served for a while, at a steady cost
 	grown                    // served for a while, but it has just become more expensive
+	returning                // new to a merger that has just started, but established at its partner
 	newcomer                 // served for less than newcomerSeconds
 	redundant                // an older layout on this merger answers it too
 	suspended
@@ -205,6 +236,8 @@ func (s *Scheduler) ranked(queries []*query.State, since reading.Second) []ranke
 		d := demand(q)
 		r := ranked{query: q, share: max(float64(d.work)/float64(s.capacity.work), float64(d.bytes)/float64(s.capacity.bytes))}
 		switch {
+		case q.Account.Newcomer && q.Account.Returning():
+			r.class = returning
 		case q.Suspended():
 			r.class = suspended
 		case q.Account.Redundant:
@@ -226,11 +259,14 @@ func (s *Scheduler) place(q *query.State, c class) answer.Shortage {
 	if c != established {
 		room = load{limits.RoomFor(d.work, room.work), limits.RoomFor(d.bytes, room.bytes)}
 	}
-	if c == suspended {
+	if c == suspended || c == returning && q.Suspended() {
 		room, most = load{sevenEighths(room.work), sevenEighths(room.bytes)}, sevenEighths(most)
 	}
-	// Before the start it may have had its place first, and the small queries have then filled the room that is kept for them.
-	if q.Account.Inherited > 0 && !q.Account.Redundant {
+	switch a := &q.Account; {
+	case a.Inherited == 0 || a.Redundant:
+	case a.Returning() || a.Old && !s.overflowed: // Before the start it may have grown into the room that is kept for small queries.
+		room = s.capacity
+	default: // Or it had its place first, and they have then filled that room.
 		room = room.plus(s.inheritedSmall)
 		room = load{min(room.work, s.capacity.work), min(room.bytes, s.capacity.bytes)}
 	}

@@ -20,6 +20,8 @@ type Account struct {
 	Grew      reading.Second  // when it last came to need twice its usual work or memory
 	Grown     bool            // that was not long ago
 	Inherited int             // for so many more seconds, it counts as having been served before the merger started
+	Old       bool            // it was made long enough before the merger started to have been established
+	Vouched   bool            // the other merger of the pair has served it for a while
 
 	// Work is the time of one core that a second of the query takes. It is the median of three
 	// samples, since a thread that loses its core makes any query seem slow.
@@ -42,6 +44,9 @@ type Account struct {
 
 // Heavy reports whether the query takes so long that no other should wait for it.
 func (a *Account) Heavy() bool { return a.Work > limits.HeavyWork }
+
+// Returning reports whether the query is to get back the place that it had before the merger started.
+func (a *Account) Returning() bool { return a.Inherited > 0 && a.Vouched && !a.Redundant }
 
 // Large reports whether the query's area has thousands of edges.
 func (a *Account) Large() bool { return a.Fixed > 256<<10 }

@@ -29,6 +29,9 @@ type Table struct {
 	lastKey, countedKey uint64 // the greatest key in the view, and the one up to which all have been admitted
 }
 
+// NewcomerSeconds is how long a query must have been served before it is established.
+const NewcomerSeconds = 15
+
 // inheritedSeconds is time enough after a start for the queries to fill their windows, and to become established.
 const inheritedSeconds = 300
 
@@ -140,6 +143,7 @@ func (t *Table) Admit(compiled []*State, cluster *view.Cluster, newest reading.S
 		}
 		if q.initial {
 			q.Account.Inherited = inheritedSeconds
+			q.Account.Old = millis-q.Created > NewcomerSeconds*1000
 		}
 	}
 	last := max(len(t.admitted)-1, 0)

@@ -51,7 +51,10 @@ type Orders struct {
 }
 
 // PartnerAlive is what the mergers of a pair tell each other a few times a second.
-type PartnerAlive struct{}
+type PartnerAlive struct {
+	// Established is sent once a second: the keys of the large queries that the sender has served for a while.
+	Established []uint64 `cbor:",omitempty"`
+}
 
 // A Delivery is one live frame, in any of the forms of package form.
 type Delivery struct {
