@@ -221,6 +221,7 @@ func (l *leader) decide(now node.Now, b *state.Batch) {
 		if now.Mono-l.registry.Started > limits.NodeTimeout && l.registry.MostAlive {
 			l.groups.Repair(now, b)
 			l.layouts.reconcile(now, b)
+			l.catalog.RedateQueries(now, b)
 		}
 		l.groups.Decide(now, b)
 		l.registry.NoteDrained(now, b)

@@ -12,6 +12,7 @@ import (
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 func TestPuttingAQueryAgainIsHarmlessUnderAnyLeader(t *testing.T) {
@@ -175,7 +176,6 @@ func TestANewLeaderFollowsAMinorityOfStationsOnlyIfTheCentreAgrees(t *testing.T)
 }
 
 func TestALeaderThatSharesTheWrongClockOfTheOnlyStationsThatItHearsDatesNoQuery(t *testing.T) {
-	known.Bug(t, "first-heartbeats-dated-queries")
 	w := bootstrappedCluster(t, 6)
 	for _, name := range []string{"station-0", "station-1", "coordinator-1"} {
 		w.hosts[name].Skew = time.Hour
@@ -189,15 +189,33 @@ func TestALeaderThatSharesTheWrongClockOfTheOnlyStationsThatItHearsDatesNoQuery(
 }
 
 func TestAQueryThatWasDatedAheadIsDatedAgain(t *testing.T) {
-	known.Bug(t, "queries-dated-ahead-stay-so")
 	w := bootstrappedCluster(t, 6)
 	w.put(testQuery("a"))
 	q := w.view().Queries["a"]
 	q.Created, q.FirstEnd = q.Created+3600_000, q.FirstEnd+3600
+	q.Confirmed = false
 	w.view().Queries["a"] = q
 	w.Run(time.Minute)
 	if ahead := w.view().Queries["a"].FirstEnd.Millis() - w.Millis(); ahead > 0 {
 		t.Errorf("its first window is still %d ms away", ahead)
+	}
+}
+
+func TestAQueryThatWasMadeBeforeTheClocksWereSetBackKeepsItsDate(t *testing.T) {
+	for _, byEarlierVersion := range []bool{false, true} {
+		w := bootstrappedCluster(t, 6)
+		w.put(testQuery("a"))
+		q := w.view().Queries["a"]
+		q.Created, q.FirstEnd, q.Confirmed = q.Created+3600_000, q.FirstEnd+3600, q.Confirmed && !byEarlierVersion
+		w.view().Queries["a"] = q
+		if byEarlierVersion { // only a seal then shows that its time had come
+			w.kill("station-5")
+			w.Run(time.Second)
+			w.leader.coordinator.leader.registry.ByID[5].Load = &wire.StationLoad{Groups: []wire.GroupLoad{{Group: 5, Sealed: q.FirstEnd}}}
+		}
+		if w.Run(time.Minute); w.view().Queries["a"].Key != q.Key {
+			t.Errorf("it was dated again; made by an earlier version: %v", byEarlierVersion)
+		}
 	}
 }
 

@@ -34,6 +34,7 @@ type Catalog struct {
 	owners      owners
 	room        roomKeeper
 	writes      writeLimit
+	redateAt    time.Duration // when next to look for queries that were dated ahead
 }
 
 // New returns the catalog for one term, in a store that takes rows up to some size.
@@ -115,7 +116,7 @@ func (c *Catalog) putQuery(now node.Now, b *state.Batch, q view.Query, quota *qu
 	c.owners.add(&q)
 	q.Key = b.NextKey()
 	c.room.add(now, &q)
-	q.Created = created
+	q.Created, q.Confirmed = created, true
 	if !q.Once || q.FirstEnd == 0 {
 		q.FirstEnd = c.firstEnd(&q)
 	}

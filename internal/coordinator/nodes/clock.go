@@ -41,15 +41,36 @@ func (r *Registry) StationsKeepTime(now node.Now) bool {
 // StationTime returns the cluster's time as the stations' clocks back it, or false if they have not in this term.
 //
 // A time that the leader's own clock contradicts counts only once the stations keep to it. Their first heartbeats may have waited
-// in a cut, or may be those of the few whose clocks are wrong.
+// in a cut, or may be those of the few whose clocks are wrong. The leader's may be wrong in the same way, so no time counts that is outvoted.
 func (c Cluster) StationTime(now node.Now) (millis int64, known bool) {
 	clocks := c.Registry.Clocks(now, slices.Collect(maps.Keys(c.Registry.ByID)))
 	if len(clocks) > 0 {
-		if median := clustertime.Median(clocks, c.Clock.Millis(now)); !clustertime.Agree(median, now.Wall) && !c.Registry.keepTo(now, median) {
+		median := clustertime.Median(clocks, c.Clock.Millis(now))
+		if c.Registry.mayBeOutvoted(now, median) || !clustertime.Agree(median, now.Wall) && !c.Registry.keepTo(now, median) {
 			clocks = nil
 		}
 	}
 	return c.Clock.Confirmed(now, clocks)
+}
+
+// mayBeOutvoted reports whether a time is said neither by most stations nor by most of the centre, and other clocks contradict it.
+// It assumes that they do until every node has had time to send the new leader a heartbeat.
+func (r *Registry) mayBeOutvoted(now node.Now, millis int64) bool {
+	stations, agreed, alive := 0, 0, 0
+	for _, m := range r.All {
+		if m.Alive(now) {
+			alive++
+		}
+		if m.says(now, millis) {
+			if agreed++; m.Role == view.Station {
+				stations++
+			}
+		}
+	}
+	if 2*stations > len(r.ByID) || r.centreAgrees(now, millis) {
+		return false
+	}
+	return 2*agreed <= alive || now.Mono-r.Started < steadyAfter
 }
 
 // steadyAfter is how long a clock must have kept its offset to be steady, which takes three heartbeats.

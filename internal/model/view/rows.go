@@ -94,6 +94,8 @@ type Query struct {
 	Created  int64          // Unix milliseconds
 	FirstEnd reading.Second // the end of its first window
 	Once     bool           // the first window is the only one, and may lie in the past
+	// Confirmed says that the stations' clocks backed Created. Version 0.3.0 could date a query by the centre's alone.
+	Confirmed bool `cbor:",omitempty"`
 
 	NoHistory bool    `cbor:",omitempty"`
 	Changed   *Change `cbor:",omitempty"` // nil unless it has taken the place of a query with the same area and filter

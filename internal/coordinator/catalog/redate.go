@@ -1,0 +1,70 @@
+package catalog
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/coordinator/state"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+const (
+	// redateEvery is long, since each time takes a look at every query.
+	redateEvery = 30 * time.Second
+	// A query that is dated less than this many milliseconds ahead is left to wait.
+	minAheadMS = 10_000
+	// redatedBytes bounds what one commit takes.
+	redatedBytes = 4 << 20
+)
+
+// RedateQueries dates again the standing queries that an earlier version dated ahead, which would have no window until then.
+// Each becomes a new generation, as if it had been changed. Most stations must be alive.
+//
+// A query that was made before the clocks were set back is ahead too, but its subscribers may have had windows, and must
+// not be sent earlier ones. The groups have then sealed seconds about as late as its date, so it is left alone.
+func (c *Catalog) RedateQueries(now node.Now, b *state.Batch) {
+	if now.Mono < c.redateAt {
+		return
+	}
+	c.redateAt = now.Mono + redateEvery
+	millis, known := c.StationTime(now)
+	if !known {
+		return
+	}
+	reached := max(millis, c.newestSeal())
+	var ahead []string
+	for id, q := range c.View.Queries {
+		if !q.Confirmed && !q.Once && q.Created > reached+minAheadMS {
+			ahead = append(ahead, id)
+		}
+	}
+	slices.Sort(ahead)
+	bytes := 0
+	for _, id := range ahead {
+		q, exists := state.LookUp(c.View.Queries, &b.Queries, id)
+		if !exists || q.Confirmed {
+			continue
+		}
+		if bytes += sizeOf(&q).stored; bytes > max(redatedBytes, c.maxRowBytes) {
+			c.redateAt = now.Mono
+			return
+		}
+		q.Changed = q.ChangeAt(c.sealedAt(millis))
+		q.Key = b.NextKey()
+		q.Created, q.Confirmed = millis, true
+		q.FirstEnd = c.firstEnd(&q)
+		state.Put(&b.Queries, id, q)
+	}
+}
+
+// newestSeal returns the start of the newest second that any station has reported as sealed, in milliseconds.
+func (c *Catalog) newestSeal() (millis int64) {
+	for _, m := range c.Registry.ByID {
+		if m.Load != nil {
+			for _, g := range m.Load.Groups {
+				millis = max(millis, g.Sealed.Millis())
+			}
+		}
+	}
+	return millis
+}
