@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
@@ -46,7 +45,6 @@ func TestAMergerThatIsKilledAtAnyMomentOfASecondHardlyDelaysItsPartner(t *testin
 // The frame is delivered before its seal, which a slow disk holds up. Only a partner that must fetch it has to wait for that.
 func TestAWindowComesInTimeThoughTheMergerThatWasToRelayItsFrameIsLost(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "a-lost-relay-costs-a-round")
 	slowest := func(seed uint64, lose bool) (longest int64) {
 		c := newCluster(seed)
 		c.Every(trafficTick, c.drive)

@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -16,6 +17,9 @@ const (
 	maxSubscribers = 256
 
 	frameLease = wire.FrameLeaseSeconds * time.Second
+
+	// silenceNoticedWithin is how long a merger takes at most to say that its partner has fallen silent.
+	silenceNoticedWithin = time.Second
 )
 
 // A subscriber is a merger that wants some groups' frames.
@@ -26,10 +30,32 @@ type subscriber struct {
 }
 
 func (s *Sender) subscribe(now node.Now, from string, m *wire.SubscribeFrames) {
+	lostPartner := slices.ContainsFunc(s.subscribers, func(old subscriber) bool { return old.name == from && old.Partner != "" && old.Partner != m.Partner })
 	s.subscribers = slices.DeleteFunc(s.subscribers, func(old subscriber) bool { return old.name == from || old.expiry <= now.Mono })
 	if len(s.subscribers) < maxSubscribers {
 		s.subscribers = append(s.subscribers, subscriber{m, from, now.Mono + frameLease})
 		slices.SortFunc(s.subscribers, func(a, b subscriber) int { return cmp.Compare(a.name, b.name) })
+	}
+	if lostPartner {
+		s.sendUnrelayed(now, from)
+	}
+}
+
+// sendUnrelayed sends a merger the frames that its partner may not have relayed before it fell silent.
+// It could not fetch one that was delivered before its seal, until that is committed.
+func (s *Sender) sendUnrelayed(now node.Now, merger string) {
+	for _, id := range slices.Sorted(maps.Keys(s.groups)) {
+		g := s.groups[id]
+		for _, f := range g.finals {
+			doubtful := func(sent sending) bool {
+				return sent.relayTo == merger && (g.unacknowledged(sent) || now.Mono-sent.at < silenceNoticedWithin)
+			}
+			direct := func(sent sending) bool { return sent.to == merger }
+			if slices.ContainsFunc(f.sent, doubtful) && !slices.ContainsFunc(f.sent, direct) {
+				f.owed = append(f.owed, merger)
+			}
+		}
+		s.flush(now, g)
 	}
 }
 
