@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -29,4 +30,27 @@ func TestAGroupThatSealsAnHourAheadHarmsNoQueryThatDoesNotNeedIt(t *testing.T) {
 			t.Errorf("the merger's clock is %d s ahead", newest-w.second())
 		}
 	}
+}
+
+func TestAGroupThatSealsTwoSecondsEarlyMakesNoImpatientQueryIncomplete(t *testing.T) {
+	w := newHarness(t, options{})
+	elsewhere := w.addQuery(view.Query{Area: northEast, Patience: 1000})
+	w.run(5.6)
+	w.silent[0] = true
+	for range 10 {
+		f := frame.Frame{Group: 0, Second: w.second() + 1}
+		w.send("station-0", "a", &wire.Delivery{Frame: f.Encode()})
+		w.run(1)
+	}
+	w.wantComplete(elsewhere, 3, 13, normal)
+}
+
+func TestAQueryThatNeedsOnlyQuickGroupsDoesNotWaitForMostOthers(t *testing.T) {
+	w := newHarness(t, options{})
+	for _, slow := range []city.StationID{0, 1, 2, 3, 6} {
+		w.lag[slow] = 1500 * time.Millisecond
+	}
+	quick := w.addQuery(view.Query{Area: northEast})
+	w.run(15)
+	w.wantComplete(quick, 8, 13, prompt)
 }

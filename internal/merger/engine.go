@@ -114,9 +114,9 @@ func (e *engine) admit(now node.Now, compiled []*query.State) {
 	e.answers.watchDeadlines(admitted)
 }
 
-// openNewSeconds opens a pending second for each second that should have been sealed by now.
+// openNewSeconds opens a pending second for each second that should have been sealed by now, or has been.
 func (e *engine) openNewSeconds(now node.Now) {
-	opened, newest := e.pending.Newest(), e.clock.Newest(now)
+	opened, newest := e.pending.Newest(), max(e.clock.Newest(now), e.clock.NewestDelivered())
 	if !e.clock.Known() || newest <= opened {
 		return
 	}

@@ -1,16 +1,15 @@
 # After every clock had stepped back by 8 s, 48 windows were `incomplete`
 
-Partly fixed. Late answers.
+Fixed. Late answers.
 
 **How it showed.** With real processes. The guarantees say that such a step costs twice its length.
 
 **Cause.** A merger kept its old offset for up to two periods of 30 s, and meanwhile gave up each window before its frames were due.
+If only the stations' clocks stepped back, it took their frames for ones that had waited, and kept the old time until it was restarted. So did a gateway.
 
-**Fix.** It drops the old offset at once when its own clock has stepped back and a frame shows that the stations' have too. The same run then had 4 such
-windows.
+**Fix.** A merger drops the old offset at once when its own clock has stepped back and a frame shows that the stations' have too. The same run then had 4 such
+windows. Otherwise it goes by the frames' pace: a queue grows, drains or overflows, but a clock's error stays the same. Once most groups have delivered 30 seconds in a row, all equally late to within 300 ms, it takes their time. A gateway does the same with the seals that mergers pass on.
 
-Still open: if only the stations' clocks step back, it cannot tell that from frames that waited, and its time goes back by only a second in every half hour. Until its own clock is set back too, or it is restarted, a query whose patience is shorter than the step is `incomplete`. Left to try: send the leader's own time with each frame, beside a measure of the link's delay.
+**Cost.** If most groups' frames really are equally late for 30 s, a query's patience counts from when they come, until they are quicker again.
 
-**Cost.** None.
-
-**Test.** `TestAMergersEstimateGoesBackAtOnceOnlyIfItsOwnClockAndTheStationsDo` in internal/platform/clustertime. `TestAMergersEstimateGoesBackIfOnlyTheStationsClocksDo` there is expected to fail.
+**Test.** `TestAMergersEstimateGoesBackAtOnceOnlyIfItsOwnClockAndTheStationsDo`, `TestAMergersEstimateGoesBackIfOnlyTheStationsClocksDo` and `TestEstimatesFollowSealsThatAreSteadilyLateButNotThoseThatQueue` in internal/platform/clustertime.

@@ -1,15 +1,13 @@
 # One group with wrong clocks made queries incomplete all over the city
 
-Partly fixed. Late answers.
+Fixed. Late answers.
 
 **How it showed.** Two machines were 3 s ahead for 20 s. Queries that did not need their groups were `incomplete`, and still were 30 s after the clocks were put right.
 
-**Cause.** One group could move a merger's time by only 2 s at once, but could do so again with each second that it sealed.
+**Cause.** One group could move a merger's time by only 2 s at once, but could do so again with each second that it sealed. Even 2 s are more than some queries' patience.
 
-**Fix.** A group can put the time at most 2 s ahead of most groups.
+**Fix.** A group can put the time at most 200 ms ahead of most groups, and every window waits 500 ms beyond its grace. A frame that is up to 2 s ahead is still counted at once, so that a query which needs only quick groups does not wait for slow ones. But it brings no deadline nearer.
 
-Still open: those 2 s can make any query whose patience is under 3 s `incomplete`. Left to try: take the median of the groups' offsets. Queries would then wait beyond their patience when most links are slow.
+**Cost.** If most links are slow when a merger starts, a window is given up that much later.
 
-**Cost.** None.
-
-**Test.** `TestAGroupThatSealsSecondsEarlyCannotLeadAMergersEstimateAwayStepByStep` in internal/platform/clustertime. `TestOneGroupThatSealsSecondsEarlyDoesNotMoveAMergersEstimateAtAll` there is expected to fail.
+**Test.** `TestAGroupThatSealsSecondsEarlyCannotLeadAMergersEstimateAwayStepByStep` and `TestOneGroupThatSealsSecondsEarlyDoesNotMoveAMergersEstimateAtAll` in internal/platform/clustertime; `TestAGroupThatSealsTwoSecondsEarlyMakesNoImpatientQueryIncomplete` and `TestAQueryThatNeedsOnlyQuickGroupsDoesNotWaitForMostOthers` in internal/merger.

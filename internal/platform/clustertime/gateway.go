@@ -14,13 +14,14 @@ const stalledAfter = 3 * time.Second
 //
 // The machine's wall clock never moves it forward, because a clock that is an hour ahead would cause an hour
 // of gap notices. A second is sealed only once two stations' clocks say that its grace is over, so each new
-// seal sets the estimate. A seal that arrives late moves it back only as far as floor allows.
+// seal sets the estimate. A seal that arrives late moves it back only as far as floor allows, unless the seals keep a steady pace.
 type Gateway struct {
 	known  bool
 	offset int64
 
 	newest   reading.Second
 	sealedAt time.Duration
+	pace     pace
 }
 
 // Known reports whether there is an estimate yet.
@@ -40,7 +41,12 @@ func (c *Gateway) Millis(now node.Now) int64 {
 // Sealed records the newest second that a merger has seen sealed.
 func (c *Gateway) Sealed(now node.Now, newest reading.Second, grace int64) {
 	if newest > c.newest {
-		c.set(now, max(sealTime(newest, grace), floor(now, c.Millis(now), now.Mono-c.sealedAt)))
+		millis := sealTime(newest, grace)
+		c.pace = c.pace.next(newest, millis-now.Mono.Milliseconds())
+		if !c.pace.steady() || millis >= c.Millis(now)-maxJitter {
+			millis = max(millis, floor(now, c.Millis(now), now.Mono-c.sealedAt))
+		}
+		c.set(now, millis)
 		c.newest = newest
 		c.sealedAt = now.Mono
 	}

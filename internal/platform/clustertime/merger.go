@@ -11,8 +11,12 @@ import (
 const (
 	// offsetPeriod is how often a Merger drops old offsets, so that a monotonic clock that runs fast cannot drift ahead.
 	offsetPeriod = 30 * time.Second
-	// maxLead is how many milliseconds ahead of most groups one group alone can move the estimate.
-	maxLead = 2000
+	// maxLead is how many milliseconds ahead of most groups one group alone can move the estimate. A window waits longer than that for any frame.
+	maxLead = 200
+	// maxEarly is how many milliseconds ahead of most groups a frame can be and still be used at once.
+	maxEarly = 2000
+	// minStep is the least step back of the wall clock, in milliseconds, that is followed at once.
+	minStep = 2000
 	// Every healthy group delivers a frame within frameInterval.
 	frameInterval = 1200 * time.Millisecond
 )
@@ -22,6 +26,7 @@ const (
 // A frame proves that its second and the grace have passed, by two stations' clocks. The recent frame that
 // arrived fastest therefore gives a lower bound on the time. Being behind is safe, but makes queries wait
 // longer than their patience, so frames that have waited in a queue must not pull the estimate back (see floor).
+// Those that keep a steady pace have not: the stations' clocks have been set back.
 //
 // Being ahead is not safe, because a window that has been given up cannot be answered again. One group with two
 // wrong clocks must not do that to every query, so the estimate moves forward only when most groups have come about as far.
@@ -34,6 +39,7 @@ type Merger struct {
 	wallOffset       int64 // the same of the merger's own wall clock, when the period began
 
 	seals             map[city.StationID]seal // each group's latest
+	delivered         reading.Second          // the newest that was at most maxEarly ahead
 	firstAt, latestAt time.Duration           // when the first and the latest seal arrived, since all groups were last silent
 }
 
@@ -41,9 +47,10 @@ type Merger struct {
 type seal struct {
 	offset int64
 	at     time.Duration
+	pace   pace
 }
 
-// Sealed records a live frame from one of a number of groups. It reports false if it ignores the frame as too far ahead.
+// Sealed records a live frame from one of a number of groups. It reports false if the frame is too far ahead to prove the time.
 func (c *Merger) Sealed(now node.Now, group city.StationID, s reading.Second, groups int) bool {
 	mono := now.Mono.Milliseconds()
 	offset := sealTime(s, c.Grace) - mono
@@ -51,18 +58,23 @@ func (c *Merger) Sealed(now node.Now, group city.StationID, s reading.Second, gr
 		c.seals = map[city.StationID]seal{}
 		c.firstAt = now.Mono
 	}
-	c.seals[group] = seal{offset, now.Mono}
+	c.seals[group] = seal{offset, now.Mono, c.seals[group].pace.next(s, offset)}
 	c.latestAt = now.Mono
+	if s > c.delivered && c.majorityReached(now, offset-maxEarly, groups) {
+		c.delivered = s
+	}
 	stepBack := c.wallOffset - (now.Wall - mono)
 	switch {
-	case (!c.known || offset > max(c.offset, c.previous)) && !c.majorityReached(now, offset, groups):
+	case (!c.known || offset > max(c.offset, c.previous)) && !c.majorityReached(now, offset-maxLead, groups):
 		return false
 	case !c.known:
 		c.known = true
 		c.beginPeriod(now, offset, offset)
-	case stepBack > maxLead && offset < c.offset-maxLead:
+	case stepBack > minStep && offset < c.offset-minStep:
 		// Both the stations' clocks and the merger's have been set back. Until the old offsets went, no window would be waited for.
 		offset = max(offset, c.offset-stepBack)
+		c.beginPeriod(now, offset, offset)
+	case c.steadilyBehind(c.seals[group]) && c.majority(now, groups, c.steadilyBehind):
 		c.beginPeriod(now, offset, offset)
 	case now.Mono >= c.periodEnd:
 		lowest := floor(now, c.offset+mono, now.Mono-c.periodEnd+offsetPeriod) - mono
@@ -79,13 +91,23 @@ func (c *Merger) beginPeriod(now node.Now, offset, previous int64) {
 	c.wallOffset = now.Wall - now.Mono.Milliseconds()
 }
 
-// majorityReached reports whether most groups have come about as far as an offset.
-// Silent groups count against it only until they have had time to deliver a frame.
+// steadilyBehind reports whether a group's frames keep coming later than the estimate allows for, though they do not wait.
+func (c *Merger) steadilyBehind(s seal) bool {
+	return s.pace.steady() && s.offset < max(c.offset, c.previous)-maxLead-maxJitter
+}
+
+// majorityReached reports whether most groups have come as far as an offset.
 func (c *Merger) majorityReached(now node.Now, offset int64, groups int) bool {
+	return c.majority(now, groups, func(s seal) bool { return s.offset >= offset })
+}
+
+// majority reports whether something holds of most groups' latest seals.
+// Silent groups count against it only until they have had time to deliver a frame.
+func (c *Merger) majority(now node.Now, groups int, holds func(seal) bool) bool {
 	live, agreeing := 0, 0
 	for _, s := range c.seals {
 		if now.Mono-s.at < frameInterval {
-			if live++; s.offset >= offset-maxLead {
+			if live++; holds(s) {
 				agreeing++
 			}
 		}
@@ -108,6 +130,10 @@ func (c *Merger) UntilSealed(now node.Now, s reading.Second) time.Duration {
 
 // Newest returns the newest second that should have been sealed.
 func (c *Merger) Newest(now node.Now) reading.Second { return c.NewestFor(now, 0) }
+
+// NewestDelivered returns the newest second of which a frame has come, unless that was far ahead of most groups.
+// It is later than Newest while most links are slow, and the queries that need only the others should not wait for those.
+func (c *Merger) NewestDelivered() reading.Second { return c.delivered }
 
 // NewestFor returns the newest second that should have been sealed at least the given time ago.
 func (c *Merger) NewestFor(now node.Now, ago time.Duration) reading.Second {

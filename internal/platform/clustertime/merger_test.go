@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -48,7 +47,6 @@ func TestAGroupThatSealsSecondsEarlyCannotLeadAMergersEstimateAwayStepByStep(t *
 }
 
 func TestOneGroupThatSealsSecondsEarlyDoesNotMoveAMergersEstimateAtAll(t *testing.T) {
-	known.Bug(t, "one-group-led-a-mergers-time-away")
 	c, now := Merger{}, node.Now{Mono: time.Second}
 	for group := range city.StationID(5) {
 		c.Sealed(now, group, epoch, 5)
@@ -72,7 +70,6 @@ func TestAMergersEstimateGoesBackAtOnceOnlyIfItsOwnClockAndTheStationsDo(t *test
 }
 
 func TestAMergersEstimateGoesBackIfOnlyTheStationsClocksDo(t *testing.T) {
-	known.Bug(t, "all-clocks-step-back")
 	const step, later = 8, 600
 	var c Merger
 	at := func(second reading.Second) node.Now {
@@ -84,5 +81,31 @@ func TestAMergersEstimateGoesBackIfOnlyTheStationsClocksDo(t *testing.T) {
 	}
 	if ahead := c.Newest(at(later+step)) - (epoch + later); ahead > 0 {
 		t.Errorf("after ten minutes, it is still %d s ahead", ahead)
+	}
+}
+
+func TestEstimatesFollowSealsThatAreSteadilyLateButNotThoseThatQueue(t *testing.T) {
+	for name, c := range map[string]struct {
+		delay   func(second int) time.Duration
+		follows bool
+	}{
+		"a step back":         {func(second int) time.Duration { return 8*time.Second + time.Duration(second%3)*50*time.Millisecond }, true},
+		"a queue that grows":  {func(second int) time.Duration { return time.Duration(second) * 50 * time.Millisecond }, false},
+		"a queue that varies": {func(second int) time.Duration { return 8*time.Second + time.Duration(second%10)*100*time.Millisecond }, false},
+	} {
+		var m Merger
+		var g Gateway
+		var now node.Now
+		for second := range 120 {
+			if second > 0 {
+				now.Mono = time.Duration(second)*time.Second + c.delay(second)
+			}
+			now.Wall = (epoch + 1).Millis() + now.Mono.Milliseconds()
+			m.Sealed(now, 0, epoch+reading.Second(second), 1)
+			g.Sealed(now, epoch+reading.Second(second), 0)
+		}
+		if merger, gateway := now.Wall-m.Millis(now), now.Wall-g.Millis(now); (merger > 7000) != c.follows || (gateway > 7000) != c.follows || !c.follows && max(merger, gateway) > 500 {
+			t.Errorf("after %s, a merger has gone back by %d ms and a gateway by %d", name, merger, gateway)
+		}
 	}
 }
