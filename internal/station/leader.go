@@ -42,6 +42,7 @@ type leader struct {
 	wake          time.Duration
 	extraCommitAt time.Duration // when queued batches are committed, if that is before the next round
 	reconcileAt   time.Duration // when slot transfers are next looked at
+	returnNotesAt time.Duration
 	seals         seals
 	speculation   speculation
 	loggingLoss   bool // such an entry is proposed, and not yet applied
@@ -66,6 +67,7 @@ func newLeader(now node.Now, m *member) *leader {
 	})
 	l.transfers = transfers.New(transfers.Config{
 		View: s.view, Ledger: m.ledger, Stopped: m.log.Stopped, Send: s.send, Propose: l.proposeTransferStep, Begun: l.reconcileSoon,
+		Note: l.signedNote, Replacing: l.beforeReplacing,
 	})
 	if m.log.FollowsRestart() {
 		l.observed.NoteRestart()
@@ -173,6 +175,7 @@ func (l *leader) advance(now node.Now) {
 		l.reconcileAt = rounds.Never
 		l.transfers.Reconcile(now)
 		l.logLosses(now)
+		l.returnNotes(now)
 	}
 	l.wake = min(l.seals.dueAt, l.reconcileAt)
 	if l.proposer.Idle() {

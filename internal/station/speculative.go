@@ -79,9 +79,11 @@ func (l *leader) sendSpeculativeFrame(now node.Now) {
 	}
 }
 
-func (l *leader) noteCommit() {
+func (l *leader) noteCommit() { l.station.delivery.NoteCommit(l.commitNote()) }
+
+func (l *leader) commitNote() *wire.CommitNote {
 	term, _ := l.log.AppliedTerm()
-	l.station.delivery.NoteCommit(&wire.CommitNote{Group: l.log.ID, Epoch: l.log.Epoch, Committed: l.log.Applied(), Term: term, Sealed: l.ledger.Sealed()})
+	return &wire.CommitNote{Group: l.log.ID, Epoch: l.log.Epoch, Committed: l.log.Applied(), Term: term, Sealed: l.ledger.Sealed()}
 }
 
 // deliver sends a final frame to the group's subscribers.

@@ -218,6 +218,8 @@ func (s *Station) Receive(now node.Now, from string, m wire.Message) {
 			}
 			l.transfers.ReceiveOffer(now, from, m)
 		}
+	case *wire.TransferNote:
+		s.receiveTransferNote(from, wire.CommitNote(*m))
 	case *wire.TransferReply:
 		if l := s.leaderOfEpoch(m.Ack.To); l != nil {
 			l.transfers.ReceiveAck(now, from, m.Ack)

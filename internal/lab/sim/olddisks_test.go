@@ -9,6 +9,7 @@ import (
 	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/memdisk"
+	"github.com/gridline/gridline/internal/lab/notary"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -175,6 +176,43 @@ func TestAPausedMergerShowsOldCopiesThatLackNoSeal(t *testing.T) {
 		})
 		if !c.reported(lossReport) {
 			c.violation("the loss of a log is not reported")
+		}
+	}, nil)
+}
+
+func TestGrantorsThatAreCutOffWhileOldCopiesStartShowWhatTheyAreLater(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, 12, func(c *cluster) {
+		if len(c.city.Stations) < 4 {
+			return
+		}
+		c.settle()
+		group := c.city.Stations[0].ID
+		var members []*machine
+		for _, id := range c.view.Groups[group].Members {
+			members = append(members, c.machine(id.Name()))
+		}
+		startCoordinators := c.powerOff(c.all(view.Coordinator)...)
+		c.Run(5 * s)
+		putBack, lost := c.copyDisks(members...), c.Second()+1
+		c.Run(5 * s)
+		heal := c.powerOff(slices.Concat(members, c.all(view.Merger))...)
+		putBack()
+		// The members need replies from other stations in order to start, so the cut begins when two have started.
+		var reconnect func()
+		c.Tap = func(from, to string, m wire.Message) {
+			if _, is := m.(*wire.Raft); is && reconnect == nil && slices.Contains(names(members...), from) && slices.Contains(names(members...), to) {
+				reconnect = c.Impair(sim.Around(names(members...)...), sim.Conditions{Cut: true})
+			}
+		}
+		heal()
+		c.Run(30 * s)
+		reconnect()
+		c.Run(20 * s)
+		startCoordinators()
+		c.Run(20 * s)
+		if g := c.all(view.Merger)[0].attached.View().Groups[group]; g.LostAt <= lost {
+			c.violation("second %d is lost, and the group is %+v", lost, g)
 		}
 	}, nil)
 }
@@ -438,7 +476,6 @@ func TestOldCopiesGiveNoWrongAnswerBeforeTheCoordinatorsStart(t *testing.T) {
 
 func TestSlotsGetAnOwnerAgainAfterAllMembersForgetThatTheyAdoptedThem(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "forgotten-adoption-leaves-slots-without-an-owner")
 	checkSeeds(t, 4, func(c *cluster) {
 		c.settle()
 		c.Every(trafficTick, c.drive)
@@ -460,7 +497,11 @@ func TestSlotsGetAnOwnerAgainAfterAllMembersForgetThatTheyAdoptedThem(t *testing
 			return
 		}
 		c.Run(200 * ms)
-		c.Tap = nil // The stations may contradict their last frames.
+		c.Tap = func(from, to string, m wire.Message) { // The stations may contradict their last frames, so only views are observed.
+			if _, is := m.(*wire.ViewUpdate); is {
+				c.observe(from, to, m)
+			}
+		}
 		heal := c.powerOff(c.all(allRoles...)...)
 		putBack()
 		calm()
@@ -469,6 +510,28 @@ func TestSlotsGetAnOwnerAgainAfterAllMembersForgetThatTheyAdoptedThem(t *testing
 		if got := c.subscribers[0].got[q]; len(got) > 0 && got[len(got)-1].Status == api.Incomplete {
 			c.violation("groups %v are still missing", got[len(got)-1].Missing)
 		}
+	}, nil)
+}
+
+func TestAStolenStationCannotSayThatAnotherGroupHasForgottenATransfer(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, 4, func(c *cluster) {
+		c.runScenario(func(c *cluster) {
+			c.settle()
+			note := wire.CommitNote{Group: c.city.Stations[0].ID, Committed: 1, Sealed: c.Second() + 1}
+			c.powerOff(c.all(view.Station)...)
+			c.Run(5 * s)
+			c.startAll(c.all(view.Station))
+			c.Run(s)
+			c.steady()
+			members := c.view.Groups[note.Group].Members
+			node.SignNote(notary.Of("station-99"), &c.view, &note)
+			for _, id := range members {
+				m := c.machine(id.Name())
+				m.Do(func(now node.Now) { m.attached.Receive(now, "station-98", (*wire.TransferNote)(&note)) })
+			}
+			c.Run(5 * s)
+		})
 	}, nil)
 }
 

@@ -58,6 +58,8 @@ type TransferOffer struct {
 	From, To GroupEpoch
 	Before   uint64 // how many releases came before the first of these
 	Releases []Release
+
+	Note []byte `cbor:",omitempty"` // of the source's log, for the destination to keep
 }
 
 // A TransferAck tells the source what the destination has committed.
@@ -67,4 +69,6 @@ type TransferAck struct {
 
 	// Clear is a second from which no epoch of the destination owns slots that it got from an earlier epoch of the source.
 	Clear reading.Second
+
+	Note []byte `cbor:",omitempty"` // of the destination's log, for the source to keep
 }

@@ -75,8 +75,8 @@ func (a *Attached) tellGrantors(now Now, load *wire.StationLoad) {
 	a.commits.tellAt = now.Mono + limits.HeartbeatInterval
 	for _, g := range load.Groups {
 		note := &wire.CommitNote{Group: g.Group, Epoch: g.Epoch, Committed: g.Committed, Term: g.Term, Sealed: g.Sealed}
-		if g.Leading && a.Notary != nil {
-			note.Signature = a.Notary.Sign(statementOf(&a.view, *note))
+		if g.Leading {
+			SignNote(a.Notary, &a.view, note)
 		}
 		for _, name := range outsideGrantors(&a.view, g.Group) {
 			if g.Leading && name != a.registration.Self.Name && !slices.Contains(g.Unsettled, name) {
@@ -84,6 +84,18 @@ func (a *Attached) tellGrantors(now Now, load *wire.StationLoad) {
 			}
 		}
 	}
+}
+
+// SignNote signs a note, if there is a notary.
+func SignNote(notary trust.Notary, v *view.View, note *wire.CommitNote) {
+	if notary != nil {
+		note.Signature = notary.Sign(statementOf(v, *note))
+	}
+}
+
+// SignerOfNote returns the name of the node that has signed a note, or "".
+func SignerOfNote(notary trust.Notary, v *view.View, note wire.CommitNote) string {
+	return notary.Signer(statementOf(v, note), note.Signature)
 }
 
 func statementOf(v *view.View, note wire.CommitNote) string {
@@ -97,6 +109,6 @@ func (a *Attached) invented(witness string, reply *wire.CommitReply) bool {
 	if a.Notary == nil || trust.RoleOf(witness) != view.Station || reply.Committed == 0 {
 		return false
 	}
-	signer := a.Notary.Signer(statementOf(&a.view, wire.CommitNote(*reply)), reply.Signature)
+	signer := SignerOfNote(a.Notary, &a.view, wire.CommitNote(*reply))
 	return signer == "" || signer == witness
 }

@@ -9,6 +9,7 @@ func init() {
 	register[CommitNote](25)
 	register[CommitRequest](26)
 	register[CommitReply](27)
+	register[TransferNote](37)
 }
 
 // A CommitNote is from the leader of a log to a witness, which remembers that the log is committed up to an index.
@@ -32,3 +33,6 @@ type CommitRequest struct {
 
 // A CommitReply gives the note with the highest index that the witness was told. If there is none, the index is 0.
 type CommitReply CommitNote
+
+// A TransferNote goes with a step of a slot transfer to the group at the other end, which keeps it and sends it back.
+type TransferNote CommitNote

@@ -40,6 +40,7 @@ type peer struct {
 	Confirmed   uint64              // how many releases to it have an ack
 	Unconfirmed []ownership.Release // those after them
 	Adopted     uint64              // how many releases from it
+	Note        []byte              `cbor:",omitempty"` // from its last offer or ack that changed anything
 
 	Returned reading.Second // the latest end of any transfer from any of its epochs
 	Clear    reading.Second // what Returned was when this epoch became known
@@ -106,6 +107,7 @@ func (l *Ledger) adopt(offer ownership.TransferOffer, o Observer) {
 	if p == nil || !p.awaits(offer) {
 		return
 	}
+	p.keep(offer.Note)
 	var gained []ownership.Transfer
 	for _, release := range offer.Releases[p.Adopted-offer.Before:] {
 		p.Adopted++
@@ -126,6 +128,21 @@ func (l *Ledger) adopt(offer ownership.TransferOffer, o Observer) {
 		o.Moved(release.Cell)
 	}
 	l.declareEmpty(gained, o)
+}
+
+func (p *peer) keep(note []byte) {
+	const maxNoteBytes = 8 << 10
+	if len(note) <= maxNoteBytes {
+		p.Note = note
+	}
+}
+
+// NoteOf returns the note that a peer sent with its last step of a transfer, if any.
+func (l *Ledger) NoteOf(peer ownership.GroupEpoch) []byte {
+	if p := l.knownPeer(peer); p != nil {
+		return p.Note
+	}
+	return nil
 }
 
 // awaits reports whether an offer holds the next release.
@@ -176,6 +193,7 @@ func (l *Ledger) confirm(ack ownership.TransferAck, _ Observer) {
 		p := l.knownPeer(ack.From)
 		p.Unconfirmed = slices.Clone(p.Unconfirmed[ack.Adopted-p.Confirmed:])
 		p.Confirmed = ack.Adopted
+		p.keep(ack.Note)
 	}
 }
 

@@ -29,6 +29,9 @@ type Config struct {
 	Propose func(now node.Now, entry []byte, then func(node.Now)) bool
 	// Begun is called when a new epoch has become the owner of its home cells.
 	Begun func(node.Now)
+	// Note returns what the other end is to keep with an offer or an ack. Replacing is told what this end has kept, and what may replace it.
+	Note      func() []byte
+	Replacing func(kept, next []byte)
 }
 
 // A Manager lasts for one leader's term.
@@ -172,6 +175,9 @@ func (t *Manager) sendOffer(offer ownership.TransferOffer) {
 		}
 		t.unanswered[group] = true
 	}
+	if len(offer.Releases) > 0 {
+		offer.Note = t.config.Note()
+	}
 	for _, id := range members {
 		t.config.Send(id.Name(), &wire.TransferRequest{Offer: offer, Revision: t.view.Revision})
 	}
@@ -190,10 +196,14 @@ func (t *Manager) ReceiveOffer(now node.Now, from string, m *wire.TransferReques
 	t.revisions[m.Offer.From.Group] = max(t.revisions[m.Offer.From.Group], m.Revision)
 	reply := func(node.Now) {
 		if ack, _ := t.ledger.Consider(m.Offer); ack != nil {
+			if len(m.Offer.Releases) > 0 {
+				ack.Note = t.config.Note()
+			}
 			t.config.Send(from, &wire.TransferReply{Ack: *ack})
 		}
 	}
 	if _, commit := t.ledger.Consider(m.Offer); commit {
+		t.config.Replacing(t.ledger.NoteOf(m.Offer.From), m.Offer.Note)
 		t.proposeStep(now, transferStep{stepAdopt, m.Offer.From.Group, m.Offer.From.Epoch}, ledger.OfferEntry(m.Offer), reply)
 	} else {
 		reply(now)
@@ -225,6 +235,7 @@ func (t *Manager) ReceiveAck(now node.Now, from string, ack ownership.TransferAc
 	}
 	delete(t.unanswered, ack.From.Group)
 	if t.ledger.Awaits(ack) {
+		t.config.Replacing(t.ledger.NoteOf(ack.From), ack.Note)
 		t.proposeStep(now, transferStep{stepConfirm, ack.From.Group, ack.From.Epoch}, ledger.AckEntry(ack), nil)
 	}
 	if !t.ledger.Begun() && ack.To.Epoch == t.ledger.Self.Epoch && ack.From.Epoch >= t.acks[ack.From.Group].From.Epoch {
