@@ -27,7 +27,7 @@ func (h *History) Compact(ctx context.Context, settled, expired time.Time) error
 	expired, err = h.confirmExpiry(ctx, midnights, settled, expired)
 	failures := []error{err}
 	for _, midnight := range midnights {
-		failures = append(failures, h.compactDay(ctx, midnight, settled, expired))
+		failures = append(failures, h.compactDay(ctx, midnight, settled, expired), h.dropDisputed(ctx, midnight))
 	}
 	return errors.Join(append(failures, h.expireDeleted(ctx, expired), h.expireTombstones(ctx, settled))...)
 }
@@ -99,7 +99,7 @@ func batches(files []file) (batches [][]file) {
 	return slices.DeleteFunc(batches, func(batch []file) bool { return len(batch) == 1 })
 }
 
-// replace writes the bins of some files to new ones, but for those of some generations, and then removes the old files.
+// replace writes the bins of some files to new ones, but for disputed ones and those of some generations, and then removes the old files.
 func (h *History) replace(ctx context.Context, files []file, without []uint64) error {
 	w := writer{History: h}
 	for _, f := range files {
@@ -110,7 +110,7 @@ func (h *History) replace(ctx context.Context, files []file, without []uint64) e
 		}
 	}
 	err := h.merge(ctx, files, &everything, false, func(b *Bin) error {
-		if _, left := slices.BinarySearch(without, b.Generation); left {
+		if _, left := slices.BinarySearch(without, b.Generation); left || h.Disputed.has(b) {
 			return nil
 		}
 		return w.add(ctx, b)

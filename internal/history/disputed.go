@@ -1,6 +1,8 @@
 package history
 
 import (
+	"context"
+	"errors"
 	"slices"
 
 	"github.com/gridline/gridline/internal/model/reading"
@@ -22,14 +24,43 @@ func DisputedIn(v *view.View) (d Disputed) {
 	return d
 }
 
+// overlaps reports whether any second from one up to another is disputed.
+func (d Disputed) overlaps(from, to reading.Second) bool {
+	return slices.ContainsFunc(d, func(log view.VouchedLog) bool { return from <= log.RanThrough && log.End < to })
+}
+
+func (d Disputed) has(b *Bin) bool {
+	return b.ImportedMS == 0 && d.overlaps(b.Start(), b.Start()+reading.Second(b.Seconds))
+}
+
 // leaveOut returns a function that calls take with all other bins.
 func (d Disputed) leaveOut(take func(*Bin)) func(*Bin) {
 	return func(b *Bin) {
-		overlaps := func(log view.VouchedLog) bool {
-			return b.Start() <= log.RanThrough && log.End < b.Start()+reading.Second(b.Seconds)
-		}
-		if b.ImportedMS != 0 || !slices.ContainsFunc(d, overlaps) {
+		if !d.has(b) {
 			take(b)
 		}
 	}
+}
+
+// dropDisputed rewrites those files of a day that have disputed bins, which anybody who reads the files would otherwise count.
+func (h *History) dropDisputed(ctx context.Context, midnight reading.Second) error {
+	if !h.Disputed.overlaps(midnight, midnight+day) {
+		return nil
+	}
+	rewritten := false
+	err := h.eachFile(ctx, midnight, func(f file) error {
+		found := false
+		if !h.Disputed.overlaps(f.from, f.to) {
+			return nil
+		}
+		if err := h.scan(ctx, f, &everyKey, func(b *Bin) { found = found || h.Disputed.has(b) }); err != nil || !found {
+			return err
+		}
+		rewritten = true
+		return h.replace(ctx, []file{f}, nil)
+	})
+	if rewritten { // perhaps with bins that were removed meanwhile
+		err = errors.Join(err, h.purge(ctx, midnight))
+	}
+	return err
 }

@@ -367,6 +367,26 @@ func TestCoordinatorsThatStartLateVoidTheSecondsThatWereSealedAgain(t *testing.T
 	}, nil)
 }
 
+func TestCoordinatorsThatStartLateNoticeCopiesThatLackNoSealOfTheirRecord(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, 12, func(c *cluster) {
+		c.city.GraceMS, c.city.CommitMS = 500, 250
+		c.settle()
+		c.Run(time.Duration(1850-c.Millis()%1000) * ms)
+		copies := map[reading.Second]func(){} // each from just after the seal of a second
+		recorded := func() reading.Second { return c.view.Groups[c.city.Stations[0].ID].Sealed }
+		for copies[recorded()] == nil {
+			copies[c.newestSealed()] = c.copyStations()
+			c.Run(s)
+		}
+		c.Tap = nil
+		startCoordinators := c.restartWithoutCoordinators(copies[recorded()])
+		c.Run(15 * s)
+		startCoordinators()
+		c.Run(20 * s)
+	}, []string{"coordinator: " + lossReport + ", and the seconds that it sealed again are void"})
+}
+
 // demandVoid saves a reading just before the stations start from old copies, and starts the coordinators only after some more has happened.
 // From then on its second must be incomplete, and a resend must not be told that it was late.
 func (c *cluster) demandVoid(takeCopies func() (putBack func()), meanwhile func()) {
