@@ -217,6 +217,25 @@ func TestGrantorsThatAreCutOffWhileOldCopiesStartShowWhatTheyAreLater(t *testing
 	}, nil)
 }
 
+// The coordinators lead from the start, but their record is older than the copies.
+func TestOldCopiesCallNoSavedReadingLateWhileTheMergersArePaused(t *testing.T) {
+	t.Parallel()
+	checkLoss(t, 3, func(c *cluster) {
+		startCoordinators := c.powerOff(c.all(view.Coordinator)...)
+		c.Run(s)
+		putBack := c.copyStations()
+		c.Run(5 * s)
+		heal := c.powerOff(c.all(view.Station)...)
+		putBack()
+		for _, m := range c.all(view.Merger) {
+			c.inject(pause, m, 15*s)
+		}
+		startCoordinators()
+		heal()
+		c.Run(30 * s)
+	})
+}
+
 func TestAPowerCutBesidePausedMergersLosesNothing(t *testing.T) {
 	t.Parallel()
 	checkSeeds(t, 12, func(c *cluster) {
@@ -370,21 +389,37 @@ func TestCoordinatorsThatStartLateVoidTheSecondsThatWereSealedAgain(t *testing.T
 func TestCoordinatorsThatStartLateNoticeCopiesThatLackNoSealOfTheirRecord(t *testing.T) {
 	t.Parallel()
 	checkSeeds(t, 12, func(c *cluster) {
-		c.city.GraceMS, c.city.CommitMS = 500, 250
+		c.city.CommitMS = 150
 		c.settle()
-		c.Run(time.Duration(1850-c.Millis()%1000) * ms)
-		copies := map[reading.Second]func(){} // each from just after the seal of a second
-		recorded := func() reading.Second { return c.view.Groups[c.city.Stations[0].ID].Sealed }
-		for copies[recorded()] == nil {
-			copies[c.newestSealed()] = c.copyStations()
-			c.Run(s)
+		group := c.city.Home(0)
+		leader := c.machine(group.Name())
+		copies, indexes := map[reading.Second]func(){}, map[reading.Second]uint64{} // each from just after the seal of a second
+		for c.Run(s); copies[c.view.Groups[group].Sealed] == nil; c.Run(50 * ms) {
+			leader.Do(func(now node.Now) {
+				r := reading.Reading{Vehicle: 1, Time: c.Millis(), Position: c.pointIn(0)}
+				leader.station.Offer(now, []reading.Reading{r}, func([]reading.Status) {})
+				var h wire.Heartbeat
+				leader.station.FillHeartbeat(now, &h)
+				for _, g := range h.Station.Groups {
+					if g.Group == group && copies[g.Sealed] == nil {
+						copies[g.Sealed], indexes[g.Sealed] = c.copyStations(), g.Committed
+					}
+				}
+			})
+		}
+		record := c.view.Groups[group]
+		if record.Committed <= indexes[record.Sealed]+1 { // The copies may have the next entry, uncommitted.
+			return
 		}
 		c.Tap = nil
-		startCoordinators := c.restartWithoutCoordinators(copies[recorded()])
+		startCoordinators := c.restartWithoutCoordinators(copies[record.Sealed])
 		c.Run(15 * s)
 		startCoordinators()
 		c.Run(20 * s)
-	}, []string{"coordinator: " + lossReport + ", and the seconds that it sealed again are void"})
+		if g := c.all(view.Merger)[0].attached.View().Groups[group]; g.LostAt == 0 {
+			c.violation("the record was %+v, and the group is %+v", record, g)
+		}
+	}, nil)
 }
 
 // demandVoid saves a reading just before the stations start from old copies, and starts the coordinators only after some more has happened.
