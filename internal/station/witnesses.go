@@ -110,23 +110,26 @@ func (m *member) unsettledWitnesses() []string {
 	return slices.DeleteFunc(node.CommitWitnesses(m.station.view, m.log.ID), m.isSettled)
 }
 
-// doubtsThePast reports whether the member leads, has started without the coordinators' record, and has not heard every witness.
-func (m *member) doubtsThePast() bool {
-	v := m.station.view
-	return m.leader != nil && v.Offline && slices.ContainsFunc(node.CommitWitnesses(v, m.log.ID), func(name string) bool {
+// awaitsAWitness reports whether the member leads, and has not heard every witness.
+func (m *member) awaitsAWitness() bool {
+	return m.leader != nil && slices.ContainsFunc(node.CommitWitnesses(m.station.view, m.log.ID), func(name string) bool {
 		return name != m.station.name && !m.hasHeard(name)
 	})
 }
 
-// mayHaveResealed reports whether a silent witness may know that a second was sealed before, with more readings. None may then be called late.
+// mayHaveResealed reports whether a silent witness may know that a second has lost readings. None may then be called late.
+// A member that has started without coordinators cannot tell which of the earlier jumps followed a restart.
 func (m *member) mayHaveResealed(second reading.Second) bool {
-	return m.doubtsThePast() && slices.ContainsFunc(m.ledger.Jumps, func(jump view.Jump) bool { return jump.From < jump.Through && jump.Has(second) })
+	open := reading.SecondOf(int64(m.ledger.City.GraceMS)) + 1 + maxOpenAhead // after the jump, and perhaps with readings before the restart
+	return slices.ContainsFunc(m.ledger.Jumps, func(jump view.Jump) bool {
+		return jump.From <= second && second <= jump.Through+open && (jump.Term <= m.log.ResumedIn() || m.station.view.Offline && jump.From < jump.Through)
+	}) && m.awaitsAWitness()
 }
 
 // mayReopen reports whether a silent witness may have seen the seal of a second that is still open here. No more may then be saved in it.
 func (l *leader) mayReopen(now node.Now, second reading.Second) bool {
 	term, _ := l.log.AppliedTerm()
-	return l.member.sealTerm != term && l.log.FollowsRestart() && second <= l.schedule.Sealable(l.schedule.Clock(now)) && l.member.doubtsThePast()
+	return l.member.sealTerm != term && l.log.FollowsRestart() && second <= l.schedule.Sealable(l.schedule.Clock(now)) && l.member.awaitsAWitness()
 }
 
 func (s *Station) mayNote(merger string, note *wire.CommitNote) bool {

@@ -1,13 +1,13 @@
-# Old copies that were taken after eight outages were not found out
+# Old copies that were taken after many outages were not found out
 
-Partly fixed. Wrong answer.
+Fixed. Wrong answer.
 
-**How it showed.** In an independent review, in the simulation. The stations stood still ten times while no coordinator led, and were then copied. When the copies were [started before the coordinators](old-copies-started-before-the-coordinators.md), the lost seconds never became void.
+**How it showed.** In an independent review, in the simulation. The stations stood still many times while no coordinator led, and were then copied. When the copies were [started before the coordinators](old-copies-started-before-the-coordinators.md), the lost seconds never became void.
 
-**Cause.** A member kept only the first eight runs of seconds that it had sealed at once. The copy brought eight of its own, so the run that showed the loss was dropped.
+**Cause.** A member kept only so many of the runs of seconds that it had sealed at once, and dropped any more. The copy brought a full list of its own, so the run that showed the loss was dropped.
 
-**Fix.** A run as long as the search for a coordinator is kept until there are 256. The limit is thus about 250 outages of at least 8 s each, with no coordinator leading in between.
+**Fix.** No run is dropped for lack of room. Beyond 256 the two oldest are joined, though never across the coordinators' record. A joined run contradicts all that its parts did.
 
-**Cost.** After many such outages, a heartbeat and a snapshot have up to 3 kB more for each group.
+**Cost.** After that many outages, a heartbeat and a snapshot have up to 5 kB more for each group. A witness whose note is from between two joined runs makes all their seconds void, although nothing was lost. That takes over 256 outages or elections within an hour, or with no coordinator leading in between.
 
-**Test.** `TestSecondsAreVoidEvenIfTheCopiesWereTakenAfterManyOutages` in internal/lab/sim. `TestSecondsAreVoidEvenIfTheCopiesWereTakenAfterHundredsOfOutages`, there too, is expected to fail.
+**Test.** `TestSecondsAreVoidEvenIfTheCopiesWereTakenAfterManyOutages` and `TestSecondsAreVoidEvenIfTheCopiesWereTakenAfterHundredsOfOutages` in internal/lab/sim, and `TestTooManyJumpsHideNoLossAndDoNotContradictTheRecord` in internal/station.

@@ -1,17 +1,17 @@
 # A group on three old copies sealed seconds again, although running nodes had seen them sealed
 
-Partly fixed. Wrong answer.
+Fixed. Wrong answer.
 
 **How it showed.** While no coordinator led, a group's three folders were put back from copies that were 6 to 25 s old. Windows were `ok` or `empty` without thousands of saved readings, and those were later called `late`.
 
 **Cause.** Only the coordinators recorded how far a log was committed.
 
-**Fix.** A leader tells each merger its commit index before it sends it a frame, and tells the grantors once a second while no coordinator hears it. When two voters have restarted, they ask those nodes before they start Raft, and the log is lost if it is shorter. A member saves what a witness has shown it, since that may restart too.
+**Fix.** Mergers and grantors are witnesses. A leader sends them notes of its commit index, that entry's term and its newest seal. When two voters have restarted, they ask the witnesses before they start Raft, and the log is lost if it is shorter.
 
-A witness that is down, paused or cut off is waited for only 1.5 s, since a group must come back from a power cut without it. If all that know better are silent for so long, the seconds are sealed again, and their answers stay wrong. A later reply cannot be used as it is, because by then the witness has been told the new indexes. What is left to try is for a witness to keep the newest seal that it saw before each silence, and for the coordinators to test those as they do [their own record](old-copies-started-before-the-coordinators.md).
+They wait only 1.5 s, since a group must come back from a power cut without a witness. But one that was silent keeps its note, because nobody sends it another until it has replied, and a silent merger is sent no frames either. Members keep the log's jumps: the seconds that a new leader sealed at once, and where its term began. A note contradicts a jump if its seal is inside it, or if it has an earlier term at a later index. The leader then logs the loss, no frame from the jump on is sent to anybody, and the coordinators [make those seconds void](old-copies-started-before-the-coordinators.md). While a witness is silent after a restart, no reading of the outage is saved or called `late`.
 
-That would end the wrong answers only once a coordinator leads. To give none at all, a merger would have to refuse a group by itself, when a note has a term no lower and an index lower than one it has seen. Notes carry no term yet, and one that was cut off may miss the low indexes. Neither way has been tried in code.
+Until a node that knows better is heard, a merger that does not can still answer from the wrong frames. To all the others that run is the same as a real power cut with that node dead, which they must serve. A witness that stays silent for over an hour and beyond the retention, or until the log has been replaced and dropped, no longer shows anything.
 
-**Cost.** Three new messages, one of them about 10 bytes with each frame. A restart of two members takes a round trip longer, or 1.5 s if a witness is down. A [stolen grantor](stolen-grantor-says-a-log-is-lost.md) can make such a restart end in a new log.
+**Cost.** Three new messages, one of them about 20 bytes with each frame, and a new kind of entry. A restart of two members takes a round trip longer, or 1.5 s if a witness is down. In that case resends from the outage and the next few seconds are `unknown` until they expire. A new member serves a merger a round trip later. Once a loss is shown, the group's windows are `incomplete` until a coordinator leads.
 
-**Test.** `TestAMergerShowsThatAGroupsDisksAreOldCopies`, `TestGrantorsShowThatAGroupsDisksAreOldCopies` and `TestMembersThatAMergerHasShownToBeOldCopiesRememberThat` in internal/lab/sim. `TestAMergerThatIsPausedWhileOldCopiesStartStillShowsWhatTheyAre` there is expected to fail.
+**Test.** `TestAMergerShowsThatAGroupsDisksAreOldCopies`, `TestGrantorsShowThatAGroupsDisksAreOldCopies`, `TestMembersThatAMergerHasShownToBeOldCopiesRememberThat`, `TestAMergerThatIsPausedWhileOldCopiesStartStillShowsWhatTheyAre`, `TestGrantorsThatAreCutOffWhileOldCopiesStartShowWhatTheyAreLater`, `TestALossThatAMergerHasShownLateOutlastsAPowerCut`, `TestAPausedMergerShowsOldCopiesThatLackNoSeal` and `TestOldCopiesCallNoSavedReadingLateWhileTheMergersArePaused` in internal/lab/sim.

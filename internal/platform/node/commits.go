@@ -15,7 +15,7 @@ import (
 
 // Members whose disks were all put back from copies cannot tell that from a power cut, so other nodes remember how far each log
 // was committed. Its leader tells the mergers before it sends them a frame, and the grantors once a second while no
-// coordinator records it. Members that restart ask them all (station/replica/loss.go). The indexes are kept only in memory.
+// coordinator records it. Members ask them all (station/replica/loss.go, station/witnesses.go). The indexes are kept only in memory.
 
 // commits are the highest indexes that a node has been told.
 type commits struct {

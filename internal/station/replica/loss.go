@@ -139,3 +139,6 @@ func (j *rejoiner) rememberLoss(now node.Now) {
 // FollowsRestart reports whether this member is the first to lead since it restarted together with another voter.
 // Entries that were committed just before may then have been lost without a trace.
 func (g *Group) FollowsRestart() bool { return g.ledTerm != 0 && g.ledTerm == g.recovery.resumedIn }
+
+// ResumedIn is the term in which the log went on after this member had restarted together with another voter, or 0.
+func (g *Group) ResumedIn() uint64 { return g.recovery.resumedIn }
