@@ -18,8 +18,12 @@ import (
 //   - It tests each note against the log's jumps, those to come too, and sends nobody the frames of a jump that one contradicts.
 //   - It replaces a witness's note only once that has passed the test, or the loss is in the log.
 
-// askEvery is how often a leader asks the witnesses that have not replied.
-const askEvery = time.Second
+const (
+	// askEvery is how often a leader asks the witnesses that have not replied.
+	askEvery = time.Second
+	// grantorWaitS is how long resends stay unsettled for a silent grantor, while the coordinators lead. It may be lost for good.
+	grantorWaitS = 12
+)
 
 // witnesses is what a member has heard from those of its log.
 type witnesses struct {
@@ -110,10 +114,12 @@ func (m *member) unsettledWitnesses() []string {
 	return slices.DeleteFunc(node.CommitWitnesses(m.station.view, m.log.ID), m.isSettled)
 }
 
-// awaitsAWitness reports whether the member leads, and has not heard every witness.
-func (m *member) awaitsAWitness() bool {
-	return m.leader != nil && slices.ContainsFunc(node.CommitWitnesses(m.station.view, m.log.ID), func(name string) bool {
-		return name != m.station.name && !m.hasHeard(name)
+// awaitsAWitness reports whether the member leads, and has yet to hear a witness about a jump that was so many seconds ago.
+func (m *member) awaitsAWitness(ago reading.Second) bool {
+	v := m.station.view
+	return m.leader != nil && slices.ContainsFunc(node.CommitWitnesses(v, m.log.ID), func(name string) bool {
+		awaited := v.Offline || ago < grantorWaitS || v.Nodes[name].Role == view.Merger
+		return awaited && name != m.station.name && !m.hasHeard(name)
 	})
 }
 
@@ -122,14 +128,15 @@ func (m *member) awaitsAWitness() bool {
 func (m *member) mayHaveResealed(second reading.Second) bool {
 	open := reading.SecondOf(int64(m.ledger.City.GraceMS)) + 1 + maxOpenAhead // after the jump, and perhaps with readings before the restart
 	return slices.ContainsFunc(m.ledger.Jumps, func(jump view.Jump) bool {
-		return jump.From <= second && second <= jump.Through+open && (jump.Term <= m.log.ResumedIn() || m.station.view.Offline && jump.From < jump.Through)
-	}) && m.awaitsAWitness()
+		followsRestart := jump.Term <= m.log.ResumedIn() || m.station.view.Offline && jump.From < jump.Through
+		return followsRestart && jump.From <= second && second <= jump.Through+open && m.awaitsAWitness(m.ledger.Sealed()-jump.Through)
+	})
 }
 
 // mayReopen reports whether a silent witness may have seen the seal of a second that is still open here. No more may then be saved in it.
 func (l *leader) mayReopen(now node.Now, second reading.Second) bool {
 	term, _ := l.log.AppliedTerm()
-	return l.member.sealTerm != term && l.log.FollowsRestart() && second <= l.schedule.Sealable(l.schedule.Clock(now)) && l.member.awaitsAWitness()
+	return l.member.sealTerm != term && l.log.FollowsRestart() && second <= l.schedule.Sealable(l.schedule.Clock(now)) && l.member.awaitsAWitness(0)
 }
 
 func (s *Station) mayNote(merger string, note *wire.CommitNote) bool {
