@@ -8,7 +8,7 @@ Fixed. Wrong answer.
 
 **Fix.** Mergers and grantors are witnesses. A leader sends them notes of its commit index, that entry's term and its newest seal. When two voters have restarted, they ask the witnesses before they start Raft, and the log is lost if it is shorter.
 
-They wait only 1.5 s, since a group must come back from a power cut without a witness. But one that was silent keeps its note, because nobody sends it another until it has replied, and a silent merger is sent no frames either. Members keep the log's jumps: the seconds that a new leader sealed at once, and where its term began. A note contradicts a jump if its seal is inside it, or if it has an earlier term at a later index. The leader then logs the loss, no frame from the jump on is sent to anybody, and the coordinators [make those seconds void](old-copies-started-before-the-coordinators.md). While a witness is silent after a restart, no reading of the outage is saved or called `late`. With the coordinators leading, that holds for a silent grantor only for 12 s. Waiting longer was tried, and a station that was lost for good then kept senders unsettled for longer than the simulation allows a cluster to recover. So a saved reading can still be called `late` if only grantors know better, and all stay silent for so long.
+They wait only 1.5 s, since a group must come back from a power cut without a witness. But one that was silent keeps its note, because nobody sends it another until it has replied, and a silent merger is sent no frames either. Members keep the log's jumps: the seconds that a new leader sealed at once, and where its term began. A note contradicts a jump if its seal is inside it, or if it has an earlier term at a later index. The leader then logs the loss, no frame from the jump on is sent to anybody, and the coordinators [make those seconds void](old-copies-started-before-the-coordinators.md). While a witness is silent after a restart, no reading of the outage is saved or called `late`. With the coordinators leading, a grantor is [waited for only briefly](a-silent-grantor-is-waited-for-only-briefly.md).
 
 Until a node that knows better is heard, a merger that does not can still answer from the wrong frames. To all the others that run is the same as a real power cut with that node dead, which they must serve. A witness that stays silent for over an hour and beyond the retention, or until the log has been replaced and dropped, no longer shows anything.
 

@@ -236,6 +236,40 @@ func TestOldCopiesCallNoSavedReadingLateWhileTheMergersArePaused(t *testing.T) {
 	})
 }
 
+func TestOldCopiesCallNoSavedReadingLateWhileAGrantorIsPausedForLong(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a-silent-grantor-is-waited-for-only-briefly")
+	checkSeeds(t, 4, func(c *cluster) {
+		if len(c.city.Stations) < 6 {
+			return
+		}
+		c.city.ResendHorizonS, c.replaceAfter = 60, time.Minute
+		c.settle()
+		grantor := c.machine(slices.Max(node.CommitWitnesses(&c.view, c.city.Home(0))))
+		others := slices.DeleteFunc(c.all(allRoles...), func(m *machine) bool { return m == grantor })
+		c.powerOff(c.all(view.Coordinator)...)
+		c.Run(5 * s)
+		var members []*machine
+		for _, id := range c.view.Groups[c.city.Home(0)].Members {
+			members = append(members, c.machine(id.Name()))
+		}
+		putBack := c.copyDisks(members...)
+		c.Run(s)
+		lost := reading.Reading{Vehicle: 1, Time: c.Millis(), Position: c.pointIn(0)}
+		saved := c.offer(lost)
+		c.Run(3 * s)
+		c.Tap = nil
+		grantor.Pause()
+		heal := c.powerOff(others...)
+		putBack()
+		heal()
+		c.Run(30 * s)
+		if status := c.offer(lost); saved == reading.Saved && status == reading.Late {
+			c.violation("a resend of a saved reading is late")
+		}
+	}, nil)
+}
+
 func TestAPowerCutBesidePausedMergersLosesNothing(t *testing.T) {
 	t.Parallel()
 	checkSeeds(t, 12, func(c *cluster) {
