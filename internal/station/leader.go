@@ -55,7 +55,7 @@ func newLeader(now node.Now, m *member) *leader {
 	s := m.station
 	l := &leader{
 		station: s, member: m, log: m.log, ledger: m.ledger, schedule: s.schedule,
-		observed:      observed.New(now, s.schedule, m.ledger),
+		observed:      observed.New(now, s.schedule, s.view, m.ledger),
 		stragglers:    stragglers.New(s.schedule, time.Duration(s.view.City.GraceMS)*time.Millisecond),
 		extraCommitAt: rounds.Never,
 		seals:         newSeals(now, m.ledger.Sealed()),

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -616,6 +617,50 @@ func TestAFallInTrafficIsObservedOnceADeadStationsSendersHaveMoved(t *testing.T)
 		if got := w.unobservedOf(0); len(got) > 0 && got[len(got)-1] > moved {
 			t.Errorf("they moved in %d, and %v are unobserved", moved, got)
 		}
+	}
+}
+
+// loseForGood kills station 4 together with its traffic for group 0, and gives its seats away. So many readings go on coming through another.
+func (w *testCluster) loseForGood(others int) (later reading.Second) {
+	lost := false
+	w.Every(100*ms, func() {
+		if w.nodes[3].offer(w.lot(others, w.Millis())...); !lost {
+			w.nodes[4].offer(w.lot(9, w.Millis())...)
+		}
+	})
+	w.Run(12 * time.Second)
+	lost = true
+	w.nodes[4].kill()
+	w.Run(5 * time.Second)
+	for _, id := range slices.Sorted(maps.Keys(w.view.Groups)) {
+		g := w.view.Groups[id]
+		if seat := slices.Index(g.Members, 4); seat >= 0 {
+			g.Members = slices.Clone(g.Members)
+			g.Members[seat] = 6
+			w.regroup(id, g)
+		}
+	}
+	w.Run(10 * time.Second)
+	later = w.Second()
+	w.Run(3 * time.Second)
+	return later
+}
+
+func TestOnceADeadStationIsReplacedOnlyAGroupWithNoReadingsIsUnobserved(t *testing.T) {
+	for others, want := range []float64{1, 0} {
+		w := newTestCluster(t, 1)
+		if got := w.missedIn(w.loseForGood(others)); got != want {
+			t.Errorf("with %d other senders, %.2f is unobserved", others, got)
+		}
+	}
+}
+
+// Every node sees the same as in the test above, where that traffic has ended.
+func TestSendersThatAReplacedStationHasStrandedAreUnobservedBesideOthers(t *testing.T) {
+	known.Bug(t, "paused-station-looked-like-empty-roads")
+	w := newTestCluster(t, 1)
+	if w.missedIn(w.loseForGood(1)) == 0 {
+		t.Error("nine senders in ten can reach no station, and all is observed")
 	}
 }
 

@@ -1,6 +1,6 @@
 # `observed` left out the readings that a station never read
 
-Fixed. Wrong answer.
+Partly fixed. Wrong answer.
 
 **How it showed.** With stations paused in an overload, 62% of evenly spread, timely readings were saved where `observed` was 0.85, and 49% where it was 0.70.
 It also stayed 1 for senders that could reach no other station, if theirs had crashed or been silent for over ten seconds, or if other traffic rose meanwhile; and for JSON that was refused with 503.
@@ -14,10 +14,14 @@ A router that has had readings for a group sends its leader a message in every r
 After a crash, or ten seconds of silence, senders have normally moved, and `observed` must then be 1. So the leader keeps the least traffic of the eight seconds before, and counts what later ones lack of it beyond chance,
 until the station is heard, the traffic is back, or an operator forgets the station. A new leader does so for each member that it has not heard. JSON that is refused unread counts by its size.
 
-It remains an estimate. By their numbers, stranded senders beside as many new ones cannot be told from senders that moved, nor a few stranded ones from chance. A new leader does not know of a dead station that is no member. docs/guarantees.md lists the limits.
+No fix exists for senders that stay stranded, beside others that are not, after the coordinators have replaced their station. Take one run in which a crowd leaves just as its station dies for good, and one in which it stays and can reach no other.
+Every node receives the same in both. In the first the cluster has healed, and `observed` must be 1. To keep it low was tried, and two of about a thousand seeds of the simulation then had it low for good.
+So after ten seconds, and once the station has no seat, the estimate goes on only while the group gets no readings at all.
+
+Before that it is an estimate too. By their numbers, stranded senders beside as many new ones cannot be told from senders that moved, nor a few stranded ones from chance. A new leader does not know of a dead station that is no member. docs/guarantees.md lists the limits.
 
 **Cost.** Up to six empty messages after the last reading that a router has for a group, and a prompt in each round to an absent station. A new kind of log entry, and a field in snapshots, which programs before 0.4.0 cannot read.
-`observed` is too low for up to ten seconds when the senders of a silent station have moved. If traffic falls just as a station dies, it is too low until one of them is back.
+`observed` is too low for up to ten seconds when the senders of a silent station have moved. If traffic falls just as a station dies, it is too low until one of them is back, or the station is replaced.
 
 **Test.** `TestTheReadingsThatWaitAtAPausedStationAreUnobserved`, `TestReadingsThatAStationNeverReadsAreUnobserved`, `TestStrandedSendersAreUnobservedUntilTheyOrTheirStationAreBack`, `TestAFewIrregularSendersThatAreStrandedDoNotLookLikeEmptyRoads` and `TestSendersThatStopLeaveAllObserved` in internal/station;
-`TestTheStationIsToldOfJSONThatIsRefusedUnread` in internal/station/ingest.
+`TestTheStationIsToldOfJSONThatIsRefusedUnread` in internal/station/ingest. Expected to fail: `TestSendersThatAReplacedStationHasStrandedAreUnobservedBesideOthers` in internal/station.

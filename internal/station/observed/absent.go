@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/station/ledger"
 )
@@ -12,6 +13,9 @@ import (
 // When a station has crashed, or stays silent, its senders normally move to another and lose nothing. Some may be able to reach no other.
 // Only the group's traffic tells which it is. So what that lacks of the traffic before counts as lost, if it is more than chance
 // would explain, until the station is back or the traffic is.
+//
+// Traffic may also have fallen for good just then, and the station may be lost for good. So once the coordinators
+// have given its seats to others, only a group that still gets no readings at all is unobserved.
 
 const (
 	// Chance explains a fall of so many times the range of the last seconds' traffic. Steady senders leave it little room.
@@ -47,6 +51,16 @@ func (t *Tracker) Forget(name string) {
 	delete(t.absent, name)
 }
 
+// hasSeat reports whether a station is known to be a member of any group.
+func (t *Tracker) hasSeat(name string) bool {
+	for _, g := range t.view.Groups {
+		if slices.ContainsFunc(g.Members, func(id city.StationID) bool { return id.Name() == name }) {
+			return true
+		}
+	}
+	return false
+}
+
 // usualAndMargin returns the least traffic of some seconds, but at least 1 if they had any, and by how much a later one may have less by chance.
 func usualAndMargin(seconds [ledger.UsualSeconds]ledger.Traffic) (usual, margin uint32) {
 	least, most := seconds[0].Estimated, uint32(0)
@@ -68,11 +82,15 @@ func (t *Tracker) expectedOfAbsent(second reading.Second) ledger.Expected {
 	last := t.ledger.Usual()[0]
 	for _, name := range slices.Sorted(maps.Keys(t.absent)) {
 		a := t.absent[name]
+		long := second > a.from+maxHeldUp
+		if long && !t.hasSeat(name) {
+			a.margin = a.usual - 1
+		}
 		if last.Second > a.unclearThrough && last.Counted >= a.usual-min(a.margin, a.usual-1) {
 			delete(t.absent, name)
 			continue
 		}
-		if second > a.from+maxHeldUp { // Chance may leave a road without any readings, but hardly for so long.
+		if long { // Chance may leave a road without any readings, but hardly for so long.
 			a.margin = min(a.margin, a.usual-1)
 		}
 		if second >= a.from && a.usual > a.margin && a.usual-a.margin > expected.Readings-expected.Margin {

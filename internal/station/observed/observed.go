@@ -12,6 +12,7 @@ import (
 
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/station/ledger"
@@ -36,6 +37,7 @@ const (
 // A Tracker lasts for one leader's term. Its methods take the newest second that is closed, whose frame must not change.
 type Tracker struct {
 	schedule *rounds.Schedule
+	view     *view.View
 	ledger   *ledger.Ledger
 	horizon  reading.Second // of resends
 
@@ -71,9 +73,9 @@ type Tracker struct {
 }
 
 // New returns the tracker of a leader that has just taken the lead.
-func New(now node.Now, schedule *rounds.Schedule, l *ledger.Ledger) *Tracker {
+func New(now node.Now, schedule *rounds.Schedule, v *view.View, l *ledger.Ledger) *Tracker {
 	return &Tracker{
-		schedule: schedule, ledger: l, horizon: reading.Second(l.City.ResendHorizonS), lastRound: now.Mono, resumed: now.Mono,
+		schedule: schedule, view: v, ledger: l, horizon: reading.Second(l.City.ResendHorizonS), lastRound: now.Mono, resumed: now.Mono,
 		lateByStamp: map[reading.Second]int{}, began: now.Mono, routers: map[string]router{}, absent: map[string]absence{},
 	}
 }
