@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -63,5 +64,75 @@ func TestOneOfferCannotKeepAGroupFromReleasingSlots(t *testing.T) {
 	w.Run(30 * time.Second)
 	if w.nodes[3].station.leaderOf(3).ledger.Owned(0, w.Second()) == 0 {
 		t.Error("the plan has not been carried out")
+	}
+}
+
+// listThiefAsDestination makes it as if the thief's group had once had slots of group 0.
+func (w *testCluster) listThiefAsDestination() {
+	row := w.view.Groups[0]
+	row.Destinations = []city.StationID{thief}
+	w.regroup(0, row)
+}
+
+func TestAFormerDestinationCannotGiveBackSlotsThatItDoesNotHave(t *testing.T) {
+	for name, epochIsOver := range map[string]bool{"from its current log": false, "from an earlier log": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newTestCluster(t, 1)
+			w.listThiefAsDestination()
+			w.drive(everywhere...)
+			w.Run(3 * time.Second)
+			offer := ownership.TransferOffer{From: firstLogOf(thief), To: firstLogOf(0)}
+			if epochIsOver {
+				for _, from := range []ownership.GroupEpoch{offer.From, {Group: thief, Epoch: 1, First: w.Second()}} {
+					w.nodes[0].forge(&wire.TransferRequest{Offer: ownership.TransferOffer{From: from, To: offer.To}})
+					w.Run(time.Second)
+				}
+			}
+			offer.Releases = []ownership.Release{{Cell: 0, Slots: reading.AllSlots, From: firstSecond}}
+			w.nodes[0].forge(&wire.TransferRequest{Offer: offer})
+			w.Run(3 * time.Second)
+			w.audit(firstSecond, w.stop())
+		})
+	}
+}
+
+// succeedBesideThief gives group 0 a new log, to which the thief's group gives no reply of its own.
+func (w *testCluster) succeedBesideThief() {
+	w.listThiefAsDestination()
+	silent := w.view.Groups[thief]
+	silent.Stopping = true
+	w.regroup(thief, silent)
+	w.succeed(0)
+	w.Run(8 * time.Second)
+}
+
+func TestAFormerDestinationCannotPutOffItsHomesNextLogForGood(t *testing.T) {
+	w := newTestCluster(t, 1)
+	w.succeedBesideThief()
+	home := w.nodes[0].station.leaderOf(0).ledger
+	w.nodes[0].forge(&wire.TransferReply{Ack: ownership.TransferAck{From: firstLogOf(thief), To: home.Self, Clear: w.Second() + 365*24*3600}})
+	w.Run(3 * time.Second)
+	honest := []city.StationID{3, 4, 5}
+	w.regroup(thief, view.Group{Members: honest, InitialMembers: honest, Epoch: 1, First: w.Second() + 3})
+	w.Run(10 * time.Second)
+	if home.Owned(0, w.Second()) == 0 {
+		t.Errorf("the new log owns its cells only in %d s", home.Beginning()-w.Second())
+	}
+}
+
+func TestAFormerDestinationCannotHoldUpItsHomesNextLog(t *testing.T) {
+	known.Bug(t, "stolen-destination-holds-up-its-home")
+	w := newTestCluster(t, 1)
+	w.listThiefAsDestination()
+	w.plan(0, view.Transfer{To: thief, Slots: reading.AllSlots})
+	w.Run(3 * time.Second)
+	w.plan(0)
+	w.Run(90 * time.Second)
+	if len(w.nodes[0].station.leaderOf(0).ledger.Transfers(0)) > 0 {
+		t.Fatal("the slots are not back")
+	}
+	w.succeedBesideThief()
+	if w.Run(30 * time.Second); !w.nodes[0].station.leaderOf(0).ledger.Begun() {
+		t.Error("the new log waits for a group that has long had none of its slots")
 	}
 }

@@ -119,10 +119,10 @@ func (hs *holdings) add(cell grid.Cell) *holding {
 	return *h
 }
 
-// forget drops the transfers that ended before the horizon, and the other groups' cells that then have none.
-func (hs *holdings) forget(horizon reading.Second) {
+// forget drops the transfers that are over, and the other groups' cells that then have none.
+func (hs *holdings) forget(isOver func(ownership.Transfer) bool) {
 	hs.all = slices.DeleteFunc(hs.all, func(h *holding) bool {
-		h.transfers = slices.DeleteFunc(h.transfers, func(t ownership.Transfer) bool { return t.Until <= horizon })
+		h.transfers = slices.DeleteFunc(h.transfers, isOver)
 		if h.home || len(h.transfers) > 0 {
 			return false
 		}

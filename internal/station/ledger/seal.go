@@ -37,7 +37,7 @@ func (l *Ledger) sealThrough(through reading.Second, o Observer) {
 	l.speculative = nil
 	l.forgetUnobserved()
 	l.evictOld()
-	l.holdings.forget(l.Horizon())
+	l.holdings.forget(l.isOver)
 }
 
 func (l *Ledger) recordIntent(second reading.Second, _ Observer) { l.intent = max(l.intent, second) }

@@ -151,14 +151,20 @@ func (p *peer) awaits(offer ownership.TransferOffer) bool {
 }
 
 // receiveBack ends transfers of a home cell that a peer has released, and returns what the home has gained.
+// That is no more than the peer had, whatever a stolen leader of it says, since the home declares those seconds empty.
 func (l *Ledger) receiveBack(p *peer, release ownership.Release) []ownership.Transfer {
 	until := ownership.Forever
 	if p.Former {
 		until = p.End
 	}
-	l.holdings.of(release.Cell).end(p.ID.Group, release.Slots, release.From, func(t ownership.Transfer) bool { return t.Until == until })
-	// The transfer itself is forgotten if it ended long ago.
-	return []ownership.Transfer{{Cell: release.Cell, Slots: release.Slots, From: release.From, Until: until}}
+	return l.holdings.of(release.Cell).end(p.ID.Group, release.Slots, release.From, func(t ownership.Transfer) bool { return t.Until == until })
+}
+
+// isOver reports whether a transfer can be forgotten. One that ended with its destination's epoch is needed
+// for as long as its seconds are retained, because that epoch may yet give back those that it never used.
+func (l *Ledger) isOver(t ownership.Transfer) bool {
+	endedWith := func(p *peer) bool { return p.ID.Group == t.To && p.End == t.Until }
+	return t.Until <= l.Horizon() && (t.Until <= l.retained() || !slices.ContainsFunc(l.former, endedWith))
 }
 
 // declareEmpty makes an additional frame for each sealed second in which slots were gained. Those slots are

@@ -243,6 +243,10 @@ func (t *Manager) ReceiveAck(now node.Now, from string, ack ownership.TransferAc
 	}
 }
 
+// maxBeginAhead is how far in the future a new epoch may set its beginning, which cannot be undone.
+// A destination that names a later second may have been stolen, and is asked again.
+const maxBeginAhead reading.Second = 60
+
 // beginEpoch gives a new epoch the ownership of its home cells. Other groups may still own slots that the old epoch transferred
 // to them. So it sends each such destination an empty offer, whose ack names a second from which the destination owns none
 // of those slots. Ownership begins no earlier than the latest of these seconds.
@@ -250,10 +254,11 @@ func (t *Manager) ReceiveAck(now node.Now, from string, ack ownership.TransferAc
 // No other group owns any: the old epoch transferred slots only as the plan said, and the view lists every destination of every plan.
 func (t *Manager) beginEpoch(now node.Now) {
 	begin := ledger.Begin{From: t.ledger.Self.First}
+	latest := max(t.ledger.Self.First, t.ledger.Sealed()) + maxBeginAhead
 	allReplied := true
 	for _, group := range t.view.Groups[t.ledger.Self.Group].Destinations {
 		peer := t.currentEpoch(group)
-		if ack, ok := t.acks[group]; ok && ack.From.Epoch >= peer.Epoch {
+		if ack, ok := t.acks[group]; ok && ack.From.Epoch >= peer.Epoch && ack.Clear <= latest {
 			begin.From = max(begin.From, ack.Clear)
 		} else if group != t.ledger.Self.Group {
 			allReplied = false
