@@ -300,23 +300,37 @@ func TestAStationThatForgetsItsSubscribersIsSubscribedToAgain(t *testing.T) {
 	w.wantComplete(r, 6, 9, prompt)
 }
 
-func TestCellSpeedsHaveOnlyTheSharesOfACellsHomeAndItsDestinations(t *testing.T) {
-	for _, destination := range []bool{false, true} {
+func TestCellSpeedsHaveOnlyTheSharesOfACellsHomeAndTheSlotsThatItHasTransferred(t *testing.T) {
+	const half = reading.Slots(0xffff_ffff)
+	for name, c := range map[string]struct {
+		destinations []city.StationID
+		given        reading.Slots
+		shown        bool
+	}{
+		"a stranger":                     {},
+		"a former destination":           {destinations: []city.StationID{1}},
+		"a destination of other slots":   {destinations: []city.StationID{1}, given: ^half},
+		"the destination of these slots": {destinations: []city.StationID{1}, given: half, shown: true},
+	} {
 		w := newHarness(t, options{})
 		w.silent[8] = true
-		if row := w.view.Groups[8]; destination {
-			row.Destinations = []city.StationID{1}
-			w.change(&view.Update{Groups: view.Changes[city.StationID, view.Group]{Put: map[city.StationID]view.Group{8: row}}})
-		}
+		row := w.view.Groups[8]
+		row.Destinations = c.destinations
+		w.change(&view.Update{Groups: view.Changes[city.StationID, view.Group]{Put: map[city.StationID]view.Group{8: row}}})
 		w.run(9.9)
 		cell := w.view.City.CellsOf(8)[0]
-		share := frame.Share{Cell: cell, Slots: reading.AllSlots, Speeds: []reading.Speed{7}, X: []uint16{1}, Y: []uint16{1}}
+		share := frame.Share{Cell: cell, Slots: half, Speeds: []reading.Speed{7}, X: []uint16{1}, Y: []uint16{1}}
 		w.send("station-1", "a", &wire.FetchReply{Frames: [][]byte{(&frame.Frame{Group: 1, Second: origin + 8, Shares: []frame.Share{share}}).Encode()}})
+		if c.given != 0 {
+			home := frame.Frame{Group: 8, Second: origin + 8, Transfers: []frame.Transfer{{Cell: cell, Slots: c.given, To: 1}}}
+			w.send("station-8", "a", &wire.FetchReply{Frames: [][]byte{home.Encode()}})
+		}
 		w.run(0.1)
 		w.send("gateway", "a", &wire.CellSpeedsRequest{ID: 7})
 		w.run(1)
-		if shown := slices.Contains(w.others[0].(*wire.CellSpeedsReply).Cells, cell); shown != destination {
-			t.Errorf("the group is a destination: %v; its share is shown: %v", destination, shown)
+		i := slices.IndexFunc(w.others, func(m wire.Message) bool { _, ok := m.(*wire.CellSpeedsReply); return ok })
+		if shown := slices.Contains(w.others[i].(*wire.CellSpeedsReply).Cells, cell); shown != c.shown {
+			t.Errorf("the share of %s is shown: %v", name, shown)
 		}
 	}
 }

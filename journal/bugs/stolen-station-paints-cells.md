@@ -6,8 +6,8 @@ Fixed. Misleading output.
 
 **Cause.** The cells' speeds are computed from cached frames, without [the check that answers make](stolen-station-replaces-frames.md).
 
-**Fix.** A share counts only from the cell's home, or from a group that the view names as one of its destinations.
+**Fix.** A share counts only from the cell's home, or from a group to which the home's frame of that second gives those very slots.
 
-**Cost.** While a merger's view lacks a new destination, its shares are left out of the cells' counts. Answers are not affected.
+**Cost.** While a home is silent, its transferred slots are left out of the cells' counts too.
 
-**Test.** `TestCellSpeedsHaveOnlyTheSharesOfACellsHomeAndItsDestinations` in internal/merger.
+**Test.** `TestCellSpeedsHaveOnlyTheSharesOfACellsHomeAndTheSlotsThatItHasTransferred` in internal/merger.

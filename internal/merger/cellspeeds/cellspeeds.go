@@ -72,10 +72,8 @@ func (s *Server) reply() {
 
 func (s *Server) start(now node.Now, territories []*coverage.Territory, end reading.Second) {
 	reply := wire.CellSpeedsReply{End: end, Seconds: windowSeconds}
-	owners := owners{s.view.City, map[city.StationID][]city.StationID{}}
 	for _, t := range territories {
 		for _, home := range t.Homes() {
-			owners.destinations[home] = slices.Clone(s.view.Groups[home].Destinations)
 			if s.fetcher.Silent(now, home) {
 				reply.Silent = append(reply.Silent, home)
 			}
@@ -88,25 +86,44 @@ func (s *Server) start(now node.Now, territories []*coverage.Territory, end read
 			frames[i] = append(frames[i], s.cache.Frames(second, group)...)
 		}
 	}
-	s.env.Background(func() { compute(&reply, territories, owners, frames[:]) }, func(node.Now) {
+	place := s.view.City
+	s.env.Background(func() { compute(&reply, territories, place, frames[:]) }, func(node.Now) {
 		s.last = reply
 		s.reply()
 	})
 }
 
-// owners are the groups that may have slots of each cell, copied from the view for use in the background.
+// owners say which group has a cell's slots in one second.
 // A stolen station could otherwise paint any cell with its own group's frames.
 type owners struct {
-	city         *city.City
-	destinations map[city.StationID][]city.StationID // by home
+	city        *city.City
+	transferred map[cellAt]reading.Slots
 }
 
-func (o owners) include(group city.StationID, cell grid.Cell) bool {
-	if int(cell) >= o.city.Grid.Cells() {
-		return false
+type cellAt struct {
+	cell  grid.Cell
+	group city.StationID
+}
+
+// ownersIn takes only each home's word for the transfers of its cells.
+func ownersIn(place *city.City, frames []*framecache.Frame) owners {
+	o := owners{place, map[cellAt]reading.Slots{}}
+	for _, f := range frames {
+		for _, t := range f.Transfers {
+			if o.isHome(f.Group, t.Cell) {
+				o.transferred[cellAt{t.Cell, t.To}] |= t.Slots
+			}
+		}
 	}
-	home := o.city.Home(cell)
-	return home == group || slices.Contains(o.destinations[home], group)
+	return o
+}
+
+func (o owners) isHome(group city.StationID, cell grid.Cell) bool {
+	return int(cell) < o.city.Grid.Cells() && o.city.Home(cell) == group
+}
+
+func (o owners) include(group city.StationID, cell grid.Cell, slots reading.Slots) bool {
+	return o.isHome(group, cell) || slots&^o.transferred[cellAt{cell, group}] == 0
 }
 
 // A sample is one cell's readings over the window.
@@ -116,10 +133,11 @@ type sample struct {
 	largest form.Summary      // of the shares that came as panes
 }
 
-func compute(reply *wire.CellSpeedsReply, territories []*coverage.Territory, owners owners, seconds [][]*framecache.Frame) {
+func compute(reply *wire.CellSpeedsReply, territories []*coverage.Territory, place *city.City, seconds [][]*framecache.Frame) {
 	samples := map[grid.Cell]sample{}
-	for _, t := range territories {
-		for _, frames := range seconds {
+	for _, frames := range seconds {
+		owners := ownersIn(place, frames)
+		for _, t := range territories {
 			covered := t.Open(t.Everything())
 			for _, f := range frames {
 				collect(samples, covered, owners, f)
@@ -137,7 +155,7 @@ func compute(reply *wire.CellSpeedsReply, territories []*coverage.Territory, own
 func collect(samples map[grid.Cell]sample, covered *coverage.Coverage, owners owners, f *framecache.Frame) {
 	for share, summary := range f.Summaries {
 		count := uint64(len(share.Speeds)) + uint64(summary.Count)
-		if !owners.include(f.Group, share.Cell) || covered.Take(share.Cell, share.Slots) != coverage.Taken || count == 0 {
+		if !owners.include(f.Group, share.Cell, share.Slots) || covered.Take(share.Cell, share.Slots) != coverage.Taken || count == 0 {
 			continue
 		}
 		s := samples[share.Cell]
