@@ -185,6 +185,7 @@ func TestOneWitnessCannotSayWhichCoordinatorsWereInSync(t *testing.T) {
 
 func TestOneStationsRevisionDoesNotHoldUpTwoCoordinators(t *testing.T) {
 	w := NewWitnesses(nil, testCity(t, 3))
+	w.notary = notary.Of("coordinator-0")
 	if w.observe("station-0", &wire.Heartbeat{SavedRevision: 1 << 60}); w.NewestRevision() == 1<<60 {
 		t.Error("two coordinators would wait for a third whose log reaches that revision")
 	}
@@ -209,14 +210,37 @@ func TestOneWitnessIsBelievedIfItsRecordIsSignedOrNoneIs(t *testing.T) {
 		"unsigned, from two":      {[]wire.WitnessReply{reply(1, "coordinator-0"), reply(2, ""), reply(2, "")}, 2},
 		"none is signed":          {[]wire.WitnessReply{reply(1, ""), reply(2, "")}, 2},
 	} {
-		if got := w.credible(c.replies); got.Promise.Generation != c.want || got.InSync.Number != c.want {
+		if got := w.credible("", c.replies); got.Promise.Generation != c.want || got.InSync.Number != c.want {
 			t.Errorf("%s: got %+v, want %d", name, got, c.want)
 		}
 	}
 }
 
+func TestOneWitnessCannotRepeatASignedSetOfAnEarlierCluster(t *testing.T) {
+	for cluster, want := range map[string]uint64{"earlier": 1, "this": 2, "": 2} {
+		w, result := NewWitnesses(nil, testCity(t, 3)), make(chan wire.WitnessReply, 1)
+		w.notary = notary.Of("coordinator-0")
+		w.begin(&wire.WitnessRequest{Cluster: "this"}, result)
+		for i, set := range []wire.InSyncSet{{Number: 2, Cluster: cluster}, {Number: 1, Cluster: "this"}} {
+			signatures := wire.WitnessSignatures{InSync: w.notary.Sign(statementOfSet(set))}
+			w.observe(city.StationID(i).Name(), &wire.WitnessReply{Granted: true, Record: wire.WitnessRecord{InSync: set}, Signatures: signatures})
+		}
+		if got := (<-result).Record.InSync; got.Number != want {
+			t.Errorf("with a later set of the cluster %q, the record is %+v", cluster, got)
+		}
+	}
+}
+
+func TestWithoutTLSOneStationsRevisionCounts(t *testing.T) {
+	w := NewWitnesses(nil, testCity(t, 3))
+	if w.observe("station-0", &wire.Heartbeat{SavedRevision: 90}); w.NewestRevision() != 90 {
+		t.Error("two coordinators on old disks would go on beside a station that knows better")
+	}
+}
+
 func TestARevisionCountsFromTwoStationsOrAnotherRoleOrWhileSetsHaveNoIndex(t *testing.T) {
 	w := NewWitnesses(nil, testCity(t, 3))
+	w.notary = notary.Of("coordinator-0")
 	var got []int64
 	report := func(from string, revision int64) {
 		w.observe(from, &wire.Heartbeat{Revision: revision})

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/trust"
@@ -16,7 +17,7 @@ func statementOfPromise(p wire.Promise) string {
 }
 
 func statementOfSet(s wire.InSyncSet) string {
-	return fmt.Sprintf("set %d of term %d of generation %d reaches %d with %#v", s.Number, s.Term, s.Generation, s.Index, s.Runs)
+	return fmt.Sprintf("in cluster %q, set %d of term %d of generation %d reaches %d with %#v", s.Cluster, s.Number, s.Term, s.Generation, s.Index, s.Runs)
 }
 
 func (w *Witnesses) sign(request *wire.WitnessRequest) {
@@ -34,25 +35,25 @@ func (w *Witnesses) signed(statement string, signature []byte) bool {
 }
 
 // credible merges the records of some replies, but not a promise or a set that is unsigned and that only one witness has.
+// A set of another cluster counts as unsigned, since an authority can outlast a cluster. A promise of one only skips some generations.
 //
 // If no set is signed, all of them count: they are from before sets were signed, or of a former authority.
 // Once one is, such records are out of date.
-func (w *Witnesses) credible(replies []wire.WitnessReply) (merged wire.WitnessRecord) {
-	holders, anySigned := map[string]int{}, false
+func (w *Witnesses) credible(cluster string, replies []wire.WitnessReply) (merged wire.WitnessRecord) {
+	hasSignedSet := func(r wire.WitnessReply) bool {
+		set := r.Record.InSync
+		return (set.Cluster == cluster || set.Cluster == "" || cluster == "") && w.signed(statementOfSet(set), r.Signatures.InSync)
+	}
+	holders, anySigned := map[string]int{}, slices.ContainsFunc(replies, hasSignedSet)
 	for _, r := range replies {
-		set := statementOfSet(r.Record.InSync)
-		holders[set]++
+		holders[statementOfSet(r.Record.InSync)]++
 		holders[statementOfPromise(r.Record.Promise)]++
-		anySigned = anySigned || w.signed(set, r.Signatures.InSync)
-	}
-	believed := func(statement string, signature []byte) bool {
-		return !anySigned || holders[statement] > 1 || w.signed(statement, signature)
 	}
 	for _, r := range replies {
-		if believed(statementOfPromise(r.Record.Promise), r.Signatures.Promise) {
+		if promise := statementOfPromise(r.Record.Promise); !anySigned || holders[promise] > 1 || w.signed(promise, r.Signatures.Promise) {
 			merged.Merge(wire.WitnessRecord{Promise: r.Record.Promise})
 		}
-		if believed(statementOfSet(r.Record.InSync), r.Signatures.InSync) {
+		if !anySigned || holders[statementOfSet(r.Record.InSync)] > 1 || hasSignedSet(r) {
 			merged.Merge(wire.WitnessRecord{InSync: r.Record.InSync})
 		}
 	}

@@ -101,10 +101,11 @@ func (w *Witnesses) send(to string) {
 
 // NewestRevision implements etcd.Witnesses. One station may have been stolen, and its word is needed only while the witnesses' set
 // has no index. Otherwise that covers every change that cannot be recalled from the station's view.
+// Without TLS a thief could pose as any node, so nothing is gained by doubting one.
 func (w *Witnesses) NewestRevision() int64 {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.unindexed {
+	if w.unindexed || w.notary == nil {
 		return max(w.revision, w.lone.revision)
 	}
 	return w.revision
@@ -199,7 +200,7 @@ func (w *Witnesses) settle(waited bool) {
 	}
 	switch {
 	case w.panel.Most(func(name string) bool { return counted[name] && w.replies[name].Granted }):
-		record := w.credible(grants)
+		record := w.credible(w.request.Cluster, grants)
 		w.unindexed = record.InSync.Index == 0
 		w.result <- wire.WitnessReply{Granted: true, Record: record}
 	case w.panel.Most(func(name string) bool { return counted[name] }) && (waited || refused > 1):

@@ -166,6 +166,7 @@ func (s *inSyncSet) consult(set *wire.InSyncSet) {
 	if set == nil {
 		return
 	}
+	set.Cluster = s.e.status().KnownCluster()
 	s.witnessed = s.e.config.Witnesses.Consult(s.set.Panel, wire.WitnessRequest{InSync: set})
 	if s.waived {
 		s.set.Waive()

@@ -14,6 +14,7 @@ type InSyncSet struct {
 	Number           uint64            // orders the sets of one term
 	Runs             map[string]uint64 // by name
 	Index            uint64            `cbor:",omitempty"` // of an entry of that term, which they have all saved
+	Cluster          string            `cbor:",omitempty"` // empty until the leader's log has created one
 }
 
 // Compare orders sets, the later one last.
@@ -36,7 +37,8 @@ type WitnessRequest struct {
 	Promise *Promise   `cbor:",omitempty"`
 	InSync  *InSyncSet `cbor:",omitempty"`
 
-	NeedsSet bool `cbor:",omitempty"` // the cluster exists, so a witness with no set is new or has lost its disk
+	NeedsSet bool   `cbor:",omitempty"` // the cluster exists, so a witness with no set is new or has lost its disk
+	Cluster  string `cbor:",omitempty"` // its id, if so
 
 	Signature []byte `cbor:",omitempty"` // the coordinator's, of the promise or the set
 }

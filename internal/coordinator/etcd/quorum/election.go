@@ -82,7 +82,7 @@ func (m *Member) ask(now time.Duration, promise wire.Promise, peer Status) Step 
 	}
 	best := mostAdvanced(m.own, peer)
 	m.witnesses = consultation{asked: true, panel: best.Panel, promise: promise, since: now}
-	step := Step{Action: AskWitnesses, Panel: best.Panel, Request: wire.WitnessRequest{NeedsSet: best.Committed}}
+	step := Step{Action: AskWitnesses, Panel: best.Panel, Request: wire.WitnessRequest{NeedsSet: best.Committed, Cluster: best.KnownCluster()}}
 	if promise != (wire.Promise{}) {
 		step.Request.Promise = &promise
 	}
