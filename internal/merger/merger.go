@@ -167,7 +167,7 @@ func (m *Merger) ApplyView(now node.Now, v *view.View, u *view.Update) {
 		m.applyLayouts()
 	}
 	if layoutsChanged || len(u.Plan.Put)+len(u.Plan.Drop) > 0 {
-		m.fetcher.Need(m.neededGroups())
+		m.fetcher.Need(now, m.neededGroups())
 		m.nextTick = now.Mono
 	}
 }

@@ -3,7 +3,7 @@
 Fixed. Misleading output.
 
 **How it showed.** In about 3 of 1,000 seeds of `TestThePromisesHoldWhileAMemberIsDeadAndAnotherIsOfferedTwiceItsUplink`, a window's `observed` was 0.84 to 0.95, from 14 s to a minute after the healing,
-though nothing kept a reading from being saved. No count was wrong. In one more seed a window was answered after 4.1 s; that was not traced, and has not been seen again.
+though nothing kept a reading from being saved. No count was wrong. In one more seed a window was answered after 4.1 s, which had [another cause](a-dropped-destination-delayed-an-answer.md).
 
 **Cause.** A leader took two bursts of late readings for a feed if the second had any that were stamped after the first came, and then expected more for twice the time between them.
 But a backlog has such readings too, if its cause outlasts its first resends.

@@ -15,6 +15,8 @@ const (
 	remindAfter      = time.Second            // the members of a group that stays silent may have missed the subscription
 	resubscribeAfter = 250 * time.Millisecond // after a broken connection
 	transfereeLease  = 30 * time.Second
+	// A transfer that the plan has dropped is in force, if at all, in a second that ends within this time.
+	lastTransferWithin = 3 * time.Second
 	// A station that has just started ignores subscriptions until it has a view. So one that may have is sent this many, remindAfter apart.
 	restartReminders = 4
 )
@@ -35,8 +37,12 @@ type member struct {
 }
 
 // Need sets the groups that are always subscribed to, whatever transfers the frames list.
-func (f *Fetcher) Need(ids []city.StationID) {
+// One that is no longer needed stays for a while. It may own slots in seconds that are not sealed yet, and no frame has said so.
+func (f *Fetcher) Need(now node.Now, ids []city.StationID) {
 	for _, g := range f.groups {
+		if g.needed && !slices.Contains(ids, g.id) {
+			g.transfereeUntil = max(g.transfereeUntil, now.Mono+time.Duration(f.view.City.GraceMS)*time.Millisecond+lastTransferWithin)
+		}
 		g.needed = false
 	}
 	for _, id := range ids {
