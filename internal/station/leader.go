@@ -91,6 +91,8 @@ func (l *leader) admit(now node.Now, from acks.Origin, b packed.Batch) {
 		}
 	}
 	switch {
+	case l.station.keepsVoterWaiting():
+		l.refuse(now, from, b)
 	case b.Second() < l.ledger.Beginning() && l.askPredecessor(now, from, b):
 	case b.Second() <= l.seals.closed:
 		l.member.lookups.Add(now, from, b)

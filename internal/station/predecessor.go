@@ -141,14 +141,28 @@ func (s *Station) hasRoomForLookup(now node.Now, peer city.StationID) bool {
 }
 
 // forwardQueueLimit returns the bytes in a peer's queue at which no more readings are added to it. While a log has only
-// two voters, it stalls whenever their messages wait behind readings. So a narrow uplink then gets a short queue.
+// two voters, it stalls whenever their messages wait behind readings. So a narrow uplink then gets a short queue,
+// as it does while a log has no leader, and may be about to get a successor.
 func (s *Station) forwardQueueLimit() int {
 	const maxWait = 100 * time.Millisecond
 	width := s.meter.UplinkLimit()
-	if width > 0 && slices.ContainsFunc(s.members, func(m *member) bool { return m.log.HasTwoVoters() }) {
+	if width > 0 && slices.ContainsFunc(s.members, func(m *member) bool { _, led := m.log.Leader(); return !led || m.log.HasTwoVoters() }) {
 		return min(limits.ForwardQueueBytes, 1+int(width*maxWait.Seconds()))
 	}
 	return limits.ForwardQueueBytes
+}
+
+// keepsVoterWaiting reports whether messages queue in a narrow uplink for a voter that some log cannot do without.
+// The station then takes no readings at all, since each adds appends, acks or lookups to that queue, and no seal can pass them.
+func (s *Station) keepsVoterWaiting() bool {
+	const maxWait = 50 * time.Millisecond
+	width := s.meter.UplinkLimit()
+	waits := func(id city.StationID) bool {
+		return id != s.ID && float64(s.Env.Queued(id.Name())) > width*maxWait.Seconds()
+	}
+	return width > 0 && slices.ContainsFunc(s.members, func(m *member) bool {
+		return m.log.HasTwoVoters() && slices.ContainsFunc(m.log.Voters(), waits)
+	})
 }
 
 // withholdExpired keeps a sender from giving up on a reading of the seconds in which a successor waited for its

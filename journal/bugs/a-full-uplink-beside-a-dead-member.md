@@ -8,8 +8,13 @@ Partly fixed. Late answers.
 
 **Fix.** While a log has two voters, no readings are queued beyond 100 ms of a stated uplink, and its leader [waits longer for the other voter](../successor-logs.md#twice-what-the-uplink-carries).
 Without these, 9 of 400 seeds that force the case miss the limit. With them none of 4,000 did, and the three seeds pass, though their draws have moved.
-There is little to spare: about one seed in 80 needs over 14 s. An earlier search found 2 misses in 1,000, in which the leader's own appends filled the link, and that is still open. With an uplink of 11 kB/s that is offered eight times its width, 8 of 20 seeds miss the limit, and none without the surge. In their last seconds, Raft's messages are most of what that station sends to the other voter. Left to try: limit a leader's unacknowledged appends by its stated uplink while the log has two voters.
 
-**Cost.** Meanwhile, a station with a narrow uplink holds readings back sooner.
+With an uplink of 11 kB/s that is offered eight times its width, 14 of 60 seeds still missed. A trace of its bytes showed appends, acks and lookups that queued for the other voter, and bursts of forwards from before the successor began.
+So while over 50 ms of the uplink wait for that voter, the station sheds and refuses all readings, and the short queue also holds while a log has no leader. Then 8 of 400 seeds miss.
 
-**Test.** `TestThePromisesHoldWhileAMemberIsDeadAndAnotherIsOfferedTwiceItsUplink` in internal/lab/sim, with the long set's seeds. `TestSavingResumesInTimeWhileAMemberIsDeadAndAnotherIsOfferedEightTimesItsUplink` there is expected to fail.
+Those are still open. In some, one round's appends make a queue of seconds. In others, offers of slots, acks and Raft's own messages nearly fill such a link with no readings, so a queue hardly drains.
+A limit on a leader's uncommitted bytes was tried, and so was one on a round's batches, and neither helped. Left to try: repeat an offer of slots only when the queue to its peer is empty, or give Raft's messages a connection of their own.
+
+**Cost.** Meanwhile, a station with a narrow uplink holds readings back or sheds them sooner.
+
+**Test.** `TestThePromisesHoldWhileAMemberIsDeadAndAnotherIsOfferedTwiceItsUplink` and `TestAFloodedUplinkRarelyDelaysASuccessor` in internal/lab/sim, with the long set's seeds. `TestSavingResumesInTimeWhileAMemberIsDeadAndAnotherIsOfferedEightTimesItsUplink` there is expected to fail.

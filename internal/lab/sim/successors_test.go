@@ -3,6 +3,7 @@ package sim_test
 import (
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -37,32 +38,53 @@ func TestThePromisesHoldWhileAMemberIsDeadAndAnotherIsOfferedTwiceItsUplink(t *t
 	checkSeeds(t, 90, func(c *cluster) { c.runScenario(func(c *cluster) { c.deadMemberBesideFullUplink(2) }) }, nil)
 }
 
-// The uplink is wide enough for the usual traffic, but the appends of a surge queue in it.
 func TestSavingResumesInTimeWhileAMemberIsDeadAndAnotherIsOfferedEightTimesItsUplink(t *testing.T) {
-	long.Only(t, "about two seeds in five show it")
+	long.Only(t, "about one seed in fifty shows it")
 	t.Parallel()
 	known.Bug(t, "a-full-uplink-beside-a-dead-member")
-	simulateAll(*firstSeed, seeds(16, 16), func(c *cluster) {
-		c.Every(trafficTick, c.drive)
-		c.Run(2 * s)
-		c.steady()
-		hot := &surge{grid.Cell(c.Random.IntN(c.city.Grid.Cells())), 60}
-		id := c.city.Home(hot.cell)
-		c.machine(id.Name()).SetUplink(hot.narrowUplink() / 4)
-		c.surges = append(c.surges, hot, hot)
-		c.Run(3 * s)
-
-		peers := slices.DeleteFunc(slices.Clone(c.view.Groups[id].Members), func(member city.StationID) bool { return member == id })
-		dead := c.machine(peers[0].Name())
-		powerLoss(c, dead)
-		powerLoss(c, c.machine(peers[1].Name()))()
-		c.demandProgress(dead)
-	}, func(seed uint64, c *cluster) bool {
+	simulateAll(*firstSeed, seeds(300, 300), (*cluster).deadMemberBesideFloodedUplink, func(seed uint64, c *cluster) bool {
 		if c.violated != "" {
 			t.Errorf("seed %d: %s", seed, c.violated)
 		}
 		return !t.Failed()
 	})
+}
+
+// A station that took readings while its other voter waited would miss the limit in about a quarter of the seeds.
+func TestAFloodedUplinkRarelyDelaysASuccessor(t *testing.T) {
+	long.Only(t, "it needs many seeds")
+	t.Parallel()
+	const count, allowed = 120, 12
+	missed := 0
+	simulateAll(0, count, (*cluster).deadMemberBesideFloodedUplink, func(seed uint64, c *cluster) bool {
+		if strings.Contains(c.violated, "save nothing") {
+			missed++
+		} else if c.violated != "" {
+			t.Errorf("seed %d: %s", seed, c.violated)
+		}
+		return true
+	})
+	if missed > allowed {
+		t.Errorf("%d of %d seeds miss the limit", missed, count)
+	}
+}
+
+// deadMemberBesideFloodedUplink has an uplink that is wide enough for the usual traffic, and is offered eight times its width.
+func (c *cluster) deadMemberBesideFloodedUplink() {
+	c.Every(trafficTick, c.drive)
+	c.Run(2 * s)
+	c.steady()
+	hot := &surge{grid.Cell(c.Random.IntN(c.city.Grid.Cells())), 60}
+	id := c.city.Home(hot.cell)
+	c.machine(id.Name()).SetUplink(hot.narrowUplink() / 4)
+	c.surges = append(c.surges, hot, hot)
+	c.Run(3 * s)
+
+	peers := slices.DeleteFunc(slices.Clone(c.view.Groups[id].Members), func(member city.StationID) bool { return member == id })
+	dead := c.machine(peers[0].Name())
+	powerLoss(c, dead)
+	powerLoss(c, c.machine(peers[1].Name()))()
+	c.demandProgress(dead)
 }
 
 // deadMemberBesideFullUplink kills one peer of a station that has some surges, of which one fills its uplink, and restarts the other.

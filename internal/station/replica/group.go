@@ -109,6 +109,9 @@ func (g *Group) Room() int {
 // HasTwoVoters reports whether the log has no voter to spare, as a successor has none at first.
 func (g *Group) HasTwoVoters() bool { return len(g.membership.Voters) == 2 }
 
+// Voters returns the members that vote. The caller must not change them.
+func (g *Group) Voters() []city.StationID { return g.membership.Voters }
+
 // Applied is the index of the last entry that was applied, and so committed.
 func (g *Group) Applied() uint64 { return g.applied }
 
