@@ -23,6 +23,7 @@ type busyStation struct {
 
 // The server sheds nothing in these tests.
 func (*busyStation) Shed(node.Now, []reading.Reading) []reading.Status { panic("shed") }
+func (*busyStation) MayDecode(int) bool                                { return true }
 func (*busyStation) Refused(node.Now, int)                             {}
 func (*busyStation) LiveFrom(node.Now) int64                           { return 0 }
 

@@ -44,8 +44,12 @@ func (s *Station) Shed(now node.Now, readings []reading.Reading) []reading.Statu
 func (s *Station) Refused(now node.Now, readings int) {
 	if s.view != nil {
 		s.router.Refused(now, s.ID, readings)
+		s.admission.NoteUnread(readings)
 	}
 }
+
+// MayDecode implements ingest.Station.
+func (s *Station) MayDecode(readings int) bool { return s.decoding.Take(readings) }
 
 // LiveFrom implements ingest.Station.
 func (s *Station) LiveFrom(now node.Now) int64 {

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/access"
@@ -40,6 +39,11 @@ func (s *jsonSender) OfferWithProgress(now node.Now, readings []reading.Reading,
 	s.Station.OfferWithProgress(now, readings, progress, func(statuses []reading.Status) { s.waiting = false; done(statuses) })
 }
 
+func (s *jsonSender) Refused(now node.Now, readings int) {
+	s.waiting = false
+	s.Station.Refused(now, readings)
+}
+
 func (s *jsonSender) post(count int, perByte time.Duration) {
 	if s.waiting {
 		return
@@ -68,7 +72,6 @@ func (s *jsonSender) post(count int, perByte time.Duration) {
 func TestAFloodOfJSONDelaysNoFrame(t *testing.T) {
 	long.Only(t, "it simulates a minute of load")
 	t.Parallel()
-	known.Bug(t, "a-flood-of-json-delays-answers")
 	// flood returns the longest wait for a frame, once the stations have had time to shed.
 	flood := func(perByte time.Duration) (longest time.Duration) {
 		l := newSharedLoad(t, 1)

@@ -92,6 +92,7 @@ type Station struct {
 	router    *router.Router
 	admission admission.Controller
 	meter     admission.Meter
+	decoding  admission.Bucket // of readings in JSON
 
 	members  []*member // in order of group
 	delivery *delivery.Sender

@@ -1,13 +1,16 @@
-# A flood of JSON makes answers late or `incomplete`
+# A flood of JSON made answers late or `incomplete`
 
-Open. Late answers.
+Fixed. Late answers.
 
 **How it showed.** In [an independent review](../independent-review.md). With nine stations on one core and 600,000 readings a second, five windows were `incomplete`, and the slowest answer took 3.9 s.
 
-**Cause.** A station decodes JSON before it sheds any, since it sheds by vehicle and time. Senders that never back off can so take the cores that its logs need.
+**Cause.** A station decoded all JSON before it shed any, since it sheds by vehicle and time. Senders that never back off could so take the cores that its logs need.
 
-**Fix.** Not tried. Left to try: refuse whole requests unread while the station's work waits. It would then not know which groups and seconds had lost readings, and would have to lower `observed` for all.
+**Fix.** When the cores are full and work has waited half a second in two rounds running, a station also limits the JSON that it decodes. That limit halves in each such round, and rises while there is room.
+A request beyond it gets 503 unread, and an MQTT message is refused undecoded. They lower `observed` for the groups for which the station last had readings.
 
-**Cost.** None.
+**Cost.** During such a flood, modest senders of JSON are refused too. What is counted is then no fair sample of vehicles, and `observed` is an estimate from bytes.
+The first seconds of a flood can still be late, and a request still costs its headers.
 
-**Test.** `TestAFloodOfJSONDelaysNoFrame` in internal/station is expected to fail. Real ingest servers decode the requests, and a simulated core is charged for each byte that they read, at a price that the test chooses. A frame comes after 3.2 s, and after 0.7 s if decoding costs nothing. `review/aimed.py flood` makes such a flood on real cores, but demands only recovery afterwards.
+**Test.** `TestAFloodOfJSONDelaysNoFrame` in internal/station. Real ingest servers decode the requests, and a simulated core is charged for each byte that they read. A frame came after 3.2 s, and now comes after 0.7 s.
+`TestDecodingIsLimitedOnlyWhileSheddingIsNotEnough` in internal/station/admission, and `TestJSONThatTheStationHasNoTimeForIsRefusedAndCounted` in internal/station/ingest.

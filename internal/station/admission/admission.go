@@ -42,6 +42,8 @@ const (
 	ampleRoom = 2
 	// leastLimit is so few readings a second that a station's cost hardly depends on them, so shedding more would not help.
 	leastLimit = 1000
+	// Where the cores are full and work still waits floodWait, to shed readings once they are decoded is not enough.
+	floodWait = 500 * time.Millisecond
 	// The usual demand is an average over about so many rounds.
 	usualRounds = 20
 	// A round's allowance of old readings is halved by a shortage, down to leastOld, and grows by margin while it is used in full or is more than enough.
@@ -54,8 +56,10 @@ type round struct {
 	wait       time.Duration // the longest of a round's work
 	delay      time.Duration // the longest of any timer
 	live, old  int           // readings that were offered
+	unread     int           // about so many more were refused before they were decoded
 	oldTaken   int           // of those, from the station's own senders
 	demand     float64       // live readings a second, in this round and the one before
+	pressure   float64       // the demand, with the unread ones
 	taken      float64       // of those, what the limit allowed
 	oldDemand  float64       // old readings a second, likewise
 }
@@ -74,6 +78,8 @@ type Controller struct {
 	firstLimit float64
 	untroubled float64 // a little less than the limit that was last too high
 	usual      float64 // the demand while there is no limit
+
+	decodingLimit float64 // readings a second; 0 for none
 
 	oldAllowance float64 // readings in a round; 0 for any number
 
@@ -109,6 +115,9 @@ func (c *Controller) NoteOffered(live, old int) {
 	c.present.old += old
 }
 
+// NoteUnread counts readings that were refused before they were decoded.
+func (c *Controller) NoteUnread(readings int) { c.present.unread += readings }
+
 // NoteOldTaken counts old readings that the station has taken from senders.
 func (c *Controller) NoteOldTaken(readings int) { c.present.oldTaken += readings }
 
@@ -123,13 +132,14 @@ func (c *Controller) EndRound(now node.Now) {
 	// Readings that wait in a socket are counted a round later than others, so these two rounds' readings came in parts of three.
 	seconds := max(before.span+(last.span+c.ended[2].span)/2, longWait).Seconds()
 	last.demand = float64(last.live+before.live) / seconds
+	last.pressure = last.demand + float64(last.unread+before.unread)/seconds
 	last.oldDemand = float64(last.old+before.old) / seconds
 	last.taken = min(cmp.Or(c.limit, last.demand), last.demand)
 
 	wait := min(last.wait, before.wait)
 	room := (1 - leastIdle) / max(1-c.Idle(), 0.01) // the factor by which the cores' work may grow
 	delay := min(last.delay, before.delay)
-	surged := c.limit > 0 && last.demand > margin*c.firstLimit
+	surged := c.limit > 0 && last.pressure > margin*c.firstLimit
 	c.surged = c.surged || surged
 	full := room < 1 && (delay > mediumWait || surged && delay > shortWait)
 	if !full && wait <= longWait {
@@ -152,6 +162,7 @@ func (c *Controller) EndRound(now node.Now) {
 		c.usual += (min(last.demand, c.ended[2].demand) - c.usual) / usualRounds // A burst shows in only one of these.
 		c.surged = false
 	}
+	c.limitDecoding(now, full && wait > floodWait, room)
 	if full || wait > shortWait {
 		c.noPastUntil = now.Mono + pastSpan
 	}
@@ -184,7 +195,7 @@ func (c *Controller) raiseLimit(room float64) {
 	if c.ended[0].wait <= shortWait && (room > ampleRoom || room > margin && !c.surged) {
 		c.limit = max(c.limit, min(margin*before, before+(before-c.untroubled)/2))
 	}
-	if c.limit > margin*c.ended[0].demand {
+	if c.limit > margin*c.ended[0].pressure {
 		c.limit = 0
 	}
 }
@@ -199,6 +210,19 @@ func (c *Controller) lowerLimit(room float64) {
 	shortageIsNew := c.calmAt == c.began-c.ended[0].span
 	if shortageIsNew || c.untroubled > c.ended[0].demand {
 		c.untroubled = cut * c.limit
+	}
+}
+
+func (c *Controller) limitDecoding(now node.Now, flooded bool, room float64) {
+	switch {
+	case c.limit == 0:
+		c.decodingLimit = 0
+	case flooded:
+		c.decodingLimit = max(cmp.Or(c.decodingLimit/2, c.limit), leastLimit)
+	case c.calmAt == now.Mono:
+		c.decodingLimit *= min(max(room, creep), margin)
+	case c.decodingLimit > 0:
+		c.decodingLimit = max(cut*c.decodingLimit, leastLimit)
 	}
 }
 
@@ -238,6 +262,10 @@ func (c *Controller) HasTakenEnoughOld() bool {
 }
 
 func (c *Controller) shedsLive() bool { return c.limit > 0 && c.limit < c.ended[0].demand }
+
+// DecodingLimit returns how many readings a second may be decoded from JSON, or 0 for any number.
+// To shed a reading by its vehicle it must be decoded first, and a flood would leave the cores no time for anything else.
+func (c *Controller) DecodingLimit() float64 { return c.decodingLimit }
 
 // HasRoomForThePast reports whether work that no live answer needs may be done.
 func (c *Controller) HasRoomForThePast() bool {

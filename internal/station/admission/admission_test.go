@@ -203,3 +203,20 @@ func TestALimitRisesEverFasterWhileNothingWaits(t *testing.T) {
 		t.Errorf("7 s after a shortage it takes %.0f of 20000", taken)
 	}
 }
+
+func TestDecodingIsLimitedOnlyWhileSheddingIsNotEnough(t *testing.T) {
+	t.Parallel()
+	s := &server{capacity: 10_000}
+	s.offer(7000, 10)
+	if s.offer(11_000, 20); s.DecodingLimit() != 0 {
+		t.Errorf("in a mild overload it decodes only %.0f readings a second", s.DecodingLimit())
+	}
+	s.queued = 20_000
+	if s.offer(100_000, 2); s.DecodingLimit() == 0 {
+		t.Error("it decodes all of a flood")
+	}
+	s.offer(100_000, 20)
+	if s.offer(7000, 5); s.DecodingLimit() != 0 {
+		t.Errorf("after the flood it decodes only %.0f readings a second", s.DecodingLimit())
+	}
+}

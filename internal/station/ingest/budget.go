@@ -31,6 +31,16 @@ type reservation struct {
 	server     *Server
 	principal  *access.Principal // whose quota is only a part of the budget
 	used, held int64
+	admitted   bool // the station has time to decode it
+}
+
+// admit asks the station, once, whether it has time to decode a body of some size.
+func (a *reservation) admit(size int64) error {
+	if a.admitted = a.admitted || a.server.station.MayDecode(1+int(size)/jsonReadingBytes); !a.admitted {
+		a.noteUnread(errOverloaded, size)
+		return errOverloaded
+	}
+	return nil
 }
 
 func (a *reservation) take(bytes int) error {
@@ -69,6 +79,9 @@ func (a *reservation) releaseShare(bytes int64) {
 
 // decode charges the token for invalid readings, which slows its next body. To wait here would be to hold their memory meanwhile.
 func (a *reservation) decode(body []byte, decode func([]byte) (submission, error)) (submission, error) {
+	if err := a.admit(int64(len(body))); err != nil {
+		return submission{}, err
+	}
 	sent, err := a.server.decodeInTurn(a.principal, body, decode)
 	if err != nil {
 		return submission{}, err

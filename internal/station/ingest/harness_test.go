@@ -4,6 +4,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,6 +15,8 @@ import (
 
 // A fakeStation gives each reading the status that its vehicle's number names, and saves all others.
 type fakeStation struct {
+	noTime atomic.Bool // to decode JSON
+
 	*Server
 	mux *access.Router
 
@@ -61,6 +64,8 @@ func (s *fakeStation) Shed(_ node.Now, readings []reading.Reading) []reading.Sta
 	s.shed += len(readings)
 	return slices.Repeat([]reading.Status{reading.Shed}, len(readings))
 }
+
+func (s *fakeStation) MayDecode(int) bool { return !s.noTime.Load() }
 
 func (s *fakeStation) Refused(_ node.Now, readings int) { s.refused += readings }
 

@@ -220,3 +220,16 @@ func TestAllTokensTogetherShedOnlySoMuchOfTheirBacklogsAtNoCharge(t *testing.T) 
 		}
 	}
 }
+
+func TestJSONThatTheStationHasNoTimeForIsRefusedAndCounted(t *testing.T) {
+	const body = `{"readings":[{"vehicle":1,"time_ms":1800000000000,"lon":24.941234,"lat":60.171234,"speed_mps":12.5}]}`
+	for _, length := range []int64{int64(len(body)), -1} {
+		s := newStation()
+		s.noTime.Store(true)
+		request, response := httptest.NewRequest(http.MethodPost, "/v1/readings", strings.NewReader(body)), httptest.NewRecorder()
+		request.ContentLength = length
+		if s.mux.ServeHTTP(response, request); response.Code != http.StatusServiceUnavailable || s.refused != 2 {
+			t.Errorf("with a length of %d it got %d, and the station was told of %d readings", length, response.Code, s.refused)
+		}
+	}
+}

@@ -56,6 +56,11 @@ func refuseSize(w http.ResponseWriter, limit int64) {
 }
 
 func readBody(memory *reservation, r io.Reader, size int64) (submission, error) {
+	if size > 0 {
+		if err := memory.admit(size); err != nil {
+			return submission{}, err
+		}
+	}
 	body := bodyPool.Get().(*bytes.Buffer)
 	defer bodyPool.Put(body)
 	body.Reset()

@@ -36,6 +36,8 @@ type Station interface {
 	Shed(now node.Now, readings []reading.Reading) []reading.Status
 	// Refused is the same for about so many readings that the server has had no room to decode.
 	Refused(now node.Now, readings int)
+	// MayDecode reports whether the station's cores have time for about so many readings of JSON. Any goroutine may call it.
+	MayDecode(readings int) bool
 	// LiveFrom returns the oldest time, in Unix milliseconds, of a reading that can still be saved.
 	LiveFrom(now node.Now) int64
 }
