@@ -165,9 +165,10 @@ func (m *Merger) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	layoutsChanged := m.applyDisputes(u.Groups.Put) || len(u.Layouts.Put)+len(u.Layouts.Drop) > 0
 	if layoutsChanged {
 		m.applyLayouts()
-	}
-	if layoutsChanged || len(u.Plan.Put)+len(u.Plan.Drop) > 0 {
-		m.fetcher.Need(now, m.neededGroups())
+		m.fetcher.Need(m.neededGroups())
+		m.nextTick = now.Mono
+	} else if len(u.Plan.Put)+len(u.Plan.Drop) > 0 {
+		m.fetcher.FollowPlan(now, m.neededGroups())
 		m.nextTick = now.Mono
 	}
 }

@@ -7,8 +7,8 @@ Fixed. Late answers.
 **Cause.** The plan sent two cells to a group in another territory, and took that back 2 s later. The mergers ended their subscriptions to that group at once.
 But it had owned the slots for one second, whose frames were not due until 2 s after that. The home's frame then named it, too late for its own frame to be sent, so the mergers waited a second and fetched it.
 
-**Fix.** A merger stays subscribed to a group that it no longer needs for the grace and 3 s more. By then a frame has named any transfer that was in force. With this change alone the seed passes at that commit, though its draws move.
+**Fix.** A merger stays subscribed to a destination that the plan has dropped for the grace and 3 s more. By then a frame has named any transfer that was in force. With this change alone the seed passes at that commit, though its draws move.
 
-**Cost.** A merger gets a group's frames for those few seconds longer, also when its territory changes.
+**Cost.** A merger gets a group's frames for those few seconds longer.
 
 **Test.** `TestADestinationThatThePlanDropsStaysSubscribedToUntilItsLastSecondsAreSealed` in internal/merger/fetch.

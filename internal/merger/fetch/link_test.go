@@ -30,7 +30,7 @@ func newTown() *town {
 		ids = append(ids, id)
 	}
 	w.Fetcher = New(w, v)
-	w.Need(node.Now{}, ids)
+	w.Need(ids)
 	w.run(time.Second)
 	return w
 }

@@ -37,18 +37,26 @@ type member struct {
 }
 
 // Need sets the groups that are always subscribed to, whatever transfers the frames list.
-// One that is no longer needed stays for a while. It may own slots in seconds that are not sealed yet, and no frame has said so.
-func (f *Fetcher) Need(now node.Now, ids []city.StationID) {
+func (f *Fetcher) Need(ids []city.StationID) {
 	for _, g := range f.groups {
-		if g.needed && !slices.Contains(ids, g.id) {
-			g.transfereeUntil = max(g.transfereeUntil, now.Mono+time.Duration(f.view.City.GraceMS)*time.Millisecond+lastTransferWithin)
-		}
 		g.needed = false
 	}
 	for _, id := range ids {
 		f.group(id).needed = true
 	}
 	f.stale = true
+}
+
+// FollowPlan is Need for a change of the plan. A destination that it drops stays subscribed to for a while,
+// since it may own slots in seconds that are not sealed yet, and no frame has said so.
+func (f *Fetcher) FollowPlan(now node.Now, ids []city.StationID) {
+	until := now.Mono + time.Duration(f.view.City.GraceMS)*time.Millisecond + lastTransferWithin
+	for _, g := range f.groups {
+		if g.needed && !slices.Contains(ids, g.id) {
+			g.transfereeUntil = max(g.transfereeUntil, until)
+		}
+	}
+	f.Need(ids)
 }
 
 // SubscribeToTransferee subscribes to a group for a while, because a live frame says that slots were transferred to it.

@@ -21,7 +21,7 @@ func (c sendCounts) Send(to string, _ wire.Message) bool { c.to[to]++; return tr
 func TestOnlyAMemberThatMayHaveRestartedIsRemindedOfItsSubscription(t *testing.T) {
 	sent := sendCounts{to: map[string]int{}}
 	f := New(sent, &view.View{Groups: map[city.StationID]view.Group{0: {Members: []city.StationID{0, 1, 2}}}})
-	f.Need(node.Now{}, []city.StationID{0})
+	f.Need([]city.StationID{0})
 	var now node.Now
 	f.RenewSubscriptions(now)
 	clear(sent.to)
@@ -42,7 +42,7 @@ func TestOnlyAMemberThatMayHaveRestartedIsRemindedOfItsSubscription(t *testing.T
 // A leader that the view has replaced goes on leading until a wanted member has been in sync for some seconds.
 func TestAFormerMemberStaysSubscribedToUntilItHasLeftTheLog(t *testing.T) {
 	f := New(sendCounts{to: map[string]int{}}, &view.View{Groups: map[city.StationID]view.Group{0: {Members: []city.StationID{0, 1, 2}}}})
-	f.Need(node.Now{}, []city.StationID{0})
+	f.Need([]city.StationID{0})
 	for _, leaving := range [][]city.StationID{{0}, nil} {
 		var u view.Update
 		u.Groups.Put = map[city.StationID]view.Group{0: {Members: []city.StationID{1, 2, 3}, Leaving: leaving}}
@@ -58,7 +58,7 @@ func TestAFormerMemberStaysSubscribedToUntilItHasLeftTheLog(t *testing.T) {
 func TestFramesAreTakenFromAFormerMemberHoweverManyHaveLeftSince(t *testing.T) {
 	v := &view.View{Groups: map[city.StationID]view.Group{0: {Members: []city.StationID{0, 1, 2}}}}
 	f := New(sendCounts{to: map[string]int{}}, v)
-	f.Need(node.Now{}, []city.StationID{0})
+	f.Need([]city.StationID{0})
 	for id := range city.StationID(2 * maxFormers) {
 		var u view.Update
 		v.Groups[0] = view.Group{Members: []city.StationID{0, 1, 3 + id}}
@@ -75,9 +75,9 @@ func TestADestinationThatThePlanDropsStaysSubscribedToUntilItsLastSecondsAreSeal
 	v := &view.View{City: &city.City{}, Groups: map[city.StationID]view.Group{0: {Members: []city.StationID{0, 1, 2}}, 3: {Members: []city.StationID{3, 4, 5}}}}
 	v.City.GraceMS = int(grace.Milliseconds())
 	f := New(sendCounts{to: map[string]int{}}, v)
-	f.Need(node.Now{}, []city.StationID{0, 3})
+	f.Need([]city.StationID{0, 3})
 	f.RenewSubscriptions(node.Now{})
-	f.Need(node.Now{}, []city.StationID{0})
+	f.FollowPlan(node.Now{}, []city.StationID{0})
 	for now := (node.Now{}); now.Mono < 3*grace; now.Mono += 100 * time.Millisecond {
 		if f.RenewSubscriptions(now); now.Mono < grace+2*time.Second && f.Subscriptions() != 2 {
 			t.Fatalf("the subscription has ended after %v", now.Mono)
