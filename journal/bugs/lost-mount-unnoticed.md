@@ -13,13 +13,15 @@ and each second. [A folder that was only emptied](an-emptied-store-was-taken-for
 
 The store is still begun in whatever folder is at its path when a cluster first starts, unless `/etc/fstab` lists an absent mount for it. No node can do otherwise: an empty folder that is meant
 to be the store, and one over which somebody means to mount another, are the same to every call, and a cluster must start with the first. The mount is reported when it comes, and nothing is written to it.
-Likewise, a mount that brings a copy with the newest marks cannot be told from a backup that is restored on purpose, and has only the files that were copied.
+The same goes for a copy that a move left behind, until a gateway and a leader have recorded the move: to a node that missed it, nothing has changed. An independent review found that the
+mount then hid that node's files with no report. So each process also makes a mark before it first writes, which a copy that was taken while it was stopped lacks.
+A mount that brings a copy with the newest marks cannot be told from a backup that is restored on purpose, and has only the files that were copied.
 
-**Cost.** One record at the coordinators. Each call looks for both marks before and after, and a node leaves one more empty file whenever the folder's device changes. A store that was replaced on purpose, or emptied
-while it got another device, needs each node's note removed and the cluster's mark made. Machines that were each given a folder of their own, which never worked, now report it. The cluster learns of a move only through
-a gateway and a leader, so until then a node that is new, or was away, would accept a copy that was left behind.
+**Cost.** One record at the coordinators. Each call looks for both marks before and after, and a node leaves one more empty file whenever it starts and writes, or the folder's device changes. A store that was replaced on purpose, or emptied
+while it got another device, needs each node's note removed and the cluster's mark made. Machines that were each given a folder of their own, which never worked, now report it.
 
 **Test.** In internal/history/store: `TestALostMountIsAFailureAndNotAnEmptyStore`, `TestANodeThatFirstStartsWithoutTheMountLosesNothing`, `TestNodesThatMissedAMoveDoNotUseWhatItLeftUnderTheMount`,
 `TestTheLossOfAVolumeThatTheStoreMovedToWhileANodeRanIsNoticed`, `TestTheLossOfAVolumeIsNoticedThoughTheMoveToItCouldNotBeNotedAtFirst`, `TestTheLossOfAVolumeThatTheStoreWasCopiedToIsNoticed`,
-`TestAVolumeThatHidesWhatWasWrittenDuringTheMoveToItIsAFailure`, `TestAMountThatReturnsOverANewDefaultFolderIsAFailure`, `TestAnotherFileSystemWithTheSameDeviceAndInodeIsNotTakenForTheStore` and
+`TestAVolumeThatHidesWhatWasWrittenDuringTheMoveToItIsAFailure`, `TestAVolumeThatHidesWhatWasWrittenToACopyLeftUnderItIsAFailure`,
+`TestAMountThatReturnsOverANewDefaultFolderIsAFailure`, `TestAnotherFileSystemWithTheSameDeviceAndInodeIsNotTakenForTheStore` and
 `TestANewNodeWaitsForAMountThatTheMachineExpects`. In cmd/gridline: `TestANewMergerWithoutTheMountIsHeldBackByTheMarkThatAGatewayRecorded` and `TestTheDefaultFolderOfHistoryFailsWithoutTheMountThatItLinksTo`.

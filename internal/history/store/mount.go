@@ -24,17 +24,20 @@ const markFolder = ".nodes/"
 //
 // A folder that was only emptied is still the store, so a node puts back the marks that it has seen in that very folder.
 // It makes a new one too, since what was taken out may come back on a mount, and hide what is written from now on.
+// So may a copy that was taken while the node was stopped, and therefore each process makes a mark before it first writes.
 type Mount struct {
 	folder Folder
 	note   string // the path of the node's note
 	tables mountTables
 
 	expected atomic.Value // the cluster's mark, as a string
+	writes   atomic.Bool  // this process has begun to write
 
-	mu    sync.Mutex
-	lazy  bool // it makes no mark while the folder is a plain one
-	known note
-	saved bool // the note on the disk was the same as known, when it was last read or written
+	mu     sync.Mutex
+	lazy   bool // it makes no mark while the folder is a plain one
+	marked bool // this process has made a mark
+	known  note
+	saved  bool // the note on the disk was the same as known, when it was last read or written
 }
 
 // Mounted returns a folder as a Mount, for a node that keeps its note at a path. It touches nothing.
@@ -112,13 +115,14 @@ func (m *Mount) verify(clusters string) error {
 		m.known.see(clusters)
 		m.saved = false
 	}
-	if here != m.known.identity || len(missing) > 0 {
+	if here != m.known.identity || len(missing) > 0 || m.writes.Load() && !m.marked {
 		mark := markFolder + rand.Text()
 		if err := m.leave(here, mark); err != nil {
 			return err
 		}
 		m.known.see(mark)
-		m.known.own, m.known.identity, m.saved = mark, here, false
+		m.known.own, m.known.identity = mark, here
+		m.marked, m.saved = true, false
 	}
 	return nil
 }
@@ -192,6 +196,7 @@ func (m *Mount) ReadAt(ctx context.Context, name string, b []byte, offset int64)
 
 // Write implements Store.
 func (m *Mount) Write(ctx context.Context, name string, data []byte) error {
+	m.writes.Store(true)
 	return m.do(func() error { return m.folder.Write(ctx, name, data) })
 }
 

@@ -244,6 +244,28 @@ func TestNodesThatMissedAMoveDoNotUseWhatItLeftUnderTheMount(t *testing.T) {
 	}
 }
 
+// Until a gateway and a leader have recorded a move, a node that missed it finds all that it expects in the copy that was left behind.
+func TestAVolumeThatHidesWhatWasWrittenToACopyLeftUnderItIsAFailure(t *testing.T) {
+	root := t.TempDir()
+	point := filepath.Join(root, "mount")
+	mark := ""
+	start := func(name string) *Mount {
+		m := Mounted(Folder(point), filepath.Join(root, name))
+		m.Expect(mark)
+		return m
+	}
+	mark = publish(t, start("gateway"))
+	check(t, errors.Join(start("away").Write(t.Context(), "c/a", nil), os.CopyFS(point+".volume", os.DirFS(point))))
+
+	away := start("away")
+	check(t, away.Write(t.Context(), "c/b", nil))
+	check(t, errors.Join(os.Rename(point, point+".bare"), os.Rename(point+".volume", point)))
+	if away.Verify() == nil || start("away").Verify() == nil {
+		t.Error("a file is hidden by the mount, and the store seems sound")
+	}
+	check(t, start("gateway").Verify())
+}
+
 func TestAnEmptiedStoreGetsBackTheClustersMarkEvenIfTheCoordinatorsReturnToAnEarlierOne(t *testing.T) {
 	root := t.TempDir()
 	point := filepath.Join(root, "mount")
