@@ -52,7 +52,7 @@ func newBodyInTurn(r *http.Request, p *access.Principal, turn *sync.Mutex) (*bod
 }
 
 func (b *bodyInTurn) Read(to []byte) (int, error) {
-	const small = 16 << 10
+	const small, few = 16 << 10, 256 // bytes and values, beyond either of which a body is large
 	n, err := b.ReadCloser.Read(to)
 	for _, mark := range []byte(b.marks) {
 		b.values += bytes.Count(to[:n], []byte{mark})
@@ -60,7 +60,7 @@ func (b *bodyInTurn) Read(to []byte) (int, error) {
 	if b.mostValues > 0 && b.values > b.mostValues {
 		return 0, &http.MaxBytesError{Limit: int64(b.read)}
 	}
-	if b.read += n; err != nil && b.read > small && !b.hasTurn {
+	if b.read += n; err != nil && (b.read > small || b.values > few) && !b.hasTurn {
 		b.principal.Decoding.Lock()
 		b.turn.Lock()
 		b.hasTurn = true

@@ -145,6 +145,16 @@ func TestOnlyALargeBodyWaitsForItsTurnToBeDecoded(t *testing.T) {
 	}
 }
 
+func TestAShortBodyWithManyValuesWaitsForItsTurnToBeDecoded(t *testing.T) {
+	for values, waits := range map[int]bool{100: false, 8000: true} {
+		body := &bodyInTurn{ReadCloser: io.NopCloser(strings.NewReader(strings.Repeat("0,", values))), principal: &access.Principal{}, turn: new(sync.Mutex)}
+		body.limitValues(0, true)
+		if _, err := io.ReadAll(body); err != nil || body.hasTurn != waits {
+			t.Errorf("%d values: %v, %v", values, body.hasTurn, err)
+		}
+	}
+}
+
 // An unreadReply is that of a client who reads nothing.
 type unreadReply struct {
 	*httptest.ResponseRecorder

@@ -67,6 +67,31 @@ type closer struct{ closed atomic.Bool }
 
 func (c *closer) Close() error { c.closed.Store(true); return nil }
 
+func TestTheConnectionsOfAllTokensShareOneLimitThatLocksNoneOut(t *testing.T) {
+	k := routerOf(api.Limits{}, "a", "b").keyring
+	k.LimitConnections(100 * connectionBytes)
+	var leaves []func()
+	connect := func(token string) (accepted int) {
+		p, _ := k.Find(t.Context(), token)
+		for range 200 {
+			if leave, err := p.Connect(new(closer)); err == nil {
+				leaves = append(leaves, leave)
+				accepted++
+			}
+		}
+		return accepted
+	}
+	if got := [...]int{connect("a"), connect("b"), connect("root")}; got != [...]int{100, fewConnections, 200} {
+		t.Errorf("they got %v", got)
+	}
+	for _, leave := range leaves {
+		leave()
+	}
+	if got := connect("b"); got != 100 {
+		t.Errorf("once all had left, one got %d", got)
+	}
+}
+
 func TestRevokingATokenClosesItsConnectionsAndNoOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		k := routerOf(api.Limits{}, "a", "b").keyring

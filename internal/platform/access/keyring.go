@@ -16,6 +16,8 @@ type Keyring struct {
 	rootDigest Digest // empty in an open cluster
 	root       *Principal
 
+	connections connectionPool
+
 	mu         sync.Mutex
 	principals map[Digest]*Principal // nil until the first ApplyView
 	changed    chan struct{}         // closed and replaced by ApplyView
@@ -23,7 +25,7 @@ type Keyring struct {
 
 // NewKeyring returns a keyring that knows only the root token. Without one, everybody is root.
 func NewKeyring(root Digest) *Keyring {
-	return &Keyring{rootDigest: root, root: newRoot(), changed: make(chan struct{})}
+	return &Keyring{rootDigest: root, root: newRoot(), connections: connectionPool{byToken: map[*Principal]int{}}, changed: make(chan struct{})}
 }
 
 // Disabled reports whether the node asks for no tokens.
@@ -47,7 +49,7 @@ func (k *Keyring) ApplyView(records map[string][]byte) {
 			k.principals[p.digest] = p
 			delete(old, p.record)
 		} else if json.Unmarshal(record, &r) == nil {
-			k.principals[r.Digest] = newPrincipal(r, string(record))
+			k.principals[r.Digest] = newPrincipal(r, string(record), &k.connections)
 		}
 	}
 	for _, p := range old {

@@ -42,7 +42,8 @@ type Principal struct {
 
 	requests, in, out, history, stored, cpu meter
 
-	running     chan struct{} // a semaphore for LimitConcurrency
+	connections *connectionPool // which it shares with the node's other tokens
+	running     chan struct{}   // a semaphore for LimitConcurrency
 	expensiveMu sync.Mutex
 
 	mu   sync.Mutex
@@ -51,7 +52,7 @@ type Principal struct {
 
 func newRoot() *Principal { return &Principal{rights: allRights, revoked: context.Background()} }
 
-func newPrincipal(r Record, record string) *Principal {
+func newPrincipal(r Record, record string, connections *connectionPool) *Principal {
 	l := WithDefaults(r.Limits)
 	p := &Principal{
 		Name: r.Name, Limits: l, rights: RightsOf(r.Rights), digest: r.Digest, record: record,
@@ -62,7 +63,7 @@ func newPrincipal(r Record, record string) *Principal {
 		stored:   meter{perSecond: float64(l.StoredPerDay) / day.Seconds(), burst: day},
 		cpu:      meter{perSecond: cpuShare * float64(time.Second), burst: 20 * time.Second},
 		running:  make(chan struct{}, maxConcurrent), left: quotasOf(l),
-		StoreTurn: make(chan struct{}, 1),
+		StoreTurn: make(chan struct{}, 1), connections: connections,
 	}
 	p.revoked, p.revoke = context.WithCancel(context.Background())
 	return p
@@ -128,12 +129,20 @@ func (p *Principal) Release(q Quota, amount int) {
 
 // Connect counts a connection as the token's until leave is called, and closes it if the token is revoked.
 func (p *Principal) Connect(conn io.Closer) (leave func(), err error) {
+	if !p.Limited() {
+		return func() {}, nil
+	}
 	if err := p.Acquire(Connections, 1); err != nil {
+		return nil, err
+	}
+	if err := p.connections.take(p); err != nil {
+		p.Release(Connections, 1)
 		return nil, err
 	}
 	cancelClose := context.AfterFunc(p.revoked, func() { time.AfterFunc(revokeDelay, func() { conn.Close() }) })
 	return func() {
 		cancelClose()
+		p.connections.give(p)
 		p.Release(Connections, 1)
 	}, nil
 }
