@@ -46,6 +46,7 @@ import (
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/trust"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
@@ -73,6 +74,8 @@ type Config struct {
 	ClusterID string // used if this coordinator bootstraps the cluster; must never be reused
 	Log       *slog.Logger
 	Addresses map[string]string // of all coordinators, for nodes that were started before one moved
+
+	Notary trust.Notary // if set, signs the groups' rows
 
 	HasWitnesses   bool // the store is the embedded one, which needs them
 	EarlierCluster bool // another has served the city before, if this coordinator bootstraps one

@@ -238,6 +238,7 @@ func (l *leader) commit(started node.Now, b *state.Batch) {
 	}
 	if writes {
 		l.state.ExpireTombstones(b)
+		l.signRows(b)
 	}
 	l.committing = true
 	var err error

@@ -1,9 +1,11 @@
 package coordinator
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
+	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/trust"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -58,4 +60,16 @@ func (w *Witnesses) credible(cluster string, replies []wire.WitnessReply) (merge
 		}
 	}
 	return merged
+}
+
+// signRows signs the groups' rows in b, for stations that start while no coordinator leads (node/offline.go).
+func (l *leader) signRows(b *state.Batch) {
+	if l.config.Notary == nil {
+		return
+	}
+	cluster := cmp.Or(b.Cluster, &l.state.View.Cluster).ID
+	for id, row := range b.Groups.Put {
+		row.Signature = l.config.Notary.Sign(row.Statement(cluster, id))
+		b.Groups.Put[id] = row
+	}
 }

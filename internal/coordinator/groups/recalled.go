@@ -54,7 +54,7 @@ func (gm *Manager) seconded(station, id city.StationID, row view.Group) (_ view.
 	for _, other := range slices.Sorted(maps.Keys(gm.unseconded[id])) {
 		said := gm.unseconded[id][other]
 		least := min(said.Committed, row.Committed)
-		if said.Committed, said.Term = row.Committed, row.Term; other != station && reflect.DeepEqual(said, row) {
+		if said.Committed, said.Term, said.Signature = row.Committed, row.Term, row.Signature; other != station && reflect.DeepEqual(said, row) {
 			row.Committed, row.Term = least, 0
 			return row, true
 		}

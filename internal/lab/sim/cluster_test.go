@@ -169,7 +169,8 @@ func (c *cluster) start(m *machine) {
 		if m.self.Role == view.Coordinator {
 			m.Knows = func(peer string) bool { return slices.Contains(coordinators, peer) }
 			m.coordinator = coordinator.New(coordinator.Config{
-				Self: m.self, City: c.city, ClusterID: fmt.Sprint(c.Random.Uint64()), Log: c.logOf(m),
+				Notary: notary.Of(m.Name),
+				Self:   m.self, City: c.city, ClusterID: fmt.Sprint(c.Random.Uint64()), Log: c.logOf(m),
 				Plan: plan.Settings{Mode: plan.Full, ErrorBudget: 0.5, Form: c.formOf(m)}, ReplaceAfter: c.replaceAfter, BootstrapAfter: 5 * s,
 				Neighbourhood: c.neighbourhood,
 			}, env)

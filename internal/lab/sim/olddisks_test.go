@@ -311,7 +311,6 @@ func TestAStolenGrantorCannotMakeARestartEndInANewLog(t *testing.T) {
 
 func TestAStolenStationCannotMakeAStartWithoutCoordinatorsEndInANewLog(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "stolen-station-inflates-a-saved-view")
 	checkSeeds(t, 2, func(c *cluster) {
 		c.runScenario(func(c *cluster) {
 			c.settle()

@@ -1,6 +1,7 @@
 package view
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/gridline/gridline/internal/model/city"
@@ -48,6 +49,8 @@ type Group struct {
 	Sealed reading.Second `cbor:",omitempty"`
 	// Term is that of the entry at Committed, or 0 if it is not known.
 	Term uint64 `cbor:",omitempty"`
+	// Signature is a coordinator's, of Epoch and Committed, so that one station can prove them to another. There is none without TLS.
+	Signature []byte `cbor:",omitempty"`
 	// Void are seconds that the group sealed a second time, after its disks had lost them or its log had forked. Their frames count for nothing.
 	Void []Span `cbor:",omitempty"`
 	// Bootstrapping is true until Committed is first recorded. The log saves no readings until then, because nobody could
@@ -72,6 +75,11 @@ type Group struct {
 	// Handover is the second from which a later log owns the group's cells. It is set in a predecessor once it is known.
 	// It is later than End if the successor had to wait for a destination.
 	Handover reading.Second `cbor:",omitempty"`
+}
+
+// Statement returns what the signature in a group's row is of.
+func (g Group) Statement(cluster string, id city.StationID) string {
+	return fmt.Sprintf("in cluster %q, epoch %d of group %d has committed %d", cluster, g.Epoch, id, g.Committed)
 }
 
 // A VouchedLog may have gone on beyond a cut, if that word was wrong.

@@ -89,6 +89,9 @@ func (a *Attached) borrowView(now Now, from string, offer *view.Update) {
 				o.log.Warn("borrowing a view", "from", []string{from, name}, "revision", revision)
 				o.saved, o.loan.taken = offer.Clone(), true
 				o.saved.Revision = revision
+				for id, row := range other.Groups.Put {
+					o.saved.Groups.Put[id] = a.furtherRow(offer.Cluster.ID, id, offer.Groups.Put[id], row)
+				}
 				return
 			}
 		}
@@ -106,7 +109,7 @@ func essence(snapshot *view.Update) *view.Update {
 }
 
 func essenceOfRow(g view.Group) view.Group {
-	g.Committed, g.Term, g.Sealed, g.Bootstrapping = 0, 0, 0, false
+	g.Committed, g.Term, g.Sealed, g.Signature, g.Bootstrapping = 0, 0, 0, nil, false
 	return g
 }
 
@@ -116,7 +119,7 @@ func (a *Attached) borrowRow(from string, group city.StationID, row view.Group) 
 	for offer, other := range o.loan.rows {
 		if offer.group == group && offer.from != from && reflect.DeepEqual(essenceOfRow(other), essenceOfRow(row)) {
 			o.log.Warn("borrowing a group's row", "group", group, "epoch", row.Epoch)
-			a.view.Groups[group] = row
+			a.view.Groups[group] = a.furtherRow(a.view.Cluster.ID, group, row, other)
 			o.loan.taken = true
 			clear(o.replied)
 			return

@@ -19,7 +19,7 @@ import (
 //
 // That disk may be old, which mostly costs only time. But a station relies on its first view to notice that its groups' logs
 // were lost or given up, and an old copy of a folder has a view that matches its old logs. So it first asks other stations,
-// spread over the city, what their views say about its groups. Their replies can only hold it back, so they need no trust.
+// spread over the city, what their views say about its groups. Their replies can only hold it back, or show that a log is lost (rows.go).
 
 // Folder is the name of the folder, within a node's own, that is given to UseDisk.
 const Folder = "metadata"
@@ -39,6 +39,7 @@ type offlineStart struct {
 	leaderHeard time.Duration
 
 	replied map[string]bool // nil until the other stations are asked
+	doubted map[city.StationID]doubtedLog
 	askAt   time.Duration
 	loan    viewLoan
 	tokens  tokenCheck
@@ -115,7 +116,7 @@ func (a *Attached) groupsChecked(now Now) bool {
 	}
 	samples := a.samples(request.Groups)
 	if o.replied == nil {
-		o.replied = map[string]bool{}
+		o.replied, o.doubted = map[string]bool{}, map[city.StationID]doubtedLog{}
 	} else if !slices.ContainsFunc(samples, o.awaits) && !o.outOfDate() {
 		return true
 	}
@@ -212,7 +213,7 @@ func (a *Attached) describeLogs(from string, request *wire.LogsRequest) {
 	}
 	reply := &wire.LogsReply{}
 	for _, id := range request.Groups {
-		known := wire.KnownLog{Group: id, Epoch: groups[id].Epoch, Committed: groups[id].Committed}
+		known := wire.KnownLog{Group: id, Epoch: groups[id].Epoch, Committed: groups[id].Committed, Signature: groups[id].Signature}
 		// Its own view may still be on its disk, so it cannot yet tell whether views are partial.
 		if known.Epoch > 0 && !a.borrowed() && trust.RoleOf(from) == view.Station {
 			known.Row = new(groups[id])
@@ -231,6 +232,7 @@ func (a *Attached) compareLogs(from string, reply *wire.LogsReply) {
 	}
 	o.replied[from] = true
 	for _, known := range reply.Logs {
+		known = a.believe(from, known)
 		switch g, listed := a.view.Groups[known.Group]; {
 		case listed && known.Epoch > g.Epoch:
 			o.log.Warn("the saved view is out of date", "group", known.Group, "says", from)
@@ -239,7 +241,7 @@ func (a *Attached) compareLogs(from string, reply *wire.LogsReply) {
 				a.borrowRow(from, known.Group, *known.Row)
 			}
 		case listed && known.Epoch == g.Epoch && known.Committed > g.Committed:
-			g.Committed, g.Term = known.Committed, 0
+			g.Committed, g.Term, g.Signature = known.Committed, 0, known.Signature
 			g.Bootstrapping = false
 			a.view.Groups[known.Group] = g
 		}

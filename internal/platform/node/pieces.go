@@ -65,7 +65,8 @@ func (a *Attached) commonRows(lender, otherLender string) (u *view.Update, ownGr
 			continue
 		}
 		first, second := offer.Groups.Put[id], other.Groups.Put[id]
-		g.Committed, g.Bootstrapping = max(first.Committed, second.Committed), first.Bootstrapping && second.Bootstrapping
+		further := a.furtherRow(offer.Cluster.ID, id, first, second)
+		g.Committed, g.Signature, g.Bootstrapping = further.Committed, further.Signature, first.Bootstrapping && second.Bootstrapping
 		u.Groups.Put[id] = g
 	}
 	return u, ownGroups

@@ -141,6 +141,7 @@ type KnownLog struct {
 	Group     city.StationID
 	Epoch     uint32
 	Committed uint64
+	Signature []byte      `cbor:",omitempty"` // from the row
 	Row       *view.Group `cbor:",omitempty"` // from a partial view, which is not lent whole
 }
 
