@@ -131,7 +131,7 @@ func (j *rejoiner) rejoin(now node.Now, sum statusSummary) {
 	j.log.unsaved = true
 	j.log.setSite(j.host.Site)
 	j.host.store.markDirty(now, true)
-	j.host.fence.participated = true
+	j.host.noteParticipation(now)
 	j.recovery.target = sum.best.Last
 	j.recovery.interrupted = j.twoVoters(sum.best, func(s wire.LogStatus) bool { return restarted(s) || s.Resuming })
 	j.raft.pin = max(j.raft.pin, j.recovery.pin())

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
@@ -58,7 +59,19 @@ func (h *Host) knownSignatures() (signed []wire.SignedRun) {
 	for _, p := range h.peers {
 		signed = append(signed, wire.SignedRun{Station: p.id, Signature: p.signature})
 	}
+	// Until the station has taken part, its peers may yet name a higher run from before runs were signed, also after its next start.
+	if !h.fence.followsSigned && !h.fence.participated {
+		return signed
+	}
 	return append(signed, wire.SignedRun{Station: h.Self, Signature: h.fence.signature})
+}
+
+// noteParticipation is called when the station starts Raft in a group.
+func (h *Host) noteParticipation(now node.Now) {
+	first := !h.fence.participated
+	if h.fence.participated = true; first && h.Notary != nil && !h.fence.followsSigned {
+		h.store.saveRuns(now, func(node.Now) {})
+	}
 }
 
 // provesRuns reports whether a message has the signatures of those of some runs that are news to this station.

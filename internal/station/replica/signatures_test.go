@@ -5,6 +5,7 @@ import (
 
 	"github.com/gridline/gridline/internal/lab/notary"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/trust"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
@@ -78,5 +79,41 @@ func TestRunsThatWereSavedUnsignedStillFenceAndHoldUpNobody(t *testing.T) {
 	}
 	if c.settle(10 * sec); c.stations[1].host.fence.run <= before {
 		t.Error("the emptied station takes part with a run below its earlier one")
+	}
+}
+
+// Its peers may have saved the run of the folder that replaced it before runs were signed, and have been away at its first start since.
+func TestAnUnsignedRunShowsAFolderAsLeftBehindUntilThatHasTakenPartWithASignedOne(t *testing.T) {
+	for _, takesPart := range []bool{false, true} {
+		c := newCluster(t, 1, 3)
+		c.unsigned = true
+		for _, s := range c.stations {
+			s.kill()
+			s.disk.Wipe()
+			s.start()
+		}
+		c.settle(10 * sec)
+		for _, s := range c.stations {
+			s.kill()
+		}
+		c.unsigned = false
+		folder := c.stations[1]
+		for _, s := range c.stations {
+			if s == folder || takesPart {
+				s.start()
+			}
+		}
+		c.run(3 * sec)
+		for _, s := range c.stations {
+			if s.host != nil {
+				s.kill()
+			}
+		}
+		folder.start()
+		c.run(sec)
+		folder.tell(wire.Raft{ToRun: folder.host.fence.run + 1})
+		if marked := folder.host.Group(0).log.site == view.UnknownSite; marked == takesPart {
+			t.Errorf("it has taken part: %v; it is marked as left behind: %v", takesPart, marked)
+		}
 	}
 }
