@@ -23,7 +23,7 @@ No run is left out, and none was void. In each, every reading was saved, every w
 
 The percentages above compare medians. The ranges of the cores overlap in all three profiles, so the size of that cost is uncertain. Most of it is the stations', and it was not traced to single fixes.
 These runs are half as long as those in [Performance](../docs/performance.md), so compare them only with each other. Some fixes came after the commits that were measured.
-In each run of the new commits a gateway blamed `delivery` for 745 to 4,604 answers that came over 150 ms after the grace, against at most 3 before. That was not traced.
+In each run of the new commits a gateway blamed `delivery` for 745 to 4,604 answers that came over 150 ms after the grace, against at most 3 before. Those were [of the cluster's first two seconds](bugs/first-subscriptions-were-ignored.md), before the measurement began.
 
 Old resends cost more: [stations keep the seconds that they span in memory](bugs/resends-never-settled.md), which in the profile `resends` is 11.1 GB in place of 6.8.
 

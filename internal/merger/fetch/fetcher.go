@@ -63,6 +63,7 @@ type group struct {
 	leader          string           // the station that last sent this merger one of its frames
 	linkBytes       int              // the size of its last frame on the link
 	newest          reading.Second   // the newest second that it has delivered
+	hasDelivered    bool
 	subscribed      bool
 	needed          bool                   // it is a home of the territory, or the plan transfers slots to it
 	transfereeUntil time.Duration          // it stays subscribed until then, because another group's frames say that it owns some slots
@@ -138,7 +139,7 @@ func (f *Fetcher) Delivered(now node.Now, id city.StationID, second reading.Seco
 		return
 	}
 	f.arriving, f.arrivedAt = second, now.Mono
-	g.lastDelivery = now.Mono
+	g.lastDelivery, g.hasDelivered = now.Mono, true
 	g.size = size
 	g.newest = second
 	g.relayed = relayed

@@ -80,8 +80,11 @@ func (f *Fetcher) RenewSubscriptions(now node.Now) {
 	}
 	for _, m := range f.members {
 		for _, g := range m.groups {
-			if now.Mono-g.lastDelivery > 2*silence {
+			switch {
+			case now.Mono-g.lastDelivery > 2*silence:
 				m.due = min(m.due, m.sent+remindAfter)
+			case !g.hasDelivered: // in a new cluster, its members may not have had a view yet
+				m.due = min(m.due, m.sent+resubscribeAfter)
 			}
 			f.stale = f.stale || !g.needed && g.transfereeUntil <= now.Mono
 		}

@@ -87,3 +87,26 @@ func TestADestinationThatThePlanDropsStaysSubscribedToUntilItsLastSecondsAreSeal
 		t.Error("the subscription does not end")
 	}
 }
+
+// In a new cluster a merger may have its view before the stations, which ignore subscriptions until they have theirs.
+func TestASubscriptionIsRepeatedWithinASecondUntilItsFirstFrameComes(t *testing.T) {
+	sent := sendCounts{to: map[string]int{}}
+	f := New(sent, &view.View{Groups: map[city.StationID]view.Group{0: {Members: []city.StationID{0, 1, 2}}}})
+	f.Need([]city.StationID{0})
+	var now node.Now
+	repeatsWithin := func(span time.Duration) int {
+		clear(sent.to)
+		for end := now.Mono + span; now.Mono < end; now.Mono += 100 * time.Millisecond {
+			f.RenewSubscriptions(now)
+		}
+		return sent.to["station-0"]
+	}
+	f.RenewSubscriptions(now)
+	if repeatsWithin(500*time.Millisecond) == 0 {
+		t.Error("it was not repeated")
+	}
+	f.Delivered(now, 0, 1, 0, false)
+	if n := repeatsWithin(time.Second); n > 1 {
+		t.Errorf("it was repeated %d times after a frame had come", n)
+	}
+}
