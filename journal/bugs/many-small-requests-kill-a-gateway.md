@@ -1,14 +1,15 @@
-# Small requests of many tokens killed a gateway
+# Small requests of many tokens killed a gateway or a station
 
 Fixed. Crash.
 
 **How it showed.** In an independent review, at a gateway that was told 512 MB and had 1 GB. Each token opened 250 connections, sent a malformed body of 16 kB on each, and ended them all at once.
-Eight tokens took it to 791 MB, and 16 killed it. With that mended, 64 killed it by their connections.
+Eight tokens took it to 791 MB, and 16 killed it. With that mended, 64 killed it by their connections, and a station of 1 GB too.
 
 **Cause.** Two things counted against no shared limit. A body of up to 16 kB was decoded without a turn, though its 8,000 wrong values take over 2 MB. And connections, of up to about 90 kB each, were limited only for each token.
 
-**Fix.** A body with more than 256 values waits for its turn to be decoded, as a large one does. A gateway or a merger keeps one connection for each 128 kB of its memory, for all tokens but the root together. Each token may always have 8.
+**Fix.** A body with more than 256 values waits for its turn to be decoded, as a large one does. A node keeps one connection for each 128 kB of its memory, for all tokens but the root together. Each token may always have 8.
 
-**Cost.** Such a body may wait behind one of each other token. Connections beyond that limit get 429. A station or a coordinator is told no memory, so its HTTP connections are still limited only for each token.
+**Cost.** Such a body may wait behind one of each other token. Connections beyond that limit get 429. A station or a coordinator takes at least 5,120 however little memory it has, and at most 65,536.
 
-**Test.** `TestAShortBodyWithManyValuesWaitsForItsTurnToBeDecoded` in internal/gateway/httpapi, and `TestTheConnectionsOfAllTokensShareOneLimitThatLocksNoneOut` in internal/platform/access.
+**Test.** `TestAShortBodyWithManyValuesWaitsForItsTurnToBeDecoded` in internal/gateway/httpapi, `TestTheConnectionsOfAllTokensShareOneLimitThatLocksNoneOut` in internal/platform/access,
+and `TestANodeThatIsToldNoMemoryStillLimitsTheTokensConnections` in internal/platform/process.

@@ -24,6 +24,12 @@ func (p *Process) LimitMemory(megabytes int) int {
 	return limit
 }
 
+// assumedMemory is what a node that is told no limit sizes its connections by. The least leaves room for one from each of 5,000 vehicles.
+func assumedMemory() int {
+	const least, most = 640 << 20, 8 << 30
+	return max(least, min(cgroup.Memory(), systemMemoryLimit(), most))
+}
+
 // EarlyCollector returns a function to call once a second, at a moment when nothing waits for the process.
 // It begins a garbage collection if the runtime might otherwise begin one before the next call.
 func EarlyCollector() func() {

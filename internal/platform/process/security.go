@@ -34,6 +34,7 @@ func (p *Process) loadSecrets() (err error) {
 		}
 	}
 	p.Mux = access.NewRouter(access.NewKeyring(root))
+	p.Mux.Keyring().LimitConnections(assumedMemory())
 	switch p.Identity, err = trust.Load(o.TLS); {
 	case err != nil:
 		return fmt.Errorf("--tls-cert: %w", err)

@@ -1,10 +1,15 @@
 package process
 
 import (
+	"encoding/json"
+	"io"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"regexp"
 	"testing"
 
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -26,6 +31,29 @@ func TestAStationCannotSendTheMessagesOfOtherRoles(t *testing.T) {
 		if maySend(role, &wire.Raft{}) || maySend(role, &wire.Forward{}) {
 			t.Errorf("a %q may write to a station's log", role)
 		}
+	}
+}
+
+func TestANodeThatIsToldNoMemoryStillLimitsTheTokensConnections(t *testing.T) {
+	options := Options{Dir: t.TempDir(), Listen: "127.0.0.1:0", HTTP: "127.0.0.1:0"}
+	options.Security.RootTokenFile = filepath.Join(t.TempDir(), "root-token")
+	os.WriteFile(options.Security.RootTokenFile, []byte(access.NewSecret()), 0o600)
+	p, err := Open(options, view.Node{Name: "station-0"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	const tried = 70_000
+	record, _ := json.Marshal(access.Record{Token: api.Token{Name: "fleet", Grant: api.Grant{Limits: api.Limits{Connections: tried}}}, Digest: access.DigestOf("fleet")})
+	p.Mux.Keyring().ApplyView(map[string][]byte{access.RecordPrefix + "fleet": record})
+	fleet, _ := p.Mux.Keyring().Find(t.Context(), "fleet")
+	accepted := 0
+	for range tried {
+		if _, err := fleet.Connect(io.NopCloser(nil)); err == nil {
+			accepted++
+		}
+	}
+	if accepted < 5000 || accepted > 65_536 {
+		t.Errorf("it takes %d", accepted)
 	}
 }
 
