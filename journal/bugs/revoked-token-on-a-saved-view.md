@@ -20,4 +20,5 @@ take a connection between every two. Left to try: have a coordinator that does n
 refuse good tokens until a coordinator leads.
 
 **Test.** `TestANodeOnASavedViewDropsTheTokensThatANewerViewLacks`, `TestANodeOnASavedViewHearsOfARevocationFromOneThatKnewNothingAtFirst` and `TestATokenThatWasDroppedStaysDroppedAfterARestart` in internal/platform/node, and
-`TestACityRestartsWithoutCoordinatorsAndAnOldDiskRevivesNoToken` in cmd/gridline. `TestANodeThatReachesNoNewerViewAcceptsNoTokenThatMayBeRevoked` in internal/platform/node is expected to fail.
+`TestACityRestartsWithoutCoordinatorsAndAnOldDiskRevivesNoToken` in cmd/gridline. `TestANodeThatReachesNoNewerViewAcceptsNoTokenThatMayBeRevoked` and
+`TestANodeOnASavedViewHearsOfARevocationFromAnyStationThatKnows` in internal/platform/node are expected to fail.

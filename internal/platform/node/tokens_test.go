@@ -9,6 +9,7 @@ import (
 	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/limits"
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/disk"
@@ -98,6 +99,30 @@ func TestANodeThatReachesNoNewerViewAcceptsNoTokenThatMayBeRevoked(t *testing.T)
 	withTokens(folder, 10, "revoked-meanwhile")
 	n := startOn(folder, view.Gateway, 2)
 	if n.pass(limits.OfflineStartAfter + tokensWait + time.Second); n.Started() && len(n.view.Records) > 0 {
+		t.Error("it accepts the token")
+	}
+}
+
+func TestANodeOnASavedViewHearsOfARevocationFromAnyStationThatKnows(t *testing.T) {
+	known.Bug(t, "revoked-token-on-a-saved-view")
+	const stations = 2 * stationsAsked
+	folder := memdisk.New(1)
+	before := withTokens(folder, 10, "revoked")
+	joins := &view.Update{Since: 10, Revision: 11}
+	joins.Nodes.Put = map[string]view.Node{}
+	for id := range city.StationID(stations) {
+		joins.Nodes.Put[id.Name()] = view.Node{Name: id.Name(), Role: view.Station, Station: id}
+	}
+	before.apply(joins)
+	before.pass(time.Second)
+
+	n := startOn(folder, view.Gateway, 2)
+	n.pass(limits.OfflineStartAfter)
+	for range stations {
+		n.pass(tokensRound)
+		n.hearTokens("station-3", withTokens(memdisk.New(2), 20)) // which is not in its sample
+	}
+	if len(n.view.Records) > 0 {
 		t.Error("it accepts the token")
 	}
 }
