@@ -10,7 +10,7 @@ Fixed. Hang.
 Simply not counting those would be unsafe, so each change is a joint consensus. It ends only when most of the old witnesses have recorded a position beyond its start, which stops two coordinators whose logs still name them.
 
 If half of the witnesses are not in the cluster, because they were forgotten or never started, it is enough that all three coordinators have the change. The same holds after `resume-coordinators`, for witnesses that were lost all at once.
-Two old disks from before such a change go unnoticed only if most of the old witnesses run again, and reply before any that has a later record.
+Two old disks from before such a change go unnoticed only if most of the old witnesses run again, and no node that has seen a later change is heard. That is the open case of [old copies of the witnesses](witnesses-forget-with-a-coordinator.md).
 
 **Cost.** Two commits, and two writes to each witness's disk, whenever a station joins or leaves. The log has a new row, which 0.4.0 would ignore, so it must not be started on these folders. `forget` no longer refuses a witness.
 

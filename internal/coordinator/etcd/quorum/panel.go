@@ -11,7 +11,7 @@ import (
 // ones have recorded a position beyond the joint one. So two members whose log is too old to name the new witnesses learn that from the old.
 //
 // If most of the old ones are gone for good, it is enough that all three members have the joint panel, since then any two have it unless both
-// disks are bad. Two such disks would ask stations that no longer reply.
+// disks are bad. Two such disks would ask stations that no longer reply. If it is the new ones that are gone, the change is taken back on the same terms.
 
 // A Panel names the witnesses. The zero panel stands for the stations of the city file.
 type Panel struct {
@@ -72,21 +72,24 @@ func (r Roster) witnesses(mayBeSilent []string) (stations []string) {
 // NextPanel returns the panel that the leader should write now, if any. It is told whether an operator has said to do without the witnesses.
 func (s *InSync) NextPanel(r Roster, waived bool) *Panel {
 	p := s.Panel
-	old := Panel{Stations: p.Stations}
-	reached := old.Most(r.alive)
-	givenUp := !reached && s.allHavePanel && (waived || !old.Most(r.lists))
+	reaches := func(stations []string) bool { return Panel{Stations: stations}.Most(r.alive) }
+	givenUp := func(stations []string) bool {
+		return !reaches(stations) && s.allHavePanel && (waived || !Panel{Stations: stations}.Most(r.lists))
+	}
 	var next []string
 	switch {
 	case r == nil || s.panelIndex == 0:
-	case p.Joint() && (s.Holds(s.panelIndex) || givenUp):
+	case p.Joint() && (s.Holds(s.panelIndex) || givenUp(p.Stations)):
 		return &Panel{Number: p.Number + 1, Stations: p.Next}
+	case p.Joint() && givenUp(p.Next):
+		return &Panel{Number: p.Number + 1, Stations: p.Stations}
 	case p.Joint():
-	case reached:
+	case reaches(p.Stations):
 		next = r.witnesses(p.Stations)
-	case givenUp:
+	case givenUp(p.Stations):
 		next = r.witnesses(nil)
 	}
-	if len(next) < city.GroupSize || slices.Equal(next, p.Stations) {
+	if len(next) < city.GroupSize || slices.Equal(next, p.Stations) || !reaches(next) {
 		return nil
 	}
 	return &Panel{Number: p.Number + 1, Stations: p.Stations, Next: next}

@@ -104,3 +104,47 @@ func TestNewWitnessesDoNotTakeOverUntilTheOldOnesKnow(t *testing.T) {
 		}
 	})
 }
+
+func TestADrainBesideSilentWitnessesStopsNoChanges(t *testing.T) {
+	tell(t, func(w *world) {
+		w.nominate(stations[:5]...)
+		w.pass(recoveryLimit)
+		for _, name := range stations[3:5] {
+			w.station(name).down, w.roster[name] = true, Standing{}
+		}
+		w.roster["0"] = Standing{Alive: true, Leaving: true}
+		w.pass(recoveryLimit)
+		w.expectWrites()
+	})
+}
+
+func TestAChangeIsTakenBackIfTheNewWitnessesAreLost(t *testing.T) {
+	for name, giveUp := range map[string]func(w *world){
+		"and forgotten": func(w *world) {
+			for _, name := range stations[3:] {
+				delete(w.roster, name)
+			}
+		},
+		"and an order says so": func(w *world) {
+			w.obeyAdvice("")
+			w.forced = false
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, func(w *world) {
+				for i := range w.spares {
+					w.spares[i].down = true
+				}
+				w.nominate(stations...)
+				w.pass(recoveryLimit)
+				for _, name := range stations[3:] {
+					w.roster[name] = Standing{}
+				}
+				giveUp(w)
+				w.pass(recoveryLimit)
+				w.kill(w.anyName())
+				w.expectWrites()
+			})
+		})
+	}
+}
