@@ -46,6 +46,7 @@ type harness struct {
 	batches  []*wire.Answers
 
 	stationTimeMS int64                  // as the leader gives it
+	unwitnessed   bool                   // the leader refuses the requests that must last
 	arriving      func(*control.Request) // if set, it is shown each request before the leader serves it
 }
 
@@ -168,6 +169,8 @@ func (r *harness) serveLeader(w http.ResponseWriter, request *http.Request) {
 	}
 	var out control.Reply
 	switch {
+	case r.unwitnessed && in.MustLast():
+		out.Failure = control.ErrUnavailable
 	case in.PutQueries != nil:
 		out.Puts = r.putQueries(in.PutQueries)
 	case in.GetQuery != nil && r.view.Queries[*in.GetQuery].Key != 0:

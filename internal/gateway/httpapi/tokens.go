@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -96,7 +97,7 @@ func (h *tokenHandlers) revokeToken(ctx context.Context, in *NamedToken) (*struc
 	key := access.RecordPrefix + in.Name
 	record, err := h.backend.control.GetRecord(ctx, key)
 	if errors.Is(err, control.ErrNotFound) {
-		return nil, refuse(http.StatusNotFound, "path.name", "there is no token %q", in.Name)
+		return nil, cmp.Or(h.backend.control.Settle(ctx), refuse(http.StatusNotFound, "path.name", "there is no token %q", in.Name))
 	} else if err != nil {
 		return nil, err
 	}

@@ -97,6 +97,13 @@ func (c *Client) DeleteQuery(ctx context.Context, id string) error {
 	return err
 }
 
+// Settle returns when all changes so far are as safe as acknowledged ones. A deletion that finds nothing calls it,
+// since an earlier try may have taken effect, and the user takes "not found" for success.
+func (c *Client) Settle(ctx context.Context) error {
+	_, err := c.Call(ctx, &Request{Settle: true})
+	return err
+}
+
 // Revision returns a revision that includes every write acknowledged so far. A gateway
 // that waits for its view to reach it can answer from that view, as it must to list queries.
 func (c *Client) Revision(ctx context.Context) (int64, error) {

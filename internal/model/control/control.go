@@ -56,6 +56,7 @@ type Request struct {
 	GetRecord   *string      `cbor:",omitempty"`
 	WriteRecord *RecordWrite `cbor:",omitempty"`
 
+	Settle bool `cbor:",omitempty"` // the reply is to wait until all earlier changes are as safe as acknowledged ones
 	Status bool `cbor:",omitempty"`
 	Plan   bool `cbor:",omitempty"`
 
@@ -80,9 +81,11 @@ const (
 	RuleReceiptsRecord = "rule-receipts/"
 )
 
-// MustLast reports whether the request is a user's change: of a standing query, a token or a rule.
+// MustLast reports whether the request is a user's change: of a standing query, a token or a rule. Settle stands for an earlier one.
 func (r *Request) MustLast() bool {
 	switch w := r.WriteRecord; {
+	case r.Settle:
+		return true
 	case w != nil:
 		return !strings.HasPrefix(w.Key, RuleStateRecord) && !strings.HasPrefix(w.Key, RuleReceiptsRecord)
 	case r.DeleteQuery != nil:
