@@ -16,7 +16,6 @@
 //   - queue.go: requests that wait for a commit;
 //   - durable.go: replies that wait for the witnesses;
 //   - strays.go: nodes and calls that do not reach the leader;
-//   - salvage.go: queries that an operator's order has lost;
 //   - package catalog: queries, records and quotas;
 //   - package groups: the members of groups, and when a group gets a new log;
 //   - layouts.go: changes of the mergers' layout;
@@ -59,8 +58,6 @@ type Store interface {
 	AwaitWitnesses() error
 	// Nominate says which stations there are to choose the witnesses from. It does not block.
 	Nominate(roster quorum.Roster)
-	// Forced reports whether an operator's order may have lost commits before this term.
-	Forced() bool
 	// Resign gives up the term. It does not block.
 	Resign()
 	// MaxRowBytes is the size of the largest row that can be written.

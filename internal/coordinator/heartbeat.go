@@ -78,6 +78,7 @@ func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 
 // recallGroups handles a node whose view has changes that etcd has lost, as after a restore from an old copy. That view will be
 // replaced. But it may be the only record of a group's newest log, so the node is first asked for its rows about groups.
+// A gateway adds its queries and records.
 // It reports whether the node may be sent a view yet.
 func (l *leader) recallGroups(now node.Now, m *nodes.Member, h *wire.Heartbeat) bool {
 	lost := h.SavedRevision
@@ -88,12 +89,8 @@ func (l *leader) recallGroups(now node.Now, m *nodes.Member, h *wire.Heartbeat) 
 		return true
 	}
 	l.publisher.Disconnect(m.Name)
-	want := &wire.ViewUpdate{Leading: true, WantGroups: true}
-	if m.Role == view.Gateway {
-		want.WantQueriesFrom = l.salvage.from
-	}
 	if h.Groups == nil {
-		l.env.Send(m.Name, want)
+		l.env.Send(m.Name, &wire.ViewUpdate{Leading: true, WantGroups: true})
 		return false
 	}
 	if !l.claims.mayRecall(now, m) {
@@ -101,8 +98,8 @@ func (l *leader) recallGroups(now node.Now, m *nodes.Member, h *wire.Heartbeat) 
 	}
 	l.config.Log.Warn("a node has a view that the store does not know", "name", m.Name, "revision", lost)
 	l.groups.NoteRecalled(now, m, lost, h.Groups)
-	if want.WantQueriesFrom != 0 {
-		l.salvage.queries = append(l.salvage.queries, h.Queries...)
+	if m.Role == view.Gateway && h.Catalog != nil && (l.lostView == nil || h.Catalog.Revision > l.lostView.Revision) {
+		l.lostView = h.Catalog
 	}
 	return true
 }

@@ -46,8 +46,9 @@ type leader struct {
 	layouts   layoutManager
 	planner   *plan.Planner
 	claims    stationClaims
-	salvage   salvage
 	strays    strays
+
+	lostView *view.Update // the newest that a gateway has sent back, until its changes are in a batch
 
 	committing  bool     // a commit is in flight
 	mustConfirm bool     // the term may be over, so no view is published until a commit has succeeded
@@ -85,7 +86,6 @@ func newLeader(now node.Now, config *Config, env node.Env, owner termOwner, stor
 		layouts:   layoutManager{Cluster: info, progress: map[string]map[int64]bool{}},
 		planner:   plan.NewPlanner(config.Plan, config.City, info.Topology, info.View),
 		claims:    newStationClaims(),
-		salvage:   newSalvage(store, stored),
 		strays:    strays{nodes: map[string]time.Duration{}},
 	}
 	l.applyView(now, stored.View.Snapshot())
@@ -166,20 +166,24 @@ func (l *leader) startCommit(now node.Now) (wake time.Duration) {
 	if l.groups.Recalling() {
 		l.mustConfirm = true
 		l.groups.RestoreRecalled(now, b)
-		l.salvage.restore(l.state, b)
+	}
+	salvaging := l.lostView != nil
+	if salvaging {
+		l.state.Salvage(b, l.lostView)
+		l.lostView = nil
 	}
 	if joining {
 		l.registry.Admit(now, b, l.groups.AdmitEmpty)
 		l.groups.NoteRelocations(b)
 	}
-	if l.decisionsDue {
+	if l.decisionsDue && !salvaging {
 		l.decisionsDue = false
 		l.decide(now, b)
 	}
 	if l.planner.Due() <= now.Mono {
 		b.Plan = l.planner.Replan(now.Mono)
 	}
-	if serving {
+	if serving && !salvaging {
 		l.queue.takeBatch(func(r *control.Request) *control.Reply { return l.serve(now, b, r) })
 	}
 	l.groups.Finish(now, b, l.clockKnown(now))

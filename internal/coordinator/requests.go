@@ -33,6 +33,11 @@ func (l *leader) serve(now node.Now, b *state.Batch, r *control.Request) *contro
 		reply.Stale = true
 	case len(r.PutQueries) > 0:
 		reply.Puts, reply.Failure = l.catalog.PutQueries(now, b, r.PutQueries)
+		for i, put := range reply.Puts {
+			if put.Failure == nil {
+				l.state.ReaffirmQuery(b, r.PutQueries[i].ID)
+			}
+		}
 	case r.GetQuery != nil:
 		reply.Query, reply.Failure = l.catalog.GetQuery(b, *r.GetQuery)
 	case r.DeleteQuery != nil:
@@ -46,6 +51,9 @@ func (l *leader) serve(now node.Now, b *state.Batch, r *control.Request) *contro
 		}
 	case r.WriteRecord != nil:
 		reply.Failure = l.catalog.WriteRecord(now, b, r.WriteRecord)
+		if len(r.WriteRecord.Value) > 0 && r.MustLast() {
+			l.state.ReaffirmRecord(b, r.WriteRecord.Key)
+		}
 	case r.Plan:
 		reply.Plan = l.plan(now)
 	case r.Drain != nil:

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/lab/sim"
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/view"
 )
 
 func TestQueriesThatAnOrderHasLostAreTakenBackFromAGateway(t *testing.T) {
@@ -17,7 +19,7 @@ func TestQueriesThatAnOrderHasLostAreTakenBackFromAGateway(t *testing.T) {
 	w.Run(time.Second)
 
 	heal := w.cut(sim.Around("gateway-0"))
-	w.store.Rows, w.store.Forced = backup, true
+	w.store.Rows = backup
 	w.elect("coordinator-1")
 	again := w.put(testQuery("made again"), testQuery("deleted"))[0]
 	w.remove("deleted")
@@ -30,4 +32,101 @@ func TestQueriesThatAnOrderHasLostAreTakenBackFromAGateway(t *testing.T) {
 		t.Errorf("the queries are %v", got)
 	}
 	w.expectViewsInSync()
+}
+
+// losesCommits puts back the store's rows, and has another coordinator lead.
+func (w *simCluster) losesCommits(backup map[string][]byte) {
+	w.store.Rows = maps.Clone(backup)
+	w.elect("coordinator-1")
+}
+
+func (w *simCluster) setRecord(key, value string) {
+	w.expect(nil, control.Request{WriteRecord: &control.RecordWrite{Key: key, Value: []byte(value)}})
+}
+
+func (w *simCluster) expectQueries(want ...string) {
+	w.Helper()
+	if got := slices.Sorted(maps.Keys(w.view().Queries)); !slices.Equal(got, want) {
+		w.Errorf("the queries are %v, and not %v", got, want)
+	}
+}
+
+func TestLostDeletionsRevocationsAndRulesAreTakenBackFromAGateway(t *testing.T) {
+	for lostTerms := range 3 {
+		w := bootstrappedCluster(t, 3)
+		w.put(testQuery("kept"), testQuery("deleted"))
+		for _, key := range []string{"token/kept", "token/revoked", "token/renewed", "rule/deleted", "rule/changed twice"} {
+			w.setRecord(key, "1")
+		}
+		backup := maps.Clone(w.store.Rows)
+		for range lostTerms {
+			w.elect("coordinator-2")
+			w.Run(3 * time.Second)
+		}
+		w.remove("deleted")
+		w.put(testQuery("new"))
+		for _, change := range [][2]string{{"token/revoked", ""}, {"token/renewed", "2"}, {"rule/deleted", ""}, {"rule/new", "2"}, {"rule/changed twice", "2"}} {
+			w.setRecord(change[0], change[1])
+		}
+		w.Run(time.Second)
+
+		heal := w.cut(sim.Around("gateway-0"))
+		w.losesCommits(backup)
+		w.setRecord("rule/changed twice", "3")
+		w.put(testQuery("since"))
+		w.elect("coordinator-0") // The gateway is first heard by a later leader.
+		heal()
+		w.expectViewsInSync()
+
+		w.expectQueries("kept", "new", "since")
+		for key, want := range map[string]string{
+			"token/kept": "1", "token/revoked": "", "token/renewed": "", "rule/deleted": "", "rule/new": "2", "rule/changed twice": "3",
+		} {
+			if got := string(w.view().Records[key]); got != want {
+				t.Errorf("with %d terms lost, %s is %q, and not %q", lostTerms, key, got, want)
+			}
+		}
+	}
+}
+
+func TestAGatewayThatLagsBringsBackNoDeletedQuery(t *testing.T) {
+	for _, order := range [][]string{{"gateway-0", "gateway-1"}, {"gateway-1", "gateway-0"}} {
+		w := bootstrappedCluster(t, 3)
+		w.start(view.Node{Name: "gateway-1", Role: view.Gateway}, "")
+		w.Run(3 * time.Second)
+		backup := maps.Clone(w.store.Rows)
+		w.put(testQuery("kept"), testQuery("deleted"))
+		w.Run(time.Second)
+		heal := map[string]func(){"gateway-1": w.cut(sim.Around("gateway-1"))}
+		w.remove("deleted")
+		w.Run(time.Second)
+		heal["gateway-0"] = w.cut(sim.Around("gateway-0"))
+
+		w.losesCommits(backup)
+		for _, name := range order {
+			heal[name]()
+			w.Run(10 * time.Second)
+		}
+		w.expectQueries("kept")
+	}
+}
+
+func TestALostDeletionDoesNotUndoALaterRepeatOfTheSameRequest(t *testing.T) {
+	w := bootstrappedCluster(t, 3)
+	w.put(testQuery("wanted again"))
+	w.setRecord("rule/wanted again", "1")
+	backup := maps.Clone(w.store.Rows)
+	w.remove("wanted again")
+	w.setRecord("rule/wanted again", "")
+	w.Run(time.Second)
+
+	heal := w.cut(sim.Around("gateway-0"))
+	w.losesCommits(backup)
+	w.put(testQuery("wanted again"))
+	w.expect(control.ErrConflict, control.Request{WriteRecord: &control.RecordWrite{Key: "rule/wanted again", Value: []byte("2"), Swap: true}})
+	heal()
+	w.expectViewsInSync()
+	if w.expectQueries("wanted again"); w.view().Records["rule/wanted again"] == nil {
+		t.Error("the rule is gone")
+	}
 }

@@ -12,7 +12,7 @@ deposed leader.
 two was recorded asked them nothing more, and went on acknowledging beside two that had been given `resume-coordinators`. Now it acknowledges nothing once most
 stations know of the other side, or if it cannot reach them.
 
-A gateway that reaches a leader gives `resume-coordinators` to no other coordinator. And an order to do without the witnesses ends as soon as they reply, so a leader that was once given it is fenced like any other.
+A gateway that reaches a leader gives `resume-coordinators` to no other coordinator. And an order to do without the witnesses ends, for that term, as soon as they reply, and the leader is then fenced like any other.
 
 One case is open, and no fix exists for it: `resume-coordinators` is given, from where no leader can be reached, to two that do not reach most stations, while the earlier process of one still leads with
 the third and does. Both sides acknowledge, and what the old side acknowledged is lost. To the two, that is the same as when the others are dead, which is what

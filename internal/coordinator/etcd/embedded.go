@@ -368,7 +368,6 @@ func (e *Embedded) Campaign(ctx context.Context, follow func(leader string)) (*T
 			term.Resign()
 			return nil, err
 		}
-		term.forced = e.status().Without != ""
 		term.inSync = newInSyncSet(e, member, r.Header.RaftTerm, r.Header.Revision, panel)
 		go term.inSync.readmit(term.ctx)
 	}

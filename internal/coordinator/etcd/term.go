@@ -92,7 +92,6 @@ type Term struct {
 	prefix string
 	limits limits
 	fence  int64 // the revision at which this term wrote the leader key
-	forced bool
 
 	ctx    context.Context
 	cancel context.CancelCauseFunc
@@ -133,9 +132,6 @@ func (t *Term) Err() error { return context.Cause(t.ctx) }
 
 // Resign ends the term.
 func (t *Term) Resign() { t.cancel(errors.New("resigned")) }
-
-// Forced reports whether the term began while an operator's order to go on without the third member held.
-func (t *Term) Forced() bool { return t.forced }
 
 // MaxRowBytes is the size of the largest row that can be written.
 func (t *Term) MaxRowBytes() int { return t.limits.bytes }

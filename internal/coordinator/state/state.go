@@ -35,6 +35,8 @@ type head struct {
 	TermStart       int64  `cbor:",omitempty"` // the first revision of the newest term
 	EarlierTerms    []span `cbor:",omitempty"` // the revisions of the terms before it, as far as they are remembered
 	LastIncarnation int64  `cbor:",omitempty"`
+
+	Salvage salvage `cbor:",omitzero"`
 }
 
 // A State is everything in the store: the view, and the revision at which each of its rows last changed.
@@ -179,7 +181,8 @@ func (s *State) ExpireTombstones(b *Batch) {
 
 // Changes reports whether a batch has anything to write.
 func (s *State) Changes(b *Batch) bool {
-	return b.head.TermStart != s.head.TermStart || b.Cluster != nil || Touched(b.Nodes) || Touched(b.Groups) || Touched(b.Layouts) ||
+	return b.head.TermStart != s.head.TermStart || b.head.Salvage.Newest != s.head.Salvage.Newest ||
+		b.Cluster != nil || Touched(b.Nodes) || Touched(b.Groups) || Touched(b.Layouts) ||
 		Touched(b.Queries) || Touched(b.Plan) || Touched(b.Deliveries) || Touched(b.Records)
 }
 

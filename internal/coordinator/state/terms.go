@@ -24,14 +24,17 @@ type span struct {
 // Numbers stay below 2^53, which JavaScript can hold, for a million terms.
 func (s *State) Skip(b *Batch, nodeRevision int64, random uint64) {
 	earlier := s.head.EarlierTerms[max(0, len(s.head.EarlierTerms)-keptTerms+1):]
-	b.head.EarlierTerms = append(slices.Clone(earlier), span{First: s.head.TermStart, Last: s.View.Revision})
+	b.head.EarlierTerms = append(slices.Clone(earlier), s.presentTerm())
 	b.Revision = max(s.View.Revision, int64(s.head.LastKey), nodeRevision) + view.TermGap + int64(random%view.TermGap)
 	b.head.TermStart = b.Revision
 	b.head.LastKey = uint64(b.Revision)
+	b.listTerms()
 }
 
 // Knows reports whether a view at a revision is known to hold only changes that the store has too.
 func (s *State) Knows(revision int64) bool {
 	has := func(term span) bool { return term.First <= revision && revision <= term.Last }
-	return revision == 0 || has(span{First: s.head.TermStart, Last: s.View.Revision}) || slices.ContainsFunc(s.head.EarlierTerms, has)
+	return revision == 0 || has(s.presentTerm()) || slices.ContainsFunc(s.head.EarlierTerms, has)
 }
+
+func (s *State) presentTerm() span { return span{First: s.head.TermStart, Last: s.View.Revision} }

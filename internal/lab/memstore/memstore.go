@@ -13,8 +13,7 @@ import (
 // A Store is rows in memory, which only the newest term can write. The zero Store is empty.
 type Store struct {
 	Rows    map[string][]byte
-	Commits int  // that wrote something
-	Forced  bool // its terms follow an operator's order to resume
+	Commits int // that wrote something
 
 	term *Term
 }
@@ -75,9 +74,6 @@ func (t *Term) AwaitWitnesses() error { return nil }
 
 // Nominate implements coordinator.Store.
 func (t *Term) Nominate(quorum.Roster) {}
-
-// Forced implements coordinator.Store.
-func (t *Term) Forced() bool { return t.store.Forced }
 
 // Resign implements coordinator.Store.
 func (t *Term) Resign() {

@@ -106,7 +106,7 @@ func (c *cluster) forcedResume() {
 	}
 	c.announce("the store loses its newest commits")
 	heal := c.powerOff(c.all(view.Coordinator)...)
-	c.store.Rows, c.store.Forced = backup, true
+	c.store.Rows = backup
 	heal()
 	for range 8 {
 		c.create(c.drawQuery(), 0)

@@ -51,7 +51,6 @@ type Attached struct {
 	lastHeartbeat time.Duration
 	due           time.Duration // of an extra heartbeat; never if there is none
 	groupsWanted  bool          // the next heartbeat is to carry the view's groups
-	queriesWanted uint64        // and its standing queries from this key on, unless it is 0
 }
 
 const never = time.Duration(1 << 62)
@@ -207,7 +206,7 @@ func (a *Attached) sendHeartbeat(now Now) {
 	}
 	if a.groupsWanted {
 		a.groupsWanted = false
-		h.Groups, h.Queries = a.newestGroups(), a.wantedQueries()
+		h.Groups, h.Catalog = a.newestGroups(), a.newestCatalog()
 	}
 	h.Leased = a.leases.grantedTo(now)
 	h.Synced = a.syncedRevision()
@@ -255,7 +254,7 @@ func (a *Attached) receiveViewUpdate(now Now, from string, m *wire.ViewUpdate) {
 		a.leases.offered = m.Lease
 	}
 	if m.WantGroups {
-		a.groupsWanted, a.queriesWanted = true, m.WantQueriesFrom
+		a.groupsWanted = true
 		a.due = min(a.due, now.Mono+firstRetry)
 	}
 	var err error

@@ -187,21 +187,16 @@ func (a *Attached) newestGroups() map[city.StationID]view.Group {
 	return a.view.Groups
 }
 
-// wantedQueries returns the standing queries that the coordinators have asked for, from the same view as newestGroups.
-func (a *Attached) wantedQueries() (wanted []view.Query) {
-	if a.queriesWanted == 0 {
+// newestCatalog returns a gateway's queries and records, from the same view as newestGroups.
+func (a *Attached) newestCatalog() *view.Update {
+	if a.registration.Self.Role != view.Gateway {
 		return nil
 	}
-	queries := a.view.Queries
+	newest := a.view.Snapshot()
 	if saved := a.offline.saved; saved != nil && saved.Revision > a.view.Revision {
-		queries = saved.Queries.Put
+		newest = saved
 	}
-	for _, id := range slices.Sorted(maps.Keys(queries)) {
-		if q := queries[id]; !q.Once && q.Key >= a.queriesWanted {
-			wanted = append(wanted, q)
-		}
-	}
-	return wanted
+	return (&view.Update{Revision: newest.Revision, Queries: newest.Queries, Records: newest.Records}).Clone()
 }
 
 // describeLogs answers another station's request.

@@ -37,7 +37,7 @@ type Heartbeat struct {
 	Overruns []Overrun `cbor:",omitempty"` // of a station, until its view shows them
 
 	Groups  map[city.StationID]view.Group `cbor:",omitempty"` // the rows of its view, in reply to WantGroups
-	Queries []view.Query                  `cbor:",omitempty"` // in reply to WantQueriesFrom
+	Catalog *view.Update                  `cbor:",omitempty"` // with Groups, from a gateway: the revision, queries and records of that view
 
 	Run         uint64 `cbor:",omitempty"` // of the process, as in its Node
 	Incarnation int64  `cbor:",omitempty"` // 0 until it has been given its name
@@ -78,8 +78,6 @@ type ViewUpdate struct {
 
 	Lease      *Lease `cbor:",omitempty"`
 	WantGroups bool   `cbor:",omitempty"` // the node's view has changes that the coordinators have lost
-
-	WantQueriesFrom uint64 `cbor:",omitempty"` // with WantGroups: a gateway is also to send its standing queries from this key on
 
 	HolderAlive    bool              `cbor:",omitempty"` // it is sending heartbeats, or the leader is too new to know
 	HolderUptimeMS int64             `cbor:",omitempty"` // it has run for at least this long
