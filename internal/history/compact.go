@@ -27,7 +27,7 @@ func (h *History) Compact(ctx context.Context, settled, expired time.Time) error
 	expired, err = h.confirmExpiry(ctx, midnights, settled, expired)
 	failures := []error{err}
 	for _, midnight := range midnights {
-		failures = append(failures, h.compactDay(ctx, midnight, settled, expired), h.dropDisputed(ctx, midnight))
+		failures = append(failures, h.compactDay(ctx, midnight, settled, expired), h.setDisputedAside(ctx, midnight))
 	}
 	return errors.Join(append(failures, h.expireDeleted(ctx, expired), h.expireTombstones(ctx, settled))...)
 }
@@ -49,7 +49,9 @@ func (h *History) compactDay(ctx context.Context, midnight reading.Second, settl
 	}
 	files, rewritten := h.parse(midnight, entries), false
 	for from := midnight; from+span <= min(ended, midnight+day); from += span {
-		within := slices.DeleteFunc(slices.Clone(files), func(f file) bool { return f.from < from || f.to > from+span || f.Modified.After(settled) })
+		within := slices.DeleteFunc(slices.Clone(files), func(f file) bool {
+			return f.aside || f.from < from || f.to > from+span || f.Modified.After(settled)
+		})
 		for _, group := range overlapping(within) {
 			for _, batch := range batches(group) {
 				rewritten = true
@@ -99,7 +101,7 @@ func batches(files []file) (batches [][]file) {
 	return slices.DeleteFunc(batches, func(batch []file) bool { return len(batch) == 1 })
 }
 
-// replace writes the bins of some files to new ones, but for disputed ones and those of some generations, and then removes the old files.
+// replace writes the bins of some files to new ones, but for those of some generations, and then removes the old files. It sets disputed bins aside.
 func (h *History) replace(ctx context.Context, files []file, without []uint64) error {
 	w := writer{History: h}
 	for _, f := range files {
@@ -109,14 +111,18 @@ func (h *History) replace(ctx context.Context, files []file, without []uint64) e
 			return err
 		}
 	}
+	aside := writer{History: h, replaced: w.replaced, aside: true}
 	err := h.merge(ctx, files, &everything, false, func(b *Bin) error {
-		if _, left := slices.BinarySearch(without, b.Generation); left || h.Disputed.has(b) {
+		if _, left := slices.BinarySearch(without, b.Generation); left {
 			return nil
+		}
+		if h.Disputed.has(b) {
+			return aside.add(ctx, b)
 		}
 		return w.add(ctx, b)
 	})
 	if err == nil {
-		err = w.finish(ctx)
+		err = errors.Join(aside.finish(ctx), w.finish(ctx))
 	}
 	for i := 0; err == nil && i < len(files); i++ {
 		err = h.Store.Remove(ctx, files[i].path)

@@ -42,15 +42,16 @@ func (d Disputed) leaveOut(take func(*Bin)) func(*Bin) {
 	}
 }
 
-// dropDisputed rewrites those files of a day that have disputed bins, which anybody who reads the files would otherwise count.
-func (h *History) dropDisputed(ctx context.Context, midnight reading.Second) error {
+// setDisputedAside rewrites those files of a day that have disputed bins, which anybody who reads the files would otherwise count.
+// The bins are kept: most are right, and there is no other copy.
+func (h *History) setDisputedAside(ctx context.Context, midnight reading.Second) error {
 	if !h.Disputed.overlaps(midnight, midnight+day) {
 		return nil
 	}
 	rewritten := false
 	err := h.eachFile(ctx, midnight, func(f file) error {
 		found := false
-		if !h.Disputed.overlaps(f.from, f.to) {
+		if f.aside || !h.Disputed.overlaps(f.from, f.to) {
 			return nil
 		}
 		if err := h.scan(ctx, f, &everyKey, func(b *Bin) { found = found || h.Disputed.has(b) }); err != nil || !found {

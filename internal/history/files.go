@@ -18,6 +18,8 @@ const (
 	// A file's name says from and to which second of the day its bins run, and their least and greatest generation.
 	// It ends with a hash of its contents, and of the names of any files that it replaces.
 	fileName = "s%05d-%05d_g%d-%d_%016x.parquet"
+	// Disputed bins are set aside in files that DuckDB passes over for the end of their names, and pandas for the underscore.
+	asideName = "_s%05d-%05d_g%d-%d_%016x.disputed"
 )
 
 // A file holds bins of one day, in UTC.
@@ -27,6 +29,14 @@ type file struct {
 	from, to    reading.Second
 	first, last uint64 // generations
 	hash        uint64
+	aside       bool
+}
+
+func nameFormat(aside bool) string {
+	if aside {
+		return asideName
+	}
+	return fileName
 }
 
 // covers reports whether the file, by its name, may hold a copy of a bin.
@@ -73,8 +83,8 @@ func (h *History) files(ctx context.Context, midnight reading.Second) ([]file, e
 func (h *History) parse(midnight reading.Second, entries []store.Entry) (files []file) {
 	folder := h.folderOf(midnight)
 	for _, e := range entries {
-		f := file{Entry: e, path: path.Join(folder, e.Name)}
-		if _, err := fmt.Sscanf(e.Name, fileName, &f.from, &f.to, &f.first, &f.last, &f.hash); err == nil {
+		f := file{Entry: e, path: path.Join(folder, e.Name), aside: path.Ext(e.Name) == path.Ext(asideName)}
+		if _, err := fmt.Sscanf(e.Name, nameFormat(f.aside), &f.from, &f.to, &f.first, &f.last, &f.hash); err == nil {
 			f.from, f.to = midnight+f.from, midnight+f.to
 			files = append(files, f)
 		}

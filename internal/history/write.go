@@ -45,6 +45,7 @@ type writer struct {
 	*History
 	replaced string // the names of the files that the bins are from
 	mark     uint64 // unless 0, it takes the place of each hash's bits from markShift up
+	aside    bool   // the bins are disputed
 	bytes    int    // stored so far
 
 	parquet         *parquet.GenericWriter[Bin]
@@ -99,7 +100,7 @@ func (w *writer) finish(ctx context.Context) error {
 	}
 	w.bytes += max(len(data), LeastFileBytes)
 	midnight := f.from / day * day
-	name := fmt.Sprintf(fileName, f.from-midnight, f.to-midnight, f.first, f.last, hash)
+	name := fmt.Sprintf(nameFormat(w.aside), f.from-midnight, f.to-midnight, f.first, f.last, hash)
 	err = w.Store.Write(ctx, path.Join(w.folderOf(midnight), name), data)
 	w.data.Reset()
 	w.parquet.Reset(&w.data)
