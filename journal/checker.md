@@ -86,4 +86,4 @@ and each rare bug has a scenario that aims at it (`internal/lab/sim/directed_tes
 | a relocated station can promise | not counted | 26 of 32 |
 
 With real processes, six blackouts missed the skipped sync in 4 runs of 13, since all three members of a group must have skipped one together.
-A bug that skips every sync would always show, but would ask less of the check. So the bug stayed and it gets 30 blackouts, which should miss it in about 1 run of 300.
+A bug that skips every sync would always show, but would ask less of the check. So it skips half of them, and gets 30 blackouts. All stations skip theirs [in the same half of each second](bugs/a-mutants-run-could-end-too-early.md).

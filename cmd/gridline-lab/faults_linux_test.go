@@ -49,9 +49,9 @@ var bugsUnderFaults = []struct {
 	shows []audit.Kind
 }{
 	{
-		mutants.Bug{Name: "skipped-sync", Edits: []mutants.Edit{ // the log's, and only for every other batch
-			{Package: "internal/station/replica/wal", After: "s.note(records)", Code: "if !end && s.used/4096%2 == 0 { return nil }"}}},
-		// It shows only if all three members of a group have just skipped a sync, which is so in about one blackout in five.
+		mutants.Bug{Name: "skipped-sync", Edits: []mutants.Edit{ // the log's, and only for half of each second
+			{Package: "internal/station/replica/wal", After: "s.note(records)", Code: "if !end && mutantNow().UnixMilli()%1000 < 500 { return nil }"}}},
+		// It shows only if all three members of a group have just skipped a sync. They go by one clock, so that is so in most blackouts.
 		30, "blackout", []audit.Kind{audit.Contradiction, audit.WrongCount},
 	},
 	{

@@ -22,7 +22,7 @@ type Bug struct {
 	Edits []Edit
 }
 
-// An Edit adds statements to a function. They may return from it, and may use only what its file imports.
+// An Edit adds statements to a function. They may return from it, and may use only what its file imports, and mutantNow for the time.
 type Edit struct {
 	Package string // its folder, from the module's root
 	After   string // text that occurs once in the package, such as a function's first line
@@ -34,9 +34,13 @@ const switchFile = `package %s
 import (
 	"os"
 	"path/filepath"
+	"time"
 )
 
-var mutant = filepath.Base(os.Args[0])
+var (
+	mutant    = filepath.Base(os.Args[0])
+	mutantNow = time.Now
+)
 `
 
 // Build leaves a program for each bug in dir, under the bug's name. It must be run from within the module.
