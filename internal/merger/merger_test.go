@@ -159,6 +159,25 @@ func TestAStationCannotReplaceTheFramesOfAGroupThatItHasNoPartIn(t *testing.T) {
 	}
 }
 
+func TestAMemberThatLeftBeforeTheMergerStartedIsRefusedButNotReported(t *testing.T) {
+	w := newHarness(t, options{})
+	r := w.addQuery(view.Query{Area: southWest})
+	row := w.view.Groups[0]
+	row.Formers = []city.StationID{1}
+	var u view.Update
+	u.Groups.Put = map[city.StationID]view.Group{0: row}
+	w.change(&u)
+	w.run(6.6)
+	cell, _, _ := w.view.City.Grid.Locate(southWest[0][0][0])
+	empty := frame.Frame{Group: 0, Second: origin + 6, Shares: []frame.Share{{Cell: cell, Slots: reading.AllSlots}}}
+	w.send("station-1", "a", &wire.Delivery{Group: 0, Frame: empty.Encode(), Relay: true})
+	w.run(5)
+	w.wantComplete(r, 0, 10, normal)
+	if n := testutil.ToFloat64(w.hosts["a"].merger.metrics.rejected.WithLabelValues("foreign")); n > 0 {
+		t.Errorf("%v frames were reported as foreign", n)
+	}
+}
+
 func TestAGroupsFrameCannotReplaceTheCellsOfAnother(t *testing.T) {
 	for name, claimsTransfer := range map[string]bool{"unannounced": false, "announced by the taker": true} {
 		t.Run(name, func(t *testing.T) {
