@@ -60,6 +60,7 @@ type fence struct {
 
 	signature     []byte // of run (signatures.go)
 	followsSigned bool   // the run that the disk held was signed, so any that the station has taken since is too
+	mayBeBehind   bool   // it was unsigned, and some member that has yet to be heard may know of a higher one
 
 	superseded error // why the station is to stop at stopAt
 	stopAt     time.Duration
@@ -114,9 +115,15 @@ func (h *Host) handleHigherRun(now node.Now, by *peer, run uint64) {
 	h.beginRun(now, run)
 }
 
-// handleUnsignedRun is handleHigherRun for a run that may be invented, or else was saved before runs were signed. It stops nothing.
+// handleUnsignedRun is handleHigherRun for a run that may be invented, or else was saved before runs were signed.
 // A process that has just started goes above it, since the peer would ignore it otherwise, but only once for each peer.
+// Any other ignores it, unless its folder is from before runs were signed: then it stops, once.
 func (h *Host) handleUnsignedRun(now node.Now, by *peer, run uint64) {
+	if h.fence.mayBeBehind && !h.starting(now) {
+		h.fence.mayBeBehind = false
+		h.markLeftBehind()
+		h.store.saveRuns(now, func(now node.Now) { h.handleHigherRun(now, by, run) })
+	}
 	if !h.starting(now) || by.namedUnsigned || run>>(runCounterBits+runRandomBits) >= lastIncarnation {
 		return
 	}
@@ -184,8 +191,8 @@ func (h *Host) resendStatuses(p *peer) {
 }
 
 // learnRuns adopts the run numbers that a peer knows of other stations.
-func (h *Host) learnRuns(now node.Now, in *wire.Raft) {
-	for _, r := range in.Runs {
+func (h *Host) learnRuns(now node.Now, runs []wire.StationRun, signed []wire.SignedRun) {
+	for _, r := range runs {
 		if r.Station == h.Self {
 			continue
 		}
@@ -198,7 +205,7 @@ func (h *Host) learnRuns(now node.Now, in *wire.Raft) {
 		p.namedAt = now.Mono
 		if r.Run > p.run {
 			h.raiseRun(now, p, r.Run)
-			p.signature = signatureOf(in.Signed, p.id)
+			p.signature = signatureOf(signed, p.id)
 		}
 	}
 }

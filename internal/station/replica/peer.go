@@ -33,8 +33,10 @@ type peer struct {
 
 	signature     []byte                    // of run, if it has one
 	shown         map[city.StationID]uint64 // the runs whose signatures it has been sent
+	unproven      []wire.StationRun         // those that it names, and whose signatures have not held
 	namedAt       time.Duration             // when another peer last named its run
 	namedUnsigned bool                      // it has made this station go above an unsigned run
+	accepted      bool                      // it has named a run of this process
 	signatureDue  time.Duration             // when the station stops waiting for the signature of such a run
 
 	out      wire.Raft
@@ -86,10 +88,11 @@ func (h *Host) Receive(now node.Now, from string, m wire.Message) {
 	// A station may have been stolen. One that has no part in a log may ask about it, and changes nothing.
 	known := slices.ContainsFunc(h.groups, func(g *Group) bool { return g.knows(p.id) })
 	if known {
-		if !h.provesRuns(p, in, in.Runs...) {
+		runs, ok := h.provenRuns(p, in, in.Runs...)
+		if !ok {
 			return
 		}
-		h.learnRuns(now, in)
+		h.learnRuns(now, runs, in.Signed)
 	}
 	if in.ToRun > h.fence.run {
 		if known || h.starting(now) {
@@ -103,6 +106,9 @@ func (h *Host) Receive(now node.Now, from string, m wire.Message) {
 	}
 	// Only a message that names this run is sure to have been written after it began.
 	fresh := in.ToRun == h.fence.run
+	if fresh {
+		h.noteAccepted(now, p)
+	}
 	p.mustSend = p.mustSend || !fresh
 	for _, s := range in.Statuses {
 		if s.Ask {
@@ -151,7 +157,7 @@ func (h *Host) accept(now node.Now, p *peer, in *wire.Raft) bool {
 		p.mustSend = true
 		clear(p.shown)
 	}
-	if in.Run < p.run || !h.provesRuns(p, in, wire.StationRun{Station: p.id, Run: in.Run}) {
+	if in.Run < p.run || !h.provesOwnRun(p, in) {
 		return false
 	}
 	if in.Run > p.run {

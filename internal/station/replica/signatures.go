@@ -49,6 +49,7 @@ func (h *Host) loadSignatures(saved []wire.SignedRun) {
 		}
 	}
 	h.fence.followsSigned = h.proven(h.Self, h.fence.run, signatureOf(saved, h.Self))
+	h.fence.mayBeBehind = !h.fence.followsSigned && h.fence.run != 0
 }
 
 // knownSignatures lists the signatures that are saved with knownRuns.
@@ -59,8 +60,8 @@ func (h *Host) knownSignatures() (signed []wire.SignedRun) {
 	for _, p := range h.peers {
 		signed = append(signed, wire.SignedRun{Station: p.id, Signature: p.signature})
 	}
-	// Until the station has taken part, its peers may yet name a higher run from before runs were signed, also after its next start.
-	if !h.fence.followsSigned && !h.fence.participated {
+	// Its peers may yet name a higher run from before runs were signed, also after its next start.
+	if h.fence.mayBeBehind || !h.fence.followsSigned && !h.fence.participated {
 		return signed
 	}
 	return append(signed, wire.SignedRun{Station: h.Self, Signature: h.fence.signature})
@@ -74,25 +75,54 @@ func (h *Host) noteParticipation(now node.Now) {
 	}
 }
 
-// provesRuns reports whether a message has the signatures of those of some runs that are news to this station.
-func (h *Host) provesRuns(from *peer, in *wire.Raft, runs ...wire.StationRun) bool {
-	if h.Notary == nil {
-		return true
+// noteAccepted is called when a peer names this process's run, and so knows of none that is higher.
+func (h *Host) noteAccepted(now node.Now, by *peer) {
+	if !h.fence.mayBeBehind {
+		return
 	}
+	by.accepted = true
+	unheard := func(id city.StationID) bool { p := h.findPeer(id); return id != h.Self && (p == nil || !p.accepted) }
+	if !slices.ContainsFunc(h.groups, func(g *Group) bool { return slices.ContainsFunc(h.view.Groups[g.ID].Members, unheard) }) {
+		h.fence.mayBeBehind = false
+		h.store.saveRuns(now, func(node.Now) {})
+	}
+}
+
+// provenRuns returns those of a message's runs that are signed, or are no news to this station. It reports false if a signature is missing.
+//
+// A run whose signature does not hold is left out. It is invented, or of an authority that only the sender still trusts,
+// and whose processes cannot connect to this one.
+func (h *Host) provenRuns(from *peer, in *wire.Raft, runs ...wire.StationRun) (proven []wire.StationRun, ok bool) {
+	isNews := func(r wire.StationRun) bool {
+		p := h.findPeer(r.Station)
+		return r.Station != h.Self && (p == nil || r.Run > p.run)
+	}
+	if h.Notary == nil || !slices.ContainsFunc(runs, isNews) {
+		return runs, true
+	}
+	var unproven []wire.StationRun
 	for _, r := range runs {
-		if p := h.findPeer(r.Station); r.Station == h.Self || p != nil && r.Run <= p.run {
-			continue
-		}
 		switch s := signatureOf(in.Signed, r.Station); {
-		case s == nil:
+		case !isNews(r) || s != nil && h.proven(r.Station, r.Run, s):
+			proven = append(proven, r)
+		case slices.Contains(from.unproven, r):
+			unproven = append(unproven, r)
+		case s != nil:
+			h.Log.Warn("ignoring a run whose signature does not hold", "from", from.name, "station", r.Station)
+			unproven = append(unproven, r)
+		default:
 			from.out.WantSigned, from.mustSend = true, true
-			return false
-		case !h.proven(r.Station, r.Run, s):
-			h.Log.Error("dropped a message with a run that its station has not signed", "from", from.name, "station", r.Station)
-			return false
+			return nil, false
 		}
 	}
-	return true
+	from.unproven = unproven
+	return proven, true
+}
+
+// provesOwnRun reports whether the run of a message's sender is signed, or is no news to this station.
+func (h *Host) provesOwnRun(from *peer, in *wire.Raft) bool {
+	proven, _ := h.provenRuns(from, in, wire.StationRun{Station: from.id, Run: in.Run})
+	return len(proven) > 0
 }
 
 // showSignatures adds to the message for a peer the signatures of its runs that the peer has not been sent.

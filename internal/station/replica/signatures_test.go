@@ -117,3 +117,70 @@ func TestAnUnsignedRunShowsAFolderAsLeftBehindUntilThatHasTakenPartWithASignedOn
 		}
 	}
 }
+
+func TestAMemberThatWasAwayAtTheUpgradeCanShowOnceThatAFolderWasLeftBehind(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		c := newCluster(t, 1, 5)
+		c.groups[1] = view.Group{Members: ids{1, 3, 4}, InitialMembers: ids{1, 3, 4}}
+		c.unsigned = true
+		for _, s := range c.stations {
+			s.kill()
+			s.disk.Wipe()
+			s.start()
+		}
+		c.settle(10 * sec)
+		for _, s := range c.stations {
+			s.kill()
+		}
+		c.unsigned = false
+		folder := c.stations[1]
+		for _, s := range c.stations[1:] {
+			s.start()
+		}
+		c.run(10 * sec)
+		if !folder.host.fence.participated {
+			t.Fatal("the group that has all its members has not gone on")
+		}
+		c.stations[3].kill()
+		nameHigherRun := func() {
+			folder.tell(wire.Raft{ToRun: folder.host.fence.run + 1})
+			c.run(sec)
+		}
+		if !restarts {
+			if nameHigherRun(); folder.host != nil {
+				t.Fatal("it goes on")
+			}
+		} else {
+			folder.kill()
+		}
+		folder.start()
+		if c.run(sec); restarts {
+			nameHigherRun()
+		}
+		if folder.host.Group(0).log.site != view.UnknownSite {
+			t.Errorf("it has restarted first: %v; it is not marked", restarts)
+		}
+		if c.run(10 * sec); !restarts {
+			if nameHigherRun(); folder.host == nil {
+				t.Error("a stolen member can stop it again and again")
+			}
+		}
+	}
+}
+
+// While the authority is changed, some stations still trust the former one, and pass on what it vouches for.
+func TestARunOfAFormerAuthorityDoesNotCutAStationOffFromItsPeers(t *testing.T) {
+	c := running(t, 3)
+	c.stations[2].kill()
+	c.run(3 * sec)
+	sender, emptied := c.stations[0].host, c.stations[1].host
+	sender.peer(2).signature = []byte("of a former authority")
+	emptied.peer(2).run = 0
+	c.run(3 * sec)
+	for range 5 {
+		c.commitsWithin(2*round, 0)
+	}
+	if emptied.peer(2).run != 0 {
+		t.Error("it has taken a run that it cannot check")
+	}
+}
