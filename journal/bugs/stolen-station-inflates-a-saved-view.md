@@ -6,8 +6,8 @@ Fixed. Security.
 
 **Cause.** The index came from a row of the view, which nobody had signed. And one station may be the only one whose view shows that the members' disks are old copies, so asking for a second word would give wrong answers with no thief at all.
 
-**Fix.** With TLS, the coordinators sign the epoch and the index of each row that they write, and stations repeat the signature. A claim without one needs a second station, and so does the index in a borrowed view. One word is still enough against a saved row that is unsigned itself, as it is until the coordinators next write it after an upgrade or a change of authority.
+**Fix.** With TLS, the coordinators sign the epoch and the index of each row that they write, and stations repeat the signature. A claim without one needs a second station, and so does the index in a borrowed view, and whatever in a borrowed row the signature does not cover. One word is still enough against a saved row that is unsigned itself, as it is until the coordinators next write it after an upgrade or a change of authority.
 
 **Cost.** With TLS, a row is about 550 bytes larger. On `city` that is about 220 kB in a whole view, and 4 kB a second from the leading coordinator to each node. Rows have a new field. Without TLS, none.
 
-**Test.** `TestAStolenStationCannotMakeAStartWithoutCoordinatorsEndInANewLog` in internal/lab/sim, and `TestOneStationsWordAboutALogCountsIfItIsSignedOrTheSavedRowIsNot` and `TestOfTwoLentRowsTheFurtherIsTakenUnlessOnlyTheOtherIsSigned` in internal/platform/node.
+**Test.** `TestAStolenStationCannotMakeAStartWithoutCoordinatorsEndInANewLog` in internal/lab/sim, and `TestOneStationsWordAboutALogCountsIfItIsSignedOrTheSavedRowIsNot`, `TestWhatASignatureDoesNotCoverInALentRowNeedsBothLenders` and `TestOfTwoLentRowsTheFurtherIsTakenUnlessOnlyTheOtherIsSigned` in internal/platform/node.

@@ -35,15 +35,19 @@ func (a *Attached) mayFollow(cluster string, id city.StationID, row, earlier vie
 	return signed(row) || !signed(earlier)
 }
 
-// furtherRow chooses between the rows that two stations have lent.
+// furtherRow chooses between the rows that two stations have lent. What no signature covers needs the word of both.
 func (a *Attached) furtherRow(cluster string, id city.StationID, first, second view.Group) view.Group {
 	if isFurther(second, first) {
 		first, second = second, first
 	}
-	if a.mayFollow(cluster, id, first, second) {
-		return first
+	if !a.mayFollow(cluster, id, first, second) {
+		first, second = second, first
 	}
-	return second
+	if first.Term != second.Term {
+		first.Term = 0
+	}
+	first.Sealed, first.Bootstrapping = min(first.Sealed, second.Sealed), first.Bootstrapping && second.Bootstrapping
+	return first
 }
 
 // believe returns as much as is credible of what a station says about a log. Without a signature, that is what a second has said too.

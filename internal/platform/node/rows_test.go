@@ -62,3 +62,16 @@ func TestOfTwoLentRowsTheFurtherIsTakenUnlessOnlyTheOtherIsSigned(t *testing.T) 
 		}
 	}
 }
+
+func TestWhatASignatureDoesNotCoverInALentRowNeedsBothLenders(t *testing.T) {
+	a := &Attached{Notary: notary.Of("station-0")}
+	honest := signedRow(0, 10, "coordinator-0")
+	honest.Term, honest.Sealed = 3, 100
+	forged := honest
+	forged.Term, forged.Sealed, forged.Bootstrapping = 99, 9999, true
+	for _, got := range []view.Group{a.furtherRow("city", 0, honest, forged), a.furtherRow("city", 0, forged, honest)} {
+		if got.Term == 99 || got.Sealed != 100 || got.Bootstrapping {
+			t.Errorf("the row is %+v", got)
+		}
+	}
+}
