@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/lab/notary"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -293,5 +294,88 @@ func TestOneWitnessCanNeitherVetoARequestNorExhaustTheGenerations(t *testing.T) 
 				t.Errorf("%s: got %s, want %s", name, got, c.want)
 			}
 		})
+	}
+}
+
+// signingCluster has a leader that signs, as with TLS.
+func signingCluster(t *testing.T) *simCluster {
+	w := bootstrappedCluster(t, 6)
+	w.notary = notary.Of("coordinator-1")
+	w.kill("coordinator-1")
+	w.startCoordinator("coordinator-1", w.city)
+	w.elect("coordinator-1")
+	w.Run(10 * time.Second)
+	return w
+}
+
+func TestOneStationProvesItsRevisionToCoordinatorsThatHaveNoLeader(t *testing.T) {
+	w := signingCluster(t)
+	var last wire.Heartbeat
+	w.Tap = func(from, _ string, m wire.Message) {
+		if h, ok := m.(*wire.Heartbeat); ok && from == "station-0" {
+			last = *h
+		}
+	}
+	cluster := w.view().Cluster.ID
+	w.kill("coordinator-1")
+	w.Run(10 * time.Second)
+	counted := func(cluster string, h wire.Heartbeat) int64 {
+		witnesses := NewWitnesses(nil, w.city)
+		witnesses.notary = w.notary
+		witnesses.observe("station-0", &h)
+		witnesses.begin(&wire.WitnessRequest{Cluster: cluster}, nil)
+		return witnesses.NewestRevision()
+	}
+	if got := counted(cluster, last); got == 0 || got != last.Revision {
+		t.Fatalf("two coordinators on old disks would go on from %d beside a station that has seen %d", got, last.Revision)
+	}
+	if got := counted("a later cluster", last); got != 0 {
+		t.Errorf("the revision of an earlier cluster counts: %d", got)
+	}
+	last.Signed = &view.SignedRevision{Revision: 1 << 60, Signature: last.Signed.Signature}
+	if got := counted(cluster, last); got != 0 {
+		t.Errorf("an invented revision counts: %d", got)
+	}
+}
+
+func TestOneStationGivesBackTheDestinationsOfAnyGroupIfTheyAreSigned(t *testing.T) {
+	for name, c := range map[string]struct{ tls, invented bool }{"signed": {true, false}, "invented": {true, true}, "without TLS": {}} {
+		w := bootstrappedCluster(t, 6)
+		if c.tls {
+			w = signingCluster(t)
+		}
+		home := city.StationID(0)
+		for slices.Contains(w.view().Groups[home].Stations(), 5) {
+			home++
+		}
+		row := w.view().Groups[home]
+		row.Destinations = []city.StationID{5}
+		var lost state.Batch
+		state.Put(&lost.Groups, home, row)
+		if !c.invented {
+			w.leader.coordinator.leader.signRows(&lost)
+		}
+		w.forge(5, wire.Heartbeat{SavedRevision: w.view().Revision + 1000, Groups: lost.Groups.Put})
+		if got := w.view().Groups[home].Destinations; slices.Contains(got, 5) == c.invented {
+			t.Errorf("%s: the home's next log would wait for %v", name, got)
+		}
+	}
+}
+
+// Stations are sent a row's progress at different times.
+func TestTwoStationsGiveBackALostRowAlthoughOneHasSeenItsLogGetFurther(t *testing.T) {
+	w, foreign := stolenStation(t, 5)
+	row := w.view().Groups[foreign]
+	row.Epoch, row.First = 5, w.view().Cluster.First+5
+	lost, strangers := w.view().Revision+1000, 0
+	for id := city.StationID(0); strangers < 2; id++ {
+		if !slices.Contains(row.Stations(), id) {
+			strangers++
+			row.Committed, row.Sealed = row.Committed+10, row.Sealed+1
+			w.forge(id, wire.Heartbeat{SavedRevision: lost, Groups: map[city.StationID]view.Group{foreign: row}})
+		}
+	}
+	if got := w.view().Groups[foreign].Epoch; got != row.Epoch {
+		t.Errorf("the group goes on with epoch %d", got)
 	}
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/trust"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
@@ -29,7 +30,8 @@ type simCluster struct {
 	mergerRoom    *wire.MergerRoom // what every merger reports
 	gatewayMemory int              // and every gateway
 
-	coordinatorsMachine string // where the next coordinator is started
+	coordinatorsMachine string       // where the next coordinator is started
+	notary              trust.Notary // and what it signs with
 
 	testing.TB
 	*sim.World
@@ -112,6 +114,7 @@ func (w *simCluster) startCoordinator(name string, c *city.City) {
 		h.coordinator = New(Config{
 			Self: view.Node{Name: name, Role: view.Coordinator, HTTP: "http://" + name, Machine: w.coordinatorsMachine, Run: uint64(h.Starts())}, City: c, ClusterID: "bootstrapped by " + name,
 			Log: slog.New(slog.DiscardHandler), Plan: plan.Settings{Mode: plan.Full, ErrorBudget: 0.5}, ReplaceAfter: 30 * time.Second, BootstrapAfter: time.Minute,
+			Notary: w.notary,
 		}, env)
 		return h.coordinator
 	})

@@ -80,7 +80,7 @@ func newLeader(now node.Now, config *Config, env node.Env, owner termOwner, stor
 		confirmed: node.Now{Mono: -time.Hour, Wall: now.Wall}, inherited: stored.Bootstrapped(),
 		registry: info.Registry, clock: info.Clock, topology: info.Topology,
 
-		publisher: publish.New(env, stored, info.Registry),
+		publisher: publish.New(env, stored, info.Registry, config.Notary),
 		catalog:   catalog.New(info, store.MaxRowBytes()),
 		groups:    groups.NewManager(info),
 		layouts:   layoutManager{Cluster: info, progress: map[string]map[int64]bool{}},

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/gridline/gridline/internal/coordinator/state"
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/trust"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -70,6 +71,15 @@ func (l *leader) signRows(b *state.Batch) {
 	cluster := cmp.Or(b.Cluster, &l.state.View.Cluster).ID
 	for id, row := range b.Groups.Put {
 		row.Signature = l.config.Notary.Sign(row.Statement(cluster, id))
+		if len(row.Destinations) > 0 && !l.provesDestinations(id, row) {
+			row.DestinationsSignature = l.config.Notary.Sign(row.DestinationsStatement(cluster, id))
+		}
 		b.Groups.Put[id] = row
 	}
+}
+
+// provesDestinations reports whether a coordinator has signed a row's destinations, or none signs any.
+func (l *leader) provesDestinations(id city.StationID, row view.Group) bool {
+	notary := l.config.Notary
+	return notary == nil || trust.RoleOf(notary.Signer(row.DestinationsStatement(l.state.View.Cluster.ID, id), row.DestinationsSignature)) == view.Coordinator
 }

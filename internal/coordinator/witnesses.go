@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -38,6 +39,9 @@ type Witnesses struct {
 		revision int64 // the highest that any station has reported
 	}
 	unindexed bool // the witnesses' latest set does not say how far the log had got
+
+	proven  map[string]int64 // by cluster: the highest revision that has come with a coordinator's signature
+	cluster string           // the last that a request has named
 }
 
 // askAgainAfter is how long a witness has to reply. It is asked again at its next heartbeat after that.
@@ -45,7 +49,7 @@ const askAgainAfter = 500 * time.Millisecond
 
 // NewWitnesses returns the witnesses of a city. They must be given to Run.
 func NewWitnesses(p *process.Process, place *city.City) *Witnesses {
-	w := &Witnesses{process: p}
+	w := &Witnesses{process: p, proven: map[string]int64{}}
 	if p != nil {
 		w.notary = p.Notary()
 	}
@@ -86,6 +90,7 @@ func (w *Witnesses) Consult(panel quorum.Panel, request wire.WitnessRequest) <-c
 
 func (w *Witnesses) begin(request *wire.WitnessRequest, result chan wire.WitnessReply) {
 	w.request, w.result, w.reading = request, result, nil
+	w.cluster = cmp.Or(request.Cluster, w.cluster)
 	if request.Promise == nil && request.InSync == nil {
 		w.reading = result
 	}
@@ -99,8 +104,8 @@ func (w *Witnesses) send(to string) {
 	}
 }
 
-// NewestRevision implements etcd.Witnesses. One station may have been stolen, and its word is needed only while the witnesses' set
-// has no index. Otherwise that covers every change that cannot be recalled from the station's view.
+// NewestRevision implements etcd.Witnesses. One station may have been stolen, so its revision needs a signature,
+// unless the witnesses' set has no index: the views may then be from before revisions were signed.
 // Without TLS a thief could pose as any node, so nothing is gained by doubting one.
 func (w *Witnesses) NewestRevision() int64 {
 	w.mu.Lock()
@@ -108,7 +113,7 @@ func (w *Witnesses) NewestRevision() int64 {
 	if w.unindexed || w.notary == nil {
 		return max(w.revision, w.lone.revision)
 	}
-	return w.revision
+	return max(w.revision, w.proven[w.cluster])
 }
 
 func (w *Witnesses) noteRevision(from string, revision int64) {
@@ -131,6 +136,9 @@ func (w *Witnesses) observe(from string, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Heartbeat:
 		w.noteRevision(from, max(m.Revision, m.SavedRevision))
+		if s := m.Signed; s != nil && s.Revision > w.proven[m.Cluster] && w.signed(s.Statement(m.Cluster), s.Signature) {
+			w.proven[m.Cluster] = s.Revision
+		}
 		// A station that has just started may have lost its record.
 		if _, replied := w.replies[from]; w.request != nil && w.stations[from] && (!replied || m.Incarnation == 0) && time.Since(w.asked[from]) > askAgainAfter {
 			w.send(from)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -298,5 +299,29 @@ func TestTheLeaderOfAPredecessorTellsNoRouterThatItLeads(t *testing.T) {
 	w.Run(5 * time.Second)
 	if got := w.unobservedOf(0); len(got) > 0 && got[len(got)-1] >= began {
 		t.Errorf("all is well from %d, and %v are unobserved", began, got)
+	}
+}
+
+// The coordinators, and all the nodes that reach them, have been put back to before the transfer.
+func TestANewLogClaimsNoSlotsThatACutOffDestinationHasByAForgottenTransfer(t *testing.T) {
+	known.Bug(t, "a-forgotten-transfer-is-not-waited-for")
+	w := newTestCluster(t, 1)
+	w.plan(0, view.Transfer{To: 3, Slots: reading.AllSlots})
+	w.Run(3 * time.Second)
+	for _, s := range w.nodes[3:6] {
+		s.stale = true
+	}
+	w.Impair(func(from, to string) bool {
+		return from != merger && to != merger && w.node(from).stale != w.node(to).stale
+	}, sim.Conditions{Loses: 1})
+	w.plan(0)
+	members := w.view.Groups[0].Members
+	w.regroup(0, view.Group{Members: members, InitialMembers: members, Epoch: 1, First: w.Second() + 4})
+	w.Run(10 * time.Second)
+	owns := func(group city.StationID) bool {
+		return w.nodes[group].station.leaderOf(group).ledger.Owned(0, w.Second()) != 0
+	}
+	if owns(0) && owns(3) {
+		t.Error("the home's frames claim slots in which the destination saves readings")
 	}
 }

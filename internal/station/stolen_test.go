@@ -136,3 +136,14 @@ func TestAFormerDestinationCannotHoldUpItsHomesNextLog(t *testing.T) {
 		t.Error("the new log waits for a group that has long had none of its slots")
 	}
 }
+
+func TestANewLogBeginsHoweverLongAnHonestDestinationWasAway(t *testing.T) {
+	w := newTestCluster(t, 1)
+	w.succeedBesideThief()
+	w.Run(150 * time.Second)
+	honest := []city.StationID{3, 4, 5}
+	w.regroup(thief, view.Group{Members: honest, InitialMembers: honest, Epoch: 1, First: w.Second() + 3})
+	if w.Run(10 * time.Second); w.nodes[0].station.leaderOf(0).ledger.Owned(0, w.Second()) == 0 {
+		t.Error("the new log does not own its cells")
+	}
+}

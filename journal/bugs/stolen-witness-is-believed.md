@@ -7,10 +7,10 @@ Fixed. Security.
 **Cause.** Two majorities of the witnesses may share just one station, so the latest record must be believed on one station's word. Likewise one node could be the only one that had seen a revision.
 
 **Fix.** With TLS, coordinators sign their sets and promises, and witnesses keep the signatures. An unsigned record that one witness alone has is ignored, unless no reply has a signed set, as before the first leader after an upgrade or a change of authority. A set names its cluster, and one of another counts as unsigned.
-With TLS, a revision also needs a second station, a merger or a gateway. One station's is not needed, since [sets say how far the log has got](two-old-coordinator-disks.md), and it still counts while the latest set does not.
+With TLS, the leader also signs the revision of each update for stations, which they save and repeat while they look for a leader. One without a signature needs a second station, a merger or a gateway. It still counts alone while the latest set does not [say how far the log has got](two-old-coordinator-disks.md), as after an upgrade.
 
 A stolen witness can still withhold its record. That cannot be told from a witness that has lost its disk, and matters only if no other that replies has the record. If the authority has served an earlier cluster, it can also repeat a set from the moments before that one was created, which names none. That can hold up two coordinators only in their own first generations.
 
-**Cost.** With TLS, one signature for each set, and about 550 bytes more in each request and reply. With TLS, if two coordinators' disks are old copies, and only one station that knows better reaches them, they go on without the changes that no witness had to record. Those are made again or recalled from the nodes' views.
+**Cost.** With TLS, one signature for each set, and about 550 bytes more in each request and reply. Each update for a station, and each heartbeat of one that has no leader, is as much larger.
 
-**Test.** `TestOneWitnessCannotSayWhichCoordinatorsWereInSync`, `TestOneStationsRevisionDoesNotHoldUpTwoCoordinators`, `TestOneWitnessIsBelievedIfItsRecordIsSignedOrNoneIs`, `TestOneWitnessCannotRepeatASignedSetOfAnEarlierCluster`, `TestWithoutTLSOneStationsRevisionCounts` and `TestARevisionCountsFromTwoStationsOrAnotherRoleOrWhileSetsHaveNoIndex` in internal/coordinator, and `TestAWitnessKeepsTheSignaturesOfItsRecord` in internal/platform/node.
+**Test.** `TestOneWitnessCannotSayWhichCoordinatorsWereInSync`, `TestOneStationsRevisionDoesNotHoldUpTwoCoordinators`, `TestOneWitnessIsBelievedIfItsRecordIsSignedOrNoneIs`, `TestOneWitnessCannotRepeatASignedSetOfAnEarlierCluster`, `TestOneStationProvesItsRevisionToCoordinatorsThatHaveNoLeader`, `TestWithoutTLSOneStationsRevisionCounts` and `TestARevisionCountsFromTwoStationsOrAnotherRoleOrWhileSetsHaveNoIndex` in internal/coordinator, and `TestAWitnessKeepsTheSignaturesOfItsRecord` in internal/platform/node.

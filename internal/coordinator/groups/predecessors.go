@@ -108,7 +108,7 @@ func (gm *Manager) partnersHaveSettled(now node.Now, id city.StationID) bool {
 // They are written together, so no station knows of a transfer whose destination is not listed.
 //
 // A group's own claim to slots counts for nothing, since its leader may have been stolen. If the store has lost a transfer, the
-// row comes back from the nodes' views (recalled.go). And a leader whose view lacks the transfer gives the slots back unasked.
+// destination comes back from any node's view (recalled.go). And a leader whose view lacks the transfer gives the slots back unasked.
 func (gm *Manager) notePlannedDestinations(b *state.Batch) {
 	for _, cell := range slices.Sorted(maps.Keys(b.Plan.Put)) {
 		for _, t := range b.Plan.Put[cell].Transfers {

@@ -35,6 +35,24 @@ func (gm *Manager) NoteRecalled(now node.Now, from *nodes.Member, revision int64
 	gm.recalledAt[from.Name] = revision
 }
 
+// NoteRecalledDestinations takes the destinations of any rows that prove them, even from one station.
+// It may be the last that knows of a transfer, for which the home's next log must wait.
+func (gm *Manager) NoteRecalledDestinations(rows map[city.StationID]view.Group, proves func(city.StationID, view.Group) bool) {
+	extended := map[city.StationID]view.Group{}
+	for id, row := range rows {
+		stored, known := gm.View.Groups[id]
+		lost := without(row.Destinations, func(to city.StationID) bool {
+			_, exists := gm.View.Groups[to]
+			return !exists || slices.Contains(stored.Destinations, to)
+		})
+		if known && len(lost) > 0 && proves(id, row) {
+			stored.Destinations = with(stored.Destinations, lost...)
+			extended[id] = stored
+		}
+	}
+	gm.recalled = append(gm.recalled, extended)
+}
+
 // plausible reports whether a lost commit could have changed a stored row to another.
 func (gm *Manager) plausible(now node.Now, stored, row view.Group) bool {
 	const ahead = 3600
@@ -53,9 +71,10 @@ func (gm *Manager) seconded(station, id city.StationID, row view.Group) (_ view.
 	gm.unseconded[id][station] = row
 	for _, other := range slices.Sorted(maps.Keys(gm.unseconded[id])) {
 		said := gm.unseconded[id][other]
-		least := min(said.Committed, row.Committed)
-		if said.Committed, said.Term, said.Signature = row.Committed, row.Term, row.Signature; other != station && reflect.DeepEqual(said, row) {
-			row.Committed, row.Term = least, 0
+		committed, sealed := min(said.Committed, row.Committed), min(said.Sealed, row.Sealed)
+		said.Committed, said.Term, said.Sealed, said.Signature = row.Committed, row.Term, row.Sealed, row.Signature
+		if other != station && reflect.DeepEqual(said, row) {
+			row.Committed, row.Term, row.Sealed = committed, 0, sealed
 			return row, true
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/trust"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
@@ -80,13 +81,16 @@ type Publisher struct {
 	sweepAt    time.Duration
 	areas      mergerAreas
 	partial    partialViews
+
+	notary trust.Notary         // nil without TLS
+	signed *view.SignedRevision // the last, which most updates share
 }
 
 // New returns the publisher for one term.
-func New(env node.Env, s *state.State, r *nodes.Registry) *Publisher {
+func New(env node.Env, s *state.State, r *nodes.Registry, notary trust.Notary) *Publisher {
 	all := recipients{}
 	return &Publisher{
-		env: env, state: s, registry: r, recipients: all, cache: map[cacheKey]*encodedUpdate{},
+		env: env, state: s, registry: r, notary: notary, recipients: all, cache: map[cacheKey]*encodedUpdate{},
 		areas: mergerAreas{env: env, state: s}, partial: partialViews{interests: newInterests(s, r, all)},
 	}
 }
@@ -292,6 +296,9 @@ func (p *Publisher) updateFrom(now node.Now, key cacheKey, newest int64) *encode
 		}
 	}
 	update, rows := p.state.Update(key.audience, key.since, key.area)
+	if key.audience == state.Stations {
+		p.sign(update)
+	}
 	viewUpdate := &wire.ViewUpdate{Leading: true, Update: update}
 	u := &encodedUpdate{revision: update.Revision, encodedAt: now.Mono}
 	p.cache[key] = u
@@ -307,4 +314,13 @@ func (p *Publisher) updateFrom(now node.Now, key cacheKey, newest int64) *encode
 			u.encodedAt = now.Mono
 		})
 	return u
+}
+
+// sign adds a signature of its revision to an update for stations, whose own word the coordinators would doubt.
+func (p *Publisher) sign(u *view.Update) {
+	if p.notary != nil && (p.signed == nil || p.signed.Revision != u.Revision) {
+		p.signed = &view.SignedRevision{Revision: u.Revision}
+		p.signed.Signature = p.notary.Sign(p.signed.Statement(p.state.View.Cluster.ID))
+	}
+	u.Signed = p.signed
 }

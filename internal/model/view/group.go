@@ -31,6 +31,8 @@ type Group struct {
 	RebootedGrantors []city.StationID `cbor:",omitempty"`
 	// Destinations are the groups to which any plan has ever transferred slots of this group's cells.
 	Destinations []city.StationID `cbor:",omitempty"`
+	// DestinationsSignature is a coordinator's, so that one station can give them back to a store that has lost them. There is none without TLS.
+	DestinationsSignature []byte `cbor:",omitempty"`
 	// Formers are the stations that had a part in one of the group's logs, and are no longer named for any. They may still have its frames.
 	Formers []city.StationID `cbor:",omitempty"`
 	// Watchers are stations with partial views that need this row, although it does not otherwise name them: mostly former members.
@@ -80,6 +82,11 @@ type Group struct {
 // Statement returns what the signature in a group's row is of.
 func (g Group) Statement(cluster string, id city.StationID) string {
 	return fmt.Sprintf("in cluster %q, epoch %d of group %d has committed %d", cluster, g.Epoch, id, g.Committed)
+}
+
+// DestinationsStatement returns what DestinationsSignature is of.
+func (g Group) DestinationsStatement(cluster string, id city.StationID) string {
+	return fmt.Sprintf("in cluster %q, group %d has the destinations %d", cluster, id, g.Destinations)
 }
 
 // A VouchedLog may have gone on beyond a cut, if that word was wrong.

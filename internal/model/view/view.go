@@ -5,6 +5,8 @@
 package view
 
 import (
+	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -17,7 +19,8 @@ import (
 // a part of the rest (partial.go). Mergers are sent only the queries near their territories.
 type View struct {
 	Revision int64
-	LastKey  uint64 // of the newest query, which a merger may not have been sent
+	LastKey  uint64          // of the newest query, which a merger may not have been sent
+	Signed   *SignedRevision // the last that came with an update
 	Cluster  Cluster
 	City     *city.City // nil until the cluster is bootstrapped
 	Offline  bool       // it is from the node's disk, and no coordinator has yet admitted this process
@@ -53,6 +56,8 @@ type Update struct {
 	LastKey  uint64   `cbor:",omitempty"`
 	Cluster  *Cluster `cbor:",omitempty"`
 
+	Signed *SignedRevision `cbor:",omitempty"` // only for stations, and with TLS
+
 	Nodes      Changes[string, Node]             `cbor:",omitzero"`
 	Groups     Changes[city.StationID, Group]    `cbor:",omitzero"`
 	Layouts    Changes[int64, Layout]            `cbor:",omitzero"`
@@ -60,6 +65,17 @@ type Update struct {
 	Plan       Changes[grid.Cell, CellPlan]      `cbor:",omitzero"`
 	Deliveries Changes[city.StationID, Delivery] `cbor:",omitzero"`
 	Records    Changes[string, []byte]           `cbor:",omitzero"`
+}
+
+// A SignedRevision lets one station prove to coordinators whose disks are old copies how far their log had got.
+type SignedRevision struct {
+	Revision  int64
+	Signature []byte // a coordinator's
+}
+
+// Statement returns what the signature is of.
+func (s SignedRevision) Statement(cluster string) string {
+	return fmt.Sprintf("cluster %q has reached revision %d", cluster, s.Revision)
 }
 
 // Changes are the rows of one table that were written or removed. A row in Put may be unchanged.
@@ -108,13 +124,14 @@ func (v *View) Apply(u *Update) error {
 	apply(&v.Deliveries, &u.Deliveries, snapshot)
 	apply(&v.Records, &u.Records, snapshot)
 	v.Revision = u.Revision
+	v.Signed = cmp.Or(u.Signed, v.Signed)
 	v.LastKey = max(v.LastKey, u.LastKey)
 	return nil
 }
 
 // Snapshot returns the update that makes any view equal to this one. It shares the view's tables.
 func (v *View) Snapshot() *Update {
-	u := &Update{Revision: v.Revision, LastKey: v.LastKey}
+	u := &Update{Revision: v.Revision, LastKey: v.LastKey, Signed: v.Signed}
 	if v.City != nil {
 		u.Cluster = new(v.Cluster)
 	}

@@ -201,8 +201,12 @@ func (a *Attached) sendHeartbeat(now Now) {
 	} else {
 		h.Revision = a.view.Revision
 	}
+	signed := a.view.Signed
 	if saved := a.offline.saved; saved != nil {
-		h.SavedRevision = saved.Revision
+		h.SavedRevision, signed = saved.Revision, saved.Signed
+	}
+	if a.seeking {
+		h.Signed = signed
 	}
 	if a.groupsWanted {
 		a.groupsWanted = false

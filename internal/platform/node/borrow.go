@@ -101,7 +101,7 @@ func (a *Attached) borrowView(now Now, from string, offer *view.Update) {
 // essence leaves out what differs between honest copies of one view. Commit indexes are asked for afterwards.
 func essence(snapshot *view.Update) *view.Update {
 	u := snapshot.Clone()
-	u.Revision, u.LastKey = 0, 0
+	u.Revision, u.LastKey, u.Signed = 0, 0, nil
 	for id, g := range u.Groups.Put {
 		u.Groups.Put[id] = essenceOfRow(g)
 	}

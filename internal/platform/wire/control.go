@@ -31,6 +31,8 @@ type Heartbeat struct {
 	SavedRevision int64 `cbor:",omitempty"` // of the view on its disk, until the leader has sent it one
 	Synced        int64 `cbor:",omitempty"` // how far its view is on disk; sent only while a group's row waits for that
 
+	Signed *view.SignedRevision `cbor:",omitempty"` // from its view, while it looks for the leader
+
 	Wanted []city.StationID `cbor:",omitempty"` // groups that a partial view lacks, although the station's logs depend on them
 	Leased []city.StationID `cbor:",omitempty"` // groups on whose logs the station has granted leases that may still hold
 
