@@ -45,7 +45,7 @@ func (l *load) risesSteeply(now node.Now, routed router.Counts) bool {
 func (s *Station) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 	h.Wanted = s.unlistedGroups()
 	h.Overruns = slices.Clone(s.overruns)
-	if s.unanswered++; h.Node == nil {
+	if s.unanswered++; h.Node == nil && !s.host.Superseded() {
 		s.unanswered = 0
 	}
 	if s.view == nil {
@@ -65,9 +65,7 @@ func (s *Station) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 		if _, led := m.log.Leader(); !led || m.log.Stopped() {
 			g.Newest = m.ledger.FirstUnusedSecond() - 1
 		}
-		if row := s.view.Groups[g.Group]; row.Epoch == g.Epoch && (h.Node != nil || s.host.Superseded()) {
-			g.Recorded = max(row.Sealed, row.First-1)
-		}
+		s.reportPossibleFork(m, h, &g)
 		if m.leader != nil {
 			g.Unsettled = m.unsettledWitnesses()
 			g.Readings = m.leader.rates.Readings
@@ -76,6 +74,17 @@ func (s *Station) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 		load.Groups = append(load.Groups, g)
 	}
 	h.Station = &load
+}
+
+// reportPossibleFork says from where a log may have forked, should the process turn out to be superseded (coordinator/groups/forks.go).
+// A log that has stood still since the coordinators fell silent has not. A process that never got its name may be the latest, unless a peer has said otherwise.
+func (s *Station) reportPossibleFork(m *member, h *wire.Heartbeat, g *wire.GroupLoad) {
+	if s.unanswered <= 1 {
+		m.sealedAtCut = g.Sealed
+	}
+	if row := s.view.Groups[g.Group]; row.Epoch == g.Epoch && g.Sealed > m.sealedAtCut && (h.Incarnation != 0 || s.host.Superseded()) {
+		g.Recorded = max(row.Sealed, row.First-1)
+	}
 }
 
 // unlistedGroups returns the groups that a partial view lacks, although the station has their logs, or logs that have exchanged slots with them.

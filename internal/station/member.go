@@ -41,6 +41,8 @@ type member struct {
 	sealTerm  uint64           // the term of that seal
 	shownLost []reading.Second // a second of each jump that this member has been shown to follow a loss
 	witnesses witnesses
+
+	sealedAtCut reading.Second // the newest seal when the station began to search for a leading coordinator
 }
 
 type sealedFrame struct {

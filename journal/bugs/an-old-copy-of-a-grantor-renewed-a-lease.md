@@ -14,7 +14,7 @@ Among four grantors or fewer a member's grant always counts, since the members w
 What is left needs old copies of all the grantors that refused, or of all but one if the replaced members restart too. Every process and disk beyond the cut is then as in a city that has restarted
 without its coordinators and one station, and the other side is as if those stations had died. Each must go on in its own case, so no rule can stop one. Once the cut heals, the seconds that both logs have used are `incomplete`.
 
-**Cost.** While no coordinator leads, a group stops saving if over half of its grantors have restarted or are dead, and one is dead; or two, if its leader has restarted too. A grant has one more field.
+**Cost.** While no coordinator leads, a group stops saving if over half of its grantors have restarted or are dead, and one is dead; or two, if its leader has restarted too. A grantor counts as dead until it is forgotten, and also while it runs on a borrowed view. A grant has one more field.
 
 **Test.** `TestNoAnswerLacksReadingsWhenAGrantorIsPutBackBeyondACut` and `...WhenTwoGrantorsArePutBackBeyondACut` in internal/lab/sim; `TestGrantorsThatMayBeOldCopiesGiveALeaseOnlyIfNoneIsLeftThatMayRefuse` in internal/platform/node.
 `TestNoAnswerLacksReadingsWhenAllButOneOfTheRefusingGrantorsArePutBack` in internal/lab/sim is expected to fail.

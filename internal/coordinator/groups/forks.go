@@ -16,18 +16,27 @@ import (
 
 // Copies of two members' machines look like those machines after a power cut, and go on with the third member. If the originals run
 // beyond a cut, the log has forked. That shows only when the cut heals, and two superseded processes report that they ran it
-// until the same time. The seconds that they may have had to themselves are then void.
+// without the coordinators, until the same time. The seconds that they may have had to themselves are then void.
 
 // A forkReport is what a superseded process has said of a log.
 type forkReport struct {
 	epoch uint32
-	own   view.Span // the seconds that the present members may lack
+	own   view.Span      // the seconds that the present members may lack
+	limit reading.Second // the last that any log could have used when the report came
 }
 
-// NoteSuperseded takes the heartbeat of a station's earlier process. One that was sent before the holder started may have outlived its process.
+// endsWith reports whether a process ran the log until another stopped, or until that reported.
+// A leader that regains its lease as the cut heals seals all that is overdue, and its follower may stop before it has applied that.
+func (r forkReport) endsWith(other forkReport) bool {
+	near := func(s reading.Second) bool { return max(r.own.Through-s, s-r.own.Through) <= epochLead }
+	return r.epoch == other.epoch && (near(other.own.Through) || near(other.limit))
+}
+
+// NoteSuperseded takes the heartbeat of a process that does not hold its station's name. It may be a later one, which the store has lost.
+// And a heartbeat that was sent before the holder started may have outlived its process.
 func (gm *Manager) NoteSuperseded(now node.Now, holder *nodes.Member, h *wire.Heartbeat) {
 	age := time.Duration(gm.Clock.Millis(now)-h.Clock) * time.Millisecond
-	if h.Station == nil || h.Incarnation == 0 || !holder.RanFor(age) {
+	if h.Station == nil || h.Incarnation >= holder.Incarnation || !holder.RanFor(age) {
 		return
 	}
 	for _, r := range h.Station.Groups {
@@ -36,16 +45,15 @@ func (gm *Manager) NoteSuperseded(now node.Now, holder *nodes.Member, h *wire.He
 		if r.Recorded == 0 || r.End != 0 || vouched || !slices.Contains(slices.Concat(g.Stations(), g.Formers), holder.Station) {
 			continue
 		}
-		own := view.Span{From: r.Recorded + 1, Through: min(gm.mayHaveUsed(&r), gm.Clock.Second(now)+epochLead)}
+		limit := gm.Clock.Second(now) + epochLead
+		own := view.Span{From: r.Recorded + 1, Through: min(gm.mayHaveUsed(&r), limit)}
 		if gm.forkReports[r.Group] == nil {
 			gm.forkReports[r.Group] = map[city.StationID]forkReport{}
 		}
-		reports := gm.forkReports[r.Group]
-		reports[holder.Station] = forkReport{r.Epoch, own}
+		reports, this := gm.forkReports[r.Group], forkReport{r.Epoch, own, limit}
+		reports[holder.Station] = this
 		for _, station := range slices.Sorted(maps.Keys(reports)) {
-			other := reports[station]
-			together := max(own.Through-other.own.Through, other.own.Through-own.Through) <= epochLead
-			if station != holder.Station && other.epoch == r.Epoch && together {
+			if other := reports[station]; station != holder.Station && (this.endsWith(other) || other.endsWith(this)) {
 				gm.forks[r.Group] = view.Span{From: max(own.From, other.own.From), Through: max(own.Through, other.own.Through)}
 			}
 		}

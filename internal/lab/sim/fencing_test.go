@@ -199,7 +199,10 @@ func TestNoAnswerLacksReadingsWhenTheMachinesOfTwoCutOffMembersAreCopied(t *test
 func (c *cluster) copyTwoCutOffMachines() (rejoin func()) {
 	c.settle()
 	c.Run(time.Minute)
-	side := c.someMembers()[:2]
+	return c.copyCutOffMachines(c.someMembers()[:2])
+}
+
+func (c *cluster) copyCutOffMachines(side []*machine) (rejoin func()) {
 	folders := []*memdisk.Disk{c.copyOfFolder(side[0]), c.copyOfFolder(side[1])}
 	rejoin = sim.Isolate(hostsOf(side)...)
 	c.Run(5 * s)
@@ -229,6 +232,82 @@ func TestTheSecondsOfAForkedLogAreIncompleteOnceTheCutHeals(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+func TestTheSecondsOfALogThatForkedWithoutCoordinatorsAreIncompleteOnceTheCutHeals(t *testing.T) {
+	t.Parallel()
+	checkCounts(t, func(c *cluster) {
+		c.settle()
+		c.Run(time.Minute)
+		startCoordinators := c.powerOff(c.all(view.Coordinator)...)
+		c.powerOff(c.all(view.Station)...)()
+		c.Run(20 * s)
+		rejoin := c.copyCutOffMachines(c.someMembers()[:2])
+		startCoordinators()
+		c.Run(15 * s)
+		rejoin()
+		c.Run(12 * s)
+	})
+}
+
+func TestTheSecondsOfAForkedLogAreIncompleteIfItsOriginalsReportToDifferentLeaders(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a-copied-machine-was-taken-for-a-restart")
+	checkCounts(t, func(c *cluster) {
+		c.settle()
+		c.Run(time.Minute)
+		side := c.someMembers()[:2]
+		rejoin := c.copyCutOffMachines(side)
+		hold := c.Impair(sim.Around(side[1].Name), sim.Conditions{Cut: true})
+		rejoin()
+		c.Run(5 * s)
+		c.powerOff(c.all(view.Coordinator)...)()
+		c.Run(5 * s)
+		hold()
+		c.Run(12 * s)
+	})
+}
+
+func TestNoSecondIsVoidWhenTheOriginalsOfTwoCopiedMachinesHaveStoodStill(t *testing.T) {
+	t.Parallel()
+	checkCounts(t, func(c *cluster) { c.copyTwoStalledMachines(t, 0) })
+}
+
+func TestNoSecondIsVoidWhenTheOriginalsHaveStoodStillDuringAnOutageOfTheCoordinators(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "good-seconds-were-taken-for-a-fork")
+	checkCounts(t, func(c *cluster) { c.copyTwoStalledMachines(t, 10*s) })
+}
+
+// copyTwoStalledMachines cuts off two members, each alone, and boots copies. The originals commit nothing more, so the log does not fork.
+func (c *cluster) copyTwoStalledMachines(t *testing.T, coordinatorsDownFor time.Duration) {
+	c.settle()
+	c.Run(time.Minute)
+	pair := c.someMembers()[:2]
+	if coordinatorsDownFor > 0 {
+		start := c.powerOff(c.all(view.Coordinator)...)
+		c.Run(coordinatorsDownFor)
+		c.After(s, start)
+	}
+	rejoin := sim.Isolate(hostsOf(pair)...)
+	heal := c.Impair(sim.Across(pair[0].Name, pair[1].Name), sim.Conditions{Cut: true})
+	c.Run(10 * s)
+	wake := pair[1].Supersede(func(error) {}) // It sleeps, so that only the copies meet.
+	heal()
+	for _, m := range pair {
+		m.self.Socket++
+		c.startOn(m, m.Name, c.copyOfFolder(m))
+	}
+	c.Run(20 * s)
+	rejoin()
+	c.Run(5 * s)
+	wake()
+	c.Run(12 * s)
+	for id, g := range c.view.Groups {
+		if len(g.Void) > 0 {
+			t.Errorf("seed %d: group %d has given up %v", c.seed, id, g.Void)
+		}
 	}
 }
 

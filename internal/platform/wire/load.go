@@ -54,7 +54,7 @@ type GroupLoad struct {
 	// Jumps are those that end after the view's Sealed, and those that are lost and not yet void.
 	Jumps []view.Jump `cbor:"31,keyasint,omitempty"`
 
-	// Recorded is the Sealed of the member's view, up to which any later process has the same log. It is sent only while the process may be superseded.
+	// Recorded is the Sealed of the member's view, up to which any later process has the same log. It is sent only if the process may be superseded, and the log has gone on without the coordinators.
 	Recorded reading.Second `cbor:"45,keyasint,omitempty"`
 
 	// From the leader only.
