@@ -8,8 +8,8 @@ Fixed. Late answers.
 If only the stations' clocks stepped back, it took their frames for ones that had waited, and kept the old time until it was restarted. So did a gateway.
 
 **Fix.** A merger drops the old offset at once when its own clock has stepped back and a frame shows that the stations' have too. The same run then had 4 such
-windows. Otherwise it goes by the frames' pace: a queue grows, drains or overflows, but a clock's error stays the same. Once most groups have delivered 30 seconds in a row, all equally late to within 300 ms, it takes their time. A gateway does the same with the seals that mergers pass on.
+windows. Otherwise it goes by the frames' pace: a queue grows, drains or overflows, but a clock's error stays the same. Once most groups have delivered 30 seconds in a row, all equally late to within 300 ms, it takes their time. A gateway does the same with the seals that mergers pass on, which they now do at once.
 
-**Cost.** If most groups' frames really are equally late for 30 s, a query's patience counts from when they come, until they are quicker again.
+**Cost.** If most groups' frames really are equally late for 30 s, a query's patience counts from when they come, until they are quicker again. A merger sends each gateway one more small message a second.
 
-**Test.** `TestAMergersEstimateGoesBackAtOnceOnlyIfItsOwnClockAndTheStationsDo`, `TestAMergersEstimateGoesBackIfOnlyTheStationsClocksDo` and `TestEstimatesFollowSealsThatAreSteadilyLateButNotThoseThatQueue` in internal/platform/clustertime.
+**Test.** `TestAMergersEstimateGoesBackAtOnceOnlyIfItsOwnClockAndTheStationsDo`, `TestAMergersEstimateGoesBackIfOnlyTheStationsClocksDo` and `TestEstimatesFollowSealsThatAreSteadilyLateButNotThoseThatQueue` in internal/platform/clustertime; `TestAnswersAreCompleteAgainAfterOnlyTheStationsClocksHaveSteppedBack` in internal/lab/sim.

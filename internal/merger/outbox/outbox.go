@@ -32,6 +32,7 @@ type Outbox struct {
 	env         node.Env
 	run         uint64
 	newest      reading.Second // that any group has sealed
+	announced   reading.Second // the newest that the gateways have been told of
 	next        []byte         // answers for the next batch
 	batches     []batch        // oldest first
 	number      uint64         // of the newest batch
@@ -77,7 +78,7 @@ func (o *Outbox) Flush(now node.Now) {
 		o.size += len(o.next)
 		o.next = o.next[:0]
 		o.broadcast(now, o.withTrace(now, o.batch(o.number)))
-	case now.Mono-o.sent >= limits.AnswerKeepAlive:
+	case now.Mono-o.sent >= limits.AnswerKeepAlive || o.newest > o.announced: // gateways tell the time by when they hear of seals
 		o.broadcast(now, o.position())
 	}
 	for len(o.batches) > 0 && (now.Mono-o.batches[0].made > limits.MergerRetention || o.size > o.limit) {
@@ -110,7 +111,7 @@ func (o *Outbox) withTrace(now node.Now, a wire.Answers) wire.Answers {
 }
 
 func (o *Outbox) broadcast(now node.Now, a wire.Answers) {
-	o.sent = now.Mono
+	o.sent, o.announced = now.Mono, o.newest
 	o.subscribers = slices.DeleteFunc(o.subscribers, func(s subscriber) bool { return s.until < now.Mono })
 	for _, s := range o.subscribers {
 		o.env.Send(s.gateway, &a)
