@@ -31,6 +31,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -72,7 +73,7 @@ type Config struct {
 	Log       *slog.Logger
 	Addresses map[string]string // of all coordinators, for nodes that were started before one moved
 
-	Notary trust.Notary // if set, signs the groups' rows
+	Notary trust.Notary // if set, signs the groups' rows and the list of tokens
 
 	HasWitnesses   bool // the store is the embedded one, which needs them
 	EarlierCluster bool // another has served the city before, if this coordinator bootstraps one
@@ -92,6 +93,8 @@ type Coordinator struct {
 	registration node.Registration
 
 	leader *leader // nil unless this coordinator leads
+
+	tokens atomic.Pointer[wire.TokensReply] // those in its own copy of the store, once it has read them
 
 	following     string // the leader's name, if another is known to lead
 	nextHeartbeat time.Duration
@@ -185,6 +188,8 @@ func (c *Coordinator) Receive(now node.Now, from string, m wire.Message) {
 		if c.leader != nil {
 			c.env.Send(from, &wire.DirectoryReply{Directory: c.leader.state.View.LookUp(m.Groups)})
 		}
+	case *wire.TokensRequest:
+		c.describeTokens(from, m)
 	case *wire.ViewUpdate:
 		if m.Holder != nil && !c.applyHolder(now, *m.Holder) {
 			return

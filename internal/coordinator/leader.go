@@ -55,6 +55,7 @@ type leader struct {
 	confirmed   node.Now // when the last successful commit was started
 
 	metAnotherCluster bool // a node has called with a folder of one
+	signedTokens      bool // in this term
 	ended             bool
 	inherited         bool // the term has yet to leave the range of revisions that an earlier one used
 
@@ -243,6 +244,7 @@ func (l *leader) commit(started node.Now, b *state.Batch) {
 	if writes {
 		l.state.ExpireTombstones(b)
 		l.signRows(b)
+		l.signTokens(b)
 	}
 	l.committing = true
 	var err error

@@ -86,7 +86,7 @@ func campaign(ctx context.Context, p *process.Process, c *Coordinator, backend e
 	if err := backend.Start(ctx); err != nil {
 		return err
 	}
-	go followTokens(ctx, backend, p.Mux.Keyring())
+	go followTokens(ctx, backend, p.Mux.Keyring(), &c.tokens)
 	follow := func(leader string) { p.Do(func(now node.Now) { c.Follow(now, leader) }) }
 	cutOff := func() (is bool) {
 		p.Do(func(now node.Now) { is = c.CutOff(now) })

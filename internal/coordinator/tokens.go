@@ -1,25 +1,65 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
+	"maps"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/gridline/gridline/internal/coordinator/etcd"
 	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/platform/access"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// followTokens keeps a coordinator's own keyring up to date. Only the leader has a view, so each reads the store.
-func followTokens(ctx context.Context, backend etcd.Backend, keyring *access.Keyring) {
+// followTokens keeps a coordinator's own keyring up to date, and its reply to nodes that start from their disks.
+// Only the leader has a view, so each reads the store.
+func followTokens(ctx context.Context, backend etcd.Backend, keyring *access.Keyring, reply *atomic.Pointer[wire.TokensReply]) {
 	for !keyring.Disabled() {
 		if rows, err := backend.ReadLocal(ctx, state.TokenPrefix); err == nil {
-			keyring.ApplyView(state.TokensIn(rows))
+			records, revision := state.TokensIn(rows)
+			keyring.ApplyView(records)
+			reply.Store(node.ListTokens(revision, records))
 		}
 		select {
 		case <-time.After(limits.TokenRefreshInterval):
 		case <-ctx.Done():
 			return
 		}
+	}
+}
+
+// describeTokens answers a node that starts from its disk. A coordinator that cannot lead may be the only one to know of a revocation.
+func (c *Coordinator) describeTokens(to string, request *wire.TokensRequest) {
+	if reply := c.tokens.Load(); reply != nil && reply.Revision > request.Revision {
+		c.env.Send(to, reply)
+	}
+}
+
+// signTokens adds the signed list of tokens to b, if that changes them. So does a term's first write, since the authority may be new.
+func (l *leader) signTokens(b *state.Batch) {
+	isToken := func(key string) bool { return state.TopicOfRecord(key) == state.TokenTopic }
+	changes := slices.ContainsFunc(b.Records.Drop, isToken) || slices.ContainsFunc(slices.Collect(maps.Keys(b.Records.Put)), isToken)
+	if l.signedTokens && !changes {
+		return
+	}
+	l.signedTokens = true
+	records := map[string][]byte{}
+	maps.Copy(records, l.state.View.Records)
+	for _, key := range b.Records.Drop {
+		delete(records, key)
+	}
+	maps.Copy(records, b.Records.Put)
+	list := node.ListTokens(b.Revision, records)
+	switch _, listed := records[access.ListRecord]; {
+	case l.config.Notary != nil && (listed || len(list.Hashes) > 0):
+		list.Signature = l.config.Notary.Sign(list.Statement(cmp.Or(b.Cluster, &l.state.View.Cluster).ID))
+		state.Put(&b.Records, access.ListRecord, []byte(wire.EncodeOnce(list)))
+	case listed:
+		state.Drop(&b.Records, access.ListRecord)
 	}
 }

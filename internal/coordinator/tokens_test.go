@@ -6,8 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/notary"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/access"
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 func TestATokensQueriesNeverCostMoreThanItsLimitUnderAnyLeader(t *testing.T) {
@@ -71,5 +74,30 @@ func TestTheLargeRowsOfAllTokensAreLimitedTogetherAndSmallOnesPass(t *testing.T)
 	w.Run(time.Second)
 	if failure := w.put(query(made+1, 1e6))[0].Failure; failure != nil {
 		t.Errorf("a second later: %v", failure)
+	}
+}
+
+func TestStationsGetASignedListOfTheTokensWithEachChange(t *testing.T) {
+	w := bootstrappedCluster(t, 6)
+	w.leader.coordinator.config.Notary = notary.Of("coordinator-0")
+	var record []byte
+	w.Tap = func(_, to string, m wire.Message) {
+		if m, ok := m.(*wire.ViewUpdate); ok && to == "station-1" && m.Update != nil && m.Update.Records.Put[access.ListRecord] != nil {
+			record = m.Update.Records.Put[access.ListRecord]
+		}
+	}
+	for _, value := range []string{"{}", ""} {
+		before := w.view().Revision
+		w.expect(nil, control.Request{WriteRecord: &control.RecordWrite{Key: "token/t", Value: []byte(value)}})
+		w.Run(2 * time.Second)
+		m, err := wire.Decode(record)
+		if err != nil {
+			t.Fatal(err)
+		}
+		list := m.(*wire.TokensReply)
+		signer := notary.Of("station-1").Signer(list.Statement(w.view().Cluster.ID), list.Signature)
+		if signer != "coordinator-0" || list.Revision <= before || (len(list.Hashes) == 0) != (value == "") {
+			t.Errorf("after writing %q, the list is %+v, signed by %q", value, list, signer)
+		}
 	}
 }

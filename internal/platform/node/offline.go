@@ -163,20 +163,24 @@ func (a *Attached) samples(groups []city.StationID) (samples [][]string) {
 
 // sampleOfStations is spread evenly over the ids, since neighbouring ones may share a machine.
 func (a *Attached) sampleOfStations() (names []string) {
-	self := a.registration.Self.Station
-	var others []city.StationID
+	others := a.otherStations()
+	size := min(stationsAsked, len(others))
+	for i := range size {
+		names = append(names, others[i*len(others)/size].Name())
+	}
+	return names
+}
+
+// otherStations are in the order of their ids, beginning after this node's own.
+func (a *Attached) otherStations() (others []city.StationID) {
 	for _, n := range a.view.Nodes {
 		if n.Role == view.Station && n.Name != a.registration.Self.Name && !n.Draining {
 			others = append(others, n.Station)
 		}
 	}
 	slices.Sort(others)
-	next, _ := slices.BinarySearch(others, self)
-	size := min(stationsAsked, len(others))
-	for i := range size {
-		names = append(names, others[(next+i*len(others)/size)%len(others)].Name())
-	}
-	return names
+	next, _ := slices.BinarySearch(others, a.registration.Self.Station)
+	return slices.Concat(others[next:], others[:next])
 }
 
 // newestGroups returns the groups of the node's view, or of the saved one if that is newer.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/memdisk"
+	"github.com/gridline/gridline/internal/lab/notary"
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
@@ -104,7 +105,6 @@ func TestANodeThatReachesNoNewerViewAcceptsNoTokenThatMayBeRevoked(t *testing.T)
 }
 
 func TestANodeOnASavedViewHearsOfARevocationFromAnyStationThatKnows(t *testing.T) {
-	known.Bug(t, "revoked-token-on-a-saved-view")
 	const stations = 2 * stationsAsked
 	folder := memdisk.New(1)
 	before := withTokens(folder, 10, "revoked")
@@ -124,5 +124,48 @@ func TestANodeOnASavedViewHearsOfARevocationFromAnyStationThatKnows(t *testing.T
 	}
 	if len(n.view.Records) > 0 {
 		t.Error("it accepts the token")
+	}
+}
+
+func TestANodeOnASavedViewHearsOfARevocationFromACoordinatorThatDoesNotLead(t *testing.T) {
+	folder := memdisk.New(1)
+	withTokens(folder, 10, "revoked")
+	n := startOn(folder, view.Gateway, 2)
+	n.pass(limits.OfflineStartAfter)
+	if n.Receive(n.now, n.coordinators[0], ListTokens(20, nil)); len(n.view.Records) > 0 {
+		t.Error("it accepts the token")
+	}
+}
+
+func TestAStationsListOfTokensCountsOnlyIfACoordinatorHasSignedIt(t *testing.T) {
+	// withList saves a view whose list of tokens has a signer.
+	withList := func(folder disk.Folder, revision int64, signer notary.Of, names ...string) *diskNode {
+		n := withTokens(folder, revision, names...)
+		list := ListTokens(revision+1, n.view.Records)
+		list.Signature = signer.Sign(list.Statement("city"))
+		u := &view.Update{Since: revision, Revision: revision + 1}
+		u.Records.Put = map[string][]byte{access.ListRecord: wire.EncodeOnce(list)}
+		n.apply(u)
+		n.pass(time.Second)
+		return n
+	}
+	for name, c := range map[string]struct {
+		own, other notary.Of
+		dropped    bool
+	}{
+		"signed":                      {"coordinator-0", "coordinator-1", true},
+		"invented":                    {"coordinator-0", "station-1", false},
+		"unproved like the saved one": {"nobody", "nobody", true},
+	} {
+		folder := memdisk.New(1)
+		withList(folder, 10, c.own, "fleet")
+		n := startOn(folder, view.Gateway, 2)
+		n.Notary = notary.Of("gateway-0")
+		n.pass(limits.OfflineStartAfter)
+		station := withList(memdisk.New(2), 20, c.other)
+		station.registration.Self.Role = view.Station
+		if n.hearTokens("station-1", station); (n.view.Records["token/fleet"] == nil) != c.dropped {
+			t.Errorf("%s: it has %v", name, slices.Sorted(maps.Keys(n.view.Records)))
+		}
 	}
 }

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"fmt"
+
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
@@ -132,8 +134,14 @@ type TokensRequest struct{ Revision int64 }
 
 // A TokensReply answers a TokensRequest.
 type TokensReply struct {
-	Revision int64
-	Hashes   []uint64 // of the tokens' records, sorted
+	Revision  int64
+	Hashes    []uint64 // of the tokens' records, sorted
+	Signature []byte   `cbor:",omitempty"` // a coordinator's, of both
+}
+
+// Statement returns what the signature is of.
+func (r *TokensReply) Statement(cluster string) string {
+	return fmt.Sprintf("in cluster %q, the tokens of revision %d are %x", cluster, r.Revision, r.Hashes)
 }
 
 // A KnownLog is a group's newest epoch, and an index that it has committed.
