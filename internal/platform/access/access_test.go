@@ -81,7 +81,7 @@ func TestTheConnectionsOfAllTokensShareOneLimitThatLocksNoneOut(t *testing.T) {
 		}
 		return accepted
 	}
-	if got := [...]int{connect("a"), connect("b"), connect("root")}; got != [...]int{100, fewConnections, 200} {
+	if got := [...]int{connect("a"), connect("b"), connect("root")}; got != [...]int{100, 50, 200} {
 		t.Errorf("they got %v", got)
 	}
 	for _, leave := range leaves {
@@ -89,6 +89,61 @@ func TestTheConnectionsOfAllTokensShareOneLimitThatLocksNoneOut(t *testing.T) {
 	}
 	if got := connect("b"); got != 100 {
 		t.Errorf("once all had left, one got %d", got)
+	}
+}
+
+// A guest leaves when it is closed, as a connection does.
+type guest struct{ leave func() }
+
+func (g *guest) Close() error { g.leave(); return nil }
+
+// connectMany returns how many of a token's attempts were accepted. It must run in a bubble.
+func connectMany(p *Principal, attempts int) (accepted int) {
+	for range attempts {
+		g := new(guest)
+		var err error
+		if g.leave, err = p.Connect(g); err == nil {
+			accepted++
+		}
+		synctest.Wait()
+	}
+	return accepted
+}
+
+func TestTokensThatHaveAllConnectionsGiveWayInProportionToTheirLimits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k := NewKeyring(DigestOf("root"))
+		k.LimitConnections(1000 * connectionBytes)
+		withLimit := func(n int) *Principal {
+			return newPrincipal(Record{Token: api.Token{Grant: api.Grant{Limits: api.Limits{Connections: n}}}}, "", &k.connections)
+		}
+		for range 4 {
+			connectMany(withLimit(250), 250)
+		}
+		if got := connectMany(withLimit(1000), 1000); got < 495 || got > 505 {
+			t.Errorf("a token with half of all the limits got %d of 1000", got)
+		}
+		for range 500 {
+			connectMany(withLimit(250), fewConnections)
+		}
+		open := 0
+		for _, places := range k.connections.byToken {
+			open += places.Len()
+		}
+		if open != 1000 {
+			t.Errorf("many tokens have %d in all", open)
+		}
+	})
+}
+
+func TestAGatewayOf512MBTakes5000Subscribers(t *testing.T) {
+	k := routerOf(api.Limits{Connections: 5000}, "a").keyring
+	k.LimitConnections(512 << 20)
+	p, _ := k.Find(t.Context(), "a")
+	for i := range 5000 {
+		if _, err := p.Connect(new(closer)); err != nil {
+			t.Fatalf("after %d: %v", i, err)
+		}
 	}
 }
 

@@ -1,23 +1,34 @@
 package access
 
 import (
+	"container/list"
+	"io"
 	"net/http"
 	"sync"
 )
 
 const (
 	// connectionBytes is about the most that a connection holds outside any other limit: its buffers, its stack, a header and a small body.
-	connectionBytes = 128 << 10
-	// A token may always have fewConnections, so that others cannot lock it out.
+	connectionBytes = 100 << 10
+	// A token that has only fewConnections loses none to another.
 	fewConnections = 8
+	// mostClosing is how many connections may have lost their places and still hold their memory.
+	mostClosing = 64
 )
 
-// A connectionPool limits the connections of all tokens but the root together. It is safe for concurrent use.
+// A connectionPool limits the connections of all tokens but the root together. When it is full, the token that uses most of its own limit
+// gives way to one that uses less, so that those who came first cannot lock the others out. It is safe for concurrent use.
 type connectionPool struct {
-	mu      sync.Mutex
-	most    int // 0 for no limit
-	total   int
-	byToken map[*Principal]int
+	mu            sync.Mutex
+	most          int // 0 for no limit
+	open, closing int
+	byToken       map[*Principal]*list.List // of *place, the oldest first
+}
+
+// A place is one connection's.
+type place struct {
+	conn io.Closer
+	lost bool
 }
 
 // LimitConnections keeps the tokens' connections to as many as fit in so many bytes.
@@ -27,22 +38,69 @@ func (k *Keyring) LimitConnections(memory int) {
 	k.connections.most = memory / connectionBytes
 }
 
-func (c *connectionPool) take(p *Principal) error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.most > 0 && c.total >= c.most && c.byToken[p] >= fewConnections {
-		return refuse(http.StatusTooManyRequests, "this node has memory for only %d connections of all tokens together", c.most)
+// MostConnections is that limit, or 0 if there is none.
+func (k *Keyring) MostConnections() int {
+	k.connections.mu.Lock()
+	defer k.connections.mu.Unlock()
+	if k.Disabled() {
+		return 0
 	}
-	c.total++
-	c.byToken[p]++
-	return nil
+	return k.connections.most
 }
 
-func (c *connectionPool) give(p *Principal) {
+// take gives a connection a place until leave is called.
+func (c *connectionPool) take(p *Principal, conn io.Closer) (leave func(), _ error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.total--
-	if c.byToken[p]--; c.byToken[p] == 0 {
+	if c.most > 0 && c.open >= c.most {
+		other := c.yieldingTo(p)
+		if other == nil || c.closing >= mostClosing {
+			return nil, refuse(http.StatusTooManyRequests, "this node has memory for only %d connections of all tokens together", c.most)
+		}
+		newest := c.remove(other, c.byToken[other].Back())
+		newest.lost = true
+		c.closing++
+		go newest.conn.Close()
+	}
+	if c.byToken[p] == nil {
+		c.byToken[p] = list.New()
+	}
+	own := &place{conn: conn}
+	element := c.byToken[p].PushBack(own)
+	c.open++
+	return func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if own.lost {
+			c.closing--
+		} else {
+			c.remove(p, element)
+		}
+	}, nil
+}
+
+// yieldingTo returns the token that must give up a connection for p, if any.
+func (c *connectionPool) yieldingTo(p *Principal) (fullest *Principal) {
+	part := func(of *Principal, connections int) float64 {
+		return float64(connections) / float64(of.Limits.Connections)
+	}
+	highest := 0.0
+	if own := c.byToken[p]; own != nil && own.Len() >= fewConnections {
+		highest = part(p, own.Len()+1)
+	}
+	for other, places := range c.byToken {
+		if used := part(other, places.Len()); places.Len() > fewConnections && used > highest {
+			fullest, highest = other, used
+		}
+	}
+	return fullest
+}
+
+func (c *connectionPool) remove(p *Principal, element *list.Element) *place {
+	places := c.byToken[p]
+	if places.Len() == 1 {
 		delete(c.byToken, p)
 	}
+	c.open--
+	return places.Remove(element).(*place)
 }

@@ -2,10 +2,12 @@ package access
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -96,6 +98,31 @@ func TestUnfinishedHeadersAreLimitedInAllAndAShortOneIsSpared(t *testing.T) {
 			if fmt.Fprint(honest, "\r\n"); statusAt(honest) != http.StatusOK {
 				t.Errorf("%s: the short request was not served", name)
 			}
+		})
+	}
+}
+
+func TestOnlySoManyRequestsWaitForTheirRefusals(t *testing.T) {
+	for _, token := range []string{"wrong", "a"} {
+		synctest.Test(t, func(t *testing.T) {
+			r := routerOf(api.Limits{Connections: 1}, "a")
+			p, _ := r.keyring.Find(t.Context(), "a")
+			p.Connect(new(closer))
+			var waiting atomic.Int64
+			for range 2 * mostHeld {
+				waiting.Add(1)
+				go func() {
+					state := context.WithValue(t.Context(), connStateKey{}, &connState{})
+					request := httptest.NewRequestWithContext(state, "GET", "/echo", nil)
+					request.Header.Set("Authorization", "Bearer "+token)
+					r.ServeHTTP(httptest.NewRecorder(), request)
+					waiting.Add(-1)
+				}()
+			}
+			if synctest.Wait(); waiting.Load() != mostHeld {
+				t.Errorf("with token %q, %d wait", token, waiting.Load())
+			}
+			time.Sleep(time.Minute)
 		})
 	}
 }

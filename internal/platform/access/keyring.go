@@ -1,11 +1,13 @@
 package access
 
 import (
+	"container/list"
 	"context"
 	"encoding/json"
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/gridline/gridline/internal/limits"
@@ -17,6 +19,7 @@ type Keyring struct {
 	root       *Principal
 
 	connections connectionPool
+	held        atomic.Int32 // requests that wait, and count as no token's
 
 	mu         sync.Mutex
 	principals map[Digest]*Principal // nil until the first ApplyView
@@ -25,7 +28,7 @@ type Keyring struct {
 
 // NewKeyring returns a keyring that knows only the root token. Without one, everybody is root.
 func NewKeyring(root Digest) *Keyring {
-	return &Keyring{rootDigest: root, root: newRoot(), connections: connectionPool{byToken: map[*Principal]int{}}, changed: make(chan struct{})}
+	return &Keyring{rootDigest: root, root: newRoot(), connections: connectionPool{byToken: map[*Principal]*list.List{}}, changed: make(chan struct{})}
 }
 
 // Disabled reports whether the node asks for no tokens.
@@ -81,15 +84,30 @@ func (k *Keyring) Find(ctx context.Context, secret string) (*Principal, error) {
 		if p != nil {
 			return p, nil
 		}
-		select {
-		case <-changed:
+		if k.hold(ctx, time.Until(deadline), changed) {
 			continue
-		case <-time.After(time.Until(deadline)):
-		case <-ctx.Done():
 		}
 		if !loaded {
 			return nil, refuse(http.StatusServiceUnavailable, "this node has not received the cluster's tokens yet")
 		}
 		return nil, refuse(http.StatusUnauthorized, "the token is not known, or has been revoked")
 	}
+}
+
+// mostHeld is how many requests may wait for their refusals. Each keeps its header although its connection has closed.
+const mostHeld = 1024
+
+// hold delays a refusal, unless too many wait already. It reports whether changed has ended the wait.
+func (k *Keyring) hold(ctx context.Context, d time.Duration, changed <-chan struct{}) bool {
+	defer k.held.Add(-1)
+	if k.held.Add(1) > mostHeld {
+		return false
+	}
+	select {
+	case <-changed:
+		return true
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return false
 }

@@ -127,7 +127,7 @@ func (p *Principal) Release(q Quota, amount int) {
 	}
 }
 
-// Connect counts a connection as the token's until leave is called, and closes it if the token is revoked.
+// Connect counts a connection as the token's until leave is called, and closes it if the token is revoked, or must give way to another.
 func (p *Principal) Connect(conn io.Closer) (leave func(), err error) {
 	if !p.Limited() {
 		return func() {}, nil
@@ -135,14 +135,15 @@ func (p *Principal) Connect(conn io.Closer) (leave func(), err error) {
 	if err := p.Acquire(Connections, 1); err != nil {
 		return nil, err
 	}
-	if err := p.connections.take(p); err != nil {
+	leavePool, err := p.connections.take(p, conn)
+	if err != nil {
 		p.Release(Connections, 1)
 		return nil, err
 	}
 	cancelClose := context.AfterFunc(p.revoked, func() { time.AfterFunc(revokeDelay, func() { conn.Close() }) })
 	return func() {
 		cancelClose()
-		p.connections.give(p)
+		leavePool()
 		p.Release(Connections, 1)
 	}, nil
 }

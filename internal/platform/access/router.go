@@ -114,7 +114,7 @@ func (r *Router) admit(request *http.Request, needs Rights) (p *Principal, err e
 		return nil, err
 	}
 	if err := connStateOf(request).assign(p); err != nil {
-		p.sleep(maxWait)
+		r.keyring.hold(p.revoked, maxWait, nil)
 		return nil, err
 	}
 	if err := p.Admit(needs); err != nil {

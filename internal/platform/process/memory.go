@@ -26,7 +26,7 @@ func (p *Process) LimitMemory(megabytes int) int {
 
 // assumedMemory is what a node that is told no limit sizes its connections by. The least leaves room for one from each of 5,000 vehicles.
 func assumedMemory() int {
-	const least, most = 640 << 20, 8 << 30
+	const least, most = 512 << 20, 6400 << 20
 	return max(least, min(cgroup.Memory(), systemMemoryLimit(), most))
 }
 

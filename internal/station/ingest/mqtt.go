@@ -42,7 +42,8 @@ const (
 // A client gives its token as the password.
 func (s *Server) ServeMQTT(ctx context.Context, listener net.Listener, keyring *access.Keyring) {
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
-	clients := semaphore.NewWeighted(maxMQTTClients)
+	// Tokens must meet their own limit first, which is fair. At this one nobody is heard.
+	clients := semaphore.NewWeighted(int64(max(maxMQTTClients, keyring.MostConnections()+maxMQTTClients/4)))
 	var unauthenticated access.Unauthenticated
 	for clients.Acquire(ctx, 1) == nil {
 		conn, err := listener.Accept()
