@@ -140,6 +140,15 @@ func TestAShareThatOverlapsWhatWasTakenIsReportedAndIsNotCounted(t *testing.T) {
 	}
 }
 
+// emptyFrame says that none of a group's cells had a reading.
+func (w *harness) emptyFrame(group city.StationID, second reading.Second) []byte {
+	f := frame.Frame{Group: group, Second: second}
+	for _, cell := range w.view.City.CellsOf(group) {
+		f.Shares = append(f.Shares, frame.Share{Cell: cell, Slots: reading.AllSlots})
+	}
+	return f.Encode()
+}
+
 func TestAStationCannotReplaceTheFramesOfAGroupThatItHasNoPartIn(t *testing.T) {
 	for name, forge := range map[string]func([]byte) wire.Message{
 		"delivered": func(b []byte) wire.Message { return &wire.Delivery{Group: 0, Frame: b, Relay: true} },
@@ -150,9 +159,7 @@ func TestAStationCannotReplaceTheFramesOfAGroupThatItHasNoPartIn(t *testing.T) {
 			w := newHarness(t, options{})
 			r := w.addQuery(view.Query{Area: southWest})
 			w.run(6.6)
-			cell, _, _ := w.view.City.Grid.Locate(southWest[0][0][0])
-			forged := frame.Frame{Group: 0, Second: origin + 6, Shares: []frame.Share{{Cell: cell, Slots: reading.AllSlots}}}
-			w.send("station-1", "a", forge(forged.Encode()))
+			w.send("station-1", "a", forge(w.emptyFrame(0, origin+6)))
 			w.run(5)
 			w.wantComplete(r, 0, 10, normal)
 		})
@@ -168,13 +175,33 @@ func TestAMemberThatLeftBeforeTheMergerStartedIsRefusedButNotReported(t *testing
 	u.Groups.Put = map[city.StationID]view.Group{0: row}
 	w.change(&u)
 	w.run(6.6)
-	cell, _, _ := w.view.City.Grid.Locate(southWest[0][0][0])
-	empty := frame.Frame{Group: 0, Second: origin + 6, Shares: []frame.Share{{Cell: cell, Slots: reading.AllSlots}}}
-	w.send("station-1", "a", &wire.Delivery{Group: 0, Frame: empty.Encode(), Relay: true})
+	w.send("station-1", "a", &wire.Delivery{Group: 0, Frame: w.emptyFrame(0, origin+6), Relay: true})
 	w.run(5)
 	w.wantComplete(r, 0, 10, normal)
 	if n := testutil.ToFloat64(w.hosts["a"].merger.metrics.rejected.WithLabelValues("foreign")); n > 0 {
 		t.Errorf("%v frames were reported as foreign", n)
+	}
+}
+
+func TestAFormerMemberCannotReplaceTheFramesOfSecondsAfterItLeft(t *testing.T) {
+	for name, forge := range map[string]func([]byte) wire.Message{
+		"delivered": func(b []byte) wire.Message { return &wire.Delivery{Group: 0, Frame: b, Relay: true} },
+		"fetched":   func(b []byte) wire.Message { return &wire.FetchReply{Frames: [][]byte{b}} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newHarness(t, options{})
+			r := w.addQuery(view.Query{Area: southWest})
+			row := w.view.Groups[0]
+			for _, leaving := range [][]city.StationID{{1}, nil} {
+				row.InitialMembers, row.Leaving = []city.StationID{0, 1}, leaving
+				w.change(&view.Update{Groups: view.Changes[city.StationID, view.Group]{Put: map[city.StationID]view.Group{0: row}}})
+				w.run(1)
+			}
+			w.run(14.6)
+			w.send("station-1", "a", forge(w.emptyFrame(0, origin+16)))
+			w.run(5)
+			w.wantComplete(r, 0, 20, normal)
+		})
 	}
 }
 

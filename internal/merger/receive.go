@@ -7,6 +7,7 @@ import (
 	"github.com/gridline/gridline/internal/merger/framecache"
 	"github.com/gridline/gridline/internal/merger/pending"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/trace"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -27,6 +28,8 @@ func (m *Merger) Receive(now node.Now, from string, message wire.Message) {
 	case *wire.ConfirmFrame:
 		if !m.fetcher.MayHave(from, message.Group) {
 			m.reportForeign(now, from, message.Group)
+		} else if m.fetcher.HadLeft(from, message.Group, message.Second) {
+			return
 		} else if m.relay(from, message.Group, &message.Relay, message); len(message.More) > 0 {
 			m.enqueue(now, from, message, message.More)
 		} else {
@@ -62,9 +65,9 @@ func (m *Merger) Receive(now node.Now, from string, message wire.Message) {
 	}
 }
 
-// relay passes a message on to the partner if its flag asks for that.
+// relay passes a message on to the partner if its flag asks for that. The partner could not check the second of a former member's frame.
 func (m *Merger) relay(from string, group city.StationID, asked *bool, message wire.Message) {
-	if *asked && m.fetcher.MayHave(from, group) {
+	if *asked && m.fetcher.MayHave(from, group) && !m.fetcher.HadLeft(from, group, ownership.Forever) {
 		*asked = false
 		m.partner.send(m.env, message)
 	}
@@ -116,7 +119,7 @@ func (m *Merger) receiveFrames(now node.Now, a *arrival) {
 	}
 }
 
-// isForeign reports a frame of a group that its station has no part in. A stolen station could otherwise replace any group's readings.
+// isForeign reports a frame of a group that its station had no part in at that second. A stolen station could otherwise replace any group's readings.
 // The partner relays a live frame before it has unpacked it, so it has checked only the group that the message names.
 func (m *Merger) isForeign(now node.Now, a *arrival, f *form.Frame) bool {
 	named := f.Group
@@ -129,7 +132,7 @@ func (m *Merger) isForeign(now node.Now, a *arrival, f *form.Frame) bool {
 		return false // it only adds to a frame of the group that it names
 	}
 	if m.fetcher.MayHave(a.from, f.Group) && (f.Group == named || a.from != m.partner.name) {
-		return false
+		return m.fetcher.HadLeft(a.from, f.Group, f.Second)
 	}
 	m.reportForeign(now, a.from, f.Group)
 	return true

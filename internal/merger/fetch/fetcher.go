@@ -32,10 +32,11 @@ const (
 
 // A Fetcher handles all of a merger's subscriptions to stations and fetches from them.
 type Fetcher struct {
-	env    node.Env
-	view   *view.View
-	forms  forms
-	groups map[city.StationID]*group
+	env     node.Env
+	view    *view.View
+	forms   forms
+	groups  map[city.StationID]*group
+	changed []*group // those whose departures are yet to be noted
 
 	subscriptions
 	partner string // the other merger of the pair, while it is alive
@@ -55,14 +56,15 @@ type Fetcher struct {
 type group struct {
 	id              city.StationID
 	members         []city.StationID
-	leaving         []city.StationID // former members that may still lead
-	formers         []city.StationID // former members, the latest to leave first
-	lastDelivery    time.Duration    // when it last delivered, or was first subscribed to
-	size            int              // of its last delivery
-	waitsUntil      time.Duration    // until then its frames are assumed to be waiting for room in its send window
-	leader          string           // the station that last sent this merger one of its frames
-	linkBytes       int              // the size of its last frame on the link
-	newest          reading.Second   // the newest second that it has delivered
+	leaving         []city.StationID          // former members that may still lead
+	formers         []city.StationID          // former members, the latest to leave first
+	lastSeconds     map[string]reading.Second // by name: those of the stations that have left (formers.go)
+	lastDelivery    time.Duration             // when it last delivered, or was first subscribed to
+	size            int                       // of its last delivery
+	waitsUntil      time.Duration             // until then its frames are assumed to be waiting for room in its send window
+	leader          string                    // the station that last sent this merger one of its frames
+	linkBytes       int                       // the size of its last frame on the link
+	newest          reading.Second            // the newest second that it has delivered
 	hasDelivered    bool
 	subscribed      bool
 	needed          bool                   // it is a home of the territory, or the plan transfers slots to it
@@ -88,6 +90,7 @@ func (f *Fetcher) group(id city.StationID) *group {
 		}
 		g.setMembers(f.view.Groups[id])
 		f.groups[id] = g
+		f.changed = append(f.changed, g)
 	}
 	return g
 }
@@ -128,6 +131,7 @@ func (f *Fetcher) ApplyView(u *view.Update) {
 		if g := f.groups[id]; g != nil && (!slices.Equal(g.members, row.Members) || !slices.Equal(g.leaving, row.Leaving)) {
 			g.setMembers(row)
 			f.stale = true
+			f.changed = append(f.changed, g)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/ownership"
@@ -129,6 +130,17 @@ func TestOnlyAGroupsOwnStationsCanLeadItOrSayThatAReadingIsSaved(t *testing.T) {
 	r.ReceiveAcks(now, "station-1", &wire.Acks{Leaders: claim.Leaders})
 	if r.ReceiveAcks(now, "station-5", claim); len(got) != 1 || r.queueFor(0).leader != "station-5" {
 		t.Errorf("once a member has named it the reading is %v, and %s leads", got, r.queueFor(0).leader)
+	}
+}
+
+func TestAFirstMemberThatHasLeftCannotDrawAGroupsReadings(t *testing.T) {
+	known.Bug(t, "stolen-former-member-is-believed")
+	now := node.Now{Mono: time.Second, Wall: 1_800_000_001_300}
+	r, _ := newSpareRouter(t, now)
+	r.View.Groups = map[city.StationID]view.Group{0: {Members: []city.StationID{0, 1, 2}, InitialMembers: []city.StationID{0, 1, 5}}}
+	q := r.queueFor(0)
+	if r.ReceiveAcks(now, "station-5", &wire.Acks{Leaders: []wire.Leader{{Group: 0, Station: 5}}}); q.leader == "station-5" {
+		t.Error("it is sent the group's readings, and can say that they are saved")
 	}
 }
 
