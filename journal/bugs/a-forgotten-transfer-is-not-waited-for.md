@@ -9,7 +9,7 @@ Partly fixed. Wrong answer.
 **Fix.** With TLS the coordinators sign each row's destinations, and one station can give them back. Without TLS its word is enough.
 
 It stays open when no node that knows of the transfer reaches the coordinators: the destination is cut off with most of its grantors, and all on this side are old copies or new. The coordinators cannot tell that from a dead group that never had any slots, for which no new log may wait.
-What is left to try is a lease from the home: a destination would save readings only while it hears from the log that gave it the slots, and a new log would wait for that to run out. Transferred slots would then take no readings while their home has no leader. That has not been tried in code.
+A lease from the home was tried: a destination gave its slots back after 7 s without a reply from the home's log, and every new log began 7 s later. That passed the test below. But every new log must wait, whether or not it had transfers, so a group with a dead member no longer saved again within 15 s: `TestThePromisesHoldWhileAMemberIsDead` failed, as did five tests of new logs in internal/station. What is left to try is to wait only after a lost log, which would close only a part of it.
 
 **Cost.** With TLS, about 550 bytes in the row of each group that has ever transferred slots. Rows have a new field.
 

@@ -8,7 +8,7 @@ Partly fixed. Security.
 
 **Fix.** A second more than a minute ahead is not taken, and the group is asked again. So the wait ends when the stolen station is drained or replaced.
 
-Silence cannot be told from that of an honest destination which is cut off and still saves readings in those slots, so a destination that may have slots must be waited for. What is left to try is to strike a group off the list once its slots are back. That needs the home's log to promise, durably, that no leader with an older plan will transfer to it again. [A lease from the home](a-forgotten-transfer-is-not-waited-for.md) would end the wait too. Neither has been tried in code.
+Silence cannot be told from that of an honest destination which is cut off and still saves readings in those slots, so a destination that may have slots must be waited for. What is left to try is to strike a group off the list once its slots are back. That needs the home's log to promise, durably, that no leader with an older plan will transfer to it again. [A lease from the home](a-forgotten-transfer-is-not-waited-for.md) could end the wait too, but made every new log too slow when it was tried.
 
 **Cost.** None.
 
