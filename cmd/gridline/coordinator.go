@@ -85,6 +85,7 @@ func (c *coordinatorCommand) Run(ctx context.Context) error {
 	return coordinator.Run(ctx, p, coordinator.Config{
 		Self: p.Self, City: place, ClusterID: strings.ToLower(rand.Text()[:16]), Log: p.Log, Notary: p.Notary(), Addresses: c.Coordinators, HasWitnesses: len(c.Etcd) == 0,
 		Plan: settings, Neighbourhood: c.Neighbourhood, ReplaceAfter: c.ReplaceAfter, BootstrapAfter: c.BootstrapAfter, EarlierCluster: c.EarlierCluster,
+		TokensFile: filepath.Join(c.Dir, "tokens"),
 	}, backend, witnesses)
 }
 

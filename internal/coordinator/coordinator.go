@@ -31,7 +31,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -75,6 +74,8 @@ type Config struct {
 
 	Notary trust.Notary // if set, signs the groups' rows and the list of tokens
 
+	TokensFile string // where Run keeps the list of tokens
+
 	HasWitnesses   bool // the store is the embedded one, which needs them
 	EarlierCluster bool // another has served the city before, if this coordinator bootstraps one
 
@@ -94,7 +95,7 @@ type Coordinator struct {
 
 	leader *leader // nil unless this coordinator leads
 
-	tokens atomic.Pointer[wire.TokensReply] // those in its own copy of the store, once it has read them
+	tokens tokenList
 
 	following     string // the leader's name, if another is known to lead
 	nextHeartbeat time.Duration

@@ -37,6 +37,8 @@ func Run(ctx context.Context, p *process.Process, config Config, backend etcd.Ba
 	p.Mux.Handle("POST "+control.Path, access.Administer, controlHandler{p, c})
 	p.Metrics.MustRegister(metrics{p, c})
 
+	c.tokens.load(c.config.TokensFile)
+
 	ctx, stop := context.WithCancel(ctx)
 	logic := &processLogic{Logic: c, witnesses: witnesses, started: make(chan struct{})}
 	campaigned := make(chan struct{})

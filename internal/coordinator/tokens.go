@@ -1,9 +1,13 @@
 package coordinator
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
+	"hash/crc32"
 	"maps"
+	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -12,18 +16,18 @@ import (
 	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/platform/access"
+	"github.com/gridline/gridline/internal/platform/disk"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// followTokens keeps a coordinator's own keyring up to date, and its reply to nodes that start from their disks.
-// Only the leader has a view, so each reads the store.
-func followTokens(ctx context.Context, backend etcd.Backend, keyring *access.Keyring, reply *atomic.Pointer[wire.TokensReply]) {
+// followTokens keeps a coordinator's own keyring up to date, and its list of the tokens. Only the leader has a view, so each reads the store.
+func followTokens(ctx context.Context, backend etcd.Backend, keyring *access.Keyring, list *tokenList) {
 	for !keyring.Disabled() {
 		if rows, err := backend.ReadLocal(ctx, state.TokenPrefix); err == nil {
 			records, revision := state.TokensIn(rows)
 			keyring.ApplyView(records)
-			reply.Store(node.ListTokens(revision, records))
+			list.set(node.ListTokens(revision, records))
 		}
 		select {
 		case <-time.After(limits.TokenRefreshInterval):
@@ -33,9 +37,41 @@ func followTokens(ctx context.Context, backend etcd.Backend, keyring *access.Key
 	}
 }
 
+// A tokenList is a coordinator's reply to nodes that start from their disks. It has a file, since a coordinator that restarts alone does not open its store.
+type tokenList struct {
+	reply atomic.Pointer[wire.TokensReply]
+	path  string
+	saved []byte
+}
+
+// load reads the file, which counts as none if it is damaged.
+func (l *tokenList) load(path string) {
+	l.path = path
+	l.saved, _ = os.ReadFile(path)
+	if len(l.saved) > crc32.Size {
+		m, _ := wire.Decode(l.saved[:len(l.saved)-crc32.Size])
+		if reply, ok := m.(*wire.TokensReply); ok && bytes.Equal(textOfList(reply), l.saved) {
+			l.reply.Store(reply)
+		}
+	}
+}
+
+// set replaces the list. If it cannot be saved, the next call tries again.
+func (l *tokenList) set(reply *wire.TokensReply) {
+	l.reply.Store(reply)
+	if text := textOfList(reply); !bytes.Equal(text, l.saved) && disk.ReplacePrivate(l.path, text) == nil {
+		l.saved = text
+	}
+}
+
+func textOfList(reply *wire.TokensReply) []byte {
+	text := wire.EncodeOnce(reply)
+	return binary.LittleEndian.AppendUint32(text, crc32.ChecksumIEEE(text))
+}
+
 // describeTokens answers a node that starts from its disk. A coordinator that cannot lead may be the only one to know of a revocation.
 func (c *Coordinator) describeTokens(to string, request *wire.TokensRequest) {
-	if reply := c.tokens.Load(); reply != nil && reply.Revision > request.Revision {
+	if reply := c.tokens.reply.Load(); reply != nil && reply.Revision > request.Revision {
 		c.env.Send(to, reply)
 	}
 }

@@ -3,6 +3,9 @@ package coordinator
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
+	"reflect"
 	"testing"
 	"time"
 
@@ -99,5 +102,24 @@ func TestStationsGetASignedListOfTheTokensWithEachChange(t *testing.T) {
 		if signer != "coordinator-0" || list.Revision <= before || (len(list.Hashes) == 0) != (value == "") {
 			t.Errorf("after writing %q, the list is %+v, signed by %q", value, list, signer)
 		}
+	}
+}
+
+func TestACoordinatorKnowsTheTokensBeforeItHasOpenedItsStore(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "tokens")
+	restart := func() *tokenList {
+		list := new(tokenList)
+		list.load(path)
+		return list
+	}
+	want := &wire.TokensReply{Revision: 20, Hashes: []uint64{1, 2}}
+	restart().set(want)
+	if got := restart().reply.Load(); !reflect.DeepEqual(got, want) {
+		t.Errorf("it has %+v", got)
+	}
+	text, _ := os.ReadFile(path)
+	text[len(text)-5]++ // the last hash
+	if os.WriteFile(path, text, 0o600); restart().reply.Load() != nil {
+		t.Error("it believes a damaged file")
 	}
 }

@@ -7,7 +7,7 @@ it.
 
 **Cause.** Only stations asked others before they started from their disks, and not about tokens.
 
-**Fix.** Every node that starts so asks the coordinators, which answer from their own copies of the store, the gateways, the mergers and a sample of stations, and drops each token that a newer view lacks. It asks them all again every 5 s, since one may get a newer view
+**Fix.** Every node that starts so asks the coordinators, which each keep a list in the file `tokens`, the gateways, the mergers and a sample of stations, and drops each token that a newer view lacks. It asks them all again every 5 s, since one may get a newer view
 from a leader that this node cannot reach. A gateway that [waits for its name](a-gateway-on-an-old-copy-joins-late.md) gets the leader's view meanwhile. A gateway or merger saves what it has dropped. A station asks again after each restart.
 In each round it also asks some of the other stations, until all have had their turn. So that a stolen one cannot make it refuse good tokens, with TLS the coordinators sign a list of the tokens, and a station must repeat that.
 
@@ -21,4 +21,4 @@ If a node's saved view is from before the lists, or of a former authority, a sto
 **Test.** `TestANodeOnASavedViewDropsTheTokensThatANewerViewLacks`, `TestANodeOnASavedViewHearsOfARevocationFromOneThatKnewNothingAtFirst` and `TestATokenThatWasDroppedStaysDroppedAfterARestart` in internal/platform/node, and
 `TestACityRestartsWithoutCoordinatorsAndAnOldDiskRevivesNoToken` in cmd/gridline. Also `TestANodeOnASavedViewHearsOfARevocationFromAnyStationThatKnows`,
 `TestANodeOnASavedViewHearsOfARevocationFromACoordinatorThatDoesNotLead` and `TestAStationsListOfTokensCountsOnlyIfACoordinatorHasSignedIt` in internal/platform/node, and
-`TestStationsGetASignedListOfTheTokensWithEachChange` in internal/coordinator. `TestANodeThatReachesNoNewerViewAcceptsNoTokenThatMayBeRevoked` in internal/platform/node is expected to fail.
+`TestStationsGetASignedListOfTheTokensWithEachChange` and `TestACoordinatorKnowsTheTokensBeforeItHasOpenedItsStore` in internal/coordinator. `TestANodeThatReachesNoNewerViewAcceptsNoTokenThatMayBeRevoked` in internal/platform/node is expected to fail.
