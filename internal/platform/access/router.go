@@ -68,7 +68,9 @@ func (r *Router) Handle(pattern string, needs Rights, h http.Handler, parameters
 		}
 		request = request.WithContext(context.WithValue(request.Context(), principalKey{}, p))
 		if p.Limited() {
-			request.Body = throttledBody{http.MaxBytesReader(w, request.Body, int64(p.Limits.BodyBytes)), p}
+			body := &throttledBody{http.MaxBytesReader(w, request.Body, int64(p.Limits.BodyBytes)), p, int(request.ContentLength)}
+			defer body.chargeUnsent()
+			request.Body = body
 			w = throttledWriter{w, p}
 		}
 		if request.ContentLength != 0 && request.Header.Get("Expect") == "" {
@@ -157,13 +159,18 @@ func FromThisMachine(r *http.Request) bool {
 type throttledBody struct {
 	io.ReadCloser
 	principal *Principal
+	unsent    int // of its announced length
 }
+
+// chargeUnsent keeps a token from announcing bodies for nothing. A station sets time aside by their length, or counts them as readings that it has refused.
+func (b *throttledBody) chargeUnsent() { b.principal.ChargeInput(max(b.unsent, 0)) }
 
 // maxThrottledRead is the most that is read before waiting, so that many connections at once gain little.
 const maxThrottledRead = 32 << 10
 
-func (b throttledBody) Read(to []byte) (int, error) {
+func (b *throttledBody) Read(to []byte) (int, error) {
 	n, err := b.ReadCloser.Read(to[:min(len(to), maxThrottledRead)])
+	b.unsent -= n
 	b.principal.ThrottleInput(n)
 	return n, err
 }

@@ -1,6 +1,8 @@
 package ingest
 
 import (
+	"bufio"
+	"bytes"
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
@@ -10,6 +12,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/eclipse/paho.golang/packets"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
@@ -230,6 +234,30 @@ func TestJSONThatTheStationHasNoTimeForIsRefusedAndCounted(t *testing.T) {
 		request.ContentLength = length
 		if s.mux.ServeHTTP(response, request); response.Code != http.StatusServiceUnavailable || s.refused != 2 {
 			t.Errorf("with a length of %d it got %d, and the station was told of %d readings", length, response.Code, s.refused)
+		}
+	}
+}
+
+func TestTheStationIsToldOfAnMQTTPacketThatIsRefusedUnread(t *testing.T) {
+	s := limitedStation(api.Limits{})
+	s.bodies.TryAcquire(maxBodiesBytes)
+	var packet bytes.Buffer
+	(&packets.Publish{Topic: "readings", Payload: make([]byte, 1000*jsonReadingBytes)}).WriteTo(&packet)
+	c := &mqttClient{in: bufio.NewReader(&packet), principal: s.limited(t)}
+	if _, err := c.read(&reservation{server: s.Server, principal: c.principal}); err != violation(packets.DisconnectServerBusy) || s.refused != 1001 {
+		t.Errorf("got %v, and the station was told of %d readings", err, s.refused)
+	}
+}
+
+func TestATokenPaysForTheWholeOfABodyThatItOnlyAnnounces(t *testing.T) {
+	for _, noTime := range []bool{true, false} { // It counts as refused readings, or it takes the time that others need.
+		s := limitedStation(api.Limits{BytesInPerS: 1000}) // at which that takes an hour
+		s.noTime.Store(noTime)
+		request := httptest.NewRequest(http.MethodPost, "/v1/readings", strings.NewReader(""))
+		request.Header.Set("Authorization", "Bearer limited")
+		request.ContentLength = 4 << 20
+		if s.mux.ServeHTTP(httptest.NewRecorder(), request); !s.limited(t).InputExhausted() {
+			t.Errorf("it cost nothing, and the station was told of %d readings", s.refused)
 		}
 	}
 }

@@ -119,7 +119,7 @@ func (violation) Error() string { return "the client broke the protocol" }
 
 func (c *mqttClient) connect(ctx context.Context, keyring *access.Keyring) error {
 	_ = c.conn.SetDeadline(time.Now().Add(connectTimeout))
-	b, err := readPacket(c.in, c.in, maxConnectBytes) // an unauthenticated client gets none of the memory budget
+	b, _, err := readPacket(c.in, c.in, maxConnectBytes) // an unauthenticated client gets none of the memory budget
 	if err != nil {
 		return err
 	}
@@ -223,9 +223,13 @@ func (c *mqttClient) next(messages chan<- *message) error {
 }
 
 func (c *mqttClient) read(memory *reservation) (packets.Packet, error) {
-	b, err := readPacket(c.in, reservingReader{memory, c.in}, maxPacketBytes)
+	b, length, err := readPacket(c.in, reservingReader{memory, c.in}, maxPacketBytes)
+	if err == errOverloaded {
+		c.principal.ChargeInput(int(length))
+		memory.noteUnread(err, int64(length))
+		return nil, violation(packets.DisconnectServerBusy)
+	}
 	if err != nil {
-		memory.noteUnread(err, 0)
 		return nil, err
 	}
 	c.principal.ChargeInput(batchBytes + len(b))

@@ -21,28 +21,24 @@ const (
 	unacceptableVersion = old.ErrRefusedBadProtocolVersion
 )
 
-// readPacket returns a packet's bytes. It checks the length first, since the codecs would allocate any length that
-// is claimed.
-func readPacket(r *bufio.Reader, body io.Reader, limit uint64) ([]byte, error) {
+// readPacket returns a packet's bytes, and the length of its body even if that cannot be read. It checks the length first,
+// since the codecs would allocate any length that is claimed.
+func readPacket(r *bufio.Reader, body io.Reader, limit uint64) (packet []byte, length uint64, err error) {
 	kind, err := r.ReadByte()
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	length, err := binary.ReadUvarint(r)
-	if err != nil {
-		return nil, err
+	if length, err = binary.ReadUvarint(r); err != nil {
+		return nil, 0, err
 	}
 	if length > limit {
-		return nil, violation(packets.DisconnectPacketTooLarge)
+		return nil, length, violation(packets.DisconnectPacketTooLarge)
 	}
 	b := bytes.NewBuffer(binary.AppendUvarint([]byte{kind}, length))
 	if _, err := io.CopyN(b, body, int64(length)); err != nil {
-		if err == errOverloaded {
-			return nil, violation(packets.DisconnectServerBusy)
-		}
-		return nil, err
+		return nil, length, err
 	}
-	return b.Bytes(), nil
+	return b.Bytes(), length, nil
 }
 
 // connectRefusal is the code of a CONNACK that says the same as an HTTP status.
