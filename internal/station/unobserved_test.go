@@ -752,3 +752,89 @@ func TestStrayLateReadingsAndSlowResendsOnAQuietRoadLeaveAllObserved(t *testing.
 	}
 	w.mustHaveObservedAll()
 }
+
+func TestALateFeedStaysNoticedWhileItsSizeWaversAboutThatOfABurst(t *testing.T) {
+	for name, sizes := range map[string][]int{
+		"mostly below": append(slices.Repeat([]int{5}, 24), 10),
+		"mostly above": {12, 12, 12, 12, 12, 12, 8, 8, 8, 8, 8, 8, 8, 8},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newTestCluster(t, 1)
+			w.Run(10 * time.Second)
+			began := w.Second()
+			for i := range 45 {
+				w.nodes[3].offer(w.lot(sizes[i%len(sizes)], w.Millis()-3000)...)
+				w.Run(time.Second)
+			}
+			w.mustNotHaveObserved(0, began+20, began+42)
+
+			ended := w.Second()
+			w.Run(30 * time.Second)
+			if got := w.unobservedOf(0); got[len(got)-1] > ended+5 {
+				t.Errorf("it ended in %d, and %v are unobserved", ended, got)
+			}
+		})
+	}
+}
+
+func TestStrandedSendersStayUnobservedThroughAChangeOfLeader(t *testing.T) {
+	w := newTestCluster(t, 1)
+	stranded := false
+	w.Every(100*ms, func() {
+		if w.nodes[3].offer(w.lot(1, w.Millis())...); !stranded {
+			w.nodes[4].offer(w.lot(3, w.Millis())...)
+		}
+	})
+	w.Run(12 * time.Second)
+	stranded = true
+	w.nodes[4].kill()
+	w.Run(5 * time.Second)
+	w.nodes[0].kill()
+	w.Run(2 * time.Second)
+	w.nodes[0].start()
+	began := w.Second()
+	w.Run(20 * time.Second)
+	w.mustNotHaveObserved(0, began, began+17)
+
+	w.nodes[4].start()
+	back := w.Second()
+	w.Run(10 * time.Second)
+	if got := w.unobservedOf(0); got[len(got)-1] > back+2 {
+		t.Errorf("their station is back in %d, and %v are unobserved", back, got)
+	}
+}
+
+// In each case every node sees the same as if the senders had moved or stopped, and nothing were lost.
+func TestStrandedSendersThatTheTrafficDoesNotShowAreUnobserved(t *testing.T) {
+	known.Bug(t, "paused-station-looked-like-empty-roads")
+	for name, c := range map[string]struct {
+		every     time.Duration
+		newcomers bool
+	}{"as many new ones come": {100 * ms, true}, "it dies between two polls": {10 * time.Second, false}} {
+		w := newTestCluster(t, 1)
+		stranded := false
+		w.Every(c.every, func() {
+			if !stranded {
+				w.nodes[4].offer(w.lot(10, w.Millis())...)
+			} else if c.newcomers {
+				w.nodes[3].offer(w.lot(10, w.Millis())...)
+			}
+		})
+		w.Run(25 * time.Second)
+		stranded = true
+		w.nodes[4].kill()
+		began := w.Second()
+		w.Run(20 * time.Second)
+		if got := w.unobservedOf(0); len(got) == 0 || got[len(got)-1] < began+5 {
+			t.Errorf("%s: senders can reach no station from %d, and %v are unobserved", name, began, got)
+		}
+	}
+}
+
+func TestALateFeedThatIsPolledEveryFewMinutesIsNoticed(t *testing.T) {
+	known.Bug(t, "late-feed-looked-like-empty-roads")
+	w := newTestCluster(t, 1)
+	w.Every(150*time.Second, func() { w.nodes[3].offer(w.lot(50, w.Millis()-8000)...) })
+	w.Run(500 * time.Second)
+	w.mustNotHaveObserved(0, w.Second()-8, w.Second()-3)
+}

@@ -1,6 +1,6 @@
 # A feed that was wholly late looked like empty roads
 
-Fixed. Wrong answer.
+Partly fixed. Wrong answer.
 
 **How it showed.** Answers were `empty` with `observed` 1, which resolves a jam alert, for a Kafka feed that lagged by 3 s, for `gridline gtfs` with its defaults, for a sender that posted every 2 s, for one whose clock was an hour behind, and for any late feed of a few vehicles.
 
@@ -8,8 +8,12 @@ Fixed. Wrong answer.
 
 **Fix.** The source sends old readings once it has caught up with a partition. A leader also follows bursts of late readings, and takes them for a feed once they hold readings that were made after the first burst came. Routers count mistimed readings to the leader, and look for it if they have nothing else to send. docs/guarantees.md lists the feeds that still cannot be told from resends.
 
-A burst needs ten readings, so that a few strays are not taken for an outage. But one is enough once more have come late than in time for ten seconds, in at least three of them.
+A burst needs ten readings, so that a few strays are not taken for an outage. But one is enough once more have come late than in time for ten seconds, in at least three of them, or once a feed has been noticed.
+Without that, a feed of about ten readings a second was missed in up to a sixth of its seconds.
+
+A feed whose bursts are more than two minutes apart is still missed. What is left to try is a longer limit, at the price that rarer strays keep a quiet road unobserved, and for longer. Some period always lies beyond it.
 
 **Cost.** A late Kafka feed now loads the stations with lookups. After a late feed falls silent, `observed` stays low for two of its periods. Four stray late readings on a road that has no others can look like such a feed. In the routers' counts, second 0 now stands for mistimed readings.
 
-**Test.** `TestALateFeedIsNoticedWhateverItsPeriodAndItsClock`, `TestALateFeedOfFewVehiclesIsUnobserved` and `TestEvenOneVehicleThatIsAlwaysLateIsNoticed` in internal/station; `TestOldReadingsAreSentOnlyOnceTheSourceHasCaughtUp` in internal/kafka.
+**Test.** `TestALateFeedIsNoticedWhateverItsPeriodAndItsClock`, `TestALateFeedOfFewVehiclesIsUnobserved`, `TestALateFeedStaysNoticedWhileItsSizeWaversAboutThatOfABurst` and `TestEvenOneVehicleThatIsAlwaysLateIsNoticed` in internal/station; `TestOldReadingsAreSentOnlyOnceTheSourceHasCaughtUp` in internal/kafka.
+Expected to fail: `TestALateFeedThatIsPolledEveryFewMinutesIsNoticed` in internal/station.

@@ -12,16 +12,18 @@ What a second lacks from a silent router counts even if others bring more.
 A router that has had readings for a group sends its leader a message in every round for 3 s more, so that senders who merely stop leave `observed` at 1. The leader prompts one that is silent, since it may be well again.
 
 After a crash, or ten seconds of silence, senders have normally moved, and `observed` must then be 1. So the leader keeps the least traffic of the eight seconds before, and counts what later ones lack of it beyond chance,
-until the station is heard, the traffic is back, or an operator forgets the station. A new leader does so for each member that it has not heard. JSON that is refused unread counts by its size.
+until the station is heard, the traffic is back, or an operator forgets the station. A new leader does so for each member that it has not heard, and for every station that it knows of if the last second before it was short of readings. JSON that is refused unread counts by its announced size, over HTTP and MQTT.
+Its token pays for all of that, or headers alone could lower `observed` and use up the time that others need for decoding.
 
 No fix exists for senders that stay stranded, beside others that are not, after the coordinators have replaced their station. Take one run in which a crowd leaves just as its station dies for good, and one in which it stays and can reach no other.
 Every node receives the same in both. In the first the cluster has healed, and `observed` must be 1. To keep it low was tried, and two of about a thousand seeds of the simulation then had it low for good.
 So after ten seconds, and once the station has no seat, the estimate goes on only while the group gets no readings at all.
 
-Before that it is an estimate too. By their numbers, stranded senders beside as many new ones cannot be told from senders that moved, nor a few stranded ones from chance. A new leader does not know of a dead station that is no member. docs/guarantees.md lists the limits.
+Before that it is an estimate too. By their numbers, stranded senders beside as many new ones cannot be told from senders that moved, nor a few stranded ones from chance. Nor can a feed whose station died between two polls be told from one that has ended. A new leader does not know of a station that is no member and died with the last leader, or of one beyond its neighbourhood.
+What is left to try is to call every group without readings unobserved while any station that lately fed it is dead. That would be wrong for most quiet roads. docs/guarantees.md lists the limits.
 
-**Cost.** Up to six empty messages after the last reading that a router has for a group, and a prompt in each round to an absent station. A new kind of log entry, and a field in snapshots, which programs before 0.4.0 cannot read.
+**Cost.** Up to six empty messages after the last reading that a router has for a group, a prompt in each round to an absent station, and one to each station that a new leader knows of if readings were missing. A new kind of log entry, and a field in snapshots, which programs before 0.4.0 cannot read.
 `observed` is too low for up to ten seconds when the senders of a silent station have moved. If traffic falls just as a station dies, it is too low until one of them is back, or the station is replaced.
 
-**Test.** `TestTheReadingsThatWaitAtAPausedStationAreUnobserved`, `TestReadingsThatAStationNeverReadsAreUnobserved`, `TestStrandedSendersAreUnobservedUntilTheyOrTheirStationAreBack`, `TestAFewIrregularSendersThatAreStrandedDoNotLookLikeEmptyRoads` and `TestSendersThatStopLeaveAllObserved` in internal/station;
-`TestTheStationIsToldOfJSONThatIsRefusedUnread` in internal/station/ingest. Expected to fail: `TestSendersThatAReplacedStationHasStrandedAreUnobservedBesideOthers` in internal/station.
+**Test.** `TestTheReadingsThatWaitAtAPausedStationAreUnobserved`, `TestReadingsThatAStationNeverReadsAreUnobserved`, `TestStrandedSendersAreUnobservedUntilTheyOrTheirStationAreBack`, `TestStrandedSendersStayUnobservedThroughAChangeOfLeader`, `TestAFewIrregularSendersThatAreStrandedDoNotLookLikeEmptyRoads` and `TestSendersThatStopLeaveAllObserved` in internal/station;
+`TestTheStationIsToldOfJSONThatIsRefusedUnread`, `TestTheStationIsToldOfAnMQTTPacketThatIsRefusedUnread` and `TestATokenPaysForTheWholeOfABodyThatItOnlyAnnounces` in internal/station/ingest. Expected to fail: `TestSendersThatAReplacedStationHasStrandedAreUnobservedBesideOthers` and `TestStrandedSendersThatTheTrafficDoesNotShowAreUnobserved` in internal/station.

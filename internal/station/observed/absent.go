@@ -45,6 +45,18 @@ func (t *Tracker) noteAbsent(name string, from, unclearThrough reading.Second) {
 	t.absent[name] = a
 }
 
+// mayBeAbsent returns the stations that a new leader must hear from, since it cannot know which had senders: the members that
+// it has not heard yet, and all others too if the leader before it was missing readings. Those that are well reply to its first prompt.
+func (t *Tracker) mayBeAbsent(members Members) []city.StationID {
+	ids := members.Unheard(t.began)
+	if last := t.ledger.Usual()[0]; last.Estimated > last.Counted {
+		for _, g := range t.view.Groups {
+			ids = append(ids, g.Members...)
+		}
+	}
+	return ids
+}
+
 // Forget is called when a station has left the cluster for good.
 func (t *Tracker) Forget(name string) {
 	delete(t.routers, name)

@@ -98,8 +98,8 @@ func (t *Tracker) isOverdue(now node.Now, r router) bool {
 // NoteClosing is called before the seconds up to through are closed.
 func (t *Tracker) NoteClosing(now node.Now, closed, through reading.Second, members Members) {
 	l := t.ledger
-	if t.judged == 0 && through > closed { // A new leader cannot know which of them had senders.
-		for _, id := range members.Unheard(t.began) {
+	if t.judged == 0 && through > closed {
+		for _, id := range t.mayBeAbsent(members) {
 			t.noteAbsent(id.Name(), closed+1, t.schedule.Second(now))
 		}
 	}

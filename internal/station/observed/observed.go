@@ -56,9 +56,10 @@ type Tracker struct {
 	firstLate, newestLate reading.Second         // the newest run of seconds of which most readings came too late
 	movedOn               reading.Second         // when that run last grew
 
-	bursts     lateBursts
-	trickle    trickle
-	enoughLate int // for the second that has just ended to count
+	bursts      lateBursts
+	trickle     trickle
+	enoughLate  int  // for the second that has just ended to count
+	hasLateFeed bool // the last second was charged for one
 
 	began   time.Duration // the term
 	routers map[string]router
@@ -174,7 +175,9 @@ func (t *Tracker) expectLate(now node.Now, closed reading.Second) {
 	if second == t.second {
 		return
 	}
-	t.enoughLate = t.trickle.endSecond(second-1, t.late[0], t.onTime)
+	if t.enoughLate = t.trickle.endSecond(second-1, t.late[0], t.onTime); t.hasLateFeed {
+		t.enoughLate = 1 // A feed that has been noticed may shrink, or waver about minLate.
+	}
 	if !t.mostlyLate(t.late[0]) {
 		t.late[0] = 0
 	}
@@ -184,7 +187,7 @@ func (t *Tracker) expectLate(now node.Now, closed reading.Second) {
 	if t.movedOn > second-LateSeconds {
 		expected = max(expected, slices.Min(t.late[1:]))
 	}
-	if expected > 0 && second-1 > closed {
+	if t.hasLateFeed = expected > 0; t.hasLateFeed && second-1 > closed {
 		t.charge(second-1, expected)
 	}
 	t.second = second
