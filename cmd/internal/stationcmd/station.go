@@ -26,6 +26,7 @@ func (c *Command) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	p.FitMemory()
 	folder, err := disk.OS(c.Dir)
 	if err != nil {
 		return err

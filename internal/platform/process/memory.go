@@ -17,17 +17,32 @@ const defaultMemoryLimit = 2000 << 20
 // and returns the limit in bytes.
 func (p *Process) LimitMemory(megabytes int) int {
 	limit := min(cmp.Or(megabytes<<20, min(cgroup.Memory(), systemMemoryLimit())), fitResourceLimits())
-	// The runtime's limit leaves out the program's code and the kernel's buffers.
-	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), int64(limit/100*85)))
+	collectWithin(limit)
 	p.Mux.Keyring().LimitConnections(limit)
 	p.Log.Info("memory is limited", "mb", limit>>20)
 	return limit
 }
 
-// assumedMemory is what a node that is told no limit sizes its connections by. The least leaves room for one from each of 5,000 vehicles.
-func assumedMemory() int {
+// FitMemory is LimitMemory for a station, which is told no limit, and may use all that there is.
+func (p *Process) FitMemory() { p.fitMemory(min(availableMemory(), fitResourceLimits())) }
+
+func (p *Process) fitMemory(available int) {
+	collectWithin(available)
+	p.Mux.Keyring().LimitConnections(connectionMemory(available))
+}
+
+func collectWithin(limit int) {
+	// The runtime's limit leaves out the program's code and the kernel's buffers.
+	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), int64(limit/100*85)))
+}
+
+// availableMemory is that of the control group, or of the whole machine.
+func availableMemory() int { return min(cgroup.Memory(), 2*systemMemoryLimit()) }
+
+// connectionMemory is what a node that is told no limit gives to connections. The least leaves room for one from each of 5,000 vehicles.
+func connectionMemory(available int) int {
 	const least, most = 512 << 20, 6400 << 20
-	return max(least, min(cgroup.Memory(), systemMemoryLimit(), most))
+	return max(least, min(available/2, most))
 }
 
 // EarlyCollector returns a function to call once a second, at a moment when nothing waits for the process.

@@ -34,7 +34,7 @@ func (p *Process) loadSecrets() (err error) {
 		}
 	}
 	p.Mux = access.NewRouter(access.NewKeyring(root))
-	p.Mux.Keyring().LimitConnections(assumedMemory())
+	p.Mux.Keyring().LimitConnections(connectionMemory(availableMemory()))
 	switch p.Identity, err = trust.Load(o.TLS); {
 	case err != nil:
 		return fmt.Errorf("--tls-cert: %w", err)

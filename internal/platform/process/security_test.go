@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"runtime/debug"
 	"testing"
 
 	"github.com/gridline/gridline/api"
@@ -54,6 +55,19 @@ func TestANodeThatIsToldNoMemoryStillLimitsTheTokensConnections(t *testing.T) {
 	}
 	if accepted < 5000 || accepted > 65_536 {
 		t.Errorf("it takes %d", accepted)
+	}
+}
+
+func TestAStationLeavesHalfOfItsMemoryToOtherThingsThanConnections(t *testing.T) {
+	const available = 2 << 30
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(-1))
+	p := &Process{Mux: access.NewRouter(access.NewKeyring(access.DigestOf("root")))}
+	p.fitMemory(available)
+	if got := p.Mux.Keyring().MostConnections(); got != 10_485 {
+		t.Errorf("it takes %d connections", got)
+	}
+	if limit := debug.SetMemoryLimit(-1); limit >= available {
+		t.Errorf("its garbage may grow to %d bytes", limit)
 	}
 }
 
