@@ -1,7 +1,6 @@
 package groups
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -18,25 +17,15 @@ import (
 // beyond a cut, the log has forked. That shows only when the cut heals, and two superseded processes report that they ran it
 // without the coordinators, until the same time. The seconds that they may have had to themselves are then void.
 
-// A forkReport is what a superseded process has said of a log.
-type forkReport struct {
-	epoch uint32
-	own   view.Span      // the seconds that the present members may lack
-	limit reading.Second // the last that any log could have used when the report came
-}
-
-// endsWith reports whether a process ran the log until another stopped, or until that reported.
-// A leader that regains its lease as the cut heals seals all that is overdue, and its follower may stop before it has applied that.
-func (r forkReport) endsWith(other forkReport) bool {
-	near := func(s reading.Second) bool { return max(r.own.Through-s, s-r.own.Through) <= epochLead }
-	return r.epoch == other.epoch && (near(other.own.Through) || near(other.limit))
-}
+// forkReportGap is how long a station's report stays in the row before another may replace it, so that a stolen one cannot keep the row changing.
+const forkReportGap = 30
 
 // NoteSuperseded takes the heartbeat of a process that does not hold its station's name. It may be a later one, which the store has lost.
 // And a heartbeat that was sent before the holder started may have outlived its process.
 func (gm *Manager) NoteSuperseded(now node.Now, holder *nodes.Member, h *wire.Heartbeat) {
 	age := time.Duration(gm.Clock.Millis(now)-h.Clock) * time.Millisecond
-	if h.Station == nil || h.Incarnation >= holder.Incarnation || !holder.RanFor(age) {
+	sentSince := holder.RanFor(age) || h.Clock/1000 > holder.Incarnation // No incarnation is below the second in which it was given.
+	if h.Station == nil || h.Incarnation >= holder.Incarnation || !sentSince {
 		return
 	}
 	for _, r := range h.Station.Groups {
@@ -47,17 +36,20 @@ func (gm *Manager) NoteSuperseded(now node.Now, holder *nodes.Member, h *wire.He
 		}
 		limit := gm.Clock.Second(now) + epochLead
 		own := view.Span{From: r.Recorded + 1, Through: min(gm.mayHaveUsed(&r), limit)}
-		if gm.forkReports[r.Group] == nil {
-			gm.forkReports[r.Group] = map[city.StationID]forkReport{}
-		}
-		reports, this := gm.forkReports[r.Group], forkReport{r.Epoch, own, limit}
-		reports[holder.Station] = this
-		for _, station := range slices.Sorted(maps.Keys(reports)) {
-			if other := reports[station]; station != holder.Station && (this.endsWith(other) || other.endsWith(this)) {
-				gm.forks[r.Group] = view.Span{From: max(own.From, other.own.From), Through: max(own.Through, other.own.Through)}
-			}
-		}
+		gm.forkReports[r.Group] = withReport(gm.forkReports[r.Group], view.ForkReport{Station: holder.Station, Epoch: r.Epoch, Own: own, Limit: limit})
 	}
+}
+
+// withReport returns the reports with r in place of its station's earlier one.
+func withReport(reports []view.ForkReport, r view.ForkReport) []view.ForkReport {
+	return append(slices.DeleteFunc(slices.Clone(reports), func(old view.ForkReport) bool { return old.Station == r.Station }), r)
+}
+
+// endsWith reports whether a process ran the log until another stopped, or until that reported.
+// A leader that regains its lease as the cut heals seals all that is overdue, and its follower may stop before it has applied that.
+func endsWith(r, other view.ForkReport) bool {
+	near := func(s reading.Second) bool { return max(r.Own.Through-s, s-r.Own.Through) <= epochLead }
+	return r.Station != other.Station && r.Epoch == other.Epoch && (near(other.Own.Through) || near(other.Limit))
 }
 
 // mayHaveUsed returns the last second of which a log may have saved readings, by the report of a member that has yet to stop.
@@ -66,17 +58,33 @@ func (gm *Manager) mayHaveUsed(r *wire.GroupLoad) reading.Second {
 	return max(r.Sealed+open, r.Newest)
 }
 
-// voidForks adds those seconds to b.
+// voidForks adds the new reports to b, and the seconds of any fork that they show.
 func (gm *Manager) voidForks(b *state.Batch) {
-	for id, fork := range gm.forks {
-		g := gm.row(b, id)
-		if fork.From > fork.Through || slices.ContainsFunc(g.Void, func(s view.Span) bool { return s.From <= fork.From && fork.Through <= s.Through }) {
-			continue
+	for id, reports := range gm.forkReports {
+		for _, r := range reports {
+			g := gm.row(b, id)
+			recent := func(old view.ForkReport) bool { return old.Station == r.Station && r.Limit < old.Limit+forkReportGap }
+			if !slices.ContainsFunc(g.ForkReports, recent) {
+				g.ForkReports = withReport(g.ForkReports, r)
+				state.Put(&b.Groups, id, g)
+			}
+			for _, other := range g.ForkReports {
+				if endsWith(r, other) || endsWith(other, r) {
+					gm.voidFork(b, id, view.Span{From: max(r.Own.From, other.Own.From), Through: max(r.Own.Through, other.Own.Through)})
+				}
+			}
 		}
-		g.Void = append(slices.Clip(g.Void), fork)
-		g.LostAt = max(g.LostAt, fork.Through+1)
-		state.Put(&b.Groups, id, g)
-		gm.Log.Error("two members ran twice, so some answers may have been wrong", "group", id, "from", fork.From, "through", fork.Through)
 	}
-	clear(gm.forks)
+	clear(gm.forkReports)
+}
+
+func (gm *Manager) voidFork(b *state.Batch, id city.StationID, fork view.Span) {
+	g := gm.row(b, id)
+	if fork.From > fork.Through || slices.ContainsFunc(g.Void, func(s view.Span) bool { return s.From <= fork.From && fork.Through <= s.Through }) {
+		return
+	}
+	g.Void = append(slices.Clip(g.Void), fork)
+	g.LostAt = max(g.LostAt, fork.Through+1)
+	state.Put(&b.Groups, id, g)
+	gm.Log.Error("two members ran twice, so some answers may have been wrong", "group", id, "from", fork.From, "through", fork.Through)
 }

@@ -43,8 +43,7 @@ type Manager struct {
 
 	overruns map[control.GroupRef]reading.Second // those that are not yet in the view
 
-	forkReports map[city.StationID]map[city.StationID]forkReport // by group and station
-	forks       map[city.StationID]view.Span                     // by group: those that are not yet in the view
+	forkReports map[city.StationID][]view.ForkReport // by group: those that have come since the last decisions
 
 	indexes       commitIndexes
 	successorsDue bool // a log may have stopped
@@ -69,9 +68,9 @@ func NewManager(c nodes.Cluster) *Manager {
 	gm := &Manager{
 		Cluster: c, indexes: commitIndexes{view: c.View, highest: map[control.GroupRef]progress{}},
 		wanted: map[city.StationID][]city.StationID{}, recalledAt: map[string]int64{}, overruns: map[control.GroupRef]reading.Second{},
-		forkReports: map[city.StationID]map[city.StationID]forkReport{}, forks: map[city.StationID]view.Span{},
-		unseconded: map[city.StationID]map[city.StationID]view.Group{},
-		leased:     map[city.StationID]lastLease{}, written: map[city.StationID]int64{}, arrivals: map[city.StationID]arrivals{},
+		forkReports: map[city.StationID][]view.ForkReport{},
+		unseconded:  map[city.StationID]map[city.StationID]view.Group{},
+		leased:      map[city.StationID]lastLease{}, written: map[city.StationID]int64{}, arrivals: map[city.StationID]arrivals{},
 		heard: map[city.StationID]bool{}, unverified: map[city.StationID]bool{}, withheld: map[city.StationID]bool{},
 	}
 	if c.View.City != nil {
@@ -153,7 +152,7 @@ func (gm *Manager) nextEpoch(g view.Group, members []city.StationID, first readi
 	next := plan.NewGroup(members, max(g.Epoch+1, uint32(first-gm.View.Cluster.First)), first)
 	next.Destinations = g.Destinations
 	next.LostAt = g.LostAt
-	next.Vouched, next.Void = g.Vouched, g.Void
+	next.Vouched, next.Void, next.ForkReports = g.Vouched, g.Void, g.ForkReports
 	next.Predecessors = g.Predecessors
 	return next
 }

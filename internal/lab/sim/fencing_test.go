@@ -253,7 +253,6 @@ func TestTheSecondsOfALogThatForkedWithoutCoordinatorsAreIncompleteOnceTheCutHea
 
 func TestTheSecondsOfAForkedLogAreIncompleteIfItsOriginalsReportToDifferentLeaders(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "a-copied-machine-was-taken-for-a-restart")
 	checkCounts(t, func(c *cluster) {
 		c.settle()
 		c.Run(time.Minute)

@@ -55,6 +55,8 @@ type Group struct {
 	Signature []byte `cbor:",omitempty"`
 	// Void are seconds that the group sealed a second time, after its disks had lost them or its log had forked. Their frames count for nothing.
 	Void []Span `cbor:",omitempty"`
+	// ForkReports has the latest of each station. Two may show a fork, and may have reached different leaders.
+	ForkReports []ForkReport `cbor:",omitempty"`
 	// Bootstrapping is true until Committed is first recorded. The log saves no readings until then, because nobody could
 	// tell if they were lost.
 	Bootstrapping bool `cbor:",omitempty"`
@@ -198,4 +200,12 @@ func (g Group) Successor(predecessor Group) (Group, bool) {
 func (g Group) HasDropped(epoch uint32) bool {
 	_, kept := g.Log(epoch)
 	return epoch < g.Epoch && !kept
+}
+
+// A ForkReport is what a superseded process has said of a log that it ran without the coordinators.
+type ForkReport struct {
+	Station city.StationID
+	Epoch   uint32
+	Own     Span           // the seconds that the present members may lack
+	Limit   reading.Second // the last that any log could have used when the report came
 }
