@@ -88,6 +88,7 @@ type Merger struct {
 	view       *view.View
 	metrics    *metrics
 	rejections *rejections
+	suspects   map[string]suspicion // by node
 
 	clock       clustertime.Merger
 	fetcher     *fetch.Fetcher
@@ -123,6 +124,7 @@ func New(env node.Env, c Config) *Merger {
 		config:      c,
 		env:         env,
 		metrics:     metrics,
+		suspects:    map[string]suspicion{},
 		rejections:  &rejections{log: c.Log, counter: metrics.rejected},
 		cache:       framecache.NewStore(memory.frames),
 		speculative: speculative.Frames{},
@@ -159,6 +161,7 @@ func (m *Merger) ApplyView(now node.Now, v *view.View, u *view.Update) {
 		m.cellSpeeds = cellspeeds.NewServer(m.env, v, m.fetcher, m.cache)
 	}
 	m.fetcher.ApplyView(u)
+	m.judgeSuspects(now)
 	for _, e := range m.engines {
 		e.applyQueries(u.Queries)
 	}

@@ -177,9 +177,29 @@ func TestAMemberThatLeftBeforeTheMergerStartedIsRefusedButNotReported(t *testing
 	w.run(6.6)
 	w.send("station-1", "a", &wire.Delivery{Group: 0, Frame: w.emptyFrame(0, origin+6), Relay: true})
 	w.run(5)
+	w.change(&view.Update{})
+	w.run(1)
 	w.wantComplete(r, 0, 10, normal)
 	if n := testutil.ToFloat64(w.hosts["a"].merger.metrics.rejected.WithLabelValues("foreign")); n > 0 {
 		t.Errorf("%v frames were reported as foreign", n)
+	}
+}
+
+func TestARefusedFrameIsReportedOnlyIfALaterViewLacksItsSenderToo(t *testing.T) {
+	for joins, want := range map[bool]float64{true: 0, false: 1} {
+		w := newHarness(t, options{})
+		w.run(3)
+		w.send("station-1", "a", &wire.Delivery{Group: 0, Frame: w.emptyFrame(0, origin+3)})
+		w.run(5)
+		row := w.view.Groups[0]
+		if joins {
+			row.Members = append(slices.Clip(row.Members), 1)
+		}
+		w.change(&view.Update{Groups: view.Changes[city.StationID, view.Group]{Put: map[city.StationID]view.Group{0: row}}})
+		w.run(1)
+		if got := testutil.ToFloat64(w.hosts["a"].merger.metrics.rejected.WithLabelValues("foreign")); got != want {
+			t.Errorf("the station is a new member: %v; it was reported %v times", joins, got)
+		}
 	}
 }
 

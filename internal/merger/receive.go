@@ -27,7 +27,7 @@ func (m *Merger) Receive(now node.Now, from string, message wire.Message) {
 		m.enqueue(now, from, message, message.Frame)
 	case *wire.ConfirmFrame:
 		if !m.fetcher.MayHave(from, message.Group) {
-			m.reportForeign(now, from, message.Group)
+			m.suspect(now, from, message.Group)
 		} else if m.fetcher.HadLeft(from, message.Group, message.Second) {
 			return
 		} else if m.relay(from, message.Group, &message.Relay, message); len(message.More) > 0 {
@@ -134,16 +134,8 @@ func (m *Merger) isForeign(now node.Now, a *arrival, f *form.Frame) bool {
 	if m.fetcher.MayHave(a.from, f.Group) && (f.Group == named || a.from != m.partner.name) {
 		return m.fetcher.HadLeft(a.from, f.Group, f.Second)
 	}
-	m.reportForeign(now, a.from, f.Group)
+	m.suspect(now, a.from, f.Group)
 	return true
-}
-
-// reportForeign reports a refused frame, unless it is from a member that left before this merger started.
-// That one may have been paused meanwhile, and not know that it has left.
-func (m *Merger) reportForeign(now node.Now, from string, group city.StationID) {
-	if !slices.ContainsFunc(m.view.Groups[group].Formers, func(id city.StationID) bool { return id.Name() == from }) {
-		m.rejections.foreign(now, from, group)
-	}
 }
 
 // checkOrders corrects the orders by which a live frame was packed, if this merger is the one that its station sends to.
