@@ -20,7 +20,8 @@ Every node receives the same in both. In the first the cluster has healed, and `
 So after ten seconds, and once the station has no seat, the estimate goes on only while the group gets no readings at all.
 
 Before that it is an estimate too. By their numbers, stranded senders beside as many new ones cannot be told from senders that moved, nor a few stranded ones from chance. Nor can a feed whose station died between two polls be told from one that has ended. A new leader does not know of a station that is no member and died with the last leader, or of one beyond its neighbourhood.
-What is left to try is to call every group without readings unobserved while any station that lately fed it is dead. That would be wrong for most quiet roads. docs/guarantees.md lists the limits.
+It was tried to call a group without readings unobserved while a station that had fed it in the two minutes before is dead. That caught the polled feed, but one vehicle that had passed 100 s before a crash
+then kept an empty road unobserved for as long as the station stayed dead, so it was dropped. docs/guarantees.md lists the limits.
 
 **Cost.** Up to six empty messages after the last reading that a router has for a group, a prompt in each round to an absent station, and one to each station that a new leader knows of if readings were missing. A new kind of log entry, and a field in snapshots, which programs before 0.4.0 cannot read.
 `observed` is too low for up to ten seconds when the senders of a silent station have moved. If traffic falls just as a station dies, it is too low until one of them is back, or the station is replaced.
