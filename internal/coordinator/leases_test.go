@@ -75,24 +75,26 @@ func TestALeaderWhoseClocksBothStoodStillGivesNoLeaseToAStationThatItHadNeverHea
 	w.Run(5 * time.Second)
 }
 
-func TestALeaderWhoseClocksBothStoodStillGivesNoLeaseToAStationThatWasSuspendedToo(t *testing.T) {
-	w := bootstrappedCluster(t, 6)
-	deposed, station := w.leader, w.hosts["station-0"]
-	deposed.Suspend()
-	station.Suspend()
-	w.Run(time.Minute)
-	w.elect("coordinator-1", deposed.Name)
-	w.Tap = func(from, to string, m wire.Message) {
-		if reply, ok := m.(*wire.ViewUpdate); ok && reply.Lease != nil && from == deposed.Name && to == station.Name {
-			t.Error("it has given one")
+func TestALeaderThatWasSuspendedWithAStationGivesItNoLeaseIfEitherWallClockWentOn(t *testing.T) {
+	for _, stoodStill := range []string{"coordinator-0", "station-0"} {
+		w := bootstrappedCluster(t, 6)
+		deposed, station := w.leader, w.hosts["station-0"]
+		deposed.Suspend()
+		station.Suspend()
+		w.Run(time.Minute)
+		w.elect("coordinator-1", deposed.Name)
+		w.Tap = func(from, to string, m wire.Message) {
+			if reply, ok := m.(*wire.ViewUpdate); ok && reply.Lease != nil && from == deposed.Name && to == station.Name {
+				t.Errorf("it has given one, after both clocks of %s stood still", stoodStill)
+			}
 		}
+		w.hosts[stoodStill].Skew -= time.Minute
+		deposed.WorkTime = 5 * time.Second
+		w.Impair(sim.Around("coordinator-1", "coordinator-2"), sim.Conditions{Loses: 1})
+		deposed.Resume()
+		station.Resume()
+		w.Run(5 * time.Second)
 	}
-	deposed.Skew -= time.Minute
-	deposed.WorkTime = 5 * time.Second
-	w.Impair(sim.Around("coordinator-1", "coordinator-2"), sim.Conditions{Loses: 1})
-	deposed.Resume()
-	station.Resume()
-	w.Run(5 * time.Second)
 }
 
 // Its original may be with the two lost members beyond a cut, and those three would keep their lease.

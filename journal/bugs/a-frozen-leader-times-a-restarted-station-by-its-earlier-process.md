@@ -10,4 +10,4 @@ Fixed. Wrong answer.
 
 **Cost.** A station that has restarted gets its first lease from the coordinator one heartbeat later.
 
-**Test.** `TestALeaderWhoseClocksBothStoodStillGivesNoLeaseToAStationThatHadRestarted` and `...ThatWasSuspendedToo` in internal/coordinator.
+**Test.** `TestALeaderWhoseClocksBothStoodStillGivesNoLeaseToAStationThatHadRestarted` and `TestALeaderThatWasSuspendedWithAStationGivesItNoLeaseIfEitherWallClockWentOn` in internal/coordinator.

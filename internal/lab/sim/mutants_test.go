@@ -72,7 +72,9 @@ var rareBugs = map[string]mutants.Bug{
 	}},
 	"the-operator-is-wrong": bug("a-forced-log-awaits-no-grantor", "coordinator/groups", "func (gm *Manager) mayBeLeased(now node.Now, id city.StationID, g view.Group) bool {", "if g.Forced { return false }"),
 
-	"a-deposed-leader-wakes":          bug("a-term-is-timed-by-one-clock", "coordinator/groups", "h *wire.Heartbeat, confirmed node.Now) *wire.Lease {", "confirmed.Wall = now.Wall"),
+	// Either the coordinator's wall clock or the station's would show the suspension.
+	"a-deposed-leader-wakes": bug("a-term-is-timed-by-one-clock", "coordinator/groups", "h *wire.Heartbeat, confirmed node.Now) *wire.Lease {",
+		"confirmed.Wall = now.Wall; a := gm.arrivals[station]; a.last.sent.Wall, a.beforeConfirmed.sent.Wall = h.Clock, h.Clock; gm.arrivals[station] = a"),
 	"the-store-forgets-a-replacement": bug("a-lease-awaits-no-grantor", "coordinator/groups", "func (gm *Manager) withholdLeases(b *state.Batch) {", "clear(gm.unverified)"),
 	"one-grantor-remembers":           bug("a-lone-grantor-is-overruled", "coordinator/groups", "func (gm *Manager) KnowsBetter(station city.StationID) bool {", "return false"),
 	"a-machine-is-copied":             bug("a-place-has-one-process", "model/view", "func (n Node) MayRunBeside(earlier Node) bool {", "return false"),
