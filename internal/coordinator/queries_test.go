@@ -201,6 +201,59 @@ func TestAQueryThatWasDatedAheadIsDatedAgain(t *testing.T) {
 	}
 }
 
+// putDatedAhead registers a query as version 0.3.0 did when the centre's clocks were an hour ahead.
+func (w *simCluster) putDatedAhead(id string) view.Query {
+	w.put(testQuery(id))
+	q := w.view().Queries[id]
+	q.Created, q.FirstEnd, q.Confirmed = q.Created+3600_000, q.FirstEnd+3600, false
+	w.view().Queries[id] = q
+	return q
+}
+
+func TestTheHistoryOfAQueryThatIsDatedAgainBeginsAtItsNewDate(t *testing.T) {
+	w := bootstrappedCluster(t, 6)
+	old := w.putDatedAhead("a")
+	w.Run(time.Minute)
+	if q := w.view().Queries["a"]; q.FirstKey() != old.Key || q.FirstCreated() > w.Millis() {
+		t.Errorf("it continues %+v", q.Changed)
+	}
+}
+
+func TestAQueryIsNotDatedAgainBeforeWindowsThatAChangeHasMadeAGap(t *testing.T) {
+	w := bootstrappedCluster(t, 6)
+	q := w.putDatedAhead("a")
+	q.Changed = &view.Change{Replaces: 1, FirstKey: 1, FirstCreated: w.Millis()}
+	w.view().Queries["a"] = q
+	w.Run(time.Minute)
+	if gap, first := q.Earlier()[0], w.view().Queries["a"].FirstEnd; first <= gap.Until {
+		t.Errorf("its subscribers get a gap until %d, and then windows from %d", gap.Until, first)
+	}
+}
+
+func TestAQueryThatWasBothMadeAndChangedAheadHasWindowsMeanwhile(t *testing.T) {
+	known.Bug(t, "queries-dated-ahead-stay-so")
+	w := bootstrappedCluster(t, 6)
+	q := w.putDatedAhead("a")
+	q.Changed = &view.Change{Replaces: 1, FirstKey: 1, FirstCreated: q.Created - 60_000}
+	w.view().Queries["a"] = q
+	w.Run(time.Minute)
+	if q = w.view().Queries["a"]; min(q.FirstEnd, q.Earlier()[0].FirstEnd) > w.Second() {
+		t.Error("it has had neither a window nor a gap")
+	}
+}
+
+func TestNoQueryIsDatedAgainWhileNoSealShowsHowFarTheTimeHadCome(t *testing.T) {
+	w := bootstrappedCluster(t, 6)
+	for _, s := range w.city.Stations {
+		w.hosts[s.ID.Name()].role.editLoad = func(load *wire.GroupLoad) { load.Sealed = 0 }
+	}
+	w.Run(5 * time.Second)
+	q := w.putDatedAhead("a") // or rightly, before the stations booted with clocks that are behind
+	if w.Run(time.Minute); w.view().Queries["a"].Key != q.Key {
+		t.Error("it was dated again")
+	}
+}
+
 func TestAQueryThatWasMadeBeforeTheClocksWereSetBackKeepsItsDate(t *testing.T) {
 	for _, byEarlierVersion := range []bool{false, true} {
 		w := bootstrappedCluster(t, 6)

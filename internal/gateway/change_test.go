@@ -175,3 +175,29 @@ func TestAStreamThatHasNotReachedADeletionRepeatsNoWindowWhenThatIsUndone(t *tes
 	h.answer(1, 14, q)
 	h.expect(s, "q ok 11-12, q ok 13-14")
 }
+
+func TestAQueryThatIsDatedAgainHasEachWindowOnceForEverySubscriber(t *testing.T) {
+	h := newHarness(t, 500)
+	ahead := h.newQuery("q", 3601, 1)
+	ahead.Created += 3600_000
+	h.put(ahead)
+	h.until(10)
+	all, live := h.subscribe(Subscription{}), h.subscribe(Subscription{Live: true})
+	offset := h.offsetOf(live)
+	q := h.changed(ahead, 10, 1)
+	q.Changed.FirstCreated = q.Created
+	h.put(q)
+	h.answer(11, 15, q)
+	for _, s := range []*Subscriber{all, live, h.subscribe(Subscription{Offset: offset})} {
+		h.expect(s, "q ok 11-15")
+	}
+	h.restart()
+	h.answer(16, 17, q)
+	s := h.subscribe(Subscription{})
+	h.expect(s, "q ok 11-17")
+	offset = h.offsetOf(s)
+	q = h.changed(q, 17, 1)
+	h.put(q)
+	h.answer(18, 19, q)
+	h.expect(h.subscribe(Subscription{Offset: offset}), "q ok 18-19")
+}

@@ -54,3 +54,18 @@ func TestAQueryThatNeedsOnlyQuickGroupsDoesNotWaitForMostOthers(t *testing.T) {
 	w.run(15)
 	w.wantComplete(quick, 8, 13, prompt)
 }
+
+func TestAQueryThatNeedsOnlyQuickGroupsDoesNotWaitWhenMostOthersBecomeSteadilyLate(t *testing.T) {
+	w := newHarness(t, options{})
+	quick, slow := w.addQuery(view.Query{Area: northEast}), w.addQuery(view.Query{Area: everywhere, Patience: 3000})
+	w.run(5)
+	const lag = 20 * time.Second
+	for _, group := range []city.StationID{0, 1, 2, 3, 6} {
+		w.sealLag[group] = lag
+	}
+	w.run(120)
+	w.wantComplete(quick, 3, 120, normal)
+	w.wantComplete(slow, 70, 100, lag+normal)
+	w.wantInOrder(quick)
+	w.wantInOrder(slow)
+}

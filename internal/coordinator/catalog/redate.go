@@ -22,19 +22,21 @@ const (
 //
 // A query that was made before the clocks were set back is ahead too, but its subscribers may have had windows, and must
 // not be sent earlier ones. The groups have then sealed seconds about as late as its date, so it is left alone.
+// So is one that was changed, since its subscribers have had a gap up to its date.
 func (c *Catalog) RedateQueries(now node.Now, b *state.Batch) {
 	if now.Mono < c.redateAt {
 		return
 	}
 	c.redateAt = now.Mono + redateEvery
 	millis, known := c.StationTime(now)
-	if !known {
+	sealed := c.newestSeal()
+	if !known || sealed < millis-minAheadMS { // the stations may not have read their logs yet
 		return
 	}
-	reached := max(millis, c.newestSeal())
+	reached := max(millis, sealed)
 	var ahead []string
 	for id, q := range c.View.Queries {
-		if !q.Confirmed && !q.Once && q.Created > reached+minAheadMS {
+		if !q.Confirmed && !q.Once && q.Changed == nil && q.Created > reached+minAheadMS {
 			ahead = append(ahead, id)
 		}
 	}
@@ -50,6 +52,7 @@ func (c *Catalog) RedateQueries(now node.Now, b *state.Batch) {
 			return
 		}
 		q.Changed = q.ChangeAt(c.sealedAt(millis))
+		q.Changed.FirstCreated = millis // its history begins then, and subscribers' offsets hold for it from then on
 		q.Key = b.NextKey()
 		q.Created, q.Confirmed = millis, true
 		q.FirstEnd = c.firstEnd(&q)

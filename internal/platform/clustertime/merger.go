@@ -15,6 +15,9 @@ const (
 	maxLead = 200
 	// maxEarly is how many milliseconds ahead of most groups a frame can be and still be used at once.
 	maxEarly = 2000
+	// maxEarlyIfOnTime takes its place for a frame that is on time by the estimate which was given up for most groups' steady pace.
+	// Their links may only be slow.
+	maxEarlyIfOnTime = 60_000
 	// minStep is the least step back of the wall clock, in milliseconds, that is followed at once.
 	minStep = 2000
 	// Every healthy group delivers a frame within frameInterval.
@@ -37,9 +40,10 @@ type Merger struct {
 	offset, previous int64 // the greatest offset in this period, and in the one before
 	periodEnd        time.Duration
 	wallOffset       int64 // the same of the merger's own wall clock, when the period began
+	givenUp          int64 // the greatest offset that was dropped for a steady pace
 
 	seals             map[city.StationID]seal // each group's latest
-	delivered         reading.Second          // the newest that was at most maxEarly ahead
+	delivered         reading.Second          // the newest that was not too early to be used at once
 	firstAt, latestAt time.Duration           // when the first and the latest seal arrived, since all groups were last silent
 }
 
@@ -60,7 +64,7 @@ func (c *Merger) Sealed(now node.Now, group city.StationID, s reading.Second, gr
 	}
 	c.seals[group] = seal{offset, now.Mono, c.seals[group].pace.next(s, offset)}
 	c.latestAt = now.Mono
-	if s > c.delivered && c.majorityReached(now, offset-maxEarly, groups) {
+	if s > c.delivered && c.majorityReached(now, offset-c.mayBeEarlyBy(offset), groups) {
 		c.delivered = s
 	}
 	stepBack := c.wallOffset - (now.Wall - mono)
@@ -75,6 +79,7 @@ func (c *Merger) Sealed(now node.Now, group city.StationID, s reading.Second, gr
 		offset = max(offset, c.offset-stepBack)
 		c.beginPeriod(now, offset, offset)
 	case c.steadilyBehind(c.seals[group]) && c.majority(now, groups, c.steadilyBehind):
+		c.givenUp = max(c.givenUp, c.offset, c.previous)
 		c.beginPeriod(now, offset, offset)
 	case now.Mono >= c.periodEnd:
 		lowest := floor(now, c.offset+mono, now.Mono-c.periodEnd+offsetPeriod) - mono
@@ -89,6 +94,14 @@ func (c *Merger) beginPeriod(now node.Now, offset, previous int64) {
 	c.offset, c.previous = offset, previous
 	c.periodEnd = now.Mono + offsetPeriod
 	c.wallOffset = now.Wall - now.Mono.Milliseconds()
+}
+
+// mayBeEarlyBy returns how many milliseconds ahead of most groups a frame that proves an offset is still used at once.
+func (c *Merger) mayBeEarlyBy(offset int64) int64 {
+	if offset <= c.givenUp+maxEarly {
+		return maxEarlyIfOnTime
+	}
+	return maxEarly
 }
 
 // steadilyBehind reports whether a group's frames keep coming later than the estimate allows for, though they do not wait.
