@@ -77,12 +77,16 @@ func (s *Station) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 }
 
 // reportPossibleFork says from where a log may have forked, should the process turn out to be superseded (coordinator/groups/forks.go).
-// A log that has stood still since the coordinators fell silent has not. A process that never got its name may be the latest, unless a peer has said otherwise.
+// A log that has stood still since the coordinators fell silent has not. Nor has one that advanced just once, by what was pending when its members met again.
+// A process that never got its name may be the latest, unless a peer has said otherwise.
 func (s *Station) reportPossibleFork(m *member, h *wire.Heartbeat, g *wire.GroupLoad) {
 	if s.unanswered <= 1 {
-		m.sealedAtCut = g.Sealed
+		m.advances = 0
+	} else if g.Sealed > m.sealedReported {
+		m.advances++
 	}
-	if row := s.view.Groups[g.Group]; row.Epoch == g.Epoch && g.Sealed > m.sealedAtCut && (h.Incarnation != 0 || s.host.Superseded()) {
+	m.sealedReported = g.Sealed
+	if row := s.view.Groups[g.Group]; row.Epoch == g.Epoch && m.advances > 1 && (h.Incarnation != 0 || s.host.Superseded()) {
 		g.Recorded = max(row.Sealed, row.First-1)
 	}
 }

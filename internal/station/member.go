@@ -42,7 +42,8 @@ type member struct {
 	shownLost []reading.Second // a second of each jump that this member has been shown to follow a loss
 	witnesses witnesses
 
-	sealedAtCut reading.Second // the newest seal when the station began to search for a leading coordinator
+	sealedReported reading.Second // in the last heartbeat
+	advances       int            // how many heartbeats have had a newer seal, since the station began to search for a leading coordinator
 }
 
 type sealedFrame struct {

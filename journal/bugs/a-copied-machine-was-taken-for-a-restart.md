@@ -12,7 +12,7 @@ Of the other grantors that have rebooted since the members were last all in touc
 
 Copies of two members' machines go on with the third, and fork the log. Grantors that know of a copy refuse its original a lease. When the cut heals, the originals report how far they got before they stop, and
 the seconds since their views last recorded a seal become void. One that had itself started without coordinators reports too, once a peer has told it that it is superseded.
-Both logs must have [gone on for about five seconds](good-seconds-were-taken-for-a-fork.md) after the coordinators fell silent, since a shorter fork looks like two machines that have stopped. An original that is switched off never reports, which is a cut that never heals.
+Both logs must have [gone on for about six seconds](good-seconds-were-taken-for-a-fork.md) after the coordinators fell silent, since a shorter fork looks like two machines that have stopped. An original that is switched off never reports, which is a cut that never heals.
 The group's row keeps each report, so the two may reach different leaders. But a process stops at the leader's reply, so if that leader fails before its next commit, the original is as one that was switched off.
 Copies of grantors let a replaced log go on, and its seconds become `incomplete` [in the same way as after a false word](a-false-word-leaves-two-logs.md).
 

@@ -7,12 +7,12 @@ And two members were each cut off alone, and booted again from copies. Their ori
 
 **Cause.** Any two processes that did not hold their names, and had sealed equally far, were taken for [the originals of a fork](a-copied-machine-was-taken-for-a-restart.md).
 
-**Fix.** A report counts only from a process that is earlier than the holder of its name. A station sends one only of a log that has sealed a second since it began to search for a coordinator.
+**Fix.** A report counts only from a process that is earlier than the holder of its name. A station sends one only of a log that has gone on sealing since it began to search for a coordinator. Once is not enough: on real processes, the originals committed a pending seal as the cut healed.
 
 What is left needs two live originals that had been running without coordinators, and then stop at once, or one of them and a stolen member. Their reports are then those of a fork, and the seconds since the coordinators fell silent become void.
 That is the safe side, since the other error is a wrong answer. Comparing the entries of the two logs would tell them apart, and is left to try.
 
-**Cost.** A fork whose originals both stop within about five seconds of the cut is no longer noticed.
+**Cost.** A fork whose originals both stop within about six seconds of the cut is no longer noticed.
 
 **Test.** `TestAStoreThatHasLostSomeRestartsTakesThemForNoFork` in internal/coordinator; `TestNoSecondIsVoidWhenTheOriginalsOfTwoCopiedMachinesHaveStoodStill` in internal/lab/sim.
 `TestNoSecondIsVoidWhenTheOriginalsHaveStoodStillDuringAnOutageOfTheCoordinators` there is expected to fail.

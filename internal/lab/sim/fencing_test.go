@@ -279,7 +279,7 @@ func TestNoSecondIsVoidWhenTheOriginalsHaveStoodStillDuringAnOutageOfTheCoordina
 	checkCounts(t, func(c *cluster) { c.copyTwoStalledMachines(t, 10*s) })
 }
 
-// copyTwoStalledMachines cuts off two members, each alone, and boots copies. The originals commit nothing more, so the log does not fork.
+// copyTwoStalledMachines cuts off two members, each alone, and boots copies. The originals add nothing more, so the log does not fork.
 func (c *cluster) copyTwoStalledMachines(t *testing.T, coordinatorsDownFor time.Duration) {
 	c.settle()
 	c.Run(time.Minute)
@@ -299,6 +299,10 @@ func (c *cluster) copyTwoStalledMachines(t *testing.T, coordinatorsDownFor time.
 		c.startOn(m, m.Name, c.copyOfFolder(m))
 	}
 	c.Run(20 * s)
+	if len(c.city.Stations) >= 5 { // The two then get no lease from each other, and can only commit what was pending.
+		wake()
+		c.Run(5 * s)
+	}
 	rejoin()
 	c.Run(5 * s)
 	wake()
