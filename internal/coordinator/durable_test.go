@@ -36,7 +36,7 @@ func TestOnlyUsersChangesWaitForTheWitnesses(t *testing.T) {
 	if _, err := r.client.Call(t.Context(), rule); !errors.Is(err, control.ErrUnavailable) {
 		t.Errorf("a change that one station of three has recorded gets %v", err)
 	}
-	if err := r.client.Settle(t.Context()); !errors.Is(err, control.ErrUnavailable) {
+	if err := r.client.Settle(t.Context(), control.Absence{Record: "rule/2"}); !errors.Is(err, control.ErrUnavailable) {
 		t.Errorf("a wait for that change gets %v", err)
 	}
 	question := testQuery("question")

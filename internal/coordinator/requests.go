@@ -54,6 +54,8 @@ func (l *leader) serve(now node.Now, b *state.Batch, r *control.Request) *contro
 		if len(r.WriteRecord.Value) > 0 && r.MustLast() {
 			l.state.ReaffirmRecord(b, r.WriteRecord.Key)
 		}
+	case r.Settle != nil:
+		l.state.ReaffirmAbsence(b, r.Settle.Query, r.Settle.Record)
 	case r.Plan:
 		reply.Plan = l.plan(now)
 	case r.Drain != nil:

@@ -130,3 +130,52 @@ func TestALostDeletionDoesNotUndoALaterRepeatOfTheSameRequest(t *testing.T) {
 		t.Error("the rule is gone")
 	}
 }
+
+func TestWhatIsDeletedWhileItIsLostIsNotTakenBack(t *testing.T) {
+	w := bootstrappedCluster(t, 3)
+	backup := maps.Clone(w.store.Rows)
+	w.put(testQuery("kept"), testQuery("deleted"))
+	w.setRecord("rule/deleted", "1")
+	w.Run(time.Second)
+
+	heal := w.cut(sim.Around("gateway-0"))
+	w.losesCommits(backup)
+	w.put(testQuery("made meanwhile"))
+	for _, absent := range []control.Absence{{Query: "deleted"}, {Record: "rule/deleted"}, {Query: "made meanwhile"}} {
+		w.expect(nil, control.Request{Settle: &absent})
+	}
+	heal()
+	w.expectViewsInSync()
+	if w.expectQueries("kept", "made meanwhile"); w.view().Records["rule/deleted"] != nil {
+		t.Error("the rule is back")
+	}
+}
+
+// The store forgets old terms, and then knows such a gateway's view no better than a lost one.
+func TestAGatewayThatHasMissedManyTermsUndoesNothing(t *testing.T) {
+	for _, terms := range [][2]int{{0, 1}, {0, 16}, {0, 17}, {2, 15}, {2, 16}, {2, 17}} {
+		w := bootstrappedCluster(t, 3)
+		failOver := func(times int) {
+			for i := range times {
+				w.elect(coordinatorNames[i%2])
+				w.Run(3 * time.Second)
+			}
+		}
+		failOver(terms[0])
+		w.put(testQuery("deleted"))
+		w.setRecord("token/revoked", "1")
+		w.Run(time.Second)
+
+		heal := w.cut(sim.Around("gateway-0"))
+		w.remove("deleted")
+		w.put(testQuery("new"))
+		w.setRecord("token/revoked", "")
+		w.setRecord("token/new", "1")
+		failOver(terms[1])
+		heal()
+		w.expectViewsInSync()
+		if w.expectQueries("new"); w.view().Records["token/new"] == nil || w.view().Records["token/revoked"] != nil {
+			t.Errorf("after %d terms seen and %d missed, the records are %q", terms[0], terms[1], w.view().Records)
+		}
+	}
+}

@@ -70,6 +70,17 @@ func (s *State) ReaffirmRecord(b *Batch, key string) {
 	}
 }
 
+// ReaffirmAbsence removes again a query or a record that is not there. A user has been told so, and a gateway may still have it.
+func (s *State) ReaffirmAbsence(b *Batch, query, record string) {
+	if _, exists := s.View.Queries[query]; query != "" && !exists && !Touches(&b.Queries, query) && s.inherited(b, QueryTopic, query) {
+		Drop(&b.Queries, query)
+	}
+	absent := record != "" && len(s.View.Records[record]) == 0 && !Touches(&b.Records, record)
+	if absent && TopicOfRecord(record) == recordTopic && s.inherited(b, recordTopic, record) {
+		Drop(&b.Records, record)
+	}
+}
+
 // inherited reports whether a row was last written in an earlier term, or was taken from a view.
 func (s *State) inherited(b *Batch, t Topic, id string) bool {
 	revision := s.RevisionOf(t, id)

@@ -98,9 +98,9 @@ func (c *Client) DeleteQuery(ctx context.Context, id string) error {
 }
 
 // Settle returns when all changes so far are as safe as acknowledged ones. A deletion that finds nothing calls it,
-// since an earlier try may have taken effect, and the user takes "not found" for success.
-func (c *Client) Settle(ctx context.Context) error {
-	_, err := c.Call(ctx, &Request{Settle: true})
+// since an earlier try may have taken effect, and the user takes "not found" for success. It deletes nothing.
+func (c *Client) Settle(ctx context.Context, absent Absence) error {
+	_, err := c.Call(ctx, &Request{Settle: &absent})
 	return err
 }
 

@@ -56,7 +56,8 @@ type Request struct {
 	GetRecord   *string      `cbor:",omitempty"`
 	WriteRecord *RecordWrite `cbor:",omitempty"`
 
-	Settle bool `cbor:",omitempty"` // the reply is to wait until all earlier changes are as safe as acknowledged ones
+	Settle *Absence `cbor:",omitempty"` // the reply is to wait until all earlier changes are as safe as acknowledged ones
+
 	Status bool `cbor:",omitempty"`
 	Plan   bool `cbor:",omitempty"`
 
@@ -71,7 +72,7 @@ type Request struct {
 
 // Writes reports whether the request may change anything.
 func (r *Request) Writes() bool {
-	return len(r.PutQueries) > 0 || r.DeleteQuery != nil || r.WriteRecord != nil ||
+	return len(r.PutQueries) > 0 || r.DeleteQuery != nil || r.WriteRecord != nil || r.Settle != nil ||
 		r.Drain != nil || r.Undrain != nil || r.Forget != nil || r.ReplaceGroup != nil
 }
 
@@ -84,7 +85,7 @@ const (
 // MustLast reports whether the request is a user's change: of a standing query, a token or a rule. Settle stands for an earlier one.
 func (r *Request) MustLast() bool {
 	switch w := r.WriteRecord; {
-	case r.Settle:
+	case r.Settle != nil:
 		return true
 	case w != nil:
 		return !strings.HasPrefix(w.Key, RuleStateRecord) && !strings.HasPrefix(w.Key, RuleReceiptsRecord)
@@ -92,6 +93,11 @@ func (r *Request) MustLast() bool {
 		return !r.DeleteQuery.Once
 	}
 	return slices.ContainsFunc(r.PutQueries, func(q view.Query) bool { return !q.Once })
+}
+
+// An Absence names the query or the record that a deletion has not found.
+type Absence struct {
+	Query, Record string `cbor:",omitempty"`
 }
 
 // A QueryRef names a query by the id that its user chose and by a key that it has had since it was registered.

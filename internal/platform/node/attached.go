@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -172,8 +173,8 @@ func (a *Attached) Advance(now Now) time.Duration {
 	if a.file != nil {
 		sleep = min(sleep, a.file.advance(now, &a.view)-now.Mono)
 	}
-	if a.offline.reading && a.registration.Self.Role == view.Station {
-		return sleep // The saved view may be the only record of a log that the coordinators have lost, and theirs would replace it.
+	if a.offline.reading && a.registration.Self.Role != view.Merger {
+		return sleep // The saved view may be the only record of a log or a query that the coordinators have lost, and theirs would replace it.
 	}
 	if now.Mono-a.lastContact > limits.CoordinatorTimeout {
 		a.tryCoordinator(now, a.leader+1)
@@ -194,7 +195,7 @@ func (a *Attached) tryCoordinator(now Now, coordinator int) {
 
 func (a *Attached) sendHeartbeat(now Now) {
 	h := a.registration.FillHeartbeat(now)
-	h.Cluster = a.cluster
+	h.Cluster = cmp.Or(a.cluster, a.offline.cluster) // or rows could be taken back from another cluster's view
 	h.Waiting = a.waitsAsGateway()
 	if a.view.Offline && !a.offline.following {
 		h.SavedRevision = a.view.Revision

@@ -36,6 +36,7 @@ type offlineStart struct {
 	begun       bool
 	reading     bool         // the view on the disk
 	saved       *view.Update // the view on the disk, until the node has taken this or the leader's
+	cluster     string       // of that view
 	leaderHeard time.Duration
 
 	replied map[string]bool // nil until the other stations are asked
@@ -71,7 +72,7 @@ func (a *Attached) advanceOffline(now Now) error {
 		a.file.load(func(saved *view.Update) {
 			o.reading = false
 			if saved != nil && !a.started && (a.cluster == "" || a.cluster == saved.Cluster.ID) {
-				o.saved = saved
+				o.saved, o.cluster = saved, saved.Cluster.ID
 			}
 		})
 	}

@@ -403,3 +403,29 @@ func TestAnEmptyStationBorrowsOnlyAViewThatTwoStationsAgreeOnAndThatListsItsPlac
 		}
 	}
 }
+
+// The coordinators take rows back from a view that they do not know. So they must hear of it before they replace it, and must
+// be able to refuse one of another cluster, also if the folder has lost its own note of that.
+func TestEveryHeartbeatNamesTheSavedViewAndItsCluster(t *testing.T) {
+	for _, role := range []view.Role{view.Station, view.Gateway} {
+		n := restarted(role)
+		if len(sentOf[*wire.Heartbeat](n)) == 0 {
+			t.Errorf("a %s sends no heartbeat", role)
+		}
+		for _, h := range sentOf[*wire.Heartbeat](n) {
+			if h.SavedRevision != 5 || h.Cluster != "city" {
+				t.Errorf("a %s says that it has revision %d of cluster %q", role, h.SavedRevision, h.Cluster)
+				break
+			}
+		}
+	}
+}
+
+func sentOf[M wire.Message](n *diskNode) (sent []M) {
+	for _, m := range n.sent {
+		if m, ok := m.(M); ok {
+			sent = append(sent, m)
+		}
+	}
+	return sent
+}
