@@ -120,19 +120,7 @@ func (m *member) ack(to acks.Origin, b packed.Batch, statuses []reading.Status) 
 		m.station.replies.Saved(to)
 		return
 	}
-	statuses = m.withholdExpired(b.Second(), statuses)
-	if m.mayLackReadings(b.Second()) || m.mayHaveResealed(b.Second()) {
-		instead := reading.Unknown
-		if m.station.view.Groups[m.log.ID].IsVoid(b.Second()) {
-			instead = reading.Expired
-		}
-		statuses = slices.Clone(statuses)
-		for i, status := range statuses {
-			if status == reading.Late { // It may have been saved before the disks were lost.
-				statuses[i] = instead
-			}
-		}
-	}
+	statuses = m.withholdDoubted(b.Second(), m.withholdExpired(b.Second(), statuses))
 	var transfers []ownership.Transfer
 	for _, cell := range b.CellsWith(&m.ledger.City.Grid, statuses, ownership.NotOwner) {
 		transfers = append(transfers, m.transfersOf(cell)...)

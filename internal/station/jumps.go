@@ -18,6 +18,8 @@ const (
 	maxJumps = 256
 	// A jump is kept this long for a witness that is silent, or for the retention if that is longer.
 	jumpsKeptS = 3600
+	// So many of the newest are kept however old they are, since history outlasts both.
+	minJumps = 32
 )
 
 // noteSeal is called while an entry is applied, with the second that was the newest sealed before it. A further call does nothing.
@@ -79,7 +81,11 @@ func (m *member) concernsCoordinators(jump view.Jump) bool {
 }
 
 func (m *member) forgetJumps() {
+	if len(m.ledger.Jumps) <= minJumps {
+		return
+	}
 	oldest := m.ledger.Sealed() - reading.Second(max(jumpsKeptS, m.ledger.City.RetentionS))
+	oldest = min(oldest, m.ledger.Jumps[len(m.ledger.Jumps)-minJumps].Through)
 	m.ledger.Jumps = slices.DeleteFunc(m.ledger.Jumps, func(jump view.Jump) bool { return jump.Through < oldest && !m.concernsCoordinators(jump) })
 }
 
@@ -100,6 +106,6 @@ func (m *member) reportedJumps() (jumps []view.Jump) {
 func (m *member) mayLackReadings(second reading.Second) bool {
 	g := m.station.view.Groups[m.log.ID]
 	return g.IsVoid(second) || slices.ContainsFunc(m.ledger.Jumps, func(jump view.Jump) bool {
-		return jump.From <= second && m.isLost(jump) && !g.HasVoided(jump)
+		return jump.DoubtedFrom() <= second && m.isLost(jump) && !g.HasVoided(jump)
 	})
 }

@@ -85,6 +85,11 @@ func (w *testCluster) note(r reading.Reading, status reading.Status) {
 // drive starts traffic in all cells, sent to any of the given stations. Some is sent twice,
 // and what has no final status is sent again.
 func (w *testCluster) drive(receivers ...int) {
+	w.driveWithLag(func() int64 { return w.Random.Int64N(100) }, receivers...)
+}
+
+// driveWithLag is drive with readings that are so many milliseconds old.
+func (w *testCluster) driveWithLag(lag func() int64, receivers ...int) {
 	var send func([]reading.Reading)
 	send = func(readings []reading.Reading) {
 		result := w.nodes[receivers[w.Random.IntN(len(receivers))]].offer(readings...)
@@ -100,7 +105,7 @@ func (w *testCluster) drive(receivers ...int) {
 		}
 		var readings []reading.Reading
 		for cell := range grid.Cell(w.view.City.Grid.Cells()) {
-			readings = append(readings, w.reading(cell, max(firstSecond.Millis(), w.Millis()-w.Random.Int64N(100))))
+			readings = append(readings, w.reading(cell, max(firstSecond.Millis(), w.Millis()-lag())))
 		}
 		send(readings)
 		if w.Random.IntN(5) == 0 {

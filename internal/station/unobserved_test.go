@@ -112,7 +112,8 @@ func TestALeaderThatStallsMarksTheSecondsThatItMissed(t *testing.T) {
 func TestAChangeOfLeaderThatLosesNothingLeavesAllObserved(t *testing.T) {
 	for phase := time.Duration(0); phase < time.Second; phase += 130 * ms {
 		w := newTestCluster(t, uint64(phase))
-		w.drive(1, 2, 4, 5)
+		// The traffic is steady, since a fall by a tenth beside a silent member looks like senders that it has stranded.
+		w.driveWithLag(func() int64 { return 99 }, 1, 2, 4, 5)
 		w.Run(2*time.Second + phase)
 		w.nodes[0].kill()
 		w.nodes[3].isolated = true

@@ -27,9 +27,9 @@ const (
 
 // witnesses is what a member has heard from those of its log.
 type witnesses struct {
-	notes     map[string]wire.CommitNote // the first reply of each
-	askAt     time.Duration
-	outlasted int // the log's count when the notes were asked for
+	notes       map[string]wire.CommitNote // the first reply of each
+	askAt       time.Duration
+	outlastedAt time.Duration // the log's, when the notes were asked for
 }
 
 // noteWitness takes a witness's reply, and asks for that of a merger which wants frames.
@@ -55,8 +55,8 @@ func (s *Station) noteWitness(from string, message wire.Message) {
 }
 
 func (m *member) hasHeard(witness string) bool {
-	if w := &m.witnesses; w.outlasted != m.log.Outlasted() {
-		*w = witnesses{notes: map[string]wire.CommitNote{}, outlasted: m.log.Outlasted()}
+	if w := &m.witnesses; w.outlastedAt != m.log.OutlastedAt() {
+		*w = witnesses{notes: map[string]wire.CommitNote{}, outlastedAt: m.log.OutlastedAt()}
 	}
 	_, heard := m.witnesses.notes[witness]
 	return heard
@@ -123,20 +123,55 @@ func (m *member) awaitsAWitness(ago reading.Second) bool {
 	})
 }
 
-// mayHaveResealed reports whether a silent witness may know that a second has lost readings. None may then be called late.
+// withholdDoubted replaces the statuses that lost entries may contradict. Those may have saved a reading that is now late.
+// Or they sealed a second without one that a deposed leader had appended, and that has been committed since.
+func (m *member) withholdDoubted(second reading.Second, statuses []reading.Status) []reading.Status {
+	open := reading.SecondOf(int64(m.ledger.City.GraceMS)) + 1 + maxOpenAhead // after a jump, and perhaps with readings before the restart
+	instead, saved := reading.Unknown, m.mayHaveResealed(second, 0)
+	if m.station.view.Groups[m.log.ID].IsVoid(second) {
+		instead, saved = reading.Expired, true
+	} else if !m.mayLackReadings(second) && !m.mayHaveResealed(second, open) {
+		return statuses
+	}
+	statuses = slices.Clone(statuses)
+	for i, status := range statuses {
+		if status == reading.Late || status == reading.Saved && saved {
+			statuses[i] = instead
+		}
+	}
+	return statuses
+}
+
+// mayHaveResealed reports whether a second is in a jump, or so many after it, that follows a loss, or may by the note of a silent witness.
 // A member that has started without coordinators cannot tell which of the earlier jumps followed a restart.
-func (m *member) mayHaveResealed(second reading.Second) bool {
-	open := reading.SecondOf(int64(m.ledger.City.GraceMS)) + 1 + maxOpenAhead // after the jump, and perhaps with readings before the restart
+func (m *member) mayHaveResealed(second, after reading.Second) bool {
+	if next := (view.Jump{From: m.ledger.Sealed() + 1}); next.DoubtedFrom() <= second && second < next.From && m.resumesUnwitnessed(second) {
+		return true
+	}
 	return slices.ContainsFunc(m.ledger.Jumps, func(jump view.Jump) bool {
-		followsRestart := jump.Term <= m.log.ResumedIn() || m.station.view.Offline && jump.From < jump.Through
-		return followsRestart && jump.From <= second && second <= jump.Through+open && m.awaitsAWitness(m.ledger.Sealed()-jump.Through)
+		if second < jump.DoubtedFrom() || second > jump.Through+after {
+			return false
+		}
+		followsRestart := jump.Term <= m.log.ResumedIn() || m.precedesOthersRestart(jump.From) || m.station.view.Offline && jump.From < jump.Through
+		return m.isLost(jump) || followsRestart && m.awaitsAWitness(m.ledger.Sealed()-jump.Through)
 	})
+}
+
+// precedesOthersRestart reports whether a second had begun when two other members restarted, while this one ran.
+func (m *member) precedesOthersRestart(second reading.Second) bool {
+	at := m.log.OutlastedAt()
+	return at != 0 && second <= m.station.schedule.Second(node.Now{Mono: at})
 }
 
 // mayReopen reports whether a silent witness may have seen the seal of a second that is still open here. No more may then be saved in it.
 func (l *leader) mayReopen(now node.Now, second reading.Second) bool {
-	term, _ := l.log.AppliedTerm()
-	return l.member.sealTerm != term && l.log.FollowsRestart() && second <= l.schedule.Sealable(l.schedule.Clock(now)) && l.member.awaitsAWitness(0)
+	return l.member.resumesUnwitnessed(second) && second <= l.schedule.Sealable(l.schedule.Clock(now))
+}
+
+// resumesUnwitnessed reports whether the member leads after a restart that may have cost a second readings, has yet to seal, and awaits a witness.
+func (m *member) resumesUnwitnessed(second reading.Second) bool {
+	term, _ := m.log.AppliedTerm()
+	return m.sealTerm != term && (m.log.FollowsRestart() || m.precedesOthersRestart(second)) && m.awaitsAWitness(0)
 }
 
 func (s *Station) mayNote(merger string, note *wire.CommitNote) bool {

@@ -180,6 +180,103 @@ func TestAPausedMergerShowsOldCopiesThatLackNoSeal(t *testing.T) {
 	}, nil)
 }
 
+// The third member has heard the mergers before, and is as far behind as the copies. It led, so its log ends with entries that were never committed.
+func TestALeaderThatWasCutOffAndOutlastsTwoOldCopiesContradictsNothing(t *testing.T) {
+	t.Parallel()
+	checkLoss(t, 3, func(c *cluster) {
+		third := c.machine(c.city.Home(0).Name())
+		startCoordinators := c.powerOff(c.all(view.Coordinator)...)
+		reconnect := c.Impair(sim.Around(third.Name), sim.Conditions{Cut: true})
+		others := slices.DeleteFunc(c.all(view.Station), func(m *machine) bool { return m == third })
+		putBack := c.copyDisks(others...)
+		c.Run(5 * s)
+		heal := c.powerOff(others...)
+		putBack()
+		for _, m := range c.all(view.Merger) {
+			c.inject(pause, m, 20*s)
+		}
+		reconnect()
+		heal()
+		c.Run(35 * s)
+		startCoordinators()
+	})
+}
+
+// oldCopiesBesideSilentMergers demands that the lost seconds become void once the mergers, which alone know better, are heard again.
+func (c *cluster) oldCopiesBesideSilentMergers(meanwhile func()) {
+	c.settle()
+	c.Tap = nil // The stations contradict their earlier frames.
+	startCoordinators := c.powerOff(c.all(view.Coordinator)...)
+	c.Run(2 * s)
+	putBack, lost := c.copyStations(), c.Second()+1
+	c.Run(5 * s)
+	heal := c.powerOff(c.all(view.Station)...)
+	putBack()
+	reconnect := c.Impair(sim.Around(names(c.all(view.Merger)...)...), sim.Conditions{Cut: true})
+	heal()
+	c.Run(20 * s)
+	startCoordinators()
+	c.Run(10 * s)
+	meanwhile()
+	reconnect()
+	c.Run(30 * s)
+	if g := c.all(view.Merger)[0].attached.View().Groups[c.city.Home(0)]; !g.IsVoid(lost) {
+		c.violation("second %d is lost, and the group is %+v", lost, g)
+	}
+}
+
+func TestMergersThatAreSilentForOverAnHourStillShowOldCopies(t *testing.T) {
+	long.Only(t, "the mergers are silent for an hour")
+	t.Parallel()
+	checkSeeds(t, 1, func(c *cluster) {
+		c.city.RetentionS = 600
+		c.oldCopiesBesideSilentMergers(func() { c.Run(61 * time.Minute) })
+	}, nil)
+}
+
+func TestMergersThatAreSilentUntilTheLogIsReplacedStillShowOldCopies(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "old-copies-beside-nodes-that-knew-better")
+	checkSeeds(t, 4, func(c *cluster) {
+		if len(c.city.Stations) < 4 {
+			return
+		}
+		c.city.ResendHorizonS, c.replaceAfter = 8, time.Hour
+		c.oldCopiesBesideSilentMergers(func() {
+			members := c.all(view.Gateway)[0].attached.View().Groups[c.city.Home(0)].Members
+			comeBack := c.powerOff(c.machine(members[1].Name()))
+			c.powerOff(c.machine(members[2].Name()))()
+			c.Run(30 * s)
+			comeBack()
+			c.Run(3 * time.Minute)
+		})
+	}, nil)
+}
+
+func TestNoMergerAnswersFromOldCopiesWhileAnotherKnowsBetter(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "old-copies-beside-nodes-that-knew-better")
+	checkLoss(t, 3, func(c *cluster) {
+		mergers := c.all(view.Merger)
+		startCoordinators := c.powerOff(c.all(view.Coordinator)...)
+		putBack := c.copyStations()
+		c.Run(5 * s)
+		heal := c.powerOff(append(c.all(view.Station), mergers[1])...)
+		putBack()
+		c.Tap = func(from, to string, m wire.Message) { // Only the answers are judged, and not the frames.
+			if !slices.Contains(names(mergers...), to) {
+				c.observe(from, to, m)
+			}
+		}
+		for _, m := range slices.Concat(mergers[:1], mergers[2:]) {
+			c.inject(pause, m, 25*s)
+		}
+		heal()
+		c.Run(35 * s)
+		startCoordinators()
+	})
+}
+
 func TestGrantorsThatAreCutOffWhileOldCopiesStartShowWhatTheyAreLater(t *testing.T) {
 	t.Parallel()
 	checkSeeds(t, 12, func(c *cluster) {

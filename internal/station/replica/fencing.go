@@ -165,7 +165,7 @@ func (h *Host) raiseRun(now node.Now, p *peer, run uint64) {
 		p.discard()
 		h.peerLost(now, p.id)
 		for _, g := range h.groups {
-			g.noteRestart(p.id)
+			g.noteRestart(now, p.id)
 		}
 	}
 	p.run, p.signature = run, nil

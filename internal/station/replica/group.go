@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 	"strings"
 
 	"go.etcd.io/raft/v3"
@@ -55,7 +56,7 @@ type Group struct {
 	termStart wire.Position // see AppliedTerm
 
 	restarted   []city.StationID // the other members that have, since an entry was last applied
-	outlasted   int
+	outlastedAt time.Duration
 	ledTerm     uint64 // the term in which the machine believes that it leads, or 0
 	uncommitted int
 	behind      bool // the last turn could not apply all that was committed; what has come since then does not count
@@ -115,13 +116,14 @@ func (g *Group) Voters() []city.StationID { return g.membership.Voters }
 // Applied is the index of the last entry that was applied, and so committed.
 func (g *Group) Applied() uint64 { return g.applied }
 
-// Outlasted counts the times that two other members have restarted together while this one ran. It may be behind, so the log may then have lost entries.
-func (g *Group) Outlasted() int { return g.outlasted }
+// OutlastedAt is when this member last learnt that two others had restarted together, or 0.
+// It may be behind, so the log may then have lost entries.
+func (g *Group) OutlastedAt() time.Duration { return g.outlastedAt }
 
-func (g *Group) noteRestart(id city.StationID) {
+func (g *Group) noteRestart(now node.Now, id city.StationID) {
 	if g.isWanted(id) || slices.Contains(g.membership.Voters, id) {
 		if g.restarted = with(g.restarted, id); len(g.restarted) > 1 {
-			g.outlasted++
+			g.outlastedAt = now.Mono
 		}
 	}
 }
