@@ -32,8 +32,9 @@ func (m *member) noteSeal(before reading.Second) {
 	long := jump.Through-before >= reading.SecondOf(limits.OfflineStartAfter.Milliseconds())
 	if long || jump.Term != m.sealTerm {
 		m.forgetJumps()
-		m.ledger.Jumps = joinOldest(append(m.ledger.Jumps, jump), m.station.view.Groups[m.log.ID].Sealed)
+		m.ledger.Jumps = append(m.ledger.Jumps, jump)
 		m.testWitnesses()
+		m.ledger.Jumps = joinOldest(m.ledger.Jumps, m.station.view.Groups[m.log.ID].Sealed)
 	}
 	m.sealNoted, m.sealTerm = jump.Through, jump.Term
 }

@@ -86,10 +86,14 @@ func (m *member) receiveNote(from string, note wire.CommitNote) {
 	m.testWitnesses()
 }
 
+// testWitnesses blanks the notes that have passed for good, since the jumps on either side of one may later be joined.
 func (m *member) testWitnesses() {
 	for _, name := range slices.Sorted(maps.Keys(m.witnesses.notes)) {
-		if i := m.contradicted(m.witnesses.notes[name]); i >= 0 {
+		note := m.witnesses.notes[name]
+		if i := m.contradicted(note); i >= 0 {
 			m.showLost(m.ledger.Jumps[i], name)
+		} else if note.Sealed < m.ledger.Sealed() {
+			m.witnesses.notes[name] = wire.CommitNote{}
 		}
 	}
 }
