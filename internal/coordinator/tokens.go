@@ -27,7 +27,11 @@ func followTokens(ctx context.Context, backend etcd.Backend, keyring *access.Key
 		if rows, err := backend.ReadLocal(ctx, state.TokenPrefix); err == nil {
 			records, revision := state.TokensIn(rows)
 			keyring.ApplyView(records)
-			list.set(node.ListTokens(revision, records))
+			if founding, _ := backend.ReadLocal(ctx, state.ClusterKey); len(founding) > 0 {
+				reply := node.ListTokens(revision, records)
+				reply.Cluster = state.ClusterOf(founding[0])
+				list.set(reply)
+			}
 		}
 		select {
 		case <-time.After(limits.TokenRefreshInterval):

@@ -1,14 +1,19 @@
 package coordinator
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/coordinator/etcd"
+	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/lab/notary"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
@@ -121,5 +126,29 @@ func TestACoordinatorKnowsTheTokensBeforeItHasOpenedItsStore(t *testing.T) {
 	text[len(text)-5]++ // the last hash
 	if os.WriteFile(path, text, 0o600); restart().reply.Load() != nil {
 		t.Error("it believes a damaged file")
+	}
+}
+
+// storedRows is a backend that can only be read.
+type storedRows struct {
+	etcd.Backend
+	rows []etcd.Row
+}
+
+func (s storedRows) ReadLocal(_ context.Context, prefix string) ([]etcd.Row, error) {
+	return slices.DeleteFunc(slices.Clone(s.rows), func(row etcd.Row) bool { return !strings.HasPrefix(row.Key, prefix) }), nil
+}
+
+func TestACoordinatorsListOfTokensNamesItsCluster(t *testing.T) {
+	var b state.Batch
+	b.Revision, b.Cluster = 20, &view.Cluster{ID: "city"}
+	state.Put(&b.Records, "token/t", []byte("{}"))
+	var list tokenList
+	list.load(filepath.Join(t.TempDir(), "tokens"))
+	once, cancel := context.WithCancel(t.Context())
+	cancel()
+	followTokens(once, storedRows{rows: b.Rows()}, access.NewKeyring(access.DigestOf("root")), &list)
+	if got := list.reply.Load(); got == nil || got.Cluster != "city" || got.Revision != 20 || len(got.Hashes) != 1 {
+		t.Errorf("it has %+v", got)
 	}
 }

@@ -119,9 +119,13 @@ func signedListIn(records map[string][]byte) *wire.TokensReply {
 	return list
 }
 
-// believesTokens reports whether a reply counts. With TLS a station's must be signed, unless this node's own view is from before
+// believesTokens reports whether a reply counts. A coordinator may have the folder of another cluster.
+// With TLS a station's must be signed, unless this node's own view is from before
 // the lists were, or of a former authority. Then only the stations of its sample are taken at their word.
 func (a *Attached) believesTokens(from string, reply *wire.TokensReply) bool {
+	if slices.Contains(a.coordinators, from) {
+		return reply.Cluster == a.view.Cluster.ID
+	}
 	signed := func(list *wire.TokensReply) bool {
 		return list != nil && trust.RoleOf(a.Notary.Signer(list.Statement(a.view.Cluster.ID), list.Signature)) == view.Coordinator
 	}

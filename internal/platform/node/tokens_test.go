@@ -132,7 +132,7 @@ func TestANodeOnASavedViewHearsOfARevocationFromACoordinatorThatDoesNotLead(t *t
 	withTokens(folder, 10, "revoked")
 	n := startOn(folder, view.Gateway, 2)
 	n.pass(limits.OfflineStartAfter)
-	if n.Receive(n.now, n.coordinators[0], ListTokens(20, nil)); len(n.view.Records) > 0 {
+	if n.Receive(n.now, n.coordinators[0], &wire.TokensReply{Revision: 20, Cluster: "city"}); len(n.view.Records) > 0 {
 		t.Error("it accepts the token")
 	}
 }
@@ -167,5 +167,15 @@ func TestAStationsListOfTokensCountsOnlyIfACoordinatorHasSignedIt(t *testing.T) 
 		if n.hearTokens("station-1", station); (n.view.Records["token/fleet"] == nil) != c.dropped {
 			t.Errorf("%s: it has %v", name, slices.Sorted(maps.Keys(n.view.Records)))
 		}
+	}
+}
+
+func TestACoordinatorOfAnotherClusterTakesNoTokenAway(t *testing.T) {
+	folder := memdisk.New(1)
+	withTokens(folder, 10, "fleet")
+	n := startOn(folder, view.Gateway, 2)
+	n.pass(limits.OfflineStartAfter)
+	if n.Receive(n.now, n.coordinators[0], &wire.TokensReply{Revision: 20, Cluster: "earlier"}); len(n.view.Records) == 0 {
+		t.Error("it has dropped the token")
 	}
 }

@@ -137,6 +137,7 @@ type TokensReply struct {
 	Revision  int64
 	Hashes    []uint64 // of the tokens' records, sorted
 	Signature []byte   `cbor:",omitempty"` // a coordinator's, of both
+	Cluster   string   `cbor:",omitempty"` // named only by a coordinator, which the nodes of any cluster can reach
 }
 
 // Statement returns what the signature is of.
