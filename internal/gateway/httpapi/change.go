@@ -44,7 +44,7 @@ func (h *queryHandlers) changeQuery(ctx context.Context, in *struct {
 		err = h.backend.chargeHistory(ctx, q)
 	}
 	if err == nil {
-		access.PrincipalOf(ctx).ThrottleInput(len(q.Request)) // the whole query is stored again, as if it had been sent
+		access.PrincipalOf(ctx).ThrottleInput(access.ConnOf(ctx), len(q.Request)) // the whole query is stored again, as if it had been sent
 		_, err = h.backend.control.PutQuery(ctx, &q)
 	}
 	if err != nil {

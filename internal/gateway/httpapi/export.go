@@ -147,7 +147,7 @@ func (h *exportHandlers) answerMetrics(ctx context.Context, in *struct{ QueryIDs
 	principal := access.PrincipalOf(ctx)
 	return &huma.StreamResponse{Body: func(ctx huma.Context) {
 		ctx.SetHeader("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
-		text := bufio.NewWriterSize(throttled{ctx.BodyWriter(), principal}, 64<<10)
+		text := bufio.NewWriterSize(throttled{ctx.BodyWriter(), principal, access.ConnOf(ctx.Context())}, 64<<10)
 		if writeMetrics(text, answers, alerts) == nil {
 			_ = text.Flush()
 		}
@@ -158,9 +158,10 @@ func (h *exportHandlers) answerMetrics(ctx context.Context, in *struct{ QueryIDs
 type throttled struct {
 	io.Writer
 	principal *access.Principal
+	conn      *access.Conn
 }
 
 func (t throttled) Write(text []byte) (int, error) {
-	t.principal.ThrottleOutput(len(text))
+	t.principal.ThrottleOutput(t.conn, len(text))
 	return t.Writer.Write(text)
 }

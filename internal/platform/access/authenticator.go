@@ -44,6 +44,7 @@ func NewAuthenticator(server *http.Server, l net.Listener) net.Listener {
 // A connState is the state of one connection. It has one request at a time, so only one goroutine uses it.
 type connState struct {
 	socket    *countedConn
+	conn      *Conn
 	principal *Principal // of its last request that had one
 	leave     func()
 	hijacked  bool
@@ -58,10 +59,11 @@ func connStateOf(r *http.Request) *connState {
 
 func (a *Authenticator) opened(ctx context.Context, conn net.Conn) context.Context {
 	c := &connState{socket: SocketOf(conn).(*countedConn)}
+	c.conn = newConn(ctx, c.socket)
 	c.socket.startCounting()
 	c.leave = a.unauthenticated.Add(c.socket)
 	a.conns.Store(conn, c)
-	return context.WithValue(ctx, connStateKey{}, c)
+	return context.WithValue(c.conn.open, connStateKey{}, c)
 }
 
 func (a *Authenticator) stateChanged(conn net.Conn, state http.ConnState) {
@@ -89,7 +91,7 @@ func (c *connState) assign(p *Principal) error {
 		c.socket.stopCounting()
 		return nil
 	}
-	leave, err := p.Connect(c.socket)
+	leave, err := p.Connect(c.conn)
 	if err == nil {
 		c.socket.stopCounting()
 		c.leave()

@@ -2,6 +2,7 @@ package access
 
 import (
 	"container/list"
+	"context"
 	"io"
 	"net/http"
 	"sync"
@@ -15,6 +16,43 @@ const (
 	// mostClosing is how many connections may have lost their places and still hold their memory.
 	mostClosing = 64
 )
+
+// A Conn is a client's connection. Closing it also ends the waits of its requests, which would otherwise hold its memory
+// for as long as the token is over its rate. A client that closes its own side does not end them.
+type Conn struct {
+	socket io.Closer
+	open   context.Context
+	cancel context.CancelFunc
+}
+
+// NewConn returns the Conn of a socket.
+func NewConn(socket io.Closer) *Conn { return newConn(context.Background(), socket) }
+
+func newConn(ctx context.Context, socket io.Closer) *Conn {
+	open, cancel := context.WithCancel(ctx)
+	return &Conn{socket, open, cancel}
+}
+
+// ConnOf returns the connection of an HTTP request. It is nil without an Authenticator.
+func ConnOf(ctx context.Context) *Conn {
+	if c, _ := ctx.Value(connStateKey{}).(*connState); c != nil {
+		return c.conn
+	}
+	return nil
+}
+
+// Close closes the socket first, so that nothing more is read after a wait that has ended early.
+func (c *Conn) Close() error {
+	defer c.cancel()
+	return c.socket.Close()
+}
+
+func (c *Conn) closed() <-chan struct{} {
+	if c == nil {
+		return nil
+	}
+	return c.open.Done()
+}
 
 // A connectionPool limits the connections of all tokens but the root together. When it is full, the token that uses most of its own limit
 // gives way to one that uses less, so that those who came first cannot lock the others out. It is safe for concurrent use.

@@ -35,6 +35,10 @@ func (p pipePort) Close() error { close(p.conns); return nil }
 func servePipes(t *testing.T) pipePort {
 	r := routerOf(api.Limits{}, "a")
 	r.HandleFunc("/public", Public, func(http.ResponseWriter, *http.Request) {})
+	return serveOnPipes(t, r)
+}
+
+func serveOnPipes(t *testing.T, r *Router) pipePort {
 	port, server := pipePort{conns: make(chan net.Conn)}, &http.Server{Handler: r}
 	go server.Serve(NewAuthenticator(server, port))
 	t.Cleanup(func() { server.Close(); time.Sleep(time.Minute) })
@@ -125,4 +129,36 @@ func TestOnlySoManyRequestsWaitForTheirRefusals(t *testing.T) {
 			time.Sleep(time.Minute)
 		})
 	}
+}
+
+func TestConnectionsThatWaitForTheirTokensRateStillGiveWay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const most = 4 * mostClosing
+		r := routerOf(api.Limits{Connections: most, RequestsPerS: 10 * most}, "slow", "other")
+		r.keyring.LimitConnections(most * connectionBytes)
+		slow, _ := r.keyring.Find(t.Context(), "slow")
+		slow.ChargeInput(3600 * slow.Limits.BytesInPerS)
+		port := serveOnPipes(t, r)
+		post := func(token string) net.Conn {
+			defer synctest.Wait()
+			return port.send("POST /echo HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer " + token + "\r\nContent-Length: 1\r\n\r\n.")
+		}
+		for range most {
+			post("slow")
+		}
+		var conns []net.Conn
+		for range most / 2 {
+			conns = append(conns, post("other"))
+		}
+		served := 0
+		for _, conn := range conns {
+			if statusAt(conn) == http.StatusOK {
+				served++
+			}
+		}
+		if served != most/2 {
+			t.Errorf("the other token got %d of %d", served, most/2)
+		}
+		time.Sleep(2 * time.Hour)
+	})
 }

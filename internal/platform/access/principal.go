@@ -87,7 +87,7 @@ func (p *Principal) Admit(needs Rights) error {
 		return nil
 	}
 	before, _ := p.requests.spend(time.Now(), 1, maxWait)
-	p.sleep(min(before, maxWait))
+	p.sleep(nil, min(before, maxWait))
 	switch {
 	case p.revoked.Err() != nil:
 		return refuse(http.StatusUnauthorized, "the token has been revoked")
@@ -161,17 +161,17 @@ func (p *Principal) InputExhausted() bool { return p.Limited() && p.in.charge(0)
 // InputIsScarce reports whether the token has used up its rate, or all but a moment of it.
 func (p *Principal) InputIsScarce() bool { return p.Limited() && p.in.charge(0) > -50*time.Millisecond }
 
-// ThrottleInput counts bytes that have come in, and waits until more may follow.
-func (p *Principal) ThrottleInput(bytes int) {
+// ThrottleInput counts bytes that have come in, and waits until more may follow or conn is closed.
+func (p *Principal) ThrottleInput(conn *Conn, bytes int) {
 	if p.Limited() {
-		p.sleep(p.in.charge(bytes))
+		p.sleep(conn, p.in.charge(bytes))
 	}
 }
 
-// ThrottleOutput counts bytes that are to go out, and waits until they may.
-func (p *Principal) ThrottleOutput(bytes int) {
+// ThrottleOutput counts bytes that are to go out, and waits until they may or conn is closed.
+func (p *Principal) ThrottleOutput(conn *Conn, bytes int) {
 	if p.Limited() {
-		p.sleep(p.out.charge(bytes))
+		p.sleep(conn, p.out.charge(bytes))
 	}
 }
 
@@ -228,17 +228,18 @@ func (p *Principal) RunExpensive(f func()) {
 	if p.Limited() {
 		p.expensiveMu.Lock()
 		defer p.expensiveMu.Unlock()
-		p.sleep(p.cpu.charge(0))
+		p.sleep(nil, p.cpu.charge(0))
 		defer func(began time.Time) { p.cpu.charge(int(time.Since(began))) }(time.Now())
 	}
 	f()
 }
 
-func (p *Principal) sleep(d time.Duration) {
+func (p *Principal) sleep(conn *Conn, d time.Duration) {
 	if d > 0 {
 		select {
 		case <-time.After(d):
 		case <-p.revoked.Done():
+		case <-conn.closed():
 		}
 	}
 }

@@ -68,10 +68,11 @@ func (r *Router) Handle(pattern string, needs Rights, h http.Handler, parameters
 		}
 		request = request.WithContext(context.WithValue(request.Context(), principalKey{}, p))
 		if p.Limited() {
-			body := &throttledBody{http.MaxBytesReader(w, request.Body, int64(p.Limits.BodyBytes)), p, int(request.ContentLength)}
+			conn := ConnOf(request.Context())
+			body := &throttledBody{http.MaxBytesReader(w, request.Body, int64(p.Limits.BodyBytes)), p, conn, int(request.ContentLength)}
 			defer body.chargeUnsent()
 			request.Body = body
-			w = throttledWriter{w, p}
+			w = throttledWriter{w, p, conn}
 		}
 		if request.ContentLength != 0 && request.Header.Get("Expect") == "" {
 			defer drainBody(w, request.Body)
@@ -159,6 +160,7 @@ func FromThisMachine(r *http.Request) bool {
 type throttledBody struct {
 	io.ReadCloser
 	principal *Principal
+	conn      *Conn
 	unsent    int // of its announced length
 }
 
@@ -171,17 +173,18 @@ const maxThrottledRead = 32 << 10
 func (b *throttledBody) Read(to []byte) (int, error) {
 	n, err := b.ReadCloser.Read(to[:min(len(to), maxThrottledRead)])
 	b.unsent -= n
-	b.principal.ThrottleInput(n)
+	b.principal.ThrottleInput(b.conn, n)
 	return n, err
 }
 
 type throttledWriter struct {
 	http.ResponseWriter
 	principal *Principal
+	conn      *Conn
 }
 
 func (w throttledWriter) Write(b []byte) (int, error) {
-	w.principal.ThrottleOutput(len(b))
+	w.principal.ThrottleOutput(w.conn, len(b))
 	return w.ResponseWriter.Write(b)
 }
 

@@ -50,7 +50,7 @@ func (st *stream) readSocket() {
 		ended, full = st.ended, st.unread
 	}
 	for !ended && st.awaitWindow(streamWindow) {
-		st.principal.ThrottleInput(0)
+		st.principal.ThrottleInput(st.client, 0)
 		err := st.socket.onReadable(func() (stop bool) {
 			ended = true // woken overwrites this, unless the logic has stopped
 			st.server.do(woken)

@@ -78,6 +78,7 @@ type mqttClient struct {
 
 	// Fixed by the CONNECT.
 	principal     *access.Principal
+	client        *access.Conn
 	version       byte
 	bridge        bool          // it is a broker that forwards its own clients' messages
 	idleTimeout   time.Duration // after which the client counts as gone; 0 for never
@@ -165,7 +166,8 @@ func (c *mqttClient) admit(ctx context.Context, keyring *access.Keyring, token s
 	if err := c.principal.Admit(access.Send); err != nil {
 		return err
 	}
-	leave, err := c.principal.Connect(access.SocketOf(c.conn))
+	c.client = access.NewConn(access.SocketOf(c.conn))
+	leave, err := c.principal.Connect(c.client)
 	if err == nil {
 		c.leave()
 		c.leave = leave
@@ -183,7 +185,7 @@ func (c *mqttClient) next(messages chan<- *message) error {
 	if _, err := c.in.Peek(1); err != nil {
 		return err
 	}
-	c.principal.ThrottleInput(0) // before the packet takes any memory
+	c.principal.ThrottleInput(c.client, 0) // before the packet takes any memory
 	_ = c.conn.SetReadDeadline(time.Now().Add(senderTimeout))
 	memory := &reservation{server: c.server, principal: c.principal}
 	p, err := c.read(memory)

@@ -29,7 +29,7 @@ func (s *Server) post(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	memory := &reservation{server: s, principal: access.PrincipalOf(r.Context())}
-	memory.principal.ThrottleInput(0) // A body that is refused by its length alone is not slowed down by reading it.
+	memory.principal.ThrottleInput(access.ConnOf(r.Context()), 0) // A body that is refused by its length alone is not slowed down by reading it.
 	defer memory.release()
 	control := http.NewResponseController(w)
 	_ = control.SetReadDeadline(time.Now().Add(senderTimeout))

@@ -41,6 +41,7 @@ const (
 type stream struct {
 	server        *Server
 	principal     *access.Principal
+	client        *access.Conn
 	conn          net.Conn
 	socket        socket                    // not usable on every system
 	readNow, send func([]byte) (int, error) // through TLS, if there is any; readNow needs the socket
@@ -88,7 +89,7 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	early, _ := buffered.Peek(buffered.Reader.Buffered())
-	st := &stream{server: s, principal: access.PrincipalOf(r.Context()), conn: conn, socket: socketOf(conn), in: slices.Clone(early), activeAt: -idleGap, wake: make(chan struct{}, 1)}
+	st := &stream{server: s, principal: access.PrincipalOf(r.Context()), client: access.ConnOf(r.Context()), conn: conn, socket: socketOf(conn), in: slices.Clone(early), activeAt: -idleGap, wake: make(chan struct{}, 1)}
 	st.readNow, st.send = st.socket.read, rawconn.Conn(conn).Write
 	if st.nextBatch = batch.NextBatch; protocol == batch.FirstProtocol {
 		st.nextBatch = batch.NextFirstBatch
@@ -122,7 +123,7 @@ func (st *stream) readConn() {
 	for more := true; more && st.awaitWindow(streamWindow); {
 		n, err := st.conn.Read(st.freeSpace())
 		st.filled(n)
-		st.principal.ThrottleInput(n)
+		st.principal.ThrottleInput(st.client, n)
 		more = false
 		st.server.do(func(now node.Now) {
 			st.offerBatches(now)
