@@ -3,6 +3,7 @@
 package main
 
 import (
+	"encoding/binary"
 	"os"
 	"path/filepath"
 	"slices"
@@ -30,9 +31,18 @@ func startWithOneQuery(t *testing.T) *harness.Cluster {
 	return tc
 }
 
-func witnessRecord(tc *harness.Cluster, station string) string {
+// witnessRecord returns the last record in a witness's file. Each begins with its length and a checksum.
+func witnessRecord(tc *harness.Cluster, station string) (last string) {
+	const header = 8
 	text, _ := os.ReadFile(filepath.Join(tc.Node(station).DataDir, node.Folder, "witness"))
-	return string(text)
+	for len(text) >= header {
+		size := header + int(binary.LittleEndian.Uint32(text))
+		if size > len(text) {
+			break
+		}
+		last, text = string(text[:size]), text[size:]
+	}
+	return last
 }
 
 // awaitInSync waits until every station has recorded an in-sync set of some size.

@@ -323,6 +323,33 @@ func TestAWitnessRepliesOnlyWithWhatIsOnItsDiskAndKeepsItsPromise(t *testing.T) 
 	}
 }
 
+func TestAWitnessKeepsItsLastGrantThroughACutAtAnyStepOfAnAppend(t *testing.T) {
+	for seed := range uint64(40) {
+		folder, granted := memdisk.New(seed), uint64(0)
+		for range 3 { // A later process must not append to a torn end.
+			n := startOn(folder, view.Station, 1)
+			if kept := n.witness.record.InSync.Number; kept < granted {
+				t.Fatalf("seed %d: it granted set %d, and has kept %d", seed, granted, kept)
+			}
+			folder.CutAfter(8 + int(seed))
+			for range 30 {
+				n.sent = nil
+				n.Receive(n.now, "leader", &wire.WitnessRequest{InSync: &wire.InSyncSet{Number: n.witness.record.InSync.Number + 1}, Signature: make([]byte, 8<<10)})
+				n.pass(time.Millisecond)
+				for _, m := range n.sent {
+					if reply, ok := m.(*wire.WitnessReply); ok && reply.Granted {
+						granted = reply.Record.InSync.Number
+					}
+				}
+			}
+			folder.PowerLoss()
+		}
+		if granted < 3 {
+			t.Fatalf("seed %d: it granted only %d sets", seed, granted)
+		}
+	}
+}
+
 func TestAWitnessKeepsTheSignaturesOfItsRecord(t *testing.T) {
 	folder := memdisk.New(1)
 	var got wire.WitnessSignatures

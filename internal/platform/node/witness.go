@@ -5,7 +5,12 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-const witnessFile = "witness"
+const (
+	witnessFile = "witness"
+	// Every station writes a record for each change that a user makes. So records are appended, which costs far less than
+	// a new file, until there are maxWitnessBytes of them.
+	maxWitnessBytes = 64 << 10
+)
 
 // A witness keeps, for the coordinators, the record of which of them are in sync. Their package etcd says why.
 type witness struct {
@@ -14,6 +19,7 @@ type witness struct {
 	record     wire.WitnessRecord
 	signatures wire.WitnessSignatures
 
+	size    int64 // of the file; 0 if its end may be torn
 	unsaved bool
 	saving  bool
 	replies []witnessReply // that wait for the next write
@@ -69,14 +75,30 @@ func (w *witness) flush() {
 	text := appendRecord(nil, &wire.WitnessReply{Record: w.record, Signatures: w.signatures})
 	w.unsaved = false
 	w.saving = true
+	size := w.size
 	var err error
-	w.env.Background(func() { err = disk.WriteFile(w.folder, witnessFile, text) }, func(Now) {
+	w.env.Background(func() { size, err = w.write(text, size) }, func(Now) {
 		w.saving = false
 		if err == nil {
+			w.size = size
 			send()
 		} else {
-			w.unsaved = true
+			w.size, w.unsaved = 0, true
 		}
 		w.flush()
 	})
+}
+
+// write durably appends to the file if that is short and ends at the offset, and otherwise replaces it. It returns the new size.
+func (w *witness) write(text []byte, offset int64) (int64, error) {
+	if f, err := w.folder.Open(witnessFile); err == nil {
+		defer f.Close()
+		if size, err := f.Size(); err == nil && size == offset && offset > 0 && offset < maxWitnessBytes {
+			if _, err := f.WriteAt(text, offset); err != nil {
+				return 0, err
+			}
+			return offset + int64(len(text)), f.Sync()
+		}
+	}
+	return int64(len(text)), disk.WriteFile(w.folder, witnessFile, text)
 }

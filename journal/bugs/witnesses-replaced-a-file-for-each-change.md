@@ -1,0 +1,13 @@
+# Every station replaced a file for each change of a query, which took cores that readings needed
+
+Fixed. Late answers.
+
+**How it showed.** In `bench --profile resends --node-cores 12`, with four changes of queries a second, a profile showed 52 s of the stations' CPU time in writing the witnesses' files, against 114 s in all their rounds.
+
+**Cause.** Since [the witnesses record how far the log has got](two-old-coordinator-disks.md), each of a user's changes has every station write its record. That made a new file, synced it, renamed it and synced the folder.
+
+**Fix.** A witness appends its records, and replaces the file only at its first write, after an error, or at 64 KiB.
+
+**Cost.** A witness whose file is damaged now starts from the last record before the damage, like one with an old copy of its disk. Before, it had no record, and stayed silent.
+
+**Test.** None asserts the saving. `TestAWitnessKeepsItsLastGrantThroughACutAtAnyStepOfAnAppend` in internal/platform/node checks that appends last.
