@@ -26,8 +26,8 @@ func (s *Station) OfferWithProgress(now node.Now, readings []reading.Reading, pr
 	s.noteDelay(now)
 	shedding := s.shedding(now)
 	shedding.Old = shedding.Old || s.admission.HasTakenEnoughOld()
-	old := s.router.OfferWithProgress(now, readings, shedding, progress, done)
-	if s.admission.NoteOffered(len(readings)-old, old); !shedding.Old {
+	old, shedAgain := s.router.OfferWithProgress(now, readings, shedding, progress, done)
+	if s.admission.NoteOffered(len(readings)-old-shedAgain, old); !shedding.Old {
 		s.admission.NoteOldTaken(old)
 	}
 }

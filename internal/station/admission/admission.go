@@ -5,7 +5,8 @@
 // no queue, and sheds nothing either.
 //
 // Where many stations share a machine, only the largest wait long, and they alone cannot make room. So even a short wait
-// counts while the machine's cores are hardly ever idle. All its stations see that at once, and shed alike.
+// counts while the machine's cores are hardly ever idle. All its stations see that at once, and shed alike. But only a long wait
+// costs a station its usual load: what is shed comes back as resends, which would keep the cores full.
 //
 // A shortage is met in three steps. Readings that are too old to be saved are shed. The station takes little more each second
 // than it did before the shortage. And if the shortage goes on, it lowers that limit in each round, and raises it when there is room.
@@ -25,8 +26,8 @@ const (
 	// Work that waits longWait in two rounds running shows a shortage. If the cores are full, so does mediumWait.
 	// A busy neighbour can cause shortWait by itself, so that counts only if demand has surged as well.
 	shortWait, mediumWait, longWait = 30 * time.Millisecond, 75 * time.Millisecond, 150 * time.Millisecond
-	// They are full if they are idle for less than leastIdle of a second. A limit costs nothing
-	// unless demand has risen, so it begins as soon as they are idle for less than lowIdle of one round.
+	// They are full if they are idle for less than leastIdle of a second. A limit begins without
+	// a second round's evidence if a timer is longWait late, and they are idle for less than lowIdle of that round.
 	leastIdle, lowIdle = 0.07, 0.1
 	// Old readings are shed for pastSpan after a shortage, or after a shortWait in two rounds running.
 	pastSpan = 2 * time.Second
@@ -44,6 +45,8 @@ const (
 	leastLimit = 1000
 	// Where the cores are full and work still waits floodWait, to shed readings once they are decoded is not enough.
 	floodWait = 500 * time.Millisecond
+	// Traffic begins with a trickle from vehicles whose clocks are fast, so the demand of its first rounds says nothing of the usual.
+	firstRounds = 10
 	// The usual demand is an average over about so many rounds.
 	usualRounds = 20
 	// A round's allowance of old readings is halved by a shortage, down to leastOld, and grows by margin while it is used in full or is more than enough.
@@ -72,6 +75,7 @@ type Controller struct {
 	present           round
 	began, idleBefore time.Duration
 	ended             [5]round // newest first
+	withTraffic       int      // rounds in a row
 
 	// These are in live readings a second.
 	limit      float64 // 0 for none
@@ -136,17 +140,22 @@ func (c *Controller) EndRound(now node.Now) {
 	last.oldDemand = float64(last.old+before.old) / seconds
 	last.taken = min(cmp.Or(c.limit, last.demand), last.demand)
 
+	if c.withTraffic++; last.demand == 0 && c.usual < 1 {
+		c.withTraffic = 0
+	}
+
 	wait := min(last.wait, before.wait)
 	room := (1 - leastIdle) / max(1-c.Idle(), 0.01) // the factor by which the cores' work may grow
 	delay := min(last.delay, before.delay)
 	surged := c.limit > 0 && last.pressure > margin*c.firstLimit
 	c.surged = c.surged || surged
 	full := room < 1 && (delay > mediumWait || surged && delay > shortWait)
-	if !full && wait <= longWait {
+	short := wait > longWait || full && (delay > longWait || last.taken > c.firstLimit)
+	if !short {
 		c.calmAt = now.Mono
 	}
 	switch {
-	case c.limit == 0 && last.delay > shortWait && isLow(last.idle, last.span):
+	case c.limit == 0 && (full || last.delay > longWait && isLow(last.idle, last.span)):
 		c.beginLimit(true)
 	case c.limit == 0 && wait > longWait:
 		c.beginLimit(false)
@@ -168,7 +177,7 @@ func (c *Controller) EndRound(now node.Now) {
 	}
 	c.noPast = now.Mono < c.noPastUntil && last.demand+last.oldDemand > leastLimit
 	switch {
-	case c.calmAt != now.Mono || c.shedsLive():
+	case full || short || c.shedsLive():
 		c.oldAllowance = max(min(cmp.Or(c.oldAllowance, math.Inf(1)), float64(last.oldTaken+before.oldTaken)/2)/2, leastOld)
 	case !c.noPast && (float64(last.oldTaken) >= c.oldAllowance || last.oldDemand < c.oldAllowance):
 		c.oldAllowance *= margin
@@ -177,7 +186,7 @@ func (c *Controller) EndRound(now node.Now) {
 
 // beginLimit allows at least the usual demand, since a station that was held up has lost its senders and its groups for a moment.
 func (c *Controller) beginLimit(ofCores bool) {
-	if c.ended[4].demand > 0 { // or traffic has only just begun, and the demand before says nothing
+	if c.withTraffic >= firstRounds {
 		c.limit = max(margin*max(c.ended[2].demand, c.ended[3].demand, c.ended[4].demand, c.usual), leastLimit)
 		c.firstLimit, c.untroubled, c.ofCores = c.limit, c.limit, ofCores
 	}
@@ -187,9 +196,10 @@ func (c *Controller) raiseLimit(room float64) {
 	before := c.limit
 	// Cores that stay full while nothing waits are being used by a program that gives way, so they say nothing.
 	if c.ofCores && room > 1 {
-		c.limit = max(creep*c.limit, min(c.limit, c.ended[1].taken, c.ended[2].taken)*room)
-	} else {
-		c.limit = max(rise*c.limit, min(margin*c.limit, c.untroubled))
+		c.limit = max(creep*before, min(before, c.ended[1].taken, c.ended[2].taken)*room)
+	}
+	if !c.ofCores || room <= 1 || before < c.usual {
+		c.limit = max(c.limit, rise*before, min(margin*before, c.untroubled))
 	}
 	// The further it has come with nothing waiting, the less the last shortage says. Small steps up from a deep cut would take minutes.
 	if c.ended[0].wait <= shortWait && (room > ampleRoom || room > margin && !c.surged) {

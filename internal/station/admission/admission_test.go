@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 )
@@ -97,7 +96,6 @@ func TestOldReadingsGiveWayBeforeLiveOnes(t *testing.T) {
 
 func TestARiseInDemandThatTheCoresCanBearShedsNoLiveReading(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "a-rise-in-demand-that-fits-is-shed")
 	s := &server{capacity: 10_000}
 	s.offer(7000, 10)
 	s.queued = 500
@@ -117,6 +115,38 @@ func TestABusyNeighbourThatDelaysTimersShedsNothing(t *testing.T) {
 		if s.EndRound(s.now); s.Shedding(s.now) > 0 {
 			t.Fatalf("it sheds in round %d", round)
 		}
+	}
+}
+
+// crowd has the server offered a rate for some seconds, while its cores are full and its timers are late. It returns the largest share shed.
+func (s *server) crowd(rate, seconds int, delay time.Duration) (most reading.Share) {
+	for range 2 * seconds {
+		s.NoteOffered(rate/2, 0)
+		s.now.Mono += 500 * time.Millisecond
+		s.NoteDelay(s.now, delay)
+		s.EndRound(s.now)
+		most = max(most, s.Shedding(s.now))
+	}
+	return most
+}
+
+func TestFullCoresCostTheUsualLoadOnlyIfWorkWaitsLong(t *testing.T) {
+	t.Parallel()
+	for delay, sheds := range map[time.Duration]bool{120 * time.Millisecond: false, 300 * time.Millisecond: true} {
+		s := &server{capacity: 10_000}
+		s.offer(7000, 10)
+		if shed := s.crowd(7000, 30, delay); shed > 0 != sheds || s.HasRoomForThePast() {
+			t.Errorf("with timers %v late it sheds %.2f, and has room for old ones: %v", delay, shed.Fraction(), s.HasRoomForThePast())
+		}
+	}
+}
+
+func TestTrafficThatBeginsWithATrickleIsNoSurge(t *testing.T) {
+	t.Parallel()
+	s := &server{capacity: 10_000}
+	s.offer(20, 3)
+	if shed := s.crowd(7000, 1, 200*time.Millisecond); shed > 0 {
+		t.Errorf("it sheds %.2f", shed.Fraction())
 	}
 }
 

@@ -77,6 +77,7 @@ type Router struct {
 	heldOld int // of those, in batches that were too old to be saved
 
 	sheddingUntil time.Duration // the latest of any queue whose leader has asked for something to be shed
+	shedLive      shedSet
 }
 
 // A request is the readings of one call of Offer, while some of their statuses are pending.
@@ -97,24 +98,26 @@ func New(c Config) *Router {
 		overdueAt: rounds.Never,
 		batches:   map[uint64]*batch{},
 		filling:   map[batchKey]*batch{},
+		shedLive:  shedSet{},
 		ids:       newIDs(c.Run, c.Secret),
 	}
 }
 
 // Offer takes a sender's readings, and calls done exactly once with the status of each. It does not
 // keep the slice. It sheds what it is told to, and what the groups' leaders have asked for.
-// It returns how many of the readings were too old to be saved.
-func (r *Router) Offer(now node.Now, readings []reading.Reading, shedding wire.Shedding, done func([]reading.Status)) (oldReadings int) {
+// It returns how many of the readings were too old to be saved, and how many others it has shed before and now sheds again.
+func (r *Router) Offer(now node.Now, readings []reading.Reading, shedding wire.Shedding, done func([]reading.Status)) (oldReadings, shedAgain int) {
 	return r.OfferWithProgress(now, readings, shedding, nil, done)
 }
 
 // OfferWithProgress is Offer, and until it calls done also tells progress how many readings still wait for their status.
-func (r *Router) OfferWithProgress(now node.Now, readings []reading.Reading, shedding wire.Shedding, progress func(int), done func([]reading.Status)) (oldReadings int) {
+func (r *Router) OfferWithProgress(now node.Now, readings []reading.Reading, shedding wire.Shedding, progress func(int), done func([]reading.Status)) (oldReadings, shedAgain int) {
 	req := &request{statuses: make([]reading.Status, len(readings)), offered: now.Mono, progress: progress, done: done}
 	g := &r.View.City.Grid
 	clock := r.Schedule.Clock(now)
 	oldest, newest := max(0, clock-1000*int64(r.View.City.ResendHorizonS)), clock+limits.MaxReadingAheadMS
 	oldBefore := r.oldBefore(now)
+	r.shedLive.keep(oldBefore, reading.SecondOf(newest))
 	liveFrom := oldBefore.Millis()
 	if shedding.Vehicles == 0 {
 		liveFrom = math.MaxInt64
@@ -141,7 +144,11 @@ func (r *Router) OfferWithProgress(now node.Now, readings []reading.Reading, she
 		case in.Time >= liveFrom && shedding.Vehicles.Includes(in.Vehicle):
 			req.statuses[i] = reading.Shed
 			r.Counts.NotAdmitted++
-			r.countShed(r.ownerOf(in, in.Second()), in.Second(), 1)
+			if r.shedLive.add(in) {
+				r.countShed(r.ownerOf(in, in.Second()), in.Second(), 1)
+			} else {
+				shedAgain++
+			}
 		default:
 			second := in.Second()
 			cell, block, record := packed.Pack(g, in, second)
@@ -156,7 +163,11 @@ func (r *Router) OfferWithProgress(now node.Now, readings []reading.Reading, she
 				continue
 			}
 			req.statuses[i] = reading.Shed
-			r.countShed(group, max(second, oldBefore-1), 1)
+			if old || r.shedLive.add(in) {
+				r.countShed(group, max(second, oldBefore-1), 1)
+			} else {
+				shedAgain++
+			}
 		}
 	}
 	r.Counts.Received += len(readings)
@@ -164,7 +175,7 @@ func (r *Router) OfferWithProgress(now node.Now, readings []reading.Reading, she
 		r.wake = now.Mono
 	}
 	r.answerIfDone(now, req)
-	return oldReadings
+	return oldReadings, shedAgain
 }
 
 // oldBefore returns the newest second whose grace is over. A leader that is behind may still save readings of that one.
