@@ -9,7 +9,8 @@ Fixed. Lost data.
 **Fix.** An in-sync set also gives a position in the log, and two members whose logs fall short of it wait for the third. A change of a standing query, a token or a rule is acknowledged only when most witnesses have its position on disk.
 Only the reply waits. One-off questions, alerts, reads, leases, joins, repairs and the operator's commands about nodes and groups need no witness while all three coordinators run, since they are made again or recalled from the nodes' views if they are lost.
 
-**Cost.** Such a change takes a write to the disk of every witness, which concurrent changes share. With 200 stations on one disk and four busy cores, one change took 107 ms in place of 4, and 5,000 queries took 18 s when 64 were sent at once. With half of the stations down it gets 503 after 10 s, and may have been made. Later ones are refused at once, except that a removal of a token or rule still takes effect.
+**Cost.** Such a change takes a write to the disk of every witness, which concurrent changes share. With 400 stations on one disk and 32 cores, 5,000 queries that were sent 64 at a time were all being answered after 22 to 32 s, in place of 3. That was before [witnesses appended their records](witnesses-replaced-a-file-for-each-change.md).
+With half of the stations down it gets 503 after 10 s, and may have been made. Later ones are refused at once, except that a removal of a token or rule still takes effect.
 That lasts until the stations return, or until `resume-coordinators`. It cannot be avoided: a change that no witness has is one that two old disks cannot know of. Sets have a new field.
 
 **Test.** `TestTwoOldDisksLoseNoWriteWhileTheThirdIsAway` in internal/coordinator/etcd/quorum; `TestTwoOldDisksAreExposedByTheWitnesses` in internal/coordinator/etcd; `TestOnlyUsersChangesWaitForTheWitnesses` in internal/coordinator.

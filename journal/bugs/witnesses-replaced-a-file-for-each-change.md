@@ -3,6 +3,7 @@
 Fixed. Late answers.
 
 **How it showed.** In `bench --profile resends --node-cores 12`, with four changes of queries a second, a profile showed 52 s of the stations' CPU time in writing the witnesses' files, against 114 s in all their rounds.
+In `bench --profile city --attack overload --attack-queries 2000` on 32 cores, 2,000 registrations and deletions made some answers take 3 to 4 s in two runs of three, and 1,575 readings late in the third. Every request succeeded.
 
 **Cause.** Since [the witnesses record how far the log has got](two-old-coordinator-disks.md), each of a user's changes has every station write its record. That made a new file, synced it, renamed it and synced the folder.
 
