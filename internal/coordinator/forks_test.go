@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
@@ -15,15 +16,15 @@ func TestAStoreThatHasLostSomeRestartsTakesThemForNoFork(t *testing.T) {
 	for _, s := range w.city.Stations {
 		h := w.startStation(s.ID)
 		h.Skew = 100 * time.Millisecond
-		h.role.editLoad = func(l *wire.GroupLoad) { l.Recorded = l.Sealed - 5 }
+		h.role.editLoad = func(l *wire.GroupLoad) { l.Recorded, l.Last = l.Sealed-5, &view.SavedTerm{Through: l.Committed} }
 		w.Run(5 * time.Second)
 	}
 	w.store.Rows = backup
 	w.elect("coordinator-1")
 	w.Run(10 * time.Second)
 	for id, g := range w.view().Groups {
-		if len(g.Void) > 0 {
-			t.Errorf("group %d has given up %v", id, g.Void)
+		if len(g.Void)+len(g.ForkReports) > 0 {
+			t.Errorf("group %d has given up %v, and has the reports %v", id, g.Void, g.ForkReports)
 		}
 	}
 }

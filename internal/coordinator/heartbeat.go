@@ -30,6 +30,10 @@ func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 		return
 	}
 	keepToRole(&l.state.View, m, h)
+	if m.Listed && h.Run != m.Run && l.groups.NoteSuperseded(now, m, h) {
+		l.groups.NoteOverruns(m.Station, h)
+		return
+	}
 	// The view lists another process under this name, or the sender has not heard that it is the one listed.
 	if m.Listed && (h.Run != m.Run || h.Incarnation != m.Incarnation) {
 		l.env.Send(from, m.DescribeHolder(now))
@@ -46,7 +50,6 @@ func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 		if h.Waiting && ready && m.Role == view.Gateway {
 			l.publisher.SendOnce(now, m, h.Revision)
 		}
-		l.groups.NoteSuperseded(now, m, h)
 		return // heartbeats count only from the process that holds the name
 	}
 	l.registry.Record(now, m, h)

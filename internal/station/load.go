@@ -65,7 +65,8 @@ func (s *Station) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 		if _, led := m.log.Leader(); !led || m.log.Stopped() {
 			g.Newest = m.ledger.FirstUnusedSecond() - 1
 		}
-		s.reportPossibleFork(m, h, &g)
+		m.reportPossibleFork(h, &g)
+		g.Compared = m.compareForks()
 		if m.leader != nil {
 			g.Unsettled = m.unsettledWitnesses()
 			g.Readings = m.leader.rates.Readings
@@ -74,21 +75,6 @@ func (s *Station) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 		load.Groups = append(load.Groups, g)
 	}
 	h.Station = &load
-}
-
-// reportPossibleFork says from where a log may have forked, should the process turn out to be superseded (coordinator/groups/forks.go).
-// A log that has stood still since the coordinators fell silent has not. Nor has one that advanced just once, by what was pending when its members met again.
-// A process that never got its name may be the latest, unless a peer has said otherwise.
-func (s *Station) reportPossibleFork(m *member, h *wire.Heartbeat, g *wire.GroupLoad) {
-	if s.unanswered <= 1 {
-		m.advances = 0
-	} else if g.Sealed > m.sealedReported {
-		m.advances++
-	}
-	m.sealedReported = g.Sealed
-	if row := s.view.Groups[g.Group]; row.Epoch == g.Epoch && m.advances > 1 && (h.Incarnation != 0 || s.host.Superseded()) {
-		g.Recorded = max(row.Sealed, row.First-1)
-	}
 }
 
 // unlistedGroups returns the groups that a partial view lacks, although the station has their logs, or logs that have exchanged slots with them.

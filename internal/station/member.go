@@ -153,6 +153,9 @@ func (m *member) Apply(now node.Now, index uint64, entry []byte) {
 		m.station.Env.Fail(fmt.Errorf("group %d, entry %d: %w", m.log.ID, index, err))
 		return
 	}
+	if o.saved {
+		m.noteSave(index, entry)
+	}
 	m.noteSeal(sealed)
 	m.checkpoints.applied = index
 	if m.ledger.SealIntent() > intent {
@@ -218,10 +221,12 @@ type entryObserver struct {
 	member       *member
 	now          node.Now
 	sealedBefore reading.Second
+	saved        bool // it has readings of an open second
 	proposer.Proposal
 }
 
 func (o *entryObserver) Accepted(b packed.Batch, statuses []reading.Status) {
+	o.saved = true
 	if len(o.Origins) == 0 {
 		o.member.station.load.replicated += b.Len()
 		return

@@ -2,17 +2,19 @@
 
 Partly fixed. Lost data.
 
-**How it showed.** An independent review found two ways in the simulation. The coordinators' store lost some restarts of stations whose clocks were 0.1 s ahead, and every group gave up ten seconds, with no copy anywhere.
-And two members were each cut off alone, and booted again from copies. Their originals had committed nothing, but their return made ten seconds `incomplete` for good.
+**How it showed.** An independent review found three ways in the simulation. The coordinators' store lost some restarts of stations whose clocks were 0.1 s ahead, and every group gave up ten seconds, with no copy anywhere.
+Two members were each cut off alone, and booted again from copies. Their originals had committed nothing, but their return made ten seconds `incomplete` for good.
+And once those two were mended, it still did so if the originals had been running through an outage of the coordinators.
 
 **Cause.** Any two processes that did not hold their names, and had sealed equally far, were taken for [the originals of a fork](a-copied-machine-was-taken-for-a-restart.md).
 
-**Fix.** A report counts only from a process that is earlier than the holder of its name. A station sends one only of a log that has gone on sealing since it began to search for a coordinator. Once is not enough: on real processes, the originals committed a pending seal as the cut healed.
+**Fix.** The logs are compared. For each of its last 64 terms with readings, a member keeps a digest of the first such entry and the index of the last. A superseded process reports its latest, and the present members look for it in theirs.
+Seconds become void only if most of them lack what two originals have saved. A report counts only from a process that is earlier than the holder of its name.
 
-What is left needs two live originals that had been running without coordinators, and then stop at once, or one of them and a stolen member. Their reports are then those of a fork, and the seconds since the coordinators fell silent become void.
-That is the safe side, since the other error is a wrong answer. Comparing the entries of the two logs would tell them apart, and is left to try.
+What is left is a log that can no longer be compared when the originals return, because it has been replaced and dropped, or has had 64 more terms. It is then taken to have forked if both originals went on sealing for some seconds after the coordinators fell silent.
+That is the safe side, since the other error is a wrong answer. Keeping a dropped log's terms in the group's row is left to try.
 
-**Cost.** A fork whose originals both stop within about six seconds of the cut is no longer noticed.
+**Cost.** A snapshot has one more field, of up to about 1 kB, which older programs ignore. A group's load has three more. A fork's seconds become void about 3 s later, and only once most members are up.
 
-**Test.** `TestAStoreThatHasLostSomeRestartsTakesThemForNoFork` in internal/coordinator; `TestNoSecondIsVoidWhenTheOriginalsOfTwoCopiedMachinesHaveStoodStill` in internal/lab/sim.
-`TestNoSecondIsVoidWhenTheOriginalsHaveStoodStillDuringAnOutageOfTheCoordinators` there is expected to fail.
+**Test.** `TestAStoreThatHasLostSomeRestartsTakesThemForNoFork` in internal/coordinator; `TestNoSecondIsVoidWhenTheOriginalsOfTwoCopiedMachinesHaveStoodStill`, `TestNoSecondIsVoidWhenTheOriginalsHaveStoodStillDuringAnOutageOfTheCoordinators` and `TestNoSecondIsVoidWhenTheOriginalsStoodStillLongAgoAfterAnElectionWithoutCoordinators` in internal/lab/sim.
+`TestNoSecondIsVoidWhenTheOriginalsStoodStillDuringAnOutageOfTheCoordinatorsAndTheirLogHasEnded` there is expected to fail.

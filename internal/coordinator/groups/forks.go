@@ -14,30 +14,44 @@ import (
 )
 
 // Copies of two members' machines look like those machines after a power cut, and go on with the third member. If the originals run
-// beyond a cut, the log has forked. That shows only when the cut heals, and two superseded processes report that they ran it
-// without the coordinators, until the same time. The seconds that they may have had to themselves are then void.
+// beyond a cut, the log has forked. That shows only when the cut heals, and two superseded processes report entries that the present
+// members do not have (station/forks.go). The seconds that they may have had to themselves are then void. One report could be a thief's.
 
-// forkReportGap is how long a station's report stays in the row before another may replace it, so that a stolen one cannot keep the row changing.
-const forkReportGap = 30
+// A process runs on until its report is saved. So a report stands for forkReportGap more seconds, and only a later one replaces it.
+const forkReportGap = 2
 
 // NoteSuperseded takes the heartbeat of a process that does not hold its station's name. It may be a later one, which the store has lost.
 // And a heartbeat that was sent before the holder started may have outlived its process.
-func (gm *Manager) NoteSuperseded(now node.Now, holder *nodes.Member, h *wire.Heartbeat) {
+// It reports whether the store has yet to keep what the process says. If that were told to stop now, a change of leader could lose it.
+func (gm *Manager) NoteSuperseded(now node.Now, holder *nodes.Member, h *wire.Heartbeat) (unsaved bool) {
 	age := time.Duration(gm.Clock.Millis(now)-h.Clock) * time.Millisecond
 	sentSince := holder.RanFor(age) || h.Clock/1000 > holder.Incarnation // No incarnation is below the second in which it was given.
 	if h.Station == nil || h.Incarnation >= holder.Incarnation || !sentSince {
-		return
+		return false
 	}
 	for _, r := range h.Station.Groups {
 		g := gm.View.Groups[r.Group]
 		vouched := slices.ContainsFunc(g.Vouched, func(log view.VouchedLog) bool { return log.Epoch == r.Epoch }) // Those are in overruns.go.
-		if r.Recorded == 0 || r.End != 0 || vouched || !slices.Contains(slices.Concat(g.Stations(), g.Formers), holder.Station) {
+		if r.Last == nil || r.End != 0 || vouched || !slices.Contains(slices.Concat(g.Stations(), g.Formers), holder.Station) {
 			continue
 		}
 		limit := gm.Clock.Second(now) + epochLead
 		own := view.Span{From: r.Recorded + 1, Through: min(gm.mayHaveUsed(&r), limit)}
-		gm.forkReports[r.Group] = withReport(gm.forkReports[r.Group], view.ForkReport{Station: holder.Station, Epoch: r.Epoch, Own: own, Limit: limit})
+		report := view.ForkReport{Station: holder.Station, Epoch: r.Epoch, Own: own, Limit: limit, Last: *r.Last, WentOn: r.WentOn}
+		if isNew(g, report) {
+			gm.forkReports[r.Group] = withReport(gm.forkReports[r.Group], report)
+			unsaved = true
+		}
 	}
+	return unsaved
+}
+
+// isNew reports whether a report is to replace its station's in the row.
+func isNew(g view.Group, r view.ForkReport) bool {
+	return !slices.ContainsFunc(g.ForkReports, func(old view.ForkReport) bool {
+		same := old.Epoch == r.Epoch && old.Last == r.Last
+		return old.Station == r.Station && (same || r.Limit <= old.Limit+forkReportGap)
+	})
 }
 
 // withReport returns the reports with r in place of its station's earlier one.
@@ -58,24 +72,51 @@ func (gm *Manager) mayHaveUsed(r *wire.GroupLoad) reading.Second {
 	return max(r.Sealed+open, r.Newest)
 }
 
-// voidForks adds the new reports to b, and the seconds of any fork that they show.
-func (gm *Manager) voidForks(b *state.Batch) {
-	for id, reports := range gm.forkReports {
-		for _, r := range reports {
-			g := gm.row(b, id)
-			recent := func(old view.ForkReport) bool { return old.Station == r.Station && r.Limit < old.Limit+forkReportGap }
-			if !slices.ContainsFunc(g.ForkReports, recent) {
-				g.ForkReports = withReport(g.ForkReports, r)
-				state.Put(&b.Groups, id, g)
+// voidForks adds to b the new reports, the members' verdicts on earlier ones, and the seconds of any fork that those show.
+func (gm *Manager) voidForks(now node.Now, b *state.Batch) {
+	for id, g := range gm.View.Groups {
+		for _, r := range g.ForkReports {
+			if verdict, given := gm.verdict(now, id, g, r); given {
+				gm.putForkReport(b, id, verdict)
 			}
-			for _, other := range g.ForkReports {
-				if endsWith(r, other) || endsWith(other, r) {
-					gm.voidFork(b, id, view.Span{From: max(r.Own.From, other.Own.From), Through: max(r.Own.Through, other.Own.Through)})
-				}
+		}
+		for _, r := range gm.forkReports[id] {
+			if isNew(g, r) {
+				gm.putForkReport(b, id, r)
 			}
 		}
 	}
 	clear(gm.forkReports)
+}
+
+// verdict returns a report that was waiting for one, as most members of its log have returned it.
+func (gm *Manager) verdict(now node.Now, id city.StationID, g view.Group, r view.ForkReport) (_ view.ForkReport, given bool) {
+	if r.Compared {
+		return r, false
+	}
+	r.Compared = true
+	log, kept := g.Log(r.Epoch)
+	if !kept {
+		r.Forked = r.WentOn
+		return r, true
+	}
+	for _, r.Forked = range []bool{true, false} {
+		if gm.Registry.MostReport(now, id, log, func(load *wire.GroupLoad) bool { return slices.Contains(load.Compared, r) }) {
+			return r, true
+		}
+	}
+	return r, false
+}
+
+func (gm *Manager) putForkReport(b *state.Batch, id city.StationID, r view.ForkReport) {
+	g := gm.row(b, id)
+	g.ForkReports = withReport(g.ForkReports, r)
+	state.Put(&b.Groups, id, g)
+	for _, other := range g.ForkReports {
+		if r.Forked && other.Forked && (endsWith(r, other) || endsWith(other, r)) {
+			gm.voidFork(b, id, view.Span{From: max(r.Own.From, other.Own.From), Through: max(r.Own.Through, other.Own.Through) + forkReportGap})
+		}
+	}
 }
 
 func (gm *Manager) voidFork(b *state.Batch, id city.StationID, fork view.Span) {

@@ -99,7 +99,7 @@ func (gm *Manager) Due() bool {
 // Decide adds the decisions of one tick to b.
 func (gm *Manager) Decide(now node.Now, b *state.Batch) {
 	gm.recordOverruns(now, b)
-	gm.voidForks(b)
+	gm.voidForks(now, b)
 	gm.voidLostSeconds(now, b)
 	gm.replaceLostLogs(now, b)
 	gm.replaceGivenUpLogs(now, b)

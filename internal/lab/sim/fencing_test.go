@@ -13,6 +13,7 @@ import (
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/disk"
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 // In these scenarios something false suggests that a log has stopped, or that it has not been replaced.
@@ -268,6 +269,92 @@ func TestTheSecondsOfAForkedLogAreIncompleteIfItsOriginalsReportToDifferentLeade
 	})
 }
 
+func TestTheSecondsOfAForkedLogAreIncompleteIfTheLeaderFailsAsItStopsAnOriginal(t *testing.T) {
+	t.Parallel()
+	checkCounts(t, func(c *cluster) {
+		c.copyTwoCutOffMachines()()
+		c.Tap = func(from, to string, m wire.Message) {
+			c.observe(from, to, m)
+			if reply, ok := m.(*wire.ViewUpdate); ok && reply.Holder != nil {
+				c.Tap = c.observe
+				c.After(0, func() { c.powerOff(c.all(view.Coordinator)...)() })
+			}
+		}
+		c.Run(20 * s)
+	})
+}
+
+func TestTheSecondsOfABriefForkAreIncompleteOnceTheCutHeals(t *testing.T) {
+	t.Parallel()
+	checkCounts(t, func(c *cluster) {
+		c.settle()
+		c.Run(time.Minute)
+		c.stallAndCopy(c.someMembers()[:2], 3*s)()
+	})
+}
+
+func TestTheSecondsOfAForkedLogAreIncompleteIfItsMembersHaveRestartedSince(t *testing.T) {
+	t.Parallel()
+	checkCounts(t, func(c *cluster) {
+		rejoin := c.copyTwoCutOffMachines()
+		c.restartFromSnapshots()
+		rejoin()
+		c.Run(12 * s)
+		if !slices.ContainsFunc(slices.Collect(maps.Values(c.view.Groups)), func(g view.Group) bool { return len(g.Void) > 0 }) {
+			t.Errorf("seed %d: no second is void", c.seed)
+		}
+	})
+}
+
+// restartFromSnapshots leaves no member that has the entries so far.
+func (c *cluster) restartFromSnapshots() {
+	c.Run(3 * time.Minute)
+	c.powerOff(c.all(view.Station)...)()
+	c.Run(20 * s)
+}
+
+func TestNoSecondIsVoidWhenTheOriginalsStoodStillLongAgoAfterAnElectionWithoutCoordinators(t *testing.T) {
+	t.Parallel()
+	checkCounts(t, func(c *cluster) {
+		c.settle()
+		c.Run(time.Minute)
+		members := c.someMembers()
+		start := c.powerOff(c.all(view.Coordinator)...)
+		for _, m := range members {
+			m.Pause()
+			c.Run(4 * s)
+			m.Resume()
+			c.Run(4 * s)
+		}
+		c.After(s, start)
+		bringBack := c.stallAndCopy(members[:2], 0)
+		c.restartFromSnapshots()
+		bringBack()
+		c.demandNoVoid(t)
+	})
+}
+
+func TestNoSecondIsVoidWhenTheOriginalsStoodStillDuringAnOutageOfTheCoordinatorsAndTheirLogHasEnded(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "good-seconds-were-taken-for-a-fork")
+	checkCounts(t, func(c *cluster) {
+		c.settle()
+		c.Run(time.Minute)
+		members := c.someMembers()
+		start := c.powerOff(c.all(view.Coordinator)...)
+		c.Run(10 * s)
+		c.After(s, start)
+		bringBack := c.stallAndCopy(members[:2], 0)
+		comeBack := c.powerOff(members[2]) // Beside a dead member, a restart gives the log a successor.
+		c.powerOff(members[0])()
+		c.Run(30 * s)
+		comeBack()
+		c.Run(3 * time.Minute)
+		bringBack()
+		c.demandNoVoid(t)
+	})
+}
+
 func TestNoSecondIsVoidWhenTheOriginalsOfTwoCopiedMachinesHaveStoodStill(t *testing.T) {
 	t.Parallel()
 	checkCounts(t, func(c *cluster) { c.copyTwoStalledMachines(t, 0) })
@@ -275,7 +362,6 @@ func TestNoSecondIsVoidWhenTheOriginalsOfTwoCopiedMachinesHaveStoodStill(t *test
 
 func TestNoSecondIsVoidWhenTheOriginalsHaveStoodStillDuringAnOutageOfTheCoordinators(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "good-seconds-were-taken-for-a-fork")
 	checkCounts(t, func(c *cluster) { c.copyTwoStalledMachines(t, 10*s) })
 }
 
@@ -289,24 +375,43 @@ func (c *cluster) copyTwoStalledMachines(t *testing.T, coordinatorsDownFor time.
 		c.Run(coordinatorsDownFor)
 		c.After(s, start)
 	}
+	c.stallAndCopy(pair, 0)()
+	c.demandNoVoid(t)
+}
+
+// stallAndCopy cuts off two members together, and after some time from each other too. It then boots copies of their machines.
+func (c *cluster) stallAndCopy(pair []*machine, togetherFor time.Duration) (bringBack func()) {
+	var folders []*memdisk.Disk
 	rejoin := sim.Isolate(hostsOf(pair)...)
+	if togetherFor > 0 {
+		folders = []*memdisk.Disk{c.copyOfFolder(pair[0]), c.copyOfFolder(pair[1])}
+		c.Run(togetherFor)
+	}
 	heal := c.Impair(sim.Across(pair[0].Name, pair[1].Name), sim.Conditions{Cut: true})
 	c.Run(10 * s)
 	wake := pair[1].Supersede(func(error) {}) // It sleeps, so that only the copies meet.
 	heal()
-	for _, m := range pair {
+	for i, m := range pair {
+		if togetherFor == 0 {
+			folders = append(folders, c.copyOfFolder(m))
+		}
 		m.self.Socket++
-		c.startOn(m, m.Name, c.copyOfFolder(m))
+		c.startOn(m, m.Name, folders[i])
 	}
 	c.Run(20 * s)
-	if len(c.city.Stations) >= 5 { // The two then get no lease from each other, and can only commit what was pending.
-		wake()
+	return func() {
+		if len(c.city.Stations) >= 5 { // The two then get no lease from each other, and can only commit what was pending.
+			wake()
+			c.Run(5 * s)
+		}
+		rejoin()
 		c.Run(5 * s)
+		wake()
+		c.Run(12 * s)
 	}
-	rejoin()
-	c.Run(5 * s)
-	wake()
-	c.Run(12 * s)
+}
+
+func (c *cluster) demandNoVoid(t *testing.T) {
 	for id, g := range c.view.Groups {
 		if len(g.Void) > 0 {
 			t.Errorf("seed %d: group %d has given up %v", c.seed, id, g.Void)
@@ -335,6 +440,16 @@ func (c *cluster) twoFoldersAreMoved() {
 
 func TestSavingResumesInTimeAfterARebootBesideADeadMember(t *testing.T) {
 	t.Parallel()
+	checkRebootBesideADeadMember(t, 5*s)
+}
+
+func TestSavingResumesInTimeAfterAnInstantRebootBesideADeadMember(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a-reboot-delayed-a-successor")
+	checkRebootBesideADeadMember(t, 0)
+}
+
+func checkRebootBesideADeadMember(t *testing.T, bootTime time.Duration) {
 	checkSeeds(t, 12, func(c *cluster) {
 		c.replaceAfter = time.Minute
 		c.runScenario(func(c *cluster) {
@@ -349,7 +464,7 @@ func TestSavingResumesInTimeAfterARebootBesideADeadMember(t *testing.T) {
 			comeBack := powerLoss(c, members[0])
 			c.Run(c.Between(0, 3*s))
 			boot := powerLoss(c, members[1])
-			c.Run(5 * s)
+			c.Run(bootTime)
 			members[1].self.Socket = 2
 			boot()
 			c.demandProgress(members[0])

@@ -208,4 +208,22 @@ type ForkReport struct {
 	Epoch   uint32
 	Own     Span           // the seconds that the present members may lack
 	Limit   reading.Second // the last that any log could have used when the report came
+	Last    SavedTerm      // its latest
+	WentOn  bool           // it went on sealing after the coordinators had fallen silent, which decides if nobody can compare Last any more
+
+	// Compared says that the present members have looked for Last in their log, and Forked that it is not there.
+	Compared, Forked bool
+}
+
+// A SavedTerm is a term in which a log has saved readings. Each side of a fork may begin a term of the same number, so it has a digest too.
+type SavedTerm struct {
+	_       struct{} `cbor:",toarray"`
+	Term    uint64
+	Digest  uint64 // of its first entry with readings, or 0 if that is not known
+	Through uint64 // the index of its last such entry
+}
+
+// Includes reports whether a log with t has every reading of a log that ends with other.
+func (t SavedTerm) Includes(other SavedTerm) bool {
+	return t.Term == other.Term && t.Through >= other.Through && (t.Digest == other.Digest || t.Digest == 0 || other.Digest == 0)
 }

@@ -54,8 +54,12 @@ type GroupLoad struct {
 	// Jumps are those that end after the view's Sealed, and those that are lost and not yet void.
 	Jumps []view.Jump `cbor:"31,keyasint,omitempty"`
 
-	// Recorded is the Sealed of the member's view, up to which any later process has the same log. It is sent only if the process may be superseded, and the log has gone on without the coordinators.
-	Recorded reading.Second `cbor:"45,keyasint,omitempty"`
+	// These three are sent only if the process may be superseded. Recorded is the Sealed of its view, up to which any later process has the same log.
+	Recorded reading.Second  `cbor:"45,keyasint,omitempty"`
+	Last     *view.SavedTerm `cbor:"46,keyasint,omitempty"`
+	WentOn   bool            `cbor:"48,keyasint,omitempty"`
+	// Compared are the view's ForkReports that were waiting for the members' verdict, with this one's.
+	Compared []view.ForkReport `cbor:"47,keyasint,omitempty"`
 
 	// From the leader only.
 	Unsettled []string         `cbor:"-"`                     // the witnesses that must keep the notes that they have; not sent

@@ -74,6 +74,8 @@ type Ledger struct {
 	OlderInMemory reading.Second
 	// Jumps are runs of seconds that were sealed at once. The caller chooses which to keep, and snapshots hold them. They change no result.
 	Jumps []view.Jump
+	// SavedTerms are the latest terms in which readings were saved, and are kept in the same way.
+	SavedTerms []view.SavedTerm
 
 	sealed   reading.Second // the newest sealed second
 	accepted reading.Second // the newest second in which a reading was saved

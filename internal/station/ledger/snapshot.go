@@ -22,6 +22,7 @@ type snapshot struct {
 	Shed                    []Shed               `cbor:",omitempty"`
 	Expected                []Expected           `cbor:",omitempty"`
 	Jumps                   []view.Jump          `cbor:",omitempty"`
+	SavedTerms              []view.SavedTerm     `cbor:",omitempty"`
 }
 
 // CanSnapshot reports whether the entries that follow can be applied to a ledger that is restored from a snapshot taken now.
@@ -32,7 +33,7 @@ func (l *Ledger) CanSnapshot() bool { return l.decoder.Len() == 0 }
 func (l *Ledger) Snapshot() []byte {
 	s := snapshot{
 		Sealed: l.sealed, Accepted: l.accepted, Begun: l.begun, SealIntent: l.intent, Closed: l.closed,
-		Unobserved: l.unobserved, Shed: l.shed, Expected: l.expected, Jumps: l.Jumps,
+		Unobserved: l.unobserved, Shed: l.shed, Expected: l.expected, Jumps: l.Jumps, SavedTerms: l.SavedTerms,
 	}
 	for _, h := range l.holdings.all {
 		s.Transfers = append(s.Transfers, h.transfers...)
@@ -68,6 +69,7 @@ func Restore(c Config, b []byte) (*Ledger, error) {
 	l.shed = s.Shed
 	l.expected = s.Expected
 	l.Jumps = s.Jumps
+	l.SavedTerms = s.SavedTerms
 	l.known = l.FirstUnusedSecond()
 	for _, t := range s.Transfers {
 		if int(t.Cell) >= c.City.Grid.Cells() {
