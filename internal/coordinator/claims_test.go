@@ -379,3 +379,27 @@ func TestTwoStationsGiveBackALostRowAlthoughOneHasSeenItsLogGetFurther(t *testin
 		t.Errorf("the group goes on with epoch %d", got)
 	}
 }
+
+func TestAStationThatHasLeftAGroupGivesBackItsRowOnlyIfItProvesALoss(t *testing.T) {
+	for _, signed := range []bool{false, true} {
+		w := signingCluster(t)
+		recall := func(row view.Group, signed bool) view.Group {
+			var lost state.Batch
+			if state.Put(&lost.Groups, 5, row); signed {
+				w.leader.coordinator.leader.signRows(&lost)
+			}
+			w.forge(5, wire.Heartbeat{SavedRevision: w.view().Revision + 1000, Groups: lost.Groups.Put})
+			return w.view().Groups[5]
+		}
+		first := w.view().Cluster.First
+		others, withIt := []city.StationID{0, 1, 2}, []city.StationID{5, 1, 2}
+		if recall(view.Group{Members: others, InitialMembers: withIt, Epoch: 5, First: first + 5}, true).MayVote(5) {
+			t.Fatal("it has not left")
+		}
+		w.kill("station-5")
+		w.Run(recallGap)
+		if got := recall(view.Group{Members: withIt, InitialMembers: withIt, Epoch: 6, First: first + 6}, signed); (got.Epoch == 6) != signed {
+			t.Errorf("signed %v: the group goes on with epoch %d", signed, got.Epoch)
+		}
+	}
+}

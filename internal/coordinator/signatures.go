@@ -83,3 +83,10 @@ func (l *leader) provesDestinations(id city.StationID, row view.Group) bool {
 	notary := l.config.Notary
 	return notary == nil || trust.RoleOf(notary.Signer(row.DestinationsStatement(l.state.View.Cluster.ID, id), row.DestinationsSignature)) == view.Coordinator
 }
+
+// provesLoss reports whether a coordinator has signed that a log got further than the store knows, or none signs any row.
+func (l *leader) provesLoss(id city.StationID, row view.Group) bool {
+	notary, stored := l.config.Notary, l.state.View.Groups[id]
+	further := cmp.Or(cmp.Compare(row.Epoch, stored.Epoch), cmp.Compare(row.Committed, stored.Committed)) > 0
+	return notary == nil || further && trust.RoleOf(notary.Signer(row.Statement(l.state.View.Cluster.ID, id), row.Signature)) == view.Coordinator
+}

@@ -111,12 +111,13 @@ func (s *Station) leaders(yield func(*leader) bool) {
 	}
 }
 
-// askedForLeader replies to a router if this member leads, or knows of a leader that the router cannot find in the view.
+// askedForLeader replies to a router if this member leads, or knows of a leader that the router's view may lack.
 // Otherwise the router is told if this member later takes the lead: asking again and again would add to an overload.
 func (m *member) askedForLeader(now node.Now, asker string) {
 	s := m.station
 	m.watchers[asker] = now.Mono + router.WatchLease
-	if id, known := m.log.Leader(); m.leader != nil || known && id != s.ID && !slices.Contains(s.view.Groups[m.log.ID].Members, id) {
+	row := s.view.Groups[m.log.ID]
+	if id, known := m.log.Leader(); m.leader != nil || known && id != s.ID && (!slices.Contains(row.Members, id) || row.HasChangedMembers()) {
 		m.announce(asker, id)
 	}
 }

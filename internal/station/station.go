@@ -143,6 +143,7 @@ func (s *Station) ApplyView(now node.Now, v *view.View, u *view.Update) {
 		}
 	}
 	s.router.ApplyPlan(now, u.Plan)
+	s.router.ApplyGroups(now, u.Groups.Put)
 	s.host.ApplyView(now, v, u)
 	s.noteOverruns(u.Groups.Put)
 	for _, name := range u.Nodes.Drop {

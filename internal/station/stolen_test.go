@@ -1,6 +1,7 @@
 package station
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -145,5 +146,55 @@ func TestANewLogBeginsHoweverLongAnHonestDestinationWasAway(t *testing.T) {
 	w.regroup(thief, view.Group{Members: honest, InitialMembers: honest, Epoch: 1, First: w.Second() + 3})
 	if w.Run(10 * time.Second); w.nodes[0].station.leaderOf(0).ledger.Owned(0, w.Second()) == 0 {
 		t.Error("the new log does not own its cells")
+	}
+}
+
+func TestAStationThatHasLeftAGroupCannotGiveBackItsSlots(t *testing.T) {
+	for name, left := range map[string]city.StationID{"the group's own": 3, "another first member": 5} {
+		t.Run(name, func(t *testing.T) {
+			w := newTestCluster(t, 1)
+			w.drive(everywhere...)
+			w.plan(0, view.Transfer{To: 3, Slots: reading.AllSlots})
+			w.Run(3 * time.Second)
+			w.replaceMember(3, left, thief)
+			offer := ownership.TransferOffer{From: firstLogOf(3), To: firstLogOf(0)}
+			offer.Releases = []ownership.Release{{Cell: 0, Slots: reading.AllSlots, From: firstSecond}}
+			home := w.nodes[0]
+			home.Do(func(now node.Now) { home.station.Receive(now, left.Name(), &wire.TransferRequest{Offer: offer}) })
+			w.Run(3 * time.Second)
+			w.audit(w.Second()-2, w.stop())
+		})
+	}
+}
+
+// replaceMember gives a member's seat to another station, and waits until the log has followed.
+func (w *testCluster) replaceMember(group, old, next city.StationID) {
+	row := w.view.Groups[group]
+	row.Members = slices.Clone(row.Members)
+	row.Members[slices.Index(row.Members, old)] = next
+	for _, row.Leaving = range [][]city.StationID{{old}, nil} {
+		row.Formers = row.FormersAfter(w.view.Groups[group])
+		w.regroup(group, row)
+		w.Run(10 * time.Second)
+	}
+}
+
+func TestARouterWhoseViewIsBehindFollowsAStationThatHasComeBack(t *testing.T) {
+	w := newTestCluster(t, 1)
+	w.replaceMember(3, 3, thief)
+	behind := w.nodes[0]
+	behind.stale = true
+	w.replaceMember(3, thief, 3)
+	if w.nodes[3].station.leaderOf(3) == nil {
+		t.Fatal("it does not lead again")
+	}
+	var got []reading.Status
+	behind.Do(func(now node.Now) {
+		c := w.view.City
+		readings := []reading.Reading{{Vehicle: 1, Time: now.Wall, Position: c.Grid.Bounds(c.CellsOf(3)[1]).Min}}
+		behind.station.Offer(now, readings, func(s []reading.Status) { got = s })
+	})
+	if w.Run(3 * time.Second); !slices.Equal(got, []reading.Status{reading.Saved}) {
+		t.Errorf("the reading is %v", got)
 	}
 }

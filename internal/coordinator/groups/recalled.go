@@ -17,12 +17,14 @@ import (
 // which cannot be undone. So the leader takes those rows back from the nodes' views before it replaces them.
 
 // NoteRecalled takes the rows that a node has sent. A station may have been stolen, so alone it is believed only about its own groups.
-func (gm *Manager) NoteRecalled(now node.Now, from *nodes.Member, revision int64, rows map[city.StationID]view.Group) {
+// It may have come back to one that it had left, but its row must then prove that the store has lost something.
+func (gm *Manager) NoteRecalled(now node.Now, from *nodes.Member, revision int64, rows map[city.StationID]view.Group, provesLoss func(city.StationID, view.Group) bool) {
 	if from.Role == view.Station {
 		for id, row := range rows {
 			stored := gm.View.Groups[id]
 			own := id == from.Station || slices.Contains(stored.Stations(), from.Station)
-			if own && gm.plausible(now, stored, row) {
+			left := len(stored.Members) > 0 && !stored.MayVote(from.Station)
+			if own && (!left || provesLoss(id, row)) && gm.plausible(now, stored, row) {
 				continue
 			}
 			var ok bool

@@ -139,6 +139,17 @@ func (g Group) MayVote(s city.StationID) bool {
 	return slices.Contains(g.Members, s) || slices.Contains(g.Leaving, s)
 }
 
+// MayVoteIn reports whether a station may vote in the current log, or in the predecessor that has an epoch.
+func (g Group) MayVoteIn(epoch uint32, s city.StationID) bool {
+	log, _ := g.Log(epoch)
+	return g.MayVote(s) || log.MayVote(s)
+}
+
+// HasChangedMembers reports whether any station but the present members has had a part in the group.
+func (g Group) HasChangedMembers() bool {
+	return slices.ContainsFunc(slices.Concat(g.Stations(), g.Formers), func(s city.StationID) bool { return !slices.Contains(g.Members, s) })
+}
+
 // MayRunTwice reports whether an earlier process of a station may still be taking part in the log.
 func (g Group) MayRunTwice(s city.StationID) bool {
 	return slices.Contains(g.Unfenced, s) || slices.Contains(g.Rebooted, s)

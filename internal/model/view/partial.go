@@ -72,6 +72,15 @@ func (v *View) HasPartIn(name string, group city.StationID) bool {
 	return slices.ContainsFunc(v.MembersOf(group), is) || slices.ContainsFunc(v.Groups[group].Stations(), is)
 }
 
+// MayLead reports whether a station is known to have a vote in a group's current log, or in the predecessor that has an epoch.
+// One that has left has none, even if it began the log.
+func (v *View) MayLead(name string, group city.StationID, epoch uint32) bool {
+	is := func(id city.StationID) bool { return id.Name() == name }
+	row := v.Groups[group]
+	return slices.ContainsFunc(v.MembersOf(group), is) ||
+		slices.ContainsFunc(row.Stations(), func(id city.StationID) bool { return is(id) && row.MayVoteIn(epoch, id) })
+}
+
 // AddressOf returns the address of the latest process that is known to hold a name, or "".
 func (v *View) AddressOf(name string) string {
 	n := v.Nodes[name]

@@ -44,10 +44,10 @@ func outsideGrantors(v *view.View, group city.StationID) (names []string) {
 	return names
 }
 
-// noteCommit believes only a station that has a part in the group.
+// noteCommit believes only a station that has a vote in the log.
 func (a *Attached) noteCommit(from string, m *wire.CommitNote) {
 	g := a.view.Groups[m.Group]
-	if m.Epoch != g.Epoch || !slices.ContainsFunc(g.Stations(), func(s city.StationID) bool { return s.Name() == from }) {
+	if m.Epoch != g.Epoch || !a.view.MayLead(from, m.Group, m.Epoch) {
 		return
 	}
 	c, log := &a.commits, wire.CommitRequest{Group: m.Group, Epoch: m.Epoch}

@@ -51,6 +51,7 @@ type station struct {
 
 func newTestCluster(t *testing.T, seed uint64, stations int) *testCluster {
 	c := &testCluster{T: t, random: rand.New(rand.NewPCG(seed, 0)), next: first, sent: map[string]int{}}
+	c.now.Wall = int64(first) * 1000
 	var err error
 	if c.view.City, err = city.New(city.File{BBox: []float64{0, 0, 0.01, 0.01}, CellM: 100, RetentionS: 3600, Stations: []city.Station{{ID: 0}, {ID: 1, Lon: 0.01}, {ID: 2, Lat: 0.01}}}); err != nil {
 		t.Fatal(err)
@@ -125,6 +126,7 @@ func (s *station) Send(to string, m wire.Message) bool {
 func (c *testCluster) run(d time.Duration) {
 	for ; d > 0; d -= tick {
 		c.now.Mono += tick
+		c.now.Wall += tick.Milliseconds()
 		events := c.events
 		c.events = nil
 		for _, happen := range events {

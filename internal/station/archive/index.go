@@ -42,6 +42,8 @@ type groupIndex struct {
 	digestTimer   digestTimer
 	handoff       handoff
 	startupRepair startupRepair
+
+	formersThrough reading.Second // no station that has left the group has a frame of a later second
 }
 
 // search returns the place of the first entry that is not before second.

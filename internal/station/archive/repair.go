@@ -59,6 +59,7 @@ type span struct {
 func (a *Archive) sendDigests(now node.Now) {
 	for _, idx := range a.indexes {
 		timer := &idx.digestTimer
+		a.noteDepartures(now, idx)
 		if members := a.view.Groups[idx.group].Members; !slices.Equal(members, timer.members) {
 			timer.members = slices.Clone(members)
 			timer.reset()
@@ -136,6 +137,22 @@ func (a *Archive) mayHaveFrames(name string, group city.StationID) bool {
 	return a.view.HasPartIn(name, group) || slices.ContainsFunc(a.view.Groups[group].Formers, func(id city.StationID) bool { return id.Name() == name })
 }
 
+// noteDepartures moves on the last second of which a former member can have frames, while one may be leaving.
+func (a *Archive) noteDepartures(now node.Now, idx *groupIndex) {
+	const margin = 60 // for clocks that differ
+	row := a.view.Groups[idx.group]
+	if !slices.Equal(row.Members, idx.digestTimer.members) || len(row.Leaving)+len(row.Predecessors) > 0 {
+		idx.formersThrough = max(idx.formersThrough, max(reading.SecondOf(now.Wall), a.newest, row.Sealed)+margin)
+	}
+}
+
+// hadLeft reports whether a station had left a group before a second. If it has a frame of that second, it has made it up.
+func (a *Archive) hadLeft(now node.Now, name string, group city.StationID, second reading.Second) bool {
+	idx := a.indexFor(group)
+	a.noteDepartures(now, idx)
+	return second > idx.formersThrough && !slices.ContainsFunc(a.view.Groups[group].Members, func(id city.StationID) bool { return id.Name() == name })
+}
+
 // repair sends the next repair request if it is time to, and returns when to look again.
 func (a *Archive) repair(now node.Now) time.Duration {
 	for len(a.repairs.tasks) > 0 {
@@ -195,7 +212,11 @@ func (a *Archive) receiveRepairReply(now node.Now, from string, m *wire.RepairRe
 	size := 0
 	for _, b := range m.Frames {
 		size += len(b)
-		if f, err := frame.Decode(b); err == nil && f.Group == task.group && a.Add(now, b) {
+		switch f, err := frame.Decode(b); {
+		case err != nil || f.Group != task.group:
+		case a.hadLeft(now, from, f.Group, f.Second):
+			task.handoffID = 0 // If it is this station's clock that is wrong, the peer is still needed.
+		case a.Add(now, b):
 			a.repaired++
 		}
 	}

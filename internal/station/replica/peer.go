@@ -145,9 +145,9 @@ func (h *Host) sharedWith(station, group city.StationID, epoch uint32) *Group {
 	return nil
 }
 
-// knows reports whether a station is or was a member, by the view, by this copy of the log, or by the copies of those that are known.
+// knows reports whether a station may be a member, by the view, by this copy of the log, or by the copies of those that are known.
 func (g *Group) knows(id city.StationID) bool {
-	return g.includes(id) || slices.Contains(g.host.view.Groups[g.ID].Stations(), id) || slices.Contains(recentVoters(g.rejoiner.summary().best), id)
+	return g.includes(id) || g.host.view.Groups[g.ID].MayVoteIn(g.Epoch, id) || slices.Contains(recentVoters(g.rejoiner.summary().best), id)
 }
 
 // accept records a message's arrival, and reports whether to use it. One that arrives out of order is dropped, so a

@@ -172,6 +172,23 @@ func TestAStationThatHasNoPartInALogCannotChangeIt(t *testing.T) {
 	}
 }
 
+func TestAFirstMemberThatHasLeftCannotLeadALog(t *testing.T) {
+	c := newCluster(t, 1, 4)
+	c.run(1500 * ms)
+	c.setMembers(0, 0, 1, 3)
+	c.run(10 * time.Second)
+	to := c.stations[1]
+	h := to.host
+	h.Env = droppingEnv{to}
+	g, left := h.Group(0), h.peer(2)
+	term := g.log.term
+	m := &wire.Raft{From: left.id, Run: left.run, ToRun: h.fence.run, Number: left.number + 1}
+	m.Messages = []wire.RaftMessage{{Type: int32(raftpb.MsgHeartbeat), Term: term + 1}}
+	if h.Receive(to.clocks(), left.name, m); g.log.term != term {
+		t.Error("the member follows it")
+	}
+}
+
 func TestOneMemberCannotStopAnothersProcess(t *testing.T) {
 	c := newCluster(t, 1, 3)
 	c.run(1500 * ms)

@@ -33,7 +33,7 @@ func (r *Router) ReceiveAcks(now node.Now, from string, acks *wire.Acks) {
 	}
 	for _, leader := range acks.Leaders {
 		name := leader.Station.Name()
-		if !r.hasPartIn(from, leader.Group) {
+		if !r.mayLead(from, leader.Group) {
 			if name == from { // It may lead a distant group that this station has forgotten in a restart, and be waiting to hear from it.
 				r.Env.Send(from, &wire.Forward{})
 			}
@@ -53,10 +53,10 @@ func (r *Router) ReceiveAcks(now node.Now, from string, acks *wire.Acks) {
 	}
 }
 
-// hasPartIn reports whether a station is or was a member of a group, by the view or by a member's word. Any other may have been
+// mayLead reports whether a station is a member of a group, by the view or by a member's word. Any other may have been
 // stolen, and would lose the readings that it was sent.
-func (r *Router) hasPartIn(name string, group city.StationID) bool {
-	if name == r.Self || r.View.HasPartIn(name, group) {
+func (r *Router) mayLead(name string, group city.StationID) bool {
+	if r.hasVote(name, group) {
 		return true
 	}
 	return slices.ContainsFunc(r.queues, func(q *sendQueue) bool { return q.group == group && (q.leader == name || q.leaderHint == name) })
@@ -65,7 +65,7 @@ func (r *Router) hasPartIn(name string, group city.StationID) bool {
 // mayAnswer reports whether a station's ack of a batch counts. A member of an earlier log may give it, and those of a distant group are not known.
 // There the proof is that the station knows the id.
 func (r *Router) mayAnswer(from string, b *batch) bool {
-	return b.queue.leader == from || r.isDistant(b.group) || r.hasPartIn(from, b.group)
+	return b.queue.leader == from || r.isDistant(b.group) || r.mayLead(from, b.group) || r.View.HasPartIn(from, b.group)
 }
 
 func (r *Router) expectsAcks() bool {

@@ -189,6 +189,8 @@ func (r *Router) Dispatch(now node.Now, which Flush) {
 			if r.isDistant(q.group) {
 				distant.add(now, q)
 			}
+		} else if now.Mono > q.lookUpAt+directoryLasts && r.isDistant(q.group) {
+			distant.add(now, q)
 		}
 	}
 	r.lookUp(distant)

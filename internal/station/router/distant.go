@@ -3,6 +3,7 @@ package router
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
@@ -12,6 +13,9 @@ import (
 
 // A partial view lacks distant groups. The router asks for their members when it first has readings for one, and again whenever
 // it loses the leader. The station's mergers reply, since they have every group, and are there when the coordinators are not.
+
+// directoryLasts is how long the members of a distant group are trusted while all goes well. Its leader may have been stolen and replaced.
+const directoryLasts = time.Minute
 
 // A lookup is the groups to ask about in one dispatch.
 type lookup struct {
@@ -62,4 +66,9 @@ func (r *Router) ReceiveDirectory(now node.Now, reply *wire.DirectoryReply) {
 		}
 	}
 	r.View.Learn(reply.Directory)
+	for _, q := range r.queues {
+		if _, listed := reply.Members[q.group]; listed {
+			r.forgetFormerLeader(now, q)
+		}
+	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/station/outbox"
@@ -62,6 +63,29 @@ func (r *Router) SetLeader(now node.Now, group city.StationID, leader string) {
 			r.close(b)
 		}
 	}
+}
+
+// ApplyGroups stops following the leaders that have left their groups.
+func (r *Router) ApplyGroups(now node.Now, rows map[city.StationID]view.Group) {
+	for _, q := range r.queues {
+		if _, changed := rows[q.group]; changed {
+			r.forgetFormerLeader(now, q)
+		}
+	}
+}
+
+// forgetFormerLeader drops a leader that has no vote in its group. A stolen one would not say that it no longer leads.
+func (r *Router) forgetFormerLeader(now node.Now, q *sendQueue) {
+	if !r.hasVote(q.leaderHint, q.group) {
+		q.leaderHint = ""
+	}
+	if !r.hasVote(q.leader, q.group) {
+		r.SetLeader(now, q.group, "")
+	}
+}
+
+func (r *Router) hasVote(name string, group city.StationID) bool {
+	return name == r.Self || r.View.MayLead(name, group, r.View.Groups[group].Epoch)
 }
 
 // Lost is called when the connection to a peer breaks.

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/ownership"
@@ -134,13 +133,67 @@ func TestOnlyAGroupsOwnStationsCanLeadItOrSayThatAReadingIsSaved(t *testing.T) {
 }
 
 func TestAFirstMemberThatHasLeftCannotDrawAGroupsReadings(t *testing.T) {
-	known.Bug(t, "stolen-former-member-is-believed")
 	now := node.Now{Mono: time.Second, Wall: 1_800_000_001_300}
 	r, _ := newSpareRouter(t, now)
+	r.Env = &forwarded{}
 	r.View.Groups = map[city.StationID]view.Group{0: {Members: []city.StationID{0, 1, 2}, InitialMembers: []city.StationID{0, 1, 5}}}
 	q := r.queueFor(0)
 	if r.ReceiveAcks(now, "station-5", &wire.Acks{Leaders: []wire.Leader{{Group: 0, Station: 5}}}); q.leader == "station-5" {
 		t.Error("it is sent the group's readings, and can say that they are saved")
+	}
+}
+
+func TestALeaderThatHasLeftItsGroupIsNoLongerFollowed(t *testing.T) {
+	now := node.Now{Mono: time.Second, Wall: 1_800_000_001_300}
+	r, _ := newSpareRouter(t, now)
+	r.Env = &forwarded{}
+	row := view.Group{Members: []city.StationID{0, 1, 2}, Leaving: []city.StationID{5}}
+	claim := &wire.Acks{Leaders: []wire.Leader{{Group: 0, Station: 5}}}
+	r.View.Groups = map[city.StationID]view.Group{0: row}
+	r.ReceiveAcks(now, "station-1", claim)
+	r.ReceiveAcks(now, "station-5", claim)
+	if r.ApplyGroups(now, r.View.Groups); r.queueFor(0).leader != "station-5" {
+		t.Fatal("it is not followed while it still has a vote")
+	}
+	row.Leaving = nil
+	r.View.Groups[0] = row
+	r.ApplyGroups(now, r.View.Groups)
+	if r.ReceiveAcks(now, "station-5", claim); r.queueFor(0).leader == "station-5" {
+		t.Error("it is still sent the group's readings")
+	}
+}
+
+// directory is a merger that keeps the groups which it is asked about.
+type directory struct {
+	forwarded
+	asked []city.StationID
+}
+
+func (d *directory) Send(_ string, m wire.Message) bool {
+	if request, ok := m.(*wire.DirectoryRequest); ok {
+		d.asked = append(d.asked, request.Groups...)
+	}
+	return true
+}
+
+func TestALeaderThatHasLeftADistantGroupIsNotFollowedForGood(t *testing.T) {
+	now := node.Now{Mono: 2 * directoryLasts, Wall: 1_800_000_001_300}
+	r, c := newSpareRouter(t, now)
+	merger := &directory{}
+	r.Env, r.QueueLimit = merger, func() int { return 1 << 20 }
+	r.View.Cluster.Neighbourhood = 1
+	r.View.Nodes = map[string]view.Node{"merger-0": {Role: view.Merger}}
+	r.SetLeader(now, 0, "station-5")
+	r.Offer(now, []reading.Reading{{Time: now.Wall - 400, Position: c.Grid.Bounds(c.CellsOf(0)[0]).Min}}, wire.Shedding{}, func([]reading.Status) {})
+	r.Schedule.Next(now, now.Wall, false)
+	r.Schedule.NextSeal(now)
+	if r.Dispatch(now, FlushRemote); !slices.Contains(merger.asked, 0) {
+		t.Fatal("the group's members are not looked up again")
+	}
+	reply := &wire.DirectoryReply{}
+	reply.Members = map[city.StationID][]city.StationID{0: {0, 1, 2}}
+	if r.ReceiveDirectory(now, reply); r.queueFor(0).leader == "station-5" {
+		t.Error("it is still sent the group's readings")
 	}
 }
 

@@ -190,7 +190,7 @@ func (t *Manager) IsBehind(m *wire.TransferRequest) bool {
 
 // ReceiveOffer adopts the slots that another group has released.
 func (t *Manager) ReceiveOffer(now node.Now, from string, m *wire.TransferRequest) {
-	if !t.speaksFor(from, m.Offer.From.Group) || !t.mayRelease(m.Offer) {
+	if !t.speaksFor(from, m.Offer.From) || !t.mayRelease(m.Offer) {
 		return // If it is this view that is behind, a later copy of the offer is taken.
 	}
 	t.revisions[m.Offer.From.Group] = max(t.revisions[m.Offer.From.Group], m.Revision)
@@ -210,10 +210,9 @@ func (t *Manager) ReceiveOffer(now node.Now, from string, m *wire.TransferReques
 	}
 }
 
-// speaksFor reports whether a station may lead another group. Any other may have been stolen.
-// A group's own station usually leads it, and is believed even before a partial view has the group's row.
-func (t *Manager) speaksFor(name string, group city.StationID) bool {
-	return name == group.Name() || t.view.HasPartIn(name, group)
+// speaksFor reports whether a station may lead another group's log. Any other may have been stolen.
+func (t *Manager) speaksFor(name string, log ownership.GroupEpoch) bool {
+	return t.view.MayLead(name, log.Group, log.Epoch)
 }
 
 // mayRelease reports false for an offer that gives back slots which its group was never given. Their past seconds would be declared empty.
@@ -230,7 +229,7 @@ func (t *Manager) mayRelease(offer ownership.TransferOffer) bool {
 
 // ReceiveAck confirms that another group has adopted some slots.
 func (t *Manager) ReceiveAck(now node.Now, from string, ack ownership.TransferAck) {
-	if !t.speaksFor(from, ack.From.Group) {
+	if !t.speaksFor(from, ack.From) {
 		return
 	}
 	delete(t.unanswered, ack.From.Group)
