@@ -8,8 +8,12 @@ Partly fixed. Wrong answer.
 
 **Fix.** With TLS the coordinators sign each row's destinations, and one station can give them back. Without TLS its word is enough.
 
-It stays open when no node that knows of the transfer reaches the coordinators: the destination is cut off with most of its grantors, and all on this side are old copies or new. The coordinators cannot tell that from a dead group that never had any slots, for which no new log may wait.
-A lease from the home was tried: a destination gave its slots back after 7 s without a reply from the home's log, and every new log began 7 s later. That passed the test below. But every new log must wait, whether or not it had transfers, so a group with a dead member no longer saved again within 15 s: `TestThePromisesHoldWhileAMemberIsDead` failed, as did five tests of new logs in internal/station. What is left to try is to wait only after a lost log, which would close only a part of it.
+It stays open when no node that knows of the transfer reaches the coordinators: the destination is cut off with most of its grantors, and all on this side are old copies or new.
+No node on this side can mend that. Each has the same disk, and gets the same messages, as in a run in which there never was a transfer and those beyond the cut are dead. In that run the home must save again.
+So the destination must stop by itself, and the home must wait until it has. That is a lease, and any fix is one.
+
+A lease from the home was tried: a destination gave its slots back after 7 s without a reply from the home's log, and every new log began 7 s later. That passed the test below. But every new log must wait, whether or not it had transfers, so a group with a dead member no longer saved again within 15 s: `TestThePromisesHoldWhileAMemberIsDead` failed, as did five tests of new logs in internal/station. That shows the cost of one lease, and does not prove that none will do.
+What is left to try is to wait only until 7 s after the start of the home's members, since one that has forgotten a transfer has restarted. That would delay every start of a whole group, and would not help if the home's former processes run beyond the cut too.
 
 **Cost.** With TLS, about 550 bytes in the row of each group that has ever transferred slots. Rows have a new field.
 
