@@ -8,6 +8,7 @@ In `bench --profile city --attack overload --attack-queries 2000` on 32 cores, 2
 **Cause.** Since [the witnesses record how far the log has got](two-old-coordinator-disks.md), each of a user's changes has every station write its record. That made a new file, synced it, renamed it and synced the folder.
 
 **Fix.** A witness appends its records, and replaces the file only at its first write, after an error, or at 64 KiB.
+With 100 stations at a light load on four cores, the same burst then made no answer or reading late. It has not been repeated with 400.
 
 **Cost.** A witness whose file is damaged now starts from the last record before the damage, like one with an old copy of its disk. Before, it had no record, and stayed silent.
 
