@@ -185,7 +185,6 @@ func TestAQueryThatIsDatedAgainHasEachWindowOnceForEverySubscriber(t *testing.T)
 	all, live := h.subscribe(Subscription{}), h.subscribe(Subscription{Live: true})
 	offset := h.offsetOf(live)
 	q := h.changed(ahead, 10, 1)
-	q.Changed.FirstCreated = q.Created
 	h.put(q)
 	h.answer(11, 15, q)
 	for _, s := range []*Subscriber{all, live, h.subscribe(Subscription{Offset: offset})} {
@@ -200,4 +199,21 @@ func TestAQueryThatIsDatedAgainHasEachWindowOnceForEverySubscriber(t *testing.T)
 	h.put(q)
 	h.answer(18, 19, q)
 	h.expect(h.subscribe(Subscription{Offset: offset}), "q ok 18-19")
+}
+
+func TestAQueryThatWasMadeAheadAndChangedOnTimeRepeatsNoWindowAfterAnotherChange(t *testing.T) {
+	h := newHarness(t, 500)
+	ahead := h.newQuery("q", 3601, 1)
+	ahead.Created += 3600_000
+	h.until(10)
+	q := h.changed(ahead, 10, 1)
+	h.put(q)
+	h.answer(11, 15, q)
+	s := h.subscribe(Subscription{})
+	h.expect(s, "q ok 11-15")
+	offset := h.offsetOf(s)
+	q = h.changed(q, 15, 1)
+	h.put(q)
+	h.answer(16, 17, q)
+	h.expect(h.subscribe(Subscription{Offset: offset}), "q ok 16-17")
 }

@@ -69,3 +69,32 @@ func TestAQueryThatNeedsOnlyQuickGroupsDoesNotWaitWhenMostOthersBecomeSteadilyLa
 	w.wantInOrder(quick)
 	w.wantInOrder(slow)
 }
+
+func TestAQueryThatNeedsOnlyQuickGroupsDoesNotWaitAtAMergerThatStartsWhileMostOthersAreLate(t *testing.T) {
+	w := newHarness(t, options{})
+	quick, slow := w.addQuery(view.Query{Area: northEast}), w.addQuery(view.Query{Area: everywhere})
+	const lag = 20 * time.Second
+	for _, group := range []city.StationID{0, 1, 2, 3, 6} {
+		w.sealLag[group] = lag
+	}
+	w.run(40)
+	w.kill("a")
+	w.start("a").skew = 0
+	w.run(60)
+	w.wantComplete(quick, 45, 98, normal)
+	w.wantComplete(slow, 45, 75, lag+normal)
+	w.wantInOrder(quick)
+	w.wantInOrder(slow)
+}
+
+func TestFramesFarAheadOfMostGroupsExpireNoSecondOfTheOthers(t *testing.T) {
+	w := newHarness(t, options{retention: 10})
+	slow := w.addQuery(view.Query{Area: everywhere})
+	w.run(5)
+	const lag = 30 * time.Second
+	for _, group := range []city.StationID{0, 1, 2, 3, 6} {
+		w.sealLag[group] = lag
+	}
+	w.run(130)
+	w.wantComplete(slow, 80, 100, lag+normal)
+}

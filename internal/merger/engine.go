@@ -120,7 +120,7 @@ func (e *engine) openNewSeconds(now node.Now) {
 	if !e.clock.Known() || newest <= opened {
 		return
 	}
-	prompt, deferred := e.moveOn(newest)
+	prompt, deferred := e.moveOn(now, newest)
 	if newest-opened > pending.LiveSeconds { // The merger has just started, or was paused.
 		for _, q := range slices.Concat(prompt, deferred) {
 			e.backfill.Add(q, opened+1, newest)
@@ -128,21 +128,26 @@ func (e *engine) openNewSeconds(now node.Now) {
 		e.answers.resumed = now
 		opened = newest - 1
 	}
-	e.pending.Sweep(oldestRetained(e.view, opened))
+	e.pending.Sweep(e.oldestRetained(now, opened))
 	for s := opened + 1; s <= newest; s++ {
 		e.pending.OpenLive(now, s, prompt, deferred)
 	}
 }
 
+// oldestRetained goes by the newest second only as far as most groups have come, since a few may be up to a minute ahead.
+func (e *engine) oldestRetained(now node.Now, newest reading.Second) reading.Second {
+	return oldestRetained(e.view, min(newest, e.clock.Newest(now)))
+}
+
 // moveOn skips the windows that can no longer be answered, and returns the queries that are served.
 // The new second's answers wait for it, so it visits the queries in parallel.
-func (e *engine) moveOn(newest reading.Second) (prompt, deferred []*query.State) {
+func (e *engine) moveOn(now node.Now, newest reading.Second) (prompt, deferred []*query.State) {
 	type visit struct {
 		service           answer.Service
 		skipped, finished bool
 	}
 	all := e.queries.All()
-	oldest := oldestRetained(e.view, newest)
+	oldest := e.oldestRetained(now, newest)
 	visits := parallel.Map(e.workers, all, func(q *query.State) visit {
 		q.SkipOld(newest)
 		skipped := e.answers.skipExpired(q, oldest)
@@ -180,7 +185,7 @@ func (e *engine) advance(now node.Now, ticked bool) time.Duration {
 	}
 	worked := e.catchUp(now)
 	// More may be left to count, and a second that was counted or opened just now may be due.
-	if e.backfill.Advance(now, ticked, oldestRetained(e.view, newest)) || worked {
+	if e.backfill.Advance(now, ticked, e.oldestRetained(now, newest)) || worked {
 		wake = now.Mono
 	}
 	e.background.Start(now)

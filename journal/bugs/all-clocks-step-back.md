@@ -10,7 +10,8 @@ If only the stations' clocks stepped back, it took their frames for ones that ha
 **Fix.** A merger drops the old offset at once when its own clock has stepped back and a frame shows that the stations' have too. The same run then had 4 such
 windows. Otherwise it goes by the frames' pace: a queue grows, drains or overflows, but a clock's error stays the same. Once most groups have delivered 30 seconds in a row, all equally late to within 300 ms, it takes their time. A gateway does the same with the seals that mergers pass on, which they now do at once.
 Steadily slow links look the same, and an independent review found that they then made even queries late that need only quick groups. So a frame that is on time by the old estimate is still counted at once, up to a minute ahead of most groups.
+So is one that is on time by the merger's wall clock, since a merger that starts meanwhile has no old estimate. Such a frame brings no deadline nearer, and makes no second count as past its retention.
 
-**Cost.** If most groups' frames really are equally late for 30 s, a query's patience counts from when they come, until they are quicker again. A gateway that hears quicker seals from another territory keeps the old time, so windows that are 8 s past their patience are then gaps, not `incomplete`. If those frames are over a minute late, all queries of the territory wait for them. A merger sends each gateway one more small message a second.
+**Cost.** If most groups' frames really are equally late for 30 s, a query's patience counts from when they come, until they are quicker again. A gateway that hears quicker seals from another territory keeps the old time, so windows that are 8 s past their patience are then gaps, not `incomplete`. If those frames are over a minute late, or a merger with a wrong clock starts meanwhile, all queries of the territory wait for them. A merger sends each gateway one more small message a second.
 
-**Test.** `TestAMergersEstimateGoesBackAtOnceOnlyIfItsOwnClockAndTheStationsDo`, `TestAMergersEstimateGoesBackIfOnlyTheStationsClocksDo` and `TestEstimatesFollowSealsThatAreSteadilyLateButNotThoseThatQueue` in internal/platform/clustertime; `TestAnswersAreCompleteAgainAfterOnlyTheStationsClocksHaveSteppedBack` in internal/lab/sim; `TestAQueryThatNeedsOnlyQuickGroupsDoesNotWaitWhenMostOthersBecomeSteadilyLate` in internal/merger.
+**Test.** `TestAMergersEstimateGoesBackAtOnceOnlyIfItsOwnClockAndTheStationsDo`, `TestAMergersEstimateGoesBackIfOnlyTheStationsClocksDo` and `TestEstimatesFollowSealsThatAreSteadilyLateButNotThoseThatQueue` in internal/platform/clustertime; `TestAnswersAreCompleteAgainAfterOnlyTheStationsClocksHaveSteppedBack` in internal/lab/sim; `TestAQueryThatNeedsOnlyQuickGroupsDoesNotWaitWhenMostOthersBecomeSteadilyLate`, `TestAQueryThatNeedsOnlyQuickGroupsDoesNotWaitAtAMergerThatStartsWhileMostOthersAreLate` and `TestFramesFarAheadOfMostGroupsExpireNoSecondOfTheOthers` in internal/merger.

@@ -8,12 +8,12 @@ Partly fixed. Late answers.
 
 **Fix.** The leader dates such a query again, as a change of it would. It must not do that to one which was made before all clocks stepped back, whose subscribers would get windows out of order.
 So a row now says that the stations confirmed its date, and is then left alone. An older row is dated again only if it is over 10 s ahead both of the stations' time and of every second that they have sealed, and only while their seals are current.
-It then counts as registered at the new date. An independent review found that its history otherwise began at the old one, and that a subscriber which resumed after a later change got a gap for windows that it had read.
+It then counts as registered at the new date, as does one that its owner changed after the clocks were put right. An independent review found that its history otherwise began at the old one, and that a subscriber which resumed after a later change got a gap for windows that it had read.
 
 A query whose *change* was dated ahead is left alone. Its subscribers have had a gap up to that date, and dating it again, which was tried, sent them the same windows a second time.
 If it was also made ahead, the windows before its first date have neither an answer nor a gap. No node knows which subscribers have had the later gap, so any notice could reach them out of order. Deleting it and making it again ends the wait.
 
-**Cost.** A query's row has a new field. The leader looks at every query twice a minute. As after any change, the query has a new generation. Its `created_ms` becomes the new date.
+**Cost.** A query's row has a new field. The leader looks at every query twice a minute. As after any change, the query has a new generation. Its `created_ms` becomes the new date. So does that of a query which is changed while the clocks have been set back to before it was made.
 
-**Test.** `TestAQueryThatWasDatedAheadIsDatedAgain`, `TestAQueryThatWasMadeBeforeTheClocksWereSetBackKeepsItsDate`, `TestTheHistoryOfAQueryThatIsDatedAgainBeginsAtItsNewDate`, `TestAQueryIsNotDatedAgainBeforeWindowsThatAChangeHasMadeAGap` and `TestNoQueryIsDatedAgainWhileNoSealShowsHowFarTheTimeHadCome` in internal/coordinator; `TestAQueryThatIsDatedAgainHasEachWindowOnceForEverySubscriber` in internal/gateway.
+**Test.** `TestAQueryThatWasDatedAheadIsDatedAgain`, `TestAQueryThatWasMadeBeforeTheClocksWereSetBackKeepsItsDate`, `TestTheHistoryOfAQueryThatIsDatedAgainBeginsAtItsNewDate`, `TestAQueryIsNotDatedAgainBeforeWindowsThatAChangeHasMadeAGap` and `TestNoQueryIsDatedAgainWhileNoSealShowsHowFarTheTimeHadCome` in internal/coordinator; `TestAQueryThatIsDatedAgainHasEachWindowOnceForEverySubscriber` and `TestAQueryThatWasMadeAheadAndChangedOnTimeRepeatsNoWindowAfterAnotherChange` in internal/gateway.
 `TestAQueryThatWasBothMadeAndChangedAheadHasWindowsMeanwhile` in internal/coordinator is expected to fail.

@@ -52,7 +52,6 @@ func (c *Catalog) RedateQueries(now node.Now, b *state.Batch) {
 			return
 		}
 		q.Changed = q.ChangeAt(c.sealedAt(millis))
-		q.Changed.FirstCreated = millis // its history begins then, and subscribers' offsets hold for it from then on
 		q.Key = b.NextKey()
 		q.Created, q.Confirmed = millis, true
 		q.FirstEnd = c.firstEnd(&q)

@@ -173,10 +173,10 @@ func (q *Query) FirstKey() uint64 {
 	return q.Key
 }
 
-// FirstCreated is when the query was registered, before any change.
+// FirstCreated is when the query was registered, before any change. If that was dated ahead of a change, the change's date counts.
 func (q *Query) FirstCreated() int64 {
 	if q.Changed != nil {
-		return q.Changed.FirstCreated
+		return min(q.Changed.FirstCreated, q.Created)
 	}
 	return q.Created
 }

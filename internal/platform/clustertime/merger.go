@@ -15,8 +15,8 @@ const (
 	maxLead = 200
 	// maxEarly is how many milliseconds ahead of most groups a frame can be and still be used at once.
 	maxEarly = 2000
-	// maxEarlyIfOnTime takes its place for a frame that is on time by the estimate which was given up for most groups' steady pace.
-	// Their links may only be slow.
+	// maxEarlyIfOnTime takes its place for a frame that is on time by the merger's wall clock, or by the estimate which was
+	// given up for most groups' steady pace. Their links may only be slow.
 	maxEarlyIfOnTime = 60_000
 	// minStep is the least step back of the wall clock, in milliseconds, that is followed at once.
 	minStep = 2000
@@ -64,7 +64,7 @@ func (c *Merger) Sealed(now node.Now, group city.StationID, s reading.Second, gr
 	}
 	c.seals[group] = seal{offset, now.Mono, c.seals[group].pace.next(s, offset)}
 	c.latestAt = now.Mono
-	if s > c.delivered && c.majorityReached(now, offset-c.mayBeEarlyBy(offset), groups) {
+	if s > c.delivered && c.majorityReached(now, offset-c.mayBeEarlyBy(now, offset), groups) {
 		c.delivered = s
 	}
 	stepBack := c.wallOffset - (now.Wall - mono)
@@ -97,8 +97,8 @@ func (c *Merger) beginPeriod(now node.Now, offset, previous int64) {
 }
 
 // mayBeEarlyBy returns how many milliseconds ahead of most groups a frame that proves an offset is still used at once.
-func (c *Merger) mayBeEarlyBy(offset int64) int64 {
-	if offset <= c.givenUp+maxEarly {
+func (c *Merger) mayBeEarlyBy(now node.Now, offset int64) int64 {
+	if offset <= c.givenUp+maxEarly || Agree(offset+now.Mono.Milliseconds(), now.Wall) {
 		return maxEarlyIfOnTime
 	}
 	return maxEarly
