@@ -31,11 +31,18 @@ func startWithOneQuery(t *testing.T) *harness.Cluster {
 	return tc
 }
 
-// witnessRecord returns the last record in a witness's file. Each begins with its length and a checksum.
+// witnessRecord returns the last record that a witness has synced. Its file has the number of those, and then the records.
+// Each of these parts begins with its length and a checksum.
 func witnessRecord(tc *harness.Cluster, station string) (last string) {
 	const header = 8
 	text, _ := os.ReadFile(filepath.Join(tc.Node(station).DataDir, node.Folder, "witness"))
-	for len(text) >= header {
+	if len(text) == 0 {
+		return ""
+	}
+	for range 1 + binary.LittleEndian.Uint64(text[header:]) {
+		if len(text) < header {
+			break
+		}
 		size := header + int(binary.LittleEndian.Uint32(text))
 		if size > len(text) {
 			break

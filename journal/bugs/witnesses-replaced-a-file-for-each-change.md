@@ -10,6 +10,6 @@ In `bench --profile city --attack overload --attack-queries 2000` on 32 cores, 2
 **Fix.** A witness appends its records, and replaces the file only at its first write, after an error, or at 64 KiB.
 With 100 stations at a light load on four cores, the same burst then made no answer or reading late. It has not been repeated with 400.
 
-**Cost.** A witness whose file is damaged now starts from the last record before the damage, like one with an old copy of its disk. Before, it had no record, and stayed silent.
+**Cost.** The first version let [a damaged file yield an earlier record](a-damaged-witness-went-back.md). The runs above were made before that was fixed, with one sync for each change in place of two.
 
 **Test.** None asserts the saving. `TestAWitnessKeepsItsLastGrantThroughACutAtAnyStepOfAnAppend` in internal/platform/node checks that appends last.

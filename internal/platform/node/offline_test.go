@@ -350,6 +350,57 @@ func TestAWitnessKeepsItsLastGrantThroughACutAtAnyStepOfAnAppend(t *testing.T) {
 	}
 }
 
+// grants reports whether a witness grants the set with some number.
+func (n *diskNode) grants(number uint64) bool {
+	n.sent = nil
+	n.Receive(n.now, "leader", &wire.WitnessRequest{InSync: &wire.InSyncSet{Number: number}})
+	n.pass(time.Millisecond)
+	replies := sentOf[*wire.WitnessReply](n)
+	return len(replies) == 1 && replies[0].Granted
+}
+
+func TestAWitnessWithADamagedFileDoesNotGoBackToAnEarlierRecord(t *testing.T) {
+	const sets = 3
+	folder := memdisk.New(1)
+	n := startOn(folder, view.Station, 1)
+	for number := range uint64(sets) {
+		n.grants(number + 1)
+	}
+	folder.PowerLoss()
+	whole, _ := disk.ReadFile(folder, witnessFile)
+	keptFrom := func(text []byte) uint64 {
+		disk.WriteFile(folder, witnessFile, text)
+		return startOn(folder, view.Station, 1).witness.record.InSync.Number
+	}
+	if kept := keptFrom(whole); kept != sets {
+		t.Errorf("from the whole file it has set %d", kept)
+	}
+	for i := range whole {
+		flipped := slices.Clone(whole)
+		flipped[i] ^= 1
+		for damage, text := range map[string][]byte{"flipped": flipped, "cut": whole[:i], "zeroed": slices.Concat(whole[:i], make([]byte, len(whole)-i))} {
+			if kept := keptFrom(text); kept != sets && kept != 0 {
+				t.Fatalf("with its file %s at byte %d, it has set %d", damage, i, kept)
+			}
+		}
+	}
+}
+
+func TestAWitnessReadsAFileOfOneRecordAndSyncsItBeforeItRepeatsAGrant(t *testing.T) {
+	for seed := range uint64(20) {
+		folder := memdisk.New(seed)
+		unsynced, _ := folder.Create(witnessFile)
+		unsynced.WriteAt(appendRecord(nil, &wire.WitnessReply{Record: wire.WitnessRecord{InSync: wire.InSyncSet{Number: 2}}}), 0)
+		n := startOn(folder, view.Station, 1)
+		if n.witness.record.InSync.Number != 2 || !n.grants(2) {
+			t.Fatalf("it has %+v", n.witness.record)
+		}
+		if folder.PowerLoss(); startOn(folder, view.Station, 1).grants(1) {
+			t.Fatalf("seed %d: it has forgotten the set that it granted", seed)
+		}
+	}
+}
+
 func TestAWitnessKeepsTheSignaturesOfItsRecord(t *testing.T) {
 	folder := memdisk.New(1)
 	var got wire.WitnessSignatures

@@ -1,6 +1,10 @@
 package node
 
 import (
+	"bytes"
+	"encoding/binary"
+	"hash/crc32"
+
 	"github.com/gridline/gridline/internal/platform/disk"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
@@ -19,10 +23,16 @@ type witness struct {
 	record     wire.WitnessRecord
 	signatures wire.WitnessSignatures
 
-	size    int64 // of the file; 0 if its end may be torn
+	file    extent // zero if its end may be torn
 	unsaved bool
 	saving  bool
 	replies []witnessReply // that wait for the next write
+}
+
+// An extent is how much a witness's file holds.
+type extent struct {
+	size    int64
+	records uint64
 }
 
 type witnessReply struct {
@@ -33,12 +43,39 @@ type witnessReply struct {
 func loadWitness(env Env, folder disk.Folder) *witness {
 	w := &witness{env: env, folder: folder}
 	text, _ := disk.ReadFile(folder, witnessFile) // without one, it is like a new station
-	for m := range records(text) {
-		if saved, ok := m.(*wire.WitnessReply); ok {
-			w.record, w.signatures = saved.Record, saved.Signatures
-		}
+	if saved := lastRecord(text); saved != nil {
+		w.record, w.signatures = saved.Record, saved.Signatures
+		w.unsaved = true // the process that wrote it may have died before it had synced
 	}
 	return w
+}
+
+// countOfRecords is the start of a witness's file. It is raised only when a new record is safe, and so tells
+// a torn append, which nobody was told of, from damage. It is framed like a record.
+func countOfRecords(n uint64) []byte {
+	count := binary.LittleEndian.AppendUint64(nil, n)
+	b := binary.LittleEndian.AppendUint32(nil, uint32(len(count)))
+	return append(binary.LittleEndian.AppendUint32(b, crc32.ChecksumIEEE(count)), count...)
+}
+
+// lastRecord returns nil if the file is damaged, since an earlier record would hide what the witness has granted since.
+// A file without a count has only one record.
+func lastRecord(text []byte) (last *wire.WitnessReply) {
+	var counted, found uint64
+	if len(text) >= len(countOfRecords(0)) {
+		n := binary.LittleEndian.Uint64(text[recordHeader:])
+		if rest, intact := bytes.CutPrefix(text, countOfRecords(n)); intact {
+			counted, text = n, rest
+		}
+	}
+	for m := range records(text) {
+		last, _ = m.(*wire.WitnessReply)
+		found++
+	}
+	if found < counted {
+		return nil
+	}
+	return last
 }
 
 func (w *witness) receive(from string, request *wire.WitnessRequest) {
@@ -75,30 +112,39 @@ func (w *witness) flush() {
 	text := appendRecord(nil, &wire.WitnessReply{Record: w.record, Signatures: w.signatures})
 	w.unsaved = false
 	w.saving = true
-	size := w.size
+	file := w.file
 	var err error
-	w.env.Background(func() { size, err = w.write(text, size) }, func(Now) {
+	w.env.Background(func() { file, err = w.write(text, file) }, func(Now) {
 		w.saving = false
 		if err == nil {
-			w.size = size
+			w.file = file
 			send()
 		} else {
-			w.size, w.unsaved = 0, true
+			w.file, w.unsaved = extent{}, true
 		}
 		w.flush()
 	})
 }
 
-// write durably appends to the file if that is short and ends at the offset, and otherwise replaces it. It returns the new size.
-func (w *witness) write(text []byte, offset int64) (int64, error) {
+// write durably appends a record to the file if that is short and is as it was left, and otherwise replaces it.
+func (w *witness) write(record []byte, left extent) (extent, error) {
 	if f, err := w.folder.Open(witnessFile); err == nil {
 		defer f.Close()
-		if size, err := f.Size(); err == nil && size == offset && offset > 0 && offset < maxWitnessBytes {
-			if _, err := f.WriteAt(text, offset); err != nil {
-				return 0, err
+		if size, err := f.Size(); err == nil && size == left.size && size > 0 && size < maxWitnessBytes {
+			grown := extent{size + int64(len(record)), left.records + 1}
+			if err := writeAndSync(f, record, size); err != nil {
+				return extent{}, err
 			}
-			return offset + int64(len(text)), f.Sync()
+			return grown, writeAndSync(f, countOfRecords(grown.records), 0)
 		}
 	}
-	return int64(len(text)), disk.WriteFile(w.folder, witnessFile, text)
+	text := append(countOfRecords(1), record...)
+	return extent{int64(len(text)), 1}, disk.WriteFile(w.folder, witnessFile, text)
+}
+
+func writeAndSync(f disk.File, text []byte, offset int64) error {
+	if _, err := f.WriteAt(text, offset); err != nil {
+		return err
+	}
+	return f.Sync()
 }
