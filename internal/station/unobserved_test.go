@@ -621,6 +621,17 @@ func TestAFallInTrafficIsObservedOnceADeadStationsSendersHaveMoved(t *testing.T)
 	}
 }
 
+func (w *testCluster) giveSeatsToSpare(station city.StationID) {
+	for _, id := range slices.Sorted(maps.Keys(w.view.Groups)) {
+		g := w.view.Groups[id]
+		if seat := slices.Index(g.Members, station); seat >= 0 {
+			g.Members = slices.Clone(g.Members)
+			g.Members[seat] = 6
+			w.regroup(id, g)
+		}
+	}
+}
+
 // loseForGood kills station 4 together with its traffic for group 0, and gives its seats away. So many readings go on coming through another.
 func (w *testCluster) loseForGood(others int) (later reading.Second) {
 	lost := false
@@ -633,14 +644,7 @@ func (w *testCluster) loseForGood(others int) (later reading.Second) {
 	lost = true
 	w.nodes[4].kill()
 	w.Run(5 * time.Second)
-	for _, id := range slices.Sorted(maps.Keys(w.view.Groups)) {
-		g := w.view.Groups[id]
-		if seat := slices.Index(g.Members, 4); seat >= 0 {
-			g.Members = slices.Clone(g.Members)
-			g.Members[seat] = 6
-			w.regroup(id, g)
-		}
-	}
+	w.giveSeatsToSpare(4)
 	w.Run(10 * time.Second)
 	later = w.Second()
 	w.Run(3 * time.Second)
@@ -805,37 +809,203 @@ func TestStrandedSendersStayUnobservedThroughAChangeOfLeader(t *testing.T) {
 	}
 }
 
-// In each case every node sees the same as if the senders had moved or stopped, and nothing were lost.
-func TestStrandedSendersThatTheTrafficDoesNotShowAreUnobserved(t *testing.T) {
+// Every node sees the same as if the senders had moved, and nothing were lost.
+func TestStrandedSendersAreUnobservedBesideAsManyNewOnes(t *testing.T) {
 	known.Bug(t, "paused-station-looked-like-empty-roads")
-	for name, c := range map[string]struct {
-		every     time.Duration
-		newcomers bool
-	}{"as many new ones come": {100 * ms, true}, "it dies between two polls": {10 * time.Second, false}} {
-		w := newTestCluster(t, 1)
-		stranded := false
-		w.Every(c.every, func() {
-			if !stranded {
-				w.nodes[4].offer(w.lot(10, w.Millis())...)
-			} else if c.newcomers {
-				w.nodes[3].offer(w.lot(10, w.Millis())...)
+	if got, began := strandFeed(t, 100*ms, true); len(got) == 0 || got[len(got)-1] < began+5 {
+		t.Errorf("senders can reach no station from %d, and %v are unobserved", began, got)
+	}
+}
+
+func TestAFeedIsUnobservedIfItsStationDiesBetweenTwoPolls(t *testing.T) {
+	if got, began := strandFeed(t, 10*time.Second, false); len(got) == 0 || got[len(got)-1] < began+5 {
+		t.Errorf("it can reach no station from %d, and %v are unobserved", began, got)
+	}
+}
+
+// strandFeed kills the only station that a feed can reach, and returns what is unobserved 20 s later.
+func strandFeed(t *testing.T, every time.Duration, newcomers bool) (unobserved []reading.Second, began reading.Second) {
+	w := newTestCluster(t, 1)
+	stranded := false
+	w.Every(every, func() {
+		if !stranded {
+			w.nodes[4].offer(w.lot(10, w.Millis())...)
+		} else if newcomers {
+			w.nodes[3].offer(w.lot(10, w.Millis())...)
+		}
+	})
+	w.Run(25 * time.Second)
+	stranded = true
+	w.nodes[4].kill()
+	began = w.Second()
+	w.Run(20 * time.Second)
+	return w.unobservedOf(0), began
+}
+
+func TestALateFeedThatIsPolledEveryFewMinutesIsNoticed(t *testing.T) {
+	w := newTestCluster(t, 1)
+	w.Every(150*time.Second, func() { w.nodes[3].offer(w.lot(50, w.Millis()-8000)...) })
+	w.Run(500 * time.Second)
+	w.mustNotHaveObserved(0, w.Second()-8, w.Second()-3)
+}
+
+func TestAPolledFeedIsUnobservedUntilItMovesOrItsStationIsBackOrReplaced(t *testing.T) {
+	for _, station := range []int{0, 1, 4} { // the leader, a follower, and neither
+		for _, end := range []string{"it moves", "its station is back", "its station is replaced"} {
+			w := newTestCluster(t, 1)
+			w.nodes[station].offer(w.lot(10, w.Millis())...)
+			w.Run(15 * time.Second)
+			w.nodes[station].kill()
+			began := w.Second()
+			w.Run(30 * time.Second)
+			w.mustNotHaveObserved(0, began+25, began+27)
+
+			switch end {
+			case "it moves":
+				w.nodes[5].offer(w.lot(10, w.Millis())...)
+			case "its station is back":
+				w.nodes[station].start()
+			case "its station is replaced":
+				w.giveSeatsToSpare(city.StationID(station))
 			}
-		})
-		w.Run(25 * time.Second)
-		stranded = true
-		w.nodes[4].kill()
-		began := w.Second()
-		w.Run(20 * time.Second)
-		if got := w.unobservedOf(0); len(got) == 0 || got[len(got)-1] < began+5 {
-			t.Errorf("%s: senders can reach no station from %d, and %v are unobserved", name, began, got)
+			ended := w.Second()
+			w.Run(10 * time.Second)
+			if got := w.unobservedOf(0); len(got) > 0 && got[len(got)-1] > ended+2 {
+				t.Errorf("station %d died, %s in %d, and %v are unobserved", station, end, ended, got)
+			}
 		}
 	}
 }
 
-func TestALateFeedThatIsPolledEveryFewMinutesIsNoticed(t *testing.T) {
-	known.Bug(t, "late-feed-looked-like-empty-roads")
+func TestSendersAreUnobservedIfTheirStationDiesTogetherWithTheLeader(t *testing.T) {
+	for _, down := range []time.Duration{0, 3 * time.Second} {
+		w := newTestCluster(t, 1)
+		stranded := false
+		w.Every(100*ms, func() {
+			if w.nodes[3].offer(w.lot(1, w.Millis())...); !stranded {
+				w.nodes[4].offer(w.lot(3, w.Millis())...)
+			}
+		})
+		w.Run(12 * time.Second)
+		stranded = true
+		w.nodes[4].kill()
+		w.nodes[0].kill()
+		began := w.Second()
+		w.Run(down)
+		w.nodes[0].start()
+		w.Run(20 * time.Second)
+		w.mustNotHaveObserved(0, began+6, began+17)
+	}
+}
+
+func TestALateFeedOfOneVehicleThatIsPolledEveryFewMinutesIsNoticed(t *testing.T) {
 	w := newTestCluster(t, 1)
-	w.Every(150*time.Second, func() { w.nodes[3].offer(w.lot(50, w.Millis()-8000)...) })
-	w.Run(500 * time.Second)
+	w.Every(130*time.Second, func() { w.nodes[3].offer(w.lot(1, w.Millis()-8000)...) })
+	w.Run(540 * time.Second)
+	w.mustNotHaveObserved(0, w.Second()-8, w.Second()-3)
+}
+
+func TestAPolledFeedIsUnobservedHoweverItsStationIsLost(t *testing.T) {
+	for name, lose := range map[string]func(*testCluster){
+		"it is cut off": func(w *testCluster) { w.nodes[4].isolated = true },
+		"it dies with the leader": func(w *testCluster) {
+			w.nodes[4].kill()
+			w.nodes[0].kill()
+			w.Run(3 * time.Second)
+			w.nodes[0].start()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newTestCluster(t, 1)
+			w.nodes[4].offer(w.lot(50, w.Millis())...)
+			w.Run(30 * time.Second)
+			w.mustHaveObservedAll()
+			lose(w)
+			began := w.Second()
+			w.Run(30 * time.Second)
+			w.mustNotHaveObserved(0, began+25, began+27)
+
+			w.nodes[5].offer(w.lot(50, w.Millis())...)
+			moved := w.Second()
+			w.Run(40 * time.Second)
+			if got := w.unobservedOf(0); len(got) > 0 && got[len(got)-1] > moved+2 {
+				t.Errorf("it moved in %d, and %v are unobserved", moved, got)
+			}
+		})
+	}
+}
+
+// Every node sees the same as if that feed had ended, and the station's death had cost nothing.
+func TestAPolledFeedThatIsStrandedBesideOtherSendersIsUnobserved(t *testing.T) {
+	known.Bug(t, "paused-station-looked-like-empty-roads")
+	w := newTestCluster(t, 1)
+	w.Every(time.Second, func() { w.nodes[3].offer(w.lot(5, w.Millis())...) })
+	w.nodes[4].offer(w.lot(50, w.Millis())...)
+	w.Run(15 * time.Second)
+	w.nodes[4].kill()
+	w.Run(40 * time.Second)
+	w.mustNotHaveObserved(0, w.Second()-8, w.Second()-3)
+}
+
+func TestALateFeedStaysUnobservedThroughAChangeOfLeader(t *testing.T) {
+	w := newTestCluster(t, 1)
+	w.Every(30*time.Second, func() { w.nodes[3].offer(w.lot(50, w.Millis()-8000)...) })
+	w.Run(70 * time.Second)
+	w.nodes[0].kill()
+	began := w.Second()
+	w.Run(65 * time.Second)
+	w.mustNotHaveObserved(0, began+2, began+62)
+
+	w.nodes[3].offer(w.lot(50, w.Millis())...)
+	recovered := w.Second()
+	w.Run(10 * time.Second)
+	if got := w.unobservedOf(0); got[len(got)-1] > recovered+2 {
+		t.Errorf("it is on time in %d, and %v are unobserved", recovered, got)
+	}
+}
+
+// distantStation returns one that is in no group's row, and has the members of group 0 take their views to be partial.
+func (w *testCluster) distantStation() *testNode {
+	g := w.view.Groups[citySize]
+	g.Members = []city.StationID{3, 1, 2}
+	w.regroup(citySize, g)
+	w.Run(3 * time.Second)
+	w.Every(10*ms, func() { // also after a restart
+		for _, s := range w.nodes[:3] {
+			if s.station != nil && s.station.view != nil {
+				s.station.view.Cluster.Neighbourhood = 1
+			}
+		}
+	})
+	return w.nodes[citySize]
+}
+
+func TestTheStrandedSendersOfADistantStationStayUnobservedThroughAChangeOfLeader(t *testing.T) {
+	for _, between := range []time.Duration{0, 5 * time.Second} { // the two deaths
+		w := newTestCluster(t, 1)
+		distant := w.distantStation()
+		for range 120 {
+			distant.offer(w.lot(3, w.Millis())...)
+			w.Run(100 * ms)
+		}
+		distant.kill()
+		w.Run(between)
+		w.nodes[0].kill()
+		began := w.Second()
+		w.Run(5 * time.Second)
+		w.nodes[0].start()
+		w.Run(20 * time.Second)
+		w.mustNotHaveObserved(0, began+2, began+22)
+	}
+}
+
+func TestAPolledFeedWhoseDistantStationDiesIsUnobserved(t *testing.T) {
+	known.Bug(t, "paused-station-looked-like-empty-roads")
+	w := newTestCluster(t, 1)
+	distant := w.distantStation()
+	distant.offer(w.lot(50, w.Millis())...)
+	w.Run(15 * time.Second)
+	distant.kill()
+	w.Run(40 * time.Second)
 	w.mustNotHaveObserved(0, w.Second()-8, w.Second()-3)
 }

@@ -1,6 +1,6 @@
 # A feed that was wholly late looked like empty roads
 
-Partly fixed. Wrong answer.
+Fixed. Wrong answer.
 
 **How it showed.** Answers were `empty` with `observed` 1, which resolves a jam alert, for a Kafka feed that lagged by 3 s, for `gridline gtfs` with its defaults, for a sender that posted every 2 s, for one whose clock was an hour behind, and for any late feed of a few vehicles.
 
@@ -11,9 +11,11 @@ Partly fixed. Wrong answer.
 A burst needs ten readings, so that a few strays are not taken for an outage. But one is enough once more have come late than in time for ten seconds, in at least three of them, or once a feed has been noticed.
 Without that, a feed of about ten readings a second was missed in up to a sixth of its seconds.
 
-A feed whose bursts are more than two minutes apart is still missed. What is left to try is a longer limit, at the price that rarer strays keep a quiet road unobserved, and for longer. Some period always lies beyond it.
+Bursts may be any time apart: with a limit of two minutes, a feed that was polled every 150 s was never noticed. A new leader cannot know the period, so if the three seconds before its term
+lost readings and saved none, it goes on marking seconds until a reading comes in time or it notices the feed itself.
 
-**Cost.** A late Kafka feed now loads the stations with lookups. After a late feed falls silent, `observed` stays low for two of its periods. Four stray late readings on a road that has no others can look like such a feed. In the routers' counts, second 0 now stands for mistimed readings.
+Until its second burst a feed cannot be noticed. Every node has then received just what it would from a sender that resends one backlog, and `observed` must be 1 after that.
 
-**Test.** `TestALateFeedIsNoticedWhateverItsPeriodAndItsClock`, `TestALateFeedOfFewVehiclesIsUnobserved`, `TestALateFeedStaysNoticedWhileItsSizeWaversAboutThatOfABurst` and `TestEvenOneVehicleThatIsAlwaysLateIsNoticed` in internal/station; `TestOldReadingsAreSentOnlyOnceTheSourceHasCaughtUp` in internal/kafka.
-Expected to fail: `TestALateFeedThatIsPolledEveryFewMinutesIsNoticed` in internal/station.
+**Cost.** A late Kafka feed now loads the stations with lookups. After a late feed falls silent, `observed` stays low for two of its periods, or until a reading comes in time. Four stray late readings on a road that has no others can look like such a feed, however far apart they are. In the routers' counts, second 0 now stands for mistimed readings.
+
+**Test.** `TestALateFeedIsNoticedWhateverItsPeriodAndItsClock`, `TestALateFeedOfFewVehiclesIsUnobserved`, `TestALateFeedStaysNoticedWhileItsSizeWaversAboutThatOfABurst`, `TestEvenOneVehicleThatIsAlwaysLateIsNoticed`, `TestALateFeedThatIsPolledEveryFewMinutesIsNoticed` and `TestALateFeedStaysUnobservedThroughAChangeOfLeader` in internal/station; `TestOldReadingsAreSentOnlyOnceTheSourceHasCaughtUp` in internal/kafka.

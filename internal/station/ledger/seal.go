@@ -95,7 +95,7 @@ func (l *Ledger) frame(second reading.Second) []byte {
 	}
 	saved := len(fb.speeds)
 	lost := l.lost(second, saved)
-	l.framed = Traffic{Second: second, Counted: saturated(saved + l.shedIn(second)), Estimated: saturated(saved + lost)}
+	l.framed = Traffic{Second: second, Saved: saturated(saved), Counted: saturated(saved + l.shedIn(second)), Estimated: saturated(saved + lost)}
 	f.Shed = reading.ShareOf(lost, max(saved+lost, 1))
 	return f.Encode()
 }

@@ -64,6 +64,7 @@ func (l *Ledger) expect(e Expected, _ Observer) { l.expected = append(l.expected
 // Traffic is how many readings a second had.
 type Traffic struct {
 	Second    reading.Second
+	Saved     uint32
 	Counted   uint32 // those that were saved or shed
 	Estimated uint32 // with those that are thought to have been held up
 }
@@ -75,6 +76,9 @@ const UsualSeconds = 8
 
 // Usual returns the traffic of the last sealed seconds in which the group was up, the newest first. Any that it does not know are zero.
 func (l *Ledger) Usual() [UsualSeconds]Traffic { return l.usual }
+
+// HasSavedAny reports whether this log has ever saved a reading.
+func (l *Ledger) HasSavedAny() bool { return l.accepted >= l.Self.First }
 
 // FallsShort reports whether a second has so far had fewer readings than expected.
 func (l *Ledger) FallsShort(e Expected) bool {

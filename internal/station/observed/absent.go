@@ -31,35 +31,36 @@ type absence struct {
 	unclearThrough reading.Second
 
 	usual, margin uint32 // as in ledger.Expected
+	idle          bool   // it had no readings just before, and so matters only while it has a seat
+}
+
+// chanceLimit returns the most that a second may lack by chance if it is to have any readings.
+func (a absence) chanceLimit() uint32 { return min(a.margin, a.usual-1) }
+
+// newAbsence returns one that is judged by the group's last seconds. Its usual traffic is 0 if the group has never had any.
+func (t *Tracker) newAbsence(from, unclearThrough reading.Second) absence {
+	a := absence{from: from, unclearThrough: unclearThrough}
+	if a.usual, a.margin = usualAndMargin(t.ledger.Usual()); a.usual == 0 && t.ledger.HasSavedAny() {
+		a.usual, a.idle = 1, true
+	}
+	return a
 }
 
 func (t *Tracker) noteAbsent(name string, from, unclearThrough reading.Second) {
 	a, known := t.absent[name]
 	if !known {
-		if a.usual, a.margin = usualAndMargin(t.ledger.Usual()); a.usual == 0 {
+		if a = t.newAbsence(from, unclearThrough); a.usual == 0 {
 			return
 		}
-		a.from = from
 	}
 	a.unclearThrough = unclearThrough
 	t.absent[name] = a
 }
 
-// mayBeAbsent returns the stations that a new leader must hear from, since it cannot know which had senders: the members that
-// it has not heard yet, and all others too if the leader before it was missing readings. Those that are well reply to its first prompt.
-func (t *Tracker) mayBeAbsent(members Members) []city.StationID {
-	ids := members.Unheard(t.began)
-	if last := t.ledger.Usual()[0]; last.Estimated > last.Counted {
-		for _, g := range t.view.Groups {
-			ids = append(ids, g.Members...)
-		}
-	}
-	return ids
-}
-
 // Forget is called when a station has left the cluster for good.
 func (t *Tracker) Forget(name string) {
 	delete(t.routers, name)
+	delete(t.promptAt, name)
 	delete(t.absent, name)
 }
 
@@ -88,6 +89,11 @@ func usualAndMargin(seconds [ledger.UsualSeconds]ledger.Traffic) (usual, margin 
 	return max(least, min(most, 1)), max(uint32(chance), least/10, 1)
 }
 
+// lacks reports whether a second has too few readings to show that an absence cost none.
+func (t *Tracker) lacks(second reading.Second, a absence) bool {
+	return t.ledger.FallsShort(ledger.Expected{Second: second, Readings: a.usual, Margin: a.chanceLimit()})
+}
+
 // expectedOfAbsent returns how many readings a second should have, if no sender was stranded by a station that is absent.
 func (t *Tracker) expectedOfAbsent(second reading.Second) ledger.Expected {
 	expected := ledger.Expected{Second: second}
@@ -98,12 +104,13 @@ func (t *Tracker) expectedOfAbsent(second reading.Second) ledger.Expected {
 		if long && !t.hasSeat(name) {
 			a.margin = a.usual - 1
 		}
-		if last.Second > a.unclearThrough && last.Counted >= a.usual-min(a.margin, a.usual-1) {
+		if a.idle && !t.hasSeat(name) || last.Second > a.unclearThrough && last.Counted >= a.usual-a.chanceLimit() {
 			delete(t.absent, name)
+			delete(t.promptAt, name)
 			continue
 		}
 		if long { // Chance may leave a road without any readings, but hardly for so long.
-			a.margin = min(a.margin, a.usual-1)
+			a.margin = a.chanceLimit()
 		}
 		if second >= a.from && a.usual > a.margin && a.usual-a.margin > expected.Readings-expected.Margin {
 			expected.Readings, expected.Margin = a.usual, a.margin

@@ -2,12 +2,9 @@ package observed
 
 import "github.com/gridline/gridline/internal/model/reading"
 
-const (
-	// maxBurstGap is the most seconds between two bursts of one feed.
-	maxBurstGap = 120
-	// Bursts are taken for a late feed only while each has this many times the readings that come in time before the next.
-	lateForEachOnTime = 10
-)
+// Bursts are taken for a late feed only while each has this many times the readings that come in time before the next.
+// They may be any time apart.
+const lateForEachOnTime = 10
 
 // lateBursts follows a late feed that comes only now and then, as one that is polled does. A burst is a second in
 // which most readings came too late. Resends come in bursts too, but a feed goes on to readings that were stamped after
@@ -43,7 +40,7 @@ func (b *lateBursts) endSecond(second reading.Second, late, onTime, enoughFresh 
 	if b.stamped > 0 {
 		reached = reading.Second(b.stamps / b.stamped)
 	}
-	if b.onTime += onTime; b.onTime*lateForEachOnTime > max(b.size, late) || second-b.last > maxBurstGap {
+	if b.onTime += onTime; b.onTime*lateForEachOnTime > max(b.size, late) {
 		*b = lateBursts{}
 	}
 	switch {

@@ -57,6 +57,9 @@ func (t *Tracker) NoteRouter(now node.Now, name string, fed bool) {
 	if fed && !known {
 		r.readings = map[reading.Second]int{}
 	}
+	if _, hasFed := t.promptAt[name]; fed || hasFed {
+		t.promptAt[name] = now.Mono + promptIdleAfter
+	}
 	if known && t.isOverdue(now, r) {
 		r.stoppedAt, r.resumedAt = r.heardAt, now.Mono
 	}
@@ -72,6 +75,9 @@ func (t *Tracker) NoteRouter(now node.Now, name string, fed bool) {
 
 // NoteLost is called when the connection to a station breaks. If it has crashed, its senders know that as soon, and move on if they can.
 func (t *Tracker) NoteLost(now node.Now, name string) {
+	if _, hasFed := t.promptAt[name]; hasFed {
+		t.promptAt[name] = now.Mono
+	}
 	if r, known := t.routers[name]; known {
 		t.noteAbsent(name, t.firstAffected(now, r.heardAt), t.schedule.Second(now))
 		delete(t.routers, name)
@@ -87,6 +93,7 @@ func (t *Tracker) Overdue(now node.Now) []string {
 			names = append(names, name)
 		}
 	}
+	names = slices.DeleteFunc(names, func(name string) bool { return name == distant })
 	slices.Sort(names)
 	return slices.Compact(names)
 }
@@ -99,12 +106,12 @@ func (t *Tracker) isOverdue(now node.Now, r router) bool {
 func (t *Tracker) NoteClosing(now node.Now, closed, through reading.Second, members Members) {
 	l := t.ledger
 	if t.judged == 0 && through > closed {
-		for _, id := range t.mayBeAbsent(members) {
-			t.noteAbsent(id.Name(), closed+1, t.schedule.Second(now))
-		}
+		t.inherit(now, closed+1, members)
 	}
 	for second := max(t.judged, closed, through-maxHeldUp) + 1; second <= through; second++ {
 		t.judged = second
+		t.checkInherited(now, second)
+		t.checkIdle(now, second)
 		shed := l.HasShed(second) || slices.ContainsFunc(t.shed, func(s ledger.Shed) bool { return s.Second == second })
 		usual := l.Usual()
 		expected := ledger.Expected{Second: second}

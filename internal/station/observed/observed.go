@@ -1,6 +1,6 @@
 // Package observed finds the seconds whose frames will not show all of the traffic, so that they are not mistaken for empty roads.
 //
-// There are four causes: the group was down, readings were shed, a station that takes them was held up or is gone (heldup.go, absent.go), or a
+// There are four causes: the group was down, readings were shed, a station that takes them was held up or is gone (heldup.go, absent.go, idle.go), or a
 // feed is wholly late. Only the leader can tell.
 // It logs what it knows of a second before it closes that second, and every member then marks the same frames.
 package observed
@@ -61,10 +61,12 @@ type Tracker struct {
 	enoughLate  int  // for the second that has just ended to count
 	hasLateFeed bool // the last second was charged for one
 
-	began   time.Duration // the term
-	routers map[string]router
-	absent  map[string]absence
-	judged  reading.Second // the newest second that was checked for stations that were held up
+	began     time.Duration // the term
+	routers   map[string]router
+	promptAt  map[string]time.Duration // for each station that has had readings for the group, unless it is heard before
+	absent    map[string]absence
+	judged    reading.Second // the newest second that was checked for stations that were held up
+	inherited inheritance
 
 	// These are yet to be proposed.
 	expected []ledger.Expected
@@ -77,7 +79,7 @@ type Tracker struct {
 func New(now node.Now, schedule *rounds.Schedule, v *view.View, l *ledger.Ledger) *Tracker {
 	return &Tracker{
 		schedule: schedule, view: v, ledger: l, horizon: reading.Second(l.City.ResendHorizonS), lastRound: now.Mono, resumed: now.Mono,
-		lateByStamp: map[reading.Second]int{}, began: now.Mono, routers: map[string]router{}, absent: map[string]absence{},
+		lateByStamp: map[reading.Second]int{}, began: now.Mono, routers: map[string]router{}, promptAt: map[string]time.Duration{}, absent: map[string]absence{},
 	}
 }
 
@@ -140,6 +142,7 @@ func (t *Tracker) charge(second reading.Second, readings int) {
 // NoteOnTime counts a router's readings of a second that can be saved.
 func (t *Tracker) NoteOnTime(router string, second reading.Second, readings int) {
 	t.onTime += readings
+	t.inherited.lateFeed = false
 	if r, known := t.routers[router]; known {
 		r.readings[second] += readings
 	}

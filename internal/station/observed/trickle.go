@@ -20,7 +20,7 @@ type trickle struct {
 // endSecond takes a second's readings, and returns how many late ones it needs in order to count.
 func (t *trickle) endSecond(second reading.Second, late, onTime int) (enough int) {
 	t.lead = min(t.lead+late-onTime, maxTrickleLead)
-	if late >= minLate || t.lead <= 0 || t.seconds > 0 && second-t.last > maxBurstGap {
+	if late >= minLate || t.lead <= 0 {
 		*t = trickle{}
 	} else if late > 0 {
 		if t.seconds == 0 {

@@ -1,0 +1,77 @@
+package observed
+
+import (
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/station/ledger"
+)
+
+// distant stands for all the stations that a partial view leaves out. They cannot be prompted, so only a reading ends their absence.
+const distant = ""
+
+// unclearSeconds is how long a leader needs to tell whether a fall in traffic is of stranded senders.
+const unclearSeconds = 3
+
+// An inheritance is what a new leader makes of the last seconds before its term. It does not know which stations had senders in them.
+type inheritance struct {
+	absence        // of any station that has died by then
+	suspected bool // it has prompted all that it knows of
+	lateFeed  bool // they saved nothing, and lost some. The feed's next burst may be minutes away.
+}
+
+// inherit is called before a new leader closes its first second. Members that are well reply to its first prompt.
+func (t *Tracker) inherit(now node.Now, first reading.Second, members Members) {
+	present, usual := t.schedule.Second(now), t.ledger.Usual()
+	for _, id := range members.Unheard(t.began) {
+		t.noteAbsent(id.Name(), first, present)
+	}
+	t.inherited = inheritance{
+		absence:  t.newAbsence(first, present),
+		lateFeed: !slices.ContainsFunc(usual[:LateSeconds], func(s ledger.Traffic) bool { return s.Saved > 0 || s.Counted == 0 }),
+	}
+	// A term may have ended before its leader could tell what a fall in its last seconds meant.
+	if earlier := usual[unclearSeconds]; earlier.Estimated > 0 {
+		copy(usual[:], slices.Repeat([]ledger.Traffic{earlier}, unclearSeconds))
+		t.inherited.usual, t.inherited.margin = usualAndMargin(usual)
+	}
+}
+
+// checkInherited is called before a second is closed. If readings are missing early in a term, any station may be the cause.
+func (t *Tracker) checkInherited(now node.Now, second reading.Second) {
+	in := &t.inherited
+	if in.lateFeed = in.lateFeed && !t.hasLateFeed; in.lateFeed {
+		t.charge(second, 1)
+	}
+	if in.usual == 0 || second > in.unclearThrough+maxHeldUp {
+		return
+	}
+	switch last := t.ledger.Usual()[0]; {
+	case last.Estimated > last.Counted:
+		t.suspectAll(in.absence)
+		// One reading is expected even of a quiet road, so it takes more to show that there was traffic.
+		if t.view.Partial() && in.usual > 1 && last.Counted == 0 {
+			t.absent[distant] = absence{from: second, unclearThrough: second, usual: in.usual, margin: in.usual - 1}
+		}
+	case t.lacks(second, in.absence):
+		a := in.absence
+		a.from = t.schedule.Second(now) + 1 // Nothing shows a fault yet, so those that are well have time to reply.
+		t.suspectAll(a)
+	}
+}
+
+// suspectAll takes every station that the leader knows of to be absent, once in its term.
+func (t *Tracker) suspectAll(a absence) {
+	if t.inherited.suspected {
+		return
+	}
+	t.inherited.suspected = true
+	for _, g := range t.view.Groups {
+		for _, id := range g.Members {
+			if _, known := t.absent[id.Name()]; !known {
+				t.absent[id.Name()] = a
+			}
+		}
+	}
+}
