@@ -5,7 +5,7 @@
 // no queue, and sheds nothing either.
 //
 // Where many stations share a machine, only the largest wait long, and they alone cannot make room. So even a short wait
-// counts while the machine's cores are hardly ever idle. All its stations see that at once, and shed alike. But only a long wait
+// counts while the machine's cores are hardly ever idle. All its stations see that at once, and shed alike. But without a surge only a long wait
 // costs a station its usual load: what is shed comes back as resends, which would keep the cores full.
 //
 // A shortage is met in three steps. Readings that are too old to be saved are shed. The station takes little more each second
@@ -150,7 +150,7 @@ func (c *Controller) EndRound(now node.Now) {
 	surged := c.limit > 0 && last.pressure > margin*c.firstLimit
 	c.surged = c.surged || surged
 	full := room < 1 && (delay > mediumWait || surged && delay > shortWait)
-	short := wait > longWait || full && (delay > longWait || last.taken > c.firstLimit)
+	short := wait > longWait || full && (surged || delay > longWait || last.taken > c.firstLimit)
 	if !short {
 		c.calmAt = now.Mono
 	}

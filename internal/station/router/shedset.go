@@ -20,19 +20,20 @@ type shedSet map[reading.Second]map[uint64]struct{}
 
 // add reports false if the set has the reading already.
 func (s shedSet) add(r *reading.Reading) bool {
-	second, hash := r.Second(), maphash.Comparable(shedSeed, *r)
+	second := r.Second()
+	hash := maphash.Comparable(shedSeed, [...]int64{int64(r.Vehicle), r.Time, int64(r.Position.X), int64(r.Position.Y), int64(r.Speed)})
 	hashes := s[second]
-	if _, has := hashes[hash]; has {
-		return false
-	}
 	if hashes == nil {
-		hashes = map[uint64]struct{}{}
+		hashes = make(map[uint64]struct{}, len(s[second-1]))
 		s[second] = hashes
 	}
-	if len(hashes) < maxShedPerSecond {
-		hashes[hash] = struct{}{}
+	before := len(hashes)
+	if before >= maxShedPerSecond {
+		_, has := hashes[hash]
+		return !has
 	}
-	return true
+	hashes[hash] = struct{}{}
+	return len(hashes) > before
 }
 
 // keep forgets the seconds outside [first, last].
