@@ -12,7 +12,7 @@ which could not make room. The small ones saw no delay, shed nothing, and search
 
 **A station also reads the idle share of its own cores,** from `/proc/stat`. All stations of a machine see the same figure at the same time, so they shed alike.
 When the cores are full and timers are late, a station limits itself to 1.2 times what it was taking. That costs nothing unless its demand has risen.
-The idle share then says how far to move the limit, where the first design could only step. It takes the limit below the usual load [only if timers are 150 ms late](bugs/shedding-kept-itself-going.md).
+The idle share then says how far to move the limit, where the first design could only step. Without a surge, it takes the limit below the usual load [only if timers are 150 ms late](bugs/shedding-kept-itself-going.md).
 
 Four things added work just when there was no room for it, and were changed with it:
 

@@ -1,6 +1,6 @@
 # A steady trickle of old resends had the logs searched without end, and some resends never got a final status
 
-Fixed. Hang.
+Partly fixed. Hang.
 
 **How it showed.** An independent review sent the full city's traffic with repeats, one in a thousand of them 5 to 25 s late, while nodes failed in turn.
 Millions of readings were never settled, and as few as 42% were saved. In a small city, old resends were shed until they expired. `bench --profile resends` is now such a load.
@@ -19,7 +19,8 @@ That filled the cores, which slowed or stopped the searches and had all old read
 **Fix.** A search brings its seconds back into memory, and a second stays there until it is 10 s older than any that was lately asked about. So a trickle has the log searched only at its start.
 Searches are paced but never stopped, and a station sheds old readings only if it is offered over 1,000 a second, or is shedding live ones.
 
-Where cores were short, the same load showed [another bug](shedding-kept-itself-going.md).
+Where cores were short, the same load showed [another bug](shedding-kept-itself-going.md). Since its fix, one of four runs on 12 cores has left 8 copies unsettled after the senders' 45 s, beside a second such run.
+Those were not traced, and no test shows them.
 
 **Cost.** Memory, while old resends keep coming: about 35 bytes for each reading of the seconds that they span, for up to 2 million readings in each group.
 
