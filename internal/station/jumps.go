@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/gridline/gridline/internal/limits"
+	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -107,6 +108,6 @@ func (m *member) reportedJumps() (jumps []view.Jump) {
 func (m *member) mayLackReadings(second reading.Second) bool {
 	g := m.station.view.Groups[m.log.ID]
 	return g.IsVoid(second) || slices.ContainsFunc(m.ledger.Jumps, func(jump view.Jump) bool {
-		return jump.DoubtedFrom() <= second && m.isLost(jump) && !g.HasVoided(jump)
+		return control.DoubtedFrom(jump) <= second && m.isLost(jump) && !g.HasVoided(jump)
 	})
 }

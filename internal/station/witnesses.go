@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -149,11 +150,11 @@ func (m *member) withholdDoubted(second reading.Second, statuses []reading.Statu
 // mayHaveResealed reports whether a second is in a jump, or so many after it, that follows a loss, or may by the note of a silent witness.
 // A member that has started without coordinators cannot tell which of the earlier jumps followed a restart.
 func (m *member) mayHaveResealed(second, after reading.Second) bool {
-	if next := (view.Jump{From: m.ledger.Sealed() + 1}); next.DoubtedFrom() <= second && second < next.From && m.resumesUnwitnessed(second) {
+	if next := (view.Jump{From: m.ledger.Sealed() + 1}); control.DoubtedFrom(next) <= second && second < next.From && m.resumesUnwitnessed(second) {
 		return true
 	}
 	return slices.ContainsFunc(m.ledger.Jumps, func(jump view.Jump) bool {
-		if second < jump.DoubtedFrom() || second > jump.Through+after {
+		if second < control.DoubtedFrom(jump) || second > jump.Through+after {
 			return false
 		}
 		followsRestart := jump.Term <= m.log.ResumedIn() || m.precedesOthersRestart(jump.From) || m.station.view.Offline && jump.From < jump.Through

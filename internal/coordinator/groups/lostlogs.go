@@ -174,7 +174,7 @@ func (gm *Manager) mostReportJump(now node.Now, id city.StationID, log view.Grou
 // jump lags by the grace, which may be longer than the time for which the members are known to have waited before they started.
 func (gm *Manager) withVoid(id city.StationID, g view.Group, jump view.Jump, waited time.Duration) view.Group {
 	open := max(0, reading.SecondOf(int64(gm.City.GraceMS)-waited.Milliseconds())+1+epochLead)
-	lost := view.Span{From: jump.DoubtedFrom(), Through: jump.Through + open}
+	lost := view.Span{From: control.DoubtedFrom(jump), Through: jump.Through + open}
 	gm.Log.Error("saved readings are lost, so the group begins a new log, and the seconds that it sealed again are void",
 		"group", id, "from", lost.From, "through", lost.Through)
 	g.Void = append(slices.Clip(g.Void), lost)

@@ -3,7 +3,6 @@ package view
 import (
 	"github.com/fxamacker/cbor/v2"
 
-	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
@@ -41,12 +40,6 @@ func (j *Jump) UnmarshalCBOR(b []byte) error {
 
 // Has reports whether a second is in the jump.
 func (j Jump) Has(s reading.Second) bool { return j.From <= s && s <= j.Through }
-
-// DoubtedFrom returns the first second that may lack readings, if the log lost entries before the jump. A leader that
-// was cut off may have gone on sealing while its lease lasted, and those seals are committed once its successor's are lost.
-func (j Jump) DoubtedFrom() reading.Second {
-	return j.From - reading.SecondOf(limits.LogLease.Milliseconds())
-}
 
 // Contradicted returns the place of the jump which shows that a log has lost a state that it once had, or -1.
 // In that state it had committed an index with an entry of some term, which is 0 if unknown, and a second was its newest sealed.
