@@ -9,12 +9,12 @@ And once those two were mended, it still did so if the originals had been runnin
 **Cause.** Any two processes that did not hold their names, and had sealed equally far, were taken for [the originals of a fork](a-copied-machine-was-taken-for-a-restart.md).
 
 **Fix.** The logs are compared. For each of its last 64 terms with readings, a member keeps a digest of the first such entry and the index of the last. A superseded process reports its latest, and the present members look for it in theirs.
-Seconds become void only if most of them lack what two originals have saved. A report counts only from a process that is earlier than the holder of its name.
+Seconds become void only if most of them, or [a third member](a-fork-was-missed-once-its-copies-were-off.md), lack what two originals have saved. A report counts only from a process that is earlier than the holder of its name.
 
 What is left is a log that can no longer be compared when the originals return, because it has been replaced and dropped, or has had 64 more terms. It is then taken to have forked if both originals went on sealing for some seconds after the coordinators fell silent.
 That is the safe side, since the other error is a wrong answer. Keeping a dropped log's terms in the group's row is left to try.
 
-**Cost.** A snapshot has one more field, of up to about 1 kB, which older programs ignore. A group's load has three more. A fork's seconds become void about 3 s later, and only once most members are up.
+**Cost.** A snapshot has one more field, of up to about 1 kB, which older programs ignore. A group's load has three more. A fork's seconds become void about 3 s later.
 
 **Test.** `TestAStoreThatHasLostSomeRestartsTakesThemForNoFork` in internal/coordinator; `TestNoSecondIsVoidWhenTheOriginalsOfTwoCopiedMachinesHaveStoodStill`, `TestNoSecondIsVoidWhenTheOriginalsHaveStoodStillDuringAnOutageOfTheCoordinators` and `TestNoSecondIsVoidWhenTheOriginalsStoodStillLongAgoAfterAnElectionWithoutCoordinators` in internal/lab/sim.
 `TestNoSecondIsVoidWhenTheOriginalsStoodStillDuringAnOutageOfTheCoordinatorsAndTheirLogHasEnded` there is expected to fail.

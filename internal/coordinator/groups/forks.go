@@ -59,6 +59,8 @@ func withReport(reports []view.ForkReport, r view.ForkReport) []view.ForkReport 
 	return append(slices.DeleteFunc(slices.Clone(reports), func(old view.ForkReport) bool { return old.Station == r.Station }), r)
 }
 
+func endedTogether(a, b view.ForkReport) bool { return endsWith(a, b) || endsWith(b, a) }
+
 // endsWith reports whether a process ran the log until another stopped, or until that reported.
 // A leader that regains its lease as the cut heals seals all that is overdue, and its follower may stop before it has applied that.
 func endsWith(r, other view.ForkReport) bool {
@@ -89,7 +91,7 @@ func (gm *Manager) voidForks(now node.Now, b *state.Batch) {
 	clear(gm.forkReports)
 }
 
-// verdict returns a report that was waiting for one, as most members of its log have returned it.
+// verdict returns a report that was waiting for one, as the members of its log have returned it.
 func (gm *Manager) verdict(now node.Now, id city.StationID, g view.Group, r view.ForkReport) (_ view.ForkReport, given bool) {
 	if r.Compared {
 		return r, false
@@ -100,12 +102,26 @@ func (gm *Manager) verdict(now node.Now, id city.StationID, g view.Group, r view
 		r.Forked = r.WentOn
 		return r, true
 	}
-	for _, r.Forked = range []bool{true, false} {
-		if gm.Registry.MostReport(now, id, log, func(load *wire.GroupLoad) bool { return slices.Contains(load.Compared, r) }) {
-			return r, true
+	forked := r
+	forked.Forked = true
+	findsFork := func(load *wire.GroupLoad) bool { return slices.Contains(load.Compared, forked) }
+	findsNone := func(load *wire.GroupLoad) bool { return slices.Contains(load.Compared, r) }
+	third := gm.Registry.Reports(now, id, view.Group{Epoch: log.Epoch, Members: thirdMembers(g, log, r)})
+	if gm.Registry.MostReport(now, id, log, findsFork) || slices.ContainsFunc(third, findsFork) {
+		return forked, true
+	}
+	return r, gm.Registry.MostReport(now, id, log, findsNone) && len(slices.DeleteFunc(third, findsNone)) == 0
+}
+
+// thirdMembers returns a log's other members, if a second station has reported with r's. The word of one is enough for a fork,
+// because the copies may have been switched off, and the originals started again in their places.
+func thirdMembers(g, log view.Group, r view.ForkReport) []city.StationID {
+	for _, other := range g.ForkReports {
+		if endedTogether(r, other) {
+			return without(log.Members, func(s city.StationID) bool { return s == r.Station || s == other.Station })
 		}
 	}
-	return r, false
+	return nil
 }
 
 func (gm *Manager) putForkReport(b *state.Batch, id city.StationID, r view.ForkReport) {
@@ -113,7 +129,7 @@ func (gm *Manager) putForkReport(b *state.Batch, id city.StationID, r view.ForkR
 	g.ForkReports = withReport(g.ForkReports, r)
 	state.Put(&b.Groups, id, g)
 	for _, other := range g.ForkReports {
-		if r.Forked && other.Forked && (endsWith(r, other) || endsWith(other, r)) {
+		if r.Forked && other.Forked && endedTogether(r, other) {
 			gm.voidFork(b, id, view.Span{From: max(r.Own.From, other.Own.From), Through: max(r.Own.Through, other.Own.Through) + forkReportGap})
 		}
 	}

@@ -284,6 +284,21 @@ func TestTheSecondsOfAForkedLogAreIncompleteIfTheLeaderFailsAsItStopsAnOriginal(
 	})
 }
 
+func TestTheSecondsOfAForkedLogAreIncompleteIfTheCopiesAreSwitchedOffBeforeTheCutHeals(t *testing.T) {
+	t.Parallel()
+	checkCounts(t, func(c *cluster) {
+		c.settle()
+		c.Run(time.Minute)
+		side := c.someMembers()[:2]
+		rejoin := c.copyCutOffMachines(side)
+		for _, m := range side {
+			m.Kill()
+		}
+		rejoin()
+		c.Run(12 * s)
+	})
+}
+
 func TestTheSecondsOfABriefForkAreIncompleteOnceTheCutHeals(t *testing.T) {
 	t.Parallel()
 	checkCounts(t, func(c *cluster) {
