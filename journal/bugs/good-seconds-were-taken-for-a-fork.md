@@ -12,7 +12,9 @@ And once those two were mended, it still did so if the originals had been runnin
 Seconds become void only if most of them, or [a third member](a-fork-was-missed-once-its-copies-were-off.md), lack what two originals have saved. A report counts only from a process that is earlier than the holder of its name.
 
 What is left is a log that can no longer be compared when the originals return, because it has been replaced and dropped, or has had 64 more terms. It is then taken to have forked if both originals went on sealing for some seconds after the coordinators fell silent.
-That is the safe side, since the other error is a wrong answer. Keeping a dropped log's terms in the group's row is left to try.
+That is the safe side, since the other error is a wrong answer.
+Keeping the terms of the last dropped log in the group's row, as most members report them once it is closed, was tried in about 20 lines. The test below then passed with 12 seeds. It is not in the code yet: it adds up to 1 kB to
+each such row for good, which has not been tested with narrow links or a large city, and it does nothing after a second successor, a lost log or 64 terms. Testing that cost and taking it in is left to do.
 
 **Cost.** A snapshot has one more field, of up to about 1 kB, which older programs ignore. A group's load has three more. A fork's seconds become void about 3 s later.
 
