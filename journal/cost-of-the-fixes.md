@@ -60,4 +60,19 @@ These have no run of `3dfabaf` beside them. None had a wrong answer.
 - [An MQTT bridge](bugs/bridge-acknowledged-unsaved-readings.md) with QoS 1 or 2 must speak version 5, and a client of 3.1.1 [is disconnected after a refusal](bugs/puback-followed-a-refusal.md).
 - A client that others wrote needs [the new rule for a query's generation](bugs/generation-goes-back.md).
 
+## Since 0.4.0
+
+The sections above are of 0.4.0. The fixes of 0.5.0 add these costs.
+
+- A change of a query, a token or a rule [waits for the disks of most stations](bugs/two-old-coordinator-disks.md), and gets 503 while half of them are down.
+- Two coordinators that restart without the third [lead about 5 s later](bugs/witnesses-forget-with-a-coordinator.md).
+- A group that has restarted without coordinators [stops saving if two of its grantors are down](bugs/an-old-copy-of-a-grantor-renewed-a-lease.md), or one if its leader has not restarted.
+- After two members have restarted, resends from the outage and the 10 s before it [are `unknown` while a witness is silent](bugs/deposed-leaders-entries-outlive-old-copies.md).
+- While a home is silent, [its transferred slots are missing too](bugs/stolen-station-replaces-frames.md).
+- A load that just fills the cores [has later answers in place of shed readings](bugs/shedding-kept-itself-going.md). During a flood of JSON, [modest senders are refused too](bugs/a-flood-of-json-delays-answers.md).
+- The connections of all tokens [have one limit](bugs/many-small-requests-kill-a-gateway.md), by the node's memory.
+- `observed` errs low more often, as on [an empty road whose station is dead](bugs/paused-station-looked-like-empty-roads.md).
+- With TLS, [rows](bugs/stolen-station-inflates-a-saved-view.md), [runs](bugs/stolen-member-stops-a-process.md), [notes](bugs/stolen-grantor-says-a-log-is-lost.md) and [in-sync sets](bugs/stolen-witness-is-believed.md) are signed, at about 550 bytes each. That was not measured at full size.
+- Messages have version 5 and folders format 4, so again there is no rolling upgrade, and no way back. In 14 upgrades of folders from 0.3.0 and 0.4.0, under load, nothing was lost.
+
 Each bug's file has its whole cost, and the [changelog](../CHANGELOG.md) says what to do differently.

@@ -1,15 +1,16 @@
 # Bugs
 
 One file for each bug: how it showed, what caused it, the fix and its cost, and the test that shows it. Most were found by independent reviews of 0.3.0, and some by reviews of the fixes.
-Of these 178, 132 are fixed. The others come first under each heading, and are the [known issues](../../README.md#known-issues).
+Of these 205, 181 are fixed. The others come first under each heading, and are the [known issues](../../README.md#known-issues).
 
 ## Lost data
 
-- [After a burst over a token's rate, every reading was late for long after](a-burst-made-everything-late.md) **Partly fixed.**
-- [`resume-coordinators` loses the changes that only the absent coordinator has](a-forced-resume-loses-changes.md) **No fix exists.**
-- [With the store's mount lost, bins and acknowledged imports went to the bare mount point](lost-mount-unnoticed.md) **Partly fixed.**
-- [Two coordinators on old copies of their disks go on without changes that were acknowledged](two-old-coordinator-disks.md) **Open.**
-- [Changes are lost if the witnesses and one coordinator all go back to old copies](witnesses-forget-with-a-coordinator.md) **No fix exists.**
+- [`resume-coordinators` loses the changes that only the absent coordinator has](a-forced-resume-loses-changes.md) **Partly fixed.**
+- [Seconds were made void although the log had not forked](good-seconds-were-taken-for-a-fork.md) **Partly fixed.**
+- [Changes are lost if the witnesses and one coordinator all go back to old copies](witnesses-forget-with-a-coordinator.md) **Partly fixed.**
+- [After a burst over a token's rate, every reading was late for long after](a-burst-made-everything-late.md)
+- [A witness with a damaged file answered with an earlier record](a-damaged-witness-went-back.md)
+- [A repeated deletion got 404 before the witnesses had it](a-repeated-deletion-did-not-wait.md)
 - [A store of history that was emptied was taken for a lost mount, and got no more bins](an-emptied-store-was-taken-for-a-lost-mount.md)
 - [A stolen station could guess the id of another group's batch, and have it called saved](batch-ids-can-be-guessed.md)
 - [A station acknowledged readings to an MQTT 3.1.1 bridge that it had not saved](bridge-acknowledged-unsaved-readings.md)
@@ -22,33 +23,33 @@ Of these 178, 132 are fixed. The others come first under each heading, and are t
 - [While one group's seals were late, no bin was written](late-seals-leave-no-bins.md)
 - [A seal that leapt over the retention dropped the readings of the seconds that were open](leaping-seal-drops-open-seconds.md)
 - [Senders let live readings sleep past their seal, so Kafka lost readings inside the grace](live-readings-slept-past-their-seal.md)
+- [With the store's mount lost, bins and acknowledged imports went to the bare mount point](lost-mount-unnoticed.md)
 - [A new layout threw away the bins that waited for the store](new-layout-drops-waiting-bins.md)
 - [One wrong clock chose the second at which a log ends](one-clock-ended-a-log.md)
 - [One fast clock, or one dead group, made nearly all of a connection's readings late](one-fast-clock-made-a-connection-late.md)
 - [An MQTT 3.1.1 client that had subscribed to refusals got a PUBACK for readings that were not saved](puback-followed-a-refusal.md)
+- [The coordinators could take rows back from the saved view of another cluster](rows-were-taken-from-another-clusters-view.md)
 - [A second import wiped an earlier one with which it shared no bin of readings](second-import-empties-the-first.md)
 - [An empty file of history was taken for a failing store, so missed bins were never made again](short-history-file-fails-the-store.md)
 - [`drain --wait` called a station drained when the leader merely had no report from it](silence-taken-for-drained.md)
 - [A stolen station could act for any group in its messages to other stations](stolen-station-among-stations.md)
+- [Two coordinators on old copies of their disks went on without changes that were acknowledged](two-old-coordinator-disks.md)
+- [Two stations could not give a lost row back if one had seen its log get further](two-stations-did-not-agree-on-a-lost-row.md)
 - [One machine's wrong clock deleted all history](wrong-clock-expires-history.md)
 
 ## Wrong answer
 
 - [A copy of a machine was taken for a restart, and a successor began while the original still saved readings](a-copied-machine-was-taken-for-a-restart.md) **Partly fixed.**
 - [After a false `--earlier-stopped`, answers lacked the old log's readings for good](a-false-word-leaves-two-logs.md) **Partly fixed.**
-- [After every disk was emptied, windows whose readings had been saved were `empty`](a-new-cluster-calls-the-past-empty.md) **Open.**
+- [A new log may claim slots that a destination still has, if the coordinators have lost the transfer](a-forgotten-transfer-is-not-waited-for.md) **Partly fixed.**
+- [After every disk was emptied, windows whose readings had been saved were `empty`](a-new-cluster-calls-the-past-empty.md) **Partly fixed.**
 - [A grantor that was put back from an old copy renewed the lease of a replaced log](an-old-copy-of-a-grantor-renewed-a-lease.md) **Partly fixed.**
 - [Copies of two members' folders, started beside their cut-off originals, fork the log](copies-of-two-members-fork-a-log.md) **Partly fixed.**
 - [A deposed leading coordinator went on confirming its term](deposed-leader-confirms.md) **Partly fixed.**
-- [Old copies that were taken after eight outages were not found out](earlier-outages-hid-a-loss.md) **Partly fixed.**
-- [A feed that was wholly late looked like empty roads](late-feed-looked-like-empty-roads.md) **Partly fixed.**
 - [A group on three old copies sealed seconds again, although running nodes had seen them sealed](old-copies-beside-nodes-that-knew-better.md) **Partly fixed.**
-- [Stations that start from unmarked old copies before the coordinators give wrong answers until those are up](old-copies-started-before-the-coordinators.md) **Partly fixed.**
-- [`observed` left out the readings that a paused station made late](paused-station-looked-like-empty-roads.md) **Partly fixed.**
-- [`observed` was 1 for seconds whose readings were mostly shed](shed-readings-left-out-of-observed.md) **Partly fixed.**
+- [Stations that start from unmarked old copies before the coordinators give wrong answers until those are up](old-copies-started-before-the-coordinators.md) **No fix exists.**
+- [`observed` left out the readings that a station never read](paused-station-looked-like-empty-roads.md) **Partly fixed.**
 - [After a snapshot is restored without notice, answers lack the readings that were saved since](snapshot-looks-like-a-power-cut.md) **No fix exists.**
-- [A stolen station can make its own group a destination of another group's slots](stolen-station-joins-transfers.md) **Partly fixed.**
-- [A stolen station could replace the readings of any group at the mergers](stolen-station-replaces-frames.md) **Partly fixed.**
 - [A deposed coordinator whose clocks had both stood still gave leases to a station that had restarted](a-frozen-leader-times-a-restarted-station-by-its-earlier-process.md)
 - [A jam alert on a query by distance was resolved when all traffic stood still](a-standstill-resolved-a-jam.md)
 - [A deposed coordinator whose machine had been suspended renewed the lease of a replaced log](a-suspended-leader-gave-leases.md)
@@ -56,12 +57,16 @@ Of these 178, 132 are fixed. The others come first under each heading, and are t
 - [A `--box` across the 180th meridian was taken for the rest of the globe](box-across-the-antimeridian.md)
 - [Comparisons set one weekday against another, and one hour against another across a change of the clocks](comparisons-paired-by-position.md)
 - [Damage to a file brought back an import that had been replaced](damage-revives-replaced-import.md)
+- [A member that ran while the other two were put back from copies gave wrong statuses and counts](deposed-leaders-entries-outlive-old-copies.md)
+- [Old copies that were taken after many outages were not found out](earlier-outages-hid-a-loss.md)
 - [The GTFS bridge took entity ids for vehicles, so reports counted twice and speeds were made up](gtfs-entity-ids-taken-for-vehicles.md)
 - [One flipped bit in a file of history gave wrong numbers, or killed every node that read it](history-footer-unchecked.md)
 - [An import went to whichever query had the id when it arrived](import-reaches-another-query.md)
+- [A feed that was wholly late looked like empty roads](late-feed-looked-like-empty-roads.md)
 - [An import did not replace an earlier one whose clock had been ahead](later-import-loses-to-earlier.md)
 - [Coordinators that had lost commits gave a lease on a log that had been replaced](lease-after-lost-commits.md)
 - [With no gateway in reach, the page's list went on showing the last speeds](list-kept-stale-speeds.md)
+- [With TLS, members never heard what a merger remembered of their log](mergers-were-no-witnesses-with-tls.md)
 - ["Against usual" coloured a new place by the history of a deleted one](new-place-coloured-by-a-deleted-one.md)
 - [A gateway of a former cluster served another query's answers as `ok`](nodes-of-two-clusters.md)
 - [A late Kafka feed that was written in transactions looked like empty roads](open-transaction-hid-a-late-feed.md)
@@ -69,7 +74,11 @@ Of these 178, 132 are fixed. The others come first under each heading, and are t
 - [In Python, one missing id renamed every vehicle of a table, so a resend counted twice](python-missing-id-renamed-vehicles.md)
 - [Resends from an outage looked like a late feed, and lowered `observed`](resends-looked-like-a-late-feed.md)
 - [Searching for a route in a large network found only its longer stretches](search-found-part-of-a-route.md)
+- [`observed` was 1 for seconds whose readings were mostly shed](shed-readings-left-out-of-observed.md)
 - [While any readings were shed, `observed` took every fall in traffic for a loss, without end](shedding-kept-the-busiest-second-as-usual.md)
+- [A stolen station that had once had slots of a home could make that home's past seconds empty](stolen-destination-gives-back-too-much.md)
+- [A stolen station can make its own group a destination of another group's slots](stolen-station-joins-transfers.md)
+- [A stolen station could replace the readings of any group at the mergers](stolen-station-replaces-frames.md)
 - [A panic in a node's logic was swallowed if an HTTP request happened to run it](swallowed-panic.md)
 - [Traffic at exactly a limit was "surely above" it, fired a rule, and fell out of `--min-speed`](traffic-at-the-limit-was-above-it.md)
 - [Two members with emptied disks trusted a third that was behind](two-emptied-disks-trusted-the-third.md)
@@ -88,18 +97,18 @@ Of these 178, 132 are fixed. The others come first under each heading, and are t
 - [Many imports to one day killed the mergers and the gateways, again at each restart](imports-exhaust-memory.md)
 - [A coordinator panicked when a station joined after a bootstrap had been cut short](interrupted-bootstrap-panic.md)
 - [A merger took 4 kB for every cell at its start, whatever its memory limit](many-cells-killed-a-merger.md)
+- [Small requests of many tokens killed a gateway or a station](many-small-requests-kill-a-gateway.md)
 - [A merger mapped 16 GB at its start, and died under a limit on its address space](merger-maps-too-much.md)
 - [A few tokens that may only read killed a gateway](readers-kill-a-gateway.md)
+- [Requests that waited for their refusals killed a station](refused-requests-kill-a-station.md)
 - [Replacing alert rules killed all gateways at once](replaced-rules-kill-gateways.md)
 - [The streams of many tokens could kill a gateway](streams-kill-a-gateway.md)
 
 ## Security
 
-- [A stolen station is handed the token with which Prometheus scrapes it](prometheus-token-at-stations.md) **Open.**
 - [A node that started from its saved view accepted a token that had been revoked while it was down](revoked-token-on-a-saved-view.md) **Partly fixed.**
-- [A stolen grantor can make two members that restart give up their log](stolen-grantor-says-a-log-is-lost.md) **Open.**
-- [A stolen station can stop a neighbour's process by naming a higher run of it](stolen-member-stops-a-process.md) **Open.**
-- [While one coordinator is down, a stolen station can mislead the other two about whether they may go on](stolen-witness-is-believed.md) **Open.**
+- [A stolen station that has once had slots of a home can hold up that home's next log](stolen-destination-holds-up-its-home.md) **Partly fixed.**
+- [A stolen station is still believed about groups that it has left](stolen-former-member-is-believed.md) **Partly fixed.**
 - [`/v1/cells` showed a lone vehicle to a token that cannot ask](cells-show-a-lone-vehicle.md)
 - [A compaction wrote back the bins that `history rm` had removed](compaction-revives-removed-history.md)
 - [An id such as `=1+1` was written to CSV as it is](formulas-in-csv.md)
@@ -109,68 +118,84 @@ Of these 178, 132 are fixed. The others come first under each heading, and are t
 - [A request that had been given up arrived late, and brought back a revoked token and a deleted query](late-request-undoes-a-deletion.md)
 - [One stolen station could wedge the coordinators for good, as a witness](lying-witness.md)
 - [One token could take all of a station's room for batches, and the others' losses were not in `observed`](one-token-took-all-room-for-batches.md)
+- [A stolen station is handed the token with which Prometheus scrapes it](prometheus-token-at-stations.md)
 - [A revoked token made itself a lasting one, at a gateway that had not heard of the revocation](revoked-token-makes-another.md)
+- [A stolen grantor could make two members that restart give up their log](stolen-grantor-says-a-log-is-lost.md)
+- [A stolen station could stop a neighbour's process by naming a higher run of it](stolen-member-stops-a-process.md)
 - [One stolen station could stop the whole cluster with a few heartbeats](stolen-station-heartbeats.md)
+- [A stolen station could make two members that start without the coordinators give up their log](stolen-station-inflates-a-saved-view.md)
 - [A stolen station could tell a merger that any group's link was full](stolen-station-narrows-links.md)
+- [While one coordinator was down, a stolen station could mislead the other two about whether they may go on](stolen-witness-is-believed.md)
 - [etcd's port kept any number of connections without a certificate](unlimited-connections-to-etcd.md)
 - [Without TLS, a web page could stop all three coordinators](web-page-stops-coordinators.md)
 - [Webhooks with a space in the query, or a disguised dot segment, were accepted](webhooks-with-hidden-segments.md)
 
 ## Hang
 
-- [A new leader dated queries by the first heartbeats that it read](first-heartbeats-dated-queries.md) **Partly fixed.**
-- [Slots have no owner after all three members forget that they adopted them](forgotten-adoption-leaves-slots-without-an-owner.md) **Open.**
-- [Once half of the city file's stations are retired, the loss of one coordinator stops all writes](retired-stations-stay-witnesses.md) **Partly fixed.**
-- [After a restart without coordinators, groups whose three stations were all up never served](station-with-an-old-view-waited-for-coordinators.md) **Partly fixed.**
-- [A coordinator that no node could reach led for as long as its etcd port worked](unreachable-leader.md) **Partly fixed.**
+- [A steady trickle of old resends had the logs searched without end, and some resends never got a final status](resends-never-settled.md) **Partly fixed.**
+- [A change of the witnesses that could not end stopped all changes of queries](a-change-of-witnesses-never-ended.md)
 - [Changing a query left windows with neither an answer nor a gap](a-change-skipped-windows.md)
+- [While the authority was changed, a station could be cut off from its peers](a-former-authority-cut-a-station-off.md)
 - [A gateway that started before the stations gave up an hour of future windows](a-gateway-took-the-centres-clock.md)
 - [A question whose gateway had died kept restarted mergers unhealthy for minutes](an-answered-question-kept-mergers-unhealthy.md)
+- [A coordinator with another cluster's folder made a node refuse every token](another-clusters-coordinator-revokes-tokens.md)
 - [A coordinator that had caught up was not taken back into the in-sync set until the next write](distant-coordinator-stayed-out-of-sync.md)
 - [A group waited for an operator after an emptied voter had lost its seat](emptied-voter-without-a-seat.md)
+- [A new leader dated queries by the first heartbeats that it read](first-heartbeats-dated-queries.md)
+- [Slots had no owner after all three members forgot that they had adopted them](forgotten-adoption-leaves-slots-without-an-owner.md)
 - [A full etcd stopped the coordinators for good, and an outside one was never compacted](full-etcd.md)
 - [When a query's generation went back, the Go and Python clients dropped all its answers for ever](generation-goes-back.md)
 - [After old copies were put back, a group waited for ever for a station that had been retired](old-copies-waited-for-a-retired-station.md)
 - [One station that had not heard of a token stopped a sender for good](one-stale-station-stopped-a-sender.md)
-- [A steady trickle of old resends had the logs searched without end, and some resends never got a final status](resends-never-settled.md)
+- [Once half of the city file's stations were retired, the loss of one coordinator stopped all writes](retired-stations-stay-witnesses.md)
 - [`Sender.Send` never returned if a reading with a wrong date had once been `unknown`](send-never-returned-for-a-wrong-date.md)
+- [On cores that were nearly full, shedding caused resends that kept it going, and half of the readings were lost to it](shedding-kept-itself-going.md)
 - [A new leading coordinator whose commits were slow gave no leases](slow-commits-withheld-every-lease.md)
+- [After a restart without coordinators, groups whose three stations were all up never served](station-with-an-old-view-waited-for-coordinators.md)
 - [With the centre's clocks ahead, a new or changed query was silent for as long](the-centres-clock-dated-queries.md)
+- [Connections that waited for their token's rate kept every other token out](throttled-connections-lock-others-out.md)
 - [Readings of the seconds in which a successor waited for its destinations stayed `unknown` on every resend](unknown-while-a-successor-waited.md)
+- [A coordinator that nodes or gateways could not reach led for as long as its etcd port worked](unreachable-leader.md)
 - [The coordinators accepted more queries than a view could carry](view-outgrows-a-message.md)
 
 ## Late answers
 
-- [A flood of JSON makes answers late or `incomplete`](a-flood-of-json-delays-answers.md) **Open.**
 - [Beside a dead member, a group whose uplink was full could save nothing for over 15 s](a-full-uplink-beside-a-dead-member.md) **Partly fixed.**
-- [A gateway that started from an old copy answers newer queries only about 12 s after a leader is back](a-gateway-on-an-old-copy-joins-late.md) **Open.**
-- [With `commit_ms` 1000, the loss of a merger made an answer take 2.1 s](a-lost-relay-costs-a-round.md) **Open.**
-- [After a restart, large queries that had grown to fill a merger do not all come back](a-restart-suspends-queries-that-had-grown.md) **Open.**
+- [After a reboot beside a dead member, saving resumed in 18 to 20 s and not in 15](a-reboot-delayed-a-successor.md) **Partly fixed.**
 - [Frames are not copied from a substitute that left its group before the upgrade](a-substitute-from-before-the-upgrade-is-a-stranger.md) **Open.**
-- [After every clock had stepped back by 8 s, 48 windows were `incomplete`](all-clocks-step-back.md) **Partly fixed.**
-- [An overload went on after its peak had ended](an-overload-outlasted-its-cause.md) **Partly fixed.**
 - [A centre that starts while every station is down gives no gaps until one reports](no-gaps-until-a-station-reports.md) **No fix exists.**
-- [One group with wrong clocks made queries incomplete all over the city](one-group-led-a-mergers-time-away.md) **Partly fixed.**
-- [One reader shut all others out of history](one-reader-takes-the-store.md) **Partly fixed.**
-- [A query that was dated ahead has no windows until that time comes](queries-dated-ahead-stay-so.md) **Open.**
+- [A query that was dated ahead had no windows until that time came](queries-dated-ahead-stay-so.md) **Partly fixed.**
 - [Draining all of a group's stations made answers late or incomplete](a-drain-made-answers-late.md)
+- [A slot transfer that the plan dropped at once made an answer a second late](a-dropped-destination-delayed-an-answer.md)
+- [A flood of JSON made answers late or `incomplete`](a-flood-of-json-delays-answers.md)
 - [A reading that came after the grace could hold its second's frame up for a further commit](a-frame-waited-for-two-commits.md)
+- [A gateway that started from an old copy answers newer queries only about 12 s after a leader is back](a-gateway-on-an-old-copy-joins-late.md)
+- [With `commit_ms` 1000, the loss of a merger made an answer take 2.1 s](a-lost-relay-costs-a-round.md)
 - [After a restart of well-filled mergers, large queries kept getting gaps](a-restart-suspended-large-queries.md)
+- [After a restart, large queries that had grown to fill a merger did not all come back](a-restart-suspends-queries-that-had-grown.md)
+- [A sudden rise in demand had live readings shed, though the cores could just bear it](a-rise-in-demand-that-fits-is-shed.md)
+- [After every clock had stepped back by 8 s, 48 windows were `incomplete`](all-clocks-step-back.md)
+- [An overload went on after its peak had ended](an-overload-outlasted-its-cause.md)
 - [A merger that waited for a core deferred and suspended cheap queries](busy-cores-made-queries-seem-slow.md)
 - [A patient query waited for windows whose readings had expired](expired-readings-held-up-a-patient-query.md)
+- [The answers of a new cluster's first seconds came half a second late](first-subscriptions-were-ignored.md)
 - [Queries that grew got steady ones suspended, and these did not come back](growing-queries-got-steady-ones-suspended.md)
 - [Thousands of windows that grew in one second delayed other queries' answers](growing-windows-delayed-other-answers.md)
 - [Frames that trickled in multiplied a large query's cost](late-frames-made-queries-seem-slow.md)
+- [One group with wrong clocks made queries incomplete all over the city](one-group-led-a-mergers-time-away.md)
+- [One reader shut all others out of history](one-reader-takes-the-store.md)
 - [When a narrow link narrowed further, mergers fetched frames that were only in its queue](queued-frames-were-fetched-too.md)
 - [Readings that were redirected after their last round could be late](redirected-readings-waited-for-the-seal.md)
+- [Every station replaced a file for each change of a query, which took cores that readings needed](witnesses-replaced-a-file-for-each-change.md)
 
 ## Misleading output
 
-- [`observed` was too low for one second, 10 s after all faults had healed](a-healthy-router-was-taken-to-be-held-up.md) **Open.**
-- [A collection could register a query with the id `/`, which could not be deleted](query-named-slash.md) **Partly fixed.**
-- [A running stream gives a query's windows again when the coordinators lose its deletion](undone-deletion-repeats-windows.md) **Open.**
+- [Old copies can call a saved reading late, if only a grantor knows better and it stays silent](a-silent-grantor-is-waited-for-only-briefly.md) **Open.**
 - [A merger refused the frames that it had asked a former member for](a-former-members-reply-was-refused.md)
+- [`observed` was too low for one second, 10 s after all faults had healed](a-healthy-router-was-taken-to-be-held-up.md)
 - [A heavy query over a lost group got gaps for lack of CPU on an idle merger](a-lost-group-looked-like-a-lack-of-cpu.md)
+- [A merger whose view was behind took a new member for a stranger](a-merger-took-a-new-member-for-a-stranger.md)
+- [A merger that had restarted took a former member for a stranger](a-restarted-merger-took-a-former-member-for-a-stranger.md)
 - [`--step 1d` left out the last day if the clocks had gone forward in the period](daily-steps-dropped-the-last-day.md)
 - [A deletion was acknowledged, and the query or rule stayed, if another client changed it at that moment](deletion-beside-a-change.md)
 - [`gridline gtfs --station` dropped its token unless `--api` was given too](gtfs-station-flag-dropped-the-token.md)
@@ -180,18 +205,20 @@ Of these 178, 132 are fixed. The others come first under each heading, and are t
 - [The Python sender counted long-past refusals of its token](old-refusals-stopped-a-python-send.md)
 - [With a long grace, the Live tab never showed a figure](page-ignored-the-grace.md)
 - [`gridline query change` could not change the patience, the name or the limit, though the documents said so](query-change-lacked-three-fields.md)
+- [A collection could register a query with the id `/`, which could not be deleted](query-named-slash.md)
 - [A query that was made just after lost commits could get a smaller key than a lost one, and subscribers missed its windows](query-with-a-smaller-key.md)
 - [A subscriber could get a replaced query's windows after those of its successor, and some windows twice](replaced-generation-came-back.md)
 - [A stolen station could set any cell's count and speed in `/v1/cells`](stolen-station-paints-cells.md)
 - [A streets file that a GIS had saved was refused, and `up` did not start](streets-file-from-a-gis-was-refused.md)
 - [One stretch that passed outside a corner of the city stopped `add-routes`](stretch-round-a-corner-stopped-add-routes.md)
+- [A running stream gives a query's windows again when the coordinators lose its deletion](undone-deletion-repeats-windows.md)
 - [A query's first window ended seconds before it was made](waiting-heartbeats-set-the-time-back.md)
 - [A station that woke from a pause called good readings `early`](woken-station-called-readings-early.md)
 - [A token that repeated another's query was told that it was the owner](wrong-owner-of-a-repeated-query.md)
 
 ## Faulty test
 
-- [The test of the skipped sync could end before the bug had cost a reading](a-mutants-run-could-end-too-early.md) **Partly fixed.**
+- [The test of the skipped sync could end before the bug had cost a reading](a-mutants-run-could-end-too-early.md)
 - [The simulation expected a replaced group to know a second from before its new log began](check-of-a-replaced-log-ended-too-soon.md)
 - [CI could pass on a full disk, and fail for a known bug in Python](ci-verdict-could-be-wrong.md)
 - [A test of the coordinators' recovery asserted a speed under the race detector](copy-test-asserted-a-speed.md)
