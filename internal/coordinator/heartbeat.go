@@ -53,6 +53,9 @@ func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 		return // heartbeats count only from the process that holds the name
 	}
 	l.registry.Record(now, m, h)
+	if m.Role == view.Station || m.Role == view.Merger {
+		l.groups.NoteLosses(l.config.Notary, m.Name, h.Losses)
+	}
 	if m.Role == view.Station {
 		l.groups.Record(m.Station, h)
 		if h.Station != nil {

@@ -15,12 +15,10 @@ import (
 // So they keep their log's jumps, against which the coordinators' record and the witnesses' notes can be tested later.
 
 const (
-	// maxJumps bounds those that a member keeps. Beyond it the oldest are joined, which can only make more seconds void.
+	// maxJumps bounds those in a heartbeat. Beyond it the oldest are joined, which can only make more seconds void.
 	maxJumps = 256
 	// A jump is kept this long for a witness that is silent, or for the retention if that is longer.
 	jumpsKeptS = 3600
-	// So many of the newest are kept however old they are, since history outlasts both.
-	minJumps = 32
 )
 
 // noteSeal is called while an entry is applied, with the second that was the newest sealed before it. A further call does nothing.
@@ -30,14 +28,17 @@ func (m *member) noteSeal(before reading.Second) {
 		return
 	}
 	jump.Term, jump.TermStart = m.log.AppliedTerm()
-	long := jump.Through-before >= reading.SecondOf(limits.OfflineStartAfter.Milliseconds())
-	if long || jump.Term != m.sealTerm {
+	if isLong(jump) || jump.Term != m.sealTerm {
 		m.forgetJumps()
 		m.ledger.Jumps = append(m.ledger.Jumps, jump)
 		m.testWitnesses()
-		m.ledger.Jumps = joinOldest(m.ledger.Jumps, m.station.view.Groups[m.log.ID].Sealed)
 	}
 	m.sealNoted, m.sealTerm = jump.Through, jump.Term
+}
+
+// isLong reports whether members may have started without coordinators before a jump.
+func isLong(jump view.Jump) bool {
+	return jump.Through+1-jump.From >= reading.SecondOf(limits.OfflineStartAfter.Milliseconds())
 }
 
 // joinOldest makes room if there are too many jumps. It joins no two across the coordinators' record, which would then look lost.
@@ -83,11 +84,11 @@ func (m *member) concernsCoordinators(jump view.Jump) bool {
 }
 
 func (m *member) forgetJumps() {
-	if len(m.ledger.Jumps) <= minJumps {
+	if len(m.ledger.Jumps) <= view.KeptJumps {
 		return
 	}
 	oldest := m.ledger.Sealed() - reading.Second(max(jumpsKeptS, m.ledger.City.RetentionS))
-	oldest = min(oldest, m.ledger.Jumps[len(m.ledger.Jumps)-minJumps].Through)
+	oldest = min(oldest, m.ledger.Jumps[len(m.ledger.Jumps)-view.KeptJumps].Through)
 	m.ledger.Jumps = slices.DeleteFunc(m.ledger.Jumps, func(jump view.Jump) bool { return jump.Through < oldest && !m.concernsCoordinators(jump) })
 }
 
@@ -97,6 +98,21 @@ func (m *member) reportedJumps() (jumps []view.Jump) {
 	for _, jump := range m.ledger.Jumps {
 		if m.concernsCoordinators(jump) {
 			jump.Lost = m.isLost(jump)
+			jumps = joinOldest(append(jumps, jump), m.station.view.Groups[m.log.ID].Sealed)
+		}
+	}
+	return jumps
+}
+
+// doubtedJumps returns those that should outlast the log in the group's row: the first after a restart
+// that some witness knows nothing of, and all long ones, since a member may have restarted again and forgotten which that was.
+func (m *member) doubtedJumps() (jumps []view.Jump) {
+	g, resumedIn := m.station.view.Groups[m.log.ID], m.log.ResumedIn()
+	newest := m.ledger.Jumps[max(0, len(m.ledger.Jumps)-view.KeptJumps):]
+	for i, jump := range newest {
+		jump.Lost = false
+		resumed := resumedIn != 0 && jump.Term >= resumedIn && (i == 0 || newest[i-1].Term < resumedIn)
+		if g.Lacks(view.LogJump{Epoch: m.log.Epoch, Jump: jump}) && (isLong(jump) || resumed && m.lacksANote()) {
 			jumps = append(jumps, jump)
 		}
 	}

@@ -60,7 +60,7 @@ func (s *Station) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 		g := m.log.Load(now)
 		m.reportSuccession(&g)
 		g.Copying = s.archive.Copying(g.Group)
-		g.Jumps = m.reportedJumps()
+		g.Jumps, g.Doubted = m.reportedJumps(), m.doubtedJumps()
 		g.Sealed = m.ledger.Sealed()
 		if _, led := m.log.Leader(); !led || m.log.Stopped() {
 			g.Newest = m.ledger.FirstUnusedSecond() - 1

@@ -63,6 +63,10 @@ func (m *member) hasHeard(witness string) bool {
 	return heard
 }
 
+func (m *member) lacksANote() bool {
+	return slices.ContainsFunc(node.CommitWitnesses(m.station.view, m.log.ID), func(name string) bool { return name != m.station.name && !m.hasHeard(name) })
+}
+
 func (m *member) ask(witness string) {
 	if !m.hasHeard(witness) && witness != m.station.name {
 		m.station.Env.Send(witness, &wire.CommitRequest{Group: m.log.ID, Epoch: m.log.Epoch})
@@ -87,14 +91,10 @@ func (m *member) receiveNote(from string, note wire.CommitNote) {
 	m.testWitnesses()
 }
 
-// testWitnesses blanks the notes that have passed for good, since the jumps on either side of one may later be joined.
 func (m *member) testWitnesses() {
 	for _, name := range slices.Sorted(maps.Keys(m.witnesses.notes)) {
-		note := m.witnesses.notes[name]
-		if i := m.contradicted(note); i >= 0 {
+		if i := m.contradicted(m.witnesses.notes[name]); i >= 0 {
 			m.showLost(m.ledger.Jumps[i], name)
-		} else if note.Sealed < m.ledger.Sealed() {
-			m.witnesses.notes[name] = wire.CommitNote{}
 		}
 	}
 }

@@ -42,6 +42,7 @@ type Manager struct {
 	wanted  map[city.StationID][]city.StationID // by group: the stations that have asked for its row
 
 	overruns map[control.GroupRef]reading.Second // those that are not yet in the view
+	losses   []wire.CommitNote                   // that witnesses have shown since the last decisions
 
 	forkReports map[city.StationID][]view.ForkReport // by group: those that have come since the last decisions
 
@@ -101,6 +102,7 @@ func (gm *Manager) Decide(now node.Now, b *state.Batch) {
 	gm.recordOverruns(now, b)
 	gm.voidForks(now, b)
 	gm.voidLostSeconds(now, b)
+	gm.voidDroppedLosses(b)
 	gm.replaceLostLogs(now, b)
 	gm.replaceGivenUpLogs(now, b)
 	gm.trackVoters(now, b)
@@ -121,6 +123,7 @@ func (gm *Manager) Finish(now node.Now, b *state.Batch, clockKnown bool) {
 	gm.notePlannedDestinations(b)
 	gm.noteChangedGrantors(b)
 	gm.keepFormers(b)
+	gm.keepJumps(now, b)
 	gm.keepWatchers(b)
 	gm.withholdLeases(b)
 	for id := range b.Groups.Put {
@@ -152,7 +155,7 @@ func (gm *Manager) nextEpoch(g view.Group, members []city.StationID, first readi
 	next := plan.NewGroup(members, max(g.Epoch+1, uint32(first-gm.View.Cluster.First)), first)
 	next.Destinations = g.Destinations
 	next.LostAt = g.LostAt
-	next.Vouched, next.Void, next.ForkReports = g.Vouched, g.Void, g.ForkReports
+	next.Vouched, next.Void, next.Jumps, next.ForkReports = g.Vouched, g.Void, g.Jumps, g.ForkReports
 	next.Predecessors = g.Predecessors
 	return next
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/trust"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
@@ -154,6 +155,43 @@ func (gm *Manager) voidLostSeconds(now node.Now, b *state.Batch) {
 			}
 		}
 	}
+}
+
+// keepJumps adds to the rows that b writes the jumps which most members doubt. No row is written for them alone.
+func (gm *Manager) keepJumps(now node.Now, b *state.Batch) {
+	for id, g := range b.Groups.Put {
+		for log := range gm.View.Groups[id].Logs {
+			for _, r := range gm.Registry.Reports(now, id, log) {
+				for _, jump := range r.Doubted[:min(len(r.Doubted), view.KeptJumps)] {
+					if gm.Registry.MostReport(now, id, log, func(r *wire.GroupLoad) bool { return slices.Contains(r.Doubted, jump) }) {
+						g.Jumps = g.WithJumps(view.LogJump{Epoch: log.Epoch, Jump: jump})
+					}
+				}
+			}
+		}
+		b.Groups.Put[id] = g
+	}
+}
+
+// NoteLosses takes the notes in a witness's heartbeat, which show that logs had lost entries before they were dropped.
+func (gm *Manager) NoteLosses(notary trust.Notary, witness string, notes []wire.CommitNote) {
+	for _, n := range notes {
+		isOfLog := func(other wire.CommitNote) bool { return other.Group == n.Group && other.Epoch == n.Epoch }
+		_, found := gm.View.Groups[n.Group].DroppedLoss(n.Epoch, n.Committed, n.Term, n.Sealed)
+		if found && !slices.ContainsFunc(gm.losses, isOfLog) && !node.Invented(notary, gm.View, witness, n) {
+			gm.losses = append(gm.losses, n)
+		}
+	}
+}
+
+func (gm *Manager) voidDroppedLosses(b *state.Batch) {
+	for _, n := range gm.losses {
+		g := gm.row(b, n.Group)
+		if jump, found := g.DroppedLoss(n.Epoch, n.Committed, n.Term, n.Sealed); found {
+			state.Put(&b.Groups, n.Group, gm.withVoid(n.Group, g, jump, 0))
+		}
+	}
+	gm.losses = nil
 }
 
 // mostReportJump returns the jump that find chooses from a member's report, with that report, if it finds one in most members' reports.

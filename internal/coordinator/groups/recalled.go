@@ -74,9 +74,11 @@ func (gm *Manager) seconded(station, id city.StationID, row view.Group) (_ view.
 	for _, other := range slices.Sorted(maps.Keys(gm.unseconded[id])) {
 		said := gm.unseconded[id][other]
 		committed, sealed := min(said.Committed, row.Committed), min(said.Sealed, row.Sealed)
+		jumps := without(row.Jumps, func(j view.LogJump) bool { return !slices.Contains(said.Jumps, j) })
+		said.Jumps = row.Jumps
 		said.Committed, said.Term, said.Sealed, said.Signature = row.Committed, row.Term, row.Sealed, row.Signature
 		if other != station && reflect.DeepEqual(said, row) {
-			row.Committed, row.Term, row.Sealed = committed, 0, sealed
+			row.Committed, row.Term, row.Sealed, row.Jumps = committed, 0, sealed, jumps
 			return row, true
 		}
 	}
@@ -109,6 +111,7 @@ func (gm *Manager) RestoreRecalled(now node.Now, b *state.Batch) {
 func mergeRows(g, recalled view.Group) view.Group {
 	destinations := with(g.Destinations, recalled.Destinations...)
 	formers := with(g.Formers, recalled.Formers...)
+	jumps := g.WithJumps(recalled.Jumps...)
 	vouched := mergeVouched(g.Vouched, recalled.Vouched...)
 	void := append(slices.Clip(g.Void), without(recalled.Void, func(s view.Span) bool { return slices.Contains(g.Void, s) })...)
 	switch {
@@ -142,7 +145,7 @@ func mergeRows(g, recalled view.Group) view.Group {
 		})
 	}
 	g.Destinations, g.Formers = destinations, formers
-	g.Vouched, g.Void = vouched, void
+	g.Vouched, g.Void, g.Jumps = vouched, void, jumps
 	g.LostAt = max(g.LostAt, recalled.LostAt)
 	return g
 }

@@ -236,7 +236,6 @@ func TestMergersThatAreSilentForOverAnHourStillShowOldCopies(t *testing.T) {
 
 func TestMergersThatAreSilentUntilTheLogIsReplacedStillShowOldCopies(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "old-copies-beside-nodes-that-knew-better")
 	checkSeeds(t, 4, func(c *cluster) {
 		if len(c.city.Stations) < 4 {
 			return
@@ -249,6 +248,21 @@ func TestMergersThatAreSilentUntilTheLogIsReplacedStillShowOldCopies(t *testing.
 			c.Run(30 * s)
 			comeBack()
 			c.Run(3 * time.Minute)
+		})
+	}, nil)
+}
+
+func TestMergersThatAreSilentUntilTheLogIsLostStillShowOldCopies(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, 4, func(c *cluster) {
+		c.replaceAfter = time.Hour
+		c.oldCopiesBesideSilentMergers(func() {
+			heal := c.powerOff(c.all(view.Station)...)
+			for _, m := range c.all(view.Station) {
+				m.disk.Rollback(nil)
+			}
+			heal()
+			c.Run(time.Minute)
 		})
 	}, nil)
 }
@@ -629,17 +643,45 @@ func TestSecondsAreVoidEvenIfTheCopiesWereTakenAfterHundredsOfOutages(t *testing
 	checkSeeds(t, 1, copiesAfterOutages(270, 12*s), nil)
 }
 
+func TestMergersThatAreSilentThroughHundredsOfOutagesVoidNothing(t *testing.T) {
+	long.Only(t, "the city has an hour of outages")
+	t.Parallel()
+	checkSeeds(t, 1, func(c *cluster) {
+		c.settle()
+		startCoordinators := c.powerOff(c.all(view.Coordinator)...)
+		c.standStill(2, 12*s)
+		c.Run(5 * s)
+		restart := c.powerOff(c.all(view.Station)...)
+		reconnect := c.Impair(sim.Around(names(c.all(view.Merger)...)...), sim.Conditions{Cut: true})
+		restart()
+		c.Run(20 * s)
+		c.standStill(270, 12*s)
+		reconnect()
+		c.Run(10 * s)
+		startCoordinators()
+		c.Run(20 * s)
+		if g := c.all(view.Merger)[0].attached.View().Groups[c.city.Home(0)]; len(g.Void) > 0 {
+			c.violation("nothing is lost, and %v is void", g.Void)
+		}
+	}, nil)
+}
+
+// standStill pauses all stations again and again.
+func (c *cluster) standStill(outages int, length time.Duration) {
+	for range outages {
+		for _, m := range c.all(view.Station) {
+			c.inject(pause, m, length)
+		}
+		c.Run(length + 2500*ms)
+	}
+}
+
 // copiesAfterOutages pauses all stations again and again while no coordinator runs, and only then copies their disks.
 func copiesAfterOutages(outages int, length time.Duration) func(*cluster) {
 	return func(c *cluster) {
 		c.demandVoid(func() (putBack func()) {
 			startCoordinators := c.powerOff(c.all(view.Coordinator)...)
-			for range outages {
-				for _, m := range c.all(view.Station) {
-					c.inject(pause, m, length)
-				}
-				c.Run(length + 2500*ms)
-			}
+			c.standStill(outages, length)
 			putBack = c.copyStations()
 			startCoordinators()
 			c.Run(10 * s)

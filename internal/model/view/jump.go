@@ -1,6 +1,9 @@
 package view
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/gridline/gridline/internal/model/reading"
@@ -57,3 +60,45 @@ func Contradicted(jumps []Jump, committed, term uint64, sealed reading.Second) i
 
 // HasVoided reports whether a jump's seconds are void.
 func (g Group) HasVoided(j Jump) bool { return g.IsVoid(j.From) && g.IsVoid(j.Through) }
+
+// KeptJumps is how many of a group's newest jumps are kept however old they are, since history outlasts the retention.
+const KeptJumps = 32
+
+// A LogJump is a jump of one of a group's logs.
+type LogJump struct {
+	_     struct{} `cbor:",toarray"`
+	Epoch uint32
+	Jump  Jump
+}
+
+// isSame leaves out the term's start, which a member that began with a snapshot knows less well.
+func (j LogJump) isSame(other LogJump) bool {
+	return j.Epoch == other.Epoch && j.Jump.Through == other.Jump.Through
+}
+
+// WithJumps returns the row's jumps and some more, oldest first, or the newest of them if they are too many.
+func (g Group) WithJumps(more ...LogJump) []LogJump {
+	jumps := slices.Clone(g.Jumps)
+	for _, j := range more {
+		if !slices.ContainsFunc(jumps, j.isSame) {
+			jumps = append(jumps, j)
+		}
+	}
+	slices.SortStableFunc(jumps, func(a, b LogJump) int { return cmp.Compare(a.Jump.Through, b.Jump.Through) })
+	return jumps[max(0, len(jumps)-KeptJumps):]
+}
+
+// Lacks reports whether the row would keep a jump that it does not have.
+func (g Group) Lacks(j LogJump) bool {
+	return !slices.ContainsFunc(g.Jumps, j.isSame) && (len(g.Jumps) < KeptJumps || j.Jump.Through > g.Jumps[0].Jump.Through)
+}
+
+// DroppedLoss is Contradicted for a log that has been dropped, and so has no members left to ask. It passes over jumps that are void.
+func (g Group) DroppedLoss(epoch uint32, committed, term uint64, sealed reading.Second) (_ Jump, found bool) {
+	for _, j := range g.Jumps {
+		if j.Epoch == epoch && Contradicted([]Jump{j.Jump}, committed, term, sealed) >= 0 && g.HasDropped(epoch) && !g.HasVoided(j.Jump) {
+			return j.Jump, true
+		}
+	}
+	return Jump{}, false
+}

@@ -116,7 +116,7 @@ func (a *Attached) Receive(now Now, from string, m wire.Message) {
 	case *wire.CommitRequest:
 		a.env.Send(from, a.commits.reply(m))
 	case *wire.CommitReply:
-		if a.invented(from, m) {
+		if Invented(a.Notary, &a.view, from, wire.CommitNote(*m)) {
 			m = &wire.CommitReply{Group: m.Group, Epoch: m.Epoch}
 		}
 		if a.started {
@@ -215,6 +215,7 @@ func (a *Attached) sendHeartbeat(now Now) {
 	}
 	h.Leased = a.leases.grantedTo(now)
 	h.Synced = a.syncedRevision()
+	h.Losses = a.losses()
 	self := &a.registration.Self
 	listed := a.view.Nodes[self.Name]
 	listed.Draining, listed.Drained = false, false

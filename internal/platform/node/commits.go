@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -52,8 +53,8 @@ func (a *Attached) noteCommit(from string, m *wire.CommitNote) {
 	}
 	c, log := &a.commits, wire.CommitRequest{Group: m.Group, Epoch: m.Epoch}
 	if _, known := c.highest[log]; !known {
-		maps.DeleteFunc(c.highest, func(old wire.CommitRequest, _ wire.CommitNote) bool {
-			return a.view.Groups[old.Group].HasDropped(old.Epoch)
+		maps.DeleteFunc(c.highest, func(old wire.CommitRequest, note wire.CommitNote) bool {
+			return a.view.Groups[old.Group].HasDropped(old.Epoch) && !a.showsLoss(note)
 		})
 	}
 	if m.Committed > c.highest[log].Committed {
@@ -65,6 +66,24 @@ func (c *commits) reply(m *wire.CommitRequest) *wire.CommitReply {
 	note := c.highest[*m]
 	note.Group, note.Epoch = m.Group, m.Epoch
 	return (*wire.CommitReply)(&note)
+}
+
+func (a *Attached) showsLoss(note wire.CommitNote) bool {
+	_, found := a.view.Groups[note.Group].DroppedLoss(note.Epoch, note.Committed, note.Term, note.Sealed)
+	return found
+}
+
+// losses returns the notes that the coordinators must hear of, since no member is left to ask for them.
+func (a *Attached) losses() (notes []wire.CommitNote) {
+	for _, note := range a.commits.highest {
+		if a.showsLoss(note) {
+			notes = append(notes, note)
+		}
+	}
+	slices.SortFunc(notes, func(a, b wire.CommitNote) int {
+		return cmp.Or(cmp.Compare(a.Group, b.Group), cmp.Compare(a.Epoch, b.Epoch))
+	})
+	return notes
 }
 
 // tellGrantors sends them the commit indexes of a heartbeat, if the coordinators may not be getting it.
@@ -103,12 +122,12 @@ func statementOf(v *view.View, note wire.CommitNote) string {
 	return fmt.Sprintf("in cluster %q, a leader has noted %x", v.Cluster.ID, []byte(wire.EncodeOnce(&note)))
 }
 
-// invented reports whether a witness has replied with a note that no other node has signed, as only a stolen station would.
+// Invented reports whether a witness shows a note that no other node has signed, as only a stolen station would.
 // The signer may be a member that the asker's view is too old to know, so any will do: an honest witness has checked its part in the group.
-func (a *Attached) invented(witness string, reply *wire.CommitReply) bool {
-	if a.Notary == nil || trust.RoleOf(witness) != view.Station || reply.Committed == 0 {
+func Invented(notary trust.Notary, v *view.View, witness string, note wire.CommitNote) bool {
+	if notary == nil || trust.RoleOf(witness) != view.Station || note.Committed == 0 && note.Sealed == 0 {
 		return false
 	}
-	signer := SignerOfNote(a.Notary, &a.view, wire.CommitNote(*reply))
+	signer := SignerOfNote(notary, v, note)
 	return signer == "" || signer == witness
 }

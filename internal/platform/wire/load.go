@@ -53,6 +53,8 @@ type GroupLoad struct {
 
 	// Jumps are those that end after the view's Sealed, and those that are lost and not yet void.
 	Jumps []view.Jump `cbor:"31,keyasint,omitempty"`
+	// Doubted are the jumps that may follow a loss, until the group's row has them.
+	Doubted []view.Jump `cbor:"33,keyasint,omitempty"`
 
 	// These three are sent only if the process may be superseded. Recorded is the Sealed of its view, up to which any later process has the same log.
 	Recorded reading.Second  `cbor:"45,keyasint,omitempty"`
