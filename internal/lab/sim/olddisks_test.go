@@ -205,10 +205,22 @@ func TestALeaderThatWasCutOffAndOutlastsTwoOldCopiesContradictsNothing(t *testin
 // oldCopiesBesideSilentMergers demands that the lost seconds become void once the mergers, which alone know better, are heard again.
 func (c *cluster) oldCopiesBesideSilentMergers(meanwhile func()) {
 	c.settle()
-	c.Tap = nil // The stations contradict their earlier frames.
 	startCoordinators := c.powerOff(c.all(view.Coordinator)...)
 	c.Run(2 * s)
 	putBack, lost := c.copyStations(), c.Second()+1
+	knowsBetter := map[string]bool{}
+	c.Tap = func(from, to string, m wire.Message) { // Frames are not judged, since the stations contradict their earlier ones.
+		switch m := m.(type) {
+		case *wire.CommitNote:
+			if m.Group == c.city.Home(0) && m.Sealed >= lost && m.Sealed < lost+5 && c.machine(to).self.Role == view.Merger {
+				knowsBetter[to] = true
+			}
+		case *wire.CommitReply: // Members send a merger frames once it has replied.
+			if m.Group == c.city.Home(0) && knowsBetter[from] && m.Committed == 0 && !c.machine(from).attached.View().Groups[m.Group].IsVoid(lost) {
+				c.violation("%s tells %s that it knows nothing", from, to)
+			}
+		}
+	}
 	c.Run(5 * s)
 	heal := c.powerOff(c.all(view.Station)...)
 	putBack()

@@ -114,7 +114,9 @@ func (a *Attached) Receive(now Now, from string, m wire.Message) {
 	case *wire.CommitNote:
 		a.noteCommit(from, m)
 	case *wire.CommitRequest:
-		a.env.Send(from, a.commits.reply(m))
+		if !a.doubtsEarlierLog(m) {
+			a.env.Send(from, a.commits.reply(m))
+		}
 	case *wire.CommitReply:
 		if Invented(a.Notary, &a.view, from, wire.CommitNote(*m)) {
 			m = &wire.CommitReply{Group: m.Group, Epoch: m.Epoch}

@@ -70,7 +70,19 @@ func (c *commits) reply(m *wire.CommitRequest) *wire.CommitReply {
 
 func (a *Attached) showsLoss(note wire.CommitNote) bool {
 	_, found := a.view.Groups[note.Group].DroppedLoss(note.Epoch, note.Committed, note.Term, note.Sealed)
-	return found
+	return found && note.Committed > 0
+}
+
+// doubtsEarlierLog reports whether a note of an earlier log shows a loss, or may by a row that this node has missed.
+// It must not reply then, since the members would take that for leave to send it the wrong frames.
+func (a *Attached) doubtsEarlierLog(m *wire.CommitRequest) bool {
+	g := a.view.Groups[m.Group]
+	if _, noted := a.commits.highest[wire.CommitRequest{Group: m.Group, Epoch: g.Epoch}]; noted && a.seeking && g.Epoch < m.Epoch {
+		return true
+	}
+	return slices.ContainsFunc(g.Jumps, func(j view.LogJump) bool {
+		return a.showsLoss(a.commits.highest[wire.CommitRequest{Group: m.Group, Epoch: j.Epoch}])
+	})
 }
 
 // losses returns the notes that the coordinators must hear of, since no member is left to ask for them.
