@@ -6,7 +6,9 @@ Open. Misleading output.
 
 **Cause.** While the coordinators lead, resends stay `unknown` for a silent grantor for only 12 s after the restart.
 
-**Fix.** Waiting until it replies was tried, and ends this. But to the members, that run is the same as a real power cut in which the grantor was lost for good. Its senders then had no final status until the resend horizon, and 3 seeds of the simulation failed because the cluster had not recovered in the time allowed. What is left to try is a final status that says that it is not known whether a reading was saved. Today's `expired` may be given only beyond the horizon, or after a known loss.
+**Fix.** Waiting until it replies was tried, and ends this. But to the members, that run is the same as a real power cut in which the grantor was lost for good. Its senders then had no final status until the resend horizon, and 3 seeds of the simulation failed because the cluster had not recovered in the time allowed. Then `expired`, which says that a reading was perhaps saved, was tried in place of `late` after the 12 s. That ends this too. But after a real power cut with one grantor dead, 4 of 4 seeds failed, because readings within the horizon were `expired` although nothing was lost.
+
+No status is left. The members cannot tell the two runs apart. In the real power cut the reading was never saved, and `late` is the only status that is final and true there. So a fix would have to give up a promise about that run, which is far more common.
 
 **Cost.** None.
 

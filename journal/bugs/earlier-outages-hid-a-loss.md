@@ -6,8 +6,8 @@ Fixed. Wrong answer.
 
 **Cause.** A member kept only so many of the runs of seconds that it had sealed at once, and dropped any more. The copy brought a full list of its own, so the run that showed the loss was dropped.
 
-**Fix.** No run is dropped for lack of room. Beyond 256 the two oldest are joined, though never across the coordinators' record. A joined run contradicts all that its parts did. A note that has passed the test is not tested again, since that voided minutes in which nothing was lost.
+**Fix.** No run is dropped for lack of room. A heartbeat has at most 256, so there the oldest are joined, though never across the coordinators' record. A joined run contradicts all that its parts did. Members keep theirs apart, since a witness's note from between two joined runs made an hour void in which nothing was lost.
 
-**Cost.** After that many outages, a heartbeat and a snapshot have up to 5 kB more for each group. A note from between two joined runs that comes only then, from a silent witness or with an old slot transfer, makes all their seconds void, although nothing was lost. That takes over 256 outages or elections within an hour, or with no coordinator leading in between.
+**Cost.** After that many outages, a heartbeat has up to 5 kB more for each group. A snapshot has about 20 bytes for each outage or election of the last hour, or since a coordinator last led.
 
-**Test.** `TestSecondsAreVoidEvenIfTheCopiesWereTakenAfterManyOutages` and `TestSecondsAreVoidEvenIfTheCopiesWereTakenAfterHundredsOfOutages` in internal/lab/sim, and `TestTooManyJumpsHideNoLossAndDoNotContradictTheRecord` in internal/station.
+**Test.** `TestSecondsAreVoidEvenIfTheCopiesWereTakenAfterManyOutages`, `TestSecondsAreVoidEvenIfTheCopiesWereTakenAfterHundredsOfOutages` and `TestMergersThatAreSilentThroughHundredsOfOutagesVoidNothing` in internal/lab/sim, and `TestTooManyJumpsHideNoLossAndDoNotContradictTheRecord` in internal/station.

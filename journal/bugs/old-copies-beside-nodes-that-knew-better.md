@@ -10,8 +10,12 @@ Partly fixed. Wrong answer.
 
 They wait only 1.5 s, since a group must come back from a power cut without a witness. But one that was silent keeps its note, because nobody sends it another until it has replied, and a silent merger is sent no frames either. Members keep the log's jumps: the seconds that a new leader sealed at once, and where its term began. A note contradicts a jump if its seal is inside it, or if it has an earlier term at a later index. The leader then logs the loss, no frame from the jump on is sent to anybody, and the coordinators [make those seconds void](old-copies-started-before-the-coordinators.md). While a witness is silent after a restart, no reading of the outage is saved or called `late`. With the coordinators leading, a grantor is [waited for only briefly](a-silent-grantor-is-waited-for-only-briefly.md).
 
-Until a node that knows better is heard, a merger that does not can still answer from the wrong frames, and pass them on to other mergers. To all the others that run is the same as a real power cut with that node dead, which they must serve. The newest 32 jumps are kept for good, and others for an hour or the retention. A witness that stays silent for longer, or until the log has been replaced and dropped, no longer shows anything. What is left to try is to hand the jumps on to the next log.
+A witness may be silent until the log has been replaced or lost, so the group's row keeps the jumps that may follow a loss: each long one, and the first after a restart that a witness has missed. Most members must report a jump. A witness tests its note of a dropped log against them, and shows it to the coordinators, which make the seconds void. Until then it does not reply to the next log's members, which therefore send it no frames.
 
-**Cost.** Three new messages, one of them about 20 bytes with each frame, and a new kind of entry. A restart of two members takes a round trip longer, or 1.5 s if a witness is down. In that case resends from the outage and the next few seconds are `unknown` meanwhile. A new member serves a merger a round trip later. Once a loss is shown, the group's windows are `incomplete` until a coordinator leads.
+Until a node that knows better is heard, a merger that does not can still answer from the wrong frames. No fix exists for that. Take two runs that are the same up to a moment T, with the coordinators down. In one the power fails at T, and one merger stays dead. In the other the stations' disks are copied at T, more is saved, the power fails for all but that merger, which is paused, and the copies are put back. All the other nodes start at the same time from the same bytes, and hear the same. The first run must be served, so the second gets the same answers. More kinds of witness, such as gateways, would only add to the nodes that must have restarted or be silent. Meanwhile the wrong frames can also reach a merger that knows better, through another merger or a former member.
 
-**Test.** `TestAMergerShowsThatAGroupsDisksAreOldCopies`, `TestGrantorsShowThatAGroupsDisksAreOldCopies`, `TestMembersThatAMergerHasShownToBeOldCopiesRememberThat`, `TestAMergerThatIsPausedWhileOldCopiesStartStillShowsWhatTheyAre`, `TestGrantorsThatAreCutOffWhileOldCopiesStartShowWhatTheyAreLater`, `TestALossThatAMergerHasShownLateOutlastsAPowerCut`, `TestAPausedMergerShowsOldCopiesThatLackNoSeal`, `TestMergersThatAreSilentForOverAnHourStillShowOldCopies` and `TestOldCopiesCallNoSavedReadingLateWhileTheMergersArePaused` in internal/lab/sim. `TestNoMergerAnswersFromOldCopiesWhileAnotherKnowsBetter` and `TestMergersThatAreSilentUntilTheLogIsReplacedStillShowOldCopies` are expected to fail.
+The newest 32 jumps are kept for good, and members keep others for an hour or the retention. A witness that is silent for longer shows nothing. Any store has such a bound, since a witness can be silent for ever. Nor does it show anything if most of the log's disks are lost before the coordinators have saved the jump, since no node then has it.
+
+**Cost.** Three new messages, one of them about 20 bytes with each frame, and a new kind of entry. A restart of two members takes a round trip longer, or 1.5 s if a witness is down. In that case resends from the outage and the next few seconds are `unknown` meanwhile. A new member serves a merger a round trip later. Once a loss is shown, the group's windows are `incomplete` until a coordinator leads. A group's row grows by about 25 bytes with each outage, up to 32 of them. A merger that is out of touch with the coordinators gets no frames from a log that its view lacks.
+
+**Test.** `TestAMergerShowsThatAGroupsDisksAreOldCopies`, `TestGrantorsShowThatAGroupsDisksAreOldCopies`, `TestMembersThatAMergerHasShownToBeOldCopiesRememberThat`, `TestAMergerThatIsPausedWhileOldCopiesStartStillShowsWhatTheyAre`, `TestGrantorsThatAreCutOffWhileOldCopiesStartShowWhatTheyAreLater`, `TestALossThatAMergerHasShownLateOutlastsAPowerCut`, `TestAPausedMergerShowsOldCopiesThatLackNoSeal`, `TestMergersThatAreSilentForOverAnHourStillShowOldCopies`, `TestMergersThatAreSilentUntilTheLogIsReplacedStillShowOldCopies`, `TestMergersThatAreSilentUntilTheLogIsLostStillShowOldCopies` and `TestOldCopiesCallNoSavedReadingLateWhileTheMergersArePaused` in internal/lab/sim. `TestNoMergerAnswersFromOldCopiesWhileAnotherKnowsBetter` is expected to fail.

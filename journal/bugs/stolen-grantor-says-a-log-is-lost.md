@@ -6,8 +6,8 @@ Fixed. Security.
 
 **Cause.** One witness's word is enough to show that [disks are old copies](old-copies-beside-nodes-that-knew-better.md), and an index could not be checked. Asking for a second word would give wrong answers with no thief at all, whenever one grantor alone knows better.
 
-**Fix.** With TLS, a leader signs the notes that it sends to grantors, and a member ignores a station's note unless another node has signed it. So a witness can withhold an index, but not invent one. Notes are kept only in memory, so none is left from before they were signed. While no coordinator led, a thief had [another way](stolen-station-inflates-a-saved-view.md).
+**Fix.** With TLS, a leader signs the notes that it sends to grantors, and a member ignores a station's note unless another node has signed it. So a witness can withhold an index, but not invent one. Nor can it invent a seal, in a note with no index, which would make the seconds of an outage void. Notes are kept only in memory, so none is left from before they were signed. While no coordinator led, a thief had [another way](stolen-station-inflates-a-saved-view.md).
 
 **Cost.** With TLS, one signature a second for each log, and about 550 bytes a second to each grantor, while the coordinators do not answer.
 
-**Test.** `TestAStolenGrantorCannotMakeARestartEndInANewLog` in internal/lab/sim.
+**Test.** `TestAStolenGrantorCannotMakeARestartEndInANewLog` in internal/lab/sim, and `TestAWitnessCanInventNeitherAnIndexNorASeal` in internal/platform/node.
