@@ -9,6 +9,7 @@ import (
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/packed"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/station/router"
@@ -67,6 +68,9 @@ func (s *Station) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 		}
 		m.reportPossibleFork(h, &g)
 		g.Compared = m.compareForks()
+		if terms := m.ledger.SavedTerms; g.Closed {
+			g.Terms = slices.Clone(terms[max(0, len(terms)-view.MaxDroppedTerms):])
+		}
 		if m.leader != nil {
 			g.Unsettled = m.unsettledWitnesses()
 			g.Readings = m.leader.rates.Readings

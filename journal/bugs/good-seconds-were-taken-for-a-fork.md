@@ -11,12 +11,14 @@ And once those two were mended, it still did so if the originals had been runnin
 **Fix.** The logs are compared. For each of its last 64 terms with readings, a member keeps a digest of the first such entry and the index of the last. A superseded process reports its latest, and the present members look for it in theirs.
 Seconds become void only if most of them, or [a third member](a-fork-was-missed-once-its-copies-were-off.md), lack what two originals have saved. A report counts only from a process that is earlier than the holder of its name.
 
-What is left is a log that can no longer be compared when the originals return, because it has been replaced and dropped, or has had 64 more terms. It is then taken to have forked if both originals went on sealing for some seconds after the coordinators fell silent.
-That is the safe side, since the other error is a wrong answer.
-Keeping the terms of the last dropped log in the group's row, as most members report them once it is closed, was tried in about 20 lines. The test below then passed with 12 seeds. It is not in the code yet: it adds up to 1 kB to
-each such row for good, which has not been tested with narrow links or a large city, and it does nothing after a second successor, a lost log or 64 terms. Testing that cost and taking it in is left to do.
+When a log that has settled is dropped, its group's row keeps its last 16 terms, if most members report them and none reports others. Later reports are compared with those.
 
-**Cost.** A snapshot has one more field, of up to about 1 kB, which older programs ignore. A group's load has three more. A fork's seconds become void about 3 s later.
+What is left is a log that can no longer be compared when the originals return: it was lost, a later one has been dropped too, or it has had too many more terms. It is then taken to have forked if both originals went on sealing for some seconds after the coordinators fell silent.
+That is the safe side, since the other error is a wrong answer. More terms and more logs in the row would move the limit and not remove it, since an original may return after any time.
+And a stolen third member can claim a fork when two originals that have stood still return, because [its word is enough](a-fork-was-missed-once-its-copies-were-off.md). Asking for a majority gave wrong answers. Left to try is to ask for one while the copies still run.
+
+**Cost.** A snapshot has one more field, of up to about 1 kB, which older programs ignore. A group's load has four more. A group's row keeps up to about 0.5 kB for good once a log has been dropped. A fork's seconds become void about 3 s later.
 
 **Test.** `TestAStoreThatHasLostSomeRestartsTakesThemForNoFork` in internal/coordinator; `TestNoSecondIsVoidWhenTheOriginalsOfTwoCopiedMachinesHaveStoodStill`, `TestNoSecondIsVoidWhenTheOriginalsHaveStoodStillDuringAnOutageOfTheCoordinators` and `TestNoSecondIsVoidWhenTheOriginalsStoodStillLongAgoAfterAnElectionWithoutCoordinators` in internal/lab/sim.
-`TestNoSecondIsVoidWhenTheOriginalsStoodStillDuringAnOutageOfTheCoordinatorsAndTheirLogHasEnded` there is expected to fail.
+`TestNoSecondIsVoidWhenTheOriginalsStoodStillDuringAnOutageOfTheCoordinatorsAndTheirLogHasEnded` there shows the dropped log.
+`TestNoSecondIsVoidWhenTheOriginalsStoodStillDuringAnOutageOfTheCoordinatorsAndTwoLogsHaveEnded` and `TestNoSecondIsVoidWhenAStolenThirdMemberClaimsAFork` there are expected to fail.

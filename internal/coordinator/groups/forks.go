@@ -100,6 +100,9 @@ func (gm *Manager) verdict(now node.Now, id city.StationID, g view.Group, r view
 	log, kept := g.Log(r.Epoch)
 	if !kept {
 		r.Forked = r.WentOn
+		if d := g.Dropped; d != nil && d.Epoch == r.Epoch && len(d.Terms) > 0 && r.Last.Term >= d.Terms[0].Term {
+			r.Forked = !slices.ContainsFunc(d.Terms, func(t view.SavedTerm) bool { return t.Includes(r.Last) })
+		}
 		return r, true
 	}
 	forked := r
@@ -111,6 +114,22 @@ func (gm *Manager) verdict(now node.Now, id city.StationID, g view.Group, r view
 		return forked, true
 	}
 	return r, gm.Registry.MostReport(now, id, log, findsNone) && len(slices.DeleteFunc(third, findsNone)) == 0
+}
+
+// agreedTerms returns the last terms of a closed log, if most members report them and none reports others: that one may have the other side of a fork.
+func (gm *Manager) agreedTerms(now node.Now, id city.StationID, log view.Group) []view.SavedTerm {
+	var terms []view.SavedTerm
+	for _, r := range gm.Registry.Reports(now, id, log) {
+		if len(terms) == 0 {
+			terms = r.Terms
+		} else if len(r.Terms) > 0 && !slices.Equal(r.Terms, terms) {
+			return nil
+		}
+	}
+	if len(terms) > view.MaxDroppedTerms || !gm.Registry.MostReport(now, id, log, func(r *wire.GroupLoad) bool { return len(r.Terms) > 0 }) {
+		return nil
+	}
+	return terms
 }
 
 // thirdMembers returns a log's other members, if a second station has reported with r's. The word of one is enough for a fork,

@@ -156,7 +156,7 @@ func (gm *Manager) nextEpoch(g view.Group, members []city.StationID, first readi
 	next.Destinations = g.Destinations
 	next.LostAt = g.LostAt
 	next.Vouched, next.Void, next.Jumps, next.ForkReports = g.Vouched, g.Void, g.Jumps, g.ForkReports
-	next.Predecessors = g.Predecessors
+	next.Predecessors, next.Dropped = g.Predecessors, g.Dropped
 	return next
 }
 

@@ -351,7 +351,6 @@ func TestNoSecondIsVoidWhenTheOriginalsStoodStillLongAgoAfterAnElectionWithoutCo
 
 func TestNoSecondIsVoidWhenTheOriginalsStoodStillDuringAnOutageOfTheCoordinatorsAndTheirLogHasEnded(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "good-seconds-were-taken-for-a-fork")
 	checkCounts(t, func(c *cluster) {
 		c.settle()
 		c.Run(time.Minute)
@@ -365,6 +364,52 @@ func TestNoSecondIsVoidWhenTheOriginalsStoodStillDuringAnOutageOfTheCoordinators
 		c.Run(30 * s)
 		comeBack()
 		c.Run(3 * time.Minute)
+		bringBack()
+		c.demandNoVoid(t)
+	})
+}
+
+func TestNoSecondIsVoidWhenTheOriginalsStoodStillDuringAnOutageOfTheCoordinatorsAndTwoLogsHaveEnded(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "good-seconds-were-taken-for-a-fork")
+	checkCounts(t, func(c *cluster) {
+		c.settle()
+		c.Run(time.Minute)
+		members := c.someMembers()
+		start := c.powerOff(c.all(view.Coordinator)...)
+		c.Run(10 * s)
+		c.After(s, start)
+		bringBack := c.stallAndCopy(members[:2], 0)
+		for range 2 {
+			comeBack := c.powerOff(members[2])
+			c.powerOff(members[0])()
+			c.Run(30 * s)
+			comeBack()
+			c.Run(3 * time.Minute)
+		}
+		bringBack()
+		c.demandNoVoid(t)
+	})
+}
+
+func TestNoSecondIsVoidWhenAStolenThirdMemberClaimsAFork(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "good-seconds-were-taken-for-a-fork")
+	checkCounts(t, func(c *cluster) {
+		c.settle()
+		c.Run(time.Minute)
+		members := c.someMembers()
+		bringBack := c.stallAndCopy(members[:2], 0)
+		c.Tap = func(from, to string, m wire.Message) {
+			if h, ok := m.(*wire.Heartbeat); ok && from == members[2].Name && h.Station != nil {
+				for _, load := range h.Station.Groups {
+					for i := range load.Compared {
+						load.Compared[i].Forked = true
+					}
+				}
+			}
+			c.observe(from, to, m)
+		}
 		bringBack()
 		c.demandNoVoid(t)
 	})

@@ -59,6 +59,8 @@ type Group struct {
 	Jumps []LogJump `cbor:",omitempty"`
 	// ForkReports has the latest of each station. Two may show a fork, and may have reached different leaders.
 	ForkReports []ForkReport `cbor:",omitempty"`
+	// Dropped has the terms of the last log that was dropped, for reports that come later.
+	Dropped *DroppedLog `cbor:",omitempty"`
 	// Bootstrapping is true until Committed is first recorded. The log saves no readings until then, because nobody could
 	// tell if they were lost.
 	Bootstrapping bool `cbor:",omitempty"`
@@ -226,6 +228,15 @@ type ForkReport struct {
 
 	// Compared says that the present members have looked for Last in their log, and Forked that it is not there.
 	Compared, Forked bool
+}
+
+// MaxDroppedTerms bounds the terms of a DroppedLog, which stays in its row for good.
+const MaxDroppedTerms = 16
+
+// A DroppedLog is what remains of a log to compare with.
+type DroppedLog struct {
+	Epoch uint32
+	Terms []SavedTerm
 }
 
 // A SavedTerm is a term in which a log has saved readings. Each side of a fork may begin a term of the same number, so it has a digest too.

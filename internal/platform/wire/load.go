@@ -63,6 +63,9 @@ type GroupLoad struct {
 	// Compared are the view's ForkReports that were waiting for the members' verdict, with this one's.
 	Compared []view.ForkReport `cbor:"47,keyasint,omitempty"`
 
+	// Terms are the last of a closed log, for the row to keep when the log is dropped.
+	Terms []view.SavedTerm `cbor:"60,keyasint,omitempty"`
+
 	// From the leader only.
 	Unsettled []string         `cbor:"-"`                     // the witnesses that must keep the notes that they have; not sent
 	Members   []city.StationID `cbor:"16,keyasint,omitempty"` // the voters that are caught up
