@@ -109,11 +109,23 @@ func (gm *Manager) verdict(now node.Now, id city.StationID, g view.Group, r view
 	forked.Forked = true
 	findsFork := func(load *wire.GroupLoad) bool { return slices.Contains(load.Compared, forked) }
 	findsNone := func(load *wire.GroupLoad) bool { return slices.Contains(load.Compared, r) }
-	third := gm.Registry.Reports(now, id, view.Group{Epoch: log.Epoch, Members: thirdMembers(g, log, r)})
+	others := thirdMembers(g, log, r)
+	third := gm.Registry.Reports(now, id, view.Group{Epoch: log.Epoch, Members: others})
+	if r.WentOn && len(others) > 0 && len(third) == 0 && gm.restartedSince(without(log.Members, func(s city.StationID) bool { return slices.Contains(others, s) }), r) {
+		return forked, true // Only the originals may be left to ask, and they would find their own entries.
+	}
 	if gm.Registry.MostReport(now, id, log, findsFork) || slices.ContainsFunc(third, findsFork) {
 		return forked, true
 	}
 	return r, gm.Registry.MostReport(now, id, log, findsNone) && len(slices.DeleteFunc(third, findsNone)) == 0
+}
+
+// restartedSince reports whether any of the stations has started since a report came.
+func (gm *Manager) restartedSince(stations []city.StationID, r view.ForkReport) bool {
+	return slices.ContainsFunc(stations, func(s city.StationID) bool {
+		m := gm.Registry.ByID[s]
+		return m != nil && m.Incarnation >= int64(r.Limit-epochLead) // No incarnation is below the second in which it was given.
+	})
 }
 
 // agreedTerms returns the last terms of a closed log, if most members report them and none reports others: that one may have the other side of a fork.

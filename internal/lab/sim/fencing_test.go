@@ -299,6 +299,25 @@ func TestTheSecondsOfAForkedLogAreIncompleteIfTheCopiesAreSwitchedOffBeforeTheCu
 	})
 }
 
+func TestTheSecondsOfAForkedLogAreIncompleteIfItsOriginalsRestartWhileTheThirdMemberIsDown(t *testing.T) {
+	t.Parallel()
+	checkCounts(t, func(c *cluster) {
+		c.settle()
+		c.Run(time.Minute)
+		members := c.someMembers()
+		originals := []*memdisk.Disk{members[0].disk, members[1].disk}
+		rejoin := c.copyCutOffMachines(members[:2])
+		c.powerOff(members...)
+		rejoin()
+		c.Run(12 * s)
+		for i, folder := range originals {
+			members[i].self.Socket++
+			c.startOn(members[i], members[i].Name, folder)
+		}
+		c.Run(30 * s)
+	})
+}
+
 func TestTheSecondsOfABriefForkAreIncompleteOnceTheCutHeals(t *testing.T) {
 	t.Parallel()
 	checkCounts(t, func(c *cluster) {
