@@ -61,7 +61,7 @@ func (s *Station) LiveFrom(now node.Now) int64 {
 
 // shedding returns which readings the station has no room for.
 func (s *Station) shedding(now node.Now) wire.Shedding {
-	if s.meter.UplinkWait(now, s.unsent) > admission.MaxUplinkWait || s.keepsVoterWaiting() {
+	if s.meter.UplinkWait(now, s.unsent) > admission.MaxUplinkWait || s.keepsVoterWaiting(now) {
 		return wire.Shedding{Vehicles: reading.Whole, Old: true}
 	}
 	return wire.Shedding{Vehicles: s.admission.Shedding(now), Old: s.admission.ShedsOld()}

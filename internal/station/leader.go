@@ -91,7 +91,7 @@ func (l *leader) admit(now node.Now, from acks.Origin, b packed.Batch) {
 		}
 	}
 	switch {
-	case l.station.keepsVoterWaiting():
+	case l.station.keepsVoterWaiting(now):
 		l.refuse(now, from, b)
 	case b.Second() < l.ledger.Beginning() && l.askPredecessor(now, from, b):
 	case b.Second() <= l.seals.closed:

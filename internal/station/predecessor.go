@@ -154,14 +154,14 @@ func (s *Station) forwardQueueLimit() int {
 
 // keepsVoterWaiting reports whether messages queue in a narrow uplink for a voter that some log cannot do without.
 // The station then takes no readings at all, since each adds appends, acks or lookups to that queue, and no seal can pass them.
-func (s *Station) keepsVoterWaiting() bool {
+// A voter that is silent has a queue however idle the uplink is, and to refuse readings would not help it.
+func (s *Station) keepsVoterWaiting(now node.Now) bool {
 	const maxWait = 50 * time.Millisecond
 	width := s.meter.UplinkLimit()
-	waits := func(id city.StationID) bool {
-		return id != s.ID && float64(s.Env.Queued(id.Name())) > width*maxWait.Seconds()
-	}
 	return width > 0 && slices.ContainsFunc(s.members, func(m *member) bool {
-		return m.log.HasTwoVoters() && slices.ContainsFunc(m.log.Voters(), waits)
+		return m.log.HasTwoVoters() && slices.ContainsFunc(m.log.Voters(), func(id city.StationID) bool {
+			return id != s.ID && m.log.Hears(now, id) && float64(s.Env.Queued(id.Name())) > width*maxWait.Seconds()
+		})
 	})
 }
 

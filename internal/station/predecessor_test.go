@@ -325,3 +325,29 @@ func TestANewLogClaimsNoSlotsThatACutOffDestinationHasByAForgottenTransfer(t *te
 		t.Error("the home's frames claim slots in which the destination saves readings")
 	}
 }
+
+// What waits for a voter that has lost power does not wait for the uplink, and no refusal can bring that voter back.
+func TestAStationWithAnIdleUplinkServesOtherGroupsWhileASuccessorsOtherVoterIsOff(t *testing.T) {
+	const uplink = 20_000
+	w := newTestCluster(t, 1)
+	home := w.nodes[0]
+	home.SetUplink(uplink)
+	home.station.meter.Usage = func(node.Now) node.Usage { return node.Usage{Uplink: home.Sending, UplinkLimit: uplink} }
+	w.nodes[2].kill()
+	w.succeed(0)
+	w.Run(10 * time.Second)
+	w.nodes[1].PowerOff()
+	var ofHealthyGroup []*[]reading.Status
+	for range 200 {
+		for range 20 {
+			home.offer(w.reading(w.view.City.CellsOf(1)[0], w.Millis()))
+		}
+		ofHealthyGroup = append(ofHealthyGroup, home.offer(w.reading(w.view.City.CellsOf(4)[0], w.Millis())))
+		w.Run(100 * ms)
+	}
+	w.Run(2 * time.Second)
+	unsaved := slices.DeleteFunc(ofHealthyGroup, func(got *[]reading.Status) bool { return slices.Equal(*got, []reading.Status{reading.Saved}) })
+	if len(unsaved) > 0 {
+		t.Errorf("%d of a healthy group's 200 readings are not saved, the first being %v", len(unsaved), *unsaved[0])
+	}
+}

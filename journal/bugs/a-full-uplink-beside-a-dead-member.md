@@ -10,7 +10,7 @@ Partly fixed. Late answers.
 Without these, 9 of 400 seeds that force the case miss the limit. With them none of 4,000 did, and the three seeds pass, though their draws have moved.
 
 With an uplink of 11 kB/s that is offered eight times its width, 14 of 60 seeds still missed. A trace of its bytes showed appends, acks and lookups that queued for the other voter, and bursts of forwards from before the successor began.
-So while over 50 ms of the uplink wait for that voter, the station sheds and refuses all readings, and the short queue also holds while a log has no leader. Then 8 of 400 seeds miss.
+So while over 50 ms of the uplink wait for that voter, [and it is heard](a-silent-voter-had-other-groups-shed.md), the station sheds and refuses all readings, and the short queue also holds while a log has no leader. Then 8 of 400 seeds miss.
 
 Those are still open. In some, one round's appends make a queue of seconds. In others, offers of slots, acks and Raft's own messages nearly fill such a link with no readings, so a queue hardly drains.
 A limit on a leader's uncommitted bytes was tried, and so was one on a round's batches, and neither helped. Left to try: repeat an offer of slots only when the queue to its peer is empty, or give Raft's messages a connection of their own.

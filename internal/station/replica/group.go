@@ -110,6 +110,9 @@ func (g *Group) Room() int {
 // HasTwoVoters reports whether the log has no voter to spare, as a successor has none at first.
 func (g *Group) HasTwoVoters() bool { return len(g.membership.Voters) == 2 }
 
+// Hears reports whether messages of any group still come from a station.
+func (g *Group) Hears(now node.Now, id city.StationID) bool { return g.host.heardRecently(now, id) }
+
 // Voters returns the members that vote. The caller must not change them.
 func (g *Group) Voters() []city.StationID { return g.membership.Voters }
 
