@@ -624,7 +624,7 @@ A checker that shares nothing with the program recorded what clients sent and go
 | when | seeds that held | what the others found |
 |---|---|---|
 | during the fixes | 6 of 8 | [Resends that never settled](bugs/unknown-while-a-successor-waited.md), and [an emptied store that got no bins](bugs/an-emptied-store-was-taken-for-a-lost-mount.md). Both are fixed. |
-| before the last fix | 7 of 8 | [Late answers at a gateway on an old copy](bugs/a-gateway-on-an-old-copy-joins-late.md). It is open. |
-| after it | 7 of 8 | [Shedding that outlasted a pause and a surge](bugs/an-overload-outlasted-its-cause.md). It is open. |
+| before the last fix | 7 of 8 | [Late answers at a gateway on an old copy](bugs/a-gateway-on-an-old-copy-joins-late.md), since fixed. |
+| after it | 7 of 8 | [Shedding that outlasted a pause and a surge](bugs/an-overload-outlasted-its-cause.md), since fixed. |
 
 Random faults do not reach the wrong answers that the [known issues](../README.md#known-issues) list. Each of those has an aimed test.

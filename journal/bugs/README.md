@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug: how it showed, what caused it, the fix and its cost, and the test that shows it. Most were found by independent reviews of 0.3.0, and some by reviews of the fixes.
-Of these 205, 181 are fixed. The others come first under each heading, and are the [known issues](../../README.md#known-issues).
+Of these 208, 183 are fixed. The others come first under each heading, and are the [known issues](../../README.md#known-issues).
 
 ## Lost data
 
@@ -49,7 +49,9 @@ Of these 205, 181 are fixed. The others come first under each heading, and are t
 - [A group on three old copies sealed seconds again, although running nodes had seen them sealed](old-copies-beside-nodes-that-knew-better.md) **Partly fixed.**
 - [Stations that start from unmarked old copies before the coordinators give wrong answers until those are up](old-copies-started-before-the-coordinators.md) **No fix exists.**
 - [`observed` left out the readings that a station never read](paused-station-looked-like-empty-roads.md) **Partly fixed.**
+- [Restarted originals denied their own fork while the third member was down](restarted-originals-denied-their-fork.md) **Partly fixed.**
 - [After a snapshot is restored without notice, answers lack the readings that were saved since](snapshot-looks-like-a-power-cut.md) **No fix exists.**
+- [A fork went unnoticed if the copies were switched off before the cut healed](a-fork-was-missed-once-its-copies-were-off.md)
 - [A deposed coordinator whose clocks had both stood still gave leases to a station that had restarted](a-frozen-leader-times-a-restarted-station-by-its-earlier-process.md)
 - [A jam alert on a query by distance was resolved when all traffic stood still](a-standstill-resolved-a-jam.md)
 - [A deposed coordinator whose machine had been suspended renewed the lease of a replaced log](a-suspended-leader-gave-leases.md)
@@ -174,6 +176,7 @@ Of these 205, 181 are fixed. The others come first under each heading, and are t
 - [After a restart of well-filled mergers, large queries kept getting gaps](a-restart-suspended-large-queries.md)
 - [After a restart, large queries that had grown to fill a merger did not all come back](a-restart-suspends-queries-that-had-grown.md)
 - [A sudden rise in demand had live readings shed, though the cores could just bear it](a-rise-in-demand-that-fits-is-shed.md)
+- [A station with a stated uplink shed healthy groups' readings while a successor's other voter was off](a-silent-voter-had-other-groups-shed.md)
 - [After every clock had stepped back by 8 s, 48 windows were `incomplete`](all-clocks-step-back.md)
 - [An overload went on after its peak had ended](an-overload-outlasted-its-cause.md)
 - [A merger that waited for a core deferred and suspended cheap queries](busy-cores-made-queries-seem-slow.md)

@@ -318,6 +318,25 @@ func TestTheSecondsOfAForkedLogAreIncompleteIfItsOriginalsRestartWhileTheThirdMe
 	})
 }
 
+func TestTheSecondsOfABriefForkAreIncompleteIfItsOriginalsRestartWhileTheThirdMemberIsDown(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "restarted-originals-denied-their-fork")
+	checkCounts(t, func(c *cluster) {
+		c.settle()
+		c.Run(time.Minute)
+		members := c.someMembers()
+		originals := []*memdisk.Disk{members[0].disk, members[1].disk}
+		bringBack := c.stallAndCopy(members[:2], 3*s)
+		c.powerOff(members...)
+		bringBack()
+		for i, folder := range originals {
+			members[i].self.Socket++
+			c.startOn(members[i], members[i].Name, folder)
+		}
+		c.Run(8 * s)
+	})
+}
+
 func TestTheSecondsOfABriefForkAreIncompleteOnceTheCutHeals(t *testing.T) {
 	t.Parallel()
 	checkCounts(t, func(c *cluster) {
