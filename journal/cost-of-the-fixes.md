@@ -64,7 +64,7 @@ These have no run of `3dfabaf` beside them. None had a wrong answer.
 
 The sections above are of 0.4.0. The fixes of 0.5.0 add these costs.
 
-- A change of a query, a token or a rule [waits for the disks of most stations](bugs/two-old-coordinator-disks.md), and gets 503 while half of them are down.
+- A change of a query, a token or a rule [waits for the disks of most stations](bugs/two-old-coordinator-disks.md), and gets 503 while half of them are down. With 400 stations on one disk, 5,000 queries [take 12 to 15 s in place of 3](bugs/witnesses-replaced-a-file-for-each-change.md).
 - Two coordinators that restart without the third [lead about 5 s later](bugs/witnesses-forget-with-a-coordinator.md).
 - A group that has restarted without coordinators [stops saving if two of its grantors are down](bugs/an-old-copy-of-a-grantor-renewed-a-lease.md), or one if its leader has not restarted.
 - After two members have restarted, resends from the outage and the 10 s before it [are `unknown` while a witness is silent](bugs/deposed-leaders-entries-outlive-old-copies.md).
