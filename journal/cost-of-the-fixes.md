@@ -1,6 +1,6 @@
 # What the fixes cost
 
-The [bugs](bugs) that were found since 0.3.0 were fixed whatever that cost. Answers come as soon as before. The nodes take 6 to 9% more cores, and 1 to 2% more memory.
+The [bugs](bugs) that were found since 0.3.0 were fixed whatever that cost. Answers come about as soon as before. In 0.4.0 the nodes took 6 to 9% more cores, and 1 to 2% more memory. In 0.5.0 they take [about 70% more cores](#since-040).
 The larger price is in availability: after some faults a group now waits, or needs an operator, where it used to guess.
 
 ## Speed
@@ -62,7 +62,16 @@ These have no run of `3dfabaf` beside them. None had a wrong answer.
 
 ## Since 0.4.0
 
-The sections above are of 0.4.0. The fixes of 0.5.0 add these costs.
+The sections above are of 0.4.0. These runs of `city` were made in the same way, on a noisier host. All were valid, with no wrong answer. In one of the new ones, 276 readings were late while the senders lagged.
+
+| commit | p99, ms | cores | memory, GB |
+|---|---|---|---|
+| `3dfabaf` | 640, 557, 601 | 5.56, 5.21, 5.75 | 10.4, 10.7, 10.5 |
+| `cb1735d` | 754, 599, 639 | 9.35, 9.91, 9.03 | 10.7, 10.9, 10.7 |
+
+The added cores are mostly the stations'. They were not traced. The likely cause is that the profile changes four queries a second, and every station writes each change to its disk.
+
+The fixes of 0.5.0 also add these costs.
 
 - A change of a query, a token or a rule [waits for the disks of most stations](bugs/two-old-coordinator-disks.md), and gets 503 while half of them are down. With 400 stations on one disk, 5,000 queries [take 12 to 15 s in place of 3](bugs/witnesses-replaced-a-file-for-each-change.md).
 - Two coordinators that restart without the third [lead about 5 s later](bugs/witnesses-forget-with-a-coordinator.md).
