@@ -69,6 +69,8 @@ The sections above are of 0.4.0. These runs of `city` were made in the same way,
 | `3dfabaf` | 640, 557, 601 | 5.56, 5.21, 5.75 | 10.4, 10.7, 10.5 |
 | `cb1735d` | 754, 599, 639 | 9.35, 9.91, 9.03 | 10.7, 10.9, 10.7 |
 
+`crash` was valid and right too, with 9.1 to 9.6 cores against 5.8 to 6.9. In one of its three new runs, a few answers at the kill took up to 3.6 s, against at most 1.2 s before. That was not traced.
+
 The added cores are mostly the stations'. They were not traced. The likely cause is that the profile changes four queries a second, and every station writes each change to its disk.
 
 The fixes of 0.5.0 also add these costs.
