@@ -121,6 +121,9 @@ After the mends, 21,000 seeds ran at 5ccb802, and 4,905 with the last two mends 
 | 3225660 | **A window stayed `incomplete` for ever.** | A lost group was replaced, and its new log was stopped for a successor before it had begun. No member has frames for its last seconds, in which nothing was saved. Why closing it made none was not traced. The seed also fails without 5ccb802. |
 | 3301001, 3310898 | An answer took 2.1 and 1.8 s when a merger was lost. | They have the settings and the times of 3006271 and 3098097. |
 
+Seed 6 of `TestHistoryHoldsThroughAnyFaults` failed at 87e475d: long after a station was lost for good and replaced, its group was still [called unobserved](bugs/paused-station-looked-like-empty-roads.md).
+The leader expected the 180 readings a second that it had had before, and got about 20. 952d391 mends that, but also moves the seed's draws. With its rule switched on only after the last fault, the seed has the same faults, and passes.
+
 ## What it does not try
 
 etcd itself (a store in memory plays its part, fenced by terms), HTTP, TLS and the ingest protocols, the real Go client, alerts, CPU starvation (a station's CPU is a model that feeds the planner;

@@ -22,9 +22,7 @@ var (
 	messages  = flag.Bool("messages", false, "add every message to event logs")
 )
 
-// simulate runs one seed. A panic anywhere in the cluster is one more violation.
-func simulate(seed uint64) *cluster { return simulateWith(seed, (*cluster).runSeed) }
-
+// simulateWith runs one seed. A panic anywhere in the cluster is one more violation.
 func simulateWith(seed uint64, run func(*cluster)) (c *cluster) {
 	c = newCluster(seed)
 	defer func() {
@@ -108,11 +106,13 @@ func checkSeeds(t *testing.T, normal uint64, run func(*cluster), mustHappen []st
 func TestASeedReplaysExactly(t *testing.T) {
 	defer func(was bool) { *verbose = was }(*verbose)
 	*verbose = false
-	simulateAll(*firstSeed, seeds(2, 12), (*cluster).runSeed, func(seed uint64, c *cluster) bool {
-		again := simulate(seed)
-		if c.Trace() != again.Trace() || !slices.Equal(c.lines, again.lines) {
-			t.Errorf("seed %d: the trace is %x, and then %x", seed, c.Trace(), again.Trace())
-		}
-		return true
-	})
+	for _, run := range []func(*cluster){(*cluster).runSeed, (*cluster).runWithHistory} {
+		simulateAll(*firstSeed, seeds(2, 12), run, func(seed uint64, c *cluster) bool {
+			again := simulateWith(seed, run)
+			if c.Trace() != again.Trace() || !slices.Equal(c.lines, again.lines) {
+				t.Errorf("seed %d, with history %v: the trace is %x, and then %x", seed, c.files != nil, c.Trace(), again.Trace())
+			}
+			return true
+		})
+	}
 }
