@@ -544,16 +544,16 @@ The reviewer judged all but the reviewer's own two, which are marked, and which 
 | After a stall in a surge, a station had to be overloaded at the round's end, where it had to shed at once | **Looser, and restored.** It passes. The limit must now end within 2 s, not 16, which is stricter. |
 | Old readings give way before live ones: the load before was 9,000, not 7,000 | **Was looser.** The old case is back, for a shortage that is not of cores. On full cores, a rise of over a fifth is now shed by design. |
 | Admission's tests offer ten batches a round, and have an idle clock | Fair, since real readings come that way. With one batch, one case takes 99.1% a second after a stall, and not all. |
-| `TestAStationThatIsLateItselfDoesNotBlameTheLink` was deleted, and a station reports a full window a second sooner | **Looser** for a mechanism that is gone. The simulation's `TestAShortageOfCPUIsNotTakenForANarrowLink` checks the outcome, and is unchanged. |
+| `TestAStationThatIsLateItselfDoesNotBlameTheLink` was deleted, and a station reports a full window a second sooner | **Looser** for a mechanism that is gone. The simulation's `TestAShortageOfCPUIsNotTakenForANarrowLink` checks the outcome, and is unchanged. The lost case of a window that runs out only once is back. |
 | A late frame is fetched once its group is silent, and not before | Follows the new rule, and checks both sides of the moment. No limit on an answer's time has moved. |
 | After a cut, live windows must be prompt from 5 s, not 8, with the backlog seen at 5 to 7 s | As strict or stricter. The seed, the load and the end are the same. |
-| A lost group's new log may wait for a destination's successor | **Looser** by that case, which is a documented limit. It excuses all groups' seconds until then, as the check already did for a lost log. |
+| A lost group's new log may wait for a destination's successor | **Looser** by that case, which is a documented limit. It excused all groups' seconds until then. It now excuses only that group's, and only until it has begun after the loss. |
 | A station that starts an hour ahead must save a fresh reading at once | Stricter. |
-| Two tests of moved members start them with a folder, not empty | Forced, since a second empty one is no longer admitted. A new test covers that. |
+| Two tests of moved members start them with a folder, not empty | Forced, since a second empty one is no longer admitted. Each now has a twin with empty disks. |
 | An empty station gets its view from its peers, where the test copied a file | Stricter. |
 | The simulation's cut-off processes can be dialled, and senders reach them | Stricter. |
 | A group is settled if it is healthy and also has a leader | As strict. Health used to imply that. |
-| A window's sum may be emptied in one step | Fair, since that is one operation. Its count is checked as before. |
+| A window's sum may be emptied in one step | **Was looser:** it could be emptied at any time, and free any number of panes. Now it may only as a window ends of which no second stays, and the panes are counted. |
 | The planted bugs follow the code that moved | As strict, with five more. |
 | The found disk gets 48 seeds, not 12; a second scenario has two surges; the trace includes views | Stricter. |
 | The review waits for deliveries that are under way before its record ends | Fair. One that ended later was never resent, and looked unsettled. |

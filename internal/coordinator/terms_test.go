@@ -94,6 +94,31 @@ func TestALostLogIsNotReplacedWhileItsMembersEarlierProcessesMayHaveALease(t *te
 	}
 }
 
+// Only one empty member is admitted in a new place, so this log waits for the operator too.
+func TestALogWhoseMembersAllStartEmptyInNewPlacesIsNotReplacedWhileTheEarlierOnesMayHaveALease(t *testing.T) {
+	w := bootstrappedCluster(t, 9)
+	for _, id := range w.view().Groups[0].Members {
+		w.kill(id.Name())
+		w.start(view.Node{Name: id.Name(), Role: view.Station, Station: id, Machine: "another"}, "").role.editLoad = func(load *wire.GroupLoad) {
+			if load.Group == 0 && load.Epoch == 0 {
+				*load = wire.GroupLoad{Lost: true}
+			}
+		}
+	}
+	leasedUntil := w.Millis() + limits.LogLease.Milliseconds()
+	replace := control.Request{ReplaceGroup: &control.GroupRef{Group: 0}}
+	w.Run(limits.LogLease / 2)
+	w.expect(control.ErrConflict, replace)
+	if w.Run(limits.LogLease); w.view().Groups[0].Epoch != 0 {
+		t.Fatalf("%+v", w.view().Groups[0])
+	}
+	w.expect(nil, replace)
+	w.Run(15 * time.Second)
+	if g := w.view().Groups[0]; g.Epoch == 0 || g.First.Millis() < leasedUntil || g.LostAt != g.First {
+		t.Errorf("%+v", g)
+	}
+}
+
 func TestALeaderThatIsElectedAsACutHealsTakesNoTimeFromTheHeartbeatsThatWaitedInIt(t *testing.T) {
 	w := bootstrappedCluster(t, 6)
 	w.elect("coordinator-1")

@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -40,6 +41,7 @@ type observer struct {
 	replacedAt        reading.Second // the newest first second after a lost log
 	// Lost groups that had transferred slots out. Their next epochs begin only when the destinations can be reached.
 	lostSources map[city.StationID]bool
+	waitedUntil map[city.StationID]reading.Second // for a destination's new log, by lost source
 
 	mayBeIncomplete func(*query) bool // whether a query's answers may be incomplete; nil allows it for all
 	promptWithin    time.Duration     // of their grace
@@ -71,7 +73,7 @@ func newObserver() observer {
 		destinations: map[grid.Cell][]city.StationID{}, ledAt: map[control.GroupRef]time.Duration{},
 		voters: map[control.GroupRef][]city.StationID{}, shares: map[cellSecond][]seenShare{}, speculativeFrames: map[uint64]*form.Frame{},
 		unobserved: map[shareSecond]bool{}, epochs: map[city.StationID]uint32{},
-		regrouped: map[city.StationID]bool{}, lostSources: map[city.StationID]bool{},
+		regrouped: map[city.StationID]bool{}, lostSources: map[city.StationID]bool{}, waitedUntil: map[city.StationID]reading.Second{},
 		begun: map[city.StationID]reading.Second{}, lostAt: map[city.StationID]reading.Second{}, inDoubt: map[city.StationID]reading.Second{},
 		first: map[city.StationID]reading.Second{}, sealed: map[city.StationID]reading.Second{}, graces: newGraces(),
 	}
@@ -145,6 +147,7 @@ func (c *cluster) observeUpdate(u view.Update, to view.Role) {
 			c.epochs[id] = g.Epoch
 			c.first[id] = g.First
 			c.begun[id] = ownership.Forever
+			c.observeDestinationsNewLog(id, g.First)
 		}
 		c.observePredecessors(g)
 		if g.LostAt > c.lostAt[id] {
@@ -156,7 +159,6 @@ func (c *cluster) observeUpdate(u view.Update, to view.Role) {
 			}
 		}
 	}
-	c.observeDestinationsOfLostLogs(u)
 	if own := u; to == view.Gateway && u.Since <= c.gatewayView.Revision && u.Revision > c.gatewayView.Revision {
 		must(c.gatewayView.Apply(&own))
 	}
@@ -168,23 +170,33 @@ func (c *cluster) observeUpdate(u view.Update, to view.Role) {
 	}
 }
 
-// observeDestinationsOfLostLogs allows a lost group's new log to begin no sooner than a new log of one of its destinations,
+// observeDestinationsNewLog allows a lost group's new log to begin no sooner than a new log of one of its destinations,
 // if that was started while it waited. The destination's earlier log may have had the slots until then.
-func (c *cluster) observeDestinationsOfLostLogs(u view.Update) {
+func (c *cluster) observeDestinationsNewLog(id city.StationID, first reading.Second) {
 	for source := range c.lostSources {
-		for _, id := range c.view.Groups[source].Destinations {
-			if c.begun[source] == ownership.Forever {
-				c.completeFrom = max(c.completeFrom, u.Groups.Put[id].First)
-			}
+		if c.sealed[source] < c.lostAt[source] && slices.Contains(c.view.Groups[source].Destinations, id) {
+			c.waitedUntil[source] = max(c.waitedUntil[source], first)
 		}
 	}
+}
+
+// allCompleteFrom returns the second from which no group may lack any.
+func (c *cluster) allCompleteFrom() reading.Second {
+	return slices.Max(append(slices.Collect(maps.Values(c.waitedUntil)), c.completeFrom))
+}
+
+// mayStayIncomplete reports whether a window may have been lost with a group.
+func (c *cluster) mayStayIncomplete(a *api.Answer) bool {
+	hadBegun := func(group int) bool { return a.StartMS >= c.waitedUntil[city.StationID(group)].Millis() }
+	return a.StartMS < c.completeFrom.Millis() || len(a.Missing) > 0 && !slices.ContainsFunc(a.Missing, hadBegun)
 }
 
 // lostWithGroup reports whether replacing a group can have lost a reading's status. The wait for transfer destinations affects only
 // the source's own cells.
 func (c *cluster) lostWithGroup(r reading.Reading) bool {
 	cell, _, _ := c.city.Grid.Locate(r.Position)
-	return r.Second() < c.replacedAt || r.Second() < c.completeFrom && c.lostSources[c.city.Home(cell)]
+	home := c.city.Home(cell)
+	return r.Second() < c.replacedAt || r.Second() < max(c.completeFrom, c.waitedUntil[home]) && c.lostSources[home]
 }
 
 // beforeSuccessor reports whether a reading may be of a second for which no running log knows the statuses.

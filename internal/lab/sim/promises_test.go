@@ -95,7 +95,7 @@ func (c *cluster) awaitRecovery() {
 	calm := c.await(cleanupLimit, func() bool {
 		c.lookForSymptoms()
 		c.giveUpSecondsInDoubt()
-		if c.symptomAt > max(healed+limit, time.Duration(c.completeFrom-sim.StartTime)*s+afterLoss) {
+		if c.symptomAt > max(healed+limit, time.Duration(c.allCompleteFrom()-sim.StartTime)*s+afterLoss) {
 			c.violation("%v after healing, %s", (c.symptomAt - healed).Round(s), c.lastSymptom())
 		}
 		return c.Elapsed()-c.symptomAt >= calmSpan && c.pendingCleanup() == ""
@@ -186,7 +186,7 @@ func (c *cluster) rereadHistory() {
 		switch a := answerTo(q); {
 		case len(a) == 0:
 			c.violation("the question about the window ending %.0f is not answered", at(q.row.FirstEnd.Millis()))
-		case a[0].Status == api.Gap, a[0].Status == api.Incomplete && a[0].StartMS >= c.completeFrom.Millis():
+		case a[0].Status == api.Gap, a[0].Status == api.Incomplete && !c.mayStayIncomplete(&a[0]):
 			c.violation("the window ending %.0f is %s for ever: %v%s", at(a[0].EndMS), a[0].Status, a[0].Missing, a[0].Reason)
 		}
 	}

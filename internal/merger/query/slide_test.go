@@ -4,15 +4,17 @@ import (
 	"testing"
 
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
 func TestAWindowThatMovesFarAtATimeIsSummedAFewSecondsAtATime(t *testing.T) {
 	one := paneOf(1)
 	for _, refresh := range []int{1, 30, 200, 500} {
-		q := &State{Query: view.Query{Window: 200, Refresh: refresh, FirstEnd: 1000}, Owned: true, Parts: make([]Part, 1)}
+		q := &State{Query: view.Query{Window: 200, Refresh: refresh, FirstEnd: 1000}, Owned: true, Parts: make([]Part, 1), pool: &panePool{panes: map[sketch.Pane]pooled{}}}
 		q.begin(&view.Cluster{}, 0)
 		for s := q.Start(); s < 2000; s++ {
-			before := q.sum.Totals().Count
+			before, held := q.sum.Totals().Count, q.pool.held
+			mayEmpty := refresh >= q.Window && s+1 == q.End() // The window ends, and none of its seconds stays.
 			if q.Needs(s) {
 				q.Add(q.Local(), s, one)
 			}
@@ -22,8 +24,11 @@ func TestAWindowThatMovesFarAtATimeIsSummedAFewSecondsAtATime(t *testing.T) {
 				}
 				q.SkipTo(q.End() + 1)
 			}
-			if after := q.sum.Totals().Count; after > 0 && max(after, before)-min(after, before) > (1+2*slideSteps)*one.Count() { // emptying it is one step
+			if after := q.sum.Totals().Count; !(mayEmpty && after == 0) && max(after, before)-min(after, before) > (1+2*slideSteps)*one.Count() {
 				t.Fatalf("refresh %d: in second %d the sum went from %d readings to %d", refresh, s, before, after)
+			}
+			if freed := (held - q.pool.held) / one.Size(); freed > slideSteps*freeSteps {
+				t.Fatalf("refresh %d: in second %d it freed %d panes", refresh, s, freed)
 			}
 		}
 	}

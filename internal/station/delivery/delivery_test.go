@@ -141,6 +141,19 @@ func TestFramesWaitForRoomInOrderAndSayWhenThatKeepsHappening(t *testing.T) {
 	h.want("all is well again", "a?12 a=12")
 }
 
+func TestAWindowThatRunsOutNowAndThenIsNoPersistentShortage(t *testing.T) {
+	h := newHarness(t)
+	h.subscribe("a", "", view.Plain)
+	for range 3 {
+		h.run(1)
+		h.now.Mono += time.Second
+		h.Speculate(h.now, 0, (&frame.Frame{Second: h.second + 1}).Encode())
+		h.ack("a")
+		h.run(2, "a")
+	}
+	h.want("one frame in three finds no room", "a?1 a=1 a?2 a=2 a?3 a=3 a?4 a=4 a?5 a=5 a?6 a=6 a?7 a=7 a?8 a=8 a?9 a=9")
+}
+
 func TestLittleIsKeptForAMergerThatAcknowledgesNothing(t *testing.T) {
 	h := newHarness(t)
 	h.subscribe("a", "", view.Plain)

@@ -245,6 +245,22 @@ func TestAMessageThatWaitsLongIsOvertakenButNotByTheNewest(t *testing.T) {
 	}
 }
 
+func TestAMessageIsOvertakenOnlyOnceItHasWaitedAsLongAsIsDocumented(t *testing.T) {
+	s := newStation()
+	s.maxHoldUp = New(s.do, s).maxHoldUp
+	s.hold()
+	defer s.release()
+	d, sent := s.connect3(t), time.Now()
+	d.publish3(1, goodJSON)
+	s.awaitOffered(t, 1)
+	s.do(func(node.Now) { s.holding = false })
+	d.publish3(2, goodJSON)
+	d.publish3(3, goodJSON)
+	if ack := expect3[*old.PubackPacket](d); ack.MessageID != 2 || time.Since(sent) < 400*time.Millisecond {
+		t.Errorf("message %d is acknowledged after %v", ack.MessageID, time.Since(sent))
+	}
+}
+
 func TestMQTTRefusesAnOversizedPacketUnread(t *testing.T) {
 	d := newStation().connect5(t)
 	d.Write([]byte{0x32, 0xff, 0xff, 0xff, 0x7f})
