@@ -63,12 +63,14 @@ func TestACityThatStartsWithFewOfItsStationsTakesQueries(t *testing.T) {
 }
 
 func TestAJointPanelNeedsMostOfBothItsParts(t *testing.T) {
-	w, result := NewWitnesses(nil, testCity(t, 3)), make(chan wire.WitnessReply, 1)
-	w.use(quorum.Panel{Stations: []string{"a", "b", "c"}, Next: []string{"c", "d", "e"}})
-	w.begin(&wire.WitnessRequest{}, result)
-	for _, name := range []string{"c", "d", "e", "stranger", "a"} {
-		if w.observe(name, &wire.WitnessReply{Granted: true}); (len(result) > 0) != (name == "a") {
-			t.Errorf("after the reply of %s, there are %d results", name, len(result))
+	for _, replies := range [][]string{{"c", "d", "e", "stranger", "a"}, {"a", "b", "c", "stranger", "d"}} {
+		w, result := NewWitnesses(nil, testCity(t, 3)), make(chan wire.WitnessReply, 1)
+		w.use(quorum.Panel{Stations: []string{"a", "b", "c"}, Next: []string{"c", "d", "e"}})
+		w.begin(&wire.WitnessRequest{}, result)
+		for i, name := range replies {
+			if w.observe(name, &wire.WitnessReply{Granted: true}); (len(result) > 0) != (i == len(replies)-1) {
+				t.Errorf("after the replies of %v, there are %d results", replies[:i+1], len(result))
+			}
 		}
 	}
 }

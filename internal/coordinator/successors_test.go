@@ -170,7 +170,7 @@ func TestASuccessorBesideARebootedMemberBeginsWhenTheLeasesAreOver(t *testing.T)
 	if w.Run(time.Duration(leasedUntil-w.Millis()) * time.Millisecond); leasedUntil == 0 || w.view().Groups[1].Epoch != 0 {
 		t.Fatal("it has begun while a lease may hold")
 	}
-	if w.Run(limits.LogLease); w.view().Groups[1].Epoch == 0 {
+	if w.Run(2 * time.Second); w.view().Groups[1].Epoch == 0 {
 		t.Errorf("%+v", w.view().Groups[1])
 	}
 }

@@ -141,6 +141,18 @@ func TestFullCoresCostTheUsualLoadOnlyIfWorkWaitsLong(t *testing.T) {
 	}
 }
 
+func TestDuringASurgeEvenAShortWaitOnFullCoresCostsSomeOfTheUsualLoad(t *testing.T) {
+	t.Parallel()
+	const usual, surge = 7000, 28_000
+	s := &server{capacity: 10_000}
+	s.offer(usual, 10)
+	s.crowd(usual, 2, 120*time.Millisecond) // in which the limit begins
+	s.crowd(surge, 15, 50*time.Millisecond)
+	if taken := surge * (1 - s.Shedding(s.now).Fraction()); taken >= usual {
+		t.Errorf("the cores are still full, and it takes %.0f readings a second", taken)
+	}
+}
+
 func TestTrafficThatBeginsWithATrickleIsNoSurge(t *testing.T) {
 	t.Parallel()
 	s := &server{capacity: 10_000}
