@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/view"
@@ -43,6 +44,19 @@ func TestAGroupThatSealsTwoSecondsEarlyMakesNoImpatientQueryIncomplete(t *testin
 		w.run(1)
 	}
 	w.wantComplete(elsewhere, 3, 13, normal)
+}
+
+func TestAGroupThatSealsHalfAMinuteEarlyDelaysNoQueryThatDoesNotNeedIt(t *testing.T) {
+	w := newHarness(t, options{})
+	elsewhere := w.addQuery(view.Query{Area: northEast})
+	w.run(5.6)
+	w.silent[0] = true
+	for range 40 {
+		f := frame.Frame{Group: 0, Second: w.second() + 30}
+		w.send("station-0", "a", &wire.Delivery{Frame: f.Encode()})
+		w.run(1)
+	}
+	w.wantComplete(elsewhere, 3, 43, prompt)
 }
 
 func TestAQueryThatNeedsOnlyQuickGroupsDoesNotWaitForMostOthers(t *testing.T) {
@@ -85,6 +99,20 @@ func TestAQueryThatNeedsOnlyQuickGroupsDoesNotWaitAtAMergerThatStartsWhileMostOt
 	w.wantComplete(slow, 45, 75, lag+normal)
 	w.wantInOrder(quick)
 	w.wantInOrder(slow)
+}
+
+func TestQuickGroupsDoNotWaitAtAMergerThatStartsWithAWrongClockWhileMostOthersAreLate(t *testing.T) {
+	known.Bug(t, "all-clocks-step-back")
+	w := newHarness(t, options{})
+	quick := w.addQuery(view.Query{Area: northEast})
+	for _, group := range []city.StationID{0, 1, 2, 3, 6} {
+		w.sealLag[group] = 20 * time.Second
+	}
+	w.run(40)
+	w.kill("a")
+	w.start("a").skew = time.Hour.Milliseconds()
+	w.run(60)
+	w.wantComplete(quick, 45, 98, normal)
 }
 
 func TestFramesFarAheadOfMostGroupsExpireNoSecondOfTheOthers(t *testing.T) {

@@ -83,13 +83,17 @@ func (m *member) concernsCoordinators(jump view.Jump) bool {
 	return m.isLost(jump) && !g.HasVoided(jump) || g.Epoch == m.log.Epoch && jump.Through > g.Sealed
 }
 
+// forgetJumps spares those in the group's row, so that mere changes of leader push out none that may follow a loss.
 func (m *member) forgetJumps() {
 	if len(m.ledger.Jumps) <= view.KeptJumps {
 		return
 	}
 	oldest := m.ledger.Sealed() - reading.Second(max(jumpsKeptS, m.ledger.City.RetentionS))
 	oldest = min(oldest, m.ledger.Jumps[len(m.ledger.Jumps)-view.KeptJumps].Through)
-	m.ledger.Jumps = slices.DeleteFunc(m.ledger.Jumps, func(jump view.Jump) bool { return jump.Through < oldest && !m.concernsCoordinators(jump) })
+	g := m.station.view.Groups[m.log.ID]
+	m.ledger.Jumps = slices.DeleteFunc(m.ledger.Jumps, func(jump view.Jump) bool {
+		return jump.Through < oldest && !m.concernsCoordinators(jump) && !g.Keeps(view.LogJump{Epoch: m.log.Epoch, Jump: jump})
+	})
 }
 
 // reportedJumps returns those for a heartbeat.

@@ -61,6 +61,7 @@ Of these 208, 182 are fixed. The others come first under each heading, and are t
 - [Damage to a file brought back an import that had been replaced](damage-revives-replaced-import.md)
 - [A member that ran while the other two were put back from copies gave wrong statuses and counts](deposed-leaders-entries-outlive-old-copies.md)
 - [Old copies that were taken after many outages were not found out](earlier-outages-hid-a-loss.md)
+- [After 32 changes of leader and an hour, a witness could no longer show that disks were old copies](elections-pushed-out-a-doubted-jump.md)
 - [The GTFS bridge took entity ids for vehicles, so reports counted twice and speeds were made up](gtfs-entity-ids-taken-for-vehicles.md)
 - [One flipped bit in a file of history gave wrong numbers, or killed every node that read it](history-footer-unchecked.md)
 - [An import went to whichever query had the id when it arrived](import-reaches-another-query.md)
@@ -168,6 +169,7 @@ Of these 208, 182 are fixed. The others come first under each heading, and are t
 - [A centre that starts while every station is down gives no gaps until one reports](no-gaps-until-a-station-reports.md) **No fix exists.**
 - [A query that was dated ahead had no windows until that time came](queries-dated-ahead-stay-so.md) **Partly fixed.**
 - [Every station replaced a file for each change of a query, which took cores that readings needed](witnesses-replaced-a-file-for-each-change.md) **Partly fixed.**
+- [After every clock had stepped back by 8 s, 48 windows were `incomplete`](all-clocks-step-back.md) **Partly fixed.**
 - [Draining all of a group's stations made answers late or incomplete](a-drain-made-answers-late.md)
 - [A slot transfer that the plan dropped at once made an answer a second late](a-dropped-destination-delayed-an-answer.md)
 - [A flood of JSON made answers late or `incomplete`](a-flood-of-json-delays-answers.md)
@@ -178,7 +180,6 @@ Of these 208, 182 are fixed. The others come first under each heading, and are t
 - [After a restart, large queries that had grown to fill a merger did not all come back](a-restart-suspends-queries-that-had-grown.md)
 - [A sudden rise in demand had live readings shed, though the cores could just bear it](a-rise-in-demand-that-fits-is-shed.md)
 - [A station with a stated uplink shed healthy groups' readings while a successor's other voter was off](a-silent-voter-had-other-groups-shed.md)
-- [After every clock had stepped back by 8 s, 48 windows were `incomplete`](all-clocks-step-back.md)
 - [An overload went on after its peak had ended](an-overload-outlasted-its-cause.md)
 - [A merger that waited for a core deferred and suspended cheap queries](busy-cores-made-queries-seem-slow.md)
 - [A patient query waited for windows whose readings had expired](expired-readings-held-up-a-patient-query.md)

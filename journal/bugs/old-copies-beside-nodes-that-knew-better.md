@@ -14,8 +14,15 @@ A witness may be silent until the log has been replaced or lost, so the group's 
 
 Until a node that knows better is heard, a merger that does not can still answer from the wrong frames. No fix exists for that. Take two runs that are the same up to a moment T, with the coordinators down. In one the power fails at T, and one merger stays dead. In the other the stations' disks are copied at T, more is saved, the power fails for all but that merger, which is paused, and the copies are put back. All the other nodes start at the same time from the same bytes, and hear the same. The first run must be served, so the second gets the same answers. More kinds of witness, such as gateways, would only add to the nodes that must have restarted or be silent. Meanwhile the wrong frames can also reach a merger that knows better, through another merger or a former member.
 
-The newest 32 jumps are kept for good, and members keep others for an hour or the retention. A witness that is silent for longer shows nothing. Any store has such a bound, since a witness can be silent for ever. Nor does it show anything if most of the log's disks are lost before the coordinators have saved the jump, since no node then has it.
+Two more cases stay open, and in them the wrong frames and their history stay for good.
+
+- **The witness is silent through 32 more outages,** and the log is gone or both an hour and the retention have passed. The row keeps only the newest 32 jumps that may follow a loss. Members keep those too,
+  so [mere changes of leader](elections-pushed-out-a-doubted-jump.md) no longer count. Any store has such a bound, since a witness can be silent for ever. A note that is older than every jump cannot be taken for a loss, because a grantor's usually is.
+  Left to try: to make a jump void as it leaves the row, if a witness has been silent ever since. Nothing records that yet.
+- **The log is lost before the coordinators have saved the jump,** which no node then has. To make a lost log's seconds void from its last record on was tried, where that record is over 30 s old. It mends the case.
+  But after any loss of two disks during an outage of the coordinators, it also discards the frames that survive, and the whole city's history of that outage. That fault is far likelier, so it was undone.
+  Left to try: to do so only if one witness's note of the lost log is of an earlier term than another's. That needs all witnesses to report such notes, and still voids good seconds when one was merely cut off.
 
 **Cost.** Three new messages, one of them about 20 bytes with each frame, and a new kind of entry. A restart of two members takes a round trip longer, or 1.5 s if a witness is down. In that case resends from the outage and the next few seconds are `unknown` meanwhile. A new member serves a merger a round trip later. Once a loss is shown, the group's windows are `incomplete` until a coordinator leads. A group's row grows by about 25 bytes with each outage, up to 32 of them. A merger that is out of touch with the coordinators gets no frames from a log that its view lacks.
 
-**Test.** `TestAMergerShowsThatAGroupsDisksAreOldCopies`, `TestGrantorsShowThatAGroupsDisksAreOldCopies`, `TestMembersThatAMergerHasShownToBeOldCopiesRememberThat`, `TestAMergerThatIsPausedWhileOldCopiesStartStillShowsWhatTheyAre`, `TestGrantorsThatAreCutOffWhileOldCopiesStartShowWhatTheyAreLater`, `TestALossThatAMergerHasShownLateOutlastsAPowerCut`, `TestAPausedMergerShowsOldCopiesThatLackNoSeal`, `TestMergersThatAreSilentForOverAnHourStillShowOldCopies`, `TestMergersThatAreSilentUntilTheLogIsReplacedStillShowOldCopies`, `TestMergersThatAreSilentUntilTheLogIsLostStillShowOldCopies` and `TestOldCopiesCallNoSavedReadingLateWhileTheMergersArePaused` in internal/lab/sim. `TestNoMergerAnswersFromOldCopiesWhileAnotherKnowsBetter` is expected to fail.
+**Test.** `TestAMergerShowsThatAGroupsDisksAreOldCopies`, `TestGrantorsShowThatAGroupsDisksAreOldCopies`, `TestMembersThatAMergerHasShownToBeOldCopiesRememberThat`, `TestAMergerThatIsPausedWhileOldCopiesStartStillShowsWhatTheyAre`, `TestGrantorsThatAreCutOffWhileOldCopiesStartShowWhatTheyAreLater`, `TestALossThatAMergerHasShownLateOutlastsAPowerCut`, `TestAPausedMergerShowsOldCopiesThatLackNoSeal`, `TestMergersThatAreSilentForOverAnHourStillShowOldCopies`, `TestMergersThatAreSilentUntilTheLogIsReplacedStillShowOldCopies`, `TestMergersThatAreSilentUntilTheLogIsLostStillShowOldCopies` and `TestOldCopiesCallNoSavedReadingLateWhileTheMergersArePaused` in internal/lab/sim. `TestNoMergerAnswersFromOldCopiesWhileAnotherKnowsBetter`, `TestMergersThatAreSilentThroughManyOutagesAndAnHourStillShowOldCopies` and `TestSilentMergersShowOldCopiesWhoseLogIsLostBeforeTheCoordinatorsReturn` are expected to fail.

@@ -14,11 +14,13 @@ In each round it also asks some of the other stations, until all have had their 
 No fix exists for a node that reaches none that knows. Take two runs in which it stops, and starts again with the same disk among the same nodes. In one, the token was revoked meanwhile, and all that heard of it are down. The node reads
 and receives the same in both, and in the other it must accept the token, since a city has to save readings without its coordinators. Acknowledging a revocation only once every node has it would not help: a disk may be an old copy.
 
+If a node's saved view is from before the lists, or of a former authority, a stolen station of its sample can make it refuse good tokens until a coordinator leads. No fix exists for that either:
+an honest station with a newer view of that kind has no signature to show, and sends the same bytes as the thief. To ignore both would let a revoked token work, which is worse.
+
 **Cost.** Two new messages, every 5 s while a node runs from its saved view. Such a start takes up to 2 s longer if the cluster has tokens and one of those nodes is down. Among 400 stations, a lone one that knows
 has its turn within about 4 minutes at a gateway, and 33 at a station. Each turn opens a connection that stays. With TLS, each change of tokens and each new leader sends every node the list, at about 9 bytes a token and a signature.
-If a node's saved view is from before the lists, or of a former authority, a stolen station of its sample can still make it refuse good tokens until a coordinator leads.
 
 **Test.** `TestANodeOnASavedViewDropsTheTokensThatANewerViewLacks`, `TestANodeOnASavedViewHearsOfARevocationFromOneThatKnewNothingAtFirst` and `TestATokenThatWasDroppedStaysDroppedAfterARestart` in internal/platform/node, and
 `TestACityRestartsWithoutCoordinatorsAndAnOldDiskRevivesNoToken` in cmd/gridline. Also `TestANodeOnASavedViewHearsOfARevocationFromAnyStationThatKnows`,
 `TestANodeOnASavedViewHearsOfARevocationFromACoordinatorThatDoesNotLead` and `TestAStationsListOfTokensCountsOnlyIfACoordinatorHasSignedIt` in internal/platform/node, and
-`TestStationsGetASignedListOfTheTokensWithEachChange` and `TestACoordinatorKnowsTheTokensBeforeItHasOpenedItsStore` in internal/coordinator. `TestANodeThatReachesNoNewerViewAcceptsNoTokenThatMayBeRevoked` in internal/platform/node is expected to fail.
+`TestStationsGetASignedListOfTheTokensWithEachChange` and `TestACoordinatorKnowsTheTokensBeforeItHasOpenedItsStore` in internal/coordinator. `TestANodeThatReachesNoNewerViewAcceptsNoTokenThatMayBeRevoked` and `TestAStolenStationTakesNoTokenAwayFromASavedViewThatHasNoSignedList` in internal/platform/node are expected to fail.

@@ -204,6 +204,14 @@ func TestALeaderThatWasCutOffAndOutlastsTwoOldCopiesContradictsNothing(t *testin
 
 // oldCopiesBesideSilentMergers demands that the lost seconds become void once the mergers, which alone know better, are heard again.
 func (c *cluster) oldCopiesBesideSilentMergers(meanwhile func()) {
+	c.oldCopiesBesideSilentMergersAnd(func(startCoordinators func()) {
+		startCoordinators()
+		c.Run(10 * s)
+		meanwhile()
+	})
+}
+
+func (c *cluster) oldCopiesBesideSilentMergersAnd(meanwhile func(startCoordinators func())) {
 	c.settle()
 	startCoordinators := c.powerOff(c.all(view.Coordinator)...)
 	c.Run(2 * s)
@@ -227,9 +235,7 @@ func (c *cluster) oldCopiesBesideSilentMergers(meanwhile func()) {
 	reconnect := c.Impair(sim.Around(names(c.all(view.Merger)...)...), sim.Conditions{Cut: true})
 	heal()
 	c.Run(20 * s)
-	startCoordinators()
-	c.Run(10 * s)
-	meanwhile()
+	meanwhile(startCoordinators)
 	reconnect()
 	c.Run(30 * s)
 	if g := c.all(view.Merger)[0].attached.View().Groups[c.city.Home(0)]; !g.IsVoid(lost) {
@@ -269,12 +275,58 @@ func TestMergersThatAreSilentUntilTheLogIsLostStillShowOldCopies(t *testing.T) {
 	checkSeeds(t, 4, func(c *cluster) {
 		c.replaceAfter = time.Hour
 		c.oldCopiesBesideSilentMergers(func() {
-			heal := c.powerOff(c.all(view.Station)...)
-			for _, m := range c.all(view.Station) {
-				m.disk.Rollback(nil)
-			}
-			heal()
+			c.emptyStations()
 			c.Run(time.Minute)
+		})
+	}, nil)
+}
+
+func (c *cluster) emptyStations() {
+	heal := c.powerOff(c.all(view.Station)...)
+	for _, m := range c.all(view.Station) {
+		m.disk.Rollback(nil)
+	}
+	heal()
+}
+
+func TestSilentMergersShowOldCopiesWhoseLogIsLostBeforeTheCoordinatorsReturn(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "old-copies-beside-nodes-that-knew-better")
+	checkSeeds(t, 4, func(c *cluster) {
+		c.replaceAfter = time.Hour
+		c.oldCopiesBesideSilentMergersAnd(func(startCoordinators func()) {
+			c.emptyStations()
+			startCoordinators()
+			c.Run(time.Minute)
+		})
+	}, nil)
+}
+
+func TestMergersThatAreSilentThroughManyElectionsAndAnHourStillShowOldCopies(t *testing.T) {
+	long.Only(t, "the mergers are silent for an hour")
+	t.Parallel()
+	checkSeeds(t, 1, func(c *cluster) {
+		c.city.RetentionS, c.replaceAfter = 600, time.Hour
+		c.oldCopiesBesideSilentMergers(func() {
+			members := c.all(view.Gateway)[0].attached.View().Groups[c.city.Home(0)].Members
+			for i := range 3 * view.KeptJumps {
+				c.inject(pause, c.machine(members[i%len(members)].Name()), 2*s)
+				c.Run(5 * s)
+			}
+			c.Run(time.Hour)
+		})
+	}, nil)
+}
+
+func TestMergersThatAreSilentThroughManyOutagesAndAnHourStillShowOldCopies(t *testing.T) {
+	long.Only(t, "the mergers are silent for an hour")
+	t.Parallel()
+	known.Bug(t, "old-copies-beside-nodes-that-knew-better")
+	checkSeeds(t, 1, func(c *cluster) {
+		c.city.RetentionS, c.replaceAfter = 600, time.Hour
+		c.oldCopiesBesideSilentMergers(func() {
+			c.standStill(view.KeptJumps+1, 12*s)
+			c.Run(time.Hour)
 		})
 	}, nil)
 }

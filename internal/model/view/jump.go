@@ -88,9 +88,12 @@ func (g Group) WithJumps(more ...LogJump) []LogJump {
 	return jumps[max(0, len(jumps)-KeptJumps):]
 }
 
+// Keeps reports whether the row has a jump.
+func (g Group) Keeps(j LogJump) bool { return slices.ContainsFunc(g.Jumps, j.isSame) }
+
 // Lacks reports whether the row would keep a jump that it does not have.
 func (g Group) Lacks(j LogJump) bool {
-	return !slices.ContainsFunc(g.Jumps, j.isSame) && (len(g.Jumps) < KeptJumps || j.Jump.Through > g.Jumps[0].Jump.Through)
+	return !g.Keeps(j) && (len(g.Jumps) < KeptJumps || j.Jump.Through > g.Jumps[0].Jump.Through)
 }
 
 // DroppedLoss is Contradicted for a log that has been dropped, and so has no members left to ask. It passes over jumps that are void.

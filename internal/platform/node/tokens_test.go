@@ -170,6 +170,18 @@ func TestAStationsListOfTokensCountsOnlyIfACoordinatorHasSignedIt(t *testing.T) 
 	}
 }
 
+func TestAStolenStationTakesNoTokenAwayFromASavedViewThatHasNoSignedList(t *testing.T) {
+	known.Bug(t, "revoked-token-on-a-saved-view")
+	folder := memdisk.New(1)
+	withTokens(folder, 10, "fleet")
+	n := startOn(folder, view.Gateway, 2)
+	n.Notary = notary.Of("gateway-0")
+	n.pass(limits.OfflineStartAfter)
+	if n.Receive(n.now, "station-1", &wire.TokensReply{Revision: 20}); len(n.view.Records) == 0 {
+		t.Error("it has dropped the token")
+	}
+}
+
 func TestACoordinatorOfAnotherClusterTakesNoTokenAway(t *testing.T) {
 	folder := memdisk.New(1)
 	withTokens(folder, 10, "fleet")
