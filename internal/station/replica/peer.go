@@ -130,6 +130,8 @@ func (h *Host) Receive(now node.Now, from string, m wire.Message) {
 		s := &in.Messages[i]
 		if g := h.sharedWith(p.id, s.Group, s.Epoch); g != nil {
 			g.raft.receive(now, p.id, s)
+		} else if g := h.member(s.Group, s.Epoch); g != nil {
+			g.rejoiner.askWhoHasJoined(now)
 		}
 		if c := h.store.copy(s.Group, s.Epoch); h.hasDropped(s.Group, s.Epoch) || c != nil && c.stop.saved && !s.Ended {
 			h.sendStatus(p, s.Group, s.Epoch, false)
@@ -147,7 +149,16 @@ func (h *Host) sharedWith(station, group city.StationID, epoch uint32) *Group {
 
 // knows reports whether a station may be a member, by the view, by this copy of the log, or by the copies of those that are known.
 func (g *Group) knows(id city.StationID) bool {
-	return g.includes(id) || g.host.view.Groups[g.ID].MayVoteIn(g.Epoch, id) || slices.Contains(recentVoters(g.rejoiner.summary().best), id)
+	listed := func(s city.StationID) bool { return g.includes(s) || g.host.view.Groups[g.ID].MayVoteIn(g.Epoch, s) }
+	if listed(id) || slices.Contains(recentVoters(g.rejoiner.summary().best), id) {
+		return true
+	}
+	for peer, s := range g.rejoiner.ahead {
+		if listed(peer) && s.Applied.Index > g.applied && inMembership(s.Membership, id) {
+			return true
+		}
+	}
+	return false
 }
 
 // accept records a message's arrival, and reports whether to use it. One that arrives out of order is dropped, so a

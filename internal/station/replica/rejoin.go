@@ -26,6 +26,9 @@ type rejoiner struct {
 	inquiry      inquiry
 	stoppedPeers []city.StationID // those whose current runs have said that they have stopped
 	sendingChunk bool             // one is being read
+
+	ahead map[city.StationID]wire.LogStatus // the statuses of those that had applied more than this member
+	askAt time.Duration                     // when they may next be asked who has joined
 }
 
 // receive takes another member's status.
@@ -37,8 +40,25 @@ func (j *rejoiner) receive(now node.Now, from city.StationID, s wire.LogStatus, 
 	if !s.Leading && s.Term >= j.log.term {
 		j.raft.suspectLeader(now, from)
 	}
+	if s.Applied.Index > j.applied {
+		if j.ahead == nil {
+			j.ahead = map[city.StationID]wire.LogStatus{}
+		}
+		j.ahead[from] = s
+	}
 	if j.dirty = true; fenced && !j.recovery.reached {
 		j.recovery.statuses[from] = s
+	}
+}
+
+// askWhoHasJoined is called when a stranger acts as a member. It may have joined while this one was cut off, and may now lead.
+func (j *rejoiner) askWhoHasJoined(now node.Now) {
+	if now.Mono < j.askAt {
+		return
+	}
+	j.askAt = now.Mono + maxPollInterval
+	for _, s := range without(union(j.wanted, j.membership.Voters), j.self) {
+		j.host.sendStatus(j.host.peer(s), j.ID, j.Epoch, true)
 	}
 }
 

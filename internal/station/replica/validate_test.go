@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -186,6 +187,36 @@ func TestAFirstMemberThatHasLeftCannotLeadALog(t *testing.T) {
 	m.Messages = []wire.RaftMessage{{Type: int32(raftpb.MsgHeartbeat), Term: term + 1}}
 	if h.Receive(to.clocks(), left.name, m); g.log.term != term {
 		t.Error("the member follows it")
+	}
+}
+
+func TestAMemberThatMissedAStationsReturnFollowsItWithoutANewView(t *testing.T) {
+	c := newCluster(t, 1, 4)
+	c.run(1500 * ms)
+	c.setMembers(0, 3, 1, 2)
+	c.settle(20 * time.Second)
+	c.stations[2].stale = true
+	c.isolate(2, true, true)
+	c.setMembers(0, 0, 1, 2)
+	c.await("the station leads again", 20*time.Second, func() bool { return c.leads(0, 0) && !slices.Contains(c.member(0, 0).membership.Voters, 3) })
+	c.isolate(2, false, false)
+	c.run(5 * time.Second)
+	c.stations[1].kill()
+	c.run(time.Second)
+	applied := c.applied(0)
+	c.await("the other two go on", 10*time.Second, func() bool { return c.applied(0) > applied })
+}
+
+func TestAStationThatHasLeftCannotVouchForItself(t *testing.T) {
+	c := newCluster(t, 1, 4)
+	c.run(1500 * ms)
+	g := c.member(1, 0)
+	boast := wire.LogStatus{Membership: g.membership}
+	boast.Applied.Index = 1 << 40
+	g.rejoiner.receive(c.stations[1].clocks(), 2, boast, false)
+	c.setMembers(0, 0, 1, 3)
+	if c.settle(20 * time.Second); g.knows(2) {
+		t.Error("it is still taken for a member")
 	}
 }
 
