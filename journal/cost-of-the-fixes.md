@@ -87,3 +87,7 @@ The fixes of 0.5.0 also add these costs.
 - Messages have version 5 and folders format 4, so again there is no rolling upgrade, and no way back. In 14 upgrades of folders from 0.3.0 and 0.4.0, under load, nothing was lost.
 
 Each bug's file has its whole cost, and the [changelog](../CHANGELOG.md) says what to do differently.
+
+## Since 0.5.0
+
+- Frames that only a former member has [are served only once a member has copied them](bugs/stolen-former-member-is-believed.md), which waits for every other member. Rows have a new field.

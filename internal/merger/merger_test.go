@@ -225,6 +225,26 @@ func TestAFormerMemberCannotReplaceTheFramesOfSecondsAfterItLeft(t *testing.T) {
 	}
 }
 
+func TestAFormerMemberCannotReplaceTheFramesOfSecondsBeforeItLeft(t *testing.T) {
+	w := newHarness(t, options{})
+	r := w.addQuery(view.Query{Area: southWest})
+	row := w.view.Groups[0]
+	row.InitialMembers = []city.StationID{0, 1}
+	for _, row.Leaving = range [][]city.StationID{{1}, nil} {
+		w.run(3.1)
+		w.change(&view.Update{Groups: view.Changes[city.StationID, view.Group]{Put: map[city.StationID]view.Group{0: row}}})
+	}
+	w.run(0.4)
+	w.send("station-1", "a", &wire.FetchReply{Frames: [][]byte{w.emptyFrame(0, origin+6)}})
+	w.run(5)
+	w.change(&view.Update{})
+	w.run(1)
+	w.wantComplete(r, 0, 10, normal)
+	if n := testutil.ToFloat64(w.hosts["a"].merger.metrics.rejected.WithLabelValues("foreign")); n > 0 {
+		t.Errorf("%v frames were reported as foreign", n)
+	}
+}
+
 func TestAGroupsFrameCannotReplaceTheCellsOfAnother(t *testing.T) {
 	for name, claimsTransfer := range map[string]bool{"unannounced": false, "announced by the taker": true} {
 		t.Run(name, func(t *testing.T) {

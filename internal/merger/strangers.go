@@ -37,7 +37,8 @@ func (m *Merger) judgeSuspects(now node.Now) {
 			continue
 		}
 		delete(m.suspects, name)
-		former := slices.ContainsFunc(m.view.Groups[s.group].Formers, func(id city.StationID) bool { return id.Name() == name })
+		row := m.view.Groups[s.group]
+		former := slices.ContainsFunc(slices.Concat(row.Stations(), row.Formers), func(id city.StationID) bool { return id.Name() == name })
 		if !former && !m.fetcher.MayHave(name, s.group) {
 			m.rejections.foreign(now, name, s.group)
 		}

@@ -138,6 +138,8 @@ Of these 208, 182 are fixed. The others come first under each heading, and are t
 - [A steady trickle of old resends had the logs searched without end, and some resends never got a final status](resends-never-settled.md) **Partly fixed.**
 - [A change of the witnesses that could not end stopped all changes of queries](a-change-of-witnesses-never-ended.md)
 - [Changing a query left windows with neither an answer nor a gap](a-change-skipped-windows.md)
+- [A member that had missed a station's return ignored it as leader, and the group could hang](a-member-missed-a-stations-return.md)
+- [The drain of a station whose log had gone on beyond a cut waited until its frames expired](a-drain-waited-for-disputed-frames.md)
 - [While the authority was changed, a station could be cut off from its peers](a-former-authority-cut-a-station-off.md)
 - [A gateway that started before the stations gave up an hour of future windows](a-gateway-took-the-centres-clock.md)
 - [A question whose gateway had died kept restarted mergers unhealthy for minutes](an-answered-question-kept-mergers-unhealthy.md)
@@ -165,7 +167,7 @@ Of these 208, 182 are fixed. The others come first under each heading, and are t
 
 - [Beside a dead member, a group whose uplink was full could save nothing for over 15 s](a-full-uplink-beside-a-dead-member.md) **Partly fixed.**
 - [After a reboot beside a dead member, saving resumed in 18 to 20 s and not in 15](a-reboot-delayed-a-successor.md) **Partly fixed.**
-- [Frames are not copied from a substitute that left its group before the upgrade](a-substitute-from-before-the-upgrade-is-a-stranger.md) **Open.**
+- [Frames are not copied from a substitute that left its group before the upgrade](a-substitute-from-before-the-upgrade-is-a-stranger.md) **Partly fixed.**
 - [A centre that starts while every station is down gives no gaps until one reports](no-gaps-until-a-station-reports.md) **No fix exists.**
 - [A query that was dated ahead had no windows until that time came](queries-dated-ahead-stay-so.md) **Partly fixed.**
 - [Every station replaced a file for each change of a query, which took cores that readings needed](witnesses-replaced-a-file-for-each-change.md) **Partly fixed.**

@@ -6,8 +6,8 @@ Fixed. Misleading output.
 
 **Cause.** A merger asks only the last three former members, and forgot the others, although a reply could still be on its way.
 
-**Fix.** It remembers all that it has seen leave, and still asks only the last three.
+**Fix.** It reports nothing of a station that the group's row names, or lists as a former member. It [no longer asks](stolen-former-member-is-believed.md) one that has no vote, and fetches again from a member if such a reply still comes.
 
-**Cost.** A merger that saw a station in a group takes that group's frames from it until the merger restarts.
+**Cost.** None.
 
-**Test.** `TestFramesAreTakenFromAFormerMemberHoweverManyHaveLeftSince` in internal/merger/fetch.
+**Test.** `TestAFormerMemberCannotReplaceTheFramesOfSecondsBeforeItLeft` and `TestAMemberThatLeftBeforeTheMergerStartedIsRefusedButNotReported` in internal/merger.

@@ -12,18 +12,33 @@ and give the coordinators a row that made it a member again. A router went on fo
 A router drops a leader that has no vote by a new row, and looks up a distant group again each minute. If its view is behind, the members name the leader to it.
 The coordinators take a row from such a station only if its signature shows that the store has lost something.
 
-A merger takes no frame from it for a second more than 5 s after it saw it leave, or after its own start. A predecessor's members count until its handover.
-A member copies none for a second more than a minute after the group's last change, or after its own start.
+A merger takes nothing from a station that has no vote in any of the group's logs. A predecessor's members count until its handover.
+A member first copies what every other member has of a second. It then takes a former member's frame only if none of those accounts for the same slots.
+It takes none of a second more than a minute after the station left. That date is in the group's row, so no restart moves it. It is set anew if the store has lost commits, in which the station may have come back.
 
-Frames of earlier seconds must be believed. A station that holds the last copies, because the other disks were lost, sends just what a thief would. And a thief could have added them while it was still a member.
-That ends with the retention, but a restart of a merger or a member moves the limit on. A second of leaving in the row would not move, but would refuse the last copies if the store had been put back. That has not been tried in code.
-A signed note of a log's progress counts too whenever it was signed, since honest ones outlast their leaders. A false one can cost a new log.
+The first version of this fix [left a member deaf to a station that had come back](a-member-missed-a-stations-return.md), and [held up a drain](a-drain-waited-for-disputed-frames.md).
+
+Two things remain, and no fix exists for either. Nothing is left to try.
+
+- The thief can invent frames that every present member has lost, of seconds before that date. Take one run in which an honest station holds the last copy of a frame, and another in which the true frame was different, and a thief offers the first one.
+  Once the members' disks are lost, and the mergers have restarted, every node that can be heard is in the same state in both. In the first run the frame must be taken, or saved readings are lost.
+  A checksum kept elsewhere would be one more copy that can be lost in the same way.
+- A note of a log's progress that it has signed counts whenever it is shown, and a false one can cost a new log. An honest note can arrive as late, from a witness that was cut off, and be the only sign that the members' disks are old copies.
+  Nothing in a note proves when it was signed. To refuse it would give wrong answers with no thief at all.
+
 Only [a new authority](../../docs/security.md#tls) shuts a thief out.
 
-**Cost.** A merger does not relay a former member's frames to its partner, which fetches them if it needs them. If a merger's view lacks a station's return to a group, it fetches that group's frames from the other members.
+**Cost.** If only a former member has some frames, answers that need them wait until a member has copied them, at 4 MB a second. That begins only when each other member has been heard, or replaced. A drain waits as long, and until they expire if the members have refused frames with readings.
+An empty frame for slots that were taken back is not copied from a former member if the members' frame says that they were transferred, since a forged one looks the same. That second is then `incomplete`.
+A station's last copies are refused if every node but itself has forgotten that it came back, and its row shows no further progress than the store's.
+Rows have a new field, with about 12 bytes for each station that has left.
+If a merger's view lacks a station's return to a group, it fetches that group's frames from the other members.
 A leader whose view lacks the return, or the other group's row, takes no step of a transfer with that group until it has it. Followers in a group whose members have ever changed reply to each question for its leader.
 
 **Test.** In internal/station, `TestAStationThatHasLeftAGroupCannotGiveBackItsSlots` and `TestARouterWhoseViewIsBehindFollowsAStationThatHasComeBack`. In its packages, `TestAFirstMemberThatHasLeftCannotLeadALog`,
-`TestAFirstMemberThatHasLeftCannotDrawAGroupsReadings`, `TestALeaderThatHasLeftItsGroupIsNoLongerFollowed`, `TestALeaderThatHasLeftADistantGroupIsNotFollowedForGood` and `TestFramesAreNotCopiedFromAFormerMemberForSecondsAfterItLeft`.
-`TestAStationThatHasLeftAGroupGivesBackItsRowOnlyIfItProvesALoss` in internal/coordinator, and `TestAFormerMemberCannotReplaceTheFramesOfSecondsAfterItLeft` in internal/merger.
-`TestAFormerMemberCannotAddAFrameOfASecondBeforeItLeft` in internal/station/archive is expected to fail.
+`TestAFirstMemberThatHasLeftCannotDrawAGroupsReadings`, `TestALeaderThatHasLeftItsGroupIsNoLongerFollowed`, `TestALeaderThatHasLeftADistantGroupIsNotFollowedForGood`, `TestFramesAreNotCopiedFromAFormerMemberForSecondsAfterItLeft`,
+`TestAFormerMemberCannotAddAFrameOfASecondBeforeItLeft`, `TestAFormerMemberCannotGetAheadOfTheMembersThatANewOneCopiesFrom`, `TestAFormerMemberCannotReplaceADamagedFrame` and `TestARestartLetsAFormerMemberAddNoFrameOfASecondAfterItLeft`.
+`TestAStationThatHasLeftAGroupGivesBackItsRowOnlyIfItProvesALoss` and `TestADepartureKeepsItsDateUnlessTheStationMayHaveComeBack` in internal/coordinator. `TestAWitnessTakesANoteOnlyFromAStationThatHasAVoteInTheLog` in internal/platform/node.
+`TestAFormerMemberCannotReplaceTheFramesOfSecondsAfterItLeft` and `TestAFormerMemberCannotReplaceTheFramesOfSecondsBeforeItLeft` in internal/merger.
+`TestTheLastCopiesAreHandedOffAndAnsweredFromAStationThatHasLeft` in internal/lab/sim shows that honest copies are still used.
+`TestAFormerMemberCannotInventAFrameThatAllMembersHaveLost` in internal/station/archive is expected to fail.

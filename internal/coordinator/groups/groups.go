@@ -122,7 +122,7 @@ func (gm *Manager) Finish(now node.Now, b *state.Batch, clockKnown bool) {
 	gm.indexes.write(now, b)
 	gm.notePlannedDestinations(b)
 	gm.noteChangedGrantors(b)
-	gm.keepFormers(b)
+	gm.keepFormers(now, b)
 	gm.keepJumps(now, b)
 	gm.keepWatchers(b)
 	gm.withholdLeases(b)
@@ -153,7 +153,7 @@ func (gm *Manager) Repair(now node.Now, b *state.Batch) {
 // nextEpoch returns a group's row with a new log in place of the current one, which must no longer be able to save anything.
 func (gm *Manager) nextEpoch(g view.Group, members []city.StationID, first reading.Second) view.Group {
 	next := plan.NewGroup(members, max(g.Epoch+1, uint32(first-gm.View.Cluster.First)), first)
-	next.Destinations = g.Destinations
+	next.Destinations, next.Departures = g.Destinations, g.Departures
 	next.LostAt = g.LostAt
 	next.Vouched, next.Void, next.Jumps, next.ForkReports = g.Vouched, g.Void, g.Jumps, g.ForkReports
 	next.Predecessors, next.Dropped = g.Predecessors, g.Dropped

@@ -111,6 +111,8 @@ func (gm *Manager) RestoreRecalled(now node.Now, b *state.Batch) {
 func mergeRows(g, recalled view.Group) view.Group {
 	destinations := with(g.Destinations, recalled.Destinations...)
 	formers := with(g.Formers, recalled.Formers...)
+	// A station may have come back in a commit that was lost. A departure that the rows do not share is dated anew.
+	departures := without(g.Departures, func(d view.Departure) bool { return !slices.Contains(recalled.Departures, d) })
 	jumps := g.WithJumps(recalled.Jumps...)
 	vouched := mergeVouched(g.Vouched, recalled.Vouched...)
 	void := append(slices.Clip(g.Void), without(recalled.Void, func(s view.Span) bool { return slices.Contains(g.Void, s) })...)
@@ -144,7 +146,7 @@ func mergeRows(g, recalled view.Group) view.Group {
 			return overlaps
 		})
 	}
-	g.Destinations, g.Formers = destinations, formers
+	g.Destinations, g.Formers, g.Departures = destinations, formers, departures
 	g.Vouched, g.Void, g.Jumps = vouched, void, jumps
 	g.LostAt = max(g.LostAt, recalled.LostAt)
 	return g

@@ -5,12 +5,21 @@ import (
 
 	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// keepFormers records the stations that the rows in b no longer name, so that the members still take frames from them.
-func (gm *Manager) keepFormers(b *state.Batch) {
+// keepFormers records the stations that the rows in b no longer name, and when they left, so that the members still take frames from them.
+func (gm *Manager) keepFormers(now node.Now, b *state.Batch) {
 	for id, g := range b.Groups.Put {
-		g.Formers = g.FormersAfter(gm.View.Groups[id])
+		old := gm.View.Groups[id]
+		// Version 0.3.0 named a former substitute only as a watcher. Any station can become one by asking, but until rows
+		// were signed, any could have had its frames copied anyway.
+		if len(old.Signature) == 0 {
+			old.Formers = with(old.Formers, old.Watchers...)
+		}
+		g.Formers = g.FormersAfter(old)
+		_, newest := gm.Registry.NewestSeconds(id)
+		g.Departures = g.DeparturesAt(max(gm.Clock.Second(now), newest))
 		b.Groups.Put[id] = g
 	}
 }

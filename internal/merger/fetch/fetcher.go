@@ -17,26 +17,22 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
-	"github.com/gridline/gridline/internal/platform/trust"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 const (
 	// A group delivers once a second. After this long without a frame it counts as silent.
 	silence = 1500 * time.Millisecond
-	// Members that left a group keep its frames until they expire, so the last few are still asked.
-	maxFormers = 3
 	// Most former members left because they were dead, so one that does not reply is skipped for this long.
 	skipFor = 30 * time.Second
 )
 
 // A Fetcher handles all of a merger's subscriptions to stations and fetches from them.
 type Fetcher struct {
-	env     node.Env
-	view    *view.View
-	forms   forms
-	groups  map[city.StationID]*group
-	changed []*group // those whose departures are yet to be noted
+	env    node.Env
+	view   *view.View
+	forms  forms
+	groups map[city.StationID]*group
 
 	subscriptions
 	partner string // the other merger of the pair, while it is alive
@@ -56,15 +52,13 @@ type Fetcher struct {
 type group struct {
 	id              city.StationID
 	members         []city.StationID
-	leaving         []city.StationID          // former members that may still lead
-	formers         []city.StationID          // former members, the latest to leave first
-	lastSeconds     map[string]reading.Second // by name: those of the stations that have left (formers.go)
-	lastDelivery    time.Duration             // when it last delivered, or was first subscribed to
-	size            int                       // of its last delivery
-	waitsUntil      time.Duration             // until then its frames are assumed to be waiting for room in its send window
-	leader          string                    // the station that last sent this merger one of its frames
-	linkBytes       int                       // the size of its last frame on the link
-	newest          reading.Second            // the newest second that it has delivered
+	leaving         []city.StationID // former members that may still lead
+	lastDelivery    time.Duration    // when it last delivered, or was first subscribed to
+	size            int              // of its last delivery
+	waitsUntil      time.Duration    // until then its frames are assumed to be waiting for room in its send window
+	leader          string           // the station that last sent this merger one of its frames
+	linkBytes       int              // the size of its last frame on the link
+	newest          reading.Second   // the newest second that it has delivered
 	hasDelivered    bool
 	subscribed      bool
 	needed          bool                   // it is a home of the territory, or the plan transfers slots to it
@@ -83,32 +77,14 @@ func New(env node.Env, v *view.View) *Fetcher {
 func (f *Fetcher) group(id city.StationID) *group {
 	g := f.groups[id]
 	if g == nil {
-		g = &group{id: id, members: f.view.Groups[id].InitialMembers}
+		g = &group{id: id, members: f.view.Groups[id].Members, leaving: f.view.Groups[id].Leaving}
 		g.wanted = f.formOf(g)
 		for p := range g.queues {
 			g.queues[p] = newQueue(g, Priority(p))
 		}
-		g.setMembers(f.view.Groups[id])
 		f.groups[id] = g
-		f.changed = append(f.changed, g)
 	}
 	return g
-}
-
-// setMembers changes the group's members, and remembers those that left.
-func (g *group) setMembers(row view.Group) {
-	g.formers = slices.DeleteFunc(slices.Concat(g.members, g.formers), func(id city.StationID) bool {
-		return slices.Contains(row.Members, id)
-	})
-	g.members, g.leaving = row.Members, row.Leaving
-}
-
-// MayHave reports whether a node can have a group's frames: a station that is or was a member, or a merger that relays them.
-func (f *Fetcher) MayHave(name string, id city.StationID) bool {
-	is := func(s city.StationID) bool { return s.Name() == name }
-	row, g := f.view.Groups[id], f.groups[id]
-	return slices.ContainsFunc(row.Members, is) || trust.RoleOf(name) != view.Station ||
-		slices.ContainsFunc(row.Stations(), is) || g != nil && slices.ContainsFunc(g.formers, is)
 }
 
 // narrow reports whether the group's link has too little room for plain frames.
@@ -129,9 +105,8 @@ func (f *Fetcher) ApplyView(u *view.Update) {
 	}
 	for id, row := range u.Groups.Put {
 		if g := f.groups[id]; g != nil && (!slices.Equal(g.members, row.Members) || !slices.Equal(g.leaving, row.Leaving)) {
-			g.setMembers(row)
+			g.members, g.leaving = row.Members, row.Leaving
 			f.stale = true
-			f.changed = append(f.changed, g)
 		}
 	}
 }

@@ -43,7 +43,7 @@ func (n *need) Book() (Book, bool) { return nil, false }
 
 func newMembers(seconds reading.Second, has func(string, reading.Second) bool) *members {
 	m := &members{has: has, requests: map[reading.Second]*need{}}
-	v := &view.View{Groups: map[city.StationID]view.Group{0: {Members: []city.StationID{0, 1, 2}, InitialMembers: []city.StationID{0, 1, 9}}}}
+	v := &view.View{Groups: map[city.StationID]view.Group{0: {Members: []city.StationID{0, 1, 2}, Leaving: []city.StationID{9}}}}
 	m.fetcher = New(m, v)
 	for s := range seconds {
 		m.requests[s] = &need{second: s}

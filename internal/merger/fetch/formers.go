@@ -1,47 +1,37 @@
 package fetch
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
-	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/trust"
 )
 
-// A station that has left a group still has its frames until then. It may have been stolen, so it is not believed about later seconds.
+// A station that has left all of a group's logs may have been stolen since, so a merger takes nothing from it.
+// If it has the last copies of some frames, the members copy and serve them (station/archive/formers.go).
 
-// leavingMargin allows for frames that are sent before their second is over, and for clocks that differ.
-const leavingMargin reading.Second = 5
-
-// noteDepartures records the last second of each station that no longer has a vote in the group.
-// It goes by the group's deliveries too, since this merger's clock may be behind.
-func (g *group) noteDepartures(now node.Now, row view.Group) {
-	last := map[string]reading.Second{}
-	for _, id := range slices.Concat(row.Stations(), g.formers) {
-		if !row.MayVote(id) {
-			last[id.Name()] = cmp.Or(g.lastSeconds[id.Name()], max(reading.SecondOf(now.Wall), g.newest)+leavingMargin)
-		}
-	}
-	g.lastSeconds = last
+// MayHave reports whether a node is believed about a group: a station that has a vote in one of its logs, or a merger that relays its frames.
+func (f *Fetcher) MayHave(name string, id city.StationID) bool {
+	return !f.HadLeft(name, id, 0)
 }
 
-// HadLeft reports whether a station had left a group before a second.
+// HadLeft reports whether a station has no vote in any log that can make a group's frame of a second.
+// A predecessor makes frames until its successor takes over.
 func (f *Fetcher) HadLeft(name string, id city.StationID, second reading.Second) bool {
-	g := f.groups[id]
-	if g == nil {
-		return false
-	}
-	if last, left := g.lastSeconds[name]; !left || second <= last {
-		return false
-	}
+	is := func(s city.StationID) bool { return s.Name() == name }
 	for log := range f.view.Groups[id].Logs {
-		// A predecessor makes frames until its successor takes over.
-		member := slices.ContainsFunc(slices.Concat(log.Members, log.Leaving), func(s city.StationID) bool { return s.Name() == name })
-		if member && (log.Handover == 0 || second < log.Handover) {
+		if (slices.ContainsFunc(log.Members, is) || slices.ContainsFunc(log.Leaving, is)) && (log.Handover == 0 || second < log.Handover) {
 			return false
 		}
 	}
-	return true
+	return trust.RoleOf(name) == view.Station
+}
+
+// formersOf returns the stations that are no longer members, but still have a vote in some log.
+func formersOf(row view.Group) []city.StationID {
+	formers := slices.DeleteFunc(row.Voters(), func(id city.StationID) bool { return slices.Contains(row.Members, id) })
+	slices.Sort(formers)
+	return slices.Compact(formers)
 }

@@ -75,10 +75,6 @@ func (f *Fetcher) Subscriptions() int { return f.count }
 func (f *Fetcher) RenewSubscriptions(now node.Now) {
 	f.reviewForms(now)
 	f.reviewRoom(now)
-	for _, g := range f.changed {
-		g.noteDepartures(now, f.view.Groups[g.id])
-	}
-	f.changed = nil
 	if f.stale {
 		f.regroup(now)
 	}

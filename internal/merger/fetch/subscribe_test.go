@@ -54,22 +54,6 @@ func TestAFormerMemberStaysSubscribedToUntilItHasLeftTheLog(t *testing.T) {
 	}
 }
 
-// Its reply may still be on its way when it is no longer among the few that are asked.
-func TestFramesAreTakenFromAFormerMemberHoweverManyHaveLeftSince(t *testing.T) {
-	v := &view.View{Groups: map[city.StationID]view.Group{0: {Members: []city.StationID{0, 1, 2}}}}
-	f := New(sendCounts{to: map[string]int{}}, v)
-	f.Need([]city.StationID{0})
-	for id := range city.StationID(2 * maxFormers) {
-		var u view.Update
-		v.Groups[0] = view.Group{Members: []city.StationID{0, 1, 3 + id}}
-		u.Groups.Put = v.Groups
-		f.ApplyView(&u)
-	}
-	if former, stranger := f.MayHave("station-2", 0), f.MayHave("station-99", 0); !former || stranger {
-		t.Errorf("from a former member: %v, from a stranger: %v", former, stranger)
-	}
-}
-
 func TestADestinationThatThePlanDropsStaysSubscribedToUntilItsLastSecondsAreSealed(t *testing.T) {
 	const grace = 3 * time.Second
 	v := &view.View{City: &city.City{}, Groups: map[city.StationID]view.Group{0: {Members: []city.StationID{0, 1, 2}}, 3: {Members: []city.StationID{3, 4, 5}}}}

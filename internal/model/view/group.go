@@ -35,6 +35,8 @@ type Group struct {
 	DestinationsSignature []byte `cbor:",omitempty"`
 	// Formers are the stations that had a part in one of the group's logs, and are no longer named for any. They may still have its frames.
 	Formers []city.StationID `cbor:",omitempty"`
+	// Departures has one for each station that has had a part in the group, and has no vote in any of its logs.
+	Departures []Departure `cbor:",omitempty"`
 	// Watchers are stations with partial views that need this row, although it does not otherwise name them: mostly former members.
 	Watchers []city.StationID `cbor:",omitempty"`
 
@@ -149,6 +151,14 @@ func (g Group) MayVoteIn(epoch uint32, s city.StationID) bool {
 	return g.MayVote(s) || log.MayVote(s)
 }
 
+// Voters returns the stations that may vote in any of the group's logs. Some are repeated.
+func (g Group) Voters() (voters []city.StationID) {
+	for log := range g.Logs {
+		voters = slices.Concat(voters, log.Members, log.Leaving)
+	}
+	return voters
+}
+
 // HasChangedMembers reports whether any station but the present members has had a part in the group.
 func (g Group) HasChangedMembers() bool {
 	return slices.ContainsFunc(slices.Concat(g.Stations(), g.Formers), func(s city.StationID) bool { return !slices.Contains(g.Members, s) })
@@ -176,6 +186,40 @@ func (g Group) FormersAfter(old Group) []city.StationID {
 	named := g.Stations()
 	formers := slices.DeleteFunc(slices.Concat(g.Formers, old.Formers, old.Stations()), func(s city.StationID) bool { return slices.Contains(named, s) })
 	return slices.Compact(slices.Sorted(slices.Values(formers)))
+}
+
+// A Departure says that a station which has left a group has no true frame of a second after Last.
+type Departure struct {
+	_       struct{} `cbor:",toarray"`
+	Station city.StationID
+	Last    reading.Second
+}
+
+// DeparturesAt returns the Departures of a row that is written in a second. It leaves a margin for clocks that differ.
+func (g Group) DeparturesAt(second reading.Second) (departures []Departure) {
+	const margin = 60
+	voters := g.Voters()
+	for _, s := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(g.Stations(), g.Formers)))) {
+		if slices.Contains(voters, s) {
+			continue
+		}
+		last, known := g.LastSecondOf(s.Name())
+		if !known {
+			last = max(second, g.First, g.Sealed) + margin
+		}
+		departures = append(departures, Departure{Station: s, Last: last})
+	}
+	return departures
+}
+
+// LastSecondOf returns the last second of which a station can have a true frame, if the row has its departure.
+func (g Group) LastSecondOf(name string) (_ reading.Second, left bool) {
+	for _, d := range g.Departures {
+		if d.Station.Name() == name {
+			return d.Last, true
+		}
+	}
+	return 0, false
 }
 
 // Recipients returns the stations that must be sent the row. Some are repeated.

@@ -16,7 +16,7 @@
 // group's members, and a member fetches what it is missing (repair.go). That one mechanism covers a new member, an
 // emptied disk, a lost file and a flipped bit. A station that starts or joins a group is not healthy until it has compared its frames
 // with every other member (restore.go). A station that has left a group keeps sending digests until its frames
-// expire, and if it is being drained it waits to hear that they were copied (handoff.go).
+// expire, and if it is being drained it waits to hear that they were copied (handoff.go). Its frames only fill gaps (formers.go).
 //
 // Frames expire when both the seals and this station's monotonic clock say so, since either may be wrong (expiry.go).
 package archive

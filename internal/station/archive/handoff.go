@@ -1,9 +1,6 @@
 package archive
 
 import (
-	"slices"
-
-	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
@@ -55,7 +52,7 @@ func (a *Archive) ackHandoff(task *repairTask) {
 
 func (a *Archive) receiveHandoffAck(from string, m *wire.HandoffAck) {
 	idx := a.index(m.Group)
-	if idx == nil || !slices.ContainsFunc(a.view.Groups[m.Group].Members, func(id city.StationID) bool { return id.Name() == from }) {
+	if idx == nil || !a.hasSeat(from, m.Group) {
 		return
 	}
 	if idx.handoff.acked == nil {

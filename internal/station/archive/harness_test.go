@@ -68,8 +68,9 @@ func newTestCluster(t *testing.T, seed uint64, stations int) *testCluster {
 }
 
 func (c *testCluster) setMembers(members ...city.StationID) {
-	g := view.Group{Members: members}
+	g := view.Group{Members: members, Sealed: c.next - 1, Departures: c.view.Groups[0].Departures}
 	g.Formers = g.FormersAfter(c.view.Groups[0])
+	g.Departures = g.DeparturesAt(c.next)
 	c.view.Groups = map[city.StationID]view.Group{0: g}
 	for _, s := range c.stations {
 		if s.Archive != nil {

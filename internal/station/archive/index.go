@@ -43,7 +43,7 @@ type groupIndex struct {
 	handoff       handoff
 	startupRepair startupRepair
 
-	formersThrough reading.Second // no station that has left the group has a frame of a later second
+	copiedThrough map[string]reading.Second // by member: this station has copied its frames up to that second
 }
 
 // search returns the place of the first entry that is not before second.

@@ -45,8 +45,9 @@ type repairState struct {
 type repairTask struct {
 	peer      string
 	group     city.StationID
-	handoffID uint64 // not 0 if the peer wants a wire.HandoffAck
-	spans     []span // oldest first, and done from the end: new queries want the newest frames
+	handoffID uint64         // not 0 if the peer wants a wire.HandoffAck
+	through   reading.Second // the last second that the digests cover
+	spans     []span         // oldest first, and done from the end: new queries want the newest frames
 }
 
 // A span is some seconds in which a peer's frames differ from this station's.
@@ -59,7 +60,6 @@ type span struct {
 func (a *Archive) sendDigests(now node.Now) {
 	for _, idx := range a.indexes {
 		timer := &idx.digestTimer
-		a.noteDepartures(now, idx)
 		if members := a.view.Groups[idx.group].Members; !slices.Equal(members, timer.members) {
 			timer.members = slices.Clone(members)
 			timer.reset()
@@ -114,7 +114,10 @@ func (a *Archive) receiveDigests(from string, m *wire.FrameDigests) {
 		return
 	}
 	idx := a.indexFor(m.Group)
-	task := &repairTask{peer: from, group: m.Group, handoffID: m.HandoffID}
+	task := &repairTask{peer: from, group: m.Group, handoffID: m.HandoffID, through: m.To}
+	if m.From == 0 { // It has none of the frames that have been made so far.
+		task.through = max(m.To, a.view.Groups[m.Group].Sealed)
+	}
 	for i, digest := range m.Digests {
 		first := m.From + reading.Second(i*wire.DigestSpan)
 		last := min(first+wire.DigestSpan-1, m.To)
@@ -127,30 +130,10 @@ func (a *Archive) receiveDigests(from string, m *wire.FrameDigests) {
 	switch {
 	case len(task.spans) == 0:
 		a.finishTask(task)
-	case !underWay && len(a.repairs.tasks) < maxRepairTasks && a.mayHaveFrames(from, m.Group):
+	case underWay:
+	case a.hasSeat(from, m.Group) || len(a.repairs.tasks) < maxRepairTasks && a.wasMember(from, m.Group):
 		a.repairs.tasks = append(a.repairs.tasks, task)
 	}
-}
-
-// mayHaveFrames reports whether a station is or was a member of a group. Any other may have been stolen, and have made its frames up.
-func (a *Archive) mayHaveFrames(name string, group city.StationID) bool {
-	return a.view.HasPartIn(name, group) || slices.ContainsFunc(a.view.Groups[group].Formers, func(id city.StationID) bool { return id.Name() == name })
-}
-
-// noteDepartures moves on the last second of which a former member can have frames, while one may be leaving.
-func (a *Archive) noteDepartures(now node.Now, idx *groupIndex) {
-	const margin = 60 // for clocks that differ
-	row := a.view.Groups[idx.group]
-	if !slices.Equal(row.Members, idx.digestTimer.members) || len(row.Leaving)+len(row.Predecessors) > 0 {
-		idx.formersThrough = max(idx.formersThrough, max(reading.SecondOf(now.Wall), a.newest, row.Sealed)+margin)
-	}
-}
-
-// hadLeft reports whether a station had left a group before a second. If it has a frame of that second, it has made it up.
-func (a *Archive) hadLeft(now node.Now, name string, group city.StationID, second reading.Second) bool {
-	idx := a.indexFor(group)
-	a.noteDepartures(now, idx)
-	return second > idx.formersThrough && !slices.ContainsFunc(a.view.Groups[group].Members, func(id city.StationID) bool { return id.Name() == name })
 }
 
 // repair sends the next repair request if it is time to, and returns when to look again.
@@ -162,6 +145,9 @@ func (a *Archive) repair(now node.Now) time.Duration {
 		if a.writes.queuedBytes > maxWriteBytes {
 			return never // the disk is behind, and the end of a write wakes the logic
 		}
+		if !a.repairs.asking && !a.chooseTask() {
+			return never
+		}
 		if a.repairs.asking || !a.ask(a.repairs.tasks[0]) {
 			a.repairs.asking = false
 			a.repairs.tasks = a.repairs.tasks[1:]
@@ -171,6 +157,16 @@ func (a *Archive) repair(now node.Now) time.Duration {
 		a.repairs.askAt = now.Mono + repairTimeout
 	}
 	return never
+}
+
+// chooseTask moves the first task that need not wait to the front, and reports whether there is one.
+func (a *Archive) chooseTask() bool {
+	tasks := a.repairs.tasks
+	i := slices.IndexFunc(tasks, func(task *repairTask) bool { return !a.waitsForMembers(task) })
+	if i > 0 {
+		a.repairs.tasks = slices.Concat(tasks[i:], tasks[:i])
+	}
+	return i >= 0
 }
 
 // ask sends a repair request for the newest span that still differs. It reports false if the task is over.
@@ -191,6 +187,7 @@ func (a *Archive) ask(task *repairTask) bool {
 
 // finishTask is called when the station has every frame that the peer's digests covered.
 func (a *Archive) finishTask(task *repairTask) {
+	a.noteCopied(task)
 	a.ackHandoff(task)
 	a.noteCompared(task)
 }
@@ -208,17 +205,39 @@ func (a *Archive) receiveRepairReply(now node.Now, from string, m *wire.RepairRe
 	if !a.repairs.asking || m.ID != a.repairs.requestID || from != a.repairs.tasks[0].peer {
 		return
 	}
+	a.takeFrames(now, m, m.Frames)
+}
+
+// takeFrames keeps what is left of a reply's frames. One from a former member may have to wait for a read.
+func (a *Archive) takeFrames(now node.Now, m *wire.RepairReply, rest [][]byte) {
+	task := a.repairs.tasks[0]
+	for i, b := range rest {
+		switch f, err := frame.Decode(b); {
+		case err != nil || f.Group != task.group:
+		case a.hasSeat(task.peer, f.Group):
+			a.addRepaired(now, b)
+		case !a.mayFillGap(task, f.Second):
+		case a.isUncontested(f, b):
+			a.addRepaired(now, b)
+		default:
+			a.compareWithHeld(now, m, rest[i:])
+			return
+		}
+	}
+	a.finishReply(now, m)
+}
+
+func (a *Archive) addRepaired(now node.Now, b []byte) {
+	if a.Add(now, b) {
+		a.repaired++
+	}
+}
+
+func (a *Archive) finishReply(now node.Now, m *wire.RepairReply) {
 	task := a.repairs.tasks[0]
 	size := 0
 	for _, b := range m.Frames {
 		size += len(b)
-		switch f, err := frame.Decode(b); {
-		case err != nil || f.Group != task.group:
-		case a.hadLeft(now, from, f.Group, f.Second):
-			task.handoffID = 0 // If it is this station's clock that is wrong, the peer is still needed.
-		case a.Add(now, b):
-			a.repaired++
-		}
 	}
 	p := &task.spans[len(task.spans)-1]
 	if m.Through < p.next {

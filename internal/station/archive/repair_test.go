@@ -96,16 +96,6 @@ func TestFramesAreNotCopiedFromAFormerMemberForSecondsAfterItLeft(t *testing.T) 
 	c.mustBeComplete()
 }
 
-func TestAFormerMemberCannotAddAFrameOfASecondBeforeItLeft(t *testing.T) {
-	known.Bug(t, "stolen-former-member-is-believed")
-	c := newTestCluster(t, 1, 4)
-	c.seal(20, 5)
-	c.setMembers(1, 2, 3)
-	c.stations[0].Add(c.now, frameOf(0, first+5, 1, 0))
-	c.seal(100, 5)
-	c.mustBeComplete()
-}
-
 func TestADrainedStationIsNeededUntilEveryMemberHasItsFramesOnDisk(t *testing.T) {
 	c := newTestCluster(t, 1, 6)
 	c.seal(150, 1500)

@@ -52,6 +52,7 @@ type request struct {
 	fetch    bool        // from a merger
 	live     bool        // for the newest few seconds, and so not throttled
 	reply    func(*readJob) wire.Message
+	then     func(node.Now, *readJob) // in place of a peer and a reply
 	expires  time.Duration
 }
 
@@ -142,7 +143,7 @@ func (a *Archive) start(now node.Now, r request) {
 
 // prepareRead copies from the index all that a read needs.
 func (a *Archive) prepareRead(r request) *readJob {
-	job := &readJob{cells: r.cells, packing: r.packing, limit: a.throttle.replyLimit(), workLimit: a.throttle.workLimit(), checkOnly: r.peer == "", through: r.from - 1}
+	job := &readJob{cells: r.cells, packing: r.packing, limit: a.throttle.replyLimit(), workLimit: a.throttle.workLimit(), checkOnly: r.peer == "" && r.then == nil, through: r.from - 1}
 	if r.maxBytes > 0 {
 		job.limit = min(job.limit, r.maxBytes)
 	}
@@ -175,6 +176,8 @@ func (a *Archive) finish(now node.Now, r request, job *readJob) {
 	if r.peer != "" {
 		a.env.Send(r.peer, r.reply(job))
 		a.throttle.charge(now.Mono, job.work)
+	} else if r.then != nil {
+		r.then(now, job)
 	} else if len(job.items) > 0 && job.through < r.to && len(a.reads.requests) < maxRequests {
 		r.from = job.through + 1
 		a.reads.requests = append(a.reads.requests, r)

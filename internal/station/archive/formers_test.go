@@ -1,0 +1,182 @@
+package archive
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/lab/known"
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+)
+
+func TestAFormerMemberCannotAddAFrameOfASecondBeforeItLeft(t *testing.T) {
+	c := newTestCluster(t, 1, 4)
+	c.seal(20, 5)
+	c.setMembers(1, 2, 3)
+	c.stations[0].Add(c.now, frameOf(0, first+5, 1, 0))
+	c.seal(100, 5)
+	c.mustBeComplete()
+}
+
+// forge replaces all of a station's frames by one.
+func (s *station) forge(forged []byte) {
+	s.disk.Wipe()
+	s.start()
+	s.Add(s.cluster.now, forged)
+}
+
+// restart starts some stations again, with all their frames.
+func (c *testCluster) restart(stations ...*station) {
+	for _, s := range stations {
+		if err := s.sync(); err != nil {
+			c.Fatal(err)
+		}
+		s.start()
+	}
+}
+
+func TestAFormerMemberCannotGetAheadOfTheMembersThatANewOneCopiesFrom(t *testing.T) {
+	for _, second := range []reading.Second{first + 5, first + 19, first + 40} {
+		c := newTestCluster(t, 1, 4)
+		c.seal(20, 5)
+		c.restart(c.stations[1:3]...)
+		c.stations[1].Archive, c.stations[2].Archive = nil, nil
+		c.setMembers(1, 2, 3)
+		c.stations[0].forge(frameOf(0, second, 1, 0))
+		c.run(time.Minute)
+		c.stations[1].start()
+		c.stations[2].start()
+		c.seal(100, 5)
+		c.mustBeComplete()
+	}
+}
+
+func TestAFormerMemberCannotReplaceADamagedFrame(t *testing.T) {
+	c := newTestCluster(t, 1, 4)
+	c.seal(20, 5)
+	c.setMembers(1, 2, 3)
+	c.seal(20, 5)
+	c.restart(c.stations[1:]...)
+	c.seal(20, 5)
+	c.stations[2].Archive, c.stations[3].Archive = nil, nil
+	c.stations[1].disk.LoseFile()
+	c.stations[1].holdings()
+	if c.stations[1].Stats().Damaged == 0 {
+		t.Fatal("nothing is damaged")
+	}
+	c.stations[0].forge(frameOf(0, first+5, 1, 0))
+	c.run(10 * time.Second)
+	c.stations[1].holdings()
+}
+
+// loseFrames empties the members' disks.
+func (c *testCluster) loseFrames() {
+	for _, id := range c.view.Groups[0].Members {
+		c.stations[id].disk.Wipe()
+		c.stations[id].start()
+	}
+	c.made = nil
+}
+
+func TestARestartLetsAFormerMemberAddNoFrameOfASecondAfterItLeft(t *testing.T) {
+	c := newTestCluster(t, 1, 4)
+	c.seal(20, 5)
+	c.setMembers(1, 2, 3)
+	c.seal(100, 5)
+	c.loseFrames()
+	c.stations[0].forge(frameOf(0, c.next-5, 1, 0))
+	c.seal(100, 5)
+	c.mustBeComplete()
+}
+
+func TestAFormerMemberCannotInventAFrameThatAllMembersHaveLost(t *testing.T) {
+	known.Bug(t, "stolen-former-member-is-believed")
+	c := newTestCluster(t, 1, 4)
+	c.seal(20, 5)
+	c.setMembers(1, 2, 3)
+	c.loseFrames()
+	c.stations[0].forge(frameOf(0, first+5, 1, 0))
+	c.seal(100, 5)
+	c.mustBeComplete()
+}
+
+func TestTheLastCopyOfAFrameIsTakenBesideTheOthersOfItsSecond(t *testing.T) {
+	sealed, _ := frame.Decode(frameOf(0, first, 1, 5))
+	sealed.Transfers = []frame.Transfer{{Cell: 0, Slots: 2, To: 1}}
+	takenBack := frameOf(0, first, 2, 0)
+	c := newTestCluster(t, 1, 4)
+	c.stations[0].Add(c.now, sealed.Encode())
+	c.addToMembers(takenBack)
+	c.made, c.next = [][]byte{sealed.Encode(), takenBack}, first+1
+	c.setMembers(1, 2, 3)
+	c.seal(60, 5)
+	c.mustBeComplete()
+}
+
+func TestAFormerMemberCannotSpeakOfSlotsThatWereTransferred(t *testing.T) {
+	sealed, _ := frame.Decode(frameOf(0, first, 1, 5))
+	sealed.Transfers = []frame.Transfer{{Cell: 0, Slots: 2, To: 1}}
+	for name, offered := range map[string]frame.Frame{
+		"it keeps them":            {Shares: []frame.Share{{Cell: 0, Slots: 2}}},
+		"it gives them to another": {Transfers: []frame.Transfer{{Cell: 0, Slots: 2, To: 2}}},
+		"it gives others away too": {Transfers: []frame.Transfer{{Cell: 0, Slots: 1, To: 1}}},
+	} {
+		if !contradicts(offered, sealed) {
+			t.Errorf("%s: it is believed", name)
+		}
+	}
+}
+
+func TestAStationIsStillNeededIfTheMembersHaveRefusedItsReadings(t *testing.T) {
+	c := newTestCluster(t, 1, 4)
+	c.seal(20, 5)
+	c.setMembers(1, 2, 3)
+	c.stations[0].Add(c.now, frameOf(0, first+5, 1, 7))
+	c.view.Nodes = map[string]view.Node{"station-0": {Draining: true}}
+	if c.seal(60, 5); c.stations[0].PendingHandoffs() == 0 {
+		t.Error("its disk may be thrown away")
+	}
+}
+
+func TestADrainDoesNotWaitForTheFramesOfALogThatWentOnBeyondACut(t *testing.T) {
+	c := newTestCluster(t, 1, 6)
+	c.seal(20, 5)
+	c.setMembers(3, 4, 5)
+	end := c.next
+	c.seal(100, 5)
+	for second := end; second < c.next; second++ {
+		c.stations[0].Add(c.now, frameOf(0, second, 1, 1))
+	}
+	row := c.view.Groups[0]
+	row.Vouched = []view.VouchedLog{{End: end, RanThrough: c.next}}
+	c.view.Groups[0] = row
+	c.view.Nodes = map[string]view.Node{"station-0": {Draining: true}}
+	if c.seal(60, 5); c.stations[0].PendingHandoffs() > 0 {
+		t.Error("the station never finishes its hand-off")
+	}
+}
+
+// An operator who knows that a station was a member can do this, although no row says so.
+func TestSegmentsThatAreCopiedIntoAMembersFolderReachAllMembers(t *testing.T) {
+	c := newTestCluster(t, 1, 6)
+	c.seal(150, 5)
+	c.restart(c.stations[0])
+	c.setMembers(3, 4, 5)
+	c.view.Groups[0] = view.Group{Members: c.view.Groups[0].Members}
+	c.seal(10, 5)
+	c.restart(c.stations[3])
+	image, number := c.stations[3].disk.Snapshot(), c.stations[3].writes.lastSegment
+	for path, files := range c.stations[0].disk.Snapshot() {
+		for _, name := range slices.Sorted(maps.Keys(files)) {
+			number++
+			image[path][segmentName(number)] = files[name]
+		}
+	}
+	c.stations[3].disk.Rollback(image)
+	c.stations[3].start()
+	c.seal(60, 5)
+	c.mustBeComplete()
+}
