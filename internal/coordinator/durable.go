@@ -17,6 +17,10 @@ import (
 // witnessPatience is how long replies wait for the witnesses. After that, changes are refused until the witnesses reply.
 const witnessPatience = 10 * time.Second
 
+// Each request has every witness sync its disk, which many may share, and which the logs of readings need too. So a request is followed
+// by a pause of pauseFactor times as long as it took, up to longestPause. The changes that are made meanwhile share the next one.
+const pauseFactor, longestPause = 4, time.Second
+
 var errNoWitnesses = control.ErrUnavailable.WithDetail("a change is safe only when more than half of the stations have recorded it, and they do not reply: " +
 	`start them, and repeat the request. If they are lost for good, run "gridline resume-coordinators"`)
 
@@ -25,8 +29,9 @@ type heldReplies struct {
 	asked []call // the witnesses are being asked about these
 	later []call
 
-	asking bool
-	since  time.Duration
+	asking      bool
+	since       time.Duration
+	pausedUntil time.Duration
 }
 
 // refuses reports whether a request is to be left undone. A removal takes effect even so, for it may revoke a stolen token.
@@ -61,14 +66,17 @@ func (l *leader) acknowledge(calls []call) {
 	}
 }
 
-// askWitnesses has the witnesses record the held calls, all at once.
-func (l *leader) askWitnesses(now node.Now) {
+// askWitnesses has the witnesses record the held calls, all at once. It returns when it should next be called.
+func (l *leader) askWitnesses(now node.Now) (wake time.Duration) {
 	h := &l.held
 	if h.overdue(now) {
 		h.abort(&control.Reply{Failure: errNoWitnesses})
 	}
 	if h.asking || len(h.later) == 0 {
-		return
+		return l.nextTick
+	}
+	if now.Mono < h.pausedUntil {
+		return h.pausedUntil
 	}
 	*h = heldReplies{asked: h.later, asking: true, since: now.Mono}
 	var err error
@@ -82,8 +90,10 @@ func (l *leader) askWitnesses(now node.Now) {
 				c.reply(c.result)
 			}
 			h.asked, h.asking = nil, false
+			h.pausedUntil = now.Mono + min(pauseFactor*(now.Mono-h.since), longestPause)
 		}
 	})
+	return l.nextTick
 }
 
 // nominateWitnesses tells the store which stations there are to choose from.

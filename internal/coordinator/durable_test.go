@@ -2,13 +2,16 @@ package coordinator
 
 import (
 	"errors"
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/gridline/gridline/internal/coordinator/etcd/quorum"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
@@ -47,6 +50,33 @@ func TestOnlyUsersChangesWaitForTheWitnesses(t *testing.T) {
 	r.await("a node to join", func() bool { return r.withView.Load() == 6 })
 	r.startStation(0)
 	r.awaitPut("after")
+}
+
+func TestABurstOfChangesLeavesTheWitnessesDisksFreeMostOfTheTime(t *testing.T) {
+	const burst, eachRequest = 10 * time.Second, 100 * time.Millisecond
+	w := bootstrappedCluster(t, 3)
+	w.leader.coordinator.config.HasWitnesses = true
+	w.leader.WorkTime = eachRequest
+	waiting := 0
+	for i := range int(burst / (10 * time.Millisecond)) {
+		id, began := fmt.Sprint("query-", i), w.Elapsed()
+		waiting++
+		w.leader.Do(func(node.Now) {
+			commits := w.store.Commits
+			w.leader.coordinator.Handle(&control.Request{PutQueries: []view.Query{testQuery(id)}}, func(r *control.Reply) {
+				if waiting--; r == nil || r.Failure != nil || w.store.Witnessed <= commits || w.Elapsed()-began > time.Second {
+					t.Fatalf("%s got %+v after %v, with %d commits before it and %d witnessed", id, r, w.Elapsed()-began, commits, w.store.Witnessed)
+				}
+			})
+		})
+		w.Run(10 * time.Millisecond)
+	}
+	if busy := time.Duration(w.store.Awaited) * eachRequest; busy > burst/4 {
+		t.Errorf("the witnesses wrote for %v of %v", busy, burst)
+	}
+	if w.Run(time.Second); waiting > 0 {
+		t.Errorf("%d changes got no reply", waiting)
+	}
 }
 
 func TestACityThatStartsWithFewOfItsStationsTakesQueries(t *testing.T) {

@@ -113,8 +113,7 @@ func (l *leader) advance(now node.Now) time.Duration {
 		l.tick(now)
 	}
 	l.strays.advance(now)
-	l.askWitnesses(now)
-	wake := l.nextTick
+	wake := min(l.nextTick, l.askWitnesses(now))
 	if !l.committing {
 		wake = min(wake, l.startCommit(now))
 	}

@@ -12,8 +12,10 @@ import (
 
 // A Store is rows in memory, which only the newest term can write. The zero Store is empty.
 type Store struct {
-	Rows    map[string][]byte
-	Commits int // that wrote something
+	Rows      map[string][]byte
+	Commits   int // that wrote something
+	Witnessed int // the commits that had been made at the last call of AwaitWitnesses
+	Awaited   int // such calls
 
 	term *Term
 }
@@ -69,8 +71,12 @@ func (t *Term) Commit(rows []etcd.Row) error {
 	return err
 }
 
-// AwaitWitnesses implements coordinator.Store. This store needs none.
-func (t *Term) AwaitWitnesses() error { return nil }
+// AwaitWitnesses implements coordinator.Store. This store needs none, so it only counts.
+func (t *Term) AwaitWitnesses() error {
+	t.store.Witnessed = t.store.Commits
+	t.store.Awaited++
+	return nil
+}
 
 // Nominate implements coordinator.Store.
 func (t *Term) Nominate(quorum.Roster) {}
