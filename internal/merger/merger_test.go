@@ -364,6 +364,23 @@ func TestARestartFetchesEachSecondOnceAndAnswersTheWindowsThatItMissed(t *testin
 	}
 }
 
+func TestANewQueryIsAnsweredWhileOthersKeepComing(t *testing.T) {
+	w := newHarness(t, options{history: 100_000})
+	w.addQuery(view.Query{Area: everywhere})
+	w.run(200)
+	w.jitter = 10 * time.Millisecond
+	var records []*record
+	for range 50 {
+		for range backfill.MinSharedScan {
+			records = append(records, w.addQuery(view.Query{Area: w.randomArea(), Window: 200, Epsilon: 0.05}))
+		}
+		w.run(0.04)
+	}
+	for _, r := range records[:backfill.MinSharedScan] {
+		w.wantComplete(r, 201, 201, time.Second)
+	}
+}
+
 func TestAPausedMergerCatchesUpWithoutCallingAnythingIncomplete(t *testing.T) {
 	for _, pause := range []int{2, 20, 300} {
 		w := newHarness(t, options{history: 100_000})

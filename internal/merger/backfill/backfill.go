@@ -63,6 +63,8 @@ type Scheduler struct {
 	single []*task
 	scan   []*task // in order of key
 
+	oldestsTurn bool // the last shared range was for the oldest query
+
 	rangeOf        map[*pending.Second]*openRange
 	ranges         [kinds]int // how many are open
 	changed        bool       // it may have become possible to open a range
@@ -200,10 +202,7 @@ func (b *Scheduler) openRange(now node.Now, k kind) bool {
 	if len(tasks) == 0 {
 		return false
 	}
-	var to reading.Second
-	for _, t := range tasks {
-		to = max(to, t.end())
-	}
+	to := b.nextEnd(k, tasks)
 	footprint := b.footprint(tasks, to)
 	from := to - rangeSeconds
 	if k != remote { // remote seconds arrive as panes, which take little memory
@@ -240,6 +239,20 @@ func (b *Scheduler) openRange(now node.Now, k kind) bool {
 		b.ranges[k]++
 	}
 	return true
+}
+
+// nextEnd returns where the next range of some tasks ends. Each query that joins the shared scan takes it back to the newest second.
+// So every other range goes on with the oldest query, which would otherwise wait for as long as new ones kept coming.
+func (b *Scheduler) nextEnd(k kind, tasks []*task) (to reading.Second) {
+	if k == shared {
+		if b.oldestsTurn = !b.oldestsTurn; b.oldestsTurn {
+			return tasks[0].end()
+		}
+	}
+	for _, t := range tasks {
+		to = max(to, t.end())
+	}
+	return to
 }
 
 // secondsWithinWork returns how many seconds a range that ends at to may have besides its first.
