@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 )
@@ -77,10 +78,11 @@ func (a *attempt) isSurelyEarly(i int32) bool {
 	return a.readings[i].Time > time.Now().Add(surelyEarly).UnixMilli() || time.Since(a.began) > surelyEarly
 }
 
-// start sends an attempt, or has it wait.
+// start sends an attempt, or has it wait. A resend keeps its submission's place, since behind a backlog it could wait until it is given up.
 func (s *Sender) start(now time.Time, a *attempt) {
 	if a.attempts++; !s.trySend(now, a) {
-		s.waiting = append(s.waiting, a)
+		place := sort.Search(len(s.waiting), func(i int) bool { return s.waiting[i].began.After(a.began) })
+		s.waiting = slices.Insert(s.waiting, place, a)
 		s.setTimer()
 	}
 }

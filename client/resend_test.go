@@ -17,6 +17,21 @@ func TestALiveReadingIsNotPutOffForLongHoweverOftenItHasFailed(t *testing.T) {
 	}
 }
 
+func TestAResendDoesNotWaitBehindALaterBacklog(t *testing.T) {
+	s := &Sender{timerSet: true, oldSent: maxOldSent}
+	now := time.Now()
+	old := func(began time.Time, status ReadingStatus) *attempt {
+		return newAttempt(&submission{readings: []Reading{{}}, statuses: []ReadingStatus{status}, settled: func([]ReadingStatus) {}, began: began}, []int32{0})
+	}
+	for range 3 {
+		s.start(now, old(now, Shed))
+	}
+	unknown := old(now.Add(-time.Second), Unknown)
+	if s.retry(now, unknown, nil, false); len(s.waiting) != 4 || s.waiting[0].submission != unknown.submission {
+		t.Errorf("it is not the first of the %d that wait", len(s.waiting))
+	}
+}
+
 // The sender's own clock may be as wrong as the reading's.
 func TestEarlyReplacesUnknownOnlyAfterAMinuteIfTheReadingSeemsTimely(t *testing.T) {
 	for ago, want := range map[time.Duration]ReadingStatus{0: Unknown, 61 * time.Second: Early} {

@@ -25,7 +25,7 @@ type Sender struct {
 	mu       sync.Mutex
 	links    []*stationLink
 	budget   retryBudget
-	waiting  []*attempt // for a station, for their pause to end, or for the budget
+	waiting  []*attempt // for a station, for their pause to end, or for the budget; in the order of their submissions
 	timerSet bool
 	oldSent  int // readings that are too old to be saved, and wait for an ack
 	resent   uint64
