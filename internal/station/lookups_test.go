@@ -153,6 +153,27 @@ func TestAFewOldResendsAreSettledOnAMachineThatStaysBusy(t *testing.T) {
 	}
 }
 
+func TestAResendThatNearsItsHorizonIsSettledAmongManyThatAreShed(t *testing.T) {
+	t.Parallel()
+	w := newTestCluster(t, 1)
+	old := w.reading(0, w.Millis())
+	w.nodes[0].offer(old)
+	w.Every(100*ms, func() {
+		for _, s := range w.nodes {
+			s.station.admission.NoteWait(50 * ms)
+			s.station.admission.NoteOffered(0, 500)
+		}
+	})
+	w.Run(10 * time.Second)
+	got := w.nodes[3].offer(old)
+	w.Run(15 * time.Second)
+	expect(t, got, reading.Shed)
+
+	got = w.nodes[3].offer(slices.Repeat([]reading.Reading{old}, 9000)...)
+	w.Run(limits.RoutingTimeout)
+	expect(t, got, slices.Concat(slices.Repeat([]reading.Status{reading.Saved}, 8000), slices.Repeat([]reading.Status{reading.Shed}, 1000))...)
+}
+
 // Shedding them for a moment makes a lull. That must not delay the next search so much that they are shed again.
 func TestResendsThatKeepComingAreLookedUpOnAHalfIdleMachine(t *testing.T) {
 	t.Parallel()

@@ -20,6 +20,7 @@ func (s *Station) advanceRound(now node.Now) {
 		s.admission.NoteWait(s.meter.UplinkWait(now, s.router.Blocked))
 		s.admission.NoteWait(now.Mono - s.schedule.ForwardAt)
 		s.admission.EndRound(now)
+		s.router.UrgentAllowance = s.admission.UrgentAllowance(s.router.UrgentAllowance)
 		s.decoding.Refill(now, s.admission.DecodingLimit())
 		if s.CPUTime != nil {
 			s.roundCPU = s.CPUTime()

@@ -51,6 +51,9 @@ const (
 	usualRounds = 20
 	// A round's allowance of old readings is halved by a shortage, down to leastOld, and grows by margin while it is used in full or is more than enough.
 	leastOld = 500
+	// The further allowance for those that are nearing the resend horizon is this share of the usual demand.
+	// What was shed together comes back together, so it adds up for as long as a sender pauses.
+	urgentShare, urgentSpan = 0.5, 8 * time.Second
 )
 
 // A round is what happened between two calls of EndRound.
@@ -147,7 +150,7 @@ func (c *Controller) EndRound(now node.Now) {
 	wait := min(last.wait, before.wait)
 	room := (1 - leastIdle) / max(1-c.Idle(), 0.01) // the factor by which the cores' work may grow
 	delay := min(last.delay, before.delay)
-	surged := c.limit > 0 && last.pressure > margin*c.firstLimit
+	surged := c.surges()
 	c.surged = c.surged || surged
 	full := room < 1 && (delay > mediumWait || surged && delay > shortWait)
 	short := wait > longWait || full && (surged || delay > longWait || last.taken > c.firstLimit)
@@ -183,6 +186,8 @@ func (c *Controller) EndRound(now node.Now) {
 		c.oldAllowance *= margin
 	}
 }
+
+func (c *Controller) surges() bool { return c.limit > 0 && c.ended[0].pressure > margin*c.firstLimit }
 
 // beginLimit allows at least the usual demand, since a station that was held up has lost its senders and its groups for a moment.
 func (c *Controller) beginLimit(ofCores bool) {
@@ -269,6 +274,16 @@ func (c *Controller) ShedsOld() bool {
 // HasTakenEnoughOld reports whether the station's own senders have had this round's allowance of old readings.
 func (c *Controller) HasTakenEnoughOld() bool {
 	return c.oldAllowance > 0 && float64(c.present.oldTaken) >= c.oldAllowance
+}
+
+// UrgentAllowance returns how many readings that are nearing the resend horizon may be taken in the next round, although old ones are shed.
+// Where shortages come and go, some would otherwise meet one at every try. In a surge they are mostly a backlog, and get no room.
+func (c *Controller) UrgentAllowance(unused int) int {
+	if c.surges() {
+		return 0
+	}
+	rate := max(urgentShare*c.usual, leastLimit)
+	return int(min(float64(unused)+rate*c.ended[0].span.Seconds(), rate*urgentSpan.Seconds()))
 }
 
 func (c *Controller) shedsLive() bool { return c.limit > 0 && c.limit < c.ended[0].demand }

@@ -62,6 +62,8 @@ type Counts struct {
 type Router struct {
 	Config
 	Counts Counts // the caller may reset them
+	// UrgentAllowance is how many more urgent readings are taken although old ones are shed. The caller refills it.
+	UrgentAllowance int
 
 	routes    routes
 	queues    []*sendQueue    // in order of group
@@ -117,6 +119,7 @@ func (r *Router) OfferWithProgress(now node.Now, readings []reading.Reading, she
 	clock := r.Schedule.Clock(now)
 	oldest, newest := max(0, clock-1000*int64(r.View.City.ResendHorizonS)), clock+limits.MaxReadingAheadMS
 	oldBefore := r.oldBefore(now)
+	urgentBefore := clock - 1000*int64(r.View.City.ResendHorizonS)/urgentDivisor
 	r.shedLive.keep(oldBefore, reading.SecondOf(newest))
 	liveFrom := oldBefore.Millis()
 	if shedding.Vehicles == 0 {
@@ -157,7 +160,7 @@ func (r *Router) OfferWithProgress(now node.Now, readings []reading.Reading, she
 			if old {
 				oldReadings++
 			}
-			if r.sheds(now, shedding.Old, group, in.Vehicle, old) {
+			if r.sheds(now, shedding, group, in.Vehicle, old, in.Time < urgentBefore) {
 				r.Counts.NotAdmitted++
 			} else if r.add(now, batchKey{second, group, block}, record, req, int32(i)) {
 				continue

@@ -19,6 +19,8 @@ import (
 const (
 	// maxHeldOld bounds the readings that wait for a lookup, so that a backlog never fills a sender's stream.
 	maxHeldOld = 1 << 15
+	// An old reading is urgent once a third of its resend horizon has passed. That leaves its sender a few more tries.
+	urgentDivisor = 3
 	// What a leader has asked for lapses after this long, since a router that sheds everything gets no more acks.
 	sheddingLease = 1500 * time.Millisecond
 	// A group that has had less than this share of a router's last readings is taken to have none among those that were refused unread.
@@ -26,17 +28,25 @@ const (
 )
 
 // sheds reports whether a reading is to be shed for the sake of its group's leader, or because it is old.
-func (r *Router) sheds(now node.Now, shedsOld bool, group city.StationID, vehicle uint64, old bool) bool {
+func (r *Router) sheds(now node.Now, own wire.Shedding, group city.StationID, vehicle uint64, old, urgent bool) bool {
 	var leader wire.Shedding
 	if now.Mono < r.sheddingUntil {
 		if q := r.queueFor(group); now.Mono < q.sheddingUntil {
 			leader = q.shedding
 		}
 	}
-	if old {
-		return shedsOld || leader.Old || r.heldOld >= maxHeldOld
+	switch {
+	case !old:
+		return leader.Vehicles > 0 && leader.Vehicles.Includes(vehicle)
+	case r.heldOld >= maxHeldOld:
+		return true
+	case !own.Old && !leader.Old:
+		return false
+	case urgent && r.UrgentAllowance > 0 && max(own.Vehicles, leader.Vehicles) < reading.Whole:
+		r.UrgentAllowance--
+		return false
 	}
-	return leader.Vehicles > 0 && leader.Vehicles.Includes(vehicle)
+	return true
 }
 
 // noteShedding takes what a station has asked for in its acks.
