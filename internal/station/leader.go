@@ -55,7 +55,7 @@ func newLeader(now node.Now, m *member) *leader {
 	s := m.station
 	l := &leader{
 		station: s, member: m, log: m.log, ledger: m.ledger, schedule: s.schedule,
-		observed:      observed.New(now, s.schedule, s.view, m.ledger),
+		observed:      observed.New(now, s.schedule, s.view, m.ledger, m.pastLedger()),
 		stragglers:    stragglers.New(s.schedule, time.Duration(s.view.City.GraceMS)*time.Millisecond),
 		extraCommitAt: rounds.Never,
 		seals:         newSeals(now, m.ledger.Sealed()),
@@ -140,6 +140,7 @@ func (l *leader) startCommit(now node.Now) {
 		for _, router := range l.observed.Overdue(now) {
 			l.member.announce(router, l.station.ID)
 		}
+		l.station.router.LookUp(now, l.observed.ToLookUp())
 	}
 	l.observed.NoteRound(now, l.member.leased(now), l.seals.closed)
 	l.proposer.MakeDue()

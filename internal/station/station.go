@@ -213,6 +213,9 @@ func (s *Station) Receive(now node.Now, from string, m wire.Message) {
 		s.receiveLookup(now, m)
 	case *wire.DirectoryReply:
 		s.router.ReceiveDirectory(now, m)
+		for l := range s.leaders {
+			l.observed.NoteDirectory(m.Directory)
+		}
 	case *wire.TransferRequest:
 		if l := s.leaderOfEpoch(m.Offer.To); l != nil {
 			if s.view.Partial() && l.transfers.IsBehind(m) && s.HeartbeatNow != nil {

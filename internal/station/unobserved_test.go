@@ -809,6 +809,87 @@ func TestStrandedSendersStayUnobservedThroughAChangeOfLeader(t *testing.T) {
 	}
 }
 
+func TestStrandedSendersStayUnobservedThroughTwoChangesOfLeader(t *testing.T) {
+	w := newTestCluster(t, 1)
+	w.Every(100*ms, func() {
+		if w.nodes[3].offer(w.lot(1, w.Millis())...); w.nodes[4].Running() {
+			w.nodes[4].offer(w.lot(3, w.Millis())...)
+		}
+	})
+	w.Run(12 * time.Second)
+	w.runTo(700 * ms)
+	second := w.Second()
+	w.nodes[3].offer(slices.Repeat(w.lot(1, w.Millis()), 20)...) // Copies count until the seal, and hide what this second lacks.
+	w.nodes[4].kill()
+	w.nodes[0].kill()
+	w.Run(3 * time.Second)
+	w.nodes[0].start() // and takes the lead back
+	w.Run(30 * time.Second)
+	w.mustNotHaveObserved(0, second+3, second+30)
+}
+
+func TestStrandedSendersStayUnobservedInASuccessorLog(t *testing.T) {
+	for name, send := range map[string]func(*testCluster){
+		"a polled feed": func(w *testCluster) { w.nodes[2].offer(w.lot(50, w.Millis())...) },
+		"senders beside others": func(w *testCluster) {
+			w.Every(100*ms, func() {
+				if w.nodes[3].offer(w.lot(1, w.Millis())...); w.nodes[2].Starts() == 1 && w.nodes[2].Running() {
+					w.nodes[2].offer(w.lot(3, w.Millis())...)
+				}
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newTestCluster(t, 1)
+			send(w)
+			w.Run(12 * time.Second)
+			w.nodes[2].kill()
+			w.nodes[1].kill()
+			w.nodes[1].start()
+			w.Run(2 * time.Second)
+			first := w.succeed(0)
+			w.Run(35 * time.Second)
+			w.mustNotHaveObserved(0, first+20, first+25)
+
+			w.nodes[2].start()
+			back := w.Second()
+			w.Run(15 * time.Second)
+			if got := w.unobservedOf(0); got[len(got)-1] > back+2 {
+				t.Errorf("their station is back in %d, and %v are unobserved", back, got)
+			}
+		})
+	}
+}
+
+func TestAFallInTrafficJustBeforeAStationDiesIsChargedOnlyIfItsSendersCouldExplainIt(t *testing.T) {
+	for _, lagging := range []bool{false, true} {
+		w := newTestCluster(t, 1, func(f *city.File) { f.GraceMS = 3000 })
+		crowd, receiver := true, w.nodes[4]
+		w.Every(100*ms, func() {
+			if w.nodes[3].offer(w.lot(1, w.Millis())...); receiver.Running() {
+				receiver.offer(w.lot(1, w.Millis())...)
+			}
+			if crowd && !lagging {
+				w.nodes[3].offer(w.lot(20, w.Millis())...)
+			} else if lagging && w.nodes[4].Running() {
+				w.nodes[4].offer(w.lot(20, w.Millis()-2500)...)
+			}
+		})
+		w.Run(15 * time.Second)
+		w.runTo(0)
+		crowd = false
+		w.Run(2700 * ms)
+		w.nodes[4].kill()
+		receiver = w.nodes[5]
+		died := w.Second()
+		if w.Run(15 * time.Second); lagging {
+			w.mustNotHaveObserved(0, died, died+10)
+		} else {
+			w.mustHaveObservedAll()
+		}
+	}
+}
+
 // Every node sees the same as if the senders had moved, and nothing were lost.
 func TestStrandedSendersAreUnobservedBesideAsManyNewOnes(t *testing.T) {
 	known.Bug(t, "paused-station-looked-like-empty-roads")
@@ -935,6 +1016,33 @@ func TestAPolledFeedIsUnobservedHoweverItsStationIsLost(t *testing.T) {
 	}
 }
 
+func TestAPolledFeedIsUnobservedIfItsStationDiesLongAfterAChangeOfLeader(t *testing.T) {
+	w := newTestCluster(t, 1)
+	w.nodes[4].offer(w.lot(50, w.Millis())...)
+	w.Run(150 * time.Second) // so that the members restart from snapshots
+	for _, member := range w.nodes[:3] {
+		member.kill()
+		member.start()
+	}
+	w.Run(20 * time.Second)
+	w.nodes[4].kill()
+	w.Run(30 * time.Second)
+	w.mustNotHaveObserved(0, w.Second()-8, w.Second()-3)
+}
+
+func TestAStrandedPolledFeedStaysUnobservedThroughAChangeOfLeader(t *testing.T) {
+	w := newTestCluster(t, 1)
+	w.nodes[4].offer(w.lot(50, w.Millis())...)
+	w.Run(15 * time.Second)
+	w.nodes[4].kill()
+	w.Run(20 * time.Second)
+	began := w.Second()
+	w.nodes[0].kill()
+	w.nodes[0].start()
+	w.Run(25 * time.Second)
+	w.mustNotHaveObserved(0, began-3, began+22)
+}
+
 // Every node sees the same as if that feed had ended, and the station's death had cost nothing.
 func TestAPolledFeedThatIsStrandedBesideOtherSendersIsUnobserved(t *testing.T) {
 	known.Bug(t, "paused-station-looked-like-empty-roads")
@@ -1000,7 +1108,6 @@ func TestTheStrandedSendersOfADistantStationStayUnobservedThroughAChangeOfLeader
 }
 
 func TestAPolledFeedWhoseDistantStationDiesIsUnobserved(t *testing.T) {
-	known.Bug(t, "paused-station-looked-like-empty-roads")
 	w := newTestCluster(t, 1)
 	distant := w.distantStation()
 	distant.offer(w.lot(50, w.Millis())...)

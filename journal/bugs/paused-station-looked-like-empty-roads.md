@@ -1,40 +1,64 @@
 # `observed` left out the readings that a station never read
 
-Partly fixed. Wrong answer.
+Partly fixed, and no fix exists for the rest. Wrong answer.
 
 **How it showed.** With stations paused in an overload, 62% of evenly spread, timely readings were saved where `observed` was 0.85, and 49% where it was 0.70.
-It also stayed 1 for senders that could reach no other station, if theirs had crashed or been silent for over ten seconds, or if other traffic rose meanwhile; and for JSON that was refused with 503.
+It also stayed 1 for JSON that was refused with 503, and for *stranded* senders: those whose station is dead, and who can reach no other.
 
 **Cause.** What waits in a paused station's sockets comes after the seal, and what is sent to a dead one never comes. Neither was counted anywhere, and nor was a body that was not decoded.
 
-**Fix.** A leader notices that a member or a router has been silent, or that it was held up itself. It then logs how many readings the last seconds had, and what the closing second lacks of that counts as shed. If it does not know that the silent member had senders, a tenth is allowed for chance. It does the same for any second in which readings were shed.
-What a second lacks from a silent router counts even if others bring more.
-A router that has had readings for a group sends its leader a message in every round for 3 s more, so that senders who merely stop leave `observed` at 1. The leader prompts one that is silent, since it may be well again.
+**Fix.** Such readings cannot be counted, so the leader estimates them (internal/station/observed). It logs how many readings a second should have had, and what the second lacks of that counts as shed.
 
-After a crash, or ten seconds of silence, senders have normally moved, and `observed` must then be 1. So the leader keeps the least traffic of the eight seconds before, and counts what later ones lack of it beyond chance,
-until the station is heard, the traffic is back, or an operator forgets the station. A new leader does so for each member that it has not heard, and for every station that it knows of if readings are missing just before its term or early in it.
-In a large city, a group that has lost all its traffic stays unobserved through a change of leader until a reading comes.
-A group with no readings must go on hearing from each station that has fed it, which catches one that dies between two polls. JSON that is refused unread counts by its announced size, over HTTP and MQTT.
-Its token pays for all of that, or headers alone could lower `observed` and use up the time that others need for decoding.
+| when | what counts as lost | until |
+|---|---|---|
+| A station is silent, or readings are shed | What a second lacks of the last ones, and of that station's own usual readings | The station is heard, or ten seconds have passed |
+| A station has crashed, or stays silent | What a second lacks of the least of the eight before, if chance cannot explain it | The station or the traffic is back, or the station is forgotten. Once it is replaced, only seconds with no readings count |
+| A group has no readings, and a station that has fed it does not reply for ten seconds | The whole second, since a polled feed may be stranded | A reading comes, or the station is back or replaced |
+| JSON is refused unread | Its announced size. Its token pays for that, or headers alone could lower `observed` | |
 
-No fix exists for senders that stay stranded, beside others that are not, after the coordinators have replaced their station. Take one run in which a crowd leaves just as its station dies for good, and one in which it stays and can reach no other.
-Every node receives the same in both. In the first the cluster has healed, and `observed` must be 1. To keep it low was tried, and two of about a thousand seeds of the simulation then had it low for good.
-So after ten seconds, and once the station has no seat, the estimate goes on only while the group gets no readings at all.
+- **Senders that merely stop leave `observed` at 1.** Their station goes on sending the leader empty messages for 3 s, and replies when it is prompted.
+- **A new leader carries on.** The log names the stations that have fed the group. If readings are missing around the start of its term, the leader prompts those and all others that it knows of, and takes any that does not reply to be dead. It keeps the last leader's estimate, and a successor log starts from its predecessor's traffic and list.
+- **A distant station counts as a neighbour does.** In a large city the leader looks it up in the mergers' directory, which gives its address and shows whether it has been replaced or forgotten. A spare needs nothing of its own, since it is given a group when it joins.
+- **The list is bounded.** It has each station once, and loses a dead one when the estimate for it ends.
 
-No fix exists either where one station's death hides behind other traffic, since `observed` must stay 1 when that death costs nothing. Each of these gives every node the same messages as such a run:
+To suspect a distant station without that list, whenever a new leader found readings missing, was tried first. It left `observed` low in a healed cluster.
 
-- Stranded senders beside as many new ones look like senders that have moved. Their ids do not help: in the other run the old ones leave, and the new ones come, all the same. To count a dead station's own traffic as lost
-  while it has a seat was tried. It caught them, and failed `TestAFallInTrafficIsObservedOnceADeadStationsSendersHaveMoved`.
-- A polled feed that is stranded beside other senders looks like one that has ended. To expect its last poll again was tried. It caught the feed, and three of some 300 seeds of the simulation then had `observed` low where nothing was lost.
-- A few stranded senders look like chance.
+**What has no fix.** `observed` must be 1 when a crash costs nothing, and in a cluster that has healed. Each run on the left gives every node the same messages as the one on the right, in which it must be 1.
 
-One case has a fix left to try: a station that is in no group that the leader knows of, because it is a spare or lies beyond the neighbourhood. A feed that it strands between two polls is missed, and so are its senders after a change of leader, but for the case above.
-To take such a station for dead whenever a new leader found readings missing was tried, and a seed of the simulation then had `observed` low in a healed cluster. The leader needs to know instead: the log could name the stations that have fed a group, and the coordinators say which of them are dead.
-docs/guarantees.md lists the limits.
+| readings are lost | nothing is lost | expected to fail |
+|---|---|---|
+| Senders stay stranded, beside others, after their station is replaced | They left just as it died | `TestSendersThatAReplacedStationHasStrandedAreUnobservedBesideOthers` |
+| Senders are stranded, and as many new ones arrive | They moved to another station | `TestStrandedSendersAreUnobservedBesideAsManyNewOnes` |
+| A polled feed is stranded beside other senders, or after its station is replaced | The feed had ended | `TestAPolledFeedThatIsStrandedBesideOtherSendersIsUnobserved` |
+| Senders are stranded as the group's log is lost, beside others or at a distant station | They had used another station, and left. Only the lost log knew which | |
+| A few senders are stranded | Traffic fell by chance | |
 
-**Cost.** Up to six empty messages after the last reading that a router has for a group, a prompt in each round to an absent station, and one to each station that a new leader knows of if readings are missing. A group with no readings prompts each station that has fed it every ten seconds or so. A new kind of log entry, and a field in snapshots, which programs before 0.4.0 cannot read.
-`observed` is too low for up to ten seconds when the senders of a silent station have moved. If traffic falls just as a station dies, it is too low until one of them is back, or the station is replaced.
-A road that is really empty is unobserved from ten seconds after such a station has died, until it is back or replaced.
+So to err low on the left is to be low on the right, which is every ordinary crash. These attempts failed:
 
-**Test.** `TestTheReadingsThatWaitAtAPausedStationAreUnobserved`, `TestReadingsThatAStationNeverReadsAreUnobserved`, `TestStrandedSendersAreUnobservedUntilTheyOrTheirStationAreBack`, `TestStrandedSendersStayUnobservedThroughAChangeOfLeader`, `TestSendersAreUnobservedIfTheirStationDiesTogetherWithTheLeader`, `TestTheStrandedSendersOfADistantStationStayUnobservedThroughAChangeOfLeader`, `TestAFeedIsUnobservedIfItsStationDiesBetweenTwoPolls`, `TestAPolledFeedIsUnobservedHoweverItsStationIsLost`, `TestAFewIrregularSendersThatAreStrandedDoNotLookLikeEmptyRoads` and `TestSendersThatStopLeaveAllObserved` in internal/station;
-`TestTheStationIsToldOfJSONThatIsRefusedUnread`, `TestTheStationIsToldOfAnMQTTPacketThatIsRefusedUnread` and `TestATokenPaysForTheWholeOfABodyThatItOnlyAnnounces` in internal/station/ingest. Expected to fail: `TestSendersThatAReplacedStationHasStrandedAreUnobservedBesideOthers`, `TestStrandedSendersAreUnobservedBesideAsManyNewOnes`, `TestAPolledFeedThatIsStrandedBesideOtherSendersIsUnobserved` and `TestAPolledFeedWhoseDistantStationDiesIsUnobserved` in internal/station.
+| attempt | outcome |
+|---|---|
+| Stay below 1 for as long as a station that has fed the group is dead | All three tests passed. But 27 of 100 seeds of the simulation had `observed` low where nothing was lost, and `TestAChangeOfLeaderThatLosesNothingLeavesAllObserved` failed |
+| Keep the estimate after the station is replaced | Two of about a thousand seeds had it low for good |
+| Count a dead station's own traffic as lost until it is replaced | `TestAFallInTrafficIsObservedOnceADeadStationsSendersHaveMoved` failed |
+| Expect a feed's last poll again | Three of some 300 seeds had it low where nothing was lost |
+
+Vehicles' ids were not tried. They would tell some of these runs apart, but not those whose ids change, as in the tests, and [they may be used only to count a reading once](../../docs/security.md#vehicles).
+Nothing is left to try. [The guarantees](../../docs/guarantees.md#an-outage-does-not-look-like-empty-roads) list the limits.
+
+**Cost.**
+
+- `observed` errs low: for up to ten seconds when a silent station's senders have moved, when traffic falls just as a station dies, and on an empty road while a station that has fed it is dead and not replaced.
+  "Just as" reaches back by the grace, since senders may lag by that much. It does not if the fall is more than that station's senders could explain, and the leader knows their number.
+- Up to six empty messages after a router's last reading for a group. A prompt in each round to an absent station, and up to two lookups a second while a distant one is absent. A group with no readings prompts each station that has fed it every ten seconds or so.
+- Two new kinds of log entry, and their fields in snapshots. Programs before 0.4.0 cannot read the first, and those before 0.6.0 the second, which is written whenever the list changes.
+
+**Test.** All but the last two rows are in internal/station/unobserved_test.go.
+
+| case | tests |
+|---|---|
+| A station is paused or dead | `TestTheReadingsThatWaitAtAPausedStationAreUnobserved`, `TestReadingsThatAStationNeverReadsAreUnobserved`, `TestStrandedSendersAreUnobservedUntilTheyOrTheirStationAreBack`, `TestAFewIrregularSendersThatAreStrandedDoNotLookLikeEmptyRoads` |
+| The leader changes | `TestStrandedSendersStayUnobservedThroughAChangeOfLeader`, `TestStrandedSendersStayUnobservedThroughTwoChangesOfLeader`, `TestSendersAreUnobservedIfTheirStationDiesTogetherWithTheLeader`, `TestStrandedSendersStayUnobservedInASuccessorLog` |
+| A polled feed | `TestAFeedIsUnobservedIfItsStationDiesBetweenTwoPolls`, `TestAPolledFeedIsUnobservedHoweverItsStationIsLost`, `TestAPolledFeedIsUnobservedIfItsStationDiesLongAfterAChangeOfLeader`, `TestAStrandedPolledFeedStaysUnobservedThroughAChangeOfLeader`, `TestAPolledFeedWhoseDistantStationDiesIsUnobserved` |
+| Nothing is lost | `TestSendersThatStopLeaveAllObserved`, `TestAFallInTrafficJustBeforeAStationDiesIsChargedOnlyIfItsSendersCouldExplainIt` |
+| A distant station, in internal/lab/sim | `TestWhatADistantStationStrandsIsUnobservedUntilItIsBackOrReplaced`, `TestARoadThatLostAllItsSendersIsUnobservedUntilTheirDistantStationIsForgotten` |
+| JSON, in internal/station/ingest | `TestTheStationIsToldOfJSONThatIsRefusedUnread`, `TestTheStationIsToldOfAnMQTTPacketThatIsRefusedUnread`, `TestATokenPaysForTheWholeOfABodyThatItOnlyAnnounces` |

@@ -17,7 +17,7 @@ func (s span) partOf(a *api.Answer) float64 {
 
 // checkObserved says what is wrong with a complete answer's observed fraction.
 func (c *cluster) checkObserved(q *query, a *api.Answer) string {
-	if a.Observed < 1 {
+	if q.observed = a.Observed; a.Observed < 1 {
 		c.tally["answers not fully observed"]++
 		if slices.ContainsFunc(c.faultFree, func(s span) bool { return s.partOf(a) == 1 }) {
 			return "though nothing kept a reading from being saved"

@@ -8,9 +8,11 @@ import (
 )
 
 // usePartialViews enlarges a city that has not started yet, and lets each station hear of as little of it as possible.
-func (c *cluster) usePartialViews() {
+func (c *cluster) usePartialViews() { c.usePartialViewsWith(6) }
+
+func (c *cluster) usePartialViewsWith(moreStations int) {
 	f := c.city.File
-	for range 6 {
+	for range moreStations {
 		m := c.add(view.Station)
 		c.After(c.Between(0, 500*ms), func() { c.start(m) })
 		f.Stations = append(f.Stations, city.Station{ID: m.self.Station, Lon: west + side*c.Random.Float64(), Lat: south + side*c.Random.Float64()})

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"strconv"
+	"strings"
 
 	"github.com/gridline/gridline/internal/model/grid"
 )
@@ -16,6 +17,12 @@ type StationID int32
 
 // Name is the name of the station's node.
 func (id StationID) Name() string { return "station-" + strconv.Itoa(int(id)) }
+
+// StationNamed is the inverse of Name.
+func StationNamed(name string) (id StationID, ok bool) {
+	number, err := strconv.Atoi(strings.TrimPrefix(name, "station-"))
+	return StationID(number), err == nil && StationID(number).Name() == name
+}
 
 // A Station is a roadside station's id and position.
 type Station struct {

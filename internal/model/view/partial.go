@@ -34,7 +34,7 @@ type Directory struct {
 	Nodes   map[string]Node
 }
 
-// LookUp returns the directory of those of some groups that the view has.
+// LookUp returns the directory of those of some groups that the view has. It has each one's own station, member or not, unless that is forgotten.
 func (v *View) LookUp(groups []city.StationID) Directory {
 	d := Directory{Members: map[city.StationID][]city.StationID{}, Nodes: map[string]Node{}}
 	for _, id := range groups {
@@ -43,8 +43,8 @@ func (v *View) LookUp(groups []city.StationID) Directory {
 			continue
 		}
 		d.Members[id] = g.Members
-		for _, member := range g.Members {
-			if n, joined := v.Nodes[member.Name()]; joined {
+		for _, station := range append(slices.Clip(g.Members), id) {
+			if n, joined := v.Nodes[station.Name()]; joined {
 				d.Nodes[n.Name] = n
 			}
 		}

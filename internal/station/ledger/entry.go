@@ -28,6 +28,7 @@ const (
 	kindShed       // then CBOR
 	kindExpected   // then CBOR
 	kindLoss       // then a second
+	kindFeeders    // then CBOR
 )
 
 // BatchesEntry makes an entry in buf of any number of checked batches that lie end to end. The log must have all of an
@@ -97,6 +98,8 @@ func (l *Ledger) Apply(index uint64, entry []byte, o Observer) error {
 		return applyCBOR(l.countShed, body, o)
 	case kindExpected:
 		return applyCBOR(l.expect, body, o)
+	case kindFeeders:
+		return applyCBOR(l.setFeeders, body, o)
 	case kindClose:
 		return applyCBOR(l.close, body, o)
 	default:

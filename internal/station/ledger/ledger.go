@@ -22,6 +22,7 @@
 //
 // A leader logs the seconds in which its group was down, and how many readings of each second were shed. That changes no
 // status. The frames say so, so that neither an outage nor an overload is mistaken for empty roads.
+// It also logs which stations have fed the group, so that the next leader knows whom to miss.
 //
 // # Slot transfers
 //
@@ -91,6 +92,7 @@ type Ledger struct {
 	unobserved []Unobserved // those that end after the newest sealed second
 	shed       []Shed       // one for each open second that has any
 	expected   []Expected
+	feeders    Feeders
 
 	// framed and usual are the traffic of the last frame that was made, and of the last two that were sealed.
 	// Members may differ in them, so they reach a frame only by way of an entry.

@@ -21,6 +21,7 @@ type snapshot struct {
 	Unobserved              []Unobserved         `cbor:",omitempty"`
 	Shed                    []Shed               `cbor:",omitempty"`
 	Expected                []Expected           `cbor:",omitempty"`
+	Feeders                 Feeders              `cbor:",omitempty"`
 	Jumps                   []view.Jump          `cbor:",omitempty"`
 	SavedTerms              []view.SavedTerm     `cbor:",omitempty"`
 }
@@ -33,7 +34,7 @@ func (l *Ledger) CanSnapshot() bool { return l.decoder.Len() == 0 }
 func (l *Ledger) Snapshot() []byte {
 	s := snapshot{
 		Sealed: l.sealed, Accepted: l.accepted, Begun: l.begun, SealIntent: l.intent, Closed: l.closed,
-		Unobserved: l.unobserved, Shed: l.shed, Expected: l.expected, Jumps: l.Jumps, SavedTerms: l.SavedTerms,
+		Unobserved: l.unobserved, Shed: l.shed, Expected: l.expected, Feeders: l.feeders, Jumps: l.Jumps, SavedTerms: l.SavedTerms,
 	}
 	for _, h := range l.holdings.all {
 		s.Transfers = append(s.Transfers, h.transfers...)
@@ -68,6 +69,7 @@ func Restore(c Config, b []byte) (*Ledger, error) {
 	l.unobserved = s.Unobserved
 	l.shed = s.Shed
 	l.expected = s.Expected
+	l.feeders = s.Feeders
 	l.Jumps = s.Jumps
 	l.SavedTerms = s.SavedTerms
 	l.known = l.FirstUnusedSecond()

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
@@ -60,6 +61,17 @@ func (e Expected) exceeds(readings int) bool { return readings < int(e.Readings)
 func (e Expected) Entry() []byte { return encode(kindExpected, e) }
 
 func (l *Ledger) expect(e Expected, _ Observer) { l.expected = append(l.expected, e) }
+
+// Feeders are the stations that have had readings for the group, each once. They change no frame.
+type Feeders []city.StationID
+
+// Entry returns the entry that replaces the list.
+func (f Feeders) Entry() []byte { return encode(kindFeeders, f) }
+
+func (l *Ledger) setFeeders(f Feeders, _ Observer) { l.feeders = f }
+
+// Feeders returns the last list that was logged.
+func (l *Ledger) Feeders() Feeders { return l.feeders }
 
 // Traffic is how many readings a second had.
 type Traffic struct {

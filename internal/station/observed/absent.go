@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/station/ledger"
 )
@@ -31,16 +30,27 @@ type absence struct {
 	unclearThrough reading.Second
 
 	usual, margin uint32 // as in ledger.Expected
-	idle          bool   // it had no readings just before, and so matters only while it has a seat
+	own           uint32 // how many of those readings came through it, if that is known and not 0
+	idle          bool   // it is not known to have had readings just before, and so matters only until it is replaced
+	unseated      bool   // the directory says that it has left its own group
 }
 
 // chanceLimit returns the most that a second may lack by chance if it is to have any readings.
 func (a absence) chanceLimit() uint32 { return min(a.margin, a.usual-1) }
 
-// newAbsence returns one that is judged by the group's last seconds. Its usual traffic is 0 if the group has never had any.
-func (t *Tracker) newAbsence(from, unclearThrough reading.Second) absence {
+// afterEarlierFall lowers the usual traffic if it fell before the absence, in a second that was still open then.
+// The station's own senders may lag by as much as the grace, so the fall must be more than all of them would explain.
+func (a absence) afterEarlierFall(last ledger.Traffic) absence {
+	if level := last.Estimated + a.own; last.Second < a.from && a.own > 0 && level+a.margin < a.usual {
+		a.usual, a.margin = level, uint32(chanceRoots*math.Sqrt(float64(level)))
+	}
+	return a
+}
+
+// newAbsence returns one that is judged by a log's last seconds. Its usual traffic is 0 if the group is known never to have had any.
+func newAbsence(l *ledger.Ledger, from, unclearThrough reading.Second) absence {
 	a := absence{from: from, unclearThrough: unclearThrough}
-	if a.usual, a.margin = usualAndMargin(t.ledger.Usual()); a.usual == 0 && t.ledger.HasSavedAny() {
+	if a.usual, a.margin = usualAndMargin(l.Usual()); a.usual == 0 && (l.HasSavedAny() || l.Self.Epoch > 0) {
 		a.usual, a.idle = 1, true
 	}
 	return a
@@ -49,9 +59,11 @@ func (t *Tracker) newAbsence(from, unclearThrough reading.Second) absence {
 func (t *Tracker) noteAbsent(name string, from, unclearThrough reading.Second) {
 	a, known := t.absent[name]
 	if !known {
-		if a = t.newAbsence(from, unclearThrough); a.usual == 0 {
+		if a = newAbsence(t.ledger, from, unclearThrough); a.usual == 0 {
 			return
 		}
+		r := t.routers[name]
+		a.own = uint32(max(r.usual[0], r.usual[1]))
 	}
 	a.unclearThrough = unclearThrough
 	t.absent[name] = a
@@ -60,18 +72,7 @@ func (t *Tracker) noteAbsent(name string, from, unclearThrough reading.Second) {
 // Forget is called when a station has left the cluster for good.
 func (t *Tracker) Forget(name string) {
 	delete(t.routers, name)
-	delete(t.promptAt, name)
-	delete(t.absent, name)
-}
-
-// hasSeat reports whether a station is known to be a member of any group.
-func (t *Tracker) hasSeat(name string) bool {
-	for _, g := range t.view.Groups {
-		if slices.ContainsFunc(g.Members, func(id city.StationID) bool { return id.Name() == name }) {
-			return true
-		}
-	}
-	return false
+	t.endAbsence(name)
 }
 
 // usualAndMargin returns the least traffic of some seconds, but at least 1 if they had any, and by how much a later one may have less by chance.
@@ -94,19 +95,26 @@ func (t *Tracker) lacks(second reading.Second, a absence) bool {
 	return t.ledger.FallsShort(ledger.Expected{Second: second, Readings: a.usual, Margin: a.chanceLimit()})
 }
 
+func (t *Tracker) trafficIsBack(a absence) bool {
+	last := t.ledger.Usual()[0]
+	return last.Second > a.unclearThrough && last.Counted >= a.usual-a.chanceLimit()
+}
+
 // expectedOfAbsent returns how many readings a second should have, if no sender was stranded by a station that is absent.
 func (t *Tracker) expectedOfAbsent(second reading.Second) ledger.Expected {
 	expected := ledger.Expected{Second: second}
-	last := t.ledger.Usual()[0]
 	for _, name := range slices.Sorted(maps.Keys(t.absent)) {
 		a := t.absent[name]
+		if len(t.absent) == 1 {
+			a = a.afterEarlierFall(t.ledger.Usual()[0])
+			t.absent[name] = a
+		}
 		long := second > a.from+maxHeldUp
-		if long && !t.hasSeat(name) {
+		if long && t.isReplaced(name) {
 			a.margin = a.usual - 1
 		}
-		if a.idle && !t.hasSeat(name) || last.Second > a.unclearThrough && last.Counted >= a.usual-a.chanceLimit() {
-			delete(t.absent, name)
-			delete(t.promptAt, name)
+		if a.idle && t.isReplaced(name) || t.trafficIsBack(a) {
+			t.endAbsence(name)
 			continue
 		}
 		if long { // Chance may leave a road without any readings, but hardly for so long.

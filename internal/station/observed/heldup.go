@@ -59,6 +59,7 @@ func (t *Tracker) NoteRouter(now node.Now, name string, fed bool) {
 	}
 	if _, hasFed := t.promptAt[name]; fed || hasFed {
 		t.promptAt[name] = now.Mono + promptIdleAfter
+		t.feedersChanged = t.feedersChanged || !hasFed
 	}
 	if known && t.isOverdue(now, r) {
 		r.stoppedAt, r.resumedAt = r.heardAt, now.Mono
@@ -93,7 +94,6 @@ func (t *Tracker) Overdue(now node.Now) []string {
 			names = append(names, name)
 		}
 	}
-	names = slices.DeleteFunc(names, func(name string) bool { return name == distant })
 	slices.Sort(names)
 	return slices.Compact(names)
 }

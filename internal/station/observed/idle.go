@@ -9,7 +9,7 @@ import (
 
 // A feed that is polled leaves no fall in the traffic if its station dies between two polls. So a group that gets no readings at all
 // must go on hearing from each station that has had some for it. If one is silent for long, the group is unobserved until that
-// station is back or has no seat, or a reading comes through another.
+// station is back or replaced, or a reading comes through another.
 
 // promptIdleAfter is how long such a station may be silent before it is prompted. One that is cut off breaks no connection.
 const promptIdleAfter = 10 * time.Second

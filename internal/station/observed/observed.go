@@ -1,6 +1,6 @@
 // Package observed finds the seconds whose frames will not show all of the traffic, so that they are not mistaken for empty roads.
 //
-// There are four causes: the group was down, readings were shed, a station that takes them was held up or is gone (heldup.go, absent.go, idle.go), or a
+// There are four causes: the group was down, readings were shed, a station that takes them was held up or is gone (heldup.go, absent.go, idle.go, feeders.go), or a
 // feed is wholly late. Only the leader can tell.
 // It logs what it knows of a second before it closes that second, and every member then marks the same frames.
 package observed
@@ -39,6 +39,7 @@ type Tracker struct {
 	schedule *rounds.Schedule
 	view     *view.View
 	ledger   *ledger.Ledger
+	past     *ledger.Ledger // for the start of the term
 	horizon  reading.Second // of resends
 
 	lastRound time.Duration
@@ -63,24 +64,30 @@ type Tracker struct {
 
 	began     time.Duration // the term
 	routers   map[string]router
-	promptAt  map[string]time.Duration // for each station that has had readings for the group, unless it is heard before
+	promptAt  map[string]time.Duration // for each feeder, unless it is heard before
 	absent    map[string]absence
 	judged    reading.Second // the newest second that was checked for stations that were held up
 	inherited inheritance
 
 	// These are yet to be proposed.
-	expected []ledger.Expected
-	outages  []ledger.Unobserved
-	shed     []ledger.Shed
-	shedDue  bool // a round has begun since all of shed was proposed
+	feedersChanged bool
+	expected       []ledger.Expected
+	outages        []ledger.Unobserved
+	shed           []ledger.Shed
+	shedDue        bool // a round has begun since all of shed was proposed
 }
 
-// New returns the tracker of a leader that has just taken the lead.
-func New(now node.Now, schedule *rounds.Schedule, v *view.View, l *ledger.Ledger) *Tracker {
-	return &Tracker{
-		schedule: schedule, view: v, ledger: l, horizon: reading.Second(l.City.ResendHorizonS), lastRound: now.Mono, resumed: now.Mono,
+// New returns the tracker of a leader that has just taken the lead. Past is the ledger that knows the group's last traffic: l, or its predecessor's.
+func New(now node.Now, schedule *rounds.Schedule, v *view.View, l, past *ledger.Ledger) *Tracker {
+	t := &Tracker{
+		schedule: schedule, view: v, ledger: l, past: past, horizon: reading.Second(l.City.ResendHorizonS), lastRound: now.Mono, resumed: now.Mono,
 		lateByStamp: map[reading.Second]int{}, began: now.Mono, routers: map[string]router{}, promptAt: map[string]time.Duration{}, absent: map[string]absence{},
+		feedersChanged: past != l,
 	}
+	for _, id := range past.Feeders() {
+		t.promptAt[id.Name()] = now.Mono + promptIdleAfter
+	}
+	return t
 }
 
 // NoteRound detects when the leader itself has been held up, or without a lease.
@@ -220,6 +227,7 @@ func (t *Tracker) followStamps() {
 // whether all were taken. None of those seconds may be closed until then.
 // Once in a round it offers the counts of later seconds too, since those of its own station's router would be lost with it.
 func (t *Tracker) Propose(closed, through reading.Second, propose func(entry []byte, oldest reading.Second) bool) bool {
+	t.proposeFeeders(propose)
 	for ; len(t.outages) > 0; t.outages = t.outages[1:] {
 		if !propose(t.outages[0].Entry(), t.outages[0].From) {
 			return false

@@ -38,6 +38,15 @@ func (l *lookup) add(now node.Now, q *sendQueue) {
 	}
 }
 
+// LookUp asks for the directory of some groups, unless it has just done so.
+func (r *Router) LookUp(now node.Now, groups []city.StationID) {
+	var l lookup
+	for _, group := range groups {
+		l.add(now, r.queueFor(group))
+	}
+	r.lookUp(l)
+}
+
 // lookUp asks the mergers, and the coordinators too if the mergers have failed to reply.
 func (r *Router) lookUp(l lookup) {
 	if len(l.groups) == 0 {

@@ -1,0 +1,137 @@
+package sim_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+)
+
+// A road is one cell of an otherwise empty city, with a query over it.
+type road struct {
+	*cluster
+	cell    grid.Cell
+	query   *query
+	leader  *machine
+	distant *machine // in the view of none of the group's members
+}
+
+// roadOfALargeCity starts a city with partial views, and chooses a road.
+func (c *cluster) roadOfALargeCity() *road {
+	c.usePartialViewsWith(24)
+	c.replaceAfter = 90 * s
+	c.settle()
+	for cell := range grid.Cell(c.city.Grid.Cells()) {
+		home := c.city.Home(cell)
+		for _, m := range c.all(view.Station) {
+			knows := func(id city.StationID) bool { return c.machine(id.Name()).Knows(m.Name) }
+			if slices.ContainsFunc(c.view.Groups[home].Members, knows) {
+				continue
+			}
+			box := c.city.Grid.Bounds(cell)
+			middle := grid.Box{Min: grid.Point{X: box.Min.X + 10, Y: box.Min.Y + 10}, Max: grid.Point{X: box.Max.X - 10, Y: box.Max.Y - 10}}.Degrees()
+			area := api.Box(middle[0], middle[1], middle[2], middle[3])
+			c.subscribe()
+			q := c.create(api.Query{Area: area, Quantiles: []float64{0.5}, WindowS: 1, RefreshS: 1, PatienceS: new(5.0)}, 0)
+			return &road{cluster: c, cell: cell, query: q, leader: c.machine(home.Name()), distant: m}
+		}
+	}
+	panic("no station is distant from any group")
+}
+
+// feed offers readings to a station, whose senders can reach no other.
+func (r *road) feed(station *machine, readings int) {
+	if !station.Running() {
+		return
+	}
+	batch := make([]reading.Reading, readings)
+	for i := range batch {
+		batch[i] = reading.Reading{Vehicle: r.Random.Uint64(), Time: r.Millis(), Position: r.pointIn(r.cell)}
+		r.record.Ack(batch[i], reading.Unknown)
+	}
+	r.send(station, batch, false)
+}
+
+// expect requires the road to be wholly observed, or not, for a span that begins after a delay.
+func (r *road) expect(observed bool, after, span time.Duration) {
+	r.Run(after)
+	for range span / s {
+		if r.Run(s); (r.query.observed == 1) != observed {
+			r.violation("%.3f of the road is observed", r.query.observed)
+		}
+	}
+}
+
+func (r *road) changeLeader() { r.inject(crash, r.leader, 3*s) }
+
+func TestWhatADistantStationStrandsIsUnobservedUntilItIsBackOrReplaced(t *testing.T) {
+	t.Parallel()
+	feeds := map[string]func(*road){
+		"a polled feed": func(r *road) { r.feed(r.distant, 50) },
+		"senders beside others": func(r *road) {
+			other := r.machine(r.view.Groups[r.leader.self.Station].Members[1].Name())
+			r.Every(100*ms, func() {
+				r.feed(r.distant, 3)
+				r.feed(other, 1)
+			})
+		},
+	}
+	losses := map[string]func(*road){
+		"under one leader":         func(r *road) { r.distant.Kill() },
+		"after a change of leader": func(r *road) { r.changeLeader(); r.expect(true, 20*s, 15*s); r.distant.Kill() },
+		"with the leader":          func(r *road) { r.distant.Kill(); r.changeLeader() },
+		"before the leader":        func(r *road) { r.distant.Kill(); r.Run(20 * s); r.changeLeader(); r.expect(false, 0, 15*s) },
+	}
+	ends := map[string]func(*road){
+		"back":     func(r *road) { r.start(r.distant) },
+		"replaced": func(r *road) { r.Run(r.replaceAfter) },
+	}
+	for feed, begin := range feeds {
+		for loss, lose := range losses {
+			for end, heal := range ends {
+				t.Run(feed+", "+loss+", "+end, func(t *testing.T) {
+					checkRoads(t, func(r *road) {
+						begin(r)
+						r.expect(true, 10*s, 5*s)
+						lose(r)
+						r.expect(false, 30*s, 10*s)
+						heal(r)
+						r.expect(true, 10*s, 5*s)
+						r.changeLeader()
+						r.expect(true, 10*s, 20*s)
+					})
+				})
+			}
+		}
+	}
+}
+
+func TestARoadThatLostAllItsSendersIsUnobservedUntilTheirDistantStationIsForgotten(t *testing.T) {
+	t.Parallel()
+	checkRoads(t, func(r *road) {
+		r.Every(100*ms, func() { r.feed(r.distant, 3) })
+		r.expect(true, 10*s, 5*s)
+		r.distant.Kill()
+		r.expect(false, 10*s, r.replaceAfter+10*s)
+		r.changeLeader()
+		r.expect(false, 0, 30*s)
+		r.forget([]*machine{r.distant})
+		r.expect(true, 10*s, 20*s)
+	})
+}
+
+// checkRoads runs one seed, unless the flags ask for more.
+func checkRoads(t *testing.T, scenario func(*road)) {
+	simulateAll(*firstSeed, seeds(1, 1), func(c *cluster) { scenario(c.roadOfALargeCity()) }, func(seed uint64, c *cluster) bool {
+		if c.violated != "" {
+			t.Errorf("seed %d: %s\n%s", seed, c.violated, strings.Join(c.lines, "\n"))
+		}
+		return !t.Failed()
+	})
+}

@@ -1,0 +1,82 @@
+package observed
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/ownership"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/station/ledger"
+)
+
+// A group's feeders are the stations that have had readings for it. The log names them, so that a new leader knows whom to miss.
+// One leaves the list when its absence has ended without it: the traffic is back, or it has been replaced or forgotten.
+//
+// In a large city a feeder may lie beyond the leader's view. The directory then tells its address, and whether it has been replaced.
+
+// proposeFeeders logs the list if it has changed. No seal waits for that.
+func (t *Tracker) proposeFeeders(propose func(entry []byte, oldest reading.Second) bool) {
+	if t.feedersChanged {
+		t.feedersChanged = !propose(ledger.Feeders(stationsNamed(slices.Collect(maps.Keys(t.promptAt)))).Entry(), ownership.Forever)
+	}
+}
+
+func (t *Tracker) endAbsence(name string) {
+	if _, hasFed := t.promptAt[name]; hasFed {
+		t.feedersChanged = true
+	}
+	delete(t.promptAt, name)
+	delete(t.absent, name)
+}
+
+// ToLookUp returns the absent stations that have no seat in a partial view. The directory lists each with its own group.
+func (t *Tracker) ToLookUp() []city.StationID {
+	if !t.view.Partial() {
+		return nil
+	}
+	return stationsNamed(slices.DeleteFunc(slices.Collect(maps.Keys(t.absent)), t.hasSeat))
+}
+
+// NoteDirectory takes a reply to any lookup.
+func (t *Tracker) NoteDirectory(d view.Directory) {
+	for id, members := range d.Members {
+		a, absent := t.absent[id.Name()]
+		if !absent || t.hasSeat(id.Name()) {
+			continue
+		}
+		if _, joined := d.Nodes[id.Name()]; joined {
+			a.unseated = !slices.Contains(members, id)
+			t.absent[id.Name()] = a
+		} else {
+			t.Forget(id.Name())
+		}
+	}
+}
+
+// isReplaced reports whether the coordinators have given an absent station's seats to others.
+func (t *Tracker) isReplaced(name string) bool {
+	return !t.hasSeat(name) && (!t.view.Partial() || t.absent[name].unseated)
+}
+
+// hasSeat reports whether a station is a member of any group in the view.
+func (t *Tracker) hasSeat(name string) bool {
+	for _, g := range t.view.Groups {
+		if slices.ContainsFunc(g.Members, func(id city.StationID) bool { return id.Name() == name }) {
+			return true
+		}
+	}
+	return false
+}
+
+// stationsNamed returns their ids in order.
+func stationsNamed(names []string) (ids []city.StationID) {
+	for _, name := range names {
+		if id, ok := city.StationNamed(name); ok {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
