@@ -8,6 +8,7 @@ Fixed. Late answers.
 
 **Fix.** When the cores are full and work has waited half a second in two rounds running, a station also limits the JSON that it decodes. That limit halves in each such round, and rises while there is room.
 A request beyond it gets 503 unread, and an MQTT message is refused undecoded. They lower `observed` for the groups for which the station last had readings.
+On real processes, `review/aimed.py flood` then had no `incomplete` window at 510,000 readings a second, and the slowest answer took 1.9 s. 0.4.0 had one at 476,000, and took 2.3 s. That is one run of each, on two cores.
 
 **Cost.** During such a flood, modest senders of JSON are refused too. What is counted is then no fair sample of vehicles, and `observed` is an estimate from bytes.
 The first seconds of a flood can still be late, and a request still costs its headers.

@@ -10,6 +10,7 @@ Fixed. Faulty test.
 
 There was also a chance, put at 1 in 300, that none of 30 blackouts cost a reading: each station skipped every other sync by itself, and three had to have done so together. Now all skip theirs in the first half of each second. They skip as many as before, and the loss is of the same kind.
 Two blackouts then showed the bug in 9 runs of 10, against 5 of 9. At that rate 30 miss it less than once in a million runs. The check gets about twice as many losses in which to notice one.
+On crowded cores, two blackouts showed it in only 8 runs of the 17 that ended within 90 s. That is the old rate, at which 30 miss it about once in 10,000 runs and 15 once in 100. So their number was not lowered.
 
 **Cost.** None.
 
