@@ -152,7 +152,7 @@ func TestASuccessorBesideARebootedMemberBeginsWhenTheLeasesAreOver(t *testing.T)
 	var leasedUntil int64 // for the dead member, or for the earlier process of the rebooted one
 	w.Tap = func(_, to string, m wire.Message) {
 		if reply, ok := m.(*wire.ViewUpdate); ok && reply.Lease != nil && (to == dead.Name() || to == members[1].Name()) {
-			leasedUntil = w.Millis() + limits.LogLease.Milliseconds()
+			leasedUntil = reply.Lease.From.Wall + limits.LogLease.Milliseconds()
 		}
 	}
 	w.Run(5 * time.Second)

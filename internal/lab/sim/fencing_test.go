@@ -538,16 +538,26 @@ func (c *cluster) twoFoldersAreMoved() {
 
 func TestSavingResumesInTimeAfterARebootBesideADeadMember(t *testing.T) {
 	t.Parallel()
-	checkRebootBesideADeadMember(t, 5*s)
+	checkRebootBesideADeadMember(t, func(c *cluster) { c.Run(5 * s) })
 }
 
 func TestSavingResumesInTimeAfterAnInstantRebootBesideADeadMember(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "a-reboot-delayed-a-successor")
-	checkRebootBesideADeadMember(t, 0)
+	checkRebootBesideADeadMember(t, func(c *cluster) { c.Run(0) })
 }
 
-func checkRebootBesideADeadMember(t *testing.T, bootTime time.Duration) {
+func TestSavingResumesInTimeAfterARebootBesideADeadMemberUnderANewLeader(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a-reboot-delayed-a-successor")
+	checkRebootBesideADeadMember(t, func(c *cluster) {
+		old := c.leader()
+		old.Kill()
+		c.await(resumeLimit, func() bool { return c.leader() != old })
+		c.start(old)
+	})
+}
+
+func checkRebootBesideADeadMember(t *testing.T, whileItBoots func(*cluster)) {
 	checkSeeds(t, 12, func(c *cluster) {
 		c.replaceAfter = time.Minute
 		c.runScenario(func(c *cluster) {
@@ -562,7 +572,7 @@ func checkRebootBesideADeadMember(t *testing.T, bootTime time.Duration) {
 			comeBack := powerLoss(c, members[0])
 			c.Run(c.Between(0, 3*s))
 			boot := powerLoss(c, members[1])
-			c.Run(bootTime)
+			whileItBoots(c)
 			members[1].self.Socket = 2
 			boot()
 			c.demandProgress(members[0])
