@@ -61,10 +61,14 @@ func (s *Station) LiveFrom(now node.Now) int64 {
 
 // shedding returns which readings the station has no room for.
 func (s *Station) shedding(now node.Now) wire.Shedding {
-	if s.meter.UplinkWait(now, s.unsent) > admission.MaxUplinkWait || s.keepsVoterWaiting(now) {
+	if s.uplinkFull(now) || s.keepsVoterWaiting(now) && !s.meter.UplinkHasRoom() {
 		return wire.Shedding{Vehicles: reading.Whole, Old: true}
 	}
 	return wire.Shedding{Vehicles: s.admission.Shedding(now), Old: s.admission.ShedsOld()}
+}
+
+func (s *Station) uplinkFull(now node.Now) bool {
+	return s.meter.UplinkWait(now, s.unsent) > admission.MaxUplinkWait
 }
 
 // unsent returns about how many bytes the next round will send. A leader sends its backlog to two followers.

@@ -1,13 +1,16 @@
 package station
 
 import (
+	"slices"
 	"time"
 
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/station/acks"
+	"github.com/gridline/gridline/internal/station/admission"
 	"github.com/gridline/gridline/internal/station/ledger"
 	"github.com/gridline/gridline/internal/station/observed"
 	"github.com/gridline/gridline/internal/station/proposer"
@@ -67,7 +70,7 @@ func newLeader(now node.Now, m *member) *leader {
 	})
 	l.transfers = transfers.New(transfers.Config{
 		View: s.view, Ledger: m.ledger, Stopped: m.log.Stopped, Send: s.send, Propose: l.proposeTransferStep, Begun: l.reconcileSoon,
-		Note: l.signedNote, Replacing: l.beforeReplacing,
+		Note: l.signedNote, Replacing: l.beforeReplacing, UplinkFull: s.uplinkFull,
 	})
 	if m.log.FollowsRestart() {
 		l.observed.NoteRestart()
@@ -98,6 +101,8 @@ func (l *leader) admit(now node.Now, from acks.Origin, b packed.Batch) {
 		l.member.lookups.Add(now, from, b)
 	case l.mayReopen(now, b.Second()):
 		l.station.replies.Unknown(from)
+	case l.overfillsUplink(b):
+		l.refuse(now, from, b)
 	default:
 		l.observed.NoteOnTime(from.Router, b.Second(), b.Len())
 		if l.proposer.Add(now, from, b) {
@@ -106,6 +111,22 @@ func (l *leader) admit(now node.Now, from acks.Origin, b packed.Batch) {
 		l.extraCommitAt = min(l.extraCommitAt, l.extraCommitFor(now, b.Second()))
 		l.wake = min(l.wake, l.extraCommitAt)
 	}
+}
+
+// overfillsUplink reports whether a stated uplink needs twice the longest wait to commit a batch, behind what the leader has already taken.
+// Routers are asked to shed well before that. But what they have held, as during an election, arrives all at once.
+func (l *leader) overfillsUplink(b packed.Batch) bool {
+	s := l.station
+	width := s.meter.UplinkLimit()
+	if width == 0 || len(l.log.Voters()) < 2 {
+		return false
+	}
+	backlog, _ := l.proposer.Bytes()
+	if backlog > 0 { // A batch of any size may go first.
+		backlog += len(b)
+	}
+	room := int(width*admission.MaxUplinkWait.Seconds()) - backlog // for each of two followers
+	return !slices.ContainsFunc(l.log.Voters(), func(id city.StationID) bool { return id != s.ID && s.Env.Queued(id.Name()) <= room })
 }
 
 // noteForwarded tells admission control of readings that another station has received for this group.

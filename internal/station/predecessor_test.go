@@ -326,17 +326,31 @@ func TestANewLogClaimsNoSlotsThatACutOffDestinationHasByAForgottenTransfer(t *te
 	}
 }
 
+// stateUplink gives a station an uplink of some bytes a second, and tells it so.
+func (s *testNode) stateUplink(width int) {
+	s.SetUplink(width)
+	s.station.meter.Usage = func(node.Now) node.Usage { return node.Usage{Uplink: s.Sending, UplinkLimit: float64(width)} }
+}
+
 // What waits for a voter that has lost power does not wait for the uplink, and no refusal can bring that voter back.
 func TestAStationWithAnIdleUplinkServesOtherGroupsWhileASuccessorsOtherVoterIsOff(t *testing.T) {
-	const uplink = 20_000
+	checkOtherGroupsAreServed(t, func(w *testCluster) { w.nodes[1].PowerOff() })
+}
+
+func TestAStationWithAnIdleUplinkServesOtherGroupsWhileASuccessorsOtherVoterHasASlowLink(t *testing.T) {
+	checkOtherGroupsAreServed(t, func(w *testCluster) {
+		w.Impair(sim.Across(w.nodes[0].Name, w.nodes[1].Name), sim.Conditions{PerByte: time.Second / 2000})
+	})
+}
+
+func checkOtherGroupsAreServed(t *testing.T, troubleVoter func(*testCluster)) {
 	w := newTestCluster(t, 1)
 	home := w.nodes[0]
-	home.SetUplink(uplink)
-	home.station.meter.Usage = func(node.Now) node.Usage { return node.Usage{Uplink: home.Sending, UplinkLimit: uplink} }
+	home.stateUplink(20_000)
 	w.nodes[2].kill()
 	w.succeed(0)
 	w.Run(10 * time.Second)
-	w.nodes[1].PowerOff()
+	troubleVoter(w)
 	var ofHealthyGroup []*[]reading.Status
 	for range 200 {
 		for range 20 {
@@ -349,5 +363,41 @@ func TestAStationWithAnIdleUplinkServesOtherGroupsWhileASuccessorsOtherVoterIsOf
 	unsaved := slices.DeleteFunc(ofHealthyGroup, func(got *[]reading.Status) bool { return slices.Equal(*got, []reading.Status{reading.Saved}) })
 	if len(unsaved) > 0 {
 		t.Errorf("%d of a healthy group's 200 readings are not saved, the first being %v", len(unsaved), *unsaved[0])
+	}
+}
+
+// An election would have to cross the link that made the follower silent.
+func TestASuccessorsLeaderOutlastsAShortSilenceOfItsOtherVoterAndReportsIt(t *testing.T) {
+	w := newTestCluster(t, 1)
+	home := w.nodes[0]
+	w.nodes[2].kill()
+	w.succeed(0)
+	w.Run(10 * time.Second)
+	w.nodes[1].Pause()
+	w.Run(3 * time.Second)
+	var h wire.Heartbeat
+	home.Do(func(now node.Now) { home.station.FillHeartbeat(now, &h) })
+	load := h.Station.Groups[slices.IndexFunc(h.Station.Groups, func(g wire.GroupLoad) bool { return g.Group == 0 && g.Epoch == 1 })]
+	if !load.Leading || !slices.Equal(load.Awaited, []city.StationID{1}) {
+		t.Errorf("it leads: %v, and waits for %v", load.Leading, load.Awaited)
+	}
+}
+
+func TestALeaderTakesNoMoreOfABurstThanItsUplinkSoonCarries(t *testing.T) {
+	const uplink = 10_000
+	w := newTestCluster(t, 1)
+	home := w.nodes[0]
+	home.stateUplink(uplink)
+	w.Run(3 * time.Second)
+	before := home.Sent
+	for _, router := range w.nodes[1:] {
+		var burst []reading.Reading
+		for range 300 {
+			burst = append(burst, w.reading(w.view.City.CellsOf(0)[0], w.Millis()))
+		}
+		router.offer(burst...)
+	}
+	if w.Run(500 * ms); home.Sent-before > 3*uplink/2 {
+		t.Errorf("it has queued %d bytes", home.Sent-before)
 	}
 }

@@ -62,10 +62,11 @@ func (gm *Manager) stopStalledLogs(now node.Now, b *state.Batch) {
 	}
 }
 
-// awaitsOne returns the station that a log without a leader is waiting for, if some member names exactly one.
+// awaitsOne returns the station that a log without a working leader is waiting for, if some member names exactly one.
 func (gm *Manager) awaitsOne(now node.Now, id city.StationID, g view.Group) (absent city.StationID, ok bool) {
 	// A leader that has missed a heartbeat may be the absent station, so the wait is timed from then.
-	if leader, report := gm.Registry.GroupLeader(now, id); report != nil && now.Mono-gm.Registry.ByID[leader].LastSeen <= nodes.TickInterval*3/2 {
+	leader, report := gm.Registry.GroupLeader(now, id)
+	if report != nil && len(report.Awaited) == 0 && now.Mono-gm.Registry.ByID[leader].LastSeen <= nodes.TickInterval*3/2 {
 		return 0, false
 	}
 	// A station that is leaving may still be a voter, and the only one that has restarted.

@@ -39,10 +39,10 @@ func TestThePromisesHoldWhileAMemberIsDeadAndAnotherIsOfferedTwiceItsUplink(t *t
 }
 
 func TestSavingResumesInTimeWhileAMemberIsDeadAndAnotherIsOfferedEightTimesItsUplink(t *testing.T) {
-	long.Only(t, "about one seed in fifty shows it")
+	long.Only(t, "about one seed in 600 shows it")
 	t.Parallel()
 	known.Bug(t, "a-full-uplink-beside-a-dead-member")
-	simulateAll(*firstSeed, seeds(300, 300), (*cluster).deadMemberBesideFloodedUplink, func(seed uint64, c *cluster) bool {
+	simulateAll(*firstSeed, seeds(1000, 1000), (*cluster).deadMemberBesideFloodedUplink, func(seed uint64, c *cluster) bool {
 		if c.violated != "" {
 			t.Errorf("seed %d: %s", seed, c.violated)
 		}
@@ -51,10 +51,11 @@ func TestSavingResumesInTimeWhileAMemberIsDeadAndAnotherIsOfferedEightTimesItsUp
 }
 
 // A station that took readings while its other voter waited would miss the limit in about a quarter of the seeds.
+// With leaders that take any burst, or step down at a short silence, one seed in 25 would.
 func TestAFloodedUplinkRarelyDelaysASuccessor(t *testing.T) {
 	long.Only(t, "it needs many seeds")
 	t.Parallel()
-	const count, allowed = 120, 12
+	const count, allowed = 300, 4
 	missed := 0
 	simulateAll(0, count, (*cluster).deadMemberBesideFloodedUplink, func(seed uint64, c *cluster) bool {
 		if strings.Contains(c.violated, "save nothing") {
@@ -320,4 +321,24 @@ func (c *cluster) observeSeal(g wire.GroupLoad) {
 	if g.Leading && g.Begun != 0 && g.Sealed >= g.Begun && !g.Stopped {
 		c.sealed[g.Group] = max(c.sealed[g.Group], g.Sealed)
 	}
+}
+
+// The successor's leader is slow to step down when its only other voter falls silent. That must not delay the next successor.
+func TestSavingResumesInTimeWhenASuccessorsFollowerDiesAsTheDeadMemberReturns(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, 12, func(c *cluster) {
+		c.replaceAfter = time.Minute
+		c.runScenario(func(c *cluster) {
+			c.settle()
+			members := c.someMembers()
+			comeBack := powerLoss(c, members[0])
+			crash(c, members[1])()
+			c.demandProgress(members[0])
+			c.Run(c.Between(0, s))
+			next := powerLoss(c, members[2])
+			comeBack()
+			c.demandProgress(members[2])
+			next()
+		})
+	}, nil)
 }

@@ -15,8 +15,8 @@ import (
 const (
 	// quorumTimeout is how long a leader goes on without hearing from a majority.
 	quorumTimeout = time.Second
-	// A leader of two voters goes on for longer while the other's replies are only slow. Nobody else can
-	// lead without it, and an election across a full link takes seconds.
+	// A leader of two voters goes on for longer while the other's replies may be only slow. Nobody else can
+	// lead without it, and an election across a full link takes seconds. One large message there looks like silence.
 	pairQuorumTimeout = 4 * time.Second
 )
 
@@ -25,7 +25,7 @@ const (
 func (c *consensus) lead(now node.Now, established bool) time.Duration {
 	due := min(c.leader.widenPin(now, c.pin), c.leader.sendHeartbeats(now))
 	timeout := c.election.timeout(now, quorumTimeout)
-	if c.leader.hearsOnlyOtherVoter(now) {
+	if p := c.leader.onlyOtherVoter(); p != nil && (!p.broken || c.host.heardRecently(now, p.id)) {
 		timeout = pairQuorumTimeout
 	}
 	if !c.leader.hearsQuorum(now, timeout) && now.Mono >= c.host.stalls.graceUntil {

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -88,11 +87,16 @@ func (l *leader) hearsQuorum(now node.Now, within time.Duration) bool {
 	return heard >= l.quorum()
 }
 
-// hearsOnlyOtherVoter reports whether the log has just two voters, and messages of any group still come from the other.
-func (l *leader) hearsOnlyOtherVoter(now node.Now) bool {
-	return len(l.membership.Voters) == 2 && slices.ContainsFunc(l.followers, func(f *follower) bool {
-		return l.isVoter(f.id) && l.host.heardRecently(now, f.id)
-	})
+// onlyOtherVoter returns the follower that a log of two voters cannot do without. It is nil in any other log, and also if l is nil.
+func (l *leader) onlyOtherVoter() *peer {
+	if l != nil && len(l.membership.Voters) == 2 {
+		for _, f := range l.followers {
+			if l.isVoter(f.id) {
+				return l.host.peer(f.id)
+			}
+		}
+	}
+	return nil
 }
 
 // spareFollower returns a follower that a majority can do without, or nil unless all is well in a group of three.

@@ -103,6 +103,9 @@ func (j *rejoiner) needsPeers() bool {
 // It considers all that may be voters. A member that is behind, or has lost its disk, cannot tell those from its log,
 // but the view lists every station that it has ever asked for and that is not known to have left.
 func (j *rejoiner) awaited(now node.Now) []city.StationID {
+	if p := j.raft.leader.onlyOtherVoter(); p != nil && !j.host.heardRecently(now, p.id) {
+		return []city.StationID{p.id} // The leader is slow to step down, and a successor need not wait for that.
+	}
 	if !j.needsPeers() {
 		return nil
 	}

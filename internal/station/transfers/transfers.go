@@ -8,6 +8,7 @@ package transfers
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
@@ -32,7 +33,12 @@ type Config struct {
 	// Note returns what the other end is to keep with an offer or an ack. Replacing is told what this end has kept, and what may replace it.
 	Note      func() []byte
 	Replacing func(kept, next []byte)
+	// UplinkFull reports whether what is sent now has long to wait.
+	UplinkFull func(node.Now) bool
 }
+
+// slowRepeat is how often offers are repeated while the uplink is full. The last copies are then probably still in its queue.
+const slowRepeat = time.Second
 
 // A Manager lasts for one leader's term.
 type Manager struct {
@@ -40,6 +46,8 @@ type Manager struct {
 	view   *view.View
 	ledger *ledger.Ledger
 	dirty  bool // the ledger may differ from the plan
+
+	repeatedAt time.Duration
 
 	// revisions has the highest revision of the view that came with each group's offers. While this leader's view is
 	// older it releases nothing to that group, since its old plan could make it send back the slots that it just got.
@@ -99,8 +107,11 @@ func (t *Manager) Reconcile(now node.Now) {
 			t.proposeStep(now, transferStep{stepRelease, group, out.To.Epoch}, out.Entry(), func(node.Now) { t.sendOffersTo(group) })
 		}
 	}
-	for _, offer := range t.ledger.Offers() {
-		t.sendOffer(offer)
+	if offers := t.ledger.Offers(); len(offers) > 0 && (now.Mono-t.repeatedAt >= slowRepeat || !t.config.UplinkFull(now)) {
+		t.repeatedAt = now.Mono
+		for _, offer := range offers {
+			t.sendOffer(offer)
+		}
 	}
 	if !t.ledger.Begun() && !t.config.Stopped() {
 		t.beginEpoch(now)
