@@ -105,6 +105,7 @@ In a [later search](simulation.md#100000-seeds), 2 of 1,000 such seeds still mis
 The short queue is kept to that case because it cost latency elsewhere. On real processes with overloaded uplinks and no fault, p99 went from 743, 701, 1,890 and 1,900 ms to 745, 1,240, 2,250 and 4,710, with as much saved
 (`--profile stadium --stations 48 --queries 600 --station-mbit 20` twice, then `--stations 16 --queries 200 --rate 400000 --station-mbit 4` twice; 60 s each, on 8 cores). We did not find out why.
 The longer wait is kept to a voter that is still heard because no successor starts while a log has a leader. Without that condition, 37 of 722 recoveries in the other scenarios took over 14 s; with it, 26.
+That condition [has since gone](bugs/a-full-uplink-beside-a-dead-member.md): the leader now reports the silent voter, and its log can be stopped while it leads.
 
 ## Limits
 

@@ -10,11 +10,18 @@ Partly fixed. Late answers.
 Without these, 9 of 400 seeds that force the case miss the limit. With them none of 4,000 did, and the three seeds pass, though their draws have moved.
 
 With an uplink of 11 kB/s that is offered eight times its width, 14 of 60 seeds still missed. A trace of its bytes showed appends, acks and lookups that queued for the other voter, and bursts of forwards from before the successor began.
-So while over 50 ms of the uplink wait for that voter, [and it is heard](a-silent-voter-had-other-groups-shed.md), the station sheds and refuses all readings, and the short queue also holds while a log has no leader. Then 8 of 400 seeds miss.
+So while over 50 ms of the uplink wait for that voter, [and it is heard](a-silent-voter-had-other-groups-shed.md), the station sheds and refuses all readings, and the short queue also holds while a log has no leader. Then 50 of 1,300 seeds missed. Their traces showed four more causes:
 
-Those are still open. In some, one round's appends make a queue of seconds. In others, offers of slots, acks and Raft's own messages nearly fill such a link with no readings, so a queue hardly drains.
-A limit on a leader's uncommitted bytes was tried, and so was one on a round's batches, and neither helped. Left to try: repeat an offer of slots only when the queue to its peer is empty, or give Raft's messages a connection of their own.
+- What routers had held during the outage arrived at once, and one round's entry took seconds to leave. A leader now refuses batches that would keep a stated uplink busy for over a second.
+- One large message made its sender look silent for 1.5 s, and the other voter stepped down. A leader of two voters now waits its 4 s unless the connection has broken. It reports the silence meanwhile, so that a further successor is not delayed.
+- Refusals of lookups filled the link, and each brought the batch back. While the other voter waits, lookups from peers get no reply.
+- Offers of slots were repeated in every round. While the uplink is full they are repeated once a second.
 
-**Cost.** Meanwhile, a station with a narrow uplink holds readings back or sheds them sooner.
+Now 2 of those 1,300 seeds miss, 559 and 908. In both, `--replace-after` is 3 s and a round takes 150 ms. A third member joins at once, and empty rounds, offers and refusals alone are about all that 11 kB/s can carry.
+These were tried and did not help: a limit on a leader's uncommitted bytes; a tighter limit on a round's batches; and sending an offer only when the queue to its peer is empty, with which 28 of 300 seeds missed in place of 12.
+A connection of its own for Raft was not built. It adds no room, and the appends that fill the queue would be in it. Left to try: longer rounds while an uplink is full.
 
-**Test.** `TestThePromisesHoldWhileAMemberIsDeadAndAnotherIsOfferedTwiceItsUplink` and `TestAFloodedUplinkRarelyDelaysASuccessor` in internal/lab/sim, with the long set's seeds. `TestSavingResumesInTimeWhileAMemberIsDeadAndAnotherIsOfferedEightTimesItsUplink` there is expected to fail.
+**Cost.** Meanwhile, a station with a narrow uplink holds readings back or sheds them sooner, and a resend may wait 2.5 s for its `unknown`. Also with no fault, a burst beyond a second of a leader's stated uplink is `unknown`, and a transfer of slots from a full uplink may take a second longer.
+
+**Test.** `TestThePromisesHoldWhileAMemberIsDeadAndAnotherIsOfferedTwiceItsUplink` and `TestAFloodedUplinkRarelyDelaysASuccessor` in internal/lab/sim, with the long set's seeds. `TestALeaderTakesNoMoreOfABurstThanItsUplinkSoonCarries` and `TestASuccessorsLeaderOutlastsAShortSilenceOfItsOtherVoterAndReportsIt` in internal/station.
+`TestSavingResumesInTimeWhileAMemberIsDeadAndAnotherIsOfferedEightTimesItsUplink` in internal/lab/sim is expected to fail.

@@ -7,7 +7,8 @@ Fixed. Late answers.
 **Cause.** A station takes no readings [while messages queue for a log's only other voter](a-full-uplink-beside-a-dead-member.md). They also queue while a connection to it is being dialled, however idle the uplink is.
 
 **Fix.** The queue counts only if that voter has been heard in the last 1.5 s.
+An independent review found the same with a voter that is heard, but whose own link is slow: 148 of 200 were shed. So senders are now shed for this reason only if a third of the uplink was used in the last second.
 
-**Cost.** Readings may still be shed in those 1.5 s. Beside a flooded uplink, 5 of 120 seeds miss the limit, both with this and without it.
+**Cost.** Readings may still be shed in those 1.5 s, or beside a slow voter, if the uplink is that busy. A leader still refuses its own groups' batches while such a voter waits. Beside a flooded uplink, 5 of 120 seeds miss the limit, both with this and without it.
 
-**Test.** `TestAStationWithAnIdleUplinkServesOtherGroupsWhileASuccessorsOtherVoterIsOff` in internal/station.
+**Test.** `TestAStationWithAnIdleUplinkServesOtherGroupsWhileASuccessorsOtherVoterIsOff` and `...HasASlowLink` in internal/station.

@@ -11,7 +11,10 @@ So a row now says that the stations confirmed its date, and is then left alone. 
 It then counts as registered at the new date, as does one that its owner changed after the clocks were put right. An independent review found that its history otherwise began at the old one, and that a subscriber which resumed after a later change got a gap for windows that it had read.
 
 A query whose *change* was dated ahead is left alone. Its subscribers have had a gap up to that date, and dating it again, which was tried, sent them the same windows a second time.
-If it was also made ahead, the windows before its first date have neither an answer nor a gap. No node knows which subscribers have had the later gap, so any notice could reach them out of order. Deleting it and making it again ends the wait.
+If it was also made ahead, the windows before its first date have neither an answer nor a gap. No node knows which subscribers have had the later gap, so any notice could reach them out of order.
+That was tried on a gateway, with a new generation whose gap reaches back to the present. Subscribers that stayed got nothing more. One that had had the gap of seconds 3540 to 3600, and resumed from its offset, then got one from second 11. Without the change it gets the same gap again.
+No fix exists that keeps the order: such a subscriber has been told of a later window, and its offset is the same as that of one which has not. Nor can the query be refused, since it has been acknowledged, with a `first_end_ms` that is after all these windows.
+Deleting it and making it again ends the wait.
 
 **Cost.** A query's row has a new field. The leader looks at every query twice a minute. As after any change, the query has a new generation. Its `created_ms` becomes the new date. So does that of a query which is changed while the clocks have been set back to before it was made.
 
