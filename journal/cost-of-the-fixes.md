@@ -91,3 +91,5 @@ Each bug's file has its whole cost, and the [changelog](../CHANGELOG.md) says wh
 ## Since 0.5.0
 
 - Frames that only a former member has [are served only once a member has copied them](bugs/stolen-former-member-is-believed.md), which waits for every other member. Rows have a new field.
+- A lease from the coordinators [lasts 8 s in place of 10](bugs/a-reboot-delayed-a-successor.md), so a group whose grantors are down too stops 2 s sooner.
+- A leader with a stated uplink [refuses a burst beyond a second of it](bugs/a-full-uplink-beside-a-dead-member.md).
