@@ -57,7 +57,7 @@ func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 		l.groups.NoteLosses(l.config.Notary, m.Name, h.Losses)
 	}
 	if m.Role == view.Station {
-		l.groups.Record(m.Station, h)
+		l.groups.Record(now, m.Station, h)
 		if h.Station != nil {
 			l.planner.RecordLoad(now.Mono, m.Station, h.Station)
 		}

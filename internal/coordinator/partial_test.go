@@ -170,7 +170,7 @@ func TestAFormerMemberStaysAWatcherAndSoDoesOneThatAsks(t *testing.T) {
 	former := g.Members[2]
 	g.Members, g.InitialMembers = []city.StationID{g.Members[0], g.Members[1], 1000}, nil
 	state.Put(&b.Groups, 0, g)
-	l.groups.Record(1001, &wire.Heartbeat{Wanted: []city.StationID{0, 1}})
+	l.groups.Record(node.Now{}, 1001, &wire.Heartbeat{Wanted: []city.StationID{0, 1}})
 	w.leader.Do(func(now node.Now) { l.groups.Finish(now, b, true) })
 	if got := b.Groups.Put; !slices.Equal(got[0].Watchers, []city.StationID{former, 1001}) || !slices.Equal(got[1].Watchers, []city.StationID{1001}) {
 		t.Errorf("%+v", got)

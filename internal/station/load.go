@@ -2,6 +2,7 @@ package station
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -65,6 +66,9 @@ func (s *Station) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 		g.Sealed = m.ledger.Sealed()
 		if _, led := m.log.Leader(); !led || m.log.Stopped() {
 			g.Newest = m.ledger.FirstUnusedSecond() - 1
+			if m.sealedAt != 0 && g.End == 0 {
+				g.SealAgeMS = uint32(min((now.Mono - m.sealedAt).Milliseconds(), math.MaxUint32))
+			}
 		}
 		m.reportPossibleFork(h, &g)
 		g.Compared = m.compareForks()

@@ -37,6 +37,7 @@ type member struct {
 	recent      []sealedFrame            // those that a new leader delivers again
 	watchers    map[string]time.Duration // the routers that want to be told of a new leader, and until when
 
+	sealedAt  time.Duration    // when the newest seal was applied; 0 if that came in a snapshot
 	sealNoted reading.Second   // the newest seal that was looked at for a jump
 	sealTerm  uint64           // the term of that seal
 	shownLost []reading.Second // a second of each jump that this member has been shown to follow a loss
@@ -146,7 +147,7 @@ func (m *member) Restore(_ node.Now, index uint64, snapshot []byte) {
 	m.ledger = restored
 	m.checkpoints = checkpoints{applied: index}
 	m.recent = nil
-	m.intentIndex = 0
+	m.intentIndex, m.sealedAt = 0, 0
 }
 
 // Apply implements replica.StateMachine.
@@ -176,6 +177,7 @@ func (m *member) Apply(now node.Now, index uint64, entry []byte) {
 		o.Then(now)
 	}
 	if m.ledger.Sealed() > sealed {
+		m.sealedAt = now.Mono
 		m.recent = slices.DeleteFunc(m.recent, func(f sealedFrame) bool { return f.second <= m.ledger.Sealed()-redelivered })
 		m.checkpoint()
 	}

@@ -11,8 +11,8 @@ import (
 	"github.com/gridline/gridline/internal/station/ledger"
 )
 
-// An operator may have said that a log had stopped while it went on beyond a cut. A member sees that in the view that
-// ends the log, and tells the coordinators which seconds it had used by then (coordinator/groups/overruns.go).
+// An operator may have said that a log had stopped while it went on beyond a cut, or clocks that are behind may have ended it too early.
+// A member sees that in the view that ends the log, and tells the coordinators which seconds it had used by then (coordinator/groups/overruns.go).
 
 // noteOverruns brings up to date the list of those that the view does not show yet.
 func (s *Station) noteOverruns(groups map[city.StationID]view.Group) {
@@ -21,7 +21,7 @@ func (s *Station) noteOverruns(groups map[city.StationID]view.Group) {
 		return changed
 	})
 	for _, id := range slices.Sorted(maps.Keys(groups)) {
-		for _, log := range groups[id].Vouched {
+		for _, log := range groups[id].EndedLogs() {
 			if through := s.host.LastUsedSecond(id, log.Epoch); through >= log.End && through > log.RanThrough && slices.Contains(log.Voters, s.ID) {
 				s.overruns = append(s.overruns, wire.Overrun{Group: id, Epoch: log.Epoch, Through: through})
 			}

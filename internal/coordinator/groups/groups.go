@@ -46,6 +46,7 @@ type Manager struct {
 
 	forkReports map[city.StationID][]view.ForkReport // by group: those that have come since the last decisions
 
+	seals         map[city.StationID]lastSeal // by group
 	indexes       commitIndexes
 	successorsDue bool // a log may have stopped
 
@@ -73,6 +74,7 @@ func NewManager(c nodes.Cluster) *Manager {
 		unseconded:  map[city.StationID]map[city.StationID]view.Group{},
 		leased:      map[city.StationID]lastLease{}, written: map[city.StationID]int64{}, arrivals: map[city.StationID]arrivals{},
 		heard: map[city.StationID]bool{}, unverified: map[city.StationID]bool{}, withheld: map[city.StationID]bool{},
+		seals: map[city.StationID]lastSeal{},
 	}
 	if c.View.City != nil {
 		for id := range c.View.Groups {
@@ -84,10 +86,11 @@ func NewManager(c nodes.Cluster) *Manager {
 }
 
 // Record takes what a station's heartbeat says about logs.
-func (gm *Manager) Record(station city.StationID, h *wire.Heartbeat) {
+func (gm *Manager) Record(now node.Now, station city.StationID, h *wire.Heartbeat) {
 	gm.noteWanted(station, h.Wanted)
 	if h.Station != nil {
 		gm.indexes.record(h.Station)
+		gm.noteSeals(now, station, h.Station)
 		gm.successorsDue = gm.successorsDue || gm.reportsStop(h.Station)
 	}
 }
@@ -156,8 +159,15 @@ func (gm *Manager) nextEpoch(g view.Group, members []city.StationID, first readi
 	next.Destinations, next.Departures = g.Destinations, g.Departures
 	next.LostAt = g.LostAt
 	next.Vouched, next.Void, next.Jumps, next.ForkReports = g.Vouched, g.Void, g.Jumps, g.ForkReports
-	next.Predecessors, next.Dropped = g.Predecessors, g.Dropped
+	next.Predecessors, next.Dropped, next.Unsettled = g.Predecessors, g.Dropped, g.Unsettled
 	return next
+}
+
+// afterLoss returns a group's row with a new log in place of one whose members cannot say how far it got.
+func (gm *Manager) afterLoss(now node.Now, id city.StationID, g view.Group, members []city.StationID) view.Group {
+	next := gm.nextEpoch(g, members, max(gm.firstUnusedSecond(now, id, g, members), gm.afterLastLease(id, g)+epochLead))
+	next.LostAt = next.First
+	return vouch(g, next)
 }
 
 // clockOf returns a time, in Unix milliseconds, that is not behind a right clock among some stations, nor far ahead of it, if one of them is wrong.
@@ -189,14 +199,14 @@ func (gm *Manager) knowsTime(now node.Now, members []city.StationID) bool {
 // firstUnusedSecond returns a second from which a group's logs have saved nothing, for a new one on members whose time is known.
 //
 // The old log's members say how far it got. But one of them may have forgotten, and another is away, so their word is not enough.
-// The stations' clocks bound the rest, since a leader takes no readings that are far ahead of those.
+// A leader takes no readings that are far ahead of its time. That is the later of what the stations' clocks say, and what its seals do (seals.go).
 func (gm *Manager) firstUnusedSecond(now node.Now, id city.StationID, g view.Group, members []city.StationID) reading.Second {
 	clock, _ := gm.clockOf(now, members)
 	if gm.Registry.HalfAgree(now, gm.Clock.Millis(now)) {
 		clock = max(clock, gm.Clock.Millis(now))
 	}
 	_, used := gm.Registry.NewestSeconds(id)
-	first := max(max(reading.SecondOf(clock), used)+epochLead, g.First+1)
+	first := max(max(reading.SecondOf(clock), used, gm.logTime(now, id, g))+epochLead, g.First+1)
 	for _, p := range g.Predecessors {
 		first = max(first, p.Handover)
 	}

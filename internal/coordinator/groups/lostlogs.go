@@ -31,6 +31,13 @@ const (
 	groupsPerTurn = 33
 )
 
+func recordingTurns(groups int) (turns int, interval time.Duration) {
+	if groups > 2*groupsPerTurn {
+		return groups / groupsPerTurn, recordEvery / 2
+	}
+	return 1, recordEvery
+}
+
 // commitIndexes tracks the highest commit index reported for each log, and writes it to the view.
 type commitIndexes struct {
 	view       *view.View
@@ -67,10 +74,7 @@ func (c *commitIndexes) record(load *wire.StationLoad) {
 func (c *commitIndexes) write(now node.Now, b *state.Batch) {
 	groups := c.view.Groups
 	periodic := now.Mono >= c.nextTurnAt
-	turns, interval := 1, recordEvery
-	if len(groups) > 2*groupsPerTurn {
-		turns, interval = len(groups)/groupsPerTurn, recordEvery/2
-	}
+	turns, interval := recordingTurns(len(groups))
 	registering := map[city.StationID]bool{}
 	for _, n := range b.Nodes.Put {
 		if n.Role == view.Station {
@@ -121,9 +125,7 @@ func (gm *Manager) replaceLostLogs(now node.Now, b *state.Batch) {
 			gm.markGivenUp(now, b, id, g)
 			continue
 		}
-		next := gm.nextEpoch(g, g.Members, gm.firstUnusedSecond(now, id, g, g.Members))
-		next.LostAt = next.First
-		state.Put(&b.Groups, id, next)
+		state.Put(&b.Groups, id, gm.afterLoss(now, id, g, g.Members))
 	}
 }
 

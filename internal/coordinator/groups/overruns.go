@@ -12,8 +12,8 @@ import (
 )
 
 // An operator's word can be wrong, and a grantor's disk can be put back. So the group's row remembers each log that ended on their word.
-// If a member of one comes back, and has used
-// seconds of the next log, the row says which. Mergers then take no frame of the group for those seconds, and answers are incomplete.
+// And any log can be given too early an end, if the clocks are behind. If a member comes back, and has used seconds
+// of the next log, the row says which. Mergers then take no frame of the group for those seconds, and answers are incomplete.
 // The stations' side is in station/overruns.go.
 
 // vouch returns next, with the note that the log of g may not have stopped.
@@ -41,7 +41,7 @@ func (gm *Manager) NoteOverruns(from city.StationID, h *wire.Heartbeat) {
 }
 
 func (gm *Manager) noteOverrun(from city.StationID, o wire.Overrun) {
-	for _, log := range gm.View.Groups[o.Group].Vouched {
+	for _, log := range gm.View.Groups[o.Group].EndedLogs() {
 		if log.Epoch == o.Epoch && slices.Contains(log.Voters, from) && o.Through >= log.End && o.Through > log.RanThrough {
 			key := control.GroupRef{Group: o.Group, Epoch: o.Epoch}
 			gm.overruns[key] = max(gm.overruns[key], o.Through)
@@ -54,7 +54,12 @@ func (gm *Manager) recordOverruns(now node.Now, b *state.Batch) {
 	for o, through := range gm.overruns {
 		through = min(through, gm.Clock.Second(now)+epochLead)
 		g := gm.row(b, o.Group)
-		g.Vouched = mergeVouched(g.Vouched, view.VouchedLog{Epoch: o.Epoch, RanThrough: through})
+		for _, log := range g.EndedLogs() {
+			if log.Epoch == o.Epoch {
+				log.RanThrough = through
+				g.Vouched = mergeVouched(g.Vouched, log)
+			}
+		}
 		g.LostAt = max(g.LostAt, through+1)
 		state.Put(&b.Groups, o.Group, g)
 		gm.Log.Error("a log that was said to have stopped went on, so some answers were wrong", "group", o.Group, "epoch", o.Epoch, "through", through)

@@ -52,9 +52,11 @@ func (gm *Manager) dropPredecessors(now node.Now, b *state.Batch) {
 				}
 			case age > max(gm.City.RetentionS, gm.City.ResendHorizonS):
 				gm.Log.Info("the seconds of a stopped log are beyond the retention", "group", id, "epoch", p.Epoch)
+				g.Unsettled = withUnsettled(g.Unsettled, p)
 			case gm.Registry.MostReport(now, id, p, func(r *wire.GroupLoad) bool { return r.Lost }):
 				gm.Log.Error("saved readings are lost with a stopped log", "group", id, "epoch", p.Epoch)
 				g.LostAt = max(g.LostAt, p.End)
+				g.Unsettled = withUnsettled(g.Unsettled, p)
 			default:
 				kept = append(kept, p)
 			}
@@ -65,6 +67,11 @@ func (gm *Manager) dropPredecessors(now node.Now, b *state.Batch) {
 		}
 	}
 	gm.settled = settled
+}
+
+func withUnsettled(logs []view.VouchedLog, p view.Group) []view.VouchedLog {
+	const kept = 4
+	return append(slices.Clone(logs[max(0, len(logs)+1-kept):]), p.Ended())
 }
 
 // handover returns the second from which a later log than p owns the group's cells, or 0 if that is not yet known.

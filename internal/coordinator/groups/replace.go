@@ -93,9 +93,7 @@ func (gm *Manager) replaceGivenUpLogs(now node.Now, b *state.Batch) {
 			continue
 		}
 		if members := gm.Topology.PlaceNextEpoch(gm.Registry.ClusterState(now), id); gm.knowsTime(now, members) {
-			next := gm.nextEpoch(g, members, gm.firstUnusedSecond(now, id, g, members))
-			next.LostAt = next.First
-			next = vouch(g, next)
+			next := gm.afterLoss(now, id, g, members)
 			gm.Log.Warn("replacing a lost group", "group", id, "epoch", next.Epoch, "members", members, "first", next.First)
 			state.Put(&b.Groups, id, next)
 		}

@@ -77,7 +77,10 @@ type Group struct {
 	// Forced says that too few grantors were up to end the leases, and that an operator has vouched that the lost members have stopped.
 	Forced bool `cbor:",omitempty"`
 	// Vouched are the earlier logs that were taken to have stopped on the word of an operator or of grantors, and not of their members.
+	// So are those that were lost, and predecessors that are known to have gone on beyond their end.
 	Vouched []VouchedLog `cbor:",omitempty"`
+	// Unsettled are the last few predecessors that were dropped before they had settled. An absent member may yet show that one went on.
+	Unsettled []VouchedLog `cbor:",omitempty"`
 	// Predecessors are the stopped logs that have yet to settle their last seconds, oldest first.
 	Predecessors []Group `cbor:",omitempty"`
 	// End is set only in a predecessor. It is the First of its successor.
@@ -104,6 +107,25 @@ type VouchedLog struct {
 	End    reading.Second // the first second of the next log
 	// RanThrough is the last second that it may have used, once it is found to have gone on.
 	RanThrough reading.Second `cbor:",omitempty"`
+}
+
+// EndedLogs returns the logs that may turn out to have used seconds of a later one, each once.
+func (g Group) EndedLogs() []VouchedLog {
+	stopped := slices.Clone(g.Unsettled)
+	for _, p := range g.Predecessors {
+		stopped = append(stopped, p.Ended())
+	}
+	return append(slices.DeleteFunc(stopped, func(log VouchedLog) bool { return g.IsVouched(log.Epoch) }), g.Vouched...)
+}
+
+// Ended returns what is to be remembered of a predecessor.
+func (g Group) Ended() VouchedLog {
+	return VouchedLog{Epoch: g.Epoch, Voters: slices.Concat(g.Members, g.Leaving), End: g.End}
+}
+
+// IsVouched reports whether Vouched has the log of an epoch.
+func (g Group) IsVouched(epoch uint32) bool {
+	return slices.ContainsFunc(g.Vouched, func(log VouchedLog) bool { return log.Epoch == epoch })
 }
 
 // Disputed reports whether two logs may have saved readings of a second. The frames of neither then have them all. Nor do those of a void second.

@@ -36,6 +36,9 @@ type GroupLoad struct {
 	Sealed  reading.Second `cbor:"5,keyasint"`
 	Newest  reading.Second `cbor:"6,keyasint,omitempty"` // of a log without a leader: the newest second that is sealed or has a saved reading
 
+	// SealAgeMS goes with Newest. It is the time since the member applied Sealed, by its monotonic clock.
+	SealAgeMS uint32 `cbor:"75,keyasint,omitempty"`
+
 	Committed uint64 `cbor:"7,keyasint,omitempty"`  // an index of the log that is committed
 	Term      uint64 `cbor:"32,keyasint,omitempty"` // of the entry at that index
 	Lost      bool   `cbor:"8,keyasint,omitempty"`  // no member has as much of the log as the view says was committed

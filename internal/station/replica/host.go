@@ -141,13 +141,29 @@ func (h *Host) LastUsedSecond(group city.StationID, epoch uint32) reading.Second
 	if !c.exists() || c.stop.end != 0 || h.NewestSecond == nil {
 		return c.lastUsed
 	}
+	// Its members have stopped a predecessor, but a leader that was cut off alone may have added entries of any later second.
+	// Those count only if the committed ones come so near the end that the last round, whose commit may not be on disk, can have passed it.
+	const lastRound = 3
+	row := h.view.Groups[group]
+	for _, log := range row.EndedLogs() {
+		if log.Epoch == epoch && !row.IsVouched(epoch) {
+			if committed := h.lastUsedThrough(c, c.commit); committed+lastRound < log.End {
+				return committed
+			}
+		}
+	}
+	return h.lastUsedThrough(c, c.last().Index)
+}
+
+// lastUsedThrough is LastUsedSecond for the entries up to an index, and any that have been applied.
+func (h *Host) lastUsedThrough(c *logCopy, index uint64) reading.Second {
 	var inMemory [][]byte
 	for _, e := range c.entries {
-		if e.GetType() != raftpb.EntryConfChange {
+		if e.GetType() != raftpb.EntryConfChange && e.GetIndex() <= index {
 			inMemory = append(inMemory, e.Data)
 		}
 	}
-	return max(c.lastUsed, h.NewestSecond(group, epoch, inMemory))
+	return max(c.lastUsed, h.NewestSecond(c.group, c.epoch, inMemory))
 }
 
 // GroupsOnDisk returns the groups of which the disk holds a log.

@@ -1,0 +1,71 @@
+package groups
+
+import (
+	"time"
+
+	"github.com/gridline/gridline/internal/limits"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// A log goes by its own members' clocks, and those that can still be read may be behind them. But a seal shows what the log's time
+// was, and a monotonic clock says how much has passed since. If that too falls short, it is noticed afterwards (overruns.go).
+
+// A lastSeal is the newest that a member has reported of a group's current log.
+type lastSeal struct {
+	epoch   uint32
+	station city.StationID
+	second  reading.Second
+	at      time.Duration // it was made no later
+	led     bool          // the log has had a leader in this term
+}
+
+// holdsFor reports whether the seal is of a row's log. The word of a former member does not count, since it may have been stolen.
+func (s lastSeal) holdsFor(g view.Group) bool {
+	return s.second != 0 && s.epoch == g.Epoch && g.MayVote(s.station)
+}
+
+func (gm *Manager) noteSeals(now node.Now, station city.StationID, load *wire.StationLoad) {
+	for i := range load.Groups {
+		r := &load.Groups[i]
+		g := gm.View.Groups[r.Group]
+		if r.Epoch != g.Epoch || r.Sealed < max(g.First, gm.View.Cluster.First) || !g.MayVote(station) {
+			continue
+		}
+		s := gm.seals[r.Group]
+		if !s.holdsFor(g) {
+			s = lastSeal{epoch: g.Epoch}
+		}
+		if at := now.Mono - time.Duration(r.SealAgeMS)*time.Millisecond; r.Sealed > s.second || r.Sealed == s.second && at < s.at {
+			s.station, s.second, s.at = station, r.Sealed, at
+		}
+		s.led = s.led || r.Leading
+		gm.seals[r.Group] = s
+	}
+}
+
+// logTime returns the second that it is now by the clocks that made a log's last known seal.
+func (gm *Manager) logTime(now node.Now, id city.StationID, g view.Group) reading.Second {
+	if s := gm.seals[id]; s.holdsFor(g) {
+		return gm.afterSeal(s.second, now.Mono-s.at)
+	}
+	return g.Sealed
+}
+
+// afterLastLease returns the second by which the leases of earlier terms were over, for a log that has had no leader in this one.
+// The members that could say how far it got may all be gone. But those terms went on recording its seals while they gave it leases.
+func (gm *Manager) afterLastLease(id city.StationID, g view.Group) reading.Second {
+	if s := gm.seals[id]; g.Bootstrapping || s.holdsFor(g) && s.led {
+		return 0
+	}
+	turns, interval := recordingTurns(len(gm.View.Groups))
+	return gm.afterSeal(g.Sealed, time.Duration(turns)*interval+confirmedFor+limits.LogLease)
+}
+
+// afterSeal returns the second that it is some time after another was due to be sealed.
+func (gm *Manager) afterSeal(sealed reading.Second, passed time.Duration) reading.Second {
+	return reading.SecondOf((sealed + 1).Millis() + int64(gm.City.GraceMS) + passed.Milliseconds())
+}
