@@ -177,6 +177,37 @@ func TestNoAnswerLacksReadingsWhenAllButOneOfTheRefusingGrantorsArePutBack(t *te
 	})
 }
 
+// The leader's copy is from before most of the grantors joined. They refuse, and all those that it knows of are beyond the cut with it.
+func TestNoAnswerLacksReadingsWhenALeadersOldCopyHasForgottenMostGrantors(t *testing.T) {
+	t.Parallel()
+	checkCountsOfSeeds(t, seeds(6, 12), func(c *cluster) {
+		c.settle()
+		if c.Run(time.Minute); len(c.city.Stations)%2 == 0 {
+			return // Those that join are only half.
+		}
+		joining := c.drainHalf()
+		join := c.powerOff(joining...)
+		c.forget(joining)
+		c.Run(10 * s)
+		side := slices.DeleteFunc(c.all(view.Station), func(m *machine) bool { return slices.Contains(joining, m) })
+		leader := c.machine(c.view.Groups[0].Members[0].Name())
+		old := c.copyOfFolder(leader)
+		join()
+		c.Run(3 * s)
+		for _, m := range joining { // so that they get no seats
+			c.call(control.Request{Drain: &m.Name}, func(*control.Reply) {})
+		}
+		c.Run(15 * s)
+		c.Impair(sim.Around(names(side...)...), sim.Conditions{Cut: true})
+		groups := c.groupsBeyond(names(side...))
+		c.addSpares()
+		c.keepReplacing(groups, 40*s, false)
+		leader.Kill()
+		c.startOn(leader, leader.Name, old)
+		c.Run(40 * s)
+	})
+}
+
 func (c *cluster) putGrantorsBackBeyondACut(count int) {
 	c.settle()
 	if c.Run(time.Minute); len(c.city.Stations) < 5 {

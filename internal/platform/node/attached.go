@@ -127,12 +127,16 @@ func (a *Attached) Receive(now Now, from string, m wire.Message) {
 	case *wire.LogsRequest:
 		if m.WantView {
 			a.lendView(from)
+		} else if m.WantGrantors {
+			a.describeGrantors(from, m.Groups)
 		} else {
 			a.describeLogs(from, m)
 		}
 	case *wire.LogsReply:
 		if m.View != nil {
 			a.borrowView(now, from, m.View)
+		} else if m.Grantors != nil {
+			a.noteGrantors(from, m.Grantors)
 		} else {
 			a.compareLogs(from, m)
 		}

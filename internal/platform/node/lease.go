@@ -22,6 +22,9 @@ import (
 // And a grantor that has started without the coordinators may have an old copy of its folder, which has forgotten that it refuses.
 // So such grants make up the half only if no grantor is left that may remember. A city that has restarted must go on with a station dead,
 // so a leader that has itself started without the coordinators does without one grantor.
+//
+// Such a leader's own folder may be an old copy too, which has forgotten a change of grantors. The coordinators count by a change only
+// once every member has it on disk. So the leader asks the others whom they count, and needs half of those as well.
 
 // leases are those that a station holds, and those that it has granted.
 type leases struct {
@@ -37,6 +40,7 @@ type peerLease struct {
 	epoch  uint32
 	askAt  time.Duration
 	grants map[string]wire.LeaseGrant
+	others map[string][]wire.Grantor // by each other member that has replied: the grantors of its view, if that is newer
 }
 
 // age is the time since a stamp by whichever clock says more, because a monotonic clock stands still while its machine is suspended.
@@ -54,23 +58,63 @@ func (a *Attached) Leased(now Now, group city.StationID, epoch uint32) bool {
 		return true
 	}
 	lease := a.leases.of(group, epoch)
-	ask := now.Mono >= lease.askAt
-	grantors, granted, doubtful := a.view.Grantors(group), 0, 0
-	for _, id := range grantors {
-		name := id.Name()
-		place := a.view.Nodes[name].Place()
-		if ask && lease.age(now, name, place) >= limits.LogLeaseRenewal {
-			request := &wire.LeaseRequest{Group: group, Epoch: epoch, From: wire.Stamp{Mono: now.Mono.Milliseconds(), Wall: now.Wall}, To: place}
-			request.Run, request.Incarnation = a.registration.Self.Run, a.registration.Self.Incarnation
-			if id != a.registration.Self.Station {
-				a.env.Send(name, request)
-				lease.askAt = now.Mono + askInterval
-			} else if a.grantLease(now, request) {
-				lease.grants[name] = *a.grant(request)
+	grantors := a.grantorsOf(group)
+	if now.Mono >= lease.askAt {
+		a.askForLease(now, group, lease, grantors)
+	}
+	granted := a.halfGrant(now, group, lease, grantors)
+	if a.view.Offline {
+		granted = granted && len(lease.others) > 0
+		for _, newer := range lease.others {
+			granted = granted && (newer == nil || a.halfGrant(now, group, lease, newer))
+		}
+	}
+	return granted || age(now, a.leases.fromLeader) < limits.LogLease
+}
+
+func (a *Attached) grantorsOf(group city.StationID) []wire.Grantor {
+	ids := a.view.Grantors(group)
+	grantors := make([]wire.Grantor, len(ids))
+	for i, id := range ids {
+		grantors[i] = wire.Grantor{Station: id, Place: a.view.Nodes[id.Name()].Place()}
+	}
+	return grantors
+}
+
+func (a *Attached) askForLease(now Now, group city.StationID, lease *peerLease, grantors []wire.Grantor) {
+	self := &a.registration.Self
+	for _, g := range grantors {
+		if lease.age(now, g) < limits.LogLeaseRenewal {
+			continue
+		}
+		request := &wire.LeaseRequest{Group: group, Epoch: lease.epoch, From: wire.Stamp{Mono: now.Mono.Milliseconds(), Wall: now.Wall}, To: g.Place}
+		request.Run, request.Incarnation = self.Run, self.Incarnation
+		if g.Station != self.Station {
+			a.env.Send(g.Station.Name(), request)
+			lease.askAt = now.Mono + askInterval
+		} else if a.grantLease(now, request) {
+			lease.grants[g.Station.Name()] = *a.grant(request)
+		}
+	}
+	if g := a.view.Groups[group]; a.view.Offline && len(lease.others) == 0 {
+		for _, id := range slices.Concat(g.Members, g.Leaving) {
+			if id != self.Station {
+				a.env.Send(id.Name(), &wire.LogsRequest{Groups: []city.StationID{group}, WantGrantors: true})
 			}
 		}
-		if lease.age(now, name, place) < limits.LogLease {
-			if granted++; lease.grants[name].Offline && !a.checkedByItsPeers(group, id) {
+		lease.askAt = now.Mono + askInterval
+	}
+}
+
+// halfGrant reports whether enough of some grantors have granted to make up a lease.
+func (a *Attached) halfGrant(now Now, group city.StationID, lease *peerLease, grantors []wire.Grantor) bool {
+	granted, doubtful := 0, 0
+	for _, g := range grantors {
+		if lease.age(now, g) < limits.LogLease {
+			// A member that starts compares its log with both others. Among four grantors or fewer, one of those is in any majority
+			// that refuses. So it cannot have forgotten a refusal and still take part in the log.
+			checked := len(grantors) <= 4 && a.view.Groups[group].MayVote(g.Station)
+			if granted++; lease.grants[g.Station.Name()].Offline && !checked {
 				doubtful++
 			}
 		}
@@ -78,14 +122,25 @@ func (a *Attached) Leased(now Now, group city.StationID, epoch uint32) bool {
 	if silent := len(grantors) - granted; silent == 0 || silent == 1 && a.view.Offline {
 		doubtful = min(doubtful, 1)
 	}
-	granted -= doubtful
-	return 2*granted >= len(grantors) || age(now, a.leases.fromLeader) < limits.LogLease
+	return 2*(granted-doubtful) >= len(grantors)
 }
 
-// checkedByItsPeers reports whether a grantor cannot have forgotten a refusal and still take part in the log. A member that starts compares
-// its log with both others. Among four grantors or fewer, one of those is in any majority that refuses.
-func (a *Attached) checkedByItsPeers(group, grantor city.StationID) bool {
-	return len(a.view.Grantors(group)) <= 4 && a.view.Groups[group].MayVote(grantor)
+// describeGrantors answers a leader that has started without the coordinators. A view that is being pieced together may lack some.
+func (a *Attached) describeGrantors(to string, groups []city.StationID) {
+	if a.started && !a.piecing() && len(groups) == 1 {
+		a.env.Send(to, &wire.LogsReply{Grantors: &wire.KnownGrantors{Group: groups[0], Revision: a.view.Revision, All: a.grantorsOf(groups[0])}})
+	}
+}
+
+// noteGrantors takes that answer.
+func (a *Attached) noteGrantors(from string, known *wire.KnownGrantors) {
+	g, lease := a.view.Groups[known.Group], a.leases.fromPeers[known.Group]
+	if lease == nil || !slices.ContainsFunc(slices.Concat(g.Members, g.Leaving), func(id city.StationID) bool { return id.Name() == from }) {
+		return
+	}
+	if lease.others[from] = nil; known.Revision > a.view.Revision {
+		lease.others[from] = known.All
+	}
 }
 
 // grant returns the reply to a request that the station has agreed to.
@@ -95,9 +150,9 @@ func (a *Attached) grant(m *wire.LeaseRequest) *wire.LeaseGrant {
 	return &grant
 }
 
-// age is that of the last grant from a grantor in a place.
-func (l *peerLease) age(now Now, grantor string, place view.Place) time.Duration {
-	if grant := l.grants[grantor]; grant.To == place {
+// age is that of the last grant from a grantor in its place.
+func (l *peerLease) age(now Now, g wire.Grantor) time.Duration {
+	if grant := l.grants[g.Station.Name()]; grant.To == g.Place {
 		return age(now, grant.From)
 	}
 	return never
@@ -105,7 +160,7 @@ func (l *peerLease) age(now Now, grantor string, place view.Place) time.Duration
 
 func (l *leases) of(group city.StationID, epoch uint32) *peerLease {
 	if lease := l.fromPeers[group]; lease == nil || lease.epoch != epoch {
-		l.fromPeers[group] = &peerLease{epoch: epoch, grants: map[string]wire.LeaseGrant{}}
+		l.fromPeers[group] = &peerLease{epoch: epoch, grants: map[string]wire.LeaseGrant{}, others: map[string][]wire.Grantor{}}
 	}
 	return l.fromPeers[group]
 }

@@ -54,6 +54,8 @@ func TestGrantorsThatMayBeOldCopiesGiveALeaseOnlyIfNoneIsLeftThatMayRefuse(t *te
 	for restarted, needed := range map[bool]int{false: 5, true: 4} {
 		n := startStation()
 		n.view.Offline = restarted
+		n.Leased(n.now, 0, 0)
+		n.Receive(n.now, "station-1", &wire.LogsReply{Grantors: &wire.KnownGrantors{Revision: 5}})
 		for id := range city.StationID(5) { // The first is the leader's own.
 			if id > 0 {
 				n.Receive(n.now, id.Name(), &wire.LeaseGrant{From: n.stamp(), To: n.view.Nodes[id.Name()].Place(), Offline: true})
@@ -61,6 +63,31 @@ func TestGrantorsThatMayBeOldCopiesGiveALeaseOnlyIfNoneIsLeftThatMayRefuse(t *te
 			if grants := int(id) + 1; n.Leased(n.now, 0, 0) != (grants >= needed) {
 				t.Errorf("with %d grants of 5, and a leader that has restarted: %v", grants, restarted)
 			}
+		}
+	}
+}
+
+func TestALeaderThatMayBeAnOldCopyAlsoCountsTheGrantorsOfAnotherMember(t *testing.T) {
+	for _, c := range []struct {
+		from     string
+		revision int64
+		joined   city.StationID
+		leased   bool
+	}{
+		{"station-1", 6, 1, true}, {"station-1", 6, 2, false}, {"station-1", 4, 2, true}, {"station-4", 5, 0, false},
+	} {
+		n := startStation()
+		n.view.Offline = true
+		n.Leased(n.now, 0, 0)
+		for _, grantor := range []string{"station-1", "station-2", "station-3"} {
+			n.Receive(n.now, grantor, &wire.LeaseGrant{From: n.stamp(), To: n.view.Nodes[grantor].Place()})
+		}
+		known := &wire.KnownGrantors{Revision: c.revision, All: n.grantorsOf(0)}
+		for id := range c.joined {
+			known.All = append(known.All, wire.Grantor{Station: 5 + id})
+		}
+		if n.Receive(n.now, c.from, &wire.LogsReply{Grantors: known}); n.Leased(n.now, 0, 0) != c.leased {
+			t.Errorf("%+v", c)
 		}
 	}
 }

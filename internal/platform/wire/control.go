@@ -122,12 +122,29 @@ type DirectoryReply struct{ view.Directory }
 type LogsRequest struct {
 	Groups   []city.StationID
 	WantView bool `cbor:",omitempty"` // its own view is missing or out of date
+
+	WantGrantors bool `cbor:",omitempty"` // of the one group, in place of its log
 }
 
 // A LogsReply answers a LogsRequest.
 type LogsReply struct {
 	Logs []KnownLog
 	View *view.Update `cbor:",omitempty"`
+
+	Grantors *KnownGrantors `cbor:",omitempty"`
+}
+
+// KnownGrantors are those of a group in a member's view.
+type KnownGrantors struct {
+	Group    city.StationID
+	Revision int64
+	All      []Grantor
+}
+
+// A Grantor is a process that can give a lease.
+type Grantor struct {
+	Station city.StationID
+	Place   view.Place
 }
 
 // A TokensRequest asks which tokens a node has, if its view is newer than Revision. It is sent by a node that starts from its saved view.
