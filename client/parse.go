@@ -9,6 +9,7 @@ import (
 	"strconv"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/model/resume"
 )
 
 // A parser reads answers. Nearly all are ok or empty, and formatted just as their query's last one was, so a fast path matches the constant
@@ -22,7 +23,7 @@ type parser struct {
 // A seenQuery is what stays the same from one of a query's answers to the next.
 type seenQuery struct {
 	id   string
-	last position // of the newest answer that was passed on
+	last resume.Position // of the newest answer that was passed on
 
 	constant   []byte // the JSON of the area, generation and epsilon, if known
 	area       api.Area
@@ -71,7 +72,7 @@ func (p *parser) add(a *api.Answer) *seenQuery {
 		p.queries = map[string]*seenQuery{}
 	}
 	if len(p.queries) >= p.prune {
-		maps.DeleteFunc(p.queries, func(_ string, q *seenQuery) bool { return q.last.endMS < a.EndMS-forgetAfterMS })
+		maps.DeleteFunc(p.queries, func(_ string, q *seenQuery) bool { return q.last.EndMS < a.EndMS-forgetAfterMS })
 		p.prune = 2*len(p.queries) + 1024
 	}
 	q := &seenQuery{id: a.Query}

@@ -109,40 +109,11 @@ func (s *Subscription) read(a *api.Answer) (fresh bool, err error) {
 			return false, err
 		}
 		s.lastID = append(s.lastID[:0], s.link.id...)
-		fresh = q.last.advance(a)
+		fresh = q.last.Advance(a)
 	} else if string(line) == api.IsolatedComment && time.Since(s.probedAt) > probeEvery {
 		s.leaveIsolated()
 	}
 	return fresh, nil
-}
-
-// A position is how far the answers under one id have been read.
-type position struct {
-	generation uint64 // of the last answer
-	endMS      int64
-
-	greatest   uint64 // of all generations
-	furthestMS int64  // the latest end in any generation
-}
-
-// advance moves on to an answer, and reports whether it is new. A generation that is greater than all before starts afresh, because
-// a gateway that learnt of it late has meanwhile streamed later windows of the old one. Any other switch means that the coordinators
-// have lost a generation, and goes on after all the windows that have been read.
-func (p *position) advance(a *api.Answer) bool {
-	if a.Generation <= p.greatest {
-		read := p.furthestMS
-		if a.Generation == p.generation {
-			read = p.endMS
-		}
-		if a.EndMS <= read {
-			return false
-		}
-		if a.Status == api.Gap {
-			a.FirstEndMS = max(a.FirstEndMS, read+1000)
-		}
-	}
-	*p = position{a.Generation, a.EndMS, max(p.greatest, a.Generation), max(p.furthestMS, a.EndMS)}
-	return true
 }
 
 // leaveIsolated moves to a gateway that is not isolated. If all are, no gateway can do better, so it stays and takes the gaps.
@@ -235,8 +206,8 @@ func (s *Subscription) request(unlessIsolated bool) ([]byte, error) {
 	}
 	maps.Copy(r.AfterMSOf, s.options.AfterMSOf)
 	for _, q := range s.parser.queries {
-		r.AfterMSOf[q.id] = q.last.endMS
-		r.GenerationOf[q.id] = q.last.generation
+		r.AfterMSOf[q.id] = q.last.EndMS
+		r.GenerationOf[q.id] = q.last.Generation
 	}
 	return json.Marshal(r)
 }

@@ -14,7 +14,7 @@ const module = "github.com/gridline/gridline/"
 // may import only from its own folder and from lower layers. So folders of one layer are independent of each other.
 var layers = [][]string{
 	{"api", "internal/model", "internal/limits"},
-	{"internal/model/control"},
+	{"internal/model/control", "internal/model/resume"},
 	{"client", "internal/quantile", "internal/platform", "internal/streets"},
 	{"internal/history"},
 	{"internal/station", "internal/merger", "internal/gateway", "internal/coordinator", "web"},

@@ -158,6 +158,21 @@ func TestAStreamThatBeganAfterAChangeSkipsNoWindowWhenThatIsUndone(t *testing.T)
 	h.expect(s, "q ok 11-23")
 }
 
+func TestASubscriberThatResumesGetsEachWindowOfAnotherQueryUnderALostOnesID(t *testing.T) {
+	h := newHarness(t, 500)
+	earlier, lost := h.add("earlier", 1, 1), h.newQuery("q", 1, 1)
+	lost.Key += 1 << 30
+	h.until(7)
+	h.answer(8, 12, h.add("q", 8, 1))
+	h.answer(1, 12, earlier)
+	last := Event{Query: new(newQuery(lost))}
+	last.Answer.End = testStart + 10
+	read := Position{After: last.Answer.End, Key: lost.Key}
+	for id, want := range map[string]string{"q": "q ok 8-12", "earlier": "earlier ok 11-12"} {
+		h.expect(h.subscribe(Subscription{Queries: []string{id}, Offset: Offset{Position: last.Position()}, AfterOf: map[string]Position{id: read}}), want)
+	}
+}
+
 func TestAStreamRepeatsNoWindowWhenADeletionIsUndone(t *testing.T) {
 	h, q, s := begin(t)
 	h.drop(q.ID)

@@ -34,7 +34,9 @@ func (p Position) of(key uint64) reading.Second {
 }
 
 // Position returns how far the event's own query has been read. It says nothing of a later query under the same id.
-func (e *Event) Position() Position { return Position{After: e.Answer.End, Key: e.Query.Key} }
+func (e *Event) Position() Position {
+	return Position{After: e.Answer.End, Key: e.Query.Key, Made: reading.SecondOf(e.Query.Created)}
+}
 
 // An Offset is a point in a stream from which any gateway can resume without missing a window.
 //
@@ -50,7 +52,7 @@ type Offset struct {
 
 // OfOneQuery reports whether the offset is only an event's Position, so that its key is that event's generation.
 func (o Offset) OfOneQuery() bool {
-	return o.Key != 0 && o == Offset{Position: Position{After: o.After, Key: o.Key}}
+	return o.Key != 0 && o == Offset{Position: o.Position}
 }
 
 // positionFor returns where a gateway resumes if its view is at the given revision.

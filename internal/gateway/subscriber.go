@@ -134,7 +134,12 @@ func (s *Subscriber) start(r *windowRing) reading.Second {
 // wantsAfter returns the end after which the subscription wants the windows of one generation of a query.
 func (s *Subscriber) wantsAfter(id string, key uint64, created int64) reading.Second {
 	shared := s.sub.Offset.positionFor(s.gateway.view.Revision)
-	return max(s.sub.After, shared.ofQueryMade(created).of(key), s.sub.AfterOf[id].of(key))
+	own := s.sub.AfterOf[id]
+	if key < own.Key { // It may be another query, which has taken the id of a lost one.
+		own.Made = s.sub.Offset.Made
+		own = own.ofQueryMade(created)
+	}
+	return max(s.sub.After, shared.ofQueryMade(created).of(key), own.of(key))
 }
 
 // attachIfSubscribed adds a cursor for a query that has just appeared, if the subscription includes it.

@@ -33,5 +33,9 @@ def test_no_window_is_repeated_by_a_gateway_that_still_has_a_lost_generation() -
     assert watch((2, 1), (1, 2), (1, 3), (2, 1), (2, 2), (1, 3), (2, 3), (2, 4), (1, 4), (1, 5)) == [(2, 1), (1, 2), (1, 3), (2, 4), (1, 5)]
 
 
+def test_another_query_under_a_lost_ones_id_has_all_its_windows() -> None:
+    assert watch((2, 1), (2, 2), (2, 3), (1, 2), (1, 2), (1, 3), (1, 4)) == [(2, 1), (2, 2), (2, 3), (1, 2), (1, 3), (1, 4)]
+
+
 def test_a_generation_greater_than_all_before_starts_afresh() -> None:
     assert watch((1, 2), (1, 3), (1, 4), (2, 2), (2, 3), (1, 4), (1, 5)) == [(1, 2), (1, 3), (1, 4), (2, 2), (2, 3), (1, 5)]

@@ -1,11 +1,13 @@
 package sim_test
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
@@ -34,6 +36,54 @@ func TestThePromisesHoldWhenTheCentresClockIsWrong(t *testing.T) {
 func TestThePromisesHoldWhenAGroupThatIsOnlyCutOffIsReplaced(t *testing.T) {
 	t.Parallel()
 	checkSeeds(t, 24, func(c *cluster) { c.runScenario((*cluster).replacedWhileCutOff) }, []string{"coordinator: replacing a lost group"})
+}
+
+// The store loses a term, and a query with it. Another gets its id while the leader hears only a station that missed that term.
+// About half of the time it has the smaller generation.
+func TestAnotherQueryUnderALostOnesIDHasEachOfItsWindows(t *testing.T) {
+	t.Parallel()
+	simulateAll(*firstSeed, seeds(8, 24), func(c *cluster) {
+		draw := func() api.Query {
+			asked := c.drawQuery()
+			asked.RefreshS = 1
+			return asked
+		}
+		cutFromCoordinators := func(machines ...*machine) (heal func()) {
+			return c.Impair(c.linksToCoordinators(names(machines...)), sim.Conditions{Cut: true})
+		}
+		c.Run(5 * s)
+		c.subscribe()
+		c.subscribe()
+		ignorant, backup := c.all(view.Station)[0], maps.Clone(c.store.Rows)
+		heal := cutFromCoordinators(ignorant)
+		c.powerOff(c.leader())()
+		c.createAs("x", draw(), 0).deleted = true
+		c.Run(12 * s)
+
+		startAgain := c.powerOff(c.all(view.Coordinator)...)
+		c.store.Rows = backup
+		heal()
+		heal = cutFromCoordinators(slices.DeleteFunc(c.all(view.Station, view.Merger, view.Gateway), func(m *machine) bool { return m == ignorant })...)
+		startAgain()
+		q := c.createAs("x", draw(), 0)
+		if !c.await(30*s, func() bool { return q.acked != nil }) {
+			c.violation("the second query is not acknowledged")
+			return
+		}
+		c.Run(c.Between(s, 5*s))
+		heal()
+		c.Run(20 * s)
+		for _, sub := range c.subscribers[:2] {
+			if got := sub.got[q]; len(got) == 0 || cmp.Or(got[0].FirstEndMS, got[0].EndMS) != q.row.FirstEnd.Millis() {
+				c.violation("a subscriber lacks the window that ends at %.0f", at(q.row.FirstEnd.Millis()))
+			}
+		}
+	}, func(seed uint64, c *cluster) bool {
+		if c.violated != "" {
+			t.Errorf("seed %d: %s", seed, c.violated)
+		}
+		return true
+	})
 }
 
 // lostCommits puts the store back to an earlier state, as resume-coordinators may. The queries that were made since are given up, and nothing else.

@@ -8,6 +8,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/resume"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 )
@@ -21,19 +22,23 @@ type subscriber struct {
 	at     *machine
 	starts int // the gateway's, when it subscribed
 	feed   *gateway.Subscriber
+	ahead  bool // it has read a generation that the gateway lacks
 
 	offset gateway.Offset
-	last   map[string]gateway.Position // by id, which is all that a gateway is told
+	last   map[string]resume.Position // by id, which is all that a gateway is told
 	got    map[*query][]api.Answer
 }
 
 func (c *cluster) subscribe(queries ...string) {
-	sub := &subscriber{queries: queries, byOffset: c.Chance(0.5), last: map[string]gateway.Position{}, got: map[*query][]api.Answer{}}
+	sub := &subscriber{queries: queries, byOffset: c.Chance(0.5), last: map[string]resume.Position{}, got: map[*query][]api.Answer{}}
 	c.subscribers = append(c.subscribers, sub)
 	c.connect(sub)
 	c.Every(100*ms, func() {
 		if sub.feed == nil || !c.serves(sub.at) || sub.at.Starts() != sub.starts || c.Chance(0.003) {
 			c.connect(sub)
+		} else if sub.ahead && c.hasCaughtUp(sub.at) {
+			sub.at.Do(func(node.Now) { sub.feed.Confirm() })
+			sub.ahead = false
 		}
 	})
 }
@@ -41,6 +46,12 @@ func (c *cluster) subscribe(queries ...string) {
 // serves reports whether clients get anything out of a gateway. They are on the far side of a cut around it.
 func (c *cluster) serves(m *machine) bool {
 	return m.Awake() && m.gateway.View() != nil && c.Reaches(m.Name, "clients")
+}
+
+// hasCaughtUp reports whether a gateway has the queries that the leader has, and can know that.
+func (c *cluster) hasCaughtUp(m *machine) bool {
+	sameKey := func(a, b view.Query) bool { return a.Key == b.Key }
+	return c.Reaches(m.Name, c.leader().Name) && maps.EqualFunc(m.gateway.View().Queries, c.gatewayView.Queries, sameKey)
 }
 
 func (c *cluster) connect(sub *subscriber) {
@@ -54,14 +65,18 @@ func (c *cluster) connect(sub *subscriber) {
 	m := pick(c, serving...)
 	wants := gateway.Subscription{Queries: sub.queries, Offset: sub.offset, Wake: func() { c.After(c.Delay, func() { c.read(sub) }) }}
 	if !sub.byOffset {
-		wants.AfterOf = maps.Clone(sub.last)
+		wants.AfterOf = map[string]gateway.Position{}
+		for id, last := range sub.last {
+			wants.AfterOf[id] = gateway.Position{After: reading.SecondOf(last.EndMS), Key: last.Generation}
+			wants.Ahead = wants.Ahead || m.gateway.View().Queries[id].Key < last.Generation
+		}
 	}
 	m.Do(func(now node.Now) {
 		feed, err := m.gateway.Subscribe(now, wants)
 		must(err)
 		sub.at = m
 		sub.starts = m.Starts()
-		sub.feed = feed
+		sub.feed, sub.ahead = feed, wants.Ahead
 		sub.offset = feed.Offset(now)
 	})
 }
@@ -95,16 +110,19 @@ func (c *cluster) read(sub *subscriber) {
 	})
 }
 
-// take drops what a client must: repeats if it resumes by offset, and the answers of a query that a later one has replaced.
+// take drops what the clients do. A subscriber that gives its positions must be sent no repeats, so the audit sees any that it is.
 func (c *cluster) take(sub *subscriber, q *query, a api.Answer) {
-	last := sub.lastOf(q).Millis()
-	if a.Generation < sub.last[a.Query].Key || sub.byOffset && a.EndMS <= last {
-		return
+	last, trimmed := sub.last[a.Query], a
+	fresh := last.Advance(&trimmed)
+	if sub.byOffset || a.Generation != sub.last[a.Query].Generation {
+		if !fresh {
+			return
+		}
+		if refresh := 1000 * int64(q.row.Refresh); trimmed.FirstEndMS != a.FirstEndMS {
+			a.FirstEndMS = (trimmed.FirstEndMS + refresh - 1) / refresh * refresh
+		}
 	}
-	if sub.byOffset && a.Status == api.Gap && a.FirstEndMS <= last {
-		a.FirstEndMS = last + 1000*int64(q.row.Refresh)
-	}
-	sub.last[a.Query] = gateway.Position{After: reading.SecondOf(a.EndMS), Key: a.Generation}
+	sub.last[a.Query] = last
 	sub.got[q] = append(sub.got[q], a)
 	if a.Reason == string(gateway.Changed) {
 		c.checkGapOfChange(q, &a)

@@ -25,22 +25,31 @@ class _Position:
     def __init__(self) -> None:
         self.last = -1, 0  # the generation and the end of the last answer
         self._greatest = -1  # of all generations
+        self._generations: set[int] = set()  # all that have been read
+        self._first_ms = 0  # the end of the first window that was read
         self._furthest_ms = 0  # the latest end in any generation
 
     def advance(self, answer: dict[str, Any]) -> bool:
         """Moves on to an answer, if it is new.
 
         A generation that is greater than all before starts afresh. Any other switch means that
-        the coordinators have lost a generation, and goes on after all the windows that have been read.
+        the coordinators have lost a generation. One that was read before goes on after all the windows that have been read.
+        One that was not may be another query, which was made after the loss, so the gateway says where it begins.
         """
         generation, end_ms = answer["generation"], answer["end_ms"]
         if generation <= self._greatest:
-            read_ms = self.last[1] if generation == self.last[0] else self._furthest_ms
+            read_ms = self._first_ms
+            if generation == self.last[0]:
+                read_ms = self.last[1]
+            elif generation in self._generations:
+                read_ms = self._furthest_ms
             if end_ms <= read_ms:
                 return False
             if answer["status"] == "gap":
                 answer["first_end_ms"] = max(answer["first_end_ms"], read_ms + 1000)
         self.last = generation, end_ms
+        self._generations.add(generation)
+        self._first_ms = self._first_ms or end_ms
         self._greatest = max(self._greatest, generation)
         self._furthest_ms = max(self._furthest_ms, end_ms)
         return True

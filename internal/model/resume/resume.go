@@ -1,0 +1,52 @@
+// Package resume is the rule by which a subscriber tells new answers from repeats (docs/api.md). The Go client and the simulation share it.
+package resume
+
+import (
+	"slices"
+
+	"github.com/gridline/gridline/api"
+)
+
+// keptGenerations is how many of the generations that have been read are remembered.
+const keptGenerations = 16
+
+// A Position is how far the answers under one id have been read.
+type Position struct {
+	Generation uint64 // of the last answer
+	EndMS      int64
+
+	greatest   uint64   // of all generations
+	earlier    []uint64 // the others that have been read
+	firstMS    int64    // the end of the first window that was read
+	furthestMS int64    // the latest end in any generation
+}
+
+// Advance moves on to an answer, and reports whether it is new. It cuts from a gap the windows that have been read.
+//
+// A generation that is greater than all before starts afresh, because a gateway that learnt of it late has meanwhile streamed later windows
+// of the old one. Any other switch means that the coordinators have lost a generation. One that was read before goes on after all the
+// windows that have been read. One that was not may be another query, which was made after the loss, so the gateway says where it begins.
+func (p *Position) Advance(a *api.Answer) bool {
+	if a.Generation <= p.greatest {
+		read := p.firstMS
+		if a.Generation == p.Generation {
+			read = p.EndMS
+		} else if slices.Contains(p.earlier, a.Generation) {
+			read = p.furthestMS
+		}
+		if a.EndMS <= read {
+			return false
+		}
+		if a.Status == api.Gap {
+			a.FirstEndMS = max(a.FirstEndMS, read+1000)
+		}
+	}
+	if p.firstMS == 0 {
+		p.firstMS = a.EndMS
+	} else if a.Generation != p.Generation {
+		p.earlier = append(p.earlier[max(0, len(p.earlier)+1-keptGenerations):], p.Generation)
+	}
+	p.Generation, p.EndMS = a.Generation, a.EndMS
+	p.greatest, p.furthestMS = max(p.greatest, a.Generation), max(p.furthestMS, a.EndMS)
+	return true
+}

@@ -1,0 +1,58 @@
+package resume
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/known"
+)
+
+func TestWhichAnswersAreNewWhenAGenerationGoesBack(t *testing.T) {
+	type windows = [][2]int64 // of generation and second
+	for name, c := range map[string]struct{ streamed, want windows }{
+		"a change is undone": {
+			windows{{1, 1}, {2, 2}, {2, 3}, {1, 2}, {1, 3}, {1, 4}, {1, 4}, {1, 5}},
+			windows{{1, 1}, {2, 2}, {2, 3}, {1, 4}, {1, 5}},
+		},
+		"a gateway still has the generation that was lost": {
+			windows{{2, 1}, {1, 2}, {1, 3}, {2, 1}, {2, 2}, {1, 3}, {2, 3}, {2, 4}, {1, 4}, {1, 5}},
+			windows{{2, 1}, {1, 2}, {1, 3}, {2, 4}, {1, 5}},
+		},
+		"another query has the id of a lost one": {
+			windows{{2, 1}, {2, 2}, {2, 3}, {2, 4}, {1, 3}, {1, 3}, {1, 4}, {1, 5}},
+			windows{{2, 1}, {2, 2}, {2, 3}, {2, 4}, {1, 3}, {1, 4}, {1, 5}},
+		},
+		"a change that was heard of late is undone": {
+			windows{{1, 1}, {1, 2}, {1, 3}, {1, 4}, {2, 2}, {2, 3}, {1, 4}, {1, 5}},
+			windows{{1, 1}, {1, 2}, {1, 3}, {1, 4}, {2, 2}, {2, 3}, {1, 5}},
+		},
+	} {
+		var p Position
+		got := slices.DeleteFunc(c.streamed, func(w [2]int64) bool { return !p.Advance(&api.Answer{Generation: uint64(w[0]), EndMS: w[1] * 1000}) })
+		if !slices.Equal(got, c.want) {
+			t.Errorf("%s: got %v, want %v", name, got, c.want)
+		}
+	}
+}
+
+func TestAGapLeavesOutTheWindowsThatWereRead(t *testing.T) {
+	for _, generation := range []uint64{1, 2} {
+		var p Position
+		p.Advance(&api.Answer{Generation: 2, EndMS: 60_000})
+		if gap := (api.Answer{Generation: generation, Status: api.Gap, FirstEndMS: 1000, EndMS: 63_000}); !p.Advance(&gap) || gap.FirstEndMS != 61_000 {
+			t.Errorf("got %+v", gap)
+		}
+	}
+}
+
+// Generation 2 is lost, and 1 is another query. A gateway that is cut off still streams the lost one.
+func TestAnotherQueryLosesNoWindowWhileItsSubscriberVisitsAGatewayThatHasTheLostOne(t *testing.T) {
+	known.Bug(t, "another-query-under-a-lost-ones-id")
+	var p Position
+	for _, w := range [][2]int64{{2, 1}, {2, 2}, {1, 2}, {2, 3}, {2, 4}, {1, 3}} {
+		if !p.Advance(&api.Answer{Generation: uint64(w[0]), EndMS: w[1] * 1000}) {
+			t.Errorf("generation %d has no window that ends at %d", w[0], w[1])
+		}
+	}
+}
