@@ -35,7 +35,9 @@ func (l *leader) settle(now node.Now) {
 	until := max(l.log.End(), l.member.handover())
 	quorumTime, ok := l.log.QuorumTime(now)
 	if ok && l.proposer.Idle() && (!l.ledger.Closed() || l.ledger.Sealed() < until-1) && l.schedule.Sealable(quorumTime) >= until-1 {
-		neverTransferred := len(l.station.view.Groups[l.log.ID].Destinations) == 0
+		row := l.station.view.Groups[l.log.ID]
+		own, _ := row.Log(l.log.Epoch)
+		neverTransferred := len(row.Destinations) == 0 || own.NoDestinations
 		entry := ledger.Close{Unobserved: l.seals.closed + 1, Until: until, Begin: neverTransferred}.Entry()
 		if l.proposer.Propose(now, entry, 0, nil) {
 			l.seals.proposed = until - 1

@@ -237,6 +237,20 @@ func TestALogThatFollowsALostOneAndIsStoppedBeforeItBeginsStillMakesItsFrames(t 
 	w.mustNotHaveObserved(0, first, end)
 }
 
+func TestALogThatIsStoppedBeforeItBeginsStillMakesItsFramesIfOnlyItsSuccessorHasDestinations(t *testing.T) {
+	w := newTestCluster(t, 1)
+	first, _ := w.succeedBeforeBeginning()
+	g := w.view.Groups[0]
+	g.Destinations, g.Predecessors = []city.StationID{3}, slices.Clone(g.Predecessors)
+	g.Predecessors[0].NoDestinations = true
+	w.regroup(0, g)
+	w.nodes[2].start()
+	w.Run(8 * time.Second)
+	last := w.stop()
+	w.fetch()
+	w.audit(first, last)
+}
+
 func TestALogThatIsStoppedBeforeItBeginsClaimsNoSlotThatADestinationWasUsing(t *testing.T) {
 	w := newTestCluster(t, 1)
 	w.plan(0, view.Transfer{To: 3, Slots: 0xffff_ffff})
@@ -253,6 +267,13 @@ func TestALogThatIsStoppedBeforeItBeginsClaimsNoSlotThatADestinationWasUsing(t *
 
 // stopBeforeBeginning replaces group 0's log while a member is away, stops the new one, and lets it settle. It returns that log's seconds.
 func (w *testCluster) stopBeforeBeginning(destinations ...city.StationID) (first, end reading.Second) {
+	first, end = w.succeedBeforeBeginning(destinations...)
+	w.nodes[2].start()
+	w.Run(8 * time.Second)
+	return first, end
+}
+
+func (w *testCluster) succeedBeforeBeginning(destinations ...city.StationID) (first, end reading.Second) {
 	w.nodes[1].kill()
 	w.nodes[2].kill()
 	w.Run(time.Second)
@@ -263,8 +284,6 @@ func (w *testCluster) stopBeforeBeginning(destinations ...city.StationID) (first
 	w.nodes[1].start()
 	end = w.succeed(0)
 	w.Run(5 * time.Second)
-	w.nodes[2].start()
-	w.Run(8 * time.Second)
 	return first, end
 }
 

@@ -146,6 +146,12 @@ func mergeRows(g, recalled view.Group) view.Group {
 			return overlaps
 		})
 	}
+	if len(destinations) > 0 { // They may have been lost for a while, and so be older than a predecessor's end.
+		g.Predecessors = slices.Clone(g.Predecessors)
+		for i := range g.Predecessors {
+			g.Predecessors[i].NoDestinations = false
+		}
+	}
 	g.Destinations, g.Formers, g.Departures = destinations, formers, departures
 	g.Vouched, g.Void, g.Jumps = vouched, void, jumps
 	g.LostAt = max(g.LostAt, recalled.LostAt)

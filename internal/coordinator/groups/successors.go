@@ -174,6 +174,7 @@ func (gm *Manager) withSuccessor(now node.Now, id city.StationID, g view.Group, 
 	old := view.Group{
 		Members: g.Members, InitialMembers: g.InitialMembers, Absent: g.Absent, Leaving: g.Leaving,
 		Epoch: g.Epoch, First: g.First, End: gm.firstUnusedSecond(now, id, g, g.Members), Committed: g.Committed, Bootstrapping: g.Bootstrapping,
+		NoDestinations: len(g.Destinations) == 0,
 	}
 	for _, r := range gm.Registry.Reports(now, id, g) {
 		old.Committed = max(old.Committed, r.Committed)

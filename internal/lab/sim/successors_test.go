@@ -11,6 +11,7 @@ import (
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -108,6 +109,45 @@ func (c *cluster) deadMemberBesideFullUplink(surges int) {
 	c.demandProgress(dead)
 	c.surges = nil
 	home.SetUplink(0)
+	comeBack()
+}
+
+func TestThePromisesHoldWhenAReplacedGroupsNewLogIsStoppedBeforeItBegins(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, 24, func(c *cluster) { c.runScenario((*cluster).newLogStoppedAtOnce) }, []string{"logs stopped before they began"})
+}
+
+// newLogStoppedAtOnce has one member of a replaced group's new log die, and another restart, around the moment at which it would begin.
+func (c *cluster) newLogStoppedAtOnce() {
+	c.warmUp()
+	c.addSpares()
+	lost := c.someMembers()[:2]
+	comeBack := c.powerOff(lost...)
+	groups := c.groupsBeyond(names(lost...))
+	row := func() view.Group { return c.view.Groups[groups[0].Group] }
+	for i := 0; i < 5000 && row().Epoch == groups[0].Epoch; i++ {
+		for _, ref := range groups {
+			if i%100 == 0 {
+				c.call(control.Request{ReplaceGroup: &ref, EarlierStopped: true}, func(*control.Reply) {})
+			}
+		}
+		c.Run(10 * ms)
+	}
+	c.Run(c.Between(0, pick(c, 20*ms, 500*ms)))
+	next, order := row(), c.Random.Perm(city.GroupSize)
+	startAgain := powerLoss(c, c.machine(next.Members[order[0]].Name()))
+	pick[fault](c, crash, powerLoss)(c, c.machine(next.Members[order[1]].Name()))()
+	c.Run(c.Between(3*s, 25*s))
+	if p, kept := row().Log(next.Epoch); kept && p.End != 0 && p.Bootstrapping {
+		c.tally["logs stopped before they began"]++
+	}
+	if c.Chance(0.5) { // The group may transfer its first slots before that log is settled.
+		for range 4 {
+			c.inject(overload, nil, 8*s)
+		}
+		c.Run(8 * s)
+	}
+	startAgain()
 	comeBack()
 }
 

@@ -88,6 +88,8 @@ type Group struct {
 	// Handover is the second from which a later log owns the group's cells. It is set in a predecessor once it is known.
 	// It is later than End if the successor had to wait for a destination.
 	Handover reading.Second `cbor:",omitempty"`
+	// NoDestinations is set in a predecessor if the group had none when that ended. Those of later logs have had no slots in its seconds.
+	NoDestinations bool `cbor:",omitempty"`
 }
 
 // Statement returns what the signature in a group's row is of.

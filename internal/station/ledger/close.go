@@ -26,7 +26,7 @@ type Close struct {
 
 	// Begin is for a log that was stopped so early that it never committed a Begin, and so owns no cells. Its frames would cover nothing,
 	// and if the log before it is lost, no others would either. With Begin it takes its cells from its first second, and declares them empty.
-	// The leader may set this only if the group has never transferred slots. Only the first Close can do it.
+	// The leader may set this only if the group had transferred no slots by this log's end. Only the first Close can do it.
 	Begin bool `cbor:",omitempty"`
 }
 
