@@ -93,3 +93,6 @@ Each bug's file has its whole cost, and the [changelog](../CHANGELOG.md) says wh
 - Frames that only a former member has [are served only once a member has copied them](bugs/stolen-former-member-is-believed.md), which waits for every other member. Rows have a new field.
 - A lease from the coordinators [lasts 8 s in place of 10](bugs/a-reboot-delayed-a-successor.md), so a group whose grantors are down too stops 2 s sooner.
 - A leader with a stated uplink [refuses a burst beyond a second of it](bugs/a-full-uplink-beside-a-dead-member.md).
+- After a change of the leading coordinator, the log that follows a lost one [begins up to 20 s later](bugs/a-new-log-began-by-clocks-that-were-behind.md), and 70 s with 400 stations.
+- Without coordinators, a group [may save nothing](bugs/a-leaders-old-copy-forgot-grantors.md) if its leader is on a copy from before a change of grantors.
+- The event ids of a stream of one query [are about 17 bytes longer](bugs/another-query-under-a-lost-ones-id.md).

@@ -118,7 +118,7 @@ After the mends, 21,000 seeds ran at 5ccb802, and 4,905 with the last two mends 
 
 | seeds | what was reported | why |
 |---|---|---|
-| 3225660 | **A window stayed `incomplete` for ever.** | A lost group was replaced, and its new log was stopped for a successor before it had begun. No member has frames for its last seconds, in which nothing was saved. Why closing it made none was not traced. The seed also fails without 5ccb802. |
+| 3225660 | **A window stayed `incomplete` for ever.** | A lost group was replaced, and its new log was stopped for a successor before it had begun. No member has frames for its last seconds, in which nothing was saved. The seed also fails without 5ccb802. [A cause of just that](bugs/a-later-transfer-kept-a-stopped-log-from-beginning.md) has since been found and mended. |
 | 3301001, 3310898 | An answer took 2.1 and 1.8 s when a merger was lost. | They have the settings and the times of 3006271 and 3098097. |
 
 Seed 6 of `TestHistoryHoldsThroughAnyFaults` failed at 87e475d: long after a station was lost for good and replaced, its group was still [called unobserved](bugs/paused-station-looked-like-empty-roads.md).

@@ -43,6 +43,7 @@ Of these 208, 182 are fixed. The others come first under each heading, and are t
 - [After a false `--earlier-stopped`, answers lacked the old log's readings for good](a-false-word-leaves-two-logs.md) **Partly fixed.**
 - [A new log may claim slots that a destination still has, if the coordinators have lost the transfer](a-forgotten-transfer-is-not-waited-for.md) **Partly fixed.**
 - [After every disk was emptied, windows whose readings had been saved were `empty`](a-new-cluster-calls-the-past-empty.md) **Partly fixed.**
+- [A new log began inside the old one's seconds, because the clocks were behind](a-new-log-began-by-clocks-that-were-behind.md) **Partly fixed.**
 - [A grantor that was put back from an old copy renewed the lease of a replaced log](an-old-copy-of-a-grantor-renewed-a-lease.md) **Partly fixed.**
 - [Copies of two members' folders, started beside their cut-off originals, fork the log](copies-of-two-members-fork-a-log.md) **Partly fixed.**
 - [A deposed leading coordinator went on confirming its term](deposed-leader-confirms.md) **Partly fixed.**
@@ -53,6 +54,7 @@ Of these 208, 182 are fixed. The others come first under each heading, and are t
 - [After a snapshot is restored without notice, answers lack the readings that were saved since](snapshot-looks-like-a-power-cut.md) **No fix exists.**
 - [A fork went unnoticed if the copies were switched off before the cut healed](a-fork-was-missed-once-its-copies-were-off.md)
 - [A deposed coordinator whose clocks had both stood still gave leases to a station that had restarted](a-frozen-leader-times-a-restarted-station-by-its-earlier-process.md)
+- [A leader whose old copy had forgotten a change of grantors renewed the lease of a replaced log](a-leaders-old-copy-forgot-grantors.md)
 - [A jam alert on a query by distance was resolved when all traffic stood still](a-standstill-resolved-a-jam.md)
 - [A deposed coordinator whose machine had been suspended renewed the lease of a replaced log](a-suspended-leader-gave-leases.md)
 - [Two short breaches fired an alert, after a query was changed and a gateway restarted](an-alert-fired-across-missing-windows.md)
@@ -135,9 +137,11 @@ Of these 208, 182 are fixed. The others come first under each heading, and are t
 
 ## Hang
 
+- [Another query under a lost one's id had its first windows skipped, with no gap](another-query-under-a-lost-ones-id.md) **Partly fixed.**
 - [A steady trickle of old resends had the logs searched without end, and some resends never got a final status](resends-never-settled.md) **Partly fixed.**
 - [A change of the witnesses that could not end stopped all changes of queries](a-change-of-witnesses-never-ended.md)
 - [Changing a query left windows with neither an answer nor a gap](a-change-skipped-windows.md)
+- [The seconds of a log that was stopped before it began stayed `incomplete` for ever](a-later-transfer-kept-a-stopped-log-from-beginning.md)
 - [A member that had missed a station's return ignored it as leader, and the group could hang](a-member-missed-a-stations-return.md)
 - [The drain of a station whose log had gone on beyond a cut waited until its frames expired](a-drain-waited-for-disputed-frames.md)
 - [While the authority was changed, a station could be cut off from its peers](a-former-authority-cut-a-station-off.md)

@@ -18,4 +18,4 @@ last window that it gave, or after the moment at which it began. [When a deletio
 **Test.** `TestAGatewayThatIsBehindStreamsNoReplacedGeneration`, `TestASmallerGenerationIsStreamedOnceTheLeaderHasConfirmedIt`,
 `TestTheIDOfAnEventOfOneQuerySaysWhichGenerationWasRead` and `TestAGatewayThatCannotCatchUpTellsItsSubscriberToTryAnother` in internal/gateway/httpapi;
 `TestAStreamRepeatsNoWindowWhenAChangeIsUndone`, `TestAStreamThatBeganAfterAChangeSkipsNoWindowWhenThatIsUndone` and `TestAStreamSkipsNoWindowWhenAChangeToASlowerRefreshIsUndone` in internal/gateway; `TestWhichAnswersAreNewWhenAGenerationGoesBack` and `TestAGapLeavesOutTheWindowsThatWereRead`
-in client; `test_no_window_is_repeated_by_a_gateway_that_still_has_a_lost_generation` in python/tests.
+in internal/model/resume; `test_no_window_is_repeated_by_a_gateway_that_still_has_a_lost_generation` in python/tests.

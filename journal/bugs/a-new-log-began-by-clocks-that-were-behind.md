@@ -1,0 +1,32 @@
+# A new log began inside the old one's seconds, because the clocks were behind
+
+Partly fixed. Wrong answer.
+
+**How it showed.** In an independent review's simulation, two members with right clocks were cut off, and saved readings on their lease. The other stations' clocks stepped back 15 s, and `replace-group` was accepted.
+The new log began inside those seconds, and they were answered `empty`. The same then showed for a log that was lost with its disks, and for a successor beside a dead member and an emptied one.
+In those two cases the answers stayed wrong for good.
+
+**Cause.** A new log's first second came from the clocks that the leader could still read, and from the last second that a member had reported. Nothing counted the time since that report.
+And only a log that an operator had replaced was ever checked afterwards.
+
+**Fix.** A new log also begins after the old one's own time, which no wall clock tells.
+
+- That is its newest reported seal, and the time since by the leader's monotonic clock. A member without a leader says how old its last seal is, so a new leading coordinator knows it too.
+- If a log that is lost or given up has had no leader in this term, the store's record bounds it: its seal, the time between two records, and a lease.
+- Every log that has ended is checked when one of its members is heard again, and the seconds that two logs have used are `incomplete` from then on.
+  For a predecessor that goes by its committed entries. The row remembers the last four that were dropped before they had settled.
+
+What is left needs the clocks to be behind, a leader that has not heard how far the log got, and no member that has kept running since its last seals. For a log that is lost or given up, it must also have gone on by its grantors' leases after the store's last record.
+Answers then lack its readings until a member with its disk is heard, and for good if none ever is. So they do if the cut-off members' own clocks leap ahead, until they are heard.
+The mark is put at most 4 s ahead of the leader's time, so that a stolen member cannot void the future. That member must therefore stay in touch until the clocks have caught up.
+
+Refusing while the centre's clocks contradict the stations' was weighed, and not built: it fails when the centre steps back too, and a wrong centre would keep a group down.
+One thing is left to try. Grantors and mergers that have kept running remember a log's last seals, and could report their age as members do.
+When they have all restarted too, nothing on this side differs from a city whose clocks are right, and no rule can tell.
+
+**Cost.** None while the clocks are right and the leader stays. After a change of leader, the log that follows a lost one can begin up to about 20 s later than before, and 70 s with 400 stations.
+If the clocks of a group's majority have stepped back, its next log waits for the time that they had, and for what has passed since. A lost log now stays in its row for good, as a replaced one does.
+A stolen member can make its group's seconds since a successor began `incomplete`, as it could after `replace-group`. Heartbeats and rows have one more optional field each.
+
+**Test.** `TestNoAnswerLacksReadingsWhenAGroupIsReplacedWhileClocksAreBehind`, `...WhenALogIsLostWhileClocksAreBehind` and `...WhenASuccessorBeginsWhileClocksAreBehind`, and
+`TestTheSecondsOfALogThatClocksEndedTooEarlyAreIncompleteOnceItIsHeard`, in internal/lab/sim. `TestNoAnswerLacksReadingsWhileNothingShowsThatAllClocksAreBehindALog` is expected to fail.

@@ -1,0 +1,24 @@
+# Another query under a lost one's id had its first windows skipped, with no gap
+
+Partly fixed. Hang.
+
+**How it showed.** In an independent review's simulation the coordinators lost a term, and a query with it. Another query was acknowledged under that id, with a smaller generation, while the gateways were cut off from them.
+In 25 of 60 seeds an open stream never gave its first one to five windows, nor a gap.
+
+**Cause.** The clients took [any smaller generation](generation-goes-back.md) for an earlier form of the same query, and dropped the windows that they had read of the lost one. A gateway did the same for a subscriber that resumed.
+The simulation's subscriber still had an older rule, so the simulation could not show it.
+
+**Fix.** The clients drop those windows only for a generation that they have read before. A gateway starts a query from its first window if it was made after the subscriber's last event id, and the id of a stream of one query now says when that query was made.
+The Go client and the simulation share one copy of the rule.
+
+What is left needs a gateway that still streams the lost query. A subscriber that moves to it after it has had the new one, or that begins there after the new one was made, gets the lost query's answers in place of the new one's for those windows.
+It gets no gap for them. Only the first of them is missed in the second case.
+
+Three ways to close that were weighed, and not built. Giving the new query a greater generation afterwards repeats its windows for those who have read them. A position for each generation in the clients repeats windows when a change is undone, unless they trust every gateway.
+The third is left to try: generations that are numbered by the stations' time would not go back. That needs keys to be parted from the store's revisions.
+
+**Cost.** Event ids of a stream of one query are about 17 bytes longer. Clients that others wrote need the new rule to gain by it, and lose nothing without it.
+One that follows it, and resumes several queries by an event id alone, can get windows of a replaced generation from a gateway that is behind.
+
+**Test.** `TestAnotherQueryUnderALostOnesIDHasEachOfItsWindows` in internal/lab/sim; `TestASubscriberThatResumesGetsEachWindowOfAnotherQueryUnderALostOnesID` in internal/gateway; `TestWhichAnswersAreNewWhenAGenerationGoesBack` in internal/model/resume;
+`test_another_query_under_a_lost_ones_id_has_all_its_windows` in python/tests. `TestAnotherQueryLosesNoWindowWhileItsSubscriberVisitsAGatewayThatHasTheLostOne` in internal/model/resume is expected to fail.
