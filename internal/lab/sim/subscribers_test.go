@@ -113,6 +113,9 @@ func (c *cluster) read(sub *subscriber) {
 // take drops what the clients do. A subscriber that gives its positions must be sent no repeats, so the audit sees any that it is.
 func (c *cluster) take(sub *subscriber, q *query, a api.Answer) {
 	last, trimmed := sub.last[a.Query], a
+	if sub.byOffset && q.deleted && a.Generation < last.Generation {
+		return // It has named no generation, so a gateway that is behind could not hold this one back.
+	}
 	fresh := last.Advance(&trimmed)
 	if sub.byOffset || a.Generation != sub.last[a.Query].Generation {
 		if !fresh {
