@@ -57,6 +57,7 @@ Of these 208, 182 are fixed. The others come first under each heading, and are t
 - [A leader whose old copy had forgotten a change of grantors renewed the lease of a replaced log](a-leaders-old-copy-forgot-grantors.md)
 - [A jam alert on a query by distance was resolved when all traffic stood still](a-standstill-resolved-a-jam.md)
 - [A deposed coordinator whose machine had been suspended renewed the lease of a replaced log](a-suspended-leader-gave-leases.md)
+- [A merger that had just found the leader again told a new log that it knew of no loss](a-witness-replied-before-its-view-came.md)
 - [Two short breaches fired an alert, after a query was changed and a gateway restarted](an-alert-fired-across-missing-windows.md)
 - [A `--box` across the 180th meridian was taken for the rest of the globe](box-across-the-antimeridian.md)
 - [Comparisons set one weekday against another, and one hour against another across a change of the clocks](comparisons-paired-by-position.md)

@@ -48,6 +48,7 @@ type Attached struct {
 	leader        int           // index of the coordinator that gets the heartbeats
 	lastContact   time.Duration // when its last message arrived, or was first tried
 	seeking       bool          // it has not said that it leads
+	updated       bool          // the view has changed since the last search for a leader
 	retry         time.Duration
 	lastHeartbeat time.Duration
 	due           time.Duration // of an extra heartbeat; never if there is none
@@ -194,7 +195,7 @@ func (a *Attached) Advance(now Now) time.Duration {
 func (a *Attached) tryCoordinator(now Now, coordinator int) {
 	a.leader = coordinator % len(a.coordinators)
 	a.lastContact = now.Mono
-	a.seeking = true
+	a.seeking, a.updated = true, false
 	a.due = min(a.due, now.Mono+a.retry)
 	a.retry = min(2*a.retry, limits.HeartbeatInterval/2)
 }
@@ -278,7 +279,9 @@ func (a *Attached) receiveViewUpdate(now Now, from string, m *wire.ViewUpdate) {
 		a.due = min(a.due, now.Mono)
 	}
 	if err == nil && m.Update != nil {
+		before := a.view.Revision
 		err = a.update(now, m.Update)
+		a.updated = a.updated || a.view.Revision != before
 	}
 	if err != nil {
 		a.env.Fail(err)

@@ -76,8 +76,8 @@ func (a *Attached) showsLoss(note wire.CommitNote) bool {
 // doubtsEarlierLog reports whether a note of an earlier log shows a loss, or may by a row that this node has missed.
 // It must not reply then, since the members would take that for leave to send it the wrong frames.
 func (a *Attached) doubtsEarlierLog(m *wire.CommitRequest) bool {
-	g := a.view.Groups[m.Group]
-	if _, noted := a.commits.highest[wire.CommitRequest{Group: m.Group, Epoch: g.Epoch}]; noted && a.seeking && g.Epoch < m.Epoch {
+	g, outOfTouch := a.view.Groups[m.Group], a.seeking || !a.updated // A leader that is found again may not send the view at once.
+	if _, noted := a.commits.highest[wire.CommitRequest{Group: m.Group, Epoch: g.Epoch}]; noted && outOfTouch && g.Epoch < m.Epoch {
 		return true
 	}
 	return slices.ContainsFunc(g.Jumps, func(j view.LogJump) bool {
