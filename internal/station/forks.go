@@ -1,8 +1,6 @@
 package station
 
 import (
-	"slices"
-
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/gridline/gridline/internal/model/view"
@@ -29,38 +27,33 @@ func (m *member) noteSave(index uint64, entry []byte) {
 	m.ledger.SavedTerms = terms[max(0, len(terms)-maxSavedTerms):]
 }
 
+// lastSaved returns the newest term with readings, or the zero value.
+func (m *member) lastSaved() (last view.SavedTerm) {
+	if terms := m.ledger.SavedTerms; len(terms) > 0 {
+		last = terms[len(terms)-1]
+	}
+	return last
+}
+
 // reportPossibleFork says what the log has saved, if the coordinators are silent. A process that never got its name may be the latest, unless a peer has said otherwise.
 func (m *member) reportPossibleFork(h *wire.Heartbeat, g *wire.GroupLoad) {
-	s, terms := m.station, m.ledger.SavedTerms
-	if s.unanswered <= 1 {
-		m.advances = 0
-	} else if g.Sealed > m.sealedReported {
-		m.advances++
-	}
-	m.sealedReported = g.Sealed
-	if s.unanswered == 0 || len(terms) == 0 || h.Incarnation == 0 && !s.host.Superseded() {
+	s := m.station
+	if s.unanswered == 0 || h.Incarnation == 0 && !s.host.Superseded() {
 		return
 	}
-	if row, last := s.view.Groups[g.Group], terms[len(terms)-1]; row.Epoch == g.Epoch && last.Through > row.Committed {
+	if row, last := s.view.Groups[g.Group], m.lastSaved(); row.Epoch == g.Epoch && last.Through > row.Committed {
 		g.Recorded, g.Last = max(row.Sealed, row.First-1), &last
-		g.WentOn = m.advances > 1 // One may be of a seal that was pending when the members met again.
 	}
 }
 
 // compareForks returns the reports that await a verdict, with this member's. It first applies all that their senders can have shared with it.
 func (m *member) compareForks() (compared []view.ForkReport) {
-	terms := m.ledger.SavedTerms
 	for _, r := range m.station.view.Groups[m.log.ID].ForkReports {
 		caughtUp := m.checkpoints.applied >= r.Last.Through || m.ledger.Sealed() > r.Limit || m.ledger.Closed()
 		if r.Compared || r.Epoch != m.log.Epoch || !caughtUp {
 			continue
 		}
-		r.Compared = true
-		if len(terms) == maxSavedTerms && r.Last.Term < terms[0].Term {
-			r.Forked = r.WentOn
-		} else {
-			r.Forked = !slices.ContainsFunc(terms, func(t view.SavedTerm) bool { return t.Includes(r.Last) })
-		}
+		r.Compared, r.Forked = true, !view.HaveSaved(m.ledger.SavedTerms, r.Last)
 		compared = append(compared, r)
 	}
 	return compared

@@ -70,6 +70,7 @@ func (s *Station) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 				g.SealAgeMS = uint32(min((now.Mono - m.sealedAt).Milliseconds(), math.MaxUint32))
 			}
 		}
+		g.SavedIn = m.lastSaved().Term
 		m.reportPossibleFork(h, &g)
 		g.Compared = m.compareForks()
 		if terms := m.ledger.SavedTerms; g.Closed {

@@ -42,9 +42,6 @@ type member struct {
 	sealTerm  uint64           // the term of that seal
 	shownLost []reading.Second // a second of each jump that this member has been shown to follow a loss
 	witnesses witnesses
-
-	sealedReported reading.Second // in the last heartbeat
-	advances       int            // how many heartbeats have had a newer seal, since the station began to search for a leading coordinator
 }
 
 type sealedFrame struct {

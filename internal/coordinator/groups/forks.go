@@ -37,7 +37,7 @@ func (gm *Manager) NoteSuperseded(now node.Now, holder *nodes.Member, h *wire.He
 		}
 		limit := gm.Clock.Second(now) + epochLead
 		own := view.Span{From: r.Recorded + 1, Through: min(gm.mayHaveUsed(&r), limit)}
-		report := view.ForkReport{Station: holder.Station, Epoch: r.Epoch, Own: own, Limit: limit, Last: *r.Last, WentOn: r.WentOn}
+		report := view.ForkReport{Station: holder.Station, Epoch: r.Epoch, Own: own, Limit: limit, Last: *r.Last}
 		if isNew(g, report) {
 			gm.forkReports[r.Group] = withReport(gm.forkReports[r.Group], report)
 			unsaved = true
@@ -92,6 +92,7 @@ func (gm *Manager) voidForks(now node.Now, b *state.Batch) {
 }
 
 // verdict returns a report that was waiting for one, as the members of its log have returned it.
+// A log that cannot be compared is taken to have forked, since the other error is a wrong answer.
 func (gm *Manager) verdict(now node.Now, id city.StationID, g view.Group, r view.ForkReport) (_ view.ForkReport, given bool) {
 	if r.Compared {
 		return r, false
@@ -99,60 +100,62 @@ func (gm *Manager) verdict(now node.Now, id city.StationID, g view.Group, r view
 	r.Compared = true
 	log, kept := g.Log(r.Epoch)
 	if !kept {
-		r.Forked = r.WentOn
-		if d := g.Dropped; d != nil && d.Epoch == r.Epoch && len(d.Terms) > 0 && r.Last.Term >= d.Terms[0].Term {
-			r.Forked = !slices.ContainsFunc(d.Terms, func(t view.SavedTerm) bool { return t.Includes(r.Last) })
-		}
+		r.Forked = !slices.ContainsFunc(g.DroppedLogs, func(d view.DroppedLog) bool { return d.Epoch == r.Epoch && view.HaveSaved(d.Terms, r.Last) })
 		return r, true
 	}
 	forked := r
 	forked.Forked = true
 	findsFork := func(load *wire.GroupLoad) bool { return slices.Contains(load.Compared, forked) }
 	findsNone := func(load *wire.GroupLoad) bool { return slices.Contains(load.Compared, r) }
-	others := thirdMembers(g, log, r)
-	third := gm.Registry.Reports(now, id, view.Group{Epoch: log.Epoch, Members: others})
-	if r.WentOn && len(others) > 0 && len(third) == 0 && gm.restartedSince(without(log.Members, func(s city.StationID) bool { return slices.Contains(others, s) }), r) {
-		return forked, true // Only the originals may be left to ask, and they would find their own entries.
-	}
-	if gm.Registry.MostReport(now, id, log, findsFork) || slices.ContainsFunc(third, findsFork) {
+	if gm.Registry.MostReport(now, id, log, findsFork) {
 		return forked, true
 	}
-	return r, gm.Registry.MostReport(now, id, log, findsNone) && len(slices.DeleteFunc(third, findsNone)) == 0
+	mostFindNone := gm.Registry.MostReport(now, id, log, findsNone)
+	i := slices.IndexFunc(g.ForkReports, func(other view.ForkReport) bool { return endedTogether(r, other) })
+	if i < 0 {
+		return r, mostFindNone
+	}
+
+	// The copies may have been switched off, and the originals started again in their places. Those would find their own entries.
+	// So the word of one member that is no original is enough, unless both copies are there, as readings of a later term show.
+	other := g.ForkReports[i]
+	pair := []city.StationID{r.Station, other.Station}
+	copies := slices.DeleteFunc(gm.Registry.Reports(now, id, view.Group{Epoch: log.Epoch, Members: pair}), func(load *wire.GroupLoad) bool {
+		return load.SavedIn <= max(r.Last.Term, other.Last.Term)
+	})
+	if len(copies) == len(pair) {
+		return r, mostFindNone
+	}
+	third := without(log.Members, func(s city.StationID) bool { return slices.Contains(pair, s) })
+	judges := append(copies, gm.Registry.Reports(now, id, view.Group{Epoch: log.Epoch, Members: third})...)
+	onlyOriginals := len(judges) == 0 && gm.restartedSince(pair, min(r.Limit, other.Limit)-epochLead)
+	if slices.ContainsFunc(judges, findsFork) || onlyOriginals && slices.ContainsFunc(gm.Registry.Reports(now, id, log), findsNone) {
+		return forked, true
+	}
+	return r, mostFindNone && len(slices.DeleteFunc(judges, findsNone)) == 0
 }
 
-// restartedSince reports whether any of the stations has started since a report came.
-func (gm *Manager) restartedSince(stations []city.StationID, r view.ForkReport) bool {
+// restartedSince reports whether any of the stations has started in a second or after it.
+func (gm *Manager) restartedSince(stations []city.StationID, second reading.Second) bool {
 	return slices.ContainsFunc(stations, func(s city.StationID) bool {
 		m := gm.Registry.ByID[s]
-		return m != nil && m.Incarnation >= int64(r.Limit-epochLead) // No incarnation is below the second in which it was given.
+		return m != nil && m.Incarnation >= int64(second) // No incarnation is below the second in which it was given.
 	})
 }
 
-// agreedTerms returns the last terms of a closed log, if most members report them and none reports others: that one may have the other side of a fork.
-func (gm *Manager) agreedTerms(now node.Now, id city.StationID, log view.Group) []view.SavedTerm {
-	var terms []view.SavedTerm
-	for _, r := range gm.Registry.Reports(now, id, log) {
-		if len(terms) == 0 {
-			terms = r.Terms
-		} else if len(r.Terms) > 0 && !slices.Equal(r.Terms, terms) {
-			return nil
-		}
+// withDropped returns a row's dropped logs with one more, if most of its members have closed it and none has other terms:
+// that one may have the other side of a fork.
+func (gm *Manager) withDropped(now node.Now, id city.StationID, dropped []view.DroppedLog, log view.Group) []view.DroppedLog {
+	closed := slices.DeleteFunc(gm.Registry.Reports(now, id, log), func(r *wire.GroupLoad) bool { return len(r.Terms) == 0 })
+	if 2*len(closed) <= len(log.Members) {
+		return dropped
 	}
-	if len(terms) > view.MaxDroppedTerms || !gm.Registry.MostReport(now, id, log, func(r *wire.GroupLoad) bool { return len(r.Terms) > 0 }) {
-		return nil
+	terms := closed[0].Terms
+	if len(terms) > view.MaxDroppedTerms || slices.ContainsFunc(closed, func(r *wire.GroupLoad) bool { return !slices.Equal(r.Terms, terms) }) {
+		return dropped
 	}
-	return terms
-}
-
-// thirdMembers returns a log's other members, if a second station has reported with r's. The word of one is enough for a fork,
-// because the copies may have been switched off, and the originals started again in their places.
-func thirdMembers(g, log view.Group, r view.ForkReport) []city.StationID {
-	for _, other := range g.ForkReports {
-		if endedTogether(r, other) {
-			return without(log.Members, func(s city.StationID) bool { return s == r.Station || s == other.Station })
-		}
-	}
-	return nil
+	dropped = append(slices.Clip(dropped), view.DroppedLog{Epoch: log.Epoch, Terms: terms})
+	return dropped[max(0, len(dropped)-view.MaxDroppedLogs):]
 }
 
 func (gm *Manager) putForkReport(b *state.Batch, id city.StationID, r view.ForkReport) {

@@ -159,7 +159,7 @@ func (gm *Manager) nextEpoch(g view.Group, members []city.StationID, first readi
 	next.Destinations, next.Departures = g.Destinations, g.Departures
 	next.LostAt = g.LostAt
 	next.Vouched, next.Void, next.Jumps, next.ForkReports = g.Vouched, g.Void, g.Jumps, g.ForkReports
-	next.Predecessors, next.Dropped, next.Unsettled = g.Predecessors, g.Dropped, g.Unsettled
+	next.Predecessors, next.DroppedLogs, next.Unsettled = g.Predecessors, g.DroppedLogs, g.Unsettled
 	return next
 }
 

@@ -47,12 +47,11 @@ func (gm *Manager) dropPredecessors(now node.Now, b *state.Batch) {
 			switch since, ok := settled[ref]; {
 			case ok && now.Mono-since >= settledAfter && age > gm.City.ResendHorizonS:
 				gm.Log.Info("a stopped log has settled its last seconds", "group", id, "epoch", p.Epoch)
-				if terms := gm.agreedTerms(now, id, p); len(terms) > 0 {
-					g.Dropped = &view.DroppedLog{Epoch: p.Epoch, Terms: terms}
-				}
+				g.DroppedLogs = gm.withDropped(now, id, g.DroppedLogs, p)
 			case age > max(gm.City.RetentionS, gm.City.ResendHorizonS):
 				gm.Log.Info("the seconds of a stopped log are beyond the retention", "group", id, "epoch", p.Epoch)
 				g.Unsettled = withUnsettled(g.Unsettled, p)
+				g.DroppedLogs = gm.withDropped(now, id, g.DroppedLogs, p)
 			case gm.Registry.MostReport(now, id, p, func(r *wire.GroupLoad) bool { return r.Lost }):
 				gm.Log.Error("saved readings are lost with a stopped log", "group", id, "epoch", p.Epoch)
 				g.LostAt = max(g.LostAt, p.End)

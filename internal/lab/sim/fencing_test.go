@@ -310,18 +310,14 @@ func TestTheSecondsOfAForkedLogAreIncompleteIfItsOriginalsRestartWhileTheThirdMe
 		c.powerOff(members...)
 		rejoin()
 		c.Run(12 * s)
-		for i, folder := range originals {
-			members[i].self.Socket++
-			c.startOn(members[i], members[i].Name, folder)
-		}
+		c.bootOn(members, originals)
 		c.Run(30 * s)
 	})
 }
 
 func TestTheSecondsOfABriefForkAreIncompleteIfItsOriginalsRestartWhileTheThirdMemberIsDown(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "restarted-originals-denied-their-fork")
-	checkCounts(t, func(c *cluster) {
+	checkCountsOfSeeds(t, seeds(6, 8), func(c *cluster) { // Only some forks are brief enough.
 		c.settle()
 		c.Run(time.Minute)
 		members := c.someMembers()
@@ -329,11 +325,81 @@ func TestTheSecondsOfABriefForkAreIncompleteIfItsOriginalsRestartWhileTheThirdMe
 		bringBack := c.stallAndCopy(members[:2], 3*s)
 		c.powerOff(members...)
 		bringBack()
-		for i, folder := range originals {
-			members[i].self.Socket++
-			c.startOn(members[i], members[i].Name, folder)
-		}
+		c.bootOn(members, originals)
 		c.Run(8 * s)
+	})
+}
+
+// Nothing tells this from the brief fork above while the third member is down.
+func TestNoSecondIsVoidWhenOriginalsThatStoodStillRestartWhileTheThirdMemberIsDown(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "good-seconds-were-taken-for-a-fork")
+	checkCounts(t, func(c *cluster) {
+		c.settle()
+		c.Run(time.Minute)
+		members := c.someMembers()
+		originals := []*memdisk.Disk{members[0].disk, members[1].disk}
+		bringBack := c.stallAndCopy(members[:2], 0)
+		c.powerOff(members...)
+		bringBack()
+		c.bootOn(members, originals)
+		c.Run(8 * s)
+		c.demandNoVoid(t)
+	})
+}
+
+// bootOn boots the first machines, one for each folder.
+func (c *cluster) bootOn(machines []*machine, folders []*memdisk.Disk) {
+	for i, folder := range folders {
+		machines[i].self.Socket++
+		c.startOn(machines[i], machines[i].Name, folder)
+	}
+}
+
+func TestNoSecondIsVoidWhenTheCopiesOfOriginalsThatStoodStillRestartWhileTheThirdMemberIsDown(t *testing.T) {
+	t.Parallel()
+	checkCounts(t, func(c *cluster) {
+		c.settle()
+		c.Run(time.Minute)
+		members := c.someMembers()
+		start := c.powerOff(c.all(view.Coordinator)...)
+		c.Run(10 * s)
+		c.After(s, start)
+		bringBack := c.stallAndCopy(members[:2], 0)
+		c.powerOff(members[2])
+		startCopies := c.powerOff(members[:2]...)
+		bringBack()
+		startCopies()
+		c.Run(8 * s)
+		c.demandNoVoid(t)
+	})
+}
+
+func TestTheSecondsOfABriefForkAreVoidIfItsLogCanNoLongerBeCompared(t *testing.T) {
+	t.Parallel()
+	checkCounts(t, func(c *cluster) {
+		c.settle()
+		c.Run(time.Minute)
+		members, forkedIn := c.someMembers(), c.Second()+1
+		groups := c.groupsBeyond(names(members[:2]...))
+		bringBack := c.stallAndCopy(members[:2], s)
+		c.Tap = func(from, to string, m wire.Message) { // So the row keeps nothing of the log, as when many have ended since.
+			if h, ok := m.(*wire.Heartbeat); ok && h.Station != nil {
+				for i := range h.Station.Groups {
+					h.Station.Groups[i].Terms = nil
+				}
+			}
+			c.observe(from, to, m)
+		}
+		comeBack := c.powerOff(members[2])
+		c.powerOff(members[0])()
+		c.Run(30 * s)
+		comeBack()
+		c.Run(3 * time.Minute)
+		bringBack()
+		if !slices.ContainsFunc(groups, func(ref control.GroupRef) bool { return c.view.Groups[ref.Group].Disputed(forkedIn) }) {
+			t.Errorf("seed %d: no group has given up the fork's second", c.seed)
+		}
 	})
 }
 
@@ -409,7 +475,6 @@ func TestNoSecondIsVoidWhenTheOriginalsStoodStillDuringAnOutageOfTheCoordinators
 
 func TestNoSecondIsVoidWhenTheOriginalsStoodStillDuringAnOutageOfTheCoordinatorsAndTwoLogsHaveEnded(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "good-seconds-were-taken-for-a-fork")
 	checkCounts(t, func(c *cluster) {
 		c.settle()
 		c.Run(time.Minute)
@@ -432,7 +497,6 @@ func TestNoSecondIsVoidWhenTheOriginalsStoodStillDuringAnOutageOfTheCoordinators
 
 func TestNoSecondIsVoidWhenAStolenThirdMemberClaimsAFork(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "good-seconds-were-taken-for-a-fork")
 	checkCounts(t, func(c *cluster) {
 		c.settle()
 		c.Run(time.Minute)

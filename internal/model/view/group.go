@@ -61,8 +61,8 @@ type Group struct {
 	Jumps []LogJump `cbor:",omitempty"`
 	// ForkReports has the latest of each station. Two may show a fork, and may have reached different leaders.
 	ForkReports []ForkReport `cbor:",omitempty"`
-	// Dropped has the terms of the last log that was dropped, for reports that come later.
-	Dropped *DroppedLog `cbor:",omitempty"`
+	// DroppedLogs are the latest, oldest first, for reports that come later.
+	DroppedLogs []DroppedLog `cbor:",omitempty"`
 	// Bootstrapping is true until Committed is first recorded. The log saves no readings until then, because nobody could
 	// tell if they were lost.
 	Bootstrapping bool `cbor:",omitempty"`
@@ -292,14 +292,16 @@ type ForkReport struct {
 	Own     Span           // the seconds that the present members may lack
 	Limit   reading.Second // the last that any log could have used when the report came
 	Last    SavedTerm      // its latest
-	WentOn  bool           // it went on sealing after the coordinators had fallen silent, which decides if nobody can compare Last any more
 
 	// Compared says that the present members have looked for Last in their log, and Forked that it is not there.
 	Compared, Forked bool
 }
 
-// MaxDroppedTerms bounds the terms of a DroppedLog, which stays in its row for good.
-const MaxDroppedTerms = 16
+// These bound what a row keeps of dropped logs, which it does for good.
+const (
+	MaxDroppedLogs  = 8
+	MaxDroppedTerms = 16 // of each
+)
 
 // A DroppedLog is what remains of a log to compare with.
 type DroppedLog struct {
@@ -318,4 +320,9 @@ type SavedTerm struct {
 // Includes reports whether a log with t has every reading of a log that ends with other.
 func (t SavedTerm) Includes(other SavedTerm) bool {
 	return t.Term == other.Term && t.Through >= other.Through && (t.Digest == other.Digest || t.Digest == 0 || other.Digest == 0)
+}
+
+// HaveSaved reports whether a log with some terms is known to have every reading of a log that ends with last.
+func HaveSaved(terms []SavedTerm, last SavedTerm) bool {
+	return slices.ContainsFunc(terms, func(t SavedTerm) bool { return t.Includes(last) })
 }

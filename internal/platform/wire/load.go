@@ -59,13 +59,14 @@ type GroupLoad struct {
 	// Doubted are the jumps that may follow a loss, until the group's row has them.
 	Doubted []view.Jump `cbor:"33,keyasint,omitempty"`
 
-	// These three are sent only if the process may be superseded. Recorded is the Sealed of its view, up to which any later process has the same log.
+	// These two are sent only if the process may be superseded. Recorded is the Sealed of its view, up to which any later process has the same log.
 	Recorded reading.Second  `cbor:"45,keyasint,omitempty"`
 	Last     *view.SavedTerm `cbor:"46,keyasint,omitempty"`
-	WentOn   bool            `cbor:"48,keyasint,omitempty"`
 	// Compared are the view's ForkReports that were waiting for the members' verdict, with this one's.
 	Compared []view.ForkReport `cbor:"47,keyasint,omitempty"`
 
+	// SavedIn is the newest term in which the log has saved readings.
+	SavedIn uint64 `cbor:"72,keyasint,omitempty"`
 	// Terms are the last of a closed log, for the row to keep when the log is dropped.
 	Terms []view.SavedTerm `cbor:"60,keyasint,omitempty"`
 
