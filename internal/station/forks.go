@@ -1,8 +1,11 @@
 package station
 
 import (
+	"slices"
+
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
@@ -33,6 +36,21 @@ func (m *member) lastSaved() (last view.SavedTerm) {
 		last = terms[len(terms)-1]
 	}
 	return last
+}
+
+// History implements replica.StateMachine.
+func (m *member) History() ([]view.SavedTerm, []view.Jump) {
+	return latest(m.ledger.SavedTerms, view.MaxDroppedTerms), latest(m.ledger.Jumps, view.KeptJumps)
+}
+
+// latest returns a copy of the last n items.
+func latest[T any](items []T, n int) []T { return slices.Clone(items[max(0, len(items)-n):]) }
+
+// reportFork says what a member that was started again has found (replica/forks.go).
+func (m *member) reportFork(g *wire.GroupLoad) {
+	if from := m.log.ForkedAt(); from != 0 {
+		g.ForkedAt = control.DoubtedFrom(view.Jump{From: min(from, g.Sealed+1)})
+	}
 }
 
 // reportPossibleFork says what the log has saved, if the coordinators are silent. A process that never got its name may be the latest, unless a peer has said otherwise.

@@ -71,10 +71,11 @@ func (s *Station) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 			}
 		}
 		g.SavedIn = m.lastSaved().Term
+		m.reportFork(&g)
 		m.reportPossibleFork(h, &g)
 		g.Compared = m.compareForks()
-		if terms := m.ledger.SavedTerms; g.Closed {
-			g.Terms = slices.Clone(terms[max(0, len(terms)-view.MaxDroppedTerms):])
+		if g.Closed {
+			g.Terms = latest(m.ledger.SavedTerms, view.MaxDroppedTerms)
 		}
 		if m.leader != nil {
 			g.Unsettled = m.unsettledWitnesses()

@@ -1,6 +1,7 @@
 package groups
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -89,6 +90,34 @@ func (gm *Manager) voidForks(now node.Now, b *state.Batch) {
 		}
 	}
 	clear(gm.forkReports)
+	if gm.Registry.AnyLogInTrouble(now) {
+		for _, id := range slices.Sorted(maps.Keys(gm.View.Groups)) {
+			for log := range gm.View.Groups[id].Logs {
+				gm.takeFoundForks(now, b, id, log)
+			}
+		}
+	}
+}
+
+// takeFoundForks adds the reports of members that have found a fork as they started (replica/forks.go), which need no verdict.
+// Such a member takes no more part, so the log is stopped for a successor.
+func (gm *Manager) takeFoundForks(now node.Now, b *state.Batch, id city.StationID, log view.Group) {
+	for _, station := range log.Members {
+		load := gm.Registry.ReportIn(now, station, id, log.Epoch)
+		if load == nil || load.ForkedAt == 0 {
+			continue
+		}
+		if g := gm.row(b, id); g.Epoch == log.Epoch && !g.Stopping {
+			gm.Log.Error("stopping a log that has forked", "group", id, "epoch", g.Epoch, "station", station)
+			g.Stopping = true
+			state.Put(&b.Groups, id, g)
+		}
+		limit := gm.Clock.Second(now) + epochLead
+		own := view.Span{From: max(load.ForkedAt, log.First), Through: min(gm.mayHaveUsed(load), limit)}
+		if r := (view.ForkReport{Station: station, Epoch: log.Epoch, Own: own, Limit: limit, Compared: true, Forked: true}); isNew(gm.row(b, id), r) {
+			gm.putForkReport(b, id, r)
+		}
+	}
 }
 
 // verdict returns a report that was waiting for one, as the members of its log have returned it.

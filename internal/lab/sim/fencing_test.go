@@ -348,6 +348,55 @@ func TestNoSecondIsVoidWhenOriginalsThatStoodStillRestartWhileTheThirdMemberIsDo
 	})
 }
 
+// rebootOriginals forks a log, briefly or not, and boots some originals in their copies' places before they have reported.
+func (c *cluster) rebootOriginals(t *testing.T, count int, brief bool, apart time.Duration) {
+	c.settle()
+	c.Run(time.Minute)
+	pair := c.someMembers()[:2]
+	originals := []*memdisk.Disk{pair[0].disk, pair[1].disk}
+	if brief {
+		c.stallAndCopy(pair, 3*s)
+	} else {
+		c.copyCutOffMachines(pair)
+	}
+	refusals := 0
+	c.Tap = func(from, to string, m wire.Message) {
+		if r, ok := m.(*wire.Raft); ok && slices.ContainsFunc(r.Messages, func(m wire.RaftMessage) bool { return m.Reject }) {
+			refusals++
+		}
+		c.observe(from, to, m)
+	}
+	for i, m := range pair[:count] {
+		folder := memdisk.New(c.Random.Uint64())
+		folder.Rollback(originals[i].Snapshot())
+		c.powerOff(m)
+		c.bootOn(pair[i:], []*memdisk.Disk{folder})
+		c.Run(apart)
+	}
+	c.Run(10 * s)
+	if refusals > 1000 || slices.ContainsFunc(c.all(view.Station), func(m *machine) bool { return !m.Running() }) {
+		t.Errorf("seed %d: a station has stopped, or members keep refusing each other (%d times)", c.seed, refusals)
+	}
+}
+
+func TestTheSecondsOfAForkedLogAreIncompleteIfItsOriginalsRebootWithoutReporting(t *testing.T) {
+	t.Parallel()
+	for name, run := range map[string]struct {
+		brief bool
+		apart time.Duration
+	}{"together": {}, "one after the other": {apart: 5 * s}, "after a brief fork": {brief: true}} {
+		t.Run(name, func(t *testing.T) {
+			checkCounts(t, func(c *cluster) { c.rebootOriginals(t, 2, run.brief, run.apart) })
+		})
+	}
+}
+
+func TestTheSecondsOfAForkedLogAreIncompleteIfOnlyOneOriginalReturns(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "rebooted-originals-mixed-two-logs")
+	checkCounts(t, func(c *cluster) { c.rebootOriginals(t, 1, false, 0) })
+}
+
 // bootOn boots the first machines, one for each folder.
 func (c *cluster) bootOn(machines []*machine, folders []*memdisk.Disk) {
 	for i, folder := range folders {
@@ -513,6 +562,30 @@ func TestNoSecondIsVoidWhenAStolenThirdMemberClaimsAFork(t *testing.T) {
 			c.observe(from, to, m)
 		}
 		bringBack()
+		c.demandNoVoid(t)
+	})
+}
+
+// It says what an honest member would if copies of the other two had run beside it.
+func TestNoSecondIsVoidWhenAStolenMemberPosesAsTheOtherSideOfAFork(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "good-seconds-were-taken-for-a-fork")
+	checkCounts(t, func(c *cluster) {
+		c.settle()
+		c.Run(time.Minute)
+		members := c.someMembers()
+		c.Tap = func(from, to string, m wire.Message) {
+			if r, ok := m.(*wire.Raft); ok && from == members[2].Name {
+				for _, status := range r.Statuses {
+					for i := range status.SavedTerms {
+						status.SavedTerms[i].Through = 1
+					}
+				}
+			}
+			c.observe(from, to, m)
+		}
+		c.powerOff(members[:2]...)()
+		c.Run(10 * s)
 		c.demandNoVoid(t)
 	})
 }

@@ -65,6 +65,8 @@ type GroupLoad struct {
 	// Compared are the view's ForkReports that were waiting for the members' verdict, with this one's.
 	Compared []view.ForkReport `cbor:"47,keyasint,omitempty"`
 
+	// ForkedAt is the first second in which the member, as it started, found that its log may differ from another's, or 0.
+	ForkedAt reading.Second `cbor:"73,keyasint,omitempty"`
 	// SavedIn is the newest term in which the log has saved readings.
 	SavedIn uint64 `cbor:"72,keyasint,omitempty"`
 	// Terms are the last of a closed log, for the row to keep when the log is dropped.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/view"
 )
 
 // Messages between the members of a group have the type numbers 20 to 39. These are the commonest messages of all, and
@@ -124,6 +125,10 @@ type LogStatus struct {
 	Unchanging bool `cbor:"15,keyasint,omitempty"`
 	// Resuming says that the station restarted together with another voter, and has seen nothing committed since.
 	Resuming bool `cbor:"14,keyasint,omitempty"`
+
+	// These are the latest as of Applied. They show whether two members' logs have forked, and when.
+	SavedTerms []view.SavedTerm `cbor:"72,keyasint,omitempty"`
+	Jumps      []view.Jump      `cbor:"73,keyasint,omitempty"`
 
 	// Pin is the highest index that the station has pinned, or nil if a restart may have erased it. See RaftMessage.Pin.
 	Pin *uint64 `cbor:"20,keyasint,omitempty"`

@@ -473,6 +473,8 @@ func (m *machine) Restore(_ node.Now, index uint64, snapshot []byte) {
 	m.recent = nil
 }
 
+func (*machine) History() ([]view.SavedTerm, []view.Jump) { return nil, nil }
+
 func (m *machine) Lead(_ node.Now, leading bool) {
 	if leading == m.leading {
 		m.t.Fatalf("station %d was told twice that leading is %v", m.id, leading)

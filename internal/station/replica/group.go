@@ -34,6 +34,8 @@ type StateMachine interface {
 	// it no longer does. In between, what it proposes is applied in order, with no other entries.
 	// What is outstanding at the end may or may not be applied later.
 	Lead(now node.Now, leading bool)
+	// History returns copies of the latest terms in which readings were saved, and of the latest jumps. It may be called at any time.
+	History() ([]view.SavedTerm, []view.Jump)
 	// Close says that the station has left the group, or that this epoch's log is no longer needed.
 	Close(now node.Now)
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
@@ -22,7 +23,8 @@ type rejoiner struct {
 
 	polls        int
 	pollAt       time.Duration
-	lost         bool // every member has answered, and none is sure to have all that was committed
+	lost         bool           // every member has answered, and none is sure to have all that was committed
+	forkedAt     reading.Second // see ForkedAt
 	inquiry      inquiry
 	stoppedPeers []city.StationID // those whose current runs have said that they have stopped
 	sendingChunk bool             // one is being read
@@ -107,6 +109,13 @@ func (j *rejoiner) summary() statusSummary { return j.recovery.summarize(j.host.
 
 func (j *rejoiner) advanceRecovery(now node.Now) {
 	r, sum := j.recovery, j.summary()
+	if j.raft.node == nil {
+		j.findFork(sum.best)
+	}
+	if j.forkedAt != 0 {
+		j.lost = true
+		return
+	}
 	twoLost := sum.enough && j.twoVoters(sum.best, lostEntries)
 	if twoLost && j.raft.node != nil { // The second disk was lost while this member was catching up.
 		j.raft.stop(now)
@@ -120,6 +129,7 @@ func (j *rejoiner) advanceRecovery(now node.Now) {
 	j.lost = lost
 	switch {
 	case lost, sum.best.Last.Index < r.committed: // Going on from that log could silently drop saved entries.
+	case j.raft.node == nil && j.applied < j.log.commit: // A fork may be in the entries that it has yet to apply.
 	case j.raft.node == nil && (j.mayHaveStopped(sum.best) || j.awaitsOperator(sum.best)):
 	case sum.enough && j.raft.node == nil && j.awaitsWitnesses(now, sum.best):
 	case sum.enough && j.raft.node == nil:

@@ -24,6 +24,9 @@ func (h *Host) status(group city.StationID, epoch uint32) wire.LogStatus {
 		if g.raft.node != nil { // It has recovered its pins.
 			s.Pin = new(g.raft.pin)
 		}
+		if g.given == g.applied && g.applied > 0 {
+			s.SavedTerms, s.Jumps = g.machine.History()
+		}
 		s.Unchanging = true
 		for _, e := range c.after(g.applied) {
 			change, ok := changeIn(e)
@@ -38,6 +41,7 @@ func (h *Host) status(group city.StationID, epoch uint32) wire.LogStatus {
 		s.Last, s.Applied = old.Last, old.Applied
 		s.Membership = old.Membership
 		s.Promoted, s.Unchanging = nil, false
+		s.SavedTerms, s.Jumps = nil, nil
 	}
 	return s
 }

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
@@ -53,10 +54,11 @@ func (droppingEnv) Send(string, wire.Message) bool { return true }
 // A nopMachine accepts any entry.
 type nopMachine struct{}
 
-func (nopMachine) Restore(node.Now, uint64, []byte) {}
-func (nopMachine) Apply(node.Now, uint64, []byte)   {}
-func (nopMachine) Lead(node.Now, bool)              {}
-func (nopMachine) Close(node.Now)                   {}
+func (nopMachine) Restore(node.Now, uint64, []byte)         {}
+func (nopMachine) Apply(node.Now, uint64, []byte)           {}
+func (nopMachine) History() ([]view.SavedTerm, []view.Jump) { return nil, nil }
+func (nopMachine) Lead(node.Now, bool)                      {}
+func (nopMachine) Close(node.Now)                           {}
 
 type forgery struct {
 	target uint8
