@@ -53,10 +53,10 @@ func (m *member) reportFork(g *wire.GroupLoad) {
 	}
 }
 
-// reportPossibleFork says what the log has saved, if the coordinators are silent. A process that never got its name may be the latest, unless a peer has said otherwise.
+// reportPossibleFork says what the log has saved, in case the process has been superseded. One that never got its name may be the latest, unless a peer has said otherwise.
 func (m *member) reportPossibleFork(h *wire.Heartbeat, g *wire.GroupLoad) {
 	s := m.station
-	if s.unanswered == 0 || h.Incarnation == 0 && !s.host.Superseded() {
+	if h.Incarnation == 0 && !s.host.Superseded() {
 		return
 	}
 	if row, last := s.view.Groups[g.Group], m.lastSaved(); row.Epoch == g.Epoch && last.Through > row.Committed {

@@ -25,8 +25,6 @@ const (
 	urgentSpan = 450 * time.Millisecond
 	// busiestCells is how many cells of a group are reported, besides those with slot transfers.
 	busiestCells = 32
-	// cutOffAfter is how many unanswered heartbeats show a cut. They are counted, and not timed, because a pause is no cut.
-	cutOffAfter = 3
 )
 
 // load counts readings since the rates were last computed. The router has its own counts.
@@ -47,9 +45,7 @@ func (l *load) risesSteeply(now node.Now, routed router.Counts) bool {
 func (s *Station) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 	h.Wanted = s.unlistedGroups()
 	h.Overruns = slices.Clone(s.overruns)
-	if s.unanswered++; h.Node == nil && !s.host.Superseded() {
-		s.unanswered = 0
-	}
+	s.seeking = h.Node != nil
 	if s.view == nil {
 		return
 	}

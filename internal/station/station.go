@@ -102,7 +102,7 @@ type Station struct {
 	load     load
 	overruns []wire.Overrun // those that the view does not show yet
 
-	unanswered int // heartbeats in a row that were in search of a leading coordinator
+	seeking bool // the last heartbeat was in search of a leading coordinator
 
 	wakeAt   time.Duration // when Advance should be called next, or 0
 	roundCPU time.Duration // CPUTime when the round began
@@ -120,7 +120,7 @@ func Open(c Config) (*Station, error) {
 	s.host, err = replica.Open(replica.Config{
 		Self: c.ID, Env: c.Env, Disk: logs, Run: c.Run, Log: s.Log, Join: s.join, NewestSecond: s.newestSecond, Site: c.Site, ReplacedSite: c.ReplacedSite,
 		Notary:    c.Notary,
-		CutOff:    func() bool { return s.unanswered >= cutOffAfter },
+		CutOff:    func() bool { return s.seeking },
 		Witnesses: func(group city.StationID) []string { return node.CommitWitnesses(s.view, group) },
 	})
 	if err != nil {

@@ -6,8 +6,8 @@ Fixed. Wrong answer.
 
 **Cause.** [Comparing the logs](good-seconds-were-taken-for-a-fork.md) needed the verdict of most members. With the copies off there was none, and the restarted originals found their own entries and outvoted the third.
 
-**Fix.** Once two stations have reported, the word of any other member is enough for a fork. A verdict that there is none waits for those of them that are up.
+**Fix.** Once two stations have reported, the word of any other member is enough for a fork, unless both copies are up. A verdict that there is none waits for those of them that are up.
 
-**Cost.** A stolen third member can claim a fork when two originals that have stood still return. The seconds from their views' last record until they stopped then become void. It cannot invent their reports.
+**Cost.** A stolen third member can claim a fork when two originals that have stood still return, and a copy is down. The seconds from their views' last record until they stopped then become void. It cannot invent their reports.
 
 **Test.** `TestTheSecondsOfAForkedLogAreIncompleteIfTheCopiesAreSwitchedOffBeforeTheCutHeals` in internal/lab/sim.

@@ -11,14 +11,21 @@ And once those two were mended, it still did so if the originals had been runnin
 **Fix.** The logs are compared. For each of its last 64 terms with readings, a member keeps a digest of the first such entry and the index of the last. A superseded process reports its latest, and the present members look for it in theirs.
 Seconds become void only if most of them, or [a third member](a-fork-was-missed-once-its-copies-were-off.md), lack what two originals have saved. A report counts only from a process that is earlier than the holder of its name.
 
-When a log that has settled is dropped, its group's row keeps its last 16 terms, if most members report them and none reports others. Later reports are compared with those.
+When a log is dropped, its group's row keeps its last 16 terms, if most members report them and none reports others. Later reports are compared with those. The row keeps that of its last 8 logs.
 
-What is left is a log that can no longer be compared when the originals return: it was lost, a later one has been dropped too, or it has had too many more terms. It is then taken to have forked if both originals went on sealing for some seconds after the coordinators fell silent.
-That is the safe side, since the other error is a wrong answer. More terms and more logs in the row would move the limit and not remove it, since an original may return after any time.
-And a stolen third member can claim a fork when two originals that have stood still return, because [its word is enough](a-fork-was-missed-once-its-copies-were-off.md). Asking for a majority gave wrong answers. Left to try is to ask for one while the copies still run.
+A stolen third member could claim a fork in its verdict, because [its word was enough](a-fork-was-missed-once-its-copies-were-off.md). Now a majority decides while both copies are up, which they show by readings of a later term than the reports'.
 
-**Cost.** A snapshot has one more field, of up to about 1 kB, which older programs ignore. A group's load has four more. A group's row keeps up to about 0.5 kB for good once a log has been dropped. A fork's seconds become void about 3 s later.
+Three cases are left, and nothing to try. In each, two runs look the same to every node, and one of them is a real fork. Its answers would be wrong, so the seconds become void in both.
+
+- **The log can no longer be compared.** It was lost, or has had too many more terms, or 8 later ones have been dropped. Whether the originals' last entry was in it is then known nowhere. Larger limits would move that and not remove it, since an original may return after any time.
+- **The originals restart while the copies and the third member are down.** In one run the copies were taken after the originals' last entry, and in the other just before it. Only the disks that are down differ, and they may never return. [Waiting for them](restarted-originals-denied-their-fork.md) left the answers wrong.
+  Holding the seconds in doubt until the third member returns was tried too. It gave the good seconds back. But when the third member returned with an old disk, it also gave back those of a real fork, in 2 of 12 groups, so it was dropped.
+- **A stolen member says what an honest one would after a fork,** in its verdict while a copy is down, or [to a peer that starts](rebooted-originals-mixed-two-logs.md). In the other run it is honest, and copies ran beside it while the coordinators were down.
+  The void reaches back no further than the peer's last 32 jumps, and 10 s.
+
+**Cost.** A snapshot has one more field, of up to about 1 kB, which older programs ignore. A group's load has four more. A group's row keeps up to about 0.4 kB for good for each of 8 dropped logs. What a row of 0.5.0 has kept is not read. A fork's seconds become void about 3 s later.
 
 **Test.** `TestAStoreThatHasLostSomeRestartsTakesThemForNoFork` in internal/coordinator; `TestNoSecondIsVoidWhenTheOriginalsOfTwoCopiedMachinesHaveStoodStill`, `TestNoSecondIsVoidWhenTheOriginalsHaveStoodStillDuringAnOutageOfTheCoordinators` and `TestNoSecondIsVoidWhenTheOriginalsStoodStillLongAgoAfterAnElectionWithoutCoordinators` in internal/lab/sim.
-`TestNoSecondIsVoidWhenTheOriginalsStoodStillDuringAnOutageOfTheCoordinatorsAndTheirLogHasEnded` there shows the dropped log.
-`TestNoSecondIsVoidWhenTheOriginalsStoodStillDuringAnOutageOfTheCoordinatorsAndTwoLogsHaveEnded` and `TestNoSecondIsVoidWhenAStolenThirdMemberClaimsAFork` there are expected to fail.
+`TestNoSecondIsVoidWhenTheOriginalsStoodStillDuringAnOutageOfTheCoordinatorsAndTheirLogHasEnded` and `...AndTwoLogsHaveEnded` there show the dropped logs.
+`TestNoSecondIsVoidWhenAStolenThirdMemberClaimsAFork` and `TestNoSecondIsVoidWhenTheCopiesOfOriginalsThatStoodStillRestartWhileTheThirdMemberIsDown` show the copies' word.
+`TestNoSecondIsVoidWhenOriginalsThatStoodStillRestartWhileTheThirdMemberIsDown` and `TestNoSecondIsVoidWhenAStolenMemberPosesAsTheOtherSideOfAFork` there are expected to fail.

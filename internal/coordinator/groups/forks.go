@@ -149,16 +149,16 @@ func (gm *Manager) verdict(now node.Now, id city.StationID, g view.Group, r view
 	// So the word of one member that is no original is enough, unless both copies are there, as readings of a later term show.
 	other := g.ForkReports[i]
 	pair := []city.StationID{r.Station, other.Station}
-	copies := slices.DeleteFunc(gm.Registry.Reports(now, id, view.Group{Epoch: log.Epoch, Members: pair}), func(load *wire.GroupLoad) bool {
-		return load.SavedIn <= max(r.Last.Term, other.Last.Term)
-	})
+	beforeCopies := func(load *wire.GroupLoad) bool { return load.SavedIn <= max(r.Last.Term, other.Last.Term) }
+	copies := slices.DeleteFunc(gm.Registry.Reports(now, id, view.Group{Epoch: log.Epoch, Members: pair}), beforeCopies)
 	if len(copies) == len(pair) {
 		return r, mostFindNone
 	}
 	third := without(log.Members, func(s city.StationID) bool { return slices.Contains(pair, s) })
 	judges := append(copies, gm.Registry.Reports(now, id, view.Group{Epoch: log.Epoch, Members: third})...)
-	onlyOriginals := len(judges) == 0 && gm.restartedSince(pair, min(r.Limit, other.Limit)-epochLead)
-	if slices.ContainsFunc(judges, findsFork) || onlyOriginals && slices.ContainsFunc(gm.Registry.Reports(now, id, log), findsNone) {
+	// Nobody may be left who has what the copies saved.
+	noWitness := len(slices.DeleteFunc(slices.Clone(judges), beforeCopies)) == 0 && gm.restartedSince(pair, min(r.Limit, other.Limit)-epochLead)
+	if slices.ContainsFunc(judges, findsFork) || noWitness && slices.ContainsFunc(gm.Registry.Reports(now, id, log), findsNone) {
 		return forked, true
 	}
 	return r, mostFindNone && len(slices.DeleteFunc(judges, findsNone)) == 0

@@ -236,6 +236,37 @@ func TestTheSecondsOfAForkedLogAreIncompleteOnceTheCutHeals(t *testing.T) {
 	}
 }
 
+func TestTheSecondsOfAForkedLogAreIncompleteIfTheCutHealsLongBeforeTheCoordinatorsReturn(t *testing.T) {
+	t.Parallel()
+	checkCounts(t, func(c *cluster) {
+		rejoin := c.copyTwoCutOffMachines()
+		startCoordinators := c.powerOff(c.all(view.Coordinator)...)
+		rejoin()
+		c.Run(15 * s)
+		startCoordinators()
+		c.Run(12 * s)
+	})
+}
+
+func TestTheSecondsOfAForkAreIncompleteIfItsOriginalsHaveMissedNoHeartbeat(t *testing.T) {
+	t.Parallel()
+	checkCountsOfSeeds(t, seeds(4, 8), func(c *cluster) {
+		c.settle()
+		c.Run(time.Minute)
+		pair := c.someMembers()[:2]
+		folders := []*memdisk.Disk{c.copyOfFolder(pair[0]), c.copyOfFolder(pair[1])}
+		rejoin := sim.Isolate(hostsOf(pair)...)
+		c.Run(600 * ms)
+		wake := []func(){pair[0].Supersede(func(error) {}), pair[1].Supersede(func(error) {})}
+		c.bootOn(pair, folders)
+		c.Run(20 * s)
+		rejoin()
+		wake[0]()
+		wake[1]()
+		c.Run(12 * s)
+	})
+}
+
 func TestTheSecondsOfALogThatForkedWithoutCoordinatorsAreIncompleteOnceTheCutHeals(t *testing.T) {
 	t.Parallel()
 	checkCounts(t, func(c *cluster) {
@@ -330,7 +361,30 @@ func TestTheSecondsOfABriefForkAreIncompleteIfItsOriginalsRestartWhileTheThirdMe
 	})
 }
 
-// Nothing tells this from the brief fork above while the third member is down.
+func TestTheSecondsOfABriefForkAreVoidIfItsOriginalsRestartBesideAnOldCopyOfTheThirdMember(t *testing.T) {
+	t.Parallel()
+	checkCountsOfSeeds(t, seeds(3, 8), func(c *cluster) {
+		c.settle()
+		c.Run(time.Minute)
+		members, forkedIn := c.someMembers(), c.Second()+1
+		groups := c.groupsBeyond(names(members[:2]...))
+		folders := []*memdisk.Disk{members[0].disk, members[1].disk, c.copyOfFolder(members[2])}
+		bringBack := c.stallAndCopy(members[:2], 3*s)
+		c.powerOff(members...)
+		bringBack()
+		c.bootOn(members[2:], folders[2:])
+		c.Run(2 * s)
+		c.bootOn(members, folders[:2])
+		c.Run(20 * s)
+		for _, ref := range groups {
+			if g := c.view.Groups[ref.Group]; slices.Contains(g.Members, members[2].self.Station) && !g.Disputed(forkedIn) {
+				t.Errorf("seed %d: group %d has kept the fork's second", c.seed, ref.Group)
+			}
+		}
+	})
+}
+
+// Nothing tells this from a brief fork while the third member is down.
 func TestNoSecondIsVoidWhenOriginalsThatStoodStillRestartWhileTheThirdMemberIsDown(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "good-seconds-were-taken-for-a-fork")

@@ -22,11 +22,14 @@ func zombieStation(c *cluster, m *machine) func() {
 		return nil
 	}
 	c.lostData = m
+	old := m.station
 	wake := m.Supersede(func(err error) {
 		c.logf("the old %s stops: %v", m.Name, err)
-		if errors.Is(err, replica.ErrSuperseded) {
+		// One that a peer has stopped in all its groups exits only when it has reported to the coordinators.
+		if errors.Is(err, replica.ErrSuperseded) || errors.Is(old.Healthy(node.Now{}), replica.ErrSuperseded) {
 			c.tally["stations stopped by a peer as superseded"]++
-		} else if !strings.Contains(err.Error(), "superseded") {
+		}
+		if !strings.Contains(err.Error(), "superseded") {
 			c.violation("the old %s stops for another reason: %v", m.Name, err)
 		}
 	})

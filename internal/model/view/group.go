@@ -285,7 +285,7 @@ func (g Group) HasDropped(epoch uint32) bool {
 	return epoch < g.Epoch && !kept
 }
 
-// A ForkReport is what a superseded process has said of a log that it ran without the coordinators.
+// A ForkReport is what a superseded process has said of a log that it ran, or a member that has found a fork as it started.
 type ForkReport struct {
 	Station city.StationID
 	Epoch   uint32

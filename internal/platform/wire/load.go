@@ -59,7 +59,7 @@ type GroupLoad struct {
 	// Doubted are the jumps that may follow a loss, until the group's row has them.
 	Doubted []view.Jump `cbor:"33,keyasint,omitempty"`
 
-	// These two are sent only if the process may be superseded. Recorded is the Sealed of its view, up to which any later process has the same log.
+	// These two count only if the process has been superseded. Recorded is the Sealed of its view, up to which any later process has the same log.
 	Recorded reading.Second  `cbor:"45,keyasint,omitempty"`
 	Last     *view.SavedTerm `cbor:"46,keyasint,omitempty"`
 	// Compared are the view's ForkReports that were waiting for the members' verdict, with this one's.

@@ -39,7 +39,7 @@ type Config struct {
 	Site         uint64
 	ReplacedSite func() uint64
 
-	// CutOff, if set, reports whether the station has been running without the coordinators.
+	// CutOff, if set, reports whether the station is in search of a leading coordinator.
 	CutOff func() bool
 
 	// Witnesses, if set, names the nodes outside a group that may remember how far its log was committed.
@@ -111,6 +111,9 @@ func (h *Host) member(id city.StationID, epoch uint32) *Group {
 
 // Healthy returns nil when the station votes in each of its groups and each has a leader.
 func (h *Host) Healthy(now node.Now) error {
+	if h.Superseded() {
+		return h.fence.superseded
+	}
 	if h.view == nil {
 		return fmt.Errorf("station %d does not know its groups yet", h.Self)
 	}
@@ -202,6 +205,9 @@ func (h *Host) ApplyView(now node.Now, v *view.View, u *view.Update) {
 // last call, together. So it is called after the caller's own proposals.
 func (h *Host) Advance(now node.Now) time.Duration {
 	if h.Superseded() {
+		if h.CutOff() {
+			h.fence.stopAt = now.Mono + reportSpan
+		}
 		if now.Mono < h.fence.stopAt {
 			return h.fence.stopAt - now.Mono
 		}
