@@ -10,6 +10,7 @@ But a backlog has such readings too, if its cause outlasts its first resends.
 
 **Fix.** The second burst counts only if its mean stamp has moved on by at least half the time since the burst before, as a feed's does. Otherwise it takes a further burst with newer stamps, after a pause.
 And the first burst lasts for as long as most of it is shed, so readings that were stamped meanwhile are no sign of a feed. After that, 1,400 seeds of 1,400 passed.
+A later seed, of `a-member-is-started-elsewhere`, had a burst of older resends between the two, which made the last seem to keep up. Such a burst is now passed over.
 
 **Cost.** A feed in bursts that falls behind by over half a second in each second is noticed one burst later, and one of which every other burst is wholly shed a few bursts later. Resends that come oldest first, in three bursts, can still look like a feed, as docs/guarantees.md says.
 

@@ -21,7 +21,8 @@ type lateBursts struct {
 	feedUntil          reading.Second // by when more fresh readings must come, once some have
 
 	stamps, stamped int64          // the sum and the number of the stamps of late readings, in the present second
-	reached         reading.Second // the mean stamp in the last burst
+	reached         reading.Second // the mean stamp in the last burst that was not just of older readings
+	reachedAt       reading.Second // when that came
 	movedOn         bool           // a burst has had fresh readings after a pause
 }
 
@@ -46,12 +47,12 @@ func (b *lateBursts) endSecond(second reading.Second, late, onTime, enoughFresh 
 	switch {
 	case late == 0:
 	case b.first == 0:
-		*b = lateBursts{first: second, last: second, gap: 1, size: late, freshAfter: second, reached: reached}
+		*b = lateBursts{first: second, last: second, gap: 1, size: late, freshAfter: second, reached: reached, reachedAt: second}
 	default:
 		b.gap = max(b.gap, second-b.last)
 		if b.fresh >= enoughFresh {
 			paused := second-b.last > 1
-			if keptUp := 2*(reached-b.reached) >= second-b.last; keptUp || b.movedOn && paused {
+			if keptUp := 2*(reached-b.reached) >= second-b.reachedAt; keptUp || b.movedOn && paused {
 				b.feedUntil = second + 2*b.gap
 			}
 			b.movedOn = b.movedOn || paused
@@ -59,7 +60,9 @@ func (b *lateBursts) endSecond(second reading.Second, late, onTime, enoughFresh 
 		if b.gap == 1 && 2*b.stamped < int64(late) { // The first burst is still being shed, so its cause is not over.
 			b.freshAfter = second
 		}
-		b.reached = reached
+		if reached > b.reached || b.fresh >= enoughFresh { // Otherwise the next would seem to have kept up.
+			b.reached, b.reachedAt = reached, second
+		}
 		b.last, b.size, b.onTime, b.freshAfter = second, late, 0, max(b.freshAfter, b.newest)
 	}
 	if b.fresh, b.stamps, b.stamped = 0, 0, 0; second > b.feedUntil {

@@ -21,6 +21,7 @@ func TestBurstsAreAFeedOnlyIfTheirStampsKeepUpOrGoOnMoving(t *testing.T) {
 		"one beside a few stragglers":     {arrivals{10: {8: 50}, 20: {11: 50, 18: 4}}, false},
 		"one whose first burst is long":   {arrivals{10: {shed: 50}, 11: {shed: 50}, 12: {11: 50}, 25: {13: 50}}, false},
 		"one that grew while it was shed": {arrivals{10: {shed: 50}, 11: {shed: 50}, 12: {shed: 50, 3: 10}, 25: {12: 50}}, false},
+		"one with older resends between":  {arrivals{15: {13: 50}, 19: {9: 50}, 25: {16: 50}}, false},
 		"a feed that was shed at first":   {arrivals{10: {shed: 50}, 11: {shed: 50}, 20: {17: 50}, 30: {27: 50}}, true},
 	} {
 		var b lateBursts
