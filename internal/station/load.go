@@ -25,6 +25,8 @@ const (
 	urgentSpan = 450 * time.Millisecond
 	// busiestCells is how many cells of a group are reported, besides those with slot transfers.
 	busiestCells = 32
+	// cutOffAfter is how many unanswered heartbeats show a cut. They are counted, and not timed, because a pause is no cut.
+	cutOffAfter = 10
 )
 
 // load counts readings since the rates were last computed. The router has its own counts.
@@ -45,7 +47,11 @@ func (l *load) risesSteeply(now node.Now, routed router.Counts) bool {
 func (s *Station) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 	h.Wanted = s.unlistedGroups()
 	h.Overruns = slices.Clone(s.overruns)
-	s.seeking = h.Node != nil
+	if h.Node == nil {
+		s.unanswered = 0
+	} else if !s.host.Superseded() {
+		s.unanswered++
+	}
 	if s.view == nil {
 		return
 	}

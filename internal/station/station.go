@@ -102,7 +102,7 @@ type Station struct {
 	load     load
 	overruns []wire.Overrun // those that the view does not show yet
 
-	seeking bool // the last heartbeat was in search of a leading coordinator
+	unanswered int // heartbeats in a row that were in search of a leading coordinator, until the station was superseded
 
 	wakeAt   time.Duration // when Advance should be called next, or 0
 	roundCPU time.Duration // CPUTime when the round began
@@ -119,9 +119,9 @@ func Open(c Config) (*Station, error) {
 	}
 	s.host, err = replica.Open(replica.Config{
 		Self: c.ID, Env: c.Env, Disk: logs, Run: c.Run, Log: s.Log, Join: s.join, NewestSecond: s.newestSecond, Site: c.Site, ReplacedSite: c.ReplacedSite,
-		Notary:    c.Notary,
-		CutOff:    func() bool { return s.seeking },
-		Witnesses: func(group city.StationID) []string { return node.CommitWitnesses(s.view, group) },
+		Notary:     c.Notary,
+		MustReport: func() bool { return s.unanswered >= cutOffAfter },
+		Witnesses:  func(group city.StationID) []string { return node.CommitWitnesses(s.view, group) },
 	})
 	if err != nil {
 		return nil, err

@@ -50,11 +50,11 @@ Of these 208, 182 are fixed. The others come first under each heading, and are t
 - [A group on three old copies sealed seconds again, although running nodes had seen them sealed](old-copies-beside-nodes-that-knew-better.md) **Partly fixed.**
 - [Stations that start from unmarked old copies before the coordinators give wrong answers until those are up](old-copies-started-before-the-coordinators.md) **No fix exists.**
 - [`observed` left out the readings that a station never read](paused-station-looked-like-empty-roads.md) **Partly fixed.**
+- [The originals of a fork stopped without reporting it](originals-stopped-without-reporting.md) **Partly fixed.**
 - [Originals that were started again mixed the two sides of a fork](rebooted-originals-mixed-two-logs.md) **Partly fixed.**
 - [After a snapshot is restored without notice, answers lack the readings that were saved since](snapshot-looks-like-a-power-cut.md) **No fix exists.**
 - [A fork went unnoticed if the copies were switched off before the cut healed](a-fork-was-missed-once-its-copies-were-off.md)
 - [Restarted originals denied their own fork while the third member was down](restarted-originals-denied-their-fork.md)
-- [The originals of a fork stopped without reporting it](originals-stopped-without-reporting.md)
 - [A deposed coordinator whose clocks had both stood still gave leases to a station that had restarted](a-frozen-leader-times-a-restarted-station-by-its-earlier-process.md)
 - [A leader whose old copy had forgotten a change of grantors renewed the lease of a replaced log](a-leaders-old-copy-forgot-grantors.md)
 - [A jam alert on a query by distance was resolved when all traffic stood still](a-standstill-resolved-a-jam.md)

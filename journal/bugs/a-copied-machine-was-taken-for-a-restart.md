@@ -13,7 +13,7 @@ Of the other grantors that have rebooted since the members were last all in touc
 Copies of two members' machines go on with the third, and fork the log. Grantors that know of a copy refuse its original a lease. When the cut heals, the originals report how far they got before they stop, and
 the seconds since their views last recorded a seal become void. One that had itself started without coordinators reports too, once a peer has told it that it is superseded.
 The present members first [compare their log with the reports](good-seconds-were-taken-for-a-fork.md). An original that is switched off never reports, which is a cut that never heals. One that boots again [compares its log as it starts](rebooted-originals-mixed-two-logs.md).
-The group's row keeps each report, so the two may reach different leaders, and a leader tells an original to stop only once its report is committed. One that a peer has fenced [waits for a leader](originals-stopped-without-reporting.md).
+The group's row keeps each report, so the two may reach different leaders, and a leader tells an original to stop only once its report is committed. One that a peer has fenced [may wait for a leader](originals-stopped-without-reporting.md).
 Copies of grantors let a replaced log go on, and its seconds become `incomplete` [in the same way as after a false word](a-false-word-leaves-two-logs.md).
 
 No fix exists for the time while the cut lasts. Take three runs. In the first, the third member dies, and the other two must go on acknowledging. In the second, those two lose power and boot again, and

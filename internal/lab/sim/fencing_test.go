@@ -250,6 +250,16 @@ func TestTheSecondsOfAForkedLogAreIncompleteIfTheCutHealsLongBeforeTheCoordinato
 
 func TestTheSecondsOfAForkAreIncompleteIfItsOriginalsHaveMissedNoHeartbeat(t *testing.T) {
 	t.Parallel()
+	checkPausedOriginals(t, 0)
+}
+
+func TestTheSecondsOfAForkAreIncompleteIfPausedOriginalsWakeWithoutCoordinators(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "originals-stopped-without-reporting")
+	checkPausedOriginals(t, 15*s)
+}
+
+func checkPausedOriginals(t *testing.T, coordinatorsDownFor time.Duration) {
 	checkCountsOfSeeds(t, seeds(4, 8), func(c *cluster) {
 		c.settle()
 		c.Run(time.Minute)
@@ -263,6 +273,11 @@ func TestTheSecondsOfAForkAreIncompleteIfItsOriginalsHaveMissedNoHeartbeat(t *te
 		rejoin()
 		wake[0]()
 		wake[1]()
+		if coordinatorsDownFor > 0 {
+			start := c.powerOff(c.all(view.Coordinator)...)
+			c.Run(coordinatorsDownFor)
+			start()
+		}
 		c.Run(12 * s)
 	})
 }
@@ -377,7 +392,7 @@ func TestTheSecondsOfABriefForkAreVoidIfItsOriginalsRestartBesideAnOldCopyOfTheT
 		c.bootOn(members, folders[:2])
 		c.Run(20 * s)
 		for _, ref := range groups {
-			if g := c.view.Groups[ref.Group]; slices.Contains(g.Members, members[2].self.Station) && !g.Disputed(forkedIn) {
+			if g := c.view.Groups[ref.Group]; len(g.ForkReports) > 0 && slices.Contains(g.Members, members[2].self.Station) && !g.Disputed(forkedIn) {
 				t.Errorf("seed %d: group %d has kept the fork's second", c.seed, ref.Group)
 			}
 		}

@@ -45,7 +45,7 @@ const leadOfAMove = 32
 // startupSpan is how long after its start a process assumes that it is the latest, whatever its peers know.
 const startupSpan = 5 * time.Second
 
-// reportSpan is how long a superseded process goes on once it has found the leading coordinator, whose reply usually stops it.
+// reportSpan is how long a superseded process tries to reach the leading coordinator, whose reply stops it, unless it must report.
 const reportSpan = 3 * limits.CoordinatorTimeout
 
 // signatureWait is how long a process that has just started waits for the signature of a higher run in its name.
@@ -148,7 +148,7 @@ func (h *Host) starting(now node.Now) bool {
 // supersede stops the station. One that has taken part in a log may have forked it, which the coordinators
 // can learn only from its heartbeats (coordinator/groups/forks.go). So at first it only leaves its groups.
 func (h *Host) supersede(now node.Now, err error) {
-	if f := &h.fence; f.participated && h.CutOff != nil {
+	if f := &h.fence; f.participated && h.MustReport != nil {
 		h.Log.Warn("the station has left its groups, and stops once it has reported to the coordinators", "error", err)
 		h.stopped = true
 		f.superseded, f.stopAt = err, now.Mono+reportSpan

@@ -39,8 +39,8 @@ type Config struct {
 	Site         uint64
 	ReplacedSite func() uint64
 
-	// CutOff, if set, reports whether the station is in search of a leading coordinator.
-	CutOff func() bool
+	// MustReport, if set, reports whether the station has been running without the coordinators. If it is superseded, it then waits for them.
+	MustReport func() bool
 
 	// Witnesses, if set, names the nodes outside a group that may remember how far its log was committed.
 	Witnesses func(group city.StationID) []string
@@ -205,7 +205,7 @@ func (h *Host) ApplyView(now node.Now, v *view.View, u *view.Update) {
 // last call, together. So it is called after the caller's own proposals.
 func (h *Host) Advance(now node.Now) time.Duration {
 	if h.Superseded() {
-		if h.CutOff() {
+		if h.MustReport() {
 			h.fence.stopAt = now.Mono + reportSpan
 		}
 		if now.Mono < h.fence.stopAt {
