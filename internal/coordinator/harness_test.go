@@ -91,6 +91,7 @@ func (w *simCluster) startAll() {
 
 // A host is one run of one node.
 type host struct {
+	attached *node.Attached
 	*sim.Host
 	simCluster  *simCluster
 	role        *role
@@ -128,7 +129,10 @@ func (w *simCluster) start(self view.Node, cluster string) *host {
 	h := w.newHost(self.Name)
 	self.Run = uint64(h.Starts() + 1)
 	h.role = &role{host: h, self: self, joined: map[city.StationID]time.Duration{}}
-	h.Start(func(env node.Env) node.Logic { return node.Attach(h.role, env, self, cluster, coordinatorNames) })
+	h.Start(func(env node.Env) node.Logic {
+		h.attached = node.Attach(h.role, env, self, cluster, coordinatorNames)
+		return h.attached
+	})
 	return h
 }
 

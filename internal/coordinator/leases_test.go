@@ -11,6 +11,8 @@ import (
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
@@ -179,5 +181,31 @@ func TestALeaderWhoseClocksBothStoodStillGivesNoLeaseToAStationThatHadRestarted(
 	w.Impair(sim.Around("coordinator-0", "coordinator-1"), sim.Conditions{Loses: 1})
 	if w.Run(5 * time.Second); leases > 0 {
 		t.Errorf("it has given %d", leases)
+	}
+}
+
+func TestANewLeaderStartsNoLogWithinTheLastOnesLeasesOnTransferredSlots(t *testing.T) {
+	w := bootstrappedCluster(t, 3)
+	lastRenewal := reading.SecondOf(w.Millis() + 2500)
+	w.elect("coordinator-1")
+	for _, name := range []string{"station-0", "station-1", "station-2"} {
+		w.hosts[name].role.editLoad = func(load *wire.GroupLoad) { load.Stopped = load.Epoch == 0 }
+	}
+	w.Run(10 * time.Second)
+	if g := w.view().Groups[1]; g.Epoch == 0 || g.First <= lastRenewal+limits.TransferLease {
+		t.Errorf("a lease may last through %d, and the row is %+v", lastRenewal+limits.TransferLease, g)
+	}
+}
+
+func TestAStationKnowsHowOldItsLeaseIs(t *testing.T) {
+	w := bootstrappedCluster(t, 3)
+	station := w.hosts["station-1"]
+	var ages []time.Duration
+	for range 50 {
+		w.Run(100 * time.Millisecond)
+		station.Do(func(now node.Now) { ages = append(ages, station.attached.LeaseAge(now)) })
+	}
+	if least := slices.Min(ages[25:]); least < 0 || least > 200*time.Millisecond {
+		t.Errorf("its ages are %v", ages)
 	}
 }

@@ -25,6 +25,14 @@ const (
 	CoordinatorLease = 8 * time.Second
 	// LogLeaseRenewal is the age at which a lease is renewed by other stations, if no coordinator has renewed it.
 	LogLeaseRenewal = 7 * time.Second
+	// EpochLead is how many seconds in the future a new log starts, after any second for which the old one can have acknowledged a
+	// reading. A leader takes readings up to two seconds ahead, and a further second allows for clocks that differ.
+	EpochLead = 4
+	// TransferLease is for how many seconds after a coordinator's lease a group may keep slots beyond what their home has granted.
+	TransferLease = 4
+	// DestinationPatience is for how many of its seconds a new log waits for a group that may have slots of its cells.
+	// That group's lease on them is over by then.
+	DestinationPatience = 30
 	// LoadStaleAfter is the age at which the planner stops using the load in a station's heartbeat.
 	LoadStaleAfter = 3 * time.Second
 )

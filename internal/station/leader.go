@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -71,6 +72,7 @@ func newLeader(now node.Now, m *member) *leader {
 	l.transfers = transfers.New(transfers.Config{
 		View: s.view, Ledger: m.ledger, Stopped: m.log.Stopped, Send: s.send, Propose: l.proposeTransferStep, Begun: l.reconcileSoon,
 		Note: l.signedNote, Replacing: l.beforeReplacing, UplinkFull: s.uplinkFull,
+		Schedule: s.schedule, LeasedAt: l.leasedAt,
 	})
 	if m.log.FollowsRestart() {
 		l.observed.NoteRestart()
@@ -228,6 +230,16 @@ func (l *leader) proposeTransferStep(now node.Now, entry []byte, then func(node.
 	closed := l.seals.closed
 	sealed := closed == l.seals.proposed || closed == l.speculation.delivered && l.proposeSeal(now, closed)
 	return sealed && l.proposer.Propose(now, entry, 0, then)
+}
+
+// leasedAt returns when a coordinator last gave the station a lease. That is by the clocks of a majority, so that one cannot make it late.
+func (l *leader) leasedAt(now node.Now) (millis int64, known bool) {
+	var age time.Duration
+	if l.station.LeaseAge != nil {
+		age = l.station.LeaseAge(now)
+	}
+	quorumTime, ok := l.log.QuorumTime(now)
+	return quorumTime - age.Milliseconds(), ok && age < limits.LogLease
 }
 
 // stepDown sends every unacknowledged batch back to its router. Some may yet be committed, and are then duplicates when they come again.

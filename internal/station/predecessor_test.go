@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -323,7 +322,6 @@ func TestTheLeaderOfAPredecessorTellsNoRouterThatItLeads(t *testing.T) {
 
 // The coordinators, and all the nodes that reach them, have been put back to before the transfer.
 func TestANewLogClaimsNoSlotsThatACutOffDestinationHasByAForgottenTransfer(t *testing.T) {
-	known.Bug(t, "a-forgotten-transfer-is-not-waited-for")
 	w := newTestCluster(t, 1)
 	w.plan(0, view.Transfer{To: 3, Slots: reading.AllSlots})
 	w.Run(3 * time.Second)

@@ -70,6 +70,8 @@ type Config struct {
 	HeartbeatNow func()
 	// Leased, if set, reports whether the station may add to a log that it leads.
 	Leased func(now node.Now, group city.StationID, epoch uint32) bool
+	// LeaseAge, if set, says how old the station's last lease from a coordinator is. Otherwise that is taken to be new.
+	LeaseAge func(node.Now) time.Duration
 	// Usage, if set, lets the station refuse what it has no capacity for.
 	Usage func(node.Now) node.Usage
 	// CPUTime, if set, lets the station give up packing a frame that takes too long, and tell its own work from a wait for a core.

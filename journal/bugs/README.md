@@ -41,7 +41,7 @@ Of these 208, 182 are fixed. The others come first under each heading, and are t
 
 - [A copy of a machine was taken for a restart, and a successor began while the original still saved readings](a-copied-machine-was-taken-for-a-restart.md) **Partly fixed.**
 - [After a false `--earlier-stopped`, answers lacked the old log's readings for good](a-false-word-leaves-two-logs.md) **Partly fixed.**
-- [A new log may claim slots that a destination still has, if the coordinators have lost the transfer](a-forgotten-transfer-is-not-waited-for.md) **Partly fixed.**
+- [A new log claimed slots that a destination still had, if the coordinators had lost the transfer](a-forgotten-transfer-is-not-waited-for.md)
 - [After every disk was emptied, windows whose readings had been saved were `empty`](a-new-cluster-calls-the-past-empty.md) **Partly fixed.**
 - [A new log began inside the old one's seconds, because the clocks were behind](a-new-log-began-by-clocks-that-were-behind.md) **Partly fixed.**
 - [A grantor that was put back from an old copy renewed the lease of a replaced log](an-old-copy-of-a-grantor-renewed-a-lease.md) **Partly fixed.**
@@ -115,7 +115,7 @@ Of these 208, 182 are fixed. The others come first under each heading, and are t
 ## Security
 
 - [A node that started from its saved view accepted a token that had been revoked while it was down](revoked-token-on-a-saved-view.md) **Partly fixed.**
-- [A stolen station that has once had slots of a home can hold up that home's next log](stolen-destination-holds-up-its-home.md) **Partly fixed.**
+- [A stolen station that had once had slots of a home could hold up that home's next log](stolen-destination-holds-up-its-home.md)
 - [A stolen station is still believed about groups that it has left](stolen-former-member-is-believed.md) **Partly fixed.**
 - [`/v1/cells` showed a lone vehicle to a token that cannot ask](cells-show-a-lone-vehicle.md)
 - [A compaction wrote back the bins that `history rm` had removed](compaction-revives-removed-history.md)

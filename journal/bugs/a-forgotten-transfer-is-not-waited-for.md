@@ -1,20 +1,28 @@
-# A new log may claim slots that a destination still has, if the coordinators have lost the transfer
+# A new log claimed slots that a destination still had, if the coordinators had lost the transfer
 
-Partly fixed. Wrong answer.
+Fixed. Wrong answer.
 
 **How it showed.** By reading, in an independent review, and then in tests. The coordinators' store is put back to before a home's first transfer to some group, and the home then needs a new log. That log does not wait for the destination. If the destination has not heard of this, it saves readings in slots that the home's frames claim, and complete answers lack them.
 
-**Cause.** A new log asks only the destinations in its row. A lost row came back only from its own stations, a merger, a gateway, or two stations that agreed, since [one may have been stolen](stolen-station-joins-transfers.md).
+**Cause.** A new log asks only the destinations in its row, and a destination kept its slots until it was told otherwise. A lost row comes back from any node that has it, with a coordinator's signature under TLS. But the destination may be cut off with all such nodes.
 
-**Fix.** With TLS the coordinators sign each row's destinations, and one station can give them back. Without TLS its word is enough.
+**Fix.** No node on the home's side can mend that. Each has the same disk, and gets the same messages, as in a run in which there never was a transfer and those beyond the cut are dead. To have the witnesses record the row first would not help, since theirs are among the old copies. So the destination must stop by itself.
 
-It stays open when no node that knows of the transfer reaches the coordinators: the destination is cut off with most of its grantors, and all on this side are old copies or new.
-No node on this side can mend that. Each has the same disk, and gets the same messages, as in a run in which there never was a transfer and those beyond the cut are dead. In that run the home must save again.
-So the destination must stop by itself, and the home must wait until it has. That is a lease, and any fix is one.
+It now has its slots on a lease, which is in its log and counts the seconds of readings. It owns nothing beyond the lease's last second. A new log starts four seconds in the future anyway, and the lease fits in those:
 
-A lease from the home was tried: a destination gave its slots back after 7 s without a reply from the home's log, and every new log began 7 s later. That passed the test below. But every new log must wait, whether or not it had transfers, so a group with a dead member no longer saved again within 15 s: `TestThePromisesHoldWhileAMemberIsDead` failed, as did five tests of new logs in internal/station. That shows the cost of one lease, and does not prove that none will do.
-What is left to try is to wait only until 7 s after the start of the home's members, since one that has forgotten a transfer has restarted. That would delay every start of a whole group, and would not help if the home's former processes run beyond the cut too.
+- The home grants three seconds beyond the time of its last seal or seal intent.
+- The destination may go on for 25 s beyond that grant, but only for 4 s after a coordinator's lease, and while its view lists it. Coordinators that forget it are in a later term, and start no log within the last term's leases.
 
-**Cost.** With TLS, about 550 bytes in the row of each group that has ever transferred slots. Rows have a new field.
+Two other ways failed. A lease of 7 s from the home alone made every new log wait, and `TestThePromisesHoldWhileAMemberIsDead` missed the 15 s. And a first version of this one gave the slots back from the lease's end, for the home to declare the seconds since then empty. By reading, that was wrong for a destination on old disks: the home's frames would not become void with the destination's. So the destination makes those frames itself, once its lease is renewed or the home's epoch ends.
 
-**Test.** `TestOneStationGivesBackTheDestinationsOfAnyGroupIfTheyAreSigned` in internal/coordinator. `TestANewLogClaimsNoSlotsThatACutOffDestinationHasByAForgottenTransfer` in internal/station is expected to fail.
+The second rule relies on there being one leading coordinator. If [two lead at once](deposed-leader-confirms.md), and the destination is with the one that remembers it, it can save for up to 25 s in a new log's slots. The home's grants alone would close that too. But a destination then stops whenever its home is without a leader for two seconds: when that was tried, `TestAReadingThatADestinationSavedWhileASuccessorWaitedIsFoundThere` failed. Nor can the new log wait for 25 s, because its nodes see the same as after a power cut.
+
+**Cost.** A destination saves nothing in a home's slots from 2 to 4 s after it has lost both the home and the coordinators, or about 25 s after it has lost the home. Its new leader needs the home's word first. Before, it went on, although answers lacked those slots until the home was back. The seconds between are marked as unobserved.
+A new log starts no sooner than 7 to 8 s after a coordinator's term began, which can delay it by up to 3.5 s.
+For each home, a destination logs about one small entry a second, and sends a request about every 5 s, or in each round while it lacks the coordinators. There is a new kind of entry, and offers, acks and snapshots have a new field. Slots that were adopted before the upgrade have no limit until their group's first leader has logged a lease.
+With TLS the signed destinations add about 550 bytes to the row of each group that has ever transferred slots.
+
+**Test.** `TestADestinationThatAllOtherNodesHaveForgottenSavesNothingInANewLogsSeconds` in internal/lab/sim.
+`TestANewLogClaimsNoSlotsThatACutOffDestinationHasByAForgottenTransfer`, `TestAForgottenDestinationSavesNothingInANewLogsSeconds` and `TestADestinationGoesOnSavingWithEitherItsHomeOrTheCoordinators` in internal/station.
+`TestTheFramesOfSecondsBeyondALeaseAreTheDestinations` and the two random tests `...WheneverLeasesRunOut` in internal/station/ledger.
+`TestANewLeaderStartsNoLogWithinTheLastOnesLeasesOnTransferredSlots` and `TestOneStationGivesBackTheDestinationsOfAnyGroupIfTheyAreSigned` in internal/coordinator.

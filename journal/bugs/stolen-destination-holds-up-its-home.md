@@ -1,15 +1,14 @@
-# A stolen station that has once had slots of a home can hold up that home's next log
+# A stolen station that had once had slots of a home could hold up that home's next log
 
-Partly fixed. Security.
+Fixed. Security.
 
-**How it showed.** In an independent review, and then in tests. A new log owns its cells only from a second that all its former destinations have named. One that named a second in the next year put it off until then, even after the thief was gone. One that does not reply holds it up for as long as the thief leads its group. Readings are not acknowledged meanwhile, and no answer is wrong.
+**How it showed.** In an independent review, and then in tests. A new log owned its cells only from a second that all its former destinations had named. One that named a second in the next year put it off until then, even after the thief was gone. One that did not reply held it up for as long as the thief led its group. Readings were not acknowledged meanwhile, and no answer was wrong.
 
-**Cause.** The new log cannot know which slots the old one had transferred, so it asks every group that has ever had any.
+**Cause.** The new log cannot know which slots the old one had transferred, so it asks every group that has ever had any. Silence could not be told from that of an honest destination which is cut off, and still saves readings in those slots.
 
-**Fix.** A second more than a minute ahead is not taken, and the group is asked again. So the wait ends when the stolen station is drained or replaced.
+**Fix.** An honest destination now has its slots on [a lease](a-forgotten-transfer-is-not-waited-for.md), which ends at most 25 s into the new log's seconds, whatever its coordinators or its clocks say. So the new log waits for 30 s at most, for a reply or for the second that one names. Mergers take no frame of a destination that the home's frame does not name, so a thief gains nothing by keeping the slots.
 
-Silence cannot be told from that of an honest destination which is cut off and still saves readings in those slots, so a destination that may have slots must be waited for. What is left to try is to strike a group off the list once its slots are back. That needs the home's log to promise, durably, that no leader with an older plan will transfer to it again. [A lease from the home](a-forgotten-transfer-is-not-waited-for.md) could end the wait too, but made every new log too slow when it was tried.
+**Cost.** A thief can still make a new log of such a home wait those 30 s, as can a destination that is down.
+If a destination misses the whole of a log that began without it, it later makes empty frames of slots in that log's seconds. Mergers refuse those and report an overlap. A resend from those seconds that reaches it by an outdated route can be `late`, although it was saved and is counted.
 
-**Cost.** None.
-
-**Test.** `TestAFormerDestinationCannotPutOffItsHomesNextLogForGood` and `TestANewLogBeginsHoweverLongAnHonestDestinationWasAway` in internal/station. `TestAFormerDestinationCannotHoldUpItsHomesNextLog` there is expected to fail.
+**Test.** `TestAFormerDestinationCannotHoldUpItsHomesNextLog`, `TestAFormerDestinationCannotPutOffItsHomesNextLogForGood`, `TestADestinationStopsBeforeANewLogBeginsWithoutItWhateverItsCoordinatorsSay` and `TestEverySlotIsInOneFrameAfterANewLogHasBegunWithoutACutOffDestination` in internal/station.

@@ -8,6 +8,6 @@ Fixed. Wrong answer.
 
 **Fix.** Only a plan makes a group a destination, and a group's own report counts for nothing. It is not needed. A row that the store has lost comes back from the nodes' views. And a leader whose report reaches the coordinators gets their view in reply, and then gives back the slots that its plan lacks, or whose home has a new log. An offer's revision holds back only what would go to the offer's own group.
 
-**Cost.** A new log does not wait for a destination if the store and every view in reach [have forgotten the transfer](a-forgotten-transfer-is-not-waited-for.md).
+**Cost.** A new log does not wait for a destination if the store and every view in reach [have forgotten the transfer](a-forgotten-transfer-is-not-waited-for.md). Its lease stops the destination instead.
 
 **Test.** `TestOneStationCannotNameItsGroupAsAnothersDestination` in internal/coordinator, and `TestOneOfferCannotKeepAGroupFromReleasingSlots` in internal/station.

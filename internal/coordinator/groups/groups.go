@@ -18,6 +18,7 @@ import (
 	"github.com/gridline/gridline/internal/coordinator/nodes"
 	"github.com/gridline/gridline/internal/coordinator/plan"
 	"github.com/gridline/gridline/internal/coordinator/state"
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -27,9 +28,7 @@ import (
 )
 
 const (
-	// A new epoch starts this many seconds in the future, after any second for which the old one can have acknowledged a
-	// reading. A leader takes readings up to two seconds ahead, and a further second allows for clocks that differ.
-	epochLead = 4
+	epochLead = limits.EpochLead
 	// Of two clocks that differ by no more than this, the later is taken even if nothing shows that it is right.
 	tolerableSkew = 10 * time.Second
 )
@@ -207,6 +206,9 @@ func (gm *Manager) firstUnusedSecond(now node.Now, id city.StationID, g view.Gro
 	}
 	_, used := gm.Registry.NewestSeconds(id)
 	first := max(max(reading.SecondOf(clock), used, gm.logTime(now, id, g))+epochLead, g.First+1)
+	// The last term's leader may have renewed the lease of a destination that the store has since forgotten.
+	lastRenewal := clock + (gm.Registry.Started + confirmedFor - now.Mono).Milliseconds()
+	first = max(first, reading.SecondOf(lastRenewal)+limits.TransferLease+1)
 	for _, p := range g.Predecessors {
 		first = max(first, p.Handover)
 	}

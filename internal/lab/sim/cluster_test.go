@@ -218,6 +218,7 @@ func (c *cluster) role(m *machine, env node.Env, attached func() *node.Attached)
 	m.station, err = station.Open(station.Config{
 		ID: m.self.Station, Env: env, Disk: m.disk, Run: run, Log: c.logOf(m), Notary: notary.Of(m.Name),
 		Site: m.self.Site, ReplacedSite: func() uint64 { return attached().ReplacedSite() },
+		LeaseAge: func(now node.Now) time.Duration { return attached().LeaseAge(now) },
 		Leased: func(now node.Now, group city.StationID, epoch uint32) bool {
 			return attached().Leased(now, group, epoch)
 		},

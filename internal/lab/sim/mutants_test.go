@@ -60,7 +60,11 @@ var rareBugs = map[string]mutants.Bug{
 	"only-the-dead-member-has-it-all": bug("a-predecessor-trusts-two-members", "station/replica", "r, sum := j.recovery, j.summary()",
 		"sum.enough = sum.enough || j.log.stop.end != 0 && len(r.statuses) > 0; r.committed = min(r.committed, sum.best.Last.Index)"),
 	"a-replaced-log-has-a-lease": bug("a-new-log-awaits-no-lease", "coordinator/groups", "func (gm *Manager) mayBeLeased(now node.Now, id city.StationID, g view.Group) bool {", "return false"),
-	"a-destination-is-not-told":  bug("a-successor-asks-no-destination", "coordinator/groups", "func (gm *Manager) noteDestination(b *state.Batch, cell grid.Cell, to city.StationID) {", "return"),
+	"a-destination-is-not-told": {Name: "a-successor-asks-no-destination", Edits: []mutants.Edit{
+		{Package: "internal/coordinator/groups", After: "func (gm *Manager) noteDestination(b *state.Batch, cell grid.Cell, to city.StationID) {", Code: "return"},
+		// The destination would still stop at the end of its lease.
+		{Package: "internal/station/ledger", After: "func (p *peer) leaseEnd() reading.Second {", Code: "return ownership.Forever"},
+	}},
 
 	"grantors-are-started-elsewhere": bug("a-moved-grantor-counts-at-once", "coordinator/groups", "func (gm *Manager) noteChangedGrantors(b *state.Batch) {", "b = &state.Batch{}"),
 	"grantors-are-forgotten":         bug("a-forgotten-grantor-is-not-counted", "coordinator/groups", "func (gm *Manager) noteChangedGrantors(b *state.Batch) {", "if len(b.Nodes.Drop) > 0 { return }"),

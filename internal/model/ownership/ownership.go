@@ -60,6 +60,9 @@ type TransferOffer struct {
 	Releases []Release
 
 	Note []byte `cbor:",omitempty"` // of the source's log, for the destination to keep
+
+	// Lease is the last second in which the destination may have slots of the source's cells, unless that is renewed.
+	Lease reading.Second `cbor:",omitempty"`
 }
 
 // A TransferAck tells the source what the destination has committed.
@@ -71,4 +74,7 @@ type TransferAck struct {
 	Clear reading.Second
 
 	Note []byte `cbor:",omitempty"` // of the destination's log, for the source to keep
+
+	// Lease renews the lease on slots of the sender's cells, as in an offer.
+	Lease reading.Second `cbor:",omitempty"`
 }

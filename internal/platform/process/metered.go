@@ -57,6 +57,9 @@ func ThreadTime() time.Duration {
 	return time.Duration(used.Nano())
 }
 
+// LeaseAge is node.Attached.LeaseAge. It is called as a method of the logic.
+func (p *Process) LeaseAge(now node.Now) time.Duration { return p.attached.LeaseAge(now) }
+
 // Leased is node.Attached.Leased. It is called as a method of the logic.
 func (p *Process) Leased(now node.Now, group city.StationID, epoch uint32) bool {
 	return p.attached.Leased(now, group, epoch)

@@ -42,7 +42,7 @@ func (l *Ledger) close(c Close, o Observer) {
 	}
 	// The successor knows nothing of the slots that other groups had transferred to this log, so they go back to their homes.
 	for _, home := range l.peers {
-		l.returnAll(home, l.end)
+		l.returnAtEnd(home)
 	}
 	l.markUnobserved(Unobserved{From: min(c.Unobserved, l.end), Through: c.Until - 1}, o)
 	l.sealThrough(c.Until-1, o)
@@ -51,4 +51,11 @@ func (l *Ledger) close(c Close, o Observer) {
 		l.begin(Begin{From: l.Self.First}, o)
 	}
 	l.closed = true
+}
+
+// returnAtEnd gives a home its slots back from the log's end, or leaves that to a renewal if their lease is shorter.
+func (l *Ledger) returnAtEnd(home *peer) {
+	if l.end <= home.leaseEnd() {
+		l.returnAll(home, l.end)
+	}
 }

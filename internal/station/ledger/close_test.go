@@ -50,22 +50,26 @@ func (h *history) stepPredecessor(g *group) {
 	}
 }
 
+func (h *history) stepWithSuccessors() {
+	h.step()
+	switch g := h.anyGroup(); {
+	case h.IntN(60) == 0:
+		first := max(h.now+3, g.Self.First+1)
+		for _, other := range h.groups {
+			first = max(first, other.Self.First)
+		}
+		h.succeed(g, first)
+	case !g.Begun() && h.IntN(20) == 0:
+		g.begin()
+	case len(h.predecessors) > 0 && h.IntN(4) == 0:
+		h.stepPredecessor(h.predecessors[h.IntN(len(h.predecessors))])
+	}
+}
+
 func TestPredecessorsAndSuccessorsTogetherMakeEveryFrameOnce(t *testing.T) {
 	histories(t, func(h *history) {
 		for range 400 {
-			h.step()
-			switch g := h.anyGroup(); {
-			case h.IntN(60) == 0:
-				first := max(h.now+3, g.Self.First+1)
-				for _, other := range h.groups {
-					first = max(first, other.Self.First)
-				}
-				h.succeed(g, first)
-			case !g.Begun() && h.IntN(20) == 0:
-				g.begin()
-			case len(h.predecessors) > 0 && h.IntN(4) == 0:
-				h.stepPredecessor(h.predecessors[h.IntN(len(h.predecessors))])
-			}
+			h.stepWithSuccessors()
 		}
 		h.mustBeCompleteFrom(firstSecond, h.now+20)
 	})

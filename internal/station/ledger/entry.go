@@ -29,6 +29,7 @@ const (
 	kindExpected   // then CBOR
 	kindLoss       // then a second
 	kindFeeders    // then CBOR
+	kindRenewal    // then CBOR
 )
 
 // BatchesEntry makes an entry in buf of any number of checked batches that lie end to end. The log must have all of an
@@ -90,6 +91,8 @@ func (l *Ledger) Apply(index uint64, entry []byte, o Observer) error {
 		return applyCBOR(l.adopt, body, o)
 	case kindTransferAck:
 		return applyCBOR(l.confirm, body, o)
+	case kindRenewal:
+		return applyCBOR(l.renew, body, o)
 	case kindBegin:
 		return applyCBOR(l.begin, body, o)
 	case kindUnobserved:

@@ -13,13 +13,13 @@ import (
 // So another group simply takes back, from that second, the slots that it had transferred to the old epoch. But
 // slots that the old epoch had transferred out are still in use by groups that may learn of the change much later.
 // So the new epoch owns nothing until every group that may be among those has committed the
-// change, and has said from which second it owns none of those slots.
+// change, and has said from which second it owns none of those slots, or until its lease on them must be over.
 //
 // If the old epoch's log survives, transfers with it are wound up by the usual offers, so that every slot ends up with a frame
 // for every second. Those offers can only send slots back to their homes.
 
 // Begin gives a new epoch its home cells. From must be no less than
-// the Clear of a TransferAck from the current epoch of each group that may own some of their slots.
+// the Clear of a TransferAck from the current epoch of each group that may own some of their slots, or else be after that group's lease.
 type Begin struct {
 	From reading.Second
 }
@@ -93,6 +93,9 @@ func (l *Ledger) peerFor(epoch ownership.GroupEpoch, o Observer) *peer {
 
 // endEpoch ends all transfers to and from a peer's epoch, given the first second of a later one.
 func (l *Ledger) endEpoch(p *peer, end reading.Second, o Observer) {
+	if p.Lease != 0 {
+		l.extendLease(p, end-1, o)
+	}
 	p.Former = true
 	p.End = end
 	l.former = append(l.former, p)

@@ -27,8 +27,8 @@ func (l *Ledger) owned(h *holding, second reading.Second) reading.Slots {
 	}
 	var transferred reading.Slots
 	for i := range h.transfers {
-		if h.transfers[i].Covers(second) {
-			transferred |= h.transfers[i].Slots
+		if t := &h.transfers[i]; t.Covers(second) && (h.home || !t.Open() || !l.beyondLease(h, second)) {
+			transferred |= t.Slots
 		}
 	}
 	if h.home && second >= l.begun {
@@ -37,7 +37,8 @@ func (l *Ledger) owned(h *holding, second reading.Second) reading.Slots {
 	return transferred
 }
 
-// Owned returns the slots of a cell that are the group's in a second.
+// Owned returns the slots of a cell that are the group's in a second. Those of the last second of all, Forever-1,
+// are the ones for which no end has been set, although their lease may yet run out.
 func (l *Ledger) Owned(cell grid.Cell, second reading.Second) reading.Slots {
 	return l.owned(l.holdings.of(cell), second)
 }

@@ -31,6 +31,7 @@
 // and later than the next that it will seal. The source stops owning them before the destination starts,
 // so a slot has at most one owner in any second, whatever messages are lost, repeated or delayed.
 // While it has none, nothing is saved in it, and the destination later makes empty frames for those seconds.
+// A destination owns adopted slots only as far as its lease on them reaches (lease.go).
 //
 // # Snapshots
 //

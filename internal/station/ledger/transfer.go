@@ -41,6 +41,7 @@ type peer struct {
 	Unconfirmed []ownership.Release // those after them
 	Adopted     uint64              // how many releases from it
 	Note        []byte              `cbor:",omitempty"` // from its last offer or ack that changed anything
+	Lease       reading.Second      `cbor:",omitempty"` // the last second in which the group may have its slots: see lease.go
 
 	Returned reading.Second // the latest end of any transfer from any of its epochs
 	Clear    reading.Second // what Returned was when this epoch became known
@@ -69,7 +70,7 @@ func (l *Ledger) release(out TransferOut, o Observer) {
 			continue
 		case h.home:
 			l.transferOut(h, part.Slots, p)
-		case l.City.Home(h.cell) == p.ID.Group:
+		case l.City.Home(h.cell) == p.ID.Group && l.sealed < p.leaseEnd():
 			l.transferBack(h, part.Slots, p, l.firstTransferable())
 		}
 		o.Moved(h.cell)
@@ -93,7 +94,7 @@ func (l *Ledger) transferOut(h *holding, slots reading.Slots, to *peer) {
 
 // transferBack releases adopted slots to their home.
 func (l *Ledger) transferBack(h *holding, slots reading.Slots, home *peer, from reading.Second) {
-	for _, t := range h.end(l.Self.Group, slots, min(from, l.end), ownership.Transfer.Open) {
+	for _, t := range h.end(l.Self.Group, slots, min(from, l.end, home.leaseEnd()), ownership.Transfer.Open) {
 		home.Unconfirmed = append(home.Unconfirmed, ownership.Release{Cell: h.cell, Slots: t.Slots, From: t.From})
 		home.Returned = max(home.Returned, t.From)
 	}
@@ -108,6 +109,7 @@ func (l *Ledger) adopt(offer ownership.TransferOffer, o Observer) {
 		return
 	}
 	p.keep(offer.Note)
+	l.extendLease(p, offer.Lease, o)
 	var gained []ownership.Transfer
 	for _, release := range offer.Releases[p.Adopted-offer.Before:] {
 		p.Adopted++
@@ -121,6 +123,7 @@ func (l *Ledger) adopt(offer ownership.TransferOffer, o Observer) {
 			t := ownership.Transfer{Cell: release.Cell, Slots: release.Slots, To: l.Self.Group, From: release.From, Until: ownership.Forever}
 			h := l.holdings.add(release.Cell)
 			h.transfers = append(h.transfers, t)
+			t.Until = p.leaseEnd()
 			gained = append(gained, t)
 		case home == l.Self.Group:
 			gained = append(gained, l.receiveBack(p, release)...)

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/ownership"
@@ -18,6 +19,7 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/station/ledger"
+	"github.com/gridline/gridline/internal/station/rounds"
 )
 
 // Config is what a Manager needs.
@@ -35,6 +37,10 @@ type Config struct {
 	Replacing func(kept, next []byte)
 	// UplinkFull reports whether what is sent now has long to wait.
 	UplinkFull func(node.Now) bool
+
+	Schedule *rounds.Schedule
+	// LeasedAt returns the Unix millisecond of the station's last lease from a coordinator.
+	LeasedAt func(node.Now) (millis int64, known bool)
 }
 
 // slowRepeat is how often offers are repeated while the uplink is full. The last copies are then probably still in its queue.
@@ -56,6 +62,7 @@ type Manager struct {
 	pending    map[transferStep]bool                    // proposed, and not yet applied
 	unanswered map[city.StationID]bool                  // the groups that have not replied to an offer
 	acks       map[city.StationID]ownership.TransferAck // from each group, while a new epoch waits to begin
+	grants     map[city.StationID]ledger.Renewal        // the last from each home
 }
 
 // A transferStep identifies a proposal by its kind, and by the group and epoch at the transfer's other end.
@@ -71,6 +78,7 @@ const (
 	stepAdopt
 	stepConfirm
 	stepBegin
+	stepRenew
 )
 
 // New returns a manager with no step under way.
@@ -78,6 +86,7 @@ func New(c Config) *Manager {
 	return &Manager{
 		config: c, view: c.View, ledger: c.Ledger, revisions: map[city.StationID]int64{},
 		pending: map[transferStep]bool{}, unanswered: map[city.StationID]bool{}, acks: map[city.StationID]ownership.TransferAck{},
+		grants: map[city.StationID]ledger.Renewal{},
 	}
 }
 
@@ -113,6 +122,8 @@ func (t *Manager) Reconcile(now node.Now) {
 			t.sendOffer(offer)
 		}
 	}
+	t.renewLeases(now)
+	t.askHomes(now)
 	if !t.ledger.Begun() && !t.config.Stopped() {
 		t.beginEpoch(now)
 	}
@@ -188,6 +199,7 @@ func (t *Manager) sendOffer(offer ownership.TransferOffer) {
 	}
 	if len(offer.Releases) > 0 {
 		offer.Note = t.config.Note()
+		offer.Lease = t.grant(offer.To)
 	}
 	for _, id := range members {
 		t.config.Send(id.Name(), &wire.TransferRequest{Offer: offer, Revision: t.view.Revision})
@@ -205,17 +217,21 @@ func (t *Manager) ReceiveOffer(now node.Now, from string, m *wire.TransferReques
 		return // If it is this view that is behind, a later copy of the offer is taken.
 	}
 	t.revisions[m.Offer.From.Group] = max(t.revisions[m.Offer.From.Group], m.Revision)
+	t.noteGrant(now, m.Offer.From, m.Offer.Lease)
 	reply := func(node.Now) {
 		if ack, _ := t.ledger.Consider(m.Offer); ack != nil {
 			if len(m.Offer.Releases) > 0 {
 				ack.Note = t.config.Note()
 			}
+			ack.Lease = t.grant(ack.To)
 			t.config.Send(from, &wire.TransferReply{Ack: *ack})
 		}
 	}
 	if _, commit := t.ledger.Consider(m.Offer); commit {
 		t.config.Replacing(t.ledger.NoteOf(m.Offer.From), m.Offer.Note)
-		t.proposeStep(now, transferStep{stepAdopt, m.Offer.From.Group, m.Offer.From.Epoch}, ledger.OfferEntry(m.Offer), reply)
+		offer := m.Offer
+		offer.Lease = t.lease(now, offer.From)
+		t.proposeStep(now, transferStep{stepAdopt, offer.From.Group, offer.From.Epoch}, ledger.OfferEntry(offer), reply)
 	} else {
 		reply(now)
 	}
@@ -244,6 +260,8 @@ func (t *Manager) ReceiveAck(now node.Now, from string, ack ownership.TransferAc
 		return
 	}
 	delete(t.unanswered, ack.From.Group)
+	t.noteGrant(now, ack.From, ack.Lease)
+	t.renewLeases(now)
 	if t.ledger.Awaits(ack) {
 		t.config.Replacing(t.ledger.NoteOf(ack.From), ack.Note)
 		t.proposeStep(now, transferStep{stepConfirm, ack.From.Group, ack.From.Epoch}, ledger.AckEntry(ack), nil)
@@ -253,24 +271,25 @@ func (t *Manager) ReceiveAck(now node.Now, from string, ack ownership.TransferAc
 	}
 }
 
-// maxBeginAhead is how far in the future a new epoch may set its beginning, which cannot be undone.
-// A destination that names a later second may have been stolen, and is asked again.
-const maxBeginAhead reading.Second = 60
-
 // beginEpoch gives a new epoch the ownership of its home cells. Other groups may still own slots that the old epoch transferred
 // to them. So it sends each such destination an empty offer, whose ack names a second from which the destination owns none
 // of those slots. Ownership begins no earlier than the latest of these seconds.
 //
-// No other group owns any: the old epoch transferred slots only as the plan said, and the view lists every destination of every plan.
+// A destination that is silent, or names a distant second, may have been stolen. It is waited for only until its lease is long over.
+// And one that the coordinators have forgotten has no lease in any of this epoch's seconds (lease.go).
 func (t *Manager) beginEpoch(now node.Now) {
 	begin := ledger.Begin{From: t.ledger.Self.First}
-	latest := max(t.ledger.Self.First, t.ledger.Sealed()) + maxBeginAhead
+	latest := t.ledger.Self.First + limits.DestinationPatience
 	allReplied := true
 	for _, group := range t.view.Groups[t.ledger.Self.Group].Destinations {
 		peer := t.currentEpoch(group)
-		if ack, ok := t.acks[group]; ok && ack.From.Epoch >= peer.Epoch && ack.Clear <= latest {
+		switch ack, ok := t.acks[group]; {
+		case group == t.ledger.Self.Group:
+		case ok && ack.From.Epoch >= peer.Epoch && ack.Clear <= latest:
 			begin.From = max(begin.From, ack.Clear)
-		} else if group != t.ledger.Self.Group {
+		case t.ledger.Sealed()+1 >= latest:
+			begin.From = latest
+		default:
 			allReplied = false
 			t.sendOffer(ownership.TransferOffer{From: t.ledger.Self, To: peer})
 		}

@@ -1,0 +1,136 @@
+package station
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/lab/sim"
+	"github.com/gridline/gridline/internal/limits"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// transferCell gives all of cell 0 to group 3, and lists that as the coordinators would.
+func (w *testCluster) transferCell() {
+	row := w.view.Groups[0]
+	row.Destinations = []city.StationID{3}
+	w.regroup(0, row)
+	w.plan(0, view.Transfer{To: 3, Slots: reading.AllSlots})
+	w.Run(3 * time.Second)
+}
+
+// loseCoordinators leaves some stations with the views and the leases that they have.
+func (w *testCluster) loseCoordinators(stations ...*testNode) {
+	since := w.Elapsed()
+	for _, s := range stations {
+		s.stale = true
+		s.station.LeaseAge = func(node.Now) time.Duration { return w.Elapsed() - since }
+	}
+}
+
+// cutOffDestination parts group 3's members, whose views are stale, from all other stations.
+func (w *testCluster) cutOffDestination() (heal func()) {
+	reconnect := w.Impair(func(from, to string) bool {
+		return from != merger && to != merger && w.node(from).stale != w.node(to).stale
+	}, sim.Conditions{Loses: 1})
+	return func() {
+		reconnect()
+		for _, s := range w.nodes[3:6] {
+			s.stale, s.station.LeaseAge = false, nil
+			s.updateView()
+		}
+	}
+}
+
+// savedAtDestination offers a reading of cell 0 to group 3's leader four times a second. It returns the seconds of those that were saved, and of the rest.
+func (w *testCluster) savedAtDestination(span time.Duration) (saved, unsaved []reading.Second) {
+	var seconds []reading.Second
+	var statuses []*[]reading.Status
+	for end := w.Elapsed() + span; w.Elapsed() < end; w.Run(250 * ms) {
+		seconds, statuses = append(seconds, w.Second()), append(statuses, w.nodes[3].offer(w.reading(0, w.Millis())))
+	}
+	w.Run(2 * time.Second)
+	for i, second := range seconds {
+		if slices.Equal(*statuses[i], []reading.Status{reading.Saved}) {
+			saved = append(saved, second)
+		} else {
+			unsaved = append(unsaved, second)
+		}
+	}
+	return saved, unsaved
+}
+
+func TestAForgottenDestinationSavesNothingInANewLogsSeconds(t *testing.T) {
+	for phase := time.Duration(0); phase < time.Second; phase += 150 * ms {
+		w := newTestCluster(t, 1)
+		w.transferCell()
+		w.loseCoordinators(w.nodes[3:6]...)
+		w.Run(5*time.Second + phase)
+		w.cutOffDestination()
+		w.plan(0)
+		members, first := w.view.Groups[0].Members, w.Second()+limits.EpochLead
+		w.regroup(0, view.Group{Members: members, InitialMembers: members, Epoch: 1, First: first})
+		saved, _ := w.savedAtDestination(10 * time.Second)
+		if home := w.nodes[0].station.leaderOf(0).ledger; home.Beginning() != first || len(saved) == 0 || slices.Max(saved) >= first {
+			t.Errorf("the new log begins at %d, and the destination has saved readings of %v", home.Beginning(), saved)
+		}
+	}
+}
+
+func TestADestinationGoesOnSavingWithEitherItsHomeOrTheCoordinators(t *testing.T) {
+	for name, fault := range map[string]func(*testCluster){
+		"without the coordinators": func(w *testCluster) { w.loseCoordinators(w.nodes...) },
+		"without the home":         func(w *testCluster) { w.nodes[0].kill(); w.nodes[1].kill() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newTestCluster(t, 1)
+			w.transferCell()
+			fault(w)
+			if _, unsaved := w.savedAtDestination(18 * time.Second); len(unsaved) > 0 {
+				t.Errorf("readings of %v are not saved", unsaved)
+			}
+			if open := w.nodes[3].station.leaderOf(3).ledger.Transfers(0); len(open) != 1 || !open[0].Open() {
+				t.Errorf("the transfers are %+v", open)
+			}
+		})
+	}
+}
+
+// Its coordinators have lost the new log, or lead beyond a cut, and go on giving it leases.
+func TestADestinationStopsBeforeANewLogBeginsWithoutItWhateverItsCoordinatorsSay(t *testing.T) {
+	w := newTestCluster(t, 1)
+	w.transferCell()
+	for _, s := range w.nodes[3:6] {
+		s.stale = true
+	}
+	w.cutOffDestination()
+	w.succeed(0)
+	saved, _ := w.savedAtDestination((limits.DestinationPatience + 10) * time.Second)
+	if home := w.nodes[0].station.leaderOf(0).ledger; !home.Begun() || len(saved) == 0 || slices.Max(saved) >= home.Beginning() {
+		t.Errorf("the new log begins at %d, and the destination has saved readings of %v", home.Beginning(), saved)
+	}
+}
+
+func TestEverySlotIsInOneFrameAfterANewLogHasBegunWithoutACutOffDestination(t *testing.T) {
+	w := newTestCluster(t, 1)
+	w.transferCell()
+	w.loseCoordinators(w.nodes[3:6]...)
+	heal := w.cutOffDestination()
+	first := w.succeed(0)
+	w.handOver(0, 0)
+	w.drive(everywhere...)
+	w.Run((limits.DestinationPatience + 10) * time.Second)
+	begun := w.nodes[0].station.leaderOf(0).ledger.Beginning()
+	if begun != first+limits.DestinationPatience {
+		t.Fatalf("the log starts at %d, and owns its cells from %d", first, begun)
+	}
+	w.handOver(0, begun)
+	heal()
+	w.Run(10 * time.Second)
+	last := w.stop()
+	w.fetch()
+	w.audit(firstSecond, last)
+}

@@ -1,0 +1,92 @@
+package transfers
+
+import (
+	"slices"
+
+	"github.com/gridline/gridline/internal/limits"
+	"github.com/gridline/gridline/internal/model/ownership"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/station/ledger"
+)
+
+// A home's new log cannot rely on hearing from every destination. One may be silent because it is stolen, and the coordinators
+// may have lost the transfer. So a destination has slots only on a lease (ledger/lease.go).
+//
+// The home grants it, through a second that is before the first of any later log. That is only a few seconds ahead, and
+// a home may be overloaded or without a leader for longer. So the destination goes on beyond the grant, within two limits:
+//
+//   - It stops before a new log that knows of it has given up waiting for it.
+//   - It needs a recent lease from a coordinator, whose view lists it for the home's present epoch. Coordinators that have
+//     lost the transfer are in a later term, and start no log within the last term's leases (coordinator/groups).
+
+const (
+	// grantAhead is how far a grant reaches beyond the time of the home's last seal or seal intent. The members'
+	// clocks had reached that time while the log ran, and the next log starts at least limits.EpochLead later.
+	grantAhead = limits.EpochLead - 1
+	// maxBeyondGrant is the first of those limits. The rest of the new log's wait allows for clocks that differ.
+	maxBeyondGrant = limits.DestinationPatience - 5
+	// The home is asked in each round while the coordinator's lease ends within askWithin seconds, or the last grant ended that long ago.
+	askWithin = 2
+)
+
+// grant returns the last second that this group grants a destination, or 0. A log that has forgotten a transfer does not renew it.
+// A destination's predecessor may still need a grant for its last seconds.
+func (t *Manager) grant(to ownership.GroupEpoch) reading.Second {
+	if t.config.Stopped() || !t.ledger.HasTransferredTo(to.Group) && to.Epoch >= t.view.Groups[to.Group].Epoch {
+		return 0
+	}
+	sealedIn := reading.SecondOf(t.config.Schedule.SealTime(t.ledger.Sealed()))
+	return max(sealedIn, t.ledger.SealIntent()+1) + grantAhead
+}
+
+// noteGrant takes a home's grant. That is limited by this group's clock, since the home's leader may have been stolen.
+func (t *Manager) noteGrant(now node.Now, home ownership.GroupEpoch, through reading.Second) {
+	if through > 0 && home.Epoch >= t.grants[home.Group].Home.Epoch {
+		through = min(through, t.config.Schedule.Second(now)+limits.TransferLease)
+		t.grants[home.Group] = ledger.Renewal{Home: home, Through: through}
+	}
+}
+
+// granted returns the last second that a home has granted this leader, or 0.
+func (t *Manager) granted(home ownership.GroupEpoch) reading.Second {
+	if grant := t.grants[home.Group]; grant.Home.Epoch == home.Epoch {
+		return grant.Through
+	}
+	return 0
+}
+
+// rememberedThrough returns the last second before any log that coordinators might start without knowing of this destination, or 0.
+func (t *Manager) rememberedThrough(now node.Now, home ownership.GroupEpoch) reading.Second {
+	row := t.view.Groups[home.Group]
+	leasedAt, known := t.config.LeasedAt(now)
+	if !known || row.Epoch != home.Epoch || !slices.Contains(row.Destinations, t.ledger.Self.Group) {
+		return 0
+	}
+	return reading.SecondOf(leasedAt) + limits.TransferLease
+}
+
+// lease returns the last second in which the group may have a home's slots. That is never 0, which the ledger takes for no limit.
+func (t *Manager) lease(now node.Now, home ownership.GroupEpoch) reading.Second {
+	granted := t.granted(home)
+	return max(1, granted, min(granted+maxBeyondGrant, t.rememberedThrough(now, home)))
+}
+
+// renewLeases logs the leases that have grown.
+func (t *Manager) renewLeases(now node.Now) {
+	for _, held := range t.ledger.Leases() {
+		if next := (ledger.Renewal{Home: held.Home, Through: t.lease(now, held.Home)}); next.Through > held.Through {
+			t.proposeStep(now, transferStep{stepRenew, held.Home.Group, held.Home.Epoch}, next.Entry(), nil)
+		}
+	}
+}
+
+// askHomes asks for the grants that are needed. The request is an empty offer.
+func (t *Manager) askHomes(now node.Now) {
+	second := t.config.Schedule.Second(now)
+	for _, held := range t.ledger.Leases() {
+		if t.rememberedThrough(now, held.Home) < second+askWithin || t.granted(held.Home) < second-askWithin {
+			t.sendOffer(ownership.TransferOffer{From: t.ledger.Self, To: held.Home})
+		}
+	}
+}
