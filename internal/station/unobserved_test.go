@@ -890,6 +890,124 @@ func TestAFallInTrafficJustBeforeAStationDiesIsChargedOnlyIfItsSendersCouldExpla
 	}
 }
 
+// The crowd has left before the crash, and the dead station's few senders move, so nothing is lost.
+func TestAFallInTrafficJustBeforeAStationDiesIsObservedWhicheverStationItIs(t *testing.T) {
+	known.Bug(t, "paused-station-looked-like-empty-roads")
+	for name, c := range map[string]struct {
+		crowdAt int
+		dead    []int
+	}{
+		"it carried the crowd": {4, []int{4}},
+		"it led the group":     {3, []int{0}},
+		"another dies with it": {3, []int{4, 5}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newTestCluster(t, 1, func(f *city.File) { f.GraceMS = 3000 })
+			crowd := true
+			w.Every(100*ms, func() {
+				if w.nodes[3].offer(w.lot(1, w.Millis())...); crowd {
+					w.nodes[c.crowdAt].offer(w.lot(20, w.Millis())...)
+				}
+				for _, station := range c.dead {
+					if !w.nodes[station].Running() {
+						station = 3
+					}
+					w.nodes[station].offer(w.lot(1, w.Millis())...)
+				}
+			})
+			w.Run(15 * time.Second)
+			w.runTo(0)
+			crowd = false
+			w.Run(2700 * ms)
+			for _, station := range c.dead {
+				w.nodes[station].kill()
+			}
+			w.Run(30 * time.Second)
+			if got := w.unobservedOf(0); slices.Contains(got, w.Second()-6) {
+				t.Errorf("nothing is lost, and %v are unobserved", got)
+			}
+		})
+	}
+}
+
+func TestSendersThatAreStrandedJustAfterAFallInTrafficAreUnobserved(t *testing.T) {
+	known.Bug(t, "paused-station-looked-like-empty-roads")
+	w := newTestCluster(t, 1, func(f *city.File) { f.GraceMS = 3000 })
+	others := 60
+	w.Every(100*ms, func() {
+		if w.nodes[3].offer(w.lot(others, w.Millis())...); w.nodes[4].Running() {
+			w.nodes[4].offer(w.lot(3, w.Millis())...)
+		}
+	})
+	w.Run(15 * time.Second)
+	w.runTo(950 * ms)
+	others = 1
+	w.Run(2700 * ms)
+	w.nodes[4].kill()
+	died := w.Second()
+	w.Run(30 * time.Second)
+	w.mustNotHaveObserved(0, died+1, died+20)
+}
+
+func TestCopiesOfReadingsDoNotHideStrandedSenders(t *testing.T) {
+	known.Bug(t, "paused-station-looked-like-empty-roads")
+	w := newTestCluster(t, 1)
+	w.Every(100*ms, func() {
+		if w.nodes[3].offer(w.lot(5, w.Millis())...); w.nodes[4].Running() {
+			w.nodes[4].offer(w.lot(5, w.Millis())...)
+		}
+	})
+	w.Run(15 * time.Second)
+	w.nodes[4].kill()
+	died := w.Second()
+	w.Run(5 * time.Second)
+	w.nodes[3].offer(slices.Repeat(w.lot(1, w.Millis()), 50)...)
+	w.Run(10 * time.Second)
+	w.mustNotHaveObserved(0, died+1, died+10)
+}
+
+func TestSendersThatAreStrandedAsTheLogIsLostAreUnobserved(t *testing.T) {
+	known.Bug(t, "paused-station-looked-like-empty-roads")
+	for _, name := range []string{"beside others", "at a distant station"} {
+		t.Run(name, func(t *testing.T) {
+			w := newTestCluster(t, 1)
+			theirs := w.nodes[4]
+			if name == "beside others" {
+				w.Every(100*ms, func() { w.nodes[3].offer(w.lot(1, w.Millis())...) })
+			} else {
+				theirs = w.distantStation()
+			}
+			for range 120 {
+				theirs.offer(w.lot(3, w.Millis())...)
+				w.Run(100 * ms)
+			}
+			theirs.kill()
+			for _, member := range w.nodes[:3] {
+				member.kill()
+			}
+			members, first := w.view.Groups[0].Members, w.Second()+3
+			w.regroup(0, view.Group{Members: members, InitialMembers: members, Epoch: 1, First: first, LostAt: first})
+			for _, member := range w.nodes[:3] {
+				member.start()
+			}
+			w.Run(40 * time.Second)
+			if l := w.nodes[0].station.leaderOf(0); l == nil || l.ledger.Sealed() < first+30 {
+				t.Fatal("the new log does not run")
+			}
+			w.mustNotHaveObserved(0, first+25, first+30)
+		})
+	}
+}
+
+func TestARoadThatNeverHadReadingsIsObservedAfterItsLeaderHasDied(t *testing.T) {
+	known.Bug(t, "paused-station-looked-like-empty-roads")
+	w := newTestCluster(t, 1)
+	w.Run(15 * time.Second)
+	w.nodes[0].kill()
+	w.Run(40 * time.Second)
+	w.mustHaveObservedAll()
+}
+
 // Every node sees the same as if the senders had moved, and nothing were lost.
 func TestStrandedSendersAreUnobservedBesideAsManyNewOnes(t *testing.T) {
 	known.Bug(t, "paused-station-looked-like-empty-roads")

@@ -1,6 +1,6 @@
 # `observed` left out the readings that a station never read
 
-Partly fixed, and no fix exists for the rest. Wrong answer.
+Partly fixed. Wrong answer.
 
 **How it showed.** With stations paused in an overload, 62% of evenly spread, timely readings were saved where `observed` was 0.85, and 49% where it was 0.70.
 It also stayed 1 for JSON that was refused with 503, and for *stranded* senders: those whose station is dead, and who can reach no other.
@@ -18,7 +18,7 @@ It also stayed 1 for JSON that was refused with 503, and for *stranded* senders:
 
 - **Senders that merely stop leave `observed` at 1.** Their station goes on sending the leader empty messages for 3 s, and replies when it is prompted.
 - **A new leader carries on.** The log names the stations that have fed the group. If readings are missing around the start of its term, the leader prompts those and all others that it knows of, and takes any that does not reply to be dead. It keeps the last leader's estimate, and a successor log starts from its predecessor's traffic and list.
-- **A distant station counts as a neighbour does.** In a large city the leader looks it up in the mergers' directory, which gives its address and shows whether it has been replaced or forgotten. A spare needs nothing of its own, since it is given a group when it joins.
+- **A distant station counts as a neighbour does.** In a large city the leader looks it up in the mergers' directory, which gives its address and shows whether it has been replaced or forgotten. A spare is found there too, since it is given a group soon after it joins.
 - **The list is bounded.** It has each station once, and loses a dead one when the estimate for it ends.
 
 To suspect a distant station without that list, whenever a new leader found readings missing, was tried first. It left `observed` low in a healed cluster.
@@ -30,7 +30,7 @@ To suspect a distant station without that list, whenever a new leader found read
 | Senders stay stranded, beside others, after their station is replaced | They left just as it died | `TestSendersThatAReplacedStationHasStrandedAreUnobservedBesideOthers` |
 | Senders are stranded, and as many new ones arrive | They moved to another station | `TestStrandedSendersAreUnobservedBesideAsManyNewOnes` |
 | A polled feed is stranded beside other senders, or after its station is replaced | The feed had ended | `TestAPolledFeedThatIsStrandedBesideOtherSendersIsUnobserved` |
-| Senders are stranded as the group's log is lost, beside others or at a distant station | They had used another station, and left. Only the lost log knew which | |
+| Senders are stranded as the group's log is lost, beside others or at a distant station | They had used another station, and left. Only the lost log knew which | `TestSendersThatAreStrandedAsTheLogIsLostAreUnobserved` |
 | A few senders are stranded | Traffic fell by chance | |
 
 So to err low on the left is to be low on the right, which is every ordinary crash. These attempts failed:
@@ -43,13 +43,24 @@ So to err low on the left is to be low on the right, which is every ordinary cra
 | Expect a feed's last poll again | Three of some 300 seeds had it low where nothing was lost |
 
 Vehicles' ids were not tried. They would tell some of these runs apart, but not those whose ids change, as in the tests, and [they may be used only to count a reading once](../../docs/security.md#vehicles).
-Nothing is left to try. [The guarantees](../../docs/guarantees.md#an-outage-does-not-look-like-empty-roads) list the limits.
+Nothing is left to try for these. [The guarantees](../../docs/guarantees.md#an-outage-does-not-look-like-empty-roads) list the limits.
+
+**What else is open.** An independent review added these tests, which are expected to fail.
+
+| `observed` is | when | left to try | test |
+|---|---|---|---|
+| 1, wrongly | Copies of other readings make up for what a second lacks. They count until the seal, so no estimate is logged | Log it anyway | `TestCopiesOfReadingsDoNotHideStrandedSenders` |
+| 1, wrongly | A few dozen senders are stranded within the grace after a fall in traffic. That fall widens what chance may explain | Charge the fall to the crash, as 0.5.0 did | `TestSendersThatAreStrandedJustAfterAFallInTrafficAreUnobserved` |
+| low, until the station is back or replaced | Traffic falls within the grace before a crash, and the dead station carried it, led the group, or was not the only one | Nothing for the first, which looks like lagging senders that are stranded. For the others, log each station's share | `TestAFallInTrafficJustBeforeAStationDiesIsObservedWhicheverStationItIs` |
+| low, until the station is back or replaced | The leader of a group that never had readings dies. A leader lists its own station | Log no list before the first reading | `TestARoadThatNeverHadReadingsIsObservedAfterItsLeaderHasDied` |
+| low, until a reading comes | In a large city, a spare feeds a group and dies before it has one of its own. The directory says nothing of it, even once it is forgotten | Have the directory say so | `TestARoadIsObservedOnceASpareThatFedItAndNeverHadAGroupIsForgotten` |
+| low, until a reading comes | In a small city, the station that stranded all senders is forgotten while their group has no leader | Have a new leader check the list against its view | `TestARoadIsObservedIfItsSendersStationIsForgottenWhileItHasNoLeader` |
 
 **Cost.**
 
 - `observed` errs low: for up to ten seconds when a silent station's senders have moved, when traffic falls just as a station dies, and on an empty road while a station that has fed it is dead and not replaced.
   "Just as" reaches back by the grace, since senders may lag by that much. It does not if the fall is more than that station's senders could explain, and the leader knows their number.
-- Up to six empty messages after a router's last reading for a group. A prompt in each round to an absent station, and up to two lookups a second while a distant one is absent. A group with no readings prompts each station that has fed it every ten seconds or so.
+- Up to six empty messages after a router's last reading for a group. A prompt in each round to an absent station, and up to two lookups a second while a distant one is absent. A group with no readings prompts each station that has ever fed it every ten seconds or so, under any leader, and asks all its mergers about the distant ones each time.
 - Two new kinds of log entry, and their fields in snapshots. Programs before 0.4.0 cannot read the first, and those before 0.6.0 the second, which is written whenever the list changes.
 
 **Test.** All but the last two rows are in internal/station/unobserved_test.go.

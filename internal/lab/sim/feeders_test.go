@@ -7,10 +7,12 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 // A road is one cell of an otherwise empty city, with a query over it.
@@ -34,15 +36,19 @@ func (c *cluster) roadOfALargeCity() *road {
 			if slices.ContainsFunc(c.view.Groups[home].Members, knows) {
 				continue
 			}
-			box := c.city.Grid.Bounds(cell)
-			middle := grid.Box{Min: grid.Point{X: box.Min.X + 10, Y: box.Min.Y + 10}, Max: grid.Point{X: box.Max.X - 10, Y: box.Max.Y - 10}}.Degrees()
-			area := api.Box(middle[0], middle[1], middle[2], middle[3])
-			c.subscribe()
-			q := c.create(api.Query{Area: area, Quantiles: []float64{0.5}, WindowS: 1, RefreshS: 1, PatienceS: new(5.0)}, 0)
-			return &road{cluster: c, cell: cell, query: q, leader: c.machine(home.Name()), distant: m}
+			return c.roadIn(cell, m)
 		}
 	}
 	panic("no station is distant from any group")
+}
+
+func (c *cluster) roadIn(cell grid.Cell, distant *machine) *road {
+	box := c.city.Grid.Bounds(cell)
+	middle := grid.Box{Min: grid.Point{X: box.Min.X + 10, Y: box.Min.Y + 10}, Max: grid.Point{X: box.Max.X - 10, Y: box.Max.Y - 10}}.Degrees()
+	area := api.Box(middle[0], middle[1], middle[2], middle[3])
+	c.subscribe()
+	q := c.create(api.Query{Area: area, Quantiles: []float64{0.5}, WindowS: 1, RefreshS: 1, PatienceS: new(5.0)}, 0)
+	return &road{cluster: c, cell: cell, query: q, leader: c.machine(c.city.Home(cell).Name()), distant: distant}
 }
 
 // feed offers readings to a station, whose senders can reach no other.
@@ -126,9 +132,56 @@ func TestARoadThatLostAllItsSendersIsUnobservedUntilTheirDistantStationIsForgott
 	})
 }
 
-// checkRoads runs one seed, unless the flags ask for more.
+func TestARoadIsObservedOnceASpareThatFedItAndNeverHadAGroupIsForgotten(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "paused-station-looked-like-empty-roads")
+	checkRoads(t, func(r *road) {
+		spare := r.add(view.Station)
+		r.Tap = func(from, to string, m wire.Message) {
+			if f, ok := m.(*wire.Forward); ok && from == spare.Name && len(f.Batches) > 0 {
+				r.After(0, spare.Kill)
+			}
+			r.observe(from, to, m)
+		}
+		r.start(spare)
+		r.Every(10*ms, func() { r.feed(spare, 1) })
+		r.Run(30 * s)
+		if _, has := r.view.Groups[spare.self.Station]; has || spare.Running() {
+			r.violation("the spare did not feed the road before it had a group")
+		}
+		r.forget([]*machine{spare})
+		r.expect(true, 10*s, 20*s)
+	})
+}
+
+func TestARoadIsObservedIfItsSendersStationIsForgottenWhileItHasNoLeader(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "paused-station-looked-like-empty-roads")
+	checkOneSeed(t, func(c *cluster) {
+		c.replaceAfter = 20 * s
+		c.settle()
+		c.addSpares()
+		stations := c.all(view.Station)
+		r := c.roadIn(0, stations[len(stations)-1])
+		r.Every(100*ms, func() { r.feed(r.distant, 3) })
+		r.expect(true, 10*s, 5*s)
+		r.distant.Kill()
+		r.expect(false, 10*s, r.replaceAfter+20*s)
+		for _, id := range c.view.Groups[r.leader.self.Station].Members {
+			r.After(4*s, func() { r.inject(crash, c.machine(id.Name()), 3*s) })
+		}
+		r.forget([]*machine{r.distant})
+		r.expect(true, 20*s, 20*s)
+	})
+}
+
 func checkRoads(t *testing.T, scenario func(*road)) {
-	simulateAll(*firstSeed, seeds(1, 1), func(c *cluster) { scenario(c.roadOfALargeCity()) }, func(seed uint64, c *cluster) bool {
+	checkOneSeed(t, func(c *cluster) { scenario(c.roadOfALargeCity()) })
+}
+
+// checkOneSeed runs more if the flags ask for them.
+func checkOneSeed(t *testing.T, run func(*cluster)) {
+	simulateAll(*firstSeed, seeds(1, 1), run, func(seed uint64, c *cluster) bool {
 		if c.violated != "" {
 			t.Errorf("seed %d: %s\n%s", seed, c.violated, strings.Join(c.lines, "\n"))
 		}
