@@ -172,6 +172,13 @@ func TestAResendThatNearsItsHorizonIsSettledAmongManyThatAreShed(t *testing.T) {
 	got = w.nodes[3].offer(slices.Repeat([]reading.Reading{old}, 9000)...)
 	w.Run(limits.RoutingTimeout)
 	expect(t, got, slices.Concat(slices.Repeat([]reading.Status{reading.Saved}, 8000), slices.Repeat([]reading.Status{reading.Shed}, 1000))...)
+
+	// A backlog leaves a debt.
+	w.nodes[3].offer(slices.Repeat([]reading.Reading{old}, 9000)...)
+	w.Run(time.Second)
+	got = w.nodes[3].offer(old)
+	w.Run(time.Second)
+	expect(t, got, reading.Shed)
 }
 
 // Shedding them for a moment makes a lull. That must not delay the next search so much that they are shed again.

@@ -53,7 +53,7 @@ const (
 	leastOld = 500
 	// The further allowance for those that are nearing the resend horizon is this share of the usual demand.
 	// What was shed together comes back together, so it adds up for as long as a sender pauses.
-	urgentShare, urgentSpan = 0.5, 8 * time.Second
+	urgentShare, urgentSpan = 0.1, 8 * time.Second
 )
 
 // A round is what happened between two calls of EndRound.
@@ -150,7 +150,7 @@ func (c *Controller) EndRound(now node.Now) {
 	wait := min(last.wait, before.wait)
 	room := (1 - leastIdle) / max(1-c.Idle(), 0.01) // the factor by which the cores' work may grow
 	delay := min(last.delay, before.delay)
-	surged := c.surges()
+	surged := c.limit > 0 && last.pressure > margin*c.firstLimit
 	c.surged = c.surged || surged
 	full := room < 1 && (delay > mediumWait || surged && delay > shortWait)
 	short := wait > longWait || full && (surged || delay > longWait || last.taken > c.firstLimit)
@@ -186,8 +186,6 @@ func (c *Controller) EndRound(now node.Now) {
 		c.oldAllowance *= margin
 	}
 }
-
-func (c *Controller) surges() bool { return c.limit > 0 && c.ended[0].pressure > margin*c.firstLimit }
 
 // beginLimit allows at least the usual demand, since a station that was held up has lost its senders and its groups for a moment.
 func (c *Controller) beginLimit(ofCores bool) {
@@ -277,13 +275,12 @@ func (c *Controller) HasTakenEnoughOld() bool {
 }
 
 // UrgentAllowance returns how many readings that are nearing the resend horizon may be taken in the next round, although old ones are shed.
-// Where shortages come and go, some would otherwise meet one at every try. In a surge they are mostly a backlog, and get no room.
-func (c *Controller) UrgentAllowance(unused int) int {
-	if c.surges() {
-		return 0
-	}
+// Where shortages come and go, some would otherwise meet one at every try. Those that are shed count against it too, so
+// a backlog leaves a debt and gets no room: it would have the logs searched while the cores are short.
+func (c *Controller) UrgentAllowance(left int) int {
 	rate := max(urgentShare*c.usual, leastLimit)
-	return int(min(float64(unused)+rate*c.ended[0].span.Seconds(), rate*urgentSpan.Seconds()))
+	most := rate * urgentSpan.Seconds()
+	return int(min(max(float64(left), -most)+rate*c.ended[0].span.Seconds(), most))
 }
 
 func (c *Controller) shedsLive() bool { return c.limit > 0 && c.limit < c.ended[0].demand }

@@ -94,17 +94,6 @@ func TestOldReadingsGiveWayBeforeLiveOnes(t *testing.T) {
 	}
 }
 
-func TestUrgentResendsHaveAnAllowanceExceptInASurge(t *testing.T) {
-	t.Parallel()
-	s := &server{capacity: 10_000}
-	if s.offer(7000, 60); s.UrgentAllowance(0) < 1700 || s.UrgentAllowance(1e6) > 4*7000 {
-		t.Errorf("a round adds %d, up to %d", s.UrgentAllowance(0), s.UrgentAllowance(1e6))
-	}
-	if s.offer(30_000, 5); s.UrgentAllowance(1e6) != 0 {
-		t.Errorf("in a surge it is %d", s.UrgentAllowance(1e6))
-	}
-}
-
 func TestARiseInDemandThatTheCoresCanBearShedsNoLiveReading(t *testing.T) {
 	t.Parallel()
 	s := &server{capacity: 10_000}

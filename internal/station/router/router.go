@@ -62,7 +62,7 @@ type Counts struct {
 type Router struct {
 	Config
 	Counts Counts // the caller may reset them
-	// UrgentAllowance is how many more urgent readings are taken although old ones are shed. The caller refills it.
+	// UrgentAllowance is how many more urgent readings are taken while old ones are shed, but no live ones. The caller refills it.
 	UrgentAllowance int
 
 	routes    routes

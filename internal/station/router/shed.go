@@ -42,11 +42,11 @@ func (r *Router) sheds(now node.Now, own wire.Shedding, group city.StationID, ve
 		return true
 	case !own.Old && !leader.Old:
 		return false
-	case urgent && r.UrgentAllowance > 0 && max(own.Vehicles, leader.Vehicles) < reading.Whole:
-		r.UrgentAllowance--
-		return false
+	case !urgent:
+		return true
 	}
-	return true
+	r.UrgentAllowance--
+	return r.UrgentAllowance < 0 || own.Vehicles > 0 || leader.Vehicles > 0
 }
 
 // noteShedding takes what a station has asked for in its acks.
