@@ -350,21 +350,81 @@ func TestAWitnessKeepsItsLastGrantThroughACutAtAnyStepOfAnAppend(t *testing.T) {
 	}
 }
 
+func TestAWitnessKeepsItsLastGrantThroughACutWhileSignaturesComeAndGo(t *testing.T) {
+	for seed := range uint64(200) {
+		folder, granted := memdisk.New(seed), uint64(0)
+		n := startOn(folder, view.Station, 1)
+		folder.CutAfter(int(seed / 2))
+		for number := range uint64(20) {
+			if n.grantsSigned(number+1, make([]byte, number/3%2*sectorBytes)) {
+				granted = number + 1
+			}
+		}
+		folder.PowerLoss()
+		if kept := startOn(folder, view.Station, 1).witness.record.InSync.Number; kept < granted {
+			t.Fatalf("seed %d: it granted set %d, and has kept %d", seed, granted, kept)
+		}
+	}
+}
+
+// A syncCounter counts the syncs of the files that are opened in it.
+type syncCounter struct {
+	disk.Folder
+	syncs int
+}
+
+type countedFile struct {
+	disk.File
+	*syncCounter
+}
+
+func (c *syncCounter) Open(name string) (disk.File, error) {
+	f, err := c.Folder.Open(name)
+	return countedFile{f, c}, err
+}
+
+func (f countedFile) Sync() error {
+	f.syncs++
+	return f.File.Sync()
+}
+
+func TestAWitnessSyncsOnceForASetWithoutASignature(t *testing.T) {
+	n := startOn(memdisk.New(1), view.Station, 1)
+	n.grants(1)
+	counter := &syncCounter{Folder: n.witness.folder}
+	n.witness.folder = counter
+	const large = 1 << 60
+	n.Receive(n.now, "leader", &wire.WitnessRequest{InSync: &wire.InSyncSet{
+		Generation: large, Term: large, Number: large, Index: large, Cluster: "sixteen-letters-",
+		Runs: map[string]uint64{"coordinator-0": large, "coordinator-1": large, "coordinator-2": large},
+	}})
+	if n.pass(time.Millisecond); counter.syncs != 1 {
+		t.Errorf("it synced %d times", counter.syncs)
+	}
+}
+
 // grants reports whether a witness grants the set with some number.
-func (n *diskNode) grants(number uint64) bool {
+func (n *diskNode) grants(number uint64) bool { return n.grantsSigned(number, nil) }
+
+func (n *diskNode) grantsSigned(number uint64, signature []byte) bool {
 	n.sent = nil
-	n.Receive(n.now, "leader", &wire.WitnessRequest{InSync: &wire.InSyncSet{Number: number}})
+	n.Receive(n.now, "leader", &wire.WitnessRequest{InSync: &wire.InSyncSet{Number: number}, Signature: signature})
 	n.pass(time.Millisecond)
 	replies := sentOf[*wire.WitnessReply](n)
 	return len(replies) == 1 && replies[0].Granted
 }
 
 func TestAWitnessWithADamagedFileDoesNotGoBackToAnEarlierRecord(t *testing.T) {
+	t.Run("overwritten", func(t *testing.T) { damageAWitness(t, nil) })
+	t.Run("appended", func(t *testing.T) { damageAWitness(t, make([]byte, sectorBytes)) })
+}
+
+func damageAWitness(t *testing.T, signature []byte) {
 	const sets = 3
 	folder := memdisk.New(1)
 	n := startOn(folder, view.Station, 1)
 	for number := range uint64(sets) {
-		n.grants(number + 1)
+		n.grantsSigned(number+1, signature)
 	}
 	folder.PowerLoss()
 	whole, _ := disk.ReadFile(folder, witnessFile)

@@ -11,9 +11,9 @@ import (
 
 const (
 	witnessFile = "witness"
-	// Every station writes a record for each change that a user makes. So records are appended, which costs far less than
-	// a new file, until there are maxWitnessBytes of them.
-	maxWitnessBytes = 64 << 10
+	// Every station writes a record for each change that a user makes, and a new file would cost far too much. A record that fits in
+	// a sector overwrites the last, since a disk writes that all or nothing. One with signatures does not, and is appended, up to maxWitnessBytes.
+	sectorBytes, maxWitnessBytes = 512, 64 << 10
 )
 
 // A witness keeps, for the coordinators, the record of which of them are in sync. Their package etcd says why.
@@ -32,7 +32,7 @@ type witness struct {
 // An extent is how much a witness's file holds.
 type extent struct {
 	size    int64
-	records uint64
+	records uint64 // 0 if it is one sector, without a count
 }
 
 type witnessReply struct {
@@ -126,11 +126,21 @@ func (w *witness) flush() {
 	})
 }
 
-// write durably appends a record to the file if that is short and is as it was left, and otherwise replaces it.
+// write durably adds a record to the file if that has room and is as it was left, and otherwise replaces it.
 func (w *witness) write(record []byte, left extent) (extent, error) {
+	text, fresh := append(countOfRecords(1), record...), extent{records: 1}
+	small := len(record) <= sectorBytes
+	if small {
+		text, fresh = append(record, make([]byte, sectorBytes-len(record))...), extent{}
+	}
+	fresh.size = int64(len(text))
 	if f, err := w.folder.Open(witnessFile); err == nil {
 		defer f.Close()
-		if size, err := f.Size(); err == nil && size == left.size && size > 0 && size < maxWitnessBytes {
+		switch size, err := f.Size(); {
+		case err != nil || size != left.size:
+		case small && left == fresh:
+			return left, writeAndSync(f, text, 0)
+		case !small && left.records > 0 && size < maxWitnessBytes:
 			grown := extent{size + int64(len(record)), left.records + 1}
 			if err := writeAndSync(f, record, size); err != nil {
 				return extent{}, err
@@ -138,8 +148,7 @@ func (w *witness) write(record []byte, left extent) (extent, error) {
 			return grown, writeAndSync(f, countOfRecords(grown.records), 0)
 		}
 	}
-	text := append(countOfRecords(1), record...)
-	return extent{int64(len(text)), 1}, disk.WriteFile(w.folder, witnessFile, text)
+	return fresh, disk.WriteFile(w.folder, witnessFile, text)
 }
 
 func writeAndSync(f disk.File, text []byte, offset int64) error {
