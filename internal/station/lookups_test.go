@@ -161,7 +161,7 @@ func TestAResendThatNearsItsHorizonIsSettledAmongManyThatAreShed(t *testing.T) {
 	w.Every(100*ms, func() {
 		for _, s := range w.nodes {
 			s.station.admission.NoteWait(50 * ms)
-			s.station.admission.NoteOffered(0, 500)
+			s.station.admission.NoteOffered(1000, 500)
 		}
 	})
 	w.Run(10 * time.Second)
@@ -169,12 +169,12 @@ func TestAResendThatNearsItsHorizonIsSettledAmongManyThatAreShed(t *testing.T) {
 	w.Run(15 * time.Second)
 	expect(t, got, reading.Shed)
 
-	got = w.nodes[3].offer(slices.Repeat([]reading.Reading{old}, 9000)...)
+	got = w.nodes[3].offer(slices.Repeat([]reading.Reading{old}, 4000)...)
 	w.Run(limits.RoutingTimeout)
-	expect(t, got, slices.Concat(slices.Repeat([]reading.Status{reading.Saved}, 8000), slices.Repeat([]reading.Status{reading.Shed}, 1000))...)
+	expect(t, got, slices.Repeat([]reading.Status{reading.Saved}, 4000)...)
 
 	// A backlog leaves a debt.
-	w.nodes[3].offer(slices.Repeat([]reading.Reading{old}, 9000)...)
+	w.nodes[3].offer(slices.Repeat([]reading.Reading{old}, 16_000)...)
 	w.Run(time.Second)
 	got = w.nodes[3].offer(old)
 	w.Run(time.Second)

@@ -278,7 +278,7 @@ func (c *Controller) HasTakenEnoughOld() bool {
 // Where shortages come and go, some would otherwise meet one at every try. Those that are shed count against it too, so
 // a backlog leaves a debt and gets no room: it would have the logs searched while the cores are short.
 func (c *Controller) UrgentAllowance(left int) int {
-	rate := max(urgentShare*c.usual, leastLimit)
+	rate := urgentShare * c.usual
 	most := rate * urgentSpan.Seconds()
 	return int(min(max(float64(left), -most)+rate*c.ended[0].span.Seconds(), most))
 }
