@@ -547,7 +547,7 @@ The reviewer judged all but the reviewer's own two, which are marked, and which 
 | `TestAStationThatIsLateItselfDoesNotBlameTheLink` was deleted, and a station reports a full window a second sooner | **Looser** for a mechanism that is gone. The simulation's `TestAShortageOfCPUIsNotTakenForANarrowLink` checks the outcome, and is unchanged. The lost case of a window that runs out only once is back. |
 | A late frame is fetched once its group is silent, and not before | Follows the new rule, and checks both sides of the moment. No limit on an answer's time has moved. |
 | After a cut, live windows must be prompt from 5 s, not 8, with the backlog seen at 5 to 7 s | As strict or stricter. The seed, the load and the end are the same. |
-| A lost group's new log may wait for a destination's successor | **Looser** by that case, which is a documented limit. It excused all groups' seconds until then. It now excuses only that group's, and only until it has begun after the loss. |
+| A lost group's new log may wait for a destination's successor | **Looser** by that case, which is a documented limit. It excused all groups' seconds until then. It now excuses only that group's windows and statuses, and only until it has begun after the loss. The checks of history and of the time to recover still wait for all groups. |
 | A station that starts an hour ahead must save a fresh reading at once | Stricter. |
 | Two tests of moved members start them with a folder, not empty | Forced, since a second empty one is no longer admitted. Each now has a twin with empty disks. |
 | An empty station gets its view from its peers, where the test copied a file | Stricter. |

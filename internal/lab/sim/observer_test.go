@@ -141,13 +141,14 @@ func (c *cluster) observeUpdate(u view.Update, to view.Role) {
 			}
 		}
 	}
+	var newLogs []city.StationID
 	for id, g := range u.Groups.Put {
 		c.regrouped[id] = c.regrouped[id] || !slices.Equal(g.Members, g.InitialMembers)
 		if g.Epoch > c.epochs[id] {
 			c.epochs[id] = g.Epoch
 			c.first[id] = g.First
 			c.begun[id] = ownership.Forever
-			c.observeDestinationsNewLog(id, g.First)
+			newLogs = append(newLogs, id)
 		}
 		c.observePredecessors(g)
 		if g.LostAt > c.lostAt[id] {
@@ -158,6 +159,9 @@ func (c *cluster) observeUpdate(u view.Update, to view.Role) {
 				c.lostSources[id] = true
 			}
 		}
+	}
+	for _, id := range newLogs { // after all losses, so that the map's order does not matter
+		c.observeDestinationsNewLog(id, c.first[id])
 	}
 	if own := u; to == view.Gateway && u.Since <= c.gatewayView.Revision && u.Revision > c.gatewayView.Revision {
 		must(c.gatewayView.Apply(&own))
