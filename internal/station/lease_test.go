@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
@@ -133,4 +134,72 @@ func TestEverySlotIsInOneFrameAfterANewLogHasBegunWithoutACutOffDestination(t *t
 	last := w.stop()
 	w.fetch()
 	w.audit(firstSecond, last)
+}
+
+// forgetDestination gives group 0 a new log that knows of no transfer, beyond a cut. It fails if the destination saves in that log's seconds.
+func (w *testCluster) forgetDestination(destinationsClock time.Duration) {
+	w.Tap = nil // The frames overlap too, which would end the test first.
+	w.cutOffDestination()
+	w.plan(0)
+	members, first := w.view.Groups[0].Members, w.Second()+limits.EpochLead
+	w.regroup(0, view.Group{Members: members, InitialMembers: members, Epoch: 1, First: first})
+	w.Run(2 * time.Second)
+	for range 10 {
+		r := w.reading(0, w.Millis()+destinationsClock.Milliseconds())
+		got := w.nodes[3].offer(r)
+		if w.Run(time.Second); r.Second() >= first && slices.Contains(*got, reading.Saved) {
+			w.t.Fatalf("the new log owns its cells from %d, and the destination has saved a reading of %d", first, r.Second())
+		}
+	}
+}
+
+// The coordinator on the destination's side remembers the transfer, and goes on giving leases.
+func TestAForgottenDestinationSavesNothingInANewLogsSecondsWhileTwoCoordinatorsLead(t *testing.T) {
+	known.Bug(t, "a-forgotten-transfer-is-not-waited-for")
+	w := newTestCluster(t, 1)
+	w.transferCell()
+	for _, s := range w.nodes[3:6] {
+		s.stale = true
+	}
+	w.forgetDestination(0)
+}
+
+func TestAForgottenDestinationWhoseClocksAreAheadSavesNothingInANewLogsSeconds(t *testing.T) {
+	known.Bug(t, "a-forgotten-transfer-is-not-waited-for")
+	const ahead = 10 * time.Second
+	w := newTestCluster(t, 1)
+	w.transferCell()
+	for _, s := range w.nodes[3:6] {
+		s.Skew = ahead
+	}
+	w.Run(5 * time.Second)
+	w.loseCoordinators(w.nodes[3:6]...)
+	w.forgetDestination(ahead)
+}
+
+// loseHomeWhileClocksAreBehind gives group 0 a new log by wrong clocks. It fails if that claims a second in which the destination has saved.
+func (w *testCluster) loseHomeWhileClocksAreBehind(behind time.Duration) {
+	w.transferCell()
+	w.Run(behind)
+	w.Tap = nil // The two logs of the home overlap too.
+	for _, s := range w.nodes[:3] {
+		s.kill()
+	}
+	saved, _ := w.savedAtDestination(15 * time.Second)
+	row, first := w.view.Groups[0], reading.SecondOf(w.Millis()-behind.Milliseconds())+limits.EpochLead
+	w.regroup(0, view.Group{Members: row.Members, InitialMembers: row.Members, Destinations: row.Destinations, Epoch: 1, First: first})
+	for _, s := range w.nodes[:3] {
+		s.Skew = -behind
+		s.start()
+	}
+	w.Run(behind)
+	if home := w.nodes[0].station.leaderOf(0).ledger; !home.Begun() || home.Beginning() <= slices.Max(saved) {
+		w.t.Errorf("the new log owns its cells from %d, and the destination has saved readings of %v", home.Beginning(), slices.Compact(saved))
+	}
+}
+
+// The destination replies, but the second that it names is further ahead than a new log waits.
+func TestANewLogWhoseClocksAreFarBehindClaimsNoSecondInWhichADestinationHasSaved(t *testing.T) {
+	known.Bug(t, "a-new-log-began-by-clocks-that-were-behind")
+	newTestCluster(t, 1).loseHomeWhileClocksAreBehind(2 * time.Minute)
 }
