@@ -1,0 +1,60 @@
+package archive
+
+import (
+	"testing"
+
+	"github.com/gridline/gridline/internal/lab/known"
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/view"
+)
+
+// takenBackSecond returns the frames of a second that was sealed before its group heard that some slots had come back.
+func takenBackSecond() (sealed, takenBack []byte) {
+	f, _ := frame.Decode(frameOf(0, first, 1, 5))
+	f.Transfers = []frame.Transfer{{Cell: 0, Slots: 2, To: 1}}
+	empty := frame.Frame{Second: first, Unobserved: true, Shares: []frame.Share{{Cell: 0, Slots: 2}}}
+	return f.Encode(), empty.Encode()
+}
+
+func TestTheLastCopiesOfASecondInWhichSlotsWereTakenBackAreAllHandedOff(t *testing.T) {
+	sealed, takenBack := takenBackSecond()
+	c := newTestCluster(t, 1, 6)
+	c.made, c.next = [][]byte{sealed, takenBack}, first+1
+	c.stations[0].Add(c.now, sealed)
+	c.stations[0].Add(c.now, takenBack)
+	c.stations[1].Archive, c.stations[2].Archive = nil, nil
+	c.setMembers(3, 4, 5)
+	c.view.Nodes = map[string]view.Node{"station-0": {Draining: true}}
+	if c.seal(60, 5); c.stations[0].PendingHandoffs() > 0 {
+		t.Error("the station never finishes its hand-off")
+	}
+	c.mustBeComplete()
+}
+
+func TestSlotsThatWereTakenBackAreHandedOffAfterAnotherFormerMembersCopy(t *testing.T) {
+	known.Bug(t, "stolen-former-member-is-believed")
+	sealed, takenBack := takenBackSecond()
+	c := newTestCluster(t, 1, 6)
+	c.made, c.next = [][]byte{sealed, takenBack}, first+1
+	c.stations[0].Add(c.now, sealed)
+	c.stations[1].Add(c.now, sealed)
+	c.stations[1].Add(c.now, takenBack)
+	if err := c.stations[1].sync(); err != nil {
+		t.Fatal(err)
+	}
+	c.stations[1].Archive, c.stations[2].Archive = nil, nil
+	c.setMembers(3, 4, 5)
+	c.seal(60, 5)
+	c.stations[1].start()
+	c.seal(60, 5)
+	c.mustBeComplete()
+}
+
+func TestTheLastCopiesAreTakenWhileAMemberStaysSilent(t *testing.T) {
+	c := newTestCluster(t, 1, 5)
+	c.seal(100, 5)
+	c.stations[1].Archive, c.stations[2].Archive = nil, nil
+	c.setMembers(2, 3, 4)
+	c.seal(900, 5)
+	c.stations[3].mustHold(c.made)
+}
