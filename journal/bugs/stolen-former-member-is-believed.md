@@ -29,7 +29,8 @@ Two things remain, and no fix exists for either. Nothing is left to try.
 Only [a new authority](../../docs/security.md#tls) shuts a thief out.
 
 **Cost.** If only a former member has some frames, answers that need them wait until a member has copied them, at 4 MB a second. That begins only when each other member has been heard, or replaced. A drain waits as long, and until they expire if the members have refused frames with readings.
-An empty frame for slots that were taken back is not copied from a former member if the members' frame says that they were transferred, since a forged one looks the same. That second is then `incomplete`.
+An empty frame for slots that were taken back is not copied from a former member if the members already have a frame that says that they were transferred, even one from another former member, since a forged one looks the same. That second is then `incomplete` (`TestSlotsThatWereTakenBackAreHandedOffAfterAnotherFormerMembersCopy`, which is expected to fail).
+One former member's frames of a second are not compared with each other (`TestTheLastCopiesOfASecondInWhichSlotsWereTakenBackAreAllHandedOff`).
 A station's last copies are refused if every node but itself has forgotten that it came back, and its row shows no further progress than the store's.
 Rows have a new field, with about 12 bytes for each station that has left.
 If a merger's view lacks a station's return to a group, it fetches that group's frames from the other members.

@@ -78,29 +78,34 @@ func (a *Archive) mayFillGap(task *repairTask, second reading.Second) bool {
 	return true
 }
 
-// isUncontested reports whether a frame is the first of its second, or replaces a damaged copy of itself.
-func (a *Archive) isUncontested(f frame.Frame, encoded []byte) bool {
-	idx := a.indexFor(f.Group)
-	return len(idx.between(f.Second, f.Second)) == 0 || idx.find(f.Second, xxhash.Sum64(encoded)) != nil
+// isKnown reports whether this station has a copy of a frame, which may be damaged.
+func (a *Archive) isKnown(f frame.Frame, encoded []byte) bool {
+	return a.indexFor(f.Group).find(f.Second, xxhash.Sum64(encoded)) != nil
 }
 
-// compareWithHeld keeps the first of some frames if it agrees with the others of its second, and then goes on with the rest.
+// compareWithHeld keeps those frames of the next second that agree with the held ones, and then goes on with the rest.
+// They are not compared with each other, since one may amend another.
 func (a *Archive) compareWithHeld(now node.Now, m *wire.RepairReply, rest [][]byte) {
-	f := frame.Reopen(rest[0])
-	a.request(now, request{group: f.Group, from: f.Second, to: f.Second, then: func(now node.Now, job *readJob) {
+	group, second, _ := frame.Peek(rest[0])
+	a.request(now, request{group: group, from: second, to: second, then: func(now node.Now, job *readJob) {
 		if !a.repairs.asking || m.ID != a.repairs.requestID {
 			return
 		}
-		contradicted := func(held []byte) bool { return contradicts(f, frame.Reopen(held)) }
-		switch {
-		case len(job.frames) < len(a.indexFor(f.Group).between(f.Second, f.Second)): // One is damaged, or has only just come.
-			a.repairs.tasks[0].handoffID = 0
-		case !slices.ContainsFunc(job.frames, contradicted):
-			a.addRepaired(now, rest[0])
-		case slices.ContainsFunc(f.Shares, func(s frame.Share) bool { return len(s.Speeds) > 0 }):
-			a.repairs.tasks[0].handoffID = 0 // It may be the held frame that is forged, and this the last true copy.
+		unread := len(job.frames) < len(a.indexFor(group).between(second, second)) // One is damaged, or has only just come.
+		for ; len(rest) > 0; rest = rest[1:] {
+			f, err := frame.Decode(rest[0])
+			if err != nil || f.Group != group || f.Second != second {
+				break
+			}
+			contradicted := func(held []byte) bool { return contradicts(f, frame.Reopen(held)) }
+			switch {
+			case a.isKnown(f, rest[0]), !unread && !slices.ContainsFunc(job.frames, contradicted):
+				a.addRepaired(now, rest[0])
+			case unread, slices.ContainsFunc(f.Shares, func(s frame.Share) bool { return len(s.Speeds) > 0 }):
+				a.repairs.tasks[0].handoffID = 0 // It may be the held frame that is forged, and this the last true copy.
+			}
 		}
-		a.takeFrames(now, m, rest[1:])
+		a.takeFrames(now, m, rest)
 	}})
 }
 

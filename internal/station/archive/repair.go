@@ -211,13 +211,17 @@ func (a *Archive) receiveRepairReply(now node.Now, from string, m *wire.RepairRe
 // takeFrames keeps what is left of a reply's frames. One from a former member may have to wait for a read.
 func (a *Archive) takeFrames(now node.Now, m *wire.RepairReply, rest [][]byte) {
 	task := a.repairs.tasks[0]
+	var gap reading.Second // the last of which this station had no frame. Its frames are taken together, since one may amend another.
 	for i, b := range rest {
 		switch f, err := frame.Decode(b); {
 		case err != nil || f.Group != task.group:
 		case a.hasSeat(task.peer, f.Group):
 			a.addRepaired(now, b)
 		case !a.mayFillGap(task, f.Second):
-		case a.isUncontested(f, b):
+		case f.Second == gap || len(a.indexFor(f.Group).between(f.Second, f.Second)) == 0:
+			gap = f.Second
+			a.addRepaired(now, b)
+		case a.isKnown(f, b):
 			a.addRepaired(now, b)
 		default:
 			a.compareWithHeld(now, m, rest[i:])
