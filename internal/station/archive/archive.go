@@ -218,7 +218,7 @@ func (a *Archive) index(group city.StationID) *groupIndex {
 func (a *Archive) indexFor(group city.StationID) *groupIndex {
 	idx := a.index(group)
 	if idx == nil {
-		idx = &groupIndex{group: group}
+		idx = &groupIndex{group: group, copiedThrough: map[string]reading.Second{}, silentSince: map[string]time.Duration{}}
 		a.indexes = append(a.indexes, idx)
 		slices.SortFunc(a.indexes, func(x, y *groupIndex) int { return cmp.Compare(x.group, y.group) })
 	}

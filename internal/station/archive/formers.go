@@ -2,6 +2,7 @@ package archive
 
 import (
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -18,6 +19,10 @@ import (
 // copies what the other members have. Then it takes from that station only what none of those frames contradicts,
 // and nothing of a second after its departure.
 
+// maxSilence is how long a member that gives nothing is waited for. One that the coordinators still hear is never replaced,
+// and the last copies would expire unused.
+const maxSilence = 2 * time.Minute
+
 func named(name string) func(city.StationID) bool {
 	return func(id city.StationID) bool { return id.Name() == name }
 }
@@ -33,11 +38,22 @@ func (a *Archive) wasMember(name string, group city.StationID) bool {
 
 func (a *Archive) noteCopied(task *repairTask) {
 	idx := a.indexFor(task.group)
-	if idx.copiedThrough == nil {
-		idx.copiedThrough = map[string]reading.Second{}
-	}
 	if a.hasSeat(task.peer, task.group) {
 		idx.copiedThrough[task.peer] = max(idx.copiedThrough[task.peer], task.through)
+		delete(idx.silentSince, task.peer)
+	}
+}
+
+// skipSilentMembers takes the members that have been silent for too long to have nothing that this station lacks.
+func (a *Archive) skipSilentMembers(now node.Now, idx *groupIndex) {
+	row := a.view.Groups[idx.group]
+	for _, id := range row.Members {
+		name := id.Name()
+		if since, silent := idx.silentSince[name]; !silent {
+			idx.silentSince[name] = now.Mono
+		} else if now.Mono-since > maxSilence && a.isMember(idx.group) {
+			idx.copiedThrough[name] = max(idx.copiedThrough[name], idx.newest, row.Sealed)
+		}
 	}
 }
 

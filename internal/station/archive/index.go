@@ -3,6 +3,7 @@ package archive
 import (
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -44,6 +45,7 @@ type groupIndex struct {
 	startupRepair startupRepair
 
 	copiedThrough map[string]reading.Second // by member: this station has copied its frames up to that second
+	silentSince   map[string]time.Duration  // by member: since then, no repair from it has made progress
 }
 
 // search returns the place of the first entry that is not before second.

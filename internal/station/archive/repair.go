@@ -63,7 +63,9 @@ func (a *Archive) sendDigests(now node.Now) {
 		if members := a.view.Groups[idx.group].Members; !slices.Equal(members, timer.members) {
 			timer.members = slices.Clone(members)
 			timer.reset()
+			clear(idx.silentSince)
 		}
+		a.skipSilentMembers(now, idx)
 		handsOff := a.handsOff(idx)
 		_, restoring := a.awaited(idx)
 		idx.startupRepair.due = restoring // The station that it waited for may have been replaced.
@@ -239,6 +241,7 @@ func (a *Archive) addRepaired(now node.Now, b []byte) {
 
 func (a *Archive) finishReply(now node.Now, m *wire.RepairReply) {
 	task := a.repairs.tasks[0]
+	delete(a.indexFor(task.group).silentSince, task.peer)
 	size := 0
 	for _, b := range m.Frames {
 		size += len(b)
