@@ -44,16 +44,20 @@ func (a *Archive) noteCopied(task *repairTask) {
 	}
 }
 
-// skipSilentMembers takes the members that have been silent for too long to have nothing that this station lacks.
-func (a *Archive) skipSilentMembers(now node.Now, idx *groupIndex) {
-	row := a.view.Groups[idx.group]
-	for _, id := range row.Members {
-		name := id.Name()
-		if since, silent := idx.silentSince[name]; !silent {
-			idx.silentSince[name] = now.Mono
-		} else if now.Mono-since > maxSilence && a.isMember(idx.group) {
-			idx.copiedThrough[name] = max(idx.copiedThrough[name], idx.newest, row.Sealed)
+// skipSilentMember picks the member, if any, that has been silent for too long to be waited for.
+// If both others are silent, it may well be this station that is cut off, and it waits for them.
+func (a *Archive) skipSilentMember(now node.Now, idx *groupIndex) {
+	var silent []city.StationID
+	for _, id := range a.view.Groups[idx.group].Members {
+		if since, ok := idx.silentSince[id.Name()]; !ok {
+			idx.silentSince[id.Name()] = now.Mono
+		} else if id != a.self && now.Mono-since > maxSilence {
+			silent = append(silent, id)
 		}
+	}
+	idx.skipped = ""
+	if len(silent) == 1 && a.isMember(idx.group) {
+		idx.skipped = silent[0].Name()
 	}
 }
 
@@ -61,7 +65,7 @@ func (a *Archive) skipSilentMembers(now node.Now, idx *groupIndex) {
 func (a *Archive) hasCopied(group city.StationID, second reading.Second) bool {
 	idx := a.indexFor(group)
 	return !slices.ContainsFunc(a.view.Groups[group].Members, func(id city.StationID) bool {
-		return id != a.self && idx.copiedThrough[id.Name()] < second
+		return id != a.self && id.Name() != idx.skipped && idx.copiedThrough[id.Name()] < second
 	})
 }
 
@@ -117,12 +121,23 @@ func (a *Archive) compareWithHeld(now node.Now, m *wire.RepairReply, rest [][]by
 			switch {
 			case a.isKnown(f, rest[0]), !unread && !slices.ContainsFunc(job.frames, contradicted):
 				a.addRepaired(now, rest[0])
-			case unread, slices.ContainsFunc(f.Shares, func(s frame.Share) bool { return len(s.Speeds) > 0 }):
+			case unread, addsTo(f, job.frames):
 				a.repairs.tasks[0].handoffID = 0 // It may be the held frame that is forged, and this the last true copy.
 			}
 		}
 		a.takeFrames(now, m, rest)
 	}})
+}
+
+// addsTo reports whether a refused frame would be missed if it were true: it has readings, or slots of which no held frame has a share.
+func addsTo(refused frame.Frame, held [][]byte) bool {
+	covered := map[grid.Cell]reading.Slots{}
+	for _, b := range held {
+		for _, s := range frame.Reopen(b).Shares {
+			covered[s.Cell] |= s.Slots
+		}
+	}
+	return slices.ContainsFunc(refused.Shares, func(s frame.Share) bool { return len(s.Speeds) > 0 || s.Slots&^covered[s.Cell] != 0 })
 }
 
 // contradicts reports whether an offered frame speaks of slots that a held frame of the same second accounts for.

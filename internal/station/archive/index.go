@@ -46,6 +46,7 @@ type groupIndex struct {
 
 	copiedThrough map[string]reading.Second // by member: this station has copied its frames up to that second
 	silentSince   map[string]time.Duration  // by member: since then, no repair from it has made progress
+	skipped       string                    // the one silent member that is no longer waited for, if there is one
 }
 
 // search returns the place of the first entry that is not before second.

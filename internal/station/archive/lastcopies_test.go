@@ -58,3 +58,30 @@ func TestTheLastCopiesAreTakenWhileAMemberStaysSilent(t *testing.T) {
 	c.seal(900, 5)
 	c.stations[3].mustHold(c.made)
 }
+
+func TestAFormerMemberForgesNothingAtANewMemberThatHearsNeitherOfTheOthers(t *testing.T) {
+	c := newTestCluster(t, 1, 4)
+	c.seal(20, 5)
+	c.restart(c.stations[1:3]...)
+	c.stations[1].Archive, c.stations[2].Archive = nil, nil
+	c.setMembers(1, 2, 3)
+	c.stations[0].forge(frameOf(0, first+5, 1, 0))
+	c.run(2 * maxSilence)
+	c.stations[1].start()
+	c.stations[2].start()
+	c.seal(100, 5)
+	c.mustBeComplete()
+}
+
+func TestAStationIsStillNeededIfTheMembersHaveRefusedItsSlotsThatWereTakenBack(t *testing.T) {
+	sealed, takenBack := takenBackSecond()
+	c := newTestCluster(t, 1, 4)
+	c.addToMembers(sealed)
+	c.stations[0].Add(c.now, takenBack)
+	c.next++
+	c.setMembers(1, 2, 3)
+	c.view.Nodes = map[string]view.Node{"station-0": {Draining: true}}
+	if c.seal(60, 5); c.stations[0].PendingHandoffs() == 0 {
+		t.Error("its disk may be thrown away")
+	}
+}

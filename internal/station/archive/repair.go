@@ -65,7 +65,7 @@ func (a *Archive) sendDigests(now node.Now) {
 			timer.reset()
 			clear(idx.silentSince)
 		}
-		a.skipSilentMembers(now, idx)
+		a.skipSilentMember(now, idx)
 		handsOff := a.handsOff(idx)
 		_, restoring := a.awaited(idx)
 		idx.startupRepair.due = restoring // The station that it waited for may have been replaced.
