@@ -6,6 +6,7 @@ Of these 208, 182 are fixed. The others come first under each heading, and are t
 ## Lost data
 
 - [`resume-coordinators` loses the changes that only the absent coordinator has](a-forced-resume-loses-changes.md) **Partly fixed.**
+- [A former member's frame for slots that had come back was refused, and the hand-off acknowledged](a-former-members-frames-contradicted-each-other.md) **Partly fixed.**
 - [Seconds were made void although the log had not forked](good-seconds-were-taken-for-a-fork.md) **Partly fixed.**
 - [Changes are lost if the witnesses and one coordinator all go back to old copies](witnesses-forget-with-a-coordinator.md) **Partly fixed.**
 - [After a burst over a token's rate, every reading was late for long after](a-burst-made-everything-late.md)
@@ -146,6 +147,7 @@ Of these 208, 182 are fixed. The others come first under each heading, and are t
 - [Changing a query left windows with neither an answer nor a gap](a-change-skipped-windows.md)
 - [The seconds of a log that was stopped before it began stayed `incomplete` for ever](a-later-transfer-kept-a-stopped-log-from-beginning.md)
 - [A member that had missed a station's return ignored it as leader, and the group could hang](a-member-missed-a-stations-return.md)
+- [One silent member kept the others from taking a former member's last copies](a-silent-member-kept-the-last-copies-unused.md)
 - [The drain of a station whose log had gone on beyond a cut waited until its frames expired](a-drain-waited-for-disputed-frames.md)
 - [While the authority was changed, a station could be cut off from its peers](a-former-authority-cut-a-station-off.md)
 - [A gateway that started before the stations gave up an hour of future windows](a-gateway-took-the-centres-clock.md)

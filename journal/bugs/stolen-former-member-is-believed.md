@@ -16,11 +16,12 @@ A merger takes nothing from a station that has no vote in any of the group's log
 A member first copies what every other member has of a second. It then takes a former member's frame only if none of those accounts for the same slots.
 It takes none of a second more than a minute after the station left. That date is in the group's row, so no restart moves it. It is set anew if the store has lost commits, in which the station may have come back.
 
-The first version of this fix [left a member deaf to a station that had come back](a-member-missed-a-stations-return.md), and [held up a drain](a-drain-waited-for-disputed-frames.md).
+The first version of this fix [left a member deaf to a station that had come back](a-member-missed-a-stations-return.md), [held up a drain](a-drain-waited-for-disputed-frames.md),
+[refused honest frames](a-former-members-frames-contradicted-each-other.md), and [waited for a silent member without end](a-silent-member-kept-the-last-copies-unused.md).
 
 Two things remain, and no fix exists for either. Nothing is left to try.
 
-- The thief can invent frames that every present member has lost, or that only members which have been silent for two minutes have, of seconds before that date. Take one run in which an honest station holds the last copy of a frame, and another in which the true frame was different, and a thief offers the first one.
+- The thief can invent frames that every present member has lost, or that only one has which has been silent for two minutes, of seconds before that date. Take one run in which an honest station holds the last copy of a frame, and another in which the true frame was different, and a thief offers the first one.
   Once the members' disks are lost, and the mergers have restarted, every node that can be heard is in the same state in both. In the first run the frame must be taken, or saved readings are lost.
   A checksum kept elsewhere would be one more copy that can be lost in the same way.
 - A note of a log's progress that it has signed counts whenever it is shown, and a false one can cost a new log. An honest note can arrive as late, from a witness that was cut off, and be the only sign that the members' disks are old copies.
@@ -28,9 +29,8 @@ Two things remain, and no fix exists for either. Nothing is left to try.
 
 Only [a new authority](../../docs/security.md#tls) shuts a thief out.
 
-**Cost.** If only a former member has some frames, answers that need them wait until a member has copied them, at 4 MB a second. That begins only when each other member has been heard, replaced, or silent for two minutes. A drain waits as long, and until they expire if the members have refused frames with readings.
-An empty frame for slots that were taken back is not copied from a former member if the members already have a frame that says that they were transferred, even one from another former member, since a forged one looks the same. That second is then `incomplete` (`TestSlotsThatWereTakenBackAreHandedOffAfterAnotherFormerMembersCopy`, which is expected to fail).
-One former member's frames of a second are not compared with each other (`TestTheLastCopiesOfASecondInWhichSlotsWereTakenBackAreAllHandedOff`).
+**Cost.** If only a former member has some frames, answers that need them wait until a member has copied them, at 4 MB a second. That begins only when each other member has been heard or replaced, but for one that has been silent for two minutes. A drain waits as long, and until they expire if the members have refused frames with readings.
+An empty frame for slots that were taken back [may be refused](a-former-members-frames-contradicted-each-other.md), since a forged one looks the same.
 A station's last copies are refused if every node but itself has forgotten that it came back, and its row shows no further progress than the store's.
 Rows have a new field, with about 12 bytes for each station that has left.
 If a merger's view lacks a station's return to a group, it fetches that group's frames from the other members.

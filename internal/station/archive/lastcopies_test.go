@@ -32,7 +32,7 @@ func TestTheLastCopiesOfASecondInWhichSlotsWereTakenBackAreAllHandedOff(t *testi
 }
 
 func TestSlotsThatWereTakenBackAreHandedOffAfterAnotherFormerMembersCopy(t *testing.T) {
-	known.Bug(t, "stolen-former-member-is-believed")
+	known.Bug(t, "a-former-members-frames-contradicted-each-other")
 	sealed, takenBack := takenBackSecond()
 	c := newTestCluster(t, 1, 6)
 	c.made, c.next = [][]byte{sealed, takenBack}, first+1
