@@ -98,3 +98,4 @@ Each bug's file has its whole cost, and the [changelog](../CHANGELOG.md) says wh
 - After a change of the leading coordinator, the log that follows a lost one [begins up to 20 s later](bugs/a-new-log-began-by-clocks-that-were-behind.md), and 70 s with 400 stations.
 - Without coordinators, a group [may save nothing](bugs/a-leaders-old-copy-forgot-grantors.md) if its leader is on a copy from before a change of grantors.
 - The event ids of a stream of one query [are about 17 bytes longer](bugs/another-query-under-a-lost-ones-id.md).
+- With one coordinator and most stations down, `resume-coordinators` [gives no leases](bugs/a-forced-leader-gave-leases-beside-another.md). A group with fewer than half of its grantors saves nothing until the dead ones are forgotten.

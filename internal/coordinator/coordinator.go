@@ -58,6 +58,9 @@ type Store interface {
 	AwaitWitnesses() error
 	// Nominate says which stations there are to choose the witnesses from. It does not block.
 	Nominate(roster quorum.Roster)
+	// Forced reports whether two coordinators go on by an operator's order, without the third and without the witnesses.
+	// Another coordinator may then lead too. It does not block.
+	Forced() bool
 	// Resign gives up the term. It does not block.
 	Resign()
 	// MaxRowBytes is the size of the largest row that can be written.

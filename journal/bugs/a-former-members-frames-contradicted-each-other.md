@@ -10,7 +10,7 @@ That second stayed `incomplete` for good, and the station counted as drained. It
 **Fix.** The frames of one second in one reply are not compared with each other. And a hand-off is not acknowledged if a refused frame has slots of which the member holds no share.
 
 The empty frame is still refused if the members already have the sealed one, as from another former member. No fix exists for that: a thief that wants to hide a destination's readings offers the same bytes to members in the same state, and an answer would then be `ok` without them.
-The destination's frames cannot decide, since it may be the one that is down, or have lost them. Nothing is left to try. An operator who trusts the station can [copy its segments](../../docs/operations.md) to a member.
+The destination's frames cannot decide, since it may be the one that is down, or have lost them. Nothing is left to try. An operator who trusts the station can [copy its segments](../../docs/operations.md#upgrading) to a member.
 
 **Cost.** In that case the drain waits until the frames expire.
 

@@ -18,10 +18,10 @@ One case is open, and no fix exists for it: `resume-coordinators` is given, from
 the third and does. Both sides acknowledge, and what the old side acknowledged is lost. To the two, that is the same as when the others are dead, which is what
 the command is for. To the old side, it is the same as one dead coordinator, which it must outlast. The same holds if the old side has been given that command too, and reaches no witnesses.
 A destination of slots that the new side has forgotten can also [keep them for 25 s too long](a-forgotten-transfer-is-not-waited-for.md).
-The runbook says to make sure first that the earlier process has stopped.
+The runbook says to make sure first that the earlier process has stopped. Readings are safe in that case, since [a forced leader gives no leases](a-forced-leader-gave-leases-beside-another.md).
 
 **Cost.** A read takes one more round among the coordinators. With one of them down or slow, every commit also takes a message to each station and the replies of most,
-but no write to their disks. With 250 stations in one process, on a busy machine, that made a write take 11 ms in place of 4. With one down and most stations too, in either order, reads, writes and leases wait for them or for `resume-coordinators`, which takes up to 2 s longer.
+but no write to their disks. With 250 stations in one process, on a busy machine, that made a write take 11 ms in place of 4. With one down and most stations too, in either order, reads and writes wait for them or for `resume-coordinators`, which takes up to 2 s longer, and leases come only from grantors.
 
 **Test.** `TestALeaderThatTheWitnessesHaveGivenUpConfirmsNothing`, `TestALeaderWhoseSetOfTwoIsRecordedConfirmsNothingAfterAForcedResume`,
 `TestALeaderOfTwoWaitsForTheWitnessesUntilOneOrderWaivesThem` and `TestAnOrderEndsWhenTheWitnessesReplyAgain` in internal/coordinator/etcd;

@@ -39,6 +39,7 @@ type inSyncSet struct {
 	member *running
 	term   uint64 // etcd's
 	roster atomic.Pointer[quorum.Roster]
+	forced atomic.Bool // see Term.Forced
 
 	mu        sync.Mutex // held for a round
 	set       quorum.InSync
@@ -117,6 +118,7 @@ func (s *inSyncSet) listen(ctx context.Context) error {
 
 func (s *inSyncSet) waive() {
 	s.waived = true
+	s.forced.Store(len(s.set.Announced.Runs) < len(s.e.config.Peers))
 	s.set.Waive()
 }
 
@@ -154,6 +156,7 @@ func (s *inSyncSet) round(ctx context.Context, patient bool) error {
 		}
 		if set := s.set.Announce(late); set != nil {
 			s.waived = !s.answered && s.e.status().Waives(set)
+			s.forced.Store(s.waived)
 			s.consult(set)
 		}
 	}
@@ -189,6 +192,7 @@ func (s *inSyncSet) hear(reply wire.WitnessReply) error {
 	}
 	s.set.Recorded()
 	s.waived, s.answered = false, true
+	s.forced.Store(false)
 	return nil
 }
 

@@ -315,3 +315,39 @@ func TestAnOrderEndsWhenTheWitnessesReplyAgain(t *testing.T) {
 		t.Error("it confirms its term")
 	}
 }
+
+func TestATermIsForcedFromAnOrderUntilTheWitnessesReply(t *testing.T) {
+	c := newTestCluster(t)
+	if c.awaitAllInSync().Forced() {
+		t.Error("it is forced before any order")
+	}
+	c.stop(0, 1, 2)
+	c.witness.down.Store(true)
+	c.start(0, 1)
+	c.force(0, 1)
+	if c.write(1); !c.leader.Forced() {
+		t.Error("it is not forced after the order")
+	}
+	c.witness.down.Store(false)
+	c.await("the term to be forced no longer", func() bool {
+		c.writeForAUser()
+		return !c.leader.Forced()
+	})
+}
+
+func TestALeaderOfTwoIsForcedOnceItIsOrderedToDoWithoutTheWitnesses(t *testing.T) {
+	c := newTestCluster(t)
+	third, _ := c.awaitAllInSync().others()
+	c.stop(third)
+	c.write(1)
+	c.witness.down.Store(true)
+	leader, committed := c.leader, make(chan error, 1)
+	go func() { committed <- leader.Commit(nil) }()
+	c.await("the commit", func() bool {
+		c.members[leader.member].Force()
+		return len(committed) > 0
+	})
+	if <-committed == nil && !leader.Forced() {
+		t.Error("it confirms its term, and is not forced")
+	}
+}

@@ -86,7 +86,7 @@ func readLocal(ctx context.Context, client *clientv3.Client, start, prefix strin
 // limits are what one transaction may hold.
 type limits struct{ rows, bytes int }
 
-// A Term is the right to write. Its methods must be called one at a time, except for Done, Resign, Nominate and AwaitWitnesses.
+// A Term is the right to write. Its methods must be called one at a time, except for Done, Resign, Nominate, Forced and AwaitWitnesses.
 type Term struct {
 	client *clientv3.Client
 	prefix string
@@ -217,6 +217,10 @@ func (t *Term) Nominate(roster quorum.Roster) {
 		t.inSync.roster.Store(&roster)
 	}
 }
+
+// Forced reports whether two members lead on an operator's order, and the witnesses have not replied since. Until they do,
+// nothing stops a leader among the third member and an earlier process of one of the two.
+func (t *Term) Forced() bool { return t.inSync != nil && t.inSync.forced.Load() }
 
 // AwaitWitnesses returns when the commits that have succeeded would outlast two bad disks. After an error the term is over.
 func (t *Term) AwaitWitnesses() error {

@@ -36,6 +36,8 @@ const (
 // A Manager decides the members and epochs of groups.
 type Manager struct {
 	nodes.Cluster
+	forced func() bool // another coordinator may lead too, beyond a cut
+
 	stalled map[control.GroupRef]time.Duration  // since when each log has waited for one station
 	settled map[control.GroupRef]time.Duration  // since when each predecessor has had nothing left to do
 	wanted  map[city.StationID][]city.StationID // by group: the stations that have asked for its row
@@ -65,9 +67,9 @@ type Manager struct {
 }
 
 // NewManager returns the manager for one term.
-func NewManager(c nodes.Cluster) *Manager {
+func NewManager(c nodes.Cluster, forced func() bool) *Manager {
 	gm := &Manager{
-		Cluster: c, indexes: commitIndexes{view: c.View, highest: map[control.GroupRef]progress{}},
+		Cluster: c, forced: forced, indexes: commitIndexes{view: c.View, highest: map[control.GroupRef]progress{}},
 		wanted: map[city.StationID][]city.StationID{}, recalledAt: map[string]int64{}, overruns: map[control.GroupRef]reading.Second{},
 		forkReports: map[city.StationID][]view.ForkReport{},
 		unseconded:  map[city.StationID]map[city.StationID]view.Group{},

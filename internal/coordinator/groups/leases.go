@@ -34,7 +34,7 @@ const confirmedFor = 2500 * time.Millisecond
 // The lease is dated back, so that it ends limits.CoordinatorLease after the heartbeat.
 func (gm *Manager) RenewLease(now node.Now, station city.StationID, h *wire.Heartbeat, confirmed node.Now) *wire.Lease {
 	sinceConfirmed := max(now.Mono-confirmed.Mono, time.Duration(now.Wall-confirmed.Wall)*time.Millisecond, gm.timeByStation(now, station, h, confirmed))
-	if sinceConfirmed > confirmedFor || gm.withheld[station] {
+	if sinceConfirmed > confirmedFor || gm.withheld[station] || gm.forced() {
 		return nil
 	}
 	last, leased := gm.leased[station]
@@ -110,7 +110,14 @@ func (gm *Manager) KnowsBetter(station city.StationID) bool {
 
 // withholdLeases lists the stations that may lead a log which was given up in commits that the store has lost.
 // More than half of that log's grantors have those commits on disk, so hearing from half of them is sure to bring them back.
+// While this leader is forced, another may make such commits at any time. So only what is heard afterwards counts.
 func (gm *Manager) withholdLeases(b *state.Batch) {
+	if gm.forced() && gm.View.City != nil {
+		clear(gm.heard)
+		for id := range gm.View.Groups {
+			gm.unverified[id] = true
+		}
+	}
 	clear(gm.withheld)
 	for id := range gm.unverified {
 		if 2*len(gm.unheardGrantors(id)) <= len(gm.View.Grantors(id)) {
@@ -167,7 +174,11 @@ func (gm *Manager) noteChangedGrantors(b *state.Batch) {
 }
 
 // confirmGrantors empties the lists of changed grantors in each row that is on the disks of all who could lead the log.
+// A forced leader empties none, since another leader may yet take those stations over.
 func (gm *Manager) confirmGrantors(b *state.Batch) {
+	if gm.forced() {
+		return
+	}
 	for id, g := range gm.View.Groups {
 		if _, changing := b.Groups.Put[id]; changing || len(g.Unconfirmed)+len(g.RebootedGrantors) == 0 || len(g.Unfenced)+len(g.Rebooted) > 0 {
 			continue
