@@ -15,17 +15,19 @@ When a log is dropped, its group's row keeps its last 16 terms, if most members 
 
 A stolen third member could claim a fork in its verdict, because [its word was enough](a-fork-was-missed-once-its-copies-were-off.md). Now a majority decides while both copies are up, which they show by readings of a later term than the reports'.
 
-Three cases are left, and nothing to try. In each, two runs look the same to every node, and one of them is a real fork. Its answers would be wrong, so the seconds become void in both.
+Three cases are left. In each, two runs look the same to every node, and one of them is a real fork. Its answers would be wrong, so the seconds become void in both.
 
 - **The log can no longer be compared.** It was lost, or has had too many more terms, or 8 later ones have been dropped. Whether the originals' last entry was in it is then known nowhere. Larger limits would move that and not remove it, since an original may return after any time.
 - **The originals restart while the copies and the third member are down.** In one run the copies were taken after the originals' last entry, and in the other just before it. Only the disks that are down differ, and they may never return. [Waiting for them](restarted-originals-denied-their-fork.md) left the answers wrong.
   Holding the seconds in doubt until the third member returns was tried too. It gave the good seconds back. But when the third member returned with an old disk, it also gave back those of a real fork, in 2 of 12 groups, so it was dropped.
 - **A stolen member says what an honest one would after a fork,** in its verdict while a copy is down, or [to a peer that starts](rebooted-originals-mixed-two-logs.md). In the other run it is honest, and copies ran beside it while the coordinators were down.
-  The void reaches back no further than the peer's last 32 jumps, and 10 s.
+  An honest one would then have seen the copies' signed runs. Keeping those, and showing them to the peer, has not been tried.
+  In its verdict that costs the seconds of the reports. But to a peer that starts it can claim a fork at the oldest of that peer's last 32 jumps, which in a quiet log is the first second, and at the first second if the peer's disk is empty.
+  It needs no copy, only a restart of one peer. An independent review made all the seconds of three groups void in that way. The argument does not cover that reach, since no fork is earlier than the last seal that the coordinators recorded while the peer took part.
 
 **Cost.** A snapshot has one more field, of up to about 1 kB, which older programs ignore. A group's load has four more. A group's row keeps up to about 0.4 kB for good for each of 8 dropped logs. What a row of 0.5.0 has kept is not read. A fork's seconds become void about 3 s later.
 
 **Test.** `TestAStoreThatHasLostSomeRestartsTakesThemForNoFork` in internal/coordinator; `TestNoSecondIsVoidWhenTheOriginalsOfTwoCopiedMachinesHaveStoodStill`, `TestNoSecondIsVoidWhenTheOriginalsHaveStoodStillDuringAnOutageOfTheCoordinators` and `TestNoSecondIsVoidWhenTheOriginalsStoodStillLongAgoAfterAnElectionWithoutCoordinators` in internal/lab/sim.
 `TestNoSecondIsVoidWhenTheOriginalsStoodStillDuringAnOutageOfTheCoordinatorsAndTheirLogHasEnded` and `...AndTwoLogsHaveEnded` there show the dropped logs.
 `TestNoSecondIsVoidWhenAStolenThirdMemberClaimsAFork` and `TestNoSecondIsVoidWhenTheCopiesOfOriginalsThatStoodStillRestartWhileTheThirdMemberIsDown` show the copies' word.
-`TestNoSecondIsVoidWhenOriginalsThatStoodStillRestartWhileTheThirdMemberIsDown` and `TestNoSecondIsVoidWhenAStolenMemberPosesAsTheOtherSideOfAFork` there are expected to fail.
+`TestNoSecondIsVoidWhenOriginalsThatStoodStillRestartWhileTheThirdMemberIsDown`, `TestNoSecondIsVoidWhenAStolenMemberPosesAsTheOtherSideOfAFork` and `TestAStolenMemberThatPosesAsTheOtherSideOfAForkVoidsNoSecondLongBeforeItsPeerStopped` there are expected to fail.

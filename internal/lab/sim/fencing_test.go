@@ -460,10 +460,49 @@ func TestTheSecondsOfAForkedLogAreIncompleteIfItsOriginalsRebootWithoutReporting
 	}
 }
 
+// In a few seeds, both sides have begun a term of one number, and an original has applied no readings of it.
+func TestNoOriginalMixesTheSidesOfAForkThatHaveUsedOneTerm(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "rebooted-originals-mixed-two-logs")
+	checkCountsOfSeeds(t, 32, func(c *cluster) { c.rebootOriginals(t, 2, true, 0) })
+}
+
 func TestTheSecondsOfAForkedLogAreIncompleteIfOnlyOneOriginalReturns(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "rebooted-originals-mixed-two-logs")
 	checkCounts(t, func(c *cluster) { c.rebootOriginals(t, 1, false, 0) })
+}
+
+// The originals compare their logs with the third member's when it returns, also if they have started more than once by then.
+func TestTheSecondsOfAForkAreVoidIfItsOriginalsRebootTwiceWhileTheThirdMemberIsDown(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "rebooted-originals-mixed-two-logs")
+	checkCountsOfSeeds(t, seeds(4, 8), func(c *cluster) {
+		c.settle()
+		c.Run(time.Minute)
+		members, forkedIn := c.someMembers(), c.Second()+1
+		groups := slices.DeleteFunc(c.groupsBeyond(names(members[:2]...)), func(ref control.GroupRef) bool {
+			return !slices.Contains(c.view.Groups[ref.Group].Members, members[2].self.Station)
+		})
+		originals := []*memdisk.Disk{members[0].disk, members[1].disk}
+		c.copyCutOffMachines(members[:2])
+		folders := []*memdisk.Disk{memdisk.New(c.Random.Uint64()), memdisk.New(c.Random.Uint64())}
+		for i, folder := range folders {
+			folder.Rollback(originals[i].Snapshot())
+		}
+		c.powerOff(members...)
+		c.bootOn(members, folders)
+		c.Run(20 * s)
+		c.powerOff(members[:2]...)()
+		c.Run(5 * s)
+		c.start(members[2])
+		c.Run(20 * s)
+		for _, ref := range groups {
+			if g := c.view.Groups[ref.Group]; len(g.ForkReports) > 0 && !g.Disputed(forkedIn) {
+				t.Errorf("seed %d: group %d has kept the fork's second, with %d reports", c.seed, ref.Group, len(g.ForkReports))
+			}
+		}
+	})
 }
 
 // bootOn boots the first machines, one for each folder.
@@ -657,6 +696,63 @@ func TestNoSecondIsVoidWhenAStolenMemberPosesAsTheOtherSideOfAFork(t *testing.T)
 		c.Run(10 * s)
 		c.demandNoVoid(t)
 	})
+}
+
+// It tells a peer that starts that their logs have differed from the beginning, and tells the coordinators the same.
+func TestAStolenMemberThatPosesAsTheOtherSideOfAForkVoidsNoSecondLongBeforeItsPeerStopped(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "good-seconds-were-taken-for-a-fork")
+	for name, run := range map[string]struct {
+		downFor time.Duration
+		emptied bool
+	}{"at once": {}, "after a while": {downFor: 40 * s}, "with an empty disk": {emptied: true}} {
+		t.Run(name, func(t *testing.T) {
+			checkCounts(t, func(c *cluster) {
+				c.replaceAfter = time.Hour
+				c.settle()
+				c.Run(2 * time.Minute)
+				members, stoppedIn := c.someMembers(), c.Second()
+				peer, thief := members[0], members[2]
+				start := c.powerOff(peer)
+				c.Run(run.downFor)
+				if run.emptied {
+					peer.disk, peer.cluster = memdisk.New(c.Random.Uint64()), ""
+				}
+				start()
+				c.poseAsAFork(thief, peer)
+				c.Run(15 * s)
+				for id, g := range c.view.Groups {
+					if slices.ContainsFunc(g.Void, func(void view.Span) bool { return void.From < stoppedIn-30 }) {
+						t.Errorf("seed %d: the peer stopped in second %d, and group %d has given up %v", c.seed, stoppedIn, id, g.Void)
+					}
+				}
+			})
+		})
+	}
+}
+
+func (c *cluster) poseAsAFork(thief, peer *machine) {
+	logs := maps.Clone(c.view.Groups)
+	isClaimed := func(id city.StationID, epoch uint32) bool {
+		return logs[id].Epoch == epoch && slices.Contains(logs[id].Members, peer.self.Station)
+	}
+	c.Tap = func(from, to string, m wire.Message) {
+		if r, ok := m.(*wire.Raft); ok && from == thief.Name && to == peer.Name {
+			for i, status := range r.Statuses {
+				if isClaimed(status.Group, status.Epoch) {
+					r.Statuses[i].SavedTerms, r.Statuses[i].Jumps = nil, []view.Jump{{From: 1, Through: c.Second(), Term: 1}}
+				}
+			}
+		}
+		if h, ok := m.(*wire.Heartbeat); ok && from == thief.Name && h.Station != nil {
+			for i, load := range h.Station.Groups {
+				if isClaimed(load.Group, load.Epoch) {
+					h.Station.Groups[i].ForkedAt = 1
+				}
+			}
+		}
+		c.observe(from, to, m)
+	}
 }
 
 func TestNoSecondIsVoidWhenTheOriginalsOfTwoCopiedMachinesHaveStoodStill(t *testing.T) {
