@@ -33,7 +33,7 @@ These have no run of `3dfabaf` beside them. None had a wrong answer.
 
 - `bench --profile resends` at `d0677ad`, once: valid. It saved 99.84%, settled every copy and completed every window, with a p99 of 742 ms, 10.4 cores and 17.1 GB.
 - `bench --profile overload --node-cores 10 --peak-rate 12000000` at `bce6f4e`, twice: **both void.** After the peak every window was complete within 2 s, but saving took about 20 s to be whole.
-  [Three earlier runs](bugs/an-overload-outlasted-its-cause.md) took 2 to 4 s. The difference was not traced. The senders fell up to 5.4 s behind, and in the second run 3% of the windows before the peak were not complete.
+  [Three earlier runs](bugs/an-overload-outlasted-its-cause.md) took 2 to 4 s. That file also has what later traces showed. The senders fell up to 5.4 s behind, and in the second run 3% of the windows before the peak were not complete.
 
 | unsaved, %, against a limit of 0.1 | saved at the peak, M/s | complete at the peak, % | saved in full, s after it | `unknown` or `expired` | cores | memory, GB |
 |---|---|---|---|---|---|---|
@@ -70,9 +70,9 @@ The sections above are of 0.4.0. These runs of `city` were made in the same way,
 | `3dfabaf` | 640, 557, 601 | 5.56, 5.21, 5.75 | 10.4, 10.7, 10.5 |
 | `cb1735d` | 754, 599, 639 | 9.35, 9.91, 9.03 | 10.7, 10.9, 10.7 |
 
-`crash` was valid and right too, with 9.1 to 9.6 cores against 5.8 to 6.9. In one of its three new runs, a few answers at the kill took up to 3.6 s, against at most 1.2 s before. That was not traced.
+`crash` was valid and right too, with 9.1 to 9.6 cores against 5.8 to 6.9. In one of its three new runs, a few answers at the kill took up to 3.6 s, against at most 1.2 s before. That was not traced. In one later run the slowest took 0.9 s.
 
-The added cores are mostly the stations'. They were not traced. The likely cause is that the profile changes four queries a second, and every station writes each change to its disk.
+The added cores are mostly the stations'. The profile changes four queries a second, and every station wrote each change to its disk with two syncs. That is [now cheaper](bugs/witnesses-replaced-a-file-for-each-change.md).
 
 The fixes of 0.5.0 also add these costs.
 
@@ -99,3 +99,5 @@ Each bug's file has its whole cost, and the [changelog](../CHANGELOG.md) says wh
 - Without coordinators, a group [may save nothing](bugs/a-leaders-old-copy-forgot-grantors.md) if its leader is on a copy from before a change of grantors.
 - The event ids of a stream of one query [are about 17 bytes longer](bugs/another-query-under-a-lost-ones-id.md).
 - With one coordinator and most stations down, `resume-coordinators` [gives no leases](bugs/a-forced-leader-gave-leases-beside-another.md). A group with fewer than half of its grantors saves nothing until the dead ones are forgotten.
+- A change that closely follows another [is acknowledged up to a second later](bugs/witnesses-replaced-a-file-for-each-change.md). In return `city` took about 7 cores in one run, where 0.5.0 took 9.
+- A busy station [looks up some old resends](bugs/resends-never-settled.md) that it used to shed, at most one for every ten live readings.

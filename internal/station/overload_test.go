@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
@@ -141,6 +142,26 @@ func TestALoadThatFittedBeforeAPeakIsSavedInFullSoonAfterIt(t *testing.T) {
 		}
 		if without, with := leastSaved(1), leastSaved(5); with < without-0.01 {
 			t.Errorf("on %s, a second long after the peak has %.2f of its readings saved, and without a peak each has %.2f", machine.name, with, without)
+		}
+	}
+}
+
+func TestALoadThatFittedIsSavedInFullSoonAfterAPeakInWhichItsSendersStalled(t *testing.T) {
+	long.Only(t, "it simulates most of a minute of load")
+	t.Parallel()
+	known.Bug(t, "an-overload-outlasted-its-cause")
+	const usual, settling = 115, 5
+	l := newSharedLoad(t, 1)
+	for _, phase := range []struct{ perTick, seconds int }{{usual, 10}, {6 * usual, 15}, {0, 5}, {6 * usual, 1}} {
+		l.perTick = phase.perTick
+		l.Run(time.Duration(phase.seconds) * time.Second)
+	}
+	l.perTick = usual
+	ended := l.Second()
+	l.Run((settling + 5) * time.Second)
+	for second, last := ended+settling, l.stop(); second < last; second++ {
+		if l.saved[second] < l.offered[second]*99/100 {
+			t.Fatalf("%d s after the peak, %d of %d readings were saved", second-ended, l.saved[second], l.offered[second])
 		}
 	}
 }

@@ -143,7 +143,6 @@ Of these 208, 182 are fixed. The others come first under each heading, and are t
 ## Hang
 
 - [Another query under a lost one's id had its first windows skipped, with no gap](another-query-under-a-lost-ones-id.md) **Partly fixed.**
-- [A steady trickle of old resends had the logs searched without end, and some resends never got a final status](resends-never-settled.md) **Partly fixed.**
 - [A change of the witnesses that could not end stopped all changes of queries](a-change-of-witnesses-never-ended.md)
 - [Changing a query left windows with neither an answer nor a gap](a-change-skipped-windows.md)
 - [The seconds of a log that was stopped before it began stayed `incomplete` for ever](a-later-transfer-kept-a-stopped-log-from-beginning.md)
@@ -152,6 +151,7 @@ Of these 208, 182 are fixed. The others come first under each heading, and are t
 - [The drain of a station whose log had gone on beyond a cut waited until its frames expired](a-drain-waited-for-disputed-frames.md)
 - [While the authority was changed, a station could be cut off from its peers](a-former-authority-cut-a-station-off.md)
 - [A gateway that started before the stations gave up an hour of future windows](a-gateway-took-the-centres-clock.md)
+- [After an overload, a Go sender's resends waited behind its backlog until it gave them up](a-resend-waited-behind-a-backlog.md)
 - [A question whose gateway had died kept restarted mergers unhealthy for minutes](an-answered-question-kept-mergers-unhealthy.md)
 - [A coordinator with another cluster's folder made a node refuse every token](another-clusters-coordinator-revokes-tokens.md)
 - [A coordinator that had caught up was not taken back into the in-sync set until the next write](distant-coordinator-stayed-out-of-sync.md)
@@ -162,6 +162,7 @@ Of these 208, 182 are fixed. The others come first under each heading, and are t
 - [When a query's generation went back, the Go and Python clients dropped all its answers for ever](generation-goes-back.md)
 - [After old copies were put back, a group waited for ever for a station that had been retired](old-copies-waited-for-a-retired-station.md)
 - [One station that had not heard of a token stopped a sender for good](one-stale-station-stopped-a-sender.md)
+- [A steady trickle of old resends had the logs searched without end, and some resends never got a final status](resends-never-settled.md)
 - [Once half of the city file's stations were retired, the loss of one coordinator stopped all writes](retired-stations-stay-witnesses.md)
 - [`Sender.Send` never returned if a reading with a wrong date had once been `unknown`](send-never-returned-for-a-wrong-date.md)
 - [On cores that were nearly full, shedding caused resends that kept it going, and half of the readings were lost to it](shedding-kept-itself-going.md)
@@ -175,12 +176,12 @@ Of these 208, 182 are fixed. The others come first under each heading, and are t
 
 ## Late answers
 
+- [An overload went on after its peak had ended](an-overload-outlasted-its-cause.md) **Partly fixed.**
 - [Beside a dead member, a group whose uplink was full could save nothing for over 15 s](a-full-uplink-beside-a-dead-member.md) **Partly fixed.**
 - [After a reboot beside a dead member, saving resumed in 18 to 20 s and not in 15](a-reboot-delayed-a-successor.md) **Partly fixed.**
 - [Frames are not copied from a substitute that left its group before the upgrade](a-substitute-from-before-the-upgrade-is-a-stranger.md) **Partly fixed.**
 - [A centre that starts while every station is down gives no gaps until one reports](no-gaps-until-a-station-reports.md) **No fix exists.**
 - [A query that was dated ahead had no windows until that time came](queries-dated-ahead-stay-so.md) **Partly fixed.**
-- [Every station replaced a file for each change of a query, which took cores that readings needed](witnesses-replaced-a-file-for-each-change.md) **Partly fixed.**
 - [After every clock had stepped back by 8 s, 48 windows were `incomplete`](all-clocks-step-back.md) **Partly fixed.**
 - [Draining all of a group's stations made answers late or incomplete](a-drain-made-answers-late.md)
 - [A slot transfer that the plan dropped at once made an answer a second late](a-dropped-destination-delayed-an-answer.md)
@@ -192,17 +193,18 @@ Of these 208, 182 are fixed. The others come first under each heading, and are t
 - [After a restart, large queries that had grown to fill a merger did not all come back](a-restart-suspends-queries-that-had-grown.md)
 - [A sudden rise in demand had live readings shed, though the cores could just bear it](a-rise-in-demand-that-fits-is-shed.md)
 - [A station with a stated uplink shed healthy groups' readings while a successor's other voter was off](a-silent-voter-had-other-groups-shed.md)
-- [An overload went on after its peak had ended](an-overload-outlasted-its-cause.md)
 - [A merger that waited for a core deferred and suspended cheap queries](busy-cores-made-queries-seem-slow.md)
 - [A patient query waited for windows whose readings had expired](expired-readings-held-up-a-patient-query.md)
 - [The answers of a new cluster's first seconds came half a second late](first-subscriptions-were-ignored.md)
 - [Queries that grew got steady ones suspended, and these did not come back](growing-queries-got-steady-ones-suspended.md)
 - [Thousands of windows that grew in one second delayed other queries' answers](growing-windows-delayed-other-answers.md)
 - [Frames that trickled in multiplied a large query's cost](late-frames-made-queries-seem-slow.md)
+- [A new query had no answer for as long as many others kept coming](new-queries-held-up-each-others-backfill.md)
 - [One group with wrong clocks made queries incomplete all over the city](one-group-led-a-mergers-time-away.md)
 - [One reader shut all others out of history](one-reader-takes-the-store.md)
 - [When a narrow link narrowed further, mergers fetched frames that were only in its queue](queued-frames-were-fetched-too.md)
 - [Readings that were redirected after their last round could be late](redirected-readings-waited-for-the-seal.md)
+- [Every station replaced a file for each change of a query, which took cores that readings needed](witnesses-replaced-a-file-for-each-change.md)
 
 ## Misleading output
 

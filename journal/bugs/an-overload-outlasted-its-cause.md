@@ -1,6 +1,6 @@
 # An overload went on after its peak had ended
 
-Fixed. Late answers.
+Partly fixed. Late answers.
 
 **How it showed.** Two of three runs of `bench --profile overload` had not recovered 30 s after the peak. After a first mend, [two runs](../cost-of-the-fixes.md#resends-and-overload) still took 19 and 24 s,
 and others recovered and then dipped to 83%. And a station that had been paused in a surge still shed 40% of its readings 7 s after it woke, from the moment that it led its group again.
@@ -28,7 +28,32 @@ These are three runs with `--node-cores 10 --peak-rate 12000000` on 32 quiet cor
 All three are still void, since what is shed in that first second is alone more than the 0.1% that may be unsaved outside the peak.
 The cause of the two small dips is not known. In an earlier trace of a like one, the cores were full for two seconds, and every station saw that.
 
+Later runs, on slower machines, were traced round by round. These are all of them. No answer was wrong.
+
+| code | idle before the peak, % | saved at the peak, M/s | all saved, s after it | windows within 2 s, s after it | `unknown` | `expired` |
+|---|---|---|---|---|---|---|
+| 0.5.0, with [the witnesses' pause](witnesses-replaced-a-file-for-each-change.md) | 33 | 1.5 | 17 | 9 | 6,993,272 | 1,037,796 |
+| with [a try that was undone](resends-never-settled.md) | 14 | 0.7 | **not in 30** | **not in 30** | 8,131,695 | 13,066,438 |
+| with the witnesses' one sync, and [resends in their place](a-resend-waited-behind-a-backlog.md) | 35 | 1.0 | 16 | 7 | 262,731 | 434,158 |
+| the same | 46 | 1.7 | 2 | 0 | 233 | 1,932 |
+| the same | 47 | 2.7 | 2 | 0 | 7,714 | 335 |
+| the same, with a last change to resends, on a host that withheld a core on average | 36 | 0.7 | **not in 30** (91%) | 10 | 8,340,869 | 5,993,934 |
+
+All are void, and at this peak every run will be. A station sheds the share of its vehicles that its last two rounds called for, so the first second after the peak saves at most about half.
+That is 0.8% of the readings outside the peak, where 0.1% may be unsaved. They are told `shed`, so no promise is broken. In the slowest runs, too few windows were complete for the checks as well.
+The windows that were not complete before the peak are those of its last second, which is sealed after the peak has begun.
+
+The time to recover follows the room that the usual load leaves. Where there is little, the busiest stations get too small a share of the cores even to shed what they are sent, and their senders' backlogs outlast the peak.
+A quarter of the city was whole after 2 s on three cores, of which half were idle before the peak. On two, with a third idle, it saved only 60% after 30 s, in both of two runs with 0.5.0's stations.
+So the 30 s were met in every run with about half of the cores idle under the usual load, and in only some with a third.
+
+In the last run of the table the senders fell 17 s behind, and nothing of five seconds was saved. Ten to twenty seconds after the peak, a third of the stations still shed live readings.
+The simulation shows a like case: senders stall for 5 s during a peak, and a load that fitted is saved in full only after 28 s. The likely cause is that the limit begins anew from a demand that was low during the stall, and then rises by 1% a round.
+One try let the usual demand fall six times more slowly. Of six such cases it helped two and harmed three, so it was not kept.
+Left to try: to keep the usual demand from before a surge until that is over, and to shed by a quota in each round in place of a share.
+
 **Cost.** Memory for those seconds. The resends that an overload leaves are settled more slowly, so more of them may reach the horizon. Two runs just before this change left 0 and 151,809 `unknown` or `expired`.
 
 **Test.** `TestALoadThatFittedBeforeAPeakIsSavedInFullSoonAfterIt` and `TestAnOverloadShedsWhatDoesNotFitAndEndsWhenItsCauseDoes` in internal/station. In internal/station/admission,
 `TestAStationThatLostItsGroupsInAPauseTakesTheirReadingsWhenItLeadsAgain`, `TestTheUsualLoadIsTakenAsSoonAsASurgeAndItsShortageAreOver` and `TestALimitRisesEverFasterWhileNothingWaits`.
+`TestALoadThatFittedIsSavedInFullSoonAfterAPeakInWhichItsSendersStalled` in internal/station is expected to fail.
