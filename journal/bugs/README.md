@@ -7,6 +7,8 @@ Of these 208, 182 are fixed. The others come first under each heading, and are t
 
 - [`resume-coordinators` loses the changes that only the absent coordinator has](a-forced-resume-loses-changes.md) **Partly fixed.**
 - [A former member's frame for slots that had come back was refused, and the hand-off acknowledged](a-former-members-frames-contradicted-each-other.md) **Partly fixed.**
+- [`replace-group` gives up a log's last saved readings, even if its members return with their disks](replace-group-gives-up-the-last-seconds.md) **Open.**
+- [Saved readings are lost with two of a group's three disks](two-lost-disks-lose-readings.md) **No fix exists.**
 - [Seconds were made void although the log had not forked](good-seconds-were-taken-for-a-fork.md) **Partly fixed.**
 - [Changes are lost if the witnesses and one coordinator all go back to old copies](witnesses-forget-with-a-coordinator.md) **Partly fixed.**
 - [After a burst over a token's rate, every reading was late for long after](a-burst-made-everything-late.md)

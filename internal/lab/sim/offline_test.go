@@ -144,6 +144,29 @@ func TestAStationWhoseViewIsMissingOrOutOfDateBorrowsOne(t *testing.T) {
 	}, nil)
 }
 
+func TestAQueryThatNoSavedViewHasGetsEachWindowOnceACoordinatorLeads(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, 8, func(c *cluster) {
+		c.runScenario(func(c *cluster) {
+			c.settle()
+			old := map[*machine]memdisk.Image{}
+			for _, m := range c.all(view.Merger, view.Gateway) {
+				old[m] = m.viewDisk.Snapshot()
+			}
+			q := c.create(c.drawQuery(), 0)
+			c.await(10*s, func() bool { return q.acked != nil })
+			startCoordinators := c.restartWithoutCoordinators(func() {
+				for m, image := range old {
+					m.viewDisk.Rollback(image)
+				}
+			})
+			c.Run(40 * s)
+			startCoordinators()
+			c.Run(s)
+		})
+	}, nil)
+}
+
 // completeAfter reports whether each of the queries has had a complete answer for a window that ends after a time.
 func (c *cluster) completeAfter(millis int64, queries []*query) bool {
 	complete := func(a api.Answer) bool { return a.EndMS > millis && a.Status != api.Incomplete && a.Status != api.Gap }
