@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
@@ -38,6 +39,18 @@ func TestALogThatWaitsForOneStationGetsASuccessorAndIsKept(t *testing.T) {
 	}
 	if said := w.expect(nil, control.Request{Status: true}).Status.Groups[1].Repair; !strings.Contains(said, "until the return of station-0") {
 		t.Error(said)
+	}
+}
+
+func TestAStolenMemberCannotMakeTheSecondsOfASuccessorIncomplete(t *testing.T) {
+	known.Bug(t, "a-new-log-began-by-clocks-that-were-behind")
+	w := bootstrappedCluster(t, 3)
+	w.stall(0)
+	w.Run(2 * time.Minute)
+	w.forge(0, wire.Heartbeat{Overruns: []wire.Overrun{{Group: 1, Through: w.Second()}}})
+	w.Run(2 * time.Second)
+	if g := w.view().Groups[1]; g.Disputed(w.Second() - 60) {
+		t.Errorf("%+v", g.Vouched)
 	}
 }
 

@@ -29,8 +29,12 @@ Before slots had leases, the new log waited for that second. To do so again woul
 
 **Cost.** None while the clocks are right and the leader stays. After a change of leader, the log that follows a lost one can begin up to about 20 s later than before, and 70 s with 400 stations.
 If the clocks of a group's majority have stepped back, its next log waits for the time that they had, and for what has passed since. A lost log now stays in its row for good, as a replaced one does.
-A stolen member can make its group's seconds since a successor began `incomplete`, as it could after `replace-group`. Heartbeats and rows have one more optional field each.
+A stolen member can make its group's seconds since a successor began `incomplete`, as it could after `replace-group`. So can one that has since left the group, while the row remembers that log.
+No second member can be asked, since the one that tells the truth is often the only one that knows. A limit on the span would leave wrong answers where the clocks are further behind.
+A group whose clocks were far ahead can no longer be freed by emptying its disks: its next log waits for that time too.
+Heartbeats and rows have one more optional field each.
 
 **Test.** `TestNoAnswerLacksReadingsWhenAGroupIsReplacedWhileClocksAreBehind`, `...WhenALogIsLostWhileClocksAreBehind` and `...WhenASuccessorBeginsWhileClocksAreBehind`, and
 `TestTheSecondsOfALogThatClocksEndedTooEarlyAreIncompleteOnceItIsHeard`, in internal/lab/sim. `TestNoAnswerLacksReadingsWhileNothingShowsThatAllClocksAreBehindALog` is expected to fail.
+So is `TestAStolenMemberCannotMakeTheSecondsOfASuccessorIncomplete` in internal/coordinator.
 So is `TestANewLogWhoseClocksAreFarBehindClaimsNoSecondInWhichADestinationHasSaved` in internal/station.

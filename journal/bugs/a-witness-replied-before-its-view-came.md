@@ -11,4 +11,5 @@ which lets them send it the wrong frames until the seconds are void. No wrong an
 
 **Cost.** None that was seen.
 
-**Test.** `TestMergersThatAreSilentUntilTheLogIsLostStillShowOldCopies` in internal/lab/sim, in 6 of 60 seeds without the fix.
+**Test.** `TestAWitnessSaysNothingOfALaterLogUntilALeaderThatItHasFoundSendsAView` in internal/platform/node, and
+`TestMergersThatAreSilentUntilTheLogIsLostStillShowOldCopies` in internal/lab/sim, in 6 of 60 seeds without the fix.
