@@ -93,7 +93,6 @@ Each bug's file has its whole cost, and the [changelog](../CHANGELOG.md) says wh
 
 - A destination [stops saving in transferred slots](bugs/a-forgotten-transfer-is-not-waited-for.md) 2 to 4 s after it has lost both their home and the coordinators, or about 25 s after it has lost the home. A new log can start up to 3.5 s later just after a change of coordinator.
 - Frames that only a former member has [are served only once a member has copied them](bugs/stolen-former-member-is-believed.md), which waits for every other member, or for two minutes if one is silent. Rows have a new field.
-- A lease from the coordinators [lasts 8 s in place of 10](bugs/a-reboot-delayed-a-successor.md), so a group whose grantors are down too stops 2 s sooner.
 - A leader with a stated uplink [refuses a burst beyond a second of it](bugs/a-full-uplink-beside-a-dead-member.md).
 - After a change of the leading coordinator, the log that follows a lost one [begins up to 20 s later](bugs/a-new-log-began-by-clocks-that-were-behind.md), and 70 s with 400 stations.
 - Without coordinators, a group [may save nothing](bugs/a-leaders-old-copy-forgot-grantors.md) if its leader is on a copy from before a change of grantors.

@@ -209,3 +209,25 @@ func TestAStationKnowsHowOldItsLeaseIs(t *testing.T) {
 		t.Errorf("its ages are %v", ages)
 	}
 }
+
+func TestACoordinatorsLeaseLastsForThePromisedTenSeconds(t *testing.T) {
+	w := bootstrappedCluster(t, 3)
+	station := w.hosts["station-1"]
+	var renewed time.Duration
+	w.Tap = func(_, to string, m wire.Message) {
+		if reply, ok := m.(*wire.ViewUpdate); ok && reply.Lease != nil && to == station.Name {
+			renewed = w.Elapsed()
+		}
+	}
+	w.Run(5 * time.Second)
+	w.Tap = nil
+	w.Impair(sim.Around(station.Name), sim.Conditions{Cut: true})
+	leasedAfter := func(d time.Duration) (leased bool) {
+		w.Run(renewed + d - w.Elapsed())
+		station.Do(func(now node.Now) { leased = station.attached.Leased(now, 1, 0) })
+		return leased
+	}
+	if before, after := leasedAfter(9800*time.Millisecond), leasedAfter(10200*time.Millisecond); !before || after {
+		t.Errorf("it holds just before: %v, and just after: %v", before, after)
+	}
+}

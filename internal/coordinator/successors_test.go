@@ -165,7 +165,7 @@ func TestASuccessorBesideARebootedMemberBeginsWhenTheLeasesAreOver(t *testing.T)
 	var leasedUntil int64 // for the dead member, or for the earlier process of the rebooted one
 	w.Tap = func(_, to string, m wire.Message) {
 		if reply, ok := m.(*wire.ViewUpdate); ok && reply.Lease != nil && (to == dead.Name() || to == members[1].Name()) {
-			leasedUntil = reply.Lease.From.Wall + limits.LogLease.Milliseconds()
+			leasedUntil = w.Millis() + limits.LogLease.Milliseconds()
 		}
 	}
 	w.Run(5 * time.Second)
@@ -296,5 +296,34 @@ func TestADeadLeadersLastReportDoesNotShowThatAMemberHasLeft(t *testing.T) {
 	w.Run(5 * time.Second)
 	if g := w.view().Groups[1]; slices.Contains(g.Members, leaving) || !slices.Contains(g.Leaving, leaving) {
 		t.Fatalf("%+v", g)
+	}
+}
+
+// leadAndWait has station 1 lead group 1, and report for some time that it waits for station 0. It returns whether the log is then being stopped.
+func leadAndWait(t *testing.T, lasting time.Duration) bool {
+	w := bootstrappedCluster(t, 3)
+	w.kill("station-0")
+	w.Run(5 * time.Second)
+	leader := w.hosts["station-1"].role
+	leader.editLoad = func(load *wire.GroupLoad) {
+		if load.Group == 1 {
+			load.Leading, load.Awaited = true, []city.StationID{0}
+		}
+	}
+	w.Run(lasting)
+	leader.editLoad = nil
+	w.Run(5 * time.Second)
+	return w.view().Groups[1].Stopping
+}
+
+func TestALogIsStoppedWhileItsLeaderWaitsForItsOnlyOtherVoter(t *testing.T) {
+	if !leadAndWait(t, 4*time.Second) {
+		t.Error("it has not been stopped")
+	}
+}
+
+func TestALogIsNotStoppedForAShortWaitOfItsLeader(t *testing.T) {
+	if leadAndWait(t, limits.MaxHeartbeatInterval) {
+		t.Error("it has been stopped")
 	}
 }

@@ -21,8 +21,6 @@ const (
 	OfflineStartAfter = 8 * time.Second
 	// LogLease is how long a group's leader may add to its log after it last learnt that no operator has replaced the log.
 	LogLease = 10 * time.Second
-	// CoordinatorLease is what is left of a lease when a coordinator gives it. It is less, because a successor may have to wait for it.
-	CoordinatorLease = 8 * time.Second
 	// LogLeaseRenewal is the age at which a lease is renewed by other stations, if no coordinator has renewed it.
 	LogLeaseRenewal = 7 * time.Second
 	// EpochLead is how many seconds in the future a new log starts, after any second for which the old one can have acknowledged a

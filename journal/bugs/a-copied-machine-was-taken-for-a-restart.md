@@ -20,7 +20,7 @@ No fix exists for the time while the cut lasts. Take three runs. In the first, t
 the three must count every reading of the open second, and answer. In the third, the two are cut off and acknowledge one more reading of that second, and copies of their machines boot.
 The originals cannot tell the third run from the first, and nobody else can tell it from the second. So its answer is `ok` without that reading.
 
-**Cost.** After a real reboot beside a dead member, the successor begins about 8 s after that machine fell silent. If the dead and the rebooted are half of the grantors, as in a city of three or four, or of up to six after a power cut to all, it needs an operator. So does a lost log there, if two members have rebooted. `replace-group` may need one more grantor after one has rebooted. A node's row has one more field, and a group's three. A request for a lease has two more, and a group's load four.
+**Cost.** After a real reboot beside a dead member, the successor begins no sooner than 10 s after that machine fell silent. If the dead and the rebooted are half of the grantors, as in a city of three or four, or of up to six after a power cut to all, it needs an operator. So does a lost log there, if two members have rebooted. `replace-group` may need one more grantor after one has rebooted. A node's row has one more field, and a group's three. A request for a lease has two more, and a group's load four.
 
 **Test.** `TestThePromisesHoldInRareCases/a-machine-is-copied` in internal/lab/sim; `TestAnOperatorsWordGivesASuccessorToALogWhoseMemberHasRebooted` and `TestASuccessorBesideARebootedMemberBeginsWhenTheLeasesAreOver` in internal/coordinator;
 `TestAGrantorThatMayBeACopyDoesNotMakeUpAMajority` there; `TestThePromisesHoldInRareCases/the-city-reboots-but-one` for the cost; `TestTheSecondsOfAForkedLogAreIncompleteOnceTheCutHeals`, `...IfItsOriginalsReportToDifferentLeaders`, `...IfTheLeaderFailsAsItStopsAnOriginal`, `...IfItsMembersHaveRestartedSince`, `TestTheSecondsOfABriefForkAreIncompleteOnceTheCutHeals` and `TestTheSecondsOfALogThatForkedWithoutCoordinatorsAreIncompleteOnceTheCutHeals` in internal/lab/sim.

@@ -7,13 +7,24 @@ Partly fixed. Late answers.
 **Cause.** A rebooted machine [may be a copy](a-copied-machine-was-taken-for-a-restart.md), so the successor waits until the earlier process's lease is over. The leader counted from the last lease that it had given in that name, which had gone to the new process.
 
 **Fix.** Once the new process has stopped the log, only the leases of the earlier ones count. They run out while the machine boots.
-After a boot of under 2 s, as of a new container, the 15 s were still missed, in 8 of 40 seeds. So a coordinator now dates its leases 2 s back, and waits 8 s for them. None of 200 seeds then misses. With 8.75 s, two did.
-Stations judge a lease as before, and the grantors' leases still last 10 s.
+After a boot of under 2 s, as of a new container, the 15 s are still missed, in 8 of 40 seeds. So they are if the leading coordinator is new too.
+It waits 12.5 s for the leases that the last one may have given, of which it knows nothing, and the first answer comes about 18 s after its election, in all 48 seeds that force this.
 
-The case of a leading coordinator that is new too stays open. It waits 12.5 s for the leases that the last one may have given, of which it knows nothing, and the first answer comes about 18 s after its election.
-All 48 seeds that force this miss the limit. Trusting the last leader to have given 8 s was tried, and 47 missed. With leases of 6 s, three did.
-A lease that is shorter still would end before a station has noticed that its coordinator is silent and has found the next. Every such change of leader would then stop the groups whose grantors are slow. Nothing else is left to try.
+A shorter lease was tried, and undone. Coordinators dated their leases 2 s back, and waited 8 s for them. None of 200 seeds with an instant reboot then missed, but 47 of the 48 with a new leader did, and three even with 6 s.
+An independent review found those leases safe. On six real stations, no pause or restart of the coordinators cost a reading or an answer. But they won their 2 s by taking them from the guarantee that a leader saves for 10 s without anybody's word:
 
-**Cost.** A station that loses its coordinator asks the grantors for leases, and tells them its commit indexes, after 5 s in place of 7. So a change of coordinator causes those messages more often. If too few grantors answer, its logs stop after 8 s in place of 10.
+| of 30 seeds | leases of 10 s | of 8 s |
+|---|---|---|
+| Stations ask their grantors when the leading coordinator crashes | 0 | 4 |
+| They do when all coordinators are off for 3 s | 2 | 25 |
+| With no grantor in reach, a lease runs out when the leading coordinator is paused | 0 | 1 |
+| With no grantor in reach, one does when all coordinators are off for 5 s | 0 | 12 |
 
-**Test.** `TestSavingResumesInTimeAfterARebootBesideADeadMember` and `TestSavingResumesInTimeAfterAnInstantRebootBesideADeadMember` in internal/lab/sim. `TestSavingResumesInTimeAfterARebootBesideADeadMemberUnderANewLeader` there is expected to fail.
+It also broke a relation in `TestLimitsAgreeWithEachOther`, that a quick change of coordinator does not make stations ask their peers. To ask later would restore that, but leave the grantors 2.2 s to answer in place of 3.
+
+Left to try: a successor begins 4 s after the leases have ended, mostly because a leader takes readings up to 2 s ahead. One that took none for a second beyond its lease would let it begin sooner. Leases on transferred slots rely on those 4 s too.
+
+**Cost.** None.
+
+**Test.** `TestSavingResumesInTimeAfterARebootBesideADeadMember` in internal/lab/sim, and `TestACoordinatorsLeaseLastsForThePromisedTenSeconds` in internal/coordinator.
+`TestSavingResumesInTimeAfterAnInstantRebootBesideADeadMember` and `TestSavingResumesInTimeAfterARebootBesideADeadMemberUnderANewLeader` in internal/lab/sim are expected to fail.

@@ -31,7 +31,6 @@ const confirmedFor = 2500 * time.Millisecond
 // RenewLease returns the lease for the reply to a station's heartbeat, or nil. Every second reply has one, and so does
 // each reply to a new process but the first. None is given unless this coordinator has lately confirmed that it still leads.
 // That is timed by both its clocks and by the station's, because either or both of its own may stand still while its machine is suspended.
-// The lease is dated back, so that it ends limits.CoordinatorLease after the heartbeat.
 func (gm *Manager) RenewLease(now node.Now, station city.StationID, h *wire.Heartbeat, confirmed node.Now) *wire.Lease {
 	sinceConfirmed := max(now.Mono-confirmed.Mono, time.Duration(now.Wall-confirmed.Wall)*time.Millisecond, gm.timeByStation(now, station, h, confirmed))
 	if sinceConfirmed > confirmedFor || gm.withheld[station] || gm.forced() {
@@ -42,8 +41,7 @@ func (gm *Manager) RenewLease(now node.Now, station city.StationID, h *wire.Hear
 		return nil
 	}
 	gm.leased[station] = lastLease{run: h.Run, at: now.Mono, earlier: last.before(h.Run)}
-	backdated := (limits.LogLease - limits.CoordinatorLease).Milliseconds()
-	return &wire.Lease{From: wire.Stamp{Mono: h.UptimeMS - backdated, Wall: h.Clock - backdated}, Revision: gm.fence}
+	return &wire.Lease{From: wire.Stamp{Mono: h.UptimeMS, Wall: h.Clock}, Revision: gm.fence}
 }
 
 // A lastLease says when a station was last given a lease.
@@ -204,8 +202,8 @@ func (gm *Manager) mayBeLeased(now node.Now, id city.StationID, g view.Group) bo
 			}
 			leasedAt = gm.leased[station].before(m.Run)
 		}
-		// The last term's leader may have renewed leases for a while after this term began, and one of 0.5.0 gave whole ones.
-		if now.Mono <= max(gm.Registry.Started+confirmedFor+limits.LogLease, min(leasedAt, gm.fencedAt)+limits.CoordinatorLease) {
+		// The last term's leader may have renewed leases for a while after this term began.
+		if now.Mono-max(gm.Registry.Started+confirmedFor, min(leasedAt, gm.fencedAt)) <= limits.LogLease {
 			return true
 		}
 	}

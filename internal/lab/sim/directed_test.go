@@ -57,9 +57,6 @@ func (c *cluster) leaderWakesAfterTheEnd() {
 	old := c.view.Groups[id]
 	leader := c.machine(id.Name())
 	peers := slices.DeleteFunc(slices.Clone(old.Members), func(member city.StationID) bool { return member == id })
-	if c.seed%2 == 1 { // A coordinator's lease is too short to hold until then.
-		defer c.leaseFromGrantors(leader)()
-	}
 	c.announce("%s is paused and cut off", leader.Name)
 	leader.Pause()
 	reconnect := c.Impair(sim.Around(leader.Name), sim.Conditions{Cut: true})
@@ -72,20 +69,6 @@ func (c *cluster) leaderWakesAfterTheEnd() {
 	leader.Resume()
 	c.Run(c.Between(100*ms, s))
 	reconnect()
-}
-
-// leaseFromGrantors cuts a station off from the coordinators, and returns when its grantors have just given it a lease.
-func (c *cluster) leaseFromGrantors(m *machine) (heal func()) {
-	coordinators := names(c.all(view.Coordinator)...)
-	heal = c.Impair(func(from, to string) bool { return to == m.Name && slices.Contains(coordinators, from) }, sim.Conditions{Cut: true})
-	granted := false
-	c.triggers = append(c.triggers, func(_, to string, message wire.Message) bool {
-		_, grant := message.(*wire.LeaseGrant)
-		granted = grant && to == m.Name
-		return granted
-	})
-	c.await(resumeLimit, func() bool { return granted })
-	return heal
 }
 
 // twoMembersMissTheStop has the absent member return just as its log is to be stopped. It and the

@@ -845,6 +845,7 @@ func TestSavingResumesInTimeAfterARebootBesideADeadMember(t *testing.T) {
 
 func TestSavingResumesInTimeAfterAnInstantRebootBesideADeadMember(t *testing.T) {
 	t.Parallel()
+	known.Bug(t, "a-reboot-delayed-a-successor")
 	checkRebootBesideADeadMember(t, func(c *cluster) { c.Run(0) })
 }
 

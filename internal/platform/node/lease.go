@@ -72,11 +72,9 @@ func (a *Attached) Leased(now Now, group city.StationID, epoch uint32) bool {
 	return granted || age(now, a.leases.fromLeader) < limits.LogLease
 }
 
-// LeaseAge returns how long ago the station asked for its last lease from a coordinator, who dates it earlier.
+// LeaseAge returns how long ago the station asked for its last lease from a coordinator.
 // That is beyond limits.LogLease if there is none.
-func (a *Attached) LeaseAge(now Now) time.Duration {
-	return age(now, a.leases.fromLeader) - (limits.LogLease - limits.CoordinatorLease)
-}
+func (a *Attached) LeaseAge(now Now) time.Duration { return age(now, a.leases.fromLeader) }
 
 func (a *Attached) grantorsOf(group city.StationID) []wire.Grantor {
 	ids := a.view.Grantors(group)
