@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/memdisk"
+	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
@@ -204,5 +206,37 @@ func TestResendsThatKeepComingAreLookedUpOnAHalfIdleMachine(t *testing.T) {
 		if refused > 0 {
 			t.Errorf("seed %d: %d resends were refused", seed, refused)
 		}
+	}
+}
+
+// Only station 1 knows a second of group 0's stopped log. It also leads group 1's successor, whose other voter has a slow link.
+func TestAStationWithAnIdleUplinkAnswersLookupsWhileASuccessorsOtherVoterHasASlowLink(t *testing.T) {
+	known.Bug(t, "a-full-uplink-beside-a-dead-member")
+	w := newTestCluster(t, 1)
+	w.nodes[1].stateUplink(20_000)
+	saved := w.reading(0, w.Millis())
+	w.nodes[5].offer(saved)
+	w.Run(5 * time.Second)
+
+	w.nodes[2].kill()
+	w.nodes[0].kill()
+	w.nodes[0].disk = memdisk.New(1)
+	w.nodes[0].start()
+	w.succeed(0)
+	w.succeedWithout(1, 2)
+	w.Run(10 * time.Second)
+	w.Impair(sim.Across(w.nodes[1].Name, w.nodes[3].Name), sim.Conditions{PerByte: time.Second / 2000})
+	var resends []*[]reading.Status
+	for range 100 {
+		for range 20 {
+			w.nodes[1].offer(w.reading(w.view.City.CellsOf(1)[0], w.Millis()))
+		}
+		resends = append(resends, w.nodes[5].offer(saved))
+		w.Run(100 * ms)
+	}
+	w.Run(3 * time.Second)
+	unsettled := slices.DeleteFunc(resends, func(got *[]reading.Status) bool { return slices.Equal(*got, []reading.Status{reading.Saved}) })
+	if len(unsettled) > 0 {
+		t.Errorf("%d of 100 resends are not settled, the first being %v", len(unsettled), *unsettled[0])
 	}
 }

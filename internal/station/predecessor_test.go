@@ -15,6 +15,10 @@ import (
 
 // succeed stops a group's log and starts a successor without its third member. It returns the successor's first second.
 func (w *testCluster) succeed(id city.StationID) reading.Second {
+	return w.succeedWithout(id, w.view.Groups[id].Members[2])
+}
+
+func (w *testCluster) succeedWithout(id, absent city.StationID) reading.Second {
 	old := w.view.Groups[id]
 	old.Stopping = true
 	w.regroup(id, old)
@@ -23,7 +27,7 @@ func (w *testCluster) succeed(id city.StationID) reading.Second {
 	old.End = w.Second() + 4
 	old.Handover = old.End
 	w.regroup(id, view.Group{
-		Members: old.Members, InitialMembers: old.Members, Absent: old.Members[2:], Destinations: old.Destinations,
+		Members: old.Members, InitialMembers: old.Members, Absent: []city.StationID{absent}, Destinations: old.Destinations,
 		Epoch: old.Epoch + 1, First: old.End, Predecessors: []view.Group{old},
 	})
 	return old.End
@@ -416,5 +420,75 @@ func TestALeaderTakesNoMoreOfABurstThanItsUplinkSoonCarries(t *testing.T) {
 	}
 	if w.Run(500 * ms); home.Sent-before > 3*uplink/2 {
 		t.Errorf("it has queued %d bytes", home.Sent-before)
+	}
+}
+
+// fillUplink keeps a station's stated uplink busy for some seconds, with messages to a peer that ignores them.
+func (s *testNode) fillUplink(peer *testNode) {
+	const width = 20_000
+	s.stateUplink(width)
+	filler := &wire.Lookup{Batch: wire.ForwardedBatch{Batch: make([]byte, 1000)}}
+	s.Every(50*ms, func() {
+		s.Do(func(node.Now) {
+			for s.station.Env.Queued(peer.Name) < width && s.station.Env.Send(peer.Name, filler) {
+			}
+		})
+	})
+	s.Run(3 * time.Second)
+}
+
+// Each reply would keep that voter waiting for longer, and bring the batch back sooner.
+func TestLookupsGetNoReplyWhileASuccessorsOtherVoterWaitsForAFullUplink(t *testing.T) {
+	w := newTestCluster(t, 1)
+	asked, router := w.nodes[1], w.nodes[5]
+	var lookup *wire.Lookup
+	replies := 0
+	w.Tap = func(from, to string, m wire.Message) {
+		w.tap(from, to, m)
+		if f, ok := m.(*wire.Forward); ok && lookup == nil && len(f.Batches) > 0 {
+			lookup = &wire.Lookup{Router: from, Batch: f.Batches[0]}
+		}
+		if _, ok := m.(*wire.Acks); ok && from == asked.Name && to == router.Name {
+			replies++
+		}
+	}
+	router.offer(w.reading(0, w.Millis()))
+	w.Run(3 * time.Second)
+	w.nodes[2].kill()
+	w.succeed(0)
+	w.Run(10 * time.Second)
+	repliesToLookup := func() int {
+		replies = 0
+		asked.Do(func(now node.Now) { asked.station.Receive(now, w.nodes[0].Name, lookup) })
+		w.Run(3 * time.Second)
+		return replies
+	}
+	if repliesToLookup() == 0 {
+		t.Fatal("there is no reply even with an idle uplink")
+	}
+	if asked.fillUplink(w.nodes[0]); repliesToLookup() > 0 {
+		t.Error("it has replied")
+	}
+}
+
+func TestAnUnansweredOfferIsRepeatedOnlyOnceASecondOnAFullUplink(t *testing.T) {
+	w := newTestCluster(t, 1, func(f *city.File) { f.CommitMS = 150 })
+	home := w.nodes[0]
+	w.Impair(func(from, to string) bool {
+		return to == home.Name && from != w.nodes[1].Name && from != w.nodes[2].Name
+	}, sim.Conditions{Loses: 1})
+	w.plan(0, view.Transfer{To: 3, Slots: 0xffff})
+	w.Run(2 * time.Second)
+	home.station.meter.Usage = func(now node.Now) node.Usage { return node.Usage{Uplink: now.Mono, UplinkLimit: 1 << 20} }
+	w.Run(12 * time.Second)
+	offers := 0
+	w.Tap = func(from, to string, m wire.Message) {
+		w.tap(from, to, m)
+		if _, ok := m.(*wire.TransferRequest); ok && from == home.Name && to == w.nodes[3].Name {
+			offers++
+		}
+	}
+	if w.Run(10 * time.Second); offers < 5 || offers > 10 {
+		t.Errorf("it has sent %d offers in 10 s", offers)
 	}
 }

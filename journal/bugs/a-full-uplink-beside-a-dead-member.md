@@ -18,10 +18,14 @@ So while over 50 ms of the uplink wait for that voter, [and it is heard](a-silen
 - Offers of slots were repeated in every round. While the uplink is full they are repeated once a second.
 
 Now 2 of those 1,300 seeds miss, 559 and 908. In both, `--replace-after` is 3 s and a round takes 150 ms. A third member joins at once, and empty rounds, offers and refusals alone are about all that 11 kB/s can carry.
+An independent review took the last two changes out again. With replies to lookups, 14 of 1,000 seeds missed in place of 1. With offers in every round, 11 of 2,000 did in place of 1.
 These were tried and did not help: a limit on a leader's uncommitted bytes; a tighter limit on a round's batches; and sending an offer only when the queue to its peer is empty, with which 28 of 300 seeds missed in place of 12.
 A connection of its own for Raft was not built. It adds no room, and the appends that fill the queue would be in it. Left to try: longer rounds while an uplink is full.
 
+That review also found that lookups get no reply if the uplink is idle, and it is the voter's own link that is slow. Then 67 of 100 resends of a stopped log's seconds were `unknown`, and none had been before. Left to try: reply while the uplink has room.
+
 **Cost.** Meanwhile, a station with a narrow uplink holds readings back or sheds them sooner, and a resend may wait 2.5 s for its `unknown`. Also with no fault, a burst beyond a second of a leader's stated uplink is `unknown`, and a transfer of slots from a full uplink may take a second longer.
 
-**Test.** `TestThePromisesHoldWhileAMemberIsDeadAndAnotherIsOfferedTwiceItsUplink` and `TestAFloodedUplinkRarelyDelaysASuccessor` in internal/lab/sim, with the long set's seeds. `TestALeaderTakesNoMoreOfABurstThanItsUplinkSoonCarries` and `TestASuccessorsLeaderOutlastsAShortSilenceOfItsOtherVoterAndReportsIt` in internal/station.
-`TestSavingResumesInTimeWhileAMemberIsDeadAndAnotherIsOfferedEightTimesItsUplink` in internal/lab/sim is expected to fail.
+**Test.** `TestThePromisesHoldWhileAMemberIsDeadAndAnotherIsOfferedTwiceItsUplink` and `TestAFloodedUplinkRarelyDelaysASuccessor` in internal/lab/sim, with the long set's seeds. `TestALeaderTakesNoMoreOfABurstThanItsUplinkSoonCarries` and `TestASuccessorsLeaderOutlastsAShortSilenceOfItsOtherVoterAndReportsIt` in internal/station,
+with `TestLookupsGetNoReplyWhileASuccessorsOtherVoterWaitsForAFullUplink` and `TestAnUnansweredOfferIsRepeatedOnlyOnceASecondOnAFullUplink`. `TestALogIsStoppedWhileItsLeaderWaitsForItsOnlyOtherVoter` in internal/coordinator.
+`TestSavingResumesInTimeWhileAMemberIsDeadAndAnotherIsOfferedEightTimesItsUplink` in internal/lab/sim is expected to fail. So is `TestAStationWithAnIdleUplinkAnswersLookupsWhileASuccessorsOtherVoterHasASlowLink` in internal/station.
