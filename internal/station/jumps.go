@@ -83,16 +83,17 @@ func (m *member) concernsCoordinators(jump view.Jump) bool {
 	return m.isLost(jump) && !g.HasVoided(jump) || g.Epoch == m.log.Epoch && jump.Through > g.Sealed
 }
 
-// forgetJumps spares those in the group's row, so that mere changes of leader push out none that may follow a loss.
+// forgetJumps spares those that are in the group's row or should be, so that mere changes of leader push out none that may follow a loss.
 func (m *member) forgetJumps() {
 	if len(m.ledger.Jumps) <= view.KeptJumps {
 		return
 	}
 	oldest := m.ledger.Sealed() - reading.Second(max(jumpsKeptS, m.ledger.City.RetentionS))
 	oldest = min(oldest, m.ledger.Jumps[len(m.ledger.Jumps)-view.KeptJumps].Through)
-	g := m.station.view.Groups[m.log.ID]
+	g, doubted := m.station.view.Groups[m.log.ID], m.doubtedJumps()
 	m.ledger.Jumps = slices.DeleteFunc(m.ledger.Jumps, func(jump view.Jump) bool {
-		return jump.Through < oldest && !m.concernsCoordinators(jump) && !g.Keeps(view.LogJump{Epoch: m.log.Epoch, Jump: jump})
+		return jump.Through < oldest && !m.concernsCoordinators(jump) &&
+			!g.Keeps(view.LogJump{Epoch: m.log.Epoch, Jump: jump}) && !slices.Contains(doubted, jump)
 	})
 }
 
@@ -112,10 +113,9 @@ func (m *member) reportedJumps() (jumps []view.Jump) {
 // that some witness knows nothing of, and all long ones, since a member may have restarted again and forgotten which that was.
 func (m *member) doubtedJumps() (jumps []view.Jump) {
 	g, resumedIn := m.station.view.Groups[m.log.ID], m.log.ResumedIn()
-	newest := m.ledger.Jumps[max(0, len(m.ledger.Jumps)-view.KeptJumps):]
-	for i, jump := range newest {
+	for i, jump := range m.ledger.Jumps {
 		jump.Lost = false
-		resumed := resumedIn != 0 && jump.Term >= resumedIn && (i == 0 || newest[i-1].Term < resumedIn)
+		resumed := resumedIn != 0 && jump.Term >= resumedIn && (i == 0 || m.ledger.Jumps[i-1].Term < resumedIn)
 		if g.Lacks(view.LogJump{Epoch: m.log.Epoch, Jump: jump}) && (isLong(jump) || resumed && m.lacksANote()) {
 			jumps = append(jumps, jump)
 		}

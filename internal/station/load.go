@@ -65,6 +65,7 @@ func (s *Station) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 		m.reportSuccession(&g)
 		g.Copying = s.archive.Copying(g.Group)
 		g.Jumps, g.Doubted = m.reportedJumps(), m.doubtedJumps()
+		g.Doubted = g.Doubted[:min(len(g.Doubted), view.KeptJumps)] // The rest follow once the row has these.
 		g.Sealed = m.ledger.Sealed()
 		if _, led := m.log.Leader(); !led || m.log.Stopped() {
 			g.Newest = m.ledger.FirstUnusedSecond() - 1

@@ -16,6 +16,7 @@ and receives the same in both, and in the other it must accept the token, since 
 
 If a node's saved view is from before the lists, or of a former authority, a stolen station of its sample can make it refuse good tokens until a coordinator leads. No fix exists for that either:
 an honest station with a newer view of that kind has no signature to show, and sends the same bytes as the thief. To ignore both would let a revoked token work, which is worse.
+To trust none of such a view's tokens would refuse the good ones at every such start, which is all that the thief can do. To demand two stations' word would ignore an honest one that alone knows.
 
 **Cost.** Two new messages, every 5 s while a node runs from its saved view. Such a start takes up to 2 s longer if the cluster has tokens and one of those nodes is down. Among 400 stations, a lone one that knows
 has its turn within about 4 minutes at a gateway, and 33 at a station. Each turn opens a connection that stays. With TLS, each change of tokens and each new leader sends every node the list, at about 9 bytes a token and a signature.

@@ -31,6 +31,9 @@ const (
 	groupsPerTurn = 33
 )
 
+// sealsUnreported is how many seconds a log may seal between its last heartbeats and its end.
+const sealsUnreported = 3
+
 func recordingTurns(groups int) (turns int, interval time.Duration) {
 	if groups > 2*groupsPerTurn {
 		return groups / groupsPerTurn, recordEvery / 2
@@ -114,7 +117,7 @@ func (gm *Manager) replaceLostLogs(now node.Now, b *state.Batch) {
 	}
 	for _, id := range slices.Sorted(maps.Keys(gm.View.Groups)) {
 		g := gm.row(b, id)
-		if g.GivenUp || !gm.Registry.MostReport(now, id, g, func(r *wire.GroupLoad) bool { return r.Lost }) {
+		if g.GivenUp || !gm.Registry.MostReport(now, id, g, reportsLoss) {
 			continue
 		}
 		if _, leader := gm.Registry.GroupLeader(now, id); leader != nil || !gm.knowsTime(now, g.Members) {
@@ -128,6 +131,8 @@ func (gm *Manager) replaceLostLogs(now node.Now, b *state.Batch) {
 		state.Put(&b.Groups, id, gm.afterLoss(now, id, g, g.Members))
 	}
 }
+
+func reportsLoss(r *wire.GroupLoad) bool { return r.Lost }
 
 // voidLostSeconds notices a loss after the fact, when members have started from old copies and nobody has told them so in time. They sealed
 // all the seconds since the copies at once, as after an outage. Either that jump contradicts the record, or a witness has since shown them the loss.
@@ -160,12 +165,19 @@ func (gm *Manager) voidLostSeconds(now node.Now, b *state.Batch) {
 }
 
 // keepJumps adds to the rows that b writes the jumps which most members doubt. No row is written for them alone.
+// A jump leaves a row only when no witness can have an untested note of it.
 func (gm *Manager) keepJumps(now node.Now, b *state.Batch) {
 	for id, g := range b.Groups.Put {
+		if extra := len(g.Jumps) - view.KeptJumps; extra > 0 && gm.allWitnessesHeard(now, id, g) {
+			g.Jumps = g.Jumps[extra:]
+		}
 		for log := range gm.View.Groups[id].Logs {
 			for _, r := range gm.Registry.Reports(now, id, log) {
 				for _, jump := range r.Doubted[:min(len(r.Doubted), view.KeptJumps)] {
-					if gm.Registry.MostReport(now, id, log, func(r *wire.GroupLoad) bool { return slices.Contains(r.Doubted, jump) }) {
+					// One member's word is enough for the record, and so for a jump which that passes, if no other can second it.
+					passed := log.Epoch == g.Epoch && log.Sealed < jump.From && jump.Through <= g.Sealed
+					alone := r.Voting && !gm.Registry.MostReport(now, id, log, func(r *wire.GroupLoad) bool { return r.Voting })
+					if passed && alone || gm.Registry.MostReport(now, id, log, func(r *wire.GroupLoad) bool { return slices.Contains(r.Doubted, jump) }) {
 						g.Jumps = g.WithJumps(view.LogJump{Epoch: log.Epoch, Jump: jump})
 					}
 				}
@@ -173,6 +185,42 @@ func (gm *Manager) keepJumps(now node.Now, b *state.Batch) {
 		}
 		b.Groups.Put[id] = g
 	}
+}
+
+// allWitnessesHeard reports whether the leader of each of a group's logs has tested all their notes.
+// They must be in touch with the coordinators too, since they test their notes of dropped logs themselves.
+func (gm *Manager) allWitnessesHeard(now node.Now, id city.StationID, g view.Group) bool {
+	for log := range g.Logs {
+		if !slices.ContainsFunc(gm.Registry.Reports(now, id, log), func(r *wire.GroupLoad) bool { return r.Leading && len(r.Unsettled) == 0 }) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(node.CommitWitnesses(gm.View, id), func(name string) bool { return !gm.Registry.ByName[name].Alive(now) })
+}
+
+// unsavedJumps returns those that a lost log may have made since it was last recorded, up to its last second.
+//
+// Up to the newest seal that a member has reported, they are the jumps of that report. It is one station's word, so it counts for no earlier seconds.
+// If the disks are lost, nobody can say what the log did after that. The rest is then taken for one jump, which any witness that saw it go on contradicts.
+// That is not done for members that are merely gone, since it would make all the hours void until an operator replaced them.
+func (gm *Manager) unsavedJumps(now node.Now, id city.StationID, g view.Group, last reading.Second) (jumps []view.LogJump) {
+	if g.Sealed == 0 {
+		return nil
+	}
+	seen := gm.seals[id]
+	if !seen.holdsFor(g) {
+		seen = lastSeal{}
+	}
+	if gm.Registry.MostReport(now, id, g, reportsLoss) {
+		seen.jumps = append(slices.Clip(seen.jumps), view.Jump{From: max(g.Sealed, seen.second) + 1 + sealsUnreported, Through: last})
+	}
+	for _, jump := range seen.jumps {
+		jump.From, jump.Through, jump.Lost = max(jump.From, g.Sealed+1), min(jump.Through, last), false
+		if jump.From <= jump.Through {
+			jumps = append(jumps, view.LogJump{Epoch: g.Epoch, Jump: jump})
+		}
+	}
+	return jumps
 }
 
 // NoteLosses takes the notes in a witness's heartbeat, which show that logs had lost entries before they were dropped.

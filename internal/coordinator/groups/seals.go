@@ -21,6 +21,7 @@ type lastSeal struct {
 	second  reading.Second
 	at      time.Duration // it was made no later
 	led     bool          // the log has had a leader in this term
+	jumps   []view.Jump   // those that were reported with it
 }
 
 // holdsFor reports whether the seal is of a row's log. The word of a former member does not count, since it may have been stolen.
@@ -40,7 +41,7 @@ func (gm *Manager) noteSeals(now node.Now, station city.StationID, load *wire.St
 			s = lastSeal{epoch: g.Epoch}
 		}
 		if at := now.Mono - time.Duration(r.SealAgeMS)*time.Millisecond; r.Sealed > s.second || r.Sealed == s.second && at < s.at {
-			s.station, s.second, s.at = station, r.Sealed, at
+			s.station, s.second, s.at, s.jumps = station, r.Sealed, at, r.Jumps
 		}
 		s.led = s.led || r.Leading
 		gm.seals[r.Group] = s

@@ -281,17 +281,153 @@ func TestMergersThatAreSilentUntilTheLogIsLostStillShowOldCopies(t *testing.T) {
 	}, nil)
 }
 
-func (c *cluster) emptyStations() {
-	heal := c.powerOff(c.all(view.Station)...)
-	for _, m := range c.all(view.Station) {
+func (c *cluster) emptyStations() { c.emptyDisks(c.all(view.Station)...) }
+
+func (c *cluster) emptyDisks(stations ...*machine) {
+	heal := c.powerOff(stations...)
+	for _, m := range stations {
 		m.disk.Rollback(nil)
 	}
 	heal()
 }
 
-func TestSilentMergersShowOldCopiesWhoseLogIsLostBeforeTheCoordinatorsReturn(t *testing.T) {
+// firstRow returns the row of the first cell's home, as a gateway has it.
+func (c *cluster) firstRow() view.Group {
+	return c.all(view.Gateway)[0].attached.View().Groups[c.city.Home(0)]
+}
+
+func (c *cluster) firstMembers() (members []*machine) {
+	for _, id := range c.firstRow().Members {
+		members = append(members, c.machine(id.Name()))
+	}
+	return members
+}
+
+func (c *cluster) changeLeadersOften() {
+	members := c.firstMembers()
+	for i := range 3 * view.KeptJumps {
+		c.inject(pause, members[i%len(members)], 2*s)
+		c.Run(5 * s)
+	}
+}
+
+func TestSilentMergersShowOldCopiesAfterManyElectionsWithoutCoordinators(t *testing.T) {
+	long.Only(t, "there are minutes of elections")
+	t.Parallel()
+	checkSeeds(t, 1, func(c *cluster) {
+		c.replaceAfter = time.Hour
+		c.oldCopiesBesideSilentMergersAnd(func(startCoordinators func()) {
+			c.changeLeadersOften()
+			startCoordinators()
+			c.Run(30 * s)
+			c.emptyStations()
+			c.Run(time.Minute)
+		})
+	}, nil)
+}
+
+func TestARowKeepsJumpsForSilentMergersAndNoLonger(t *testing.T) {
+	long.Only(t, "there are minutes of outages")
+	t.Parallel()
+	checkSeeds(t, 1, func(c *cluster) {
+		c.replaceAfter = time.Hour
+		c.oldCopiesBesideSilentMergers(func() {
+			c.standStill(view.KeptJumps+1, 12*s)
+			c.Run(30 * s)
+			c.emptyStations()
+			c.Run(time.Minute)
+		})
+		if n := len(c.firstRow().Jumps); n > view.KeptJumps {
+			c.violation("all witnesses have been heard, and the row has %d jumps", n)
+		}
+	}, nil)
+}
+
+func TestSilentMergersShowOldCopiesOfWhichOnlyOneMemberIsLeft(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, 4, func(c *cluster) {
+		if len(c.city.Stations) < 3 {
+			return
+		}
+		c.replaceAfter = time.Hour
+		c.oldCopiesBesideSilentMergersAnd(func(startCoordinators func()) {
+			c.emptyDisks(c.firstMembers()[:2]...)
+			startCoordinators()
+			c.Run(time.Minute)
+		})
+	}, nil)
+}
+
+func TestSilentMergersShowOldCopiesWhoseMembersAreReplacedBeforeTheyReport(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "old-copies-beside-nodes-that-knew-better")
+	checkSeeds(t, 4, func(c *cluster) {
+		if len(c.city.Stations) < 6 {
+			return
+		}
+		c.oldCopiesBesideSilentMergersAnd(func(startCoordinators func()) {
+			c.powerOff(c.firstMembers()...)
+			startCoordinators()
+			c.keepReplacing([]control.GroupRef{{Group: c.city.Home(0)}}, 2*time.Minute, true)
+		})
+	}, nil)
+}
+
+func TestAllSecondsAreVoidSinceCopiesThatAreOlderThanTheRecordOfALostLog(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "old-copies-beside-nodes-that-knew-better")
+	checkSeeds(t, 4, func(c *cluster) {
+		c.replaceAfter = time.Hour
+		c.settle()
+		putBack, lost := c.copyStations(), c.Second()+1
+		c.Run(40 * s)
+		startCoordinators := c.powerOff(c.all(view.Coordinator)...)
+		heal := c.powerOff(c.all(view.Station, view.Merger)...)
+		c.Tap = nil
+		putBack()
+		heal()
+		c.Run(20 * s)
+		c.emptyStations()
+		startCoordinators()
+		c.Run(30 * s)
+		if g := c.firstRow(); !g.IsVoid(lost) {
+			c.violation("second %d was sealed again, and the group is %+v", lost, g)
+		}
+	}, nil)
+}
+
+func TestNothingIsVoidIfALostLogWasSeenToItsEnd(t *testing.T) {
+	t.Parallel()
+	for name, lose := range map[string]func(*cluster){
+		"by the coordinators": func(c *cluster) { c.emptyDisks(c.firstMembers()...) },
+		"by a member": func(c *cluster) {
+			startCoordinators := c.powerOff(c.all(view.Coordinator)...)
+			c.Run(20 * s)
+			c.emptyDisks(c.firstMembers()[:2]...)
+			startCoordinators()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			checkSeeds(t, 4, func(c *cluster) {
+				if len(c.city.Stations) < 3 {
+					return
+				}
+				c.replaceAfter = time.Hour
+				c.settle()
+				c.Run(7 * s)
+				c.expectLoss()
+				lose(c)
+				c.Run(time.Minute)
+				if g := c.firstRow(); g.LostAt == 0 || len(g.Void) > 0 {
+					c.violation("the group is %+v", g)
+				}
+			}, nil)
+		})
+	}
+}
+
+func TestSilentMergersShowOldCopiesWhoseLogIsLostBeforeTheCoordinatorsReturn(t *testing.T) {
+	t.Parallel()
 	checkSeeds(t, 4, func(c *cluster) {
 		c.replaceAfter = time.Hour
 		c.oldCopiesBesideSilentMergersAnd(func(startCoordinators func()) {
@@ -308,11 +444,7 @@ func TestMergersThatAreSilentThroughManyElectionsAndAnHourStillShowOldCopies(t *
 	checkSeeds(t, 1, func(c *cluster) {
 		c.city.RetentionS, c.replaceAfter = 600, time.Hour
 		c.oldCopiesBesideSilentMergers(func() {
-			members := c.all(view.Gateway)[0].attached.View().Groups[c.city.Home(0)].Members
-			for i := range 3 * view.KeptJumps {
-				c.inject(pause, c.machine(members[i%len(members)].Name()), 2*s)
-				c.Run(5 * s)
-			}
+			c.changeLeadersOften()
 			c.Run(time.Hour)
 		})
 	}, nil)
@@ -321,7 +453,6 @@ func TestMergersThatAreSilentThroughManyElectionsAndAnHourStillShowOldCopies(t *
 func TestMergersThatAreSilentThroughManyOutagesAndAnHourStillShowOldCopies(t *testing.T) {
 	long.Only(t, "the mergers are silent for an hour")
 	t.Parallel()
-	known.Bug(t, "old-copies-beside-nodes-that-knew-better")
 	checkSeeds(t, 1, func(c *cluster) {
 		c.city.RetentionS, c.replaceAfter = 600, time.Hour
 		c.oldCopiesBesideSilentMergers(func() {

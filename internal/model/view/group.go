@@ -57,7 +57,7 @@ type Group struct {
 	Signature []byte `cbor:",omitempty"`
 	// Void are seconds that the group sealed a second time, after its disks had lost them or its log had forked. Their frames count for nothing.
 	Void []Span `cbor:",omitempty"`
-	// Jumps are the newest that may follow a loss, in any of the group's logs. A witness may be silent until that log is gone.
+	// Jumps are those that may follow a loss, in any of the group's logs. A witness may be silent until that log is gone.
 	Jumps []LogJump `cbor:",omitempty"`
 	// ForkReports has the latest of each station. Two may show a fork, and may have reached different leaders.
 	ForkReports []ForkReport `cbor:",omitempty"`

@@ -62,6 +62,7 @@ func Contradicted(jumps []Jump, committed, term uint64, sealed reading.Second) i
 func (g Group) HasVoided(j Jump) bool { return g.IsVoid(j.From) && g.IsVoid(j.Through) }
 
 // KeptJumps is how many of a group's newest jumps are kept however old they are, since history outlasts the retention.
+// Its row keeps more while a witness is silent.
 const KeptJumps = 32
 
 // A LogJump is a jump of one of a group's logs.
@@ -76,7 +77,7 @@ func (j LogJump) isSame(other LogJump) bool {
 	return j.Epoch == other.Epoch && j.Jump.Through == other.Jump.Through
 }
 
-// WithJumps returns the row's jumps and some more, oldest first, or the newest of them if they are too many.
+// WithJumps returns the row's jumps and some more, oldest first.
 func (g Group) WithJumps(more ...LogJump) []LogJump {
 	jumps := slices.Clone(g.Jumps)
 	for _, j := range more {
@@ -85,7 +86,7 @@ func (g Group) WithJumps(more ...LogJump) []LogJump {
 		}
 	}
 	slices.SortStableFunc(jumps, func(a, b LogJump) int { return cmp.Compare(a.Jump.Through, b.Jump.Through) })
-	return jumps[max(0, len(jumps)-KeptJumps):]
+	return jumps
 }
 
 // Keeps reports whether the row has a jump.
