@@ -109,13 +109,13 @@ func (m *member) reportedJumps() (jumps []view.Jump) {
 	return jumps
 }
 
-// doubtedJumps returns those that should outlast the log in the group's row: the first after a restart
-// that some witness knows nothing of, and all long ones, since a member may have restarted again and forgotten which that was.
+// doubtedJumps returns those that should outlast the log in the group's row: all long ones, and the first after a restart
+// that some witness knows nothing of. So should all before that, since the member has forgotten which of them followed restarts too.
 func (m *member) doubtedJumps() (jumps []view.Jump) {
 	g, resumedIn := m.station.view.Groups[m.log.ID], m.log.ResumedIn()
 	for i, jump := range m.ledger.Jumps {
 		jump.Lost = false
-		resumed := resumedIn != 0 && jump.Term >= resumedIn && (i == 0 || m.ledger.Jumps[i-1].Term < resumedIn)
+		resumed := resumedIn != 0 && (i == 0 || m.ledger.Jumps[i-1].Term < resumedIn)
 		if g.Lacks(view.LogJump{Epoch: m.log.Epoch, Jump: jump}) && (isLong(jump) || resumed && m.lacksANote()) {
 			jumps = append(jumps, jump)
 		}

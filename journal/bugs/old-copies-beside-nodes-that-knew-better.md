@@ -10,7 +10,7 @@ Partly fixed. Wrong answer.
 
 They wait only 1.5 s, since a group must come back from a power cut without a witness. But one that was silent keeps its note, because nobody sends it another until it has replied, and a silent merger is sent no frames either. Members keep the log's jumps: the seconds that a new leader sealed at once, and where its term began. A note contradicts a jump if its seal is inside it, or if it has an earlier term at a later index. The leader then logs the loss, no frame from the jump on is sent to anybody, and the coordinators [make those seconds void](old-copies-started-before-the-coordinators.md). While a witness is silent after a restart, no reading of the outage is saved or called `late`. With the coordinators leading, a grantor is [waited for only briefly](a-silent-grantor-is-waited-for-only-briefly.md).
 
-A witness may be silent until the log has been replaced or lost, so the group's row keeps the jumps that may follow a loss: each long one, and the first after a restart that a witness has missed. Most members must report a jump. A witness tests its note of a dropped log against them, and shows it to the coordinators, which make the seconds void. Until then it does not reply to the next log's members, which therefore send it no frames.
+A witness may be silent until the log has been replaced or lost, so the group's row keeps the jumps that may follow a loss: each long one, and [all up to](a-second-restart-hid-a-short-jump.md) the first after a restart that a witness has missed. Most members must report a jump. A witness tests its note of a dropped log against them, and shows it to the coordinators, which make the seconds void. Until then it does not reply to the next log's members, which therefore send it no frames.
 
 Until a node that knows better is heard, a merger that does not can still answer from the wrong frames. No fix exists for that. Take two runs that are the same up to a moment T, with the coordinators down. In one the power fails at T, and one merger stays dead. In the other the stations' disks are copied at T, more is saved, the power fails for all but that merger, which is paused, and the copies are put back. All the other nodes start at the same time from the same bytes, and hear the same. The first run must be served, so the second gets the same answers. More kinds of witness, such as gateways, would only add to the nodes that must have restarted or be silent. Meanwhile the wrong frames can also reach a merger that knows better, through another merger or a former member.
 

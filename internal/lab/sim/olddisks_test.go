@@ -358,6 +358,37 @@ func TestSilentMergersShowOldCopiesOfWhichOnlyOneMemberIsLeft(t *testing.T) {
 	}, nil)
 }
 
+// The copies are so recent that their jump is as short as an election's, and the members that knew the difference restart before the row is written.
+func TestSilentMergersShowRecentCopiesThatRestartTwice(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, 4, func(c *cluster) {
+		c.replaceAfter = time.Hour
+		c.settle()
+		startCoordinators := c.powerOff(c.all(view.Coordinator)...)
+		c.Run(s)
+		putBack, lost := c.copyStations(), c.Second()
+		c.Run(2500 * ms)
+		heal := c.powerOff(c.all(view.Station)...)
+		c.Tap = nil
+		putBack()
+		reconnect := c.Impair(sim.Around(names(c.all(view.Merger)...)...), sim.Conditions{Cut: true})
+		startCoordinators()
+		heal()
+		c.Run(6 * s)
+		heal = c.powerOff(c.all(view.Station)...)
+		c.Run(10 * s)
+		heal()
+		c.Run(30 * s)
+		c.emptyStations()
+		c.Run(time.Minute)
+		reconnect()
+		c.Run(30 * s)
+		if g := c.firstRow(); !g.IsVoid(lost) {
+			c.violation("second %d is lost, and the group is %+v", lost, g)
+		}
+	}, nil)
+}
+
 func TestSilentMergersShowOldCopiesWhoseMembersAreReplacedBeforeTheyReport(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "old-copies-beside-nodes-that-knew-better")
