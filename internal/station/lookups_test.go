@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/limits"
@@ -211,7 +210,6 @@ func TestResendsThatKeepComingAreLookedUpOnAHalfIdleMachine(t *testing.T) {
 
 // Only station 1 knows a second of group 0's stopped log. It also leads group 1's successor, whose other voter has a slow link.
 func TestAStationWithAnIdleUplinkAnswersLookupsWhileASuccessorsOtherVoterHasASlowLink(t *testing.T) {
-	known.Bug(t, "a-full-uplink-beside-a-dead-member")
 	w := newTestCluster(t, 1)
 	w.nodes[1].stateUplink(20_000)
 	saved := w.reading(0, w.Millis())

@@ -115,7 +115,7 @@ func isAtHome(c *city.City, id city.StationID, b packed.Batch) bool {
 // was lost, so the next member is asked. When none is left the second is in doubt, and the statuses are unknown for now.
 func (s *Station) receiveLookup(now node.Now, lookup *wire.Lookup) {
 	b := lookup.Batch.Batch
-	if b.Check() != nil || s.keepsVoterWaiting(now) { // Even a refusal would take room, and bring the batch back sooner.
+	if b.Check() != nil || s.keepsVoterWaiting(now) && !s.meter.UplinkHasRoom() { // Even a refusal would take room, and bring the batch back sooner.
 		return
 	}
 	from := acks.Origin{Router: lookup.Router, ID: lookup.Batch.ID}

@@ -22,10 +22,11 @@ An independent review took the last two changes out again. With replies to looku
 These were tried and did not help: a limit on a leader's uncommitted bytes; a tighter limit on a round's batches; and sending an offer only when the queue to its peer is empty, with which 28 of 300 seeds missed in place of 12.
 A connection of its own for Raft was not built. It adds no room, and the appends that fill the queue would be in it. Left to try: longer rounds while an uplink is full.
 
-That review also found that lookups get no reply if the uplink is idle, and it is the voter's own link that is slow. Then 67 of 100 resends of a stopped log's seconds were `unknown`, and none had been before. Left to try: reply while the uplink has room.
+That review also found that lookups got no reply if the uplink was idle, and it was the voter's own link that was slow. Then 67 of 100 resends of a stopped log's seconds were `unknown`, and none had been before. They are now answered unless a third of the uplink was used in the last second.
 
 **Cost.** Meanwhile, a station with a narrow uplink holds readings back or sheds them sooner, and a resend may wait 2.5 s for its `unknown`. Also with no fault, a burst beyond a second of a leader's stated uplink is `unknown`, and a transfer of slots from a full uplink may take a second longer.
 
 **Test.** `TestThePromisesHoldWhileAMemberIsDeadAndAnotherIsOfferedTwiceItsUplink` and `TestAFloodedUplinkRarelyDelaysASuccessor` in internal/lab/sim, with the long set's seeds. `TestALeaderTakesNoMoreOfABurstThanItsUplinkSoonCarries` and `TestASuccessorsLeaderOutlastsAShortSilenceOfItsOtherVoterAndReportsIt` in internal/station,
 with `TestLookupsGetNoReplyWhileASuccessorsOtherVoterWaitsForAFullUplink` and `TestAnUnansweredOfferIsRepeatedOnlyOnceASecondOnAFullUplink`. `TestALogIsStoppedWhileItsLeaderWaitsForItsOnlyOtherVoter` in internal/coordinator.
-`TestSavingResumesInTimeWhileAMemberIsDeadAndAnotherIsOfferedEightTimesItsUplink` in internal/lab/sim is expected to fail. So is `TestAStationWithAnIdleUplinkAnswersLookupsWhileASuccessorsOtherVoterHasASlowLink` in internal/station.
+`TestSavingResumesInTimeWhileAMemberIsDeadAndAnotherIsOfferedEightTimesItsUplink` in internal/lab/sim is expected to fail.
+`TestAStationWithAnIdleUplinkAnswersLookupsWhileASuccessorsOtherVoterHasASlowLink` in internal/station shows the case of a slow voter.
