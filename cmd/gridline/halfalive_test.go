@@ -31,13 +31,13 @@ func startWithOneQuery(t *testing.T) *harness.Cluster {
 	return tc
 }
 
-// witnessRecord returns the last record that a witness has synced. Its file has the number of those, and then the records.
-// Each of these parts begins with its length and a checksum.
+// witnessRecord returns the last record that a witness has synced. Its file is one sector with that record, or else has
+// the number of records and then the records. Each of these parts begins with its length and a checksum.
 func witnessRecord(tc *harness.Cluster, station string) (last string) {
-	const header = 8
+	const header, sector = 8, 512
 	text, _ := os.ReadFile(filepath.Join(tc.Node(station).DataDir, node.Folder, "witness"))
-	if len(text) == 0 {
-		return ""
+	if len(text) <= sector {
+		return string(text)
 	}
 	for range 1 + binary.LittleEndian.Uint64(text[header:]) {
 		if len(text) < header {
