@@ -950,7 +950,6 @@ func TestSendersThatAreStrandedJustAfterAFallInTrafficAreUnobserved(t *testing.T
 }
 
 func TestCopiesOfReadingsDoNotHideStrandedSenders(t *testing.T) {
-	known.Bug(t, "paused-station-looked-like-empty-roads")
 	w := newTestCluster(t, 1)
 	w.Every(100*ms, func() {
 		if w.nodes[3].offer(w.lot(5, w.Millis())...); w.nodes[4].Running() {

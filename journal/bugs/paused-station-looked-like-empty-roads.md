@@ -49,7 +49,6 @@ Nothing is left to try for these. [The guarantees](../../docs/guarantees.md#an-o
 
 | `observed` is | when | left to try | test |
 |---|---|---|---|
-| 1, wrongly | Copies of other readings make up for what a second lacks. They count until the seal, so no estimate is logged | Log it anyway | `TestCopiesOfReadingsDoNotHideStrandedSenders` |
 | 1, wrongly | A few dozen senders are stranded within the grace after a fall in traffic. That fall widens what chance may explain | Charge the fall to the crash, as 0.5.0 did. A margin of half that station's readings was tried, and `TestAFallInTrafficJustBeforeAStationDiesIsChargedOnlyIfItsSendersCouldExplainIt` failed | `TestSendersThatAreStrandedJustAfterAFallInTrafficAreUnobserved` |
 | low, until the station is back or replaced | Traffic falls within the grace before a crash, and the dead station carried it, led the group, or was not the only one | Nothing for the first, which looks like lagging senders that are stranded. For the others, log each station's share | `TestAFallInTrafficJustBeforeAStationDiesIsObservedWhicheverStationItIs` |
 | low, until the station is back or replaced | The leader of a group that never had readings dies. A leader lists its own station | Log no list before the first reading | `TestARoadThatNeverHadReadingsIsObservedAfterItsLeaderHasDied` |
@@ -67,7 +66,7 @@ Nothing is left to try for these. [The guarantees](../../docs/guarantees.md#an-o
 
 | case | tests |
 |---|---|
-| A station is paused or dead | `TestTheReadingsThatWaitAtAPausedStationAreUnobserved`, `TestReadingsThatAStationNeverReadsAreUnobserved`, `TestStrandedSendersAreUnobservedUntilTheyOrTheirStationAreBack`, `TestAFewIrregularSendersThatAreStrandedDoNotLookLikeEmptyRoads` |
+| A station is paused or dead | `TestTheReadingsThatWaitAtAPausedStationAreUnobserved`, `TestReadingsThatAStationNeverReadsAreUnobserved`, `TestStrandedSendersAreUnobservedUntilTheyOrTheirStationAreBack`, `TestAFewIrregularSendersThatAreStrandedDoNotLookLikeEmptyRoads`, `TestCopiesOfReadingsDoNotHideStrandedSenders` |
 | The leader changes | `TestStrandedSendersStayUnobservedThroughAChangeOfLeader`, `TestStrandedSendersStayUnobservedThroughTwoChangesOfLeader`, `TestSendersAreUnobservedIfTheirStationDiesTogetherWithTheLeader`, `TestStrandedSendersStayUnobservedInASuccessorLog` |
 | A polled feed | `TestAFeedIsUnobservedIfItsStationDiesBetweenTwoPolls`, `TestAPolledFeedIsUnobservedHoweverItsStationIsLost`, `TestAPolledFeedIsUnobservedIfItsStationDiesLongAfterAChangeOfLeader`, `TestAStrandedPolledFeedStaysUnobservedThroughAChangeOfLeader`, `TestAPolledFeedWhoseDistantStationDiesIsUnobserved` |
 | Nothing is lost | `TestSendersThatStopLeaveAllObserved`, `TestAFallInTrafficJustBeforeAStationDiesIsChargedOnlyIfItsSendersCouldExplainIt` |

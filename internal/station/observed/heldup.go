@@ -126,7 +126,7 @@ func (t *Tracker) NoteClosing(now node.Now, closed, through reading.Second, memb
 			expected.Readings = max(usual[0].Counted, usual[1].Counted)
 		}
 		for _, e := range []ledger.Expected{expected, t.expectedOfAbsent(second)} {
-			if l.FallsShort(e) {
+			if e.Readings > e.Margin { // Only the seal can tell whether it falls short, since copies count until then.
 				t.expected = append(t.expected, e)
 			}
 		}
