@@ -999,7 +999,6 @@ func TestSendersThatAreStrandedAsTheLogIsLostAreUnobserved(t *testing.T) {
 }
 
 func TestARoadThatNeverHadReadingsIsObservedAfterItsLeaderHasDied(t *testing.T) {
-	known.Bug(t, "paused-station-looked-like-empty-roads")
 	w := newTestCluster(t, 1)
 	w.Run(15 * time.Second)
 	w.nodes[0].kill()

@@ -17,8 +17,9 @@ import (
 // In a large city a feeder may lie beyond the leader's view. The directory then tells its address, and whether it has been replaced.
 
 // proposeFeeders logs the list if it has changed. No seal waits for that.
+// It has the leader's own station in any case, so it waits until the group may have had readings.
 func (t *Tracker) proposeFeeders(propose func(entry []byte, oldest reading.Second) bool) {
-	if t.feedersChanged {
+	if t.feedersChanged && (t.ledger.HasSavedAny() || t.ledger.Self.Epoch > 0) {
 		t.feedersChanged = !propose(ledger.Feeders(stationsNamed(slices.Collect(maps.Keys(t.promptAt)))).Entry(), ownership.Forever)
 	}
 }
