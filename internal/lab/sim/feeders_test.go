@@ -156,7 +156,6 @@ func TestARoadIsObservedOnceASpareThatFedItAndNeverHadAGroupIsForgotten(t *testi
 
 func TestARoadIsObservedIfItsSendersStationIsForgottenWhileItHasNoLeader(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "paused-station-looked-like-empty-roads")
 	checkOneSeed(t, func(c *cluster) {
 		c.replaceAfter = 20 * s
 		c.settle()
