@@ -51,7 +51,6 @@ Nothing is left to try for these. [The guarantees](../../docs/guarantees.md#an-o
 |---|---|---|---|
 | 1, wrongly | A few dozen senders are stranded within the grace after a fall in traffic. That fall widens what chance may explain | Charge the fall to the crash, as 0.5.0 did. A margin of half that station's readings was tried, and `TestAFallInTrafficJustBeforeAStationDiesIsChargedOnlyIfItsSendersCouldExplainIt` failed | `TestSendersThatAreStrandedJustAfterAFallInTrafficAreUnobserved` |
 | low, until the station is back or replaced | Traffic falls within the grace before a crash, and the dead station carried it, led the group, or was not the only one | Nothing for the first, which looks like lagging senders that are stranded. For the others, log each station's share | `TestAFallInTrafficJustBeforeAStationDiesIsObservedWhicheverStationItIs` |
-| low, until a reading comes | In a large city, a spare feeds a group and dies before it has one of its own. The directory says nothing of it, even once it is forgotten | Have the directory say so | `TestARoadIsObservedOnceASpareThatFedItAndNeverHadAGroupIsForgotten` |
 
 **Cost.**
 
@@ -68,5 +67,5 @@ Nothing is left to try for these. [The guarantees](../../docs/guarantees.md#an-o
 | The leader changes | `TestStrandedSendersStayUnobservedThroughAChangeOfLeader`, `TestStrandedSendersStayUnobservedThroughTwoChangesOfLeader`, `TestSendersAreUnobservedIfTheirStationDiesTogetherWithTheLeader`, `TestStrandedSendersStayUnobservedInASuccessorLog` |
 | A polled feed | `TestAFeedIsUnobservedIfItsStationDiesBetweenTwoPolls`, `TestAPolledFeedIsUnobservedHoweverItsStationIsLost`, `TestAPolledFeedIsUnobservedIfItsStationDiesLongAfterAChangeOfLeader`, `TestAStrandedPolledFeedStaysUnobservedThroughAChangeOfLeader`, `TestAPolledFeedWhoseDistantStationDiesIsUnobserved` |
 | Nothing is lost | `TestSendersThatStopLeaveAllObserved`, `TestAFallInTrafficJustBeforeAStationDiesIsChargedOnlyIfItsSendersCouldExplainIt`, `TestARoadThatNeverHadReadingsIsObservedAfterItsLeaderHasDied` |
-| A distant station, in internal/lab/sim | `TestWhatADistantStationStrandsIsUnobservedUntilItIsBackOrReplaced`, `TestARoadThatLostAllItsSendersIsUnobservedUntilTheirDistantStationIsForgotten`, `TestARoadIsObservedIfItsSendersStationIsForgottenWhileItHasNoLeader` |
+| A distant station, in internal/lab/sim | `TestWhatADistantStationStrandsIsUnobservedUntilItIsBackOrReplaced`, `TestARoadThatLostAllItsSendersIsUnobservedUntilTheirDistantStationIsForgotten`, `TestARoadIsObservedIfItsSendersStationIsForgottenWhileItHasNoLeader`, `TestARoadIsObservedOnceASpareThatFedItAndNeverHadAGroupIsForgotten` |
 | JSON, in internal/station/ingest | `TestTheStationIsToldOfJSONThatIsRefusedUnread`, `TestTheStationIsToldOfAnMQTTPacketThatIsRefusedUnread`, `TestATokenPaysForTheWholeOfABodyThatItOnlyAnnounces` |

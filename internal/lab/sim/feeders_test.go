@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/api"
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -134,7 +133,6 @@ func TestARoadThatLostAllItsSendersIsUnobservedUntilTheirDistantStationIsForgott
 
 func TestARoadIsObservedOnceASpareThatFedItAndNeverHadAGroupIsForgotten(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "paused-station-looked-like-empty-roads")
 	checkRoads(t, func(r *road) {
 		spare := r.add(view.Station)
 		r.Tap = func(from, to string, m wire.Message) {

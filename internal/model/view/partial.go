@@ -34,14 +34,15 @@ type Directory struct {
 	Nodes   map[string]Node
 }
 
-// LookUp returns the directory of those of some groups that the view has. It has each one's own station, member or not, unless that is forgotten.
+// LookUp returns the directory of some groups. It has each one's own station, member or not, unless that is forgotten.
+// A group that does not exist has no members.
 func (v *View) LookUp(groups []city.StationID) Directory {
 	d := Directory{Members: map[city.StationID][]city.StationID{}, Nodes: map[string]Node{}}
+	if len(v.Groups) == 0 {
+		return d
+	}
 	for _, id := range groups {
-		g, listed := v.Groups[id]
-		if !listed {
-			continue
-		}
+		g := v.Groups[id]
 		d.Members[id] = g.Members
 		for _, station := range append(slices.Clip(g.Members), id) {
 			if n, joined := v.Nodes[station.Name()]; joined {

@@ -66,17 +66,19 @@ func (r *Router) lookUp(l lookup) {
 
 // ReceiveDirectory takes the reply to a request for distant groups.
 func (r *Router) ReceiveDirectory(now node.Now, reply *wire.DirectoryReply) {
-	for _, group := range slices.Sorted(maps.Keys(reply.Members)) {
-		members := reply.Members[group]
+	d := view.Directory{Members: maps.Clone(reply.Members), Nodes: reply.Nodes}
+	maps.DeleteFunc(d.Members, func(_ city.StationID, members []city.StationID) bool { return len(members) == 0 })
+	for _, group := range slices.Sorted(maps.Keys(d.Members)) {
+		members := d.Members[group]
 		q := r.queueFor(group)
 		q.lookingUp = false
-		if q.leader == "" && len(members) > 0 && !slices.Equal(members, r.View.MembersOf(group)) {
+		if q.leader == "" && !slices.Equal(members, r.View.MembersOf(group)) {
 			r.SetLeader(now, group, members[0].Name())
 		}
 	}
-	r.View.Learn(reply.Directory)
+	r.View.Learn(d)
 	for _, q := range r.queues {
-		if _, listed := reply.Members[q.group]; listed {
+		if _, listed := d.Members[q.group]; listed {
 			r.forgetFormerLeader(now, q)
 		}
 	}
