@@ -861,33 +861,26 @@ func TestStrandedSendersStayUnobservedInASuccessorLog(t *testing.T) {
 	}
 }
 
-func TestAFallInTrafficJustBeforeAStationDiesIsChargedOnlyIfItsSendersCouldExplainIt(t *testing.T) {
-	for _, lagging := range []bool{false, true} {
-		w := newTestCluster(t, 1, func(f *city.File) { f.GraceMS = 3000 })
-		crowd, receiver := true, w.nodes[4]
-		w.Every(100*ms, func() {
-			if w.nodes[3].offer(w.lot(1, w.Millis())...); receiver.Running() {
-				receiver.offer(w.lot(1, w.Millis())...)
-			}
-			if crowd && !lagging {
-				w.nodes[3].offer(w.lot(20, w.Millis())...)
-			} else if lagging && w.nodes[4].Running() {
-				w.nodes[4].offer(w.lot(20, w.Millis()-2500)...)
-			}
-		})
-		w.Run(15 * time.Second)
-		w.runTo(0)
-		crowd = false
-		w.Run(2700 * ms)
-		w.nodes[4].kill()
-		receiver = w.nodes[5]
-		died := w.Second()
-		if w.Run(15 * time.Second); lagging {
-			w.mustNotHaveObserved(0, died, died+10)
-		} else {
-			w.mustHaveObservedAll()
+// Their last seconds look like a fall in traffic before the crash.
+func TestLaggingSendersThatAreStrandedAreUnobserved(t *testing.T) {
+	w := newTestCluster(t, 1, func(f *city.File) { f.GraceMS = 3000 })
+	receiver := w.nodes[4]
+	w.Every(100*ms, func() {
+		if w.nodes[3].offer(w.lot(1, w.Millis())...); receiver.Running() {
+			receiver.offer(w.lot(1, w.Millis())...)
 		}
-	}
+		if w.nodes[4].Running() {
+			w.nodes[4].offer(w.lot(20, w.Millis()-2500)...)
+		}
+	})
+	w.Run(15 * time.Second)
+	w.runTo(0)
+	w.Run(2700 * ms)
+	w.nodes[4].kill()
+	receiver = w.nodes[5]
+	died := w.Second()
+	w.Run(15 * time.Second)
+	w.mustNotHaveObserved(0, died, died+10)
 }
 
 // The crowd has left before the crash, and the dead station's few senders move, so nothing is lost.
@@ -897,6 +890,7 @@ func TestAFallInTrafficJustBeforeAStationDiesIsObservedWhicheverStationItIs(t *t
 		crowdAt int
 		dead    []int
 	}{
+		"it had few senders":   {3, []int{4}},
 		"it carried the crowd": {4, []int{4}},
 		"it led the group":     {3, []int{0}},
 		"another dies with it": {3, []int{4, 5}},
@@ -931,7 +925,6 @@ func TestAFallInTrafficJustBeforeAStationDiesIsObservedWhicheverStationItIs(t *t
 }
 
 func TestSendersThatAreStrandedJustAfterAFallInTrafficAreUnobserved(t *testing.T) {
-	known.Bug(t, "paused-station-looked-like-empty-roads")
 	w := newTestCluster(t, 1, func(f *city.File) { f.GraceMS = 3000 })
 	others := 60
 	w.Every(100*ms, func() {

@@ -30,22 +30,12 @@ type absence struct {
 	unclearThrough reading.Second
 
 	usual, margin uint32 // as in ledger.Expected
-	own           uint32 // how many of those readings came through it, if that is known and not 0
 	idle          bool   // it is not known to have had readings just before, and so matters only until it is replaced
 	unseated      bool   // the directory says that it has left its own group
 }
 
 // chanceLimit returns the most that a second may lack by chance if it is to have any readings.
 func (a absence) chanceLimit() uint32 { return min(a.margin, a.usual-1) }
-
-// afterEarlierFall lowers the usual traffic if it fell before the absence, in a second that was still open then.
-// The station's own senders may lag by as much as the grace, so the fall must be more than all of them would explain.
-func (a absence) afterEarlierFall(last ledger.Traffic) absence {
-	if level := last.Estimated + a.own; last.Second < a.from && a.own > 0 && level+a.margin < a.usual {
-		a.usual, a.margin = level, uint32(chanceRoots*math.Sqrt(float64(level)))
-	}
-	return a
-}
 
 // newAbsence returns one that is judged by a log's last seconds. Its usual traffic is 0 if the group is known never to have had any.
 func newAbsence(l *ledger.Ledger, from, unclearThrough reading.Second) absence {
@@ -62,8 +52,6 @@ func (t *Tracker) noteAbsent(name string, from, unclearThrough reading.Second) {
 		if a = newAbsence(t.ledger, from, unclearThrough); a.usual == 0 {
 			return
 		}
-		r := t.routers[name]
-		a.own = uint32(max(r.usual[0], r.usual[1]))
 	}
 	a.unclearThrough = unclearThrough
 	t.absent[name] = a
@@ -105,10 +93,6 @@ func (t *Tracker) expectedOfAbsent(second reading.Second) ledger.Expected {
 	expected := ledger.Expected{Second: second}
 	for _, name := range slices.Sorted(maps.Keys(t.absent)) {
 		a := t.absent[name]
-		if len(t.absent) == 1 {
-			a = a.afterEarlierFall(t.ledger.Usual()[0])
-			t.absent[name] = a
-		}
 		long := second > a.from+maxHeldUp
 		if long && t.isReplaced(name) {
 			a.margin = a.usual - 1
