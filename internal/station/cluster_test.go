@@ -166,11 +166,7 @@ func (s *testNode) updateView() {
 		return
 	}
 	u := s.view.Snapshot()
-	u.Nodes.Put = map[string]view.Node{}
-	for _, other := range s.nodes {
-		u.Nodes.Put[other.id.Name()] = view.Node{}
-	}
-	u.Nodes.Put[s.id.Name()] = view.Node{Incarnation: int64(s.Starts())}
+	u.Nodes.Put = map[string]view.Node{s.id.Name(): {Incarnation: int64(s.Starts())}}
 	s.seen.Apply(u)
 	s.Do(func(now node.Now) { s.station.ApplyView(now, s.seen, u) })
 }

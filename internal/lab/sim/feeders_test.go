@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -170,6 +171,48 @@ func TestARoadIsObservedIfItsSendersStationIsForgottenWhileItHasNoLeader(t *test
 		r.forget([]*machine{r.distant})
 		r.expect(true, 20*s, 20*s)
 	})
+}
+
+func TestAMergerThatHasNotHeardOfANewStationDoesNotHideWhatThatStrands(t *testing.T) {
+	t.Parallel()
+	checkRoads(t, func(r *road) {
+		r.cutFromCoordinators(r.all(view.Merger)[0])
+		r.addFeeder().Kill()
+		r.expect(false, 10*s, 20*s)
+	})
+}
+
+func TestALeaderThatHasNotHeardOfANewStationDoesNotHideWhatThatStrands(t *testing.T) {
+	t.Parallel()
+	checkOneSeed(t, func(c *cluster) {
+		c.replaceAfter = 90 * s
+		c.settle()
+		c.addSpares()
+		r := c.roadIn(0, nil)
+		for _, id := range c.view.Groups[r.leader.self.Station].Members[1:] {
+			c.cutFromCoordinators(c.machine(id.Name()))
+		}
+		r.addFeeder().Kill()
+		r.expect(false, 5*s, 5*s)
+		r.changeLeader()
+		r.expect(false, 10*s, 20*s)
+	})
+}
+
+func (c *cluster) cutFromCoordinators(m *machine) {
+	for _, coordinator := range c.all(view.Coordinator) {
+		c.Impair(sim.Across(m.Name, coordinator.Name), sim.Conditions{Cut: true})
+	}
+}
+
+// addFeeder starts a new station, through which all of the road's readings come.
+func (r *road) addFeeder() *machine {
+	spare := r.add(view.Station)
+	r.start(spare)
+	r.Run(10 * s)
+	r.Every(100*ms, func() { r.feed(spare, 3) })
+	r.Run(15 * s)
+	return spare
 }
 
 func checkRoads(t *testing.T, scenario func(*road)) {

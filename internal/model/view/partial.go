@@ -34,20 +34,34 @@ type Directory struct {
 	Nodes   map[string]Node
 }
 
-// LookUp returns the directory of some groups. It has each one's own station, member or not, unless that is forgotten.
-// A group that does not exist has no members.
+// LookUp returns the directory of those of some groups that the view has. It has each one's own station, member or not, unless that is forgotten.
 func (v *View) LookUp(groups []city.StationID) Directory {
 	d := Directory{Members: map[city.StationID][]city.StationID{}, Nodes: map[string]Node{}}
-	if len(v.Groups) == 0 {
-		return d
-	}
 	for _, id := range groups {
-		g := v.Groups[id]
+		g, listed := v.Groups[id]
+		if !listed {
+			continue
+		}
 		d.Members[id] = g.Members
 		for _, station := range append(slices.Clip(g.Members), id) {
 			if n, joined := v.Nodes[station.Name()]; joined {
 				d.Nodes[n.Name] = n
 			}
+		}
+	}
+	return d
+}
+
+// LookUpAll also lists the groups that the view lacks, with no members. Only the coordinators may: another node may not have heard of them yet.
+func (v *View) LookUpAll(groups []city.StationID) Directory {
+	d := v.LookUp(groups)
+	if v.City == nil {
+		return d
+	}
+	for _, id := range groups {
+		d.Members[id] = v.Groups[id].Members
+		if n, joined := v.Nodes[id.Name()]; joined {
+			d.Nodes[n.Name] = n
 		}
 	}
 	return d

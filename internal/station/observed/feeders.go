@@ -32,12 +32,13 @@ func (t *Tracker) endAbsence(name string) {
 	delete(t.absent, name)
 }
 
-// ToLookUp returns the absent stations that have no seat in a partial view. The directory lists each with its own group.
+// ToLookUp returns the absent stations of which the view does not tell enough. The directory lists each with its own group.
+// One that a whole view lacks may have been forgotten while nobody led, or be newer than the view.
 func (t *Tracker) ToLookUp() []city.StationID {
-	if !t.view.Partial() {
-		return nil
-	}
-	return stationsNamed(slices.DeleteFunc(slices.Collect(maps.Keys(t.absent)), t.hasSeat))
+	return stationsNamed(slices.DeleteFunc(slices.Collect(maps.Keys(t.absent)), func(name string) bool {
+		_, joined := t.view.Nodes[name]
+		return joined && !t.view.Partial() || t.hasSeat(name)
+	}))
 }
 
 // NoteDirectory takes a reply to any lookup.

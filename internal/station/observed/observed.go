@@ -85,9 +85,7 @@ func New(now node.Now, schedule *rounds.Schedule, v *view.View, l, past *ledger.
 		feedersChanged: past != l,
 	}
 	for _, id := range past.Feeders() {
-		if _, joined := v.Nodes[id.Name()]; joined || v.Partial() { // It may have been forgotten while nobody led.
-			t.promptAt[id.Name()] = now.Mono + promptIdleAfter
-		}
+		t.promptAt[id.Name()] = now.Mono + promptIdleAfter
 	}
 	return t
 }
