@@ -83,7 +83,7 @@ The fixes of 0.5.0 also add these costs.
 - While a home is silent, [its transferred slots are missing too](bugs/stolen-station-replaces-frames.md).
 - A load that just fills the cores [has later answers in place of shed readings](bugs/shedding-kept-itself-going.md). During a flood of JSON, [modest senders are refused too](bugs/a-flood-of-json-delays-answers.md).
 - The connections of all tokens [have one limit](bugs/many-small-requests-kill-a-gateway.md), by the node's memory.
-- `observed` errs low more often, as on [an empty road whose station is dead](bugs/paused-station-looked-like-empty-roads.md). Since 0.6.0 a log names the stations that have fed its group, in one more kind of entry.
+- `observed` errs low more often, as on [an empty road whose station is dead](bugs/paused-station-looked-like-empty-roads.md). Since 0.6.0 a log names the stations that have fed its group, in one more kind of entry, and has an estimate for every second in which readings are shed or one of those is missing.
 - With TLS, [rows](bugs/stolen-station-inflates-a-saved-view.md), [runs](bugs/stolen-member-stops-a-process.md), [notes](bugs/stolen-grantor-says-a-log-is-lost.md) and [in-sync sets](bugs/stolen-witness-is-believed.md) are signed, at about 550 bytes each. That was not measured at full size.
 - Messages have version 5 and folders format 4, so again there is no rolling upgrade, and no way back. In 14 upgrades of folders from 0.3.0 and 0.4.0, under load, nothing was lost.
 

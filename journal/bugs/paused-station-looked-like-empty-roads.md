@@ -37,7 +37,7 @@ So to err low on the left is to be low on the right, which is every ordinary cra
 
 | attempt | outcome |
 |---|---|
-| Stay below 1 for as long as a station that has fed the group is dead | All three tests passed. But 27 of 100 seeds of the simulation had `observed` low where nothing was lost, and `TestAChangeOfLeaderThatLosesNothingLeavesAllObserved` failed |
+| Stay below 1 for as long as a station that has fed the group is dead | The first three tests passed. But 27 of 100 seeds of the simulation had `observed` low where nothing was lost, and `TestAChangeOfLeaderThatLosesNothingLeavesAllObserved` failed |
 | Keep the estimate after the station is replaced | Two of about a thousand seeds had it low for good |
 | Count a dead station's own traffic as lost until it is replaced | `TestAFallInTrafficIsObservedOnceADeadStationsSendersHaveMoved` failed |
 | Expect a feed's last poll again | Three of some 300 seeds had it low where nothing was lost |
@@ -45,27 +45,43 @@ So to err low on the left is to be low on the right, which is every ordinary cra
 Vehicles' ids were not tried. They would tell some of these runs apart, but not those whose ids change, as in the tests, and [they may be used only to count a reading once](../../docs/security.md#vehicles).
 Nothing is left to try for these. [The guarantees](../../docs/guarantees.md#an-outage-does-not-look-like-empty-roads) list the limits.
 
-**What else is open.** An independent review added these tests, which are expected to fail.
+**Where it errs low.** Senders may lag by the grace, so a fall in traffic within the grace before a crash is charged to the crash.
+If nothing was lost, `observed` is then too low until the traffic or the station is back, or the station is replaced (or forgotten, if no readings come at all).
+One of 500 new seeds of the simulation showed that (730126, at c9b0d39a), and another may: its check is unchanged. `TestAFallInTrafficJustBeforeAStationDiesIsObservedWhicheverStationItIs` is expected to fail.
 
-| `observed` is | when | left to try | test |
-|---|---|---|---|
-| 1, wrongly | A few dozen senders are stranded within the grace after a fall in traffic. That fall widens what chance may explain | Charge the fall to the crash, as 0.5.0 did. A margin of half that station's readings was tried, and `TestAFallInTrafficJustBeforeAStationDiesIsChargedOnlyIfItsSendersCouldExplainIt` failed | `TestSendersThatAreStrandedJustAfterAFallInTrafficAreUnobserved` |
-| low, until the station is back or replaced | Traffic falls within the grace before a crash, and the dead station carried it, led the group, or was not the only one | Nothing for the first, which looks like lagging senders that are stranded. For the others, log each station's share | `TestAFallInTrafficJustBeforeAStationDiesIsObservedWhicheverStationItIs` |
+| attempt | outcome |
+|---|---|
+| Lower the usual traffic if the fall is more than the dead station's own senders explain | It mended that seed, but not a crash of the leader, of two stations, or of the one that carried the traffic. And `observed` stayed 1 with 75% lost, in `TestSendersThatAreStrandedJustAfterAFallInTrafficAreUnobserved`. That is worse, so it was undone |
+| The same, with a margin of half that station's readings | It no longer mended the fall that it was for |
+
+Logging each station's share of each second, and how far its senders lag, was not tried. It could narrow the case, but not close it: a crowd that leaves just before its station dies looks like one that is stranded.
+
+**What a review found.** These are fixed too.
+
+| `observed` was | when | fix |
+|---|---|---|
+| 1, wrongly | Copies of other readings, which count until the seal, made up for what a second lacked | The estimate is logged in any case, and the seal judges it |
+| low | The leader of a group that never had readings died | No list is logged before the first reading |
+| low | A feeder was forgotten while the group had no leader | A leader looks up an absent feeder that its view lacks, in a small city too |
+| low | A distant spare died before it had a group | The coordinators' directory says that it has none |
+
+The first fixes of the last two believed any view that lacked the station. A leader or merger that was cut off from the coordinators then took a new station for a forgotten one, and `observed` was 1 with everything lost.
 
 **Cost.**
 
 - `observed` errs low: for up to ten seconds when a silent station's senders have moved, when traffic falls just as a station dies, and on an empty road while a station that has fed it is dead and not replaced.
-  "Just as" reaches back by the grace, since senders may lag by that much. It does not if the fall is more than that station's senders could explain, and the leader knows their number.
+  "Just as" reaches back by the grace, since senders may lag by that much.
 - Up to six empty messages after a router's last reading for a group. A prompt in each round to an absent station, and up to two lookups a second while a distant one is absent. A group with no readings prompts each station that has ever fed it every ten seconds or so, under any leader, and asks all its mergers about the distant ones each time.
+- One or two small log entries for each second in which readings are shed or a station is silent or absent, even if nothing is missing.
 - Two new kinds of log entry, and their fields in snapshots. Programs before 0.4.0 cannot read the first, and those before 0.6.0 the second, which is written whenever the list changes.
 
 **Test.** All but the last two rows are in internal/station/unobserved_test.go.
 
 | case | tests |
 |---|---|
-| A station is paused or dead | `TestTheReadingsThatWaitAtAPausedStationAreUnobserved`, `TestReadingsThatAStationNeverReadsAreUnobserved`, `TestStrandedSendersAreUnobservedUntilTheyOrTheirStationAreBack`, `TestAFewIrregularSendersThatAreStrandedDoNotLookLikeEmptyRoads`, `TestCopiesOfReadingsDoNotHideStrandedSenders` |
+| A station is paused or dead | `TestTheReadingsThatWaitAtAPausedStationAreUnobserved`, `TestReadingsThatAStationNeverReadsAreUnobserved`, `TestStrandedSendersAreUnobservedUntilTheyOrTheirStationAreBack`, `TestAFewIrregularSendersThatAreStrandedDoNotLookLikeEmptyRoads`, `TestCopiesOfReadingsDoNotHideStrandedSenders`, `TestLaggingSendersThatAreStrandedAreUnobserved`, `TestSendersThatAreStrandedJustAfterAFallInTrafficAreUnobserved` |
 | The leader changes | `TestStrandedSendersStayUnobservedThroughAChangeOfLeader`, `TestStrandedSendersStayUnobservedThroughTwoChangesOfLeader`, `TestSendersAreUnobservedIfTheirStationDiesTogetherWithTheLeader`, `TestStrandedSendersStayUnobservedInASuccessorLog` |
 | A polled feed | `TestAFeedIsUnobservedIfItsStationDiesBetweenTwoPolls`, `TestAPolledFeedIsUnobservedHoweverItsStationIsLost`, `TestAPolledFeedIsUnobservedIfItsStationDiesLongAfterAChangeOfLeader`, `TestAStrandedPolledFeedStaysUnobservedThroughAChangeOfLeader`, `TestAPolledFeedWhoseDistantStationDiesIsUnobserved` |
-| Nothing is lost | `TestSendersThatStopLeaveAllObserved`, `TestAFallInTrafficJustBeforeAStationDiesIsChargedOnlyIfItsSendersCouldExplainIt`, `TestARoadThatNeverHadReadingsIsObservedAfterItsLeaderHasDied` |
-| A distant station, in internal/lab/sim | `TestWhatADistantStationStrandsIsUnobservedUntilItIsBackOrReplaced`, `TestARoadThatLostAllItsSendersIsUnobservedUntilTheirDistantStationIsForgotten`, `TestARoadIsObservedIfItsSendersStationIsForgottenWhileItHasNoLeader`, `TestARoadIsObservedOnceASpareThatFedItAndNeverHadAGroupIsForgotten` |
+| Nothing is lost | `TestSendersThatStopLeaveAllObserved`, `TestARoadThatNeverHadReadingsIsObservedAfterItsLeaderHasDied` |
+| A distant or new station, in internal/lab/sim | `TestWhatADistantStationStrandsIsUnobservedUntilItIsBackOrReplaced`, `TestARoadThatLostAllItsSendersIsUnobservedUntilTheirDistantStationIsForgotten`, `TestARoadIsObservedIfItsSendersStationIsForgottenWhileItHasNoLeader`, `TestARoadIsObservedOnceASpareThatFedItAndNeverHadAGroupIsForgotten`, `TestAMergerThatHasNotHeardOfANewStationDoesNotHideWhatThatStrands`, `TestALeaderThatHasNotHeardOfANewStationDoesNotHideWhatThatStrands` |
 | JSON, in internal/station/ingest | `TestTheStationIsToldOfJSONThatIsRefusedUnread`, `TestTheStationIsToldOfAnMQTTPacketThatIsRefusedUnread`, `TestATokenPaysForTheWholeOfABodyThatItOnlyAnnounces` |
