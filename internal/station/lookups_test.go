@@ -11,6 +11,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 func TestOldResendsAreLookedUpOnDiskByAnyLeaderWhileLiveWorkGoesOn(t *testing.T) {
@@ -179,6 +180,21 @@ func TestAResendThatNearsItsHorizonIsSettledAmongManyThatAreShed(t *testing.T) {
 	w.Run(time.Second)
 	got = w.nodes[3].offer(old)
 	w.Run(time.Second)
+	expect(t, got, reading.Shed)
+}
+
+func TestAResendThatNearsItsHorizonIsShedBesideLiveReadings(t *testing.T) {
+	t.Parallel()
+	w := newTestCluster(t, 1)
+	old := w.reading(0, w.Millis())
+	w.nodes[0].offer(old)
+	w.Run(25 * time.Second)
+	got, s := new([]reading.Status), w.nodes[3]
+	s.Do(func(now node.Now) {
+		s.station.router.UrgentAllowance = 1000
+		s.station.router.Offer(now, []reading.Reading{old}, wire.Shedding{Vehicles: 1, Old: true}, func(statuses []reading.Status) { *got = statuses })
+	})
+	w.Run(limits.RoutingTimeout)
 	expect(t, got, reading.Shed)
 }
 
