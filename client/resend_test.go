@@ -1,8 +1,11 @@
 package client
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/gridline/gridline/internal/lab/known"
 )
 
 func TestALiveReadingIsNotPutOffForLongHoweverOftenItHasFailed(t *testing.T) {
@@ -29,6 +32,19 @@ func TestAResendDoesNotWaitBehindALaterBacklog(t *testing.T) {
 	unknown := old(now.Add(-time.Second), Unknown)
 	if s.retry(now, unknown, nil, false); len(s.waiting) != 4 || s.waiting[0].submission != unknown.submission {
 		t.Errorf("it is not the first of the %d that wait", len(s.waiting))
+	}
+}
+
+func TestAResendDoesNotWaitBehindTheRestOfItsOwnSubmission(t *testing.T) {
+	known.Bug(t, "a-resend-waited-behind-a-backlog")
+	s := &Sender{timerSet: true, oldSent: maxOldSent}
+	sub := s.submit(make([]Reading, 3*MaxBatch), func([]ReadingStatus) {})
+	first := s.waiting[0]
+	s.waiting = s.waiting[1:]
+	sub.statuses[0] = Unknown
+	s.retry(time.Now(), first, nil, false)
+	if place := slices.IndexFunc(s.waiting, func(a *attempt) bool { return a.tries > 0 }); place != 0 {
+		t.Errorf("it waits behind %d batches that were never sent", place)
 	}
 }
 

@@ -100,5 +100,5 @@ Each bug's file has its whole cost, and the [changelog](../CHANGELOG.md) says wh
 - Without coordinators, a group [may save nothing](bugs/a-leaders-old-copy-forgot-grantors.md) if its leader is on a copy from before a change of grantors.
 - The event ids of a stream of one query [are about 17 bytes longer](bugs/another-query-under-a-lost-ones-id.md).
 - With one coordinator and most stations down, `resume-coordinators` [gives no leases](bugs/a-forced-leader-gave-leases-beside-another.md). A group with fewer than half of its grantors saves nothing until the dead ones are forgotten.
-- A change that closely follows another [is acknowledged up to a second later](bugs/witnesses-replaced-a-file-for-each-change.md). In return `city` took about 7 cores in one run, where 0.5.0 took 9.
+- A change that closely follows another [is acknowledged up to a second later](bugs/witnesses-replaced-a-file-for-each-change.md), so 1,000 registrations one after another took 29 s in place of 6 with 20 stations. In return `city` took about 7 cores in one run, where 0.5.0 took 9.
 - A busy station [looks up some old resends](bugs/resends-never-settled.md) that it used to shed, at most one for every ten live readings.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/merger/backfill"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/city"
@@ -378,6 +379,31 @@ func TestANewQueryIsAnsweredWhileOthersKeepComing(t *testing.T) {
 	}
 	for _, r := range records[:backfill.MinSharedScan] {
 		w.wantComplete(r, 201, 201, time.Second)
+	}
+}
+
+func TestNewQueriesDoNotWaitForTheScanOfAnOlderOnesLongWindow(t *testing.T) {
+	known.Bug(t, "new-queries-held-up-each-others-backfill")
+	w := newHarness(t, options{history: 100_000})
+	w.addQuery(view.Query{Area: everywhere})
+	w.run(1500)
+	w.jitter = 10 * time.Millisecond
+	addMany := func(window int) (added []*record) {
+		for range backfill.MinSharedScan {
+			added = append(added, w.addQuery(view.Query{Area: w.randomArea(), Window: window, Epsilon: 0.05}))
+		}
+		return added
+	}
+	addMany(1500)
+	w.run(0.5)
+	var records []*record
+	for range 20 {
+		records = append(records, addMany(200)...)
+		w.run(0.2)
+	}
+	w.run(3)
+	for _, r := range records {
+		w.wantComplete(r, 1501, 1505, 2*time.Second)
 	}
 }
 

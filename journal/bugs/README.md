@@ -147,6 +147,7 @@ Of these 208, 182 are fixed. The others come first under each heading, and are t
 
 ## Hang
 
+- [After an overload, a sender's resends waited behind its backlog until it gave them up](a-resend-waited-behind-a-backlog.md) **Partly fixed.**
 - [Another query under a lost one's id had its first windows skipped, with no gap](another-query-under-a-lost-ones-id.md) **Partly fixed.**
 - [A change of the witnesses that could not end stopped all changes of queries](a-change-of-witnesses-never-ended.md)
 - [Changing a query left windows with neither an answer nor a gap](a-change-skipped-windows.md)
@@ -156,7 +157,6 @@ Of these 208, 182 are fixed. The others come first under each heading, and are t
 - [The drain of a station whose log had gone on beyond a cut waited until its frames expired](a-drain-waited-for-disputed-frames.md)
 - [While the authority was changed, a station could be cut off from its peers](a-former-authority-cut-a-station-off.md)
 - [A gateway that started before the stations gave up an hour of future windows](a-gateway-took-the-centres-clock.md)
-- [After an overload, a Go sender's resends waited behind its backlog until it gave them up](a-resend-waited-behind-a-backlog.md)
 - [A question whose gateway had died kept restarted mergers unhealthy for minutes](an-answered-question-kept-mergers-unhealthy.md)
 - [A coordinator with another cluster's folder made a node refuse every token](another-clusters-coordinator-revokes-tokens.md)
 - [A coordinator that had caught up was not taken back into the in-sync set until the next write](distant-coordinator-stayed-out-of-sync.md)
@@ -181,6 +181,7 @@ Of these 208, 182 are fixed. The others come first under each heading, and are t
 
 ## Late answers
 
+- [A new query had no answer for as long as many others kept coming](new-queries-held-up-each-others-backfill.md) **Partly fixed.**
 - [An overload went on after its peak had ended](an-overload-outlasted-its-cause.md) **Partly fixed.**
 - [Beside a dead member, a group whose uplink was full could save nothing for over 15 s](a-full-uplink-beside-a-dead-member.md) **Partly fixed.**
 - [After a reboot beside a dead member, saving resumed in 18 to 20 s and not in 15](a-reboot-delayed-a-successor.md) **Partly fixed.**
@@ -204,7 +205,6 @@ Of these 208, 182 are fixed. The others come first under each heading, and are t
 - [Queries that grew got steady ones suspended, and these did not come back](growing-queries-got-steady-ones-suspended.md)
 - [Thousands of windows that grew in one second delayed other queries' answers](growing-windows-delayed-other-answers.md)
 - [Frames that trickled in multiplied a large query's cost](late-frames-made-queries-seem-slow.md)
-- [A new query had no answer for as long as many others kept coming](new-queries-held-up-each-others-backfill.md)
 - [One group with wrong clocks made queries incomplete all over the city](one-group-led-a-mergers-time-away.md)
 - [One reader shut all others out of history](one-reader-takes-the-store.md)
 - [When a narrow link narrowed further, mergers fetched frames that were only in its queue](queued-frames-were-fetched-too.md)

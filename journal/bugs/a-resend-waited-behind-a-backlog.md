@@ -1,6 +1,6 @@
-# After an overload, a Go sender's resends waited behind its backlog until it gave them up
+# After an overload, a sender's resends waited behind its backlog until it gave them up
 
-Fixed. Hang.
+Partly fixed. Hang.
 
 **How it showed.** `bench --profile overload --node-cores 10 --peak-rate 12000000` left up to 7 million readings `unknown`. None was counted wrongly.
 A trace showed that they were of the busiest stations, and of the peak's first ten seconds, when forwarding timed out. Meanwhile the stations had looked up 64 million others and called them `late`.
@@ -10,8 +10,8 @@ A resend went to the end of it, and again each time that it was shed. So the rea
 
 **Fix.** A resend keeps its submission's place in the queue. [Three runs](an-overload-outlasted-its-cause.md) then left 262,731, 233 and 7,714 `unknown`. Only the first had a backlog as large as before. A fourth, whose overload did not end in time, left 8 million.
 Those that remain are within the [stated limit](../../docs/guarantees.md): a station that sheds live readings looks up no old ones, and this peak lasts for half of the horizon.
-The Python sender also takes old batches in turn. It was not changed, or tried with such a backlog.
+An independent review found two cases that remain. In Go a resend still waits behind the rest of its own submission, and in Python behind any backlog. A fix is left to try for each: to let resends go first.
 
 **Cost.** Old readings that were never sent wait for earlier resends.
 
-**Test.** `TestAResendDoesNotWaitBehindALaterBacklog` in client.
+**Test.** `TestAResendDoesNotWaitBehindALaterBacklog` in client. `TestAResendDoesNotWaitBehindTheRestOfItsOwnSubmission` there and `test_a_resend_does_not_wait_behind_a_backlog` in python/tests are expected to fail.

@@ -24,6 +24,7 @@ A quarter of the city on two cores showed the same, with 53. All were of the two
 Shedding took no account of a reading's age, and some met it at each of their tries.
 
 So a reading that is past a third of its horizon is now taken although other old ones are shed, up to a tenth of the station's usual load. That does not hold while live readings are shed, or in a backlog.
+The allowance is the station's and not a sender's, so one sender's backlog takes it from the others too.
 In four pairs of runs of that small city side by side, with 1 to 5% unsaved, the earlier code left 0, 101, 556 and 105,373 copies unsettled, and this left none.
 Three runs of the full city on 12 cores then saved 99.80, 99.84 and 99.74%, and settled every copy. A city that is far short of cores still leaves some unsettled, as [an overload does](an-overload-outlasted-its-cause.md).
 
@@ -32,5 +33,5 @@ And a least allowance of 1,000 a second cost small stations live readings after 
 
 **Cost.** Memory, while old resends keep coming: about 35 bytes for each reading of the seconds that they span, for up to 2 million readings in each group. A busy station may look up one old reading for every ten live ones, where it used to shed them.
 
-**Test.** `TestASteadyTrickleOfOldResendsIsAnsweredFromMemory`, `TestASecondThatIsAskedAboutStaysInMemoryThroughASendersLongestPause`, `TestAFewOldResendsAreSettledOnAMachineThatStaysBusy`
-and `TestAResendThatNearsItsHorizonIsSettledAmongManyThatAreShed` in internal/station.
+**Test.** `TestASteadyTrickleOfOldResendsIsAnsweredFromMemory`, `TestASecondThatIsAskedAboutStaysInMemoryThroughASendersLongestPause`, `TestAFewOldResendsAreSettledOnAMachineThatStaysBusy`,
+`TestAResendThatNearsItsHorizonIsSettledAmongManyThatAreShed` and `TestAResendThatNearsItsHorizonIsShedBesideLiveReadings` in internal/station.

@@ -24,6 +24,7 @@ These are single runs of that burst, for 45 s, on machines of 32 cores whose spe
 | with one sync too, and the other fix | 7 | 10 to 15 | 1.2 | 11 |
 
 **Cost.** A change that closely follows another is acknowledged up to a second later. It takes effect as soon as before.
+So changes that are made one after another take up to five times as long: with 20 stations, 1,000 registrations took 29 s, against 6 s without the pause.
 Four changes a second still cost 400 stations on one disk between one and two cores, and more with TLS, which was not measured.
 
 **Test.** `TestABurstOfChangesLeavesTheWitnessesDisksFreeMostOfTheTime` in internal/coordinator. In internal/platform/node, `TestAWitnessSyncsOnceForASetWithoutASignature`,

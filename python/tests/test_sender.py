@@ -99,6 +99,20 @@ def test_a_backlog_that_hangs_does_not_hold_up_live_readings(station):
     assert all(outcome.result().statuses == ["late"] for outcome in backlog)
 
 
+@pytest.mark.xfail(reason="known bug a-resend-waited-behind-a-backlog")
+def test_a_resend_does_not_wait_behind_a_backlog(station, monkeypatch):
+    resend_waits, sleep = threading.Event(), asyncio.sleep
+    monkeypatch.setattr(asyncio, "sleep", lambda _: sleep(0))
+    monkeypatch.setattr(gridline.sender._RetryBudget, "spend", lambda *_: resend_waits.set() or True)
+    monkeypatch.setattr(gridline.sender, "_BATCH", 1)
+    monkeypatch.setattr(gridline.sender, "_OLD_BATCHES", 1)
+    replies = iter(["unknown"])
+    only = station(lambda r: next(replies, None) or resend_waits.wait(60) and "late")
+    with sender(only) as s:
+        s.send([reading(vehicle, age_s=200) for vehicle in "abcde"])
+    assert "".join(batch[0]["vehicle"] for batch in only.got) == "abacde"
+
+
 def test_what_no_station_could_be_sent_is_shed_and_says_why():
     with gridline.Sender(["http://127.0.0.1:1"], give_up_s=3) as s:
         outcome = s.send([reading()])
