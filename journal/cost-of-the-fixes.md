@@ -91,7 +91,6 @@ Each bug's file has its whole cost, and the [changelog](../CHANGELOG.md) says wh
 
 ## Since 0.5.0
 
-- If a group's disks are lost during an outage of the coordinators, the city's history of that outage [may become void](bugs/a-lost-log-took-its-jump-with-it.md).
 - While a witness is silent, a group's row [grows with each outage](bugs/outages-pushed-out-a-doubted-jump.md). After a restart of two members it [has up to 800 bytes of earlier elections](bugs/a-second-restart-hid-a-short-jump.md).
 - A destination [stops saving in transferred slots](bugs/a-forgotten-transfer-is-not-waited-for.md) 2 to 4 s after it has lost both their home and the coordinators, or about 25 s after it has lost the home. A new log can start up to 3.5 s later just after a change of coordinator.
 - Frames that only a former member has [are served only once a member has copied them](bugs/stolen-former-member-is-believed.md), which waits for every other member, or for two minutes if one is silent. Rows have a new field.

@@ -51,6 +51,7 @@ Of these 208, 182 are fixed. The others come first under each heading, and are t
 - [Copies of two members' folders, started beside their cut-off originals, fork the log](copies-of-two-members-fork-a-log.md) **Partly fixed.**
 - [A deposed leading coordinator went on confirming its term](deposed-leader-confirms.md) **Partly fixed.**
 - [A group on three old copies sealed seconds again, although running nodes had seen them sealed](old-copies-beside-nodes-that-knew-better.md) **Partly fixed.**
+- [Old copies were not found out if their log was lost before the coordinators had saved its jump](a-lost-log-took-its-jump-with-it.md) **Partly fixed.**
 - [Stations that start from unmarked old copies before the coordinators give wrong answers until those are up](old-copies-started-before-the-coordinators.md) **No fix exists.**
 - [`observed` left out the readings that a station never read](paused-station-looked-like-empty-roads.md) **Partly fixed.**
 - [The originals of a fork stopped without reporting it](originals-stopped-without-reporting.md) **Partly fixed.**
@@ -72,7 +73,6 @@ Of these 208, 182 are fixed. The others come first under each heading, and are t
 - [Old copies that were taken after many outages were not found out](earlier-outages-hid-a-loss.md)
 - [After 32 changes of leader and an hour, a witness could no longer show that disks were old copies](elections-pushed-out-a-doubted-jump.md)
 - [Later outages or elections pushed out the jump that a silent witness could contradict](outages-pushed-out-a-doubted-jump.md)
-- [Old copies were not found out if their log was lost before the coordinators had saved its jump](a-lost-log-took-its-jump-with-it.md)
 - [A second restart hid the jump that followed old copies](a-second-restart-hid-a-short-jump.md)
 - [The GTFS bridge took entity ids for vehicles, so reports counted twice and speeds were made up](gtfs-entity-ids-taken-for-vehicles.md)
 - [One flipped bit in a file of history gave wrong numbers, or killed every node that read it](history-footer-unchecked.md)

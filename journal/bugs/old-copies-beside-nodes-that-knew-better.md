@@ -14,18 +14,19 @@ A witness may be silent until the log has been replaced or lost, so the group's 
 
 Until a node that knows better is heard, a merger that does not can still answer from the wrong frames. No fix exists for that. Take two runs that are the same up to a moment T, with the coordinators down. In one the power fails at T, and one merger stays dead. In the other the stations' disks are copied at T, more is saved, the power fails for all but that merger, which is paused, and the copies are put back. All the other nodes start at the same time from the same bytes, and hear the same. The first run must be served, so the second gets the same answers. More kinds of witness, such as gateways, would only add to the nodes that must have restarted or be silent. Meanwhile the wrong frames can also reach a merger that knows better, through another merger or a former member.
 
-The row [keeps every such jump](outages-pushed-out-a-doubted-jump.md) while a witness is silent. And if the disks are lost before the coordinators have saved the jump, [the time in which nobody watched the log counts as one](a-lost-log-took-its-jump-with-it.md).
+The row [keeps every such jump](outages-pushed-out-a-doubted-jump.md) while a witness is silent. And if the log is lost before the coordinators have saved the jump, [one remaining member's word is enough](a-lost-log-took-its-jump-with-it.md).
 
-What remains is a log whose members are all gone for good before any has told a coordinator of its jump, in the three forms below. Answers that were given from the wrong frames, and their history, then stay.
+What remains is a log whose members are all gone for good before any has told a coordinator of its jump. Answers that were given from the wrong frames, and their history, then stay.
 The same run with true disks in place of the copies leaves every remaining node with the same record and the same notes. So no fix can tell the two apart, and any would have to void good seconds in that run.
+To count the time in which nobody watched the log as a jump [was tried and undone](a-lost-log-took-its-jump-with-it.md). It left these three forms even so.
 
 - **The members never start again, and an operator replaces them.** To count the unwatched time as a jump there too was tried. `TestThePromisesHoldThroughAnyFaults` then failed with seed 1, which has no old copies:
   two members died just after a seal, and 79 s of the city's history became void, with the frames that the third member still had. In a real city that is all the hours until the operator acts. It was undone.
-- **The copies are older than the coordinators' record.** Seconds are void only from 10 s before the record on. The copies may be of any age, so a fix would have to void the city's whole history whenever a log is lost.
+- **The copies are older than the coordinators' record.** Seconds were void only from 10 s before the record on. The copies may be of any age, so a fix would have to void the city's whole history whenever a log is lost.
 - **No witness that still runs has a note from more than 3 s after the last seal that the coordinators know of.** Every node then knows just what it would if the log had ended there.
 
 Nothing is left to try.
 
 **Cost.** Three new messages, one of them about 20 bytes with each frame, and a new kind of entry. A restart of two members takes a round trip longer, or 1.5 s if a witness is down. In that case resends from the outage and the next few seconds are `unknown` meanwhile. A new member serves a merger a round trip later. Once a loss is shown, the group's windows are `incomplete` until a coordinator leads. A group's row grows by about 25 bytes with each outage, up to 32 of them unless a witness is silent. A merger that is out of touch with the coordinators gets no frames from a log that its view lacks.
 
-**Test.** `TestAMergerShowsThatAGroupsDisksAreOldCopies`, `TestGrantorsShowThatAGroupsDisksAreOldCopies`, `TestMembersThatAMergerHasShownToBeOldCopiesRememberThat`, `TestAMergerThatIsPausedWhileOldCopiesStartStillShowsWhatTheyAre`, `TestGrantorsThatAreCutOffWhileOldCopiesStartShowWhatTheyAreLater`, `TestALossThatAMergerHasShownLateOutlastsAPowerCut`, `TestAPausedMergerShowsOldCopiesThatLackNoSeal`, `TestMergersThatAreSilentForOverAnHourStillShowOldCopies`, `TestMergersThatAreSilentUntilTheLogIsReplacedStillShowOldCopies`, `TestMergersThatAreSilentUntilTheLogIsLostStillShowOldCopies` and `TestOldCopiesCallNoSavedReadingLateWhileTheMergersArePaused` in internal/lab/sim. `TestNoMergerAnswersFromOldCopiesWhileAnotherKnowsBetter`, `TestSilentMergersShowOldCopiesWhoseMembersAreReplacedBeforeTheyReport` and `TestAllSecondsAreVoidSinceCopiesThatAreOlderThanTheRecordOfALostLog` are expected to fail.
+**Test.** `TestAMergerShowsThatAGroupsDisksAreOldCopies`, `TestGrantorsShowThatAGroupsDisksAreOldCopies`, `TestMembersThatAMergerHasShownToBeOldCopiesRememberThat`, `TestAMergerThatIsPausedWhileOldCopiesStartStillShowsWhatTheyAre`, `TestGrantorsThatAreCutOffWhileOldCopiesStartShowWhatTheyAreLater`, `TestALossThatAMergerHasShownLateOutlastsAPowerCut`, `TestAPausedMergerShowsOldCopiesThatLackNoSeal`, `TestMergersThatAreSilentForOverAnHourStillShowOldCopies`, `TestMergersThatAreSilentUntilTheLogIsReplacedStillShowOldCopies`, `TestMergersThatAreSilentUntilTheLogIsLostStillShowOldCopies` and `TestOldCopiesCallNoSavedReadingLateWhileTheMergersArePaused` in internal/lab/sim. `TestNoMergerAnswersFromOldCopiesWhileAnotherKnowsBetter`, `TestSilentMergersShowOldCopiesWhoseMembersAreReplacedBeforeTheyReport`, `TestSilentMergersShowOldCopiesOfALostLogThatTheyLastSawJustAfterItsRecord` and `TestAllSecondsAreVoidSinceCopiesThatAreOlderThanTheRecordOfALostLog` are expected to fail.

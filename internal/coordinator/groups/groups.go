@@ -168,7 +168,7 @@ func (gm *Manager) nextEpoch(g view.Group, members []city.StationID, first readi
 func (gm *Manager) afterLoss(now node.Now, id city.StationID, g view.Group, members []city.StationID) view.Group {
 	next := gm.nextEpoch(g, members, max(gm.firstUnusedSecond(now, id, g, members), gm.afterLastLease(id, g)+epochLead))
 	next.LostAt = next.First
-	next.Jumps = g.WithJumps(gm.unsavedJumps(now, id, g, next.First-1)...)
+	next.Jumps = g.WithJumps(gm.unsavedJumps(id, g, next.First-1)...)
 	return vouch(g, next)
 }
 

@@ -31,9 +31,6 @@ const (
 	groupsPerTurn = 33
 )
 
-// sealsUnreported is how many seconds a log may seal between its last heartbeats and its end.
-const sealsUnreported = 3
-
 func recordingTurns(groups int) (turns int, interval time.Duration) {
 	if groups > 2*groupsPerTurn {
 		return groups / groupsPerTurn, recordEvery / 2
@@ -117,7 +114,7 @@ func (gm *Manager) replaceLostLogs(now node.Now, b *state.Batch) {
 	}
 	for _, id := range slices.Sorted(maps.Keys(gm.View.Groups)) {
 		g := gm.row(b, id)
-		if g.GivenUp || !gm.Registry.MostReport(now, id, g, reportsLoss) {
+		if g.GivenUp || !gm.Registry.MostReport(now, id, g, func(r *wire.GroupLoad) bool { return r.Lost }) {
 			continue
 		}
 		if _, leader := gm.Registry.GroupLeader(now, id); leader != nil || !gm.knowsTime(now, g.Members) {
@@ -131,8 +128,6 @@ func (gm *Manager) replaceLostLogs(now node.Now, b *state.Batch) {
 		state.Put(&b.Groups, id, gm.afterLoss(now, id, g, g.Members))
 	}
 }
-
-func reportsLoss(r *wire.GroupLoad) bool { return r.Lost }
 
 // voidLostSeconds notices a loss after the fact, when members have started from old copies and nobody has told them so in time. They sealed
 // all the seconds since the copies at once, as after an outage. Either that jump contradicts the record, or a witness has since shown them the loss.
@@ -198,21 +193,12 @@ func (gm *Manager) allWitnessesHeard(now node.Now, id city.StationID, g view.Gro
 	return !slices.ContainsFunc(node.CommitWitnesses(gm.View, id), func(name string) bool { return !gm.Registry.ByName[name].Alive(now) })
 }
 
-// unsavedJumps returns those that a lost log may have made since it was last recorded, up to its last second.
-//
-// Up to the newest seal that a member has reported, they are the jumps of that report. It is one station's word, so it counts for no earlier seconds.
-// If the disks are lost, nobody can say what the log did after that. The rest is then taken for one jump, which any witness that saw it go on contradicts.
-// That is not done for members that are merely gone, since it would make all the hours void until an operator replaced them.
-func (gm *Manager) unsavedJumps(now node.Now, id city.StationID, g view.Group, last reading.Second) (jumps []view.LogJump) {
-	if g.Sealed == 0 {
-		return nil
-	}
+// unsavedJumps returns those that a lost log has made since it was last recorded, up to its last second.
+// They came with the newest seal that a member has reported. That is one station's word, so it counts for no earlier seconds.
+func (gm *Manager) unsavedJumps(id city.StationID, g view.Group, last reading.Second) (jumps []view.LogJump) {
 	seen := gm.seals[id]
-	if !seen.holdsFor(g) {
-		seen = lastSeal{}
-	}
-	if gm.Registry.MostReport(now, id, g, reportsLoss) {
-		seen.jumps = append(slices.Clip(seen.jumps), view.Jump{From: max(g.Sealed, seen.second) + 1 + sealsUnreported, Through: last})
+	if g.Sealed == 0 || !seen.holdsFor(g) {
+		return nil
 	}
 	for _, jump := range seen.jumps {
 		jump.From, jump.Through, jump.Lost = max(jump.From, g.Sealed+1), min(jump.Through, last), false

@@ -457,8 +457,77 @@ func TestNothingIsVoidIfALostLogWasSeenToItsEnd(t *testing.T) {
 	}
 }
 
+// There are no old copies here, so every frame that the log made is right, and so is the history that was recorded from them.
+func TestNothingIsVoidIfALostLogWasSeenOnlyByItsWitnesses(t *testing.T) {
+	t.Parallel()
+	for name, lose := range map[string]func(*cluster){
+		"in an outage of the coordinators": func(c *cluster) {
+			startCoordinators := c.powerOff(c.all(view.Coordinator)...)
+			c.Run(20 * s)
+			c.emptyDisks(c.firstMembers()...)
+			startCoordinators()
+		},
+		"as their leader restarts": func(c *cluster) {
+			c.awaitRecord()
+			c.Run(7 * s)
+			c.emptyDisks(c.firstMembers()...)
+			c.powerOff(c.leader())()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			checkSeeds(t, 4, func(c *cluster) {
+				c.replaceAfter = time.Hour
+				c.settle()
+				c.expectLoss()
+				lose(c)
+				c.Run(time.Minute)
+				if g := c.firstRow(); g.LostAt == 0 || len(g.Void) > 0 {
+					c.violation("the group is %+v", g)
+				}
+			}, nil)
+		})
+	}
+}
+
+// awaitRecord returns just after the coordinators have recorded how far the first group's log has got.
+func (c *cluster) awaitRecord() {
+	before := c.firstRow().Sealed
+	if !c.await(30*s, func() bool { return c.firstRow().Sealed > before }) {
+		c.violation("the log is not recorded")
+	}
+}
+
+// The mergers' notes are hardly newer than the record, as they would be if the log had ended with the power cut.
+func TestSilentMergersShowOldCopiesOfALostLogThatTheyLastSawJustAfterItsRecord(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "old-copies-beside-nodes-that-knew-better")
+	checkSeeds(t, 4, func(c *cluster) {
+		c.replaceAfter = time.Hour
+		c.settle()
+		c.awaitRecord()
+		startCoordinators := c.powerOff(c.all(view.Coordinator)...)
+		putBack, lost := c.copyStations(), c.Second()
+		c.Run(1500 * ms)
+		heal := c.powerOff(c.all(view.Station)...)
+		c.Tap = nil
+		putBack()
+		reconnect := c.Impair(sim.Around(names(c.all(view.Merger)...)...), sim.Conditions{Cut: true})
+		heal()
+		c.Run(20 * s)
+		c.emptyStations()
+		startCoordinators()
+		c.Run(time.Minute)
+		reconnect()
+		c.Run(30 * s)
+		if g := c.firstRow(); !g.IsVoid(lost) {
+			c.violation("second %d was sealed again, and the group is %+v", lost, g)
+		}
+	}, nil)
+}
+
 func TestSilentMergersShowOldCopiesWhoseLogIsLostBeforeTheCoordinatorsReturn(t *testing.T) {
 	t.Parallel()
+	known.Bug(t, "a-lost-log-took-its-jump-with-it")
 	checkSeeds(t, 4, func(c *cluster) {
 		c.replaceAfter = time.Hour
 		c.oldCopiesBesideSilentMergersAnd(func(startCoordinators func()) {
