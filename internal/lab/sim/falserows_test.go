@@ -1,0 +1,60 @@
+package sim_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/lab/known"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// recallFalseRow has a stolen member say that the coordinators have lost a change of its group's row.
+func (c *cluster) recallFalseRow(forge func(*view.Group)) {
+	thief, row := c.firstMembers()[0], c.firstRow()
+	forge(&row)
+	c.Tap = func(from, to string, m wire.Message) {
+		if h, ok := m.(*wire.Heartbeat); ok && from == thief.Name {
+			h.SavedRevision, h.Groups = 1<<40, map[city.StationID]view.Group{c.city.Home(0): row}
+		}
+		c.observe(from, to, m)
+	}
+	c.Run(3 * s)
+	c.Tap = c.observe
+	c.Run(3 * s)
+}
+
+func TestAStolenMemberCannotRecallThatTheCitysHistoryIsVoid(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a-stolen-member-recalled-a-false-row")
+	checkSeeds(t, 4, func(c *cluster) {
+		c.settle()
+		c.recallFalseRow(func(g *view.Group) { g.Void = []view.Span{{From: 1, Through: c.Second()}} })
+		if g := c.firstRow(); len(g.Void) > 0 {
+			c.violation("%v is void", g.Void)
+		}
+	}, nil)
+}
+
+func TestAStolenMemberCannotFillARowWithJumpsWhileAWitnessIsSilent(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a-stolen-member-recalled-a-false-row")
+	const forged = 5000
+	checkSeeds(t, 4, func(c *cluster) {
+		c.replaceAfter = time.Hour
+		c.settle()
+		c.powerOff(c.all(view.Merger)[0])
+		c.Run(10 * s)
+		c.recallFalseRow(func(g *view.Group) {
+			g.Jumps = nil
+			for second := range reading.Second(forged) {
+				g.Jumps = append(g.Jumps, view.LogJump{Jump: view.Jump{From: second, Through: second}})
+			}
+		})
+		if n := len(c.firstRow().Jumps); n >= forged {
+			c.violation("the row has %d jumps", n)
+		}
+	}, nil)
+}
