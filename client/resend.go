@@ -81,10 +81,15 @@ func (a *attempt) isSurelyEarly(i int32) bool {
 // start sends an attempt, or has it wait. A resend keeps its submission's place, since behind a backlog it could wait until it is given up.
 func (s *Sender) start(now time.Time, a *attempt) {
 	if a.attempts++; !s.trySend(now, a) {
-		place := sort.Search(len(s.waiting), func(i int) bool { return s.waiting[i].began.After(a.began) })
+		place := sort.Search(len(s.waiting), func(i int) bool { return a.precedes(s.waiting[i]) })
 		s.waiting = slices.Insert(s.waiting, place, a)
 		s.setTimer()
 	}
+}
+
+// precedes orders attempts by their submissions, and within one puts the resends first.
+func (a *attempt) precedes(other *attempt) bool {
+	return a.began.Before(other.began) || a.began.Equal(other.began) && a.tries > 0 && other.tries == 0
 }
 
 func (s *Sender) setTimer() {

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/gridline/gridline/internal/lab/known"
 )
 
 func TestALiveReadingIsNotPutOffForLongHoweverOftenItHasFailed(t *testing.T) {
@@ -36,7 +34,6 @@ func TestAResendDoesNotWaitBehindALaterBacklog(t *testing.T) {
 }
 
 func TestAResendDoesNotWaitBehindTheRestOfItsOwnSubmission(t *testing.T) {
-	known.Bug(t, "a-resend-waited-behind-a-backlog")
 	s := &Sender{timerSet: true, oldSent: maxOldSent}
 	sub := s.submit(make([]Reading, 3*MaxBatch), func([]ReadingStatus) {})
 	first := s.waiting[0]

@@ -10,8 +10,9 @@ A resend went to the end of it, and again each time that it was shed. So the rea
 
 **Fix.** A resend keeps its submission's place in the queue. [Three runs](an-overload-outlasted-its-cause.md) then left 262,731, 233 and 7,714 `unknown`. Only the first had a backlog as large as before. A fourth, whose overload did not end in time, left 8 million.
 Those that remain are within the [stated limit](../../docs/guarantees.md): a station that sheds live readings looks up no old ones, and this peak lasts for half of the horizon.
-An independent review found two cases that remain. In Go a resend still waits behind the rest of its own submission, and in Python behind any backlog. A fix is left to try for each: to let resends go first.
+An independent review found two more cases. In Go a resend waited behind the rest of its own submission, and now goes first.
+In Python it still waits behind any backlog.
 
 **Cost.** Old readings that were never sent wait for earlier resends.
 
-**Test.** `TestAResendDoesNotWaitBehindALaterBacklog` in client. `TestAResendDoesNotWaitBehindTheRestOfItsOwnSubmission` there and `test_a_resend_does_not_wait_behind_a_backlog` in python/tests are expected to fail.
+**Test.** `TestAResendDoesNotWaitBehindALaterBacklog` and `TestAResendDoesNotWaitBehindTheRestOfItsOwnSubmission` in client. `test_a_resend_does_not_wait_behind_a_backlog` in python/tests is expected to fail.
