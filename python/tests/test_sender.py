@@ -99,7 +99,6 @@ def test_a_backlog_that_hangs_does_not_hold_up_live_readings(station):
     assert all(outcome.result().statuses == ["late"] for outcome in backlog)
 
 
-@pytest.mark.xfail(reason="known bug a-resend-waited-behind-a-backlog")
 def test_a_resend_does_not_wait_behind_a_backlog(station, monkeypatch):
     resend_waits, sleep = threading.Event(), asyncio.sleep
     monkeypatch.setattr(asyncio, "sleep", lambda _: sleep(0))

@@ -125,6 +125,7 @@ class Sender:
         self._grace_s, self._silence_s, self._give_up_s = grace_s, silence_s, give_up_s
         self._budget = _RetryBudget()
         self._old_batches = asyncio.Semaphore(_OLD_BATCHES)
+        self._backlog = asyncio.Semaphore(_OLD_BATCHES)  # Unsent old batches wait here first, so that resends need not wait behind them all.
         self._loop = asyncio.new_event_loop()
         self._thread = threading.Thread(target=self._loop.run_forever, name="gridline sender", daemon=True)
         self._thread.start()
@@ -192,7 +193,7 @@ class Sender:
         for failures in itertools.count(1):
             live = any(self._is_live(batch.readings[i]) for i in batch.indexes)
             station = self._pick(but=station)
-            async with contextlib.nullcontext() if live else self._old_batches:
+            async with contextlib.nullcontext() if live or resend else self._backlog, contextlib.nullcontext() if live else self._old_batches:
                 taken = await self._attempt(batch, station, resend=resend, hedge=live)
             # What no station took is sent elsewhere free of charge, since that adds no load.
             if taken:
