@@ -67,6 +67,14 @@ Logging each station's share of each second, and how far its senders lag, was no
 
 The first fixes of the last two believed any view that lacked the station. A leader or merger that was cut off from the coordinators then took a new station for a forgotten one, and `observed` was 1 with everything lost.
 
+**Where a view that is behind still hides a loss.** Another independent review showed that `observed` is wrongly 1 in these cases. Each test passes if nothing is cut off or lost.
+
+| when | expected to fail | left to try |
+|---|---|---|
+| A merger has been cut off since before a station of the city file first joined. Its directory has the group without the station, as after `forget` | `TestAMergerThatMissedAStationsFirstJoinDoesNotHideWhatThatStrands` | Believe only the coordinators that a station is forgotten |
+| The coordinators go on from disks that are older than a dead station's first join. They then lack it, as after `forget` | `TestCoordinatorsThatLostAStationsJoinDoNotHideWhatThatStrands` | Keep a row for each forgotten station, and believe only that |
+| A leader in a small city has been cut off since before a new station had a seat, and takes it to be replaced. Other senders go on | `TestALeaderThatHasNotHeardOfANewStationDoesNotTakeItToBeReplaced` | Ask the directory about a station whose group the view lacks |
+
 **Cost.**
 
 - `observed` errs low: for up to ten seconds when a silent station's senders have moved, when traffic falls just as a station dies, and on an empty road while a station that has fed it is dead and not replaced.

@@ -1,12 +1,14 @@
 package sim_test
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
@@ -29,9 +31,14 @@ func (c *cluster) roadOfALargeCity() *road {
 	c.usePartialViewsWith(24)
 	c.replaceAfter = 90 * s
 	c.settle()
+	return c.roadFarFrom(c.all(view.Station)...)
+}
+
+// roadFarFrom chooses a road to whose group one of some stations is distant.
+func (c *cluster) roadFarFrom(stations ...*machine) *road {
 	for cell := range grid.Cell(c.city.Grid.Cells()) {
 		home := c.city.Home(cell)
-		for _, m := range c.all(view.Station) {
+		for _, m := range stations {
 			knows := func(id city.StationID) bool { return c.machine(id.Name()).Knows(m.Name) }
 			if slices.ContainsFunc(c.view.Groups[home].Members, knows) {
 				continue
@@ -196,6 +203,59 @@ func TestALeaderThatHasNotHeardOfANewStationDoesNotHideWhatThatStrands(t *testin
 		r.expect(false, 5*s, 5*s)
 		r.changeLeader()
 		r.expect(false, 10*s, 20*s)
+	})
+}
+
+// The merger's view has the station's group, from the city file, but not the station, as if that had been forgotten.
+func TestAMergerThatMissedAStationsFirstJoinDoesNotHideWhatThatStrands(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "paused-station-looked-like-empty-roads")
+	checkOneSeed(t, func(c *cluster) {
+		c.usePartialViewsWith(24)
+		c.replaceAfter = 5 * time.Minute
+		late := c.machines[len(c.machines)-1]
+		late.retired = true
+		c.Run(20 * s)
+		c.cutFromCoordinators(c.all(view.Merger)[0])
+		late.retired = false
+		c.start(late)
+		c.Run(20 * s)
+		r := c.roadFarFrom(late)
+		r.Every(100*ms, func() { r.feed(late, 3) })
+		r.expect(true, 15*s, 5*s)
+		late.Kill()
+		r.expect(false, 10*s, 20*s)
+	})
+}
+
+// The coordinators no longer have the station, as if it had been forgotten.
+func TestCoordinatorsThatLostAStationsJoinDoNotHideWhatThatStrands(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "paused-station-looked-like-empty-roads")
+	checkRoads(t, func(r *road) {
+		backup := maps.Clone(r.store.Rows)
+		r.addFeeder().Kill()
+		r.expect(false, 10*s, 5*s)
+		start := r.powerOff(r.all(view.Coordinator)...)
+		r.store.Rows = backup
+		start()
+		r.expect(false, 10*s, 30*s)
+	})
+}
+
+// The station has no seat in the leader's view, as if it had been replaced.
+func TestALeaderThatHasNotHeardOfANewStationDoesNotTakeItToBeReplaced(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "paused-station-looked-like-empty-roads")
+	checkOneSeed(t, func(c *cluster) {
+		c.replaceAfter = 90 * s
+		c.settle()
+		c.addSpares()
+		r := c.roadIn(0, nil)
+		c.cutFromCoordinators(r.leader)
+		r.Every(100*ms, func() { r.feed(r.leader, 1) })
+		r.addFeeder().Kill()
+		r.expect(false, 5*s, 25*s)
 	})
 }
 
