@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/limits"
@@ -224,10 +225,20 @@ func TestResendsThatKeepComingAreLookedUpOnAHalfIdleMachine(t *testing.T) {
 	}
 }
 
-// Only station 1 knows a second of group 0's stopped log. It also leads group 1's successor, whose other voter has a slow link.
 func TestAStationWithAnIdleUplinkAnswersLookupsWhileASuccessorsOtherVoterHasASlowLink(t *testing.T) {
+	checkLookupsBesideASlowVoter(t, 20_000)
+}
+
+func TestAStationWithAThirdOfItsUplinkFreeAnswersLookupsWhileASuccessorsOtherVoterHasASlowLink(t *testing.T) {
+	known.Bug(t, "a-full-uplink-beside-a-dead-member")
+	checkLookupsBesideASlowVoter(t, 7000)
+}
+
+// Only station 1 knows a second of group 0's stopped log. It also leads group 1's successor, whose other voter has a slow link.
+// It sends about 4,500 bytes a second.
+func checkLookupsBesideASlowVoter(t *testing.T, uplink int) {
 	w := newTestCluster(t, 1)
-	w.nodes[1].stateUplink(20_000)
+	w.nodes[1].stateUplink(uplink)
 	saved := w.reading(0, w.Millis())
 	w.nodes[5].offer(saved)
 	w.Run(5 * time.Second)
