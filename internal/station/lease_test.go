@@ -32,17 +32,25 @@ func (w *testCluster) loseCoordinators(stations ...*testNode) {
 	}
 }
 
-// cutOffDestination parts group 3's members, whose views are stale, from all other stations.
-func (w *testCluster) cutOffDestination() (heal func()) {
-	reconnect := w.Impair(func(from, to string) bool {
+func (w *testCluster) findCoordinators(stations ...*testNode) {
+	for _, s := range stations {
+		s.stale, s.station.LeaseAge = false, nil
+		s.updateView()
+	}
+}
+
+func (w *testCluster) cutOffStaleStations() (reconnect func()) {
+	return w.Impair(func(from, to string) bool {
 		return from != merger && to != merger && w.node(from).stale != w.node(to).stale
 	}, sim.Conditions{Loses: 1})
+}
+
+// cutOffDestination parts group 3's members, whose views are stale, from all other stations.
+func (w *testCluster) cutOffDestination() (heal func()) {
+	reconnect := w.cutOffStaleStations()
 	return func() {
 		reconnect()
-		for _, s := range w.nodes[3:6] {
-			s.stale, s.station.LeaseAge = false, nil
-			s.updateView()
-		}
+		w.findCoordinators(w.nodes[3:6]...)
 	}
 }
 
@@ -202,4 +210,44 @@ func (w *testCluster) loseHomeWhileClocksAreBehind(behind time.Duration) {
 func TestANewLogWhoseClocksAreFarBehindClaimsNoSecondInWhichADestinationHasSaved(t *testing.T) {
 	known.Bug(t, "a-new-log-began-by-clocks-that-were-behind")
 	newTestCluster(t, 1).loseHomeWhileClocksAreBehind(2 * time.Minute)
+}
+
+func TestADestinationThatHasMissedAWholeLogClaimsNoneOfItsSeconds(t *testing.T) {
+	for name, viewIsLate := range map[string]bool{"its view comes first": false, "the next log's offer comes first": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newTestCluster(t, 1)
+			w.transferCell()
+			w.loseCoordinators(w.nodes[3:]...)
+			reconnect := w.cutOffStaleStations()
+			w.plan(0)
+			w.Run(10 * time.Second)
+			end := w.succeed(0)
+			w.Run((limits.DestinationPatience + 10) * time.Second)
+			r := w.reading(0, w.Millis())
+			got := w.nodes[0].offer(r)
+			w.Run(2 * time.Second)
+			expect(t, got, reading.Saved)
+
+			first := w.view.Groups[0].Predecessors[0]
+			w.succeed(0)
+			row := w.view.Groups[0]
+			row.Predecessors[0].Predecessors = nil
+			row.Predecessors = []view.Group{first, row.Predecessors[0]}
+			w.regroup(0, row)
+			w.Run(5 * time.Second)
+			if reconnect(); viewIsLate {
+				w.Run(3 * time.Second)
+			}
+			w.findCoordinators(w.nodes[3:6]...)
+			w.Run(3 * time.Second)
+
+			got = w.nodes[6].offer(r) // This station's plan still has the transfer.
+			if w.Run(3 * time.Second); slices.Contains(*got, reading.Late) {
+				t.Error("a saved reading is called late")
+			}
+			if destination := w.nodes[3].station.leaderOf(3).ledger; destination.Owned(0, end-1) == 0 || destination.Owned(0, end) != 0 {
+				t.Errorf("the first log ended at %d, and the destination's transfers are %+v", end, destination.Transfers(0))
+			}
+		})
+	}
 }

@@ -9,6 +9,6 @@ Fixed. Security.
 **Fix.** An honest destination now has its slots on [a lease](a-forgotten-transfer-is-not-waited-for.md), which ends at most 25 s into the new log's seconds, whatever its coordinators or its clocks say, unless [the new log's clocks are behind](a-new-log-began-by-clocks-that-were-behind.md). So the new log waits for 30 s at most, for a reply or for the second that one names. Mergers take no frame of a destination that the home's frame does not name, so a thief gains nothing by keeping the slots.
 
 **Cost.** A thief can still make a new log of such a home wait those 30 s, as can a destination that is down. The wait ends when those seconds are sealed, so a long grace adds to it.
-If a destination misses the whole of a log that began without it, it later makes empty frames of slots in that log's seconds. Mergers refuse those and report an overlap. A resend from those seconds that reaches it by an outdated route can be `late`, although it was saved and is counted.
+At first this made [a destination that had missed a whole log claim its seconds](a-destination-claimed-a-log-that-it-missed.md).
 
 **Test.** `TestAFormerDestinationCannotHoldUpItsHomesNextLog`, `TestAFormerDestinationCannotPutOffItsHomesNextLogForGood`, `TestADestinationStopsBeforeANewLogBeginsWithoutItWhateverItsCoordinatorsSay` and `TestEverySlotIsInOneFrameAfterANewLogHasBegunWithoutACutOffDestination` in internal/station.

@@ -93,7 +93,7 @@ func (l *Ledger) peerFor(epoch ownership.GroupEpoch, o Observer) *peer {
 
 // endEpoch ends all transfers to and from a peer's epoch, given the first second of a later one.
 func (l *Ledger) endEpoch(p *peer, end reading.Second, o Observer) {
-	if p.Lease != 0 {
+	if p.Lease != 0 && !p.LeaseIsLast {
 		l.extendLease(p, end-1, o)
 	}
 	p.Former = true

@@ -19,6 +19,8 @@ import (
 type Renewal struct {
 	Home    ownership.GroupEpoch
 	Through reading.Second
+	// Last keeps the end of the home's epoch from extending the lease to the first second of the next one that is known here.
+	Last bool `cbor:",omitempty"`
 }
 
 // Entry returns the encoded entry.
@@ -50,6 +52,7 @@ func (l *Ledger) HasTransferredTo(group city.StationID) bool {
 
 func (l *Ledger) renew(r Renewal, o Observer) {
 	if p := l.knownPeer(r.Home); p != nil && !p.Former {
+		p.LeaseIsLast = p.LeaseIsLast || r.Last
 		if l.extendLease(p, r.Through, o); l.closed {
 			l.returnAtEnd(p)
 		}

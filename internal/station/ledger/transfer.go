@@ -42,6 +42,7 @@ type peer struct {
 	Adopted     uint64              // how many releases from it
 	Note        []byte              `cbor:",omitempty"` // from its last offer or ack that changed anything
 	Lease       reading.Second      `cbor:",omitempty"` // the last second in which the group may have its slots: see lease.go
+	LeaseIsLast bool                `cbor:",omitempty"`
 
 	Returned reading.Second // the latest end of any transfer from any of its epochs
 	Clear    reading.Second // what Returned was when this epoch became known

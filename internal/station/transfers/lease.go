@@ -25,7 +25,8 @@ const (
 	// clocks had reached that time while the log ran, and the next log starts at least limits.EpochLead later.
 	grantAhead = limits.EpochLead - 1
 	// maxBeyondGrant is the first of those limits. The rest of the new log's wait allows for clocks that differ.
-	maxBeyondGrant = limits.DestinationPatience - 5
+	maxBeyondGrant  = limits.DestinationPatience - waitBeyondLease
+	waitBeyondLease = 5
 	// The home is asked in each round while the coordinator's lease ends within askWithin seconds, or the last grant ended that long ago.
 	askWithin = 2
 )
@@ -79,6 +80,27 @@ func (t *Manager) renewLeases(now node.Now) {
 			t.proposeStep(now, transferStep{stepRenew, held.Home.Group, held.Home.Epoch}, next.Entry(), nil)
 		}
 	}
+}
+
+// endLease comes before an entry that names an epoch of another group, and reports false if that entry must wait.
+//
+// The ledger extends a lease from an earlier epoch to that one's first second. But if the lease is long over, a log in between may have
+// begun without this group. The lease then reaches only to the end of its own epoch, which the view must tell.
+func (t *Manager) endLease(now node.Now, next ownership.GroupEpoch) bool {
+	for _, held := range t.ledger.Leases() {
+		if held.Home.Group != next.Group || held.Home.Epoch >= next.Epoch || next.First <= held.Through+waitBeyondLease {
+			continue
+		}
+		row := t.view.Groups[next.Group]
+		last := ledger.Renewal{Home: held.Home, Last: true}
+		for _, log := range row.EndedLogs() {
+			if log.Epoch == held.Home.Epoch {
+				last.Through = log.End - 1
+			}
+		}
+		return row.Epoch >= next.Epoch && t.config.Propose(now, last.Entry(), nil)
+	}
+	return true
 }
 
 // askHomes asks for the grants that are needed. The request is an empty offer.

@@ -109,10 +109,10 @@ func (t *Manager) Reconcile(now node.Now) {
 		slots := t.slotsToRelease()
 		t.dirty = len(slots) > 0
 		for _, group := range slices.Sorted(maps.Keys(slots)) {
-			if t.view.Revision < t.revisions[group] {
+			out := ledger.TransferOut{To: t.currentEpoch(group), Parts: slots[group]}
+			if t.view.Revision < t.revisions[group] || !t.endLease(now, out.To) {
 				continue
 			}
-			out := ledger.TransferOut{To: t.currentEpoch(group), Parts: slots[group]}
 			t.proposeStep(now, transferStep{stepRelease, group, out.To.Epoch}, out.Entry(), func(node.Now) { t.sendOffersTo(group) })
 		}
 	}
@@ -227,13 +227,13 @@ func (t *Manager) ReceiveOffer(now node.Now, from string, m *wire.TransferReques
 			t.config.Send(from, &wire.TransferReply{Ack: *ack})
 		}
 	}
-	if _, commit := t.ledger.Consider(m.Offer); commit {
+	if _, commit := t.ledger.Consider(m.Offer); !commit {
+		reply(now)
+	} else if t.endLease(now, m.Offer.From) {
 		t.config.Replacing(t.ledger.NoteOf(m.Offer.From), m.Offer.Note)
 		offer := m.Offer
 		offer.Lease = t.lease(now, offer.From)
 		t.proposeStep(now, transferStep{stepAdopt, offer.From.Group, offer.From.Epoch}, ledger.OfferEntry(offer), reply)
-	} else {
-		reply(now)
 	}
 }
 
