@@ -72,7 +72,7 @@ func newLeader(now node.Now, m *member) *leader {
 	l.transfers = transfers.New(transfers.Config{
 		View: s.view, Ledger: m.ledger, Stopped: m.log.Stopped, Send: s.send, Propose: l.proposeTransferStep, Begun: l.reconcileSoon,
 		Note: l.signedNote, Replacing: l.beforeReplacing, UplinkFull: s.uplinkFull,
-		Schedule: s.schedule, LeasedAt: l.leasedAt,
+		Schedule: s.schedule, Leased: m.leased, LeasedAt: l.leasedAt,
 	})
 	if m.log.FollowsRestart() {
 		l.observed.NoteRestart()

@@ -251,3 +251,26 @@ func TestADestinationThatHasMissedAWholeLogClaimsNoneOfItsSeconds(t *testing.T) 
 		})
 	}
 }
+
+// Until its first grace is over, a log has no seal that says how far its time has got.
+func TestAYoungLogWithALongGraceGrantsNoSecondOfTheLogThatReplacesIt(t *testing.T) {
+	for name, destinationsClock := range map[string]time.Duration{"right clocks": 0, "the destination's are ahead": time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			w := newTestCluster(t, 1, func(f *city.File) { f.GraceMS = city.MaxGraceMS })
+			w.transferCell()
+			for _, s := range w.nodes[3:6] {
+				s.Skew = destinationsClock
+			}
+			w.loseCoordinators(w.nodes...)
+			w.Run(3 * time.Second)
+			for _, s := range w.nodes {
+				s.station.Leased = func(_ node.Now, group city.StationID, _ uint32) bool { return group != 0 }
+			}
+			begun := w.Second() + limits.EpochLead + limits.DestinationPatience
+			w.Run(time.Minute)
+			if lease := w.nodes[3].station.leaderOf(3).ledger.Leases()[0]; lease.Through >= begun {
+				t.Errorf("a new log may begin at %d, and the destination has the slots through %d", begun, lease.Through)
+			}
+		})
+	}
+}

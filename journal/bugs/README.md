@@ -58,6 +58,7 @@ Of these 208, 182 are fixed. The others come first under each heading, and are t
 - [Originals that were started again mixed the two sides of a fork](rebooted-originals-mixed-two-logs.md) **Partly fixed.**
 - [After a snapshot is restored without notice, answers lack the readings that were saved since](snapshot-looks-like-a-power-cut.md) **No fix exists.**
 - [After `resume-coordinators`, one leader gave leases on a log that another had replaced](a-forced-leader-gave-leases-beside-another.md)
+- [A log that had sealed nothing yet granted its slots for a whole grace ahead](a-young-log-granted-a-whole-grace.md)
 - [A destination that had missed a whole log of a home claimed slots in that log's seconds](a-destination-claimed-a-log-that-it-missed.md)
 - [A fork went unnoticed if the copies were switched off before the cut healed](a-fork-was-missed-once-its-copies-were-off.md)
 - [Restarted originals denied their own fork while the third member was down](restarted-originals-denied-their-fork.md)

@@ -33,12 +33,18 @@ const (
 
 // grant returns the last second that this group grants a destination, or 0. A log that has forgotten a transfer does not renew it.
 // A destination's predecessor may still need a grant for its last seconds.
-func (t *Manager) grant(to ownership.GroupEpoch) reading.Second {
+func (t *Manager) grant(now node.Now, to ownership.GroupEpoch) reading.Second {
 	if t.config.Stopped() || !t.ledger.HasTransferredTo(to.Group) && to.Epoch >= t.view.Groups[to.Group].Epoch {
 		return 0
 	}
-	sealedIn := reading.SecondOf(t.config.Schedule.SealTime(t.ledger.Sealed()))
-	return max(sealedIn, t.ledger.SealIntent()+1) + grantAhead
+	reached := max(reading.SecondOf(t.config.Schedule.SealTime(t.ledger.Sealed())), t.ledger.SealIntent()+1)
+	if t.ledger.Sealed() < t.ledger.Self.First { // No seal has shown that time yet, and it may be a whole grace ahead.
+		if !t.config.Leased(now) {
+			return 0
+		}
+		reached = min(reached, t.config.Schedule.Second(now))
+	}
+	return reached + grantAhead
 }
 
 // noteGrant takes a home's grant. That is limited by this group's clock, since the home's leader may have been stolen.
@@ -108,7 +114,7 @@ func (t *Manager) askHomes(now node.Now) {
 	second := t.config.Schedule.Second(now)
 	for _, held := range t.ledger.Leases() {
 		if t.rememberedThrough(now, held.Home) < second+askWithin || t.granted(held.Home) < second-askWithin {
-			t.sendOffer(ownership.TransferOffer{From: t.ledger.Self, To: held.Home})
+			t.sendOffer(now, ownership.TransferOffer{From: t.ledger.Self, To: held.Home})
 		}
 	}
 }

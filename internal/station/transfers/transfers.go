@@ -39,6 +39,7 @@ type Config struct {
 	UplinkFull func(node.Now) bool
 
 	Schedule *rounds.Schedule
+	Leased   func(node.Now) bool // reports whether the leader may add to its log
 	// LeasedAt returns the Unix millisecond of the station's last lease from a coordinator.
 	LeasedAt func(node.Now) (millis int64, known bool)
 }
@@ -113,13 +114,13 @@ func (t *Manager) Reconcile(now node.Now) {
 			if t.view.Revision < t.revisions[group] || !t.endLease(now, out.To) {
 				continue
 			}
-			t.proposeStep(now, transferStep{stepRelease, group, out.To.Epoch}, out.Entry(), func(node.Now) { t.sendOffersTo(group) })
+			t.proposeStep(now, transferStep{stepRelease, group, out.To.Epoch}, out.Entry(), func(now node.Now) { t.sendOffersTo(now, group) })
 		}
 	}
 	if offers := t.ledger.Offers(); len(offers) > 0 && (now.Mono-t.repeatedAt >= slowRepeat || !t.config.UplinkFull(now)) {
 		t.repeatedAt = now.Mono
 		for _, offer := range offers {
-			t.sendOffer(offer)
+			t.sendOffer(now, offer)
 		}
 	}
 	t.renewLeases(now)
@@ -175,16 +176,16 @@ func (t *Manager) proposeStep(now node.Now, step transferStep, entry []byte, the
 	})
 }
 
-func (t *Manager) sendOffersTo(group city.StationID) {
+func (t *Manager) sendOffersTo(now node.Now, group city.StationID) {
 	for _, offer := range t.ledger.Offers() {
 		if offer.To.Group == group {
-			t.sendOffer(offer)
+			t.sendOffer(now, offer)
 		}
 	}
 }
 
 // sendOffer sends an offer to the destination's first member, which usually leads it, or to all its members if the last offer got no reply.
-func (t *Manager) sendOffer(offer ownership.TransferOffer) {
+func (t *Manager) sendOffer(now node.Now, offer ownership.TransferOffer) {
 	group := offer.To.Group
 	log, _ := t.view.Groups[group].Log(offer.To.Epoch)
 	members := log.Members
@@ -199,7 +200,7 @@ func (t *Manager) sendOffer(offer ownership.TransferOffer) {
 	}
 	if len(offer.Releases) > 0 {
 		offer.Note = t.config.Note()
-		offer.Lease = t.grant(offer.To)
+		offer.Lease = t.grant(now, offer.To)
 	}
 	for _, id := range members {
 		t.config.Send(id.Name(), &wire.TransferRequest{Offer: offer, Revision: t.view.Revision})
@@ -218,12 +219,12 @@ func (t *Manager) ReceiveOffer(now node.Now, from string, m *wire.TransferReques
 	}
 	t.revisions[m.Offer.From.Group] = max(t.revisions[m.Offer.From.Group], m.Revision)
 	t.noteGrant(now, m.Offer.From, m.Offer.Lease)
-	reply := func(node.Now) {
+	reply := func(now node.Now) {
 		if ack, _ := t.ledger.Consider(m.Offer); ack != nil {
 			if len(m.Offer.Releases) > 0 {
 				ack.Note = t.config.Note()
 			}
-			ack.Lease = t.grant(ack.To)
+			ack.Lease = t.grant(now, ack.To)
 			t.config.Send(from, &wire.TransferReply{Ack: *ack})
 		}
 	}
@@ -291,7 +292,7 @@ func (t *Manager) beginEpoch(now node.Now) {
 			begin.From = latest
 		default:
 			allReplied = false
-			t.sendOffer(ownership.TransferOffer{From: t.ledger.Self, To: peer})
+			t.sendOffer(now, ownership.TransferOffer{From: t.ledger.Self, To: peer})
 		}
 	}
 	if allReplied {
