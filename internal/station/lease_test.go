@@ -206,6 +206,10 @@ func (w *testCluster) loseHomeWhileClocksAreBehind(behind time.Duration) {
 	}
 }
 
+func TestANewLogWhoseClocksAreBehindWaitsForTheSecondThatADestinationNames(t *testing.T) {
+	newTestCluster(t, 1).loseHomeWhileClocksAreBehind(55 * time.Second)
+}
+
 // The destination replies, but the second that it names is further ahead than a new log waits.
 func TestANewLogWhoseClocksAreFarBehindClaimsNoSecondInWhichADestinationHasSaved(t *testing.T) {
 	known.Bug(t, "a-new-log-began-by-clocks-that-were-behind")

@@ -272,6 +272,10 @@ func (t *Manager) ReceiveAck(now node.Now, from string, ack ownership.TransferAc
 	}
 }
 
+// maxBeginAhead is how far into a new epoch a destination's reply can put its beginning.
+// An honest one names a second beyond limits.DestinationPatience if the epoch began by clocks that are behind.
+const maxBeginAhead reading.Second = 60
+
 // beginEpoch gives a new epoch the ownership of its home cells. Other groups may still own slots that the old epoch transferred
 // to them. So it sends each such destination an empty offer, whose ack names a second from which the destination owns none
 // of those slots. Ownership begins no earlier than the latest of these seconds.
@@ -280,16 +284,21 @@ func (t *Manager) ReceiveAck(now node.Now, from string, ack ownership.TransferAc
 // And one that the coordinators have forgotten has no lease in any of this epoch's seconds (lease.go).
 func (t *Manager) beginEpoch(now node.Now) {
 	begin := ledger.Begin{From: t.ledger.Self.First}
-	latest := t.ledger.Self.First + limits.DestinationPatience
 	allReplied := true
 	for _, group := range t.view.Groups[t.ledger.Self.Group].Destinations {
 		peer := t.currentEpoch(group)
-		switch ack, ok := t.acks[group]; {
+		ack, replied := t.acks[group]
+		replied = replied && ack.From.Epoch >= peer.Epoch
+		latest := t.ledger.Self.First + limits.DestinationPatience
+		if replied {
+			latest = t.ledger.Self.First + maxBeginAhead
+		}
+		switch {
 		case group == t.ledger.Self.Group:
-		case ok && ack.From.Epoch >= peer.Epoch && ack.Clear <= latest:
+		case replied && ack.Clear <= latest:
 			begin.From = max(begin.From, ack.Clear)
 		case t.ledger.Sealed()+1 >= latest:
-			begin.From = latest
+			begin.From = max(begin.From, latest)
 		default:
 			allReplied = false
 			t.sendOffer(now, ownership.TransferOffer{From: t.ledger.Self, To: peer})
