@@ -111,6 +111,6 @@ That condition [has since gone](bugs/a-full-uplink-beside-a-dead-member.md): the
 
 - It needs a leading coordinator, for a few seconds.
 - The seconds in doubt include the whole outage, in which nothing was saved, because nobody who is left can prove that. Windows that contain one are `incomplete` until the third member returns.
-- A successor waits for every group that has ever had slots from it. If one of those has lost two members, it waits [for 30 s](bugs/stolen-destination-holds-up-its-home.md).
+- A successor waits for every group that has ever had slots from it. If one of those has lost two members, both wait for the operator.
 - A successor has two voters until a third has caught up. If one of the two dies as the third returns, the group starts yet another.
 - A predecessor's entries name vehicles. They stay on disk until it is dropped, with the other groups' entries that share their files.

@@ -28,9 +28,8 @@ const (
 	EpochLead = 4
 	// TransferLease is for how many seconds after a coordinator's lease a group may keep slots beyond what their home has granted.
 	TransferLease = 4
-	// DestinationPatience is for how many of its seconds a new log waits for a group that may have slots of its cells.
-	// That group's lease on them is over by then.
-	DestinationPatience = 30
+	// MaxBeyondGrant is for how many seconds in all such leases can take it beyond that grant.
+	MaxBeyondGrant = 25
 	// LoadStaleAfter is the age at which the planner stops using the load in a station's heartbeat.
 	LoadStaleAfter = 3 * time.Second
 )

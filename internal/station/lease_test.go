@@ -16,9 +16,7 @@ import (
 
 // transferCell gives all of cell 0 to group 3, and lists that as the coordinators would.
 func (w *testCluster) transferCell() {
-	row := w.view.Groups[0]
-	row.Destinations = []city.StationID{3}
-	w.regroup(0, row)
+	w.setDestinations(3)
 	w.plan(0, view.Transfer{To: 3, Slots: reading.AllSlots})
 	w.Run(3 * time.Second)
 }
@@ -109,18 +107,25 @@ func TestADestinationGoesOnSavingWithEitherItsHomeOrTheCoordinators(t *testing.T
 }
 
 // Its coordinators have lost the new log, or lead beyond a cut, and go on giving it leases.
-func TestADestinationStopsBeforeANewLogBeginsWithoutItWhateverItsCoordinatorsSay(t *testing.T) {
+func TestADestinationStopsWithoutItsHomeWhateverItsCoordinatorsSay(t *testing.T) {
 	w := newTestCluster(t, 1)
 	w.transferCell()
 	for _, s := range w.nodes[3:6] {
 		s.stale = true
 	}
 	w.cutOffDestination()
-	w.succeed(0)
-	saved, _ := w.savedAtDestination((limits.DestinationPatience + 10) * time.Second)
-	if home := w.nodes[0].station.leaderOf(0).ledger; !home.Begun() || len(saved) == 0 || slices.Max(saved) >= home.Beginning() {
-		t.Errorf("the new log begins at %d, and the destination has saved readings of %v", home.Beginning(), saved)
+	first := w.succeed(0)
+	saved, _ := w.savedAtDestination(40 * time.Second)
+	if home := w.nodes[0].station.leaderOf(0).ledger; home.Begun() || len(saved) == 0 || slices.Max(saved) > first+limits.MaxBeyondGrant {
+		t.Errorf("the new log starts at %d and begins at %d, and the destination has saved readings of %v", first, home.Beginning(), saved)
 	}
+}
+
+// setDestinations changes whom group 0's row lists.
+func (w *testCluster) setDestinations(groups ...city.StationID) {
+	row := w.view.Groups[0]
+	row.Destinations = groups
+	w.regroup(0, row)
 }
 
 func TestEverySlotIsInOneFrameAfterANewLogHasBegunWithoutACutOffDestination(t *testing.T) {
@@ -128,16 +133,43 @@ func TestEverySlotIsInOneFrameAfterANewLogHasBegunWithoutACutOffDestination(t *t
 	w.transferCell()
 	w.loseCoordinators(w.nodes[3:6]...)
 	heal := w.cutOffDestination()
+	w.setDestinations()
+	w.plan(0)
+	w.Run(4 * time.Second) // Coordinators that have forgotten it start no log within its lease.
 	first := w.succeed(0)
 	w.handOver(0, 0)
 	w.drive(everywhere...)
-	w.Run((limits.DestinationPatience + 10) * time.Second)
+	w.Run(40 * time.Second)
 	begun := w.nodes[0].station.leaderOf(0).ledger.Beginning()
-	if begun != first+limits.DestinationPatience {
+	if begun != first {
 		t.Fatalf("the log starts at %d, and owns its cells from %d", first, begun)
 	}
 	w.handOver(0, begun)
 	heal()
+	w.Run(10 * time.Second)
+	last := w.stop()
+	w.fetch()
+	w.audit(firstSecond, last)
+}
+
+func TestEverySlotIsInOneFrameAfterANewLogHasWaitedBeyondADestinationsLease(t *testing.T) {
+	w := newTestCluster(t, 1)
+	w.transferCell()
+	w.loseCoordinators(w.nodes[3:6]...)
+	heal := w.cutOffDestination()
+	w.succeed(0)
+	w.handOver(0, 0)
+	w.drive(everywhere...)
+	w.Run(40 * time.Second)
+	home := w.nodes[0].station.leaderOf(0).ledger
+	if home.Begun() {
+		t.Fatal("the new log has begun without the destination")
+	}
+	heal()
+	if w.Run(2 * time.Second); !home.Begun() {
+		t.Fatal("the new log still waits")
+	}
+	w.handOver(0, home.Beginning())
 	w.Run(10 * time.Second)
 	last := w.stop()
 	w.fetch()
@@ -186,7 +218,7 @@ func TestAForgottenDestinationWhoseClocksAreAheadSavesNothingInANewLogsSeconds(t
 }
 
 // loseHomeWhileClocksAreBehind gives group 0 a new log by wrong clocks. It fails if that claims a second in which the destination has saved.
-func (w *testCluster) loseHomeWhileClocksAreBehind(behind time.Duration) {
+func (w *testCluster) loseHomeWhileClocksAreBehind(behind, silence time.Duration) {
 	w.transferCell()
 	w.Run(behind)
 	w.Tap = nil // The two logs of the home overlap too.
@@ -200,6 +232,12 @@ func (w *testCluster) loseHomeWhileClocksAreBehind(behind time.Duration) {
 		s.Skew = -behind
 		s.start()
 	}
+	if silence > 0 {
+		w.loseCoordinators(w.nodes[3:6]...)
+		heal := w.cutOffDestination()
+		w.Run(silence)
+		heal()
+	}
 	w.Run(behind)
 	if home := w.nodes[0].station.leaderOf(0).ledger; !home.Begun() || home.Beginning() <= slices.Max(saved) {
 		w.t.Errorf("the new log owns its cells from %d, and the destination has saved readings of %v", home.Beginning(), slices.Compact(saved))
@@ -207,13 +245,16 @@ func (w *testCluster) loseHomeWhileClocksAreBehind(behind time.Duration) {
 }
 
 func TestANewLogWhoseClocksAreBehindWaitsForTheSecondThatADestinationNames(t *testing.T) {
-	newTestCluster(t, 1).loseHomeWhileClocksAreBehind(55 * time.Second)
+	newTestCluster(t, 1).loseHomeWhileClocksAreBehind(55*time.Second, 0)
 }
 
-// The destination replies, but the second that it names is further ahead than a new log waits.
+// The destination replies, but the second that it names is as far ahead as a thief's might be.
 func TestANewLogWhoseClocksAreFarBehindClaimsNoSecondInWhichADestinationHasSaved(t *testing.T) {
-	known.Bug(t, "a-new-log-began-by-clocks-that-were-behind")
-	newTestCluster(t, 1).loseHomeWhileClocksAreBehind(2 * time.Minute)
+	newTestCluster(t, 1).loseHomeWhileClocksAreBehind(2*time.Minute, 0)
+}
+
+func TestANewLogWhoseClocksAreBehindClaimsNoSecondInWhichASilentDestinationHasSaved(t *testing.T) {
+	newTestCluster(t, 1).loseHomeWhileClocksAreBehind(40*time.Second, 90*time.Second)
 }
 
 func TestADestinationThatHasMissedAWholeLogClaimsNoneOfItsSeconds(t *testing.T) {
@@ -225,14 +266,16 @@ func TestADestinationThatHasMissedAWholeLogClaimsNoneOfItsSeconds(t *testing.T) 
 			reconnect := w.cutOffStaleStations()
 			w.plan(0)
 			w.Run(10 * time.Second)
+			w.setDestinations()
 			end := w.succeed(0)
-			w.Run((limits.DestinationPatience + 10) * time.Second)
+			w.Run(40 * time.Second)
 			r := w.reading(0, w.Millis())
 			got := w.nodes[0].offer(r)
 			w.Run(2 * time.Second)
 			expect(t, got, reading.Saved)
 
 			first := w.view.Groups[0].Predecessors[0]
+			w.setDestinations(3)
 			w.succeed(0)
 			row := w.view.Groups[0]
 			row.Predecessors[0].Predecessors = nil
@@ -257,7 +300,7 @@ func TestADestinationThatHasMissedAWholeLogClaimsNoneOfItsSeconds(t *testing.T) 
 }
 
 // Until its first grace is over, a log has no seal that says how far its time has got.
-func TestAYoungLogWithALongGraceGrantsNoSecondOfTheLogThatReplacesIt(t *testing.T) {
+func TestAYoungLogWithALongGraceGrantsNoFurtherAheadThanAnyOther(t *testing.T) {
 	for name, destinationsClock := range map[string]time.Duration{"right clocks": 0, "the destination's are ahead": time.Minute} {
 		t.Run(name, func(t *testing.T) {
 			w := newTestCluster(t, 1, func(f *city.File) { f.GraceMS = city.MaxGraceMS })
@@ -270,10 +313,10 @@ func TestAYoungLogWithALongGraceGrantsNoSecondOfTheLogThatReplacesIt(t *testing.
 			for _, s := range w.nodes {
 				s.station.Leased = func(_ node.Now, group city.StationID, _ uint32) bool { return group != 0 }
 			}
-			begun := w.Second() + limits.EpochLead + limits.DestinationPatience
+			limit := w.Second() + limits.EpochLead + limits.MaxBeyondGrant
 			w.Run(time.Minute)
-			if lease := w.nodes[3].station.leaderOf(3).ledger.Leases()[0]; lease.Through >= begun {
-				t.Errorf("a new log may begin at %d, and the destination has the slots through %d", begun, lease.Through)
+			if lease := w.nodes[3].station.leaderOf(3).ledger.Leases()[0]; lease.Through > limit {
+				t.Errorf("the destination has the slots through %d, and should stop by %d", lease.Through, limit)
 			}
 		})
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -121,6 +122,7 @@ func TestAFormerDestinationCannotPutOffItsHomesNextLogForGood(t *testing.T) {
 }
 
 func TestAFormerDestinationCannotHoldUpItsHomesNextLog(t *testing.T) {
+	known.Bug(t, "stolen-destination-holds-up-its-home")
 	w := newTestCluster(t, 1)
 	w.listThiefAsDestination()
 	w.plan(0, view.Transfer{To: thief, Slots: reading.AllSlots})

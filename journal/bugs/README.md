@@ -58,6 +58,7 @@ Of these 208, 182 are fixed. The others come first under each heading, and are t
 - [Originals that were started again mixed the two sides of a fork](rebooted-originals-mixed-two-logs.md) **Partly fixed.**
 - [After a snapshot is restored without notice, answers lack the readings that were saved since](snapshot-looks-like-a-power-cut.md) **No fix exists.**
 - [After `resume-coordinators`, one leader gave leases on a log that another had replaced](a-forced-leader-gave-leases-beside-another.md)
+- [A new log whose clocks were behind gave up on a destination, and claimed seconds in which that had saved readings](a-new-log-gave-up-on-a-destination.md)
 - [A log that had sealed nothing yet granted its slots for a whole grace ahead](a-young-log-granted-a-whole-grace.md)
 - [A destination that had missed a whole log of a home claimed slots in that log's seconds](a-destination-claimed-a-log-that-it-missed.md)
 - [A fork went unnoticed if the copies were switched off before the cut healed](a-fork-was-missed-once-its-copies-were-off.md)
@@ -125,7 +126,7 @@ Of these 208, 182 are fixed. The others come first under each heading, and are t
 
 - [One stolen member can make the whole city's history void, or fill its group's row](a-stolen-member-recalled-a-false-row.md) **Open.**
 - [A node that started from its saved view accepted a token that had been revoked while it was down](revoked-token-on-a-saved-view.md) **Partly fixed.**
-- [A stolen station that had once had slots of a home could hold up that home's next log](stolen-destination-holds-up-its-home.md)
+- [A stolen station that has once had slots of a home can hold up that home's next log](stolen-destination-holds-up-its-home.md) **Partly fixed.**
 - [A stolen station is still believed about groups that it has left](stolen-former-member-is-believed.md) **Partly fixed.**
 - [`/v1/cells` showed a lone vehicle to a token that cannot ask](cells-show-a-lone-vehicle.md)
 - [A compaction wrote back the bins that `history rm` had removed](compaction-revives-removed-history.md)

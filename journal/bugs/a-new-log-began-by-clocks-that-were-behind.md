@@ -24,9 +24,6 @@ Refusing while the centre's clocks contradict the stations' was weighed, and not
 One thing is left to try. Grantors and mergers that have kept running remember a log's last seals, and could report their age as members do.
 When they have all restarted too, nothing on this side differs from a city whose clocks are right, and no rule can tell.
 
-Such a log also overrules a destination of its slots that names a second over 60 s ahead, or is silent for 30 s, since [that may be stolen](stolen-destination-holds-up-its-home.md). What the destination saved after the old log's last seconds, up to 25 s of readings, is then missing from answers, and is not marked later.
-Before slots had leases, the new log waited for that second. To do so again would let a thief hold it up for good.
-
 **Cost.** None while the clocks are right and the leader stays. After a change of leader, the log that follows a lost one can begin up to about 20 s later than before, and 70 s with 400 stations.
 If the clocks of a group's majority have stepped back, its next log waits for the time that they had, and for what has passed since. A lost log now stays in its row for good, as a replaced one does.
 A stolen member can make its group's seconds since a successor began `incomplete`, as it could after `replace-group`. So can one that has since left the group, while the row remembers that log.
@@ -37,4 +34,3 @@ Heartbeats and rows have one more optional field each.
 **Test.** `TestNoAnswerLacksReadingsWhenAGroupIsReplacedWhileClocksAreBehind`, `...WhenALogIsLostWhileClocksAreBehind` and `...WhenASuccessorBeginsWhileClocksAreBehind`, and
 `TestTheSecondsOfALogThatClocksEndedTooEarlyAreIncompleteOnceItIsHeard`, in internal/lab/sim. `TestNoAnswerLacksReadingsWhileNothingShowsThatAllClocksAreBehindALog` is expected to fail.
 So is `TestAStolenMemberCannotMakeTheSecondsOfASuccessorIncomplete` in internal/coordinator.
-So is `TestANewLogWhoseClocksAreFarBehindClaimsNoSecondInWhichADestinationHasSaved` in internal/station, where `TestANewLogWhoseClocksAreBehindWaitsForTheSecondThatADestinationNames` passes.

@@ -3,7 +3,7 @@
 Fixed. Wrong answer.
 
 **How it showed.** In an independent review's test, with a grace of a minute or two. A log is replaced within its first grace, while it is cut off with a destination.
-That went on saving until the grace was over, long after [the new log had begun without it](stolen-destination-holds-up-its-home.md). No release had this.
+That went on saving until the grace was over, long after a new log that did not wait for it had begun. No release had this.
 
 **Cause.** A [grant](a-forgotten-transfer-is-not-waited-for.md) goes by the time of the last seal. A new ledger counts the second before its first as sealed, although that second's grace has only begun.
 
@@ -11,4 +11,4 @@ That went on saving until the grace was over, long after [the new log had begun 
 
 **Cost.** None.
 
-**Test.** `TestAYoungLogWithALongGraceGrantsNoSecondOfTheLogThatReplacesIt` in internal/station.
+**Test.** `TestAYoungLogWithALongGraceGrantsNoFurtherAheadThanAnyOther` in internal/station.

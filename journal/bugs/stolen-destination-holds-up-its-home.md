@@ -1,14 +1,19 @@
-# A stolen station that had once had slots of a home could hold up that home's next log
+# A stolen station that has once had slots of a home can hold up that home's next log
 
-Fixed. Security.
+Partly fixed. Security.
 
-**How it showed.** In an independent review, and then in tests. A new log owned its cells only from a second that all its former destinations had named. One that named a second in the next year put it off until then, even after the thief was gone. One that did not reply held it up for as long as the thief led its group. Readings were not acknowledged meanwhile, and no answer was wrong.
+**How it showed.** In an independent review, and then in tests. A new log owns its cells only from a second that all its former destinations have named. One that named a second in the next year put it off until then, even after the thief was gone. One that does not reply holds it up for as long as the thief leads its group. Readings are not acknowledged meanwhile, and no answer is wrong.
 
-**Cause.** The new log cannot know which slots the old one had transferred, so it asks every group that has ever had any. Silence could not be told from that of an honest destination which is cut off, and still saves readings in those slots.
+**Cause.** The new log cannot know which slots the old one had transferred, so it asks every group that has ever had any. Silence cannot be told from that of an honest destination which is cut off, and has saved readings in those slots.
 
-**Fix.** An honest destination now has its slots on [a lease](a-forgotten-transfer-is-not-waited-for.md), which ends at most 25 s into the new log's seconds, whatever its coordinators or its clocks say, unless [the new log's clocks are behind](a-new-log-began-by-clocks-that-were-behind.md). So the new log waits for 30 s at most for a reply, and for 60 s at most for the second that one names. Mergers take no frame of a destination that the home's frame does not name, so a thief gains nothing by keeping the slots.
+**Fix.** A second more than a minute ahead is not taken, and the group is asked again. So the wait ends when the stolen station is drained or replaced.
 
-**Cost.** A thief can still make a new log of such a home wait those 60 s, and a destination that is down 30 s. The wait ends when those seconds are sealed, so a long grace adds to it.
-At first this made [a destination that had missed a whole log claim its seconds](a-destination-claimed-a-log-that-it-missed.md).
+A limit on the wait was built, and undone. An honest destination's [lease](a-forgotten-transfer-is-not-waited-for.md) ends 25 s after the home's last grant, so the new log began without it after 30 s.
+That ended the hold-up, but [gave wrong answers with honest nodes](a-new-log-gave-up-on-a-destination.md) if the new log's clocks were behind, which is worse. A longer limit only needs clocks that are further behind.
+Nor would it help to time the wait by the monotonic clock. That shows that the destination has stopped, but the log must know in which second it stopped, and only the destination and the lost log know that.
 
-**Test.** `TestAFormerDestinationCannotHoldUpItsHomesNextLog`, `TestAFormerDestinationCannotPutOffItsHomesNextLogForGood`, `TestADestinationStopsBeforeANewLogBeginsWithoutItWhateverItsCoordinatorsSay` and `TestEverySlotIsInOneFrameAfterANewLogHasBegunWithoutACutOffDestination` in internal/station.
+What is left to try is to strike a group off the list once its slots are back. That needs the home's log to promise, durably, that no leader with an older plan will transfer to it again. It would not help against a thief that still has slots.
+
+**Cost.** None.
+
+**Test.** `TestAFormerDestinationCannotPutOffItsHomesNextLogForGood` and `TestANewLogBeginsHoweverLongAnHonestDestinationWasAway` in internal/station. `TestAFormerDestinationCannotHoldUpItsHomesNextLog` there is expected to fail.

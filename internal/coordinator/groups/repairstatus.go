@@ -67,7 +67,7 @@ func (gm *Manager) describeLog(now node.Now, id city.StationID, g view.Group) st
 				"Start some of %v, or drain and forget those that will not return.", gm.View.Grantors(id), gm.unheardGrantors(id))
 		}
 		if leader.Begun == 0 && len(g.Destinations) > 0 {
-			return fmt.Sprintf("Its new log waits to hear from groups %v, which may have slots of its cells, for at most %d s.", g.Destinations, limits.DestinationPatience)
+			return fmt.Sprintf("Its new log waits to hear from groups %v, which may have slots of its cells.", g.Destinations)
 		}
 		return ""
 	}

@@ -13,7 +13,7 @@ import (
 // So another group simply takes back, from that second, the slots that it had transferred to the old epoch. But
 // slots that the old epoch had transferred out are still in use by groups that may learn of the change much later.
 // So the new epoch owns nothing until every group that may be among those has committed the
-// change, and has said from which second it owns none of those slots, or until its lease on them must be over.
+// change, and has said from which second it owns none of those slots. One that the coordinators have forgotten is stopped by its lease.
 //
 // If the old epoch's log survives, transfers with it are wound up by the usual offers, so that every slot ends up with a frame
 // for every second. Those offers can only send slots back to their homes.

@@ -10,7 +10,7 @@ import (
 
 // A destination has a home's slots on a lease, which is counted in the seconds of readings and so needs no clock here.
 // Beyond the lease's last second it does not own them: it saves nothing in them, and its frames leave them out.
-// So a destination that is cut off stops by itself, and a new log of the home does not depend on its word (transfers/lease.go).
+// So a destination that is cut off stops by itself, even if a new log of the home does not know of it (transfers/lease.go).
 //
 // When a lease is renewed late, the destination makes empty frames for the seconds between. It does not leave that to the home, by giving
 // the slots back from the lease's end. For its disks may be old copies that have lost renewals and readings, and then only its own frames become void.

@@ -10,13 +10,13 @@ import (
 	"github.com/gridline/gridline/internal/station/ledger"
 )
 
-// A home's new log cannot rely on hearing from every destination. One may be silent because it is stolen, and the coordinators
-// may have lost the transfer. So a destination has slots only on a lease (ledger/lease.go).
+// A home's new log waits for every destination in its row, but the coordinators may have lost the transfer.
+// So a destination has slots only on a lease (ledger/lease.go).
 //
 // The home grants it, through a second that is before the first of any later log. That is only a few seconds ahead, and
 // a home may be overloaded or without a leader for longer. So the destination goes on beyond the grant, within two limits:
 //
-//   - It stops before a new log that knows of it has given up waiting for it.
+//   - It stops limits.MaxBeyondGrant seconds later, whatever its coordinators or its clocks say.
 //   - It needs a recent lease from a coordinator, whose view lists it for the home's present epoch. Coordinators that have
 //     lost the transfer are in a later term, and start no log within the last term's leases (coordinator/groups).
 
@@ -24,9 +24,6 @@ const (
 	// grantAhead is how far a grant reaches beyond the time of the home's last seal or seal intent. The members'
 	// clocks had reached that time while the log ran, and the next log starts at least limits.EpochLead later.
 	grantAhead = limits.EpochLead - 1
-	// maxBeyondGrant is the first of those limits. The rest of the new log's wait allows for clocks that differ.
-	maxBeyondGrant  = limits.DestinationPatience - waitBeyondLease
-	waitBeyondLease = 5
 	// The home is asked in each round while the coordinator's lease ends within askWithin seconds, or the last grant ended that long ago.
 	askWithin = 2
 )
@@ -76,7 +73,7 @@ func (t *Manager) rememberedThrough(now node.Now, home ownership.GroupEpoch) rea
 // lease returns the last second in which the group may have a home's slots. That is never 0, which the ledger takes for no limit.
 func (t *Manager) lease(now node.Now, home ownership.GroupEpoch) reading.Second {
 	granted := t.granted(home)
-	return max(1, granted, min(granted+maxBeyondGrant, t.rememberedThrough(now, home)))
+	return max(1, granted, min(granted+limits.MaxBeyondGrant, t.rememberedThrough(now, home)))
 }
 
 // renewLeases logs the leases that have grown.
@@ -90,11 +87,12 @@ func (t *Manager) renewLeases(now node.Now) {
 
 // endLease comes before an entry that names an epoch of another group, and reports false if that entry must wait.
 //
-// The ledger extends a lease from an earlier epoch to that one's first second. But if the lease is long over, a log in between may have
-// begun without this group. The lease then reaches only to the end of its own epoch, which the view must tell.
+// The ledger extends a lease from an earlier epoch to that one's first second. But if the lease ends before that, a log in between may have
+// begun without this group, if the coordinators had forgotten it. The lease then reaches only to the end of its own epoch,
+// which the view must tell.
 func (t *Manager) endLease(now node.Now, next ownership.GroupEpoch) bool {
 	for _, held := range t.ledger.Leases() {
-		if held.Home.Group != next.Group || held.Home.Epoch >= next.Epoch || next.First <= held.Through+waitBeyondLease {
+		if held.Home.Group != next.Group || held.Home.Epoch >= next.Epoch || next.First <= held.Through+1 {
 			continue
 		}
 		row := t.view.Groups[next.Group]

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/ownership"
@@ -272,34 +271,25 @@ func (t *Manager) ReceiveAck(now node.Now, from string, ack ownership.TransferAc
 	}
 }
 
-// maxBeginAhead is how far into a new epoch a destination's reply can put its beginning.
-// An honest one names a second beyond limits.DestinationPatience if the epoch began by clocks that are behind.
+// maxBeginAhead is how far in the future a new epoch may set its beginning, which cannot be undone.
+// A destination that names a later second may have been stolen, and is asked again.
 const maxBeginAhead reading.Second = 60
 
 // beginEpoch gives a new epoch the ownership of its home cells. Other groups may still own slots that the old epoch transferred
 // to them. So it sends each such destination an empty offer, whose ack names a second from which the destination owns none
 // of those slots. Ownership begins no earlier than the latest of these seconds.
 //
-// A destination that is silent, or names a distant second, may have been stolen. It is waited for only until its lease is long over.
-// And one that the coordinators have forgotten has no lease in any of this epoch's seconds (lease.go).
+// The wait has no limit. A destination's lease does run out, but if this epoch's clocks are behind, nothing here tells in which second.
+// One that the coordinators have forgotten is not asked, and is stopped by its lease alone (lease.go).
 func (t *Manager) beginEpoch(now node.Now) {
 	begin := ledger.Begin{From: t.ledger.Self.First}
+	latest := max(t.ledger.Self.First, t.ledger.Sealed()) + maxBeginAhead
 	allReplied := true
 	for _, group := range t.view.Groups[t.ledger.Self.Group].Destinations {
 		peer := t.currentEpoch(group)
-		ack, replied := t.acks[group]
-		replied = replied && ack.From.Epoch >= peer.Epoch
-		latest := t.ledger.Self.First + limits.DestinationPatience
-		if replied {
-			latest = t.ledger.Self.First + maxBeginAhead
-		}
-		switch {
-		case group == t.ledger.Self.Group:
-		case replied && ack.Clear <= latest:
+		if ack, ok := t.acks[group]; ok && ack.From.Epoch >= peer.Epoch && ack.Clear <= latest {
 			begin.From = max(begin.From, ack.Clear)
-		case t.ledger.Sealed()+1 >= latest:
-			begin.From = max(begin.From, latest)
-		default:
+		} else if group != t.ledger.Self.Group {
 			allReplied = false
 			t.sendOffer(now, ownership.TransferOffer{From: t.ledger.Self, To: peer})
 		}
