@@ -48,12 +48,38 @@ A quarter of the city was whole after 2 s on three cores, of which half were idl
 So the 30 s were met in every run with about half of the cores idle under the usual load, and in only some with a third.
 
 In the last run of the table the senders fell 17 s behind, and nothing of five seconds was saved. Ten to twenty seconds after the peak, a third of the stations still shed live readings.
-The simulation shows a like case: senders stall for 5 s during a peak, and a load that fitted is saved in full only after 28 s. The likely cause is that the limit begins anew from a demand that was low during the stall, and then rises by 1% a round.
+The simulation shows a like case: senders stall for 5 s during a peak, and a load that fitted is saved in full only after 28 s. Its trace shows that the limit begins anew from a usual demand that fell during the stall, and then rises by 3% a round.
 One try let the usual demand fall six times more slowly. Of six such cases it helped two and harmed three, so it was not kept.
-Left to try: to keep the usual demand from before a surge until that is over, and to shed by a quota in each round in place of a share.
+
+Traces of a quarter of the city, with its nodes on two cores, then showed two ways in which an overload lasts.
+
+- **The senders fall behind, and a station forgets its usual load.** While they offer only old readings, the live demand is next to nothing, and the usual demand follows it down.
+  One station's had fallen to 4,700 a second when its real 63,000 came back. It took that for a surge, and held its limit at 11,000, while other stations spent the spare cores on old readings.
+  A shortage at such a time also cuts the limit to the demand of the moment: from 19,700 to 1,000 in two rounds, at another station.
+- **The senders keep up, and the stations do not.** The cores are never idle in the 30 s after the peak, although the busiest stations shed most of their live readings and few old ones are taken.
+  Those stations' work waits for 0.5 to 4 s, and 10 to 30 M readings end as `unknown`. What takes the cores then is not known.
+  In one short profile, from 5 s after the peak, the ten busiest stations together got only about a fifth of a core. A sixth of that went on remembering which readings they had shed (`shedSet`).
+
+A second try mended the first of these. The usual demand did not fall during a shortage, or while old readings outnumbered live ones. It was a plain mean over a station's first rounds.
+And a limit that had fallen while senders were behind went back to its first value in the next calm round. With that, the three tests that are expected to fail passed, as did the stations' long tests.
+Six simulated cases were all at 99% or more from 4 s after the peak, where one had needed 16 s. But on real processes it was no better, so it was not kept.
+These are all the pairs, each run side by side with `--stations 100 --queries 1250 --node-cores 2`, 500,000 readings a second and a peak of six times that. Other work shared the machine. No answer was wrong.
+
+| pair | senders behind, s | saved 30 s after the peak, %: without, with | `unknown` or `expired`, M: without, with |
+|---|---|---|---|
+| with an earlier form, which only kept the usual demand and took the mean | 10 | 81, **100** from 22 s | 1.1, 4.8 |
+| with the try | 2 | 43, 71 | 44, 30 |
+| the same | 0.2 | 64, 64 | 34, 40 |
+| the same | 0.4 | 84, 88 | 18, 26 |
+| the same, at 430,000 a second | 0 | 80, 55 | 23, 33 |
+
+Only the first pair was of the first kind. In four of the five, more readings were left without a final status. Perhaps the higher limits take cores that the stations do not have.
+
+Left to try: to profile all the nodes in the second kind and mend it, and then to repeat this try, first in its earlier form. Also to shed by a quota in each round in place of a share.
 
 **Cost.** Memory for those seconds. The resends that an overload leaves are settled more slowly, so more of them may reach the horizon. Two runs just before this change left 0 and 151,809 `unknown` or `expired`.
 
 **Test.** `TestALoadThatFittedBeforeAPeakIsSavedInFullSoonAfterIt` and `TestAnOverloadShedsWhatDoesNotFitAndEndsWhenItsCauseDoes` in internal/station. In internal/station/admission,
 `TestAStationThatLostItsGroupsInAPauseTakesTheirReadingsWhenItLeadsAgain`, `TestTheUsualLoadIsTakenAsSoonAsASurgeAndItsShortageAreOver` and `TestALimitRisesEverFasterWhileNothingWaits`.
-`TestALoadThatFittedIsSavedInFullSoonAfterAPeakInWhichItsSendersStalled` in internal/station is expected to fail.
+`TestALoadThatFittedIsSavedInFullSoonAfterAPeakInWhichItsSendersStalled` in internal/station is expected to fail. So are
+`TestTheUsualLoadIsNoSurgeWhenItsSendersHaveCaughtUp` and `TestALimitThatFellWhileSendersWereBehindEndsWithTheShortage` in internal/station/admission.

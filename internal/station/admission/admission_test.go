@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 )
@@ -260,5 +261,39 @@ func TestDecodingIsLimitedOnlyWhileSheddingIsNotEnough(t *testing.T) {
 	s.offer(100_000, 20)
 	if s.offer(7000, 5); s.DecodingLimit() != 0 {
 		t.Errorf("after the flood it decodes only %.0f readings a second", s.DecodingLimit())
+	}
+}
+
+// replay has the server's senders offer old readings, and hardly any live ones, for some seconds. Its cores are full, and its timers late.
+func (s *server) replay(seconds int, delay time.Duration) {
+	for range 2 * seconds {
+		s.NoteOffered(100, 100_000)
+		s.now.Mono += 500 * time.Millisecond
+		s.NoteDelay(s.now, delay)
+		s.EndRound(s.now)
+	}
+}
+
+func TestTheUsualLoadIsNoSurgeWhenItsSendersHaveCaughtUp(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "an-overload-outlasted-its-cause")
+	s := &server{capacity: 100_000}
+	s.offer(60_000, 30)
+	s.replay(30, 0)
+	if shed := s.crowd(60_000, 10, 100*time.Millisecond); shed > 0 {
+		t.Errorf("it sheds %.2f of its usual load", shed.Fraction())
+	}
+}
+
+func TestALimitThatFellWhileSendersWereBehindEndsWithTheShortage(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "an-overload-outlasted-its-cause")
+	s := &server{capacity: 100_000}
+	s.offer(60_000, 30)
+	s.crowd(60_000, 1, 300*time.Millisecond)
+	s.replay(3, 300*time.Millisecond)
+	s.crowd(60_000, 1, 0)
+	if shed := s.crowd(60_000, 10, 0); shed > 0 {
+		t.Errorf("a second after the shortage it sheds %.2f of its usual load", shed.Fraction())
 	}
 }
