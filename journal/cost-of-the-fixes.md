@@ -102,3 +102,4 @@ Each bug's file has its whole cost, and the [changelog](../CHANGELOG.md) says wh
 - With one coordinator and most stations down, `resume-coordinators` [gives no leases](bugs/a-forced-leader-gave-leases-beside-another.md). A group with fewer than half of its grantors saves nothing until the dead ones are forgotten.
 - A change that closely follows another [is acknowledged up to a second later](bugs/witnesses-replaced-a-file-for-each-change.md), so 1,000 registrations one after another took 29 s in place of 6 with 20 stations. In return `city` took about 7 cores in one run, where 0.5.0 took 9.
 - A busy station [looks up some old resends](bugs/resends-never-settled.md) that it used to shed, at most one for every ten live readings.
+- During a burst of new queries, those with long windows [share the scan with the others](bugs/new-queries-held-up-each-others-backfill.md). In the merger's tests a window of 1,500 s took 3.3 s, against 4.9 s at first and 2.3 s when it held the others up.

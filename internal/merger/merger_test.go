@@ -382,6 +382,36 @@ func TestANewQueryIsAnsweredWhileOthersKeepComing(t *testing.T) {
 	}
 }
 
+func TestQueriesThatJoinTheScanOfALongWindowDoNotHoldUpEachOther(t *testing.T) {
+	w := newHarness(t, options{history: 100_000})
+	w.addQuery(view.Query{Area: everywhere})
+	w.run(1500)
+	w.jitter = 10 * time.Millisecond
+	addMany := func(q view.Query) (added []*record) {
+		for range backfill.MinSharedScan + 8 { // enough to share the scan, even if a few areas have no cells
+			q.Area, q.Epsilon = w.randomArea(), 0.05
+			added = append(added, w.addQuery(q))
+		}
+		return added
+	}
+	addMany(view.Query{Window: 1500})
+	w.run(0.3)
+	questions := addMany(view.Query{Window: 60, Once: true, FirstEnd: origin + 1490})
+	w.run(0.5)
+	for _, r := range questions {
+		w.wantComplete(r, 1490, 1490, forever)
+	}
+	var records []*record
+	for range 15 {
+		records = append(records, addMany(view.Query{Window: 200})...)
+		w.run(0.2)
+	}
+	w.run(3)
+	for _, r := range records {
+		w.wantComplete(r, 1501, 1504, 2*time.Second)
+	}
+}
+
 func TestNewQueriesDoNotWaitForTheScanOfAnOlderOnesLongWindow(t *testing.T) {
 	known.Bug(t, "new-queries-held-up-each-others-backfill")
 	w := newHarness(t, options{history: 100_000})

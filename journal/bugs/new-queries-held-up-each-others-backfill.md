@@ -11,17 +11,29 @@ That hardly showed until [changes waited for the witnesses](two-old-coordinator-
 **Fix.** Every other range of the scan goes on with the oldest query in it.
 At half the city's rate on 12 cores, the slowest answer took 1.9 and 1.5 s, against 3.6 to 4.8 s in six runs before. At the full rate on 32 cores it took 1.2 s in one run.
 
-An independent review found that the oldest query's turns do nothing for newer ones once it is beyond their windows. In the merger's tests, 33 queries with a long window were followed by 640 with one of 200 s, over 4 s.
-This is how many of the 640 had no complete first answer within 2 s, and when one of the 33 had its own:
+An independent review found that this made it worse for new queries behind a long window. The oldest query's turns did nothing for them, and their own kept going back to the newest second.
+So those turns now go to the query that has waited longest. One that joins reads on with the others, and then reads what it has missed. Questions about the past still go newest first.
 
-| the long window | before the fix | with it | with the turns given to the query that has least left |
+In the merger's tests, 32 queries with a long window were followed by 640 with one of 200 s, over 4 s. With four seeds, this is how many of the 640 had no complete first answer within 2 s, and the median time until the 32 had theirs:
+
+| the long window | newest first | with the oldest query's turns | now |
 |---|---|---|---|
-| 600 s | 8; 3.9 s | 19; 0.9 s | 7; 3.0 s |
-| 1,500 s | 12; 4.9 s | 115; 3.1 s | 15; `incomplete` |
-| 3,000 s | 0; `incomplete` | 420; `incomplete` | 12; `incomplete` |
+| 600 s | 0 to 256; 1.9 s | 0 to 13; 0.5 s | 0 to 13; 0.5 s |
+| 1,500 s | 0 to 224; 4.9 s | 111 to 270; 2.3 s | 0 to 9; 3.3 s |
+| 3,000 s | 0 to 256; `incomplete` | 401 to 420; `incomplete` | 0 to 13; `incomplete` |
+| 1,500 s, and the 640 have 10 to 600 s | 86 to 211; `incomplete` | 158 to 240; 2.0 s | 79 to 159; 2.9 s |
 
-The last column is an attempt that was not kept, since it only moves the delay to the long queries. Left to try: a separate scan for each set of queries that come together, or a limit on the rate of new queries. No answer was wrong.
+The few that are still late in the first three rows came in a set of just under 32, which shares no scan and is read one query after another. No answer was wrong. These attempts were not kept:
 
-**Cost.** While a long window is being read, newer queries get half of the scan. During a burst some seconds are read more than once. Queries that come together, as after a restart, are scanned as before.
+- The oldest query's turns given to the one with least left: 1,500 s became `incomplete`. All turns given to the one that has waited longest: it took 4.9 s in the last row.
+- Two turns in three for the oldest query. Long windows took 2.5 s, but 68 to 288 were late behind 3,000 s.
+- Further open ranges for the oldest query. A group is asked for one range at a time, so up to 256 were late with one more, and long windows took 3.6 s with two.
+- Letting every new query join a scan that is under way. None was late in the first three rows. But a lone query would lose its own priority and its pushdown to any long scan, which was not measured at the city's size.
 
-**Test.** `TestANewQueryIsAnsweredWhileOthersKeepComing` in internal/merger. `TestNewQueriesDoNotWaitForTheScanOfAnOlderOnesLongWindow` there is expected to fail.
+Left to try: the last of these for all but a few waiting queries, or a limit on the rate of new queries.
+
+**Cost.** While a long window is being read, newer queries get half of the scan. They now use all of that, so the long window takes about a second longer than in the middle column.
+During a burst some seconds are read more than once. Queries that come together, as after a restart, are scanned as before.
+
+**Test.** `TestANewQueryIsAnsweredWhileOthersKeepComing` and `TestQueriesThatJoinTheScanOfALongWindowDoNotHoldUpEachOther` in internal/merger.
+`TestNewQueriesDoNotWaitForTheScanOfAnOlderOnesLongWindow` there is expected to fail, since some of its queries share no scan.

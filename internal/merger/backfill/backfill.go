@@ -63,7 +63,7 @@ type Scheduler struct {
 	single []*task
 	scan   []*task // in order of key
 
-	oldestsTurn bool // the last shared range was for the oldest query
+	turns int // how many ranges the shared scan has had
 
 	rangeOf        map[*pending.Second]*openRange
 	ranges         [kinds]int // how many are open
@@ -75,6 +75,7 @@ type Scheduler struct {
 type task struct {
 	query *query.State
 	todo  timeline.Timeline // set for the seconds that the query needs, and for which it is in no pending second
+	turn  int               // the scan's, when the task was made or last took part in a range
 }
 
 // end returns the second after the newest that is left to do.
@@ -117,7 +118,7 @@ func (b *Scheduler) Add(q *query.State, from, to reading.Second) {
 	}
 	t := b.tasks[q]
 	if t == nil {
-		t = &task{query: q}
+		t = &task{query: q, turn: b.turns}
 		b.tasks[q] = t
 		b.single = append(b.single, t)
 	}
@@ -202,7 +203,10 @@ func (b *Scheduler) openRange(now node.Now, k kind) bool {
 	if len(tasks) == 0 {
 		return false
 	}
-	to := b.nextEnd(k, tasks)
+	to := tasks[0].end()
+	if k == shared {
+		to = b.nextTurn().end()
+	}
 	footprint := b.footprint(tasks, to)
 	from := to - rangeSeconds
 	if k != remote { // remote seconds arrive as panes, which take little memory
@@ -225,6 +229,7 @@ func (b *Scheduler) openRange(now node.Now, k kind) bool {
 		for _, t := range tasks {
 			if !t.todo.At(s).Unknown {
 				queries = append(queries, t.query)
+				t.turn = b.turns
 			}
 		}
 		if p := b.config.Pending.OpenPast(now, s, priority, queries, book, footprint, k == cached || k == remote); p != nil {
@@ -241,18 +246,23 @@ func (b *Scheduler) openRange(now node.Now, k kind) bool {
 	return true
 }
 
-// nextEnd returns where the next range of some tasks ends. Each query that joins the shared scan takes it back to the newest second.
-// So every other range goes on with the oldest query, which would otherwise wait for as long as new ones kept coming.
-func (b *Scheduler) nextEnd(k kind, tasks []*task) (to reading.Second) {
-	if k == shared {
-		if b.oldestsTurn = !b.oldestsTurn; b.oldestsTurn {
-			return tasks[0].end()
+// nextTurn returns the task with which the shared scan goes on. All others that need the same seconds take part.
+// The oldest query has every other turn, and the rest go to the one that has waited longest. So those that join do not take the scan
+// back to the newest second each time. Questions have few seconds in common and would need a turn each, so they go newest first.
+func (b *Scheduler) nextTurn() (next *task) {
+	if b.turns++; b.turns%2 == 1 {
+		return b.scan[0]
+	}
+	var newest reading.Second
+	for _, t := range b.scan {
+		newest = max(newest, t.end())
+	}
+	for _, t := range b.scan {
+		if (!t.query.Once || t.end() == newest) && (next == nil || t.turn < next.turn) {
+			next = t
 		}
 	}
-	for _, t := range tasks {
-		to = max(to, t.end())
-	}
-	return to
+	return next
 }
 
 // secondsWithinWork returns how many seconds a range that ends at to may have besides its first.
