@@ -25,6 +25,8 @@ func (gm *Manager) NoteRecalled(now node.Now, from *nodes.Member, revision int64
 			own := id == from.Station || slices.Contains(stored.Stations(), from.Station)
 			left := len(stored.Members) > 0 && !stored.MayVote(from.Station)
 			if own && (!left || provesLoss(id, row)) && gm.plausible(now, stored, row) {
+				row.Jumps = jumpsThatFit(stored, row.Jumps)
+				rows[id] = row
 				continue
 			}
 			var ok bool
@@ -60,6 +62,13 @@ func (gm *Manager) plausible(now node.Now, stored, row view.Group) bool {
 	const ahead = 3600
 	return len(row.Members) >= len(stored.Members) && row.First <= reading.SecondOf(now.Wall)+ahead &&
 		int64(row.Epoch) <= max(int64(stored.Epoch), int64(row.First-gm.View.Cluster.First))+ahead
+}
+
+// jumpsThatFit returns the first of the jumps that a row lacks, as many as one station's word may add. None that it has makes room for them.
+func jumpsThatFit(stored view.Group, jumps []view.LogJump) []view.LogJump {
+	const limit = 1024
+	lacking := without(jumps, stored.Keeps)
+	return lacking[:min(len(lacking), max(0, limit-len(stored.Jumps)))]
 }
 
 // seconded returns a row if another station has sent the same, with the lesser of their commit indexes. Otherwise it is kept until one does.

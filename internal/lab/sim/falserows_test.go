@@ -40,7 +40,6 @@ func TestAStolenMemberCannotRecallThatTheCitysHistoryIsVoid(t *testing.T) {
 
 func TestAStolenMemberCannotFillARowWithJumpsWhileAWitnessIsSilent(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "a-stolen-member-recalled-a-false-row")
 	const forged = 5000
 	checkSeeds(t, 4, func(c *cluster) {
 		c.replaceAfter = time.Hour
@@ -56,5 +55,47 @@ func TestAStolenMemberCannotFillARowWithJumpsWhileAWitnessIsSilent(t *testing.T)
 		if n := len(c.firstRow().Jumps); n >= forged {
 			c.violation("the row has %d jumps", n)
 		}
+	}, nil)
+}
+
+// The row itself disputes nothing. The witnesses' true notes contradict its jump.
+func TestAStolenMemberCannotRecallAJumpOverTheCitysHistory(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a-stolen-member-recalled-a-false-row")
+	checkSeeds(t, 4, func(c *cluster) {
+		c.settle()
+		past := c.Second()
+		c.Run(30 * s)
+		c.expectLoss()
+		c.recallFalseRow(func(g *view.Group) {
+			g.Jumps = []view.LogJump{{Epoch: g.Epoch, Jump: view.Jump{From: 1, Through: c.Second() + 10}}}
+			g.Epoch, g.First, g.Committed, g.Sealed, g.Bootstrapping = g.Epoch+1, c.Second()+11, 0, 0, true
+			g.InitialMembers = g.Members
+		})
+		c.Run(10 * s)
+		if g := c.firstRow(); g.IsVoid(past) {
+			c.violation("%v is void", g.Void)
+		}
+	}, nil)
+}
+
+func TestAStolenMemberCannotPushOutTheJumpThatShowsOldCopies(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, 4, func(c *cluster) {
+		c.replaceAfter = time.Hour
+		c.oldCopiesBesideSilentMergers(func() {
+			c.Run(20 * s)
+			tap, kept := c.Tap, c.firstRow().Jumps
+			c.recallFalseRow(func(g *view.Group) {
+				g.Jumps = nil
+				for i := range reading.Second(2000) {
+					g.Jumps = append(g.Jumps, view.LogJump{Epoch: 7, Jump: view.Jump{From: c.Second() + i, Through: c.Second() + i}})
+				}
+			})
+			c.Tap = tap
+			if len(kept) == 0 || !c.firstRow().Keeps(kept[0]) {
+				c.violation("the row no longer has the first of %v", kept)
+			}
+		})
 	}, nil)
 }
