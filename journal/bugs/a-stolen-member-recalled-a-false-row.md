@@ -15,10 +15,10 @@ While a merger was down, the row also took 20,000 false jumps, which is new sinc
   And an honest member that alone had a lost row no longer gave back its log or its void seconds, so that wrong history would have been served again.
 
 **What is left.** A stolen member can still make any of the city's history void, by a false span or a false jump. The row's other lists, and those of its predecessors, have no limit.
-A member whose peers are down can add jumps by its reports while a witness is silent, 354 in two minutes. By the code, 32 false jumps that are dated ahead keep later true ones out of the row, as they did in 0.5.0.
+A member whose peers are down can add jumps by its reports while a witness is silent, 354 in two minutes. And 32 false jumps that are dated ahead keep later true ones out of the row, so that a silent witness no longer shows old copies once their log is lost.
 Left to try: a coordinator's signature of `Void`, `Vouched` and `Jumps`, as a row's destinations have, and a limit on the other lists. The signature would also remove the cost below.
 
 **Cost.** If the store loses jumps of a row that has over 1,024, and only the group's own stations still have that row, those beyond the limit are not taken back. A witness that was silent through all those outages may then fail to show old copies, whose wrong frames and history stay.
 
 **Test.** `TestAStolenMemberCannotFillARowWithJumpsWhileAWitnessIsSilent` in internal/lab/sim. `TestAStolenMemberCannotPushOutTheJumpThatShowsOldCopies` there and `TestOneMemberGivesBackALostLogAndTheOldSecondsThatAreVoid` in internal/coordinator fail with the two other cures.
-`TestAStolenMemberCannotRecallThatTheCitysHistoryIsVoid`, `TestAStolenMemberCannotRecallAJumpOverTheCitysHistory` and, for the cost, `TestOneMemberGivesBackAllTheLostJumpsOfALongRow` are expected to fail.
+`TestAStolenMemberCannotRecallThatTheCitysHistoryIsVoid`, `TestAStolenMemberCannotRecallAJumpOverTheCitysHistory`, `TestAStolenMemberCannotKeepOutTheJumpThatShowsOldCopies` and, for the cost, `TestOneMemberGivesBackAllTheLostJumpsOfALongRow` are expected to fail.

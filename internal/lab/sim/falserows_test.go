@@ -99,3 +99,23 @@ func TestAStolenMemberCannotPushOutTheJumpThatShowsOldCopies(t *testing.T) {
 		})
 	}, nil)
 }
+
+func TestAStolenMemberCannotKeepOutTheJumpThatShowsOldCopies(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a-stolen-member-recalled-a-false-row")
+	checkSeeds(t, 4, func(c *cluster) {
+		c.replaceAfter = time.Hour
+		c.settle()
+		c.recallFalseRow(func(g *view.Group) {
+			for i := range reading.Second(view.KeptJumps) {
+				ahead := c.Second() + 3600 + i
+				g.Jumps = append(g.Jumps, view.LogJump{Epoch: 7, Jump: view.Jump{From: ahead, Through: ahead}})
+			}
+		})
+		c.oldCopiesBesideSilentMergers(func() {
+			c.Run(20 * s)
+			c.emptyStations()
+			c.Run(time.Minute)
+		})
+	}, nil)
+}
