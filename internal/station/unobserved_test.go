@@ -883,6 +883,26 @@ func TestLaggingSendersThatAreStrandedAreUnobserved(t *testing.T) {
 	w.mustNotHaveObserved(0, died, died+10)
 }
 
+func TestAFallInTrafficJustBeforeAStationWithFewSendersDiesLeavesAllObserved(t *testing.T) {
+	known.Bug(t, "paused-station-looked-like-empty-roads")
+	w := newTestCluster(t, 1, func(f *city.File) { f.GraceMS = 3000 })
+	crowd, receiver := true, w.nodes[4]
+	w.Every(100*ms, func() {
+		w.nodes[3].offer(w.lot(1, w.Millis())...)
+		if receiver.offer(w.lot(1, w.Millis())...); crowd {
+			w.nodes[3].offer(w.lot(20, w.Millis())...)
+		}
+	})
+	w.Run(15 * time.Second)
+	w.runTo(0)
+	crowd = false
+	w.Run(2700 * ms)
+	w.nodes[4].kill()
+	receiver = w.nodes[5]
+	w.Run(15 * time.Second)
+	w.mustHaveObservedAll()
+}
+
 // The crowd has left before the crash, and the dead station's few senders move, so nothing is lost.
 func TestAFallInTrafficJustBeforeAStationDiesIsObservedWhicheverStationItIs(t *testing.T) {
 	known.Bug(t, "paused-station-looked-like-empty-roads")
@@ -890,7 +910,6 @@ func TestAFallInTrafficJustBeforeAStationDiesIsObservedWhicheverStationItIs(t *t
 		crowdAt int
 		dead    []int
 	}{
-		"it had few senders":   {3, []int{4}},
 		"it carried the crowd": {4, []int{4}},
 		"it led the group":     {3, []int{0}},
 		"another dies with it": {3, []int{4, 5}},

@@ -47,7 +47,7 @@ Nothing is left to try for these. [The guarantees](../../docs/guarantees.md#an-o
 
 **Where it errs low.** Senders may lag by the grace, so a fall in traffic within the grace before a crash is charged to the crash.
 If nothing was lost, `observed` is then too low until the traffic or the station is back, or the station is replaced (or forgotten, if no readings come at all).
-One of 500 new seeds of the simulation showed that (730126, at c9b0d39a), and another may: its check is unchanged. `TestAFallInTrafficJustBeforeAStationDiesIsObservedWhicheverStationItIs` is expected to fail.
+One of 500 new seeds of the simulation showed that (730126, at c9b0d39a), and another may: its check is unchanged. `TestAFallInTrafficJustBeforeAStationDiesIsObservedWhicheverStationItIs` and `TestAFallInTrafficJustBeforeAStationWithFewSendersDiesLeavesAllObserved` are expected to fail.
 
 | attempt | outcome |
 |---|---|
