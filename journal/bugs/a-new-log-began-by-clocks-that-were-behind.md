@@ -13,6 +13,7 @@ And only a log that an operator had replaced was ever checked afterwards.
 
 - That is its newest reported seal, and the time since by the leader's monotonic clock. A member without a leader says how old its last seal is, so a new leading coordinator knows it too.
 - If a log that is lost or given up has had no leader in this term, the store's record bounds it: its seal, the time between two records, and a lease.
+- A seal that is over five minutes ahead of the cluster's time counts only if a second member bears it out. At first one false report could put off the next log for good.
 - Every log that has ended is checked when one of its members is heard again, and the seconds that two logs have used are `incomplete` from then on.
   For a predecessor that goes by its committed entries. The row remembers the last four that were dropped before they had settled.
 
@@ -32,5 +33,5 @@ A group whose clocks were far ahead can no longer be freed by emptying its disks
 Heartbeats and rows have one more optional field each.
 
 **Test.** `TestNoAnswerLacksReadingsWhenAGroupIsReplacedWhileClocksAreBehind`, `...WhenALogIsLostWhileClocksAreBehind` and `...WhenASuccessorBeginsWhileClocksAreBehind`, and
-`TestTheSecondsOfALogThatClocksEndedTooEarlyAreIncompleteOnceItIsHeard`, in internal/lab/sim. `TestNoAnswerLacksReadingsWhileNothingShowsThatAllClocksAreBehindALog` is expected to fail.
+`TestTheSecondsOfALogThatClocksEndedTooEarlyAreIncompleteOnceItIsHeard`, in internal/lab/sim; `TestWhatAStolenMemberOnceSaidOfItsSealsDoesNotPutOffTheNextLog` in internal/coordinator. `TestNoAnswerLacksReadingsWhileNothingShowsThatAllClocksAreBehindALog` is expected to fail.
 So is `TestAStolenMemberCannotMakeTheSecondsOfASuccessorIncomplete` in internal/coordinator.

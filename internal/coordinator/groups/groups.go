@@ -90,8 +90,12 @@ func NewManager(c nodes.Cluster, forced func() bool) *Manager {
 func (gm *Manager) Record(now node.Now, station city.StationID, h *wire.Heartbeat) {
 	gm.noteWanted(station, h.Wanted)
 	if h.Station != nil {
-		gm.indexes.record(h.Station)
-		gm.noteSeals(now, station, h.Station)
+		for i := range h.Station.Groups {
+			if r := &h.Station.Groups[i]; gm.believesSeal(now, station, r) {
+				gm.indexes.record(r)
+				gm.noteSeal(now, station, r)
+			}
+		}
 		gm.successorsDue = gm.successorsDue || gm.reportsStop(h.Station)
 	}
 }

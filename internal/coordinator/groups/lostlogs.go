@@ -53,18 +53,16 @@ type progress struct {
 	sealed          reading.Second
 }
 
-// record takes the commit indexes from a station's heartbeat.
-func (c *commitIndexes) record(load *wire.StationLoad) {
-	for _, g := range load.Groups {
-		ref := control.GroupRef{Group: g.Group, Epoch: g.Epoch}
-		if row, exists := c.view.Groups[g.Group]; exists && row.Epoch == g.Epoch && g.Committed > c.highest[ref].committed {
-			if view.Contradicted(g.Jumps, row.Committed, row.Term, row.Sealed) >= 0 {
-				continue // The record must stay until voidLostSeconds has seen it.
-			}
-			c.highest[ref] = progress{g.Committed, g.Term, g.Sealed}
-			if row.Bootstrapping {
-				c.newLogs = append(c.newLogs, g.Group)
-			}
+// record takes the commit index from a station's report.
+func (c *commitIndexes) record(g *wire.GroupLoad) {
+	ref := control.GroupRef{Group: g.Group, Epoch: g.Epoch}
+	if row, exists := c.view.Groups[g.Group]; exists && row.Epoch == g.Epoch && g.Committed > c.highest[ref].committed {
+		if view.Contradicted(g.Jumps, row.Committed, row.Term, row.Sealed) >= 0 {
+			return // The record must stay until voidLostSeconds has seen it.
+		}
+		c.highest[ref] = progress{g.Committed, g.Term, g.Sealed}
+		if row.Bootstrapping {
+			c.newLogs = append(c.newLogs, g.Group)
 		}
 	}
 }

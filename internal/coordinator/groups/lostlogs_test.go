@@ -21,7 +21,7 @@ func TestCommitIndexesAreRecordedAFewGroupsAtATimeAndAtOnceForAMemberThatStarts(
 		// write has every log commit one entry a second, and returns the rows that are written at a time.
 		write := func(at time.Duration, b state.Batch) map[city.StationID]view.Group {
 			for id := range groups {
-				c.record(&wire.StationLoad{Groups: []wire.GroupLoad{{Group: id, Committed: 1 + uint64(at/time.Second)}}})
+				c.record(&wire.GroupLoad{Group: id, Committed: 1 + uint64(at/time.Second)})
 			}
 			c.write(node.Now{Mono: at}, &b)
 			for id, row := range b.Groups.Put {

@@ -1,6 +1,7 @@
 package groups
 
 import (
+	"slices"
 	"time"
 
 	"github.com/gridline/gridline/internal/limits"
@@ -29,23 +30,33 @@ func (s lastSeal) holdsFor(g view.Group) bool {
 	return s.second != 0 && s.epoch == g.Epoch && g.MayVote(s.station)
 }
 
-func (gm *Manager) noteSeals(now node.Now, station city.StationID, load *wire.StationLoad) {
-	for i := range load.Groups {
-		r := &load.Groups[i]
-		g := gm.View.Groups[r.Group]
-		if r.Epoch != g.Epoch || r.Sealed < max(g.First, gm.View.Cluster.First) || !g.MayVote(station) {
-			continue
-		}
-		s := gm.seals[r.Group]
-		if !s.holdsFor(g) {
-			s = lastSeal{epoch: g.Epoch}
-		}
-		if at := now.Mono - time.Duration(r.SealAgeMS)*time.Millisecond; r.Sealed > s.second || r.Sealed == s.second && at < s.at {
-			s.station, s.second, s.at, s.jumps = station, r.Sealed, at, r.Jumps
-		}
-		s.led = s.led || r.Leading
-		gm.seals[r.Group] = s
+// maxLoneLead is by how many seconds one station's word can put a log's time ahead of the cluster's.
+const maxLoneLead = 300
+
+// believesSeal reports whether a station's report may be kept. One that is far ahead needs a second member's,
+// since it would put off the group's next log for as long, even after a stolen station has been replaced.
+func (gm *Manager) believesSeal(now node.Now, station city.StationID, r *wire.GroupLoad) bool {
+	within := func(of reading.Second) bool { return r.Sealed <= of+maxLoneLead-reading.Second(r.SealAgeMS/1000) }
+	return within(gm.Clock.Second(now)) || slices.ContainsFunc(gm.View.Groups[r.Group].Members, func(member city.StationID) bool {
+		other := gm.Registry.ReportIn(now, member, r.Group, r.Epoch)
+		return member != station && other != nil && within(other.Sealed+reading.Second(other.SealAgeMS/1000))
+	})
+}
+
+func (gm *Manager) noteSeal(now node.Now, station city.StationID, r *wire.GroupLoad) {
+	g := gm.View.Groups[r.Group]
+	if r.Epoch != g.Epoch || r.Sealed < max(g.First, gm.View.Cluster.First) || !g.MayVote(station) {
+		return
 	}
+	s := gm.seals[r.Group]
+	if !s.holdsFor(g) {
+		s = lastSeal{epoch: g.Epoch}
+	}
+	if at := now.Mono - time.Duration(r.SealAgeMS)*time.Millisecond; r.Sealed > s.second || r.Sealed == s.second && at < s.at {
+		s.station, s.second, s.at, s.jumps = station, r.Sealed, at, r.Jumps
+	}
+	s.led = s.led || r.Leading
+	gm.seals[r.Group] = s
 }
 
 // logTime returns the second that it is now by the clocks that made a log's last known seal.
