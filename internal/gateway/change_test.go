@@ -173,6 +173,37 @@ func TestASubscriberThatResumesGetsEachWindowOfAnotherQueryUnderALostOnesID(t *t
 	}
 }
 
+// The first of those reconnections gives the subscriber an event id, but no window of the other query.
+func TestASubscriberThatResumesTwiceGetsEachWindowOfAnotherQueryUnderALostOnesID(t *testing.T) {
+	h := newHarness(t, 500)
+	h.until(1)
+	lost := h.newQuery("q", 2, 1)
+	read := Position{After: testStart + 10, Key: lost.Key + 1<<30, Made: testStart + 1}
+	h.until(7)
+	h.answer(8, 12, h.add("q", 8, 1))
+	wants := Subscription{Offset: Offset{Position: read}, AfterOf: map[string]Position{"q": {After: read.After, Key: read.Key}}}
+	wants.Offset = h.subscribe(wants).Offset(h.clock())
+	h.expect(h.subscribe(wants), "q ok 8-12")
+}
+
+func TestASubscriberThatLeavesAsAnotherQueryTakesALostOnesIDGetsEachOfItsWindows(t *testing.T) {
+	h := newHarness(t, 500)
+	h.until(1)
+	lost := h.newQuery("q", 2, 1)
+	lost.Key += 1 << 30
+	h.put(lost)
+	s := h.subscribe(Subscription{})
+	h.until(7)
+	other := h.newQuery("q", 8, 1)
+	h.until(10)
+	h.answer(2, 10, lost)
+	drain(s)
+	h.put(other)
+	offset := s.Offset(h.clock())
+	h.answer(8, 12, other)
+	h.expect(h.subscribe(Subscription{Offset: offset, AfterOf: map[string]Position{"q": {After: testStart + 10, Key: lost.Key}}}), "q ok 8-12")
+}
+
 func TestAStreamRepeatsNoWindowWhenADeletionIsUndone(t *testing.T) {
 	h, q, s := begin(t)
 	h.drop(q.ID)

@@ -43,5 +43,5 @@ func (s *Subscriber) attachReturned(r *windowRing) {
 		}
 	}
 	read := s.gateway.bookmarks.of(who)
-	s.attach(r, max(s.start(r), r.after(read.of(r.Key))), read)
+	s.attach(r, max(s.start(r), r.after(read.of(r.Key))), read).wentBack = true
 }

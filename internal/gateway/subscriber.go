@@ -64,6 +64,7 @@ type cursor struct {
 	next       reading.Second
 	queued     bool
 	held       bool // the subscriber has read a greater generation, which may have replaced this one
+	wentBack   bool // a greater key was known before, so only Position.Made can tell that the query is unread
 
 	earlier   Position // how far the query's earlier generations have been read
 	successor *cursor  // on the next generation, once the query has been changed
@@ -155,7 +156,8 @@ func (s *Subscriber) attachIfSubscribed(r *windowRing, mayHaveReturned bool) {
 
 func (s *Subscriber) attach(r *windowRing, next reading.Second, earlier Position) *cursor {
 	c := &cursor{subscriber: s, ring: r, next: next, earlier: earlier, inSubscriber: int32(len(s.cursors)), inRing: int32(len(r.cursors))}
-	c.held = s.sub.Ahead && r.Key < s.sub.AfterOf[r.ID].Key
+	c.wentBack = r.Key < s.sub.AfterOf[r.ID].Key
+	c.held = s.sub.Ahead && c.wentBack
 	s.cursors = append(s.cursors, c)
 	r.cursors = append(r.cursors, c)
 	s.gateway.cursors++
@@ -293,6 +295,9 @@ func (s *Subscriber) position(now node.Now) Position {
 	p := Position{After: reading.SecondOf(s.gateway.clock.Millis(now)), Made: s.gateway.lastMade, Key: s.gateway.maxKey}
 	for _, c := range s.cursors {
 		p.After = min(p.After, c.next-1)
+		if c.wentBack && c.next == c.ring.FirstEnd {
+			p.Made = min(p.Made, reading.SecondOf(c.ring.Created)-1)
+		}
 		if g, first := c.firstMissed(); g != nil {
 			p.After = min(p.After, first-1)
 		}

@@ -9,6 +9,7 @@ In 25 of 60 seeds an open stream never gave its first one to five windows, nor a
 The simulation's subscriber still had an older rule, so the simulation could not show it.
 
 **Fix.** The clients drop those windows only for a generation that they have read before. A gateway starts a query from its first window if it was made after the subscriber's last event id, and the id of a stream of one query now says when that query was made.
+The id of several queries stays before that time until the other query's first window has been read.
 The Go client and the simulation share one copy of the rule.
 
 What is left needs a gateway that still streams the lost query. A subscriber that moves to it after it has had the new one, or that begins there after the new one was made, gets the lost query's answers in place of the new one's for those windows.
@@ -20,5 +21,5 @@ The third is left to try: generations that are numbered by the stations' time wo
 **Cost.** Event ids of a stream of one query are about 17 bytes longer. Clients that others wrote need the new rule to gain by it, and lose nothing without it.
 One that follows it, and resumes several queries by an event id alone, can get windows of a replaced generation from a gateway that is behind.
 
-**Test.** `TestAnotherQueryUnderALostOnesIDHasEachOfItsWindows` in internal/lab/sim; `TestASubscriberThatResumesGetsEachWindowOfAnotherQueryUnderALostOnesID` in internal/gateway; `TestWhichAnswersAreNewWhenAGenerationGoesBack` in internal/model/resume;
+**Test.** `TestAnotherQueryUnderALostOnesIDHasEachOfItsWindows` in internal/lab/sim; `TestASubscriberThatResumesGetsEachWindowOfAnotherQueryUnderALostOnesID` and the two after it in internal/gateway; `TestWhichAnswersAreNewWhenAGenerationGoesBack` in internal/model/resume;
 `test_another_query_under_a_lost_ones_id_has_all_its_windows` in python/tests. `TestAnotherQueryLosesNoWindowWhileItsSubscriberVisitsAGatewayThatHasTheLostOne` in internal/model/resume is expected to fail.
