@@ -47,7 +47,8 @@ type Manager struct {
 
 	forkReports map[city.StationID][]view.ForkReport // by group: those that have come since the last decisions
 
-	seals         map[city.StationID]lastSeal // by group
+	seals         map[city.StationID]lastSeal         // by group
+	witnessed     map[control.GroupRef]reading.Second // the last seal that a witness has shown
 	indexes       commitIndexes
 	successorsDue bool // a log may have stopped
 
@@ -75,7 +76,7 @@ func NewManager(c nodes.Cluster, forced func() bool) *Manager {
 		unseconded:  map[city.StationID]map[city.StationID]view.Group{},
 		leased:      map[city.StationID]lastLease{}, written: map[city.StationID]int64{}, arrivals: map[city.StationID]arrivals{},
 		heard: map[city.StationID]bool{}, unverified: map[city.StationID]bool{}, withheld: map[city.StationID]bool{},
-		seals: map[city.StationID]lastSeal{},
+		seals: map[city.StationID]lastSeal{}, witnessed: map[control.GroupRef]reading.Second{},
 	}
 	if c.View.City != nil {
 		for id := range c.View.Groups {
@@ -212,7 +213,7 @@ func (gm *Manager) firstUnusedSecond(now node.Now, id city.StationID, g view.Gro
 		clock = max(clock, gm.Clock.Millis(now))
 	}
 	_, used := gm.Registry.NewestSeconds(id)
-	first := max(max(reading.SecondOf(clock), used, gm.logTime(now, id, g))+epochLead, g.First+1)
+	first := max(max(reading.SecondOf(clock), used, gm.logTime(now, id, g), gm.afterLastNote(id, g))+epochLead, g.First+1)
 	// The last term's leader may have renewed the lease of a destination that the store has since forgotten.
 	lastRenewal := clock + (gm.Registry.Started + confirmedFor - now.Mono).Milliseconds()
 	first = max(first, reading.SecondOf(lastRenewal)+limits.TransferLease+1)

@@ -6,9 +6,11 @@ import (
 
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/trust"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
@@ -65,6 +67,28 @@ func (gm *Manager) logTime(now node.Now, id city.StationID, g view.Group) readin
 		return gm.afterSeal(s.second, now.Mono-s.at)
 	}
 	return g.Sealed
+}
+
+// NoteLastSeals takes the notes in a witness's heartbeat. Each is the word of one member, which has signed it.
+func (gm *Manager) NoteLastSeals(now node.Now, notary trust.Notary, witness string, notes []wire.CommitNote) {
+	for _, n := range notes {
+		log := control.GroupRef{Group: n.Group, Epoch: n.Epoch}
+		g, exists := gm.View.Groups[n.Group]
+		plausible := exists && n.Epoch == g.Epoch && n.Sealed <= gm.Clock.Second(now)+maxLoneLead
+		if plausible && n.Sealed > gm.witnessed[log] && !node.Invented(notary, gm.View, witness, n) {
+			gm.witnessed[log] = n.Sealed
+		}
+	}
+}
+
+// afterLastNote returns the second by which a log's lease was over, if it has had no leader in this term, and witnesses have heard
+// more of it than any member has said. While no coordinator renews its lease, a leader sends notes to the grantors that do.
+func (gm *Manager) afterLastNote(id city.StationID, g view.Group) reading.Second {
+	sealed := gm.witnessed[control.GroupRef{Group: id, Epoch: g.Epoch}]
+	if s := gm.seals[id]; sealed == 0 || s.holdsFor(g) && (s.led || s.second >= sealed) {
+		return 0
+	}
+	return gm.afterSeal(sealed, limits.MaxHeartbeatInterval+limits.LogLease)
 }
 
 // afterLastLease returns the second by which the leases of earlier terms were over, for a log that has had no leader in this one.

@@ -69,13 +69,16 @@ func TestNoAnswerLacksReadingsWhenAGroupIsReplacedWhileClocksAreBehind(t *testin
 }
 
 // replaceAnUntracedLog restarts one member with an empty disk, and has the two others away, after an outage of the coordinators.
-// Nothing that they can read then says how far the log got.
-func (c *cluster) replaceAnUntracedLog() (heal func()) {
+// Only the witnesses can then say how far the log got, unless they restart too.
+func (c *cluster) replaceAnUntracedLog(witnessesRestart bool) (heal func()) {
 	members := c.runWithSpares()
 	startAgain := c.powerOff(c.all(view.Coordinator)...)
 	c.Run(40 * s)
 	return c.replaceWhileClocksAreBehind(members[:2], func() {
 		c.restartEmpty(members[2])
+		if witnessesRestart {
+			c.powerOff(slices.DeleteFunc(c.all(view.Station, view.Merger), func(m *machine) bool { return slices.Contains(members, m) })...)()
+		}
 		startAgain()
 	})
 }
@@ -88,11 +91,16 @@ func (c *cluster) restartEmpty(machines ...*machine) {
 	c.startAll(machines)
 }
 
+func TestNoAnswerLacksReadingsWhileOnlyWitnessesShowThatAllClocksAreBehindALog(t *testing.T) {
+	t.Parallel()
+	checkCountsOfSeeds(t, seeds(4, 16), func(c *cluster) { c.replaceAnUntracedLog(false) })
+}
+
 func TestNoAnswerLacksReadingsWhileNothingShowsThatAllClocksAreBehindALog(t *testing.T) {
-	long.Only(t, "about one seed in four shows it")
+	long.Only(t, "about half of the seeds show it")
 	t.Parallel()
 	known.Bug(t, "a-new-log-began-by-clocks-that-were-behind")
-	checkCountsOfSeeds(t, seeds(16, 16), func(c *cluster) { c.replaceAnUntracedLog() })
+	checkCountsOfSeeds(t, seeds(16, 16), func(c *cluster) { c.replaceAnUntracedLog(true) })
 }
 
 func TestNoAnswerLacksReadingsWhenALogIsLostWhileClocksAreBehind(t *testing.T) {
@@ -154,7 +162,7 @@ func TestNoAnswerLacksReadingsWhenASuccessorBeginsWhileClocksAreBehind(t *testin
 func TestTheSecondsOfALogThatClocksEndedTooEarlyAreIncompleteOnceItIsHeard(t *testing.T) {
 	t.Parallel()
 	checkCounts(t, func(c *cluster) {
-		c.replaceAnUntracedLog()()
+		c.replaceAnUntracedLog(true)()
 		c.Run(5 * s)
 	})
 }

@@ -63,7 +63,7 @@ func Attach(role Role, env Env, self view.Node, cluster string, coordinators []s
 		role: role, env: env, registration: Registration{Self: self}, cluster: cluster,
 		coordinators: slices.Sorted(slices.Values(coordinators)),
 		leases:       leases{fromPeers: map[city.StationID]*peerLease{}, granted: map[city.StationID]time.Duration{}},
-		commits:      commits{highest: map[wire.CommitRequest]wire.CommitNote{}},
+		commits:      commits{highest: map[wire.CommitRequest]wire.CommitNote{}, notedAt: map[city.StationID]time.Duration{}},
 		offline:      offlineStart{loan: viewLoan{offers: map[string]*view.Update{}, rows: map[rowOffer]view.Group{}}},
 		seeking:      true, retry: firstRetry,
 	}
@@ -113,7 +113,7 @@ func (a *Attached) Receive(now Now, from string, m wire.Message) {
 	case *wire.TokensReply:
 		a.dropRevoked(now, from, m)
 	case *wire.CommitNote:
-		a.noteCommit(from, m)
+		a.noteCommit(now, from, m)
 	case *wire.CommitRequest:
 		if !a.doubtsEarlierLog(m) {
 			a.env.Send(from, a.commits.reply(m))
@@ -222,7 +222,7 @@ func (a *Attached) sendHeartbeat(now Now) {
 	}
 	h.Leased = a.leases.grantedTo(now)
 	h.Synced = a.syncedRevision()
-	h.Losses = a.losses()
+	h.Losses, h.LastSeals = a.losses(), a.lastSeals(now)
 	self := &a.registration.Self
 	listed := a.view.Nodes[self.Name]
 	listed.Draining, listed.Drained = false, false

@@ -18,9 +18,13 @@ import (
 // was committed. Its leader tells the mergers before it sends them a frame, and the grantors once a second while no
 // coordinator records it. Members ask them all (station/replica/loss.go, station/witnesses.go). The indexes are kept only in memory.
 
+// silentAfter is how long after its last note a log is taken to have fallen silent.
+const silentAfter = 2 * limits.HeartbeatInterval
+
 // commits are the highest indexes that a node has been told.
 type commits struct {
 	highest map[wire.CommitRequest]wire.CommitNote
+	notedAt map[city.StationID]time.Duration // by group
 	tellAt  time.Duration
 }
 
@@ -46,7 +50,7 @@ func outsideGrantors(v *view.View, group city.StationID) (names []string) {
 }
 
 // noteCommit believes only a station that has a vote in the log.
-func (a *Attached) noteCommit(from string, m *wire.CommitNote) {
+func (a *Attached) noteCommit(now Now, from string, m *wire.CommitNote) {
 	g := a.view.Groups[m.Group]
 	if m.Epoch != g.Epoch || !a.view.MayLead(from, m.Group, m.Epoch) {
 		return
@@ -58,7 +62,7 @@ func (a *Attached) noteCommit(from string, m *wire.CommitNote) {
 		})
 	}
 	if m.Committed > c.highest[log].Committed {
-		c.highest[log] = *m
+		c.highest[log], c.notedAt[m.Group] = *m, now.Mono
 	}
 }
 
@@ -95,6 +99,18 @@ func (a *Attached) losses() (notes []wire.CommitNote) {
 	slices.SortFunc(notes, func(a, b wire.CommitNote) int {
 		return cmp.Or(cmp.Compare(a.Group, b.Group), cmp.Compare(a.Epoch, b.Epoch))
 	})
+	return notes
+}
+
+// lastSeals returns the notes of logs that have fallen silent after the coordinators' last record. Their members may all be gone.
+func (a *Attached) lastSeals(now Now) (notes []wire.CommitNote) {
+	for id, at := range a.commits.notedAt {
+		g := a.view.Groups[id]
+		if note := a.commits.highest[wire.CommitRequest{Group: id, Epoch: g.Epoch}]; note.Sealed > g.Sealed && now.Mono-at > silentAfter {
+			notes = append(notes, note)
+		}
+	}
+	slices.SortFunc(notes, func(a, b wire.CommitNote) int { return cmp.Compare(a.Group, b.Group) })
 	return notes
 }
 

@@ -38,8 +38,9 @@ type Heartbeat struct {
 	Wanted []city.StationID `cbor:",omitempty"` // groups that a partial view lacks, although the station's logs depend on them
 	Leased []city.StationID `cbor:",omitempty"` // groups on whose logs the station has granted leases that may still hold
 
-	Overruns []Overrun    `cbor:",omitempty"` // of a station, until its view shows them
-	Losses   []CommitNote `cbor:",omitempty"` // of a witness: its notes that show a loss in a dropped log, until those seconds are void
+	Overruns  []Overrun    `cbor:",omitempty"` // of a station, until its view shows them
+	Losses    []CommitNote `cbor:",omitempty"` // of a witness: its notes that show a loss in a dropped log, until those seconds are void
+	LastSeals []CommitNote `cbor:",omitempty"` // of a witness: its last notes of logs that have fallen silent, while their rows lag
 
 	Groups  map[city.StationID]view.Group `cbor:",omitempty"` // the rows of its view, in reply to WantGroups
 	Catalog *view.Update                  `cbor:",omitempty"` // with Groups, from a gateway: the revision, queries and records of that view
