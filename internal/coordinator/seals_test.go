@@ -2,10 +2,14 @@ package coordinator
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/notary"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
@@ -67,5 +71,75 @@ func TestTheSealsOfTwoMembersAreBelievedHoweverFarTheClocksAreBehind(t *testing.
 	w.Run(15 * time.Second)
 	if g := w.view().Groups[0]; g.Epoch == 0 || g.First <= saved {
 		t.Errorf("log %d begins %d s too early", g.Epoch, saved-g.First)
+	}
+}
+
+// strangersTo returns the stations that have no part in a group.
+func (w *simCluster) strangersTo(id city.StationID) (strangers []city.StationID) {
+	for _, s := range w.city.Stations {
+		if !slices.Contains(w.view().Groups[id].Stations(), s.ID) {
+			strangers = append(strangers, s.ID)
+		}
+	}
+	return strangers
+}
+
+// silentLog returns a cluster whose leader checks signatures, and has heard of no leader of group 0.
+func silentLog(t *testing.T) *simCluster {
+	w := bootstrappedCluster(t, 6)
+	for _, member := range w.view().Groups[0].Members {
+		w.hosts[member.Name()].role.editLoad = func(load *wire.GroupLoad) { load.Leading = load.Leading && load.Group != 0 }
+	}
+	w.elect("coordinator-1")
+	w.leader.coordinator.config.Notary = notary.Of("coordinator-1")
+	w.Run(2 * time.Second)
+	return w
+}
+
+func TestANotePutsOffTheNextLogOnlyIfAMemberHasSignedItAndByMinutesAtMost(t *testing.T) {
+	for _, c := range []struct {
+		signer   string
+		ahead    reading.Second
+		believed bool
+	}{
+		{"a member", 200, true}, {"a member", 3600, false}, {"the witness", 200, false}, {"another stranger", 200, false}, {"nobody", 200, false},
+	} {
+		w := silentLog(t)
+		strangers := w.strangersTo(0)
+		note := wire.CommitNote{Committed: 1000, Sealed: w.Second() + c.ahead}
+		signers := map[string]city.StationID{"a member": w.view().Groups[0].Members[0], "the witness": strangers[0], "another stranger": strangers[1]}
+		if signer, signs := signers[c.signer]; signs {
+			node.SignNote(notary.Of(signer.Name()), w.view(), &note)
+		}
+		w.forge(strangers[0], wire.Heartbeat{LastSeals: []wire.CommitNote{note}})
+		w.loseFirstLog(0)
+		w.Run(15 * time.Second)
+		if g := w.view().Groups[0]; g.Epoch == 0 || c.believed && g.First <= note.Sealed || !c.believed && g.First > w.Second()+30 {
+			t.Errorf("%+v: log %d begins in %d s", c, g.Epoch, g.First-w.Second())
+		}
+	}
+}
+
+// A countingNotary counts the signatures that it checks.
+type countingNotary struct {
+	notary.Of
+	checked int
+}
+
+func (n *countingNotary) Signer(statement string, signature []byte) string {
+	n.checked++
+	return n.Of.Signer(statement, signature)
+}
+
+func TestAHeartbeatCostsOneSignatureAtMostForEachLogWithoutALeader(t *testing.T) {
+	w, counter := silentLog(t), &countingNotary{Of: "coordinator-1"}
+	w.leader.coordinator.config.Notary = counter
+	var notes []wire.CommitNote
+	for i := range 600 {
+		notes = append(notes, wire.CommitNote{Group: city.StationID(i % 6), Committed: 1000, Sealed: w.Second() + 200})
+	}
+	w.forge(w.strangersTo(0)[0], wire.Heartbeat{LastSeals: notes})
+	if counter.checked > 1 {
+		t.Errorf("%d signatures were checked", counter.checked)
 	}
 }

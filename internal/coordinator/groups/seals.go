@@ -69,13 +69,19 @@ func (gm *Manager) logTime(now node.Now, id city.StationID, g view.Group) readin
 	return g.Sealed
 }
 
-// NoteLastSeals takes the notes in a witness's heartbeat. Each is the word of one member, which has signed it.
-func (gm *Manager) NoteLastSeals(now node.Now, notary trust.Notary, witness string, notes []wire.CommitNote) {
+// NoteLastSeals takes the notes in a witness's heartbeat. One counts only as the word of a member, which has signed it.
+// Signatures are slow to check, so only the first note of each log that has had no leader in this term is looked at.
+func (gm *Manager) NoteLastSeals(now node.Now, notary trust.Notary, notes []wire.CommitNote) {
+	seen := map[city.StationID]bool{}
 	for _, n := range notes {
 		log := control.GroupRef{Group: n.Group, Epoch: n.Epoch}
 		g, exists := gm.View.Groups[n.Group]
-		plausible := exists && n.Epoch == g.Epoch && n.Sealed <= gm.Clock.Second(now)+maxLoneLead
-		if plausible && n.Sealed > gm.witnessed[log] && !node.Invented(notary, gm.View, witness, n) {
+		if s := gm.seals[n.Group]; !exists || n.Epoch != g.Epoch || seen[n.Group] || s.holdsFor(g) && s.led {
+			continue
+		}
+		seen[n.Group] = true
+		if n.Sealed > gm.witnessed[log] && n.Sealed <= gm.Clock.Second(now)+maxLoneLead &&
+			(notary == nil || gm.View.MayLead(node.SignerOfNote(notary, gm.View, n), n.Group, n.Epoch)) {
 			gm.witnessed[log] = n.Sealed
 		}
 	}
