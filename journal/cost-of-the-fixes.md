@@ -98,6 +98,7 @@ Each bug's file has its whole cost, and the [changelog](../CHANGELOG.md) says wh
 - Frames that only a former member has [are served only once a member has copied them](bugs/stolen-former-member-is-believed.md), which waits for every other member, or for two minutes if one is silent. Rows have a new field.
 - A leader with a stated uplink [refuses a burst beyond a second of it](bugs/a-full-uplink-beside-a-dead-member.md).
 - After a change of the leading coordinator, the log that follows a lost one [begins up to 20 s later](bugs/a-new-log-began-by-clocks-that-were-behind.md), and 70 s with 400 stations.
+- A successor can then [begin up to 15 s after the last seal](bugs/a-new-log-began-by-clocks-that-were-behind.md), if only witnesses know of that. This was calculated, not measured. A stolen member's one false report can put off its group's next log by about five minutes.
 - Without coordinators, a group [may save nothing](bugs/a-leaders-old-copy-forgot-grantors.md) if its leader is on a copy from before a change of grantors.
 - The event ids of a stream of one query [are about 17 bytes longer](bugs/another-query-under-a-lost-ones-id.md).
 - With one coordinator and most stations down, `resume-coordinators` [gives no leases](bugs/a-forced-leader-gave-leases-beside-another.md). A group with fewer than half of its grantors saves nothing until the dead ones are forgotten.

@@ -13,7 +13,8 @@ And only a log that an operator had replaced was ever checked afterwards.
 
 - That is its newest reported seal, and the time since by the leader's monotonic clock. A member without a leader says how old its last seal is, so a new leading coordinator knows it too.
 - If a log that is lost or given up has had no leader in this term, the store's record bounds it: its seal, the time between two records, and a lease.
-- So does the last note that a grantor or a merger has of it, with a lease, if no member knows as much.
+- So does the last note that a grantor or a merger has of it, with a lease, if no member knows as much. A member must have signed it, and it may be five minutes ahead at most.
+  At first any other node's signature would do, so two stolen stations could put off any group's next log, and one could have the leader check signatures without limit.
 - A seal that is over five minutes ahead of the cluster's time counts only if a second member bears it out. At first one false report could put off the next log for good.
 - Every log that has ended is checked when one of its members is heard again, and the seconds that two logs have used are `incomplete` from then on.
   For a predecessor that goes by its committed entries. The row remembers the last four that were dropped before they had settled.
@@ -26,12 +27,12 @@ Refusing while the centre's clocks contradict the stations' was weighed, and not
 When all that heard the log have restarted, nothing on this side differs from a city whose clocks are right, and no rule can tell.
 
 **Cost.** None while the clocks are right and the leader stays. After a change of leader, the log that follows a lost one can begin up to about 20 s later than before, and 70 s with 400 stations.
-If the clocks of a group's majority have stepped back, its next log waits for the time that they had, and for what has passed since. A successor can then begin up to 15 s after the last seal, if only witnesses know that. A lost log now stays in its row for good, as a replaced one does.
+If the clocks of a group's majority have stepped back, its next log waits for the time that they had, and for what has passed since. After a change of leader, a successor can begin up to 15 s after the last seal, if only witnesses know that. A stolen member's false seal or note can put off its group's next log by about five minutes, even once it has stopped lying. A lost log now stays in its row for good, as a replaced one does.
 A stolen member can make its group's seconds since a successor began `incomplete`, as it could after `replace-group`. So can one that has since left the group, while the row remembers that log.
 No second member can be asked, since the one that tells the truth is often the only one that knows. A limit on the span would leave wrong answers where the clocks are further behind.
 A group whose clocks were far ahead can no longer be freed by emptying its disks: its next log waits for that time too.
-Heartbeats and rows have one more optional field each.
+Heartbeats have two more optional fields, and rows one.
 
 **Test.** `TestNoAnswerLacksReadingsWhenAGroupIsReplacedWhileClocksAreBehind`, `...WhenALogIsLostWhileClocksAreBehind` and `...WhenASuccessorBeginsWhileClocksAreBehind`, and
-`TestNoAnswerLacksReadingsWhileOnlyWitnessesShowThatAllClocksAreBehindALog` and `TestTheSecondsOfALogThatClocksEndedTooEarlyAreIncompleteOnceItIsHeard`, in internal/lab/sim; `TestWhatAStolenMemberOnceSaidOfItsSealsDoesNotPutOffTheNextLog` in internal/coordinator. `TestNoAnswerLacksReadingsWhileNothingShowsThatAllClocksAreBehindALog` is expected to fail.
+`TestNoAnswerLacksReadingsWhileOnlyWitnessesShowThatAllClocksAreBehindALog` and `TestTheSecondsOfALogThatClocksEndedTooEarlyAreIncompleteOnceItIsHeard`, in internal/lab/sim; `TestWhatAStolenMemberOnceSaidOfItsSealsDoesNotPutOffTheNextLog` and the others in internal/coordinator/seals_test.go. `TestNoAnswerLacksReadingsWhileNothingShowsThatAllClocksAreBehindALog` is expected to fail.
 So is `TestAStolenMemberCannotMakeTheSecondsOfASuccessorIncomplete` in internal/coordinator.

@@ -15,8 +15,13 @@ The Go client and the simulation share one copy of the rule.
 What is left needs a gateway that still streams the lost query. A subscriber that moves to it after it has had the new one, or that begins there after the new one was made, gets the lost query's answers in place of the new one's for those windows.
 It gets no gap for them. Only the first of them is missed in the second case.
 
-Three ways to close that were weighed, and not built. Giving the new query a greater generation afterwards repeats its windows for those who have read them. A position for each generation in the clients repeats windows when a change is undone, unless they trust every gateway.
-The third is left to try: generations that are numbered by the stations' time would not go back. That needs keys to be parted from the store's revisions.
+Two ways to close that were weighed, and not built. Giving the new query a greater generation afterwards repeats its windows for those who have read them. A position for each generation in the clients repeats windows when a change is undone, unless they trust every gateway.
+
+A third was built, and failed: each generation was the microsecond of its query's making, by the stations' time. With right clocks it then never went back.
+But a generation no longer followed what the nodes had seen. In a simulation all clocks stepped back by 30 s between the lost term and the next, and every station and merger was heard.
+The generation went back in 12 of 12 seeds, against none without the change. So it traded one rare cause for another. The simulation's test also no longer reached a smaller generation, so it ceased to test the clients' rule.
+
+Left to try: generations that are above both the stations' time and all that the nodes in touch have seen. They would go back only if both were wrong at once. The simulation's test would then have to step the clocks back too.
 
 **Cost.** Event ids of a stream of one query are about 17 bytes longer. Clients that others wrote need the new rule to gain by it, and lose nothing without it.
 One that follows it, and resumes several queries by an event id alone, can get windows of a replaced generation from a gateway that is behind.
