@@ -54,6 +54,27 @@ func TestAFormerMemberStaysSubscribedToUntilItHasLeftTheLog(t *testing.T) {
 	}
 }
 
+func TestOnlyStationsWithAVoteAndMergersAreBelievedAboutAGroup(t *testing.T) {
+	v := &view.View{Groups: map[city.StationID]view.Group{0: {Members: []city.StationID{0, 1, 2}}}}
+	f := New(sendCounts{to: map[string]int{}}, v)
+	f.Need([]city.StationID{0})
+	v.Groups[0] = view.Group{
+		Members: []city.StationID{0, 1, 3}, Leaving: []city.StationID{4},
+		Predecessors: []view.Group{{Members: []city.StationID{0, 1, 5}}},
+	}
+	var u view.Update
+	u.Groups.Put = v.Groups
+	f.ApplyView(&u)
+	for name, want := range map[string]bool{
+		"station-3": true, "station-4": true, "station-5": true, "merger-1": true,
+		"station-2": false, "station-99": false,
+	} {
+		if got := f.MayHave(name, 0); got != want {
+			t.Errorf("%s is believed: %v", name, got)
+		}
+	}
+}
+
 func TestADestinationThatThePlanDropsStaysSubscribedToUntilItsLastSecondsAreSealed(t *testing.T) {
 	const grace = 3 * time.Second
 	v := &view.View{City: &city.City{}, Groups: map[city.StationID]view.Group{0: {Members: []city.StationID{0, 1, 2}}, 3: {Members: []city.StationID{3, 4, 5}}}}
