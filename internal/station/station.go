@@ -216,7 +216,7 @@ func (s *Station) Receive(now node.Now, from string, m wire.Message) {
 	case *wire.DirectoryReply:
 		s.router.ReceiveDirectory(now, m)
 		for l := range s.leaders {
-			l.observed.NoteDirectory(m.Directory)
+			l.observed.NoteDirectory(from, m.Directory)
 		}
 	case *wire.TransferRequest:
 		if l := s.leaderOfEpoch(m.Offer.To); l != nil {

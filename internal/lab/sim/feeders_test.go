@@ -209,7 +209,6 @@ func TestALeaderThatHasNotHeardOfANewStationDoesNotHideWhatThatStrands(t *testin
 // The merger's view has the station's group, from the city file, but not the station, as if that had been forgotten.
 func TestAMergerThatMissedAStationsFirstJoinDoesNotHideWhatThatStrands(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "paused-station-looked-like-empty-roads")
 	checkOneSeed(t, func(c *cluster) {
 		c.usePartialViewsWith(24)
 		c.replaceAfter = 5 * time.Minute

@@ -41,8 +41,8 @@ func (t *Tracker) ToLookUp() []city.StationID {
 	}))
 }
 
-// NoteDirectory takes a reply to any lookup.
-func (t *Tracker) NoteDirectory(d view.Directory) {
+// NoteDirectory takes a reply to any lookup. Only a coordinator's shows that a station is forgotten, since a merger may have missed its first join.
+func (t *Tracker) NoteDirectory(from string, d view.Directory) {
 	for id, members := range d.Members {
 		a, absent := t.absent[id.Name()]
 		if !absent || t.hasSeat(id.Name()) {
@@ -51,7 +51,7 @@ func (t *Tracker) NoteDirectory(d view.Directory) {
 		if _, joined := d.Nodes[id.Name()]; joined {
 			a.unseated = !slices.Contains(members, id)
 			t.absent[id.Name()] = a
-		} else {
+		} else if t.view.Nodes[from].Role == view.Coordinator {
 			t.Forget(id.Name())
 		}
 	}

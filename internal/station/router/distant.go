@@ -20,7 +20,7 @@ const directoryLasts = time.Minute
 // A lookup is the groups to ask about in one dispatch.
 type lookup struct {
 	groups   []city.StationID
-	repeated bool // the last request for one of them got no reply
+	repeated bool // the last request for one of them got no reply that had its own station
 }
 
 // isDistant reports whether a group is left out of a partial view.
@@ -47,7 +47,7 @@ func (r *Router) LookUp(now node.Now, groups []city.StationID) {
 	r.lookUp(l)
 }
 
-// lookUp asks the mergers, and the coordinators too if the mergers have failed to reply.
+// lookUp asks the mergers, and the coordinators too if the mergers have failed to reply in full.
 func (r *Router) lookUp(l lookup) {
 	if len(l.groups) == 0 {
 		return
@@ -71,7 +71,9 @@ func (r *Router) ReceiveDirectory(now node.Now, reply *wire.DirectoryReply) {
 	for _, group := range slices.Sorted(maps.Keys(d.Members)) {
 		members := d.Members[group]
 		q := r.queueFor(group)
-		q.lookingUp = false
+		if _, joined := d.Nodes[group.Name()]; joined { // Otherwise the coordinators must say whether it is forgotten.
+			q.lookingUp = false
+		}
 		if q.leader == "" && !slices.Equal(members, r.View.MembersOf(group)) {
 			r.SetLeader(now, group, members[0].Name())
 		}
