@@ -62,6 +62,7 @@ Logging each station's share of each second, and how far its senders lag, was no
 |---|---|---|
 | 1, wrongly | Copies of other readings, which count until the seal, made up for what a second lacked | The estimate is logged in any case, and the seal judges it |
 | 1, wrongly | A merger had been cut off since before a station of the city file first joined | Only the coordinators are believed that a station is forgotten. They are asked too about a group whose own station the mergers lack |
+| 1, wrongly | A leader in a small city had been cut off since before a new station had a seat, and took it to be replaced | It asks the directory about a station whose group its view lacks |
 | low | The leader of a group that never had readings died | No list is logged before the first reading |
 | low | A feeder was forgotten while the group had no leader | A leader looks up an absent feeder that its view lacks, in a small city too |
 | low | A distant spare died before it had a group | The coordinators' directory says that it has none |
@@ -73,7 +74,6 @@ The first fixes of the last two believed any view that lacked the station. A lea
 | when | expected to fail | left to try |
 |---|---|---|
 | The coordinators go on from disks that are older than a dead station's first join. They then lack it, as after `forget` | `TestCoordinatorsThatLostAStationsJoinDoNotHideWhatThatStrands` | Keep a row for each forgotten station, and believe only that |
-| A leader in a small city has been cut off since before a new station had a seat, and takes it to be replaced. Other senders go on | `TestALeaderThatHasNotHeardOfANewStationDoesNotTakeItToBeReplaced` | Ask the directory about a station whose group the view lacks |
 
 **Cost.**
 
@@ -91,5 +91,5 @@ The first fixes of the last two believed any view that lacked the station. A lea
 | The leader changes | `TestStrandedSendersStayUnobservedThroughAChangeOfLeader`, `TestStrandedSendersStayUnobservedThroughTwoChangesOfLeader`, `TestSendersAreUnobservedIfTheirStationDiesTogetherWithTheLeader`, `TestStrandedSendersStayUnobservedInASuccessorLog` |
 | A polled feed | `TestAFeedIsUnobservedIfItsStationDiesBetweenTwoPolls`, `TestAPolledFeedIsUnobservedHoweverItsStationIsLost`, `TestAPolledFeedIsUnobservedIfItsStationDiesLongAfterAChangeOfLeader`, `TestAStrandedPolledFeedStaysUnobservedThroughAChangeOfLeader`, `TestAPolledFeedWhoseDistantStationDiesIsUnobserved` |
 | Nothing is lost | `TestSendersThatStopLeaveAllObserved`, `TestARoadThatNeverHadReadingsIsObservedAfterItsLeaderHasDied` |
-| A distant or new station, in internal/lab/sim | `TestWhatADistantStationStrandsIsUnobservedUntilItIsBackOrReplaced`, `TestARoadThatLostAllItsSendersIsUnobservedUntilTheirDistantStationIsForgotten`, `TestARoadIsObservedIfItsSendersStationIsForgottenWhileItHasNoLeader`, `TestARoadIsObservedOnceASpareThatFedItAndNeverHadAGroupIsForgotten`, `TestAMergerThatHasNotHeardOfANewStationDoesNotHideWhatThatStrands`, `TestALeaderThatHasNotHeardOfANewStationDoesNotHideWhatThatStrands`, `TestAMergerThatMissedAStationsFirstJoinDoesNotHideWhatThatStrands` |
+| A distant or new station, in internal/lab/sim | `TestWhatADistantStationStrandsIsUnobservedUntilItIsBackOrReplaced`, `TestARoadThatLostAllItsSendersIsUnobservedUntilTheirDistantStationIsForgotten`, `TestARoadIsObservedIfItsSendersStationIsForgottenWhileItHasNoLeader`, `TestARoadIsObservedOnceASpareThatFedItAndNeverHadAGroupIsForgotten`, `TestAMergerThatHasNotHeardOfANewStationDoesNotHideWhatThatStrands`, `TestALeaderThatHasNotHeardOfANewStationDoesNotHideWhatThatStrands`, `TestALeaderThatHasNotHeardOfANewStationDoesNotTakeItToBeReplaced`, `TestAMergerThatMissedAStationsFirstJoinDoesNotHideWhatThatStrands` |
 | JSON, in internal/station/ingest | `TestTheStationIsToldOfJSONThatIsRefusedUnread`, `TestTheStationIsToldOfAnMQTTPacketThatIsRefusedUnread`, `TestATokenPaysForTheWholeOfABodyThatItOnlyAnnounces` |

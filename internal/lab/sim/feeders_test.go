@@ -245,7 +245,6 @@ func TestCoordinatorsThatLostAStationsJoinDoNotHideWhatThatStrands(t *testing.T)
 // The station has no seat in the leader's view, as if it had been replaced.
 func TestALeaderThatHasNotHeardOfANewStationDoesNotTakeItToBeReplaced(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "paused-station-looked-like-empty-roads")
 	checkOneSeed(t, func(c *cluster) {
 		c.replaceAfter = 90 * s
 		c.settle()

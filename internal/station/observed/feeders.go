@@ -37,7 +37,7 @@ func (t *Tracker) endAbsence(name string) {
 func (t *Tracker) ToLookUp() []city.StationID {
 	return stationsNamed(slices.DeleteFunc(slices.Collect(maps.Keys(t.absent)), func(name string) bool {
 		_, joined := t.view.Nodes[name]
-		return joined && !t.view.Partial() || t.hasSeat(name)
+		return joined && t.knowsSeatsOf(name) || t.hasSeat(name)
 	}))
 }
 
@@ -59,7 +59,14 @@ func (t *Tracker) NoteDirectory(from string, d view.Directory) {
 
 // isReplaced reports whether the coordinators have given an absent station's seats to others.
 func (t *Tracker) isReplaced(name string) bool {
-	return !t.hasSeat(name) && (!t.view.Partial() || t.absent[name].unseated)
+	return !t.hasSeat(name) && (t.knowsSeatsOf(name) || t.absent[name].unseated)
+}
+
+// knowsSeatsOf reports whether the view would show a station's seats. A whole one that lacks its group may be older than they are.
+func (t *Tracker) knowsSeatsOf(name string) bool {
+	id, _ := city.StationNamed(name)
+	_, listed := t.view.Groups[id]
+	return listed && !t.view.Partial()
 }
 
 // hasSeat reports whether a station is a member of any group in the view.
