@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/limits"
@@ -230,7 +229,6 @@ func TestAStationWithAnIdleUplinkAnswersLookupsWhileASuccessorsOtherVoterHasASlo
 }
 
 func TestAStationWithAThirdOfItsUplinkFreeAnswersLookupsWhileASuccessorsOtherVoterHasASlowLink(t *testing.T) {
-	known.Bug(t, "a-full-uplink-beside-a-dead-member")
 	checkLookupsBesideASlowVoter(t, 7000)
 }
 

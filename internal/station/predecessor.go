@@ -115,7 +115,7 @@ func isAtHome(c *city.City, id city.StationID, b packed.Batch) bool {
 // was lost, so the next member is asked. When none is left the second is in doubt, and the statuses are unknown for now.
 func (s *Station) receiveLookup(now node.Now, lookup *wire.Lookup) {
 	b := lookup.Batch.Batch
-	if b.Check() != nil || s.keepsVoterWaiting(now) && !s.meter.UplinkHasRoom() { // Even a refusal would take room, and bring the batch back sooner.
+	if b.Check() != nil || s.keepsVoterWaiting(now) && s.uplinkIsBehind(now) { // Even a refusal would take room, and bring the batch back sooner.
 		return
 	}
 	from := acks.Origin{Router: lookup.Router, ID: lookup.Batch.ID}
@@ -154,15 +154,22 @@ func (s *Station) forwardQueueLimit() int {
 	return limits.ForwardQueueBytes
 }
 
+// maxVoterWait is how long messages may queue for a voter that a log cannot do without.
+const maxVoterWait = 50 * time.Millisecond
+
+// uplinkIsBehind reports whether the station's own uplink makes messages wait, and not only a peer's slow link.
+func (s *Station) uplinkIsBehind(now node.Now) bool {
+	return !s.meter.UplinkHasRoom() && s.meter.UplinkWait(now, s.unsent) > maxVoterWait
+}
+
 // keepsVoterWaiting reports whether messages queue in a narrow uplink for a voter that some log cannot do without.
 // The station then takes no readings at all, since each adds appends, acks or lookups to that queue, and no seal can pass them.
 // A voter that is silent has a queue however idle the uplink is, and to refuse readings would not help it.
 func (s *Station) keepsVoterWaiting(now node.Now) bool {
-	const maxWait = 50 * time.Millisecond
 	width := s.meter.UplinkLimit()
 	return width > 0 && slices.ContainsFunc(s.members, func(m *member) bool {
 		return m.log.HasTwoVoters() && slices.ContainsFunc(m.log.Voters(), func(id city.StationID) bool {
-			return id != s.ID && m.log.Hears(now, id) && float64(s.Env.Queued(id.Name())) > width*maxWait.Seconds()
+			return id != s.ID && m.log.Hears(now, id) && float64(s.Env.Queued(id.Name())) > width*maxVoterWait.Seconds()
 		})
 	})
 }

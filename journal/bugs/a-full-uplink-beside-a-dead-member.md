@@ -23,11 +23,11 @@ These were tried and did not help: a limit on a leader's uncommitted bytes; a ti
 A connection of its own for Raft was not built. It adds no room, and the appends that fill the queue would be in it. Left to try: longer rounds while an uplink is full.
 
 That review also found that lookups got no reply if the uplink was idle, and it was the voter's own link that was slow. Then 67 of 100 resends of a stopped log's seconds were `unknown`, and none had been before. They are now answered unless a third of the uplink was used in the last second.
-Above that the bug remains: with 35%, 64% and 84% of the uplink used, 8, 35 and 95 of 100 resends were `unknown`, and none if lookups are always answered. Left to try: go by the wait for the uplink, and not by its use.
+Above that the bug remained: with 35%, 64% and 84% of the uplink used, 8, 35 and 95 of 100 resends were `unknown`, and none if lookups are always answered. So they are also answered while the uplink needs at most 50 ms for what it has to send.
 
 **Cost.** Meanwhile, a station with a narrow uplink holds readings back or sheds them sooner, and a resend may wait 2.5 s for its `unknown`. Also with no fault, a burst beyond a second of a leader's stated uplink is `unknown`, and a transfer of slots from a full uplink may take a second longer.
 
 **Test.** `TestThePromisesHoldWhileAMemberIsDeadAndAnotherIsOfferedTwiceItsUplink` and `TestAFloodedUplinkRarelyDelaysASuccessor` in internal/lab/sim, with the long set's seeds. `TestALeaderTakesNoMoreOfABurstThanItsUplinkSoonCarries` and `TestASuccessorsLeaderOutlastsAShortSilenceOfItsOtherVoterAndReportsIt` in internal/station,
 with `TestLookupsGetNoReplyWhileASuccessorsOtherVoterWaitsForAFullUplink` and `TestAnUnansweredOfferIsRepeatedOnlyOnceASecondOnAFullUplink`. `TestALogIsStoppedWhileItsLeaderWaitsForItsOnlyOtherVoter` in internal/coordinator.
 `TestSavingResumesInTimeWhileAMemberIsDeadAndAnotherIsOfferedEightTimesItsUplink` in internal/lab/sim is expected to fail.
-`TestAStationWithAnIdleUplinkAnswersLookupsWhileASuccessorsOtherVoterHasASlowLink` in internal/station shows the case of a slow voter, and `TestAStationWithAThirdOfItsUplinkFreeAnswersLookupsWhileASuccessorsOtherVoterHasASlowLink` is expected to fail.
+`TestAStationWithAnIdleUplinkAnswersLookupsWhileASuccessorsOtherVoterHasASlowLink` in internal/station and `TestAStationWithAThirdOfItsUplinkFreeAnswersLookupsWhileASuccessorsOtherVoterHasASlowLink` show the case of a slow voter.
