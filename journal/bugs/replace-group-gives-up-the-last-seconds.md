@@ -7,19 +7,31 @@ The seconds that the log had sealed are served again. Those from its last seal t
 
 **Cause.** The command says that the members will never return. So the old log is dropped, with the entries of its open seconds, and nothing seals those.
 
-**Fix.** None yet. Two attempts were made, and undone.
+**Fix.** None yet. Five attempts were made, and undone. The first four settled the log afterwards.
 
 1. The replaced log was kept as a [predecessor](../successor-logs.md), to be settled when its members return. Every second became complete, in 12 runs of 12. But members that saved on their lease beyond the cut, were then lost, and were put back from backups, settled it too.
    Answers were `ok` with 8 of 13 readings, in six seeds of six, where they are now `incomplete`. Wrong answers are worse than the bug, and backups are just what an operator turns to after this command.
 2. The same, but a member took part only if it was already voting when it learnt of the log's end. That completed the seconds of members that were only cut off, and the backups gave no wrong answer.
    But the replaced members then keep a vote until the retention has passed, after every `replace-group`. Mergers would take any earlier frame from one that [has been stolen](stolen-former-member-is-believed.md).
    And backups that start between the command and the new log would count as voting. Both were found by reading.
+3. The second, but mergers took nothing from the replaced members, and only those took part that were voting when the log was stopped. The backups gave no wrong answer.
+   But a thief with a replaced member led the old log, and sent its entries without their readings to the third member. That one is in the new log too, so its frames were believed.
+   Answers were `ok` with as few as 5 of 9 readings, in 4 seeds of 16.
+4. The third, but members of the new log took no part either. That completed the seconds of members that were cut off one by one.
+   But the thief did the same to the other replaced member, and answers were `ok` with as few as 3 of 20 readings, in 5 seeds of 16. With a malformed entry it stopped that honest station, in 14 seeds of 16. Without the attempt, the same thief caused no wrong answer, and [stopped a station](a-malformed-entry-stops-a-station.md) in 4 seeds.
+5. A leader that had been without a lease for a second sealed the seconds with saved readings, unless a member had restarted since the last of them. Two members that were cut off together then handed off those frames, and their readings were counted.
+   But an independent review found that this forks a log. The originals of two copied machines, which had stood still, met again without a lease, and sealed. When they were booted in their copies' places, the log was stopped as forked,
+   and 17 to 20 good seconds became void, in 6 seeds of 12. Without the attempt none did. A lapse of the lease of only 0.9 s also cost a reading that would have been saved.
+
+One thing is left to try, for members that are cut off together: the fifth attempt, but only by a leader whose own lease has just run out, in the same term.
+
+We see no way to settle the log afterwards. Only a majority of the old log knows what it has committed, and each majority has a member that was given up. So to settle the log later, an honest station must take entries from one that may have been stolen since.
+It cannot tell true ones from false, since it has never seen them. A thief can already [offer frames that no member has](stolen-former-member-is-believed.md), and can send entries to a member until that learns of the new log. These attempts let it go on until the retention has passed.
 
 For members that have restarted, no fix exists that keeps those answers right. Take one run in which two lose power, and another in which they are copied at that moment, go on beyond a cut, and are lost. The same two disks come back in both, to nodes that have heard the same.
 To call the seconds complete is right in the first run, and wrong in the second.
 
-For members that were only cut off, something is left to try: the second attempt, with mergers that take nothing from a replaced log's members, and with only those members that were voting when the log was stopped.
-
 **Cost.** None.
 
-**Test.** `TestSavedReadingsAreCountedWhenTheMembersOfAReplacedLogReturnWithTheirDisks` in internal/lab/sim is expected to fail. `TestNoAnswerLacksReadingsWhenTheMembersOfAReplacedLogReturnOnOldCopies` fails with the first attempt.
+**Test.** In internal/lab/sim, `TestSavedReadingsAreCountedWhenTheMembersOfAReplacedLogReturnWithTheirDisks`, `TestSavedReadingsAreCountedWhenTheMembersOfAReplacedLogWereCutOffTogether` and `TestSavedReadingsAreCountedWhenTheMembersOfAReplacedLogWereCutOffOneByOne` are expected to fail.
+`TestNoAnswerLacksReadingsWhenTheMembersOfAReplacedLogReturnOnOldCopies` fails with the first attempt, `TestNoAnswerLacksReadingsWhenAThiefLeadsAReplacedLog` with the third, and `TestNoSecondIsVoidWhenOriginalsThatStoodStillAreBootedInTheirCopiesPlaces` with the fifth.

@@ -417,6 +417,24 @@ func TestNoSecondIsVoidWhenOriginalsThatStoodStillRestartWhileTheThirdMemberIsDo
 	})
 }
 
+// The originals meet again without a lease. Whatever they added to their log would fork it.
+func TestNoSecondIsVoidWhenOriginalsThatStoodStillAreBootedInTheirCopiesPlaces(t *testing.T) {
+	t.Parallel()
+	checkCounts(t, func(c *cluster) {
+		if c.settle(); len(c.city.Stations) < 5 {
+			return
+		}
+		c.Run(time.Minute)
+		pair := c.someMembers()[:2]
+		originals := []*memdisk.Disk{pair[0].disk, pair[1].disk}
+		c.stallAndCopy(pair, 0)()
+		c.powerOff(pair...)
+		c.bootOn(pair, originals)
+		c.Run(8 * s)
+		c.demandNoVoid(t)
+	})
+}
+
 // rebootOriginals forks a log, briefly or not, and boots some originals in their copies' places before they have reported.
 func (c *cluster) rebootOriginals(t *testing.T, count int, brief bool, apart time.Duration) {
 	c.settle()

@@ -1,6 +1,8 @@
 package sim_test
 
 import (
+	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -8,8 +10,13 @@ import (
 	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/lab/sim"
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/station/ledger"
 )
 
 func TestSavedReadingsAreCountedWhenTheMembersOfAReplacedLogReturnWithTheirDisks(t *testing.T) {
@@ -29,6 +36,99 @@ func TestSavedReadingsAreCountedWhenTheMembersOfAReplacedLogReturnWithTheirDisks
 		c.Run(60 * s)
 		c.demandCount(t, last)
 	})
+}
+
+func TestSavedReadingsAreCountedWhenTheMembersOfAReplacedLogWereCutOffTogether(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "replace-group-gives-up-the-last-seconds")
+	checkCounts(t, func(c *cluster) { c.replaceCutOffPair(t, false) })
+}
+
+func TestSavedReadingsAreCountedWhenTheMembersOfAReplacedLogWereCutOffOneByOne(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "replace-group-gives-up-the-last-seconds")
+	checkCounts(t, func(c *cluster) { c.replaceCutOffPair(t, true) })
+}
+
+// replaceCutOffPair demands the last second that all the replaced logs had saved readings of.
+func (c *cluster) replaceCutOffPair(t *testing.T, apart bool) {
+	if c.settle(); len(c.city.Stations) < 5 {
+		return
+	}
+	c.Run(60 * s)
+	pair := c.someMembers()[:2]
+	groups := c.groupsBeyond(names(pair...))
+	lastSaved := c.feed(pair[0], groups)
+	c.Run(3 * s)
+	heal := c.Impair(sim.Around(names(pair...)...), sim.Conditions{Cut: true})
+	rejoin := func() {}
+	if apart {
+		rejoin = c.Impair(sim.Around(pair[0].Name), sim.Conditions{Cut: true})
+	}
+	c.keepReplacing(groups, 35*s, false)
+	last := slices.Min(lastSaved)
+	rejoin()
+	heal()
+	c.Run(60 * s)
+	c.demandCount(t, last+1)
+}
+
+// The thief leaves the readings out of the entries that it sends to the third member, which is also in the new log.
+func TestNoAnswerLacksReadingsWhenAThiefLeadsAReplacedLog(t *testing.T) {
+	t.Parallel()
+	checkCountsOfSeeds(t, seeds(2, 16), func(c *cluster) {
+		if c.settle(); len(c.city.Stations) < 5 {
+			return
+		}
+		c.Run(60 * s)
+		pair := names(c.someMembers()[:2]...)
+		groups := c.groupsBeyond(pair)
+		heal := c.Impair(sim.Around(pair...), sim.Conditions{Cut: true})
+		c.keepReplacing(groups, 35*s, false)
+		c.Tap = func(from, to string, m wire.Message) {
+			if sent, ok := m.(*wire.Raft); ok && slices.Contains(pair, from) && !slices.Contains(pair, to) {
+				for i, message := range sent.Messages {
+					if message.Epoch < c.view.Groups[message.Group].Epoch {
+						sent.Messages[i].Entries = c.withoutReadings(message.Entries)
+					}
+				}
+			}
+		}
+		heal()
+		c.Run(20 * s)
+	})
+}
+
+func (c *cluster) withoutReadings(entries []wire.Entry) []wire.Entry {
+	entries = slices.Clone(entries)
+	for i, e := range entries {
+		if second := ledger.NewestSecondIn(&c.city.Grid, e.Data); !e.Change && second != 0 && !bytes.Equal(e.Data, ledger.SealEntry(second)) {
+			entries[i].Data = ledger.Unobserved{}.Entry()
+		}
+	}
+	return entries
+}
+
+// feed keeps offering a station readings for some groups' cells. The result follows the newest second that each has saved.
+func (c *cluster) feed(m *machine, groups []control.GroupRef) []reading.Second {
+	lastSaved := make([]reading.Second, len(groups))
+	c.Every(250*ms, func() {
+		for cell := range grid.Cell(c.city.Grid.Cells()) {
+			i := slices.IndexFunc(groups, func(ref control.GroupRef) bool { return ref.Group == c.city.Home(cell) })
+			if i < 0 {
+				continue
+			}
+			r := reading.Reading{Vehicle: c.Random.Uint64(), Time: c.Millis(), Position: c.pointIn(cell)}
+			m.Do(func(now node.Now) {
+				m.station.Offer(now, []reading.Reading{r}, func(statuses []reading.Status) {
+					if statuses[0] == reading.Saved {
+						lastSaved[i] = max(lastSaved[i], r.Second())
+					}
+				})
+			})
+		}
+	})
+	return lastSaved
 }
 
 // The members save on their lease beyond a cut, and are then lost. Backups from the start of the cut look like disks that lost power then.
