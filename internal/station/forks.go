@@ -49,7 +49,7 @@ func latest[T any](items []T, n int) []T { return slices.Clone(items[max(0, len(
 // reportFork says what a member that was started again has found (replica/forks.go).
 func (m *member) reportFork(g *wire.GroupLoad) {
 	if from := m.log.ForkedAt(); from != 0 {
-		g.ForkedAt = control.DoubtedFrom(view.Jump{From: min(from, g.Sealed+1)})
+		g.ForkedAt = max(control.DoubtedFrom(view.Jump{From: min(from, g.Sealed+1)}), m.log.Recorded()+1)
 	}
 }
 

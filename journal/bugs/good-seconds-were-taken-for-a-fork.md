@@ -22,12 +22,12 @@ Three cases are left. In each, two runs look the same to every node, and one of 
   Holding the seconds in doubt until the third member returns was tried too. It gave the good seconds back. But when the third member returned with an old disk, it also gave back those of a real fork, in 2 of 12 groups, so it was dropped.
 - **A stolen member says what an honest one would after a fork,** in its verdict while a copy is down, or [to a peer that starts](rebooted-originals-mixed-two-logs.md). In the other run it is honest, and copies ran beside it while the coordinators were down.
   An honest one would then have seen the copies' signed runs. Keeping those, and showing them to the peer, has not been tried.
-  In its verdict that costs the seconds of the reports. But to a peer that starts it can claim a fork at the oldest of that peer's last 32 jumps, which in a quiet log is the first second, and at the first second if the peer's disk is empty.
-  It needs no copy, only a restart of one peer. An independent review made all the seconds of three groups void in that way. The argument does not cover that reach, since no fork is earlier than the last seal that the coordinators recorded while the peer took part.
+  That needs no copy, only a restart of one peer, and at first it could void all the seconds of the log. Now a member keeps with its log the last seal that the coordinators recorded while it took part, and reports no earlier second.
+  So the void is the time for which the peer was down, and the seconds since that record. Taking the record from the saved view was tried first, and missed a real fork whose originals had booted twice.
 
-**Cost.** A snapshot has one more field, of up to about 1 kB, which older programs ignore. A group's load has four more. A group's row keeps up to about 0.4 kB for good for each of 8 dropped logs. What a row of 0.5.0 has kept is not read. A fork's seconds become void about 3 s later.
+**Cost.** A snapshot has one more field, of up to about 1 kB, which older programs ignore, as they do one more field of a log on the disk. A group's load has four more. A group's row keeps up to about 0.4 kB for good for each of 8 dropped logs. What a row of 0.5.0 has kept is not read. A fork's seconds become void about 3 s later.
 
 **Test.** `TestAStoreThatHasLostSomeRestartsTakesThemForNoFork` in internal/coordinator; `TestNoSecondIsVoidWhenTheOriginalsOfTwoCopiedMachinesHaveStoodStill`, `TestNoSecondIsVoidWhenTheOriginalsHaveStoodStillDuringAnOutageOfTheCoordinators` and `TestNoSecondIsVoidWhenTheOriginalsStoodStillLongAgoAfterAnElectionWithoutCoordinators` in internal/lab/sim.
 `TestNoSecondIsVoidWhenTheOriginalsStoodStillDuringAnOutageOfTheCoordinatorsAndTheirLogHasEnded` and `...AndTwoLogsHaveEnded` there show the dropped logs.
-`TestNoSecondIsVoidWhenAStolenThirdMemberClaimsAFork` and `TestNoSecondIsVoidWhenTheCopiesOfOriginalsThatStoodStillRestartWhileTheThirdMemberIsDown` show the copies' word.
-`TestNoSecondIsVoidWhenOriginalsThatStoodStillRestartWhileTheThirdMemberIsDown`, `TestNoSecondIsVoidWhenAStolenMemberPosesAsTheOtherSideOfAFork` and `TestAStolenMemberThatPosesAsTheOtherSideOfAForkVoidsNoSecondLongBeforeItsPeerStopped` there are expected to fail.
+`TestNoSecondIsVoidWhenAStolenThirdMemberClaimsAFork` and `TestNoSecondIsVoidWhenTheCopiesOfOriginalsThatStoodStillRestartWhileTheThirdMemberIsDown` show the copies' word, and `TestAStolenMemberThatPosesAsTheOtherSideOfAForkVoidsNoSecondLongBeforeItsPeerStopped` the limit.
+`TestNoSecondIsVoidWhenOriginalsThatStoodStillRestartWhileTheThirdMemberIsDown` and `TestNoSecondIsVoidWhenAStolenMemberPosesAsTheOtherSideOfAFork` there are expected to fail.

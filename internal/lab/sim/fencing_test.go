@@ -719,7 +719,6 @@ func TestNoSecondIsVoidWhenAStolenMemberPosesAsTheOtherSideOfAFork(t *testing.T)
 // It tells a peer that starts that their logs have differed from the beginning, and tells the coordinators the same.
 func TestAStolenMemberThatPosesAsTheOtherSideOfAForkVoidsNoSecondLongBeforeItsPeerStopped(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "good-seconds-were-taken-for-a-fork")
 	for name, run := range map[string]struct {
 		downFor time.Duration
 		emptied bool

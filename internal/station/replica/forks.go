@@ -62,3 +62,7 @@ func firstUnshared(own, other wire.LogStatus) reading.Second {
 
 // ForkedAt is the first second that the member has found its log not to share with another's, or 0. It may be one that is yet to come.
 func (g *Group) ForkedAt() reading.Second { return g.rejoiner.forkedAt }
+
+// Recorded is the last seal that the coordinators had recorded while the member took part in the log.
+// No fork is earlier, whatever a peer says, which may have been stolen.
+func (g *Group) Recorded() reading.Second { return g.log.recorded }

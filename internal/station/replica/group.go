@@ -83,6 +83,9 @@ func newGroup(h *Host, c *logCopy) *Group {
 func (g *Group) follow(log view.Group) {
 	g.wanted, g.leaving = slices.Clone(log.Members), log.Leaving
 	g.raft.election.preferred = g.preferred()
+	if g.recovery.reached || g.log.last().Index == 0 {
+		g.log.recorded = log.Sealed
+	}
 	g.dirty = true
 }
 

@@ -25,6 +25,7 @@ type logCopy struct {
 	site            uint64 // at which the member last took part, or 0 (moved.go)
 
 	lastUsed reading.Second // how far the log had got when it was given an end, or its entries were discarded
+	recorded reading.Second // see Group.Recorded; the disk follows at the next checkpoint
 
 	term, vote, commit uint64
 	base               *wire.Snapshot  // nil if the station is not in the group
@@ -43,7 +44,7 @@ func copyFrom(r wal.Record) *logCopy {
 	c := &logCopy{
 		group: r.Group, epoch: r.Epoch, statusAtRemoval: r.Base.StatusAtRemoval,
 		stop: stopState{stopped: r.Base.Stopped, saved: r.Base.Stopped, end: r.Base.End}, dropped: r.Base.Dropped, lostEntries: r.Base.LostEntries,
-		term: r.Term, vote: r.Vote, commit: r.Commit, site: r.Base.Site, lastUsed: r.Base.LastUsed,
+		term: r.Term, vote: r.Vote, commit: r.Commit, site: r.Base.Site, lastUsed: r.Base.LastUsed, recorded: r.Base.Recorded,
 		base: r.Base.Snapshot, entries: raftEntries(r.After.Index, r.Entries), evicted: r.After.Index,
 	}
 	for i, e := range c.entries {
@@ -63,7 +64,7 @@ func (c *logCopy) record(checkpoint bool) wal.Record {
 	if checkpoint || c.baseUnsaved {
 		r.Base = &wal.Base{
 			Snapshot: c.base, StatusAtRemoval: c.statusAtRemoval, Stopped: c.stop.stopped, End: c.stop.end,
-			Dropped: c.dropped, LostEntries: c.lostEntries, Site: c.site, LastUsed: c.lastUsed,
+			Dropped: c.dropped, LostEntries: c.lostEntries, Site: c.site, LastUsed: c.lastUsed, Recorded: c.recorded,
 		}
 	}
 	c.unsaved, c.baseUnsaved = false, false

@@ -109,7 +109,7 @@ func (j *rejoiner) summary() statusSummary { return j.recovery.summarize(j.host.
 
 func (j *rejoiner) advanceRecovery(now node.Now) {
 	r, sum := j.recovery, j.summary()
-	if j.raft.node == nil {
+	if j.raft.node == nil && j.applied > 0 && j.applied >= j.log.commit { // Its report says how far its side has got.
 		j.findFork(sum.best)
 	}
 	if j.forkedAt != 0 {

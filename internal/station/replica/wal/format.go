@@ -42,6 +42,7 @@ type Base struct {
 	LostEntries     bool            `cbor:"6,keyasint,omitempty"` // the disk is known to have lost entries, and the member has yet to catch up
 	Site            uint64          `cbor:"7,keyasint,omitempty"` // stands for the machine and folder from which the member last took part
 	LastUsed        reading.Second  `cbor:"8,keyasint,omitempty"` // how far the log had got when it was given an end, or its entries were discarded
+	Recorded        reading.Second  `cbor:"9,keyasint,omitempty"` // the last seal that the coordinators had recorded while the member took part
 }
 
 func (r *Record) lastIndex() uint64 { return r.After.Index + uint64(len(r.Entries)) }
