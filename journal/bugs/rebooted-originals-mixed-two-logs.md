@@ -14,10 +14,10 @@ What is left is a fork of which only one station reports. The other original nev
 No fix exists where one station's word is all that there is. In one run it is true, and the seconds must become void. In another the station is stolen and says the same, and they must stay, with the history of every query for that time. Nobody can tell the two apart, and the seconds stay.
 In the second case the other original's disk could be a second witness. That has not been tried: it would have to be replayed and compared before a dropped log is deleted, and the row keeps no terms of a log that was lost.
 
-Originals that boot while the third member is down wait for it, and then all three find the fork. But the log is dropped as soon as two have said so. If those are one of each side, their reports do not end together, and nothing becomes void.
-And a fork is not found if both sides have begun a term of one number, and an original has applied no readings of it. That station then mixes the two sides, and may stop.
+Originals that boot while the third member is down wait for it, and then all three find the fork. The log is kept for 4 s after each such report, since the first two may be one of each side, and do not end together.
+A fork is not found if both sides have begun a term of one number, and an original has applied no readings of it. That station then mixes the two sides, and may stop.
 
 **Cost.** A member starts Raft only after it has applied its committed entries. A status is up to about 1 kB longer, and a group's load has one more field. The 10 s before the fork become void too.
 If two originals boot at once, the next log [may need an operator](a-copied-machine-was-taken-for-a-restart.md) in a small city. [A stolen member can pose as the other side](good-seconds-were-taken-for-a-fork.md) when a peer starts.
 
-**Test.** `TestTheSecondsOfAForkedLogAreIncompleteIfItsOriginalsRebootWithoutReporting` in internal/lab/sim. `TestTheSecondsOfAForkedLogAreIncompleteIfOnlyOneOriginalReturns`, `TestTheSecondsOfAForkAreVoidIfItsOriginalsRebootTwiceWhileTheThirdMemberIsDown` and `TestNoOriginalMixesTheSidesOfAForkThatHaveUsedOneTerm` there are expected to fail.
+**Test.** `TestTheSecondsOfAForkedLogAreIncompleteIfItsOriginalsRebootWithoutReporting` and `TestTheSecondsOfAForkAreVoidIfItsOriginalsRebootTwiceWhileTheThirdMemberIsDown` in internal/lab/sim. `TestTheSecondsOfAForkedLogAreIncompleteIfOnlyOneOriginalReturns` and `TestNoOriginalMixesTheSidesOfAForkThatHaveUsedOneTerm` there are expected to fail.

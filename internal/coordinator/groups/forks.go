@@ -120,6 +120,15 @@ func (gm *Manager) takeFoundForks(now node.Now, b *state.Batch, id city.StationI
 	}
 }
 
+// isLost reports whether most members say that a log is lost. If one has just found a fork, the others first get time to report it
+// too, which they cannot once the log is dropped.
+func (gm *Manager) isLost(now node.Now, id city.StationID, g, log view.Group) bool {
+	justFound := func(r view.ForkReport) bool {
+		return r.Epoch == log.Epoch && r.Last == view.SavedTerm{} && gm.Clock.Second(now) < r.Limit
+	}
+	return !slices.ContainsFunc(g.ForkReports, justFound) && gm.Registry.MostReport(now, id, log, func(r *wire.GroupLoad) bool { return r.Lost })
+}
+
 // verdict returns a report that was waiting for one, as the members of its log have returned it.
 // A log that cannot be compared is taken to have forked, since the other error is a wrong answer.
 func (gm *Manager) verdict(now node.Now, id city.StationID, g view.Group, r view.ForkReport) (_ view.ForkReport, given bool) {

@@ -112,7 +112,7 @@ func (gm *Manager) replaceLostLogs(now node.Now, b *state.Batch) {
 	}
 	for _, id := range slices.Sorted(maps.Keys(gm.View.Groups)) {
 		g := gm.row(b, id)
-		if g.GivenUp || !gm.Registry.MostReport(now, id, g, func(r *wire.GroupLoad) bool { return r.Lost }) {
+		if g.GivenUp || !gm.isLost(now, id, g, g) {
 			continue
 		}
 		if _, leader := gm.Registry.GroupLeader(now, id); leader != nil || !gm.knowsTime(now, g.Members) {

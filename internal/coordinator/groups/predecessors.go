@@ -52,7 +52,7 @@ func (gm *Manager) dropPredecessors(now node.Now, b *state.Batch) {
 				gm.Log.Info("the seconds of a stopped log are beyond the retention", "group", id, "epoch", p.Epoch)
 				g.Unsettled = withUnsettled(g.Unsettled, p)
 				g.DroppedLogs = gm.withDropped(now, id, g.DroppedLogs, p)
-			case gm.Registry.MostReport(now, id, p, func(r *wire.GroupLoad) bool { return r.Lost }):
+			case gm.isLost(now, id, g, p):
 				gm.Log.Error("saved readings are lost with a stopped log", "group", id, "epoch", p.Epoch)
 				g.LostAt = max(g.LostAt, p.End)
 				g.Unsettled = withUnsettled(g.Unsettled, p)

@@ -494,7 +494,6 @@ func TestTheSecondsOfAForkedLogAreIncompleteIfOnlyOneOriginalReturns(t *testing.
 // The originals compare their logs with the third member's when it returns, also if they have started more than once by then.
 func TestTheSecondsOfAForkAreVoidIfItsOriginalsRebootTwiceWhileTheThirdMemberIsDown(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "rebooted-originals-mixed-two-logs")
 	checkCountsOfSeeds(t, seeds(4, 8), func(c *cluster) {
 		c.settle()
 		c.Run(time.Minute)
