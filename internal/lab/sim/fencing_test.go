@@ -250,20 +250,26 @@ func TestTheSecondsOfAForkedLogAreIncompleteIfTheCutHealsLongBeforeTheCoordinato
 
 func TestTheSecondsOfAForkAreIncompleteIfItsOriginalsHaveMissedNoHeartbeat(t *testing.T) {
 	t.Parallel()
-	checkPausedOriginals(t, 0)
+	checkPausedOriginals(t, 0, false)
 }
 
 func TestTheSecondsOfAForkAreIncompleteIfPausedOriginalsWakeWithoutCoordinators(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "originals-stopped-without-reporting")
-	checkPausedOriginals(t, 15*s)
+	checkPausedOriginals(t, 15*s, false)
 }
 
-func checkPausedOriginals(t *testing.T, coordinatorsDownFor time.Duration) {
-	checkCountsOfSeeds(t, seeds(4, 8), func(c *cluster) {
+func TestTheSecondsOfAForkAreIncompleteIfPausedOriginalsWakeWithoutCoordinatorsOrMembers(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "originals-stopped-without-reporting")
+	checkPausedOriginals(t, 15*s, true)
+}
+
+func checkPausedOriginals(t *testing.T, coordinatorsDownFor time.Duration, membersToo bool) {
+	checkCountsOfSeeds(t, seeds(6, 8), func(c *cluster) {
 		c.settle()
 		c.Run(time.Minute)
-		pair := c.someMembers()[:2]
+		members := c.someMembers()
+		pair := members[:2]
 		folders := []*memdisk.Disk{c.copyOfFolder(pair[0]), c.copyOfFolder(pair[1])}
 		rejoin := sim.Isolate(hostsOf(pair)...)
 		c.Run(600 * ms)
@@ -274,7 +280,17 @@ func checkPausedOriginals(t *testing.T, coordinatorsDownFor time.Duration) {
 		wake[0]()
 		wake[1]()
 		if coordinatorsDownFor > 0 {
-			start := c.powerOff(c.all(view.Coordinator)...)
+			c.Tap = func(from, to string, m wire.Message) { // As in a large city, where other groups' members know nothing of the second copy.
+				if r, ok := m.(*wire.Raft); ok && !slices.Contains(names(members...), from) {
+					r.Runs = nil
+				}
+				c.observe(from, to, m)
+			}
+			down := c.all(view.Coordinator)
+			if membersToo {
+				down = append(down, members...)
+			}
+			start := c.powerOff(down...)
 			c.Run(coordinatorsDownFor)
 			start()
 		}

@@ -157,6 +157,12 @@ func (h *Host) supersede(now node.Now, err error) {
 	h.stop(err)
 }
 
+// mayHaveForked reports whether another member of some log has been started again too, since this station last applied an entry of it.
+// It takes copies of two to fork a log.
+func (h *Host) mayHaveForked() bool {
+	return slices.ContainsFunc(h.groups, func(g *Group) bool { return len(g.restarted) > 0 })
+}
+
 // Superseded reports whether the station has left its groups to a later process, and is about to stop.
 func (h *Host) Superseded() bool { return h.fence.superseded != nil }
 
