@@ -15,9 +15,9 @@ No fix exists where one station's word is all that there is. In one run it is tr
 In the second case the other original's disk could be a second witness. That has not been tried: it would have to be replayed and compared before a dropped log is deleted, and the row keeps no terms of a log that was lost.
 
 Originals that boot while the third member is down wait for it, and then all three find the fork. The log is kept for 4 s after each such report, since the first two may be one of each side, and do not end together.
-A fork is not found if both sides have begun a term of one number, and an original has applied no readings of it. That station then mixes the two sides, and may stop.
+If both sides have begun a term of one number, its first seals are compared too, since an original may have applied no readings of it. One that has applied no seal of it either could still mix the two sides. No test has shown that.
 
 **Cost.** A member starts Raft only after it has applied its committed entries. A status is up to about 1 kB longer, and a group's load has one more field. The 10 s before the fork become void too.
 If two originals boot at once, the next log [may need an operator](a-copied-machine-was-taken-for-a-restart.md) in a small city. [A stolen member can pose as the other side](good-seconds-were-taken-for-a-fork.md) when a peer starts.
 
-**Test.** `TestTheSecondsOfAForkedLogAreIncompleteIfItsOriginalsRebootWithoutReporting` and `TestTheSecondsOfAForkAreVoidIfItsOriginalsRebootTwiceWhileTheThirdMemberIsDown` in internal/lab/sim. `TestTheSecondsOfAForkedLogAreIncompleteIfOnlyOneOriginalReturns` and `TestNoOriginalMixesTheSidesOfAForkThatHaveUsedOneTerm` there are expected to fail.
+**Test.** `TestTheSecondsOfAForkedLogAreIncompleteIfItsOriginalsRebootWithoutReporting`, `TestNoOriginalMixesTheSidesOfAForkThatHaveUsedOneTerm` and `TestTheSecondsOfAForkAreVoidIfItsOriginalsRebootTwiceWhileTheThirdMemberIsDown` in internal/lab/sim. `TestTheSecondsOfAForkedLogAreIncompleteIfOnlyOneOriginalReturns` there is expected to fail.

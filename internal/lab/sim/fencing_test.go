@@ -497,7 +497,6 @@ func TestTheSecondsOfAForkedLogAreIncompleteIfItsOriginalsRebootWithoutReporting
 // In a few seeds, both sides have begun a term of one number, and an original has applied no readings of it.
 func TestNoOriginalMixesTheSidesOfAForkThatHaveUsedOneTerm(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "rebooted-originals-mixed-two-logs")
 	checkCountsOfSeeds(t, 32, func(c *cluster) { c.rebootOriginals(t, 2, true, 0) })
 }
 

@@ -36,7 +36,21 @@ func contradicts(s, other wire.LogStatus) bool {
 		passedOver := slices.ContainsFunc(other.Jumps, func(o view.Jump) bool { return jump.From <= o.Through && o.Through < jump.Through })
 		return jump.Term != 0 && (overwritten || passedOver) // One without a term is from an older program, and may be several.
 	}
-	return slices.ContainsFunc(other.SavedTerms, lacksReadings) || slices.ContainsFunc(s.Jumps, lacksSeals)
+	begunOtherwise := func(first view.Jump) bool {
+		return slices.ContainsFunc(firstSeals(other.Jumps), func(o view.Jump) bool { return o.Term == first.Term && o.Through != first.Through })
+	}
+	return slices.ContainsFunc(other.SavedTerms, lacksReadings) || slices.ContainsFunc(s.Jumps, lacksSeals) ||
+		slices.ContainsFunc(firstSeals(s.Jumps), begunOtherwise)
+}
+
+// firstSeals returns the jumps that are known to be the first seals of their terms. Each side of a fork may have a term of one number.
+func firstSeals(jumps []view.Jump) (first []view.Jump) {
+	for i := 1; i < len(jumps); i++ {
+		if before := jumps[i-1].Term; before != 0 && before < jumps[i].Term {
+			first = append(first, jumps[i])
+		}
+	}
+	return first
 }
 
 // firstUnshared returns the first second that either side of a fork has sealed in a term after their last common one.
