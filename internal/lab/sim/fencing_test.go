@@ -506,6 +506,30 @@ func TestTheSecondsOfAForkedLogAreIncompleteIfOnlyOneOriginalReturns(t *testing.
 	checkCounts(t, func(c *cluster) { c.rebootOriginals(t, 1, false, 0) })
 }
 
+// The third member reports only the seconds since its record, and the log is dropped before the other original can report the rest.
+func TestTheSecondsOfAForkAreIncompleteIfOneOriginalBootsWithTheThirdMemberAndTheOtherLater(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "rebooted-originals-mixed-two-logs")
+	checkCounts(t, func(c *cluster) {
+		c.settle()
+		c.Run(time.Minute)
+		members := c.someMembers()
+		originals := []*memdisk.Disk{members[0].disk, members[1].disk}
+		c.copyCutOffMachines(members[:2])
+		folders := []*memdisk.Disk{memdisk.New(c.Random.Uint64()), memdisk.New(c.Random.Uint64())}
+		for i, folder := range folders {
+			folder.Rollback(originals[i].Snapshot())
+		}
+		c.powerOff(members[0], members[2])
+		c.bootOn(members, folders[:1])
+		c.start(members[2])
+		c.Run(20 * s)
+		c.powerOff(members[1])
+		c.bootOn(members[1:], folders[1:])
+		c.Run(10 * s)
+	})
+}
+
 // The originals compare their logs with the third member's when it returns, also if they have started more than once by then.
 func TestTheSecondsOfAForkAreVoidIfItsOriginalsRebootTwiceWhileTheThirdMemberIsDown(t *testing.T) {
 	t.Parallel()
