@@ -23,9 +23,11 @@ Three cases are left. In each, two runs look the same to every node, and one of 
 - **A stolen member says what an honest one would after a fork,** in its verdict while a copy is down, or [to a peer that starts](rebooted-originals-mixed-two-logs.md). In the other run it is honest, and copies ran beside it while the coordinators were down.
   An honest one would then have seen the copies' signed runs. Keeping those, and showing them to the peer, has not been tried.
   That needs no copy, only a restart of one peer, and at first it could void all the seconds of the log. Now a member keeps with its log the last seal that the coordinators recorded while it took part, and reports no earlier second.
-  So the void is the time for which the peer was down, and the seconds since that record. Taking the record from the saved view was tried first, and missed a real fork whose originals had booted twice.
+  So the void is the time for which the peer was down, and the seconds since the record on its disk. That is older on an old copy, and a folder of 0.5.0 has none at its first start, so there the whole log can still become void.
+  Taking the record from the saved view was tried first, and missed a real fork whose originals had booted twice.
 
 **Cost.** A snapshot has one more field, of up to about 1 kB, which older programs ignore, as they do one more field of a log on the disk. A group's load has four more. A group's row keeps up to about 0.4 kB for good for each of 8 dropped logs. What a row of 0.5.0 has kept is not read. A fork's seconds become void about 3 s later.
+Because of the limit, a real fork that only one original and the third member report [is void only in part](rebooted-originals-mixed-two-logs.md).
 
 **Test.** `TestAStoreThatHasLostSomeRestartsTakesThemForNoFork` in internal/coordinator; `TestNoSecondIsVoidWhenTheOriginalsOfTwoCopiedMachinesHaveStoodStill`, `TestNoSecondIsVoidWhenTheOriginalsHaveStoodStillDuringAnOutageOfTheCoordinators` and `TestNoSecondIsVoidWhenTheOriginalsStoodStillLongAgoAfterAnElectionWithoutCoordinators` in internal/lab/sim.
 `TestNoSecondIsVoidWhenTheOriginalsStoodStillDuringAnOutageOfTheCoordinatorsAndTheirLogHasEnded` and `...AndTwoLogsHaveEnded` there show the dropped logs.

@@ -494,7 +494,7 @@ func TestTheSecondsOfAForkedLogAreIncompleteIfItsOriginalsRebootWithoutReporting
 	}
 }
 
-// In a few seeds, both sides have begun a term of one number, and an original has applied no readings of it.
+// In about one seed of 250, both sides have begun a term of one number, and an original has applied no readings of it.
 func TestNoOriginalMixesTheSidesOfAForkThatHaveUsedOneTerm(t *testing.T) {
 	t.Parallel()
 	checkCountsOfSeeds(t, 32, func(c *cluster) { c.rebootOriginals(t, 2, true, 0) })
