@@ -46,7 +46,7 @@ These have no run of `3dfabaf` beside them. None had a wrong answer.
 - [Two emptied disks](bugs/two-emptied-disks-trusted-the-third.md) always mean a new log. The group saves nothing for some seconds, and what the third had not sealed is `incomplete`.
 - An operator's word is needed [to move two members of a group at once](bugs/copies-of-two-members-fork-a-log.md), and [more often for `replace-group`](bugs/two-sides-counted-different-grantors.md).
   If that word [was false](bugs/a-false-word-leaves-two-logs.md), the disputed seconds of both logs are out of reach.
-- Since 0.6.0, a superseded station that has been cut off, or whose peer has restarted meanwhile, [exits only when it reaches the coordinators](bugs/originals-stopped-without-reporting.md), and a member that starts [first replays and compares its log](bugs/rebooted-originals-mixed-two-logs.md). A fork that cannot be ruled out [always makes its seconds void](bugs/good-seconds-were-taken-for-a-fork.md).
+- Since 0.6.0, a superseded station that has been cut off [exits only when it reaches the coordinators](bugs/originals-stopped-without-reporting.md), and a member that starts [first replays and compares its log](bugs/rebooted-originals-mixed-two-logs.md). A fork that cannot be ruled out [always makes its seconds void](bugs/good-seconds-were-taken-for-a-fork.md).
 - Since 0.6.0, a log that has forked is given up 4 s later, and a log on the disk has one more field. So that a stolen member cannot void a whole log, a fork that only one original and the third member report [is void only in part](bugs/rebooted-originals-mixed-two-logs.md).
 - If the leading coordinator changes while most of a group's grantors are down, [the group saves nothing](bugs/lease-after-lost-commits.md) until half are up.
 - [A read takes one more round](bugs/deposed-leader-confirms.md) among the coordinators. With one of them down, each commit also asks the stations, and waits if most of those are down too.

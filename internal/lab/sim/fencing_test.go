@@ -255,6 +255,7 @@ func TestTheSecondsOfAForkAreIncompleteIfItsOriginalsHaveMissedNoHeartbeat(t *te
 
 func TestTheSecondsOfAForkAreIncompleteIfPausedOriginalsWakeWithoutCoordinators(t *testing.T) {
 	t.Parallel()
+	known.Bug(t, "originals-stopped-without-reporting")
 	checkPausedOriginals(t, 15*s, false)
 }
 

@@ -157,12 +157,6 @@ func (h *Host) supersede(now node.Now, err error) {
 	h.stop(err)
 }
 
-// mayHaveForked reports whether another member of some log has been started again too, since this station last applied an entry of it.
-// It takes copies of two to fork a log. One that has ended does not count, since the coordinators take no report of it.
-func (h *Host) mayHaveForked() bool {
-	return slices.ContainsFunc(h.groups, func(g *Group) bool { return len(g.restarted) > 0 && g.End() == 0 })
-}
-
 // Superseded reports whether the station has left its groups to a later process, and is about to stop.
 func (h *Host) Superseded() bool { return h.fence.superseded != nil }
 

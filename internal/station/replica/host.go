@@ -205,7 +205,7 @@ func (h *Host) ApplyView(now node.Now, v *view.View, u *view.Update) {
 // last call, together. So it is called after the caller's own proposals.
 func (h *Host) Advance(now node.Now) time.Duration {
 	if h.Superseded() {
-		if h.MustReport() || h.mayHaveForked() {
+		if h.MustReport() {
 			h.fence.stopAt = now.Mono + reportSpan
 		}
 		if now.Mono < h.fence.stopAt {

@@ -71,7 +71,7 @@ func (h *Host) Receive(now node.Now, from string, m wire.Message) {
 		return
 	}
 	in, ok := m.(*wire.Raft)
-	if !ok || h.view == nil || h.stopped && !h.Superseded() || h.fence.savedRun != h.fence.run || in.From == h.Self {
+	if !ok || h.view == nil || h.stopped || h.fence.savedRun != h.fence.run || in.From == h.Self {
 		return
 	}
 	p := h.findPeer(in.From)
@@ -93,9 +93,6 @@ func (h *Host) Receive(now node.Now, from string, m wire.Message) {
 			return
 		}
 		h.learnRuns(now, runs, in.Signed)
-	}
-	if h.Superseded() { // It goes on learning runs only for mayHaveForked.
-		return
 	}
 	if in.ToRun > h.fence.run {
 		if known || h.starting(now) {
