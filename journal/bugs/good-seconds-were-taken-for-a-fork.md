@@ -33,3 +33,4 @@ Because of the limit, a real fork that only one original and the third member re
 `TestNoSecondIsVoidWhenTheOriginalsStoodStillDuringAnOutageOfTheCoordinatorsAndTheirLogHasEnded` and `...AndTwoLogsHaveEnded` there show the dropped logs.
 `TestNoSecondIsVoidWhenAStolenThirdMemberClaimsAFork` and `TestNoSecondIsVoidWhenTheCopiesOfOriginalsThatStoodStillRestartWhileTheThirdMemberIsDown` show the copies' word, and `TestAStolenMemberThatPosesAsTheOtherSideOfAForkVoidsNoSecondLongBeforeItsPeerStopped` the limit.
 `TestNoSecondIsVoidWhenOriginalsThatStoodStillRestartWhileTheThirdMemberIsDown` and `TestNoSecondIsVoidWhenAStolenMemberPosesAsTheOtherSideOfAFork` there are expected to fail.
+So is `TestAStolenMemberThatPosesAsTheOtherSideOfAForkVoidsNoOldSecondAtAnUpgrade`, for a folder of 0.5.0.

@@ -18,7 +18,7 @@ The third member is no second witness of the whole fork. If it restarts beside o
 They did become void until [that limit](good-seconds-were-taken-for-a-fork.md) was added. It was kept, since a stolen member can say all that this original does, and could then void a log's whole life with no copy anywhere.
 
 Originals that boot while the third member is down wait for it, and then all three find the fork. The log is kept for 4 s after each such report, since the first two may be one of each side, and do not end together.
-If both sides have begun a term of one number, its first seals are compared too, since an original may have applied no readings of it. One that has applied no seal of it either could still mix the two sides. That was found by reading. No seed has shown it, so it has no test, and no fix has been tried. A digest of the first entry of every term might tell the sides apart.
+If both sides have begun a term of one number, its first seals are compared too, since an original may have applied no readings of it. One that has applied no seal of it either could still mix the two sides. That was found by reading. No seed has shown it, and no fix has been tried. `TestTwoLogsContradictEachOtherIfOneHasAppliedNoSealOfATermThatBothHaveUsed` in internal/station/replica shows that the comparison misses it, and is expected to fail. A digest of the first entry of every term might tell the sides apart.
 
 **Cost.** A member starts Raft only after it has applied its committed entries. A status is up to about 1 kB longer, and a group's load has one more field. The 10 s before the fork become void too.
 A log that has forked is given up 4 s later, and later still if the coordinators' clock is set back meanwhile.

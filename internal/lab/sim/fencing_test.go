@@ -1,6 +1,8 @@
 package sim_test
 
 import (
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -11,9 +13,13 @@ import (
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/disk"
+	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/station/replica"
+	"github.com/gridline/gridline/internal/station/replica/wal"
 )
 
 // In these scenarios something false suggests that a log has stopped, or that it has not been replaced.
@@ -777,13 +783,54 @@ func TestAStolenMemberThatPosesAsTheOtherSideOfAForkVoidsNoSecondLongBeforeItsPe
 				start()
 				c.poseAsAFork(thief, peer)
 				c.Run(15 * s)
-				for id, g := range c.view.Groups {
-					if slices.ContainsFunc(g.Void, func(void view.Span) bool { return void.From < stoppedIn-30 }) {
-						t.Errorf("seed %d: the peer stopped in second %d, and group %d has given up %v", c.seed, stoppedIn, id, g.Void)
-					}
-				}
+				c.demandNoVoidLongBefore(t, stoppedIn)
 			})
 		})
+	}
+}
+
+func TestAStolenMemberThatPosesAsTheOtherSideOfAForkVoidsNoOldSecondAtAnUpgrade(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "good-seconds-were-taken-for-a-fork")
+	checkCounts(t, func(c *cluster) {
+		c.replaceAfter = time.Hour
+		c.settle()
+		c.Run(2 * time.Minute)
+		members, stoppedIn := c.someMembers(), c.Second()
+		peer, thief := members[0], members[2]
+		start := c.powerOff(peer)
+		if err := c.dropRecordedSeals(peer); err != nil {
+			t.Errorf("seed %d: rewriting the logs: %v", c.seed, err)
+		}
+		start()
+		c.poseAsAFork(thief, peer)
+		c.Run(15 * s)
+		c.demandNoVoidLongBefore(t, stoppedIn)
+	})
+}
+
+// dropRecordedSeals writes a stopped station's logs again without the field that 0.5.0 did not have.
+func (c *cluster) dropRecordedSeals(m *machine) error {
+	folder, err := m.disk.Sub("logs")
+	if err != nil {
+		return err
+	}
+	log, records, err := wal.Open(folder, m.self.Station, c.Random.Uint64())
+	if err != nil {
+		return err
+	}
+	for _, r := range records {
+		r.Base.Recorded = 0
+	}
+	records = append(records, wal.Record{Runs: log.Runs(), Signed: log.Signed()})
+	return errors.Join(log.Append(records, true), log.Close())
+}
+
+func (c *cluster) demandNoVoidLongBefore(t *testing.T, stoppedIn reading.Second) {
+	for id, g := range c.view.Groups {
+		if slices.ContainsFunc(g.Void, func(void view.Span) bool { return void.From < stoppedIn-30 }) {
+			t.Errorf("seed %d: the peer stopped in second %d, and group %d has given up %v", c.seed, stoppedIn, id, g.Void)
+		}
 	}
 }
 
@@ -977,4 +1024,68 @@ func (c *cluster) cityRebootsButOneStation() {
 		c.violation("the groups %v have not gone on without %s", groups, dead.Name)
 	}
 	c.start(dead)
+}
+
+// A leader runs without the coordinators, is replaced, and learns that from a peer. It then waits for them, but hears nothing more.
+func TestASupersededProcessThatWaitsForTheCoordinatorsLeadsNoGroup(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a-superseded-station-went-on-leading")
+	checkCountsOfSeeds(t, seeds(4, 8), func(c *cluster) {
+		c.addSpares()
+		c.settle()
+		m := c.machine(pick(c, c.city.Stations...).ID.Name())
+		others := slices.DeleteFunc(slices.Clone(c.view.Groups[m.self.Station].Members), func(id city.StationID) bool { return id == m.self.Station })
+		old, peer := m.station, c.machine(others[0].Name())
+		start := c.powerOff(c.all(view.Coordinator)...)
+		c.Run(15 * s)
+		folder := c.copyOfFolder(m)
+		rejoin := sim.Isolate(m.Host) // It hears of no election, and its clock stands still, so it still leads when it wakes.
+		m.Suspend()
+		wake := m.Supersede(func(error) {})
+		start()
+		c.Run(5 * s)
+		m.disk, m.self.Machine = folder, m.Name+"'"
+		c.start(m)
+		c.settle()
+
+		start = c.powerOff(c.all(view.Coordinator)...)
+		rejoin()
+		wake()
+		if !c.await(10*s, func() bool { return errors.Is(old.Healthy(node.Now{}), replica.ErrSuperseded) }) {
+			t.Fatalf("seed %d: no peer has fenced the old process", c.seed)
+		}
+		c.Run(s)
+		c.announce("%v are lost", names(m, peer))
+		c.powerOff(m, peer)
+		c.abandon(m, peer)
+		start()
+		c.Run(15 * s)
+
+		claims := map[string]int{}
+		c.Tap = func(from, to string, message wire.Message) {
+			if from == m.Name && actsAsLeader(m.self.Station, message) {
+				claims[fmt.Sprintf("%T", message)]++
+			}
+			c.observe(from, to, message)
+		}
+		c.Run(10 * s)
+		if m.Superseded() == 0 || len(claims) > 0 {
+			t.Errorf("seed %d: %d old processes wait, and have acted as leaders in %v", c.seed, m.Superseded(), claims)
+		}
+		if !slices.Contains(c.lostGroups(), m.self.Station) {
+			t.Errorf("seed %d: the lost group seems to have a leader", c.seed)
+		}
+	})
+}
+
+func actsAsLeader(sender city.StationID, m wire.Message) bool {
+	switch m := m.(type) {
+	case *wire.LeaseRequest, *wire.CommitNote:
+		return true
+	case *wire.Acks:
+		return slices.ContainsFunc(m.Leaders, func(l wire.Leader) bool { return l.Station == sender })
+	case *wire.Heartbeat:
+		return m.Station != nil && slices.ContainsFunc(m.Station.Groups, func(g wire.GroupLoad) bool { return g.Leading })
+	}
+	return false
 }
