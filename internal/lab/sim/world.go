@@ -111,14 +111,24 @@ func (w *World) record(from, to string, m wire.Message, encoded []byte) {
 	w.trace.Write(head[:])
 	w.trace.WriteString(from)
 	w.trace.WriteString(to)
-	switch m.(type) {
-	case *wire.ViewUpdate, *wire.LogsReply: // a view's maps are sent in any order
+	if hasMaps(m) {
 		encoded, _ = sortedEncoding.Marshal(m)
 	}
 	w.trace.Write(encoded)
 	if w.Tap != nil {
 		w.Tap(from, to, m)
 	}
+}
+
+// hasMaps reports whether a message has some of a view's maps, which are sent in any order.
+func hasMaps(m wire.Message) bool {
+	switch m := m.(type) {
+	case *wire.ViewUpdate, *wire.LogsReply, *wire.DirectoryReply:
+		return true
+	case *wire.Heartbeat:
+		return len(m.Groups) > 0 || m.Catalog != nil
+	}
+	return false
 }
 
 type event struct {
