@@ -153,9 +153,9 @@ Of these 208, 182 are fixed. The others come first under each heading, and are t
 ## Hang
 
 - [Another query under a lost one's id had its first windows skipped, with no gap](another-query-under-a-lost-ones-id.md) **Partly fixed.**
-- [A superseded station that waited for the coordinators went on acting as a leader](a-superseded-station-went-on-leading.md) **Open.**
 - [A change of the witnesses that could not end stopped all changes of queries](a-change-of-witnesses-never-ended.md)
 - [Changing a query left windows with neither an answer nor a gap](a-change-skipped-windows.md)
+- [A superseded station that waited for the coordinators went on acting as a leader](a-superseded-station-went-on-leading.md)
 - [The seconds of a log that was stopped before it began stayed `incomplete` for ever](a-later-transfer-kept-a-stopped-log-from-beginning.md)
 - [A member that had missed a station's return ignored it as leader, and the group could hang](a-member-missed-a-stations-return.md)
 - [One silent member kept the others from taking a former member's last copies](a-silent-member-kept-the-last-copies-unused.md)

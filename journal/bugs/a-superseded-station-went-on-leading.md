@@ -1,6 +1,6 @@
 # A superseded station that waited for the coordinators went on acting as a leader
 
-Open. Hang.
+Fixed. Hang.
 
 **How it showed.** With [a longer wait](originals-stopped-without-reporting.md) that was since undone, `TestThePromisesHoldThroughAnyFaults` failed in seed 148. A superseded process asked for leases and named itself as the leader for good, and its group, which had lost two members, was never replaced.
 A process that waits because it has missed ten replies did the same.
@@ -10,8 +10,8 @@ A process that waits because it has missed ten replies did the same.
 Two traits of the simulation made a hang of that. The old process shares a host with its replacement. Once that is switched off, the process can send but gets nothing, so no coordinator's reply stopped it.
 And the simulation's operator replaces only groups that no heartbeat claims to lead. The coordinators ignore such claims of a superseded process, and replaced the group when they were asked to.
 
-**Fix.** None yet. The process should step down in all its groups when it is fenced.
+**Fix.** When it is fenced, the process steps down in all its groups, and names no leader from then on.
 
 **Cost.** None.
 
-**Test.** `TestASupersededProcessThatWaitsForTheCoordinatorsLeadsNoGroup` in internal/lab/sim is expected to fail.
+**Test.** `TestASupersededProcessThatWaitsForTheCoordinatorsLeadsNoGroup` in internal/lab/sim.

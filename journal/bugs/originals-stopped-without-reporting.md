@@ -14,7 +14,7 @@ But then no process that had only been paused stopped without the coordinators, 
 
 Waiting if another member of one of its logs has been started again too was also tried, since a fork takes two copies. That noticed the fork unless all the members were down as well, but `TestThePromisesHoldThroughAnyFaults` failed in seed 148, so it was undone.
 There the process waited for good after its replacement had been lost. It had led a group, and still asked for leases and named itself as the leader, so the lost group was never replaced.
-That has [a cause of its own](a-superseded-station-went-on-leading.md). Left to try: with that mended, wait in this case again, though not for a log that has ended.
+That has [a cause of its own](a-superseded-station-went-on-leading.md). That is mended. Left to try: wait in this case again, though not for a log that has ended.
 
 **Cost.** A superseded station exits a heartbeat or two later, or 10 s later without the coordinators. One that has been running without them does not exit until it reaches them. Its `/healthz` fails meanwhile. A heartbeat has about 25 more bytes for each group.
 

@@ -1029,7 +1029,6 @@ func (c *cluster) cityRebootsButOneStation() {
 // A leader runs without the coordinators, is replaced, and learns that from a peer. It then waits for them, but hears nothing more.
 func TestASupersededProcessThatWaitsForTheCoordinatorsLeadsNoGroup(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "a-superseded-station-went-on-leading")
 	checkCountsOfSeeds(t, seeds(4, 8), func(c *cluster) {
 		c.addSpares()
 		c.settle()

@@ -152,6 +152,9 @@ func (h *Host) supersede(now node.Now, err error) {
 		h.Log.Warn("the station has left its groups, and stops once it has reported to the coordinators", "error", err)
 		h.stopped = true
 		f.superseded, f.stopAt = err, now.Mono+reportSpan
+		for _, g := range h.groups {
+			g.forgetLeader(now)
+		}
 		return
 	}
 	h.stop(err)

@@ -260,8 +260,13 @@ func (g *Group) notifyLead(now node.Now, term uint64) {
 
 func (g *Group) close(now node.Now) {
 	g.logger.Info("left the group", "epoch", g.Epoch)
+	g.forgetLeader(now)
+	g.machine.Close(now)
+}
+
+// forgetLeader is for a member whose Raft will never run again. It steps down if it leads, and names no leader from now on.
+func (g *Group) forgetLeader(now node.Now) {
 	g.raft.leader = nil
 	g.raft.soft = raft.SoftState{}
 	g.notifyLead(now, 0)
-	g.machine.Close(now)
 }
