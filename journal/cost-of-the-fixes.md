@@ -95,7 +95,7 @@ Each bug's file has its whole cost, and the [changelog](../CHANGELOG.md) says wh
 - While a witness is silent, a group's row [grows with each outage](bugs/outages-pushed-out-a-doubted-jump.md). After a restart of two members it [has up to 800 bytes of earlier elections](bugs/a-second-restart-hid-a-short-jump.md).
 - If the store loses a row of over 1,024 jumps, the group's own stations [give back only that many](bugs/a-stolen-member-recalled-a-false-row.md), so a silent witness may fail to show old copies.
 - A destination [stops saving in transferred slots](bugs/a-forgotten-transfer-is-not-waited-for.md) 2 to 4 s after it has lost both their home and the coordinators, or about 25 s after it has lost the home. A new log can start up to 3.5 s later just after a change of coordinator.
-- A destination whose lease has run out [answers its home's new log](bugs/a-destination-claimed-a-log-that-it-missed.md) only once its own view has that log.
+- A destination whose lease ends before a new log starts [answers its home's new log](bugs/a-destination-claimed-a-log-that-it-missed.md) only once its own view has that log.
 - Frames that only a former member has [are served only once a member has copied them](bugs/stolen-former-member-is-believed.md), which waits for every other member, or for two minutes if one is silent. Rows have a new field.
 - A leader with a stated uplink [refuses a burst beyond a second of it](bugs/a-full-uplink-beside-a-dead-member.md).
 - After a change of the leading coordinator, the log that follows a lost one [begins up to 20 s later](bugs/a-new-log-began-by-clocks-that-were-behind.md), and 70 s with 400 stations.
