@@ -148,9 +148,11 @@ func (s *Station) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	s.router.ApplyGroups(now, u.Groups.Put)
 	s.host.ApplyView(now, v, u)
 	s.noteOverruns(u.Groups.Put)
-	for _, name := range u.Nodes.Drop {
-		for l := range s.leaders {
-			l.observed.Forget(name)
+	if u.Since != 0 { // A snapshot also drops a station whose join the coordinators have lost.
+		for _, name := range u.Nodes.Drop {
+			for l := range s.leaders {
+				l.observed.Forget(name)
+			}
 		}
 	}
 	if len(u.Groups.Put)+len(u.Groups.Drop) > 0 {

@@ -589,7 +589,7 @@ func TestStrandedSendersAreUnobservedUntilTheyOrTheirStationAreBack(t *testing.T
 				case "it is forgotten":
 					for _, other := range w.nodes {
 						other.Do(func(now node.Now) {
-							other.station.ApplyView(now, other.seen, &view.Update{Nodes: view.Changes[string, view.Node]{Drop: []string{s.Name}}})
+							other.station.ApplyView(now, other.seen, &view.Update{Since: other.seen.Revision, Nodes: view.Changes[string, view.Node]{Drop: []string{s.Name}}})
 						})
 					}
 				}

@@ -53,12 +53,15 @@ func (r *Registry) Drained(now node.Now, m *Member) bool {
 	return m.Draining && (m.Drained || m.Role != view.Station) && !r.HasWork(now, m)
 }
 
-// Forget removes a stopped node that has no work from the view.
+// Forget removes a stopped node that has no work from the view. A station that is not there gets a tombstone too:
+// the store may have lost its join, and the groups that it has fed miss it until then.
 func (r *Registry) Forget(now node.Now, b *state.Batch, name string) *control.Failure {
 	m := r.ByName[name]
 	switch {
 	case m == nil || !m.Listed && !m.Alive(now):
-		return nil
+		if _, isStation := city.StationNamed(name); !isStation {
+			return nil
+		}
 	case now.Mono-m.LastSeen <= limits.NodeTimeout:
 		return control.ErrConflict.WithDetail("%s may still be running: stop it, and wait a few seconds", name)
 	case r.HasWork(now, m):

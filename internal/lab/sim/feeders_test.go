@@ -34,6 +34,13 @@ func (c *cluster) roadOfALargeCity() *road {
 	return c.roadFarFrom(c.all(view.Station)...)
 }
 
+func (c *cluster) roadOfASmallCity() *road {
+	c.replaceAfter = 90 * s
+	c.settle()
+	c.addSpares()
+	return c.roadIn(0, nil)
+}
+
 // roadFarFrom chooses a road to whose group one of some stations is distant.
 func (c *cluster) roadFarFrom(stations ...*machine) *road {
 	for cell := range grid.Cell(c.city.Grid.Cells()) {
@@ -230,16 +237,47 @@ func TestAMergerThatMissedAStationsFirstJoinDoesNotHideWhatThatStrands(t *testin
 // The coordinators no longer have the station, as if it had been forgotten.
 func TestCoordinatorsThatLostAStationsJoinDoNotHideWhatThatStrands(t *testing.T) {
 	t.Parallel()
+	for name, begin := range map[string]func(*cluster) *road{"a large city": (*cluster).roadOfALargeCity, "a small city": (*cluster).roadOfASmallCity} {
+		t.Run(name, func(t *testing.T) {
+			checkOneSeed(t, func(c *cluster) {
+				r := begin(c)
+				backup := maps.Clone(r.store.Rows)
+				feeder := r.addFeeder()
+				feeder.Kill()
+				r.expect(false, 10*s, 5*s)
+				r.putStoreBack(backup)
+				r.expect(false, 10*s, 30*s)
+				r.forget([]*machine{feeder})
+				r.expect(true, 10*s, 10*s)
+			})
+		})
+	}
+}
+
+// The coordinators have the tombstone of the station's earlier life.
+func TestCoordinatorsThatLostAForgottenStationsReturnDoNotHideWhatThatStrands(t *testing.T) {
+	t.Parallel()
 	known.Bug(t, "paused-station-looked-like-empty-roads")
 	checkRoads(t, func(r *road) {
+		r.distant.Kill()
+		r.Run(r.replaceAfter + 20*s)
+		r.forget([]*machine{r.distant})
+		r.Run(5 * s)
 		backup := maps.Clone(r.store.Rows)
-		r.addFeeder().Kill()
+		r.start(r.distant)
+		r.Every(100*ms, func() { r.feed(r.distant, 3) })
+		r.expect(true, 25*s, 5*s)
+		r.distant.Kill()
 		r.expect(false, 10*s, 5*s)
-		start := r.powerOff(r.all(view.Coordinator)...)
-		r.store.Rows = backup
-		start()
+		r.putStoreBack(backup)
 		r.expect(false, 10*s, 30*s)
 	})
+}
+
+func (c *cluster) putStoreBack(backup map[string][]byte) {
+	start := c.powerOff(c.all(view.Coordinator)...)
+	c.store.Rows = backup
+	start()
 }
 
 // The station has no seat in the leader's view, as if it had been replaced.

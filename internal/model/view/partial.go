@@ -32,6 +32,9 @@ func (v *View) Grantors(group city.StationID) []city.StationID {
 type Directory struct {
 	Members map[city.StationID][]city.StationID
 	Nodes   map[string]Node
+
+	// Forgotten is those of the groups' own stations that an operator has removed. Only the coordinators know that.
+	Forgotten []city.StationID `cbor:",omitempty"`
 }
 
 // LookUp returns the directory of those of some groups that the view has. It has each one's own station, member or not, unless that is forgotten.

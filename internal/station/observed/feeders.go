@@ -41,7 +41,7 @@ func (t *Tracker) ToLookUp() []city.StationID {
 	}))
 }
 
-// NoteDirectory takes a reply to any lookup. Only a coordinator's shows that a station is forgotten, since a merger may have missed its first join.
+// NoteDirectory takes a reply to any lookup. A station that it lacks need not be forgotten: the sender may have missed or lost its first join.
 func (t *Tracker) NoteDirectory(from string, d view.Directory) {
 	for id, members := range d.Members {
 		a, absent := t.absent[id.Name()]
@@ -51,7 +51,7 @@ func (t *Tracker) NoteDirectory(from string, d view.Directory) {
 		if _, joined := d.Nodes[id.Name()]; joined {
 			a.unseated = !slices.Contains(members, id)
 			t.absent[id.Name()] = a
-		} else if t.view.Nodes[from].Role == view.Coordinator {
+		} else if t.view.Nodes[from].Role == view.Coordinator && slices.Contains(d.Forgotten, id) {
 			t.Forget(id.Name())
 		}
 	}
