@@ -8,6 +8,7 @@ import (
 	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/trust"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
@@ -63,7 +64,7 @@ func (w *Witnesses) credible(cluster string, replies []wire.WitnessReply) (merge
 	return merged
 }
 
-// signRows signs the groups' rows in b, for stations that start while no coordinator leads (node/offline.go).
+// signRows signs the groups' rows in b, for stations that start while no coordinator leads (node/offline.go), and for those that give a row back.
 func (l *leader) signRows(b *state.Batch) {
 	if l.config.Notary == nil {
 		return
@@ -74,6 +75,7 @@ func (l *leader) signRows(b *state.Batch) {
 		if len(row.Destinations) > 0 && !l.provesDestinations(id, row) {
 			row.DestinationsSignature = l.config.Notary.Sign(row.DestinationsStatement(cluster, id))
 		}
+		row.RowSignature = l.config.Notary.Sign(row.RowStatement(cluster, id))
 		b.Groups.Put[id] = row
 	}
 }
@@ -84,9 +86,33 @@ func (l *leader) provesDestinations(id city.StationID, row view.Group) bool {
 	return notary == nil || trust.RoleOf(notary.Signer(row.DestinationsStatement(l.state.View.Cluster.ID, id), row.DestinationsSignature)) == view.Coordinator
 }
 
-// provesLoss reports whether a coordinator has signed that a log got further than the store knows, or none signs any row.
-func (l *leader) provesLoss(id city.StationID, row view.Group) bool {
-	notary, stored := l.config.Notary, l.state.View.Groups[id]
+// rowProofs checks the rows that a node gives back at one moment. It implements groups.Proofs.
+type rowProofs struct {
+	*leader
+	now node.Now
+}
+
+// Signed reports whether a coordinator has signed a row, or none signs any.
+func (p rowProofs) Signed(id city.StationID, row view.Group) bool {
+	notary := p.config.Notary
+	return notary == nil || trust.RoleOf(notary.Signer(row.RowStatement(p.state.View.Cluster.ID, id), row.RowSignature)) == view.Coordinator
+}
+
+// MayBeUnsigned reports whether the store's own row is from an earlier version or a former authority, or was until lately.
+func (p rowProofs) MayBeUnsigned(id city.StationID) bool {
+	row := p.state.View.Groups[id]
+	if first, written := p.claims.firstWrites[id]; written {
+		if p.now.Mono-first.at > unsignedRowsFor {
+			return false
+		}
+		row = first.replaced
+	}
+	return len(row.Members) > 0 && !p.Signed(id, row)
+}
+
+// ProvesLoss reports whether a coordinator has signed that a log got further than the store knows, or none signs any row.
+func (p rowProofs) ProvesLoss(id city.StationID, row view.Group) bool {
+	notary, stored := p.config.Notary, p.state.View.Groups[id]
 	further := cmp.Or(cmp.Compare(row.Epoch, stored.Epoch), cmp.Compare(row.Committed, stored.Committed)) > 0
-	return notary == nil || further && trust.RoleOf(notary.Signer(row.Statement(l.state.View.Cluster.ID, id), row.Signature)) == view.Coordinator
+	return notary == nil || further && trust.RoleOf(notary.Signer(row.Statement(p.state.View.Cluster.ID, id), row.Signature)) == view.Coordinator
 }

@@ -137,16 +137,16 @@ func (gm *Manager) voidLostSeconds(now node.Now, b *state.Batch) {
 	}
 	for _, id := range slices.Sorted(maps.Keys(gm.View.Groups)) {
 		g := gm.row(b, id)
-		contradicting := func(jumps []view.Jump) int { return view.Contradicted(jumps, g.Committed, g.Term, g.Sealed) }
+		contradicting := func(jump view.Jump) bool {
+			return view.Contradicted([]view.Jump{jump}, g.Committed, g.Term, g.Sealed) >= 0
+		}
 		if jump, r := gm.mostReportJump(now, id, g, contradicting); r != nil {
 			g.Committed, g.Term, g.Sealed, g.Stopping = r.Committed, 0, jump.Through, true
 			delete(gm.indexes.highest, control.GroupRef{Group: id, Epoch: g.Epoch})
 			g = gm.withVoid(id, g, jump, limits.OfflineStartAfter)
 			state.Put(&b.Groups, id, g)
 		}
-		shown := func(jumps []view.Jump) int {
-			return slices.IndexFunc(jumps, func(jump view.Jump) bool { return jump.Lost && !g.HasVoided(jump) })
-		}
+		shown := func(jump view.Jump) bool { return jump.Lost && !g.HasVoided(jump) }
 		for log := range g.Logs {
 			if jump, r := gm.mostReportJump(now, id, log, shown); r != nil {
 				g.Stopping = g.Stopping || log.Epoch == g.Epoch
@@ -156,6 +156,9 @@ func (gm *Manager) voidLostSeconds(now node.Now, b *state.Batch) {
 		}
 	}
 }
+
+// maxLoneJumps is how many jumps a row may have for one member's report to add another. They fill a tenth of the largest row.
+const maxLoneJumps = 16384
 
 // keepJumps adds to the rows that b writes the jumps which most members doubt. No row is written for them alone.
 // A jump leaves a row only when no witness can have an untested note of it.
@@ -168,7 +171,7 @@ func (gm *Manager) keepJumps(now node.Now, b *state.Batch) {
 			for _, r := range gm.Registry.Reports(now, id, log) {
 				for _, jump := range r.Doubted[:min(len(r.Doubted), view.KeptJumps)] {
 					// One member's word is enough for the record, and so for a jump which that passes, if no other can second it.
-					passed := log.Epoch == g.Epoch && log.Sealed < jump.From && jump.Through <= g.Sealed
+					passed := log.Epoch == g.Epoch && gm.firstUnrecorded(log) <= jump.From && jump.Through <= g.Sealed && len(g.Jumps) < maxLoneJumps
 					alone := r.Voting && !gm.Registry.MostReport(now, id, log, func(r *wire.GroupLoad) bool { return r.Voting })
 					if passed && alone || gm.Registry.MostReport(now, id, log, func(r *wire.GroupLoad) bool { return slices.Contains(r.Doubted, jump) }) {
 						g.Jumps = g.WithJumps(view.LogJump{Epoch: log.Epoch, Jump: jump})
@@ -178,6 +181,11 @@ func (gm *Manager) keepJumps(now node.Now, b *state.Batch) {
 		}
 		b.Groups.Put[id] = g
 	}
+}
+
+// firstUnrecorded returns the first second of a log that its row does not say was sealed. A new log's record is one member's word, or none.
+func (gm *Manager) firstUnrecorded(log view.Group) reading.Second {
+	return max(log.Sealed+1, log.First, gm.View.Cluster.First)
 }
 
 // allWitnessesHeard reports whether the leader of each of a group's logs has tested all their notes.
@@ -199,7 +207,7 @@ func (gm *Manager) unsavedJumps(id city.StationID, g view.Group, last reading.Se
 		return nil
 	}
 	for _, jump := range seen.jumps {
-		jump.From, jump.Through, jump.Lost = max(jump.From, g.Sealed+1), min(jump.Through, last), false
+		jump.From, jump.Through, jump.Lost = max(jump.From, gm.firstUnrecorded(g)), min(jump.Through, last), false
 		if jump.From <= jump.Through {
 			jumps = append(jumps, view.LogJump{Epoch: g.Epoch, Jump: jump})
 		}
@@ -228,16 +236,20 @@ func (gm *Manager) voidDroppedLosses(b *state.Batch) {
 	gm.losses = nil
 }
 
-// mostReportJump returns the jump that find chooses from a member's report, with that report, if it finds one in most members' reports.
-func (gm *Manager) mostReportJump(now node.Now, id city.StationID, log view.Group, find func([]view.Jump) int) (jump view.Jump, report *wire.GroupLoad) {
-	if !gm.Registry.MostReport(now, id, log, func(r *wire.GroupLoad) bool {
-		i := find(r.Jumps)
-		if i >= 0 {
-			jump, report = r.Jumps[i], r
+// mostReportJump returns a jump that passes a test, with its report, if most members report one that passes and has all its seconds.
+// So a stolen member cannot stretch a jump that another has reported. Of the members' first such jumps it is the longest.
+func (gm *Manager) mostReportJump(now node.Now, id city.StationID, log view.Group, test func(view.Jump) bool) (jump view.Jump, report *wire.GroupLoad) {
+	for _, r := range gm.Registry.Reports(now, id, log) {
+		i := slices.IndexFunc(r.Jumps, test)
+		if i < 0 || r.Jumps[i].From > r.Jumps[i].Through {
+			continue
 		}
-		return i >= 0
-	}) {
-		return jump, nil
+		first := r.Jumps[i]
+		covers := func(other view.Jump) bool { return other.Has(first.From) && other.Has(first.Through) && test(other) }
+		longest := report == nil || first.Through-first.From >= jump.Through-jump.From
+		if longest && gm.Registry.MostReport(now, id, log, func(r *wire.GroupLoad) bool { return slices.ContainsFunc(r.Jumps, covers) }) {
+			jump, report = first, r
+		}
 	}
 	return jump, report
 }

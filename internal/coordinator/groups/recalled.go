@@ -5,6 +5,8 @@ import (
 	"reflect"
 	"slices"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"github.com/gridline/gridline/internal/coordinator/nodes"
 	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/model/city"
@@ -16,17 +18,19 @@ import (
 // When the store has lost commits, most of what they said is simply undone. But a group's row describes logs on the stations' disks,
 // which cannot be undone. So the leader takes those rows back from the nodes' views before it replaces them.
 
-// NoteRecalled takes the rows that a node has sent. A station may have been stolen, so alone it is believed only about its own groups.
-// It may have come back to one that it had left, but its row must then prove that the store has lost something.
-func (gm *Manager) NoteRecalled(now node.Now, from *nodes.Member, revision int64, rows map[city.StationID]view.Group, provesLoss func(city.StationID, view.Group) bool) {
+// Proofs says what the coordinators' signatures show of a recalled row.
+type Proofs interface {
+	Signed(id city.StationID, row view.Group) bool
+	MayBeUnsigned(id city.StationID) bool
+	ProvesLoss(id city.StationID, row view.Group) bool
+}
+
+// NoteRecalled takes the rows that a node has sent. Those of a station need a second station's word, unless it is believed alone.
+func (gm *Manager) NoteRecalled(now node.Now, from *nodes.Member, revision int64, rows map[city.StationID]view.Group, proofs Proofs) {
 	if from.Role == view.Station {
 		for id, row := range rows {
-			stored := gm.View.Groups[id]
-			own := id == from.Station || slices.Contains(stored.Stations(), from.Station)
-			left := len(stored.Members) > 0 && !stored.MayVote(from.Station)
-			if own && (!left || provesLoss(id, row)) && gm.plausible(now, stored, row) {
-				row.Jumps = jumpsThatFit(stored, row.Jumps)
-				rows[id] = row
+			if believed, ok := gm.believedAlone(now, from.Station, id, row, proofs); ok {
+				rows[id] = believed
 				continue
 			}
 			var ok bool
@@ -37,6 +41,28 @@ func (gm *Manager) NoteRecalled(now node.Now, from *nodes.Member, revision int64
 	}
 	gm.recalled = append(gm.recalled, rows)
 	gm.recalledAt[from.Name] = revision
+}
+
+// believedAlone returns what is believed of a row on the word of one station, which may have been stolen. The group must be one of its own.
+// It may have come back to one that it had left, but its row must then prove that the store has lost something.
+//
+// Nearly any part of a row can make history void: false members, for one, are a majority for a false jump. So all of it must be signed.
+// A thief can still repeat an older row of the group, but so does an honest station that has been away.
+func (gm *Manager) believedAlone(now node.Now, station, id city.StationID, row view.Group, proofs Proofs) (_ view.Group, ok bool) {
+	stored := gm.View.Groups[id]
+	own := id == station || slices.Contains(stored.Stations(), station)
+	left := len(stored.Members) > 0 && !stored.MayVote(station)
+	if !own || left && !proofs.ProvesLoss(id, row) || !gm.plausible(now, stored, row) {
+		return row, false
+	}
+	if row.Sealed > max(reading.SecondOf(now.Wall), gm.Clock.Second(now))+maxLoneLead { // as for a report, since no signature covers it
+		row.Term, row.Sealed = 0, 0
+	}
+	if proofs.Signed(id, row) {
+		return row, true
+	}
+	row.Jumps = jumpsThatFit(stored, row.Jumps)
+	return row, proofs.MayBeUnsigned(id) && sizeOfLists(stored)+sizeOfLists(row) <= maxUnsignedBytes
 }
 
 // NoteRecalledDestinations takes the destinations of any rows that prove them, even from one station.
@@ -64,11 +90,23 @@ func (gm *Manager) plausible(now node.Now, stored, row view.Group) bool {
 		int64(row.Epoch) <= max(int64(stored.Epoch), int64(row.First-gm.View.Cluster.First))+ahead
 }
 
-// jumpsThatFit returns the first of the jumps that a row lacks, as many as one station's word may add. None that it has makes room for them.
+// These are how large one station's unsigned row may make the stored one.
+const (
+	maxUnsignedJumps = 1024
+	maxUnsignedBytes = 64 << 10 // of all else
+)
+
+// jumpsThatFit returns the first of the jumps that a row lacks, as many as an unsigned one may add. None that it has makes room for them.
 func jumpsThatFit(stored view.Group, jumps []view.LogJump) []view.LogJump {
-	const limit = 1024
 	lacking := without(jumps, stored.Keeps)
-	return lacking[:min(len(lacking), max(0, limit-len(stored.Jumps)))]
+	return lacking[:min(len(lacking), max(0, maxUnsignedJumps-len(stored.Jumps)))]
+}
+
+// sizeOfLists returns the bytes of a row without its jumps.
+func sizeOfLists(g view.Group) int {
+	g.Jumps = nil
+	encoded, _ := cbor.Marshal(g.WithoutProgress())
+	return len(encoded)
 }
 
 // seconded returns a row if another station has sent the same, with the lesser of their commit indexes. Otherwise it is kept until one does.
@@ -84,7 +122,7 @@ func (gm *Manager) seconded(station, id city.StationID, row view.Group) (_ view.
 		said := gm.unseconded[id][other]
 		committed, sealed := min(said.Committed, row.Committed), min(said.Sealed, row.Sealed)
 		jumps := without(row.Jumps, func(j view.LogJump) bool { return !slices.Contains(said.Jumps, j) })
-		said.Jumps = row.Jumps
+		said.Jumps, said.RowSignature = row.Jumps, row.RowSignature
 		said.Committed, said.Term, said.Sealed, said.Signature = row.Committed, row.Term, row.Sealed, row.Signature
 		if other != station && reflect.DeepEqual(said, row) {
 			row.Committed, row.Term, row.Sealed, row.Jumps = committed, 0, sealed, jumps

@@ -1,8 +1,11 @@
 package view
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"slices"
+
+	"github.com/fxamacker/cbor/v2"
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -55,6 +58,9 @@ type Group struct {
 	Term uint64 `cbor:",omitempty"`
 	// Signature is a coordinator's, of Epoch and Committed, so that one station can prove them to another. There is none without TLS.
 	Signature []byte `cbor:",omitempty"`
+	// RowSignature is a coordinator's, of all but the log's progress, so that one member can give the row back to a store that has lost it.
+	// There is none without TLS, or before version 0.7.0.
+	RowSignature []byte `cbor:",omitempty"`
 	// Void are seconds that the group sealed a second time, after its disks had lost them or its log had forked. Their frames count for nothing.
 	Void []Span `cbor:",omitempty"`
 	// Jumps are those that may follow a loss, in any of the group's logs. A witness may be silent until that log is gone.
@@ -96,6 +102,21 @@ type Group struct {
 func (g Group) Statement(cluster string, id city.StationID) string {
 	return fmt.Sprintf("in cluster %q, epoch %d of group %d has committed %d", cluster, g.Epoch, id, g.Committed)
 }
+
+// WithoutProgress leaves out what changes as the log gets further. Stations also learn that from each other.
+func (g Group) WithoutProgress() Group {
+	g.Committed, g.Term, g.Sealed, g.Bootstrapping = 0, 0, 0, false
+	g.Signature, g.RowSignature = nil, nil
+	return g
+}
+
+// RowStatement returns what RowSignature is of. A field that is added to rows must be omitted when empty, or older signatures would fail.
+func (g Group) RowStatement(cluster string, id city.StationID) string {
+	encoded, _ := canonical.Marshal(g.WithoutProgress())
+	return fmt.Sprintf("in cluster %q, the row of group %d has the digest %x", cluster, id, sha256.Sum256(encoded))
+}
+
+var canonical, _ = cbor.EncOptions{Sort: cbor.SortCoreDeterministic, NilContainers: cbor.NilContainerAsEmpty}.EncMode()
 
 // DestinationsStatement returns what DestinationsSignature is of.
 func (g Group) DestinationsStatement(cluster string, id city.StationID) string {

@@ -103,21 +103,16 @@ func essence(snapshot *view.Update) *view.Update {
 	u := snapshot.Clone()
 	u.Revision, u.LastKey, u.Signed = 0, 0, nil
 	for id, g := range u.Groups.Put {
-		u.Groups.Put[id] = essenceOfRow(g)
+		u.Groups.Put[id] = g.WithoutProgress()
 	}
 	return u
-}
-
-func essenceOfRow(g view.Group) view.Group {
-	g.Committed, g.Term, g.Sealed, g.Signature, g.Bootstrapping = 0, 0, 0, nil, false
-	return g
 }
 
 // borrowRow puts a group's newer row in a partial view, once a second station has offered the same. All are then asked again.
 func (a *Attached) borrowRow(from string, group city.StationID, row view.Group) {
 	o := &a.offline
 	for offer, other := range o.loan.rows {
-		if offer.group == group && offer.from != from && reflect.DeepEqual(essenceOfRow(other), essenceOfRow(row)) {
+		if offer.group == group && offer.from != from && reflect.DeepEqual(other.WithoutProgress(), row.WithoutProgress()) {
 			o.log.Warn("borrowing a group's row", "group", group, "epoch", row.Epoch)
 			a.view.Groups[group] = a.furtherRow(a.view.Cluster.ID, group, row, other)
 			o.loan.taken = true

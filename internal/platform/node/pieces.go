@@ -67,6 +67,7 @@ func (a *Attached) commonRows(lender, otherLender string) (u *view.Update, ownGr
 		first, second := offer.Groups.Put[id], other.Groups.Put[id]
 		further := a.furtherRow(offer.Cluster.ID, id, first, second)
 		g.Committed, g.Signature, g.Bootstrapping = further.Committed, further.Signature, first.Bootstrapping && second.Bootstrapping
+		g.RowSignature = further.RowSignature
 		u.Groups.Put[id] = g
 	}
 	return u, ownGroups
