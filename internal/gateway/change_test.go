@@ -204,6 +204,38 @@ func TestASubscriberThatLeavesAsAnotherQueryTakesALostOnesIDGetsEachOfItsWindows
 	h.expect(h.subscribe(Subscription{Offset: offset, AfterOf: map[string]Position{"q": {After: testStart + 10, Key: lost.Key}}}), "q ok 8-12")
 }
 
+func TestASubscriberThatVisitsAGatewayWithALostQueryGetsEachWindowOfTheNextUnderItsID(t *testing.T) {
+	h := newHarness(t, 500)
+	h.until(1)
+	lost := h.newQuery("q", 2, 1)
+	lost.Key += 1 << 30
+	h.put(lost)
+	h.until(7)
+	other := h.newQuery("q", 8, 1)
+	h.until(10)
+	h.answer(2, 10, lost)
+	read := Position{After: testStart + 8, Key: other.Key, Made: testStart + 7}
+	wants := Subscription{Offset: Offset{Position: read}, AfterOf: map[string]Position{"q": {After: read.After, Key: read.Key}}}
+	var s *Subscriber
+	for range 2 {
+		wants.Ahead = h.g.MayBeBehind(&wants)
+		s = h.subscribe(wants)
+		h.expect(s, "")
+		wants.Offset = h.offsetOf(s)
+	}
+	h.put(other)
+	h.answer(8, 12, other)
+	h.expect(s, "q ok 9-12")
+}
+
+func TestAGatewayThatMissedALaterQueryHoldsBackNoChangeOfOneThatWasRead(t *testing.T) {
+	h, q, _ := begin(t)
+	h.put(h.changed(q, 10, 1))
+	if h.g.MayBeBehind(&Subscription{Offset: Offset{Position: Position{Made: testStart + 60}}, AfterOf: map[string]Position{"q": {Key: q.Key}}}) {
+		t.Error("the change would wait for the coordinators")
+	}
+}
+
 func TestAStreamRepeatsNoWindowWhenADeletionIsUndone(t *testing.T) {
 	h, q, s := begin(t)
 	h.drop(q.ID)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
@@ -34,7 +35,7 @@ type Subscription struct {
 	AfterOf map[string]Position
 
 	// Ahead says that AfterOf names generations which the gateway lacks. Either it is behind, or the coordinators have lost them.
-	// The smaller generations of those queries are held back until Confirm.
+	// The gateway's own generations of those queries are held back until Confirm. See Gateway.MayBeBehind.
 	Ahead bool
 
 	// Wake, if set, is called when there is something to Read after there was nothing. It must not call the gateway.
@@ -63,7 +64,7 @@ type cursor struct {
 	ring       *windowRing
 	next       reading.Second
 	queued     bool
-	held       bool // the subscriber has read a greater generation, which may have replaced this one
+	held       bool // the subscriber has read another generation, which may have replaced this one
 	wentBack   bool // a greater key was known before, so only Position.Made can tell that the query is unread
 
 	earlier   Position // how far the query's earlier generations have been read
@@ -157,7 +158,10 @@ func (s *Subscriber) attachIfSubscribed(r *windowRing, mayHaveReturned bool) {
 func (s *Subscriber) attach(r *windowRing, next reading.Second, earlier Position) *cursor {
 	c := &cursor{subscriber: s, ring: r, next: next, earlier: earlier, inSubscriber: int32(len(s.cursors)), inRing: int32(len(r.cursors))}
 	c.wentBack = r.Key < s.sub.AfterOf[r.ID].Key
-	c.held = s.sub.Ahead && c.wentBack
+	c.held = s.sub.Ahead && (c.wentBack || s.gateway.mayBeLost(r, &s.sub))
+	if r.Key < s.offset.Key { // Its first event must have an id that is later than a lost query.
+		s.nextOffset = 0
+	}
 	s.cursors = append(s.cursors, c)
 	r.cursors = append(r.cursors, c)
 	s.gateway.cursors++
@@ -165,6 +169,24 @@ func (s *Subscriber) attach(r *windowRing, next reading.Second, earlier Position
 		s.queue(c)
 	}
 	return c
+}
+
+// MayBeBehind reports whether a subscriber has read a generation of some query that may be later than the gateway's.
+func (g *Gateway) MayBeBehind(sub *Subscription) bool {
+	for id, read := range sub.AfterOf {
+		if r := g.byID[id]; read.Key != 0 && (r == nil || r.Key < read.Key || g.mayBeLost(r, sub)) {
+			return true
+		}
+	}
+	return false
+}
+
+// mayBeLost reports whether the coordinators may have lost a query, and given its id to one with a smaller key, which the subscriber
+// has read. That one was made after all that this gateway knows.
+func (g *Gateway) mayBeLost(r *windowRing, sub *Subscription) bool {
+	read := sub.AfterOf[r.ID].Key
+	return read != 0 && read < r.Key && g.lastMade < sub.Offset.Made &&
+		!slices.ContainsFunc(r.Earlier(), func(earlier view.Generation) bool { return earlier.Key == read })
 }
 
 // HoldsBack reports whether some query waits for Confirm.
@@ -284,6 +306,9 @@ func (s *Subscriber) Offset(now node.Now) Offset {
 	}
 	s.nextOffset = now.Mono + offsetEvery
 	s.offset = Offset{Position: s.position(now), Revision: s.gateway.queriesRevision, Origin: s.origin}
+	if s.gateway.lastMade < s.sub.Offset.Made && s.HoldsBack() { // The next gateway may be as far behind, and must be able to tell.
+		s.offset = s.sub.Offset
+	}
 	return s.offset
 }
 

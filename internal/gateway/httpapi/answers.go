@@ -112,7 +112,7 @@ func (h *answerHandlers) watch(ctx context.Context, r api.WatchRequest, queriesF
 	if err != nil {
 		return nil, err
 	}
-	sub.Ahead = h.backend.isBehind(sub.AfterOf)
+	sub.Ahead, _ = inspect(h.backend, func(node.Now) bool { return h.backend.MayBeBehind(&sub) })
 	f, err := h.backend.subscribeWithinLimits(ctx, sub)
 	if err != nil {
 		return nil, err

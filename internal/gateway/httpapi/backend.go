@@ -73,7 +73,11 @@ func inspect[T any](b *backend, f func(node.Now) T) (found T, err error) {
 func (b *backend) catchUp(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
+	had, _ := inspect(b, func(node.Now) int64 { return b.View().Revision })
 	revision, err := b.control.Revision(ctx)
+	if revision < had { // The view has changes that the coordinators have lost, and they have yet to replace it.
+		revision = had + 1
+	}
 	for err == nil {
 		var changed chan struct{}
 		changed, err = inspect(b, func(node.Now) chan struct{} {
@@ -92,19 +96,6 @@ func (b *backend) catchUp(ctx context.Context) error {
 		}
 	}
 	return err
-}
-
-// isBehind reports whether a subscriber has read a generation of some query that the view has not reached.
-func (b *backend) isBehind(positions map[string]gateway.Position) bool {
-	behind, _ := inspect(b, func(node.Now) bool {
-		for id, read := range positions {
-			if q := b.Query(id); read.Key != 0 && (q == nil || q.Key < read.Key) {
-				return true
-			}
-		}
-		return false
-	})
-	return behind
 }
 
 // learnTime runs until the gateway knows the cluster's time. One that starts while

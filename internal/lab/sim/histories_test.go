@@ -42,6 +42,29 @@ func TestThePromisesHoldWhenAGroupThatIsOnlyCutOffIsReplaced(t *testing.T) {
 // About half of the time it has the smaller generation.
 func TestAnotherQueryUnderALostOnesIDHasEachOfItsWindows(t *testing.T) {
 	t.Parallel()
+	checkAnotherQueryUnderALostOnesID(t, func(c *cluster) { c.Run(20 * s) })
+}
+
+func TestAnotherQueryLosesNoWindowToSubscribersThatMoveAmongGatewaysOfWhichOneHasTheLostOne(t *testing.T) {
+	t.Parallel()
+	checkAnotherQueryUnderALostOnesID(t, func(c *cluster) {
+		heal := c.Impair(c.linksToCoordinators(names(c.all(view.Gateway)[0])), sim.Conditions{Cut: true})
+		for _, sub := range c.subscribers[:2] {
+			sub.byOffset = false // The id of an event of several queries names no generations.
+		}
+		for range 5 {
+			for _, sub := range c.subscribers[:2] {
+				c.connect(sub)
+			}
+			c.Run(15 * s)
+		}
+		heal()
+		c.Run(20 * s)
+	})
+}
+
+// checkAnotherQueryUnderALostOnesID calls goOn when the other query has been acknowledged, and all nodes can reach the coordinators again.
+func checkAnotherQueryUnderALostOnesID(t *testing.T, goOn func(*cluster)) {
 	simulateAll(*firstSeed, seeds(8, 24), func(c *cluster) {
 		draw := func() api.Query {
 			asked := c.drawQuery()
@@ -72,10 +95,15 @@ func TestAnotherQueryUnderALostOnesIDHasEachOfItsWindows(t *testing.T) {
 		}
 		c.Run(c.Between(s, 5*s))
 		heal()
-		c.Run(20 * s)
+		goOn(c)
 		for _, sub := range c.subscribers[:2] {
 			if got := sub.got[q]; len(got) == 0 || cmp.Or(got[0].FirstEndMS, got[0].EndMS) != q.row.FirstEnd.Millis() {
 				c.violation("a subscriber lacks the window that ends at %.0f", at(q.row.FirstEnd.Millis()))
+			}
+			for i, got := 1, sub.got[q]; i < len(got); i++ {
+				if next := got[i-1].EndMS + 1000; cmp.Or(got[i].FirstEndMS, got[i].EndMS) != next {
+					c.violation("a subscriber lacks the window that ends at %.0f", at(next))
+				}
 			}
 		}
 	}, func(seed uint64, c *cluster) bool {

@@ -68,8 +68,8 @@ func (c *cluster) connect(sub *subscriber) {
 		wants.AfterOf = map[string]gateway.Position{}
 		for id, last := range sub.last {
 			wants.AfterOf[id] = gateway.Position{After: reading.SecondOf(last.EndMS), Key: last.Generation}
-			wants.Ahead = wants.Ahead || m.gateway.View().Queries[id].Key < last.Generation
 		}
+		wants.Ahead = m.gateway.MayBeBehind(&wants)
 	}
 	m.Do(func(now node.Now) {
 		feed, err := m.gateway.Subscribe(now, wants)

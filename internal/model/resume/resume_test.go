@@ -56,3 +56,13 @@ func TestAnotherQueryLosesNoWindowWhileItsSubscriberVisitsAGatewayThatHasTheLost
 		}
 	}
 }
+
+// The subscriber begins at that gateway, when the other query has been made.
+func TestAnotherQueryLosesNoWindowToASubscriberThatBeganWithTheLostOne(t *testing.T) {
+	known.Bug(t, "another-query-under-a-lost-ones-id")
+	var p Position
+	p.Advance(&api.Answer{Generation: 2, EndMS: 5000})
+	if !p.Advance(&api.Answer{Generation: 1, EndMS: 5000}) {
+		t.Error("the other query has no window that ends at 5")
+	}
+}
