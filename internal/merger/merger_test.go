@@ -413,22 +413,31 @@ func TestQueriesThatJoinTheScanOfALongWindowDoNotHoldUpEachOther(t *testing.T) {
 }
 
 func TestNewQueriesDoNotWaitForTheScanOfAnOlderOnesLongWindow(t *testing.T) {
+	checkBurstBehindALongWindow(t, func(int) int { return 200 })
+}
+
+func TestABurstOfQueriesWithManyDifferentWindowsIsAnsweredInTime(t *testing.T) {
 	known.Bug(t, "new-queries-held-up-each-others-backfill")
+	checkBurstBehindALongWindow(t, func(i int) int { return 10 + 19*i })
+}
+
+// checkBurstBehindALongWindow adds sets of queries, and gives the i-th of each set a window.
+func checkBurstBehindALongWindow(t *testing.T, windowOf func(i int) int) {
 	w := newHarness(t, options{history: 100_000})
 	w.addQuery(view.Query{Area: everywhere})
 	w.run(1500)
 	w.jitter = 10 * time.Millisecond
-	addMany := func(window int) (added []*record) {
-		for range backfill.MinSharedScan {
-			added = append(added, w.addQuery(view.Query{Area: w.randomArea(), Window: window, Epsilon: 0.05}))
+	addMany := func(windowOf func(int) int) (added []*record) {
+		for i := range backfill.MinSharedScan {
+			added = append(added, w.addQuery(view.Query{Area: w.randomArea(), Window: windowOf(i), Epsilon: 0.05}))
 		}
 		return added
 	}
-	addMany(1500)
+	addMany(func(int) int { return 1500 })
 	w.run(0.5)
 	var records []*record
 	for range 20 {
-		records = append(records, addMany(200)...)
+		records = append(records, addMany(windowOf)...)
 		w.run(0.2)
 	}
 	w.run(3)

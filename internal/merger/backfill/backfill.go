@@ -26,6 +26,9 @@ import (
 // MinSharedScan is how many queries must be waiting before they share a scan.
 const MinSharedScan = 32
 
+// minRiders is how many single queries must be waiting before they also take part in a scan that is under way.
+const minRiders = 8
+
 const (
 	rangeBytes   = 48 << 20
 	rangeSeconds = 64
@@ -205,7 +208,7 @@ func (b *Scheduler) openRange(now node.Now, k kind) bool {
 	}
 	to := tasks[0].end()
 	if k == shared {
-		to = b.nextTurn().end()
+		to = b.nextTurn(tasks).end()
 	}
 	footprint := b.footprint(tasks, to)
 	from := to - rangeSeconds
@@ -249,15 +252,15 @@ func (b *Scheduler) openRange(now node.Now, k kind) bool {
 // nextTurn returns the task with which the shared scan goes on. All others that need the same seconds take part.
 // The oldest query has every other turn, and the rest go to the one that has waited longest. So those that join do not take the scan
 // back to the newest second each time. Questions have few seconds in common and would need a turn each, so they go newest first.
-func (b *Scheduler) nextTurn() (next *task) {
+func (b *Scheduler) nextTurn(tasks []*task) (next *task) {
 	if b.turns++; b.turns%2 == 1 {
-		return b.scan[0]
+		return tasks[0]
 	}
 	var newest reading.Second
-	for _, t := range b.scan {
+	for _, t := range tasks {
 		newest = max(newest, t.end())
 	}
-	for _, t := range b.scan {
+	for _, t := range tasks {
 		if (!t.query.Once || t.end() == newest) && (next == nil || t.turn < next.turn) {
 			next = t
 		}
@@ -286,7 +289,7 @@ func (b *Scheduler) choose(k kind) ([]*task, fetch.Priority) {
 			}
 			return leaves
 		})
-		return b.scan, fetch.Bulk
+		return b.withRiders(), fetch.Bulk
 	}
 	b.single = b.prune(b.single)
 	var best []*task
@@ -304,6 +307,18 @@ func (b *Scheduler) choose(k kind) ([]*task, fetch.Priority) {
 		return best, fetch.Bulk
 	}
 	return best, fetch.NewQuery
+}
+
+// withRiders returns the tasks of the scan, and the single ones if many wait beside it. Their own ranges come one after
+// another, and the scan's serve them all. They keep their own too, which go first and read less than a scan of the whole territory.
+func (b *Scheduler) withRiders() []*task {
+	b.single = b.prune(b.single)
+	riders := slices.DeleteFunc(slices.Clone(b.single), (*task).isHeavy)
+	if len(b.scan) == 0 || len(riders) < minRiders {
+		return b.scan
+	}
+	slices.SortFunc(riders, func(x, y *task) int { return query.ByKey(x.query, y.query) })
+	return slices.Concat(b.scan, riders)
 }
 
 // footprint returns the cells needed by those of the tasks that may take part in a range that ends at to.
