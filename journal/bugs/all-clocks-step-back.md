@@ -14,7 +14,8 @@ So is one that is on time by the merger's wall clock, since a merger that starts
 
 If most groups' frames are over a minute late, or a merger with a wrong clock starts while they are late, all queries of the territory wait for them. The answers are right.
 Such a merger receives the same whether most links are slow or a few groups' clocks are ahead. To count every frame at once that is up to a minute ahead was tried. It mends the second case,
-but one group with wrong clocks, or one stolen station, then makes all other groups' frames take the slower way of a backfill. That is the likelier fault and delays every query, so it was undone. Nothing else is left to try.
+but one group with wrong clocks, or one stolen station, then makes all other groups' frames take the slower way of a backfill. That is the likelier fault and delays every query, so it was undone.
+Left to try: a merger that starts could ask the leading coordinator for the stations' time, as a gateway does. That needs a new message, and would not help while no coordinator leads.
 
 **Cost.** If most groups' frames really are equally late for 30 s, a query's patience counts from when they come, until they are quicker again. A gateway that hears quicker seals from another territory keeps the old time, so windows that are 8 s past their patience are then gaps, not `incomplete`. A merger sends each gateway one more small message a second.
 
