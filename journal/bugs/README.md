@@ -237,6 +237,7 @@ Of these 234, 198 are fixed. The others come first under each heading, and are t
 - [A collection could register a query with the id `/`, which could not be deleted](query-named-slash.md)
 - [A query that was made just after lost commits could get a smaller key than a lost one, and subscribers missed its windows](query-with-a-smaller-key.md)
 - [A subscriber could get a replaced query's windows after those of its successor, and some windows twice](replaced-generation-came-back.md)
+- [A token that revoked itself could be told that it was refused](self-revocation-looked-refused.md)
 - [A stolen station could set any cell's count and speed in `/v1/cells`](stolen-station-paints-cells.md)
 - [A streets file that a GIS had saved was refused, and `up` did not start](streets-file-from-a-gis-was-refused.md)
 - [One stretch that passed outside a corner of the city stopped `add-routes`](stretch-round-a-corner-stopped-add-routes.md)

@@ -169,6 +169,8 @@ func (r *harness) serveLeader(w http.ResponseWriter, request *http.Request) {
 	}
 	var out control.Reply
 	switch {
+	case in.Writes() && in.Origin.Token.Name != "" && r.view.Records[access.RecordPrefix+in.Origin.Token.Name] == nil:
+		out.Failure = control.ErrRevoked
 	case r.unwitnessed && in.MustLast():
 		out.Failure = control.ErrUnavailable
 	case in.PutQueries != nil:

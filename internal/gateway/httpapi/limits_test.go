@@ -16,6 +16,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/platform/access"
 )
 
@@ -282,6 +283,40 @@ func TestATokenIsKeptAndListedWithoutItsSecret(t *testing.T) {
 	r.must(root.RevokeToken(ctx, "page"))
 	r.refused(root.RevokeToken(ctx, "page"), http.StatusNotFound, "page")
 	r.refused(errorOf(r.as(made.Secret).Queries(ctx)), http.StatusUnauthorized, "revoked")
+}
+
+func TestATokenThatRevokesItselfGetsItsReply(t *testing.T) {
+	for name, mishap := range map[string]func(*harness, *control.RecordWrite){
+		"the leader is slow after the write": func(_ *harness, write *control.RecordWrite) {
+			if write == nil {
+				time.Sleep(500 * time.Millisecond)
+			}
+		},
+		"an earlier try has taken effect": func(r *harness, write *control.RecordWrite) {
+			if write != nil {
+				r.swap(write)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newHarnessWithTokens(t)
+			token, err := r.as("root").CreateToken(t.Context(), "own", api.Grant{Rights: []string{api.RightAdminister}})
+			r.must(err)
+			web := httptest.NewUnstartedServer(r.gateways[0].web.Config.Handler)
+			web.Listener = access.NewAuthenticator(web.Config, web.Listener)
+			web.Start()
+			defer web.Close()
+			own, err := client.New(client.Options{API: []string{web.URL}, Token: token.Secret})
+			r.must(err)
+			defer own.Close()
+			r.mu.Lock()
+			r.arriving = func(in *control.Request) { mishap(r, in.WriteRecord) }
+			r.mu.Unlock()
+
+			r.must(own.RevokeToken(t.Context(), "own"))
+			r.refused(errorOf(r.as(token.Secret).Tokens(t.Context())), http.StatusUnauthorized, "revoked")
+		})
+	}
 }
 
 func TestAWholeNumberMayBeSpeltWithAPointOrAnExponent(t *testing.T) {

@@ -101,6 +101,13 @@ func (h *tokenHandlers) revokeToken(ctx context.Context, in *NamedToken) (*struc
 	} else if err != nil {
 		return nil, err
 	}
+	var revoked access.Record
+	if json.Unmarshal(record, &revoked) == nil && string(revoked.Digest) == tokenOf(ctx).Digest {
+		// The token revokes itself, and the request must outlive it. So the gateway goes on in its own name,
+		// since the leader would refuse the token a second try.
+		defer access.ConnOf(ctx).Spare()()
+		ctx = context.Background()
+	}
 	// A conflict means that the token is gone already, and that a newer one has its name.
 	if err = h.backend.control.SwapRecord(ctx, key, record, nil); err != nil && !errors.Is(err, control.ErrConflict) {
 		return nil, err

@@ -23,6 +23,8 @@ type Conn struct {
 	socket io.Closer
 	open   context.Context
 	cancel context.CancelFunc
+
+	spared sync.Mutex // while it is held, the revocation of its token does not close it
 }
 
 // NewConn returns the Conn of a socket.
@@ -30,7 +32,7 @@ func NewConn(socket io.Closer) *Conn { return newConn(context.Background(), sock
 
 func newConn(ctx context.Context, socket io.Closer) *Conn {
 	open, cancel := context.WithCancel(ctx)
-	return &Conn{socket, open, cancel}
+	return &Conn{socket: socket, open: open, cancel: cancel}
 }
 
 // ConnOf returns the connection of an HTTP request. It is nil without an Authenticator.
@@ -45,6 +47,15 @@ func ConnOf(ctx context.Context) *Conn {
 func (c *Conn) Close() error {
 	defer c.cancel()
 	return c.socket.Close()
+}
+
+// Spare keeps the revocation of the connection's token from closing it until done is called.
+func (c *Conn) Spare() (done func()) {
+	if c == nil {
+		return func() {}
+	}
+	c.spared.Lock()
+	return c.spared.Unlock
 }
 
 func (c *Conn) closed() <-chan struct{} {

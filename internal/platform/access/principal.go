@@ -140,7 +140,12 @@ func (p *Principal) Connect(conn io.Closer) (leave func(), err error) {
 		p.Release(Connections, 1)
 		return nil, err
 	}
-	cancelClose := context.AfterFunc(p.revoked, func() { time.AfterFunc(revokeDelay, func() { conn.Close() }) })
+	cancelClose := context.AfterFunc(p.revoked, func() {
+		if c, ok := conn.(*Conn); ok {
+			defer c.Spare()() // waits for a request that has spared it
+		}
+		time.AfterFunc(revokeDelay, func() { conn.Close() })
+	})
 	return func() {
 		cancelClose()
 		leavePool()
