@@ -47,12 +47,15 @@ func spellings(vehicle string) [][]byte {
 	}
 }
 
+// privacyHorizonS is a short resend horizon, so that readings soon leave the logs.
+const privacyHorizonS = 4
+
 func TestAVehicleIsNamedNowhereButInTheLogsOfStationsAndLeavesThose(t *testing.T) {
 	long.Waits(t, "the logs must be cut twice")
 	t.Parallel()
 	tc := &harness.Launcher{Dir: t.TempDir(), CityFile: filepath.Join(t.TempDir(), "city.json")}
-	check(t, os.WriteFile(tc.CityFile, []byte(`{"bbox": [0, 0, 0.02, 0.02], "grace_ms": 1500, "resend_horizon_s": 4, "stations": [
-		{"id": 0, "lon": 0, "lat": 0}, {"id": 1, "lon": 0.02, "lat": 0}, {"id": 2, "lon": 0, "lat": 0.02}, {"id": 3, "lon": 0.02, "lat": 0.02}]}`), 0o600))
+	check(t, os.WriteFile(tc.CityFile, fmt.Appendf(nil, `{"bbox": [0, 0, 0.02, 0.02], "grace_ms": 1500, "resend_horizon_s": %d, "stations": [
+		{"id": 0, "lon": 0, "lat": 0}, {"id": 1, "lon": 0.02, "lat": 0}, {"id": 2, "lon": 0, "lat": 0.02}, {"id": 3, "lon": 0.02, "lat": 0.02}]}`, privacyHorizonS), 0o600))
 	tc.Up(t)
 	_, err := tc.Connect(t).PutQuery(t.Context(), "all", api.Query{Area: api.Box(-1, -1, 1, 1), Quantiles: []float64{0.5}, WindowS: 600, RefreshS: 1})
 	check(t, err)
@@ -65,7 +68,8 @@ func TestAVehicleIsNamedNowhereButInTheLogsOfStationsAndLeavesThose(t *testing.T
 // traceVehicle sends readings that get every status from one vehicle, and looks for it until it is gone.
 func traceVehicle(t *testing.T, r *harness.Launcher, vehicle string) {
 	var shown []byte
-	harness.Await(t, "a reading is saved", func() bool {
+	needles := spellings(vehicle)
+	harness.Await(t, "a reading is saved, and found on two disks", func() bool {
 		now := time.Now().UnixMilli()
 		one := func(ms int64, lon, speed float64) string {
 			return fmt.Sprintf(`{"vehicle": %q, "time_ms": %d, "lon": %v, "lat": 0.001, "speed_mps": %v}`, vehicle, ms, lon, speed)
@@ -77,13 +81,20 @@ func traceVehicle(t *testing.T, r *harness.Launcher, vehicle string) {
 			_, reply = request(t, http.DefaultClient, "POST", nodesOf(r, view.Station)[3].HTTP+"/v1/readings", r.Token, text)
 			shown = append(shown, reply...)
 		}
-		return bytes.HasPrefix(reply, []byte(`{"saved":`)) && !bytes.HasPrefix(reply, []byte(`{"saved":0`))
+		if !bytes.HasPrefix(reply, []byte(`{"saved":`)) || bytes.HasPrefix(reply, []byte(`{"saved":0`)) {
+			return false
+		}
+		var found []string
+		for _, n := range nodesOf(r, view.Station) {
+			found = append(found, filesWith(n.DataDir, needles...)...)
+		}
+		// After its resend horizon the reading may have left the logs, so a search that ends later proves nothing.
+		if len(found) < 2 && time.Since(time.UnixMilli(now)) < privacyHorizonS*time.Second {
+			t.Fatalf("the search is blind: a saved reading is on two disks, but was found in %v", found)
+		}
+		return len(found) >= 2
 	})
 	saved := time.Now()
-	needles := spellings(vehicle)
-	if found := filesWith(r.Dir, needles...); len(found) < 2 {
-		t.Fatalf("the search is blind: a saved reading is on two disks, but was found in %v", found)
-	}
 	harness.Await(t, "the vehicle has left the disk", func() bool {
 		time.Sleep(time.Second)
 		return len(filesWith(r.Dir, needles...)) == 0

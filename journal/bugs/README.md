@@ -253,6 +253,7 @@ Of these 234, 198 are fixed. The others come first under each heading, and are t
 - [CI could pass on a full disk, and fail for a known bug in Python](ci-verdict-could-be-wrong.md)
 - [A test of the coordinators' recovery asserted a speed under the race detector](copy-test-asserted-a-speed.md)
 - [The test of `observed` asked about a window at the very limit of the future](observed-test-asked-too-far-ahead.md)
+- [The test of privacy looked for a vehicle after it had rightly left the logs](privacy-test-searched-too-late.md)
 - [The test of a release downloaded a package as it ran](release-test-needed-a-network.md)
 - [The test that kills a whole cluster lost its ports to another test](restart-test-lost-its-ports.md)
 - [The simulated operator looked for advice only once, during a vote](simulated-operator-looked-once.md)
