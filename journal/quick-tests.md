@@ -43,6 +43,9 @@ At 4a04d78 the README's two commands ran on a new machine with 2 cores and 8 GB,
 The demo printed its address after 102 s, of which 98 were compilation. It then took a seventh of the cores and about 700 MB, and left nothing behind after Ctrl-C. `go test ./...` took 381 s, and one test failed:
 that of the layers listed packages by a pattern that makes Go fetch modules which nothing needs. It now lists them by path. With that, all passed on the same machine, in 446 s.
 
+At 0.6.0, on two cores of a machine whose others were busy, the demo printed its address after 99 s from an empty build cache. `go test ./...` then passed in 649 s, of which the simulation took 411.
+That is more than the 8 minutes that the quick set is allowed.
+
 ## What the split costs
 
 A change can now break a long test unnoticed. Within minutes, a renamed parameter left two mutants without their place in the code.
