@@ -327,3 +327,42 @@ func TestALogIsNotStoppedForAShortWaitOfItsLeader(t *testing.T) {
 		t.Error("it has been stopped")
 	}
 }
+
+// The other members would truly report that the stopped log has used all the seconds since a false end.
+func TestAStolenMemberCannotEndALogLongAgoOrFarAhead(t *testing.T) {
+	for _, off := range []reading.Second{-50, 24 * 3600} {
+		w := bootstrappedCluster(t, 3)
+		w.Run(time.Minute)
+		w.reportAsFirstMember(func(r *wire.GroupLoad) { r.Committed = 100 })
+		end, recorded := w.Second()+off, w.view().Groups[0].Sealed
+		w.stall(0)
+		thief := w.hosts["station-2"].role
+		honest := thief.editLoad
+		thief.editLoad = func(r *wire.GroupLoad) {
+			if honest(r); r.Epoch == 0 {
+				r.End = end
+			}
+		}
+		w.Run(10 * time.Second)
+		thief.editLoad = honest
+		w.Run(5 * time.Second)
+		if g := w.view().Groups[0]; g.Epoch == 0 || g.First <= recorded || g.First > w.Second()+30 {
+			t.Errorf("log %d begins at %d, after a record of %d", g.Epoch, g.First, recorded)
+		}
+	}
+}
+
+func TestOneMemberGivesBackAnEndThatFollowsTheRecord(t *testing.T) {
+	w := bootstrappedCluster(t, 3)
+	w.reportAsFirstMember(func(r *wire.GroupLoad) { r.Committed = 100 })
+	end := w.view().Groups[0].Sealed + 1
+	w.stall(end)
+	w.hosts["station-2"].role.editLoad = func(r *wire.GroupLoad) {
+		if r.Epoch == 0 {
+			*r = wire.GroupLoad{Group: r.Group, Awaited: []city.StationID{0}, Stopped: true}
+		}
+	}
+	if w.Run(10 * time.Second); w.view().Groups[0].First != end {
+		t.Errorf("the next log begins at %d, and not at %d", w.view().Groups[0].First, end)
+	}
+}

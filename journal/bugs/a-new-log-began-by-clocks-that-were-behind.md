@@ -30,6 +30,8 @@ When all that heard the log have restarted, nothing on this side differs from a 
 If the clocks of a group's majority have stepped back, its next log waits for the time that they had, and for what has passed since. After a change of leader, a successor can begin up to 15 s after the last seal, if only witnesses know that. A stolen member's false seal or note can put off its group's next log by about five minutes, even once it has stopped lying. A lost log now stays in its row for good, as a replaced one does.
 A stolen member can make its group's seconds since a successor began `incomplete`, as it could after `replace-group`. So can one that has since left the group, while the row remembers that log.
 No second member can be asked, since the one that tells the truth is often the only one that knows. A limit on the span would leave wrong answers where the clocks are further behind.
+Asking a second member about a predecessor alone was tried. It stopped the thief, but where only the absent member knew, saved readings were answered `empty` in 6 of 40 seeds.
+Left to try: members that sign the seals which they acknowledge, so that one can prove another's word.
 A group whose clocks were far ahead can no longer be freed by emptying its disks: its next log waits for that time too.
 Heartbeats have two more optional fields, and rows one.
 

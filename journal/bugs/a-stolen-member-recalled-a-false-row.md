@@ -5,13 +5,14 @@ Partly fixed. Security.
 **How it showed.** In an independent review, in the simulation, with no other fault. A stolen member said that the coordinators had lost a change, and sent its group's row with every second so far marked as void. That was saved.
 The history of every query is then `incomplete` for good, wherever its area is, and revoking the station does not bring it back. The bins are only [set aside](../../docs/history.md#reading-the-files-yourself).
 While a merger was down, the row also took 20,000 false jumps, which is new since [rows keep them all](outages-pushed-out-a-doubted-jump.md). By the code, a row of over 4 MB cannot be written, and the attempt ends the leader's term.
-A search for other ways found four. In three, the thief's reports got a false jump into the row or made it void. In the fourth, its snapshot did.
+A search for other ways found five. The thief's reports stretched a lost jump, got a false one into the row in two ways, and gave a stopped log an end long ago. And its snapshot gave a peer a false jump.
 
 **Cause.** One member's word counted for seconds of any age.
 
 - A station that recalled a row of one of its own groups was believed alone, and a coordinator's signature covered little of the row.
 - Once most members reported a lost jump, the seconds were taken from the last one's report, whatever the others had said.
 - One member may add a jump that follows the log's record. But a new log has no record, or one that the same member has made up.
+- One member could say that it had been told its log's end in a lost commit. The others would then truly report that the log had used the seconds since.
 - A member believes the jumps in a snapshot, and reports them as its own.
 
 **Fix.** Since 0.7.0, coordinators sign all of a row but its log's progress, with the cluster and the group. One station gives back a row only with that signature.
@@ -22,6 +23,7 @@ An older signed row is merged as an honest station's is, and takes away no log, 
 - A recalled seal that is over five minutes ahead is left out, as a reported one is.
 - A jump is made void only if most members report a lost jump that has all its seconds.
 - One member's report adds no jump from before its log began, and by its doubts none to a row that has 16,384.
+- A successor waits while one member alone reports an end among the log's recorded seconds, or over five minutes after the one that it would be given.
 
 Two earlier cures were broken by an independent review:
 
@@ -31,14 +33,16 @@ Two earlier cures were broken by an independent review:
 
 **What is left.** A stolen member that sends a peer a snapshot with a false jump has a majority for it, and can still make any of the city's history void. The test waits for a peer that has lost its disk. By the code, a stolen leader can send one at any time,
 and can also mark a true jump as lost. To the coordinators this looks like two members on old copies, which may be of any age.
+A cure was tried, in which a member leaves out the jumps of a snapshot that it is sent. That stopped the thief. But once two members had lost their disks in turn, a witness no longer showed true old copies, and their wrong history stayed, in 40 of 40 seeds.
 Left to try: jumps that carry the signatures of two members that applied them.
 
 So can a false row, in the ten minutes in which unsigned ones count. To refuse them at once would lose what an honest member has from before the upgrade.
 
 **Cost.** With TLS each row has one more signature, of 500 bytes. To sign 400 rows takes the leader about 40 ms more, at the start of a term. It checks one only when a row is given back, in 0.35 ms.
 If the store lost a change before the upgrade or under a former authority, and only one station has it, that station must return within the ten minutes, and under the same leader.
+A thief that reports a false end holds up its group's successor until it stops, or is stopped. So does an honest member that alone has a true end, if the log has since been recorded beyond it and no node gives back the row. The status says so.
 If a thief and just one other member report a lost jump, the thief can shorten what is made void. Before, that depended on the order of the members.
 
-**Test.** `TestAStolenMemberCannotRecallThatTheCitysHistoryIsVoid` and the others in internal/lab/sim/falserows_test.go, and those in recalled_test.go and jumps_test.go of internal/coordinator.
-`TestAStolenMemberCannotPushOutTheJumpThatShowsOldCopies` and `TestOneMemberGivesBackALostLogAndTheOldSecondsThatAreVoid` fail with the two earlier cures.
+**Test.** `TestAStolenMemberCannotRecallThatTheCitysHistoryIsVoid` and the others in internal/lab/sim/falserows_test.go, and those in recalled_test.go and jumps_test.go of internal/coordinator, with `TestAStolenMemberCannotEndALogLongAgoOrFarAhead`.
+`TestAStolenMemberCannotPushOutTheJumpThatShowsOldCopies` and `TestOneMemberGivesBackALostLogAndTheOldSecondsThatAreVoid` fail with the two earlier cures, and `TestSilentMergersShowOldCopiesToMembersThatHaveTheJumpFromASnapshot` with the third.
 `TestAStolenMemberCannotLendAJumpOverTheCitysHistory`, `TestAStolenMemberCannotRecallAFalseRowJustAfterAnUpgrade` and, for the cost, `TestOneMemberGivesBackAnUnsignedRowLongAfterAnUpgrade` are expected to fail.

@@ -100,6 +100,8 @@ func (gm *Manager) describeLog(now node.Now, id city.StationID, g view.Group) st
 		return fmt.Sprintf("It waits for all its members. The machine of %s has booted again, or is a copy of one that still saves readings beyond a cut, "+
 			"and too few other stations are up to rule that out. If it is no copy, run replace-group %d --earlier-stopped, which then loses nothing.",
 			joinNames(g.Rebooted), id)
+	case g.Stopping && gm.knowsTime(now, g.Members) && gm.doubtsEnd(now, id, g):
+		return "One member alone says that its log was given an unlikely end. It may have been stolen, or the coordinators may have lost that change."
 	case g.Stopping:
 		return "Its log is being stopped, so that a successor can begin."
 	case awaitsOne:

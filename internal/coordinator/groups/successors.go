@@ -116,12 +116,23 @@ func (gm *Manager) reportsStop(load *wire.StationLoad) bool {
 // startSuccessors takes the third step for each log that has stopped.
 func (gm *Manager) startSuccessors(now node.Now, b *state.Batch) {
 	for _, id := range slices.Sorted(maps.Keys(gm.View.Groups)) {
-		if g := gm.row(b, id); g.Stopping && !g.GivenUp && gm.knowsTime(now, g.Members) {
+		if g := gm.row(b, id); g.Stopping && !g.GivenUp && gm.knowsTime(now, g.Members) && !gm.doubtsEnd(now, id, g) {
 			if absent, stopped := gm.hasStopped(now, id, g); stopped && (!mayGoOnBeside(g, absent) || !gm.mayBeLeased(now, id, g)) {
 				state.Put(&b.Groups, id, gm.withSuccessor(now, id, g, absent))
 			}
 		}
 	}
+}
+
+// doubtsEnd reports whether one member alone says that it was told an end among the log's recorded seconds, or far ahead. A thief could so
+// have all later history disputed, or put off the next log for good. But to pass over a true end could give a log two successors, so the group waits.
+func (gm *Manager) doubtsEnd(now node.Now, id city.StationID, g view.Group) bool {
+	return slices.ContainsFunc(gm.Registry.Reports(now, id, g), func(r *wire.GroupLoad) bool {
+		if r.End == 0 || gm.Registry.MostReport(now, id, g, func(other *wire.GroupLoad) bool { return other.End == r.End }) {
+			return false
+		}
+		return r.End < gm.firstUnrecorded(g) || r.End > gm.firstUnusedSecond(now, id, g, g.Members)+maxLoneLead
+	})
 }
 
 // mayGoOnBeside reports whether the earlier processes of rebooted members can be a majority with the absent station.

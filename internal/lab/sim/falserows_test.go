@@ -165,3 +165,18 @@ func TestAStolenMemberCannotLendAJumpOverTheCitysHistory(t *testing.T) {
 		}
 	}, nil)
 }
+
+// This is why a member believes the jumps in a snapshot.
+func TestSilentMergersShowOldCopiesToMembersThatHaveTheJumpFromASnapshot(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, 2, func(c *cluster) {
+		c.replaceAfter = time.Hour
+		c.oldCopiesBesideSilentMergers(func() {
+			c.Run(90 * s)
+			for _, member := range c.firstMembers()[:2] {
+				c.emptyDisks(member)
+				c.Run(30 * s)
+			}
+		})
+	}, nil)
+}
