@@ -1,14 +1,29 @@
-# A stolen member can stop an honest station with a malformed log entry
+# A stolen member could stop an honest station with a malformed log entry
 
-Open. Security.
+Partly fixed. Security.
 
 **How it showed.** In the simulation, during [work on `replace-group`](replace-group-gives-up-the-last-seconds.md). An independent review then showed it in a healthy cluster: a stolen leader sent its followers an entry of no known kind, and an honest station stopped, in both seeds that were tried.
-That station also leaves its other groups, in which the thief has no part. The entry is committed, so by the code the station stops again at each start. That was not tried.
+That station also left its other groups, in which the thief had no part. A snapshot did the same, and so did batches that were well formed but needed another dictionary of vehicles.
 
-**Cause.** A follower stores entries without reading them. A committed entry that the ledger cannot apply is taken for damage, or for the work of a newer version, and the whole station stops rather than skip it.
+**Cause.** A follower stored entries and snapshots without reading them. One that the ledger cannot apply is taken for damage, or for the work of a newer version, and the whole station stops rather than skip it.
 
-**Fix.** None yet. It was found late, and no attempt has been made. Left to try: give up only that one log, or check entries before they are stored. To skip the entry is not safe, since it may hold saved readings.
+**Fix.** The ledger checks whatever a peer sends before it is stored, in an append, a snapshot or a chunk. It checks batches against the entries that will really precede them, and refuses more than 16 MiB of them in one entry.
+What is refused is not acknowledged, so to Raft the message was lost, and no reading is called saved on the strength of it. The member logs the sender, and `/healthz` names it. Once the thief is gone, the other two elect a leader.
+What a station finds on its own disk and cannot apply still stops it: that is damage, a newer version's, or from before this fix. Empty its folder then.
 
-**Cost.** None.
+Three more ways were found by reading:
 
-**Test.** `TestAStolenMemberCannotStopAStationWithAMalformedEntry` in internal/lab/sim is expected to fail.
+- A chunk replaced entries that were already committed, if their terms were the same. Those now stay.
+- A lookup could ask for entries just after a peer's snapshot had replaced them, and panicked. It is now told that they cannot be read.
+- A thief can bring a log to the last term. The honest members then dropped each other's whole messages, with their other logs' entries. They now drop only that part.
+
+Random forgeries found nothing more, in 500 runs of the simulation and 2,000 of a single member with restarts. None made the Raft library panic.
+
+Still open: entries that can be applied are believed, and nothing bounds how much of them a member holds. A thief can so fill another member's memory or disk, which stops that station, and may again when it starts.
+Readings of a second that is far ahead are never freed, and 80 kB of entries hold 31 MB of them. No fix has been tried. To refuse such a second by the member's own clock would stop honest logs whose clocks are wrong, so it needs a majority's time, or a limit on open readings that all members apply alike.
+
+**Cost.** A follower reads each entry of batches up to three times, and makes records only once. A log waits while its leader sends what the others refuse.
+If a thief has given the other two different entries in one place, one of them may refuse the other's later entries for good, and the group then needs `replace-group`. No format has changed.
+
+**Test.** In internal/lab/sim, `TestAStolenMemberCannotStopAStationWithAMalformedEntry`, `TestAGroupRecoversFromAStolenLeaderWhoseEntriesCannotBeApplied` and `TestNoStationStopsWhateverAStolenMemberSendsInItsLogs`.
+The others are in `check_test.go` of internal/station/replica and internal/station/ledger. In the latter, `TestAStolenLeaderCannotFillAMembersMemoryWithReadings` is expected to fail.

@@ -111,7 +111,12 @@ func FuzzTheDecoderMakesWholeBatchesOrAnError(f *testing.F) {
 		f.Add(compressed)
 	}
 	f.Fuzz(func(t *testing.T, compressed []byte) {
-		rest, err := NewDecoder(g).Append(nil, compressed)
+		d := NewDecoder(g)
+		rest, err := d.Append(nil, compressed)
+		extent, refusal := Measure(compressed)
+		if decodable := refusal == nil && extent.Follows(0) == nil; decodable != (err == nil) || decodable && extent != (Extent{0, uint64(d.Len()), uint64(len(rest))}) {
+			t.Fatalf("they measure %+v (%v), and decode to %d bytes and %d vehicles (%v)", extent, refusal, len(rest), d.Len(), err)
+		}
 		for err == nil && len(rest) > 0 {
 			if _, rest, err = CutBatch(rest); err != nil {
 				t.Fatal(err)

@@ -1,6 +1,7 @@
 package packed
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -35,14 +36,12 @@ const maxExpansion = bitpack.MaxLen * RecordSize / 4
 // Append appends to dst the batches of one call of Encoder.Append, end to end. After an error the decoder is of no more use.
 func (d *Decoder) Append(dst, compressed []byte) ([]byte, error) {
 	r := bitpack.Reader{Rest: compressed}
-	vehicles, size := r.Uvarint(), r.Uvarint()
-	switch {
-	case r.Err != nil || size > maxExpansion*uint64(len(compressed)):
-		return nil, bitpack.ErrMalformed
-	case vehicles == 0:
+	vehicles, size, err := readSizes(&r)
+	if err = cmp.Or(err, Extent{Needs: vehicles}.Follows(uint64(d.Len()))); err != nil {
+		return nil, err
+	}
+	if vehicles == 0 {
 		d.empty()
-	case vehicles != uint64(d.Len()):
-		return nil, fmt.Errorf("batches need a dictionary of %d vehicles, and this one has %d", vehicles, d.Len())
 	}
 	dst = slices.Grow(dst, int(size))
 	out := dst[len(dst):][:size]
@@ -85,34 +84,92 @@ func NewestSecond(g *grid.Grid, compressed []byte) (newest reading.Second) {
 	return newest
 }
 
+// An Extent is what can be told of compressed batches without their dictionary.
+type Extent struct {
+	Needs, Leaves uint64 // the vehicles in the dictionary before and after them; they need none if they stand alone
+	Size          uint64 // in bytes, once they are decoded
+}
+
+// Follows returns an error unless the batches can be decoded with a dictionary of so many vehicles.
+func (e Extent) Follows(vehicles uint64) error {
+	if e.Needs != 0 && e.Needs != vehicles {
+		return fmt.Errorf("batches need a dictionary of %d vehicles, and this one has %d", e.Needs, vehicles)
+	}
+	return nil
+}
+
+// Measure reads compressed batches and makes no records. If neither it nor Follows returns an error, Decoder.Append will not.
+func Measure(compressed []byte) (Extent, error) {
+	r := bitpack.Reader{Rest: compressed}
+	vehicles, size, err := readSizes(&r)
+	if err != nil {
+		return Extent{}, err
+	}
+	e := Extent{Needs: vehicles, Leaves: vehicles}
+	var c chunk
+	for e.Size < size && r.Err == nil {
+		_, _, length := r.Varint(), r.Uvarint(), r.Uvarint()
+		count, rowSize := int(length/2&countMask), RecordSize+int(length%2)*attributesSize
+		if e.Size += uint64(headerSize + count*rowSize); length/2 > countMask || e.Size > size {
+			r.Fail()
+		}
+		c.number = 0
+		for ; count > 0 && r.Err == nil; count -= bitpack.MaxLen {
+			c.read(&r, min(bitpack.MaxLen, count), rowSize, e.Leaves)
+			e.Leaves += uint64(len(c.news) / rowSize)
+		}
+	}
+	if len(r.Rest) > 0 {
+		r.Fail()
+	}
+	return e, r.Err
+}
+
+// readSizes reads what comes before the first batch.
+func readSizes(r *bitpack.Reader) (vehicles, size uint64, err error) {
+	limit := maxExpansion * uint64(len(r.Rest))
+	if vehicles, size = r.Uvarint(), r.Uvarint(); size > limit {
+		r.Fail()
+	}
+	return vehicles, size, r.Err
+}
+
+// A chunk is up to bitpack.MaxLen records of a batch, as they were written.
+type chunk struct {
+	number  uint64 // of the batch's latest vehicle so far
+	numbers bitpack.Column
+	changes differences
+	news    []byte // the records of the vehicles that are not in the dictionary
+}
+
+// read reads a batch's next chunk, which follows a dictionary of so many vehicles.
+func (c *chunk) read(r *bitpack.Reader, count, rowSize int, vehicles uint64) {
+	numbers, number, known := c.numbers[:count], c.number, vehicles
+	r.Column(numbers)
+	for i, gap := range numbers {
+		if number += uint64(gap); number == known {
+			known++
+		} else if number > known {
+			r.Fail()
+		}
+		numbers[i] = uint32(number)
+	}
+	added := int(known - vehicles)
+	for field := range c.changes.columns(rowSize > RecordSize) {
+		r.Column(c.changes[field][:count-added])
+	}
+	c.number, c.news = number, r.Bytes(added*rowSize)
+}
+
 // readRecords fills a batch that has only its header.
 func (d *Decoder) readRecords(r *bitpack.Reader, b Batch) {
-	var (
-		column  bitpack.Column
-		changes differences
-		number  uint64
-	)
+	var c chunk
 	for first := 0; first < b.Len(); first += bitpack.MaxLen {
-		numbers := column[:min(bitpack.MaxLen, b.Len()-first)]
-		r.Column(numbers)
-		known := uint64(d.Len())
-		for i, gap := range numbers {
-			if number += uint64(gap); number == known {
-				known++
-			} else if number > known {
-				r.Fail()
-			}
-			numbers[i] = uint32(number)
-		}
-		added := int(known) - d.Len()
-		for field := range changes.columns(b.HasAttributes()) {
-			r.Column(changes[field][:len(numbers)-added])
-		}
-		news := r.Bytes(added * b.rowSize())
-		if r.Err != nil {
+		count := min(bitpack.MaxLen, b.Len()-first)
+		if c.read(r, count, b.rowSize(), uint64(d.Len())); r.Err != nil {
 			return
 		}
-		d.applyChunk(b[headerSize+first*b.rowSize():], b.rowSize(), numbers, &changes, news)
+		d.applyChunk(b[headerSize+first*b.rowSize():], b.rowSize(), c.numbers[:count], &c.changes, c.news)
 	}
 }
 

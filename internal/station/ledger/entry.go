@@ -1,9 +1,12 @@
 package ledger
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 	"math"
 
 	"github.com/fxamacker/cbor/v2"
@@ -31,6 +34,9 @@ const (
 	kindFeeders    // then CBOR
 	kindRenewal    // then CBOR
 )
+
+// MaxBatchBytes bounds the batches in one entry, before they are compressed.
+const MaxBatchBytes = 16 << 20
 
 // BatchesEntry makes an entry in buf of any number of checked batches that lie end to end. The log must have all of an
 // encoder's entries, from its start or from a reset on. See packed.Encoder.Append for the order.
@@ -69,44 +75,97 @@ func (b Begin) Entry() []byte { return encode(kindBegin, b) }
 // that later events have made obsolete does nothing. An error means that this program cannot read
 // the entry, and that its ledger can no longer be trusted to agree with the other members'.
 func (l *Ledger) Apply(index uint64, entry []byte, o Observer) error {
-	if len(entry) == 0 {
-		return errors.New("entry is empty")
+	if body, ok := batchesIn(entry); ok {
+		return l.applyBatches(index, body, o)
 	}
-	kind, body := entry[0], entry[1:]
-	if kind != kindBatches && kind != kindSeal {
+	change, err := l.decode(entry)
+	if err != nil {
+		return err
+	}
+	if entry[0] != kindSeal {
 		l.speculative = nil
 	}
-	switch kind {
-	case kindBatches:
-		return l.applyBatches(index, body, o)
+	change(o)
+	return nil
+}
+
+// Check returns an error unless Apply will take some entries, and changes nothing.
+// Stored yields the entries that are to be applied before them, the newest first. Those have been checked.
+func (l *Ledger) Check(stored iter.Seq[[]byte], entries [][]byte) error {
+	var vehicles uint64
+	first := true
+	for _, entry := range entries {
+		body, ok := batchesIn(entry)
+		if !ok {
+			if _, err := l.decode(entry); err != nil {
+				return err
+			}
+			continue
+		}
+		extent, err := packed.Measure(body)
+		if first && extent.Needs != 0 {
+			vehicles = l.vehiclesAfter(stored)
+		}
+		if err = cmp.Or(err, extent.Follows(vehicles)); err != nil {
+			return err
+		}
+		if extent.Size > MaxBatchBytes {
+			return fmt.Errorf("entry holds %d bytes of batches, which is more than a leader gathers", extent.Size)
+		}
+		vehicles, first = extent.Leaves, false
+	}
+	return nil
+}
+
+// vehiclesAfter returns the size that the dictionary will have after some entries, which come newest first.
+func (l *Ledger) vehiclesAfter(entries iter.Seq[[]byte]) uint64 {
+	for entry := range entries {
+		if body, ok := batchesIn(entry); ok {
+			extent, _ := packed.Measure(body)
+			return extent.Leaves
+		}
+	}
+	return uint64(l.decoder.Len())
+}
+
+func batchesIn(entry []byte) (compressed []byte, ok bool) {
+	return bytes.CutPrefix(entry, []byte{kindBatches})
+}
+
+// decode returns the change that an entry of any kind but batches stands for.
+func (l *Ledger) decode(entry []byte) (change func(Observer), err error) {
+	if len(entry) == 0 {
+		return nil, errors.New("entry is empty")
+	}
+	switch kind, body := entry[0], entry[1:]; kind {
 	case kindSeal:
-		return applySecond(l.seal, body, o)
+		return decodeSecond(l.seal, body)
 	case kindSealIntent:
-		return applySecond(l.recordIntent, body, o)
+		return decodeSecond(l.recordIntent, body)
 	case kindLoss:
-		return applySecond(l.markLost, body, o)
+		return decodeSecond(l.markLost, body)
 	case kindTransferOut:
-		return applyCBOR(l.release, body, o)
+		return decodeCBOR(l.release, body)
 	case kindTransferOffer:
-		return applyCBOR(l.adopt, body, o)
+		return decodeCBOR(l.adopt, body)
 	case kindTransferAck:
-		return applyCBOR(l.confirm, body, o)
+		return decodeCBOR(l.confirm, body)
 	case kindRenewal:
-		return applyCBOR(l.renew, body, o)
+		return decodeCBOR(l.renew, body)
 	case kindBegin:
-		return applyCBOR(l.begin, body, o)
+		return decodeCBOR(l.begin, body)
 	case kindUnobserved:
-		return applyCBOR(l.markUnobserved, body, o)
+		return decodeCBOR(l.markUnobserved, body)
 	case kindShed:
-		return applyCBOR(l.countShed, body, o)
+		return decodeCBOR(l.countShed, body)
 	case kindExpected:
-		return applyCBOR(l.expect, body, o)
+		return decodeCBOR(l.expect, body)
 	case kindFeeders:
-		return applyCBOR(l.setFeeders, body, o)
+		return decodeCBOR(l.setFeeders, body)
 	case kindClose:
-		return applyCBOR(l.close, body, o)
+		return decodeCBOR(l.close, body)
 	default:
-		return fmt.Errorf("entry is of kind %d, which a newer version must have written", kind)
+		return nil, fmt.Errorf("entry is of kind %d, which a newer version must have written", kind)
 	}
 }
 
@@ -170,19 +229,17 @@ func encode(kind byte, v any) []byte {
 	return append([]byte{kind}, body...)
 }
 
-func applySecond(apply func(reading.Second, Observer), body []byte, o Observer) error {
+func decodeSecond(apply func(reading.Second, Observer), body []byte) (func(Observer), error) {
 	if len(body) != 8 || !plausible(reading.Second(le.Uint64(body))) {
-		return errors.New("entry does not hold a second")
+		return nil, errors.New("entry does not hold a second")
 	}
-	apply(reading.Second(le.Uint64(body)), o)
-	return nil
+	return func(o Observer) { apply(reading.Second(le.Uint64(body)), o) }, nil
 }
 
-func applyCBOR[T any](apply func(T, Observer), body []byte, o Observer) error {
+func decodeCBOR[T any](apply func(T, Observer), body []byte) (func(Observer), error) {
 	var v T
 	if err := decoding.Unmarshal(body, &v); err != nil {
-		return fmt.Errorf("decoding an entry as %T: %w", v, err)
+		return nil, fmt.Errorf("decoding an entry as %T: %w", v, err)
 	}
-	apply(v, o)
-	return nil
+	return func(o Observer) { apply(v, o) }, nil
 }

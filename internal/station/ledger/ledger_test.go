@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/gridline/gridline/internal/model/frame"
@@ -239,8 +240,11 @@ func FuzzApply(f *testing.F) {
 		g := w.newGroup(home.Self)
 		g.log = [][]byte{home.log[1], entry}
 		g.Apply(0, home.log[1], g)
-		if g.Apply(1, entry, g) == nil {
+		refusal := g.Check(slices.Values([][]byte{}), [][]byte{entry})
+		if err := g.Apply(1, entry, g); err == nil {
 			g.Apply(0, SealEntry(firstSecond+2), g)
+		} else if refusal == nil {
+			t.Fatalf("it has passed the check: %v", err)
 		}
 		for _, b := range g.frames {
 			if _, err := frame.Decode(b); err != nil {

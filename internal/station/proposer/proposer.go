@@ -23,7 +23,7 @@ const (
 	// A seal cannot overtake what is before it in the log. So no batches are proposed while this many bytes are not yet committed.
 	maxInflight = 512 << 10
 	// Batches that the log has no room for may wait, up to this many bytes and this much longer than a round.
-	maxBacklog     = 16 << 20
+	maxBacklog     = ledger.MaxBatchBytes
 	maxBacklogWait = 400 * time.Millisecond
 	// Fewer bytes than this are not why a commit was slow, so shedding would not hurry it.
 	minQueue = 64 << 10

@@ -5,6 +5,7 @@ import (
 	"container/heap"
 	"encoding/binary"
 	"fmt"
+	"iter"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -472,6 +473,8 @@ func (m *machine) Restore(_ node.Now, index uint64, snapshot []byte) {
 	m.reach(index, binary.BigEndian.Uint64(snapshot))
 	m.recent = nil
 }
+
+func (*machine) Check(*wire.Snapshot, iter.Seq[[]byte], [][]byte) error { return nil }
 
 func (*machine) History() ([]view.SavedTerm, []view.Jump) { return nil, nil }
 

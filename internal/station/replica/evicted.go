@@ -89,6 +89,10 @@ func (c *consensus) evict() {
 // Read reads, in the background, the data of some entries that have been applied and not compacted. It calls done later,
 // as a step of the station's state machine. The indexes must be in ascending order. Done gets nil if the entries cannot be read at present.
 func (g *Group) Read(indexes []uint64, done func(node.Now, [][]byte)) {
+	if len(indexes) > 0 && indexes[0] <= g.log.base.At.Index { // The machine has yet to be given a peer's snapshot.
+		g.host.Env.Background(func() {}, func(now node.Now) { done(now, nil) })
+		return
+	}
 	g.read(indexes, func(now node.Now, entries []*raftpb.Entry, _ bool) {
 		var data [][]byte
 		for _, e := range entries {

@@ -3,12 +3,12 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 	"time"
 
 	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
@@ -24,6 +24,10 @@ const (
 // A StateMachine is what one group's log drives. Its methods are called only from Host.ApplyView and
 // Host.Advance, and may call any method of a Group.
 type StateMachine interface {
+	// Check is asked before anything from a peer is stored, and changes nothing. It returns an error unless the machine could
+	// start from a snapshot, or with nil from its present state, apply the stored entries, and then apply the new ones.
+	// Stored yields the newest first. It may be called at any time.
+	Check(from *wire.Snapshot, stored iter.Seq[[]byte], entries [][]byte) error
 	// Restore replaces the state by a snapshot that some member gave to Compact. The entries after index follow. If
 	// Restore is never called, Apply starts at the beginning of the log.
 	Restore(now node.Now, index uint64, snapshot []byte)
@@ -53,8 +57,6 @@ type Group struct {
 	raft     consensus
 	rejoiner rejoiner
 
-	machine   StateMachine
-	given     uint64        // the index that the machine has reached; below applied if it has yet to be given a snapshot
 	termStart wire.Position // see AppliedTerm
 
 	restarted   []city.StationID // the other members that have, since an entry was last applied
@@ -195,6 +197,8 @@ func (g *Group) healthy(now node.Now) error {
 		return errors.New("asking other nodes how far its log was committed")
 	case g.raft.node == nil:
 		return fmt.Errorf("waiting to compare logs with %s", strings.Join(g.rejoiner.unansweredNames(), " and "))
+	case g.refused.isRecent(now):
+		return g.refused.err
 	case !g.raft.voting() || g.behind:
 		return errors.New("catching up")
 	case g.raft.soft.Lead == raft.None && now.Mono >= g.raft.election.stickyUntil: // A transfer of leadership is no outage.
@@ -238,7 +242,7 @@ func (g *Group) apply(now node.Now) {
 		if r := &g.recovery; r.interrupted && r.resumedIn == 0 && e.GetTerm() > r.target.Term {
 			r.resumedIn = e.GetTerm()
 		}
-		if e.GetType() != raftpb.EntryConfChange && len(e.Data) > 0 {
+		if isForMachine(e) {
 			g.uncommitted = max(0, g.uncommitted-len(e.Data))
 			g.machine.Apply(now, g.applied, e.Data)
 		}

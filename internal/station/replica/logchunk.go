@@ -68,7 +68,7 @@ func (j *rejoiner) sendChunk(to *peer, requester wire.LogStatus) {
 	})
 }
 
-func (j *rejoiner) receiveChunk(now node.Now, chunk *wire.LogChunk) {
+func (j *rejoiner) receiveChunk(now node.Now, from city.StationID, chunk *wire.LogChunk) {
 	if j.raft.node == nil || j.log.stop.suspended() || j.recovery.reached {
 		return
 	}
@@ -82,13 +82,18 @@ func (j *rejoiner) receiveChunk(now node.Now, chunk *wire.LogChunk) {
 	if !fits || last.Compare(c.last()) <= 0 || last.Term > c.term {
 		return
 	}
+	// The entries that are committed here stay, whatever the chunk has in their place.
+	after := max(chunk.After.Index, c.commit)
+	entries := raftEntries(after, chunk.Entries[after-chunk.After.Index:])
+	if joins && j.refuses(now, from, j.checkEntries(entries)) || !joins && j.refuses(now, from, j.checkSnapshot(chunk.Snapshot, entries)) {
+		return
+	}
 	j.logger.Info("copying the log of a member that cannot lead", "index", last.Index)
 	if !joins {
 		j.install(now, chunk.Snapshot)
 	}
-	// Evicted entries are committed, so the chunk has the same ones.
-	if after := max(chunk.After.Index, c.evicted); after < last.Index {
-		c.extend(raftEntries(after, chunk.Entries[after-chunk.After.Index:]))
+	if len(entries) > 0 {
+		c.extend(entries)
 	}
 	c.commit = max(c.commit, min(chunk.Commit, last.Index))
 	j.host.store.markDirty(now, true)

@@ -20,6 +20,10 @@ type member struct {
 	log    *logCopy
 	logger *slog.Logger
 
+	machine StateMachine
+	given   uint64 // the index that the machine has reached; below applied if it has yet to be given a snapshot
+	refused refusal
+
 	applied    uint64
 	membership wire.Membership  // as of applied
 	wanted     []city.StationID // the members that the view asks for, in order of preference as leader

@@ -82,8 +82,8 @@ func (h *Host) Receive(now node.Now, from string, m wire.Message) {
 		return
 	}
 	if !validMessage(in) {
-		h.Log.Error("dropped a message that no member could have sent", "from", from)
-		return
+		h.Log.Error("dropped part of a message, which no member could have sent", "from", from)
+		in = validParts(*in)
 	}
 	// A station may have been stolen. One that has no part in a log may ask about it, and changes nothing.
 	known := slices.ContainsFunc(h.groups, func(g *Group) bool { return g.knows(p.id) })
@@ -123,7 +123,7 @@ func (h *Host) Receive(now node.Now, from string, m wire.Message) {
 	}
 	for _, x := range in.Chunks {
 		if g := h.sharedWith(p.id, x.Group, x.Epoch); g != nil {
-			g.rejoiner.receiveChunk(now, &x)
+			g.rejoiner.receiveChunk(now, p.id, &x)
 		}
 	}
 	for i := range in.Messages {

@@ -135,6 +135,9 @@ func (c *consensus) receive(now node.Now, from city.StationID, s *wire.RaftMessa
 
 func (c *consensus) receiveFromLeader(now node.Now, from city.StationID, m *raftpb.Message, snapshot *wire.Snapshot) {
 	if m.GetTerm() >= c.log.term {
+		if c.refuses(now, from, c.checkFromLeader(m, snapshot)) {
+			return
+		}
 		c.election.heardLeader(now, from, m.GetTerm())
 	}
 	if m.GetType() != raftpb.MsgSnap {

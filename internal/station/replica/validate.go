@@ -10,13 +10,20 @@ import (
 
 // The Raft library trusts its peers' messages, and panics on one that breaks its rules. That would stop all of a
 // station's groups, and again at every start if the cause had been saved. So a message that no correct member could
-// have sent is dropped. Any other is believed: members are trusted not to lie.
+// have sent is dropped. So is one that the state machine could not apply (check.go).
+// Any other is believed: members are trusted not to lie.
 
 // maxNumber is above any real term or index, and far from overflow.
 const maxNumber = 1 << 62
 
 func validMessage(m *wire.Raft) bool {
 	return all(m.Messages, validRaftMessage) && all(m.Statuses, validStatus) && all(m.Chunks, validChunk)
+}
+
+// validParts keeps one log's faults from the others. An honest member repeats what a stolen one has made of a log, such as the last term.
+func validParts(m wire.Raft) *wire.Raft {
+	m.Messages, m.Statuses, m.Chunks = only(m.Messages, validRaftMessage), only(m.Statuses, validStatus), only(m.Chunks, validChunk)
+	return &m
 }
 
 func validRaftMessage(s wire.RaftMessage) bool {
@@ -78,4 +85,8 @@ func (c change) validFor(r wire.Membership) change {
 
 func all[T any](list []T, test func(T) bool) bool {
 	return !slices.ContainsFunc(list, func(item T) bool { return !test(item) })
+}
+
+func only[T any](list []T, test func(T) bool) []T {
+	return slices.DeleteFunc(slices.Clone(list), func(item T) bool { return !test(item) })
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"iter"
 	"math"
 	"slices"
 	"testing"
@@ -59,6 +60,8 @@ func (nopMachine) Apply(node.Now, uint64, []byte)           {}
 func (nopMachine) History() ([]view.SavedTerm, []view.Jump) { return nil, nil }
 func (nopMachine) Lead(node.Now, bool)                      {}
 func (nopMachine) Close(node.Now)                           {}
+
+func (nopMachine) Check(*wire.Snapshot, iter.Seq[[]byte], [][]byte) error { return nil }
 
 type forgery struct {
 	target uint8
