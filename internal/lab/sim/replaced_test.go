@@ -10,6 +10,7 @@ import (
 	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/lab/sim"
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -149,6 +150,41 @@ func TestNoAnswerLacksReadingsWhenTheMembersOfAReplacedLogReturnOnOldCopies(t *t
 		comeBack()
 		c.Run(20 * s)
 	})
+}
+
+// The originals are cut off together, and go on without a lease. Whatever they added to their log would fork it.
+func TestNoSecondIsVoidWhenMachinesAreCopiedJustAfterTheirLeaseHasRunOut(t *testing.T) {
+	t.Parallel()
+	checkCounts(t, func(c *cluster) {
+		if c.settle(); len(c.city.Stations) < 5 {
+			return
+		}
+		c.Run(time.Minute)
+		pair := c.someMembers()[:2]
+		c.feed(pair[0], c.groupsBeyond(names(pair...)))
+		originals := []*memdisk.Disk{pair[0].disk, pair[1].disk}
+		sim.Isolate(hostsOf(pair)...)
+		c.awaitLapse(pair)
+		copies := []*memdisk.Disk{c.copyOfFolder(pair[0]), c.copyOfFolder(pair[1])}
+		c.Run(12 * s)
+		c.powerOff(pair...)
+		c.bootOn(pair, copies)
+		c.Run(20 * s)
+		c.powerOff(pair...)
+		c.bootOn(pair, originals)
+		c.Run(8 * s)
+		c.demandNoVoid(t)
+	})
+}
+
+// awaitLapse runs until the leases of some stations that are cut off have run out, and what they had proposed is committed.
+func (c *cluster) awaitLapse(stations []*machine) {
+	for _, m := range stations {
+		for leased := true; leased; c.Run(10 * ms) {
+			m.Do(func(now node.Now) { leased = m.attached.LeaseAge(now) < limits.LogLease })
+		}
+	}
+	c.Run(100 * ms)
 }
 
 func TestSavedReadingsAreCountedWhenTwoOfAGroupsDisksAreLost(t *testing.T) {
