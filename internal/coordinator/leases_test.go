@@ -197,6 +197,43 @@ func TestANewLeaderStartsNoLogWithinTheLastOnesLeasesOnTransferredSlots(t *testi
 	}
 }
 
+// listDestination has the leader list group 3 as a destination of group 0. It returns a member of that one, which is none of the home's.
+func (w *simCluster) listDestination() *host {
+	row := w.view().Groups[0]
+	row.Destinations = []city.StationID{3}
+	w.view().Groups[0] = row
+	members := w.view().Groups[3].Members
+	return w.hosts[members[slices.IndexFunc(members, func(s city.StationID) bool { return !row.MayVote(s) })].Name()]
+}
+
+func TestALeaseOnTransferredSlotsNamesTheEarlierOfTheHomesTimeAndTheClusters(t *testing.T) {
+	for name, c := range map[string]struct {
+		members    int // of the home, whose clocks are wrong
+		skew, want time.Duration
+		silent     bool
+	}{
+		"one is behind":             {members: 1, skew: -time.Minute},
+		"two are behind":            {members: 2, skew: -time.Minute, want: -time.Minute},
+		"all are behind and silent": {members: 3, skew: -time.Minute, want: -time.Minute, silent: true},
+		"all are ahead":             {members: 3, skew: time.Minute},
+	} {
+		w := bootstrappedCluster(t, 9)
+		destination := w.listDestination()
+		for _, id := range w.view().Groups[0].Members[:c.members] {
+			w.hosts[id.Name()].Skew = c.skew
+		}
+		if w.Run(3 * time.Second); c.silent {
+			for _, id := range w.view().Groups[0].Members {
+				w.kill(id.Name())
+			}
+		}
+		w.Run(10 * time.Second)
+		if age := w.Second() + reading.Second(c.want.Seconds()) - destination.attached.HomeTime(0); age < 0 || age > 3 {
+			t.Errorf("%s: the second is %d s old", name, age)
+		}
+	}
+}
+
 func TestAStationKnowsHowOldItsLeaseIs(t *testing.T) {
 	w := bootstrappedCluster(t, 3)
 	station := w.hosts["station-1"]

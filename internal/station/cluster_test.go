@@ -151,7 +151,7 @@ func (w *testCluster) node(name string) *testNode {
 func (s *testNode) start() {
 	s.Start(func(env node.Env) node.Logic {
 		var err error
-		if s.station, err = Open(Config{ID: s.id, Env: env, Disk: s.disk, Run: s.Random.Uint64()}); err != nil {
+		if s.station, err = Open(Config{ID: s.id, Env: env, Disk: s.disk, Run: s.Random.Uint64(), HomeTime: s.homeTime}); err != nil {
 			s.t.Fatal(err)
 		}
 		return s.station

@@ -72,7 +72,7 @@ func newLeader(now node.Now, m *member) *leader {
 	l.transfers = transfers.New(transfers.Config{
 		View: s.view, Ledger: m.ledger, Stopped: m.log.Stopped, Send: s.send, Propose: l.proposeTransferStep, Begun: l.reconcileSoon,
 		Note: l.signedNote, Replacing: l.beforeReplacing, UplinkFull: s.uplinkFull,
-		Schedule: s.schedule, Leased: m.leased, LeasedAt: l.leasedAt,
+		Schedule: s.schedule, Leased: m.leased, LeasedIn: l.leasedIn,
 	})
 	if m.log.FollowsRestart() {
 		l.observed.NoteRestart()
@@ -232,14 +232,19 @@ func (l *leader) proposeTransferStep(now node.Now, entry []byte, then func(node.
 	return sealed && l.proposer.Propose(now, entry, 0, then)
 }
 
-// leasedAt returns when a coordinator last gave the station a lease. That is by the clocks of a majority, so that one cannot make it late.
-func (l *leader) leasedAt(now node.Now) (millis int64, known bool) {
+// leasedIn returns the second in which a coordinator last gave the station a lease on a home's slots.
+// That is the one which it names, unless the clocks of a majority say an earlier one.
+func (l *leader) leasedIn(now node.Now, home city.StationID) (second reading.Second, known bool) {
 	var age time.Duration
 	if l.station.LeaseAge != nil {
 		age = l.station.LeaseAge(now)
 	}
 	quorumTime, ok := l.log.QuorumTime(now)
-	return quorumTime - age.Milliseconds(), ok && age < limits.LogLease
+	second = reading.SecondOf(quorumTime - age.Milliseconds())
+	if l.station.HomeTime != nil {
+		second = min(second, l.station.HomeTime(home))
+	}
+	return second, ok && second > 0 && age < limits.LogLease
 }
 
 // stepDown sends every unacknowledged batch back to its router. Some may yet be committed, and are then duplicates when they come again.

@@ -23,19 +23,23 @@ func (w *testCluster) transferCell() {
 
 // loseCoordinators leaves some stations with the views and the leases that they have.
 func (w *testCluster) loseCoordinators(stations ...*testNode) {
-	since := w.Elapsed()
+	since, second := w.Elapsed(), w.Second()
 	for _, s := range stations {
 		s.stale = true
 		s.station.LeaseAge = func(node.Now) time.Duration { return w.Elapsed() - since }
+		s.station.HomeTime = func(city.StationID) reading.Second { return second }
 	}
 }
 
 func (w *testCluster) findCoordinators(stations ...*testNode) {
 	for _, s := range stations {
-		s.stale, s.station.LeaseAge = false, nil
+		s.stale, s.station.LeaseAge, s.station.HomeTime = false, nil, w.homeTime
 		s.updateView()
 	}
 }
+
+// homeTime is the second that a new lease names.
+func (w *testCluster) homeTime(city.StationID) reading.Second { return w.Second() }
 
 func (w *testCluster) cutOffStaleStations() (reconnect func()) {
 	return w.Impair(func(from, to string) bool {
@@ -205,7 +209,6 @@ func TestAForgottenDestinationSavesNothingInANewLogsSecondsWhileTwoCoordinatorsL
 }
 
 func TestAForgottenDestinationWhoseClocksAreAheadSavesNothingInANewLogsSeconds(t *testing.T) {
-	known.Bug(t, "a-forgotten-transfer-is-not-waited-for")
 	const ahead = 10 * time.Second
 	w := newTestCluster(t, 1)
 	w.transferCell()

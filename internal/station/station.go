@@ -31,6 +31,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/disk"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -72,6 +73,8 @@ type Config struct {
 	Leased func(now node.Now, group city.StationID, epoch uint32) bool
 	// LeaseAge, if set, says how old the station's last lease from a coordinator is. Otherwise that is taken to be new.
 	LeaseAge func(node.Now) time.Duration
+	// HomeTime, if set, returns the second that this lease names for a group's transferred slots, or 0.
+	HomeTime func(home city.StationID) reading.Second
 	// Usage, if set, lets the station refuse what it has no capacity for.
 	Usage func(node.Now) node.Usage
 	// CPUTime, if set, lets the station give up packing a frame that takes too long, and tell its own work from a wait for a core.

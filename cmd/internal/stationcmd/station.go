@@ -34,7 +34,7 @@ func (c *Command) Run(ctx context.Context) error {
 	logic, err := station.Open(station.Config{
 		ID: c.ID, Env: p, Disk: folder, Run: rand.Uint64(), Secret: rand.Uint64(), Log: p.Log, Metrics: p.Metrics,
 		Usage: p.Usage, CPUTime: process.CPUTime, IdleTime: process.IdleClock(), HeartbeatNow: p.HeartbeatNow, Leased: p.Leased, LeaseAge: p.LeaseAge,
-		Site: p.Self.Site, ReplacedSite: p.ReplacedSite, Notary: p.Notary(),
+		HomeTime: p.HomeTime, Site: p.Self.Site, ReplacedSite: p.ReplacedSite, Notary: p.Notary(),
 	})
 	if err != nil {
 		return err

@@ -60,7 +60,8 @@ type Manager struct {
 	arrivals map[city.StationID]arrivals
 	fence    int64 // a view at this revision shows every log that has been given up
 	fencedAt time.Duration
-	written  map[city.StationID]int64 // by group: the revision at which this term last wrote its row
+	written  map[city.StationID]int64            // by group: the revision at which this term last wrote its row
+	homes    map[city.StationID][]city.StationID // by station: the groups whose slots it may have
 
 	heard      map[city.StationID]bool // the stations whose views this term has compared with the store
 	unverified map[city.StationID]bool // the groups that this term has inherited, until it has heard half of their grantors
@@ -77,6 +78,7 @@ func NewManager(c nodes.Cluster, forced func() bool) *Manager {
 		leased:      map[city.StationID]lastLease{}, written: map[city.StationID]int64{}, arrivals: map[city.StationID]arrivals{},
 		heard: map[city.StationID]bool{}, unverified: map[city.StationID]bool{}, withheld: map[city.StationID]bool{},
 		seals: map[city.StationID]lastSeal{}, witnessed: map[control.GroupRef]reading.Second{},
+		homes: map[city.StationID][]city.StationID{},
 	}
 	if c.View.City != nil {
 		for id := range c.View.Groups {
@@ -118,6 +120,7 @@ func (gm *Manager) Decide(now node.Now, b *state.Batch) {
 	gm.confirmGrantors(b)
 	gm.stopStalledLogs(now, b)
 	gm.dropPredecessors(now, b)
+	gm.listHomes()
 }
 
 // Finish adds to b what follows from its other changes, and what heartbeats have made due. It must be the last to change b's groups.

@@ -41,7 +41,7 @@ func (gm *Manager) RenewLease(now node.Now, station city.StationID, h *wire.Hear
 		return nil
 	}
 	gm.leased[station] = lastLease{run: h.Run, at: now.Mono, earlier: last.before(h.Run)}
-	return &wire.Lease{From: wire.Stamp{Mono: h.UptimeMS, Wall: h.Clock}, Revision: gm.fence}
+	return &wire.Lease{From: wire.Stamp{Mono: h.UptimeMS, Wall: h.Clock}, Revision: gm.fence, Homes: gm.homeTimes(now, station)}
 }
 
 // A lastLease says when a station was last given a lease.

@@ -26,6 +26,7 @@ import (
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/merger"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -218,6 +219,7 @@ func (c *cluster) role(m *machine, env node.Env, attached func() *node.Attached)
 	m.station, err = station.Open(station.Config{
 		ID: m.self.Station, Env: env, Disk: m.disk, Run: run, Log: c.logOf(m), Notary: notary.Of(m.Name),
 		Site: m.self.Site, ReplacedSite: func() uint64 { return attached().ReplacedSite() },
+		HomeTime: func(home city.StationID) reading.Second { return attached().HomeTime(home) },
 		LeaseAge: func(now node.Now) time.Duration { return attached().LeaseAge(now) },
 		Leased: func(now node.Now, group city.StationID, epoch uint32) bool {
 			return attached().Leased(now, group, epoch)

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
@@ -17,8 +18,17 @@ import (
 // A destination is cut off with half of the stations. All other nodes are put back to before the transfer, and the home's log is lost.
 func TestADestinationThatAllOtherNodesHaveForgottenSavesNothingInANewLogsSeconds(t *testing.T) {
 	t.Parallel()
+	checkForgottenTransfer(t, 0)
+}
+
+func TestAForgottenDestinationGainsNothingByClocksThatAreAhead(t *testing.T) {
+	t.Parallel()
+	checkForgottenTransfer(t, 15*s)
+}
+
+func checkForgottenTransfer(t *testing.T, destinationsClock time.Duration) {
 	hits := 0
-	simulateAll(*firstSeed, seeds(12, 60), (*cluster).forgetATransfer, func(seed uint64, c *cluster) bool {
+	simulateAll(*firstSeed, seeds(12, 60), func(c *cluster) { c.forgetATransfer(destinationsClock) }, func(seed uint64, c *cluster) bool {
 		hits += c.tally["new logs beside a forgotten destination"]
 		if n := c.tally["saved in a new log's slots"]; n > 0 {
 			t.Errorf("seed %d: %d readings are saved beyond the cut in slots that the new log owns", seed, n)
@@ -30,7 +40,7 @@ func TestADestinationThatAllOtherNodesHaveForgottenSavesNothingInANewLogsSeconds
 	}
 }
 
-func (c *cluster) forgetATransfer() {
+func (c *cluster) forgetATransfer(destinationsClock time.Duration) {
 	c.Every(trafficTick, c.drive)
 	c.settle()
 	stations := c.all(view.Station)
@@ -62,6 +72,12 @@ func (c *cluster) forgetATransfer() {
 			return false
 		})(m)
 	}
+	if destinationsClock != 0 {
+		for _, m := range far {
+			m.Skew += destinationsClock
+		}
+		c.Run(4 * s) // for a lease by those clocks
+	}
 	c.Impair(sim.Around(names(far...)...), sim.Conditions{Cut: true})
 	near := slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return slices.Contains(far, m) })
 	startAgain := c.powerOff(near...)
@@ -78,7 +94,7 @@ func (c *cluster) forgetATransfer() {
 
 	var saved []reading.Second
 	c.Every(100*ms, func() {
-		m, r := far[0], reading.Reading{Vehicle: c.Random.Uint64(), Time: c.Millis(), Position: c.pointIn(hot)}
+		m, r := far[0], reading.Reading{Vehicle: c.Random.Uint64(), Time: c.Millis() + destinationsClock.Milliseconds(), Position: c.pointIn(hot)}
 		m.Do(func(now node.Now) {
 			m.station.Offer(now, []reading.Reading{r}, func(statuses []reading.Status) {
 				if statuses[0] == reading.Saved {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
@@ -30,6 +31,7 @@ import (
 type leases struct {
 	offered    *wire.Lease // by a coordinator, for a view that the station does not have yet
 	fromLeader wire.Stamp
+	homes      []wire.HomeTime               // in that lease
 	fromPeers  map[city.StationID]*peerLease // by group
 
 	granted map[city.StationID]time.Duration // when it last granted one, by group
@@ -75,6 +77,16 @@ func (a *Attached) Leased(now Now, group city.StationID, epoch uint32) bool {
 // LeaseAge returns how long ago the station asked for its last lease from a coordinator.
 // That is beyond limits.LogLease if there is none.
 func (a *Attached) LeaseAge(now Now) time.Duration { return age(now, a.leases.fromLeader) }
+
+// HomeTime returns the second that the last lease from a coordinator names for a group's transferred slots, or 0.
+func (a *Attached) HomeTime(home city.StationID) reading.Second {
+	for _, t := range a.leases.homes {
+		if t.Home == home {
+			return t.Second
+		}
+	}
+	return 0
+}
 
 func (a *Attached) grantorsOf(group city.StationID) []wire.Grantor {
 	ids := a.view.Grantors(group)
@@ -178,7 +190,7 @@ func (l *leases) noteGrant(from string, m *wire.LeaseGrant) {
 // applyView takes up a coordinator's lease once the view shows every log that had been given up by then.
 func (l *leases) applyView(v *view.View) {
 	if l.offered != nil && !v.Offline && v.Revision >= l.offered.Revision {
-		l.fromLeader = l.offered.From
+		l.fromLeader, l.homes = l.offered.From, l.offered.Homes
 		l.offered = nil
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/cgroup"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -59,6 +60,9 @@ func ThreadTime() time.Duration {
 
 // LeaseAge is node.Attached.LeaseAge. It is called as a method of the logic.
 func (p *Process) LeaseAge(now node.Now) time.Duration { return p.attached.LeaseAge(now) }
+
+// HomeTime is node.Attached.HomeTime. It is called as a method of the logic.
+func (p *Process) HomeTime(home city.StationID) reading.Second { return p.attached.HomeTime(home) }
 
 // Leased is node.Attached.Leased. It is called as a method of the logic.
 func (p *Process) Leased(now node.Now, group city.StationID, epoch uint32) bool {

@@ -94,6 +94,13 @@ type ViewUpdate struct {
 type Lease struct {
 	From     Stamp // of the station's heartbeat
 	Revision int64
+	Homes    []HomeTime `cbor:",omitempty"` // of the groups that have transferred slots to one of the station's
+}
+
+// A HomeTime is the second in which a lease was given, by the clocks from which a group's next log would start.
+type HomeTime struct {
+	Home   city.StationID
+	Second reading.Second
 }
 
 // A LeaseRequest is from the leader of a log who gets no lease from the coordinators, to the group's grantors.

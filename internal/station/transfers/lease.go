@@ -18,7 +18,7 @@ import (
 //
 //   - It stops limits.MaxBeyondGrant seconds later, whatever its coordinators or its clocks say.
 //   - It needs a recent lease from a coordinator, whose view lists it for the home's present epoch. Coordinators that have
-//     lost the transfer are in a later term, and start no log within the last term's leases (coordinator/groups).
+//     lost the transfer are in a later term, and start no log within the last term's leases (coordinator/groups/homes.go).
 
 const (
 	// grantAhead is how far a grant reaches beyond the time of the home's last seal or seal intent. The members'
@@ -63,11 +63,11 @@ func (t *Manager) granted(home ownership.GroupEpoch) reading.Second {
 // rememberedThrough returns the last second before any log that coordinators might start without knowing of this destination, or 0.
 func (t *Manager) rememberedThrough(now node.Now, home ownership.GroupEpoch) reading.Second {
 	row := t.view.Groups[home.Group]
-	leasedAt, known := t.config.LeasedAt(now)
+	leasedIn, known := t.config.LeasedIn(now, home.Group)
 	if !known || row.Epoch != home.Epoch || !slices.Contains(row.Destinations, t.ledger.Self.Group) {
 		return 0
 	}
-	return reading.SecondOf(leasedAt) + limits.TransferLease
+	return leasedIn + limits.TransferLease
 }
 
 // lease returns the last second in which the group may have a home's slots. That is never 0, which the ledger takes for no limit.

@@ -39,8 +39,8 @@ type Config struct {
 
 	Schedule *rounds.Schedule
 	Leased   func(node.Now) bool // reports whether the leader may add to its log
-	// LeasedAt returns the Unix millisecond of the station's last lease from a coordinator.
-	LeasedAt func(node.Now) (millis int64, known bool)
+	// LeasedIn returns the second of the station's last lease from a coordinator, as far as a home's slots go.
+	LeasedIn func(now node.Now, home city.StationID) (second reading.Second, known bool)
 }
 
 // slowRepeat is how often offers are repeated while the uplink is full. The last copies are then probably still in its queue.
