@@ -61,6 +61,8 @@ type Store interface {
 	// Forced reports whether two coordinators go on by an operator's order, without the third and without the witnesses.
 	// Another coordinator may then lead too. It does not block.
 	Forced() bool
+	// LacksOne reports whether the term goes on without one of the coordinators. That one may be forced beyond a cut. It does not block.
+	LacksOne() bool
 	// Resign gives up the term. It does not block.
 	Resign()
 	// MaxRowBytes is the size of the largest row that can be written.

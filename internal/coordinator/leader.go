@@ -83,7 +83,7 @@ func newLeader(now node.Now, config *Config, env node.Env, owner termOwner, stor
 
 		publisher: publish.New(env, stored, info.Registry, config.Notary),
 		catalog:   catalog.New(info, store.MaxRowBytes()),
-		groups:    groups.NewManager(info, store.Forced),
+		groups:    groups.NewManager(info, store.Forced, store.LacksOne),
 		layouts:   layoutManager{Cluster: info, progress: map[string]map[int64]bool{}},
 		planner:   plan.NewPlanner(config.Plan, config.City, info.Topology, info.View),
 		claims:    newStationClaims(),

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/coordinator/groups"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
@@ -188,13 +189,53 @@ func TestANewLeaderStartsNoLogWithinTheLastOnesLeasesOnTransferredSlots(t *testi
 	w := bootstrappedCluster(t, 3)
 	lastRenewal := reading.SecondOf(w.Millis() + 2500)
 	w.elect("coordinator-1")
+	w.stopFirstLogs()
+	w.demandLogAfter(lastRenewal + limits.TransferLease)
+}
+
+// stopFirstLogs has three stations report that they have stopped their logs.
+func (w *simCluster) stopFirstLogs() {
 	for _, name := range []string{"station-0", "station-1", "station-2"} {
 		w.hosts[name].role.editLoad = func(load *wire.GroupLoad) { load.Stopped = load.Epoch == 0 }
 	}
+}
+
+// demandLogAfter fails unless group 1 soon gets a new log, which starts after a destination's lease.
+func (w *simCluster) demandLogAfter(lease reading.Second) {
+	w.Helper()
 	w.Run(10 * time.Second)
-	if g := w.view().Groups[1]; g.Epoch == 0 || g.First <= lastRenewal+limits.TransferLease {
-		t.Errorf("a lease may last through %d, and the row is %+v", lastRenewal+limits.TransferLease, g)
+	if g := w.view().Groups[1]; g.Epoch == 0 || g.First <= lease {
+		w.Errorf("a lease may last through %d, and the row is %+v", lease, g)
 	}
+}
+
+// forcedCluster has a leader that goes on by an order. Another may know of a destination, and go on renewing its lease.
+func forcedCluster(t *testing.T) (w *simCluster, longestLease reading.Second) {
+	w = bootstrappedCluster(t, 3)
+	w.store.Forced = true
+	w.Run(10 * time.Second)
+	return w, w.Second() + limits.EpochLead - 1 + limits.MaxBeyondGrant
+}
+
+func TestAForcedLeaderReplacesNoLostLogWithinAnothersLeasesOnTransferredSlots(t *testing.T) {
+	w, lease := forcedCluster(t)
+	w.loseFirstLog(1)
+	w.demandLogAfter(lease)
+}
+
+func TestAForcedLeaderStartsNoSuccessorWithinAnothersLeasesOnTransferredSlots(t *testing.T) {
+	known.Bug(t, "a-forgotten-transfer-is-not-waited-for")
+	w, lease := forcedCluster(t)
+	w.stopFirstLogs()
+	w.demandLogAfter(lease)
+}
+
+func TestALeaderThatWasForcedStartsNoLogWithinAnothersLastLeasesOnTransferredSlots(t *testing.T) {
+	w, _ := forcedCluster(t)
+	w.store.Forced = false
+	lastRenewal := reading.SecondOf(w.Millis() + 2500)
+	w.stopFirstLogs()
+	w.demandLogAfter(lastRenewal + limits.TransferLease)
 }
 
 // listDestination has the leader list group 3 as a destination of group 0. It returns a member of that one, which is none of the home's.
@@ -230,6 +271,18 @@ func TestALeaseOnTransferredSlotsNamesTheEarlierOfTheHomesTimeAndTheClusters(t *
 		w.Run(10 * time.Second)
 		if age := w.Second() + reading.Second(c.want.Seconds()) - destination.attached.HomeTime(0); age < 0 || age > 3 {
 			t.Errorf("%s: the second is %d s old", name, age)
+		}
+	}
+}
+
+func TestALeaderThatLacksACoordinatorGivesNoLeaseOnTransferredSlots(t *testing.T) {
+	w := bootstrappedCluster(t, 9)
+	destination := w.listDestination()
+	for _, lacksOne := range []bool{false, true, false} {
+		w.store.LacksOne = lacksOne
+		w.Run(4 * time.Second)
+		if second := destination.attached.HomeTime(0); (second == 0) != lacksOne {
+			t.Errorf("it lacks one: %v, and names the second %d", lacksOne, second)
 		}
 	}
 }

@@ -197,7 +197,21 @@ func (w *testCluster) forgetDestination(destinationsClock time.Duration) {
 	}
 }
 
-// The coordinator on the destination's side remembers the transfer, and goes on giving leases.
+// A leader that lacks a coordinator names no second in its leases.
+func TestAForgottenDestinationSavesNothingInANewLogsSecondsBesideALeaderOfTwo(t *testing.T) {
+	w := newTestCluster(t, 1)
+	w.transferCell()
+	for _, s := range w.nodes[3:6] {
+		s.stale = true
+		s.station.HomeTime = func(city.StationID) reading.Second { return 0 }
+	}
+	if _, unsaved := w.savedAtDestination(8 * time.Second); len(unsaved) > 0 {
+		t.Errorf("on the home's grants, readings of %v are not saved", unsaved)
+	}
+	w.forgetDestination(0)
+}
+
+// The leader on the destination's side has all three coordinators, remembers the transfer, and goes on giving leases.
 func TestAForgottenDestinationSavesNothingInANewLogsSecondsWhileTwoCoordinatorsLead(t *testing.T) {
 	known.Bug(t, "a-forgotten-transfer-is-not-waited-for")
 	w := newTestCluster(t, 1)

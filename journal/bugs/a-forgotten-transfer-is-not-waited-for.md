@@ -17,16 +17,25 @@ A destination that is in the row [is still waited for](a-new-log-gave-up-on-a-de
 
 Two other ways failed. A lease of 7 s from the home alone made every new log wait, and `TestThePromisesHoldWhileAMemberIsDead` missed the 15 s. And a first version of this one gave the slots back from the lease's end, for the home to declare the seconds since then empty. By reading, that was wrong for a destination on old disks: the home's frames would not become void with the destination's. So the destination makes those frames itself, once its lease is renewed or the home's epoch ends.
 
-The second rule relies on there being one leading coordinator. If [two lead at once](deposed-leader-confirms.md), and the destination is with the one that remembers it, it can save for up to 25 s in a new log's slots. The home's grants alone would close that too. But a destination then stops whenever its home is without a leader for two seconds: when that was tried, `TestAReadingThatADestinationSavedWhileASuccessorWaitedIsFoundThere` failed. Nor can the new log wait for 25 s, because its nodes see the same as after a power cut.
-
 At first that rule went by the destination's clocks. If they were ahead of the new log's, it went on for that much longer. So the coordinator now names the second in its lease, for each home:
 the earlier of the cluster's time and that of the home's members, which are what a new log starts from. The destination's own clocks can only shorten the lease.
 A new log whose clocks have stepped back since then [begins too early in any case](a-new-log-began-by-clocks-that-were-behind.md).
 
+The second rule also relied on there being one leading coordinator. If [two lead at once](deposed-leader-confirms.md), the destination may be with the one that remembers it.
+The home's grants alone would close that. But a destination then stops whenever its home is without a leader for two seconds, and `TestAReadingThatADestinationSavedWhileASuccessorWaitedIsFoundThere` failed.
+One of two leaders is always forced, though, and the other usually lacks a coordinator. So:
+
+- A leader that lacks one names no second, and a destination then has the home's grants alone.
+- A forced leader gives no leases. It starts the log that follows a lost or replaced one 25 s later, after any lease that the last grant allows. When it stops being forced, it waits like a new leader.
+
+What is left is a forced leader's successor log, beside a leader that has all three coordinators. That takes second processes of both coordinators that resumed, or of one and a replacement for the other.
+The same wait of 25 s ends it, and makes the test pass. It is not applied to successors, because every successor of a forced leader would then miss the promised 15 s.
+
 **Cost.** A destination saves nothing in a home's slots from 2 to 4 s after it has lost both the home and the coordinators, or about 25 s after it has lost the home. Its new leader needs the home's word first. Before, it went on, although answers lacked those slots until the home was back. The seconds between are marked as unobserved.
 A new log starts no sooner than 7 to 8 s after a coordinator's term began, which can delay it by up to 3.5 s.
 For each home, a destination logs about one small entry a second, and sends a request about every 5 s, or in each round while it lacks the coordinators. There is a new kind of entry, and offers, acks and snapshots have a new field. Slots that were adopted before the upgrade have no limit until their group's first leader has logged a lease.
-A destination has only the home's grants while the leading coordinator has heard under two of the home's members in its term, or their clocks are seconds behind. A coordinator's lease has a new field.
+A destination has only the home's grants while a coordinator is down or out of sync, and then stops 2 to 3 s after it has lost the home. After `resume-coordinators`, and until most stations reply, a lost log's next one starts 25 s later.
+A destination also has only those grants while the leading coordinator has heard under two of the home's members in its term, or their clocks are seconds behind. A coordinator's lease has a new field.
 With TLS the signed destinations add about 550 bytes to the row of each group that has ever transferred slots.
 
 **Test.** `TestADestinationThatAllOtherNodesHaveForgottenSavesNothingInANewLogsSeconds` and `TestAForgottenDestinationGainsNothingByClocksThatAreAhead` in internal/lab/sim.
@@ -35,4 +44,6 @@ With TLS the signed destinations add about 550 bytes to the row of each group th
 `TestTheFramesOfSecondsBeyondALeaseAreTheDestinations` and the two random tests `...WheneverLeasesRunOut` in internal/station/ledger.
 `TestANewLeaderStartsNoLogWithinTheLastOnesLeasesOnTransferredSlots` and `TestOneStationGivesBackTheDestinationsOfAnyGroupIfTheyAreSigned` in internal/coordinator.
 `TestALeaseOnTransferredSlotsNamesTheEarlierOfTheHomesTimeAndTheClusters` there, and `TestAForgottenDestinationWhoseClocksAreAheadSavesNothingInANewLogsSeconds` in internal/station.
-`TestAForgottenDestinationSavesNothingInANewLogsSecondsWhileTwoCoordinatorsLead` in internal/station is expected to fail.
+For two leaders, `TestALeaderThatLacksACoordinatorGivesNoLeaseOnTransferredSlots`, `TestAForcedLeaderReplacesNoLostLogWithinAnothersLeasesOnTransferredSlots` and `TestALeaderThatWasForcedStartsNoLogWithinAnothersLastLeasesOnTransferredSlots` in internal/coordinator,
+with `TestATermSaysWhetherItLacksACoordinator`, `TestAForgottenDestinationSavesNothingInANewLogsSecondsBesideALeaderOfTwo` and `TestALogThatIsLostUnderAForcedLeaderIsReplaced`.
+`TestAForgottenDestinationSavesNothingInANewLogsSecondsWhileTwoCoordinatorsLead` in internal/station and `TestAForcedLeaderStartsNoSuccessorWithinAnothersLeasesOnTransferredSlots` in internal/coordinator are expected to fail.

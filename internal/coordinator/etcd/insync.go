@@ -40,6 +40,7 @@ type inSyncSet struct {
 	term   uint64 // etcd's
 	roster atomic.Pointer[quorum.Roster]
 	forced atomic.Bool // see Term.Forced
+	short  atomic.Bool // see Term.LacksOne
 
 	mu        sync.Mutex // held for a round
 	set       quorum.InSync
@@ -157,6 +158,7 @@ func (s *inSyncSet) round(ctx context.Context, patient bool) error {
 		if set := s.set.Announce(late); set != nil {
 			s.waived = !s.answered && s.e.status().Waives(set)
 			s.forced.Store(s.waived)
+			s.short.Store(len(set.Runs) < len(s.e.config.Peers))
 			s.consult(set)
 		}
 	}

@@ -335,6 +335,23 @@ func TestATermIsForcedFromAnOrderUntilTheWitnessesReply(t *testing.T) {
 	})
 }
 
+func TestATermSaysWhetherItLacksACoordinator(t *testing.T) {
+	c := newTestCluster(t)
+	third, _ := c.awaitAllInSync().others()
+	if c.leader.LacksOne() {
+		t.Error("it lacks one while all are in sync")
+	}
+	c.stop(third)
+	if c.write(1); !c.leader.LacksOne() {
+		t.Error("it has committed without one, and lacks none")
+	}
+	c.start(third)
+	c.await("the term to lack none", func() bool {
+		c.write(1)
+		return !c.leader.LacksOne()
+	})
+}
+
 func TestALeaderOfTwoIsForcedOnceItIsOrderedToDoWithoutTheWitnesses(t *testing.T) {
 	c := newTestCluster(t)
 	third, _ := c.awaitAllInSync().others()

@@ -222,6 +222,9 @@ func (t *Term) Nominate(roster quorum.Roster) {
 // nothing stops a leader among the third member and an earlier process of one of the two.
 func (t *Term) Forced() bool { return t.inSync != nil && t.inSync.forced.Load() }
 
+// LacksOne reports whether a coordinator is out of the in-sync set.
+func (t *Term) LacksOne() bool { return t.inSync != nil && t.inSync.short.Load() }
+
 // AwaitWitnesses returns when the commits that have succeeded would outlast two bad disks. After an error the term is over.
 func (t *Term) AwaitWitnesses() error {
 	if t.inSync == nil {

@@ -36,7 +36,10 @@ const (
 // A Manager decides the members and epochs of groups.
 type Manager struct {
 	nodes.Cluster
-	forced func() bool // another coordinator may lead too, beyond a cut
+	forced      func() bool   // another coordinator may lead too, beyond a cut
+	wasForced   bool          // when that was last asked
+	forcedUntil time.Duration // when it was last seen to end
+	lacksOne    func() bool   // a coordinator is missing, which may be forced beyond a cut
 
 	stalled map[control.GroupRef]time.Duration  // since when each log has waited for one station
 	settled map[control.GroupRef]time.Duration  // since when each predecessor has had nothing left to do
@@ -69,9 +72,9 @@ type Manager struct {
 }
 
 // NewManager returns the manager for one term.
-func NewManager(c nodes.Cluster, forced func() bool) *Manager {
+func NewManager(c nodes.Cluster, forced, lacksOne func() bool) *Manager {
 	gm := &Manager{
-		Cluster: c, forced: forced, indexes: commitIndexes{view: c.View, highest: map[control.GroupRef]progress{}},
+		Cluster: c, forced: forced, lacksOne: lacksOne, indexes: commitIndexes{view: c.View, highest: map[control.GroupRef]progress{}},
 		wanted: map[city.StationID][]city.StationID{}, recalledAt: map[string]int64{}, overruns: map[control.GroupRef]reading.Second{},
 		forkReports: map[city.StationID][]view.ForkReport{},
 		unseconded:  map[city.StationID]map[city.StationID]view.Group{},
@@ -110,6 +113,7 @@ func (gm *Manager) Due() bool {
 
 // Decide adds the decisions of one tick to b.
 func (gm *Manager) Decide(now node.Now, b *state.Batch) {
+	gm.noteForced(now)
 	gm.recordOverruns(now, b)
 	gm.voidForks(now, b)
 	gm.voidLostSeconds(now, b)
@@ -125,6 +129,7 @@ func (gm *Manager) Decide(now node.Now, b *state.Batch) {
 
 // Finish adds to b what follows from its other changes, and what heartbeats have made due. It must be the last to change b's groups.
 func (gm *Manager) Finish(now node.Now, b *state.Batch, clockKnown bool) {
+	gm.noteForced(now)
 	gm.fenceStoppedLogs(now, b)
 	if gm.successorsDue && clockKnown {
 		gm.Clock.Update(gm.Registry.ClockSamples(now))
@@ -174,7 +179,11 @@ func (gm *Manager) nextEpoch(g view.Group, members []city.StationID, first readi
 
 // afterLoss returns a group's row with a new log in place of one whose members cannot say how far it got.
 func (gm *Manager) afterLoss(now node.Now, id city.StationID, g view.Group, members []city.StationID) view.Group {
-	next := gm.nextEpoch(g, members, max(gm.firstUnusedSecond(now, id, g, members), gm.afterLastLease(id, g)+epochLead))
+	first := max(gm.firstUnusedSecond(now, id, g, members), gm.afterLastLease(id, g)+epochLead)
+	if gm.wasForced { // Another leader may know of a destination, and renew its lease for as long as the old log's last grant allows.
+		first += limits.MaxBeyondGrant
+	}
+	next := gm.nextEpoch(g, members, first)
 	next.LostAt = next.First
 	next.Jumps = g.WithJumps(gm.unsavedJumps(id, g, next.First-1)...)
 	return vouch(g, next)
@@ -217,8 +226,8 @@ func (gm *Manager) firstUnusedSecond(now node.Now, id city.StationID, g view.Gro
 	}
 	_, used := gm.Registry.NewestSeconds(id)
 	first := max(max(reading.SecondOf(clock), used, gm.logTime(now, id, g), gm.afterLastNote(id, g))+epochLead, g.First+1)
-	// The last term's leader may have renewed the lease of a destination that the store has since forgotten.
-	lastRenewal := clock + (gm.Registry.Started + confirmedFor - now.Mono).Milliseconds()
+	// The last term's leader, or one beyond a cut, may have renewed the lease of a destination that the store has forgotten.
+	lastRenewal := clock + (max(gm.Registry.Started, gm.forcedUntil) + confirmedFor - now.Mono).Milliseconds()
 	first = max(first, reading.SecondOf(lastRenewal)+limits.TransferLease+1)
 	for _, p := range g.Predecessors {
 		first = max(first, p.Handover)

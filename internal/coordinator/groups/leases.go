@@ -106,6 +106,15 @@ func (gm *Manager) KnowsBetter(station city.StationID) bool {
 	return false
 }
 
+// noteForced keeps track of until when another leader may have given leases.
+func (gm *Manager) noteForced(now node.Now) {
+	forced := gm.forced()
+	if gm.wasForced && !forced {
+		gm.forcedUntil = now.Mono
+	}
+	gm.wasForced = forced
+}
+
 // withholdLeases lists the stations that may lead a log which was given up in commits that the store has lost.
 // More than half of that log's grantors have those commits on disk, so hearing from half of them is sure to bring them back.
 // While this leader is forced, another may make such commits at any time. So only what is heard afterwards counts.

@@ -13,10 +13,11 @@ import (
 // A Store is rows in memory, which only the newest term can write. The zero Store is empty.
 type Store struct {
 	Rows      map[string][]byte
-	Commits   int  // that wrote something
-	Witnessed int  // the commits that had been made at the last call of AwaitWitnesses
-	Awaited   int  // such calls
-	Forced    bool // what its terms say
+	Commits   int // that wrote something
+	Witnessed int // the commits that had been made at the last call of AwaitWitnesses
+	Awaited   int // such calls
+
+	Forced, LacksOne bool // what its terms say
 
 	term *Term
 }
@@ -84,6 +85,9 @@ func (t *Term) Nominate(quorum.Roster) {}
 
 // Forced implements coordinator.Store.
 func (t *Term) Forced() bool { return t.store.Forced }
+
+// LacksOne implements coordinator.Store.
+func (t *Term) LacksOne() bool { return t.store.LacksOne }
 
 // Resign implements coordinator.Store.
 func (t *Term) Resign() {

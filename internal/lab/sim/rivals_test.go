@@ -71,6 +71,28 @@ func TestAForcedLeaderReplacesNoLogWithoutTheOperatorsWordOnceACoordinatorHasMov
 	}, nil)
 }
 
+func TestALogThatIsLostUnderAForcedLeaderIsReplaced(t *testing.T) {
+	t.Parallel()
+	checkCountsOfSeeds(t, seeds(2, 12), func(c *cluster) {
+		c.settle()
+		c.store.Forced = true
+		c.Run(20 * s)
+		members := c.someMembers()
+		groups := c.groupsBeyond(names(members...))
+		startAgain := c.powerOff(members...)
+		for _, m := range members {
+			m.disk.Wipe()
+		}
+		startAgain()
+		c.Run(45 * s)
+		for _, ref := range groups {
+			if c.sealed[ref.Group] < c.Second()-5 {
+				t.Errorf("seed %d: group %d saves nothing", c.seed, ref.Group)
+			}
+		}
+	})
+}
+
 func (c *cluster) someFollower() *machine {
 	return pick(c, slices.DeleteFunc(c.all(view.Coordinator), func(m *machine) bool { return m == c.leader() })...)
 }
