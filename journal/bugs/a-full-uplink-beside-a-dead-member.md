@@ -20,7 +20,8 @@ So while over 50 ms of the uplink wait for that voter, [and it is heard](a-silen
 Now 2 of those 1,300 seeds miss, 559 and 908. In both, `--replace-after` is 3 s and a round takes 150 ms. A third member joins at once, and empty rounds, offers and refusals alone are about all that 11 kB/s can carry.
 An independent review took the last two changes out again. With replies to lookups, 14 of 1,000 seeds missed in place of 1. With offers in every round, 11 of 2,000 did in place of 1.
 These were tried and did not help: a limit on a leader's uncommitted bytes; a tighter limit on a round's batches; and sending an offer only when the queue to its peer is empty, with which 28 of 300 seeds missed in place of 12.
-A connection of its own for Raft was not built. It adds no room, and the appends that fill the queue would be in it. Left to try: longer rounds while an uplink is full.
+A connection of its own for Raft was not built. It adds no room, and the appends that fill the queue would be in it.
+Rounds of at least 500 ms while the uplink is full, or the other voter waits for it, were tried too. Seeds 559 and 908 then pass, but 4 of the first 2,410 miss, which is the same rate as before. That was not kept.
 
 That review also found that lookups got no reply if the uplink was idle, and it was the voter's own link that was slow. Then 67 of 100 resends of a stopped log's seconds were `unknown`, and none had been before. They are now answered unless a third of the uplink was used in the last second.
 Above that the bug remained: with 35%, 64% and 84% of the uplink used, 8, 35 and 95 of 100 resends were `unknown`, and none if lookups are always answered. So they are also answered while the uplink needs at most 50 ms for what it has to send.

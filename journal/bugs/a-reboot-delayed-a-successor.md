@@ -23,6 +23,8 @@ An independent review found those leases safe. On six real stations, no pause or
 It also broke a relation in `TestLimitsAgreeWithEachOther`, that a quick change of coordinator does not make stations ask their peers. To ask later would restore that, but leave the grantors 2.2 s to answer in place of 3.
 
 Left to try: a successor begins 4 s after the leases have ended, mostly because a leader takes readings up to 2 s ahead. One that took none for a second beyond its lease would let it begin sooner. Leases on transferred slots rely on those 4 s too.
+Only what that would gain has been measured, by starting such successors 2 s sooner. After an instant reboot none of 60 seeds then missed, in place of 19. Under a new leader all 48 still did.
+That alone is not safe: the old leader would also have to limit its batches and its grants by what is left of its lease. This was not built, since a mistake in it gives wrong answers.
 
 **Cost.** None.
 

@@ -13,6 +13,8 @@ That ended the hold-up, but [gave wrong answers with honest nodes](a-new-log-gav
 Nor would it help to time the wait by the monotonic clock. That shows that the destination has stopped, but the log must know in which second it stopped, and only the destination and the lost log know that.
 
 What is left to try is to strike a group off the list once its slots are back. That needs the home's log to promise, durably, that no leader with an older plan will transfer to it again. It would not help against a thief that still has slots.
+It has not been built. The row would also have to keep the second in which the slots came back, or a new log whose clocks are behind would claim the destination's seconds again.
+And a row that is recalled after lost commits would have to tell a group that was struck off from one that was listed again.
 
 **Cost.** None.
 
