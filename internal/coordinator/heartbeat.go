@@ -55,7 +55,7 @@ func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 	l.registry.Record(now, m, h)
 	if m.Role == view.Station || m.Role == view.Merger {
 		l.groups.NoteLosses(l.config.Notary, m.Name, h.Losses)
-		l.groups.NoteLastSeals(now, l.config.Notary, h.LastSeals)
+		l.groups.NoteLastSeals(now, l.config.Notary, m.Role, h.LastSeals)
 	}
 	if m.Role == view.Station {
 		l.groups.Record(now, m.Station, h)

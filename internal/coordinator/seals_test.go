@@ -9,6 +9,7 @@ import (
 	"github.com/gridline/gridline/internal/lab/notary"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
@@ -117,6 +118,40 @@ func TestANotePutsOffTheNextLogOnlyIfAMemberHasSignedItAndByMinutesAtMost(t *tes
 		if g := w.view().Groups[0]; g.Epoch == 0 || c.believed && g.First <= note.Sealed || !c.believed && g.First > w.Second()+30 {
 			t.Errorf("%+v: log %d begins in %d s", c, g.Epoch, g.First-w.Second())
 		}
+	}
+}
+
+func TestAMergersNotePutsOffTheNextLogOnlyIfAMemberHasSentItAndByMinutesAtMost(t *testing.T) {
+	for _, c := range []struct {
+		sender   string
+		ahead    reading.Second
+		believed bool
+	}{
+		{"a member", 200, true}, {"a member", 3600, false}, {"a stranger", 200, false},
+	} {
+		w := silentLog(t)
+		sender := map[string]city.StationID{"a member": w.view().Groups[0].Members[0], "a stranger": w.strangersTo(0)[0]}[c.sender]
+		note, merger := wire.CommitNote{Committed: 1000, Sealed: w.Second() + c.ahead}, w.hosts["merger-0"]
+		merger.Do(func(now node.Now) { merger.attached.Receive(now, sender.Name(), &note) })
+		w.Run(4 * time.Second)
+		w.loseFirstLog(0)
+		w.Run(15 * time.Second)
+		if g := w.view().Groups[0]; g.Epoch == 0 || c.believed && g.First <= note.Sealed || !c.believed && g.First > w.Second()+30 {
+			t.Errorf("%+v: log %d begins in %d s", c, g.Epoch, g.First-w.Second())
+		}
+	}
+}
+
+func TestAStationThatCallsItselfAMergerCannotPutOffTheNextLog(t *testing.T) {
+	w := silentLog(t)
+	stranger := w.strangersTo(0)[0]
+	posing := w.view().Nodes[stranger.Name()]
+	posing.Role = view.Merger
+	w.forge(stranger, wire.Heartbeat{Node: &posing, LastSeals: []wire.CommitNote{{Committed: 1000, Sealed: w.Second() + 200}}})
+	w.loseFirstLog(0)
+	w.Run(15 * time.Second)
+	if g := w.view().Groups[0]; g.Epoch == 0 || g.First > w.Second()+30 {
+		t.Errorf("log %d begins in %d s", g.Epoch, g.First-w.Second())
 	}
 }
 

@@ -67,6 +67,7 @@ Of these 234, 198 are fixed. The others come first under each heading, and are t
 - [A leader whose old copy had forgotten a change of grantors renewed the lease of a replaced log](a-leaders-old-copy-forgot-grantors.md)
 - [A jam alert on a query by distance was resolved when all traffic stood still](a-standstill-resolved-a-jam.md)
 - [A deposed coordinator whose machine had been suspended renewed the lease of a replaced log](a-suspended-leader-gave-leases.md)
+- [With TLS, a merger's last note of a log was not believed, and the next log began inside its seconds](a-mergers-last-note-was-not-believed.md)
 - [A merger that had just found the leader again told a new log that it knew of no loss](a-witness-replied-before-its-view-came.md)
 - [Two short breaches fired an alert, after a query was changed and a gateway restarted](an-alert-fired-across-missing-windows.md)
 - [A `--box` across the 180th meridian was taken for the rest of the globe](box-across-the-antimeridian.md)

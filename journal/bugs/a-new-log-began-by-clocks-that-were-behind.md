@@ -13,7 +13,7 @@ And only a log that an operator had replaced was ever checked afterwards.
 
 - That is its newest reported seal, and the time since by the leader's monotonic clock. A member without a leader says how old its last seal is, so a new leading coordinator knows it too.
 - If a log that is lost or given up has had no leader in this term, the store's record bounds it: its seal, the time between two records, and a lease.
-- So does the last note that a grantor or a merger has of it, with a lease, if no member knows as much. A member must have signed it, and it may be five minutes ahead at most.
+- So does the last note that a grantor or a merger has of it, with a lease, if no member knows as much. A member must have signed a grantor's, and [a merger is trusted](a-mergers-last-note-was-not-believed.md) to have its own from one. Either may be five minutes ahead at most.
   At first any other node's signature would do, so two stolen stations could put off any group's next log, and one could have the leader check signatures without limit.
 - A seal that is over five minutes ahead of the cluster's time counts only if a second member bears it out. At first one false report could put off the next log for good.
 - Every log that has ended is checked when one of its members is heard again, and the seconds that two logs have used are `incomplete` from then on.

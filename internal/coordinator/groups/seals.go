@@ -69,9 +69,10 @@ func (gm *Manager) logTime(now node.Now, id city.StationID, g view.Group) readin
 	return g.Sealed
 }
 
-// NoteLastSeals takes the notes in a witness's heartbeat. One counts only as the word of a member, which has signed it.
+// NoteLastSeals takes the notes in a witness's heartbeat. A station's counts only as the word of a member, which has signed it.
+// Notes to mergers are not signed, so a merger is trusted to have taken its own from a member.
 // Signatures are slow to check, so only the first note of each log that has had no leader in this term is looked at.
-func (gm *Manager) NoteLastSeals(now node.Now, notary trust.Notary, notes []wire.CommitNote) {
+func (gm *Manager) NoteLastSeals(now node.Now, notary trust.Notary, witness view.Role, notes []wire.CommitNote) {
 	seen := map[city.StationID]bool{}
 	for _, n := range notes {
 		log := control.GroupRef{Group: n.Group, Epoch: n.Epoch}
@@ -81,7 +82,7 @@ func (gm *Manager) NoteLastSeals(now node.Now, notary trust.Notary, notes []wire
 		}
 		seen[n.Group] = true
 		if n.Sealed > gm.witnessed[log] && n.Sealed <= gm.Clock.Second(now)+maxLoneLead &&
-			(notary == nil || gm.View.MayLead(node.SignerOfNote(notary, gm.View, n), n.Group, n.Epoch)) {
+			(notary == nil || witness == view.Merger || gm.View.MayLead(node.SignerOfNote(notary, gm.View, n), n.Group, n.Epoch)) {
 			gm.witnessed[log] = n.Sealed
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/sim"
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
@@ -69,15 +70,15 @@ func TestNoAnswerLacksReadingsWhenAGroupIsReplacedWhileClocksAreBehind(t *testin
 }
 
 // replaceAnUntracedLog restarts one member with an empty disk, and has the two others away, after an outage of the coordinators.
-// Only the witnesses can then say how far the log got, unless they restart too.
-func (c *cluster) replaceAnUntracedLog(witnessesRestart bool) (heal func()) {
+// Only the witnesses can then say how far the log got, but for those of the roles that restart too.
+func (c *cluster) replaceAnUntracedLog(restarting ...view.Role) (heal func()) {
 	members := c.runWithSpares()
 	startAgain := c.powerOff(c.all(view.Coordinator)...)
 	c.Run(40 * s)
 	return c.replaceWhileClocksAreBehind(members[:2], func() {
 		c.restartEmpty(members[2])
-		if witnessesRestart {
-			c.powerOff(slices.DeleteFunc(c.all(view.Station, view.Merger), func(m *machine) bool { return slices.Contains(members, m) })...)()
+		if len(restarting) > 0 {
+			c.powerOff(slices.DeleteFunc(c.all(restarting...), func(m *machine) bool { return slices.Contains(members, m) })...)()
 		}
 		startAgain()
 	})
@@ -93,14 +94,31 @@ func (c *cluster) restartEmpty(machines ...*machine) {
 
 func TestNoAnswerLacksReadingsWhileOnlyWitnessesShowThatAllClocksAreBehindALog(t *testing.T) {
 	t.Parallel()
-	checkCountsOfSeeds(t, seeds(4, 16), func(c *cluster) { c.replaceAnUntracedLog(false) })
+	checkCountsOfSeeds(t, seeds(4, 16), func(c *cluster) { c.replaceAnUntracedLog() })
+}
+
+// Grantors have signed notes and mergers do not, and either kind must do without the other.
+func TestNoAnswerLacksReadingsWhileOnlyMergersShowThatAllClocksAreBehindALog(t *testing.T) {
+	t.Parallel()
+	checkCountsOfSeeds(t, seeds(4, 16), func(c *cluster) { c.replaceAnUntracedLog(view.Station) })
+}
+
+func TestNoAnswerLacksReadingsWhileOnlyGrantorsShowThatAllClocksAreBehindALog(t *testing.T) {
+	t.Parallel()
+	checkCountsOfSeeds(t, seeds(2, 8), func(c *cluster) {
+		heal := c.replaceAnUntracedLog(view.Merger)
+		if len(c.city.Stations) == city.GroupSize { // The cut may leave no group with a quorum, and so the new mergers without a seal to go by.
+			heal()
+			c.Run(5 * s)
+		}
+	})
 }
 
 func TestNoAnswerLacksReadingsWhileNothingShowsThatAllClocksAreBehindALog(t *testing.T) {
 	long.Only(t, "about half of the seeds show it")
 	t.Parallel()
 	known.Bug(t, "a-new-log-began-by-clocks-that-were-behind")
-	checkCountsOfSeeds(t, seeds(16, 16), func(c *cluster) { c.replaceAnUntracedLog(true) })
+	checkCountsOfSeeds(t, seeds(16, 16), func(c *cluster) { c.replaceAnUntracedLog(view.Station, view.Merger) })
 }
 
 func TestNoAnswerLacksReadingsWhenALogIsLostWhileClocksAreBehind(t *testing.T) {
@@ -162,7 +180,7 @@ func TestNoAnswerLacksReadingsWhenASuccessorBeginsWhileClocksAreBehind(t *testin
 func TestTheSecondsOfALogThatClocksEndedTooEarlyAreIncompleteOnceItIsHeard(t *testing.T) {
 	t.Parallel()
 	checkCounts(t, func(c *cluster) {
-		c.replaceAnUntracedLog(true)()
+		c.replaceAnUntracedLog(view.Station, view.Merger)()
 		c.Run(5 * s)
 	})
 }
