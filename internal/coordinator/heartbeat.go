@@ -59,6 +59,7 @@ func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 	}
 	if m.Role == view.Station {
 		l.groups.Record(now, m.Station, h)
+		l.groups.NoteDroppedForks(now, m.Station, h.Forks)
 		if h.Station != nil {
 			l.planner.RecordLoad(now.Mono, m.Station, h.Station)
 		}

@@ -46,8 +46,8 @@ func (l *load) risesSteeply(now node.Now, routed router.Counts) bool {
 // FillHeartbeat implements node.Role.
 func (s *Station) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 	h.Wanted = s.unlistedGroups()
-	h.Overruns = slices.Clone(s.overruns)
-	if h.Node == nil {
+	h.Overruns, h.Forks = slices.Clone(s.overruns), slices.Clone(s.forks)
+	if s.seeking = h.Node != nil; !s.seeking {
 		s.unanswered = 0
 	} else if !s.host.Superseded() {
 		s.unanswered++
@@ -73,9 +73,9 @@ func (s *Station) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 				g.SealAgeMS = uint32(min((now.Mono - m.sealedAt).Milliseconds(), math.MaxUint32))
 			}
 		}
-		g.SavedIn = m.lastSaved().Term
+		g.SavedIn = lastOf(m.ledger.SavedTerms).Term
 		m.reportFork(&g)
-		m.reportPossibleFork(h, &g)
+		m.reportPossibleFork(now, h, &g)
 		g.Compared = m.compareForks()
 		if g.Closed {
 			g.Terms = latest(m.ledger.SavedTerms, view.MaxDroppedTerms)

@@ -105,9 +105,11 @@ type Station struct {
 	loopback []wire.Message // sent by the station to itself
 	syncAt   time.Duration  // when the archive is next synced
 	load     load
-	overruns []wire.Overrun // those that the view does not show yet
+	overruns []wire.Overrun     // those that the view does not show yet
+	forks    []wire.DroppedFork // likewise
 
-	unanswered int // heartbeats in a row that were in search of a leading coordinator, until the station was superseded
+	seeking    bool // the last heartbeat was in search of a leading coordinator
+	unanswered int  // heartbeats in a row that were in search of a leading coordinator, until the station was superseded
 
 	wakeAt   time.Duration // when Advance should be called next, or 0
 	roundCPU time.Duration // CPUTime when the round began
@@ -125,7 +127,8 @@ func Open(c Config) (*Station, error) {
 	s.host, err = replica.Open(replica.Config{
 		Self: c.ID, Env: c.Env, Disk: logs, Run: c.Run, Log: s.Log, Join: s.join, NewestSecond: s.newestSecond, Site: c.Site, ReplacedSite: c.ReplacedSite,
 		Notary:     c.Notary,
-		MustReport: func() bool { return s.unanswered >= cutOffAfter },
+		MustReport: s.mustReport,
+		LastSaved:  s.lastSaved,
 		Witnesses:  func(group city.StationID) []string { return node.CommitWitnesses(s.view, group) },
 	})
 	if err != nil {
@@ -151,6 +154,7 @@ func (s *Station) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	s.router.ApplyGroups(now, u.Groups.Put)
 	s.host.ApplyView(now, v, u)
 	s.noteOverruns(u.Groups.Put)
+	s.noteDroppedForks(u.Groups.Put)
 	if u.Since != 0 { // A snapshot also drops a station whose join the coordinators have lost.
 		for _, name := range u.Nodes.Drop {
 			for l := range s.leaders {

@@ -2,7 +2,7 @@
 
 Fixed. Hang.
 
-**How it showed.** With [a longer wait](originals-stopped-without-reporting.md) that was since undone, `TestThePromisesHoldThroughAnyFaults` failed in seed 148. A superseded process asked for leases and named itself as the leader for good, and its group, which had lost two members, was never replaced.
+**How it showed.** With [a longer wait](originals-stopped-without-reporting.md), `TestThePromisesHoldThroughAnyFaults` failed in seed 148. A superseded process asked for leases and named itself as the leader for good, and its group, which had lost two members, was never replaced.
 A process that waits because it has missed ten replies did the same.
 
 **Cause.** A fenced process stopped running Raft, so it never stepped down, and the rest of the station took it for a leader still. It could commit nothing.

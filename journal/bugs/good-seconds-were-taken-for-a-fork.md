@@ -25,12 +25,13 @@ Three cases are left. In each, two runs look the same to every node, and one of 
   That needs no copy, only a restart of one peer, and at first it could void all the seconds of the log. Now a member keeps with its log the last seal that the coordinators recorded while it took part, and reports no earlier second.
   So the void is the time for which the peer was down, and the seconds since the record on its disk. That is older on an old copy, and a folder of 0.5.0 has none at its first start, so there the whole log can still become void.
   Taking the record from the saved view was tried first, and missed a real fork whose originals had booted twice.
+  For a folder of 0.5.0, taking the coordinators' present record was tried if the log is in that record's term. That stopped the stolen member. But both sides of a fork often begin a term of one number, and a real fork then kept its wrong seconds in 18 seeds of 20, so it was dropped.
 
 **Cost.** A snapshot has one more field, of up to about 1 kB, which older programs ignore, as they do one more field of a log on the disk. A group's load has four more. A group's row keeps up to about 0.4 kB for good for each of 8 dropped logs. What a row of 0.5.0 has kept is not read. A fork's seconds become void about 3 s later.
-Because of the limit, a real fork that only one original and the third member report [is void only in part](rebooted-originals-mixed-two-logs.md).
+Because of the limit, a real fork that only one original and the third member report [is void only in part](rebooted-originals-mixed-two-logs.md) until the other original returns.
 
 **Test.** `TestAStoreThatHasLostSomeRestartsTakesThemForNoFork` in internal/coordinator; `TestNoSecondIsVoidWhenTheOriginalsOfTwoCopiedMachinesHaveStoodStill`, `TestNoSecondIsVoidWhenTheOriginalsHaveStoodStillDuringAnOutageOfTheCoordinators` and `TestNoSecondIsVoidWhenTheOriginalsStoodStillLongAgoAfterAnElectionWithoutCoordinators` in internal/lab/sim.
 `TestNoSecondIsVoidWhenTheOriginalsStoodStillDuringAnOutageOfTheCoordinatorsAndTheirLogHasEnded` and `...AndTwoLogsHaveEnded` there show the dropped logs.
 `TestNoSecondIsVoidWhenAStolenThirdMemberClaimsAFork` and `TestNoSecondIsVoidWhenTheCopiesOfOriginalsThatStoodStillRestartWhileTheThirdMemberIsDown` show the copies' word, and `TestAStolenMemberThatPosesAsTheOtherSideOfAForkVoidsNoSecondLongBeforeItsPeerStopped` the limit.
 `TestNoSecondIsVoidWhenOriginalsThatStoodStillRestartWhileTheThirdMemberIsDown` and `TestNoSecondIsVoidWhenAStolenMemberPosesAsTheOtherSideOfAFork` there are expected to fail.
-So is `TestAStolenMemberThatPosesAsTheOtherSideOfAForkVoidsNoOldSecondAtAnUpgrade`, for a folder of 0.5.0.
+So is `TestAStolenMemberThatPosesAsTheOtherSideOfAForkVoidsNoOldSecondAtAnUpgrade`, for a folder of 0.5.0. `TestTheSecondsOfAForkAreVoidIfItsOriginalsBootWithFoldersThatHaveNoRecord` shows what a fix for that must keep.

@@ -22,12 +22,12 @@ import (
 const forkReportGap = 2
 
 // NoteSuperseded takes the heartbeat of a process that does not hold its station's name. It may be a later one, which the store has lost.
-// And a heartbeat that was sent before the holder started may have outlived its process.
+// And a heartbeat that was sent before the holder started may have outlived its process, so only a later one counts.
 // It reports whether the store has yet to keep what the process says. If that were told to stop now, a change of leader could lose it.
 func (gm *Manager) NoteSuperseded(now node.Now, holder *nodes.Member, h *wire.Heartbeat) (unsaved bool) {
 	age := time.Duration(gm.Clock.Millis(now)-h.Clock) * time.Millisecond
 	sentSince := holder.RanFor(age) || h.Clock/1000 > holder.Incarnation // No incarnation is below the second in which it was given.
-	if h.Station == nil || h.Incarnation >= holder.Incarnation || !sentSince {
+	if h.Station == nil || h.Incarnation >= holder.Incarnation {
 		return false
 	}
 	for _, r := range h.Station.Groups {
@@ -39,12 +39,30 @@ func (gm *Manager) NoteSuperseded(now node.Now, holder *nodes.Member, h *wire.He
 		limit := gm.Clock.Second(now) + epochLead
 		own := view.Span{From: r.Recorded + 1, Through: min(gm.mayHaveUsed(&r), limit)}
 		report := view.ForkReport{Station: holder.Station, Epoch: r.Epoch, Own: own, Limit: limit, Last: *r.Last}
-		if isNew(g, report) {
+		if !isNew(g, report) {
+			continue
+		}
+		if unsaved = true; sentSince {
 			gm.forkReports[r.Group] = withReport(gm.forkReports[r.Group], report)
-			unsaved = true
 		}
 	}
 	return unsaved
+}
+
+// NoteDroppedForks takes what a station's disk had of logs that were dropped while it was down.
+// Such a report is as of the log's last second on that disk, so it voids nothing later, whatever another station says.
+func (gm *Manager) NoteDroppedForks(now node.Now, from city.StationID, forks []wire.DroppedFork) {
+	for _, f := range forks {
+		g := gm.View.Groups[f.Group]
+		if !g.DroppedAFork(f.Epoch, from, f.Last) || !slices.Contains(slices.Concat(g.Stations(), g.Formers), from) {
+			continue
+		}
+		f.Own.Through = min(gm.mayHaveUsed(&wire.GroupLoad{Sealed: f.Own.Through}), gm.Clock.Second(now)+epochLead)
+		r := view.ForkReport{Station: from, Epoch: f.Epoch, Own: f.Own, Limit: f.Own.Through, Last: f.Last, Compared: true, Forked: true}
+		if isNew(g, r) {
+			gm.forkReports[f.Group] = withReport(gm.forkReports[f.Group], r)
+		}
+	}
 }
 
 // isNew reports whether a report is to replace its station's in the row.

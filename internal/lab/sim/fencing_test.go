@@ -18,6 +18,7 @@ import (
 	"github.com/gridline/gridline/internal/platform/disk"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/station/ledger"
 	"github.com/gridline/gridline/internal/station/replica"
 	"github.com/gridline/gridline/internal/station/replica/wal"
 )
@@ -261,13 +262,11 @@ func TestTheSecondsOfAForkAreIncompleteIfItsOriginalsHaveMissedNoHeartbeat(t *te
 
 func TestTheSecondsOfAForkAreIncompleteIfPausedOriginalsWakeWithoutCoordinators(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "originals-stopped-without-reporting")
 	checkPausedOriginals(t, 15*s, false)
 }
 
 func TestTheSecondsOfAForkAreIncompleteIfPausedOriginalsWakeWithoutCoordinatorsOrMembers(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "originals-stopped-without-reporting")
 	checkPausedOriginals(t, 15*s, true)
 }
 
@@ -302,6 +301,123 @@ func checkPausedOriginals(t *testing.T, coordinatorsDownFor time.Duration, membe
 			start()
 		}
 		c.Run(12 * s)
+	})
+}
+
+// Stations of other groups fence the originals, and each knows of only one copy.
+func TestTheSecondsOfAForkAreIncompleteIfNoMemberIsUpToFenceItsPausedOriginals(t *testing.T) {
+	t.Parallel()
+	checkCountsOfSeeds(t, seeds(4, 8), func(c *cluster) {
+		c.settle()
+		c.Run(time.Minute)
+		members := c.someMembers()
+		wake := c.pauseAndCopy(members[:2], func() { c.Run(600 * ms) })
+		c.Tap = func(from, to string, m wire.Message) {
+			if r, ok := m.(*wire.Raft); ok && !slices.Contains(names(members...), from) {
+				r.Runs = nil
+			}
+			c.observe(from, to, m)
+		}
+		startCoordinators := c.powerOff(c.all(view.Coordinator)...)
+		for _, m := range members {
+			m.Kill()
+		}
+		wake()
+		c.Run(15 * s)
+		startCoordinators()
+		c.Run(5 * s)
+		c.startAll(members)
+		c.Run(12 * s)
+	})
+}
+
+// The fork is one round long. Its leader has acknowledged the readings, and the follower never hears that they are committed.
+func TestTheSecondsOfAForkAreIncompleteIfOnlyOneOriginalHasAppliedItsReadings(t *testing.T) {
+	t.Parallel()
+	checkCountsOfSeeds(t, seeds(4, 8), func(c *cluster) {
+		c.settle()
+		c.Run(time.Minute)
+		pair := c.someMembers()[:2]
+		wake := c.pauseAndCopy(pair, func() { c.runOneRound(pair) })
+		heal := c.Impair(sim.Across(pair[0].Name, pair[1].Name), sim.Conditions{Cut: true})
+		wake()
+		c.Run(2 * s)
+		heal()
+		c.Run(12 * s)
+	})
+}
+
+// After a boot, the follower's last entry looks like any that was never committed.
+func TestTheSecondsOfAForkOfOneRoundAreIncompleteIfItsOriginalsReboot(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "rebooted-originals-mixed-two-logs")
+	checkCounts(t, func(c *cluster) {
+		c.settle()
+		c.Run(time.Minute)
+		pair := c.someMembers()[:2]
+		originals := []*memdisk.Disk{pair[0].disk, pair[1].disk}
+		c.pauseAndCopy(pair, func() { c.runOneRound(pair) })
+		c.powerOff(pair...)
+		c.bootOn(pair, snapshotsOf(c, originals))
+		c.Run(10 * s)
+	})
+}
+
+func snapshotsOf(c *cluster, disks []*memdisk.Disk) (folders []*memdisk.Disk) {
+	for _, d := range disks {
+		folder := memdisk.New(c.Random.Uint64())
+		folder.Rollback(d.Snapshot())
+		folders = append(folders, folder)
+	}
+	return folders
+}
+
+// runOneRound returns when one of two members has sent the other an entry with readings, and has had time for the reply.
+func (c *cluster) runOneRound(pair []*machine) {
+	hasReadings := func(e wire.Entry) bool {
+		return !e.Change && !ledger.IsSeal(e.Data) && ledger.NewestSecondIn(&c.city.Grid, e.Data) > 0
+	}
+	sent := false
+	c.Tap = func(from, to string, m wire.Message) {
+		if r, ok := m.(*wire.Raft); ok && slices.Contains(names(pair...), from) && slices.Contains(names(pair...), to) {
+			sent = sent || slices.ContainsFunc(r.Messages, func(m wire.RaftMessage) bool { return slices.ContainsFunc(m.Entries, hasReadings) })
+		}
+		c.observe(from, to, m)
+	}
+	for end := c.Second() + 3; !sent && c.Second() < end; {
+		c.Run(10 * ms)
+	}
+	c.Run(60 * ms)
+}
+
+// pauseAndCopy cuts off two members together, lets them run for a while, pauses them, and boots earlier copies of their machines.
+func (c *cluster) pauseAndCopy(pair []*machine, run func()) (wake func()) {
+	folders := []*memdisk.Disk{c.copyOfFolder(pair[0]), c.copyOfFolder(pair[1])}
+	rejoin := sim.Isolate(hostsOf(pair)...)
+	run()
+	first, second := pair[0].Supersede(func(error) {}), pair[1].Supersede(func(error) {})
+	c.bootOn(pair, folders)
+	c.Run(20 * s)
+	return func() {
+		rejoin()
+		first()
+		second()
+	}
+}
+
+// Their heartbeats seem to be from before the copies started, as they do if a copy has only just been started again.
+func TestTheSecondsOfAForkAreIncompleteIfTheClocksOfItsOriginalsAreBehind(t *testing.T) {
+	t.Parallel()
+	checkCounts(t, func(c *cluster) {
+		rejoin := c.copyTwoCutOffMachines()
+		c.Tap = func(from, to string, m wire.Message) {
+			if h, ok := m.(*wire.Heartbeat); ok && h.Incarnation < c.view.Nodes[from].Incarnation {
+				h.Clock -= 25_000
+			}
+			c.observe(from, to, m)
+		}
+		rejoin()
+		c.Run(20 * s)
 	})
 }
 
@@ -507,6 +623,30 @@ func TestNoOriginalMixesTheSidesOfAForkThatHaveUsedOneTerm(t *testing.T) {
 	checkCountsOfSeeds(t, 32, func(c *cluster) { c.rebootOriginals(t, 2, true, 0) })
 }
 
+func TestTheSecondsOfAForkAreVoidIfItsOriginalsBootWithFoldersThatHaveNoRecord(t *testing.T) {
+	t.Parallel()
+	checkCountsOfSeeds(t, seeds(2, 8), func(c *cluster) {
+		c.settle()
+		c.Run(time.Minute)
+		pair, forkedIn := c.someMembers()[:2], c.Second()+1
+		originals := []*memdisk.Disk{pair[0].disk, pair[1].disk}
+		c.copyCutOffMachines(pair)
+		c.powerOff(pair...)
+		for i, m := range pair {
+			m.disk = memdisk.New(c.Random.Uint64())
+			m.disk.Rollback(originals[i].Snapshot())
+			must(c.dropRecordedSeals(m))
+			c.bootOn(pair[i:], []*memdisk.Disk{m.disk})
+		}
+		c.Run(10 * s)
+		for id, g := range c.view.Groups {
+			if len(g.ForkReports) > 1 && !g.Disputed(forkedIn) {
+				t.Errorf("seed %d: group %d has kept the fork's second", c.seed, id)
+			}
+		}
+	})
+}
+
 func TestTheSecondsOfAForkedLogAreIncompleteIfOnlyOneOriginalReturns(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "rebooted-originals-mixed-two-logs")
@@ -516,7 +656,6 @@ func TestTheSecondsOfAForkedLogAreIncompleteIfOnlyOneOriginalReturns(t *testing.
 // The third member reports only the seconds since its record, and the log is dropped before the other original can report the rest.
 func TestTheSecondsOfAForkAreIncompleteIfOneOriginalBootsWithTheThirdMemberAndTheOtherLater(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "rebooted-originals-mixed-two-logs")
 	checkCounts(t, func(c *cluster) {
 		c.settle()
 		c.Run(time.Minute)
@@ -534,6 +673,100 @@ func TestTheSecondsOfAForkAreIncompleteIfOneOriginalBootsWithTheThirdMemberAndTh
 		c.powerOff(members[1])
 		c.bootOn(members[1:], folders[1:])
 		c.Run(10 * s)
+	})
+}
+
+func TestTheSecondsOfAForkAreVoidIfItsOriginalsBootAfterTheLogWasDropped(t *testing.T) {
+	t.Parallel()
+	t.Run("with coordinators", func(t *testing.T) {
+		checkLateOriginals(t, true, func(_ *cluster, _ []*machine, boot func()) { boot() })
+	})
+	t.Run("without them, and twice", func(t *testing.T) { // The third member tells them that the log is dropped.
+		checkLateOriginals(t, true, func(c *cluster, pair []*machine, boot func()) {
+			startCoordinators := c.powerOff(c.all(view.Coordinator)...)
+			boot()
+			c.Run(20 * s)
+			c.powerOff(pair...)()
+			startCoordinators()
+		})
+	})
+}
+
+func TestTheSecondsOfAForkAreVoidIfItsOriginalsBootWhenNothingIsLeftOfTheLog(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "rebooted-originals-mixed-two-logs")
+	checkLateOriginals(t, false, func(_ *cluster, _ []*machine, boot func()) { boot() })
+}
+
+// checkLateOriginals forks some logs, has them ended and dropped, and then lets the scenario boot the originals.
+func checkLateOriginals(t *testing.T, termsAreKept bool, scenario func(c *cluster, pair []*machine, boot func())) {
+	checkCountsOfSeeds(t, seeds(2, 4), func(c *cluster) {
+		c.settle()
+		c.Run(time.Minute)
+		members, forkedIn := c.someMembers(), c.Second()+1
+		groups := slices.DeleteFunc(c.groupsBeyond(names(members[:2]...)), func(ref control.GroupRef) bool {
+			return !slices.Contains(c.view.Groups[ref.Group].Members, members[2].self.Station)
+		})
+		originals := []*memdisk.Disk{members[0].disk, members[1].disk}
+		c.copyCutOffMachines(members[:2])
+		folders := snapshotsOf(c, originals)
+		if !termsAreKept {
+			c.keepNoTerms()
+		}
+		comeBack := c.powerOff(members[2]) // Beside a dead member, a restart gives the log a successor.
+		c.powerOff(members[0])()
+		c.Run(30 * s)
+		comeBack()
+		kept := func(ref control.GroupRef) bool { return !c.view.Groups[ref.Group].HasDropped(ref.Epoch) }
+		if !c.await(4*time.Minute, func() bool { return !slices.ContainsFunc(groups, kept) }) {
+			t.Errorf("seed %d: the logs were not dropped", c.seed)
+		}
+		c.powerOff(members[:2]...)
+		scenario(c, members[:2], func() { c.bootOn(members, folders) })
+		c.Run(20 * s)
+		// In some groups the originals have saved nothing.
+		reported := slices.DeleteFunc(groups, func(ref control.GroupRef) bool { return len(c.view.Groups[ref.Group].ForkReports) == 0 })
+		if len(reported) == 0 || slices.ContainsFunc(reported, func(ref control.GroupRef) bool { return !c.view.Groups[ref.Group].Disputed(forkedIn) }) {
+			t.Errorf("seed %d: the fork's second is kept, with reports in the groups %v", c.seed, reported)
+		}
+	})
+}
+
+// It claims one side of a fork that ended when the copy was taken. In every other seed it also keeps the log's terms out of the row.
+func TestNoSecondIsVoidWhenAStolenMemberClaimsAForkOfADroppedLogAndItsPeerBootsFromAnOldCopy(t *testing.T) {
+	t.Parallel()
+	checkCountsOfSeeds(t, seeds(2, 4), func(c *cluster) {
+		c.settle()
+		c.Run(time.Minute)
+		members, diedIn, spoilsTerms := c.someMembers(), c.Second(), c.seed%2 == 0
+		thief, groups := members[0], c.groupsBeyond(names(members[0], members[2]))
+		c.Tap = func(from, to string, m wire.Message) {
+			if h, ok := m.(*wire.Heartbeat); ok && from == thief.Name && h.Station != nil {
+				for _, ref := range groups {
+					h.Forks = append(h.Forks, wire.DroppedFork{
+						Group: ref.Group, Epoch: ref.Epoch, Own: view.Span{From: 1, Through: diedIn}, Last: view.SavedTerm{Term: 99, Through: 1},
+					})
+				}
+				for _, load := range h.Station.Groups {
+					if spoilsTerms && len(load.Terms) > 0 {
+						load.Terms[0].Digest++
+					}
+				}
+			}
+			c.observe(from, to, m)
+		}
+		comeBack, folder := c.powerOff(members[2]), c.copyOfFolder(members[2])
+		c.powerOff(thief)()
+		c.Run(30 * s)
+		comeBack()
+		kept := func(ref control.GroupRef) bool { return !c.view.Groups[ref.Group].HasDropped(ref.Epoch) }
+		if !c.await(4*time.Minute, func() bool { return !slices.ContainsFunc(groups, kept) }) {
+			t.Errorf("seed %d: the logs were not dropped", c.seed)
+		}
+		c.powerOff(members[2])
+		c.bootOn(members[2:], []*memdisk.Disk{folder})
+		c.Run(10 * s)
+		c.demandNoVoid(t)
 	})
 }
 
@@ -603,14 +836,7 @@ func TestTheSecondsOfABriefForkAreVoidIfItsLogCanNoLongerBeCompared(t *testing.T
 		members, forkedIn := c.someMembers(), c.Second()+1
 		groups := c.groupsBeyond(names(members[:2]...))
 		bringBack := c.stallAndCopy(members[:2], s)
-		c.Tap = func(from, to string, m wire.Message) { // So the row keeps nothing of the log, as when many have ended since.
-			if h, ok := m.(*wire.Heartbeat); ok && h.Station != nil {
-				for i := range h.Station.Groups {
-					h.Station.Groups[i].Terms = nil
-				}
-			}
-			c.observe(from, to, m)
-		}
+		c.keepNoTerms()
 		comeBack := c.powerOff(members[2])
 		c.powerOff(members[0])()
 		c.Run(30 * s)
@@ -621,6 +847,18 @@ func TestTheSecondsOfABriefForkAreVoidIfItsLogCanNoLongerBeCompared(t *testing.T
 			t.Errorf("seed %d: no group has given up the fork's second", c.seed)
 		}
 	})
+}
+
+// keepNoTerms has the rows keep nothing of the logs that are dropped, as when many have ended since.
+func (c *cluster) keepNoTerms() {
+	c.Tap = func(from, to string, m wire.Message) {
+		if h, ok := m.(*wire.Heartbeat); ok && h.Station != nil {
+			for i := range h.Station.Groups {
+				h.Station.Groups[i].Terms = nil
+			}
+		}
+		c.observe(from, to, m)
+	}
 }
 
 func TestTheSecondsOfABriefForkAreIncompleteOnceTheCutHeals(t *testing.T) {
@@ -1074,6 +1312,34 @@ func TestASupersededProcessThatWaitsForTheCoordinatorsLeadsNoGroup(t *testing.T)
 		if !slices.Contains(c.lostGroups(), m.self.Station) {
 			t.Errorf("seed %d: the lost group seems to have a leader", c.seed)
 		}
+	})
+}
+
+// Its replacement never reached the coordinators. They would take the old process for a member for as long as it waited.
+func TestASupersededProcessThatStillHoldsItsNameStopsOnceTheCoordinatorsReply(t *testing.T) {
+	t.Parallel()
+	checkCounts(t, func(c *cluster) {
+		c.settle()
+		c.Run(time.Minute)
+		members := c.someMembers()
+		m, folder := members[0], c.copyOfFolder(members[0])
+		startCoordinators := c.powerOff(c.all(view.Coordinator)...)
+		rejoin := sim.Isolate(m.Host)
+		wake := m.Supersede(func(error) {})
+		c.bootOn(members, []*memdisk.Disk{folder})
+		c.powerOff(members[1])()
+		c.Run(20 * s)
+		m.Kill()
+		rejoin()
+		wake()
+		c.Run(5 * s)
+		startCoordinators()
+		c.Run(20 * s)
+		if m.Superseded() > 0 {
+			t.Errorf("seed %d: the old process still runs", c.seed)
+		}
+		c.start(m)
+		c.Run(10 * s)
 	})
 }
 

@@ -330,6 +330,18 @@ type DroppedLog struct {
 	Terms []SavedTerm
 }
 
+// DroppedAFork reports whether a station's copy of a dropped log, which ends with last, may be one side of a fork.
+// That takes more than one other station's word: most members lacked last when they closed the log, or two have reported a fork of it.
+func (g Group) DroppedAFork(epoch uint32, s city.StationID, last SavedTerm) bool {
+	for _, d := range g.DroppedLogs {
+		if d.Epoch == epoch && len(d.Terms) > 0 && d.Terms[0].Term <= last.Term {
+			return !HaveSaved(d.Terms, last)
+		}
+	}
+	others := slices.DeleteFunc(slices.Clone(g.ForkReports), func(r ForkReport) bool { return r.Epoch != epoch || r.Station == s || !r.Forked })
+	return g.HasDropped(epoch) && len(others) > 1
+}
+
 // A SavedTerm is a term in which a log has saved readings. Each side of a fork may begin a term of the same number, so it has a digest too.
 type SavedTerm struct {
 	_       struct{} `cbor:",toarray"`

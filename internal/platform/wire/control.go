@@ -38,9 +38,10 @@ type Heartbeat struct {
 	Wanted []city.StationID `cbor:",omitempty"` // groups that a partial view lacks, although the station's logs depend on them
 	Leased []city.StationID `cbor:",omitempty"` // groups on whose logs the station has granted leases that may still hold
 
-	Overruns  []Overrun    `cbor:",omitempty"` // of a station, until its view shows them
-	Losses    []CommitNote `cbor:",omitempty"` // of a witness: its notes that show a loss in a dropped log, until those seconds are void
-	LastSeals []CommitNote `cbor:",omitempty"` // of a witness: its last notes of logs that have fallen silent, while their rows lag
+	Overruns  []Overrun     `cbor:",omitempty"` // of a station, until its view shows them
+	Forks     []DroppedFork `cbor:",omitempty"` // likewise
+	Losses    []CommitNote  `cbor:",omitempty"` // of a witness: its notes that show a loss in a dropped log, until those seconds are void
+	LastSeals []CommitNote  `cbor:",omitempty"` // of a witness: its last notes of logs that have fallen silent, while their rows lag
 
 	Groups  map[city.StationID]view.Group `cbor:",omitempty"` // the rows of its view, in reply to WantGroups
 	Catalog *view.Update                  `cbor:",omitempty"` // with Groups, from a gateway: the revision, queries and records of that view
@@ -70,6 +71,14 @@ type Overrun struct {
 	Group   city.StationID
 	Epoch   uint32
 	Through reading.Second // the last second that it may have used
+}
+
+// A DroppedFork says that a station's disk had one side of a fork, in a log that was dropped before the station could compare it.
+type DroppedFork struct {
+	Group city.StationID
+	Epoch uint32
+	Own   view.Span // from the coordinators' last record that it has, to the last second that it has used
+	Last  view.SavedTerm
 }
 
 // A ViewUpdate answers a Heartbeat, and is also sent unasked when the view changes. The leader answers

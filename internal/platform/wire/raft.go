@@ -129,9 +129,18 @@ type LogStatus struct {
 	// These are the latest as of Applied. They show whether two members' logs have forked, and when.
 	SavedTerms []view.SavedTerm `cbor:"72,keyasint,omitempty"`
 	Jumps      []view.Jump      `cbor:"73,keyasint,omitempty"`
+	// Openings are those of the latest terms as of Last, as far as the station has seen them since it started.
+	Openings []Opening `cbor:"74,keyasint,omitempty"`
 
 	// Pin is the highest index that the station has pinned, or nil if a restart may have erased it. See RaftMessage.Pin.
 	Pin *uint64 `cbor:"20,keyasint,omitempty"`
+}
+
+// An Opening is the first entries of a term. Two that differ show that the term has had two leaders.
+type Opening struct {
+	_       struct{} `cbor:",toarray"`
+	Start   Position
+	Digests []uint32 // of the entries from there on
 }
 
 // A LogChunk is part of a member's log, copied to a member that must catch up while no leader can be elected.

@@ -169,10 +169,13 @@ func (l *Ledger) decode(entry []byte) (change func(Observer), err error) {
 	}
 }
 
+// IsSeal reports whether an entry seals seconds.
+func IsSeal(entry []byte) bool { return len(entry) == 9 && entry[0] == kindSeal }
+
 // NewestSecondIn returns the newest second that an entry seals or has a reading of, or 0. The entry need not have been applied.
 func NewestSecondIn(g *grid.Grid, entry []byte) reading.Second {
 	switch {
-	case len(entry) == 9 && entry[0] == kindSeal:
+	case IsSeal(entry):
 		return reading.Second(le.Uint64(entry[1:]))
 	case len(entry) > 0 && entry[0] == kindBatches:
 		return packed.NewestSecond(g, entry[1:])

@@ -48,6 +48,9 @@ const startupSpan = 5 * time.Second
 // reportSpan is how long a superseded process tries to reach the leading coordinator, whose reply stops it, unless it must report.
 const reportSpan = 3 * limits.CoordinatorTimeout
 
+// probeInterval is how often a superseded process asks the members of its logs which runs they know.
+const probeInterval = time.Second
+
 // signatureWait is how long a process that has just started waits for the signature of a higher run in its name.
 const signatureWait = 2 * time.Second
 
@@ -64,6 +67,7 @@ type fence struct {
 
 	superseded error // why the station is to stop at stopAt
 	stopAt     time.Duration
+	probeAt    time.Duration
 }
 
 // loadRuns takes the runs that the disk holds.
@@ -158,6 +162,34 @@ func (h *Host) supersede(now node.Now, err error) {
 		return
 	}
 	h.stop(err)
+}
+
+// awaitReport stops a superseded process when it has tried for long enough to reach the coordinators. Until then it returns how long to sleep.
+func (h *Host) awaitReport(now node.Now) time.Duration {
+	f := &h.fence
+	if h.MustReport(slices.ContainsFunc(h.groups, (*Group).mayHaveForked)) {
+		f.stopAt = now.Mono + reportSpan
+	}
+	if now.Mono >= f.stopAt {
+		h.stop(f.superseded)
+		return time.Hour
+	}
+	if now.Mono >= f.probeAt {
+		f.probeAt = now.Mono + probeInterval
+		for _, p := range h.peers {
+			if !p.hasFenced && h.sharesGroup(p.id) { // The message has no number, so all drop it. One that has fenced this run replies.
+				h.Env.Send(p.name, &wire.Raft{From: h.Self, Run: f.run})
+			}
+		}
+	}
+	return min(f.stopAt, f.probeAt) - now.Mono
+}
+
+// mayHaveForked is for a superseded process. It takes copies of two members to fork a log, and a member that has fenced this
+// process names the other's run too. A log that has ended does not count, since the coordinators take no report of it.
+func (g *Group) mayHaveForked() bool {
+	told := slices.ContainsFunc(g.host.peers, func(p *peer) bool { return p.hasFenced && g.includes(p.id) })
+	return g.End() == 0 && (!told || len(g.restarted) > 0)
 }
 
 // Superseded reports whether the station has left its groups to a later process, and is about to stop.

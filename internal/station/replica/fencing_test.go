@@ -10,6 +10,7 @@ import (
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/view"
 )
 
 // eachDisk runs a test for a replacement with an empty disk, and for one with a copy.
@@ -58,6 +59,35 @@ func TestASupersededProcessFormsNoMajorityAndStops(t *testing.T) {
 				c.settle(10 * sec)
 			})
 		})
+	}
+}
+
+// A log that has ended may apply nothing for hours after a peer's restart, and the coordinators take no report of it.
+func TestASupersededProcessWaitsForTheCoordinatorsOnlyIfALogWithoutAnEndMayHaveForked(t *testing.T) {
+	for _, ended := range []bool{false, true} {
+		c := running(t, 3)
+		if ended {
+			for id := range city.StationID(3) {
+				log := c.groups[id]
+				log.End = 1
+				c.setGroup(id, view.Group{Epoch: log.Epoch + 1, Predecessors: []view.Group{log}})
+			}
+			c.run(5 * sec)
+		}
+		for _, s := range c.stations {
+			s.idle = true
+		}
+		c.run(sec)
+		old := c.stations[1]
+		old.host.MustReport = func(mayHaveForked bool) bool { return mayHaveForked }
+		c.stations[2].kill()
+		c.stations[2].start()
+		c.run(2 * sec)
+		c.replace(old, true)
+		c.run(2 * reportSpan)
+		if stopped := old.host == nil; stopped != ended {
+			t.Errorf("the log has ended: %t, and the old process has stopped: %t", ended, stopped)
+		}
 	}
 }
 

@@ -22,7 +22,7 @@ const (
 )
 
 // A StateMachine is what one group's log drives. Its methods are called only from Host.ApplyView and
-// Host.Advance, and may call any method of a Group.
+// Host.Advance, or from Host.Receive to step down when the process is superseded, and may call any method of a Group.
 type StateMachine interface {
 	// Check is asked before anything from a peer is stored, and changes nothing. It returns an error unless the machine could
 	// start from a snapshot, or with nil from its present state, apply the stored entries, and then apply the new ones.

@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -39,14 +40,17 @@ type Config struct {
 	Site         uint64
 	ReplacedSite func() uint64
 
-	// MustReport, if set, reports whether the station has been running without the coordinators. If it is superseded, it then waits for them.
-	MustReport func() bool
+	// MustReport, if set, reports whether a superseded station is to go on waiting for the coordinators.
+	MustReport func(mayHaveForked bool) bool
 
 	// Witnesses, if set, names the nodes outside a group that may remember how far its log was committed.
 	Witnesses func(group city.StationID) []string
 
 	// NewestSecond, if set, returns the newest second that a log has used, by what its machine has applied and by some entries that it may not have.
 	NewestSecond func(group city.StationID, epoch uint32, entries [][]byte) reading.Second
+
+	// LastSaved, if set, returns the newest term with readings of a log that is some entries after a snapshot, or after its machine's state if that is nil.
+	LastSaved func(group city.StationID, epoch uint32, base *wire.Snapshot, entries iter.Seq2[wire.Position, []byte]) view.SavedTerm
 
 	// Join makes the machine of a group that the station is found to be a member of.
 	Join func(now node.Now, g *Group) StateMachine
@@ -205,13 +209,7 @@ func (h *Host) ApplyView(now node.Now, v *view.View, u *view.Update) {
 // last call, together. So it is called after the caller's own proposals.
 func (h *Host) Advance(now node.Now) time.Duration {
 	if h.Superseded() {
-		if h.MustReport() {
-			h.fence.stopAt = now.Mono + reportSpan
-		}
-		if now.Mono < h.fence.stopAt {
-			return h.fence.stopAt - now.Mono
-		}
-		h.stop(h.fence.superseded)
+		return h.awaitReport(now)
 	}
 	if h.view == nil || h.stopped {
 		return time.Hour
@@ -321,7 +319,7 @@ func (h *Host) join(now node.Now, c *logCopy) {
 
 // drop discards a log for good.
 func (h *Host) drop(c *logCopy) {
-	h.replaceCopy(&logCopy{group: c.group, epoch: c.epoch, dropped: true})
+	h.replaceCopy(&logCopy{group: c.group, epoch: c.epoch, dropped: true, recorded: c.recorded, lastSaved: h.lastUncompared(c)})
 }
 
 // replaceCopy discards the entries of a log. Its member leaves Raft at once, and followView closes it.

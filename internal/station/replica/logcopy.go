@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/station/replica/wal"
 )
@@ -20,18 +22,20 @@ type logCopy struct {
 	epoch           uint32
 	statusAtRemoval *wire.LogStatus // set if the station has ever left this epoch
 	stop            stopState
-	dropped         bool   // nothing else is remembered, and the station never joins the log again
+	dropped         bool   // its entries are gone, and the station never joins the log again
 	lostEntries     bool   // the disk was emptied or put back from a copy, and the member has yet to catch up
 	site            uint64 // at which the member last took part, or 0 (moved.go)
 
-	lastUsed reading.Second // how far the log had got when it was given an end, or its entries were discarded
-	recorded reading.Second // see Group.Recorded; the disk follows at the next checkpoint
+	lastUsed  reading.Second  // how far the log had got when it was given an end, or its entries were discarded
+	recorded  reading.Second  // see Group.Recorded; the disk follows at the next checkpoint
+	lastSaved *view.SavedTerm // see Host.Uncompared
 
 	term, vote, commit uint64
 	base               *wire.Snapshot  // nil if the station is not in the group
 	durable            []durableEntry  // the entries after base, as far as the disk has them
 	evicted            uint64          // the index up to which entries are not in memory: from base's to the last durable one
 	entries            []*raftpb.Entry // those after evicted. Raft holds slices of it, so no element is ever overwritten.
+	openings           []wire.Opening  // see noteOpenings
 
 	unsaved     bool   // something other than commit and compaction has changed since the last record
 	baseUnsaved bool   // the next record needs a Base
@@ -45,12 +49,13 @@ func copyFrom(r wal.Record) *logCopy {
 		group: r.Group, epoch: r.Epoch, statusAtRemoval: r.Base.StatusAtRemoval,
 		stop: stopState{stopped: r.Base.Stopped, saved: r.Base.Stopped, end: r.Base.End}, dropped: r.Base.Dropped, lostEntries: r.Base.LostEntries,
 		term: r.Term, vote: r.Vote, commit: r.Commit, site: r.Base.Site, lastUsed: r.Base.LastUsed, recorded: r.Base.Recorded,
-		base: r.Base.Snapshot, entries: raftEntries(r.After.Index, r.Entries), evicted: r.After.Index,
+		lastSaved: r.Base.LastSaved, base: r.Base.Snapshot, entries: raftEntries(r.After.Index, r.Entries), evicted: r.After.Index,
 	}
 	for i, e := range c.entries {
 		c.durable = append(c.durable, newDurableEntry(e, r.Locations[i]))
 	}
 	c.saved = c.last().Index
+	c.noteOpenings(c.entries)
 	return c
 }
 
@@ -64,7 +69,7 @@ func (c *logCopy) record(checkpoint bool) wal.Record {
 	if checkpoint || c.baseUnsaved {
 		r.Base = &wal.Base{
 			Snapshot: c.base, StatusAtRemoval: c.statusAtRemoval, Stopped: c.stop.stopped, End: c.stop.end,
-			Dropped: c.dropped, LostEntries: c.lostEntries, Site: c.site, LastUsed: c.lastUsed, Recorded: c.recorded,
+			Dropped: c.dropped, LostEntries: c.lostEntries, Site: c.site, LastUsed: c.lastUsed, Recorded: c.recorded, LastSaved: c.lastSaved,
 		}
 	}
 	c.unsaved, c.baseUnsaved = false, false
@@ -108,6 +113,17 @@ func (c *logCopy) at(index uint64) wire.Position {
 // after returns the entries that follow an index, which must not be before the last evicted one.
 func (c *logCopy) after(index uint64) []*raftpb.Entry { return c.entries[index-c.evicted:] }
 
+// between yields the state machine's entries that follow an index, as for after, up to another.
+func (c *logCopy) between(index, through uint64) iter.Seq2[wire.Position, []byte] {
+	return func(yield func(wire.Position, []byte) bool) {
+		for _, e := range c.after(index) {
+			if e.GetIndex() <= through && e.GetType() != raftpb.EntryConfChange && !yield(wire.Position{Term: e.GetTerm(), Index: e.GetIndex()}, e.Data) {
+				return
+			}
+		}
+	}
+}
+
 // extend adds entries, in place of any from the same index on.
 func (c *logCopy) extend(entries []*raftpb.Entry) {
 	before := entries[0].GetIndex() - 1
@@ -116,6 +132,7 @@ func (c *logCopy) extend(entries []*raftpb.Entry) {
 		c.durable = c.durable[:min(before, c.lastDurable())-c.base.At.Index]
 	}
 	c.entries = append(c.entries, entries...)
+	c.noteOpenings(entries)
 	c.saved = min(c.saved, before)
 	c.unsaved = true
 }
@@ -123,7 +140,7 @@ func (c *logCopy) extend(entries []*raftpb.Entry) {
 // install replaces the whole log by a snapshot.
 func (c *logCopy) install(s *wire.Snapshot) {
 	c.base = s
-	c.durable, c.entries = nil, nil
+	c.durable, c.entries, c.openings = nil, nil, nil
 	c.evicted = s.At.Index
 	c.commit, c.saved = s.At.Index, s.At.Index
 	c.unsaved, c.baseUnsaved = true, true

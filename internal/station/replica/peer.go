@@ -37,6 +37,7 @@ type peer struct {
 	namedAt       time.Duration             // when another peer last named its run
 	namedUnsigned bool                      // it has made this station go above an unsigned run
 	accepted      bool                      // it has named a run of this process
+	hasFenced     bool                      // its newest message names a higher one
 	signatureDue  time.Duration             // when the station stops waiting for the signature of such a run
 
 	out      wire.Raft
@@ -71,7 +72,7 @@ func (h *Host) Receive(now node.Now, from string, m wire.Message) {
 		return
 	}
 	in, ok := m.(*wire.Raft)
-	if !ok || h.view == nil || h.stopped || h.fence.savedRun != h.fence.run || in.From == h.Self {
+	if !ok || h.view == nil || h.stopped && !h.Superseded() || h.fence.savedRun != h.fence.run || in.From == h.Self {
 		return
 	}
 	p := h.findPeer(in.From)
@@ -93,6 +94,9 @@ func (h *Host) Receive(now node.Now, from string, m wire.Message) {
 			return
 		}
 		h.learnRuns(now, runs, in.Signed)
+	}
+	if p.hasFenced = in.ToRun > h.fence.run; h.Superseded() { // It goes on listening only for mayHaveForked.
+		return
 	}
 	if in.ToRun > h.fence.run {
 		if known || h.starting(now) {

@@ -31,6 +31,7 @@ type consensus struct {
 	transfers transferBackoff
 	catchUp   catchUp
 	pin       uint64 // the highest index that it has pinned: see pin.go
+	received  bool   // the last entries came from a leader
 }
 
 // start starts a new Raft node, as a follower, on the current log. Raft is never ticked: its timeouts come from
@@ -195,6 +196,7 @@ func (c *consensus) persist(now node.Now, ready *raft.Ready, offered *wire.Snaps
 	if len(ready.Entries) > 0 {
 		c.log.extend(ready.Entries)
 		c.log.appendedAt = now.Mono
+		c.received = c.leader == nil
 		c.host.store.markDirty(now, !c.committedInTerm())
 	}
 	if s := ready.HardState; !raft.IsEmptyHardState(s) {

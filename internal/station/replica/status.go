@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -18,7 +20,7 @@ func (h *Host) status(group city.StationID, epoch uint32) wire.LogStatus {
 	s := wire.LogStatus{Group: group, Epoch: epoch, Term: c.term, Stopped: c.stop.saved, LostEntries: c.lostEntries, Moved: h.moved(c)}
 	if g := h.member(group, epoch); g != nil && !g.closing {
 		s.Last, s.Applied = c.last(), c.at(g.applied)
-		s.Membership = g.membership
+		s.Membership, s.Openings = g.membership, slices.Clone(c.openings)
 		s.Leading = g.raft.leader != nil
 		s.Resuming = g.recovery.interrupted && g.recovery.resumedIn == 0
 		if g.raft.node != nil { // It has recovered its pins.
@@ -41,7 +43,7 @@ func (h *Host) status(group city.StationID, epoch uint32) wire.LogStatus {
 		s.Last, s.Applied = old.Last, old.Applied
 		s.Membership = old.Membership
 		s.Promoted, s.Unchanging = nil, false
-		s.SavedTerms, s.Jumps = nil, nil
+		s.SavedTerms, s.Jumps, s.Openings = nil, nil, nil
 	}
 	return s
 }

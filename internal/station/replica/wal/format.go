@@ -11,6 +11,7 @@ import (
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
@@ -34,15 +35,16 @@ type Record struct {
 
 // A Base is the part of a copy that seldom needs writing.
 type Base struct {
-	Snapshot        *wire.Snapshot  `cbor:"1,keyasint,omitempty"` // where the entries begin; nil if no copy is kept
-	StatusAtRemoval *wire.LogStatus `cbor:"2,keyasint,omitempty"` // the group's status when the station last left it
-	Stopped         bool            `cbor:"3,keyasint,omitempty"` // the station takes no part in the log until it knows End
-	End             reading.Second  `cbor:"4,keyasint,omitempty"` // the first second of the log's successor
-	Dropped         bool            `cbor:"5,keyasint,omitempty"` // the log is no longer needed
-	LostEntries     bool            `cbor:"6,keyasint,omitempty"` // the disk is known to have lost entries, and the member has yet to catch up
-	Site            uint64          `cbor:"7,keyasint,omitempty"` // stands for the machine and folder from which the member last took part
-	LastUsed        reading.Second  `cbor:"8,keyasint,omitempty"` // how far the log had got when it was given an end, or its entries were discarded
-	Recorded        reading.Second  `cbor:"9,keyasint,omitempty"` // the last seal that the coordinators had recorded while the member took part
+	Snapshot        *wire.Snapshot  `cbor:"1,keyasint,omitempty"`  // where the entries begin; nil if no copy is kept
+	StatusAtRemoval *wire.LogStatus `cbor:"2,keyasint,omitempty"`  // the group's status when the station last left it
+	Stopped         bool            `cbor:"3,keyasint,omitempty"`  // the station takes no part in the log until it knows End
+	End             reading.Second  `cbor:"4,keyasint,omitempty"`  // the first second of the log's successor
+	Dropped         bool            `cbor:"5,keyasint,omitempty"`  // the log is no longer needed
+	LostEntries     bool            `cbor:"6,keyasint,omitempty"`  // the disk is known to have lost entries, and the member has yet to catch up
+	Site            uint64          `cbor:"7,keyasint,omitempty"`  // stands for the machine and folder from which the member last took part
+	LastUsed        reading.Second  `cbor:"8,keyasint,omitempty"`  // how far the log had got when it was given an end, or its entries were discarded
+	Recorded        reading.Second  `cbor:"9,keyasint,omitempty"`  // the last seal that the coordinators had recorded while the member took part
+	LastSaved       *view.SavedTerm `cbor:"30,keyasint,omitempty"` // of a log that was dropped before the member had rejoined it
 }
 
 func (r *Record) lastIndex() uint64 { return r.After.Index + uint64(len(r.Entries)) }
