@@ -34,8 +34,8 @@ func TestAFolderOrPortThatCannotBeUsedIsRefusedWithTheReason(t *testing.T) {
 	refused(options, "merger-1", "holds the data of merger-0")
 	os.WriteFile(filepath.Join(options.Dir, ownerFile), first.folder.format1OwnerText(), 0o600)
 	refused(options, "merger-0", "an older version wrote it in format 1")
-	os.WriteFile(filepath.Join(options.Dir, "format-6"), nil, 0o600)
-	refused(options, "merger-0", "format 6")
+	os.WriteFile(filepath.Join(options.Dir, "format-7"), nil, 0o600)
+	refused(options, "merger-0", "format 7")
 }
 
 func TestAFolderOfFormat2KeepsItsClusterAndIsClosedToOlderVersions(t *testing.T) {
@@ -50,7 +50,7 @@ func TestAFolderOfFormat2KeepsItsClusterAndIsClosedToOlderVersions(t *testing.T)
 	if f.Cluster != "ours" {
 		t.Errorf("it belongs to the cluster %q", f.Cluster)
 	}
-	if _, err := os.Stat(filepath.Join(dir, "format-5")); err != nil {
+	if _, err := os.Stat(filepath.Join(dir, "format-6")); err != nil {
 		t.Error(err)
 	}
 }
