@@ -192,7 +192,7 @@ func (c *Coordinator) Receive(now node.Now, from string, m wire.Message) {
 		}
 	case *wire.DirectoryRequest:
 		if c.leader != nil {
-			c.env.Send(from, &wire.DirectoryReply{Directory: c.leader.state.Directory(m.Groups)})
+			c.env.Send(from, &wire.DirectoryReply{Directory: c.leader.directory(now, m.Groups)})
 		}
 	case *wire.TokensRequest:
 		c.describeTokens(from, m)

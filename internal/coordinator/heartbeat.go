@@ -2,6 +2,8 @@ package coordinator
 
 import (
 	"github.com/gridline/gridline/internal/coordinator/nodes"
+	"github.com/gridline/gridline/internal/limits"
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -43,6 +45,7 @@ func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 	}
 	known := l.state.Knows(h.Revision)
 	ready := l.recallGroups(now, m, h)
+	l.gatewayRecalled = l.gatewayRecalled || ready && m.Role == view.Gateway
 	if m.Role == view.Station {
 		l.groups.NoteOverruns(m.Station, h)
 	}
@@ -86,7 +89,7 @@ func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 
 // recallGroups handles a node whose view has changes that etcd has lost, as after a restore from an old copy. That view will be
 // replaced. But it may be the only record of a group's newest log, so the node is first asked for its rows about groups.
-// A gateway adds its queries and records.
+// A gateway adds its nodes, queries and records.
 // It reports whether the node may be sent a view yet.
 func (l *leader) recallGroups(now node.Now, m *nodes.Member, h *wire.Heartbeat) bool {
 	lost := h.SavedRevision
@@ -111,6 +114,14 @@ func (l *leader) recallGroups(now node.Now, m *nodes.Member, h *wire.Heartbeat) 
 		l.lostView = h.Catalog
 	}
 	return true
+}
+
+// directory replies to a station's lookup. It calls none forgotten until the gateways have had their chance to show that one came back.
+func (l *leader) directory(now node.Now, groups []city.StationID) view.Directory {
+	if !l.gatewayRecalled || now.Mono-l.registry.Started <= limits.NodeTimeout || l.lostView != nil || l.salvaging && l.committing {
+		return l.state.View.LookUpAll(groups)
+	}
+	return l.state.Directory(groups)
 }
 
 // announceHolder tells a process that it now holds a name that another held. What was sent to the old process, or by it,

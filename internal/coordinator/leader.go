@@ -48,7 +48,9 @@ type leader struct {
 	claims    stationClaims
 	strays    strays
 
-	lostView *view.Update // the newest that a gateway has sent back, until its changes are in a batch
+	lostView        *view.Update // the newest that a gateway has sent back, until its changes are in a batch
+	salvaging       bool         // the last batch took changes from such a view
+	gatewayRecalled bool         // some gateway has sent back its view in this term, or has none that is lost
 
 	committing  bool     // a commit is in flight
 	mustConfirm bool     // the term may be over, so no view is published until a commit has succeeded
@@ -167,8 +169,7 @@ func (l *leader) startCommit(now node.Now) (wake time.Duration) {
 		l.mustConfirm = true
 		l.groups.RestoreRecalled(now, b)
 	}
-	salvaging := l.lostView != nil
-	if salvaging {
+	if l.salvaging = l.lostView != nil; l.salvaging {
 		l.state.Salvage(b, l.lostView)
 		l.lostView = nil
 	}
@@ -176,14 +177,14 @@ func (l *leader) startCommit(now node.Now) (wake time.Duration) {
 		l.registry.Admit(now, b, l.groups.AdmitEmpty)
 		l.groups.NoteRelocations(b)
 	}
-	if l.decisionsDue && !salvaging {
+	if l.decisionsDue && !l.salvaging {
 		l.decisionsDue = false
 		l.decide(now, b)
 	}
 	if l.planner.Due() <= now.Mono {
 		b.Plan = l.planner.Replan(now.Mono)
 	}
-	if serving && !salvaging {
+	if serving && !l.salvaging {
 		l.queue.takeBatch(func(r *control.Request) *control.Reply { return l.serve(now, b, r) })
 	}
 	l.groups.Finish(now, b, l.clockKnown(now))

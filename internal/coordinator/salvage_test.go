@@ -151,6 +151,41 @@ func TestWhatIsDeletedWhileItIsLostIsNotTakenBack(t *testing.T) {
 	}
 }
 
+func TestOnlyAViewThatShowsAStationsReturnTakesAwayItsTombstone(t *testing.T) {
+	for _, story := range []string{"it came back", "it is forgotten again", "the gateway missed that it was forgotten"} {
+		w := bootstrappedCluster(t, 3)
+		forget := func() { w.expect(nil, control.Request{Forget: new("station-9")}) }
+		join := func() {
+			w.startStation(9)
+			w.Run(time.Second)
+			w.kill("station-9")
+			w.Run(5 * time.Second)
+		}
+		if story == "the gateway missed that it was forgotten" {
+			backup := maps.Clone(w.store.Rows)
+			join()
+			heal := w.cut(sim.Around("gateway-0"))
+			w.losesCommits(backup)
+			forget()
+			heal()
+		} else {
+			forget()
+			backup := maps.Clone(w.store.Rows)
+			join()
+			heal := w.cut(sim.Around("gateway-0"))
+			if w.losesCommits(backup); story == "it is forgotten again" {
+				forget()
+			}
+			heal()
+		}
+		w.expectViewsInSync()
+		w.elect("coordinator-1")
+		if forgotten := w.leader.coordinator.leader.state.Forgotten("station-9"); forgotten != (story != "it came back") {
+			t.Errorf("%s, and whether it has a tombstone is %v", story, forgotten)
+		}
+	}
+}
+
 // The store forgets old terms, and then knows such a gateway's view no better than a lost one.
 func TestAGatewayThatHasMissedManyTermsUndoesNothing(t *testing.T) {
 	for _, terms := range [][2]int{{0, 1}, {0, 16}, {0, 17}, {2, 15}, {2, 16}, {2, 17}} {

@@ -73,14 +73,19 @@ The first fixes of the last two believed any view that lacked the station. A lea
 So only a tombstone now shows that a station is forgotten, and not a reply or a full view that merely lacks it. The store already kept those, for the last 4,096 nodes, so stations that earlier versions forgot have one too.
 `forget` also writes one for a station that is not listed.
 
-It is still wrongly 1 if a station was forgotten and came back under its name, and the coordinators go on from disks of the time between. They then have the tombstone of its earlier life.
-`TestCoordinatorsThatLostAForgottenStationsReturnDoNotHideWhatThatStrands` is expected to fail. Left to try: log each feeder's incarnation and keep it in the tombstone, which changes both formats. A new id for the station avoids the case.
+It was still wrongly 1 if a station was forgotten and came back under its name, and the coordinators went on from disks of the time between. They then had the tombstone of its earlier life.
+So a gateway now sends back its nodes with its lost queries, and a tombstone is deleted if that view had been through it and lists the node all the same.
+A new leader calls no station forgotten until it has heard a gateway, and the others have had 3.5 s.
+
+That does not help if the gateways that are heard by then have all missed the return.
+`TestALostReturnThatEveryGatewayHasMissedDoesNotHideWhatTheStationStrands` is expected to fail. Left to try: log each feeder's incarnation and keep it in the tombstone, which changes both formats. A new id for the station avoids the case.
 
 **Cost.**
 
 - `observed` errs low: for up to ten seconds when a silent station's senders have moved, when traffic falls just as a station dies, and on an empty road while a station that has fed it is dead and not replaced.
   "Just as" reaches back by the grace, since senders may lag by that much.
 - A dead station whose join the coordinators have lost is never replaced, and the status does not list it. `observed` is low for it until it or the traffic is back, or it is forgotten by name. The coordinators' directory has a new field.
+- A group's leader that has to ask whether a station is forgotten gets no such answer in the first 3.5 s of a coordinator's term, nor before a gateway has reported in it. `observed` stays low meanwhile.
 - Up to six empty messages after a router's last reading for a group. A prompt in each round to an absent station, and up to two lookups a second while a distant one is absent. A group with no readings prompts each station that has ever fed it every ten seconds or so, under any leader, and asks all its mergers about the distant ones each time.
 - One or two small log entries for each second in which readings are shed or a station is silent or absent, even if nothing is missing.
 - Two new kinds of log entry, and their fields in snapshots. Programs before 0.4.0 cannot read the first, and those before 0.6.0 the second, which is written whenever the list changes.
@@ -93,5 +98,6 @@ It is still wrongly 1 if a station was forgotten and came back under its name, a
 | The leader changes | `TestStrandedSendersStayUnobservedThroughAChangeOfLeader`, `TestStrandedSendersStayUnobservedThroughTwoChangesOfLeader`, `TestSendersAreUnobservedIfTheirStationDiesTogetherWithTheLeader`, `TestStrandedSendersStayUnobservedInASuccessorLog` |
 | A polled feed | `TestAFeedIsUnobservedIfItsStationDiesBetweenTwoPolls`, `TestAPolledFeedIsUnobservedHoweverItsStationIsLost`, `TestAPolledFeedIsUnobservedIfItsStationDiesLongAfterAChangeOfLeader`, `TestAStrandedPolledFeedStaysUnobservedThroughAChangeOfLeader`, `TestAPolledFeedWhoseDistantStationDiesIsUnobserved` |
 | Nothing is lost | `TestSendersThatStopLeaveAllObserved`, `TestARoadThatNeverHadReadingsIsObservedAfterItsLeaderHasDied` |
-| A distant or new station, in internal/lab/sim | `TestWhatADistantStationStrandsIsUnobservedUntilItIsBackOrReplaced`, `TestARoadThatLostAllItsSendersIsUnobservedUntilTheirDistantStationIsForgotten`, `TestARoadIsObservedIfItsSendersStationIsForgottenWhileItHasNoLeader`, `TestARoadIsObservedOnceASpareThatFedItAndNeverHadAGroupIsForgotten`, `TestAMergerThatHasNotHeardOfANewStationDoesNotHideWhatThatStrands`, `TestALeaderThatHasNotHeardOfANewStationDoesNotHideWhatThatStrands`, `TestALeaderThatHasNotHeardOfANewStationDoesNotTakeItToBeReplaced`, `TestAMergerThatMissedAStationsFirstJoinDoesNotHideWhatThatStrands`, `TestCoordinatorsThatLostAStationsJoinDoNotHideWhatThatStrands` |
+| A distant or new station, in internal/lab/sim | `TestWhatADistantStationStrandsIsUnobservedUntilItIsBackOrReplaced`, `TestARoadThatLostAllItsSendersIsUnobservedUntilTheirDistantStationIsForgotten`, `TestARoadIsObservedIfItsSendersStationIsForgottenWhileItHasNoLeader`, `TestARoadIsObservedOnceASpareThatFedItAndNeverHadAGroupIsForgotten`, `TestAMergerThatHasNotHeardOfANewStationDoesNotHideWhatThatStrands`, `TestALeaderThatHasNotHeardOfANewStationDoesNotHideWhatThatStrands`, `TestALeaderThatHasNotHeardOfANewStationDoesNotTakeItToBeReplaced`, `TestAMergerThatMissedAStationsFirstJoinDoesNotHideWhatThatStrands`, `TestCoordinatorsThatLostAStationsJoinDoNotHideWhatThatStrands`, `TestARoadIsObservedIfItsLeaderGetsAWholeViewAfterTheSendersStationIsForgotten` |
+| A lost return | `TestCoordinatorsThatLostAForgottenStationsReturnDoNotHideWhatThatStrands` and `TestALostReturnInASmallCityHidesNothingWhileTheGatewaysAreDown` in internal/lab/sim, `TestOnlyAViewThatShowsAStationsReturnTakesAwayItsTombstone` in internal/coordinator |
 | JSON, in internal/station/ingest | `TestTheStationIsToldOfJSONThatIsRefusedUnread`, `TestTheStationIsToldOfAnMQTTPacketThatIsRefusedUnread`, `TestATokenPaysForTheWholeOfABodyThatItOnlyAnnounces` |

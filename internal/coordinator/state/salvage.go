@@ -26,6 +26,7 @@ type salvage struct {
 
 // Salvage adds to b the standing queries, records and removals of a gateway's view that the store has lost. No other query or record may be in b.
 // A token is only ever removed, since it may have been revoked after that view.
+// A node that has come back loses its tombstone. Its row is not taken, since it writes that again if it is running.
 func (s *State) Salvage(b *Batch, lost *view.Update) {
 	earlier := s.head.Salvage
 	shared, related := s.lastShared(lost)
@@ -35,6 +36,12 @@ func (s *State) Salvage(b *Batch, lost *view.Update) {
 	b.head.Salvage = salvage{lost.Revision, append(slices.Clone(earlier.Commits[max(0, len(earlier.Commits)-keptSalvages+1):]), b.Revision)}
 	untouched := func(t Topic, id string) bool {
 		return !s.MayHaveChanged(t, id, shared) || slices.Contains(earlier.Commits, s.RevisionOf(t, id))
+	}
+	b.returned = map[string]bool{}
+	for name := range lost.Nodes.Put {
+		if s.Forgotten(name) && s.RevisionOf(NodeTopic, name) <= shared {
+			b.returned[name] = true
+		}
 	}
 	for _, id := range keysOfBoth(s.View.Queries, lost.Queries.Put) {
 		switch q, has := lost.Queries.Put[id]; {

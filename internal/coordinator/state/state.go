@@ -153,8 +153,9 @@ func (h *history) last() int64 {
 // A Batch is the changes of one commit.
 type Batch struct {
 	view.Update
-	head    head
-	expired [topics][]string // the ids of tombstones to delete
+	head     head
+	expired  [topics][]string // the ids of tombstones to delete
+	returned map[string]bool  // the forgotten nodes that came back in lost commits
 }
 
 // NewBatch returns an empty batch for the next revision.
@@ -162,17 +163,19 @@ func (s *State) NewBatch() *Batch {
 	return &Batch{Update: view.Update{Since: -1, Revision: s.View.Revision + 1}, head: s.head}
 }
 
-// ExpireTombstones makes a batch delete the oldest tombstones of any topic that has too many.
+// ExpireTombstones makes a batch delete the oldest tombstones of any topic that has too many, and those of nodes that have come back.
 func (s *State) ExpireTombstones(b *Batch) {
 	for t := range topics {
 		h := &s.history[t]
-		if h.tombstones < KeptTombstones*5/4 {
+		tooMany := h.tombstones >= KeptTombstones*5/4
+		if !tooMany && (t != NodeTopic || len(b.returned) == 0) {
 			continue
 		}
 		rewritten := map[string]bool{}
 		tables[t].each(&b.Update, func(id string, _ any) { rewritten[id] = true })
 		for _, c := range h.changes {
-			if c.Removed && h.newest[c.Id] == c && !rewritten[c.Id] && h.tombstones-len(b.expired[t]) > KeptTombstones {
+			due := tooMany && h.tombstones-len(b.expired[t]) > KeptTombstones || t == NodeTopic && b.returned[c.Id]
+			if due && c.Removed && h.newest[c.Id] == c && !rewritten[c.Id] {
 				b.expired[t] = append(b.expired[t], c.Id)
 				b.head.Horizons[t] = max(b.head.Horizons[t], c.Revision)
 			}

@@ -187,6 +187,27 @@ func TestARoadIsObservedIfItsSendersStationIsForgottenWhileItHasNoLeader(t *test
 	})
 }
 
+// The leader's view is of a term that is lost, so it is replaced by a whole one, which merely lacks the station.
+func TestARoadIsObservedIfItsLeaderGetsAWholeViewAfterTheSendersStationIsForgotten(t *testing.T) {
+	t.Parallel()
+	checkOneSeed(t, func(c *cluster) {
+		r := c.roadOfASmallCity()
+		feeder := r.addFeeder()
+		feeder.Kill()
+		r.expect(false, 10*s, r.replaceAfter+20*s)
+		backup := maps.Clone(r.store.Rows)
+		r.putStoreBack(backup)
+		r.Run(15 * s)
+		heal := r.Impair(r.linksToCoordinators(names(r.leader)), sim.Conditions{Cut: true})
+		r.putStoreBack(backup)
+		r.Run(10 * s)
+		r.forget([]*machine{feeder})
+		r.Run(3 * s)
+		heal()
+		r.expect(true, 10*s, 10*s)
+	})
+}
+
 func TestAMergerThatHasNotHeardOfANewStationDoesNotHideWhatThatStrands(t *testing.T) {
 	t.Parallel()
 	checkRoads(t, func(r *road) {
@@ -257,21 +278,52 @@ func TestCoordinatorsThatLostAStationsJoinDoNotHideWhatThatStrands(t *testing.T)
 // The coordinators have the tombstone of the station's earlier life.
 func TestCoordinatorsThatLostAForgottenStationsReturnDoNotHideWhatThatStrands(t *testing.T) {
 	t.Parallel()
+	checkRoads(t, func(r *road) { r.loseAReturn(func() {}) })
+}
+
+func TestALostReturnInASmallCityHidesNothingWhileTheGatewaysAreDown(t *testing.T) {
+	t.Parallel()
+	checkOneSeed(t, func(c *cluster) {
+		r := c.roadOfASmallCity()
+		stations := c.all(view.Station)
+		r.distant = stations[len(stations)-1]
+		r.loseAReturn(func() {
+			for _, m := range r.all(view.Gateway) {
+				r.After(44*s, func() { r.inject(crash, m, 15*s) })
+			}
+		})
+	})
+}
+
+func TestALostReturnThatEveryGatewayHasMissedDoesNotHideWhatTheStationStrands(t *testing.T) {
+	t.Parallel()
 	known.Bug(t, "paused-station-looked-like-empty-roads")
 	checkRoads(t, func(r *road) {
-		r.distant.Kill()
-		r.Run(r.replaceAfter + 20*s)
-		r.forget([]*machine{r.distant})
-		r.Run(5 * s)
-		backup := maps.Clone(r.store.Rows)
-		r.start(r.distant)
-		r.Every(100*ms, func() { r.feed(r.distant, 3) })
-		r.expect(true, 25*s, 5*s)
-		r.distant.Kill()
-		r.expect(false, 10*s, 5*s)
-		r.putStoreBack(backup)
-		r.expect(false, 10*s, 30*s)
+		r.loseAReturn(func() {
+			for _, m := range r.all(view.Gateway) {
+				r.After(45*s, r.Impair(r.linksToCoordinators(names(m)), sim.Conditions{Cut: true}))
+			}
+		})
 	})
+}
+
+// loseAReturn has the distant station forgotten. It comes back, feeds the road, and dies, and the store goes back to before its return.
+func (r *road) loseAReturn(beforeReturn func()) {
+	r.distant.Kill()
+	r.Run(r.replaceAfter + 20*s)
+	r.forget([]*machine{r.distant})
+	r.Run(5 * s)
+	backup := maps.Clone(r.store.Rows)
+	beforeReturn()
+	r.start(r.distant)
+	r.Every(100*ms, func() { r.feed(r.distant, 3) })
+	r.expect(true, 25*s, 5*s)
+	r.distant.Kill()
+	r.expect(false, 10*s, 5*s)
+	r.putStoreBack(backup)
+	r.expect(false, 10*s, 30*s)
+	r.forget([]*machine{r.distant})
+	r.expect(true, 10*s, 10*s)
 }
 
 func (c *cluster) putStoreBack(backup map[string][]byte) {

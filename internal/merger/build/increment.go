@@ -44,7 +44,7 @@ func (c Config) limits(slack time.Duration, urgent bool) pane.Limits {
 type Increment struct {
 	Pending *pending.Second
 	pending.Data
-	Queries []*query.State // in order of key
+	Queries []*query.State // in order of key, if the second is live
 	Results []Result       // one for each query
 	Timed   bool           // its time counts as the queries' work, unlike that of backfill
 

@@ -192,7 +192,7 @@ func (a *Attached) newestGroups() map[city.StationID]view.Group {
 	return a.view.Groups
 }
 
-// newestCatalog returns a gateway's queries and records, from the same view as newestGroups.
+// newestCatalog returns a gateway's nodes, queries and records, from the same view as newestGroups.
 func (a *Attached) newestCatalog() *view.Update {
 	if a.registration.Self.Role != view.Gateway {
 		return nil
@@ -201,7 +201,7 @@ func (a *Attached) newestCatalog() *view.Update {
 	if saved := a.offline.saved; saved != nil && saved.Revision > a.view.Revision {
 		newest = saved
 	}
-	return (&view.Update{Revision: newest.Revision, Queries: newest.Queries, Records: newest.Records}).Clone()
+	return (&view.Update{Revision: newest.Revision, Nodes: newest.Nodes, Queries: newest.Queries, Records: newest.Records}).Clone()
 }
 
 // describeLogs answers another station's request.

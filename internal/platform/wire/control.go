@@ -44,7 +44,7 @@ type Heartbeat struct {
 	LastSeals []CommitNote  `cbor:",omitempty"` // of a witness: its last notes of logs that have fallen silent, while their rows lag
 
 	Groups  map[city.StationID]view.Group `cbor:",omitempty"` // the rows of its view, in reply to WantGroups
-	Catalog *view.Update                  `cbor:",omitempty"` // with Groups, from a gateway: the revision, queries and records of that view
+	Catalog *view.Update                  `cbor:",omitempty"` // with Groups, from a gateway: the revision, nodes, queries and records of that view
 
 	Run         uint64 `cbor:",omitempty"` // of the process, as in its Node
 	Incarnation int64  `cbor:",omitempty"` // 0 until it has been given its name
