@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/coordinator/nodes"
-	"github.com/gridline/gridline/internal/coordinator/state"
-	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -20,35 +18,16 @@ const (
 	maxLoneLead = 256 * view.TermGap
 	// recallGap is the least time between two lost views of one station, since each holds back everybody's updates for a commit.
 	recallGap = 3 * time.Second
-	// unsignedRowsFor is how long members have to give back a group's unsigned row, once the store's has been signed.
-	unsignedRowsFor = 10 * time.Minute
 )
 
 // stationClaims is what stations have said in this term about views that the store does not know.
 type stationClaims struct {
 	ahead      map[string]int64 // the last revision of each that has been ahead of the store
 	nextRecall map[string]time.Duration
-
-	firstWrites map[city.StationID]firstWrite // by group
-}
-
-// A firstWrite is a term's first of a group's row.
-type firstWrite struct {
-	at       time.Duration
-	replaced view.Group
 }
 
 func newStationClaims() stationClaims {
-	return stationClaims{map[string]int64{}, map[string]time.Duration{}, map[city.StationID]firstWrite{}}
-}
-
-// noteWrites remembers the rows that b is the term's first batch to replace.
-func (c stationClaims) noteWrites(now node.Now, v *view.View, b *state.Batch) {
-	for id := range b.Groups.Put {
-		if _, written := c.firstWrites[id]; !written {
-			c.firstWrites[id] = firstWrite{now.Mono, v.Groups[id]}
-		}
-	}
+	return stationClaims{map[string]int64{}, map[string]time.Duration{}}
 }
 
 // believe returns how much of a node's revision the leader must skip, given its own. Revisions never come down again,

@@ -13,6 +13,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/trust"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
@@ -300,12 +301,17 @@ func TestOneWitnessCanNeitherVetoARequestNorExhaustTheGenerations(t *testing.T) 
 // signingCluster has a leader that signs, as with TLS.
 func signingCluster(t *testing.T) *simCluster {
 	w := bootstrappedCluster(t, 6)
-	w.notary = notary.Of("coordinator-1")
+	w.signWith(notary.Of("coordinator-1"))
+	return w
+}
+
+// signWith starts a leader that has a new notary.
+func (w *simCluster) signWith(n trust.Notary) {
+	w.notary = n
 	w.kill("coordinator-1")
 	w.startCoordinator("coordinator-1", w.city)
 	w.elect("coordinator-1")
 	w.Run(10 * time.Second)
-	return w
 }
 
 func TestOneStationProvesItsRevisionToCoordinatorsThatHaveNoLeader(t *testing.T) {

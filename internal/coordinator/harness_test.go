@@ -30,8 +30,9 @@ type simCluster struct {
 	mergerRoom    *wire.MergerRoom // what every merger reports
 	gatewayMemory int              // and every gateway
 
-	coordinatorsMachine string       // where the next coordinator is started
-	notary              trust.Notary // and what it signs with
+	coordinatorsMachine string        // where the next coordinator is started
+	notary              trust.Notary  // and what it signs with
+	replaceAfter        time.Duration // and how long it waits for a silent node
 
 	testing.TB
 	*sim.World
@@ -57,7 +58,7 @@ func testCity(t testing.TB, stations int) *city.City {
 
 // newSimCluster has coordinators, of which the first leads, and nothing else.
 func newSimCluster(t testing.TB, stations int) *simCluster {
-	w := &simCluster{TB: t, World: sim.New(2), city: testCity(t, stations), hosts: map[string]*host{}}
+	w := &simCluster{TB: t, World: sim.New(2), city: testCity(t, stations), hosts: map[string]*host{}, replaceAfter: 30 * time.Second}
 	w.Tap = func(_, to string, m wire.Message) {
 		if b, ok := m.(*wire.ViewUpdate); ok && b.Update != nil {
 			if w.hosts[to].updates++; b.Update.Since == 0 {
@@ -114,7 +115,7 @@ func (w *simCluster) startCoordinator(name string, c *city.City) {
 	h.Start(func(env node.Env) node.Logic {
 		h.coordinator = New(Config{
 			Self: view.Node{Name: name, Role: view.Coordinator, HTTP: "http://" + name, Machine: w.coordinatorsMachine, Run: uint64(h.Starts())}, City: c, ClusterID: "bootstrapped by " + name,
-			Log: slog.New(slog.DiscardHandler), Plan: plan.Settings{Mode: plan.Full, ErrorBudget: 0.5}, ReplaceAfter: 30 * time.Second, BootstrapAfter: time.Minute,
+			Log: slog.New(slog.DiscardHandler), Plan: plan.Settings{Mode: plan.Full, ErrorBudget: 0.5}, ReplaceAfter: w.replaceAfter, BootstrapAfter: time.Minute,
 			Notary: w.notary,
 		}, env)
 		return h.coordinator

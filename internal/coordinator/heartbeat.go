@@ -109,7 +109,7 @@ func (l *leader) recallGroups(now node.Now, m *nodes.Member, h *wire.Heartbeat) 
 	}
 	l.config.Log.Warn("a node has a view that the store does not know", "name", m.Name, "revision", lost)
 	l.groups.NoteRecalledDestinations(h.Groups, l.provesDestinations)
-	l.groups.NoteRecalled(now, m, lost, h.Groups, rowProofs{l, now})
+	l.groups.NoteRecalled(now, m, lost, h.Groups, rowProofs{l})
 	if m.Role == view.Gateway && h.Catalog != nil && (l.lostView == nil || h.Catalog.Revision > l.lostView.Revision) {
 		l.lostView = h.Catalog
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
@@ -84,5 +85,27 @@ func TestOneMemberAddsNoJumpFromBeforeANewLogBegan(t *testing.T) {
 		if jumps := w.view().Groups[0].Jumps; slices.ContainsFunc(jumps, func(j view.LogJump) bool { return j.Jump.From < first }) {
 			t.Errorf("%s: a log that began at %d has the jumps %v", name, first, jumps)
 		}
+	}
+}
+
+func TestOneMemberCannotMakeARowTooLargeByItsDoubts(t *testing.T) {
+	const limit = 16384
+	w := signedCluster(t)
+	w.kill("merger-0") // a witness, for which the row keeps its jumps
+	w.Run(10 * time.Second)
+	row := w.view().Groups[5]
+	for s := range reading.Second(limit - 1) {
+		row.Jumps = append(row.Jumps, view.LogJump{Jump: view.Jump{From: s, Through: s}})
+	}
+	w.recall(w.signed(5, row))
+	for _, member := range row.Members {
+		w.hosts[member.Name()].role.editLoad = func(r *wire.GroupLoad) {
+			if r.Voting = member == 5; r.Voting {
+				r.Committed, r.Doubted = uint64(r.Sealed), []view.Jump{{From: r.Sealed - 1, Through: r.Sealed - 1}}
+			}
+		}
+	}
+	if w.Run(time.Minute); len(w.view().Groups[5].Jumps) != limit {
+		t.Errorf("the row has %d jumps", len(w.view().Groups[5].Jumps))
 	}
 }

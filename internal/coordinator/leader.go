@@ -243,7 +243,6 @@ func (l *leader) commit(started node.Now, b *state.Batch) {
 	}
 	if writes {
 		l.state.ExpireTombstones(b)
-		l.claims.noteWrites(started, &l.state.View, b)
 		l.signRows(b)
 		l.signTokens(b)
 	}

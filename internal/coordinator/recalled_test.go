@@ -11,6 +11,7 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/trust"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
@@ -84,6 +85,26 @@ func signedCluster(t *testing.T) *simCluster {
 	return w
 }
 
+// upgradeWithout begins to sign with a notary while a station is away, and lets group 5's row be written for a quarter of an hour.
+func (w *simCluster) upgradeWithout(away city.StationID, n trust.Notary) {
+	w.kill(away.Name())
+	w.replaceAfter = time.Hour
+	w.signWith(n)
+	for _, member := range w.view().Groups[5].Members {
+		w.hosts[member.Name()].role.editLoad = func(r *wire.GroupLoad) { r.Committed = uint64(w.Elapsed().Seconds()) }
+	}
+	w.Run(15 * time.Minute)
+}
+
+// newAuthority knows none of the signatures that were made before it.
+type newAuthority struct{ notary.Of }
+
+func (a newAuthority) Sign(statement string) []byte { return a.Of.Sign("anew " + statement) }
+
+func (a newAuthority) Signer(statement string, signature []byte) string {
+	return a.Of.Signer("anew "+statement, signature)
+}
+
 func withVoidPast(g view.Group) view.Group {
 	g.Void = []view.Span{{From: 1, Through: g.First}}
 	return g
@@ -147,16 +168,16 @@ func TestOneMemberCannotGiveBackASealThatIsFarAhead(t *testing.T) {
 	}
 }
 
-func TestOneMemberGivesBackAnUnsignedRowOnlyJustAfterAnUpgradeOrWithoutTLS(t *testing.T) {
+func TestOneMemberGivesBackAnUnsignedRowOnlyWhileTheStoresIsUnsigned(t *testing.T) {
 	for name, c := range map[string]struct {
 		start func(*testing.T) *simCluster
 		after time.Duration
 		taken bool
 	}{
-		"without TLS":                {func(t *testing.T) *simCluster { return bootstrappedCluster(t, 6) }, unsignedRowsFor, true},
-		"before the row is signed":   {signingCluster, unsignedRowsFor, true},
-		"just after it is signed":    {upgradedCluster, 0, true},
-		"long after it is signed":    {upgradedCluster, unsignedRowsFor, false},
+		"without TLS":                {func(t *testing.T) *simCluster { return bootstrappedCluster(t, 6) }, 10 * time.Minute, true},
+		"before the row is signed":   {signingCluster, 10 * time.Minute, true},
+		"just after it is signed":    {upgradedCluster, 0, false},
+		"long after it is signed":    {upgradedCluster, 10 * time.Minute, false},
 		"in a term that found it so": {signedCluster, 0, false},
 	} {
 		w := c.start(t)
@@ -165,6 +186,26 @@ func TestOneMemberGivesBackAnUnsignedRowOnlyJustAfterAnUpgradeOrWithoutTLS(t *te
 		w.Run(c.after)
 		if got := w.recall(row); (len(got.Void) > 0) != c.taken {
 			t.Errorf("%s: %v is void", name, got.Void)
+		}
+	}
+}
+
+func TestAMemberThatHasBeenAwayGivesBackARowFromBeforeAnUpgradeOrANewAuthority(t *testing.T) {
+	for name, start := range map[string]func(*testing.T) *simCluster{
+		"an upgrade":      func(t *testing.T) *simCluster { return bootstrappedCluster(t, 6) },
+		"a new authority": signedCluster,
+	} {
+		w := start(t)
+		lost := w.signed(5, withVoidPast(w.view().Groups[5]))
+		w.upgradeWithout(5, newAuthority{"coordinator-1"})
+		w.elect("coordinator-1")
+		w.Run(time.Minute)
+		got := w.recall(lost)
+		if len(got.Void) == 0 {
+			t.Errorf("after %s, the void seconds are lost", name)
+		}
+		if got.Void = []view.Span{{From: 1, Through: w.Second()}}; w.recall(got).IsVoid(w.Second() - 60) {
+			t.Errorf("after %s, a second unsigned row is believed too", name)
 		}
 	}
 }
@@ -181,7 +222,8 @@ func TestTwoStationsGiveBackAnUnsignedRowAtAnyTime(t *testing.T) {
 }
 
 func TestUnsignedRowsCannotMakeARowTooLargeToWrite(t *testing.T) {
-	w := upgradedCluster(t)
+	w := bootstrappedCluster(t, 6)
+	w.upgradeWithout(w.view().Groups[5].Members[1], notary.Of("coordinator-1"))
 	w.kill("merger-0") // a witness, for which the row keeps its jumps
 	w.Run(10 * time.Second)
 	for round := range reading.Second(20) {
@@ -198,20 +240,29 @@ func TestUnsignedRowsCannotMakeARowTooLargeToWrite(t *testing.T) {
 	}
 }
 
-func TestAStolenMemberCannotRecallAFalseRowJustAfterAnUpgrade(t *testing.T) {
+func TestAStolenMemberCannotRecallAFalseRowWhileAPeerHasBeenAwaySinceAnUpgrade(t *testing.T) {
 	known.Bug(t, "a-stolen-member-recalled-a-false-row")
+	w := bootstrappedCluster(t, 6)
+	w.upgradeWithout(w.view().Groups[5].Members[1], notary.Of("coordinator-1"))
+	if got := w.recall(withVoidPast(w.view().Groups[5])); len(got.Void) > 0 {
+		t.Errorf("%v is void", got.Void)
+	}
+}
+
+func TestAStolenMemberCannotRecallAFalseRowJustAfterAnUpgrade(t *testing.T) {
 	w := upgradedCluster(t)
 	if got := w.recall(withVoidPast(w.view().Groups[5])); len(got.Void) > 0 {
 		t.Errorf("%v is void", got.Void)
 	}
 }
 
+// The member has been heard since the upgrade, and is then started on an old copy of its folder.
 func TestOneMemberGivesBackAnUnsignedRowLongAfterAnUpgrade(t *testing.T) {
 	known.Bug(t, "a-stolen-member-recalled-a-false-row")
 	w := signingCluster(t)
 	row := withVoidPast(w.view().Groups[5])
 	w.hosts["station-5"].role.editLoad = func(r *wire.GroupLoad) { r.Committed = 1 }
-	w.Run(unsignedRowsFor + time.Minute)
+	w.Run(11 * time.Minute)
 	if got := w.recall(row); len(got.Void) == 0 {
 		t.Error("the void seconds are lost")
 	}

@@ -8,7 +8,6 @@ import (
 	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
-	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/trust"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
@@ -75,9 +74,17 @@ func (l *leader) signRows(b *state.Batch) {
 		if len(row.Destinations) > 0 && !l.provesDestinations(id, row) {
 			row.DestinationsSignature = l.config.Notary.Sign(row.DestinationsStatement(cluster, id))
 		}
-		row.RowSignature = l.config.Notary.Sign(row.RowStatement(cluster, id))
+		if row.RowSignature = nil; !l.awaitsUnsignedRow(id) {
+			row.RowSignature = l.config.Notary.Sign(row.RowStatement(cluster, id))
+		}
 		b.Groups.Put[id] = row
 	}
+}
+
+// awaitsUnsignedRow reports whether a member that has been away may yet give back a row from an earlier version or a former authority.
+// The store's stays unsigned until then, and so tells later leaders too.
+func (l *leader) awaitsUnsignedRow(id city.StationID) bool {
+	return !l.groups.HasHeardVoters(id) && rowProofs{l}.MayBeUnsigned(id)
 }
 
 // provesDestinations reports whether a coordinator has signed a row's destinations, or none signs any.
@@ -86,11 +93,8 @@ func (l *leader) provesDestinations(id city.StationID, row view.Group) bool {
 	return notary == nil || trust.RoleOf(notary.Signer(row.DestinationsStatement(l.state.View.Cluster.ID, id), row.DestinationsSignature)) == view.Coordinator
 }
 
-// rowProofs checks the rows that a node gives back at one moment. It implements groups.Proofs.
-type rowProofs struct {
-	*leader
-	now node.Now
-}
+// rowProofs checks the rows that a node gives back. It implements groups.Proofs.
+type rowProofs struct{ *leader }
 
 // Signed reports whether a coordinator has signed a row, or none signs any.
 func (p rowProofs) Signed(id city.StationID, row view.Group) bool {
@@ -98,15 +102,9 @@ func (p rowProofs) Signed(id city.StationID, row view.Group) bool {
 	return notary == nil || trust.RoleOf(notary.Signer(row.RowStatement(p.state.View.Cluster.ID, id), row.RowSignature)) == view.Coordinator
 }
 
-// MayBeUnsigned reports whether the store's own row is from an earlier version or a former authority, or was until lately.
+// MayBeUnsigned reports whether the store's own row is unsigned, or signed under a former authority.
 func (p rowProofs) MayBeUnsigned(id city.StationID) bool {
 	row := p.state.View.Groups[id]
-	if first, written := p.claims.firstWrites[id]; written {
-		if p.now.Mono-first.at > unsignedRowsFor {
-			return false
-		}
-		row = first.replaced
-	}
 	return len(row.Members) > 0 && !p.Signed(id, row)
 }
 

@@ -344,6 +344,9 @@ func TestAStolenMemberCannotEndALogLongAgoOrFarAhead(t *testing.T) {
 			}
 		}
 		w.Run(10 * time.Second)
+		if said := w.expect(nil, control.Request{Status: true}).Status.Groups[0].Repair; !strings.Contains(said, "an unlikely end") {
+			t.Error(said)
+		}
 		thief.editLoad = honest
 		w.Run(5 * time.Second)
 		if g := w.view().Groups[0]; g.Epoch == 0 || g.First <= recorded || g.First > w.Second()+30 {

@@ -19,7 +19,9 @@ A search for other ways found five. The thief's reports stretched a lost jump, g
 To sign `Void`, `Vouched` and `Jumps` would not do: false members or a false predecessor make the thief a majority, and a false end of a log lets it report an overrun.
 An older signed row is merged as an honest station's is, and takes away no log, jump or void second. A signed row gives back all its jumps, where 0.6.0 took 1,024.
 
-- An unsigned row needs a second station, unless the store's own row is unsigned, or was until ten minutes ago in this term. It may then bring the row to 1,024 jumps, and 64 KB of all else. Without TLS nothing is signed, and all rows count.
+- An unsigned row needs a second station, unless the store's own row is unsigned. It may then bring the row to 1,024 jumps, and 64 KB of all else. Without TLS nothing is signed, and all rows count.
+- After an upgrade or a change of authority, the store's row stays unsigned until one leader has heard all the log's voters, since each may have an unsigned row to give back.
+  At first they had ten minutes for that, under one leader. An independent review ended that: a member that had been away for longer no longer gave back void seconds, and a thief had ten minutes in every group.
 - A recalled seal that is over five minutes ahead is left out, as a reported one is.
 - A jump is made void only if most members report a lost jump that has all its seconds.
 - One member's report adds no jump from before its log began, and by its doubts none to a row that has 16,384.
@@ -36,13 +38,14 @@ and can also mark a true jump as lost. To the coordinators this looks like two m
 A cure was tried, in which a member leaves out the jumps of a snapshot that it is sent. That stopped the thief. But once two members had lost their disks in turn, a witness no longer showed true old copies, and their wrong history stayed, in 40 of 40 seeds.
 Left to try: jumps that carry the signatures of two members that applied them.
 
-So can a false row, in the ten minutes in which unsigned ones count. To refuse them at once would lose what an honest member has from before the upgrade.
+So can a false row, while the group's are unsigned: for about ten seconds after an upgrade, or until a member that is away returns or is replaced. To refuse them at once would lose what an honest member has from before the upgrade.
 
-**Cost.** With TLS each row has one more signature, of 500 bytes. To sign 400 rows takes the leader about 40 ms more, at the start of a term. It checks one only when a row is given back, in 0.35 ms.
-If the store lost a change before the upgrade or under a former authority, and only one station has it, that station must return within the ten minutes, and under the same leader.
+**Cost.** With TLS each row has one more signature, of 500 bytes. To sign 400 rows takes the leader about 40 ms more, at the start of a term. It checks one, in 0.35 ms, when a row is given back, or is written before all its voters have been heard.
+If the store lost a change before the upgrade or under a former authority, and only one station has it, it stays lost if the row has been signed meanwhile. That station has then been replaced, or has reported with another folder, or was down while both authorities were trusted.
+Its row looks like a thief's. To believe it is to believe every thief for good, which takes no other fault.
 A thief that reports a false end holds up its group's successor until it stops, or is stopped. So does an honest member that alone has a true end, if the log has since been recorded beyond it and no node gives back the row. The status says so.
 If a thief and just one other member report a lost jump, the thief can shorten what is made void. Before, that depended on the order of the members.
 
 **Test.** `TestAStolenMemberCannotRecallThatTheCitysHistoryIsVoid` and the others in internal/lab/sim/falserows_test.go, and those in recalled_test.go and jumps_test.go of internal/coordinator, with `TestAStolenMemberCannotEndALogLongAgoOrFarAhead`.
 `TestAStolenMemberCannotPushOutTheJumpThatShowsOldCopies` and `TestOneMemberGivesBackALostLogAndTheOldSecondsThatAreVoid` fail with the two earlier cures, and `TestSilentMergersShowOldCopiesToMembersThatHaveTheJumpFromASnapshot` with the third.
-`TestAStolenMemberCannotLendAJumpOverTheCitysHistory`, `TestAStolenMemberCannotRecallAFalseRowJustAfterAnUpgrade` and, for the cost, `TestOneMemberGivesBackAnUnsignedRowLongAfterAnUpgrade` are expected to fail.
+`TestAStolenMemberCannotLendAJumpOverTheCitysHistory`, `TestAStolenMemberCannotRecallAFalseRowWhileAPeerHasBeenAwaySinceAnUpgrade` and, for the cost, `TestOneMemberGivesBackAnUnsignedRowLongAfterAnUpgrade` are expected to fail.

@@ -93,6 +93,12 @@ func (gm *Manager) timeByStation(now node.Now, station city.StationID, h *wire.H
 // NoteHeard records that a station's view has no rows that the store lacks, or that it has sent them.
 func (gm *Manager) NoteHeard(station city.StationID) { gm.heard[station] = true }
 
+// HasHeardVoters reports whether that is so of every station that may vote in a group's log.
+func (gm *Manager) HasHeardVoters(id city.StationID) bool {
+	g := gm.View.Groups[id]
+	return !slices.ContainsFunc(slices.Concat(g.Members, g.Leaving), func(s city.StationID) bool { return !gm.heard[s] })
+}
+
 // KnowsBetter reports whether a station alone says that a log has been given up, while too few grantors have been heard to rule that out.
 // It must then keep its view, by which it refuses leases, and must not count as heard.
 func (gm *Manager) KnowsBetter(station city.StationID) bool {
