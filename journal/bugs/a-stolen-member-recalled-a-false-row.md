@@ -36,6 +36,8 @@ Two earlier cures were broken by an independent review:
 **What is left.** A stolen member that sends a peer a snapshot with a false jump has a majority for it, and can still make any of the city's history void. The test waits for a peer that has lost its disk. By the code, a stolen leader can send one at any time,
 and can also mark a true jump as lost. To the coordinators this looks like two members on old copies, which may be of any age.
 A cure was tried, in which a member leaves out the jumps of a snapshot that it is sent. That stopped the thief. But once two members had lost their disks in turn, a witness no longer showed true old copies, and their wrong history stayed, in 40 of 40 seeds.
+Another cure was tried, in which a jump that ends before the coordinators' record counts only if the row already has it. That stopped the test's thief, but not one whose jump ends in the present.
+And true copies that had restarted twice were no longer shown (`TestSilentMergersShowRecentCopiesThatRestartTwice`), each in 4 of 4 seeds. To limit a jump's length would not do either while old ones count, since a thief can send many short ones.
 Left to try: jumps that carry the signatures of two members that applied them.
 
 So can a false row, while the group's are unsigned: for about ten seconds after an upgrade, or until a member that is away returns or is replaced. To refuse them at once would lose what an honest member has from before the upgrade.
