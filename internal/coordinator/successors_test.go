@@ -121,6 +121,24 @@ func TestAnOperatorsWordGivesASuccessorToALogWhoseMemberHasRebooted(t *testing.T
 	}
 }
 
+func TestAnOperatorsWordDoesNotLetAStolenMemberEndALogLongAgo(t *testing.T) {
+	w := stallAfterABoot(t)
+	thief := w.hosts["station-2"].role
+	honest := thief.editLoad
+	thief.editLoad = func(r *wire.GroupLoad) {
+		honest(r)
+		r.End = 1
+	}
+	w.Run(2 * time.Second)
+	replace := control.Request{ReplaceGroup: &control.GroupRef{Group: 1}, EarlierStopped: true}
+	w.expect(control.ErrConflict, replace)
+	thief.editLoad = honest
+	w.Run(2 * time.Second)
+	if g := w.expect(nil, replace).Group; g.First < w.Second() || g.LostAt != 0 {
+		t.Errorf("%+v", g)
+	}
+}
+
 func TestALogWhoseMembersHaveRebootedGoesOnWhenTheLastReturns(t *testing.T) {
 	w := stallAfterABoot(t)
 	w.boot(0)

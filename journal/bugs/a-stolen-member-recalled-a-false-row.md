@@ -25,7 +25,7 @@ An older signed row is merged as an honest station's is, and takes away no log, 
 - A recalled seal that is over five minutes ahead is left out, as a reported one is.
 - A jump is made void only if most members report a lost jump that has all its seconds.
 - One member's report adds no jump from before its log began, and by its doubts none to a row that has 16,384.
-- A successor waits while one member alone reports an end among the log's recorded seconds, or over five minutes after the one that it would be given.
+- A successor waits while one member alone reports an end among the log's recorded seconds, or over five minutes after the one that it would be given. It also does so on an operator's word, which an independent review found to be a way round.
 
 Two earlier cures were broken by an independent review:
 
