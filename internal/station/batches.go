@@ -26,6 +26,9 @@ func (s *Station) OfferWithProgress(now node.Now, readings []reading.Reading, pr
 	s.noteDelay(now)
 	shedding := s.shedding(now)
 	shedding.Old = shedding.Old || s.admission.HasTakenEnoughOld()
+	if s.admission.Flooded() { // Other routers are not asked to do the same, since they would go on for several rounds.
+		shedding = wire.Shedding{Vehicles: reading.Whole, Old: true}
+	}
 	old, shedAgain := s.router.OfferWithProgress(now, readings, shedding, progress, done)
 	if s.admission.NoteOffered(len(readings)-old-shedAgain, old); !shedding.Old {
 		s.admission.NoteOldTaken(old)
@@ -65,6 +68,16 @@ func (s *Station) shedding(now node.Now) wire.Shedding {
 		return wire.Shedding{Vehicles: reading.Whole, Old: true}
 	}
 	return wire.Shedding{Vehicles: s.admission.Shedding(now), Old: s.admission.ShedsOld()}
+}
+
+// usualReadings returns how many readings a second are usually saved in the groups that the station leads.
+func (s *Station) usualReadings() (readings int) {
+	for l := range s.leaders {
+		if !l.log.Stopped() {
+			readings += l.ledger.UsualReadings()
+		}
+	}
+	return readings
 }
 
 func (s *Station) uplinkFull(now node.Now) bool {

@@ -208,6 +208,7 @@ func (m *member) Lead(now node.Now, leading bool) {
 	} else if leading && !m.awaitsBootstrap() {
 		m.leader = newLeader(now, m)
 		s.router.SetLeader(now, m.log.ID, s.name)
+		s.admission.NoteLead(s.usualReadings())
 		for _, f := range m.recent {
 			m.leader.deliver(now, f.encoded)
 		}

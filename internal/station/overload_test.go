@@ -25,8 +25,8 @@ const (
 	usualPerTick = 75
 )
 
-func newSharedLoad(t *testing.T, seed uint64) *sharedLoad {
-	l := &sharedLoad{testCluster: newTestCluster(t, seed), perTick: usualPerTick, offered: map[reading.Second]int{}, saved: map[reading.Second]int{}}
+func newSharedLoad(t *testing.T, seed uint64, adjust ...func(*city.File)) *sharedLoad {
+	l := &sharedLoad{testCluster: newTestCluster(t, seed, adjust...), perTick: usualPerTick, offered: map[reading.Second]int{}, saved: map[reading.Second]int{}}
 	cpu := &sim.CPU{PerTurn: 300 * time.Microsecond, PerByte: time.Microsecond}
 	for _, s := range l.nodes {
 		s.CPU = cpu
@@ -149,7 +149,6 @@ func TestALoadThatFittedBeforeAPeakIsSavedInFullSoonAfterIt(t *testing.T) {
 func TestALoadThatFittedIsSavedInFullSoonAfterAPeakInWhichItsSendersStalled(t *testing.T) {
 	long.Only(t, "it simulates most of a minute of load")
 	t.Parallel()
-	known.Bug(t, "an-overload-outlasted-its-cause")
 	const usual, settling = 115, 5
 	l := newSharedLoad(t, 1)
 	for _, phase := range []struct{ perTick, seconds int }{{usual, 10}, {6 * usual, 15}, {0, 5}, {6 * usual, 1}} {
@@ -163,6 +162,40 @@ func TestALoadThatFittedIsSavedInFullSoonAfterAPeakInWhichItsSendersStalled(t *t
 		if l.saved[second] < l.offered[second]*99/100 {
 			t.Fatalf("%d s after the peak, %d of %d readings were saved", second-ended, l.saved[second], l.offered[second])
 		}
+	}
+}
+
+func TestAReadingThatAPeakLeftUnknownIsSettledWithinTheResendHorizon(t *testing.T) {
+	long.Only(t, "it simulates half a minute of load")
+	t.Parallel()
+	known.Bug(t, "an-overload-outlasted-its-cause")
+	l := newSharedLoad(t, 1, func(f *city.File) { f.ResendHorizonS = 10 })
+	l.Run(6 * time.Second)
+	l.perTick *= 10
+	l.Run(12 * time.Second)
+	l.perTick = usualPerTick
+	l.Run(12 * time.Second)
+	l.stop()
+	unsettled := 0
+	for _, status := range l.statuses {
+		if status == reading.Unknown || status == reading.Expired {
+			unsettled++
+		}
+	}
+	if unsettled > 0 {
+		t.Errorf("the senders never learn whether %d readings were saved", unsettled)
+	}
+}
+
+func TestANewLeaderTakesItsGroupsLoadForItsUsualDemand(t *testing.T) {
+	t.Parallel()
+	const perTick = 25
+	w := newTestCluster(t, 1)
+	w.Every(loadTick, func() { w.nodes[0].offer(w.lot(perTick, w.Millis())...) })
+	w.Run(20 * time.Second)
+	w.depose(0)
+	if usual, want := w.nodes[1].station.admission.UsualDemand(), perTick*int(time.Second/loadTick); usual != want {
+		t.Errorf("its usual demand is %d, and the group's is %d", usual, want)
 	}
 }
 

@@ -57,12 +57,12 @@ Traces of a quarter of the city, with its nodes on two cores, then showed two wa
   One station's had fallen to 4,700 a second when its real 63,000 came back. It took that for a surge, and held its limit at 11,000, while other stations spent the spare cores on old readings.
   A shortage at such a time also cuts the limit to the demand of the moment: from 19,700 to 1,000 in two rounds, at another station.
 - **The senders keep up, and the stations do not.** The cores are never idle in the 30 s after the peak, although the busiest stations shed most of their live readings and few old ones are taken.
-  Those stations' work waits for 0.5 to 4 s, and 10 to 30 M readings end as `unknown`. What takes the cores then is not known.
+  Those stations' work waits for 0.5 to 4 s, and 10 to 30 M readings end as `unknown`. What took the cores then was not known.
   In one short profile, from 5 s after the peak, the ten busiest stations together got only about a fifth of a core. A sixth of that went on remembering which readings they had shed (`shedSet`).
 
-A second try mended the first of these. The usual demand did not fall during a shortage, or while old readings outnumbered live ones. It was a plain mean over a station's first rounds.
-And a limit that had fallen while senders were behind went back to its first value in the next calm round. With that, the three tests that are expected to fail passed, as did the stations' long tests.
-Six simulated cases were all at 99% or more from 4 s after the peak, where one had needed 16 s. But on real processes it was no better, so it was not kept.
+A second try mended the first of these, and is now part of the fix below. The usual demand did not fall during a shortage, or while old readings outnumbered live ones. It was a plain mean over a station's first rounds.
+And a limit that had fallen while senders were behind went back to its first value in the next calm round. With that, the three tests that were expected to fail passed, as did the stations' long tests.
+Six simulated cases were all at 99% or more from 4 s after the peak, where one had needed 16 s. But on real processes it was no better, so it was not kept then.
 These are all the pairs, each run side by side with `--stations 100 --queries 1250 --node-cores 2`, 500,000 readings a second and a peak of six times that. Other work shared the machine. No answer was wrong.
 
 | pair | senders behind, s | saved 30 s after the peak, %: without, with | `unknown` or `expired`, M: without, with |
@@ -75,11 +75,52 @@ These are all the pairs, each run side by side with `--stations 100 --queries 12
 
 Only the first pair was of the first kind. In four of the five, more readings were left without a final status. Perhaps the higher limits take cores that the stations do not have.
 
-Left to try: to profile all the nodes in the second kind and mend it, and then to repeat this try, first in its earlier form. Also to shed by a quota in each round in place of a share.
+**Cause of the second kind.** Profiles of whole cores, and traces of every station's rounds, showed a loop. On full cores the kernel gives each process an equal share, which is less than the busiest stations need.
 
-**Cost.** Memory for those seconds. The resends that an overload leaves are settled more slowly, so more of them may reach the horizon. Two runs just before this change left 0 and 151,809 `unknown` or `expired`.
+- To remember a shed reading cost several times as much as to shed it. So at six times its load a busy station fell behind its senders, whatever it shed.
+- A station measures its demand by what it reads. One that was offered about 500,000 a second had time to read 90,000, and so, with a limit of 71,000, shed only a fifth. The further behind it was, the less it shed, and what it took ended `unknown`.
+- Its senders' streams timed out, and their backlogs and resends went on after the peak: up to about a million old readings a second, beside 0.5 M live ones.
+- It lost its groups. A small follower took over, saw a busy group's usual 60,000 a second as a surge, and held its limit under 3,100 for as long as it led.
+- The rest followed from late stations. In one profile the mergers, gateways and coordinators went from 32 to 74% of a core, much of it to build late seconds. Reading senders' batches went from 4 to 15%, searching logs from 0 to 6%, and the stations' collectors from 3 to 6%.
+  In one run the coordinators replaced 128 members.
 
-**Test.** `TestALoadThatFittedBeforeAPeakIsSavedInFullSoonAfterIt` and `TestAnOverloadShedsWhatDoesNotFitAndEndsWhenItsCauseDoes` in internal/station. In internal/station/admission,
-`TestAStationThatLostItsGroupsInAPauseTakesTheirReadingsWhenItLeadsAgain`, `TestTheUsualLoadIsTakenAsSoonAsASurgeAndItsShortageAreOver` and `TestALimitRisesEverFasterWhileNothingWaits`.
-`TestALoadThatFittedIsSavedInFullSoonAfterAPeakInWhichItsSendersStalled` in internal/station is expected to fail. So are
-`TestTheUsualLoadIsNoSurgeWhenItsSendersHaveCaughtUp` and `TestALimitThatFellWhileSendersWereBehindEndsWithTheShortage` in internal/station/admission.
+**Fix of both kinds.**
+
+- A station whose work waits half a second on full cores takes nothing from its own senders for a round, and does not take the room that this makes for a reason to raise its limit. That needs two such rounds running, or one in a surge.
+- A router remembers at most twice the station's usual demand of a second's shed readings. Beyond that it remembers none for five seconds, and counts every copy.
+- A new leader takes what its groups have lately saved for its usual demand.
+- While old readings outnumber live ones, the usual demand does not fall, and a limit is neither lifted nor left below its first value once it is calm. Over a station's first rounds the usual demand is a plain mean.
+
+Other work slowed the machine so much that a quarter of the city no longer fitted on two cores. So these pairs are of smaller cities on one core each, side by side, with 5,000 readings a second and 12.5 queries for each station.
+Each cell has the figure without the change, and then with it. The stations' own counts give the last two columns, and some runs were stopped a few seconds after their load. No checked answer was wrong.
+
+| change | stations, peak | idle before, % | saved 22 to 29 s after the peak, % | told `unknown`, M |
+|---|---|---|---|---|
+| the whole fix | 26, 10 times | 19, 21 | 15, **86** | 3.1, 1.2 |
+| the same | 26, 10 times | 23, 25 | 10, **97** | 3.4, 0.9 |
+| the same, with no peak | 26, none | 27, 25 | 100, 92 (of the whole last phase: 98, 98) | 0.1, 0.1 |
+| without the part for new leaders | 26, 10 times | 28, 24 | 8, 46 | 3.4, 0.5 |
+| the same | 26, 10 times | 25, 26 | 31, 79 | 1.6, 0.7 |
+| an earlier form, in which a flooded leader had its routers shed everything too | 28, 8 times | 35, 39 | 100, 100 | 1.2, 0.5 |
+| much the same | 31, 6 times | 7, 2 | 24, 33 | 2.6, 0.6 |
+| only a bound on what is remembered | 20, 6 times | 33, 31 | 100, 100 | 0.3, 0.3 |
+| the same | 36, 6 times | 0, 0 | about 7, 20 | not summed |
+
+The earlier form failed in the simulation: routers go on shedding for 1.5 s, and the idle cores then raised the limits fivefold.
+Of four single runs of the quarter city, none recovered: two without any change, with a third of the cores idle, and one each with the earlier form and with whole batches refused unread, where the usual load alone filled the cores.
+One more pair set that refusal against the bound alone (25 stations, 9 times). It left fewer old readings, but was not kept, since what is counted is then no fair sample and `observed` only an estimate.
+In one pair of `bench --profile resends` with 20 stations on one core, 85 and 95% were saved, and 184,972 and 9 copies were never settled.
+
+**What is left.** The full city has not been run with this fix. With a quarter of the cores idle the collapse is gone, but the 30 s are not surely met: 2% were lost there with no peak at all, and the benchmark's own load grows as it adds subscribers.
+And some readings still get no final status. In the first two pairs, 0.36 and 0.07 M expired before their resends were taken, where 2.4 and 3.3 M had. Most become `unknown` in the first seconds of the peak, and no resend is looked up while live readings are shed.
+
+Left to try: to look up the resends that are nearing the horizon even while live readings are shed, and to shed by a quota in each round in place of a share, which would take less in a peak's first seconds.
+
+**Cost.** Memory for those seconds. The resends that an overload leaves are settled more slowly, so more of them may reach the horizon. Two runs just before the first change left 0 and 151,809 `unknown` or `expired`.
+A flooded station saves nothing of its own senders' for a round. In a flood, a reading that is shed twice counts twice, so `observed` may be lower than the truth.
+
+**Test.** `TestALoadThatFittedBeforeAPeakIsSavedInFullSoonAfterIt`, `TestAnOverloadShedsWhatDoesNotFitAndEndsWhenItsCauseDoes`, `TestALoadThatFittedIsSavedInFullSoonAfterAPeakInWhichItsSendersStalled` and
+`TestANewLeaderTakesItsGroupsLoadForItsUsualDemand` in internal/station. `TestTheReadingsThatAreShedInAFloodAreCountedButNotRemembered` in internal/station/router. In internal/station/admission,
+`TestAStationThatLostItsGroupsInAPauseTakesTheirReadingsWhenItLeadsAgain`, `TestTheUsualLoadIsTakenAsSoonAsASurgeAndItsShortageAreOver`, `TestALimitRisesEverFasterWhileNothingWaits`,
+`TestTheUsualLoadIsNoSurgeWhenItsSendersHaveCaughtUp`, `TestALimitThatFellWhileSendersWereBehindEndsWithTheShortage`, `TestAStationThatIsFarBehindOnFullCoresTakesNothingUntilItHasCaughtUp` and
+`TestASmallStationThatTakesTheLeadOfABusyGroupInAShortageTakesItsUsualLoad`. `TestAReadingThatAPeakLeftUnknownIsSettledWithinTheResendHorizon` in internal/station is expected to fail.

@@ -10,6 +10,7 @@
 //
 // A shortage is met in three steps. Readings that are too old to be saved are shed. The station takes little more each second
 // than it did before the shortage. And if the shortage goes on, it lowers that limit in each round, and raises it when there is room.
+// A station that has fallen far behind on full cores takes nothing until it has caught up.
 // Afterwards old readings are let in by degrees, since their senders all ask again at once.
 package admission
 
@@ -43,7 +44,7 @@ const (
 	ampleRoom = 2
 	// leastLimit is so few readings a second that a station's cost hardly depends on them, so shedding more would not help.
 	leastLimit = 1000
-	// Where the cores are full and work still waits floodWait, to shed readings once they are decoded is not enough.
+	// Where the cores are full and work still waits floodWait, the station is flooded, and to shed a share of the decoded readings is not enough.
 	floodWait = 500 * time.Millisecond
 	// Traffic begins with a trickle from vehicles whose clocks are fast, so the demand of its first rounds says nothing of the usual.
 	firstRounds = 10
@@ -68,7 +69,11 @@ type round struct {
 	pressure   float64       // the demand, with the unread ones
 	taken      float64       // of those, what the limit allowed
 	oldDemand  float64       // old readings a second, likewise
+	flooded    bool          // the station began it so far behind that it takes nothing
 }
+
+// sendersAreBehind reports whether most readings came too late to be saved. The live ones then say nothing of the real demand.
+func (r *round) sendersAreBehind() bool { return r.oldDemand > r.demand }
 
 // A Controller is one station's admission control. Its zero value admits everything.
 type Controller struct {
@@ -90,7 +95,7 @@ type Controller struct {
 
 	oldAllowance float64 // readings in a round; 0 for any number
 
-	surged      bool          // demand has been well above the first limit, and it has not been calm since without that
+	surged      bool          // demand has been well above the first limit, or senders behind, and it has not been calm since without a surge
 	ofCores     bool          // the last shortage was
 	calmAt      time.Duration // when there last was none
 	noPastUntil time.Duration
@@ -128,6 +133,15 @@ func (c *Controller) NoteUnread(readings int) { c.present.unread += readings }
 // NoteOldTaken counts old readings that the station has taken from senders.
 func (c *Controller) NoteOldTaken(readings int) { c.present.oldTaken += readings }
 
+// NoteLead says that the station has taken the lead of a group, and how many readings a second all that it leads usually save.
+// A small station would otherwise take a busy group's usual load for a surge, and shed nearly all of it.
+func (c *Controller) NoteLead(usual int) {
+	c.usual = max(c.usual, float64(usual))
+	if least := margin * float64(usual); c.limit > 0 && least > c.firstLimit {
+		c.limit, c.firstLimit, c.untroubled = max(c.limit, least), least, least
+	}
+}
+
 // EndRound adjusts what is shed.
 func (c *Controller) EndRound(now node.Now) {
 	copy(c.ended[1:], c.ended[:])
@@ -151,7 +165,7 @@ func (c *Controller) EndRound(now node.Now) {
 	room := (1 - leastIdle) / max(1-c.Idle(), 0.01) // the factor by which the cores' work may grow
 	delay := min(last.delay, before.delay)
 	surged := c.limit > 0 && last.pressure > margin*c.firstLimit
-	c.surged = c.surged || surged
+	c.surged = c.surged || surged || c.limit > 0 && last.sendersAreBehind()
 	full := room < 1 && (delay > mediumWait || surged && delay > shortWait)
 	short := wait > longWait || full && (surged || delay > longWait || last.taken > c.firstLimit)
 	if !short {
@@ -171,9 +185,10 @@ func (c *Controller) EndRound(now node.Now) {
 		c.lowerLimit(room)
 	}
 	if c.limit == 0 {
-		c.usual += (min(last.demand, c.ended[2].demand) - c.usual) / usualRounds // A burst shows in only one of these.
+		c.followDemand()
 		c.surged = false
 	}
+	c.present.flooded = c.limit > 0 && full && (wait > floodWait || surged && last.wait > floodWait)
 	c.limitDecoding(now, full && wait > floodWait, room)
 	if full || wait > shortWait {
 		c.noPastUntil = now.Mono + pastSpan
@@ -187,6 +202,14 @@ func (c *Controller) EndRound(now node.Now) {
 	}
 }
 
+// followDemand moves the usual demand towards the present one. Over the first rounds of traffic it is their plain mean.
+func (c *Controller) followDemand() {
+	demand := min(c.ended[0].demand, c.ended[2].demand) // A burst shows in only one of these.
+	if demand > c.usual || !c.ended[0].sendersAreBehind() {
+		c.usual += (demand - c.usual) / float64(min(max(c.withTraffic, 1), usualRounds))
+	}
+}
+
 // beginLimit allows at least the usual demand, since a station that was held up has lost its senders and its groups for a moment.
 func (c *Controller) beginLimit(ofCores bool) {
 	if c.withTraffic >= firstRounds {
@@ -196,6 +219,9 @@ func (c *Controller) beginLimit(ofCores bool) {
 }
 
 func (c *Controller) raiseLimit(room float64) {
+	if c.ended[0].flooded || c.ended[1].flooded { // The room was made by taking nothing.
+		return
+	}
 	before := c.limit
 	// Cores that stay full while nothing waits are being used by a program that gives way, so they say nothing.
 	if c.ofCores && room > 1 {
@@ -208,7 +234,7 @@ func (c *Controller) raiseLimit(room float64) {
 	if c.ended[0].wait <= shortWait && (room > ampleRoom || room > margin && !c.surged) {
 		c.limit = max(c.limit, min(margin*before, before+(before-c.untroubled)/2))
 	}
-	if c.limit > margin*c.ended[0].pressure {
+	if c.limit > margin*max(c.ended[0].pressure, c.ended[0].oldDemand) {
 		c.limit = 0
 	}
 }
@@ -239,6 +265,9 @@ func (c *Controller) limitDecoding(now node.Now, flooded bool, room float64) {
 	}
 }
 
+// UsualDemand returns how many live readings a second the station is offered while it has no limit.
+func (c *Controller) UsualDemand() int { return int(c.usual) }
+
 // Idle returns the share of the last two rounds in which the cores had nothing to do.
 func (c *Controller) Idle() float64 {
 	return float64(c.ended[0].idle+c.ended[1].idle) / float64(max(c.ended[0].span+c.ended[1].span, 1))
@@ -259,6 +288,10 @@ func (c *Controller) Shedding(now node.Now) reading.Share {
 	}
 	return reading.Share(max(0, 1-c.limit/demand) * float64(reading.Whole))
 }
+
+// Flooded reports whether the station is to take nothing from its own senders in this round, so that it can catch up with them.
+// A share would not do. It is reckoned from what the station reads, so the further behind the station was, the less it would shed.
+func (c *Controller) Flooded() bool { return c.present.flooded }
 
 // Overloaded reports whether the station limits its readings, or has just been kept waiting long.
 func (c *Controller) Overloaded() bool { return c.limit > 0 || c.present.delay > longWait }

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 )
@@ -276,7 +275,6 @@ func (s *server) replay(seconds int, delay time.Duration) {
 
 func TestTheUsualLoadIsNoSurgeWhenItsSendersHaveCaughtUp(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "an-overload-outlasted-its-cause")
 	s := &server{capacity: 100_000}
 	s.offer(60_000, 30)
 	s.replay(30, 0)
@@ -287,7 +285,6 @@ func TestTheUsualLoadIsNoSurgeWhenItsSendersHaveCaughtUp(t *testing.T) {
 
 func TestALimitThatFellWhileSendersWereBehindEndsWithTheShortage(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "an-overload-outlasted-its-cause")
 	s := &server{capacity: 100_000}
 	s.offer(60_000, 30)
 	s.crowd(60_000, 1, 300*time.Millisecond)
@@ -295,5 +292,44 @@ func TestALimitThatFellWhileSendersWereBehindEndsWithTheShortage(t *testing.T) {
 	s.crowd(60_000, 1, 0)
 	if shed := s.crowd(60_000, 10, 0); shed > 0 {
 		t.Errorf("a second after the shortage it sheds %.2f of its usual load", shed.Fraction())
+	}
+}
+
+func TestAStationThatIsFarBehindOnFullCoresTakesNothingUntilItHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	s := &server{capacity: 100_000}
+	s.offer(60_000, 30)
+	// It has time to read little more than usual, however much waits in its sockets.
+	behind := func() {
+		s.NoteWait(time.Second)
+		s.NoteOffered(40_000, 0)
+		s.now.Mono += 500 * time.Millisecond
+		s.NoteDelay(s.now, time.Second)
+		s.EndRound(s.now)
+	}
+	if behind(); s.Flooded() {
+		t.Error("one stall is taken for a flood")
+	}
+	if behind(); !s.Flooded() {
+		t.Errorf("it sheds only %.2f", s.Shedding(s.now).Fraction())
+	}
+	limit := s.limit
+	s.idle += 500 * time.Millisecond
+	if s.crowd(600_000, 1, 0); s.Flooded() || s.limit > limit {
+		t.Errorf("once it has caught up, its limit goes from %.0f to %.0f, and it is flooded: %v", limit, s.limit, s.Flooded())
+	}
+}
+
+func TestASmallStationThatTakesTheLeadOfABusyGroupInAShortageTakesItsUsualLoad(t *testing.T) {
+	t.Parallel()
+	for _, limited := range []bool{false, true} {
+		s := &server{capacity: 1_000_000}
+		if s.offer(5000, 30); limited {
+			s.crowd(5000, 1, 300*time.Millisecond)
+		}
+		s.NoteLead(60_000)
+		if shed := s.crowd(60_000, 10, 100*time.Millisecond); shed > 0 {
+			t.Errorf("it sheds %.2f (it had a limit already: %v)", shed.Fraction(), limited)
+		}
 	}
 }

@@ -40,6 +40,19 @@ type savedBatch struct {
 	statuses []reading.Status // nil if all were saved
 }
 
+// UsualReadings returns how many readings the group saves in a second with no trouble: the upper quartile of the last minute.
+// Seconds that came in a snapshot count as empty.
+func (l *Ledger) UsualReadings() int {
+	var counts [60]int
+	for age := range counts {
+		if s := l.saved[l.sealed-reading.Second(age)]; s != nil {
+			counts[age] = s.count
+		}
+	}
+	slices.Sort(counts[:])
+	return counts[len(counts)*3/4]
+}
+
 // accept saves those readings of a batch whose slots the group owns. Its second is open.
 func (l *Ledger) accept(id batchID, b packed.Batch) []reading.Status {
 	var statuses []reading.Status

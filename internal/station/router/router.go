@@ -100,7 +100,7 @@ func New(c Config) *Router {
 		overdueAt: rounds.Never,
 		batches:   map[uint64]*batch{},
 		filling:   map[batchKey]*batch{},
-		shedLive:  shedSet{},
+		shedLive:  shedSet{hashes: map[reading.Second]map[uint64]struct{}{}},
 		ids:       newIDs(c.Run, c.Secret),
 	}
 }

@@ -7,8 +7,12 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// maxShedPerSecond bounds the readings of one second that a shedSet remembers.
-const maxShedPerSecond = 1 << 18
+const (
+	// A shedSet remembers twice the station's usual demand of each second, within these bounds.
+	minShedPerSecond, maxShedPerSecond = 1 << 10, 1 << 18
+	// When it has shed more, it remembers nothing for so many seconds.
+	floodSeconds = 5
+)
 
 var shedSeed = maphash.MakeSeed()
 
@@ -16,27 +20,40 @@ var shedSeed = maphash.MakeSeed()
 //
 // A sender may offer a shed reading again twenty times a second. If each copy counted as demand, more vehicles would be shed
 // to make room for it, and their copies in turn, so that the shedding would keep itself going.
-type shedSet map[reading.Second]map[uint64]struct{}
+//
+// But to remember a reading costs several times as much as to shed it. A station that did so throughout a flood would
+// fall behind its senders, whatever it shed. So in a flood every copy counts, which can only make observed too low.
+type shedSet struct {
+	hashes     map[reading.Second]map[uint64]struct{}
+	usual      int            // live readings a second
+	floodUntil reading.Second // the first that is remembered again
+}
 
 // add reports false if the set has the reading already.
-func (s shedSet) add(r *reading.Reading) bool {
+func (s *shedSet) add(r *reading.Reading) bool {
 	second := r.Second()
-	hash := maphash.Comparable(shedSeed, [...]int64{int64(r.Vehicle), r.Time, int64(r.Position.X), int64(r.Position.Y), int64(r.Speed)})
-	hashes := s[second]
+	if second < s.floodUntil {
+		return true
+	}
+	hashes := s.hashes[second]
 	if hashes == nil {
-		hashes = make(map[uint64]struct{}, len(s[second-1]))
-		s[second] = hashes
+		hashes = make(map[uint64]struct{}, len(s.hashes[second-1]))
+		s.hashes[second] = hashes
 	}
 	before := len(hashes)
-	if before >= maxShedPerSecond {
-		_, has := hashes[hash]
-		return !has
+	if before >= min(max(2*s.usual, minShedPerSecond), maxShedPerSecond) {
+		s.floodUntil = second + floodSeconds
+		return true
 	}
-	hashes[hash] = struct{}{}
+	hashes[maphash.Comparable(shedSeed, [...]int64{int64(r.Vehicle), r.Time, int64(r.Position.X), int64(r.Position.Y), int64(r.Speed)})] = struct{}{}
 	return len(hashes) > before
 }
 
 // keep forgets the seconds outside [first, last].
-func (s shedSet) keep(first, last reading.Second) {
-	maps.DeleteFunc(s, func(second reading.Second, _ map[uint64]struct{}) bool { return second < first || second > last })
+func (s *shedSet) keep(first, last reading.Second) {
+	maps.DeleteFunc(s.hashes, func(second reading.Second, _ map[uint64]struct{}) bool { return second < first || second > last })
+	s.floodUntil = min(s.floodUntil, last+floodSeconds) // The clock may have gone back.
 }
+
+// SetUsualDemand says how many live readings a second the station is usually offered.
+func (r *Router) SetUsualDemand(readings int) { r.shedLive.usual = readings }

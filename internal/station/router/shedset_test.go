@@ -2,6 +2,7 @@ package router
 
 import (
 	"testing"
+	"time"
 
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -29,5 +30,35 @@ func TestAReadingThatIsShedAgainAndAgainIsCountedOnce(t *testing.T) {
 		if told := int(r.queueFor(0).shed[0].Readings); demand != len(readings) || told != len(readings) {
 			t.Errorf("%d readings shed %s count as %d, and as %d for the leader", len(readings), name, demand, told)
 		}
+	}
+}
+
+func TestTheReadingsThatAreShedInAFloodAreCountedButNotRemembered(t *testing.T) {
+	const usual, flood = 5000, 50_000
+	now := node.Now{Wall: 1_800_000_001_300}
+	r, c := newSpareRouter(t, now)
+	r.SetUsualDemand(usual)
+	shed := func(count int) (shedAgain int) {
+		readings := make([]reading.Reading, count)
+		for i := range readings {
+			readings[i] = reading.Reading{Vehicle: uint64(i), Time: now.Wall, Position: c.Grid.Bounds(c.CellsOf(0)[0]).Min}
+		}
+		_, shedAgain = r.Offer(now, readings, wire.Shedding{Vehicles: reading.Whole}, func([]reading.Status) {})
+		return shedAgain
+	}
+	remembered := 0
+	for second := range floodSeconds {
+		shed(flood)
+		remembered += len(r.shedLive.hashes[reading.SecondOf(now.Wall)])
+		if told := r.queueFor(0).shed[second].Readings; told != flood {
+			t.Errorf("the leader is told of %d of %d", told, flood)
+		}
+		now.Wall, now.Mono = now.Wall+1000, now.Mono+time.Second
+	}
+	if remembered > 2*usual {
+		t.Errorf("it has remembered %d readings", remembered)
+	}
+	if shed(usual); shed(usual) != usual {
+		t.Error("after the flood, copies still count")
 	}
 }
