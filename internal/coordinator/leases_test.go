@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/coordinator/groups"
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
@@ -224,7 +223,6 @@ func TestAForcedLeaderReplacesNoLostLogWithinAnothersLeasesOnTransferredSlots(t 
 }
 
 func TestAForcedLeaderStartsNoSuccessorWithinAnothersLeasesOnTransferredSlots(t *testing.T) {
-	known.Bug(t, "a-forgotten-transfer-is-not-waited-for")
 	w, lease := forcedCluster(t)
 	w.stopFirstLogs()
 	w.demandLogAfter(lease)
@@ -283,6 +281,27 @@ func TestALeaderThatLacksACoordinatorGivesNoLeaseOnTransferredSlots(t *testing.T
 		w.Run(4 * time.Second)
 		if second := destination.attached.HomeTime(0); (second == 0) != lacksOne {
 			t.Errorf("it lacks one: %v, and names the second %d", lacksOne, second)
+		}
+	}
+}
+
+// Those stations may be the witnesses of other coordinator processes, which then lead without being forced.
+func TestALeaderThatIsCutOffFromMostStationsGivesNoLeaseOnTransferredSlots(t *testing.T) {
+	w := bootstrappedCluster(t, 9)
+	destination := w.listDestination()
+	others := slices.DeleteFunc([]city.StationID{0, 1, 2, 3, 4, 5, 6, 7, 8}, func(s city.StationID) bool { return s.Name() == destination.Name })
+	w.Run(4 * time.Second)
+	for _, id := range others[:4] {
+		w.kill(id.Name())
+	}
+	if w.Run(10 * time.Second); destination.attached.HomeTime(0) < w.Second()-3 {
+		t.Error("it hears five of nine, and names no second")
+	}
+	w.kill(others[4].Name())
+	lastRenewal := reading.SecondOf(w.Millis() + 2500)
+	for range 100 {
+		if w.Run(100 * time.Millisecond); destination.attached.HomeTime(0) > lastRenewal {
+			t.Fatalf("it hears four of nine, and names the second %d, which is after %d", destination.attached.HomeTime(0), lastRenewal)
 		}
 	}
 }

@@ -211,7 +211,7 @@ func TestAForgottenDestinationSavesNothingInANewLogsSecondsBesideALeaderOfTwo(t 
 	w.forgetDestination(0)
 }
 
-// The leader on the destination's side has all three coordinators, remembers the transfer, and goes on giving leases.
+// The leader on the destination's side has all three coordinators, hears most stations, and remembers the transfer. The other is not forced.
 func TestAForgottenDestinationSavesNothingInANewLogsSecondsWhileTwoCoordinatorsLead(t *testing.T) {
 	known.Bug(t, "a-forgotten-transfer-is-not-waited-for")
 	w := newTestCluster(t, 1)

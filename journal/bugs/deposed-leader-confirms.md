@@ -17,7 +17,7 @@ A gateway that reaches a leader gives `resume-coordinators` to no other coordina
 One case is open, and no fix exists for it: `resume-coordinators` is given, from where no leader can be reached, to two that do not reach most stations, while the earlier process of one still leads with
 the third and does. Both sides acknowledge, and what the old side acknowledged is lost. To the two, that is the same as when the others are dead, which is what
 the command is for. To the old side, it is the same as one dead coordinator, which it must outlast. The same holds if the old side has been given that command too, and reaches no witnesses.
-If the old side has three coordinators, a destination of slots that the new side has forgotten can also [keep them for 25 s too long](a-forgotten-transfer-is-not-waited-for.md).
+If the old side has three coordinators and hears most stations, a destination of slots that the new side has forgotten can also [keep them for 25 s too long](a-forgotten-transfer-is-not-waited-for.md).
 The runbook says to make sure first that the earlier process has stopped. Readings are safe in that case, since [a forced leader gives no leases](a-forced-leader-gave-leases-beside-another.md).
 
 **Cost.** A read takes one more round among the coordinators. With one of them down or slow, every commit also takes a message to each station and the replies of most,

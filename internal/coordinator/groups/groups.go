@@ -179,14 +179,18 @@ func (gm *Manager) nextEpoch(g view.Group, members []city.StationID, first readi
 
 // afterLoss returns a group's row with a new log in place of one whose members cannot say how far it got.
 func (gm *Manager) afterLoss(now node.Now, id city.StationID, g view.Group, members []city.StationID) view.Group {
-	first := max(gm.firstUnusedSecond(now, id, g, members), gm.afterLastLease(id, g)+epochLead)
-	if gm.wasForced { // Another leader may know of a destination, and renew its lease for as long as the old log's last grant allows.
-		first += limits.MaxBeyondGrant
-	}
-	next := gm.nextEpoch(g, members, first)
+	next := gm.nextEpoch(g, members, max(gm.firstUnusedSecond(now, id, g, members), gm.afterLastLease(id, g)+gm.lead()))
 	next.LostAt = next.First
 	next.Jumps = g.WithJumps(gm.unsavedJumps(id, g, next.First-1)...)
 	return vouch(g, next)
+}
+
+// lead returns how many seconds after the old log's time a new one starts.
+func (gm *Manager) lead() reading.Second {
+	if gm.wasForced { // Another leader may know of a destination, and renew its lease for as long as the old log's last grant allows.
+		return epochLead + limits.MaxBeyondGrant
+	}
+	return epochLead
 }
 
 // clockOf returns a time, in Unix milliseconds, that is not behind a right clock among some stations, nor far ahead of it, if one of them is wrong.
@@ -225,7 +229,7 @@ func (gm *Manager) firstUnusedSecond(now node.Now, id city.StationID, g view.Gro
 		clock = max(clock, gm.Clock.Millis(now))
 	}
 	_, used := gm.Registry.NewestSeconds(id)
-	first := max(max(reading.SecondOf(clock), used, gm.logTime(now, id, g), gm.afterLastNote(id, g))+epochLead, g.First+1)
+	first := max(max(reading.SecondOf(clock), gm.logTime(now, id, g), gm.afterLastNote(id, g))+gm.lead(), used+epochLead, g.First+1)
 	// The last term's leader, or one beyond a cut, may have renewed the lease of a destination that the store has forgotten.
 	lastRenewal := clock + (max(gm.Registry.Started, gm.forcedUntil) + confirmedFor - now.Mono).Milliseconds()
 	first = max(first, reading.SecondOf(lastRenewal)+limits.TransferLease+1)

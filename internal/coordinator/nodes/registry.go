@@ -194,6 +194,17 @@ func (r *Registry) Record(now node.Now, m *Member, h *wire.Heartbeat) {
 	}
 }
 
+// HeardMost reports whether more than half of all stations have sent a heartbeat within some time.
+func (r *Registry) HeardMost(now node.Now, within time.Duration) bool {
+	heard := 0
+	for _, m := range r.ByID {
+		if m.reported && now.Mono-m.LastSeen <= within {
+			heard++
+		}
+	}
+	return 2*heard > len(r.ByID)
+}
+
 // MarkAlive records a heartbeat, which carried the node's wall clock.
 func (r *Registry) MarkAlive(now node.Now, m *Member, clock int64) {
 	m.ClockOffset = clock - now.Mono.Milliseconds()

@@ -8,6 +8,7 @@ import (
 	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/lab/memstore"
 	"github.com/gridline/gridline/internal/lab/sim"
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 )
@@ -91,6 +92,30 @@ func TestALogThatIsLostUnderAForcedLeaderIsReplaced(t *testing.T) {
 			}
 		}
 	})
+}
+
+// It starts after any lease that another leader can have given on transferred slots.
+func TestASuccessorUnderAForcedLeaderIsOnlyLate(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, 8, func(c *cluster) {
+		c.runScenario(func(c *cluster) {
+			c.store.Forced = true
+			c.warmUp()
+			members := c.someMembers()
+			groups := c.groupsBeyond(names(members[:2]...))
+			comeBack := powerLoss(c, members[0])
+			crash(c, members[1])()
+			c.Run(limits.MaxBeyondGrant * s)
+			c.demandProgress(members[0])
+			for _, ref := range groups {
+				if c.view.Groups[ref.Group].Epoch > ref.Epoch {
+					c.tally["successors"]++
+				}
+			}
+			c.store.Forced = false
+			comeBack()
+		})
+	}, []string{"successors"})
 }
 
 func (c *cluster) someFollower() *machine {
