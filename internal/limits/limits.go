@@ -26,6 +26,8 @@ const (
 	// EpochLead is how many seconds in the future a new log starts, after any second for which the old one can have acknowledged a
 	// reading. A leader takes readings up to two seconds ahead, and a further second allows for clocks that differ.
 	EpochLead = 4
+	// MaxLogLead is by how many seconds a log may be ahead of the clocks. Members refuse a later seal, and after a report of a later second no new log begins.
+	MaxLogLead = 3600
 	// TransferLease is for how many seconds after a coordinator's lease a group may keep slots beyond what their home has granted.
 	TransferLease = 4
 	// MaxBeyondGrant is for how many seconds in all such leases can take it beyond that grant.

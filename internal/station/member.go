@@ -3,7 +3,6 @@ package station
 import (
 	"cmp"
 	"fmt"
-	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -133,18 +132,6 @@ func (m *member) askedForLeader(now node.Now, asker string) {
 
 func (m *member) announce(to string, leader city.StationID) {
 	m.station.replies.Announce(to, wire.Leader{Group: m.log.ID, Station: leader})
-}
-
-// Check implements replica.StateMachine.
-func (m *member) Check(from *wire.Snapshot, stored iter.Seq[[]byte], entries [][]byte) error {
-	if from == nil {
-		return m.ledger.Check(stored, entries)
-	}
-	restored, err := ledger.Restore(m.ledger.Config, from.State)
-	if err != nil {
-		return err
-	}
-	return restored.Check(stored, entries)
 }
 
 // Restore implements replica.StateMachine.

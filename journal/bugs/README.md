@@ -127,6 +127,7 @@ Of these 234, 198 are fixed. The others come first under each heading, and are t
 ## Security
 
 - [A stolen member could stop an honest station with a malformed log entry](a-malformed-entry-stops-a-station.md) **Partly fixed.**
+- [A stolen member could stop its group for good, and have the future made void](a-stolen-member-sealed-far-ahead.md) **Partly fixed.**
 - [One stolen member can make the whole city's history void, or fill its group's row](a-stolen-member-recalled-a-false-row.md) **Partly fixed.**
 - [A node that started from its saved view accepted a token that had been revoked while it was down](revoked-token-on-a-saved-view.md) **Partly fixed.**
 - [A stolen station that has once had slots of a home can hold up that home's next log](stolen-destination-holds-up-its-home.md) **Partly fixed.**

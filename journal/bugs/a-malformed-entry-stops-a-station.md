@@ -20,10 +20,17 @@ Three more ways were found by reading:
 Random forgeries found nothing more, in 500 runs of the simulation and 2,000 of a single member with restarts. None made the Raft library panic.
 
 Still open: entries that can be applied are believed, and nothing bounds how much of them a member holds. A thief can so fill another member's memory or disk, which stops that station, and may again when it starts.
-Readings of a second that is far ahead are never freed, and 80 kB of entries hold 31 MB of them. No fix has been tried. To refuse such a second by the member's own clock would stop honest logs whose clocks are wrong, so it needs a majority's time, or a limit on open readings that all members apply alike.
+Readings of a second that is far ahead are never freed, and 80 kB of entries hold 31 MB of them. Two limits were tried, and each stopped an honest log.
+To [refuse such a second by the clock](a-stolen-member-sealed-far-ahead.md) did so when some clocks were wrong. To refuse more than 16 MiB of open readings stopped the thief, and also a whole city's readings of one second in one group, with their seal behind them.
+No larger figure is safe by itself: a leader goes on taking readings while its seals wait for a majority's clocks.
+Left to try: a leader that sheds readings below such a limit. That would still not bound the entries that a thief leaves uncommitted, or the disk.
+
+Also open: a thief can give the other two different batches in one place. One of them may then refuse the other's later entries for good, and the group needs `replace-group`. That happened in 22 of 30 seeds.
+Such entries used to stop the station. No cure has been tried. Raft takes entries of one term and index to be equal, so the members would have to compare digests, and could not tell whose was true.
 
 **Cost.** A follower reads each entry of batches up to three times, and makes records only once. A log waits while its leader sends what the others refuse.
-If a thief has given the other two different entries in one place, one of them may refuse the other's later entries for good, and the group then needs `replace-group`. No format has changed.
+No format has changed.
 
 **Test.** In internal/lab/sim, `TestAStolenMemberCannotStopAStationWithAMalformedEntry`, `TestAGroupRecoversFromAStolenLeaderWhoseEntriesCannotBeApplied` and `TestNoStationStopsWhateverAStolenMemberSendsInItsLogs`.
-The others are in `check_test.go` of internal/station/replica and internal/station/ledger. In the latter, `TestAStolenLeaderCannotFillAMembersMemoryWithReadings` is expected to fail.
+The others are in `check_test.go` of internal/station/replica and internal/station/ledger. In the latter, `TestAStolenLeaderCannotFillAMembersMemoryWithReadings` is expected to fail, and `TestAMemberTakesAWholeCitysReadingsOfOneSecond` fails with the limit on open readings.
+`TestAGroupRecoversFromAStolenLeaderThatSendsTwoVersionsOfAnEntry` in internal/lab/sim is expected to fail too. `TestFollowersTakeTheLargestEntriesThatALeaderMakes` is in internal/station/proposer.

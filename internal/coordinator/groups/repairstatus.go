@@ -54,6 +54,9 @@ func (gm *Manager) DescribeGroup(now node.Now, id city.StationID) string {
 	return strings.TrimSpace(strings.Join(sentences, " "))
 }
 
+const farAhead = "its log is said to have used seconds over an hour ahead. Check the clocks. " +
+	"If a member was stolen, revoke it, and then restart the leading coordinator"
+
 func (gm *Manager) describeLog(now node.Now, id city.StationID, g view.Group) string {
 	if _, leader := gm.Registry.GroupLeader(now, id); leader != nil {
 		if gm.forced() {
@@ -78,6 +81,8 @@ func (gm *Manager) describeLog(now node.Now, id city.StationID, g view.Group) st
 		return r == nil || !r.Moved
 	})
 	switch {
+	case gm.wouldBeginFarAhead(now, id, g, g.Members):
+		return "It waits, because " + farAhead + "."
 	case g.GivenUp && !g.Forced && !gm.canEndLeases(now, id, g):
 		return "Its log is given up, but " + gm.describeLeases(now, id, g) + "."
 	case g.GivenUp:

@@ -48,6 +48,19 @@ func TestAnEntryOfMoreBatchesThanALeaderGathersIsRefused(t *testing.T) {
 	}
 }
 
+// Their seal comes behind them in the log, so a member that refused one would wait for good.
+func TestAMemberTakesAWholeCitysReadingsOfOneSecond(t *testing.T) {
+	const vehicles, entryBytes = 2_000_000, 256 << 10
+	w := newHarness(t)
+	g, entry := w.groups[0], copiesEntry(w, firstSecond, entryBytes)
+	for index := range uint64(vehicles * packed.RecordSize / entryBytes) {
+		if err := g.Check(nil, [][]byte{entry}); err != nil {
+			t.Fatalf("entry %d: %v", index, err)
+		}
+		g.Apply(index, entry, g)
+	}
+}
+
 // Their second is a year ahead, so no seal will free the memory, and the log that holds them is not compacted.
 func TestAStolenLeaderCannotFillAMembersMemoryWithReadings(t *testing.T) {
 	known.Bug(t, "a-malformed-entry-stops-a-station")
@@ -61,5 +74,11 @@ func TestAStolenLeaderCannotFillAMembersMemoryWithReadings(t *testing.T) {
 	}
 	if s := g.saved[firstSecond+year]; s != nil && s.count*packed.RecordSize > MaxBatchBytes {
 		t.Errorf("entries of %d kB hold %d MB", 32*len(entry)>>10, s.count*packed.RecordSize>>20)
+	}
+}
+
+func TestAnEntrySaysHowFarItSeals(t *testing.T) {
+	if got := [3]reading.Second{SealIn(SealEntry(7)), SealIn(Close{Until: 9}.Entry()), SealIn(LossEntry(7))}; got != [3]reading.Second{7, 8, 0} {
+		t.Error(got)
 	}
 }

@@ -172,6 +172,18 @@ func (l *Ledger) decode(entry []byte) (change func(Observer), err error) {
 // IsSeal reports whether an entry seals seconds.
 func IsSeal(entry []byte) bool { return len(entry) == 9 && entry[0] == kindSeal }
 
+// SealIn returns the newest second that a seal or a Close would seal, and 0 for any other entry.
+func SealIn(entry []byte) reading.Second {
+	var c Close
+	switch {
+	case IsSeal(entry):
+		return reading.Second(le.Uint64(entry[1:]))
+	case len(entry) > 0 && entry[0] == kindClose && decoding.Unmarshal(entry[1:], &c) == nil:
+		return c.Until - 1
+	}
+	return 0
+}
+
 // NewestSecondIn returns the newest second that an entry seals or has a reading of, or 0. The entry need not have been applied.
 func NewestSecondIn(g *grid.Grid, entry []byte) reading.Second {
 	switch {

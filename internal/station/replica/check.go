@@ -39,11 +39,11 @@ func (m *member) refuses(now node.Now, from city.StationID, err error) bool {
 }
 
 // checkFromLeader checks what Raft would store of a message.
-func (m *member) checkFromLeader(message *raftpb.Message, snapshot *wire.Snapshot) error {
+func (m *member) checkFromLeader(now node.Now, message *raftpb.Message, snapshot *wire.Snapshot) error {
 	has := func(term, index uint64) bool { return index <= m.log.last().Index && m.log.at(index).Term == term }
 	switch {
 	case message.GetType() == raftpb.MsgSnap:
-		return m.checkSnapshot(snapshot, nil)
+		return m.checkSnapshot(now, snapshot, nil)
 	case message.GetType() != raftpb.MsgApp || message.GetIndex() < m.log.commit || !has(message.GetLogTerm(), message.GetIndex()):
 		return nil
 	}
@@ -52,11 +52,11 @@ func (m *member) checkFromLeader(message *raftpb.Message, snapshot *wire.Snapsho
 	for len(entries) > 0 && has(entries[0].GetTerm(), entries[0].GetIndex()) {
 		entries = entries[1:]
 	}
-	return m.checkEntries(entries)
+	return m.checkEntries(now, entries)
 }
 
 // checkEntries checks entries that are to follow one in the log, and to replace none that is committed.
-func (m *member) checkEntries(entries []*raftpb.Entry) error {
+func (m *member) checkEntries(now node.Now, entries []*raftpb.Entry) error {
 	if len(entries) == 0 {
 		return nil
 	}
@@ -65,7 +65,7 @@ func (m *member) checkEntries(entries []*raftpb.Entry) error {
 		from = m.log.base
 	}
 	unapplied := m.log.after(m.applied)[:entries[0].GetIndex()-1-m.applied]
-	return m.machine.Check(from, func(yield func([]byte) bool) {
+	return m.machine.Check(now, from, func(yield func([]byte) bool) {
 		for _, e := range slices.Backward(unapplied) {
 			if isForMachine(e) && !yield(e.Data) {
 				return
@@ -75,8 +75,8 @@ func (m *member) checkEntries(entries []*raftpb.Entry) error {
 }
 
 // checkSnapshot checks a snapshot that is to replace the log, with the entries that follow it.
-func (m *member) checkSnapshot(s *wire.Snapshot, entries []*raftpb.Entry) error {
-	return m.machine.Check(s, func(func([]byte) bool) {}, dataForMachine(entries))
+func (m *member) checkSnapshot(now node.Now, s *wire.Snapshot, entries []*raftpb.Entry) error {
+	return m.machine.Check(now, s, func(func([]byte) bool) {}, dataForMachine(entries))
 }
 
 func isForMachine(e *raftpb.Entry) bool {

@@ -27,7 +27,7 @@ type chainMachine struct {
 	state byte
 }
 
-func (m *chainMachine) Check(from *wire.Snapshot, stored iter.Seq[[]byte], entries [][]byte) error {
+func (m *chainMachine) Check(_ node.Now, from *wire.Snapshot, stored iter.Seq[[]byte], entries [][]byte) error {
 	state := m.state
 	if from != nil {
 		if len(from.State) != 1 {

@@ -474,7 +474,7 @@ func (m *machine) Restore(_ node.Now, index uint64, snapshot []byte) {
 	m.recent = nil
 }
 
-func (*machine) Check(*wire.Snapshot, iter.Seq[[]byte], [][]byte) error { return nil }
+func (*machine) Check(node.Now, *wire.Snapshot, iter.Seq[[]byte], [][]byte) error { return nil }
 
 func (*machine) History() ([]view.SavedTerm, []view.Jump) { return nil, nil }
 

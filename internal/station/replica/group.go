@@ -27,7 +27,7 @@ type StateMachine interface {
 	// Check is asked before anything from a peer is stored, and changes nothing. It returns an error unless the machine could
 	// start from a snapshot, or with nil from its present state, apply the stored entries, and then apply the new ones.
 	// Stored yields the newest first. It may be called at any time.
-	Check(from *wire.Snapshot, stored iter.Seq[[]byte], entries [][]byte) error
+	Check(now node.Now, from *wire.Snapshot, stored iter.Seq[[]byte], entries [][]byte) error
 	// Restore replaces the state by a snapshot that some member gave to Compact. The entries after index follow. If
 	// Restore is never called, Apply starts at the beginning of the log.
 	Restore(now node.Now, index uint64, snapshot []byte)

@@ -85,7 +85,7 @@ func (j *rejoiner) receiveChunk(now node.Now, from city.StationID, chunk *wire.L
 	// The entries that are committed here stay, whatever the chunk has in their place.
 	after := max(chunk.After.Index, c.commit)
 	entries := raftEntries(after, chunk.Entries[after-chunk.After.Index:])
-	if joins && j.refuses(now, from, j.checkEntries(entries)) || !joins && j.refuses(now, from, j.checkSnapshot(chunk.Snapshot, entries)) {
+	if joins && j.refuses(now, from, j.checkEntries(now, entries)) || !joins && j.refuses(now, from, j.checkSnapshot(now, chunk.Snapshot, entries)) {
 		return
 	}
 	j.logger.Info("copying the log of a member that cannot lead", "index", last.Index)

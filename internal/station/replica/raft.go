@@ -136,7 +136,7 @@ func (c *consensus) receive(now node.Now, from city.StationID, s *wire.RaftMessa
 
 func (c *consensus) receiveFromLeader(now node.Now, from city.StationID, m *raftpb.Message, snapshot *wire.Snapshot) {
 	if m.GetTerm() >= c.log.term {
-		if c.refuses(now, from, c.checkFromLeader(m, snapshot)) {
+		if c.refuses(now, from, c.checkFromLeader(now, m, snapshot)) {
 			return
 		}
 		c.election.heardLeader(now, from, m.GetTerm())

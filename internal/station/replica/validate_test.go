@@ -61,7 +61,7 @@ func (nopMachine) History() ([]view.SavedTerm, []view.Jump) { return nil, nil }
 func (nopMachine) Lead(node.Now, bool)                      {}
 func (nopMachine) Close(node.Now)                           {}
 
-func (nopMachine) Check(*wire.Snapshot, iter.Seq[[]byte], [][]byte) error { return nil }
+func (nopMachine) Check(node.Now, *wire.Snapshot, iter.Seq[[]byte], [][]byte) error { return nil }
 
 type forgery struct {
 	target uint8

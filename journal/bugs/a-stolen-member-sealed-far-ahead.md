@@ -1,0 +1,31 @@
+# A stolen member could stop its group for good, and have the future made void
+
+Partly fixed. Security.
+
+**How it showed.** In the simulation, with [random forgeries](a-malformed-entry-stops-a-station.md) of a stolen member's log messages. In 3 of 60 seeds a group's next log began thousands of years ahead, or its seconds were made void that far.
+Nothing undoes either, and void seconds set aside the whole city's history. An independent review then showed each way by itself, and found one more in the thief's heartbeats.
+
+**Cause.** Nothing bounded a second that a member gave for its log.
+
+- The other members applied a stolen leader's seal of any second, or restored a snapshot with any seal and any jumps. They then truly reported those, so the coordinators had a majority's word.
+- A jump that began at the least integer made a void span overflow, and the row was given that span again and again.
+- A new log began after the newest second that any one member said it had used.
+
+**Fix.** Two limits of an hour.
+
+- A member refuses a peer's seal, `Close`, snapshot or jump that is over an hour ahead of both its own clock and the median of its peers'. It also refuses a jump from a negative second. A true seal waits for the clocks of a majority, so that majority takes it.
+- While a member says that its log has used a second over an hour beyond the clocks and the seals that are believed, no new log begins, and the status says why. To pass over the report could give two logs the same seconds.
+  The coordinators do not store it, so it is gone once the thief is revoked and the leading coordinator has restarted.
+
+In 300 seeds, the random forgeries then left no seal, log or void span far ahead.
+
+**What is left.** A thief can still stop its group, and have seconds made void, for up to an hour after it has gone.
+It can also give the others *readings* of a second that is far ahead. They truly report that, so if their log is stopped, the next one waits until an hour before that second.
+To refuse such readings by the clock was tried, and stopped the thief. But a leader takes readings by the median of its peers, and not by its group's majority. When half of a city's clocks were a day ahead, an honest leader's entry was refused and its log stood still, in 4 seeds.
+Left to try: a leader that takes no reading far beyond its majority's time. Logs from before that change may hold such readings for good, since they are not compacted, so members would have to tell those apart.
+
+**Cost.** A member whose own clock and most of whose peers' are over an hour behind its log's seals does not catch up until they are set. The same holds after two members' clocks were that far ahead, when the group saves nothing anyway.
+A log that would have begun over an hour ahead on one such report is now begun only an hour before its first second. No format has changed.
+
+**Test.** In internal/lab/sim, `TestAGroupRecoversFromAStolenLeaderThatSealsFarAhead`, `TestAStolenMemberCannotPutOffItsGroupsNextLogForGood` and, for the cost, `TestAnEmptyMemberCatchesUpOnceTheClocksAreNoLongerHoursBehind`.
+`TestALogGoesOnAfterItsLeaderHasTakenAReadingThatIsFarAhead` fails with the attempt, and `TestAGroupRecoversFromAStolenLeaderThatSendsReadingsFarAhead` is expected to fail.
