@@ -131,10 +131,35 @@ func TestAnOperatorsWordDoesNotLetAStolenMemberEndALogLongAgo(t *testing.T) {
 	}
 	w.Run(2 * time.Second)
 	replace := control.Request{ReplaceGroup: &control.GroupRef{Group: 1}, EarlierStopped: true}
-	w.expect(control.ErrConflict, replace)
+	refusal := w.expect(control.ErrConflict, replace).Failure.Error()
+	for _, said := range []string{refusal, w.expect(nil, control.Request{Status: true}).Status.Groups[1].Repair} {
+		if !strings.Contains(said, "Stop station-2") {
+			t.Error(said)
+		}
+	}
 	thief.editLoad = honest
 	w.Run(2 * time.Second)
 	if g := w.expect(nil, replace).Group; g.First < w.Second() || g.LostAt != 0 {
+		t.Errorf("%+v", g)
+	}
+}
+
+func TestAGroupCanBeReplacedOnceTheMemberWithAnUnlikelyEndIsStopped(t *testing.T) {
+	w := stallAfterABoot(t)
+	thief := w.hosts["station-2"].role
+	honest := thief.editLoad
+	thief.editLoad = func(r *wire.GroupLoad) {
+		honest(r)
+		r.End = 1
+	}
+	w.startStation(3)
+	w.startStation(4)
+	w.Run(2 * time.Second)
+	w.kill("station-2")
+	w.Run(15 * time.Second)
+	w.expect(nil, control.Request{ReplaceGroup: &control.GroupRef{Group: 1}, EarlierStopped: true})
+	w.Run(time.Minute)
+	if g := w.view().Groups[1]; g.Epoch == 0 || g.First < w.Second()-60 {
 		t.Errorf("%+v", g)
 	}
 }

@@ -101,18 +101,24 @@ func (gm *Manager) describeLog(now node.Now, id city.StationID, g view.Group) st
 	case len(down) == 1 && !gm.knowsTime(now, g.Members):
 		return fmt.Sprintf("It waits for %s, because the clocks of the other two disagree, and too few stations are up to tell which is right. "+
 			"Put the wrong one right.", down[0].Name())
+	case g.Stopping && gm.knowsTime(now, g.Members) && gm.doubtsEnd(now, id, g):
+		return "It waits, because " + gm.describeUnlikelyEnd(now, id, g) + "."
 	case gm.awaitsOnlyLeases(now, id, g) && !gm.canEndLeases(now, id, g):
 		return fmt.Sprintf("It waits for all its members. The machine of %s has booted again, or is a copy of one that still saves readings beyond a cut, "+
 			"and too few other stations are up to rule that out. If it is no copy, run replace-group %d --earlier-stopped, which then loses nothing.",
 			joinNames(g.Rebooted), id)
-	case g.Stopping && gm.knowsTime(now, g.Members) && gm.doubtsEnd(now, id, g):
-		return "One member alone says that its log was given an unlikely end. It may have been stolen, or the coordinators may have lost that change."
 	case g.Stopping:
 		return "Its log is being stopped, so that a successor can begin."
 	case awaitsOne:
 		return fmt.Sprintf("It waits for %s, and goes on without it in a few seconds.", absent.Name())
 	}
 	return "It has no leader at the moment."
+}
+
+// describeUnlikelyEnd tells an operator which member holds up a successor, and the way on.
+func (gm *Manager) describeUnlikelyEnd(now node.Now, id city.StationID, g view.Group) string {
+	return fmt.Sprintf("one member alone says that its log was given an unlikely end. It may have been stolen, or the coordinators may have lost that change. "+
+		"Stop %s or cut it off, and the status will say what is left to do", joinNames(gm.withUnlikelyEnds(now, id, g)))
 }
 
 // describeLeases tells an operator the two ways on when too few grantors are up to stop a log.

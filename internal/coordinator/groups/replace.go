@@ -40,7 +40,7 @@ func (gm *Manager) GiveUp(now node.Now, b *state.Batch, ref control.GroupRef, ea
 		return nil, control.ErrConflict.WithDetail("group %d: %s", ref.Group, farAhead)
 	case earlierStopped && gm.awaitsOnlyLeases(now, ref.Group, g): // The word is enough for a successor, which gives nothing up.
 		if gm.doubtsEnd(now, ref.Group, g) {
-			return nil, control.ErrConflict.WithDetail("group %d: one member alone says that its log was given an unlikely end, and may have been stolen", ref.Group)
+			return nil, control.ErrConflict.WithDetail("group %d: %s", ref.Group, gm.describeUnlikelyEnd(now, ref.Group, g))
 		}
 		absent, _ := gm.hasStopped(now, ref.Group, g)
 		g = vouch(g, gm.withSuccessor(now, ref.Group, g, absent))

@@ -127,11 +127,17 @@ func (gm *Manager) startSuccessors(now node.Now, b *state.Batch) {
 // doubtsEnd reports whether one member alone says that it was told an end among the log's recorded seconds, or far ahead. A thief could so
 // have all later history disputed, or put off the next log for good. But to pass over a true end could give a log two successors, so the group waits.
 func (gm *Manager) doubtsEnd(now node.Now, id city.StationID, g view.Group) bool {
-	return slices.ContainsFunc(gm.Registry.Reports(now, id, g), func(r *wire.GroupLoad) bool {
-		if r.End == 0 || gm.Registry.MostReport(now, id, g, func(other *wire.GroupLoad) bool { return other.End == r.End }) {
-			return false
+	return len(gm.withUnlikelyEnds(now, id, g)) > 0
+}
+
+// withUnlikelyEnds returns the members that say so.
+func (gm *Manager) withUnlikelyEnds(now node.Now, id city.StationID, g view.Group) []city.StationID {
+	return without(g.Members, func(s city.StationID) bool {
+		r := gm.Registry.ReportIn(now, s, id, g.Epoch)
+		if r == nil || r.End == 0 || gm.Registry.MostReport(now, id, g, func(other *wire.GroupLoad) bool { return other.End == r.End }) {
+			return true
 		}
-		return r.End < gm.firstUnrecorded(g) || r.End > gm.firstUnusedSecond(now, id, g, g.Members)+maxLoneLead
+		return gm.firstUnrecorded(g) <= r.End && r.End <= gm.firstUnusedSecond(now, id, g, g.Members)+maxLoneLead
 	})
 }
 
