@@ -210,6 +210,14 @@ func TestAMemberThatHasBeenAwayGivesBackARowFromBeforeAnUpgradeOrANewAuthority(t
 	}
 }
 
+func TestAStolenMemberCannotHaveItsRowUnsignedByStayingSilent(t *testing.T) {
+	w := signedCluster(t)
+	w.upgradeWithout(5, w.notary) // only a new term, since the notary is the same
+	if got := w.recall(withVoidPast(w.view().Groups[5])); len(got.Void) > 0 {
+		t.Errorf("%v is void", got.Void)
+	}
+}
+
 func TestTwoStationsGiveBackAnUnsignedRowAtAnyTime(t *testing.T) {
 	w := signedCluster(t)
 	row := withVoidPast(w.view().Groups[5])
