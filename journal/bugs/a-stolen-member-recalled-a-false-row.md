@@ -40,7 +40,7 @@ Another cure was tried, in which a jump that ends before the coordinators' recor
 And true copies that had restarted twice were no longer shown (`TestSilentMergersShowRecentCopiesThatRestartTwice`), each in 4 of 4 seeds. To limit a jump's length would not do either while old ones count, since a thief can send many short ones.
 Left to try: jumps that carry the signatures of two members that applied them.
 
-So can a false row, while the group's are unsigned: for about ten seconds after an upgrade, or until a member that is away returns or is replaced. A member that is stolen by then can keep them so for as long as it is a member, by never sending the rows that it claims to have. In a cluster that began with 0.7.0 and has kept its authority, no row is ever unsigned.
+So can a false row, while the group's are unsigned: until the row is next recorded after an upgrade, which takes about ten seconds, and by the code up to a minute in a city of 400, or until a member that is away returns or is replaced. A member that is stolen by then can keep them so for as long as it is a member, by never sending the rows that it claims to have. In a cluster that began with 0.7.0 and has kept its authority, no row is ever unsigned.
 To refuse them at once would lose what an honest member has from before the upgrade.
 
 **Cost.** With TLS each row has one more signature, of 500 bytes. To sign 400 rows takes the leader about 40 ms more, at the start of a term. It checks one, in 0.35 ms, when a row is given back, or is written before all its voters have been heard.
@@ -50,6 +50,6 @@ A thief that reports a false end holds up its group's successor until it stops, 
 If another member is down as well, the log must then be given up. At first the status went on advising `--earlier-stopped`, which was refused, and neither said which station to stop.
 If a thief and just one other member report a lost jump, the thief can shorten what is made void. Before, that depended on the order of the members.
 
-**Test.** `TestAStolenMemberCannotRecallThatTheCitysHistoryIsVoid` and the others in internal/lab/sim/falserows_test.go, and those in recalled_test.go and jumps_test.go of internal/coordinator, with `TestAStolenMemberCannotEndALogLongAgoOrFarAhead`.
+**Test.** `TestAStolenMemberCannotRecallThatTheCitysHistoryIsVoid` and the others in internal/lab/sim/falserows_test.go, and those in recalled_test.go and jumps_test.go of internal/coordinator, with `TestAStolenMemberCannotEndALogLongAgoOrFarAhead` and `TestAnOperatorsWordDoesNotLetAStolenMemberEndALogLongAgo`.
 `TestAStolenMemberCannotPushOutTheJumpThatShowsOldCopies` and `TestOneMemberGivesBackALostLogAndTheOldSecondsThatAreVoid` fail with the two earlier cures, and `TestSilentMergersShowOldCopiesToMembersThatHaveTheJumpFromASnapshot` with the third.
 `TestAStolenMemberCannotLendAJumpOverTheCitysHistory`, `TestAStolenMemberCannotRecallAFalseRowWhileAPeerHasBeenAwaySinceAnUpgrade` and, for the cost, `TestOneMemberGivesBackAnUnsignedRowLongAfterAnUpgrade` are expected to fail.
