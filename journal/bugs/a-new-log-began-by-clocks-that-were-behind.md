@@ -31,7 +31,16 @@ If the clocks of a group's majority have stepped back, its next log waits for th
 A stolen member can make its group's seconds since a successor began `incomplete`, as it could after `replace-group`. So can one that has since left the group, while the row remembers that log.
 No second member can be asked, since the one that tells the truth is often the only one that knows. A limit on the span would leave wrong answers where the clocks are further behind.
 Asking a second member about a predecessor alone was tried. It stopped the thief, but where only the absent member knew, saved readings were answered `empty` in 6 of 40 seeds.
-Left to try: members that sign the seals which they acknowledge, so that one can prove another's word.
+A prototype of 70 lines had members sign the newest second of their log in each append and its acknowledgement, but none over five minutes ahead of their clocks.
+Each kept a peer's latest signature on its disk, and the coordinators believed an overrun only up to a few seconds after one. In the simulation that works: a thief that lied once the log had ended made nothing `incomplete`, in 6 of 6 seeds, where it had in all.
+The two scenarios in which only a returning member knows passed 40 seeds each. It was not kept, for these reasons:
+
+- A member without a signature cannot tell of a true overrun. With none, answers lacked readings in 7 of 12 seeds. Folders from before an upgrade have none, and those of a former authority none that holds, so each log would need a mark for that.
+- A stolen leader that had a peer sign a false seal beforehand still made its successor's seconds `incomplete`, in 6 of 6 seeds. By the code that is about five minutes of them.
+  Its seal was a day ahead, which members [now refuse](a-stolen-member-sealed-far-ahead.md). One that is less far ahead was not tried.
+- It changes Raft's messages and the log's files, and adds signatures and their checks to every second of every log. That was not timed.
+
+Left to try: to finish it, with that mark.
 A group whose clocks were far ahead can no longer be freed by emptying its disks: its next log waits for that time too.
 Heartbeats have two more optional fields, and rows one.
 

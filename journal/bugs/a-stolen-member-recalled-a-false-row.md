@@ -33,12 +33,25 @@ Two earlier cures were broken by an independent review:
 - **A row that disputes seconds from before the coordinators' record needs a second station.** The thief got round it with a new log and one false jump of the old one, which the witnesses' true notes contradicted: all history was void again.
   And an honest member that alone had a lost row no longer gave back its log or its void seconds, so that wrong history would have been served again.
 
-**What is left.** A stolen member that sends a peer a snapshot with a false jump has a majority for it, and can still make any of the city's history void. The test waits for a peer that has lost its disk. By the code, a stolen leader can send one at any time,
+**What is left.** A stolen member that sends a peer a snapshot with a false jump has a majority for it, and can still make any of the city's history void. A stolen leader needs no other fault for that,
 and can also mark a true jump as lost. To the coordinators this looks like two members on old copies, which may be of any age.
 A cure was tried, in which a member leaves out the jumps of a snapshot that it is sent. That stopped the thief. But once two members had lost their disks in turn, a witness no longer showed true old copies, and their wrong history stayed, in 40 of 40 seeds.
 Another cure was tried, in which a jump that ends before the coordinators' record counts only if the row already has it. That stopped the test's thief, but not one whose jump ends in the present.
 And true copies that had restarted twice were no longer shown (`TestSilentMergersShowRecentCopiesThatRestartTwice`), each in 4 of 4 seeds. To limit a jump's length would not do either while old ones count, since a thief can send many short ones.
-Left to try: jumps that carry the signatures of two members that applied them.
+
+Jumps that carry the signatures of two members that applied them cannot help, and were not built. Nor can a mark on those that came in a snapshot.
+The thief is one of the two, and as the leader it needs to send no jump: an honest peer makes one as it applies a true seal, and marks it as lost by an ordinary entry. Each of these made old seconds void in 20 of 20 seeds:
+
+- It keeps its entries from a peer for a minute, and sends a snapshot whose newest seal is old. The next seal jumps over all history.
+- It sends a peer that has lost its disk empty entries in place of a snapshot, so signed snapshots would not do either. The next seal jumps over the whole log.
+- It marks the jump of a true outage as lost, which both peers had applied.
+
+Without the false snapshot or the empty entries, the first two made nothing void.
+
+The last cure that was tried asks the witnesses in advance. Once all had been heard, the row noted that no jump can make a second void that is older than the record by the retention and 30 s.
+With a retention of 30 s that stopped those three thieves, in 10 of 10 seeds each. But a merger that is cut off and forgotten is no witness, and may still return with the only note of true old copies.
+Their seconds then stayed wrong, in 27 of 30 seeds. `TestAStolenMemberCannotKeepOutTheJumpThatShowsOldCopies` failed in one seed too, which was not traced.
+The limit would have to wait for every witness that was ever forgotten, and then none would be left in a city that has lost one for good. Left to try: such a limit that an operator moves.
 
 So can a false row, while the group's are unsigned: until the row is next recorded after an upgrade, which takes about ten seconds, and by the code up to a minute in a city of 400, or until a member that is away returns or is replaced. A member that is stolen by then can keep them so for as long as it is a member, by never sending the rows that it claims to have. In a cluster that began with 0.7.0 and has kept its authority, no row is ever unsigned.
 To refuse them at once would lose what an honest member has from before the upgrade.
@@ -52,4 +65,5 @@ If a thief and just one other member report a lost jump, the thief can shorten w
 
 **Test.** `TestAStolenMemberCannotRecallThatTheCitysHistoryIsVoid` and the others in internal/lab/sim/falserows_test.go, and those in recalled_test.go and jumps_test.go of internal/coordinator, with `TestAStolenMemberCannotEndALogLongAgoOrFarAhead` and `TestAnOperatorsWordDoesNotLetAStolenMemberEndALogLongAgo`.
 `TestAStolenMemberCannotPushOutTheJumpThatShowsOldCopies` and `TestOneMemberGivesBackALostLogAndTheOldSecondsThatAreVoid` fail with the two earlier cures, and `TestSilentMergersShowOldCopiesToMembersThatHaveTheJumpFromASnapshot` with the third.
+`TestMergersThatWereForgottenBeyondACutStillShowOldCopies` fails with the last. The three other tests in internal/lab/sim/falsejumps_test.go,
 `TestAStolenMemberCannotLendAJumpOverTheCitysHistory`, `TestAStolenMemberCannotRecallAFalseRowWhileAPeerHasBeenAwaySinceAnUpgrade` and, for the cost, `TestOneMemberGivesBackAnUnsignedRowLongAfterAnUpgrade` are expected to fail.

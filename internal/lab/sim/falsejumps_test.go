@@ -119,3 +119,21 @@ func TestAStolenLeaderCannotMarkAnOldOutageAsALoss(t *testing.T) {
 	outage := func(c *cluster) { c.standStill(1, 15*s) }
 	checkThePastAgainst(t, outage, func(*wire.RaftMessage) {}, func(*cluster, *machine, *machine) {})
 }
+
+// This is why old seconds can become void even after all witnesses have been heard: a merger is none while it is forgotten.
+func TestMergersThatWereForgottenBeyondACutStillShowOldCopies(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, 4, func(c *cluster) {
+		c.city.ResendHorizonS, c.city.RetentionS = 8, 30
+		mergers := c.all(view.Merger)
+		c.oldCopiesBesideSilentMergers(func() {
+			for range mergers {
+				c.start(c.add(view.Merger))
+			}
+			for range 18 {
+				c.forget(mergers)
+				c.Run(5 * s)
+			}
+		})
+	}, nil)
+}
