@@ -53,8 +53,9 @@ One of 500 new seeds of the simulation showed that (730126, at c9b0d39a), and an
 |---|---|
 | Lower the usual traffic if the fall is more than the dead station's own senders explain | It mended that seed, but not a crash of the leader, of two stations, or of the one that carried the traffic. And `observed` stayed 1 with 75% lost, in `TestSendersThatAreStrandedJustAfterAFallInTrafficAreUnobserved`. That is worse, so it was undone |
 | The same, with a margin of half that station's readings | It no longer mended the fall that it was for |
+| Note how far each station's senders lag, and lower the usual traffic to that of the seconds which its crash cannot have touched | Both tests still failed. And after a dip of one second just before the crash, `observed` stayed 1 with a third lost |
 
-Logging each station's share of each second, and how far its senders lag, was not tried. It could narrow the case, but not close it: a crowd that leaves just before its station dies looks like one that is stranded.
+Logging each station's share of each second, and how far its senders lag, could narrow the case, but not close it: a crowd that leaves just before its station dies looks like one that is stranded. Only the lag was tried, and only in the leader's memory.
 
 **What a review found.** These are fixed too.
 
@@ -77,20 +78,36 @@ It was still wrongly 1 if a station was forgotten and came back under its name, 
 So a gateway now sends back its nodes with its lost queries, and a tombstone is deleted if that view had been through it and lists the node all the same.
 A new leader calls no station forgotten until it has heard a gateway, and the others have had 3.5 s.
 
-That does not help if the gateways that are heard by then have all missed the return.
-`TestALostReturnThatEveryGatewayHasMissedDoesNotHideWhatTheStationStrands` is expected to fail. Left to try: log each feeder's incarnation and keep it in the tombstone, which changes both formats. A new id for the station avoids the case.
+That did not help if every gateway had missed the return. And the store need lose nothing: a forgotten station can start from its saved view and take readings without ever reaching the coordinators.
+So the directory now gives a tombstone's revision, and a group's leader believes only one that is newer than its own view was at the station's last readings. Otherwise it takes the station to be replaced.
+
+Two cases are left, with tests that are expected to fail. A new id for the station avoids both.
+
+- That revision is not logged, so a later leader believes the tombstone (`TestAReturnThatIsUnknownToTheCoordinatorsHidesNothingFromANewLeader`).
+- A leader that was cut off from the coordinators since before `forget` takes the old tombstone for news (`TestALostReturnHidesNothingFromALeaderThatMissedThatTheStationWasForgotten`).
+
+These two attempts each changed the log, its snapshots and the store, and were not kept:
+
+| attempt | outcome |
+|---|---|
+| Log each feeder's incarnation, and keep one with the tombstone | A lost return was mended, under a new leader too. But a station that never reaches the coordinators has no new incarnation, and nor does a leader learn it if it and the mergers are cut off. `observed` was still 1 in those |
+| Log the second in which each feeder was heard again, and keep that of `forget` with the tombstone | All these cases were mended. But `forget` had no effect while the coordinators' clocks were an hour behind. And a leader could no longer act on a removal in its view, so `TestStrandedSendersAreUnobservedUntilTheyOrTheirStationAreBack` failed |
+
+Left to try: log the revision, which would mend the first case and needs no clock.
 
 **Cost.**
 
 - `observed` errs low: for up to ten seconds when a silent station's senders have moved, when traffic falls just as a station dies, and on an empty road while a station that has fed it is dead and not replaced.
   "Just as" reaches back by the grace, since senders may lag by that much.
 - A dead station whose join the coordinators have lost is never replaced, and the status does not list it. `observed` is low for it until it or the traffic is back, or it is forgotten by name. The coordinators' directory has a new field.
+- A station that has come back must be forgotten again, also if the coordinators have lost the second `forget`, or never heard of the return. `observed` can stay low until then.
+- A gateway's lost view is larger by about 200 bytes for each node.
 - A group's leader that has to ask whether a station is forgotten gets no such answer in the first 3.5 s of a coordinator's term, nor before a gateway has reported in it. `observed` stays low meanwhile.
 - Up to six empty messages after a router's last reading for a group. A prompt in each round to an absent station, and up to two lookups a second while a distant one is absent. A group with no readings prompts each station that has ever fed it every ten seconds or so, under any leader, and asks all its mergers about the distant ones each time.
 - One or two small log entries for each second in which readings are shed or a station is silent or absent, even if nothing is missing.
 - Two new kinds of log entry, and their fields in snapshots. Programs before 0.4.0 cannot read the first, and those before 0.6.0 the second, which is written whenever the list changes.
 
-**Test.** All but the last two rows are in internal/station/unobserved_test.go.
+**Test.** All but the last three rows are in internal/station/unobserved_test.go.
 
 | case | tests |
 |---|---|
@@ -99,5 +116,5 @@ That does not help if the gateways that are heard by then have all missed the re
 | A polled feed | `TestAFeedIsUnobservedIfItsStationDiesBetweenTwoPolls`, `TestAPolledFeedIsUnobservedHoweverItsStationIsLost`, `TestAPolledFeedIsUnobservedIfItsStationDiesLongAfterAChangeOfLeader`, `TestAStrandedPolledFeedStaysUnobservedThroughAChangeOfLeader`, `TestAPolledFeedWhoseDistantStationDiesIsUnobserved` |
 | Nothing is lost | `TestSendersThatStopLeaveAllObserved`, `TestARoadThatNeverHadReadingsIsObservedAfterItsLeaderHasDied` |
 | A distant or new station, in internal/lab/sim | `TestWhatADistantStationStrandsIsUnobservedUntilItIsBackOrReplaced`, `TestARoadThatLostAllItsSendersIsUnobservedUntilTheirDistantStationIsForgotten`, `TestARoadIsObservedIfItsSendersStationIsForgottenWhileItHasNoLeader`, `TestARoadIsObservedOnceASpareThatFedItAndNeverHadAGroupIsForgotten`, `TestAMergerThatHasNotHeardOfANewStationDoesNotHideWhatThatStrands`, `TestALeaderThatHasNotHeardOfANewStationDoesNotHideWhatThatStrands`, `TestALeaderThatHasNotHeardOfANewStationDoesNotTakeItToBeReplaced`, `TestAMergerThatMissedAStationsFirstJoinDoesNotHideWhatThatStrands`, `TestCoordinatorsThatLostAStationsJoinDoNotHideWhatThatStrands`, `TestARoadIsObservedIfItsLeaderGetsAWholeViewAfterTheSendersStationIsForgotten` |
-| A lost return | `TestCoordinatorsThatLostAForgottenStationsReturnDoNotHideWhatThatStrands` and `TestALostReturnInASmallCityHidesNothingWhileTheGatewaysAreDown` in internal/lab/sim, `TestOnlyAViewThatShowsAStationsReturnTakesAwayItsTombstone` in internal/coordinator |
+| A lost return | `TestCoordinatorsThatLostAForgottenStationsReturnDoNotHideWhatThatStrands`, `TestALostReturnThatEveryGatewayHasMissedDoesNotHideWhatTheStationStrands`, `TestALostReturnHidesNothingFromANewLeader`, `TestAForgottenStationThatReturnsUnknownToTheCoordinatorsDoesNotHideWhatItStrands` and `TestALostReturnInASmallCityHidesNothingWhileTheGatewaysAreDown` in internal/lab/sim, `TestOnlyAViewThatShowsAStationsReturnTakesAwayItsTombstone` in internal/coordinator |
 | JSON, in internal/station/ingest | `TestTheStationIsToldOfJSONThatIsRefusedUnread`, `TestTheStationIsToldOfAnMQTTPacketThatIsRefusedUnread`, `TestATokenPaysForTheWholeOfABodyThatItOnlyAnnounces` |

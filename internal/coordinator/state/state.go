@@ -266,7 +266,12 @@ func (s *State) Forgotten(name string) bool { return s.history[NodeTopic].newest
 // Directory replies to a station's lookup of some groups.
 func (s *State) Directory(groups []city.StationID) view.Directory {
 	d := s.View.LookUpAll(groups)
-	d.Forgotten = slices.DeleteFunc(slices.Clone(groups), func(id city.StationID) bool { return !s.Forgotten(id.Name()) })
+	d.Forgotten = map[city.StationID]int64{}
+	for _, id := range groups {
+		if s.Forgotten(id.Name()) {
+			d.Forgotten[id] = s.RevisionOf(NodeTopic, id.Name())
+		}
+	}
 	return d
 }
 

@@ -284,9 +284,7 @@ func TestCoordinatorsThatLostAForgottenStationsReturnDoNotHideWhatThatStrands(t 
 func TestALostReturnInASmallCityHidesNothingWhileTheGatewaysAreDown(t *testing.T) {
 	t.Parallel()
 	checkOneSeed(t, func(c *cluster) {
-		r := c.roadOfASmallCity()
-		stations := c.all(view.Station)
-		r.distant = stations[len(stations)-1]
+		r := c.roadWithASpareFeeder()
 		r.loseAReturn(func() {
 			for _, m := range r.all(view.Gateway) {
 				r.After(44*s, func() { r.inject(crash, m, 15*s) })
@@ -297,7 +295,6 @@ func TestALostReturnInASmallCityHidesNothingWhileTheGatewaysAreDown(t *testing.T
 
 func TestALostReturnThatEveryGatewayHasMissedDoesNotHideWhatTheStationStrands(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "paused-station-looked-like-empty-roads")
 	checkRoads(t, func(r *road) {
 		r.loseAReturn(func() {
 			for _, m := range r.all(view.Gateway) {
@@ -307,12 +304,86 @@ func TestALostReturnThatEveryGatewayHasMissedDoesNotHideWhatTheStationStrands(t 
 	})
 }
 
-// loseAReturn has the distant station forgotten. It comes back, feeds the road, and dies, and the store goes back to before its return.
-func (r *road) loseAReturn(beforeReturn func()) {
+// Only the gateways know of the return, and they are heard late.
+func TestALostReturnHidesNothingFromANewLeader(t *testing.T) {
+	t.Parallel()
+	checkOneSeed(t, func(c *cluster) {
+		r := c.roadWithASpareFeeder()
+		r.loseAReturn(func() {
+			r.After(36*s, r.changeLeader)
+			for _, m := range r.all(view.Gateway) {
+				r.After(44*s, func() { r.inject(crash, m, 15*s) })
+			}
+		})
+	})
+}
+
+func TestAForgottenStationThatReturnsUnknownToTheCoordinatorsDoesNotHideWhatItStrands(t *testing.T) {
+	t.Parallel()
+	checkOneSeed(t, func(c *cluster) {
+		r := c.roadWithASpareFeeder()
+		r.strandAfterAnUnknownReturn()
+		r.forget([]*machine{r.distant})
+		r.expect(true, 10*s, 10*s)
+	})
+}
+
+func TestAReturnThatIsUnknownToTheCoordinatorsHidesNothingFromANewLeader(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "paused-station-looked-like-empty-roads")
+	checkOneSeed(t, func(c *cluster) {
+		r := c.roadWithASpareFeeder()
+		r.strandAfterAnUnknownReturn()
+		r.changeLeader()
+		r.expect(false, 10*s, 20*s)
+	})
+}
+
+// The leader hears of the tombstone only after the return, and before the gateways have had it taken away.
+func TestALostReturnHidesNothingFromALeaderThatMissedThatTheStationWasForgotten(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "paused-station-looked-like-empty-roads")
+	checkOneSeed(t, func(c *cluster) {
+		r := c.roadWithASpareFeeder()
+		heal := r.Impair(r.linksToCoordinators(names(r.leader)), sim.Conditions{Cut: true})
+		r.loseAReturn(func() {
+			r.After(45*s, heal)
+			for _, m := range r.all(view.Gateway) {
+				r.After(44*s, func() { r.inject(crash, m, 15*s) })
+			}
+		})
+	})
+}
+
+// roadWithASpareFeeder is in a small city, where no station is really distant.
+func (c *cluster) roadWithASpareFeeder() *road {
+	r := c.roadOfASmallCity()
+	stations := c.all(view.Station)
+	r.distant = stations[len(stations)-1]
+	return r
+}
+
+// strandAfterAnUnknownReturn has the distant station forgotten. It starts from its saved view, feeds the road, and dies.
+func (r *road) strandAfterAnUnknownReturn() {
+	r.forgetTheDistantStation()
+	r.cutFromCoordinators(r.distant)
+	r.start(r.distant)
+	r.Every(100*ms, func() { r.feed(r.distant, 3) })
+	r.expect(true, 40*s, 5*s)
+	r.distant.Kill()
+	r.expect(false, 10*s, 20*s)
+}
+
+func (r *road) forgetTheDistantStation() {
 	r.distant.Kill()
 	r.Run(r.replaceAfter + 20*s)
 	r.forget([]*machine{r.distant})
 	r.Run(5 * s)
+}
+
+// loseAReturn has the distant station forgotten. It comes back, feeds the road, and dies, and the store goes back to before its return.
+func (r *road) loseAReturn(beforeReturn func()) {
+	r.forgetTheDistantStation()
 	backup := maps.Clone(r.store.Rows)
 	beforeReturn()
 	r.start(r.distant)

@@ -33,8 +33,8 @@ type Directory struct {
 	Members map[city.StationID][]city.StationID
 	Nodes   map[string]Node
 
-	// Forgotten is those of the groups' own stations that an operator has removed. Only the coordinators know that.
-	Forgotten []city.StationID `cbor:",omitempty"`
+	// Forgotten has the revision at which an operator removed a group's own station. Only the coordinators know that.
+	Forgotten map[city.StationID]int64 `cbor:",omitempty"`
 }
 
 // LookUp returns the directory of those of some groups that the view has. It has each one's own station, member or not, unless that is forgotten.

@@ -29,6 +29,7 @@ func (t *Tracker) endAbsence(name string) {
 		t.feedersChanged = true
 	}
 	delete(t.promptAt, name)
+	delete(t.fedIn, name)
 	delete(t.absent, name)
 }
 
@@ -42,17 +43,20 @@ func (t *Tracker) ToLookUp() []city.StationID {
 }
 
 // NoteDirectory takes a reply to any lookup. A station that it lacks need not be forgotten: the sender may have missed or lost its first join.
+// One that has had readings since it was forgotten has come back, whether or not the coordinators know that. It counts as replaced.
 func (t *Tracker) NoteDirectory(from string, d view.Directory) {
 	for id, members := range d.Members {
 		a, absent := t.absent[id.Name()]
 		if !absent || t.hasSeat(id.Name()) {
 			continue
 		}
-		if _, joined := d.Nodes[id.Name()]; joined {
+		_, joined := d.Nodes[id.Name()]
+		forgotten := t.view.Nodes[from].Role == view.Coordinator && d.Forgotten[id] > 0
+		if forgotten && d.Forgotten[id] > t.fedIn[id.Name()] {
+			t.Forget(id.Name())
+		} else if joined || forgotten {
 			a.unseated = !slices.Contains(members, id)
 			t.absent[id.Name()] = a
-		} else if t.view.Nodes[from].Role == view.Coordinator && slices.Contains(d.Forgotten, id) {
-			t.Forget(id.Name())
 		}
 	}
 }

@@ -66,6 +66,7 @@ func (t *Tracker) NoteRouter(now node.Now, name string, fed bool) {
 	}
 	if r.heardAt = now.Mono; fed {
 		r.fedAt = now.Mono
+		t.fedIn[name] = t.view.Revision
 	}
 	if fed || known && now.Mono-r.fedAt < idleAfter {
 		t.routers[name] = r

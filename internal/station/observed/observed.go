@@ -65,6 +65,7 @@ type Tracker struct {
 	began     time.Duration // the term
 	routers   map[string]router
 	promptAt  map[string]time.Duration // for each feeder, unless it is heard before
+	fedIn     map[string]int64         // the view's revision when a feeder last had readings in this term
 	absent    map[string]absence
 	judged    reading.Second // the newest second that was checked for stations that were held up
 	inherited inheritance
@@ -82,7 +83,7 @@ func New(now node.Now, schedule *rounds.Schedule, v *view.View, l, past *ledger.
 	t := &Tracker{
 		schedule: schedule, view: v, ledger: l, past: past, horizon: reading.Second(l.City.ResendHorizonS), lastRound: now.Mono, resumed: now.Mono,
 		lateByStamp: map[reading.Second]int{}, began: now.Mono, routers: map[string]router{}, promptAt: map[string]time.Duration{}, absent: map[string]absence{},
-		feedersChanged: past != l,
+		fedIn: map[string]int64{}, feedersChanged: past != l,
 	}
 	for _, id := range past.Feeders() {
 		t.promptAt[id.Name()] = now.Mono + promptIdleAfter
