@@ -13,8 +13,10 @@ Of these 234, 198 are fixed. The others come first under each heading, and are t
 - [Changes are lost if the witnesses and one coordinator all go back to old copies](witnesses-forget-with-a-coordinator.md) **Partly fixed.**
 - [After a burst over a token's rate, every reading was late for long after](a-burst-made-everything-late.md)
 - [A witness with a damaged file answered with an earlier record](a-damaged-witness-went-back.md)
+- [A fork of a dropped log made the seconds of all earlier logs void](a-dropped-fork-voided-earlier-logs.md)
 - [A repeated deletion got 404 before the witnesses had it](a-repeated-deletion-did-not-wait.md)
 - [A store of history that was emptied was taken for a lost mount, and got no more bins](an-emptied-store-was-taken-for-a-lost-mount.md)
+- [A member forgot its record of a log that had ended, so a stolen member could void the whole log](an-ended-log-erased-its-record.md)
 - [A stolen station could guess the id of another group's batch, and have it called saved](batch-ids-can-be-guessed.md)
 - [A station acknowledged readings to an MQTT 3.1.1 bridge that it had not saved](bridge-acknowledged-unsaved-readings.md)
 - [One cluster's coordinator data replaced another's](coordinators-of-two-clusters.md)

@@ -11,7 +11,7 @@ If they had not reported first, the fork's seconds stayed `ok` without one side'
 The log is then stopped for a successor, or given up if two members say so. The seconds become void once two stations have reported, in this way or as superseded processes.
 
 A station whose log is dropped before it has rejoined keeps its last term with readings, and its last record. It reports those if the terms that the row has kept lack that entry, or, if the row has none, once two other stations have reported a fork of that log.
-Such a report voids no second after the last on that disk. It is needed when the third member restarts beside one original: that one reports only the seconds since its own last record, for [otherwise a stolen member could void a log's whole life](good-seconds-were-taken-for-a-fork.md).
+Such a report voids no second after the last on that disk, and [none of an earlier log](a-dropped-fork-voided-earlier-logs.md). It is needed when the third member restarts beside one original: that one reports only the seconds since its own last record, for [otherwise a stolen member could void a log's whole life](good-seconds-were-taken-for-a-fork.md).
 
 What is left is a fork of which fewer than two stations report.
 

@@ -50,13 +50,14 @@ func (gm *Manager) NoteSuperseded(now node.Now, holder *nodes.Member, h *wire.He
 }
 
 // NoteDroppedForks takes what a station's disk had of logs that were dropped while it was down.
-// Such a report is as of the log's last second on that disk, so it voids nothing later, whatever another station says.
+// Such a report is as of the log's last second on that disk, so it voids nothing later, and nothing of an earlier log, whatever another station says.
 func (gm *Manager) NoteDroppedForks(now node.Now, from city.StationID, forks []wire.DroppedFork) {
 	for _, f := range forks {
 		g := gm.View.Groups[f.Group]
 		if !g.DroppedAFork(f.Epoch, from, f.Last) || !slices.Contains(slices.Concat(g.Stations(), g.Formers), from) {
 			continue
 		}
+		f.Own.From = max(f.Own.From, gm.View.Cluster.First+reading.Second(f.Epoch)) // An epoch is numbered by its first second.
 		f.Own.Through = min(gm.mayHaveUsed(&wire.GroupLoad{Sealed: f.Own.Through}), gm.Clock.Second(now)+epochLead)
 		r := view.ForkReport{Station: from, Epoch: f.Epoch, Own: f.Own, Limit: f.Own.Through, Last: f.Last, Compared: true, Forked: true}
 		if isNew(g, r) {

@@ -698,36 +698,75 @@ func TestTheSecondsOfAForkAreVoidIfItsOriginalsBootWhenNothingIsLeftOfTheLog(t *
 	checkLateOriginals(t, false, func(_ *cluster, _ []*machine, boot func()) { boot() })
 }
 
-// checkLateOriginals forks some logs, has them ended and dropped, and then lets the scenario boot the originals.
 func checkLateOriginals(t *testing.T, termsAreKept bool, scenario func(c *cluster, pair []*machine, boot func())) {
 	checkCountsOfSeeds(t, seeds(2, 4), func(c *cluster) {
 		c.settle()
 		c.Run(time.Minute)
-		members, forkedIn := c.someMembers(), c.Second()+1
-		groups := slices.DeleteFunc(c.groupsBeyond(names(members[:2]...)), func(ref control.GroupRef) bool {
-			return !slices.Contains(c.view.Groups[ref.Group].Members, members[2].self.Station)
+		c.forkAndDrop(t, termsAreKept, scenario)
+	})
+}
+
+// forkAndDrop forks some logs, has them ended and dropped, and then lets the scenario boot the originals.
+func (c *cluster) forkAndDrop(t *testing.T, termsAreKept bool, scenario func(c *cluster, pair []*machine, boot func())) {
+	members, forkedIn := c.someMembers(), c.Second()+1
+	groups := slices.DeleteFunc(c.groupsBeyond(names(members[:2]...)), func(ref control.GroupRef) bool {
+		return !slices.Contains(c.view.Groups[ref.Group].Members, members[2].self.Station)
+	})
+	originals := []*memdisk.Disk{members[0].disk, members[1].disk}
+	c.copyCutOffMachines(members[:2])
+	folders := snapshotsOf(c, originals)
+	if !termsAreKept {
+		c.keepNoTerms()
+	}
+	comeBack := c.powerOff(members[2]) // Beside a dead member, a restart gives the log a successor.
+	c.powerOff(members[0])()
+	c.Run(30 * s)
+	comeBack()
+	kept := func(ref control.GroupRef) bool { return !c.view.Groups[ref.Group].HasDropped(ref.Epoch) }
+	if !c.await(4*time.Minute, func() bool { return !slices.ContainsFunc(groups, kept) }) {
+		t.Errorf("seed %d: the logs were not dropped", c.seed)
+	}
+	c.powerOff(members[:2]...)
+	scenario(c, members[:2], func() { c.bootOn(members, folders) })
+	c.Run(20 * s)
+	// In some groups the originals have saved nothing.
+	reported := slices.DeleteFunc(groups, func(ref control.GroupRef) bool { return len(c.view.Groups[ref.Group].ForkReports) == 0 })
+	if len(reported) == 0 || slices.ContainsFunc(reported, func(ref control.GroupRef) bool { return !c.view.Groups[ref.Group].Disputed(forkedIn) }) {
+		t.Errorf("seed %d: the fork's second is kept, with reports in the groups %v", c.seed, reported)
+	}
+}
+
+// endLogsOf gives the logs of three members a successor, by a restart of the first while the last is down.
+func (c *cluster) endLogsOf(members []*machine) {
+	comeBack := c.powerOff(members[2])
+	c.powerOff(members[0])()
+	c.Run(15 * s)
+	comeBack()
+}
+
+// The disks have no record of the log, as in its first seconds or in a folder of 0.5.0.
+func TestAForkOfADroppedLogVoidsNoSecondOfAnEarlierLog(t *testing.T) {
+	t.Parallel()
+	checkCountsOfSeeds(t, seeds(2, 4), func(c *cluster) {
+		c.settle()
+		c.Run(time.Minute)
+		for range 2 {
+			c.endLogsOf(c.someMembers())
+			c.Run(20 * s)
+		}
+		logs := maps.Clone(c.view.Groups)
+		c.forkAndDrop(t, true, func(c *cluster, pair []*machine, boot func()) {
+			boot()
+			start := c.powerOff(pair...)
+			for _, m := range pair {
+				must(c.dropRecordedSeals(m))
+			}
+			start()
 		})
-		originals := []*memdisk.Disk{members[0].disk, members[1].disk}
-		c.copyCutOffMachines(members[:2])
-		folders := snapshotsOf(c, originals)
-		if !termsAreKept {
-			c.keepNoTerms()
-		}
-		comeBack := c.powerOff(members[2]) // Beside a dead member, a restart gives the log a successor.
-		c.powerOff(members[0])()
-		c.Run(30 * s)
-		comeBack()
-		kept := func(ref control.GroupRef) bool { return !c.view.Groups[ref.Group].HasDropped(ref.Epoch) }
-		if !c.await(4*time.Minute, func() bool { return !slices.ContainsFunc(groups, kept) }) {
-			t.Errorf("seed %d: the logs were not dropped", c.seed)
-		}
-		c.powerOff(members[:2]...)
-		scenario(c, members[:2], func() { c.bootOn(members, folders) })
-		c.Run(20 * s)
-		// In some groups the originals have saved nothing.
-		reported := slices.DeleteFunc(groups, func(ref control.GroupRef) bool { return len(c.view.Groups[ref.Group].ForkReports) == 0 })
-		if len(reported) == 0 || slices.ContainsFunc(reported, func(ref control.GroupRef) bool { return !c.view.Groups[ref.Group].Disputed(forkedIn) }) {
-			t.Errorf("seed %d: the fork's second is kept, with reports in the groups %v", c.seed, reported)
+		for id, g := range c.view.Groups {
+			if first := logs[id].First; first != 0 && g.IsVoid(first-1) {
+				t.Errorf("seed %d: group %d has given up %v, and its log began in second %d", c.seed, id, g.Void, first)
+			}
 		}
 	})
 }
@@ -1027,6 +1066,31 @@ func TestAStolenMemberThatPosesAsTheOtherSideOfAForkVoidsNoSecondLongBeforeItsPe
 	}
 }
 
+// A row has no record of a log that has ended, so the peer must keep its own.
+func TestAStolenMemberThatPosesAsTheOtherSideOfAForkVoidsNoOldSecondOfALogThatHasEnded(t *testing.T) {
+	t.Parallel()
+	for name, emptied := range map[string]bool{"with its disk": false, "with an empty disk": true} {
+		t.Run(name, func(t *testing.T) {
+			checkCountsOfSeeds(t, seeds(2, 4), func(c *cluster) {
+				c.replaceAfter = time.Hour
+				c.settle()
+				c.Run(time.Minute)
+				members, endedIn := c.someMembers(), c.Second()
+				peer, thief := members[1], members[2]
+				c.endLogsOf(members)
+				if c.Run(3 * s); emptied {
+					c.restartEmpty(peer)
+				}
+				c.Run(6 * s)
+				c.powerOff(peer)()
+				c.poseAsAFork(thief, peer)
+				c.Run(15 * s)
+				c.demandNoVoidLongBefore(t, endedIn)
+			})
+		})
+	}
+}
+
 func TestAStolenMemberThatPosesAsTheOtherSideOfAForkVoidsNoOldSecondAtAnUpgrade(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "good-seconds-were-taken-for-a-fork")
@@ -1075,7 +1139,8 @@ func (c *cluster) demandNoVoidLongBefore(t *testing.T, stoppedIn reading.Second)
 func (c *cluster) poseAsAFork(thief, peer *machine) {
 	logs := maps.Clone(c.view.Groups)
 	isClaimed := func(id city.StationID, epoch uint32) bool {
-		return logs[id].Epoch == epoch && slices.Contains(logs[id].Members, peer.self.Station)
+		log, _ := logs[id].Log(epoch)
+		return slices.Contains(log.Members, peer.self.Station)
 	}
 	c.Tap = func(from, to string, m wire.Message) {
 		if r, ok := m.(*wire.Raft); ok && from == thief.Name && to == peer.Name {

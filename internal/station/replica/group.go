@@ -85,8 +85,11 @@ func newGroup(h *Host, c *logCopy) *Group {
 func (g *Group) follow(log view.Group) {
 	g.wanted, g.leaving = slices.Clone(log.Members), log.Leaving
 	g.raft.election.preferred = g.preferred()
-	if g.recovery.reached || g.log.last().Index == 0 {
-		g.log.recorded = log.Sealed
+	// A row has no record of a log that has ended, and may have an older one after the store has gone back.
+	if g.log.last().Index == 0 {
+		g.log.recorded = max(log.Sealed, log.End-1)
+	} else if g.recovery.reached {
+		g.log.recorded = max(log.Sealed, g.log.recorded)
 	}
 	g.dirty = true
 }

@@ -1,0 +1,14 @@
+# A member forgot its record of a log that had ended, so a stolen member could void the whole log
+
+Fixed. Lost data.
+
+**How it showed.** In an independent review's simulation, a log got a successor, a member restarted before the log was dropped, and a stolen member [posed to it as the other side of a fork](good-seconds-were-taken-for-a-fork.md).
+Every second since the log began became void, where the limit allows only those since the coordinators' last record.
+
+**Cause.** A member copied that record from every view. The row of a predecessor has none, so the member's became 0.
+
+**Fix.** A member's record never goes back. One that joins an ended log with an empty disk takes the log's last second.
+
+**Cost.** None beyond that of the limit, which now holds for ended logs too: a real fork that only one original and the third member report is void only in part.
+
+**Test.** `TestAStolenMemberThatPosesAsTheOtherSideOfAForkVoidsNoOldSecondOfALogThatHasEnded` in internal/lab/sim.
