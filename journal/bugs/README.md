@@ -51,6 +51,7 @@ Of these 234, 198 are fixed. The others come first under each heading, and are t
 - [A new log began inside the old one's seconds, because the clocks were behind](a-new-log-began-by-clocks-that-were-behind.md) **Partly fixed.**
 - [A grantor that was put back from an old copy renewed the lease of a replaced log](an-old-copy-of-a-grantor-renewed-a-lease.md) **Partly fixed.**
 - [A deposed leading coordinator went on confirming its term](deposed-leader-confirms.md) **Partly fixed.**
+- [Copies of two members' folders, started beside their cut-off originals, fork the log](copies-of-two-members-fork-a-log.md) **Partly fixed.**
 - [A group on three old copies sealed seconds again, although running nodes had seen them sealed](old-copies-beside-nodes-that-knew-better.md) **Partly fixed.**
 - [Old copies were not found out if their log was lost before the coordinators had saved its jump](a-lost-log-took-its-jump-with-it.md) **Partly fixed.**
 - [Stations that start from unmarked old copies before the coordinators give wrong answers until those are up](old-copies-started-before-the-coordinators.md) **No fix exists.**
@@ -62,7 +63,6 @@ Of these 234, 198 are fixed. The others come first under each heading, and are t
 - [A log that had sealed nothing yet granted its slots for a whole grace ahead](a-young-log-granted-a-whole-grace.md)
 - [A destination that had missed a whole log of a home claimed slots in that log's seconds](a-destination-claimed-a-log-that-it-missed.md)
 - [A fork went unnoticed if the copies were switched off before the cut healed](a-fork-was-missed-once-its-copies-were-off.md)
-- [Copies of two members' folders, started beside their cut-off originals, fork the log](copies-of-two-members-fork-a-log.md)
 - [The originals of a fork stopped without reporting it](originals-stopped-without-reporting.md)
 - [A follower did not report the last entries of a brief fork](a-follower-kept-quiet-about-a-brief-fork.md)
 - [Restarted originals denied their own fork while the third member was down](restarted-originals-denied-their-fork.md)

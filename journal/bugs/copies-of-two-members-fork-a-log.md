@@ -1,6 +1,6 @@
 # Copies of two members' folders, started beside their cut-off originals, fork the log
 
-Fixed. Wrong answer.
+Partly fixed. Wrong answer.
 
 **How it showed.** In the simulation, two members are cut off together, and copies of their folders are started elsewhere. With the third member they go on with the same log. Answers are `ok`, and lack what the originals have acknowledged. On real processes an answer was `empty` for 1,500 saved readings.
 
@@ -13,9 +13,10 @@ While two voters are moved, or one is and another has lost its disk, none starts
 The group's row also lists a member as moved until it has voted, in case its process dies between taking its name and its first write.
 A folder of a version that recorded no site counts as moved if the machine's name has changed.
 
-Copies that look like their originals in every way, those [of whole machines](a-copied-machine-was-taken-for-a-restart.md), are another bug, which is open.
+What is left are copies that look like their originals in every way, as those [of whole machines](a-copied-machine-was-taken-for-a-restart.md) do, for which no fix exists while the cut lasts.
 A copy of a folder from 0.3.0 that is started under its original's machine name is such a one, since neither the folder nor the coordinators have recorded anything else of where it ran.
 
 **Cost.** Moving or renaming two members of a group at once needs an operator's word. So may two unmarked old copies that start without coordinators. A log's record on disk, its status, a group's load, a group's row and a station's row each have one more field.
 
 **Test.** `TestNoAnswerLacksReadingsWhenCopiesOfTwoCutOffMembersAreStarted`, `...WhenLeftBehindFoldersStartWithoutCoordinators`, `...WhenFoldersWereAlsoLeftBehindWithoutCoordinators` and `TestThePromisesHoldInRareCases/two-folders-are-moved` in internal/lab/sim; `TestTwoMembersThatMayBeCopiesCannotSayThatALogHasStopped` in internal/coordinator; `TestAFolderThatRecordsNoSiteCountsAsMovedOnAnotherMachineWithoutCoordinators` in internal/platform/node.
+`TestNoAnswerLacksReadingsWhenTheMachinesOfTwoCutOffMembersAreCopied` in internal/lab/sim is expected to fail.

@@ -21,11 +21,14 @@ Three cases are left. In each, two runs look the same to every node, and one of 
 - **The originals restart while the copies and the third member are down.** In one run the copies were taken after the originals' last entry, and in the other just before it. Only the disks that are down differ, and they may never return. [Waiting for them](restarted-originals-denied-their-fork.md) left the answers wrong.
   Holding the seconds in doubt until the third member returns was tried too. It gave the good seconds back. But when the third member returned with an old disk, it also gave back those of a real fork, in 2 of 12 groups, so it was dropped.
 - **A stolen member says what an honest one would after a fork,** in its verdict while a copy is down, or [to a peer that starts](rebooted-originals-mixed-two-logs.md). In the other run it is honest, and copies ran beside it while the coordinators were down.
-  An honest one would then have seen the copies' signed runs. Keeping those, and showing them to the peer, has not been tried.
   That needs no copy, only a restart of one peer, and at first it could void all the seconds of the log. Now a member keeps with its log the last seal that the coordinators recorded while it took part, and reports no earlier second.
   So the void is the time for which the peer was down, and the seconds since the record on its disk. That is older on an old copy, and a folder of 0.5.0 has none at its first start, so there the whole log can still become void.
   Taking the record from the saved view was tried first, and missed a real fork whose originals had booted twice.
   For a folder of 0.5.0, taking the coordinators' present record was tried if the log is in that record's term. That stopped the stolen member. But both sides of a fork often begin a term of one number, and a real fork then kept its wrong seconds in 18 seeds of 20, so it was dropped.
+  Showing the copies' signed runs was tried too. Stations kept all earlier runs, and a member believed in a fork only if it was shown a run in its own name that its folder had never held. That stopped the stolen member in both tests.
+  But only an original can be shown such a run. Where one original booted beside the other two members, those no longer bore it out, and answers stayed wrong in 13 seeds of 16, so it was dropped. To those two the signed runs look like honest restarts.
+  Believing such restarts would still spare a peer whose other peer has not restarted since its record. That has not been tried, and would cure neither test.
+  A member that was down meanwhile [reports its own last seconds](rebooted-originals-mixed-two-logs.md) once the log has been dropped, so the stolen one can have those made void as well. Without that report a real fork kept wrong answers.
 
 **Cost.** A snapshot has one more field, of up to about 1 kB, which older programs ignore, as they do one more field of a log on the disk. A group's load has four more. A group's row keeps up to about 0.4 kB for good for each of 8 dropped logs. What a row of 0.5.0 has kept is not read. A fork's seconds become void about 3 s later.
 Because of the limit, a real fork that only one original and the third member report [is void only in part](rebooted-originals-mixed-two-logs.md) until the other original returns.
@@ -33,5 +36,5 @@ Because of the limit, a real fork that only one original and the third member re
 **Test.** `TestAStoreThatHasLostSomeRestartsTakesThemForNoFork` in internal/coordinator; `TestNoSecondIsVoidWhenTheOriginalsOfTwoCopiedMachinesHaveStoodStill`, `TestNoSecondIsVoidWhenTheOriginalsHaveStoodStillDuringAnOutageOfTheCoordinators` and `TestNoSecondIsVoidWhenTheOriginalsStoodStillLongAgoAfterAnElectionWithoutCoordinators` in internal/lab/sim.
 `TestNoSecondIsVoidWhenTheOriginalsStoodStillDuringAnOutageOfTheCoordinatorsAndTheirLogHasEnded` and `...AndTwoLogsHaveEnded` there show the dropped logs.
 `TestNoSecondIsVoidWhenAStolenThirdMemberClaimsAFork` and `TestNoSecondIsVoidWhenTheCopiesOfOriginalsThatStoodStillRestartWhileTheThirdMemberIsDown` show the copies' word, and `TestAStolenMemberThatPosesAsTheOtherSideOfAForkVoidsNoSecondLongBeforeItsPeerStopped` the limit.
-`TestNoSecondIsVoidWhenOriginalsThatStoodStillRestartWhileTheThirdMemberIsDown` and `TestNoSecondIsVoidWhenAStolenMemberPosesAsTheOtherSideOfAFork` there are expected to fail.
-So is `TestAStolenMemberThatPosesAsTheOtherSideOfAForkVoidsNoOldSecondAtAnUpgrade`, for a folder of 0.5.0. `TestTheSecondsOfAForkAreVoidIfItsOriginalsBootWithFoldersThatHaveNoRecord` shows what a fix for that must keep.
+`TestNoSecondIsVoidWhenOriginalsThatStoodStillRestartWhileTheThirdMemberIsDown` and `TestNoSecondIsVoidWhenAStolenMemberPosesAsTheOtherSideOfAFork` there are expected to fail, as is `TestAStolenMemberThatPosesAsTheOtherSideOfAForkVoidsNoLastSecondOfAMemberThatWasDown`.
+So is `TestAStolenMemberThatPosesAsTheOtherSideOfAForkVoidsNoOldSecondAtAnUpgrade`, for a folder of 0.5.0. `TestTheSecondsOfAForkAreVoidIfItsOriginalsBootWithFoldersThatHaveNoRecord` and `TestTheSecondsOfAForkWithoutCoordinatorsAreIncompleteIfOneOriginalBootsWithTheOtherMembers` show what a fix must keep.

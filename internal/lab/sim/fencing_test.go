@@ -676,6 +676,25 @@ func TestTheSecondsOfAForkAreIncompleteIfOneOriginalBootsWithTheThirdMemberAndTh
 	})
 }
 
+// The others' last records are from before the fork, so they are full witnesses. Yet no run shows them that there were copies.
+func TestTheSecondsOfAForkWithoutCoordinatorsAreIncompleteIfOneOriginalBootsWithTheOtherMembers(t *testing.T) {
+	t.Parallel()
+	checkCountsOfSeeds(t, seeds(2, 4), func(c *cluster) {
+		c.settle()
+		c.Run(time.Minute)
+		members := c.someMembers()
+		original := members[0].disk
+		startCoordinators := c.powerOff(c.all(view.Coordinator)...)
+		c.copyCutOffMachines(members[:2])
+		c.powerOff(members[0])
+		startOthers := c.powerOff(members[1:]...)
+		c.bootOn(members, snapshotsOf(c, []*memdisk.Disk{original}))
+		startOthers()
+		startCoordinators()
+		c.Run(20 * s)
+	})
+}
+
 func TestTheSecondsOfAForkAreVoidIfItsOriginalsBootAfterTheLogWasDropped(t *testing.T) {
 	t.Parallel()
 	t.Run("with coordinators", func(t *testing.T) {
@@ -1108,6 +1127,43 @@ func TestAStolenMemberThatPosesAsTheOtherSideOfAForkVoidsNoOldSecondAtAnUpgrade(
 		c.poseAsAFork(thief, peer)
 		c.Run(15 * s)
 		c.demandNoVoidLongBefore(t, stoppedIn)
+	})
+}
+
+// Its report and the peer's have the log dropped. The member that returns then takes its own disk for one side.
+func TestAStolenMemberThatPosesAsTheOtherSideOfAForkVoidsNoLastSecondOfAMemberThatWasDown(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "good-seconds-were-taken-for-a-fork")
+	checkCounts(t, func(c *cluster) {
+		c.replaceAfter = time.Hour
+		c.settle()
+		c.Run(time.Minute)
+		members, diedIn := c.someMembers(), c.Second()
+		peer, thief := members[0], members[1]
+		comeBack := c.powerOff(members[2])
+		c.Run(time.Minute)
+		restartedIn := c.Second()
+		c.powerOff(peer)()
+		c.poseAsAFork(thief, peer)
+		pose := c.Tap
+		c.Tap = func(from, to string, m wire.Message) {
+			if c.Second() < restartedIn+15 {
+				pose(from, to, m)
+			} else {
+				c.observe(from, to, m)
+			}
+			if h, ok := m.(*wire.Heartbeat); ok && from == thief.Name && h.Station != nil {
+				for i := range h.Station.Groups {
+					if load := &h.Station.Groups[i]; load.Epoch == 0 && slices.Contains(c.view.Groups[load.Group].Stations(), peer.self.Station) {
+						load.Lost, load.Sealed, load.Newest = true, diedIn, diedIn
+					}
+				}
+			}
+		}
+		c.Run(40 * s)
+		comeBack()
+		c.Run(10 * s)
+		c.demandNoVoidLongBefore(t, restartedIn)
 	})
 }
 
