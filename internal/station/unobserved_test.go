@@ -961,6 +961,27 @@ func TestSendersThatAreStrandedJustAfterAFallInTrafficAreUnobserved(t *testing.T
 	w.mustNotHaveObserved(0, died+1, died+20)
 }
 
+// No second that lacks their readings has been sealed when the next leader begins.
+func TestSendersThatAreStrandedJustBeforeTheLeaderRestartsAreUnobservedInEverySecond(t *testing.T) {
+	known.Bug(t, "paused-station-looked-like-empty-roads")
+	w := newTestCluster(t, 1, func(f *city.File) { f.GraceMS = 3000 })
+	w.Every(100*ms, func() {
+		if w.nodes[4].Running() {
+			w.nodes[4].offer(w.lot(3, w.Millis())...)
+		}
+	})
+	w.Run(15 * time.Second)
+	w.runTo(750 * ms)
+	w.nodes[4].kill()
+	died := w.Second()
+	w.Run(time.Second)
+	w.nodes[0].kill()
+	w.Run(3 * time.Second)
+	w.nodes[0].start()
+	w.Run(25 * time.Second)
+	w.mustNotHaveObserved(0, died+1, died+15)
+}
+
 func TestCopiesOfReadingsDoNotHideStrandedSenders(t *testing.T) {
 	w := newTestCluster(t, 1)
 	w.Every(100*ms, func() {

@@ -57,6 +57,13 @@ One of 500 new seeds of the simulation showed that (730126, at c9b0d39a), and an
 
 Logging each station's share of each second, and how far its senders lag, could narrow the case, but not close it: a crowd that leaves just before its station dies looks like one that is stranded. Only the lag was tried, and only in the leader's memory.
 
+**When the leader changes just after the crash.** No sealed second then lacks the stranded readings. The next leader suspects every station, and gives those that are well until the next second to reply.
+It does not charge the seconds that are open meanwhile, so `observed` is wrongly 1 for about the grace, and again under each further leader that comes as soon. With a grace of 3 s and a leader that restarted, eight seconds with no readings were called observed.
+`TestSendersThatAreStrandedJustBeforeTheLeaderRestartsAreUnobservedInEverySecond` is expected to fail.
+
+To charge from the second after the first that falls short mended that test, and broke no other in its file. But a station that is well then has a second to reply, or no time at all if several seconds are closed at once. So it was not kept.
+Left to try: that change over some thousand seeds of the simulation, which would show whether it makes `observed` low where nothing is lost.
+
 **What a review found.** These are fixed too.
 
 | `observed` was | when | fix |
