@@ -41,6 +41,9 @@ func (m *member) Check(now node.Now, from *wire.Snapshot, stored iter.Seq[[]byte
 }
 
 // isFarAhead goes by the station's own clock and by the median of its peers', so one clock that is behind refuses nothing.
+// Nor do many, of what the group's row shows: a member that could not catch up would leave its log one disk from being lost.
 func (m *member) isFarAhead(now node.Now, second reading.Second) bool {
-	return second > reading.SecondOf(now.Wall)+limits.MaxLogLead && second > reading.SecondOf(m.station.host.Clock(now))+limits.MaxLogLead
+	row := m.station.view.Groups[m.log.ID]
+	clock := reading.SecondOf(max(now.Wall, m.station.host.Clock(now)))
+	return second > max(clock+limits.MaxLogLead, row.Sealed, row.First)
 }

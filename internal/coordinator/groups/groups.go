@@ -177,17 +177,18 @@ func (gm *Manager) nextEpoch(g view.Group, members []city.StationID, first readi
 	return next
 }
 
-// wouldBeginFarAhead reports whether a member says that a log has used a second far beyond the clocks and the seals that are believed.
+// wouldBeginFarAhead reports whether a member says that a log has used a second far beyond the clocks.
 // A first second cannot be taken back, so a thief could put off the next log for good. But to pass over a true report would give two logs the same seconds.
-func (gm *Manager) wouldBeginFarAhead(now node.Now, id city.StationID, g view.Group, members []city.StationID) bool {
+// The log's own time is no measure, since a thief could then put each log further ahead than the last.
+func (gm *Manager) wouldBeginFarAhead(now node.Now, id city.StationID, members []city.StationID) bool {
 	clock, _ := gm.clockOf(now, members)
 	_, reported := gm.Registry.NewestSeconds(id)
-	return reported > max(reading.SecondOf(max(clock, gm.Clock.Millis(now))), gm.logTime(now, id, g), g.First)+limits.MaxLogLead
+	return reported > reading.SecondOf(max(clock, gm.Clock.Millis(now)))+limits.MaxLogLead
 }
 
 // mayBegin reports whether a new log on some members can be given its first second now.
-func (gm *Manager) mayBegin(now node.Now, id city.StationID, g view.Group, members []city.StationID) bool {
-	return gm.knowsTime(now, members) && !gm.wouldBeginFarAhead(now, id, g, members)
+func (gm *Manager) mayBegin(now node.Now, id city.StationID, members []city.StationID) bool {
+	return gm.knowsTime(now, members) && !gm.wouldBeginFarAhead(now, id, members)
 }
 
 // afterLoss returns a group's row with a new log in place of one whose members cannot say how far it got.

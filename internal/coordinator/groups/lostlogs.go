@@ -115,7 +115,7 @@ func (gm *Manager) replaceLostLogs(now node.Now, b *state.Batch) {
 		if g.GivenUp || !gm.isLost(now, id, g, g) {
 			continue
 		}
-		if _, leader := gm.Registry.GroupLeader(now, id); leader != nil || !gm.mayBegin(now, id, g, g.Members) {
+		if _, leader := gm.Registry.GroupLeader(now, id); leader != nil || !gm.mayBegin(now, id, g.Members) {
 			continue
 		}
 		gm.Log.Error("saved readings are lost, so the group begins a new log", "group", id, "members", g.Members, "epoch", g.Epoch)

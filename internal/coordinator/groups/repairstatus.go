@@ -81,7 +81,7 @@ func (gm *Manager) describeLog(now node.Now, id city.StationID, g view.Group) st
 		return r == nil || !r.Moved
 	})
 	switch {
-	case gm.wouldBeginFarAhead(now, id, g, g.Members):
+	case gm.wouldBeginFarAhead(now, id, g.Members):
 		return "It waits, because " + farAhead + "."
 	case g.GivenUp && !g.Forced && !gm.canEndLeases(now, id, g):
 		return "Its log is given up, but " + gm.describeLeases(now, id, g) + "."

@@ -36,7 +36,7 @@ func (gm *Manager) GiveUp(now node.Now, b *state.Batch, ref control.GroupRef, ea
 		return nil, control.ErrConflict.WithDetail("group %d is in epoch %d, not %d", ref.Group, g.Epoch, ref.Epoch)
 	case g.Epoch > ref.Epoch || g.Forced || g.GivenUp && !earlierStopped:
 		return &g, nil
-	case g.Stopping && gm.wouldBeginFarAhead(now, ref.Group, g, g.Members):
+	case g.Stopping && gm.wouldBeginFarAhead(now, ref.Group, g.Members):
 		return nil, control.ErrConflict.WithDetail("group %d: %s", ref.Group, farAhead)
 	case earlierStopped && gm.awaitsOnlyLeases(now, ref.Group, g): // The word is enough for a successor, which gives nothing up.
 		if gm.doubtsEnd(now, ref.Group, g) {
@@ -97,7 +97,7 @@ func (gm *Manager) replaceGivenUpLogs(now node.Now, b *state.Batch) {
 		if !g.GivenUp || gm.mayBeLeased(now, id, g) {
 			continue
 		}
-		if members := gm.Topology.PlaceNextEpoch(gm.Registry.ClusterState(now), id); gm.mayBegin(now, id, g, members) {
+		if members := gm.Topology.PlaceNextEpoch(gm.Registry.ClusterState(now), id); gm.mayBegin(now, id, members) {
 			next := gm.afterLoss(now, id, g, members)
 			gm.Log.Warn("replacing a lost group", "group", id, "epoch", next.Epoch, "members", members, "first", next.First)
 			state.Put(&b.Groups, id, next)

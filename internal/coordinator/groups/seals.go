@@ -37,11 +37,13 @@ const maxLoneLead = 300
 
 // believesSeal reports whether a station's report may be kept. One that is far ahead needs a second member's,
 // since it would put off the group's next log for as long, even after a stolen station has been replaced.
+// Members take any seal that is on record. So one that they would refuse by their clocks needs a member that has applied it.
 func (gm *Manager) believesSeal(now node.Now, station city.StationID, r *wire.GroupLoad) bool {
 	within := func(of reading.Second) bool { return r.Sealed <= of+maxLoneLead-reading.Second(r.SealAgeMS/1000) }
 	return within(gm.Clock.Second(now)) || slices.ContainsFunc(gm.View.Groups[r.Group].Members, func(member city.StationID) bool {
 		other := gm.Registry.ReportIn(now, member, r.Group, r.Epoch)
-		return member != station && other != nil && within(other.Sealed+reading.Second(other.SealAgeMS/1000))
+		return member != station && other != nil && within(other.Sealed+reading.Second(other.SealAgeMS/1000)) &&
+			r.Sealed <= max(other.Sealed, gm.Clock.Second(now)+limits.MaxLogLead)
 	})
 }
 

@@ -116,7 +116,7 @@ func (gm *Manager) reportsStop(load *wire.StationLoad) bool {
 // startSuccessors takes the third step for each log that has stopped.
 func (gm *Manager) startSuccessors(now node.Now, b *state.Batch) {
 	for _, id := range slices.Sorted(maps.Keys(gm.View.Groups)) {
-		if g := gm.row(b, id); g.Stopping && !g.GivenUp && gm.mayBegin(now, id, g, g.Members) && !gm.doubtsEnd(now, id, g) {
+		if g := gm.row(b, id); g.Stopping && !g.GivenUp && gm.mayBegin(now, id, g.Members) && !gm.doubtsEnd(now, id, g) {
 			if absent, stopped := gm.hasStopped(now, id, g); stopped && (!mayGoOnBeside(g, absent) || !gm.mayBeLeased(now, id, g)) {
 				state.Put(&b.Groups, id, gm.withSuccessor(now, id, g, absent))
 			}

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/gridline/gridline/internal/lab/known"
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
@@ -56,18 +57,27 @@ func (c *cluster) firstMembersBut(but *machine) []*machine {
 	return slices.DeleteFunc(c.firstMembers(), func(m *machine) bool { return m == but })
 }
 
-// reportFalsely has a thief change its reports of that log for a while. Then it is gone, and the coordinators are restarted.
-func (c *cluster) reportFalsely(thief *machine, forge func(*wire.GroupLoad)) {
+// forgeReports has a thief change its reports of that group's logs.
+func (c *cluster) forgeReports(thief *machine, forge func(*wire.GroupLoad)) {
 	c.Tap = func(from, to string, m wire.Message) {
 		if h, ok := m.(*wire.Heartbeat); ok && from == thief.Name && h.Station != nil {
 			for i, load := range h.Station.Groups {
-				if load.Group == c.city.Home(0) && load.Epoch == 0 {
+				if load.Group == c.city.Home(0) {
 					forge(&h.Station.Groups[i])
 				}
 			}
 		}
 		c.observe(from, to, m)
 	}
+}
+
+// reportFalsely has a thief change its reports of the first log for a while. Then it is gone, and the coordinators are restarted.
+func (c *cluster) reportFalsely(thief *machine, forge func(*wire.GroupLoad)) {
+	c.forgeReports(thief, func(load *wire.GroupLoad) {
+		if load.Epoch == 0 {
+			forge(load)
+		}
+	})
 	c.Run(15 * s)
 	c.powerOff(thief)
 	c.restartCoordinators()
@@ -121,7 +131,7 @@ func TestAGroupRecoversFromAStolenLeaderThatSealsFarAhead(t *testing.T) {
 	}
 }
 
-// Its log's seals look far ahead to it, until the clocks are set.
+// Its log's seals look far ahead to it, until they are recorded or the clocks are set.
 func TestAnEmptyMemberCatchesUpOnceTheClocksAreNoLongerHoursBehind(t *testing.T) {
 	t.Parallel()
 	checkCountsOfSeeds(t, seeds(1, 4), func(c *cluster) {
@@ -142,6 +152,38 @@ func TestAnEmptyMemberCatchesUpOnceTheClocksAreNoLongerHoursBehind(t *testing.T)
 		c.Run(5 * s)
 		c.demandSaving(t, members[2])
 	})
+}
+
+// The first must catch up although its log's seals look far ahead to it, or the second would be one too many.
+func TestALogOutlivesTwoDisksInTurnWhileTheClocksAreHoursBehindIt(t *testing.T) {
+	t.Parallel()
+	for name, skews := range map[string][]time.Duration{"they step back": {-5 * time.Hour}, "they were ahead": {5 * time.Hour, 0}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			eachSeed(func(c *cluster) {
+				c.settle()
+				members := c.firstMembers()
+				for _, skew := range skews {
+					for _, m := range c.machines {
+						m.Skew = skew
+					}
+					c.Run(6 * s)
+				}
+				for _, m := range members[:2] {
+					c.emptyDisks(m)
+					c.Run(15 * s)
+				}
+				lost := c.firstRow().LostAt != 0
+				for _, m := range members {
+					c.forgeReports(m, func(load *wire.GroupLoad) { lost = lost || !load.Voting })
+					c.Run(2 * s)
+				}
+				if lost {
+					t.Errorf("seed %d: the log is lost, or a member has not caught up", c.seed)
+				}
+			})
+		})
+	}
 }
 
 // Half of the clocks are a day ahead, but only the leader's in this group. This is why a member refuses no readings by its clock.
@@ -176,6 +218,38 @@ func TestAStolenMemberCannotPutOffItsGroupsNextLogForGood(t *testing.T) {
 		thief := c.firstMembers()[0]
 		c.reportFalsely(thief, func(load *wire.GroupLoad) { load.Stopped, load.Newest = true, c.Second()+aYear })
 		c.demandSaving(t, c.firstMembersBut(thief)[0])
+	})
+}
+
+// The thief stops each new log too, and says that it has used almost an hour from its first second.
+func TestAStolenMemberCannotPutOffItsGroupsLogsByOneHourAfterAnother(t *testing.T) {
+	t.Parallel()
+	eachSeed(func(c *cluster) {
+		c.settle()
+		c.forgeReports(c.firstMembers()[0], func(load *wire.GroupLoad) {
+			if g := c.firstRow(); load.Epoch == g.Epoch {
+				load.Stopped, load.Newest = true, max(g.First, c.Second())+limits.MaxLogLead-100
+			}
+		})
+		c.Run(15 * s)
+		if ahead := c.firstRow().First - c.Second(); ahead > limits.MaxLogLead {
+			t.Errorf("seed %d: the log begins in %d s", c.seed, ahead)
+		}
+	})
+}
+
+// Members take any seal that is on record, so a thief could otherwise raise the record and their seals in turn.
+func TestAStolenLeaderCannotHaveASealRecordedThatIsFarAhead(t *testing.T) {
+	t.Parallel()
+	eachSeed(func(c *cluster) {
+		c.settle()
+		sealed := c.Second() + limits.MaxLogLead - 10
+		thief := c.stealFirstLeader(func(_ string, m *wire.RaftMessage) { m.Entries[0].Data = ledger.SealEntry(sealed) })
+		c.forgeReports(thief, func(load *wire.GroupLoad) { load.Sealed, load.Committed = sealed+250, load.Committed+100 })
+		c.Run(15 * s)
+		if ahead := c.firstRow().Sealed - c.Second(); ahead > limits.MaxLogLead {
+			t.Errorf("seed %d: the recorded seal is %d s ahead", c.seed, ahead)
+		}
 	})
 }
 
