@@ -228,6 +228,29 @@ func TestAForcedLeaderStartsNoSuccessorWithinAnothersLeasesOnTransferredSlots(t 
 	w.demandLogAfter(lease)
 }
 
+func TestAForcedLeadersDelaysDoNotAddUp(t *testing.T) {
+	w, lease := forcedCluster(t)
+	w.stopFirstLogs()
+	w.demandLogAfter(lease)
+	successor := w.view().Groups[1]
+	stopped := false
+	for _, id := range successor.Members {
+		w.hosts[id.Name()].role.editLoad = func(load *wire.GroupLoad) {
+			if load.Epoch == successor.Epoch {
+				load.Sealed, load.Stopped = successor.First-1, stopped
+				load.Committed = 1 // so that the row records that second
+			}
+		}
+	}
+	w.Run(11 * time.Second)
+	stopped = true
+	lease = w.Second() + limits.EpochLead - 1 + limits.MaxBeyondGrant
+	w.demandLogAfter(lease)
+	if g := w.view().Groups[1]; g.First > lease+5 {
+		t.Errorf("a lease may last through %d, and the second successor starts %d s later", lease, g.First-lease)
+	}
+}
+
 func TestALeaderThatWasForcedStartsNoLogWithinAnothersLastLeasesOnTransferredSlots(t *testing.T) {
 	w, _ := forcedCluster(t)
 	w.store.Forced = false

@@ -23,20 +23,30 @@ A new log whose clocks have stepped back since then [begins too early in any cas
 
 The second rule also relied on there being one leading coordinator. If [two lead at once](deposed-leader-confirms.md), the destination may be with the one that remembers it.
 The home's grants alone would close that. But a destination then stops whenever its home is without a leader for two seconds, and `TestAReadingThatADestinationSavedWhileASuccessorWaitedIsFoundThere` failed.
-But the later of two leaders is forced, or has had replies from most stations. And the earlier usually lacks a coordinator. So:
+But the later of two leaders is forced, or has had replies from most stations, unless it has three processes of its own. And the earlier usually lacks a coordinator. So:
 
 - A leader that lacks one names no second, and a destination then has the home's grants alone. The same holds if it has not heard most stations in the last 2.5 s.
 - A forced leader gives no leases. It starts every new log 25 s later, after any lease that the last grant allows. When it stops being forced, it waits like a new leader.
 
 At first successors did not wait, and a leader named seconds however few stations it heard. An independent review added both. The witnesses do not stop a leader that has all three coordinators, since its leases do not wait for them.
 
-What is left is such a leader that goes on hearing most stations, although they have replied to a later one as its witnesses. That takes second processes of two coordinators, or replacements, while all three originals run.
-What is left to try is to have it ask the witnesses before it names a second. That has not been built. It would cost a message to each station, and its reply, every two seconds.
+The 25 s then added up: a log that was stopped before its first second got a successor 28 s after that second, and so 52 s ahead in the simulation. They now count only from a time that clocks or seals show.
+
+What is left is such a leader that goes on hearing most stations, beside a later one that is not forced. Either most witnesses have replied to that one, or it has three processes of its own, which need neither them nor an order.
+That takes second processes of two or three coordinators, or replacements, while all three originals run.
+
+One more attempt failed. The leader of three had the witnesses confirm its set every second, and named no second unless they had within 2.5 s. It was tried with real etcd members:
+
+- Beside copies of all three that reach no witness, it still named seconds, since the witnesses know of no other leader.
+- Once they had promised generation 1000 to others, it stopped. But its three members then began generation 1004, which the witnesses recorded. That would depose the side that has the newer writes, without a change by any user on the old side.
+
+What is left to try is to ask without acting on a refusal, and also to start every new log 25 s later until the witnesses have recorded the term. That has not been built.
+It would cost a message to each station, and its reply, every second. And successors would miss the promised 15 s under any new leader that lacks most stations.
 
 **Cost.** A destination saves nothing in a home's slots from 2 to 4 s after it has lost both the home and the coordinators, or about 25 s after it has lost the home. Its new leader needs the home's word first. Before, it went on, although answers lacked those slots until the home was back. The seconds between are marked as unobserved.
 A new log starts no sooner than 7 to 8 s after a coordinator's term began, which can delay it by up to 3.5 s.
 For each home, a destination logs about one small entry a second, and sends a request about every 5 s, or in each round while it lacks the coordinators. There is a new kind of entry, and offers, acks and snapshots have a new field. Slots that were adopted before the upgrade have no limit until their group's first leader has logged a lease.
-A destination has only the home's grants while a coordinator is down or out of sync, or half of the stations are silent. It then stops 2 to 3 s after it has lost the home.
+A destination has only the home's grants while a coordinator is down or out of sync, or half of the stations are silent, which includes dead and drained ones until you `forget` them. It then stops 2 to 3 s after it has lost the home.
 In the simulation, with a coordinator down and an overloaded home's station paused for 5 s, one run of 128 had an answer after 3.3 s. Without that rule none took over 2 s.
 After `resume-coordinators`, and until most stations reply, every new log starts 25 s later. A successor then misses the promised 15 s: it took 34 to 39 s in the simulation.
 A destination also has only those grants while the leading coordinator has heard under two of the home's members in its term, or their clocks are seconds behind. A coordinator's lease has a new field.
@@ -49,7 +59,8 @@ With TLS the signed destinations add about 550 bytes to the row of each group th
 `TestANewLeaderStartsNoLogWithinTheLastOnesLeasesOnTransferredSlots` and `TestOneStationGivesBackTheDestinationsOfAnyGroupIfTheyAreSigned` in internal/coordinator.
 `TestALeaseOnTransferredSlotsNamesTheEarlierOfTheHomesTimeAndTheClusters` there, and `TestAForgottenDestinationWhoseClocksAreAheadSavesNothingInANewLogsSeconds` in internal/station.
 For two leaders, `TestALeaderThatLacksACoordinatorGivesNoLeaseOnTransferredSlots`, `TestAForcedLeaderReplacesNoLostLogWithinAnothersLeasesOnTransferredSlots` and `TestALeaderThatWasForcedStartsNoLogWithinAnothersLastLeasesOnTransferredSlots` in internal/coordinator,
-with `TestAForcedLeaderStartsNoSuccessorWithinAnothersLeasesOnTransferredSlots` and `TestALeaderThatIsCutOffFromMostStationsGivesNoLeaseOnTransferredSlots`.
+with `TestAForcedLeaderStartsNoSuccessorWithinAnothersLeasesOnTransferredSlots`, `TestAForcedLeadersDelaysDoNotAddUp` and `TestALeaderThatIsCutOffFromMostStationsGivesNoLeaseOnTransferredSlots`.
 Also `TestATermSaysWhetherItLacksACoordinator`, `TestAForgottenDestinationSavesNothingInANewLogsSecondsBesideALeaderOfTwo`, `TestALogThatIsLostUnderAForcedLeaderIsReplaced` and `TestASuccessorUnderAForcedLeaderIsOnlyLate`.
 These check the coordinators' rules and the destination's apart. None runs two leaders and a forgotten destination together.
-`TestAForgottenDestinationSavesNothingInANewLogsSecondsWhileTwoCoordinatorsLead` in internal/station is expected to fail.
+`TestAForgottenDestinationSavesNothingInANewLogsSecondsWhileTwoCoordinatorsLead` in internal/station is expected to fail. It is given the new log's start, so no change to the coordinators can make it pass.
+`TestOneOfTwoLeadersTakesCareWhenCopiesOfAllMembersLeadBeyondACut` in internal/coordinator/etcd is the coordinators' half, with two real leaders, and is expected to fail too.

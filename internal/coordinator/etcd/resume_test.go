@@ -3,6 +3,7 @@ package etcd
 import (
 	"errors"
 	"net/http"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -366,5 +367,32 @@ func TestALeaderOfTwoIsForcedOnceItIsOrderedToDoWithoutTheWitnesses(t *testing.T
 	})
 	if <-committed == nil && !leader.Forced() {
 		t.Error("it confirms its term, and is not forced")
+	}
+}
+
+// A destination that the later leader has forgotten stops in time if that one is forced, or if the earlier lacks a member.
+// Three members need neither an order nor the witnesses.
+func TestOneOfTwoLeadersTakesCareWhenCopiesOfAllMembersLeadBeyondACut(t *testing.T) {
+	known.Bug(t, "a-forgotten-transfer-is-not-waited-for")
+	c := newTestCluster(t)
+	c.write(1)
+	c.awaitAllInSync()
+	c.stop(0, 1, 2)
+	copies := &testCluster{T: t, configs: c.configs, terms: make(chan heldTerm, 1000), failed: make(chan error, 100), saved: map[string]string{}}
+	copies.witness.down.Store(true)
+	peers := map[string]string{}
+	for i := range copies.configs {
+		config := &copies.configs[i]
+		peers[config.Name], config.Peers, config.Witnesses, config.Dir = freeURL(t), peers, &copies.witness, t.TempDir()
+		must(t, os.CopyFS(config.Dir, os.DirFS(c.configs[i].Dir)))
+	}
+	c.start(0, 1, 2)
+	c.awaitAllInSync()
+	copies.start(0, 1, 2)
+	defer copies.stop(0, 1, 2)
+	copies.write(1)
+	time.Sleep(3 * time.Second) // The originals may name seconds for 2.5 s after the copies have begun.
+	if !c.lead().LacksOne() && !copies.lead().Forced() {
+		t.Error("the originals name seconds in their leases, and the copies start logs without waiting for those")
 	}
 }

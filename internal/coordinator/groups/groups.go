@@ -243,7 +243,11 @@ func (gm *Manager) firstUnusedSecond(now node.Now, id city.StationID, g view.Gro
 		clock = max(clock, gm.Clock.Millis(now))
 	}
 	_, used := gm.Registry.NewestSeconds(id)
-	first := max(max(reading.SecondOf(clock), gm.logTime(now, id, g), gm.afterLastNote(id, g))+gm.lead(), used+epochLead, g.First+1)
+	logTime := gm.logTime(now, id, g)
+	if logTime < g.First { // No seal shows the time. The log's start may have been put off, and such delays must not add up.
+		used, logTime = max(used, logTime), 0
+	}
+	first := max(max(reading.SecondOf(clock), logTime, gm.afterLastNote(id, g))+gm.lead(), used+epochLead, g.First+1)
 	// The last term's leader, or one beyond a cut, may have renewed the lease of a destination that the store has forgotten.
 	lastRenewal := clock + (max(gm.Registry.Started, gm.forcedUntil) + confirmedFor - now.Mono).Milliseconds()
 	first = max(first, reading.SecondOf(lastRenewal)+limits.TransferLease+1)
