@@ -16,6 +16,7 @@ import (
 type sharedLoad struct {
 	*testCluster
 	perTick        int
+	hasty          bool // a live reading that is shed is sent again in the next tick
 	offered, saved map[reading.Second]int
 }
 
@@ -50,7 +51,7 @@ func newSharedLoad(t *testing.T, seed uint64, adjust ...func(*city.File)) *share
 func (l *sharedLoad) send(to *testNode, readings []reading.Reading) {
 	to.Do(func(now node.Now) {
 		to.station.Offer(now, readings, func(statuses []reading.Status) {
-			var again []reading.Reading
+			var again, shed []reading.Reading
 			for i, r := range readings {
 				if statuses[i] != reading.Shed {
 					l.statuses[r] = statuses[i]
@@ -60,7 +61,14 @@ func (l *sharedLoad) send(to *testNode, readings []reading.Reading) {
 					again = append(again, r)
 				case reading.Saved:
 					l.saved[r.Second()]++
+				case reading.Shed:
+					if l.hasty && l.Millis() < r.Second().Millis()+1350 {
+						shed = append(shed, r)
+					}
 				}
+			}
+			if len(shed) > 0 {
+				l.After(loadTick, func() { l.send(to, shed) })
 			}
 			if len(again) > 0 {
 				l.After(500*ms, func() { l.send(l.nodes[(to.id+1)%citySize], again) })
@@ -100,6 +108,23 @@ func TestAnOverloadShedsWhatDoesNotFitAndEndsWhenItsCauseDoes(t *testing.T) {
 	}
 }
 
+func TestHastyResendsDoNotMakeQuietStationsShedWhatTheyHaveRoomForInASurge(t *testing.T) {
+	long.Only(t, "it simulates half a minute of load")
+	t.Parallel()
+	const settling = 6
+	l := newSharedLoad(t, 1)
+	l.hasty, l.perTick = true, 30
+	l.Run(8 * time.Second)
+	began := l.Second()
+	l.perTick = 200 // a little more than fits
+	l.Run(14 * time.Second)
+	for second, last := began+settling, l.stop(); second < last; second++ {
+		if l.saved[second] < l.offered[second]*3/4 {
+			t.Errorf("in second %d of the surge, %d of %d readings were saved", second-began, l.saved[second], l.offered[second])
+		}
+	}
+}
+
 // neighbour adds a program to the core that the stations share. It returns a function that has it work for some time, and then call done.
 func (w *testCluster) neighbour(name string) func(work time.Duration, done func()) {
 	h := w.Host(name)
@@ -110,6 +135,31 @@ func (w *testCluster) neighbour(name string) func(work time.Duration, done func(
 			h.Sent += int(work / h.CPU.PerByte) // which is what a turn is charged for
 			w.After(work, done)
 		})
+	}
+}
+
+func TestAFloodedStationShedsAllThatItIsOffered(t *testing.T) {
+	t.Parallel()
+	l := newSharedLoad(t, 1)
+	work := l.neighbour("host")
+	l.Run(6 * time.Second)
+	l.perTick *= 2
+	l.Every(1300*ms, func() { work(1300*ms, func() {}) })
+	s, offered, shed := l.nodes[0], 0, 0
+	l.Every(loadTick, func() {
+		s.Do(func(now node.Now) {
+			if s.station.admission.Flooded() {
+				offered++
+				s.station.Offer(now, l.lot(1, now.Wall), func(statuses []reading.Status) {
+					if statuses[0] == reading.Shed {
+						shed++
+					}
+				})
+			}
+		})
+	})
+	if l.Run(10 * time.Second); offered == 0 || shed < offered {
+		t.Errorf("it shed %d of the %d readings that came while it was flooded", shed, offered)
 	}
 }
 

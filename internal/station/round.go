@@ -21,7 +21,7 @@ func (s *Station) advanceRound(now node.Now) {
 		s.admission.NoteWait(now.Mono - s.schedule.ForwardAt)
 		s.admission.EndRound(now)
 		s.router.UrgentAllowance = s.admission.UrgentAllowance(s.router.UrgentAllowance)
-		s.router.SetUsualDemand(s.admission.UsualDemand())
+		s.router.SetIntake(max(s.admission.UsualDemand(), s.admission.Limit()))
 		s.decoding.Refill(now, s.admission.DecodingLimit())
 		if s.CPUTime != nil {
 			s.roundCPU = s.CPUTime()

@@ -87,7 +87,8 @@ Only the first pair was of the first kind. In four of the five, more readings we
 **Fix of both kinds.**
 
 - A station whose work waits half a second on full cores takes nothing from its own senders for a round, and does not take the room that this makes for a reason to raise its limit. That needs two such rounds running, or one in a surge.
-- A router remembers at most twice the station's usual demand of a second's shed readings. Beyond that it remembers none for five seconds, and counts every copy.
+  It must also be offered a fifth more than usual, old readings included, and over 1,000 a second.
+- A router remembers at most twice the station's usual demand of a second's shed readings, or twice its limit if that is higher. Beyond that it remembers none for five seconds, and counts every copy.
 - A new leader takes what its groups have lately saved for its usual demand.
 - While old readings outnumber live ones, the usual demand does not fall, and a limit is neither lifted nor left below its first value once it is calm. Over a station's first rounds the usual demand is a plain mean.
 
@@ -111,16 +112,31 @@ Of four single runs of the quarter city, none recovered: two without any change,
 One more pair set that refusal against the bound alone (25 stations, 9 times). It left fewer old readings, but was not kept, since what is counted is then no fair sample and `observed` only an estimate.
 In one pair of `bench --profile resends` with 20 stations on one core, 85 and 95% were saved, and 184,972 and 9 copies were never settled.
 
+Those runs were made before an independent review, which found two faults of the fix in the simulation. These are the shares that were saved.
+
+| case | before the fix | with it | as mended |
+|---|---|---|---|
+| Another program takes the core for 1.1 s at a time, from stations with 20 readings a second | 100% | 47% | 100% |
+| The same, with 1,500 readings a second | 93% | 34% | 46% |
+| All stations pause for 2 s, on a core that is two thirds full (of the next 14 s) | 99.5% | 98.4% | 99.5% |
+| The same, four fifths full | 98.9% | 95.9% | 97.0% |
+| Seven times a small load, with each shed reading sent again after 50 ms (the worst second after the first six) | 89% | 55% | 89% |
+
+A station that was merely held up was taken to be flooded, however little it was offered. And a quiet station remembered so few shed readings that their copies counted as demand, so [the shedding kept itself going](shedding-kept-itself-going.md).
+The floor of what a flooded station is offered, and the limit's part in what a router remembers, are the mends. A higher floor saved 83% in the second case.
+But in a run of 32 stations on one core it passed over busy stations that were up to 4.7 s behind after the peak, so it was not kept.
+
 **What is left.** The full city has not been run with this fix. With a quarter of the cores idle the collapse is gone, but the 30 s are not surely met: 2% were lost there with no peak at all, and the benchmark's own load grows as it adds subscribers.
 And some readings still get no final status. In the first two pairs, 0.36 and 0.07 M expired before their resends were taken, where 2.4 and 3.3 M had. Most become `unknown` in the first seconds of the peak, and no resend is looked up while live readings are shed.
 
 Left to try: to look up the resends that are nearing the horizon even while live readings are shed, and to shed by a quota in each round in place of a share, which would take less in a peak's first seconds.
 
 **Cost.** Memory for those seconds. The resends that an overload leaves are settled more slowly, so more of them may reach the horizon. Two runs just before the first change left 0 and 151,809 `unknown` or `expired`.
-A flooded station saves nothing of its own senders' for a round. In a flood, a reading that is shed twice counts twice, so `observed` may be lower than the truth.
+A flooded station saves nothing of its own senders' for a round. Resends can make a station that is held up for over a second seem flooded, as the last table shows.
+In a flood, a reading that is shed twice counts twice, so `observed` may be lower than the truth, and senders that resend in haste have more shed than need be.
 
-**Test.** `TestALoadThatFittedBeforeAPeakIsSavedInFullSoonAfterIt`, `TestAnOverloadShedsWhatDoesNotFitAndEndsWhenItsCauseDoes`, `TestALoadThatFittedIsSavedInFullSoonAfterAPeakInWhichItsSendersStalled` and
-`TestANewLeaderTakesItsGroupsLoadForItsUsualDemand` in internal/station. `TestTheReadingsThatAreShedInAFloodAreCountedButNotRemembered` in internal/station/router. In internal/station/admission,
+**Test.** `TestALoadThatFittedBeforeAPeakIsSavedInFullSoonAfterIt`, `TestAnOverloadShedsWhatDoesNotFitAndEndsWhenItsCauseDoes`, `TestALoadThatFittedIsSavedInFullSoonAfterAPeakInWhichItsSendersStalled`,
+`TestAFloodedStationShedsAllThatItIsOffered`, `TestHastyResendsDoNotMakeQuietStationsShedWhatTheyHaveRoomForInASurge` and `TestANewLeaderTakesItsGroupsLoadForItsUsualDemand` in internal/station. `TestTheReadingsThatAreShedInAFloodAreCountedButNotRemembered` in internal/station/router. In internal/station/admission,
 `TestAStationThatLostItsGroupsInAPauseTakesTheirReadingsWhenItLeadsAgain`, `TestTheUsualLoadIsTakenAsSoonAsASurgeAndItsShortageAreOver`, `TestALimitRisesEverFasterWhileNothingWaits`,
-`TestTheUsualLoadIsNoSurgeWhenItsSendersHaveCaughtUp`, `TestALimitThatFellWhileSendersWereBehindEndsWithTheShortage`, `TestAStationThatIsFarBehindOnFullCoresTakesNothingUntilItHasCaughtUp` and
-`TestASmallStationThatTakesTheLeadOfABusyGroupInAShortageTakesItsUsualLoad`. `TestAReadingThatAPeakLeftUnknownIsSettledWithinTheResendHorizon` in internal/station is expected to fail.
+`TestTheUsualLoadIsNoSurgeWhenItsSendersHaveCaughtUp`, `TestALimitThatFellWhileSendersWereBehindEndsWithTheShortage`, `TestAStationThatIsFarBehindOnFullCoresTakesNothingUntilItHasCaughtUp`,
+`TestAStationThatIsOnlyHeldUpByAnotherProgramIsNotFlooded` and `TestASmallStationThatTakesTheLeadOfABusyGroupInAShortageTakesItsUsualLoad`. `TestAReadingThatAPeakLeftUnknownIsSettledWithinTheResendHorizon` in internal/station is expected to fail.

@@ -21,7 +21,7 @@ Full cores alone limit only a rise in demand. Without a surge, the usual load is
 | 12 | 99.61, 99.78 | 8, 0 | 3.2, 2.8 | side by side on one machine; in the first, 0.2% of the windows were not complete |
 | 32, with the senders | 99.84 | 0 | 0.7 | |
 
-**Cost.** A station remembers a hash of each live reading that it sheds, for up to 262,144 of each second, and [now no more than twice its usual demand](an-overload-outlasted-its-cause.md). Beyond that, copies count again.
+**Cost.** A station remembers a hash of each live reading that it sheds, for up to 262,144 of each second, and [now no more than twice its usual demand or its limit](an-overload-outlasted-its-cause.md). Beyond that, copies count again.
 A load that just fills the cores now has later answers in place of shed readings. A flood in a station's first five seconds of traffic is not limited until those are over.
 In one pair of runs of `bench --profile overload --node-cores 10 --peak-rate 12000000`, the peak saved 1.3 million a second in place of 1.7, with 26% of its windows on time in both.
 Saving was back at 99% after 6 s in place of 22, though the host was busier in the earlier run. Both were void.

@@ -10,7 +10,7 @@
 //
 // A shortage is met in three steps. Readings that are too old to be saved are shed. The station takes little more each second
 // than it did before the shortage. And if the shortage goes on, it lowers that limit in each round, and raises it when there is room.
-// A station that has fallen far behind on full cores takes nothing until it has caught up.
+// A station that has fallen far behind on full cores, and is offered more than usual, takes nothing until it has caught up.
 // Afterwards old readings are let in by degrees, since their senders all ask again at once.
 package admission
 
@@ -188,7 +188,7 @@ func (c *Controller) EndRound(now node.Now) {
 		c.followDemand()
 		c.surged = false
 	}
-	c.present.flooded = c.limit > 0 && full && (wait > floodWait || surged && last.wait > floodWait)
+	c.present.flooded = c.limit > 0 && full && c.hasExcess() && (wait > floodWait || surged && last.wait > floodWait)
 	c.limitDecoding(now, full && wait > floodWait, room)
 	if full || wait > shortWait {
 		c.noPastUntil = now.Mono + pastSpan
@@ -200,6 +200,12 @@ func (c *Controller) EndRound(now node.Now) {
 	case !c.noPast && (float64(last.oldTaken) >= c.oldAllowance || last.oldDemand < c.oldAllowance):
 		c.oldAllowance *= margin
 	}
+}
+
+// hasExcess reports whether the station is offered enough for that to be why it is behind.
+// If it is only held up by another program, it gains nothing by shedding everything.
+func (c *Controller) hasExcess() bool {
+	return c.ended[0].pressure+c.ended[0].oldDemand > max(margin*c.usual, leastLimit)
 }
 
 // followDemand moves the usual demand towards the present one. Over the first rounds of traffic it is their plain mean.
@@ -267,6 +273,9 @@ func (c *Controller) limitDecoding(now node.Now, flooded bool, room float64) {
 
 // UsualDemand returns how many live readings a second the station is offered while it has no limit.
 func (c *Controller) UsualDemand() int { return int(c.usual) }
+
+// Limit returns how many live readings a second the station takes, or 0 for any number.
+func (c *Controller) Limit() int { return int(c.limit) }
 
 // Idle returns the share of the last two rounds in which the cores had nothing to do.
 func (c *Controller) Idle() float64 {

@@ -320,6 +320,56 @@ func TestAStationThatIsFarBehindOnFullCoresTakesNothingUntilItHasCaughtUp(t *tes
 	}
 }
 
+func TestInASurgeOneLongWaitOnFullCoresIsAFlood(t *testing.T) {
+	t.Parallel()
+	s := &server{capacity: 100_000}
+	s.offer(60_000, 30)
+	s.crowd(360_000, 2, 100*time.Millisecond)
+	s.NoteWait(time.Second)
+	s.NoteOffered(180_000, 0)
+	s.now.Mono += 500 * time.Millisecond
+	s.NoteDelay(s.now, time.Second)
+	if s.EndRound(s.now); !s.Flooded() {
+		t.Error("it is not flooded")
+	}
+}
+
+func TestTheUsualDemandIsNearlyKnownAfterTenSeconds(t *testing.T) {
+	t.Parallel()
+	s := &server{capacity: 100_000}
+	if s.offer(60_000, 10); s.UsualDemand() < 50_000 {
+		t.Errorf("it takes %d for the usual 60000", s.UsualDemand())
+	}
+}
+
+func TestALimitIsNotLiftedWhileSendersAreBehind(t *testing.T) {
+	t.Parallel()
+	s := &server{capacity: 100_000}
+	s.offer(60_000, 30)
+	s.crowd(60_000, 1, 300*time.Millisecond)
+	if s.replay(2, 0); s.Limit() == 0 {
+		t.Error("it has no limit")
+	}
+}
+
+func TestAStationThatIsOnlyHeldUpByAnotherProgramIsNotFlooded(t *testing.T) {
+	t.Parallel()
+	for _, load := range []struct{ usual, present int }{{20, 20}, {20, 800}, {60_000, 60_000}} {
+		s := &server{capacity: 100_000}
+		s.offer(float64(load.usual), 30)
+		for round := range 20 {
+			s.NoteWait(time.Second)
+			s.NoteOffered(load.present/2, 0)
+			s.now.Mono += 500 * time.Millisecond
+			s.NoteDelay(s.now, time.Second)
+			if s.EndRound(s.now); s.Flooded() {
+				t.Errorf("in round %d it takes none of %d readings a second, where %d are usual", round, load.present, load.usual)
+				break
+			}
+		}
+	}
+}
+
 func TestASmallStationThatTakesTheLeadOfABusyGroupInAShortageTakesItsUsualLoad(t *testing.T) {
 	t.Parallel()
 	for _, limited := range []bool{false, true} {

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// A shedSet remembers twice the station's usual demand of each second, within these bounds.
+	// A shedSet remembers twice the station's intake of each second, within these bounds.
 	minShedPerSecond, maxShedPerSecond = 1 << 10, 1 << 18
 	// When it has shed more, it remembers nothing for so many seconds.
 	floodSeconds = 5
@@ -25,7 +25,7 @@ var shedSeed = maphash.MakeSeed()
 // fall behind its senders, whatever it shed. So in a flood every copy counts, which can only make observed too low.
 type shedSet struct {
 	hashes     map[reading.Second]map[uint64]struct{}
-	usual      int            // live readings a second
+	intake     int            // live readings a second
 	floodUntil reading.Second // the first that is remembered again
 }
 
@@ -41,7 +41,7 @@ func (s *shedSet) add(r *reading.Reading) bool {
 		s.hashes[second] = hashes
 	}
 	before := len(hashes)
-	if before >= min(max(2*s.usual, minShedPerSecond), maxShedPerSecond) {
+	if before >= min(max(2*s.intake, minShedPerSecond), maxShedPerSecond) {
 		s.floodUntil = second + floodSeconds
 		return true
 	}
@@ -55,5 +55,5 @@ func (s *shedSet) keep(first, last reading.Second) {
 	s.floodUntil = min(s.floodUntil, last+floodSeconds) // The clock may have gone back.
 }
 
-// SetUsualDemand says how many live readings a second the station is usually offered.
-func (r *Router) SetUsualDemand(readings int) { r.shedLive.usual = readings }
+// SetIntake says how many live readings a second the station usually takes, or its limit if that is higher.
+func (r *Router) SetIntake(readings int) { r.shedLive.intake = readings }

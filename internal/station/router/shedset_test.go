@@ -37,7 +37,7 @@ func TestTheReadingsThatAreShedInAFloodAreCountedButNotRemembered(t *testing.T) 
 	const usual, flood = 5000, 50_000
 	now := node.Now{Wall: 1_800_000_001_300}
 	r, c := newSpareRouter(t, now)
-	r.SetUsualDemand(usual)
+	r.SetIntake(usual)
 	shed := func(count int) (shedAgain int) {
 		readings := make([]reading.Reading, count)
 		for i := range readings {
