@@ -185,7 +185,7 @@ func (s *Station) start(now node.Now, v *view.View) error {
 		return err
 	}
 	s.view = v
-	s.archive.CPUTime, s.archive.Withholds = s.CPUTime, s.withholds
+	s.archive.CPUTime, s.archive.Withholds, s.archive.Votes = s.CPUTime, s.withholds, s.host.Votes
 	s.delivery = delivery.New(delivery.Config{
 		Env: s.Env, City: v.City, Log: s.Log, CPUTime: s.CPUTime, Delivered: s.metrics.delivered, Undelivered: s.metrics.undelivered,
 		MayNote: s.mayNote,

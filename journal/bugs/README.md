@@ -229,6 +229,7 @@ Of these 234, 198 are fixed. The others come first under each heading, and are t
 - [`observed` was too low for one second, 10 s after all faults had healed](a-healthy-router-was-taken-to-be-held-up.md)
 - [A heavy query over a lost group got gaps for lack of CPU on an idle merger](a-lost-group-looked-like-a-lack-of-cpu.md)
 - [A merger whose view was behind took a new member for a stranger](a-merger-took-a-new-member-for-a-stranger.md)
+- [A restarted station that had lost its seat was healthy while its group had only two voters](a-replaced-station-was-healthy-too-soon.md)
 - [A merger that had restarted took a former member for a stranger](a-restarted-merger-took-a-former-member-for-a-stranger.md)
 - [`--step 1d` left out the last day if the clocks had gone forward in the period](daily-steps-dropped-the-last-day.md)
 - [A deletion was acknowledged, and the query or rule stayed, if another client changed it at that moment](deletion-beside-a-change.md)

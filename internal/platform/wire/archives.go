@@ -24,7 +24,7 @@ type FrameDigests struct {
 	Digests   []uint64
 	Ask       bool   `cbor:",omitempty"` // the sender may be missing frames, and wants digests in return
 	HandoffID uint64 `cbor:",omitempty"` // the sender is being drained, and wants this number back in a HandoffAck
-	Restored  bool   `cbor:",omitempty"` // the sender is a member, and has copied what the other members have
+	Restored  bool   `cbor:",omitempty"` // the sender is a member that votes, and has copied what the other members have
 }
 
 // HandoffAck says that a member has on its disk all the frames that a FrameDigests covered.

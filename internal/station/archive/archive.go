@@ -54,6 +54,8 @@ type Archive struct {
 	CPUTime func() time.Duration
 	// Withholds, if set, reports whether a merger must not be sent a group's frames of a second.
 	Withholds func(merger string, group city.StationID, second reading.Second) bool
+	// Votes, if set, reports whether the station has caught up with a group's current log, and votes in it.
+	Votes func(group city.StationID) bool
 
 	folder disk.Folder
 	env    node.Env

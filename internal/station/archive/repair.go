@@ -90,7 +90,7 @@ func (a *Archive) sendDigests(now node.Now) {
 }
 
 func (a *Archive) digests(idx *groupIndex) *wire.FrameDigests {
-	m := &wire.FrameDigests{Group: idx.group, To: idx.newest, Restored: idx.startupRepair.member && !a.Copying(idx.group)}
+	m := &wire.FrameDigests{Group: idx.group, To: idx.newest, Restored: idx.startupRepair.member && !a.Copying(idx.group) && a.votes(idx.group)}
 	if a.isMember(idx.group) && idx.newest > a.newest-recentSeconds {
 		m.To = a.newest - recentSeconds
 	}

@@ -14,7 +14,9 @@ import (
 // with the third disk. So the station is not healthy until it has finished a repair from each other member.
 //
 // The same goes for a station that is given a seat. And a change of disks usually takes so long that substitutes have the
-// station's seats when it returns. It is then not healthy until each member of those groups says that it has the frames.
+// station's seats when it returns. It is then not healthy until each member of those groups says that it has the frames,
+// and votes. Until then the group may have only two voters, and the operator must not stop either. A station that loses a seat
+// in which it did not vote waits in the same way. One that did vote keeps its vote until the substitute has caught up.
 
 // A startupRepair tracks with which members a group's frames have been compared since the station started, or became a member.
 type startupRepair struct {
@@ -23,13 +25,13 @@ type startupRepair struct {
 	compared []string // the stations whose frames are all on this station's disk; if it is no member, those that have said that they are restored
 }
 
-// Restored says which frames the station may be missing, or returns nil.
+// Restored says which frames the station may be missing, or which member of a former group it waits for, or returns nil.
 func (a *Archive) Restored() error {
 	for _, idx := range a.indexes {
 		if peer, ok := a.awaited(idx); ok && idx.startupRepair.member {
 			return fmt.Errorf("group %d: copying any frames that it is missing from %s", idx.group, peer)
 		} else if ok {
-			return fmt.Errorf("group %d: another station has its seat, and %s may still be copying frames", idx.group, peer)
+			return fmt.Errorf("group %d: another station has its seat, and %s may still be copying frames or catching up", idx.group, peer)
 		}
 	}
 	return nil
@@ -80,10 +82,12 @@ func (a *Archive) FollowView() {
 	}
 	for _, idx := range a.indexes {
 		if member := a.isMember(idx.group); member != idx.startupRepair.member {
-			idx.startupRepair = startupRepair{member: member, due: member || idx.startupRepair.due}
+			idx.startupRepair = startupRepair{member: member, due: member || idx.startupRepair.due || !a.votes(idx.group)}
 		}
 	}
 }
+
+func (a *Archive) votes(group city.StationID) bool { return a.Votes == nil || a.Votes(group) }
 
 // awaited names a station that may have frames which this one lacks. If this one has no seat in the group, it names a member that may lack some.
 func (a *Archive) awaited(idx *groupIndex) (string, bool) {

@@ -129,6 +129,12 @@ func (h *Host) Healthy(now node.Now) error {
 	return nil
 }
 
+// Votes reports whether the station has caught up with a group's current log, and votes in it.
+func (h *Host) Votes(group city.StationID) bool {
+	g := h.member(group, h.view.Groups[group].Epoch)
+	return g != nil && g.raft.node != nil && !g.log.stop.suspended() && g.raft.voting()
+}
+
 // Outdates reports whether the disk holds a log of a later epoch than v knows of, which can happen if v is from a
 // deposed coordinator. Such a view must not be applied, because a state machine is set up from the view's
 // description of its epoch.
