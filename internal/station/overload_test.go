@@ -163,6 +163,31 @@ func TestAFloodedStationShedsAllThatItIsOffered(t *testing.T) {
 	}
 }
 
+func TestALoadThatFitsBetweenAnotherProgramsTurnsOnTheCoreIsSaved(t *testing.T) {
+	long.Only(t, "it simulates half a minute of load")
+	t.Parallel()
+	known.Bug(t, "an-overload-outlasted-its-cause")
+	l := newSharedLoad(t, 1)
+	l.perTick = 40
+	work := l.neighbour("host")
+	l.Run(10 * time.Second)
+	began := l.Second()
+	l.Every(1300*ms, func() {
+		if !l.stopped {
+			work(1100*ms, func() {})
+		}
+	})
+	l.Run(20 * time.Second)
+	saved, offered := 0, 0
+	for second, last := began, l.stop(); second < last; second++ {
+		saved += l.saved[second]
+		offered += l.offered[second]
+	}
+	if saved < offered*9/10 {
+		t.Errorf("%d of %d readings were saved", saved, offered)
+	}
+}
+
 func TestALoadThatFittedBeforeAPeakIsSavedInFullSoonAfterIt(t *testing.T) {
 	long.Only(t, "it simulates three minutes of load")
 	t.Parallel()

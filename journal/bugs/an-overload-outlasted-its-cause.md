@@ -126,17 +126,45 @@ A station that was merely held up was taken to be flooded, however little it was
 The floor of what a flooded station is offered, and the limit's part in what a router remembers, are the mends. A higher floor saved 83% in the second case.
 But in a run of 32 stations on one core it passed over busy stations that were up to 4.7 s behind after the peak, so it was not kept.
 
-**What is left.** The full city has not been run with this fix. With a quarter of the cores idle the collapse is gone, but the 30 s are not surely met: 2% were lost there with no peak at all, and the benchmark's own load grows as it adds subscribers.
-And some readings still get no final status. In the first two pairs, 0.36 and 0.07 M expired before their resends were taken, where 2.4 and 3.3 M had. Most become `unknown` in the first seconds of the peak, and no resend is looked up while live readings are shed.
+A second review tried two other tests of what a station is offered. Both leave out old readings, since the resends that a stall causes pass for an excess by themselves.
+In these simulated cases another program takes the core for 1.1 s at a time. Each cell has the percentage that was saved in 20 s, with two seeds.
+
+| readings a second at each station, and how often the core is taken | before the fix | as mended | live readings a fifth above the usual | live readings above the first limit |
+|---|---|---|---|---|
+| 800, every 1.3 s | 96, 96 | **49, 60** | 68, 74 | 96, 87 |
+| 1,000, every 1.4 s | 86, 87 | 78, 78 | 82, 82 | 86, 86 |
+| 1,500, every 1.4 s | 40, 42 | 59, 59 | 64, 63 | 45, 42 |
+| 1,500, every 1.5 s | 72, 71 | 67, 68 | 67, 67 | 75, 71 |
+| 1,500, every 1.7 s | 83, 83 | 84, 84 | 88, 87 | 87, 89 |
+
+The last form cures most of it, and recovered from three simulated peaks just as fast. But it would not take a station for flooded that only its senders' backlog keeps behind, which is how real overloads lasted.
+The simulation cannot say what that costs: its tests of recovery pass even if no station is ever flooded. It was not run on real processes, and so was not kept.
+
+**The full city.** These are all the runs of `bench --profile overload --node-cores 10 --peak-rate 12000000` with the fix, on 32 cores of a shared host. They were made without the two mends above, and with no run of the old code beside them.
+The third to fifth columns are of the time from 5 to 30 s after the peak.
+
+| saved at the peak, M/s | unsaved outside the peak, % | saved a second, of 2,000,000 | windows complete, % | windows within 2 s, % | answers checked | wrong |
+|---|---|---|---|---|---|---|
+| 1.49 | 1.72 | 1,999,364 | 100 | **92.2** | 2,002 | 0 |
+| 3.18 | 1.05 | 1,999,823 | 100 | 100 | 3,450 | 0 |
+| 2.17 | 1.24 | 1,999,596 | 100 | 100 | 3,457 | 0 |
+
+All three are void, since only 0.1% may be unsaved outside the peak. How many readings ended `unknown` was not recorded.
+
+**What is left.** The full city recovered in all three runs, but in one some windows were still late. In the smaller cities, with a quarter of the cores idle, the collapse is gone but the 30 s are not surely met: 2% were lost there with no peak at all, and the benchmark's own load grows as it adds subscribers.
+A station that another program keeps holding up can save half of what it did before the fix. The fix stays, since the collapse was worse.
+And some readings still get no final status. In the first two pairs of smaller cities, 0.36 and 0.07 M expired before their resends were taken, where 2.4 and 3.3 M had. Most become `unknown` in the first seconds of the peak, and no resend is looked up while live readings are shed.
 
 Left to try: to look up the resends that are nearing the horizon even while live readings are shed, and to shed by a quota in each round in place of a share, which would take less in a peak's first seconds.
+Also to run the full city with the mends, counting what ends `unknown`, and again with a station flooded only by live readings above its first limit.
 
 **Cost.** Memory for those seconds. The resends that an overload leaves are settled more slowly, so more of them may reach the horizon. Two runs just before the first change left 0 and 151,809 `unknown` or `expired`.
-A flooded station saves nothing of its own senders' for a round. Resends can make a station that is held up for over a second seem flooded, as the last table shows.
+A flooded station saves nothing of its own senders' for a round. Resends can make a station that is held up for over a second seem flooded, as the reviews' tables show.
 In a flood, a reading that is shed twice counts twice, so `observed` may be lower than the truth, and senders that resend in haste have more shed than need be.
 
 **Test.** `TestALoadThatFittedBeforeAPeakIsSavedInFullSoonAfterIt`, `TestAnOverloadShedsWhatDoesNotFitAndEndsWhenItsCauseDoes`, `TestALoadThatFittedIsSavedInFullSoonAfterAPeakInWhichItsSendersStalled`,
 `TestAFloodedStationShedsAllThatItIsOffered`, `TestHastyResendsDoNotMakeQuietStationsShedWhatTheyHaveRoomForInASurge` and `TestANewLeaderTakesItsGroupsLoadForItsUsualDemand` in internal/station. `TestTheReadingsThatAreShedInAFloodAreCountedButNotRemembered` in internal/station/router. In internal/station/admission,
 `TestAStationThatLostItsGroupsInAPauseTakesTheirReadingsWhenItLeadsAgain`, `TestTheUsualLoadIsTakenAsSoonAsASurgeAndItsShortageAreOver`, `TestALimitRisesEverFasterWhileNothingWaits`,
 `TestTheUsualLoadIsNoSurgeWhenItsSendersHaveCaughtUp`, `TestALimitThatFellWhileSendersWereBehindEndsWithTheShortage`, `TestAStationThatIsFarBehindOnFullCoresTakesNothingUntilItHasCaughtUp`,
-`TestAStationThatIsOnlyHeldUpByAnotherProgramIsNotFlooded` and `TestASmallStationThatTakesTheLeadOfABusyGroupInAShortageTakesItsUsualLoad`. `TestAReadingThatAPeakLeftUnknownIsSettledWithinTheResendHorizon` in internal/station is expected to fail.
+`TestAStationThatIsOnlyHeldUpByAnotherProgramIsNotFlooded` and `TestASmallStationThatTakesTheLeadOfABusyGroupInAShortageTakesItsUsualLoad`. `TestAReadingThatAPeakLeftUnknownIsSettledWithinTheResendHorizon` and
+`TestALoadThatFitsBetweenAnotherProgramsTurnsOnTheCoreIsSaved` in internal/station are expected to fail. The second passed before the fix.
