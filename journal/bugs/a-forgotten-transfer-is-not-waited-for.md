@@ -30,7 +30,7 @@ But the later of two leaders is forced, or has had replies from most stations, u
 
 At first successors did not wait, and a leader named seconds however few stations it heard. An independent review added both. The witnesses do not stop a leader that has all three coordinators, since its leases do not wait for them.
 
-The 25 s then added up: a log that was stopped before its first second got a successor 28 s after that second, and so 52 s ahead in the simulation. They now count only from a time that clocks or seals show.
+The 25 s then added up: a log that was stopped before its first second got a successor 28 s after that second, and so 52 s ahead in the simulation. For a successor they now count only from a time that clocks or seals show. By the code they still add up if such a log is lost or given up.
 
 What is left is such a leader that goes on hearing most stations, beside a later one that is not forced. Either most witnesses have replied to that one, or it has three processes of its own, which need neither them nor an order.
 That takes second processes of two or three coordinators, or replacements, while all three originals run.

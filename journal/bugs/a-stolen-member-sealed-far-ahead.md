@@ -30,6 +30,15 @@ It can also give the others *readings* of a second that is far ahead. They truly
 To refuse such readings by the clock was tried, and stopped the thief. But a leader takes readings by the median of its peers, and not by its group's majority. When half of a city's clocks were a day ahead, an honest leader's entry was refused and its log stood still, in 4 seeds.
 Left to try: a leader that takes no reading far beyond its majority's time. Logs from before that change may hold such readings for good, since they are not compacted, so members would have to tell those apart.
 
+A thief's last report of a second that is far ahead holds up a stopped log's successor even when the thief is gone, until the leading coordinator restarts.
+
+The fix has also brought a bug of its own. A member with an empty disk still refuses true seals that are over an hour ahead of most clocks and not yet recorded.
+If a second disk goes meanwhile, the log is lost, or stands still until the clocks are within that hour. Without the members' limit it survives.
+One more attempt was to waive the limit where the record itself is over 70 minutes ahead of a member's clocks. That cured clocks that step back, but not clocks that were ahead and whose seals were never recorded.
+By the code it would also open the old way to a thief beside one member whose clock is far behind, where the thief's own clock decides the median. So it was not kept.
+Left to try: let an operator tell a member to take its log whatever the clocks say.
+The fix stays, because the old bug was worse. One stolen station could end its group and make the city's answers `incomplete` for good. The new one takes most clocks hours wrong, a missing record and two lost disks, and gives no wrong answer.
+
 **Cost.** A member whose own clock and most of whose peers' are over an hour behind its log's seals does not catch up until they are set, or the last seal is recorded. That follows within a minute if the log stands still, two members report it, and the coordinators are up.
 If a second disk is lost before then, the log is lost. A member counts as having only its own clock while it hears just one peer.
 A log that would have begun over an hour ahead of the clocks is now begun only an hour before its first second, or once they are set. No format has changed.
@@ -37,3 +46,4 @@ A log that would have begun over an hour ahead of the clocks is now begun only a
 **Test.** In internal/lab/sim, `TestAGroupRecoversFromAStolenLeaderThatSealsFarAhead`, `TestAStolenMemberCannotPutOffItsGroupsNextLogForGood` and, for the cost, `TestAnEmptyMemberCatchesUpOnceTheClocksAreNoLongerHoursBehind`.
 For the review's findings, `TestAStolenMemberCannotPutOffItsGroupsLogsByOneHourAfterAnother`, `TestALogOutlivesTwoDisksInTurnWhileTheClocksAreHoursBehindIt` and `TestAStolenLeaderCannotHaveASealRecordedThatIsFarAhead`.
 `TestALogGoesOnAfterItsLeaderHasTakenAReadingThatIsFarAhead` fails with the attempt, and `TestAGroupRecoversFromAStolenLeaderThatSendsReadingsFarAhead` is expected to fail.
+So are `TestAGroupRecoversFromAReportThatIsFarAheadOnceTheThiefIsGone`, `TestALogOutlivesTwoDisksInTurnWhileTheClocksAreHoursBehindItAndNoCoordinatorRuns` and `TestALogOutlivesTwoDisksInTurnAfterSealsHoursAheadThatNoCoordinatorRecorded`.

@@ -154,6 +154,25 @@ func TestAnEmptyMemberCatchesUpOnceTheClocksAreNoLongerHoursBehind(t *testing.T)
 	})
 }
 
+// setAllClocks puts every clock off the true time by the same amount.
+func (c *cluster) setAllClocks(skew time.Duration) {
+	for _, m := range c.machines {
+		m.Skew = skew
+	}
+}
+
+// demandLogOnAllMembers requires that the first cell's home has lost no log, and that all its members vote.
+func (c *cluster) demandLogOnAllMembers(t *testing.T, members []*machine) {
+	lost, behind := c.firstRow().LostAt != 0, false
+	for _, m := range members {
+		c.forgeReports(m, func(load *wire.GroupLoad) { behind = behind || !load.Voting })
+		c.Run(2 * s)
+	}
+	if lost || behind {
+		t.Errorf("seed %d: the log is lost: %v; a member has not caught up: %v", c.seed, lost, behind)
+	}
+}
+
 // The first must catch up although its log's seals look far ahead to it, or the second would be one too many.
 func TestALogOutlivesTwoDisksInTurnWhileTheClocksAreHoursBehindIt(t *testing.T) {
 	t.Parallel()
@@ -164,26 +183,58 @@ func TestALogOutlivesTwoDisksInTurnWhileTheClocksAreHoursBehindIt(t *testing.T) 
 				c.settle()
 				members := c.firstMembers()
 				for _, skew := range skews {
-					for _, m := range c.machines {
-						m.Skew = skew
-					}
+					c.setAllClocks(skew)
 					c.Run(6 * s)
 				}
 				for _, m := range members[:2] {
 					c.emptyDisks(m)
 					c.Run(15 * s)
 				}
-				lost := c.firstRow().LostAt != 0
-				for _, m := range members {
-					c.forgeReports(m, func(load *wire.GroupLoad) { lost = lost || !load.Voting })
-					c.Run(2 * s)
-				}
-				if lost {
-					t.Errorf("seed %d: the log is lost, or a member has not caught up", c.seed)
-				}
+				c.demandLogOnAllMembers(t, members)
 			})
 		})
 	}
+}
+
+// Nothing records the last seals, so the first member refuses them until the second has lost its disk too.
+func TestALogOutlivesTwoDisksInTurnWhileTheClocksAreHoursBehindItAndNoCoordinatorRuns(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a-stolen-member-sealed-far-ahead")
+	eachSeed(func(c *cluster) {
+		c.settle()
+		members := c.firstMembers()
+		c.Run(2 * s)
+		c.setAllClocks(-5 * time.Hour)
+		c.emptyDisks(members[0])
+		c.Run(2 * s)
+		heal := c.powerOff(c.all(view.Coordinator)...)
+		c.Run(15 * s)
+		c.emptyDisks(members[1])
+		c.setAllClocks(0)
+		heal()
+		c.Run(30 * s)
+		c.demandLogOnAllMembers(t, members)
+	})
+}
+
+// Here the clocks are right again, and only one member is left to report the seals, which is too few for a record.
+func TestALogOutlivesTwoDisksInTurnAfterSealsHoursAheadThatNoCoordinatorRecorded(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a-stolen-member-sealed-far-ahead")
+	eachSeed(func(c *cluster) {
+		c.settle()
+		members := c.firstMembers()
+		c.setAllClocks(5 * time.Hour)
+		c.Run(4 * s)
+		heal := c.powerOff(c.all(view.Coordinator)...)
+		c.setAllClocks(0)
+		c.emptyDisks(members[0])
+		c.Run(15 * s)
+		c.emptyDisks(members[1])
+		heal()
+		c.Run(30 * s)
+		c.demandLogOnAllMembers(t, members)
+	})
 }
 
 // Half of the clocks are a day ahead, but only the leader's in this group. This is why a member refuses no readings by its clock.
@@ -217,6 +268,21 @@ func TestAStolenMemberCannotPutOffItsGroupsNextLogForGood(t *testing.T) {
 		c.settle()
 		thief := c.firstMembers()[0]
 		c.reportFalsely(thief, func(load *wire.GroupLoad) { load.Stopped, load.Newest = true, c.Second()+aYear })
+		c.demandSaving(t, c.firstMembersBut(thief)[0])
+	})
+}
+
+// The leading coordinator goes by a member's last report for as long as it leads.
+func TestAGroupRecoversFromAReportThatIsFarAheadOnceTheThiefIsGone(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a-stolen-member-sealed-far-ahead")
+	eachSeed(func(c *cluster) {
+		c.settle()
+		thief := c.firstMembers()[0]
+		c.forgeReports(thief, func(load *wire.GroupLoad) { load.Stopped, load.Newest = true, c.Second()+aYear })
+		c.Run(15 * s)
+		c.powerOff(thief)
+		c.Run(40 * s)
 		c.demandSaving(t, c.firstMembersBut(thief)[0])
 	})
 }
