@@ -85,7 +85,7 @@ func (m *member) reportPossibleFork(now node.Now, h *wire.Heartbeat, g *wire.Gro
 		return
 	}
 	last := lastOf(m.ledger.SavedTerms)
-	// The entries that a follower has received have reached a majority, so their readings may have been acknowledged.
+	// The entries that a follower has acknowledged may be committed, and their readings called saved.
 	// Decoding them is too costly for every heartbeat.
 	if s.host.Superseded() || s.LeaseAge != nil && s.LeaseAge(now) > limits.LogLeaseRenewal {
 		last = lastSavedAfter(m.ledger, m.log.Received)

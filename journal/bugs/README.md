@@ -40,6 +40,7 @@ Of these 234, 198 are fixed. The others come first under each heading, and are t
 - [A stolen station could act for any group in its messages to other stations](stolen-station-among-stations.md)
 - [Two coordinators on old copies of their disks went on without changes that were acknowledged](two-old-coordinator-disks.md)
 - [Two stations could not give a lost row back if one had seen its log get further](two-stations-did-not-agree-on-a-lost-row.md)
+- [Entries that two followers had not saved were taken for a fork](unsaved-entries-were-taken-for-a-fork.md)
 - [One machine's wrong clock deleted all history](wrong-clock-expires-history.md)
 
 ## Wrong answer

@@ -15,11 +15,14 @@ When a log is dropped, its group's row keeps its last 16 terms, if most members 
 
 A stolen third member could claim a fork in its verdict, because [its word was enough](a-fork-was-missed-once-its-copies-were-off.md). Now a majority decides while both copies are up, which they show by readings of a later term than the reports'.
 
-Three cases are left. In each, two runs look the same to every node, and one of them is a real fork. Its answers would be wrong, so the seconds become void in both.
+Four cases are left. In each, two runs look the same to every node, and one of them is a real fork. Its answers would be wrong, so the seconds become void in both.
 
 - **The log can no longer be compared.** It was lost, or has had too many more terms, or 8 later ones have been dropped. Whether the originals' last entry was in it is then known nowhere. Larger limits would move that and not remove it, since an original may return after any time.
 - **The originals restart while the copies and the third member are down.** In one run the copies were taken after the originals' last entry, and in the other just before it. Only the disks that are down differ, and they may never return. [Waiting for them](restarted-originals-denied-their-fork.md) left the answers wrong.
   Holding the seconds in doubt until the third member returns was tried too. It gave the good seconds back. But when the third member returned with an old disk, it also gave back those of a real fork, in 2 of 12 groups, so it was dropped.
+- **Both followers have acknowledged an entry that their copies lack, and the leader has lost it in a power cut.** In one run the leader got both acknowledgements, and called the readings saved. In the other it did not, and the followers cannot tell.
+  Version 0.6.0 [counted only applied entries](a-follower-kept-quiet-about-a-brief-fork.md). Of 40 seeds, it left answers wrong in 7 in the first run, and made seconds void in 7 in the second. Now those are 0 and 27.
+  A follower that was paused may acknowledge long after its leader has gone. Leaving out such late acknowledgements has not been tried.
 - **A stolen member says what an honest one would after a fork,** in its verdict while a copy is down, or [to a peer that starts](rebooted-originals-mixed-two-logs.md). In the other run it is honest, and copies ran beside it while the coordinators were down.
   That needs no copy, only a restart of one peer, and at first it could void all the seconds of the log. Now a member keeps with its log the last seal that the coordinators recorded while it took part, and reports no earlier second.
   So the void is the time for which the peer was down, and the seconds since the record on its disk. That is older on an old copy, and a folder of 0.5.0 has none at its first start, so there the whole log can still become void.
@@ -38,3 +41,4 @@ Because of the limit, a real fork that only one original and the third member re
 `TestNoSecondIsVoidWhenAStolenThirdMemberClaimsAFork` and `TestNoSecondIsVoidWhenTheCopiesOfOriginalsThatStoodStillRestartWhileTheThirdMemberIsDown` show the copies' word, and `TestAStolenMemberThatPosesAsTheOtherSideOfAForkVoidsNoSecondLongBeforeItsPeerStopped` the limit.
 `TestNoSecondIsVoidWhenOriginalsThatStoodStillRestartWhileTheThirdMemberIsDown` and `TestNoSecondIsVoidWhenAStolenMemberPosesAsTheOtherSideOfAFork` there are expected to fail, as is `TestAStolenMemberThatPosesAsTheOtherSideOfAForkVoidsNoLastSecondOfAMemberThatWasDown`.
 So is `TestAStolenMemberThatPosesAsTheOtherSideOfAForkVoidsNoOldSecondAtAnUpgrade`, for a folder of 0.5.0. `TestTheSecondsOfAForkAreVoidIfItsOriginalsBootWithFoldersThatHaveNoRecord` and `TestTheSecondsOfAForkWithoutCoordinatorsAreIncompleteIfOneOriginalBootsWithTheOtherMembers` show what a fix must keep.
+`TestNoSecondIsVoidWhenALeaderHasMissedTheAcknowledgementsOfTwoCopiedFollowers` is expected to fail too, and `TestTheSecondsAreIncompleteWhoseReadingsOnlyTwoCopiedFollowersHaveSaved` is its other run.

@@ -374,13 +374,10 @@ func snapshotsOf(c *cluster, disks []*memdisk.Disk) (folders []*memdisk.Disk) {
 
 // runOneRound returns when one of two members has sent the other an entry with readings, and has had time for the reply.
 func (c *cluster) runOneRound(pair []*machine) {
-	hasReadings := func(e wire.Entry) bool {
-		return !e.Change && !ledger.IsSeal(e.Data) && ledger.NewestSecondIn(&c.city.Grid, e.Data) > 0
-	}
 	sent := false
 	c.Tap = func(from, to string, m wire.Message) {
 		if r, ok := m.(*wire.Raft); ok && slices.Contains(names(pair...), from) && slices.Contains(names(pair...), to) {
-			sent = sent || slices.ContainsFunc(r.Messages, func(m wire.RaftMessage) bool { return slices.ContainsFunc(m.Entries, hasReadings) })
+			sent = sent || slices.ContainsFunc(r.Messages, c.hasReadings)
 		}
 		c.observe(from, to, m)
 	}
@@ -388,6 +385,71 @@ func (c *cluster) runOneRound(pair []*machine) {
 		c.Run(10 * ms)
 	}
 	c.Run(60 * ms)
+}
+
+func (c *cluster) hasReadings(m wire.RaftMessage) bool {
+	return slices.ContainsFunc(m.Entries, func(e wire.Entry) bool {
+		return !e.Change && !ledger.IsSeal(e.Data) && ledger.NewestSecondIn(&c.city.Grid, e.Data) > 0
+	})
+}
+
+func TestNoSecondIsVoidWhenTwoCopiedFollowersHaveAcknowledgedNoEntryThatWasLost(t *testing.T) {
+	t.Parallel()
+	checkCountsOfSeeds(t, seeds(2, 4), func(c *cluster) {
+		c.loseTheLastRound(func(leader *machine, followers []*machine) { c.powerOff(leader) }, time.Hour)
+		c.demandNoVoid(t)
+	})
+}
+
+func TestNoSecondIsVoidWhenALeaderHasMissedTheAcknowledgementsOfTwoCopiedFollowers(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "good-seconds-were-taken-for-a-fork")
+	checkCountsOfSeeds(t, seeds(2, 4), func(c *cluster) {
+		c.loseTheLastRound(func(leader *machine, followers []*machine) { c.powerOff(leader); c.Run(60 * ms) }, 2*ms)
+		c.demandNoVoid(t)
+	})
+}
+
+func TestTheSecondsAreIncompleteWhoseReadingsOnlyTwoCopiedFollowersHaveSaved(t *testing.T) {
+	t.Parallel()
+	checkCountsOfSeeds(t, seeds(2, 4), func(c *cluster) {
+		c.loseTheLastRound(func(leader *machine, followers []*machine) { c.Run(60 * ms); c.powerOff(leader) }, 2*ms)
+	})
+}
+
+// loseTheLastRound has a leader send its followers readings that never reach its own disk, and then lets stop end it.
+// The followers are paused, and wake when earlier copies of their machines have gone on with the leader.
+func (c *cluster) loseTheLastRound(stop func(leader *machine, followers []*machine), followersSyncIn time.Duration) {
+	c.settle()
+	c.Run(time.Minute)
+	members := c.someMembers()
+	leader, followers := members[0], members[1:]
+	folders := snapshotsOf(c, []*memdisk.Disk{followers[0].disk, followers[1].disk})
+	usual := leader.WorkTime
+	leader.WorkTime, followers[0].WorkTime, followers[1].WorkTime = time.Hour, followersSyncIn, followersSyncIn
+	sent := map[string]bool{}
+	c.Tap = func(from, to string, m wire.Message) {
+		if r, ok := m.(*wire.Raft); ok && from == leader.Name && slices.ContainsFunc(r.Messages, c.hasReadings) {
+			sent[to] = true
+		}
+		c.observe(from, to, m)
+	}
+	for end := c.Second() + 3; !(sent[followers[0].Name] && sent[followers[1].Name]) && c.Second() < end; {
+		c.Run(ms)
+	}
+	stop(leader, followers)
+	c.Run(20 * ms)
+	first, second := followers[0].Supersede(func(error) {}), followers[1].Supersede(func(error) {})
+	for _, m := range members {
+		m.WorkTime = usual
+	}
+	c.bootOn(followers, folders)
+	c.start(leader)
+	c.Run(10 * s)
+	first()
+	c.Run(4 * s) // Together they could elect a leader.
+	second()
+	c.Run(12 * s)
 }
 
 // pauseAndCopy cuts off two members together, lets them run for a while, pauses them, and boots earlier copies of their machines.

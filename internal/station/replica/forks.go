@@ -127,10 +127,10 @@ func (g *Group) ForkedAt() reading.Second { return g.rejoiner.forkedAt }
 // No fork is earlier, whatever a peer says, which may have been stolen.
 func (g *Group) Recorded() reading.Second { return g.log.recorded }
 
-// Received yields the entries that are not yet applied, if this process has had the last of them from another member.
+// Received yields the entries that are acknowledged and not yet applied, if this process has had its last entry from another member.
 func (g *Group) Received(yield func(wire.Position, []byte) bool) {
 	if g.raft.received && g.given == g.applied {
-		g.log.between(g.applied, g.log.last().Index)(yield)
+		g.log.between(g.applied, g.raft.acked)(yield)
 	}
 }
 

@@ -32,6 +32,7 @@ type consensus struct {
 	catchUp   catchUp
 	pin       uint64 // the highest index that it has pinned: see pin.go
 	received  bool   // the last entries came from a leader
+	acked     uint64 // the last of them that it has told a leader are saved
 }
 
 // start starts a new Raft node, as a follower, on the current log. Raft is never ticked: its timeouts come from
@@ -196,7 +197,7 @@ func (c *consensus) persist(now node.Now, ready *raft.Ready, offered *wire.Snaps
 	if len(ready.Entries) > 0 {
 		c.log.extend(ready.Entries)
 		c.log.appendedAt = now.Mono
-		c.received = c.leader == nil
+		c.received, c.acked = c.leader == nil, min(c.acked, ready.Entries[0].GetIndex()-1)
 		c.host.store.markDirty(now, !c.committedInTerm())
 	}
 	if s := ready.HardState; !raft.IsEmptyHardState(s) {
@@ -253,6 +254,10 @@ func (c *consensus) send(now node.Now, m *raftpb.Message) {
 	switch m.GetType() {
 	case raftpb.MsgHeartbeatResp, raftpb.MsgVoteResp:
 		s.Pin = c.pin
+	case raftpb.MsgAppResp:
+		if !m.GetReject() && !c.host.stopped { // A host that has stopped sends nothing.
+			c.acked = max(c.acked, m.GetIndex())
+		}
 	case raftpb.MsgSnap:
 		// It is as small as any message, and like any it is sent again if its effect does not show.
 		s.Snapshot = c.log.base
