@@ -9,6 +9,8 @@ Every second since the log began became void, where the limit allows only those 
 
 **Fix.** A member's record never goes back. One that joins an ended log with an empty disk takes the log's last second.
 
-**Cost.** None beyond that of the limit, which now holds for ended logs too: a real fork that only one original and the third member report is void only in part.
+**Cost.** The limit now holds for ended logs too. So if only one original and the third member report a real fork, [its answers stay wrong](rebooted-originals-mixed-two-logs.md) up to that member's record.
+Where those two booted within seconds of the log's end, that was so in 24 seeds of 30, against 17 before. With both originals it was so in none of 20.
+The fix is kept, since one stolen station could cost a log's whole history, while this takes two copied machines and an original that never returns.
 
 **Test.** `TestAStolenMemberThatPosesAsTheOtherSideOfAForkVoidsNoOldSecondOfALogThatHasEnded` in internal/lab/sim.

@@ -16,6 +16,7 @@ Such a report voids no second after the last on that disk, and [none of an earli
 What is left is a fork of which fewer than two stations report.
 
 - **The other original never returns.** No fix exists where one station's word is all that there is. In one run it is true, and the seconds must become void. In another the station is stolen and says the same, and they must stay, with the history of every query for that time. Nobody can tell the two apart, and the seconds stay.
+  A third member that restarts beside that original bears it out only from its own last record, [also in a log that has ended](an-ended-log-erased-its-record.md).
 - **The originals boot when the row has no terms of the log,** since it was lost, or 8 later ones have been dropped. Their disks then look like any that were down or old. Believing them anyway was tried: a stolen member then had good seconds made void when a peer booted from an old copy.
 - **The fork is one round long, and its originals boot again.** They have no record that its entry was committed, so it looks like any that a crash has left uncommitted.
 
@@ -32,3 +33,4 @@ The second of those met its case in about one seed of 250, and no longer does in
 So do `...IfOneHasAppliedNoSealOfATermThatBothHaveUsed` and `...IfTheyHaveOtherEntriesOfOneTerm` without theirs.
 `TestTheSecondsOfAForkAreIncompleteIfOneOriginalBootsWithTheThirdMemberAndTheOtherLater`, `TestTheSecondsOfAForkAreVoidIfItsOriginalsBootAfterTheLogWasDropped` and `TestNoSecondIsVoidWhenAStolenMemberClaimsAForkOfADroppedLogAndItsPeerBootsFromAnOldCopy` in internal/lab/sim show the dropped logs.
 `TestTheSecondsOfAForkedLogAreIncompleteIfOnlyOneOriginalReturns`, `TestTheSecondsOfAForkAreVoidIfItsOriginalsBootWhenNothingIsLeftOfTheLog` and `TestTheSecondsOfAForkOfOneRoundAreIncompleteIfItsOriginalsReboot` there are expected to fail.
+So is `TestTheSecondsOfAForkAreIncompleteIfOnlyOneOriginalBootsWithTheThirdMemberAsTheirLogEnds`.

@@ -738,6 +738,30 @@ func TestTheSecondsOfAForkAreIncompleteIfOneOriginalBootsWithTheThirdMemberAndTh
 	})
 }
 
+// The third member's record is from after the fork.
+func TestTheSecondsOfAForkAreIncompleteIfOnlyOneOriginalBootsWithTheThirdMemberAsTheirLogEnds(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "rebooted-originals-mixed-two-logs")
+	checkCountsOfSeeds(t, seeds(2, 8), func(c *cluster) {
+		c.replaceAfter = time.Hour
+		c.settle()
+		c.Run(40 * s)
+		members := c.someMembers()
+		originals := []*memdisk.Disk{members[0].disk, members[1].disk}
+		c.copyCutOffMachines(members[:2])
+		folders := snapshotsOf(c, originals)
+		comeBack := c.powerOff(members[1])
+		c.powerOff(members[0])()
+		c.Run(c.Between(4*s, 15*s))
+		comeBack()
+		c.Run(c.Between(0, 6*s))
+		c.powerOff(members[0], members[2])
+		c.bootOn(members, folders[:1])
+		c.start(members[2])
+		c.Run(12 * s)
+	})
+}
+
 // The others' last records are from before the fork, so they are full witnesses. Yet no run shows them that there were copies.
 func TestTheSecondsOfAForkWithoutCoordinatorsAreIncompleteIfOneOriginalBootsWithTheOtherMembers(t *testing.T) {
 	t.Parallel()
