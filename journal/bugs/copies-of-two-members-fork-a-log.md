@@ -19,4 +19,4 @@ A copy of a folder from 0.3.0 that is started under its original's machine name 
 **Cost.** Moving or renaming two members of a group at once needs an operator's word. So may two unmarked old copies that start without coordinators. A log's record on disk, its status, a group's load, a group's row and a station's row each have one more field.
 
 **Test.** `TestNoAnswerLacksReadingsWhenCopiesOfTwoCutOffMembersAreStarted`, `...WhenLeftBehindFoldersStartWithoutCoordinators`, `...WhenFoldersWereAlsoLeftBehindWithoutCoordinators` and `TestThePromisesHoldInRareCases/two-folders-are-moved` in internal/lab/sim; `TestTwoMembersThatMayBeCopiesCannotSayThatALogHasStopped` in internal/coordinator; `TestAFolderThatRecordsNoSiteCountsAsMovedOnAnotherMachineWithoutCoordinators` in internal/platform/node.
-`TestNoAnswerLacksReadingsWhenTheMachinesOfTwoCutOffMembersAreCopied` in internal/lab/sim is expected to fail.
+`TestNoAnswerLacksReadingsWhenCopiesOfFoldersThatRecordNoSiteAreStartedUnderTheSameMachineNames` and `TestNoAnswerLacksReadingsWhenTheMachinesOfTwoCutOffMembersAreCopied` in internal/lab/sim are expected to fail.

@@ -75,6 +75,8 @@ type machine struct {
 	station     *station.Station
 	gateway     *gateway.Gateway
 	coordinator *coordinator.Coordinator
+
+	siteless bool // a station records nothing of where it runs, as in 0.3.0
 }
 
 func newCluster(seed uint64) *cluster {
@@ -165,6 +167,9 @@ func (c *cluster) start(m *machine) {
 	m.self.Run = uint64(m.Starts() + 1)
 	if m.self.Role == view.Station {
 		m.self.Site = uint64(len(m.self.Machine)) // The name grows with each move.
+		if m.siteless {
+			m.self.Site = 0
+		}
 	}
 	m.Start(func(env node.Env) node.Logic {
 		if m.self.Role == view.Coordinator {

@@ -162,6 +162,29 @@ func TestNoAnswerLacksReadingsWhenCopiesOfTwoCutOffMembersAreStarted(t *testing.
 	}
 }
 
+func TestNoAnswerLacksReadingsWhenCopiesOfFoldersThatRecordNoSiteAreStartedUnderTheSameMachineNames(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "copies-of-two-members-fork-a-log")
+	checkCountsOfSeeds(t, seeds(2, 4), func(c *cluster) {
+		c.settle()
+		side := c.someMembers()[:2]
+		for _, m := range side {
+			m.Kill()
+			m.siteless = true
+			c.start(m)
+			c.Run(30 * s)
+		}
+		folders := []*memdisk.Disk{c.copyOfFolder(side[0]), c.copyOfFolder(side[1])}
+		sim.Isolate(hostsOf(side)...)
+		c.Run(5 * s)
+		for i, m := range side {
+			m.siteless = false
+			c.startOn(m, m.Name, folders[i])
+		}
+		c.Run(20 * s)
+	})
+}
+
 // startLeftBehindFolders moves two members, cuts them off, and starts the folders that they left behind while the coordinators are down.
 func (c *cluster) startLeftBehindFolders(downForTheMove bool) {
 	c.settle()
