@@ -41,7 +41,9 @@ func (c *cluster) roadOfASmallCity() *road {
 	return c.roadIn(0, nil)
 }
 
-// roadFarFrom chooses a road to whose group one of some stations is distant.
+const noDistantStation = "no station is distant from any group"
+
+// roadFarFrom chooses a road to whose group one of some stations is distant. If the city has none, checkOneSeed draws another.
 func (c *cluster) roadFarFrom(stations ...*machine) *road {
 	for cell := range grid.Cell(c.city.Grid.Cells()) {
 		home := c.city.Home(cell)
@@ -53,7 +55,7 @@ func (c *cluster) roadFarFrom(stations ...*machine) *road {
 			return c.roadIn(cell, m)
 		}
 	}
-	panic("no station is distant from any group")
+	panic(noDistantStation)
 }
 
 func (c *cluster) roadIn(cell grid.Cell, distant *machine) *road {
@@ -328,6 +330,24 @@ func TestAForgottenStationThatReturnsUnknownToTheCoordinatorsDoesNotHideWhatItSt
 	})
 }
 
+// The leader misses the second tombstone, and the first is older than the station's last readings.
+func TestAStationWhoseSecondForgettingIsLostIsMissedUntilItIsForgottenAgain(t *testing.T) {
+	t.Parallel()
+	checkOneSeed(t, func(c *cluster) {
+		r := c.roadWithASpareFeeder()
+		r.strandAfterAnUnknownReturn()
+		backup := maps.Clone(r.store.Rows)
+		heal := r.Impair(r.linksToCoordinators(names(r.leader)), sim.Conditions{Cut: true})
+		r.forget([]*machine{r.distant})
+		r.Run(3 * s)
+		r.putStoreBack(backup)
+		heal()
+		r.expect(false, 10*s, 20*s)
+		r.forget([]*machine{r.distant})
+		r.expect(true, 10*s, 10*s)
+	})
+}
+
 func TestAReturnThatIsUnknownToTheCoordinatorsHidesNothingFromANewLeader(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "paused-station-looked-like-empty-roads")
@@ -440,7 +460,12 @@ func checkRoads(t *testing.T, scenario func(*road)) {
 
 // checkOneSeed runs more if the flags ask for them.
 func checkOneSeed(t *testing.T, run func(*cluster)) {
+	const maxDraws, otherSeeds = 50, 1 << 32
 	simulateAll(*firstSeed, seeds(1, 1), run, func(seed uint64, c *cluster) bool {
+		for draws := 1; draws < maxDraws && strings.Contains(c.violated, noDistantStation); draws++ {
+			seed += otherSeeds
+			c = simulateWith(seed, run)
+		}
 		if c.violated != "" {
 			t.Errorf("seed %d: %s\n%s", seed, c.violated, strings.Join(c.lines, "\n"))
 		}
