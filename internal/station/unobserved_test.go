@@ -963,7 +963,6 @@ func TestSendersThatAreStrandedJustAfterAFallInTrafficAreUnobserved(t *testing.T
 
 // No second that lacks their readings has been sealed when the next leader begins.
 func TestSendersThatAreStrandedJustBeforeTheLeaderRestartsAreUnobservedInEverySecond(t *testing.T) {
-	known.Bug(t, "paused-station-looked-like-empty-roads")
 	w := newTestCluster(t, 1, func(f *city.File) { f.GraceMS = 3000 })
 	w.Every(100*ms, func() {
 		if w.nodes[4].Running() {
@@ -980,6 +979,48 @@ func TestSendersThatAreStrandedJustBeforeTheLeaderRestartsAreUnobservedInEverySe
 	w.nodes[0].start()
 	w.Run(25 * time.Second)
 	w.mustNotHaveObserved(0, died+1, died+15)
+}
+
+// restartLeaderAsReadingsEnd has station 4 feed group 0 for a while, and restarts the leader so fast that it seals every second in time.
+// It returns the second in which the readings ended.
+func restartLeaderAsReadingsEnd(t *testing.T, graceMS int, end func(*testCluster)) (*testCluster, reading.Second) {
+	w := newTestCluster(t, 1, func(f *city.File) { f.GraceMS = graceMS })
+	sending := true
+	w.Every(100*ms, func() {
+		if sending {
+			w.nodes[4].offer(w.lot(3, w.Millis())...)
+		}
+	})
+	w.Run(15 * time.Second)
+	w.runTo(750 * ms)
+	sending = false
+	ended := w.Second()
+	end(w)
+	w.nodes[0].kill()
+	w.Run(50 * ms)
+	w.nodes[0].start()
+	w.Run(20 * time.Second)
+	return w, ended
+}
+
+func TestANewLeaderMissesStrandedSendersOnlyBrieflyWhateverTheGrace(t *testing.T) {
+	for _, graceMS := range []int{500, 3000, 8000} {
+		w, ended := restartLeaderAsReadingsEnd(t, graceMS, func(w *testCluster) { w.nodes[4].kill() })
+		w.mustNotHaveObserved(0, ended+2, ended+10)
+	}
+}
+
+func TestANewLeaderDoesNotMissTheFirstSecondsOfStrandedSenders(t *testing.T) {
+	known.Bug(t, "paused-station-looked-like-ended-roads")
+	w, ended := restartLeaderAsReadingsEnd(t, 3000, func(w *testCluster) { w.nodes[4].kill() })
+	w.mustNotHaveObserved(0, ended, ended+2)
+}
+
+func TestSendersThatStopJustBeforeTheLeaderRestartsAreNotTakenToBeStranded(t *testing.T) {
+	w, ended := restartLeaderAsReadingsEnd(t, 3000, func(*testCluster) {})
+	if got := w.unobservedOf(0); slices.ContainsFunc(got, func(s reading.Second) bool { return s >= ended }) {
+		t.Errorf("the senders stopped in %d, and %v are unobserved", ended, got)
+	}
 }
 
 func TestCopiesOfReadingsDoNotHideStrandedSenders(t *testing.T) {

@@ -57,12 +57,16 @@ One of 500 new seeds of the simulation showed that (730126, at c9b0d39a), and an
 
 Logging each station's share of each second, and how far its senders lag, could narrow the case, but not close it: a crowd that leaves just before its station dies looks like one that is stranded. Only the lag was tried, and only in the leader's memory.
 
-**When the leader changes just after the crash.** No sealed second then lacks the stranded readings. The next leader suspects every station, and gives those that are well until the next second to reply.
-It does not charge the seconds that are open meanwhile, so `observed` is wrongly 1 for about the grace, and again under each further leader that comes as soon. With a grace of 3 s and a leader that restarted, eight seconds with no readings were called observed.
-`TestSendersThatAreStrandedJustBeforeTheLeaderRestartsAreUnobservedInEverySecond` is expected to fail.
+**When the leader changes just after the crash.** No sealed second then lacks the stranded readings. The next leader suspects every station when it closes the first that does.
+It used to charge none of the seconds that were open then, so `observed` was wrongly 1 for about the grace, and again under each further leader that came as soon.
+Now it charges from the next second, and stations that are well have until that is closed to reply.
 
-To charge from the second after the first that falls short mended that test, and broke no other in its file. But a station that is well then has a second to reply, or no time at all if several seconds are closed at once. So it was not kept.
-Left to try: that change over some thousand seeds of the simulation, which would show whether it makes `observed` low where nothing is lost.
+In 72 runs the leader restarted up to 2.5 s after the crash, with graces of 0.5 to 8 s. Of the 14 seconds after the crash in each, 395 in all were wrongly called observed, and now 3 are.
+Where the senders merely stopped, the same seconds were low as before. The simulation's 270 seeds of random faults and 630 new ones passed.
+
+The first second that falls short is still missed, and one more if the lead changes again at once. `TestANewLeaderDoesNotMissTheFirstSecondsOfStrandedSenders` is expected to fail.
+To charge that second too mended it. But no station has been prompted by then, so `observed` was low wherever traffic fell, and `TestAChangeOfLeaderThatLosesNothingLeavesAllObserved` and `TestStrandedSendersAreUnobservedUntilTheyOrTheirStationAreBack` failed.
+Left to try: prompt the feeders as soon as a term begins.
 
 **What a review found.** These are fixed too.
 
@@ -100,14 +104,17 @@ These two attempts each changed the log, its snapshots and the store, and were n
 | Log each feeder's incarnation, and keep one with the tombstone | A lost return was mended, under a new leader too. But a station that never reaches the coordinators has no new incarnation, and nor does a leader learn it if it and the mergers are cut off. `observed` was still 1 in those |
 | Log the second in which each feeder was heard again, and keep that of `forget` with the tombstone | All these cases were mended. But `forget` had no effect while the coordinators' clocks were an hour behind. And a leader could no longer act on a removal in its view, so `TestStrandedSendersAreUnobservedUntilTheyOrTheirStationAreBack` failed |
 
-Left to try: log the revision, which would mend the first case and needs no clock.
+A third logged each feeder's revision with the list, and needs no clock. It mended the first case but not the second, and the other tests of a return and of a forgotten feeder passed.
+It was not kept, because it needs a new kind of entry and a field in snapshots, and was tried neither under random faults nor against old folders or a stolen leader. Left to try: those.
 
 **Cost.**
 
 - `observed` errs low: for up to ten seconds when a silent station's senders have moved, when traffic falls just as a station dies, and on an empty road while a station that has fed it is dead and not replaced.
   "Just as" reaches back by the grace, since senders may lag by that much.
 - A dead station whose join the coordinators have lost is never replaced, and the status does not list it. `observed` is low for it until it or the traffic is back, or it is forgotten by name. The coordinators' directory has a new field.
-- A station that has come back must be forgotten again, also if the coordinators have lost the second `forget`, or never heard of the return. `observed` can stay low until then.
+- A station that has come back must be forgotten again, also if the coordinators have lost the second `forget`, or never heard of the return. `observed` can stay low until then (`TestAStationWhoseSecondForgettingIsLostIsMissedUntilItIsForgottenAgain`).
+  So must one that was forgotten while it was cut off from the coordinators and still took readings.
+- If traffic falls just as the leader changes, a station that is well may reply too late. In a large city whose distant senders all stopped as the leader restarted, one or two more seconds were low in 6 of 23 seeds.
 - A gateway's lost view is larger by about 200 bytes for each node.
 - A group's leader that has to ask whether a station is forgotten gets no such answer in the first 3.5 s of a coordinator's term, nor before a gateway has reported in it. `observed` stays low meanwhile.
 - Up to six empty messages after a router's last reading for a group. A prompt in each round to an absent station, and up to two lookups a second while a distant one is absent. A group with no readings prompts each station that has ever fed it every ten seconds or so, under any leader, and asks all its mergers about the distant ones each time.
@@ -119,9 +126,9 @@ Left to try: log the revision, which would mend the first case and needs no cloc
 | case | tests |
 |---|---|
 | A station is paused or dead | `TestTheReadingsThatWaitAtAPausedStationAreUnobserved`, `TestReadingsThatAStationNeverReadsAreUnobserved`, `TestStrandedSendersAreUnobservedUntilTheyOrTheirStationAreBack`, `TestAFewIrregularSendersThatAreStrandedDoNotLookLikeEmptyRoads`, `TestCopiesOfReadingsDoNotHideStrandedSenders`, `TestLaggingSendersThatAreStrandedAreUnobserved`, `TestSendersThatAreStrandedJustAfterAFallInTrafficAreUnobserved` |
-| The leader changes | `TestStrandedSendersStayUnobservedThroughAChangeOfLeader`, `TestStrandedSendersStayUnobservedThroughTwoChangesOfLeader`, `TestSendersAreUnobservedIfTheirStationDiesTogetherWithTheLeader`, `TestStrandedSendersStayUnobservedInASuccessorLog` |
+| The leader changes | `TestStrandedSendersStayUnobservedThroughAChangeOfLeader`, `TestStrandedSendersStayUnobservedThroughTwoChangesOfLeader`, `TestSendersAreUnobservedIfTheirStationDiesTogetherWithTheLeader`, `TestStrandedSendersStayUnobservedInASuccessorLog`, `TestSendersThatAreStrandedJustBeforeTheLeaderRestartsAreUnobservedInEverySecond`, `TestANewLeaderMissesStrandedSendersOnlyBrieflyWhateverTheGrace` |
 | A polled feed | `TestAFeedIsUnobservedIfItsStationDiesBetweenTwoPolls`, `TestAPolledFeedIsUnobservedHoweverItsStationIsLost`, `TestAPolledFeedIsUnobservedIfItsStationDiesLongAfterAChangeOfLeader`, `TestAStrandedPolledFeedStaysUnobservedThroughAChangeOfLeader`, `TestAPolledFeedWhoseDistantStationDiesIsUnobserved` |
-| Nothing is lost | `TestSendersThatStopLeaveAllObserved`, `TestARoadThatNeverHadReadingsIsObservedAfterItsLeaderHasDied` |
+| Nothing is lost | `TestSendersThatStopLeaveAllObserved`, `TestSendersThatStopJustBeforeTheLeaderRestartsAreNotTakenToBeStranded`, `TestARoadThatNeverHadReadingsIsObservedAfterItsLeaderHasDied` |
 | A distant or new station, in internal/lab/sim | `TestWhatADistantStationStrandsIsUnobservedUntilItIsBackOrReplaced`, `TestARoadThatLostAllItsSendersIsUnobservedUntilTheirDistantStationIsForgotten`, `TestARoadIsObservedIfItsSendersStationIsForgottenWhileItHasNoLeader`, `TestARoadIsObservedOnceASpareThatFedItAndNeverHadAGroupIsForgotten`, `TestAMergerThatHasNotHeardOfANewStationDoesNotHideWhatThatStrands`, `TestALeaderThatHasNotHeardOfANewStationDoesNotHideWhatThatStrands`, `TestALeaderThatHasNotHeardOfANewStationDoesNotTakeItToBeReplaced`, `TestAMergerThatMissedAStationsFirstJoinDoesNotHideWhatThatStrands`, `TestCoordinatorsThatLostAStationsJoinDoNotHideWhatThatStrands`, `TestARoadIsObservedIfItsLeaderGetsAWholeViewAfterTheSendersStationIsForgotten` |
 | A lost return | `TestCoordinatorsThatLostAForgottenStationsReturnDoNotHideWhatThatStrands`, `TestALostReturnThatEveryGatewayHasMissedDoesNotHideWhatTheStationStrands`, `TestALostReturnHidesNothingFromANewLeader`, `TestAForgottenStationThatReturnsUnknownToTheCoordinatorsDoesNotHideWhatItStrands` and `TestALostReturnInASmallCityHidesNothingWhileTheGatewaysAreDown` in internal/lab/sim, `TestOnlyAViewThatShowsAStationsReturnTakesAwayItsTombstone` in internal/coordinator |
 | JSON, in internal/station/ingest | `TestTheStationIsToldOfJSONThatIsRefusedUnread`, `TestTheStationIsToldOfAnMQTTPacketThatIsRefusedUnread`, `TestATokenPaysForTheWholeOfABodyThatItOnlyAnnounces` |

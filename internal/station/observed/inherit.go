@@ -69,7 +69,7 @@ func (t *Tracker) checkInherited(now node.Now, second reading.Second) {
 		}
 	case t.lacks(second, in.absence):
 		a := in.absence
-		a.from = t.schedule.Second(now) + 1 // Nothing shows a fault yet, so those that are well have time to reply.
+		a.from = second + 1 // Nothing shows a fault yet, so those that are well have until the next seal to reply.
 		t.suspectAll(a)
 	}
 }
