@@ -1011,7 +1011,7 @@ func TestANewLeaderMissesStrandedSendersOnlyBrieflyWhateverTheGrace(t *testing.T
 }
 
 func TestANewLeaderDoesNotMissTheFirstSecondsOfStrandedSenders(t *testing.T) {
-	known.Bug(t, "paused-station-looked-like-ended-roads")
+	known.Bug(t, "paused-station-looked-like-empty-roads")
 	w, ended := restartLeaderAsReadingsEnd(t, 3000, func(w *testCluster) { w.nodes[4].kill() })
 	w.mustNotHaveObserved(0, ended, ended+2)
 }
