@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -18,8 +19,7 @@ func TestEverythingRestartsButOneCoordinatorAndThenAnotherLosesItsDisk(t *testin
 	t.Parallel()
 	tc := harness.Start(t, harness.City(3), nil)
 	tc.AddQuery("before", wholeCity(tc))
-	dead := tc.AwaitStatus("a leader", func(api.Status) bool { return true }).Leader
-	killAll(tc)
+	dead := killInSync(t, tc, nodeNames(tc)...)
 	began := time.Now()
 	restartAllBut(t, tc, dead)
 	leader := awaitQueries(t, tc, "before")
@@ -104,10 +104,32 @@ func wholeCity(tc *harness.Cluster) api.Query {
 	return api.Query{Area: api.Box(box[0], box[1], box[2], box[3]), Quantiles: []float64{0.5}, WindowS: 1}
 }
 
-func killAll(tc *harness.Cluster) {
+func nodeNames(tc *harness.Cluster) (names []string) {
 	for _, n := range tc.Nodes() {
-		tc.Kill(n.Name)
+		names = append(names, n.Name)
 	}
+	return names
+}
+
+// killInSync kills some nodes at once, among them every coordinator, and returns the last leader. Any two coordinators can then go on.
+// That takes all three in the witnesses' last set, which a busy machine may shorten at any moment. If it has, the nodes are started and killed again.
+func killInSync(t *testing.T, tc *harness.Cluster, names ...string) (leader string) {
+	t.Helper()
+	tc.Await("the coordinators to be killed while all are in sync", func() bool {
+		awaitInSync(tc, 3)
+		leader = tc.AwaitStatus("a leader", func(api.Status) bool { return true }).Leader
+		for _, name := range names {
+			tc.Signal(name, syscall.SIGKILL)
+		}
+		killEach(tc, names...)
+		if recordedInSync(tc, 3) {
+			return true
+		}
+		t.Log("a coordinator fell out of sync just before it was killed")
+		restartEach(t, tc, names...)
+		return false
+	})
+	return leader
 }
 
 func restartAllBut(t *testing.T, tc *harness.Cluster, dead ...string) {

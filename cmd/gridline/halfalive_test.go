@@ -52,12 +52,14 @@ func witnessRecord(tc *harness.Cluster, station string) (last string) {
 	return last
 }
 
-// awaitInSync waits until every station has recorded an in-sync set of some size.
+// recordedInSync reports whether every station has recorded an in-sync set of some size.
+func recordedInSync(tc *harness.Cluster, size int) bool {
+	records := []string{witnessRecord(tc, "station-0"), witnessRecord(tc, "station-1"), witnessRecord(tc, "station-2")}
+	return !slices.ContainsFunc(records, func(record string) bool { return strings.Count(record, "coordinator-") != size })
+}
+
 func awaitInSync(tc *harness.Cluster, size int) {
-	tc.Await("the stations to record the coordinators that are in sync", func() bool {
-		records := []string{witnessRecord(tc, "station-0"), witnessRecord(tc, "station-1"), witnessRecord(tc, "station-2")}
-		return !slices.ContainsFunc(records, func(record string) bool { return strings.Count(record, "coordinator-") != size })
-	})
+	tc.Await("the stations to record the coordinators that are in sync", func() bool { return recordedInSync(tc, size) })
 }
 
 func restartEach(t *testing.T, tc *harness.Cluster, names ...string) {
@@ -104,7 +106,7 @@ func TestAPowerCutJustAfterTheWitnessesPromiseLeavesNoTrap(t *testing.T) {
 
 func TestTheCoordinatorsResumeWithOneLinkCut(t *testing.T) {
 	tc := startWithOneQuery(t)
-	killEach(tc, coordinatorNames...)
+	killInSync(t, tc, coordinatorNames...)
 	flag := func(name, flag string) string {
 		argv := tc.Node(name).Argv
 		return argv[slices.Index(argv, flag)+1]
@@ -123,7 +125,7 @@ func TestTheCoordinatorsResumeWithOneLinkCut(t *testing.T) {
 
 func TestTwoCoordinatorsResumeBesideOneWhoseDiskHangs(t *testing.T) {
 	tc := startWithOneQuery(t)
-	killEach(tc, coordinatorNames...)
+	killInSync(t, tc, coordinatorNames...)
 	logs, _ := filepath.Glob(filepath.Join(tc.Node("coordinator-2").DataDir, "etcd", "member", "wal", "*.wal"))
 	check(t, os.Remove(logs[0]))
 	check(t, syscall.Mkfifo(logs[0], 0o600)) // opening it never returns

@@ -38,7 +38,7 @@ func TestACityRestartsWithoutCoordinatorsAndAnOldDiskRevivesNoToken(t *testing.T
 	check(t, tc.Restart(gateway))
 	tc.Command("token revoke revoked").MustSucceed(t)
 	time.Sleep(3 * time.Second) // for the other nodes to save that
-	killAll(tc)
+	killInSync(t, tc, nodeNames(tc)...)
 	tc.EmptyFolder(gateway)
 	check(t, os.CopyFS(tc.Node(gateway).DataDir, os.DirFS(old)))
 

@@ -268,4 +268,5 @@ Of these 234, 198 are fixed. The others come first under each heading, and are t
 - [CI printed "ok" for tests that it had skipped](skipped-tests-looked-passed.md)
 - [Two seeded tests of the station passed only by the luck of their draws](station-tests-that-needed-lucky-draws.md)
 - [The test of borrowed views never put back the old view](test-never-put-back-the-old-view.md)
+- [Tests expected two coordinators to go on, though one of them might be out of sync](tests-killed-coordinators-out-of-sync.md)
 - [Two tests of random faults silently ran one seed and none](tests-ran-too-few-seeds.md)

@@ -2,6 +2,7 @@ package harness
 
 import (
 	"context"
+	"encoding/json"
 	"os"
 	"slices"
 	"strings"
@@ -143,11 +144,29 @@ func (c *Cluster) AwaitAnswers() {
 	}
 }
 
-// AwaitStatus waits until a coordinator leads and the status is as wanted.
+// AwaitStatus waits until a coordinator leads and the status is as wanted. If it gives up, it logs the last one.
 func (c *Cluster) AwaitStatus(what string, done func(api.Status) bool) (s api.Status) {
 	c.t.Helper()
-	c.Await(what, func() bool { s, _ = c.Gateways.Status(c.t.Context()); return s.Leader != "" && done(s) })
+	var err error
+	gaveUp := true
+	defer func() {
+		if gaveUp {
+			text, _ := json.Marshal(s)
+			c.t.Logf("the last status, with the error %v: %s", err, text)
+			c.logStoppedNodes()
+		}
+	}()
+	c.Await(what, func() bool { s, err = c.Gateways.Status(c.t.Context()); return s.Leader != "" && done(s) })
+	gaveUp = false
 	return s
+}
+
+func (c *Cluster) logStoppedNodes() {
+	for _, n := range c.Nodes() {
+		if !c.Running(n.Name) {
+			c.t.Logf("%s has stopped: %s", n.Name, c.ExitReason(n.Name))
+		}
+	}
 }
 
 // CheckAnswers stops the traffic, and checks every recorded answer against the saved readings.
