@@ -1,7 +1,7 @@
 # What the fixes cost
 
 The [bugs](bugs) that were found since 0.3.0 were fixed whatever that cost. Answers come about as soon as before.
-In 0.6.0 the nodes take 30 to 37% more cores than before the fixes, and about 2% more memory. To register 5,000 queries takes 11 to 12 s in place of 2 to 3.
+In 0.7.0 the nodes take 29 to 37% more cores than before the fixes, and up to 2% more memory. To register 5,000 queries takes 12 to 13 s in place of 3.
 The larger price is in availability: after some faults a group now waits, or needs an operator, where it used to guess.
 
 Each version's costs are listed below, the newest first. They add up, but for the figures of speed, which all compare with `3dfabaf`, from before the fixes.
@@ -15,6 +15,54 @@ Each profile had a new virtual machine of 32 cores (AMD EPYC), on a host that is
     out/gridline-lab bench --json --profile city --seconds 60     # or crash, or stadium
 
 These runs are half as long as those in [Performance](../docs/performance.md), so compare them only with each other. Some fixes came after the commits that were measured.
+
+## 0.7.0
+
+### Speed
+
+| profile | commit | p99, ms | slowest, ms | cores | memory, GB | 5,000 queries, s |
+|---|---|---|---|---|---|---|
+| `city` | `3dfabaf` | 573, 561, 557 | 910, 564, 563 | 5.50, 5.48, 5.28 | 10.6, 10.4, 10.3 | 3.8, 2.8, 3.2 |
+| | `fcc1250` | 562, 604, 592 | 857, 863, 597 | 7.52, 8.42, 7.40 | 10.7, 11.0, 10.6 | 11.8, 12.7, 12.6 |
+| `stadium` | `3dfabaf` | 614, 590, 596 | 693, 668, 671 | 6.24, 5.99, 6.17 | 11.9, 11.6, 11.5 | 3.0, 3.0, 3.0 |
+| | `9b3723f` | 607, 576, 600 | 663, 659, 656 | 8.87, 8.27, 8.17 | 11.7, 11.8, 11.8 | 13.0, 12.9, 13.3 |
+| `crash` | `3dfabaf` | 606, 562, 564 | 693, 718, 668 | 7.12, 6.68, 6.23 | 12.1, 12.3, 12.2 | 3.0, 3.1, 3.2 |
+| | `34bfc36` | 612, 645, 588 | 693, 796, 685 | 8.59, 9.26, 8.43 | 12.1, 12.2, 12.1 | 12.9, 13.0, 12.0 |
+
+No run is left out, and none was void. In each, every reading was saved, every window was complete, and none of about 3,700 checked answers was wrong.
+By the medians, `city` takes 37% more cores, `stadium` 34% and `crash` 29%, which is about what 0.6.0 took. In the second new run of `city`, 232,584 readings were resent before they were saved. That was not traced.
+`resends` and TLS were not part of this comparison, and `overload` has [runs of its own](bugs/an-overload-outlasted-its-cause.md).
+
+### Under load
+
+- A flooded station [saves nothing of its own senders' for a round](bugs/an-overload-outlasted-its-cause.md). One whose cores another program keeps taking can seem flooded, and then sheds up to half of a load that it used to save.
+- A follower [reads each entry up to three times](bugs/a-malformed-entry-stops-a-station.md).
+- In a burst of new queries, those with long windows [take 0.3 to 0.7 s more](bugs/new-queries-held-up-each-others-backfill.md) in the merger's tests.
+
+### Availability
+
+- While a coordinator or half of the stations are down, a destination [stops saving in transferred slots](bugs/a-forgotten-transfer-is-not-waited-for.md) 2 to 3 s after it has lost their home, in place of 25 s.
+- After `resume-coordinators`, and until most stations reply, [every new log starts 25 s later](bugs/a-forgotten-transfer-is-not-waited-for.md). A successor then takes up to 40 s in place of 15.
+- A superseded station [waits for the coordinators](bugs/originals-stopped-without-reporting.md) in more cases before it exits.
+- A station that was replaced during its restart [says 503 until its substitutes vote](bugs/a-replaced-station-was-healthy-too-soon.md).
+- A query that was made again [can be silent at a gateway that is behind](bugs/another-query-under-a-lost-ones-id.md) while no coordinator leads.
+- `observed` [errs low in more cases](bugs/paused-station-looked-like-empty-roads.md), some of which need a second `forget`.
+
+### What is given up to limit a stolen station
+
+- While most clocks are over an hour behind a log, [an empty member may not catch up](bugs/a-stolen-member-sealed-far-ahead.md), and no new log begins. A second lost disk then loses the log.
+- A change of a row that was lost before the upgrade [can stay lost](bugs/a-stolen-member-recalled-a-false-row.md). In return, signed rows come back with all their jumps.
+- A fork of an ended log that only one original and the third member report [stays wrong more often](bugs/an-ended-log-erased-its-record.md).
+
+### What is given up for right answers
+
+- A stolen merger [can put off any group's next log](bugs/a-mergers-last-note-was-not-believed.md) by about five minutes.
+- Since more forks are noticed, [good seconds become void in more cases](bugs/good-seconds-were-taken-for-a-fork.md). Those take two copied machines, or a stolen member.
+
+### Formats and protocol
+
+- Messages have version 7 and folders format 6, so there is no rolling upgrade, and no way back. In 16 upgrades of six stations' folders from 0.3.0 and 0.6.0, under load and before the last fixes, nothing was lost.
+- With TLS a row has [one more signature](bugs/a-stolen-member-recalled-a-false-row.md), of 500 bytes. A log's status is [up to 0.4 kB longer](bugs/rebooted-originals-mixed-two-logs.md), and a coordinator's lease has about 20 more bytes for each home.
 
 ## 0.6.0
 
