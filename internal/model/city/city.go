@@ -44,10 +44,22 @@ type File struct {
 	HistoryBinS    int     `json:"history_bin_s,omitempty"`    // the length of a bin of history
 	HistoryDays    int     `json:"history_days,omitempty"`     // how long bins are kept
 
+	// Replication is how a group keeps its readings: Raft, which is the default, or Pair.
+	Replication string `json:"replication,omitempty"`
+
 	// CentreMbit is the width of a link to the centre that all stations share, or 0 if it is wide or not known.
 	// Only the leading coordinator uses it, so it alone may be changed later.
 	CentreMbit float64 `json:"centre_mbit,omitempty"`
 }
+
+// The values of File.Replication.
+const (
+	Raft = "raft" // a log of three stations, for the life of the group
+	Pair = "pair" // a writer and a backup with a spare, in epochs that the coordinators commit
+)
+
+// Paired reports whether the city's groups replicate as pairs.
+func (f *File) Paired() bool { return f.Replication == Pair }
 
 const (
 	// GroupSize is the number of stations that keep each log.
@@ -133,6 +145,12 @@ func (f *File) applyDefaults(box grid.Box) error {
 	}
 	if f.CentreMbit < 0 {
 		return fmt.Errorf("centre_mbit: %v is negative", f.CentreMbit)
+	}
+	if f.Replication != "" && f.Replication != Raft && f.Replication != Pair {
+		return fmt.Errorf("replication: %q is neither %q nor %q", f.Replication, Raft, Pair)
+	}
+	if f.Replication == Raft {
+		f.Replication = "" // as in the cities that were stored without this setting, to which it must compare equal
 	}
 	// By default the grace holds two commits, which gives a reading that went to the wrong owner time to reach the right
 	// one.

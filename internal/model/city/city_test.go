@@ -22,6 +22,7 @@ func TestTheErrorForABadCityFileSaysWhatIsWrong(t *testing.T) {
 		`{"bbox": [0, 0, 1, 1], "cell_m": -5, ` + threeStations + `}`:           "cell_m",
 		`{"bbox": [0, 0, 1, 1], "cell_m": 1, ` + threeStations + `}`:            "cells is more than",
 		`{"bbox": [0, 0, 1, 1], "grace_ms": 1, ` + threeStations + `}`:          "grace_ms",
+		`{"bbox": [0, 0, 1, 1], "replication": "paxos", ` + threeStations + `}`: "replication",
 	} {
 		if _, err := Parse([]byte(text)); err == nil || !strings.Contains(err.Error(), fault) {
 			t.Errorf("%s: got %v, want a word on %q", text, err, fault)
