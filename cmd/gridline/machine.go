@@ -21,6 +21,7 @@ type partFlags struct {
 	City         string           `required:"" type:"path" help:"The city file, the same on every machine."`
 	Coordinators []string         `required:"" placeholder:"HOST" help:"The coordinators' hosts, in the same order on every machine. A machine that is listed runs one."`
 	Host         string           `help:"The name or address by which others reach this machine. By default its host name."`
+	MachineID    string           `placeholder:"ID" help:"An id that no other machine has, and that is not copied with the disk. By default the firmware's UUID."`
 	Zone         string           `help:"This machine's zone. Copies are kept in different zones where that is possible."`
 	Part         string           `placeholder:"I/N" help:"Run part I (from 0) of the city's stations, divided among N machines."`
 	Stations     []city.StationID `placeholder:"ID" help:"Run these stations. An id that the city file lacks adds a spare one."`
@@ -91,7 +92,7 @@ func (c *partFlags) config() (cluster.Config, error) {
 	if err != nil {
 		return cluster.Config{}, err
 	}
-	part := &cluster.Part{Host: c.Host, Zone: c.Zone, Coordinators: c.Coordinators, Stations: c.Stations}
+	part := &cluster.Part{Host: c.Host, Zone: c.Zone, MachineID: c.MachineID, Coordinators: c.Coordinators, Stations: c.Stations}
 	if part.Host == "" {
 		if part.Host, err = os.Hostname(); err != nil {
 			return cluster.Config{}, fmt.Errorf("--host is needed: %w", err)

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"cmp"
+	"crypto/rand"
 	"fmt"
 	"net"
 	"os"
@@ -52,6 +53,7 @@ type Config struct {
 type Part struct {
 	Host         string   // by which others reach this machine
 	Zone         string   // may be empty
+	MachineID    string   // may be empty
 	Coordinators []string // their hosts, in the same order on every machine; this one runs one if it is listed
 	Stations     []city.StationID
 }
@@ -68,7 +70,8 @@ type nodeBuilder struct {
 	coordinators []string       // as name=address
 	etcdPeers    []string       // as name=URL
 	bind, host   string
-	used         bool // nodes have been started in this folder before
+	launch       string // random
+	used         bool   // nodes have been started in this folder before
 }
 
 // nodes works out every node's ports and command line.
@@ -80,7 +83,7 @@ func (c Config) nodes(ports *ports, used bool) ([]Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := nodeBuilder{Config: c, ports: ports, listen: map[string]int{}, bind: loopback, host: loopback, used: used}
+	b := nodeBuilder{Config: c, ports: ports, listen: map[string]int{}, bind: loopback, host: loopback, used: used, launch: rand.Text()}
 	if c.Part != nil {
 		b.listPart()
 	} else {
@@ -174,9 +177,24 @@ func (b *nodeBuilder) complete(n *Node, binary string) {
 	if b.Part != nil {
 		n.Argv = append(n.Argv, "--advertise", b.host, "--machine", b.host, "--zone="+b.Part.Zone)
 	}
+	if n.Role == view.Station {
+		n.Argv = append(n.Argv, b.machineFlags()...)
+	}
 	if b.Args != nil {
 		n.Argv = append(n.Argv, b.Args(*n)...)
 	}
+}
+
+// machineFlags make each launch of a single-machine cluster count as a boot, wherever its folder has been moved.
+// No earlier node runs in that folder, and those of a copy have coordinators of their own.
+func (b *nodeBuilder) machineFlags() []string {
+	switch {
+	case b.Part == nil:
+		return []string{"--machine-id", "local", "--boot-id", b.launch}
+	case b.Part.MachineID != "":
+		return []string{"--machine-id", b.Part.MachineID}
+	}
+	return nil
 }
 
 func (b *nodeBuilder) roleFlags(n *Node) []string {

@@ -25,6 +25,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	"github.com/gridline/gridline/internal/model/machine"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/disk"
@@ -39,6 +40,9 @@ type Process struct {
 	Log     *slog.Logger
 	Mux     *access.Router       // already serves /metrics and /healthz
 	Metrics *prometheus.Registry // served at /metrics
+
+	// MachineID lets a later process prove that this one has ended.
+	MachineID machine.ID
 
 	Identity    *trust.Identity // nil without TLS
 	clientTLS   *tls.Config
@@ -104,6 +108,9 @@ func Open(o Options, self view.Node) (_ *Process, err error) {
 	}
 	if self.Role == view.Station {
 		p.Self.Site = siteID(p.Self, o.Dir)
+		if p.MachineID.Hardware == 0 {
+			p.Log.Warn("the firmware's UUID cannot be read, so after a reboot this station cannot be told from a copy of it: give --machine-id")
+		}
 	}
 	p.addOperatorRoutes()
 	p.publishCapacity()
@@ -129,6 +136,7 @@ func (p *Process) bind() error {
 	}
 	p.Self.Address = advertised(o.Advertise, nodes)
 	p.Self.Socket = socketID(nodes)
+	p.MachineID = machineID(*o, nodes, p.folder.dir)
 	p.Self.HTTP = scheme + advertised(o.Advertise, p.clients)
 	return nil
 }
