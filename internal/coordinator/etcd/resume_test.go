@@ -260,7 +260,7 @@ func TestALeaderOfTwoWaitsForTheWitnessesUntilOneOrderWaivesThem(t *testing.T) {
 }
 
 func TestOneSideLeadsAfterAResumeThatWasForcedWithoutTheWitnesses(t *testing.T) {
-	known.Bug(t, "deposed-leader-confirms")
+	known.Intermittent(t, "deposed-leader-confirms")
 	c := newTestCluster(t)
 	c.write(1)
 	third, peer := c.awaitAllInSync().others()
@@ -373,7 +373,7 @@ func TestALeaderOfTwoIsForcedOnceItIsOrderedToDoWithoutTheWitnesses(t *testing.T
 // A destination that the later leader has forgotten stops in time if that one is forced, or if the earlier lacks a member.
 // Three members need neither an order nor the witnesses.
 func TestOneOfTwoLeadersTakesCareWhenCopiesOfAllMembersLeadBeyondACut(t *testing.T) {
-	known.Bug(t, "a-forgotten-transfer-is-not-waited-for")
+	known.Intermittent(t, "a-forgotten-transfer-is-not-waited-for")
 	c := newTestCluster(t)
 	c.write(1)
 	c.awaitAllInSync()

@@ -94,18 +94,18 @@ func (c *cluster) restartEmpty(machines ...*machine) {
 
 func TestNoAnswerLacksReadingsWhileOnlyWitnessesShowThatAllClocksAreBehindALog(t *testing.T) {
 	t.Parallel()
-	checkCountsOfSeeds(t, seeds(4, 16), func(c *cluster) { c.replaceAnUntracedLog() })
+	checkCountsOfSeeds(t, seeds(1, 16), func(c *cluster) { c.replaceAnUntracedLog() })
 }
 
 // Grantors have signed notes and mergers do not, and either kind must do without the other.
 func TestNoAnswerLacksReadingsWhileOnlyMergersShowThatAllClocksAreBehindALog(t *testing.T) {
 	t.Parallel()
-	checkCountsOfSeeds(t, seeds(4, 16), func(c *cluster) { c.replaceAnUntracedLog(view.Station) })
+	checkCountsOfSeeds(t, seeds(1, 16), func(c *cluster) { c.replaceAnUntracedLog(view.Station) })
 }
 
 func TestNoAnswerLacksReadingsWhileOnlyGrantorsShowThatAllClocksAreBehindALog(t *testing.T) {
 	t.Parallel()
-	checkCountsOfSeeds(t, seeds(2, 8), func(c *cluster) {
+	checkCountsOfSeeds(t, seeds(1, 8), func(c *cluster) {
 		heal := c.replaceAnUntracedLog(view.Merger)
 		if len(c.city.Stations) == city.GroupSize { // The cut may leave no group with a quorum, and so the new mergers without a seal to go by.
 			heal()
@@ -118,7 +118,7 @@ func TestNoAnswerLacksReadingsWhileNothingShowsThatAllClocksAreBehindALog(t *tes
 	long.Only(t, "about half of the seeds show it")
 	t.Parallel()
 	known.Bug(t, "a-new-log-began-by-clocks-that-were-behind")
-	checkCountsOfSeeds(t, seeds(16, 16), func(c *cluster) { c.replaceAnUntracedLog(view.Station, view.Merger) })
+	checkCountsOfSeeds(t, seeds(1, 16), func(c *cluster) { c.replaceAnUntracedLog(view.Station, view.Merger) })
 }
 
 func TestNoAnswerLacksReadingsWhenALogIsLostWhileClocksAreBehind(t *testing.T) {

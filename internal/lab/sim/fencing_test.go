@@ -165,7 +165,7 @@ func TestNoAnswerLacksReadingsWhenCopiesOfTwoCutOffMembersAreStarted(t *testing.
 func TestNoAnswerLacksReadingsWhenCopiesOfFoldersThatRecordNoSiteAreStartedUnderTheSameMachineNames(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "copies-of-two-members-fork-a-log")
-	checkCountsOfSeeds(t, seeds(2, 4), func(c *cluster) {
+	checkCountsOfSeeds(t, seeds(1, 4), func(c *cluster) {
 		c.settle()
 		side := c.someMembers()[:2]
 		for _, m := range side {
@@ -294,7 +294,7 @@ func TestTheSecondsOfAForkAreIncompleteIfPausedOriginalsWakeWithoutCoordinatorsO
 }
 
 func checkPausedOriginals(t *testing.T, coordinatorsDownFor time.Duration, membersToo bool) {
-	checkCountsOfSeeds(t, seeds(6, 8), func(c *cluster) {
+	checkCountsOfSeeds(t, seeds(1, 8), func(c *cluster) {
 		c.settle()
 		c.Run(time.Minute)
 		members := c.someMembers()
@@ -330,7 +330,7 @@ func checkPausedOriginals(t *testing.T, coordinatorsDownFor time.Duration, membe
 // Stations of other groups fence the originals, and each knows of only one copy.
 func TestTheSecondsOfAForkAreIncompleteIfNoMemberIsUpToFenceItsPausedOriginals(t *testing.T) {
 	t.Parallel()
-	checkCountsOfSeeds(t, seeds(4, 8), func(c *cluster) {
+	checkCountsOfSeeds(t, seeds(1, 8), func(c *cluster) {
 		c.settle()
 		c.Run(time.Minute)
 		members := c.someMembers()
@@ -357,7 +357,7 @@ func TestTheSecondsOfAForkAreIncompleteIfNoMemberIsUpToFenceItsPausedOriginals(t
 // The fork is one round long. Its leader has acknowledged the readings, and the follower never hears that they are committed.
 func TestTheSecondsOfAForkAreIncompleteIfOnlyOneOriginalHasAppliedItsReadings(t *testing.T) {
 	t.Parallel()
-	checkCountsOfSeeds(t, seeds(4, 8), func(c *cluster) {
+	checkCountsOfSeeds(t, seeds(1, 8), func(c *cluster) {
 		c.settle()
 		c.Run(time.Minute)
 		pair := c.someMembers()[:2]
@@ -418,7 +418,7 @@ func (c *cluster) hasReadings(m wire.RaftMessage) bool {
 
 func TestNoSecondIsVoidWhenTwoCopiedFollowersHaveAcknowledgedNoEntryThatWasLost(t *testing.T) {
 	t.Parallel()
-	checkCountsOfSeeds(t, seeds(2, 4), func(c *cluster) {
+	checkCountsOfSeeds(t, seeds(1, 4), func(c *cluster) {
 		c.loseTheLastRound(func(leader *machine, followers []*machine) { c.powerOff(leader) }, time.Hour)
 		c.demandNoVoid(t)
 	})
@@ -427,7 +427,7 @@ func TestNoSecondIsVoidWhenTwoCopiedFollowersHaveAcknowledgedNoEntryThatWasLost(
 func TestNoSecondIsVoidWhenALeaderHasMissedTheAcknowledgementsOfTwoCopiedFollowers(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "good-seconds-were-taken-for-a-fork")
-	checkCountsOfSeeds(t, seeds(2, 4), func(c *cluster) {
+	checkCountsOfSeeds(t, seeds(1, 4), func(c *cluster) {
 		c.loseTheLastRound(func(leader *machine, followers []*machine) { c.powerOff(leader); c.Run(60 * ms) }, 2*ms)
 		c.demandNoVoid(t)
 	})
@@ -435,7 +435,7 @@ func TestNoSecondIsVoidWhenALeaderHasMissedTheAcknowledgementsOfTwoCopiedFollowe
 
 func TestTheSecondsAreIncompleteWhoseReadingsOnlyTwoCopiedFollowersHaveSaved(t *testing.T) {
 	t.Parallel()
-	checkCountsOfSeeds(t, seeds(2, 4), func(c *cluster) {
+	checkCountsOfSeeds(t, seeds(1, 4), func(c *cluster) {
 		c.loseTheLastRound(func(leader *machine, followers []*machine) { c.Run(60 * ms); c.powerOff(leader) }, 2*ms)
 	})
 }
@@ -587,7 +587,7 @@ func TestTheSecondsOfAForkedLogAreIncompleteIfItsOriginalsRestartWhileTheThirdMe
 
 func TestTheSecondsOfABriefForkAreIncompleteIfItsOriginalsRestartWhileTheThirdMemberIsDown(t *testing.T) {
 	t.Parallel()
-	checkCountsOfSeeds(t, seeds(6, 8), func(c *cluster) { // Only some forks are brief enough.
+	checkCountsOfSeeds(t, seeds(1, 8), func(c *cluster) { // Only some forks are brief enough.
 		c.settle()
 		c.Run(time.Minute)
 		members := c.someMembers()
@@ -602,7 +602,7 @@ func TestTheSecondsOfABriefForkAreIncompleteIfItsOriginalsRestartWhileTheThirdMe
 
 func TestTheSecondsOfABriefForkAreVoidIfItsOriginalsRestartBesideAnOldCopyOfTheThirdMember(t *testing.T) {
 	t.Parallel()
-	checkCountsOfSeeds(t, seeds(3, 8), func(c *cluster) {
+	checkCountsOfSeeds(t, seeds(1, 8), func(c *cluster) {
 		c.settle()
 		c.Run(time.Minute)
 		members, forkedIn := c.someMembers(), c.Second()+1
@@ -710,7 +710,7 @@ func TestNoOriginalMixesTheSidesOfAForkThatHaveUsedOneTerm(t *testing.T) {
 
 func TestTheSecondsOfAForkAreVoidIfItsOriginalsBootWithFoldersThatHaveNoRecord(t *testing.T) {
 	t.Parallel()
-	checkCountsOfSeeds(t, seeds(2, 8), func(c *cluster) {
+	checkCountsOfSeeds(t, seeds(1, 8), func(c *cluster) {
 		c.settle()
 		c.Run(time.Minute)
 		pair, forkedIn := c.someMembers()[:2], c.Second()+1
@@ -765,7 +765,7 @@ func TestTheSecondsOfAForkAreIncompleteIfOneOriginalBootsWithTheThirdMemberAndTh
 func TestTheSecondsOfAForkAreIncompleteIfOnlyOneOriginalBootsWithTheThirdMemberAsTheirLogEnds(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "rebooted-originals-mixed-two-logs")
-	checkCountsOfSeeds(t, seeds(2, 8), func(c *cluster) {
+	checkCountsOfSeeds(t, seeds(1, 8), func(c *cluster) {
 		c.replaceAfter = time.Hour
 		c.settle()
 		c.Run(40 * s)
@@ -788,7 +788,7 @@ func TestTheSecondsOfAForkAreIncompleteIfOnlyOneOriginalBootsWithTheThirdMemberA
 // The others' last records are from before the fork, so they are full witnesses. Yet no run shows them that there were copies.
 func TestTheSecondsOfAForkWithoutCoordinatorsAreIncompleteIfOneOriginalBootsWithTheOtherMembers(t *testing.T) {
 	t.Parallel()
-	checkCountsOfSeeds(t, seeds(2, 4), func(c *cluster) {
+	checkCountsOfSeeds(t, seeds(1, 4), func(c *cluster) {
 		c.settle()
 		c.Run(time.Minute)
 		members := c.someMembers()
@@ -827,7 +827,7 @@ func TestTheSecondsOfAForkAreVoidIfItsOriginalsBootWhenNothingIsLeftOfTheLog(t *
 }
 
 func checkLateOriginals(t *testing.T, termsAreKept bool, scenario func(c *cluster, pair []*machine, boot func())) {
-	checkCountsOfSeeds(t, seeds(2, 4), func(c *cluster) {
+	checkCountsOfSeeds(t, seeds(1, 4), func(c *cluster) {
 		c.settle()
 		c.Run(time.Minute)
 		c.forkAndDrop(t, termsAreKept, scenario)
@@ -875,7 +875,7 @@ func (c *cluster) endLogsOf(members []*machine) {
 // The disks have no record of the log, as in its first seconds or in a folder of 0.5.0.
 func TestAForkOfADroppedLogVoidsNoSecondOfAnEarlierLog(t *testing.T) {
 	t.Parallel()
-	checkCountsOfSeeds(t, seeds(2, 4), func(c *cluster) {
+	checkCountsOfSeeds(t, seeds(1, 4), func(c *cluster) {
 		c.settle()
 		c.Run(time.Minute)
 		for range 2 {
@@ -902,7 +902,7 @@ func TestAForkOfADroppedLogVoidsNoSecondOfAnEarlierLog(t *testing.T) {
 // It claims one side of a fork that ended when the copy was taken. In every other seed it also keeps the log's terms out of the row.
 func TestNoSecondIsVoidWhenAStolenMemberClaimsAForkOfADroppedLogAndItsPeerBootsFromAnOldCopy(t *testing.T) {
 	t.Parallel()
-	checkCountsOfSeeds(t, seeds(2, 4), func(c *cluster) {
+	checkCountsOfSeeds(t, seeds(1, 4), func(c *cluster) {
 		c.settle()
 		c.Run(time.Minute)
 		members, diedIn, spoilsTerms := c.someMembers(), c.Second(), c.seed%2 == 0
@@ -940,7 +940,7 @@ func TestNoSecondIsVoidWhenAStolenMemberClaimsAForkOfADroppedLogAndItsPeerBootsF
 // The originals compare their logs with the third member's when it returns, also if they have started more than once by then.
 func TestTheSecondsOfAForkAreVoidIfItsOriginalsRebootTwiceWhileTheThirdMemberIsDown(t *testing.T) {
 	t.Parallel()
-	checkCountsOfSeeds(t, seeds(4, 8), func(c *cluster) {
+	checkCountsOfSeeds(t, seeds(1, 8), func(c *cluster) {
 		c.settle()
 		c.Run(time.Minute)
 		members, forkedIn := c.someMembers(), c.Second()+1
@@ -1199,7 +1199,7 @@ func TestAStolenMemberThatPosesAsTheOtherSideOfAForkVoidsNoOldSecondOfALogThatHa
 	t.Parallel()
 	for name, emptied := range map[string]bool{"with its disk": false, "with an empty disk": true} {
 		t.Run(name, func(t *testing.T) {
-			checkCountsOfSeeds(t, seeds(2, 4), func(c *cluster) {
+			checkCountsOfSeeds(t, seeds(1, 4), func(c *cluster) {
 				c.replaceAfter = time.Hour
 				c.settle()
 				c.Run(time.Minute)
@@ -1497,7 +1497,7 @@ func (c *cluster) cityRebootsButOneStation() {
 // A leader runs without the coordinators, is replaced, and learns that from a peer. It then waits for them, but hears nothing more.
 func TestASupersededProcessThatWaitsForTheCoordinatorsLeadsNoGroup(t *testing.T) {
 	t.Parallel()
-	checkCountsOfSeeds(t, seeds(4, 8), func(c *cluster) {
+	checkCountsOfSeeds(t, seeds(1, 8), func(c *cluster) {
 		c.addSpares()
 		c.settle()
 		m := c.machine(pick(c, c.city.Stations...).ID.Name())

@@ -109,6 +109,7 @@ func TestEveryBugStillHasItsPlace(t *testing.T) {
 
 func TestTheSimulationCatchesMutants(t *testing.T) {
 	long.Only(t, "the tests are built again, with bugs in the cluster")
+	t.Parallel()
 	programs := t.TempDir()
 	if err := mutants.BuildTests(t.Context(), programs, "internal/lab/sim", allBugs...); err != nil {
 		t.Fatal(err)
@@ -126,14 +127,19 @@ func TestTheSimulationCatchesMutants(t *testing.T) {
 
 func catchAll(t *testing.T, programs, test string, bugs []mutants.Bug) {
 	for _, b := range bugs {
-		t.Run(b.Name, func(t *testing.T) { catch(t, filepath.Join(programs, b.Name), test) })
+		t.Run(b.Name, func(t *testing.T) {
+			t.Parallel()
+			catch(t, filepath.Join(programs, b.Name), test)
+		})
 	}
 }
 
 // catch stops a mutant at its first violation. The seeds that are still running are not waited for, since a bug may make them endless.
 // A mutant that runs out of time has not been caught, and its output then has the stacks.
 func catch(t *testing.T, program, test string) {
-	mutant := exec.CommandContext(t.Context(), program, "-test.run="+test+"$", "-test.v", "-test.timeout=10m", "-seeds=1000")
+	mutant := exec.CommandContext(t.Context(), program, "-test.run="+test+"$", "-test.v", "-test.timeout=30m", "-seeds=1000")
+	// Mutants run side by side. On few cores each, they waste little on the seeds after the one that shows their bug.
+	mutant.Env = append(os.Environ(), "GOMAXPROCS=2")
 	pipe, err := mutant.StdoutPipe()
 	must(err)
 	mutant.Stderr = mutant.Stdout

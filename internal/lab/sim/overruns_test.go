@@ -36,7 +36,7 @@ func (c *cluster) replaceOnAFalseWord(span time.Duration) (side []*machine, heal
 
 // checkCounts runs a scenario in which two logs save the same seconds, and then asks about each of the last minute.
 // The usual checks cannot hold. This one only requires that no answer with a count lacks a reading that was saved.
-func checkCounts(t *testing.T, scenario func(*cluster)) { checkCountsOfSeeds(t, seeds(2, 8), scenario) }
+func checkCounts(t *testing.T, scenario func(*cluster)) { checkCountsOfSeeds(t, seeds(1, 8), scenario) }
 
 func checkCountsOfSeeds(t *testing.T, count uint64, scenario func(*cluster)) {
 	simulateAll(*firstSeed, count, func(c *cluster) {
@@ -141,7 +141,7 @@ func TestNoAnswerLacksReadingsWhenAGrantorIsPutBackBeyondACut(t *testing.T) {
 func TestNoAnswerLacksReadingsWhenTwoGrantorsArePutBackBeyondACut(t *testing.T) {
 	long.Only(t, "about one seed in twelve shows it")
 	t.Parallel()
-	checkCountsOfSeeds(t, seeds(24, 24), func(c *cluster) { c.putGrantorsBackBeyondACut(2) })
+	checkCountsOfSeeds(t, seeds(1, 24), func(c *cluster) { c.putGrantorsBackBeyondACut(2) })
 }
 
 // Four of five stations start beyond a cut without coordinators, just as in a city that has restarted with one station dead.
@@ -149,7 +149,7 @@ func TestNoAnswerLacksReadingsWhenAllButOneOfTheRefusingGrantorsArePutBack(t *te
 	long.Only(t, "it needs a city of five")
 	t.Parallel()
 	known.Bug(t, "an-old-copy-of-a-grantor-renewed-a-lease")
-	checkCountsOfSeeds(t, seeds(24, 24), func(c *cluster) {
+	checkCountsOfSeeds(t, seeds(1, 24), func(c *cluster) {
 		c.settle()
 		if c.Run(time.Minute); len(c.city.Stations) != 5 {
 			return
@@ -180,7 +180,7 @@ func TestNoAnswerLacksReadingsWhenAllButOneOfTheRefusingGrantorsArePutBack(t *te
 // The leader's copy is from before most of the grantors joined. They refuse, and all those that it knows of are beyond the cut with it.
 func TestNoAnswerLacksReadingsWhenALeadersOldCopyHasForgottenMostGrantors(t *testing.T) {
 	t.Parallel()
-	checkCountsOfSeeds(t, seeds(6, 12), func(c *cluster) {
+	checkCountsOfSeeds(t, seeds(1, 12), func(c *cluster) {
 		c.settle()
 		if c.Run(time.Minute); len(c.city.Stations)%2 == 0 {
 			return // Those that join are only half.

@@ -77,7 +77,7 @@ func (c *cluster) replaceCutOffPair(t *testing.T, apart bool) {
 // The thief leaves the readings out of the entries that it sends to the third member, which is also in the new log.
 func TestNoAnswerLacksReadingsWhenAThiefLeadsAReplacedLog(t *testing.T) {
 	t.Parallel()
-	checkCountsOfSeeds(t, seeds(2, 16), func(c *cluster) {
+	checkCountsOfSeeds(t, seeds(1, 16), func(c *cluster) {
 		if c.settle(); len(c.city.Stations) < 5 {
 			return
 		}

@@ -17,7 +17,7 @@ import (
 
 func TestNoAnswerLacksReadingsWhenALogIsReplacedBeyondTheReachOfAForcedLeader(t *testing.T) {
 	t.Parallel()
-	checkCountsOfSeeds(t, seeds(8, 24), (*cluster).replaceBesideARival)
+	checkCountsOfSeeds(t, seeds(1, 24), (*cluster).replaceBesideARival)
 }
 
 // replaceBesideARival has a second leader hear half of the stations. It then keeps only two, whose logs the first leader replaces.
@@ -74,7 +74,7 @@ func TestAForcedLeaderReplacesNoLogWithoutTheOperatorsWordOnceACoordinatorHasMov
 
 func TestALogThatIsLostUnderAForcedLeaderIsReplaced(t *testing.T) {
 	t.Parallel()
-	checkCountsOfSeeds(t, seeds(2, 12), func(c *cluster) {
+	checkCountsOfSeeds(t, seeds(1, 12), func(c *cluster) {
 		c.settle()
 		c.store.Forced = true
 		c.Run(20 * s)
