@@ -22,11 +22,15 @@ type Answer struct {
 
 	Generation uint64 `json:"generation" doc:"Tells apart queries that have had the same id. One that was made later has a greater one, unless the coordinators have lost changes."`
 
-	Observed float64 `json:"observed,omitempty" doc:"When ok, empty or withheld: the fraction of the area's cell-seconds in which a reading that came on time could have been saved. It is 1 in normal running."`
+	Observed       float64 `json:"observed,omitempty" doc:"When ok, empty or withheld: the share of the area's cell-seconds that had a writer, times the share of vehicles that were not shed. Where the refused readings outnumber those that were saved there, it is at most the share that was saved. It is 1 in normal running."`
+	Refused        uint64  `json:"refused,omitempty" doc:"When ok, empty or withheld: how many readings of the query's cells and classes were turned away during the window, as late, early or expired. Absent if none."`
+	SilentStations int     `json:"silent_stations,omitempty" doc:"When ok, empty or withheld: how many of the area's stations were out of touch during the window. Their senders may have reached nobody. Absent if none."`
 
 	Error  float64 `json:"error,omitempty" doc:"When ok: the rank error proved for every value, at most epsilon."`
 	Count  uint64  `json:"count,omitempty" doc:"When ok or empty: the exact number of saved readings."`
 	Values []Value `json:"values,omitempty" doc:"When ok: one for each of the query's quantiles."`
+
+	Standing *float64 `json:"standing,omitempty" doc:"When ok or empty: the exact share of the readings whose speed is 0, whatever the query's weight. From 0.9 on the traffic is at a standstill. Absent if the query has min_speed_mps, which leaves those readings out, and for history that was recorded without it."`
 
 	MeanMPS float64 `json:"mean_mps,omitempty" doc:"When ok: the mean speed under the query's weight, exact to the nearest 0.001."`
 	Above   []Share `json:"above,omitempty" doc:"When ok: one for each of the query's thresholds."`
@@ -39,6 +43,18 @@ type Answer struct {
 	FirstEndMS int64  `json:"first_end_ms,omitempty" doc:"When a gap: the end of its first window. start_ms and end_ms are those of its last."`
 	Reason     string `json:"reason,omitempty" doc:"When a gap: why."`
 }
+
+// StandstillShare is the least Standing at which traffic is at a standstill.
+const StandstillShare = 0.9
+
+// Standstill reports whether all or nearly all of the readings are of standing vehicles. That is the worst jam, whatever the
+// values say: weighed by distance, those vehicles count for nothing, and the values are of the few that move.
+func (a *Answer) Standstill() bool {
+	return a.Status == Empty && a.Count > 0 || a.Standing != nil && *a.Standing >= StandstillShare
+}
+
+// MayLackTraffic reports whether readings were refused or a station was silent. Few readings, or none, then do not show a quiet road.
+func (a *Answer) MayLackTraffic() bool { return a.Refused > 0 || a.SilentStations > 0 }
 
 // MarshalJSON writes the fields that the answer's status has, also where they are zero.
 func (a Answer) MarshalJSON() ([]byte, error) {

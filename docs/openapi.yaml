@@ -207,7 +207,7 @@ components:
             - array
             - "null"
         observed:
-          description: "When ok, empty or withheld: the fraction of the area's cell-seconds in which a reading that came on time could have been saved. It is 1 in normal running."
+          description: "When ok, empty or withheld: the share of the area's cell-seconds that had a writer, times the share of vehicles that were not shed. Where the refused readings outnumber those that were saved there, it is at most the share that was saved. It is 1 in normal running."
           format: double
           type:
             - number
@@ -218,6 +218,25 @@ components:
           description: "When a gap: why."
           type:
             - string
+            - "null"
+        refused:
+          description: "When ok, empty or withheld: how many readings of the query's cells and classes were turned away during the window, as late, early or expired. Absent if none."
+          format: int64
+          minimum: 0
+          type:
+            - integer
+            - "null"
+        silent_stations:
+          description: "When ok, empty or withheld: how many of the area's stations were out of touch during the window. Their senders may have reached nobody. Absent if none."
+          format: int64
+          type:
+            - integer
+            - "null"
+        standing:
+          description: "When ok or empty: the exact share of the readings whose speed is 0, whatever the query's weight. From 0.9 on the traffic is at a standstill. Absent if the query has min_speed_mps, which leaves those readings out, and for history that was recorded without it."
+          format: double
+          type:
+            - number
             - "null"
         start_ms:
           format: int64
