@@ -73,10 +73,10 @@ func (s *Station) syncArchive(now node.Now) {
 	s.archive.Sync(func(now node.Now, err error) {
 		s.syncAt = now.Mono + s.syncEvery()
 		stats := s.archive.Stats()
-		if stats.Missing > s.metrics.archive.Missing {
+		if stats.Missing > s.metrics.Archive.Missing {
 			s.Log.Warn("frames are missing, and are lost unless another station has them", "seconds", stats.Missing)
 		}
-		s.metrics.archived(stats)
+		s.metrics.Archived(stats)
 		if err != nil {
 			s.Log.Error("frames are not safe on disk, so logs are not compacted", "error", err)
 			return

@@ -109,7 +109,7 @@ func (s *Station) unlistedGroups() []city.StationID {
 func (s *Station) computeRates(now node.Now, rate func(int) int) {
 	routed := s.router.Counts
 	s.router.Counts = router.Counts{}
-	s.metrics.count(routed, s.load)
+	s.metrics.Count(routed, s.load.refused, s.load.replicated)
 	s.load = load{since: now.Mono, rates: wire.StationLoad{
 		Received:      rate(routed.Received),
 		Refused:       rate(routed.NoRoom + routed.NotAdmitted + s.load.refused),
@@ -150,4 +150,27 @@ func (l *leader) computeRates(rate func(int) int) {
 	cells := append(transferred, others[:min(len(others), busiestCells)]...)
 	slices.SortFunc(cells, func(a, b wire.CellLoad) int { return cmp.Compare(a.Cell, b.Cell) }) // which packs best
 	l.rates = wire.GroupLoad{Readings: rate(total), Cells: cells}
+}
+
+func (s *Station) publishGauges(now node.Now) {
+	var backlog, groups, leading int
+	var lag time.Duration
+	for _, m := range s.members {
+		if m.log.End() != 0 {
+			continue
+		}
+		groups++
+		lag = max(lag, -s.schedule.UntilSeal(m.ledger.Sealed()+1, s.schedule.Clock(now)))
+		if m.leader != nil {
+			waiting, inflight := m.leader.proposer.Bytes()
+			backlog += waiting + inflight
+			leading++
+		}
+	}
+	held, _ := s.router.Held()
+	s.metrics.Held.Set(float64(held))
+	s.metrics.Backlog.Set(float64(backlog))
+	s.metrics.SealLag.Set(lag.Seconds())
+	s.metrics.Groups.Set(float64(groups))
+	s.metrics.Leading.Set(float64(leading))
 }

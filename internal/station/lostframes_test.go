@@ -21,7 +21,7 @@ func TestFramesThatNoMemberHasAreCountedAsMissing(t *testing.T) {
 			s.start()
 		}
 		w.Run(30 * time.Second)
-		if missing := w.nodes[0].station.metrics.archive.Missing; (missing > 0) != (harmed == city.GroupSize) {
+		if missing := w.nodes[0].station.metrics.Archive.Missing; (missing > 0) != (harmed == city.GroupSize) {
 			t.Errorf("%d members have lost their frames, and %d seconds are said to be missing", harmed, missing)
 		}
 	}

@@ -137,7 +137,7 @@ func (l *leader) sealed(now node.Now) {
 
 func (l *leader) observeSealDelay(now node.Now, second reading.Second) {
 	delay := -l.schedule.UntilSeal(second, l.schedule.Clock(now))
-	l.station.metrics.sealDelay.Observe(delay.Seconds())
+	l.station.metrics.SealDelay.Observe(delay.Seconds())
 }
 
 // holdup says why a second's frame is sent only now, or returns nil if it is on time.

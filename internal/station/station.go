@@ -41,6 +41,7 @@ import (
 	"github.com/gridline/gridline/internal/station/admission"
 	"github.com/gridline/gridline/internal/station/archive"
 	"github.com/gridline/gridline/internal/station/delivery"
+	"github.com/gridline/gridline/internal/station/metrics"
 	"github.com/gridline/gridline/internal/station/replica"
 	"github.com/gridline/gridline/internal/station/rounds"
 	"github.com/gridline/gridline/internal/station/router"
@@ -91,7 +92,7 @@ type Station struct {
 	outdated *view.View // a view that was too old to start from
 	host     *replica.Host
 	archive  *archive.Archive
-	metrics  *metrics
+	metrics  *metrics.Metrics
 
 	schedule  *rounds.Schedule
 	router    *router.Router
@@ -117,7 +118,7 @@ type Station struct {
 
 // Open reads the station's disk.
 func Open(c Config) (*Station, error) {
-	s := &Station{Config: c, name: c.ID.Name(), metrics: newMetrics(c.Metrics)}
+	s := &Station{Config: c, name: c.ID.Name(), metrics: metrics.New(c.Metrics)}
 	s.Log = cmp.Or(s.Log, slog.New(slog.DiscardHandler))
 	s.meter.Usage, s.admission.IdleTime = c.Usage, c.IdleTime
 	logs, err := c.Disk.Sub("logs")
@@ -187,7 +188,7 @@ func (s *Station) start(now node.Now, v *view.View) error {
 	s.view = v
 	s.archive.CPUTime, s.archive.Withholds, s.archive.Votes = s.CPUTime, s.withholds, s.host.Votes
 	s.delivery = delivery.New(delivery.Config{
-		Env: s.Env, City: v.City, Log: s.Log, CPUTime: s.CPUTime, Delivered: s.metrics.delivered, Undelivered: s.metrics.undelivered,
+		Env: s.Env, City: v.City, Log: s.Log, CPUTime: s.CPUTime, Delivered: s.metrics.Delivered, Undelivered: s.metrics.Undelivered,
 		MayNote: s.mayNote,
 		Serves:  s.serves,
 	})
@@ -203,7 +204,7 @@ func (s *Station) start(now node.Now, v *view.View) error {
 		QueueLimit:   s.forwardQueueLimit,
 		Strained:     func() bool { return !s.admission.HasRoomForThePast() },
 		KnowsTime:    s.knowsTime,
-		Answered:     s.metrics.answered,
+		Answered:     s.metrics.Answered,
 	})
 	s.syncAt = now.Mono + time.Duration(s.Run%uint64(s.syncEvery()))
 	return nil

@@ -25,7 +25,8 @@ func PlaceOf(g *grid.Grid, cell grid.Cell) (Block, uint8) {
 	return Block(g.At(col&^(blockSide-1), row&^(blockSide-1))), uint8(row%blockSide*blockSide + col%blockSide)
 }
 
-func (b Block) cell(g *grid.Grid, place int) grid.Cell {
+// Cell returns the cell that has a number within the block.
+func (b Block) Cell(g *grid.Grid, place int) grid.Cell {
 	return grid.Cell(b) + g.At(place%blockSide, place/blockSide)
 }
 
@@ -61,7 +62,7 @@ func Pack(g *grid.Grid, r *reading.Reading, second reading.Second) (grid.Cell, B
 }
 
 // Cell returns the cell of a record in the given block.
-func (r Record) Cell(g *grid.Grid, b Block) grid.Cell { return b.cell(g, int(r.Place())) }
+func (r Record) Cell(g *grid.Grid, b Block) grid.Cell { return b.Cell(g, int(r.Place())) }
 
 // Place returns the number of the record's cell within its block.
 func (r Record) Place() uint8 { return uint8(r.Fields >> PlaceShift) }

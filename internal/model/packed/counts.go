@@ -28,7 +28,7 @@ func (t CellCounts) All(g *grid.Grid) iter.Seq2[grid.Cell, int] {
 	return func(yield func(grid.Cell, int) bool) {
 		for _, block := range slices.Sorted(maps.Keys(t)) {
 			for place, count := range t[block] {
-				if count > 0 && !yield(block.cell(g, place), int(count)) {
+				if count > 0 && !yield(block.Cell(g, place), int(count)) {
 					return
 				}
 			}

@@ -17,7 +17,6 @@ type holding struct {
 	cell      grid.Cell
 	home      bool
 	transfers []ownership.Transfer
-	share     int // its position in the frame that is being made
 }
 
 // owned returns the slots of a cell that are the group's in a second. The holding may be nil.

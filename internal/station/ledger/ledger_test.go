@@ -47,7 +47,7 @@ func TestASealedSecondLeavesMemoryAndIsLookedUpInTheLog(t *testing.T) {
 	w.deliverOffer(home.Offers()[0])
 	expect(t, "one that comes after", g.offer(saved), reading.Saved)
 	g.seal(second + 1)
-	if _, ok := g.Lookup(batchOf(&w.city.Grid, saved)); ok || g.saved[second].blocks != nil {
+	if _, ok := g.Lookup(batchOf(&w.city.Grid, saved)); ok || g.saved[second].readings.Len() != 0 {
 		t.Fatal("the second is still in memory")
 	}
 	expect(t, "the resend of the saved one", g.offer(saved), reading.Saved)

@@ -7,6 +7,7 @@ import (
 	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/station/saved"
 )
 
 // Few readings are sent again after their seal, and the log has all of them on disk until the resend horizon.
@@ -44,28 +45,16 @@ func (l *Ledger) Lookup(b packed.Batch) ([]reading.Status, bool) {
 	}
 	statuses := make([]reading.Status, b.Len())
 	places := l.holdings.in(b.Block())
-	saved := l.indexOf(s.find(b.Block()))
+	isSaved := s.inMemory().In(b.Block(), l.Salt)
 	for i := range statuses {
 		r := b.At(i)
 		if h := places[r.Place()]; l.owned(h, second)&reading.SlotOf(r.Vehicle) == 0 {
 			statuses[i] = l.refusal(h, second, r)
-		} else if !saved.has(r) {
+		} else if !isSaved(r) {
 			statuses[i] = reading.Late
 		}
 	}
 	return statuses, true
-}
-
-func (l *Ledger) indexOf(s *savedBlock) *recordSet {
-	if s == nil {
-		return &recordSet{}
-	}
-	if s.index == nil {
-		s.index = &recordSet{}
-		s.index.fill(s, l.Salt)
-		s.batches = nil
-	}
-	return s.index
 }
 
 // evictOld is called after a seal. The newest sealed second stays, since most late readings are of that one.
@@ -89,7 +78,7 @@ func (l *Ledger) evictOld() {
 // makeRoom evicts the oldest seconds, until so many more readings fit in maxCached.
 func (l *Ledger) makeRoom(readings int) {
 	for second := l.sealed - l.OlderInMemory - 1; second >= l.Horizon(); second-- {
-		if s := l.saved[second]; s.inMemory() != nil {
+		if s := l.saved[second]; s.inMemory().Len() > 0 {
 			if readings += s.count; readings > maxCached {
 				s.evict()
 			}
@@ -98,6 +87,6 @@ func (l *Ledger) makeRoom(readings int) {
 }
 
 func (s *savedSecond) evict() {
-	s.blocks = nil
+	s.readings = saved.Readings{}
 	s.evicted = len(s.entries) > 0
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/station/saved"
 )
 
 // A savedSecond is the saved readings of one second, and where the log has them.
@@ -14,7 +15,7 @@ type savedSecond struct {
 	refusals map[batchID][]reading.Status // of the batches that were not saved in full
 	count    int                          // of its saved readings, duplicates included
 
-	blocks     []*savedBlock // nil while it is evicted: see lookup.go
+	readings   saved.Readings // none while it is evicted: see lookup.go
 	evicted    bool
 	askedAtAge reading.Second // how many later seconds were sealed at its last lookup
 }
@@ -23,21 +24,6 @@ type savedSecond struct {
 type batchID struct {
 	index  uint64
 	number int
-}
-
-// A savedBlock is the saved readings of one second and one block, duplicates included.
-type savedBlock struct {
-	block         packed.Block
-	count         int
-	hasAttributes bool
-	batches       []savedBatch
-	index         *recordSet // replaces the batches at the first lookup
-}
-
-// A savedBatch is a batch as it was decoded.
-type savedBatch struct {
-	batch    packed.Batch
-	statuses []reading.Status // nil if all were saved
 }
 
 // UsualReadings returns how many readings the group saves in a second with no trouble: the upper quartile of the last minute.
@@ -108,43 +94,17 @@ func (s *savedSecond) noteRefusals(id batchID, statuses []reading.Status) {
 	}
 }
 
-// keep holds on to a batch, unless none of its readings was saved.
+// keep holds on to a batch.
 func (s *savedSecond) keep(b packed.Batch, statuses []reading.Status) {
-	saved := b.Len()
-	for _, status := range statuses {
-		if status != reading.Saved {
-			saved--
-		}
-	}
-	if saved == 0 {
-		return
-	}
-	block := s.find(b.Block())
-	if block == nil {
-		block = &savedBlock{block: b.Block()}
-		s.blocks = append(s.blocks, block)
-	}
-	block.batches = append(block.batches, savedBatch{b, statuses})
-	block.count += saved
-	s.count += saved
-	block.hasAttributes = block.hasAttributes || b.HasAttributes()
+	s.count += s.readings.Add(b, statuses)
 }
 
-// inMemory returns the blocks of a second that is not evicted. The second may be nil.
-func (s *savedSecond) inMemory() []*savedBlock {
+// inMemory returns the readings of a second that is not evicted. The second may be nil.
+func (s *savedSecond) inMemory() saved.Readings {
 	if s == nil {
-		return nil
+		return saved.Readings{}
 	}
-	return s.blocks
-}
-
-func (s *savedSecond) find(block packed.Block) *savedBlock {
-	for _, b := range s.inMemory() {
-		if b.block == block {
-			return b
-		}
-	}
-	return nil
+	return s.readings
 }
 
 // refusal says why a reading is not one that the group could ever save.

@@ -82,7 +82,7 @@ func (l *Ledger) Load(search *Search) {
 	l.makeRoom(search.count)
 	for second, searched := range search.seconds {
 		if l.Evicted(second) {
-			l.saved[second].blocks, l.saved[second].evicted = searched.found.blocks, false
+			l.saved[second].readings, l.saved[second].evicted = searched.found.readings, false
 		}
 	}
 }

@@ -94,11 +94,7 @@ func (l *Ledger) HasSavedAny() bool { return l.accepted >= l.Self.First }
 
 // FallsShort reports whether a second has so far had fewer readings than expected.
 func (l *Ledger) FallsShort(e Expected) bool {
-	readings := l.lost(e.Second, 0)
-	for _, s := range l.saved[e.Second].inMemory() {
-		readings += s.count
-	}
-	return e.exceeds(readings)
+	return e.exceeds(l.lost(e.Second, 0) + l.saved[e.Second].inMemory().Len())
 }
 
 // HasShed reports whether any of a second's readings were shed.

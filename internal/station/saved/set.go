@@ -1,4 +1,4 @@
-package ledger
+package saved
 
 import (
 	"math/bits"
@@ -8,7 +8,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// A recordSet is the distinct readings of a savedBlock. The hash only says
+// A recordSet is the distinct readings of a block. The hash only says
 // where to look: two readings are the same only if their vehicle, time and position are equal.
 type recordSet struct {
 	salt    uint64
@@ -16,8 +16,8 @@ type recordSet struct {
 	table   []uint32        // open addressing: a position in records plus one, or 0
 }
 
-// fill replaces the contents by a savedBlock's, and uses the same memory where it can.
-func (set *recordSet) fill(s *savedBlock, salt uint64) {
+// fill replaces the contents by a block's, and uses the same memory where it can.
+func (set *recordSet) fill(s *block, salt uint64) {
 	size := 2 << bits.Len(uint(s.count))
 	set.salt = salt
 	set.records = slices.Grow(set.records[:0], s.count)
