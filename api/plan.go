@@ -16,7 +16,6 @@ type Link struct {
 	Readings  int          `json:"readings_per_s"` // that the estimates are for
 	Options   []LinkOption `json:"options"`        // from the largest form to the smallest that is allowed
 
-	ShedGroups int `json:"shed_groups"` // always 0; earlier releases did without some groups, and their clients expect it
 }
 
 // A LinkOption is what frames would take of the link in one form.

@@ -1522,9 +1522,6 @@ components:
         readings_per_s:
           format: int64
           type: integer
-        shed_groups:
-          format: int64
-          type: integer
         width_mbit:
           format: double
           type: number
@@ -1533,7 +1530,6 @@ components:
         - mbit
         - readings_per_s
         - options
-        - shed_groups
       type: object
     LinkOption:
       additionalProperties: false

@@ -627,7 +627,7 @@ A checker that shares nothing with the program recorded what clients sent and go
 | before the last fix | 7 of 8 | [Late answers at a gateway on an old copy](bugs/a-gateway-on-an-old-copy-joins-late.md), since fixed. |
 | after it | 7 of 8 | [Shedding that outlasted a pause and a surge](bugs/an-overload-outlasted-its-cause.md), since fixed. |
 
-Random faults do not reach the wrong answers that the [known issues](../README.md#known-issues) list. Each of those has an aimed test.
+Random faults do not reach the wrong answers that the [known issues](../docs/known-issues.md) list. Each of those has an aimed test.
 
 The same check was repeated for 0.5.0. Three seeds held before its fixes. A fourth, during them, showed that [one fix](bugs/a-new-cluster-calls-the-past-empty.md) left a new cluster's first windows without a number, and that part was undone.
 After the last fix, eight new seeds with 200 million saved readings **broke no promise.**

@@ -153,7 +153,7 @@ func (h *historyHandlers) standingKeys() (map[uint64]bool, error) {
 
 func (h *historyHandlers) listDeleted(ctx context.Context, in *struct {
 	Query  string `query:"query" maxLength:"200" doc:"Only those that had this id."`
-	Before uint64 `query:"before" doc:"Only those of an earlier generation."`
+	Before int64  `query:"before" minimum:"0" doc:"Only those of an earlier generation."`
 }) (*reply[api.DeletedQueries], error) {
 	const page = 200
 	_ = h.backend.catchUp(ctx) // without a leader the list is as old as the view
@@ -162,7 +162,7 @@ func (h *historyHandlers) listDeleted(ctx context.Context, in *struct {
 		return nil, err
 	}
 	found, err := readStore(ctx, h, func(ctx context.Context, kept *history.History) ([]*history.Deleted, error) {
-		return kept.ListDeleted(ctx, in.Query, page+1, func(first, last uint64) bool { return !standing[first] && (in.Before == 0 || last < in.Before) })
+		return kept.ListDeleted(ctx, in.Query, page+1, func(first, last uint64) bool { return !standing[first] && (in.Before == 0 || last < uint64(in.Before)) })
 	})
 	list := api.DeletedQueries{Queries: []api.DeletedQuery{}, More: len(found) > page}
 	for _, d := range found[:min(len(found), page)] {
