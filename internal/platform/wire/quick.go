@@ -20,6 +20,9 @@ func decodeQuickly(b []byte) (m Message) {
 	switch b[0] {
 	case raftKind:
 		m = r.raft()
+	case pairKind:
+		r.expect(majorArray, 1)
+		m = &Pair{Data: r.bytes()}
 	case forwardKind:
 		m = r.forward()
 	case acksKind:

@@ -1,0 +1,119 @@
+package epoch
+
+import (
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// Mergers is what the mergers that receive a group's frames have seen of them.
+type Mergers struct {
+	Heard bool   // each has replied since the epoch was fenced, or is forgotten
+	Seen  []Link // the newest sealed frames of the epoch that they have. A link may lack its head.
+}
+
+// A Wait says why an epoch is still in doubt. It is empty once the epoch is closed.
+type Wait string
+
+const (
+	ForFence    Wait = "too few members have stopped"
+	ForEvidence Wait = "a member that may have saved more has not replied with its log"
+	ForMergers  Wait = "a merger has not said what it has seen"
+	ForCopy     Wait = "the last entries are being copied to a second disk"
+	ForNewerLog Wait = "the members' logs lack seconds that were sealed"
+)
+
+// Close takes the next step in closing a fenced epoch, and says whether that changed the row. It first chooses a log, as
+// Copy. Once two stations have synced that log and agree on its frames, it sets First, Record and Closed.
+func (e *Epoch) Close(replies []Reply, mergers Mergers) (changed bool, wait Wait) {
+	if e.Closed {
+		return false, ""
+	}
+	all := e.testimonies(replies)
+	// A log that was chosen on whole evidence stays right, whatever is heard later.
+	if c := e.Copy; c != nil && c.Last == e.within(c.Last) {
+		if final, ok := e.copied(replies); ok {
+			e.First, e.Record, e.Closed, e.Copy = c.First, final, true, nil
+			return true, ""
+		}
+		if t := all[c.From]; t.counts() && t.Position == c.Position && (t.Attempt != c.Attempt || t.Final != Link{}) {
+			return false, ForCopy
+		}
+	}
+	switch certain := everyPair(all, func(a, b testimony) bool { return a.live || b.live }); {
+	case !stopped(all):
+		return false, ForFence
+	case !whole(all):
+		return false, ForEvidence
+	case !certain && !mergers.Heard:
+		return false, ForMergers
+	}
+	c := e.choose(all, mergers.Seen)
+	if slices.ContainsFunc(c.Must, func(l Link) bool { return l.Second > c.Last }) {
+		return false, ForNewerLog
+	}
+	if c.First == 0 || c.Last < c.First {
+		e.Closed, e.Copy = true, nil
+		return true, ""
+	}
+	if old := e.Copy; old != nil {
+		if old.From == c.From && old.Position == c.Position && old.Last == c.Last && slices.Equal(old.Must, c.Must) {
+			return false, ForNewerLog
+		}
+		c.Attempt = old.Attempt
+	}
+	c.Attempt++
+	e.Copy = c
+	return true, ForCopy
+}
+
+// within caps a mark at what the epoch can have used.
+func (e *Epoch) within(mark reading.Second) reading.Second {
+	if e.End != 0 {
+		mark = min(mark, e.End-1)
+	}
+	return min(mark, e.Ceilings.Long)
+}
+
+// choose takes the newest log as it stands. The seals that it must lead to are a second line of defence: they can
+// only be missed when several disks are old.
+func (e *Epoch) choose(all []testimony, seen []Link) *Copy {
+	from := -1
+	for seat, t := range all {
+		if t.counts() && (from < 0 || t.Position.Compare(all[from].Position) > 0) {
+			from = seat
+		}
+	}
+	best := all[from]
+	c := &Copy{From: from, Position: best.Position, First: max(best.First, e.First), Last: e.within(best.Mark)}
+	must := append([]Link{e.Record}, seen...)
+	for _, t := range all {
+		if t.counts() {
+			must = append(must, t.Seen)
+		}
+	}
+	for _, l := range must {
+		ended := best.End != 0 && l.Second >= best.End || e.End != 0 && l.Second >= e.End
+		if c.First != 0 && l.Second >= c.First && !ended && !slices.Contains(c.Must, l) {
+			c.Must = append(c.Must, l)
+		}
+	}
+	return c
+}
+
+// copied returns the last link of the chosen log, if enough stations have synced that log and agree on it.
+// Any disk will do as the second, even one that is no evidence.
+func (e *Epoch) copied(replies []Reply) (Link, bool) {
+	seats := map[Link]uint{}
+	for _, r := range replies {
+		seat, ev := e.Seat(r.From.Station), r.Evidence
+		if r.ID != e.ID || seat < 0 || ev == nil || ev.Attempt != e.Copy.Attempt || ev.Final.Second != e.Copy.Last {
+			continue
+		}
+		if seats[ev.Final]&^(1<<seat) != 0 || e.Copies() == 1 {
+			return ev.Final, true
+		}
+		seats[ev.Final] |= 1 << seat
+	}
+	return Link{}, false
+}

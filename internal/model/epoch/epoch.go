@@ -1,0 +1,141 @@
+// Package epoch holds what stations and coordinators say to each other about replication, and the coordinator's two
+// decisions on which safety rests: [Open] and [Close]. The protocol is in docs/replication.md.
+//
+// A group's seconds are divided among epochs. Each is a row in the coordinators' store, which names the processes
+// that may act in it. The coordinator's duties are these:
+//
+//   - An epoch's members never change, and its number is never used again. Members are on different stations, and there
+//     are three unless the city has no more that run.
+//   - It commits one pair of [Ceilings] for the cluster, and sends a [Grant] only for an epoch that is not frozen at the
+//     revision at which those were committed. Freezing writes the newest committed ceilings into the row.
+//   - An epoch's First and End come only from [Open] and [Epoch.Advance], and its Copy and Closed only from [Close]
+//     and [Epoch.Advance]. Each is committed on condition that the group's rows are still those that were passed in.
+//   - It passes on only reports whose station is the authenticated sender, and none from a banned station.
+//
+// When to hand over, freeze or fence, and which processes to name, are matters of speed alone.
+package epoch
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/machine"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// Times in milliseconds, which stations and coordinators must agree on.
+const (
+	// MarkLeadMS is how far ahead of its clock a writer keeps the mark.
+	MarkLeadMS = 3000
+	// MaxLeadMS is how far ahead of its clock a member accepts a mark or a note.
+	MaxLeadMS = 4000
+	// ShortCeilingMS is how far ahead of the stations' time the short ceiling is committed, and CeilingPeriodMS how often.
+	ShortCeilingMS  = 15000
+	CeilingPeriodMS = 3000
+	// RecordPeriod divides the seconds at which members report their chain, so that two reports can be compared.
+	RecordPeriod = 5
+)
+
+// An ID names an epoch. A group's epochs are numbered in rising order.
+type ID struct {
+	Group  city.StationID
+	Number uint32
+}
+
+func (id ID) String() string { return fmt.Sprintf("%d/%d", id.Group, id.Number) }
+
+// A Process is one run of a station. A station that restarts is another process, and has no vote in earlier epochs.
+type Process struct {
+	Station city.StationID
+	Run     uint64
+	Machine machine.ID
+	Folder  uint64 // the id of its log's folder
+}
+
+// Ceilings bound an epoch's mark. The mark never passes Long, and passes Short only as far as every member has synced a note.
+type Ceilings struct {
+	Short, Long reading.Second
+}
+
+// An Epoch is a row of the coordinators' store.
+type Epoch struct {
+	ID
+	Members  []Process // the first term's writer, backup and spare; fewer in a city of one or two stations
+	GracesMS []int     // the first grace, and then any later ones. The protocol uses only the first.
+
+	// First is 0 while a hand-over to this epoch is pending. The epoch may have begun before the row says so.
+	First reading.Second `cbor:",omitempty"`
+	// End is a second from which on the epoch has none. It is 0 while that is open.
+	End reading.Second `cbor:",omitempty"`
+	// Ending asks the writer to end the epoch, and to have the next epoch begin there if one is pending. It is never undone.
+	Ending bool `cbor:",omitempty"`
+
+	// Ceilings are a first grant. While the epoch is Frozen, they are the highest that it has been granted.
+	Ceilings Ceilings
+	// Frozen says that the epoch gets no more grants. Members take no notice, and it can be undone while End is 0.
+	Frozen bool `cbor:",omitempty"`
+	// Fenced asks the members to stop for good, and their stations for evidence. It is never undone, and implies Frozen.
+	Fenced bool `cbor:",omitempty"`
+	// Copy is the log that a close has chosen.
+	Copy *Copy `cbor:",omitempty"`
+
+	// Record is the newest sealed second that two members have reported alike.
+	Record Link `cbor:",omitzero"`
+	// Closed says that the epoch's frames are those from First through Record.Second, which may be none, and that it has nothing else.
+	Closed bool `cbor:",omitempty"`
+}
+
+// Seat returns a station's place in Members, or -1.
+func (e *Epoch) Seat(station city.StationID) int {
+	return slices.IndexFunc(e.Members, func(p Process) bool { return p.Station == station })
+}
+
+// Copies is on how many disks the epoch keeps each entry.
+func (e *Epoch) Copies() int { return min(2, len(e.Members)) }
+
+// SealTime is when a second's first grace ends, in Unix milliseconds.
+func (e *Epoch) SealTime(s reading.Second) int64 { return (s + 1).Millis() + int64(e.GracesMS[0]) }
+
+// A Grant raises the ceilings of the epochs that it names.
+type Grant struct {
+	Ceilings Ceilings
+	Epochs   []ID
+	Time     int64 `cbor:",omitempty"` // the stations' time as the coordinator knows it, in Unix milliseconds
+}
+
+// A Coverage says what a group's rows tell of one second.
+type Coverage uint8
+
+const (
+	// Unsettled means that an epoch which is not closed may have the second, or that no epoch reaches it yet.
+	Unsettled Coverage = iota
+	// Recorded means that the second has a frame, which the record's chain covers.
+	Recorded
+	// Empty means that no epoch has the second, so nothing was saved or lent in it.
+	Empty
+)
+
+// Locate finds a second among a group's epochs, which are in order, with none left out between them. It returns the index
+// of the newest epoch that may have the second, or -1. A second before the oldest epoch is Unsettled.
+func Locate(epochs []Epoch, s reading.Second) (int, Coverage) {
+	found, passed, followed := -1, false, false
+	var floor reading.Second // no later epoch has a second up to here
+	for i := range epochs {
+		e := &epochs[i]
+		first := max(e.First, floor+1)
+		if e.First != 0 && first <= s && s <= e.Record.Second {
+			return i, Recorded
+		}
+		if !e.Closed && first <= s && (e.End == 0 || s < e.End) && (found < 0 || e.First != 0) {
+			found = i
+		}
+		passed = passed || e.First != 0 && e.First <= s
+		followed = followed || s < e.First || s < e.End
+		floor = max(floor, e.Record.Second, e.First-1)
+	}
+	if found < 0 && passed && followed {
+		return -1, Empty
+	}
+	return found, Unsettled
+}

@@ -1,0 +1,181 @@
+package epoch
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// A Role is what a process does in an epoch.
+type Role uint8
+
+const (
+	// Waiting means that the epoch has not begun here.
+	Waiting Role = iota
+	Writer
+	Backup
+	Spare
+	// Proposer has left its term for good, and has asked the spare to form the next with it.
+	Proposer
+	// Stopped has been fenced, or is not the process that the row names.
+	Stopped
+)
+
+func (r Role) String() string {
+	return [...]string{"waiting", "writer", "backup", "spare", "proposer", "stopped"}[min(r, Stopped)]
+}
+
+// A Position names the contents of a log: two logs of an epoch with the same position lead to the same frames.
+type Position struct {
+	Term  uint32
+	Index uint64
+}
+
+// Compare orders positions. A later log has everything that was acknowledged from an earlier one.
+func (p Position) Compare(q Position) int {
+	return cmp.Or(cmp.Compare(p.Term, q.Term), cmp.Compare(p.Index, q.Index))
+}
+
+// A Status is a station's part of a heartbeat. It has a report for each epoch that names the station and is not closed.
+type Status struct {
+	Process Process
+	Reports []Report `cbor:",omitempty"`
+}
+
+// A Report is what one process knows of one epoch.
+type Report struct {
+	ID
+	Role   Role
+	Term   uint32         `cbor:",omitempty"`
+	First  reading.Second `cbor:",omitempty"`
+	End    reading.Second `cbor:",omitempty"` // once a pair has synced it
+	Sealed reading.Second `cbor:",omitempty"` // a spare's does not rise
+	Mark   reading.Second `cbor:",omitempty"` // of a writer, as far as its pair has synced it
+	Links  []Link         `cbor:",omitempty"` // at the last two multiples of RecordPeriod, and at the epoch's last second
+
+	Evidence *Evidence `cbor:",omitempty"` // once the process has seen that the epoch is fenced
+}
+
+// Evidence is a stopped process's log: its memory if it is the member, and otherwise its disk.
+type Evidence struct {
+	Position   Position
+	First, End reading.Second `cbor:",omitempty"`
+	Mark, Note reading.Second `cbor:",omitempty"`
+	Seen       Link           `cbor:",omitzero"` // the newest seal that it knows to be final
+
+	Attempt uint32 `cbor:",omitempty"` // of the Copy whose log this station has synced
+	Final   Link   `cbor:",omitzero"`  // the chain's head at that copy's last second, or zero if the log does not fit
+}
+
+// A Copy asks the stations of a fenced epoch to sync one log, and to report what it amounts to.
+type Copy struct {
+	Attempt  uint32
+	From     int // the seat that has the log
+	Position Position
+	First    reading.Second
+	Last     reading.Second
+	Must     []Link `cbor:",omitempty"` // seals that the log has to lead to. One without a head has only to be reached.
+}
+
+// A Reply is the latest report on an epoch from a station that is still heard.
+type Reply struct {
+	From Process
+	Report
+}
+
+// member returns the seat of the reply's process, or -1 if that is not a member.
+func (e *Epoch) member(r *Reply) int {
+	if seat := e.Seat(r.From.Station); r.ID == e.ID && seat >= 0 && e.Members[seat].Run == r.From.Run {
+		return seat
+	}
+	return -1
+}
+
+// Advance takes what running members have reported into the row, and says whether that changed it. It sets First and End
+// of a hand-over, raises the record, and closes an epoch whose record has reached its end. Replies may be of any epochs.
+// No second after long, the cluster's newest long ceiling, is believed.
+func (e *Epoch) Advance(replies []Reply, long reading.Second) (changed bool) {
+	if e.Closed {
+		return false
+	}
+	first, end, record := e.First, e.End, e.Record
+	seats := map[Link]uint{}
+	for i := range replies {
+		r := &replies[i]
+		seat := e.member(r)
+		if seat < 0 {
+			continue
+		}
+		if e.First == 0 && r.First <= long+1 {
+			e.First = r.First
+		}
+		if e.Ending && e.End == 0 && e.First != 0 && r.End >= max(e.First, record.Second+1) && r.End <= long+1 {
+			e.End = r.End
+		}
+		for _, l := range r.Links {
+			alike := seats[l]&^(1<<seat) != 0 || e.Copies() == 1
+			if seats[l] |= 1 << seat; alike && l.Second > e.Record.Second && e.holds(l.Second) && l.Second <= long {
+				e.Record = l
+			}
+		}
+	}
+	e.Closed = e.End != 0 && e.First != 0 && max(e.Record.Second+1, e.First) == e.End
+	return e.First != first || e.End != end || e.Record != record || e.Closed
+}
+
+func (e *Epoch) holds(s reading.Second) bool {
+	return e.First != 0 && e.First <= s && (e.End == 0 || s < e.End)
+}
+
+// A testimony is what one seat's station has said to a fence.
+type testimony struct {
+	*Evidence       // nil unless the member has provably stopped
+	live, disk bool // the evidence is the member's memory; or its disk, which may be old. With neither, it is none.
+}
+
+func (t testimony) counts() bool { return t.live || t.disk }
+
+// testimonies judges the replies, by seat. A process that has seen the row, and is not the member, started after the member.
+func (e *Epoch) testimonies(replies []Reply) []testimony {
+	all := make([]testimony, len(e.Members))
+	for _, r := range replies {
+		seat := e.Seat(r.From.Station)
+		if !e.Fenced || r.ID != e.ID || seat < 0 || r.Evidence == nil {
+			continue
+		}
+		if member := e.Members[seat]; r.From.Run == member.Run {
+			all[seat] = testimony{Evidence: r.Evidence, live: true}
+		} else if r.From.Machine.ProvesEnded(member.Machine) && !all[seat].live {
+			all[seat] = testimony{Evidence: r.Evidence, disk: r.From.Folder == member.Folder}
+		}
+	}
+	return all
+}
+
+// everyPair reports whether something holds for each pair that could have formed a term. A lone member is its own pair.
+func everyPair(all []testimony, holds func(a, b testimony) bool) bool {
+	for i, a := range all {
+		if !holds(a, all[(i+1)%len(all)]) {
+			return false
+		}
+	}
+	return true
+}
+
+// stopped reports whether no term can go on.
+func stopped(all []testimony) bool {
+	return everyPair(all, func(a, b testimony) bool { return a.Evidence != nil || b.Evidence != nil })
+}
+
+// whole reports whether the evidence has everything that any pair made durable, even if one disk is old. A disk is believed
+// when its partner has lost its own, since that is the one bad disk.
+func whole(all []testimony) bool {
+	return everyPair(all, func(a, b testimony) bool {
+		return a.live || b.live || a.Evidence != nil && b.Evidence != nil && (a.disk || b.disk)
+	})
+}
+
+func anyStopped(all []testimony) bool {
+	return slices.ContainsFunc(all, func(t testimony) bool { return t.Evidence != nil })
+}
