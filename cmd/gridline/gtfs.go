@@ -17,8 +17,8 @@ import (
 	"github.com/gridline/gridline/cmd/internal/flags"
 	"github.com/gridline/gridline/internal/gtfs"
 	"github.com/gridline/gridline/internal/load"
-	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 )
 
 type gtfsCommand struct {
@@ -89,7 +89,7 @@ func (c *gtfsCommand) sender(ctx context.Context) (*client.Sender, error) {
 			return nil, err
 		}
 		// The city's grace is not known, so a report is taken to be live for as long as it could be.
-		return client.NewSender(c.Station, client.SendOptions{Token: options.Token, TLS: options.TLS, Grace: city.MaxGraceMS * time.Millisecond})
+		return client.NewSender(c.Station, client.SendOptions{Token: options.Token, TLS: options.TLS, Grace: schedule.MaxFirstMS * time.Millisecond})
 	}
 	options, err := c.Options()
 	if err != nil {
@@ -100,7 +100,7 @@ func (c *gtfsCommand) sender(ctx context.Context) (*client.Sender, error) {
 		return nil, err
 	}
 	stations := slices.DeleteFunc(target.URLs, func(url string) bool { return url == "" })
-	return client.NewSender(stations, client.SendOptions{Token: options.Token, TLS: options.TLS, Grace: time.Duration(target.City.GraceMS) * time.Millisecond})
+	return client.NewSender(stations, client.SendOptions{Token: options.Token, TLS: options.TLS, Grace: target.City.Schedule.First()})
 }
 
 func describePoll(p gtfs.Poll) string {

@@ -46,7 +46,7 @@ func (l *leader) bootstrap(now node.Now, b *state.Batch) {
 		state.Put(&b.Layouts, b.Revision, layout)
 	}
 	// Start at the next second to be sealed. Otherwise a city with a long grace would have no answers for that long.
-	first := l.clock.Second(now) - reading.Second(l.config.City.GraceMS/1000)
+	first := l.clock.Second(now) - reading.Second(l.config.City.Schedule.First()/time.Second)
 	b.Cluster = &view.Cluster{ID: l.config.ClusterID, City: l.config.City.File, First: first, UnknownPast: l.config.EarlierCluster || l.metAnotherCluster}
 	if len(l.config.City.Stations) > 3*l.config.Neighbourhood { // in a smaller city, nearly everything concerns every station
 		b.Cluster.Neighbourhood = l.config.Neighbourhood

@@ -8,7 +8,6 @@ import (
 	"github.com/gridline/gridline/internal/coordinator/nodes"
 	"github.com/gridline/gridline/internal/coordinator/plan"
 	"github.com/gridline/gridline/internal/coordinator/state"
-	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -90,7 +89,7 @@ func (lm *layoutManager) reconcile(now node.Now, b *state.Batch) {
 // recordProgress notes in which layouts a merger has caught up. New queries always need some backfill, so a merger that has
 // caught up once stays so while its answers are current and at most a tenth of its queries are backfilling.
 func (lm *layoutManager) recordProgress(now node.Now, m *nodes.Member, load *wire.MergerLoad) {
-	recent := lm.Clock.Second(now) - reading.Second(5+lm.City.GraceMS/1000)
+	recent := lm.City.Schedule.Open(lm.Clock.Millis(now)) - 5
 	caughtUp := map[int64]bool{}
 	for _, p := range load.Layouts {
 		caughtUp[p.Layout] = p.Newest >= recent && (p.Backfilling == 0 || lm.progress[m.Name][p.Layout] && p.Backfilling*10 <= p.Queries)

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
@@ -105,7 +106,7 @@ func TestAnOffsetDoesNotPassTheUnreadGapOfAChange(t *testing.T) {
 
 func TestAStalledSubscriberHearsOfEveryWindowHoweverOftenTheQueryIsChanged(t *testing.T) {
 	h, q, stalled := begin(t)
-	h.g.Memory = 20 * MemoryFor(&q, 500)
+	h.g.Memory = 20 * MemoryFor(&q, schedule.New(500, 60, 3600))
 	for end := 11; end <= 100; end++ {
 		h.answer(end, end, q)
 		q = h.changed(q, end, 1)

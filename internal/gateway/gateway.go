@@ -128,13 +128,13 @@ func (g *Gateway) ApplyView(now node.Now, v *view.View, u *view.Update) {
 
 // addRing adds a query, which may take the id of an old one.
 func (g *Gateway) addRing(now node.Now, q view.Query, old *windowRing, mayHaveReturned bool) {
-	capacity := capacityFor(&q, g.grace())
+	capacity := capacityFor(&q, g.view.City.Schedule)
 	// This gateway has less memory than those that were up when the query was accepted. Keeping fewer answers is better than dying.
 	if g.Memory > 0 && g.ringBytes+capacity*entrySize(&q) > g.Memory {
 		const fewest = 16
 		capacity = min(capacity, fewest)
 	}
-	r := newWindowRing(newQuery(q), g.grace(), capacity)
+	r := newWindowRing(newQuery(q), g.view.City.Schedule, capacity)
 	g.ringBytes += len(r.entries)
 	r.index = len(g.rings)
 	g.rings = append(g.rings, r)
@@ -190,7 +190,7 @@ func (g *Gateway) Receive(now node.Now, from string, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Answers:
 		g.markAlive(now, s)
-		g.clock.Sealed(now, m.Newest, g.grace())
+		g.clock.Sealed(now, m.Newest, g.view.City.Schedule)
 		complete := g.counts.Complete
 		g.applyBatch(now, s.id, m.Answers)
 		g.slow.observe(now, from, m.Trace, g.counts.Complete-complete)
@@ -385,8 +385,6 @@ func (g *Gateway) State(now node.Now) State {
 	}
 	return state
 }
-
-func (g *Gateway) grace() int64 { return int64(g.view.City.GraceMS) }
 
 func (g *Gateway) source(name string) *source {
 	i, found := slices.BinarySearchFunc(g.sources, name, func(s *source, name string) int { return strings.Compare(s.name, name) })

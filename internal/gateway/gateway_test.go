@@ -7,6 +7,7 @@ import (
 
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
@@ -314,7 +315,7 @@ func TestAWindowFromBeforeTheGatewayBeganIsNotBlamedOnTheMergers(t *testing.T) {
 
 func TestAStalledSubscriberHoldsOnlySoManyDeletedQueries(t *testing.T) {
 	h, q, stalled := begin(t)
-	h.g.Memory = 40 * MemoryFor(&q, 500)
+	h.g.Memory = 40 * MemoryFor(&q, schedule.New(500, 60, 3600))
 	reading := h.subscribe(Subscription{Queries: []string{"churn"}})
 	for range 100 {
 		churn := h.add("churn", 11, 1)

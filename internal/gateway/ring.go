@@ -9,6 +9,7 @@ import (
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/quantile/area"
@@ -46,22 +47,22 @@ type missingList struct {
 }
 
 // capacityFor returns how many windows of a query are kept.
-func capacityFor(q *view.Query, grace int64) int {
+func capacityFor(q *view.Query, times schedule.Schedule) int {
 	if q.Once {
 		return 1
 	}
-	return (limits.GatewayRetentionSeconds+int(q.Wait(grace)/1000))/q.Refresh + 2
+	return (limits.GatewayRetentionSeconds+int(times.Wait(q.Patience)/1000))/q.Refresh + 2
 }
 
 // MemoryFor returns the bytes that a query takes at a gateway, with all the answers that are kept.
-func MemoryFor(q *view.Query, grace int64) int {
+func MemoryFor(q *view.Query, times schedule.Schedule) int {
 	const fixed, perValue = 1200, 64 // of the ring, the indexes and the text of its answers
-	return fixed + len(q.Request) + area.Size(q.Area) + perValue*(len(q.Quantiles)+len(q.Thresholds)) + capacityFor(q, grace)*entrySize(q)
+	return fixed + len(q.Request) + area.Size(q.Area) + perValue*(len(q.Quantiles)+len(q.Thresholds)) + capacityFor(q, times)*entrySize(q)
 }
 
-func newWindowRing(q Query, grace int64, capacity int) *windowRing {
+func newWindowRing(q Query, times schedule.Schedule, capacity int) *windowRing {
 	// No answer can come before the seal, however little patience the query has.
-	r := &windowRing{Query: q, wait: q.Wait(grace), size: entrySize(&q.Query), oldest: q.FirstEnd, firstUnsettled: q.FirstEnd}
+	r := &windowRing{Query: q, wait: times.Wait(q.Patience), size: entrySize(&q.Query), oldest: q.FirstEnd, firstUnsettled: q.FirstEnd}
 	r.capacity = capacity
 	r.last = math.MaxInt64 / 2000 // never, yet small enough to convert to milliseconds
 	if q.Once {

@@ -134,7 +134,7 @@ func (s *Source) Run(ctx context.Context) (err error) {
 
 // oldestUseful is the time, in Unix milliseconds, before which every second is surely sealed.
 func (s *Source) oldestUseful() int64 {
-	return reading.SecondOf(time.Now().Add(-s.Stations.grace() - clockMargin).UnixMilli()).Millis()
+	return s.Stations.city.Schedule.Open(time.Now().Add(-clockMargin).UnixMilli()).Millis()
 }
 
 // checkTopics turns a mistyped address, password or topic into an error at the start, where the consumer would wait in silence.

@@ -58,7 +58,7 @@ func (s *Stations) Close() {
 	}
 }
 
-func (s *Stations) grace() time.Duration { return time.Duration(s.city.GraceMS) * time.Millisecond }
+func (s *Stations) grace() time.Duration { return s.city.Schedule.First() }
 
 // send returns when the readings are settled or ctx ends. Its only error is that the token is refused.
 func (s *Stations) send(ctx context.Context, readings []reading.Reading, tally *Tally) error {
@@ -90,7 +90,7 @@ func (s *Stations) settle(ctx context.Context, sender *client.Sender, readings [
 	for longest := firstPause; ; longest = min(2*longest, longestPause) {
 		statuses, err := sender.Send(ctx, readings)
 		pause := longest/2 + rand.N(longest/2)
-		openAfterPause := reading.SecondOf(time.Now().Add(pause - s.grace()).UnixMilli())
+		openAfterPause := s.city.Schedule.Open(time.Now().Add(pause).UnixMilli())
 		var again []reading.Reading
 		final := make([]reading.Status, 0, len(statuses))
 		for i, status := range statuses {

@@ -110,7 +110,7 @@ func (r request) settle(f *feed, statuses []client.ReadingStatus) {
 func (r request) resend(f *feed, shed []int32) {
 	const firstPause, doublings = 250 * time.Millisecond, 5
 	var pause time.Duration
-	if time.Now().UnixMilli() >= (r.second.Second+1).Millis()+int64(r.second.sender.target.City.GraceMS) {
+	if time.Now().UnixMilli() >= r.second.sender.target.City.Schedule.SealTime(r.second.Second) {
 		pause = firstPause << min(r.sheds, doublings)
 		r.sheds++
 	}

@@ -69,8 +69,8 @@ type Sender struct {
 func NewSender(target *Target, options client.SendOptions) *Sender {
 	options.Timeout = cmp.Or(options.Timeout, 5*time.Second)
 	options.Silence = cmp.Or(options.Silence, time.Duration(target.City.CommitMS)*time.Millisecond+silenceMargin)
-	options.Grace = time.Duration(target.City.GraceMS) * time.Millisecond
-	options.GiveUpAfter = time.Duration(target.City.ResendHorizonS) * time.Second
+	options.Grace = target.City.Schedule.First()
+	options.GiveUpAfter = time.Duration(target.City.Schedule.Horizon()) * time.Second
 	s := &Sender{target: target, totals: Totals{Acks: latency.Histogram{}, Lag: latency.Histogram{}}}
 	for i := range target.URLs {
 		sender, _ := client.NewSender(target.urlsFor(i), options) // it fails only if none of those has joined

@@ -218,8 +218,13 @@ func (a *answerer) deadline(q *query.State) int64 {
 	if !q.Once {
 		catchUp = min(catchUp, maxCatchUp)
 	}
-	grace := a.clock.Grace
-	return max(q.End().Millis()+max(q.Wait(grace), grace+minWait), a.fetchingSince(q)+max(catchUp, minWait))
+	return max(a.patienceEnd(q, q.End()), a.fetchingSince(q)+max(catchUp, minWait))
+}
+
+// patienceEnd returns until when a query's window waits for its data, at a merger that has been running.
+func (a *answerer) patienceEnd(q *query.State, end reading.Second) int64 {
+	times := &a.clock.Schedule
+	return max(end.Millis()+times.Wait(q.Patience), times.Cutoff(end, 0)+minWait)
 }
 
 // fetchingSince returns when the merger could first fetch the seconds of a query that it had missed. It goes by the

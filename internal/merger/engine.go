@@ -242,9 +242,10 @@ func (e *engine) build(now node.Now, p *pending.Second) bool {
 	complete, waiting := e.live.TakeComplete(p)
 	e.buildLive(now, complete, true)
 	p.Hold(waiting)
+	holdEnd := e.clock.Schedule.SealTime(p.Second()) + pending.MaxHold.Milliseconds()
 	for _, q := range waiting {
 		// An incomplete answer says what is missing, and this query's may be due before the hold ends.
-		if q.Wait(e.clock.Grace) < e.clock.Grace+minWait+pending.MaxHold.Milliseconds() && q.Needs(p.Second()) {
+		if e.answers.patienceEnd(q, p.Second()+1) < holdEnd+minWait && q.Needs(p.Second()) {
 			q.Local().Coverage.Set(p.Second(), p.Second()+1, p.Coverage.Missing(q.Footprint))
 			e.exchange.Publish(q, p.Second())
 		}
@@ -265,7 +266,7 @@ func (e *engine) buildLive(now node.Now, in *build.Increment, noneMissing bool) 
 
 // traced sends the answers that some work completes, with the trace of the data that they waited for.
 func (e *engine) traced(now node.Now, s reading.Second, last trace.Arrival, work func()) {
-	e.outbox.BeginTrace(now, &trace.Trace{Due: (s + 1).Millis() + e.clock.Grace, Last: last})
+	e.outbox.BeginTrace(now, &trace.Trace{Due: e.clock.Schedule.SealTime(s), Last: last})
 	work()
 	e.outbox.EndTrace(now)
 }

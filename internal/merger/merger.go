@@ -155,7 +155,7 @@ func (m *Merger) Ready(node.Now) error {
 func (m *Merger) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	if m.view == nil {
 		m.view = v
-		m.clock.Grace = int64(v.City.GraceMS)
+		m.clock.Schedule = v.City.Schedule
 		m.fetcher = fetch.New(m.env, v)
 		m.orders = orders.NewSender(m.env, m.bookOf)
 		m.cellSpeeds = cellspeeds.NewServer(m.env, v, m.fetcher, m.cache)
@@ -310,7 +310,7 @@ func (m *Merger) Advance(now node.Now) time.Duration {
 // oldestRetained returns the oldest second that the stations may still have.
 func oldestRetained(v *view.View, newest reading.Second) reading.Second {
 	const margin = 10
-	return newest - reading.Second(v.City.RetentionS) - margin
+	return newest - v.City.Schedule.Retention() - margin
 }
 
 // FillHeartbeat implements node.Role.

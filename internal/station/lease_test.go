@@ -10,6 +10,7 @@ import (
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 )
@@ -320,7 +321,7 @@ func TestADestinationThatHasMissedAWholeLogClaimsNoneOfItsSeconds(t *testing.T) 
 func TestAYoungLogWithALongGraceGrantsNoFurtherAheadThanAnyOther(t *testing.T) {
 	for name, destinationsClock := range map[string]time.Duration{"right clocks": 0, "the destination's are ahead": time.Minute} {
 		t.Run(name, func(t *testing.T) {
-			w := newTestCluster(t, 1, func(f *city.File) { f.GraceMS = city.MaxGraceMS })
+			w := newTestCluster(t, 1, func(f *city.File) { f.GraceMS = schedule.MaxFirstMS })
 			w.transferCell()
 			for _, s := range w.nodes[3:6] {
 				s.Skew = destinationsClock

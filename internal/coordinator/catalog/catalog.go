@@ -67,7 +67,7 @@ func (c *Catalog) ApplyView(u *view.Update) {
 	for id, q := range u.Queries.Put {
 		c.owners.add(&q)
 		if q.Once {
-			c.expiry[id] = max(q.Created, q.FirstEnd.Millis()) + q.Wait(int64(c.City.GraceMS)) + KeepOnce.Milliseconds()
+			c.expiry[id] = max(q.Created, q.FirstEnd.Millis()) + c.City.Schedule.Wait(q.Patience) + KeepOnce.Milliseconds()
 		}
 	}
 }
@@ -133,7 +133,7 @@ func (c *Catalog) firstEnd(q *view.Query) reading.Second {
 
 // sealedAt returns the latest end of a window that a query made at some time does not have.
 func (c *Catalog) sealedAt(millis int64) reading.Second {
-	return reading.SecondOf(millis - min(int64(c.City.GraceMS), maxFirstEndAgeMS))
+	return max(c.City.Schedule.Open(millis), reading.SecondOf(millis-maxFirstEndAgeMS))
 }
 
 // ExpireQueries removes the one-off queries whose answers need no longer be kept.

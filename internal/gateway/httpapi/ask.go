@@ -64,7 +64,7 @@ func (h *questionHandlers) ask(ctx context.Context, in *struct{ Body api.Questio
 	if _, err := h.backend.control.PutQuery(ctx, &q); err != nil {
 		return nil, err
 	}
-	timeout := time.After(time.Duration(q.Wait(int64(c.GraceMS)))*time.Millisecond + answerMargin)
+	timeout := time.After(time.Duration(c.Schedule.Wait(q.Patience))*time.Millisecond + answerMargin)
 	for {
 		select {
 		case <-f.wake:
@@ -129,13 +129,13 @@ func (h *questionHandlers) compileQuestion(ctx context.Context, question api.Que
 	q.Once = true
 	q.FirstEnd = reading.SecondOf(question.EndMS)
 	if question.EndMS == 0 {
-		q.FirstEnd = reading.SecondOf(millis - int64(c.GraceMS))
+		q.FirstEnd = c.Schedule.Open(millis)
 	}
 	switch present := reading.SecondOf(millis); {
 	case q.FirstEnd > present+2:
 		return q, invalid("body.end_ms", "%d is in the future; the cluster's time is %d", question.EndMS, millis)
-	case question.EndMS != 0 && q.FirstEnd-reading.Second(q.Window) < present-reading.Second(c.RetentionS):
-		return q, invalid("body.end_ms", "the window begins over %d s ago, and older readings are not kept", c.RetentionS)
+	case question.EndMS != 0 && q.FirstEnd-reading.Second(q.Window) < present-c.Schedule.Retention():
+		return q, invalid("body.end_ms", "the window begins over %d s ago, and older readings are not kept", c.Schedule.Retention())
 	}
 	return q, nil
 }

@@ -87,7 +87,7 @@ func compile(id string, q api.Query, areaField string, c *city.City) (view.Query
 	if err := compileMeasures(&compiled, q.Measures, lines, cover); err != nil {
 		return view.Query{}, err
 	}
-	compiled.Kept = gateway.MemoryFor(&compiled, int64(c.GraceMS))
+	compiled.Kept = gateway.MemoryFor(&compiled, c.Schedule)
 	compiled.Cost = costOf(&compiled, crossings)
 	compiled.Memory = memoryOf(&compiled, cover, &c.Grid)
 	return compiled, nil

@@ -8,6 +8,7 @@ import (
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
@@ -23,7 +24,9 @@ func TestEveryWindowIsSettledInTimeBehindANarrowLink(t *testing.T) {
 
 func settleBehind(t *testing.T, perByte time.Duration, tooNarrow bool) {
 	// A gateway that starts learns the time from the ends of windows, and waits out their patience again.
-	limit := func(q *query, grace int64) int64 { return 2*q.row.Wait(grace) + grace + 3000 }
+	limit := func(q *query, times schedule.Schedule) int64 {
+		return 2*times.Wait(q.row.Patience) + times.GraceMS(0) + 3000
+	}
 	for seed := range seeds(1, 2) {
 		c := newCluster(seed)
 		c.Every(trafficTick, c.drive)
@@ -47,7 +50,7 @@ func settleBehind(t *testing.T, perByte time.Duration, tooNarrow bool) {
 			for _, q := range c.standing() {
 				for _, sub := range c.subscribers {
 					due := max(q.row.FirstEnd, sub.lastOf(q)+reading.Second(q.row.Refresh))
-					if waited := c.Millis() - due.Millis(); sub.subscribesTo(q) && waited > limit(q, int64(c.city.GraceMS)) {
+					if waited := c.Millis() - due.Millis(); sub.subscribesTo(q) && waited > limit(q, c.city.Schedule) {
 						c.violation("the window of %s that ends at %.0f has not come after %d ms", q.row.ID, at(due.Millis()), waited)
 					}
 				}

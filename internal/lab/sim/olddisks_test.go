@@ -13,6 +13,7 @@ import (
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/disk"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -167,6 +168,7 @@ func TestAPausedMergerShowsOldCopiesThatLackNoSeal(t *testing.T) {
 	t.Parallel()
 	checkSeeds(t, 12, func(c *cluster) {
 		c.city.GraceMS, c.city.CommitMS = 500, 250
+		c.city.Schedule = schedule.New(500, c.city.ResendHorizonS, c.city.RetentionS)
 		c.runScenario(func(c *cluster) {
 			c.settle()
 			c.Run(time.Duration(1850-c.Millis()%1000) * ms)
@@ -910,6 +912,7 @@ func TestLostSecondsThatWereNotYetSealedAreVoidToo(t *testing.T) {
 	t.Parallel()
 	checkSeeds(t, 6, func(c *cluster) {
 		c.city.GraceMS, c.city.ResendHorizonS, c.city.RetentionS = 20_000, 80, 3600
+		c.city.Schedule = schedule.New(20_000, 80, 3600)
 		c.demandVoid(c.copyStations, func() {})
 	}, nil)
 }

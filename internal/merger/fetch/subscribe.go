@@ -50,7 +50,7 @@ func (f *Fetcher) Need(ids []city.StationID) {
 // FollowPlan is Need for a change of the plan. A destination that it drops stays subscribed to for a while,
 // since it may own slots in seconds that are not sealed yet, and no frame has said so.
 func (f *Fetcher) FollowPlan(now node.Now, ids []city.StationID) {
-	until := now.Mono + time.Duration(f.view.City.GraceMS)*time.Millisecond + lastTransferWithin
+	until := now.Mono + f.view.City.Schedule.First() + lastTransferWithin
 	for _, g := range f.groups {
 		if g.needed && !slices.Contains(ids, g.id) {
 			g.transfereeUntil = max(g.transfereeUntil, until)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -78,7 +79,7 @@ func TestOnlyStationsWithAVoteAndMergersAreBelievedAboutAGroup(t *testing.T) {
 func TestADestinationThatThePlanDropsStaysSubscribedToUntilItsLastSecondsAreSealed(t *testing.T) {
 	const grace = 3 * time.Second
 	v := &view.View{City: &city.City{}, Groups: map[city.StationID]view.Group{0: {Members: []city.StationID{0, 1, 2}}, 3: {Members: []city.StationID{3, 4, 5}}}}
-	v.City.GraceMS = int(grace.Milliseconds())
+	v.City.Schedule = schedule.New(int(grace.Milliseconds()), 60, 3600)
 	f := New(sendCounts{to: map[string]int{}}, v)
 	f.Need([]city.StationID{0, 3})
 	f.RenewSubscriptions(node.Now{})

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/schedule"
 )
 
 // A StationID is a station's id in the city file. It also names the group that keeps that station's log.
@@ -38,6 +39,7 @@ type File struct {
 
 	CellM          float64 `json:"cell_m,omitempty"`           // side of a cell; by default about 50 cells a station
 	GraceMS        int     `json:"grace_ms,omitempty"`         // from a second's end to its seal
+	LaterGracesMS  []int   `json:"later_graces_ms,omitempty"`  // further graces, for readings that miss the first
 	CommitMS       int     `json:"commit_ms,omitempty"`        // between a station's commits
 	RetentionS     int     `json:"retention_s,omitempty"`      // how long frames are kept
 	ResendHorizonS int     `json:"resend_horizon_s,omitempty"` // how long a reading's status can be looked up
@@ -74,9 +76,10 @@ const (
 // A City is a checked File with its defaults filled in. It is safe for concurrent use.
 type City struct {
 	File
-	Grid  grid.Grid
-	homes homes
-	index map[StationID]int32 // into Stations
+	Grid     grid.Grid
+	Schedule schedule.Schedule
+	homes    homes
+	index    map[StationID]int32 // into Stations
 }
 
 // New checks f and fills in its defaults.
@@ -99,7 +102,12 @@ func New(f File) (*City, error) {
 	for i, s := range f.Stations {
 		index[s.ID] = int32(i)
 	}
-	return &City{File: f, Grid: g, homes: newHomes(&g, f.Stations), index: index}, nil
+	times, err := schedule.New(f.GraceMS, f.ResendHorizonS, f.RetentionS).With(f.LaterGracesMS, 0)
+	if err != nil {
+		return nil, fmt.Errorf("later_graces_ms: %w", err)
+	}
+	f.LaterGracesMS = times.LaterMS()
+	return &City{File: f, Grid: g, Schedule: times, homes: newHomes(&g, f.Stations), index: index}, nil
 }
 
 func (f *File) box() (grid.Box, error) {
@@ -160,7 +168,7 @@ func (f *File) applyDefaults(box grid.Box) error {
 		value                 *int
 		fallback, least, most int
 	}{
-		{"grace_ms", &f.GraceMS, defaultGraceMS, 50, MaxGraceMS},
+		{"grace_ms", &f.GraceMS, defaultGraceMS, 50, schedule.MaxFirstMS},
 		{"commit_ms", &f.CommitMS, min(500, cmp.Or(f.GraceMS, defaultGraceMS)), 10, 1000},
 		{"retention_s", &f.RetentionS, 3600, 1, 7 * 86400},
 		{"resend_horizon_s", &f.ResendHorizonS, 60 + f.GraceMS/1000, 2 + f.GraceMS/1000, 3600},
@@ -185,9 +193,6 @@ func (c *City) Index(id StationID) (int, bool) {
 	i, listed := c.index[id]
 	return int(i), listed
 }
-
-// MaxGraceMS is the longest grace that a city can have.
-const MaxGraceMS = 120_000
 
 // MovedFile is put among a station's logs by an operator, to say that this is the very folder with which it last ran. The station removes it.
 const MovedFile = "moved"

@@ -186,17 +186,6 @@ func (q *Query) FirstBin(length reading.Second) reading.Second {
 	return (reading.SecondOf(q.FirstCreated())/length + 1) * length
 }
 
-// Wait is how many milliseconds after a window's end the query stops waiting for missing data, in a city with the given
-// grace.
-//
-// That is normally its patience. But no data can arrive before its second is sealed, so a long grace could use up all
-// of the patience. The query then waits as long after the seal as it would have with the default grace, but no longer
-// than an undetected failover can take.
-func (q *Query) Wait(grace int64) int64 {
-	const defaultGrace, failover = 500, 3000
-	return max(q.Patience, grace+min(max(q.Patience-defaultGrace, 0), failover))
-}
-
 // A CellPlan is what the planner wants for a cell that is split among groups.
 type CellPlan struct {
 	Transfers []Transfer // with disjoint slots; the rest stay at home

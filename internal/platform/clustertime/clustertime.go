@@ -15,7 +15,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
@@ -30,9 +29,6 @@ func Median(times []int64, guess int64) int64 {
 	slices.Sort(times)
 	return min(max(guess, times[(len(times)-1)/2]), times[len(times)/2])
 }
-
-// sealTime is the earliest time at which a second can be sealed.
-func sealTime(s reading.Second, grace int64) int64 { return (s + 1).Millis() + grace }
 
 // A monotonic clock runs fast by at most one part in maxDrift, which is the fastest that NTP slews a clock.
 const maxDrift = 2000

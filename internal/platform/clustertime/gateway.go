@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
@@ -39,9 +40,9 @@ func (c *Gateway) Millis(now node.Now) int64 {
 }
 
 // Sealed records the newest second that a merger has seen sealed.
-func (c *Gateway) Sealed(now node.Now, newest reading.Second, grace int64) {
+func (c *Gateway) Sealed(now node.Now, newest reading.Second, times schedule.Schedule) {
 	if newest > c.newest {
-		millis := sealTime(newest, grace)
+		millis := times.SealTime(newest)
 		c.pace = c.pace.next(newest, millis-now.Mono.Milliseconds())
 		if !c.pace.steady() || millis >= c.Millis(now)-maxJitter {
 			millis = max(millis, floor(now, c.Millis(now), now.Mono-c.sealedAt))

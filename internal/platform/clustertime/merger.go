@@ -5,6 +5,7 @@ import (
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
@@ -34,7 +35,7 @@ const (
 // Being ahead is not safe, because a window that has been given up cannot be answered again. One group with two
 // wrong clocks must not do that to every query, so the estimate moves forward only when most groups have come about as far.
 type Merger struct {
-	Grace int64 // the city's, in milliseconds
+	Schedule schedule.Schedule
 
 	known            bool
 	offset, previous int64 // the greatest offset in this period, and in the one before
@@ -57,7 +58,7 @@ type seal struct {
 // Sealed records a live frame from one of a number of groups. It reports false if the frame is too far ahead to prove the time.
 func (c *Merger) Sealed(now node.Now, group city.StationID, s reading.Second, groups int) bool {
 	mono := now.Mono.Milliseconds()
-	offset := sealTime(s, c.Grace) - mono
+	offset := c.Schedule.SealTime(s) - mono
 	if c.seals == nil || now.Mono-c.latestAt > frameInterval {
 		c.seals = map[city.StationID]seal{}
 		c.firstAt = now.Mono
@@ -138,7 +139,7 @@ func (c *Merger) Millis(now node.Now) int64 {
 
 // UntilSealed returns how long it is until a second should be sealed.
 func (c *Merger) UntilSealed(now node.Now, s reading.Second) time.Duration {
-	return time.Duration(sealTime(s, c.Grace)-c.Millis(now)) * time.Millisecond
+	return time.Duration(c.Schedule.SealTime(s)-c.Millis(now)) * time.Millisecond
 }
 
 // Newest returns the newest second that should have been sealed.
@@ -150,5 +151,5 @@ func (c *Merger) NewestDelivered() reading.Second { return c.delivered }
 
 // NewestFor returns the newest second that should have been sealed at least the given time ago.
 func (c *Merger) NewestFor(now node.Now, ago time.Duration) reading.Second {
-	return reading.SecondOf(c.Millis(now)-c.Grace-ago.Milliseconds()) - 1
+	return c.Schedule.Sealed(c.Millis(now) - ago.Milliseconds())
 }

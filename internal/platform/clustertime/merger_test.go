@@ -6,6 +6,7 @@ import (
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
@@ -102,7 +103,7 @@ func TestEstimatesFollowSealsThatAreSteadilyLateButNotThoseThatQueue(t *testing.
 			}
 			now.Wall = (epoch + 1).Millis() + now.Mono.Milliseconds()
 			m.Sealed(now, 0, epoch+reading.Second(second), 1)
-			g.Sealed(now, epoch+reading.Second(second), 0)
+			g.Sealed(now, epoch+reading.Second(second), schedule.Schedule{})
 		}
 		if merger, gateway := now.Wall-m.Millis(now), now.Wall-g.Millis(now); (merger > 7000) != c.follows || (gateway > 7000) != c.follows || !c.follows && max(merger, gateway) > 500 {
 			t.Errorf("after %s, a merger has gone back by %d ms and a gateway by %d", name, merger, gateway)
