@@ -32,7 +32,7 @@ func load(b *testing.B, split int32) (*grid.Grid, [2][]frame.Share, []*pane.Quer
 	queries := make([]*pane.Query, *count)
 	for n := range queries {
 		q := m.Query(n, traffic.Mix{})
-		queries[n] = pane.Compile(&g, &view.Query{Key: uint64(n), Area: q.Area, Epsilon: q.Epsilon}, nil)
+		queries[n] = pane.Compile(&g, &view.Query{Key: uint64(n), Spec: view.Spec{Area: q.Area, Epsilon: q.Epsilon}}, nil)
 	}
 	return &g, [2][]frame.Share{Shares(&g, m.Readings(nil, 0, 0)), Shares(&g, m.Readings(nil, 1, 0))}, queries
 }

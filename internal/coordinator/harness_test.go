@@ -191,8 +191,8 @@ func (w *simCluster) expect(kind *control.Failure, r control.Request) *control.R
 
 func testQuery(id string) view.Query {
 	return view.Query{
-		ID: id, Area: [][][]grid.Point{{{{X: 0, Y: 5e8}, {X: 1e5, Y: 5e8}, {X: 0, Y: 5e8 + 1e5}}}},
-		Quantiles: []float64{0.5}, Window: 60, Refresh: 1, Epsilon: 0.01, Request: []byte("body of " + id),
+		ID: id, Request: []byte("body of " + id),
+		Spec: view.Spec{Area: [][][]grid.Point{{{{X: 0, Y: 5e8}, {X: 1e5, Y: 5e8}, {X: 0, Y: 5e8 + 1e5}}}}, Quantiles: []float64{0.5}, Window: 60, Refresh: 1, Epsilon: 0.01},
 	}
 }
 

@@ -82,8 +82,8 @@ func (h *harness) restart() {
 func (h *harness) newQuery(id string, first, refresh int) view.Query {
 	h.keys++
 	return view.Query{
-		ID: id, Key: h.keys, Area: [][][]grid.Point{{{{}, {X: 9}, {Y: 9}}}}, Quantiles: []float64{0.5, 0.85}, Window: 10, Refresh: refresh,
-		Epsilon: 0.01, Patience: 5000, Created: testStart.Millis() + h.now.Milliseconds(), FirstEnd: testStart + reading.Second(first),
+		ID: id, Key: h.keys, Created: testStart.Millis() + h.now.Milliseconds(), FirstEnd: testStart + reading.Second(first),
+		Spec: view.Spec{Area: [][][]grid.Point{{{{}, {X: 9}, {Y: 9}}}}, Quantiles: []float64{0.5, 0.85}, Window: 10, Refresh: refresh, Epsilon: 0.01, Patience: 5000},
 	}
 }
 

@@ -178,7 +178,7 @@ func (c *chunk) answer(query, step int, s *sum) {
 	} else {
 		a.Observed = answer.Observed(answer.Unobserved(1 - share(s.unobserved+float64(selected-s.bins))))
 		a.Imported = share(float64(s.imported))
-		s.window.Answer(c.queries[a.Query], &a.Answer)
+		s.window.Answer(&c.queries[a.Query].Spec, &a.Answer)
 	}
 	c.memory.add(-s.window.Size())
 	s.window.Reset()

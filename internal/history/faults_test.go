@@ -33,7 +33,7 @@ func emptyFixture(t *testing.T, queries int) *fixture {
 	f := &fixture{t: t, files: &memfiles.Store{}}
 	f.History = &History{Store: f.files, Cluster: "c", Log: slog.New(slog.DiscardHandler)}
 	for i := range queries {
-		f.queries = append(f.queries, &view.Query{ID: fmt.Sprint("q", i), Key: uint64(1 + i), Epsilon: 0.05, Quantiles: []float64{0.5, 0.85}})
+		f.queries = append(f.queries, &view.Query{ID: fmt.Sprint("q", i), Key: uint64(1 + i), Spec: view.Spec{Epsilon: 0.05, Quantiles: []float64{0.5, 0.85}}})
 	}
 	return f
 }

@@ -42,7 +42,7 @@ func newFixture(t testing.TB) *fixture {
 	f := &fixture{t: t, files: &memfiles.Store{}, speeds: map[key][]uint16{}}
 	f.History = &History{Store: f.files, Cluster: "c", Log: slog.New(slog.DiscardHandler)}
 	for i, epsilon := range []float64{0, 0.05, 0.01} {
-		q := &view.Query{ID: fmt.Sprint("q", i), Key: 1<<40 - uint64(i), Epsilon: epsilon, Quantiles: []float64{0, 0.5, 0.85, 1}}
+		q := &view.Query{ID: fmt.Sprint("q", i), Key: 1<<40 - uint64(i), Spec: view.Spec{Epsilon: epsilon, Quantiles: []float64{0, 0.5, 0.85, 1}}}
 		q.Weight = reading.Weight(i % 2)
 		f.queries = append(f.queries, q)
 	}

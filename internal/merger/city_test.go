@@ -188,8 +188,10 @@ func (c *benchCity) replaceQueries(n int) {
 		c.asked++
 		id := fmt.Sprint(c.asked % *cityQueries)
 		refresh := reading.Second(q.Refresh)
-		u.Queries.Put[id] = view.Query{ID: id, Key: uint64(c.asked), Area: q.Area, Quantiles: q.Quantiles, Window: q.Window,
-			Refresh: q.Refresh, Epsilon: q.Epsilon, Patience: 5000, FirstEnd: (c.next/refresh + 1) * refresh}
+		u.Queries.Put[id] = view.Query{
+			ID: id, Key: uint64(c.asked), FirstEnd: (c.next/refresh + 1) * refresh,
+			Spec: view.Spec{Area: q.Area, Quantiles: q.Quantiles, Window: q.Window, Refresh: q.Refresh, Epsilon: q.Epsilon, Patience: 5000},
+		}
 		if c.waiting != nil && q.Refresh == 1 && slices.Contains(timedWindows, q.Window) {
 			c.waiting[uint64(c.asked)] = newQuery{q.Window, c.now}
 		}
@@ -207,8 +209,10 @@ func (c *benchCity) addStreets(n int) {
 		lines[0] = q.Line
 		c.asked++
 		refresh := reading.Second(q.Refresh)
-		row := view.Query{ID: q.ID, Key: uint64(c.asked), Quantiles: q.Quantiles, Window: q.Window,
-			Refresh: q.Refresh, Epsilon: q.Epsilon, Patience: 5000, FirstEnd: (c.next/refresh + 1) * refresh}
+		row := view.Query{
+			ID: q.ID, Key: uint64(c.asked), FirstEnd: (c.next/refresh + 1) * refresh,
+			Spec: view.Spec{Quantiles: q.Quantiles, Window: q.Window, Refresh: q.Refresh, Epsilon: q.Epsilon, Patience: 5000},
+		}
 		row.Area, _ = area.Around(lines, q.WidthM)
 		var straight bool
 		if row.Headings, straight = area.CommonHeadings(lines, i%2 == 1); !straight {

@@ -22,7 +22,7 @@ func (w *harness) sealAhead() {
 func TestAGroupThatSealsAnHourAheadHarmsNoQueryThatDoesNotNeedIt(t *testing.T) {
 	for _, from := range []float64{0, 5} {
 		w := newHarness(t, options{})
-		elsewhere := w.addQuery(view.Query{Area: northEast})
+		elsewhere := w.addQuery(view.Query{Spec: view.Spec{Area: northEast}})
 		w.run(from)
 		w.sealAhead()
 		w.run(15)
@@ -35,7 +35,7 @@ func TestAGroupThatSealsAnHourAheadHarmsNoQueryThatDoesNotNeedIt(t *testing.T) {
 
 func TestAGroupThatSealsTwoSecondsEarlyMakesNoImpatientQueryIncomplete(t *testing.T) {
 	w := newHarness(t, options{})
-	elsewhere := w.addQuery(view.Query{Area: northEast, Patience: 1000})
+	elsewhere := w.addQuery(view.Query{Spec: view.Spec{Area: northEast, Patience: 1000}})
 	w.run(5.6)
 	w.silent[0] = true
 	for range 10 {
@@ -48,7 +48,7 @@ func TestAGroupThatSealsTwoSecondsEarlyMakesNoImpatientQueryIncomplete(t *testin
 
 func TestAGroupThatSealsHalfAMinuteEarlyDelaysNoQueryThatDoesNotNeedIt(t *testing.T) {
 	w := newHarness(t, options{})
-	elsewhere := w.addQuery(view.Query{Area: northEast})
+	elsewhere := w.addQuery(view.Query{Spec: view.Spec{Area: northEast}})
 	w.run(5.6)
 	w.silent[0] = true
 	for range 40 {
@@ -64,14 +64,14 @@ func TestAQueryThatNeedsOnlyQuickGroupsDoesNotWaitForMostOthers(t *testing.T) {
 	for _, slow := range []city.StationID{0, 1, 2, 3, 6} {
 		w.lag[slow] = 1500 * time.Millisecond
 	}
-	quick := w.addQuery(view.Query{Area: northEast})
+	quick := w.addQuery(view.Query{Spec: view.Spec{Area: northEast}})
 	w.run(15)
 	w.wantComplete(quick, 8, 13, prompt)
 }
 
 func TestAQueryThatNeedsOnlyQuickGroupsDoesNotWaitWhenMostOthersBecomeSteadilyLate(t *testing.T) {
 	w := newHarness(t, options{})
-	quick, slow := w.addQuery(view.Query{Area: northEast}), w.addQuery(view.Query{Area: everywhere, Patience: 3000})
+	quick, slow := w.addQuery(view.Query{Spec: view.Spec{Area: northEast}}), w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Patience: 3000}})
 	w.run(5)
 	const lag = 20 * time.Second
 	for _, group := range []city.StationID{0, 1, 2, 3, 6} {
@@ -86,7 +86,7 @@ func TestAQueryThatNeedsOnlyQuickGroupsDoesNotWaitWhenMostOthersBecomeSteadilyLa
 
 func TestAQueryThatNeedsOnlyQuickGroupsDoesNotWaitAtAMergerThatStartsWhileMostOthersAreLate(t *testing.T) {
 	w := newHarness(t, options{})
-	quick, slow := w.addQuery(view.Query{Area: northEast}), w.addQuery(view.Query{Area: everywhere})
+	quick, slow := w.addQuery(view.Query{Spec: view.Spec{Area: northEast}}), w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
 	const lag = 20 * time.Second
 	for _, group := range []city.StationID{0, 1, 2, 3, 6} {
 		w.sealLag[group] = lag
@@ -104,7 +104,7 @@ func TestAQueryThatNeedsOnlyQuickGroupsDoesNotWaitAtAMergerThatStartsWhileMostOt
 func TestQuickGroupsDoNotWaitAtAMergerThatStartsWithAWrongClockWhileMostOthersAreLate(t *testing.T) {
 	known.Bug(t, "all-clocks-step-back")
 	w := newHarness(t, options{})
-	quick := w.addQuery(view.Query{Area: northEast})
+	quick := w.addQuery(view.Query{Spec: view.Spec{Area: northEast}})
 	for _, group := range []city.StationID{0, 1, 2, 3, 6} {
 		w.sealLag[group] = 20 * time.Second
 	}
@@ -117,7 +117,7 @@ func TestQuickGroupsDoNotWaitAtAMergerThatStartsWithAWrongClockWhileMostOthersAr
 
 func TestFramesFarAheadOfMostGroupsExpireNoSecondOfTheOthers(t *testing.T) {
 	w := newHarness(t, options{retention: 10})
-	slow := w.addQuery(view.Query{Area: everywhere})
+	slow := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
 	w.run(5)
 	const lag = 30 * time.Second
 	for _, group := range []city.StationID{0, 1, 2, 3, 6} {

@@ -9,7 +9,7 @@ import (
 
 func TestAStandingQueryForgetsTheSecondsThatTwoLogsTurnOutToHaveUsed(t *testing.T) {
 	w := newHarness(t, options{history: 100_000_000})
-	r := w.addQuery(view.Query{Area: everywhere, Window: 30, Patience: 2000})
+	r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 30, Patience: 2000}})
 	w.run(20)
 	g := w.view.Groups[0]
 	g.Vouched = []view.VouchedLog{{End: origin + 10, RanThrough: origin + 12}}
@@ -25,7 +25,7 @@ func TestAStandingQueryForgetsTheSecondsThatTwoLogsTurnOutToHaveUsed(t *testing.
 
 func TestAnOwnerTakesNoDisputedSecondFromATerritoryThatHasNotHeardOfTheDispute(t *testing.T) {
 	w := threeTerritories(t, options{})
-	r := w.addQuery(view.Query{Area: rectangle(1, 1, 3, 4.8), Window: 30, Patience: 2000}) // mostly station 0's, and the rest station 3's
+	r := w.addQuery(view.Query{Spec: view.Spec{Area: rectangle(1, 1, 3, 4.8), Window: 30, Patience: 2000}}) // mostly station 0's, and the rest station 3's
 	w.run(20)
 	behind := w.hosts["b"]
 	delete(w.hosts, "b")
@@ -44,7 +44,7 @@ func TestAnOwnerTakesNoDisputedSecondFromATerritoryThatHasNotHeardOfTheDispute(t
 
 func TestAWindowThatReachesIntoAnUnknownPastDoesNotWaitForIt(t *testing.T) {
 	w := threeTerritories(t, options{})
-	r := w.addQuery(view.Query{Area: everywhere, Window: 20, Patience: 60_000})
+	r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 20, Patience: 60_000}})
 	w.run(5)
 	cluster := w.view.Cluster
 	cluster.UnknownPast = true

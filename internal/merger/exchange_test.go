@@ -26,9 +26,9 @@ func threeTerritories(t testing.TB, o options) *harness {
 
 func TestEachQueryHasOneOwnerAndTheLargestAreSpread(t *testing.T) {
 	w := threeTerritories(t, options{})
-	records := []*record{w.addQuery(view.Query{Area: rectangle(20, 20, 30, 30)}), w.addQuery(view.Query{Area: rectangle(1, 3.5, 5, 7)})}
+	records := []*record{w.addQuery(view.Query{Spec: view.Spec{Area: rectangle(20, 20, 30, 30)}}), w.addQuery(view.Query{Spec: view.Spec{Area: rectangle(1, 3.5, 5, 7)}})}
 	for range 12 {
-		records = append(records, w.addQuery(view.Query{Area: everywhere, Epsilon: 0.05}))
+		records = append(records, w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Epsilon: 0.05}}))
 	}
 	w.run(11)
 	owners := map[string]int{}
@@ -46,7 +46,7 @@ func TestEachQueryHasOneOwnerAndTheLargestAreSpread(t *testing.T) {
 
 func TestAMergerTalksOnlyToItsOwnGroupsAndTheirTransferDestinations(t *testing.T) {
 	w := threeTerritories(t, options{})
-	r := w.addQuery(view.Query{Area: southWest})
+	r := w.addQuery(view.Query{Spec: view.Spec{Area: southWest}})
 	clear(w.contacts)
 	w.run(15)
 	if w.contacts[[2]string{"a", "station-8"}] || w.contacts[[2]string{"a", "b"}] {
@@ -60,7 +60,7 @@ func TestAMergerTalksOnlyToItsOwnGroupsAndTheirTransferDestinations(t *testing.T
 
 func TestAnOwnerKnowsWhatOtherTerritoriesAreMissing(t *testing.T) {
 	w := threeTerritories(t, options{})
-	r := w.addQuery(view.Query{Area: rectangle(1, 1, 3, 4.8)}) // mostly station 0's, and the rest station 3's
+	r := w.addQuery(view.Query{Spec: view.Spec{Area: rectangle(1, 1, 3, 4.8)}}) // mostly station 0's, and the rest station 3's
 	w.silent[3] = true
 	w.run(20)
 	edge := float64(w.view.City.Grid.Bounds(w.view.City.Grid.At(0, 4)).Min.Y) / 1e4
@@ -75,7 +75,7 @@ func TestAnOwnerKnowsWhatOtherTerritoriesAreMissing(t *testing.T) {
 func TestPanesAreAskedForAgainAfterARestart(t *testing.T) {
 	for _, name := range []string{"a", "b", "c"} {
 		w := threeTerritories(t, options{})
-		r := w.addQuery(view.Query{Area: everywhere, Window: 30, Epsilon: 0.01})
+		r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 30, Epsilon: 0.01}})
 		w.run(40)
 		w.kill(name)
 		w.run(2)
@@ -89,7 +89,7 @@ func TestANewLayoutTakesOverWithoutLosingAWindow(t *testing.T) {
 	w := newHarness(t, options{history: 100_000})
 	var records []*record
 	for range 10 {
-		records = append(records, w.addQuery(view.Query{Area: w.randomArea(), Window: 50, Epsilon: 0.02}))
+		records = append(records, w.addQuery(view.Query{Spec: view.Spec{Area: w.randomArea(), Window: 50, Epsilon: 0.02}}))
 	}
 	w.run(60)
 	w.putLayout(2, []string{"a"}, []string{"b"}, []string{"a"})
@@ -115,7 +115,7 @@ func TestALayoutThatLeavesOutAStationGivesNoAnswers(t *testing.T) {
 	w := newHarness(t, options{})
 	short := view.Layout{Territories: []view.Territory{{Homes: []city.StationID{0, 1}, Mergers: []string{"a"}}}}
 	w.change(&view.Update{Layouts: view.Changes[int64, view.Layout]{Put: map[int64]view.Layout{1: short}}})
-	r := w.addQuery(view.Query{Area: everywhere})
+	r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
 	w.run(10)
 	if len(r.received) > 0 {
 		t.Errorf("got %+v", r.received)
@@ -127,7 +127,7 @@ func FuzzPanesFromAnotherTerritory(f *testing.F) {
 	f.Add(2, int64(-9), math.MaxInt, []byte{}, 1.5, true)
 	f.Fuzz(func(t *testing.T, from int, first int64, count int, panes []byte, missingArea float64, missing bool) {
 		w := threeTerritories(t, options{})
-		r := w.addQuery(view.Query{Area: everywhere})
+		r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
 		w.run(4)
 		seconds := wire.QueryRange{Query: r.Key, First: origin + reading.Second(first), Count: count}
 		part := wire.PaneRange{Seconds: seconds, Panes: panes, MissingArea: missingArea}
@@ -146,7 +146,7 @@ func FuzzPanesFromAnotherTerritory(f *testing.F) {
 func TestATransfersDestinationIsSubscribedToBeforeItsFirstSeal(t *testing.T) {
 	w := threeTerritories(t, options{})
 	w.speculating = true
-	r := w.addQuery(view.Query{Area: southWest})
+	r := w.addQuery(view.Query{Spec: view.Spec{Area: southWest}})
 	w.run(15 - w.now.Seconds()) // to before a speculative frame
 	w.transfers[hotCell] = frame.Transfer{Cell: hotCell, Slots: 0xff, To: 8}
 	if w.run(0.49); len(w.subscriptions[subscriber{"a", 8}].groups) == 0 {

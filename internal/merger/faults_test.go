@@ -96,10 +96,8 @@ func oneOf[T any](w *harness, choices ...T) T { return choices[w.rand.IntN(len(c
 
 func (w *harness) randomQuery() {
 	q := view.Query{
-		ID: fmt.Sprint("q", w.rand.IntN(80)), Area: w.randomArea(),
-		Window: oneOf(w, 1, 2, 5, 13, 40), Refresh: oneOf(w, 1, 1, 1, 2, 7),
-		Epsilon: oneOf(w, 0, 0.01, 0.05, 0.3), Patience: oneOf[int64](w, 1, 1500, 5000),
-		Filter: reading.Filter{MinSpeed: oneOf[reading.Speed](w, 0, 0, 400)}, MinCount: oneOf[uint64](w, 0, 0, 20),
+		ID:   fmt.Sprint("q", w.rand.IntN(80)),
+		Spec: view.Spec{Area: w.randomArea(), Window: oneOf(w, 1, 2, 5, 13, 40), Refresh: oneOf(w, 1, 1, 1, 2, 7), Epsilon: oneOf(w, 0, 0.01, 0.05, 0.3), Patience: oneOf[int64](w, 1, 1500, 5000), Filter: reading.Filter{MinSpeed: oneOf[reading.Speed](w, 0, 0, 400)}, MinCount: oneOf[uint64](w, 0, 0, 20)},
 	}
 	if w.rand.IntN(8) == 0 {
 		q.Once = true

@@ -42,8 +42,8 @@ func TestPackedFramesKeepEveryBoundEvenThatOfANewQueryWhichTheStationsDoNotKnow(
 			w := newHarness(t, options{})
 			w.hot = 2000
 			w.transfers[hotCell] = frame.Transfer{Cell: hotCell, Slots: 0xffffffff, To: 7}
-			inner := w.addQuery(view.Query{Area: southWest, Epsilon: 0.05})
-			cut := w.addQuery(view.Query{Area: rectangle(1.5, 0, 5, 5), Epsilon: 0.02, Filter: reading.Filter{MinSpeed: 300}})
+			inner := w.addQuery(view.Query{Spec: view.Spec{Area: southWest, Epsilon: 0.05}})
+			cut := w.addQuery(view.Query{Spec: view.Spec{Area: rectangle(1.5, 0, 5, 5), Epsilon: 0.02, Filter: reading.Filter{MinSpeed: 300}}})
 			w.setDelivery(d)
 			w.run(8.49)
 			if d.Form == view.Panes && w.sketchedDeliveries < 10 || w.fetchedFrames > stationCount {
@@ -51,8 +51,8 @@ func TestPackedFramesKeepEveryBoundEvenThatOfANewQueryWhichTheStationsDoNotKnow(
 			}
 			w.loss = 1
 			w.ignoreRequests = true // the stations do not learn of the new queries
-			strict := w.addQuery(view.Query{Area: southWest})
-			other := w.addQuery(view.Query{Area: rectangle(0, 1.5, 5, 5), Epsilon: 0.05})
+			strict := w.addQuery(view.Query{Spec: view.Spec{Area: southWest}})
+			other := w.addQuery(view.Query{Spec: view.Spec{Area: rectangle(0, 1.5, 5, 5), Epsilon: 0.05}})
 			w.run(0.5)
 			w.loss = 0
 			w.run(8)
@@ -72,11 +72,11 @@ func TestAQueryThatCannotUseLatePanesDoesNotCountTheEarlySharesTwice(t *testing.
 	w.hot = 2000
 	w.transfers[hotCell] = frame.Transfer{Cell: hotCell, Slots: reading.AllSlots, To: 7}
 	w.lag[7] = 200 * time.Millisecond
-	w.addQuery(view.Query{Area: southWest, Epsilon: 0.05})
+	w.addQuery(view.Query{Spec: view.Spec{Area: southWest, Epsilon: 0.05}})
 	w.setDelivery(packedForms[1])
 	w.run(3)
 	w.ignoreRequests = true
-	strict := w.addQuery(view.Query{Area: everywhere})
+	strict := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
 	w.run(8)
 	w.wantComplete(strict, 0, 10, normal)
 	if w.unusable("a") < 5 {
@@ -89,7 +89,7 @@ func TestOrdersThatWereLostOrForgottenAreSentAgain(t *testing.T) {
 	w.setDelivery(packedForms[0])
 	w.run(3.6)
 	w.ignoreRequests = true
-	r := w.addQuery(view.Query{Area: rectangle(1.5, 0, 5, 5)})
+	r := w.addQuery(view.Query{Spec: view.Spec{Area: rectangle(1.5, 0, 5, 5)}})
 	w.run(2)
 	w.ignoreRequests = false
 	w.restartStation(1)
@@ -108,7 +108,7 @@ func TestReadingsThatFollowASpeculativeFrameAreAddedToItInEveryForm(t *testing.T
 		w.hot = 1000
 		w.speculating = true
 		w.misspeculation = 0.2
-		r := w.addQuery(view.Query{Area: rectangle(1.5, 0, 9, 9), Epsilon: 0.1})
+		r := w.addQuery(view.Query{Spec: view.Spec{Area: rectangle(1.5, 0, 9, 9), Epsilon: 0.1}})
 		w.setDelivery(d)
 		w.run(15)
 		w.wantComplete(r, 0, 14, normal)
@@ -119,10 +119,10 @@ func TestAPairIsSentNoMoreFramesAndNoMoreOfANewQuerysPastThanOneMerger(t *testin
 	sent := func(w *harness) (live, past int) {
 		w.speculating = true
 		w.setDelivery(packedForms[0])
-		w.addQuery(view.Query{Area: southWest})
+		w.addQuery(view.Query{Spec: view.Spec{Area: southWest}})
 		w.run(30)
 		live, past = w.deliveries, w.pushdowns+w.fetchedFrames
-		r := w.addQuery(view.Query{Area: rectangle(0.5, 0.5, 11.5, 7.5), Window: 20})
+		r := w.addQuery(view.Query{Spec: view.Spec{Area: rectangle(0.5, 0.5, 11.5, 7.5), Window: 20}})
 		w.run(10)
 		w.wantComplete(r, 31, 39, normal)
 		for _, h := range w.hosts {
@@ -140,7 +140,7 @@ func TestAPairIsSentNoMoreFramesAndNoMoreOfANewQuerysPastThanOneMerger(t *testin
 
 func TestAMergerWhosePartnerIsPausedSoonHasAllFramesSentToItself(t *testing.T) {
 	w := newPair(t)
-	r := w.addQuery(view.Query{Area: everywhere})
+	r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
 	w.run(5.3)
 	w.hosts["b"].pause(20 * time.Second)
 	w.run(10)
@@ -151,7 +151,7 @@ func TestAMergerWhosePartnerIsPausedSoonHasAllFramesSentToItself(t *testing.T) {
 func TestTheMapHasCountsAndMediansFromPanes(t *testing.T) {
 	w := newHarness(t, options{})
 	w.hot = 2000
-	w.addQuery(view.Query{Area: everywhere, Epsilon: 0.1})
+	w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Epsilon: 0.1}})
 	w.setDelivery(packedForms[1])
 	w.run(10)
 	w.send("gateway", "a", &wire.CellSpeedsRequest{ID: 7})

@@ -46,7 +46,7 @@ func TestBinsAreWrittenWhileAGroupsSealsAreLate(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newHistoryHarness(t, options{bin: 5, retention: c.retention})
-			w.addQuery(view.Query{Area: everywhere, Patience: int64(c.patience)})
+			w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Patience: int64(c.patience)}})
 			w.run(5)
 			w.sealLag[4] = 8 * time.Second
 			w.run(115)
@@ -57,9 +57,9 @@ func TestBinsAreWrittenWhileAGroupsSealsAreLate(t *testing.T) {
 
 func TestAQueryThatAMergerHearsOfLateGetsItsFirstBins(t *testing.T) {
 	w := newHistoryHarness(t, options{bin: 15})
-	w.addQuery(view.Query{Area: everywhere})
+	w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
 	w.run(124)
-	late := view.Query{ID: "late", Key: w.lastKey + 1, Area: everywhere, Window: 5, Refresh: 1, Patience: 1000, Quantiles: []float64{0.5}}
+	late := view.Query{ID: "late", Key: w.lastKey + 1, Spec: view.Spec{Area: everywhere, Window: 5, Refresh: 1, Patience: 1000, Quantiles: []float64{0.5}}}
 	late.Created, late.FirstEnd = (origin + 10).Millis(), origin+11
 	w.change(&view.Update{Queries: view.Changes[string, view.Query]{Put: map[string]view.Query{late.ID: late}}})
 	w.watch(late)
@@ -70,7 +70,7 @@ func TestAQueryThatAMergerHearsOfLateGetsItsFirstBins(t *testing.T) {
 func TestBinsThatWaitForTheStoreOutlastTheirLayout(t *testing.T) {
 	for _, successor := range []string{"a", "b"} {
 		w := newHistoryHarness(t, options{bin: 5, retention: 20})
-		w.addQuery(view.Query{Area: everywhere})
+		w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
 		w.files.Before = func(string, string) error { return errors.New("the store fails") }
 		w.start("b")
 		w.run(50)

@@ -72,8 +72,8 @@ func skipped(records []*record, end int, shortage answer.Shortage) (n int) {
 
 func TestAQueryThatTrafficMakesExpensiveIsDeferredThenSuspendedAloneAndRecovers(t *testing.T) {
 	w := newShortHarness(t, time.Millisecond, func(c *Config) { c.Cores = 0.05 })
-	exact := w.addQuery(view.Query{Area: w.intricate(32), Window: 3})
-	loose := w.addQuery(view.Query{Area: northEast, Window: 3, Epsilon: 0.1})
+	exact := w.addQuery(view.Query{Spec: view.Spec{Area: w.intricate(32), Window: 3}})
+	loose := w.addQuery(view.Query{Spec: view.Spec{Area: northEast, Window: 3, Epsilon: 0.1}})
 	for _, step := range []struct {
 		hot  int
 		want answer.Service
@@ -102,10 +102,10 @@ func TestAQueryThatTrafficMakesExpensiveIsDeferredThenSuspendedAloneAndRecovers(
 
 func TestQueriesThatOverrunTogetherTakeOnlyTheSlackFromTheOthers(t *testing.T) {
 	w := newShortHarness(t, time.Millisecond, func(c *Config) { c.Cores = 16 })
-	victim := w.addQuery(view.Query{Area: everywhere, Epsilon: 0.01})
+	victim := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Epsilon: 0.01}})
 	w.hot = 40_000
 	w.run(3)
-	hostile := w.addQueries(12, view.Query{Area: w.intricate(32), Window: 1})
+	hostile := w.addQueries(12, view.Query{Spec: view.Spec{Area: w.intricate(32), Window: 1}})
 	m := w.hosts["a"].merger
 	var longest time.Duration
 	w.aroundAdvance = func(advance func()) {
@@ -127,7 +127,7 @@ func TestQueriesThatOverrunTogetherTakeOnlyTheSlackFromTheOthers(t *testing.T) {
 
 func TestAQueryThatOneCoreCannotKeepUpWithIsSuspendedAndHoldsNoPanes(t *testing.T) {
 	w := newShortHarness(t, 3*time.Millisecond, func(c *Config) { c.Cores = 16 })
-	r := w.addQuery(view.Query{Area: w.intricate(4000), Window: 30})
+	r := w.addQuery(view.Query{Spec: view.Spec{Area: w.intricate(4000), Window: 30}})
 	w.hot = 4000
 	w.run(9)
 	if q := w.hosts["a"].merger.engines[0].queries.Find(r.Key); !q.Suspended() || q.Account.Shortage != answer.ShortOfCPU || q.Account.Held > 0 {
@@ -140,7 +140,7 @@ func TestAPauseInTheMiddleOfAQueryDoesNotSuspendIt(t *testing.T) {
 	w := newHarness(t, options{configure: func(w *harness) {
 		w.useClock(func() time.Duration { return pause })
 	}})
-	r := w.addQuery(view.Query{Area: w.intricate(32), Window: 3})
+	r := w.addQuery(view.Query{Spec: view.Spec{Area: w.intricate(32), Window: 3}})
 	w.hot = 6000
 	w.run(5)
 	overruns := w.hosts["a"].merger.metrics.overruns
@@ -161,7 +161,7 @@ func TestAMergerThatWaitsForACoreDefersNoQuery(t *testing.T) {
 		w.useClock(func() time.Duration { return 50 * time.Millisecond })
 		w.config.ThreadClock = func() time.Duration { used += 100 * time.Microsecond; return used }
 	}})
-	r := w.addQuery(view.Query{Area: w.intricate(32), Window: 3})
+	r := w.addQuery(view.Query{Spec: view.Spec{Area: w.intricate(32), Window: 3}})
 	w.hot = 6000
 	w.run(8)
 	if overruns := testutil.ToFloat64(w.hosts["a"].merger.metrics.overruns); overruns > 0 || r.usage.Service != answer.Prompt {
@@ -176,7 +176,7 @@ func TestAQueryTakesNoLongerWhenItsFramesTrickleIn(t *testing.T) {
 		for station := range city.StationID(stationCount) {
 			w.lag[station] = time.Duration(station) * apart
 		}
-		r := w.addQuery(view.Query{Area: everywhere})
+		r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
 		w.run(10)
 		w.wantComplete(r, 2, 8, normal)
 		return r.usage.Work
@@ -189,10 +189,10 @@ func TestAQueryTakesNoLongerWhenItsFramesTrickleIn(t *testing.T) {
 func TestATwofoldOverloadHurtsOnlyNewcomersOfWhichTheCheapestAreServed(t *testing.T) {
 	w := newShortHarness(t, 100*time.Microsecond, func(c *Config) { c.Cores = 0.05 })
 	w.hot = 6000
-	old := w.addQueries(12, view.Query{Area: w.intricate(32), Window: 2, Epsilon: 0.01})
+	old := w.addQueries(12, view.Query{Spec: view.Spec{Area: w.intricate(32), Window: 2, Epsilon: 0.01}})
 	w.run(20)
-	dear := w.addQueries(100, view.Query{Area: w.intricate(32), Window: 2})
-	cheap := w.addQueries(10, view.Query{Area: southWest, Epsilon: 0.1})
+	dear := w.addQueries(100, view.Query{Spec: view.Spec{Area: w.intricate(32), Window: 2}})
+	cheap := w.addQueries(10, view.Query{Spec: view.Spec{Area: southWest, Epsilon: 0.1}})
 	w.run(10)
 	if n := skipped(dear, 28, answer.ShortOfCPU); n < 30 || n == len(dear) {
 		t.Errorf("%d of the dear queries were skipped", n)
@@ -215,7 +215,7 @@ func TestATwofoldOverloadHurtsOnlyNewcomersOfWhichTheCheapestAreServed(t *testin
 
 func TestAMergerThatIsSlowSuspendsQueriesUntilItKeepsUp(t *testing.T) {
 	w := newShortHarness(t, 3*time.Millisecond, func(c *Config) { c.Cores = 1 })
-	records := w.addQueries(200, view.Query{Area: everywhere, Epsilon: 0.01})
+	records := w.addQueries(200, view.Query{Spec: view.Spec{Area: everywhere, Epsilon: 0.01}})
 	w.run(15)
 	if n := skipped(records, 14, answer.ShortOfCPU); n < 80 || n > 180 {
 		t.Errorf("%d queries were skipped", n)
@@ -230,15 +230,15 @@ func TestAMergerThatIsSlowSuspendsQueriesUntilItKeepsUp(t *testing.T) {
 func TestTheBackfillOfAFloodOfQueriesHoldsUpNoLaterOneAndEndsWithIt(t *testing.T) {
 	w := newShortHarness(t, 50*time.Microsecond, func(c *Config) { c.Cores = 0.1 })
 	w.run(50)
-	flood := w.addQueries(250, view.Query{Area: everywhere, Window: 50})
+	flood := w.addQueries(250, view.Query{Spec: view.Spec{Area: everywhere, Window: 50}})
 	w.run(3)
-	during := w.addQuery(view.Query{Area: southWest, Window: 5})
+	during := w.addQuery(view.Query{Spec: view.Spec{Area: southWest, Window: 5}})
 	w.run(5)
 	for _, r := range flood {
 		w.drop(r.ID)
 	}
 	w.run(10)
-	after := w.addQueries(40, view.Query{Area: everywhere, Window: 3})
+	after := w.addQueries(40, view.Query{Spec: view.Spec{Area: everywhere, Window: 3}})
 	w.run(5)
 	w.wantComplete(during, 0, 72, normal)
 	w.wantComplete(after[0], 0, 72, normal)
@@ -246,8 +246,8 @@ func TestTheBackfillOfAFloodOfQueriesHoldsUpNoLaterOneAndEndsWithIt(t *testing.T
 
 func TestLongExactWindowsStayWithinTheMemoryAndHurtNobodyElse(t *testing.T) {
 	w := newShortHarness(t, 0, func(c *Config) { c.MemoryLimit = 100 << 20 })
-	small := w.addQuery(view.Query{Area: everywhere, Epsilon: 0.01})
-	hours := w.addQueries(20, view.Query{Area: everywhere, Window: 3600})
+	small := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Epsilon: 0.01}})
+	hours := w.addQueries(20, view.Query{Spec: view.Spec{Area: everywhere, Window: 3600}})
 	w.run(5)
 	w.hot = 2000
 	w.run(10)
@@ -272,9 +272,9 @@ func TestLongExactWindowsStayWithinTheMemoryAndHurtNobodyElse(t *testing.T) {
 // Each of these queries holds a few hundred bytes on a quiet road, and 30 kB as soon as one second has many different speeds.
 func TestQueriesThatAllGrowInOneSecondNeverExceedTheMemory(t *testing.T) {
 	w := newShortHarness(t, 0, func(c *Config) { c.MemoryLimit = 10 << 20 })
-	growing := w.addQuery(view.Query{Area: everywhere, Window: 2, Epsilon: 0.01})
-	w.addQueries(200, view.Query{Area: w.intricate(1), Window: 1})
-	steady := w.addQuery(view.Query{Area: northEast, Window: 600})
+	growing := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 2, Epsilon: 0.01}})
+	w.addQueries(200, view.Query{Spec: view.Spec{Area: w.intricate(1), Window: 1}})
+	steady := w.addQuery(view.Query{Spec: view.Spec{Area: northEast, Window: 600}})
 	w.run(20)
 	m := w.hosts["a"].merger
 	w.aroundAdvance = func(advance func()) {
@@ -300,8 +300,8 @@ func TestQueriesThatAllGrowInOneSecondNeverExceedTheMemory(t *testing.T) {
 
 func TestQueriesWhoseWindowsGrowAreAnsweredAfterTheOthers(t *testing.T) {
 	w := newHarness(t, options{})
-	growing := w.addQuery(view.Query{Area: w.intricate(1), Window: 1})
-	steady := w.addQuery(view.Query{Area: northEast, Window: 1})
+	growing := w.addQuery(view.Query{Spec: view.Spec{Area: w.intricate(1), Window: 1}})
+	steady := w.addQuery(view.Query{Spec: view.Spec{Area: northEast, Window: 1}})
 	w.run(5)
 	w.hot = 3000
 	w.run(4)
@@ -317,11 +317,11 @@ func TestQueriesWhoseWindowsGrowAreAnsweredAfterTheOthers(t *testing.T) {
 
 func TestAQueryThatIsSuspendedReservesNothingForItsIndexes(t *testing.T) {
 	w := newShortHarness(t, 0, func(c *Config) { c.MemoryLimit = 30 << 20 })
-	victim := w.addQuery(view.Query{Area: northEast, Epsilon: 0.01})
+	victim := w.addQuery(view.Query{Spec: view.Spec{Area: northEast, Epsilon: 0.01}})
 	w.run(3)
-	huge := w.addQuery(view.Query{Area: w.intricate(3000)})
+	huge := w.addQuery(view.Query{Spec: view.Spec{Area: w.intricate(3000)}})
 	w.run(5)
-	later := w.addQuery(view.Query{Area: southWest, Epsilon: 0.01})
+	later := w.addQuery(view.Query{Spec: view.Spec{Area: southWest, Epsilon: 0.01}})
 	w.run(3)
 	if huge.usage.Service != answer.Suspended || w.room().MemoryUsed > w.room().Memory/3 {
 		t.Errorf("its usage is %+v, and the room %+v", huge.usage, w.room())
@@ -332,7 +332,7 @@ func TestAQueryThatIsSuspendedReservesNothingForItsIndexes(t *testing.T) {
 
 func TestAHeavyQueryWhoseOnlyGroupIsLostIsIncomplete(t *testing.T) {
 	w := newShortHarness(t, time.Millisecond, func(c *Config) { c.Cores = 16 })
-	heavy := w.addQuery(view.Query{Area: w.intricate(32), Window: 3})
+	heavy := w.addQuery(view.Query{Spec: view.Spec{Area: w.intricate(32), Window: 3}})
 	w.hot = 40_000
 	w.run(10)
 	if heavy.usage.Service != answer.Deferred {
@@ -349,9 +349,9 @@ func TestAHeavyQuestionDelaysNoNewQuery(t *testing.T) {
 	w := newShortHarness(t, 4*time.Millisecond, func(c *Config) { c.Cores, c.HistoryBytes = 1, 50_000 })
 	w.hot = 5000
 	w.run(41)
-	question := w.addQuery(view.Query{Area: w.intricate(100), Window: 40, Once: true, FirstEnd: origin + 40, Patience: 60_000})
+	question := w.addQuery(view.Query{FirstEnd: origin + 40, Spec: view.Spec{Area: w.intricate(100), Window: 40, Once: true, Patience: 60_000}})
 	w.run(1)
-	newcomer := w.addQuery(view.Query{Area: northEast, Window: 30, Epsilon: 0.05})
+	newcomer := w.addQuery(view.Query{Spec: view.Spec{Area: northEast, Window: 30, Epsilon: 0.05}})
 	w.run(30)
 	w.wantComplete(newcomer, 0, 70, normal)
 	w.wantComplete(question, 40, 40, forever)
@@ -385,7 +385,7 @@ func (w *harness) keepChangingServices() {
 		w.after(w.upTo(time.Minute), w.evictOne)
 	}
 	for range 6 {
-		w.after(w.upTo(time.Minute), func() { w.addQuery(view.Query{Area: w.intricate(300), Window: 13}) })
+		w.after(w.upTo(time.Minute), func() { w.addQuery(view.Query{Spec: view.Spec{Area: w.intricate(300), Window: 13}}) })
 	}
 }
 
@@ -406,11 +406,11 @@ func (w *harness) evictOne() {
 
 func TestANewerLayoutThatDoesNotFitTakesNoRoomFromTheOlder(t *testing.T) {
 	w := newShortHarness(t, 100*time.Microsecond, func(c *Config) { c.Cores = 0.08 })
-	old := w.addQueries(80, view.Query{Area: everywhere, Epsilon: 0.01})
+	old := w.addQueries(80, view.Query{Spec: view.Spec{Area: everywhere, Epsilon: 0.01}})
 	w.run(20)
 	w.putLayout(2, []string{"a"}, []string{"a"}, []string{"a"})
 	w.run(18)
-	w.addQueries(20, view.Query{Area: everywhere, Epsilon: 0.009})
+	w.addQueries(20, view.Query{Spec: view.Spec{Area: everywhere, Epsilon: 0.009}})
 	w.run(12)
 	m := w.hosts["a"].merger
 	if m.services[answer.Suspended] == 0 {

@@ -21,12 +21,12 @@ func TestSteadyQueriesKeepTheirRoomWhenOlderOnesOutgrowTheMemory(t *testing.T) {
 	}{{false, 200, 3000}, {true, 300, 1000}} {
 		w := newShortHarness(t, 0, func(c *Config) { c.MemoryLimit = 100 << 20 })
 		var growing []*record
-		for q := (view.Query{Area: w.intricate(1), Window: 1}); len(growing) < 1500; {
+		for q := (view.Query{Spec: view.Spec{Area: w.intricate(1), Window: 1}}); len(growing) < 1500; {
 			if growing = append(growing, w.addQuery(q)); !c.alike {
 				q.MinSpeed++
 			}
 		}
-		steady := w.addQueries(c.steady, view.Query{Area: rectangle(4.5, 0, 12, 12), Window: 30, Epsilon: 0.01})
+		steady := w.addQueries(c.steady, view.Query{Spec: view.Spec{Area: rectangle(4.5, 0, 12, 12), Window: 30, Epsilon: 0.01}})
 		w.run(60)
 		w.hot = c.hot
 		w.run(40)
@@ -44,10 +44,10 @@ func TestSteadyQueriesKeepTheirRoomWhenOlderOnesOutgrowTheMemory(t *testing.T) {
 func TestQueriesThatFilledAMergerAreAllServedAfterItsRestart(t *testing.T) {
 	w := newShortHarness(t, 0, func(c *Config) { c.MemoryLimit = 30 << 20 })
 	w.hot = 3000
-	large := w.addQueries(10, view.Query{Area: everywhere, Window: 3})
+	large := w.addQueries(10, view.Query{Spec: view.Spec{Area: everywhere, Window: 3}})
 	w.run(25)
 	for room := w.room(); room.MemoryUsed < room.Memory/100*85; room = w.room() {
-		w.addQueries(20, view.Query{Area: northEast, Window: 1, Epsilon: 0.1})
+		w.addQueries(20, view.Query{Spec: view.Spec{Area: northEast, Window: 1, Epsilon: 0.1}})
 		w.run(1)
 	}
 	w.run(2)
@@ -61,10 +61,10 @@ func TestQueriesThatFilledAMergerAreAllServedAfterItsRestart(t *testing.T) {
 func TestQueriesThatFilledAMergersCoresAreAllServedAfterItsRestart(t *testing.T) {
 	w := newShortHarness(t, 100*time.Microsecond, func(c *Config) { c.Cores = 0.2 })
 	w.hot = 500
-	large := w.addQueries(3, view.Query{Area: w.intricate(400), Window: 1})
+	large := w.addQueries(3, view.Query{Spec: view.Spec{Area: w.intricate(400), Window: 1}})
 	w.run(20)
 	for used := 0.0; used < 0.085; used, _ = w.hosts["a"].merger.budget.Cores() {
-		w.addQueries(20, view.Query{Area: northEast, Window: 1, Epsilon: 0.1})
+		w.addQueries(20, view.Query{Spec: view.Spec{Area: northEast, Window: 1, Epsilon: 0.1}})
 		w.run(1)
 	}
 	w.run(5)
@@ -79,7 +79,7 @@ func TestLargeQueriesThatGrewToFillAMergerAreAllServedAfterItsRestart(t *testing
 	long.Only(t, "it checks large windows by brute force")
 	w := newShortHarness(t, 0, func(c *Config) { c.MemoryLimit = 30 << 20 })
 	w.hot = 1000
-	large := w.addQueries(40, view.Query{Area: everywhere, Window: 30})
+	large := w.addQueries(40, view.Query{Spec: view.Spec{Area: everywhere, Window: 30}})
 	w.run(40)
 	for room := w.room(); room.MemoryUsed < room.Memory/100*80 && w.hot < 8000; room = w.room() {
 		w.hot += w.hot / 25
@@ -97,13 +97,13 @@ func TestAMergerThatRestartsServesTheLargeQueriesThatItsPartnerDoesAndNoOthers(t
 	w := newShortHarness(t, time.Millisecond, func(c *Config) { c.Cores = 1 })
 	w.putLayout(1, []string{"a", "b"})
 	w.start("b")
-	large := w.addQueries(40, view.Query{Area: everywhere, Window: 1, Epsilon: 0.01})
+	large := w.addQueries(40, view.Query{Spec: view.Spec{Area: everywhere, Window: 1, Epsilon: 0.01}})
 	w.run(20)
 	for used, capacity := 0.0, 1.0; used < 0.85*capacity; used, capacity = w.hosts["a"].merger.budget.Cores() {
 		w.tick += w.tick / 40
 		w.run(1)
 	}
-	refused := w.addQueries(40, view.Query{Area: rectangle(1, 1, 11, 11), Window: 1, Epsilon: 0.01})
+	refused := w.addQueries(40, view.Query{Spec: view.Spec{Area: rectangle(1, 1, 11, 11), Window: 1, Epsilon: 0.01}})
 	w.run(20)
 	w.outage("a", 1)
 	w.run(20)
@@ -165,8 +165,8 @@ func (w *harness) silenceAll() {
 func TestInALongOutageOneLongWindowKeepsNoRoomForTheOtherQueries(t *testing.T) {
 	const queries, seconds = 4000, 500
 	w := newShortHarness(t, 0, func(*Config) {})
-	w.addQuery(view.Query{Area: northEast, Window: 3600, Epsilon: 0.1})
-	w.addQueries(queries, view.Query{Area: northEast, Window: 1, Refresh: 3600, Epsilon: 0.1, NoHistory: true})
+	w.addQuery(view.Query{Spec: view.Spec{Area: northEast, Window: 3600, Epsilon: 0.1}})
+	w.addQueries(queries, view.Query{Spec: view.Spec{Area: northEast, Window: 1, Refresh: 3600, Epsilon: 0.1, NoHistory: true}})
 	w.run(5)
 	w.silenceAll()
 	before := heapBytes()
@@ -179,7 +179,7 @@ func TestInALongOutageOneLongWindowKeepsNoRoomForTheOtherQueries(t *testing.T) {
 
 func TestAPatientQueryIsChargedForTheSecondsThatItWaitsFor(t *testing.T) {
 	w := newShortHarness(t, 0, func(*Config) {})
-	w.addQuery(view.Query{Area: northEast, Window: 1, Patience: 3600_000})
+	w.addQuery(view.Query{Spec: view.Spec{Area: northEast, Window: 1, Patience: 3600_000}})
 	w.run(5)
 	w.silenceAll()
 	w.run(100)

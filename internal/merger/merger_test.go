@@ -29,12 +29,12 @@ const (
 func TestEveryWindowIsAnsweredOnceAndInOrder(t *testing.T) {
 	w := newHarness(t, options{})
 	records := []*record{
-		w.addQuery(view.Query{Area: everywhere, Window: 20, Epsilon: 0.05}),
-		w.addQuery(view.Query{Area: southWest, Window: 1}),
-		w.addQuery(view.Query{Area: everywhere, Window: 2, Refresh: 7, Epsilon: 0.01}),
-		w.addQuery(view.Query{Area: everywhere, Window: 10, Refresh: 3, Filter: reading.Filter{MinSpeed: 900}}),
-		w.addQuery(view.Query{Area: northEast, MinCount: 13}),
-		w.addQuery(view.Query{Area: rectangle(20, 20, 30, 30)}),
+		w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 20, Epsilon: 0.05}}),
+		w.addQuery(view.Query{Spec: view.Spec{Area: southWest, Window: 1}}),
+		w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 2, Refresh: 7, Epsilon: 0.01}}),
+		w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 10, Refresh: 3, Filter: reading.Filter{MinSpeed: 900}}}),
+		w.addQuery(view.Query{Spec: view.Spec{Area: northEast, MinCount: 13}}),
+		w.addQuery(view.Query{Spec: view.Spec{Area: rectangle(20, 20, 30, 30)}}),
 	}
 	w.run(41)
 	for _, r := range records {
@@ -49,7 +49,7 @@ func TestEveryWindowIsAnsweredOnceAndInOrder(t *testing.T) {
 
 func TestASlowStationDelaysOnlyTheQueriesThatNeedIt(t *testing.T) {
 	w := newHarness(t, options{})
-	near, far := w.addQuery(view.Query{Area: southWest}), w.addQuery(view.Query{Area: northEast})
+	near, far := w.addQuery(view.Query{Spec: view.Spec{Area: southWest}}), w.addQuery(view.Query{Spec: view.Spec{Area: northEast}})
 	w.run(5)
 	w.silent[0] = true
 	w.run(3)
@@ -64,7 +64,7 @@ func TestALostGroupGivesItsCoveredFractionAndIsCompleteAgainOnReturn(t *testing.
 	w := newHarness(t, options{history: 20_000})
 	// A quarter of this lies in station 1's cells.
 	edge := float64(w.view.City.Grid.Bounds(4).Min.X) / 1e4
-	r := w.addQuery(view.Query{Area: rectangle(edge-1.5, 0.5, edge+0.5, 2.5), Window: 100, Patience: 2000})
+	r := w.addQuery(view.Query{Spec: view.Spec{Area: rectangle(edge-1.5, 0.5, edge+0.5, 2.5), Window: 100, Patience: 2000}})
 	w.run(10)
 	w.silent[1] = true // from second 9 on
 	w.run(40)
@@ -83,7 +83,7 @@ func TestALostGroupGivesItsCoveredFractionAndIsCompleteAgainOnReturn(t *testing.
 
 func TestTimeGoesOnWhenAllStationsAreSilent(t *testing.T) {
 	w := newHarness(t, options{})
-	r := w.addQuery(view.Query{Area: everywhere, Window: 3, Patience: 1000})
+	r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 3, Patience: 1000}})
 	w.run(5)
 	for group := range w.silent {
 		w.silent[group] = true
@@ -100,7 +100,7 @@ func TestTimeGoesOnWhenAllStationsAreSilent(t *testing.T) {
 
 func TestALongGraceIsNotMistakenForMissingData(t *testing.T) {
 	w := newHarness(t, options{grace: 30_000})
-	r := w.addQuery(view.Query{Area: everywhere, Patience: 1000})
+	r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Patience: 1000}})
 	w.run(61)
 	w.wantComplete(r, 0, 30, 31*time.Second)
 }
@@ -109,7 +109,7 @@ func TestAMissingTransferDestinationIsNamedAndItsSlotsAreWeighed(t *testing.T) {
 	w := newHarness(t, options{})
 	box := w.view.City.Grid.Bounds(hotCell)
 	ring := []grid.Point{box.Min, {X: box.Max.X, Y: box.Min.Y}, box.Max, {X: box.Min.X, Y: box.Max.Y}}
-	r, neighbour := w.addQuery(view.Query{Area: [][][]grid.Point{{ring}}}), w.addQuery(view.Query{Area: rectangle(2.5, 2.5, 3.5, 3.5)})
+	r, neighbour := w.addQuery(view.Query{Spec: view.Spec{Area: [][][]grid.Point{{ring}}}}), w.addQuery(view.Query{Spec: view.Spec{Area: rectangle(2.5, 2.5, 3.5, 3.5)}})
 	w.transfers[hotCell] = frame.Transfer{Cell: hotCell, Slots: 0xffff, To: 7}
 	w.silent[7] = true
 	w.run(21)
@@ -121,7 +121,7 @@ func TestAMissingTransferDestinationIsNamedAndItsSlotsAreWeighed(t *testing.T) {
 
 func TestAShareThatOverlapsWhatWasTakenIsReportedAndIsNotCounted(t *testing.T) {
 	w := newHarness(t, options{})
-	r := w.addQuery(view.Query{Area: southWest})
+	r := w.addQuery(view.Query{Spec: view.Spec{Area: southWest}})
 	w.transfers[hotCell] = frame.Transfer{Cell: hotCell, Slots: 0xffff, To: 7}
 	home := w.view.City.Home(hotCell)
 	row := w.view.Groups[home]
@@ -158,7 +158,7 @@ func TestAStationCannotReplaceTheFramesOfAGroupThatItHasNoPartIn(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newHarness(t, options{})
-			r := w.addQuery(view.Query{Area: southWest})
+			r := w.addQuery(view.Query{Spec: view.Spec{Area: southWest}})
 			w.run(6.6)
 			w.send("station-1", "a", forge(w.emptyFrame(0, origin+6)))
 			w.run(5)
@@ -169,7 +169,7 @@ func TestAStationCannotReplaceTheFramesOfAGroupThatItHasNoPartIn(t *testing.T) {
 
 func TestAMemberThatLeftBeforeTheMergerStartedIsRefusedButNotReported(t *testing.T) {
 	w := newHarness(t, options{})
-	r := w.addQuery(view.Query{Area: southWest})
+	r := w.addQuery(view.Query{Spec: view.Spec{Area: southWest}})
 	row := w.view.Groups[0]
 	row.Formers = []city.StationID{1}
 	var u view.Update
@@ -211,7 +211,7 @@ func TestAFormerMemberCannotReplaceTheFramesOfSecondsAfterItLeft(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newHarness(t, options{})
-			r := w.addQuery(view.Query{Area: southWest})
+			r := w.addQuery(view.Query{Spec: view.Spec{Area: southWest}})
 			row := w.view.Groups[0]
 			for _, leaving := range [][]city.StationID{{1}, nil} {
 				row.InitialMembers, row.Leaving = []city.StationID{0, 1}, leaving
@@ -228,7 +228,7 @@ func TestAFormerMemberCannotReplaceTheFramesOfSecondsAfterItLeft(t *testing.T) {
 
 func TestAFormerMemberCannotReplaceTheFramesOfSecondsBeforeItLeft(t *testing.T) {
 	w := newHarness(t, options{})
-	r := w.addQuery(view.Query{Area: southWest})
+	r := w.addQuery(view.Query{Spec: view.Spec{Area: southWest}})
 	row := w.view.Groups[0]
 	row.InitialMembers = []city.StationID{0, 1}
 	for _, row.Leaving = range [][]city.StationID{{1}, nil} {
@@ -250,7 +250,7 @@ func TestAGroupsFrameCannotReplaceTheCellsOfAnother(t *testing.T) {
 	for name, claimsTransfer := range map[string]bool{"unannounced": false, "announced by the taker": true} {
 		t.Run(name, func(t *testing.T) {
 			w := newHarness(t, options{})
-			r := w.addQuery(view.Query{Area: southWest})
+			r := w.addQuery(view.Query{Spec: view.Spec{Area: southWest}})
 			w.run(6.6)
 			cell, _, _ := w.view.City.Grid.Locate(southWest[0][0][0])
 			forged := frame.Frame{Group: 1, Second: origin + 6, Shares: []frame.Share{{Cell: cell, Slots: reading.AllSlots}}}
@@ -268,7 +268,7 @@ func TestADestinationCannotReplaceSlotsThatItWasNotGiven(t *testing.T) {
 	for name, given := range map[string]reading.Slots{"it has given all back": 0, "it has others": 0xffff} {
 		t.Run(name, func(t *testing.T) {
 			w := newHarness(t, options{})
-			r := w.addQuery(view.Query{Area: southWest})
+			r := w.addQuery(view.Query{Spec: view.Spec{Area: southWest}})
 			home := w.view.City.Home(hotCell)
 			row := w.view.Groups[home]
 			row.Destinations = []city.StationID{7}
@@ -292,7 +292,7 @@ func TestADestinationCannotReplaceSlotsThatItWasNotGiven(t *testing.T) {
 func TestANewQueryIsBackfilledFromMemory(t *testing.T) {
 	w := newHarness(t, options{})
 	w.run(70.2)
-	r := w.addQuery(view.Query{Area: everywhere, Window: 60, Epsilon: 0.01})
+	r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 60, Epsilon: 0.01}})
 	w.run(5)
 	w.wantComplete(r, 0, 74, prompt)
 	if w.fetchedFrames > 0 {
@@ -303,11 +303,11 @@ func TestANewQueryIsBackfilledFromMemory(t *testing.T) {
 func TestAQueryOutsideTheCityIsNeverIncomplete(t *testing.T) {
 	w := newHarness(t, options{})
 	w.speculating = true
-	w.addQuery(view.Query{Area: everywhere})
+	w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
 	w.run(10)
 	var records []*record
 	for range 20 { // at every phase of a second, so that some come after its panes have been built ahead
-		records = append(records, w.addQuery(view.Query{Area: rectangle(20, 20, 21, 21), Window: 1, FirstEnd: w.second()}))
+		records = append(records, w.addQuery(view.Query{FirstEnd: w.second(), Spec: view.Spec{Area: rectangle(20, 20, 21, 21), Window: 1}}))
 		w.run(0.05)
 	}
 	w.run(8)
@@ -320,7 +320,7 @@ func TestHistoryBeyondMemoryIsFetchedFromAnyMember(t *testing.T) {
 	w := newHarness(t, options{history: 100_000})
 	w.run(200.2)
 	w.down[4] = true // the first member to be asked for group 0's history
-	r := w.addQuery(view.Query{Area: southWest, Window: 180})
+	r := w.addQuery(view.Query{Spec: view.Spec{Area: southWest, Window: 180}})
 	w.run(10)
 	w.wantComplete(r, 0, 209, 5*time.Second)
 	if size := w.hosts["a"].merger.cache.Size(); size > 100_000 || w.fetchedFrames > 200 {
@@ -331,10 +331,10 @@ func TestHistoryBeyondMemoryIsFetchedFromAnyMember(t *testing.T) {
 func TestAOneOffQueryIsAnsweredWithinRetentionOnly(t *testing.T) {
 	w := newHarness(t, options{retention: 60, history: 100_000})
 	w.run(150)
-	kept := w.addQuery(view.Query{Area: everywhere, Window: 20, Once: true, FirstEnd: origin + 120})
-	expired := w.addQuery(view.Query{Area: everywhere, Window: 20, Once: true, FirstEnd: origin + 50})
-	before := w.addQuery(view.Query{Area: everywhere, Window: 20, Once: true, FirstEnd: origin - 5})
-	coming := w.addQuery(view.Query{Area: everywhere, Window: 20, Once: true, FirstEnd: origin + 155})
+	kept := w.addQuery(view.Query{FirstEnd: origin + 120, Spec: view.Spec{Area: everywhere, Window: 20, Once: true}})
+	expired := w.addQuery(view.Query{FirstEnd: origin + 50, Spec: view.Spec{Area: everywhere, Window: 20, Once: true}})
+	before := w.addQuery(view.Query{FirstEnd: origin - 5, Spec: view.Spec{Area: everywhere, Window: 20, Once: true}})
+	coming := w.addQuery(view.Query{FirstEnd: origin + 155, Spec: view.Spec{Area: everywhere, Window: 20, Once: true}})
 	w.run(10)
 	for r, want := range map[*record]answer.Status{kept: answer.OK, expired: answer.Incomplete, before: answer.Empty, coming: answer.OK} {
 		if len(r.received) != 1 || r.received[0].Status != want {
@@ -347,7 +347,7 @@ func TestARestartFetchesEachSecondOnceAndAnswersTheWindowsThatItMissed(t *testin
 	w := newHarness(t, options{history: 100_000})
 	var records []*record
 	for i := range 2 * backfill.MinSharedScan {
-		records = append(records, w.addQuery(view.Query{Area: w.randomArea(), Window: 1 + i, Epsilon: 0.05}))
+		records = append(records, w.addQuery(view.Query{Spec: view.Spec{Area: w.randomArea(), Window: 1 + i, Epsilon: 0.05}}))
 	}
 	w.run(40)
 	w.kill("a")
@@ -367,13 +367,13 @@ func TestARestartFetchesEachSecondOnceAndAnswersTheWindowsThatItMissed(t *testin
 
 func TestANewQueryIsAnsweredWhileOthersKeepComing(t *testing.T) {
 	w := newHarness(t, options{history: 100_000})
-	w.addQuery(view.Query{Area: everywhere})
+	w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
 	w.run(200)
 	w.jitter = 10 * time.Millisecond
 	var records []*record
 	for range 50 {
 		for range backfill.MinSharedScan {
-			records = append(records, w.addQuery(view.Query{Area: w.randomArea(), Window: 200, Epsilon: 0.05}))
+			records = append(records, w.addQuery(view.Query{Spec: view.Spec{Area: w.randomArea(), Window: 200, Epsilon: 0.05}}))
 		}
 		w.run(0.04)
 	}
@@ -384,7 +384,7 @@ func TestANewQueryIsAnsweredWhileOthersKeepComing(t *testing.T) {
 
 func TestQueriesThatJoinTheScanOfALongWindowDoNotHoldUpEachOther(t *testing.T) {
 	w := newHarness(t, options{history: 100_000})
-	w.addQuery(view.Query{Area: everywhere})
+	w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
 	w.run(1500)
 	w.jitter = 10 * time.Millisecond
 	addMany := func(q view.Query) (added []*record) {
@@ -394,16 +394,16 @@ func TestQueriesThatJoinTheScanOfALongWindowDoNotHoldUpEachOther(t *testing.T) {
 		}
 		return added
 	}
-	addMany(view.Query{Window: 1500})
+	addMany(view.Query{Spec: view.Spec{Window: 1500}})
 	w.run(0.3)
-	questions := addMany(view.Query{Window: 60, Once: true, FirstEnd: origin + 1490})
+	questions := addMany(view.Query{FirstEnd: origin + 1490, Spec: view.Spec{Window: 60, Once: true}})
 	w.run(0.5)
 	for _, r := range questions {
 		w.wantComplete(r, 1490, 1490, forever)
 	}
 	var records []*record
 	for range 15 {
-		records = append(records, addMany(view.Query{Window: 200})...)
+		records = append(records, addMany(view.Query{Spec: view.Spec{Window: 200}})...)
 		w.run(0.2)
 	}
 	w.run(3)
@@ -424,12 +424,12 @@ func TestABurstOfQueriesWithManyDifferentWindowsIsAnsweredInTime(t *testing.T) {
 // checkBurstBehindALongWindow adds sets of queries, and gives the i-th of each set a window.
 func checkBurstBehindALongWindow(t *testing.T, windowOf func(i int) int) {
 	w := newHarness(t, options{history: 100_000})
-	w.addQuery(view.Query{Area: everywhere})
+	w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
 	w.run(1500)
 	w.jitter = 10 * time.Millisecond
 	addMany := func(windowOf func(int) int) (added []*record) {
 		for i := range backfill.MinSharedScan {
-			added = append(added, w.addQuery(view.Query{Area: w.randomArea(), Window: windowOf(i), Epsilon: 0.05}))
+			added = append(added, w.addQuery(view.Query{Spec: view.Spec{Area: w.randomArea(), Window: windowOf(i), Epsilon: 0.05}}))
 		}
 		return added
 	}
@@ -449,7 +449,7 @@ func checkBurstBehindALongWindow(t *testing.T, windowOf func(i int) int) {
 func TestAPausedMergerCatchesUpWithoutCallingAnythingIncomplete(t *testing.T) {
 	for _, pause := range []int{2, 20, 300} {
 		w := newHarness(t, options{history: 100_000})
-		r := w.addQuery(view.Query{Area: everywhere, Window: 30})
+		r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 30}})
 		w.run(10)
 		w.hosts["a"].pause(time.Duration(pause) * time.Second)
 		w.run(float64(pause) + 11)
@@ -460,7 +460,7 @@ func TestAPausedMergerCatchesUpWithoutCallingAnythingIncomplete(t *testing.T) {
 
 func TestAStationThatForgetsItsSubscribersIsSubscribedToAgain(t *testing.T) {
 	w := newHarness(t, options{})
-	r := w.addQuery(view.Query{Area: southWest})
+	r := w.addQuery(view.Query{Spec: view.Spec{Area: southWest}})
 	w.run(3)
 	w.restartStation(0)
 	w.run(7)
@@ -506,7 +506,7 @@ func TestCellSpeedsHaveOnlyTheSharesOfACellsHomeAndTheSlotsThatItHasTransferred(
 func TestOnlyAGroupsOwnStationsCanSayThatItsLinkIsFull(t *testing.T) {
 	for station, believed := range map[string]bool{"station-0": true, "station-1": false} {
 		w := newHarness(t, options{})
-		w.addQuery(view.Query{Area: southWest})
+		w.addQuery(view.Query{Spec: view.Spec{Area: southWest}})
 		w.run(10)
 		a, now := w.hosts["a"].merger, w.hosts["a"].clock()
 		before := a.linkLoad(now).Bytes

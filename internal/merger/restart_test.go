@@ -28,7 +28,7 @@ func TestARestartPromptlyAnswersEveryWindowWhosePatienceHasNotEnded(t *testing.T
 			var records []*record
 			for _, patience := range []int64{5, 70, 240, 3600} {
 				for _, shape := range [][2]int{{1, 1}, {30, 7}, {2, 45}} {
-					records = append(records, w.addQuery(view.Query{Area: southWest, Window: shape[0], Refresh: shape[1], Patience: 1000 * patience}))
+					records = append(records, w.addQuery(view.Query{Spec: view.Spec{Area: southWest, Window: shape[0], Refresh: shape[1], Patience: 1000 * patience}}))
 				}
 			}
 			w.run(20)
@@ -47,7 +47,7 @@ func TestARestartedTerritoryStillSendsThePanesThatAPatientOwnerWaitsFor(t *testi
 		w := newHarness(t, options{history: 100_000})
 		w.start("b")
 		w.putLayout(1, []string{"a"}, []string{"b"})
-		r := w.addQuery(view.Query{Area: everywhere, Patience: 240_000})
+		r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Patience: 240_000}})
 		w.run(20)
 		back := w.outage(name, 75)
 		w.run(5)
@@ -57,7 +57,7 @@ func TestARestartedTerritoryStillSendsThePanesThatAPatientOwnerWaitsFor(t *testi
 
 func TestAfterARestartWindowsThatHaveExpiredHoldUpNoLaterOnes(t *testing.T) {
 	w := newHarness(t, options{retention: 60, history: 100_000})
-	r := w.addQuery(view.Query{Area: southWest, Window: 30, Patience: 240_000})
+	r := w.addQuery(view.Query{Spec: view.Spec{Area: southWest, Window: 30, Patience: 240_000}})
 	w.run(100)
 	back := w.outage("a", 10)
 	w.run(15)
@@ -66,7 +66,7 @@ func TestAfterARestartWindowsThatHaveExpiredHoldUpNoLaterOnes(t *testing.T) {
 
 func TestARestartDoesNotResetALongPatience(t *testing.T) {
 	w := newHarness(t, options{history: 100_000})
-	r := w.addQuery(view.Query{Area: southWest, Patience: 40_000})
+	r := w.addQuery(view.Query{Spec: view.Spec{Area: southWest, Patience: 40_000}})
 	w.run(10)
 	w.silent[0] = true
 	w.outage("a", 38)
@@ -79,7 +79,7 @@ func TestARestartDoesNotResetALongPatience(t *testing.T) {
 // Stations that restart deliver the frames of their outage first, so the merger's estimate of the time begins behind and then races ahead.
 func TestTheFramesOfAnOutageDoNotCutShortTheWaitAfterARestart(t *testing.T) {
 	w := newHarness(t, options{history: 100_000})
-	r := w.addQuery(view.Query{Area: southWest})
+	r := w.addQuery(view.Query{Spec: view.Spec{Area: southWest}})
 	w.kill("a")
 	w.run(30)
 	for _, s := range w.view.City.Stations {
@@ -103,7 +103,7 @@ func TestTheFramesOfAnOutageDoNotCutShortTheWaitAfterARestart(t *testing.T) {
 func TestAQuestionThatIsAnsweredButNotDeletedDoesNotKeepARestartedMergerCatchingUp(t *testing.T) {
 	w := newHarness(t, options{})
 	w.run(10)
-	w.addQuery(view.Query{Area: everywhere, Window: 5, Once: true, FirstEnd: origin + 8})
+	w.addQuery(view.Query{FirstEnd: origin + 8, Spec: view.Spec{Area: everywhere, Window: 5, Once: true}})
 	w.run(2)
 	w.outage("a", 1)
 	w.run(5)
@@ -114,12 +114,12 @@ func TestAQuestionThatIsAnsweredButNotDeletedDoesNotKeepARestartedMergerCatching
 
 func TestSecondsThatTurnOutToBeVoidAreNoLongerCounted(t *testing.T) {
 	w := newHarness(t, options{history: 100_000})
-	standing := w.addQuery(view.Query{Area: everywhere, Window: 20, Patience: 1000})
+	standing := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 20, Patience: 1000}})
 	w.run(20)
 	g := w.view.Groups[0]
 	g.Void = []view.Span{{From: origin + 12, Through: origin + 15}}
 	w.change(&view.Update{Groups: view.Changes[city.StationID, view.Group]{Put: map[city.StationID]view.Group{0: g}}})
-	question := w.addQuery(view.Query{Area: everywhere, Once: true, FirstEnd: origin + 16, Patience: 1000})
+	question := w.addQuery(view.Query{FirstEnd: origin + 16, Spec: view.Spec{Area: everywhere, Once: true, Patience: 1000}})
 	w.run(25)
 	for r, end := range map[*record]reading.Second{standing: origin + 25, question: origin + 16} {
 		if h := r.best(end); h == nil || h.Status != answer.Incomplete {

@@ -19,9 +19,9 @@ func (w *harness) precomputes() (built, wasted float64) {
 func TestPanesAreBuiltFromSpeculativeFramesAlsoForAQueryThatComesAfterThem(t *testing.T) {
 	w := newHarness(t, options{})
 	w.speculating = true
-	early := w.addQuery(view.Query{Area: everywhere, Epsilon: 0.05})
+	early := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Epsilon: 0.05}})
 	w.run(6.4)
-	late := w.addQuery(view.Query{Area: southWest, FirstEnd: origin + 6})
+	late := w.addQuery(view.Query{FirstEnd: origin + 6, Spec: view.Spec{Area: southWest}})
 	w.run(5)
 	w.wantComplete(early, 0, 10, normal)
 	w.wantComplete(late, 6, 10, normal)
@@ -34,7 +34,7 @@ func TestALateConfirmationDelaysOnlyWhatNeedsItAndWastesNoPrecompute(t *testing.
 	w := newHarness(t, options{})
 	w.speculating = true
 	w.lag[0] = 80 * time.Millisecond
-	near, far := w.addQuery(view.Query{Area: everywhere, Epsilon: 0.05}), w.addQuery(view.Query{Area: northEast})
+	near, far := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Epsilon: 0.05}}), w.addQuery(view.Query{Spec: view.Spec{Area: northEast}})
 	w.run(10)
 	w.wantComplete(far, 3, 9, 525*time.Millisecond)
 	w.wantComplete(near, 3, 9, prompt)
@@ -47,7 +47,7 @@ func TestASpeculativeFrameThatIsNotConfirmedIsNotCounted(t *testing.T) {
 	w := newHarness(t, options{})
 	w.speculating = true
 	w.misspeculation = 0.5
-	r := w.addQuery(view.Query{Area: everywhere})
+	r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
 	w.run(30)
 	w.wantComplete(r, 0, 29, normal)
 	if built, wasted := w.precomputes(); wasted == 0 || wasted == built {
@@ -63,7 +63,7 @@ func TestASingleQuerysOldSecondsComeAsPanesAlsoFromTransferDestinations(t *testi
 	w.transfers[hotCell] = frame.Transfer{Cell: hotCell, Slots: 0xffff_ffff, To: 7}
 	w.run(140.2)
 	w.fetchedFrames = 0
-	r := w.addQuery(view.Query{Area: rectangle(1.5, 0, 5, 5), Window: 180, Epsilon: 0.02, Filter: reading.Filter{MinSpeed: 300}})
+	r := w.addQuery(view.Query{Spec: view.Spec{Area: rectangle(1.5, 0, 5, 5), Window: 180, Epsilon: 0.02, Filter: reading.Filter{MinSpeed: 300}}})
 	w.run(4)
 	w.wantComplete(r, 0, 203, 2*time.Second)
 	if w.pushdowns < 300 || w.fetchedFrames > stationCount {

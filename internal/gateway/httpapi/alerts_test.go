@@ -65,7 +65,7 @@ func TestAGatewayThatStartsLaterResolvesAnAlertUnderTheSameID(t *testing.T) {
 
 func TestWindowsThatAQueryDidNotHaveCountTowardsNoHoldTime(t *testing.T) {
 	rule := alert.Rule{Rule: api.Rule{Quantile: 0.5, BelowMPS: new(5.0), HoldS: 10}}
-	q := &gateway.Query{Query: view.Query{Quantiles: []float64{0.5}, Refresh: 1}}
+	q := &gateway.Query{Query: view.Query{Spec: view.Spec{Quantiles: []float64{0.5}, Refresh: 1}}}
 	breach := func(end reading.Second) gateway.Event {
 		return gateway.Event{Query: q, Answer: answer.Answer{End: testStart + end, Observed: 1, Values: []answer.Value{{}}}}
 	}

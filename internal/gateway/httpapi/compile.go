@@ -80,9 +80,8 @@ func compile(id string, q api.Query, areaField string, c *city.City) (view.Query
 		return view.Query{}, err
 	}
 	compiled := view.Query{
-		ID: id, Name: q.Name, Area: shape, Quantiles: q.Quantiles, Window: q.WindowS, Refresh: q.RefreshS, Epsilon: q.Epsilon,
-		Patience: int64(math.Round(*q.PatienceS * 1000)), Filter: reading.Filter{MinSpeed: minSpeedOf(q.MinSpeedMPS)}, MinCount: q.MinCount, Request: request,
-		NoHistory: q.History != nil,
+		ID: id, Name: q.Name, Request: request,
+		Spec: view.Spec{Area: shape, Quantiles: q.Quantiles, Window: q.WindowS, Refresh: q.RefreshS, Epsilon: q.Epsilon, Patience: int64(math.Round(*q.PatienceS * 1000)), Filter: reading.Filter{MinSpeed: minSpeedOf(q.MinSpeedMPS)}, MinCount: q.MinCount, NoHistory: q.History != nil},
 	}
 	if err := compileMeasures(&compiled, q.Measures, lines, cover); err != nil {
 		return view.Query{}, err

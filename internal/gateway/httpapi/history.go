@@ -305,7 +305,8 @@ func (h *historyHandlers) find(ctx context.Context, r *api.HistoryRequest, field
 		return nil, err
 	}
 	q := gateway.Query{Digest: d.Digest, BBox: d.BBox, Query: view.Query{
-		ID: d.ID, Key: d.Generation, Changed: &view.Change{FirstKey: d.FirstGeneration}, Quantiles: d.Quantiles, Epsilon: d.Epsilon, MinCount: d.MinCount,
+		ID: d.ID, Key: d.Generation, Changed: &view.Change{FirstKey: d.FirstGeneration},
+		Spec: view.Spec{Quantiles: d.Quantiles, Epsilon: d.Epsilon, MinCount: d.MinCount},
 	}}
 	q.Thresholds, err = speedsOf(fields.thresholds, d.ThresholdsMPS)
 	return []gateway.Query{q}, err

@@ -122,7 +122,7 @@ func TestAnswers(t *testing.T) {
 }
 
 func TestOrdersAndPackedFrames(t *testing.T) {
-	corner := view.Query{Key: 5, Epsilon: 0.1, Area: [][][]grid.Point{{{{X: 0, Y: 0}, {X: 20000, Y: 0}, {X: 0, Y: 20000}}}}}
+	corner := view.Query{Key: 5, Spec: view.Spec{Epsilon: 0.1, Area: [][][]grid.Point{{{{X: 0, Y: 0}, {X: 20000, Y: 0}, {X: 0, Y: 20000}}}}}}
 	order := form.Order{Demand: form.Demand{Keys: []uint64{5}, Strictest: 0.2}}
 	order.Define(&sampleCity.Grid, &corner)
 	pack := func(orders []byte, f view.Form) ([]byte, error) {

@@ -12,7 +12,7 @@ import (
 
 func TestAFileOfHistory(t *testing.T) {
 	const name = "cluster/day=2027-01-01/s00000-00600_g7-7_0123456789abcdef.parquet"
-	q := &view.Query{ID: "harbor", Key: 7, Epsilon: 0.01, Quantiles: []float64{0, 0.5, 1}}
+	q := &view.Query{ID: "harbor", Key: 7, Spec: view.Spec{Epsilon: 0.01, Quantiles: []float64{0, 0.5, 1}}}
 	written := &memfiles.Store{}
 	must(0, (&history.History{Store: written, Cluster: "cluster"}).Write(t.Context(), []history.Bin{
 		must(history.Imported(q, &api.ImportedBin{StartMS: second.Millis(), SpeedsCMPS: []uint16{0, 800, 1388}, Counts: []uint32{100, 200, 300}}, 300, 1)),

@@ -91,8 +91,8 @@ func (c *cluster) createAs(id string, asked api.Query, end reading.Second) *quer
 	request := fmt.Append(nil, len(c.queries))
 	minSpeed, _ := reading.SpeedOf(asked.MinSpeedMPS)
 	q := &query{asked: asked, row: view.Query{
-		ID: id, Quantiles: asked.Quantiles, Window: asked.WindowS, Refresh: asked.RefreshS, Epsilon: asked.Epsilon,
-		Patience: int64(*asked.PatienceS * 1000), Filter: reading.Filter{MinSpeed: minSpeed}, MinCount: asked.MinCount, Once: end != 0, FirstEnd: end, Request: request,
+		ID: id, FirstEnd: end, Request: request,
+		Spec: view.Spec{Quantiles: asked.Quantiles, Window: asked.WindowS, Refresh: asked.RefreshS, Epsilon: asked.Epsilon, Patience: int64(*asked.PatienceS * 1000), Filter: reading.Filter{MinSpeed: minSpeed}, MinCount: asked.MinCount, Once: end != 0},
 	}}
 	compileAreaAndMeasures(&q.row, asked)
 	c.queries = append(c.queries, q)

@@ -185,7 +185,7 @@ func (in *Increment) useReduced(clocks timebox.Clocks, workers int) {
 		var panes []sketch.Pane
 		for home, needsAll := range q.Homes(territory) {
 			for _, part := range byHome[home] {
-				p, ok := part.Use(q.Key, q.Epsilon, needsAll)
+				p, ok := part.Use(q.Key, q.PaneEpsilon, needsAll)
 				if !ok {
 					r.Unusable = true
 					return
@@ -200,7 +200,7 @@ func (in *Increment) useReduced(clocks timebox.Clocks, workers int) {
 				stopwatches[chunk] = clocks.Stopwatch()
 			}
 			began := stopwatches[chunk].Now()
-			r.Sketched = sketch.Merge(q.Epsilon, panes...)
+			r.Sketched = sketch.Merge(q.PaneEpsilon, panes...)
 			r.Took += stopwatches[chunk].Now() - began
 		}
 	})

@@ -91,7 +91,7 @@ func (in *Incoming) applyRange(q *query.State, r wire.PaneRange) error {
 			return err
 		}
 		encoded = rest
-		if !pane.Within(q.Epsilon) {
+		if !pane.Within(q.PaneEpsilon) {
 			return errors.New("a pane exceeds its query's error bound")
 		}
 		if q.Needs(s) && !part.Coverage.At(s).Complete() && !in.disputed(s) {

@@ -52,7 +52,7 @@ func (b *Book) index(q *query.State) {
 			b.homes[home] = n
 		}
 		if needsAll {
-			n.bounds[q.Epsilon]++
+			n.bounds[q.PaneEpsilon]++
 		} else {
 			i, _ := slices.BinarySearchFunc(n.partial, q, query.ByKey)
 			n.partial = slices.Insert(n.partial, i, q)
@@ -71,8 +71,8 @@ func (b *Book) Remove(q *query.State) {
 	for home, needsAll := range q.Homes(b.territory) {
 		if n := b.homes[home]; !needsAll {
 			n.partial = slices.DeleteFunc(n.partial, func(other *query.State) bool { return other == q })
-		} else if n.bounds[q.Epsilon]--; n.bounds[q.Epsilon] == 0 {
-			delete(n.bounds, q.Epsilon)
+		} else if n.bounds[q.PaneEpsilon]--; n.bounds[q.PaneEpsilon] == 0 {
+			delete(n.bounds, q.PaneEpsilon)
 		}
 	}
 }
@@ -107,7 +107,7 @@ func (b *Book) Entries(home city.StationID) int {
 	n := b.needsOf(home)
 	entries := min(1/(2*n.strictest()), most)
 	for _, q := range n.partial {
-		entries += min(1/(2*q.Epsilon), most)
+		entries += min(1/(2*q.PaneEpsilon), most)
 	}
 	return int(entries)
 }
@@ -119,7 +119,7 @@ func (b *Book) Accepts(p *form.Part) bool {
 		return false
 	}
 	return !slices.ContainsFunc(n.partial, func(q *query.State) bool {
-		_, ok := p.Use(q.Key, q.Epsilon, false)
+		_, ok := p.Use(q.Key, q.PaneEpsilon, false)
 		return !ok
 	})
 }
@@ -131,7 +131,7 @@ func (b *Book) order(home city.StationID, unknown func(key uint64) bool) form.Or
 	o.Strictest = n.strictest()
 	for _, q := range n.partial {
 		if o.Keys = append(o.Keys, q.Key); unknown(q.Key) {
-			o.Define(&b.city.Grid, &q.Query)
+			o.Define(&b.city.Grid, q.ForPanes())
 		}
 	}
 	return o

@@ -155,7 +155,7 @@ func (t *Table) Reset(q *State, cluster *view.Cluster, newest reading.Second) *S
 func (q *State) blank() *State {
 	fresh := &State{
 		Query: q.Query, Compiled: q.Compiled, Footprint: q.Footprint, Owner: q.Owner, Owned: q.Owned,
-		Admitted: q.Admitted, Account: q.Account, Remake: q.Remake, bound: q.bound,
+		Admitted: q.Admitted, Account: q.Account, Remake: q.Remake, PaneEpsilon: q.PaneEpsilon,
 	}
 	for i := range q.Parts {
 		fresh.Parts = append(fresh.Parts, Part{Territory: q.Parts[i].Territory, all: q.Parts[i].all})

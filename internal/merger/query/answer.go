@@ -31,7 +31,7 @@ func (q *State) Answer(a *answer.Answer) {
 
 func (q *State) answerComplete(a *answer.Answer) {
 	a.Observed = max(0, 1-q.unobserved(q.Start(), q.end)/float64(q.Window))
-	q.sum.Answer(&q.Query, a)
+	q.sum.Answer(&q.Spec, a)
 }
 
 // unobserved returns for how many of some complete seconds readings could not be saved. Each counts by its part of the area.

@@ -88,7 +88,7 @@ func (q *State) appendPanes(panes []sketch.Pane, from, to reading.Second) []sket
 }
 
 func (q *State) bin(start reading.Second, panes []sketch.Pane, unobserved float64) Bin {
-	return Bin{Query: q.historyID(), Key: q.FirstKey(), Start: start, Panes: panes, Observed: max(0, 1-unobserved), Bound: q.bound}
+	return Bin{Query: q.historyID(), Key: q.FirstKey(), Start: start, Panes: panes, Observed: max(0, 1-unobserved), Bound: q.Epsilon}
 }
 
 // TakeBins returns the bins that have become complete. It must be called once a second, with the newest sealed one.

@@ -23,7 +23,7 @@ func TestQueriesWithOneSubjectKeepEachPaneOnce(t *testing.T) {
 	all := subjects{}
 	var states []*State
 	for n := range queries {
-		q := &State{Query: view.Query{Window: seconds + n, Refresh: 1}, Compiled: &pane.Query{Cover: &area.Cover{}}, Parts: make([]Part, 1), end: seconds}
+		q := &State{Query: view.Query{Spec: view.Spec{Window: seconds + n, Refresh: 1}}, Compiled: &pane.Query{Cover: &area.Cover{}}, Parts: make([]Part, 1), end: seconds}
 		q.kept, q.summed = q.Start(), q.Start()
 		all.add(q)
 		for s := range reading.Second(seconds) {

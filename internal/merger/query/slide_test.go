@@ -10,7 +10,7 @@ import (
 func TestAWindowThatMovesFarAtATimeIsSummedAFewSecondsAtATime(t *testing.T) {
 	one := paneOf(1)
 	for _, refresh := range []int{1, 30, 200, 500} {
-		q := &State{Query: view.Query{Window: 200, Refresh: refresh, FirstEnd: 1000}, Owned: true, Parts: make([]Part, 1), pool: &panePool{panes: map[sketch.Pane]pooled{}}}
+		q := &State{Query: view.Query{FirstEnd: 1000, Spec: view.Spec{Window: 200, Refresh: refresh}}, Owned: true, Parts: make([]Part, 1), pool: &panePool{panes: map[sketch.Pane]pooled{}}}
 		q.begin(&view.Cluster{}, 0)
 		for s := q.Start(); s < 2000; s++ {
 			before, held := q.sum.Totals().Count, q.pool.held

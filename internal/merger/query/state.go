@@ -22,16 +22,17 @@ import (
 // territories, and answers. Any other keeps only its own panes, in case the owner asks for them again.
 type State struct {
 	view.Query
-	Compiled  *pane.Query
-	Footprint coverage.Footprint // in this territory
-	Owner     int                // the territory that answers
-	Owned     bool               // the owner is this territory
-	Admitted  int64              // when it entered the Table, in milliseconds of cluster time
-	Parts     []Part             // this territory's first
-	Account   Account
-	Remake    *Remake // nil for a query from the view
-	Behind    bool    // it has more windows due than are answered at a time, and is in the list of such queries
-	Outgrown  bool    // it was finished for lack of memory, and must be Reset
+	PaneEpsilon float64 // the part of its bound that its panes may spend
+	Compiled    *pane.Query
+	Footprint   coverage.Footprint // in this territory
+	Owner       int                // the territory that answers
+	Owned       bool               // the owner is this territory
+	Admitted    int64              // when it entered the Table, in milliseconds of cluster time
+	Parts       []Part             // this territory's first
+	Account     Account
+	Remake      *Remake // nil for a query from the view
+	Behind      bool    // it has more windows due than are answered at a time, and is in the list of such queries
+	Outgrown    bool    // it was finished for lack of memory, and must be Reset
 
 	end     reading.Second // of the oldest window that is not answered yet
 	lostEnd reading.Second // the seconds before it are missing for good
@@ -43,8 +44,7 @@ type State struct {
 	sum          sketch.Window
 	kept, summed reading.Second
 
-	bound float64 // the query's own, of which Epsilon is the part that its panes may spend
-	bins  binning
+	bins binning
 
 	pool *panePool // nil unless another query has had the same subject
 }
@@ -67,11 +67,11 @@ func (p *Part) markUnobserved(from, to reading.Second, weight float64) {
 
 // compile returns nil if the territory neither owns the query nor is touched by it.
 func compile(l *layout.Layout, territory int, tiles *pane.Territory, row view.Query) *State {
-	bound := row.Epsilon
+	q := &State{Query: row, PaneEpsilon: row.Epsilon}
 	if row.KeepsHistory() {
-		row.Epsilon *= paneShare
+		q.PaneEpsilon *= paneShare
 	}
-	q := &State{Query: row, Compiled: pane.Compile(&l.City.Grid, &row, tiles), bound: bound}
+	q.Compiled = pane.Compile(&l.City.Grid, q.ForPanes(), tiles)
 	touched, owner := l.Assign(&row, q.Compiled.Cover)
 	q.Owner = owner
 	q.Owned = owner == territory
@@ -89,6 +89,13 @@ func compile(l *layout.Layout, territory int, tiles *pane.Territory, row view.Qu
 		}
 	}
 	return q
+}
+
+// ForPanes returns the query as those who build its panes need it, with their part of the bound.
+func (q *State) ForPanes() *view.Query {
+	row := q.Query
+	row.Epsilon = q.PaneEpsilon
+	return &row
 }
 
 // begin chooses the first window to answer. Seconds before the cluster's first are complete and unobserved,
@@ -173,7 +180,7 @@ func (q *State) Add(p *Part, s reading.Second, more ...sketch.Pane) {
 		case sum.Size() == 0:
 			sum, changed = pane, true
 		default:
-			sum, changed = sketch.Merge(q.Epsilon, sum, pane), true
+			sum, changed = sketch.Merge(q.PaneEpsilon, sum, pane), true
 		}
 	}
 	if changed {

@@ -50,7 +50,7 @@ func TestWithoutALeaderACallIsUnavailable(t *testing.T) {
 func TestManyQueriesGoInSeveralRequestsAndKeepTheirOrder(t *testing.T) {
 	queries := make([]view.Query, 100)
 	for i := range queries {
-		queries[i] = view.Query{Window: i, Request: make([]byte, 50_000)}
+		queries[i] = view.Query{Request: make([]byte, 50_000), Spec: view.Spec{Window: i}}
 	}
 	c := NewClient(leader(t, func(r *Request) (reply Reply) {
 		for _, q := range r.PutQueries {

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/gridline/gridline/internal/model/city"
-	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
@@ -65,125 +64,6 @@ func (l Layout) Has(merger string) bool {
 type Territory struct {
 	Homes   []city.StationID
 	Mergers []string
-}
-
-// A Query is a standing query, or with Once a one-off question. It never changes: a query that is changed, or made again
-// under the same id, is a new one with a new Key. The API calls the key its generation.
-type Query struct {
-	ID  string
-	Key uint64 // unique for all time
-
-	// Parts, then rings (the outline first, holes after), then vertices, without the closing one.
-	// A point is in the area when it is in any part.
-	Area      [][][]grid.Point
-	Quantiles []float64
-	Window    int // seconds
-	Refresh   int // seconds
-	Epsilon   float64
-	Patience  int64  // milliseconds after a window's end, or after Created if that is later
-	MinCount  uint64 // an answer over fewer readings is withheld
-	reading.Filter
-
-	// Course is the centre lines of a corridor, if a reading is counted only when it heads along the nearest segment, or
-	// against it. Where all segments ask for the same headings, those are in the Filter instead.
-	Course  [][]grid.Point `cbor:",omitempty"`
-	Against bool           `cbor:",omitempty"`
-
-	Thresholds []reading.Speed `cbor:",omitempty"` // answers give the fraction of the readings above each of these
-
-	Created  int64          // Unix milliseconds
-	FirstEnd reading.Second // the end of its first window
-	Once     bool           // the first window is the only one, and may lie in the past
-	// Confirmed says that the stations' clocks backed Created. Version 0.3.0 could date a query by the centre's alone.
-	Confirmed bool `cbor:",omitempty"`
-
-	NoHistory bool    `cbor:",omitempty"`
-	Changed   *Change `cbor:",omitempty"` // nil unless it has taken the place of a query with the same area and filter
-
-	Owner string `cbor:",omitempty"` // the name of the token that made it; empty for the root
-	Cost  int    `cbor:",omitempty"` // what it counts against that token's limit
-
-	Memory int `cbor:",omitempty"` // the estimated bytes that it takes at a merger, used until a merger has measured them
-	Kept   int `cbor:",omitempty"` // the bytes that it takes at each gateway, with its answers
-
-	Name    string `cbor:",omitempty"` // for people; sent to gateways only
-	Request []byte `cbor:",omitempty"` // the body that made it, in canonical JSON; sent to gateways only
-}
-
-// A Change links a query to those that it continues, whose history it keeps.
-type Change struct {
-	Replaces     uint64 // the key of the query just before
-	FirstKey     uint64 // the key of the original query
-	FirstCreated int64  // and when that was registered
-
-	// Earlier is what the query was before, oldest first. Gateways need it to say which windows a subscriber has missed.
-	Earlier []Generation `cbor:",omitempty"`
-}
-
-// A Generation is the windows that a query had until it was changed.
-type Generation struct {
-	Key             uint64
-	Window, Refresh int
-	FirstEnd        reading.Second
-	Until           reading.Second // windows that end later belong to the next generation
-}
-
-// maxGenerations bounds Change.Earlier. The oldest that is kept also stands for all before it.
-const maxGenerations = 8
-
-// standFor gives a generation the ends of an older one too. Every end is a multiple of its refresh.
-func (g *Generation) standFor(older Generation) {
-	g.FirstEnd = min(g.FirstEnd, older.FirstEnd)
-	for other := older.Refresh; other != 0; { // their greatest common divisor
-		g.Refresh, other = other, g.Refresh%other
-	}
-}
-
-// Earlier returns what the query was before its changes, oldest first.
-// Version 0.3.0 did not record that. For its changes, one generation stands for every window that there may have been.
-func (q *Query) Earlier() []Generation {
-	switch {
-	case q.Changed == nil:
-		return nil
-	case len(q.Changed.Earlier) > 0:
-		return q.Changed.Earlier
-	}
-	first, until := reading.SecondOf(q.Changed.FirstCreated), min(reading.SecondOf(q.Created), q.FirstEnd-1)
-	return []Generation{{Key: q.Changed.Replaces, Window: q.Window, Refresh: 1, FirstEnd: first, Until: until}}
-}
-
-// ChangeAt returns the link to q for a query that has the windows which end after until.
-func (q *Query) ChangeAt(until reading.Second) *Change {
-	earlier := append(slices.Clone(q.Earlier()), Generation{Key: q.Key, Window: q.Window, Refresh: q.Refresh, FirstEnd: q.FirstEnd, Until: until})
-	if len(earlier) > maxGenerations {
-		earlier[1].standFor(earlier[0])
-		earlier = earlier[1:]
-	}
-	return &Change{Replaces: q.Key, FirstKey: q.FirstKey(), FirstCreated: q.FirstCreated(), Earlier: earlier}
-}
-
-// KeepsHistory reports whether the query's readings are summed in bins.
-func (q *Query) KeepsHistory() bool { return !q.Once && !q.NoHistory }
-
-// FirstKey is the key that the query had before any change. Its bins are kept under it.
-func (q *Query) FirstKey() uint64 {
-	if q.Changed != nil {
-		return q.Changed.FirstKey
-	}
-	return q.Key
-}
-
-// FirstCreated is when the query was registered, before any change. If that was dated ahead of a change, the change's date counts.
-func (q *Query) FirstCreated() int64 {
-	if q.Changed != nil {
-		return min(q.Changed.FirstCreated, q.Created)
-	}
-	return q.Created
-}
-
-// FirstBin is the start of the query's first bin of history, in a city whose bins have a given length.
-func (q *Query) FirstBin(length reading.Second) reading.Second {
-	return (reading.SecondOf(q.FirstCreated())/length + 1) * length
 }
 
 // A CellPlan is what the planner wants for a cell that is split among groups.

@@ -89,7 +89,7 @@ func (n *diskNode) putQueries(first, count int) {
 		for j := range ring {
 			ring[j] = grid.Point{X: 1 << 28, Y: 1 << 29}
 		}
-		u.Queries.Put[fmt.Sprint(i)] = view.Query{ID: fmt.Sprint(i), Key: uint64(u.Revision), Area: [][][]grid.Point{{ring}}}
+		u.Queries.Put[fmt.Sprint(i)] = view.Query{ID: fmt.Sprint(i), Key: uint64(u.Revision), Spec: view.Spec{Area: [][][]grid.Point{{ring}}}}
 	}
 	n.apply(u)
 }

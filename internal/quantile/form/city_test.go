@@ -34,7 +34,7 @@ func newTown(stations, rate, queries int, mix traffic.Mix) *town {
 	t := &town{Model: traffic.New(must(city.New(traffic.NewCity(stations, 1))), rate, 1)}
 	for n := range queries {
 		q := t.Query(n, mix)
-		t.add(view.Query{Area: q.Area, Epsilon: q.Epsilon})
+		t.add(view.Query{Spec: view.Spec{Area: q.Area, Epsilon: q.Epsilon}})
 	}
 	return t
 }
@@ -120,7 +120,7 @@ func BenchmarkCity(b *testing.B) {
 			t := newTown(400, load.rate, load.queries, load.mix)
 			for n := range int(200 * load.crowd) {
 				q := t.StadiumQuery(n, load.mix)
-				t.add(view.Query{Area: q.Area, Epsilon: q.Epsilon})
+				t.add(view.Query{Spec: view.Spec{Area: q.Area, Epsilon: q.Epsilon}})
 			}
 			frames := t.frames(t.Readings(nil, 1_800_000_000, load.crowd))
 			var packers []*Packer

@@ -62,7 +62,7 @@ func distance(a, b sketch.Pane) uint64 {
 
 func smallTown() *town {
 	t := newTown(6, 60_000, 60, traffic.Mix{})
-	t.add(view.Query{Area: t.queries[3].Area, Epsilon: 0.01, Filter: reading.Filter{MinSpeed: 300}})
+	t.add(view.Query{Spec: view.Spec{Area: t.queries[3].Area, Epsilon: 0.01, Filter: reading.Filter{MinSpeed: 300}}})
 	return t
 }
 
@@ -99,8 +99,8 @@ func TestAQueryThatTheOrderDidNotForeseeIsRefusedUnlessItCanUseTheReadings(t *te
 	packer := town.packer(0)
 	box := town.City.Grid.Box
 	station, _ := grid.PointAt(town.City.Stations[0].Lon, town.City.Stations[0].Lat)
-	town.add(view.Query{Area: [][][]grid.Point{{{box.Min, station, {X: box.Max.X, Y: box.Min.Y}}}}, Epsilon: 0.05})
-	town.add(view.Query{Area: [][][]grid.Point{{{{X: -1e8}, {X: 1e8}, {Y: 8e8}}}}})
+	town.add(view.Query{Spec: view.Spec{Area: [][][]grid.Point{{{box.Min, station, {X: box.Max.X, Y: box.Min.Y}}}}, Epsilon: 0.05}})
+	town.add(view.Query{Spec: view.Spec{Area: [][][]grid.Point{{{{X: -1e8}, {X: 1e8}, {Y: 8e8}}}}}})
 	for form, want := range map[view.Form][]uint64{view.Compact: {11}, view.Panes: {11, 12}} {
 		if unusable := town.check(t, plain, must(Unpack(town.City, packer.Pack(plain, form, 0.5)))); !slices.Equal(unusable, want) {
 			t.Errorf("%v is of no use to %v", form, unusable)
@@ -217,7 +217,7 @@ func TestAnOrderWithTooManyEdgesIsNotKeptAndIsAskedForAgainOnceItFits(t *testing
 	}
 	fair, box := orders[0], town.City.Grid.Bounds(orders[0].Corners.First)
 	huge := Order{Home: fair.Home, Corners: fair.Corners, Demand: Demand{Keys: append(slices.Clone(fair.Keys), 1000)}}
-	huge.Define(&town.City.Grid, &view.Query{Key: 1000, Area: slices.Repeat([][][]grid.Point{{{box.Min, box.Max, {X: box.Min.X, Y: box.Max.Y}}}}, maxCrossings/3)})
+	huge.Define(&town.City.Grid, &view.Query{Key: 1000, Spec: view.Spec{Area: slices.Repeat([][][]grid.Point{{{box.Min, box.Max, {X: box.Min.X, Y: box.Max.Y}}}}, maxCrossings/3)}})
 	bare := fair
 	bare.Queries = nil
 	for _, step := range []struct {

@@ -24,7 +24,7 @@ import (
 // a corridor with a direction: a stretch of street, or a wide zigzag across the streets.
 func measuredQuery(t *testing.T, m *traffic.Model, n int) (api.Query, *view.Query) {
 	q := m.Query(n, traffic.Mix{Window: 1})
-	row := &view.Query{Key: uint64(n), Area: q.Area, Epsilon: []float64{0, 0.01, 0.1}[n%3], Quantiles: []float64{0, 0.5, 0.85, 1}, Thresholds: []reading.Speed{0, 894}}
+	row := &view.Query{Key: uint64(n), Spec: view.Spec{Area: q.Area, Epsilon: []float64{0, 0.01, 0.1}[n%3], Quantiles: []float64{0, 0.5, 0.85, 1}, Thresholds: []reading.Speed{0, 894}}}
 	switch n % 8 {
 	case 0, 4:
 		if q = m.StreetQuery(n/4, traffic.Mix{Window: 1}); n%8 == 4 {
@@ -61,7 +61,7 @@ func answerFrom(q *view.Query, panes ...sketch.Pane) api.Answer {
 	var w sketch.Window
 	w.Add(sketch.Merge(q.Epsilon, panes...))
 	var from answer.Answer
-	w.Answer(q, &from)
+	w.Answer(&q.Spec, &from)
 	a := api.Answer{Status: []string{api.OK, api.Empty}[from.Status], EndMS: 1000, Count: from.Count, Error: from.Error, MeanMPS: from.Mean.MPS()}
 	for i, v := range from.Values {
 		a.Values = append(a.Values, api.Value{Quantile: q.Quantiles[i], SpeedMPS: v.Speed.MPS(), LowMPS: v.Low.MPS(), HighMPS: v.High.MPS()})

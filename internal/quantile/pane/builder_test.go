@@ -49,7 +49,7 @@ func sharesOf(g *grid.Grid, readings []reading.Reading, perCell uint64) []frame.
 func queryOf(m *traffic.Model, n int) *view.Query { return rowOf(m.Query(n, traffic.Mix{}), n) }
 
 func rowOf(q traffic.Query, n int) *view.Query {
-	row := &view.Query{Key: uint64(n), Area: q.Area, Quantiles: q.Quantiles, Window: q.Window, Refresh: q.Refresh, Epsilon: q.Epsilon}
+	row := &view.Query{Key: uint64(n), Spec: view.Spec{Area: q.Area, Quantiles: q.Quantiles, Window: q.Window, Refresh: q.Refresh, Epsilon: q.Epsilon}}
 	if q.Line != nil {
 		row.Course, row.Against = area.Lines{q.Line}, n%2 == 1
 		row.Area, _ = area.Around(row.Course, q.WidthM)

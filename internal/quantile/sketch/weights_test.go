@@ -26,9 +26,9 @@ func weightUpTo(speeds []reading.Speed, weigh func(reading.Speed) int64, limit i
 
 func checkMeanAndShares(t rapid.TB, w *Window, truth []reading.Speed, weigh func(reading.Speed) int64, epsilon float64) {
 	last := len(truth) - 1
-	q := view.Query{Thresholds: []reading.Speed{0, truth[0], truth[last/3], 1388, max(truth[last], 1) - 1, truth[last], reading.MaxSpeed}}
+	q := view.Query{Spec: view.Spec{Thresholds: []reading.Speed{0, truth[0], truth[last/3], 1388, max(truth[last], 1) - 1, truth[last], reading.MaxSpeed}}}
 	var a answer.Answer
-	w.Answer(&q, &a)
+	w.Answer(&q.Spec, &a)
 	total := weightUpTo(truth, weigh, speeds)
 	sum := weightUpTo(truth, func(s reading.Speed) int64 { return weigh(s) * int64(s) }, speeds)
 	if want := (20*sum + total) / (2 * total); int64(a.Mean) != want {
@@ -76,7 +76,7 @@ func TestAWindowWeighedByDistanceKeepsItsBound(t *testing.T) {
 
 func checkByDistance(t rapid.TB, w *Window, truth []reading.Speed, epsilon float64) {
 	var a answer.Answer
-	w.Answer(&view.Query{Quantiles: quantiles}, &a)
+	w.Answer(&view.Spec{Quantiles: quantiles}, &a)
 	total := weightUpTo(truth, distance, speeds)
 	if a.Count != uint64(len(truth)) || (a.Status == answer.Empty) != (total == 0) || a.Error > epsilon {
 		t.Fatalf("%+v for %d readings of weight %d", a, len(truth), total)

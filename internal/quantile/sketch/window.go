@@ -76,7 +76,7 @@ func (w *Window) Totals() Totals { return w.totals }
 
 // Answer gives a the status, count, error, values, mean and shares with which this window, taken as complete, answers a
 // query. It appends to a's slices.
-func (w *Window) Answer(q *view.Query, a *answer.Answer) {
+func (w *Window) Answer(q *view.Spec, a *answer.Answer) {
 	switch t := w.totals; {
 	case t.Count > 0 && t.Count < q.MinCount:
 		a.Status = answer.Withheld

@@ -14,7 +14,7 @@ import (
 
 // pushdownOf returns a fetch of the first minute, for an area in cell 0 that is a row of so many slivers.
 func pushdownOf(c *city.City, slivers int32) *wire.FetchRequest {
-	q := &view.Query{Key: 1, Epsilon: 0.01}
+	q := &view.Query{Key: 1, Spec: view.Spec{Epsilon: 0.01}}
 	for i := range slivers {
 		q.Area = append(q.Area, [][]grid.Point{{{X: i, Y: 1}, {X: i + 1, Y: 1}, {X: 8000 - i, Y: 8000}}})
 	}
