@@ -1,0 +1,150 @@
+package plan
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/city"
+)
+
+// This file chooses the three stations of an epoch, so that no one failure takes two of them.
+
+// Penalties for seating two stations in one group. Each outweighs the sum of those below it.
+const (
+	sharedMachine = 100_000
+	overfull      = 30_000 // of a station with maxSeats, or a zone of one station would be given every group
+	sharedZone    = 10_000
+	withinRadio   = 1000
+	sameDistrict  = 30
+	perSeat       = 6
+)
+
+const (
+	maxSeats = 3 * city.GroupSize
+	// districtWidth is the part of the city's length that one power cut is assumed to cover.
+	districtWidth = 0.25
+	// maxCandidates bounds the stations that are compared for one seat, so that an outage costs time in proportion to its size.
+	maxCandidates = 96
+)
+
+// sharedFate says how likely two stations are to fail together.
+func (s *site) sharedFate(t *site) (cost int) {
+	if s.machine == t.machine {
+		cost += sharedMachine
+	}
+	if s.zone == t.zone {
+		cost += sharedZone
+	}
+	if s.near(t) {
+		cost += withinRadio
+	}
+	if math.Abs(s.along-t.along) < districtWidth {
+		cost += sameDistrict
+	}
+	return cost
+}
+
+// A Seating gives out seats to some stations, and counts them.
+type Seating struct {
+	top       *Topology
+	available []*site // in order of zone, and then along the city
+	seats     map[city.StationID]int
+	turn      int // varies the candidates from one seat to the next
+}
+
+// NewSeating returns a seating of the available stations, given how many seats each has already. It keeps the map.
+func (top *Topology) NewSeating(available []city.StationID, seats map[city.StationID]int) *Seating {
+	s := &Seating{top: top, seats: seats}
+	for _, id := range available {
+		s.available = append(s.available, top.site(id))
+	}
+	slices.SortFunc(s.available, func(a, b *site) int {
+		return cmp.Or(cmp.Compare(a.zone, b.zone), cmp.Compare(a.along, b.along), cmp.Compare(a.id, b.id))
+	})
+	return s
+}
+
+// Fill adds the best available stations to members until they make a group, or none is left.
+func (s *Seating) Fill(members []city.StationID) []city.StationID {
+	members = slices.Clone(members)
+	for len(members) < city.GroupSize {
+		best := s.best(members)
+		if best == nil {
+			break
+		}
+		members = append(members, best.id)
+		s.seats[best.id]++
+	}
+	return members
+}
+
+// best compares stations that are evenly spaced in the list, and so of all zones and all parts of the city.
+func (s *Seating) best(members []city.StationID) (best *site) {
+	step := (len(s.available) + maxCandidates - 1) / maxCandidates
+	least := math.MaxInt
+	s.turn++
+	for i := s.turn % max(step, 1); i < len(s.available); i += step {
+		candidate := s.available[i]
+		if cost := s.cost(candidate, members, s.seats[candidate.id]); cost < least && !slices.Contains(members, candidate.id) {
+			best, least = candidate, cost
+		}
+	}
+	return best
+}
+
+func (s *Seating) cost(candidate *site, members []city.StationID, seats int) int {
+	cost := perSeat * seats
+	if seats >= maxSeats {
+		cost += overfull
+	}
+	for _, id := range members {
+		cost += candidate.sharedFate(s.top.site(id))
+	}
+	return cost
+}
+
+// FirstSeats returns the members of the first groups: one group for each station that is present, of which there must be three,
+// and one for each absent station of the city file, so that its cells are served.
+//
+// Stations that are a third of the list apart share three groups, so that one connection serves all three.
+// They are in different zones unless one has over a third of the stations. Where they are not, a better station takes the seat.
+func (top *Topology) FirstSeats(present []city.StationID) map[city.StationID][]city.StationID {
+	s := top.NewSeating(present, map[city.StationID]int{})
+	third := len(s.available) / city.GroupSize
+	sharing := s.available[:third*city.GroupSize]
+	groups := map[city.StationID][]city.StationID{}
+	for i, own := range sharing {
+		groups[own.id] = []city.StationID{own.id, sharing[(i+third)%len(sharing)].id, sharing[(i+2*third)%len(sharing)].id}
+		s.seats[own.id] = city.GroupSize
+	}
+	for _, own := range s.available[len(sharing):] {
+		s.seats[own.id]++
+		groups[own.id] = s.Fill([]city.StationID{own.id})
+	}
+	for _, own := range sharing {
+		s.separate(groups[own.id])
+	}
+	for _, own := range top.mapped {
+		if groups[own.id] == nil {
+			groups[own.id] = s.Fill(nil)
+		}
+	}
+	return groups
+}
+
+// separate replaces each member but the first if it shares a machine or a zone with another, and some station would not.
+func (s *Seating) separate(members []city.StationID) {
+	for i := len(members) - 1; i > 0; i-- {
+		others := without(members, members[i])
+		shared := s.cost(s.top.site(members[i]), others, 0) / sharedZone
+		if shared == 0 {
+			continue
+		}
+		if best := s.best(others); best != nil && s.cost(best, others, s.seats[best.id])/sharedZone < shared {
+			s.seats[members[i]]--
+			s.seats[best.id]++
+			members[i] = best.id
+		}
+	}
+}

@@ -1,0 +1,95 @@
+package plan
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/view"
+)
+
+// topologyWith returns a city whose stations each have a machine, and the zone that their rank from west to east gives them.
+func topologyWith(t testing.TB, n int, zone func(rank int) int) (*Topology, []city.StationID) {
+	c, ids := testCity(t, n)
+	top := NewTopology(c)
+	slices.SortFunc(ids, func(a, b city.StationID) int { return int(1e9 * (c.Along(a) - c.Along(b))) })
+	for rank, id := range ids {
+		top.UpdateNode(view.Node{Role: view.Station, Station: id, Machine: id.Name(), Zone: fmt.Sprint(zone(rank))})
+	}
+	return top, ids
+}
+
+func mostSeats(groups map[city.StationID][]city.StationID) int {
+	seats := map[city.StationID]int{}
+	for _, members := range groups {
+		for _, id := range members {
+			seats[id]++
+		}
+	}
+	return slices.Max(slices.Collect(maps.Values(seats)))
+}
+
+func TestMembersAreInDifferentZonesWheneverThreeExist(t *testing.T) {
+	for _, n := range []int{3, 4, 5, 6, 7, 8, 9, 10, 23, 24, 25, 36, 400} {
+		for name, zone := range map[string]func(int) int{
+			"three strips":   func(rank int) int { return rank * 3 / n },
+			"five, mingled":  func(rank int) int { return rank % 5 },
+			"one of a half":  func(rank int) int { return []int{0, 1, 2, 0}[rank%4] },
+			"one of a sixth": func(rank int) int { return []int{0, 1, 2, 0, 1, 0}[rank%6] },
+		} {
+			top, ids := topologyWith(t, n, zone)
+			groups := top.FirstSeats(ids)
+			for _, id := range ids {
+				zones := map[string]bool{}
+				for _, member := range groups[id] {
+					zones[top.site(member).zone] = true
+				}
+				if len(zones) != city.GroupSize || groups[id][0] != id {
+					t.Errorf("%d stations, %s: group %d is %v, in the zones %v", n, name, id, groups[id], zones)
+				}
+			}
+		}
+	}
+}
+
+func TestAZoneOfOneStationIsNotGivenEveryGroup(t *testing.T) {
+	top, ids := topologyWith(t, 60, func(rank int) int { return min(rank, 1+rank%2) })
+	if most := mostSeats(top.FirstSeats(ids)); most > maxSeats {
+		t.Errorf("a station has %d seats", most)
+	}
+}
+
+func TestWithoutZonesEveryGroupHasAMemberInEachHalfOfTheCity(t *testing.T) {
+	for _, n := range []int{6, 24, 25, 26, 400} {
+		top, ids := topologyWith(t, n, func(int) int { return 0 })
+		groups := top.FirstSeats(ids)
+		for id, members := range groups {
+			western := len(slices.DeleteFunc(slices.Clone(members), func(m city.StationID) bool { return slices.Index(ids, m) >= n/2 }))
+			if western == 0 || western == city.GroupSize {
+				t.Errorf("%d stations: group %d is %v, of which %d are in the western half", n, id, members, western)
+			}
+		}
+		if most := mostSeats(groups); most > city.GroupSize+1 {
+			t.Errorf("%d stations: one has %d seats", n, most)
+		}
+	}
+}
+
+func TestAbsentStationsOfTheCityFileGetGroups(t *testing.T) {
+	top, ids := topologyWith(t, 9, func(int) int { return 0 })
+	groups := top.FirstSeats(ids[:4])
+	for _, id := range ids {
+		if members := groups[id]; len(members) != city.GroupSize || slices.ContainsFunc(members, func(m city.StationID) bool { return !slices.Contains(ids[:4], m) }) {
+			t.Errorf("group %d is %v", id, members)
+		}
+	}
+}
+
+func BenchmarkFirstSeats(b *testing.B) {
+	top, ids := topologyWith(b, 10_000, func(int) int { return 0 })
+	for b.Loop() {
+		top.FirstSeats(ids)
+	}
+}
