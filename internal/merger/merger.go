@@ -91,6 +91,7 @@ type Merger struct {
 	suspects   map[string]suspicion // by node
 
 	clock       clustertime.Merger
+	seals       seenSeals
 	fetcher     *fetch.Fetcher
 	cache       *framecache.Store
 	recent      framecache.Recent
@@ -125,6 +126,7 @@ func New(env node.Env, c Config) *Merger {
 		env:         env,
 		metrics:     metrics,
 		suspects:    map[string]suspicion{},
+		seals:       newSeenSeals(),
 		rejections:  &rejections{log: c.Log, counter: metrics.rejected},
 		cache:       framecache.NewStore(memory.frames),
 		speculative: speculative.Frames{},
@@ -157,6 +159,7 @@ func (m *Merger) ApplyView(now node.Now, v *view.View, u *view.Update) {
 		m.view = v
 		m.clock.Schedule = v.City.Schedule
 		m.fetcher = fetch.New(m.env, v)
+		m.fetcher.NumberFor(m.config.Run)
 		m.orders = orders.NewSender(m.env, m.bookOf)
 		m.cellSpeeds = cellspeeds.NewServer(m.env, v, m.fetcher, m.cache)
 	}
@@ -174,6 +177,7 @@ func (m *Merger) ApplyView(now node.Now, v *view.View, u *view.Update) {
 		m.fetcher.FollowPlan(now, m.neededGroups())
 		m.nextTick = now.Mono
 	}
+	m.applyEpochs(now, u.Groups.Put)
 }
 
 // applyDisputes forgets all that was counted, if a group's frames of some seconds turn out to lack saved readings. It reports whether it has stopped the engines.
@@ -329,5 +333,6 @@ func (m *Merger) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 	}
 	h.Merger = &wire.MergerLoad{Layouts: layouts, Room: m.room(), Link: m.linkLoad(now)}
 	h.Merger.History = m.reportHistory()
+	h.Merger.Seals = m.reportSeals()
 	m.setGauges(now, layouts)
 }

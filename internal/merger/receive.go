@@ -109,6 +109,7 @@ func (m *Merger) receiveFrames(now node.Now, a *arrival) {
 		for _, f := range a.frames {
 			m.offer(now, &framecache.Frame{Frame: f}, relayed)
 		}
+		m.offerUntaken(now, a, message)
 		m.fetcher.Fetched(now, message)
 	}
 	if relayed {
@@ -185,6 +186,7 @@ func (m *Merger) offer(now node.Now, f *framecache.Frame, relayed bool) {
 	if m.disputed[f.Group] > 0 && m.view.Groups[f.Group].Disputed(f.Second) {
 		return
 	}
+	m.seals.add(f.Group, f.Second)
 	for _, e := range m.engines {
 		e.pending.Offer(now, f)
 	}

@@ -115,6 +115,7 @@ type flight struct {
 	peer     string
 	member   int
 	requests []*pending
+	cells    []grid.Span
 	deadline time.Duration
 	narrow   bool
 }
@@ -212,7 +213,7 @@ func (f *Fetcher) launch(now node.Now, q *queue) bool {
 			if q.group.narrow() {
 				s.narrowFlights++
 			}
-			q.flight = &flight{id: m.ID, peer: peer, member: member, requests: requests, deadline: now.Mono + q.priority.timeout(), narrow: q.group.narrow()}
+			q.flight = &flight{id: m.ID, peer: peer, member: member, requests: requests, cells: m.Cells, deadline: now.Mono + q.priority.timeout(), narrow: q.group.narrow()}
 			f.flights[m.ID] = q
 			s.flights++
 			return true
@@ -289,6 +290,17 @@ func missingSpans(requests []*pending, id city.StationID) (spans []grid.Span) {
 		}
 	}
 	return spans
+}
+
+// NumberFor numbers the fetches so that a late reply to an earlier run of the merger is not taken for one to this run.
+func (f *Fetcher) NumberFor(run uint64) { f.lastID = run * 0x9e3779b97f4a7c15 >> 1 }
+
+// Asked returns the group and the cells that a reply is about, or no cells if its fetch is no longer in flight.
+func (f *Fetcher) Asked(from string, m *wire.FetchReply) (city.StationID, []grid.Span) {
+	if q := f.flights[m.ID]; q != nil && q.flight.peer == from {
+		return q.group.id, q.flight.cells
+	}
+	return 0, nil
 }
 
 // WorthRelaying reports whether the partner may be waiting for a reply's frames, to spare a narrow link a second copy.

@@ -27,6 +27,7 @@ func (t *Table) offerCached(now node.Now, p *Second, groups []city.StationID) {
 		for _, f := range append(t.config.Cache.Frames(p.second, group), t.config.Recent.Frames(p.second, group)...) {
 			t.offer(now, p, f)
 		}
+		t.offerIfClosed(now, p, group)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
@@ -18,6 +19,13 @@ type Group struct {
 	InitialMembers []city.StationID // the members with which this epoch began
 	Absent         []city.StationID `cbor:",omitempty"` // the initial member that was away, and so was no voter at first
 	Leaving        []city.StationID `cbor:",omitempty"` // former members that may still be in the log's actual membership
+
+	// Epochs are set where groups replicate as pairs. They are in order, and reach back for the retention. Members then has the
+	// stations that keep the group's frames, InitialMembers those that usually do, and Leaving the others in epochs that are not closed.
+	// Of the fields below, only First, Destinations and Watchers are used.
+	//
+	// The first has no members, and stands for the seconds until stations began one. An open epoch's Record here is not the newest.
+	Epochs []epoch.Epoch `cbor:",omitempty"`
 
 	// Unfenced members were started in another place than before, and have not voted since.
 	// Their earlier processes may still be running.
@@ -219,7 +227,7 @@ func (g Group) AwaitsLeases() bool { return g.GivenUp || g.Stopping && len(g.Reb
 
 // Stations returns the stations that have a part in any of the group's logs. Some are repeated.
 func (g Group) Stations() []city.StationID {
-	stations := slices.Concat(g.Members, g.InitialMembers, g.Leaving)
+	stations := slices.Concat(g.Members, g.InitialMembers, g.Leaving, g.epochStations())
 	for _, p := range g.Predecessors {
 		stations = append(stations, p.Stations()...)
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 )
@@ -52,8 +53,9 @@ type Heartbeat struct {
 	UptimeMS    int64  `cbor:",omitempty"`
 	Waiting     bool   `cbor:",omitempty"` // it is a gateway that serves, and leaves the name to its holder for now
 
-	Station *StationLoad `cbor:"1,keyasint,omitempty"`
-	Merger  *MergerLoad  `cbor:",omitempty"`
+	Station *StationLoad  `cbor:"1,keyasint,omitempty"`
+	Merger  *MergerLoad   `cbor:",omitempty"`
+	Epochs  *epoch.Status `cbor:"2,keyasint,omitempty"` // of a station, where groups replicate as pairs
 
 	GatewayMemory int `cbor:",omitempty"` // the bytes that a gateway has for queries and their answers
 
@@ -195,6 +197,15 @@ type MergerLoad struct {
 	Room    *MergerRoom `cbor:",omitempty"`
 	Link    LinkLoad    `cbor:",omitzero"`
 	History string      `cbor:",omitempty"` // what is wrong with its store
+	Seals   []SeenSeal  `cbor:",omitempty"` // for each epoch of its homes that is being closed
+}
+
+// A SeenSeal is the newest second before an epoch's end of which a merger has had the group's frame, or 0.
+type SeenSeal struct {
+	_      struct{} `cbor:",toarray"`
+	Group  city.StationID
+	Epoch  uint32
+	Second reading.Second
 }
 
 // A Stamp is when a node sent a message, in milliseconds by each of its clocks. The zero Stamp says nothing.

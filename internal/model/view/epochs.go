@@ -1,0 +1,61 @@
+package view
+
+import (
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// Closing yields the group's epochs that are fenced, and not yet closed.
+func (g Group) Closing(yield func(*epoch.Epoch) bool) {
+	for i := range g.Epochs {
+		if e := &g.Epochs[i]; e.Fenced && !e.Closed && !yield(e) {
+			return
+		}
+	}
+}
+
+// HasUnclosedEpochOn reports whether a station is named by an epoch that is pending, open or in doubt.
+func (g Group) HasUnclosedEpochOn(station city.StationID) bool {
+	for i := range g.Epochs {
+		if e := &g.Epochs[i]; !e.Closed && e.Seat(station) >= 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// IsEmpty reports whether the group is known to have saved and lent nothing in a second, and to have no frame of it.
+func (g Group) IsEmpty(s reading.Second) bool {
+	_, coverage := epoch.Locate(g.Epochs, s)
+	return coverage == epoch.Empty
+}
+
+// Frameless yields the seconds that closed epochs have left without frames. They include all for which IsEmpty is true.
+func (g Group) Frameless(yield func(Span) bool) {
+	var from reading.Second
+	for i := range g.Epochs {
+		e := &g.Epochs[i]
+		if from != 0 && from < e.First && !yield(Span{From: from, Through: e.First - 1}) {
+			return
+		}
+		if from = max(from, e.First, e.Record.Second+1); e.Closed && from > 1 && from < e.End && !yield(Span{From: from, Through: e.End - 1}) {
+			return
+		}
+		from = max(from, e.End)
+	}
+}
+
+// epochStations returns the stations that the group's epochs name, each once.
+func (g Group) epochStations() (stations []city.StationID) {
+	for i := range g.Epochs {
+		for _, p := range g.Epochs[i].Members {
+			if !slices.Contains(stations, p.Station) {
+				stations = append(stations, p.Station)
+			}
+		}
+	}
+	return stations
+}
