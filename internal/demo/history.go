@@ -13,6 +13,7 @@ import (
 	"github.com/gridline/gridline/internal/load"
 	"github.com/gridline/gridline/internal/load/driving"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/wallclock"
 	"github.com/gridline/gridline/internal/streets"
 )
 
@@ -35,10 +36,9 @@ type histogram [100]float64
 func (t Town) MakeUpHistory(ctx context.Context, apiClient *client.Client, ready func()) error {
 	bin, now := time.Duration(t.City.HistoryBinS)*time.Second, time.Now()
 	current := now.Truncate(bin)
-	today := time.Date(now.Year(), now.Month(), now.Day(), 0, 0, 0, 0, time.Local)
-	p := past{Town: t, random: rand.New(rand.NewPCG(seed, 0)), calmed: today.AddDate(0, 0, -7)}
+	p := past{Town: t, random: rand.New(rand.NewPCG(seed, 0)), calmed: wallclock.StartOfDay(now, -7)}
 	for day, to := 0, current; day <= HistoryDays+1; day++ { // one more, for a browser whose days begin earlier
-		from := today.AddDate(0, 0, -day)
+		from := wallclock.StartOfDay(now, -day)
 		if err := p.send(ctx, apiClient, from, to); err != nil {
 			return err
 		}

@@ -5,6 +5,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/gridline/gridline/internal/model/wallclock"
 )
 
 // A LocalTime is a time whose zone is chosen after it is parsed. It is typed as a date, a date and a time, a time
@@ -25,21 +27,25 @@ func (t LocalTime) Relative() bool {
 	return err == nil
 }
 
-// In returns the time in a zone.
-func (t LocalTime) In(zone *time.Location) time.Time {
-	now := time.Now().In(zone)
+// In returns the time in a zone. One that the clocks skip is the instant at which they do, and one that they repeat is the first.
+func (t LocalTime) In(zone *time.Location) time.Time { return t.at(time.Now().In(zone)) }
+
+func (t LocalTime) at(now time.Time) time.Time {
 	if ago, err := time.ParseDuration(t.text); err == nil {
 		return now.Add(-ago.Abs())
 	}
 	if number, isDays := strings.CutSuffix(t.text, "d"); isDays {
 		if days, err := strconv.ParseUint(number, 10, 16); err == nil {
-			return time.Date(now.Year(), now.Month(), now.Day()-int(days), 0, 0, 0, 0, zone)
+			return wallclock.StartOfDay(now, -int(days))
 		}
 	}
 	for _, text := range []string{strings.Replace(t.text, " ", "T", 1), now.Format("2006-01-02T") + t.text} {
-		for _, layout := range []string{time.DateOnly, "2006-01-02T15:04", "2006-01-02T15:04:05", time.RFC3339} {
-			if at, err := time.ParseInLocation(layout, text, zone); err == nil {
-				return at.In(zone)
+		if at, err := time.Parse(time.RFC3339, text); err == nil {
+			return at.In(now.Location())
+		}
+		for _, layout := range []string{time.DateOnly, "2006-01-02T15:04", "2006-01-02T15:04:05"} {
+			if shown, err := time.Parse(layout, text); err == nil {
+				return wallclock.Reached(shown, now.Location())
 			}
 		}
 	}

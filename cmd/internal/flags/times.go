@@ -5,6 +5,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/gridline/gridline/internal/model/wallclock"
 )
 
 // A Span is a whole number of seconds, typed as 90, 90s, 1m30s or 7d.
@@ -38,7 +40,8 @@ func (m *Moment) UnmarshalText(text []byte) error {
 		at = now.Add(-ago.Abs())
 		err = nil
 	} else if err != nil {
-		at, err = time.ParseInLocation(time.DateTime, now.Format(time.DateOnly)+" "+string(text), time.Local)
+		at, err = time.Parse(time.DateTime, now.Format(time.DateOnly)+" "+string(text))
+		at = wallclock.Reached(at, time.Local)
 	}
 	if err != nil {
 		return fmt.Errorf("%q is not a time: say how long ago (10m), a time today (17:30:00), or 2027-03-01T17:30:00Z", text)
