@@ -55,7 +55,7 @@ func SyncFolder(path string) error {
 }
 
 // ReplacePrivate replaces a file of the operating system in one step, so that nobody reads half of it and a
-// failure leaves the old contents. Only its owner can read the new file.
+// failure leaves the old contents. Once it has returned, a power cut leaves the new ones. Only its owner can read the new file.
 func ReplacePrivate(path string, data []byte) error {
 	f, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
 	if err != nil {
@@ -66,7 +66,10 @@ func ReplacePrivate(path string, data []byte) error {
 	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
 		return err
 	}
-	return os.Rename(f.Name(), path)
+	if err := os.Rename(f.Name(), path); err != nil {
+		return err
+	}
+	return SyncFolder(filepath.Dir(path))
 }
 
 type osFile struct{ *os.File }
