@@ -25,6 +25,7 @@ type busyStation struct {
 func (*busyStation) Shed(node.Now, []reading.Reading) []reading.Status { panic("shed") }
 func (*busyStation) MayDecode(int) bool                                { return true }
 func (*busyStation) Refused(node.Now, int)                             {}
+func (*busyStation) Invalid(int)                                       {}
 func (*busyStation) LiveFrom(node.Now) int64                           { return 0 }
 
 func (s *busyStation) OfferWithProgress(_ node.Now, readings []reading.Reading, _ func(int), done func([]reading.Status)) {

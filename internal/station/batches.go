@@ -51,6 +51,9 @@ func (s *Station) Refused(now node.Now, readings int) {
 	}
 }
 
+// Invalid implements ingest.Station.
+func (s *Station) Invalid(readings int) { s.metrics.readings[reading.Invalid].Add(float64(readings)) }
+
 // MayDecode implements ingest.Station.
 func (s *Station) MayDecode(readings int) bool { return s.decoding.Take(readings) }
 

@@ -84,7 +84,11 @@ func (a *reservation) decode(body []byte, decode func([]byte) (submission, error
 	}
 	sent, err := a.server.decodeInTurn(a.principal, body, decode)
 	if err != nil {
+		a.server.station.Invalid(1)
 		return submission{}, err
+	}
+	if len(sent.invalid) > 0 {
+		a.server.station.Invalid(len(sent.invalid))
 	}
 	charge := invalidReadingBytes * len(sent.invalid)
 	a.principal.ChargeInput(charge)

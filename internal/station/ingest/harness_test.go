@@ -18,7 +18,8 @@ type fakeStation struct {
 	noTime atomic.Bool // to decode JSON
 
 	*Server
-	mux *access.Router
+	mux     *access.Router
+	invalid atomic.Int64
 
 	mu        sync.Mutex
 	holding   bool
@@ -64,6 +65,8 @@ func (s *fakeStation) Shed(_ node.Now, readings []reading.Reading) []reading.Sta
 	s.shed += len(readings)
 	return slices.Repeat([]reading.Status{reading.Shed}, len(readings))
 }
+
+func (s *fakeStation) Invalid(readings int) { s.invalid.Add(int64(readings)) }
 
 func (s *fakeStation) MayDecode(int) bool { return !s.noTime.Load() }
 

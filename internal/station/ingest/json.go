@@ -21,6 +21,7 @@ const maxRequestReadings = 1 << 18
 var (
 	errTooMany    = fmt.Errorf("readings: more than %d in one request: send smaller batches", maxRequestReadings)
 	errNoReadings = errors.New("readings: missing")
+	errCompressed = errors.New("it is compressed: send plain JSON, or the binary stream, which takes a quarter of the bytes")
 )
 
 // A submission is a decoded request: the readings that can be offered, and why the others are invalid.
@@ -54,18 +55,21 @@ type decoder struct {
 	json jsontext.Decoder
 	body []byte
 	sent submission
+	// A message may give the heading -1 for none, as phones do while they stand. Its sender often never hears of a
+	// refusal, which would leave out just the vehicles that are in a jam.
+	isMessage bool
 }
 
 var decoderPool = sync.Pool{New: func() any { return new(decoder) }}
 
 // decodeRequest reads {"readings": [...]}.
-func decodeRequest(body []byte) (submission, error) { return decode(body, (*decoder).request) }
+func decodeRequest(body []byte) (submission, error) { return decode(body, false, (*decoder).request) }
 
 // decodeMessage also takes one reading by itself, as a vehicle would publish it.
 func decodeMessage(body []byte) (submission, error) {
-	sent, err := decodeRequest(body)
+	sent, err := decode(body, true, (*decoder).request)
 	if err == errNoReadings {
-		return decode(body, (*decoder).element)
+		return decode(body, true, (*decoder).element)
 	}
 	return sent, err
 }
@@ -82,12 +86,15 @@ func Decode(message []byte) (readings []reading.Reading, problems []error) {
 	return sent.readings, problems
 }
 
-func decode(body []byte, top func(*decoder) error) (submission, error) {
+func decode(body []byte, isMessage bool, top func(*decoder) error) (submission, error) {
+	if bytes.HasPrefix(body, []byte("\x1f\x8b")) {
+		return submission{}, errCompressed
+	}
 	d := decoderPool.Get().(*decoder)
 	defer decoderPool.Put(d)
 	// A repeated name or a stray byte in one reading must not fail the others.
 	d.json.Reset(bytes.NewBuffer(body), jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
-	d.body = body
+	d.body, d.isMessage = body, isMessage
 	d.sent = submission{readings: make([]reading.Reading, 0, len(body)/90+1)}
 	defer func() { d.body, d.sent = nil, submission{} }()
 
@@ -168,6 +175,9 @@ func (d *decoder) element() error {
 	var f fields
 	if err := d.object(&f); err != nil {
 		return err
+	}
+	if d.isMessage && (string(f[headingField]) == "-1" || string(f[headingField]) == "-1.0") {
+		f[headingField] = nil
 	}
 	if r, detail := f.reading(); detail != "" {
 		d.sent.invalid = append(d.sent.invalid, invalidReading{index, detail})
@@ -267,7 +277,7 @@ func (f *fields) attributes() (_ reading.Attributes, detail string) {
 	if text := f[headingField]; text != nil && text.Kind() != 'n' {
 		degrees, err := strconv.ParseFloat(string(text), 64)
 		if heading, ok = reading.HeadingOf(degrees); !ok || err != nil {
-			return 0, "heading_deg: must be a number from 0 to 360"
+			return 0, "heading_deg: must be a number from 0 to 360, or null if there is none"
 		}
 	}
 	if text := f[classField]; text != nil && text.Kind() != 'n' {

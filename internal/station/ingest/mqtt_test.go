@@ -296,3 +296,28 @@ func FuzzAnyMQTTConversationEndsAndReleasesItsMemory(f *testing.F) {
 		}
 	})
 }
+
+func TestWhatIsWrongWithMessagesThatGetNoReplyIsCountedAndLogged(t *testing.T) {
+	s := newStation()
+	var log bytes.Buffer
+	s.Log = slog.New(slog.NewTextHandler(&log, nil))
+	d := s.connect5(t)
+	numbered, standing := with(`"90817"`, "90817"), with("13.88", `0, "heading_deg": -1`)
+	for _, p := range []*packets.Publish{
+		{Topic: ReadingsTopic, Payload: []byte(body(numbered, numbered))},
+		{Topic: ReadingsTopic, Payload: []byte("52.1,5.1")},
+		{Topic: "fleet/van-1", Payload: []byte(goodJSON)},
+		{Topic: ReadingsTopic, Payload: []byte(standing), QoS: 1, PacketID: 1},
+	} {
+		p.Properties = &packets.Properties{}
+		p.WriteTo(d)
+	}
+	if ack := expect5[*packets.Puback](d); ack.ReasonCode != packets.PubackSuccess {
+		t.Errorf("a phone that stands, and so has no heading, got %v", ack)
+	}
+	s.do(func(node.Now) {
+		if s.invalid.Load() != 4 || strings.Count(log.String(), "\n") != 1 || !strings.Contains(log.String(), "vehicle: must be a string") {
+			t.Errorf("%d were counted as invalid, and the log has: %s", s.invalid.Load(), &log)
+		}
+	})
+}

@@ -32,12 +32,10 @@ type message struct {
 var errTopic = errors.New("publish to " + ReadingsTopic + ", or to a topic below it")
 
 func (c *mqttClient) take(p *packets.Publish, memory *reservation) *message {
-	m := &message{id: p.PacketID, qos: p.QoS, topic: p.Topic, subscribed: c.subscribed, memory: memory, arrived: time.Now(), err: errTopic}
-	if takesReadings(p.Topic) {
-		var sent submission
-		if sent, m.err = memory.decode(p.Payload, decodeMessage); m.err == nil {
-			m.pending = c.server.submit(sent)
-		}
+	m := &message{id: p.PacketID, qos: p.QoS, topic: p.Topic, subscribed: c.subscribed, memory: memory, arrived: time.Now()}
+	var sent submission
+	if sent, m.err = c.decode(p, memory); m.err == nil {
+		m.pending = c.server.submit(sent)
 	}
 	return m
 }
@@ -45,14 +43,36 @@ func (c *mqttClient) take(p *packets.Publish, memory *reservation) *message {
 // takeWithoutReply offers a message of which nothing need be kept, so it holds up no other.
 func (c *mqttClient) takeWithoutReply(p *packets.Publish, memory *reservation) {
 	defer memory.release()
-	if !takesReadings(p.Topic) {
-		return
-	}
-	if sent, err := memory.decode(p.Payload, decodeMessage); err == nil {
+	if sent, err := c.decode(p, memory); err == nil {
 		c.server.do(func(now node.Now) {
 			c.server.newOffer(c.principal).start(now, sent.readings, batchBytes+len(p.Payload))
 		})
 	}
+}
+
+// decode returns a message's readings. What is wrong with it is also logged, since most devices are not told, or do not listen.
+func (c *mqttClient) decode(p *packets.Publish, memory *reservation) (sent submission, err error) {
+	switch {
+	case c.isBridgeState(p.Topic):
+		return sent, errTopic
+	case takesReadings(p.Topic):
+		sent, err = memory.decode(p.Payload, decodeMessage)
+	default:
+		c.server.station.Invalid(1)
+		err = errTopic
+	}
+	if err != nil && err != errOverloaded {
+		c.logInvalid(p, err.Error())
+	} else if len(sent.invalid) > 0 {
+		c.logInvalid(p, sent.invalid[0].detail)
+	}
+	return sent, err
+}
+
+func (c *mqttClient) logInvalid(p *packets.Publish, detail string) {
+	c.server.invalidLog.Do(func() {
+		c.server.Log.Warn("an MQTT message is invalid", "detail", detail, "address", c.conn.RemoteAddr(), "token", c.principal.Name, "topic", fmt.Sprintf("%.80s", p.Topic))
+	})
 }
 
 // A refusal is what is published on RefusalsTopic about a message that was not wholly saved.
@@ -159,14 +179,12 @@ func (c *mqttClient) isBridgeState(topic string) bool {
 	return c.bridge && strings.HasPrefix(topic, "$SYS/")
 }
 
-// logRefusedBridge logs at most once a minute, since a bridge keeps coming back.
 func (c *mqttClient) logRefusedBridge(p *packets.Publish) {
-	last, now := c.server.bridgeLoggedAt.Load(), time.Now().Unix()
-	if now-last >= 60 && c.server.bridgeLoggedAt.CompareAndSwap(last, now) {
+	c.server.bridgeLog.Do(func() {
 		c.server.Log.Error("refusing an MQTT bridge that asks for acknowledgements, since before version 5 it cannot be told that a reading was not saved: "+
 			"set the QoS in its topic line to 0, or add bridge_protocol_version mqttv50",
 			"address", c.conn.RemoteAddr(), "token", c.principal.Name, "topic", fmt.Sprintf("%.80s", p.Topic), "qos", p.QoS)
-	}
+	})
 }
 
 func acknowledgement(m *message, code byte, reason string) packets.Packet {

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -21,11 +23,19 @@ const (
 	senderTimeout = 30 * time.Second
 )
 
+// compressions are the content codings that are refused. Some senders put their character set in that header, which does no harm.
+var compressions = []string{"gzip", "x-gzip", "deflate", "br", "zstd", "compress"}
+
 var bodyPool = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 func (s *Server) post(w http.ResponseWriter, r *http.Request) {
 	if r.ContentLength > MaxBodyBytes {
 		refuseSize(w, MaxBodyBytes)
+		return
+	}
+	if coding := r.Header.Get("Content-Encoding"); slices.Contains(compressions, strings.ToLower(coding)) {
+		w.Header().Set("Accept-Encoding", "identity")
+		refuse(w, http.StatusUnsupportedMediaType, fmt.Sprintf("Content-Encoding is %s, so %v", coding, errCompressed))
 		return
 	}
 	memory := &reservation{server: s, principal: access.PrincipalOf(r.Context())}

@@ -216,3 +216,14 @@ func TestAStationRefusesAParameterThatItWouldIgnore(t *testing.T) {
 		t.Errorf("%d %s", w.Code, w.Body)
 	}
 }
+
+func TestACompressedBodyIsRefusedForWhatItIs(t *testing.T) {
+	const gzipped = "\x1f\x8b\x08\x00"
+	for coding, code := range map[string]int{"gzip": http.StatusUnsupportedMediaType, "": http.StatusBadRequest} {
+		w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/v1/readings", strings.NewReader(gzipped))
+		r.Header.Set("Content-Encoding", coding)
+		if newStation().mux.ServeHTTP(w, r); w.Code != code || !strings.Contains(w.Body.String(), "it is compressed") {
+			t.Errorf("with the coding %q: %d %s", coding, w.Code, w.Body)
+		}
+	}
+}

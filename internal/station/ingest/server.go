@@ -15,10 +15,10 @@ import (
 	"log/slog"
 	"net/http"
 	"runtime"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/gridline/gridline/internal/model/batch"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -36,6 +36,8 @@ type Station interface {
 	Shed(now node.Now, readings []reading.Reading) []reading.Status
 	// Refused is the same for about so many readings that the server has had no room to decode.
 	Refused(now node.Now, readings int)
+	// Invalid counts readings that could not be decoded, and so were never offered. Any goroutine may call it.
+	Invalid(readings int)
 	// MayDecode reports whether the station's cores have time for about so many readings of JSON. Any goroutine may call it.
 	MayDecode(readings int) bool
 	// LiveFrom returns the oldest time, in Unix milliseconds, of a reading that can still be saved.
@@ -57,7 +59,8 @@ type Server struct {
 
 	maxHoldUp time.Duration // how long an MQTT message may keep the acks of later ones waiting
 
-	bridgeLoggedAt atomic.Int64 // in Unix seconds
+	// Senders repeat their mistakes, so each kind is logged once a minute.
+	bridgeLog, invalidLog rate.Sometimes
 
 	// Only the station's logic uses these.
 	collecting bool              // the station calls Collect
@@ -81,6 +84,8 @@ func New(do func(func(node.Now)), station Station) *Server {
 		streams:    semaphore.NewWeighted(maxStreams),
 		waiting:    shares{limit: maxWaiting},
 		maxHoldUp:  maxHoldUp,
+		bridgeLog:  rate.Sometimes{Interval: time.Minute},
+		invalidLog: rate.Sometimes{Interval: time.Minute},
 		buffering:  map[*stream]bool{},
 	}
 }
