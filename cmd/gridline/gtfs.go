@@ -23,11 +23,11 @@ import (
 
 type gtfsCommand struct {
 	Feed        *url.URL          `arg:"" help:"URL of the feed of vehicle positions, in protobuf form."`
-	Header      map[string]string `env:"GRIDLINE_FEED_HEADER" placeholder:"NAME=VALUE" help:"A header for the feed's server, such as its key."`
+	Header      map[string]string `env:"GRIDLINE_FEED_HEADER" mapsep:"\n" placeholder:"NAME=VALUE" help:"A header for the feed's server, such as its key. The variable takes one on each line."`
 	Every       time.Duration     `default:"5s" help:"Time between polls. Keep within what the feed's terms allow."`
 	Fleet       string            `help:"A name that keeps this feed's vehicle ids apart from others. By default the feed's host and path."`
 	Class       string            `default:"other" enum:"other,car,truck,bus,tram,motorcycle,bicycle" help:"The class of the feed's vehicles, such as bus or tram."`
-	DeriveSpeed bool              `help:"Where the feed has no speed, use the straight-line mean since the vehicle's last report."`
+	DeriveSpeed bool              `help:"Take a feed that has no speeds at all, with the straight-line mean since each vehicle's last report."`
 	Polls       int               `help:"Stop after this many polls, and fail if one of them does."`
 
 	Station       []string `placeholder:"URL" group:"Finding the cluster" help:"Stations to send to. By default any of the cluster's."`
@@ -73,6 +73,9 @@ func (c *gtfsCommand) Run(ctx context.Context) error {
 			return err
 		default:
 			fmt.Fprintf(os.Stderr, "%s  %v\n", time.Now().Format(time.TimeOnly), err)
+		}
+		if busy, ok := errors.AsType[*gtfs.BusyError](err); ok {
+			load.SleepUntil(ctx, time.Now().Add(busy.Wait))
 		}
 		select {
 		case <-tick.C:
@@ -120,8 +123,29 @@ func describePoll(p gtfs.Poll) string {
 			line += fmt.Sprintf(" (saving them all takes a grace_ms of %d)", (p.MaxAgeMS/1000+1)*1000)
 		}
 	}
-	if p.Skipped[gtfs.NoSpeed] == p.Vehicles && p.Vehicles > 0 {
-		line += " (see --derive-speed)"
+	if p.DerivedSpeeds > 0 {
+		line += fmt.Sprintf("; %d speeds derived", p.DerivedSpeeds)
+	}
+	if p.DerivedHeadings > 0 {
+		line += fmt.Sprintf("; %d headings derived", p.DerivedHeadings)
+	}
+	if p.WithoutHeading > 0 {
+		line += fmt.Sprintf("; %d have no heading, so no query for a direction counts them", p.WithoutHeading)
+	}
+	for _, name := range slices.Sorted(maps.Keys(pollAdvice)) {
+		if p.Skipped[name]+p.Statuses[name] > 0 {
+			line += " (" + pollAdvice[name] + ")"
+		}
 	}
 	return line
+}
+
+// pollAdvice explains the outcomes whose names do not say enough.
+var pollAdvice = map[string]string{
+	gtfs.NoVehicle:          "this feed has trip updates or alerts: give the URL of the vehicle positions",
+	gtfs.NoSpeed:            "the feed has no speeds: see --derive-speed",
+	gtfs.NoID:               "no speed can be derived for a vehicle without an id or a licence plate",
+	gtfs.NoFixTime:          "no speed can be derived, since the feed gives its own time for positions that are older",
+	client.Invalid.String(): "invalid ones are outside the city",
+	client.Early.String():   "early ones are stamped over 5 s ahead of the cluster's clock",
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	realtime "github.com/MobilityData/gtfs-realtime-bindings/golang/gtfs"
+	"github.com/alecthomas/kong"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gridline/gridline/client"
@@ -41,5 +43,13 @@ func TestTheGTFSBridgePresentsItsTokenToANamedStationAndStopsIfItIsRefused(t *te
 	defer cancel()
 	if err := command.Run(ctx); !client.RefusesToken(err) {
 		t.Errorf("the bridge ended with %v", err)
+	}
+}
+
+func TestAHeaderForTheFeedMayHoldASemicolon(t *testing.T) {
+	var command gtfsCommand
+	_, err := kong.Must(&command).Parse([]string{"http://agency.example", "--header", "Cookie=a=1; b=2", "--header", `x-key=k\;`})
+	if want := (map[string]string{"Cookie": "a=1; b=2", "x-key": `k\;`}); err != nil || !maps.Equal(command.Header, want) {
+		t.Errorf("got %q, %v", command.Header, err)
 	}
 }

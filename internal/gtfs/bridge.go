@@ -13,22 +13,15 @@ package gtfs
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io"
-	"maps"
 	"net/http"
-	"net/url"
 	"time"
 
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/track"
 )
 
-const (
-	maxFeedBytes = 32 << 20
-	fetchTimeout = 20 * time.Second
-	sendTimeout  = 20 * time.Second
-)
+const sendTimeout = 20 * time.Second
 
 // A Bridge polls one feed. It is not safe for concurrent use.
 type Bridge struct {
@@ -38,13 +31,19 @@ type Bridge struct {
 	Fleet string
 	// Class is that of all the feed's vehicles, since their reports state none.
 	Class reading.Class
-	// DeriveSpeed gives a report that has no speed the mean speed in a straight line since the vehicle's last one.
+	// A report that has no speed gets the mean speed in a straight line since the vehicle's last one.
+	// That means something else than a speedometer's, so a feed without any speeds needs DeriveSpeed.
 	DeriveSpeed bool
 	// Send sends readings and returns their statuses, as a client.Sender does.
 	Send func(context.Context, []reading.Reading) ([]reading.Status, error)
 
-	etag    string         // of the last feed
-	last    map[uint64]fix // by vehicle: its report in the last feed
+	validators http.Header // ask for the feed only if it has changed
+
+	vehicles     map[uint64]vehicle
+	headings     track.Headings
+	statesSpeeds bool // some report had one
+	pace         pace
+
 	unacked []reading.Reading
 }
 
@@ -53,6 +52,11 @@ type Poll struct {
 	Vehicles int            `json:"vehicles"` // 0 if the feed has not changed
 	Statuses map[string]int `json:"statuses"` // the new reports, counted by status
 	Skipped  map[string]int `json:"skipped"`  // new reports that could not become readings, by reason
+
+	// Of the new readings.
+	DerivedSpeeds   int `json:"derived_speeds,omitempty"`
+	DerivedHeadings int `json:"derived_headings,omitempty"`
+	WithoutHeading  int `json:"without_heading,omitempty"`
 
 	// The age of the new reports when they were sent: a grace above it would have saved them all. The
 	// first poll has none, because a feed also holds the last reports of vehicles that stopped long ago.
@@ -68,7 +72,7 @@ func (b *Bridge) Poll(ctx context.Context) (Poll, error) {
 	if err != nil {
 		return poll, err
 	}
-	first := b.last == nil
+	first := b.vehicles == nil
 	var readings []reading.Reading
 	if feed != nil {
 		readings = b.newReadings(feed, &poll)
@@ -98,48 +102,4 @@ func (b *Bridge) send(ctx context.Context, readings []reading.Reading, poll *Pol
 		return fmt.Errorf("sending: %w", err)
 	}
 	return nil
-}
-
-// fetch returns nil if the feed has not changed. Its errors leave out the URL, which often holds a key.
-func (b *Bridge) fetch(ctx context.Context) (*feed, error) {
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
-	defer cancel()
-	response, err := b.get(ctx)
-	if failure, ok := errors.AsType[*url.Error](err); ok {
-		err = failure.Err
-	}
-	if err != nil {
-		return nil, fmt.Errorf("fetching the feed: %w", err)
-	}
-	defer response.Body.Close()
-	if response.StatusCode == http.StatusNotModified {
-		return nil, nil
-	}
-	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("the feed's server answers %s", response.Status)
-	}
-	body, err := io.ReadAll(io.LimitReader(response.Body, maxFeedBytes+1))
-	if err != nil {
-		return nil, fmt.Errorf("reading the feed: %w", err)
-	}
-	if len(body) > maxFeedBytes {
-		return nil, fmt.Errorf("the feed is larger than %d MiB", maxFeedBytes>>20)
-	}
-	feed, err := decode(body)
-	if err == nil {
-		b.etag = response.Header.Get("ETag")
-	}
-	return feed, err
-}
-
-func (b *Bridge) get(ctx context.Context) (*http.Response, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, b.URL, nil)
-	if err != nil {
-		return nil, err
-	}
-	maps.Copy(request.Header, b.Header)
-	if b.etag != "" {
-		request.Header.Set("If-None-Match", b.etag)
-	}
-	return http.DefaultClient.Do(request)
 }

@@ -108,9 +108,9 @@ func TestABearingBecomesTheHeading(t *testing.T) {
 func TestBadReportsAreCountedAndTheRestAreSent(t *testing.T) {
 	lost := bus("d", noon, 0, ten)
 	lost.Vehicle.Position = nil
-	poll, err := newHarness(t).poll(feedOf(bus("a", noon, 53, nil), bus("b", noon, 53, new(float32(math.NaN()))),
-		bus("c", noon*1000, 53, ten), lost, &realtime.FeedEntity{}, bus("e", noon, 53, ten)))
-	if err != nil || poll.Statuses["saved"] != 1 || !maps.Equal(poll.Skipped, map[string]int{NoSpeed: 1, BadSpeed: 1, NoTime: 1, NoPosition: 1}) {
+	poll, err := newHarness(t).poll(feedOf(bus("a", noon, 53, nil), bus("b", noon, 53, new(float32(math.Inf(1)))),
+		bus("c", noon*10, 53, ten), lost, &realtime.FeedEntity{}, bus("e", noon, 53, ten)))
+	if err != nil || poll.Statuses["saved"] != 1 || !maps.Equal(poll.Skipped, map[string]int{NoSpeedYet: 1, BadSpeed: 1, NoTime: 1, NoPosition: 1}) {
 		t.Errorf("%+v, %v", poll, err)
 	}
 }
@@ -181,7 +181,7 @@ func TestNoSpeedIsDerivedForAVehicleThatCannotBeFollowed(t *testing.T) {
 	r.DeriveSpeed = true
 	r.poll(feedOf(unnamedBus(0, noon, 53, nil), unnamedBus(1, noon, 53.01, nil)))
 	poll, _ := r.poll(feedOf(unnamedBus(0, noon+30, 53.01, nil), unnamedBus(1, noon+30, 53, nil)))
-	if len(r.saved) > 0 || poll.Skipped[NoSpeed] != 2 {
+	if len(r.saved) > 0 || poll.Skipped[NoID] != 2 {
 		t.Errorf("two buses that stand became %+v, and %v were skipped", r.saved, poll.Skipped)
 	}
 }
@@ -199,5 +199,19 @@ func TestAFeedOfEmptyEntitiesTakesLittleMemory(t *testing.T) {
 	runtime.ReadMemStats(&after)
 	if each := (after.TotalAlloc - before.TotalAlloc) / entities; err != nil || len(r.saved) != 1 || each > 32 {
 		t.Errorf("each entity took %d bytes; %d readings were saved, with error %v", each, len(r.saved), err)
+	}
+}
+
+func TestATimeInASmallerUnitIsUnderstood(t *testing.T) {
+	r := newHarness(t)
+	r.poll(feedOf(bus("a", noon*1e3+250, 53, ten), bus("b", noon*1e6+250e3, 53, ten), bus("c", noon*1e9+250e6, 53, ten)))
+	if len(r.saved) != 3 || slices.ContainsFunc(r.saved, func(r reading.Reading) bool { return r.Time != noon*1000+250 }) {
+		t.Errorf("saved %+v", r.saved)
+	}
+}
+
+func TestAFeedOfTripUpdatesIsNotTakenForAFleetAtRest(t *testing.T) {
+	if poll, err := newHarness(t).poll(feedOf(&realtime.FeedEntity{TripUpdate: new(realtime.TripUpdate)})); err != nil || poll.Skipped[NoVehicle] != 1 {
+		t.Errorf("%+v, %v", poll, err)
 	}
 }

@@ -3,6 +3,7 @@ package gtfs
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -11,107 +12,150 @@ import (
 
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/track"
 )
 
 // Reasons why a report cannot become a reading.
 const (
 	BadEntity  = "bad_entity"
+	NoVehicle  = "no_vehicle" // it is a trip update or an alert, in a feed that has no vehicle at all
 	NoTime     = "no_time"
 	NoPosition = "no_position"
-	NoSpeed    = "no_speed"
 	BadSpeed   = "bad_speed"
+	NoSpeed    = "no_speed" // and none is derived, because the feed has none at all
+
+	// Why no speed can be derived.
+	NoSpeedYet = "no_speed_yet" // there are too few earlier reports
+	NoID       = "no_id"
+	NoFixTime  = "no_fix_time" // the report's time is not that of its position
 )
 
-// maxDeriveMS is the longest time between two reports over which a straight line says anything about speed.
-const maxDeriveMS = 120_000
+// maxVehicles is how many are remembered, beyond those of the last feed.
+const maxVehicles = 1 << 18
 
-// A fix is where a vehicle was, and when.
-type fix struct {
-	time     int64
-	position grid.Point
+// A report is a reading that may still lack its speed and heading.
+type report struct {
+	reading.Reading
+	statedMPS *float32
+	named     bool // the vehicle can be followed from one report to the next
+	ownTime   bool // as against the feed's
+
+	step    step
+	vehicle vehicle // as of this report
 }
 
-// newReadings remembers this feed's vehicles in place of the last one's, so memory is bounded by a feed's size.
-func (b *Bridge) newReadings(feed *feed, poll *Poll) []reading.Reading {
-	var readings []reading.Reading
-	fixes := make(map[uint64]fix, len(b.last))
+// newReadings returns the readings of a feed that were not in an earlier one.
+func (b *Bridge) newReadings(feed *feed, poll *Poll) (readings []reading.Reading) {
+	now := time.Now()
+	reports := b.newReports(feed, poll, now)
+	tooSoon := b.pace.note(reports)
+	b.headings.OfMoving = true
+	b.headings.Expire(now.UnixMilli())
+	for i := range reports {
+		r := &reports[i]
+		derived := r.named && b.headings.Complete(&r.Reading)
+		var why string
+		if r.Speed, why = b.speed(r, tooSoon); why != "" {
+			poll.Skipped[why]++
+			continue
+		}
+		readings = append(readings, r.Reading)
+		if r.statedMPS == nil {
+			poll.DerivedSpeeds++
+		}
+		if derived {
+			poll.DerivedHeadings++
+		} else if r.Attributes.Heading() == reading.NoHeading {
+			poll.WithoutHeading++
+		}
+	}
+	return readings
+}
+
+func (b *Bridge) newReports(feed *feed, poll *Poll, now time.Time) (reports []report) {
+	if b.vehicles == nil {
+		b.vehicles = map[uint64]vehicle{}
+	}
+	others := 0
 	for entity, err := range feed.entities {
 		if err != nil {
 			poll.Skipped[BadEntity]++
 			continue
 		}
 		if entity.Vehicle == nil || entity.GetIsDeleted() {
+			if entity.TripUpdate != nil || entity.Alert != nil {
+				others++
+			}
 			continue
 		}
 		poll.Vehicles++
-		r, why := b.locate(feed.header, entity)
-		if why == "" {
-			last, known := fixes[r.Vehicle]
-			if !known {
-				last = b.last[r.Vehicle]
-			}
-			fixes[r.Vehicle] = (fix{r.Time, r.Position})
-			if fixes[r.Vehicle] == last {
-				continue
-			}
-			r.Speed, why = b.speed(entity.Vehicle.Position, last, fixes[r.Vehicle])
-		}
+		r, why := b.locate(feed.header, entity.Vehicle)
 		if why != "" {
 			poll.Skipped[why]++
 			continue
 		}
-		readings = append(readings, r)
+		if r.vehicle = b.vehicles[r.Vehicle]; r.vehicle.time != r.Time || r.vehicle.position != r.Position {
+			r.step = r.vehicle.advance(&r)
+			b.statesSpeeds = b.statesSpeeds || r.statedMPS != nil
+			reports = append(reports, r)
+		}
+		r.vehicle.seen = now
+		b.vehicles[r.Vehicle] = r.vehicle
 	}
-	b.last = fixes
-	return readings
+	if poll.Vehicles == 0 && others > 0 {
+		poll.Skipped[NoVehicle] = others
+	}
+	// A differential feed has only the vehicles that have just reported.
+	absence := track.MaxStepMS * time.Millisecond
+	if len(b.vehicles) > poll.Vehicles+maxVehicles {
+		absence = 0
+	}
+	maps.DeleteFunc(b.vehicles, func(_ uint64, v vehicle) bool { return now.Sub(v.seen) > absence })
+	return reports
 }
 
-// locate returns a reading that lacks only its speed, or why there is none.
-func (b *Bridge) locate(header *realtime.FeedHeader, entity *realtime.FeedEntity) (r reading.Reading, why string) {
-	report := entity.Vehicle
-	seconds := cmp.Or(report.GetTimestamp(), header.GetTimestamp())
-	if seconds == 0 || seconds > math.MaxUint32 {
+// locate returns what a report itself says, or why it is of no use.
+func (b *Bridge) locate(header *realtime.FeedHeader, stated *realtime.VehiclePosition) (r report, why string) {
+	if r.Time = millis(cmp.Or(stated.GetTimestamp(), header.GetTimestamp())); r.Time == 0 {
 		return r, NoTime
 	}
 	// Feeds put a vehicle that has no fix at 0, 0.
-	position, ok := grid.PointAt(float64(report.Position.GetLongitude()), float64(report.Position.GetLatitude()))
-	if !ok || position == (grid.Point{}) || report.Position.Longitude == nil || report.Position.Latitude == nil {
+	position, ok := grid.PointAt(float64(stated.Position.GetLongitude()), float64(stated.Position.GetLatitude()))
+	if !ok || position == (grid.Point{}) || stated.Position.Longitude == nil || stated.Position.Latitude == nil {
 		return r, NoPosition
 	}
+	// Some feeds write -1 for no bearing or no speed.
 	heading := reading.NoHeading
-	if bearing := report.Position.Bearing; bearing != nil {
-		heading, _ = reading.HeadingOf(float64(*bearing)) // some feeds write -1 for none
+	if bearing := stated.Position.Bearing; bearing != nil {
+		heading, _ = reading.HeadingOf(float64(*bearing))
 	}
-	id := cmp.Or(report.Vehicle.GetId(), report.Vehicle.GetLicensePlate())
-	if id == "" {
+	if speed := stated.Position.Speed; speed != nil && *speed >= 0 {
+		r.statedMPS = new(*speed)
+	}
+	id := cmp.Or(stated.Vehicle.GetId(), stated.Vehicle.GetLicensePlate())
+	if r.named = id != ""; !r.named {
 		// An entity's id may change with each feed, and several vehicles may have one label. So the report stands for
 		// itself: it is the same reading whenever it is seen, and has no earlier report to derive a speed from.
-		id = fmt.Sprintf("%s/%d/%d/%d", report.Vehicle.GetLabel(), seconds, position.X, position.Y)
+		id = fmt.Sprintf("%s/%d/%d/%d", stated.Vehicle.GetLabel(), r.Time/1000, position.X, position.Y)
 	}
-	return reading.Reading{
-		Vehicle: reading.VehicleID(b.Fleet + "/" + id), Time: int64(seconds) * 1000, Position: position, Attributes: reading.AttributesOf(heading, b.Class),
-	}, ""
+	r.Vehicle, r.Position, r.Attributes = reading.VehicleID(b.Fleet+"/"+id), position, reading.AttributesOf(heading, b.Class)
+	r.ownTime = stated.GetTimestamp() != 0
+	return r, ""
 }
 
-func (b *Bridge) speed(p *realtime.Position, last, now fix) (_ reading.Speed, why string) {
-	mps := float64(p.GetSpeed())
-	if p.Speed == nil {
-		elapsed := now.time - last.time
-		if !b.DeriveSpeed || elapsed <= 0 || elapsed > maxDeriveMS {
-			return 0, NoSpeed
-		}
-		mps = metres(last.position, now.position) / (float64(elapsed) / 1000)
+// millis converts a timestamp, or returns 0. The standard asks for seconds, but some feeds give a smaller unit, which the size of the number shows.
+func millis(stamp uint64) int64 {
+	const year2001 = 1e9
+	if stamp <= math.MaxUint32 {
+		return int64(stamp) * 1000
 	}
-	speed, ok := reading.SpeedOf(mps)
-	if !ok {
-		return 0, BadSpeed
+	for stamp/1000 > math.MaxUint32 {
+		stamp /= 1000
 	}
-	return speed, ""
-}
-
-func metres(p, q grid.Point) float64 {
-	lonScale := grid.Box{Min: p, Max: q}.LonScale()
-	return math.Hypot((float64(q.X)-float64(p.X))*lonScale, float64(q.Y)-float64(p.Y)) / grid.UnitsPerDegree * grid.MetresPerDegree
+	if stamp/1000 < year2001 {
+		return 0
+	}
+	return int64(stamp)
 }
 
 func ages(readings []reading.Reading, now time.Time) (median, oldest int64) {

@@ -1,0 +1,117 @@
+package gtfs
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/track"
+)
+
+// A vehicle is what its reports so far say about the next.
+type vehicle struct {
+	time     int64
+	position grid.Point
+	seen     time.Time // when a feed last had it
+
+	repeated    bool // the last had the position of the one before
+	statesSpeed bool // some report had one
+	hasMoved    bool
+}
+
+// A step is the way from a vehicle's last report to its new one.
+type step struct {
+	metres, seconds float64 // no seconds if there is no report to start from
+	afterRepeat     bool
+}
+
+func (s step) isRepeat() bool { return s.seconds > 0 && s.metres == 0 }
+
+// advance moves the vehicle on to a report, unless that is older than its last.
+func (v *vehicle) advance(r *report) (s step) {
+	elapsed := r.Time - v.time
+	if elapsed < 0 && elapsed >= -track.MaxStepMS {
+		return s
+	}
+	if elapsed > 0 && elapsed <= track.MaxStepMS {
+		s = step{track.Metres(v.position, r.Position), float64(elapsed) / 1000, v.repeated}
+	}
+	v.time, v.position, v.repeated = r.Time, r.Position, s.isRepeat()
+	v.statesSpeed, v.hasMoved = v.statesSpeed || r.statedMPS != nil, v.hasMoved || s.metres > 0
+	return s
+}
+
+// A pace tells whether a feed's times are those at which the positions were measured.
+//
+// Some feeds stamp each vehicle's last known position with the time at which they are written. A bus that drives steadily then seems to stand, and
+// to make up for it in one leap. One such step cannot be told from a bus that leaves a stop. But those are a small share of all quick steps.
+type pace struct {
+	leaps, strides int // quick steps that followed a repeated position, and the other quick steps
+
+	feeds   int     // that had new reports
+	seconds float64 // about how long those span
+}
+
+const (
+	quickMPS = 4
+	// A feed is taken to repeat old positions if it has fewer than so many strides for each leap.
+	stridesPerLeap = 3
+	// paceMemory is about how many quick steps a verdict rests on, so that it follows a feed that changes.
+	paceMemory = 2000
+	// A repeated position is not believed in a bridge's first few feeds, nor in its first minute if nothing has moved quickly.
+	learningFeeds, learningSeconds = 3, 60
+)
+
+// note takes the new reports of a feed. It reports whether they repeat positions at a time when a leap could not have shown yet.
+func (p *pace) note(reports []report) (tooSoon bool) {
+	if len(reports) == 0 {
+		return false
+	}
+	shortest := 0.0
+	for i := range reports {
+		s := reports[i].step
+		if s.seconds == 0 {
+			continue
+		}
+		shortest, tooSoon = min(cmp.Or(shortest, s.seconds), s.seconds), tooSoon || s.isRepeat()
+		if quick := s.metres >= quickMPS*s.seconds; quick && s.afterRepeat {
+			p.leaps++
+		} else if quick {
+			p.strides++
+		}
+	}
+	if p.leaps+p.strides > paceMemory {
+		p.leaps, p.strides = p.leaps/2, p.strides/2
+	}
+	p.feeds, p.seconds = p.feeds+1, p.seconds+shortest
+	return tooSoon && (p.feeds <= learningFeeds || p.strides == 0 && p.seconds <= learningSeconds)
+}
+
+func (p *pace) repeatsOldPositions() bool { return p.strides < stridesPerLeap*p.leaps }
+
+// speed returns a report's speed, or why it has none.
+func (b *Bridge) speed(r *report, tooSoon bool) (_ reading.Speed, why string) {
+	var mps float64
+	switch {
+	case r.statedMPS != nil:
+		mps = float64(*r.statedMPS)
+	case !r.named:
+		return 0, NoID
+	case !b.statesSpeeds && !b.DeriveSpeed:
+		return 0, NoSpeed
+	case b.statesSpeeds && r.step.isRepeat() && (r.vehicle.statesSpeed || !r.vehicle.hasMoved):
+		// The feed leaves out a speed of 0.
+	case !r.ownTime || b.pace.repeatsOldPositions():
+		return 0, NoFixTime
+	case r.step.seconds == 0 || tooSoon:
+		return 0, NoSpeedYet
+	default:
+		mps = r.step.metres / r.step.seconds
+	}
+	speed, ok := reading.SpeedOf(mps)
+	if !ok {
+		return 0, BadSpeed
+	}
+	return speed, ""
+}

@@ -1,0 +1,92 @@
+// Package track follows vehicles from one reading to the next, so that a sender can give a heading to a reading that has none.
+//
+// A satellite receiver works the heading out from movement, so many leave it out while the vehicle stands. Such a reading is in
+// no query for a direction, and a queue would look like a road on which everyone drives freely.
+package track
+
+import (
+	"math"
+
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// MaxStepMS is the longest time between two readings over which the straight line between them says anything.
+const MaxStepMS = 120_000
+
+const (
+	// creeping is a speed below which receivers lose their heading.
+	creeping reading.Speed = 150
+	// wanderMetres is how far the position of a vehicle that stands may seem to move.
+	wanderMetres = 20
+	// fastestMPS tells a vehicle's own next position from that of another with the same id.
+	fastestMPS = 70
+)
+
+// Metres returns the distance between two points of one city.
+func Metres(p, q grid.Point) float64 { return math.Hypot(offset(p, q)) }
+
+func offset(from, to grid.Point) (east, north float64) {
+	const metres = grid.MetresPerDegree / float64(grid.UnitsPerDegree)
+	return (float64(to.X) - float64(from.X)) * grid.Box{Min: from, Max: to}.LonScale() * metres, (float64(to.Y) - float64(from.Y)) * metres
+}
+
+// Headings remembers the vehicles of the last few minutes. The zero value is ready for use. It is not safe for concurrent use.
+type Headings struct {
+	// OfMoving gives vehicles that move a heading too, and needs no earlier one. It is for feeds in which many never state any.
+	OfMoving bool
+
+	recent, older map[uint64]place
+	sinceMS       int64 // when recent was begun
+}
+
+// A place is where a vehicle's heading was last known, or else where it was first seen.
+type place struct {
+	position grid.Point
+	heading  reading.Heading
+	seenMS   int64 // the time of its last reading
+}
+
+// Expire forgets vehicles that have long been silent. Call it now and then with the time, in milliseconds by any one clock.
+func (h *Headings) Expire(nowMS int64) {
+	if nowMS-h.sinceMS > MaxStepMS {
+		h.older, h.recent, h.sinceMS = h.recent, nil, nowMS
+	}
+}
+
+// Complete takes each vehicle's readings in order of time. One that stands and has no heading keeps the vehicle's last, or,
+// if it has come some way since then, gets the bearing of that way. Complete reports whether it has given a heading.
+func (h *Headings) Complete(r *reading.Reading) bool {
+	if h.recent == nil {
+		h.recent = make(map[uint64]place, len(h.older))
+	}
+	here := place{r.Position, r.Attributes.Heading(), r.Time}
+	if here.heading != reading.NoHeading {
+		h.recent[r.Vehicle] = here
+		return false
+	}
+	last, known := h.recent[r.Vehicle]
+	if !known {
+		last, known = h.older[r.Vehicle]
+	}
+	if !h.OfMoving && (!known || r.Speed >= creeping) {
+		return false
+	}
+	elapsed := r.Time - last.seenMS
+	east, north := offset(last.position, r.Position)
+	switch metres := math.Hypot(east, north); {
+	case known && elapsed < 0 && elapsed >= -MaxStepMS:
+		return false // it has been overtaken by a later reading
+	case !known || elapsed < 0 || elapsed > MaxStepMS || metres > wanderMetres+fastestMPS*float64(elapsed)/1000:
+		if !h.OfMoving {
+			return false
+		}
+	case metres < wanderMetres:
+		here.position, here.heading = last.position, last.heading
+	default:
+		here.heading, _ = reading.HeadingOf(math.Mod(math.Atan2(east, north)*180/math.Pi+360, 360))
+	}
+	h.recent[r.Vehicle] = here
+	r.Attributes = reading.AttributesOf(here.heading, r.Attributes.Class())
+	return here.heading != reading.NoHeading
+}
