@@ -52,7 +52,7 @@ func (s *Station) Refused(now node.Now, readings int) {
 }
 
 // Invalid implements ingest.Station.
-func (s *Station) Invalid(readings int) { s.metrics.readings[reading.Invalid].Add(float64(readings)) }
+func (s *Station) Invalid(readings int) { s.metrics.Invalid(readings) }
 
 // MayDecode implements ingest.Station.
 func (s *Station) MayDecode(readings int) bool { return s.decoding.Take(readings) }
