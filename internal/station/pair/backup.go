@@ -1,0 +1,68 @@
+package pair
+
+import (
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// earlySealMS is how far ahead of its clock a member takes a seal. It allows for two clocks that both count as right.
+const earlySealMS = 3 * clockToleranceMS
+
+// follow takes a message from the writer. It looks at no entry's data.
+func (m *Member) follow(now node.Now, msg *message) {
+	l := &m.log
+	m.watch.heardWriter(now, msg)
+	sealed := m.Closed()
+	m.takeSeals(now, msg)
+	switch next := l.position.Index + 1; {
+	case msg.kind == kindBatch && msg.index == next:
+		if m.fits(now, msg) {
+			l.position.Index, l.mark, l.end = next, msg.mark, msg.end
+			for _, e := range msg.entries {
+				l.add(e)
+			}
+			m.changed = true
+			m.touch()
+		}
+		if m.Closed() == sealed {
+			return // the sync will be acknowledged
+		}
+	case msg.index >= next:
+		m.acknowledge(kindGap)
+	}
+	m.acknowledge(kindAck)
+}
+
+// fits reports whether the next batch keeps to the rules and quotas.
+func (m *Member) fits(now node.Now, msg *message) bool {
+	l := &m.log
+	ends := msg.end == l.end && msg.mark == l.mark || l.end == 0 && (msg.end == 0 || msg.end == msg.mark+1)
+	return ends && msg.mark >= l.mark && m.near(now, msg.mark) && within(msg.entries, m.Closed(), msg.mark) && size(msg.entries) <= max(l.room(), 0)
+}
+
+// takeSeals needs no sync. The seconds' entries are on both disks, so a lost seal would be made again with the same digest.
+func (m *Member) takeSeals(now node.Now, msg *message) {
+	for i, digest := range msg.digests {
+		if s := msg.link.Second + 1 + reading.Second(i); s == m.Closed()+1 && s <= m.log.mark && m.due(now, s) {
+			m.log.seal(digest)
+		}
+	}
+	m.finalize(m.Closed())
+}
+
+func (m *Member) due(now node.Now, s reading.Second) bool {
+	return s < m.log.first || m.row.SealTime(s) <= m.host.Clock(now)+earlySealMS
+}
+
+// acknowledge says nothing until this term is on disk.
+func (m *Member) acknowledge(k kind) {
+	if !m.synced.any || m.synced.position.Term != m.term.number {
+		return
+	}
+	msg := m.message(k)
+	msg.index, msg.link.Second = m.synced.position.Index, m.Closed()
+	if k == kindGap {
+		msg.index = m.log.position.Index
+	}
+	m.send(m.term.writer, msg)
+}

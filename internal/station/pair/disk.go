@@ -1,0 +1,225 @@
+package pair
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/folderid"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/station/pair/wal"
+)
+
+const (
+	// segmentPeriod is how long one file of the log is written. Entries stay on disk for up to three of these after they are cut.
+	segmentPeriod = 5 * time.Second
+	// A sync waits for a round that is due within linger, the station's own or that of a writer that it backs, so as to serve both.
+	linger = 20 * time.Millisecond
+	// writeRetry is the pause after a write has failed.
+	writeRetry = 500 * time.Millisecond
+)
+
+// stored is what the protocol needs to know of a member's state on disk.
+type stored struct {
+	any      bool
+	position epoch.Position
+	note     reading.Second
+}
+
+// A syncer writes all members' changes as one batch, one batch at a time.
+type syncer struct {
+	log    *wal.Log
+	folder folderid.Folder
+	drops  []wal.Change
+
+	busy      bool
+	since     time.Duration // when the batch that is busy was begun
+	usual     time.Duration // how long a sync takes, smoothed
+	err       error         // of its last try
+	retry     func()        // tries it again
+	retryAt   time.Duration
+	lingering bool
+	lingerTo  time.Duration
+	rollAt    time.Duration
+	untidy    int // how many more segments it takes until what was dropped has left the disk
+}
+
+func (s *syncer) stallsAt() time.Duration { return s.since + min(minPatience+4*s.usual, maxPatience) }
+
+func (s *syncer) stalled(now node.Now) bool {
+	return s.busy && (s.err != nil || now.Mono >= s.stallsAt())
+}
+
+// Open reads a station's log, whose epochs it can only give evidence on.
+func Open(c Config) (*Host, error) {
+	h := &Host{Config: c, dropped: map[epoch.ID]bool{}, pending: map[city.StationID]*epoch.Epoch{}, former: map[epoch.ID][]epoch.Process{}}
+	if err := h.open(); err != nil {
+		return nil, fmt.Errorf("opening the log: %w", err)
+	}
+	return h, nil
+}
+
+func (h *Host) open() (err error) {
+	d := &h.disk
+	if d.folder, err = folderid.Open(h.Folder, h.Run); err != nil {
+		return err
+	}
+	var found wal.Found
+	if d.log, found, err = wal.Open(h.Folder, h.Station, h.Run); err != nil {
+		return err
+	}
+	var changes []wal.Change
+	for _, kept := range found.Logs {
+		m := h.add(kept.ID)
+		if err := m.restore(kept); err != nil {
+			return err
+		}
+		if found.Damaged { // its final seals are still true, but it may lack any entry
+			m.log.position = epoch.Position{}
+			changes = append(changes, m.change())
+		}
+		m.synced = m.stored()
+	}
+	if !found.Damaged {
+		return nil
+	}
+	if d.folder, err = folderid.Renew(h.Folder, h.Run); err != nil {
+		return err
+	}
+	return d.log.Rewrite(changes)
+}
+
+// Found says how the folder was found. Unless it was kept, it is no evidence for earlier epochs.
+func (h *Host) Found() folderid.State { return h.disk.folder.State }
+
+// DiskError is why the log cannot be written just now, or nil. The host keeps trying.
+func (h *Host) DiskError() error { return h.disk.err }
+
+// Close closes the log. No background work may be running.
+func (h *Host) Close() error { return h.disk.log.Close() }
+
+func (m *Member) stored() stored { return stored{true, m.log.position, m.note} }
+
+// change returns what the disk has not been given.
+func (m *Member) change() wal.Change {
+	msg := m.message(kindStored)
+	m.log.describe(&msg)
+	c := m.log.unsaved
+	c.ID = m.row.ID
+	c.State = appendLink(le.AppendUint64(le.AppendUint64(msg.appendTo(nil), uint64(m.note)), uint64(m.final)), m.seen)
+	m.log.unsaved = wal.Change{CutThrough: c.CutThrough}
+	m.dirty, m.touched = false, false
+	return c
+}
+
+func (m *Member) restore(kept wal.Kept) error {
+	r := &wal.Reader{Rest: kept.State}
+	msg := readMessage(r)
+	m.log.adopt(&msg)
+	m.note, m.final, m.seen, m.role = r.Second(), r.Second(), readLink(r), epoch.Stopped
+	if r.Failed {
+		return fmt.Errorf("the state of epoch %v is too short", kept.ID)
+	}
+	for _, s := range kept.Seconds {
+		if s <= m.final-reading.Second(m.host.Keep) {
+			m.log.seconds[s] = new(second)
+			continue
+		}
+		entries, err := m.host.disk.log.Read(kept.ID, s, s)
+		if err != nil {
+			return err
+		}
+		for _, data := range entries[0] {
+			m.log.hold(wal.Entry{Second: s, Data: data})
+		}
+	}
+	return nil
+}
+
+// sync starts a batch if one is wanted, and returns when it next needs to be called.
+func (h *Host) sync(now node.Now) time.Duration {
+	d := &h.disk
+	switch {
+	case d.retry != nil && now.Mono < d.retryAt:
+		return d.retryAt
+	case d.retry != nil:
+		retry := d.retry
+		d.retry = nil
+		retry()
+		return never
+	case d.stalled(now):
+		return never
+	case d.busy:
+		return d.stallsAt()
+	}
+	wanted, lazy := false, d.untidy > 0 || len(d.drops) > 0
+	for _, m := range h.members {
+		wanted, lazy = wanted || m.touched, lazy || m.dirty
+	}
+	if !wanted && !lazy {
+		return never
+	}
+	if !wanted && now.Mono < d.rollAt+time.Second { // a round's sync usually comes first
+		return d.rollAt + time.Second
+	}
+	if !d.lingering {
+		d.lingering, d.lingerTo = true, now.Mono+linger
+	}
+	if wanted && now.Mono < d.lingerTo && h.roundWithin(now.Mono, d.lingerTo) {
+		return d.lingerTo
+	}
+	d.lingering = false
+	h.startBatch(now)
+	return d.stallsAt()
+}
+
+func (h *Host) roundWithin(from, to time.Duration) bool {
+	for _, m := range h.members {
+		if m.role == epoch.Writer && from < h.roundAt && h.roundAt < to || m.role == epoch.Backup && from < m.watch.roundAt && m.watch.roundAt < to {
+			return true
+		}
+	}
+	return false
+}
+
+func (h *Host) startBatch(now node.Now) {
+	d := &h.disk
+	roll := now.Mono >= d.rollAt
+	if roll {
+		d.rollAt, d.untidy = now.Mono+segmentPeriod, max(0, d.untidy-1)
+	}
+	if len(d.drops) > 0 {
+		d.untidy = wal.RollsToErase
+	}
+	changes := d.drops
+	var members []*Member
+	var states []stored
+	for _, m := range h.members {
+		if m.dirty {
+			changes, members, states = append(changes, m.change()), append(members, m), append(states, m.stored())
+		}
+	}
+	d.drops, d.busy, d.since = nil, true, now.Mono
+	var err error
+	var try func()
+	try = func() {
+		h.Env.Background(func() { err = d.log.Append(changes, roll) }, func(now node.Now) {
+			if d.err = err; errors.Is(err, wal.ErrDamaged) {
+				h.Env.Fail(err)
+				return
+			} else if err != nil {
+				d.retry, d.retryAt = try, now.Mono+writeRetry
+				return
+			}
+			d.busy = false
+			d.usual += (min(now.Mono-d.since, maxPatience) - d.usual) / 8
+			for i, m := range members {
+				m.wasSynced(now, states[i])
+			}
+		})
+	}
+	try()
+}

@@ -1,0 +1,118 @@
+package pair
+
+import (
+	"time"
+
+	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+const copyRetry = time.Second
+
+// closing is a station's part in the close of a fenced epoch.
+type closing struct {
+	reported bool
+	askAt    time.Duration
+	attempt  uint32     // of the copy that is synced and checked
+	final    epoch.Link // what it leads to
+	learnt   bool       // the closed row has been compared with the log
+}
+
+func (m *Member) evidence() *epoch.Evidence {
+	l := &m.log
+	e := &epoch.Evidence{Position: l.position, First: l.first, End: l.end, Mark: l.mark, Note: m.note, Seen: m.seen}
+	if own, ok := l.linkAt(m.final); ok && own.Second > e.Seen.Second {
+		e.Seen = own
+	}
+	e.Attempt, e.Final = m.closing.attempt, m.closing.final
+	return e
+}
+
+// advanceClose gets the chosen log onto this disk, and then works out its last seals.
+func (m *Member) advanceClose(now node.Now) time.Duration {
+	c, state := m.row.Copy, &m.closing
+	if m.row.Fenced && !m.row.Closed && !state.reported {
+		state.reported, m.host.urgent = true, true
+	}
+	switch {
+	case c == nil || m.row.Closed || state.attempt == c.Attempt:
+	case m.log.position != c.Position:
+		if now.Mono >= state.askAt && c.From != m.seat {
+			m.send(c.From, m.message(kindWantCopy))
+		}
+		if now.Mono >= state.askAt {
+			state.askAt = now.Mono + copyRetry
+		}
+		return state.askAt
+	case m.synced.position == c.Position:
+		state.attempt, state.final, m.host.urgent = c.Attempt, m.lastLink(c), true
+	case !m.host.disk.busy:
+		m.touch()
+	}
+	return never
+}
+
+// receiveCopy takes a message from any process of a member's station.
+func (m *Member) receiveCopy(from int, msg *message) {
+	c := m.row.Copy
+	if c == nil || m.role != epoch.Stopped || m.row.Closed {
+		return
+	}
+	has := m.log.position == c.Position
+	switch {
+	case msg.kind == kindWantCopy && has && !m.congested(from):
+		m.send(from, m.wholeLog(kindCopy))
+	case msg.kind == kindCopy && !has && from == c.From && c.Position == epoch.Position{Term: msg.term.number, Index: msg.index} && msg.isLog():
+		// The chosen log has everything that was ever acknowledged, so this one is no longer needed as evidence.
+		m.seen = m.evidence().Seen
+		m.log.replace(msg)
+		m.final, m.closing.attempt, m.changed = m.Closed(), 0, true
+		m.touch()
+	}
+}
+
+// sealedThrough returns the log as it would be if its open seconds were sealed as they stand, through last.
+// It leaves the member's own unchanged, since a close may yet choose another log.
+func (m *Member) sealedThrough(last reading.Second) (l log, ok bool) {
+	l = log{base: m.log.base, seals: m.log.seals[:len(m.log.seals):len(m.log.seals)]}
+	if m.log.first == 0 || last > m.log.mark {
+		return l, false
+	}
+	for s := m.Closed() + 1; s <= last; s++ {
+		digest, ok := m.host.Digest(m, s)
+		if !ok {
+			return l, false
+		}
+		l.seal(digest)
+	}
+	return l, true
+}
+
+// lastLink returns the head of the chosen log, or zero if it does not lead to the seals that others have seen.
+func (m *Member) lastLink(c *epoch.Copy) epoch.Link {
+	l, ok := m.sealedThrough(c.Last)
+	for _, must := range c.Must {
+		own, kept := l.linkAt(must.Second)
+		ok = ok && (!kept || must.Head == epoch.Hash{} || own == must)
+	}
+	if link, kept := l.linkAt(c.Last); ok && kept {
+		return link
+	}
+	return epoch.Link{}
+}
+
+// learnClose takes the last seals for final, if this log is one that leads to the record.
+func (m *Member) learnClose() {
+	record := m.row.Record
+	if m.closing.learnt || record.Second <= m.final {
+		return
+	}
+	m.closing.learnt = true
+	l, ok := m.sealedThrough(record.Second)
+	if link, _ := l.linkAt(record.Second); ok && link == record {
+		// Its entries stay in memory, since the station is about to make their frames.
+		m.log.seals, m.final, m.changed = l.seals, record.Second, true
+		m.touch()
+	}
+}

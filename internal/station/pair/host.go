@@ -1,0 +1,256 @@
+package pair
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/model/machine"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/disk"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/station/pair/wal"
+)
+
+// Config is what a Host needs of its station. Open calls none of the functions, and does not use Env.
+type Config struct {
+	Station city.StationID
+	Run     uint64 // differs from that of every other process
+	Machine machine.ID
+	Folder  disk.Folder
+	Env     node.Env
+
+	// Changed is called from Advance when a member's role, term, mark, durable index, seals or closing have changed.
+	// It may call any method but Advance.
+	Changed func(now node.Now, m *Member)
+	// Digest returns what a second would be sealed with, from m.Entries. It is false if they cannot be decoded, which leaves
+	// the epoch in doubt. It is called only for a close.
+	Digest func(m *Member, s reading.Second) (epoch.Hash, bool)
+	// HeartbeatNow, if set, is called when the coordinator is waiting for something that Status now has.
+	HeartbeatNow func()
+
+	// Keep is for how many sealed seconds entries stay in memory, so that later ones can be compressed against them.
+	Keep int
+	// Standalone must be set if they are. It returns entries for an open second that lead to the same digest, need no other
+	// second, and can be followed by further entries as the originals can. A member that lacks the sealed seconds is sent those.
+	Standalone func(m *Member, s reading.Second) [][]byte
+}
+
+// A Host is a station's part in all its epochs. They share one log on disk, and one message to each peer.
+type Host struct {
+	Config
+	members []*Member // in order of ID
+	dropped map[epoch.ID]bool
+	pending map[city.StationID]*epoch.Epoch // by group
+	former  map[epoch.ID][]epoch.Process    // for a pending epoch, the members of the one before
+
+	disk    syncer
+	peers   []*peer
+	centre  remoteClock
+	roundAt time.Duration
+	urgent  bool
+}
+
+type peer struct {
+	station city.StationID
+	name    string
+	clock   remoteClock
+	outbox  []byte
+}
+
+// maxOutbox is the largest buffer that is kept between messages.
+const maxOutbox = 1 << 20
+
+// Process is this process as rows should name it.
+func (h *Host) Process() epoch.Process {
+	return epoch.Process{Station: h.Station, Run: h.Run, Machine: h.Machine, Folder: h.disk.folder.ID}
+}
+
+func (h *Host) find(id epoch.ID) (int, bool) {
+	return slices.BinarySearchFunc(h.members, id, func(m *Member, id epoch.ID) int {
+		return cmp.Or(cmp.Compare(m.row.Group, id.Group), cmp.Compare(m.row.Number, id.Number))
+	})
+}
+
+// Member returns the station's part in an epoch, or nil.
+func (h *Host) Member(id epoch.ID) *Member {
+	if i, ok := h.find(id); ok {
+		return h.members[i]
+	}
+	return nil
+}
+
+// Members yields all of them, by group and then oldest first. Any may be dropped meanwhile.
+func (h *Host) Members() iter.Seq[*Member] { return slices.Values(h.members) }
+
+func (h *Host) add(id epoch.ID) *Member {
+	m := &Member{host: h, row: epoch.Epoch{ID: id}, log: log{seconds: map[reading.Second]*second{}}}
+	i, _ := h.find(id)
+	h.members = slices.Insert(slices.Clone(h.members), i, m)
+	return m
+}
+
+// Drop deletes a log for good, and ends the station's part in its epoch.
+func (h *Host) Drop(id epoch.ID) {
+	if i, ok := h.find(id); ok {
+		h.members[i].setRole(epoch.Stopped)
+		h.members = slices.Delete(slices.Clone(h.members), i, i+1)
+		h.dropped[id] = true
+		h.disk.drops = append(h.disk.drops, wal.Change{ID: id})
+	}
+}
+
+// SetEpochs takes all of a group's rows, oldest first, and keeps them. The logs of epochs before those are dropped.
+func (h *Host) SetEpochs(now node.Now, group city.StationID, rows []epoch.Epoch) {
+	delete(h.pending, group)
+	for _, m := range h.members {
+		if m.row.Group == group && len(rows) > 0 && m.row.Number < rows[0].Number {
+			h.Drop(m.row.ID)
+		}
+	}
+	for i, row := range rows {
+		delete(h.former, row.ID)
+		if row.First == 0 && !row.Fenced && i > 0 {
+			h.pending[group], h.former[row.ID] = &row, rows[i-1].Members
+		}
+		if row.Seat(h.Station) < 0 || h.dropped[row.ID] {
+			continue
+		}
+		m := h.Member(row.ID)
+		if m == nil && !row.Closed {
+			m = h.add(row.ID)
+		}
+		if m != nil {
+			m.setRow(now, &row)
+		}
+	}
+}
+
+// Grant takes a coordinator's grant.
+func (h *Host) Grant(now node.Now, g *epoch.Grant) {
+	if g.Time != 0 {
+		h.centre.sample(now, g.Time)
+	}
+	for _, id := range g.Epochs {
+		if m := h.Member(id); m != nil {
+			m.raiseCeilings(g.Ceilings)
+		}
+	}
+}
+
+// Status is the station's part of a heartbeat.
+func (h *Host) Status() *epoch.Status {
+	s := &epoch.Status{Process: h.Process()}
+	for _, m := range h.members {
+		if m.row.Members != nil && !m.row.Closed {
+			s.Reports = append(s.Reports, m.report())
+		}
+	}
+	return s
+}
+
+// Receive takes a message from an authenticated station, and keeps its memory.
+func (h *Host) Receive(now node.Now, from city.StationID, p *wire.Pair) {
+	r := &wal.Reader{Rest: p.Data}
+	run, wall := r.Uint64(), int64(r.Uint64())
+	for len(r.Rest) > 0 {
+		msg := readMessage(r)
+		m := h.Member(msg.id)
+		if r.Failed || m == nil || m.row.Members == nil || from == h.Station {
+			continue
+		}
+		isSender := func(p epoch.Process) bool { return p.Station == from && p.Run == run }
+		switch seat := m.row.Seat(from); {
+		case msg.kind == kindBegin:
+			if slices.ContainsFunc(h.former[msg.id], isSender) {
+				m.begin(now, msg.first)
+			}
+		case seat < 0:
+		case msg.kind >= kindWantCopy:
+			m.receiveCopy(seat, &msg)
+		case isSender(m.row.Members[seat]):
+			h.peer(from).clock.sample(now, wall)
+			m.receive(now, seat, &msg)
+		}
+	}
+}
+
+// Lost says that a connection to a station has broken.
+func (h *Host) Lost(station city.StationID) {
+	for _, m := range h.members {
+		if (m.role == epoch.Writer || m.role == epoch.Backup) && m.row.Members[m.partner()].Station == station {
+			m.watch.lost = true
+		}
+	}
+}
+
+// Round raises the writers' marks, and says when the next round is due on the monotonic clock.
+func (h *Host) Round(now node.Now, next time.Duration) {
+	h.roundAt = next
+	for _, m := range h.members {
+		if m.role == epoch.Writer {
+			m.raiseMark(now)
+			m.writing.speakAt = now.Mono
+		}
+	}
+}
+
+// Advance tells the station what has changed, sends what is new, and starts a sync.
+// It returns the time on the monotonic clock at which it is next needed.
+func (h *Host) Advance(now node.Now) (wake time.Duration) {
+	for again := true; again; {
+		again = false
+		for _, m := range h.members {
+			if m.changed && m.row.Members != nil {
+				m.changed, again = false, true
+				h.Changed(now, m)
+			}
+		}
+	}
+	wake = never
+	for _, m := range h.members {
+		wake = min(wake, m.advance(now))
+	}
+	h.flush(now)
+	if h.urgent && h.HeartbeatNow != nil {
+		h.HeartbeatNow()
+	}
+	h.urgent = false
+	return min(wake, h.sync(now))
+}
+
+func (h *Host) peer(station city.StationID) *peer {
+	i := slices.IndexFunc(h.peers, func(p *peer) bool { return p.station == station })
+	if i < 0 {
+		i, h.peers = len(h.peers), append(h.peers, &peer{station: station, name: station.Name()})
+	}
+	return h.peers[i]
+}
+
+// envelopeSize is that of the sender's run and wall clock, which come before its messages.
+const envelopeSize = 16
+
+func (h *Host) send(to city.StationID, msg *message) {
+	p := h.peer(to)
+	if len(p.outbox) == 0 {
+		p.outbox = append(p.outbox, make([]byte, envelopeSize)...)
+	}
+	p.outbox = msg.appendTo(p.outbox)
+}
+
+func (h *Host) flush(now node.Now) {
+	for _, p := range h.peers {
+		if len(p.outbox) == 0 {
+			continue
+		}
+		le.AppendUint64(le.AppendUint64(p.outbox[:0], h.Run), uint64(now.Wall))
+		h.Env.Send(p.name, &wire.Pair{Data: p.outbox})
+		if p.outbox = p.outbox[:0]; cap(p.outbox) > maxOutbox {
+			p.outbox = nil
+		}
+	}
+}

@@ -1,0 +1,93 @@
+package pair
+
+import (
+	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// raiseMark keeps the mark ahead of the clock as far as the ceilings allow, or ends the epoch if the row asks for that.
+func (m *Member) raiseMark(now node.Now) {
+	l := &m.log
+	if l.end != 0 {
+		m.beginSuccessor(now)
+		return
+	}
+	if m.row.Ending {
+		m.openBatch()
+		l.end, m.changed = l.mark+1, true
+		return
+	}
+	want := min(reading.SecondOf(m.host.Clock(now)+epoch.MarkLeadMS), m.ceilings.Long)
+	if m.row.End != 0 {
+		want = min(want, m.row.End-1)
+	}
+	if want > m.ceilings.Short {
+		want = min(want, max(m.ceilings.Short, m.gatherNotes(want)))
+	}
+	if want > l.mark {
+		m.openBatch()
+		l.mark, m.changed = want, true
+	}
+}
+
+// gatherNotes asks every member to sync a note of a second, and returns the newest of which all have one.
+// So a coordinator that has stopped any one member knows how far the others can go.
+func (m *Member) gatherNotes(want reading.Second) reading.Second {
+	if want > m.note {
+		m.note = want
+		m.touch()
+	}
+	all := m.synced.note
+	for seat := range m.row.Members {
+		if seat == m.seat {
+			continue
+		}
+		if all = min(all, m.writing.notes[seat]); m.writing.notes[seat] < want {
+			msg := m.message(kindNote)
+			msg.mark = want
+			msg.link, _ = m.log.linkAt(m.final)
+			m.send(seat, msg)
+		}
+	}
+	return all
+}
+
+func (m *Member) takeNote(now node.Now, msg *message) {
+	if msg.link.Second > m.seen.Second && msg.link.Second <= msg.mark && m.near(now, msg.mark) {
+		m.seen = msg.link
+	}
+	if msg.mark <= m.synced.note {
+		m.sendNoted()
+	} else if msg.mark > m.note && m.near(now, msg.mark) {
+		m.note = msg.mark
+		m.touch()
+	}
+}
+
+func (m *Member) sendNoted() {
+	msg := m.message(kindNoted)
+	msg.mark = m.synced.note
+	m.send(m.term.writer, msg)
+}
+
+// near reports whether a mark or note is one that a writer with the right time could have made.
+// When a disk is bad, the coordinator relies on this to bound what the disk has lost.
+func (m *Member) near(now node.Now, s reading.Second) bool {
+	return s < m.log.first || s <= reading.SecondOf(m.host.Clock(now)+epoch.MaxLeadMS)
+}
+
+// beginSuccessor tells all members of a pending epoch where this one ends, once that is durable.
+func (m *Member) beginSuccessor(now node.Now) {
+	next := m.host.pending[m.row.Group]
+	if end := m.writing.durable.end; end != 0 && next != nil && next.Number == m.row.Number+1 {
+		for _, p := range next.Members {
+			msg := message{kind: kindBegin, id: next.ID, first: end}
+			if p.Station != m.host.Station {
+				m.host.send(p.Station, &msg)
+			} else if own := m.host.Member(next.ID); own != nil {
+				own.begin(now, end)
+			}
+		}
+	}
+}

@@ -1,0 +1,289 @@
+package pair
+
+import (
+	"time"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// A term is the time of one pair, whose members it gives by their seats in the row.
+type term struct {
+	number         uint32
+	writer, backup int
+}
+
+// spare is the third seat.
+func (t term) spare() int { return 3 - t.writer - t.backup }
+
+// A Member is a station's part in one epoch: a vote if the row names this process, and otherwise only its log.
+type Member struct {
+	host *Host
+	row  epoch.Epoch // has only its ID until the station passes the row on
+	seat int
+	role epoch.Role
+	term term // the newest that it knows; its log may be of an older one
+
+	log      log
+	final    reading.Second // the seals up to here can no longer change
+	seen     epoch.Link     // the newest final seal that it has been told of with a note
+	note     reading.Second
+	ceilings epoch.Ceilings
+
+	synced         stored // what is on disk
+	dirty, touched bool   // there is more for the disk; and it is worth a sync of its own
+	changed        bool   // the station has yet to be told
+
+	writing writing
+	watch   watch
+	closing closing
+}
+
+// ID names the epoch.
+func (m *Member) ID() epoch.ID { return m.row.ID }
+
+// Epoch returns the newest row, which has no members if the log was found on disk and no row has come. It must not be changed.
+func (m *Member) Epoch() *epoch.Epoch { return &m.row }
+
+// Role is what the member does now.
+func (m *Member) Role() epoch.Role { return m.role }
+
+// Writing reports whether the member is the writer.
+func (m *Member) Writing() bool { return m.role == epoch.Writer }
+
+// Term is the newest term that the member knows of.
+func (m *Member) Term() uint32 { return m.term.number }
+
+// Writer is the writer of that term, which may be over.
+func (m *Member) Writer() city.StationID { return m.row.Members[m.term.writer].Station }
+
+// Backup is the backup of that term. In an epoch of one it is the writer.
+func (m *Member) Backup() city.StationID { return m.row.Members[m.term.backup].Station }
+
+// First is the epoch's first second, or 0 if it has not begun here.
+func (m *Member) First() reading.Second { return m.log.first }
+
+// End is the second after the epoch's last, once the log has it, and until then 0.
+func (m *Member) End() reading.Second { return m.log.end }
+
+// Mark is the newest second that can have entries.
+func (m *Member) Mark() reading.Second { return m.log.mark }
+
+// Closed is the newest second that can get no more entries. Its seal may not be final yet.
+func (m *Member) Closed() reading.Second { return m.log.head().Second }
+
+// Sealed is the newest second whose seal the member has and knows to be final. At first it is the one before First.
+func (m *Member) Sealed() reading.Second { return m.final }
+
+// SealOf returns a final seal that has not been cut.
+func (m *Member) SealOf(s reading.Second) (Seal, bool) {
+	if s <= m.log.base.Second || s > m.final {
+		return Seal{}, false
+	}
+	return m.log.seals[s-m.log.base.Second-1], true
+}
+
+// Entries returns a second's entries if they are in memory: those after Sealed, and of Config.Keep seconds before.
+// They must not be changed. A member has none for the seconds that were sealed while it was not in the pair.
+func (m *Member) Entries(s reading.Second) [][]byte {
+	if kept := m.log.seconds[s]; kept != nil {
+		return kept.entries
+	}
+	return nil
+}
+
+// Has reports whether the member has any entries of a second, in memory or on disk.
+func (m *Member) Has(s reading.Second) bool { return m.log.seconds[s] != nil }
+
+// Read reads back the synced entries of the seconds from first through last, and gives them to then, by second.
+func (m *Member) Read(first, last reading.Second, then func(now node.Now, seconds [][][]byte, err error)) {
+	var seconds [][][]byte
+	var err error
+	id, disk := m.row.ID, m.host.disk.log
+	m.host.Env.Background(func() { seconds, err = disk.Read(id, first, last) }, func(now node.Now) { then(now, seconds, err) })
+}
+
+// Cut gives up the entries and seals through a second. A closed epoch that is cut through its last second is dropped.
+// Otherwise the seconds that are not sealed for good are kept, since they are evidence.
+func (m *Member) Cut(through reading.Second) {
+	if m.row.Closed && through >= m.row.Record.Second {
+		m.host.Drop(m.row.ID)
+		return
+	}
+	l := &m.log
+	if through = min(through, m.final); through > l.base.Second {
+		base, _ := l.linkAt(through)
+		l.base, l.seals = base, l.seals[through-l.base.Second:]
+	}
+	if through > l.unsaved.CutThrough {
+		l.discard(func(s reading.Second) bool { return s <= through })
+		l.unsaved.CutThrough, m.dirty = through, true
+	}
+}
+
+func (m *Member) setRow(now node.Now, row *epoch.Epoch) {
+	isNew := m.row.Members == nil
+	m.changed = m.changed || isNew || row.Closed != m.row.Closed
+	m.row, m.seat = *row, row.Seat(m.host.Station)
+	if isNew {
+		m.term = term{backup: row.Copies() - 1}
+	}
+	m.raiseCeilings(row.Ceilings)
+	switch {
+	case row.Closed:
+		m.setRole(epoch.Stopped)
+		m.learnClose()
+	case row.Fenced || row.Members[m.seat].Run != m.host.Run:
+		m.setRole(epoch.Stopped)
+	case row.First != 0:
+		m.begin(now, row.First)
+	}
+}
+
+func (m *Member) raiseCeilings(c epoch.Ceilings) {
+	m.ceilings = epoch.Ceilings{Short: max(m.ceilings.Short, c.Short), Long: max(m.ceilings.Long, c.Long)}
+}
+
+func (m *Member) setRole(role epoch.Role) {
+	if role != m.role {
+		m.role, m.changed, m.writing = role, true, writing{}
+	}
+}
+
+// begin starts the first term.
+func (m *Member) begin(now node.Now, first reading.Second) {
+	if m.role != epoch.Waiting || first <= 0 {
+		return
+	}
+	m.log.first, m.log.mark, m.log.base, m.final = first, first-1, epoch.Origin(first), first-1
+	m.host.urgent = true
+	m.enter(now, m.term)
+}
+
+// enter takes up the member's role in a term. If that is in the pair, the log must be the term's.
+func (m *Member) enter(now node.Now, t term) {
+	m.term, m.changed = t, true
+	m.watch.reset(now)
+	switch m.seat {
+	case t.writer:
+		m.setRole(epoch.Writer)
+		m.startWriting(now)
+	case t.backup:
+		m.setRole(epoch.Backup)
+		m.touch()
+	default:
+		m.setRole(epoch.Spare)
+	}
+}
+
+func (m *Member) finalize(through reading.Second) {
+	if through > m.final {
+		m.final, m.changed, m.dirty = through, true, true
+		m.log.forgetEntries(through - reading.Second(m.host.Keep))
+	}
+}
+
+// touch asks for a sync.
+func (m *Member) touch() { m.dirty, m.touched = true, true }
+
+func (m *Member) message(k kind) message {
+	return message{kind: k, id: m.row.ID, term: m.term, first: m.log.first}
+}
+
+func (m *Member) send(seat int, msg message) { m.host.send(m.row.Members[seat].Station, &msg) }
+
+// receive takes a message from the process that the row names for a seat.
+func (m *Member) receive(now node.Now, from int, msg *message) {
+	m.begin(now, msg.first)
+	seats := len(m.row.Members)
+	if m.role == epoch.Stopped || msg.first != m.log.first || m.role == epoch.Waiting ||
+		msg.term.writer >= seats || msg.term.backup >= seats || msg.term.writer == msg.term.backup {
+		return
+	}
+	if msg.kind == kindProposal && msg.term.number > m.term.number {
+		m.vote(now, from, msg)
+	} else if msg.term.number > m.term.number {
+		m.learnTerm(now, msg.term)
+	}
+	if msg.term != m.term {
+		if msg.term.number <= m.term.number && msg.kind != kindTerm {
+			m.send(from, m.message(kindTerm))
+		}
+		return
+	}
+	fromWriter := from == m.term.writer
+	switch k := msg.kind; {
+	case k <= kindYield && fromWriter && m.role == epoch.Backup:
+		m.follow(now, msg)
+	case k == kindProposal && fromWriter && m.role == epoch.Backup:
+		m.acknowledge(kindAck)
+	case (k == kindAck || k == kindGap) && from == m.term.backup && m.role == epoch.Writer:
+		m.acknowledged(now, msg)
+	case k == kindAsk && m.role == epoch.Spare && m.couldFollow(now, msg.mark):
+		m.send(from, m.message(kindWilling))
+	case k == kindWilling && from == m.term.spare() && m.suspects(now):
+		m.propose(now)
+	case k == kindNote && fromWriter:
+		m.takeNote(now, msg)
+	case k == kindNoted && m.role == epoch.Writer:
+		m.writing.notes[from] = max(m.writing.notes[from], msg.mark)
+	}
+}
+
+// advance does what is due, and returns when it is next needed.
+func (m *Member) advance(now node.Now) time.Duration {
+	switch m.role {
+	case epoch.Writer:
+		return min(m.write(now), m.watchPartner(now))
+	case epoch.Backup:
+		return m.watchPartner(now)
+	case epoch.Proposer:
+		return m.repeatProposal(now)
+	case epoch.Stopped:
+		return m.advanceClose(now)
+	}
+	return never
+}
+
+// wasSynced is called when the disk has more.
+func (m *Member) wasSynced(now node.Now, s stored) {
+	before := m.synced
+	m.synced = s
+	if m.role == epoch.Stopped {
+		return
+	}
+	if m.role == epoch.Writer {
+		m.settle(now)
+		return
+	}
+	if m.role == epoch.Backup && (s.position != before.position || !before.any) {
+		m.acknowledge(kindAck)
+	}
+	if s.note > before.note {
+		m.sendNoted()
+	}
+}
+
+func (m *Member) report() epoch.Report {
+	r := epoch.Report{ID: m.row.ID, Role: m.role, Term: m.term.number, Mark: m.writing.durable.mark, End: m.writing.durable.end}
+	if m.row.Fenced {
+		r.Evidence = m.evidence()
+	}
+	if m.row.Members[m.seat].Run != m.host.Run {
+		return r
+	}
+	r.First, r.Sealed = m.log.first, m.final
+	newest := m.final - m.final%epoch.RecordPeriod
+	seconds := []reading.Second{newest - epoch.RecordPeriod, newest}
+	if m.final != newest && (m.final+1 == m.log.end || m.final+1 == m.row.End) {
+		seconds = append(seconds, m.final)
+	}
+	for _, s := range seconds {
+		if link, ok := m.log.linkAt(s); ok && m.log.first != 0 && s >= m.log.first {
+			r.Links = append(r.Links, link)
+		}
+	}
+	return r
+}

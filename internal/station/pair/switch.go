@@ -1,0 +1,85 @@
+package pair
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/station/pair/wal"
+)
+
+const proposalRetry = 250 * time.Millisecond
+
+func (m *Member) couldFollow(now node.Now, mark reading.Second) bool {
+	return m.near(now, mark) && !m.host.disk.stalled(now)
+}
+
+// propose leaves the term for good. Nothing is acknowledged in a term without both of its pair, so this log has all of it.
+func (m *Member) propose(now node.Now) {
+	m.setRole(epoch.Proposer)
+	m.sendProposal(now)
+}
+
+func (m *Member) sendProposal(now node.Now) {
+	msg := m.wholeLog(kindProposal)
+	msg.term = term{m.term.number + 1, m.seat, m.term.spare()}
+	m.send(m.term.spare(), msg)
+	m.watch.retryAt = now.Mono + max(proposalRetry, m.watch.patience())
+}
+
+func (m *Member) repeatProposal(now node.Now) time.Duration {
+	if now.Mono >= m.watch.retryAt {
+		if m.watch.retryAt = now.Mono + proposalRetry; !m.congested(m.term.spare()) {
+			m.sendProposal(now)
+		}
+	}
+	return m.watch.retryAt
+}
+
+// congested reports whether something large, such as an earlier copy of a log, still waits to be sent to a seat.
+func (m *Member) congested(seat int) bool {
+	return m.host.Env.Queued(m.row.Members[seat].Station.Name()) > 16<<10
+}
+
+// wholeLog returns a message with the seals, and the entries of the seconds that are open.
+func (m *Member) wholeLog(k kind) message {
+	msg := m.message(k)
+	m.log.describe(&msg)
+	for _, s := range slices.Sorted(maps.Keys(m.log.seconds)) {
+		if s <= m.Closed() {
+			continue
+		}
+		entries := m.Entries(s)
+		if m.host.Standalone != nil {
+			entries = m.host.Standalone(m, s)
+		}
+		for _, data := range entries {
+			msg.entries = append(msg.entries, wal.Entry{Second: s, Data: data})
+		}
+	}
+	return msg
+}
+
+// vote accepts a proposal for a term that is later than any that the member knows of. So it accepts one for each term,
+// and needs no disk to remember that, since a restart makes it another process.
+func (m *Member) vote(now node.Now, from int, msg *message) {
+	sealed := msg.link.Second + reading.Second(len(msg.digests))
+	inPair := m.role != epoch.Spare && msg.term.number == m.term.number+1
+	if inPair || msg.term.writer != from || msg.term.backup != m.seat || !msg.isLog() || sealed < m.final || !m.near(now, msg.mark) || !m.due(now, sealed) {
+		return
+	}
+	m.log.replace(msg)
+	m.finalize(sealed)
+	m.enter(now, msg.term)
+}
+
+// learnTerm follows the news of a later term, in which the member is the spare unless its own proposal has won.
+func (m *Member) learnTerm(now node.Now, t term) {
+	won := m.role == epoch.Proposer && t == term{m.term.number + 1, m.seat, m.term.spare()}
+	if won || t.writer != m.seat && t.backup != m.seat {
+		m.enter(now, t)
+	}
+}

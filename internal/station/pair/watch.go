@@ -1,0 +1,107 @@
+package pair
+
+import (
+	"time"
+
+	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// None of these bears on safety.
+const (
+	never = time.Duration(1 << 62)
+
+	// A message may be late by minPatience, plus an allowance for the link's round trips, before its sender is suspected.
+	minPatience = 150 * time.Millisecond
+	maxPatience = 2 * time.Second
+	// For calmPeriod after a term has begun it may be later by calmPatience, so that switches on busy machines do not feed on each other.
+	calmPeriod   = 5 * time.Second
+	calmPatience = 550 * time.Millisecond
+
+	// probeDelay is how long after a round or seal was due a writer that has sent neither shows that it is alive.
+	probeDelay = minPatience / 2
+	idleProbe  = 250 * time.Millisecond // between probes, while no round is due
+	maxSilence = time.Second            // that a writer may announce
+	retry      = 100 * time.Millisecond // between questions to the spare
+)
+
+// A watch is how one of the pair tells that the other is dead or slow.
+type watch struct {
+	deadline  time.Duration // for the partner's next message
+	lost      bool          // the connection broke, and the partner has not been heard since
+	calmUntil time.Duration
+	retryAt   time.Duration
+	roundAt   time.Duration // on a backup: when the writer's next round is due
+
+	roundTrip, deviation time.Duration // smoothed as in TCP
+}
+
+func (w *watch) reset(now node.Now) {
+	w.calmUntil, w.lost, w.retryAt = now.Mono+calmPeriod, false, 0
+	w.deadline = now.Mono + w.patience() + calmPatience
+}
+
+func (w *watch) patience() time.Duration {
+	return min(minPatience+w.roundTrip+4*w.deviation, maxPatience)
+}
+
+func (w *watch) sample(roundTrip time.Duration) {
+	w.deviation += ((roundTrip - w.roundTrip).Abs() - w.deviation) / 4
+	w.roundTrip += (roundTrip - w.roundTrip) / 8
+}
+
+func (w *watch) calm(now node.Now) time.Duration {
+	if now.Mono < w.calmUntil {
+		return calmPatience
+	}
+	return 0
+}
+
+// expect starts a writer's wait for a reply, unless it already waits.
+func (w *watch) expect(now node.Now) {
+	if w.deadline == never {
+		w.deadline = now.Mono + w.patience() + w.calm(now)
+	}
+}
+
+func (w *watch) heardWriter(now node.Now, msg *message) {
+	w.lost, w.roundAt = false, now.Mono+msg.nextRound
+	if msg.kind == kindYield {
+		w.deadline = min(w.deadline, max(now.Mono, w.calmUntil))
+		return
+	}
+	w.deadline = now.Mono + min(msg.next, maxSilence) + min(msg.patience, maxPatience) + w.calm(now)
+}
+
+// partner is the other seat of the pair.
+func (m *Member) partner() int { return m.term.writer + m.term.backup - m.seat }
+
+// suspects reports whether the member would rather go on with the spare. One whose own disk has stalled leaves that to its partner.
+func (m *Member) suspects(now node.Now) bool {
+	inPair := m.role == epoch.Writer || m.role == epoch.Backup
+	return inPair && (m.watch.lost || now.Mono >= m.watch.deadline) && !m.host.disk.stalled(now)
+}
+
+// watchPartner asks the spare before it stops, so that it does not stop for a spare that is dead. The round trip
+// also lets a member that was itself paused read the messages that it took for late.
+func (m *Member) watchPartner(now node.Now) time.Duration {
+	w := &m.watch
+	if m.row.Copies() == 1 {
+		return never
+	}
+	if !w.lost && now.Mono < w.deadline {
+		return w.deadline
+	}
+	if now.Mono >= w.retryAt {
+		w.retryAt = now.Mono + min(max(retry, (now.Mono-min(w.deadline, now.Mono))/4), maxSilence)
+		if m.role == epoch.Writer {
+			m.probe(now)
+		}
+		if len(m.row.Members) == 3 && m.suspects(now) {
+			msg := m.message(kindAsk)
+			msg.mark = m.log.mark
+			m.send(m.term.spare(), msg)
+		}
+	}
+	return w.retryAt
+}
