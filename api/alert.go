@@ -32,7 +32,7 @@ const (
 	Normal    = "normal"     // not surely beyond the threshold
 	Pending   = "pending"    // surely beyond it, but not yet for the hold time
 	Firing    = "firing"     // it was, and has not surely come back
-	NoTraffic = "no_traffic" // the newest window was empty or withheld, and nearly all observed
+	NoTraffic = "no_traffic" // the newest window was empty or withheld and nearly all observed, with no refused reading or silent station
 	NoData    = "no_data"    // the newest window was incomplete, a gap or too little observed, or the query is gone
 )
 

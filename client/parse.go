@@ -17,6 +17,7 @@ import (
 type parser struct {
 	queries map[string]*seenQuery
 	values  []api.Value // the rest of the block from which answers' values are cut
+	shares  []float64   // likewise, for their Standing
 	prune   int         // the number of queries at which to look for deleted ones
 }
 
@@ -101,6 +102,15 @@ func (p *parser) parseFast(data []byte, a *api.Answer) *seenQuery {
 		return nil
 	}
 	a.Observed = s.skip(`,"observed":`).number()
+	if s.has(`,"refused":`) {
+		a.Refused = s.integer()
+	}
+	if s.has(`,"silent_stations":`) {
+		a.SilentStations = int(s.integer())
+	}
+	if s.has(`,"standing":`) {
+		a.Standing = p.keep(s.number())
+	}
 	if empty {
 		if a.Count = s.skip(`,"count":`).integer(); s.bad || string(s.rest) != "}" {
 			return nil
@@ -123,6 +133,15 @@ func (p *parser) parseFast(data []byte, a *api.Answer) *seenQuery {
 		return nil
 	}
 	return q
+}
+
+func (p *parser) keep(share float64) *float64 {
+	if len(p.shares) == 0 {
+		p.shares = make([]float64, 512)
+	}
+	kept := &p.shares[0]
+	*kept, p.shares = share, p.shares[1:]
+	return kept
 }
 
 func (p *parser) readValues(s *scanner) []api.Value {

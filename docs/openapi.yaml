@@ -1247,7 +1247,7 @@ components:
             - string
             - "null"
         partial:
-          description: Answer from the bins that are there. A missing one then counts 0 in observed.
+          description: Answer from the bins that are there. A missing one then counts 0 in observed. A step that has none is still incomplete.
           type:
             - boolean
             - "null"
@@ -4837,12 +4837,12 @@ paths:
             description: The IANA name of the zone of the days and hours. By default UTC.
             maxLength: 100
             type: string
-        - description: Answer from the bins that are there. A missing one then counts 0 in observed.
+        - description: Answer from the bins that are there. A missing one then counts 0 in observed. A step that has none is still incomplete.
           explode: false
           in: query
           name: partial
           schema:
-            description: Answer from the bins that are there. A missing one then counts 0 in observed.
+            description: Answer from the bins that are there. A missing one then counts 0 in observed. A step that has none is still incomplete.
             type: boolean
         - description: By default the query's own.
           explode: true

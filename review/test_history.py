@@ -73,7 +73,7 @@ class History(Probe):
     def test_a_step_with_no_bin_at_all(self):
         past = {"from_ms": 0, "to_ms": DAY_MS}
         self.assertEqual([(answer["status"], answer["covered"]) for answer in self.steps(self.plain, **past)], [("incomplete", 0)])
-        self.assertEqual([(answer["status"], answer["observed"]) for answer in self.steps(self.plain, **past, partial="true")], [("empty", 0)])
+        self.assertEqual([(answer["status"], answer["covered"]) for answer in self.steps(self.plain, **past, partial="true")], [("incomplete", 0)])
 
     def test_a_step_with_no_selected_bin_is_empty(self):
         for registered in (self.plain, self.shy):
@@ -106,7 +106,7 @@ class History(Probe):
         self.assertEqual(self.api("DELETE", path).status, 204)
         self.assertEqual(self.brief(self.doomed, generation=generation), [("ok", 6)])
         self.assertEqual(self.api("PUT", path, query(window_s=2, refresh_s=7)).status, 201)
-        self.assertEqual(self.brief(self.doomed, partial="true"), [("empty", 0)])
+        self.assertEqual(self.brief(self.doomed, partial="true"), [("incomplete", None)])
         self.assertEqual(self.brief(self.doomed, generation=generation), [("ok", 6)])
         self.assertEqual(self.api("DELETE", f"{path}/history?generation={generation}").status, 204)
         self.assertProblem(self.history(self.doomed, generation=generation), status=404)

@@ -97,8 +97,12 @@ func (f *binFlags) checkPairs(before, after []step) error {
 
 func compare(before, after *step) (rows []comparison) {
 	row := comparison{Query: before.Query, Step: before.number, Before: before.Answer, After: after.Answer}
+	if verdict := compareStandstill(&before.Answer, &after.Answer); verdict != "" {
+		row.Verdict = verdict
+		return []comparison{row}
+	}
 	if before.Status != api.OK || after.Status != api.OK {
-		row.Verdict = fmt.Sprintf("no figure: %s before, %s after", before.Status, after.Status)
+		row.Verdict = fmt.Sprintf("no figure: %s before, %s after", statusOf(&before.Answer), statusOf(&after.Answer))
 		return []comparison{row}
 	}
 	for i, was := range before.Values[:min(len(before.Values), len(after.Values))] {
@@ -123,6 +127,22 @@ func compare(before, after *step) (rows []comparison) {
 	return rows
 }
 
+// compareStandstill gives the verdict on two periods with traffic of which either was a standstill, and otherwise none.
+// The percentiles of such a period are those of the few vehicles that moved, or there are none.
+func compareStandstill(before, after *api.Answer) string {
+	switch was, is := before.Standstill(), after.Standstill(); {
+	case !was && !is || before.Count == 0 || after.Count == 0:
+		return ""
+	case min(before.Observed, after.Observed) < wholePeriod:
+		return dataMissing
+	case was && is:
+		return "standstill in both"
+	case is:
+		return "slower: standstill after"
+	}
+	return "faster: standstill before"
+}
+
 func (t *historyTable) addComparison(before, after *step, c *comparison) {
 	t.addRow(before)
 	if c.Change != nil {
@@ -133,13 +153,21 @@ func (t *historyTable) addComparison(before, after *step, c *comparison) {
 		t.setSpeed("before", of(&c.Before))
 		t.setSpeed("after", of(&c.After))
 		t.setSpeed("change", *c.Change)
+	}
+	compared := before.Count > 0 && after.Count > 0
+	if compared {
 		t.set("readings_before", int64(before.Count))
 		t.set("readings_after", int64(after.Count))
+	}
+	if compared && before.Standing != nil && after.Standing != nil && *before.Standing+*after.Standing > 0 {
+		t.setShare("standing_before", *before.Standing)
+		t.setShare("standing_after", *after.Standing)
 	}
 	t.set("verdict", c.Verdict)
 	t.noteMissing(before)
 	t.noteMissing(after)
-	if least := min(before.Observed, after.Observed); least < 1 && c.Change != nil {
+	if least := min(before.Observed, after.Observed); least < 1 && compared {
 		t.setShare("observed", least)
 	}
+	t.setLacks(before.Refused+after.Refused, max(before.SilentStations, after.SilentStations))
 }

@@ -92,7 +92,11 @@ func (t *historyTable) addStep(s *step) {
 	if t.Step == 0 && t.By == "" || t.Out != "" {
 		t.set("end", time.UnixMilli(s.EndMS).In(t.zone))
 	}
-	t.set("status", s.Status)
+	if t.Out == "" {
+		t.set("status", statusOf(&s.Answer))
+	} else {
+		t.set("status", s.Status)
+	}
 	if s.Status == api.Incomplete {
 		t.setShare("covered", s.Covered)
 		t.noteMissing(s)
@@ -111,11 +115,33 @@ func (t *historyTable) addStep(s *step) {
 		name := fmt.Sprintf("above_%.4g_%s", math.Round(10*t.fromMPS(share.SpeedMPS))/10, t.Unit)
 		t.setBand(name, 100*share.Share, 100*share.Low, 100*share.High, "_percent")
 	}
+	if s.Standing != nil && (*s.Standing > 0 || t.Out != "") {
+		t.setShare("standing", *s.Standing)
+	}
 	if s.Observed < 1 || t.Out != "" {
 		t.setShare("observed", s.Observed)
 	}
+	t.setLacks(s.Refused, s.SilentStations)
 	if s.Imported > 0 {
 		t.setShare("imported", s.Imported)
+	}
+}
+
+// statusOf is an answer's status as people read it.
+func statusOf(a *api.Answer) string {
+	if a.Standstill() {
+		return "standstill"
+	}
+	return a.Status
+}
+
+// setLacks gives the last row what may have kept readings from its figures.
+func (t *historyTable) setLacks(refused uint64, silentStations int) {
+	if refused > 0 {
+		t.set("refused", int64(refused))
+	}
+	if silentStations > 0 {
+		t.set("silent_stations", int64(silentStations))
 	}
 }
 

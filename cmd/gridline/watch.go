@@ -85,7 +85,7 @@ func (f unitFlag) describe(a *api.Answer) string {
 	switch a.Status {
 	case api.Empty:
 		if a.Count > 0 {
-			return fmt.Sprintf("all %d readings are of standing vehicles%s", a.Count, observedNote(a))
+			return fmt.Sprintf("standstill: all %d readings are of standing vehicles%s", a.Count, observedNote(a))
 		}
 		return "no readings" + observedNote(a)
 	case api.Withheld:
@@ -96,6 +96,9 @@ func (f unitFlag) describe(a *api.Answer) string {
 		return fmt.Sprintf("gap from %s: %s", timeOfDay(a.FirstEndMS), a.Reason)
 	}
 	var text strings.Builder
+	if a.Standstill() {
+		text.WriteString("standstill  ")
+	}
 	for _, v := range a.Values {
 		fmt.Fprintf(&text, "%s %s ", percentileName(v.Quantile), f.speed(v.SpeedMPS))
 		if v.LowMPS < v.HighMPS {
@@ -111,13 +114,23 @@ func (f unitFlag) describe(a *api.Answer) string {
 		}
 		text.WriteString(" ")
 	}
-	return fmt.Sprintf("%s%s%s", &text, counted(int(a.Count), "reading", "readings"), observedNote(a))
+	text.WriteString(counted(int(a.Count), "reading", "readings"))
+	if a.Standing != nil && *a.Standing > 0 {
+		fmt.Fprintf(&text, ", %.1f%% standing", math.Floor(1000**a.Standing)/10)
+	}
+	return text.String() + observedNote(a)
 }
 
-// observedNote tells an outage apart from a quiet road. It rounds down, so it never says 100%.
-func observedNote(a *api.Answer) string {
-	if a.Observed >= 1 {
-		return ""
+// observedNote tells an outage or a refused feed apart from a quiet road. It rounds down, so it never says 100%.
+func observedNote(a *api.Answer) (note string) {
+	if a.Observed < 1 {
+		note += fmt.Sprintf(", %.1f%% observed", math.Floor(1000*a.Observed)/10)
 	}
-	return fmt.Sprintf(", %.1f%% observed", math.Floor(1000*a.Observed)/10)
+	if a.Refused > 0 {
+		note += ", " + counted(int(a.Refused), "reading", "readings") + " refused as late or early"
+	}
+	if a.SilentStations > 0 {
+		note += ", " + counted(a.SilentStations, "station", "stations") + " silent"
+	}
+	return note
 }

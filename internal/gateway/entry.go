@@ -34,19 +34,33 @@ func (s state) complete() bool { return s >= ok }
 // An entry is one window's bytes in a ring. Five minutes of 100,000 queries are 30 million windows, so they are packed into bytes,
 // which the garbage collector does not scan.
 //
-//	        0      1 to 7              8 to 15   16 to 19   20 to 23    24 on
-//	ok      state  count               error     observed   mean        speed, low and high of each quantile; each share
-//	held    state  list, held since    covered   merger     confirmed
+//	        0      1 to 7             8 to 15   16 to 19   20 to 23    24 to 28   29 to 33   34, 35   36 on
+//	ok      state  count              error     observed   mean        standing   refused    silent   speed, low and high of each quantile; each share
+//	held    state  list, held since   covered   merger     confirmed
 type entry []byte
 
 var le = binary.LittleEndian
 
-func entrySize(q *view.Query) int { return 24 + 6*len(q.Quantiles) + 8*len(q.Thresholds) }
+const standingAt, refusedAt, silentAt, valuesAt = 24, 29, 34, 36
+
+// putCount stores a count in five bytes, which hold an hour of 300 million readings a second.
+func (w entry) putCount(at int, n uint64) {
+	n = min(n, 1<<40-1)
+	le.PutUint32(w[at:], uint32(n))
+	w[at+4] = byte(n >> 32)
+}
+
+func (w entry) countAt(at int) uint64 { return uint64(le.Uint32(w[at:])) | uint64(w[at+4])<<32 }
+
+func entrySize(q *view.Query) int { return valuesAt + 6*len(q.Quantiles) + 8*len(q.Thresholds) }
 
 func (w entry) state() state { return state(w[0]) }
 
 func (w entry) putComplete(a *answer.Answer) {
 	le.PutUint32(w[16:], answer.Unobserved(a.Observed))
+	w.putCount(standingAt, a.Standing)
+	w.putCount(refusedAt, a.Refused)
+	le.PutUint16(w[silentAt:], uint16(min(a.SilentStations, math.MaxUint16)))
 	switch a.Status {
 	case answer.Empty:
 		le.PutUint64(w, a.Count<<8|uint64(empty))
@@ -57,10 +71,10 @@ func (w entry) putComplete(a *answer.Answer) {
 		le.PutUint64(w[8:], math.Float64bits(a.Error))
 		le.PutUint32(w[20:], uint32(a.Mean))
 		for i, share := range a.Above {
-			le.PutUint64(w[24+6*len(a.Values)+8*i:], math.Float64bits(share))
+			le.PutUint64(w[valuesAt+6*len(a.Values)+8*i:], math.Float64bits(share))
 		}
 		for i, v := range a.Values {
-			at := w[24+6*i:]
+			at := w[valuesAt+6*i:]
 			le.PutUint16(at, uint16(v.Speed))
 			le.PutUint16(at[2:], uint16(v.Low))
 			le.PutUint16(at[4:], uint16(v.High))
@@ -68,7 +82,11 @@ func (w entry) putComplete(a *answer.Answer) {
 	}
 }
 
-func (w entry) observed() float64 { return answer.Observed(le.Uint32(w[16:])) }
+// readComplete reads what every complete answer has.
+func (w entry) readComplete(a *answer.Answer) {
+	a.Observed = answer.Observed(le.Uint32(w[16:]))
+	a.Standing, a.Refused, a.SilentStations = w.countAt(standingAt), w.countAt(refusedAt), int(le.Uint16(w[silentAt:]))
+}
 
 func (w entry) count() uint64 { return le.Uint64(w) >> 8 }
 
@@ -76,10 +94,10 @@ func (w entry) readOK(a *answer.Answer, quantiles int) {
 	a.Count = w.count()
 	a.Error = w.fraction()
 	a.Mean = answer.Mean(le.Uint32(w[20:]))
-	for at := w[24+6*quantiles:]; len(at) >= 8; at = at[8:] {
+	for at := w[valuesAt+6*quantiles:]; len(at) >= 8; at = at[8:] {
 		a.Above = append(a.Above, math.Float64frombits(le.Uint64(at)))
 	}
-	for at := w[24:][:6*quantiles]; len(at) > 0; at = at[6:] {
+	for at := w[valuesAt:][:6*quantiles]; len(at) > 0; at = at[6:] {
 		a.Values = append(a.Values, answer.Value{
 			Speed: reading.Speed(le.Uint16(at)), Low: reading.Speed(le.Uint16(at[2:])), High: reading.Speed(le.Uint16(at[4:])),
 		})

@@ -92,6 +92,13 @@ func (e *Event) Status() string {
 // Start is the start of the event's window, or of the last window of a gap.
 func (e *Event) Start() reading.Second { return e.Answer.End - reading.Second(e.Query.Window) }
 
+// Standing returns the share of an answer's readings that stand still. A query with a least speed cannot know it.
+func (e *Event) Standing() (share float64, known bool) {
+	a := &e.Answer
+	known = e.Gap == "" && (a.Status == answer.OK || a.Status == answer.Empty) && e.Query.MinSpeed == 0
+	return float64(a.Standing) / float64(max(a.Count, 1)), known
+}
+
 // AppendJSON adds the event in the form of the public API. Every query's answer is written within
 // the same few milliseconds of each second, and the last waits for all the others, so it is done by hand.
 // The Go client reads ok and empty answers many times faster in just this layout, so change client/parse.go with it.
@@ -104,6 +111,15 @@ func (e *Event) AppendJSON(b []byte) []byte {
 	b, fragments = nextFragment(b, fragments)
 	if e.Gap == "" && a.Status != answer.Incomplete {
 		b = appendObserved(append(b, `,"observed":`...), a.Observed)
+		if a.Refused > 0 {
+			b = strconv.AppendUint(append(b, `,"refused":`...), a.Refused, 10)
+		}
+		if a.SilentStations > 0 {
+			b = strconv.AppendInt(append(b, `,"silent_stations":`...), int64(a.SilentStations), 10)
+		}
+		if share, known := e.Standing(); known {
+			b = appendFloat(append(b, `,"standing":`...), share)
+		}
 	}
 	switch {
 	case e.Gap != "":

@@ -249,7 +249,7 @@ func (r *windowRing) read(end reading.Second, e *Event) {
 	a := &e.Answer
 	w := r.entry(end)
 	if w.state().complete() {
-		a.Observed = w.observed()
+		w.readComplete(a)
 	}
 	switch w.state() {
 	case ok:

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/observation"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/quantile/sketch"
@@ -35,6 +36,8 @@ type Answer struct {
 	answer.Answer
 	Query, Step int     // indexes into the request's queries and steps
 	Imported    float64 // the fraction of the step's bins that were imported
+
+	StandingUnknown bool // some of its bins do not say how many readings stood still
 }
 
 // Answer calls emit once for each step of each query, in any order and from several goroutines. The queries must all differ.
@@ -121,9 +124,10 @@ type chunk struct {
 // A sum is the bins of one query in one step, added up.
 type sum struct {
 	sync.Mutex
-	window         sketch.Window
-	bins, imported int
-	unobserved     float64
+	window          sketch.Window
+	bins, imported  int
+	facts           observation.Facts
+	standingUnknown bool
 }
 
 func newChunk(queries []*view.Query, indexes []int, p *Period, emit func(*Answer), memory *allowance) *chunk {
@@ -148,9 +152,11 @@ func (c *chunk) add(b *Bin) {
 		return
 	}
 	before := s.window.Size()
-	s.window.AddEntries(b.Speeds, b.Weights, b.Slack, sketch.Totals{Count: b.Count, Weight: b.Weight, Sum: b.Sum})
+	standing, known := b.standing()
+	s.standingUnknown = s.standingUnknown || !known
+	s.window.AddEntries(b.Speeds, b.Weights, b.Slack, sketch.Totals{Count: b.Count, Standing: standing, Weight: b.Weight, Sum: b.Sum})
 	c.memory.add(s.window.Size() - before)
-	s.unobserved += 1 - b.Observed
+	s.facts.Add(b.facts())
 	if b.ImportedMS != 0 {
 		s.imported++
 	}
@@ -173,12 +179,14 @@ func (c *chunk) answer(query, step int, s *sum) {
 	a := &Answer{Query: c.indexes[query], Step: step}
 	selected := c.period.selected[step]
 	share := func(bins float64) float64 { return bins / float64(max(selected, 1)) }
-	if s.bins < selected && !c.period.partial {
+	if s.bins < selected && (!c.period.partial || s.bins == 0) {
 		a.Status, a.Covered = answer.Incomplete, share(float64(s.bins))
 	} else {
-		a.Observed = answer.Observed(answer.Unobserved(1 - share(s.unobserved+float64(selected-s.bins))))
-		a.Imported = share(float64(s.imported))
+		a.Imported, a.StandingUnknown = share(float64(s.imported)), s.standingUnknown
 		s.window.Answer(&c.queries[a.Query].Spec, &a.Answer)
+		s.facts.Unobserved += float64(selected - s.bins)
+		s.facts.Describe(&a.Answer, float64(selected), s.window.Totals().Count)
+		a.Observed = answer.Observed(answer.Unobserved(a.Observed))
 	}
 	c.memory.add(-s.window.Size())
 	s.window.Reset()

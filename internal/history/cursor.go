@@ -26,7 +26,12 @@ const (
 	slackColumn
 	speedsColumn
 	weightsColumn
-	columns
+	standingColumn
+	refusedColumn
+	savedInCellsColumn
+	silentColumn
+
+	leastColumns = weightsColumn + 1 // of the oldest files
 )
 
 // errDamaged matches the error of a file that was read, but does not hold bins.
@@ -52,6 +57,7 @@ type cursor struct {
 	rows     []Bin
 	speeds   []int32
 	weights  []int64
+	silent   []int32
 }
 
 // load puts a part of the file into the buffer.
@@ -122,8 +128,11 @@ func (c *cursor) decode(chunks []parquet.ColumnChunk) error {
 	}
 	rows := int(chunks[generationColumn].NumValues())
 	c.rows = slices.Grow(c.rows[:0], rows)[:rows]
-	c.speeds, c.weights = c.speeds[:0], c.weights[:0]
-	for column, chunk := range chunks[:columns] {
+	c.speeds, c.weights, c.silent = c.speeds[:0], c.weights[:0], c.silent[:0]
+	for i := 0; i < rows && len(chunks) < len(leaves); i++ {
+		c.rows[i] = Bin{Standing: unknownStanding}
+	}
+	for column, chunk := range chunks {
 		if c.want.keysOnly && column >= queryColumn && column != secondsColumn {
 			continue
 		}
@@ -193,6 +202,8 @@ func (c *cursor) decodePage(column int, page parquet.Page, rows []Bin) error {
 		c.speeds = splitLists(page, c.speeds, data.Int32(), func(row int, list []int32) { rows[row].Speeds = list })
 	case weightsColumn:
 		c.weights = splitLists(page, c.weights, data.Int64(), func(row int, list []int64) { rows[row].Weights = list })
+	case silentColumn:
+		c.silent = splitLists(page, c.silent, data.Int32(), func(row int, list []int32) { rows[row].SilentStations = list })
 	case observedColumn:
 		for i, v := range data.Double() {
 			rows[i].Observed = v
@@ -235,6 +246,12 @@ func (b *Bin) set(column int, v int64) {
 		b.Sum = uint64(v)
 	case slackColumn:
 		b.Slack = uint64(v)
+	case standingColumn:
+		b.Standing = v
+	case refusedColumn:
+		b.Refused = uint64(v)
+	case savedInCellsColumn:
+		b.SavedInCells = uint64(v)
 	}
 }
 

@@ -15,6 +15,8 @@ import (
 	"log/slog"
 
 	"github.com/gridline/gridline/internal/history/store"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/observation"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
@@ -45,6 +47,41 @@ type Bin struct {
 	Slack    uint64  `parquet:"slack,delta"`
 	Speeds   []int32 `parquet:"speeds_cmps,list" parquet-element:",delta"`
 	Weights  []int64 `parquet:"weights,list"`
+
+	// The oldest files end here. A new column goes last, and a reader gives it a default in a file that lacks it.
+
+	Standing       int64   `parquet:"standing,delta"` // or unknownStanding
+	Refused        uint64  `parquet:"refused,delta"`
+	SavedInCells   uint64  `parquet:"saved_in_cells,delta"` // as observation.Refusals.Saved
+	SilentStations []int32 `parquet:"silent_stations,list"`
+}
+
+// unknownStanding marks a bin that was recorded before standing readings were counted.
+const unknownStanding = -1
+
+// Observe gives the bin, which has its length, the facts about its seconds. Their unit is one second of the whole area.
+func (b *Bin) Observe(f observation.Facts) {
+	b.Observed, b.Refused, b.SavedInCells = f.Observed(float64(b.Seconds)), f.Refused, f.Saved
+	for _, id := range f.Silent {
+		b.SilentStations = append(b.SilentStations, int32(id))
+	}
+}
+
+// facts is the inverse of Observe, but its unit is the bin.
+func (b *Bin) facts() observation.Facts {
+	f := observation.Facts{Unobserved: 1 - b.Observed, Refusals: observation.Refusals{Refused: b.Refused, Saved: b.SavedInCells}}
+	for _, id := range b.SilentStations {
+		f.Silent = append(f.Silent, city.StationID(id))
+	}
+	return f
+}
+
+// standing returns how many of the bin's readings have speed 0. An old bin tells that only if all have.
+func (b *Bin) standing() (n uint64, known bool) {
+	if b.Sum == 0 {
+		return b.Count, true
+	}
+	return uint64(max(b.Standing, 0)), b.Standing != unknownStanding
 }
 
 // Start is the bin's first second.
@@ -53,7 +90,7 @@ func (b *Bin) Start() reading.Second { return reading.SecondOf(b.StartMS) }
 // Fill gives the bin the readings of a pane.
 func (b *Bin) Fill(p sketch.Pane) {
 	totals, entries := p.Totals(), p.Entries()
-	b.Count, b.Weight, b.Sum, b.Slack = totals.Count, totals.Weight, totals.Sum, p.Slack()
+	b.Count, b.Standing, b.Weight, b.Sum, b.Slack = totals.Count, int64(totals.Standing), totals.Weight, totals.Sum, p.Slack()
 	b.Speeds, b.Weights = make([]int32, len(entries)), make([]int64, len(entries))
 	for i, e := range entries {
 		b.Speeds[i], b.Weights[i] = int32(e.Speed), int64(e.Weight)
@@ -71,7 +108,7 @@ func (b *Bin) consistent() bool {
 		previous = speed
 		total += uint64(b.Weights[i])
 	}
-	return len(b.Speeds) == len(b.Weights) && total == b.Weight && b.Sum/uint64(reading.MaxSpeed) <= b.Weight
+	return len(b.Speeds) == len(b.Weights) && total == b.Weight && b.Sum/uint64(reading.MaxSpeed) <= b.Weight && b.Standing <= int64(b.Count)
 }
 
 // A key names a bin, of which there may be several copies.

@@ -167,7 +167,7 @@ func TestAnyChoiceOfBinsKeepsTheBoundAndCountsEachOnce(t *testing.T) {
 	}
 }
 
-func TestAStepWithMissingBinsIsIncompleteUnlessPartial(t *testing.T) {
+func TestAStepWithMissingBinsIsIncompleteUnlessPartialAndItHasSome(t *testing.T) {
 	f := newFixture(t)
 	r := api.HistoryRequest{FromMS: saturday.AddDate(0, 0, -5).UnixMilli(), ToMS: tuesday.UnixMilli(), StepS: 4 * 86400}
 	if a := f.ask(r)[0]; a[0].Status != answer.Incomplete || a[0].Covered != 0 || a[1].Status != answer.Incomplete || a[1].Covered != 0.75 {
@@ -175,7 +175,7 @@ func TestAStepWithMissingBinsIsIncompleteUnlessPartial(t *testing.T) {
 	}
 	r.Partial = true
 	a := f.ask(r)[0]
-	if f.compare(a[1], func(time.Time) bool { return true }); a[0].Status != answer.Empty || a[0].Observed != 0 || a[1].Observed != 0.75 {
+	if f.compare(a[1], func(time.Time) bool { return true }); a[0].Status != answer.Incomplete || a[0].Covered != 0 || a[1].Observed != 0.75 {
 		t.Errorf("%+v", a)
 	}
 	f.queries[0].MinCount = a[1].Count + 1

@@ -34,6 +34,9 @@ func Imported(q *view.Query, counts *api.ImportedBin, seconds int, importedMS in
 		if q.Weight == reading.ByDistance {
 			weight *= uint64(speed)
 		}
+		if speed == 0 {
+			totals.Standing = count
+		}
 		if totals.Add(sketch.Totals{Count: count, Weight: weight, Sum: weight * uint64(speed)}); weight > 0 {
 			entries = append(entries, sketch.Entry{Speed: reading.Speed(speed), Weight: weight})
 		}

@@ -126,9 +126,13 @@ var leaves = func() (all []parquet.LeafColumn) {
 	return all
 }()
 
-// laidOutAsWritten reports whether a footer has the columns of a Bin, one after another, and the generations that the file's name has.
+// laidOutAsWritten reports whether a footer has the first columns of a Bin, one after another, and the generations that the file's name has.
 func (c *cursor) laidOutAsWritten(f *parquet.File) bool {
-	for _, want := range leaves {
+	columns := len(f.Schema().Columns())
+	if columns < leastColumns || columns > len(leaves) {
+		return false
+	}
+	for _, want := range leaves[:columns] {
 		got, found := f.Schema().Lookup(want.Path...)
 		if !found || got.ColumnIndex != want.ColumnIndex || got.Node.Type().Kind() != want.Node.Type().Kind() ||
 			got.MaxDefinitionLevel != want.MaxDefinitionLevel || got.MaxRepetitionLevel != want.MaxRepetitionLevel {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
@@ -27,7 +28,8 @@ type record struct {
 	received []received
 	usage    wire.QueryUsage // the newest
 	inside   map[reading.Second][]reading.Speed
-	weights  []float64 // by cell
+	weights  map[grid.Cell]float64 // of the cells that it touches
+	homes    map[city.StationID]bool
 }
 
 type received struct {
@@ -98,11 +100,14 @@ func (w *harness) check(r *record, h received) {
 		}
 		return
 	}
-	if want := w.observed(r, h.End); math.Abs(h.Observed-want) > 2e-6 || want == 1 && h.Observed != 1 {
-		fail("%v was observed", want)
-	}
 	speeds := w.exactSpeeds(r, h.End)
 	n := uint64(len(speeds))
+	if want, refused, silent := w.observed(r, h.End, n); math.Abs(h.Observed-want) > 2e-6 || want == 1 && h.Observed != 1 || h.Refused != refused || h.SilentStations != silent {
+		fail("%v was observed, with %d readings refused and %d stations silent", want, refused, silent)
+	}
+	if standing, _ := slices.BinarySearch(speeds, 1); h.Status != answer.Withheld && h.Standing != uint64(standing) {
+		fail("%d readings stand still", standing)
+	}
 	want := answer.OK
 	if n == 0 {
 		want = answer.Empty

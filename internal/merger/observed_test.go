@@ -14,21 +14,37 @@ func isUnobserved(group city.StationID, s reading.Second) bool {
 	return (int(s-origin)/2+3*int(group))%31 == 7
 }
 
-func (w *harness) noteUnobserved(f frame.Frame) {
-	if f.Unobserved {
-		w.unobserved[f.Second] = append(w.unobserved[f.Second], f.Shares...)
+func isSilent(group city.StationID, s reading.Second) bool {
+	return (int(s-origin)/3+5*int(group))%23 == 4
+}
+
+// addRefusals gives some of a frame's cells refused readings of two classes. Now and then they outnumber the saved ones.
+func addRefusals(f *frame.Frame) {
+	for _, share := range f.Shares {
+		if n := uint32(f.Second-origin) + 7*uint32(share.Cell); n%19 == 0 {
+			f.Refused = append(f.Refused,
+				frame.Refusal{Cell: share.Cell, Readings: 1 + n%5*20, Saved: uint32(len(share.Speeds))}, frame.Refusal{Cell: share.Cell, Class: reading.Bus, Readings: 2})
+		}
 	}
 }
 
-// observed works out the observed fraction of a window, cell by cell.
-func (w *harness) observed(r *record, end reading.Second) float64 {
+func (w *harness) noteObservation(f frame.Frame) {
+	if !f.Unobserved {
+		f.Shares = nil // Some tests measure the heap.
+	}
+	w.sealed[f.Second] = append(w.sealed[f.Second], f)
+}
+
+// observed works out what a window of so many readings should say was observed, cell by cell.
+func (w *harness) observed(r *record, end reading.Second, count uint64) (observed float64, refused uint64, silentStations int) {
 	g := &w.view.City.Grid
 	if r.weights == nil {
 		cover := pane.Compile(g, &r.Query, nil).Cover
-		r.weights = make([]float64, g.Cells())
+		r.weights, r.homes = map[grid.Cell]float64{}, map[city.StationID]bool{}
 		for cell := range grid.Cell(g.Cells()) {
 			if cover.Touches(cell) {
 				r.weights[cell] = cover.Weight(cell)
+				r.homes[w.view.City.Home(cell)] = true
 			}
 		}
 	}
@@ -36,16 +52,33 @@ func (w *harness) observed(r *record, end reading.Second) float64 {
 	for _, weight := range r.weights {
 		area += weight
 	}
+	var saved uint64
+	silent := map[city.StationID]bool{}
 	for s := end - reading.Second(r.Window); s < end; s++ {
 		if s < origin {
 			unobserved += area
 		}
-		for _, share := range w.unobserved[s] {
-			unobserved += r.weights[share.Cell] * share.Slots.Fraction()
+		for _, f := range w.sealed[s] {
+			if f.HomeSilent && r.homes[f.Group] {
+				silent[f.Group] = true
+			}
+			for _, share := range f.Shares {
+				unobserved += r.weights[share.Cell] * share.Slots.Fraction()
+			}
+			for _, refusal := range f.Refused {
+				if _, touched := r.weights[refusal.Cell]; touched && r.Classes.Has(refusal.Class) {
+					refused, saved = refused+uint64(refusal.Readings), saved+uint64(refusal.Saved)
+				}
+			}
 		}
 	}
-	if unobserved == 0 {
-		return 1
+	if observed = 1; unobserved > 0 {
+		observed -= unobserved / (area * float64(r.Window))
 	}
-	return 1 - unobserved/(area*float64(r.Window))
+	if saved = max(saved, count); refused > saved && count < r.MinCount && count > 0 {
+		observed = 0
+	} else if refused > saved {
+		observed = min(observed, float64(saved)/float64(saved+refused))
+	}
+	return observed, refused, len(silent)
 }

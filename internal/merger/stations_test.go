@@ -30,7 +30,7 @@ type stations struct {
 	transfers     map[grid.Cell]frame.Transfer
 	hot           int // readings a second in the hot cell
 
-	unobserved map[reading.Second][]frame.Share
+	sealed map[reading.Second][]frame.Frame
 
 	silent         [stationCount]bool          // groups that neither deliver nor answer
 	lag            [stationCount]time.Duration // of groups' deliveries
@@ -63,7 +63,7 @@ type lease struct {
 func (w *harness) startStations() {
 	w.stations = stations{saved: map[reading.Second][]reading.Reading{}, subscriptions: map[subscriber]lease{}, transfers: map[grid.Cell]frame.Transfer{}, contacts: map[[2]string]bool{}}
 	w.speculativeSums = map[wire.GroupSubscription]uint64{}
-	w.unobserved = map[reading.Second][]frame.Share{}
+	w.sealed = map[reading.Second][]frame.Frame{}
 	for group := range w.archives {
 		w.packers[group] = form.NewPacker(w.view.City)
 		w.archives[group] = map[reading.Second][][]byte{}
@@ -80,7 +80,7 @@ func (w *harness) seal(s reading.Second) {
 		w.after(770*time.Millisecond, func() { w.speculate(s + 1) })
 	}
 	for _, f := range w.frames(s, w.saved[s]) {
-		w.noteUnobserved(f)
+		w.noteObservation(f)
 		encoded := f.Encode()
 		w.archives[f.Group][s] = append(w.archives[f.Group][s], encoded)
 		w.after(w.lag[f.Group]+w.sealLag[f.Group], func() { w.deliver(f.Group, encoded) })
@@ -144,7 +144,7 @@ func (w *harness) frames(s reading.Second, readings []reading.Reading) []frame.F
 	}
 	frames := make([]frame.Frame, stationCount)
 	for group := range frames {
-		frames[group] = frame.Frame{Group: city.StationID(group), Second: s, Unobserved: isUnobserved(city.StationID(group), s)}
+		frames[group] = frame.Frame{Group: city.StationID(group), Second: s, Observation: frame.Observation{Unobserved: isUnobserved(city.StationID(group), s), HomeSilent: isSilent(city.StationID(group), s)}}
 	}
 	for cell := range grid.Cell(c.Grid.Cells()) {
 		home := c.Home(cell)
@@ -156,12 +156,15 @@ func (w *harness) frames(s reading.Second, readings []reading.Reading) []frame.F
 		case transfer.Slots == 0:
 			continue
 		case transfer.To == home:
-			frames = append(frames, frame.Frame{Group: home, Second: s, Unobserved: true, Shares: []frame.Share{share(cell, transfer.Slots)}})
+			frames = append(frames, frame.Frame{Group: home, Second: s, Observation: frame.Observation{Unobserved: true}, Shares: []frame.Share{share(cell, transfer.Slots)}})
 			transfer.To = (home + 1) % stationCount
 		default:
 			frames[transfer.To].Shares = append(frames[transfer.To].Shares, share(cell, transfer.Slots))
 		}
 		frames[home].Transfers = append(frames[home].Transfers, transfer)
+	}
+	for i := range stationCount {
+		addRefusals(&frames[i])
 	}
 	return frames
 }

@@ -6,7 +6,9 @@
 // firing.
 //
 // A breach counts however little of the window was observed. A window counts as clear, or as without traffic, only if nearly all
-// of it was observed.
+// of it was observed. An empty one must also have had no refused readings and no silent station.
+//
+// A standstill is a breach of every rule for slow traffic, whatever the values of the few vehicles that move.
 //
 // A rule's state is a function of its query's answers, which are the same at every gateway unless data is missing. So no gateway
 // is elected: each evaluates every rule, and gives an alert an id derived from the rule and the window in which the episode
@@ -19,6 +21,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/reading"
 )
 
 // A Rule is a rule as it is saved. It never changes: one made again under the same id has another CreatedMS.
@@ -46,12 +49,12 @@ const minObserved = 0.5
 // Evaluate returns a window's outcome, and the value that it rests on.
 func (r *Rule) Evaluate(a *api.Answer) (Outcome, api.Value) {
 	v, found := r.measure(a)
+	_, below := r.limit()
 	wellObserved := a.Observed >= answer.WellObserved
 	switch {
-	case a.Status == api.Empty && a.Count > 0:
-		// By distance, vehicles that stand still weigh nothing. Every speed is 0, and so is every share above one.
-		v = api.Value{Quantile: r.Quantile}
-	case (a.Status == api.Empty || a.Status == api.Withheld) && wellObserved:
+	case a.Standstill() && (below || a.Status == api.Empty):
+		v = api.Value{Quantile: r.Quantile} // Every speed is 0, and so is every share above one.
+	case (a.Status == api.Empty || a.Status == api.Withheld) && wellObserved && !a.MayLackTraffic():
 		return NoTraffic, api.Value{}
 	case a.Status != api.OK || !found:
 		return Missing, api.Value{}
@@ -59,7 +62,7 @@ func (r *Rule) Evaluate(a *api.Answer) (Outcome, api.Value) {
 	switch {
 	case r.beyond(v.LowMPS) && r.beyond(v.HighMPS):
 		return Breach, v
-	case a.Observed < minObserved:
+	case a.Observed < minObserved || a.Status == api.Empty && a.MayLackTraffic():
 		return Missing, api.Value{}
 	case r.beyond(v.LowMPS) || r.beyond(v.HighMPS) || !wellObserved:
 		return Uncertain, v
@@ -87,6 +90,8 @@ type State struct {
 	Speed     Episode   `json:"speed"`
 	Data      Episode   `json:"data"`
 	Value     api.Value `json:"value"` // of the newest breach
+
+	Standstill bool `json:"standstill,omitempty"` // that breach was one
 }
 
 // Start is a rule's state before any window.
@@ -95,18 +100,22 @@ func (r *Rule) Start() State { return State{CreatedMS: r.CreatedMS, EndMS: r.Cre
 // minMissingMS is the least hold time for missing data, as a window or two may be lost to any restart.
 const minMissingMS = 10_000
 
-// Step returns the state after one more answer.
-func (r *Rule) Step(s State, a *api.Answer) State {
+// Step returns the state after one more answer of a query that has some filter.
+//
+// A query with a least speed shows gridlock as a road without traffic. Its jam is therefore over only when traffic is seen to move.
+func (r *Rule) Step(s State, a *api.Answer, filter reading.Filter) State {
 	if a.EndMS <= s.EndMS {
 		return s
 	}
 	outcome, value := r.Evaluate(a)
+	_, below := r.limit()
+	mayStand := below && filter.MinSpeed > 0
 	hold := int64(r.HoldS) * 1000
 	switch {
 	case outcome == Breach:
 		s.Speed.extend(a.EndMS, a.EndMS, hold)
-		s.Value = value
-	case outcome == Clear || outcome == NoTraffic || !s.Speed.Firing:
+		s.Value, s.Standstill = value, below && a.Standstill()
+	case outcome == Clear || outcome == NoTraffic && !mayStand || !s.Speed.Firing:
 		s.Speed = Episode{}
 	}
 	switch {

@@ -17,7 +17,10 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
+func (r *Rule) step(s State, a *api.Answer) State { return r.Step(s, a, reading.Filter{}) }
+
 // window is an answer for a rule of "below 5": Breach, Uncertain, Clear, Empty, a Standstill by distance, Incomplete, or a Gap of one window.
+// N is clear but Nearly all stand, and R and Q are empty with Refused readings or a Quiet station.
 // A small letter is the same in a window that was hardly observed.
 func window(kind rune, end int) *api.Answer {
 	a := &api.Answer{Status: api.OK, EndMS: int64(end) * 5000, Observed: 1}
@@ -35,6 +38,12 @@ func window(kind rune, end int) *api.Answer {
 		a.Status = api.Empty
 	case 'S':
 		a.Status, a.Count = api.Empty, 5
+	case 'N':
+		a.Count, a.Standing, a.Values = 100, new(0.9), []api.Value{{Quantile: 0.5, LowMPS: 14, SpeedMPS: 14, HighMPS: 14}}
+	case 'R':
+		a.Status, a.Refused = api.Empty, 1
+	case 'Q':
+		a.Status, a.SilentStations = api.Empty, 1
 	case 'I':
 		a.Status = api.Incomplete
 	case 'G':
@@ -57,6 +66,9 @@ func TestRulesFireOnlyOnWhatIsCertain(t *testing.T) {
 		{"an empty road is no jam", "BBBE", api.NoTraffic, "3 Speed firing, 4 Speed resolved"},
 		{"a standstill is no empty road", "BBBS", api.Firing, "3 Speed firing"},
 		{"it is a jam", "CSSS", api.Firing, "4 Speed firing"},
+		{"also when a few vehicles get through", "CNNNSNB", api.Firing, "4 Speed firing"},
+		{"a refused feed is no empty road", "BBBRRRR", api.NoData, "3 Speed firing, 6 NoData firing"},
+		{"nor is that of a silent station", "BBBQQQE", api.NoTraffic, "3 Speed firing, 6 NoData firing, 7 Speed resolved, 7 NoData resolved"},
 		{"an outage is no empty road", "Ce", api.NoData, ""},
 		{"a barely observed clear road resolves nothing", "BBBcB", api.Firing, "3 Speed firing"},
 		{"a long outage is missing data", "BBBeucC", api.Normal, "3 Speed firing, 6 NoData firing, 7 Speed resolved, 7 NoData resolved"},
@@ -67,7 +79,7 @@ func TestRulesFireOnlyOnWhatIsCertain(t *testing.T) {
 		state := rule.Start()
 		var notifications []string
 		for i, kind := range c.windows {
-			next := rule.Step(state, window(kind, i+1))
+			next := rule.step(state, window(kind, i+1))
 			for _, n := range rule.Changes(state, next) {
 				notifications = append(notifications, fmt.Sprint(i+1, " ", strings.TrimPrefix(n.Labels["alertname"], "Gridline"), " ", n.Status))
 			}
@@ -81,7 +93,7 @@ func TestRulesFireOnlyOnWhatIsCertain(t *testing.T) {
 
 func TestOnlyAWindowThatWasNearlyAllObservedEndsAJam(t *testing.T) {
 	rule := Rule{Rule: api.Rule{Quantile: 0.5, BelowMPS: new(5.0)}}
-	jam := rule.Step(rule.Start(), window('B', 1))
+	jam := rule.step(rule.Start(), window('B', 1))
 	for _, c := range []struct {
 		status   string
 		observed float64
@@ -94,10 +106,35 @@ func TestOnlyAWindowThatWasNearlyAllObservedEndsAJam(t *testing.T) {
 		a := window('C', 2)
 		a.Status = c.status
 		a.Observed = c.observed
-		next := rule.Step(jam, a)
+		next := rule.step(jam, a)
 		if name, _ := next.Name(); name != c.state || next.Speed.Firing != (c.observed < 0.9) {
 			t.Errorf("%s with %v observed: %s, %+v", c.status, c.observed, name, next)
 		}
+	}
+}
+
+func TestAQueryThatLeavesOutSlowReadingsEndsAJamOnlyWhenTrafficMoves(t *testing.T) {
+	rule := Rule{Rule: api.Rule{Quantile: 0.5, BelowMPS: new(5.0)}}
+	state := rule.Start()
+	for i, want := range []string{api.NoTraffic, api.Firing, api.Firing, api.Normal} {
+		state = rule.Step(state, window(rune("EBEC"[i]), i+1), reading.Filter{MinSpeed: 100})
+		if name, _ := state.Name(); name != want {
+			t.Errorf("window %d: %s", i, name)
+		}
+	}
+}
+
+func TestAStandstillIsNamedAndHidesNoSpeeding(t *testing.T) {
+	jam := Rule{Rule: api.Rule{Query: "q", Quantile: 0.5, BelowMPS: new(5.0)}}
+	if n := jam.Firing(jam.step(jam.Start(), window('N', 1))); len(n) != 1 || !strings.HasPrefix(n[0].Annotations["summary"], "q is at a standstill") {
+		t.Errorf("%+v", n)
+	}
+	speeding := Rule{Rule: api.Rule{Quantile: 0.5, AboveMPS: new(13.0)}}
+	firing := speeding.step(speeding.Start(), window('N', 1))
+	doubtful := window('S', 2)
+	doubtful.SilentStations = 1
+	if !firing.Speed.Firing || !speeding.step(firing, doubtful).Speed.Firing || speeding.step(firing, window('S', 2)).Speed.Firing {
+		t.Errorf("%+v", firing)
 	}
 }
 
@@ -124,9 +161,9 @@ func TestTrafficAtExactlyARulesSpeedIsNotBeyondIt(t *testing.T) {
 
 func TestEachEpisodeHasOneIDOfItsOwn(t *testing.T) {
 	rule := Rule{ID: "jam", Rule: api.Rule{Quantile: 0.5, BelowMPS: new(5.0)}}
-	first := rule.Step(rule.Start(), window('B', 1))
-	still := rule.Step(first, window('B', 2))
-	second := rule.Step(rule.Step(still, window('C', 3)), window('B', 4))
+	first := rule.step(rule.Start(), window('B', 1))
+	still := rule.step(first, window('B', 2))
+	second := rule.step(rule.step(still, window('C', 3)), window('B', 4))
 	if id := rule.Firing(first)[0].ID; id != rule.Firing(still)[0].ID || id == rule.Firing(second)[0].ID {
 		t.Error(rule.Firing(first), rule.Firing(still), rule.Firing(second))
 	}
@@ -134,7 +171,7 @@ func TestEachEpisodeHasOneIDOfItsOwn(t *testing.T) {
 
 func TestWindowsThatWereNotSeenDoNotCountTowardsAHold(t *testing.T) {
 	rule := Rule{Rule: api.Rule{Quantile: 0.5, BelowMPS: new(5.0), HoldS: 60}}
-	if s := rule.Step(rule.Step(rule.Start(), window('B', 1)).Skip(99*5000), window('B', 100)); s.Speed.Firing {
+	if s := rule.step(rule.step(rule.Start(), window('B', 1)).Skip(99*5000), window('B', 100)); s.Speed.Firing {
 		t.Errorf("got %+v", s)
 	}
 }
@@ -201,7 +238,7 @@ func TestRulesOnTheMeanAndOnSharesGoByTheirBands(t *testing.T) {
 	} {
 		rule := Rule{Rule: c.Rule}
 		rule.Query = "q"
-		state, summary := rule.Step(rule.Start(), a), ""
+		state, summary := rule.step(rule.Start(), a), ""
 		for _, n := range rule.Firing(state) {
 			summary = n.Annotations["summary"]
 		}

@@ -61,7 +61,9 @@ func (r *Rule) notification(name string, e Episode, s State) Notification {
 		n.Annotations["summary"] = fmt.Sprintf("%s has no complete answers, or too little of it was observed, so rule %s cannot be evaluated", r.Query, r.ID)
 		return n
 	}
-	r.annotate(n.Annotations, s.Value)
+	if r.annotate(n.Annotations, s.Value); s.Standstill {
+		n.Annotations["summary"] = r.Query + " is at a standstill: all or nearly all of its vehicles stand still"
+	}
 	return n
 }
 

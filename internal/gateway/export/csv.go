@@ -28,6 +28,12 @@ func columnsOf(schema *parquet.Schema) (names []string) {
 // columns are in the order of a row's fields.
 var columns = columnsOf(parquet.SchemaOf(row{}))
 
+// canResume reports whether a file with some columns is an export. New columns go last, so an older one has only the first few.
+func canResume(names []string) bool {
+	least := slices.Index(columns, "standing")
+	return len(names) >= least && len(names) <= len(columns) && slices.Equal(names, columns[:len(names)])
+}
+
 type csvWriter struct{ rows *csv.Writer }
 
 func newCSV(w io.Writer) Writer { return newCSVWriter(w) }
@@ -120,7 +126,7 @@ func parseCell(cell string, field reflect.Value) (err error) {
 func readCSV(table io.Reader, f func(r *row, offset int64) error) error {
 	lines := csv.NewReader(table)
 	lines.ReuseRecord = true
-	if header, err := lines.Read(); err != nil || !slices.Equal(header, columns) {
+	if header, err := lines.Read(); err != nil || !canResume(header) {
 		return errOtherColumns
 	}
 	for {

@@ -55,12 +55,16 @@ type row struct {
 	Share     *float64 `parquet:"share"`
 	ShareLow  *float64 `parquet:"share_low"`
 	ShareHigh *float64 `parquet:"share_high"`
+
+	Standing       *float64 `parquet:"standing"`
+	Refused        *int64   `parquet:"refused"`
+	SilentStations *int64   `parquet:"silent_stations"`
 }
 
 func rowsOf(a *api.Answer) []row {
 	r := row{Query: a.Query, Status: a.Status, Start: time.UnixMilli(a.StartMS), End: time.UnixMilli(a.EndMS), Epsilon: a.Epsilon}
 	if a.Status != api.Incomplete && a.Status != api.Gap {
-		r.Observed = &a.Observed
+		r.Observed, r.Standing, r.Refused, r.SilentStations = &a.Observed, a.Standing, new(int64(a.Refused)), new(int64(a.SilentStations))
 	}
 	switch a.Status {
 	case api.OK:

@@ -5,7 +5,6 @@ import (
 	"context"
 	"io"
 	"os"
-	"slices"
 
 	"github.com/parquet-go/parquet-go"
 
@@ -58,7 +57,7 @@ func parquetToCSV(path string, to io.Writer) error {
 	if err != nil {
 		return err
 	}
-	if !slices.Equal(columnsOf(from.Schema()), columns) {
+	if !canResume(columnsOf(from.Schema())) {
 		return errOtherColumns
 	}
 	reader := parquet.NewGenericReader[row](from)

@@ -102,10 +102,10 @@ func (r *Recording) prepare(mode Mode) error {
 	case mode == Overwrite && converted:
 		err = os.Remove(r.parquet)
 	case mode == Resume && converted && !logged:
-		err = r.restoreLog()
+		err = r.replaceLog(func(w io.Writer) error { return parquetToCSV(r.parquet, w) })
 	}
 	if err == nil && mode == Resume && (logged || converted) {
-		r.Progress, err = readProgress(r.log)
+		err = r.resumeLog()
 	}
 	if err != nil {
 		return err
@@ -119,9 +119,25 @@ func (r *Recording) prepare(mode Mode) error {
 	return cmp.Or(err, r.log.Sync(), disk.SyncFolder(filepath.Dir(r.logPath)))
 }
 
-// restoreLog makes the log again from a Parquet file that was finished.
-func (r *Recording) restoreLog() error {
-	log, err := replace(r.logPath, func(w io.Writer) error { return parquetToCSV(r.parquet, w) })
+// resumeLog finds how far the log has got, and gives it the columns that it lacks.
+func (r *Recording) resumeLog() (err error) {
+	if r.Progress, err = readProgress(r.log); err != nil {
+		return err
+	}
+	complete := func() io.Reader { return io.NewSectionReader(r.log, 0, r.completeBytes) }
+	if header, _ := csv.NewReader(complete()).Read(); r.completeBytes == 0 || len(header) == len(columns) {
+		return nil
+	}
+	err = r.replaceLog(func(w io.Writer) error {
+		table := newCSVWriter(w)
+		return cmp.Or(readCSV(complete(), func(old *row, _ int64) error { return table.write([]row{*old}) }), table.flush())
+	})
+	r.completeBytes = sizeOf(r.logPath)
+	return err
+}
+
+func (r *Recording) replaceLog(fill func(io.Writer) error) error {
+	log, err := replace(r.logPath, fill)
 	if err == nil {
 		r.log.Close()
 		r.log = log

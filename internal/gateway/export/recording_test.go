@@ -57,6 +57,22 @@ func TestEachAnswerIsInTheLogAsSoonAsItIsWritten(t *testing.T) {
 	}
 }
 
+func TestAnExportThatLacksTheNewerColumnsIsResumed(t *testing.T) {
+	const old = `query,status,window_start,window_end,quantile,speed_mps,low_mps,high_mps,count,error,epsilon,covered,missing,gap_first_end,reason,observed,mean_mps,threshold_mps,share,share_low,share_high
+q,empty,1970-01-01T00:00:00Z,1970-01-01T00:00:01Z,,,,,0,,0,,,,,1,,,,,
+q,empty,1970-01-01T0`
+	path := filepath.Join(t.TempDir(), "a.csv")
+	check(t, os.WriteFile(path, []byte(old), 0o666))
+	check(t, record(t, path, Resume, []api.Answer{{Query: "q", Status: api.Empty, EndMS: 1000}, {Query: "q", Status: api.Empty, EndMS: 2000, Refused: 7}}).Close())
+	const want = `,share_high,standing,refused,silent_stations
+q,empty,1970-01-01T00:00:00Z,1970-01-01T00:00:01Z,,,,,0,,0,,,,,1,,,,,,,,
+q,empty,1970-01-01T00:00:00Z,1970-01-01T00:00:02Z,,,,,0,,0,,,,,0,,,,,,,7,0
+`
+	if got := contents(t, path); !bytes.HasSuffix(got, []byte(want)) {
+		t.Errorf("it has\n%s", got)
+	}
+}
+
 func TestALogThatIsCutAnywhereIsResumedWithoutLossOrRepeat(t *testing.T) {
 	answers := append([]api.Answer{oneOfEach[0]}, oneOfEach...)
 	answers[0].EndMS = 1000

@@ -22,8 +22,18 @@ var families = []family{
 	{"status", "1 for the status of the newest answer.", "status", func(a *api.Answer, add func(string, float64)) { add(a.Status, 1) }},
 	single("window_end_seconds", "Unix time of the end of the newest window.", func(a *api.Answer) float64 { return float64(a.EndMS / 1000) }),
 	single("covered_ratio", "The fraction of the newest window that is covered. Absent in a gap.", covered, api.OK, api.Empty, api.Withheld, api.Incomplete),
-	single("observed_ratio", "The fraction of the newest window in which readings could be saved. Absent when incomplete or in a gap.",
+	single("observed_ratio", "The fraction of the newest window that was observed. Absent when incomplete or in a gap.",
 		func(a *api.Answer) float64 { return a.Observed }, api.OK, api.Empty, api.Withheld),
+	single("refused_readings", "Readings of the query's cells and classes that were turned away for their time during the newest window. Absent when incomplete or in a gap.",
+		func(a *api.Answer) float64 { return float64(a.Refused) }, api.OK, api.Empty, api.Withheld),
+	single("silent_stations", "The area's stations that were out of touch during the newest window. Absent when incomplete or in a gap.",
+		func(a *api.Answer) float64 { return float64(a.SilentStations) }, api.OK, api.Empty, api.Withheld),
+	{"standing_ratio", "The share of the newest window's readings that stand still. From 0.9 on that is a standstill, whatever the speeds say. Absent unless that answer has it.", "",
+		func(a *api.Answer, add func(string, float64)) {
+			if a.Standing != nil {
+				add("", *a.Standing)
+			}
+		}},
 	single("readings", "Saved readings in the newest window. Absent unless that answer is ok or empty.",
 		func(a *api.Answer) float64 { return float64(a.Count) }, api.OK, api.Empty),
 	single("rank_error", "The rank error proved for the newest answer.", func(a *api.Answer) float64 { return a.Error }, api.OK, api.Empty),

@@ -130,7 +130,11 @@ func answerOf(e *gateway.Event) api.Answer {
 	from := &e.Answer
 	a := api.Answer{
 		Query: q.ID, Status: e.Status(), StartMS: e.Start().Millis(), EndMS: from.End.Millis(),
-		Area: api.Area{Digest: q.Digest, BBox: q.BBox}, Generation: q.Key, Epsilon: q.Epsilon, Observed: from.Observed,
+		Area: api.Area{Digest: q.Digest, BBox: q.BBox}, Generation: q.Key, Epsilon: q.Epsilon,
+		Observed: from.Observed, Refused: from.Refused, SilentStations: from.SilentStations,
+	}
+	if share, known := e.Standing(); known {
+		a.Standing = &share
 	}
 	switch {
 	case e.Gap != "":

@@ -197,7 +197,7 @@ type historyRequest struct {
 	Days       string    `query:"days" maxLength:"100" doc:"Only the bins that start on these days, such as mon,tue or mon-fri."`
 	Hours      string    `query:"hours" maxLength:"100" doc:"Only the bins that start in these hours: 7-10 is from 7:00 to before 10:00, and 20-6 wraps."`
 	TZ         string    `query:"tz" maxLength:"100" doc:"The IANA name of the zone of the days and hours. By default UTC."`
-	Partial    bool      `query:"partial" doc:"Answer from the bins that are there. A missing one then counts 0 in observed."`
+	Partial    bool      `query:"partial" doc:"Answer from the bins that are there. A missing one then counts 0 in observed. A step that has none is still incomplete."`
 	Quantiles  []float64 `query:"quantile,explode" maxItems:"128" doc:"By default the query's own."`
 	Thresholds []float64 `query:"threshold_mps,explode" maxItems:"128" doc:"By default the query's own."`
 }
@@ -259,6 +259,9 @@ func HistoryAnswer(q *gateway.Query, period *history.Period, a *history.Answer) 
 	shown := answerOf(&gateway.Event{Query: q, Answer: a.Answer})
 	start, end := period.Span(a.Step)
 	shown.StartMS, shown.EndMS, shown.Imported = start.Millis(), end.Millis(), a.Imported
+	if a.StandingUnknown {
+		shown.Standing = nil
+	}
 	return shown
 }
 

@@ -32,7 +32,7 @@ const (
 	WrongRank     Kind = "rank"          // a value is further from its quantile than the answer or the query allows
 	WrongBand     Kind = "band"          // the exact percentile is outside the band
 	WrongMean     Kind = "mean"          // the mean is not the exact one to the nearest 0.001
-	WrongShare    Kind = "share"         // the exact share above a speed is outside its band, or the band is too wide
+	WrongShare    Kind = "share"         // the exact share above a speed is outside its band, the band is too wide, or the share that stands is wrong
 )
 
 // A Violation is one breach of a promise.

@@ -219,6 +219,7 @@ func TestEachViolationIsCaught(t *testing.T) {
 		"a band that is too low":    {WrongBand, func(_ *fixture, a *api.Answer) { a.Values[1].HighMPS -= 0.01; a.Values[1].LowMPS-- }},
 		"a mean that is off":        {WrongMean, func(_ *fixture, a *api.Answer) { a.MeanMPS += 0.0006 }},
 		"a share beside its band":   {WrongShare, func(_ *fixture, a *api.Answer) { a.Above[0] = api.Share{SpeedMPS: 10, Share: 0.5, Low: 0.5, High: 0.5} }},
+		"a wrong share that stands": {WrongShare, func(_ *fixture, a *api.Answer) { a.Standing = new(0.99) }},
 		"a share's band too wide":   {WrongShare, func(_ *fixture, a *api.Answer) { a.Above[0].High += 0.021 }},
 		"a share left out":          {Malformed, func(_ *fixture, a *api.Answer) { a.Above = nil }},
 		"another window":            {Malformed, func(_ *fixture, a *api.Answer) { a.StartMS += 1000 }},

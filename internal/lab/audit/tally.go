@@ -18,6 +18,7 @@ type tally struct {
 	count      uint64         // readings that were certainly saved
 	weight     uint64         // theirs
 	weighted   uint64         // the sum of their weights times their speeds
+	standing   uint64         // how many of them have speed 0
 	doubtful   uint64         // readings that may or may not have been saved
 	rankCounts [][4]rankCount // for each of the answer's values, indexed by the constants below
 	thresholds []rankCount    // for each of its shares
@@ -63,6 +64,7 @@ func nearestSpeed(mps float64) int { return int(math.Round(mps * 100)) }
 // sums describe some of a query's readings.
 type sums struct {
 	count    uint64
+	standing uint64
 	upto     []uint64 // for each speed up to the fastest, the weight of those that are no faster
 	weighted uint64   // the sum of weight times speed
 }
@@ -75,6 +77,7 @@ func (t *tally) add(s *sums, doubtful bool) {
 	}
 	last := len(s.upto) - 1
 	t.count += s.count
+	t.standing += s.standing
 	t.weight += s.upto[last]
 	t.weighted += s.weighted
 	add := func(counts []rankCount) {
@@ -106,6 +109,9 @@ func (t *tally) verify(q *Query, result *Result) {
 	}
 	if violation == nil && t.answer.Status == api.OK {
 		violation = t.verifyMeanAndShares(q)
+	}
+	if a, share := t.answer, float64(t.standing)/float64(max(t.count, 1)); violation == nil && a.Standing != nil && *a.Standing != share {
+		violation = q.violation(WrongShare, a.EndMS, "says that %v stand still, and %d of its %d readings do", *a.Standing, t.standing, t.count)
 	}
 	result.Add(violation)
 }

@@ -184,7 +184,9 @@ func (c *counter) sum(qc *queryCase) {
 			weight *= uint64(speed)
 		}
 		total += weight
-		s.count += uint64(n)
+		if s.count += uint64(n); speed == 0 {
+			s.standing = uint64(n)
+		}
 		s.weighted += weight * uint64(speed)
 		s.upto[speed] = total
 	}

@@ -81,7 +81,7 @@ func sampleFrame(readings int) []byte {
 		share.X = append(share.X, uint16(i*311%20000))
 		share.Y = append(share.Y, uint16(i*977%20000))
 	}
-	return (&frame.Frame{Group: 2, Second: second, Unobserved: true, Shares: []frame.Share{share}, Transfers: []frame.Transfer{{Cell: 0, Slots: 0xf0, To: 1}}}).Encode()
+	return (&frame.Frame{Group: 2, Second: second, Observation: frame.Observation{Unobserved: true}, Shares: []frame.Share{share}, Transfers: []frame.Transfer{{Cell: 0, Slots: 0xf0, To: 1}}}).Encode()
 }
 
 func TestFrames(t *testing.T) {
@@ -113,7 +113,7 @@ func TestAnswers(t *testing.T) {
 	ok := answer.Answer{Query: 300, End: second, Observed: 0.5, Count: 5000, Error: 0.004, Values: []answer.Value{{Speed: 20, Low: 10, High: 30}},
 		Mean: 215, Above: []float64{0.25}}
 	incomplete := answer.Answer{Query: 301, End: second, Status: answer.Incomplete, Covered: 0.75, Missing: []city.StationID{4}}
-	readsAlike(t, "answers.3", incomplete.Append(ok.Append(nil)), func(b []byte) (both [2]answer.Answer, err error) {
+	readsAlike(t, "answers.4", incomplete.Append(ok.Append(nil)), func(b []byte) (both [2]answer.Answer, err error) {
 		if b, err = both[0].Read(b); err == nil {
 			_, err = both[1].Read(b)
 		}
@@ -132,7 +132,7 @@ func TestOrdersAndPackedFrames(t *testing.T) {
 	}
 	orders := form.EncodeOrders(order)
 	readsAlike(t, "orders.2", orders, func(b []byte) ([]byte, error) { return pack(b, view.Panes) })
-	for name, f := range map[string]view.Form{"compact.2": view.Compact, "panes.3": view.Panes} {
+	for name, f := range map[string]view.Form{"compact.3": view.Compact, "panes.4": view.Panes} {
 		readsAlike(t, name, must(pack(orders, f)), func(b []byte) (*form.Frame, error) { return form.Unpack(sampleCity, b) })
 	}
 }
@@ -142,7 +142,7 @@ func TestPanes(t *testing.T) {
 	c := pane.GetCollector()
 	defer c.Release()
 	c.Add(&frame.Reopen(sampleFrame(400)).Shares[0], reading.Filter{})
-	readsAlike(t, "pane.3", c.Pane(0.05, reading.ByTime).Append(nil), func(b []byte) (sketch.Pane, error) {
+	readsAlike(t, "pane.4", c.Pane(0.05, reading.ByTime).Append(nil), func(b []byte) (sketch.Pane, error) {
 		p, _, err := sketch.ReadPane(b)
 		return p, err
 	})

@@ -2,6 +2,7 @@ package formats
 
 import (
 	"log/slog"
+	"reflect"
 	"testing"
 
 	"github.com/gridline/gridline/api"
@@ -20,7 +21,7 @@ func TestAFileOfHistory(t *testing.T) {
 	}))
 	period := must(history.NewPeriod(&api.HistoryRequest{FromMS: second.Millis(), ToMS: (second + 600).Millis()}, 300))
 	for _, today := range written.Files() {
-		readsAlike(t, "history.1", today, func(file []byte) (read history.Answer, err error) {
+		readFile := func(file []byte) (read history.Answer, err error) {
 			h := &history.History{Store: &memfiles.Store{}, Cluster: "cluster", Log: slog.Default()}
 			must(0, h.Store.Write(t.Context(), name, file))
 			err = h.Answer(t.Context(), []*view.Query{q}, period, func(a *history.Answer) { read = *a })
@@ -28,6 +29,12 @@ func TestAFileOfHistory(t *testing.T) {
 				t.Errorf("it is read as %+v", read)
 			}
 			return read, err
-		})
+		}
+		readsAlike(t, "history.2", today, readFile)
+		want := must(readFile(today))
+		want.Standing, want.StandingUnknown = 0, true
+		if old, err := readFile(golden(t, "history.1", nil)); err != nil || !reflect.DeepEqual(old, want) {
+			t.Errorf("history.1 is read as %+v, %v", old, err)
+		}
 	}
 }

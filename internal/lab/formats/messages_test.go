@@ -21,8 +21,8 @@ var retired = []string{"Costs", "Lacking", "SpareWork", "Standby", "Claim", "Sen
 // retiredKeys are the same for single messages. A station's load has had another key since version 3.
 var retiredKeys = map[string][]any{"Raft": {uint64(11), uint64(12)}, "Heartbeat": {"Station"}}
 
-// retiredKinds are the messages that only versions before 3 send, with which a node does not talk.
-var retiredKinds = []byte{65, 68, 69}
+// retiredKinds are the messages that only older versions send in that form, with which a node does not talk.
+var retiredKinds = []byte{65, 68, 69, 80}
 
 // A message may gain fields, so its golden file need only lose none. The view's rows
 // are in a ViewUpdate in the form in which the coordinators store them.

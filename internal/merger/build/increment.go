@@ -159,7 +159,7 @@ func (in *Increment) Apply(i int) {
 	}
 	q.Add(local, s, r.Prebuilt, r.Pane, r.Sketched)
 	if r.Missing.None() {
-		local.MarkComplete(s, in.Pending.Coverage.Unobserved(q.Footprint))
+		local.MarkComplete(s, in.Pending.Coverage.Observation(q.Footprint, q.Classes))
 	} else {
 		local.Coverage.Set(s, s+1, r.Missing)
 	}

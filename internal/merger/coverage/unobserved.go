@@ -1,27 +1,50 @@
 package coverage
 
 import (
+	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/observation"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// unobserved is the shares of one home's cells that came in frames which do not show all of the traffic.
+// unobserved is what frames have said of the traffic in one home's cells that they do not show.
 type unobserved struct {
-	cells  []grid.Cell
-	missed []float64 // of each share, as a part of its whole cell
-	alike  int       // how many of the shares have all slots, and missed as much as the first
+	cells  []grid.Cell // of the shares that missed some
+	missed []float64   // of each share, as a part of its whole cell
+	alike  int         // how many of the shares have all slots, and missed as much as the first
+
+	refused []frame.Refusal
+	silent  bool
 }
 
-// MarkUnobserved notes what part of the traffic a share that was taken may have missed.
-func (c *Coverage) MarkUnobserved(cell grid.Cell, slots reading.Slots, missed float64) {
-	if missed == 0 {
-		return
-	}
+func (c *Coverage) unobservedAt(home int) *unobserved {
 	if c.unobserved == nil {
 		c.unobserved = make([]unobserved, len(c.pending))
 	}
+	return &c.unobserved[home]
+}
+
+// ObserveHome notes whether a frame says that its group's own station was silent. That holds for all of the station's cells, whoever has their slots.
+func (c *Coverage) ObserveHome(f *frame.Frame) {
+	if !f.HomeSilent {
+		return
+	}
+	if home, ok := c.territory.index[f.Group]; ok {
+		c.unobservedAt(home).silent = true
+	}
+}
+
+// ObserveShare notes what a share that was taken from a frame may have missed. A share is taken only once, and so are its cell's refusals.
+func (c *Coverage) ObserveShare(f *frame.Frame, cell grid.Cell, slots reading.Slots) {
+	missed := f.Missed()
+	if missed == 0 && len(f.Refused) == 0 {
+		return
+	}
 	home, _ := c.territory.homeOf(cell)
-	u := &c.unobserved[home]
+	u := c.unobservedAt(home)
+	if u.refused = append(u.refused, f.RefusedIn(cell)...); missed == 0 {
+		return
+	}
 	u.cells = append(u.cells, cell)
 	u.missed = append(u.missed, missed*slots.Fraction())
 	if slots == reading.AllSlots && missed == u.missed[0] {
@@ -29,22 +52,30 @@ func (c *Coverage) MarkUnobserved(cell grid.Cell, slots reading.Slots, missed fl
 	}
 }
 
-// Unobserved returns how much of an area's footprint, in cells, was marked with MarkUnobserved.
-func (c *Coverage) Unobserved(f Footprint) (weight float64) {
+// Observation returns the facts about an area's footprint, for some classes. Their unit is the cell.
+func (c *Coverage) Observation(f Footprint, classes reading.Classes) (facts observation.Facts) {
 	if c.unobserved == nil {
-		return 0
+		return facts
 	}
 	for _, part := range f.parts {
 		u := &c.unobserved[part.home]
+		if u.silent {
+			facts.Silent = append(facts.Silent, c.territory.homes[part.home])
+		}
+		for _, r := range u.refused {
+			if classes.Has(r.Class) && (part.whole || f.cover.Touches(r.Cell)) {
+				facts.Refusals.Add(observation.Refusals{Refused: uint64(r.Readings), Saved: uint64(r.Saved)})
+			}
+		}
 		if u.alike > 0 && u.alike == len(c.territory.cells[part.home]) {
-			weight += part.weight * u.missed[0]
+			facts.Unobserved += part.weight * u.missed[0]
 			continue
 		}
 		for i, cell := range u.cells {
 			if f.cover.Touches(cell) {
-				weight += f.cover.Weight(cell) * u.missed[i]
+				facts.Unobserved += f.cover.Weight(cell) * u.missed[i]
 			}
 		}
 	}
-	return weight
+	return facts
 }

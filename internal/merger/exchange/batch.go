@@ -3,6 +3,7 @@ package exchange
 import (
 	"github.com/gridline/gridline/internal/merger/query"
 	"github.com/gridline/gridline/internal/merger/timeline"
+	"github.com/gridline/gridline/internal/model/observation"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
@@ -19,18 +20,19 @@ type batch struct {
 
 // add adds a run of a query's local seconds, or as much of it as fits, and reports whether all of it did.
 func (b *batch) add(q *query.State, r timeline.Run) bool {
-	for u := range q.Local().Unobserved.Runs(r.From, r.To) {
+	for u := range q.Local().Observed(r.From, r.To) {
 		r.From, r.To = u.From, u.To
-		if !b.addUniform(q, r, u.Missing.Weight) {
+		if !b.addUniform(q, r, u.Facts) {
 			return false
 		}
 	}
 	return true
 }
 
-// addUniform is add for seconds that all have the same unobserved weight.
-func (b *batch) addUniform(q *query.State, r timeline.Run, unobserved float64) bool {
-	out := wire.PaneRange{Seconds: wire.QueryRange{Query: q.Key, First: r.From}, MissingArea: r.Missing.Weight, Missing: r.Missing.Stations, Unobserved: unobserved}
+// addUniform is add for seconds of which the same was observed.
+func (b *batch) addUniform(q *query.State, r timeline.Run, facts observation.Facts) bool {
+	out := wire.PaneRange{Seconds: wire.QueryRange{Query: q.Key, First: r.From}, MissingArea: r.Missing.Weight, Missing: r.Missing.Stations}
+	out.Unobserved, out.Refused, out.Saved, out.Silent = facts.Unobserved, facts.Refused, facts.Saved, facts.Silent
 	end := r.To
 	if r.Complete() {
 		for end = r.From; end < r.To && (end == r.From || b.bytes+len(out.Panes) < batchBytes); end++ {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/gridline/gridline/internal/merger/query"
 	"github.com/gridline/gridline/internal/merger/timeline"
+	"github.com/gridline/gridline/internal/model/observation"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -84,6 +85,7 @@ func (in *Incoming) applyRange(q *query.State, r wire.PaneRange) error {
 	if !(r.Unobserved >= 0 && r.Unobserved < math.MaxFloat32) {
 		return errors.New("the unobserved area is out of range")
 	}
+	facts := observation.Facts{Unobserved: r.Unobserved, Refusals: observation.Refusals{Refused: r.Refused, Saved: r.Saved}, Silent: r.Silent}
 	encoded := r.Panes
 	for s := first; s < end; s++ {
 		pane, rest, err := sketch.ReadPane(encoded)
@@ -96,7 +98,7 @@ func (in *Incoming) applyRange(q *query.State, r wire.PaneRange) error {
 		}
 		if q.Needs(s) && !part.Coverage.At(s).Complete() && !in.disputed(s) {
 			q.Add(part, s, pane)
-			part.MarkComplete(s, r.Unobserved)
+			part.MarkComplete(s, facts)
 		}
 	}
 	return nil

@@ -61,7 +61,7 @@ func (t *Table) OfferUntaken(now node.Now, f *form.Frame, cells []grid.Span) {
 
 // offerEmpty offers a frame without readings, which has some slots of each cell that is missing from a group.
 func (t *Table) offerEmpty(now node.Now, p *Second, group city.StationID, slotsOf func(grid.Cell) reading.Slots) {
-	f := frame.Frame{Group: group, Second: p.second, Unobserved: true}
+	f := frame.Frame{Group: group, Second: p.second, Observation: frame.Observation{Unobserved: true}}
 	for _, cell := range p.MissingFrom(group) {
 		if slots := slotsOf(cell); slots != 0 {
 			f.Shares = append(f.Shares, frame.Share{Cell: cell, Slots: slots})

@@ -35,6 +35,7 @@ func (t *Table) offer(now node.Now, p *Second, f *framecache.Frame) {
 	if len(p.Queries) == 0 || p.Coverage.Complete() {
 		return
 	}
+	p.Coverage.ObserveHome(&f.Frame.Frame)
 	before := p.Data.Bytes
 	took := len(f.Parts) == 0 && t.takeShares(now, p, f, f.Shares)
 	for i := range f.Parts {
@@ -75,7 +76,7 @@ func (t *Table) takeSketched(p *Second, f *framecache.Frame, shares []frame.Shar
 	}
 	hasReadings := false
 	for i := range shares {
-		p.Coverage.MarkUnobserved(shares[i].Cell, shares[i].Slots, f.Missed())
+		p.Coverage.ObserveShare(&f.Frame.Frame, shares[i].Cell, shares[i].Slots)
 		p.Data.Bytes += shares[i].Size()
 		hasReadings = hasReadings || len(shares[i].Speeds) > 0
 	}
@@ -135,7 +136,7 @@ func (t *Table) take(now node.Now, p *Second, f *framecache.Frame, cell grid.Cel
 		t.config.Overlap(now, f, cell)
 	}
 	if result == coverage.Taken {
-		p.Coverage.MarkUnobserved(cell, slots, f.Missed())
+		p.Coverage.ObserveShare(&f.Frame.Frame, cell, slots)
 	}
 	return result == coverage.Taken
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/gridline/gridline/internal/model/answer"
-	"github.com/gridline/gridline/internal/model/reading"
 )
 
 // Answer sets a to the answer for the next window, complete or not, and moves on to the window after. It reuses a's slices.
@@ -30,24 +29,9 @@ func (q *State) Answer(a *answer.Answer) {
 }
 
 func (q *State) answerComplete(a *answer.Answer) {
-	a.Observed = max(0, 1-q.unobserved(q.Start(), q.end)/float64(q.Window))
 	q.sum.Answer(&q.Spec, a)
-}
-
-// unobserved returns for how many of some complete seconds readings could not be saved. Each counts by its part of the area.
-func (q *State) unobserved(from, to reading.Second) float64 {
-	var unobserved, area float64
-	for i := range q.Parts {
-		p := &q.Parts[i]
-		area += p.all.Weight
-		for r := range p.Unobserved.Runs(from, to) {
-			unobserved += r.Missing.Weight * float64(r.To-r.From)
-		}
-	}
-	if unobserved == 0 {
-		return 0
-	}
-	return unobserved / area
+	facts := q.observation(q.Start(), q.end)
+	facts.Describe(a, float64(q.Window), q.sum.Totals().Count)
 }
 
 // answerIncomplete says what fraction of the next window is covered, and from which stations the rest is missing.

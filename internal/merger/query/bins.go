@@ -3,6 +3,7 @@ package query
 import (
 	"slices"
 
+	"github.com/gridline/gridline/internal/model/observation"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
@@ -20,12 +21,12 @@ const (
 
 // A Bin is the panes of one query for some consecutive seconds, all complete.
 type Bin struct {
-	Query    string
-	Key      uint64 // the query's first
-	Start    reading.Second
-	Panes    []sketch.Pane
-	Observed float64
-	Bound    float64 // to which the sum of the panes may be rounded
+	Query string
+	Key   uint64 // the query's first
+	Start reading.Second
+	Panes []sketch.Pane
+	Facts observation.Facts // in seconds of the whole area
+	Bound float64           // to which the sum of the panes may be rounded
 }
 
 // Size is about the memory that the bin takes.
@@ -40,11 +41,11 @@ func (b *Bin) Size() int {
 
 // binning sums a standing query's panes into bins, before they leave its window.
 type binning struct {
-	length     reading.Second // of a bin; 0 if the query's own panes make none
-	next       reading.Second // the first second that has not been taken
-	panes      []sketch.Pane  // of the bin's seconds before next
-	unobserved float64
-	finished   []Bin
+	length   reading.Second // of a bin; 0 if the query's own panes make none
+	next     reading.Second // the first second that has not been taken
+	panes    []sketch.Pane  // of the bin's seconds before next
+	facts    observation.Facts
+	finished []Bin
 }
 
 // SkipsSeconds reports whether some seconds are in none of the query's windows, so that its own panes cannot make bins.
@@ -66,15 +67,15 @@ func (q *State) takePanes(end, giveUp reading.Second) {
 		switch {
 		case q.CompleteFrom(b.next, upTo):
 			b.panes = q.appendPanes(b.panes, b.next, upTo)
-			b.unobserved += q.unobserved(b.next, upTo)
+			b.facts.Add(q.observation(b.next, upTo))
 			if b.next = upTo; upTo < start+b.length {
 				return
 			}
-			b.finished = append(b.finished, q.bin(start, b.panes, b.unobserved/float64(b.length)))
+			b.finished = append(b.finished, q.bin(start, b.panes, b.facts))
 		case start+b.length > giveUp:
 			return
 		}
-		b.next, b.panes, b.unobserved = start+b.length, nil, 0
+		b.next, b.panes, b.facts = start+b.length, nil, observation.Facts{}
 	}
 }
 
@@ -87,8 +88,8 @@ func (q *State) appendPanes(panes []sketch.Pane, from, to reading.Second) []sket
 	return panes
 }
 
-func (q *State) bin(start reading.Second, panes []sketch.Pane, unobserved float64) Bin {
-	return Bin{Query: q.historyID(), Key: q.FirstKey(), Start: start, Panes: panes, Observed: max(0, 1-unobserved), Bound: q.Epsilon}
+func (q *State) bin(start reading.Second, panes []sketch.Pane, facts observation.Facts) Bin {
+	return Bin{Query: q.historyID(), Key: q.FirstKey(), Start: start, Panes: panes, Facts: facts, Bound: q.Epsilon}
 }
 
 // TakeBins returns the bins that have become complete. It must be called once a second, with the newest sealed one.
@@ -136,7 +137,7 @@ func (q *State) takeRemade(newest reading.Second) (finished []Bin) {
 		end := start + r.Length
 		complete := q.Owned && end <= newest+1 && q.CompleteFrom(start, end)
 		if complete {
-			finished = append(finished, q.bin(start, q.appendPanes(nil, start, end), q.unobserved(start, end)/float64(r.Length)))
+			finished = append(finished, q.bin(start, q.appendPanes(nil, start, end), q.observation(start, end)))
 		}
 		return complete
 	})

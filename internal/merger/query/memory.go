@@ -35,6 +35,7 @@ func (q *State) Weigh() {
 		lists, bytes, n := q.Parts[i].panes.size()
 		rest += lists
 		panes += q.pool.shareOf(bytes)
+		rest += q.Parts[i].observed.size()
 		seconds = max(seconds, n)
 	}
 	a := &q.Account

@@ -12,6 +12,7 @@ import (
 	"github.com/gridline/gridline/internal/merger/layout"
 	"github.com/gridline/gridline/internal/merger/timeline"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/observation"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/quantile/pane"
@@ -51,18 +52,12 @@ type State struct {
 
 // A Part is what one territory contributes to a query.
 type Part struct {
-	Territory  int
-	Coverage   timeline.Timeline // what is missing from each second
-	Unobserved timeline.Timeline // how much of the area was unobserved, for the complete seconds in which any was
+	Territory int
+	Coverage  timeline.Timeline // what is missing from each second
 
-	all   timeline.Missing // what is missing from a second of which nothing has arrived
-	panes series
-}
-
-func (p *Part) markUnobserved(from, to reading.Second, weight float64) {
-	if weight > 0 {
-		p.Unobserved.Set(from, to, timeline.Missing{Weight: weight})
-	}
+	all      timeline.Missing // what is missing from a second of which nothing has arrived
+	panes    series
+	observed observations
 }
 
 // compile returns nil if the territory neither owns the query nor is touched by it.
@@ -113,7 +108,7 @@ func (q *State) begin(cluster *view.Cluster, newest reading.Second) {
 			q.lostEnd = cluster.First
 			p.Coverage.Set(q.Start(), cluster.First, p.all)
 		default:
-			p.markUnobserved(q.Start(), cluster.First, p.all.Weight)
+			p.observed.missed.Set(q.Start(), cluster.First, timeline.Missing{Weight: p.all.Weight})
 			p.Coverage.Set(q.Start(), cluster.First, timeline.Missing{})
 		}
 	}
@@ -188,10 +183,10 @@ func (q *State) Add(p *Part, s reading.Second, more ...sketch.Pane) {
 	}
 }
 
-// MarkComplete records that all of a second has been added, and how much of the area was unobserved in it.
-func (p *Part) MarkComplete(s reading.Second, unobserved float64) {
+// MarkComplete records that all of a second has been added, and what was observed of it.
+func (p *Part) MarkComplete(s reading.Second, facts observation.Facts) {
 	p.Coverage.Set(s, s+1, timeline.Missing{})
-	p.markUnobserved(s, s+1, unobserved)
+	p.observed.set(s, facts)
 }
 
 // Discard forgets what has been counted of a needed second, so that it can be counted again from the start.
@@ -273,7 +268,7 @@ func (q *State) SkipTo(end reading.Second) {
 	q.end += step
 	for i := range q.Parts {
 		q.Parts[i].Coverage.Forget(q.Start())
-		q.Parts[i].Unobserved.Forget(q.Start())
+		q.Parts[i].observed.forget(q.Start())
 	}
 	q.Slide()
 }

@@ -207,7 +207,8 @@ func (j *job) write(ctx context.Context, h *history.History, length reading.Seco
 			var rows []history.Bin
 			for i := range bins {
 				if b := &bins[i]; unwritten[binKey{b.Key, b.Start}] == b {
-					rows = append(rows, history.Bin{Query: b.Query, Generation: b.Key, StartMS: b.Start.Millis(), Seconds: int64(length), Observed: b.Observed})
+					rows = append(rows, history.Bin{Query: b.Query, Generation: b.Key, StartMS: b.Start.Millis(), Seconds: int64(length)})
+					rows[len(rows)-1].Observe(b.Facts)
 					rows[len(rows)-1].Fill(b.Panes[0])
 				}
 			}

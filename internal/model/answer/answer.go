@@ -29,12 +29,14 @@ type Answer struct {
 	End    reading.Second
 	Status Status
 
-	// When complete: the fraction of the area and window during which the stations were able to save readings that came
-	// on time.
-	Observed float64
+	// When complete. Package observation says what they mean.
+	Observed       float64
+	Refused        uint64
+	SilentStations int
 
 	// When OK or Empty. An empty window has readings if they are weighed by distance, and all stood still.
-	Count uint64
+	Count    uint64
+	Standing uint64 // how many of them have speed 0
 
 	// When OK.
 	Error  float64 // the rank error proved for every value and share
@@ -91,6 +93,9 @@ func Unobserved(observed float64) uint32 {
 	return max(1, uint32(math.Round((1-max(observed, 0))*million)))
 }
 
+// FloorObserved rounds a bound on Observed down to what can be sent, so that it still holds when it arrives.
+func FloorObserved(bound float64) float64 { return math.Floor(bound*million) / million }
+
 // Observed is the inverse of Unobserved.
 func Observed(unobserved uint32) float64 { return float64(million-unobserved) / million }
 
@@ -103,10 +108,11 @@ func (a *Answer) Append(b []byte) []byte {
 	b = append(b, byte(a.Status))
 	if a.Complete() {
 		b = binary.AppendUvarint(b, uint64(Unobserved(a.Observed)))
+		b = binary.AppendUvarint(binary.AppendUvarint(b, a.Refused), uint64(a.SilentStations))
 	}
 	switch a.Status {
 	case OK:
-		b = binary.AppendUvarint(b, a.Count)
+		b = binary.AppendUvarint(binary.AppendUvarint(b, a.Count), a.Standing)
 		b = le.AppendUint64(b, math.Float64bits(a.Error))
 		b = binary.AppendUvarint(b, uint64(len(a.Values)))
 		for _, v := range a.Values {
@@ -118,7 +124,7 @@ func (a *Answer) Append(b []byte) []byte {
 			b = le.AppendUint64(b, math.Float64bits(share))
 		}
 	case Empty:
-		b = binary.AppendUvarint(b, a.Count)
+		b = binary.AppendUvarint(binary.AppendUvarint(b, a.Count), a.Standing)
 	case Incomplete:
 		b = le.AppendUint64(b, math.Float64bits(a.Covered))
 		b = binary.AppendUvarint(b, uint64(len(a.Missing)))
@@ -138,10 +144,11 @@ func (a *Answer) Read(b []byte) (rest []byte, err error) {
 	a.Status = Status(r.take(1)[0])
 	if a.Complete() {
 		a.Observed = Observed(uint32(min(r.number(), million)))
+		a.Refused, a.SilentStations = r.number(), int(min(r.number(), math.MaxInt32))
 	}
 	switch a.Status {
 	case OK:
-		a.Count = r.number()
+		a.Count, a.Standing = r.number(), r.number()
 		a.Error = math.Float64frombits(le.Uint64(r.take(8)))
 		for n := r.number(); n > 0 && !r.bad; n-- {
 			v := r.take(6)
@@ -152,7 +159,7 @@ func (a *Answer) Read(b []byte) (rest []byte, err error) {
 			a.Above = append(a.Above, math.Float64frombits(le.Uint64(r.take(8))))
 		}
 	case Empty:
-		a.Count = r.number()
+		a.Count, a.Standing = r.number(), r.number()
 	case Incomplete:
 		a.Covered = math.Float64frombits(le.Uint64(r.take(8)))
 		for n := r.number(); n > 0 && !r.bad; n-- {

@@ -12,7 +12,7 @@ import (
 // A compressed frame takes about two thirds of the bytes, and is for disks and links. Sorted speeds differ little from
 // each other, and the readings of a cell seldom need all sixteen bits for their offsets.
 //
-//	the frame's header; for each share its row; the transfers' rows as they are; and for each share its columns
+//	the frame's head; for each share its row; the transfers' rows as they are; and for each share its columns
 //	row:     varints of the cell less the previous row's, the shape, and the slots that are absent
 //	columns: the gaps between speeds, in chunks of bitpack.MaxLen; and the others as bitpack.AppendEven makes them
 
@@ -22,7 +22,8 @@ func Compress(dst, encoded []byte) ([]byte, error) {
 	if err != nil {
 		return dst, err
 	}
-	dst = append(dst, encoded[:headerSize]...)
+	h, rows, _ := split(encoded)
+	dst = append(dst, h.bytes...)
 	var previous grid.Cell
 	for i := range f.Shares {
 		s := &f.Shares[i]
@@ -31,7 +32,7 @@ func Compress(dst, encoded []byte) ([]byte, error) {
 		dst = binary.AppendUvarint(dst, uint64(^s.Slots))
 		previous = s.Cell
 	}
-	dst = append(dst, encoded[headerSize+rowSize*len(f.Shares):][:rowSize*len(f.Transfers)]...)
+	dst = append(dst, rows[rowSize*len(f.Shares):][:rowSize*len(f.Transfers)]...)
 	var values bitpack.Column
 	for i := range f.Shares {
 		s := &f.Shares[i]
@@ -60,12 +61,13 @@ const maxExpansion = 2 * ReadingSize
 
 // Decompress appends to dst the encoded frame that Compress was given. Damage may give another frame, and no error.
 func Decompress(dst, compressed []byte) ([]byte, error) {
-	if len(compressed) < headerSize {
-		return dst, errTruncated
+	h, rest, err := split(compressed)
+	if err != nil {
+		return dst, err
 	}
-	r := bitpack.Reader{Rest: compressed[headerSize:]}
-	shares, transfers := int(le.Uint32(compressed[16:])), int(le.Uint32(compressed[20:]))
-	b := append(dst, compressed[:headerSize]...)
+	r := bitpack.Reader{Rest: rest}
+	shares, transfers := h.shares, h.transfers
+	b := append(dst, h.bytes...)
 	var cell grid.Cell
 	size := 0
 	for i := 0; i < shares && r.Err == nil; i++ {

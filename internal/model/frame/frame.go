@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
@@ -22,20 +23,27 @@ type Frame struct {
 	Second    reading.Second
 	Shares    []Share    // in order of cell
 	Transfers []Transfer // in order of cell
+	Observation
+}
 
+// An Observation is what a group has measured of the traffic that its frame does not show.
+type Observation struct {
 	// Unobserved says that a reading which came on time may not have been saved: the
 	// group was down, or did not own the slots yet. What was saved is all here.
 	Unobserved bool
 	// Shed is the fraction of the group's readings that were turned away for lack of room.
 	Shed reading.Share
+	// HomeSilent says that the group's own station was out of touch, so that its senders may have reached nobody.
+	HomeSilent bool
+	Refused    []Refusal // in order of cell and class
 }
 
 // Missed returns the part of the traffic, from 0 to 1, that the frame may not show.
-func (f *Frame) Missed() float64 {
-	if f.Unobserved {
+func (o *Observation) Missed() float64 {
+	if o.Unobserved {
 		return 1
 	}
-	return f.Shed.Fraction()
+	return o.Shed.Fraction()
 }
 
 // A Transfer says that another group owns some slots of one of this group's own cells.
@@ -45,20 +53,27 @@ type Transfer struct {
 	To    city.StationID
 }
 
-// The encoding is a header, a row for each share, a row for each transfer, and then each share's columns.
+// The encoding is a header, the optional parts that its flags name, a row for each share, a row for each transfer, and then each share's columns.
 const (
 	version    = 2
 	headerSize = 24
 	rowSize    = 16
+)
 
-	unobservedFlag = 1 // in the byte after the version, which is followed by Shed
+// The flags are the byte after the version, which is followed by Shed.
+const (
+	unobservedFlag = 1 << iota
+	homeSilentFlag
+	refusedFlag // the header is followed by the number of refusals, and a row for each
+
+	knownFlags = 1<<iota - 1
 )
 
 var le = binary.LittleEndian
 
 // Encode returns the frame's bytes.
 func (f *Frame) Encode() []byte {
-	size := headerSize + rowSize*(len(f.Shares)+len(f.Transfers))
+	size := headerSize + rowSize*(len(f.Shares)+len(f.Transfers)+len(f.Refused)+1)
 	for i := range f.Shares {
 		size += f.Shares[i].Size()
 	}
@@ -67,9 +82,21 @@ func (f *Frame) Encode() []byte {
 	if f.Unobserved {
 		flags |= unobservedFlag
 	}
+	if f.HomeSilent {
+		flags |= homeSilentFlag
+	}
+	if len(f.Refused) > 0 {
+		flags |= refusedFlag
+	}
 	b = le.AppendUint32(le.AppendUint16(le.AppendUint16(b, version), flags), uint32(f.Group))
 	b = le.AppendUint64(b, uint64(f.Second))
 	b = le.AppendUint32(le.AppendUint32(b, uint32(len(f.Shares))), uint32(len(f.Transfers)))
+	if len(f.Refused) > 0 {
+		b = le.AppendUint32(b, uint32(len(f.Refused)))
+	}
+	for _, r := range f.Refused {
+		b = r.appendRow(b)
+	}
 	for _, s := range f.Shares {
 		b = appendRow(b, s.Cell, uint32(s.shape()), s.Slots)
 	}
@@ -105,22 +132,51 @@ func Reopen(b []byte) Frame {
 	return f
 }
 
-func open(b []byte) (Frame, error) {
+// A head is the start of an encoded frame, which a compressed one has too: the header, and the optional parts.
+type head struct {
+	bytes             []byte
+	flags             byte
+	shares, transfers int
+	refusalRows       []byte // the end of bytes
+}
+
+// split returns the head of a frame, and the bytes after it.
+func split(b []byte) (h head, rest []byte, err error) {
 	if len(b) < headerSize {
-		return Frame{}, errTruncated
+		return h, nil, errTruncated
 	}
 	if v := le.Uint16(b); v != version {
-		return Frame{}, fmt.Errorf("frame has format %d, and this program reads %d", v, version)
+		return h, nil, fmt.Errorf("frame has format %d, and this program reads %d", v, version)
+	}
+	if h.flags = b[2]; h.flags&^knownFlags != 0 {
+		return h, nil, errors.New("frame has unknown flags")
+	}
+	h.shares, h.transfers, rest = int(le.Uint32(b[16:])), int(le.Uint32(b[20:])), b[headerSize:]
+	if h.flags&refusedFlag != 0 {
+		if len(rest) < 4 || le.Uint32(rest) == 0 || (len(rest)-4)/rowSize < int(le.Uint32(rest)) {
+			return h, nil, errTruncated
+		}
+		h.refusalRows = rest[4:][:rowSize*int(le.Uint32(rest))]
+		rest = rest[4+len(h.refusalRows):]
+	}
+	h.bytes = b[:len(b)-len(rest)]
+	return h, rest, nil
+}
+
+func open(b []byte) (Frame, error) {
+	h, rows, err := split(b)
+	if err != nil {
+		return Frame{}, err
 	}
 	f := Frame{Group: city.StationID(le.Uint32(b[4:])), Second: reading.Second(le.Uint64(b[8:]))}
-	flags := b[2]
-	if flags&^unobservedFlag != 0 {
-		return Frame{}, errors.New("frame has unknown flags")
+	f.Observation = Observation{Unobserved: h.flags&unobservedFlag != 0, Shed: reading.Share(b[3]), HomeSilent: h.flags&homeSilentFlag != 0}
+	for row := range slices.Chunk(h.refusalRows, rowSize) {
+		if le.Uint32(row[4:]) > uint32(reading.Bicycle) {
+			return Frame{}, errors.New("frame has a refusal of an unknown class")
+		}
+		f.Refused = append(f.Refused, readRefusal(row))
 	}
-	f.Unobserved = flags == unobservedFlag
-	f.Shed = reading.Share(b[3])
-	shares, transfers := int(le.Uint32(b[16:])), int(le.Uint32(b[20:]))
-	rows := b[headerSize:]
+	shares, transfers := h.shares, h.transfers
 	if len(rows)/rowSize < shares+transfers {
 		return Frame{}, errTruncated
 	}

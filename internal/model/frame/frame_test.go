@@ -16,7 +16,8 @@ var example = Frame{
 		{Cell: 4, Slots: 0xff, Speeds: []reading.Speed{0, 0, 1388}, X: []uint16{1, 2, 3}, Y: []uint16{4, 5, 6}},
 		{Cell: 5, Slots: 1, Speeds: []reading.Speed{7, 9}, X: []uint16{1, 2}, Y: []uint16{3, 4}, Attributes: []reading.Attributes{0, reading.AttributesOf(360, reading.Bus)}},
 	},
-	Transfers: []Transfer{{Cell: 4, Slots: ^reading.Slots(0xff), To: 9}},
+	Transfers:   []Transfer{{Cell: 4, Slots: ^reading.Slots(0xff), To: 9}},
+	Observation: Observation{Shed: 3, HomeSilent: true, Refused: []Refusal{{Cell: 3, Readings: 70000}, {Cell: 5, Class: reading.Bus, Readings: 2, Saved: 1}}},
 }
 
 func TestAFrameSurvivesEncoding(t *testing.T) {
@@ -50,7 +51,7 @@ func FuzzCompressionLosesNothingAndSurvivesDamage(f *testing.F) {
 		long.Speeds = append(long.Speeds, reading.Speed(i*i/9))
 		long.X, long.Y = append(long.X, 40503*i), append(long.Y, 900+i%7)
 	}
-	f.Add((&Frame{Unobserved: true, Shares: []Share{long}}).Encode())
+	f.Add((&Frame{Observation: Observation{Unobserved: true}, Shares: []Share{long}}).Encode())
 	f.Fuzz(func(t *testing.T, b []byte) {
 		_, _ = Decompress(nil, b)
 		compressed, err := Compress(nil, b)

@@ -14,15 +14,12 @@ func Peek(b []byte) (group city.StationID, second reading.Second, ok bool) {
 	return city.StationID(le.Uint32(b[4:])), reading.Second(le.Uint64(b[8:])), true
 }
 
-// Select appends to dst the frame b with only the shares and transfers of the given cells, which
+// Select appends to dst the frame b with only the shares, transfers and refusals of the given cells, which
 // are in order. It copies bytes and looks at no reading. It appends nothing if b is not a frame.
 func Select(dst, b []byte, cells []grid.Span) []byte {
-	if _, _, ok := Peek(b); !ok {
-		return dst
-	}
-	shares, transfers := int(le.Uint32(b[16:])), int(le.Uint32(b[20:]))
-	rows := b[headerSize:]
-	if len(rows)/rowSize < shares+transfers {
+	h, rows, err := split(b)
+	shares, transfers := h.shares, h.transfers
+	if err != nil || len(rows)/rowSize < shares+transfers {
 		return dst
 	}
 	shareRows := rows[:rowSize*shares]
@@ -30,7 +27,15 @@ func Select(dst, b []byte, cells []grid.Span) []byte {
 	columns := rows[rowSize*(shares+transfers):]
 
 	start := len(dst)
-	dst = append(dst, b[:headerSize]...)
+	dst = append(dst, h.bytes[:len(h.bytes)-len(h.refusalRows)]...)
+	if countAt := len(dst) - 4; h.flags&refusedFlag != 0 {
+		var kept uint32
+		if dst, kept = selectRows(dst, h.refusalRows, cells); kept > 0 {
+			le.PutUint32(dst[countAt:], kept)
+		} else {
+			dst, dst[start+2] = dst[:countAt], h.flags&^refusedFlag
+		}
+	}
 	dst, keptShares := selectRows(dst, shareRows, cells)
 	dst, keptTransfers := selectRows(dst, transferRows, cells)
 	le.PutUint32(dst[start+16:], keptShares)

@@ -11,6 +11,7 @@ import (
 
 func FuzzSelectAgreesWithDecodingAndFiltering(f *testing.F) {
 	seed := Frame{Group: 3, Second: 9, Transfers: []Transfer{{2, 1, 5}, {7, 2, 6}}}
+	seed.Refused = []Refusal{{Cell: 0, Readings: 1}, {Cell: 3, Readings: 2}, {Cell: 3, Class: reading.Bus, Readings: 3, Saved: 1}, {Cell: 8, Readings: 4}}
 	for cell := range grid.Cell(9) {
 		n := int(cell) % 4
 		seed.Shares = append(seed.Shares, Share{cell, 4, make([]reading.Speed, n), slices.Repeat([]uint16{uint16(cell)}, n), make([]uint16, n), make([]reading.Attributes, n%2*n)})
@@ -22,7 +23,7 @@ func FuzzSelectAgreesWithDecodingAndFiltering(f *testing.F) {
 		next := a.Last + 1 + grid.Cell(gap)
 		got := Select(nil, b, []grid.Span{a, {First: next, Last: next}})
 		want, err := Decode(b)
-		inOrder := slices.IsSortedFunc(want.Shares, func(s, t Share) int { return int(s.Cell) - int(t.Cell) }) &&
+		inOrder := slices.IsSortedFunc(want.Refused, Refusal.Compare) && slices.IsSortedFunc(want.Shares, func(s, t Share) int { return int(s.Cell) - int(t.Cell) }) &&
 			slices.IsSortedFunc(want.Transfers, func(l, m Transfer) int { return int(l.Cell) - int(m.Cell) })
 		if err != nil || !inOrder {
 			return
@@ -30,6 +31,7 @@ func FuzzSelectAgreesWithDecodingAndFiltering(f *testing.F) {
 		unwanted := func(c grid.Cell) bool { return (c < a.First || c > a.Last) && c != next }
 		want.Shares = slices.DeleteFunc(want.Shares, func(s Share) bool { return unwanted(s.Cell) })
 		want.Transfers = slices.DeleteFunc(want.Transfers, func(l Transfer) bool { return unwanted(l.Cell) })
+		want.Refused = slices.DeleteFunc(want.Refused, func(r Refusal) bool { return unwanted(r.Cell) })
 		if !bytes.Equal(got, want.Encode()) {
 			t.Fatalf("got % x, want %+v", got, want)
 		}

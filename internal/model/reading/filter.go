@@ -39,6 +39,9 @@ type Classes uint8
 // With returns the set with one more class. From the zero value it makes a set of that class alone.
 func (s Classes) With(c Class) Classes { return s | 1<<c }
 
+// Has reports whether a class is in the set.
+func (s Classes) Has(c Class) bool { return s == 0 || s&(1<<c) != 0 }
+
 // A Weight says what a reading counts for.
 type Weight uint8
 

@@ -33,7 +33,10 @@ type PaneRange struct {
 	MissingArea float64 // how much of the area, in cells
 	Missing     []city.StationID
 
-	Unobserved float64 // of each complete second: how much of the area, in cells
+	// Of each complete second, as in observation.Facts.
+	Unobserved     float64 // how much of the area, in cells
+	Refused, Saved uint64
+	Silent         []city.StationID
 }
 
 // QueryRange is consecutive seconds of one query.

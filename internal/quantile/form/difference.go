@@ -8,13 +8,13 @@ import (
 )
 
 // Difference returns a plain frame of the readings that were added between two states of
-// a plain frame. It reports false if anything else has changed but whether it was observed.
+// a plain frame. It reports false if anything else has changed but what was observed.
 func Difference(earlier, later []byte) ([]byte, bool) {
 	old, f := frame.Reopen(earlier), frame.Reopen(later)
 	if len(f.Shares) == 0 || old.Second != f.Second || !slices.EqualFunc(old.Shares, f.Shares, sameRow) || !slices.Equal(old.Transfers, f.Transfers) {
 		return nil, false
 	}
-	more := frame.Frame{Group: f.Group, Second: f.Second, Unobserved: f.Unobserved, Shed: f.Shed}
+	more := frame.Frame{Group: f.Group, Second: f.Second, Observation: f.Observation}
 	for i := range f.Shares {
 		added, ok := f.Shares[i].Without(&old.Shares[i])
 		if !ok {
@@ -37,8 +37,7 @@ func (f *Frame) With(more *Frame) *Frame {
 	}
 	sum := &Frame{Frame: f.Frame, Parts: slices.Clone(f.Parts)}
 	sum.Shares = slices.Clone(f.Shares)
-	sum.Unobserved = more.Unobserved
-	sum.Shed = more.Shed
+	sum.Observation = more.Observation
 	for _, added := range more.Shares {
 		i := slices.IndexFunc(sum.Shares, func(s frame.Share) bool { return sameRow(s, added) })
 		if i < 0 {

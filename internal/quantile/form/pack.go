@@ -15,7 +15,7 @@ import (
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
-// A packed frame is packedMark and then range-coded values: a header, the transfers, and each home's part.
+// A packed frame is packedMark and then range-coded values: a header, the refusals, the transfers, and each home's part.
 // A part is its rows, its kind, its demand and its readings.
 const (
 	packedMark = 0xf2 // no plain frame begins with it
@@ -86,6 +86,8 @@ func (p *Packer) Pack(plain []byte, form view.Form, errorBudget float64) []byte 
 	e.Number(&e.header, uint64(f.Shed)<<32|uint64(f.Group))
 	e.Number(&e.header, uint64(f.Second))
 	e.Bit(&e.flag, f.Unobserved)
+	e.Bit(&e.flag, f.HomeSilent)
+	e.refusals(f.Refused)
 	e.Number(&e.header, uint64(len(f.Transfers)))
 	var last grid.Cell
 	for _, t := range f.Transfers {
@@ -100,6 +102,18 @@ func (p *Packer) Pack(plain []byte, form view.Form, errorBudget float64) []byte 
 		}
 	}
 	return e.Finish()
+}
+
+func (e *encoder) refusals(all []frame.Refusal) {
+	e.Number(&e.header, uint64(len(all)))
+	var last grid.Cell
+	for _, r := range all {
+		e.Number(&e.cellGap, uint64(r.Cell-last))
+		e.Number(&e.class, uint64(r.Class))
+		e.Number(&e.count, uint64(r.Readings))
+		e.Number(&e.count, uint64(r.Saved))
+		last = r.Cell
+	}
 }
 
 func (e *encoder) row(gap grid.Cell, slots reading.Slots) {

@@ -11,11 +11,11 @@ import (
 )
 
 type paneModels struct {
-	entries, slack, median rangecode.Number
-	count, sumOff          rangecode.Number
-	weighed, sumBelow      rangecode.Bit
-	units                  [4]rangecode.Number // by whether the pane is exact, and whether the entry is its first
-	uneven                 [2]rangecode.Bit    // by whether the entry is at an end
+	entries, slack, median  rangecode.Number
+	count, standing, sumOff rangecode.Number
+	weighed, sumBelow       rangecode.Bit
+	units                   [4]rangecode.Number // by whether the pane is exact, and whether the entry is its first
+	uneven                  [2]rangecode.Bit    // by whether the entry is at an end
 }
 
 // panes returns the pane of each of the order's queries, and then that of all the readings, if any query needs it.
@@ -99,7 +99,7 @@ func (d *decoder) sketched(p *Part) {
 // maxWeight is that of a packed frame's readings, if they are weighed by distance.
 const maxWeight = maxReadings * uint64(reading.MaxSpeed)
 
-// totalsOf returns the totals of a pane that has these entries, if it is exact and weighs by time.
+// totalsOf returns the count, weight and sum of a pane that has these entries, if it is exact and weighs by time.
 func totalsOf(entries []sketch.Entry) (t sketch.Totals) {
 	for _, e := range entries {
 		t.Add(sketch.Totals{Count: e.Weight, Weight: e.Weight, Sum: e.Weight * uint64(e.Speed)})
@@ -115,6 +115,7 @@ func (e *encoder) pane(p sketch.Pane) {
 	if e.Bit(&m.weighed, totals.Count != totals.Weight) {
 		e.Number(&m.count, totals.Count)
 	}
+	e.Number(&m.standing, totals.Standing)
 	if slack > 0 {
 		guess := totalsOf(entries).Sum
 		e.Bit(&m.sumBelow, totals.Sum < guess)
@@ -129,6 +130,7 @@ func (d *decoder) pane() sketch.Pane {
 	if d.Bit(&m.weighed) {
 		totals.Count = d.Number(&m.count)
 	}
+	totals.Standing = d.Number(&m.standing)
 	if slack > 0 && d.Bit(&m.sumBelow) {
 		totals.Sum -= d.Number(&m.sumOff)
 	} else if slack > 0 {

@@ -39,6 +39,8 @@ func Unpack(c *city.City, b []byte) (*Frame, error) {
 	f.Group, f.Shed = city.StationID(first), reading.Share(first>>32)
 	f.Second = reading.Second(d.Number(&d.header))
 	f.Unobserved = d.Bit(&d.flag)
+	f.HomeSilent = d.Bit(&d.flag)
+	f.Refused = d.refusals()
 	var last grid.Cell
 	for n := d.length(&d.header); n > 0 && d.ok(); n-- {
 		cell, slots := d.row(last)
@@ -75,8 +77,24 @@ func (d *decoder) upTo(m *rangecode.Number, limit uint64) uint64 {
 	return min(n, limit)
 }
 
+func (d *decoder) cellFrom(last grid.Cell) grid.Cell {
+	return last + grid.Cell(d.upTo(&d.cellGap, uint64(d.city.Grid.Cells()-1)-uint64(last)))
+}
+
+func (d *decoder) refusals() (all []frame.Refusal) {
+	var r frame.Refusal
+	for n := d.length(&d.header); n > 0 && d.ok(); n-- {
+		r.Cell = d.cellFrom(r.Cell)
+		r.Class = reading.Class(d.upTo(&d.class, uint64(reading.Bicycle)))
+		r.Readings = uint32(d.upTo(&d.count, math.MaxUint32))
+		r.Saved = uint32(d.upTo(&d.count, math.MaxUint32))
+		all = append(all, r)
+	}
+	return all
+}
+
 func (d *decoder) row(last grid.Cell) (grid.Cell, reading.Slots) {
-	cell := last + grid.Cell(d.upTo(&d.cellGap, uint64(d.city.Grid.Cells()-1)-uint64(last)))
+	cell := d.cellFrom(last)
 	if d.Bit(&d.allSlots) {
 		return cell, reading.AllSlots
 	}

@@ -30,6 +30,9 @@ func (b *Builder) AddStopped(n int) { b.stopped += uint64(n) }
 
 // AddSpeeds counts speeds that are in ascending order. They must not change until Pane is called.
 func (b *Builder) AddSpeeds(ascending []reading.Speed) {
+	for ; len(ascending) > 0 && ascending[0] == 0; ascending = ascending[1:] {
+		b.stopped++
+	}
 	if len(ascending) == 0 {
 		return
 	}
@@ -46,13 +49,14 @@ func (b *Builder) AddSpeeds(ascending []reading.Speed) {
 
 // AddUnsorted counts speeds that are in any order. None of them can be skipped.
 func (b *Builder) AddUnsorted(list []reading.Speed) {
-	least, greatest := reading.MaxSpeed, reading.Speed(0)
+	least, greatest, stoppedBefore := reading.MaxSpeed, reading.Speed(0), b.counts[0]
 	for _, speed := range list {
 		b.counts[speed%speeds]++
 		least, greatest = min(least, speed), max(greatest, speed)
 	}
 	if n := uint64(len(list)); n > 0 {
-		b.sum.include(summary{Totals: Totals{Count: n, Weight: n, Sum: SumOf(list)}, least: uint64(least), greatest: uint64(greatest)})
+		totals := Totals{Count: n, Standing: uint64(b.counts[0] - stoppedBefore), Weight: n, Sum: SumOf(list)}
+		b.sum.include(summary{Totals: totals, least: uint64(least), greatest: uint64(greatest)})
 	}
 }
 
@@ -98,7 +102,7 @@ func (b *Builder) PaneByDistance(epsilon float64) Pane {
 	for first < last && b.counts[first] == 0 {
 		first++
 	}
-	s := summary{Totals: Totals{Count: b.sum.Count, Weight: b.sum.Sum}, least: min(first, last), greatest: last}
+	s := summary{Totals: Totals{Count: b.sum.Count, Standing: b.sum.Standing, Weight: b.sum.Sum}, least: min(first, last), greatest: last}
 	for speed := first; speed <= last; speed++ {
 		weight := speed * uint64(b.counts[speed])
 		m.counts[speed] = weight
@@ -125,4 +129,6 @@ func (b *Builder) count(epsilon float64) {
 	b.stopped, b.speedSum, b.unsummed, b.runs = 0, 0, nil, b.runs[:0]
 }
 
-func stoppedSummary(n uint64) summary { return summary{Totals: Totals{Count: n, Weight: n}} }
+func stoppedSummary(n uint64) summary {
+	return summary{Totals: Totals{Count: n, Standing: n, Weight: n}}
+}

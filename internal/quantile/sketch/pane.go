@@ -62,7 +62,7 @@ const (
 	maxHuge   = 1<<hugeBits - 1
 
 	// The fields of a header. A pane that weighs by time, and is not of very many readings, has no use for the last three.
-	shortHeader, longHeader = 9, 12
+	shortHeader, longHeader = 10, 13
 	hasLongHeader           = 1 // in the second field, below the width of the packed counts
 
 	// maxWeight is the most that a pane from elsewhere may have. It keeps the checks of its entries from overflowing.
@@ -137,7 +137,7 @@ func parse(b []byte) (c contents, size int) {
 		header[i] = v
 		size = size + n
 	}
-	huges, heavies, lights, room := header[11], header[7], header[8], uint64(len(b)-size)
+	huges, heavies, lights, room := header[12], header[7], header[8], uint64(len(b)-size)
 	if max(huges, heavies, lights) > room || 8*huges+4*heavies+2*lights > room {
 		return contents{}, 0
 	}
@@ -145,7 +145,7 @@ func parse(b []byte) (c contents, size int) {
 	size += 8 * int(huges)
 	middle := size + 4*int(heavies)
 	end := middle + 2*int(lights)
-	c.summary = summary{Totals{header[0], header[0] ^ header[9], header[2], header[10]}, header[3], header[4], header[5]}
+	c.summary = summary{Totals{header[0], header[9], header[0] ^ header[10], header[2], header[11]}, header[3], header[4], header[5]}
 	c.unit = header[6]
 	c.heavy = entries[heavy](b[size:middle])
 	c.light = entries[light](b[middle:end])
@@ -194,11 +194,11 @@ func (c *contents) consistent() bool {
 // encode copies the contents into a pane.
 func (c *contents) encode() Pane {
 	all := [longHeader]uint64{
-		c.Count, uint64(c.packed.width) << 1, c.Sum, c.slack, c.least, c.greatest, c.unit, uint64(len(c.heavy)), uint64(len(c.light)),
+		c.Count, uint64(c.packed.width) << 1, c.Sum, c.slack, c.least, c.greatest, c.unit, uint64(len(c.heavy)), uint64(len(c.light)), c.Standing,
 		c.Count ^ c.Weight, c.SumHigh, uint64(len(c.huge)),
 	}
 	fields := all[:shortHeader]
-	if all[9]|all[10]|all[11] != 0 {
+	if all[10]|all[11]|all[12] != 0 {
 		all[1] |= hasLongHeader
 		fields = all[:]
 	}

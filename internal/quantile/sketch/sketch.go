@@ -9,7 +9,7 @@
 // same answer, and slack 0 is simply the exact case.
 //
 // Readings may also be weighed by distance. One of speed v then counts as v readings, and everything above holds for
-// those. Beside its entries a sketch keeps the exact number of readings, and the sum that gives their mean.
+// those. Beside its entries a sketch keeps the exact number of readings, how many of them stand still, and the sum that gives their mean.
 //
 // A Builder collects one query's readings of one second and compresses them into a Pane, whose slack is at most epsilon
 // times its readings. A Window is a sum of panes, so the same holds for it, however long it is. docs/error.md has the

@@ -10,8 +10,9 @@ import (
 
 // Totals are the sums that every pane and window keeps exactly, however much its entries are rounded.
 type Totals struct {
-	Count  uint64 // of the readings
-	Weight uint64 // by time their count, and by distance the sum of their speeds
+	Count    uint64 // of the readings
+	Standing uint64 // how many of those have speed 0
+	Weight   uint64 // by time their count, and by distance the sum of their speeds
 
 	// The sum of each reading's weight times its speed. Over a long history it needs more than 64 bits.
 	Sum, SumHigh uint64
@@ -23,6 +24,7 @@ func (t *Totals) Add(other Totals) {
 	t.Sum, carry = bits.Add64(t.Sum, other.Sum, 0)
 	t.SumHigh += other.SumHigh + carry
 	t.Count += other.Count
+	t.Standing += other.Standing
 	t.Weight += other.Weight
 }
 
@@ -31,6 +33,7 @@ func (t *Totals) subtract(other Totals) {
 	t.Sum, borrow = bits.Sub64(t.Sum, other.Sum, 0)
 	t.SumHigh -= other.SumHigh + borrow
 	t.Count -= other.Count
+	t.Standing -= other.Standing
 	t.Weight -= other.Weight
 }
 
@@ -45,7 +48,7 @@ func (t Totals) Mean() answer.Mean {
 // possible reports whether readings within the range of speeds can have these totals.
 func (t Totals) possible() bool {
 	high, low := bits.Mul64(t.Weight, uint64(reading.MaxSpeed))
-	return t.Count > 0 && t.Count <= maxWeight && t.Weight <= maxWeight && (t.SumHigh < high || t.SumHigh == high && t.Sum <= low)
+	return t.Count > 0 && t.Standing <= t.Count && t.Count <= maxWeight && t.Weight <= maxWeight && (t.SumHigh < high || t.SumHigh == high && t.Sum <= low)
 }
 
 // SumOf adds up speeds. Four of them fit in a word, and since each has two bits to spare, four words can be added at once.

@@ -74,16 +74,16 @@ func (w *Window) Size() int { return 2*cap(w.list) + 2*cap(w.small) + 4*cap(w.me
 // Totals returns the window's exact sums.
 func (w *Window) Totals() Totals { return w.totals }
 
-// Answer gives a the status, count, error, values, mean and shares with which this window, taken as complete, answers a
+// Answer gives a the status, counts, error, values, mean and shares with which this window, taken as complete, answers a
 // query. It appends to a's slices.
 func (w *Window) Answer(q *view.Spec, a *answer.Answer) {
 	switch t := w.totals; {
 	case t.Count > 0 && t.Count < q.MinCount:
 		a.Status = answer.Withheld
 	case t.Weight == 0:
-		a.Status, a.Count = answer.Empty, t.Count
+		a.Status, a.Count, a.Standing = answer.Empty, t.Count, t.Standing
 	default:
-		a.Status, a.Count, a.Error, a.Mean = answer.OK, t.Count, w.Error(), t.Mean()
+		a.Status, a.Count, a.Standing, a.Error, a.Mean = answer.OK, t.Count, t.Standing, w.Error(), t.Mean()
 		for _, quantile := range q.Quantiles {
 			a.Values = append(a.Values, w.Quantile(quantile))
 		}

@@ -12,7 +12,7 @@ import (
 func takenBackSecond() (sealed, takenBack []byte) {
 	f, _ := frame.Decode(frameOf(0, first, 1, 5))
 	f.Transfers = []frame.Transfer{{Cell: 0, Slots: 2, To: 1}}
-	empty := frame.Frame{Second: first, Unobserved: true, Shares: []frame.Share{{Cell: 0, Slots: 2}}}
+	empty := frame.Frame{Second: first, Observation: frame.Observation{Unobserved: true}, Shares: []frame.Share{{Cell: 0, Slots: 2}}}
 	return f.Encode(), empty.Encode()
 }
 

@@ -66,7 +66,7 @@ func (l *Ledger) frame(second reading.Second) []byte {
 	if second == l.intent && l.speculative != nil {
 		return l.speculative
 	}
-	f := frame.Frame{Group: l.Self.Group, Second: second, Unobserved: l.isUnobserved(second)}
+	f := frame.Frame{Group: l.Self.Group, Second: second, Observation: frame.Observation{Unobserved: l.isUnobserved(second)}}
 	for _, h := range l.holdings.all {
 		if slots := l.owned(h, second); slots != 0 {
 			f.Shares = append(f.Shares, frame.Share{Cell: h.cell, Slots: slots})

@@ -181,7 +181,7 @@ func (l *Ledger) declareEmpty(gained []ownership.Transfer, o Observer) {
 		first = min(first, t.From)
 	}
 	for second := max(first, l.retained()); second <= l.sealed; second++ {
-		f := frame.Frame{Group: l.Self.Group, Second: second, Unobserved: true}
+		f := frame.Frame{Group: l.Self.Group, Second: second, Observation: frame.Observation{Unobserved: true}}
 		for _, t := range gained {
 			if !t.Covers(second) {
 				continue

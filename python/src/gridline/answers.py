@@ -10,6 +10,8 @@ from .times import timestamp
 
 Unit = Literal["kmh", "mph", "mps"]
 
+STANDSTILL_SHARE = 0.9
+
 _PER_MPS = {"kmh": 3.6, "mph": 3600 / 1609.344, "mps": 1.0}
 
 
@@ -62,9 +64,21 @@ class Answer:
     reason: str | None
     imported: float | None
     """In history: the share of the bins that were imported from a file."""
+    standing: float | None = None
+    """The exact share of the readings whose speed is 0, whatever the query's weight. A query with `min_speed_mps` has none."""
+    refused: int | None = None
+    """How many readings of the query's cells and classes were turned away during the window, as late, early or expired."""
+    silent_stations: int | None = None
+    """How many of the area's stations were out of touch during the window."""
+
+    @property
+    def standstill(self) -> bool:
+        """Whether all or nearly all of the readings stand still. That is the worst jam, whatever the speeds of the others."""
+        return self.status == "empty" and bool(self.count) or (self.standing or 0) >= STANDSTILL_SHARE
 
     @classmethod
     def from_json(cls, a: Mapping[str, Any]) -> Self:
+        if_absent = 0 if "observed" in a else None
         return cls(
             query=a["query"], status=a["status"], start=timestamp(a["start_ms"]), end=timestamp(a["end_ms"]), bbox=tuple(a["area"]["bbox"]),
             generation=a["generation"], epsilon=a["epsilon"], error=a.get("error"), count=a.get("count"), observed=a.get("observed"),
@@ -72,6 +86,7 @@ class Answer:
             mean_mps=a.get("mean_mps"), above=tuple(Share(s["speed_mps"], s["share"], s["low"], s["high"]) for s in a.get("above", ())),
             covered=a.get("covered"), missing=tuple(a.get("missing", ())), reason=a.get("reason"), imported=a.get("imported"),
             first_end=timestamp(a["first_end_ms"]) if "first_end_ms" in a else None,
+            standing=a.get("standing"), refused=a.get("refused", if_absent), silent_stations=a.get("silent_stations", if_absent),
         )
 
 
@@ -80,7 +95,7 @@ def to_frame(answers: Iterable[Answer], *, unit: Unit = "kmh", tz: str = "UTC", 
 
     The columns are `query`, `status`, `start`, `end` and `count`; for each percentile such as `p85_kmh`, `p85_low_kmh` and `p85_high_kmh`;
     `mean_kmh`; for each threshold such as `above_50_kmh`, `above_50_kmh_low` and `above_50_kmh_high`; and `error`, `observed`, `covered`,
-    `imported` and `reason`. Any `quantiles` get their columns even if no answer has a speed.
+    `imported`, `reason`, `standing`, `refused` and `silent_stations`. Any `quantiles` get their columns even if no answer has a speed.
     """
     if unit not in _PER_MPS:
         raise ValueError(f"unit must be kmh, mph or mps, not {unit!r}")
@@ -110,4 +125,5 @@ def to_frame(answers: Iterable[Answer], *, unit: Unit = "kmh", tz: str = "UTC", 
         column("query", "str"), column("status", "str"), *times, column("count", "Int64"),
         speeds.reindex(columns=list(dict.fromkeys([*wanted, *speeds.columns, f"mean_{unit}"]))),
         *(column(name, "float") for name in ("error", "observed", "covered", "imported")), column("reason", "string"),
+        column("standing", "float"), column("refused", "Int64"), column("silent_stations", "Int64"),
     ], axis="columns")

@@ -1,0 +1,68 @@
+// Package observation adds up what stations have measured of the traffic that an area's readings may not show.
+//
+// The facts come in frames. A merger takes those of a query's cells and classes for each second, and they add up over
+// territories, over the seconds of a window and over the bins of history. Only the sum becomes an answer's observed,
+// refused and silent_stations, so a span of time gets the same figures however it was put together.
+package observation
+
+import (
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/city"
+)
+
+// Facts are about an area and some time. The zero value is normal running.
+type Facts struct {
+	// Unobserved is how much of them had no writer or was shed, in a unit that the caller chooses, such as cell-seconds.
+	Unobserved float64
+	Refusals
+	Silent []city.StationID // the area's stations that were out of touch, in order
+}
+
+// Refusals counts the readings that were turned away for their time.
+type Refusals struct {
+	Refused uint64
+	Saved   uint64 // in the same cell and second as one of those, and of the same class
+}
+
+// Add counts other refusals too.
+func (r *Refusals) Add(other Refusals) {
+	r.Refused += other.Refused
+	r.Saved += other.Saved
+}
+
+// Add includes the facts of another area, or of another time. It changes no list of stations, so those may be shared.
+func (f *Facts) Add(other Facts) {
+	f.Unobserved += other.Unobserved
+	f.Refusals.Add(other.Refusals)
+	for _, id := range other.Silent {
+		if i, listed := slices.BinarySearch(f.Silent, id); !listed {
+			f.Silent = slices.Insert(slices.Clip(f.Silent), i, id)
+		}
+	}
+}
+
+// Observed returns the share of the whole that had a writer and was not shed.
+func (f *Facts) Observed(whole float64) float64 {
+	if f.Unobserved == 0 {
+		return 1
+	}
+	return max(0, 1-f.Unobserved/whole)
+}
+
+// Describe gives Observed, Refused and SilentStations to a complete answer that has its status, and is over count readings.
+//
+// Refused readings lower Observed only where they outnumber the saved ones. Any feed has some stragglers, and a sender may
+// send a late reading many times. The answer's count and Saved each leave out some of what was saved in the area's cells,
+// so the greater is nearer the truth.
+func (f *Facts) Describe(a *answer.Answer, whole float64, count uint64) {
+	a.Observed, a.Refused, a.SilentStations = f.Observed(whole), f.Refused, len(f.Silent)
+	switch saved := max(f.Saved, count); {
+	case f.Refused <= saved:
+	case a.Status == answer.Withheld: // The share would give away the count.
+		a.Observed = 0
+	default:
+		a.Observed = min(a.Observed, answer.FloorObserved(float64(saved)/float64(saved+f.Refused)))
+	}
+}
