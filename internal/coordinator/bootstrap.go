@@ -51,7 +51,7 @@ func (l *leader) bootstrap(now node.Now, b *state.Batch) {
 	if len(l.config.City.Stations) > 3*l.config.Neighbourhood { // in a smaller city, nearly everything concerns every station
 		b.Cluster.Neighbourhood = l.config.Neighbourhood
 	}
-	b.Groups.Put = l.topology.Place(present, b.Cluster.First)
+	b.Groups.Put = l.firstGroups(present, b.Cluster.First)
 	l.config.Log.Info("bootstrapping the cluster", "id", b.Cluster.ID, "stations", len(present), "mergers", len(mergers))
 }
 

@@ -18,6 +18,7 @@
 //   - strays.go: nodes and calls that do not reach the leader;
 //   - package catalog: queries, records and quotas;
 //   - package groups: the members of groups, and when a group gets a new log;
+//   - package epochs: the same where groups replicate as pairs (replication.go chooses);
 //   - layouts.go: changes of the mergers' layout;
 //   - package plan: slot transfers and the forms of delivery;
 //   - package publish: sending view updates to nodes.

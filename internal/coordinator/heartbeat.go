@@ -32,6 +32,10 @@ func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 		return
 	}
 	keepToRole(&l.state.View, m, h)
+	if l.epochs != nil {
+		l.handlePairedHeartbeat(now, m, h)
+		return
+	}
 	if m.Listed && h.Run != m.Run && l.groups.NoteSuperseded(now, m, h) {
 		l.groups.NoteOverruns(m.Station, h)
 		return

@@ -9,7 +9,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/gridline/gridline/internal/coordinator/catalog"
-	"github.com/gridline/gridline/internal/coordinator/etcd"
+	"github.com/gridline/gridline/internal/coordinator/epochs"
 	"github.com/gridline/gridline/internal/coordinator/groups"
 	"github.com/gridline/gridline/internal/coordinator/nodes"
 	"github.com/gridline/gridline/internal/coordinator/plan"
@@ -43,6 +43,7 @@ type leader struct {
 	publisher *publish.Publisher
 	catalog   *catalog.Catalog
 	groups    *groups.Manager
+	epochs    *epochs.Manager // takes the place of groups where they replicate as pairs, and is nil otherwise
 	layouts   layoutManager
 	planner   *plan.Planner
 	claims    stationClaims
@@ -90,6 +91,9 @@ func newLeader(now node.Now, config *Config, env node.Env, owner termOwner, stor
 		planner:   plan.NewPlanner(config.Plan, config.City, info.Topology, info.View),
 		claims:    newStationClaims(),
 		strays:    strays{nodes: map[string]time.Duration{}},
+	}
+	if config.City.Paired() {
+		l.epochs = epochs.NewManager(now, info, &stored.Progress)
 	}
 	l.applyView(now, stored.View.Snapshot())
 	return l
@@ -155,7 +159,7 @@ func (l *leader) startCommit(now node.Now) (wake time.Duration) {
 	}
 	serving := len(l.queue.waiting) > 0 && l.clockKnown(now) && l.revisionsKnown(now) && l.stationsHeard(now)
 	joining := waiting && now.Mono >= admitAt
-	if !serving && !joining && !l.decisionsDue && !l.mustSkip() && !l.mustConfirm && !l.groups.Due() && l.planner.Due() > now.Mono {
+	if !serving && !joining && !l.decisionsDue && !l.mustSkip() && !l.mustConfirm && !l.groupsDue() && l.planner.Due() > now.Mono {
 		return wake
 	}
 
@@ -174,9 +178,9 @@ func (l *leader) startCommit(now node.Now) (wake time.Duration) {
 		l.lostView = nil
 	}
 	if joining {
-		l.registry.Admit(now, b, l.groups.AdmitEmpty)
-		l.groups.NoteRelocations(b)
+		l.admit(now, b)
 	}
+	tick := l.decisionsDue
 	if l.decisionsDue && !l.salvaging {
 		l.decisionsDue = false
 		l.decide(now, b)
@@ -187,7 +191,7 @@ func (l *leader) startCommit(now node.Now) (wake time.Duration) {
 	if serving && !l.salvaging {
 		l.queue.takeBatch(func(r *control.Request) *control.Reply { return l.serve(now, b, r) })
 	}
-	l.groups.Finish(now, b, l.clockKnown(now))
+	l.finishGroups(now, b, tick)
 	l.commit(now, b)
 	return min(wake, max(l.planner.Due(), now.Mono+time.Millisecond))
 }
@@ -223,12 +227,14 @@ func (l *leader) decide(now node.Now, b *state.Batch) {
 		l.catalog.ExpireQueries(now, b)
 		b.Deliveries = l.planner.ChooseDeliveries(now.Mono)
 		// A leader that is new, or gets heartbeats from few stations, knows too little to move any work.
-		if now.Mono-l.registry.Started > limits.NodeTimeout && l.registry.MostAlive {
-			l.groups.Repair(now, b)
+		informed := now.Mono-l.registry.Started > limits.NodeTimeout && l.registry.Informed
+		if informed {
 			l.layouts.reconcile(now, b)
+		}
+		if informed && l.registry.MostAlive {
 			l.catalog.RedateQueries(now, b)
 		}
-		l.groups.Decide(now, b)
+		l.decideGroups(now, b, informed)
 		l.registry.NoteDrained(now, b)
 	}
 }
@@ -238,7 +244,7 @@ func (l *leader) decide(now node.Now, b *state.Batch) {
 func (l *leader) commit(started node.Now, b *state.Batch) {
 	writes := l.state.Changes(b)
 	confirms := l.mustConfirm
-	if !writes && !confirms && len(l.queue.committing) == 0 && started.Mono-l.confirmed.Mono < nodes.TickInterval/2 {
+	if !writes && !confirms && b.Progress.Empty() && len(l.queue.committing) == 0 && started.Mono-l.confirmed.Mono < nodes.TickInterval/2 {
 		return
 	}
 	if writes {
@@ -249,9 +255,9 @@ func (l *leader) commit(started node.Now, b *state.Batch) {
 	l.committing = true
 	var err error
 	l.env.Background(func() {
-		var rows []etcd.Row
+		rows := b.Progress.Rows()
 		if writes {
-			rows = b.Rows()
+			rows = append(rows, b.Rows()...)
 		}
 		err = l.store.Commit(rows)
 	}, func(now node.Now) {
@@ -265,6 +271,7 @@ func (l *leader) commit(started node.Now, b *state.Batch) {
 			l.stepDown(now, err)
 			return
 		}
+		l.state.ApplyProgress(b)
 		if writes {
 			l.applyView(now, &b.Update)
 		}
@@ -292,6 +299,9 @@ func (l *leader) applyView(now node.Now, u *view.Update) {
 	l.layouts.applyView(u)
 	l.catalog.ApplyView(u)
 	l.planner.ApplyView(u)
+	if l.epochs != nil {
+		l.epochs.ApplyView(u)
+	}
 }
 
 // mustSkip reports whether the next commit must start a new range of revisions (state/terms.go). Nodes accept only revisions above

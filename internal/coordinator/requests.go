@@ -64,6 +64,8 @@ func (l *leader) serve(now node.Now, b *state.Batch, r *control.Request) *contro
 		reply.Failure = l.registry.Drain(now, b, *r.Undrain, false)
 	case r.Forget != nil:
 		reply.Failure = l.registry.Forget(now, b, *r.Forget)
+	case r.ReplaceGroup != nil && l.epochs != nil:
+		reply.Failure = control.ErrConflict.WithDetail("groups that replicate as pairs are replaced without a command: the status says what this one waits for")
 	case r.ReplaceGroup != nil:
 		reply.Group, reply.Failure = l.groups.GiveUp(now, b, *r.ReplaceGroup, r.EarlierStopped)
 	}

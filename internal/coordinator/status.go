@@ -52,7 +52,7 @@ func (l *leader) nodeStatus(now node.Now, m *nodes.Member) api.NodeStatus {
 		Draining: m.Draining, Drained: l.registry.Drained(now, m),
 	}
 	if m.Role == view.Station {
-		s.Repair = l.groups.DescribeStation(now, m)
+		s.Repair = l.describer().DescribeStation(now, m)
 	} else if !s.Alive && now.Mono-m.LastSeen > limits.NodeTimeout {
 		s.Repair = whileDown[m.Role]
 	}
@@ -76,6 +76,9 @@ func (l *leader) nodeStatus(now node.Now, m *nodes.Member) api.NodeStatus {
 func (l *leader) groupStatus(now node.Now, id city.StationID) api.GroupStatus {
 	g := l.state.View.Groups[id]
 	s := api.GroupStatus{Group: int32(id), Epoch: g.Epoch, Voting: []int32{}}
+	if n := len(g.Epochs); n > 0 {
+		s.Epoch = g.Epochs[n-1].Number
+	}
 	for _, m := range g.Members {
 		s.Members = append(s.Members, int32(m))
 		if reported := l.registry.Report(now, m, id); reported != nil && reported.Voting {
@@ -94,7 +97,7 @@ func (l *leader) groupStatus(now node.Now, id city.StationID) api.GroupStatus {
 		s.LagMS -= min(now.Mono-l.registry.ByID[leader].LastSeen, nodes.TickInterval).Milliseconds()
 	}
 	s.LagMS = max(s.LagMS, 0)
-	s.Repair = l.groups.DescribeGroup(now, id)
+	s.Repair = l.describer().DescribeGroup(now, id)
 	return s
 }
 

@@ -74,7 +74,7 @@ func (r *Registry) trackTroubles(now node.Now, elapsed time.Duration) {
 			continue
 		}
 		ok, judged := inSync[id]
-		behind := judged && !ok || m.troubles.failing && r.keepsFormerLog(m)
+		behind := judged && !ok || m.OutOfTouch || m.troubles.failing && r.keepsFormerLog(m)
 		silent := m.silentFor > 0
 		m.troubles.add(elapsed, silent, behind && !silent, r.replaceAfter)
 	}

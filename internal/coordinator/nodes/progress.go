@@ -117,7 +117,7 @@ func (r *Registry) HasWork(now node.Now, m *Member) bool {
 		return false
 	}
 	for id, g := range r.view.Groups {
-		if slices.Contains(g.Members, m.Station) || r.Report(now, m.Station, id) != nil {
+		if slices.Contains(g.Members, m.Station) || r.Report(now, m.Station, id) != nil || m.Alive(now) && g.HasUnclosedEpochOn(m.Station) {
 			return true
 		}
 	}

@@ -47,6 +47,8 @@ type Member struct {
 	GatewayMemory int               // of a gateway: the bytes that it has for queries
 	uptimeMS      int64             // 0 unless it came from the process that now holds the name
 
+	OutOfTouch bool // of a station: its groups have gone on to new pairs, and it has not heard
+
 	reported  bool          // it has sent a heartbeat in this term
 	namedAt   time.Duration // when the name last passed to another process
 	silentFor time.Duration // how long it has been silent while most stations were alive
@@ -63,6 +65,11 @@ func (m *Member) Alive(now node.Now) bool {
 
 // RanFor reports whether the process that holds the name had run for some time at its last heartbeat.
 func (m *Member) RanFor(d time.Duration) bool { return m.uptimeMS > d.Milliseconds() }
+
+// Troubled reports whether a station keeps restarting, or does not keep up with its groups.
+func (m *Member) Troubled() bool {
+	return m.troubles.lagging() || m.troubles.keepsRestarting() || m.troubles.failing
+}
 
 // A Registry tracks the health and last heartbeat of every node that is in the view or has asked to join.
 type Registry struct {
@@ -84,6 +91,7 @@ type Registry struct {
 	lastTick          time.Duration
 	quietFrom         time.Duration // after this, no live station has said that a log is lost, is stopped, waits for a member or has had an outage
 	MostAlive         bool          // more than half the stations are alive
+	Informed          bool          // enough are alive to move work: most, or two where groups replicate as pairs
 }
 
 // NewRegistry returns the registry of a term that begins now. A node's work goes to others after it has been silent for replaceAfter.
@@ -131,7 +139,7 @@ func (r *Registry) ApplyView(now node.Now, u *view.Update) {
 	}
 }
 
-// Tick adds to the silent time of nodes. It counts only time in which the leader was running and most stations were alive.
+// Tick adds to the silent time of nodes. It counts only time in which the leader was running and informed.
 // Otherwise the fault is more likely the leader's own.
 func (r *Registry) Tick(now node.Now) {
 	known, alive := 0, 0
@@ -144,14 +152,15 @@ func (r *Registry) Tick(now node.Now) {
 		}
 	}
 	r.MostAlive = 2*alive > known
+	r.Informed = r.MostAlive || alive >= 2 && r.view.Cluster.City.Paired()
 	elapsed := min(now.Mono-r.lastTick, 2*TickInterval)
 	r.lastTick = now.Mono
 	for _, m := range r.All {
-		if now.Mono-m.LastSeen > TickInterval*3/2 && r.MostAlive {
+		if now.Mono-m.LastSeen > TickInterval*3/2 && r.Informed {
 			m.silentFor += elapsed
 		}
 	}
-	if r.MostAlive {
+	if r.Informed {
 		r.trackTroubles(now, elapsed)
 	}
 }
@@ -169,11 +178,11 @@ func (r *Registry) Present(now node.Now, role view.Role) (present []*Member) {
 // Health says whether a node can be given work.
 func (r *Registry) Health(now node.Now, m *Member) plan.Health {
 	switch {
-	case m.silentFor >= r.replaceAfter || m.troubles.failing:
+	case m.silentFor >= r.replaceAfter || m.troubles.failing || m.Banned:
 		return plan.Dead
 	case m.Draining:
 		return plan.Draining
-	case !m.Alive(now) || !m.Listed || now.Mono-m.AliveSince < stableAfter || m.troubles.lagging() || m.troubles.keepsRestarting():
+	case !m.Alive(now) || !m.Listed || now.Mono-m.AliveSince < stableAfter || m.Troubled():
 		return plan.Suspect
 	}
 	return plan.Alive

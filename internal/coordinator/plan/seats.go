@@ -53,9 +53,9 @@ type Seating struct {
 	turn      int // varies the candidates from one seat to the next
 }
 
-// NewSeating returns a seating of the available stations, given how many seats each has already. It keeps the map.
-func (top *Topology) NewSeating(available []city.StationID, seats map[city.StationID]int) *Seating {
-	s := &Seating{top: top, seats: seats}
+// NewSeating returns a seating of the available stations, none of which has a seat yet.
+func (top *Topology) NewSeating(available []city.StationID) *Seating {
+	s := &Seating{top: top, seats: map[city.StationID]int{}}
 	for _, id := range available {
 		s.available = append(s.available, top.site(id))
 	}
@@ -63,6 +63,16 @@ func (top *Topology) NewSeating(available []city.StationID, seats map[city.Stati
 		return cmp.Or(cmp.Compare(a.zone, b.zone), cmp.Compare(a.along, b.along), cmp.Compare(a.id, b.id))
 	})
 	return s
+}
+
+// Count notes that a group's seats have passed from some stations to others.
+func (s *Seating) Count(before, after []city.StationID) {
+	for _, id := range before {
+		s.seats[id]--
+	}
+	for _, id := range after {
+		s.seats[id]++
+	}
 }
 
 // Fill adds the best available stations to members until they make a group, or none is left.
@@ -74,7 +84,6 @@ func (s *Seating) Fill(members []city.StationID) []city.StationID {
 			break
 		}
 		members = append(members, best.id)
-		s.seats[best.id]++
 	}
 	return members
 }
@@ -110,7 +119,7 @@ func (s *Seating) cost(candidate *site, members []city.StationID, seats int) int
 // Stations that are a third of the list apart share three groups, so that one connection serves all three.
 // They are in different zones unless one has over a third of the stations. Where they are not, a better station takes the seat.
 func (top *Topology) FirstSeats(present []city.StationID) map[city.StationID][]city.StationID {
-	s := top.NewSeating(present, map[city.StationID]int{})
+	s := top.NewSeating(present)
 	third := len(s.available) / city.GroupSize
 	sharing := s.available[:third*city.GroupSize]
 	groups := map[city.StationID][]city.StationID{}
@@ -119,8 +128,8 @@ func (top *Topology) FirstSeats(present []city.StationID) map[city.StationID][]c
 		s.seats[own.id] = city.GroupSize
 	}
 	for _, own := range s.available[len(sharing):] {
-		s.seats[own.id]++
 		groups[own.id] = s.Fill([]city.StationID{own.id})
+		s.Count(nil, groups[own.id])
 	}
 	for _, own := range sharing {
 		s.separate(groups[own.id])
@@ -128,6 +137,7 @@ func (top *Topology) FirstSeats(present []city.StationID) map[city.StationID][]c
 	for _, own := range top.mapped {
 		if groups[own.id] == nil {
 			groups[own.id] = s.Fill(nil)
+			s.Count(nil, groups[own.id])
 		}
 	}
 	return groups

@@ -42,9 +42,10 @@ type head struct {
 
 // A State is everything in the store: the view, and the revision at which each of its rows last changed.
 type State struct {
-	View    view.View
-	head    head
-	history [topics]history
+	View     view.View
+	Progress Progress
+	head     head
+	history  [topics]history
 }
 
 // A history is one topic's changes.
@@ -105,6 +106,9 @@ func (s *State) load(snapshot *view.Update, row etcd.Row) error {
 	if row.Key == headKey {
 		return decoding.Unmarshal(value, &s.head)
 	}
+	if taken, err := s.Progress.load(row.Key, value); taken {
+		return err
+	}
 	name, id, _ := strings.Cut(row.Key, "/")
 	t := slices.Index(topicNames[:], name)
 	if t < 0 {
@@ -153,6 +157,7 @@ func (h *history) last() int64 {
 // A Batch is the changes of one commit.
 type Batch struct {
 	view.Update
+	Progress Progress // the parts that change
 	head     head
 	expired  [topics][]string // the ids of tombstones to delete
 	returned map[string]bool  // the forgotten nodes that came back in lost commits

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
 )
 
@@ -48,6 +49,8 @@ type File struct {
 
 	// Replication is how a group keeps its readings: Raft, which is the default, or Pair.
 	Replication string `json:"replication,omitempty"`
+	// AutonomyS is for how long pairs go on saving without a coordinator, and so how long a group waits that has lost all its members.
+	AutonomyS int `json:"autonomy_s,omitempty"`
 
 	// CentreMbit is the width of a link to the centre that all stations share, or 0 if it is wide or not known.
 	// Only the leading coordinator uses it, so it alone may be changed later.
@@ -62,6 +65,9 @@ const (
 
 // Paired reports whether the city's groups replicate as pairs.
 func (f *File) Paired() bool { return f.Replication == Pair }
+
+// Autonomy returns AutonomyS, or its default of an hour.
+func (f *File) Autonomy() reading.Second { return reading.Second(cmp.Or(f.AutonomyS, 3600)) }
 
 const (
 	// GroupSize is the number of stations that keep each log.
@@ -156,6 +162,9 @@ func (f *File) applyDefaults(box grid.Box) error {
 	}
 	if f.Replication != "" && f.Replication != Raft && f.Replication != Pair {
 		return fmt.Errorf("replication: %q is neither %q nor %q", f.Replication, Raft, Pair)
+	}
+	if least, most := 15, 7*86400; f.AutonomyS != 0 && (f.AutonomyS < least || f.AutonomyS > most) {
+		return fmt.Errorf("autonomy_s: %d is not between %d and %d", f.AutonomyS, least, most)
 	}
 	if f.Replication == Raft {
 		f.Replication = "" // as in the cities that were stored without this setting, to which it must compare equal

@@ -28,6 +28,7 @@ type Node struct {
 	Zone     string         `cbor:",omitempty"`
 	Draining bool           `cbor:",omitempty"` // its work is being moved to others
 	Drained  bool           `cbor:",omitempty"` // of a station: this process has reported that others have all its logs and frames
+	Banned   bool           `cbor:",omitempty"` // of a station: an operator has refused its name
 
 	Run         uint64 `cbor:",omitempty"` // drawn at random when the process starts
 	Incarnation int64  `cbor:",omitempty"` // greater than that of any process that had the name before

@@ -1,0 +1,141 @@
+package epochs
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/gridline/gridline/internal/coordinator/nodes"
+	"github.com/gridline/gridline/internal/coordinator/plan"
+	"github.com/gridline/gridline/internal/coordinator/state"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// DescribeStation tells an operator what is being done about a station that is down or failing. It is empty for any other.
+func (m *Manager) DescribeStation(now node.Now, member *nodes.Member) string {
+	if member.Banned {
+		return "It is banned. Other stations take its seats."
+	}
+	problem, left := m.Registry.Trouble(now, member)
+	if problem == "" {
+		return ""
+	}
+	seated, inDoubt := false, false
+	for _, id := range m.seatsOf[member.Station] {
+		g := m.View.Groups[id]
+		seated = seated || slices.Contains(g.Members, member.Station)
+		for e := range g.Closing {
+			inDoubt = inDoubt || e.Seat(member.Station) >= 0
+		}
+	}
+	action := fmt.Sprintf("Its seats go to other stations in %v, unless it recovers.", max(left, time.Second).Round(time.Second))
+	if !seated {
+		action = "Other stations have taken its seats."
+	} else if m.Registry.Health(now, member) == plan.Dead {
+		action = "Each of its seats goes to another station as soon as one is free and that group can go on."
+	}
+	if inDoubt && !member.Alive(now) {
+		action += " Some seconds are incomplete until it returns with its disk."
+	}
+	return problem + " " + action
+}
+
+// DescribeGroup tells an operator what a group waits for, if it saves no readings or has seconds in doubt.
+func (m *Manager) DescribeGroup(now node.Now, id city.StationID) string {
+	g := m.openGroup(now, &state.Batch{}, id)
+	if len(g.row.Epochs) == 0 {
+		return ""
+	}
+	sentences := []string{g.describeNewest()}
+	for e := range g.row.Closing {
+		if e.End != 0 {
+			sentences = append(sentences, g.describeDoubt(e))
+		}
+	}
+	return strings.Join(slices.DeleteFunc(sentences, func(s string) bool { return s == "" }), " ")
+}
+
+func (g *group) describeNewest() string {
+	e := g.newest()
+	away := g.away(e)
+	switch {
+	case !g.timeKnown:
+		return "It waits for enough stations to agree on the time."
+	case !e.Closed && !e.Frozen && e.First.Millis() > g.millis(g.now):
+		return fmt.Sprintf("It saves again from %s, the first second that its earlier members cannot have used.", clock(e.First))
+	case !e.Closed && !e.Frozen && g.census(e).running < e.Copies():
+		return fmt.Sprintf("It has lost touch with %s. Unless they go on, other stations take over within half a minute.", names(away))
+	case !e.Closed && !e.Frozen:
+		return ""
+	}
+	first, near := epoch.Open(g.row.Epochs, g.replies, g.millis(g.now))
+	switch {
+	case near || first == 0:
+		return "It saves nothing, and waits for two stations that can take its seats."
+	case !slices.ContainsFunc(g.replies, func(r epoch.Reply) bool { return r.Evidence != nil && g.endsAMember(r) }):
+		return fmt.Sprintf("None of %s is heard from its own machine, and they may still be saving readings beyond a cut. "+
+			"Start one of them there, even with an empty folder. Otherwise other stations take over at %s, when autonomy_s has passed.", names(away), clock(first))
+	}
+	return fmt.Sprintf("It saves nothing until %s, because %s may go on until then beyond a cut.", clock(first), names(away))
+}
+
+func (g *group) endsAMember(r epoch.Reply) bool {
+	for e := range g.row.Closing {
+		if seat := e.Seat(r.From.Station); e.ID == r.ID && e.End == 0 {
+			return e.Members[seat] == r.From || r.From.Machine.ProvesEnded(e.Members[seat].Machine)
+		}
+	}
+	return false
+}
+
+// away returns the members of an epoch whose stations are silent, or run on other machines.
+func (g *group) away(e *epoch.Epoch) (stations []city.StationID) {
+	for _, p := range e.Members {
+		if s := g.heard(g.now, p.Station); s == nil || s.Process != p && !s.Process.Machine.ProvesEnded(p.Machine) {
+			stations = append(stations, p.Station)
+		}
+	}
+	return stations
+}
+
+func (g *group) describeDoubt(e *epoch.Epoch) string {
+	from := max(e.First, e.Record.Second+1)
+	if e.First == 0 || from >= e.End {
+		return ""
+	}
+	span := fmt.Sprintf("Up to %d s before %s", e.End-from, clock(e.End))
+	_, mergers := g.mergersOf(e)
+	switch wait, away := g.watch(e.ID).wait, g.away(e); {
+	case wait == epoch.ForMergers:
+		return fmt.Sprintf("%s are incomplete until there is word from %s.", span, strings.Join(mergers, " and "))
+	case wait == epoch.ForCopy || wait == "":
+		return span + " are being settled."
+	case len(away) > 0:
+		return fmt.Sprintf("%s are incomplete until the return of %s, on the same machines and disks.", span, names(away))
+	}
+	return fmt.Sprintf("%s are incomplete, because the disks of %s have lost readings.", span, names(stationsOf(e.Members)))
+}
+
+// InDoubt counts the epochs that have been followed by another, and whose last seconds are not settled.
+func (m *Manager) InDoubt() (n int) {
+	for _, g := range m.View.Groups {
+		for e := range g.Closing {
+			n += count(e.End != 0)
+		}
+	}
+	return n
+}
+
+func clock(s reading.Second) string { return time.UnixMilli(s.Millis()).UTC().Format("15:04:05 UTC") }
+
+func names(stations []city.StationID) string {
+	var all []string
+	for _, s := range stations {
+		all = append(all, s.Name())
+	}
+	return strings.Join(all, " and ")
+}

@@ -1,0 +1,176 @@
+// Package epochs decides which processes keep each group's readings, and for which seconds, where groups replicate as pairs.
+//
+// Every second the Manager takes each group's rows through these steps, and at once when a heartbeat has news for them:
+//
+//   - it takes in what the members have reported (reports.go), and raises the record (progress.go);
+//   - it freezes and fences an epoch that has stalled, opens the next, and closes the old one (recover.go);
+//   - it hands a running epoch over when other processes should have it (handover.go, seats.go);
+//   - it forgets the epochs that are older than the retention (rows.go).
+//
+// Safety rests on package epoch, which says where an epoch may start and what a closed one holds, and on two rules here: a grant
+// comes only from committed rows, and an epoch is frozen at the newest ceilings (progress.go). All else is about time alone.
+// A group's decisions use only its own stations' reports, so none waits for most of the city.
+package epochs
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/coordinator/nodes"
+	"github.com/gridline/gridline/internal/coordinator/state"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// A Manager decides the epochs of all groups, for one term of the leading coordinator.
+type Manager struct {
+	nodes.Cluster
+	committed *state.Progress
+
+	stations map[city.StationID]*station
+	awaited  map[city.StationID]awaited
+	seatsOf  map[city.StationID][]city.StationID    // by station: the groups in which it has had a seat in this term
+	seen     map[string]map[epoch.ID]reading.Second // by merger: the last seals of the epochs that are being closed
+	mergers  map[city.StationID][]string            // by home
+	watches  map[epoch.ID]*watch                    // of the epochs that are not closed
+	records  records
+	news     map[city.StationID]bool // the groups that should not wait for the next tick
+
+	timeKnown   bool
+	timeOffset  int64 // the stations' time minus the leader's monotonic clock, in milliseconds
+	timeAt      time.Duration
+	lastTick    time.Duration
+	ceilingsDue time.Duration
+	seating     *seating // of this tick, once it is needed
+}
+
+// NewManager returns the manager of a term that begins with some committed progress. It follows later changes of that.
+func NewManager(now node.Now, c nodes.Cluster, committed *state.Progress) *Manager {
+	return &Manager{
+		Cluster: c, committed: committed, records: loadRecords(now, committed), lastTick: now.Mono,
+		stations: map[city.StationID]*station{}, seen: map[string]map[epoch.ID]reading.Second{},
+		awaited: map[city.StationID]awaited{}, seatsOf: map[city.StationID][]city.StationID{},
+		watches: map[epoch.ID]*watch{}, news: map[city.StationID]bool{},
+	}
+}
+
+// Due reports whether there is something to decide that should not wait for a tick.
+func (m *Manager) Due() bool { return m.timeKnown && len(m.news) > 0 }
+
+// Decide adds the manager's decisions to b: for every group at a tick, and otherwise for those with news.
+// Nothing may change b's groups afterwards.
+func (m *Manager) Decide(now node.Now, b *state.Batch, tick bool) {
+	if tick || !m.timeKnown {
+		m.readTime(now)
+	}
+	switch {
+	case !m.timeKnown:
+	case tick:
+		m.tick(now, b)
+	default:
+		m.raiseCeilings(now, b)
+		for _, id := range slices.Sorted(maps.Keys(m.news)) {
+			m.decideGroup(now, b, id, 0)
+		}
+	}
+	clear(m.news)
+	m.noteBorrowers(b)
+	m.deriveRows(b)
+}
+
+func (m *Manager) tick(now node.Now, b *state.Batch) {
+	// Time in which the leader did not run says nothing about the groups.
+	elapsed := min(now.Mono-m.lastTick, nodes.TickInterval*3/2)
+	m.lastTick, m.seating = now.Mono, nil
+	m.raiseCeilings(now, b)
+	for _, member := range m.Registry.ByID {
+		member.OutOfTouch = false
+	}
+	for _, id := range slices.Sorted(maps.Keys(m.View.Groups)) {
+		m.decideGroup(now, b, id, elapsed)
+	}
+	m.addGroups(now, b)
+	m.records.write(now, b)
+}
+
+// readTime notes the stations' time. It is not taken from the centre's clocks, since an epoch that is opened far ahead cannot be taken back.
+func (m *Manager) readTime(now node.Now) {
+	if m.timeAt != 0 && now.Mono-m.timeAt < nodes.TickInterval/10 {
+		return
+	}
+	millis, known := m.StationTime(now)
+	if !known && m.Registry.StationsKeepTime(now) {
+		millis, known = m.Clock.Millis(now), true
+	}
+	m.timeKnown, m.timeOffset, m.timeAt = known, millis-now.Mono.Milliseconds(), now.Mono
+}
+
+// millis returns the stations' time.
+func (m *Manager) millis(now node.Now) int64 { return now.Mono.Milliseconds() + m.timeOffset }
+
+// A group is one group's row while it is being decided.
+type group struct {
+	*Manager
+	now node.Now
+	b   *state.Batch
+
+	id      city.StationID
+	row     view.Group // with epochs of its own, and their newest records
+	replies []epoch.Reply
+	changed bool // the row must be written
+}
+
+// openGroup returns a group as it will be once b is committed.
+func (m *Manager) openGroup(now node.Now, b *state.Batch, id city.StationID) *group {
+	g := &group{Manager: m, now: now, b: b, id: id}
+	g.row, _ = state.LookUp(m.View.Groups, &b.Groups, id)
+	g.row.Epochs = slices.Clone(g.row.Epochs)
+	for e := range g.unclosed {
+		if r, has := m.records.of[e.ID]; has && r.Second > e.Record.Second {
+			e.Record = r
+		}
+		g.replies = m.appendReplies(g.replies, now, e)
+	}
+	return g
+}
+
+// decideGroup takes a group through all steps. Elapsed is the time since the last tick, or 0 between ticks.
+func (m *Manager) decideGroup(now node.Now, b *state.Batch, id city.StationID, elapsed time.Duration) {
+	g := m.openGroup(now, b, id)
+	if len(g.row.Epochs) == 0 {
+		return
+	}
+	g.takeReports()
+	g.stopStalled(elapsed)
+	g.closeFenced()
+	g.openNext()
+	g.handOver()
+	g.forgetOld()
+	if g.changed {
+		state.Put(&b.Groups, id, g.row)
+	}
+}
+
+// unclosed yields the epochs that are pending, open or in doubt, oldest first.
+func (g *group) unclosed(yield func(*epoch.Epoch) bool) {
+	for i := range g.row.Epochs {
+		if e := &g.row.Epochs[i]; !e.Closed && !yield(e) {
+			return
+		}
+	}
+}
+
+func (g *group) newest() *epoch.Epoch { return &g.row.Epochs[len(g.row.Epochs)-1] }
+
+// add appends an epoch, which is pending if first is 0.
+func (g *group) add(members []epoch.Process, first reading.Second) {
+	g.row.Epochs = append(g.row.Epochs, epoch.Epoch{
+		ID: epoch.ID{Group: g.id, Number: g.newest().Number + 1}, Members: members, First: first,
+		GracesMS: append([]int{g.View.City.GraceMS}, g.View.City.Schedule.LaterMS()...), Ceilings: g.ceilings(g.b),
+	})
+	g.changed = true
+}

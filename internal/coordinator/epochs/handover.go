@@ -1,0 +1,148 @@
+package epochs
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/coordinator/plan"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// This file moves a running group to other processes: after a restart, for a drain, to a substitute and back, and to bring the lead home.
+
+// copyingWait is how long a move that is not urgent waits for a member that stays to have all of the group's frames.
+const copyingWait = time.Minute
+
+// handOver commits the next epoch as pending, if the open one does not have the processes that it should.
+func (g *group) handOver() {
+	e := g.newest()
+	if e.Closed || e.Frozen || e.First == 0 {
+		return
+	}
+	if w := g.watch(e.ID); max(w.mark, w.sealed) < e.First || w.stalledFor > stalledAfter/2 {
+		return
+	}
+	seats, members := g.choose()
+	if members == nil || g.expectsStatus(seats) || g.now.Mono-g.Registry.Started < stalledAfter && len(members) < len(e.Members) {
+		return
+	}
+	reason := g.reasonToHandOver(e, members)
+	if g.take(seats); reason != "" {
+		g.countGuests(members)
+		g.Log.Info("handing over an epoch", "group", g.id, "epoch", e.Number, "members", stationsOf(members), "reason", reason)
+		e.Ending = true
+		g.add(members, 0)
+	}
+}
+
+func (g *group) reasonToHandOver(e *epoch.Epoch, members []epoch.Process) string {
+	for _, p := range members {
+		if e.Seat(p.Station) < 0 {
+			return p.Station.Name() + " joins"
+		} else if !slices.Contains(e.Members, p) {
+			return p.Station.Name() + " has restarted"
+		}
+	}
+	for _, p := range e.Members {
+		if !slices.Contains(members, p) && g.health(p.Station) == plan.Dead {
+			return p.Station.Name() + " leaves"
+		}
+	}
+	if writer, known := g.writer(e); known && writer != members[0].Station {
+		return members[0].Station.Name() + " takes the lead"
+	}
+	return ""
+}
+
+// writer returns the station that writes in the newest term that a member has reported.
+func (g *group) writer(e *epoch.Epoch) (id city.StationID, known bool) {
+	var term uint32
+	for r := range g.fromMembers(e) {
+		if r.Term > term {
+			term, known = r.Term, false
+		}
+		if r.Term == term && r.Role == epoch.Writer {
+			id, known = r.From.Station, true
+		}
+	}
+	return id, known
+}
+
+// choose returns the stations that should have the group's seats, and the processes of its next epoch: writer, backup and spare.
+// There are no processes if fewer than two run.
+//
+// For a station that is away, a guest is named if one is available. It has no seat, and so does not copy the group's older frames.
+func (g *group) choose() (seats []city.StationID, members []epoch.Process) {
+	seats = g.wantedSeats()
+	present := slices.DeleteFunc(slices.Clone(seats), func(id city.StationID) bool { return g.heard(g.now, id) == nil })
+	for _, p := range g.newest().Members {
+		if len(present) < city.GroupSize && !slices.Contains(present, p.Station) && g.steady(p.Station) {
+			present = append(present, p.Station)
+		}
+	}
+	if len(present) < city.GroupSize {
+		present = g.seatingAt(g.now).Fill(present)
+	}
+	for _, id := range present {
+		members = append(members, g.processOf(id))
+	}
+	if len(members) < 2 {
+		return seats, nil
+	}
+	writer, running := g.writer(g.newest())
+	rank := func(p epoch.Process) int {
+		switch {
+		case running && p.Station == writer && p.Station == g.id:
+			return 0
+		case !g.steady(p.Station) && !(running && p.Station == writer):
+			return 5
+		case p.Station == g.id:
+			return 1
+		case running && p.Station == writer && slices.Contains(seats, writer):
+			return 2
+		case slices.Contains(seats, p.Station):
+			return 3
+		}
+		return 4
+	}
+	slices.SortStableFunc(members, func(a, b epoch.Process) int { return rank(a) - rank(b) })
+	return seats, members
+}
+
+// mayMove reports whether a station that could stay may give up its seat now. Mergers fetch from those that have the seats.
+func (g *group) mayMove(seats []city.StationID, leaving city.StationID) bool {
+	e := g.newest()
+	if e.Closed || e.Frozen {
+		return false
+	}
+	hasFrames := func(id city.StationID) bool {
+		r := g.Registry.Report(g.now, id, g.id)
+		return id != leaving && r != nil && !r.Copying && slices.Contains(e.Members, g.processOf(id))
+	}
+	return slices.ContainsFunc(seats, hasFrames) || reading.SecondOf(g.millis(g.now)-copyingWait.Milliseconds()) > e.First
+}
+
+// countGuests keeps one station from being every group's guest.
+func (g *group) countGuests(members []epoch.Process) {
+	for _, p := range members {
+		if !slices.Contains(g.row.Members, p.Station) {
+			g.seatingAt(g.now).Count(nil, []city.StationID{p.Station})
+		}
+	}
+}
+
+func (g *group) processOf(id city.StationID) epoch.Process {
+	if s := g.heard(g.now, id); s != nil {
+		return s.Process
+	}
+	return epoch.Process{}
+}
+
+func stationsOf(members []epoch.Process) (stations []city.StationID) {
+	for _, p := range members {
+		stations = append(stations, p.Station)
+	}
+	return stations
+}

@@ -1,0 +1,140 @@
+package epochs
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/coordinator/state"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// This file keeps what is committed every few seconds: the cluster's ceilings, and each epoch's record.
+
+const (
+	// Ticks are a little over a second apart, so a period is taken as over slightly early.
+	ceilingPeriod = epoch.CeilingPeriodMS*time.Millisecond - 100*time.Millisecond
+	recordPeriod  = epoch.RecordPeriod*time.Second - 100*time.Millisecond
+	// groupsPerShard is how many groups' records share a row of the store.
+	groupsPerShard = 256
+)
+
+func (m *Manager) raiseCeilings(now node.Now, b *state.Batch) {
+	if now.Mono < m.ceilingsDue {
+		return
+	}
+	m.ceilingsDue = now.Mono + ceilingPeriod
+	short := reading.SecondOf(m.millis(now) + epoch.ShortCeilingMS)
+	long := reading.SecondOf(m.millis(now)) + m.View.City.Autonomy()
+	b.Progress.Ceilings = higher(m.committed.Ceilings, epoch.Ceilings{Short: short, Long: max(short, long)})
+}
+
+// ceilings returns the cluster's, as they will be once b is committed.
+func (m *Manager) ceilings(b *state.Batch) epoch.Ceilings {
+	return higher(m.committed.Ceilings, b.Progress.Ceilings)
+}
+
+func higher(a, b epoch.Ceilings) epoch.Ceilings {
+	return epoch.Ceilings{Short: max(a.Short, b.Short), Long: max(a.Long, b.Long)}
+}
+
+// Grant returns the committed ceilings for the epochs that a station has reported on, or nil if there are none.
+//
+// It needs no proof that this coordinator still leads. A later leader freezes an epoch at ceilings that are at least these.
+func (m *Manager) Grant(now node.Now, id city.StationID) *wire.Grant {
+	s := m.stations[id]
+	if s == nil || !m.timeKnown {
+		return nil
+	}
+	grant := epoch.Grant{Ceilings: m.committed.Ceilings, Time: m.millis(now)}
+	for _, r := range s.Reports {
+		if e := m.committedEpoch(r.ID); e != nil && !e.Frozen && !e.Closed && slices.Contains(e.Members, s.Process) {
+			grant.Epochs = append(grant.Epochs, r.ID)
+		}
+	}
+	if len(grant.Epochs) == 0 {
+		return nil
+	}
+	return &wire.Grant{Grant: grant}
+}
+
+func (m *Manager) committedEpoch(id epoch.ID) *epoch.Epoch {
+	epochs := m.View.Groups[id.Group].Epochs
+	if i, found := slices.BinarySearchFunc(epochs, id.Number, func(e epoch.Epoch, n uint32) int { return cmp.Compare(e.Number, n) }); found {
+		return &epochs[i]
+	}
+	return nil
+}
+
+// records are the newest records of the epochs that are not closed. A closed epoch's is in its row.
+type records struct {
+	of      map[epoch.ID]epoch.Link
+	zero    map[city.StationID]int64 // by group: when the leader's monotonic clock began, in Unix milliseconds, at the earliest
+	changed map[int]bool             // by shard
+	due     time.Duration
+}
+
+func shardOf(id epoch.ID) int { return int(id.Group) / groupsPerShard }
+
+func loadRecords(now node.Now, committed *state.Progress) records {
+	r := records{of: map[epoch.ID]epoch.Link{}, zero: map[city.StationID]int64{}, changed: map[int]bool{}}
+	for _, shard := range committed.Records {
+		for _, record := range shard {
+			r.of[record.Epoch] = record.Link
+			r.zero[record.Epoch.Group] = max(r.zero[record.Epoch.Group], record.Link.Second.Millis()-now.Mono.Milliseconds())
+		}
+	}
+	return r
+}
+
+// noteRecord takes an epoch's record, unless the epoch is closed.
+func (g *group) noteRecord(e *epoch.Epoch) {
+	if r := &g.records; e.Closed {
+		g.release(e.ID)
+	} else if e.Record.Second > r.of[e.ID].Second {
+		r.of[e.ID], r.changed[shardOf(e.ID)] = e.Record, true
+		r.zero[e.Group] = e.Record.Second.Millis() - g.now.Mono.Milliseconds()
+	}
+}
+
+// release drops all that is kept beside an epoch's row.
+func (m *Manager) release(id epoch.ID) {
+	delete(m.watches, id)
+	if _, has := m.records.of[id]; has {
+		delete(m.records.of, id)
+		m.records.changed[shardOf(id)] = true
+	}
+}
+
+// millis returns the time of a group's record, plus the time since it was made. No wall clock is involved.
+func (r *records) millis(now node.Now, group city.StationID) int64 {
+	return now.Mono.Milliseconds() + r.zero[group]
+}
+
+// write adds the shards that have changed to b, once a period.
+func (r *records) write(now node.Now, b *state.Batch) {
+	if now.Mono < r.due || len(r.changed) == 0 {
+		return
+	}
+	r.due = now.Mono + recordPeriod
+	shards := map[int][]state.Record{}
+	for shard := range r.changed {
+		shards[shard] = []state.Record{}
+	}
+	for id, link := range r.of {
+		if shard := shardOf(id); r.changed[shard] {
+			shards[shard] = append(shards[shard], state.Record{Epoch: id, Link: link})
+		}
+	}
+	for _, shard := range shards {
+		slices.SortFunc(shard, func(a, b state.Record) int {
+			return cmp.Or(cmp.Compare(a.Epoch.Group, b.Epoch.Group), cmp.Compare(a.Epoch.Number, b.Epoch.Number))
+		})
+	}
+	b.Progress.Records = shards
+	clear(r.changed)
+}

@@ -1,0 +1,204 @@
+package epochs
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/limits"
+	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// This file ends the epochs in which no pair can go on. Fencing a healthy one loses nothing, but stops its group for some seconds.
+
+const (
+	// An epoch is fenced when it has made no progress for this long, while one of its stations was heard.
+	// That is long enough for the others to find a new leader.
+	stalledAfter = limits.CoordinatorTimeout + 300*time.Millisecond
+	// This takes its place while two members are heard, since they may only be slow.
+	slowAfter = 8 * time.Second
+	// A writer that has not ended its epoch this long after it was asked to does not hear the coordinators, or does not obey them.
+	endingWithin = 30 * time.Second
+	// With all the evidence, the next epoch starts sooner. So the leader waits this long for the rest after the first.
+	evidenceWait = 2 * time.Second
+)
+
+// A watch is what the leader has seen in this term of an epoch that is not closed.
+type watch struct {
+	sealed, mark reading.Second // the highest that members have reported
+	term         uint32         // the last whose writer and backup are both known
+	stalledFor   time.Duration
+	endingFor    time.Duration
+	evidenceAt   time.Duration // when the first came, or 0
+	wait         epoch.Wait    // why it is not closed, once it is fenced
+}
+
+func (m *Manager) watch(id epoch.ID) *watch {
+	if m.watches[id] == nil {
+		m.watches[id] = &watch{}
+	}
+	return m.watches[id]
+}
+
+// A census counts an epoch's seats by what is known of them.
+type census struct {
+	heard    int // their stations are, with any process
+	running  int // their members are heard
+	possible int // their members are not known to have been replaced
+	banned   int
+}
+
+func (g *group) census(e *epoch.Epoch) (c census) {
+	for _, p := range e.Members {
+		member := g.Registry.ByID[p.Station]
+		heard, listed := g.heard(g.now, p.Station) != nil, member != nil && member.Run == p.Run
+		c.heard += count(heard)
+		c.running += count(heard && listed)
+		c.possible += count(listed)
+		c.banned += count(member != nil && member.Banned)
+	}
+	return c
+}
+
+func count(is bool) int {
+	if is {
+		return 1
+	}
+	return 0
+}
+
+// stopStalled freezes the epochs whose stations are all silent, so that their ceilings run out, and fences those that have stalled.
+func (g *group) stopStalled(elapsed time.Duration) {
+	var previous *epoch.Epoch
+	for e := range g.unclosed {
+		if !e.Fenced {
+			g.judge(e, previous, elapsed)
+		}
+		previous = e
+	}
+}
+
+func (g *group) judge(e, previous *epoch.Epoch, elapsed time.Duration) {
+	c, w := g.census(e), g.watch(e.ID)
+	progressed := g.noteProgress(e, w)
+	waitsItsTurn := e.First == 0 && previous != nil && previous.End == 0 || g.millis(g.now) < e.SealTime(e.First)
+	if w.stalledFor += elapsed; progressed || waitsItsTurn || c.heard == 0 {
+		w.stalledFor = 0
+	}
+	if w.endingFor += elapsed; !e.Ending || e.End != 0 || c.running < e.Copies() {
+		w.endingFor = 0
+	}
+	switch {
+	case c.banned > 0:
+		g.fence(e, "a member is banned")
+	case e.First == 0 && previous != nil && previous.Fenced:
+		g.fence(e, "the epoch that was to hand over to it is fenced")
+	case c.possible < e.Copies() && c.heard > 0:
+		g.fence(e, "too few of its processes are left")
+	case w.stalledFor >= slowAfter || w.stalledFor >= stalledAfter && c.running < e.Copies():
+		g.fence(e, "it has stalled")
+	case w.endingFor >= endingWithin:
+		g.fence(e, "its writer does not hand it over")
+	case e.End != 0:
+	case !e.Frozen && c.heard == 0 && g.now.Mono-g.Registry.Started > stalledAfter:
+		g.freeze(e)
+	case e.Frozen && c.running >= e.Copies():
+		e.Frozen, g.changed = false, true
+	}
+}
+
+// noteProgress reports whether a member has got further than any had before.
+func (g *group) noteProgress(e *epoch.Epoch, w *watch) (progressed bool) {
+	g.noteSwitches(e, w)
+	limit := reading.SecondOf(g.millis(g.now) + limits.MaxReadingAheadMS + epoch.MaxLeadMS) // or one false report would hide all later ones
+	for r := range g.fromMembers(e) {
+		if sealed, mark := min(r.Sealed, limit), min(r.Mark, limit); sealed > w.sealed || mark > w.mark {
+			w.sealed, w.mark, progressed = max(w.sealed, sealed), max(w.mark, mark), true
+		}
+	}
+	return progressed
+}
+
+// fromMembers yields the replies of an epoch's own processes.
+func (g *group) fromMembers(e *epoch.Epoch) func(func(*epoch.Reply) bool) {
+	return func(yield func(*epoch.Reply) bool) {
+		for i := range g.replies {
+			if r := &g.replies[i]; r.ID == e.ID && slices.Contains(e.Members, r.From) && !yield(r) {
+				return
+			}
+		}
+	}
+}
+
+func (g *group) freeze(e *epoch.Epoch) {
+	if !e.Frozen {
+		e.Frozen, e.Ceilings, g.changed = true, higher(e.Ceilings, g.ceilings(g.b)), true
+	}
+}
+
+func (g *group) fence(e *epoch.Epoch, reason string) {
+	g.Log.Warn("fencing an epoch", "group", g.id, "epoch", e.Number, "reason", reason)
+	g.freeze(e)
+	e.Fenced, g.changed = true, true
+	if w := g.watch(e.ID); w.sealed < e.First && w.stalledFor >= slowAfter {
+		// They run, and yet never began: they cannot reach each other, or their clocks or disks are bad. So others get the next one.
+		for _, p := range e.Members[1:] {
+			g.strike(p.Station)
+		}
+	}
+}
+
+// closeFenced takes the next step in closing each fenced epoch.
+func (g *group) closeFenced() {
+	for e := range g.row.Closing {
+		w := g.watch(e.ID)
+		if w.evidenceAt == 0 && slices.ContainsFunc(g.replies, func(r epoch.Reply) bool { return r.ID == e.ID && r.Evidence != nil }) {
+			w.evidenceAt = g.now.Mono
+		}
+		mergers, _ := g.mergersOf(e)
+		changed, wait := e.Close(g.replies, mergers)
+		g.changed, w.wait = g.changed || changed, wait
+		if g.noteRecord(e); e.Closed {
+			g.Log.Info("closed an epoch", "group", g.id, "epoch", e.Number, "last", e.Record.Second)
+		}
+	}
+}
+
+// openNext gives a group whose newest epoch is stopped another one, as soon as a second is known that no earlier one can have used.
+func (g *group) openNext() {
+	if e := g.newest(); !e.Closed && !e.Frozen {
+		return
+	}
+	now := max(g.millis(g.now), g.records.millis(g.now, g.id))
+	first, ok := epoch.Open(g.row.Epochs, g.replies, now)
+	if !ok || first > reading.SecondOf(now+epoch.MaxLeadMS)+1 && g.expectsEvidence() {
+		return
+	}
+	seats, members := g.choose()
+	if members == nil || g.expectsStatus(seats) {
+		return
+	}
+	for i := range g.row.Epochs {
+		if e := &g.row.Epochs[i]; e.End == 0 {
+			if e.End = first; !e.Closed && !e.Fenced {
+				g.fence(e, "its ceiling has run out")
+			}
+		}
+	}
+	g.take(seats)
+	g.countGuests(members)
+	g.add(members, first)
+	if e := g.newest(); e.Number > 1 {
+		g.Log.Info("opening an epoch", "group", g.id, "epoch", e.Number, "first", first, "members", stationsOf(members))
+	}
+}
+
+// expectsEvidence reports whether the first evidence on some epoch has only just come.
+func (g *group) expectsEvidence() bool {
+	for e := range g.row.Closing {
+		if at := g.watch(e.ID).evidenceAt; e.End == 0 && at != 0 && g.now.Mono-at < evidenceWait {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,137 @@
+package epochs
+
+import (
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// A station is the last status of the process that holds a station's name.
+type station struct {
+	epoch.Status
+	bench bench
+}
+
+// RecordStation takes the status in a heartbeat from the process that holds a station's name.
+func (m *Manager) RecordStation(id city.StationID, run uint64, status *epoch.Status) {
+	if status == nil || status.Process.Station != id || status.Process.Run != run {
+		return
+	}
+	s := m.stations[id]
+	if s == nil {
+		s = &station{}
+		m.stations[id] = s
+	}
+	if s.Process != status.Process {
+		for _, group := range m.seatsOf[id] {
+			m.news[group] = true
+		}
+	}
+	for i := range status.Reports {
+		if r := &status.Reports[i]; m.isNews(id, r, s.report(r.ID)) {
+			m.news[r.Group] = true
+		}
+	}
+	s.Status = *status
+}
+
+// isNews reports whether a station's report, which follows an earlier one or nil, lets a hand-over or a close take its next step.
+func (m *Manager) isNews(from city.StationID, r, earlier *epoch.Report) bool {
+	e := m.committedEpoch(r.ID)
+	switch {
+	case e == nil || e.Closed || e.Seat(from) < 0:
+		return false
+	case r.Evidence != nil:
+		return earlier == nil || earlier.Evidence == nil || *earlier.Evidence != *r.Evidence
+	}
+	return earlier != nil && (e.First == 0 && r.First != earlier.First || e.End == 0 && r.End != earlier.End)
+}
+
+func (s *station) report(id epoch.ID) *epoch.Report {
+	if i := slices.IndexFunc(s.Reports, func(r epoch.Report) bool { return r.ID == id }); i >= 0 {
+		return &s.Reports[i]
+	}
+	return nil
+}
+
+// heard returns a station's status, or nil unless the process that holds its name is alive and has sent one.
+func (m *Manager) heard(now node.Now, id city.StationID) *station {
+	member, s := m.Registry.ByID[id], m.stations[id]
+	if member == nil || s == nil || !member.Alive(now) || member.Banned || s.Process.Run != member.Run {
+		return nil
+	}
+	return s
+}
+
+func (m *Manager) appendReplies(replies []epoch.Reply, now node.Now, e *epoch.Epoch) []epoch.Reply {
+	for _, p := range e.Members {
+		if s := m.heard(now, p.Station); s != nil {
+			if r := s.report(e.ID); r != nil {
+				replies = append(replies, epoch.Reply{From: s.Process, Report: *r})
+			}
+		}
+	}
+	return replies
+}
+
+// RecordMerger takes the seals in a merger's heartbeat.
+func (m *Manager) RecordMerger(name string, seals []wire.SeenSeal) {
+	seen := make(map[epoch.ID]reading.Second, len(seals))
+	for _, s := range seals {
+		id := epoch.ID{Group: s.Group, Number: s.Epoch}
+		if _, known := m.seen[name][id]; !known && m.committedEpoch(id) != nil {
+			m.news[s.Group] = true
+		}
+		seen[id] = s.Second
+	}
+	m.seen[name] = seen
+}
+
+// mergersOf returns what the mergers of a group's cells have seen of a fenced epoch, and those that have yet to say.
+func (m *Manager) mergersOf(e *epoch.Epoch) (mergers epoch.Mergers, awaited []string) {
+	for _, name := range m.mergers[e.Group] {
+		switch second, replied := m.seen[name][e.ID]; {
+		case !replied || e.End != 0 && second >= e.End: // the latter is of the next epoch, of which it has yet to hear
+			awaited = append(awaited, name)
+		case second != 0:
+			mergers.Seen = append(mergers.Seen, epoch.Link{Second: second})
+		}
+	}
+	mergers.Heard = len(awaited) == 0
+	return mergers, awaited
+}
+
+// takeReports raises the records, and notes where a hand-over has happened.
+func (g *group) takeReports() {
+	for i := range g.row.Epochs {
+		e := &g.row.Epochs[i]
+		if e.Closed {
+			continue
+		}
+		first, end := e.First, e.End
+		g.joinAtHandOver(i)
+		e.Advance(g.replies, g.committed.Ceilings.Long)
+		g.joinAtHandOver(i)
+		g.changed = g.changed || e.First != first || e.End != end || e.Closed
+		g.noteRecord(e)
+	}
+}
+
+// joinAtHandOver copies the second of a hand-over between its two rows, since the members of either may be the first to report it.
+func (g *group) joinAtHandOver(i int) {
+	if i == 0 {
+		return
+	}
+	old, next := &g.row.Epochs[i-1], &g.row.Epochs[i]
+	switch {
+	case !old.Ending:
+	case next.First == 0 && !next.Fenced && old.End != 0:
+		next.First = old.End
+	case old.End == 0 && next.First > max(old.Record.Second, old.First-1):
+		old.End, g.changed = next.First, true
+	}
+}

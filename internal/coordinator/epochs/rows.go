@@ -1,0 +1,85 @@
+package epochs
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/gridline/gridline/internal/coordinator/state"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/view"
+)
+
+// This file keeps the parts of a group's row that follow from its epochs and from the plan.
+
+// forgetMargin is how many seconds beyond the retention an epoch is kept, for nodes whose clocks are behind.
+const forgetMargin = 60
+
+// forgetOld drops the oldest epochs, once no node asks about their seconds. One that is still in doubt is lost.
+func (g *group) forgetOld() {
+	schedule := g.View.City.Schedule
+	oldest := schedule.Sealed(g.millis(g.now)) - max(schedule.Retention(), schedule.Horizon()) - forgetMargin
+	for len(g.row.Epochs) > 1 && g.row.Epochs[0].End != 0 && g.row.Epochs[0].End < oldest {
+		e := g.row.Epochs[0]
+		if !e.Closed {
+			g.Log.Warn("forgetting an epoch whose last seconds were never settled", "group", g.id, "epoch", e.Number)
+		}
+		g.release(e.ID)
+		g.row.Epochs, g.changed = g.row.Epochs[1:], true
+	}
+}
+
+// noteBorrowers adds to each home's row the groups that the plan asks it to lend to, so that partial views have those.
+func (m *Manager) noteBorrowers(b *state.Batch) {
+	for _, cell := range slices.Sorted(maps.Keys(b.Plan.Put)) {
+		home := m.View.City.Home(cell)
+		for _, t := range b.Plan.Put[cell].Transfers {
+			if g, exists := state.LookUp(m.View.Groups, &b.Groups, home); exists && t.To != home && !slices.Contains(g.Destinations, t.To) {
+				g.Destinations = append(slices.Clone(g.Destinations), t.To)
+				state.Put(&b.Groups, home, g)
+			}
+		}
+	}
+}
+
+// deriveRows sets Leaving and Watchers in the rows of b.
+func (m *Manager) deriveRows(b *state.Batch) {
+	for id, g := range b.Groups.Put {
+		g.Leaving = nil
+		for _, s := range g.Stations() {
+			member := m.Registry.ByID[s]
+			if g.HasUnclosedEpochOn(s) && !g.MayVote(s) && (member == nil || !member.Banned) {
+				g.Leaving = append(g.Leaving, s)
+			}
+		}
+		if m.View.Partial() { // A station that has had the row must go on hearing of it, or it would send readings to former members.
+			named := g.Stations()
+			former := slices.DeleteFunc(m.View.Groups[id].Recipients(), func(s city.StationID) bool { return slices.Contains(named, s) })
+			g.Watchers = slices.Compact(slices.Sorted(slices.Values(former)))
+		}
+		b.Groups.Put[id] = g
+	}
+}
+
+// ApplyView follows a committed change of the view.
+func (m *Manager) ApplyView(u *view.Update) {
+	if state.Touched(u.Layouts) {
+		m.mergers = map[city.StationID][]string{}
+		for _, id := range slices.Sorted(maps.Keys(m.View.Layouts)) {
+			for _, t := range m.View.Layouts[id].Territories {
+				for _, home := range t.Homes {
+					m.mergers[home] = append(m.mergers[home], t.Mergers...)
+				}
+			}
+		}
+	}
+	for id, g := range u.Groups.Put {
+		for _, s := range g.Members {
+			if !slices.Contains(m.seatsOf[s], id) {
+				m.seatsOf[s] = append(m.seatsOf[s], id)
+			}
+		}
+	}
+	for _, name := range u.Nodes.Drop {
+		delete(m.seen, name)
+	}
+}

@@ -1,0 +1,172 @@
+package epochs
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/coordinator/plan"
+	"github.com/gridline/gridline/internal/coordinator/state"
+	"github.com/gridline/gridline/internal/limits"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// This file decides which three stations have a group's seats. A new one must copy the group's frames, so a station that is away
+// keeps its seat until --replace-after, unless the group cannot go on without a substitute.
+
+// NewGroup returns the row of a group that has had no epoch, and has no readings before a second.
+func NewGroup(id city.StationID, seats []city.StationID, first reading.Second) view.Group {
+	return view.Group{
+		Members: seats, InitialMembers: slices.Clone(seats), First: first,
+		Epochs: []epoch.Epoch{{ID: epoch.ID{Group: id}, First: first, Closed: true}},
+	}
+}
+
+// addGroups gives a group to each station that has joined since the cluster began.
+func (m *Manager) addGroups(now node.Now, b *state.Batch) {
+	for _, member := range m.Registry.All {
+		id := member.Station
+		if _, has := m.View.Groups[id]; has || member.Role != view.Station || !m.isAvailable(now, id) {
+			continue
+		}
+		if seats := m.seatingAt(now).Fill([]city.StationID{id}); len(seats) == city.GroupSize {
+			m.seating.Count(nil, seats)
+			m.Log.Info("adding a group", "group", id, "members", seats)
+			state.Put(&b.Groups, id, NewGroup(id, seats, reading.SecondOf(m.millis(now))))
+		}
+	}
+}
+
+// A seating is the stations that can take new seats in one tick.
+type seating struct {
+	*plan.Seating
+	moves int // how many more seats may move that need not. Each starts a copy of the group's frames.
+}
+
+func (m *Manager) seatingAt(now node.Now) *seating {
+	if m.seating == nil {
+		available := slices.DeleteFunc(slices.Collect(maps.Keys(m.Registry.ByID)), func(id city.StationID) bool { return !m.isAvailable(now, id) })
+		m.seating = &seating{m.Topology.NewSeating(available), 16 + len(m.View.Groups)/20}
+		for _, g := range m.View.Groups {
+			m.seating.Count(nil, g.Members)
+			m.seating.Count(nil, g.Leaving)
+		}
+	}
+	return m.seating
+}
+
+// isAvailable reports whether a station may be given a new seat.
+func (m *Manager) isAvailable(now node.Now, id city.StationID) bool {
+	s := m.heard(now, id)
+	return s != nil && now.Mono >= s.bench.until && m.Registry.Health(now, m.Registry.ByID[id]) == plan.Alive
+}
+
+// steady reports whether a station may be made a writer or a backup while another could be.
+func (g *group) steady(id city.StationID) bool {
+	s, member := g.heard(g.now, id), g.Registry.ByID[id]
+	return s != nil && g.now.Mono >= s.bench.until && !member.Troubled() && !member.Draining
+}
+
+func (g *group) health(id city.StationID) plan.Health {
+	if member := g.Registry.ByID[id]; member != nil {
+		return g.Registry.Health(g.now, member)
+	}
+	return plan.Dead
+}
+
+// wantedSeats returns the group's seats with the changes that are due.
+func (g *group) wantedSeats() []city.StationID {
+	seats := g.substitute(g.row.Members, func(id city.StationID) bool { return g.health(id) == plan.Dead })
+	if e := g.newest(); e.Closed || e.Frozen {
+		if len(slices.DeleteFunc(slices.Clone(seats), func(id city.StationID) bool { return !g.steady(id) })) < 2 && !g.expectsStatus(seats) {
+			seats = g.substitute(seats, func(id city.StationID) bool { return !g.steady(id) && id != g.id || g.heard(g.now, id) == nil })
+		}
+		return seats
+	}
+	if !slices.Equal(seats, g.row.Members) {
+		return seats
+	}
+	for _, id := range seats {
+		if g.health(id) == plan.Draining && g.mayMove(seats, id) && g.seatingAt(g.now).moves > 0 {
+			return g.substitute(seats, func(other city.StationID) bool { return other == id })
+		}
+	}
+	return g.goHome(seats)
+}
+
+// An awaited is a process that has sent heartbeats, but no status yet.
+type awaited struct {
+	run   uint64
+	since time.Duration
+}
+
+// expectsStatus reports whether one of some stations has only just started, so that it is about to be heard.
+func (g *group) expectsStatus(seats []city.StationID) (expects bool) {
+	for _, id := range seats {
+		member := g.Registry.ByID[id]
+		if member == nil || !member.Alive(g.now) || g.heard(g.now, id) != nil {
+			continue
+		}
+		if g.awaited[id].run != member.Run {
+			g.awaited[id] = awaited{member.Run, g.now.Mono}
+		}
+		expects = expects || g.now.Mono-g.awaited[id].since < limits.NodeTimeout
+	}
+	return expects
+}
+
+// substitute replaces the unwanted stations, as far as others are available.
+func (g *group) substitute(seats []city.StationID, unwanted func(city.StationID) bool) []city.StationID {
+	if !slices.ContainsFunc(seats, unwanted) {
+		return seats
+	}
+	next := g.seatingAt(g.now).Fill(slices.DeleteFunc(slices.Clone(seats), unwanted))
+	for _, heard := range []bool{true, false} {
+		for _, id := range seats {
+			if len(next) < city.GroupSize && !slices.Contains(next, id) && (g.heard(g.now, id) != nil) == heard {
+				next = append(next, id)
+			}
+		}
+	}
+	return next
+}
+
+// goHome gives one substitute's seat back to the group's own station, or to another that usually has it.
+func (g *group) goHome(seats []city.StationID) []city.StationID {
+	usual := func(id city.StationID) bool { return id == g.id || slices.Contains(g.row.InitialMembers, id) }
+	for _, id := range append([]city.StationID{g.id}, g.row.InitialMembers...) {
+		if slices.Contains(seats, id) || !g.isAvailable(g.now, id) {
+			continue
+		}
+		// The seat is one whose station is away, or else a substitute's. The group's own station may take any.
+		at := slices.IndexFunc(seats, func(other city.StationID) bool { return !usual(other) && g.heard(g.now, other) == nil })
+		if at < 0 {
+			at = slices.IndexFunc(seats, func(other city.StationID) bool { return !usual(other) })
+		}
+		if at < 0 && id == g.id {
+			at = len(seats) - 1
+		}
+		if at >= 0 && g.mayMove(seats, seats[at]) && g.seatingAt(g.now).moves > 0 {
+			return append(slices.Delete(slices.Clone(seats), at, at+1), id)
+		}
+	}
+	return seats
+}
+
+// take gives the group its seats, with its own station first.
+func (g *group) take(seats []city.StationID) {
+	if !slices.ContainsFunc(seats, func(id city.StationID) bool { return !slices.Contains(g.row.Members, id) }) {
+		return
+	}
+	seats = slices.Clone(seats)
+	slices.SortStableFunc(seats, func(a, b city.StationID) int { return count(b == g.id) - count(a == g.id) })
+	s := g.seatingAt(g.now)
+	s.Count(g.row.Members, seats)
+	s.moves--
+	g.Log.Info("changing a group", "group", g.id, "members", seats, "before", g.row.Members)
+	g.row.Members, g.changed = seats, true
+}
