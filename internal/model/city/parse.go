@@ -12,6 +12,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/gridline/gridline/internal/model/jsonfile"
 	"github.com/gridline/gridline/internal/model/mistake"
 )
 
@@ -30,6 +31,10 @@ func Load(path string) (*City, error) {
 
 // Parse decodes and checks the text of a city file. It is strict, since the file cannot be changed once a cluster is bootstrapped.
 func Parse(text []byte) (*City, error) {
+	text, err := jsonfile.Text(text)
+	if err != nil {
+		return nil, err
+	}
 	var f File
 	if err := decode(text, &f); err != nil {
 		return nil, err

@@ -16,8 +16,9 @@ const maxWork = 200_000_000
 var errTooComplex = errors.New("it is too complex to check: use fewer vertices or holes")
 
 // checkPart refuses rings that cross, and holes that are outside the outline or inside another hole.
-func checkPart(rings [][]grid.Point, e *workLeft) error {
-	if err := newLinkTree(rings, e).check(); err != nil {
+// With some slack, a vertex that is within so many units of an edge is on neither side of it.
+func checkPart(rings [][]grid.Point, slack float64, e *workLeft) error {
+	if err := newLinkTree(rings, slack, e).check(); err != nil {
 		return err
 	}
 	boxes := make([]grid.Box, len(rings))
@@ -25,11 +26,11 @@ func checkPart(rings [][]grid.Point, e *workLeft) error {
 		boxes[i] = boundsOf(ring...)
 	}
 	for i := 1; i < len(rings); i++ {
-		if side(rings[i], rings[0], e) < 0 {
+		if side(rings[i], rings[0], slack, e) < 0 {
 			return fmt.Errorf("%s is outside the outline", ringName(i))
 		}
 		for j := 1; j < len(rings) && *e > 0; j++ {
-			if j != i && union(boxes[i], boxes[j]) == boxes[j] && side(rings[i], rings[j], e) > 0 {
+			if j != i && union(boxes[i], boxes[j]) == boxes[j] && side(rings[i], rings[j], slack, e) > 0 {
 				return fmt.Errorf("%s is inside %s", ringName(i), ringName(j))
 			}
 		}
@@ -41,12 +42,12 @@ func checkPart(rings [][]grid.Point, e *workLeft) error {
 }
 
 // side is 1 when a ring is inside another that it does not cross, -1 when outside, and 0 when all its vertices are on it.
-func side(ring, other []grid.Point, e *workLeft) int {
+func side(ring, other []grid.Point, slack float64, e *workLeft) int {
 	for _, p := range ring {
 		if *e -= workLeft(len(other)); *e <= 0 {
 			break
 		}
-		if s := locate(p, other); s != 0 {
+		if s := locate(p, other, slack); s != 0 {
 			return s
 		}
 	}
@@ -54,12 +55,14 @@ func side(ring, other []grid.Point, e *workLeft) int {
 }
 
 // locate is 1 when p is inside a ring, -1 when outside, and 0 when on it.
-func locate(p grid.Point, ring []grid.Point) int {
+func locate(p grid.Point, ring []grid.Point, slack float64) int {
 	result, previous := -1, ring[len(ring)-1]
 	for _, vertex := range ring {
 		e := edgeOf(previous, vertex)
 		previous = vertex
-		if p.Y < e.low.Y || p.Y > e.high.Y {
+		if e.within(slack, p) {
+			return 0
+		} else if p.Y < e.low.Y || p.Y > e.high.Y {
 			continue
 		}
 		if t := orientation(e.low, e.high, p); t == 0 && e.spans(p) {
@@ -69,6 +72,11 @@ func locate(p grid.Point, ring []grid.Point) int {
 		}
 	}
 	return result
+}
+
+// within reports whether a point is nearer to the edge than so many units.
+func (e edge) within(units float64, p grid.Point) bool {
+	return float64(p.Y) > float64(e.low.Y)-units && float64(p.Y) < float64(e.high.Y)+units && (&segment{from: e.low, to: e.high}).distance(p, 1) < units
 }
 
 // A link is the edge of a ring that goes from one vertex to the next, with the vertex before those.
@@ -83,11 +91,12 @@ type linkTree struct {
 	links    []link
 	boxes    []grid.Box
 	leaves   int // the node of the first link
+	slack    float64
 	workLeft *workLeft
 }
 
-func newLinkTree(rings [][]grid.Point, e *workLeft) *linkTree {
-	c := &linkTree{leaves: 1, workLeft: e}
+func newLinkTree(rings [][]grid.Point, slack float64, e *workLeft) *linkTree {
+	c := &linkTree{leaves: 1, slack: slack, workLeft: e}
 	for r, ring := range rings {
 		for i, p := range ring {
 			c.links = append(c.links, link{ring[(i+len(ring)-1)%len(ring)], p, ring[(i+1)%len(ring)], r})
@@ -128,7 +137,7 @@ func (c *linkTree) compare(i, j int) error {
 		return nil
 	}
 	if i >= c.leaves {
-		return crossing(&c.links[i-c.leaves], &c.links[j-c.leaves])
+		return crossing(&c.links[i-c.leaves], &c.links[j-c.leaves], c.slack)
 	}
 	for k := range 4 {
 		if err := c.compare(2*i+k/2, 2*j+k%2); err != nil {
@@ -138,9 +147,12 @@ func (c *linkTree) compare(i, j int) error {
 	return nil
 }
 
-func crossing(a, b *link) error {
+func crossing(a, b *link, slack float64) error {
 	through := orientation(a.from, a.to, b.from)*orientation(a.from, a.to, b.to) < 0 && orientation(b.from, b.to, a.from)*orientation(b.from, b.to, a.to) < 0
 	if !through && !a.startsAcross(b) && !b.startsAcross(a) {
+		return nil
+	}
+	if e, f := edgeOf(a.from, a.to), edgeOf(b.from, b.to); e.within(slack, b.from) || e.within(slack, b.to) || f.within(slack, a.from) || f.within(slack, a.to) {
 		return nil
 	}
 	what := "crosses " + ringName(a.ring)

@@ -41,41 +41,66 @@ func (o *ordinate) UnmarshalJSON(text []byte) error {
 // build checks the coordinates of a MultiPolygon: parts, closed rings, positions, then longitude and latitude.
 //
 // It accepts what has one clear meaning: rings wound either way, repeated vertices, rings that
-// touch themselves or each other, and parts that overlap.
-func build[F ~float64](parts [][][][]F) (Area, error) {
-	if len(parts) == 0 {
-		return nil, errors.New("it has no polygon")
-	}
-	a := make(Area, len(parts))
-	vertices, workLeft := 0, workLeft(maxWork)
+// touch themselves or each other, and parts that overlap. It also accepts what rounding does to the slivers
+// that a GIS leaves: a ring that collapses is left out, and edges may cross by as much as they were moved.
+func build[F ~float64](parts [][][][]F) (a Area, _ error) {
+	vertices, workLeft, nothing := 0, workLeft(maxWork), errors.New("it has no polygon")
 	for i, part := range parts {
-		var err error
-		if a[i], err = roundPart(part); err == nil {
-			for _, ring := range a[i] {
+		slack := slackOf(part)
+		rings, err := roundPart(part, slack > 0)
+		if err == nil {
+			for _, ring := range rings {
 				vertices += len(ring)
 			}
 			if vertices > MaxVertices {
 				return nil, fmt.Errorf("it has more than %d vertices", MaxVertices)
 			}
-			err = checkPart(a[i], &workLeft)
+			err = checkPart(rings, slack, &workLeft)
 		}
 		if err != nil && len(parts) > 1 {
-			return nil, fmt.Errorf("polygon %d: %w", i, err)
-		} else if err != nil {
+			err = fmt.Errorf("polygon %d: %w", i, err)
+		}
+		switch {
+		case err == nil:
+			a = append(a, rings)
+		case slack > 0 && collapsed(err):
+			nothing = err
+		default:
 			return nil, err
 		}
+	}
+	if len(a) == 0 {
+		return nil, nothing
 	}
 	return a, nil
 }
 
-func roundPart[F ~float64](part [][][]F) ([][]grid.Point, error) {
+// slackOf is how far, in units, rounding can take a vertex of a part across an edge. It is 0 if rounding moves none.
+func slackOf[F ~float64](part [][][]F) float64 {
+	moves := func(degrees F) bool { return math.Abs(math.Remainder(float64(degrees)*grid.UnitsPerDegree, 1)) > 1e-4 }
+	for _, ring := range part {
+		if slices.ContainsFunc(ring, func(position []F) bool { return slices.ContainsFunc(position[:min(2, len(position))], moves) }) {
+			return math.Sqrt2
+		}
+	}
+	return 0
+}
+
+var (
+	errTooFewVertices = errors.New("has too few vertices: it needs three that differ at 1e-7 degrees, and then the first again")
+	errFlat           = errors.New("encloses nothing: all its vertices are on one line")
+)
+
+func collapsed(err error) bool { return errors.Is(err, errTooFewVertices) || errors.Is(err, errFlat) }
+
+func roundPart[F ~float64](part [][][]F, moved bool) (rings [][]grid.Point, _ error) {
 	if len(part) == 0 {
 		return nil, errors.New("it has no ring")
 	}
-	rings := make([][]grid.Point, len(part))
 	for i := range part {
-		var err error
-		if rings[i], err = roundRing(part[i]); err != nil {
+		if ring, err := roundRing(part[i]); err == nil {
+			rings = append(rings, ring)
+		} else if i == 0 || !moved || !collapsed(err) {
 			return nil, fmt.Errorf("%s %w", ringName(i), err)
 		}
 	}
@@ -87,14 +112,16 @@ func roundRing[F ~float64](positions [][]F) ([]grid.Point, error) {
 	switch {
 	case err != nil:
 		return nil, err
+	case len(positions) < 3:
+		return nil, errors.New("has too few vertices: it needs three, and then the first again")
 	case len(ring) >= 3 && ring[0] != ring[len(ring)-1]:
 		return nil, errors.New("is not closed: its last position must repeat its first")
 	case len(ring) < 4:
-		return nil, errors.New("has too few vertices: it needs three that differ at 1e-7 degrees, and then the first again")
+		return nil, errTooFewVertices
 	}
 	ring = ring[:len(ring)-1]
 	if !slices.ContainsFunc(ring, func(p grid.Point) bool { return orientation(ring[0], ring[1], p) != 0 }) {
-		return nil, errors.New("encloses nothing: all its vertices are on one line")
+		return nil, errFlat
 	}
 	return ring, nil
 }

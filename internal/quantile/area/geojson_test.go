@@ -23,7 +23,11 @@ var polygons = []struct{ name, rings, fault string }{
 	{"holes that touch", square + `,[[1,1],[2,1],[2,2],[1,1]],[[2,2],[3,2],[3,3],[2,2]]`, ""},
 	{"an outline that touches itself", `[[0,0],[9,0],[9,9],[4,0],[0,9],[0,0]]`, ""},
 	{"a spike", `[[0,0],[9,0],[12,0],[9,0],[9,9],[0,0]]`, ""},
+	{"a hole that rounds to a line", square + `,[[1,1],[1.00000001,2],[1.00000002,1],[1,1]]`, ""},
+	{"a hole that rounding takes across a side", `[[0,0],[9,1],[9,9],[0,0]],[[4.00000051,0.44444451],[5,2],[3,2],[4.00000051,0.44444451]]`, ""},
+	{"a crack whose sides rounding crosses", `[[0,0],[9,1],[9,9],[4.00000051,0.44444451],[0,9],[0,0]]`, ""},
 
+	{"a bow tie with many decimals", `[[0,0],[9.123456789,9],[9,0],[0,9],[0,0]]`, "self-crossing"},
 	{"nothing", ``, "no ring"},
 	{"a bow tie", `[[0,0],[9,9],[9,0],[0,9],[0,0]]`, "self-crossing"},
 	{"a bow tie with a vertex at the knot", `[[0,0],[4,4],[8,8],[8,0],[0,8],[0,0]]`, "self-crossing"},
