@@ -1,14 +1,25 @@
 package api
 
 import (
+	"bytes"
 	"encoding/json"
+	"math"
+	"strings"
 )
 
-// A Geometry is a GeoJSON Polygon, MultiPolygon, LineString or MultiLineString.
+// A Geometry is a GeoJSON Polygon, MultiPolygon, LineString or MultiLineString, or a GeometryCollection of polygons or of lines.
 type Geometry struct {
 	_           struct{}        `additionalProperties:"true"` // GeoJSON allows foreign members
+	Type        string          `json:"type" enum:"Polygon,MultiPolygon,LineString,MultiLineString,GeometryCollection"`
+	Coordinates json.RawMessage `json:"coordinates,omitempty" doc:"As in GeoJSON. Vertices are rounded to 1e-7 degrees, and a point on an edge is inside."`
+	Geometries  []Member        `json:"geometries,omitempty" doc:"Of a GeometryCollection, in place of coordinates. It is registered as one MultiPolygon or MultiLineString."`
+}
+
+// A Member is one geometry of a GeometryCollection.
+type Member struct {
+	_           struct{}        `additionalProperties:"true"`
 	Type        string          `json:"type" enum:"Polygon,MultiPolygon,LineString,MultiLineString"`
-	Coordinates json.RawMessage `json:"coordinates" doc:"As in GeoJSON. Vertices are rounded to 1e-7 degrees, and a point on an edge is inside."`
+	Coordinates json.RawMessage `json:"coordinates"`
 }
 
 // Polygon makes a geometry of an outline and its holes. A ring is pairs of longitude and latitude, and ends where it began.
@@ -40,6 +51,8 @@ func geometry(kind string, coordinates any) Geometry {
 type Query struct {
 	Name     string  `json:"name,omitempty" maxLength:"300" pattern:"^[^\\x00-\\x1f\\x7f-\\x9f]*$" patternDescription:"free of control characters" doc:"What people call it. It need not be unique."`
 	LimitMPS float64 `json:"limit_mps,omitempty" minimum:"0" maximum:"163.8" doc:"The posted speed limit, for maps and charts. It changes no answer."`
+
+	MixedWith string `json:"mixed_with,omitempty" maxLength:"300" pattern:"^[^\\x00-\\x1f\\x7f-\\x9f]*$" patternDescription:"free of control characters" doc:"The name of a road that is too close to be kept out of the area. The answers are of both roads' traffic, so they get no colour, rank or verdict."`
 
 	Area      Geometry  `json:"area"`
 	WidthM    float64   `json:"width_m,omitempty" exclusiveMinimum:"0" doc:"The corridor's whole width, when the area is a LineString or a MultiLineString."`
@@ -77,7 +90,9 @@ const (
 // A Change gives new values to some fields of a Query. The others decide which readings are counted, or how they are kept.
 type Change struct {
 	Name     *string  `json:"name,omitempty" maxLength:"300" pattern:"^[^\\x00-\\x1f\\x7f-\\x9f]*$" patternDescription:"free of control characters"`
-	LimitMPS *float64 `json:"limit_mps,omitempty" minimum:"0" maximum:"163.8"`
+	LimitMPS *float64 `json:"limit_mps,omitempty" minimum:"0" maximum:"163.8" doc:"Unless thresholds_mps is given too, the threshold at the old limit moves with it, and a query that had none there gets one."`
+
+	MixedWith *string `json:"mixed_with,omitempty" maxLength:"300" pattern:"^[^\\x00-\\x1f\\x7f-\\x9f]*$" patternDescription:"free of control characters"`
 
 	Quantiles     *[]float64 `json:"quantiles,omitempty" nullable:"false" minItems:"1" maxItems:"128"`
 	ThresholdsMPS *[]float64 `json:"thresholds_mps,omitempty" maxItems:"128"`
@@ -166,8 +181,30 @@ type FeatureCollection struct {
 type Feature struct {
 	_          struct{}       `additionalProperties:"true"`
 	ID         any            `json:"id,omitempty"`
-	Geometry   Geometry       `json:"geometry"`
+	Geometry   Geometry       `json:"geometry,omitzero" doc:"A feature without one gets no query."`
 	Properties map[string]any `json:"properties,omitempty" nullable:"true"`
+}
+
+// UnmarshalJSON keeps as a json.Number an id or a property that is a whole number with more digits than a float64 holds, such as an H3 cell.
+func (f *Feature) UnmarshalJSON(text []byte) error {
+	type plain Feature
+	d := json.NewDecoder(bytes.NewReader(text))
+	d.UseNumber()
+	err := d.Decode((*plain)(f))
+	f.ID = floatIfExact(f.ID)
+	for key, value := range f.Properties {
+		f.Properties[key] = floatIfExact(value)
+	}
+	return err
+}
+
+func floatIfExact(value any) any {
+	if n, ok := value.(json.Number); ok {
+		if x, err := n.Float64(); err == nil && (math.Abs(x) < 1<<53 || strings.ContainsAny(string(n), ".eE")) {
+			return x
+		}
+	}
+	return value
 }
 
 // A QueryList holds queries in the order asked for or, for a Collection, in the order of its features.
@@ -175,4 +212,6 @@ type QueryList struct {
 	Queries []Registered `json:"queries"`
 	Total   int          `json:"total" doc:"How many match, which may be more than the limit."`
 	Stale   bool         `json:"stale,omitempty" doc:"No coordinator leads, so the newest changes may be missing."`
+
+	Skipped []int `json:"skipped,omitempty" doc:"For a Collection: the indexes of the features that have no geometry, and so no query."`
 }

@@ -31,4 +31,31 @@ type StreetProperties struct {
 	OneWay       bool    `json:"one_way,omitempty"`
 	LimitMPS     float64 `json:"limit_mps,omitempty" doc:"The posted limit along the line, if it is known."`
 	LimitBackMPS float64 `json:"limit_back_mps,omitempty" doc:"The posted limit against the line, if it is known."`
+
+	LimitTruckMPS float64 `json:"limit_truck_mps,omitempty" doc:"The limit for trucks, if they have their own."`
+	LimitBusMPS   float64 `json:"limit_bus_mps,omitempty" doc:"The limit for buses, if they have their own."`
+}
+
+// A FitRequest asks for corridors that keep the city's other streets out.
+type FitRequest struct {
+	Roads    []Road `json:"roads" nullable:"false" minItems:"1" maxItems:"10000"`
+	Directed bool   `json:"directed,omitempty" doc:"The queries will have the direction along, so oncoming roads need not be kept out."`
+}
+
+// A Road is a line that follows a road, and the widest that its corridor should be.
+type Road struct {
+	Area   Geometry `json:"area" doc:"A LineString or a MultiLineString."`
+	WidthM float64  `json:"width_m" minimum:"1" maximum:"100"`
+}
+
+// A FittedRoad has the fields of a query that counts one road alone.
+type FittedRoad struct {
+	Area      Geometry `json:"area"`
+	WidthM    float64  `json:"width_m"`
+	MixedWith string   `json:"mixed_with,omitempty"`
+}
+
+// FittedRoads are in the order of the request's roads.
+type FittedRoads struct {
+	Roads []FittedRoad `json:"roads" nullable:"false"`
 }

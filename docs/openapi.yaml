@@ -372,11 +372,19 @@ components:
       additionalProperties: false
       properties:
         limit_mps:
+          description: Unless thresholds_mps is given too, the threshold at the old limit moves with it, and a query that had none there gets one.
           format: double
           maximum: 163.8
           minimum: 0
           type:
             - number
+            - "null"
+        mixed_with:
+          maxLength: 300
+          pattern: ^[^\x00-\x1f\x7f-\x9f]*$
+          patternDescription: free of control characters
+          type:
+            - string
             - "null"
         name:
           maxLength: 300
@@ -810,6 +818,14 @@ components:
           type:
             - number
             - "null"
+        mixed_with:
+          description: The name of a road that is too close to be kept out of the area. The answers are of both roads' traffic, so they get no colour, rank or verdict.
+          maxLength: 300
+          pattern: ^[^\x00-\x1f\x7f-\x9f]*$
+          patternDescription: free of control characters
+          type:
+            - string
+            - "null"
         name:
           description: What people call it. It need not be unique.
           maxLength: 300
@@ -987,14 +1003,13 @@ components:
       properties:
         geometry:
           $ref: "#/components/schemas/Geometry"
+          description: A feature without one gets no query.
         id: {}
         properties:
           additionalProperties: {}
           type:
             - object
             - "null"
-      required:
-        - geometry
       type: object
     FeatureCollection:
       additionalProperties: true
@@ -1012,6 +1027,49 @@ components:
       required:
         - type
         - features
+      type: object
+    FitRequest:
+      additionalProperties: false
+      properties:
+        directed:
+          description: The queries will have the direction along, so oncoming roads need not be kept out.
+          type:
+            - boolean
+            - "null"
+        roads:
+          items:
+            $ref: "#/components/schemas/Road"
+          maxItems: 10000
+          minItems: 1
+          type: array
+      required:
+        - roads
+      type: object
+    FittedRoad:
+      additionalProperties: false
+      properties:
+        area:
+          $ref: "#/components/schemas/Geometry"
+        mixed_with:
+          type:
+            - string
+            - "null"
+        width_m:
+          format: double
+          type: number
+      required:
+        - area
+        - width_m
+      type: object
+    FittedRoads:
+      additionalProperties: false
+      properties:
+        roads:
+          items:
+            $ref: "#/components/schemas/FittedRoad"
+          type: array
+      required:
+        - roads
       type: object
     Fraction:
       additionalProperties: false
@@ -1068,16 +1126,23 @@ components:
       properties:
         coordinates:
           description: As in GeoJSON. Vertices are rounded to 1e-7 degrees, and a point on an edge is inside.
+        geometries:
+          description: Of a GeometryCollection, in place of coordinates. It is registered as one MultiPolygon or MultiLineString.
+          items:
+            $ref: "#/components/schemas/Member"
+          type:
+            - array
+            - "null"
         type:
           enum:
             - Polygon
             - MultiPolygon
             - LineString
             - MultiLineString
+            - GeometryCollection
           type: string
       required:
         - type
-        - coordinates
       type: object
     Grant:
       additionalProperties: false
@@ -1592,6 +1657,21 @@ components:
         - replicated_per_s
         - refused_per_s
       type: object
+    Member:
+      additionalProperties: true
+      properties:
+        coordinates: {}
+        type:
+          enum:
+            - Polygon
+            - MultiPolygon
+            - LineString
+            - MultiLineString
+          type: string
+      required:
+        - type
+        - coordinates
+      type: object
     NodeStatus:
       additionalProperties: false
       properties:
@@ -1778,6 +1858,14 @@ components:
           type:
             - number
             - "null"
+        mixed_with:
+          description: The name of a road that is too close to be kept out of the area. The answers are of both roads' traffic, so they get no colour, rank or verdict.
+          maxLength: 300
+          pattern: ^[^\x00-\x1f\x7f-\x9f]*$
+          patternDescription: free of control characters
+          type:
+            - string
+            - "null"
         name:
           description: What people call it. It need not be unique.
           maxLength: 300
@@ -1850,6 +1938,14 @@ components:
         queries:
           items:
             $ref: "#/components/schemas/Registered"
+          type:
+            - array
+            - "null"
+        skipped:
+          description: "For a Collection: the indexes of the features that have no geometry, and so no query."
+          items:
+            format: int64
+            type: integer
           type:
             - array
             - "null"
@@ -2081,6 +2177,14 @@ components:
           type:
             - number
             - "null"
+        mixed_with:
+          description: The name of a road that is too close to be kept out of the area. The answers are of both roads' traffic, so they get no colour, rank or verdict.
+          maxLength: 300
+          pattern: ^[^\x00-\x1f\x7f-\x9f]*$
+          patternDescription: free of control characters
+          type:
+            - string
+            - "null"
         name:
           description: What people call it. It need not be unique.
           maxLength: 300
@@ -2183,6 +2287,21 @@ components:
           type: integer
       required:
         - epoch
+      type: object
+    Road:
+      additionalProperties: false
+      properties:
+        area:
+          $ref: "#/components/schemas/Geometry"
+          description: A LineString or a MultiLineString.
+        width_m:
+          format: double
+          maximum: 100
+          minimum: 1
+          type: number
+      required:
+        - area
+        - width_m
       type: object
     Rule:
       additionalProperties: false
@@ -2388,8 +2507,20 @@ components:
           type:
             - number
             - "null"
+        limit_bus_mps:
+          description: The limit for buses, if they have their own.
+          format: double
+          type:
+            - number
+            - "null"
         limit_mps:
           description: The posted limit along the line, if it is known.
+          format: double
+          type:
+            - number
+            - "null"
+        limit_truck_mps:
+          description: The limit for trucks, if they have their own.
           format: double
           type:
             - number
@@ -5117,6 +5248,87 @@ paths:
         - token:
             - read
       summary: List the streets, as GeoJSON
+  /v1/streets/fit:
+    post:
+      description: It registers nothing. A road with no other beside it comes back as it is.
+      operationId: fit-roads
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/FitRequest"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/FittedRoads"
+          description: OK
+        "400":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Bad Request
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "408":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Request Timeout
+        "413":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Request Entity Too Large
+        "415":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unsupported Media Type
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      security:
+        - token:
+            - manage
+      summary: Make corridors that keep the streets beside them out
   /v1/targets:
     get:
       operationId: targets

@@ -37,6 +37,7 @@ type comparison struct {
 const (
 	tooClose    = "cannot tell"
 	dataMissing = "data is missing"
+	mixed       = "mixed with another road"
 
 	// A period has rush hours and nights, so a verdict needs all of it, but for a restart or two. The page has the same figure.
 	wholePeriod = 0.999
@@ -62,6 +63,9 @@ func (c *historyCompareCommand) Run(ctx context.Context, apiClient *client.Clien
 	t := c.newTable(queries)
 	for i := range before {
 		for _, row := range compare(&before[i], &after[i]) {
+			if t.mixedWith[row.Query] != "" && row.Change != nil {
+				row.Verdict = mixed
+			}
 			all = append(all, row)
 			t.addComparison(&before[i], &after[i], &row)
 		}

@@ -54,16 +54,21 @@ func (f zoneFlag) zoneName() (string, error) {
 // A historyTable is rows for people or for a file, in the user's unit and zone. Its columns are those that any row has.
 type historyTable struct {
 	*binFlags
-	zone    *time.Location
-	labels  map[string]string // by id
-	columns []string
-	rows    []map[string]any // of strings, int64s, float64s and times
-	notes   []string
+	zone      *time.Location
+	labels    map[string]string // by id
+	mixedWith map[string]string // likewise
+	columns   []string
+	rows      []map[string]any // of strings, int64s, float64s and times
+	notes     []string
 }
 
 func (f *binFlags) newTable(queries []api.Registered) *historyTable {
 	zone, _ := f.zone() // it has been checked
-	return &historyTable{binFlags: f, zone: zone, labels: labelsOf(queries)}
+	t := &historyTable{binFlags: f, zone: zone, labels: labelsOf(queries), mixedWith: map[string]string{}}
+	for _, q := range queries {
+		t.mixedWith[q.ID] = q.MixedWith
+	}
+	return t
 }
 
 // addRow begins a row that says which query and step it is about.
@@ -73,6 +78,9 @@ func (t *historyTable) addRow(s *step) {
 		t.set("query", t.labels[s.Query])
 	} else if t.set("query", s.Query); t.labels[s.Query] != s.Query {
 		t.set("name", t.labels[s.Query])
+	}
+	if road := t.mixedWith[s.Query]; road != "" {
+		t.set("mixed_with", road)
 	}
 	if t.By == "weekday-hour" {
 		t.set("day", time.Weekday((s.number/24 + 1) % 7).String()[:3])

@@ -2,8 +2,6 @@ package main
 
 import (
 	"fmt"
-	"os"
-	"path/filepath"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -24,11 +22,7 @@ func TestACityWithFewLimitsAndAnUnnamedRoadGetsAColouredMap(t *testing.T) {
 		nodes += fmt.Sprintf(`<node id="%d" lon="5.100" lat="%.3f"/><node id="%d" lon="5.106" lat="%.3[2]f"/>`, 2*i+1, 52+0.001*float64(i), 2*i+2)
 		ways += fmt.Sprintf(`<way id="%d"><nd ref="%d"/><nd ref="%d"/>%s</way>`, i+1, 2*i+1, 2*i+2, tags)
 	}
-	extract := filepath.Join(t.TempDir(), "town.osm")
-	check(t, os.WriteFile(extract, []byte("<osm>"+nodes+ways+"</osm>"), 0o600))
-	r := &harness.Launcher{Dir: t.TempDir(), CityFile: filepath.Join(t.TempDir(), "town.json"), Flags: "--coordinators 1 --mergers 1 --gateways 1"}
-	harness.Launch(t, "init "+extract+" -o "+r.CityFile).MustSucceed(t)
-	r.Up(t)
+	r := upFromExtract(t, "<osm>"+nodes+ways+"</osm>")
 
 	b.do(chromedp.Navigate(r.API[0] + "/#token=" + r.Token))
 	b.sees("#query-list", "add-streets")

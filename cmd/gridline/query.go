@@ -15,6 +15,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/cmd/internal/flags"
+	"github.com/gridline/gridline/internal/model/jsonfile"
 )
 
 type queryCommand struct {
@@ -96,11 +97,16 @@ func readArea(path string) (api.Geometry, []api.Feature, error) {
 		Features []api.Feature
 	}
 	if err == nil {
+		text, err = jsonfile.Text(text)
+	}
+	if err == nil {
 		err = json.Unmarshal(text, &file)
 	}
 	switch {
 	case err != nil:
 		return api.Geometry{}, nil, fmt.Errorf("--area %s: %w", path, err)
+	case file.Type == "FeatureCollection" && len(file.Features) == 0:
+		return api.Geometry{}, nil, fmt.Errorf("--area %s: it has no features", path)
 	case file.Type == "Feature":
 		return file.Inner, nil, nil
 	case len(file.Features) == 1: // as drawing tools save a single shape
@@ -159,6 +165,9 @@ func (c *queryAddCommand) addCollection(ctx context.Context, apiClient *client.C
 	if err != nil {
 		return err
 	}
+	if unlocated := len(features) - len(queries); unlocated > 0 {
+		fmt.Fprintf(os.Stderr, "Left out %s no geometry.\n", counted(unlocated, "feature that has", "features that have"))
+	}
 	return c.print(api.QueryList{Queries: queries, Total: len(queries)}, queryTable(queries...))
 }
 
@@ -180,6 +189,9 @@ func queryTable(queries ...api.Registered) func(*tabwriter.Writer) {
 			shape := q.Area.Type
 			if q.WidthM > 0 {
 				shape = fmt.Sprintf("corridor of %g m", q.WidthM)
+			}
+			if q.MixedWith != "" {
+				shape += ", mixed with " + q.MixedWith
 			}
 			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d s\t%d s\t%g\t%s\n", identity(q.ID, q.Name), shape, describeMeasures(q.Measures),
 				strings.Join(names, " "), q.WindowS, q.RefreshS, q.Epsilon, usageColumns(q.Usage))
@@ -260,14 +272,15 @@ type queryChangeCommand struct {
 	Refresh     *flags.Span  `short:"r" help:"Time between answers."`
 	Patience    *flags.Span  `placeholder:"5s" help:"How long to wait for missing data before answering incomplete."`
 	Name        *string      `help:"The name that people see."`
-	Limit       *float64     `placeholder:"SPEED" help:"The posted limit, or 0 for none."`
+	Limit       *float64     `placeholder:"SPEED" help:"The posted limit, or 0 for none. The share above the limit follows it."`
+	MixedWith   *string      `placeholder:"ROAD" help:"The road whose traffic its area takes in too, or \"\" for none."`
 	unitFlag
 	jsonFlag
 	flags.Cluster
 }
 
 func (c *queryChangeCommand) Run(ctx context.Context, apiClient *client.Client) error {
-	change := api.Change{WindowS: (*int)(c.Window), RefreshS: (*int)(c.Refresh), Name: c.Name}
+	change := api.Change{WindowS: (*int)(c.Window), RefreshS: (*int)(c.Refresh), Name: c.Name, MixedWith: c.MixedWith}
 	if c.Patience != nil {
 		change.PatienceS = new(float64(*c.Patience))
 	}

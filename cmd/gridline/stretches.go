@@ -1,20 +1,17 @@
 package main
 
 import (
-	"archive/zip"
 	"context"
-	"errors"
+	"encoding/json"
 	"fmt"
-	"io/fs"
 	"net/http"
-	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/cmd/internal/flags"
-	"github.com/gridline/gridline/internal/gtfs"
 	"github.com/gridline/gridline/internal/load"
 	"github.com/gridline/gridline/internal/streets"
 )
@@ -25,7 +22,7 @@ type stretchFlags struct {
 	Window      flags.Span   `short:"w" default:"5m" help:"Length of the window."`
 	Refresh     flags.Span   `short:"r" default:"10s" help:"Time between answers."`
 	Epsilon     float64      `default:"0.01" help:"Rank error allowed: 0.01 lets p85 be anything from p84 to p86. 0 is exact."`
-	Width       float64      `placeholder:"METRES" help:"Width of the corridors. By default 20 to 40, by the kind of road."`
+	Width       float64      `placeholder:"METRES" help:"Width of the corridors. By default 20 to 40, by the kind of road. A street's is less beside another road."`
 	MinCount    uint64       `placeholder:"N" help:"Withhold answers over fewer readings."`
 	NoHeadings  bool         `help:"Count traffic whichever way it goes, for a feed that has no headings."`
 	Prefix      string       `help:"Goes before each id, so that a stretch can have a second query."`
@@ -38,6 +35,9 @@ type stretchSummary struct {
 	Registered int `json:"registered"`
 	Existing   int `json:"existing"`
 	Outside    int `json:"outside"`
+	Narrowed   int `json:"narrowed"` // of those registered
+	Mixed      int `json:"mixed"`    // likewise
+	Outdated   int `json:"outdated"` // earlier queries whose corridors are no longer right
 }
 
 // A stretchSet is stretches that are measured in the same way.
@@ -46,40 +46,56 @@ type stretchSet struct {
 	measures  api.Measures
 }
 
-// register leaves a stretch that has its query already as it is, so a run that was cut short can be repeated.
-func (f *stretchFlags) register(ctx context.Context, apiClient *client.Client, sets ...stretchSet) error {
+// existing returns the queries whose ids have the prefix, by the rest of their ids. They are left as they are, so a run that was cut short can be repeated.
+func (f *stretchFlags) existing(ctx context.Context, apiClient *client.Client) (map[string]api.Registered, error) {
+	queries, err := apiClient.Queries(ctx)
+	byID := map[string]api.Registered{}
+	for _, q := range queries {
+		if id, ok := strings.CutPrefix(q.ID, f.Prefix); ok {
+			byID[id] = q
+		}
+	}
+	return byID, err
+}
+
+// linesOf returns the centre of a query's corridor, if it has one.
+func linesOf(q api.Registered) (lines []streets.Line) {
+	switch q.Area.Type { // a gateway has checked the coordinates
+	case "LineString":
+		lines = make([]streets.Line, 1)
+		_ = json.Unmarshal(q.Area.Coordinates, &lines[0])
+	case "MultiLineString":
+		_ = json.Unmarshal(q.Area.Coordinates, &lines)
+	}
+	return lines
+}
+
+// register makes a query for each stretch that is in the city, and counts them.
+func (f *stretchFlags) register(ctx context.Context, apiClient *client.Client, told *stretchSummary, sets ...stretchSet) error {
 	const batch = 2000
 	place, err := apiClient.City(ctx)
 	if err != nil {
 		return err
 	}
-	queries, err := apiClient.Queries(ctx)
-	if err != nil {
-		return err
-	}
-	exists := map[string]bool{}
-	for _, q := range queries {
-		exists[q.ID] = true
-	}
-	template := api.Collection{IDPrefix: f.Prefix, WidthM: f.Width, WindowS: int(f.Window), RefreshS: int(f.Refresh), Epsilon: f.Epsilon, MinCount: f.MinCount}
+	template := api.Collection{IDPrefix: f.Prefix, WindowS: int(f.Window), RefreshS: int(f.Refresh), Epsilon: f.Epsilon, MinCount: f.MinCount}
 	template.Quantiles = quantilesOf(f.Percentiles)
-	var told stretchSummary
-	done := showWaiting("Registering the queries")
-	defer done()
+	defer showWaiting("Registering the queries")()
 	for _, set := range sets {
-		var fresh []streets.Stretch
+		var inside []streets.Stretch
 		for _, s := range set.stretches {
 			switch {
-			case exists[f.Prefix+s.ID]:
-				told.Existing++
-			case !reachesInto(s.Line, place.BBox):
+			case !slices.ContainsFunc(s.Parts, func(part streets.Line) bool { return reachesInto(part, place.BBox) }):
 				told.Outside++
-			default:
-				fresh = append(fresh, s)
+				continue
+			case s.Mixed:
+				told.Mixed++
+			case s.Beside != "":
+				told.Narrowed++
 			}
+			inside = append(inside, s)
 		}
 		template.Measures = set.measures
-		for part := range slices.Chunk(fresh, batch) {
+		for part := range slices.Chunk(inside, batch) {
 			collection := streets.Collection(template, part)
 			if f.NoHeadings {
 				collection.Direction = ""
@@ -93,14 +109,19 @@ func (f *stretchFlags) register(ctx context.Context, apiClient *client.Client, s
 	if told.Registered+told.Existing == 0 && told.Outside > 0 {
 		return fmt.Errorf("all %d stretches are outside the city, whose box is %v", told.Outside, place.BBox)
 	}
+	return nil
+}
+
+// report prints what was registered, and a line for each note.
+func (f *stretchFlags) report(told stretchSummary, notes []string) error {
 	words := fmt.Sprintf("Registered %d queries, one for each stretch in each direction.", told.Registered)
 	if told.Existing > 0 {
-		words += fmt.Sprintf(" %d more were there already, and are unchanged.", told.Existing)
+		words += fmt.Sprintf(" %d more were there already.", told.Existing)
 	}
 	if told.Outside > 0 {
 		words += fmt.Sprintf(" %d stretches are outside the city.", told.Outside)
 	}
-	return f.say(told, "%s To find one: gridline query list --search NAME", words)
+	return f.say(told, "%s", strings.Join(slices.Concat([]string{words}, notes, []string{"To find one: gridline query list --search NAME"}), "\n"))
 }
 
 // reachesInto looks at each segment, as a gateway does, since a line may bend round a corner of the box.
@@ -121,77 +142,4 @@ func putPatiently(ctx context.Context, apiClient *client.Client, collection api.
 			return err
 		}
 	}
-}
-
-type queryAddStreetsCommand struct {
-	Search string   `placeholder:"NAME" help:"Only the streets whose name contains these words."`
-	Box    *box     `placeholder:"W,S,E,N" help:"Only the streets that reach into this rectangle."`
-	Kind   []string `enum:"motorway,trunk,primary,secondary,tertiary,minor" help:"Only these kinds of road: ${enum}."`
-	Class  []string `enum:"other,car,truck,bus,tram,motorcycle,bicycle" help:"Count only these classes of vehicle, such as car,truck."`
-	Weight string   `default:"distance" enum:"time,distance" help:"By distance, percentiles compare with a roadside survey's. By time, each reading counts once."`
-	stretchFlags
-}
-
-func (c *queryAddStreetsCommand) Run(ctx context.Context, apiClient *client.Client) error {
-	found, err := apiClient.Streets(ctx, client.Search{Text: c.Search, BBox: c.Box.degrees()})
-	if err != nil {
-		return err
-	}
-	chosen := slices.DeleteFunc(found.Features, func(s api.Street) bool { return len(c.Kind) > 0 && !slices.Contains(c.Kind, s.Properties.Kind) })
-	if len(chosen) == 0 && (c.Search != "" || c.Box != nil || len(c.Kind) > 0) {
-		return errors.New("none of the city's streets matches")
-	} else if len(chosen) == 0 {
-		return errors.New(`this cluster has no streets: "gridline init" makes them, and "gridline up" looks for them beside the city file`)
-	}
-	return c.register(ctx, apiClient, stretchSet{streets.Stretches(chosen), api.Measures{Classes: c.Class, Weight: c.Weight}})
-}
-
-type queryAddRoutesCommand struct {
-	Schedule string   `arg:"" type:"path" help:"A GTFS schedule: a zip file, or a folder."`
-	Route    []string `help:"Only these routes, by route_short_name or route_id. By default all bus and tram routes."`
-	Class    []string `enum:"other,car,truck,bus,tram,motorcycle,bicycle" help:"Count these classes of vehicle. By default bus on a bus route, and tram on a tram route."`
-	Weight   string   `default:"time" enum:"time,distance" help:"By time, the mean includes the time spent standing. By distance, percentiles compare with a roadside survey's."`
-	stretchFlags
-}
-
-func (c *queryAddRoutesCommand) Run(ctx context.Context, apiClient *client.Client) error {
-	routes, err := c.readRoutes()
-	if err != nil {
-		return fmt.Errorf("%s: %w", c.Schedule, err)
-	}
-	var sets []stretchSet
-	straight := 0
-	for _, route := range routes {
-		classes := c.Class
-		if len(classes) == 0 {
-			classes = []string{route.Class.String()}
-		}
-		sets = append(sets, stretchSet{route.Stretches, api.Measures{Classes: classes, Weight: c.Weight}})
-		straight += route.Straight
-	}
-	if straight > 0 {
-		fmt.Fprintf(os.Stderr, "%d stretches have no usable line in shapes.txt. They run straight from stop to stop, and miss readings where the road bends.\n", straight)
-	}
-	return c.register(ctx, apiClient, sets...)
-}
-
-func (c *queryAddRoutesCommand) readRoutes() ([]gtfs.Route, error) {
-	info, err := os.Stat(c.Schedule)
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		return nil, errors.New("there is no such file")
-	case err != nil:
-		return nil, err
-	case info.IsDir():
-		return gtfs.ReadRoutes(os.DirFS(c.Schedule), c.Route)
-	case info.Size() == 0:
-		return nil, errors.New("the file is empty")
-	}
-	feed, err := zip.OpenReader(c.Schedule)
-	if err != nil {
-		return nil, fmt.Errorf("want a GTFS schedule, but this is no zip file, or is damaged or cut short (%w)", err)
-	}
-	defer feed.Close()
-	defer showWaiting("Reading the schedule")()
-	return gtfs.ReadRoutes(feed, c.Route)
 }

@@ -73,11 +73,26 @@ type watchCommand struct {
 }
 
 func (c *watchCommand) Run(ctx context.Context) error {
+	go c.noteMixed(ctx)
 	width := 0
 	return c.each(ctx, nil, func(a api.Answer) error {
 		width = max(width, len(a.Query))
 		return c.say(a, "%s  %-*s  %s", timeOfDay(a.EndMS), width, a.Query, c.describe(&a))
 	})
+}
+
+// noteMixed names the queries whose figures are not of one road. If they cannot be looked up, the stream says why.
+func (c *watchCommand) noteMixed(ctx context.Context) {
+	apiClient, err := c.ProvideClient()
+	if err != nil {
+		return
+	}
+	defer apiClient.Close()
+	for _, id := range c.IDs {
+		if q, _ := apiClient.Query(ctx, id); q.MixedWith != "" {
+			fmt.Fprintf(os.Stderr, "%s cannot be told apart from %s, so its figures are of both roads.\n", id, q.MixedWith)
+		}
+	}
 }
 
 // describe puts an answer in words. The band in brackets, rounded outwards, holds the exact percentile or share.

@@ -65,8 +65,9 @@ func NewTown(ctx context.Context) (t Town, err error) {
 		return t, err
 	}
 	t.stretches = streets.Stretches(t.Streets.Features)
+	streets.NewNetwork(t.Streets.Features).Fit(t.stretches, true)
 	feed, _ := fs.Sub(schedule, "helsinki/buses")
-	if t.routes, err = gtfs.ReadRoutes(feed, nil); err != nil {
+	if t.routes, _, err = gtfs.ReadRoutes(feed, nil); err != nil {
 		return t, err
 	}
 	file := streets.City(t.Streets.Features)

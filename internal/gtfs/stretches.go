@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"maps"
 	"math"
-	"path"
 	"slices"
 	"strings"
 
@@ -18,70 +17,58 @@ import (
 )
 
 const (
-	corridorWidth = 30  // metres
-	maxDetour     = 100 // metres from a stop to its trip's shape; beyond that, the shape is taken to be wrong
+	corridorWidth = 30   // metres
+	misplaced     = 5000 // metres from a shape that fits its trip's other stops, beyond which it is the stop that is wrong
 )
 
 // A Route is a bus or tram route of a GTFS schedule.
 type Route struct {
 	Name      string
 	Class     reading.Class
-	Stretches []streets.Stretch // from each stop to the next, in both directions; those of the longest trips come first
+	Stretches []streets.Stretch // each way that its trips take from a stop to the next; those of the longest trips come first
 	Straight  int               // how many of them are straight lines, for lack of a shape
 }
 
-type stop struct {
-	name string
-	at   streets.Point
-}
-
-type trip struct {
+// A pattern is the trips of a route that have the same stops and shape.
+type pattern struct {
 	route, shape string
-	stops        []numbered[string]
+	stops        []string
+	trips        int
 }
 
-// A numbered is a row of a table whose rows may come in any order.
-type numbered[T any] struct {
-	number float64
-	value  T
+// A hop is a pattern's way from one stop to the next.
+type hop struct {
+	route, from, to string
+	number          int // of the first stop in its trip
+	line            streets.Line
+	straight        bool
 }
 
-func inOrder[T any](rows []numbered[T]) (values []T) {
-	slices.SortFunc(rows, func(a, b numbered[T]) int { return cmp.Compare(a.number, b.number) })
-	for _, row := range rows {
-		values = append(values, row.value)
-	}
-	return values
-}
-
-// A schedule is the parts of a feed that say where its vehicles go.
-type schedule struct {
-	routes map[string]*Route
-	stops  map[string]stop
-	trips  map[string]*trip
-	shapes map[string][]numbered[streets.Point]
-}
+func (h hop) key() string { return h.route + "\n" + h.from + "\n" + h.to }
 
 // ReadRoutes reads a GTFS schedule, and returns the bus and tram routes that have the given names or ids. With none it returns all.
-func ReadRoutes(feed fs.FS, names []string) (routes []Route, err error) {
-	// Some feeds are zipped with a folder around them.
-	if nested, _ := fs.Glob(feed, "*/routes.txt"); len(nested) == 1 {
-		feed, _ = fs.Sub(feed, path.Dir(nested[0]))
+// It leaves out the rows that are flawed.
+func ReadRoutes(feed fs.FS, names []string) (routes []Route, _ Flaws, _ error) {
+	s, err := readSchedule(feed, names)
+	if err != nil {
+		return nil, s.flaws, err
 	}
-	s := schedule{map[string]*Route{}, map[string]stop{}, map[string]*trip{}, map[string][]numbered[streets.Point]{}}
-	if err := s.readRoutes(feed, names); err != nil {
-		return nil, err
+	var hops []hop
+	shaped := map[string]bool{}
+	// A short trip may have the whole route's shape, and too few stops to say on which pass it meets them. So the longest trip on a shape decides.
+	decides := map[[2]string]*pattern{}
+	for _, p := range s.patterns() {
+		for _, h := range s.hopsOf(p) {
+			if key := [2]string{h.key(), p.shape}; cmp.Or(decides[key], p) == p {
+				hops, decides[key], shaped[h.key()] = append(hops, h), p, shaped[h.key()] || !h.straight
+			}
+		}
 	}
-	if err := s.readTrips(feed); err != nil {
-		return nil, err
-	}
-	trips := slices.SortedFunc(maps.Keys(s.trips), func(a, b string) int {
-		return cmp.Or(cmp.Compare(len(s.trips[b].stops), len(s.trips[a].stops)), strings.Compare(a, b))
-	})
-	made := map[[3]string]bool{}
-	for _, id := range trips {
-		if err := s.addStretches(s.trips[id], made); err != nil {
-			return nil, fmt.Errorf("stop_times.txt: trip %q %w", id, err)
+	ways := map[string][]streets.Line{}
+	for _, h := range hops {
+		if known := ways[h.key()]; !(h.straight && shaped[h.key()]) && !slices.ContainsFunc(known, h.line.Follows) {
+			s.addStretches(h, len(known))
+			ways[h.key()] = append(known, h.line)
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(s.routes)) {
@@ -90,153 +77,125 @@ func ReadRoutes(feed fs.FS, names []string) (routes []Route, err error) {
 		}
 	}
 	if len(routes) == 0 {
-		return nil, errors.New("it has no bus or tram trips with two stops or more")
+		return nil, s.flaws, errors.New("it has no bus or tram trips with two stops or more")
 	}
-	return routes, nil
+	return routes, s.flaws, nil
 }
 
-func (s *schedule) readRoutes(feed fs.FS, names []string) error {
-	unknown := slices.Clone(names)
-	err := readTable(feed, "routes.txt", []string{"route_id", "route_type"}, func(r *row) {
-		id, kind := r.text("route_id"), r.number("route_type")
-		route := &Route{Name: cmp.Or(r.text("route_short_name"), r.text("route_long_name"), id)}
-		switch { // the hundreds are the extended route types
-		case kind == 0, kind >= 900 && kind < 1000:
-			route.Class = reading.Tram
-		case kind == 3, kind == 11, kind >= 200 && kind < 300, kind >= 700 && kind < 900:
-			route.Class = reading.Bus
-		default:
-			return
+// patterns returns those with the most stops first, and of these the ones with the most trips.
+func (s *schedule) patterns() (all []*pattern) {
+	byKey := map[string]*pattern{}
+	for _, id := range slices.Sorted(maps.Keys(s.trips)) {
+		t := s.trips[id]
+		stops := inOrder(t.stops)
+		key := t.route + "\n" + t.shape + "\n" + strings.Join(stops, "\n")
+		if byKey[key] == nil {
+			byKey[key] = &pattern{route: t.route, shape: t.shape, stops: stops}
+			all = append(all, byKey[key])
 		}
-		if named := func(name string) bool { return name == id || name == route.Name }; len(names) == 0 || slices.ContainsFunc(names, named) {
-			s.routes[id] = route
-			unknown = slices.DeleteFunc(unknown, named)
-		}
-	})
-	if err == nil && len(unknown) > 0 {
-		return fmt.Errorf("routes.txt has no bus or tram route whose route_short_name or route_id is %q", unknown[0])
+		byKey[key].trips++
 	}
-	return err
+	slices.SortStableFunc(all, func(a, b *pattern) int { return cmp.Or(len(b.stops)-len(a.stops), b.trips-a.trips) })
+	return all
 }
 
-func (s *schedule) readTrips(feed fs.FS) error {
-	err := readTable(feed, "stops.txt", []string{"stop_id", "stop_lon", "stop_lat"}, func(r *row) {
-		if id := r.text("stop_id"); r.text("stop_lon") != "" { // places inside a station may have none
-			s.stops[id] = stop{cmp.Or(r.text("stop_name"), id), r.point("stop_lon", "stop_lat")}
-		}
-	})
-	if err != nil {
-		return err
+func (s *schedule) hopsOf(p *pattern) (hops []hop) {
+	if len(p.stops) < 2 {
+		return nil
 	}
-	err = readTable(feed, "trips.txt", []string{"trip_id", "route_id"}, func(r *row) {
-		if t := (&trip{route: r.text("route_id"), shape: r.text("shape_id")}); s.routes[t.route] != nil {
-			s.trips[r.text("trip_id")] = t
-			s.shapes[t.shape] = nil
-		}
-	})
-	if err != nil {
-		return err
-	}
-	err = readTable(feed, "stop_times.txt", []string{"trip_id", "stop_id", "stop_sequence"}, func(r *row) {
-		if t := s.trips[r.text("trip_id")]; t != nil && r.text("stop_id") != "" {
-			t.stops = append(t.stops, numbered[string]{r.number("stop_sequence"), strings.Clone(r.text("stop_id"))})
-		}
-	})
-	if _, missing := fs.Stat(feed, "shapes.txt"); err != nil || missing != nil {
-		return err
-	}
-	return readTable(feed, "shapes.txt", []string{"shape_id", "shape_pt_lon", "shape_pt_lat", "shape_pt_sequence"}, func(r *row) {
-		if shape, used := s.shapes[r.text("shape_id")]; used {
-			s.shapes[r.text("shape_id")] = append(shape, numbered[streets.Point]{r.number("shape_pt_sequence"), r.point("shape_pt_lon", "shape_pt_lat")})
-		}
-	})
-}
-
-// addStretches gives a trip's route those stretches of the trip that it lacks.
-func (s *schedule) addStretches(t *trip, made map[[3]string]bool) error {
-	route, ids := s.routes[t.route], inOrder(t.stops)
 	var places streets.Line
-	for _, id := range ids {
-		stop, known := s.stops[id]
-		if !known {
-			return fmt.Errorf("calls at stop %q, which has no position in stops.txt", id)
-		}
-		places = append(places, stop.at)
+	for _, id := range p.stops {
+		places = append(places, s.stops[id].at)
 	}
-	var shape streets.Line
-	var along []float64
-	for i := 1; i < len(ids); i++ {
-		key := [3]string{t.route, ids[i-1], ids[i]}
-		if made[key] || places[i-1] == places[i] {
+	shape := streets.Line(slices.Compact(inOrder(s.shapes[p.shape])))
+	along := locate(places, shape)
+	fits := 2*len(slices.DeleteFunc(slices.Clone(along), math.IsNaN)) > len(along)
+	from := -1
+	for to, place := range places {
+		if fits && math.IsNaN(along[to]) && shape.DistanceTo(place) > misplaced {
+			s.flaws.add("stops.txt: stop %q is %.0f km from the shape %q of its trips", p.stops[to], shape.DistanceTo(place)/1000, p.shape)
 			continue
 		}
-		made[key] = true
-		if along == nil {
-			shape = inOrder(s.shapes[t.shape])
-			along = locate(places, shape)
+		if from >= 0 {
+			h := hop{p.route, p.stops[from], p.stops[to], from + 1, streets.Line{places[from], place}, true}
+			if along[from]+1 < along[to] { // never for a NaN
+				h.line, h.straight = shape.Cut(along[from], along[to]).Simplified(), false
+			}
+			if h.line.Length() > 1 {
+				hops = append(hops, h)
+			}
 		}
-		line := places[i-1 : i+1]
-		if along[i-1]+1 < along[i] { // never for a NaN
-			line = shape.Cut(along[i-1], along[i]).Simplified()
-		} else {
-			route.Straight++
-		}
-		from, to := s.stops[ids[i-1]].name, s.stops[ids[i]].name
-		route.Stretches = append(route.Stretches, streets.Stretch{
-			ID: fmt.Sprintf("%v-%s-%s-%s-%06x", route.Class, streets.Slug(route.Name, "route"), streets.Slug(from, "stop"), streets.Slug(to, "stop"),
-				xxhash.Sum64String(strings.Join(key[:], "\n"))>>40),
-			Name: fmt.Sprintf("%s %s, stop %d: %s to %s", map[reading.Class]string{reading.Bus: "Bus", reading.Tram: "Tram"}[route.Class], route.Name, i, from, to),
-			Line: line, WidthM: corridorWidth,
-		})
+		from = to
 	}
-	return nil
+	return hops
 }
 
-// locate returns how many metres along a shape each stop is, or NaN for one that is far from it.
+// addStretches gives a hop's route a stretch for each leg of it. The route has so many other ways between the same stops.
+func (s *schedule) addStretches(h hop, others int) {
+	route, from, to := s.routes[h.route], s.stops[h.from].name, s.stops[h.to].name
+	if h.straight {
+		route.Straight++
+	}
+	legs := h.line.Legs(corridorWidth / 2)
+	for i, leg := range legs {
+		stretch := streets.Stretch{
+			ID:   fmt.Sprintf("%v-%s-%s-%s-%06x", route.Class, streets.Slug(route.Name, "route"), streets.Slug(from, "stop"), streets.Slug(to, "stop"), xxhash.Sum64String(h.key())>>40),
+			Name: fmt.Sprintf("%s %s, stop %d: %s to %s", map[reading.Class]string{reading.Bus: "Bus", reading.Tram: "Tram"}[route.Class], route.Name, h.number, from, to),
+			Line: leg, Corridor: streets.Corridor{Parts: []streets.Line{leg}, WidthM: corridorWidth},
+		}
+		if others > 0 {
+			stretch.Name += fmt.Sprintf(", way %d", others+1)
+		}
+		if len(legs) > 1 {
+			stretch.Name += fmt.Sprintf(", part %d of %d", i+1, len(legs))
+		}
+		if others+i > 0 {
+			stretch.ID = idByLine(stretch)
+		}
+		// Two ways can have a leg in common.
+		if others == 0 || !slices.ContainsFunc(route.Stretches, func(o streets.Stretch) bool { return stopsOf(o.ID) == stopsOf(stretch.ID) && o.Line.Follows(leg) }) {
+			route.Stretches = append(route.Stretches, stretch)
+		}
+	}
+}
+
+// stopsOf is the part of a stretch's id that stands for its route and its stops. The first stretch between them has no more.
+func stopsOf(id string) string {
+	stops, _, _ := strings.Cut(id, ".")
+	return stops
+}
+
+func idByLine(s streets.Stretch) string {
+	return fmt.Sprintf("%s.%06x", stopsOf(s.ID), xxhash.Sum64(fmt.Append(nil, s.Line))>>40)
+}
+
+// KeepNew takes out of some routes the stretches that have been registered, whose lines are given by their ids, and gives the rest ids that are free.
+// It returns how many it took out, and the ids of the earlier stretches between the same stops whose way no trip takes any more.
 //
-// A route may pass a place twice, so a stop's nearest segment can be the wrong one. Of all the ways to
-// give the stops segments in order, this takes the one whose distances add up to the least.
-func locate(stops, shape streets.Line) []float64 {
-	along := slices.Repeat([]float64{math.NaN()}, len(stops))
-	if len(shape) < 2 {
-		return along
+// Lines are compared, and not ids, so that a stretch keeps its history when a new schedule draws it slightly differently.
+func KeepNew(routes []Route, registered map[string]streets.Line) (known int, outdated []string) {
+	earlier := map[string][]string{}
+	for id := range registered {
+		earlier[stopsOf(id)] = append(earlier[stopsOf(id)], id)
 	}
-	// A choice puts a stop on a segment.
-	type choice struct {
-		share, metres float64
-		sum           float64 // the least, for this stop and those before it
-		before        int     // the segment of the stop before it
-	}
-	choices := make([][]choice, len(stops))
-	for i, p := range stops {
-		earlier := -1 // the best segment before j for the stop before
-		for j := range shape[1:] {
-			c := choice{before: j}
-			c.share, c.metres = streets.Nearest(shape[j], shape[j+1], p)
-			if i > 0 {
-				last := choices[i-1]
-				if c.sum = last[j].sum; c.share < last[j].share {
-					c.sum += maxDetour // it would be driving backwards
-				}
-				if earlier >= 0 && last[earlier].sum <= c.sum {
-					c.sum, c.before = last[earlier].sum, earlier
-				}
-				if earlier < 0 || last[j].sum < last[earlier].sum {
-					earlier = j
-				}
+	followed := map[string]bool{} // has an entry for each that is between the stops of some stretch
+	for r, route := range routes {
+		routes[r].Stretches = nil
+		for _, s := range route.Stretches {
+			isKnown := false
+			for _, id := range earlier[stopsOf(s.ID)] {
+				follows := registered[id].Follows(s.Line)
+				followed[id], isKnown = followed[id] || follows, isKnown || follows
 			}
-			c.sum += min(c.metres, maxDetour)
-			choices[i] = append(choices[i], c)
+			if isKnown {
+				known++
+				continue
+			} else if registered[s.ID] != nil {
+				s.ID, s.Name = idByLine(s), s.Name+", new way"
+			}
+			routes[r].Stretches = append(routes[r].Stretches, s)
 		}
 	}
-	final := choices[len(stops)-1]
-	j := slices.Index(final, slices.MinFunc(final, func(a, b choice) int { return cmp.Compare(a.sum, b.sum) }))
-	for i := range slices.Backward(stops) {
-		c := choices[i][j]
-		if c.metres < maxDetour {
-			along[i] = shape[:j+1].Length() + c.share*streets.Distance(shape[j], shape[j+1])
-		}
-		j = c.before
-	}
-	return along
+	maps.DeleteFunc(followed, func(_ string, still bool) bool { return still })
+	return known, slices.Sorted(maps.Keys(followed))
 }

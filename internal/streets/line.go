@@ -110,6 +110,61 @@ func (l Line) Simplified() Line {
 	return append(l[:farthest+1].Simplified(), l[farthest:].Simplified()[1:]...)
 }
 
+// DistanceTo is the metres from the line to a point.
+func (l Line) DistanceTo(p Point) float64 {
+	least := math.Inf(1)
+	for i, to := range l[1:] {
+		_, metres := Nearest(l[i], to, p)
+		least = min(least, metres)
+	}
+	return least
+}
+
+// Follows reports whether two lines are the same way, but for the few metres by which two drawings of it differ.
+func (l Line) Follows(other Line) bool {
+	const tolerance = 10 // metres
+	keepsTo := func(a, b Line) bool {
+		for at := range a.samples(2 * tolerance) {
+			if b.DistanceTo(at.point) > tolerance {
+				return false
+			}
+		}
+		return true
+	}
+	return slices.Equal(l, other) ||
+		Distance(l[0], other[0]) <= 2*tolerance && Distance(l.End(), other.End()) <= 2*tolerance && math.Abs(l.Length()-other.Length()) <= 2*tolerance+l.Length()/10 &&
+			keepsTo(l, other) && keepsTo(other, l)
+}
+
+// Legs cuts a line where it begins to come back within some metres of itself, and does so for more than those metres.
+// A corridor's direction is that of its nearest segment, so one corridor would count only one of the two ways.
+func (l Line) Legs(metres float64) (legs []Line) {
+	const back = 135                     // degrees
+	first, turned, retraced := 0, 0, 0.0 // the vertices at which this leg began and began to come back, and for how many metres it has
+	for i := 1; i < len(l)-1; i++ {
+		var near, all float64
+		for at := range l[i : i+2].samples(sampleStep) {
+			all++
+			for j := first; j < i; j++ {
+				if _, d := Nearest(l[j], l[j+1], at.point); d < metres && Turn(at.bearing, Bearing(l[j], l[j+1])) > back {
+					near++
+					break
+				}
+			}
+		}
+		if near == 0 {
+			retraced = 0
+			continue
+		} else if retraced == 0 {
+			turned = i
+		}
+		if retraced += Distance(l[i], l[i+1]) * near / all; retraced > metres {
+			legs, first, retraced = append(legs, l[first:turned+1]), turned, 0
+		}
+	}
+	return append(legs, l[first:])
+}
+
 // Compass is "northbound", "eastbound", "southbound" or "westbound", by where the line ends.
 func (l Line) Compass() string {
 	east, north := l.End()[0]-l[0][0], l.End()[1]-l[0][1]

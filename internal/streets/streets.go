@@ -13,9 +13,11 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/jsonfile"
 	"github.com/gridline/gridline/internal/model/search"
 )
 
@@ -43,6 +45,9 @@ type Map struct {
 	streets []api.Street // main roads first
 	bounds  []grid.Box
 	names   []string // folded
+
+	indexed sync.Once
+	network *Network
 }
 
 // Load reads and checks a streets file.
@@ -60,7 +65,7 @@ func Load(path string) (*Map, error) {
 	}
 	m := &Map{credit: file.Credit, streets: file.Features}
 	slices.SortStableFunc(m.streets, func(a, b api.Street) int {
-		return cmp.Compare(slices.Index(Kinds, a.Properties.Kind), slices.Index(Kinds, b.Properties.Kind))
+		return cmp.Compare(rank(a.Properties.Kind), rank(b.Properties.Kind))
 	})
 	for _, s := range m.streets {
 		m.bounds = append(m.bounds, Line(s.Geometry.Coordinates).Bounds())
@@ -83,7 +88,11 @@ func parse(text []byte) (api.Streets, error) {
 			} `json:"properties"`
 		} `json:"features"`
 	}
-	if err := json.Unmarshal(text, &file); err != nil {
+	text, err := jsonfile.Text(text)
+	if err == nil {
+		err = json.Unmarshal(text, &file)
+	}
+	if err != nil {
 		return api.Streets{}, err
 	}
 	for i, f := range file.Features {
@@ -122,6 +131,12 @@ func check(streets []api.Street) error {
 		ids[s.ID] = true
 	}
 	return nil
+}
+
+// Network indexes the streets when it is first needed.
+func (m *Map) Network() *Network {
+	m.indexed.Do(func() { m.network = NewNetwork(m.streets) })
+	return m.network
 }
 
 // Find returns the first streets that reach into a box and whose names match.

@@ -3,7 +3,6 @@ package streets
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"strings"
 	"unicode"
 
@@ -16,15 +15,17 @@ type Stretch struct {
 	ID, Name string
 	Line     Line // as the traffic goes
 	Kind     string
-	WidthM   float64
 	LimitMPS float64 // 0 if it is not known
+	Corridor         // at first, all of the line
+
+	street string // its id, for a piece of road
 }
 
 // widths are those of corridors, by kind of street. They leave room for the error of a satellite position.
 var widths = []float64{40, 35, 30, 30, 25, 20}
 
-// Stretches returns each direction in which traffic may follow the streets.
-func Stretches(streets []api.Street) (all []Stretch) {
+// Stretches returns each direction in which traffic may follow the streets. Its limit is the highest that any of the classes has there.
+func Stretches(streets []api.Street, classes ...string) (all []Stretch) {
 	for _, s := range streets {
 		p := s.Properties
 		add := func(line Line, from, to string, limit float64) {
@@ -39,7 +40,10 @@ func Stretches(streets []api.Street) (all []Stretch) {
 			case to != "":
 				name += ", to " + to
 			}
-			all = append(all, Stretch{s.ID + "-" + line.Compass(), name, line, p.Kind, widths[slices.Index(Kinds, p.Kind)], limit})
+			all = append(all, Stretch{
+				ID: s.ID + "-" + line.Compass(), Name: name, Line: line, Kind: p.Kind, LimitMPS: limitFor(classes, p, limit),
+				Corridor: Corridor{Parts: []Line{line}, WidthM: widths[rank(p.Kind)]}, street: s.ID,
+			})
 		}
 		add(s.Geometry.Coordinates, p.From, p.To, p.LimitMPS)
 		if !p.OneWay {
@@ -49,6 +53,18 @@ func Stretches(streets []api.Street) (all []Stretch) {
 	return all
 }
 
+// limitFor returns the speed above which vehicles of any of some classes are speeding, given the general limit. It is 0 if that is not known.
+func limitFor(classes []string, p api.StreetProperties, general float64) (highest float64) {
+	for _, class := range classes {
+		own := map[string]float64{"truck": p.LimitTruckMPS, "bus": p.LimitBusMPS}[class]
+		if own == 0 {
+			return general
+		}
+		highest = max(highest, own)
+	}
+	return cmp.Or(highest, general)
+}
+
 // Collection returns a query for each stretch, which counts the traffic that goes its way. The rest is as in template.
 func Collection(template api.Collection, stretches []Stretch) api.Collection {
 	c := template
@@ -56,8 +72,8 @@ func Collection(template api.Collection, stretches []Stretch) api.Collection {
 	c.Areas = api.FeatureCollection{Type: "FeatureCollection"}
 	for _, s := range stretches {
 		c.Areas.Features = append(c.Areas.Features, api.Feature{
-			ID: s.ID, Geometry: api.LineString(s.Line),
-			Properties: map[string]any{"name": fmt.Sprintf("%.300s", s.Name), "limit_mps": s.LimitMPS, "width_m": cmp.Or(template.WidthM, s.WidthM)},
+			ID: s.ID, Geometry: s.Area(),
+			Properties: map[string]any{"name": fmt.Sprintf("%.300s", s.Name), "limit_mps": s.LimitMPS, "width_m": s.WidthM, "mixed_with": s.MixedWith()},
 		})
 	}
 	return c

@@ -3,7 +3,9 @@ package httpapi
 import (
 	"context"
 	"errors"
+	"math"
 	"net/http"
+	"slices"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
@@ -56,7 +58,10 @@ func (h *queryHandlers) changeQuery(ctx context.Context, in *struct {
 
 func changed(q api.Query, c *api.Change) api.Query {
 	setIfGiven(&q.Name, c.Name)
-	setIfGiven(&q.LimitMPS, c.LimitMPS)
+	setIfGiven(&q.MixedWith, c.MixedWith)
+	if c.LimitMPS != nil {
+		q.ThresholdsMPS, q.LimitMPS = movedThreshold(q.ThresholdsMPS, q.LimitMPS, *c.LimitMPS), *c.LimitMPS
+	}
 	setIfGiven(&q.Quantiles, c.Quantiles)
 	setIfGiven(&q.ThresholdsMPS, c.ThresholdsMPS)
 	setIfGiven(&q.WindowS, c.WindowS)
@@ -65,6 +70,25 @@ func changed(q api.Query, c *api.Change) api.Query {
 		q.PatienceS = c.PatienceS
 	}
 	return q
+}
+
+// movedThreshold returns the thresholds with one at a new limit, in the place of the one at the old limit. A limit of 0 is none.
+func movedThreshold(thresholds []float64, from, to float64) []float64 {
+	const most = 128
+	at := func(limit float64) func(float64) bool {
+		return func(mps float64) bool { return limit > 0 && math.Round(100*mps) == math.Round(100*limit) }
+	}
+	if at(from)(to) && slices.ContainsFunc(thresholds, at(to)) {
+		return thresholds
+	}
+	place := slices.IndexFunc(thresholds, at(from))
+	thresholds = slices.DeleteFunc(slices.Clone(thresholds), at(from))
+	if to == 0 || len(thresholds) == most || slices.ContainsFunc(thresholds, at(to)) {
+		return thresholds
+	} else if place < 0 {
+		place = len(thresholds)
+	}
+	return slices.Insert(thresholds, place, to)
 }
 
 func setIfGiven[T any](field, value *T) {

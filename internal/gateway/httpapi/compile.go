@@ -51,6 +51,10 @@ func compile(id string, q api.Query, areaField string, c *city.City) (view.Query
 	if q.WindowS > c.RetentionS {
 		return view.Query{}, invalid("body.window_s", "%d is longer than this cluster's retention_s of %d", q.WindowS, c.RetentionS)
 	}
+	var err error
+	if q.Area, err = joined(q.Area, areaField); err != nil {
+		return view.Query{}, err
+	}
 	shape, lines, err := areaOf(q, areaField)
 	if err != nil {
 		return view.Query{}, err

@@ -72,7 +72,11 @@ func usageOf(u *wire.QueryUsage) *api.Usage {
 // compileWithinLimits is compile within the limits of the caller's token, which becomes the query's owner.
 func compileWithinLimits(ctx context.Context, id string, q api.Query, areaField string, c *city.City) (compiled view.Query, err error) {
 	principal := access.PrincipalOf(ctx)
-	if vertices := positionsIn(q.Area.Coordinates); principal.Limited() && vertices > principal.Limits.Vertices {
+	vertices := positionsIn(q.Area.Coordinates)
+	for _, member := range q.Area.Geometries {
+		vertices += positionsIn(member.Coordinates)
+	}
+	if principal.Limited() && vertices > principal.Limits.Vertices {
 		return compiled, invalid(areaField, "it has %d vertices, and token %q may have %d", vertices, principal.Name, principal.Limits.Vertices)
 	}
 	principal.RunExpensive(func() {

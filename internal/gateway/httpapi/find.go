@@ -35,6 +35,10 @@ func (h *findHandlers) register(rs *routes) {
 		route: "GET /v1/streets", right: Read, compress: true, id: "list-streets", summary: "List the streets, as GeoJSON",
 		details: "There are none unless the gateway was given a streets file.",
 	}, h.listStreets)
+	register(rs, operation{
+		route: "POST /v1/streets/fit", right: Manage, id: "fit-roads", summary: "Make corridors that keep the streets beside them out",
+		details: "It registers nothing. A road with no other beside it comes back as it is.", maxBody: maxQueryBytes,
+	}, h.fitRoads)
 }
 
 // Search is the part of a URL that narrows a list.

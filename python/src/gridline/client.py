@@ -57,6 +57,8 @@ class Settings(Question, total=False):
     """What people call it."""
     limit_mps: float
     """The posted speed limit, for maps and charts."""
+    mixed_with: str
+    """A road that is too close to be kept out of the area. The page then gives the query no colour or verdict."""
 
 
 class Changes(TypedDict, total=False):
@@ -69,6 +71,7 @@ class Changes(TypedDict, total=False):
     thresholds_mps: Sequence[float]
     name: str
     limit_mps: float
+    mixed_with: str
 
 
 _DEFAULTS = {"quantiles": [0.5, 0.85], "window_s": 60, "epsilon": 0.01}

@@ -1,0 +1,93 @@
+package main
+
+import (
+	"archive/zip"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"strings"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/gtfs"
+	"github.com/gridline/gridline/internal/streets"
+)
+
+type queryAddRoutesCommand struct {
+	Schedule string   `arg:"" type:"path" help:"A GTFS schedule: a zip file, or a folder."`
+	Route    []string `help:"Only these routes, by route_short_name or route_id. By default all bus and tram routes."`
+	Class    []string `enum:"other,car,truck,bus,tram,motorcycle,bicycle" help:"Count these classes of vehicle. By default bus on a bus route, and tram on a tram route."`
+	Weight   string   `default:"time" enum:"time,distance" help:"By time, the mean includes the time spent standing. By distance, percentiles compare with a roadside survey's."`
+	stretchFlags
+}
+
+func (c *queryAddRoutesCommand) Run(ctx context.Context, apiClient *client.Client) error {
+	routes, flaws, err := c.readRoutes()
+	if flaws.Count > 0 {
+		fmt.Fprintf(os.Stderr, "Left out %s:\n  %s\n", counted(flaws.Count, "flawed part of the schedule", "flawed parts of the schedule, beginning with"), strings.Join(flaws.First, "\n  "))
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", c.Schedule, err)
+	}
+	existing, err := c.existing(ctx, apiClient)
+	if err != nil {
+		return err
+	}
+	lines := map[string]streets.Line{}
+	for id, q := range existing {
+		if parts := linesOf(q); len(parts) == 1 {
+			lines[id] = parts[0]
+		}
+	}
+	kept, outdated := gtfs.KeepNew(routes, lines)
+	told := stretchSummary{Existing: kept, Outdated: len(outdated)}
+	var sets []stretchSet
+	straight := 0
+	for _, route := range routes {
+		classes := c.Class
+		if len(classes) == 0 {
+			classes = []string{route.Class.String()}
+		}
+		for i := range route.Stretches {
+			route.Stretches[i].WidthM = cmp.Or(c.Width, route.Stretches[i].WidthM)
+		}
+		sets = append(sets, stretchSet{route.Stretches, api.Measures{Classes: classes, Weight: c.Weight}})
+		straight += route.Straight
+	}
+	if straight > 0 {
+		fmt.Fprintf(os.Stderr, "%d stretches have no usable line in shapes.txt. They run straight from stop to stop, and miss readings where the road bends.\n", straight)
+	}
+	if err := c.register(ctx, apiClient, &told, sets...); err != nil {
+		return err
+	}
+	var notes []string
+	if len(outdated) > 0 {
+		notes = append(notes, "Between their stops the buses no longer follow these earlier queries, whose way has changed. They are kept for their history:\n  "+
+			c.Prefix+strings.Join(outdated, "\n  "+c.Prefix))
+	}
+	return c.report(told, notes)
+}
+
+func (c *queryAddRoutesCommand) readRoutes() ([]gtfs.Route, gtfs.Flaws, error) {
+	info, err := os.Stat(c.Schedule)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, gtfs.Flaws{}, errors.New("there is no such file")
+	case err != nil:
+		return nil, gtfs.Flaws{}, err
+	case info.IsDir():
+		return gtfs.ReadRoutes(os.DirFS(c.Schedule), c.Route)
+	case info.Size() == 0:
+		return nil, gtfs.Flaws{}, errors.New("the file is empty")
+	}
+	feed, err := zip.OpenReader(c.Schedule)
+	if err != nil {
+		return nil, gtfs.Flaws{}, fmt.Errorf("want a GTFS schedule, but this is no zip file, or is damaged or cut short (%w)", err)
+	}
+	defer feed.Close()
+	defer showWaiting("Reading the schedule")()
+	return gtfs.ReadRoutes(feed, c.Route)
+}

@@ -1,0 +1,115 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/streets"
+)
+
+type queryAddStreetsCommand struct {
+	Search  string   `placeholder:"NAME" help:"Only the streets whose name contains these words."`
+	Box     *box     `placeholder:"W,S,E,N" help:"Only the streets that reach into this rectangle."`
+	Kind    []string `enum:"motorway,trunk,primary,secondary,tertiary,minor" help:"Only these kinds of road: ${enum}."`
+	Class   []string `enum:"other,car,truck,bus,tram,motorcycle,bicycle" help:"Count only these classes of vehicle, such as car,truck."`
+	Weight  string   `default:"distance" enum:"time,distance" help:"By distance, percentiles compare with a roadside survey's. By time, each reading counts once."`
+	Replace bool     `help:"Make again the queries whose corridors take in another road. Their history so far is kept as that of deleted queries."`
+	stretchFlags
+}
+
+func (c *queryAddStreetsCommand) Run(ctx context.Context, apiClient *client.Client) error {
+	stretches, err := c.stretches(ctx, apiClient)
+	if err != nil {
+		return err
+	}
+	existing, err := c.existing(ctx, apiClient)
+	if err != nil {
+		return err
+	}
+	var told stretchSummary
+	var tooWide []streets.Stretch
+	stretches = slices.DeleteFunc(stretches, func(s streets.Stretch) bool {
+		q, exists := existing[s.ID]
+		if exists && s.Beside != "" && !keepsOut(q, s) {
+			tooWide = append(tooWide, s)
+			return !c.Replace
+		} else if exists {
+			told.Existing++
+		}
+		return exists
+	})
+	if err := c.setAside(ctx, apiClient, tooWide, existing); err != nil {
+		return err
+	}
+	if err := c.register(ctx, apiClient, &told, stretchSet{stretches, api.Measures{Classes: c.Class, Weight: c.Weight}}); err != nil {
+		return err
+	}
+	var notes []string
+	if told.Narrowed > 0 {
+		notes = append(notes, fmt.Sprintf("%d of them end half-way to a road beside them, or leave out a part where it joins.", told.Narrowed))
+	}
+	if i := slices.IndexFunc(stretches, func(s streets.Stretch) bool { return s.Mixed }); i >= 0 {
+		notes = append(notes, fmt.Sprintf("%d cannot be told apart from another road, such as %q from %s. They are marked mixed_with, and get no colour or verdict.",
+			told.Mixed, stretches[i].Name, stretches[i].Beside))
+	}
+	if !c.Replace && len(tooWide) > 0 {
+		told.Outdated = len(tooWide)
+		notes = append(notes, fmt.Sprintf("%d earlier queries, such as %s, take in a road beside them, and are now marked mixed_with. To make them again, add --replace.",
+			told.Outdated, c.Prefix+tooWide[0].ID))
+	}
+	return c.report(told, notes)
+}
+
+// stretches returns those that the flags choose. Every street can be beside one of them, so all are loaded.
+func (c *queryAddStreetsCommand) stretches(ctx context.Context, apiClient *client.Client) ([]streets.Stretch, error) {
+	all, err := apiClient.Streets(ctx, client.Search{})
+	found := all
+	if err == nil && (c.Search != "" || c.Box != nil) {
+		found, err = apiClient.Streets(ctx, client.Search{Text: c.Search, BBox: c.Box.degrees()})
+	}
+	chosen := slices.DeleteFunc(slices.Clone(found.Features), func(s api.Street) bool { return len(c.Kind) > 0 && !slices.Contains(c.Kind, s.Properties.Kind) })
+	switch {
+	case err != nil:
+		return nil, err
+	case all.Total == 0:
+		return nil, errors.New(`this cluster has no streets: "gridline init" makes them, and "gridline up" looks for them beside the city file`)
+	case len(chosen) == 0:
+		return nil, errors.New("none of the city's streets matches")
+	}
+	stretches := streets.Stretches(chosen, c.Class...)
+	for i := range stretches {
+		stretches[i].WidthM = cmp.Or(c.Width, stretches[i].WidthM)
+	}
+	defer showWaiting("Fitting the corridors")()
+	streets.NewNetwork(all.Features).Fit(stretches, !c.NoHeadings)
+	return stretches, nil
+}
+
+// keepsOut reports whether a stretch's query stays clear of the roads beside it, or says that it cannot.
+func keepsOut(q api.Registered, s streets.Stretch) bool {
+	return s.Mixed && q.MixedWith != "" || q.WidthM <= s.WidthM && slices.EqualFunc(linesOf(q), s.Parts, slices.Equal)
+}
+
+// setAside marks the queries of some stretches as mixed, or with --replace deletes them. Many changes at once share one wait for the witnesses.
+func (c *queryAddStreetsCommand) setAside(ctx context.Context, apiClient *client.Client, stretches []streets.Stretch, existing map[string]api.Registered) error {
+	changes, ctx := errgroup.WithContext(ctx)
+	changes.SetLimit(64)
+	for _, s := range stretches {
+		changes.Go(func() (err error) {
+			if q := existing[s.ID]; c.Replace {
+				err = apiClient.DeleteQuery(ctx, q.ID)
+			} else if q.MixedWith == "" {
+				_, err = apiClient.ChangeQuery(ctx, q.ID, api.Change{MixedWith: &s.Beside})
+			}
+			return err
+		})
+	}
+	return changes.Wait()
+}

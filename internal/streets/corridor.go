@@ -1,0 +1,207 @@
+package streets
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/gridline/gridline/api"
+)
+
+// A reading names no road, so a road's corridor must keep other roads' traffic out by its shape alone:
+//
+//   - It ends half-way to any road beside it whose traffic it would count.
+//   - It has a gap where the two are too close to be told apart, as where a ramp joins.
+//   - If too little is left, it is mixed: its figures are those of both roads.
+const (
+	sampleStep = 5 // metres
+
+	// parallelTurn is the 45 degrees that a direction takes in, and some for the error of a heading.
+	parallelTurn = 55
+
+	// A corridor has one width. It gives up this share of its length at most, for being wider along the rest.
+	spareLength = 0.1
+	// It is mixed if under this share of its length can be told apart.
+	leastLength = 0.25
+	// A part between two gaps that is shorter than this would see few vehicles but those that stand.
+	shortestPart = 10 // metres
+)
+
+// leastGaps are the metres between two centre lines, by the kind of the greater road, below which half-way is within that road's lanes and the error of a position.
+var leastGaps = []float64{14, 12, 10, 10, 10, 10}
+
+// A Corridor is the area in which a road's traffic is counted.
+type Corridor struct {
+	Parts  []Line
+	WidthM float64
+	Beside string // the name of the nearest road that has narrowed it or cut it, if any has
+	Mixed  bool   // it cannot be told apart from that road
+}
+
+// Area is the corridor's centre.
+func (c Corridor) Area() api.Geometry {
+	if len(c.Parts) == 1 {
+		return api.LineString(c.Parts[0])
+	}
+	lines := make([][][2]float64, len(c.Parts))
+	for i, part := range c.Parts {
+		lines[i] = part
+	}
+	return api.MultiLineString(lines...)
+}
+
+// MixedWith is as in api.Query.
+func (c Corridor) MixedWith() string {
+	if c.Mixed {
+		return c.Beside
+	}
+	return ""
+}
+
+// Fit keeps other roads out of the corridors of some of the network's stretches. If they are directed, each counts only the traffic that goes its way.
+func (n *Network) Fit(stretches []Stretch, directed bool) {
+	var workers sync.WaitGroup
+	for part := range slices.Chunk(stretches, 1000) {
+		workers.Go(func() {
+			var spots []spot
+			for i, s := range part {
+				spots = slices.AppendSeq(spots[:0], s.Line.samples(sampleStep))
+				for j, own := 0, n.byID[s.street]; j < len(spots); j++ {
+					spots[j].street = own
+				}
+				part[i].Corridor = n.fit(s.Corridor, spots, directed)
+			}
+		})
+	}
+	workers.Wait()
+}
+
+// FitDrawn is Fit for lines that somebody has drawn along a road. If they have to be narrowed they are first moved onto the streets,
+// since a drawing can be further from its road than the corridor will reach.
+func (n *Network) FitDrawn(lines []Line, widthM float64, directed bool) Corridor {
+	var spots []spot
+	for _, line := range lines {
+		var last spot
+		for at := range line.samples(sampleStep) {
+			if on, _ := n.nearest(at.point, widthM/2, func(other spot) bool { return parallel(at, other, directed) }); on.street != nil {
+				at.street, at.point = on.street, on.point
+			}
+			if at.street != nil && last.street != nil && Distance(at.point, last.point) > slices.Min(leastGaps) && intrudes(last, at, directed) {
+				return Corridor{lines, widthM, nameOf(at.street), true} // it goes over from one road to the next
+			}
+			spots, last = append(spots, at), at
+		}
+		spots[len(spots)-1].ends = true
+	}
+	return n.fit(Corridor{Parts: lines, WidthM: widthM}, spots, directed)
+}
+
+// fit narrows and cuts a corridor, given spots all along it.
+func (n *Network) fit(c Corridor, spots []spot, directed bool) Corridor {
+	widthM := c.WidthM
+	// room is how wide the corridor may be at each spot: the distance to the next road, or 0 if that is too close.
+	room := make([]float64, len(spots))
+	closest, narrowest := math.Inf(1), widthM
+	for i, at := range spots {
+		other, gap := n.nearest(at.point, max(widthM, leastGaps[0]), func(other spot) bool { return intrudes(at, other, directed) })
+		if room[i] = widthM; other.street == nil {
+			continue
+		}
+		least := leastGaps[rank(other.street.Properties.Kind)]
+		if at.street != nil {
+			least = max(least, leastGaps[rank(at.street.Properties.Kind)])
+		}
+		if room[i] = min(widthM, math.Floor(gap)); gap < least {
+			room[i], narrowest = 0, min(narrowest, least)
+		}
+		if room[i] < widthM && gap < closest {
+			closest, c.Beside = gap, nameOf(other.street)
+		}
+	}
+	if c.Beside == "" {
+		return c
+	}
+	_, whole := partsWithRoom(spots, room, 0)
+	_, apart := partsWithRoom(spots, room, math.SmallestNonzeroFloat64)
+	if apart <= leastLength*whole {
+		c.WidthM, c.Mixed = narrowest, true
+		return c
+	}
+	for _, c.WidthM = range slices.Backward(slices.Compact(slices.Sorted(slices.Values(room)))) {
+		var length float64
+		if c.Parts, length = partsWithRoom(spots, room, c.WidthM); length >= (1-spareLength)*apart {
+			break
+		}
+	}
+	for i := range c.Parts {
+		c.Parts[i] = c.Parts[i].Simplified()
+	}
+	return c
+}
+
+// partsWithRoom returns the parts of a line that have room for a width, and their length in all.
+func partsWithRoom(spots []spot, room []float64, width float64) (parts []Line, metres float64) {
+	var part Line
+	for i, at := range spots {
+		if room[i] >= width {
+			part = append(part, at.point)
+		}
+		if room[i] < width || at.ends || i == len(spots)-1 {
+			if length := part.Length(); length >= shortestPart || len(part) == len(spots) {
+				parts, metres = append(parts, slices.Compact(part)), metres+length
+			}
+			part = nil
+		}
+	}
+	return parts, metres
+}
+
+// parallel reports whether another street has traffic that goes the way of a spot, or for an undirected corridor either way.
+func parallel(at, other spot, directed bool) bool {
+	turn := Turn(at.bearing, other.bearing)
+	return turn <= parallelTurn || turn >= 180-parallelTurn && !(directed && other.street.Properties.OneWay)
+}
+
+// twins reports whether two spots are on the two carriageways of one road.
+func twins(a, b spot) bool {
+	p, q := a.street.Properties, b.street.Properties
+	bearing := func(s spot) float64 {
+		line := Line(s.street.Geometry.Coordinates)
+		return Bearing(line[0], line.End())
+	}
+	return p.Name == q.Name && p.Kind == q.Kind && p.OneWay && q.OneWay && Turn(bearing(a), bearing(b)) > 90
+}
+
+// intrudes reports whether a corridor that reached from one spot to another would count another road's traffic there.
+func intrudes(at, other spot, directed bool) bool {
+	switch {
+	case at.street == nil:
+		return parallel(at, other, directed)
+	case other.street == at.street:
+		return false
+	case parallel(at, other, directed):
+		return (directed || !twins(at, other)) && !continues(at, other)
+	}
+	// Without headings a road that crosses is counted too, and a greater one would outweigh the road's own traffic.
+	return !directed && rank(other.street.Properties.Kind) < rank(at.street.Properties.Kind)
+}
+
+// continues reports whether the other spot is beyond an end of the first one's street, on a road that goes on from there.
+func continues(at, other spot) bool {
+	const ahead = 30 // degrees
+	line := Line(at.street.Geometry.Coordinates)
+	for _, end := range [][2]Point{{line[1], line[0]}, {line[len(line)-2], line.End()}} {
+		if Distance(end[1], other.point) <= Distance(at.point, other.point)+0.1 &&
+			(slices.Contains(other.street.Geometry.Coordinates, end[1]) || Turn(Bearing(end[0], end[1]), Bearing(end[1], other.point)) < ahead) {
+			return true
+		}
+	}
+	return false
+}
+
+func nameOf(s *api.Street) string {
+	return cmp.Or(strings.Join(strings.Fields(fmt.Sprintf("%.140s", s.Properties.Name)), " "), "an unnamed road")
+}
