@@ -1,36 +1,76 @@
 package epochs
 
 import (
+	"slices"
 	"time"
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// A station that a pair has dropped was dead, slow or cut off. As a spare it looks healthy, so the only way to know is to try it again.
-// Each try can cost its groups a switch, so they get rarer while they fail.
+// A station that a pair has dropped was dead, slow or cut off, and one whose disk is steadily slow delays its pairs without being dropped.
+// As a spare either looks healthy, so the only way to know is to try it again. Each try can delay its groups, so they get rarer while they fail.
 
 const (
 	firstBench = 4 * time.Second
 	maxBench   = 5 * time.Minute
+
+	// A disk is slow if its syncs take this much longer than slowFactor times those of the median station.
+	slowSyncMS, slowFactor = 100, 4
+	// slowTicks is for how long it must be so in a pair, since the first figure may be from an earlier try.
+	slowTicks = 3
 )
 
 // A bench keeps a station from new seats, and from the lead.
 type bench struct {
 	until  time.Duration
 	length time.Duration
+
+	slowDisk bool
+	slowFor  int // ticks in a row for which it has had that in a pair
 }
 
-func (g *group) strike(id city.StationID) {
-	s := g.stations[id]
-	if s == nil || g.now.Mono < s.bench.until { // one fault is seen by all of its groups
+// judgeDisks benches the stations that have delayed their pairs for a while.
+func (m *Manager) judgeDisks(now node.Now) {
+	var times []int64
+	for id, s := range m.stations {
+		if m.heard(now, id) != nil {
+			times = append(times, s.SyncMS)
+		}
+	}
+	if len(times) == 0 {
 		return
 	}
-	if g.now.Mono > s.bench.until+max(2*s.bench.length, 30*time.Second) {
+	slices.Sort(times)
+	inPair := func(r epoch.Report) bool { return r.Role == epoch.Writer || r.Role == epoch.Backup }
+	for id, s := range m.stations {
+		b := &s.bench
+		b.slowDisk = s.SyncMS > slowSyncMS+slowFactor*times[(len(times)-1)/2]
+		if b.slowFor++; !b.slowDisk || !slices.ContainsFunc(s.Reports, inPair) {
+			b.slowFor = 0
+		}
+		if b.slowFor >= slowTicks {
+			m.strike(now, id)
+		}
+	}
+}
+
+// delaysItsPairs reports whether a station should give way to a spare.
+func (m *Manager) delaysItsPairs(id city.StationID) bool {
+	return m.stations[id] != nil && m.stations[id].bench.slowFor >= slowTicks
+}
+
+func (m *Manager) strike(now node.Now, id city.StationID) {
+	s := m.stations[id]
+	if s == nil || now.Mono < s.bench.until { // one fault is seen by all of its groups
+		return
+	}
+	if now.Mono > s.bench.until+max(2*s.bench.length, 30*time.Second) {
 		s.bench.length = 0
 	}
 	s.bench.length = min(max(2*s.bench.length, firstBench), maxBench)
-	s.bench.until = g.now.Mono + s.bench.length
+	s.bench.until = now.Mono + s.bench.length
 }
 
 // noteSwitches benches the member that an epoch's newest term has left out, and notes one that has not heard of that term.
@@ -54,7 +94,7 @@ func (g *group) noteSwitches(e *epoch.Epoch, w *watch) {
 	w.term = term
 	for _, p := range e.Members {
 		if s := g.stations[p.Station]; !paired[p.Station] && s != nil && s.Process == p {
-			g.strike(p.Station)
+			g.strike(g.now, p.Station)
 		}
 	}
 }

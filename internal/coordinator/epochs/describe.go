@@ -73,23 +73,16 @@ func (g *group) describeNewest() string {
 		return ""
 	}
 	first, near := epoch.Open(g.row.Epochs, g.replies, g.millis(g.now))
-	switch {
-	case near || first == 0:
+	if near || first == 0 {
 		return "It saves nothing, and waits for two stations that can take its seats."
-	case !slices.ContainsFunc(g.replies, func(r epoch.Reply) bool { return r.Evidence != nil && g.endsAMember(r) }):
-		return fmt.Sprintf("None of %s is heard from its own machine, and they may still be saving readings beyond a cut. "+
-			"Start one of them there, even with an empty folder. Otherwise other stations take over at %s, when autonomy_s has passed.", names(away), clock(first))
 	}
-	return fmt.Sprintf("It saves nothing until %s, because %s may go on until then beyond a cut.", clock(first), names(away))
-}
-
-func (g *group) endsAMember(r epoch.Reply) bool {
-	for e := range g.row.Closing {
-		if seat := e.Seat(r.From.Station); e.ID == r.ID && e.End == 0 {
-			return e.Members[seat] == r.From || r.From.Machine.ProvesEnded(e.Members[seat].Machine)
+	for e := range g.unclosed {
+		if e.End == 0 && first > e.Ceilings.Long && first > e.Ceilings.Short+1 {
+			return fmt.Sprintf("It has no word from the machines of %s, which may still be saving readings beyond a cut. Start a station on one of them, "+
+				"even with an empty folder. Otherwise other stations take over at %s, when autonomy_s has passed.", names(g.away(e)), clock(first))
 		}
 	}
-	return false
+	return fmt.Sprintf("It saves nothing until %s, because %s may go on until then beyond a cut.", clock(first), names(away))
 }
 
 // away returns the members of an epoch whose stations are silent, or run on other machines.

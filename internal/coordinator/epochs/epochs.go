@@ -87,6 +87,7 @@ func (m *Manager) tick(now node.Now, b *state.Batch) {
 	elapsed := min(now.Mono-m.lastTick, nodes.TickInterval*3/2)
 	m.lastTick, m.seating = now.Mono, nil
 	m.raiseCeilings(now, b)
+	m.judgeDisks(now)
 	for _, member := range m.Registry.ByID {
 		member.OutOfTouch = false
 	}

@@ -53,6 +53,11 @@ func (g *group) reasonToHandOver(e *epoch.Epoch, members []epoch.Process) string
 	if writer, known := g.writer(e); known && writer != members[0].Station {
 		return members[0].Station.Name() + " takes the lead"
 	}
+	for r := range g.fromMembers(e) {
+		if r.Role == epoch.Backup && g.delaysItsPairs(r.From.Station) && r.From != members[1] && g.steady(members[1].Station) {
+			return r.From.Station.Name() + " has a slow disk"
+		}
+	}
 	return ""
 }
 
@@ -94,6 +99,8 @@ func (g *group) choose() (seats []city.StationID, members []epoch.Process) {
 	writer, running := g.writer(g.newest())
 	rank := func(p epoch.Process) int {
 		switch {
+		case g.delaysItsPairs(p.Station):
+			return 6
 		case running && p.Station == writer && p.Station == g.id:
 			return 0
 		case !g.steady(p.Station) && !(running && p.Station == writer):

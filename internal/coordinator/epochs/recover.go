@@ -143,7 +143,7 @@ func (g *group) fence(e *epoch.Epoch, reason string) {
 	if w := g.watch(e.ID); w.sealed < e.First && w.stalledFor >= slowAfter {
 		// They run, and yet never began: they cannot reach each other, or their clocks or disks are bad. So others get the next one.
 		for _, p := range e.Members[1:] {
-			g.strike(p.Station)
+			g.strike(g.now, p.Station)
 		}
 	}
 }

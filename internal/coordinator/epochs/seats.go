@@ -49,7 +49,9 @@ type seating struct {
 
 func (m *Manager) seatingAt(now node.Now) *seating {
 	if m.seating == nil {
-		available := slices.DeleteFunc(slices.Collect(maps.Keys(m.Registry.ByID)), func(id city.StationID) bool { return !m.isAvailable(now, id) })
+		available := slices.DeleteFunc(slices.Collect(maps.Keys(m.Registry.ByID)), func(id city.StationID) bool {
+			return !m.isAvailable(now, id) || m.stations[id].bench.slowDisk
+		})
 		m.seating = &seating{m.Topology.NewSeating(available), 16 + len(m.View.Groups)/20}
 		for _, g := range m.View.Groups {
 			m.seating.Count(nil, g.Members)

@@ -41,6 +41,7 @@ func (p Position) Compare(q Position) int {
 type Status struct {
 	Process Process
 	Reports []Report `cbor:",omitempty"`
+	SyncMS  int64    `cbor:",omitempty"` // how long its syncs have lately taken. A spare makes none, so this may be old.
 }
 
 // A Report is what one process knows of one epoch.

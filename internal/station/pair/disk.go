@@ -38,6 +38,7 @@ type syncer struct {
 	busy      bool
 	since     time.Duration // when the batch that is busy was begun
 	usual     time.Duration // how long a sync takes, smoothed
+	last      time.Duration // how long the last one took
 	err       error         // of its last try
 	retry     func()        // tries it again
 	retryAt   time.Duration
@@ -215,7 +216,8 @@ func (h *Host) startBatch(now node.Now) {
 				return
 			}
 			d.busy = false
-			d.usual += (min(now.Mono-d.since, maxPatience) - d.usual) / 8
+			d.last = now.Mono - d.since
+			d.usual += (min(d.last, maxPatience) - d.usual) / 8
 			for i, m := range members {
 				m.wasSynced(now, states[i])
 			}

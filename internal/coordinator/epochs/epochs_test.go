@@ -1,0 +1,289 @@
+package epochs_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/lab/long"
+	"github.com/gridline/gridline/internal/lab/sim"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/epoch"
+)
+
+func TestACalmClusterKeepsItsFirstEpochsAndWritesNoRow(t *testing.T) {
+	c := newCluster(t, 7)
+	revision := c.state.View.Revision
+	c.Run(time.Minute)
+	if !c.settled() || c.state.View.Revision != revision || len(c.row(0).Epochs) != 2 {
+		t.Errorf("the revision went from %d to %d, and group 0 is %+v", revision, c.state.View.Revision, c.row(0))
+	}
+	c.elect()
+	for _, r := range c.state.Progress.Records[0] {
+		if r.Link.Second < c.Second()-15 {
+			t.Errorf("the stored record of %v is %d s old", r.Epoch, c.Second()-r.Link.Second)
+		}
+	}
+	if n := len(c.state.Progress.Records[0]); n != 7 {
+		t.Errorf("%d records are stored", n)
+	}
+	c.Run(20 * s)
+	if len(c.row(0).Epochs) != 2 {
+		t.Errorf("a new leader has changed group 0 to %+v", c.row(0))
+	}
+	c.wantRepair(0, "")
+}
+
+func TestARestartedStationIsHandedItsGroupsAndNoSecondIsMissed(t *testing.T) {
+	for _, stations := range []int{3, 7} {
+		for _, down := range []time.Duration{0, 2 * s, 10 * s} {
+			c := newCluster(t, stations)
+			from, seats := c.Second(), c.row(0).Members
+			c.stations[0].Kill()
+			c.Run(down)
+			c.stations[0].start()
+			c.await(15*s, "the hand-over", c.settled)
+			c.wantNoGap(from)
+			if !slices.Equal(c.row(0).Members, seats) {
+				t.Errorf("the seats went from %v to %v", seats, c.row(0).Members)
+			}
+		}
+	}
+}
+
+func TestAGroupOutlivesOneMemberAfterAnother(t *testing.T) {
+	c := newCluster(t, 9)
+	from, members := c.Second(), c.membersOf(0)
+	for _, st := range members {
+		powerOff(st)
+		c.Run(10 * s)
+	}
+	c.await(replaceAfter+10*s, "the substitution", c.settled)
+	start(members...)
+	c.await(30*s, "the return", func() bool { return c.settled() && atHome(c) })
+	c.wantNoGap(from)
+}
+
+func atHome(c *cluster) bool {
+	for _, g := range c.state.View.Groups {
+		if slices.ContainsFunc(g.Members, func(id city.StationID) bool { return !slices.Contains(g.InitialMembers, id) }) {
+			return false
+		}
+	}
+	return true
+}
+
+func TestADrainedStationLosesItsSeatsAndNoSecondIsMissed(t *testing.T) {
+	c := newCluster(t, 6)
+	from := c.Second()
+	c.do(control.Request{Drain: new("station-2")})
+	c.await(20*s, "the drain", func() bool { return c.state.View.Nodes["station-2"].Drained })
+	c.stations[2].Kill()
+	c.Run(5 * s)
+	c.do(control.Request{Forget: new("station-2")})
+	c.await(s, "the drain", c.settled)
+	c.wantNoGap(from)
+}
+
+func TestANewStationGetsAGroup(t *testing.T) {
+	c := newCluster(t, 4)
+	c.addStation()
+	c.await(12*s, "its first second", func() bool { return c.saves(4) })
+	c.await(s, "its lead", c.settled)
+}
+
+func TestEveryGroupWithASurvivorSavesAgainWithinHalfAMinute(t *testing.T) {
+	stations := long.Choose(48, 600)
+	for _, share := range []int{3, 2} {
+		for _, scattered := range []bool{false, true} {
+			t.Run(fmt.Sprint("one in ", share, ", scattered: ", scattered), func(t *testing.T) {
+				t.Parallel()
+				c := newCluster(t, stations)
+				dark := slices.Clone(c.stations)
+				if scattered {
+					c.Random.Shuffle(len(dark), func(i, j int) { dark[i], dark[j] = dark[j], dark[i] })
+				}
+				dark = dark[:stations/share]
+				powerOff(dark...)
+				var survivors []city.StationID
+				for id := range city.StationID(stations) {
+					if slices.ContainsFunc(c.membersOf(id), (*station).Running) {
+						survivors = append(survivors, id)
+					}
+				}
+				if !scattered && len(survivors) < stations {
+					t.Errorf("only %d groups have a member outside the district", len(survivors))
+				}
+				c.Run(4 * s)
+				c.await(26*s, "saving", func() bool {
+					return !slices.ContainsFunc(survivors, func(id city.StationID) bool { return !c.saves(id) })
+				})
+				c.Run(40 * s)
+				start(dark...)
+				c.await(time.Minute, "the return", func() bool { return c.settled() && atHome(c) })
+			})
+		}
+	}
+}
+
+func TestSecondsInDoubtAreSettledWhenAMemberReturns(t *testing.T) {
+	c := newCluster(t, 6)
+	gone := c.membersOf(0)[:2]
+	powerOff(gone...)
+	c.Run(30 * s)
+	c.wantRepair(0, "incomplete until the return of "+gone[0].Name+" and "+gone[1].Name)
+	c.elect()
+	c.Run(5 * s)
+	start(gone[1])
+	c.Run(5 * s)
+	c.wantRepair(0, "incomplete until the return of "+gone[0].Name) // The one disk may be an old copy.
+	start(gone[0])
+	c.await(5*s, "the close", func() bool { return c.row(0).Epochs[1].Closed })
+}
+
+func TestAfterAPowerCutAllGroupsGoOnAtOnce(t *testing.T) {
+	c := newCluster(t, 9)
+	powerOff(c.stations...)
+	c.Host(leaderName).PowerOff()
+	c.Run(20 * s)
+	c.elect()
+	start(c.stations...)
+	c.await(6*s, "saving", c.allSave)
+	c.await(3*s, "the close", c.settled)
+}
+
+func TestACloseFromDisksWaitsForBothMergers(t *testing.T) {
+	c := newCluster(t, 3)
+	c.Host("merger-1").Kill()
+	powerOff(c.stations...)
+	start(c.stations...)
+	c.Run(10 * s)
+	c.wantRepair(0, "until there is word from merger-1")
+	c.startMerger("merger-1")
+	c.await(4*s, "the close", c.settled)
+}
+
+func TestAGroupThatHasLostAllItsMembersWaitsForItsAutonomy(t *testing.T) {
+	c := newCluster(t, 9, func(f *city.File) { f.AutonomyS = 60 })
+	members := c.membersOf(0)
+	heal := c.Impair(sim.Around(names(members...)...), sim.Conditions{Cut: true})
+	c.Run(50 * s)
+	if !c.saves(0) || len(c.row(0).Epochs) != 2 {
+		t.Errorf("beyond the cut, the group has sealed up to %d s ago, and its row is %+v", c.Second()-c.newest[0], c.row(0))
+	}
+	c.wantRepair(0, "when autonomy_s has passed")
+	c.Run(20 * s)
+	if !c.saves(0) || c.sealedBy[groupSecond{0, c.newest[0]}] < 2 {
+		t.Errorf("no new epoch saves: %+v", c.row(0))
+	}
+	heal()
+	c.await(40*s, "the return", func() bool { return c.settled() && atHome(c) })
+}
+
+func TestAnEmptyStationOnAMembersMachineEndsThatWait(t *testing.T) {
+	c := newCluster(t, 9)
+	members := c.membersOf(0)
+	powerOff(members...)
+	members[0].hardware += 100
+	members[0].start()
+	c.Run(time.Minute)
+	if c.saves(0) {
+		t.Fatal("a station on another machine has ended the epoch")
+	}
+	c.wantRepair(0, "even with an empty folder")
+	members[1].disk.Wipe()
+	members[1].start()
+	c.await(15*s, "saving", func() bool { return c.saves(0) })
+}
+
+func TestACutFromTheCoordinatorCostsNothing(t *testing.T) {
+	c := newCluster(t, 9)
+	from := c.Second()
+	heal := c.Impair(sim.Around(leaderName), sim.Conditions{Cut: true})
+	c.Run(2 * time.Minute)
+	heal()
+	c.Run(20 * s)
+	c.wantNoGap(from)
+	for id, g := range c.state.View.Groups {
+		if len(g.Epochs) != 2 || g.Epochs[1].Frozen {
+			t.Errorf("group %d is %+v", id, g)
+		}
+	}
+}
+
+func TestWithoutACoordinatorAGroupThatLacksAMemberStopsAndThenGoesOn(t *testing.T) {
+	c := newCluster(t, 6)
+	c.Host(leaderName).Kill()
+	powerOff(c.stations[0])
+	c.Run(25 * s)
+	if c.saves(0) || !c.saves(1) {
+		t.Errorf("the group without a member saves: %v; another saves: %v", c.saves(0), c.saves(1))
+	}
+	c.elect()
+	c.await(5*s, "saving", c.allSave)
+}
+
+func TestASlowStationIsTriedEverMoreRarelyAndGetsNoNewSeat(t *testing.T) {
+	c := newCluster(t, 9)
+	from := c.Second()
+	slow := c.stations[0]
+	slow.WorkTime = 2 * s
+	c.Run(3 * time.Minute)
+	inPair := 0
+	for range 120 {
+		c.Run(s)
+		if slices.ContainsFunc(slow.pair.Status().Reports, func(r epoch.Report) bool { return r.Role == epoch.Writer || r.Role == epoch.Backup }) {
+			inPair++
+		}
+	}
+	if inPair > 12 {
+		t.Errorf("it was in a pair for %d s of two minutes", inPair)
+	}
+	powerOff(c.stations[1], c.stations[2])
+	c.Run(replaceAfter + 10*s)
+	for id, g := range c.state.View.Groups {
+		if slices.Contains(g.Members, slow.id) && !slices.Contains(g.InitialMembers, slow.id) {
+			t.Errorf("it has a new seat in group %d", id)
+		}
+	}
+	c.wantNoGap(from)
+}
+
+func TestAStationThatKeepsRestartingLosesItsSeats(t *testing.T) {
+	c := newCluster(t, 6)
+	from := c.Second()
+	for range 25 {
+		c.stations[0].start()
+		c.Run(2 * s)
+	}
+	if slices.Contains(c.row(0).Members, 0) {
+		t.Errorf("the seats are %v", c.row(0).Members)
+	}
+	c.wantNoGap(from)
+	c.await(time.Minute, "its return", c.settled)
+}
+
+func TestAStationThatReachesNoOtherLosesItsSeats(t *testing.T) {
+	c := newCluster(t, 6)
+	from := c.Second()
+	for _, other := range c.stations[1:] {
+		c.Impair(sim.Across("station-0", other.Name), sim.Conditions{Cut: true})
+	}
+	c.await(replaceAfter+15*s, "its replacement", func() bool { return !slices.Contains(c.row(0).Members, 0) })
+	c.wantNoGap(from)
+}
+
+func TestEpochsAreForgottenAfterTheRetention(t *testing.T) {
+	c := newCluster(t, 6, func(f *city.File) { f.RetentionS = 100 })
+	powerOff(c.membersOf(0)[:2]...)
+	c.Run(100 * s)
+	if e := c.row(0).Epochs; !slices.ContainsFunc(e, func(e epoch.Epoch) bool { return e.Number == 1 && !e.Closed }) {
+		t.Errorf("within the retention, the epochs are %+v", e)
+	}
+	c.Run(2 * time.Minute)
+	if g := c.row(0); len(g.Epochs) != 1 || len(g.Leaving) > 0 {
+		t.Errorf("the row is %+v", g)
+	}
+}
