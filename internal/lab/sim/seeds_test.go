@@ -38,6 +38,9 @@ func simulateWith(seed uint64, run func(*cluster)) (c *cluster) {
 	return c
 }
 
+// cores is shared by the tests that run side by side, so that no more clusters are in memory than can run.
+var cores = make(chan struct{}, runtime.GOMAXPROCS(0))
+
 // simulateAll runs seeds on all cores, and hands over their outcomes one at a time until take returns false.
 func simulateAll(first, count uint64, run func(*cluster), take func(seed uint64, c *cluster) bool) {
 	var next atomic.Uint64
@@ -46,7 +49,9 @@ func simulateAll(first, count uint64, run func(*cluster), take func(seed uint64,
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for i := next.Add(1) - 1; i < count; i = next.Add(1) - 1 {
+				cores <- struct{}{}
 				c := simulateWith(first+i, run)
+				<-cores
 				turn.Lock()
 				if !take(first+i, c) {
 					next.Store(count)
