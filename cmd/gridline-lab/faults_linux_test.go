@@ -56,12 +56,12 @@ var bugsUnderFaults = []struct {
 	},
 	{
 		mutants.Bug{Name: "no-repeat-check", Edits: []mutants.Edit{
-			{Package: "internal/station/ledger", After: "r := b.batch.At(i)", Code: "if *set.find(r) != 0 { set.records = append(set.records, r) }"}}},
+			{Package: "internal/station/saved", After: "r := b.batch.At(i)", Code: "if *set.find(r) != 0 { set.records = append(set.records, r) }"}}},
 		1, "kill-station", []audit.Kind{audit.WrongCount},
 	},
 	{
 		mutants.Bug{Name: "acknowledgement-after-the-seal", Edits: []mutants.Edit{
-			{Package: "internal/station/ledger", After: "} else if !saved.has(r) {", Code: "continue"}}},
+			{Package: "internal/station/ledger", After: "} else if !isSaved(r) {", Code: "continue"}}},
 		1, "pause-station", []audit.Kind{audit.WrongCount},
 	},
 	{
