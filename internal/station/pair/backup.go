@@ -61,6 +61,7 @@ func (m *Member) acknowledge(k kind) {
 	}
 	msg := m.message(k)
 	msg.index, msg.link.Second = m.synced.position.Index, m.Closed()
+	msg.took = m.host.disk.last
 	if k == kindGap {
 		msg.index = m.log.position.Index
 	}

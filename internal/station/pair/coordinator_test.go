@@ -25,6 +25,7 @@ type coordinator struct {
 	autonomy reading.Second
 	whims    float64 // the chance, for each group and step, of a needless hand-over, freeze or fence
 	down     int
+	drained  bool // no further epoch is opened
 
 	revision int
 	rows     [][]epoch.Epoch // by group. A row is never changed in place once it has been sent.
@@ -180,7 +181,7 @@ func (c *coordinator) decide(group city.StationID, rows []epoch.Epoch, replies [
 		}
 	}
 	members := c.members(group)
-	if len(members) < min(2, w.stations) {
+	if c.drained || len(members) < min(2, w.stations) {
 		return rows
 	}
 	next := epoch.Epoch{ID: epoch.ID{Group: group, Number: uint32(len(rows) + 1)}, Members: members, GracesMS: []int{graceMS}, Ceilings: c.ceilings}

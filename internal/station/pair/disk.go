@@ -48,7 +48,17 @@ type syncer struct {
 	untidy    int // how many more segments it takes until what was dropped has left the disk
 }
 
-func (s *syncer) stallsAt() time.Duration { return s.since + min(minPatience+4*s.usual, maxPatience) }
+func (s *syncer) stallsAt() time.Duration { return s.since + minPatience }
+
+// beats reports whether this disk is clearly quicker than a partner whose message is overdue by some time.
+// So a slow member is replaced by a quick one, but nothing is switched when all disks are slow.
+func (s *syncer) beats(now node.Now, overdue time.Duration) bool {
+	takes := s.usual
+	if s.busy {
+		takes = max(takes, now.Mono-s.since)
+	}
+	return s.err == nil && 2*takes < minPatience+overdue
+}
 
 func (s *syncer) stalled(now node.Now) bool {
 	return s.busy && (s.err != nil || now.Mono >= s.stallsAt())

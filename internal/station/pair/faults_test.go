@@ -72,6 +72,10 @@ var faults = []struct {
 		}
 	}},
 	{"stalled disk", func(s *storm, at *site) { at.stalledUntil = s.now + s.lasting() }},
+	{"slow disk", func(s *storm, at *site) {
+		at.slowness = s.between(0, sec)
+		s.after(s.lasting(), func() { at.slowness = 0 })
+	}},
 	{"failed syncs", func(s *storm, at *site) { at.disk.FailSyncs(1 + s.rng.IntN(3)) }},
 	{"full disk", func(s *storm, at *site) {
 		at.disk.SetFull(true)
@@ -91,6 +95,20 @@ var faults = []struct {
 				s.after(d, s.cut(other, centre))
 				s.after(d, s.cut(centre, other))
 			}
+		}
+	}},
+	{"one station finds the centre first", func(s *storm, at *site) {
+		d := min(s.between(12*sec, 30*sec), s.calmAt-s.now)
+		for other := range city.StationID(s.stations) {
+			heal := s.cut(other, centre)
+			s.after(d, func() {
+				if other == at.station {
+					heal()
+				} else {
+					s.after(s.lasting(), heal)
+				}
+			})
+			s.after(min(d+s.between(0, 2*sec), s.calmAt-s.now), s.cut(centre, other))
 		}
 	}},
 	{"no coordinator", func(s *storm, _ *site) {

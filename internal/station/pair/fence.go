@@ -67,7 +67,7 @@ func (m *Member) receiveCopy(from int, msg *message) {
 		// The chosen log has everything that was ever acknowledged, so this one is no longer needed as evidence.
 		m.seen = m.evidence().Seen
 		m.log.replace(msg)
-		m.final, m.closing.attempt, m.changed = m.Closed(), 0, true
+		m.final, m.closing.attempt, m.changed = min(m.final, m.Closed()), 0, true
 		m.touch()
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/model/city"
@@ -25,6 +26,7 @@ type history struct {
 	archived  map[epoch.ID]reading.Second       // through which two archives have had every frame
 	badDisks  int
 	switches  int
+	lateness  time.Duration // the longest after its second's end that a seal has reached the mergers
 }
 
 type frameID struct {
@@ -89,6 +91,7 @@ func (h *history) seal(id epoch.ID, seal pair.Seal, deliver bool) {
 	h.checkRows(frameID{id.Group, seal.Second}, h.world.coordinator.rows[id.Group])
 	if deliver && seal.Second > h.delivered[id].Second {
 		h.delivered[id] = seal.Link
+		h.lateness = max(h.lateness, h.world.now-time.Duration((seal.Second+1).Millis()-epochMS)*ms)
 	}
 }
 

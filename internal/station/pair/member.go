@@ -221,7 +221,7 @@ func (m *Member) receive(now node.Now, from int, msg *message) {
 		m.acknowledge(kindAck)
 	case (k == kindAck || k == kindGap) && from == m.term.backup && m.role == epoch.Writer:
 		m.acknowledged(now, msg)
-	case k == kindAsk && m.role == epoch.Spare && m.couldFollow(now, msg.mark):
+	case k == kindAsk && m.role == epoch.Spare && m.willing(now, msg):
 		m.send(from, m.message(kindWilling))
 	case k == kindWilling && from == m.term.spare() && m.suspects(now):
 		m.propose(now)

@@ -47,6 +47,8 @@ type message struct {
 
 	// From a writer: when its next message and its next round are due, and how late a message may be.
 	next, nextRound, patience time.Duration
+	// In an ack, how long the sync took. In a question to the spare, by how long the partner is overdue.
+	took time.Duration
 
 	digests []epoch.Hash
 	entries []wal.Entry
@@ -62,7 +64,7 @@ func (m *message) appendTo(b []byte) []byte {
 		b = le.AppendUint64(b, uint64(s))
 	}
 	b = appendLink(b, m.link)
-	for _, d := range [...]time.Duration{m.next, m.nextRound, m.patience} {
+	for _, d := range [...]time.Duration{m.next, m.nextRound, m.patience, m.took} {
 		b = le.AppendUint16(b, uint16(min(max(d.Milliseconds(), 0), 1<<16-1)))
 	}
 	b = le.AppendUint32(le.AppendUint32(b, uint32(len(m.digests))), uint32(len(m.entries)))
@@ -87,7 +89,7 @@ func readMessage(r *wal.Reader) (m message) {
 	m.index = r.Uint64()
 	m.first, m.end, m.mark = r.Second(), r.Second(), r.Second()
 	m.link = readLink(r)
-	for _, d := range [...]*time.Duration{&m.next, &m.nextRound, &m.patience} {
+	for _, d := range [...]*time.Duration{&m.next, &m.nextRound, &m.patience, &m.took} {
 		*d = time.Duration(r.Uint16()) * time.Millisecond
 	}
 	digests, entries := r.Uint32(), r.Uint32()

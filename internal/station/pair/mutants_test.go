@@ -55,7 +55,7 @@ func TestEachPlantedBugHasItsPlace(t *testing.T) {
 	}
 }
 
-var violation = regexp.MustCompile(`seed \d+ at \S+ (two |a saved|a second|a frame|station \d+ (takes|fails)).*`)
+var violation = regexp.MustCompile(`seed \d+ at \S+ (two |a saved|a second|a frame|not within|station \d+ (takes|fails)).*`)
 
 func TestTheSimulationFindsPlantedBugs(t *testing.T) {
 	long.Only(t, "it builds and runs mutants")
@@ -66,7 +66,7 @@ func TestTheSimulationFindsPlantedBugs(t *testing.T) {
 	for _, b := range plantedBugs {
 		t.Run(b.Name, func(t *testing.T) {
 			t.Parallel()
-			output, _ := exec.CommandContext(t.Context(), filepath.Join(dir, b.Name), "-test.run=Invariants", "-test.failfast", "-seeds=3000").CombinedOutput()
+			output, _ := exec.CommandContext(t.Context(), filepath.Join(dir, b.Name), "-test.run=Invariants|Ceiling|Bounds|Pending", "-test.failfast", "-seeds=3000").CombinedOutput()
 			found := violation.Find(output)
 			if found == nil {
 				t.Fatalf("no invariant was broken:\n%.600s", output)

@@ -13,8 +13,8 @@ import (
 
 const proposalRetry = 250 * time.Millisecond
 
-func (m *Member) couldFollow(now node.Now, mark reading.Second) bool {
-	return m.near(now, mark) && !m.host.disk.stalled(now)
+func (m *Member) willing(now node.Now, ask *message) bool {
+	return m.near(now, ask.mark) && m.host.disk.beats(now, ask.took)
 }
 
 // propose leaves the term for good. Nothing is acknowledged in a term without both of its pair, so this log has all of it.

@@ -33,7 +33,7 @@ type watch struct {
 	retryAt   time.Duration
 	roundAt   time.Duration // on a backup: when the writer's next round is due
 
-	roundTrip, deviation time.Duration // smoothed as in TCP
+	roundTrip, deviation time.Duration // without the time of the sync; smoothed as in TCP
 }
 
 func (w *watch) reset(now node.Now) {
@@ -76,10 +76,17 @@ func (w *watch) heardWriter(now node.Now, msg *message) {
 // partner is the other seat of the pair.
 func (m *Member) partner() int { return m.term.writer + m.term.backup - m.seat }
 
-// suspects reports whether the member would rather go on with the spare. One whose own disk has stalled leaves that to its partner.
+// suspects reports whether the member would rather go on with the spare. One whose own disk is slow leaves that to its partner.
 func (m *Member) suspects(now node.Now) bool {
-	inPair := m.role == epoch.Writer || m.role == epoch.Backup
-	return inPair && (m.watch.lost || now.Mono >= m.watch.deadline) && !m.host.disk.stalled(now)
+	inPair, overdue := m.role == epoch.Writer || m.role == epoch.Backup, m.watch.overdue(now)
+	return inPair && overdue >= 0 && m.host.disk.beats(now, overdue)
+}
+
+func (w *watch) overdue(now node.Now) time.Duration {
+	if w.lost {
+		return max(now.Mono-w.deadline, 2*maxPatience)
+	}
+	return now.Mono - w.deadline
 }
 
 // watchPartner asks the spare before it stops, so that it does not stop for a spare that is dead. The round trip
@@ -89,7 +96,7 @@ func (m *Member) watchPartner(now node.Now) time.Duration {
 	if m.row.Copies() == 1 {
 		return never
 	}
-	if !w.lost && now.Mono < w.deadline {
+	if w.overdue(now) < 0 {
 		return w.deadline
 	}
 	if now.Mono >= w.retryAt {
@@ -99,7 +106,7 @@ func (m *Member) watchPartner(now node.Now) time.Duration {
 		}
 		if len(m.row.Members) == 3 && m.suspects(now) {
 			msg := m.message(kindAsk)
-			msg.mark = m.log.mark
+			msg.mark, msg.took = m.log.mark, w.overdue(now)
 			m.send(m.term.spare(), msg)
 		}
 	}

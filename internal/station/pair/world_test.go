@@ -52,7 +52,8 @@ type site struct {
 	archive      map[frameID]bool // goes with the disk
 	clockError   time.Duration
 	stalledUntil time.Duration
-	process      *process // nil while none runs
+	slowness     time.Duration // added to each piece of disk work
+	process      *process      // nil while none runs
 }
 
 type event struct {
@@ -196,7 +197,7 @@ func (p *process) Background(work func(), then func(node.Now)) {
 		work()
 		w.after(w.between(0, 2*ms), func() { p.call(then) })
 	}
-	w.after(w.between(ms/2, 5*ms), try)
+	w.after(p.slowness+w.between(ms/2, 5*ms), try)
 }
 
 func (p *process) dead() bool { return p.site.process != p }

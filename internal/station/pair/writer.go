@@ -42,7 +42,7 @@ func (m *Member) startWriting(now node.Now) {
 	for _, s := range m.log.seconds {
 		s.index = 0
 	}
-	m.writing.batches = []batch{{index: m.log.position.Index, mark: m.log.mark, end: m.log.end, sentAt: now.Mono}}
+	m.writing.batches = []batch{{index: m.log.position.Index, mark: m.log.mark, end: m.log.end}}
 	m.writing.sealsSent, m.writing.sealsAcked = m.Closed(), m.final
 	m.touch()
 	m.raiseMark(now)
@@ -178,10 +178,8 @@ func (m *Member) acknowledged(now node.Now, msg *message) {
 	if msg.index < w.acked && msg.link.Second <= w.sealsAcked {
 		return
 	}
-	if i := slices.IndexFunc(w.batches, func(b batch) bool { return b.index == msg.index }); i > 0 || i == 0 && m.Durable() != 0 {
-		if msg.index >= w.acked {
-			m.watch.sample(now.Mono - w.batches[i].sentAt)
-		}
+	if i := slices.IndexFunc(w.batches, func(b batch) bool { return b.index >= w.acked }); i >= 0 && w.acked > 0 && w.batches[i].index == msg.index {
+		m.watch.sample(max(0, now.Mono-w.batches[i].sentAt-msg.took))
 	}
 	// A backup that takes seals from memory while its disk stalls has not made progress.
 	if progress := msg.index >= w.acked || w.acked > m.log.position.Index; progress {
