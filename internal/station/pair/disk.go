@@ -130,6 +130,7 @@ func (m *Member) restore(kept wal.Kept) error {
 	r := &wal.Reader{Rest: kept.State}
 	msg := readMessage(r)
 	m.log.adopt(&msg)
+	m.log.unsaved.CutThrough = kept.CutThrough
 	m.note, m.final, m.seen, m.role = r.Second(), r.Second(), readLink(r), epoch.Stopped
 	if r.Failed {
 		return fmt.Errorf("the state of epoch %v is too short", kept.ID)

@@ -76,7 +76,7 @@ func (m *Member) receiveCopy(from int, msg *message) {
 // It leaves the member's own unchanged, since a close may yet choose another log.
 func (m *Member) sealedThrough(last reading.Second) (l log, ok bool) {
 	l = log{base: m.log.base, seals: m.log.seals[:len(m.log.seals):len(m.log.seals)]}
-	if m.log.first == 0 || last > m.log.mark {
+	if m.log.first == 0 || last > m.log.mark || m.log.unsaved.CutThrough > m.Closed() {
 		return l, false
 	}
 	for s := m.Closed() + 1; s <= last; s++ {

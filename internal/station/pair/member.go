@@ -106,16 +106,21 @@ func (m *Member) Read(first, last reading.Second, then func(now node.Now, second
 }
 
 // Cut gives up the entries and seals through a second. A closed epoch that is cut through its last second is dropped.
-// Otherwise the seconds that are not sealed for good are kept, since they are evidence.
+// Seconds that the member does not know to be sealed are evidence. They are kept until it has left the pair and
+// the cut has passed its mark, which shows that a later term has replaced them.
 func (m *Member) Cut(through reading.Second) {
 	if m.row.Closed && through >= m.row.Record.Second {
 		m.host.Drop(m.row.ID)
 		return
 	}
 	l := &m.log
-	if through = min(through, m.final); through > l.base.Second {
-		base, _ := l.linkAt(through)
-		l.base, l.seals = base, l.seals[through-l.base.Second:]
+	sealed := min(through, m.final)
+	if sealed > l.base.Second {
+		base, _ := l.linkAt(sealed)
+		l.base, l.seals = base, l.seals[sealed-l.base.Second:]
+	}
+	if through <= l.mark || m.role != epoch.Spare && m.role != epoch.Stopped {
+		through = sealed
 	}
 	if through > l.unsaved.CutThrough {
 		l.discard(func(s reading.Second) bool { return s <= through })

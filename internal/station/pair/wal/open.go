@@ -24,9 +24,10 @@ type Found struct {
 
 // Kept is one epoch's log.
 type Kept struct {
-	ID      epoch.ID
-	State   []byte
-	Seconds []reading.Second // that have entries, in order
+	ID         epoch.ID
+	State      []byte
+	CutThrough reading.Second
+	Seconds    []reading.Second // that have entries, in order
 }
 
 type file struct {
@@ -79,7 +80,8 @@ func Open(folder disk.Folder, station city.StationID, run uint64) (*Log, Found, 
 		}
 	}
 	for _, id := range l.ids() {
-		found.Logs = append(found.Logs, Kept{id, slices.Clone(l.logs[id].state), slices.Sorted(maps.Keys(l.logs[id].seconds))})
+		k := l.logs[id]
+		found.Logs = append(found.Logs, Kept{id, slices.Clone(k.state), k.cutThrough, slices.Sorted(maps.Keys(k.seconds))})
 	}
 	return l, found, folder.Sync()
 }
