@@ -168,13 +168,13 @@ func (s *storm) spoilDisk(at *site) {
 			if err := disk.WriteFile(at.disk, folderid.RestoredFile, nil); err != nil {
 				at.disk.Wipe()
 			}
-		default:
-			at.disk.Rollback(image)
-			at.archive = archive
 		case 2:
 			at.disk.FlipBit()
 		case 3:
 			at.disk.LoseFile()
+		default:
+			at.disk.Rollback(image)
+			at.archive = archive
 		}
 		s.restartLater(at)
 	})

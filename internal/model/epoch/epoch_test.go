@@ -1,0 +1,144 @@
+package epoch
+
+import (
+	"testing"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/machine"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// The simulation in package station/pair runs these decisions against real members. The tests here pin each rule by itself.
+
+func fenced(members int) Epoch {
+	e := Epoch{ID: ID{1, 1}, First: 50, Ceilings: Ceilings{Short: 115, Long: 200}, Frozen: true, Fenced: true}
+	for i := range uint64(members) {
+		e.Members = append(e.Members, Process{Station: city.StationID(i), Run: i + 1, Machine: machine.ID{Socket: i + 1}, Folder: i + 1})
+	}
+	return e
+}
+
+// replies has a letter for each seat: live, disk, emptied, stranger, or a dash for silence.
+func replies(e *Epoch, kinds string, evidence ...Evidence) (all []Reply) {
+	for seat, kind := range kinds {
+		r := Reply{e.Members[seat], Report{ID: e.ID, Evidence: &evidence[min(seat, len(evidence)-1)]}}
+		switch kind {
+		case '-':
+			continue
+		case 'd':
+			r.From.Run = 99
+		case 'e':
+			r.From.Run, r.From.Folder = 99, 99
+		case 's':
+			r.From.Run, r.From.Machine.Socket = 99, 99
+		}
+		all = append(all, r)
+	}
+	return all
+}
+
+var marked = Evidence{Position: Position{Index: 9}, First: 50, Mark: 112}
+
+func TestWhereTheNextEpochOpens(t *testing.T) {
+	for kinds, want := range map[string]reading.Second{
+		"ll-": 113, "ddd": 113, "dde": 113, "dd": 113, "l-": 113, "d": 113, // above the mark
+		"ld-": 115, "dee": 115, "e-": 115, // and ahead of the clocks
+		"l--": 116, "e--": 116, "lss": 116, // and above the short ceiling
+		"---": 201, "sss": 201, // above the long ceiling
+	} {
+		e := fenced(len(kinds))
+		if got, ok := Open([]Epoch{e}, replies(&e, kinds, marked), 109_000); got != want || ok != (want < 200) {
+			t.Errorf("%s: got %d, %v, want %d", kinds, got, ok, want)
+		}
+	}
+}
+
+func TestOnlyTheLongCeilingCapsAReport(t *testing.T) {
+	e := fenced(3)
+	for note, want := range map[reading.Second]reading.Second{150: 151, 9999: 201} {
+		if got, _ := Open([]Epoch{e}, replies(&e, "l--", Evidence{Note: note}), 109_000); got != want {
+			t.Errorf("note %d: got %d, want %d", note, got, want)
+		}
+	}
+}
+
+func TestNothingOpensBesideAnEpochThatGetsGrants(t *testing.T) {
+	if first, ok := Open([]Epoch{{End: 100}, {Ceilings: Ceilings{1, 1}}}, nil, 500_000); ok {
+		t.Errorf("opened at %d", first)
+	}
+}
+
+func TestWhatACloseWaitsFor(t *testing.T) {
+	for kinds, want := range map[string][2]Wait{ // before and after the mergers are heard
+		"l--": {ForFence, ForFence}, "dss": {ForFence, ForFence},
+		"dd-": {ForEvidence, ForEvidence}, "ld-": {ForEvidence, ForEvidence}, "dee": {ForEvidence, ForEvidence}, "lds": {ForEvidence, ForEvidence},
+		"ddd": {ForMergers, ForCopy}, "dde": {ForMergers, ForCopy}, "lde": {ForMergers, ForCopy},
+		"ll-": {ForCopy, ForCopy},
+	} {
+		e := fenced(3)
+		for i, heard := range []bool{false, true} {
+			if _, got := e.Close(replies(&e, kinds, marked), Mergers{Heard: heard}); got != want[i] {
+				t.Errorf("%s, heard %v: got %q, want %q", kinds, heard, got, want[i])
+			}
+		}
+	}
+}
+
+func TestACloseTakesTheNewestLogOnceTwoDisksHaveIt(t *testing.T) {
+	e := fenced(3)
+	e.End = 111
+	evidence := []Evidence{marked, {Position: Position{1, 8}, First: 50, Mark: 111}, {}}
+	e.Close(replies(&e, "lll", evidence...), Mergers{})
+	if c := e.Copy; c.From != 1 || c.Last != 110 {
+		t.Fatalf("chose %+v", c)
+	}
+	final := Link{110, Hash{1}}
+	for seat, link := range []Link{{110, Hash{2}}, final, final} {
+		evidence[seat].Attempt, evidence[seat].Final = e.Copy.Attempt, link
+		if e.Close(replies(&e, "lll", evidence...), Mergers{}); e.Closed != (seat == 2) {
+			t.Fatalf("after %d replies, closed is %v", seat+1, e.Closed)
+		}
+	}
+	if e.Record != final {
+		t.Errorf("the record is %v", e.Record)
+	}
+}
+
+func TestALogThatLacksASecondThatAMergerHasSeenClosesNothing(t *testing.T) {
+	e := fenced(3)
+	if changed, wait := e.Close(replies(&e, "ddd", marked), Mergers{true, []Link{{Second: 113}}}); changed || wait != ForNewerLog {
+		t.Errorf("got %v, %q", changed, wait)
+	}
+}
+
+func TestTheRecordNeedsTwoMembersAlike(t *testing.T) {
+	e, link := fenced(3), Link{55, Hash{1}}
+	report := func(seat int, run uint64, links ...Link) Reply {
+		return Reply{Process{Station: city.StationID(seat), Run: run}, Report{ID: e.ID, Links: links}}
+	}
+	all := []Reply{report(0, 1, link, link), report(0, 1, link), report(1, 99, link), report(2, 3, Link{55, Hash{2}})}
+	if e.Advance(all, 200) {
+		t.Errorf("recorded %v", e.Record)
+	}
+	if e.End = 56; !e.Advance(append(all, report(1, 2, link)), 200) || e.Record != link || !e.Closed {
+		t.Errorf("recorded %v, closed %v", e.Record, e.Closed)
+	}
+}
+
+func TestLocate(t *testing.T) {
+	epochs := []Epoch{
+		{First: 10, End: 20, Record: Link{Second: 14}, Closed: true},
+		{First: 20, End: 30, Record: Link{Second: 24}},
+		{First: 30, End: 40, Record: Link{Second: 33}, Closed: true},
+		{End: 40}, // was pending, and may have begun
+		{First: 40},
+	}
+	for s, want := range map[reading.Second]struct {
+		at int
+		Coverage
+	}{9: {-1, Unsettled}, 14: {0, Recorded}, 15: {-1, Empty}, 24: {1, Recorded}, 25: {1, Unsettled}, 33: {2, Recorded}, 34: {3, Unsettled}, 99: {4, Unsettled}} {
+		if at, coverage := Locate(epochs, s); at != want.at || coverage != want.Coverage {
+			t.Errorf("second %d: got %d, %v, want %v", s, at, coverage, want)
+		}
+	}
+}
