@@ -119,8 +119,8 @@ func (m *Member) Cut(through reading.Second) {
 		base, _ := l.linkAt(sealed)
 		l.base, l.seals = base, l.seals[sealed-l.base.Second:]
 	}
-	if through <= l.mark || m.role != epoch.Spare && m.role != epoch.Stopped {
-		through = sealed
+	if replaced := through > l.mark && (m.role == epoch.Spare || m.role == epoch.Stopped); through > m.final && !replaced {
+		through = m.final - reading.Second(m.host.Keep) // the later seconds may be compressed against these
 	}
 	if through > l.unsaved.CutThrough {
 		l.discard(func(s reading.Second) bool { return s <= through })
