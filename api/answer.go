@@ -26,6 +26,9 @@ type Answer struct {
 	Refused        uint64  `json:"refused,omitempty" doc:"When ok, empty or withheld: how many readings of the query's cells and classes were turned away during the window, as late, early or expired. Absent if none."`
 	SilentStations int     `json:"silent_stations,omitempty" doc:"When ok, empty or withheld: how many of the area's stations were out of touch during the window. Their senders may have reached nobody. Absent if none."`
 
+	CutoffMS int64 `json:"cutoff_ms,omitempty" doc:"When ok, empty or withheld: it counts each saved reading of its area and window whose grace had ended by this time, and no other."`
+	Final    bool  `json:"final,omitempty" doc:"When ok, empty or withheld: no later grace can add to it. That is always so in a city with one grace."`
+
 	Error  float64 `json:"error,omitempty" doc:"When ok: the rank error proved for every value, at most epsilon."`
 	Count  uint64  `json:"count,omitempty" doc:"When ok or empty: the exact number of saved readings."`
 	Values []Value `json:"values,omitempty" doc:"When ok: one for each of the query's quantiles."`
@@ -62,6 +65,7 @@ func (a Answer) MarshalJSON() ([]byte, error) {
 	full := struct {
 		plain
 		Observed *float64 `json:"observed,omitempty"`
+		Final    *bool    `json:"final,omitempty"`
 		Error    *float64 `json:"error,omitempty"`
 		Count    *uint64  `json:"count,omitempty"`
 		MeanMPS  *float64 `json:"mean_mps,omitempty"`
@@ -70,13 +74,13 @@ func (a Answer) MarshalJSON() ([]byte, error) {
 	}{plain: plain(a)}
 	switch a.Status {
 	case OK:
-		full.Observed = &a.Observed
+		full.Observed, full.Final = &a.Observed, &a.Final
 		full.Error, full.Count, full.MeanMPS = &a.Error, &a.Count, &a.MeanMPS
 	case Empty:
-		full.Observed = &a.Observed
+		full.Observed, full.Final = &a.Observed, &a.Final
 		full.Count = &a.Count
 	case Withheld:
-		full.Observed = &a.Observed
+		full.Observed, full.Final = &a.Observed, &a.Final
 	case Incomplete:
 		full.Covered, full.Missing = &a.Covered, append([]int{}, a.Missing...)
 	}

@@ -9,6 +9,7 @@ type City struct {
 
 	CellM          float64 `json:"cell_m"`
 	GraceMS        int     `json:"grace_ms"`
+	LaterGracesMS  []int   `json:"later_graces_ms,omitempty" doc:"Further graces, for readings that miss the first. Absent if there are none."`
 	CommitMS       int     `json:"commit_ms"`
 	RetentionS     int     `json:"retention_s"`
 	ResendHorizonS int     `json:"resend_horizon_s"`

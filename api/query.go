@@ -61,6 +61,7 @@ type Query struct {
 	RefreshS  int       `json:"refresh_s" minimum:"1" maximum:"3600" doc:"Windows end at multiples of this."`
 	Epsilon   float64   `json:"epsilon" minimum:"0" maximum:"0.5" doc:"The rank error allowed. 0 is exact."`
 
+	GraceMS     int      `json:"grace_ms,omitempty" minimum:"1" doc:"One of the city's graces, by default the first. Each window is answered so long after its end, which is its cut-off."`
 	PatienceS   *float64 `json:"patience_s,omitempty" minimum:"0" maximum:"3600" doc:"How long after a window's end missing data is waited for. By default 5."`
 	MinSpeedMPS float64  `json:"min_speed_mps,omitempty" minimum:"0" maximum:"163.8" doc:"Slower readings are left out."`
 	MinCount    uint64   `json:"min_count,omitempty" doc:"An answer over fewer readings is withheld."`
@@ -162,6 +163,7 @@ type Collection struct {
 	RefreshS  int       `json:"refresh_s" minimum:"1" maximum:"3600"`
 	Epsilon   float64   `json:"epsilon" minimum:"0" maximum:"0.5"`
 
+	GraceMS     int      `json:"grace_ms,omitempty" minimum:"1"`
 	PatienceS   *float64 `json:"patience_s,omitempty" minimum:"0" maximum:"3600"`
 	MinSpeedMPS float64  `json:"min_speed_mps,omitempty" minimum:"0" maximum:"163.8"`
 	MinCount    uint64   `json:"min_count,omitempty"`

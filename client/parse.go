@@ -111,6 +111,10 @@ func (p *parser) parseFast(data []byte, a *api.Answer) *seenQuery {
 	if s.has(`,"standing":`) {
 		a.Standing = p.keep(s.number())
 	}
+	a.CutoffMS = int64(s.skip(`,"cutoff_ms":`).integer())
+	if a.Final = s.has(`,"final":true`); !a.Final {
+		s.skip(`,"final":false`)
+	}
 	if empty {
 		if a.Count = s.skip(`,"count":`).integer(); s.bad || string(s.rest) != "}" {
 			return nil

@@ -10,7 +10,7 @@ import (
 )
 
 const typicalAnswer = `{"query":"harbor","status":"ok","start_ms":1798761541000,"end_ms":1798761601000,` +
-	`"area":{"digest":"271ac6150cfdbe80","bbox":[-3.1234567,53.3123456,-3.0123456,53.3612345]},"epsilon":0.01,"observed":1,"error":0.004217391304347826,"count":5120344,` +
+	`"area":{"digest":"271ac6150cfdbe80","bbox":[-3.1234567,53.3123456,-3.0123456,53.3612345]},"epsilon":0.01,"observed":1,"cutoff_ms":1798761601500,"final":true,"error":0.004217391304347826,"count":5120344,` +
 	`"values":[{"quantile":0.5,"speed_mps":13.88,"low_mps":13.80,"high_mps":14.01},{"quantile":0.99,"speed_mps":31.20,"low_mps":30.10,"high_mps":33.04}],` +
 	`"mean_mps":9.412}`
 
@@ -18,6 +18,8 @@ var answerWithShares = strings.TrimSuffix(typicalAnswer, "}") +
 	`,"above":[{"speed_mps":13.89,"share":0.172,"low":0.168,"high":0.177},{"speed_mps":50.00,"share":0,"low":0,"high":0}]}`
 
 var emptyAnswer = strings.Replace(typicalAnswer[:strings.Index(typicalAnswer, `"error"`)], `"ok"`, `"empty"`, 1) + `"count":0}`
+
+var growingAnswer = strings.Replace(typicalAnswer, `"final":true`, `"final":false`, 1)
 
 func primed(t testing.TB) *parser {
 	var p parser
@@ -28,7 +30,7 @@ func primed(t testing.TB) *parser {
 }
 
 func TestAQuerysSecondAnswerTakesTheFastPath(t *testing.T) {
-	for _, answer := range []string{typicalAnswer, answerWithShares, emptyAnswer} {
+	for _, answer := range []string{typicalAnswer, answerWithShares, emptyAnswer, growingAnswer} {
 		if primed(t).parseFast([]byte(answer), new(api.Answer)) == nil {
 			t.Errorf("%s did not", answer)
 		}

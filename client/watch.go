@@ -21,8 +21,8 @@ const (
 	defaultSilence = 200 * time.Millisecond
 	maxSilence     = 10 * time.Second
 	retryPause     = 100 * time.Millisecond // after every gateway has been tried
-	// A query that has been silent for longer than the longest refresh and patience was deleted.
-	forgetAfterMS = 3 * 3600 * 1000
+	// A query that has been silent for longer than the longest refresh, grace and patience was deleted.
+	forgetAfterMS = 9 * 3600 * 1000
 )
 
 // WatchOptions choose the answers of a Subscription.

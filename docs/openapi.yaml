@@ -163,6 +163,12 @@ components:
           type:
             - number
             - "null"
+        cutoff_ms:
+          description: "When ok, empty or withheld: it counts each saved reading of its area and window whose grace had ended by this time, and no other."
+          format: int64
+          type:
+            - integer
+            - "null"
         end_ms:
           format: int64
           type: integer
@@ -174,6 +180,11 @@ components:
           format: double
           type:
             - number
+            - "null"
+        final:
+          description: "When ok, empty or withheld: no later grace can add to it. That is always so in a city with one grace."
+          type:
+            - boolean
             - "null"
         first_end_ms:
           description: "When a gap: the end of its first window. start_ms and end_ms are those of its last."
@@ -464,6 +475,14 @@ components:
         history_days:
           format: int64
           type: integer
+        later_graces_ms:
+          description: Further graces, for readings that miss the first. Absent if there are none.
+          items:
+            format: int64
+            type: integer
+          type:
+            - array
+            - "null"
         resend_horizon_s:
           format: int64
           type: integer
@@ -596,6 +615,12 @@ components:
           maximum: 0.5
           minimum: 0
           type: number
+        grace_ms:
+          format: int64
+          minimum: 1
+          type:
+            - integer
+            - "null"
         heading_deg:
           description: "Two whole degrees from 0 to 359. Only readings whose heading runs clockwise from the first to the second, both included, are counted: [315, 45] is northbound."
           items:
@@ -778,6 +803,13 @@ components:
           format: int64
           minimum: 0
           type: integer
+        grace_ms:
+          description: One of the city's graces, by default the first. Each window is answered so long after its end, which is its cut-off.
+          format: int64
+          minimum: 1
+          type:
+            - integer
+            - "null"
         heading_deg:
           description: "Two whole degrees from 0 to 359. Only readings whose heading runs clockwise from the first to the second, both included, are counted: [315, 45] is northbound."
           items:
@@ -1820,6 +1852,13 @@ components:
           maximum: 0.5
           minimum: 0
           type: number
+        grace_ms:
+          description: One of the city's graces, by default the first. Each window is answered so long after its end, which is its cut-off.
+          format: int64
+          minimum: 1
+          type:
+            - integer
+            - "null"
         heading_deg:
           description: "Two whole degrees from 0 to 359. Only readings whose heading runs clockwise from the first to the second, both included, are counted: [315, 45] is northbound."
           items:
@@ -2137,6 +2176,13 @@ components:
           format: int64
           minimum: 0
           type: integer
+        grace_ms:
+          description: One of the city's graces, by default the first. Each window is answered so long after its end, which is its cut-off.
+          format: int64
+          minimum: 1
+          type:
+            - integer
+            - "null"
         heading_deg:
           description: "Two whole degrees from 0 to 359. Only readings whose heading runs clockwise from the first to the second, both included, are counted: [315, 45] is northbound."
           items:

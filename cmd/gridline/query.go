@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
@@ -118,9 +119,10 @@ func readArea(path string) (api.Geometry, []api.Feature, error) {
 type queryAddCommand struct {
 	ID string `arg:"" optional:"" help:"The query's id. For a collection of several features, what goes before each one's name."`
 	questionFlags
-	Refresh flags.Span `short:"r" default:"1s" help:"Time between answers."`
-	History *bool      `negatable:"" help:"Whether to keep its history. By default it is kept."`
-	NameBy  string     `placeholder:"PROPERTY" help:"The property that names each feature's query. By default its id, or else its name."`
+	Refresh flags.Span    `short:"r" default:"1s" help:"Time between answers."`
+	Grace   time.Duration `hidden:"" placeholder:"30.5s" help:"One of the city's graces, for which each answer waits. By default the first."`
+	History *bool         `negatable:"" help:"Whether to keep its history. By default it is kept."`
+	NameBy  string        `placeholder:"PROPERTY" help:"The property that names each feature's query. By default its id, or else its name."`
 	jsonFlag
 	flags.Cluster
 }
@@ -140,7 +142,7 @@ func (c *queryAddCommand) Run(ctx context.Context, apiClient *client.Client) err
 	if err != nil {
 		return err
 	}
-	q.RefreshS, q.History = int(c.Refresh), c.History
+	q.RefreshS, q.GraceMS, q.History = int(c.Refresh), int(c.Grace.Milliseconds()), c.History
 	if len(features) > 1 || len(features) == 1 && (c.ID == "" || c.NameBy != "") {
 		return c.addCollection(ctx, apiClient, q, features)
 	}
@@ -159,7 +161,7 @@ func (c *queryAddCommand) addCollection(ctx context.Context, apiClient *client.C
 	queries, err := apiClient.PutCollection(ctx, api.Collection{
 		Areas: api.FeatureCollection{Type: "FeatureCollection", Features: features}, IDProperty: c.NameBy, IDPrefix: c.ID, History: q.History,
 		WidthM: q.WidthM, Quantiles: q.Quantiles, WindowS: q.WindowS, RefreshS: q.RefreshS, Epsilon: q.Epsilon,
-		PatienceS: q.PatienceS, MinSpeedMPS: q.MinSpeedMPS, MinCount: q.MinCount, Measures: q.Measures,
+		GraceMS: q.GraceMS, PatienceS: q.PatienceS, MinSpeedMPS: q.MinSpeedMPS, MinCount: q.MinCount, Measures: q.Measures,
 	})
 	done()
 	if err != nil {

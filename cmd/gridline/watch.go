@@ -136,7 +136,7 @@ func (f unitFlag) describe(a *api.Answer) string {
 	return text.String() + observedNote(a)
 }
 
-// observedNote tells an outage or a refused feed apart from a quiet road. It rounds down, so it never says 100%.
+// observedNote tells an outage or a refused feed apart from a quiet road, and says if late readings can still add. It rounds down, so it never says 100%.
 func observedNote(a *api.Answer) (note string) {
 	if a.Observed < 1 {
 		note += fmt.Sprintf(", %.1f%% observed", math.Floor(1000*a.Observed)/10)
@@ -146,6 +146,9 @@ func observedNote(a *api.Answer) (note string) {
 	}
 	if a.SilentStations > 0 {
 		note += ", " + counted(a.SilentStations, "station", "stations") + " silent"
+	}
+	if a.CutoffMS != 0 && !a.Final {
+		note += ", more may come"
 	}
 	return note
 }

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"testing"
 	"time"
@@ -53,6 +54,22 @@ func TestTheFirstWindowIsTheFirstThatIsNotSealed(t *testing.T) {
 		put := w.put(q)[0]
 		if untilSeal := put.FirstEnd.Millis() + int64(w.city.GraceMS) - put.Created; untilSeal <= 0 || untilSeal > 1000 {
 			t.Errorf("the first window is sealed %d ms after the query was made", untilSeal)
+		}
+	}
+}
+
+func TestAChangedQueryTakesOverTheWindowsThatWaitForItsGrace(t *testing.T) {
+	w := bootstrappedCluster(t, 6)
+	q := testQuery("a")
+	q.Delay = 30
+	first := w.put(q)[0]
+	for i, wait := range []time.Duration{10 * time.Second, 50 * time.Second} {
+		old := w.put(q)[0]
+		w.Run(wait)
+		q.Request, q.Changed = fmt.Append(nil, "renamed ", i), &view.Change{Replaces: old.Key, FirstKey: first.Key}
+		put := w.put(q)[0]
+		if want := max(first.FirstEnd, w.city.Schedule.Open(put.Created)+1-q.Delay); put.FirstEnd != want {
+			t.Errorf("its first window ends at %d, and not at %d", put.FirstEnd, want)
 		}
 	}
 }

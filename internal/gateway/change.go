@@ -22,7 +22,7 @@ func (c *cursor) firstMissed() (*view.Generation, reading.Second) {
 		if i == 0 { // it stands for all before it
 			key = r.FirstKey()
 		}
-		read := max(c.earlier.of(key), c.subscriber.wantsAfter(r.ID, key, r.FirstCreated()))
+		read := max(c.earlier.of(key), c.subscriber.wantsAfter(r, key, r.FirstCreated()))
 		if first := endAfter(read, g.FirstEnd, g.Refresh); first <= g.Until {
 			return g, first
 		}

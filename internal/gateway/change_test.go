@@ -166,7 +166,7 @@ func TestASubscriberThatResumesGetsEachWindowOfAnotherQueryUnderALostOnesID(t *t
 	h.until(7)
 	h.answer(8, 12, h.add("q", 8, 1))
 	h.answer(1, 12, earlier)
-	last := Event{Query: new(newQuery(lost))}
+	last := Event{Query: new(newQuery(lost, schedule.Schedule{}))}
 	last.Answer.End = testStart + 10
 	read := Position{After: last.Answer.End, Key: lost.Key}
 	for id, want := range map[string]string{"q": "q ok 8-12", "earlier": "earlier ok 11-12"} {

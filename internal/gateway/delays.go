@@ -8,7 +8,7 @@ import (
 // DelayBoundsMS are the upper ends of the buckets of Delays.
 var DelayBoundsMS = [...]int64{500, 600, 700, 850, 1000, 1500, 2000, 3000, 5000, 10_000, 30_000}
 
-// Delays is a histogram of the times from windows' ends to their complete answers.
+// Delays is a histogram of the times from windows' ends to their complete answers, less the delays for which their queries wait.
 //
 // It is for operators, and decides nothing, so it may use the wall clock. It has to: the gateway's own clock is set by the
 // answers, so by that clock a cluster that is always late would seem to be on time.

@@ -37,6 +37,8 @@ func (s state) complete() bool { return s >= ok }
 //	        0      1 to 7             8 to 15   16 to 19   20 to 23    24 to 28   29 to 33   34, 35   36 on
 //	ok      state  count              error     observed   mean        standing   refused    silent   speed, low and high of each quantile; each share
 //	held    state  list, held since   covered   merger     confirmed
+//
+// Observed needs only three of its bytes, and the last says whether the answer may grow.
 type entry []byte
 
 var le = binary.LittleEndian
@@ -58,6 +60,9 @@ func (w entry) state() state { return state(w[0]) }
 
 func (w entry) putComplete(a *answer.Answer) {
 	le.PutUint32(w[16:], answer.Unobserved(a.Observed))
+	if a.MayGrow {
+		w[19] = 1
+	}
 	w.putCount(standingAt, a.Standing)
 	w.putCount(refusedAt, a.Refused)
 	le.PutUint16(w[silentAt:], uint16(min(a.SilentStations, math.MaxUint16)))
@@ -84,7 +89,8 @@ func (w entry) putComplete(a *answer.Answer) {
 
 // readComplete reads what every complete answer has.
 func (w entry) readComplete(a *answer.Answer) {
-	a.Observed = answer.Observed(le.Uint32(w[16:]))
+	a.Observed = answer.Observed(le.Uint32(w[16:]) % (1 << 24))
+	a.MayGrow = w[19] == 1
 	a.Standing, a.Refused, a.SilentStations = w.countAt(standingAt), w.countAt(refusedAt), int(le.Uint16(w[silentAt:]))
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/model/search"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/quantile/area"
@@ -21,14 +22,16 @@ type Query struct {
 	SearchText string // its id and name, folded
 	SearchName string // the part of that by which people know it
 
-	text []byte // length-prefixed JSON fragments: up to the status; the area, generation and epsilon; the start of each value
+	graceMS int64  // from a window's end to its cut-off
+	text    []byte // length-prefixed JSON fragments: up to the status; the area, generation and epsilon; the start of each value
 }
 
-func newQuery(of view.Query) Query {
+func newQuery(of view.Query, times schedule.Schedule) Query {
 	q := Query{Query: of, Digest: area.Digest(of.Area), BBox: area.Bounds(of.Area).Degrees(), SearchText: search.Fold(of.ID + " " + of.Name)}
 	if q.SearchName = q.SearchText; of.Name != "" {
 		q.SearchName = q.SearchText[len(search.Fold(of.ID+" ")):]
 	}
+	q.graceMS = times.GraceMS(of.Delay)
 	q.prepareText()
 	return q
 }
@@ -92,6 +95,9 @@ func (e *Event) Status() string {
 // Start is the start of the event's window, or of the last window of a gap.
 func (e *Event) Start() reading.Second { return e.Answer.End - reading.Second(e.Query.Window) }
 
+// CutoffMS is the time by which the readings of the event's window were due.
+func (e *Event) CutoffMS() int64 { return e.Answer.End.Millis() + e.Query.graceMS }
+
 // Standing returns the share of an answer's readings that stand still. A query with a least speed cannot know it.
 func (e *Event) Standing() (share float64, known bool) {
 	a := &e.Answer
@@ -120,6 +126,8 @@ func (e *Event) AppendJSON(b []byte) []byte {
 		if share, known := e.Standing(); known {
 			b = appendFloat(append(b, `,"standing":`...), share)
 		}
+		b = strconv.AppendInt(append(b, `,"cutoff_ms":`...), e.CutoffMS(), 10)
+		b = strconv.AppendBool(append(b, `,"final":`...), !a.MayGrow)
 	}
 	switch {
 	case e.Gap != "":

@@ -90,6 +90,11 @@ func New(env node.Env) *Gateway {
 // ApplyView adds and removes mergers and queries to match the view.
 func (g *Gateway) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	g.view = v
+	if u.Cluster != nil { // It may have new graces.
+		for _, r := range g.rings {
+			r.wait = v.City.Schedule.Wait(r.Patience)
+		}
+	}
 	if len(u.Nodes.Put) > 0 || len(u.Nodes.Drop) > 0 {
 		g.updateSources()
 	}
@@ -134,7 +139,7 @@ func (g *Gateway) addRing(now node.Now, q view.Query, old *windowRing, mayHaveRe
 		const fewest = 16
 		capacity = min(capacity, fewest)
 	}
-	r := newWindowRing(newQuery(q), g.view.City.Schedule, capacity)
+	r := newWindowRing(newQuery(q, g.view.City.Schedule), g.view.City.Schedule, capacity)
 	g.ringBytes += len(r.entries)
 	r.index = len(g.rings)
 	g.rings = append(g.rings, r)
@@ -262,7 +267,7 @@ func (g *Gateway) applyAnswer(now node.Now, from mergerID, a *incoming) {
 		g.orphans.keep(now, from, &a.Answer)
 	case !a.fits || a.repeat || a.End < r.oldest: // an earlier answer of the chunk may have advanced the ring
 	case a.Status == answer.Incomplete:
-		g.clock.WindowEnded(now, a.End)
+		g.clock.WindowEnded(now, a.End+r.Delay)
 		r.hold(now, from, &a.Answer)
 	case a.Status == answer.Skipped:
 		if r.holdSkipped(now, from, &a.Answer, len(g.view.Layouts) <= 1) {
@@ -273,7 +278,7 @@ func (g *Gateway) applyAnswer(now node.Now, from mergerID, a *incoming) {
 		if a.Observed < answer.WellObserved {
 			g.counts.PoorlyObserved++
 		}
-		g.counts.Delays.observe(now, a.End, r.Created)
+		g.counts.Delays.observe(now, a.End+r.Delay, r.Created)
 	}
 }
 

@@ -43,6 +43,8 @@ func (e *Event) Position() Position {
 // A position advances without the queries that have been deleted. A gateway that does not yet know of a deletion would resume that
 // query with windows missing, and it cannot tell which query it is. So it goes back to where the stream began. That only causes
 // repeats, and none for a subscriber that gives a position for each query.
+//
+// In an offset, a window counts as ending later by its query's delay. A query that waits for an hour would otherwise take all others back an hour.
 type Offset struct {
 	Position
 	// Position holds for views from this revision on, and Origin for older ones. With 0, Position holds for all.

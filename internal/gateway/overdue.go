@@ -68,8 +68,8 @@ func (g *Gateway) reachesEveryTerritory(now node.Now) bool {
 type overdueCheck struct {
 	mono        time.Duration
 	millis      int64
-	replayUntil reading.Second // windows that end by then may still be replayed
-	lostBefore  reading.Second // no merger has kept an earlier window, or no station its readings
+	replayUntil reading.Second // windows that were due by then may still be replayed
+	lostBefore  reading.Second // no merger has kept a window that was due earlier, or no station its readings
 	gapAfter    int64
 	pair        bool // only two mergers answer each query
 }
@@ -98,11 +98,11 @@ func (g *Gateway) settleOverdue(now node.Now) {
 // expireLost gives gaps for old windows that a merger has skipped, and whose answers can no longer be replayed. A query's patience
 // may be far longer than answers or readings are kept, and waiting it out would bring none back.
 func (r *windowRing) expireLost(check *overdueCheck) {
-	before := min(r.answered, check.lostBefore)
+	before := min(r.answered, check.lostBefore-r.Delay)
 	if r.firstUnsettled >= before {
 		return
 	}
-	for end := max(r.firstUnsettled, r.after(check.replayUntil)); end < before; end += r.step() {
+	for end := max(r.firstUnsettled, r.afterDue(check.replayUntil)); end < before; end += r.step() {
 		if r.entry(end).state() == unanswered {
 			r.close(end, expired)
 		}
@@ -111,11 +111,11 @@ func (r *windowRing) expireLost(check *overdueCheck) {
 
 func (r *windowRing) settleOverdue(check *overdueCheck, counts *Counts) {
 	if !r.Once {
-		r.makeRoom(r.after(reading.SecondOf(check.millis)) - r.step())
+		r.makeRoom(r.afterDue(reading.SecondOf(check.millis)) - r.step())
 	}
 	end := r.firstUnsettled
 	if !r.Once { // a one-off window is in the past, yet its answer is made now
-		end = max(end, r.after(check.replayUntil))
+		end = max(end, r.afterDue(check.replayUntil))
 	} else if check.replayUntil.Millis() > r.Created {
 		return
 	}

@@ -22,7 +22,7 @@ type windowRing struct {
 	Query       // not a pointer, which would be one more cache miss for each answer
 	index   int // in Gateway.rings
 	deleted bool
-	wait    int64 // milliseconds from a window's end to the end of its patience
+	wait    int64 // milliseconds from a window's end plus the query's delay, to the end of its patience
 
 	entries  []byte
 	size     int // of an entry
@@ -97,8 +97,13 @@ func endAfter(s, firstEnd reading.Second, refresh int) reading.Second {
 	return s - (s-firstEnd)%step + step
 }
 
+// afterDue returns the query's first window whose end, plus its delay, is after s.
+func (r *windowRing) afterDue(s reading.Second) reading.Second { return r.after(s - r.Delay) }
+
 // deadline is when a window's patience ends.
-func (r *windowRing) deadline(end reading.Second) int64 { return max(end.Millis(), r.Created) + r.wait }
+func (r *windowRing) deadline(end reading.Second) int64 {
+	return max((end+r.Delay).Millis(), r.Created) + r.wait
+}
 
 // firstUnallocated is the first window that the ring has no entry for yet.
 func (r *windowRing) firstUnallocated() reading.Second {

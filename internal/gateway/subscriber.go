@@ -15,7 +15,7 @@ const (
 	MaxSubscribers = 20_000
 	MaxCursors     = 4_000_000
 
-	// A subscriber that gives no starting time gets a query from its first window, if that ended less than newQueryAge ago. A
+	// A subscriber that gives no starting time gets a query from its first window, if that was due less than newQueryAge ago. A
 	// client that makes a query and then subscribes therefore misses nothing.
 	newQueryAge = 10 * time.Second
 
@@ -116,12 +116,12 @@ func (g *Gateway) Subscribe(now node.Now, sub Subscription) (*Subscriber, error)
 // current returns the window at which a subscriber that names no time starts.
 func (r *windowRing) current(millis int64) reading.Second {
 	switch {
-	case millis <= r.FirstEnd.Millis()+newQueryAge.Milliseconds() || r.Once:
+	case millis <= (r.FirstEnd+r.Delay).Millis()+newQueryAge.Milliseconds() || r.Once:
 		return r.FirstEnd
 	case r.newest >= r.oldest:
 		return r.newest + r.step()
 	default: // nothing is settled here yet, so start with the windows that may still be waiting
-		return r.after(reading.SecondOf(millis - r.wait - gapAfterSilence.Milliseconds()))
+		return r.afterDue(reading.SecondOf(millis - r.wait - gapAfterSilence.Milliseconds()))
 	}
 }
 
@@ -130,18 +130,18 @@ func (s *Subscriber) subscribes(r *windowRing) bool {
 }
 
 func (s *Subscriber) start(r *windowRing) reading.Second {
-	return r.after(s.wantsAfter(r.ID, r.Key, r.Created))
+	return r.after(s.wantsAfter(r, r.Key, r.Created))
 }
 
 // wantsAfter returns the end after which the subscription wants the windows of one generation of a query.
-func (s *Subscriber) wantsAfter(id string, key uint64, created int64) reading.Second {
+func (s *Subscriber) wantsAfter(r *windowRing, key uint64, created int64) reading.Second {
 	shared := s.sub.Offset.positionFor(s.gateway.view.Revision)
-	own := s.sub.AfterOf[id]
+	own := s.sub.AfterOf[r.ID]
 	if key < own.Key { // It may be another query, which has taken the id of a lost one.
 		own.Made = s.sub.Offset.Made
 		own = own.ofQueryMade(created)
 	}
-	return max(s.sub.After, shared.ofQueryMade(created).of(key), own.of(key))
+	return max(s.sub.After, shared.ofQueryMade(created).of(key)-r.Delay, own.of(key))
 }
 
 // attachIfSubscribed adds a cursor for a query that has just appeared, if the subscription includes it.
@@ -319,12 +319,12 @@ func (s *Subscriber) position(now node.Now) Position {
 	}
 	p := Position{After: reading.SecondOf(s.gateway.clock.Millis(now)), Made: s.gateway.lastMade, Key: s.gateway.maxKey}
 	for _, c := range s.cursors {
-		p.After = min(p.After, c.next-1)
+		p.After = min(p.After, c.next-1+c.ring.Delay)
 		if c.wentBack && c.next == c.ring.FirstEnd {
 			p.Made = min(p.Made, reading.SecondOf(c.ring.Created)-1)
 		}
 		if g, first := c.firstMissed(); g != nil {
-			p.After = min(p.After, first-1)
+			p.After = min(p.After, first-1+c.ring.Delay)
 		}
 	}
 	return p

@@ -28,7 +28,7 @@ func Discover(ctx context.Context, options client.Options) (*Target, error) {
 	if err != nil {
 		return nil, err
 	}
-	file := city.File{BBox: info.BBox[:], CellM: info.CellM, GraceMS: info.GraceMS, CommitMS: info.CommitMS,
+	file := city.File{BBox: info.BBox[:], CellM: info.CellM, GraceMS: info.GraceMS, LaterGracesMS: info.LaterGracesMS, CommitMS: info.CommitMS,
 		RetentionS: info.RetentionS, ResendHorizonS: info.ResendHorizonS, HistoryBinS: info.HistoryBinS, HistoryDays: info.HistoryDays}
 	var urls []string
 	for _, s := range info.Stations {

@@ -85,7 +85,7 @@ func (c *Catalog) putQuery(now node.Now, b *state.Batch, q view.Query, quota *qu
 	old, exists := state.LookUp(c.View.Queries, &b.Queries, q.ID)
 	limit := c.maxRowBytes
 	if exists && q.Changed != nil && q.Changed.Replaces == old.Key {
-		q.Changed = old.ChangeAt(c.sealedAt(created))
+		q.Changed = old.ChangeAt(c.sealedAt(created) - old.Delay)
 	}
 	switch {
 	case exists && bytes.Equal(old.Request, q.Request) && (q.Changed == nil || q.FirstKey() == old.FirstKey()):
@@ -126,9 +126,14 @@ func (c *Catalog) putQuery(now node.Now, b *state.Batch, q view.Query, quota *qu
 
 // firstEnd returns the end of the first window that is not sealed yet. It may have ended already, but no query has had
 // its answer for it, so the new one is answered together with them. Mergers that hear of the query too late backfill it.
+//
+// A query that is changed takes over the windows that were still waiting for its grace.
 func (c *Catalog) firstEnd(q *view.Query) reading.Second {
-	refresh := reading.Second(q.Refresh)
-	return (c.sealedAt(q.Created)/refresh + 1) * refresh
+	refresh, after := reading.Second(q.Refresh), c.sealedAt(q.Created)
+	if q.Changed != nil {
+		after = max(after-q.Delay, c.sealedAt(q.FirstCreated()))
+	}
+	return (after/refresh + 1) * refresh
 }
 
 // sealedAt returns the latest end of a window that a query made at some time does not have.

@@ -73,7 +73,7 @@ func formatCell(field reflect.Value) string {
 	}
 	switch v := field.Interface().(type) {
 	case time.Time:
-		return v.UTC().Format(time.RFC3339)
+		return v.UTC().Format(time.RFC3339Nano)
 	case float64:
 		return strconv.FormatFloat(v, 'f', -1, 64)
 	case string:
@@ -111,6 +111,8 @@ func parseCell(cell string, field reflect.Value) (err error) {
 		*v, err = time.Parse(time.RFC3339, cell)
 	case *float64:
 		*v, err = strconv.ParseFloat(cell, 64)
+	case *bool:
+		*v, err = strconv.ParseBool(cell)
 	case *int64:
 		*v, err = strconv.ParseInt(cell, 10, 64)
 	default:

@@ -59,12 +59,16 @@ type row struct {
 	Standing       *float64 `parquet:"standing"`
 	Refused        *int64   `parquet:"refused"`
 	SilentStations *int64   `parquet:"silent_stations"`
+
+	Cutoff *time.Time `parquet:"cutoff,timestamp(millisecond)"`
+	Final  *bool      `parquet:"final"`
 }
 
 func rowsOf(a *api.Answer) []row {
 	r := row{Query: a.Query, Status: a.Status, Start: time.UnixMilli(a.StartMS), End: time.UnixMilli(a.EndMS), Epsilon: a.Epsilon}
 	if a.Status != api.Incomplete && a.Status != api.Gap {
 		r.Observed, r.Standing, r.Refused, r.SilentStations = &a.Observed, a.Standing, new(int64(a.Refused)), new(int64(a.SilentStations))
+		r.Cutoff, r.Final = new(time.UnixMilli(a.CutoffMS)), &a.Final
 	}
 	switch a.Status {
 	case api.OK:

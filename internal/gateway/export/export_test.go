@@ -12,9 +12,9 @@ import (
 )
 
 var oneOfEach = []api.Answer{
-	{Query: "a,b", Status: api.OK, EndMS: 1000, Observed: 1, Count: 9, Standing: new(0.5), MeanMPS: 1.5, Above: []api.Share{{SpeedMPS: 13.89}},
+	{Query: "a,b", Status: api.OK, EndMS: 1000, CutoffMS: 1500, Final: true, Observed: 1, Count: 9, Standing: new(0.5), MeanMPS: 1.5, Above: []api.Share{{SpeedMPS: 13.89}},
 		Values: []api.Value{{}, {Quantile: 1, SpeedMPS: 2, LowMPS: 1.5, HighMPS: 3}}},
-	{Query: "q", Status: api.Empty, EndMS: 2000, Refused: 30, SilentStations: 1},
+	{Query: "q", Status: api.Empty, EndMS: 2000, CutoffMS: 7500, Refused: 30, SilentStations: 1},
 	{Query: "q", Status: api.Incomplete, EndMS: 3000, Missing: []int{4, 5}},
 	{Query: "q", Status: api.Gap, EndMS: 9000, FirstEndMS: 4000, Reason: "why"},
 }
@@ -34,13 +34,13 @@ func written(t *testing.T, format string) []byte {
 }
 
 func TestCSVTellsZeroFromUnknown(t *testing.T) {
-	const want = `query,status,window_start,window_end,quantile,speed_mps,low_mps,high_mps,count,error,epsilon,covered,missing,gap_first_end,reason,observed,mean_mps,threshold_mps,share,share_low,share_high,standing,refused,silent_stations
-"a,b",ok,1970-01-01T00:00:00Z,1970-01-01T00:00:01Z,0,0,0,0,9,0,0,,,,,1,1.5,,,,,0.5,0,0
-"a,b",ok,1970-01-01T00:00:00Z,1970-01-01T00:00:01Z,1,2,1.5,3,9,0,0,,,,,1,1.5,,,,,0.5,0,0
-"a,b",ok,1970-01-01T00:00:00Z,1970-01-01T00:00:01Z,,,,,9,0,0,,,,,1,1.5,13.89,0,0,0,0.5,0,0
-q,empty,1970-01-01T00:00:00Z,1970-01-01T00:00:02Z,,,,,0,,0,,,,,0,,,,,,,30,1
-q,incomplete,1970-01-01T00:00:00Z,1970-01-01T00:00:03Z,,,,,,,0,0,4 5,,,,,,,,,,,
-q,gap,1970-01-01T00:00:00Z,1970-01-01T00:00:09Z,,,,,,,0,,,1970-01-01T00:00:04Z,why,,,,,,,,,
+	const want = `query,status,window_start,window_end,quantile,speed_mps,low_mps,high_mps,count,error,epsilon,covered,missing,gap_first_end,reason,observed,mean_mps,threshold_mps,share,share_low,share_high,standing,refused,silent_stations,cutoff,final
+"a,b",ok,1970-01-01T00:00:00Z,1970-01-01T00:00:01Z,0,0,0,0,9,0,0,,,,,1,1.5,,,,,0.5,0,0,1970-01-01T00:00:01.5Z,true
+"a,b",ok,1970-01-01T00:00:00Z,1970-01-01T00:00:01Z,1,2,1.5,3,9,0,0,,,,,1,1.5,,,,,0.5,0,0,1970-01-01T00:00:01.5Z,true
+"a,b",ok,1970-01-01T00:00:00Z,1970-01-01T00:00:01Z,,,,,9,0,0,,,,,1,1.5,13.89,0,0,0,0.5,0,0,1970-01-01T00:00:01.5Z,true
+q,empty,1970-01-01T00:00:00Z,1970-01-01T00:00:02Z,,,,,0,,0,,,,,0,,,,,,,30,1,1970-01-01T00:00:07.5Z,false
+q,incomplete,1970-01-01T00:00:00Z,1970-01-01T00:00:03Z,,,,,,,0,0,4 5,,,,,,,,,,,,,
+q,gap,1970-01-01T00:00:00Z,1970-01-01T00:00:09Z,,,,,,,0,,,1970-01-01T00:00:04Z,why,,,,,,,,,,,
 `
 	if got := string(written(t, "csv")); got != want {
 		t.Error(got)

@@ -141,7 +141,7 @@ func (h *clusterHandlers) describeCity(context.Context, *struct{}) (*reply[api.C
 		described := api.City{
 			BBox: g.Box.Degrees(), FirstMS: v.Cluster.First.Millis(),
 			Grid:  api.Grid{Cols: g.Cols, Rows: g.Rows, WidthDeg: float64(g.Width) / grid.UnitsPerDegree, HeightDeg: float64(g.Height) / grid.UnitsPerDegree},
-			CellM: c.CellM, GraceMS: c.GraceMS, CommitMS: c.CommitMS, RetentionS: c.RetentionS, ResendHorizonS: c.ResendHorizonS,
+			CellM: c.CellM, GraceMS: c.GraceMS, LaterGracesMS: c.Schedule.LaterMS(), CommitMS: c.CommitMS, RetentionS: c.RetentionS, ResendHorizonS: c.ResendHorizonS,
 			HistoryBinS: c.HistoryBinS, HistoryDays: c.HistoryDays,
 		}
 		for _, station := range c.Stations {

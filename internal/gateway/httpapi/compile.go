@@ -14,6 +14,7 @@ import (
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/mistake"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/quantile/area"
 )
@@ -51,7 +52,10 @@ func compile(id string, q api.Query, areaField string, c *city.City) (view.Query
 	if q.WindowS > c.RetentionS {
 		return view.Query{}, invalid("body.window_s", "%d is longer than this cluster's retention_s of %d", q.WindowS, c.RetentionS)
 	}
-	var err error
+	delay, err := delayOf(q.GraceMS, c.Schedule)
+	if err != nil {
+		return view.Query{}, err
+	}
 	if q.Area, err = joined(q.Area, areaField); err != nil {
 		return view.Query{}, err
 	}
@@ -73,6 +77,9 @@ func compile(id string, q api.Query, areaField string, c *city.City) (view.Query
 	if q.PatienceS == nil {
 		q.PatienceS = new(defaultPatienceS)
 	}
+	if delay == 0 {
+		q.GraceMS = 0
+	}
 	if q.Weight == api.ByTime {
 		q.Weight = ""
 	}
@@ -85,15 +92,30 @@ func compile(id string, q api.Query, areaField string, c *city.City) (view.Query
 	}
 	compiled := view.Query{
 		ID: id, Name: q.Name, Request: request,
-		Spec: view.Spec{Area: shape, Quantiles: q.Quantiles, Window: q.WindowS, Refresh: q.RefreshS, Epsilon: q.Epsilon, Patience: int64(math.Round(*q.PatienceS * 1000)), Filter: reading.Filter{MinSpeed: minSpeedOf(q.MinSpeedMPS)}, MinCount: q.MinCount, NoHistory: q.History != nil},
+		Spec: view.Spec{
+			Area: shape, Quantiles: q.Quantiles, Window: q.WindowS, Refresh: q.RefreshS, Epsilon: q.Epsilon, Delay: delay, NoHistory: q.History != nil,
+			Patience: int64(math.Round(*q.PatienceS * 1000)), Filter: reading.Filter{MinSpeed: minSpeedOf(q.MinSpeedMPS)}, MinCount: q.MinCount,
+		},
 	}
 	if err := compileMeasures(&compiled, q.Measures, lines, cover); err != nil {
 		return view.Query{}, err
 	}
 	compiled.Kept = gateway.MemoryFor(&compiled, c.Schedule)
 	compiled.Cost = costOf(&compiled, crossings)
-	compiled.Memory = memoryOf(&compiled, cover, &c.Grid)
+	compiled.Memory = memoryOf(&compiled, cover, c)
 	return compiled, nil
+}
+
+// delayOf returns the delay of the grace that a query names, if it names any.
+func delayOf(graceMS int, times schedule.Schedule) (reading.Second, error) {
+	var lengths []int64
+	for _, g := range times.All() {
+		if graceMS == 0 || int64(graceMS) == times.GraceMS(g.Delay) {
+			return g.Delay, nil
+		}
+		lengths = append(lengths, times.GraceMS(g.Delay))
+	}
+	return 0, invalid("body.grace_ms", "%d is not one of this city's graces, which are %v", graceMS, lengths)
 }
 
 func checkQuantiles(field string, quantiles []float64) error {

@@ -34,22 +34,26 @@ const (
 func costOf(q *view.Query, crossings int) int {
 	speeds := int(min(1/q.Epsilon, float64(reading.MaxSpeed)))
 	// A window that waits keeps the seconds that come meanwhile.
-	seconds := q.Window + int(q.Patience/1000)
+	seconds := q.Window + int(q.Delay) + int(q.Patience/1000)
 	return 1 + crossings/crossingsPerCost + speeds/speedsPerCost + speeds*seconds/keptPerCost + len(q.Quantiles)/quantilesPerCost +
 		q.Kept/bytesPerCost + len(q.Request)/textPerCost
 }
 
 // memoryOf estimates the bytes that a query will take at a merger, in a busy city.
-func memoryOf(q *view.Query, cover *area.Cover, g *grid.Grid) int {
+func memoryOf(q *view.Query, cover *area.Cover, c *city.City) int {
 	const (
 		fixed, perPane, perSpeed     = 8000, 32, 2
 		readingsInCell, commonSpeeds = 100, 5000
 	)
-	speeds := min(1/q.Epsilon, commonSpeeds, float64(readingsInCell*cellsUnder(g, cover.Bounds())))
+	speeds := min(1/q.Epsilon, commonSpeeds, float64(readingsInCell*cellsUnder(&c.Grid, cover.Bounds())))
 	if q.Weight == reading.ByDistance {
 		speeds *= 3 // greater weights take longer entries
 	}
-	return fixed + area.Size(q.Area) + 2*cover.Size() + cover.IndexSize() + q.Window*(perPane+perSpeed*int(speeds))
+	panes := 0
+	for _, g := range c.Schedule.All() {
+		panes += max(0, q.Window+int(q.Delay-g.Delay))
+	}
+	return fixed + area.Size(q.Area) + 2*cover.Size() + cover.IndexSize() + panes*(perPane+perSpeed*int(speeds))
 }
 
 // usageOf is a query's measured cost as the API shows it.

@@ -62,8 +62,9 @@ func (h *exportHandlers) export(ctx context.Context, in *struct {
 	if err != nil {
 		return nil, err
 	}
+	sub := gateway.Subscription{Queries: in.Queries, After: reading.SecondOf(in.AfterMS)}
 	if in.after == nil {
-		in.AfterMS = millis - (5 * time.Minute).Milliseconds()
+		sub.Offset.After = reading.SecondOf(millis - (5 * time.Minute).Milliseconds())
 	}
 	if err := reserve(ctx, exportBytes); err != nil {
 		return nil, err
@@ -72,7 +73,7 @@ func (h *exportHandlers) export(ctx context.Context, in *struct {
 	if err := principal.Acquire(access.Exports, 1); err != nil {
 		return nil, err
 	}
-	f, err := h.backend.subscribeWithinLimits(ctx, gateway.Subscription{Queries: in.Queries, After: reading.SecondOf(in.AfterMS)})
+	f, err := h.backend.subscribeWithinLimits(ctx, sub)
 	if err != nil {
 		principal.Release(access.Exports, 1)
 		return nil, err

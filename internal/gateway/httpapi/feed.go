@@ -133,6 +133,9 @@ func answerOf(e *gateway.Event) api.Answer {
 		Area: api.Area{Digest: q.Digest, BBox: q.BBox}, Generation: q.Key, Epsilon: q.Epsilon,
 		Observed: from.Observed, Refused: from.Refused, SilentStations: from.SilentStations,
 	}
+	if e.Gap == "" && from.Complete() {
+		a.CutoffMS, a.Final = e.CutoffMS(), !from.MayGrow
+	}
 	if share, known := e.Standing(); known {
 		a.Standing = &share
 	}

@@ -135,7 +135,8 @@ func (m *monitor) sleep(ctx context.Context, d time.Duration) bool {
 
 // watch evaluates answers until the rule is deleted or the gateway stops.
 func (m *monitor) watch(ctx context.Context) error {
-	f, err := m.backend.subscribe(gateway.Subscription{Queries: []string{m.rule.Query}, After: reading.SecondOf(m.current().EndMS)})
+	after := gateway.Position{After: reading.SecondOf(m.current().EndMS)}
+	f, err := m.backend.subscribe(gateway.Subscription{Queries: []string{m.rule.Query}, Offset: gateway.Offset{Position: after}})
 	if err != nil {
 		return err
 	}
@@ -171,6 +172,10 @@ func (m *monitor) watch(ctx context.Context) error {
 
 func (m *monitor) evaluate(e *gateway.Event) {
 	a := answerOf(e)
+	// A rule's times are on the cluster's clock, so a window that waits for a later grace counts as ending that much later.
+	if a.EndMS += e.Query.Delay.Millis(); e.Gap != "" {
+		a.FirstEndMS += e.Query.Delay.Millis()
+	}
 	// A query that was deleted and made again has no gap for the windows between, and they must not count towards a hold time.
 	state := m.current().Skip(cmp.Or(a.FirstEndMS, a.EndMS) - 1000*int64(e.Query.Refresh))
 	if e.Gap == gateway.Expired || e.Gap == gateway.Changed {

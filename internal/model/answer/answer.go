@@ -34,6 +34,8 @@ type Answer struct {
 	Refused        uint64
 	SilentStations int
 
+	MayGrow bool // when complete: a later grace can add to its window, so it is not final
+
 	// When OK or Empty. An empty window has readings if they are weighed by distance, and all stood still.
 	Count    uint64
 	Standing uint64 // how many of them have speed 0
@@ -99,13 +101,17 @@ func FloorObserved(bound float64) float64 { return math.Floor(bound*million) / m
 // Observed is the inverse of Unobserved.
 func Observed(unobserved uint32) float64 { return float64(million-unobserved) / million }
 
+const mayGrowFlag = 0x80 // in the byte of the status
+
 var le = binary.LittleEndian
 
 // Append adds the answer's encoding to b. A batch of answers is their encodings, concatenated.
 func (a *Answer) Append(b []byte) []byte {
 	b = binary.AppendUvarint(b, a.Query)
 	b = binary.AppendUvarint(b, uint64(a.End))
-	b = append(b, byte(a.Status))
+	if b = append(b, byte(a.Status)); a.MayGrow {
+		b[len(b)-1] |= mayGrowFlag
+	}
 	if a.Complete() {
 		b = binary.AppendUvarint(b, uint64(Unobserved(a.Observed)))
 		b = binary.AppendUvarint(binary.AppendUvarint(b, a.Refused), uint64(a.SilentStations))
@@ -141,7 +147,8 @@ func (a *Answer) Append(b []byte) []byte {
 func (a *Answer) Read(b []byte) (rest []byte, err error) {
 	r := reader{rest: b}
 	a.Reset(r.number(), reading.Second(r.number()))
-	a.Status = Status(r.take(1)[0])
+	status := r.take(1)[0]
+	a.Status, a.MayGrow = Status(status&^mayGrowFlag), status&mayGrowFlag != 0
 	if a.Complete() {
 		a.Observed = Observed(uint32(min(r.number(), million)))
 		a.Refused, a.SilentStations = r.number(), int(min(r.number(), math.MaxInt32))

@@ -70,6 +70,15 @@ func (s Schedule) With(gracesMS []int, from reading.Second) (Schedule, error) {
 	return s, nil
 }
 
+// Since returns the schedule of a cluster that begins with a second. No reading can come for an earlier one.
+func (s Schedule) Since(first reading.Second) Schedule {
+	s.later = slices.Clone(s.later)
+	for i := range s.later {
+		s.later[i].From = max(s.later[i].From, first)
+	}
+	return s
+}
+
 // First is the length of the first grace.
 func (s Schedule) First() time.Duration { return time.Duration(s.firstMS) * time.Millisecond }
 

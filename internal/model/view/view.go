@@ -36,7 +36,7 @@ type View struct {
 	Distant Directory // of the groups that a station has looked up
 }
 
-// Cluster is fixed at bootstrap, but for UnknownPast.
+// Cluster is fixed at bootstrap, but for UnknownPast and AddedGraces.
 type Cluster struct {
 	ID    string
 	City  city.File
@@ -45,8 +45,17 @@ type Cluster struct {
 	// UnknownPast says that another cluster, whose disks are lost, may have saved readings of those seconds. Once true, it stays so.
 	UnknownPast bool `cbor:",omitempty"`
 
+	// AddedGraces are the later graces that the city file does not list, in the order of their addition. None is ever removed.
+	AddedGraces []AddedGraces `cbor:",omitempty"`
+
 	// Neighbourhood is how many of its nearest neighbours a station hears of. With 0 it hears of all.
 	Neighbourhood int `cbor:",omitempty"`
+}
+
+// AddedGraces are later graces that the seconds from From on have. They are committed before any group uses them.
+type AddedGraces struct {
+	GracesMS []int
+	From     reading.Second
 }
 
 // An Update takes a view from one revision to a later one.
@@ -109,8 +118,14 @@ func (v *View) Apply(u *Update) error {
 		if err != nil {
 			return err
 		}
-		v.Cluster = *u.Cluster
-		v.City = c
+		c.Schedule = c.Schedule.Since(u.Cluster.First)
+		v.Cluster, v.City = *u.Cluster, c
+		v.Cluster.AddedGraces = nil
+	}
+	if u.Cluster != nil {
+		if err := v.addGraces(u.Cluster.AddedGraces); err != nil {
+			return err
+		}
 	}
 	if u.Cluster != nil && u.Cluster.UnknownPast && !v.Cluster.UnknownPast {
 		v.Cluster.UnknownPast = true
@@ -126,6 +141,18 @@ func (v *View) Apply(u *Update) error {
 	v.Revision = u.Revision
 	v.Signed = cmp.Or(u.Signed, v.Signed)
 	v.LastKey = max(v.LastKey, u.LastKey)
+	return nil
+}
+
+// addGraces takes the additions that are new to the view. It replaces the city, which others may be reading.
+func (v *View) addGraces(all []AddedGraces) (err error) {
+	for i := len(v.Cluster.AddedGraces); i < len(all); i++ {
+		c := *v.City
+		if c.Schedule, err = c.Schedule.With(all[i].GracesMS, all[i].From); err != nil {
+			return fmt.Errorf("added graces: %w", err)
+		}
+		v.City, v.Cluster.AddedGraces = &c, all[:i+1:i+1]
+	}
 	return nil
 }
 

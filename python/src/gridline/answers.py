@@ -70,6 +70,10 @@ class Answer:
     """How many readings of the query's cells and classes were turned away during the window, as late, early or expired."""
     silent_stations: int | None = None
     """How many of the area's stations were out of touch during the window."""
+    cutoff: pd.Timestamp | None = None
+    """It counts each saved reading of its area and window whose grace had ended by this time, and no other."""
+    final: bool | None = None
+    """Whether no later grace can add to it. That is always so in a city with one grace."""
 
     @property
     def standstill(self) -> bool:
@@ -87,6 +91,7 @@ class Answer:
             covered=a.get("covered"), missing=tuple(a.get("missing", ())), reason=a.get("reason"), imported=a.get("imported"),
             first_end=timestamp(a["first_end_ms"]) if "first_end_ms" in a else None,
             standing=a.get("standing"), refused=a.get("refused", if_absent), silent_stations=a.get("silent_stations", if_absent),
+            cutoff=timestamp(a["cutoff_ms"]) if "cutoff_ms" in a else None, final=a.get("final"),
         )
 
 
@@ -95,7 +100,8 @@ def to_frame(answers: Iterable[Answer], *, unit: Unit = "kmh", tz: str = "UTC", 
 
     The columns are `query`, `status`, `start`, `end` and `count`; for each percentile such as `p85_kmh`, `p85_low_kmh` and `p85_high_kmh`;
     `mean_kmh`; for each threshold such as `above_50_kmh`, `above_50_kmh_low` and `above_50_kmh_high`; and `error`, `observed`, `covered`,
-    `imported`, `reason`, `standing`, `refused` and `silent_stations`. Any `quantiles` get their columns even if no answer has a speed.
+    `imported`, `reason`, `standing`, `refused`, `silent_stations`, `cutoff` and `final`.
+    Any `quantiles` get their columns even if no answer has a speed.
     """
     if unit not in _PER_MPS:
         raise ValueError(f"unit must be kmh, mph or mps, not {unit!r}")
@@ -126,4 +132,5 @@ def to_frame(answers: Iterable[Answer], *, unit: Unit = "kmh", tz: str = "UTC", 
         speeds.reindex(columns=list(dict.fromkeys([*wanted, *speeds.columns, f"mean_{unit}"]))),
         *(column(name, "float") for name in ("error", "observed", "covered", "imported")), column("reason", "string"),
         column("standing", "float"), column("refused", "Int64"), column("silent_stations", "Int64"),
+        column("cutoff", "datetime64[ms, UTC]").dt.tz_convert(tz), column("final", "boolean"),
     ], axis="columns")

@@ -51,6 +51,8 @@ class Settings(Question, total=False):
 
     refresh_s: int
     """By default 1."""
+    grace_ms: int
+    """One of the city's graces, by default the first. Each window is answered so long after its end."""
     history: bool
     """Whether it keeps history, as it does by default."""
     name: str
