@@ -66,8 +66,8 @@ var bugsUnderFaults = []struct {
 	},
 	{
 		mutants.Bug{Name: "a-remade-bin-lacks-a-second", Edits: []mutants.Edit{
-			{Package: "internal/merger/query", After: "func (q *State) appendPanes(panes []sketch.Pane, from, to reading.Second) []sketch.Pane {",
-				Code: "if q.Remake != nil && !q.SkipsSeconds() { from++ }"}}},
+			{Package: "internal/merger/query", After: "func (q *State) appendPanes(panes []sketch.Pane, r rowSpan) []sketch.Pane {",
+				Code: "if q.Remake != nil && !q.SkipsSeconds() { r.from++ }"}}},
 		2, "lost-store", []audit.Kind{audit.WrongCount},
 	},
 	{

@@ -37,7 +37,8 @@ type Answer struct {
 	Query, Step int     // indexes into the request's queries and steps
 	Imported    float64 // the fraction of the step's bins that were imported
 
-	StandingUnknown bool // some of its bins do not say how many readings stood still
+	CutoffMS        int64 // when it is complete
+	StandingUnknown bool  // some of its bins do not say how many readings stood still
 }
 
 // Answer calls emit once for each step of each query, in any order and from several goroutines. The queries must all differ.
@@ -78,7 +79,7 @@ func (h *History) Answer(ctx context.Context, queries []*view.Query, p *Period, 
 					if err != nil {
 						return err
 					}
-					return h.read(ctx, midnight, files, &c.want, h.Disputed.leaveOut(c.add))
+					return h.read(ctx, midnight, files, &c.want, h.Disputed.leaveOut((&chunkDay{chunk: c}).add))
 				})
 			}
 			err := days.Wait()
@@ -125,7 +126,8 @@ type chunk struct {
 type sum struct {
 	sync.Mutex
 	window          sketch.Window
-	bins, imported  int
+	bins, imported  int // of those that are whole
+	mayGrow         bool
 	facts           observation.Facts
 	standingUnknown bool
 }
@@ -138,8 +140,18 @@ func newChunk(queries []*view.Query, indexes []int, p *Period, emit func(*Answer
 	return c
 }
 
-// add counts a bin. A step is answered as soon as it has all its bins, which frees its memory.
-func (c *chunk) add(b *Bin) {
+// A chunkDay adds one day's rows to a chunk. They come in order, so a bin's additions follow it.
+type chunkDay struct {
+	*chunk
+	awaited key               // the addition that the last bin needs next
+	facts   observation.Facts // of that bin
+}
+
+// add counts a row. A step is answered as soon as all its bins are whole, which frees its memory.
+func (c *chunkDay) add(b *Bin) {
+	if b.DueMS != 0 && b.key() != c.awaited {
+		return
+	}
 	query, _ := slices.BinarySearch(c.want.generations, b.Generation)
 	step, selected := c.period.stepOf(b.Start())
 	if !selected || b.Query != c.queries[c.indexes[query]].ID || reading.Second(b.Seconds) != c.period.bin {
@@ -156,7 +168,15 @@ func (c *chunk) add(b *Bin) {
 	s.standingUnknown = s.standingUnknown || !known
 	s.window.AddEntries(b.Speeds, b.Weights, b.Slack, sketch.Totals{Count: b.Count, Standing: standing, Weight: b.Weight, Sum: b.Sum})
 	c.memory.add(s.window.Size() - before)
-	s.facts.Add(b.facts())
+	if b.DueMS == 0 {
+		c.facts = b.facts()
+	}
+	if b.NextDueMS != 0 && b.NextDueMS < c.period.dueBefore(step).Millis() {
+		c.awaited = key{b.Generation, b.StartMS, b.NextDueMS}
+		return
+	}
+	s.mayGrow = s.mayGrow || b.NextDueMS != 0
+	s.facts.Add(c.facts)
 	if b.ImportedMS != 0 {
 		s.imported++
 	}
@@ -184,6 +204,8 @@ func (c *chunk) answer(query, step int, s *sum) {
 	} else {
 		a.Imported, a.StandingUnknown = share(float64(s.imported)), s.standingUnknown
 		s.window.Answer(&c.queries[a.Query].Spec, &a.Answer)
+		a.CutoffMS = c.period.times.Cutoff(c.period.dueBefore(step), 0)
+		a.MayGrow = s.mayGrow || s.bins < selected && len(c.period.times.Later()) > 0
 		s.facts.Unobserved += float64(selected - s.bins)
 		s.facts.Describe(&a.Answer, float64(selected), s.window.Totals().Count)
 		a.Observed = answer.Observed(answer.Unobserved(a.Observed))

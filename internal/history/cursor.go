@@ -12,7 +12,7 @@ import (
 	"github.com/parquet-go/parquet-go"
 )
 
-// The columns, in the order of Bin's fields. Those before queryColumn, and secondsColumn, are enough to tell which bins there are.
+// The columns, in the order of Bin's fields. Those before queryColumn, secondsColumn and dueColumn are enough to tell which bins there are.
 const (
 	generationColumn = iota
 	startColumn
@@ -30,6 +30,8 @@ const (
 	refusedColumn
 	savedInCellsColumn
 	silentColumn
+	dueColumn
+	nextDueColumn
 
 	leastColumns = weightsColumn + 1 // of the oldest files
 )
@@ -133,7 +135,7 @@ func (c *cursor) decode(chunks []parquet.ColumnChunk) error {
 		c.rows[i] = Bin{Standing: unknownStanding}
 	}
 	for column, chunk := range chunks {
-		if c.want.keysOnly && column >= queryColumn && column != secondsColumn {
+		if c.want.keysOnly && column >= queryColumn && column != secondsColumn && column != dueColumn {
 			continue
 		}
 		if err := c.decodeColumn(column, chunk); err != nil {
@@ -248,6 +250,10 @@ func (b *Bin) set(column int, v int64) {
 		b.Slack = uint64(v)
 	case standingColumn:
 		b.Standing = v
+	case dueColumn:
+		b.DueMS = v
+	case nextDueColumn:
+		b.NextDueMS = v
 	case refusedColumn:
 		b.Refused = uint64(v)
 	case savedInCellsColumn:

@@ -43,17 +43,19 @@ func (h *History) secondsOf(ctx context.Context, midnight reading.Second, readBi
 	if err != nil {
 		return 0, err
 	}
-	oldest := map[span]file{} // of the files with one span, that with the oldest query
+	oldest := map[span][]file{} // of the files with one span, those with the oldest query
 	for _, f := range h.parse(midnight, entries) {
-		if other, found := oldest[span{f.from, f.to}]; !found || f.first < other.first {
-			oldest[span{f.from, f.to}] = f
+		if others := oldest[span{f.from, f.to}]; others == nil || f.first < others[0].first {
+			oldest[span{f.from, f.to}] = []file{f}
+		} else if f.first == others[0].first {
+			oldest[span{f.from, f.to}] = append(others, f)
 		}
 	}
 	if !readBins {
 		return covered(slices.Collect(maps.Keys(oldest))), nil
 	}
 	spans := map[span]bool{}
-	for _, f := range oldest {
+	for _, f := range slices.Concat(slices.Collect(maps.Values(oldest))...) {
 		if err := h.addSpans(ctx, f, spans); err != nil && !errors.Is(err, fs.ErrNotExist) { // one that was just compacted counts next time
 			return 0, err
 		}

@@ -63,7 +63,7 @@ func (f *fixture) count(text string) int {
 }
 
 func (f *fixture) recorded() (bins int) {
-	f.check(f.Recorded(f.t.Context(), reading.Second(saturday.Unix()), reading.Second(tuesday.Unix()), func(uint64, reading.Second) { bins++ }))
+	f.check(f.Recorded(f.t.Context(), reading.Second(saturday.Unix()), reading.Second(tuesday.Unix()), func(*Bin) { bins++ }))
 	return bins
 }
 

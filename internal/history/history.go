@@ -7,7 +7,10 @@
 //   - A reader takes each bin of each query once, however many files have it.
 //   - A file never changes, and is removed only after all its bins have been written to a newer one.
 //
-// Every file is Parquet with one row for each bin, in order of query and time. docs/history.md describes the layout.
+// With later graces, a bin has additions: further rows, by the bin in which their readings were due. Each row names the next, and one
+// without readings is written too. So the rules hold for every row, and a reader can tell from the rows alone whether a bin is whole up to a cut-off.
+//
+// Every file is Parquet with one row for each bin or addition, in order of query and time. docs/history.md describes the layout.
 package history
 
 import (
@@ -54,6 +57,9 @@ type Bin struct {
 	Refused        uint64  `parquet:"refused,delta"`
 	SavedInCells   uint64  `parquet:"saved_in_cells,delta"` // as observation.Refusals.Saved
 	SilentStations []int32 `parquet:"silent_stations,list"`
+
+	DueMS     int64 `parquet:"due_ms,delta"`      // of an addition: the start of the later bin in which its readings were due; otherwise 0
+	NextDueMS int64 `parquet:"next_due_ms,delta"` // that of the bin's next addition, or 0 if it can have no more
 }
 
 // unknownStanding marks a bin that was recorded before standing readings were counted.
@@ -87,6 +93,9 @@ func (b *Bin) standing() (n uint64, known bool) {
 // Start is the bin's first second.
 func (b *Bin) Start() reading.Second { return reading.SecondOf(b.StartMS) }
 
+// Due is the first second of the bin in which the row's readings were due.
+func (b *Bin) Due() reading.Second { return reading.SecondOf(cmp.Or(b.DueMS, b.StartMS)) }
+
 // Fill gives the bin the readings of a pane.
 func (b *Bin) Fill(p sketch.Pane) {
 	totals, entries := p.Totals(), p.Entries()
@@ -111,19 +120,20 @@ func (b *Bin) consistent() bool {
 	return len(b.Speeds) == len(b.Weights) && total == b.Weight && b.Sum/uint64(reading.MaxSpeed) <= b.Weight && b.Standing <= int64(b.Count)
 }
 
-// A key names a bin, of which there may be several copies.
+// A key names a row, of which there may be several copies.
 type key struct {
 	generation uint64
 	startMS    int64
+	dueMS      int64
 }
 
-func (b *Bin) key() key { return key{b.Generation, b.StartMS} }
+func (b *Bin) key() key { return key{b.Generation, b.StartMS, b.DueMS} }
 
 func (k key) compare(other key) int {
 	if k.generation != other.generation {
 		return cmp.Compare(k.generation, other.generation)
 	}
-	return cmp.Compare(k.startMS, other.startMS)
+	return cmp.Or(cmp.Compare(k.startMS, other.startMS), cmp.Compare(k.dueMS, other.dueMS))
 }
 
 // compareBins orders bins by key, and puts the best copy first: a recorded one, or else the latest import.

@@ -54,7 +54,7 @@ func newFixture(t testing.TB) *fixture {
 			for range random.IntN(4) * random.IntN(100) {
 				speeds = append(speeds, uint16(random.IntN(3)*random.IntN(50*at.Hour()+1)))
 			}
-			f.speeds[key{q.Key, at.UnixMilli()}] = speeds
+			f.speeds[key{generation: q.Key, startMS: at.UnixMilli()}] = speeds
 			bins = append(bins, f.bin(q, at, 0, speeds))
 		}
 	}
@@ -217,7 +217,7 @@ func TestAStepWhoseWeightWouldOverflowIsIncomplete(t *testing.T) {
 func TestARecordedBinBeatsImportsAndALaterImportAnEarlierOne(t *testing.T) {
 	f := newFixture(t)
 	q, last := f.queries[0], tuesday.Add(-binS*time.Second)
-	f.speeds[key{q.Key, tuesday.UnixMilli()}] = []uint16{2, 2}
+	f.speeds[key{generation: q.Key, startMS: tuesday.UnixMilli()}] = []uint16{2, 2}
 	for importedMS, speeds := range map[int64][]uint16{1: {1}, 2: {2, 2}} {
 		f.check(f.Write(t.Context(), []Bin{f.bin(q, last, importedMS, speeds), f.bin(q, tuesday, importedMS, speeds)}))
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 )
 
 // MaxSteps is the most answers that a request may ask of one query.
@@ -24,6 +25,9 @@ type Period struct {
 	hoursInCycle        int // 24 or 168 if the steps are the hours of a day or of a week
 	partial             bool
 	selected            []int // how many bins each step has
+
+	times   schedule.Schedule
+	written reading.Second // the rows that were due before it should be in the store
 }
 
 // A FieldError says what is wrong with one field of a request.
@@ -129,6 +133,20 @@ func (p *Period) stepOf(start reading.Second) (step int, selected bool) {
 		return hourOfWeek % p.hoursInCycle, selected
 	}
 	return int((start - p.from) / p.step), selected
+}
+
+// writeTime is how long after its end a bin is in the store.
+const writeTime = 30 * time.Second
+
+// CutOff has the answers count all additions that should be in the store at a time. Otherwise each step is cut off at its own end.
+func (p *Period) CutOff(times schedule.Schedule, millis int64) {
+	p.times, p.written = times, times.Open(millis-writeTime.Milliseconds())/p.bin*p.bin
+}
+
+// dueBefore returns the end of the last bin whose due readings a step counts.
+func (p *Period) dueBefore(step int) reading.Second {
+	_, end := p.Span(step)
+	return max(end, p.written)
 }
 
 // Steps is the number of answers for each query.

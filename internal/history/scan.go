@@ -15,7 +15,7 @@ import (
 type selection struct {
 	from, to    reading.Second
 	generations []uint64 // ascending; nil means all
-	keysOnly    bool     // only Generation, StartMS, ImportedMS and Seconds are read
+	keysOnly    bool     // only Generation, StartMS, DueMS, ImportedMS and Seconds are read
 	recorded    bool     // only the bins that were not imported
 	since       int64    // only the bins whose ImportedMS is at least this
 
@@ -40,12 +40,12 @@ func (s *selection) has(b *Bin) bool {
 // mostListings is how often a day's files are listed for one reading of them, while compactions keep replacing them.
 const mostListings = 10
 
-// Recorded calls visit at least once for each bin that the cluster has recorded, and that starts in a span.
-func (h *History) Recorded(ctx context.Context, from, to reading.Second, visit func(generation uint64, start reading.Second)) error {
+// Recorded calls visit at least once for each row that the cluster has recorded, of the bins that start in a span. It reads only their keys.
+func (h *History) Recorded(ctx context.Context, from, to reading.Second, visit func(*Bin)) error {
 	want := selection{from: from, to: to, keysOnly: true, recorded: true}
 	for midnight := from / day * day; midnight < to; midnight += day {
 		err := h.eachFile(ctx, midnight, func(f file) error {
-			return h.scan(ctx, f, &want, func(b *Bin) { visit(b.Generation, b.Start()) })
+			return h.scan(ctx, f, &want, visit)
 		})
 		if err != nil {
 			return err

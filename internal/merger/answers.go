@@ -58,7 +58,7 @@ type answerBuffer struct {
 	time            time.Duration // when it finished the last query
 }
 
-// answerDue answers the windows of the queries that are due, up to the one that ends with the newest second.
+// answerDue answers the windows of the queries that are due, up to the one whose cut-off is the newest second's seal.
 func (a *answerer) answerDue(now node.Now, queries []*query.State, newest reading.Second) {
 	a.pass(now, queries, newest, nil, nil, timebox.Clocks{})
 }
@@ -155,7 +155,7 @@ func (a *answerer) pass(now node.Now, queries []*query.State, newest reading.Sec
 func (a *answerer) answer(q *query.State, b *answerBuffer, newest reading.Second, millis int64) {
 	for answered := 0; !q.Behind && !q.Done(); answered++ {
 		summed := q.Slide() // false while the sum of panes is still on its way to the next window
-		if !q.Answers() || q.End() > newest+1 {
+		if !q.Answers() || q.End()+q.Delay > newest+1 {
 			return
 		}
 		complete := q.Complete()
@@ -218,10 +218,10 @@ func (a *answerer) deadline(q *query.State) int64 {
 	if !q.Once {
 		catchUp = min(catchUp, maxCatchUp)
 	}
-	return max(a.patienceEnd(q, q.End()), a.fetchingSince(q)+max(catchUp, minWait))
+	return max(a.patienceEnd(q, q.End()+q.Delay), a.fetchingSince(q)+max(catchUp, minWait))
 }
 
-// patienceEnd returns until when a query's window waits for its data, at a merger that has been running.
+// patienceEnd returns until when a query waits for the data that is due before end, at a merger that has been running.
 func (a *answerer) patienceEnd(q *query.State, end reading.Second) int64 {
 	times := &a.clock.Schedule
 	return max(end.Millis()+times.Wait(q.Patience), times.Cutoff(end, 0)+minWait)
@@ -239,7 +239,7 @@ func (a *answerer) skipExpired(q *query.State, oldestRetained reading.Second) (s
 	if q.Once || !q.Owned {
 		return false
 	}
-	for q.Start() < oldestRetained && q.End().Millis() < a.fetchingSince(q) && q.Awaits(min(oldestRetained, q.End())) {
+	for q.Start() < oldestRetained && (q.End()+q.Delay).Millis() < a.fetchingSince(q) && q.Awaits(min(oldestRetained, q.End())) {
 		q.SkipTo(q.End() + 1)
 		skipped = true
 	}

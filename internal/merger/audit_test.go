@@ -25,17 +25,18 @@ type audit struct {
 // A record is every answer that was received for one query.
 type record struct {
 	view.Query
-	received []received
-	usage    wire.QueryUsage // the newest
-	inside   map[reading.Second][]reading.Speed
-	weights  map[grid.Cell]float64 // of the cells that it touches
-	homes    map[city.StationID]bool
+	received   []received
+	usage      wire.QueryUsage // the newest
+	inside     map[reading.Second][]reading.Speed
+	insideLate map[reading.Second][]lateReading
+	weights    map[grid.Cell]float64 // of the cells that it touches
+	homes      map[city.StationID]bool
 }
 
 type received struct {
 	answer.Answer
 	from *host
-	late time.Duration // since the window's end
+	late time.Duration // since the window's end, plus its query's delay
 	turn int           // how many answers of any query came before it
 }
 
@@ -43,7 +44,7 @@ func (w *harness) watch(q view.Query) *record {
 	if w.records == nil {
 		w.records = map[uint64]*record{}
 	}
-	w.records[q.Key] = &record{Query: q, inside: map[reading.Second][]reading.Speed{}}
+	w.records[q.Key] = &record{Query: q, inside: map[reading.Second][]reading.Speed{}, insideLate: map[reading.Second][]lateReading{}}
 	return w.records[q.Key]
 }
 
@@ -71,7 +72,7 @@ func (w *harness) gatewayReceives(from *host, m wire.Message) {
 		if rest, err = h.Read(rest); err != nil {
 			w.t.Fatal(err)
 		}
-		h.late = w.now - time.Duration(h.End-origin)*time.Second
+		h.late = w.now - time.Duration(h.End+w.records[h.Query].Delay-origin)*time.Second
 		r := w.records[h.Query]
 		w.check(r, h)
 		r.received = append(r.received, h)
@@ -100,11 +101,21 @@ func (w *harness) check(r *record, h received) {
 		}
 		return
 	}
-	speeds := w.exactSpeeds(r, h.End)
-	n := uint64(len(speeds))
-	if want, refused, silent := w.observed(r, h.End, n); math.Abs(h.Observed-want) > 2e-6 || want == 1 && h.Observed != 1 || h.Refused != refused || h.SilentStations != silent {
+	speeds := w.exactSpeeds(r, h.End-reading.Second(r.Window), h.End, w.cutoffMS(r, h.End))
+	// A merger that has yet to hear of a grace may call a window final, if the groups that it needs did not have that grace either.
+	if w.mayGrow(h.End, w.cutoffMS(r, h.End)) != h.MayGrow &&
+		(h.MayGrow || len(h.from.updates) == 0 || len(w.exactSpeeds(r, h.End-reading.Second(r.Window), h.End, math.MaxInt64)) > len(speeds)) {
+		fail("it is wrong about being final")
+	}
+	checkComplete(r, &h.Answer, speeds, fail)
+	if want, refused, silent := w.observed(r, h.End, uint64(len(speeds))); math.Abs(h.Observed-want) > 2e-6 || want == 1 && h.Observed != 1 || h.Refused != refused || h.SilentStations != silent {
 		fail("%v was observed, with %d readings refused and %d stations silent", want, refused, silent)
 	}
+}
+
+// checkComplete checks an answer against its speeds, which are in order.
+func checkComplete(r *record, h *answer.Answer, speeds []reading.Speed, fail func(string, ...any)) {
+	n := uint64(len(speeds))
 	if standing, _ := slices.BinarySearch(speeds, 1); h.Status != answer.Withheld && h.Standing != uint64(standing) {
 		fail("%d readings stand still", standing)
 	}
@@ -128,19 +139,29 @@ func (w *harness) check(r *record, h received) {
 	}
 }
 
-// exactSpeeds returns a window's speeds in order.
-func (w *harness) exactSpeeds(r *record, end reading.Second) (speeds []reading.Speed) {
-	for s := max(origin, end-reading.Second(r.Window)); s < end; s++ {
+func (r *record) counts(saved reading.Reading) bool {
+	return saved.Speed >= r.MinSpeed && inConvex(r.Area[0][0], saved.Position)
+}
+
+// exactSpeeds returns, in order, the speeds of some seconds that were due by a cut-off.
+func (w *harness) exactSpeeds(r *record, start, end reading.Second, cutoffMS int64) (speeds []reading.Speed) {
+	for s := max(origin, start); s < end; s++ {
 		inside, known := r.inside[s]
 		if !known {
 			for _, saved := range w.saved[s] {
-				if saved.Speed >= r.MinSpeed && inConvex(r.Area[0][0], saved.Position) {
+				if r.counts(saved) {
 					inside = append(inside, saved.Speed)
 				}
 			}
 			r.inside[s] = inside
+			r.insideLate[s] = slices.DeleteFunc(slices.Clone(w.late[s]), func(l lateReading) bool { return !r.counts(l.Reading) })
 		}
 		speeds = append(speeds, inside...)
+		for _, l := range r.insideLate[s] {
+			if l.dueMS <= cutoffMS {
+				speeds = append(speeds, l.Speed)
+			}
+		}
 	}
 	slices.Sort(speeds)
 	return speeds

@@ -5,9 +5,11 @@ import (
 	"encoding/binary"
 	"flag"
 	"fmt"
+	"math/rand/v2"
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -39,6 +41,7 @@ var (
 	cityCells   = flag.Float64("city.cells", 0, "give every query an area of this many cells")
 	cityWindow  = flag.Int("city.window", 0, "give every query this window")
 	cityEpsilon = flag.Float64("city.epsilon", -1, "give every query this bound")
+	cityLater   = flag.String("city.later", "", "later graces, as delay:percent of the readings, such as 5:20,30:45,120:0")
 )
 
 // BenchmarkCity is one second of a merger in the city, from encoded messages to encoded
@@ -91,6 +94,7 @@ type benchCity struct {
 	b        *testing.B
 	model    *traffic.Model
 	frames   [][][]byte // by second and group
+	later    []benchGrace
 	view     view.View
 	merger   *Merger
 	now      time.Duration
@@ -104,9 +108,16 @@ type benchCity struct {
 	bursts   int             // in which the frames come, 40 ms apart; 0 for all at once
 	latency  []time.Duration // from a second's first frame, or its first late one, until its answers are sent
 	fetched  int
+	complete int                     // answers
 	stations time.Duration           // CPU time that the stations spent on fetches
 	waiting  map[uint64]newQuery     // those without a complete answer
 	waits    map[int][]time.Duration // from registration to the first complete answer, by window
+}
+
+type benchGrace struct {
+	delay   reading.Second
+	percent int
+	frames  [][][]byte
 }
 
 var timedWindows = []int{60, 300, 900}
@@ -127,6 +138,14 @@ func (c *benchCity) endWait(key uint64) {
 func newBenchCity(b *testing.B) *benchCity {
 	c := &benchCity{b: b, next: origin}
 	u := &view.Update{Revision: 1, Cluster: &view.Cluster{City: traffic.NewCity(400, 1), First: origin}}
+	for text := range strings.FieldsFuncSeq(*cityLater, func(r rune) bool { return r == ',' }) {
+		var g benchGrace
+		if _, err := fmt.Sscanf(text, "%d:%d", &g.delay, &g.percent); err != nil {
+			b.Fatal(err)
+		}
+		c.later = append(c.later, g)
+		u.Cluster.City.LaterGracesMS = append(u.Cluster.City.LaterGracesMS, 500+int(g.delay.Millis()))
+	}
 	u.Groups.Put = map[city.StationID]view.Group{}
 	territory := view.Territory{Mergers: []string{"a"}}
 	for _, s := range u.Cluster.City.Stations {
@@ -140,7 +159,16 @@ func newBenchCity(b *testing.B) *benchCity {
 	c.model = traffic.New(c.view.City, *cityRate, 1)
 	c.model.Attributes = *cityStreets > 0
 	for s := range reading.Second(3) {
-		c.frames = append(c.frames, framesOf(c.view.City, c.model.Readings(nil, origin+s, 0)))
+		readings := c.model.Readings(nil, origin+s, 0)
+		if len(c.later) > 0 {
+			rand.New(rand.NewPCG(1, 1)).Shuffle(len(readings), func(i, j int) { readings[i], readings[j] = readings[j], readings[i] })
+		}
+		all := len(readings)
+		for i := range c.later {
+			g, n := &c.later[i], all*c.later[i].percent/100
+			g.frames, readings = append(g.frames, framesOf(c.view.City, readings[:n], g.delay)), readings[n:]
+		}
+		c.frames = append(c.frames, framesOf(c.view.City, readings, 0))
 	}
 	c.start()
 	c.replaceQueries(*cityQueries)
@@ -148,7 +176,7 @@ func newBenchCity(b *testing.B) *benchCity {
 	return c
 }
 
-func framesOf(c *city.City, readings []reading.Reading) (encoded [][]byte) {
+func framesOf(c *city.City, readings []reading.Reading, delay reading.Second) (encoded [][]byte) {
 	slices.SortFunc(readings, func(a, b reading.Reading) int { return int(a.Speed) - int(b.Speed) })
 	shares := make([]frame.Share, c.Grid.Cells())
 	for _, r := range readings {
@@ -166,7 +194,9 @@ func framesOf(c *city.City, readings []reading.Reading) (encoded [][]byte) {
 		frames[c.Home(s.Cell)].Shares = append(frames[c.Home(s.Cell)].Shares, s)
 	}
 	for group, f := range frames {
-		f.Group = city.StationID(group)
+		if f.Group, f.Delay = city.StationID(group), delay; len(readings) == 0 {
+			f.Shares, f.Quiet = nil, true
+		}
 		encoded = append(encoded, f.Encode())
 	}
 	return encoded
@@ -228,7 +258,7 @@ func (c *benchCity) addStreets(n int) {
 
 func (c *benchCity) measure(b *testing.B, before func()) {
 	c.latency = nil
-	c.fetched = 0
+	c.fetched, c.complete = 0, 0
 	c.stations = 0
 	start := cpu(unix.CLOCK_PROCESS_CPUTIME_ID)
 	for b.Loop() {
@@ -237,6 +267,10 @@ func (c *benchCity) measure(b *testing.B, before func()) {
 	}
 	b.ReportMetric((cpu(unix.CLOCK_PROCESS_CPUTIME_ID)-start-c.stations).Seconds()/float64(b.N), "core-s/op")
 	b.ReportMetric(c.stations.Seconds()/float64(b.N), "stations-core-s/op")
+	if c.complete == 0 {
+		b.Fatal("no answer was complete")
+	}
+	b.ReportMetric(float64(c.complete)/float64(b.N), "answers/op")
 	slices.Sort(c.latency)
 	b.ReportMetric(c.latency[len(c.latency)/2].Seconds()*1000, "median-ms")
 	b.ReportMetric(c.latency[len(c.latency)-1].Seconds()*1000, "worst-ms")
@@ -258,9 +292,9 @@ func (c *benchCity) second() {
 	groups := len(c.frames[0])
 	frames := make([]wire.Message, groups)
 	for group := range city.StationID(groups) {
-		encoded := c.frame(group, c.next-1)
-		if frames[group] = (&wire.Delivery{Frame: encoded}); !*cityPlain && c.late+c.bursts == 0 {
-			c.receive(&wire.SpeculativeFrame{Frame: encoded})
+		encoded := c.frame(group, c.next-1, 0)
+		if frames[group] = (&wire.Delivery{Group: group, Frame: encoded}); !*cityPlain && c.late+c.bursts == 0 {
+			c.receive(group, &wire.SpeculativeFrame{Group: group, Frame: encoded})
 			frames[group] = &wire.ConfirmFrame{Group: group, Second: c.next - 1, Sum: xxhash.Sum64(encoded)}
 		}
 	}
@@ -279,7 +313,8 @@ func (c *benchCity) second() {
 			began = time.Now()
 		}
 		const scatter = 173 // shares no factor with the number of groups
-		c.receive(frames[i*scatter%groups])
+		c.receive(city.StationID(i*scatter%groups), frames[i*scatter%groups])
+		c.receiveLater(city.StationID(i * scatter % groups))
 	}
 	c.latency = append(c.latency, time.Since(began))
 	for c.now%time.Second < time.Second-tick {
@@ -292,25 +327,41 @@ func (c *benchCity) second() {
 	}
 }
 
-// frame is good until the next call for the same group.
-func (c *benchCity) frame(group city.StationID, s reading.Second) []byte {
-	encoded := c.frames[int(s)%len(c.frames)][group]
+func (c *benchCity) receiveLater(group city.StationID) {
+	m := &wire.LaterFrames{Group: group}
+	for _, g := range c.later {
+		if s := c.next - 1 - g.delay; s >= origin {
+			m.Frames = append(m.Frames, c.frame(group, s, g.delay))
+		}
+	}
+	if len(m.Frames) > 0 {
+		c.receive(group, m)
+	}
+}
+
+// frame is good until the next call for the same group and grace.
+func (c *benchCity) frame(group city.StationID, s, delay reading.Second) []byte {
+	frames := c.frames
+	if i := slices.IndexFunc(c.later, func(g benchGrace) bool { return g.delay == delay }); i >= 0 {
+		frames = c.later[i].frames
+	}
+	encoded := frames[int(s)%len(frames)][group]
 	binary.LittleEndian.PutUint64(encoded[8:], uint64(s))
 	return encoded
 }
 
-func (c *benchCity) receive(m wire.Message) {
+func (c *benchCity) receive(from city.StationID, m wire.Message) {
 	c.buf.Reset()
 	wire.Encode(&c.buf, m)
-	c.receiveEncoded()
+	c.receiveEncoded(from)
 }
 
-func (c *benchCity) receiveEncoded() {
+func (c *benchCity) receiveEncoded(from city.StationID) {
 	m, err := wire.Decode(c.buf.Bytes())
 	if err != nil {
 		c.b.Fatal(err)
 	}
-	c.merger.Receive(c.clock(), "station", m)
+	c.merger.Receive(c.clock(), from.Name(), m)
 	c.merger.Advance(c.clock())
 }
 
@@ -324,6 +375,7 @@ func (c *benchCity) Send(_ string, m wire.Message) bool {
 			rest, _ = a.Read(rest)
 			if a.Status != answer.Incomplete {
 				c.endWait(a.Query)
+				c.complete++
 			}
 		}
 	case *wire.FetchRequest:
@@ -336,11 +388,11 @@ func (c *benchCity) Send(_ string, m wire.Message) bool {
 func (c *benchCity) serve(m *wire.FetchRequest) {
 	runtime.LockOSThread()
 	began := cpu(unix.CLOCK_THREAD_CPUTIME_ID)
-	reply := &wire.FetchReply{ID: m.ID, Through: min(m.To, c.next-1)}
+	reply := &wire.FetchReply{ID: m.ID, Through: min(m.To, c.next-1-m.Delay)}
 	c.selected = c.selected[:0]
 	for s := m.From; s <= reply.Through; s++ {
 		start := len(c.selected)
-		c.selected = frame.Select(c.selected, c.frame(m.Group, s), m.Cells)
+		c.selected = frame.Select(c.selected, c.frame(m.Group, s, m.Delay), m.Cells)
 		reply.Frames = append(reply.Frames, c.selected[start:])
 	}
 	if m.Form != view.Plain && !*cityPlain {
@@ -351,7 +403,7 @@ func (c *benchCity) serve(m *wire.FetchRequest) {
 	c.fetched += c.buf.Len()
 	c.stations += cpu(unix.CLOCK_THREAD_CPUTIME_ID) - began
 	runtime.UnlockOSThread()
-	c.receiveEncoded()
+	c.receiveEncoded(m.Group)
 }
 
 func (c *benchCity) Queued(string) int { return 0 }

@@ -18,5 +18,8 @@
 //   - recorder writes the bins into which each query sums its panes, and remakes those that were missed.
 //   - outbox sends the answers to the gateways.
 //
+// In a city with later graces, each seal ends one grace of each of several seconds. Every grace passes through these parts by itself,
+// keyed by that due second, and a query keeps its panes apart until it adds them to a window or a bin (graces.go).
+//
 // A merger keeps no readings or answers on disk. It can fetch everything again, and the other merger of its pair answers meanwhile.
 package merger

@@ -49,11 +49,10 @@ type engine struct {
 	queries    *query.Table
 	standing   *orders.Book // the queries for which live frames are packed
 	pending    *pending.Table
-	backfill   *backfill.Scheduler
+	graces     []grace // in order
 	precompute *speculative.Precomputer
 	live       *build.Live
 	background *build.Background
-	exchange   *exchange.Exchange
 	answers    *answerer
 	recorder   *recorder.Recorder
 }
@@ -71,14 +70,14 @@ func (m *Merger) newEngine(l *layout.Layout, index int) *engine {
 		View: m.view, Territory: territory, Fetcher: m.fetcher, Cache: m.cache, Recent: &m.recent,
 		Standing: e.standing, Overlap: m.rejections.overlapping, Workers: workers,
 	})
-	e.backfill = backfill.New(backfill.Config{
-		View: m.view, Territory: territory, Pending: e.pending, Fetcher: m.fetcher, Cache: m.cache, MaxUnbuilt: m.memory.unbuilt,
-	})
+	for _, g := range l.City.Schedule.All() {
+		past := backfill.Config{View: m.view, Grace: g, Territory: territory, Pending: e.pending, Fetcher: m.fetcher, Cache: m.cache, MaxUnbuilt: m.memory.unbuilt}
+		e.graces = append(e.graces, grace{g, backfill.New(past), exchange.New(loopback{m.env, m.config.Name, m.Receive}, m.view, l, index, e.queries, g)})
+	}
 	builders := build.Config{Grid: &l.City.Grid, Workers: workers, Clocks: e.clocks, MaxBytes: m.memory.unbuilt}
 	e.live = build.NewLive(builders, territory.Size())
 	e.precompute = speculative.NewPrecomputer(m.speculative, territory, e.live)
 	e.background = build.NewBackground(m.env, builders)
-	e.exchange = exchange.New(loopback{m.env, m.config.Name, m.Receive}, m.view, l, index, e.queries)
 	e.answers = &answerer{clock: &m.clock, outbox: m.outbox, metrics: m.metrics, workers: workers}
 	e.answers.evict = func(q *query.State) { e.suspend(q, answer.ShortOfMemory) }
 	e.recorder = m.newRecorder(e)
@@ -123,14 +122,14 @@ func (e *engine) openNewSeconds(now node.Now) {
 	prompt, deferred := e.moveOn(now, newest)
 	if newest-opened > pending.LiveSeconds { // The merger has just started, or was paused.
 		for _, q := range slices.Concat(prompt, deferred) {
-			e.backfill.Add(q, opened+1, newest)
+			e.backfill(q, opened+1, newest)
 		}
 		e.answers.resumed = now
 		opened = newest - 1
 	}
 	e.pending.Sweep(e.oldestRetained(now, opened))
 	for s := opened + 1; s <= newest; s++ {
-		e.pending.OpenLive(now, s, prompt, deferred)
+		e.openLive(now, s, prompt, deferred)
 	}
 }
 
@@ -185,17 +184,24 @@ func (e *engine) advance(now node.Now, ticked bool) time.Duration {
 	}
 	worked := e.catchUp(now)
 	// More may be left to count, and a second that was counted or opened just now may be due.
-	if e.backfill.Advance(now, ticked, e.oldestRetained(now, newest)) || worked {
+	for _, g := range e.graces {
+		worked = g.backfill.Advance(now, ticked, e.oldestRetained(now, newest)) || worked
+	}
+	if worked {
 		wake = now.Mono
 	}
 	e.background.Start(now)
 	if ticked {
 		e.pending.FetchOverdue(now, e.clock.NewestFor(now, pending.FetchAfter))
-		e.exchange.Retry(now, e.overduePanes(now))
+		for _, g := range e.graces {
+			g.exchange.Retry(now, e.overduePanes(now))
+		}
 		e.recorder.Tick(now, e.overduePanes(now))
 	}
 	deadline := e.answers.enforceDeadlines(now, e.queries.All(), newest)
-	e.exchange.Flush()
+	for _, g := range e.graces {
+		g.exchange.Flush()
+	}
 	return min(wake, e.precompute.Due(e.pending.NewestBuilt()), deadline)
 }
 
@@ -230,13 +236,19 @@ func (e *engine) catchUp(now node.Now) (worked bool) {
 
 // build builds a pending second, or queues it. It returns false if the second holds its data for some of the queries.
 func (e *engine) build(now node.Now, p *pending.Second) bool {
+	if p.Delay() > 0 && p.Coverage.Complete() && p.Data.Empty() {
+		e.countNothing(now, p)
+		return true
+	}
 	if !e.pending.IsLive(p) {
 		e.background.Enqueue(now, p)
 		return true
 	}
 	if !e.pending.Expects(now, p) {
 		e.buildLive(now, e.live.Take(p), false)
-		e.precompute.Drop(p.Second())
+		if p.Delay() == 0 {
+			e.precompute.Drop(p.Second())
+		}
 		return true
 	}
 	complete, waiting := e.live.TakeComplete(p)
@@ -245,9 +257,9 @@ func (e *engine) build(now node.Now, p *pending.Second) bool {
 	holdEnd := e.clock.Schedule.SealTime(p.Second()) + pending.MaxHold.Milliseconds()
 	for _, q := range waiting {
 		// An incomplete answer says what is missing, and this query's may be due before the hold ends.
-		if e.answers.patienceEnd(q, p.Second()+1) < holdEnd+minWait && q.Needs(p.Second()) {
-			q.Local().Coverage.Set(p.Second(), p.Second()+1, p.Coverage.Missing(q.Footprint))
-			e.exchange.Publish(q, p.Second())
+		if e.answers.patienceEnd(q, p.Second()+1) < holdEnd+minWait && p.NeededBy(q) {
+			q.Local(p.Grace).Coverage.Set(p.Second(), p.Second()+1, p.Coverage.Missing(q.Footprint))
+			e.grace(p.Delay()).exchange.Publish(q, p.Second())
 		}
 	}
 	return false
@@ -273,7 +285,7 @@ func (e *engine) traced(now node.Now, s reading.Second, last trace.Arrival, work
 
 // count adds an increment's panes to their queries, and sends the answers and panes that this completes.
 func (e *engine) count(now node.Now, in *build.Increment) {
-	s := in.Pending.Second()
+	g, s := e.grace(in.Pending.Delay()), in.Pending.Second()
 	var clocks timebox.Clocks
 	if in.Timed {
 		clocks = e.clocks
@@ -282,20 +294,20 @@ func (e *engine) count(now node.Now, in *build.Increment) {
 	var remaining []*query.State
 	for i, q := range in.Queries {
 		switch r := &in.Results[i]; {
-		case r.Unusable && q.Needs(s): // backfill takes only what the query can use
+		case r.Unusable && q.Needs(g.Grace, s): // backfill takes only what the query can use
 			if r.GivenUp {
 				e.overran(q, r.Took)
 			}
-			e.backfill.Add(q, s, s+1)
+			g.backfill.Add(q, s, s+1)
 			e.metrics.unusable.Inc()
-		case !r.Missing.None() && q.Needs(s):
+		case !r.Missing.None() && q.Needs(g.Grace, s):
 			remaining = append(remaining, q)
 		}
-		e.exchange.Publish(q, s)
+		g.exchange.Publish(q, s)
 	}
 	if remaining, last := in.Counted(remaining); last {
 		e.pending.Built(in.Pending, in.Bytes, remaining)
-		e.backfill.Built(in.Pending)
+		g.backfill.Built(in.Pending)
 	}
 }
 
@@ -308,7 +320,11 @@ func (e *engine) receiveSpeculative(now node.Now, f *form.Frame) {
 
 // receivePanes counts another territory's panes. It returns an error if any were malformed.
 func (e *engine) receivePanes(now node.Now, from string, m *wire.Panes) error {
-	in := e.exchange.Receive(m, e.pending.Newest())
+	g := e.grace(m.Delay)
+	if g == nil {
+		return nil
+	}
+	in := g.exchange.Receive(m, e.pending.Newest())
 	if in == nil {
 		return nil
 	}
@@ -317,7 +333,7 @@ func (e *engine) receivePanes(now node.Now, from string, m *wire.Panes) error {
 	})
 	err := in.Err()
 	if err == nil && m.More {
-		e.exchange.RequestMore(now, from, m.From, e.overduePanes(now))
+		g.exchange.RequestMore(now, from, m.From, e.overduePanes(now))
 	}
 	return err
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/lab/long"
+	"github.com/gridline/gridline/internal/merger/query"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
@@ -103,6 +104,11 @@ func (w *harness) randomQuery() {
 		q.Once = true
 		q.FirstEnd = w.second() + 3 - reading.Second(w.rand.IntN(40))
 	}
+	if delays := w.delaysOf(0, query.LastSecond); q.Once && len(delays) > 0 {
+		q.Delay = max(0, w.second()-1-q.FirstEnd)
+	} else if len(delays) > 0 {
+		q.Delay, q.NoHistory = oneOf(w, 0, oneOf(w, delays...)), w.rand.IntN(4) == 0
+	}
 	w.addQuery(q)
 }
 
@@ -167,15 +173,19 @@ func (w *harness) heal() {
 }
 
 func (w *harness) wantNothingLeftOver() {
-	open := 2
+	open := 2 + 4*len(w.graces)
 	if w.short {
 		open *= 2 // deferred queries have pending seconds of their own
 	}
 	for _, name := range slices.Sorted(maps.Keys(w.hosts)) {
 		for _, e := range w.hosts[name].merger.engines {
-			if unbuilt := e.pending.Unbuilt(); e.pending.Len() > open || e.backfill.Queries() > 0 || e.backfill.Ranges() != 0 || unbuilt < 0 || unbuilt > 10_000 {
+			queries, ranges := 0, 0
+			for _, g := range e.graces {
+				queries, ranges = queries+g.backfill.Queries(), ranges+g.backfill.Ranges()
+			}
+			if unbuilt := e.pending.Unbuilt(); e.pending.Len() > open || queries > 0 || ranges != 0 || unbuilt < 0 || unbuilt > 10_000 {
 				w.t.Errorf("%s has %d pending seconds, %d queries to backfill, %d open ranges and %d bytes to build",
-					name, e.pending.Len(), e.backfill.Queries(), e.backfill.Ranges(), unbuilt)
+					name, e.pending.Len(), queries, ranges, unbuilt)
 			}
 		}
 	}

@@ -31,11 +31,12 @@ type harness struct {
 	events []event // latest first
 	trace  xxhash.Digest
 
-	view    view.View
-	lastKey uint64
-	hosts   map[string]*host
-	runs    uint64
-	config  Config
+	view     view.View
+	lastKey  uint64
+	hosts    map[string]*host
+	gateways map[string]*gatewayHost
+	runs     uint64
+	config   Config
 
 	loss, repeats float64
 	jitter        time.Duration
@@ -44,6 +45,7 @@ type harness struct {
 	aroundAdvance func(advance func()) // if set, it is to make each call of Advance
 
 	stations
+	later
 	audit
 }
 
@@ -55,6 +57,7 @@ type event struct {
 type options struct {
 	seed      uint64
 	grace     int
+	later     []int // graces, in milliseconds
 	retention int
 	history   int
 	bin       int
@@ -63,13 +66,13 @@ type options struct {
 
 // newHarness starts nine stations, and one territory with the merger "a".
 func newHarness(t testing.TB, o options) *harness {
-	w := &harness{t: t, rand: rand.New(rand.NewPCG(o.seed, 1)), hosts: map[string]*host{}, jitter: 5 * time.Millisecond}
+	w := &harness{t: t, rand: rand.New(rand.NewPCG(o.seed, 1)), hosts: map[string]*host{}, gateways: map[string]*gatewayHost{}, jitter: 5 * time.Millisecond}
 	w.trace.Reset()
 	w.config = Config{HistoryBytes: o.history, Workers: 1 + int(o.seed%3)}
 	if o.configure != nil {
 		o.configure(w)
 	}
-	file := city.File{BBox: []float64{0, 0, 0.012, 0.012}, CellM: 112, GraceMS: o.grace, RetentionS: o.retention, HistoryBinS: o.bin}
+	file := city.File{BBox: []float64{0, 0, 0.012, 0.012}, CellM: 112, GraceMS: o.grace, LaterGracesMS: o.later, RetentionS: o.retention, HistoryBinS: o.bin}
 	u := &view.Update{Revision: 1, Cluster: &view.Cluster{ID: "test", First: origin}}
 	u.Groups.Put = map[city.StationID]view.Group{}
 	for id := range city.StationID(stationCount) {
@@ -82,6 +85,7 @@ func newHarness(t testing.TB, o options) *harness {
 		t.Fatal(err)
 	}
 	w.startStations()
+	w.startLater(o.later)
 	w.putLayout(1, []string{"a"})
 	w.start("a")
 	return w
@@ -125,6 +129,8 @@ func (w *harness) send(from, to string, m wire.Message) {
 			}
 			if h := w.hosts[to]; h != nil {
 				h.call(func(now node.Now) { h.merger.Receive(now, from, m) })
+			} else if g := w.gateways[to]; g != nil {
+				g.Receive(g.clock(), from, m)
 			} else {
 				w.stationReceives(from, to, m)
 			}
@@ -142,6 +148,9 @@ func (w *harness) change(u *view.Update) {
 		h := w.hosts[name]
 		h.updates = append(h.updates, u)
 		w.after(w.upTo(10*w.jitter), func() { h.call(h.applyUpdates) })
+	}
+	for _, name := range slices.Sorted(maps.Keys(w.gateways)) {
+		w.gateways[name].apply(u)
 	}
 }
 
@@ -196,6 +205,7 @@ type host struct {
 	skew    int64 // of its wall clock
 	timer   int   // only the newest one counts
 	paused  bool
+	stale   bool // it gets no updates of its view
 	held    []func(node.Now)
 }
 
@@ -224,6 +234,9 @@ func (h *host) subscribe() {
 }
 
 func (h *host) applyUpdates(now node.Now) {
+	if h.stale {
+		return
+	}
 	for _, u := range h.updates {
 		if err := h.own.Apply(u); err != nil {
 			h.t.Fatal(err)

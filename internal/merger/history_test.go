@@ -29,8 +29,8 @@ func (w historyHarness) wantBins(key uint64, from, to reading.Second) {
 	w.t.Helper()
 	found := map[reading.Second]bool{}
 	kept := history.History{Store: w.files, Cluster: w.view.Cluster.ID, Log: slog.New(slog.DiscardHandler)}
-	err := kept.Recorded(w.t.Context(), origin+from, origin+to, func(generation uint64, start reading.Second) {
-		found[start-origin] = found[start-origin] || generation == key
+	err := kept.Recorded(w.t.Context(), origin+from, origin+to, func(b *history.Bin) {
+		found[b.Start()-origin] = found[b.Start()-origin] || b.Generation == key
 	})
 	for start := from; start < to; start += reading.Second(w.view.City.HistoryBinS) {
 		if err != nil || !found[start] {

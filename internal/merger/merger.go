@@ -168,7 +168,8 @@ func (m *Merger) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	for _, e := range m.engines {
 		e.applyQueries(u.Queries)
 	}
-	layoutsChanged := m.applyDisputes(u.Groups.Put) || len(u.Layouts.Put)+len(u.Layouts.Drop) > 0
+	regraced := m.applyGraces()
+	layoutsChanged := m.applyDisputes(u.Groups.Put) || regraced || len(u.Layouts.Put)+len(u.Layouts.Drop) > 0
 	if layoutsChanged {
 		m.applyLayouts()
 		m.fetcher.Need(m.neededGroups())
@@ -229,13 +230,18 @@ func (m *Merger) applyLayouts() {
 	}
 	for _, e := range m.engines {
 		if !slices.Contains(engines, e) {
-			e.stop()
-			e.recorder.Retire()
-			m.draining = append(m.draining, e.recorder)
+			m.retire(e)
 		}
 	}
 	m.engines = engines
 	m.partner.applyLayouts(m.view, m.config.Name, engines)
+}
+
+// retire stops an engine, and goes on writing the bins that it has finished.
+func (m *Merger) retire(e *engine) {
+	e.stop()
+	e.recorder.Retire()
+	m.draining = append(m.draining, e.recorder)
 }
 
 func (m *Merger) engine(layout int64, territory int) *engine {

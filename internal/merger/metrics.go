@@ -80,7 +80,11 @@ func (m *Merger) setGauges(now node.Now, layouts []wire.LayoutProgress) {
 		m.metrics.newest.Set(float64(p.Newest))
 	}
 	for _, e := range m.engines {
-		backfilling += e.backfill.Queries()
+		most := 0
+		for _, g := range e.graces {
+			most = max(most, g.backfill.Queries())
+		}
+		backfilling += most
 		pending += e.pending.Len()
 		unbuilt += e.pending.Unbuilt()
 		for _, home := range e.territory.Homes() {

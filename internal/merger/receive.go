@@ -35,6 +35,10 @@ func (m *Merger) Receive(now node.Now, from string, message wire.Message) {
 		} else {
 			m.enqueue(now, from, message)
 		}
+	case *wire.LaterFrames:
+		m.acknowledgeLater(from, message)
+		m.relay(from, message.Group, &message.Relay, message)
+		m.enqueue(now, from, message, message.Frames...)
 	case *wire.Blocked:
 		m.receiveBlocked(now, from, message)
 	case *wire.FetchReply:
@@ -49,8 +53,8 @@ func (m *Merger) Receive(now node.Now, from string, message wire.Message) {
 			}
 		}
 	case *wire.PanesRequest:
-		if e := m.engine(message.Layout, message.To); e != nil {
-			e.exchange.Resend(from, message, e.pending.Newest())
+		if e := m.engine(message.Layout, message.To); e != nil && e.grace(message.Delay) != nil {
+			e.grace(message.Delay).exchange.Resend(from, message, e.pending.Newest())
 		}
 	case *wire.Remakes:
 		if e := m.engine(message.Layout, message.To); e != nil {
@@ -80,10 +84,10 @@ func (m *Merger) receiveFrames(now node.Now, a *arrival) {
 	}
 	relayed := a.from == m.partner.name
 	unpacked := len(a.frames)
-	a.frames = slices.DeleteFunc(a.frames, func(f *form.Frame) bool { return m.isForeign(now, a, f) })
+	a.frames = slices.DeleteFunc(a.frames, func(f *form.Frame) bool { return m.isForeign(now, a, f) || m.listsUnknownGrace(f) })
 	bytes := m.metrics.deliveredBytes
 	var only *form.Frame
-	if len(a.frames) > 0 {
+	if len(a.frames) > 0 && a.frames[0].Delay == 0 {
 		only = a.frames[0]
 	}
 	switch message := a.message.(type) {
@@ -98,8 +102,13 @@ func (m *Merger) receiveFrames(now node.Now, a *arrival) {
 			m.receiveSpeculative(now, only, message.Sum())
 		}
 	case *wire.ConfirmFrame:
-		if f := m.speculative.Confirmed(message, only); f != nil && a.err == nil {
+		if f := m.speculative.Confirmed(message, only); f != nil && a.err == nil && (only != nil || len(message.More) == 0) {
 			m.receiveLive(now, f, message.Holdup, relayed)
+		}
+	case *wire.LaterFrames:
+		for _, f := range a.frames {
+			m.checkOrders(now, a.from, f)
+			m.receiveLater(now, f, relayed)
 		}
 	case *wire.FetchReply:
 		bytes = m.metrics.fetchedBytes
@@ -129,11 +138,13 @@ func (m *Merger) isForeign(now node.Now, a *arrival, f *form.Frame) bool {
 		named = message.Group
 	case *wire.SpeculativeFrame:
 		named = message.Group
+	case *wire.LaterFrames:
+		named = message.Group
 	case *wire.ConfirmFrame:
 		return false // it only adds to a frame of the group that it names
 	}
 	if m.fetcher.MayHave(a.from, f.Group) && (f.Group == named || a.from != m.partner.name) {
-		return m.fetcher.HadLeft(a.from, f.Group, f.Second)
+		return m.fetcher.HadLeft(a.from, f.Group, f.Due())
 	}
 	m.suspect(now, a.from, f.Group)
 	return true
@@ -186,7 +197,9 @@ func (m *Merger) offer(now node.Now, f *framecache.Frame, relayed bool) {
 	if m.disputed[f.Group] > 0 && m.view.Groups[f.Group].Disputed(f.Second) {
 		return
 	}
-	m.seals.add(f.Group, f.Second)
+	if f.Delay == 0 {
+		m.seals.add(f.Group, f.Second)
+	}
 	for _, e := range m.engines {
 		e.pending.Offer(now, f)
 	}

@@ -87,7 +87,7 @@ func (e *engine) carryOut(now node.Now, decisions []budget.Decision) (changed []
 func (e *engine) serve(now node.Now, q *query.State, service answer.Service) {
 	newest := e.pending.Newest()
 	if q.Suspended() {
-		e.backfill.Add(q, q.Start(), newest+1)
+		e.backfill(q, 0, newest+1)
 		q.Account.Since = newest
 		q.Admitted = e.clock.Millis(now)
 		if q.NeedsFrom(newest - pending.LiveSeconds) {

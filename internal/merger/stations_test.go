@@ -79,14 +79,15 @@ func (w *harness) seal(s reading.Second) {
 	if w.speculating {
 		w.after(770*time.Millisecond, func() { w.speculate(s + 1) })
 	}
-	for _, f := range w.frames(s, w.saved[s]) {
+	for _, f := range w.frames(s, w.saved[s], w.transfers) {
 		w.noteObservation(f)
 		encoded := f.Encode()
 		w.archives[f.Group][s] = append(w.archives[f.Group][s], encoded)
 		w.after(w.lag[f.Group]+w.sealLag[f.Group], func() { w.deliver(f.Group, encoded) })
 	}
+	w.sealLater(s)
 	for _, archive := range w.archives {
-		delete(archive, s-reading.Second(w.view.City.RetentionS))
+		delete(archive, s-w.view.City.Schedule.Retention())
 	}
 }
 
@@ -99,7 +100,7 @@ func (w *harness) speculate(s reading.Second) {
 		readings[0].Speed = 0
 		readings[0].Position = w.view.City.Grid.Box.Min
 	}
-	for _, f := range w.frames(s, readings)[:stationCount] {
+	for _, f := range w.frames(s, readings, w.transfers)[:stationCount] {
 		w.speculativeFrames[f.Group] = f.Encode()
 		w.route(f.Group, func(leader city.StationID, g wire.GroupSubscription, relay bool) wire.Message {
 			m := &wire.SpeculativeFrame{Group: f.Group, Frame: w.pack(leader, g, w.speculativeFrames[f.Group]), Relay: relay}
@@ -126,7 +127,7 @@ func (w *harness) randomReadings() (readings []reading.Reading) {
 
 // frames cuts a second into each group's frame. A transfer to the cell's own home stands for one that was
 // undone late: the home's frame names a destination that has nothing, and a further frame has the slots.
-func (w *harness) frames(s reading.Second, readings []reading.Reading) []frame.Frame {
+func (w *harness) frames(s reading.Second, readings []reading.Reading, transfers map[grid.Cell]frame.Transfer) []frame.Frame {
 	c := w.view.City
 	byCell := map[grid.Cell][]reading.Reading{}
 	for _, r := range readings {
@@ -148,7 +149,7 @@ func (w *harness) frames(s reading.Second, readings []reading.Reading) []frame.F
 	}
 	for cell := range grid.Cell(c.Grid.Cells()) {
 		home := c.Home(cell)
-		transfer := w.transfers[cell]
+		transfer := transfers[cell]
 		if transfer.Slots != reading.AllSlots {
 			frames[home].Shares = append(frames[home].Shares, share(cell, ^transfer.Slots))
 		}
@@ -165,6 +166,9 @@ func (w *harness) frames(s reading.Second, readings []reading.Reading) []frame.F
 	}
 	for i := range stationCount {
 		addRefusals(&frames[i])
+	}
+	for i := range frames {
+		frames[i].Later = w.delaysOf(frames[i].Group, s)
 	}
 	return frames
 }
@@ -247,11 +251,11 @@ func (w *harness) stationReceives(from, to string, m wire.Message) {
 // fetch cuts its replies short after a few seconds, as a real station does after a megabyte.
 func (w *harness) fetch(m *wire.FetchRequest) *wire.FetchReply {
 	reply := &wire.FetchReply{ID: m.ID, Through: m.From - 1}
-	for s := m.From; s <= m.To && w.saved[s] != nil && len(reply.Frames) < 12; s++ {
+	for s := m.From; s <= m.To && w.saved[s+m.Delay] != nil && !w.inDoubt(m.Group, s, m.Delay) && len(reply.Frames) < 12; s++ {
 		if lag := w.sealLag[m.Group]; lag > 0 && s+2+reading.Second(lag/time.Second) > w.second() {
 			break
 		}
-		for _, encoded := range w.archives[m.Group][s] {
+		for _, encoded := range w.archived(m.Group, s, m.Delay) {
 			reply.Frames = append(reply.Frames, filter(encoded, m.Cells))
 		}
 		reply.Through = s

@@ -221,7 +221,7 @@ func (h *historyHandlers) answer(ctx context.Context, r *api.HistoryRequest, fie
 	if err != nil {
 		return nil, err
 	}
-	queries, err := h.find(ctx, r, fields)
+	queries, untilMS, err := h.find(ctx, r, fields)
 	if err != nil {
 		return nil, err
 	}
@@ -230,6 +230,7 @@ func (h *historyHandlers) answer(ctx context.Context, r *api.HistoryRequest, fie
 	if bad, ok := errors.AsType[*history.FieldError](err); ok {
 		return nil, invalid(fields.prefix+bad.Field, "%s", bad.Problem)
 	}
+	period.CutOff(c.Schedule, untilMS)
 	asked, replyBytes, err := askOf(queries, r, period.Steps(), fields)
 	if err != nil {
 		return nil, err
@@ -259,6 +260,7 @@ func HistoryAnswer(q *gateway.Query, period *history.Period, a *history.Answer) 
 	shown := answerOf(&gateway.Event{Query: q, Answer: a.Answer})
 	start, end := period.Span(a.Step)
 	shown.StartMS, shown.EndMS, shown.Imported = start.Millis(), end.Millis(), a.Imported
+	shown.CutoffMS = a.CutoffMS
 	if a.StandingUnknown {
 		shown.Standing = nil
 	}
@@ -294,25 +296,28 @@ func askOf(queries []gateway.Query, r *api.HistoryRequest, steps int, fields fie
 	return asked, answers*int(unsafe.Sizeof(api.Answer{})) + values*int(unsafe.Sizeof(api.Value{})), nil
 }
 
-// find returns copies of the queries that a request names.
-func (h *historyHandlers) find(ctx context.Context, r *api.HistoryRequest, fields fieldNames) (found []gateway.Query, err error) {
+// find returns copies of the queries that a request names, and until when their history has been recorded.
+func (h *historyHandlers) find(ctx context.Context, r *api.HistoryRequest, fields fieldNames) (found []gateway.Query, untilMS int64, err error) {
 	if r.Generation != 0 && len(r.Queries) != 1 {
-		return nil, invalid(fields.prefix+"generation", "it goes with exactly one query")
+		return nil, 0, invalid(fields.prefix+"generation", "it goes with exactly one query")
+	}
+	if untilMS, err = inspect(h.backend, h.backend.Millis); err != nil {
+		return nil, 0, err
 	}
 	found, err = h.standing(ctx, fields.queries, r.Queries)
 	if r.Generation == 0 || err == nil && hasHad(&found[0].Query, r.Generation) {
-		return found, err
+		return found, untilMS, err
 	}
 	d, err := h.findDeleted(ctx, fields.prefix+"generation", r.Queries[0], r.Generation)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	q := gateway.Query{Digest: d.Digest, BBox: d.BBox, Query: view.Query{
 		ID: d.ID, Key: d.Generation, Changed: &view.Change{FirstKey: d.FirstGeneration},
 		Spec: view.Spec{Quantiles: d.Quantiles, Epsilon: d.Epsilon, MinCount: d.MinCount},
 	}}
 	q.Thresholds, err = speedsOf(fields.thresholds, d.ThresholdsMPS)
-	return []gateway.Query{q}, err
+	return []gateway.Query{q}, d.DeletedMS, err
 }
 
 // hasHad reports whether a generation of a query's id is this query's, before or after some change.

@@ -36,15 +36,15 @@ func TestHistoryHoldsThroughAnyFaults(t *testing.T) {
 }
 
 var historyBugs = []mutants.Bug{
-	bug("a-bin-lacks-a-second", "merger/query", "func (q *State) takePanes(end, giveUp reading.Second) {",
-		"if b := &q.bins; b.length > 0 && b.next < end && giveUp == LastSecond && !q.CompleteFrom(b.next, b.next+1) && (b.next+1)%b.length != 0 { b.next++ }"),
-	bug("a-remake-takes-an-incomplete-bin", "merger/query", "complete := q.Owned && end <= newest+1 && q.CompleteFrom(start, end)",
-		"complete = q.Owned && end <= newest+1 && !q.hasUnknown(start, end)"),
-	bug("a-bin-spends-its-bound-twice", "merger/query", "func (q *State) bin(start reading.Second, panes []sketch.Pane, facts observation.Facts) Bin {",
-		"defer func(was float64) { q.bound = was }(q.bound); q.bound += q.Epsilon"),
-	bug("a-bin-is-called-observed", "merger/query", "func (q *State) bin(start reading.Second, panes []sketch.Pane, facts observation.Facts) Bin {", "facts.Unobserved = 0"),
+	bug("a-bin-lacks-a-second", "merger/query", "func (q *State) takePanesFor(b *binSum, end, giveUp reading.Second) {",
+		"if b.next < end && giveUp == LastSecond && q.Lacks(b.next) && (b.next+1)%q.bins.length != 0 { b.next++ }"),
+	bug("a-remake-takes-an-incomplete-bin", "merger/query", "complete := q.Owned && span.to <= newest+1 && q.hasAll(span)",
+		"complete = q.Owned && span.to <= newest+1 && !q.hasUnknown(span.from, span.to)"),
+	bug("a-bin-spends-its-bound-twice", "merger/query", "func (q *State) bin(r rowSpan, panes []sketch.Pane, facts observation.Facts) Bin {",
+		"defer func(was float64) { q.Epsilon = was }(q.Epsilon); q.Epsilon += q.PaneEpsilon"),
+	bug("a-bin-is-called-observed", "merger/query", "func (q *State) bin(r rowSpan, panes []sketch.Pane, facts observation.Facts) Bin {", "facts.Unobserved = 0"),
 	bug("a-missed-bin-is-not-remade", "merger/recorder", "func (r *Recorder) isLive(q *query.State) bool {", "return false"),
-	bug("a-lost-store-is-not-noticed", "merger/recorder", "to: to, bin: r.bin}", "c.from = max(c.from, r.checkFrom)"),
+	bug("a-lost-store-is-not-noticed", "merger/recorder", "times: r.View.City.Schedule}", "c.from = max(c.from, r.checkFrom)"),
 	bug("a-territory-takes-no-part-in-remakes", "merger/recorder", "func (r *Recorder) Receive(now node.Now, m *wire.Remakes) {", "return"),
 	bug("a-change-starts-a-new-history", "merger/query", "func (q *State) beginBins(length reading.Second) {", "if q.Remake == nil { q.Changed = nil }"),
 	{Name: "each-copy-of-a-bin-counts", Edits: []mutants.Edit{

@@ -19,6 +19,7 @@ import (
 	"github.com/gridline/gridline/internal/merger/query"
 	"github.com/gridline/gridline/internal/merger/timeline"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 )
@@ -51,6 +52,7 @@ var maxRanges = [kinds]int{cached: 4, remote: 3, shared: 2, heavy: 1}
 // Config is what a Scheduler depends on.
 type Config struct {
 	View       *view.View
+	Grace      schedule.Grace
 	Territory  *coverage.Territory
 	Pending    *pending.Table
 	Fetcher    *fetch.Fetcher
@@ -58,7 +60,7 @@ type Config struct {
 	MaxUnbuilt int
 }
 
-// A Scheduler backfills the queries of one territory.
+// A Scheduler backfills the queries of one territory, in one grace. Its seconds are due seconds.
 type Scheduler struct {
 	config Config
 
@@ -112,9 +114,9 @@ func (b *Scheduler) Ranges() int {
 
 // Add schedules some seconds for a query, which must be in no pending second for any of them.
 func (b *Scheduler) Add(q *query.State, from, to reading.Second) {
-	from = max(from, q.Start(), b.config.View.Cluster.First)
+	from = max(from, q.Oldest(b.config.Grace), b.config.View.Cluster.First)
 	if q.Once {
-		to = min(to, q.End())
+		_, to = q.Needed(b.config.Grace, to)
 	}
 	if from >= to || q.Done() || q.Footprint.Empty() {
 		return
@@ -149,7 +151,7 @@ func (b *Scheduler) Advance(now node.Now, tick bool, oldestRetained reading.Seco
 		return false
 	}
 	b.changed = false
-	b.oldestRetained = oldestRetained
+	b.oldestRetained = b.config.Grace.Due(oldestRetained)
 	b.shareScan(cached)
 	b.shareScan(remote)
 	for k := range kinds {
@@ -163,7 +165,7 @@ func (b *Scheduler) Advance(now node.Now, tick bool, oldestRetained reading.Seco
 // prune removes the tasks that have nothing left to do.
 func (b *Scheduler) prune(tasks []*task) []*task {
 	return slices.DeleteFunc(tasks, func(t *task) bool {
-		t.todo.Forget(max(t.query.Start(), b.oldestRetained))
+		t.todo.Forget(max(t.query.Oldest(b.config.Grace), b.oldestRetained))
 		if _, left := t.todo.Newest(); left && !t.query.Done() {
 			return false
 		}
@@ -235,7 +237,7 @@ func (b *Scheduler) openRange(now node.Now, k kind) bool {
 				t.turn = b.turns
 			}
 		}
-		if p := b.config.Pending.OpenPast(now, s, priority, queries, book, footprint, k == cached || k == remote); p != nil {
+		if p := b.config.Pending.OpenPast(now, b.config.Grace, s, priority, queries, book, footprint, k == cached || k == remote); p != nil {
 			b.rangeOf[p] = r
 			r.unbuilt++
 		}

@@ -158,8 +158,10 @@ func (b *Background) startJob(now node.Now, m method) bool {
 
 // leaveOut marks the queries to skip in a piece: those that no longer need its second or have become heavy, or all if it has waited too long.
 func (b *Background) leaveOut(now node.Now, p piece) {
-	s, expired := p.Pending.Second(), p.Pending.Deferred && now.Mono-p.queued > maxWait
-	p.prepare(b.config.Workers, func(q *query.State) bool { return expired || !q.Needs(s) || q.Account.Heavy() && p.method < alone })
+	expired := p.Pending.Deferred && now.Mono-p.queued > maxWait
+	p.prepare(b.config.Workers, func(q *query.State) bool {
+		return expired || !p.Pending.NeededBy(q) || q.Account.Heavy() && p.method < alone
+	})
 }
 
 func (b *Background) builderFor(m method) func(*Increment) {

@@ -145,17 +145,18 @@ func (in *Increment) Apply(i int) {
 	if i+ahead < len(in.Results) {
 		in.Results[i+ahead].Prebuilt.Prefetch()
 	}
-	if !q.Needs(s) || q.Footprint.Empty() { // an area outside the city is complete from the start, and is never filled again
+	if !in.Pending.NeededBy(q) || q.Footprint.Empty() { // an area outside the city is complete from the start, and is never filled again
 		return
 	}
-	local := q.Local()
+	local := q.Local(in.Pending.Grace)
 	if r.Unusable {
 		q.Discard(local, s)
 		return
 	}
 	if in.Timed {
-		q.Account.Spent += r.Took
-		q.Account.Built(s)
+		if q.Account.Spent += r.Took; local.Delay == 0 {
+			q.Account.Built(s)
+		}
 	}
 	q.Add(local, s, r.Prebuilt, r.Pane, r.Sketched)
 	if r.Missing.None() {

@@ -9,6 +9,7 @@ import (
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/quantile/parallel"
 )
 
@@ -82,7 +83,7 @@ func (l *Live) Build(in *Increment) {
 // The increment that it returns belongs to no pending second.
 func (l *Live) BuildEarly(s reading.Second, shares []frame.Share, queries []*query.State) *Increment {
 	in := &Increment{Data: pending.Data{Shares: [][]frame.Share{shares}}, Queries: queries, Results: l.results(len(queries))}
-	in.prepare(l.config.Workers, func(q *query.State) bool { return q.Account.Service != answer.Prompt || !q.Needs(s) })
+	in.prepare(l.config.Workers, func(q *query.State) bool { return q.Account.Service != answer.Prompt || !q.Needs(schedule.Grace{}, s) })
 	l.builder.Limits = l.config.limits(earlySlack, false)
 	l.builder.build(in)
 	return in

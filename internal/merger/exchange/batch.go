@@ -19,10 +19,10 @@ type batch struct {
 }
 
 // add adds a run of a query's local seconds, or as much of it as fits, and reports whether all of it did.
-func (b *batch) add(q *query.State, r timeline.Run) bool {
-	for u := range q.Local().Observed(r.From, r.To) {
+func (b *batch) add(q *query.State, p *query.Part, r timeline.Run) bool {
+	for u := range p.Observed(r.From, r.To) {
 		r.From, r.To = u.From, u.To
-		if !b.addUniform(q, r, u.Facts) {
+		if !b.addUniform(q, p, r, u.Facts) {
 			return false
 		}
 	}
@@ -30,13 +30,13 @@ func (b *batch) add(q *query.State, r timeline.Run) bool {
 }
 
 // addUniform is add for seconds of which the same was observed.
-func (b *batch) addUniform(q *query.State, r timeline.Run, facts observation.Facts) bool {
+func (b *batch) addUniform(q *query.State, p *query.Part, r timeline.Run, facts observation.Facts) bool {
 	out := wire.PaneRange{Seconds: wire.QueryRange{Query: q.Key, First: r.From}, MissingArea: r.Missing.Weight, Missing: r.Missing.Stations}
 	out.Unobserved, out.Refused, out.Saved, out.Silent = facts.Unobserved, facts.Refused, facts.Saved, facts.Silent
 	end := r.To
 	if r.Complete() {
 		for end = r.From; end < r.To && (end == r.From || b.bytes+len(out.Panes) < batchBytes); end++ {
-			out.Panes = q.Pane(q.Local(), end).Append(out.Panes)
+			out.Panes = q.Pane(p, end).Append(out.Panes)
 		}
 	}
 	out.Seconds.Count = int(end - r.From)

@@ -11,6 +11,7 @@ import (
 	"github.com/gridline/gridline/internal/merger/layout"
 	"github.com/gridline/gridline/internal/merger/query"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -25,13 +26,14 @@ const (
 	maxAhead = 5
 )
 
-// An Exchange is one territory's end of the exchange with all the others of its layout.
+// An Exchange is one territory's end of the exchange with all the others of its layout, for one grace. Its seconds are due seconds.
 type Exchange struct {
 	env       node.Env
 	view      *view.View
 	layout    int64
 	territory int
 	queries   *query.Table
+	grace     schedule.Grace
 
 	disputes []view.Group   // the groups that have disputed seconds
 	disputed reading.Second // how many they have
@@ -42,12 +44,12 @@ type Exchange struct {
 }
 
 // New returns the exchange of a territory. One merger may serve two territories, so env must be able to send to itself.
-// It must be made anew, with its queries, when more seconds are disputed.
-func New(env node.Env, v *view.View, l *layout.Layout, territory int, queries *query.Table) *Exchange {
-	x := &Exchange{env: env, view: v, layout: l.ID, territory: territory, queries: queries, outgoing: make([]batch, len(l.Territories))}
-	for _, g := range v.Groups {
-		if n := g.DisputedSeconds(); n > 0 {
-			x.disputes, x.disputed = append(x.disputes, g), x.disputed+n
+// It must be made anew, with its queries, when more seconds are disputed or the city has more graces.
+func New(env node.Env, v *view.View, l *layout.Layout, territory int, queries *query.Table, g schedule.Grace) *Exchange {
+	x := &Exchange{env: env, view: v, layout: l.ID, territory: territory, queries: queries, grace: g, outgoing: make([]batch, len(l.Territories))}
+	for _, row := range v.Groups {
+		if n := row.DisputedSeconds(); n > 0 {
+			x.disputes, x.disputed = append(x.disputes, row), x.disputed+n
 		}
 	}
 	return x
@@ -59,11 +61,12 @@ func (x *Exchange) mergersOf(territory int) []string {
 
 // Publish queues a second for the query's owner, if that is another territory: its pane, or else what is missing.
 func (x *Exchange) Publish(q *query.State, s reading.Second) {
-	if len(x.outgoing) == 1 || q.Owned || !q.Needs(s) {
+	if len(x.outgoing) == 1 || q.Owned || !q.Needs(x.grace, s) {
 		return
 	}
-	if r := q.Local().Coverage.At(s); !r.Unknown {
-		x.outgoing[q.Owner].add(q, r)
+	local := q.Local(x.grace)
+	if r := local.Coverage.At(s); !r.Unknown {
+		x.outgoing[q.Owner].add(q, local, r)
 	}
 }
 
@@ -78,12 +81,18 @@ func (x *Exchange) Flush() {
 				bytes += rangeOverhead + len(ranges[n].Panes)
 			}
 			for _, peer := range x.mergersOf(to) {
-				x.env.Send(peer, &wire.Panes{Layout: x.layout, From: x.territory, To: to, Parts: ranges[:n], Disputed: x.disputed})
+				x.env.Send(peer, x.panes(to, ranges[:n], false))
 			}
 			ranges = ranges[n:]
 		}
 	}
 }
+
+func (x *Exchange) panes(to int, ranges []wire.PaneRange, more bool) *wire.Panes {
+	return &wire.Panes{Layout: x.layout, From: x.territory, To: to, Parts: ranges, More: more, Disputed: x.disputed, Delay: x.grace.Delay, Graces: x.laterGraces()}
+}
+
+func (x *Exchange) laterGraces() int { return len(x.view.City.Schedule.Later()) }
 
 // Resend replies with what is known here of the seconds, up to the newest, that an owner asks for.
 func (x *Exchange) Resend(from string, m *wire.PanesRequest, newest reading.Second) {
@@ -93,7 +102,7 @@ func (x *Exchange) Resend(from string, m *wire.PanesRequest, newest reading.Seco
 	var b batch
 	all := x.addWanted(&b, m, newest)
 	if len(b.ranges) > 0 {
-		x.env.Send(from, &wire.Panes{Layout: x.layout, From: x.territory, To: m.From, Parts: b.ranges, More: !all, Disputed: x.disputed})
+		x.env.Send(from, x.panes(m.From, b.ranges, !all))
 	}
 }
 
@@ -105,8 +114,12 @@ func (x *Exchange) addWanted(b *batch, m *wire.PanesRequest, newest reading.Seco
 		if q == nil || q.Done() || q.Owner != m.From || w.First < 0 || w.First > newest {
 			continue
 		}
-		for r := range q.Local().Coverage.Runs(max(w.First, q.Start()), endOf(w, newest)) {
-			if !r.Unknown && (!b.add(q, r) || b.bytes >= batchBytes) {
+		local := q.Local(x.grace)
+		if local == nil {
+			continue
+		}
+		for r := range local.Coverage.Runs(max(w.First, q.Oldest(x.grace)), endOf(w, newest)) {
+			if !r.Unknown && (!b.add(q, local, r) || b.bytes >= batchBytes) {
 				return false
 			}
 		}

@@ -16,7 +16,7 @@ import (
 )
 
 // A query that spans several territories is answered by one of them, its owner. The owner keeps a query.Part
-// for each territory, which has the panes from there and records which seconds they complete.
+// for each territory and grace, which has the panes from there and records which seconds they complete.
 
 // An Incoming is a message of panes, grouped by query.
 type Incoming struct {
@@ -25,18 +25,19 @@ type Incoming struct {
 	ranges [][]wire.PaneRange // for each query
 	errors []error            // for each query
 	from   int
+	delay  reading.Second
 	newest reading.Second // the last second that is accepted
 
 	disputes []view.Group // set if the sender has yet to hear of some of them, and so may have counted their seconds
 }
 
 // Receive groups a message's panes by query, given this territory's newest second.
-// It returns nil if the message is not from another territory of the layout.
+// It returns nil if the message is not from another territory of the layout, or if its sender knows of graces that the windows here would leave out.
 func (x *Exchange) Receive(m *wire.Panes, newest reading.Second) *Incoming {
-	if m.From == x.territory || m.From < 0 || m.From >= len(x.outgoing) {
+	if m.From == x.territory || m.From < 0 || m.From >= len(x.outgoing) || m.Graces > x.laterGraces() {
 		return nil
 	}
-	in := &Incoming{from: m.From, newest: newest + maxAhead}
+	in := &Incoming{from: m.From, delay: x.grace.Delay, newest: newest + maxAhead}
 	if m.Disputed < x.disputed {
 		in.disputes = x.disputes
 	}
@@ -69,17 +70,16 @@ func (in *Incoming) Err() error { return errors.Join(in.errors...) }
 
 // applyRange never changes a second that is already complete, so a repeated message is not counted twice.
 func (in *Incoming) applyRange(q *query.State, r wire.PaneRange) error {
-	i := slices.IndexFunc(q.Parts, func(p query.Part) bool { return p.Territory == in.from })
-	if i < 0 || r.Seconds.First < 0 || r.Seconds.First > in.newest {
+	part := q.Part(in.from, in.delay)
+	if part == nil || r.Seconds.First < 0 || r.Seconds.First > in.newest {
 		return nil
 	}
-	part := &q.Parts[i]
 	first, end := r.Seconds.First, endOf(r.Seconds, in.newest)
 	if len(r.Missing) > 0 {
 		if !(r.MissingArea >= 0 && r.MissingArea < math.MaxFloat32) {
 			return errors.New("the missing area is out of range")
 		}
-		recordMissing(part, max(first, q.Start()), end, timeline.Missing{Weight: r.MissingArea, Stations: r.Missing})
+		recordMissing(part, max(first, q.Oldest(part.Grace)), end, timeline.Missing{Weight: r.MissingArea, Stations: r.Missing})
 		return nil
 	}
 	if !(r.Unobserved >= 0 && r.Unobserved < math.MaxFloat32) {
@@ -96,7 +96,7 @@ func (in *Incoming) applyRange(q *query.State, r wire.PaneRange) error {
 		if !pane.Within(q.PaneEpsilon) {
 			return errors.New("a pane exceeds its query's error bound")
 		}
-		if q.Needs(s) && !part.Coverage.At(s).Complete() && !in.disputed(s) {
+		if q.Needs(part.Grace, s) && !part.Coverage.At(s).Complete() && !in.disputed(s) {
 			q.Add(part, s, pane)
 			part.MarkComplete(s, facts)
 		}
@@ -141,7 +141,7 @@ func (x *Exchange) RequestMore(now node.Now, peer string, territory int, overdue
 // request asks the first of the peers that can be reached.
 func (x *Exchange) request(territory int, wanted []wire.QueryRange, peers []string) {
 	for _, peer := range peers {
-		if len(wanted) == 0 || x.env.Send(peer, &wire.PanesRequest{Layout: x.layout, From: x.territory, To: territory, Wanted: wanted}) {
+		if len(wanted) == 0 || x.env.Send(peer, &wire.PanesRequest{Layout: x.layout, From: x.territory, To: territory, Wanted: wanted, Delay: x.grace.Delay}) {
 			return
 		}
 	}
@@ -153,7 +153,10 @@ func (x *Exchange) incomplete(overdue reading.Second) [][]wire.QueryRange {
 	for _, q := range x.queries.All() {
 		for i := 1; i < len(q.Parts) && !q.Suspended() && !q.Done(); i++ {
 			p := &q.Parts[i]
-			for r := range p.Coverage.Runs(q.Start(), q.NeededUpTo(overdue+1)) {
+			if p.Territory == x.territory || p.Delay != x.grace.Delay {
+				continue
+			}
+			for r := range p.Coverage.Runs(q.Needed(p.Grace, overdue+1)) {
 				if !r.Complete() {
 					wanted[p.Territory] = append(wanted[p.Territory], wire.QueryRange{Query: q.Key, First: r.From, Count: int(r.To - r.From)})
 				}

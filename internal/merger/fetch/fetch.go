@@ -15,7 +15,9 @@ import (
 
 // A Request is a caller's need for part of one second.
 type Request interface {
+	// Second returns the due second, and Delay names the grace.
 	Second() reading.Second
+	Delay() reading.Second
 	// MissingFrom returns the cells that are still wanted from a group. If there are none, the request is done.
 	MissingFrom(group city.StationID) []grid.Cell
 	// Book returns the queries that the frames must serve. With pushdown there is one, whose panes are better than readings.
@@ -59,10 +61,16 @@ type scheduler struct {
 	dirty         bool // something has changed since the queues were last served
 }
 
-// A queue is the requests of one priority to one group. It has at most one fetch in flight.
+// A queueKey tells a group's queues apart. One grace's frames may be in doubt for long, which must not hold up another's.
+type queueKey struct {
+	priority Priority
+	delay    reading.Second
+}
+
+// A queue is the requests of one priority and one grace to one group. It has at most one fetch in flight.
 type queue struct {
+	queueKey
 	group       *group
-	priority    Priority
 	requests    []*pending // in order of second
 	listed      bool       // in its scheduler's busy list
 	flight      *flight
@@ -72,9 +80,13 @@ type queue struct {
 	idleUntil   time.Duration // no request is due before this
 }
 
-// newQueue makes fetches of history start at the second member, to spare the uplink of the first, which usually leads.
-func newQueue(g *group, p Priority) queue {
-	return queue{group: g, priority: p, preferred: min(int(p), 1)}
+// queue makes fetches of history start at the second member, to spare the uplink of the first, which usually leads.
+func (g *group) queue(p Priority, delay reading.Second) *queue {
+	key := queueKey{p, delay}
+	if g.queues[key] == nil {
+		g.queues[key] = &queue{queueKey: key, group: g, preferred: min(int(p), 1)}
+	}
+	return g.queues[key]
 }
 
 // A pending is a Request with the state of its retries.
@@ -128,7 +140,7 @@ func (f *Fetcher) Ask(now node.Now, id city.StationID, p Priority, r Request) {
 		if wait := f.partnersTurn(g, p); wait > 0 {
 			waiting.due = now.Mono + wait
 		}
-		f.enqueue(&g.queues[p], waiting)
+		f.enqueue(g.queue(p, r.Delay()), waiting)
 	}
 }
 
@@ -192,7 +204,8 @@ func (f *Fetcher) launch(now node.Now, q *queue) bool {
 		return false
 	}
 	f.lastID++
-	m := &wire.FetchRequest{ID: f.lastID, Group: q.group.id, From: requests[0].Second(), To: requests[len(requests)-1].Second(), Cells: missingSpans(requests, q.group.id)}
+	m := &wire.FetchRequest{ID: f.lastID, Group: q.group.id, Delay: q.delay, Cells: missingSpans(requests, q.group.id)}
+	m.From, m.To = requests[0].Second()-q.delay, requests[len(requests)-1].Second()-q.delay
 	m.MaxBytes = f.replyBytes(q.group)
 	if p := q.packingOf(requests[0]); p.form != view.Plain {
 		m.Form = p.form
@@ -232,7 +245,7 @@ func (f *Fetcher) prune(now node.Now, q *queue) {
 		}
 		demoted := q.priority != Bulk && r.tries > 0 && now.Mono-r.since > demoteAfter
 		if demoted {
-			f.enqueue(&q.group.queues[Bulk], r)
+			f.enqueue(q.group.queue(Bulk, q.delay), r)
 		}
 		return demoted
 	})
@@ -320,7 +333,7 @@ func (f *Fetcher) Fetched(now node.Now, m *wire.FetchReply) {
 		return
 	}
 	flight := f.finishFlight(q)
-	unmet := slices.DeleteFunc(flight.requests, func(r *pending) bool { return r.Second() > m.Through || len(r.MissingFrom(q.group.id)) == 0 })
+	unmet := slices.DeleteFunc(flight.requests, func(r *pending) bool { return r.Second()-q.delay > m.Through || len(r.MissingFrom(q.group.id)) == 0 })
 	for _, r := range unmet {
 		r.answered = true
 	}

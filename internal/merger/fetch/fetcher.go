@@ -66,7 +66,7 @@ type group struct {
 	wanted          wire.GroupSubscription // the form that it is subscribed to in
 	form            step                   // the smaller form that this merger has chosen for it, if any
 	relayed         bool                   // its last frame came through the partner
-	queues          [priorityCount]queue
+	queues          map[queueKey]*queue
 }
 
 // New returns a Fetcher that subscribes to nothing yet.
@@ -79,9 +79,7 @@ func (f *Fetcher) group(id city.StationID) *group {
 	if g == nil {
 		g = &group{id: id, members: f.view.Groups[id].Members, leaving: f.view.Groups[id].Leaving}
 		g.wanted = f.formOf(g)
-		for p := range g.queues {
-			g.queues[p] = newQueue(g, Priority(p))
-		}
+		g.queues = map[queueKey]*queue{}
 		f.groups[id] = g
 	}
 	return g

@@ -11,7 +11,7 @@ import (
 // are only so many under way, each for only so many bytes. Their rate is then whatever the link has left.
 
 const (
-	// Of history, a priority has at most this many fetches under way. A group has at most one of each priority.
+	// Of history, a priority has at most this many fetches under way. A group has at most one of each priority and grace.
 	maxFlights     = 64
 	wideReplyBytes = 128 << 10
 	// Across a narrow link only few are under way, and each reply is about as large as two live frames.

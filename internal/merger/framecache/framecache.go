@@ -30,6 +30,7 @@ type Frame struct {
 type entry struct {
 	encoded   []byte
 	parts     []form.Part
+	delay     reading.Second
 	delivered bool
 }
 
@@ -42,7 +43,7 @@ func (k *entry) size() int {
 	return size
 }
 
-// A Store holds the newest seconds that fit in its budget.
+// A Store holds the newest seconds that fit in its budget. A frame of a later grace is kept with its due second.
 type Store struct {
 	budget, size int
 	seconds      map[reading.Second]map[city.StationID][]entry
@@ -57,18 +58,19 @@ func NewStore(budget int) *Store {
 
 // Add keeps a frame, unless it is too old or is kept already.
 func (s *Store) Add(f *Frame) {
+	due := f.Due()
 	same := func(k entry) bool { return bytes.Equal(f.Encoded, k.encoded) }
-	if f.Second < s.floor || slices.ContainsFunc(s.seconds[f.Second][f.Group], same) {
+	if due < s.floor || slices.ContainsFunc(s.seconds[due][f.Group], same) {
 		return
 	}
-	groups := s.seconds[f.Second]
+	groups := s.seconds[due]
 	if groups == nil {
 		groups = map[city.StationID][]entry{}
-		s.seconds[f.Second] = groups
-		i, _ := slices.BinarySearch(s.order, f.Second)
-		s.order = slices.Insert(s.order, i, f.Second)
+		s.seconds[due] = groups
+		i, _ := slices.BinarySearch(s.order, due)
+		s.order = slices.Insert(s.order, i, due)
 	}
-	k := entry{f.Encoded, f.Parts, f.Delivered}
+	k := entry{f.Encoded, f.Parts, f.Delay, f.Delivered}
 	groups[f.Group] = append(groups[f.Group], k)
 	s.size += k.size()
 	for s.size > s.budget {
@@ -101,9 +103,12 @@ func (s *Store) Discard(group city.StationID, unwanted func(reading.Second) bool
 	}
 }
 
-// Frames returns what is kept of one group's second.
-func (s *Store) Frames(second reading.Second, group city.StationID) (frames []*Frame) {
-	for _, k := range s.seconds[second][group] {
+// Frames returns what is kept of one group's due second, in the grace with a delay.
+func (s *Store) Frames(due, delay reading.Second, group city.StationID) (frames []*Frame) {
+	for _, k := range s.seconds[due][group] {
+		if k.delay != delay {
+			continue
+		}
 		frames = append(frames, &Frame{Frame: &form.Frame{Frame: frame.Reopen(k.encoded), Encoded: k.encoded, Parts: k.parts}, Delivered: k.delivered})
 	}
 	return frames

@@ -17,14 +17,14 @@ import (
 
 // Offer lets each pending second take what it is missing from a frame.
 func (t *Table) Offer(now node.Now, f *framecache.Frame) {
-	for _, p := range t.bySecond[f.Second] {
+	for _, p := range t.bySecond[f.Due()] {
 		t.offer(now, p, f)
 	}
 }
 
 func (t *Table) offerCached(now node.Now, p *Second, groups []city.StationID) {
 	for _, group := range groups {
-		for _, f := range append(t.config.Cache.Frames(p.second, group), t.config.Recent.Frames(p.second, group)...) {
+		for _, f := range append(t.config.Cache.Frames(p.second, p.Delay(), group), t.config.Recent.Frames(p.second, group)...) {
 			t.offer(now, p, f)
 		}
 		t.offerIfClosed(now, p, group)
@@ -32,12 +32,12 @@ func (t *Table) offerCached(now node.Now, p *Second, groups []city.StationID) {
 }
 
 func (t *Table) offer(now node.Now, p *Second, f *framecache.Frame) {
-	if len(p.Queries) == 0 || p.Coverage.Complete() {
+	if f.Delay != p.Delay() || len(p.Queries) == 0 || p.Coverage.Complete() {
 		return
 	}
 	p.Coverage.ObserveHome(&f.Frame.Frame)
 	before := p.Data.Bytes
-	took := len(f.Parts) == 0 && t.takeShares(now, p, f, f.Shares)
+	took := f.Quiet && p.Coverage.TakeQuiet(f.Group) || len(f.Parts) == 0 && t.takeShares(now, p, f, f.Shares)
 	for i := range f.Parts {
 		took = t.takePart(now, p, f, &f.Parts[i]) || took
 	}

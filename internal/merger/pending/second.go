@@ -4,6 +4,8 @@
 // one pending second at a time. Exactly-once counting in a merger rests on those two rules alone,
 // so frames may come from anywhere, in any order, any number of times.
 //
+// Each grace has pending seconds of its own, which go by due second.
+//
 // A pending second that has new data is dirty. It is due to be built at once if nothing is missing, and otherwise after a
 // short wait. So a query waits only for the stations that it needs.
 //
@@ -13,6 +15,7 @@
 package pending
 
 import (
+	"slices"
 	"time"
 
 	"github.com/gridline/gridline/internal/merger/coverage"
@@ -23,16 +26,18 @@ import (
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/model/trace"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/quantile/form"
 )
 
-// A Second is one second of which some queries are still missing data. It is a fetch.Request.
+// A Second is one due second of one grace, of which some queries are still missing data. It is a fetch.Request.
 type Second struct {
+	Grace    schedule.Grace
 	Priority fetch.Priority
 	Deferred bool           // it is a new second of the deferred queries
-	Queries  []*query.State // in order of key; each leaves when its data is complete
+	Queries  []*query.State // in order of key, if it is live; each leaves when its data is complete
 	Coverage *coverage.Coverage
 	Data     Data          // taken since the last build
 	Last     trace.Arrival // of the last frame from which it took anything
@@ -62,11 +67,23 @@ type Data struct {
 	Bytes   int
 }
 
+// Empty reports whether there are no readings in it.
+func (d *Data) Empty() bool {
+	hasReadings := func(s frame.Share) bool { return len(s.Speeds) > 0 }
+	return len(d.Reduced) == 0 && !slices.ContainsFunc(d.Shares, func(shares []frame.Share) bool { return slices.ContainsFunc(shares, hasReadings) })
+}
+
 // Book implements fetch.Request.
 func (p *Second) Book() (_ fetch.Book, pushdown bool) { return p.book, p.pushdown }
 
 // Second implements fetch.Request.
 func (p *Second) Second() reading.Second { return p.second }
+
+// Delay implements fetch.Request.
+func (p *Second) Delay() reading.Second { return p.Grace.Delay }
+
+// NeededBy reports whether a query needs the second.
+func (p *Second) NeededBy(q *query.State) bool { return q.Needs(p.Grace, p.second) }
 
 // MissingFrom implements fetch.Request.
 func (p *Second) MissingFrom(group city.StationID) []grid.Cell {

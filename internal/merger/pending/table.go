@@ -13,6 +13,7 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/quantile/parallel"
@@ -70,7 +71,7 @@ func NewTable(c Config) *Table { return &Table{config: c, bySecond: map[reading.
 // Newest is the newest second that OpenLive has opened, or 0.
 func (t *Table) Newest() reading.Second { return t.newest }
 
-// NewestBuilt is the newest second of which anything has been built, or that no query needed.
+// NewestBuilt is the newest second of whose first grace anything has been built, or that no query needed.
 func (t *Table) NewestBuilt() reading.Second { return t.newestBuilt }
 
 // Unbuilt is the number of bytes that are taken and not yet built.
@@ -84,33 +85,41 @@ func (t *Table) IsLive(p *Second) bool {
 	return p.Priority == fetch.Live && !p.Deferred && p.second > t.newest-LiveSeconds
 }
 
-// OpenLive opens a second that is newer than any before, for those of the queries that need it.
+// OpenLive opens a second that is newer than any before in its grace, for those of the queries that need it.
 // The deferred queries get a pending second of their own, so that the prompt ones never wait for them.
-func (t *Table) OpenLive(now node.Now, s reading.Second, prompt, deferred []*query.State) {
+func (t *Table) OpenLive(now node.Now, g schedule.Grace, s reading.Second, prompt, deferred []*query.State) {
 	t.newest = s
-	if p := t.add(now, s, fetch.Live, prompt, t.config.Standing, t.config.Territory.Everything()); p != nil {
+	if p := t.add(now, g, s, fetch.Live, prompt, t.config.Standing, t.config.Territory.Everything()); p != nil {
 		t.unfetched = append(t.unfetched, p)
-	} else {
+	} else if g.Delay == 0 {
 		t.newestBuilt = max(t.newestBuilt, s)
 	}
 	if len(deferred) == 0 {
 		return
 	}
-	footprints := make([]coverage.Footprint, len(deferred))
-	for i, q := range deferred {
-		footprints[i] = q.Footprint
-	}
-	if p := t.add(now, s, fetch.Live, deferred, t.config.Standing, t.config.Territory.Around(footprints)); p != nil {
+	if p := t.add(now, g, s, fetch.Live, deferred, t.config.Standing, t.around(deferred)); p != nil {
 		p.Deferred = true
 		t.unfetched = append(t.unfetched, p)
 	}
 }
 
+// around returns cells enough for some queries. It saves looking at many, which need nearly all.
+func (t *Table) around(queries []*query.State) coverage.Footprint {
+	if len(queries) > len(t.config.Territory.Homes()) {
+		return t.config.Territory.Everything()
+	}
+	footprints := make([]coverage.Footprint, len(queries))
+	for i, q := range queries {
+		footprints[i] = q.Footprint
+	}
+	return t.config.Territory.Around(footprints)
+}
+
 // OpenPast opens and fetches a past second for those of the queries that need it, or returns nil if none does. They must
 // not be waiting for that second already, and book must list them for the stations' orders.
 // With pushdown there must be one query, and the stations may compute its panes.
-func (t *Table) OpenPast(now node.Now, s reading.Second, priority fetch.Priority, queries []*query.State, book *orders.Book, f coverage.Footprint, pushdown bool) *Second {
-	p := t.add(now, s, priority, queries, book, f)
+func (t *Table) OpenPast(now node.Now, g schedule.Grace, s reading.Second, priority fetch.Priority, queries []*query.State, book *orders.Book, f coverage.Footprint, pushdown bool) *Second {
+	p := t.add(now, g, s, priority, queries, book, f)
 	if p == nil {
 		return nil
 	}
@@ -120,9 +129,9 @@ func (t *Table) OpenPast(now node.Now, s reading.Second, priority fetch.Priority
 	return p
 }
 
-func (t *Table) add(now node.Now, s reading.Second, priority fetch.Priority, queries []*query.State, book *orders.Book, f coverage.Footprint) *Second {
-	p := &Second{second: s, opened: now.Mono, book: book, Priority: priority, Queries: make([]*query.State, 0, len(queries))}
-	for i, needs := range parallel.Map(t.config.Workers, queries, func(q *query.State) bool { return q.Needs(s) }) {
+func (t *Table) add(now node.Now, g schedule.Grace, s reading.Second, priority fetch.Priority, queries []*query.State, book *orders.Book, f coverage.Footprint) *Second {
+	p := &Second{Grace: g, second: s, opened: now.Mono, book: book, Priority: priority, Queries: make([]*query.State, 0, len(queries))}
+	for i, needs := range parallel.Map(t.config.Workers, queries, p.NeededBy) {
 		if needs {
 			p.Queries = append(p.Queries, queries[i])
 		}
@@ -210,7 +219,9 @@ func (t *Table) BuildDue(now node.Now, build func(node.Now, *Second) bool) time.
 func (t *Table) Built(p *Second, bytes int, remaining []*query.State) {
 	p.Queries, p.Building = remaining, false
 	t.unbuilt -= bytes
-	t.newestBuilt = max(t.newestBuilt, p.second)
+	if p.Delay() == 0 {
+		t.newestBuilt = max(t.newestBuilt, p.second)
+	}
 }
 
 // Sweep closes the pending seconds that no query needs any more, and those before the oldest that the stations retain.
@@ -220,7 +231,7 @@ func (t *Table) Sweep(oldestRetained reading.Second) {
 		if p.dirty || p.Building {
 			return false
 		}
-		for n := len(p.Queries); n > 0 && (p.second < oldestRetained || !p.Queries[n-1].Needs(p.second)); n-- {
+		for n := len(p.Queries); n > 0 && (p.second < p.Grace.Due(oldestRetained) || !p.NeededBy(p.Queries[n-1])); n-- {
 			p.Queries = p.Queries[:n-1]
 		}
 		if len(p.Queries) > 0 {
@@ -241,7 +252,7 @@ func (t *Table) Sweep(oldestRetained reading.Second) {
 func (t *Table) shrink(p *Second) {
 	if age := t.newest - p.second; age > max(LiveSeconds, 2*p.shrunkAtAge) {
 		p.shrunkAtAge = age
-		p.Queries = slices.Clone(slices.DeleteFunc(p.Queries, func(q *query.State) bool { return !q.Needs(p.second) }))
+		p.Queries = slices.Clone(slices.DeleteFunc(p.Queries, func(q *query.State) bool { return !p.NeededBy(q) }))
 	}
 }
 

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"slices"
 	"time"
 
 	"github.com/gridline/gridline/internal/limits"
@@ -127,7 +128,7 @@ func (q *State) shortage() answer.Shortage {
 	switch {
 	case q.Suspended():
 		return a.Shortage
-	case a.Shortage == answer.NoShortage && !a.Heavy() || !q.hasUnknown(q.Start(), q.end):
+	case a.Shortage == answer.NoShortage && !a.Heavy() || !slices.ContainsFunc(q.Parts, func(p Part) bool { return p.hasUnknown(q.window(p.Grace)) }):
 		return answer.NoShortage
 	}
 	return max(a.Shortage, answer.ShortOfCPU)
@@ -156,9 +157,10 @@ func (q *State) blank() *State {
 	fresh := &State{
 		Query: q.Query, Compiled: q.Compiled, Footprint: q.Footprint, Owner: q.Owner, Owned: q.Owned,
 		Admitted: q.Admitted, Account: q.Account, Remake: q.Remake, PaneEpsilon: q.PaneEpsilon,
+		times: q.times, firstBin: q.firstBin, binLead: q.binLead,
 	}
 	for i := range q.Parts {
-		fresh.Parts = append(fresh.Parts, Part{Territory: q.Parts[i].Territory, all: q.Parts[i].all})
+		fresh.Parts = append(fresh.Parts, q.Parts[i].blank())
 	}
 	return fresh
 }

@@ -30,17 +30,19 @@ func (q *State) Answer(a *answer.Answer) {
 
 func (q *State) answerComplete(a *answer.Answer) {
 	q.sum.Answer(&q.Spec, a)
+	a.MayGrow = !q.times.Final(q.end, q.Delay)
 	facts := q.observation(q.Start(), q.end)
 	facts.Describe(a, float64(q.Window), q.sum.Totals().Count)
 }
 
 // answerIncomplete says what fraction of the next window is covered, and from which stations the rest is missing.
+// A second counts once for each of its graces that was due.
 func (q *State) answerIncomplete(a *answer.Answer) {
 	var covered, total float64
 	for i := range q.Parts {
 		p := &q.Parts[i]
-		total += p.all.Weight * float64(q.Window)
-		for r := range p.Coverage.Runs(q.Start(), q.end) {
+		for r := range p.Coverage.Runs(q.window(p.Grace)) {
+			total += p.all.Weight * float64(r.To-r.From)
 			if r.Unknown {
 				r.Missing = p.all
 			}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/gridline/gridline/internal/model/observation"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
@@ -19,14 +20,18 @@ const (
 	BinPatience = 5
 )
 
-// A Bin is the panes of one query for some consecutive seconds, all complete.
+// A Row names the readings of one bin that were due in another, or in the same. Both are given by their starts.
+type Row struct{ Start, Due reading.Second }
+
+// A Bin is the panes of one query for one Row, all complete.
 type Bin struct {
-	Query string
-	Key   uint64 // the query's first
-	Start reading.Second
-	Panes []sketch.Pane
-	Facts observation.Facts // in seconds of the whole area
-	Bound float64           // to which the sum of the panes may be rounded
+	Row
+	NextDue reading.Second // of the bin's next row, or 0 if this is its last
+	Query   string
+	Key     uint64 // the query's first
+	Panes   []sketch.Pane
+	Facts   observation.Facts // in seconds of the whole area
+	Bound   float64           // to which the sum of the panes may be rounded
 }
 
 // Size is about the memory that the bin takes.
@@ -41,77 +46,142 @@ func (b *Bin) Size() int {
 
 // binning sums a standing query's panes into bins, before they leave its window.
 type binning struct {
-	length   reading.Second // of a bin; 0 if the query's own panes make none
-	next     reading.Second // the first second that has not been taken
-	panes    []sketch.Pane  // of the bin's seconds before next
-	facts    observation.Facts
-	finished []Bin
+	length    reading.Second // of a bin; 0 if the query's own panes make none
+	own       binSum
+	additions []binSum
+	finished  []Bin
+}
+
+// A binSum makes, one after another, the rows that are due a fixed time after their bins. Each waits only for the graces that it has.
+type binSum struct {
+	offset reading.Second
+	next   reading.Second // the first due second that has not been taken
+	panes  []sketch.Pane  // of the row's due seconds before next
+	facts  observation.Facts
+}
+
+func (b *binning) all(yield func(*binSum) bool) {
+	more := b.length > 0 && yield(&b.own)
+	for i := 0; more && i < len(b.additions); i++ {
+		more = yield(&b.additions[i])
+	}
 }
 
 // SkipsSeconds reports whether some seconds are in none of the query's windows, so that its own panes cannot make bins.
 func (q *State) SkipsSeconds() bool { return q.Refresh > q.Window }
 
-// beginBins starts with the first bin of which no second has been skipped.
+// HasRow reports whether the query's history has a row, in a city whose bins have a given length.
+func (q *State) HasRow(r Row, length reading.Second) bool {
+	return r.Start >= q.firstBin && q.times.AnyDueIn(r.Start, r.Due, length)
+}
+
+// beginBins starts with the first bin of which no due second has been skipped.
 func (q *State) beginBins(length reading.Second) {
-	if q.Owned && q.KeepsHistory() && !q.SkipsSeconds() {
-		q.bins = binning{length: length, next: max(q.FirstBin(length), (q.Start()+length-1)/length*length)}
+	if !q.Owned || !q.KeepsHistory() || q.SkipsSeconds() {
+		return
+	}
+	next := q.firstBin
+	for i := range q.Parts {
+		if g := q.Parts[i].Grace; q.Oldest(g) > g.Due(max(q.firstBin, g.From)) {
+			next = max(next, (q.Oldest(g)+length-1)/length*length)
+		}
+	}
+	q.bins = binning{length: length, own: binSum{next: next}}
+	for _, offset := range q.times.BinOffsets(length)[1:] {
+		q.bins.additions = append(q.bins.additions, binSum{offset: offset, next: max(next, q.firstBin+offset)})
 	}
 }
 
-// takePanes adds the panes of the seconds before end to their bins. It stops at an incomplete second, whose data may yet come.
-// But if that second's bin had ended by giveUp, it skips the whole bin, which the recorder remakes later.
+// takePanes adds the panes that were due before end to their rows. It stops at an incomplete second, whose data may yet come.
+// But if the bin in which that was due had ended by giveUp, it skips the whole row, which the recorder remakes later.
 func (q *State) takePanes(end, giveUp reading.Second) {
-	for b := &q.bins; b.length > 0 && b.next < end; {
-		start := b.next / b.length * b.length
-		upTo := min(end, start+b.length)
+	for b := range q.bins.all {
+		q.takePanesFor(b, end, giveUp)
+	}
+}
+
+func (q *State) takePanesFor(b *binSum, end, giveUp reading.Second) {
+	for length := q.bins.length; b.next < end; {
+		due := b.next / length * length
+		span := rowSpan{Row{due - b.offset, due}, length, b.next, min(end, due+length)}
 		switch {
-		case q.CompleteFrom(b.next, upTo):
-			b.panes = q.appendPanes(b.panes, b.next, upTo)
-			b.facts.Add(q.observation(b.next, upTo))
-			if b.next = upTo; upTo < start+b.length {
+		case q.hasAll(span):
+			b.panes = q.appendPanes(b.panes, span)
+			b.facts.Add(q.factsOf(span))
+			if b.next = span.to; span.to < due+length {
 				return
 			}
-			b.finished = append(b.finished, q.bin(start, b.panes, b.facts))
-		case start+b.length > giveUp:
+			if q.HasRow(span.Row, length) {
+				q.bins.finished = append(q.bins.finished, q.bin(span, b.panes, b.facts))
+			}
+		case due+length > giveUp:
 			return
 		}
-		b.next, b.panes, b.facts = start+b.length, nil, observation.Facts{}
+		*b = binSum{offset: b.offset, next: due + length}
 	}
 }
 
-func (q *State) appendPanes(panes []sketch.Pane, from, to reading.Second) []sketch.Pane {
+// A rowSpan is the part of a row that was due in a range of seconds.
+type rowSpan struct {
+	Row
+	length, from, to reading.Second
+}
+
+// in returns the span's due seconds in one grace. The range may be empty.
+func (r rowSpan) in(g schedule.Grace) (from, to reading.Second) {
+	from, to = g.DueIn(r.Start, r.Due, r.length)
+	return max(from, r.from), min(to, r.to)
+}
+
+func (q *State) hasAll(r rowSpan) bool {
 	for i := range q.Parts {
-		for _, p := range q.Parts[i].panes.between(from, to) {
+		if p := &q.Parts[i]; !p.complete(r.in(p.Grace)) {
+			return false
+		}
+	}
+	return true
+}
+
+func (q *State) appendPanes(panes []sketch.Pane, r rowSpan) []sketch.Pane {
+	for i := range q.Parts {
+		for _, p := range q.Parts[i].panes.between(r.in(q.Parts[i].Grace)) {
 			panes = append(panes, p)
 		}
 	}
 	return panes
 }
 
-func (q *State) bin(start reading.Second, panes []sketch.Pane, facts observation.Facts) Bin {
-	return Bin{Query: q.historyID(), Key: q.FirstKey(), Start: start, Panes: panes, Facts: facts, Bound: q.Epsilon}
+// factsOf returns none for an addition, since a bin's own row says what was observed.
+func (q *State) factsOf(r rowSpan) observation.Facts {
+	if r.Due != r.Start {
+		return observation.Facts{}
+	}
+	return q.observation(r.from, r.to)
+}
+
+func (q *State) bin(r rowSpan, panes []sketch.Pane, facts observation.Facts) Bin {
+	return Bin{Row: r.Row, NextDue: q.times.NextDueBin(r.Start, r.Due, r.length), Query: q.historyID(), Key: q.FirstKey(), Panes: panes, Facts: facts, Bound: q.Epsilon}
 }
 
 // TakeBins returns the bins that have become complete. It must be called once a second, with the newest sealed one.
 func (q *State) TakeBins(newest reading.Second) []Bin {
-	b := &q.bins
 	switch {
 	case q.done:
 		return nil
 	case q.Remake != nil:
 		return q.takeRemade(newest)
-	case b.length == 0:
-		return nil
 	}
 	turn := (q.Key+uint64(newest))%sumEvery == 0
-	if turn || (newest+1)/b.length > b.next/b.length {
-		q.takePanes(newest+1, min(newest+1-BinPatience, q.end-reading.Second(q.Refresh)))
+	for b := range q.bins.all {
+		if turn || (newest+1)/q.bins.length > b.next/q.bins.length {
+			q.takePanesFor(b, newest+1, min(newest+1-BinPatience, q.end+q.Delay-reading.Second(q.Refresh)))
+		}
+		if turn && len(b.panes) > 1 {
+			b.panes = []sketch.Pane{sketch.Merge(0, b.panes...)}
+		}
 	}
-	if turn && len(b.panes) > 1 {
-		b.panes = []sketch.Pane{sketch.Merge(0, b.panes...)}
-	}
-	finished := b.finished
-	b.finished = nil
+	finished := q.bins.finished
+	q.bins.finished = nil
 	return finished
 }
 
@@ -120,7 +190,7 @@ type Remake struct {
 	Of     uint64 // the standing query's key
 	ID     string // and its id
 	Length reading.Second
-	Left   []reading.Second // the starts of the bins that are not complete yet
+	Left   []Row // those that are not complete yet, in order of Due
 }
 
 func (q *State) historyID() string {
@@ -133,11 +203,11 @@ func (q *State) historyID() string {
 // takeRemade takes each bin as soon as it is complete, since another may never be.
 func (q *State) takeRemade(newest reading.Second) (finished []Bin) {
 	r := q.Remake
-	r.Left = slices.DeleteFunc(r.Left, func(start reading.Second) bool {
-		end := start + r.Length
-		complete := q.Owned && end <= newest+1 && q.CompleteFrom(start, end)
+	r.Left = slices.DeleteFunc(r.Left, func(row Row) bool {
+		span := rowSpan{row, r.Length, row.Due, row.Due + r.Length}
+		complete := q.Owned && span.to <= newest+1 && q.hasAll(span)
 		if complete {
-			finished = append(finished, q.bin(start, q.appendPanes(nil, start, end), q.observation(start, end)))
+			finished = append(finished, q.bin(span, q.appendPanes(nil, span), q.factsOf(span)))
 		}
 		return complete
 	})

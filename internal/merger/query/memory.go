@@ -28,8 +28,10 @@ func (q *State) openAccount() Account {
 // Weigh brings the account's Held and Needed up to date. Mergers keep within their limit by these, so it must leave out nothing large.
 func (q *State) Weigh() {
 	rest, panes, seconds := q.sum.Size(), 0, 0
-	if len(q.bins.panes) > 0 {
-		rest += q.bins.panes[0].Size() // their sum; the few after it are mostly in the window too
+	for b := range q.bins.all {
+		if len(b.panes) > 0 {
+			rest += b.panes[0].Size() // their sum; the few after it are mostly in the window too
+		}
 	}
 	for i := range q.Parts {
 		lists, bytes, n := q.Parts[i].panes.size()
@@ -38,9 +40,10 @@ func (q *State) Weigh() {
 		rest += q.Parts[i].observed.size()
 		seconds = max(seconds, n)
 	}
+	rest += (len(q.Parts) - 1) * int(unsafe.Sizeof(Part{}))
 	a := &q.Account
 	a.Held = rest + panes
-	a.Needed = a.indexes + rest + max(panes, panes*q.Window/max(seconds, 1))
+	a.Needed = a.indexes + rest + max(panes, panes*(q.Window+int(q.Delay))/max(seconds, 1))
 }
 
 // Backlog is the bytes that a standing query takes in the lists of the pending seconds while it waits for a window that has ended.
@@ -48,7 +51,7 @@ func (q *State) Backlog(now reading.Second) int {
 	if q.Once || q.done {
 		return 0
 	}
-	return int(max(0, now-max(q.end, q.Account.Since))) * int(unsafe.Sizeof(q))
+	return int(max(0, now-max(q.end+q.Delay, q.Account.Since))) * int(unsafe.Sizeof(q))
 }
 
 // Grows reports whether the window's sum would need more memory for one of some panes.

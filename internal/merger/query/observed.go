@@ -78,6 +78,9 @@ func (p *Part) Observed(from, to reading.Second) iter.Seq[ObservedRun] {
 func (q *State) observation(from, to reading.Second) (sum observation.Facts) {
 	var area float64
 	for i := range q.Parts {
+		if q.Parts[i].Delay > 0 {
+			continue
+		}
 		o := &q.Parts[i].observed
 		area += q.Parts[i].all.Weight
 		for r := range o.missed.Runs(from, to) {

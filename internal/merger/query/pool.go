@@ -111,7 +111,7 @@ func (q *State) join(pool *panePool) {
 	q.pool = pool
 	for i := range q.Parts {
 		panes := &q.Parts[i].panes
-		for s, p := range panes.between(q.kept, LastSecond) {
+		for s, p := range panes.between(q.kept+q.heldFrom(q.Parts[i].Grace), LastSecond) {
 			panes.set(s, pool.hold(p), false)
 		}
 	}

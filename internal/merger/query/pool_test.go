@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/quantile/area"
 	"github.com/gridline/gridline/internal/quantile/pane"
@@ -24,11 +25,12 @@ func TestQueriesWithOneSubjectKeepEachPaneOnce(t *testing.T) {
 	var states []*State
 	for n := range queries {
 		q := &State{Query: view.Query{Spec: view.Spec{Window: seconds + n, Refresh: 1}}, Compiled: &pane.Query{Cover: &area.Cover{}}, Parts: make([]Part, 1), end: seconds}
+		q.useGraces(&schedule.Schedule{}, 300)
 		q.kept, q.summed = q.Start(), q.Start()
 		all.add(q)
 		for s := range reading.Second(seconds) {
-			q.Add(q.Local(), s, paneOf(reading.Speed(s)))
-			q.Add(q.Local(), s, paneOf(5000))
+			q.Add(&q.Parts[0], s, paneOf(reading.Speed(s)))
+			q.Add(&q.Parts[0], s, paneOf(5000))
 		}
 		states = append(states, q)
 	}

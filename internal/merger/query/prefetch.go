@@ -18,10 +18,10 @@ func Prefetch(queries []*State) {
 		prefetch.Start(q.Parts)
 		prefetch.Line(unsafe.SliceData(q.Quantiles))
 		q.sum.Prefetch()
-		prefetch.Line(unsafe.SliceData(q.bins.panes))
+		prefetch.Line(unsafe.SliceData(q.bins.own.panes))
 	}
 	for _, q := range queries {
-		p := q.Local()
+		p := &q.Parts[0]
 		p.Coverage.Prefetch()
 		if chunks := p.panes.chunks; len(chunks) > 0 {
 			prefetch.Line(&chunks[0])
@@ -29,12 +29,12 @@ func Prefetch(queries []*State) {
 		}
 	}
 	for _, q := range queries {
-		if chunks := q.Local().panes.chunks; len(chunks) > 0 {
+		if chunks := q.Parts[0].panes.chunks; len(chunks) > 0 {
 			chunks[0].bundle.Prefetch()
 			prefetch.At(chunks[len(chunks)-1].open)
 		}
 	}
 	for _, q := range queries {
-		q.Local().panes.at(q.kept).Prefetch()
+		q.Parts[0].panes.at(q.kept).Prefetch()
 	}
 }

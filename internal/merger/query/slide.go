@@ -2,7 +2,6 @@ package query
 
 import (
 	"github.com/gridline/gridline/internal/model/reading"
-	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
 // One call of Slide may add so many seconds to the sum or take them from it, or free freeSteps times as many.
@@ -17,9 +16,11 @@ func (q *State) Slide() bool {
 	if q.kept == start && (q.summed == q.end || !q.Answers()) || q.done {
 		return true
 	}
-	var end reading.Second // no pane is this late
+	var end reading.Second // from here on, neither kept nor summed meets a pane
 	for i := range q.Parts {
-		end = max(end, q.Parts[i].panes.end())
+		if p := &q.Parts[i]; len(p.panes.chunks) > 0 {
+			end = max(end, p.panes.end()-min(q.heldFrom(p.Grace), q.Delay))
+		}
 	}
 	if q.summed <= start && q.summed-q.kept > slideSteps { // no second stays
 		q.sum.Clear()
@@ -27,29 +28,20 @@ func (q *State) Slide() bool {
 	}
 	steps := slideSteps * freeSteps
 	for ; q.kept < min(start, end) && steps > 0; q.kept++ {
-		cost := 1
-		if q.kept < q.summed {
-			cost = freeSteps
-		}
-		steps -= cost * q.forEachPane(q.kept, func(p sketch.Pane) {
-			if q.kept < q.summed {
-				q.sum.Subtract(p)
-			}
-			q.pool.release(p)
-		})
+		steps -= q.leave()
 	}
 	if q.kept >= end {
 		q.kept = start
 	}
 	for i := range q.Parts {
-		q.Parts[i].panes.forget(q.kept)
+		q.Parts[i].panes.forget(q.kept + q.heldFrom(q.Parts[i].Grace))
 	}
 	q.summed = max(q.summed, q.kept)
 	if q.kept < start || !q.Answers() {
 		return q.kept == start
 	}
 	for ; q.summed < min(q.end, end) && steps > 0; q.summed++ {
-		steps -= freeSteps * q.forEachPane(q.summed, q.sum.Add)
+		steps -= q.enter()
 	}
 	if q.summed >= end {
 		q.summed = q.end
@@ -57,13 +49,43 @@ func (q *State) Slide() bool {
 	return q.summed == q.end
 }
 
-// forEachPane visits the panes of a second. It returns 1 if there are any, and otherwise 0.
-func (q *State) forEachPane(s reading.Second, visit func(sketch.Pane)) (found int) {
+// leave takes the second at kept out of the sum, and lets go of the panes that are held no longer than it. It returns the steps that this took.
+func (q *State) leave() (steps int) {
 	for i := range q.Parts {
-		if p := q.Parts[i].panes.at(s); p.Size() > 0 {
-			visit(p)
-			found = 1
+		p := &q.Parts[i]
+		if len(p.panes.chunks) == 0 {
+			continue
+		}
+		due, held := p.Due(q.kept), q.kept+q.heldFrom(p.Grace)
+		pane := p.panes.at(held)
+		if pane.Size() > 0 {
+			q.pool.release(pane)
+			steps = max(steps, 1)
+		}
+		if !q.isSummed(p.Grace, due) {
+			continue
+		}
+		if due != held {
+			pane = p.panes.at(due)
+		}
+		if pane.Size() > 0 {
+			q.sum.Subtract(pane)
+			steps = freeSteps
 		}
 	}
-	return found
+	return steps
+}
+
+// enter adds to the sum what a window gains when its end moves on from summed. It returns the steps that this took.
+func (q *State) enter() (steps int) {
+	for i := range q.Parts {
+		p := &q.Parts[i]
+		if due := q.summed + min(p.Delay, q.Delay); due >= p.Due(q.kept) {
+			if pane := p.panes.at(due); pane.Size() > 0 {
+				q.sum.Add(pane)
+				steps = freeSteps
+			}
+		}
+	}
+	return steps
 }

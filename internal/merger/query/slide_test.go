@@ -3,6 +3,7 @@ package query
 import (
 	"testing"
 
+	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
@@ -11,12 +12,13 @@ func TestAWindowThatMovesFarAtATimeIsSummedAFewSecondsAtATime(t *testing.T) {
 	one := paneOf(1)
 	for _, refresh := range []int{1, 30, 200, 500} {
 		q := &State{Query: view.Query{FirstEnd: 1000, Spec: view.Spec{Window: 200, Refresh: refresh}}, Owned: true, Parts: make([]Part, 1), pool: &panePool{panes: map[sketch.Pane]pooled{}}}
+		q.useGraces(&schedule.Schedule{}, 300)
 		q.begin(&view.Cluster{}, 0)
 		for s := q.Start(); s < 2000; s++ {
 			before, held := q.sum.Totals().Count, q.pool.held
 			mayEmpty := refresh >= q.Window && s+1 == q.End() // The window ends, and none of its seconds stays.
-			if q.Needs(s) {
-				q.Add(q.Local(), s, one)
+			if q.Needs(schedule.Grace{}, s) {
+				q.Add(&q.Parts[0], s, one)
 			}
 			if summed := q.Slide(); s+1 == q.End() {
 				if !summed || q.sum.Totals().Count != 200*one.Count() {

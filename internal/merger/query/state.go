@@ -9,11 +9,11 @@ import (
 	"slices"
 
 	"github.com/gridline/gridline/internal/merger/coverage"
-	"github.com/gridline/gridline/internal/merger/layout"
 	"github.com/gridline/gridline/internal/merger/timeline"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/observation"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/quantile/pane"
 	"github.com/gridline/gridline/internal/quantile/sketch"
@@ -29,7 +29,7 @@ type State struct {
 	Owner       int                // the territory that answers
 	Owned       bool               // the owner is this territory
 	Admitted    int64              // when it entered the Table, in milliseconds of cluster time
-	Parts       []Part             // this territory's first
+	Parts       []Part             // this territory's first, and each territory's in order of grace
 	Account     Account
 	Remake      *Remake // nil for a query from the view
 	Behind      bool    // it has more windows due than are answered at a time, and is in the list of such queries
@@ -40,18 +40,22 @@ type State struct {
 	done    bool           // no window is left
 	initial bool           // it is older than the Table, and has not had all its history yet
 
-	// sum is the sum of all panes from kept up to summed. Slide moves these to the start and the end of the next window.
+	// sum is the sum of the panes that a window from kept up to summed counts. Slide moves these to the start and the end of the next window.
 	// Later panes are added only when that has been answered, since it may still be waiting for data.
 	sum          sketch.Window
 	kept, summed reading.Second
 
-	bins binning
+	times    *schedule.Schedule
+	firstBin reading.Second
+	binLead  reading.Second // by how much the oldest due second that its bins may need is after Start
+	bins     binning
 
 	pool *panePool // nil unless another query has had the same subject
 }
 
-// A Part is what one territory contributes to a query.
+// A Part is what one territory contributes to a query, in one grace. Its seconds are due seconds.
 type Part struct {
+	schedule.Grace
 	Territory int
 	Coverage  timeline.Timeline // what is missing from each second
 
@@ -61,12 +65,13 @@ type Part struct {
 }
 
 // compile returns nil if the territory neither owns the query nor is touched by it.
-func compile(l *layout.Layout, territory int, tiles *pane.Territory, row view.Query) *State {
+func (t *Table) compile(row view.Query) *State {
+	l, territory := t.layout, t.territory
 	q := &State{Query: row, PaneEpsilon: row.Epsilon}
 	if row.KeepsHistory() {
 		q.PaneEpsilon *= paneShare
 	}
-	q.Compiled = pane.Compile(&l.City.Grid, q.ForPanes(), tiles)
+	q.Compiled = pane.Compile(&l.City.Grid, q.ForPanes(), t.tiles)
 	touched, owner := l.Assign(&row, q.Compiled.Cover)
 	q.Owner = owner
 	q.Owned = owner == territory
@@ -74,16 +79,26 @@ func compile(l *layout.Layout, territory int, tiles *pane.Territory, row view.Qu
 		return nil
 	}
 	q.Footprint = l.Territories[territory].Footprint(q.Compiled.Cover)
-	q.Parts = []Part{{Territory: territory, all: l.Territories[territory].AllMissing(q.Footprint)}}
+	q.useGraces(&l.City.Schedule, t.binLength())
+	q.addParts(territory, l.Territories[territory].AllMissing(q.Footprint))
 	if !q.Owned {
 		return q
 	}
 	for _, other := range touched {
-		if t := l.Territories[other]; other != territory {
-			q.Parts = append(q.Parts, Part{Territory: other, all: t.AllMissing(t.Footprint(q.Compiled.Cover))})
+		if theirs := l.Territories[other]; other != territory {
+			q.addParts(other, theirs.AllMissing(theirs.Footprint(q.Compiled.Cover)))
 		}
 	}
 	return q
+}
+
+// addParts adds a territory's part in each of the graces that the query can need.
+func (q *State) addParts(territory int, all timeline.Missing) {
+	for _, g := range q.times.All() {
+		if q.InWindows(g) || q.KeepsHistory() {
+			q.Parts = append(q.Parts, Part{Grace: g, Territory: territory, all: all})
+		}
+	}
 }
 
 // ForPanes returns the query as those who build its panes need it, with their part of the bound.
@@ -103,7 +118,8 @@ func (q *State) begin(cluster *view.Cluster, newest reading.Second) {
 	for i := range q.Parts {
 		switch p := &q.Parts[i]; {
 		case q.Footprint.Empty(): // an area outside the city never waits for data
-			p.Coverage.Set(q.Start(), LastSecond, timeline.Missing{})
+			p.Coverage.Set(q.Oldest(p.Grace), LastSecond, timeline.Missing{})
+		case p.Delay > 0: // those seconds do not have this grace
 		case cluster.UnknownPast:
 			q.lostEnd = cluster.First
 			p.Coverage.Set(q.Start(), cluster.First, p.all)
@@ -129,8 +145,18 @@ func (q *State) Done() bool { return q.done }
 // Answers reports whether this territory has windows of the query left to answer.
 func (q *State) Answers() bool { return !q.done && q.Owned && q.Remake == nil }
 
-// Local returns this territory's part. The query must not be done.
-func (q *State) Local() *Part { return &q.Parts[0] }
+// Local returns this territory's part in a grace, or nil if the query never needs that. The query must not be done.
+func (q *State) Local(g schedule.Grace) *Part { return q.Part(q.Parts[0].Territory, g.Delay) }
+
+// Part returns a territory's part in the grace with a delay, or nil if there is none.
+func (q *State) Part(territory int, delay reading.Second) *Part {
+	for i := range q.Parts {
+		if p := &q.Parts[i]; p.Territory == territory && p.Delay == delay {
+			return p
+		}
+	}
+	return nil
+}
 
 // Homes yields the homes of this territory that the query touches, and whether it needs all of each one's readings.
 func (q *State) Homes(t *coverage.Territory) iter.Seq2[city.StationID, bool] {
@@ -141,25 +167,6 @@ func (q *State) Homes(t *coverage.Territory) iter.Seq2[city.StationID, bool] {
 			}
 		}
 	}
-}
-
-// Needs reports whether a second is in a window that is not answered yet.
-func (q *State) Needs(s reading.Second) bool {
-	if s < q.Start() || !q.NeedsFrom(s) {
-		return false
-	}
-	return q.Once || q.Refresh <= q.Window || int(s-q.Start())%q.Refresh < q.Window
-}
-
-// NeedsFrom reports whether any second from s on is needed.
-func (q *State) NeedsFrom(s reading.Second) bool { return !q.done && (!q.Once || s < q.end) }
-
-// NeededUpTo returns the end, at most the given one, of the consecutive needed seconds that begin at Start.
-func (q *State) NeededUpTo(end reading.Second) reading.Second {
-	if q.Once || q.Refresh > q.Window {
-		return min(end, q.end)
-	}
-	return end
 }
 
 // Pane returns what has been counted of a needed second.
@@ -186,7 +193,9 @@ func (q *State) Add(p *Part, s reading.Second, more ...sketch.Pane) {
 // MarkComplete records that all of a second has been added, and what was observed of it.
 func (p *Part) MarkComplete(s reading.Second, facts observation.Facts) {
 	p.Coverage.Set(s, s+1, timeline.Missing{})
-	p.observed.set(s, facts)
+	if p.Delay == 0 {
+		p.observed.set(s, facts)
+	}
 }
 
 // Discard forgets what has been counted of a needed second, so that it can be counted again from the start.
@@ -196,7 +205,7 @@ func (q *State) Discard(p *Part, s reading.Second) {
 }
 
 func (q *State) replace(p *Part, s reading.Second, with sketch.Pane) {
-	if s < q.summed {
+	if q.isSummed(p.Grace, s) {
 		if !q.Reserve(q.sum.Growth(with)) {
 			return
 		}
@@ -204,41 +213,53 @@ func (q *State) replace(p *Part, s reading.Second, with sketch.Pane) {
 		q.sum.Add(with)
 	}
 	if len(p.panes.chunks) == 0 {
-		p.panes.first = q.Start() - reading.Second(q.Key%chunkSeconds) // so that queries bundle their panes in different seconds
+		p.panes.first = q.Oldest(p.Grace) - reading.Second(q.Key%chunkSeconds) // so that queries bundle their panes in different seconds
 	}
 	q.pool.release(q.Pane(p, s))
 	p.panes.set(s, q.pool.hold(with), q.pool == nil) // a bundle would be a copy of the pool's panes
 }
 
 // Complete reports whether nothing is missing from the next window.
-func (q *State) Complete() bool { return q.CompleteBefore(q.end) }
+func (q *State) Complete() bool { return q.completeWithin(q.Start(), q.end) }
 
-// CompleteBefore reports whether nothing is missing from Start up to a later second.
-func (q *State) CompleteBefore(end reading.Second) bool { return q.CompleteFrom(q.Start(), end) }
+// Awaits reports whether anything that may yet come is missing from the next window's seconds before end.
+func (q *State) Awaits(end reading.Second) bool { return !q.completeWithin(q.lostEnd, end) }
 
-// Awaits reports whether anything that may yet come is missing from Start up to a later second.
-func (q *State) Awaits(end reading.Second) bool {
-	from := max(q.Start(), q.lostEnd)
-	return from < end && !q.CompleteFrom(from, end)
-}
-
-// CompleteFrom reports whether nothing is missing from a range of needed seconds.
-func (q *State) CompleteFrom(from, to reading.Second) bool {
+// completeWithin reports whether nothing is missing from those of the next window's seconds that lie in a range.
+func (q *State) completeWithin(from, to reading.Second) bool {
 	for i := range q.Parts {
-		if !q.Parts[i].Coverage.Complete(from, to) {
+		p := &q.Parts[i]
+		if first, end := q.window(p.Grace); !p.complete(max(first, p.Due(from)), min(end, p.Due(to))) {
 			return false
 		}
 	}
 	return true
 }
 
-// hasUnknown reports whether a range has a needed second of which nothing is known, not even what is missing.
+func (p *Part) complete(from, to reading.Second) bool {
+	return from >= to || p.Coverage.Complete(from, to)
+}
+
+// Lacks reports whether a second's first grace is needed, and not complete.
+func (q *State) Lacks(s reading.Second) bool {
+	return q.Needs(schedule.Grace{}, s) && slices.ContainsFunc(q.Parts, func(p Part) bool { return p.Delay == 0 && !p.complete(s, s+1) })
+}
+
+// hasUnknown reports whether nothing is known of some needed second, not even what is missing, among those from one on that are due before another.
 func (q *State) hasUnknown(from, to reading.Second) bool {
 	for i := range q.Parts {
-		for r := range q.Parts[i].Coverage.Runs(max(from, q.Start()), q.NeededUpTo(to)) {
-			if r.Unknown {
-				return true
-			}
+		p := &q.Parts[i]
+		if first, end := q.Needed(p.Grace, to); p.hasUnknown(max(first, p.Due(from)), end) {
+			return true
+		}
+	}
+	return false
+}
+
+func (p *Part) hasUnknown(from, to reading.Second) bool {
+	for r := range p.Coverage.Runs(from, to) {
+		if r.Unknown {
+			return true
 		}
 	}
 	return false
@@ -254,7 +275,7 @@ const lookback = 60
 // by its replica or by its earlier run. A gateway waits for each window until the query's patience ends, and delivers
 // nothing later meanwhile. So the merger answers every window that a gateway may still be waiting for.
 func (q *State) SkipOld(newest reading.Second) {
-	q.SkipTo(newest - reading.Second(q.Patience/1000) - lookback)
+	q.SkipTo(newest - q.Delay - reading.Second(q.Patience/1000) - lookback)
 }
 
 // SkipTo moves on to the first window that ends at or after a second. Slide frees the panes before it.
@@ -264,22 +285,25 @@ func (q *State) SkipTo(end reading.Second) {
 	}
 	refresh := reading.Second(q.Refresh)
 	step := (end - q.end + refresh - 1) / refresh * refresh
-	q.takePanes(q.Start()+step, LastSecond)
+	q.takePanes(q.Start()+step+q.heldFrom(q.times.Last()), LastSecond)
 	q.end += step
 	for i := range q.Parts {
-		q.Parts[i].Coverage.Forget(q.Start())
-		q.Parts[i].observed.forget(q.Start())
+		p := &q.Parts[i]
+		p.Coverage.Forget(q.Start() + q.heldFrom(p.Grace))
+		p.observed.forget(q.Start() + q.heldFrom(p.Grace))
 	}
 	q.Slide()
 }
 
+func (p *Part) blank() Part { return Part{Grace: p.Grace, Territory: p.Territory, all: p.all} }
+
 // Finish ends the query and frees its memory at once, since pending seconds may point to it for a while yet.
 func (q *State) Finish() {
 	for i, p := range q.Parts {
-		for _, pane := range p.panes.between(q.kept, LastSecond) {
+		for _, pane := range p.panes.between(q.kept+q.heldFrom(p.Grace), LastSecond) {
 			q.pool.release(pane)
 		}
-		q.Parts[i] = Part{Territory: p.Territory, all: p.all}
+		q.Parts[i] = p.blank()
 	}
 	q.done = true
 	q.sum = sketch.Window{}

@@ -112,7 +112,7 @@ func (t *Table) Compile(env node.Env, workers int, then func(node.Now, []*State)
 	t.compiling = len(rows)
 	compiled := make([]*State, len(rows))
 	env.Background(func() {
-		parallel.For(workers, len(rows), func(i int) { compiled[i] = compile(t.layout, t.territory, t.tiles, rows[i]) })
+		parallel.For(workers, len(rows), func(i int) { compiled[i] = t.compile(rows[i]) })
 	}, func(now node.Now) {
 		t.compiling = 0
 		t.countedKey = lastKey

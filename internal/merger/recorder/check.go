@@ -6,11 +6,14 @@ import (
 	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/merger/query"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 )
 
-// A check finds which bins of a span the store lacks.
+// A check finds which of the rows that were due in a span the store lacks.
 type check struct {
 	from, to, bin reading.Second
+	offsets       []reading.Second
+	times         schedule.Schedule
 	queries       []expected // in order of key
 	lacking       []expected
 }
@@ -19,7 +22,8 @@ type check struct {
 type expected struct {
 	key, firstKey uint64 // a query that is changed gets a new key, but its bins stay under its first
 	from          reading.Second
-	present       []bool // for each bin from then on
+	firstBin      reading.Second
+	absent        []uint16 // for each bin from then on, a bit for each of the offsets
 }
 
 // dueCheck returns a check of the bins that should have been written by a second, or nil if none is due.
@@ -31,10 +35,10 @@ func (r *Recorder) dueCheck(due reading.Second) *check {
 	}
 	// The check begins one bin early. If that one is gone, the store has lost files.
 	retained := (r.oldestRetained() + r.bin) / r.bin * r.bin
-	c := &check{from: max(r.checkFrom-r.bin, retained, r.View.Cluster.First/r.bin*r.bin), to: to, bin: r.bin}
+	c := &check{from: max(r.checkFrom-r.bin, retained, r.View.Cluster.First/r.bin*r.bin), to: to, bin: r.bin, offsets: r.offsets, times: r.View.City.Schedule}
 	for _, q := range r.Queries.All() {
 		if from := max(c.from, q.FirstBin(r.bin)); q.Owned && q.KeepsHistory() && from < to {
-			c.queries = append(c.queries, expected{key: q.Key, firstKey: q.FirstKey(), from: from})
+			c.queries = append(c.queries, expected{key: q.Key, firstKey: q.FirstKey(), from: from, firstBin: q.FirstBin(r.bin)})
 		}
 	}
 	return c
@@ -60,25 +64,38 @@ func (c *check) run(ctx context.Context, h *history.History) error {
 	byFirstKey := make(map[uint64]*expected, len(c.queries))
 	for i := range c.queries {
 		e := &c.queries[i]
-		e.present = make([]bool, (c.to-e.from)/c.bin)
+		e.absent = make([]uint16, (c.to-e.from)/c.bin)
+		for i := range e.absent {
+			for bit, offset := range c.offsets {
+				if due := e.from + reading.Second(i)*c.bin; due-offset >= e.firstBin && c.times.AnyDueIn(due-offset, due, c.bin) {
+					e.absent[i] |= 1 << bit
+				}
+			}
+		}
 		byFirstKey[e.firstKey] = e
 	}
-	err := h.Recorded(ctx, c.from, c.to, func(firstKey uint64, start reading.Second) {
-		if e := byFirstKey[firstKey]; e != nil && start >= e.from {
-			e.present[(start-e.from)/c.bin] = true
+	for bit, offset := range c.offsets {
+		err := h.Recorded(ctx, c.from-offset, c.to-offset, func(b *history.Bin) {
+			if e := byFirstKey[b.Generation]; e != nil && b.Due() == b.Start()+offset && b.Due() >= e.from {
+				e.absent[(b.Due()-e.from)/c.bin] &^= 1 << bit
+			}
+		})
+		if err != nil {
+			return err
 		}
-	})
+	}
 	for _, e := range c.queries {
-		for len(e.present) > 0 && e.present[0] {
-			e.from, e.present = e.from+c.bin, e.present[1:]
+		for len(e.absent) > 0 && e.absent[0] == 0 {
+			e.from, e.absent = e.from+c.bin, e.absent[1:]
 		}
-		if len(e.present) > 0 {
+		if len(e.absent) > 0 {
 			c.lacking = append(c.lacking, e)
 		}
 	}
-	return err
+	return nil
 }
 
+// oldestRetained returns the oldest due second of which the stations keep the frames of every grace.
 func (r *Recorder) oldestRetained() reading.Second {
 	return r.newest - reading.Second(r.View.City.RetentionS)
 }

@@ -4,6 +4,8 @@
 // what the first has not. The recorder keeps no list of what it has missed or failed to write: after each bin it compares the
 // store with what should be there. That one rule covers restarts, outages of stations, changed queries and a lost store.
 //
+// With later graces a bin is several rows, by the bin in which their readings were due. Checks and remakes go by that one.
+//
 // The store is used only in the background, by one job at a time, so no answer waits for it.
 package recorder
 
@@ -11,6 +13,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"time"
 
@@ -57,6 +60,7 @@ const queriesPerWorker = 1000
 type Recorder struct {
 	Config
 	bin     reading.Second
+	offsets []reading.Second // as schedule.Schedule.BinOffsets
 	newest  reading.Second
 	remakes map[uint64]reading.Second // by key: when each was last wanted
 
@@ -88,7 +92,8 @@ type batch struct {
 
 // New returns a recorder that has yet to look at the store.
 func New(c Config) *Recorder {
-	return &Recorder{Config: c, bin: reading.Second(c.View.City.HistoryBinS), remakes: map[uint64]reading.Second{}}
+	bin := reading.Second(c.View.City.HistoryBinS)
+	return &Recorder{Config: c, bin: bin, offsets: c.View.City.Schedule.BinOffsets(bin), remakes: map[uint64]reading.Second{}}
 }
 
 // Tick is called with the newest sealed second, once that second's answers have left.
@@ -187,42 +192,66 @@ func (b batch) round() batch {
 	return b
 }
 
-// write writes those of the bins that the store lacks.
+// write writes those of the bins that the store lacks. Additions go to other files than the bins that they are due in,
+// since a file is read and compacted by the time that its bins span.
 func (j *job) write(ctx context.Context, h *history.History, length reading.Second) error {
-	const mostRows = 1 << 17 // at a time, since a row takes several times the memory of its pane
-	unwritten := map[binKey]*query.Bin{}
-	from, to := query.LastSecond, reading.Second(0)
+	byOffset := map[reading.Second][]*query.Bin{}
 	for _, batch := range j.batches {
 		for i := range batch.bins {
 			b := &batch.bins[i]
-			unwritten[binKey{b.Key, b.Start}] = b
-			from, to = min(from, b.Start), max(to, b.Start+length)
+			byOffset[b.Due-b.Start] = append(byOffset[b.Due-b.Start], b)
 		}
 	}
-	if err := h.Recorded(ctx, from, to, func(key uint64, start reading.Second) { delete(unwritten, binKey{key, start}) }); err != nil {
-		return err
-	}
-	for _, batch := range j.batches {
-		for bins := range slices.Chunk(batch.bins, mostRows) {
-			var rows []history.Bin
-			for i := range bins {
-				if b := &bins[i]; unwritten[binKey{b.Key, b.Start}] == b {
-					rows = append(rows, history.Bin{Query: b.Query, Generation: b.Key, StartMS: b.Start.Millis(), Seconds: int64(length)})
-					rows[len(rows)-1].Observe(b.Facts)
-					rows[len(rows)-1].Fill(b.Panes[0])
-				}
-			}
-			if err := h.Write(ctx, rows); err != nil {
-				return err
-			}
+	for _, offset := range slices.Sorted(maps.Keys(byOffset)) {
+		if err := writeNew(ctx, h, byOffset[offset], length); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
+func writeNew(ctx context.Context, h *history.History, all []*query.Bin, length reading.Second) error {
+	const mostRows = 1 << 17 // at a time, since a row takes several times the memory of its pane
+	unwritten := map[binKey]*query.Bin{}
+	from, to := query.LastSecond, reading.Second(0)
+	for _, b := range all {
+		unwritten[binKey{b.Key, b.Row}] = b
+		from, to = min(from, b.Start), max(to, b.Start+length)
+	}
+	if err := h.Recorded(ctx, from, to, func(b *history.Bin) { delete(unwritten, keyOf(b)) }); err != nil {
+		return err
+	}
+	for bins := range slices.Chunk(all, mostRows) {
+		var rows []history.Bin
+		for _, b := range bins {
+			if unwritten[binKey{b.Key, b.Row}] == b {
+				rows = append(rows, rowOf(b, length))
+			}
+		}
+		if err := h.Write(ctx, rows); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func rowOf(b *query.Bin, length reading.Second) history.Bin {
+	row := history.Bin{Query: b.Query, Generation: b.Key, StartMS: b.Start.Millis(), Seconds: int64(length), NextDueMS: b.NextDue.Millis()}
+	if b.Due != b.Start {
+		row.DueMS = b.Due.Millis()
+	}
+	row.Observe(b.Facts)
+	row.Fill(b.Panes[0])
+	return row
+}
+
 type binKey struct {
 	query uint64
-	start reading.Second
+	query.Row
+}
+
+func keyOf(b *history.Bin) binKey {
+	return binKey{b.Generation, query.Row{Start: b.Start(), Due: b.Due()}}
 }
 
 func (r *Recorder) finishJob(now node.Now, j *job) {

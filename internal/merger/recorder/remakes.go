@@ -2,6 +2,7 @@ package recorder
 
 import (
 	"maps"
+	"math/bits"
 	"slices"
 
 	"github.com/gridline/gridline/internal/merger/pending"
@@ -72,13 +73,16 @@ func (r *Recorder) remakeMissing(now node.Now, c *check) {
 			r.checkFrom = 0
 		}
 		var from, to reading.Second
-		for i, present := range e.present {
-			if present {
-				continue
+		for i, absent := range e.absent {
+			start := e.from + reading.Second(i)*r.bin
+			r.missing += bits.OnesCount16(absent)
+			for bit, offset := range r.offsets {
+				if absent != 0 && coming[binKey{e.firstKey, query.Row{Start: start - offset, Due: start}}] {
+					absent &^= 1 << bit
+				}
 			}
-			r.missing++
-			switch start := e.from + reading.Second(i)*r.bin; {
-			case coming[binKey{e.firstKey, start}]:
+			switch {
+			case absent == 0:
 			case from == 0:
 				from, to = start, start+r.bin
 			case start < from+r.span():
@@ -102,15 +106,15 @@ func (r *Recorder) coming() (bins map[binKey]bool, busy map[uint64]bool) {
 	bins, busy = map[binKey]bool{}, map[uint64]bool{}
 	for _, batch := range r.queue {
 		for _, b := range batch.bins {
-			bins[binKey{b.Key, b.Start}] = true
+			bins[binKey{b.Key, b.Row}] = true
 		}
 	}
 	for key := range r.remakes {
 		if q := r.Queries.Find(key); q != nil && q.Owned {
-			for _, start := range q.Remake.Left {
-				bins[binKey{q.FirstKey(), start}] = true
+			for _, row := range q.Remake.Left {
+				bins[binKey{q.FirstKey(), row}] = true
 			}
-			busy[q.Remake.Of] = busy[q.Remake.Of] || q.Building(r.oldestRetained(), r.newest-pending.LiveSeconds)
+			busy[q.Remake.Of] = busy[q.Remake.Of] || q.Building(r.newest-r.View.City.Schedule.Retention(), r.newest-pending.LiveSeconds)
 		}
 	}
 	return bins, busy
@@ -118,8 +122,7 @@ func (r *Recorder) coming() (bins map[binKey]bool, busy map[uint64]bool) {
 
 // isLive reports whether a query has had all of a recent second, as far as it can tell.
 func (r *Recorder) isLive(q *query.State) bool {
-	recent := r.newest - pending.LiveSeconds
-	return !q.Needs(recent) || q.CompleteFrom(recent, recent+1)
+	return !q.Lacks(r.newest - pending.LiveSeconds)
 }
 
 // tendRemakes drops the remakes that are over, and asks other territories for their part in the rest.
@@ -134,7 +137,7 @@ func (r *Recorder) tendRemakes() {
 			continue
 		}
 		left := q.Remake.Left
-		if r.Queries.Find(q.Remake.Of) == nil || len(left) == 0 || left[len(left)-1]+r.bin < expired || !q.Owned && r.remakes[key] < r.newest-remakeLease {
+		if r.Queries.Find(q.Remake.Of) == nil || len(left) == 0 || left[len(left)-1].Due+r.bin < expired || !q.Owned && r.remakes[key] < r.newest-remakeLease {
 			delete(r.remakes, key)
 			over = append(over, q.ID)
 			continue

@@ -124,7 +124,7 @@ func (p *Precomputer) Drop(s reading.Second) {
 // If none of the queries is missing anything, the cells from which something is missing do not matter, since none of them touches one.
 func (p *Precomputer) Use(in *build.Increment, noneMissing bool) (wasted bool) {
 	c := p.built[in.Pending.Second()]
-	if c == nil || len(in.Queries) == 0 {
+	if c == nil || len(in.Queries) == 0 || in.Pending.Delay() > 0 {
 		return false
 	}
 	rest, ok := c.subtractFrom(in.Shares, func(cell grid.Cell) bool { return noneMissing && in.Pending.Coverage.Needs(cell) })

@@ -1,9 +1,3 @@
-// Package frame defines what a sealed second becomes.
-//
-// A frame lists the slots of the cells that it covers, and holds every saved reading in them, without vehicle ids. A
-// cell with no readings is listed too, so that missing data is never mistaken for an empty road. A group makes one
-// frame for each second, and a further, empty one when it takes over slots from a second that it had already sealed.
-// Mergers count each slot once, so it does not matter who sends a frame, or how often.
 package frame
 
 import (
@@ -17,13 +11,14 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// A Frame is the readings that one group saved for one second.
+// A Frame is the readings that one group saved for one second, in one grace.
 type Frame struct {
 	Group     city.StationID
 	Second    reading.Second
 	Shares    []Share    // in order of cell
 	Transfers []Transfer // in order of cell
 	Observation
+	Graces
 }
 
 // An Observation is what a group has measured of the traffic that its frame does not show.
@@ -64,7 +59,8 @@ const (
 const (
 	unobservedFlag = 1 << iota
 	homeSilentFlag
-	refusedFlag // the header is followed by the number of refusals, and a row for each
+	refusedFlag // the head ends with the number of refusals, and a row for each
+	gracesFlag  // the header is followed by the Graces
 
 	knownFlags = 1<<iota - 1
 )
@@ -73,7 +69,7 @@ var le = binary.LittleEndian
 
 // Encode returns the frame's bytes.
 func (f *Frame) Encode() []byte {
-	size := headerSize + rowSize*(len(f.Shares)+len(f.Transfers)+len(f.Refused)+1)
+	size := headerSize + rowSize*(len(f.Shares)+len(f.Transfers)+len(f.Refused)+1+min(len(f.Later), 2))
 	for i := range f.Shares {
 		size += f.Shares[i].Size()
 	}
@@ -88,9 +84,15 @@ func (f *Frame) Encode() []byte {
 	if len(f.Refused) > 0 {
 		flags |= refusedFlag
 	}
+	if !f.Graces.none() {
+		flags |= gracesFlag
+	}
 	b = le.AppendUint32(le.AppendUint16(le.AppendUint16(b, version), flags), uint32(f.Group))
 	b = le.AppendUint64(b, uint64(f.Second))
 	b = le.AppendUint32(le.AppendUint32(b, uint32(len(f.Shares))), uint32(len(f.Transfers)))
+	if !f.Graces.none() {
+		b = f.Graces.append(b)
+	}
 	if len(f.Refused) > 0 {
 		b = le.AppendUint32(b, uint32(len(f.Refused)))
 	}
@@ -137,6 +139,7 @@ type head struct {
 	bytes             []byte
 	flags             byte
 	shares, transfers int
+	graces            []byte
 	refusalRows       []byte // the end of bytes
 }
 
@@ -152,6 +155,13 @@ func split(b []byte) (h head, rest []byte, err error) {
 		return h, nil, errors.New("frame has unknown flags")
 	}
 	h.shares, h.transfers, rest = int(le.Uint32(b[16:])), int(le.Uint32(b[20:])), b[headerSize:]
+	if h.flags&gracesFlag != 0 {
+		size := gracesSize(rest)
+		if len(rest) < size {
+			return h, nil, errTruncated
+		}
+		h.graces, rest = rest[:size], rest[size:]
+	}
 	if h.flags&refusedFlag != 0 {
 		if len(rest) < 4 || le.Uint32(rest) == 0 || (len(rest)-4)/rowSize < int(le.Uint32(rest)) {
 			return h, nil, errTruncated
@@ -170,6 +180,11 @@ func open(b []byte) (Frame, error) {
 	}
 	f := Frame{Group: city.StationID(le.Uint32(b[4:])), Second: reading.Second(le.Uint64(b[8:]))}
 	f.Observation = Observation{Unobserved: h.flags&unobservedFlag != 0, Shed: reading.Share(b[3]), HomeSilent: h.flags&homeSilentFlag != 0}
+	if h.flags&gracesFlag != 0 {
+		if f.Graces, err = readGraces(h.graces); err != nil {
+			return Frame{}, err
+		}
+	}
 	for row := range slices.Chunk(h.refusalRows, rowSize) {
 		if le.Uint32(row[4:]) > uint32(reading.Bicycle) {
 			return Frame{}, errors.New("frame has a refusal of an unknown class")
@@ -199,7 +214,7 @@ func open(b []byte) (Frame, error) {
 	if len(columns) > 0 {
 		return Frame{}, errors.New("frame has bytes after its end")
 	}
-	return f, nil
+	return f, f.checkQuiet()
 }
 
 var errTruncated = errors.New("frame is cut short")

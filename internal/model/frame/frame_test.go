@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
@@ -17,12 +18,27 @@ var example = Frame{
 		{Cell: 5, Slots: 1, Speeds: []reading.Speed{7, 9}, X: []uint16{1, 2}, Y: []uint16{3, 4}, Attributes: []reading.Attributes{0, reading.AttributesOf(360, reading.Bus)}},
 	},
 	Transfers:   []Transfer{{Cell: 4, Slots: ^reading.Slots(0xff), To: 9}},
+	Graces:      Graces{Delay: 30, Later: []reading.Second{5, 30, 21_600}},
 	Observation: Observation{Shed: 3, HomeSilent: true, Refused: []Refusal{{Cell: 3, Readings: 70000}, {Cell: 5, Class: reading.Bus, Readings: 2, Saved: 1}}},
 }
 
 func TestAFrameSurvivesEncoding(t *testing.T) {
 	if got, err := Decode(example.Encode()); err != nil || !reflect.DeepEqual(got, example) {
 		t.Fatalf("got %+v, %v", got, err)
+	}
+}
+
+func TestOnlyALaterFrameThatListsNothingIsQuiet(t *testing.T) {
+	quiet := Frame{Group: 7, Second: 100, Graces: Graces{Delay: 5, Later: []reading.Second{5}, Quiet: true}}
+	if got, err := Decode(Select(nil, quiet.Encode(), []grid.Span{{First: 1, Last: 2}})); err != nil || !got.Quiet || got.Due() != 105 {
+		t.Errorf("got %+v, %v", got, err)
+	}
+	first, lending := quiet, quiet
+	first.Delay, lending.Transfers = 0, example.Transfers
+	for _, f := range []Frame{first, lending} {
+		if _, err := Decode(f.Encode()); err == nil {
+			t.Errorf("%+v was accepted", f)
+		}
 	}
 }
 

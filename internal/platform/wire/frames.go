@@ -22,6 +22,7 @@ func init() {
 	register[ConfirmFrame](70)
 	register[FrameAck](71)
 	register[Blocked](72)
+	register[LaterFrames](79)
 }
 
 // FrameLeaseSeconds is how long a SubscribeFrames lasts unless it is renewed.
@@ -65,6 +66,15 @@ type Delivery struct {
 	Holdup *trace.Holdup `cbor:",omitempty"`
 }
 
+// LaterFrames are live frames of later graces, in any of the forms of package form. Package frame says when they are sent.
+type LaterFrames struct {
+	_      struct{} `cbor:",toarray"`
+	Group  city.StationID
+	Frames [][]byte
+	Number uint64 // as in a Delivery; 0 if it needs no FrameAck
+	Relay  bool
+}
+
 // Blocked says that a group's frames are waiting for room in its send window. The merger acknowledges it like a frame.
 type Blocked struct {
 	_          struct{} `cbor:",toarray"`
@@ -102,8 +112,9 @@ type FetchRequest struct {
 	ID       uint64
 	Group    city.StationID
 	From, To reading.Second
-	Cells    []grid.Span `cbor:",omitempty"` // in order; only these cells' shares and slot transfers are wanted. None means all.
-	MaxBytes int         `cbor:",omitempty"` // at which the reply ends, though it has at least one second
+	Delay    reading.Second `cbor:",omitempty"` // of the grace whose frames are wanted
+	Cells    []grid.Span    `cbor:",omitempty"` // in order; only these cells' shares and slot transfers are wanted. None means all.
+	MaxBytes int            `cbor:",omitempty"` // at which the reply ends, though it has at least one second
 
 	// The member may pack the frames in this form, by these orders.
 	Form        view.Form `cbor:",omitempty"`

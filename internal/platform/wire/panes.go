@@ -20,6 +20,9 @@ type Panes struct {
 	Parts    []PaneRange
 	More     bool `cbor:",omitempty"` // a reply to a PanesRequest was truncated: ask again
 
+	Delay  reading.Second `cbor:",omitempty"` // of the grace that the parts are of; their seconds are its due seconds
+	Graces int            `cbor:",omitempty"` // how many later graces the sender knows
+
 	Disputed reading.Second `cbor:",omitempty"` // how many seconds the sender knows to be disputed, in all groups
 }
 
@@ -52,6 +55,7 @@ type PanesRequest struct {
 	Layout   int64
 	From, To int
 	Wanted   []QueryRange
+	Delay    reading.Second `cbor:",omitempty"` // as in Panes
 }
 
 // Remakes asks a territory to count some bins of standing queries again, and to send their panes. It is repeated while they are wanted.

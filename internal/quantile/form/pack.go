@@ -20,6 +20,9 @@ import (
 const (
 	packedMark = 0xf2 // no plain frame begins with it
 
+	// The first value has the group, and above it these.
+	shedShift, delayShift, laterShift = 32, 40, 56
+
 	// maxReadings bounds the memory that unpacking can take. A larger frame stays plain.
 	maxReadings = 1 << 22
 )
@@ -73,18 +76,21 @@ func (p *Packer) Pack(plain []byte, form view.Form, errorBudget float64) []byte 
 	}
 	f, err := frame.Decode(plain)
 	outside := func(s frame.Share) bool { return int(s.Cell) >= p.city.Grid.Cells() }
-	if err != nil || len(plain) > maxReadings*frame.ReadingSize || slices.ContainsFunc(f.Shares, outside) {
+	if err != nil || f.Quiet || len(plain) > maxReadings*frame.ReadingSize || slices.ContainsFunc(f.Shares, outside) {
 		return plain
 	}
-	p.forgetStale(f.Second)
+	p.forgetStale(f.Due())
 	if p.forFetch {
 		defer func(began time.Duration) { p.work += p.Clock.Now() - began }(p.Clock.Now())
 	}
 	batches := p.byHome(&f)
 
 	e := &encoder{Encoder: rangecode.NewEncoder([]byte{packedMark})}
-	e.Number(&e.header, uint64(f.Shed)<<32|uint64(f.Group))
+	e.Number(&e.header, uint64(len(f.Later))<<laterShift|uint64(f.Delay)<<delayShift|uint64(f.Shed)<<shedShift|uint64(f.Group))
 	e.Number(&e.header, uint64(f.Second))
+	for _, delay := range f.Later {
+		e.Number(&e.header, uint64(delay))
+	}
 	e.Bit(&e.flag, f.Unobserved)
 	e.Bit(&e.flag, f.HomeSilent)
 	e.refusals(f.Refused)

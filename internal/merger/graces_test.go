@@ -1,0 +1,284 @@
+package merger
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/lab/long"
+	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+)
+
+// Under any faults every answer is exact for its cut-off, at the mergers, through a gateway and in history.
+// Soon after the faults end, every query is complete and on time again, and history has everything.
+func TestRandomFaultsWithLaterGraces(t *testing.T) {
+	for seed := range uint64(cmp.Or(*seeds, long.Choose(4, 40))) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			runFaultsWithLaterGraces(t, seed)
+		})
+	}
+}
+
+func runFaultsWithLaterGraces(t *testing.T, seed uint64) {
+	graces := [][]int{{2500, 9500, 33_500}, {1500, 5500, 6500, 20_500}, nil, {30_500}}[seed%4]
+	w := newHistoryHarness(t, options{seed: seed, history: 50_000 << (seed % 5), later: graces, bin: []int{5, 10, 15}[seed%3]})
+	w.hot, w.speculating, w.misspeculation = 150, seed%8 < 5, 0.1
+	for _, name := range allMergers[1:] {
+		w.start(name)
+	}
+	w.randomLayout(1)
+	l := w.newListener()
+	for range 5 + 8*(seed%5) {
+		w.randomQuery()
+	}
+	if seed%4 >= 2 {
+		w.after(w.upTo(20*time.Second), func() { w.addGrace(12_500) })
+		w.after(20*time.Second+w.upTo(20*time.Second), func() { w.addGrace(3500) })
+	}
+	for layout := int64(1); w.now < time.Minute; w.run(w.upTo(1500 * time.Millisecond).Seconds()) {
+		switch w.rand.IntN(30) {
+		case 0:
+			w.dropLayout(layout - 1)
+			layout++
+			w.randomLayout(layout)
+		case 1:
+			w.restartGateway(l)
+		case 2, 3:
+			w.doubt(city.StationID(w.rand.IntN(stationCount)), w.second(), w.upTo(15*time.Second))
+		case 4, 5:
+			w.checkHistory(false)
+		default:
+			w.randomFault()
+		}
+	}
+	w.heal()
+	w.run(75)
+	end := int(w.second()-origin) - 1
+	for _, q := range w.view.Queries {
+		if r := w.records[q.Key]; q.Once && len(r.received) == 0 {
+			t.Errorf("%s was never answered", q.ID)
+		} else if !q.Once {
+			w.wantComplete(r, end-int(q.Delay)-10, end-int(q.Delay), prompt)
+			if a := l.last[q.Key]; a.CutoffMS < (w.second() - reading.Second(q.Refresh+1)).Millis() {
+				t.Errorf("the subscriber's last answer is %+v", a)
+			}
+		}
+	}
+	w.checkHistory(true)
+	w.wantNothingLeftOver()
+	if w.quietFrames == 0 || w.quietFrames == w.laterFrames {
+		t.Errorf("%d of %d later frames were quiet", w.quietFrames, w.laterFrames)
+	}
+}
+
+// doubt holds back, for a time, every later frame of a group that may have readings of one second of arrival.
+func (w *harness) doubt(group city.StationID, arrival reading.Second, d time.Duration) {
+	var previous reading.Second
+	for _, delay := range w.delaysOf(group, arrival) {
+		for s := arrival - delay; s < arrival-previous; s++ {
+			w.doubts[laterKey{group, s, delay}] = true
+			w.after(d, func() { delete(w.doubts, laterKey{group, s, delay}) })
+		}
+		previous = delay
+	}
+}
+
+// askHistory answers for a query's bins from its first up to a time, as a gateway would now.
+func (w historyHarness) askHistory(r *record, to reading.Second, stepS int) (period *history.Period, answers []history.Answer) {
+	from := r.FirstBin(reading.Second(w.view.City.HistoryBinS))
+	period, err := history.NewPeriod(&api.HistoryRequest{FromMS: from.Millis(), ToMS: to.Millis(), StepS: int64(stepS)}, w.view.City.HistoryBinS)
+	if err != nil {
+		return nil, nil // it has no bin yet
+	}
+	period.CutOff(w.view.City.Schedule, origin.Millis()+w.now.Milliseconds())
+	answers = make([]history.Answer, period.Steps())
+	var mu sync.Mutex
+	kept := history.History{Store: w.files, Cluster: w.view.Cluster.ID, Log: slog.New(slog.DiscardHandler)}
+	if err := kept.Answer(w.t.Context(), []*view.Query{&r.Query}, period, func(a *history.Answer) { mu.Lock(); answers[a.Step] = *a; mu.Unlock() }); err != nil {
+		w.t.Fatal(err)
+	}
+	return period, answers
+}
+
+// checkHistory checks every query's bins, one by one and added up. It can demand all that ended 30 s ago.
+func (w historyHarness) checkHistory(whole bool) {
+	bin := reading.Second(w.view.City.HistoryBinS)
+	to := w.second() / bin * bin
+	if whole {
+		to = (w.second() - 30) / bin * bin
+	}
+	for _, id := range slices.Sorted(maps.Keys(w.view.Queries)) {
+		for _, stepS := range []int{int(bin), 0} {
+			r := w.records[w.view.Queries[id].Key]
+			if !r.KeepsHistory() {
+				continue
+			}
+			period, answers := w.askHistory(r, to, stepS)
+			for _, a := range answers {
+				start, end := period.Span(a.Step)
+				fail := func(why string, args ...any) {
+					w.t.Fatalf("at %v, the history of %+v from %d to %d is %+v: "+why, append([]any{w.now, r.Spec, start - origin, end - origin, a}, args...)...)
+				}
+				switch {
+				case !a.Complete() && whole:
+					fail("it should be whole")
+				case !a.Complete():
+				case a.CutoffMS < max(end, w.second()-31-bin).Millis()+500 || a.CutoffMS > origin.Millis()+w.now.Milliseconds() || a.CutoffMS%bin.Millis() != 500:
+					fail("that is no recent cut-off at the end of a bin")
+				case a.MayGrow != w.mayGrow(end, a.CutoffMS):
+					fail("it is wrong about being final")
+				default:
+					checkComplete(r, &a.Answer, w.exactSpeeds(r, start, end, a.CutoffMS), fail)
+				}
+			}
+		}
+	}
+}
+
+func TestAWindowThatDoesNotWaitGainsTheLateReadingsOfItsOlderSeconds(t *testing.T) {
+	w := newHarness(t, options{later: []int{2500, 6500, 3_600_500}})
+	quick := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 10, Epsilon: 0.05}})
+	waiting := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 10, Delay: 6}})
+	w.run(40)
+	w.wantComplete(quick, 2, 38, prompt)
+	w.wantComplete(waiting, 2, 32, prompt)
+	const onTime = 10 * 60
+	if quick, waiting := quick.best(origin+30), waiting.best(origin+30); quick.Count <= onTime || waiting.Count <= quick.Count {
+		t.Errorf("the window has %d readings at once, and %d after the wait", quick.Count, waiting.Count)
+	}
+	if w.fetchedFrames > 3*stationCount {
+		t.Errorf("%d frames were fetched", w.fetchedFrames)
+	}
+}
+
+func TestAMissingLaterFrameMakesIncompleteOnlyTheWindowsThatCountIt(t *testing.T) {
+	w := newHarness(t, options{later: []int{3500, 20_500}})
+	add := func(spec view.Spec) *record {
+		spec.Patience = 1000
+		return w.addQuery(view.Query{Spec: spec})
+	}
+	needy, waiting := add(view.Spec{Area: everywhere, Window: 6}), add(view.Spec{Area: everywhere, Window: 2, Delay: 3})
+	short, elsewhere := add(view.Spec{Area: everywhere, Window: 3}), add(view.Spec{Area: northEast, Window: 6})
+	w.doubts[laterKey{0, origin + 10, 3}], w.doubts[laterKey{8, origin + 2, 20}] = true, true
+	w.run(30)
+	w.wantComplete(short, 2, 28, prompt)
+	w.wantComplete(elsewhere, 2, 28, prompt)
+	for r, want := range map[*record][]reading.Second{needy: {14, 15, 16}, waiting: {11, 12}} {
+		var got []reading.Second
+		for _, h := range r.received {
+			if h.Status == answer.Incomplete && slices.Equal(h.Missing, []city.StationID{0}) && h.late >= 1500*time.Millisecond {
+				got = append(got, h.End-origin)
+			} else if !h.Complete() {
+				t.Errorf("%+v after %v", h.Answer, h.late)
+			}
+		}
+		if w.wantInOrder(r); !slices.Equal(got, want) {
+			t.Errorf("with a window of %d s, the incomplete ones end at %v", r.Window, got)
+		}
+	}
+}
+
+func TestAMergerWhoseViewLacksANewGraceLeavesNoReadingOut(t *testing.T) {
+	for name, layout := range map[string][][]string{"alone": {{"a"}}, "among territories": {{"b"}, {"b"}, {"a"}}} {
+		t.Run(name, func(t *testing.T) {
+			w := newHarness(t, options{})
+			w.start("b")
+			w.putLayout(1, layout...)
+			var records []*record
+			for range 8 {
+				records = append(records, w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Patience: 1000}}))
+			}
+			w.run(5)
+			w.hosts["a"].stale = true
+			w.addGrace(1500)
+			w.run(15)
+			w.hosts["a"].stale = false
+			w.hosts["a"].call(w.hosts["a"].applyUpdates)
+			w.run(10)
+			for _, r := range records {
+				w.wantComplete(r, 24, 28, prompt)
+			}
+		})
+	}
+}
+
+func TestAGraceIsAddedToARunningClusterWithoutLosingAWindow(t *testing.T) {
+	w := newHistoryHarness(t, options{bin: 5})
+	l := w.newListener()
+	r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 20}})
+	w.run(22)
+	w.addGrace(8500)
+	w.run(60)
+	w.wantComplete(r, 2, 80, time.Second)
+	w.checkHistory(true)
+	if a := l.last[r.Key]; l.gaps > 0 || a.Final || r.best(origin+24).MayGrow {
+		t.Errorf("%d gaps, and the last answer is %+v", l.gaps, a)
+	}
+}
+
+func TestHistoryGrowsUntilItIsFinalAndAMissingAdditionIsMadeAgain(t *testing.T) {
+	w := newHistoryHarness(t, options{bin: 10, later: []int{4500, 60_500}})
+	r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
+	firstBin := func() history.Answer {
+		w.checkHistory(false)
+		_, answers := w.askHistory(r, origin+20, 0)
+		return answers[0]
+	}
+	w.doubts[laterKey{4, origin + 15, 60}] = true
+	w.run(25)
+	early := firstBin()
+	w.run(40)
+	grown := firstBin()
+	w.run(50)
+	if a := firstBin(); a.Status != answer.Incomplete {
+		t.Errorf("without an addition it is %+v", a)
+	}
+	clear(w.doubts)
+	w.run(15)
+	if last := firstBin(); !early.MayGrow || !grown.MayGrow || last.MayGrow || early.Count == 0 || grown.Count <= early.Count || last.Count <= grown.Count {
+		t.Errorf("it went from %+v over %+v to %+v", early, grown, last)
+	}
+	w.checkHistory(true)
+}
+
+func TestAQueryThatWaitsTakesNoOtherBackWhenItsSubscriberResumes(t *testing.T) {
+	w := newHarness(t, options{later: []int{400_500}})
+	l := w.newListener()
+	w.addQuery(view.Query{Spec: view.Spec{Area: southWest}})
+	waiting := w.addQuery(view.Query{Spec: view.Spec{Area: southWest, Delay: 400}})
+	w.run(420)
+	w.restartGateway(l)
+	w.run(10)
+	if a := l.last[waiting.Key]; l.gaps > 0 || l.repeats > 4 || !a.Final || a.EndMS < (origin+28).Millis() {
+		t.Errorf("%d gaps and %d repeats, and the last answer is %+v", l.gaps, l.repeats, a)
+	}
+}
+
+func TestAQuerysMemoryDoesNotGrowWithTheLongestGrace(t *testing.T) {
+	held := func(longestMS int) int {
+		w := newHistoryHarness(t, options{later: []int{longestMS}, bin: 60})
+		w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 10}})
+		w.run(float64(longestMS / 1000))
+		e, most := w.hosts["a"].merger.engines[0], 0
+		for range 100 {
+			w.run(1)
+			most = max(most, e.queries.All()[0].Account.Held)
+		}
+		w.wantNothingLeftOver()
+		return most
+	}
+	if short, long := held(30_500), held(400_500); long > short*3/2 {
+		t.Errorf("it holds %d bytes with a grace of 30 s, and %d with one of 400 s", short, long)
+	}
+}

@@ -1,0 +1,28 @@
+// Package frame defines what a sealed second becomes.
+//
+// A frame lists the slots of the cells that it covers, and holds every saved reading in them, without vehicle ids. A
+// cell with no readings is listed too, so that missing data is never mistaken for an empty road. A group makes one
+// frame for each second, and a further, empty one when it takes over slots from a second that it had already sealed.
+// Mergers count each slot once, so it does not matter who sends a frame, or how often.
+//
+// # Later graces
+//
+// A frame is of one second and one grace, which its Delay names. Mergers rely on stations for the following.
+//
+//  1. For each later grace of the city, and each second from that grace's From on, each home has exactly one later frame.
+//     That includes seconds without an epoch, and seconds in which the group did not have that grace yet: those frames have no readings.
+//  2. It holds the readings that were first saved in that grace, and is the same at every member and at any time. So it
+//     exists only once every second of arrival up to its due second is sealed or closed. Until then a member sends nothing for it.
+//  3. Its shares and transfers cover the home's cells as those of the first frame do, since a reading belongs to the owner of
+//     its slot in its own second. A borrower's later frame lists the borrowed slots, also if they have no readings.
+//     A later frame without readings, transfers or borrowed slots should be Quiet. It then takes about 40 bytes, and need not be stored.
+//  4. Every frame, first or later, lists in Later the later graces that its group has in the frame's due second. The coordinators
+//     commit a grace to the cluster's row before any group has it. A merger takes no frame that lists a grace which it does not know,
+//     so an old view can delay an answer, but cannot leave a grace out of it.
+//  5. A later frame's Observation is ignored. Only first frames say what was observed, and only they are speculative.
+//  6. The later frames that are due with a seal follow that second's first frame at once, in one wire.LaterFrames, in
+//     order of delay and in the subscribed form. Windows that do not wait need the shorter graces' frames, so a long
+//     grace's frame that is slow to make goes in a further message.
+//  7. A wire.FetchRequest with a Delay is answered like any other, with the frames of that grace. All frames of a second are kept for
+//     schedule.Schedule.Retention.
+package frame
