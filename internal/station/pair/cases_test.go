@@ -56,6 +56,7 @@ func TestTheSpareTakesOverWithNoCoordinator(t *testing.T) {
 		"failing disk": func(w *world, s *site) { s.disk.FailSyncs(1000) },
 	} {
 		t.Run(name, func(t *testing.T) {
+			var latest time.Duration
 			for seed := range uint64(40) {
 				w := settled(t, seed, 3)
 				w.coordinator.down++
@@ -66,7 +67,9 @@ func TestTheSpareTakesOverWithNoCoordinator(t *testing.T) {
 				if w.history.lateness > graceMS*ms+250*ms || w.history.switches != 1 {
 					w.failf("a seal came %v after its second, with %d switches", w.history.lateness, w.history.switches)
 				}
+				latest = max(latest, w.history.lateness)
 			}
+			t.Logf("the latest seal came %v after its second", latest)
 		})
 	}
 }

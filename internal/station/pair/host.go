@@ -163,6 +163,11 @@ func (h *Host) Receive(now node.Now, from city.StationID, p *wire.Pair) {
 		if r.Failed || m == nil || m.row.Members == nil || from == h.Station {
 			continue
 		}
+		if 2*size(msg.entries) < len(p.Data) { // or they would hold on to memory that no quota counts
+			for i, e := range msg.entries {
+				msg.entries[i].Data = slices.Clone(e.Data)
+			}
+		}
 		isSender := func(p epoch.Process) bool { return p.Station == from && p.Run == run }
 		switch seat := m.row.Seat(from); {
 		case msg.kind == kindBegin:

@@ -34,7 +34,7 @@ type log struct {
 	seals []Seal
 
 	seconds   map[reading.Second]*second // those that have entries and are not cut
-	keptBytes int
+	keptBytes int64
 
 	unsaved wal.Change // what the disk has not been given
 }
@@ -97,7 +97,7 @@ func (l *log) room() int {
 			open += kept.bytes
 		}
 	}
-	return min(MaxOpenBytes-open, MaxKeptBytes-l.keptBytes)
+	return int(min(int64(MaxOpenBytes-open), MaxKeptBytes-l.keptBytes))
 }
 
 func (l *log) add(e wal.Entry) *second {
@@ -113,14 +113,14 @@ func (l *log) hold(e wal.Entry) *second {
 	}
 	s.entries = append(s.entries, e.Data)
 	s.bytes += len(e.Data) + entryOverhead
-	l.keptBytes += len(e.Data) + entryOverhead
+	l.keptBytes += int64(len(e.Data) + entryOverhead)
 	return s
 }
 
 func (l *log) discard(which func(reading.Second) bool) {
 	maps.DeleteFunc(l.seconds, func(s reading.Second, kept *second) bool {
 		if which(s) {
-			l.keptBytes -= kept.bytes
+			l.keptBytes -= int64(kept.bytes)
 		}
 		return which(s)
 	})

@@ -93,6 +93,9 @@ func readMessage(r *wal.Reader) (m message) {
 		*d = time.Duration(r.Uint16()) * time.Millisecond
 	}
 	digests, entries := r.Uint32(), r.Uint32()
+	if entries > maxLogBytes/entryOverhead {
+		*r = wal.Reader{Failed: true}
+	}
 	for ; digests > 0 && !r.Failed; digests-- {
 		m.digests = append(m.digests, readHash(r))
 	}

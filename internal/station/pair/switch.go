@@ -14,7 +14,7 @@ import (
 const proposalRetry = 250 * time.Millisecond
 
 func (m *Member) willing(now node.Now, ask *message) bool {
-	return m.near(now, ask.mark) && m.host.disk.beats(now, ask.took)
+	return m.log.keptBytes < MaxKeptBytes && m.near(now, ask.mark) && m.host.disk.beats(now, ask.took)
 }
 
 // propose leaves the term for good. Nothing is acknowledged in a term without both of its pair, so this log has all of it.
@@ -68,7 +68,8 @@ func (m *Member) wholeLog(k kind) message {
 func (m *Member) vote(now node.Now, from int, msg *message) {
 	sealed := msg.link.Second + reading.Second(len(msg.digests))
 	inPair := m.role != epoch.Spare && msg.term.number == m.term.number+1
-	if inPair || msg.term.writer != from || msg.term.backup != m.seat || !msg.isLog() || sealed < m.final || !m.near(now, msg.mark) || !m.due(now, sealed) {
+	valid := msg.term.writer == from && msg.term.backup == m.seat && msg.isLog() && sealed >= m.final
+	if inPair || !valid || m.log.keptBytes >= MaxKeptBytes || !m.near(now, msg.mark) || !m.due(now, sealed) {
 		return
 	}
 	m.log.replace(msg)
