@@ -1,0 +1,75 @@
+# The pair
+
+## The problem
+
+The count of open bugs went from 46 to 26 to 36 to 36, and 16 of 50 known issues were side effects of earlier fixes. Raft was not at fault. The trouble was a log
+that had to outlive its processes on disks that may lie, and recover without the centre. Every start had to be told from a rollback, a move and a copy, which
+brought witnesses, leases, jumps, forks and voiding. Seconds are independent, so no log needs to live long. [Replication](../docs/replication.md) describes what replaced it.
+
+## The options
+
+They were judged by argument and with the model. Only the last was built.
+
+| | verdict |
+|---|---|
+| Raft inside epochs of processes | As safe. It keeps elections, catching up, and three ledgers for each reading. It was the fallback if the pair's tail latency had been too long. |
+| Segments that only the coordinator recovers | The smallest. But a station that dies together with the leading coordinator waits 2 to 5 s, and its readings become `late`. |
+| Plain etcd | Unsafe with one old disk: B returns old while A is away, and B and C elect a leader that lacks a write. |
+| **A fixed pair with a spare** | Either of the pair has everything, so it takes over without reading another log. Every answer now waits for one particular backup. |
+
+With a third of the stations dark, a quarter of the groups lose two members. Two ways to let those go on were modelled. *Keepers*, a majority of other stations
+that extend the ceiling, let 75% of the groups resume when half of the stations are dark, and every restart uses a keeper up. A short ceiling, which only all three members
+together can pass, lets 87.5% resume. Both figures are calculated. We took the second.
+
+## What changed between the design and the code
+
+**An entry belongs to one second.** The design had one list of entries, each with a round's readings of several seconds and with the loans. A switch then needs a snapshot
+of the open seconds, a cut needs to know what each entry bears on, and a loan needs a rule about the mark. With a list for each second, a proposal is just the open lists, reading back
+and cutting go by second, and a loan is an entry that comes before the readings. The first guess was that the dictionary of vehicles could go too. But a reading is 16 bytes
+without it and 8 with it, so a member keeps 12 sealed seconds in memory, and a proposal's entries are made plain.
+
+**Entries are not chained by hash.** They go to one backup and are never replaced, so a term and an index already name a log, and CRCs find damage.
+A chain would only expose a stolen writer that sends two versions, and it has nobody to send the second to. SHA-256 took 0.58 ns a byte here and CRC-32C 0.04,
+which at 8 bytes on two members is 9 ns a reading. Frames are still chained.
+
+**Two stations work out the last frames of a close.** The design copied the entries and trusted one station's digests. Agreement costs nothing more, and shows that the second disk can really make the frames.
+Those seals stay out of the log until the close is committed, since another log may yet be chosen, and a log with no open seconds would then be copied without its entries.
+
+**Freezing and fencing are two steps.** With one, every group that was cut off from the centre would stop for some seconds when the link returned.
+
+**Seals are not entries.** A log's position does not count them, so two logs at one position may differ in what they have sealed, and must lead to the same frames.
+
+## Wrong guesses
+
+- *Patience should follow the round trip to the backup, sync included.* A member whose disk was steadily slow then raised its own allowance, and was never dropped.
+  With a fixed allowance, every pair on one slow machine would switch for ever. Now the allowance follows the link alone, and a process takes over only if its own disk is clearly
+  quicker than the partner is late.
+- *A cut can simply stop at the newest seal that the member knows.* After a power cut that can be one second short of the record. The cut then took away the dictionary of a second that the close still had to read.
+  Found by reading; the simulation's entries have no dictionary.
+
+## What was checked
+
+The model has one reading for each second, and finds all 18 of its planted bugs. Each of five faults from outside the fault model breaks an invariant, so those limits are real.
+
+| seconds | switches | faults | states, all safe |
+|--:|--:|---|--:|
+| 1 | 2 | one old disk | 3.9 M |
+| 1 | 2 | up to three emptied or copied | 1.8 M |
+| 1 | 2 | clocks behind | 0.4 M |
+| 1 | 1 | one old disk, and a hand-over | 4.2 M |
+| 1 | 1 | up to three emptied or copied, and a hand-over | 1.9 M |
+| 2 | 1 | one old disk, and the long ceiling | 0.5 M |
+| 2 | 1 | clocks behind, and the short ceiling | 2.5 M |
+| 1 | 3 | none but crashes | 1.7 M |
+
+The simulation runs the real package for 90 s of faults in each seed, and then requires every group to save again, every epoch to close, and every frame to be on two disks, less one for a bad disk.
+It found nothing in its first 3,000 seeds, which proved little until it had found 26 planted bugs. Most fell within 60 seeds. Six, all about ceilings, notes and pending epochs, took from 197 to 2,205,
+since they need the centre to be away for over 15 s and then to reach only part of a group. Those have scenarios of their own now.
+
+In simulated time, with links of 1 to 4 ms, this is the latest that any seal came after its second's end when one of the pair failed. The grace is 500 ms, and a real new writer waits another 200 ms for resends.
+
+| killed | power cut | paused | disk stalled, slow or failing |
+|--:|--:|--:|--:|
+| 508 ms | 688 ms | 688 ms | 514 ms |
+
+A quiet station sends 6 messages a second. It syncs twice if its own round and that of the writer that it backs are within 20 ms, and otherwise four times.
