@@ -155,6 +155,22 @@ func TestTwoMembersStopAtTheShortCeiling(t *testing.T) {
 	}
 }
 
+// The mark jumps when the grants come back, and both disks stall before they have it.
+func TestSecondsPastTheOldCeilingAreSealedOnlyOnceTheirMarkIsDurable(t *testing.T) {
+	w := settled(t, 1, 3)
+	w.coordinator.down++
+	w.cutPower(w.sites[2])
+	w.run(30 * sec)
+	w.coordinator.down--
+	w.sites[0].stalledUntil, w.sites[1].stalledUntil = w.now+3*sec, w.now+3*sec
+	w.run(2500 * ms)
+	for _, s := range w.sites {
+		w.cutPower(s)
+		w.start(s)
+	}
+	w.until(15*sec, "the epoch is closed", func() bool { return w.coordinator.rows[0][0].Closed })
+}
+
 func TestOneSurvivorIsEnough(t *testing.T) {
 	for seed := range uint64(9) {
 		w := settled(t, seed, 5)
@@ -199,12 +215,14 @@ func TestOneFencedMemberBoundsAPairThatGoesOn(t *testing.T) {
 	}
 }
 
-// The old epoch is fenced and closed, while its successor has begun out of the centre's reach.
+// The old epoch ends and is closed, while its successor has begun out of the centre's reach.
 func TestAPendingEpochMayHaveBegun(t *testing.T) {
-	w := settled(t, 1, 3)
-	w.coordinator.handOver(0)
-	w.run(10 * ms)
-	heal := w.isolate(centre)
+	w := settled(t, 1, 6)
+	w.coordinator.handOver(0, w.coordinator.members(3))
+	var heals []func()
+	for _, s := range w.sites[3:] {
+		heals = append(heals, w.cut(s.station, centre))
+	}
 	w.run(20 * sec)
 	if rows := w.coordinator.rows[0]; rows[1].First != 0 || !w.saves() {
 		w.failf("the hand-over did not happen unheard\n%s", w.coordinator.describe())
@@ -213,7 +231,9 @@ func TestAPendingEpochMayHaveBegun(t *testing.T) {
 		w.cutPower(s)
 		w.start(s)
 	}
-	heal()
+	for _, heal := range heals {
+		heal()
+	}
 	w.until(15*sec, "the old epochs are closed", func() bool { return len(w.coordinator.rows[0]) > 2 && w.coordinator.inDoubt() == 0 })
 	w.run(sec)
 	w.history.checkCopies()

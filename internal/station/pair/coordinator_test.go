@@ -240,12 +240,11 @@ func (c *coordinator) members(group city.StationID) (members []epoch.Process) {
 	return members
 }
 
-// handOver begins a hand-over to the same processes.
-func (c *coordinator) handOver(group int) {
+func (c *coordinator) handOver(group int, members []epoch.Process) {
 	rows := slices.Clone(c.rows[group])
 	last := &rows[len(rows)-1]
 	last.Ending = true
-	c.commit(group, append(rows, epoch.Epoch{ID: epoch.ID{Group: last.Group, Number: last.Number + 1}, Members: last.Members, GracesMS: last.GracesMS, Ceilings: c.ceilings}))
+	c.commit(group, append(rows, epoch.Epoch{ID: epoch.ID{Group: last.Group, Number: last.Number + 1}, Members: members, GracesMS: last.GracesMS, Ceilings: c.ceilings}))
 }
 
 // inDoubt counts the epochs that have a successor and are not closed.
