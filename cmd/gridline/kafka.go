@@ -20,6 +20,7 @@ import (
 	"github.com/twmb/franz-go/pkg/sasl/plain"
 	"github.com/twmb/franz-go/pkg/sasl/scram"
 
+	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/cmd/internal/flags"
 	"github.com/gridline/gridline/internal/kafka"
 	"github.com/gridline/gridline/internal/station/ingest"
@@ -29,10 +30,12 @@ type kafkaCommand struct {
 	Topics  []string      `arg:"" name:"topic" help:"The topics to consume."`
 	Brokers []string      `env:"GRIDLINE_KAFKA_BROKERS" default:"localhost:9092" placeholder:"HOST:PORT" help:"Some of Kafka's brokers. By default localhost:9092."`
 	Format  string        `enum:"json,ode" default:"json" help:"json: Gridline's own readings. ode: J2735 basic safety messages from the US DOT's Operational Data Environment."`
-	Group   string        `help:"The consumer group. By default gridline-TOPIC."`
+	Group   string        `help:"The consumer group. By default gridline-TOPIC-CLUSTER, with the cluster's id."`
 	Name    string        `help:"This source's name, unique in its group. By default the machine's."`
 	Every   time.Duration `default:"5s" help:"Time between reports."`
 	Metrics string        `placeholder:"HOST:PORT" help:"Serve the counts to Prometheus here, at /metrics."`
+
+	SessionTimeout time.Duration `default:"6s" help:"How long a dead source's partitions wait for another. The default is the least that brokers usually allow."`
 
 	Broker        brokerFlags `embed:"" prefix:"kafka-" envprefix:"GRIDLINE_KAFKA_" group:"Signing in to Kafka"`
 	flags.Cluster `embed:""`
@@ -64,10 +67,17 @@ func (c *kafkaCommand) Validate() error {
 	return nil
 }
 
-func (c *kafkaCommand) Run(ctx context.Context) error {
+func (c *kafkaCommand) Run(ctx context.Context, apiClient *client.Client) error {
+	status, err := apiClient.Status(ctx)
+	if err != nil {
+		return err
+	} else if status.Cluster == "" {
+		return errors.New("the cluster has not started yet")
+	}
 	machine, _ := os.Hostname()
 	source := kafka.Source{
-		Brokers: c.Brokers, Topics: c.Topics, Group: cmp.Or(c.Group, "gridline-"+strings.Join(c.Topics, "-")), Name: cmp.Or(c.Name, machine),
+		Brokers: c.Brokers, Topics: c.Topics, Cluster: status.Cluster, Name: cmp.Or(c.Name, machine), SessionTimeout: c.SessionTimeout,
+		Group:  cmp.Or(c.Group, "gridline-"+strings.Join(c.Topics, "-")+"-"+status.Cluster),
 		Decode: map[string]kafka.Decoder{"json": ingest.Decode, "ode": kafka.DecodeODE}[c.Format], Tally: kafka.NewTally(),
 	}
 	options, err := c.Options()

@@ -28,15 +28,23 @@ type feed struct {
 	cluster  *harness.Cluster
 	box      []float64
 	topic    string
+	group    string
 	ode      bool
 	produced atomic.Int64
 }
 
 func (b *broker) newFeed(t *testing.T, topic string, graceMS int) *feed {
+	b.createTopic(topic, 4)
+	return b.newCluster(t, topic, graceMS)
+}
+
+func (b *broker) newCluster(t *testing.T, topic string, graceMS int) *feed {
 	file := harness.SmallCity()
 	file.GraceMS = graceMS
-	b.createTopic(topic, 4)
-	return &feed{broker: b, cluster: harness.Start(t, file, nil), box: file.BBox, topic: topic}
+	cluster := harness.Start(t, file, nil)
+	status, err := cluster.Gateways.Status(t.Context())
+	check(t, err)
+	return &feed{broker: b, cluster: cluster, box: file.BBox, topic: topic, group: "gridline-" + topic + "-" + status.Cluster}
 }
 
 func (f *feed) source(flags string) *harness.Program {
@@ -94,7 +102,7 @@ func (f *feed) drive(perSecond int) (stop func()) {
 
 func (f *feed) awaitCommitted(t *testing.T, messages int64) {
 	t.Helper()
-	harness.Await(t, "the source commits", func() bool { return f.committed("gridline-"+f.topic) >= messages })
+	harness.Await(t, "the source commits", func() bool { return f.committed(f.group) >= messages })
 }
 
 // count waits until all that was produced is sealed, and asks how many readings the last ten minutes have.
@@ -143,6 +151,9 @@ func TestKafka(t *testing.T) {
 	t.Run("every reading counts once through crashes of the source, the stations and the broker", b.tryCrashes)
 	t.Run("a backlog is skipped and counted", b.tryBacklog)
 	t.Run("safety messages come over TLS with a password, and bad ones are skipped", b.trySafetyMessages)
+	t.Run("new partitions, and a topic that is made again, are read", b.tryChangingTopic)
+	t.Run("each of two clusters gets every reading, or its source ends", b.tryTwoClusters)
+	t.Run("an open transaction holds back only its own readings", b.tryTransactions)
 }
 
 // The grace outlasts each outage, so nothing may be lost.

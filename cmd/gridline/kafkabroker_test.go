@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
@@ -59,6 +60,9 @@ controller.listener.names=CONTROLLER
 log.dirs=data
 offsets.topic.replication.factor=1
 offsets.topic.num.partitions=1
+transaction.state.log.replication.factor=1
+transaction.state.log.min.isr=1
+transaction.state.log.num.partitions=1
 group.initial.rebalance.delay.ms=0
 broker.session.timeout.ms=3000
 broker.heartbeat.interval.ms=500
@@ -94,10 +98,15 @@ func startBroker(t *testing.T) *broker {
 		t.Fatalf("%v\n%s", err, output)
 	}
 	b.start()
-	b.Client, err = kgo.NewClient(kgo.SeedBrokers(b.open), kgo.RecordPartitioner(kgo.RoundRobinPartitioner()), kgo.MaxBufferedRecords(200_000))
-	check(t, err)
-	t.Cleanup(b.Close)
+	b.Client = b.newProducer()
 	return b
+}
+
+func (b *broker) newProducer(options ...kgo.Opt) *kgo.Client {
+	producer, err := kgo.NewClient(append(options, kgo.SeedBrokers(b.open), kgo.RecordPartitioner(kgo.RoundRobinPartitioner()), kgo.MaxBufferedRecords(200_000))...)
+	check(b.t, err)
+	b.t.Cleanup(producer.Close)
+	return producer
 }
 
 func (b *broker) java(args ...string) *exec.Cmd {
@@ -115,6 +124,35 @@ func (b *broker) createTopic(name string, partitions int32) {
 		reply, err := request.RequestWith(b.t.Context(), b)
 		return err == nil && reply.Topics[0].ErrorCode == 0
 	})
+}
+
+func (b *broker) growTopic(name string, partitions int32) {
+	request := kmsg.NewPtrCreatePartitionsRequest()
+	request.Topics = []kmsg.CreatePartitionsRequestTopic{{Topic: name, Count: partitions}}
+	reply, err := request.RequestWith(b.t.Context(), b)
+	check(b.t, err)
+	check(b.t, kerr.ErrorForCode(reply.Topics[0].ErrorCode))
+	b.awaitPartitions(name, int(partitions))
+}
+
+func (b *broker) deleteTopic(name string) {
+	request := kmsg.NewPtrDeleteTopicsRequest()
+	request.Topics = []kmsg.DeleteTopicsRequestTopic{{Topic: &name}}
+	reply, err := request.RequestWith(b.t.Context(), b)
+	check(b.t, err)
+	check(b.t, kerr.ErrorForCode(reply.Topics[0].ErrorCode))
+	b.awaitPartitions(name, 0)
+}
+
+// awaitPartitions waits until the broker shows a change of a topic, and then replaces the producer by one that knows of it.
+func (b *broker) awaitPartitions(name string, partitions int) {
+	request := kmsg.NewPtrMetadataRequest()
+	request.Topics = []kmsg.MetadataRequestTopic{{Topic: &name}}
+	harness.Await(b.t, "the topic changes", func() bool {
+		reply, err := request.RequestWith(b.t.Context(), b)
+		return err == nil && len(reply.Topics[0].Partitions) == partitions
+	})
+	b.Client = b.newProducer()
 }
 
 // committed adds up a group's offsets, which is how many messages it is done with.

@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"sync"
 	"time"
 
@@ -20,6 +19,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/track"
 )
 
 const (
@@ -30,14 +30,11 @@ const (
 	// settleWithin is how long, beyond the grace, readings are resent. Their seconds are sealed by then, even if they
 	// were stamped ahead, so sending them again could not change whether they count.
 	settleWithin = 10 * time.Second
-	// sessionTimeout is the least that brokers allow by default. A dead source's partitions wait this long for another.
-	sessionTimeout = 6 * time.Second
-	commitEvery    = 500 * time.Millisecond
-	brokerTimeout  = 5 * time.Second
-	warnEvery      = 15 * time.Second
-	// endSlack is how many offsets may follow the last message of a partition, such as the markers of transactions.
-	endSlack   = 16
-	maxBatches = 1 << 16 // under way at once
+	// lookEvery is how often the brokers are asked for new partitions. What one gets before it is found may be late.
+	lookEvery     = 250 * time.Millisecond
+	commitEvery   = 500 * time.Millisecond
+	brokerTimeout = 5 * time.Second
+	maxBatches    = 1 << 16 // under way at once
 )
 
 // A Decoder returns the readings in a message, and an error for each part of it that is bad.
@@ -48,20 +45,32 @@ type Source struct {
 	Brokers    []string
 	Topics     []string
 	Group      string
+	Cluster    string    // the id of the one that the group feeds
 	Name       string    // unique in the group; a source that restarts under its name gets its partitions back at once
 	Connection []kgo.Opt // TLS and SASL
 	Decode     Decoder
 	Stations   *Stations
 	Tally      *Tally
 
+	SessionTimeout time.Duration // how long a dead source's partitions wait for another
+
 	consumer *kgo.Client
-	caughtUp map[topicPartition]bool // whether the last fetch reached its end
+	warnings warnings
+
+	// Only the goroutine that polls uses these.
+	partitions map[topicPartition]*partition
+	streaks    map[topicPartition]streak
+	headings   track.Headings
 }
 
-type topicPartition struct {
-	topic  string
-	number int32
+// A clusterBalancer has the cluster's id in its name. All members of a group must have a balancer in common, so the
+// brokers keep the sources of two clusters from sharing one, in which each cluster would get only some of the readings.
+type clusterBalancer struct {
+	kgo.GroupBalancer
+	cluster string
 }
+
+func (b clusterBalancer) ProtocolName() string { return "gridline-" + b.cluster }
 
 // offsets holds, for some partitions of some topics, the offset of the next message.
 type offsets map[string]map[int32]kgo.EpochOffset
@@ -81,12 +90,19 @@ type batch struct {
 
 // Run consumes until ctx ends, and then settles and commits what it has read. It outlasts failures of brokers and of stations.
 func (s *Source) Run(ctx context.Context) (err error) {
+	s.partitions, s.streaks = map[topicPartition]*partition{}, map[topicPartition]streak{}
+	// A source that returns under its name is given its old partitions, even if the topics have changed meanwhile.
+	var joined sync.Once
+	rebalanceOnce := func(_ context.Context, consumer *kgo.Client, _ map[string][]int32) {
+		joined.Do(consumer.ForceRebalance)
+	}
 	s.consumer, err = kgo.NewClient(append(s.Connection,
 		kgo.SeedBrokers(s.Brokers...), kgo.ConsumeTopics(s.Topics...), kgo.ConsumerGroup(s.Group), kgo.InstanceID(s.Name),
-		kgo.SessionTimeout(sessionTimeout), kgo.HeartbeatInterval(time.Second), kgo.DisableAutoCommit(), kgo.BlockRebalanceOnPoll(),
+		kgo.Balancers(clusterBalancer{kgo.CooperativeStickyBalancer(), s.Cluster}), kgo.MetadataMinAge(lookEvery), kgo.MetadataMaxAge(lookEvery),
+		kgo.SessionTimeout(s.SessionTimeout), kgo.HeartbeatInterval(time.Second), kgo.DisableAutoCommit(), kgo.BlockRebalanceOnPoll(), kgo.OnPartitionsAssigned(rebalanceOnce),
 		// A new group skips the past like any backlog. To start at a time would miss what is produced during that look-up.
-		kgo.ConsumeResetOffset(kgo.NewOffset().AtStart()), kgo.FetchIsolationLevel(kgo.ReadCommitted()),
-		kgo.FetchMinBytes(1<<20), kgo.FetchMaxWait(linger), kgo.WithLogger(&warnings{}),
+		kgo.ConsumeResetOffset(kgo.NewOffset().AtStart()), kgo.FetchIsolationLevel(kgo.ReadUncommitted()), kgo.KeepControlRecords(),
+		kgo.FetchMinBytes(1<<20), kgo.FetchMaxWait(linger), kgo.WithLogger(&s.warnings),
 	)...)
 	if err != nil {
 		return err
@@ -107,15 +123,15 @@ func (s *Source) Run(ctx context.Context) (err error) {
 	committing.Go(func() { s.commit(running, batches) })
 	for ctx.Err() == nil {
 		fetches := s.consumer.PollFetches(ctx)
-		fetches.EachError(func(topic string, _ int32, err error) {
-			if errors.Is(err, kerr.FencedInstanceID) {
-				fail(fmt.Errorf("another source has joined the group %s under the name %s: give each its own --name", s.Group, s.Name))
-			} else if ctx.Err() == nil {
-				slog.Warn("cannot fetch", "topic", topic, "error", err)
-			}
-		})
 		readings, next := s.read(ctx, fetches)
 		s.consumer.AllowRebalance()
+		if failures := fetches.Errors(); len(failures) > 0 && ctx.Err() == nil {
+			if err := s.handle(failures, time.Now()); err != nil {
+				fail(err)
+			} else if len(next) == 0 {
+				time.Sleep(linger) // the brokers reply with an error at once
+			}
+		}
 		b := batch{next, make(chan struct{})}
 		batches <- b
 		go func() {
@@ -169,63 +185,39 @@ func (s *Source) read(ctx context.Context, fetches kgo.Fetches) (readings []read
 		if len(p.Records) == 0 {
 			return
 		}
-		last := p.Records[len(p.Records)-1]
-		end := p.LastStableOffset // the messages of an open transaction cannot be read yet
-		oldest := s.oldestToSend(topicPartition{p.Topic, p.Partition}, last.Offset+1+endSlack >= end)
+		key := topicPartition{p.Topic, p.Partition}
+		delete(s.streaks, key)
+		state := s.partitions[key]
+		if state == nil {
+			state = new(partition)
+			s.partitions[key] = state
+		}
 		decoding.Go(func() {
-			live := s.decode(p.Records, oldest)
-			at := kgo.EpochOffset{Epoch: last.LeaderEpoch, Offset: last.Offset + 1}
+			live := state.take(p.FetchPartition, s.Decode, s.oldestUseful(), s.Tally)
+			at := kgo.EpochOffset{Epoch: p.Records[len(p.Records)-1].LeaderEpoch, Offset: state.next}
 			skipTo := at
-			if len(live) == 0 && at.Offset < end {
+			if len(live) == 0 && at.Offset < p.HighWatermark {
 				skipTo = s.firstUseful(ctx, p)
 			}
 			mu.Lock()
 			defer mu.Unlock()
 			if skipTo.Offset > at.Offset {
-				s.Tally.add(TooOld, skipTo.Offset-at.Offset)
+				s.Tally.add(TooOld, state.skipTo(skipTo.Offset))
 				at = skipTo
 				skips.set(p.Topic, p.Partition, at)
 			}
 			readings = append(readings, live...)
-			next.set(p.Topic, p.Partition, at)
+			next.set(p.Topic, p.Partition, state.resumeAt(at))
 		})
 	})
 	if decoding.Wait(); len(skips) > 0 {
 		s.consumer.SetOffsets(skips)
 	}
+	s.headings.Expire(time.Now().UnixMilli())
+	for i := range readings {
+		s.headings.Complete(&readings[i])
+	}
 	return readings, next
-}
-
-// oldestToSend returns the time before which the readings of a fetch are a backlog, and notes whether that reached the partition's end.
-func (s *Source) oldestToSend(p topicPartition, atEnd bool) int64 {
-	if s.caughtUp == nil {
-		s.caughtUp = map[topicPartition]bool{}
-	}
-	wasAtEnd := s.caughtUp[p]
-	if s.caughtUp[p] = atEnd; wasAtEnd && atEnd {
-		return math.MinInt64
-	}
-	return s.oldestUseful()
-}
-
-func (s *Source) decode(records []*kgo.Record, oldest int64) []reading.Reading {
-	live := make([]reading.Reading, 0, len(records))
-	var tooOld int64
-	for _, record := range records {
-		readings, problems := s.Decode(record.Value)
-		for _, err := range problems {
-			s.Tally.addBad(record, err)
-		}
-		for _, r := range readings {
-			if r.Time >= oldest {
-				live = append(live, r)
-			} else {
-				tooOld++
-			}
-		}
-	}
-	s.Tally.add(TooOld, tooOld)
-	return live
 }
 
 // firstUseful asks the broker where a partition's backlog ends. A message is made after the readings in it, so
@@ -283,19 +275,5 @@ func (s *Source) commit(running context.Context, batches <-chan batch) {
 		case <-tick.C:
 			flush()
 		}
-	}
-}
-
-// warnings logs what the Kafka library has to say about brokers that fail. It tries them several times a second, so repeats are left out.
-type warnings struct {
-	logged sync.Map // when each message last was
-}
-
-func (*warnings) Level() kgo.LogLevel { return kgo.LogLevelWarn }
-
-func (w *warnings) Log(_ kgo.LogLevel, message string, pairs ...any) {
-	if at, ok := w.logged.Load(message); !ok || time.Since(at.(time.Time)) > warnEvery {
-		w.logged.Store(message, time.Now())
-		slog.Warn(message, pairs...)
 	}
 }

@@ -1,0 +1,90 @@
+package kafka
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+)
+
+const (
+	warnEvery = 15 * time.Second
+	// An error lasts if it comes so many times over so long, with no pause that long. The library tries again every few seconds at most.
+	lastingTimes, lastingFor = 4, 10 * time.Second
+)
+
+// A streak is the errors of one partition, or of the group, since it last worked.
+type streak struct {
+	first, last time.Time
+	times       int
+}
+
+// handle deals with the errors of a poll. It returns one if the source cannot read all its messages and waiting will not help.
+// No station hears of messages that are not read, so a source that stayed up would make the roads look empty.
+func (s *Source) handle(failures []kgo.FetchError, now time.Time) error {
+	for _, f := range failures {
+		at := topicPartition{f.Topic, f.Partition}
+		_, tooLarge := errors.AsType[*kgo.ErrDecompressTooLarge](f.Err)
+		refusal, refused := errors.AsType[*kerr.Error](f.Err)
+		switch {
+		case errors.Is(f.Err, kerr.FencedInstanceID):
+			return fmt.Errorf("another source has joined the group %s under the name %s: give each its own --name", s.Group, s.Name)
+		case errors.Is(f.Err, kerr.InvalidSessionTimeout):
+			return fmt.Errorf("the brokers do not allow a session timeout of %v: give a --session-timeout within their group.min.session.timeout.ms and group.max.session.timeout.ms", s.SessionTimeout)
+		case errors.Is(f.Err, kerr.UnknownTopicID) && f.Topic != "":
+			s.startAfresh(f.Topic)
+			return nil // its other partitions have the same error, and any other error will come again
+		case tooLarge:
+		case refused && refusal.Retriable, !refused && f.Topic == "", !s.lasts(at, now):
+			s.warnings.Log(kgo.LogLevelWarn, "cannot fetch", "topic", f.Topic, "error", f.Err)
+			continue
+		}
+		if errors.Is(f.Err, kerr.InconsistentGroupProtocol) {
+			return fmt.Errorf("the group %s is in use for another cluster or by another program, which would get some of the readings: give another --group", s.Group)
+		} else if f.Topic == "" {
+			return fmt.Errorf("group %s: %w", s.Group, f.Err)
+		}
+		return fmt.Errorf("topic %s, partition %d: %w", f.Topic, f.Partition, f.Err)
+	}
+	return nil
+}
+
+func (s *Source) lasts(at topicPartition, now time.Time) bool {
+	errors := s.streaks[at]
+	if now.Sub(errors.last) > lastingFor {
+		errors = streak{first: now}
+	}
+	errors.last, errors.times = now, errors.times+1
+	s.streaks[at] = errors
+	return errors.times >= lastingTimes && now.Sub(errors.first) >= lastingFor
+}
+
+// startAfresh forgets a topic that has been deleted. The library reads no new one of the same name until it is told to.
+func (s *Source) startAfresh(topic string) {
+	s.warnings.Log(kgo.LogLevelWarn, "a topic has been deleted, and is read from its start when it is there again", "topic", topic)
+	s.consumer.PurgeTopicsFromConsuming(topic)
+	s.consumer.AddConsumeTopics(topic)
+	for at := range s.partitions {
+		if at.topic == topic {
+			delete(s.partitions, at)
+		}
+	}
+}
+
+// warnings logs what goes wrong with brokers. They are tried several times a second, so repeats are left out.
+type warnings struct {
+	logged sync.Map // when each message last was
+}
+
+func (*warnings) Level() kgo.LogLevel { return kgo.LogLevelWarn }
+
+func (w *warnings) Log(_ kgo.LogLevel, message string, pairs ...any) {
+	if at, ok := w.logged.Load(message); !ok || time.Since(at.(time.Time)) > warnEvery {
+		w.logged.Store(message, time.Now())
+		slog.Warn(message, pairs...)
+	}
+}
