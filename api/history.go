@@ -49,6 +49,12 @@ type ImportedBin struct {
 	StartMS    int64    `json:"start_ms"`
 	SpeedsCMPS []uint16 `json:"speeds_cmps,omitempty" doc:"In 0.01 m/s, ascending."`
 	Counts     []uint32 `json:"counts,omitempty" doc:"How many readings had each speed."`
+	Observed   *float64 `json:"observed,omitempty" minimum:"0" maximum:"1" doc:"The share of the bin's readings that the counts are made from, if some could not be read. By default 1."`
+}
+
+// An ImportResult says which bins of an import were not taken.
+type ImportResult struct {
+	Recorded map[string][]int64 `json:"recorded" doc:"By query, the start_ms of the bins that the cluster has recorded itself, or can still record, in the order of the request."`
 }
 
 // A DeletedQuery is one whose history is still kept. Its area has no coordinates in a list.

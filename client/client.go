@@ -104,7 +104,7 @@ func (c *Client) callWithin(ctx context.Context, timeout time.Duration, method, 
 		}
 		defer reply.Close()
 		text, err := io.ReadAll(reply)
-		if err != nil || out == nil {
+		if err != nil || out == nil || len(text) == 0 && method == http.MethodPost {
 			return err
 		}
 		return json.Unmarshal(text, out)

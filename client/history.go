@@ -20,9 +20,16 @@ func (c *Client) History(ctx context.Context, r api.HistoryRequest) ([]api.Answe
 	return h.Answers, err
 }
 
-// ImportHistory adds bins that were made from old readings. Doing so again is harmless.
+// Import adds bins that were made from old readings, and says which of them were not taken. Doing so again is harmless.
+func (c *Client) Import(ctx context.Context, bins api.Import) (result api.ImportResult, err error) {
+	err = c.callWithin(ctx, c.options.Timeout+historyTimeout, http.MethodPost, "/v1/history/import", bins, &result)
+	return result, err
+}
+
+// ImportHistory is Import for bins from before their queries were registered, which are always taken.
 func (c *Client) ImportHistory(ctx context.Context, bins api.Import) error {
-	return c.callWithin(ctx, c.options.Timeout+historyTimeout, http.MethodPost, "/v1/history/import", bins, nil)
+	_, err := c.Import(ctx, bins)
+	return err
 }
 
 // DeletedQueries lists the deleted queries whose history is still kept, the newest first. With an id it lists only those that had it.

@@ -1412,6 +1412,22 @@ components:
       required:
         - queries
       type: object
+    ImportResult:
+      additionalProperties: false
+      properties:
+        recorded:
+          additionalProperties:
+            items:
+              format: int64
+              type: integer
+            type:
+              - array
+              - "null"
+          description: By query, the start_ms of the bins that the cluster has recorded itself, or can still record, in the order of the request.
+          type: object
+      required:
+        - recorded
+      type: object
     ImportedBin:
       additionalProperties: false
       properties:
@@ -1423,6 +1439,14 @@ components:
             type: integer
           type:
             - array
+            - "null"
+        observed:
+          description: The share of the bin's readings that the counts are made from, if some could not be read. By default 1.
+          format: double
+          maximum: 1
+          minimum: 0
+          type:
+            - number
             - "null"
         speeds_cmps:
           description: In 0.01 m/s, ascending.
@@ -3844,6 +3868,7 @@ paths:
       summary: List the deleted queries whose history is kept
   /v1/history/import:
     post:
+      description: The reply is 204 if all were taken. A bin that the cluster records itself is not, and a reply of 200 lists those.
       operationId: import-history
       requestBody:
         content:
@@ -3852,6 +3877,12 @@ paths:
               $ref: "#/components/schemas/Import"
         required: true
       responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/ImportResult"
+          description: OK
         "204":
           description: No Content
         "400":

@@ -128,9 +128,17 @@ func TestTheHistoryCommandWorksOnABucket(t *testing.T) {
 		return err == nil && answers[0].Status == api.Empty
 	})
 
+	lon, lat := (file.BBox[0]+file.BBox[2])/2, (file.BBox[1]+file.BBox[3])/2
+	vendor := filepath.Join(t.TempDir(), "vendor.csv")
+	check(t, os.WriteFile(vendor, fmt.Appendf(nil, "unit;time;lon;lat;speed\na;%s;%f;%f;10\n", time.UnixMilli(first.FromMS).In(time.FixedZone("", 9*3600)).Format(time.DateTime), lon, lat), 0o600))
+	time.Sleep(time.Until(time.UnixMilli(first.ToMS).Add(5 * time.Second))) // a younger bin may not have ended by the cluster's clock
+	refused := harness.Launch(t, "history import "+vendor+" --columns vehicle=unit --speed-unit mph --tz Asia/Tokyo --dir "+up.Dir)
+	if <-refused.Ended; refused.ProcessState.Success() || !refused.HasSaid("nothing was imported; 1 readings were not used") {
+		t.Errorf("an import to a bin that is recorded said: %s", &refused.Errors)
+	}
+
 	at := time.Now().UTC().Truncate(time.Hour).Add(-5 * time.Hour)
 	readings, saved := filepath.Join(t.TempDir(), "old.csv"), filepath.Join(t.TempDir(), "saved.parquet")
-	lon, lat := (file.BBox[0]+file.BBox[2])/2, (file.BBox[1]+file.BBox[3])/2
 	check(t, os.WriteFile(readings, fmt.Appendf(nil, "vehicle,t_ms,lon,lat,speed_mps\na,%d,%f,%f,10\na,%d,%[2]f,%[3]f,20\nb,x,0,0,0\n",
 		at.UnixMilli(), lon, lat, at.Add(time.Hour).UnixMilli()), 0o600))
 	hour := func(n time.Duration) string { return at.Add(n * time.Hour).Format(time.RFC3339) }

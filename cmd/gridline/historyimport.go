@@ -5,43 +5,54 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"os"
 	"slices"
-	"sync"
+	"strings"
 	"text/tabwriter"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/cmd/internal/flags"
 	"github.com/gridline/gridline/internal/importer"
 	"github.com/gridline/gridline/internal/load"
+	"github.com/gridline/gridline/internal/readfile"
 )
 
 type historyImportCommand struct {
-	Files  []string      `arg:"" name:"file" type:"existingfile" help:"CSV or Parquet, with the columns vehicle, t_ms, lon, lat and speed_mps, and perhaps heading_deg and class."`
-	Query  []string      `short:"q" default:"*" sep:"none" placeholder:"ID" help:"A query to make history for. A * stands for any text. By default all."`
-	Covers *flags.Period `placeholder:"FROM..TO" help:"The period of which the files have all the readings. By default from the first to the last, without pauses of a day or more."`
+	Files     []string      `arg:"" name:"file" type:"path" help:"CSV or Parquet, or a folder of parts, with a vehicle, a time, lon, lat and a speed, and perhaps a heading and a class."`
+	Query     []string      `short:"q" default:"*" sep:"none" placeholder:"ID" help:"A query to make history for. A * stands for any text. By default all."`
+	Covers    *flags.Period `placeholder:"FROM..TO" help:"The period of which the files have all the readings. By default from the first to the last, without pauses of a day or more."`
+	readFlags `group:"Reading the files"`
 	zoneFlag
 	jsonFlag
 	flags.Cluster
 }
 
 func (*historyImportCommand) Help() string {
-	return `Times are Unix milliseconds, RFC 3339 or Parquet timestamps, in a column t_ms, time_ms or time. Importing a bin again replaces it, so
-give all the files of a period at once. Only with --covers does a bin without readings replace one that has some.
-A bin that the cluster has recorded itself is never replaced. Example:
+	return `Times are Unix milliseconds, ISO 8601 or Parquet timestamps. Those without a zone are in that of --tz, or else in UTC.
+Importing a bin again replaces it, so give all the files of a period at once. Only with --covers does a bin without readings
+replace one that has some. A bin that the cluster records itself is never replaced. Examples:
 
-  gridline history import march.parquet -q high-street -q 'route-7/*'`
+  gridline history import march.parquet -q high-street -q 'route-7/*'
+  gridline history import vendor/ --columns vehicle=unit,time=gps_time --speed-unit mph --tz America/Chicago`
 }
 
 // importReport is what an import did.
 type importReport struct {
-	Rows int `json:"rows"`
+	readfile.Report
+	Skipped map[string]int `json:"skipped"` // rows, by reason
 	importer.Result
 }
 
 func (c *historyImportCommand) Run(ctx context.Context, apiClient *client.Client) error {
 	zone, err := c.zone()
+	if err != nil {
+		return err
+	}
+	format, err := c.format(c.zoneFlag)
 	if err != nil {
 		return err
 	}
@@ -52,39 +63,34 @@ func (c *historyImportCommand) Run(ctx context.Context, apiClient *client.Client
 	if c.Covers != nil {
 		im.Cover(c.Covers.From.In(zone), c.Covers.To.In(zone))
 	}
-	shownAt := time.Now()
+	everySecond := rate.Sometimes{Interval: time.Second}
+	everySecond.Do(func() {}) // a short import shows no progress
 	show := func(format string, args ...any) {
-		if time.Since(shownAt) > time.Second {
-			shownAt = time.Now()
-			fmt.Fprintf(os.Stderr, format+" ...\n", args...)
-		}
+		everySecond.Do(func() { fmt.Fprintf(os.Stderr, format+" ...\n", args...) })
 	}
-	var report importReport
-	var mu sync.Mutex
-	bad := map[string]int{}
-	for _, file := range c.Files {
-		err := load.Scan(ctx, file, func(s load.Scanned) {
-			im.Add(s.Readings...)
-			mu.Lock()
-			defer mu.Unlock()
-			report.Rows += len(s.Readings)
-			for reason, n := range s.Bad {
-				report.Rows, bad[reason] = report.Rows+n, bad[reason]+n
-			}
-			show("Reading %s: %.0f%%, %d rows so far", file, 100*s.Progress, report.Rows)
-		})
-		if err != nil {
+	report := importReport{Skipped: map[string]int{}, Result: importer.Result{Counted: map[string]int{}}}
+	report.Report, err = readfile.Read(ctx, c.Files, format, readfile.Sink{
+		Exclude: im.Exclude, Take: im.Add, Progress: func(share float64, rows int) { show("Reading: %.0f%%, %d rows so far", 100*share, rows) },
+	})
+	if err != nil {
+		return err
+	}
+	// Files of which no row is of any use have been misread, and do not say that the roads were empty.
+	if im.Usable() || !slices.ContainsFunc(report.LeftOut, func(r readfile.Reason) bool { return r.Problem != importer.OutsideSpan }) {
+		if report.Result, err = im.Send(ctx, apiClient, func(r importer.Result) { show("Importing: %d of %d bins", r.Bins, r.Of) }); err != nil {
 			return err
 		}
 	}
-	if report.Result, err = im.Send(ctx, apiClient, func(r importer.Result) { show("Importing: %d of %d bins", r.Bins, r.Of) }); err != nil {
+	if report.Repeats > 0 {
+		report.LeftOut = append(report.LeftOut, readfile.Reason{Problem: importer.Repeated, Rows: report.Repeats})
+	}
+	for _, reason := range report.LeftOut {
+		report.Skipped[reason.String()] = reason.Rows
+	}
+	if err := c.print(report, func(w *tabwriter.Writer) { report.describe(w, zone) }); err != nil {
 		return err
 	}
-	maps.Copy(report.Skipped, bad)
-	if err := c.print(report, func(w *tabwriter.Writer) { report.describe(w, zone) }); err != nil || report.Bins > 0 {
-		return err
-	}
-	return errors.New("nothing was imported")
+	return report.shortfall()
 }
 
 func (c *historyImportCommand) newImporter(ctx context.Context, apiClient *client.Client) (*importer.Importer, error) {
@@ -104,24 +110,63 @@ func (c *historyImportCommand) newImporter(ctx context.Context, apiClient *clien
 }
 
 func (r *importReport) describe(w *tabwriter.Writer, zone *time.Location) {
-	skipped := 0
-	for _, n := range r.Skipped {
-		skipped += n
-	}
-	fmt.Fprintf(w, "Read %d rows, and left out %d.\n", r.Rows, skipped)
-	for _, reason := range slices.Sorted(maps.Keys(r.Skipped)) {
-		fmt.Fprintf(w, "  %d\t%s\n", r.Skipped[reason], reason)
-	}
-	if r.Bins == 0 {
+	if r.Describe(w); len(r.Counted) == 0 {
 		return
 	}
+	if r.KeptHeadings > 0 {
+		fmt.Fprintf(w, "%d readings of standing vehicles had no heading, and got one from the vehicle's earlier readings.\n", r.KeptHeadings)
+	}
 	const layout, mostListed = "2006-01-02 15:04", 20
-	fmt.Fprintf(w, "Imported %d bins of each query, from %s to %s.\n", r.Bins, time.UnixMilli(r.FromMS).In(zone).Format(layout), time.UnixMilli(r.ToMS).In(zone).Format(layout))
+	amount := fmt.Sprintf("%d bins of each query", r.Bins)
+	if len(r.Recorded)+len(r.LackHeadings)+len(r.LackClasses) > 0 {
+		amount = fmt.Sprintf("up to %d bins of these queries", r.Bins)
+	}
+	fmt.Fprintf(w, "Imported %s, from %s to %s.\n", amount, time.UnixMilli(r.FromMS).In(zone).Format(layout), time.UnixMilli(r.ToMS).In(zone).Format(layout))
 	ids := slices.Sorted(maps.Keys(r.Counted))
 	for _, id := range ids[:min(len(ids), mostListed)] {
-		fmt.Fprintf(w, "  %s\t%d readings\n", id, r.Counted[id])
+		fmt.Fprintf(w, "  %s\t%d readings", id, r.Counted[id])
+		if observed, partly := r.Observed[id]; partly {
+			fmt.Fprintf(w, ", %.1f%% observed", math.Floor(1000*observed)/10)
+		}
+		fmt.Fprintln(w)
 	}
 	if len(ids) > mostListed {
 		fmt.Fprintf(w, "  and %d more queries\n", len(ids)-mostListed)
 	}
+	if len(r.Observed) > 0 {
+		fmt.Fprintf(w, "%d of the queries are not fully observed: rows that they might count were unreadable, or lacked a heading or a class.\n", len(r.Observed))
+	}
+}
+
+// shortfall is an error if the files have readings for a query that its answers will not use.
+func (r *importReport) shortfall() error {
+	var problems []string
+	some := func(ids []string) string {
+		const mostNamed = 3
+		if slices.Sort(ids); len(ids) > mostNamed {
+			return fmt.Sprintf("%s and %d more", strings.Join(ids[:mostNamed], ", "), len(ids)-mostNamed)
+		}
+		return strings.Join(ids, ", ")
+	}
+	if len(r.LackHeadings) > 0 {
+		problems = append(problems, fmt.Sprintf("no row has a heading, so the queries for a direction got nothing (%s): name its column with --columns heading=NAME", some(r.LackHeadings)))
+	}
+	if len(r.LackClasses) > 0 {
+		problems = append(problems, fmt.Sprintf("no row has a class, so the queries for one got nothing (%s): give --class, --classes or --columns class=NAME", some(r.LackClasses)))
+	}
+	var unused importer.Unused
+	for _, u := range r.Recorded {
+		unused.Bins, unused.Readings = unused.Bins+u.Bins, unused.Readings+u.Readings
+	}
+	if unused.Readings > 0 || unused.Bins > 0 && len(r.Counted) == 0 {
+		problems = append(problems, fmt.Sprintf("%d readings were not used, since their %d bins are already recorded by the cluster itself (%s)",
+			unused.Readings, unused.Bins, some(slices.Collect(maps.Keys(r.Recorded)))))
+	}
+	if len(r.Counted) == 0 {
+		problems = slices.Insert(problems, 0, "nothing was imported")
+	}
+	if len(problems) == 0 {
+		return nil
+	}
+	return errors.New(strings.Join(problems, "; "))
 }

@@ -31,8 +31,10 @@ type loadCommand struct {
 	SurgeAfter *flags.Span `group:"Made-up vehicles" placeholder:"SPAN" help:"Start a surge, as when a stadium empties, after so long. SIGUSR1 does so at any time."`
 	SurgeFor   flags.Span  `group:"Made-up vehicles" default:"60s" help:"How long a surge lasts."`
 
-	Replay   string `group:"Replay" type:"existingfile" placeholder:"FILE" help:"Send a CSV or Parquet file in real time. Its columns: vehicle, t_ms, lon, lat, speed_mps, and perhaps heading_deg, class, station and send_ms. Times are offsets."`
-	OriginMS int64  `group:"Replay" help:"The Unix time of offset 0, a whole second. By default such that sending begins at once."`
+	Replay    string `group:"Replay" type:"path" placeholder:"FILE" help:"Send a CSV or Parquet file, or a folder of them, in real time. Its columns: vehicle, t_ms, lon, lat, speed_mps, and perhaps heading_deg, class, station and send_ms. Times are offsets."`
+	OriginMS  int64  `group:"Replay" help:"The Unix time of offset 0, a whole second. By default such that sending begins at once."`
+	readFlags `group:"Replay"`
+	zoneFlag  `group:"Replay"`
 
 	Unsaved string `type:"path" placeholder:"FILE" help:"Write the readings that were sent and not saved there as CSV, each with its status."`
 	jsonFlag
@@ -146,18 +148,24 @@ func (c *loadCommand) replay(ctx context.Context, place *city.City, summary *loa
 		return load.Load{}, errors.New("--origin-ms must be a multiple of 1000")
 	}
 	fmt.Fprintf(os.Stderr, "Reading %s ...\n", c.Replay)
-	recording, err := load.ReadRecording(c.Replay, place)
+	format, err := c.format(c.zoneFlag)
 	if err != nil {
 		return load.Load{}, err
 	}
-	if recording.Unusable > 0 {
-		fmt.Fprintf(os.Stderr, "%d rows are invalid. In one, %s.\n", recording.Unusable, recording.Reason)
+	recording, err := load.ReadRecording(ctx, c.Replay, format, place)
+	if err != nil {
+		return load.Load{}, err
+	}
+	recording.Describe(os.Stderr)
+	leftOut := recording.RowsLeftOut()
+	if leftOut == recording.Rows {
+		return load.Load{}, errors.New("no row can be sent")
 	}
 	origin := cmp.Or(reading.SecondOf(c.OriginMS), soon()-recording.First)
-	summary.Readings = uint64(recording.Unusable)
-	summary.Invalid = uint64(recording.Unusable)
+	summary.Readings = uint64(leftOut)
+	summary.Invalid = uint64(leftOut)
 	summary.OriginMS = origin.Millis()
-	fmt.Fprintf(os.Stderr, "Replaying %d rows over %d s, with offset 0 at %d.\n", recording.Rows, recording.End-recording.First, summary.OriginMS)
+	fmt.Fprintf(os.Stderr, "Replaying %d rows over %d s, with offset 0 at %d.\n", recording.Rows-leftOut, recording.End-recording.First, summary.OriginMS)
 	return recording.Replay(origin), ctx.Err()
 }
 

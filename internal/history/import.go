@@ -23,6 +23,11 @@ func Imported(q *view.Query, counts *api.ImportedBin, seconds int, importedMS in
 	if len(counts.SpeedsCMPS) != len(counts.Counts) {
 		return b, errors.New("speeds_cmps and counts differ in length")
 	}
+	if counts.Observed != nil {
+		if b.Observed = *counts.Observed; !(b.Observed >= 0 && b.Observed <= 1) {
+			return b, errors.New("observed must be from 0 to 1")
+		}
+	}
 	var totals sketch.Totals
 	entries := make([]sketch.Entry, 0, len(counts.Counts))
 	for i, speed := range counts.SpeedsCMPS {
@@ -47,6 +52,31 @@ func Imported(q *view.Query, counts *api.ImportedBin, seconds int, importedMS in
 	exact, err := sketch.PaneOf(entries, 0, totals)
 	b.Fill(sketch.Merge(q.Epsilon, exact))
 	return b, err
+}
+
+// Unrecorded divides imported bins into those that answers would use, and those that the cluster has recorded or can still record.
+// It records each generation from its first bin on, and can do so from a second on which the stations still have.
+func (h *History) Unrecorded(ctx context.Context, bins []Bin, firstBins map[uint64]reading.Second, retained reading.Second) (wanted, recorded []Bin, err error) {
+	inStore := map[key]bool{}
+	from, to := retained, reading.Second(0)
+	for i := range bins {
+		if b := &bins[i]; b.Start() >= firstBins[b.Generation] && b.Start() < retained {
+			inStore[b.key()], from, to = false, min(from, b.Start()), max(to, b.Start()+1)
+		}
+	}
+	err = h.Recorded(ctx, from, to, func(generation uint64, start reading.Second) {
+		if _, asked := inStore[key{generation, start.Millis()}]; asked {
+			inStore[key{generation, start.Millis()}] = true
+		}
+	})
+	for _, b := range bins {
+		if inStore[b.key()] || b.Start() >= max(firstBins[b.Generation], retained) {
+			recorded = append(recorded, b)
+		} else {
+			wanted = append(wanted, b)
+		}
+	}
+	return wanted, recorded, err
 }
 
 // Whoever records or reads a day's bins has to list all its files, and each import makes one. So imports stop at these numbers.

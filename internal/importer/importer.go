@@ -2,10 +2,12 @@
 //
 // It counts with the code that the mergers use, so a query's area and filters mean exactly what they mean live. It holds
 // the readings in memory, at about 40 bytes each, so they may come in any order and more than once.
+//
+// A bin without readings says that the road was empty, so what the files lack must not pass for that. A row that cannot be read,
+// or that lacks a field by which a query filters, lowers the observed share of every bin in which it might have counted.
 package importer
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -16,13 +18,11 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
-	"github.com/gridline/gridline/internal/gateway/httpapi"
 	"github.com/gridline/gridline/internal/model/city"
-	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/reading"
-	"github.com/gridline/gridline/internal/quantile/area"
+	"github.com/gridline/gridline/internal/model/track"
 	"github.com/gridline/gridline/internal/quantile/pane"
-	"github.com/gridline/gridline/internal/quantile/sketch"
+	"github.com/gridline/gridline/internal/readfile"
 )
 
 const (
@@ -34,7 +34,7 @@ const (
 
 // Why readings are left out.
 const (
-	TooOld      = "older than the cluster's history_days (times are Unix milliseconds)"
+	TooOld      = "older than the cluster's history_days (times that are numbers count from 1970)"
 	TooNew      = "in a bin that has not ended"
 	OutsideSpan = "outside the span that was asked for"
 	OutsideCity = "outside the city"
@@ -47,14 +47,19 @@ type Importer struct {
 	binMS           int64
 	oldestMS, endMS int64 // of the bins that the cluster takes
 	fromMS, toMS    int64 // of the bins that the readings are known to cover; 0 if not given
-	registered      []api.Registered
-	queries         []*pane.Query
+	queries         []*query
 	builder         *pane.Builder
 	needed          []bool // by cell
 
-	mu      sync.Mutex
-	bins    map[int64][]reading.Reading // by start; a bin with readings only in other places is there too
-	skipped map[string]int
+	mu                      sync.Mutex
+	bins                    map[int64]*bin // by start; one with rows only in other places is there too
+	usable, timeless        int            // rows in all bins; and unreadable ones without a time
+	hasHeadings, hasClasses bool
+
+	rowless    int // how many of the bins to import have no row
+	headings   track.Headings
+	result     Result
+	unobserved map[string]float64 // by query, in bins
 }
 
 // New returns an importer for some registered queries of a city.
@@ -62,28 +67,21 @@ func New(c *city.City, queries []api.Registered) (*Importer, error) {
 	now, binMS := time.Now(), int64(c.HistoryBinS)*1000
 	im := &Importer{
 		city: c, binMS: binMS, oldestMS: now.AddDate(0, 0, -c.HistoryDays).Add(time.Hour).UnixMilli()/binMS*binMS + binMS, endMS: now.Add(-5*time.Second).UnixMilli() / binMS * binMS,
-		registered: queries, builder: pane.NewBuilder(&c.Grid, runtime.GOMAXPROCS(0)), needed: make([]bool, c.Grid.Cells()),
-		bins: map[int64][]reading.Reading{}, skipped: map[string]int{},
+		builder: pane.NewBuilder(&c.Grid, runtime.GOMAXPROCS(0)), needed: make([]bool, c.Grid.Cells()), bins: map[int64]*bin{}, unobserved: map[string]float64{},
 	}
-	for _, r := range queries {
-		q, err := httpapi.Compile(r.ID, r.Query, c)
+	for i := range queries {
+		q, err := newQuery(&queries[i], c)
 		if err != nil {
-			return nil, fmt.Errorf("query %q: %w", r.ID, err)
+			return nil, fmt.Errorf("query %q: %w", queries[i].ID, err)
 		}
-		q.Epsilon, q.Weight = 0, reading.ByTime // the gateway weighs and rounds
-		compiled := pane.Compile(&c.Grid, &q, nil)
-		im.need(compiled.Cover)
-		im.queries = append(im.queries, compiled)
+		for _, span := range q.compiled.Cover.Spans() {
+			for cell := span.First; cell <= span.Last; cell++ {
+				im.needed[cell] = true
+			}
+		}
+		im.queries = append(im.queries, q)
 	}
 	return im, nil
-}
-
-func (im *Importer) need(cover *area.Cover) {
-	for _, span := range cover.Spans() {
-		for cell := span.First; cell <= span.Last; cell++ {
-			im.needed[cell] = true
-		}
-	}
 }
 
 // Cover says, before any Add, that the readings are all that there were in a span. Every bin of it is then imported, and no other.
@@ -94,68 +92,160 @@ func (im *Importer) Cover(from, to time.Time) {
 	im.toMS = min(to.UnixMilli(), im.endMS) / im.binMS * im.binMS
 }
 
-// Add takes some readings. It is safe for concurrent use.
-func (im *Importer) Add(readings ...reading.Reading) {
+// Exclude says why a reading cannot be imported, if it cannot. It is safe for concurrent use.
+func (im *Importer) Exclude(r *reading.Reading) string {
+	if reason := im.excludeTime(r.Time); reason != "" || im.city.Grid.Box.Contains(r.Position) {
+		return reason
+	}
+	return OutsideCity
+}
+
+func (im *Importer) excludeTime(ms int64) string {
+	switch {
+	case ms < max(0, im.oldestMS):
+		return TooOld
+	case ms >= im.endMS:
+		return TooNew
+	case im.fromMS != 0 && (ms < im.fromMS || ms >= im.toMS):
+		return OutsideSpan
+	}
+	return ""
+}
+
+// Add takes rows that Exclude has let pass, and those that are unreadable. It is safe for concurrent use.
+func (im *Importer) Add(rows []readfile.Row) error {
 	im.mu.Lock()
 	defer im.mu.Unlock()
-	for _, r := range readings {
-		start := r.Time / im.binMS * im.binMS
-		switch cell, _, _ := im.city.Grid.Locate(im.city.Grid.Box.Clamp(r.Position)); {
-		case start < im.oldestMS:
-			im.skipped[TooOld]++
-		case start >= im.endMS:
-			im.skipped[TooNew]++
-		case im.fromMS != 0 && (start < im.fromMS || start >= im.toMS):
-			im.skipped[OutsideSpan]++
-		case !im.city.Grid.Box.Contains(r.Position):
-			im.skipped[OutsideCity]++
-		case im.needed[cell]:
-			im.bins[start] = append(im.bins[start], r)
-		case im.bins[start] == nil:
-			im.bins[start] = []reading.Reading{}
+	for i := range rows {
+		switch r := &rows[i]; {
+		case !r.Unreadable:
+			b := im.binAt(r.Time)
+			im.usable, b.usable = im.usable+1, b.usable+1
+			im.hasHeadings = im.hasHeadings || r.Attributes.Heading() != reading.NoHeading
+			im.hasClasses = im.hasClasses || r.Attributes.Class() != reading.Other
+			b.readings = im.appendIfNeeded(b.readings, r)
+		case r.HasPosition && !im.city.Grid.Box.Contains(r.Position):
+		case !r.HasTime:
+			im.timeless++
+		default:
+			if im.addUnreadable(r, r.Time); r.OrTime != 0 {
+				im.addUnreadable(r, r.OrTime)
+			}
 		}
+	}
+	return nil
+}
+
+func (im *Importer) addUnreadable(r *readfile.Row, ms int64) {
+	if im.excludeTime(ms) != "" {
+		return
+	}
+	if b := im.binAt(ms); r.HasPosition {
+		b.unreadable = im.appendIfNeeded(b.unreadable, r)
+	} else {
+		b.unplaced++
 	}
 }
 
+func (im *Importer) binAt(ms int64) *bin {
+	start := ms / im.binMS * im.binMS
+	b := im.bins[start]
+	if b == nil {
+		b = new(bin)
+		im.bins[start] = b
+	}
+	return b
+}
+
+func (im *Importer) appendIfNeeded(held []reading.Reading, row *readfile.Row) []reading.Reading {
+	if cell, _, _ := im.city.Grid.Locate(row.Position); !im.needed[cell] {
+		return held
+	}
+	r := row.Reading
+	if row.ClassUnknown {
+		r.Attributes = reading.AttributesOf(r.Attributes.Heading(), unknownClass)
+	}
+	return append(held, r)
+}
+
+// Usable reports whether any row has been added that could be read.
+func (im *Importer) Usable() bool { return im.usable > 0 }
+
 // A Result is what has been imported so far.
 type Result struct {
-	Bins    int            `json:"bins"` // of each query
+	Bins    int            `json:"bins"` // of each query, but for those that are Recorded
 	Of      int            `json:"-"`    // how many there will be
 	FromMS  int64          `json:"from_ms"`
 	ToMS    int64          `json:"to_ms"`
-	Counted map[string]int `json:"counted"` // readings, by query
-	Skipped map[string]int `json:"skipped"` // readings, by reason
+	Counted map[string]int `json:"counted"` // readings, by query; only those that got some bin are there
+
+	Repeats      int `json:"-"`
+	KeptHeadings int `json:"kept_headings,omitempty"` // readings of standing vehicles that got one from the vehicle's earlier readings
+
+	// By query.
+	Observed map[string]float64 `json:"observed,omitempty"` // the mean over its bins, if that is below 1
+	Recorded map[string]Unused  `json:"recorded,omitempty"` // what was not imported, because the cluster has recorded those bins itself
+
+	// The queries that got nothing, because they filter by a field that no row has.
+	LackHeadings []string `json:"lack_headings,omitempty"`
+	LackClasses  []string `json:"lack_classes,omitempty"`
+}
+
+// Unused is some bins of a query, and the readings in them.
+type Unused struct {
+	Bins     int `json:"bins"`
+	Readings int `json:"readings"`
 }
 
 // Send makes the bins and imports them, oldest first. It calls progress, if that is not nil, after each request.
 func (im *Importer) Send(ctx context.Context, c *client.Client, progress func(Result)) (Result, error) {
-	starts := im.starts()
-	result := Result{Of: len(starts), Counted: map[string]int{}, Skipped: im.skipped}
-	var request api.Import
+	result := &im.result
+	result.Counted, result.Observed, result.Recorded = map[string]int{}, map[string]float64{}, map[string]Unused{}
+	queries, starts := im.answerable(), im.starts()
+	if len(queries) == 0 {
+		return *result, nil
+	}
+	result.Of, im.rowless = len(starts), len(starts)-len(im.bins)
+	var request []api.ImportedQuery
 	bytes := 0
 	for n, start := range starts {
 		if bytes == 0 {
-			request.Queries = make([]api.ImportedQuery, len(im.registered))
+			request = make([]api.ImportedQuery, len(queries))
 		}
-		panes := im.builder.Panes(im.queries, im.shares(start))
-		for i, q := range im.registered {
-			b := countsOf(start, panes[i])
-			request.Queries[i] = api.ImportedQuery{Query: q.ID, FirstGeneration: q.FirstGeneration, Bins: append(request.Queries[i].Bins, b)}
-			result.Counted[q.ID] += int(panes[i].Count())
+		for i, b := range im.count(start, queries) {
+			request[i] = api.ImportedQuery{Query: queries[i].id, FirstGeneration: queries[i].firstGeneration, Bins: append(request[i].Bins, b)}
 			bytes += bytesOf(&b)
 		}
 		if bytes < requestBytes && n < len(starts)-1 {
 			continue
 		}
-		if err := im.send(ctx, c, request.Queries); err != nil {
-			return result, err
+		if err := im.send(ctx, c, request); err != nil {
+			return *result, err
 		}
 		result.Bins, result.FromMS, result.ToMS, bytes = n+1, starts[0], start+im.binMS, 0
 		if progress != nil {
-			progress(result)
+			progress(*result)
 		}
 	}
-	return result, nil
+	for id, unobserved := range im.unobserved {
+		result.Observed[id] = 1 - unobserved/float64(result.Bins-result.Recorded[id].Bins)
+	}
+	return *result, nil
+}
+
+// answerable returns the queries whose fields the files have, and notes the others.
+func (im *Importer) answerable() (queries []*query) {
+	for _, q := range im.queries {
+		switch {
+		case im.Usable() && q.needsHeading && !im.hasHeadings:
+			im.result.LackHeadings = append(im.result.LackHeadings, q.id)
+		case im.Usable() && q.needsClass && !im.hasClasses:
+			im.result.LackClasses = append(im.result.LackClasses, q.id)
+		default:
+			queries = append(queries, q)
+		}
+	}
+	return queries
 }
 
 // send divides the queries among requests, since even one bin of each may be too much for one.
@@ -168,15 +258,37 @@ func (im *Importer) send(ctx context.Context, c *client.Client, queries []api.Im
 				bytes += bytesOf(&queries[n].Bins[i])
 			}
 		}
-		if err := c.ImportHistory(ctx, api.Import{Queries: queries[:n], KeepReadings: im.fromMS == 0}); err != nil {
+		reply, err := c.Import(ctx, api.Import{Queries: queries[:n], KeepReadings: im.fromMS == 0})
+		if err != nil {
 			return err
+		}
+		for _, q := range queries[:n] {
+			im.note(q, reply.Recorded[q.Query])
 		}
 		queries = queries[n:]
 	}
 	return nil
 }
 
-func bytesOf(b *api.ImportedBin) int { return 60 + 8*len(b.Counts) }
+// note adds what became of a query's bins to the result. The starts of those that were recorded already are in order.
+func (im *Importer) note(q api.ImportedQuery, recorded []int64) {
+	for _, b := range q.Bins {
+		readings := 0
+		for _, n := range b.Counts {
+			readings += int(n)
+		}
+		if _, unused := slices.BinarySearch(recorded, b.StartMS); unused {
+			before := im.result.Recorded[q.Query]
+			im.result.Recorded[q.Query] = Unused{before.Bins + 1, before.Readings + readings}
+			continue
+		}
+		if im.result.Counted[q.Query] += readings; b.Observed != nil {
+			im.unobserved[q.Query] += 1 - *b.Observed
+		}
+	}
+}
+
+func bytesOf(b *api.ImportedBin) int { return 90 + 8*len(b.Counts) }
 
 // starts returns the bins to import, in order.
 func (im *Importer) starts() (starts []int64) {
@@ -193,41 +305,4 @@ func (im *Importer) starts() (starts []int64) {
 		starts = append(starts, start)
 	}
 	return starts
-}
-
-// shares returns the different readings of a bin by cell, and frees them.
-func (im *Importer) shares(start int64) (shares []frame.Share) {
-	all := im.bins[start]
-	delete(im.bins, start)
-	identity := func(a, b reading.Reading) int {
-		return cmp.Or(cmp.Compare(a.Vehicle, b.Vehicle), cmp.Compare(a.Time, b.Time), cmp.Compare(a.Position.X, b.Position.X), cmp.Compare(a.Position.Y, b.Position.Y))
-	}
-	bySpeed := func(a, b reading.Reading) int {
-		return cmp.Or(cmp.Compare(a.Speed, b.Speed), cmp.Compare(a.Attributes, b.Attributes))
-	}
-	slices.SortFunc(all, func(a, b reading.Reading) int { return cmp.Or(identity(a, b), bySpeed(a, b)) })
-	different := slices.CompactFunc(all, func(a, b reading.Reading) bool { return identity(a, b) == 0 })
-	if repeats := len(all) - len(different); repeats > 0 {
-		im.skipped[Repeated] += repeats
-	}
-	slices.SortFunc(different, bySpeed)
-	index := map[uint32]int{}
-	for _, r := range different {
-		cell, x, y := im.city.Grid.Locate(r.Position)
-		if _, listed := index[uint32(cell)]; !listed {
-			index[uint32(cell)] = len(shares)
-			shares = append(shares, frame.Share{Cell: cell, Slots: reading.AllSlots})
-		}
-		s := &shares[index[uint32(cell)]]
-		s.Speeds, s.X, s.Y, s.Attributes = append(s.Speeds, r.Speed), append(s.X, x), append(s.Y, y), append(s.Attributes, r.Attributes)
-	}
-	return shares
-}
-
-func countsOf(start int64, exact sketch.Pane) api.ImportedBin {
-	b := api.ImportedBin{StartMS: start}
-	for _, e := range exact.Entries() {
-		b.SpeedsCMPS, b.Counts = append(b.SpeedsCMPS, uint16(e.Speed)), append(b.Counts, uint32(e.Weight))
-	}
-	return b
 }

@@ -2,8 +2,8 @@ package load
 
 import (
 	"bytes"
-	"fmt"
-	"io"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -13,10 +13,15 @@ import (
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/readfile"
 )
 
-func read(file []byte, c *city.City) (*Recording, error) {
-	return readRecording(io.NewSectionReader(bytes.NewReader(file), 0, int64(len(file))), c)
+func read(t testing.TB, file []byte, c *city.City) (*Recording, error) {
+	path := filepath.Join(t.TempDir(), "trips")
+	if err := os.WriteFile(path, file, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return ReadRecording(t.Context(), path, readfile.Format{}, c)
 }
 
 const tripsCSV = `speed_mps,note,vehicle,lat,lon,t_ms,send_ms,station
@@ -48,13 +53,13 @@ func tripsParquet(t testing.TB) []byte {
 
 func TestCSVAndParquetReplayTheSameReadings(t *testing.T) {
 	for _, file := range [][]byte{[]byte(tripsCSV), tripsParquet(t)} {
-		r, err := read(file, smallCity(t))
+		r, err := read(t, file, smallCity(t))
 		if err != nil {
 			t.Fatal(err)
 		}
 		replay := r.Replay(100)
-		if r.Rows != 3 || r.Unusable != 1 || replay.First != 99 || replay.End != 103 {
-			t.Errorf("%d rows, %d unusable, sent from %d to %d", r.Rows, r.Unusable, replay.First, replay.End)
+		if r.Rows != 3 || r.RowsLeftOut() != 1 || replay.First != 99 || replay.End != 103 {
+			t.Errorf("%d rows, %d unusable, sent from %d to %d", r.Rows, r.RowsLeftOut(), replay.First, replay.End)
 		}
 		for _, want := range []*StationSecond{
 			{Station: 2, Second: 102, ReceivedMS: []uint16{300}, Readings: []client.Reading{
@@ -86,56 +91,21 @@ func TestHeadingsAndClassesAreReplayed(t *testing.T) {
 	}
 	const text = "vehicle,t_ms,lon,lat,speed_mps,heading_deg,class\n0,0,0,0,0,87.5,bus\n0,0,0,0,0,,\n0,0,0,0,0,361,\n0,0,0,0,0,,boat\n"
 	for _, file := range [][]byte{[]byte(text), table.Bytes()} {
-		r, err := read(file, smallCity(t))
+		r, err := read(t, file, smallCity(t))
 		if err != nil {
 			t.Fatal(err)
 		}
-		want := []client.Reading{{Attributes: reading.AttributesOf(89, reading.Bus)}, {}}
+		want := []client.Reading{{Attributes: reading.AttributesOf(89, reading.Bus)}, {}, {}, {}}
 		for _, parts := range r.seconds {
-			if r.Unusable != 2 || !slices.Equal(parts[0].readings, want) {
-				t.Errorf("got %v, and %d unusable", parts[0].readings, r.Unusable)
+			if r.RowsLeftOut() != 0 || !slices.Equal(parts[0].readings, want) {
+				t.Errorf("got %v, and %d unusable", parts[0].readings, r.RowsLeftOut())
 			}
 		}
 	}
 }
 
-func TestTheErrorForABadFileSaysWhatIsWrong(t *testing.T) {
-	const head = "vehicle,t_ms,lon,lat,speed_mps,station\n"
-	many := strings.Repeat("1,0,-3.095,53.305,13.88,0"+strings.Repeat("0", 1000)+"\n", 5000)
-	for file, fault := range map[string]string{
-		"":                                 "column names",
-		"vehicle,when,lon,lat,speed_mps\n": `no column "t_ms"`,
-		head:                               "no row",
-		head + many + "1,0,x,53,1,0\n":     `line 5002: lon: "x"`,
-		head + "1,0,-3\n":                  "line 2: wrong number of fields",
-		head + "1,0,-3,53,1,77\n":          "station 77",
-		"PAR1 and no more":                 "parquet",
-	} {
-		if _, err := read([]byte(file), smallCity(t)); err == nil || !strings.Contains(strings.ToLower(err.Error()), fault) {
-			t.Errorf("want an error about %s, got %v", fault, err)
-		}
+func TestAStationThatTheCityLacksIsNamed(t *testing.T) {
+	if _, err := read(t, []byte("vehicle,t_ms,lon,lat,speed_mps,station\n1,0,-3,53,1,77\n"), smallCity(t)); err == nil || !strings.Contains(err.Error(), "station 77") {
+		t.Error(err)
 	}
-}
-
-func FuzzRecording(f *testing.F) {
-	f.Add([]byte(tripsCSV))
-	f.Add(tripsParquet(f))
-	c := smallCity(f)
-	f.Fuzz(func(t *testing.T, file []byte) {
-		if r, err := read(file, c); err == nil && r.First >= r.End {
-			t.Error("a recording lasts no time")
-		}
-	})
-}
-
-func BenchmarkReadCSV(b *testing.B) {
-	const rows = 2_000_000
-	file := []byte("vehicle,t_ms,lon,lat,speed_mps\n")
-	for i := range rows {
-		file = fmt.Appendf(file, "%d,%d,-3.09%05d,53.30%05d,%d.25\n", i, i/1000, i%99991, i%99989, i%40)
-	}
-	for c := smallCity(b); b.Loop(); {
-		read(file, c)
-	}
-	b.ReportMetric(rows*float64(b.N)/b.Elapsed().Seconds(), "rows/s")
 }

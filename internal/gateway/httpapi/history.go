@@ -69,6 +69,8 @@ func (h *historyHandlers) register(rs *routes) {
 	register(rs, operation{
 		route: "POST /v1/history/import", right: Manage, id: "import-history", summary: "Add bins that were made from old readings",
 		refusals: []int{http.StatusNotFound, http.StatusConflict}, maxBody: maxHistoryBytes, unchecked: true,
+		details: "The reply is 204 if all were taken. A bin that the cluster records itself is not, and a reply of 200 lists those.",
+		replies: map[string]*huma.Response{"204": {Description: "No Content"}},
 	}, h.importHistory)
 	register(rs, operation{
 		route: "GET /v1/history/deleted", right: Read, id: "list-deleted", summary: "List the deleted queries whose history is kept",

@@ -256,3 +256,16 @@ func TestAReadThatFailsInTheBriefTurnGetsAFullOne(t *testing.T) {
 		t.Errorf("it was tried %d times", tries.Load())
 	}
 }
+
+func TestAnImportedBinSaysHowMuchOfItWasObserved(t *testing.T) {
+	r := newHarness(t, 1)
+	r.add("a")
+	bins := twoBins("a")
+	bins.Queries[0].Bins[1].Observed = new(1.5)
+	r.refused(r.client(0).ImportHistory(t.Context(), bins), http.StatusUnprocessableEntity, "observed")
+	bins.Queries[0].Bins[1].Observed = new(0.5)
+	r.must(r.client(0).ImportHistory(t.Context(), bins))
+	if got := r.text(r.request("GET", fmt.Sprintf("/v1/queries/a/history?from_ms=%d&to_ms=%d", hourAgo, hourAgo+600_000), "")); !strings.Contains(got, `"observed":0.75`) {
+		t.Error(got)
+	}
+}

@@ -13,13 +13,19 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/quantile/area"
 )
 
-func (h *historyHandlers) importHistory(ctx context.Context, in *struct{ Body api.Import }) (*struct{}, error) {
+type importReply struct {
+	Status int
+	Body   api.ImportResult
+}
+
+func (h *historyHandlers) importHistory(ctx context.Context, in *struct{ Body api.Import }) (*importReply, error) {
 	ids := make([]string, len(in.Body.Queries))
 	for i, q := range in.Body.Queries {
 		ids[i] = q.Query
@@ -44,6 +50,7 @@ func (h *historyHandlers) importHistory(ctx context.Context, in *struct{ Body ap
 	}
 	binMS, oldest := int64(c.HistoryBinS)*1000, max(0, time.UnixMilli(millis).AddDate(0, 0, -c.HistoryDays).UnixMilli())
 	var bins []history.Bin
+	firstBins := map[uint64]reading.Second{}
 	for i, imported := range in.Body.Queries {
 		q := &queries[i].Query
 		if !access.PrincipalOf(ctx).Owns(q.Owner) {
@@ -52,6 +59,7 @@ func (h *historyHandlers) importHistory(ctx context.Context, in *struct{ Body ap
 		if imported.FirstGeneration != 0 && imported.FirstGeneration != q.FirstKey() {
 			return nil, refuse(http.StatusConflict, fmt.Sprintf("body.queries[%d].first_generation", i), "query %q has been deleted and made again since these bins were made", q.ID)
 		}
+		firstBins[q.FirstKey()] = q.FirstBin(reading.Second(c.HistoryBinS))
 		for j := range imported.Bins {
 			b, err := history.Imported(q, &imported.Bins[j], c.HistoryBinS, max(millis, history.BeforeAllImports+1))
 			if b.StartMS%binMS != 0 || b.StartMS < oldest || b.StartMS > millis-binMS {
@@ -70,15 +78,25 @@ func (h *historyHandlers) importHistory(ctx context.Context, in *struct{ Body ap
 	if err := h.backend.mayStore(principal); err != nil {
 		return nil, err
 	}
-	_, err = useStore(ctx, h, func(ctx context.Context, kept *history.History) (int, error) {
-		bytes, err := kept.Import(ctx, bins, principal.Name)
+	recorded, err := useStore(ctx, h, func(ctx context.Context, kept *history.History) ([]history.Bin, error) {
+		wanted, recorded, err := kept.Unrecorded(ctx, bins, firstBins, reading.SecondOf(millis)-reading.Second(c.RetentionS))
+		if err != nil {
+			return nil, err
+		}
+		bytes, err := kept.Import(ctx, wanted, principal.Name)
 		principal.ChargeStore(bytes)
-		return bytes, err
+		return recorded, err
 	})
 	if errors.Is(err, history.ErrTooManyFiles) {
 		return nil, refuse(http.StatusTooManyRequests, "body.queries", "%v; try again when they have been compacted, with more bins in each request", history.ErrTooManyFiles)
+	} else if err != nil || len(recorded) == 0 {
+		return &importReply{Status: http.StatusNoContent}, err
 	}
-	return nil, err
+	result := api.ImportResult{Recorded: map[string][]int64{}}
+	for _, b := range recorded {
+		result.Recorded[b.Query] = append(result.Recorded[b.Query], b.StartMS)
+	}
+	return &importReply{http.StatusOK, result}, nil
 }
 
 // A deletedWriter stores the records of deleted queries, without holding up a deletion when the store fails.
