@@ -21,6 +21,8 @@ const (
 	wanderMetres = 20
 	// fastestMPS tells a vehicle's own next position from that of another with the same id.
 	fastestMPS = 70
+	// maxVehicles bounds the memory, also for a feed whose every reading has a new id.
+	maxVehicles = 1 << 20
 )
 
 // Metres returns the distance between two points of one city.
@@ -49,7 +51,7 @@ type place struct {
 
 // Expire forgets vehicles that have long been silent. Call it now and then with the time, in milliseconds by any one clock.
 func (h *Headings) Expire(nowMS int64) {
-	if nowMS-h.sinceMS > MaxStepMS {
+	if nowMS-h.sinceMS > MaxStepMS || len(h.recent) >= maxVehicles {
 		h.older, h.recent, h.sinceMS = h.recent, nil, nowMS
 	}
 }

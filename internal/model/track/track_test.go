@@ -43,3 +43,14 @@ func TestNoHeadingIsGivenWithoutGrounds(t *testing.T) {
 func TestVehiclesThatNeverStateAHeadingGetThatOfTheirWayOnRequest(t *testing.T) {
 	follow(t, &Headings{OfMoving: true}, []step{{0, 0, 9, none, none}, {1, 12, 9, none, none}, {2, 24, 9, none, 90}, {3, 30, 0, none, 90}, {30, -100, 9, none, 270}})
 }
+
+func TestEverNewIDsTakeBoundedMemory(t *testing.T) {
+	var h Headings
+	for id := range uint64(2*maxVehicles + 1) {
+		h.Expire(0)
+		h.Complete(&reading.Reading{Vehicle: id, Attributes: reading.AttributesOf(1, reading.Car)})
+	}
+	if held := len(h.recent) + len(h.older); held != maxVehicles+1 {
+		t.Errorf("%d vehicles are held", held)
+	}
+}
