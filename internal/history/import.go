@@ -64,9 +64,9 @@ func (h *History) Unrecorded(ctx context.Context, bins []Bin, firstBins map[uint
 			inStore[b.key()], from, to = false, min(from, b.Start()), max(to, b.Start()+1)
 		}
 	}
-	err = h.Recorded(ctx, from, to, func(generation uint64, start reading.Second) {
-		if _, asked := inStore[key{generation, start.Millis()}]; asked {
-			inStore[key{generation, start.Millis()}] = true
+	err = h.Recorded(ctx, from, to, func(b *Bin) {
+		if _, asked := inStore[b.key()]; asked {
+			inStore[b.key()] = true
 		}
 	})
 	for _, b := range bins {

@@ -102,6 +102,7 @@ func (s *Source) Run(ctx context.Context) (err error) {
 		kgo.SessionTimeout(s.SessionTimeout), kgo.HeartbeatInterval(time.Second), kgo.DisableAutoCommit(), kgo.BlockRebalanceOnPoll(), kgo.OnPartitionsAssigned(rebalanceOnce),
 		// A new group skips the past like any backlog. To start at a time would miss what is produced during that look-up.
 		kgo.ConsumeResetOffset(kgo.NewOffset().AtStart()), kgo.FetchIsolationLevel(kgo.ReadUncommitted()), kgo.KeepControlRecords(),
+		kgo.KeepRetryableFetchErrors(), // or a deleted topic would be noticed only after many seconds
 		kgo.FetchMinBytes(1<<20), kgo.FetchMaxWait(linger), kgo.WithLogger(&s.warnings),
 	)...)
 	if err != nil {

@@ -79,7 +79,7 @@ func (h *historyHandlers) importHistory(ctx context.Context, in *struct{ Body ap
 		return nil, err
 	}
 	recorded, err := useStore(ctx, h, func(ctx context.Context, kept *history.History) ([]history.Bin, error) {
-		wanted, recorded, err := kept.Unrecorded(ctx, bins, firstBins, reading.SecondOf(millis)-reading.Second(c.RetentionS))
+		wanted, recorded, err := kept.Unrecorded(ctx, bins, firstBins, reading.SecondOf(millis)-c.Schedule.Retention())
 		if err != nil {
 			return nil, err
 		}
