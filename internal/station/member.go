@@ -64,7 +64,8 @@ func (s *Station) join(_ node.Now, g *replica.Group) replica.StateMachine {
 		Salt:         xxhash.Sum64String(s.view.Cluster.ID) ^ s.Run,
 	})}
 	m.lookups = lookups.New(lookups.Config{
-		Env: s.Env, Replies: &s.replies, Ledger: func() *ledger.Ledger { return m.ledger }, Read: g.Read, Answer: m.ackLookup,
+		Replies: &s.replies, Salt: m.ledger.Salt, Answer: m.lookUp, Load: m.search,
+		Evicted: func(second reading.Second) bool { return m.ledger.Evicted(second) },
 	})
 	m.witnesses.notes = map[string]wire.CommitNote{}
 	s.members = append(s.members, m)

@@ -20,6 +20,10 @@ const Forever reading.Second = math.MaxInt64
 // reading's second. It is for the station that forwarded it, and never for a sender.
 const NotOwner reading.Status = 0x80
 
+// NotTaken is NotOwner for a sealed second, from a group that is not the cell's home. If the home has lent it the slot,
+// then nobody has saved the reading, and it is late.
+const NotTaken reading.Status = 0x81
+
 // A GroupEpoch is one epoch of one group: one log, and one ledger on each of its members.
 type GroupEpoch struct {
 	_     struct{} `cbor:",toarray"`

@@ -208,3 +208,16 @@ func (e *Encoder) sortKeys() {
 		e.keys, e.spare = to, from
 	}
 }
+
+// Reorder appends batches to dst as they will be decoded, given the order that Encoder.Append has returned for them.
+func Reorder(dst, batches []byte, order []uint32) []byte {
+	for len(batches) > 0 {
+		b, rest, _ := CutBatch(batches)
+		dst = append(dst, b[:headerSize]...)
+		for _, i := range order[:b.Len()] {
+			dst = append(dst, b.row(int(i))...)
+		}
+		batches, order = rest, order[b.Len():]
+	}
+	return dst
+}

@@ -107,3 +107,8 @@ func (v *View) AddressOf(name string) string {
 	}
 	return n.Address
 }
+
+// StationsOf returns the stations that may act for a group now: its members, and those of its epochs that are not closed.
+func (v *View) StationsOf(group city.StationID) []city.StationID {
+	return slices.Concat(v.MembersOf(group), v.Groups[group].Leaving)
+}

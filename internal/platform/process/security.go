@@ -156,7 +156,7 @@ func maySend(from view.Role, m wire.Message) bool {
 	switch m.(type) {
 	case *wire.Heartbeat, *wire.TokensRequest, *wire.TokensReply:
 		return true
-	case *wire.ViewUpdate, *wire.WitnessRequest:
+	case *wire.Grant, *wire.ViewUpdate, *wire.WitnessRequest:
 		return from == view.Coordinator
 	case *wire.DirectoryReply:
 		return from == view.Merger || from == view.Coordinator

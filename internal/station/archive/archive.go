@@ -56,6 +56,8 @@ type Archive struct {
 	Withholds func(merger string, group city.StationID, second reading.Second) bool
 	// Votes, if set, reports whether the station has caught up with a group's current log, and votes in it.
 	Votes func(group city.StationID) bool
+	// Chain, if set, decides which frames of other stations are true (chained.go).
+	Chain Chain
 
 	folder disk.Folder
 	env    node.Env
@@ -104,7 +106,10 @@ func Open(folder disk.Folder, env node.Env, self city.StationID, v *view.View) (
 
 // Add keeps an encoded frame. Adding a frame again is harmless.
 // It reports whether the frame was needed.
-func (a *Archive) Add(now node.Now, b []byte) bool {
+func (a *Archive) Add(now node.Now, b []byte) bool { return a.AddCompressed(now, b, nil) }
+
+// AddCompressed is Add for a frame of which the caller may have the compressed form, which the archive then keeps.
+func (a *Archive) AddCompressed(now node.Now, b, compressed []byte) bool {
 	group, second, ok := frame.Peek(b)
 	if !ok {
 		panic("archive: not a frame")
@@ -117,14 +122,22 @@ func (a *Archive) Add(now node.Now, b []byte) bool {
 		idx.newest = max(idx.newest, second)
 		return false
 	}
+	if compressed == nil {
+		compressed = a.Compress(b)
+	}
+	r.size = uint32(len(compressed))
+	a.insert(r)
+	a.enqueue(now, r.key(), compressed)
+	return true
+}
+
+// Compress returns the form in which an encoded frame is kept.
+func (a *Archive) Compress(b []byte) []byte {
 	var err error
 	if a.compressed, err = frame.Compress(a.compressed[:0], b); err != nil {
 		panic(fmt.Errorf("archive: %w", err))
 	}
-	r.size = uint32(len(a.compressed))
-	a.insert(r)
-	a.enqueue(now, r.key(), slices.Clone(a.compressed))
-	return true
+	return slices.Clone(a.compressed)
 }
 
 // Receive handles m, and reports true, if it is a wire.FetchRequest or a message between archives.

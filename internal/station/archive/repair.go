@@ -47,6 +47,7 @@ type repairTask struct {
 	group     city.StationID
 	handoffID uint64         // not 0 if the peer wants a wire.HandoffAck
 	through   reading.Second // the last second that the digests cover
+	unchecked bool           // it has passed over frames that could not be checked yet
 	spans     []span         // oldest first, and done from the end: new queries want the newest frames
 }
 
@@ -164,7 +165,7 @@ func (a *Archive) repair(now node.Now) time.Duration {
 // chooseTask moves the first task that need not wait to the front, and reports whether there is one.
 func (a *Archive) chooseTask() bool {
 	tasks := a.repairs.tasks
-	i := slices.IndexFunc(tasks, func(task *repairTask) bool { return !a.waitsForMembers(task) })
+	i := slices.IndexFunc(tasks, func(task *repairTask) bool { return a.Chain != nil || !a.waitsForMembers(task) })
 	if i > 0 {
 		a.repairs.tasks = slices.Concat(tasks[i:], tasks[:i])
 	}
@@ -189,6 +190,9 @@ func (a *Archive) ask(task *repairTask) bool {
 
 // finishTask is called when the station has every frame that the peer's digests covered.
 func (a *Archive) finishTask(task *repairTask) {
+	if task.unchecked {
+		return
+	}
 	a.noteCopied(task)
 	a.ackHandoff(task)
 	a.noteCompared(task)
@@ -217,6 +221,8 @@ func (a *Archive) takeFrames(now node.Now, m *wire.RepairReply, rest [][]byte) {
 	for i, b := range rest {
 		switch f, err := frame.Decode(b); {
 		case err != nil || f.Group != task.group:
+		case a.Chain != nil:
+			a.takeChained(now, task, f.Second, b)
 		case a.hasSeat(task.peer, f.Group):
 			a.addRepaired(now, b)
 		case !a.mayFillGap(task, f.Second):

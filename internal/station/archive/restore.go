@@ -60,7 +60,10 @@ func (a *Archive) missing(idx *groupIndex) int {
 		}
 		previous = e.second
 	}
-	return missing
+	if a.Chain != nil {
+		missing -= a.Chain.Frameless(idx.group, first, idx.newest)
+	}
+	return max(0, missing)
 }
 
 // beginStartupRepair makes the station wait for the groups that it is in, and for those in which it may have been replaced while it was down.

@@ -5,7 +5,6 @@
 package lookups
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -14,7 +13,6 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/station/acks"
-	"github.com/gridline/gridline/internal/station/ledger"
 	"github.com/gridline/gridline/internal/station/rounds"
 )
 
@@ -40,13 +38,14 @@ const (
 
 // Config is what a Queue needs.
 type Config struct {
-	Env     node.Env
 	Replies *acks.Replies
-	Ledger  func() *ledger.Ledger
-	// Read reads entries of the log in the background. Done gets nil if it cannot.
-	Read func(indexes []uint64, done func(node.Now, [][]byte))
-	// Answer is given the statuses of each batch that has been looked up.
-	Answer func(acks.Origin, packed.Batch, []reading.Status)
+	Salt    uint64 // differs between stations
+	// Answer replies to a batch, or reports false if its statuses cannot be told yet.
+	Answer func(node.Now, acks.Origin, packed.Batch) bool
+	// Evicted reports whether a second's readings are only in the log.
+	Evicted func(reading.Second) bool
+	// Load brings such a second into memory, in the background. Done gets the entries that were read, or nil after a failure.
+	Load func(second reading.Second, done func(node.Now, [][]byte))
 }
 
 // A Queue holds one group's lookups.
@@ -71,7 +70,7 @@ func New(c Config) *Queue { return &Queue{config: c} }
 // Add answers a batch of a closed second, at once if it can.
 func (q *Queue) Add(now node.Now, from acks.Origin, b packed.Batch) {
 	switch {
-	case q.answer(from, b):
+	case q.config.Answer(now, from, b):
 	case q.bytes+len(b) > maxBytes:
 		q.config.Replies.Unknown(from)
 	default:
@@ -80,23 +79,10 @@ func (q *Queue) Add(now node.Now, from acks.Origin, b packed.Batch) {
 	}
 }
 
-// answer reports false if the ledger cannot tell yet.
-func (q *Queue) answer(from acks.Origin, b packed.Batch) bool {
-	l := q.config.Ledger()
-	if b.Second() > l.Sealed() {
-		return false
-	}
-	statuses, ok := l.Lookup(b)
-	if ok {
-		q.config.Answer(from, b, statuses)
-	}
-	return ok
-}
-
 // Retry answers those that it can, and drops those that their routers have given up on.
 func (q *Queue) Retry(now node.Now) {
 	q.waiting = slices.DeleteFunc(q.waiting, func(w *lookup) bool {
-		if !q.answer(w.from, w.batch) {
+		if !q.config.Answer(now, w.from, w.batch) {
 			if now.Mono-w.since < limits.RoutingTimeout {
 				return false
 			}
@@ -134,33 +120,21 @@ func (q *Queue) Search(now node.Now, idle float64) {
 	if len(q.waiting) == 0 || q.searching || now.Mono < q.resumeAt {
 		return
 	}
-	searched := q.config.Ledger()
-	first := slices.IndexFunc(q.waiting, func(w *lookup) bool { return searched.Evicted(w.batch.Second()) })
+	first := slices.IndexFunc(q.waiting, func(w *lookup) bool { return q.config.Evicted(w.batch.Second()) })
 	if first < 0 {
 		return
 	}
 	if q.resumeAt < q.waiting[first].since-lull {
-		q.resumeAt = now.Mono + time.Duration(searched.Salt%uint64(spread))
+		q.resumeAt = now.Mono + time.Duration(q.config.Salt%uint64(spread))
 		return
 	}
-	search := searched.NewSearch(q.waiting[first].batch.Second())
 	q.searching = true
-	q.config.Read(search.Indexes(), func(now node.Now, entries [][]byte) {
-		if entries == nil {
-			q.searching, q.resumeAt = false, now.Mono+retryPause
-			return
+	q.config.Load(q.waiting[first].batch.Second(), func(now node.Now, entries [][]byte) {
+		q.searching, q.resumeAt = false, now.Mono+retryPause
+		if entries != nil {
+			q.resumeAt = now.Mono + pauseAfter(entries, idle)
 		}
-		q.resumeAt = now.Mono + pauseAfter(entries, idle)
-		var err error
-		q.config.Env.Background(func() { err = search.Run(entries) }, func(now node.Now) {
-			switch q.searching = false; {
-			case err != nil:
-				q.config.Env.Fail(fmt.Errorf("searching the log of group %d: %w", searched.Self.Group, err))
-			case q.config.Ledger() == searched: // unless a snapshot has replaced it
-				searched.Load(search)
-				q.Retry(now)
-			}
-		})
+		q.Retry(now)
 	})
 }
 

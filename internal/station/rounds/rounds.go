@@ -114,7 +114,9 @@ func (s *Schedule) lead(group city.StationID) int64 {
 	c := s.view.City
 	along := c.Along(group)
 	for _, member := range s.view.MembersOf(group) {
-		along = max(along, c.Along(member))
+		if !c.Paired() { // A pair's members are far apart.
+			along = max(along, c.Along(member))
+		}
 	}
 	crossing := min(maxCrossing, maxStep*math.Sqrt(float64(len(c.Stations))))
 	return int64(fullGrace/2-(along-crossedAtMiddle)*crossing) * min(s.grace, fullGrace) / fullGrace

@@ -76,6 +76,13 @@ func (r *Router) expectsAcks() bool {
 
 // receiveStatuses takes the ack of a batch in which not every reading was saved, and corrects the routes by it.
 func (r *Router) receiveStatuses(now node.Now, b *batch, ack *wire.Ack) {
+	for i, status := range ack.Statuses {
+		if status == ownership.NotTaken && b.lent {
+			ack.Statuses[i] = reading.Late
+		} else if status == ownership.NotTaken {
+			ack.Statuses[i] = ownership.NotOwner
+		}
+	}
 	undefined := func(s reading.Status) bool { return s > reading.Expired && s != ownership.NotOwner }
 	if len(ack.Statuses) == 0 || len(ack.Statuses) != len(b.positions) || slices.ContainsFunc(ack.Statuses, undefined) {
 		r.finish(now, b, reading.Unknown, nil)
@@ -99,9 +106,11 @@ func (r *Router) receiveStatuses(now node.Now, b *batch, ack *wire.Ack) {
 // hurry sends redirected readings on at once. If they waited for the seal, there would be no time to find their group's leader.
 func (r *Router) hurry(now node.Now, second reading.Second, block packed.Block) {
 	for _, q := range r.queues {
-		if b := r.filling[batchKey{second, q.group, block}]; b != nil {
-			r.close(b)
-			r.wake = now.Mono
+		for _, lent := range []bool{false, true} {
+			if b := r.filling[batchKey{second, q.group, block, lent}]; b != nil {
+				r.close(b)
+				r.wake = now.Mono
+			}
 		}
 	}
 }

@@ -25,6 +25,7 @@ type batchKey struct {
 	second reading.Second
 	group  city.StationID
 	block  packed.Block
+	lent   bool // the cells' home has said that the group has these slots in this second
 }
 
 func (k batchKey) hash() uint8 {
@@ -177,8 +178,10 @@ func (r *Router) redirect(now node.Now, b *batch, i int, req *request) {
 	}
 	r.Counts.Redirected++
 	record := b.contents.At(i)
-	owner := r.routes.owner(record.Cell(&r.View.City.Grid, b.block), record.Vehicle, b.second)
-	if !r.add(now, batchKey{b.second, owner, b.block}, record, req, b.positions[i]) {
+	cell := record.Cell(&r.View.City.Grid, b.block)
+	owner := r.routes.owner(cell, record.Vehicle, b.second)
+	lent := owner != b.group && b.group == r.View.City.Home(cell)
+	if !r.add(now, batchKey{b.second, owner, b.block, lent}, record, req, b.positions[i]) {
 		req.statuses[b.positions[i]] = reading.Unknown
 		r.countShed(owner, b.second, 1)
 	}

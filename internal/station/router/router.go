@@ -162,7 +162,7 @@ func (r *Router) OfferWithProgress(now node.Now, readings []reading.Reading, she
 			}
 			if r.sheds(now, shedding, group, in.Vehicle, old, in.Time < urgentBefore) {
 				r.Counts.NotAdmitted++
-			} else if r.add(now, batchKey{second, group, block}, record, req, int32(i)) {
+			} else if r.add(now, batchKey{second: second, group: group, block: block}, record, req, int32(i)) {
 				continue
 			}
 			req.statuses[i] = reading.Shed

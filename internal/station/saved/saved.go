@@ -54,17 +54,6 @@ func (r Readings) Len() (count int) {
 	return count
 }
 
-// Batches yields the batches that were added, block by block.
-func (r Readings) Batches(yield func(packed.Batch) bool) {
-	for _, in := range r.blocks {
-		for _, b := range in.batches {
-			if !yield(b.batch) {
-				return
-			}
-		}
-	}
-}
-
 // In returns the test of whether a record of a block is among the readings.
 // The first call for a block replaces its batches by an index, so the second must be sealed, and its frame made.
 func (r Readings) In(id packed.Block, salt uint64) func(packed.Record) bool {

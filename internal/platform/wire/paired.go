@@ -1,0 +1,56 @@
+package wire
+
+import (
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/model/ownership"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// Between stations whose groups replicate as pairs, beside the pair's own protocol.
+func init() {
+	register[Loans](46)
+	register[SealedFrame](124)
+	register[ChainRequest](125)
+	register[ChainReply](126)
+	register[SyncedRequest](127)
+	register[SyncedReply](128)
+}
+
+// Loans tells the members of a borrower's group what the writer of a home has lent it, in the seconds that are still open.
+// Both of the home's disks have them. They are sent in every round.
+type Loans struct {
+	_        struct{} `cbor:",toarray"`
+	Home, To city.StationID
+	Loans    []ownership.Transfer
+}
+
+// A SealedFrame goes from a writer to the other members of its epoch, for their archives.
+type SealedFrame struct {
+	_          struct{} `cbor:",toarray"`
+	Epoch      epoch.ID
+	Previous   epoch.Link // of the second before
+	Compressed []byte
+}
+
+// A ChainRequest asks for the digests that lead to a link.
+type ChainRequest struct {
+	Epoch epoch.ID
+	To    epoch.Link
+}
+
+// A ChainReply answers a ChainRequest with the digests of the seconds after Base.
+type ChainReply struct {
+	Epoch   epoch.ID
+	Base    epoch.Link
+	Digests []epoch.Hash
+}
+
+// A SyncedRequest asks how far an archive's disk has a group's frames, from a second on. A log is cut only once two have them.
+type SyncedRequest struct {
+	Group         city.StationID
+	From, Through reading.Second
+}
+
+// A SyncedReply repeats a SyncedRequest, with Through lowered to what the archive has without a gap.
+type SyncedReply SyncedRequest

@@ -1,0 +1,155 @@
+// Package chain keeps the digests of the frames in a station's archive, as each epoch's hash chain.
+//
+// The coordinators record only the head of a chain. Digests that lead to that head are as good as the head itself, wherever
+// they come from. So a station can fetch them from any other, and then check each frame that it is offered (file.go has the disk).
+package chain
+
+import (
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// spanSeconds divides time into the spans in which digests are kept, checked and sent.
+const spanSeconds = 64
+
+// A Span is the digests of consecutive seconds, with the link that comes before them.
+type Span struct {
+	Base    epoch.Link
+	Digests []epoch.Hash
+}
+
+func (s Span) last() reading.Second { return s.Base.Second + reading.Second(len(s.Digests)) }
+
+// through returns the part of the span up to a second, which it has.
+func (s Span) through(second reading.Second) Span {
+	return Span{s.Base, s.Digests[:second-s.Base.Second]}
+}
+
+func (s Span) head() epoch.Link {
+	link := s.Base
+	for _, digest := range s.Digests {
+		link = link.Next(digest)
+	}
+	return link
+}
+
+// A held span lies within one multiple of spanSeconds.
+type held struct {
+	Span
+	head epoch.Link
+}
+
+// A Chain is what a station has of one epoch's digests. It may have gaps, and parts that turn out to be false.
+type Chain struct {
+	id    epoch.ID
+	store *Store
+	spans []*held // in order, and disjoint
+}
+
+// Add notes the digest of the second after a link.
+func (c *Chain) Add(previous epoch.Link, digest epoch.Hash) {
+	if known, ok := c.digest(previous.Second + 1); ok && known == digest {
+		return
+	}
+	c.put(previous, digest)
+	c.store.unsaved.add(c.id, previous, digest)
+}
+
+func (c *Chain) put(previous epoch.Link, digest epoch.Hash) {
+	second := previous.Second + 1
+	at, found := c.search(second)
+	if found { // the newer word replaces the rest of that span
+		s := c.spans[at]
+		if s.Span = s.through(second - 1); len(s.Digests) == 0 {
+			c.spans = slices.Delete(c.spans, at, at+1)
+		} else {
+			s.head, at = s.Span.head(), at+1
+		}
+	}
+	if at == 0 || c.spans[at-1].head != previous || second%spanSeconds == 0 {
+		c.spans = slices.Insert(c.spans, at, &held{Span: Span{Base: previous}})
+		at++
+	}
+	s := c.spans[at-1]
+	s.Digests, s.head = append(s.Digests, digest), previous.Next(digest)
+}
+
+// search returns the place of the span that has a second, or of the first after it.
+func (c *Chain) search(second reading.Second) (int, bool) {
+	return slices.BinarySearchFunc(c.spans, second, func(s *held, second reading.Second) int {
+		switch {
+		case s.head.Second < second:
+			return -1
+		case s.Base.Second >= second:
+			return 1
+		}
+		return 0
+	})
+}
+
+func (c *Chain) digest(second reading.Second) (epoch.Hash, bool) {
+	at, found := c.search(second)
+	if !found {
+		return epoch.Hash{}, false
+	}
+	return c.spans[at].Digests[second-c.spans[at].Base.Second-1], true
+}
+
+// Newest returns the last link, or the zero link.
+func (c *Chain) Newest() epoch.Link {
+	if len(c.spans) == 0 {
+		return epoch.Link{}
+	}
+	return c.spans[len(c.spans)-1].head
+}
+
+// Back follows the chain from a trusted link towards a second. It returns the oldest link that it can reach, which is before that
+// second if it gets there.
+func (c *Chain) Back(trusted epoch.Link, second reading.Second) epoch.Link {
+	for trusted.Second >= second {
+		at, found := c.search(trusted.Second)
+		if !found {
+			break
+		}
+		s := c.spans[at]
+		if s.head != trusted && s.through(trusted.Second).head() != trusted {
+			break
+		}
+		trusted = s.Base
+	}
+	return trusted
+}
+
+// Digest returns a second's digest, if the chain leads from it to a trusted link.
+func (c *Chain) Digest(trusted epoch.Link, second reading.Second) (epoch.Hash, bool) {
+	if second > trusted.Second || c.Back(trusted, second).Second >= second {
+		return epoch.Hash{}, false
+	}
+	return c.digest(second)
+}
+
+// Before returns as many as limit digests that lead to a link, for a station that lacks them.
+func (c *Chain) Before(link epoch.Link, limit int) Span {
+	span := Span{Base: c.Back(link, link.Second-reading.Second(limit))}
+	for second := span.Base.Second + 1; second <= link.Second; second++ {
+		digest, _ := c.digest(second)
+		span.Digests = append(span.Digests, digest)
+	}
+	return span
+}
+
+// Fill takes digests from another station, and reports whether they lead to a trusted link.
+func (c *Chain) Fill(trusted epoch.Link, span Span) bool {
+	if len(span.Digests) == 0 || span.head() != trusted {
+		return false
+	}
+	link := span.Base
+	for _, digest := range span.Digests {
+		c.put(link, digest) // even one that it has, since the link before it may be false
+		c.store.unsaved.add(c.id, link, digest)
+		link = link.Next(digest)
+	}
+	return true
+}

@@ -1,0 +1,213 @@
+package chain
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/disk"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// A file is a sequence of rows, each of which is a Span. Numbers are little-endian:
+//
+//	group u32, epoch u32, the base's second i64, the number of digests u32, the base's head, the digests, xxHash of all these u64
+//
+// A later row replaces what earlier ones say of its seconds. Reading stops at a damaged row: digests can be fetched again.
+const (
+	suffix        = ".chain1"
+	rowHeaderSize = 20
+	hashSize      = len(epoch.Hash{})
+	// A file is appended to for this long, and then removed as a whole once it has expired.
+	fileAge = 10 * time.Minute
+)
+
+var le = binary.LittleEndian
+
+// A Store has all of a station's chains. It is part of the station's node.Logic.
+type Store struct {
+	folder disk.Folder
+	env    node.Env
+	chains map[epoch.ID]*Chain
+
+	unsaved rows
+	files   []*file // oldest first
+}
+
+type file struct {
+	number uint64
+	size   int64
+	until  time.Duration // it is appended to until then
+	newest map[city.StationID]reading.Second
+}
+
+func (f *file) name() string { return fmt.Sprintf("%010d%s", f.number, suffix) }
+
+func (f *file) note(r row) { f.newest[r.id.Group] = max(f.newest[r.id.Group], r.last()) }
+
+type row struct {
+	id epoch.ID
+	Span
+	head epoch.Link
+}
+
+type rows []row
+
+func (rs *rows) add(id epoch.ID, previous epoch.Link, digest epoch.Hash) {
+	at := len(*rs) - 1
+	for at >= 0 && (*rs)[at].id != id {
+		at--
+	}
+	if at < 0 || (*rs)[at].head != previous {
+		*rs, at = append(*rs, row{id: id, Span: Span{Base: previous}}), len(*rs)
+	}
+	r := &(*rs)[at]
+	r.Digests, r.head = append(r.Digests, digest), previous.Next(digest)
+}
+
+func (r row) append(b []byte) []byte {
+	start := len(b)
+	b = le.AppendUint32(le.AppendUint32(b, uint32(r.id.Group)), r.id.Number)
+	b = le.AppendUint32(le.AppendUint64(b, uint64(r.Base.Second)), uint32(len(r.Digests)))
+	b = append(b, r.Base.Head[:]...)
+	for _, digest := range r.Digests {
+		b = append(b, digest[:]...)
+	}
+	return le.AppendUint64(b, xxhash.Sum64(b[start:]))
+}
+
+func cutRow(b []byte) (r row, rest []byte, ok bool) {
+	if len(b) < rowHeaderSize {
+		return r, nil, false
+	}
+	size := rowHeaderSize + hashSize*(1+int(le.Uint32(b[16:])))
+	if len(b) < size+8 || le.Uint64(b[size:]) != xxhash.Sum64(b[:size]) {
+		return r, nil, false
+	}
+	r.id = epoch.ID{Group: city.StationID(le.Uint32(b)), Number: le.Uint32(b[4:])}
+	r.Base = epoch.Link{Second: reading.Second(le.Uint64(b[8:])), Head: epoch.Hash(b[rowHeaderSize:])}
+	for digest := range slices.Chunk(b[rowHeaderSize+hashSize:size], hashSize) {
+		r.Digests = append(r.Digests, epoch.Hash(digest))
+	}
+	return r, b[size+8:], true
+}
+
+// Open reads the chains in a folder. What cannot be read is left out.
+func Open(folder disk.Folder, env node.Env) (*Store, error) {
+	s := &Store{folder: folder, env: env, chains: map[epoch.ID]*Chain{}}
+	names, err := folder.List()
+	if err != nil {
+		return nil, fmt.Errorf("listing the digests of frames: %w", err)
+	}
+	for _, name := range names {
+		number, err := strconv.ParseUint(strings.TrimSuffix(name, suffix), 10, 64)
+		if err != nil {
+			continue
+		}
+		f := &file{number: number, newest: map[city.StationID]reading.Second{}}
+		s.files = append(s.files, f)
+		b, _ := disk.ReadFile(folder, name)
+		for r, rest, ok := cutRow(b); ok; r, rest, ok = cutRow(rest) {
+			f.note(r)
+			c, link := s.Of(r.id), r.Base
+			for _, digest := range r.Digests {
+				c.put(link, digest)
+				link = link.Next(digest)
+			}
+		}
+	}
+	return s, nil
+}
+
+// Of returns an epoch's chain, which may be empty.
+func (s *Store) Of(id epoch.ID) *Chain {
+	if s.chains[id] == nil {
+		s.chains[id] = &Chain{id: id, store: s}
+	}
+	return s.chains[id]
+}
+
+// Sync makes the digests that were added so far durable, and forgets those that have expired. It must not be called again before done is.
+func (s *Store) Sync(now node.Now, expired func(city.StationID, reading.Second) bool, done func(node.Now, error)) {
+	maps.DeleteFunc(s.chains, func(id epoch.ID, c *Chain) bool {
+		c.spans = slices.DeleteFunc(c.spans, func(span *held) bool { return expired(id.Group, span.head.Second) })
+		return len(c.spans) == 0
+	})
+	saving := s.unsaved
+	s.unsaved = nil
+	f, old := s.rotate(now, expired)
+	var b []byte
+	for _, r := range saving {
+		b = r.append(b)
+		f.note(r)
+	}
+	name, at := f.name(), f.size
+	var err error
+	s.env.Background(func() {
+		for _, name := range old {
+			_ = s.folder.Remove(name) // or it expires again after the next start
+		}
+		if len(b) > 0 {
+			err = s.write(name, at, b)
+		}
+	}, func(now node.Now) {
+		if f.size += int64(len(b)); err != nil {
+			f.until = 0 // A later sync of this file would say nothing of these bytes.
+			s.unsaved = append(saving, s.unsaved...)
+		}
+		done(now, err)
+	})
+}
+
+// rotate returns the file to append to, and the names of those to remove.
+func (s *Store) rotate(now node.Now, expired func(city.StationID, reading.Second) bool) (_ *file, old []string) {
+	if n := len(s.files); n == 0 || now.Mono >= s.files[n-1].until {
+		f := &file{number: 1, until: now.Mono + fileAge, newest: map[city.StationID]reading.Second{}}
+		if n > 0 {
+			f.number += s.files[n-1].number
+		}
+		s.files = append(s.files, f)
+	}
+	active := s.files[len(s.files)-1]
+	s.files = slices.DeleteFunc(s.files, func(f *file) bool {
+		for group, newest := range f.newest {
+			if !expired(group, newest) {
+				return false
+			}
+		}
+		if f != active {
+			old = append(old, f.name())
+		}
+		return f != active
+	})
+	return active, old
+}
+
+func (s *Store) write(name string, at int64, b []byte) error {
+	open := s.folder.Open
+	if at == 0 {
+		open = s.folder.Create
+	}
+	f, err := open(name)
+	if err != nil {
+		return err
+	}
+	if _, err = f.WriteAt(b, at); err == nil {
+		err = f.Sync()
+	}
+	if err = errors.Join(err, f.Close()); at == 0 {
+		err = cmp.Or(err, s.folder.Sync())
+	}
+	return err
+}

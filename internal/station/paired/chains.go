@@ -1,0 +1,162 @@
+package paired
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/ownership"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/station/archive"
+	"github.com/gridline/gridline/internal/station/paired/chain"
+	"github.com/gridline/gridline/internal/station/rounds"
+)
+
+const (
+	// chainReplyDigests is about the most that one reply holds.
+	chainReplyDigests = 1024
+	// Missing digests are asked for in every round at first, and then ever more slowly, down to this.
+	maxChainPause = 10 * time.Second
+)
+
+// extendChain adds the seals that the log has gained.
+func (seat *seat) extendChain() {
+	if seat.chained < seat.Sealed() {
+		seat.chained = max(seat.chained, seat.Base().Second)
+	}
+	for ; seat.chained < seat.Sealed(); seat.chained++ {
+		if previous, digest, ok := seat.sealOf(seat.chained + 1); ok {
+			seat.group.station.chains.Of(seat.id).Add(previous, digest)
+		}
+	}
+}
+
+// sealOf returns the digest of a final seal in the log, and the link before it.
+func (seat *seat) sealOf(at reading.Second) (previous epoch.Link, digest epoch.Hash, ok bool) {
+	previous = seat.Base()
+	if before, ok := seat.SealOf(at - 1); ok {
+		previous = before.Link
+	}
+	seal, ok := seat.SealOf(at)
+	return previous, seal.Digest, ok
+}
+
+// newestSeal returns the newest second of the epoch that the station knows to be sealed.
+func (seat *seat) newestSeal() reading.Second {
+	return max(seat.Sealed(), seat.group.station.anchor(seat.Epoch(), ownership.Forever).Second, seat.Epoch().Record.Second)
+}
+
+// anchor returns the link from which a second's digest follows. That is the record if it reaches so far. Beyond it a member
+// goes by the seals that it has been sent.
+func (s *Station) anchor(e *epoch.Epoch, second reading.Second) epoch.Link {
+	if second <= e.Record.Second || e.Closed {
+		return e.Record
+	}
+	return s.chains.Of(e.ID).Newest()
+}
+
+func (s *Station) digestOf(e *epoch.Epoch, second reading.Second) (epoch.Hash, bool) {
+	return s.chains.Of(e.ID).Digest(s.anchor(e, second), second)
+}
+
+// wanted returns the links before which the station lacks an epoch's digests.
+func (s *Station) wanted(e *epoch.Epoch) (links []epoch.Link) {
+	c, from := s.chains.Of(e.ID), e.First
+	for _, anchor := range []epoch.Link{e.Record, s.anchor(e, ownership.Forever)} {
+		if oldest := c.Back(anchor, from); from != 0 && oldest.Second >= from && !s.archive.Expired(e.Group, oldest.Second-archive.Margin/2) {
+			links = append(links, oldest)
+		}
+		from = max(from, anchor.Second+1)
+	}
+	return links
+}
+
+// fetchChains asks for the digests that the station needs to check the frames that it repairs or rebuilds.
+func (g *group) fetchChains(now node.Now) {
+	s := g.station
+	if now.Mono < g.chainAt {
+		return
+	}
+	if g.chainAt == 0 {
+		g.asked = 0
+	}
+	g.chainAt = rounds.Never
+	row := g.row()
+	for i := range row.Epochs {
+		e := &row.Epochs[i]
+		if !slices.Contains(row.Members, s.ID) && s.host.Member(e.ID) == nil {
+			continue
+		}
+		for _, link := range s.wanted(e) {
+			keepers := g.keepers(e)
+			s.Env.Send(keepers[g.asked%len(keepers)].Name(), &wire.ChainRequest{Epoch: e.ID, To: link})
+			g.chainAt = now.Mono + min(time.Duration(g.asked/len(keepers))*time.Second, maxChainPause)
+		}
+	}
+	g.asked++
+}
+
+func (s *Station) sendChain(to string, m *wire.ChainRequest) {
+	if s.findGroup(m.Epoch.Group) == nil || s.epoch(m.Epoch) == nil {
+		return
+	}
+	if span := s.chains.Of(m.Epoch).Before(m.To, chainReplyDigests); len(span.Digests) > 0 {
+		s.Env.Send(to, &wire.ChainReply{Epoch: m.Epoch, Base: span.Base, Digests: span.Digests})
+	}
+}
+
+func (s *Station) receiveChain(now node.Now, m *wire.ChainReply) {
+	e, g := s.epoch(m.Epoch), s.findGroup(m.Epoch.Group)
+	if e == nil || g == nil {
+		return
+	}
+	for _, link := range s.wanted(e) {
+		if link.Second == m.Base.Second+reading.Second(len(m.Digests)) && s.chains.Of(e.ID).Fill(link, chain.Span{Base: m.Base, Digests: m.Digests}) {
+			g.chainAt, g.asked = now.Mono, max(0, g.asked-1) // the same station may have more
+			s.archive.Advertise(g.id)
+			return
+		}
+	}
+}
+
+// recordedChains is the station as an archive.Chain.
+type recordedChains Station
+
+func (r *recordedChains) Check(group city.StationID, second reading.Second, encoded []byte) archive.Fit {
+	s, epochs := (*Station)(r), r.view.Groups[group].Epochs
+	i, coverage := epoch.Locate(epochs, second)
+	if coverage == epoch.Empty {
+		return archive.False
+	}
+	if i < 0 || second > s.anchor(&epochs[i], second).Second {
+		return archive.Unrecorded
+	}
+	known, ok := s.digestOf(&epochs[i], second)
+	if !ok {
+		return archive.Unchecked
+	}
+	if digest, _ := frame.Digest(encoded); digest != known {
+		return archive.False
+	}
+	return archive.Fits
+}
+
+func (r *recordedChains) Frameless(group city.StationID, from, to reading.Second) int {
+	frameless := to + 1 - from
+	for _, e := range r.view.Groups[group].Epochs {
+		last := to
+		if e.Closed || e.Fenced {
+			last = e.Record.Second
+		} else if e.End != 0 {
+			last = e.End - 1
+		}
+		if e.First != 0 {
+			frameless -= max(0, min(last, to)+1-max(e.First, from))
+		}
+	}
+	return int(frameless)
+}

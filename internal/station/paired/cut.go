@@ -1,0 +1,95 @@
+package paired
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/station/rounds"
+)
+
+// A second leaves the log, and with it the vehicles' ids, once two things are true: it is older than the resend horizon,
+// and two archives have synced its frame.
+
+// syncEvery is the time between syncs of the archive. Two of them fit in the resend horizon, so that they do not delay a cut.
+func (s *Station) syncEvery() time.Duration {
+	return min(time.Duration(s.view.City.Schedule.Horizon())*time.Second/3, 20*time.Second)
+}
+
+// syncArchive syncs the digests and the frames when that is due. Each station starts at a random time in the period.
+func (s *Station) syncArchive(now node.Now) {
+	if now.Mono < s.syncAt {
+		return
+	}
+	s.syncAt = rounds.Never
+	s.chains.Sync(now, s.archive.Expired, func(_ node.Now, err error) {
+		if err != nil {
+			s.Log.Error("the digests of frames are not safe on disk", "error", err)
+		}
+		s.archive.Sync(s.archiveSynced)
+	})
+}
+
+func (s *Station) archiveSynced(now node.Now, err error) {
+	s.syncAt = now.Mono + s.syncEvery()
+	if err != nil {
+		s.Log.Error("frames are not safe on disk", "error", err)
+	}
+	stats := s.archive.Stats()
+	if stats.Missing > s.metrics.Archive.Missing {
+		s.Log.Warn("frames are missing, and are lost unless another station has them", "seconds", stats.Missing)
+	}
+	s.metrics.Archived(stats)
+	for seat := range s.seats {
+		m := &wire.SyncedRequest{Group: seat.id.Group, From: seat.Oldest(), Through: min(seat.Mark(), seat.newestSeal())}
+		if m.From > m.Through {
+			continue
+		}
+		seat.synced[s.name] = s.archive.SyncedThrough(m.Group, m.From, m.Through)
+		for _, id := range seat.group.keepers(seat.Epoch()) {
+			s.Env.Send(id.Name(), m)
+		}
+	}
+}
+
+func (s *Station) noteSynced(from string, m *wire.SyncedReply) {
+	sender, _ := city.StationNamed(from)
+	for seat := range s.seats {
+		if seat.id.Group == m.Group && seat.holds(m.From) && m.From <= seat.Oldest() && slices.Contains(seat.group.keepers(seat.Epoch()), sender) {
+			seat.synced[from] = m.Through
+		}
+	}
+}
+
+func (s *Station) cutLogs(now node.Now) {
+	if !s.knowsTime(now) {
+		return
+	}
+	for _, g := range s.groups {
+		for _, seat := range g.seats {
+			seat.cut(s.horizon(now))
+		}
+		g.seats = slices.DeleteFunc(g.seats, func(seat *seat) bool { return s.host.Member(seat.id) == nil })
+	}
+}
+
+// cut gives up the whole periods before a second that two archives have, or that have expired.
+func (seat *seat) cut(horizon reading.Second) {
+	e, oldest, last := seat.Epoch(), seat.Oldest(), min(seat.Mark(), seat.newestSeal())
+	through := oldest - 1
+	if synced := slices.Sorted(maps.Values(seat.synced)); len(synced) >= 2 {
+		through = max(through, min(last, horizon-1, synced[len(synced)-2]))
+	}
+	for through < min(last, horizon-1) && seat.group.station.archive.Expired(e.Group, through+1) {
+		through++
+	}
+	if next, _ := seat.group.ledger.Period(through + 1); e.Closed && through >= last {
+		seat.Cut(e.Record.Second)
+	} else if next > oldest {
+		seat.Cut(next - 1)
+	}
+}

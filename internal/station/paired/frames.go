@@ -1,0 +1,226 @@
+package paired
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/station/pair"
+	"github.com/gridline/gridline/internal/station/paired/ledger"
+)
+
+const (
+	// After an outage, frames of this many seconds are delivered. Mergers fetch older ones at their own pace.
+	deliveredBack = 10
+	// A backup expects the writer's frame until so many later seconds are sealed. Then it makes the frame itself.
+	pushedWithin = 3
+	// maxFrameBytes bounds what a frame from another station may expand to.
+	maxFrameBytes = 256 << 20
+)
+
+// finish is called when the backup has acknowledged the next second's seal.
+func (w *writer) finish(now node.Now) {
+	at := w.finished + 1
+	second := w.second(at)
+	delete(w.open, at)
+	if w.finished = at; second != nil {
+		w.seat.keep(now, second)
+		w.group.remember(now, second)
+	}
+}
+
+func fits(second *ledger.Second, digest epoch.Hash) bool {
+	own, _ := frame.Digest(second.Frame())
+	return own == digest
+}
+
+// keep archives the frame of a sealed second. A writer also delivers it, and sends it to the other members in its next round.
+func (seat *seat) keep(now node.Now, second *ledger.Second) {
+	s, plain, w := seat.group.station, second.Frame(), seat.writer
+	if w != nil && second.At > s.schedule.Sealable(s.schedule.Clock(now))-deliveredBack {
+		s.delivery.Deliver(now, seat.id.Group, plain, w.holdup(now, second.At))
+	}
+	compressed := s.archive.Compress(plain)
+	s.archive.AddCompressed(now, plain, compressed)
+	if previous, _, ok := seat.sealOf(second.At); ok && w != nil {
+		w.unpushed = append(w.unpushed, &wire.SealedFrame{Epoch: seat.id, Previous: previous, Compressed: compressed})
+	}
+}
+
+// pushFrames sends the frames once. A member that misses one rebuilds or repairs it.
+func (w *writer) pushFrames() {
+	s := w.station
+	if e := s.epoch(w.seat.id); e != nil {
+		for _, m := range w.unpushed {
+			for _, member := range e.Members {
+				if member.Station != s.ID {
+					s.Env.Send(member.Station.Name(), m)
+				}
+			}
+		}
+	}
+	clear(w.unpushed)
+	w.unpushed = w.unpushed[:0]
+}
+
+// receiveFrame takes a writer's word for a second that is not yet recorded, unless the station knows better.
+func (s *Station) receiveFrame(now node.Now, from string, m *wire.SealedFrame) {
+	e, g, at := s.epoch(m.Epoch), s.findGroup(m.Epoch.Group), m.Previous.Second+1
+	sender, _ := city.StationNamed(from)
+	if e == nil || g == nil || e.Seat(sender) < 0 || at > s.schedule.Second(now) && s.knowsTime(now) || s.archive.Has(g.id, at) {
+		return
+	}
+	plain, err := frame.Decompress(s.buffer[:0], m.Compressed)
+	if err != nil || len(plain) > maxFrameBytes {
+		return
+	}
+	s.buffer = plain
+	f, err := frame.Decode(plain)
+	if err != nil || f.Group != g.id || f.Second != at {
+		return
+	}
+	if m := s.host.Member(e.ID); m != nil && m.Role() == epoch.Backup { // which has not counted them in the entries
+		for i := range f.Shares {
+			s.load.replicated += len(f.Shares[i].Speeds)
+		}
+	}
+	digest, _ := frame.Digest(plain)
+	c := s.chains.Of(e.ID)
+	switch newest := c.Newest(); {
+	case at <= max(newest.Second, e.Record.Second):
+		if known, ok := s.digestOf(e, at); ok && known != digest || !ok && at <= e.Record.Second {
+			return
+		}
+	case e.Closed || e.Fenced || at < e.First || e.End != 0 && at >= e.End:
+		return
+	default:
+		if c.Add(m.Previous, digest); newest != m.Previous {
+			g.chainAt = 0
+		}
+	}
+	s.archive.AddCompressed(now, plain, m.Compressed)
+}
+
+// digest is how the pair checks and seals the last seconds of an epoch that is being closed.
+func (s *Station) digest(m *pair.Member, at reading.Second) (epoch.Hash, bool) {
+	second, err := s.findGroup(m.ID().Group).ledger.NewReader(m.Entries).Replay(at)
+	if err != nil {
+		s.Log.Error("a second cannot be read, and stays in doubt", "epoch", m.ID(), "error", err)
+		return epoch.Hash{}, false
+	}
+	return frame.Digest(second.Frame())
+}
+
+// standalone returns an open second's entries for a member that lacks the sealed seconds. Any that cannot be read go as they are.
+func (s *Station) standalone(m *pair.Member, at reading.Second) [][]byte {
+	entries, err := s.findGroup(m.ID().Group).ledger.NewReader(m.Entries).Standalone(at)
+	if err != nil {
+		return m.Entries(at)
+	}
+	return entries
+}
+
+// digestOf returns the digest of a sealed second, if the member or its station knows that.
+func (seat *seat) digestOf(at reading.Second) (epoch.Hash, bool) {
+	if seal, ok := seat.SealOf(at); ok {
+		return seal.Digest, true
+	}
+	return seat.group.station.digestOf(seat.Epoch(), at)
+}
+
+// mayHave reports whether a second is sealed, and the log may have all of it. Only reading it can tell for sure.
+func (seat *seat) mayHave(at reading.Second) bool {
+	if _, hasSeal := seat.SealOf(at); !hasSeal && !seat.Has(at) {
+		return false
+	}
+	digest, sealed := seat.digestOf(at)
+	return sealed && (seat.Has(at) || fits(seat.group.ledger.Open(at), digest))
+}
+
+// readBack reads the sealed seconds that are wanted, of those in the same period as one. Done gets nil for each of which the
+// log lacks a part, and the entries that were read.
+func (seat *seat) readBack(at reading.Second, wanted func(reading.Second) bool, done func(node.Now, map[reading.Second]*ledger.Second, [][]byte)) {
+	g, digests := seat.group, map[reading.Second]epoch.Hash{}
+	first, end := g.ledger.Period(at)
+	last := at
+	for other := first; other <= end; other++ {
+		if other == at || wanted(other) && seat.mayHave(other) {
+			digests[other], _ = seat.digestOf(other)
+			last = max(last, other)
+		}
+	}
+	// The newest entries may not be on disk yet.
+	inMemory := make([][][]byte, last+1-first)
+	for i := range inMemory {
+		inMemory[i] = seat.Entries(first + reading.Second(i))
+	}
+	seat.Read(first, last, func(_ node.Now, read [][][]byte, err error) {
+		if err != nil {
+			g.station.Log.Warn("the log cannot be read", "epoch", seat.id, "second", at, "error", err)
+		}
+		for i := range read {
+			if inMemory[i] == nil {
+				inMemory[i] = read[i]
+			}
+		}
+		seconds := map[reading.Second]*ledger.Second{}
+		g.station.Env.Background(func() {
+			reader := g.ledger.NewReader(func(at reading.Second) [][]byte { return inMemory[at-first] })
+			for _, at := range slices.Sorted(maps.Keys(digests)) {
+				second, err := reader.Replay(at)
+				if err != nil || !fits(second, digests[at]) {
+					second = nil
+				}
+				seconds[at] = second
+			}
+		}, func(now node.Now) { done(now, seconds, slices.Concat(inMemory...)) })
+	})
+}
+
+// rebuild makes from the log the frames that the archive lacks: those that the writer has not sent, those that were not
+// yet on disk at a crash, and the last of an epoch that was closed.
+func (seat *seat) rebuild() {
+	s, last := seat.group.station, min(seat.Mark(), seat.newestSeal())
+	if seat.Role() == epoch.Backup {
+		last -= pushedWithin
+	}
+	lacks := func(at reading.Second) bool {
+		return at > seat.framed && at <= last && !s.archive.Has(seat.id.Group, at)
+	}
+	for !seat.rebuilding && seat.framed < last {
+		at := seat.framed + 1
+		if !lacks(at) || !seat.mayHave(at) {
+			if _, sealed := seat.digestOf(at); lacks(at) && seat.Has(at) && !sealed {
+				return // until the chain has been fetched
+			}
+			seat.framed = at
+			continue
+		}
+		seat.rebuilding = true
+		seat.readBack(at, lacks, func(now node.Now, seconds map[reading.Second]*ledger.Second, _ [][]byte) {
+			for _, at := range slices.Sorted(maps.Keys(seconds)) {
+				if seconds[at] != nil && lacks(at) {
+					seat.keep(now, seconds[at])
+				}
+			}
+			seat.rebuilding, seat.framed = false, max(seat.framed, at)
+			s.archive.Advertise(seat.id.Group)
+		})
+	}
+}
+
+// keepers returns the other stations that may have the frames of one of a group's epochs.
+func (g *group) keepers(e *epoch.Epoch) []city.StationID {
+	stations := slices.Clone(g.row().Members)
+	for _, member := range e.Members {
+		if !slices.Contains(stations, member.Station) {
+			stations = append(stations, member.Station)
+		}
+	}
+	return slices.DeleteFunc(stations, func(id city.StationID) bool { return id == g.station.ID })
+}

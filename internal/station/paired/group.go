@@ -1,0 +1,157 @@
+package paired
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/model/ownership"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/station/lookups"
+	"github.com/gridline/gridline/internal/station/pair"
+	"github.com/gridline/gridline/internal/station/paired/ledger"
+)
+
+// A group is the station's part in a group of which it is a member, or which has an epoch that names it.
+type group struct {
+	station *Station
+	id      city.StationID
+	seats   []*seat // in order of epoch
+	ledger  *ledger.Group
+
+	sealed   map[reading.Second]*sealedSecond // those in memory
+	lookups  *lookups.Queue
+	watchers map[string]time.Duration                // the routers that want to be told of a new writer, and until when
+	offers   map[city.StationID][]ownership.Transfer // by home: the loans that it has last made to this group
+	chainAt  time.Duration                           // when to look for missing digests next
+	asked    int                                     // how often they have been asked for
+}
+
+// A seat is the station's part in one epoch. The epoch may name an earlier process, of which only the log is left.
+type seat struct {
+	*pair.Member
+	group  *group
+	id     epoch.ID
+	writer *writer // nil unless the process is the writer
+
+	chained    reading.Second // the chain has the log's seals up to here
+	framed     reading.Second // the archive has their frames, or they cannot be made
+	rebuilding bool
+	synced     map[string]reading.Second // by station: its archive has the frames of the log's seconds up to here
+}
+
+func (g *group) row() view.Group { return g.station.view.Groups[g.id] }
+
+// epoch returns the row of one of a group's epochs, or nil if the view has none.
+func (s *Station) epoch(id epoch.ID) *epoch.Epoch {
+	epochs := s.view.Groups[id.Group].Epochs
+	if at := slices.IndexFunc(epochs, func(e epoch.Epoch) bool { return e.ID == id }); at >= 0 {
+		return &epochs[at]
+	}
+	return nil
+}
+
+// salt differs between stations and runs, and cannot be guessed.
+func (s *Station) salt() uint64 { return xxhash.Sum64String(s.view.Cluster.ID) ^ s.Secret }
+
+// followGroups gives the changed rows to the pair's host, and keeps a group for each that concerns this station.
+func (s *Station) followGroups(now node.Now, changes view.Changes[city.StationID, view.Group]) {
+	for _, id := range slices.Concat(slices.Sorted(maps.Keys(changes.Put)), changes.Drop) {
+		row, g := s.view.Groups[id], s.findGroup(id)
+		concerned := slices.Contains(row.Stations(), s.ID)
+		if g == nil && concerned {
+			g = s.addGroup(id)
+		}
+		if s.host.SetEpochs(now, id, row.Epochs); g == nil {
+			continue
+		}
+		g.follow(row.Epochs)
+		if !concerned {
+			g.lookups.ReturnAll()
+			s.groups = slices.DeleteFunc(s.groups, func(other *group) bool { return other == g })
+		}
+	}
+	s.followSeats(now)
+}
+
+func (s *Station) addGroup(id city.StationID) *group {
+	g := &group{station: s, id: id, watchers: map[string]time.Duration{}, offers: map[city.StationID][]ownership.Transfer{}}
+	g.ledger, g.sealed = ledger.NewGroup(s.view.City, id, s.salt()), map[reading.Second]*sealedSecond{}
+	g.lookups = lookups.New(lookups.Config{Replies: &s.replies, Salt: s.salt(), Answer: g.lookUp, Evicted: g.isOnlyInLog, Load: g.load})
+	s.groups = append(s.groups, g)
+	slices.SortFunc(s.groups, func(a, b *group) int { return cmp.Compare(a.id, b.id) })
+	return g
+}
+
+func (g *group) follow(epochs []epoch.Epoch) {
+	before := g.seats
+	g.seats, g.chainAt = nil, 0
+	for _, e := range epochs {
+		if at := slices.IndexFunc(before, func(seat *seat) bool { return seat.id == e.ID }); at >= 0 {
+			g.seats, before = append(g.seats, before[at]), slices.Delete(before, at, at+1)
+		} else if m := g.station.host.Member(e.ID); m != nil {
+			g.seats = append(g.seats, &seat{Member: m, group: g, id: e.ID, chained: m.Oldest() - 1, framed: m.Oldest() - 1, synced: map[string]reading.Second{}})
+		}
+	}
+	for _, seat := range before {
+		seat.stopWriting()
+	}
+}
+
+// followSeats does what follows from changes in the pair's members.
+func (s *Station) followSeats(now node.Now) {
+	for seat := range s.seats {
+		if w := seat.writer; w != nil && !w.follow(now) {
+			seat.stopWriting()
+		}
+		if seat.writer == nil && seat.Writing() && !seat.isOver() {
+			seat.writer = newWriter(now, seat)
+		}
+		seat.extendChain()
+		seat.rebuild()
+	}
+}
+
+// isOver reports whether the member knows that all the epoch's seconds are sealed.
+func (seat *seat) isOver() bool { return seat.End() != 0 && seat.Sealed()+1 >= seat.End() }
+
+func (seat *seat) stopWriting() {
+	if seat.writer != nil {
+		seat.writer.stop()
+		seat.writer = nil
+	}
+}
+
+// holds reports whether the member knows a second to be its epoch's.
+func (seat *seat) holds(second reading.Second) bool {
+	return seat.First() != 0 && seat.First() <= second && (seat.End() == 0 || second < seat.End())
+}
+
+// writerOf returns nil unless the station writes the epoch that holds a second.
+func (g *group) writerOf(second reading.Second) *writer {
+	for _, seat := range g.seats {
+		if seat.writer != nil && seat.holds(second) {
+			return seat.writer
+		}
+	}
+	return nil
+}
+
+// newestWriter returns nil unless the station writes one of the group's epochs. The group may be nil.
+func (g *group) newestWriter() *writer {
+	if g != nil {
+		for _, seat := range slices.Backward(g.seats) {
+			if seat.writer != nil {
+				return seat.writer
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,113 @@
+package paired
+
+import (
+	"slices"
+
+	"github.com/gridline/gridline/internal/limits"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/station/admission"
+	"github.com/gridline/gridline/internal/station/router"
+)
+
+func (s *Station) newRouter() *router.Router {
+	return router.New(router.Config{
+		Self: s.name, Run: s.Run, Secret: s.Secret, Env: s.Env, View: s.view, Schedule: s.schedule,
+		ForwardLocal: func(now node.Now, f *wire.Forward) { s.receiveForward(now, s.name, f) },
+		QueueLimit:   func() int { return limits.ForwardQueueBytes },
+		Strained:     func() bool { return !s.admission.HasRoomForThePast() },
+		KnowsTime:    s.knowsTime,
+		Answered:     s.metrics.Answered,
+	})
+}
+
+// Offer takes a sender's readings, and calls done exactly once with the status of each. It does not keep the slice.
+func (s *Station) Offer(now node.Now, readings []reading.Reading, done func([]reading.Status)) {
+	s.OfferWithProgress(now, readings, nil, done)
+}
+
+// OfferWithProgress implements ingest.Station.
+func (s *Station) OfferWithProgress(now node.Now, readings []reading.Reading, progress func(int), done func([]reading.Status)) {
+	if s.view == nil {
+		done(slices.Repeat([]reading.Status{reading.Unknown}, len(readings)))
+		return
+	}
+	s.noteDelay(now)
+	shedding := s.shedding(now)
+	shedding.Old = shedding.Old || s.admission.HasTakenEnoughOld()
+	if s.admission.Flooded() { // Other routers are not asked to do the same, since they would go on for several rounds.
+		shedding = wire.Shedding{Vehicles: reading.Whole, Old: true}
+	}
+	old, shedAgain := s.router.OfferWithProgress(now, readings, shedding, progress, done)
+	if s.admission.NoteOffered(len(readings)-old-shedAgain, old); !shedding.Old {
+		s.admission.NoteOldTaken(old)
+	}
+}
+
+// Shed implements ingest.Station.
+func (s *Station) Shed(now node.Now, readings []reading.Reading) []reading.Status {
+	if s.view == nil {
+		return slices.Repeat([]reading.Status{reading.Shed}, len(readings))
+	}
+	return s.router.Shed(now, readings)
+}
+
+// Refused implements ingest.Station.
+func (s *Station) Refused(now node.Now, readings int) {
+	if s.view != nil {
+		s.router.Refused(now, s.ID, readings)
+		s.admission.NoteUnread(readings)
+	}
+}
+
+// Invalid implements ingest.Station.
+func (s *Station) Invalid(readings int) { s.metrics.Invalid(readings) }
+
+// MayDecode implements ingest.Station.
+func (s *Station) MayDecode(readings int) bool { return s.decoding.Take(readings) }
+
+// LiveFrom implements ingest.Station.
+func (s *Station) LiveFrom(now node.Now) int64 {
+	if s.view == nil {
+		return 0
+	}
+	return s.router.LiveFrom(now)
+}
+
+// shedding returns which readings the station has no room for.
+func (s *Station) shedding(now node.Now) wire.Shedding {
+	if s.meter.UplinkWait(now, s.unsent) > admission.MaxUplinkWait {
+		return wire.Shedding{Vehicles: reading.Whole, Old: true}
+	}
+	return wire.Shedding{Vehicles: s.admission.Shedding(now), Old: s.admission.ShedsOld()}
+}
+
+// unsent returns about how many bytes the next round will send.
+func (s *Station) unsent() int {
+	bytes := s.router.Unsent() + s.router.Blocked()
+	for w := range s.writers {
+		bytes += len(w.queue)
+	}
+	return bytes
+}
+
+// sendAcks sends the replies that have gathered, and with them what the routers are to shed.
+func (s *Station) sendAcks(now node.Now) {
+	replies := s.replies.Take()
+	if len(replies) == 0 {
+		return
+	}
+	shedding := s.shedding(now)
+	shedding.Old = shedding.Old || slices.ContainsFunc(s.groups, func(g *group) bool { return g.lookups.Behind(now) })
+	for _, item := range replies {
+		if shedding != (wire.Shedding{}) {
+			item.Message.Shedding = &shedding
+		}
+		if item.To == s.name {
+			s.router.ReceiveAcks(now, s.name, item.Message)
+		} else {
+			s.Env.Send(item.To, item.Message)
+		}
+	}
+}

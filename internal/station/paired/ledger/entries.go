@@ -1,0 +1,210 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/packed"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// The first byte of an entry is its kind.
+const (
+	plainEntry    = 1 + iota // batches, end to end
+	codedEntry               // how many seconds back its dictionary comes from, and what a packed.Encoder makes of batches
+	loansEntry               // a row for each loan
+	observedEntry            // a frame without shares, whose observation replaces any earlier one
+)
+
+// The same vehicles report every second, so a dictionary of them halves the bytes of a reading. A second's first coded
+// entry goes on with the dictionary as the coded entries of an earlier second have left it, and from then on that second gets
+// only plain ones. So no second depends on a later one, and a sealed second stays readable whatever becomes of the open ones.
+//
+// The dictionary is emptied at the start of each period, and the log is read back and cut in whole periods.
+
+// MaxPeriod is the most seconds that share a dictionary. A longer period would save few more bytes.
+const MaxPeriod = 12
+
+// maxSecondBytes bounds a second's batches, so that a false entry cannot take a station's memory.
+const maxSecondBytes = 128 << 20
+
+// Period returns the first and last of the seconds that share a dictionary with one. Vehicles' ids stay on disk up
+// to that much beyond the resend horizon. Groups take turns, since the first second costs twice the bytes.
+func (g *Group) Period(at reading.Second) (first, last reading.Second) {
+	length := reading.Second(min(max(g.city.ResendHorizonS/5, 2), MaxPeriod))
+	first = at - (at+reading.Second(uint32(g.id)))%length
+	return first, first + length - 1
+}
+
+// A Log appends an entry to a second's, and keeps it. It reports false if it has no room.
+type Log func(at reading.Second, entry []byte) bool
+
+// A Coder makes a writer's entries of readings.
+type Coder struct {
+	group   *Group
+	encoder *packed.Encoder
+	at      reading.Second // it codes no earlier second
+	begun   bool           // that second has an entry of this dictionary
+
+	accepted, coded []byte // reused
+}
+
+// NewCoder returns a coder with an empty dictionary. No second from first on may have a coded entry yet.
+func (g *Group) NewCoder(first reading.Second) *Coder {
+	return &Coder{group: g, encoder: packed.NewEncoder(&g.city.Grid, g.salt), at: first}
+}
+
+// Accept logs those readings of some checked batches of a second that the group can save, as one entry. It keeps no batch.
+// A batch's statuses are nil if all its readings were saved, and hold once the log is durable. It reports false if there is no room.
+// The dictionary is not moved on beyond the present second, since most readings would then have to do without it.
+func (c *Coder) Accept(s *Second, batches []packed.Batch, present reading.Second, log Log) (statuses [][]reading.Status, ok bool) {
+	c.accepted = c.accepted[:0]
+	for _, b := range batches {
+		refused := s.screen(b)
+		statuses, c.accepted = append(statuses, refused), appendSaved(c.accepted, b, refused)
+	}
+	if len(c.accepted) == 0 {
+		return statuses, true
+	}
+	if s.bytes+len(c.accepted) > maxSecondBytes {
+		return nil, false
+	}
+	if s.At < c.at || s.At > present {
+		entry := append([]byte{plainEntry}, c.accepted...)
+		return statuses, log(s.At, entry) && s.add(entry[1:], false) == nil
+	}
+	var back reading.Second
+	if first, _ := c.group.Period(s.At); c.at < first || !c.begun {
+		c.encoder.Reset()
+	} else {
+		back = s.At - c.at
+	}
+	var order []uint32
+	c.coded, order = c.encoder.Append(append(c.coded[:0], codedEntry, byte(back)), c.accepted)
+	if c.at, c.begun = s.At, log(s.At, slices.Clone(c.coded)); !c.begun {
+		c.at++ // It has seen batches that the log lacks.
+		return nil, false
+	}
+	// The frame depends on the order of the readings, which must be the one in which they are decoded.
+	return statuses, s.add(packed.Reorder(s.buffer(len(c.accepted)), c.accepted, order), false) == nil
+}
+
+// appendSaved appends a batch without the readings that were refused, unless that is all of them.
+func appendSaved(dst []byte, b packed.Batch, statuses []reading.Status) []byte {
+	if statuses == nil {
+		return append(dst, b...)
+	}
+	rest := packed.NewBatch(nil, b.Second(), b.Block())
+	for i, status := range statuses {
+		if status == reading.Saved {
+			rest = rest.Append(b.At(i))
+		}
+	}
+	if rest.Len() == 0 {
+		return dst
+	}
+	return append(dst, rest...)
+}
+
+// add keeps batches that lie end to end. Those that this process has not screened are checked.
+func (s *Second) add(batches []byte, check bool) error {
+	s.frame, s.bytes = nil, s.bytes+len(batches)
+	for len(batches) > 0 {
+		b, rest, err := packed.CutBatch(batches)
+		if err != nil || check && (b.Second() != s.At || s.screen(b) != nil) {
+			return errors.New("it has readings that the group could not have accepted")
+		}
+		s.readings.Add(b, nil)
+		batches = rest
+	}
+	return nil
+}
+
+// A Reader makes seconds again from their entries, which may come from a station that is not honest.
+// It is quickest if they are asked for in order. It can run in the background.
+type Reader struct {
+	group   *Group
+	entries func(reading.Second) [][]byte
+
+	decoder *packed.Decoder
+	at      reading.Second // the decoder has read the coded entries of this second, and of no later one
+}
+
+// NewReader returns a reader of a log. Entries must have those of the earlier seconds of the same period too.
+func (g *Group) NewReader(entries func(reading.Second) [][]byte) *Reader {
+	return &Reader{group: g, entries: entries, decoder: packed.NewDecoder(&g.city.Grid)}
+}
+
+// Replay returns the second that the log has, and keeps its entries.
+func (r *Reader) Replay(at reading.Second) (*Second, error) {
+	s := r.group.Open(at)
+	return s, r.each(at, func(kind byte, body []byte) (err error) {
+		switch kind {
+		case plainEntry:
+			return s.add(body, true)
+		case loansEntry:
+			return s.replayLoans(body)
+		case observedEntry:
+			f, err := frame.Decode(body)
+			s.observation = f.Observation
+			return err
+		}
+		return fmt.Errorf("its kind, %d, is unknown", kind)
+	})
+}
+
+// Standalone returns entries that lead to the same second, and need no other's.
+func (r *Reader) Standalone(at reading.Second) (entries [][]byte, err error) {
+	err = r.each(at, func(kind byte, body []byte) error {
+		entries = append(entries, append([]byte{kind}, body...))
+		return nil
+	})
+	return entries, err
+}
+
+// each passes on a second's entries, with the coded ones made plain.
+func (r *Reader) each(at reading.Second, take func(kind byte, body []byte) error) error {
+	room, first := uint64(maxSecondBytes), true
+	for i, entry := range r.entries(at) {
+		var err error
+		switch {
+		case len(entry) < 2:
+			err = errors.New("it is cut short")
+		case entry[0] == codedEntry:
+			var batches []byte
+			if batches, err = r.decode(at, entry, first, room); err == nil {
+				room, first, err = room-uint64(len(batches)), false, take(plainEntry, batches)
+			}
+		default:
+			err = take(entry[0], entry[1:])
+		}
+		if err != nil {
+			r.at = 0
+			return fmt.Errorf("group %d, second %d, entry %d: %w", r.group.id, at, i, err)
+		}
+	}
+	return nil
+}
+
+func (r *Reader) decode(at reading.Second, entry []byte, first bool, room uint64) ([]byte, error) {
+	from, coded := at-reading.Second(entry[1]), entry[2:]
+	if start, _ := r.group.Period(at); first && !packed.StandsAlone(coded) {
+		if from == at || from < start {
+			return nil, errors.New("its dictionary is of no earlier second of its period")
+		}
+		if r.at != from {
+			if err := r.each(from, func(byte, []byte) error { return nil }); err != nil || r.at != from {
+				return nil, fmt.Errorf("the log lacks its dictionary, of second %d", from)
+			}
+		}
+	}
+	_, skip := binary.Uvarint(coded)
+	if size, _ := binary.Uvarint(coded[max(skip, 0):]); size > room {
+		return nil, errors.New("it has too many readings")
+	}
+	r.at = at
+	return r.decoder.Append(nil, coded)
+}

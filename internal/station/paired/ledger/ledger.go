@@ -1,0 +1,181 @@
+// Package ledger is what a group has saved in one second.
+//
+// A Second is a pure function of its entries in the pair's log. The writer makes the entries, which hold only what it has
+// accepted. Any station that has them can replay them (entries.go), and gets the same frame and the same statuses. There is no clock
+// and no I/O here.
+//
+// A reading is accepted if the group owns its slot in its second. So is a repeat, which is dropped when the frame is made:
+// nothing has to be looked up before the acknowledgement.
+//
+// A group owns the slots of its home cells, but for those that it lends, and the slots that it takes from other homes (loans.go).
+package ledger
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/ownership"
+	"github.com/gridline/gridline/internal/model/packed"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/station/saved"
+)
+
+// A Group is what all of a group's seconds have in common.
+type Group struct {
+	id   city.StationID
+	city *city.City
+	salt uint64
+
+	home  []grid.Cell // in order
+	slots slotTable   // of a second without loans
+
+	spares [][]byte // buffers for the writer's readings, which are most of what a station would allocate
+}
+
+// A slotTable finds the slots that are owned in a cell, in one step from a record's place in its block.
+type slotTable map[packed.Block]*[packed.BlockCells]reading.Slots
+
+// noSlots stands for every block in which the group owns nothing.
+var noSlots [packed.BlockCells]reading.Slots
+
+// NewGroup returns a group of a city. The salt keeps senders from choosing readings that hash alike, and changes no result.
+func NewGroup(c *city.City, id city.StationID, salt uint64) *Group {
+	g := &Group{id: id, city: c, salt: salt, home: c.CellsOf(id), slots: slotTable{}}
+	for _, cell := range g.home {
+		block, place := packed.PlaceOf(&c.Grid, cell)
+		if g.slots[block] == nil {
+			g.slots[block] = new([packed.BlockCells]reading.Slots)
+		}
+		g.slots[block][place] = reading.AllSlots
+	}
+	return g
+}
+
+// Home returns the group's home cells, in order.
+func (g *Group) Home() []grid.Cell { return g.home }
+
+// A Second holds the readings that arrived in one second. It is not safe for concurrent use.
+type Second struct {
+	At    reading.Second
+	group *Group
+
+	loans       []frame.Transfer // lent and taken, in order of cell and borrower
+	changed     slotTable        // the blocks that have loans
+	readings    saved.Readings
+	bytes       int      // of the readings
+	buffers     [][]byte // that hold them, and can be used again
+	observation frame.Observation
+
+	frame []byte // until the next change
+}
+
+// Open returns a second that has no entries.
+func (g *Group) Open(at reading.Second) *Second { return &Second{At: at, group: g} }
+
+// screen returns the statuses that a batch would get, or nil if all its readings can be saved.
+func (s *Second) screen(b packed.Batch) (statuses []reading.Status) {
+	owned := s.slotsIn(b.Block())
+	for i := range b.Len() {
+		if r := b.At(i); owned[r.Place()]&reading.SlotOf(r.Vehicle) == 0 || !r.Valid() {
+			if statuses == nil {
+				statuses = make([]reading.Status, b.Len())
+			}
+			if statuses[i] = ownership.NotOwner; !r.Valid() {
+				statuses[i] = reading.Invalid
+			}
+		}
+	}
+	return statuses
+}
+
+func (s *Second) slotsIn(block packed.Block) *[packed.BlockCells]reading.Slots {
+	if slots := s.changed[block]; slots != nil {
+		return slots
+	}
+	if slots := s.group.slots[block]; slots != nil {
+		return slots
+	}
+	return &noSlots
+}
+
+// Len returns the number of readings, repeats included.
+func (s *Second) Len() int { return s.readings.Len() }
+
+// Observation returns what the frame is to say of the traffic that it does not show.
+func (s *Second) Observation() frame.Observation { return s.observation }
+
+// Observe changes that. It is logged if there is a log and that has room, so that a frame which is made again says the same.
+func (s *Second) Observe(o frame.Observation, log Log) {
+	entry := func(o frame.Observation) []byte { return (&frame.Frame{Observation: o}).Encode() }
+	if encoded := entry(o); !bytes.Equal(encoded, entry(s.observation)) {
+		if s.observation, s.frame = o, nil; log != nil {
+			log(s.At, append([]byte{observedEntry}, encoded...))
+		}
+	}
+}
+
+// Frame returns the encoded frame, which must not be changed. It is made again only after a change.
+func (s *Second) Frame() []byte {
+	if s.frame != nil {
+		return s.frame
+	}
+	f := frame.Frame{Group: s.group.id, Second: s.At, Transfers: s.Lent(), Observation: s.observation}
+	f.Shares = make([]frame.Share, 0, len(s.group.home)+len(s.loans))
+	for _, cell := range s.Cells() {
+		if slots := s.Owned(cell); slots != 0 {
+			f.Shares = append(f.Shares, frame.Share{Cell: cell, Slots: slots})
+		}
+	}
+	builder := saved.NewBuilder()
+	defer builder.Release()
+	builder.Fill(f.Shares, s.readings, &s.group.city.Grid, s.group.salt)
+	s.frame = f.Encode()
+	return s.frame
+}
+
+// Seal says that the second will not change, and that its frame is no longer needed.
+func (s *Second) Seal() { s.frame = nil }
+
+// Lookup returns the status of each reading in a checked batch, once the second is sealed. The frame cannot be made after that.
+func (s *Second) Lookup(b packed.Batch) []reading.Status {
+	statuses := s.screen(b)
+	if statuses == nil {
+		statuses = make([]reading.Status, b.Len())
+	}
+	isSaved, home := s.readings.In(b.Block(), s.group.salt), s.group.Open(s.At).slotsIn(b.Block())
+	for i, status := range statuses {
+		if r := b.At(i); status == reading.Saved && !isSaved(r) {
+			statuses[i] = reading.Late
+		} else if status == ownership.NotOwner && home[r.Place()] == 0 {
+			statuses[i] = ownership.NotTaken
+		}
+	}
+	return statuses
+}
+
+// maxSpares is about two seconds' buffers.
+const maxSpares = 4
+
+// buffer returns an empty one with room for so many bytes.
+func (s *Second) buffer(size int) (b []byte) {
+	g := s.group
+	if i := slices.IndexFunc(g.spares, func(b []byte) bool { return size <= cap(b) && cap(b) <= 2*size }); i >= 0 {
+		b = g.spares[i]
+		g.spares = slices.Delete(g.spares, i, i+1)
+	} else {
+		b = make([]byte, 0, size+size/8)
+	}
+	s.buffers = append(s.buffers, b)
+	return b
+}
+
+// Release ends the use of the second.
+func (s *Second) Release() {
+	g := s.group
+	g.spares = append(g.spares, s.buffers...)
+	g.spares = slices.Delete(g.spares, 0, max(0, len(g.spares)-maxSpares))
+	*s = Second{}
+}

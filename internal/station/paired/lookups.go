@@ -1,0 +1,119 @@
+package paired
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/ownership"
+	"github.com/gridline/gridline/internal/model/packed"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/station/acks"
+	"github.com/gridline/gridline/internal/station/lookups"
+	"github.com/gridline/gridline/internal/station/paired/ledger"
+)
+
+// A reading that comes after its second's seal was either saved before, or is late. Any station whose log has all of that
+// second can tell which, and knows that it has all if the entries lead to the seal's digest.
+//
+// Few readings come so late, so a second soon leaves memory. Senders that have asked about old seconds go on doing so.
+// Seconds therefore stay until they are older than any that was lately asked about, and a stream of resends has the log read only at its start.
+
+const (
+	// They stay until they are so many seconds older, which is more than a sender pauses before it asks about the same second again.
+	askedAgainWithin = 10
+	// maxCached bounds the readings that stay in memory for that reason, unless one second alone has more.
+	maxCached = 1 << 21
+)
+
+// A sealedSecond is one that is in memory.
+type sealedSecond struct {
+	*ledger.Second // nil if the log has turned out to lack some of it
+	keptAt         time.Duration
+	askedAtAge     reading.Second
+}
+
+func (g *group) remember(now node.Now, second *ledger.Second) {
+	second.Seal()
+	g.sealed[second.At] = &sealedSecond{Second: second, keptAt: now.Mono}
+}
+
+// logOf returns the seat whose log has a sealed second, or nil.
+func (g *group) logOf(second reading.Second) *seat {
+	for _, seat := range g.seats {
+		if seat.mayHave(second) {
+			return seat
+		}
+	}
+	return nil
+}
+
+func (g *group) canLookUp(second reading.Second) bool {
+	if kept := g.sealed[second]; kept != nil {
+		return kept.Second != nil
+	}
+	return g.logOf(second) != nil
+}
+
+func (g *group) isOnlyInLog(second reading.Second) bool {
+	return g.sealed[second] == nil && g.logOf(second) != nil
+}
+
+// lookUp answers a batch of a closed second, or reports false if that has yet to be sealed or read.
+func (g *group) lookUp(now node.Now, from acks.Origin, b packed.Batch) bool {
+	s, at := g.station, b.Second()
+	kept := g.sealed[at]
+	switch w := g.writerOf(at); {
+	case kept != nil && kept.Second != nil:
+		kept.askedAtAge = s.schedule.Sealable(s.schedule.Clock(now)) - at
+		statuses := kept.Lookup(b)
+		s.replies.Statuses(from, statuses, g.loansOf(kept.Second, b.CellsWith(&s.view.City.Grid, statuses, ownership.NotOwner)))
+	case g.isOnlyInLog(at) || w != nil && at > w.finished:
+		return false
+	case g.newestWriter() == nil && kept == nil: // It has stopped writing, and the next writer may still save the batch.
+		s.replies.Return(from)
+	default:
+		s.replies.Unknown(from)
+	}
+	return true
+}
+
+// load reads a second back from the log, with the others of its period.
+func (g *group) load(at reading.Second, done func(node.Now, [][]byte)) {
+	isEvicted := func(at reading.Second) bool { return g.sealed[at] == nil }
+	g.logOf(at).readBack(at, isEvicted, func(now node.Now, seconds map[reading.Second]*ledger.Second, entries [][]byte) {
+		for at, second := range seconds {
+			if second != nil {
+				g.remember(now, second)
+			} else if isEvicted(at) {
+				g.sealed[at] = &sealedSecond{keptAt: now.Mono}
+			}
+		}
+		done(now, append(entries, nil))
+	})
+}
+
+// evict drops the seconds that are unlikely to be asked about, and those for which there is no room.
+func (g *group) evict(now node.Now) {
+	s, seconds := g.station, g.sealed
+	newest, keep := s.schedule.Sealable(s.schedule.Clock(now)), reading.Second(lookups.OlderInMemory)
+	for _, kept := range seconds {
+		if kept.askedAtAge > lookups.OlderInMemory {
+			keep = max(keep, kept.askedAtAge+askedAgainWithin)
+		}
+	}
+	oldest, readings := max(newest-keep, s.horizon(now)), 0
+	for _, at := range slices.Backward(slices.Sorted(maps.Keys(seconds))) {
+		kept := seconds[at]
+		if kept.Second != nil && at < newest-lookups.OlderInMemory {
+			readings += kept.Len()
+		}
+		justRead := now.Mono-kept.keptAt < time.Second
+		if !justRead && (at < oldest || readings > maxCached) {
+			if delete(seconds, at); kept.Second != nil {
+				kept.Release()
+			}
+		}
+	}
+}

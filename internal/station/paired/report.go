@@ -1,0 +1,200 @@
+package paired
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/clustertime"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/station/router"
+)
+
+const (
+	// Work comes in bursts, one each round, so rates are measured over at least this long. A heartbeat that is sent sooner repeats the last rates.
+	minSpan = 700 * time.Millisecond
+	// A load that has risen by half, plus steepRise readings a second, is reported after only urgentSpan.
+	// A loan starts on a second boundary, so reporting a few tenths of a second earlier can start it a whole second earlier.
+	steepRise  = 10_000
+	urgentSpan = 450 * time.Millisecond
+	// busiestCells is how many cells of a group are reported, besides those with loans.
+	busiestCells = 32
+)
+
+// load counts readings since the rates were last computed. The router has its own counts.
+type load struct {
+	refused    int // by a writer, for lack of capacity
+	replicated int // kept for groups that other stations write
+
+	since time.Duration
+	rates wire.StationLoad
+}
+
+func (l *load) risesSteeply(now node.Now, routed router.Counts) bool {
+	span := now.Mono - l.since
+	return span >= urgentSpan && float64(routed.Received-routed.NotAdmitted)/span.Seconds() > 1.5*float64(l.rates.Received)+steepRise
+}
+
+// FillHeartbeat implements node.Role.
+func (s *Station) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
+	if s.view == nil {
+		return
+	}
+	h.Epochs = s.host.Status()
+	if span := now.Mono - s.load.since; span >= minSpan || s.load.risesSteeply(now, s.router.Counts) {
+		s.computeRates(now, func(count int) int { return int(float64(count)/span.Seconds() + 0.5) })
+	}
+	load := s.load.rates
+	load.PendingHandoffs = s.archive.PendingHandoffs()
+	for _, g := range s.groups {
+		if g.sitting() != nil || slices.Contains(g.row().Members, s.ID) {
+			load.Groups = append(load.Groups, g.report(now))
+		}
+	}
+	h.Station = &load
+}
+
+// sitting returns the process's seat in the newest epoch that it takes part in, or nil.
+func (g *group) sitting() *seat {
+	for _, seat := range slices.Backward(g.seats) {
+		if role := seat.Role(); role != epoch.Stopped && role != epoch.Waiting && !seat.isOver() {
+			return seat
+		}
+	}
+	return nil
+}
+
+// votes reports whether the process is a member of an epoch that goes on.
+func (s *Station) votes(id city.StationID) bool {
+	g := s.findGroup(id)
+	return g != nil && g.sitting() != nil
+}
+
+func (g *group) report(now node.Now) wire.GroupLoad {
+	s := g.station
+	load := wire.GroupLoad{Group: g.id, Copying: s.archive.Copying(g.id), Voting: g.sitting() != nil}
+	for _, seat := range g.seats {
+		load.Sealed = max(load.Sealed, seat.newestSeal())
+	}
+	if w := cmp.Or(g.writerOf(s.schedule.Second(now)), g.newestWriter()); w != nil && w.seat == g.sitting() {
+		load.Leading, load.Readings, load.Cells = true, w.rates.Readings, w.rates.Cells
+		for _, member := range w.seat.Epoch().Members {
+			load.Members = append(load.Members, member.Station)
+		}
+	}
+	return load
+}
+
+// computeRates turns all counts into rates, and starts them again from zero.
+func (s *Station) computeRates(now node.Now, rate func(int) int) {
+	routed := s.router.Counts
+	s.router.Counts = router.Counts{}
+	s.metrics.Count(routed, s.load.refused, s.load.replicated)
+	s.load = load{since: now.Mono, rates: wire.StationLoad{
+		Received:      rate(routed.Received),
+		Refused:       rate(routed.NoRoom + routed.NotAdmitted + s.load.refused),
+		RefusedUnread: rate(routed.NotAdmitted),
+		Replicated:    rate(s.load.replicated),
+	}}
+	for w := range s.writers {
+		w.computeRates(now, rate)
+	}
+}
+
+func (w *writer) computeRates(now node.Now, rate func(int) int) {
+	counts, total := map[grid.Cell]int{}, 0
+	for cell, count := range w.offered.All(w.grid()) {
+		counts[cell] = count
+		total += count
+	}
+	clear(w.offered)
+	w.rates = wire.GroupLoad{Readings: rate(total)}
+	second := w.second(max(w.closed+1, min(w.station.schedule.Second(now)+2, w.seat.Mark())))
+	if second == nil {
+		return
+	}
+	var shared, others []wire.CellLoad
+	for _, cell := range second.Cells() {
+		load := wire.CellLoad{Cell: cell, Slots: second.Owned(cell), Readings: rate(counts[cell])}
+		if load.Slots != reading.AllSlots || w.station.view.City.Home(cell) != w.group.id {
+			shared = append(shared, load)
+		} else if load.Readings > 0 {
+			others = append(others, load)
+		}
+	}
+	slices.SortStableFunc(others, func(a, b wire.CellLoad) int { return cmp.Compare(b.Readings, a.Readings) })
+	w.rates.Cells = append(shared, others[:min(len(others), busiestCells)]...)
+	slices.SortFunc(w.rates.Cells, func(a, b wire.CellLoad) int { return cmp.Compare(a.Cell, b.Cell) }) // which packs best
+}
+
+// ErrNoView is why a station that has just started is not healthy.
+var ErrNoView = errors.New("waiting for the coordinators")
+
+// Healthy returns nil once the station's clock is right, it is a member of a running epoch in each of its groups,
+// and it has their old frames.
+func (s *Station) Healthy(now node.Now) error {
+	if s.view == nil {
+		return ErrNoView
+	}
+	if err := s.host.DiskError(); err != nil {
+		return fmt.Errorf("the log cannot be written: %w", err)
+	}
+	if !s.knowsTime(now) {
+		return errors.New("no other clock confirms the time")
+	}
+	if clock := s.host.Clock(now); !clustertime.Agree(clock, now.Wall) {
+		return fmt.Errorf("its clock is %v off the other stations'", time.Duration(now.Wall-clock)*time.Millisecond)
+	}
+	for _, g := range s.groups {
+		if !slices.Contains(g.row().Members, s.ID) {
+			continue
+		}
+		seat := g.sitting()
+		if seat == nil {
+			return fmt.Errorf("group %d: waiting for an epoch that names this process", g.id)
+		}
+		if lag := g.sealLag(now, seat); lag > maxSealLag {
+			return fmt.Errorf("group %d: epoch %d is %v late with its next seal", g.id, seat.id.Number, lag.Round(time.Second))
+		}
+		if seat.First() > s.schedule.Second(now) {
+			return fmt.Errorf("group %d: epoch %d has yet to reach its first second", g.id, seat.id.Number)
+		}
+	}
+	return s.archive.Restored()
+}
+
+// maxSealLag is more than a switch takes, with the time until a spare is sent the frame.
+const maxSealLag = 3 * time.Second
+
+func (g *group) sealLag(now node.Now, seat *seat) time.Duration {
+	schedule := g.station.schedule
+	return -schedule.UntilSeal(max(seat.newestSeal()+1, seat.First()), schedule.Clock(now))
+}
+
+func (s *Station) publishGauges(now node.Now) {
+	var backlog, groups, writing int
+	var lag time.Duration
+	for _, g := range s.groups {
+		if seat := g.sitting(); seat != nil {
+			groups++
+			lag = max(lag, g.sealLag(now, seat))
+		}
+		if w := g.newestWriter(); w != nil {
+			backlog += len(w.queue) + w.pendingBytes
+			writing++
+		}
+	}
+	held, _ := s.router.Held()
+	s.metrics.Held.Set(float64(held))
+	s.metrics.Backlog.Set(float64(backlog))
+	s.metrics.SealLag.Set(lag.Seconds())
+	s.metrics.Groups.Set(float64(groups))
+	s.metrics.Leading.Set(float64(writing))
+}

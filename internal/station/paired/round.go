@@ -1,0 +1,108 @@
+package paired
+
+import (
+	"time"
+
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/station/router"
+)
+
+// Work that is done this soon after it was due is on time.
+const onTime = 20 * time.Millisecond
+
+// knowsTime reports whether the schedule's clock is reliable enough to tell a sender to give up on a reading.
+func (s *Station) knowsTime(now node.Now) bool {
+	return s.host.ClocksAgree(now, s.schedule.Clock(now))
+}
+
+// advanceRound takes the steps of the schedule that are due.
+func (s *Station) advanceRound(now node.Now) {
+	if now.Mono >= s.schedule.ForwardAt {
+		s.adjustAdmission(now)
+		s.collect(now)
+		s.schedule.Forwarded()
+		s.router.Dispatch(now, router.FlushRemote)
+	}
+	if now.Mono >= s.schedule.CloseAt {
+		s.collect(now)
+		s.schedule.Closed()
+		s.router.FlushThrough(now, s.schedule.Sealing())
+	}
+	if now.Mono >= s.schedule.SealAt {
+		for w := range s.writers {
+			if now.Mono-s.schedule.SealAt > onTime {
+				w.resumedAt = now.Mono
+			}
+		}
+		s.schedule.NextSeal(now)
+	}
+	if now.Mono >= s.schedule.CommitAt {
+		s.commitRound(now)
+	}
+}
+
+func (s *Station) adjustAdmission(now node.Now) {
+	s.admission.NoteWait(s.meter.UplinkWait(now, s.router.Blocked))
+	s.admission.NoteWait(now.Mono - s.schedule.ForwardAt)
+	s.admission.EndRound(now)
+	s.router.UrgentAllowance = s.admission.UrgentAllowance(s.router.UrgentAllowance)
+	s.router.SetIntake(max(s.admission.UsualDemand(), s.admission.Limit()))
+	s.decoding.Refill(now, s.admission.DecodingLimit())
+	if s.CPUTime != nil {
+		s.roundCPU = s.CPUTime()
+	}
+}
+
+// noteDelay tells admission control, once, of a timer that is later than the station's own work can explain.
+func (s *Station) noteDelay(now node.Now) {
+	late := now.Mono - s.wakeAt
+	if s.wakeAt == 0 || late <= onTime {
+		return
+	}
+	if s.CPUTime != nil {
+		late -= s.CPUTime() - s.roundCPU
+	}
+	s.admission.NoteDelay(now, late)
+	s.wakeAt = 0
+}
+
+// collect takes the readings that wait in senders' sockets, and reports a surge at once.
+func (s *Station) collect(now node.Now) {
+	if s.Collect != nil {
+		s.Collect(now)
+	}
+	if s.load.risesSteeply(now, s.router.Counts) {
+		s.HeartbeatNow()
+	}
+}
+
+// commitRound is a round's second step, and the periodic work that shares its wake-up.
+func (s *Station) commitRound(now node.Now) {
+	s.router.Dispatch(now, router.FlushLocal)
+	s.schedule.Next(now, s.host.Clock(now), s.meter.Busy(now))
+	for group := range s.router.RecentGroups(now) {
+		s.schedule.ForwardInTimeFor(group)
+	}
+	s.host.Round(now, s.schedule.CommitAt)
+	for w := range s.writers {
+		w.commit(now)
+		w.lendAndTake(now)
+		w.missed.log(now)
+	}
+	s.host.Advance(now) // The entries go first, since acks wait for them.
+	for w := range s.writers {
+		w.speculate(now)
+		w.pushFrames()
+	}
+
+	for _, g := range s.groups {
+		g.lookups.Retry(now)
+		g.evict(now)
+		g.fetchChains(now)
+	}
+	s.cutLogs(now)
+	s.syncArchive(now)
+	s.archive.Limit(s.meter.ForThePast(now, s.admission.HasRoomForThePast()))
+	s.router.PruneTransfers(now)
+	s.publishGauges(now)
+}

@@ -1,0 +1,164 @@
+package paired
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/limits"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/model/packed"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/station/acks"
+	"github.com/gridline/gridline/internal/station/router"
+)
+
+// A router knows one writer for each group, and nothing of epochs. Around a hand-over that writer gets some batches of
+// the other epoch, and for a while after a switch it is asked about seconds that its log lacks. It passes those on to the
+// members of the epoch that holds their second, and the ack goes straight to the router.
+
+// receiveForward takes a router's batches, or sends back those whose group the station does not write.
+func (s *Station) receiveForward(now node.Now, sender string, f *wire.Forward) {
+	for _, b := range f.Batches {
+		from := acks.Origin{Router: sender, ID: b.ID}
+		switch g := s.findGroup(b.Group); {
+		case g.newestWriter() == nil:
+			s.replies.Return(from)
+		case b.Batch.Check() != nil:
+			s.replies.Unknown(from)
+		case !g.take(now, from, b.Batch):
+			s.passOn(now, &wire.Lookup{Router: sender, Batch: b, Untried: g.holders(now, b.Batch.Second())})
+		}
+	}
+	s.noteMissed(now, sender, f)
+	for _, id := range f.Seeking {
+		if g := s.findGroup(id); g != nil {
+			g.askedForWriter(now, sender)
+		}
+	}
+}
+
+// route takes a batch that another station has passed on.
+func (s *Station) route(now node.Now, m *wire.Lookup) {
+	b, g := m.Batch.Batch, s.findGroup(m.Batch.Group)
+	switch {
+	case b.Check() != nil:
+	case g == nil || !g.take(now, acks.Origin{Router: m.Router, ID: m.Batch.ID}, b):
+		s.passOn(now, m)
+	case g.writerOf(b.Second()) != nil && g.writerOf(s.schedule.Second(now)) != nil:
+		g.announce(m.Router)
+	}
+}
+
+// passOn sends a batch to the first of its untried stations that can be reached.
+func (s *Station) passOn(now node.Now, m *wire.Lookup) {
+	for i, id := range m.Untried {
+		next := wire.Lookup{Router: m.Router, Batch: m.Batch, Untried: m.Untried[i+1:]}
+		if id != s.ID && s.Env.Queued(id.Name()) < limits.ForwardQueueBytes && s.Env.Send(id.Name(), &next) {
+			return
+		}
+	}
+	// A second that is open may be about to get a writer, and the router sends the batch again.
+	if m.Batch.Batch.Second() <= s.schedule.Sealable(s.schedule.Clock(now)) {
+		s.replies.Unknown(acks.Origin{Router: m.Router, ID: m.Batch.ID})
+	}
+}
+
+// take reports false if a checked batch is for another station.
+func (g *group) take(now node.Now, from acks.Origin, b packed.Batch) bool {
+	s, second := g.station, b.Second()
+	w := g.writerOf(second)
+	if from.Router != s.name {
+		s.noteForwarded(now, second, b.Len())
+	}
+	switch {
+	case w != nil && w.admit(now, from, b):
+	case second < s.horizon(now) && s.knowsTime(now):
+		s.replies.Statuses(from, slices.Repeat([]reading.Status{reading.Expired}, b.Len()), nil)
+	case w != nil && second > w.finished || g.canLookUp(second):
+		g.lookups.Add(now, from, b)
+	case !g.hasNoEpoch(second):
+		return false
+	case second > s.schedule.Sealable(s.schedule.Clock(now)): // Nobody will save it, but its sender was not late.
+		s.replies.Unknown(from)
+	default:
+		s.replies.Statuses(from, g.ledger.Open(second).Lookup(b), nil)
+	}
+	return true
+}
+
+// horizon returns the oldest second whose readings can be looked up. It is a little older
+// than senders are promised, so that a resend does not expire on its way.
+func (s *Station) horizon(now node.Now) reading.Second {
+	return s.schedule.Sealable(s.schedule.Clock(now)) - s.view.City.Schedule.Horizon() - 1
+}
+
+// noteForwarded tells admission control of readings that another station has received.
+// The clock says which are old. A writer whose seal is late would otherwise take a backlog for a surge, and shed live readings.
+func (s *Station) noteForwarded(now node.Now, second reading.Second, readings int) {
+	if second >= s.schedule.Sealable(s.schedule.Clock(now)) {
+		s.admission.NoteOffered(readings, 0)
+	} else {
+		s.admission.NoteOffered(0, readings)
+	}
+}
+
+// hasNoEpoch reports whether the group is known to have saved, lent and taken nothing in a second.
+func (g *group) hasNoEpoch(second reading.Second) bool {
+	_, coverage := epoch.Locate(g.row().Epochs, second)
+	return coverage == epoch.Empty || second < g.station.view.Cluster.First
+}
+
+// holders returns the other stations that may write a second, or have it in their logs, the likeliest first.
+func (g *group) holders(now node.Now, second reading.Second) (stations []city.StationID) {
+	for _, e := range slices.Backward(g.row().Epochs) {
+		first, end, writer := e.First, e.End, city.StationID(-1)
+		if m := g.station.host.Member(e.ID); m != nil && m.Role() != epoch.Stopped && m.Role() != epoch.Waiting {
+			first, end = max(first, m.First()), max(end, m.End())
+			writer = m.Writer()
+		}
+		if second < first || end != 0 && second >= end || e.Closed && second > e.Record.Second {
+			continue
+		}
+		// One that is silent would swallow every batch. So a second that is long sealed is asked of each in turn.
+		turn := 0
+		if second < g.station.schedule.Sealable(g.station.schedule.Clock(now)) {
+			turn = int(now.Mono / time.Second)
+		} else if writer >= 0 {
+			stations = append(stations, writer)
+		}
+		for i := range e.Members {
+			if id := e.Members[(i+turn)%len(e.Members)].Station; !slices.Contains(stations, id) {
+				stations = append(stations, id)
+			}
+		}
+	}
+	return stations
+}
+
+// askedForWriter replies to a router if this station is the writer. Otherwise the router is told if it becomes that:
+// asking again and again would add to an overload.
+func (g *group) askedForWriter(now node.Now, asker string) {
+	if g.newestWriter() != nil {
+		g.announce(asker)
+	}
+	g.watchers[asker] = now.Mono + router.WatchLease
+}
+
+func (g *group) announce(router string) {
+	g.station.replies.Announce(router, wire.Leader{Group: g.id, Station: g.station.ID})
+}
+
+// announceToAll tells the station's own router, and those that have asked, that it has become the writer.
+func (g *group) announceToAll(now node.Now) {
+	g.station.router.SetLeader(now, g.id, g.station.name)
+	for _, watcher := range slices.Sorted(maps.Keys(g.watchers)) {
+		if now.Mono < g.watchers[watcher] {
+			g.announce(watcher)
+		}
+	}
+	clear(g.watchers)
+}

@@ -1,0 +1,104 @@
+package paired
+
+import (
+	"time"
+
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/packed"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/trace"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/station/rounds"
+	"github.com/gridline/gridline/internal/station/stragglers"
+)
+
+// firstSealDelay is how long a new writer waits before it seals, so that routers
+// can find it and send again what the last one had not acknowledged.
+const firstSealDelay = 200 * time.Millisecond
+
+// sealing is how far a writer has got with the end of each second.
+//
+// Usually all of a second's readings are on both disks a round before its grace ends. The writer then sends the mergers
+// the frame as it stands, so that they can begin their work. At the end of the grace it closes the second, and
+// sends the backup a seal. With the reply the frame is final, and the mergers get a confirmation, with any readings that came since.
+// So an answer waits for one round trip, and for no disk.
+type sealing struct {
+	stragglers  *stragglers.Watch
+	speculated  reading.Second // the newest second whose speculative frame was sent
+	firstSealAt time.Duration
+	resumedAt   time.Duration // when the station last woke too late for a seal
+}
+
+// speculate sends the next frame, if the round that has just begun is the last before its seal.
+func (w *writer) speculate(now node.Now) {
+	s, at := w.station, w.closed+1
+	if !s.schedule.HadLastRound(at) || at >= s.schedule.Second(now) || at <= w.speculated || w.finished < w.closed {
+		return
+	}
+	if second := w.second(at); second != nil {
+		w.speculated = at
+		s.delivery.Speculate(now, w.group.id, second.Frame())
+	}
+}
+
+// seal closes the seconds whose grace is over, and seals those that are on both disks. It returns when to look again,
+// unless that is at the schedule's next seal, or when the pair has made progress.
+func (w *writer) seal(now node.Now) time.Duration {
+	s := w.station
+	clock := s.schedule.Clock(now)
+	if due := min(s.schedule.Sealable(clock), w.seat.Mark()); due > w.closed && w.seat.Writing() {
+		if now.Mono < w.firstSealAt {
+			return w.firstSealAt
+		}
+		if until, hold := w.stragglers.Hold(now, w.closed+1); hold {
+			return until
+		}
+		s.router.FlushThrough(now, due)
+		first := w.closed + 1
+		w.closed = due
+		if w.hasQueued(due) {
+			w.commit(now)
+		}
+		w.missed.close(now, first, due)
+	}
+	for at := w.seat.Closed() + 1; at <= w.closed; at++ {
+		second := w.second(at)
+		if second == nil || !w.seat.Settled(at) {
+			break
+		}
+		if digest, _ := frame.Digest(second.Frame()); !w.seat.Seal(digest) {
+			break
+		}
+	}
+	return rounds.Never
+}
+
+// hasQueued reports whether a batch of a second, or of an earlier one, waits for a commit.
+func (w *writer) hasQueued(through reading.Second) bool {
+	for b, rest, err := packed.CutBatch(w.queue); err == nil; b, rest, err = packed.CutBatch(rest) {
+		if b.Second() <= through {
+			return true
+		}
+	}
+	return false
+}
+
+// holdup says why a second's frame is sent only now, or returns nil if it is on time.
+func (w *writer) holdup(now node.Now, second reading.Second) *trace.Holdup {
+	s := w.station
+	late := -s.schedule.UntilSeal(second, s.schedule.Clock(now))
+	if s.metrics.SealDelay.Observe(late.Seconds()); late <= onTime {
+		return nil
+	}
+	h := &trace.Holdup{Stage: trace.Commit, Node: s.name, LateMS: late.Milliseconds()}
+	router, held := w.stragglers.Held(second)
+	switch half := now.Mono - late/2; {
+	case w.firstSealAt > half:
+		h.Stage, h.Node = trace.Election, w.group.id.Name()
+	case w.resumedAt > half:
+		h.Stage = trace.Pause
+	case held > late/2:
+		h.Stage, h.Node = trace.Forward, router
+	}
+	return h
+}

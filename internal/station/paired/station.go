@@ -1,0 +1,274 @@
+// Package paired is the logic of a station whose groups replicate as pairs.
+//
+// A station has three jobs:
+//
+//   - Its router takes readings from senders, and forwards them in batches to the groups that own their slots (intake.go).
+//     A batch is passed on until it reaches the writer of the epoch that holds its second (route.go).
+//   - Where it is the writer, it appends batches to the pair's log, acknowledges them once both disks have them, and seals
+//     each second when its grace ends (writer.go, seal.go). It also lends and takes fractions of hot cells (loans.go).
+//   - It keeps the frames of its groups (frames.go), with the digests that prove them (chains.go), and its log answers
+//     resends of sealed seconds (lookups.go) until it is cut (cut.go).
+//
+// Package pair decides who the writer is, and what is durable. Only the writer reads the entries, unless a frame is missing.
+// All this work is done in rounds, a few each second (round.go).
+package paired
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/machine"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/disk"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/station/acks"
+	"github.com/gridline/gridline/internal/station/admission"
+	"github.com/gridline/gridline/internal/station/archive"
+	"github.com/gridline/gridline/internal/station/delivery"
+	"github.com/gridline/gridline/internal/station/metrics"
+	"github.com/gridline/gridline/internal/station/pair"
+	"github.com/gridline/gridline/internal/station/paired/chain"
+	"github.com/gridline/gridline/internal/station/paired/ledger"
+	"github.com/gridline/gridline/internal/station/rounds"
+	"github.com/gridline/gridline/internal/station/router"
+)
+
+// Config is what a Station needs.
+type Config struct {
+	ID      city.StationID
+	Env     node.Env
+	Disk    disk.Folder
+	Run     uint64 // as in the process's view.Node
+	Secret  uint64 // random too, and known to no other node
+	Machine machine.ID
+
+	Log     *slog.Logger          // optional
+	Metrics prometheus.Registerer // optional
+
+	// Collect, if set, is called at the start of each round and just before each seal, and may call Offer.
+	Collect func(node.Now)
+	// HeartbeatNow, if set, has the next heartbeat sent at once.
+	HeartbeatNow func()
+	// Usage, if set, lets the station refuse what it has no capacity for.
+	Usage func(node.Now) node.Usage
+	// CPUTime, if set, lets the station give up packing a frame that takes too long, and tell its own work from a wait for a core.
+	CPUTime func() time.Duration
+	// IdleTime, if set, says for how long the cores that the station shares have had nothing to do.
+	IdleTime func() time.Duration
+}
+
+// A Station is a node.Role, and an ingest.Station.
+type Station struct {
+	Config
+	name    string
+	metrics *metrics.Metrics
+	view    *view.View // nil until the first ApplyView, as is all that needs it
+
+	host     *pair.Host
+	archive  *archive.Archive
+	chains   *chain.Store
+	delivery *delivery.Sender
+
+	schedule  *rounds.Schedule
+	router    *router.Router
+	admission admission.Controller
+	meter     admission.Meter
+	decoding  admission.Bucket // of readings in JSON
+
+	groups  []*group // in order of id
+	replies acks.Replies
+	load    load
+
+	syncAt   time.Duration // when the archive is next synced
+	wakeAt   time.Duration // when Advance should be called next, or 0
+	roundCPU time.Duration // CPUTime when the round began
+	buffer   []byte        // for a frame that is being checked
+}
+
+// LogFolder is the folder of the pair's log, within a station's.
+const LogFolder = "epochs"
+
+// Open reads the station's log.
+func Open(c Config) (*Station, error) {
+	s := &Station{Config: c, name: c.ID.Name(), metrics: metrics.New(c.Metrics)}
+	s.Log = cmp.Or(s.Log, slog.New(slog.DiscardHandler))
+	if s.HeartbeatNow == nil {
+		s.HeartbeatNow = func() {}
+	}
+	s.meter.Usage, s.admission.IdleTime = c.Usage, c.IdleTime
+	folder, err := c.Disk.Sub(LogFolder)
+	if err != nil {
+		return nil, fmt.Errorf("folder for the log: %w", err)
+	}
+	s.host, err = pair.Open(pair.Config{
+		Folder: folder, Station: c.ID, Run: c.Run, Machine: c.Machine, Env: c.Env, HeartbeatNow: s.HeartbeatNow,
+		Digest: s.digest, Standalone: s.standalone, Keep: ledger.MaxPeriod,
+		Changed: func(node.Now, *pair.Member) {}, // Advance looks at every member first.
+	})
+	return s, err
+}
+
+func (s *Station) start(now node.Now, v *view.View) error {
+	frames, err := s.Disk.Sub("frames")
+	digests, other := s.Disk.Sub("digests")
+	if err := errors.Join(err, other); err != nil {
+		return fmt.Errorf("folders for frames: %w", err)
+	}
+	if s.archive, err = archive.Open(frames, s.Env, s.ID, v); err != nil {
+		return err
+	}
+	if s.chains, err = chain.Open(digests, s.Env); err != nil {
+		return err
+	}
+	s.view = v
+	s.archive.CPUTime, s.archive.Chain, s.archive.Votes = s.CPUTime, (*recordedChains)(s), s.votes
+	s.delivery = delivery.New(delivery.Config{
+		Env: s.Env, City: v.City, Log: s.Log, CPUTime: s.CPUTime, Delivered: s.metrics.Delivered, Undelivered: s.metrics.Undelivered,
+	})
+	s.schedule = rounds.New(now, v, s.ID)
+	s.router = s.newRouter()
+	s.syncAt = now.Mono + time.Duration(s.Run%uint64(s.syncEvery()))
+	s.HeartbeatNow() // No epoch can name this process before the coordinators know its folder.
+	return nil
+}
+
+// ApplyView follows the view's epochs and its plan.
+func (s *Station) ApplyView(now node.Now, v *view.View, u *view.Update) {
+	if s.view == nil {
+		if err := s.start(now, v); err != nil {
+			s.Env.Fail(err)
+			return
+		}
+	}
+	s.router.ApplyPlan(now, u.Plan)
+	s.router.ApplyGroups(now, u.Groups.Put)
+	if len(u.Groups.Put)+len(u.Groups.Drop) > 0 {
+		s.followGroups(now, u.Groups)
+		s.archive.FollowView()
+	}
+	if len(u.Plan.Put)+len(u.Plan.Drop) > 0 {
+		for w := range s.writers {
+			w.followPlan(now)
+		}
+	}
+}
+
+// Receive implements node.Logic.
+func (s *Station) Receive(now node.Now, from string, m wire.Message) {
+	if s.view == nil {
+		return
+	}
+	switch m := m.(type) {
+	case *wire.Pair:
+		if id, ok := city.StationNamed(from); ok {
+			s.host.Receive(now, id, m)
+		}
+	case *wire.Grant:
+		if _, isStation := city.StationNamed(from); !isStation {
+			s.host.Grant(now, &m.Grant)
+		}
+	case *wire.Forward:
+		s.receiveForward(now, from, m)
+	case *wire.Lookup:
+		s.route(now, m)
+	case *wire.Acks:
+		s.router.ReceiveAcks(now, from, m)
+	case *wire.DirectoryReply:
+		s.router.ReceiveDirectory(now, m)
+	case *wire.Loans:
+		s.receiveLoans(now, from, m)
+	case *wire.SealedFrame:
+		s.receiveFrame(now, from, m)
+	case *wire.ChainRequest:
+		s.sendChain(from, m)
+	case *wire.ChainReply:
+		s.receiveChain(now, m)
+	case *wire.SyncedRequest:
+		s.Env.Send(from, &wire.SyncedReply{Group: m.Group, From: m.From, Through: s.archive.SyncedThrough(m.Group, m.From, m.Through)})
+	case *wire.SyncedReply:
+		s.noteSynced(from, m)
+	default:
+		_ = s.delivery.Receive(now, from, m) || s.archive.Receive(now, from, m)
+	}
+}
+
+// Lost implements node.Logic.
+func (s *Station) Lost(now node.Now, peer string) {
+	if s.view != nil {
+		if id, ok := city.StationNamed(peer); ok {
+			s.host.Lost(id)
+		}
+		s.router.Lost(now, peer)
+		s.delivery.Lost(now, peer)
+	}
+}
+
+// Advance implements node.Logic.
+func (s *Station) Advance(now node.Now) time.Duration {
+	if s.view == nil {
+		return time.Second
+	}
+	s.noteDelay(now)
+	s.followSeats(now)
+	s.advanceRound(now)
+	s.router.Advance(now)
+	wake := rounds.Never
+	for w := range s.writers {
+		wake = min(wake, w.advance(now))
+	}
+	wake = min(wake, s.host.Advance(now))
+	for _, g := range s.groups {
+		g.lookups.Search(now, s.admission.Idle())
+		wake = min(wake, g.lookups.Wake(now))
+	}
+	s.sendAcks(now)
+	wake = min(wake, now.Mono+s.archive.Advance(now))
+	wake = min(wake, s.schedule.ForwardAt, s.schedule.CommitAt, s.schedule.CloseAt, s.schedule.SealAt, s.router.Wake())
+	s.wakeAt = max(wake, now.Mono)
+	return s.wakeAt - now.Mono
+}
+
+// Close releases the station's files. No background work may be running.
+func (s *Station) Close() error {
+	err := s.host.Close()
+	if s.archive != nil {
+		err = errors.Join(err, s.archive.Close())
+	}
+	return err
+}
+
+// findGroup returns nil unless the station has a part in the group.
+func (s *Station) findGroup(id city.StationID) *group {
+	if at := slices.IndexFunc(s.groups, func(g *group) bool { return g.id == id }); at >= 0 {
+		return s.groups[at]
+	}
+	return nil
+}
+
+// seats yields the station's seat in each epoch that names it.
+func (s *Station) seats(yield func(*seat) bool) {
+	for _, g := range s.groups {
+		for _, seat := range g.seats {
+			if !yield(seat) {
+				return
+			}
+		}
+	}
+}
+
+// writers yields the writer of each epoch that this station writes.
+func (s *Station) writers(yield func(*writer) bool) {
+	for seat := range s.seats {
+		if seat.writer != nil && !yield(seat.writer) {
+			return
+		}
+	}
+}

@@ -1,0 +1,335 @@
+package paired
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/ownership"
+	"github.com/gridline/gridline/internal/model/packed"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/station/acks"
+	"github.com/gridline/gridline/internal/station/admission"
+	"github.com/gridline/gridline/internal/station/paired/ledger"
+	"github.com/gridline/gridline/internal/station/rounds"
+	"github.com/gridline/gridline/internal/station/stragglers"
+)
+
+const (
+	// A batch that has just missed a round, or would hold up a frame, waits this long for others, and is committed between rounds.
+	extraCommitWait = 10 * time.Millisecond
+	// So many bytes do not wait for a round.
+	fullCommit = 256 << 10
+	// A seal cannot overtake the entries before it. So no batches are appended while this many bytes are not yet durable.
+	maxInflight = 512 << 10
+	// Batches may wait for that, up to this many bytes and this much longer than a round.
+	maxQueue, maxQueueWait = 8 << 20, 400 * time.Millisecond
+	// Fewer bytes than this are not why a commit was slow, so shedding would not hurry it.
+	minQueue = 64 << 10
+)
+
+// A writer is what a process does while it writes an epoch. It lasts for one term: all that the next needs is in the log.
+type writer struct {
+	station *Station
+	group   *group
+	seat    *seat
+	term    uint32
+
+	open     map[reading.Second]*ledger.Second // those after finished that have been used
+	closed   reading.Second                    // no reading is added up to here
+	finished reading.Second                    // the frames up to here are final, and have been delivered
+
+	queue         []byte        // the batches for the next commit, end to end
+	queued        []queued      // one for each
+	extraCommitAt time.Duration // when they are committed, if that is before the next round
+
+	blockedAt time.Duration // when they first found too much in flight, or 0
+
+	coder        *ledger.Coder
+	appended     uint64    // the index of its last entry
+	pending      []pending // in the order of the log
+	pendingBytes int
+
+	sealing
+	lending
+	unpushed []*wire.SealedFrame
+	missed   missed
+
+	offered packed.CellCounts // readings in each cell, since the rates were last computed
+	rates   wire.GroupLoad    // only its Readings and Cells
+}
+
+type queued struct {
+	from acks.Origin
+	at   time.Duration
+}
+
+// A pending ack waits for both disks to have the log up to an index.
+type pending struct {
+	index     uint64
+	to        acks.Origin
+	statuses  []reading.Status // nil if all were saved
+	transfers []ownership.Transfer
+
+	bytes  int
+	sentAt time.Duration
+}
+
+func newWriter(now node.Now, seat *seat) *writer {
+	s := seat.group.station
+	w := &writer{
+		station: s, group: seat.group, seat: seat, term: seat.Term(),
+		open: map[reading.Second]*ledger.Second{}, closed: seat.Closed(), finished: seat.Sealed(),
+		extraCommitAt: rounds.Never, offered: packed.CellCounts{},
+	}
+	w.stragglers = stragglers.New(s.schedule, s.view.City.Schedule.First())
+	w.firstSealAt = now.Mono + firstSealDelay
+	w.missed = newMissed(now, w)
+	usual := w.takeUpLog()
+	for other := range s.writers {
+		usual += other.rates.Readings
+	}
+	s.admission.NoteLead(usual)
+	w.resetCoder()
+	w.followPlan(now)
+	if seat.First() <= s.schedule.Second(now) || w.term > 0 { // Otherwise the routers are told when it gets their first batches.
+		w.group.announceToAll(now)
+	}
+	return w
+}
+
+// takeUpLog reads the seconds that earlier writers have left open, and returns the most readings that one has.
+func (w *writer) takeUpLog() (most int) {
+	reader := w.group.ledger.NewReader(w.seat.Entries)
+	for at := w.finished + 1; at <= w.seat.Mark(); at++ {
+		if !w.seat.Has(at) {
+			continue
+		}
+		second, err := reader.Replay(at)
+		if err != nil {
+			w.station.Log.Error("a second cannot be sealed, and stays in doubt", "epoch", w.seat.id, "error", err)
+			w.open[at] = nil
+			continue
+		}
+		w.open[at], most = second, max(most, second.Len())
+	}
+	return most
+}
+
+// resetCoder begins a dictionary, after the seconds that have readings. A new backup has those without one.
+func (w *writer) resetCoder() {
+	first := w.closed + 1
+	for at, second := range w.open {
+		if second == nil || second.Len() > 0 {
+			first = max(first, at+1)
+		}
+	}
+	w.coder = w.group.ledger.NewCoder(first)
+}
+
+// second returns one that is not finished, or nil if it is beyond the mark, or an earlier writer has logged nonsense in it.
+func (w *writer) second(at reading.Second) *ledger.Second {
+	second, known := w.open[at]
+	if !known && w.finished < at && at <= w.seat.Mark() {
+		second = w.group.ledger.Open(at)
+		w.open[at] = second
+	}
+	return second
+}
+
+// append is the ledger.Log.
+func (w *writer) append(at reading.Second, entry []byte) bool {
+	index, ok := w.seat.Append(at, entry)
+	if ok {
+		w.appended = index
+	}
+	return ok
+}
+
+// admit queues a checked batch of its epoch for the next commit, or refuses it. It reports false if the batch's second is closed.
+func (w *writer) admit(now node.Now, from acks.Origin, b packed.Batch) bool {
+	s, at := w.station, b.Second()
+	if at >= w.finished { // No loan could move the load of an older second.
+		w.offered.Add(b)
+	}
+	if from.Router != s.name {
+		w.stragglers.Note(now, from.Router, b, w.closed)
+	}
+	switch {
+	case at <= w.closed:
+		return false
+	case !w.hasRoom(len(b)):
+		w.refuse(from, b)
+		return true
+	}
+	w.queue, w.queued = append(w.queue, b...), append(w.queued, queued{from, now.Mono})
+	if len(w.queue) >= fullCommit {
+		w.extraCommitAt = now.Mono
+	} else if s.schedule.JustCommitted(now) || at <= w.speculated || now.Mono < w.firstSealAt {
+		w.extraCommitAt = min(w.extraCommitAt, now.Mono+extraCommitWait)
+	}
+	return true
+}
+
+// refuse gives up on a batch for which there was no room. The reply is unknown rather than shed, since an earlier copy may have been saved.
+func (w *writer) refuse(from acks.Origin, b packed.Batch) {
+	w.station.load.refused += b.Len()
+	w.missed.noteShed(b.Second(), b.Len())
+	w.station.replies.Unknown(from)
+}
+
+func (w *writer) grid() *grid.Grid { return &w.station.view.City.Grid }
+
+// hasRoom reports whether so many more bytes would be on both disks soon enough. A batch of any size may go first.
+// Routers are asked to shed well before there is none. But what they have held, as during a switch, arrives all at once.
+func (w *writer) hasRoom(bytes int) bool {
+	waiting, room := len(w.queue)+w.pendingBytes, maxQueue
+	if width := w.station.meter.UplinkLimit(); width > 0 {
+		room = min(room, int(4*width*admission.MaxUplinkWait.Seconds())) // twice the longest wait, at half the bytes
+	}
+	return waiting == 0 || waiting+bytes <= room
+}
+
+// commit appends the queued batches, one entry for each second. While too much is in flight they wait, unless their second is closing.
+func (w *writer) commit(now node.Now) {
+	w.extraCommitAt = rounds.Never
+	var batches []packed.Batch
+	for rest := w.queue; len(rest) > 0; {
+		var b packed.Batch
+		b, rest, _ = packed.CutBatch(rest)
+		batches = append(batches, b)
+	}
+	blocked := w.pendingBytes >= maxInflight || w.seat.Room() == 0
+	for _, at := range secondsOf(batches) {
+		if !blocked || at <= w.closed {
+			w.accept(now, at, batches)
+		}
+	}
+	queue, queued := w.queue[:0], w.queued[:0]
+	for i, b := range batches {
+		if q := w.queued[i]; b != nil && now.Mono-q.at > w.station.schedule.Interval()+maxQueueWait {
+			w.refuse(q.from, b)
+		} else if b != nil {
+			queue, queued = append(queue, b...), append(queued, q)
+		}
+	}
+	if w.queue, w.queued = queue, queued; blocked && len(queued) > 0 {
+		w.blockedAt = cmp.Or(w.blockedAt, now.Mono)
+		w.extraCommitAt = now.Mono + extraCommitWait
+	}
+	if w.blockedAt != 0 && w.seat.Writing() {
+		w.station.admission.NoteWait(now.Mono - w.blockedAt)
+	}
+	if !blocked {
+		w.blockedAt = 0
+	}
+}
+
+func secondsOf(batches []packed.Batch) (seconds []reading.Second) {
+	for _, b := range batches {
+		if at, found := slices.BinarySearch(seconds, b.Second()); !found {
+			seconds = slices.Insert(seconds, at, b.Second())
+		}
+	}
+	return seconds
+}
+
+// accept appends or refuses the queued batches of one second, and sets them to nil. Those beyond the mark are left to wait for it.
+func (w *writer) accept(now node.Now, at reading.Second, batches []packed.Batch) {
+	second := w.second(at)
+	if second == nil && at > w.closed && w.seat.End() == 0 {
+		return
+	}
+	var own []packed.Batch
+	var origins []acks.Origin
+	for i, b := range batches {
+		if b != nil && b.Second() == at {
+			own, origins, batches[i] = append(own, b), append(origins, w.queued[i].from), nil
+		}
+	}
+	var statuses [][]reading.Status
+	ok := second != nil
+	if ok {
+		statuses, ok = w.coder.Accept(second, own, w.station.schedule.Second(now), w.append)
+	}
+	for i, b := range own {
+		if !ok {
+			w.refuse(origins[i], b)
+			continue
+		}
+		transfers := w.group.loansOf(second, b.CellsWith(w.grid(), statuses[i], ownership.NotOwner))
+		w.pending = append(w.pending, pending{w.appended, origins[i], statuses[i], transfers, len(b), now.Mono})
+		w.pendingBytes += len(b)
+	}
+}
+
+// advance does what is due, and returns when more is.
+func (w *writer) advance(now node.Now) time.Duration {
+	// On a machine that is short of CPU every batch is a little late, and a commit for each would make that worse.
+	mayCommit := func() bool { return len(w.pending) == 0 || len(w.queue) >= fullCommit || w.blockedAt != 0 }
+	if now.Mono >= w.extraCommitAt && mayCommit() {
+		w.commit(now)
+	}
+	wake := w.seal(now)
+	if mayCommit() {
+		wake = min(wake, w.extraCommitAt)
+	}
+	if len(w.pending) > 0 && w.isDurable(w.pending[0].index) { // It had nothing to log.
+		wake = now.Mono
+	}
+	return wake
+}
+
+func (w *writer) isDurable(index uint64) bool {
+	return w.seat.Durable() != 0 && index <= w.seat.Durable()
+}
+
+// follow acts on what has become durable or final, and reports whether the writer goes on.
+// One that has replaced its backup does, since it has the same log in the next term.
+func (w *writer) follow(now node.Now) bool {
+	s, seat := w.station, w.seat
+	if seat.Writing() && seat.Term() == w.term+1 {
+		w.term++
+		w.resetCoder()
+	}
+	if seat.Term() != w.term || !seat.Writing() && seat.Role() != epoch.Proposer {
+		return false
+	}
+	done := 0
+	for ; done < len(w.pending) && w.isDurable(w.pending[done].index); done++ {
+		ack := &w.pending[done]
+		if ack.statuses == nil {
+			s.replies.Saved(ack.to)
+		} else {
+			s.replies.Statuses(ack.to, ack.statuses, ack.transfers)
+		}
+		if done == 0 && w.pendingBytes > minQueue {
+			s.admission.NoteWait(now.Mono - ack.sentAt - s.schedule.Interval()) // for so long it has kept the next round waiting
+		}
+		w.pendingBytes -= ack.bytes
+	}
+	w.pending = slices.Delete(w.pending, 0, done)
+	w.offerLoans(now)
+	if w.finished < seat.Sealed() {
+		for w.finished < seat.Sealed() {
+			w.finish(now)
+		}
+		w.group.lookups.Retry(now)
+	}
+	return !seat.isOver() || len(w.pending) > 0
+}
+
+// stop sends every unacknowledged batch back to its router. Some may yet be saved, and are then repeats when they come again.
+func (w *writer) stop() {
+	for _, ack := range w.pending {
+		w.station.replies.Return(ack.to)
+	}
+	for _, q := range w.queued {
+		w.station.replies.Return(q.from)
+	}
+	w.pushFrames()
+}
