@@ -157,18 +157,20 @@ func TestTwoMembersStopAtTheShortCeiling(t *testing.T) {
 
 // The mark jumps when the grants come back, and both disks stall before they have it.
 func TestSecondsPastTheOldCeilingAreSealedOnlyOnceTheirMarkIsDurable(t *testing.T) {
-	w := settled(t, 1, 3)
-	w.coordinator.down++
-	w.cutPower(w.sites[2])
-	w.run(30 * sec)
-	w.coordinator.down--
-	w.sites[0].stalledUntil, w.sites[1].stalledUntil = w.now+3*sec, w.now+3*sec
-	w.run(2500 * ms)
-	for _, s := range w.sites {
-		w.cutPower(s)
-		w.start(s)
+	for seed := range uint64(8) {
+		w := settled(t, seed, 3)
+		w.coordinator.down++
+		w.cutPower(w.sites[2])
+		w.run(30 * sec)
+		w.coordinator.down, w.coordinator.drained = 0, true
+		w.sites[0].stalledUntil, w.sites[1].stalledUntil = w.now+3*sec, w.now+3*sec
+		w.run(2500 * ms)
+		for _, s := range w.sites {
+			w.cutPower(s)
+			w.start(s)
+		}
+		w.until(15*sec, "the epoch is closed", func() bool { return w.coordinator.rows[0][0].Closed })
 	}
-	w.until(15*sec, "the epoch is closed", func() bool { return w.coordinator.rows[0][0].Closed })
 }
 
 func TestOneSurvivorIsEnough(t *testing.T) {
