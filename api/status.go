@@ -65,7 +65,8 @@ type NodeStatus struct {
 	SkewMS   int64  `json:"skew_ms"`   // its clock minus the cluster's
 	Draining bool   `json:"draining,omitempty"`
 	Drained  bool   `json:"drained,omitempty"` // it has no work left, and can be stopped and forgotten
-	Repair   string `json:"repair,omitempty"`  // of a node that is down or failing, or a coordinator without a leader: what is being done about it
+	Banned   bool   `json:"banned,omitempty"`
+	Repair   string `json:"repair,omitempty"` // of a node that is down or failing, or a coordinator without a leader: what is being done about it
 
 	History string `json:"history,omitempty"` // of a merger: what is wrong with the store of history
 

@@ -1733,6 +1733,10 @@ components:
       properties:
         alive:
           type: boolean
+        banned:
+          type:
+            - boolean
+            - "null"
         drained:
           type:
             - boolean
@@ -3607,6 +3611,188 @@ paths:
         - token:
             - read
       summary: Download the answers that are kept, as a table
+  /v1/groups/{group}/mask:
+    delete:
+      operationId: unmask
+      parameters:
+        - description: The id of the group's station.
+          in: path
+          name: group
+          required: true
+          schema:
+            description: The id of the group's station.
+            format: int32
+            maximum: 2147483647
+            minimum: 0
+            type: integer
+        - description: The start, which is rounded down to a second.
+          explode: false
+          in: query
+          name: from_ms
+          required: true
+          schema:
+            description: The start, which is rounded down to a second.
+            format: int64
+            maximum: 253402300800000
+            minimum: 0
+            type: integer
+        - description: The end, which is rounded up to a second. It may be in the future.
+          explode: false
+          in: query
+          name: to_ms
+          required: true
+          schema:
+            description: The end, which is rounded up to a second. It may be in the future.
+            format: int64
+            maximum: 253402300800000
+            minimum: 1
+            type: integer
+      responses:
+        "204":
+          description: No Content
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "404":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Not Found
+        "409":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Conflict
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      security:
+        - token:
+            - administer
+      summary: Count some masked seconds of a group again
+    put:
+      description: "Windows that need them are incomplete, and all bins of history that overlap them are missing. Nothing is deleted. It needs a city with \"replication\": \"pair\"."
+      operationId: mask
+      parameters:
+        - description: The id of the group's station.
+          in: path
+          name: group
+          required: true
+          schema:
+            description: The id of the group's station.
+            format: int32
+            maximum: 2147483647
+            minimum: 0
+            type: integer
+        - description: The start, which is rounded down to a second.
+          explode: false
+          in: query
+          name: from_ms
+          required: true
+          schema:
+            description: The start, which is rounded down to a second.
+            format: int64
+            maximum: 253402300800000
+            minimum: 0
+            type: integer
+        - description: The end, which is rounded up to a second. It may be in the future.
+          explode: false
+          in: query
+          name: to_ms
+          required: true
+          schema:
+            description: The end, which is rounded up to a second. It may be in the future.
+            format: int64
+            maximum: 253402300800000
+            minimum: 1
+            type: integer
+      responses:
+        "204":
+          description: No Content
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "404":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Not Found
+        "409":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Conflict
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      security:
+        - token:
+            - administer
+      summary: Make some seconds of a group incomplete
   /v1/groups/{group}/replace:
     post:
       description: A new log takes over the future. Windows that need the lost seconds stay incomplete. It is refused while a majority of the group is alive.
@@ -4190,6 +4376,142 @@ paths:
         - token:
             - administer
       summary: Remove a node that is drained and stopped
+  /v1/nodes/{name}/ban:
+    delete:
+      operationId: unban
+      parameters:
+        - in: path
+          name: name
+          required: true
+          schema:
+            maxLength: 200
+            minLength: 1
+            pattern: ^[^\x00-\x1f\x7f-\x9f]+$
+            patternDescription: free of control characters
+            type: string
+      responses:
+        "204":
+          description: No Content
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "404":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Not Found
+        "409":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Conflict
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      security:
+        - token:
+            - administer
+      summary: Accept a station's name again
+    put:
+      description: "Its groups stop for a few seconds, and go on with other stations. It needs a city with \"replication\": \"pair\"."
+      operationId: ban
+      parameters:
+        - in: path
+          name: name
+          required: true
+          schema:
+            maxLength: 200
+            minLength: 1
+            pattern: ^[^\x00-\x1f\x7f-\x9f]+$
+            patternDescription: free of control characters
+            type: string
+      responses:
+        "204":
+          description: No Content
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "404":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Not Found
+        "409":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Conflict
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      security:
+        - token:
+            - administer
+      summary: Refuse a station's name
   /v1/nodes/{name}/drain:
     delete:
       operationId: undrain

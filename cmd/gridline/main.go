@@ -34,6 +34,8 @@ type commands struct {
 	Certs              certsCommand              `cmd:"" group:"Administering a cluster" help:"Make the certificates and the root token of a cluster on several machines."`
 	Drain              drainCommand              `cmd:"" group:"Administering a cluster" help:"Move a node's work to others, so that it can be stopped."`
 	Forget             forgetCommand             `cmd:"" group:"Administering a cluster" help:"Remove a node that is drained and stopped."`
+	Ban                banCommand                `cmd:"" group:"Administering a cluster" help:"Refuse a station that may have been stolen."`
+	Mask               maskCommand               `cmd:"" group:"Administering a cluster" help:"Make some seconds of groups incomplete, or undo that."`
 	Backup             backupCommand             `cmd:"" group:"Administering a cluster" help:"Save the queries and alert rules in a file."`
 	Restore            restoreCommand            `cmd:"" group:"Administering a cluster" help:"Register the queries and alert rules of a backup."`
 	ReplaceGroup       replaceGroupCommand       `cmd:"" group:"Administering a cluster" help:"Give up a station's log as lost for good, and start a new one."`

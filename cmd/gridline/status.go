@@ -139,6 +139,8 @@ func problemOf(n api.NodeStatus) string {
 	switch {
 	case !n.Alive:
 		return fmt.Sprintf("silent for %d s", n.SilentMS/1000)
+	case n.Banned:
+		return "banned"
 	case n.Drained:
 		return "drained"
 	case n.Draining:

@@ -19,6 +19,9 @@ func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 	}
 	l.metAnotherCluster = l.metAnotherCluster || h.Cluster != "" && h.Cluster != l.state.View.Cluster.ID
 	if refusal := l.registry.Refusal(from, h); refusal != "" {
+		if l.state.View.Nodes[from].Banned {
+			l.publisher.Disconnect(from)
+		}
 		l.config.Log.Warn("refused a node", "name", from, "reason", refusal)
 		l.env.Send(from, &wire.ViewUpdate{Refusal: refusal})
 		return

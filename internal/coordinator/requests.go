@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"encoding/json"
+	"fmt"
 	"slices"
 
 	"github.com/gridline/gridline/internal/coordinator/state"
@@ -64,6 +65,12 @@ func (l *leader) serve(now node.Now, b *state.Batch, r *control.Request) *contro
 		reply.Failure = l.registry.Drain(now, b, *r.Undrain, false)
 	case r.Forget != nil:
 		reply.Failure = l.registry.Forget(now, b, *r.Forget)
+	case (r.Ban != nil || r.Mask != nil) && l.epochs == nil:
+		reply.Failure = control.ErrConflict.WithDetail(`bans and masks need a city with "replication": "pair"`)
+	case r.Ban != nil:
+		reply.Failure = l.epochs.Ban(b, *r.Ban)
+	case r.Mask != nil:
+		reply.Failure = l.epochs.Mask(b, *r.Mask)
 	case r.ReplaceGroup != nil && l.epochs != nil:
 		reply.Failure = control.ErrConflict.WithDetail("groups that replicate as pairs are replaced without a command: the status says what this one waits for")
 	case r.ReplaceGroup != nil:
@@ -86,6 +93,9 @@ func (l *leader) revoked(b *state.Batch, token control.Token) bool {
 // has arrived late, after a later try has succeeded. Writes that name what they replace need no such check.
 func (l *leader) stale(b *state.Batch, r *control.Request) bool {
 	seen, subject := r.Origin.Seen, cmp.Or(r.Drain, r.Undrain, r.Forget)
+	if r.Ban != nil {
+		subject = &r.Ban.Node
+	}
 	switch w := r.WriteRecord; {
 	case seen == 0 || !r.Writes():
 		return false
@@ -93,6 +103,8 @@ func (l *leader) stale(b *state.Batch, r *control.Request) bool {
 		return true
 	case w != nil && len(w.Old) == 0:
 		return state.Touches(&b.Records, w.Key) || l.state.MayHaveChanged(state.TopicOfRecord(w.Key), w.Key, seen)
+	case r.Mask != nil:
+		return l.state.MayHaveChanged(state.GroupTopic, fmt.Sprint(r.Mask.Group), seen) || state.Touches(&b.Groups, r.Mask.Group)
 	case subject != nil:
 		return state.Touches(&b.Nodes, *subject) || l.state.MayHaveChanged(state.NodeTopic, *subject, seen)
 	}

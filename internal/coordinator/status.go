@@ -49,7 +49,7 @@ func (l *leader) nodeStatus(now node.Now, m *nodes.Member) api.NodeStatus {
 	s := api.NodeStatus{
 		Name: m.Name, Role: string(m.Role), HTTP: m.HTTP, Machine: m.Machine, Zone: m.Zone,
 		Alive: m.Alive(now), SilentMS: (now.Mono - m.LastSeen).Milliseconds(),
-		Draining: m.Draining, Drained: l.registry.Drained(now, m),
+		Banned: m.Banned, Draining: m.Draining, Drained: l.registry.Drained(now, m),
 	}
 	if m.Role == view.Station {
 		s.Repair = l.describer().DescribeStation(now, m)

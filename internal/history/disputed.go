@@ -24,6 +24,16 @@ func DisputedIn(v *view.View) (d Disputed) {
 	return d
 }
 
+// MaskedIn returns the seconds that are masked in any group of a view.
+func MaskedIn(v *view.View) (d Disputed) {
+	for _, g := range v.Groups {
+		for _, span := range g.Masks.Spans {
+			d = append(d, view.VouchedLog{End: span.From, RanThrough: span.Through})
+		}
+	}
+	return d
+}
+
 // overlaps reports whether any second from one up to another is disputed.
 func (d Disputed) overlaps(from, to reading.Second) bool {
 	return slices.ContainsFunc(d, func(log view.VouchedLog) bool { return from <= log.RanThrough && log.End < to })

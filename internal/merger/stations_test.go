@@ -32,6 +32,10 @@ type stations struct {
 
 	sealed map[reading.Second][]frame.Frame
 
+	deserted func(grid.Cell) bool // if set, says where no vehicle is
+	// unsaved, if set, may make a frame unobserved. It returns the cells whose empty shares are left out, or false to leave out the frame.
+	unsaved func(*frame.Frame) (without []grid.Cell, sent bool)
+
 	silent         [stationCount]bool          // groups that neither deliver nor answer
 	lag            [stationCount]time.Duration // of groups' deliveries
 	sealLag        [stationCount]time.Duration // of groups' seals, which no fetch can overtake
@@ -80,7 +84,15 @@ func (w *harness) seal(s reading.Second) {
 		w.after(770*time.Millisecond, func() { w.speculate(s + 1) })
 	}
 	for _, f := range w.frames(s, w.saved[s], w.transfers) {
-		w.noteObservation(f)
+		var without []grid.Cell
+		sent := true
+		if w.unsaved != nil {
+			without, sent = w.unsaved(&f)
+		}
+		if w.noteObservation(f); !sent {
+			continue
+		}
+		f.Shares = slices.DeleteFunc(slices.Clone(f.Shares), func(s frame.Share) bool { return slices.Contains(without, s.Cell) })
 		encoded := f.Encode()
 		w.archives[f.Group][s] = append(w.archives[f.Group][s], encoded)
 		w.after(w.lag[f.Group]+w.sealLag[f.Group], func() { w.deliver(f.Group, encoded) })
@@ -119,7 +131,9 @@ func (w *harness) randomReadings() (readings []reading.Reading) {
 		}
 		r := reading.Reading{Vehicle: w.rand.Uint64(), Speed: reading.Speed(max(0, w.rand.IntN(3000)-500))}
 		r.Position = grid.Point{X: box.Min.X + w.rand.Int32N(box.Max.X-box.Min.X+1), Y: box.Min.Y + w.rand.Int32N(box.Max.Y-box.Min.Y+1)}
-		readings = append(readings, r)
+		if cell, _, _ := g.Locate(r.Position); w.deserted == nil || !w.deserted(cell) {
+			readings = append(readings, r)
+		}
 	}
 	slices.SortFunc(readings, func(a, b reading.Reading) int { return int(a.Speed) - int(b.Speed) })
 	return readings

@@ -56,6 +56,10 @@ func (m *Manager) DescribeGroup(now node.Now, id city.StationID) string {
 			sentences = append(sentences, g.describeDoubt(e))
 		}
 	}
+	for _, span := range g.row.Masks.Spans {
+		date := func(s reading.Second) string { return time.UnixMilli(s.Millis()).UTC().Format(time.RFC3339) }
+		sentences = append(sentences, fmt.Sprintf("Its seconds from %s to %s are masked.", date(span.From), date(span.Through+1)))
+	}
 	return strings.Join(slices.DeleteFunc(sentences, func(s string) bool { return s == "" }), " ")
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/model/view"
 )
 
 func TestACalmClusterKeepsItsFirstEpochsAndWritesNoRow(t *testing.T) {
@@ -273,6 +274,52 @@ func TestAStationThatReachesNoOtherLosesItsSeats(t *testing.T) {
 	}
 	c.await(replaceAfter+15*s, "its replacement", func() bool { return !slices.Contains(c.row(0).Members, 0) })
 	c.wantNoGap(from)
+}
+
+func TestABannedStationIsRefusedAndItsGroupsAreClosedWithoutIt(t *testing.T) {
+	c := newCluster(t, 6)
+	thief := c.stations[0]
+	c.Impair(sim.Across(thief.Name, leaderName), sim.Conditions{Loses: 1}) // It takes no notice.
+	c.do(control.Request{Ban: &control.Ban{Node: thief.Name}})
+	c.await(8*s, "the change", func() bool {
+		for _, g := range c.state.View.Groups {
+			if g.MayVote(thief.id) || g.HasUnclosedEpochOn(thief.id) {
+				return false
+			}
+		}
+		return c.allSave()
+	})
+	if c.Run(5 * s); c.ask(control.Request{Forget: &thief.Name}).Failure == nil {
+		t.Error("the ban can be forgotten")
+	}
+}
+
+func TestAStationCanStartAgainOnceItsBanIsLifted(t *testing.T) {
+	c := newCluster(t, 6)
+	st := c.stations[0]
+	c.do(control.Request{Ban: &control.Ban{Node: st.Name}})
+	c.Run(3 * s)
+	st.start()
+	if c.Run(3 * s); st.Running() {
+		t.Fatal("it is not refused")
+	}
+	c.do(control.Request{Ban: &control.Ban{Node: st.Name, Undo: true}})
+	st.start()
+	c.await(20*s, "its return", c.settled)
+}
+
+func TestAMaskOutlastsEpochsAndLeadersUntilItIsUndone(t *testing.T) {
+	c := newCluster(t, 3)
+	mask := control.Mask{Group: 1, Seconds: view.Span{From: sim.StartTime + 2, Through: sim.StartTime + 4}}
+	c.do(control.Request{Mask: &mask})
+	c.stations[1].start()
+	c.Run(10 * s)
+	c.elect()
+	c.Run(2 * s)
+	c.wantRepair(1, "from 2027-01-15T08:00:02Z to 2027-01-15T08:00:05Z are masked")
+	mask.Undo = true
+	c.do(control.Request{Mask: &mask})
+	c.wantRepair(1, "")
 }
 
 func TestEpochsAreForgottenAfterTheRetention(t *testing.T) {

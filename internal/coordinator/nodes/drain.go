@@ -62,6 +62,8 @@ func (r *Registry) Forget(now node.Now, b *state.Batch, name string) *control.Fa
 		if _, isStation := city.StationNamed(name); !isStation {
 			return nil
 		}
+	case m.Banned:
+		return control.ErrConflict.WithDetail("%s is banned, and would be accepted again if it were forgotten", name)
 	case now.Mono-m.LastSeen <= limits.NodeTimeout:
 		return control.ErrConflict.WithDetail("%s may still be running: stop it, and wait a few seconds", name)
 	case r.HasWork(now, m):

@@ -61,6 +61,7 @@ func (r *Registry) Admit(now node.Now, b *state.Batch, admitEmpty func(*state.Ba
 		}
 		n := j.Node
 		n.Draining, n.Drained = listed.Draining, listed.Drained && n.Run == listed.Run
+		n.Banned = listed.Banned
 		if n.Run == listed.Run {
 			n.Incarnation = max(n.Incarnation, listed.Incarnation)
 		}
@@ -85,6 +86,8 @@ func (r *Registry) Refusal(from string, h *wire.Heartbeat) string {
 			h.Cluster, cmp.Or(r.view.Cluster.ID, "none yet"))
 	case h.City != 0 && h.City != r.cityDigest:
 		return CityMismatch
+	case r.view.Nodes[from].Banned:
+		return "its name is banned"
 	case n == nil:
 		return ""
 	case n.Name != from || n.Role == view.Station && (n.Station < 0 || n.Station.Name() != from):

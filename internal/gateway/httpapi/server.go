@@ -70,6 +70,7 @@ func New(ctx context.Context, host Host, o Options) *Server {
 		&exportHandlers{backend: b, alerts: s.alerts},
 		s.alerts,
 		&clusterHandlers{backend: b, name: o.Name},
+		&distrustHandlers{backend: b},
 		s.tokens,
 	} {
 		handlers.register(s.routes)

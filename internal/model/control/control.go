@@ -58,6 +58,9 @@ type Request struct {
 
 	Settle *Absence `cbor:",omitempty"` // the reply is to wait until all earlier changes are as safe as acknowledged ones
 
+	Ban  *Ban  `cbor:",omitempty"`
+	Mask *Mask `cbor:",omitempty"`
+
 	Status bool `cbor:",omitempty"`
 	Plan   bool `cbor:",omitempty"`
 
@@ -73,7 +76,7 @@ type Request struct {
 // Writes reports whether the request may change anything.
 func (r *Request) Writes() bool {
 	return len(r.PutQueries) > 0 || r.DeleteQuery != nil || r.WriteRecord != nil || r.Settle != nil ||
-		r.Drain != nil || r.Undrain != nil || r.Forget != nil || r.ReplaceGroup != nil
+		r.Drain != nil || r.Undrain != nil || r.Forget != nil || r.ReplaceGroup != nil || r.Ban != nil || r.Mask != nil
 }
 
 // A gateway keeps an alert rule's state and its receipts in records of these kinds. If they are lost, an alert is sent again.

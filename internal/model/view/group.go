@@ -26,6 +26,7 @@ type Group struct {
 	//
 	// The first has no members, and stands for the seconds until stations began one. An open epoch's Record here is not the newest.
 	Epochs []epoch.Epoch `cbor:",omitempty"`
+	Masks  Masks         `cbor:",omitzero"`
 
 	// Unfenced members were started in another place than before, and have not voted since.
 	// Their earlier processes may still be running.
@@ -159,12 +160,12 @@ func (g Group) IsVouched(epoch uint32) bool {
 	return slices.ContainsFunc(g.Vouched, func(log VouchedLog) bool { return log.Epoch == epoch })
 }
 
-// Disputed reports whether two logs may have saved readings of a second. The frames of neither then have them all. Nor do those of a void second.
+// Disputed reports whether two logs may have saved readings of a second. The frames of neither then have them all. Nor do those of a void second, and a masked one is treated alike.
 func (g Group) Disputed(s reading.Second) bool {
-	return g.IsVoid(s) || slices.ContainsFunc(g.Vouched, func(log VouchedLog) bool { return log.End <= s && s <= log.RanThrough })
+	return g.IsVoid(s) || g.Masks.Has(s) || slices.ContainsFunc(g.Vouched, func(log VouchedLog) bool { return log.End <= s && s <= log.RanThrough })
 }
 
-// DisputedSeconds counts the seconds of each dispute. It never falls, so of two rows the one with more knows more.
+// DisputedSeconds counts the seconds of each dispute, and the changes of masks. It never falls, so of two rows the one with more knows more.
 func (g Group) DisputedSeconds() (n reading.Second) {
 	for _, log := range g.Vouched {
 		n += max(0, log.RanThrough+1-log.End)
@@ -172,7 +173,7 @@ func (g Group) DisputedSeconds() (n reading.Second) {
 	for _, void := range g.Void {
 		n += void.Through + 1 - void.From
 	}
-	return n
+	return n + reading.Second(g.Masks.Changes)
 }
 
 // A Span is the seconds From to Through inclusive.

@@ -1,0 +1,112 @@
+package merger
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+func (w *harness) changeGroup(id city.StationID, change func(*view.Group)) {
+	g := w.view.Groups[id]
+	change(&g)
+	w.change(&view.Update{Groups: view.Changes[city.StationID, view.Group]{Put: map[city.StationID]view.Group{id: g}}})
+}
+
+func (w *harness) wantIncomplete(r *record, from, to int) {
+	w.t.Helper()
+	for end := from; end <= to; end++ {
+		if h := r.best(origin + reading.Second(end)); h == nil || h.Complete() {
+			w.t.Fatalf("for the window that ends at %d: %+v", end, h)
+		}
+	}
+}
+
+// withOutage returns a harness in which group 0 has no frames of the seconds 10 to 14, and the epoch that has stopped there.
+// Group 1 lends it slots of a cell.
+func withOutage(t *testing.T) (*harness, epoch.Epoch, epoch.Epoch) {
+	w := newHarness(t, options{replication: city.Pair})
+	lent := w.view.City.CellsOf(1)[0]
+	w.transfers[lent] = frame.Transfer{Cell: lent, Slots: 0xff, To: 0}
+	w.deserted = func(cell grid.Cell) bool { return cell == lent || w.view.City.Home(cell) == 0 }
+	w.unsaved = func(f *frame.Frame) ([]grid.Cell, bool) {
+		down := f.Group == 0 && f.Second >= origin+10 && f.Second < origin+15
+		if down {
+			f.Observation = frame.Observation{Unobserved: true}
+		}
+		return nil, !down
+	}
+	return w, epoch.Epoch{ID: epoch.ID{Number: 1}, First: origin, End: origin + 15, Fenced: true}, epoch.Epoch{ID: epoch.ID{Number: 2}, First: origin + 15}
+}
+
+func TestSecondsInDoubtAreIncompleteUntilARowSaysThatTheyAreEmpty(t *testing.T) {
+	w, old, next := withOutage(t)
+	r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 20, Patience: 2000}})
+	w.run(16)
+	w.changeGroup(0, func(g *view.Group) { g.Epochs = []epoch.Epoch{old, next} })
+	w.run(8)
+	w.wantIncomplete(r, 11, 21)
+
+	var h wire.Heartbeat
+	w.hosts["a"].merger.FillHeartbeat(w.hosts["a"].clock(), &h)
+	if want := []wire.SeenSeal{{Group: 0, Epoch: 1, Second: origin + 9}}; !slices.Equal(h.Merger.Seals, want) {
+		t.Errorf("it reports the seals %v, and should report %v", h.Merger.Seals, want)
+	}
+
+	old.Closed, old.Record.Second = true, origin+9
+	w.changeGroup(0, func(g *view.Group) { g.Epochs = []epoch.Epoch{old, next} })
+	later := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 22}})
+	w.run(8)
+	w.wantComplete(r, 25, 30, time.Second)
+	w.wantComplete(later, 26, 30, forever)
+}
+
+func TestNoWindowWaitsForSecondsThatAreKnownToBeEmpty(t *testing.T) {
+	w, old, next := withOutage(t)
+	r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
+	old.Closed, old.Record.Second = true, origin+9
+	w.changeGroup(0, func(g *view.Group) { g.Epochs = []epoch.Epoch{old, next} })
+	w.run(25)
+	w.wantComplete(r, 5, 22, 700*time.Millisecond)
+}
+
+func TestLentSlotsThatTheBorrowerHasNotTakenAreEmptyOnlyAmongPairs(t *testing.T) {
+	for _, replication := range []string{city.Pair, city.Raft} {
+		w := newHarness(t, options{replication: replication})
+		w.transfers[hotCell] = frame.Transfer{Cell: hotCell, Slots: 0xff, To: 4}
+		w.deserted = func(cell grid.Cell) bool { return cell == hotCell }
+		w.unsaved = func(f *frame.Frame) ([]grid.Cell, bool) {
+			if f.Group != 4 || f.Second != origin+10 {
+				return nil, true
+			}
+			f.Observation = frame.Observation{Unobserved: true}
+			return []grid.Cell{hotCell}, true
+		}
+		r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Patience: 2000}})
+		if w.run(20); replication == city.Pair {
+			w.wantComplete(r, 5, 17, 1200*time.Millisecond)
+		} else {
+			w.wantIncomplete(r, 11, 15) // a further frame may have them
+		}
+	}
+}
+
+func TestAMaskMakesWindowsIncompleteUntilItIsUndone(t *testing.T) {
+	w := threeTerritories(t, options{replication: city.Pair, history: 100_000_000})
+	r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 30, Patience: 2000}})
+	seconds := view.Span{From: origin + 10, Through: origin + 12}
+	w.run(20)
+	w.changeGroup(3, func(g *view.Group) { g.Masks = g.Masks.With(seconds, true) })
+	w.run(10)
+	w.wantIncomplete(r, 21, 27)
+	w.changeGroup(3, func(g *view.Group) { g.Masks = g.Masks.With(seconds, false) })
+	w.run(10)
+	w.wantComplete(r, 32, 38, forever)
+}

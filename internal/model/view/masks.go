@@ -1,0 +1,43 @@
+package view
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// Masks are the seconds of a group that an operator has made incomplete. Their frames and bins are kept, so a mask can be undone.
+type Masks struct {
+	Spans   []Span // in order, with gaps between them
+	Changes int    // so far, so that of two rows the newer is known
+}
+
+// Has reports whether a second is masked.
+func (m Masks) Has(s reading.Second) bool {
+	return slices.ContainsFunc(m.Spans, func(span Span) bool { return span.From <= s && s <= span.Through })
+}
+
+// With returns the masks with some seconds masked, or no longer masked.
+func (m Masks) With(span Span, masked bool) Masks {
+	var spans []Span
+	for _, old := range m.Spans {
+		switch {
+		case old.Through+1 < span.From || span.Through+1 < old.From:
+			spans = append(spans, old)
+		case masked:
+			span = Span{From: min(span.From, old.From), Through: max(span.Through, old.Through)}
+		default:
+			spans = append(spans, Span{From: old.From, Through: span.From - 1}, Span{From: span.Through + 1, Through: old.Through})
+		}
+	}
+	if masked {
+		spans = append(spans, span)
+	}
+	spans = slices.DeleteFunc(spans, func(s Span) bool { return s.Through < s.From })
+	slices.SortFunc(spans, func(a, b Span) int { return cmp.Compare(a.From, b.From) })
+	if slices.Equal(spans, m.Spans) {
+		return m
+	}
+	return Masks{spans, m.Changes + 1}
+}
