@@ -19,7 +19,7 @@ func (k killed) Kill(name string)          { k[name] = true }
 func (k killed) Restart(name string) error { delete(k, name); return nil }
 
 func TestOnlyThisSiteCanKillAndOnlyStations(t *testing.T) {
-	town, err := NewTown(t.Context())
+	town, err := NewTown(t.Context(), "")
 	check(t, err)
 	socket, err := net.Listen("unix", filepath.Join(t.TempDir(), "s"))
 	check(t, err)

@@ -60,7 +60,7 @@ type Town struct {
 }
 
 // NewTown makes the town as "gridline init" would.
-func NewTown(ctx context.Context) (t Town, err error) {
+func NewTown(ctx context.Context, replication string) (t Town, err error) {
 	if t.Streets, err = osm.Read(ctx, bytes.NewReader(extract), nil); err != nil {
 		return t, err
 	}
@@ -75,6 +75,7 @@ func NewTown(ctx context.Context) (t Town, err error) {
 	file.CellM = 25 // so that the map shows single streets
 	file.RetentionS = 15 * 60
 	file.HistoryBinS = 15 * 60
+	file.Replication = replication
 	t.City, err = city.New(file)
 	return t, err
 }

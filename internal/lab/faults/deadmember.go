@@ -56,6 +56,11 @@ func (s *injection) goOnWithoutVictim() {
 	}
 	s.powerOn(s.victim, nil)
 	s.restart(s.victim)
+	s.awaitSettledSeconds()
+}
+
+// awaitSettledSeconds waits until no group has seconds in doubt.
+func (s *injection) awaitSettledSeconds() {
 	s.require(s.await(s.ctx, func(ctx context.Context) error {
 		status, err := s.status(ctx)
 		for _, g := range status.Groups {

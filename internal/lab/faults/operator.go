@@ -30,6 +30,11 @@ func (s *injection) operate(args ...string) bool {
 	}))
 }
 
+// replaceGroup gives up a group's log. Pairs need no command.
+func (s *injection) replaceGroup(group int32) bool {
+	return s.city.Paired() || s.operate("replace-group", "--yes", fmt.Sprint(group))
+}
+
 // stayDown keeps a station down until other stations have replaced it in all its groups, with no operator.
 func stayDown(s *injection) {
 	s.victim = s.choose(view.Station, nil)
@@ -74,7 +79,7 @@ func loseTwoForGood(s *injection) {
 	s.vehicles.lostBeforeMS.Store(math.MaxInt64)
 	status, _ := s.status(s.ctx)
 	for _, g := range status.Groups {
-		if len(g.Voting) < 2 && !s.operate("replace-group", "--yes", fmt.Sprint(g.Group)) {
+		if len(g.Voting) < 2 && !s.replaceGroup(g.Group) {
 			return
 		}
 	}
@@ -102,7 +107,7 @@ func replaceCutOff(s *injection) {
 		defer s.network.Impose(rule)()
 	}
 	for _, g := range status.Groups {
-		if len(without(namesOf(g.Members), away...)) < 2 && !s.operate("replace-group", "--yes", fmt.Sprint(g.Group)) {
+		if len(without(namesOf(g.Members), away...)) < 2 && !s.replaceGroup(g.Group) {
 			return
 		}
 	}
