@@ -47,12 +47,6 @@ func (c *Client) Forget(ctx context.Context, node string) error {
 	return c.call(ctx, http.MethodDelete, "/v1/nodes/"+segment(node), nil, nil)
 }
 
-// ResumeCoordinators makes two coordinators go on without a third that is lost, when the status asks for that.
-// The newest queries, alert rules and revocations of tokens may be lost with it.
-func (c *Client) ResumeCoordinators(ctx context.Context) error {
-	return c.call(ctx, http.MethodPost, "/v1/coordinators/resume", nil, nil)
-}
-
 // ReplaceGroup gives up one epoch of a station's log as lost for good, and returns the next.
 // Windows that need the lost seconds stay incomplete. Set earlierStopped only if you have made
 // sure that the log's lost members have stopped for good: if two are only cut off, answers can be wrong.

@@ -193,7 +193,7 @@ components:
             - integer
             - "null"
         generation:
-          description: Tells apart queries that have had the same id. One that was made later has a greater one, unless the coordinators have lost changes.
+          description: Tells apart queries that have had the same id. One that was made later has a greater one, within one cluster.
           format: int64
           minimum: 0
           type: integer
@@ -3475,53 +3475,6 @@ paths:
         - token:
             - read
       summary: Show the city's box, stations, grid and settings
-  /v1/coordinators/resume:
-    post:
-      description: The newest queries, alert rules and revocations of tokens may be lost with it. It is refused unless the status asks for it.
-      operationId: resume-coordinators
-      responses:
-        "204":
-          description: No Content
-        "401":
-          content:
-            application/problem+json:
-              schema:
-                $ref: "#/components/schemas/ErrorModel"
-          description: Unauthorized
-        "403":
-          content:
-            application/problem+json:
-              schema:
-                $ref: "#/components/schemas/ErrorModel"
-          description: Forbidden
-        "409":
-          content:
-            application/problem+json:
-              schema:
-                $ref: "#/components/schemas/ErrorModel"
-          description: Conflict
-        "429":
-          content:
-            application/problem+json:
-              schema:
-                $ref: "#/components/schemas/ErrorModel"
-          description: Too Many Requests
-        "500":
-          content:
-            application/problem+json:
-              schema:
-                $ref: "#/components/schemas/ErrorModel"
-          description: Internal Server Error
-        "503":
-          content:
-            application/problem+json:
-              schema:
-                $ref: "#/components/schemas/ErrorModel"
-          description: Service Unavailable
-      security:
-        - token:
-            - administer
-      summary: Go on without a coordinator that is lost
   /v1/export:
     get:
       description: By default the last five minutes. A row for each percentile and each share of an ok answer, and one for each other answer.

@@ -35,16 +35,20 @@ def ip(words):
 
 class Aimed(Faults):
     def without_coordinators(self):
-        """With no coordinator, stations are killed, paused and restarted one at a time, each for longer than a lease."""
+        """With no coordinator, stations are paused one at a time, each for longer than a lease. Then one restarts, and waits."""
         coordinators, stations = self.local.named("coordinator"), self.local.named("station")
         self.local.kill(coordinators)
         self.demand_unbroken("without coordinators", LEASE_S + 3)
-        for name, number in zip(self.random.sample(stations, 3), (signal.SIGKILL, signal.SIGSTOP, signal.SIGKILL)):
-            self.local.send([name], number)
+        *paused, restarted = self.random.sample(stations, 3)
+        for name in paused:
+            self.local.send([name], signal.SIGSTOP)
             self.demand_unbroken(f"without coordinators and {name}", 2 * LEASE_S)
-            self.local.kill([name])
-            self.local.restart([name])
-            self.demand_unbroken(f"while {name} starts without coordinators", 2 * LEASE_S)
+            self.local.send([name], signal.SIGCONT)
+            self.demand_unbroken(f"while {name} catches up without coordinators", 2 * LEASE_S)
+        self.local.kill([restarted])
+        self.demand_unbroken(f"without coordinators and {restarted}", 2 * LEASE_S)
+        self.local.restart([restarted])
+        self.demand_unbroken(f"while {restarted} waits for the coordinators", 2 * LEASE_S)
         self.local.restart(coordinators)
         return "stations fail in turn without coordinators"
 
@@ -268,12 +272,9 @@ class Aimed(Faults):
             time.sleep(LEASE_S)
         return "restart followers, and freeze their leader"
 
-    def borrowed_view(self):
-        """A group gets a successor log. Then all restart without coordinators: one member empty, and two other stations with views from before."""
+    def empty_after_a_successor(self):
+        """A group gets a successor log. Then all restart before the coordinators, one member empty."""
         away, restarted, empty = self.group()
-        stale = self.random.sample([name for name in self.local.named("station") if name not in (away, restarted, empty)], 2)
-        for name in stale:
-            self.copy_disk(name)
         self.local.kill([away])
         self.outage([restarted], most=0)
         self.demand_service(f"without {away}", RESUME_S)
@@ -283,13 +284,9 @@ class Aimed(Faults):
         time.sleep(LEASE_S / 2)
         self.local.kill(self.local.nodes)
         self.spoil_disk(empty, "empty")
-        for name in stale:
-            shutil.copy(self.old_disks / name / "metadata/view", Path(self.local.nodes[name]["data_dir"]) / "metadata")
-        coordinators = self.local.named("coordinator")
-        self.blackout(coordinators)
-        self.demand_unbroken("on borrowed views", 2 * LEASE_S)
-        self.local.restart(coordinators)
-        return f"restart without coordinators, with {empty} empty and the old views of " + " ".join(stale)
+        self.blackout(self.local.named("coordinator"))
+        self.demand_unbroken("after the restart", 2 * LEASE_S)
+        return f"restart before the coordinators, with {empty} empty"
 
     def emptied_group(self):
         """All restart without coordinators, and a whole group is empty. Its readings are lost, so the past must be incomplete and never wrong."""
@@ -331,7 +328,7 @@ class Aimed(Faults):
         deadline, nodes = time.monotonic() + seconds, self.local.named("station") + self.local.named("merger")
         while time.monotonic() < deadline:
             name, group = self.random.choice(nodes), str(self.random.randrange(len(self.local.named("station"))))
-            words = self.random.choice((["drain", name], ["drain", "--undo", name], ["forget", name], ["resume-coordinators"], *[["replace-group", group, "--yes"]] * 3))
+            words = self.random.choice((["drain", name], ["drain", "--undo", name], ["forget", name], *[["replace-group", group, "--yes"]] * 3))
             with suppress(subprocess.TimeoutExpired):
                 self.operate(*words, timeout=2)
             time.sleep(0.2)
@@ -390,7 +387,7 @@ def main():
     parser.add_argument("fault", choices=("without_coordinators", "silent_coordinators", "cut_without_coordinators", "cut_from_the_centre",
                                           "replace_a_cut_group", "replace_beside_a_twin", "replace_beside_moved_grantors", "replace_beside_forgotten_grantors",
                                           "twins_of_a_group", "replace_on_a_false_word", "frozen", "unreachable_merger", "overload", "flood",
-                                          "stale_stamps", "stutter", "forgetful_follower", "borrowed_view", "emptied_group", "careless_operator", "many_directions"))
+                                          "stale_stamps", "stutter", "forgetful_follower", "empty_after_a_successor", "emptied_group", "careless_operator", "many_directions"))
     parser.add_argument("--seed", type=int, default=randrange(10**6))
     parser.add_argument("--stations", type=int, default=9)
     parser.add_argument("--rate", type=int, default=300)

@@ -198,22 +198,30 @@ class Faults:
         self.demand("F1", "the seconds in doubt are settled", is_settled, 60)
 
     def restart_without(self):
-        """Everything is killed. All coordinators, or one, or one and a station, come back only when the rest are seen to work."""
+        """Everything is killed. All coordinators, or one, or one and a station, come back late."""
         coordinators, station = self.local.named("coordinator"), self.random.choice(self.local.named("station"))
         coordinator = self.random.choice(coordinators)
         away = self.random.choice((coordinators, [coordinator], [coordinator, station]))
         self.blackout(away)
         self.linger(0, 4)
-        self.local.restart(away)
+        self.local.restart([name for name in away if name not in coordinators])
         self.await_settlement()
         return "restart without " + " ".join(away)
 
-    def blackout(self, away):
+    def blackout(self, away, lost=False):
+        """Nothing may serve until the coordinators among those that are away are started, which is on empty disks if those are lost."""
         self.local.kill(self.local.nodes)
         start = now_ms()
         self.linger(0, 6)
         self.record.write("outage", **{"from": start})
         self.local.restart([name for name in self.local.nodes if name not in away])
+        late = [name for name in away if name in self.local.named("coordinator")]
+        time.sleep(RESUME_S)
+        others = [name for name in self.local.nodes if name not in away]
+        self.demand("F1", "nodes wait for " + " ".join(late), lambda: not any(map(self.local.is_healthy, others)), 1)
+        for name in late if lost else ():
+            self.spoil_disk(name, "empty")
+        self.local.restart(late)
         self.demand_service("without " + " ".join(away), 2 * RESUME_S)  # the coordinators, or the wait for them, come first
 
     def starve(self):
@@ -226,11 +234,11 @@ class Faults:
         return f"starve the mergers to {limit} MB"
 
     def lose_for_good(self):
-        """Everything restarts but a station, a coordinator and a merger, which never return. Returns the span that is in doubt."""
+        """Everything restarts but a station and a merger, which never return, and a coordinator's disk is lost. Returns the span that is in doubt."""
         start = now_ms()
         away = [self.random.choice(self.local.named(role)) for role in ("station", "coordinator", "merger")]
-        self.blackout(away)
-        self.local.forget(away)
+        self.blackout(away, lost=True)
+        self.local.forget(away[::2])
         in_doubt = start - 3000, now_ms()
         self.record.write("fault", what="lose for good " + " ".join(away), single=False, in_doubt=in_doubt, **{"from": start})
         return in_doubt

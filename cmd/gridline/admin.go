@@ -133,23 +133,3 @@ func (c *replaceGroupCommand) Run(ctx context.Context, apiClient *client.Client)
 	}
 	return c.say(g, "From %s on, stations %v keep a new log for station %d.", timeOfDay(g.FirstMS), g.Members, c.Station)
 }
-
-type resumeCoordinatorsCommand struct {
-	jsonFlag
-	flags.Cluster
-}
-
-func (*resumeCoordinatorsCommand) Help() string {
-	return "Two coordinators resume by themselves when they can show that they have every acknowledged change. Use this when " +
-		`"gridline status" says that they cannot, and the third will never come back. Changes that only it had are lost: ` +
-		"the newest queries and alert rules may be missing, and tokens that were lately revoked may work again. " +
-		"Use it too when changes are refused because most stations do not reply, and those will never come back. " +
-		"If you have started a coordinator in a new place, first make sure that its earlier process has stopped: it could go on leading with the third."
-}
-
-func (c *resumeCoordinatorsCommand) Run(ctx context.Context, apiClient *client.Client) error {
-	if err := apiClient.ResumeCoordinators(ctx); err != nil {
-		return err
-	}
-	return c.say(map[string]string{"state": "resuming"}, `The coordinators are resuming. Check "gridline query list" and "gridline token list" once one leads.`)
-}

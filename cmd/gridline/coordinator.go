@@ -30,7 +30,7 @@ type coordinatorCommand struct {
 	Name            string `required:"" help:"This coordinator's name, as in --coordinators."`
 	City            string `required:"" type:"path" placeholder:"FILE" help:"The city file. It is fixed when the cluster is bootstrapped."`
 
-	EtcdPeers  map[string]string `mapsep:"," placeholder:"NAME=URL,..." help:"Embed etcd: the URL at which each coordinator (one or three) listens for its peers."`
+	EtcdPeers  map[string]string `mapsep:"," placeholder:"NAME=URL,..." help:"Embed etcd: the URL at which each coordinator (one, three or five) listens for its peers."`
 	EtcdListen string            `placeholder:"HOST:PORT" help:"Address on which to listen for etcd's peers, if not that of this coordinator's URL."`
 	EtcdClient string            `placeholder:"URL" help:"Also serve the embedded etcd to clients such as etcdctl."`
 	Etcd       []string          `placeholder:"URL" help:"Use an outside etcd in place of an embedded one."`
@@ -73,8 +73,7 @@ func (c *coordinatorCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	witnesses := coordinator.NewWitnesses(p, place)
-	backend, err := c.backend(p, witnesses)
+	backend, err := c.backend(p)
 	if err != nil {
 		return err
 	}
@@ -83,13 +82,12 @@ func (c *coordinatorCommand) Run(ctx context.Context) error {
 		settings.Form = &form
 	}
 	return coordinator.Run(ctx, p, coordinator.Config{
-		Self: p.Self, City: place, ClusterID: strings.ToLower(rand.Text()[:16]), Log: p.Log, Notary: p.Notary(), Addresses: c.Coordinators, HasWitnesses: len(c.Etcd) == 0,
+		Self: p.Self, City: place, ClusterID: strings.ToLower(rand.Text()[:16]), Log: p.Log, Notary: p.Notary(), Addresses: c.Coordinators,
 		Plan: settings, Neighbourhood: c.Neighbourhood, ReplaceAfter: c.ReplaceAfter, BootstrapAfter: c.BootstrapAfter, EarlierCluster: c.EarlierCluster,
-		TokensFile: filepath.Join(c.Dir, "tokens"),
-	}, backend, witnesses)
+	}, backend)
 }
 
-func (c *coordinatorCommand) backend(p *process.Process, witnesses etcd.Witnesses) (etcd.Backend, error) {
+func (c *coordinatorCommand) backend(p *process.Process) (etcd.Backend, error) {
 	if len(c.Etcd) > 0 {
 		security, err := c.toOutsideEtcd()
 		if err != nil {
@@ -105,7 +103,7 @@ func (c *coordinatorCommand) backend(p *process.Process, witnesses etcd.Witnesse
 	return etcd.Embed(etcd.Config{
 		Name: c.Name, Dir: filepath.Join(c.Dir, "etcd"), Log: p.Log, Identity: p.Identity,
 		Peers: c.EtcdPeers, Listen: c.EtcdListen, ClientURL: c.EtcdClient,
-		Witnesses: witnesses, RevisionOf: state.RevisionOf, ClusterKey: state.ClusterKey, ClusterOf: state.ClusterOf,
+		ClusterKey: state.ClusterKey, ClusterOf: state.ClusterOf,
 	})
 }
 

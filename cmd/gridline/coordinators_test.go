@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -15,11 +14,12 @@ import (
 	"github.com/gridline/gridline/internal/lab/harness"
 )
 
-func TestEverythingRestartsButOneCoordinatorAndThenAnotherLosesItsDisk(t *testing.T) {
+func TestEverythingRestartsButOneCoordinatorOfFiveAndThenAnotherLosesItsDisk(t *testing.T) {
 	t.Parallel()
-	tc := harness.Start(t, harness.City(3), nil)
+	tc := harness.StartWith(t, harness.City(3), cluster.Config{Coordinators: 5})
 	tc.AddQuery("before", wholeCity(tc))
-	dead := killInSync(t, tc, nodeNames(tc)...)
+	dead := awaitQueries(t, tc, "before")
+	killEach(tc, nodeNames(tc)...)
 	began := time.Now()
 	restartAllBut(t, tc, dead)
 	leader := awaitQueries(t, tc, "before")
@@ -31,6 +31,7 @@ func TestEverythingRestartsButOneCoordinatorAndThenAnotherLosesItsDisk(t *testin
 	tc.EmptyFolder(leader)
 	began = time.Now()
 	check(t, tc.Restart(leader))
+	check(t, tc.AwaitHealthy(t.Context(), leader))
 	leader = awaitQueries(t, tc, "after", "before")
 	t.Logf("%s leads after %v", leader, time.Since(began))
 
@@ -40,23 +41,16 @@ func TestEverythingRestartsButOneCoordinatorAndThenAnotherLosesItsDisk(t *testin
 	awaitQueries(t, tc, "after", "before")
 }
 
-func TestTheStatusNamesTheCommandWhenTwoCoordinatorsMayLackAQuery(t *testing.T) {
+func TestTwoCoordinatorsOfThreeWaitAfterARestartUntilTheThirdIsStartedEmpty(t *testing.T) {
 	t.Parallel()
 	tc := harness.Start(t, harness.City(3), nil)
-	if refused := tc.Gateways.ResumeCoordinators(t.Context()); refused == nil {
-		t.Error("a healthy cluster took the order to resume")
-	}
 	tc.Kill("coordinator-0")
 	tc.AddQuery("on-two-disks", wholeCity(tc))
-	tc.Kill("coordinator-1")
-	tc.Kill("coordinator-2")
-	check(t, tc.Restart("coordinator-0"))
-	check(t, tc.Restart("coordinator-1"))
-	tc.Await("the status to say what to do", func() bool {
-		said := string(tc.Command("status").MustSucceed(t))
-		return strings.Contains(said, "coordinator-2 is down, and may have changes") && strings.Contains(said, "gridline resume-coordinators")
-	})
-	tc.Command("resume-coordinators").MustSucceed(t)
+	killEach(tc, "coordinator-1", "coordinator-2")
+	restartEach(t, tc, "coordinator-0", "coordinator-1")
+	awaitStatusText(t, tc, "coordinator-2 is down. Start any that is down, with an empty folder if its own is lost")
+	tc.EmptyFolder("coordinator-2")
+	restartEach(t, tc, "coordinator-2")
 	awaitQueries(t, tc, "on-two-disks")
 }
 
@@ -77,12 +71,11 @@ func TestADeadCoordinatorIsReplacedAtOtherAddressesWhileNoWindowIsMissed(t *test
 		process, err := tc.Duplicate(name, moved)
 		check(t, err)
 		t.Cleanup(func() { process.Kill(name) })
-		check(t, process.AwaitHealthy(t.Context(), name))
 		return process
 	}
 	survivors := map[string]*cluster.Cluster{"coordinator-1": start("coordinator-1"), "coordinator-2": start("coordinator-2")}
 	maps.Copy(moved, map[string]string{"--dir": t.TempDir(), "--listen": listen, "--etcd-listen": etcd, "--http": harness.FreeAddress(t)})
-	start(dead)
+	check(t, start(dead).AwaitHealthy(t.Context(), dead))
 
 	// The other nodes still have its old address, and must find it when it leads.
 	for leader := ""; leader != dead; {
@@ -109,27 +102,6 @@ func nodeNames(tc *harness.Cluster) (names []string) {
 		names = append(names, n.Name)
 	}
 	return names
-}
-
-// killInSync kills some nodes at once, among them every coordinator, and returns the last leader. Any two coordinators can then go on.
-// That takes all three in the witnesses' last set, which a busy machine may shorten at any moment. If it has, the nodes are started and killed again.
-func killInSync(t *testing.T, tc *harness.Cluster, names ...string) (leader string) {
-	t.Helper()
-	tc.Await("the coordinators to be killed while all are in sync", func() bool {
-		awaitInSync(tc, 3)
-		leader = tc.AwaitStatus("a leader", func(api.Status) bool { return true }).Leader
-		for _, name := range names {
-			tc.Signal(name, syscall.SIGKILL)
-		}
-		killEach(tc, names...)
-		if recordedInSync(tc, 3) {
-			return true
-		}
-		t.Log("a coordinator fell out of sync just before it was killed")
-		restartEach(t, tc, names...)
-		return false
-	})
-	return leader
 }
 
 func restartAllBut(t *testing.T, tc *harness.Cluster, dead ...string) {

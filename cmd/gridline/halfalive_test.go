@@ -3,7 +3,6 @@
 package main
 
 import (
-	"encoding/binary"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,52 +13,20 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/cluster"
 	"github.com/gridline/gridline/internal/lab/harness"
 	"github.com/gridline/gridline/internal/lab/long"
-	"github.com/gridline/gridline/internal/platform/node"
 )
 
 var coordinatorNames = []string{"coordinator-0", "coordinator-1", "coordinator-2"}
 
-// startWithOneQuery returns a cluster whose coordinators all have the query "before", and are on record as having it.
-func startWithOneQuery(t *testing.T) *harness.Cluster {
+// startWithOneQuery returns a cluster that has the query "before".
+func startWithOneQuery(t *testing.T, coordinators int) *harness.Cluster {
 	long.Waits(t, "coordinators restart and wait for each other")
 	t.Parallel()
-	tc := harness.Start(t, harness.City(3), nil)
+	tc := harness.StartWith(t, harness.City(3), cluster.Config{Coordinators: coordinators})
 	tc.AddQuery("before", wholeCity(tc))
-	awaitInSync(tc, 3)
 	return tc
-}
-
-// witnessRecord returns the last record that a witness has synced. Its file is one sector with that record, or else has
-// the number of records and then the records. Each of these parts begins with its length and a checksum.
-func witnessRecord(tc *harness.Cluster, station string) (last string) {
-	const header, sector = 8, 512
-	text, _ := os.ReadFile(filepath.Join(tc.Node(station).DataDir, node.Folder, "witness"))
-	if len(text) <= sector {
-		return string(text)
-	}
-	for range 1 + binary.LittleEndian.Uint64(text[header:]) {
-		if len(text) < header {
-			break
-		}
-		size := header + int(binary.LittleEndian.Uint32(text))
-		if size > len(text) {
-			break
-		}
-		last, text = string(text[:size]), text[size:]
-	}
-	return last
-}
-
-// recordedInSync reports whether every station has recorded an in-sync set of some size.
-func recordedInSync(tc *harness.Cluster, size int) bool {
-	records := []string{witnessRecord(tc, "station-0"), witnessRecord(tc, "station-1"), witnessRecord(tc, "station-2")}
-	return !slices.ContainsFunc(records, func(record string) bool { return strings.Count(record, "coordinator-") != size })
-}
-
-func awaitInSync(tc *harness.Cluster, size int) {
-	tc.Await("the stations to record the coordinators that are in sync", func() bool { return recordedInSync(tc, size) })
 }
 
 func restartEach(t *testing.T, tc *harness.Cluster, names ...string) {
@@ -78,35 +45,37 @@ func awaitStatusText(t *testing.T, tc *harness.Cluster, text string) {
 	tc.Await("the status to say: "+text, func() bool { return strings.Contains(string(tc.Command("status").MustSucceed(t)), text) })
 }
 
-func TestAPowerCutJustAfterTheWitnessesPromiseLeavesNoTrap(t *testing.T) {
-	tc := startWithOneQuery(t)
+func TestAPowerCutJustAfterAVoteLeavesNoTrap(t *testing.T) {
+	tc := startWithOneQuery(t, 3)
 	tc.Kill("coordinator-2")
 	tc.AddQuery("on-two-disks", wholeCity(tc))
-	awaitInSync(tc, 2)
 	killEach(tc, coordinatorNames...)
 
-	// With one station paused, the promise needs both others, so the coordinators are killed within moments of getting it.
-	tc.Signal("station-2", syscall.SIGSTOP)
-	before0, before1 := witnessRecord(tc, "station-0"), witnessRecord(tc, "station-1")
-	restartEach(t, tc, coordinatorNames[:2]...)
-	for deadline := time.Now().Add(harness.Timeout); witnessRecord(tc, "station-0") == before0 || witnessRecord(tc, "station-1") == before1; {
+	vote := func() string {
+		text, _ := os.ReadFile(filepath.Join(tc.Node("coordinator-0").DataDir, "etcd", "generation"))
+		return string(text)
+	}
+	before := vote()
+	restartEach(t, tc, coordinatorNames...)
+	for deadline := time.Now().Add(harness.Timeout); vote() == before; {
 		if time.Sleep(200 * time.Microsecond); time.Now().After(deadline) {
-			t.Fatal("the stations made no promise")
+			t.Fatal("it has not voted")
 		}
 	}
-	killEach(tc, "coordinator-1", "coordinator-0")
-	tc.Signal("station-2", syscall.SIGCONT)
+	killEach(tc, coordinatorNames...)
 
 	restartEach(t, tc, coordinatorNames...)
-	awaitInSync(tc, 3)
+	for _, name := range coordinatorNames {
+		check(t, tc.AwaitHealthy(t.Context(), name))
+	}
 	tc.Kill("coordinator-0")
 	tc.AddQuery("after", wholeCity(tc))
 	awaitQueries(t, tc, "after", "before", "on-two-disks")
 }
 
 func TestTheCoordinatorsResumeWithOneLinkCut(t *testing.T) {
-	tc := startWithOneQuery(t)
-	killInSync(t, tc, coordinatorNames...)
+	tc := startWithOneQuery(t, 3)
+	killEach(tc, coordinatorNames...)
 	flag := func(name, flag string) string {
 		argv := tc.Node(name).Argv
 		return argv[slices.Index(argv, flag)+1]
@@ -123,15 +92,15 @@ func TestTheCoordinatorsResumeWithOneLinkCut(t *testing.T) {
 	awaitQueries(t, tc, "after", "before")
 }
 
-func TestTwoCoordinatorsResumeBesideOneWhoseDiskHangs(t *testing.T) {
-	tc := startWithOneQuery(t)
-	killInSync(t, tc, coordinatorNames...)
+func TestFourCoordinatorsResumeBesideOneWhoseDiskHangs(t *testing.T) {
+	tc := startWithOneQuery(t, 5)
+	killEach(tc, append(coordinatorNames, "coordinator-3", "coordinator-4")...)
 	logs, _ := filepath.Glob(filepath.Join(tc.Node("coordinator-2").DataDir, "etcd", "member", "wal", "*.wal"))
 	check(t, os.Remove(logs[0]))
 	check(t, syscall.Mkfifo(logs[0], 0o600)) // opening it never returns
 	t.Cleanup(func() { tc.Kill("coordinator-2") })
 
-	restartEach(t, tc, "coordinator-2", "coordinator-0")
+	restartEach(t, tc, "coordinator-2", "coordinator-0", "coordinator-3", "coordinator-4")
 	awaitStatusText(t, tc, "check its disk")
 	awaitStatusText(t, tc, "coordinator-1 is down, and coordinator-2 is still recovering")
 	restartEach(t, tc, "coordinator-1")
@@ -139,46 +108,30 @@ func TestTwoCoordinatorsResumeBesideOneWhoseDiskHangs(t *testing.T) {
 	awaitQueries(t, tc, "after", "before")
 }
 
-// This is the runbook's way on for a stopped log while no coordinator leads.
-func TestAnEmptyStationRestartsAStoppedLogOnceItHasAView(t *testing.T) {
-	long.Waits(t, "stations start from their saved views")
+func TestAnEmptyStationRestartsAStoppedLogOnceACoordinatorLeads(t *testing.T) {
+	long.Waits(t, "stations wait for the coordinators")
 	t.Parallel()
-	for name, giveView := range map[string]func(d *diskLossTest, empty string){
-		"from coordinators": func(d *diskLossTest, _ string) { restartEach(d.t, d.Cluster, coordinatorNames...) },
-		"from its peers":    func(*diskLossTest, string) {},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			d := startDiskLossTest(t)
-			before := d.save()
-			time.Sleep(5 * time.Second) // stations save their views every two
-			dead, restarted := d.members[2], d.members[1]
-			killEach(d.Cluster, slices.Concat(coordinatorNames, []string{dead, restarted})...)
-			restartEach(t, d.Cluster, restarted)
+	d := startDiskLossTest(t)
+	before := d.save()
+	dead, restarted := d.members[2], d.members[1]
+	killEach(d.Cluster, slices.Concat(coordinatorNames, []string{dead, restarted})...)
+	restartEach(t, d.Cluster, restarted)
 
-			d.EmptyFolder(dead)
-			giveView(d, dead)
-			restartEach(t, d.Cluster, dead)
-			d.Await("a new reading to be saved", func() bool {
-				fresh, _ := client.NewReading("bus", time.Now(), d.home.Lon, d.home.Lat, 10)
-				return d.offerBriefly(fresh) == client.Saved
-			})
-			for _, name := range coordinatorNames {
-				if !d.Running(name) {
-					restartEach(t, d.Cluster, name)
-				}
-			}
-			d.AwaitStatus("a leader", func(api.Status) bool { return true })
-			if a := d.askAbout(before, harness.Timeout); a.Status != api.OK || a.Count != 1 {
-				t.Errorf("the second before the outage is %s, with %d readings", a.Status, a.Count)
-			}
-		})
+	d.EmptyFolder(dead)
+	restartEach(t, d.Cluster, append(coordinatorNames, dead)...)
+	d.Await("a new reading to be saved", func() bool {
+		fresh, _ := client.NewReading("bus", time.Now(), d.home.Lon, d.home.Lat, 10)
+		return d.offerBriefly(fresh) == client.Saved
+	})
+	d.AwaitStatus("a leader", func(api.Status) bool { return true })
+	if a := d.askAbout(before, harness.Timeout); a.Status != api.OK || a.Count != 1 {
+		t.Errorf("the second before the outage is %s, with %d readings", a.Status, a.Count)
 	}
 }
 
 func TestTwoCoordinatorsGoOnAfterMostOfTheFirstStationsAreRetired(t *testing.T) {
 	long.Waits(t, "stations are added and drained one after another")
-	tc := startWithOneQuery(t)
+	tc := startWithOneQuery(t, 3)
 	tc.AddNode("station-0", "--id", "8")
 	tc.AddNode("station-0", "--id", "9")
 	tc.AwaitStatus("five groups", func(s api.Status) bool { return len(s.Groups) == 5 })
@@ -195,14 +148,49 @@ func TestTwoCoordinatorsGoOnAfterMostOfTheFirstStationsAreRetired(t *testing.T) 
 	tc.AddQuery("after", wholeCity(tc))
 }
 
-func TestAQueryThatOnlyALostCoordinatorHadIsTakenBackFromTheGateways(t *testing.T) {
-	tc := startWithOneQuery(t)
-	tc.Kill("coordinator-0")
-	tc.AddQuery("on-two-disks", wholeCity(tc))
-	awaitQueries(t, tc, "before", "on-two-disks")
-	killEach(tc, coordinatorNames[1:]...)
-	tc.EmptyFolder("coordinator-1")
-	restartEach(t, tc, coordinatorNames[:2]...)
-	tc.Await("the order to be taken", func() bool { return tc.Gateways.ResumeCoordinators(t.Context()) == nil })
-	tc.AwaitStatus("a leader with both queries", func(s api.Status) bool { return s.Queries == 2 })
+// copyFolder copies the folder of a node that is not running, and returns a function that puts the copy back.
+func copyFolder(t *testing.T, tc *harness.Cluster, name string) (putBack func()) {
+	old := t.TempDir()
+	check(t, os.CopyFS(old, os.DirFS(tc.Node(name).DataDir)))
+	return func() {
+		tc.EmptyFolder(name)
+		check(t, os.CopyFS(tc.Node(name).DataDir, os.DirFS(old)))
+	}
+}
+
+func TestCoordinatorsWithTwoBadDisksStopWithAnAlarmWhileAnswersGoOn(t *testing.T) {
+	for alarm, emptied := range map[string]bool{"are empty or damaged": true, "their store has gone back": false} {
+		t.Run(alarm, func(t *testing.T) {
+			tc := startWithOneQuery(t, 3)
+			killEach(tc, coordinatorNames...)
+			spoil := []func(){copyFolder(t, tc, "coordinator-1"), copyFolder(t, tc, "coordinator-2")}
+			restartEach(t, tc, coordinatorNames...)
+			for _, name := range coordinatorNames {
+				check(t, tc.AwaitHealthy(t.Context(), name))
+			}
+			tc.Kill("coordinator-0")
+			tc.AddQuery("on-two-disks", wholeCity(tc))
+			_, err := tc.Gateways.Queries(t.Context()) // which waits until a gateway has it
+			check(t, err)
+			killEach(tc, coordinatorNames...)
+			var putBack []func()
+			for i, name := range coordinatorNames {
+				if putBack = append(putBack, copyFolder(t, tc, name)); i > 0 && emptied {
+					tc.EmptyFolder(name)
+				} else if i > 0 {
+					spoil[i-1]()
+				}
+			}
+			restartEach(t, tc, coordinatorNames...)
+			awaitStatusText(t, tc, alarm)
+			saveAndCount(t, tc, "station-0")
+
+			killEach(tc, coordinatorNames...)
+			for _, put := range putBack {
+				put()
+			}
+			restartEach(t, tc, coordinatorNames...)
+			awaitQueries(t, tc, "before", "on-two-disks")
+		})
+	}
 }

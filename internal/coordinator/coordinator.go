@@ -14,7 +14,7 @@
 //   - package state: the view as it is stored, and the batch of changes for the next commit;
 //   - package nodes: which nodes exist, who holds each name, and what they last reported;
 //   - queue.go: requests that wait for a commit;
-//   - durable.go: replies that wait for the witnesses;
+//   - alarm.go: what happens if the store has gone back;
 //   - strays.go: nodes and calls that do not reach the leader;
 //   - package catalog: queries, records and quotas;
 //   - package groups: the members of groups, and when a group gets a new log;
@@ -37,7 +37,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/gridline/gridline/internal/coordinator/etcd"
-	"github.com/gridline/gridline/internal/coordinator/etcd/quorum"
 	"github.com/gridline/gridline/internal/coordinator/nodes"
 	"github.com/gridline/gridline/internal/coordinator/plan"
 	"github.com/gridline/gridline/internal/coordinator/state"
@@ -55,15 +54,6 @@ type Store interface {
 	// Commit blocks until rows are durable, or with no rows until the term is confirmed.
 	// After an error, any prefix of the rows may have been written.
 	Commit(rows []etcd.Row) error
-	// AwaitWitnesses blocks until the witnesses have recorded the commits that have succeeded. Commits may go on meanwhile.
-	AwaitWitnesses() error
-	// Nominate says which stations there are to choose the witnesses from. It does not block.
-	Nominate(roster quorum.Roster)
-	// Forced reports whether two coordinators go on by an operator's order, without the third and without the witnesses.
-	// Another coordinator may then lead too. It does not block.
-	Forced() bool
-	// LacksOne reports whether the term goes on without one of the coordinators. That one may be forced beyond a cut. It does not block.
-	LacksOne() bool
 	// Resign gives up the term. It does not block.
 	Resign()
 	// MaxRowBytes is the size of the largest row that can be written.
@@ -78,11 +68,8 @@ type Config struct {
 	Log       *slog.Logger
 	Addresses map[string]string // of all coordinators, for nodes that were started before one moved
 
-	Notary trust.Notary // if set, signs the groups' rows and the list of tokens
+	Notary trust.Notary // if set, checks the notes that stations have signed
 
-	TokensFile string // where Run keeps the list of tokens
-
-	HasWitnesses   bool // the store is the embedded one, which needs them
 	EarlierCluster bool // another has served the city before, if this coordinator bootstraps one
 
 	Plan           plan.Settings
@@ -100,8 +87,6 @@ type Coordinator struct {
 	registration node.Registration
 
 	leader *leader // nil unless this coordinator leads
-
-	tokens tokenList
 
 	following     string // the leader's name, if another is known to lead
 	nextHeartbeat time.Duration
@@ -166,13 +151,18 @@ func (c *Coordinator) Handle(request *control.Request, reply func(*control.Reply
 		reply(nil)
 		return
 	}
-	c.leader.strays.called = true
+	if c.leader.strays.called = true; c.leader.alarm.raised() {
+		reply(nil)
+		return
+	}
 	c.leader.queue.add(request, reply)
 }
 
 // Ready says why the coordinator is not ready, or returns nil.
 func (c *Coordinator) Ready(now node.Now) error {
 	switch {
+	case c.leader != nil && c.leader.state.Alarm() != "":
+		return errors.New(c.leader.state.Alarm())
 	case c.leader != nil && !c.leader.state.Bootstrapped():
 		return fmt.Errorf("waiting to bootstrap the cluster: %d of %d stations have reported",
 			len(c.leader.registry.Present(now, view.Station)), len(c.config.City.Stations))
@@ -193,10 +183,8 @@ func (c *Coordinator) Receive(now node.Now, from string, m wire.Message) {
 		}
 	case *wire.DirectoryRequest:
 		if c.leader != nil {
-			c.env.Send(from, &wire.DirectoryReply{Directory: c.leader.directory(now, m.Groups)})
+			c.env.Send(from, &wire.DirectoryReply{Directory: c.leader.state.Directory(m.Groups)})
 		}
-	case *wire.TokensRequest:
-		c.describeTokens(from, m)
 	case *wire.ViewUpdate:
 		if m.Holder != nil && !c.applyHolder(now, *m.Holder) {
 			return

@@ -165,6 +165,21 @@ func (w *simCluster) elect(name string, unaware ...string) {
 	}
 }
 
+// writeRow has the leader commit a group's row.
+func (w *simCluster) writeRow(id city.StationID, row view.Group) {
+	l := w.leader.coordinator.leader
+	for l.committing {
+		w.Run(time.Millisecond)
+	}
+	w.leader.Do(func(now node.Now) {
+		b := l.state.NewBatch()
+		state.Put(&b.Groups, id, row)
+		l.groups.Finish(now, b, true)
+		l.commit(now, b)
+	})
+	w.Run(100 * time.Millisecond)
+}
+
 // view returns the leader's view.
 func (w *simCluster) view() *view.View { return &w.leader.coordinator.leader.state.View }
 

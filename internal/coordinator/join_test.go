@@ -2,13 +2,10 @@ package coordinator
 
 import (
 	"fmt"
-	"maps"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -75,37 +72,5 @@ func TestAForgottenProcessCannotDisplaceOneThatJoinedSince(t *testing.T) {
 	w.Run(2 * time.Second)
 	if w.heartbeatFrom(first, 0); w.view().Nodes["gateway-0"].Run == first.Run || second.failure != nil {
 		t.Fatal(w.view().Nodes["gateway-0"], second.failure)
-	}
-}
-
-// A waitingGateway keeps the queries that it is sent.
-type waitingGateway struct {
-	role
-	queries []string
-}
-
-func (g *waitingGateway) Receive(_ node.Now, _ string, m wire.Message) {
-	if u, ok := m.(*wire.ViewUpdate); ok && u.Update != nil {
-		g.queries = slices.AppendSeq(g.queries, maps.Keys(u.Update.Queries.Put))
-	}
-}
-
-func TestAGatewayThatWaitsForItsNameIsSentTheQueries(t *testing.T) {
-	w := bootstrappedCluster(t, 3)
-	w.put(testQuery("first"))
-	w.kill("gateway-0")
-	w.Impair(func(_, to string) bool { return to == "gateway-0" }, sim.Conditions{PerByte: time.Microsecond}) // so that one reply queues behind another
-	holder, waiting := w.view().Nodes["gateway-0"], &waitingGateway{}
-	var env node.Env
-	w.newHost("gateway-0").Start(func(e node.Env) node.Logic { env = e; return waiting })
-	ask := func(since int64) {
-		env.Send(w.leader.Name, &wire.Heartbeat{Run: 99, Revision: since, Waiting: true})
-		w.Run(time.Second)
-	}
-	ask(0)
-	since := w.view().Revision
-	w.put(testQuery("second"))
-	if ask(since); !slices.Equal(waiting.queries, []string{"first", "second"}) || w.view().Nodes["gateway-0"] != holder {
-		t.Errorf("it was sent %v, and the name is held by %+v", waiting.queries, w.view().Nodes["gateway-0"])
 	}
 }

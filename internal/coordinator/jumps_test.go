@@ -90,14 +90,14 @@ func TestOneMemberAddsNoJumpFromBeforeANewLogBegan(t *testing.T) {
 
 func TestOneMemberCannotMakeARowTooLargeByItsDoubts(t *testing.T) {
 	const limit = 16384
-	w := signedCluster(t)
+	w := bootstrappedCluster(t, 6)
 	w.kill("merger-0") // a witness, for which the row keeps its jumps
 	w.Run(10 * time.Second)
 	row := w.view().Groups[5]
 	for s := range reading.Second(limit - 1) {
 		row.Jumps = append(row.Jumps, view.LogJump{Jump: view.Jump{From: s, Through: s}})
 	}
-	w.recall(w.signed(5, row))
+	w.writeRow(5, row)
 	for _, member := range row.Members {
 		w.hosts[member.Name()].role.editLoad = func(r *wire.GroupLoad) {
 			if r.Voting = member == 5; r.Voting {

@@ -1,12 +1,9 @@
 package coordinator
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/gridline/gridline/internal/coordinator/catalog"
 	"github.com/gridline/gridline/internal/coordinator/epochs"
@@ -39,32 +36,24 @@ type leader struct {
 	clock     *clustertime.Leader
 	topology  *plan.Topology
 	queue     writeQueue
-	held      heldReplies
 	publisher *publish.Publisher
 	catalog   *catalog.Catalog
 	groups    *groups.Manager
 	epochs    *epochs.Manager // takes the place of groups where they replicate as pairs, and is nil otherwise
 	layouts   layoutManager
 	planner   *plan.Planner
-	claims    stationClaims
+	alarm     alarm
 	strays    strays
-
-	lostView        *view.Update // the newest that a gateway has sent back, until its changes are in a batch
-	salvaging       bool         // the last batch took changes from such a view
-	gatewayRecalled bool         // some gateway has sent back its view in this term, or has none that is lost
 
 	committing  bool     // a commit is in flight
 	mustConfirm bool     // the term may be over, so no view is published until a commit has succeeded
 	confirmed   node.Now // when the last successful commit was started
 
 	metAnotherCluster bool // a node has called with a folder of one
-	signedTokens      bool // in this term
 	ended             bool
-	inherited         bool // the term has yet to leave the range of revisions that an earlier one used
 
 	nextTick     time.Duration
-	decisionsDue bool  // the last tick's decisions are not yet in a batch
-	nodeRevision int64 // the highest revision that a node has reported
+	decisionsDue bool // the last tick's decisions are not yet in a batch
 }
 
 // A termOwner is what a leader needs from its Coordinator.
@@ -81,15 +70,15 @@ func newLeader(now node.Now, config *Config, env node.Env, owner termOwner, stor
 	}
 	l := &leader{
 		config: config, env: env, owner: owner, store: store, state: stored, nextTick: now.Mono,
-		confirmed: node.Now{Mono: -time.Hour, Wall: now.Wall}, inherited: stored.Bootstrapped(),
-		registry: info.Registry, clock: info.Clock, topology: info.Topology,
+		confirmed: node.Now{Mono: -time.Hour, Wall: now.Wall},
+		registry:  info.Registry, clock: info.Clock, topology: info.Topology,
 
-		publisher: publish.New(env, stored, info.Registry, config.Notary),
+		publisher: publish.New(env, stored, info.Registry),
 		catalog:   catalog.New(info, store.MaxRowBytes()),
-		groups:    groups.NewManager(info, store.Forced, store.LacksOne),
+		groups:    groups.NewManager(info, stored.Newest(state.Stations)),
 		layouts:   layoutManager{Cluster: info, progress: map[string]map[int64]bool{}},
 		planner:   plan.NewPlanner(config.Plan, config.City, info.Topology, info.View),
-		claims:    newStationClaims(),
+		alarm:     newAlarm(stored),
 		strays:    strays{nodes: map[string]time.Duration{}},
 	}
 	if config.City.Paired() {
@@ -104,7 +93,6 @@ func (l *leader) end() {
 	l.ended = true
 	l.store.Resign()
 	l.queue.abort()
-	l.held.abort(nil)
 }
 
 func (l *leader) stepDown(now node.Now, err error) {
@@ -114,16 +102,19 @@ func (l *leader) stepDown(now node.Now, err error) {
 
 // advance does the work that is due, and returns how long the leader may sleep.
 func (l *leader) advance(now node.Now) time.Duration {
+	if l.alarm.raised() {
+		return l.soundAlarm(now)
+	}
 	l.clock.DetectPause(now, now.Mono-l.nextTick > nodes.TickInterval/2)
 	if now.Mono >= l.nextTick {
 		l.tick(now)
 	}
 	l.strays.advance(now)
-	wake := min(l.nextTick, l.askWitnesses(now))
+	wake := l.nextTick
 	if !l.committing {
 		wake = min(wake, l.startCommit(now))
 	}
-	if !l.mustConfirm && !l.groups.Recalling() && l.state.Bootstrapped() {
+	if !l.mustConfirm && l.state.Bootstrapped() {
 		wake = min(wake, l.publisher.Advance(now))
 	}
 	return wake - now.Mono
@@ -139,7 +130,6 @@ func (l *leader) tick(now node.Now) {
 	l.registry.Tick(now)
 	l.clock.Update(l.registry.ClockSamples(now))
 	l.catalog.StationTime(now) // so that it is remembered if the stations fall silent
-	l.nominateWitnesses(now)
 	l.decisionsDue = true
 	l.nextTick = now.Mono + nodes.TickInterval
 	if !l.state.Bootstrapped() {
@@ -157,38 +147,25 @@ func (l *leader) startCommit(now node.Now) (wake time.Duration) {
 	if l.planner.Due() > now.Mono {
 		wake = min(wake, l.planner.Due())
 	}
-	serving := len(l.queue.waiting) > 0 && l.clockKnown(now) && l.revisionsKnown(now) && l.stationsHeard(now)
+	serving := len(l.queue.waiting) > 0 && l.clockKnown(now) && l.stationsHeard(now)
 	joining := waiting && now.Mono >= admitAt
-	if !serving && !joining && !l.decisionsDue && !l.mustSkip() && !l.mustConfirm && !l.groupsDue() && l.planner.Due() > now.Mono {
+	if !serving && !joining && !l.decisionsDue && !l.mustConfirm && !l.groupsDue() && l.planner.Due() > now.Mono {
 		return wake
 	}
 
 	b := l.state.NewBatch()
-	if l.mustSkip() {
-		l.state.Skip(b, l.nodeRevision, xxhash.Sum64(fmt.Append(nil, l.config.Self, now)))
-		l.inherited = false
-		l.groups.NoteFence(now, b)
-	}
-	if l.groups.Recalling() {
-		l.mustConfirm = true
-		l.groups.RestoreRecalled(now, b)
-	}
-	if l.salvaging = l.lostView != nil; l.salvaging {
-		l.state.Salvage(b, l.lostView)
-		l.lostView = nil
-	}
 	if joining {
 		l.admit(now, b)
 	}
 	tick := l.decisionsDue
-	if l.decisionsDue && !l.salvaging {
+	if l.decisionsDue {
 		l.decisionsDue = false
 		l.decide(now, b)
 	}
 	if l.planner.Due() <= now.Mono {
 		b.Plan = l.planner.Replan(now.Mono)
 	}
-	if serving && !l.salvaging {
+	if serving {
 		l.queue.takeBatch(func(r *control.Request) *control.Reply { return l.serve(now, b, r) })
 	}
 	l.finishGroups(now, b, tick)
@@ -207,13 +184,6 @@ func (l *leader) stationsHeard(now node.Now) bool {
 	}
 	_, known := l.catalog.StationTime(now)
 	return known
-}
-
-// revisionsKnown reports whether a gateway has said what revision it has, or has had time to. If the store has lost a whole term, a query
-// that was made before then could get a lower key than a lost one, and a subscriber's offset would seem to cover it.
-func (l *leader) revisionsKnown(now node.Now) bool {
-	reported := func(m *nodes.Member) bool { return m.Role == view.Gateway && m.Alive(now) }
-	return now.Mono-l.registry.Started >= 2*nodes.TickInterval || slices.ContainsFunc(l.registry.Central, reported)
 }
 
 // decide adds the leader's periodic decisions to b.
@@ -249,8 +219,6 @@ func (l *leader) commit(started node.Now, b *state.Batch) {
 	}
 	if writes {
 		l.state.ExpireTombstones(b)
-		l.signRows(b)
-		l.signTokens(b)
 	}
 	l.committing = true
 	var err error
@@ -278,7 +246,7 @@ func (l *leader) commit(started node.Now, b *state.Batch) {
 		l.committing = false
 		l.mustConfirm = l.mustConfirm && !confirms
 		l.confirmed = started
-		l.acknowledge(l.queue.takeCommitted())
+		l.queue.acknowledge(l.state.View.Revision)
 	})
 }
 
@@ -286,7 +254,7 @@ func (l *leader) commit(started node.Now, b *state.Batch) {
 func (l *leader) applyView(now node.Now, u *view.Update) {
 	for _, name := range slices.Sorted(maps.Keys(u.Nodes.Put)) {
 		if m := l.registry.ByName[name]; m != nil && m.Run != u.Nodes.Put[name].Run {
-			l.announceHolder(now, m, u.Nodes.Put[name])
+			l.announceHolder(m, u.Nodes.Put[name])
 		}
 	}
 	if holder, changed := u.Nodes.Put[l.config.Self.Name]; changed {
@@ -303,7 +271,3 @@ func (l *leader) applyView(now node.Now, u *view.Update) {
 		l.epochs.ApplyView(u)
 	}
 }
-
-// mustSkip reports whether the next commit must start a new range of revisions (state/terms.go). Nodes accept only revisions above
-// their own, so that is repeated if one is ahead of the store. If the real cause is that this leader is deposed, the commit fails.
-func (l *leader) mustSkip() bool { return l.inherited || l.nodeRevision > l.state.View.Revision }

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -121,28 +120,23 @@ func TestAGrantorThatMayBeACopyDoesNotMakeUpAMajority(t *testing.T) {
 	}
 }
 
-func TestANewLeaderGivesNoLeaseUntilHalfOfTheGrantorsHaveReported(t *testing.T) {
+func TestANewLeaderGivesLeasesAndTakesQueriesWhileMostStationsAreAway(t *testing.T) {
 	w := bootstrappedCluster(t, 6)
 	members := w.view().Groups[0].Members[:2]
-	var away []*host
 	for _, s := range w.city.Stations {
 		if s.ID != members[0] && s.ID != members[1] {
-			away = append(away, w.hosts[s.ID.Name()])
 			w.hosts[s.ID.Name()].Pause()
 		}
 	}
 	w.Run(5 * time.Second)
 	w.elect("coordinator-1")
 	leases := w.countLeases("coordinator-1")
-	if w.Run(20 * time.Second); *leases > 0 {
-		t.Errorf("it has given %d", *leases)
-	}
-	if said := w.expect(nil, control.Request{Status: true}).Status.Groups[0].Repair; !strings.Contains(said, "gets no lease") {
-		t.Error(said)
-	}
-	away[0].Resume()
-	if w.Run(10 * time.Second); *leases == 0 {
+	if w.Run(5 * time.Second); *leases == 0 {
 		t.Error("it gives none")
+	}
+	commits := w.store.Commits
+	if put := w.put(testQuery("a"))[0]; put.Failure != nil || w.store.Commits != commits+1 {
+		t.Errorf("a query takes %d commits: %v", w.store.Commits-commits, put.Failure)
 	}
 }
 
@@ -184,81 +178,6 @@ func TestALeaderWhoseClocksBothStoodStillGivesNoLeaseToAStationThatHadRestarted(
 	}
 }
 
-func TestANewLeaderStartsNoLogWithinTheLastOnesLeasesOnTransferredSlots(t *testing.T) {
-	w := bootstrappedCluster(t, 3)
-	lastRenewal := reading.SecondOf(w.Millis() + 2500)
-	w.elect("coordinator-1")
-	w.stopFirstLogs()
-	w.demandLogAfter(lastRenewal + limits.TransferLease)
-}
-
-// stopFirstLogs has three stations report that they have stopped their logs.
-func (w *simCluster) stopFirstLogs() {
-	for _, name := range []string{"station-0", "station-1", "station-2"} {
-		w.hosts[name].role.editLoad = func(load *wire.GroupLoad) { load.Stopped = load.Epoch == 0 }
-	}
-}
-
-// demandLogAfter fails unless group 1 soon gets a new log, which starts after a destination's lease.
-func (w *simCluster) demandLogAfter(lease reading.Second) {
-	w.Helper()
-	w.Run(10 * time.Second)
-	if g := w.view().Groups[1]; g.Epoch == 0 || g.First <= lease {
-		w.Errorf("a lease may last through %d, and the row is %+v", lease, g)
-	}
-}
-
-// forcedCluster has a leader that goes on by an order. Another may know of a destination, and go on renewing its lease.
-func forcedCluster(t *testing.T) (w *simCluster, longestLease reading.Second) {
-	w = bootstrappedCluster(t, 3)
-	w.store.Forced = true
-	w.Run(10 * time.Second)
-	return w, w.Second() + limits.EpochLead - 1 + limits.MaxBeyondGrant
-}
-
-func TestAForcedLeaderReplacesNoLostLogWithinAnothersLeasesOnTransferredSlots(t *testing.T) {
-	w, lease := forcedCluster(t)
-	w.loseFirstLog(1)
-	w.demandLogAfter(lease)
-}
-
-func TestAForcedLeaderStartsNoSuccessorWithinAnothersLeasesOnTransferredSlots(t *testing.T) {
-	w, lease := forcedCluster(t)
-	w.stopFirstLogs()
-	w.demandLogAfter(lease)
-}
-
-func TestAForcedLeadersDelaysDoNotAddUp(t *testing.T) {
-	w, lease := forcedCluster(t)
-	w.stopFirstLogs()
-	w.demandLogAfter(lease)
-	successor := w.view().Groups[1]
-	stopped := false
-	for _, id := range successor.Members {
-		w.hosts[id.Name()].role.editLoad = func(load *wire.GroupLoad) {
-			if load.Epoch == successor.Epoch {
-				load.Sealed, load.Stopped = successor.First-1, stopped
-				load.Committed = 1 // so that the row records that second
-			}
-		}
-	}
-	w.Run(11 * time.Second)
-	stopped = true
-	lease = w.Second() + limits.EpochLead - 1 + limits.MaxBeyondGrant
-	w.demandLogAfter(lease)
-	if g := w.view().Groups[1]; g.First > lease+5 {
-		t.Errorf("a lease may last through %d, and the second successor starts %d s later", lease, g.First-lease)
-	}
-}
-
-func TestALeaderThatWasForcedStartsNoLogWithinAnothersLastLeasesOnTransferredSlots(t *testing.T) {
-	w, _ := forcedCluster(t)
-	w.store.Forced = false
-	lastRenewal := reading.SecondOf(w.Millis() + 2500)
-	w.stopFirstLogs()
-	w.demandLogAfter(lastRenewal + limits.TransferLease)
-}
-
 // listDestination has the leader list group 3 as a destination of group 0. It returns a member of that one, which is none of the home's.
 func (w *simCluster) listDestination() *host {
 	row := w.view().Groups[0]
@@ -292,39 +211,6 @@ func TestALeaseOnTransferredSlotsNamesTheEarlierOfTheHomesTimeAndTheClusters(t *
 		w.Run(10 * time.Second)
 		if age := w.Second() + reading.Second(c.want.Seconds()) - destination.attached.HomeTime(0); age < 0 || age > 3 {
 			t.Errorf("%s: the second is %d s old", name, age)
-		}
-	}
-}
-
-func TestALeaderThatLacksACoordinatorGivesNoLeaseOnTransferredSlots(t *testing.T) {
-	w := bootstrappedCluster(t, 9)
-	destination := w.listDestination()
-	for _, lacksOne := range []bool{false, true, false} {
-		w.store.LacksOne = lacksOne
-		w.Run(4 * time.Second)
-		if second := destination.attached.HomeTime(0); (second == 0) != lacksOne {
-			t.Errorf("it lacks one: %v, and names the second %d", lacksOne, second)
-		}
-	}
-}
-
-// Those stations may be the witnesses of other coordinator processes, which then lead without being forced.
-func TestALeaderThatIsCutOffFromMostStationsGivesNoLeaseOnTransferredSlots(t *testing.T) {
-	w := bootstrappedCluster(t, 9)
-	destination := w.listDestination()
-	others := slices.DeleteFunc([]city.StationID{0, 1, 2, 3, 4, 5, 6, 7, 8}, func(s city.StationID) bool { return s.Name() == destination.Name })
-	w.Run(4 * time.Second)
-	for _, id := range others[:4] {
-		w.kill(id.Name())
-	}
-	if w.Run(10 * time.Second); destination.attached.HomeTime(0) < w.Second()-3 {
-		t.Error("it hears five of nine, and names no second")
-	}
-	w.kill(others[4].Name())
-	lastRenewal := reading.SecondOf(w.Millis() + 2500)
-	for range 100 {
-		if w.Run(100 * time.Millisecond); destination.attached.HomeTime(0) > lastRenewal {
-			t.Fatalf("it hears four of nine, and names the second %d, which is after %d", destination.attached.HomeTime(0), lastRenewal)
 		}
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/gridline/gridline/internal/platform/process"
 )
 
-// gauges are read from the leader. All are 0 on another coordinator.
+// gauges are read from the leader. All are 0 on another coordinator, and after an alarm.
 var gauges = []struct {
 	*prometheus.Desc
 	read func(now node.Now, l *leader) int
@@ -80,7 +80,7 @@ func (m metrics) Collect(out chan<- prometheus.Metric) {
 	values := make([]int, len(gauges))
 	m.process.Do(func(now node.Now) {
 		for i, g := range gauges {
-			if l := m.coordinator.leader; l != nil {
+			if l := m.coordinator.leader; l != nil && !l.alarm.raised() {
 				values[i] = g.read(now, l)
 			}
 		}

@@ -3,7 +3,6 @@ package coordinator
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"testing"
 	"time"
 
@@ -409,18 +408,4 @@ func TestOnlyOneOfTwoWritersSwapsARecord(t *testing.T) {
 	w.expect(control.ErrConflict, swap("", "theirs"))
 	w.expect(nil, swap("mine", ""))
 	w.expect(control.ErrNotFound, control.Request{GetRecord: new("lease/a")})
-}
-
-func TestNodesFollowAStoreThatWasRestoredFromABackup(t *testing.T) {
-	w := bootstrappedCluster(t, 6)
-	backup := maps.Clone(w.store.Rows)
-	lost := w.put(testQuery("lost"))[0]
-	w.Run(time.Second)
-	w.store.Rows = backup
-	w.elect("coordinator-1")
-	w.Run(5 * time.Second)
-	if key := w.put(testQuery("new"))[0].Key; key <= lost.Key {
-		t.Errorf("key %d is used again", key)
-	}
-	w.expectViewsInSync()
 }

@@ -57,10 +57,14 @@ func (q *writeQueue) takeBatch(serve func(*control.Request) *control.Reply) {
 	}
 }
 
-// takeCommitted returns the calls of a commit that has succeeded.
-func (q *writeQueue) takeCommitted() (calls []call) {
-	calls, q.committing = q.committing, nil
-	return calls
+// acknowledge replies to the calls of a commit that has succeeded.
+func (q *writeQueue) acknowledge(revision int64) {
+	calls := q.committing
+	q.committing = nil
+	for _, c := range calls {
+		c.result.Revision = revision
+		c.reply(c.result)
+	}
 }
 
 // abort replies nil to every request, which makes its client try the next leader.
@@ -68,4 +72,5 @@ func (q *writeQueue) abort() {
 	for _, c := range append(q.committing, q.waiting...) {
 		c.reply(nil)
 	}
+	*q = writeQueue{}
 }

@@ -28,17 +28,10 @@ func (l *leader) serve(now node.Now, b *state.Batch, r *control.Request) *contro
 		reply.Failure = control.ErrUnavailable.WithDetail("this gateway belongs to cluster %s, and the coordinators to %s", r.Origin.Cluster, l.state.View.Cluster.ID)
 	case r.Writes() && l.revoked(b, r.Origin.Token):
 		reply.Failure = control.ErrRevoked
-	case l.held.refuses(now, r):
-		reply.Failure = errNoWitnesses
 	case l.stale(b, r):
 		reply.Stale = true
 	case len(r.PutQueries) > 0:
 		reply.Puts, reply.Failure = l.catalog.PutQueries(now, b, r.PutQueries)
-		for i, put := range reply.Puts {
-			if put.Failure == nil {
-				l.state.ReaffirmQuery(b, r.PutQueries[i].ID)
-			}
-		}
 	case r.GetQuery != nil:
 		reply.Query, reply.Failure = l.catalog.GetQuery(b, *r.GetQuery)
 	case r.DeleteQuery != nil:
@@ -52,11 +45,6 @@ func (l *leader) serve(now node.Now, b *state.Batch, r *control.Request) *contro
 		}
 	case r.WriteRecord != nil:
 		reply.Failure = l.catalog.WriteRecord(now, b, r.WriteRecord)
-		if len(r.WriteRecord.Value) > 0 && r.MustLast() {
-			l.state.ReaffirmRecord(b, r.WriteRecord.Key)
-		}
-	case r.Settle != nil:
-		l.state.ReaffirmAbsence(b, r.Settle.Query, r.Settle.Record)
 	case r.Plan:
 		reply.Plan = l.plan(now)
 	case r.Drain != nil:
@@ -99,8 +87,6 @@ func (l *leader) stale(b *state.Batch, r *control.Request) bool {
 	switch w := r.WriteRecord; {
 	case seen == 0 || !r.Writes():
 		return false
-	case seen > l.state.View.Revision: // it is of commits that were lost, and would pass for any change until the term skips it
-		return true
 	case w != nil && len(w.Old) == 0:
 		return state.Touches(&b.Records, w.Key) || l.state.MayHaveChanged(state.TopicOfRecord(w.Key), w.Key, seen)
 	case r.Mask != nil:

@@ -19,7 +19,7 @@ import (
 )
 
 // Run runs a coordinator in a process until ctx ends or it fails. It closes the backend.
-func Run(ctx context.Context, p *process.Process, config Config, backend etcd.Backend, witnesses *Witnesses) error {
+func Run(ctx context.Context, p *process.Process, config Config, backend etcd.Backend) error {
 	c := New(config, p)
 	p.Ready(func(now node.Now) error {
 		if obstacle := backend.Obstacle(); obstacle != "" {
@@ -27,20 +27,11 @@ func Run(ctx context.Context, p *process.Process, config Config, backend etcd.Ba
 		}
 		return c.Ready(now)
 	})
-	p.Mux.HandleFunc("POST "+control.ResumePath, access.Administer, func(w http.ResponseWriter, _ *http.Request) {
-		if !backend.Force() {
-			(&access.Refusal{Status: http.StatusConflict, Detail: p.Self.Name + " is not waiting for an operator"}).Write(w)
-			return
-		}
-		w.WriteHeader(http.StatusNoContent)
-	})
 	p.Mux.Handle("POST "+control.Path, access.Administer, controlHandler{p, c})
 	p.Metrics.MustRegister(metrics{p, c})
 
-	c.tokens.load(c.config.TokensFile)
-
 	ctx, stop := context.WithCancel(ctx)
-	logic := &processLogic{Logic: c, witnesses: witnesses, started: make(chan struct{})}
+	logic := &processLogic{Logic: c, started: make(chan struct{})}
 	campaigned := make(chan struct{})
 	go func() {
 		defer close(campaigned)
@@ -59,18 +50,16 @@ func Run(ctx context.Context, p *process.Process, config Config, backend etcd.Ba
 	return err
 }
 
-// processLogic is a Coordinator in a process. It shows the witnesses its messages, and closes a channel once the process is
+// processLogic is a Coordinator in a process. It notes whether nodes reach it, and closes a channel once the process is
 // running it. Until then Process.Do does nothing.
 type processLogic struct {
 	node.Logic
-	witnesses *Witnesses
-	reach     reach
-	started   chan struct{}
-	running   bool
+	reach   reach
+	started chan struct{}
+	running bool
 }
 
 func (a *processLogic) Receive(now node.Now, from string, m wire.Message) {
-	a.witnesses.observe(from, m)
 	a.reach.observe(m)
 	a.Logic.Receive(now, from, m)
 }
@@ -88,7 +77,7 @@ func campaign(ctx context.Context, p *process.Process, c *Coordinator, backend e
 	if err := backend.Start(ctx); err != nil {
 		return err
 	}
-	go followTokens(ctx, backend, p.Mux.Keyring(), &c.tokens)
+	go followTokens(ctx, backend, p.Mux.Keyring())
 	follow := func(leader string) { p.Do(func(now node.Now) { c.Follow(now, leader) }) }
 	cutOff := func() (is bool) {
 		p.Do(func(now node.Now) { is = c.CutOff(now) })

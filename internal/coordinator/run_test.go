@@ -90,20 +90,19 @@ func (r *realCluster) launch(name string, run func(context.Context) error) {
 
 func (r *realCluster) startCoordinator(name string) {
 	p := r.open(view.Node{Name: name, Role: view.Coordinator}, r.nodes[name], r.hosts[name])
-	witnesses := NewWitnesses(p, r.city)
 	backend, err := etcd.Embed(etcd.Config{
 		Name: name, Dir: filepath.Join(r.dir, name, "etcd"), Peers: r.peers, Election: 500 * time.Millisecond, Log: p.Log,
-		Witnesses: witnesses, RevisionOf: state.RevisionOf, ClusterKey: state.ClusterKey, ClusterOf: state.ClusterOf,
+		ClusterKey: state.ClusterKey, ClusterOf: state.ClusterOf,
 	})
 	must(r, err)
 	config := Config{
-		Self: p.Self, City: r.city, ClusterID: name, Log: p.Log, HasWitnesses: true,
+		Self: p.Self, City: r.city, ClusterID: name, Log: p.Log,
 		Plan: plan.Settings{Mode: plan.Off}, ReplaceAfter: time.Minute, BootstrapAfter: time.Minute,
 	}
 	for _, edit := range r.edits {
 		edit(&config)
 	}
-	r.launch(name, func(ctx context.Context) error { return Run(ctx, p, config, backend, witnesses) })
+	r.launch(name, func(ctx context.Context) error { return Run(ctx, p, config, backend) })
 }
 
 // A listener is a role that does nothing but count its queries.

@@ -42,7 +42,7 @@ func (l *leader) status(now node.Now) *api.ClusterStatus {
 var whileDown = map[view.Role]string{
 	view.Merger:      "It is down. The other merger of its pair answers alone, and if it stays away its work goes to the mergers that are up.",
 	view.Gateway:     "It is down. Its clients must use another gateway until it is started again.",
-	view.Coordinator: "It is down. The others go on without it, but no further one can be spared. Start it again, or replace it.",
+	view.Coordinator: "It is down. The others go on without it. Start it again, with an empty folder if its own is lost: while it is away, of three none can restart, and of five no second can be away.",
 }
 
 func (l *leader) nodeStatus(now node.Now, m *nodes.Member) api.NodeStatus {

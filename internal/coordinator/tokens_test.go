@@ -1,24 +1,13 @@
 package coordinator
 
 import (
-	"context"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
-	"reflect"
-	"slices"
-	"strings"
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/coordinator/etcd"
-	"github.com/gridline/gridline/internal/coordinator/state"
-	"github.com/gridline/gridline/internal/lab/notary"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
-	"github.com/gridline/gridline/internal/platform/access"
-	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 func TestATokensQueriesNeverCostMoreThanItsLimitUnderAnyLeader(t *testing.T) {
@@ -82,73 +71,5 @@ func TestTheLargeRowsOfAllTokensAreLimitedTogetherAndSmallOnesPass(t *testing.T)
 	w.Run(time.Second)
 	if failure := w.put(query(made+1, 1e6))[0].Failure; failure != nil {
 		t.Errorf("a second later: %v", failure)
-	}
-}
-
-func TestStationsGetASignedListOfTheTokensWithEachChange(t *testing.T) {
-	w := bootstrappedCluster(t, 6)
-	w.leader.coordinator.config.Notary = notary.Of("coordinator-0")
-	var record []byte
-	w.Tap = func(_, to string, m wire.Message) {
-		if m, ok := m.(*wire.ViewUpdate); ok && to == "station-1" && m.Update != nil && m.Update.Records.Put[access.ListRecord] != nil {
-			record = m.Update.Records.Put[access.ListRecord]
-		}
-	}
-	for _, value := range []string{"{}", ""} {
-		before := w.view().Revision
-		w.expect(nil, control.Request{WriteRecord: &control.RecordWrite{Key: "token/t", Value: []byte(value)}})
-		w.Run(2 * time.Second)
-		m, err := wire.Decode(record)
-		if err != nil {
-			t.Fatal(err)
-		}
-		list := m.(*wire.TokensReply)
-		signer := notary.Of("station-1").Signer(list.Statement(w.view().Cluster.ID), list.Signature)
-		if signer != "coordinator-0" || list.Revision <= before || (len(list.Hashes) == 0) != (value == "") {
-			t.Errorf("after writing %q, the list is %+v, signed by %q", value, list, signer)
-		}
-	}
-}
-
-func TestACoordinatorKnowsTheTokensBeforeItHasOpenedItsStore(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "tokens")
-	restart := func() *tokenList {
-		list := new(tokenList)
-		list.load(path)
-		return list
-	}
-	want := &wire.TokensReply{Revision: 20, Hashes: []uint64{1, 2}}
-	restart().set(want)
-	if got := restart().reply.Load(); !reflect.DeepEqual(got, want) {
-		t.Errorf("it has %+v", got)
-	}
-	text, _ := os.ReadFile(path)
-	text[len(text)-5]++ // the last hash
-	if os.WriteFile(path, text, 0o600); restart().reply.Load() != nil {
-		t.Error("it believes a damaged file")
-	}
-}
-
-// storedRows is a backend that can only be read.
-type storedRows struct {
-	etcd.Backend
-	rows []etcd.Row
-}
-
-func (s storedRows) ReadLocal(_ context.Context, prefix string) ([]etcd.Row, error) {
-	return slices.DeleteFunc(slices.Clone(s.rows), func(row etcd.Row) bool { return !strings.HasPrefix(row.Key, prefix) }), nil
-}
-
-func TestACoordinatorsListOfTokensNamesItsCluster(t *testing.T) {
-	var b state.Batch
-	b.Revision, b.Cluster = 20, &view.Cluster{ID: "city"}
-	state.Put(&b.Records, "token/t", []byte("{}"))
-	var list tokenList
-	list.load(filepath.Join(t.TempDir(), "tokens"))
-	once, cancel := context.WithCancel(t.Context())
-	cancel()
-	followTokens(once, storedRows{rows: b.Rows()}, access.NewKeyring(access.DigestOf("root")), &list)
-	if got := list.reply.Load(); got == nil || got.Cluster != "city" || got.Revision != 20 || len(got.Hashes) != 1 {
-		t.Errorf("it has %+v", got)
 	}
 }

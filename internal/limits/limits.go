@@ -16,9 +16,8 @@ const (
 	CoordinatorTimeout = 3500 * time.Millisecond
 	// NodeTimeout is how long after its last heartbeat the leader still counts a node as alive.
 	NodeTimeout = 3500 * time.Millisecond
-	// OfflineStartAfter is how long a node that starts looks for a leader, before it uses the view on its disk.
-	// Even with the third coordinator lost, the other two usually have a leader sooner, and its view may be newer than the saved one.
-	OfflineStartAfter = 8 * time.Second
+	// LongJump is the length from which a member keeps a jump of a log even if no new leader made it.
+	LongJump = 8 * time.Second
 	// LogLease is how long a group's leader may add to its log after it last learnt that no operator has replaced the log.
 	LogLease = 10 * time.Second
 	// LogLeaseRenewal is the age at which a lease is renewed by other stations, if no coordinator has renewed it.

@@ -36,9 +36,9 @@ func (m *member) noteSeal(before reading.Second) {
 	m.sealNoted, m.sealTerm = jump.Through, jump.Term
 }
 
-// isLong reports whether members may have started without coordinators before a jump.
+// isLong reports whether members may have restarted before a jump.
 func isLong(jump view.Jump) bool {
-	return jump.Through+1-jump.From >= reading.SecondOf(limits.OfflineStartAfter.Milliseconds())
+	return jump.Through+1-jump.From >= reading.SecondOf(limits.LongJump.Milliseconds())
 }
 
 // joinOldest makes room if there are too many jumps. It joins no two across the coordinators' record, which would then look lost.

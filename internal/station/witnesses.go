@@ -123,7 +123,7 @@ func (m *member) unsettledWitnesses() []string {
 func (m *member) awaitsAWitness(ago reading.Second) bool {
 	v := m.station.view
 	return m.leader != nil && slices.ContainsFunc(node.CommitWitnesses(v, m.log.ID), func(name string) bool {
-		awaited := v.Offline || ago < grantorWaitS || v.Nodes[name].Role == view.Merger
+		awaited := ago < grantorWaitS || v.Nodes[name].Role == view.Merger
 		return awaited && name != m.station.name && !m.hasHeard(name)
 	})
 }
@@ -148,7 +148,6 @@ func (m *member) withholdDoubted(second reading.Second, statuses []reading.Statu
 }
 
 // mayHaveResealed reports whether a second is in a jump, or so many after it, that follows a loss, or may by the note of a silent witness.
-// A member that has started without coordinators cannot tell which of the earlier jumps followed a restart.
 func (m *member) mayHaveResealed(second, after reading.Second) bool {
 	if next := (view.Jump{From: m.ledger.Sealed() + 1}); control.DoubtedFrom(next) <= second && second < next.From && m.resumesUnwitnessed(second) {
 		return true
@@ -157,7 +156,7 @@ func (m *member) mayHaveResealed(second, after reading.Second) bool {
 		if second < control.DoubtedFrom(jump) || second > jump.Through+after {
 			return false
 		}
-		followsRestart := jump.Term <= m.log.ResumedIn() || m.precedesOthersRestart(jump.From) || m.station.view.Offline && jump.From < jump.Through
+		followsRestart := jump.Term <= m.log.ResumedIn() || m.precedesOthersRestart(jump.From)
 		return m.isLost(jump) || followsRestart && m.awaitsAWitness(m.ledger.Sealed()-jump.Through)
 	})
 }

@@ -43,7 +43,6 @@ func TestTheFolderOfAFormerClusterNeitherReplacesThePresentLogNorIsReplaced(t *t
 	c.stop(0, 1, 2)
 	restore := c.backUp(2)
 
-	c.witness.forget()
 	c.beginAgain()
 	c.found("present")
 	c.write(3)
@@ -56,7 +55,7 @@ func TestTheFolderOfAFormerClusterNeitherReplacesThePresentLogNorIsReplaced(t *t
 	c.stop(2)
 	c.wipe(2)
 	c.start(2)
-	c.awaitAllInSync()
+	c.awaitAll()
 }
 
 func TestRealFoldersThatArePutBackOneByOneOutlastAStartOnEmptyOnes(t *testing.T) {
@@ -67,10 +66,10 @@ func TestRealFoldersThatArePutBackOneByOneOutlastAStartOnEmptyOnes(t *testing.T)
 	saved, restores := c.saved, []func(){c.backUp(0), c.backUp(1), c.backUp(2)}
 
 	c.beginAgain()
-	c.awaitAllInSync()
+	c.awaitAll()
 	c.stop(0, 1, 2)
 	c.start(0, 1, 2) // so that its generation is the higher
-	c.awaitAllInSync()
+	c.awaitAll()
 	for i, restore := range restores {
 		c.stop(i)
 		restore()

@@ -55,15 +55,13 @@ func init() { wal.SegmentSizeBytes = 8 << 20 }
 type Config struct {
 	Name      string
 	Dir       string
-	Peers     map[string]string // every member's URL, by name: one or three
+	Peers     map[string]string // every member's URL, by name: one, three or five
 	Listen    string            // host:port for peers, if not that of the member's own URL
 	ClientURL string            // for etcdctl; none if empty
 	Election  time.Duration     // silence after which a member stands for election; 0 for the default
 	Log       *slog.Logger
 
-	// Three members need all of these.
-	Witnesses  Witnesses
-	RevisionOf func(Row) int64  // the revision that wrote a row
+	// Several members need both of these.
 	ClusterKey string           // of the row that creates a cluster
 	ClusterOf  func(Row) string // the id in that row
 
@@ -73,11 +71,10 @@ type Config struct {
 
 // Embedded is a member of an etcd cluster that runs in this process.
 type Embedded struct {
-	config    Config
-	server    *http.Server
-	http      *http.Client
-	keepAlive *http.Client // for the calls that follow every write
-	began     time.Time
+	config Config
+	server *http.Server
+	http   *http.Client
+	began  time.Time
 
 	mu     sync.Mutex
 	member *quorum.Member
@@ -90,12 +87,6 @@ type Embedded struct {
 	end    context.CancelCauseFunc
 	tasks  sync.WaitGroup
 	warned time.Time // of a step that failed
-
-	leftOut atomic.Pointer[string] // set while a write waits for the witnesses to record that this member is out of sync
-	orders  chan struct{}          // an operator's order to finish that write without the witnesses
-
-	unwitnessed atomic.Bool   // set while users' changes wait for witnesses that are slow or down
-	waivers     chan struct{} // an operator's order to acknowledge those
 }
 
 // running is the etcd server, from when the member enters the Raft group until it leaves.
@@ -117,8 +108,8 @@ func (r *running) stopped() bool {
 
 // Embed opens the member's port, where it tells its peers the status of its log. It takes no part in Raft before Start.
 func Embed(c Config) (*Embedded, error) {
-	if n := len(c.Peers); n != 1 && n != 3 {
-		return nil, fmt.Errorf("--etcd-peers: %d given; an embedded etcd has one member or three", n)
+	if n := len(c.Peers); n != 1 && n != 3 && n != 5 {
+		return nil, fmt.Errorf("--etcd-peers: %d given; an embedded etcd has one member, three or five", n)
 	}
 	if c.Peers[c.Name] == "" {
 		return nil, fmt.Errorf("--etcd-peers: there is no URL for %s", c.Name)
@@ -133,14 +124,11 @@ func Embed(c Config) (*Embedded, error) {
 	}
 	c.Election = cmp.Or(c.Election, defaultElection)
 	e := &Embedded{
-		config:    c,
-		http:      &http.Client{Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: security}},
-		keepAlive: &http.Client{Transport: &http.Transport{IdleConnTimeout: time.Minute, TLSClientConfig: security}},
-		began:     time.Now(),
-		member:    quorum.NewMember(c.Name, slices.Collect(maps.Keys(c.Peers)), c.Election),
-		conns:     map[net.Conn]string{},
-		orders:    make(chan struct{}),
-		waivers:   make(chan struct{}),
+		config: c,
+		http:   &http.Client{Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: security}},
+		began:  time.Now(),
+		member: quorum.NewMember(c.Name, slices.Collect(maps.Keys(c.Peers)), c.Election),
+		conns:  map[net.Conn]string{},
 	}
 	e.life, e.end = context.WithCancelCause(context.Background())
 	if c.Listen == "" {
@@ -157,7 +145,6 @@ func Embed(c Config) (*Embedded, error) {
 	mux.HandleFunc("GET "+statusPath, e.serveStatus)
 	mux.HandleFunc("GET "+imagePath, e.serveImage)
 	mux.HandleFunc("GET "+commitPath, e.serveCommit)
-	mux.HandleFunc("GET "+syncPath, e.serveSync)
 	mux.HandleFunc("/", e.serveRaft)
 	e.server = &http.Server{
 		Handler: refuseBrowsers(mux), ConnContext: withConn, ConnState: new(newcomers).stateChanged,
@@ -333,7 +320,6 @@ func (e *Embedded) Close() {
 		forceStop.Stop()
 	}
 	e.server.Close()
-	e.keepAlive.CloseIdleConnections()
 }
 
 // ReadLocal implements Backend. It must follow Start.
@@ -362,15 +348,6 @@ func (e *Embedded) Campaign(ctx context.Context, follow func(leader string)) (*T
 	}
 	term := newTerm(ctx, member.client, Prefix, embeddedLimits, r.Header.Revision)
 	term.entryBytes = entryBytes
-	if len(e.config.Peers) > 1 {
-		panel, err := e.readPanel(try, member)
-		if err != nil {
-			term.Resign()
-			return nil, err
-		}
-		term.inSync = newInSyncSet(e, member, r.Header.RaftTerm, r.Header.Revision, panel)
-		go term.inSync.readmit(term.ctx)
-	}
 	go func() {
 		member.awaitOtherLeader(term.ctx, member.Server.MemberID())
 		term.cancel(errors.New("this member no longer leads etcd"))
@@ -419,33 +396,10 @@ func (e *Embedded) HandOver(ctx context.Context) bool {
 
 // Obstacle implements Backend.
 func (e *Embedded) Obstacle() (sentence string) {
-	if name := e.leftOut.Load(); name != nil {
-		return quorum.AwaitingWitnesses(*name)
-	}
 	if len(e.config.Peers) > 1 {
 		e.decide(func(m *quorum.Member, _ time.Duration) { sentence = m.Obstacle() })
 	}
 	return sentence
-}
-
-// Force implements Backend.
-func (e *Embedded) Force() (applies bool) {
-	e.decide(func(m *quorum.Member, _ time.Duration) { applies = m.Force() })
-	orders, waits := e.orders, e.leftOut.Load() != nil
-	if !waits {
-		orders, waits = e.waivers, e.unwitnessed.Load()
-	}
-	if waits {
-		select {
-		case orders <- struct{}{}:
-			applies = true
-		case <-time.After(e.lagLimit()):
-		}
-	}
-	if applies {
-		e.config.Log.Warn("an operator has ordered the coordinators to go on without the third, or without the witnesses")
-	}
-	return applies
 }
 
 func (r *running) nameOf(id types.ID) string {

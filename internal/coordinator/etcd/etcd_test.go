@@ -120,9 +120,8 @@ func TestADamagedClusterDoesNotStartAfresh(t *testing.T) {
 		must(t, os.Remove(c.files(i, "wal/*.wal")[0]))
 	}
 	c.start(0, 1, 2)
-	if err := <-c.failed; !errors.Is(err, errAllDamaged) {
-		t.Fatal(err)
-	}
+	c.awaitObstacle(0, "empty or damaged")
+	c.expectNoLeader()
 }
 
 func startAlone(t *testing.T, config Config) *Embedded {
@@ -185,7 +184,7 @@ func TestAFlippedBitInTheDatabaseIsNoticedOrHarmless(t *testing.T) {
 
 		e, err := Embed(config)
 		must(t, err)
-		if err := e.Start(t.Context()); errors.Is(err, errAllDamaged) {
+		if err := e.Start(t.Context()); errors.Is(err, errDamagedAlone) {
 			noticed++
 		} else if err != nil {
 			t.Fatalf("byte %d: %v", at, err)

@@ -46,9 +46,6 @@ func (o *External) HandOver(context.Context) bool { return true }
 // Obstacle implements Backend.
 func (o *External) Obstacle() string { return "" }
 
-// Force implements Backend.
-func (o *External) Force() bool { return false }
-
 // Close implements Backend.
 func (o *External) Close() { o.client.Close() }
 

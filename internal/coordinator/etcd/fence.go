@@ -18,7 +18,7 @@ import (
 
 // etcd identifies a member by its URL, so it accepts any process that was started with that URL. A process that was paused
 // while another replaced it would return with an old log and still vote. To prevent that, each member admits the Raft requests
-// of one incarnation of each peer, and a member that joins first registers with both. Every majority includes one of those,
+// of one incarnation of each peer, and a member that joins first registers with all. Every majority includes one of those,
 // so the earlier process can no longer win an election, vote, or acknowledge an entry.
 
 const (

@@ -54,13 +54,13 @@ func (r *route) move(to string) {
 }
 
 // newRoutedTestCluster starts members that are each behind a route.
-func newRoutedTestCluster(t *testing.T) (c *testCluster, routes [3]*route) {
-	c = newStoppedTestCluster(t)
+func newRoutedTestCluster(t *testing.T, size int) (*testCluster, []*route) {
+	c, routes := newStoppedTestCluster(t, size), make([]*route, size)
 	for i := range routes {
 		routes[i] = newRoute(t, c.configs[i].Peers[c.configs[i].Name])
 		c.listenAnew(i, routes[i])
 	}
-	c.start(0, 1, 2)
+	c.start(c.all()...)
 	return c, routes
 }
 
@@ -72,7 +72,7 @@ func (c *testCluster) listenAnew(member int, r *route) {
 // The last rows are on the disks of the leader and the new process alone. Plain etcd
 // would let the old process elect the member that never had them.
 func TestASupersededMemberNeverVotesAgainAndStops(t *testing.T) {
-	c, routes := newRoutedTestCluster(t)
+	c, routes := newRoutedTestCluster(t, 3)
 	c.write(3)
 	c.awaitRunning(0, 1, 2)
 	replaced, behind := c.others()

@@ -15,26 +15,16 @@ import (
 
 func TestAnInterruptedResumptionHindersNoLaterOne(t *testing.T) {
 	c := newTestCluster(t)
-	c.awaitAllInSync()
-	c.stop(2)
 	c.write(1)
-	c.witness.losePromises.Store(true)
-	promised := func() uint64 {
-		c.witness.mu.Lock()
-		defer c.witness.mu.Unlock()
-		return c.witness.record.Promise.Generation
-	}
 	for range 2 {
-		c.stop(0, 1)
-		before := promised()
-		c.start(0, 1)
-		c.await("a promise", func() bool { return promised() > before })
+		before := c.members[0].status().Generation
+		c.stop(0, 1, 2)
+		c.start(0, 1, 2)
+		c.await("a vote", func() bool { return c.members[0].status().Generation > before })
 	}
-	c.stop(0, 1)
-	c.witness.losePromises.Store(false)
-
+	c.stop(0, 1, 2)
 	c.start(0, 1, 2)
-	c.awaitAllInSync()
+	c.awaitAll()
 	c.stop(0)
 	c.write(1)
 }
@@ -47,11 +37,11 @@ func (s silence) Read([]byte) (int, error) {
 	return 0, s.Err()
 }
 
-func TestTwoGoOnWhenTheSourceOfACopyFreezes(t *testing.T) {
+func TestFourGoOnWhenTheSourceOfACopyFreezes(t *testing.T) {
 	long.Waits(t, "a copy stalls until it is given up")
-	c := newTestCluster(t)
+	c := newFive(t)
 	c.write(3)
-	receiver, _ := c.awaitAllInSync().others()
+	receiver := (c.awaitAll().member + 1) % 5
 	c.stop(receiver)
 
 	source := make(chan string, 1)
@@ -66,18 +56,19 @@ func TestTwoGoOnWhenTheSourceOfACopyFreezes(t *testing.T) {
 	c.start(receiver)
 	url := <-source
 	c.stop(slices.IndexFunc(c.configs[:], func(config Config) bool { return config.Peers[config.Name] == url }))
+	c.awaitRunning(receiver)
 	c.write(1)
 }
 
-func TestTwoGoOnWhenTheReceiverOfACopyFreezes(t *testing.T) {
-	long.Only(t, "it copies 16 MB twice, which under the race detector can take all the time that two members are allowed")
+func TestTheOthersGoOnWhenTheReceiverOfACopyFreezes(t *testing.T) {
+	long.Only(t, "it copies 16 MB twice, which under the race detector can take all the time that the members are allowed")
 	c := newTestCluster(t)
 	for n := 0; n < 16; { // megabytes, which is more than two sockets hold
 		if c.lead().Commit([]Row{{fmt.Sprint("large-", n), bytes.Repeat([]byte{1}, 1<<20)}}) == nil {
 			n++
 		}
 	}
-	c.awaitAllInSync()
+	c.awaitAll()
 	c.stop(2)
 	c.write(1)
 	unread, err := http.Get(c.configs[0].Peers["member-0"] + imagePath)
@@ -85,6 +76,6 @@ func TestTwoGoOnWhenTheReceiverOfACopyFreezes(t *testing.T) {
 	defer unread.Body.Close()
 
 	c.stop(1)
-	c.start(1)
+	c.start(1, 2)
 	c.write(1)
 }

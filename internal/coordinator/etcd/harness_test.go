@@ -9,44 +9,28 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"sync"
-	"sync/atomic"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/gridline/gridline/internal/cluster"
-	"github.com/gridline/gridline/internal/coordinator/etcd/quorum"
-	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 const waitLimit = 60 * time.Second
 
-// A testCluster is three embedded members, each of which campaigns for as long as it runs.
+// A testCluster is some embedded members, each of which campaigns for as long as it runs.
 type testCluster struct {
 	*testing.T
-	configs [3]Config
-	stops   [3]func()
-	members [3]*Embedded
+	configs []Config
+	stops   []func()
+	members []*Embedded
 	terms   chan heldTerm
 	failed  chan error
 
-	leader  heldTerm
-	witness witness
-	saved   map[string]string // what has been acknowledged
+	leader heldTerm
+	saved  map[string]string // what has been acknowledged
 
 	copying func(*http.Request, *http.Response) // called as each copy of a database begins, by members that start from now on
-	farAway time.Duration                       // how much longer their calls take in which a peer confirms a write
-}
-
-// slowCalls makes every call take longer.
-type slowCalls struct {
-	http.RoundTripper
-	by time.Duration
-}
-
-func (s slowCalls) RoundTrip(r *http.Request) (*http.Response, error) {
-	time.Sleep(s.by)
-	return s.RoundTripper.RoundTrip(r)
 }
 
 // watchedCopies shows a test the copies of a peer's database.
@@ -62,45 +46,6 @@ func (w watchedCopies) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	return response, err
 }
-
-// A witness stands for a majority of them.
-type witness struct {
-	mu       sync.Mutex
-	record   wire.WitnessRecord
-	down     atomic.Bool
-	revision atomic.Int64
-	panel    atomic.Pointer[quorum.Panel] // the last that was consulted
-
-	losePromises atomic.Bool // it records them, and its replies are lost
-}
-
-func (w *witness) Ask(request wire.WitnessRequest) <-chan wire.WitnessReply {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	reply := make(chan wire.WitnessReply, 1)
-	if !w.down.Load() {
-		granted, _ := w.record.Grant(&request)
-		if request.Promise == nil || !w.losePromises.Load() {
-			reply <- wire.WitnessReply{Granted: granted, Record: w.record}
-		}
-	}
-	return reply
-}
-
-func (w *witness) First() []string { return []string{"station-0", "station-1", "station-2"} }
-
-func (w *witness) Consult(panel quorum.Panel, request wire.WitnessRequest) <-chan wire.WitnessReply {
-	w.panel.Store(&panel)
-	return w.Ask(request)
-}
-
-func (w *witness) forget() {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.record = wire.WitnessRecord{}
-}
-
-func (w *witness) NewestRevision() int64 { return w.revision.Load() }
 
 type heldTerm struct {
 	*Term
@@ -127,25 +72,49 @@ func testConfig(t *testing.T, name string, peers map[string]string) Config {
 }
 
 func newTestCluster(t *testing.T) *testCluster {
-	c := newStoppedTestCluster(t)
-	c.start(0, 1, 2)
+	c := newStoppedTestCluster(t, 3)
+	c.start(c.all()...)
 	return c
 }
 
-func newStoppedTestCluster(t *testing.T) *testCluster {
+func (c *testCluster) all() (members []int) {
+	for i := range c.configs {
+		members = append(members, i)
+	}
+	return members
+}
+
+func (c *testCluster) await(what string, happened func() bool) {
+	c.Helper()
+	for deadline := time.Now().Add(waitLimit); !happened(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			c.Fatal("still waiting for ", what)
+		}
+	}
+}
+
+// awaitAll waits until every member has a leader, and returns that.
+func (c *testCluster) awaitAll() heldTerm {
+	c.Helper()
+	c.awaitRunning(c.all()...)
+	return c.lead()
+}
+
+func (c *testCluster) awaitObstacle(member int, words string) {
+	c.Helper()
+	c.await("it to say "+words, func() bool { return strings.Contains(c.members[member].Obstacle(), words) })
+}
+
+func newStoppedTestCluster(t *testing.T, size int) *testCluster {
 	t.Parallel()
 	c := &testCluster{T: t, terms: make(chan heldTerm, 1000), failed: make(chan error, 100), saved: map[string]string{}}
+	c.configs, c.stops, c.members = make([]Config, size), make([]func(), size), make([]*Embedded, size)
 	peers := map[string]string{}
 	for i := range c.configs {
 		c.configs[i] = testConfig(t, fmt.Sprint("member-", i), peers)
-		c.configs[i].Witnesses = &c.witness
 		c.configs[i].ClusterKey, c.configs[i].ClusterOf = "cluster", func(row Row) string { return string(row.Value) }
-		c.configs[i].RevisionOf = func(row Row) (n int64) {
-			fmt.Sscanf(row.Key, "row-%d", &n)
-			return n
-		}
 	}
-	t.Cleanup(func() { c.stop(0, 1, 2) })
+	t.Cleanup(func() { c.stop(c.all()...) })
 	return c
 }
 
@@ -155,9 +124,6 @@ func (c *testCluster) start(members ...int) {
 		must(c.T, err)
 		ctx, cancel := context.WithCancel(context.Background())
 		e.http.Transport = watchedCopies{e.http.Transport, c.copying}
-		if c.farAway > 0 {
-			e.keepAlive.Transport = slowCalls{e.keepAlive.Transport, c.farAway}
-		}
 		c.members[i] = e
 		done := make(chan struct{})
 		c.stops[i] = func() {

@@ -3,7 +3,6 @@ package etcd
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -20,7 +19,6 @@ const (
 	statusPath = "/gridline/register"   // a member's status; with a number, the caller first registers
 	commitPath = "/gridline/log-status" // commit a write now
 	imagePath  = "/gridline/image"
-	syncPath   = "/gridline/sync"
 )
 
 const (
@@ -54,7 +52,7 @@ func (e *Embedded) serveStatus(w http.ResponseWriter, r *http.Request) {
 func (e *Embedded) fetchStatus(ctx context.Context, peer string, registration url.Values) (s quorum.Status, err error) {
 	ctx, cancel := context.WithTimeout(ctx, max(e.config.Election, time.Second))
 	defer cancel()
-	err = e.call(ctx, e.http, peer, statusPath+"?"+registration.Encode(), &s)
+	err = e.call(ctx, peer, statusPath+"?"+registration.Encode(), &s)
 	s.Name = peer
 	return s, err
 }
@@ -81,7 +79,7 @@ func (e *Embedded) watchPeer(ctx context.Context, peer string) {
 	}
 }
 
-// register has both peers admit this member in place of any earlier process, and returns one that has since committed a write.
+// register has all peers admit this member in place of any earlier process, and then commit a write, one after the other. It returns the last.
 func (e *Embedded) register(ctx context.Context, step quorum.Step) (source string, err error) {
 	self := step.Holders[e.config.Name]
 	registration := url.Values{"name": {e.config.Name}, "number": {fmt.Sprint(self.Number)}, runParameter: {fmt.Sprint(self.Run)}}
@@ -91,21 +89,18 @@ func (e *Embedded) register(ctx context.Context, step quorum.Step) (source strin
 			return "", err
 		}
 		if !step.Registered(status) {
-			return "", fmt.Errorf("%s does not admit the same three processes as this one", peer)
+			return "", fmt.Errorf("%s does not admit the same processes as this one", peer)
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*commitTimeout)
 	defer cancel()
-	for _, peer := range e.otherNames() {
-		var reply commitReply
-		if err = e.call(ctx, e.http, peer, commitPath, &reply); reply.Current {
-			return peer, nil
+	for _, source = range e.otherNames() {
+		if err := e.call(ctx, source, commitPath, &struct{}{}); err != nil {
+			return "", fmt.Errorf("%s cannot commit a write: %w", source, err)
 		}
 	}
-	return "", errors.Join(errors.New("the other two cannot commit a write"), err)
+	return source, nil
 }
-
-type commitReply struct{ Current bool }
 
 func (e *Embedded) serveCommit(w http.ResponseWriter, r *http.Request) {
 	member := e.running.Load()
@@ -122,7 +117,7 @@ func (e *Embedded) serveCommit(w http.ResponseWriter, r *http.Request) {
 			return
 		}
 	}
-	json.NewEncoder(w).Encode(commitReply{Current: true})
+	json.NewEncoder(w).Encode(struct{}{})
 }
 
 func (e *Embedded) serveImage(w http.ResponseWriter, _ *http.Request) {
@@ -150,7 +145,7 @@ func (e *Embedded) fetchImage(ctx context.Context, peer string) (io.ReadCloser, 
 	ctx, cancel := context.WithCancelCause(ctx)
 	watchdog := time.AfterFunc(requestTimeout, func() { cancel(fmt.Errorf("%s has stalled", peer)) })
 	defer watchdog.Stop()
-	body, err := e.get(ctx, e.http, peer, imagePath)
+	body, err := e.get(ctx, peer, imagePath)
 	if err != nil {
 		cancel(err)
 		return nil, err
@@ -177,8 +172,8 @@ func (r impatientReader) Close() error {
 }
 
 // call decodes a peer's reply.
-func (e *Embedded) call(ctx context.Context, client *http.Client, peer, path string, reply any) error {
-	body, err := e.get(ctx, client, peer, path)
+func (e *Embedded) call(ctx context.Context, peer, path string, reply any) error {
+	body, err := e.get(ctx, peer, path)
 	if err != nil {
 		return err
 	}
@@ -186,12 +181,12 @@ func (e *Embedded) call(ctx context.Context, client *http.Client, peer, path str
 	return json.NewDecoder(io.LimitReader(body, 1<<20)).Decode(reply)
 }
 
-func (e *Embedded) get(ctx context.Context, client *http.Client, peer, path string) (io.ReadCloser, error) {
+func (e *Embedded) get(ctx context.Context, peer, path string) (io.ReadCloser, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, e.config.Peers[peer]+path, nil)
 	if err != nil {
 		return nil, err
 	}
-	response, err := client.Do(request)
+	response, err := e.http.Do(request)
 	if err != nil {
 		return nil, err
 	}
@@ -203,7 +198,7 @@ func (e *Embedded) get(ctx context.Context, client *http.Client, peer, path stri
 	return response.Body, nil
 }
 
-// otherNames are the names of the two peers, or of none for a member that is alone.
+// otherNames are the names of the peers.
 func (e *Embedded) otherNames() (names []string) {
 	for name := range e.config.Peers {
 		if name != e.config.Name {

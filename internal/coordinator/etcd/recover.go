@@ -13,7 +13,6 @@ import (
 	"github.com/gridline/gridline/internal/coordinator/etcd/quorum"
 	"github.com/gridline/gridline/internal/platform/disk"
 	"github.com/gridline/gridline/internal/platform/node"
-	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 // A member may enter Raft only with a log that has everything which it ever acknowledged, and its disk may have lost some of that.
@@ -30,7 +29,7 @@ var (
 	ErrSuperseded = fmt.Errorf("%w: another process has been started as this coordinator; "+
 		"starting this one again would take the name from it", node.ErrSuperseded)
 
-	errAllDamaged = errors.New("no coordinator has an undamaged copy of etcd's data")
+	errDamagedAlone = errors.New("the only copy of etcd's data is damaged")
 )
 
 // startAlone starts a member that has no peers, on a checked copy of its own files.
@@ -40,7 +39,7 @@ func (e *Embedded) startAlone(ctx context.Context) error {
 	}
 	log, _ := e.inspect()
 	if log.Damage != "" {
-		return fmt.Errorf("%w: %s", errAllDamaged, log.Damage)
+		return fmt.Errorf("%w: %s", errDamagedAlone, log.Damage)
 	}
 	if log.Last != (quorum.Position{}) {
 		if err := e.takeLog(ctx, quorum.Step{From: e.config.Name}); err != nil {
@@ -58,7 +57,6 @@ func (e *Embedded) takeSteps(ctx context.Context) error {
 	if err := e.open(); err != nil {
 		return err
 	}
-	var witnessed <-chan wire.WitnessReply
 	for {
 		led := false
 		member := e.running.Load()
@@ -69,17 +67,18 @@ func (e *Embedded) takeSteps(ctx context.Context) error {
 			led = member.Server.Leader() != 0
 			e.learnCluster(ctx)
 		}
-		seen := e.config.Witnesses.NewestRevision()
 		var step quorum.Step
-		e.decide(func(m *quorum.Member, now time.Duration) { step = m.Next(now, led, seen) })
+		e.decide(func(m *quorum.Member, now time.Duration) { step = m.Next(now, led) })
 
 		var err error
 		switch step.Action {
 		case quorum.Wait:
-		case quorum.AskWitnesses:
-			witnessed = e.config.Witnesses.Consult(e.resolve(step.Panel), step.Request)
+		case quorum.Alarm:
+			if time.Since(e.warned) > warnInterval {
+				e.warned = time.Now()
+				e.config.Log.Error(e.Obstacle())
+			}
 		case quorum.Leave:
-			witnessed = nil
 			e.leaveRaft()
 			err = e.open()
 		case quorum.Start:
@@ -88,8 +87,6 @@ func (e *Embedded) takeSteps(ctx context.Context) error {
 			}
 		case quorum.Superseded:
 			err = ErrSuperseded
-		case quorum.AllDamaged:
-			err = errAllDamaged
 		case quorum.SaveVote:
 			e.done(step, quorum.Log{}, e.saveVote(step.Generation))
 		default:
@@ -103,8 +100,6 @@ func (e *Embedded) takeSteps(ctx context.Context) error {
 		}
 
 		select {
-		case reply := <-witnessed:
-			e.decide(func(m *quorum.Member, _ time.Duration) { m.Witnessed(reply) })
 		case <-time.After(e.stepInterval()):
 		case <-ctx.Done():
 			return ctx.Err()
@@ -169,15 +164,6 @@ func (e *Embedded) inspect() (_ quorum.Log, generation uint64) {
 
 // noteWrite adds what a row says to the description of a log.
 func (e *Embedded) noteWrite(log *quorum.Log, row Row, committed bool) {
-	if row.Key == panelKey {
-		if panel := decodePanel(row.Value); panel.Number > log.Panel.Number {
-			log.Panel = panel
-		}
-		return
-	}
-	if e.config.RevisionOf != nil {
-		log.Revision = max(log.Revision, e.config.RevisionOf(row))
-	}
 	if e.config.ClusterOf != nil && row.Key == e.config.ClusterKey && (committed || !log.Committed) {
 		log.Founding = quorum.Founding{Cluster: e.config.ClusterOf(row), Committed: committed}
 	}

@@ -7,8 +7,7 @@
 //
 // Raft assumes that a disk never loses writes. An embedded member does not: before every start it obtains a log that is
 // known to hold everything it ever acknowledged (package quorum). Every transaction also writes a digest of all rows, so a
-// damaged database is detected before it is used. A write waits for all three members, or for two that are on record as the
-// only ones in sync (insync.go), so that any two can usually resume by themselves.
+// damaged database is detected before it is used.
 package etcd
 
 import (
@@ -16,15 +15,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 	clientv3 "go.etcd.io/etcd/client/v3"
-
-	"github.com/gridline/gridline/internal/coordinator/etcd/quorum"
 )
 
 // Keys, after a prefix.
@@ -65,8 +61,6 @@ type Backend interface {
 	HandOver(ctx context.Context) bool
 	// Obstacle says, for the operator, why this coordinator can neither lead nor follow. It is usually empty.
 	Obstacle() string
-	// Force makes the coordinators go on without the third or without the witnesses, though writes may be lost. It reports whether that was the obstacle.
-	Force() bool
 	Close()
 }
 
@@ -86,7 +80,7 @@ func readLocal(ctx context.Context, client *clientv3.Client, start, prefix strin
 // limits are what one transaction may hold.
 type limits struct{ rows, bytes int }
 
-// A Term is the right to write. Its methods must be called one at a time, except for Done, Resign, Nominate, Forced and AwaitWitnesses.
+// A Term is the right to write. Its methods must be called one at a time, except for Done and Resign.
 type Term struct {
 	client *clientv3.Client
 	prefix string
@@ -96,8 +90,7 @@ type Term struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 
-	inSync     *inSyncSet // nil unless there are three embedded members
-	entryBytes int        // a transaction is padded to one log entry for each so many bytes; 0 for no padding
+	entryBytes int // a transaction is padded to one log entry for each so many bytes; 0 for no padding
 
 	hashes map[string]uint64
 	digest uint64 // the sum of the hashes
@@ -150,9 +143,7 @@ func (t *Term) Load() ([]Row, error) {
 		for _, kv := range found.Kvs {
 			row := Row{strings.TrimPrefix(string(kv.Key), start), kv.Value}
 			t.updateDigest(row)
-			if row.Key != panelKey {
-				rows = append(rows, row)
-			}
+			rows = append(rows, row)
 			from = string(kv.Key) + "\x00"
 		}
 		more = found.More
@@ -168,24 +159,15 @@ func (t *Term) Load() ([]Row, error) {
 	if written != encodeDigest(t.digest) {
 		return nil, ErrDamaged
 	}
-	return rows, t.secure(nil) // the last leader may have left rows that only two members have
+	return rows, nil
 }
 
 // Commit makes rows with distinct keys durable, in order. Without rows it only confirms that
 // the term still holds. After an error the term is over, and any prefix of the rows may be written.
 func (t *Term) Commit(rows []Row) error {
-	var panel *quorum.Panel
-	if t.inSync != nil {
-		panel = t.inSync.nextPanel()
-	}
-	if panel != nil {
-		rows = append(slices.Clip(rows), encodePanel(*panel))
-	}
 	if len(rows) == 0 {
-		// Raft alone would not do: a leader that is cut off with a peer which has been replaced still has a majority.
-		if _, err := t.fenced(); err != nil {
-			return err
-		}
+		_, err := t.fenced()
+		return err
 	}
 	for len(rows) > 0 {
 		var ops []clientv3.Op
@@ -208,29 +190,7 @@ func (t *Term) Commit(rows []Row) error {
 		}
 		t.pad(size)
 	}
-	return t.secure(panel)
-}
-
-// Nominate says which stations there are to choose the witnesses from. Later commits change those if need be. It does not block.
-func (t *Term) Nominate(roster quorum.Roster) {
-	if t.inSync != nil {
-		t.inSync.roster.Store(&roster)
-	}
-}
-
-// Forced reports whether two members lead on an operator's order, and the witnesses have not replied since. Until they do,
-// nothing stops a leader among the third member and an earlier process of one of the two.
-func (t *Term) Forced() bool { return t.inSync != nil && t.inSync.forced.Load() }
-
-// LacksOne reports whether a coordinator is out of the in-sync set.
-func (t *Term) LacksOne() bool { return t.inSync != nil && t.inSync.short.Load() }
-
-// AwaitWitnesses returns when the commits that have succeeded would outlast two bad disks. After an error the term is over.
-func (t *Term) AwaitWitnesses() error {
-	if t.inSync == nil {
-		return nil
-	}
-	return t.endOn(t.inSync.awaitWitnesses(t.ctx))
+	return nil
 }
 
 // pad follows a large transaction with small ones. etcd keeps a number of entries in memory, and reads a number
@@ -246,22 +206,6 @@ func (t *Term) pad(size int) {
 		puts.Go(func() { _, _ = t.client.Put(ctx, t.prefix+probeKey, "") }) // if etcd is failing, so will the next transaction
 	}
 	puts.Wait()
-}
-
-// secure waits until all that is committed is on every member that is in sync. It is given the panel among that, if any.
-func (t *Term) secure(panel *quorum.Panel) error {
-	if t.inSync == nil {
-		return nil
-	}
-	return t.endOn(t.inSync.await(t.ctx, panel))
-}
-
-func (t *Term) endOn(err error) error {
-	if err == nil {
-		return nil
-	}
-	t.cancel(err)
-	return t.Err()
 }
 
 // fenced runs a linearizable transaction that takes effect only within the term.

@@ -36,10 +36,6 @@ const (
 // A Manager decides the members and epochs of groups.
 type Manager struct {
 	nodes.Cluster
-	forced      func() bool   // another coordinator may lead too, beyond a cut
-	wasForced   bool          // when that was last asked
-	forcedUntil time.Duration // when it was last seen to end
-	lacksOne    func() bool   // a coordinator is missing, which may be forced beyond a cut
 
 	stalled map[control.GroupRef]time.Duration  // since when each log has waited for one station
 	settled map[control.GroupRef]time.Duration  // since when each predecessor has had nothing left to do
@@ -55,10 +51,6 @@ type Manager struct {
 	indexes       commitIndexes
 	successorsDue bool // a log may have stopped
 
-	recalledAt map[string]int64                                 // by node: the revision of a view that the store does not know, whose rows it has sent
-	recalled   []map[city.StationID]view.Group                  // the rows of nodes' views that the store does not know
-	unseconded map[city.StationID]map[city.StationID]view.Group // by group and station: such rows that need a second station's word
-
 	leased   map[city.StationID]lastLease
 	arrivals map[city.StationID]arrivals
 	fence    int64 // a view at this revision shows every log that has been given up
@@ -66,30 +58,18 @@ type Manager struct {
 	written  map[city.StationID]int64            // by group: the revision at which this term last wrote its row
 	homes    map[city.StationID][]city.StationID // by station: the groups whose slots it may have
 
-	heard      map[city.StationID]bool // the stations whose views this term has compared with the store
-	unverified map[city.StationID]bool // the groups that this term has inherited, until it has heard half of their grantors
-	withheld   map[city.StationID]bool // their members, which get no lease
 }
 
-// NewManager returns the manager for one term.
-func NewManager(c nodes.Cluster, forced, lacksOne func() bool) *Manager {
-	gm := &Manager{
-		Cluster: c, forced: forced, lacksOne: lacksOne, indexes: commitIndexes{view: c.View, highest: map[control.GroupRef]progress{}},
-		wanted: map[city.StationID][]city.StationID{}, recalledAt: map[string]int64{}, overruns: map[control.GroupRef]reading.Second{},
+// NewManager returns the manager for one term. It is given the revision of the last change that stations see.
+func NewManager(c nodes.Cluster, newest int64) *Manager {
+	return &Manager{
+		Cluster: c, fence: newest, fencedAt: c.Registry.Started, indexes: commitIndexes{view: c.View, highest: map[control.GroupRef]progress{}},
+		wanted: map[city.StationID][]city.StationID{}, overruns: map[control.GroupRef]reading.Second{},
 		forkReports: map[city.StationID][]view.ForkReport{},
-		unseconded:  map[city.StationID]map[city.StationID]view.Group{},
 		leased:      map[city.StationID]lastLease{}, written: map[city.StationID]int64{}, arrivals: map[city.StationID]arrivals{},
-		heard: map[city.StationID]bool{}, unverified: map[city.StationID]bool{}, withheld: map[city.StationID]bool{},
 		seals: map[city.StationID]lastSeal{}, witnessed: map[control.GroupRef]reading.Second{},
 		homes: map[city.StationID][]city.StationID{},
 	}
-	if c.View.City != nil {
-		for id := range c.View.Groups {
-			gm.unverified[id] = true
-		}
-		gm.withholdLeases(&state.Batch{})
-	}
-	return gm
 }
 
 // Record takes what a station's heartbeat says about logs.
@@ -108,12 +88,11 @@ func (gm *Manager) Record(now node.Now, station city.StationID, h *wire.Heartbea
 
 // Due reports whether the manager has something to commit that should not wait for a tick.
 func (gm *Manager) Due() bool {
-	return gm.successorsDue || len(gm.indexes.newLogs) > 0 || gm.Recalling()
+	return gm.successorsDue || len(gm.indexes.newLogs) > 0
 }
 
 // Decide adds the decisions of one tick to b.
 func (gm *Manager) Decide(now node.Now, b *state.Batch) {
-	gm.noteForced(now)
 	gm.recordOverruns(now, b)
 	gm.voidForks(now, b)
 	gm.voidLostSeconds(now, b)
@@ -129,7 +108,6 @@ func (gm *Manager) Decide(now node.Now, b *state.Batch) {
 
 // Finish adds to b what follows from its other changes, and what heartbeats have made due. It must be the last to change b's groups.
 func (gm *Manager) Finish(now node.Now, b *state.Batch, clockKnown bool) {
-	gm.noteForced(now)
 	gm.fenceStoppedLogs(now, b)
 	if gm.successorsDue && clockKnown {
 		gm.Clock.Update(gm.Registry.ClockSamples(now))
@@ -142,7 +120,6 @@ func (gm *Manager) Finish(now node.Now, b *state.Batch, clockKnown bool) {
 	gm.keepFormers(now, b)
 	gm.keepJumps(now, b)
 	gm.keepWatchers(b)
-	gm.withholdLeases(b)
 	for id := range b.Groups.Put {
 		gm.written[id] = b.Revision
 	}
@@ -193,18 +170,10 @@ func (gm *Manager) mayBegin(now node.Now, id city.StationID, members []city.Stat
 
 // afterLoss returns a group's row with a new log in place of one whose members cannot say how far it got.
 func (gm *Manager) afterLoss(now node.Now, id city.StationID, g view.Group, members []city.StationID) view.Group {
-	next := gm.nextEpoch(g, members, max(gm.firstUnusedSecond(now, id, g, members), gm.afterLastLease(id, g)+gm.lead()))
+	next := gm.nextEpoch(g, members, max(gm.firstUnusedSecond(now, id, g, members), gm.afterLastLease(id, g)+epochLead))
 	next.LostAt = next.First
 	next.Jumps = g.WithJumps(gm.unsavedJumps(id, g, next.First-1)...)
 	return vouch(g, next)
-}
-
-// lead returns how many seconds after the old log's time a new one starts.
-func (gm *Manager) lead() reading.Second {
-	if gm.wasForced { // Another leader may know of a destination, and renew its lease for as long as the old log's last grant allows.
-		return epochLead + limits.MaxBeyondGrant
-	}
-	return epochLead
 }
 
 // clockOf returns a time, in Unix milliseconds, that is not behind a right clock among some stations, nor far ahead of it, if one of them is wrong.
@@ -247,10 +216,7 @@ func (gm *Manager) firstUnusedSecond(now node.Now, id city.StationID, g view.Gro
 	if logTime < g.First { // No seal shows the time. The log's start may have been put off, and such delays must not add up.
 		used, logTime = max(used, logTime), 0
 	}
-	first := max(max(reading.SecondOf(clock), logTime, gm.afterLastNote(id, g))+gm.lead(), used+epochLead, g.First+1)
-	// The last term's leader, or one beyond a cut, may have renewed the lease of a destination that the store has forgotten.
-	lastRenewal := clock + (max(gm.Registry.Started, gm.forcedUntil) + confirmedFor - now.Mono).Milliseconds()
-	first = max(first, reading.SecondOf(lastRenewal)+limits.TransferLease+1)
+	first := max(max(reading.SecondOf(clock), logTime, gm.afterLastNote(id, g))+epochLead, used+epochLead, g.First+1)
 	for _, p := range g.Predecessors {
 		first = max(first, p.Handover)
 	}

@@ -13,9 +13,6 @@ import (
 // A coordinator's lease lets a destination keep a home's slots beyond what that has granted (station/transfers/lease.go).
 // It must stop before any log that the next leader starts without knowing of it. That log goes by the clocks of the home's members,
 // or by the cluster's time. So the lease names the earlier of the two, and a destination whose clocks are ahead gains nothing by them.
-//
-// While a coordinator is missing, that one may lead by an operator's order, and start such a log at any time. The lease then names no second.
-// Nor does it while most stations are silent: as witnesses, they may let other processes of the coordinators lead without an order.
 
 // listHomes notes for each station the groups that have transferred slots to one of its own.
 func (gm *Manager) listHomes() {
@@ -33,9 +30,6 @@ func (gm *Manager) listHomes() {
 
 // homeTimes returns the seconds for a station's lease. It leaves out a home of which too few members have been heard in this term.
 func (gm *Manager) homeTimes(now node.Now, station city.StationID) (times []wire.HomeTime) {
-	if len(gm.homes[station]) == 0 || gm.lacksOne() || !gm.Registry.HeardMost(now, confirmedFor) {
-		return nil
-	}
 	for _, home := range gm.homes[station] {
 		clocks := gm.Registry.LastClocks(now, gm.View.Groups[home].Members)
 		if slices.Sort(clocks); len(clocks) >= 2 {

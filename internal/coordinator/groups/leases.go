@@ -20,7 +20,7 @@ import (
 //
 // They may not. A leader that is cut off still counts a grantor that has since been forgotten, or the earlier process of one that was
 // started elsewhere. And it does not count one that has since joined. So any such change is listed in the group's row as Unconfirmed,
-// until every station that could lead has it on disk. Meanwhile that grantor is taken to grant, whatever its present process says.
+// until every station that could lead has it in its view. Meanwhile that grantor is taken to grant, whatever its present process says.
 //
 // A grantor that has rebooted may be a copy, whose original still grants. But if none of those counted, no log could end after a power cut.
 // So one machine is taken to be a copy, and the others to have rebooted.
@@ -33,7 +33,7 @@ const confirmedFor = 2500 * time.Millisecond
 // That is timed by both its clocks and by the station's, because either or both of its own may stand still while its machine is suspended.
 func (gm *Manager) RenewLease(now node.Now, station city.StationID, h *wire.Heartbeat, confirmed node.Now) *wire.Lease {
 	sinceConfirmed := max(now.Mono-confirmed.Mono, time.Duration(now.Wall-confirmed.Wall)*time.Millisecond, gm.timeByStation(now, station, h, confirmed))
-	if sinceConfirmed > confirmedFor || gm.withheld[station] || gm.forced() {
+	if sinceConfirmed > confirmedFor {
 		return nil
 	}
 	last, leased := gm.leased[station]
@@ -90,66 +90,8 @@ func (gm *Manager) timeByStation(now node.Now, station city.StationID, h *wire.H
 	return time.Duration(between)*time.Millisecond - (confirmed.Mono - a.beforeConfirmed.received)
 }
 
-// NoteHeard records that a station's view has no rows that the store lacks, or that it has sent them.
-func (gm *Manager) NoteHeard(station city.StationID) { gm.heard[station] = true }
-
-// HasHeardVoters reports whether that is so of every station that may vote in a group's log.
-func (gm *Manager) HasHeardVoters(id city.StationID) bool {
-	g := gm.View.Groups[id]
-	return !slices.ContainsFunc(slices.Concat(g.Members, g.Leaving), func(s city.StationID) bool { return !gm.heard[s] })
-}
-
-// KnowsBetter reports whether a station alone says that a log has been given up, while too few grantors have been heard to rule that out.
-// It must then keep its view, by which it refuses leases, and must not count as heard.
-func (gm *Manager) KnowsBetter(station city.StationID) bool {
-	for id, rows := range gm.unseconded {
-		row, said := rows[station]
-		stored := gm.View.Groups[id]
-		if said && gm.unverified[id] && (row.Epoch > stored.Epoch || row.Epoch == stored.Epoch && row.AwaitsLeases() && !stored.AwaitsLeases()) {
-			return true
-		}
-	}
-	return false
-}
-
-// noteForced keeps track of until when another leader may have given leases.
-func (gm *Manager) noteForced(now node.Now) {
-	forced := gm.forced()
-	if gm.wasForced && !forced {
-		gm.forcedUntil = now.Mono
-	}
-	gm.wasForced = forced
-}
-
-// withholdLeases lists the stations that may lead a log which was given up in commits that the store has lost.
-// More than half of that log's grantors have those commits on disk, so hearing from half of them is sure to bring them back.
-// While this leader is forced, another may make such commits at any time. So only what is heard afterwards counts.
-func (gm *Manager) withholdLeases(b *state.Batch) {
-	if gm.forced() && gm.View.City != nil {
-		clear(gm.heard)
-		for id := range gm.View.Groups {
-			gm.unverified[id] = true
-		}
-	}
-	clear(gm.withheld)
-	for id := range gm.unverified {
-		if 2*len(gm.unheardGrantors(id)) <= len(gm.View.Grantors(id)) {
-			delete(gm.unverified, id)
-			continue
-		}
-		g := gm.row(b, id)
-		for _, station := range slices.Concat(g.Members, g.Leaving) {
-			gm.withheld[station] = true
-		}
-	}
-}
-
-func (gm *Manager) unheardGrantors(id city.StationID) []city.StationID {
-	return without(gm.View.Grantors(id), func(s city.StationID) bool { return gm.heard[s] })
-}
-
-// NoteFence makes all leases from now on depend on a view that includes b.
-func (gm *Manager) NoteFence(now node.Now, b *state.Batch) {
+// noteFence makes all leases from now on depend on a view that includes b.
+func (gm *Manager) noteFence(now node.Now, b *state.Batch) {
 	gm.fence = b.Revision
 	gm.fencedAt = now.Mono
 }
@@ -158,27 +100,24 @@ func (gm *Manager) NoteFence(now node.Now, b *state.Batch) {
 func (gm *Manager) fenceStoppedLogs(now node.Now, b *state.Batch) {
 	for id, g := range b.Groups.Put {
 		if g.AwaitsLeases() && !gm.View.Groups[id].AwaitsLeases() {
-			gm.NoteFence(now, b)
+			gm.noteFence(now, b)
 		}
 	}
 }
 
-// noteChangedGrantors lists the grantors that join, move or are forgotten in b. If a coordinator moves, it lists them all:
-// the earlier process may lead with a second beyond a cut, and give leases to members that know no better.
+// noteChangedGrantors lists the grantors that join, move or are forgotten in b.
 func (gm *Manager) noteChangedGrantors(b *state.Batch) {
-	changed, all := map[string]bool{}, false
+	changed := map[string]bool{}
 	for _, name := range slices.AppendSeq(slices.Clone(b.Nodes.Drop), maps.Keys(b.Nodes.Put)) {
-		n, listed := b.Nodes.Put[name], gm.View.Nodes[name]
-		all = all || n.Role == view.Coordinator && listed.Role == view.Coordinator && n.Place() != listed.Place()
-		if gm.moved(name, n) {
+		if gm.moved(name, b.Nodes.Put[name]) {
 			changed[name] = true
 		}
 	}
-	if len(changed) == 0 && !all || gm.View.City == nil { // An interrupted bootstrap leaves groups without a city, which the next one replaces.
+	if len(changed) == 0 || gm.View.City == nil { // An interrupted bootstrap leaves groups without a city, which the next one replaces.
 		return
 	}
 	for id := range gm.View.Groups {
-		if grantors := without(gm.View.SampleFor(id), func(s city.StationID) bool { return !all && !changed[s.Name()] }); len(grantors) > 0 {
+		if grantors := without(gm.View.SampleFor(id), func(s city.StationID) bool { return !changed[s.Name()] }); len(grantors) > 0 {
 			g := gm.row(b, id)
 			g.Unconfirmed = with(g.Unconfirmed, grantors...)
 			state.Put(&b.Groups, id, g)
@@ -186,19 +125,15 @@ func (gm *Manager) noteChangedGrantors(b *state.Batch) {
 	}
 }
 
-// confirmGrantors empties the lists of changed grantors in each row that is on the disks of all who could lead the log.
-// A forced leader empties none, since another leader may yet take those stations over.
+// confirmGrantors empties the lists of changed grantors in each row that is in the views of all who could lead the log.
 func (gm *Manager) confirmGrantors(b *state.Batch) {
-	if gm.forced() {
-		return
-	}
 	for id, g := range gm.View.Groups {
 		if _, changing := b.Groups.Put[id]; changing || len(g.Unconfirmed)+len(g.RebootedGrantors) == 0 || len(g.Unfenced)+len(g.Rebooted) > 0 {
 			continue
 		}
 		behind := func(s city.StationID) bool {
 			m := gm.Registry.ByID[s]
-			return m == nil || m.Synced < max(gm.written[id], gm.fence)
+			return m == nil || m.Revision < max(gm.written[id], gm.fence)
 		}
 		if !slices.ContainsFunc(slices.Concat(g.Members, g.Leaving), behind) {
 			g.Unconfirmed, g.RebootedGrantors = nil, nil
@@ -211,7 +146,7 @@ func (gm *Manager) confirmGrantors(b *state.Batch) {
 func (gm *Manager) mayBeLeased(now node.Now, id city.StationID, g view.Group) bool {
 	for _, station := range slices.Concat(g.Members, g.Leaving) {
 		leasedAt := gm.leased[station].at
-		if m := gm.Registry.ByID[station]; m != nil && m.Synced >= gm.fence { // Its present process has stopped the log.
+		if m := gm.Registry.ByID[station]; m != nil && m.Revision >= gm.fence { // Its present process has stopped the log.
 			if !g.MayRunTwice(station) {
 				continue
 			}
@@ -223,7 +158,7 @@ func (gm *Manager) mayBeLeased(now node.Now, id city.StationID, g view.Group) bo
 		}
 	}
 	refuses := func(m *nodes.Member) bool { // An earlier process may have granted a lease until this one started.
-		return m.Synced >= gm.fence && m.RanFor(limits.LogLease) && !slices.Contains(m.Leased, id)
+		return m.Revision >= gm.fence && m.RanFor(limits.LogLease) && !slices.Contains(m.Leased, id)
 	}
 	if g.Forced { // All who are up still refuse first, which stops the log in most cases if the operator is wrong.
 		return slices.ContainsFunc(gm.View.Grantors(id), func(s city.StationID) bool {

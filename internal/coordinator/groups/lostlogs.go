@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/coordinator/state"
-	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -143,14 +142,14 @@ func (gm *Manager) voidLostSeconds(now node.Now, b *state.Batch) {
 		if jump, r := gm.mostReportJump(now, id, g, contradicting); r != nil {
 			g.Committed, g.Term, g.Sealed, g.Stopping = r.Committed, 0, jump.Through, true
 			delete(gm.indexes.highest, control.GroupRef{Group: id, Epoch: g.Epoch})
-			g = gm.withVoid(id, g, jump, limits.OfflineStartAfter)
+			g = gm.withVoid(id, g, jump)
 			state.Put(&b.Groups, id, g)
 		}
 		shown := func(jump view.Jump) bool { return jump.Lost && !g.HasVoided(jump) }
 		for log := range g.Logs {
 			if jump, r := gm.mostReportJump(now, id, log, shown); r != nil {
 				g.Stopping = g.Stopping || log.Epoch == g.Epoch
-				g = gm.withVoid(id, g, jump, 0)
+				g = gm.withVoid(id, g, jump)
 				state.Put(&b.Groups, id, g)
 			}
 		}
@@ -230,7 +229,7 @@ func (gm *Manager) voidDroppedLosses(b *state.Batch) {
 	for _, n := range gm.losses {
 		g := gm.row(b, n.Group)
 		if jump, found := g.DroppedLoss(n.Epoch, n.Committed, n.Term, n.Sealed); found {
-			state.Put(&b.Groups, n.Group, gm.withVoid(n.Group, g, jump, 0))
+			state.Put(&b.Groups, n.Group, gm.withVoid(n.Group, g, jump))
 		}
 	}
 	gm.losses = nil
@@ -256,8 +255,8 @@ func (gm *Manager) mostReportJump(now node.Now, id city.StationID, log view.Grou
 
 // withVoid returns a row in which a jump's seconds are void, and the later ones that the log may have had readings of. The
 // jump lags by the grace, which may be longer than the time for which the members are known to have waited before they started.
-func (gm *Manager) withVoid(id city.StationID, g view.Group, jump view.Jump, waited time.Duration) view.Group {
-	open := max(0, reading.SecondOf(int64(gm.City.GraceMS)-waited.Milliseconds())+1+epochLead)
+func (gm *Manager) withVoid(id city.StationID, g view.Group, jump view.Jump) view.Group {
+	open := max(0, reading.SecondOf(int64(gm.City.GraceMS))+1+epochLead)
 	lost := view.Span{From: control.DoubtedFrom(jump), Through: jump.Through + open}
 	gm.Log.Error("saved readings are lost, so the group begins a new log, and the seconds that it sealed again are void",
 		"group", id, "from", lost.From, "through", lost.Through)

@@ -59,16 +59,6 @@ const farAhead = "its log is said to have used seconds over an hour ahead. Check
 
 func (gm *Manager) describeLog(now node.Now, id city.StationID, g view.Group) string {
 	if _, leader := gm.Registry.GroupLeader(now, id); leader != nil {
-		if gm.forced() {
-			grantors := gm.View.Grantors(id)
-			if down := without(grantors, func(s city.StationID) bool { return gm.Registry.ByID[s].Alive(now) }); 2*len(down) > len(grantors) {
-				return fmt.Sprintf("It needs a lease from half of the stations %v, since the coordinators have resumed without the witnesses. "+
-					"Start some of %v, or drain and forget those that will not return.", grantors, down)
-			}
-		} else if gm.unverified[id] && now.Mono-gm.Registry.Started > limits.NodeTimeout {
-			return fmt.Sprintf("It gets no lease until half of the stations %v have reported, since only they would know if its log had been replaced. "+
-				"Start some of %v, or drain and forget those that will not return.", gm.View.Grantors(id), gm.unheardGrantors(id))
-		}
 		if leader.Begun == 0 && len(g.Destinations) > 0 {
 			return fmt.Sprintf("Its new log waits to hear from groups %v, which may have slots of its cells.", g.Destinations)
 		}

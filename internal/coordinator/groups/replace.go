@@ -70,7 +70,7 @@ func (gm *Manager) markGivenUp(now node.Now, b *state.Batch, id city.StationID, 
 	g.GivenUp = true
 	g.Stopping = true
 	state.Put(&b.Groups, id, g)
-	gm.NoteFence(now, b)
+	gm.noteFence(now, b)
 	return g
 }
 

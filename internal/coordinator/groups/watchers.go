@@ -12,11 +12,6 @@ import (
 func (gm *Manager) keepFormers(now node.Now, b *state.Batch) {
 	for id, g := range b.Groups.Put {
 		old := gm.View.Groups[id]
-		// Version 0.3.0 named a former substitute only as a watcher. Any station can become one by asking, but until rows
-		// were signed, any could have had its frames copied anyway.
-		if len(old.Signature) == 0 {
-			old.Formers = with(old.Formers, old.Watchers...)
-		}
 		g.Formers = g.FormersAfter(old)
 		_, newest := gm.Registry.NewestSeconds(id)
 		g.Departures = g.DeparturesAt(max(gm.Clock.Second(now), newest))

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/coordinator/state"
-	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/trust"
@@ -34,7 +33,7 @@ func (j joinRequest) valid(listed view.Node) bool {
 	if j.Incarnation == 0 {
 		return j.Run == listed.Run || j.replaces == listed.Incarnation
 	}
-	// An incarnation above the row's was issued before the store was restored from a backup, or before the node was forgotten.
+	// An incarnation above the row's was issued before the node was forgotten.
 	return j.Run == listed.Run || j.Incarnation > listed.Incarnation
 }
 
@@ -67,7 +66,7 @@ func (r *Registry) Admit(now node.Now, b *state.Batch, admitEmpty func(*state.Ba
 		}
 		b.NoteIncarnation(max(n.Incarnation, listed.Incarnation))
 		if n.Incarnation == 0 {
-			n.Incarnation = b.NextIncarnation(now.Wall / 1000) // The clock keeps them in order when the store has lost some.
+			n.Incarnation = b.NextIncarnation(now.Wall / 1000)
 		}
 		if n != listed {
 			state.Put(&b.Nodes, name, n)
@@ -111,20 +110,10 @@ func (r *Registry) Refusal(from string, h *wire.Heartbeat) string {
 // CityMismatch is why a coordinator with the wrong city file stops.
 const CityMismatch = "--city: this is not the city file with which the cluster was created; a new city needs new data folders"
 
-// DescribeHolder says which process holds the member's name. One that has just been given it has had no time to report.
-func (m *Member) DescribeHolder(now node.Now) *wire.ViewUpdate {
-	reply := &wire.ViewUpdate{Leading: true, Holder: new(m.Node), HolderAlive: now.Mono-max(m.LastSeen, m.namedAt) <= limits.NodeTimeout}
-	if m.uptimeMS > 0 {
-		reply.HolderUptimeMS = m.uptimeMS + (now.Mono - m.LastSeen).Milliseconds()
-	}
-	return reply
-}
-
 // NoteNewHolder forgets what came from the process that held the name until now.
-func (m *Member) NoteNewHolder(now node.Now) {
+func (m *Member) NoteNewHolder() {
 	m.Load = nil
-	m.namedAt = now.Mono
-	m.uptimeMS, m.Synced = 0, 0
+	m.uptimeMS, m.Revision = 0, 0
 	m.troubles.noteRestart()
 }
 

@@ -38,7 +38,7 @@ type Member struct {
 	AliveSince time.Duration // the start of its current unbroken series of heartbeats
 
 	// From its last heartbeat.
-	Synced        int64             // how far its view is on its disk, if it has said
+	Revision      int64             // of its view; a later process starts from no older one
 	ClockOffset   int64             // its wall clock minus the leader's monotonic clock, in milliseconds
 	Load          *wire.StationLoad // of a station
 	Leased        []city.StationID  // of a station: the groups that may have a lease from it
@@ -50,7 +50,6 @@ type Member struct {
 	OutOfTouch bool // of a station: its groups have gone on to new pairs, and it has not heard
 
 	reported  bool          // it has sent a heartbeat in this term
-	namedAt   time.Duration // when the name last passed to another process
 	silentFor time.Duration // how long it has been silent while most stations were alive
 	troubles  troubles      // of a station
 
@@ -192,7 +191,7 @@ func (r *Registry) Health(now node.Now, m *Member) plan.Health {
 func (r *Registry) Record(now node.Now, m *Member, h *wire.Heartbeat) {
 	r.MarkAlive(now, m, h.Clock)
 	m.uptimeMS = h.UptimeMS
-	m.Synced = h.Synced
+	m.Revision = h.Revision
 	m.Leased = h.Leased
 	m.GatewayMemory = h.GatewayMemory
 	if h.Station != nil && m.Role == view.Station {
@@ -201,17 +200,6 @@ func (r *Registry) Record(now node.Now, m *Member, h *wire.Heartbeat) {
 	if h.Merger != nil {
 		m.Room, m.History = h.Merger.Room, h.Merger.History
 	}
-}
-
-// HeardMost reports whether more than half of all stations have sent a heartbeat within some time.
-func (r *Registry) HeardMost(now node.Now, within time.Duration) bool {
-	heard := 0
-	for _, m := range r.ByID {
-		if m.reported && now.Mono-m.LastSeen <= within {
-			heard++
-		}
-	}
-	return 2*heard > len(r.ByID)
 }
 
 // MarkAlive records a heartbeat, which carried the node's wall clock.

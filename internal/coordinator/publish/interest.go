@@ -170,7 +170,7 @@ func (x *interests) catchUp(note func(*recipient)) (all bool) {
 // row names and its sample. The others keep the older index until they are sent the row for another reason.
 func (x *interests) addGroup(group *vertex, revision int64) bool {
 	row := x.state.View.Groups[group.id]
-	row.Committed, row.Term, row.Signature, row.RowSignature = 0, 0, nil, nil
+	row.Committed, row.Term = 0, 0
 	row.Bootstrapping = false
 	group.group = revision
 	if reflect.DeepEqual(&row, group.row) {

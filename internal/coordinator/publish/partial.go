@@ -94,7 +94,6 @@ func (p *Publisher) sendPartial(now node.Now, m *recipient) {
 		u = p.partial.interests.update(m, d.sent)
 	}
 	d.stale = false
-	p.sign(u)
 	if u.Revision > d.sent && p.transmit(now, m, wire.EncodeOnce(&wire.ViewUpdate{Leading: true, Update: u})) {
 		d.sent = u.Revision
 	}

@@ -14,7 +14,6 @@ import (
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
-	"github.com/gridline/gridline/internal/platform/trust"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
@@ -81,16 +80,13 @@ type Publisher struct {
 	sweepAt    time.Duration
 	areas      mergerAreas
 	partial    partialViews
-
-	notary trust.Notary         // nil without TLS
-	signed *view.SignedRevision // the last, which most updates share
 }
 
 // New returns the publisher for one term.
-func New(env node.Env, s *state.State, r *nodes.Registry, notary trust.Notary) *Publisher {
+func New(env node.Env, s *state.State, r *nodes.Registry) *Publisher {
 	all := recipients{}
 	return &Publisher{
-		env: env, state: s, registry: r, notary: notary, recipients: all, cache: map[cacheKey]*encodedUpdate{},
+		env: env, state: s, registry: r, recipients: all, cache: map[cacheKey]*encodedUpdate{},
 		areas: mergerAreas{env: env, state: s}, partial: partialViews{interests: newInterests(s, r, all)},
 	}
 }
@@ -139,7 +135,7 @@ var stillLeading = wire.EncodeOnce(&wire.ViewUpdate{Leading: true})
 // Reply answers a heartbeat, with a lease if there is one, and schedules a resend if it shows that an update was lost.
 func (p *Publisher) Reply(now node.Now, to *nodes.Member, r *wire.Heartbeat, lease *wire.Lease) {
 	m := p.recipients.of(to)
-	hasCluster := r.Cluster != "" && max(r.Revision, r.SavedRevision) > 0
+	hasCluster := r.Cluster != "" && r.Revision > 0
 	m.delivery.hasCluster = m.delivery.hasCluster || hasCluster
 	switch {
 	case !m.delivery.connected:
@@ -171,17 +167,6 @@ func (p *Publisher) Reply(now node.Now, to *nodes.Member, r *wire.Heartbeat, lea
 	} else if r.Node != nil || behind || now.Mono-m.delivery.lastSent > nodes.TickInterval*3/2 {
 		m.delivery.lastSent = now.Mono
 		p.env.Send(m.Name, stillLeading)
-	}
-}
-
-// SendOnce sends the changes since a revision to a gateway's process that does not hold the name. It tracks nothing, since each heartbeat asks again.
-func (p *Publisher) SendOnce(now node.Now, to *nodes.Member, since int64) {
-	newest := p.state.Newest(state.Gateways)
-	if since >= newest || p.env.Queued(to.Name) > backlogBytes {
-		return
-	}
-	if u := p.updateFrom(now, cacheKey{state.Gateways, since, state.Everywhere}, newest); u.message != nil {
-		p.env.Send(to.Name, u.message)
 	}
 }
 
@@ -296,9 +281,6 @@ func (p *Publisher) updateFrom(now node.Now, key cacheKey, newest int64) *encode
 		}
 	}
 	update, rows := p.state.Update(key.audience, key.since, key.area)
-	if key.audience == state.Stations {
-		p.sign(update)
-	}
 	viewUpdate := &wire.ViewUpdate{Leading: true, Update: update}
 	u := &encodedUpdate{revision: update.Revision, encodedAt: now.Mono}
 	p.cache[key] = u
@@ -314,13 +296,4 @@ func (p *Publisher) updateFrom(now node.Now, key cacheKey, newest int64) *encode
 			u.encodedAt = now.Mono
 		})
 	return u
-}
-
-// sign adds a signature of its revision to an update for stations, whose own word the coordinators would doubt.
-func (p *Publisher) sign(u *view.Update) {
-	if p.notary != nil && (p.signed == nil || p.signed.Revision != u.Revision) {
-		p.signed = &view.SignedRevision{Revision: u.Revision}
-		p.signed.Signature = p.notary.Sign(p.signed.Statement(p.state.View.Cluster.ID))
-	}
-	u.Signed = p.signed
 }

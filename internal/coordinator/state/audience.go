@@ -39,12 +39,12 @@ func (s *State) OldestBase(a Audience) (oldestBase int64) {
 	return oldestBase
 }
 
-// Newest is the revision that an audience's views should have: for stations, that of the last change that they see in this term.
+// Newest is the revision that an audience's views should have: for stations, that of the last change that they see.
 func (s *State) Newest(a Audience) int64 {
 	if a != Stations {
 		return s.View.Revision
 	}
-	newest := max(s.OldestBase(a), s.head.TermStart)
+	newest := s.OldestBase(a)
 	for t := range topics {
 		if a.sees(t) {
 			newest = max(newest, s.history[t].last())

@@ -77,7 +77,7 @@ var tables = [topics]table{
 
 // TopicOfRecord returns the topic that a record is in.
 func TopicOfRecord(key string) Topic {
-	if strings.HasPrefix(key, access.RecordPrefix) || key == access.ListRecord {
+	if strings.HasPrefix(key, access.RecordPrefix) {
 		return TokenTopic
 	}
 	return recordTopic
@@ -221,22 +221,15 @@ func splitRow(row etcd.Row) (revision int64, value []byte, err error) {
 // TokenPrefix begins the key of every stored row that holds a token.
 var TokenPrefix = rowKey(TokenTopic, "")
 
-// TokensIn decodes those rows. One that is unreadable grants no access. It also returns the revision of their last change.
-func TokensIn(rows []etcd.Row) (records map[string][]byte, changed int64) {
+// TokensIn decodes those rows. One that is unreadable grants no access.
+func TokensIn(rows []etcd.Row) (records map[string][]byte) {
 	var u view.Update
 	for _, row := range rows {
-		revision, value, err := splitRow(row)
-		if changed = max(changed, revision); err == nil && len(value) > 0 {
+		if _, value, err := splitRow(row); err == nil && len(value) > 0 {
 			_ = tables[TokenTopic].decode(&u, strings.TrimPrefix(row.Key, TokenPrefix), value)
 		}
 	}
-	return u.Records.Put, changed
-}
-
-// RevisionOf returns the revision that wrote a stored row.
-func RevisionOf(row etcd.Row) int64 {
-	revision, _, _ := splitRow(row)
-	return revision
+	return u.Records.Put
 }
 
 // ClusterKey is the key of the stored row that creates the cluster.

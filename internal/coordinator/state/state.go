@@ -1,7 +1,7 @@
 // Package state is the leader's copy of the store: the view, and the revision at which each of its rows last changed.
 //
 // Changes are collected in a Batch, written as rows (rows.go), and applied when they are committed. The revisions tell any
-// leader which rows a node lacks (audience.go), and whether a node has seen commits that the store has lost (terms.go).
+// leader which rows a node lacks (audience.go).
 package state
 
 import (
@@ -26,6 +26,9 @@ const (
 	KeptTombstones = 4096
 )
 
+// retiredKeys are those of rows that versions before 0.8.0 wrote.
+var retiredKeys = []string{"witnesses", "record/cluster/terms", "token/tokens/list"}
+
 // The head is the first row of every commit. So even a partly written commit never stores a row without the counter that
 // numbered it.
 type head struct {
@@ -33,11 +36,8 @@ type head struct {
 	LastKey  uint64        // the key of the newest query
 	Horizons [topics]int64 // by topic: tombstones up to this revision have been deleted
 
-	TermStart       int64  `cbor:",omitempty"` // the first revision of the newest term
-	EarlierTerms    []span `cbor:",omitempty"` // the revisions of the terms before it, as far as they are remembered
 	LastIncarnation int64  `cbor:",omitempty"`
-
-	Salvage salvage `cbor:",omitzero"`
+	Alarm           string `cbor:",omitempty"` // why the coordinators have stopped for good
 }
 
 // A State is everything in the store: the view, and the revision at which each of its rows last changed.
@@ -46,6 +46,7 @@ type State struct {
 	Progress Progress
 	head     head
 	history  [topics]history
+	retired  []string // the keys of rows that the next commit deletes
 }
 
 // A history is one topic's changes.
@@ -98,6 +99,10 @@ func Load(rows []etcd.Row) (*State, error) {
 }
 
 func (s *State) load(snapshot *view.Update, row etcd.Row) error {
+	if slices.Contains(retiredKeys, row.Key) {
+		s.retired = append(s.retired, row.Key)
+		return nil
+	}
 	revision, value, err := splitRow(row)
 	if err != nil {
 		return err
@@ -160,26 +165,25 @@ type Batch struct {
 	Progress Progress // the parts that change
 	head     head
 	expired  [topics][]string // the ids of tombstones to delete
-	returned map[string]bool  // the forgotten nodes that came back in lost commits
+	retired  []string
 }
 
 // NewBatch returns an empty batch for the next revision.
 func (s *State) NewBatch() *Batch {
-	return &Batch{Update: view.Update{Since: -1, Revision: s.View.Revision + 1}, head: s.head}
+	return &Batch{Update: view.Update{Since: -1, Revision: s.View.Revision + 1}, head: s.head, retired: s.retired}
 }
 
-// ExpireTombstones makes a batch delete the oldest tombstones of any topic that has too many, and those of nodes that have come back.
+// ExpireTombstones makes a batch delete the oldest tombstones of any topic that has too many.
 func (s *State) ExpireTombstones(b *Batch) {
 	for t := range topics {
 		h := &s.history[t]
-		tooMany := h.tombstones >= KeptTombstones*5/4
-		if !tooMany && (t != NodeTopic || len(b.returned) == 0) {
+		if h.tombstones < KeptTombstones*5/4 {
 			continue
 		}
 		rewritten := map[string]bool{}
 		tables[t].each(&b.Update, func(id string, _ any) { rewritten[id] = true })
 		for _, c := range h.changes {
-			due := tooMany && h.tombstones-len(b.expired[t]) > KeptTombstones || t == NodeTopic && b.returned[c.Id]
+			due := h.tombstones-len(b.expired[t]) > KeptTombstones
 			if due && c.Removed && h.newest[c.Id] == c && !rewritten[c.Id] {
 				b.expired[t] = append(b.expired[t], c.Id)
 				b.head.Horizons[t] = max(b.head.Horizons[t], c.Revision)
@@ -190,8 +194,7 @@ func (s *State) ExpireTombstones(b *Batch) {
 
 // Changes reports whether a batch has anything to write.
 func (s *State) Changes(b *Batch) bool {
-	return b.head.TermStart != s.head.TermStart || b.head.Salvage.Newest != s.head.Salvage.Newest ||
-		b.Cluster != nil || Touched(b.Nodes) || Touched(b.Groups) || Touched(b.Layouts) ||
+	return b.head.Alarm != s.head.Alarm || b.Cluster != nil || Touched(b.Nodes) || Touched(b.Groups) || Touched(b.Layouts) ||
 		Touched(b.Queries) || Touched(b.Plan) || Touched(b.Deliveries) || Touched(b.Records)
 }
 
@@ -201,6 +204,9 @@ func Touched[K comparable, V any](c view.Changes[K, V]) bool { return len(c.Put)
 // Rows returns what the store must write, in order.
 func (b *Batch) Rows() []etcd.Row {
 	rows := []etcd.Row{encodeRow(headKey, b.Revision, b.head)}
+	for _, key := range b.retired {
+		rows = append(rows, etcd.Row{Key: key})
+	}
 	for t := range topics {
 		for _, id := range b.expired[t] {
 			rows = append(rows, etcd.Row{Key: rowKey(t, id)})
@@ -212,7 +218,7 @@ func (b *Batch) Rows() []etcd.Row {
 
 // Apply updates the state with a batch that has been committed.
 func (s *State) Apply(b *Batch) error {
-	s.head = b.head
+	s.head, s.retired = b.head, nil
 	for t := range topics {
 		h := &s.history[t]
 		for _, id := range b.expired[t] {
@@ -251,6 +257,12 @@ func (b *Batch) NextIncarnation(least int64) int64 {
 // NoteIncarnation makes all later incarnations greater than one that was given out before.
 func (b *Batch) NoteIncarnation(old int64) { b.head.LastIncarnation = max(b.head.LastIncarnation, old) }
 
+// RaiseAlarm stops the coordinators for good.
+func (b *Batch) RaiseAlarm(reason string) { b.head.Alarm = reason }
+
+// Alarm says why the coordinators have stopped for good, or is empty.
+func (s *State) Alarm() string { return s.head.Alarm }
+
 // LastKey returns a key that no query's is above.
 func (s *State) LastKey() uint64 { return s.head.LastKey }
 
@@ -265,7 +277,7 @@ func (s *State) MayHaveChanged(t Topic, id string, revision int64) bool {
 	return max(s.RevisionOf(t, id), s.head.Horizons[t]) > revision
 }
 
-// Forgotten reports whether a node's row has a tombstone. One that merely has no row may have joined in commits that the store has lost.
+// Forgotten reports whether a node's row has a tombstone.
 func (s *State) Forgotten(name string) bool { return s.history[NodeTopic].newest[name].Removed }
 
 // Directory replies to a station's lookup of some groups.

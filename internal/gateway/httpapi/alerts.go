@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -215,7 +214,7 @@ func (h *alertHandlers) getAlert(ctx context.Context, in *Named) (*reply[api.Ale
 func (h *alertHandlers) deleteRule(ctx context.Context, in *Named) (*struct{}, error) {
 	record, err := h.backend.control.GetRecord(ctx, ruleRecord+in.ID)
 	if errors.Is(err, control.ErrNotFound) {
-		return nil, cmp.Or(h.backend.control.Settle(ctx, control.Absence{Record: ruleRecord + in.ID}), unknownRule(in.ID))
+		return nil, unknownRule(in.ID)
 	} else if err != nil {
 		return nil, err
 	}

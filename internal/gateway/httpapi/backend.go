@@ -73,11 +73,7 @@ func inspect[T any](b *backend, f func(node.Now) T) (found T, err error) {
 func (b *backend) catchUp(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
-	had, _ := inspect(b, func(node.Now) int64 { return b.View().Revision })
 	revision, err := b.control.Revision(ctx)
-	if revision < had { // The view has changes that the coordinators have lost, and they have yet to replace it.
-		revision = had + 1
-	}
 	for err == nil {
 		var changed chan struct{}
 		changed, err = inspect(b, func(node.Now) chan struct{} {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/city"
-	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/access"
@@ -54,11 +53,6 @@ func (h *clusterHandlers) register(rs *routes) {
 		details:  "A new log takes over the future. Windows that need the lost seconds stay incomplete. It is refused while a majority of the group is alive.",
 		refusals: refusals(), maxBody: 1 << 10,
 	}, h.replaceGroup)
-	register(rs, operation{
-		route: "POST " + control.ResumePath, right: Administer, id: "resume-coordinators", summary: "Go on without a coordinator that is lost",
-		details:  "The newest queries, alert rules and revocations of tokens may be lost with it. It is refused unless the status asks for it.",
-		refusals: []int{http.StatusConflict},
-	}, func(ctx context.Context, _ *struct{}) (*struct{}, error) { return nil, h.backend.control.Resume(ctx) })
 }
 
 type nodeRequest struct {

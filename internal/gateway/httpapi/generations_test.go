@@ -8,9 +8,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/api"
-	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/model/control"
-	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
@@ -91,34 +89,5 @@ func TestAGatewayThatCannotCatchUpTellsItsSubscriberToTryAnother(t *testing.T) {
 	}
 	if err := lines.Err(); lines.Text() == "" {
 		t.Errorf("the stream has ended: %v", err)
-	}
-}
-
-// The gateway's query is lost, with the revision that made it. The subscriber has read one that was made a minute later under its id.
-func TestAGatewayStreamsNoLostQueryToASubscriberThatHasReadTheNextUnderItsID(t *testing.T) {
-	t.Parallel()
-	r := newHarness(t, 1)
-	r.add("first", "x")
-	r.must(r.gateways[0].backend.catchUp(t.Context()))
-	r.send(r.ok("x", 1, 100), r.ok("x", 2, 100))
-	r.mu.Lock()
-	other := r.view.Queries["x"]
-	other.Key, other.Created = other.Key-1, other.Created+60_000
-	r.view.Revision--
-	r.mu.Unlock()
-
-	id := gateway.Offset{Position: gateway.Position{After: testStart + 1, Key: other.Key, Made: reading.SecondOf(other.Created)}}.Append(nil)
-	response := r.request("GET", "/v1/answers?query=x&keep_alive_ms=20", "", "Last-Event-ID", string(id))
-	if start := response.Header.Get("Gridline-Start"); start != string(id) {
-		t.Errorf("it is to resume from %s, and came from %s", start, id)
-	}
-	lines := bufio.NewScanner(response.Body)
-	for lines.Scan() && lines.Text() != api.IsolatedComment {
-		if strings.HasPrefix(lines.Text(), "data:") {
-			t.Fatalf("the lost query is streamed: %s", lines.Text())
-		}
-	}
-	if lines.Text() == "" {
-		t.Errorf("the stream has ended: %v", lines.Err())
 	}
 }

@@ -46,7 +46,6 @@ type harness struct {
 	batches  []*wire.Answers
 
 	stationTimeMS int64                  // as the leader gives it
-	unwitnessed   bool                   // the leader refuses the requests that must last
 	arriving      func(*control.Request) // if set, it is shown each request before the leader serves it
 }
 
@@ -171,8 +170,6 @@ func (r *harness) serveLeader(w http.ResponseWriter, request *http.Request) {
 	switch {
 	case in.Writes() && in.Origin.Token.Name != "" && r.view.Records[access.RecordPrefix+in.Origin.Token.Name] == nil:
 		out.Failure = control.ErrRevoked
-	case r.unwitnessed && in.MustLast():
-		out.Failure = control.ErrUnavailable
 	case in.PutQueries != nil:
 		out.Puts = r.putQueries(in.PutQueries)
 	case in.GetQuery != nil && r.view.Queries[*in.GetQuery].Key != 0:

@@ -12,7 +12,6 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/gateway/alert"
-	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -21,8 +20,8 @@ import (
 // The kinds of record. A rule's state is saved now and then, by whichever gateway is first.
 const (
 	ruleRecord     = "rule/"
-	stateRecord    = control.RuleStateRecord
-	receiptsRecord = control.RuleReceiptsRecord
+	stateRecord    = "rule-state/"
+	receiptsRecord = "rule-receipts/"
 )
 
 const (

@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -171,7 +170,7 @@ func (h *queryHandlers) deleteQuery(ctx context.Context, in *Named) (*struct{}, 
 		_, err = h.backend.control.Call(ctx, &control.Request{DeleteQuery: &control.QueryRef{ID: q.ID, Key: q.Key}})
 	}
 	if errors.Is(err, control.ErrNotFound) {
-		return nil, cmp.Or(h.backend.control.Settle(ctx, control.Absence{Query: in.ID}), unknownQuery("path.id", in.ID))
+		return nil, unknownQuery("path.id", in.ID)
 	} else if err != nil {
 		return nil, err
 	}

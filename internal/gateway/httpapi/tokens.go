@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -97,7 +96,7 @@ func (h *tokenHandlers) revokeToken(ctx context.Context, in *NamedToken) (*struc
 	key := access.RecordPrefix + in.Name
 	record, err := h.backend.control.GetRecord(ctx, key)
 	if errors.Is(err, control.ErrNotFound) {
-		return nil, cmp.Or(h.backend.control.Settle(ctx, control.Absence{Record: key}), refuse(http.StatusNotFound, "path.name", "there is no token %q", in.Name))
+		return nil, refuse(http.StatusNotFound, "path.name", "there is no token %q", in.Name)
 	} else if err != nil {
 		return nil, err
 	}

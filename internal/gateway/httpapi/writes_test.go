@@ -90,16 +90,3 @@ func TestATokenThatMayMonitorFindsTheNodesAndReadsNothingElse(t *testing.T) {
 		}
 	}
 }
-
-func TestARepeatedDeletionIsNotCalledDoneBeforeItWouldLast(t *testing.T) {
-	t.Parallel()
-	r := newHarness(t, 1)
-	r.mu.Lock()
-	r.unwitnessed = true
-	r.mu.Unlock()
-	for _, path := range []string{"/v1/queries/gone", "/v1/alerts/gone", "/v1/tokens/gone"} {
-		if reply := r.request("DELETE", path, ""); reply.StatusCode != http.StatusServiceUnavailable {
-			t.Errorf("%s: status %d: %s", path, reply.StatusCode, r.text(reply))
-		}
-	}
-}

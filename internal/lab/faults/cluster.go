@@ -3,6 +3,7 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -43,7 +44,8 @@ func newTestCluster(ctx context.Context, o Options) (r *testCluster, err error) 
 	if r.city, err = city.New(file); err != nil {
 		return r, err
 	}
-	r.names = slices.Concat(numbered(view.Coordinator, 3), numbered(view.Gateway, 2), numbered(view.Merger, o.Mergers), numbered(view.Station, o.Stations))
+	coordinators := cmp.Or(o.Coordinators, 3)
+	r.names = slices.Concat(numbered(view.Coordinator, coordinators), numbered(view.Gateway, 2), numbered(view.Merger, o.Mergers), numbered(view.Station, o.Stations))
 	if r.network, err = network.New(r.names); err != nil {
 		return r, err
 	}
@@ -55,7 +57,7 @@ func newTestCluster(ctx context.Context, o Options) (r *testCluster, err error) 
 		r.drives[name] = d
 	}
 	r.cluster, err = cluster.Start(ctx, cluster.Config{
-		City: r.city, Dir: o.Dir, Mergers: o.Mergers, Binary: o.Binary, Security: cluster.Security{TLS: o.TLS},
+		City: r.city, Dir: o.Dir, Coordinators: coordinators, Mergers: o.Mergers, Binary: o.Binary, Security: cluster.Security{TLS: o.TLS},
 		Host: r.network.Address, Enter: r.network.Enter, Args: o.nodeFlags,
 	})
 	if err == nil {

@@ -36,8 +36,8 @@ func duplicate(s *injection) {
 	s.restart(s.victim)
 }
 
-// duplicateCoordinator gives a paused coordinator's address to a new machine, and leaves new queries with that one
-// and a second coordinator alone. Both then die, and the old process meets the third, which has not seen the queries either.
+// duplicateCoordinator gives a paused coordinator's address to a new machine, and leaves new queries with a bare majority
+// that includes that one. Those then die, and the old process meets the rest, which have not seen the queries either.
 func duplicateCoordinator(s *injection) {
 	s.victim = pick(s.random, s.named(view.Coordinator))
 	s.cluster.Signal(s.victim, syscall.SIGSTOP)
@@ -53,25 +53,32 @@ func duplicateCoordinator(s *injection) {
 	}
 	status, _ := s.status(s.ctx)
 	others := without(s.named(view.Coordinator), s.victim)
-	lagging := without(others, status.Leader)[0]
-	upToDate := without(others, lagging)[0]
-	s.cluster.Signal(lagging, syscall.SIGSTOP)
-	s.say("%s is paused", lagging)
-	// Without the cut it would find the queries in its sockets.
-	restore := s.network.Impose(network.Rule{From: s.named(view.Coordinator), To: []string{lagging}, Loss: 1})
+	lagging := without(others, status.Leader)[:len(others)/2]
+	upToDate := without(others, lagging...)
+	signal := func(signal syscall.Signal) {
+		for _, name := range lagging {
+			s.cluster.Signal(name, signal)
+		}
+	}
+	signal(syscall.SIGSTOP)
+	s.say("%s paused", list(lagging))
+	// Without the cut they would find the queries in their sockets.
+	restore := s.network.Impose(network.Rule{From: s.named(view.Coordinator), To: lagging, Loss: 1})
 	s.burstOfQueries()
 	sleep(s.ctx, 3*time.Second)
 
-	s.powerOff(upToDate)
+	s.powerOff(upToDate...)
 	successor.Kill(s.victim)
 	giveBack()
 	restore()
 	s.say("the new %s is killed, and the old one has its address back", s.victim)
 	s.cluster.Signal(s.victim, syscall.SIGCONT)
-	s.cluster.Signal(lagging, syscall.SIGCONT)
+	signal(syscall.SIGCONT)
 	stopped := s.awaitSuperseded()
-	s.powerOn(upToDate, nil)
-	if s.restart(upToDate); stopped {
+	for _, name := range upToDate {
+		s.powerOn(name, nil)
+	}
+	if s.restart(upToDate...); stopped {
 		s.restart(s.victim)
 	}
 }

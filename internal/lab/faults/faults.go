@@ -40,6 +40,7 @@ type Options struct {
 	Timed bool
 
 	Stations, Mergers int
+	Coordinators      int // 3 or 5; 0 for 3
 	Rate              int // readings a second, without the surge
 	TLS               bool
 	Replication       string // as in the city file

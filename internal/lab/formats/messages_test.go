@@ -16,13 +16,14 @@ import (
 
 // retired are the fields that are no longer sent. A node ignores a field that it does not know, and an older
 // node reads a missing one as zero, which for these is harmless. Their names must not be used again.
-var retired = []string{"Costs", "Lacking", "SpareWork", "Standby", "Claim", "Sent", "Delays", "Read", "SealedMS", "WorstMS", "Width", "Shed", "Slow", "Refused"}
+var retired = []string{"Costs", "Lacking", "SpareWork", "Standby", "Claim", "Sent", "Delays", "Read", "SealedMS", "WorstMS", "Width", "Shed", "Slow", "Refused",
+	"SavedRevision", "Synced", "Signed", "Catalog", "WantGroups", "HolderAlive", "HolderUptimeMS", "Unchanging"}
 
 // retiredKeys are the same for single messages. A station's load has had another key since version 3.
-var retiredKeys = map[string][]any{"Raft": {uint64(11), uint64(12)}, "Heartbeat": {"Station"}}
+var retiredKeys = map[string][]any{"Raft": {uint64(11), uint64(12)}, "Heartbeat": {"Station", "Groups", "Waiting"}}
 
 // retiredKinds are the messages that only older versions send in that form, with which a node does not talk.
-var retiredKinds = []byte{65, 68, 69, 80}
+var retiredKinds = []byte{10, 11, 12, 13, 28, 29, 65, 68, 69, 80}
 
 // A message may gain fields, so its golden file need only lose none. The view's rows
 // are in a ViewUpdate in the form in which the coordinators store them.

@@ -38,10 +38,16 @@ type Cluster struct {
 
 // Start starts a cluster without traffic or queries. If args is not nil, it gives further flags for each node.
 func Start(t *testing.T, file city.File, args func(cluster.Node) []string) *Cluster {
+	return StartWith(t, file, cluster.Config{Args: args})
+}
+
+// StartWith is Start for a cluster of another shape. It fills in the city, the folder and the program.
+func StartWith(t *testing.T, file city.File, config cluster.Config) *Cluster {
 	place, err := city.New(file)
 	Check(t, err)
 	c := &Cluster{t: t, streams: map[string]*audit.Stream{}, newest: map[string]int64{}}
-	c.Cluster, err = cluster.Start(t.Context(), cluster.Config{City: place, Dir: t.TempDir(), Binary: Gridline, Args: args})
+	config.City, config.Dir, config.Binary = place, t.TempDir(), Gridline
+	c.Cluster, err = cluster.Start(t.Context(), config)
 	Check(t, err)
 	t.Cleanup(c.Stop)
 	c.Gateways, err = client.New(c.ClientOptions())

@@ -7,17 +7,12 @@ import (
 	"slices"
 
 	"github.com/gridline/gridline/internal/coordinator/etcd"
-	"github.com/gridline/gridline/internal/coordinator/etcd/quorum"
 )
 
 // A Store is rows in memory, which only the newest term can write. The zero Store is empty.
 type Store struct {
-	Rows      map[string][]byte
-	Commits   int // that wrote something
-	Witnessed int // the commits that had been made at the last call of AwaitWitnesses
-	Awaited   int // such calls
-
-	Forced, LacksOne bool // what its terms say
+	Rows    map[string][]byte
+	Commits int // that wrote something
 
 	term *Term
 }
@@ -72,22 +67,6 @@ func (t *Term) Commit(rows []etcd.Row) error {
 	t.store.Commits++
 	return err
 }
-
-// AwaitWitnesses implements coordinator.Store. This store needs none, so it only counts.
-func (t *Term) AwaitWitnesses() error {
-	t.store.Witnessed = t.store.Commits
-	t.store.Awaited++
-	return nil
-}
-
-// Nominate implements coordinator.Store.
-func (t *Term) Nominate(quorum.Roster) {}
-
-// Forced implements coordinator.Store.
-func (t *Term) Forced() bool { return t.store.Forced }
-
-// LacksOne implements coordinator.Store.
-func (t *Term) LacksOne() bool { return t.store.LacksOne }
 
 // Resign implements coordinator.Store.
 func (t *Term) Resign() {

@@ -65,11 +65,10 @@ type machine struct {
 	cluster string // the cluster id in its folder
 
 	disk     *memdisk.Disk
-	viewDisk *memdisk.Disk // of a merger or a gateway, which keeps nothing else
-	capacity float64       // how much work a station can do in a second
-	lost     bool          // nothing will start it again
-	retired  bool          // likewise, but it was drained first
-	failing  bool          // its disk may stop it
+	capacity float64 // how much work a station can do in a second
+	lost     bool    // nothing will start it again
+	retired  bool    // likewise, but it was drained first
+	failing  bool    // its disk may stop it
 
 	attached    *node.Attached
 	station     *station.Station
@@ -130,7 +129,6 @@ func (c *cluster) add(role view.Role) *machine {
 	n := len(c.all(role))
 	name := fmt.Sprintf("%s-%d", role, n)
 	m := &machine{Host: c.Host(name), self: view.Node{Name: name, Role: role, Address: name, Machine: name}}
-	m.viewDisk = memdisk.New(uint64(n))
 	m.Skew = c.Between(-5*ms, 5*ms)
 	m.Failed = func(err error) { c.stopped(m, err) }
 	if role == view.Station {
@@ -185,9 +183,6 @@ func (c *cluster) start(m *machine) {
 		var attached *node.Attached
 		attached = node.Attach(c.role(m, env, func() *node.Attached { return attached }), env, m.self, m.cluster, coordinators)
 		m.attached, attached.Notary = attached, notary.Of(m.Name)
-		if folder, err := cmp.Or(m.disk, m.viewDisk).Sub(node.Folder); err == nil {
-			attached.UseDisk(folder, c.logOf(m))
-		}
 		attached.OnFirstJoin = func(id string) error { m.cluster = id; return nil }
 		m.Knows = func(peer string) bool {
 			return attached.View().AddressOf(peer) != "" || slices.Contains(coordinators, peer)

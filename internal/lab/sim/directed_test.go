@@ -27,8 +27,6 @@ var directedScenarios = map[string]func(*cluster){
 	"members-are-started-elsewhere":   (*cluster).membersAreStartedElsewhere,
 	"the-operator-is-wrong":           (*cluster).operatorIsWrong,
 	"a-deposed-leader-wakes":          (*cluster).leaderWakesBesideAReplacedLog,
-	"the-store-forgets-a-replacement": (*cluster).storeForgetsAReplacement,
-	"one-grantor-remembers":           (*cluster).oneGrantorRemembersAReplacement,
 	"a-machine-is-copied":             (*cluster).machineIsCopied,
 	"two-folders-are-moved":           (*cluster).twoFoldersAreMoved,
 	"the-city-reboots-but-one":        (*cluster).cityRebootsButOneStation,

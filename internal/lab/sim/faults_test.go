@@ -66,7 +66,9 @@ func powerLoss(c *cluster, m *machine) func() {
 func (c *cluster) powerOff(machines ...*machine) (heal func()) {
 	for _, m := range machines {
 		m.PowerOff()
-		cmp.Or(m.disk, m.viewDisk).PowerLoss()
+		if m.disk != nil {
+			m.disk.PowerLoss()
+		}
 	}
 	return func() { c.startAll(machines) }
 }

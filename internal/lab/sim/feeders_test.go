@@ -1,14 +1,12 @@
 package sim_test
 
 import (
-	"maps"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/gridline/gridline/api"
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
@@ -189,27 +187,6 @@ func TestARoadIsObservedIfItsSendersStationIsForgottenWhileItHasNoLeader(t *test
 	})
 }
 
-// The leader's view is of a term that is lost, so it is replaced by a whole one, which merely lacks the station.
-func TestARoadIsObservedIfItsLeaderGetsAWholeViewAfterTheSendersStationIsForgotten(t *testing.T) {
-	t.Parallel()
-	checkOneSeed(t, func(c *cluster) {
-		r := c.roadOfASmallCity()
-		feeder := r.addFeeder()
-		feeder.Kill()
-		r.expect(false, 10*s, r.replaceAfter+20*s)
-		backup := maps.Clone(r.store.Rows)
-		r.putStoreBack(backup)
-		r.Run(15 * s)
-		heal := r.Impair(r.linksToCoordinators(names(r.leader)), sim.Conditions{Cut: true})
-		r.putStoreBack(backup)
-		r.Run(10 * s)
-		r.forget([]*machine{feeder})
-		r.Run(3 * s)
-		heal()
-		r.expect(true, 10*s, 10*s)
-	})
-}
-
 func TestAMergerThatHasNotHeardOfANewStationDoesNotHideWhatThatStrands(t *testing.T) {
 	t.Parallel()
 	checkRoads(t, func(r *road) {
@@ -257,124 +234,6 @@ func TestAMergerThatMissedAStationsFirstJoinDoesNotHideWhatThatStrands(t *testin
 	})
 }
 
-// The coordinators no longer have the station, as if it had been forgotten.
-func TestCoordinatorsThatLostAStationsJoinDoNotHideWhatThatStrands(t *testing.T) {
-	t.Parallel()
-	for name, begin := range map[string]func(*cluster) *road{"a large city": (*cluster).roadOfALargeCity, "a small city": (*cluster).roadOfASmallCity} {
-		t.Run(name, func(t *testing.T) {
-			checkOneSeed(t, func(c *cluster) {
-				r := begin(c)
-				backup := maps.Clone(r.store.Rows)
-				feeder := r.addFeeder()
-				feeder.Kill()
-				r.expect(false, 10*s, 5*s)
-				r.putStoreBack(backup)
-				r.expect(false, 10*s, 30*s)
-				r.forget([]*machine{feeder})
-				r.expect(true, 10*s, 10*s)
-			})
-		})
-	}
-}
-
-// The coordinators have the tombstone of the station's earlier life.
-func TestCoordinatorsThatLostAForgottenStationsReturnDoNotHideWhatThatStrands(t *testing.T) {
-	t.Parallel()
-	checkRoads(t, func(r *road) { r.loseAReturn(func() {}) })
-}
-
-func TestALostReturnInASmallCityHidesNothingWhileTheGatewaysAreDown(t *testing.T) {
-	t.Parallel()
-	checkOneSeed(t, func(c *cluster) {
-		r := c.roadWithASpareFeeder()
-		r.loseAReturn(func() {
-			for _, m := range r.all(view.Gateway) {
-				r.After(44*s, func() { r.inject(crash, m, 15*s) })
-			}
-		})
-	})
-}
-
-func TestALostReturnThatEveryGatewayHasMissedDoesNotHideWhatTheStationStrands(t *testing.T) {
-	t.Parallel()
-	checkRoads(t, func(r *road) {
-		r.loseAReturn(func() {
-			for _, m := range r.all(view.Gateway) {
-				r.After(45*s, r.Impair(r.linksToCoordinators(names(m)), sim.Conditions{Cut: true}))
-			}
-		})
-	})
-}
-
-// Only the gateways know of the return, and they are heard late.
-func TestALostReturnHidesNothingFromANewLeader(t *testing.T) {
-	t.Parallel()
-	checkOneSeed(t, func(c *cluster) {
-		r := c.roadWithASpareFeeder()
-		r.loseAReturn(func() {
-			r.After(36*s, r.changeLeader)
-			for _, m := range r.all(view.Gateway) {
-				r.After(44*s, func() { r.inject(crash, m, 15*s) })
-			}
-		})
-	})
-}
-
-func TestAForgottenStationThatReturnsUnknownToTheCoordinatorsDoesNotHideWhatItStrands(t *testing.T) {
-	t.Parallel()
-	checkOneSeed(t, func(c *cluster) {
-		r := c.roadWithASpareFeeder()
-		r.strandAfterAnUnknownReturn()
-		r.forget([]*machine{r.distant})
-		r.expect(true, 10*s, 10*s)
-	})
-}
-
-// The leader misses the second tombstone, and the first is older than the station's last readings.
-func TestAStationWhoseSecondForgettingIsLostIsMissedUntilItIsForgottenAgain(t *testing.T) {
-	t.Parallel()
-	checkOneSeed(t, func(c *cluster) {
-		r := c.roadWithASpareFeeder()
-		r.strandAfterAnUnknownReturn()
-		backup := maps.Clone(r.store.Rows)
-		heal := r.Impair(r.linksToCoordinators(names(r.leader)), sim.Conditions{Cut: true})
-		r.forget([]*machine{r.distant})
-		r.Run(3 * s)
-		r.putStoreBack(backup)
-		heal()
-		r.expect(false, 10*s, 20*s)
-		r.forget([]*machine{r.distant})
-		r.expect(true, 10*s, 10*s)
-	})
-}
-
-func TestAReturnThatIsUnknownToTheCoordinatorsHidesNothingFromANewLeader(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "paused-station-looked-like-empty-roads")
-	checkOneSeed(t, func(c *cluster) {
-		r := c.roadWithASpareFeeder()
-		r.strandAfterAnUnknownReturn()
-		r.changeLeader()
-		r.expect(false, 10*s, 20*s)
-	})
-}
-
-// The leader hears of the tombstone only after the return, and before the gateways have had it taken away.
-func TestALostReturnHidesNothingFromALeaderThatMissedThatTheStationWasForgotten(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "paused-station-looked-like-empty-roads")
-	checkOneSeed(t, func(c *cluster) {
-		r := c.roadWithASpareFeeder()
-		heal := r.Impair(r.linksToCoordinators(names(r.leader)), sim.Conditions{Cut: true})
-		r.loseAReturn(func() {
-			r.After(45*s, heal)
-			for _, m := range r.all(view.Gateway) {
-				r.After(44*s, func() { r.inject(crash, m, 15*s) })
-			}
-		})
-	})
-}
-
 // roadWithASpareFeeder is in a small city, where no station is really distant.
 func (c *cluster) roadWithASpareFeeder() *road {
 	r := c.roadOfASmallCity()
@@ -383,44 +242,11 @@ func (c *cluster) roadWithASpareFeeder() *road {
 	return r
 }
 
-// strandAfterAnUnknownReturn has the distant station forgotten. It starts from its saved view, feeds the road, and dies.
-func (r *road) strandAfterAnUnknownReturn() {
-	r.forgetTheDistantStation()
-	r.cutFromCoordinators(r.distant)
-	r.start(r.distant)
-	r.Every(100*ms, func() { r.feed(r.distant, 3) })
-	r.expect(true, 40*s, 5*s)
-	r.distant.Kill()
-	r.expect(false, 10*s, 20*s)
-}
-
 func (r *road) forgetTheDistantStation() {
 	r.distant.Kill()
 	r.Run(r.replaceAfter + 20*s)
 	r.forget([]*machine{r.distant})
 	r.Run(5 * s)
-}
-
-// loseAReturn has the distant station forgotten. It comes back, feeds the road, and dies, and the store goes back to before its return.
-func (r *road) loseAReturn(beforeReturn func()) {
-	r.forgetTheDistantStation()
-	backup := maps.Clone(r.store.Rows)
-	beforeReturn()
-	r.start(r.distant)
-	r.Every(100*ms, func() { r.feed(r.distant, 3) })
-	r.expect(true, 25*s, 5*s)
-	r.distant.Kill()
-	r.expect(false, 10*s, 5*s)
-	r.putStoreBack(backup)
-	r.expect(false, 10*s, 30*s)
-	r.forget([]*machine{r.distant})
-	r.expect(true, 10*s, 10*s)
-}
-
-func (c *cluster) putStoreBack(backup map[string][]byte) {
-	start := c.powerOff(c.all(view.Coordinator)...)
-	c.store.Rows = backup
-	start()
 }
 
 // The station has no seat in the leader's view, as if it had been replaced.

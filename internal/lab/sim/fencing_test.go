@@ -44,39 +44,6 @@ func (c *cluster) leaderWakesBesideAReplacedLog() {
 	c.awaitReplacement(groups)
 }
 
-// storeForgetsAReplacement puts the store back to before a log was replaced. At first only that log's members reach the coordinators.
-func (c *cluster) storeForgetsAReplacement() { c.forgetAReplacement(false) }
-
-// oneGrantorRemembersAReplacement is the same, but a station that has no part in the log reaches them too.
-func (c *cluster) oneGrantorRemembersAReplacement() { c.forgetAReplacement(true) }
-
-func (c *cluster) forgetAReplacement(withAGrantor bool) {
-	c.addSpares()
-	side, backup := names(c.someMembers()[:2]...), maps.Clone(c.store.Rows)
-	c.announce("%v are cut off together", side)
-	heal := c.Impair(sim.Around(side...), sim.Conditions{Cut: true})
-	groups := c.groupsBeyond(side)
-	outsiders := slices.DeleteFunc(c.all(view.Station)[:len(c.city.Stations)], func(m *machine) bool {
-		return slices.Contains(c.view.Groups[groups[0].Group].Stations(), m.self.Station)
-	})
-	c.keepReplacing(groups, 35*s, false)
-	if withAGrantor && len(outsiders) > 0 {
-		side = append(slices.Clip(side), outsiders[0].Name)
-	}
-
-	c.announce("the store loses its newest commits, and the coordinators change sides")
-	coordinators := c.all(view.Coordinator)
-	startAgain := c.powerOff(coordinators...)
-	c.store.Rows = backup
-	healAgain := c.Impair(sim.Around(slices.Concat(side, names(coordinators...))...), sim.Conditions{Cut: true})
-	heal()
-	startAgain()
-	c.Run(12 * s)
-	healAgain()
-	c.Run(5 * s)
-	c.awaitReplacement(groups)
-}
-
 // machineIsCopied cuts two members off together, and starts a copy of the machine of one, with the same name and address.
 func (c *cluster) machineIsCopied() {
 	c.settle()
@@ -1542,34 +1509,6 @@ func TestASupersededProcessThatWaitsForTheCoordinatorsLeadsNoGroup(t *testing.T)
 		if !slices.Contains(c.lostGroups(), m.self.Station) {
 			t.Errorf("seed %d: the lost group seems to have a leader", c.seed)
 		}
-	})
-}
-
-// Its replacement never reached the coordinators. They would take the old process for a member for as long as it waited.
-func TestASupersededProcessThatStillHoldsItsNameStopsOnceTheCoordinatorsReply(t *testing.T) {
-	t.Parallel()
-	checkCounts(t, func(c *cluster) {
-		c.settle()
-		c.Run(time.Minute)
-		members := c.someMembers()
-		m, folder := members[0], c.copyOfFolder(members[0])
-		startCoordinators := c.powerOff(c.all(view.Coordinator)...)
-		rejoin := sim.Isolate(m.Host)
-		wake := m.Supersede(func(error) {})
-		c.bootOn(members, []*memdisk.Disk{folder})
-		c.powerOff(members[1])()
-		c.Run(20 * s)
-		m.Kill()
-		rejoin()
-		wake()
-		c.Run(5 * s)
-		startCoordinators()
-		c.Run(20 * s)
-		if m.Superseded() > 0 {
-			t.Errorf("seed %d: the old process still runs", c.seed)
-		}
-		c.start(m)
-		c.Run(10 * s)
 	})
 }
 

@@ -1,13 +1,11 @@
 package sim_test
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
@@ -16,16 +14,9 @@ import (
 
 // In these scenarios the coordinators act on something that is not so: a store that has lost commits, a wrong clock, or an operator's word.
 
-func TestThePromisesHoldWhenTheCoordinatorsLoseCommits(t *testing.T) {
+func TestThePromisesHoldWhenAStoreThatHasGoneBackIsPutRight(t *testing.T) {
 	t.Parallel()
-	checkSeeds(t, 24, func(c *cluster) { c.runScenario((*cluster).lostCommits) }, []string{
-		"coordinator: starting a successor log", "coordinator: a node has a view that the store does not know",
-	})
-}
-
-func TestQueriesOutlastAnOrderToResumeThatLosesThem(t *testing.T) {
-	t.Parallel()
-	checkSeeds(t, 12, func(c *cluster) { c.runScenario((*cluster).forcedResume) }, []string{"coordinator: a node has a view that the store does not know"})
+	checkSeeds(t, 24, func(c *cluster) { c.runScenario((*cluster).storeGoesBack) }, []string{"coordinator: the store has gone back"})
 }
 
 func TestThePromisesHoldWhenTheCentresClockIsWrong(t *testing.T) {
@@ -38,158 +29,36 @@ func TestThePromisesHoldWhenAGroupThatIsOnlyCutOffIsReplaced(t *testing.T) {
 	checkSeeds(t, 24, func(c *cluster) { c.runScenario((*cluster).replacedWhileCutOff) }, []string{"coordinator: replacing a lost group"})
 }
 
-// The store loses a term, and a query with it. Another gets its id while the leader hears only a station that missed that term.
-// About half of the time it has the smaller generation.
-func TestAnotherQueryUnderALostOnesIDHasEachOfItsWindows(t *testing.T) {
-	t.Parallel()
-	checkAnotherQueryUnderALostOnesID(t, func(c *cluster) { c.Run(20 * s) })
-}
-
-func TestAnotherQueryLosesNoWindowToSubscribersThatMoveAmongGatewaysOfWhichOneHasTheLostOne(t *testing.T) {
-	t.Parallel()
-	checkAnotherQueryUnderALostOnesID(t, func(c *cluster) {
-		heal := c.Impair(c.linksToCoordinators(names(c.all(view.Gateway)[0])), sim.Conditions{Cut: true})
-		for _, sub := range c.subscribers[:2] {
-			sub.byOffset = false // The id of an event of several queries names no generations.
-		}
-		for range 5 {
-			for _, sub := range c.subscribers[:2] {
-				c.connect(sub)
-			}
-			c.Run(15 * s)
-		}
-		heal()
-		c.Run(20 * s)
-	})
-}
-
-// checkAnotherQueryUnderALostOnesID calls goOn when the other query has been acknowledged, and all nodes can reach the coordinators again.
-func checkAnotherQueryUnderALostOnesID(t *testing.T, goOn func(*cluster)) {
-	simulateAll(*firstSeed, seeds(8, 24), func(c *cluster) {
-		draw := func() api.Query {
-			asked := c.drawQuery()
-			asked.RefreshS = 1
-			return asked
-		}
-		cutFromCoordinators := func(machines ...*machine) (heal func()) {
-			return c.Impair(c.linksToCoordinators(names(machines...)), sim.Conditions{Cut: true})
-		}
-		c.Run(5 * s)
-		c.subscribe()
-		c.subscribe()
-		ignorant, backup := c.all(view.Station)[0], maps.Clone(c.store.Rows)
-		heal := cutFromCoordinators(ignorant)
-		c.powerOff(c.leader())()
-		c.createAs("x", draw(), 0).deleted = true
-		c.Run(12 * s)
-
-		startAgain := c.powerOff(c.all(view.Coordinator)...)
-		c.store.Rows = backup
-		heal()
-		heal = cutFromCoordinators(slices.DeleteFunc(c.all(view.Station, view.Merger, view.Gateway), func(m *machine) bool { return m == ignorant })...)
-		startAgain()
-		q := c.createAs("x", draw(), 0)
-		if !c.await(30*s, func() bool { return q.acked != nil }) {
-			c.violation("the second query is not acknowledged")
-			return
-		}
-		c.Run(c.Between(s, 5*s))
-		heal()
-		goOn(c)
-		for _, sub := range c.subscribers[:2] {
-			if got := sub.got[q]; len(got) == 0 || cmp.Or(got[0].FirstEndMS, got[0].EndMS) != q.row.FirstEnd.Millis() {
-				c.violation("a subscriber lacks the window that ends at %.0f", at(q.row.FirstEnd.Millis()))
-			}
-			for i, got := 1, sub.got[q]; i < len(got); i++ {
-				if next := got[i-1].EndMS + 1000; cmp.Or(got[i].FirstEndMS, got[i].EndMS) != next {
-					c.violation("a subscriber lacks the window that ends at %.0f", at(next))
-				}
-			}
-		}
-	}, func(seed uint64, c *cluster) bool {
-		if c.violated != "" {
-			t.Errorf("seed %d: %s", seed, c.violated)
-		}
-		return true
-	})
-}
-
-// lostCommits puts the store back to an earlier state, as resume-coordinators may. The queries that were made since are given up, and nothing else.
-func (c *cluster) lostCommits() {
-	c.warmUp()
-	backup, kept := maps.Clone(c.store.Rows), len(c.queries)
-	for range 1 + c.Random.IntN(3) {
-		c.create(c.drawQuery(), 0)
-	}
-	members := c.someMembers()
-	comeBack := func() {}
-	if c.Chance(0.7) {
-		comeBack = powerLoss(c, members[0])
-		crash(c, members[1])()
-		c.demandProgress(members[0])
-	}
-	if c.Chance(0.5) {
-		comeBack()
-		c.Run(c.Between(0, 30*s))
-	}
-	if c.Chance(0.4) {
-		c.inject(crash, c.leader(), s)
-	}
-	c.Run(c.Between(3*s, 6*s))
-	c.await(time.Minute, func() bool { return !slices.ContainsFunc(c.queries, func(q *query) bool { return q.acked == nil }) })
-
-	// Some nodes hear of the loss late, or from a view on their disk.
-	late := slices.DeleteFunc(c.all(view.Station, view.Merger, view.Gateway), func(m *machine) bool { return !m.Running() || c.Chance(0.7) })
-	if c.Chance(0.2) {
-		c.inject(func(c *cluster, _ *machine) func() {
-			return c.powerOff(c.all(view.Station, view.Merger, view.Gateway)...)
-		}, nil, c.Between(0, 8*s))
-	} else {
-		for _, m := range late {
-			c.inject(pick[fault](c, pause, cutOff, crash), m, c.Between(s, 12*s))
-		}
-	}
-	c.announce("the store loses its newest commits")
-	heal := c.powerOff(c.all(view.Coordinator)...)
-	c.store.Rows = backup
-	for _, q := range c.queries[kept:] {
-		q.deleted = true
-	}
-	heal()
-	for range 8 {
-		c.create(c.drawQuery(), 0)
-		c.Run(c.Between(0, 2*s))
-	}
-	if c.Chance(0.5) {
-		c.announce("%v are restarted", names(members[1:]...))
-		c.powerOff(members[1:]...)()
-		c.Run(c.Between(0, 15*s))
-	}
-	comeBack()
-}
-
-// forcedResume loses some queries from the store while the gateways still have them. Some nodes hear of that late.
-func (c *cluster) forcedResume() {
+// storeGoesBack puts old copies in place of all the coordinators' folders, after queries were made and perhaps a log was succeeded.
+// They must acknowledge nothing until their own are back.
+func (c *cluster) storeGoesBack() {
 	c.warmUp()
 	backup := maps.Clone(c.store.Rows)
 	for range 1 + c.Random.IntN(3) {
 		c.create(c.drawQuery(), 0)
 	}
+	if members := c.someMembers(); c.Chance(0.7) {
+		defer powerLoss(c, members[0])()
+		crash(c, members[1])()
+		c.demandProgress(members[0])
+	}
 	c.await(time.Minute, func() bool { return !slices.ContainsFunc(c.queries, func(q *query) bool { return q.acked == nil }) })
 	c.Run(c.Between(3*s, 6*s))
-	for _, m := range c.all(view.Merger, view.Gateway) {
-		if c.Chance(0.5) {
-			c.inject(pick[fault](c, pause, cutOff), m, c.Between(s, 12*s))
-		}
+	swap := func(rows map[string][]byte) (before map[string][]byte) {
+		startAgain := c.powerOff(c.all(view.Coordinator)...)
+		before, c.store.Rows = c.store.Rows, rows
+		startAgain()
+		return before
 	}
 	c.announce("the store loses its newest commits")
-	heal := c.powerOff(c.all(view.Coordinator)...)
-	c.store.Rows = backup
-	heal()
-	for range 8 {
-		c.create(c.drawQuery(), 0)
-		c.Run(c.Between(0, 2*s))
+	own := swap(backup)
+	c.Run(10 * s)
+	q := c.create(c.drawQuery(), 0)
+	c.inject(crash, c.leader(), s)
+	if c.Run(c.Between(5*s, 30*s)); q.acked != nil {
+		c.violation("%s is acknowledged by a store that has gone back", q.row.ID)
 	}
+	swap(own)
 }
 
 // wrongCentre has a log stopped for a successor while the clock of every node but the stations is wrong.

@@ -22,6 +22,9 @@ func (c *cluster) expectsError(message string) bool {
 	if strings.HasPrefix(message, "cannot write history") {
 		return c.tally["stores failed"] > 0
 	}
+	if message == "the store has gone back" {
+		return c.tally["fault: the store loses its newest commits"] > 0
+	}
 	return c.disksLost && (strings.HasPrefix(message, lossReport) || c.startedApart && message == "saved readings are lost with a stopped log")
 }
 

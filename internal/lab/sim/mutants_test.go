@@ -79,16 +79,13 @@ var rareBugs = map[string]mutants.Bug{
 	// Either the coordinator's wall clock or the station's would show the suspension.
 	"a-deposed-leader-wakes": bug("a-term-is-timed-by-one-clock", "coordinator/groups", "h *wire.Heartbeat, confirmed node.Now) *wire.Lease {",
 		"confirmed.Wall = now.Wall; a := gm.arrivals[station]; a.last.sent.Wall, a.beforeConfirmed.sent.Wall = h.Clock, h.Clock; gm.arrivals[station] = a"),
-	"the-store-forgets-a-replacement": bug("a-lease-awaits-no-grantor", "coordinator/groups", "func (gm *Manager) withholdLeases(b *state.Batch) {", "clear(gm.unverified)"),
-	"one-grantor-remembers":           bug("a-lone-grantor-is-overruled", "coordinator/groups", "func (gm *Manager) KnowsBetter(station city.StationID) bool {", "return false"),
-	"a-machine-is-copied":             bug("a-place-has-one-process", "model/view", "func (n Node) MayRunBeside(earlier Node) bool {", "return false"),
+	"a-machine-is-copied": bug("a-place-has-one-process", "model/view", "func (n Node) MayRunBeside(earlier Node) bool {", "return false"),
 }
 
 // These need the coordinators to be wrong: about what they have committed, about the time, or about a group's members being dead.
 var (
 	lostCommitBugs = []mutants.Bug{
-		bug("a-term-skips-no-numbers", "coordinator", "func (l *leader) mustSkip() bool {", "l.inherited = false"),
-		bug("groups-are-not-recalled", "coordinator/groups", "func mergeRows(g, recalled view.Group) view.Group {", "return g"),
+		bug("no-alarm-is-raised", "coordinator", "func (a *alarm) raised() bool {", "return false"),
 	}
 	wrongCentreBugs = []mutants.Bug{
 		bug("a-successor-goes-by-the-leaders-clock", "coordinator/groups", "_, used := gm.Registry.NewestSeconds(id)", "clock = now.Wall"),
@@ -120,7 +117,7 @@ func TestTheSimulationCatchesMutants(t *testing.T) {
 	for scenario, b := range rareBugs {
 		catchAll(t, programs, "InRareCases/"+scenario, []mutants.Bug{b})
 	}
-	catchAll(t, programs, "WhenTheCoordinatorsLoseCommits", lostCommitBugs)
+	catchAll(t, programs, "WhenAStoreThatHasGoneBackIsPutRight", lostCommitBugs)
 	catchAll(t, programs, "WhenTheCentresClockIsWrong", wrongCentreBugs)
 	catchAll(t, programs, "WhenAGroupThatIsOnlyCutOffIsReplaced", cutOffBugs)
 }

@@ -89,6 +89,7 @@ func (c *cluster) oldCopiesBesideWitnesses(members, forgetful []*machine) {
 	heal := c.powerOff(slices.Concat(members, forgetful)...)
 	putBack()
 	heal()
+	c.admitAndLeave()
 	c.Run(20 * s)
 	startCoordinators()
 }
@@ -115,6 +116,7 @@ func TestMembersThatAMergerHasShownToBeOldCopiesRememberThat(t *testing.T) {
 		heal := c.powerOff(c.all(view.Station)...)
 		putBack()
 		heal()
+		c.admitAndLeave()
 		c.Run(20 * s)
 		c.powerOff(c.all(view.Station, view.Merger)...)()
 		c.Run(20 * s)
@@ -134,6 +136,7 @@ func TestAMergerThatIsPausedWhileOldCopiesStartStillShowsWhatTheyAre(t *testing.
 			c.inject(pause, m, 15*s)
 		}
 		heal()
+		c.admitAndLeave()
 		c.Run(30 * s)
 		startCoordinators()
 	})
@@ -150,6 +153,7 @@ func (c *cluster) oldCopiesBesidePausedMergers(age time.Duration) (startCoordina
 		c.inject(pause, m, 15*s)
 	}
 	heal()
+	c.admitAndLeave()
 	c.Run(25 * s)
 	return startCoordinators
 }
@@ -199,6 +203,7 @@ func TestALeaderThatWasCutOffAndOutlastsTwoOldCopiesContradictsNothing(t *testin
 		}
 		reconnect()
 		heal()
+		c.admitAndLeave()
 		c.Run(35 * s)
 		startCoordinators()
 	})
@@ -236,6 +241,7 @@ func (c *cluster) oldCopiesBesideSilentMergersAnd(meanwhile func(startCoordinato
 	putBack()
 	reconnect := c.Impair(sim.Around(names(c.all(view.Merger)...)...), sim.Conditions{Cut: true})
 	heal()
+	c.admitAndLeave()
 	c.Run(20 * s)
 	meanwhile(startCoordinators)
 	reconnect()
@@ -419,6 +425,7 @@ func TestAllSecondsAreVoidSinceCopiesThatAreOlderThanTheRecordOfALostLog(t *test
 		c.Tap = nil
 		putBack()
 		heal()
+		c.admitAndLeave()
 		c.Run(20 * s)
 		c.emptyStations()
 		startCoordinators()
@@ -515,6 +522,7 @@ func TestSilentMergersShowOldCopiesOfALostLogThatTheyLastSawJustAfterItsRecord(t
 		putBack()
 		reconnect := c.Impair(sim.Around(names(c.all(view.Merger)...)...), sim.Conditions{Cut: true})
 		heal()
+		c.admitAndLeave()
 		c.Run(20 * s)
 		c.emptyStations()
 		startCoordinators()
@@ -583,6 +591,7 @@ func TestNoMergerAnswersFromOldCopiesWhileAnotherKnowsBetter(t *testing.T) {
 			c.inject(pause, m, 25*s)
 		}
 		heal()
+		c.admitAndLeave()
 		c.Run(35 * s)
 		startCoordinators()
 	})
@@ -606,7 +615,7 @@ func TestGrantorsThatAreCutOffWhileOldCopiesStartShowWhatTheyAreLater(t *testing
 		c.Run(5 * s)
 		heal := c.powerOff(slices.Concat(members, c.all(view.Merger))...)
 		putBack()
-		// The members need replies from other stations in order to start, so the cut begins when two have started.
+		// The members need the coordinators in order to start, so the cut begins when two have started.
 		var reconnect func()
 		c.Tap = func(from, to string, m wire.Message) {
 			if _, is := m.(*wire.Raft); is && reconnect == nil && slices.Contains(names(members...), from) && slices.Contains(names(members...), to) {
@@ -614,6 +623,7 @@ func TestGrantorsThatAreCutOffWhileOldCopiesStartShowWhatTheyAreLater(t *testing
 			}
 		}
 		heal()
+		c.admitAndLeave()
 		c.Run(30 * s)
 		reconnect()
 		c.Run(20 * s)
@@ -689,6 +699,7 @@ func TestAPowerCutBesidePausedMergersLosesNothing(t *testing.T) {
 			for _, m := range c.all(view.Merger) {
 				c.inject(pause, m, 15*s)
 			}
+			c.admitAndLeave()
 			c.Run(25 * s)
 			startCoordinators()
 		})
@@ -805,26 +816,6 @@ func (c *cluster) startBeforeTheCoordinators() (startCoordinators func()) {
 	startCoordinators = c.restartWithoutCoordinators(putBack)
 	c.Run(15 * s)
 	return startCoordinators
-}
-
-func TestCoordinatorsThatStartLateVoidTheSecondsThatWereSealedAgain(t *testing.T) {
-	t.Parallel()
-	checkSeeds(t, 12, func(c *cluster) {
-		c.backups = map[*machine]memdisk.Image{}
-		c.Every(500*ms, c.watchDisks)
-		c.settle()
-		c.Tap = nil // Until they start, the stations contradict their earlier frames.
-		lost := c.Second() + 2
-		c.startBeforeTheCoordinators()()
-		c.Run(20 * s)
-		for _, station := range c.city.Stations {
-			g := c.all(view.Merger)[0].attached.View().Groups[station.ID]
-			if !g.IsVoid(lost) || g.IsVoid(c.Second()-20) || g.Epoch == 0 {
-				c.violation("second %d is lost, and group %d is %+v", lost, station.ID, g)
-			}
-		}
-		c.steady()
-	}, nil)
 }
 
 func TestCoordinatorsThatStartLateNoticeCopiesThatLackNoSealOfTheirRecord(t *testing.T) {
@@ -952,6 +943,7 @@ func TestMergersThatAreSilentThroughHundredsOfOutagesVoidNothing(t *testing.T) {
 		restart := c.powerOff(c.all(view.Station)...)
 		reconnect := c.Impair(sim.Around(names(c.all(view.Merger)...)...), sim.Conditions{Cut: true})
 		restart()
+		c.admitAndLeave()
 		c.Run(20 * s)
 		c.standStill(270, 12*s)
 		reconnect()
@@ -990,7 +982,6 @@ func copiesAfterOutages(outages int, length time.Duration) func(*cluster) {
 
 func TestOldCopiesGiveNoWrongAnswerBeforeTheCoordinatorsStart(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "old-copies-started-before-the-coordinators")
 	checkSeeds(t, 4, func(c *cluster) {
 		c.runScenario(func(c *cluster) {
 			c.settle()

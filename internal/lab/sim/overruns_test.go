@@ -1,7 +1,6 @@
 package sim_test
 
 import (
-	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -247,7 +246,9 @@ func TestNoAnswerLacksReadingsWhenEveryDiskIsEmptied(t *testing.T) {
 		startAgain := c.powerOff(c.machines...)
 		c.store.Rows = map[string][]byte{}
 		for _, m := range c.machines {
-			cmp.Or(m.disk, m.viewDisk).Wipe()
+			if m.disk != nil {
+				m.disk.Wipe()
+			}
 			m.cluster = ""
 		}
 		startAgain()
@@ -270,7 +271,9 @@ func TestNoAnswerLacksReadingsWhenEveryDiskButOneIsEmptied(t *testing.T) {
 				startOthers := c.powerOff(others...)
 				c.store.Rows = map[string][]byte{}
 				for _, m := range others {
-					cmp.Or(m.disk, m.viewDisk).Wipe()
+					if m.disk != nil {
+						m.disk.Wipe()
+					}
 					m.cluster = ""
 				}
 				startOthers()

@@ -122,11 +122,9 @@ func (w *World) record(from, to string, m wire.Message, encoded []byte) {
 
 // hasMaps reports whether a message has some of a view's maps, which are sent in any order.
 func hasMaps(m wire.Message) bool {
-	switch m := m.(type) {
-	case *wire.ViewUpdate, *wire.LogsReply, *wire.DirectoryReply:
+	switch m.(type) {
+	case *wire.ViewUpdate, *wire.DirectoryReply:
 		return true
-	case *wire.Heartbeat:
-		return len(m.Groups) > 0 || m.Catalog != nil
 	}
 	return false
 }

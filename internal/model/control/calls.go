@@ -92,15 +92,8 @@ func (c *Client) GetQuery(ctx context.Context, id string) (*view.Query, error) {
 func (c *Client) DeleteQuery(ctx context.Context, id string) error {
 	q, err := c.GetQuery(ctx, id)
 	if err == nil {
-		_, err = c.Call(ctx, &Request{DeleteQuery: &QueryRef{id, q.Key, q.Once}})
+		_, err = c.Call(ctx, &Request{DeleteQuery: &QueryRef{id, q.Key}})
 	}
-	return err
-}
-
-// Settle returns when all changes so far are as safe as acknowledged ones. A deletion that finds nothing calls it,
-// since an earlier try may have taken effect, and the user takes "not found" for success. It deletes nothing.
-func (c *Client) Settle(ctx context.Context, absent Absence) error {
-	_, err := c.Call(ctx, &Request{Settle: &absent})
 	return err
 }
 

@@ -14,8 +14,6 @@ import (
 	"fmt"
 	"math"
 	"net/http"
-	"slices"
-	"strings"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -56,8 +54,6 @@ type Request struct {
 	GetRecord   *string      `cbor:",omitempty"`
 	WriteRecord *RecordWrite `cbor:",omitempty"`
 
-	Settle *Absence `cbor:",omitempty"` // the reply is to wait until all earlier changes are as safe as acknowledged ones
-
 	Ban  *Ban  `cbor:",omitempty"`
 	Mask *Mask `cbor:",omitempty"`
 
@@ -75,40 +71,15 @@ type Request struct {
 
 // Writes reports whether the request may change anything.
 func (r *Request) Writes() bool {
-	return len(r.PutQueries) > 0 || r.DeleteQuery != nil || r.WriteRecord != nil || r.Settle != nil ||
+	return len(r.PutQueries) > 0 || r.DeleteQuery != nil || r.WriteRecord != nil ||
 		r.Drain != nil || r.Undrain != nil || r.Forget != nil || r.ReplaceGroup != nil || r.Ban != nil || r.Mask != nil
-}
-
-// A gateway keeps an alert rule's state and its receipts in records of these kinds. If they are lost, an alert is sent again.
-const (
-	RuleStateRecord    = "rule-state/"
-	RuleReceiptsRecord = "rule-receipts/"
-)
-
-// MustLast reports whether the request is a user's change: of a standing query, a token or a rule. Settle stands for an earlier one.
-func (r *Request) MustLast() bool {
-	switch w := r.WriteRecord; {
-	case r.Settle != nil:
-		return true
-	case w != nil:
-		return !strings.HasPrefix(w.Key, RuleStateRecord) && !strings.HasPrefix(w.Key, RuleReceiptsRecord)
-	case r.DeleteQuery != nil:
-		return !r.DeleteQuery.Once
-	}
-	return slices.ContainsFunc(r.PutQueries, func(q view.Query) bool { return !q.Once })
-}
-
-// An Absence names the query or the record that a deletion has not found.
-type Absence struct {
-	Query, Record string `cbor:",omitempty"`
 }
 
 // A QueryRef names a query by the id that its user chose and by a key that it has had since it was registered.
 // So a repeated delete does not remove a newer query with the same id.
 type QueryRef struct {
-	ID   string
-	Key  uint64
-	Once bool `cbor:",omitempty"` // it is a one-off question
+	ID  string
+	Key uint64
 }
 
 // A GroupRef names one epoch of a group, so that a repeated command replaces it only once.

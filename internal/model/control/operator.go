@@ -6,13 +6,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
-	"sync/atomic"
-
-	"github.com/fxamacker/cbor/v2"
 )
-
-// ResumePath is where a gateway or a coordinator takes the order to go on without a coordinator that is lost.
-const ResumePath = "/v1/coordinators/resume"
 
 // Health returns what each coordinator that answers says at /healthz, by URL. It is empty for one that is healthy.
 func (c *Client) Health(ctx context.Context) map[string]string {
@@ -28,46 +22,6 @@ func (c *Client) Health(ctx context.Context) map[string]string {
 		health[url] = strings.TrimSpace(string(text))
 	})
 	return health
-}
-
-// Resume makes two coordinators go on without the third, although that may have writes which they lack.
-// While a coordinator leads, only that one is given the order. Any others that wait are cut off from it, and would begin a second history.
-func (c *Client) Resume(ctx context.Context) error {
-	urls := c.all()
-	if leader := c.findLeader(ctx); leader != "" {
-		urls = []string{leader}
-	}
-	var accepted atomic.Bool
-	c.toEach(ctx, urls, http.MethodPost, ResumePath, func(_ string, r *http.Response) {
-		if r.StatusCode == http.StatusNoContent {
-			accepted.Store(true)
-		}
-	})
-	if !accepted.Load() {
-		return ErrConflict.WithDetail("no coordinator is waiting for this order; see the status")
-	}
-	return nil
-}
-
-// findLeader returns the URL of a coordinator that confirms its term, if one soon does.
-func (c *Client) findLeader(ctx context.Context) (leader string) {
-	body, _ := cbor.Marshal(&Request{})
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	urls := c.all()
-	found := make(chan string, len(urls))
-	for _, url := range urls {
-		go func() {
-			if _, err := c.try(ctx, url, body, firstTimeout); err != nil {
-				url = ""
-			}
-			found <- url
-		}()
-	}
-	for i := 0; i < len(urls) && leader == ""; i++ {
-		leader = <-found
-	}
-	return leader
 }
 
 func (c *Client) all() []string {

@@ -1,11 +1,7 @@
 package view
 
 import (
-	"crypto/sha256"
-	"fmt"
 	"slices"
-
-	"github.com/fxamacker/cbor/v2"
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/epoch"
@@ -43,8 +39,6 @@ type Group struct {
 	RebootedGrantors []city.StationID `cbor:",omitempty"`
 	// Destinations are the groups to which any plan has ever transferred slots of this group's cells.
 	Destinations []city.StationID `cbor:",omitempty"`
-	// DestinationsSignature is a coordinator's, so that one station can give them back to a store that has lost them. There is none without TLS.
-	DestinationsSignature []byte `cbor:",omitempty"`
 	// Formers are the stations that had a part in one of the group's logs, and are no longer named for any. They may still have its frames.
 	Formers []city.StationID `cbor:",omitempty"`
 	// Departures has one for each station that has had a part in the group, and has no vote in any of its logs.
@@ -53,8 +47,7 @@ type Group struct {
 	Watchers []city.StationID `cbor:",omitempty"`
 
 	// A log that cannot go on is followed by a new epoch, which has a new log and is responsible for the seconds from First on.
-	// A group's first epoch is 0. A later one is numbered by its first second, counted from the cluster's, so that
-	// coordinators that have forgotten an epoch do not give its number to another log.
+	// A group's first epoch is 0. A later one is numbered by its first second, counted from the cluster's.
 	Epoch uint32
 	First reading.Second
 
@@ -65,11 +58,6 @@ type Group struct {
 	Sealed reading.Second `cbor:",omitempty"`
 	// Term is that of the entry at Committed, or 0 if it is not known.
 	Term uint64 `cbor:",omitempty"`
-	// Signature is a coordinator's, of Epoch and Committed, so that one station can prove them to another. There is none without TLS.
-	Signature []byte `cbor:",omitempty"`
-	// RowSignature is a coordinator's, of all but the log's progress, so that one member can give the row back to a store that has lost it.
-	// There is none without TLS, or before version 0.7.0.
-	RowSignature []byte `cbor:",omitempty"`
 	// Void are seconds that the group sealed a second time, after its disks had lost them or its log had forked. Their frames count for nothing.
 	Void []Span `cbor:",omitempty"`
 	// Jumps are those that may follow a loss, in any of the group's logs. A witness may be silent until that log is gone.
@@ -105,31 +93,6 @@ type Group struct {
 	Handover reading.Second `cbor:",omitempty"`
 	// NoDestinations is set in a predecessor if the group had none when that ended. Those of later logs have had no slots in its seconds.
 	NoDestinations bool `cbor:",omitempty"`
-}
-
-// Statement returns what the signature in a group's row is of.
-func (g Group) Statement(cluster string, id city.StationID) string {
-	return fmt.Sprintf("in cluster %q, epoch %d of group %d has committed %d", cluster, g.Epoch, id, g.Committed)
-}
-
-// WithoutProgress leaves out what changes as the log gets further. Stations also learn that from each other.
-func (g Group) WithoutProgress() Group {
-	g.Committed, g.Term, g.Sealed, g.Bootstrapping = 0, 0, 0, false
-	g.Signature, g.RowSignature = nil, nil
-	return g
-}
-
-// RowStatement returns what RowSignature is of. A field that is added to rows must be omitted when empty, or older signatures would fail.
-func (g Group) RowStatement(cluster string, id city.StationID) string {
-	encoded, _ := canonical.Marshal(g.WithoutProgress())
-	return fmt.Sprintf("in cluster %q, the row of group %d has the digest %x", cluster, id, sha256.Sum256(encoded))
-}
-
-var canonical, _ = cbor.EncOptions{Sort: cbor.SortCoreDeterministic, NilContainers: cbor.NilContainerAsEmpty}.EncMode()
-
-// DestinationsStatement returns what DestinationsSignature is of.
-func (g Group) DestinationsStatement(cluster string, id city.StationID) string {
-	return fmt.Sprintf("in cluster %q, group %d has the destinations %d", cluster, id, g.Destinations)
 }
 
 // A VouchedLog may have gone on beyond a cut, if that word was wrong.

@@ -14,7 +14,7 @@ import (
 func (v *View) Partial() bool { return v.Cluster.Neighbourhood > 0 }
 
 // SampleFor returns the stations, spread over the city, that are sent a group's row although they may have nothing to do with
-// the group. A member that is without the coordinators asks them whether its own row is out of date.
+// the group. They are its grantors.
 func (v *View) SampleFor(group city.StationID) []city.StationID {
 	const least, most = 5, 9 // Most of a sample must be left when two members are lost.
 	if !v.Partial() {

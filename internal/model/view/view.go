@@ -5,8 +5,6 @@
 package view
 
 import (
-	"cmp"
-	"fmt"
 	"maps"
 	"slices"
 
@@ -19,11 +17,9 @@ import (
 // a part of the rest (partial.go). Mergers are sent only the queries near their territories.
 type View struct {
 	Revision int64
-	LastKey  uint64          // of the newest query, which a merger may not have been sent
-	Signed   *SignedRevision // the last that came with an update
+	LastKey  uint64 // of the newest query, which a merger may not have been sent
 	Cluster  Cluster
 	City     *city.City // nil until the cluster is bootstrapped
-	Offline  bool       // it is from the node's disk, and no coordinator has yet admitted this process
 
 	Nodes      map[string]Node
 	Groups     map[city.StationID]Group
@@ -65,8 +61,6 @@ type Update struct {
 	LastKey  uint64   `cbor:",omitempty"`
 	Cluster  *Cluster `cbor:",omitempty"`
 
-	Signed *SignedRevision `cbor:",omitempty"` // only for stations, and with TLS
-
 	Nodes      Changes[string, Node]             `cbor:",omitzero"`
 	Groups     Changes[city.StationID, Group]    `cbor:",omitzero"`
 	Layouts    Changes[int64, Layout]            `cbor:",omitzero"`
@@ -76,31 +70,14 @@ type Update struct {
 	Records    Changes[string, []byte]           `cbor:",omitzero"`
 }
 
-// A SignedRevision lets one station prove to coordinators whose disks are old copies how far their log had got.
-type SignedRevision struct {
-	Revision  int64
-	Signature []byte // a coordinator's
-}
-
-// Statement returns what the signature is of.
-func (s SignedRevision) Statement(cluster string) string {
-	return fmt.Sprintf("cluster %q has reached revision %d", cluster, s.Revision)
-}
-
 // Changes are the rows of one table that were written or removed. A row in Put may be unchanged.
 type Changes[K comparable, V any] struct {
 	Put  map[K]V
 	Drop []K
 }
 
-// TermGap is the least distance from the last revision of one coordinator's term to the first of the next.
-const TermGap = 1 << 32
-
-// AppliesTo reports whether the update is right for a view at a revision. One that leads from one term into another is right only for the
-// very revision that it was made for: a view in between may have changes that the coordinators have lost, which the update would not undo.
-func (u *Update) AppliesTo(revision int64) bool {
-	return u.Since == 0 || u.Since == revision || u.Since < revision && u.Revision-u.Since < TermGap
-}
+// AppliesTo reports whether the update is right for a view at a revision.
+func (u *Update) AppliesTo(revision int64) bool { return u.Since <= revision }
 
 // Empty reports whether the update changes no rows.
 func (u *Update) Empty() bool {
@@ -139,7 +116,6 @@ func (v *View) Apply(u *Update) error {
 	apply(&v.Deliveries, &u.Deliveries, snapshot)
 	apply(&v.Records, &u.Records, snapshot)
 	v.Revision = u.Revision
-	v.Signed = cmp.Or(u.Signed, v.Signed)
 	v.LastKey = max(v.LastKey, u.LastKey)
 	return nil
 }
@@ -158,7 +134,7 @@ func (v *View) addGraces(all []AddedGraces) (err error) {
 
 // Snapshot returns the update that makes any view equal to this one. It shares the view's tables.
 func (v *View) Snapshot() *Update {
-	u := &Update{Revision: v.Revision, LastKey: v.LastKey, Signed: v.Signed}
+	u := &Update{Revision: v.Revision, LastKey: v.LastKey}
 	if v.City != nil {
 		u.Cluster = new(v.Cluster)
 	}

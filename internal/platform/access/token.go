@@ -76,9 +76,6 @@ func RightsOf(names []string) (r Rights) {
 // RecordPrefix and a token's name are the key of its record.
 const RecordPrefix = "token/"
 
-// ListRecord is the key of the list of all tokens that the coordinators sign. There is none without TLS.
-const ListRecord = "tokens/list"
-
 // A Record is a token as the cluster keeps it, in JSON. It has no secret.
 type Record struct {
 	api.Token

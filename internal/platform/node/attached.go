@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -23,7 +22,7 @@ const (
 // the leader, and keeps the role's view up to date.
 //
 // The role starts once this process holds the node's name, and the process stops when another has taken that
-// (registration.go). If no coordinator leads, it starts from the view on its disk instead (offline.go).
+// (registration.go). So nothing starts while no coordinator leads. A role that has started goes on without one.
 type Attached struct {
 	// OnFirstJoin, if set, is called with the cluster's id before the role's first ApplyView.
 	OnFirstJoin func(cluster string) error
@@ -39,9 +38,6 @@ type Attached struct {
 	clusterRow   *view.Cluster // sent ahead of a partial snapshot
 	started      bool
 
-	file    *viewFile // nil without a disk
-	offline offlineStart
-	witness *witness // nil unless the node is a station with a disk
 	leases  leases
 	commits commits
 
@@ -52,7 +48,6 @@ type Attached struct {
 	retry         time.Duration
 	lastHeartbeat time.Duration
 	due           time.Duration // of an extra heartbeat; never if there is none
-	groupsWanted  bool          // the next heartbeat is to carry the view's groups
 }
 
 const never = time.Duration(1 << 62)
@@ -64,7 +59,6 @@ func Attach(role Role, env Env, self view.Node, cluster string, coordinators []s
 		coordinators: slices.Sorted(slices.Values(coordinators)),
 		leases:       leases{fromPeers: map[city.StationID]*peerLease{}, granted: map[city.StationID]time.Duration{}},
 		commits:      commits{highest: map[wire.CommitRequest]wire.CommitNote{}, notedAt: map[city.StationID]time.Duration{}},
-		offline:      offlineStart{loan: viewLoan{offers: map[string]*view.Update{}, rows: map[rowOffer]view.Group{}}},
 		seeking:      true, retry: firstRetry,
 	}
 }
@@ -76,42 +70,24 @@ func (a *Attached) View() *view.View { return &a.view }
 func (a *Attached) Started() bool { return a.started }
 
 // ReplacedSite returns the site of the process from which this one has taken its name, or 0.
-// Without the coordinators only the saved view can say, and need only do so for a folder that is too old to record its site.
-func (a *Attached) ReplacedSite() uint64 {
-	self := a.registration.Self
-	if listed := a.view.Nodes[self.Name]; a.view.Offline && listed.Site == 0 && self.HasLeftSiteOf(listed) {
-		return view.UnknownSite
-	}
-	return a.registration.replacedSite
-}
+func (a *Attached) ReplacedSite() uint64 { return a.registration.replacedSite }
 
 // HeartbeatNow causes a heartbeat to be sent at once. It is for the role to call.
 func (a *Attached) HeartbeatNow() { a.due = 0 }
 
 // Receive handles view updates, and gives the role everything else.
 func (a *Attached) Receive(now Now, from string, m wire.Message) {
-	if _, fromMember := m.(*wire.Raft); !a.started || fromMember && a.piecing() {
-		a.offline.loan.noteCaller(from)
-	}
 	switch m := m.(type) {
 	case *wire.ViewUpdate:
 		a.receiveViewUpdate(now, from, m)
-	case *wire.WitnessRequest:
-		if a.witness != nil {
-			a.witness.receive(from, m)
-		}
 	case *wire.DirectoryRequest:
 		a.env.Send(from, &wire.DirectoryReply{Directory: a.view.LookUp(m.Groups)})
 	case *wire.LeaseRequest:
 		if !a.isSuperseded(from, m) && a.grantLease(now, m) {
-			a.env.Send(from, a.grant(m))
+			a.env.Send(from, (*wire.LeaseGrant)(m))
 		}
 	case *wire.LeaseGrant:
 		a.leases.noteGrant(from, m)
-	case *wire.TokensRequest:
-		a.describeTokens(from, m)
-	case *wire.TokensReply:
-		a.dropRevoked(now, from, m)
 	case *wire.CommitNote:
 		a.noteCommit(now, from, m)
 	case *wire.CommitRequest:
@@ -124,22 +100,6 @@ func (a *Attached) Receive(now Now, from string, m wire.Message) {
 		}
 		if a.started {
 			a.role.Receive(now, from, m)
-		}
-	case *wire.LogsRequest:
-		if m.WantView {
-			a.lendView(from)
-		} else if m.WantGrantors {
-			a.describeGrantors(from, m.Groups)
-		} else {
-			a.describeLogs(from, m)
-		}
-	case *wire.LogsReply:
-		if m.View != nil {
-			a.borrowView(now, from, m.View)
-		} else if m.Grantors != nil {
-			a.noteGrantors(from, m.Grantors)
-		} else {
-			a.compareLogs(from, m)
 		}
 	default:
 		if a.started {
@@ -161,27 +121,8 @@ func (a *Attached) Lost(now Now, peer string) {
 // Advance advances the role, and sends a heartbeat when one is due.
 func (a *Attached) Advance(now Now) time.Duration {
 	sleep := limits.MaxHeartbeatInterval
-	if a.file != nil && !a.started {
-		sleep = askInterval
-		if err := a.advanceOffline(now); err != nil {
-			a.env.Fail(err)
-			return sleep
-		}
-	}
-	if a.piecing() {
-		a.askForViews(now)
-	}
-	if a.started && a.view.Offline && !a.offline.following {
-		a.tokensChecked(now)
-	}
 	if a.started {
 		sleep = a.role.Advance(now)
-	}
-	if a.file != nil {
-		sleep = min(sleep, a.file.advance(now, &a.view)-now.Mono)
-	}
-	if a.offline.reading && a.registration.Self.Role != view.Merger {
-		return sleep // The saved view may be the only record of a log or a query that the coordinators have lost, and theirs would replace it.
 	}
 	if now.Mono-a.lastContact > limits.CoordinatorTimeout {
 		a.tryCoordinator(now, a.leader+1)
@@ -202,26 +143,8 @@ func (a *Attached) tryCoordinator(now Now, coordinator int) {
 
 func (a *Attached) sendHeartbeat(now Now) {
 	h := a.registration.FillHeartbeat(now)
-	h.Cluster = cmp.Or(a.cluster, a.offline.cluster) // or rows could be taken back from another cluster's view
-	h.Waiting = a.waitsAsGateway()
-	if a.view.Offline && !a.offline.following {
-		h.SavedRevision = a.view.Revision
-	} else {
-		h.Revision = a.view.Revision
-	}
-	signed := a.view.Signed
-	if saved := a.offline.saved; saved != nil {
-		h.SavedRevision, signed = saved.Revision, saved.Signed
-	}
-	if a.seeking {
-		h.Signed = signed
-	}
-	if a.groupsWanted {
-		a.groupsWanted = false
-		h.Groups, h.Catalog = a.newestGroups(), a.newestCatalog()
-	}
+	h.Cluster, h.Revision = a.cluster, a.view.Revision
 	h.Leased = a.leases.grantedTo(now)
-	h.Synced = a.syncedRevision()
 	h.Losses, h.LastSeals = a.losses(), a.lastSeals(now)
 	self := &a.registration.Self
 	listed := a.view.Nodes[self.Name]
@@ -250,7 +173,6 @@ func (a *Attached) receiveViewUpdate(now Now, from string, m *wire.ViewUpdate) {
 		// An update is true whoever sends it, but a deposed leader must not get the node's heartbeats again.
 	case m.Leading || m.Update != nil:
 		a.lastContact = now.Mono
-		a.offline.leaderHeard = now.Mono
 		a.seeking = false
 		a.retry = firstRetry
 	default:
@@ -266,17 +188,9 @@ func (a *Attached) receiveViewUpdate(now Now, from string, m *wire.ViewUpdate) {
 	if m.Lease != nil {
 		a.leases.offered = m.Lease
 	}
-	if m.WantGroups {
-		a.groupsWanted = true
-		a.due = min(a.due, now.Mono+firstRetry)
-	}
 	var err error
-	waited := a.waitsAsGateway()
-	if m.Holder != nil && !a.yieldsTo(now, m) {
+	if m.Holder != nil {
 		err = a.applyHolder(now, *m.Holder)
-	}
-	if a.waitsAsGateway() && !waited {
-		a.due = min(a.due, now.Mono)
 	}
 	if err == nil && m.Update != nil {
 		before := a.view.Revision
@@ -291,7 +205,7 @@ func (a *Attached) receiveViewUpdate(now Now, from string, m *wire.ViewUpdate) {
 
 func (a *Attached) applyHolder(now Now, holder view.Node) error {
 	changed, err := a.registration.ApplyView(holder)
-	if changed && (!a.started || a.view.Offline) {
+	if changed && !a.started {
 		a.due = min(a.due, now.Mono)
 	}
 	return err
@@ -299,11 +213,8 @@ func (a *Attached) applyHolder(now Now, holder view.Node) error {
 
 // knownCluster returns the cluster's row from wherever the node has it, or nil.
 func (a *Attached) knownCluster() *view.Cluster {
-	switch {
-	case a.view.City != nil:
+	if a.view.City != nil {
 		return &a.view.Cluster
-	case a.clusterRow == nil && a.offline.saved != nil:
-		return a.offline.saved.Cluster
 	}
 	return a.clusterRow
 }
@@ -318,10 +229,6 @@ func (a *Attached) update(now Now, u *view.Update) error {
 		return fmt.Errorf("this node belongs to cluster %s, and the coordinators to %s", a.cluster, u.Cluster.ID)
 	}
 	self := &a.registration.Self
-	nameless := a.view.Offline && u.Nodes.Put[self.Name].Run != self.Run
-	if a.view.Offline && u.Since != 0 && !a.offline.following || nameless && !a.waitsAsGateway() {
-		return nil // the saved view may be of a history that the coordinators have lost, so no changes are applied to it
-	}
 	if u.Revision <= a.view.Revision {
 		return nil
 	}
@@ -329,13 +236,9 @@ func (a *Attached) update(now Now, u *view.Update) error {
 		a.due = min(a.due, now.Mono+firstRetry) // the leader is wrong about our revision
 		return nil
 	}
-	if nameless {
-		return a.followWithoutName(now, u)
-	}
 	if err := a.view.Apply(u); err != nil {
 		return err
 	}
-	a.view.Offline = false
 	holder, listed := a.view.Nodes[self.Name]
 	if listed {
 		if err := a.applyHolder(now, holder); err != nil {
@@ -344,9 +247,6 @@ func (a *Attached) update(now Now, u *view.Update) error {
 	}
 	if holds := listed && holder.Run == self.Run; a.view.City == nil || !a.started && !holds {
 		return nil
-	}
-	if a.file != nil {
-		a.file.add(u)
 	}
 	if !a.started {
 		return a.start(now)
@@ -364,9 +264,6 @@ func (a *Attached) start(now Now) error {
 	}
 	a.cluster = a.view.Cluster.ID
 	a.started = true
-	if a.offline.saved = nil; !a.piecing() {
-		a.offline.loan.offers = nil
-	}
 	a.role.ApplyView(now, &a.view, a.view.Snapshot())
 	return nil
 }

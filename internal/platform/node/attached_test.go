@@ -1,7 +1,6 @@
 package node
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -20,6 +19,7 @@ type harness struct {
 	now      Now
 	sentTo   string
 	seen     []int64
+	advances int
 	failure  error
 	holder   view.Node // of its name, in updates
 }
@@ -34,7 +34,7 @@ func newHarness(t *testing.T, cluster string) *harness {
 func (r *harness) Send(to string, _ wire.Message) bool           { r.sentTo = to; return true }
 func (r *harness) Fail(err error)                                { r.failure = err }
 func (r *harness) ApplyView(_ Now, _ *view.View, u *view.Update) { r.seen = append(r.seen, u.Revision) }
-func (r *harness) Advance(Now) time.Duration                     { return time.Hour }
+func (r *harness) Advance(Now) time.Duration                     { r.advances++; return time.Hour }
 func (r *harness) FillHeartbeat(Now, *wire.Heartbeat)            {}
 
 func (r *harness) runFor(d time.Duration) {
@@ -110,13 +110,15 @@ func TestANodeStopsRatherThanJoinAnotherCluster(t *testing.T) {
 	}
 }
 
-func TestAnUpdateFromOneTermIntoAnotherAppliesOnlyToTheRevisionThatItWasMadeFor(t *testing.T) {
-	r := newHarness(t, "")
+func TestARoleStartsOnlyUnderALeaderAndThenGoesOnWithoutOne(t *testing.T) {
+	r := newHarness(t, "ours")
+	if r.runFor(time.Hour); r.attached.Started() || r.advances > 0 {
+		t.Fatal("it has started")
+	}
 	r.update("a", 0, 5)
-	r.update("a", 4, 6)
-	r.update("b", 5, 7+view.TermGap) // its sender may have lost revision 6
-	r.update("b", 6, 8+view.TermGap)
-	if want := []int64{5, 6, 8 + view.TermGap}; !slices.Equal(r.seen, want) {
-		t.Errorf("applied %v, wanted %v", r.seen, want)
+	r.runFor(time.Hour)
+	before := r.advances
+	if r.runFor(time.Second); r.advances == before || r.failure != nil {
+		t.Fatalf("it has stopped: %v", r.failure)
 	}
 }

@@ -4,22 +4,40 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
+// A station is a node whose role does nothing.
+type station struct {
+	*Attached
+	now Now
+}
+
+func (n *station) apply(u *view.Update) {
+	n.Receive(n.now, "leader", &wire.ViewUpdate{Leading: true, Update: u})
+}
+
 // startStation returns one of five stations, with a view at revision 5 and no lease.
-func startStation() *diskNode {
-	n := startOn(memdisk.New(1), view.Station, 1)
-	n.admit(5, 5)
-	n.now.Wall = 1_800_000_000_000
+func startStation() *station {
+	self, idle := view.Node{Name: "station-0", Role: view.Station, Run: 1}, &harness{}
+	n := &station{Attach(idle, idle, self, "", []string{"leader"}), Now{Mono: time.Second, Wall: 1_800_000_000_000}}
+	u := &view.Update{Revision: 5, Cluster: &view.Cluster{ID: "city", City: city.File{BBox: []float64{0, 0, 0.1, 0.1}}}}
+	u.Nodes.Put, u.Groups.Put = map[string]view.Node{}, map[city.StationID]view.Group{}
+	for id := range city.StationID(5) {
+		u.Cluster.City.Stations = append(u.Cluster.City.Stations, city.Station{ID: id, Lon: float64(id) / 1e4, Lat: 0.05})
+		u.Nodes.Put[id.Name()] = view.Node{Name: id.Name(), Role: view.Station, Station: id, Address: "10.0.0.1:10001", Run: 1 << 63}
+		u.Groups.Put[id] = view.Group{Members: []city.StationID{id, (id + 1) % 3, (id + 2) % 3}, Committed: 10}
+	}
+	self.Incarnation = 5
+	u.Nodes.Put[self.Name] = self
+	n.apply(u)
 	return n
 }
 
-func (n *diskNode) stamp() wire.Stamp {
+func (n *station) stamp() wire.Stamp {
 	return wire.Stamp{Mono: n.now.Mono.Milliseconds(), Wall: n.now.Wall}
 }
 
@@ -50,48 +68,6 @@ func TestHalfOfTheGrantorsGiveALeaseOnOneLog(t *testing.T) {
 	}
 }
 
-func TestGrantorsThatMayBeOldCopiesGiveALeaseOnlyIfNoneIsLeftThatMayRefuse(t *testing.T) {
-	for restarted, needed := range map[bool]int{false: 5, true: 4} {
-		n := startStation()
-		n.view.Offline = restarted
-		n.Leased(n.now, 0, 0)
-		n.Receive(n.now, "station-1", &wire.LogsReply{Grantors: &wire.KnownGrantors{Revision: 5}})
-		for id := range city.StationID(5) { // The first is the leader's own.
-			if id > 0 {
-				n.Receive(n.now, id.Name(), &wire.LeaseGrant{From: n.stamp(), To: n.view.Nodes[id.Name()].Place(), Offline: true})
-			}
-			if grants := int(id) + 1; n.Leased(n.now, 0, 0) != (grants >= needed) {
-				t.Errorf("with %d grants of 5, and a leader that has restarted: %v", grants, restarted)
-			}
-		}
-	}
-}
-
-func TestALeaderThatMayBeAnOldCopyAlsoCountsTheGrantorsOfAnotherMember(t *testing.T) {
-	for _, c := range []struct {
-		from     string
-		revision int64
-		joined   city.StationID
-		leased   bool
-	}{
-		{"station-1", 6, 1, true}, {"station-1", 6, 2, false}, {"station-1", 4, 2, true}, {"station-4", 5, 0, false},
-	} {
-		n := startStation()
-		n.view.Offline = true
-		n.Leased(n.now, 0, 0)
-		for _, grantor := range []string{"station-1", "station-2", "station-3"} {
-			n.Receive(n.now, grantor, &wire.LeaseGrant{From: n.stamp(), To: n.view.Nodes[grantor].Place()})
-		}
-		known := &wire.KnownGrantors{Revision: c.revision, All: n.grantorsOf(0)}
-		for id := range c.joined {
-			known.All = append(known.All, wire.Grantor{Station: 5 + id})
-		}
-		if n.Receive(n.now, c.from, &wire.LogsReply{Grantors: known}); n.Leased(n.now, 0, 0) != c.leased {
-			t.Errorf("%+v", c)
-		}
-	}
-}
-
 func TestAStationGrantsNoLeaseOnALogThatItKnowsToBeGivenUp(t *testing.T) {
 	n := startStation()
 	u := &view.Update{Since: 5, Revision: 6}
@@ -102,7 +78,7 @@ func TestAStationGrantsNoLeaseOnALogThatItKnowsToBeGivenUp(t *testing.T) {
 			t.Errorf("group %d: granted: %v", group, got)
 		}
 	}
-	if n.pass(limits.LogLease - time.Second); len(n.leases.grantedTo(n.now)) != 1 {
+	if n.now.Mono += limits.LogLease - time.Second; len(n.leases.grantedTo(n.now)) != 1 {
 		t.Error("it does not report the lease that it has granted")
 	}
 }
@@ -133,17 +109,5 @@ func TestAGrantCountsOnlyFromThePlaceThatTheLeadersViewLists(t *testing.T) {
 	u.Nodes.Put = map[string]view.Node{"station-1": {Name: "station-1", Role: view.Station, Station: 1, Machine: "another"}}
 	if n.apply(u); !leased || n.Leased(n.now, 0, 0) {
 		t.Errorf("%+v", n.leases)
-	}
-}
-
-func TestAStationVouchesForAViewOnlyOnceItIsOnDisk(t *testing.T) {
-	n := startStation()
-	n.pass(3 * time.Second)
-	u := &view.Update{Since: 5, Revision: 6}
-	u.Groups.Put = map[city.StationID]view.Group{1: {GivenUp: true}}
-	n.apply(u)
-	before := n.syncedRevision()
-	if n.pass(3 * time.Second); before != 5 || n.syncedRevision() != 6 {
-		t.Errorf("%d, and then %d", before, n.syncedRevision())
 	}
 }

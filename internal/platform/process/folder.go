@@ -27,7 +27,7 @@ const (
 	ownerFile = "owner.json"
 	// Each version first creates an empty file "format-N" before it writes anything that an earlier one would misread.
 	// Corrupt contents cannot forge a file name, and it also covers files without a version of ours, such as etcd's.
-	folderFormat = 6
+	folderFormat = 7
 	// ownerFormat is the format in which the owner file last changed.
 	ownerFormat = 2
 )
@@ -85,9 +85,14 @@ func (f *folder) lockAndCheck(name string) error {
 		return fmt.Errorf("it holds the data of %s, not %s", f.Node, name)
 	}
 	if marker := fmt.Sprint("format-", folderFormat); !slices.Contains(names, marker) {
-		return f.mark(marker)
+		return errors.Join(f.removeRetired(), f.mark(marker))
 	}
 	return nil
+}
+
+// removeRetired removes what versions before format 7 kept in order to start without a coordinator. It holds digests of tokens.
+func (f *folder) removeRetired() error {
+	return errors.Join(os.RemoveAll(filepath.Join(f.dir.Name(), "metadata")), os.RemoveAll(filepath.Join(f.dir.Name(), "tokens")))
 }
 
 // mark creates an empty file that outlasts a power cut.

@@ -1,12 +1,14 @@
 package process
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"net/http/pprof"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -16,7 +18,7 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-var errNotStarted = errors.New("waiting for the first view, from the coordinators or else from the disk")
+var errNotStarted = errors.New("waiting for a coordinator to lead and admit this node: the coordinators say why at /healthz")
 
 // addOperatorRoutes adds the routes that every node has: metrics, health and profiles.
 func (p *Process) addOperatorRoutes() {
@@ -61,6 +63,20 @@ func (p *Process) serveHealth(w http.ResponseWriter, _ *http.Request) {
 		return
 	}
 	fmt.Fprintln(w, "ok")
+}
+
+// warnWhileWaiting says in the log, ever more seldom, that the role has not started.
+func (p *Process) warnWhileWaiting(ctx context.Context) {
+	for pause, waiting := 5*time.Second, true; waiting; pause = min(2*pause, time.Minute) {
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+			return
+		}
+		if p.Do(func(node.Now) { waiting = !p.attached.Started() }); waiting {
+			p.Log.Warn(errNotStarted.Error())
+		}
+	}
 }
 
 // onceStarted keeps clients away from a role that has no view yet.

@@ -15,7 +15,6 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"path/filepath"
 	"runtime"
 	"slices"
 	"sync"
@@ -28,7 +27,6 @@ import (
 	"github.com/gridline/gridline/internal/model/machine"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
-	"github.com/gridline/gridline/internal/platform/disk"
 	"github.com/gridline/gridline/internal/platform/mesh"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/trust"
@@ -178,11 +176,7 @@ func (p *Process) Serve(ctx context.Context, role node.Role) error {
 		p.mesh.SetCluster(cluster)
 		return p.folder.join(cluster)
 	}
-	folder, err := disk.OS(filepath.Join(p.options.Dir, node.Folder))
-	if err != nil {
-		return fmt.Errorf("--dir: %w", err)
-	}
-	p.attached.UseDisk(folder, p.Log)
+	go p.warnWhileWaiting(ctx)
 	return p.Run(ctx, p.attached)
 }
 

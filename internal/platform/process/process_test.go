@@ -34,14 +34,15 @@ func TestAFolderOrPortThatCannotBeUsedIsRefusedWithTheReason(t *testing.T) {
 	refused(options, "merger-1", "holds the data of merger-0")
 	os.WriteFile(filepath.Join(options.Dir, ownerFile), first.folder.format1OwnerText(), 0o600)
 	refused(options, "merger-0", "an older version wrote it in format 1")
-	os.WriteFile(filepath.Join(options.Dir, "format-7"), nil, 0o600)
-	refused(options, "merger-0", "format 7")
+	os.WriteFile(filepath.Join(options.Dir, "format-8"), nil, 0o600)
+	refused(options, "merger-0", "format 8")
 }
 
 func TestAFolderOfFormat2KeepsItsClusterAndIsClosedToOlderVersions(t *testing.T) {
 	dir := t.TempDir()
 	os.WriteFile(filepath.Join(dir, "format-2"), nil, 0o600)
 	os.WriteFile(filepath.Join(dir, ownerFile), []byte(`{"node": "merger-0", "cluster": "ours", "format": 2, "checksum": 256696514}`+"\n"), 0o600)
+	os.Mkdir(filepath.Join(dir, "metadata"), 0o700)
 	f, err := openFolder(dir, "merger-0")
 	if err != nil {
 		t.Fatal(err)
@@ -50,8 +51,11 @@ func TestAFolderOfFormat2KeepsItsClusterAndIsClosedToOlderVersions(t *testing.T)
 	if f.Cluster != "ours" {
 		t.Errorf("it belongs to the cluster %q", f.Cluster)
 	}
-	if _, err := os.Stat(filepath.Join(dir, "format-6")); err != nil {
+	if _, err := os.Stat(filepath.Join(dir, "format-7")); err != nil {
 		t.Error(err)
+	}
+	if _, err := os.Stat(filepath.Join(dir, "metadata")); err == nil {
+		t.Error("its saved view is kept")
 	}
 }
 

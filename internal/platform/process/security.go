@@ -123,7 +123,6 @@ type viewWatcher struct {
 	process    *Process
 	neighbours *neighbours // nil except at a station
 	started    bool        // the first view has been applied
-	offline    bool        // as the last view was
 }
 
 func (w *viewWatcher) ApplyView(now node.Now, v *view.View, u *view.Update) {
@@ -132,14 +131,7 @@ func (w *viewWatcher) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	}
 	for name, n := range u.Nodes.Put {
 		w.process.coordinators.learn(name, n.Address)
-	}
-	changed := u.Nodes.Put
-	if w.offline { // nothing has been fenced yet
-		changed = v.Nodes
-	}
-	w.offline = v.Offline
-	for name, n := range changed {
-		if w.process.fencesOldIncarnationsOf(n) && !v.Offline {
+		if w.process.fencesOldIncarnationsOf(n) {
 			w.process.mesh.SetIncarnation(name, n.Incarnation)
 		}
 	}
@@ -154,9 +146,9 @@ func (w *viewWatcher) ApplyView(now node.Now, v *view.View, u *view.Update) {
 // stolen node can do to that of its role: a station cannot forge answers, or ask for them.
 func maySend(from view.Role, m wire.Message) bool {
 	switch m.(type) {
-	case *wire.Heartbeat, *wire.TokensRequest, *wire.TokensReply:
+	case *wire.Heartbeat:
 		return true
-	case *wire.Grant, *wire.ViewUpdate, *wire.WitnessRequest:
+	case *wire.Grant, *wire.ViewUpdate:
 		return from == view.Coordinator
 	case *wire.DirectoryReply:
 		return from == view.Merger || from == view.Coordinator

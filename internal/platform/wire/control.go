@@ -1,8 +1,6 @@
 package wire
 
 import (
-	"fmt"
-
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -13,14 +11,10 @@ import (
 func init() {
 	register[Heartbeat](1)
 	register[ViewUpdate](2)
-	register[LogsRequest](12)
-	register[LogsReply](13)
 	register[LeaseRequest](14)
 	register[LeaseGrant](15)
 	register[DirectoryRequest](17)
 	register[DirectoryReply](18)
-	register[TokensRequest](28)
-	register[TokensReply](29)
 }
 
 // A Heartbeat goes to the leader once a second. It is also how a node joins.
@@ -31,11 +25,6 @@ type Heartbeat struct {
 	Clock    int64      // Unix milliseconds
 	City     uint64     `cbor:",omitempty"` // from a coordinator: the digest of its city file
 
-	SavedRevision int64 `cbor:",omitempty"` // of the view on its disk, until the leader has sent it one
-	Synced        int64 `cbor:",omitempty"` // how far its view is on disk; sent only while a group's row waits for that
-
-	Signed *view.SignedRevision `cbor:",omitempty"` // from its view, while it looks for the leader
-
 	Wanted []city.StationID `cbor:",omitempty"` // groups that a partial view lacks, although the station's logs depend on them
 	Leased []city.StationID `cbor:",omitempty"` // groups on whose logs the station has granted leases that may still hold
 
@@ -44,14 +33,10 @@ type Heartbeat struct {
 	Losses    []CommitNote  `cbor:",omitempty"` // of a witness: its notes that show a loss in a dropped log, until those seconds are void
 	LastSeals []CommitNote  `cbor:",omitempty"` // of a witness: its last notes of logs that have fallen silent, while their rows lag
 
-	Groups  map[city.StationID]view.Group `cbor:",omitempty"` // the rows of its view, in reply to WantGroups
-	Catalog *view.Update                  `cbor:",omitempty"` // with Groups, from a gateway: the revision, nodes, queries and records of that view
-
 	Run         uint64 `cbor:",omitempty"` // of the process, as in its Node
 	Incarnation int64  `cbor:",omitempty"` // 0 until it has been given its name
 	Replaces    int64  `cbor:",omitempty"` // until then: the incarnation from which it asks to take the name
 	UptimeMS    int64  `cbor:",omitempty"`
-	Waiting     bool   `cbor:",omitempty"` // it is a gateway that serves, and leaves the name to its holder for now
 
 	Station *StationLoad  `cbor:"1,keyasint,omitempty"`
 	Merger  *MergerLoad   `cbor:",omitempty"`
@@ -93,12 +78,9 @@ type ViewUpdate struct {
 	Refusal string        `cbor:",omitempty"` // why the node may not join; it stops
 	Holder  *view.Node    `cbor:",omitempty"` // the process that holds the node's name, if the node may not know
 
-	Lease      *Lease `cbor:",omitempty"`
-	WantGroups bool   `cbor:",omitempty"` // the node's view has changes that the coordinators have lost
+	Lease *Lease `cbor:",omitempty"`
 
-	HolderAlive    bool              `cbor:",omitempty"` // it is sending heartbeats, or the leader is too new to know
-	HolderUptimeMS int64             `cbor:",omitempty"` // it has run for at least this long
-	Coordinators   map[string]string `cbor:",omitempty"` // from a coordinator that does not lead: the addresses of all, by name
+	Coordinators map[string]string `cbor:",omitempty"` // from a coordinator that does not lead: the addresses of all, by name
 }
 
 // A Lease from the leading coordinator covers all of a station's logs, once its view has reached a revision.
@@ -124,8 +106,6 @@ type LeaseRequest struct {
 	// The leader's process, as in its Heartbeat.
 	Run         uint64 `cbor:",omitempty"`
 	Incarnation int64  `cbor:",omitempty"`
-
-	Offline bool `cbor:",omitempty"` // in a grant: the grantor has heard no coordinator since it started
 }
 
 // A LeaseGrant repeats a LeaseRequest, to say that the sender's view does not show the log as replaced.
@@ -136,60 +116,6 @@ type DirectoryRequest struct{ Groups []city.StationID }
 
 // A DirectoryReply answers a DirectoryRequest.
 type DirectoryReply struct{ view.Directory }
-
-// A LogsRequest is from a station that starts without the coordinators. It asks what another's view says about some groups.
-type LogsRequest struct {
-	Groups   []city.StationID
-	WantView bool `cbor:",omitempty"` // its own view is missing or out of date
-
-	WantGrantors bool `cbor:",omitempty"` // of the one group, in place of its log
-}
-
-// A LogsReply answers a LogsRequest.
-type LogsReply struct {
-	Logs []KnownLog
-	View *view.Update `cbor:",omitempty"`
-
-	Grantors *KnownGrantors `cbor:",omitempty"`
-}
-
-// KnownGrantors are those of a group in a member's view.
-type KnownGrantors struct {
-	Group    city.StationID
-	Revision int64
-	All      []Grantor
-}
-
-// A Grantor is a process that can give a lease.
-type Grantor struct {
-	Station city.StationID
-	Place   view.Place
-}
-
-// A TokensRequest asks which tokens a node has, if its view is newer than Revision. It is sent by a node that starts from its saved view.
-type TokensRequest struct{ Revision int64 }
-
-// A TokensReply answers a TokensRequest.
-type TokensReply struct {
-	Revision  int64
-	Hashes    []uint64 // of the tokens' records, sorted
-	Signature []byte   `cbor:",omitempty"` // a coordinator's, of both
-	Cluster   string   `cbor:",omitempty"` // named only by a coordinator, which the nodes of any cluster can reach
-}
-
-// Statement returns what the signature is of.
-func (r *TokensReply) Statement(cluster string) string {
-	return fmt.Sprintf("in cluster %q, the tokens of revision %d are %x", cluster, r.Revision, r.Hashes)
-}
-
-// A KnownLog is a group's newest epoch, and an index that it has committed.
-type KnownLog struct {
-	Group     city.StationID
-	Epoch     uint32
-	Committed uint64
-	Signature []byte      `cbor:",omitempty"` // from the row
-	Row       *view.Group `cbor:",omitempty"` // from a partial view, which is not lent whole
-}
 
 // MergerLoad is a merger's progress in each layout that it has a part in.
 type MergerLoad struct {

@@ -121,8 +121,6 @@ type LogStatus struct {
 	LostEntries bool `cbor:"13,keyasint,omitempty"`
 	// Moved says that the station's folder may be a copy, whose original the other members have yet to fence.
 	Moved bool `cbor:"21,keyasint,omitempty"`
-	// Unchanging says that no entry after Applied changes the membership.
-	Unchanging bool `cbor:"15,keyasint,omitempty"`
 	// Resuming says that the station restarted together with another voter, and has seen nothing committed since.
 	Resuming bool `cbor:"14,keyasint,omitempty"`
 

@@ -86,9 +86,6 @@ func (h *Host) loadRuns(runs []wire.StationRun) {
 func (h *Host) firstRun(now node.Now, v *view.View) {
 	incarnation := uint64(min(v.Nodes[h.Self.Name()].Incarnation, lastIncarnation))
 	h.fence.startupUntil = now.Mono + startupSpan
-	if v.Offline {
-		h.fence.startupUntil = never // its incarnation is an earlier process's, so only its peers can tell it how high to go
-	}
 	above := h.fence.run
 	if slices.ContainsFunc(h.store.copies, h.moved) {
 		above += leadOfAMove << runRandomBits

@@ -194,8 +194,6 @@ func (g *Group) healthy(now node.Now) error {
 		return errors.New("its log is lost, and it waits for the coordinators to begin a new one")
 	case g.raft.node == nil && g.rejoiner.awaitsOperator(g.rejoiner.summary().best):
 		return errors.New("two members have folders that may be copies, so it waits for an operator to create logs/moved in one that is not")
-	case g.raft.node == nil && g.rejoiner.mayHaveStopped(g.rejoiner.summary().best):
-		return errors.New("its log has only two voters, so it waits for the coordinators")
 	case g.raft.node == nil && len(g.rejoiner.inquiry.waiting) > 0 && now.Mono < g.rejoiner.inquiry.until:
 		return errors.New("asking other nodes how far its log was committed")
 	case g.raft.node == nil:

@@ -75,7 +75,6 @@ type Host struct {
 	restored bool // it held RestoredFile
 	vouched  bool // it held MovedFile
 
-	wasOffline bool // the last view came from no coordinator, and so may have lacked some of the station's groups
 }
 
 // Open reads the disk. Groups are joined from the first ApplyView on.
@@ -197,7 +196,6 @@ func (h *Host) ApplyView(now node.Now, v *view.View, u *view.Update) {
 		h.loadSignatures(h.store.wal.Signed())
 		h.firstRun(now, v)
 	}
-	joined := slices.Clone(h.groups)
 	if first || len(u.Groups.Put) > 0 {
 		h.view = v
 		h.followView(now)
@@ -205,10 +203,7 @@ func (h *Host) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	if first {
 		h.markLostEntries(now)
 		h.markMoved(now)
-	} else if h.wasOffline {
-		h.markEmptiedLogs(now, joined)
 	}
-	h.wasOffline = v.Offline
 }
 
 // Advance applies what is committed, and sends and writes all that was proposed since the

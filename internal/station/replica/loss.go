@@ -28,7 +28,7 @@ const witnessWait = 1500 * time.Millisecond
 // markLostEntries marks, at the first view, the logs of which the disk is known to lack entries. No log commits
 // anything until each of its first voters has saved a run, so a voter without one has been emptied.
 func (h *Host) markLostEntries(now node.Now) {
-	h.markEmptiedLogs(now, nil)
+	h.markEmptiedLogs(now)
 	if !h.restored {
 		return
 	}
@@ -41,9 +41,9 @@ func (h *Host) markLostEntries(now node.Now) {
 }
 
 // markEmptiedLogs does that for the logs that a station with an empty folder has just joined.
-func (h *Host) markEmptiedLogs(now node.Now, joinedBefore []*Group) {
+func (h *Host) markEmptiedLogs(now node.Now) {
 	for _, g := range h.groups {
-		if !slices.Contains(joinedBefore, g) && h.emptied && g.recovery.committed > 0 {
+		if h.emptied && g.recovery.committed > 0 {
 			g.log.setLostEntries(true)
 			h.store.markDirty(now, true)
 		}

@@ -31,7 +31,7 @@ func (h *Host) markMoved(now node.Now) {
 			g.log.setSite(h.Site)
 		case elsewhere(holderSite) && !h.emptied: // The folder may be the one that was left behind when the station moved.
 			g.log.setSite(holderSite)
-		case !h.view.Offline && !h.emptied && slices.Contains(h.view.Groups[g.ID].Moved, h.Self): // The last start may have died before it wrote that.
+		case !h.emptied && slices.Contains(h.view.Groups[g.ID].Moved, h.Self): // The last start may have died before it wrote that.
 			g.log.setSite(view.UnknownSite)
 		case g.log.site == 0 && formerSite != 0: // The log may be newer than the copy.
 			g.log.setSite(formerSite)

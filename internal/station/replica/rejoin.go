@@ -130,7 +130,7 @@ func (j *rejoiner) advanceRecovery(now node.Now) {
 	switch {
 	case lost, sum.best.Last.Index < r.committed: // Going on from that log could silently drop saved entries.
 	case j.raft.node == nil && j.applied < j.log.commit: // A fork may be in the entries that it has yet to apply.
-	case j.raft.node == nil && (j.mayHaveStopped(sum.best) || j.awaitsOperator(sum.best)):
+	case j.raft.node == nil && j.awaitsOperator(sum.best):
 	case sum.enough && j.raft.node == nil && j.awaitsWitnesses(now, sum.best):
 	case sum.enough && j.raft.node == nil:
 		j.rejoin(now, sum)

@@ -29,20 +29,18 @@ func (h *Host) status(group city.StationID, epoch uint32) wire.LogStatus {
 		if g.given == g.applied && g.applied > 0 {
 			s.SavedTerms, s.Jumps = g.machine.History()
 		}
-		s.Unchanging = true
 		for _, e := range c.after(g.applied) {
 			change, ok := changeIn(e)
 			if ok && change.kind == promote {
 				s.Promoted = append(s.Promoted, change.station)
 			}
-			s.Unchanging = s.Unchanging && !ok
 		}
 	}
 	// Without this, stations that have all left a group could be taken for the initial members of a new one.
 	if old := c.statusAtRemoval; old != nil && compareStatuses(*old, s) >= 0 {
 		s.Last, s.Applied = old.Last, old.Applied
 		s.Membership = old.Membership
-		s.Promoted, s.Unchanging = nil, false
+		s.Promoted = nil
 		s.SavedTerms, s.Jumps, s.Openings = nil, nil, nil
 	}
 	return s

@@ -81,18 +81,6 @@ func (h *Host) saveStopState(now node.Now, c *logCopy) {
 	}
 }
 
-// mayHaveStopped reports whether a member that is recovering can have forgotten that it stopped, with nobody to remind it.
-// Of two other voters one has stopped too. But if there is only one, it may be the absent station, and then a current view can tell.
-//
-// So can a learner that is surely still in the membership. The view lists it until it has left, so it would have had to stop as well.
-func (j *rejoiner) mayHaveStopped(best wire.LogStatus) bool {
-	if !j.host.view.Offline || j.log.stop.stopped || len(recentVoters(best)) >= city.GroupSize {
-		return false
-	}
-	learners := best.Membership.Learners
-	return len(learners) == 0 || !best.Unchanging || len(j.recovery.unanswered(learners)) > 0
-}
-
 // needsPeers reports whether the member can be held up by the absence of one other station.
 func (j *rejoiner) needsPeers() bool {
 	return j.log.stop.suspended() || !j.recovery.reached || j.raft.soft.Lead == raft.None && len(j.membership.Voters) < city.GroupSize

@@ -24,7 +24,6 @@ func (c *cluster) stop(reporter, absent city.StationID) {
 // restartWith starts a station again with a row for group 0 that is out of date.
 func (s *station) restartWith(row view.Group) {
 	s.view.Groups[0] = row
-	s.view.Offline = true
 	s.stale = true
 	s.start()
 }
@@ -58,10 +57,10 @@ func TestALogOfTwoVotersStaysStoppedThoughOneForgetsAndTheOtherNeverKnew(t *test
 	c.stations[1].powerOff()
 	c.stations[2].powerOff()
 	c.stations[1].disk.Rollback(oldDisk)
-	c.stations[0].restartWith(oldRow)
-	c.stations[1].restartWith(oldRow)
+	c.stations[0].start()
+	c.stations[1].start()
 	c.commitsNothingFor(10*sec, 0)
-	c.stations[2].restartWith(oldRow) // The learner remembers.
+	c.stations[2].start()
 	c.commitsNothingFor(10*sec, 0)
 }
 

@@ -27,7 +27,7 @@ func (s Status) disowns(other Status) bool {
 	switch {
 	case !s.Committed || other.Cluster == s.Cluster:
 		return false
-	case other.Committed || other.Running && !other.Leaderless:
+	case other.Committed || other.led():
 		return true
 	case s.Running: // its Last is from when it entered Raft
 		return GenerationOf(other.Last.Term) > s.Generation

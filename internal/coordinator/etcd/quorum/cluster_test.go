@@ -25,12 +25,13 @@ func TestWhichLogsAreOfAnotherCluster(t *testing.T) {
 }
 
 func TestAnEmptyMemberDoesNotChooseBetweenTwoClusters(t *testing.T) {
+	names := threeAndFive[0]
 	m := NewMember("a", names, election)
 	m.Opened(0, 1, Log{}, 0)
 	for _, name := range names[1:] {
 		m.Hear(Status{Name: name, Run: 2, Waiting: true, Log: Log{Last: Position{1, 1}, Founding: Founding{name, true}}})
 	}
-	if step := m.Next(election, false, 0); step.Action != Wait {
+	if step := m.Next(election, false); step.Action != Wait {
 		t.Errorf("it takes the step %+v", step)
 	}
 }

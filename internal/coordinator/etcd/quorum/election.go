@@ -3,143 +3,77 @@ package quorum
 import (
 	"slices"
 	"time"
-
-	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// A consultation is a member's latest request to the witnesses, and what they have said.
-type consultation struct {
-	asked    bool
-	panel    Panel
-	promise  wire.Promise // zero if it only reads their record
-	since    time.Duration
-	answered bool
-	granted  bool
-	record   wire.WitnessRecord
-}
+// majority is how many members commit a write.
+func (m *Member) majority() int { return len(m.names)/2 + 1 }
 
-// Witnessed notes the reply of most witnesses to the latest request.
-func (m *Member) Witnessed(reply wire.WitnessReply) {
-	m.witnesses.answered, m.witnesses.granted, m.witnesses.record = true, reply.Granted, reply.Record
-}
+// needed is how many members begin a generation: all three, or four of five. That many include two of every majority, and so a good disk with each write.
+func (m *Member) needed() int { return m.majority() + 1 }
 
-func latestGeneration(r wire.WitnessRecord) uint64 {
-	return max(r.Promise.Generation, r.InSync.Generation)
-}
-
-// elect counts the member's votes if it is a candidate. It stands only if the peers that are waiting would be enough to win.
-func (m *Member) elect(now time.Duration, seen int64) Step {
+// elect counts the member's votes if it is a candidate. It stands only if the peers that would vote are enough to win.
+func (m *Member) elect(now time.Duration) Step {
 	var voters []Status
 	if m.own.stands() && m.own.Holders == nil {
 		voters = m.peersThat(func(peer Status) bool { return peer.Generation == m.own.Generation && peer.Vote == m.own.Run })
 	}
-	var waiting []Status
+	var willing []Status
 	if m.Status(now).Waiting {
-		waiting = m.peersThat(func(peer Status) bool { return peer.Waiting })
+		willing = m.willingPeers(now)
 	}
-	if len(waiting) == 0 {
+	if len(willing) == 0 {
 		m.alone = now
-	} else if m.failed && now-m.alone < holdBack*m.election {
-		waiting = nil
 	}
-	m.obstacle = obstacle{text: awaitingPeers}
-	promise := wire.Promise{Generation: m.own.Generation, Run: m.own.Run}
+	m.obstacle = obstacle{awaitsPeers: true}
+	late := now-m.since >= m.election/2 // until then, the last of five may be a moment behind
 	switch {
-	case len(voters) == 2:
+	case m.suffice(voters) && (late || len(voters) == len(m.answering())):
 		return m.begin(voters)
-	case len(waiting) == 2:
+	case m.suffice(willing) && !(m.failed && now-m.alone < holdBack*m.election):
 		return m.stand()
-	case len(voters)+len(waiting) == 0:
-		m.witnesses = consultation{}
-	case now-m.since < LagLimit(m.election) && (len(voters) == 0 || len(m.answering()) == 2): // the third may be a moment behind
-	case len(voters) == 1 && latestGeneration(m.witnesses.record) <= promise.Generation:
-		if m.witnesses.promise != promise || !m.askedFor(voters[0]) {
-			return m.ask(now, promise, voters[0])
-		}
-		if m.mayDoWithoutThird(now, voters[0], seen) && (m.witnesses.granted || !m.witnesses.answered) {
-			return m.begin(voters)
-		}
-		if len(waiting) == 1 && waiting[0].Name != voters[0].Name {
-			return m.stand()
-		}
-	case len(waiting) == 1 && !m.askedFor(waiting[0]):
-		return m.ask(now, wire.Promise{}, waiting[0])
-	case len(waiting) == 1 && m.mayDoWithoutThird(now, waiting[0], seen):
-		return m.stand()
+	case 1+len(willing) >= m.needed() && !m.suffice(willing):
+		m.obstacle = obstacle{text: m.describeBadDisks(willing)}
+		return Step{Action: Alarm}
 	}
 	return Step{}
 }
 
-// askedFor reports whether the member has asked the witnesses that it needs in order to go on with a peer.
-func (m *Member) askedFor(peer Status) bool {
-	return m.witnesses.asked && m.witnesses.panel.Equal(mostAdvanced(m.own, peer).Panel)
+// willingPeers returns those that would vote for the member. Those in Raft would have to leave it, and nobody would lead meanwhile.
+// That is worth it only if too few are there to begin a generation, so that the member adds to them. A peer that is still copying a log gets far longer to arrive.
+func (m *Member) willingPeers(now time.Duration) []Status {
+	leaves := func(peer Status) bool { return peer.led() && 1+peer.Company < m.needed() }
+	holdsUp := func(peer Status) bool {
+		return peer.Running && !leaves(peer) || !peer.Running && !peer.Waiting && now-m.since < maxPatience*m.election
+	}
+	calls := m.impatient(now) && !slices.ContainsFunc(m.answering(), holdsUp)
+	return m.peersThat(func(peer Status) bool { return peer.Waiting || calls && leaves(peer) })
 }
 
-// ask consults the witnesses that the better of the two logs names.
-func (m *Member) ask(now time.Duration, promise wire.Promise, peer Status) Step {
-	if w := m.witnesses; w.asked && !w.answered {
-		now = w.since // they have been silent since then
-	}
-	best := mostAdvanced(m.own, peer)
-	m.witnesses = consultation{asked: true, panel: best.Panel, promise: promise, since: now}
-	step := Step{Action: AskWitnesses, Panel: best.Panel, Request: wire.WitnessRequest{NeedsSet: best.Committed, Cluster: best.KnownCluster()}}
-	if promise != (wire.Promise{}) {
-		step.Request.Promise = &promise
-	}
-	return step
+// suffice reports whether the member and some peers may begin a generation. Disks that are known to be bad must leave a majority, which
+// shares a disk with every other. Before a cluster has been created there is nothing to lose, and an empty disk is not bad.
+func (m *Member) suffice(peers []Status) bool {
+	all := append([]Status{m.own}, peers...)
+	used := slices.ContainsFunc(all, func(s Status) bool { return s.Cluster != "" || s.Damage != "" })
+	return len(all) >= m.needed() && (!used || len(slices.DeleteFunc(all, Status.lacksLog)) >= m.majority())
 }
-
-// mayDoWithoutThird reports whether the witnesses' reply, or an operator's order, lets the member go on with one peer.
-// As a guard against two bad disks, the better log must also reach every revision that a node has seen. So two that have both restarted first give the nodes time to say.
-func (m *Member) mayDoWithoutThird(now time.Duration, peer Status, seen int64) bool {
-	third := m.names[slices.IndexFunc(m.names, func(name string) bool { return name != m.own.Name && name != peer.Name })]
-	switch best := mostAdvanced(m.own, peer); {
-	case best.Last == Position{}:
-		m.obstacle = obstacle{onlyCopy, third}
-		return false
-	case !m.witnesses.answered && now-m.witnesses.since < witnessWait*m.election:
-		return false
-	case !m.witnesses.answered:
-		m.obstacle = obstacle{awaitingWitnesses, third}
-	case !holdsEverything(m.witnesses.record.InSync, m.own, peer) || best.Revision < seen:
-		m.obstacle = obstacle{mayBeAhead, third}
-	default:
-		return len(m.own.EarlierRuns)+len(peer.EarlierRuns) > 0 || now-m.started >= listenFor*m.election
-	}
-	return m.own.Without == third
-}
-
-// forcedLeap is added to a generation that an operator forces. The witnesses cannot be asked then, so it must exceed any that they may have recorded.
-const forcedLeap = 1000
 
 // stand picks a generation that no other member can pick, so of two that stand at once, one gets the other's vote.
 func (m *Member) stand() Step {
-	highest := max(m.own.Generation, latestGeneration(m.witnesses.record))
+	highest := m.own.Generation
 	for _, peer := range m.answering() {
 		highest = max(highest, peer.Generation)
 	}
-	if m.own.Without != "" && !m.witnesses.answered {
-		highest += forcedLeap
-	}
-	rank := uint64(slices.Index(m.names, m.own.Name))
-	return Step{Action: SaveVote, Generation: 3*(highest/3+1) + rank, vote: m.own.Run}
+	count, rank := uint64(len(m.names)), uint64(slices.Index(m.names, m.own.Name))
+	return Step{Action: SaveVote, Generation: count*(highest/count+1) + rank, vote: m.own.Run}
 }
 
-// begin starts the generation that the member has won. With three empty disks the cluster is new, and Last is zero.
+// begin starts the generation that the member has won. If all disks are empty, Last is zero.
 func (m *Member) begin(voters []Status) Step {
 	all := append([]Status{m.own}, voters...)
-	best := mostAdvanced(all...)
-	if best.Last == (Position{}) && slices.ContainsFunc(all, func(s Status) bool { return s.Damage != "" }) {
-		return Step{Action: AllDamaged}
-	}
+	best := slices.MaxFunc(all, func(a, b Status) int { return a.Last.Compare(b.Last) })
 	holders := map[string]Incarnation{}
 	for _, s := range all {
 		holders[s.Name] = Incarnation{FirstTerm(m.own.Generation), s.Run}
 	}
-	return Step{Action: Begin, Generation: m.own.Generation, From: best.Name, Last: best.Last, Holders: holders, without: m.own.Without}
-}
-
-// mostAdvanced returns the first of those with the most advanced log.
-func mostAdvanced(all ...Status) Status {
-	return slices.MaxFunc(all, func(a, b Status) int { return a.Last.Compare(b.Last) })
+	return Step{Action: Begin, Generation: m.own.Generation, From: best.Name, Last: best.Last, Holders: holders}
 }

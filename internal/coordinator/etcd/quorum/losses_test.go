@@ -1,126 +1,103 @@
 package quorum
 
 import (
-	"slices"
+	"strings"
 	"testing"
 	"time"
-
-	"github.com/gridline/gridline/internal/lab/known"
-	"github.com/gridline/gridline/internal/limits"
-	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// In these stories the only member that has some acknowledged writes is away. The other two may wait for it, but must not go on without them.
-
 func tell(t *testing.T, story func(w *world)) {
-	for seed := range uint64(8) {
-		w := newWorld(seed)
-		w.settle()
-		story(w)
-		if w.pass(recoveryLimit); w.failure != "" {
-			t.Errorf("seed %d: %s", seed, w.failure)
+	for _, names := range threeAndFive {
+		for seed := range uint64(8) {
+			w := newWorld(seed, names)
+			w.settle()
+			if story(w); w.failure != "" {
+				t.Fatalf("seed %d:\n%s", seed, strings.Join(w.story, "\n"))
+			}
 		}
 	}
 }
 
 func (w *world) killAll() {
-	for _, name := range names {
+	for _, name := range w.names {
 		w.kill(name)
 	}
 }
 
-func TestTwoOldDisksLoseNoWriteWhileTheThirdIsAway(t *testing.T) {
+// The last member has every write. It is away together with as many others as leave a bare majority.
+func TestAMajorityOfOldDisksWaitsForTheRest(t *testing.T) {
 	tell(t, func(w *world) {
 		copies := map[string]modelDisk{}
-		for _, name := range names[:2] {
-			old := *w.hosts[name].disk
-			old.log = slices.Clone(old.log)
-			copies[name] = old
+		for _, name := range w.names[:w.majority()] {
+			copies[name] = *w.hosts[name].disk
 		}
 		w.expectWrites()
+		w.pass(time.Second)
 		w.killAll()
-		for _, name := range names[:2] {
-			*w.hosts[name].disk = copies[name]
-			w.start(name)
+		for _, name := range w.names[:w.majority()] {
+			spoilWith(w, name, copies[name])
 		}
+		w.expectNoWrites(w.names[0], w.names[len(w.names)-1]+" is down")
 	})
 }
 
-// writeWithoutTheFirst has the other two write, and then stops them too. It returns what the witnesses knew before.
-func (w *world) writeWithoutTheFirst() (before []wire.WitnessRecord) {
-	for _, witness := range w.witnesses {
-		before = append(before, witness.record)
+func TestThoseThatMissedWritesDoNotGoOnWithAWriterWhoseDiskIsBad(t *testing.T) {
+	for _, emptied := range []bool{false, true} {
+		tell(t, func(w *world) {
+			writers, absent := w.names[:w.majority()], w.names[w.majority():]
+			old := *w.hosts[writers[0]].disk
+			if emptied {
+				old = modelDisk{}
+			}
+			for _, name := range absent {
+				w.kill(name)
+			}
+			w.pass(10 * time.Second)
+			w.expectWrites()
+			w.killAll()
+			spoilWith(w, writers[0], old)
+			for _, name := range absent {
+				w.start(name)
+			}
+			w.expectNoWrites(absent[0], writers[1]+" is down")
+			w.start(writers[1])
+			w.expectWrites()
+		})
 	}
-	w.kill(names[0])
-	w.pass(10 * time.Second)
-	w.expectWrites()
-	w.killAll()
-	return before
 }
 
-func TestOldCopiesOfAMemberAndTheWitnessesLoseNoWrite(t *testing.T) {
-	known.Bug(t, "witnesses-forget-with-a-coordinator")
+func TestAMajorityOfEmptyDisksRaisesAnAlarmUntilOneIsPutBack(t *testing.T) {
 	tell(t, func(w *world) {
-		old := *w.hosts[names[1]].disk
-		old.log = slices.Clone(old.log)
-		for i, record := range w.writeWithoutTheFirst() {
-			w.witnesses[i].record = record
+		own := w.hosts[w.names[0]].disk
+		for _, name := range w.names[:w.majority()] {
+			w.kill(name)
 		}
-		*w.hosts[names[1]].disk = old
-		w.start(names[0])
-		w.start(names[1])
-	})
-}
-
-func TestAResumeThatIsForcedLosesNoWrite(t *testing.T) {
-	known.Bug(t, "a-forced-resume-loses-changes")
-	tell(t, func(w *world) {
-		w.writeWithoutTheFirst()
-		w.hosts[names[1]].disk = &modelDisk{bad: true}
-		w.start(names[0])
-		w.start(names[1])
-		w.obeyAdvice(names[2])
-		w.forced = false // so that the loss is not excused
-	})
-}
-
-func TestEmptiedWitnessesDoNotVouchForAnOldDisk(t *testing.T) {
-	tell(t, func(w *world) {
-		w.founded = true
-		old := w.copyDisk(names[1])
-		w.writeWithoutTheFirst()
-		w.witnesses = [3]witnessStation{}
-		*w.hosts[names[1]].disk = old
-		w.start(names[0])
-		w.start(names[1])
-	})
-}
-
-func TestANodeThatFirstWaitsForTheAbsentMemberStillExposesOldCopies(t *testing.T) {
-	tell(t, func(w *world) {
-		old := w.copyDisk(names[1])
-		for i, record := range w.writeWithoutTheFirst() {
-			w.witnesses[i].record = record
+		for _, name := range w.names[:w.majority()] {
+			spoilWith(w, name, modelDisk{})
 		}
-		*w.hosts[names[1]].disk = old
-		w.start(names[0])
-		w.start(names[1])
-		w.pass(limits.CoordinatorTimeout + limits.HeartbeatInterval)
-		w.seen = int64(len(w.acknowledged))
+		w.expectNoWrites(w.names[len(w.names)-1], "the folders of a and b")
+		spoilWith(w, w.names[0], *own)
+		w.expectWrites()
 	})
 }
 
-func TestAnOrderToDoWithoutOneMemberDoesNotGiveUpAnother(t *testing.T) {
-	tell(t, func(w *world) {
-		w.writeWithoutTheFirst()
-		w.start(names[0])
-		w.start(names[1])
-		w.obeyAdvice(names[2])
-		w.forced = false
-
-		// The only member that the order kept the writes on is lost before it takes effect, and the absent one returns empty.
-		w.kill(names[1])
-		w.hosts[names[2]].disk = &modelDisk{bad: true}
-		w.start(names[2])
-	})
+// Only a new generation lets it in, and that leaves the others without a leader for some seconds.
+func TestOneOfFiveThatCannotGetInDisturbsTheOthersOnlyOnce(t *testing.T) {
+	for name, hinder := range map[string]func(w *world){
+		"a link is cut":                         func(w *world) { cutLink(w, "a") },
+		"its disk is full, and another is dead": func(w *world) { fillDisk(w, "a"); w.kill("b") },
+	} {
+		for seed := range uint64(20) {
+			w := newWorld(seed, threeAndFive[1])
+			w.settle()
+			hinder(w)
+			restart(w, "a")
+			w.pass(2 * recoveryLimit)
+			w.expectWrites()
+			terms := len(w.leaders)
+			if w.pass(5 * recoveryLimit); len(w.leaders) > terms || w.failure != "" {
+				t.Fatalf("%s, seed %d:\n%s", name, seed, strings.Join(w.story, "\n"))
+			}
+		}
+	}
 }

@@ -4,46 +4,35 @@ import (
 	"maps"
 	"slices"
 	"time"
-
-	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 // Waits, in units of etcd's election timeout.
 const (
 	firstElection = 3  // etcd's first election after a start takes up to two
-	witnessWait   = 2  // for the witnesses, before the operator is told
 	holdBack      = 2  // for a peer to stand, before a member whose last copy failed stands itself
-	listenFor     = 4  // for running nodes to find a process that has started. Each may first wait for one that is silent.
 	minPatience   = 3  // for a vote to lead to a new generation. It doubles each time that this runs out, since a copy may be long.
 	maxPatience   = 48 // so that a member that stalls is never waited for without end
 )
 
-// LagLimit is how long two members wait for the third, to save a write or to vote.
-func LagLimit(election time.Duration) time.Duration { return election / 2 }
-
 // A Member makes one coordinator's decisions. Its methods must be called one at a time.
 type Member struct {
-	names    []string // of all three, sorted
+	names    []string // of all, sorted
 	election time.Duration
 
 	own      Status
 	peers    map[string]Status // those that answer
 	held     uint64            // its incarnation's number when it last entered Raft
-	started  time.Duration     // when it first inspected its disk
 	busy     bool              // a step is being taken
 	since    time.Duration     // when it last inspected its disk, voted or took a log
 	patience time.Duration
 	failed   bool          // its last attempt to take a log
 	alone    time.Duration // when it last had no peer to stand with
 	ledUntil time.Duration // when it last knew of a leader
-	refused  bool          // the witnesses have refused its in-sync set
-	floor    uint64        // the generation that they then knew of
 
-	witnesses consultation
-	obstacle  obstacle
+	obstacle obstacle
 }
 
-// NewMember returns one of three members. It does nothing before Opened.
+// NewMember returns one of three or five members. It does nothing before Opened.
 func NewMember(name string, names []string, election time.Duration) *Member {
 	return &Member{
 		names: slices.Sorted(slices.Values(names)), election: election,
@@ -53,13 +42,9 @@ func NewMember(name string, names []string, election time.Duration) *Member {
 
 // Opened gives a member that is out of Raft a new run, and what its disk holds: a log, and the generation of its term or vote.
 func (m *Member) Opened(now time.Duration, run uint64, log Log, generation uint64) {
-	if len(m.own.EarlierRuns) == 0 {
-		m.started = now
-	}
 	m.own.Run, m.own.Log = run, log
-	m.own.Generation = max(m.own.Generation, generation, m.floor)
+	m.own.Generation = max(m.own.Generation, generation)
 	m.busy, m.since, m.patience = false, now, minPatience*m.election
-	m.witnesses = consultation{}
 }
 
 // Status is what the member tells its peers. They must not change it.
@@ -87,16 +72,8 @@ func (m *Member) Register(name string, joining Incarnation) (replaced bool) {
 	return true
 }
 
-// Refused notes that the witnesses have refused an in-sync set of one of the member's runs. It leaves Raft, and if they know
-// of a later generation than its peers do, so will those.
-func (m *Member) Refused(run uint64, record wire.WitnessRecord) {
-	if run == m.own.Run && m.own.Running {
-		m.refused, m.floor = true, latestGeneration(record)
-	}
-}
-
-// Next returns the member's next step. It is told whether etcd knows of a leader, and the highest revision that any node has seen.
-func (m *Member) Next(now time.Duration, led bool, seen int64) (step Step) {
+// Next returns the member's next step. It is told whether etcd knows of a leader.
+func (m *Member) Next(now time.Duration, led bool) (step Step) {
 	switch {
 	case m.busy:
 		return Step{}
@@ -105,9 +82,9 @@ func (m *Member) Next(now time.Duration, led bool, seen int64) (step Step) {
 	case m.own.Running:
 		step = m.whileRunning(now, led)
 	default:
-		step = m.whileOut(now, seen)
+		step = m.whileOut(now)
 	}
-	if m.busy = step.Action > AskWitnesses; m.busy {
+	if m.busy = step.Action > Alarm; m.busy {
 		m.obstacle = obstacle{text: busyWithDisk}
 	}
 	return step
@@ -132,9 +109,9 @@ func (m *Member) Done(now time.Duration, step Step, log Log, err error) {
 		}
 		m.own.Generation, m.own.Vote, m.own.Holders, m.since = step.Generation, step.vote, nil, now
 	case Begin, Copy, Join:
-		m.own.Holders, m.own.Without, m.since = step.Holders, step.without, now
+		m.own.Holders, m.since = step.Holders, now
 	case Start:
-		m.own.Running, m.own.Leaderless, m.own.Vote, m.own.Panel = true, true, 0, Panel{}
+		m.own.Running, m.own.Leaderless, m.own.Vote = true, true, 0
 		m.held, m.ledUntil = m.own.Holders[m.own.Name].Number, now+(firstElection-1)*m.election
 		m.obstacle = obstacle{}
 	}
@@ -166,31 +143,25 @@ func (m *Member) whileRunning(now time.Duration, led bool) Step {
 		m.ledUntil = now
 	}
 	stuck := now-m.ledUntil >= m.election
-	calls := func(peer Status) bool {
-		onlyOther := !led && len(m.answering()) == 1 && !m.own.admits(peer)
-		return peer.Generation > m.own.Generation || peer.Waiting && (stuck || onlyOther)
-	}
-	if m.refused || slices.ContainsFunc(m.answering(), calls) {
+	calls := func(peer Status) bool { return peer.Generation > m.own.Generation || peer.Waiting && stuck }
+	if slices.ContainsFunc(m.answering(), calls) {
 		m.own = Status{
 			Name: m.own.Name, EarlierRuns: append(m.own.EarlierRuns, m.own.Run), Generation: m.own.Generation,
-			Log: Log{Founding: m.own.Founding}, Without: m.own.Without,
+			Log: Log{Founding: m.own.Founding},
 		}
-		m.refused = false
 		return Step{Action: Leave}
 	}
 	if m.obstacle = (obstacle{}); stuck {
-		m.obstacle = obstacle{text: awaitingPeers}
+		m.obstacle = obstacle{awaitsPeers: true}
 	}
-	if len(m.peersThat(m.runsWith)) == 2 {
-		m.own.Without = ""
-	}
+	m.own.Company = len(m.peersThat(m.runsWith))
 	return Step{}
 }
 
 func (m *Member) runsWith(peer Status) bool { return peer.Running && peer.admits(m.own) }
 
 // whileOut returns the first step that applies to a member that is out of Raft.
-func (m *Member) whileOut(now time.Duration, seen int64) Step {
+func (m *Member) whileOut(now time.Duration) Step {
 	own := m.own
 	for _, peer := range m.answering() {
 		if peer.stands() && peer.Generation > own.Generation {
@@ -201,20 +172,24 @@ func (m *Member) whileOut(now time.Duration, seen int64) Step {
 		if own.admits(peer) {
 			return Step{Action: Start, Generation: own.Generation}
 		}
-		if counted := peer.Holders[own.Name].Number == FirstTerm(own.Generation); counted && own.Vote != 0 {
-			return Step{Action: Copy, Generation: own.Generation, From: peer.Name, Holders: peer.Holders, without: peer.Without}
+		if counted := peer.Holders[own.Name].Number == FirstTerm(own.Generation); counted && (own.Vote != 0 || peer.led()) {
+			return Step{Action: Copy, Generation: own.Generation, From: peer.Name, Holders: peer.Holders}
 		}
 	}
-	led := m.peersThat(func(peer Status) bool { return peer.Running && !peer.Leaderless && peer.Generation >= own.Generation })
-	if len(led) == 2 && led[0].Generation == led[1].Generation {
-		return m.join(led[0], led[1])
+	led := m.peersThat(func(peer Status) bool { return peer.led() && peer.Generation >= own.Generation })
+	if len(led) == len(m.names)-1 && !slices.ContainsFunc(led, func(peer Status) bool { return peer.Generation != led[0].Generation }) {
+		return m.join(led)
 	}
-	return m.elect(now, seen)
+	return m.elect(now)
 }
 
-func (m *Member) join(a, b Status) Step {
-	name := m.own.Name
-	holders := map[string]Incarnation{a.Name: a.Holders[a.Name], b.Name: b.Holders[b.Name]}
-	holders[name] = Incarnation{max(a.Holders[name].Number, b.Holders[name].Number, FirstTerm(a.Generation)) + 1, m.own.Run}
-	return Step{Action: Join, Generation: a.Generation, Holders: holders}
+func (m *Member) join(peers []Status) Step {
+	generation, holders := peers[0].Generation, map[string]Incarnation{}
+	number := FirstTerm(generation)
+	for _, peer := range peers {
+		holders[peer.Name] = peer.Holders[peer.Name]
+		number = max(number, peer.Holders[m.own.Name].Number)
+	}
+	holders[m.own.Name] = Incarnation{number + 1, m.own.Run}
+	return Step{Action: Join, Generation: generation, Holders: holders}
 }

@@ -10,48 +10,39 @@ import (
 const (
 	busyWithDisk   = "It is reading or copying etcd's data. If that lasts, check its disk."
 	lastStepFailed = "It could not recover etcd's data, and will try again: "
-
-	// Each of these begins with what the member knows of its peers, or of the third.
-	awaitingPeers     = "It is waiting for another coordinator: %s. Start any that is down, with an empty folder if its own is lost, and check the way to its etcd port."
-	onlyCopy          = "%s, and the other two have no data. Start it with its folder."
-	awaitingWitnesses = "%s, and going on without it needs more than half of the stations. Start them with their folders, or start it." + forceAdvice
-	mayBeAhead        = "%s, and may have changes that the other two lack. Start it with its folder." + forceAdvice
-
-	forceAdvice = ` If it is lost for good, run "gridline resume-coordinators". ` +
-		"That can lose the newest queries and alert rules, and bring back tokens that were lately revoked."
+	awaitingPeers  = "It is waiting until it hears %d of the %d coordinators: %s. Start any that is down, with an empty folder if its own is lost, and check the way to its etcd port."
+	badDisks       = "The coordinators have stopped, because the folders of %s are empty or damaged, and the rest may lack acknowledged changes. " +
+		"Start any that is down, or put their own folders back. If those are lost, found a new cluster and restore a backup."
 )
 
 type obstacle struct {
-	text  string
-	third string // the member that it is about, if any
+	text        string
+	awaitsPeers bool
 }
 
 // Obstacle says, for the operator, why the member neither leads nor follows. It is empty while it does, and during etcd's elections.
 func (m *Member) Obstacle() string {
-	switch o := m.obstacle; {
-	case o.third != "":
-		return fmt.Sprintf(o.text, m.describe(o.third))
-	case o.text == awaitingPeers:
-		peers := slices.DeleteFunc(slices.Clone(m.names), func(name string) bool { return name == m.own.Name })
-		return fmt.Sprintf(o.text, m.describe(peers[0])+", and "+m.describe(peers[1]))
-	default:
-		return o.text
+	if !m.obstacle.awaitsPeers {
+		return m.obstacle.text
 	}
+	var peers []string
+	for _, name := range m.names {
+		if name != m.own.Name {
+			peers = append(peers, m.describe(name))
+		}
+	}
+	return fmt.Sprintf(awaitingPeers, m.needed(), len(m.names), strings.Join(peers, ", and "))
 }
 
-// AwaitingWitnesses is the obstacle of a leader whose witnesses have not recorded that it has left a member out.
-func AwaitingWitnesses(leftOut string) string {
-	return fmt.Sprintf(awaitingWitnesses, leftOut+" is down or slow")
-}
-
-// Force is the operator's order to go on with one peer, though writes may be lost. It reports whether that was the obstacle.
-// The order lasts until the third member is back in Raft, and holds for no other pair.
-func (m *Member) Force() bool {
-	applies := strings.HasSuffix(m.obstacle.text, forceAdvice)
-	if applies {
-		m.own.Without = m.obstacle.third
+func (m *Member) describeBadDisks(peers []Status) string {
+	var names []string
+	for _, s := range append([]Status{m.own}, peers...) {
+		if s.lacksLog() {
+			names = append(names, s.Name)
+		}
 	}
-	return applies
+	slices.Sort(names)
+	return fmt.Sprintf(badDisks, strings.Join(names, " and "))
 }
 
 func (m *Member) describe(name string) string {

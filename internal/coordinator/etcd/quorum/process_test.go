@@ -18,16 +18,15 @@ type process struct {
 	disk         *modelDisk
 	dead, paused bool
 
-	partner *process // one with which it is cut off from the other coordinators
+	side uint64 // processes on different sides are cut off from each other
 
 	member  *Member
 	polling map[string]bool
-	request uint64    // its latest to the witnesses
 	raft    *raftNode // nil while it is out of Raft
 }
 
 func (p *process) boot() {
-	p.member, p.polling = NewMember(p.name, names, election), map[string]bool{}
+	p.member, p.polling = NewMember(p.name, p.names, election), map[string]bool{}
 	p.inspect()
 }
 
@@ -38,22 +37,6 @@ func (p *process) inspect() {
 }
 
 func (p *process) status() Status { return p.member.Status(p.now) }
-
-func (p *process) reason() string {
-	if p.raft != nil && p.raft.obstacle != "" && p.raft.leader == p.raft {
-		return p.raft.obstacle
-	}
-	return p.member.Obstacle()
-}
-
-func (p *process) force() bool {
-	if p.raft != nil && p.raft.obstacle != "" && p.raft.leader == p.raft {
-		p.raft.waived = true
-		p.raft.set.Waive()
-		return true
-	}
-	return p.member.Force()
-}
 
 // poll asks a peer for its status, which is out of date by the time that it arrives.
 func (p *process) poll(name string) {
@@ -80,10 +63,8 @@ func (p *process) takeStep() {
 			p.poll(name)
 		}
 	}
-	step := p.member.Next(p.now, p.raft != nil && p.raft.leader != nil, p.seen)
+	step := p.member.Next(p.now, p.raft != nil && p.raft.leader != nil)
 	switch step.Action {
-	case AskWitnesses:
-		p.askWitnesses(step.Panel, step.Request, p.member.Witnessed)
 	case SaveVote:
 		p.onDisk(func() {
 			p.say("%s votes in generation %d for run %d", p.name, step.Generation, step.vote)
@@ -111,8 +92,6 @@ func (p *process) takeStep() {
 		if !slices.ContainsFunc(p.processes, func(q *process) bool { return q.name == p.name && !q.dead }) {
 			p.start(p.name) // the holder has been killed too, so the operator starts another
 		}
-	case AllDamaged:
-		p.fail("no disk was damaged")
 	}
 }
 
@@ -121,22 +100,46 @@ func (p *process) done(step Step, err error) {
 	p.onChange()
 }
 
-// join registers with the peers that are left, one after the other, and then copies from one that can commit.
+// join registers with the peers that are left, one after the other.
 func (p *process) join(step Step, left []string) {
+	if len(left) == 0 {
+		p.awaitCommits(step, p.others())
+		return
+	}
 	p.later(func() {
-		if len(left) == 0 {
-			peers := p.others()
-			if i := slices.IndexFunc(peers, func(name string) bool { return p.reach(name) != nil && p.reach(name).commits() }); i >= 0 {
-				p.adopt(step, peers[i])
-				return
-			}
-		} else if q := p.reach(left[0]); q != nil {
+		if q := p.reach(left[0]); q != nil {
 			if q.member.Register(p.name, step.Holders[p.name]); step.Registered(q.status()) {
 				p.join(step, left[1:])
 				return
 			}
 		}
 		p.done(step, errStep)
+	})
+}
+
+// awaitCommits has the peers that are left commit a write, one after the other, and then copies from the last.
+func (p *process) awaitCommits(step Step, left []string) {
+	var write []entry
+	deadline := p.now + 2*time.Second
+	p.soon(func() bool {
+		if !p.awake() {
+			return p.dead
+		}
+		q := p.reach(left[0])
+		if q != nil && write == nil {
+			write = q.propose()
+		}
+		switch {
+		case q != nil && q.raft != nil && write != nil && extends(q.raft.applied, write) && len(left) == 1:
+			p.adopt(step, left[0])
+		case q != nil && q.raft != nil && write != nil && extends(q.raft.applied, write):
+			p.awaitCommits(step, left[1:])
+		case p.now < deadline:
+			return false
+		default:
+			p.done(step, errStep)
+		}
+		return true
 	})
 }
 
@@ -158,10 +161,10 @@ func (p *process) adopt(step Step, from string) {
 		image := *source.disk
 		p.events = append(p.events, event{p.now + p.upTo(p.longestCopy), func() bool {
 			p.onDisk(func() {
-				p.disk.log, p.disk.term, p.disk.bad = image.log, image.term, false
+				p.disk.log, p.disk.term, p.disk.voted, p.disk.bad = image.log, image.term, true, false
 				if step.Action == Begin {
 					p.disk.term = FirstTerm(step.Generation)
-					p.appendEntry()
+					p.appendEntry(false)
 				}
 				p.say("%s takes the log of %s, and has %x", p.name, from, p.disk.last())
 				p.done(step, nil)

@@ -3,11 +3,9 @@ package quorum
 import (
 	"slices"
 	"time"
-
-	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// A raftNode stands for etcd. It elects and replicates in whole steps, with pre-votes and a leader that needs a quorum.
+// A raftNode stands for etcd. It has pre-votes, and a leader that needs a quorum. Votes and entries reach one peer at a time.
 type raftNode struct {
 	run, generation uint64
 	leader          *raftNode
@@ -15,16 +13,9 @@ type raftNode struct {
 	heard           time.Duration
 	applied         []entry
 
-	// While it leads.
-	write            []entry // the log up to the write that waits to be acknowledged
-	since            time.Duration
-	writeAt          time.Duration
-	set              InSync
-	obstacle         string
-	awaited          uint64 // the index of a user's write, which waits for the witnesses too
-	asked            time.Duration
-	waived, answered bool
-	panel            *Panel // in the write
+	votes   map[string]bool // while it is a candidate
+	matched map[string]int  // while it leads: how many entries each peer has said that it has
+	writeAt time.Duration
 }
 
 func (d *modelDisk) last() Position {
@@ -34,23 +25,18 @@ func (d *modelDisk) last() Position {
 	return Position{d.log[len(d.log)-1].term, uint64(len(d.log))}
 }
 
-func (d *modelDisk) panel() *Panel {
-	if len(d.log) == 0 {
-		return &firstPanel
-	}
-	return d.log[len(d.log)-1].panel
-}
-
 func (p *process) describeLog() Log {
-	log := Log{Last: p.disk.last(), Revision: int64(len(p.disk.log)), Panel: *p.disk.panel()}
-	if p.founded && len(p.disk.log) > 0 {
-		log.Founding = Founding{"the cluster", true}
+	log := Log{Last: p.disk.last()}
+	if p.disk.written() {
+		log.Founding = Founding{Cluster: "the cluster"}
 	}
 	return log
 }
 
-func (p *process) appendEntry() {
-	p.disk.log = append(slices.Clip(p.disk.log), entry{p.disk.term, p.newID(), p.disk.panel()})
+func (d *modelDisk) written() bool { return len(d.log) > 0 && d.log[len(d.log)-1].written }
+
+func (p *process) appendEntry(write bool) {
+	p.disk.log = append(slices.Clip(p.disk.log), entry{p.disk.term, p.newID(), write || p.disk.written()})
 }
 
 func (p *process) startRaft(run uint64) {
@@ -65,138 +51,114 @@ func (p *process) talksTo(q *process) bool {
 		p.member.own.Holders[q.name].Run == q.raft.run && q.member.own.Holders[p.name].Run == p.raft.run
 }
 
+func (w *world) majority() int { return len(w.names)/2 + 1 }
+
 func (p *process) runRaft() {
 	r := p.raft
 	if p.now >= r.timeout {
-		r.leader, r.timeout = nil, p.now+election+p.upTo(election)
+		r.leader, r.votes, r.timeout = nil, nil, p.now+election+p.upTo(election)
 		p.stand()
+	}
+	if r.votes != nil {
+		p.askForVotes()
 	}
 	if r.leader == r {
 		p.replicate()
 	}
-	if r.leader == r {
-		p.serveWrites()
-	}
+}
+
+func (p *process) mayVoteFor(candidate *process) bool {
+	return candidate.talksTo(p) && (p.raft.leader == nil || p.now-p.raft.heard >= election) && candidate.disk.last().Compare(p.disk.last()) >= 0
 }
 
 func (p *process) stand() {
+	preVotes, term := 1, p.disk.term
 	for _, q := range p.processes {
-		if !p.talksTo(q) || q.raft.leader != nil && p.now-q.raft.heard < election || p.disk.last().Compare(q.disk.last()) < 0 {
-			continue
+		if q.mayVoteFor(p) {
+			preVotes, term = preVotes+1, max(term, q.disk.term)
 		}
-		p.disk.term = max(p.disk.term, q.disk.term) + 1
-		q.disk.term, q.raft.leader = p.disk.term, nil
-		p.appendEntry()
-		p.raft.leader, p.raft.heard, p.raft.write, p.raft.writeAt = p.raft, p.now, nil, 0
-		p.raft.set = InSync{Announced: wire.InSyncSet{Generation: p.raft.generation, Term: p.disk.term}, Panel: *p.disk.panel()}
-		p.raft.awaited, p.raft.waived, p.raft.answered, p.raft.panel = 0, false, false, nil
-		p.say("%s leads in term %x", p.name, p.disk.term)
-		return
+	}
+	if preVotes >= p.majority() {
+		p.disk.term, p.disk.voted, p.raft.votes = term+1, true, map[string]bool{p.name: true}
 	}
 }
 
+func (p *process) enterTerm(term uint64) {
+	if term > p.disk.term {
+		p.disk.term, p.disk.voted, p.raft.leader, p.raft.votes = term, false, nil, nil
+	}
+}
+
+func (p *process) askForVotes() {
+	r := p.raft
+	for _, q := range p.processes {
+		if q.mayVoteFor(p) && p.random.IntN(3) > 0 {
+			if q.enterTerm(p.disk.term); q.disk.term == p.disk.term && !q.disk.voted {
+				q.disk.voted, r.votes[q.name], q.raft.timeout = true, true, p.now+election+p.upTo(election)
+			}
+		}
+	}
+	if len(r.votes) < p.majority() {
+		return
+	}
+	if p.leaders[p.disk.term] != 0 {
+		p.fail("term %x has a second leader", p.disk.term)
+	}
+	p.leaders[p.disk.term] = r.run
+	p.appendEntry(false)
+	r.leader, r.votes, r.matched, r.heard, r.timeout = r, nil, map[string]int{}, p.now, p.now+2*election
+	p.say("%s leads in term %x", p.name, p.disk.term)
+}
+
+// replicate has a leader write again and again, and acknowledge what a majority have said that they have.
 func (p *process) replicate() {
+	r, reached := p.raft, 1
+	if len(r.applied) == len(p.disk.log) && p.now >= r.writeAt {
+		p.appendEntry(true)
+		r.writeAt = p.now + p.upTo(election)
+	}
 	for _, q := range p.processes {
 		switch {
 		case !p.talksTo(q) || p.random.IntN(3) == 0:
 		case q.disk.term > p.disk.term:
-			p.disk.term, p.raft.leader = q.disk.term, nil
+			p.enterTerm(q.disk.term)
 			return
-		case !extends(p.disk.log, q.raft.applied) && !p.forced:
+		case !extends(p.disk.log, q.raft.applied):
 			p.fail("%s has applied an entry that its leader lacks", q.name)
+		case r.matched[q.name] > len(q.disk.log):
+			p.fail("%s has lost an entry that it acknowledged to this leader", q.name)
 		default:
-			q.disk.log, q.disk.term, q.raft.leader = p.disk.log, p.disk.term, p.raft
-			for _, r := range []*raftNode{p.raft, q.raft} {
-				r.applied, r.heard, r.timeout = p.disk.log, p.now, p.now+election+p.upTo(election)
+			q.enterTerm(p.disk.term)
+			q.disk.log, r.matched[q.name] = p.disk.log, len(p.disk.log)
+			q.raft.leader, q.raft.votes, q.raft.heard, q.raft.timeout = r, nil, p.now, p.now+election+p.upTo(election)
+			if len(r.applied) > len(q.raft.applied) {
+				q.raft.applied = r.applied
 			}
+			reached++
 		}
+	}
+	if reached >= p.majority() {
+		r.heard, r.timeout = p.now, p.now+election+p.upTo(election)
+	}
+	have := 1
+	for _, entries := range r.matched {
+		if entries == len(p.disk.log) {
+			have++
+		}
+	}
+	if have >= p.majority() && len(r.applied) < len(p.disk.log) {
+		r.applied = p.disk.log
+		p.acknowledge(r.applied)
 	}
 }
 
-// commits reports whether the process could commit a write just now.
-func (p *process) commits() bool {
-	follows := func(q, leader *process) bool {
-		return q.talksTo(leader) && leader.raft.leader == leader.raft && q.raft.leader == leader.raft && extends(q.disk.log, leader.disk.log)
-	}
-	return p.working() && p.raft != nil && slices.ContainsFunc(p.processes, func(q *process) bool {
-		return p.talksTo(q) && (follows(p, q) || follows(q, p))
-	})
-}
-
-// serveWrites has a leader write again and again, and asks every member whether it has saved each write.
-func (p *process) serveWrites() {
-	r := p.raft
-	if r.awaited != 0 && (r.set.Holds(r.awaited) || r.waived) {
-		r.awaited, p.lastWrite = 0, p.now
-	}
-	if r.write == nil {
-		if p.now < r.writeAt {
-			return
-		}
-		p.appendEntry()
-		if r.panel = r.set.NextPanel(p.roster, r.waived); r.panel != nil {
-			p.say("%s writes the panel %v", p.name, *r.panel)
-			p.disk.log[len(p.disk.log)-1].panel = r.panel
-			r.set.UsePanel(*r.panel)
-		}
-		r.write, r.since = p.disk.log, p.now
-		r.set.Begin(uint64(len(r.write)))
-	}
-	if !extends(r.applied, r.write) {
-		r.since = p.now
-		return
-	}
-	for _, name := range names {
-		if q := p.reach(name); name == p.name {
-			r.set.Saved(name, r.run)
-		} else if q != nil && p.talksTo(q) && q.raft.leader == r && extends(q.raft.applied, r.write) {
-			r.set.Saved(name, q.raft.run)
+// propose has the process's leader append a write, and returns the log up to that. It is nil without a leader.
+func (p *process) propose() []entry {
+	for _, q := range p.processes {
+		if p.working() && p.raft != nil && q.working() && q.raft != nil && p.raft.leader == q.raft && q.raft.leader == q.raft && (q == p || p.talksTo(q)) {
+			q.appendEntry(false)
+			return q.disk.log
 		}
 	}
-	late := p.now-r.since >= LagLimit(election)
-	if set := r.set.Announce(late); set != nil {
-		r.waived = !r.answered && p.status().Waives(set)
-		p.consult(set)
-	}
-	if r.obstacle = ""; r.set.Complete() {
-		p.finishWrite()
-	}
-	if r.write != nil && late && len(r.set.Announced.Runs) == 2 || r.awaited != 0 && p.now-r.asked > 2*election {
-		r.obstacle = AwaitingWitnesses("the third")
-	}
-}
-
-// finishWrite acknowledges a write as the leader's own. Unless a user is already waiting, it is also a user's.
-func (p *process) finishWrite() {
-	r := p.raft
-	r.set.Finish()
-	p.acknowledge(r.write)
-	r.write, r.writeAt = nil, p.now+p.upTo(election)
-	if r.panel != nil {
-		p.consult(r.set.Renew())
-	}
-	if r.awaited == 0 {
-		set, index := r.set.Advance()
-		r.awaited, r.asked = index, p.now
-		p.consult(set)
-	}
-}
-
-func (p *process) consult(set *wire.InSyncSet) {
-	r := p.raft
-	if set == nil {
-		return
-	}
-	p.askWitnesses(r.set.Panel, wire.WitnessRequest{InSync: set}, func(reply wire.WitnessReply) {
-		if !reply.Granted {
-			p.say("the witnesses refuse the set of %s", p.name)
-			p.member.Refused(r.run, reply.Record)
-		} else if set.Compare(r.set.Announced) == 0 {
-			r.set.Recorded()
-			r.waived, r.answered = false, true
-		}
-	})
-	if r.waived {
-		r.set.Waive()
-	}
+	return nil
 }

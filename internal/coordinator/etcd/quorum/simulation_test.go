@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/lab/long"
-	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 var (
@@ -20,142 +19,104 @@ var (
 // recoveryLimit is how long coordinators that are able to go on may take to acknowledge a write.
 const recoveryLimit = time.Minute
 
-// simulate runs each seed's random faults, heals them, and then tells the rest of the story.
+// simulate runs each seed's random faults among three coordinators and among five, heals them, and then tells the rest of the story.
 func simulate(t *testing.T, story func(w *world)) {
 	t.Parallel()
-	count, failed := cmp.Or(*seeds, long.Choose[uint64](100, 3000)), 0
-	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
-		w := newWorld(seed)
-		w.expectWrites()
-		for range w.random.IntN(30) {
-			faults[w.random.IntN(len(faults))](w, w.anyName())
-			w.pass(w.upTo(w.upTo(8 * time.Second)))
-		}
-		w.heal()
-		if w.random.IntN(3) == 0 { // the coordinators are back before the stations
-			w.witnesses[0].down, w.witnesses[1].down = true, true
-			w.pass(w.upTo(15 * time.Second))
+	for _, names := range threeAndFive {
+		count, failed := cmp.Or(*seeds, long.Choose[uint64](100, 3000)), 0
+		for seed := *firstSeed; seed < *firstSeed+count; seed++ {
+			w := newWorld(seed, names)
+			w.settle()
+			for range w.random.IntN(30) {
+				faults[w.random.IntN(len(faults))](w, w.anyName())
+				w.pass(w.upTo(w.upTo(8 * time.Second)))
+			}
 			w.heal()
-		}
-		story(w)
-		if w.failure != "" {
-			if failed++; failed == 1 {
-				t.Errorf("seed %d:\n%s\n%s", seed, strings.Join(w.story, "\n"), w.obstacles())
+			story(w)
+			if w.failure != "" {
+				if failed++; failed == 1 {
+					t.Errorf("seed %d:\n%s\n%s", seed, strings.Join(w.story, "\n"), w.obstacles())
+				}
 			}
 		}
-	}
-	if failed > 0 {
-		t.Errorf("%d of %d seeds failed", failed, count)
+		if failed > 0 {
+			t.Errorf("with %d coordinators, %d of %d seeds failed", len(names), failed, count)
+		}
 	}
 }
 
-func TestAnyTwoGoOnOnceAllThreeHaveBeenHealthy(t *testing.T) {
+func TestAnyMajorityGoesOnOnceAllHaveBeenHealthy(t *testing.T) {
 	simulate(t, func(w *world) {
 		w.settle()
-		w.kill(w.anyName())
+		for _, name := range w.shuffledNames()[w.majority():] {
+			w.kill(name)
+		}
 		w.expectWrites()
 	})
 }
 
-func TestTwoResumeBesideOneThatIsHalfAlive(t *testing.T) {
+func TestAMajorityGoesOnBesideOneThatIsHalfAlive(t *testing.T) {
 	simulate(t, func(w *world) {
 		w.settle()
-		victim := w.anyName()
-		for _, name := range names {
+		halfDeaths[w.random.IntN(len(halfDeaths))](w, w.anyName())
+		w.pass(10 * time.Second)
+		w.expectWrites()
+	})
+}
+
+// Of three, the one must be able to vote. Its disk may then fill, or its links fail.
+func TestTheOthersResumeBesideOneThatIsHalfAlive(t *testing.T) {
+	simulate(t, func(w *world) {
+		w.settle()
+		for _, name := range w.names {
 			if w.random.IntN(4) > 0 {
-				w.kill(name)
-				w.start(name)
+				restart(w, name)
 			}
 		}
 		w.pass(w.upTo(w.upTo(3 * time.Second)))
-		halfDeaths[w.random.IntN(len(halfDeaths))](w, victim)
-		w.pass(10 * time.Second)
-		if set := w.latestSet(); len(set) == 2 && set[victim] != 0 {
-			w.obeyAdvice(victim) // a write fell between two of the restarts, so one of the other two was left out
+		troubles := halfDeaths
+		if len(w.names) == 3 {
+			troubles = []func(*world, string){fillDisk, cutLink}
 		}
+		troubles[w.random.IntN(len(troubles))](w, w.anyName())
+		w.pass(10 * time.Second)
 		w.expectWrites()
 	})
 }
 
-func TestThreeResumeFromAnyStateOverTwoLinks(t *testing.T) {
+func TestAllResumeFromAnyStateWithoutOneLink(t *testing.T) {
 	simulate(t, func(w *world) {
 		cutLink(w, w.anyName())
 		w.expectWrites()
 	})
 }
 
-func TestTwoThatCannotResumeAskForTheOperatorAndThenDo(t *testing.T) {
+func TestBesideADeadOneFourOfFiveResumeAndTwoOfThreeWaitUntilItStartsEmpty(t *testing.T) {
 	simulate(t, func(w *world) {
-		victim := w.anyName()
-		if w.random.IntN(2) == 0 {
-			w.kill(victim)
-		} else {
-			hangDisk(w, victim)
-		}
-		if w.random.IntN(3) == 0 {
-			w.witnesses[0].down, w.witnesses[1].down = true, true
-		}
-		w.obeyAdvice(victim)
-		if !slices.ContainsFunc(names, func(name string) bool { return name != victim && len(w.hosts[name].disk.log) > 0 }) {
-			return
-		}
-		w.expectWrites()
-
-		// What they acknowledge from then on is safe, even from the third's log.
-		w.acknowledged, w.forced = nil, false
-		w.expectWrites()
-		for _, name := range names {
-			w.kill(name)
-		}
-		w.heal()
-		w.expectWrites()
-	})
-}
-
-func TestThreeThatArePutBackFromOldCopiesOvertakeTheWitnesses(t *testing.T) {
-	simulate(t, func(w *world) {
-		w.forced = true
-		for _, name := range names {
-			w.kill(name)
-			*w.hosts[name].disk = w.hosts[name].backups[0]
-		}
-		w.heal()
 		w.settle()
-		w.kill(w.anyName())
+		order := w.shuffledNames()
+		w.kill(order[0])
+		w.expectWrites()
+		restarted := order[1 : 2+w.random.IntN(len(order)-1)]
+		for _, name := range restarted {
+			restart(w, name)
+		}
+		if len(w.names) == 3 {
+			w.expectNoWrites(restarted[0], order[0]+" is down")
+			spoilWith(w, order[0], modelDisk{})
+		}
+		w.pass(recoveryLimit)
+		w.kill(order[1]) // so the others must all have got in
 		w.expectWrites()
 	})
-}
-
-// obeyAdvice waits, and then gives the operator's order to any of the two other members that asks for it.
-// A member does not ask while it takes part in a vote, so an operator who finds nobody asking and nothing written looks a little longer.
-func (w *world) obeyAdvice(victim string) {
-	asks := func(name string) bool {
-		return name != victim && strings.Contains(w.hosts[name].process.reason(), "resume-coordinators")
-	}
-	w.pass(recoveryLimit)
-	w.runUntil(2*time.Second, func() bool { return w.lastWrite > w.now-time.Second || slices.ContainsFunc(names, asks) })
-	for _, name := range names {
-		if asks(name) && w.hosts[name].process.force() {
-			w.say("%s is forced", name)
-			w.forced = true
-		}
-	}
-}
-
-func (w *world) latestSet() map[string]uint64 {
-	var merged wire.WitnessRecord
-	for _, witness := range w.witnesses {
-		merged.Merge(witness.record)
-	}
-	return merged.InSync.Runs
 }
 
 // halfDeaths leave a member able to answer some of what its peers ask.
 var halfDeaths = []func(*world, string){hangDisk, fillDisk, cutLink, deafen, pause}
 
 var faults = append([]func(*world, string){
-	(*world).kill, (*world).start, (*world).start, restart, spoilDisk, spoilDisk, interrupt, interrupt, replaceWhilePaused, replaceWhileCutOff, loseBothCopies,
-	stopWitness, startWitnesses, wake, func(w *world, _ string) { w.heal() },
+	(*world).kill, (*world).start, (*world).start, restart, spoilDisk, spoilDisk, interrupt, interrupt, replaceWhilePaused, replaceWhileCutOff, loseTheCopies,
+	restartAfterItsVote, wake, func(w *world, _ string) { w.heal() },
 }, halfDeaths...)
 
 func restart(w *world, name string) {
@@ -163,38 +124,64 @@ func restart(w *world, name string) {
 	w.start(name)
 }
 
-// interrupt restarts two members without the third, and cuts their power again just after some step of their resumption.
-func interrupt(w *world, absent string) {
-	w.kill(absent)
-	w.pass(w.upTo(3 * time.Second))
-	pair := w.hosts[absent].process.others()
-	restart(w, pair[0])
-	restart(w, pair[1])
-	steps := 1 + w.random.IntN(10)
+// interrupt restarts all, and cuts the power of some again just after some step of their resumption.
+func interrupt(w *world, _ string) {
+	for _, name := range w.names {
+		restart(w, name)
+	}
+	steps := 1 + w.random.IntN(4*len(w.names))
 	w.onChange = func() {
 		if steps--; steps == 0 {
-			w.kill(pair[0])
-			w.kill(pair[1])
+			for _, name := range w.shuffledNames()[w.random.IntN(len(w.names)):] {
+				w.kill(name)
+			}
 		}
 	}
 	w.runUntil(15*time.Second, func() bool { return steps <= 0 })
 	w.onChange = func() {}
 }
 
+// restartAfterItsVote ends a term. It then pauses a candidate that has one peer's vote, and gives that peer a bad disk.
+func restartAfterItsVote(w *world, _ string) {
+	for _, p := range w.processes {
+		if p.raft != nil && p.raft.leader == p.raft {
+			p.raft.leader = nil
+		}
+	}
+	w.runUntil(5*time.Second, func() bool {
+		i := slices.IndexFunc(w.processes, func(p *process) bool { return p.awake() && p.raft != nil && len(p.raft.votes) == 2 })
+		if i < 0 {
+			return false
+		}
+		candidate := w.processes[i]
+		pause(w, candidate.name)
+		for _, name := range candidate.others() {
+			if candidate.raft.votes[name] {
+				spoilDisk(w, name)
+			}
+		}
+		return true
+	})
+}
+
 // trustworthy reports whether one more disk may go bad: none is, and no process runs that was replaced.
 func (w *world) trustworthy() bool {
-	return !slices.ContainsFunc(names, func(name string) bool { return w.hosts[name].disk.bad }) &&
+	return !slices.ContainsFunc(w.names, func(name string) bool { return w.hosts[name].disk.bad }) &&
 		!slices.ContainsFunc(w.processes, func(p *process) bool { return !p.dead && w.hosts[p.name].process != p })
 }
 
 func spoilDisk(w *world, name string) {
 	if h := w.hosts[name]; w.trustworthy() {
 		w.kill(name)
-		old := append(h.backups, modelDisk{})[w.random.IntN(len(h.backups)+1)]
-		h.disk = &modelDisk{log: old.log, term: old.term, generation: old.generation, bad: true}
-		w.say("%s's disk goes back to %x", name, h.disk.last())
-		w.start(name)
+		spoilWith(w, name, append(h.backups, modelDisk{})[w.random.IntN(len(h.backups)+1)])
 	}
+}
+
+func spoilWith(w *world, name string, old modelDisk) {
+	w.kill(name)
+	w.hosts[name].disk = &modelDisk{log: old.log, term: old.term, voted: old.voted, generation: old.generation, bad: true}
+	w.say("%s's disk goes back to %x", name, old.last())
+	w.start(name)
 }
 
 // replaceWhilePaused gives a member's address to an empty machine. The earlier process may wake later.
@@ -208,34 +195,35 @@ func replaceWhilePaused(w *world, name string) {
 	}
 }
 
-// replaceWhileCutOff replaces a member that goes on running with a partner. Both they and the other two reach the witnesses.
+// replaceWhileCutOff replaces a member that goes on running beyond a cut, with some of the others.
 func replaceWhileCutOff(w *world, name string) {
 	if p := w.hosts[name].process; w.trustworthy() {
-		q := w.hosts[p.others()[w.random.IntN(2)]].process
-		w.say("%s and %s are cut off together", p.name, q.name)
-		p.partner, q.partner = q, p
-		stall := w.random.IntN(2) == 0
-		w.witnesses[0].down, w.witnesses[1].down = stall, stall
+		p.side = w.newID()
+		for _, other := range w.shuffledNames()[:w.random.IntN(len(w.names))] {
+			w.say("%s is cut off with %s", other, name)
+			w.hosts[other].process.side = p.side
+		}
 		replaceWhilePaused(w, name)
 		p.paused = false
-		w.pass(w.upTo(8 * time.Second))
-		startWitnesses(w, "")
-		w.pass(w.upTo(8 * time.Second))
+		w.pass(w.upTo(16 * time.Second))
 	}
 }
 
-// loseBothCopies lets two members write without the third, and then brings that back beside one of them, whose disk is bad.
-func loseBothCopies(w *world, absent string) {
-	w.kill(absent)
-	stall := w.random.IntN(2) == 0
-	w.witnesses[0].down, w.witnesses[1].down = stall, stall
+// loseTheCopies lets a bare majority write, and then brings the rest back beside one of those, whose disk is bad.
+func loseTheCopies(w *world, _ string) {
+	order := w.shuffledNames()
+	writers, absent := order[:w.majority()], order[w.majority():]
+	for _, name := range absent {
+		w.kill(name)
+	}
 	w.pass(w.upTo(6 * time.Second))
-	pair := w.hosts[absent].process.others()
-	i := w.random.IntN(2)
-	w.kill(pair[i])
-	spoilDisk(w, pair[1-i])
-	startWitnesses(w, "")
-	w.start(absent)
+	for _, name := range writers[w.random.IntN(2):] {
+		w.kill(name)
+	}
+	spoilDisk(w, writers[0])
+	for _, name := range absent {
+		w.start(name)
+	}
 }
 
 func hangDisk(w *world, name string) {
@@ -261,7 +249,7 @@ func wake(w *world, name string) {
 }
 
 func cutLink(w *world, name string) {
-	peer := w.hosts[name].process.others()[w.random.IntN(2)]
+	peer := w.hosts[name].process.others()[w.random.IntN(len(w.names)-1)]
 	w.say("%s and %s are cut apart", name, peer)
 	w.cut[[2]string{name, peer}], w.cut[[2]string{peer, name}] = true, true
 }
@@ -274,44 +262,36 @@ func deafen(w *world, name string) {
 	}
 }
 
-func stopWitness(w *world, _ string) {
-	i := w.random.IntN(len(w.witnesses))
-	w.say("witness %d is down", i)
-	w.witnesses[i].down = true
-}
+func (w *world) anyName() string { return w.names[w.random.IntN(len(w.names))] }
 
-func startWitnesses(w *world, _ string) {
-	w.say("the witnesses are up")
-	for i := range w.witnesses {
-		w.witnesses[i].down = false
-	}
+func (w *world) shuffledNames() []string {
+	names := slices.Clone(w.names)
+	w.random.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+	return names
 }
-
-func (w *world) anyName() string { return names[w.random.IntN(len(names))] }
 
 // heal ends every fault, and every process that was replaced.
 func (w *world) heal() {
 	w.say("all is healed")
 	clear(w.cut)
-	startWitnesses(w, "")
 	for _, p := range w.processes {
-		p.paused, p.partner = false, nil
+		p.paused, p.side = false, 0
 		p.dead = p.dead || w.hosts[p.name].process != p
 	}
-	for _, name := range names {
+	for _, name := range w.names {
 		w.hosts[name].disk.hung, w.hosts[name].disk.full = false, false
 		w.start(name)
 	}
 }
 
-// settle waits until all three have worked together for a while. It restarts one whose name a replaced process took.
+// settle waits until all have worked together for a while. It restarts one whose name a replaced process took.
 func (w *world) settle() {
 	for range 2 {
 		w.expectWrites()
 		w.pass(15 * time.Second)
 		w.heal()
 	}
-	for _, name := range names {
+	for _, name := range w.names {
 		if p := w.hosts[name].process; p.raft == nil || p.raft.leader == nil || p.member.Obstacle() != "" {
 			w.fail("%s has not rejoined", name)
 		}
@@ -323,5 +303,17 @@ func (w *world) expectWrites() {
 	since := w.now
 	if !w.runUntil(recoveryLimit, func() bool { return w.lastWrite > since }) {
 		w.fail("no write is acknowledged")
+	}
+}
+
+// expectNoWrites also checks what one member tells the operator.
+func (w *world) expectNoWrites(name, reason string) {
+	w.pass(2 * time.Second)
+	since := w.now
+	if w.pass(recoveryLimit); w.lastWrite > since {
+		w.fail("a write is acknowledged")
+	}
+	if said := w.hosts[name].process.member.Obstacle(); !strings.Contains(said, reason) {
+		w.fail("%s says %q", name, said)
 	}
 }

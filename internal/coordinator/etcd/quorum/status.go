@@ -1,31 +1,27 @@
-// Package quorum decides when one of three coordinators may take part in etcd's Raft group, and when a write may be
-// acknowledged. It does no I/O and reads no clock: package etcd takes the steps, and a simulation tests the same decisions.
+// Package quorum decides when one of three or five coordinators may take part in etcd's Raft group.
+// It does no I/O and reads no clock: package etcd takes the steps, and a simulation tests the same decisions.
 //
-// Raft is safe only if no disk forgets. Here one of the three may have been emptied or put back from a copy, and a member that
-// starts cannot tell. So it stays out of Raft until it has a log with every entry that it ever acknowledged. There are two ways to get one.
+// Raft is safe only if no disk forgets. Here one may have been emptied or put back from a copy, and a member that starts cannot tell.
+// So there is one rule: a member that starts hears all three, or four of five, itself included. Every commit is on a majority,
+// so those include two of its disks, and one is good. There are two ways to get that disk's log.
 //
-// It joins if both peers are in Raft. It registers with them, which fences any earlier process with its name, and has one of them
-// commit a write. That takes both peers, so that one's log holds every committed entry, and all that this member ever acknowledged
-// to the present leader. Neither peer has stood for a later term, so this member has voted in none. It copies that log.
+// It joins if all its peers are in Raft. It registers with them, which fences any earlier process with its name, and has each commit a write.
+// The last one's log then holds every committed entry, and all that this member ever acknowledged to the present leader.
+// No peer has stood for a later term, so this member has voted in none. It copies that log. One peer fewer would not do, since it may have voted for that one.
 //
-// Otherwise the members that are out of Raft begin a new generation of the log (member.go):
+// Otherwise the members begin a new generation of the log (election.go):
 //
 //  1. One stands for a generation above all that it knows of, and the others vote for it. Each saves its vote first, and from then
 //     on takes no part in an earlier generation. A member that is still in Raft leaves when it sees that a peer has voted.
-//  2. With three votes, the most advanced of the three logs holds every committed entry, since that was on two disks.
-//     Two votes need the witnesses too (insync.go). Most of them must promise to refuse the in-sync sets of earlier generations,
-//     which can then acknowledge nothing more, and their latest set must show that the two have every acknowledged write.
-//  3. The candidate takes the most advanced log, and ends it with an entry of the new generation, so that it outranks all older
+//  2. With three votes of three, or four of five, the most advanced of their logs holds every committed entry.
+//  3. The candidate takes that log, and ends it with an entry of the new generation, so that it outranks all older
 //     logs. The voters copy it. They admit only each other to Raft, so a member that missed the vote has to join.
 //
-// The witnesses are asked for a promise only after two disks have saved that generation. So whichever members go on later begin
-// a still higher one, and an interrupted attempt leaves nothing that can hinder them.
+// If so many disks are empty or damaged that the rest are no majority, nothing begins, and the members raise an alarm.
 package quorum
 
 import (
 	"cmp"
-
-	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 // generationShift places the generation in the upper half of Raft's term, and of an incarnation's number.
@@ -47,10 +43,8 @@ func (p Position) Compare(q Position) int {
 
 // A Log describes what a member that is out of Raft has on its disk.
 type Log struct {
-	Last     Position
-	Revision int64  // the highest among its rows
-	Damage   string // why its files cannot be used
-	Panel    Panel  // the last one in it
+	Last   Position
+	Damage string // why its files cannot be used
 	Founding
 }
 
@@ -73,12 +67,12 @@ type Status struct {
 	Running    bool // it is in Raft
 	Leaderless bool // and knows of no leader
 	Waiting    bool // it is out of Raft, and has nothing to do
-
-	Without string // the member that an operator has ordered it to go on without, if any
+	Company    int  // of one in Raft: the peers that it hears to be there with it
 }
 
-// Waives reports whether that order covers an in-sync set.
-func (s Status) Waives(set *wire.InSyncSet) bool { return s.Without != "" && set.Runs[s.Without] == 0 }
+func (s Status) lacksLog() bool { return s.Last == Position{} }
+
+func (s Status) led() bool { return s.Running && !s.Leaderless }
 
 func (s Status) stands() bool { return s.Vote != 0 && s.Vote == s.Run }
 

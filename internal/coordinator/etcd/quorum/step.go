@@ -2,8 +2,6 @@ package quorum
 
 import (
 	"maps"
-
-	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 // An Action is a kind of step.
@@ -11,16 +9,15 @@ type Action int
 
 // The actions. Those from SaveVote to Start must be followed by Member.Done, and Leave by Member.Opened.
 const (
-	Wait         Action = iota
-	AskWitnesses        // send Request to the witnesses of Panel, and pass their reply to Member.Witnessed
-	SaveVote            // save Generation on the disk
-	Begin               // take the log of From, which ends at Last, and append the first entry of Generation
-	Copy                // take the log of From, which is of Generation
-	Join                // register with both peers, check their replies with Registered, and take the log of one that then commits a write
-	Start               // enter Raft
-	Leave               // leave Raft, and inspect the disk
-	Superseded          // stop, for another process has the member's name
-	AllDamaged          // stop, for no member has a log that can be used
+	Wait       Action = iota
+	Alarm             // wait too, and tell the operator: too many disks are bad
+	SaveVote          // save Generation on the disk
+	Begin             // take the log of From, which ends at Last, and append the first entry of Generation
+	Copy              // take the log of From, which is of Generation
+	Join              // register with all peers, check their replies with Registered, have each commit a write, and take the log of the last
+	Start             // enter Raft
+	Leave             // leave Raft, and inspect the disk
+	Superseded        // stop, for another process has the member's name
 )
 
 // A Step is what a member is to do next.
@@ -29,15 +26,12 @@ type Step struct {
 	Generation uint64
 	From       string // a peer, or the member itself
 	Last       Position
-	Request    wire.WitnessRequest
-	Panel      Panel
 	Holders    map[string]Incarnation // whom it admits afterwards
 
-	vote    uint64
-	without string
+	vote uint64
 }
 
-// Registered reports whether a peer's reply to the registration of a Join shows that it admits the same three incarnations.
+// Registered reports whether a peer's reply to the registration of a Join shows that it admits the same incarnations.
 func (s Step) Registered(peer Status) bool {
 	return peer.Running && peer.Generation == s.Generation && maps.Equal(peer.Holders, s.Holders)
 }

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 const (
@@ -15,39 +13,29 @@ const (
 	election = 1500 * time.Millisecond
 )
 
-var names = []string{"a", "b", "c"}
+var threeAndFive = [][]string{{"a", "b", "c"}, {"a", "b", "c", "d", "e"}}
 
-// The stations are the three first witnesses, and then the spares.
-var (
-	stations   = []string{"0", "1", "2", "3", "4", "5", "6"}
-	firstPanel = Panel{Stations: stations[:3]}
-)
-
-// A world is three coordinators and three witnesses in simulated time. The coordinators make their real decisions, and the
-// witnesses keep their real records. Disks and the network are modelled here, and etcd in raft_test.go.
+// A world is some coordinators in simulated time. They make their real decisions.
+// Disks and the network are modelled here, and etcd in raft_test.go.
 type world struct {
 	random *rand.Rand
 	now    time.Duration
 	story  []string
 
+	names       []string
 	hosts       map[string]*host
 	processes   []*process
 	cut         map[[2]string]bool // the first cannot open a connection to the second
-	witnesses   [3]witnessStation
-	spares      [4]witnessStation
-	roster      Roster // nil while the witnesses are to stay as they are
 	events      []event
 	slowest     time.Duration // the longest that a message or a disk takes
 	longestCopy time.Duration
 	ids         uint64
 
-	acknowledged []entry       // the longest log that ends with an acknowledged write
-	lastWrite    time.Duration // when a user's was last acknowledged
-	forced       bool          // an operator has accepted the loss of writes
-	founded      bool          // every log that is not empty has the row that creates a cluster
-	seen         int64         // the highest revision that a node has reported
-	replaced     bool          // two processes have had one name
-	onChange     func()        // called when a witness or a coordinator has saved a decision
+	acknowledged []entry           // the longest log that ends with an acknowledged write
+	lastWrite    time.Duration     // when one was last acknowledged
+	replaced     bool              // two processes have had one name
+	onChange     func()            // called when a coordinator has saved a decision
+	leaders      map[uint64]uint64 // the run that has won each term
 	failure      string
 }
 
@@ -61,6 +49,7 @@ type host struct {
 type modelDisk struct {
 	log        []entry
 	term       uint64
+	voted      bool   // in that term
 	generation uint64 // the last that the member has voted in
 	bad        bool   // emptied or rolled back, and not yet given a peer's log
 	hung       bool
@@ -69,12 +58,7 @@ type modelDisk struct {
 
 type entry struct {
 	term, id uint64
-	panel    *Panel // the last up to here
-}
-
-type witnessStation struct {
-	record wire.WitnessRecord
-	down   bool
+	written  bool // it follows a write, such as the one that creates the cluster
 }
 
 type event struct {
@@ -82,8 +66,8 @@ type event struct {
 	do func() (done bool)
 }
 
-func newWorld(seed uint64) *world {
-	w := &world{random: rand.New(rand.NewPCG(seed, 0)), hosts: map[string]*host{}, cut: map[[2]string]bool{}, onChange: func() {}}
+func newWorld(seed uint64, names []string) *world {
+	w := &world{names: names, leaders: map[uint64]uint64{}, random: rand.New(rand.NewPCG(seed, 0)), hosts: map[string]*host{}, cut: map[[2]string]bool{}, onChange: func() {}}
 	w.slowest = time.Duration(1+w.random.IntN(5)) * tick
 	w.longestCopy = w.upTo(w.upTo(w.upTo(10 * time.Second)))
 	for _, name := range names {
@@ -165,8 +149,10 @@ func (p *process) working() bool { return p.awake() && !p.disk.hung }
 // reach returns the process that answers at a peer's address, if any.
 func (p *process) reach(name string) *process {
 	q := p.hosts[name].process
-	if p.partner != nil && p.partner.name == name {
-		q = p.partner
+	for _, beside := range p.processes {
+		if p.side != 0 && beside.side == p.side && beside.name == name && !beside.dead {
+			q = beside
+		}
 	}
 	if !q.awake() || !p.connects(q) {
 		return nil
@@ -175,11 +161,11 @@ func (p *process) reach(name string) *process {
 }
 
 func (p *process) connects(q *process) bool {
-	return p.partner == q || p.partner == nil && q.partner == nil && !p.cut[[2]string{p.name, q.name}]
+	return p.side == q.side && !p.cut[[2]string{p.name, q.name}]
 }
 
 func (p *process) others() []string {
-	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == p.name })
+	return slices.DeleteFunc(slices.Clone(p.names), func(name string) bool { return name == p.name })
 }
 
 // later does something soon, unless the process has died. It waits while the process is paused.
@@ -203,52 +189,13 @@ func (p *process) onDisk(do func()) {
 	})
 }
 
-func (w *world) station(name string) *witnessStation {
-	i := slices.Index(stations, name)
-	if i < len(w.witnesses) {
-		return &w.witnesses[i]
-	}
-	return &w.spares[i-len(w.witnesses)]
-}
-
-// askWitnesses sends a request to each witness until the process makes another. One that is on its way may outlive the process.
-func (p *process) askWitnesses(panel Panel, request wire.WitnessRequest, done func(wire.WitnessReply)) {
-	request.ID = p.newID()
-	p.request = request.ID
-	merged, replied := wire.WitnessReply{Granted: true}, map[string]bool{}
-	enough := func() bool { return panel.Most(func(name string) bool { return replied[name] }) }
-	for _, name := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(panel.Stations, panel.Next)))) {
-		witness := p.station(name)
-		p.soon(func() bool {
-			if witness.down || !witness.record.MayAnswer(&request) {
-				return p.dead || p.request != request.ID
-			}
-			granted, changed := witness.record.Grant(&request)
-			record := witness.record
-			p.later(func() {
-				merged.Granted = merged.Granted && granted
-				merged.Record.Merge(record)
-				before := enough()
-				if replied[name] = true; !before && enough() && p.request == request.ID {
-					done(merged)
-				}
-			})
-			if changed {
-				p.say("witness %s records %v", name, record)
-				p.onChange()
-			}
-			return true
-		})
-	}
-}
-
 // acknowledge checks that all acknowledged writes lie in one history.
 func (w *world) acknowledge(log []entry) {
-	if !extends(log, w.acknowledged) && !extends(w.acknowledged, log) && !w.forced {
+	if !extends(log, w.acknowledged) && !extends(w.acknowledged, log) {
 		w.fail("an acknowledged write was lost")
 	}
 	if len(log) > len(w.acknowledged) {
-		w.acknowledged = log
+		w.acknowledged, w.lastWrite = log, w.now
 	}
 }
 
@@ -260,9 +207,9 @@ func extends(log, prefix []entry) bool {
 
 func (w *world) obstacles() string {
 	var all []string
-	for _, name := range names {
+	for _, name := range w.names {
 		if p := w.hosts[name].process; p.awake() {
-			all = append(all, name+": "+p.reason())
+			all = append(all, name+": "+p.member.Obstacle())
 		}
 	}
 	return strings.Join(all, "\n")

@@ -2,8 +2,8 @@ package main
 
 import (
 	"os"
+	"strings"
 	"testing"
-	"time"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
@@ -11,11 +11,10 @@ import (
 	"github.com/gridline/gridline/internal/lab/long"
 )
 
-func TestACityRestartsWithoutCoordinatorsAndAnOldDiskRevivesNoToken(t *testing.T) {
+func TestACityThatRestartsWaitsForItsCoordinatorsAndAnOldDiskRevivesNoToken(t *testing.T) {
 	long.Waits(t, "the city restarts several times")
 	t.Parallel()
 	const gateway = "gateway-1"
-	coordinators := []string{"coordinator-0", "coordinator-1", "coordinator-2"}
 	tc := harness.Start(t, harness.City(3), nil)
 	tc.AddQuery("before", wholeCity(tc))
 	makeToken := func(name string) (accepted func() bool) {
@@ -30,38 +29,33 @@ func TestACityRestartsWithoutCoordinatorsAndAnOldDiskRevivesNoToken(t *testing.T
 	}
 	revoked, kept := makeToken("revoked"), makeToken("kept")
 	saveAndCount(t, tc, "station-0")
-	time.Sleep(3 * time.Second) // for the views to be saved
 
 	tc.Kill(gateway)
-	old := t.TempDir()
-	check(t, os.CopyFS(old, os.DirFS(tc.Node(gateway).DataDir)))
+	putBack := copyFolder(t, tc, gateway)
 	check(t, tc.Restart(gateway))
 	tc.Command("token revoke revoked").MustSucceed(t)
-	time.Sleep(3 * time.Second) // for the other nodes to save that
-	killInSync(t, tc, nodeNames(tc)...)
-	tc.EmptyFolder(gateway)
-	check(t, os.CopyFS(tc.Node(gateway).DataDir, os.DirFS(old)))
+	killEach(tc, nodeNames(tc)...)
+	putBack()
 
-	began := time.Now()
-	restartAllBut(t, tc, coordinators...)
-	saveAndCount(t, tc, "station-1")
-	t.Logf("readings are saved and counted after %v", time.Since(began))
-	tc.Await("the saved token to work", kept)
-	tc.Await("the revoked token to be refused", func() bool { return !revoked() })
-
-	check(t, tc.Restart(coordinators[0]))
-	check(t, tc.Restart(coordinators[1]))
-	tc.AwaitStatus("every node to be admitted", func(s api.Status) bool {
-		for _, n := range s.Nodes {
-			if !n.Alive && n.Name != coordinators[2] {
-				return false
-			}
+	restartAllBut(t, tc, coordinatorNames...)
+	for _, name := range []string{"station-0", "merger-0", gateway} {
+		tc.Await(name+" to say in its log that it waits", func() bool {
+			log, _ := os.ReadFile(tc.Node(name).Log)
+			return strings.Contains(string(log), "waiting for a coordinator")
+		})
+		if err := tc.Health(t.Context(), name); err == nil || !strings.Contains(err.Error(), "waiting for a coordinator") {
+			t.Errorf("the health of %s is %v", name, err)
 		}
-		return true
-	})
+	}
+	if kept() || revoked() {
+		t.Error("a token works before a coordinator leads")
+	}
+	restartEach(t, tc, coordinatorNames...)
+	tc.Await("the token to work", kept)
+	saveAndCount(t, tc, "station-1")
 	tc.AddQuery("after", wholeCity(tc))
 	if !kept() || revoked() {
-		t.Error("the coordinators' return has changed which tokens work")
+		t.Error("the restart has changed which tokens work")
 	}
 	tc.Command("token revoke kept").MustSucceed(t)
 	tc.Await("a later revocation to be heard", func() bool { return !kept() })

@@ -1,61 +1,18 @@
 package coordinator
 
 import (
-	"maps"
-	"reflect"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/gridline/gridline/internal/coordinator/state"
-	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
-	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
-
-func TestLostCommitsAreUndoneInANodeThatReturnsWhenTheStoreHasOvertakenIt(t *testing.T) {
-	for lostTerms := range 3 {
-		w := bootstrappedCluster(t, 6)
-		backup := maps.Clone(w.store.Rows)
-		for range lostTerms {
-			w.elect("coordinator-2")
-			w.Run(3 * time.Second)
-		}
-		lost := w.put(testQuery("lost"))[0]
-		w.expect(nil, control.Request{WriteRecord: &control.RecordWrite{Key: access.RecordPrefix + "lost", Value: []byte("{}")}})
-		w.Run(time.Second)
-		heal := w.cut(sim.Around("gateway-0", "merger-0", "merger-1", "station-3"))
-		w.store.Rows = backup
-		w.elect("coordinator-1")
-		for _, q := range testQueries("new", 30) {
-			if key := w.put(q)[0].Key; key == lost.Key {
-				t.Errorf("key %d is used again", key)
-			}
-		}
-		heal()
-		w.Run(10 * time.Second)
-		w.expectViewsInSync()
-	}
-}
-
-func TestAStoreThatHasLostAnEpochTakesItBackFromTheNodes(t *testing.T) {
-	w := bootstrappedCluster(t, 3)
-	backup := maps.Clone(w.store.Rows)
-	w.stall(0)
-	w.Run(8 * time.Second)
-	want := w.view().Groups[1]
-	w.store.Rows = backup
-	w.elect("coordinator-1")
-	w.Run(5 * time.Second)
-	if got := w.view().Groups[1]; want.Epoch == 0 || !reflect.DeepEqual(got, want) {
-		t.Errorf("got %+v, wanted %+v", got, want)
-	}
-}
 
 func TestAGroupIsNotReplacedWhileHalfOfItsGrantorsMayBeWithItsMembers(t *testing.T) {
 	w := bootstrappedCluster(t, 3)
@@ -190,7 +147,7 @@ func TestASecondEmptyMemberInANewPlaceWaitsUntilTheLogIsGivenUp(t *testing.T) {
 	}
 }
 
-func TestAGroupThatMayFollowACoordinatorsEarlierProcessIsReplacedOnlyOnTheOperatorsWord(t *testing.T) {
+func TestAGroupIsReplacedWithoutTheOperatorsWordAfterACoordinatorHasMoved(t *testing.T) {
 	w := bootstrappedCluster(t, 9)
 	for _, id := range w.view().Groups[0].Members[:2] {
 		w.kill(id.Name())
@@ -199,28 +156,8 @@ func TestAGroupThatMayFollowACoordinatorsEarlierProcessIsReplacedOnlyOnTheOperat
 	w.startCoordinator("coordinator-2", w.city)
 	w.elect("coordinator-2")
 	w.Run(20 * time.Second)
-	replace := control.Request{ReplaceGroup: &control.GroupRef{Group: 0}}
-	w.expect(control.ErrConflict, replace)
-	replace.EarlierStopped = true
-	w.expect(nil, replace)
+	w.expect(nil, control.Request{ReplaceGroup: &control.GroupRef{Group: 0}})
 	if w.Run(3 * time.Second); w.view().Groups[0].Epoch == 0 || len(w.view().Groups[0].Unconfirmed) > 0 {
 		t.Errorf("%+v", w.view().Groups[0])
-	}
-}
-
-func TestAQueryThatIsAskedForAsATermBeginsGetsAHigherKeyThanAnyLostOne(t *testing.T) {
-	w := bootstrappedCluster(t, 3)
-	backup := maps.Clone(w.store.Rows)
-	for range 3 {
-		w.elect("coordinator-2")
-		w.Run(3 * time.Second)
-	}
-	lost := w.put(testQuery("lost"))[0]
-	w.Run(time.Second)
-	w.store.Rows = backup
-	w.After(300*time.Millisecond, w.Impair(sim.Around(coordinatorNames...), sim.Conditions{Cut: true}))
-	w.elect("coordinator-1")
-	if key := w.put(testQuery("new"))[0].Key; key < lost.Key {
-		t.Errorf("key %d follows %d", key, lost.Key)
 	}
 }

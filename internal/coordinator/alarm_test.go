@@ -1,0 +1,92 @@
+package coordinator
+
+import (
+	"maps"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/lab/sim"
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+func (w *simCluster) expectAlarm() {
+	w.Helper()
+	var err error
+	w.leader.Do(func(now node.Now) { err = w.leader.coordinator.Ready(now) })
+	if err == nil || !strings.Contains(err.Error(), "has gone back") {
+		w.Fatalf("the leader says: %v", err)
+	}
+	commits, updates := w.store.Commits, w.hosts["merger-0"].updates
+	if reply := w.leader.ask(control.Request{PutQueries: testQueries("later", 1)}); reply != nil {
+		w.Fatalf("a query gets %+v", reply)
+	}
+	if w.Run(10 * time.Second); w.store.Commits != commits || w.hosts["merger-0"].updates != updates {
+		w.Fatal("the leader goes on")
+	}
+}
+
+func TestAStoreThatHasGoneBackStopsEveryLeaderUntilItIsPutRight(t *testing.T) {
+	for _, overtakes := range []bool{false, true} {
+		w := bootstrappedCluster(t, 6)
+		backup := maps.Clone(w.store.Rows)
+		w.put(testQuery("lost"))
+		w.Run(time.Second)
+		right := w.store.Rows
+		w.store.Rows = backup
+		heal := w.cut(sim.Around("gateway-0", "merger-0", "merger-1"))
+		w.elect("coordinator-1")
+		if overtakes {
+			for _, q := range testQueries("new", 30) {
+				w.put(q)
+			}
+		}
+		heal()
+		w.Run(10 * time.Second)
+		w.expectAlarm()
+		if _, kept := w.hosts["gateway-0"].role.seen.Queries["lost"]; !kept {
+			t.Error("the gateway has lost its query")
+		}
+
+		for _, name := range []string{"gateway-0", "merger-0", "merger-1"} { // and with them all who knew
+			w.kill(name)
+		}
+		w.elect("coordinator-2")
+		restarted := w.start(view.Node{Name: "gateway-0", Role: view.Gateway}, "")
+		w.expectAlarm()
+
+		w.store.Rows = right
+		w.elect("coordinator-0")
+		if w.Run(10 * time.Second); restarted.role.seen == nil || restarted.role.seen.Queries["lost"].Key == 0 {
+			t.Error("a gateway does not get the query from the right store")
+		}
+	}
+}
+
+func TestALeaderThatIsOnlyDeposedRaisesNoAlarm(t *testing.T) {
+	w := bootstrappedCluster(t, 3)
+	deposed := w.leader
+	deposed.Pause()
+	w.elect("coordinator-1", deposed.Name)
+	w.put(testQuery("a"))
+	holder := w.view().Nodes["gateway-0"]
+	deposed.Resume()
+	deposed.Do(func(now node.Now) {
+		deposed.coordinator.Receive(now, holder.Name, &wire.Heartbeat{Run: holder.Run, Incarnation: holder.Incarnation, Revision: w.view().Revision})
+	})
+	w.Run(5 * time.Second)
+	w.elect(deposed.Name)
+	w.put(testQuery("b"))
+}
+
+func TestAStationsRevisionRaisesNoAlarm(t *testing.T) {
+	w, _ := stolenStation(t, 5)
+	before := w.view().Revision
+	w.forge(5, wire.Heartbeat{Revision: 1<<62 - 1})
+	if w.put(testQuery("a")); w.view().Revision > before+10 {
+		t.Errorf("the revision has gone from %d to %d", before, w.view().Revision)
+	}
+}

@@ -1,0 +1,30 @@
+package coordinator
+
+import (
+	"slices"
+
+	"github.com/gridline/gridline/internal/coordinator/nodes"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// keepToRole removes from a heartbeat what its sender cannot know: the figures of other roles, and the state of others' logs.
+// A station stands by a road, and may have been stolen.
+func keepToRole(v *view.View, m *nodes.Member, h *wire.Heartbeat) {
+	if m.Role != view.Gateway {
+		h.GatewayMemory = 0
+	}
+	if m.Role != view.Merger {
+		h.Merger = nil
+	}
+	if m.Role != view.Station || h.Station == nil {
+		h.Station = nil
+		return
+	}
+	for i, load := range h.Station.Groups {
+		// It may still have a copy of such a log, which keeps it from being called drained.
+		if g := v.Groups[load.Group]; load.Epoch == g.Epoch && !g.MayVote(m.Station) && !slices.Contains(g.InitialMembers, m.Station) {
+			h.Station.Groups[i] = wire.GroupLoad{Group: load.Group, Epoch: load.Epoch, Stopped: load.Stopped}
+		}
+	}
+}
