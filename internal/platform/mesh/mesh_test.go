@@ -142,12 +142,12 @@ func TestTheQueueForASlowPeerIsBounded(t *testing.T) {
 	}
 }
 
-func TestTheGreetingOfVersion7IsReadAndThatOfAnyOtherRefused(t *testing.T) {
+func TestTheGreetingOfVersion8IsReadAndThatOfAnyOtherRefused(t *testing.T) {
 	const rest = "\x02\x07\x00\x00\x00\x00\x00\x00\x00me\x05\x00\x00\x00\x00\x00\x00\x00\x04city"
-	if g, err := readGreeting(strings.NewReader("gridline\x07" + rest)); err != nil || g != (greeting{"me", 7, 5, "city"}) {
+	if g, err := readGreeting(strings.NewReader("gridline\x08" + rest)); err != nil || g != (greeting{"me", 7, 5, "city"}) {
 		t.Errorf("got %+v, %v", g, err)
 	}
-	for _, version := range []string{"\x06", "\x08"} {
+	for _, version := range []string{"\x07", "\x09"} {
 		if _, err := readGreeting(strings.NewReader("gridline" + version + rest)); !errors.Is(err, errVersion) {
 			t.Errorf("version %q: got %v", version, err)
 		}
