@@ -147,7 +147,6 @@ func TestNoAnswerLacksReadingsWhenTwoGrantorsArePutBackBeyondACut(t *testing.T) 
 func TestNoAnswerLacksReadingsWhenAllButOneOfTheRefusingGrantorsArePutBack(t *testing.T) {
 	long.Only(t, "it needs a city of five")
 	t.Parallel()
-	known.Bug(t, "an-old-copy-of-a-grantor-renewed-a-lease")
 	checkCountsOfSeeds(t, seeds(1, 24), func(c *cluster) {
 		c.settle()
 		if c.Run(time.Minute); len(c.city.Stations) != 5 {
