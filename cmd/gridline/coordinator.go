@@ -45,7 +45,6 @@ type coordinatorCommand struct {
 	ReplaceAfter   time.Duration `default:"30s" env:"GRIDLINE_REPLACE_AFTER" help:"Silence after which a station's or a merger's work goes to others. The same holds for a station that keeps restarting or cannot replicate."`
 	Neighbourhood  int           `default:"32" env:"GRIDLINE_NEIGHBOURHOOD" help:"How many of its nearest neighbours a station hears of, in a city of over three times as many; 0 for all. It is fixed at bootstrap."`
 	BootstrapAfter time.Duration `default:"60s" env:"GRIDLINE_BOOTSTRAP_AFTER" help:"Time without a new node after which the cluster is bootstrapped without the stations that are missing."`
-	EarlierCluster bool          `env:"GRIDLINE_EARLIER_CLUSTER" help:"If a cluster is bootstrapped, it takes the place of one whose data is lost. Windows that reach back before it are then incomplete, not empty."`
 }
 
 func (c *coordinatorCommand) Validate() error {
@@ -83,7 +82,7 @@ func (c *coordinatorCommand) Run(ctx context.Context) error {
 	}
 	return coordinator.Run(ctx, p, coordinator.Config{
 		Self: p.Self, City: place, ClusterID: strings.ToLower(rand.Text()[:16]), Log: p.Log, Notary: p.Notary(), Addresses: c.Coordinators,
-		Plan: settings, Neighbourhood: c.Neighbourhood, ReplaceAfter: c.ReplaceAfter, BootstrapAfter: c.BootstrapAfter, EarlierCluster: c.EarlierCluster,
+		Plan: settings, Neighbourhood: c.Neighbourhood, ReplaceAfter: c.ReplaceAfter, BootstrapAfter: c.BootstrapAfter, Dir: c.Dir,
 	}, backend)
 }
 

@@ -173,7 +173,7 @@ func TestALostFolderThatIsPutBackHasItsFramesServedAgain(t *testing.T) {
 	}
 }
 
-func TestStationsStopRatherThanJoinCoordinatorsWhoseDisksWereAllEmptied(t *testing.T) {
+func TestCoordinatorsWhoseDisksWereAllEmptiedFoundNoClusterUnaskedAndTakeNoOldStation(t *testing.T) {
 	t.Parallel()
 	d := startDiskLossTest(t)
 	coordinators := []string{"coordinator-0", "coordinator-1", "coordinator-2"}
@@ -185,6 +185,9 @@ func TestStationsStopRatherThanJoinCoordinatorsWhoseDisksWereAllEmptied(t *testi
 		check(t, os.RemoveAll(d.Node(name).DataDir))
 		check(t, d.Restart(name))
 	}
+	awaitStatusText(t, d.Cluster, "the coordinators have no cluster, but nodes of one are calling")
+	d.save()
+	harness.Launch(t, "found replacement --dir "+d.Node("coordinator-1").DataDir).MustSucceed(t)
 	for _, name := range d.members {
 		d.Await(name+" to stop", func() bool { return !d.Running(name) })
 		if reason := d.ExitReason(name); !strings.Contains(reason, "belongs to cluster") {

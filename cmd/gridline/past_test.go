@@ -1,13 +1,17 @@
 package main
 
 import (
+	"fmt"
 	"os"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/lab/harness"
 	"github.com/gridline/gridline/internal/lab/long"
+	"github.com/gridline/gridline/internal/platform/founding"
 )
 
 // statusOfThePast returns the status of the answer about the last second before the cluster began.
@@ -26,6 +30,33 @@ func statusOfThePast(t *testing.T, gateways *client.Client) string {
 		return err == nil && answer.Status != api.Gap
 	})
 	return answer.Status
+}
+
+func TestNodesThatRestartOnEmptyFoldersWaitForAnOrderThatIsUsedOnce(t *testing.T) {
+	t.Parallel()
+	tc := harness.Start(t, harness.SmallCity(), nil)
+	if got := statusOfThePast(t, tc.Gateways); got != api.Empty {
+		t.Errorf("a second before the first cluster is %s", got)
+	}
+	killEach(tc, nodeNames(tc)...)
+	for _, name := range nodeNames(tc) {
+		tc.EmptyFolder(name)
+	}
+	restartAllBut(t, tc)
+	tc.Await("the leader to ask for an order", func() bool {
+		return slices.ContainsFunc(coordinatorNames, func(name string) bool {
+			return strings.Contains(fmt.Sprint(tc.Health(t.Context(), name)), "gridline found")
+		})
+	})
+	refused := harness.Launch(t, "found first --dir "+t.TempDir())
+	if <-refused.Ended; !refused.HasSaid("no coordinator has been started") {
+		t.Errorf("an order in another folder gets: %s", &refused.Errors)
+	}
+	tc.Command("found replacement").MustSucceed(t)
+	if got := statusOfThePast(t, tc.Gateways); got != api.Incomplete {
+		t.Errorf("a second of the earlier cluster is %s", got)
+	}
+	tc.Await("the order to be removed", func() bool { return founding.Read(tc.Node("coordinator-0").DataDir) == 0 })
 }
 
 func TestThePastIsIncompleteOnceUpFindsItsNodesFoldersEmptied(t *testing.T) {

@@ -23,7 +23,7 @@ const defaultAPIPort = 8410
 type upCommand struct {
 	City         string `required:"" type:"path" help:"The city file: its box, its stations and any settings. Streets are taken from NAME.streets.geojson beside it, if that exists."`
 	Dir          string `default:"gridline-data" type:"path" help:"Folder for all the nodes' data. The same folder again resumes."`
-	Coordinators int    `default:"3" help:"Number of coordinators."`
+	Coordinators int    `default:"3" enum:"1,3,5" help:"Number of coordinators: 1, 3 or 5."`
 	Mergers      int    `default:"2" help:"Number of mergers. Each pair has a territory."`
 	Gateways     int    `default:"2" help:"Number of gateways."`
 	MQTT         bool   `help:"Give each station an MQTT port too. The first few are printed, and all are in cluster.json."`
@@ -35,8 +35,8 @@ type upCommand struct {
 }
 
 func (c *upCommand) Run(ctx context.Context) error {
-	if min(c.Coordinators, c.Mergers, c.Gateways) < 1 {
-		return fmt.Errorf("--coordinators, --mergers and --gateways must each be at least 1")
+	if min(c.Mergers, c.Gateways) < 1 {
+		return fmt.Errorf("--mergers and --gateways must each be at least 1")
 	}
 	if err := demo.CheckNotADemos(c.Dir); err != nil {
 		return err

@@ -21,6 +21,8 @@ import (
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/founding"
+	"github.com/gridline/gridline/internal/platform/process"
 	"github.com/gridline/gridline/internal/platform/trust"
 )
 
@@ -105,11 +107,11 @@ func (c *Cluster) prepare(config Config) (err error) {
 	if c.ports, err = openPorts(filepath.Join(c.dir, portsFile), config.Part != nil); err != nil {
 		return err
 	}
-	if c.nodes, err = config.nodes(c.ports, used); err != nil {
+	if c.nodes, err = config.nodes(c.ports); err != nil {
 		return err
 	}
 	if config.Part == nil {
-		if err := c.vouchForFolders(); err != nil {
+		if err := errors.Join(c.vouchForFolders(), c.orderFounding(used)); err != nil {
 			return err
 		}
 	}
@@ -117,6 +119,23 @@ func (c *Cluster) prepare(config Config) (err error) {
 	security, err := trust.ClientConfig(c.ca)
 	c.healthClient = &http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: security}}
 	return errors.Join(err, config.issueCertificates(c.nodes))
+}
+
+// orderFounding has a single-machine cluster founded, unless some node's folder belongs to one. Used says that nodes have been started here before.
+func (c *Cluster) orderFounding(used bool) (err error) {
+	if slices.ContainsFunc(c.nodes, func(n Node) bool { return process.OwnerOf(n.DataDir).Cluster != "" }) {
+		return nil
+	}
+	order := view.FoundFirst
+	if used {
+		order = view.FoundReplacement
+	}
+	for _, n := range c.nodes {
+		if n.Role == view.Coordinator && founding.Read(n.DataDir) == 0 { // an earlier start may have been cut short
+			err = errors.Join(err, os.MkdirAll(n.DataDir, 0o700), founding.Give(n.DataDir, order))
+		}
+	}
+	return err
 }
 
 // vouchForFolders lets a single-machine cluster go on after its folder was moved, or its machine renamed. All its stations move together.

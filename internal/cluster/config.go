@@ -71,11 +71,10 @@ type nodeBuilder struct {
 	etcdPeers    []string       // as name=URL
 	bind, host   string
 	launch       string // random
-	used         bool   // nodes have been started in this folder before
 }
 
 // nodes works out every node's ports and command line.
-func (c Config) nodes(ports *ports, used bool) ([]Node, error) {
+func (c Config) nodes(ports *ports) ([]Node, error) {
 	binary, err := os.Executable()
 	if c.Binary != "" {
 		binary, err = filepath.Abs(c.Binary)
@@ -83,7 +82,7 @@ func (c Config) nodes(ports *ports, used bool) ([]Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := nodeBuilder{Config: c, ports: ports, listen: map[string]int{}, bind: loopback, host: loopback, used: used, launch: rand.Text()}
+	b := nodeBuilder{Config: c, ports: ports, listen: map[string]int{}, bind: loopback, host: loopback, launch: rand.Text()}
 	if c.Part != nil {
 		b.listPart()
 	} else {
@@ -202,13 +201,9 @@ func (b *nodeBuilder) roleFlags(n *Node) []string {
 	case view.Station:
 		return []string{"--id", fmt.Sprint(*n.Station)}
 	case view.Coordinator:
-		flags := []string{"--name", n.Name, "--city", filepath.Join(b.Dir, cityFile),
+		return []string{"--name", n.Name, "--city", filepath.Join(b.Dir, cityFile),
 			"--etcd-peers", strings.Join(b.etcdPeers, ","),
 			"--etcd-listen", address(b.bind, b.listen[n.Name+" etcd"])}
-		if b.used && !exists(filepath.Join(n.DataDir, "etcd")) {
-			flags = append(flags, "--earlier-cluster")
-		}
-		return flags
 	}
 	store := b.HistoryStore
 	if store == "" {

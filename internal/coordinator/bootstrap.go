@@ -12,7 +12,10 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// bootstrap creates the cluster once the city file's stations and a pair of mergers are alive, or new nodes have stopped
+// awaitsFounding reports whether there is neither a cluster nor an order to found one.
+func (l *leader) awaitsFounding() bool { return !l.state.Bootstrapped() && l.founding == 0 }
+
+// bootstrap creates the cluster once that has been ordered, and the city file's stations and a pair of mergers are alive, or new nodes have stopped
 // arriving.
 func (l *leader) bootstrap(now node.Now, b *state.Batch) {
 	var present []city.StationID
@@ -27,7 +30,7 @@ func (l *leader) bootstrap(now node.Now, b *state.Batch) {
 	wait := l.config.BootstrapAfter
 	_, joining := l.registry.NextAdmission()
 	switch {
-	case len(present) < city.GroupSize || joining || state.Touched(b.Nodes):
+	case l.awaitsFounding() || len(present) < city.GroupSize || joining || state.Touched(b.Nodes):
 		return
 	case mapped == len(l.config.City.Stations) && len(mergers) > 0 && len(mergers)%2 == 0:
 		wait = 200 * time.Millisecond
@@ -47,7 +50,7 @@ func (l *leader) bootstrap(now node.Now, b *state.Batch) {
 	}
 	// Start at the next second to be sealed. Otherwise a city with a long grace would have no answers for that long.
 	first := l.clock.Second(now) - reading.Second(l.config.City.Schedule.First()/time.Second)
-	b.Cluster = &view.Cluster{ID: l.config.ClusterID, City: l.config.City.File, First: first, UnknownPast: l.config.EarlierCluster || l.metAnotherCluster}
+	b.Cluster = &view.Cluster{ID: l.config.ClusterID, City: l.config.City.File, First: first, UnknownPast: l.founding == view.FoundReplacement || l.metAnotherCluster}
 	if len(l.config.City.Stations) > 3*l.config.Neighbourhood { // in a smaller city, nearly everything concerns every station
 		b.Cluster.Neighbourhood = l.config.Neighbourhood
 	}

@@ -12,6 +12,10 @@ func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 	if l.alarm.raised() {
 		return
 	}
+	if h.Cluster != "" && l.awaitsFounding() { // The coordinators' own folders may yet be put back, so the node goes on.
+		l.metAnotherCluster = true
+		return
+	}
 	// A refused node exits. So before refusing one from an unknown cluster, the leader confirms its term: a newer leader may
 	// have bootstrapped that cluster.
 	if h.Cluster != "" && !l.state.Bootstrapped() && now.Mono-l.confirmed.Mono > nodes.TickInterval*3/2 {
@@ -70,6 +74,7 @@ func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 		}
 	}
 	if m.Role == view.Coordinator {
+		l.founding = max(l.founding, h.Founding)
 		l.strays.note(now, l.registry, h.TurnedAway)
 	}
 	if h.Merger != nil {

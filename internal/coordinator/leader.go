@@ -49,7 +49,8 @@ type leader struct {
 	mustConfirm bool     // the term may be over, so no view is published until a commit has succeeded
 	confirmed   node.Now // when the last successful commit was started
 
-	metAnotherCluster bool // a node has called with a folder of one
+	founding          view.Founding // the order that any coordinator has had in this term
+	metAnotherCluster bool          // a node has called with a folder of one
 	ended             bool
 
 	nextTick     time.Duration
@@ -125,6 +126,7 @@ func (l *leader) tick(now node.Now) {
 	if now.Mono-l.nextTick > pausedAfter-nodes.TickInterval {
 		l.mustConfirm = true
 	}
+	l.founding = max(l.founding, l.config.Founding)
 	l.registry.RequestJoin(now, l.owner.ownHeartbeat(now))
 	l.registry.MarkAlive(now, l.registry.ByName[l.config.Self.Name], now.Wall)
 	l.registry.Tick(now)

@@ -115,6 +115,27 @@ func TestCoordinatorsThatHaveLostEverythingDoNotBootstrapAClusterOnOldDisks(t *t
 	}
 }
 
+func TestEmptyDisksFoundNoClusterUntilAnyCoordinatorHasAnOrder(t *testing.T) {
+	for _, order := range []view.Founding{view.FoundFirst, view.FoundReplacement} {
+		w := newSimCluster(t, 3)
+		w.founding = 0
+		for _, name := range coordinatorNames {
+			w.startCoordinator(name, w.city)
+		}
+		w.elect("coordinator-0")
+		w.startAll()
+		if w.Run(5 * time.Minute); w.view().City != nil {
+			t.Fatal("a cluster is founded")
+		}
+		w.founding = order
+		w.startCoordinator("coordinator-2", w.city)
+		w.elect("coordinator-0")
+		if w.Run(10 * time.Second); w.view().City == nil || w.view().Cluster.UnknownPast != (order == view.FoundReplacement) {
+			t.Errorf("after order %d the cluster is %+v", order, w.view().Cluster)
+		}
+	}
+}
+
 func TestAStationThatStaysDownLeavesItsGroupsAndRejoinsThem(t *testing.T) {
 	w := bootstrappedCluster(t, 13)
 	initial := maps.Clone(w.view().Groups)

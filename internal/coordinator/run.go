@@ -13,6 +13,7 @@ import (
 	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/platform/access"
+	"github.com/gridline/gridline/internal/platform/founding"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/process"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -77,6 +78,7 @@ func campaign(ctx context.Context, p *process.Process, c *Coordinator, backend e
 	if err := backend.Start(ctx); err != nil {
 		return err
 	}
+	go followFounding(ctx, p, c, backend)
 	go followTokens(ctx, backend, p.Mux.Keyring())
 	follow := func(leader string) { p.Do(func(now node.Now) { c.Follow(now, leader) }) }
 	cutOff := func() (is bool) {
@@ -98,6 +100,25 @@ func campaign(ctx context.Context, p *process.Process, c *Coordinator, backend e
 		}
 		p.Log.Warn("not leading", "reason", err)
 		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+// followFounding passes on the order in the coordinator's folder, and removes it once there is a cluster.
+func followFounding(ctx context.Context, p *process.Process, c *Coordinator, backend etcd.Backend) {
+	for {
+		order, pause := founding.Read(c.config.Dir), 100*time.Millisecond
+		if rows, _ := backend.ReadLocal(ctx, state.ClusterKey); len(rows) > 0 {
+			if pause = 5 * time.Second; order != 0 && founding.Remove(c.config.Dir) != nil {
+				p.Log.Warn("cannot remove the order to found a cluster", "dir", c.config.Dir)
+			}
+			order = 0
+		}
+		p.Do(func(node.Now) { c.config.Founding = order })
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+			return
+		}
 	}
 }
 

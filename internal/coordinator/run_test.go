@@ -20,6 +20,7 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/founding"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/process"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -65,6 +66,7 @@ func newRealCluster(t testing.TB, stations int, edits ...func(*Config)) *realClu
 	for _, name := range coordinatorNames {
 		r.startCoordinator(name)
 	}
+	must(t, founding.Give(filepath.Join(r.dir, coordinatorNames[0]), view.FoundFirst))
 	return r
 }
 
@@ -96,7 +98,7 @@ func (r *realCluster) startCoordinator(name string) {
 	})
 	must(r, err)
 	config := Config{
-		Self: p.Self, City: r.city, ClusterID: name, Log: p.Log,
+		Self: p.Self, City: r.city, ClusterID: name, Dir: filepath.Join(r.dir, name), Log: p.Log,
 		Plan: plan.Settings{Mode: plan.Off}, ReplaceAfter: time.Minute, BootstrapAfter: time.Minute,
 	}
 	for _, edit := range r.edits {

@@ -45,7 +45,8 @@ type cluster struct {
 	seed          uint64
 	city          *city.City
 	replaceAfter  time.Duration
-	neighbourhood int // see view.Cluster
+	neighbourhood int           // see view.Cluster
+	founding      view.Founding // the order that an operator has given since the disks were emptied
 	machines      []*machine
 
 	election
@@ -79,7 +80,7 @@ type machine struct {
 }
 
 func newCluster(seed uint64) *cluster {
-	c := &cluster{World: sim.New(seed), seed: seed, observer: newObserver(), eventLog: eventLog{tally: tally{}}}
+	c := &cluster{World: sim.New(seed), seed: seed, founding: view.FoundFirst, observer: newObserver(), eventLog: eventLog{tally: tally{}}}
 	c.Delay = pick(c, 100*time.Microsecond, ms, 10*ms)
 	c.Jitter = c.Delay / 2
 	c.Tap = c.observe
@@ -176,7 +177,7 @@ func (c *cluster) start(m *machine) {
 				Notary: notary.Of(m.Name),
 				Self:   m.self, City: c.city, ClusterID: fmt.Sprint(c.Random.Uint64()), Log: c.logOf(m),
 				Plan: plan.Settings{Mode: plan.Full, ErrorBudget: 0.5, Form: c.formOf(m)}, ReplaceAfter: c.replaceAfter, BootstrapAfter: 5 * s,
-				Neighbourhood: c.neighbourhood,
+				Neighbourhood: c.neighbourhood, Founding: c.order(),
 			}, env)
 			return m.coordinator
 		}
@@ -189,6 +190,14 @@ func (c *cluster) start(m *machine) {
 		}
 		return attached
 	})
+}
+
+// order returns the order in a coordinator's folder, which is removed once there is a cluster.
+func (c *cluster) order() view.Founding {
+	if c.store.Rows[state.ClusterKey] != nil {
+		c.founding = 0
+	}
+	return c.founding
 }
 
 // formOf returns the form of delivery that a coordinator forces, if any. In some seeds all agree, and in

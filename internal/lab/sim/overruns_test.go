@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/memdisk"
@@ -237,13 +238,12 @@ func (c *cluster) putGrantorsBackBeyondACut(count int) {
 
 func TestNoAnswerLacksReadingsWhenEveryDiskIsEmptied(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "a-new-cluster-calls-the-past-empty")
 	checkCounts(t, func(c *cluster) {
 		c.settle()
 		c.Run(20 * s)
 		c.Tap = nil // The new cluster contradicts the old one's frames.
 		startAgain := c.powerOff(c.machines...)
-		c.store.Rows = map[string][]byte{}
+		c.store.Rows, c.founding = map[string][]byte{}, 0
 		for _, m := range c.machines {
 			if m.disk != nil {
 				m.disk.Wipe()
@@ -251,10 +251,16 @@ func TestNoAnswerLacksReadingsWhenEveryDiskIsEmptied(t *testing.T) {
 			m.cluster = ""
 		}
 		startAgain()
+		if c.Run(time.Minute); c.store.Rows[state.ClusterKey] != nil {
+			c.violation("a cluster is founded without an order")
+		}
+		c.founding = view.FoundReplacement
+		c.restartCoordinators()
 		c.Run(20 * s)
 	})
 }
 
+// The operator wrongly says that the new cluster is the first.
 func TestNoAnswerLacksReadingsWhenEveryDiskButOneIsEmptied(t *testing.T) {
 	t.Parallel()
 	for name, callsAfter := range map[string]time.Duration{"it calls at once": 0, "it calls after the bootstrap": 20 * s} {
@@ -268,7 +274,7 @@ func TestNoAnswerLacksReadingsWhenEveryDiskButOneIsEmptied(t *testing.T) {
 				startKept := c.powerOff(kept)
 				others := slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return m == kept })
 				startOthers := c.powerOff(others...)
-				c.store.Rows = map[string][]byte{}
+				c.store.Rows, c.founding = map[string][]byte{}, view.FoundFirst
 				for _, m := range others {
 					if m.disk != nil {
 						m.disk.Wipe()

@@ -53,6 +53,13 @@ type AddedGraces struct {
 	GracesMS []int
 	From     reading.Second
 }
+// A Founding is an operator's order to create a cluster. The zero value is none. Of two orders, the greater holds.
+type Founding uint8
+
+const (
+	FoundFirst       Founding = iota + 1 // the city has had no cluster
+	FoundReplacement                     // it has had one, whose data is lost
+)
 
 // An Update takes a view from one revision to a later one.
 type Update struct {

@@ -15,12 +15,23 @@ import (
 	"github.com/gridline/gridline/internal/platform/disk"
 )
 
-// A folder is a node's data folder, locked against a second process. Its owner file names its node and cluster.
+// A folder is a node's data folder, locked against a second process.
 type folder struct {
+	Owner
+	dir *os.File
+}
+
+// An Owner is what a folder's owner file says. A station, merger or gateway writes that when it first joins a cluster.
+type Owner struct {
 	Node    string `json:"node"`
 	Cluster string `json:"cluster"`
+}
 
-	dir *os.File
+// OwnerOf reads a folder's owner file. The result is zero if there is none that can be read.
+func OwnerOf(dir string) (o Owner) {
+	text, _ := os.ReadFile(filepath.Join(dir, ownerFile))
+	_ = json.Unmarshal(text, &o)
+	return o
 }
 
 const (

@@ -44,7 +44,8 @@ type Heartbeat struct {
 
 	GatewayMemory int `cbor:",omitempty"` // the bytes that a gateway has for queries and their answers
 
-	TurnedAway TurnedAway `cbor:",omitzero"` // from a coordinator
+	TurnedAway TurnedAway    `cbor:",omitzero"`  // from a coordinator
+	Founding   view.Founding `cbor:",omitempty"` // from a coordinator: the order in its folder
 }
 
 // TurnedAway is who has taken a coordinator for the leader since its last heartbeat.
