@@ -28,7 +28,8 @@ func TestAStationWithAPartialViewSavesReadingsFromAnywhereEvenWithoutCoordinator
 	}
 	saveAll("station-5")
 	tc.Kill("station-0")
-	check(t, tc.Restart("station-0"))
+	restartEach(t, tc, append(coordinatorNames, "station-0")...)
 	check(t, tc.AwaitHealthy(t.Context(), "station-0"))
+	killEach(tc, coordinatorNames...)
 	saveAll("station-0")
 }

@@ -11,7 +11,7 @@ import (
 
 func TestUpServesWithoutNodesThatCannotStartAndSaysWhatIsDown(t *testing.T) {
 	t.Parallel()
-	tc := harness.Up(t, "")
+	tc := harness.Up(t, "--coordinators 5")
 	tc.Process.Signal(syscall.SIGTERM)
 	<-tc.Ended
 	for _, broken := range []string{"coordinator-0", "merger-1"} {
@@ -31,4 +31,13 @@ func TestUpServesWithoutNodesThatCannotStartAndSaysWhatIsDown(t *testing.T) {
 	for _, news := range []string{"coordinator-0: It has stopped", "merger-1: It is down", "station-2: It has stopped", "station-2: It is down"} {
 		harness.Await(t, news, func() bool { return tc.HasSaid(news) })
 	}
+}
+
+func TestUpSaysAtOnceWhyOneOfThreeCoordinatorsCannotStart(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	check(t, os.Mkdir(filepath.Join(dir, "coordinator-1"), 0o700))
+	check(t, os.WriteFile(filepath.Join(dir, "coordinator-1", "format-99"), nil, 0o600))
+	up := harness.Launch(t, "up --city "+harness.WriteCity(t, harness.City(3))+" --dir "+dir)
+	harness.Await(t, "up to give up", func() bool { return up.HasSaid("error: coordinator-1 stopped") })
 }

@@ -16,7 +16,7 @@ const stragglersAfter = 15 * time.Second
 // AwaitServing waits until every node is healthy, and then writes the manifest. It fails if a node dies.
 //
 // A tolerant cluster needs only one healthy node of each role other than coordinator. It waits for
-// the rest while they are running and keep arriving, and fails only if all of a role have died.
+// the rest while they are running and keep arriving, and fails only if all of a role have died, or too many coordinators.
 func (c *Cluster) AwaitServing(ctx context.Context) error {
 	if err := c.await(ctx, c.Nodes(), c.tolerant); err != nil {
 		return err
@@ -52,7 +52,7 @@ func (c *Cluster) await(ctx context.Context, nodes []Node, tolerant bool) error 
 				continue
 			}
 			reasons[n.Name] = fmt.Errorf("%s stopped: %s (see %s)", n.Name, exitLine(n.Log), n.Log)
-			if !tolerant || n.Role != view.Coordinator && !slices.ContainsFunc(nodes, func(o Node) bool { return o.Role == n.Role && running(o) }) {
+			if !tolerant || c.lacksTooMany(n.Role, nodes) {
 				return reasons[n.Name]
 			}
 		}
@@ -72,4 +72,14 @@ func (c *Cluster) await(ctx context.Context, nodes []Node, tolerant bool) error 
 		case <-time.After(50*time.Millisecond + time.Duration(len(pending))*time.Millisecond):
 		}
 	}
+}
+
+// lacksTooMany reports whether the cluster cannot start without the nodes of a role that have died. Of five coordinators one may have.
+func (c *Cluster) lacksTooMany(role view.Role, nodes []Node) bool {
+	all := slices.DeleteFunc(slices.Clone(nodes), func(n Node) bool { return n.Role != role })
+	running := len(slices.DeleteFunc(slices.Clone(all), func(n Node) bool { return !c.Running(n.Name) }))
+	if role == view.Coordinator {
+		return len(all) > 1 && running < len(all)-len(all)/5 // A single one may have peers on other machines.
+	}
+	return running == 0
 }
