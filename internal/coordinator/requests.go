@@ -17,6 +17,8 @@ import (
 func (l *leader) serve(now node.Now, b *state.Batch, r *control.Request) *control.Reply {
 	reply := &control.Reply{}
 	switch {
+	case r.Origin.Cluster != "" && r.Origin.Cluster != l.state.View.Cluster.ID:
+		reply.Failure = control.ErrUnavailable.WithDetail("this gateway belongs to cluster %s, and the coordinators to %s", r.Origin.Cluster, cmp.Or(l.state.View.Cluster.ID, "none"))
 	case r.Status:
 		reply.Status = l.status(now)
 		if millis, known := l.catalog.StationTime(now); known {
@@ -24,8 +26,6 @@ func (l *leader) serve(now node.Now, b *state.Batch, r *control.Request) *contro
 		}
 	case !l.state.Bootstrapped():
 		reply.Failure = control.ErrUnavailable.WithDetail("the cluster is not bootstrapped yet")
-	case r.Origin.Cluster != "" && r.Origin.Cluster != l.state.View.Cluster.ID:
-		reply.Failure = control.ErrUnavailable.WithDetail("this gateway belongs to cluster %s, and the coordinators to %s", r.Origin.Cluster, l.state.View.Cluster.ID)
 	case r.Writes() && l.revoked(b, r.Origin.Token):
 		reply.Failure = control.ErrRevoked
 	case l.stale(b, r):

@@ -5,6 +5,7 @@
 package view
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
@@ -53,6 +54,7 @@ type AddedGraces struct {
 	GracesMS []int
 	From     reading.Second
 }
+
 // A Founding is an operator's order to create a cluster. The zero value is none. Of two orders, the greater holds.
 type Founding uint8
 
