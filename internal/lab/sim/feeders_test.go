@@ -32,13 +32,6 @@ func (c *cluster) roadOfALargeCity() *road {
 	return c.roadFarFrom(c.all(view.Station)...)
 }
 
-func (c *cluster) roadOfASmallCity() *road {
-	c.replaceAfter = 90 * s
-	c.settle()
-	c.addSpares()
-	return c.roadIn(0, nil)
-}
-
 const noDistantStation = "no station is distant from any group"
 
 // roadFarFrom chooses a road to whose group one of some stations is distant. If the city has none, checkOneSeed draws another.
@@ -232,21 +225,6 @@ func TestAMergerThatMissedAStationsFirstJoinDoesNotHideWhatThatStrands(t *testin
 		late.Kill()
 		r.expect(false, 10*s, 20*s)
 	})
-}
-
-// roadWithASpareFeeder is in a small city, where no station is really distant.
-func (c *cluster) roadWithASpareFeeder() *road {
-	r := c.roadOfASmallCity()
-	stations := c.all(view.Station)
-	r.distant = stations[len(stations)-1]
-	return r
-}
-
-func (r *road) forgetTheDistantStation() {
-	r.distant.Kill()
-	r.Run(r.replaceAfter + 20*s)
-	r.forget([]*machine{r.distant})
-	r.Run(5 * s)
 }
 
 // The station has no seat in the leader's view, as if it had been replaced.
