@@ -192,6 +192,9 @@ func (seat *seat) rebuild() {
 	lacks := func(at reading.Second) bool {
 		return at > seat.framed && at <= last && !s.archive.Has(seat.id.Group, at)
 	}
+	if seat.framed < last {
+		seat.framed = max(seat.framed, seat.Oldest()-1)
+	}
 	for !seat.rebuilding && seat.framed < last {
 		at := seat.framed + 1
 		if !lacks(at) || !seat.mayHave(at) {

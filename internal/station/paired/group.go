@@ -97,7 +97,7 @@ func (g *group) follow(epochs []epoch.Epoch) {
 		if at := slices.IndexFunc(before, func(seat *seat) bool { return seat.id == e.ID }); at >= 0 {
 			g.seats, before = append(g.seats, before[at]), slices.Delete(before, at, at+1)
 		} else if m := g.station.host.Member(e.ID); m != nil {
-			g.seats = append(g.seats, &seat{Member: m, group: g, id: e.ID, chained: m.Oldest() - 1, framed: m.Oldest() - 1, synced: map[string]reading.Second{}})
+			g.seats = append(g.seats, &seat{Member: m, group: g, id: e.ID, synced: map[string]reading.Second{}})
 		}
 	}
 	for _, seat := range before {
