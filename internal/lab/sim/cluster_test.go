@@ -72,7 +72,7 @@ type machine struct {
 	failing  bool    // its disk may stop it
 
 	attached    *node.Attached
-	station     *station.Station
+	station     stationLogic
 	gateway     *gateway.Gateway
 	coordinator *coordinator.Coordinator
 
@@ -109,7 +109,7 @@ func (c *cluster) drawCity() *city.City {
 	f := city.File{
 		BBox: []float64{west, south, west + side, south + side}, CellM: pick(c, 300.0, 450),
 		GraceMS: pick(c, 500, 500, 500, 500, 200, 1200, 3000), CommitMS: pick(c, 0, 250, 250, 150, 400, 1000),
-		ResendHorizonS: pick(c, 8, 15, 25, 60), RetentionS: pick(c, 3600, 3600, 3600, 30),
+		ResendHorizonS: pick(c, 8, 15, 25, 60), RetentionS: pick(c, 3600, 3600, 3600, 30), Replication: *replication,
 	}
 	for id := range city.StationID(pick(c, 3, 4, 5, 6, 6, 6, 7, 7, 9)) {
 		f.Stations = append(f.Stations, city.Station{ID: id, Lon: west + side*c.Random.Float64(), Lat: south + side*c.Random.Float64()})
@@ -225,6 +225,15 @@ func (c *cluster) role(m *machine, env node.Env, attached func() *node.Attached)
 	}
 	var err error
 	before := m.Sending
+	usage := func(node.Now) node.Usage {
+		return node.Usage{Uplink: m.Sending - before, UplinkLimit: float64(m.Uplink())}
+	}
+	if pairs() {
+		if m.station, err = c.openPaired(m, env, attached, usage); err != nil {
+			env.Fail(err)
+		}
+		return &metered{Role: m.station, machine: m, sent: m.Sent}
+	}
 	m.station, err = station.Open(station.Config{
 		ID: m.self.Station, Env: env, Disk: m.disk, Run: run, Log: c.logOf(m), Notary: notary.Of(m.Name),
 		Site: m.self.Site, ReplacedSite: func() uint64 { return attached().ReplacedSite() },
@@ -233,9 +242,7 @@ func (c *cluster) role(m *machine, env node.Env, attached func() *node.Attached)
 		Leased: func(now node.Now, group city.StationID, epoch uint32) bool {
 			return attached().Leased(now, group, epoch)
 		},
-		Usage: func(node.Now) node.Usage {
-			return node.Usage{Uplink: m.Sending - before, UplinkLimit: float64(m.Uplink())}
-		},
+		Usage: usage,
 	})
 	if err != nil {
 		env.Fail(err)

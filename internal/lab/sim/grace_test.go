@@ -44,7 +44,7 @@ func (c *cluster) observeBatches(router, to string, batches ...wire.ForwardedBat
 		second := packed.Batch(p.Batch).Second()
 		seal := (second + 1).Millis() + int64(c.city.GraceMS)
 		left := time.Duration(seal-c.Millis()) * ms
-		beforeTheLog := second < max(c.bootstrappedAt, c.replacedAt)
+		beforeTheLog := second < max(c.bootstrappedAt, c.replacedAt) || pairs() && second < c.first[p.Group]
 		if beforeTheLog || c.pinsLostAt[p.Group] >= seal-min(int64(c.city.CommitMS), earliestIntentMS) {
 			left = 0
 		}

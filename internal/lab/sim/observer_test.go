@@ -151,6 +151,7 @@ func (c *cluster) observeUpdate(u view.Update, to view.Role) {
 			newLogs = append(newLogs, id)
 		}
 		c.observePredecessors(g)
+		c.observeEpochs(id, g)
 		if g.LostAt > c.lostAt[id] {
 			c.lostAt[id] = g.LostAt
 			c.replacedAt = max(c.replacedAt, g.LostAt)
@@ -220,7 +221,7 @@ func (c *cluster) observeLoad(load *wire.StationLoad) {
 		}
 		if ref := (control.GroupRef{Group: g.Group, Epoch: g.Epoch}); g.Leading {
 			c.ledAt[ref] = c.Elapsed()
-			c.voters[ref] = g.Members
+			c.voters[ref] = slices.Sorted(slices.Values(g.Members))
 		}
 	}
 }

@@ -85,7 +85,9 @@ func (c *cluster) awaitRecovery() {
 	if !c.await(10*time.Minute, func() bool { return c.unhealed == 0 }) {
 		c.violation("an operator's request is never carried out")
 	}
-	c.demandLeaders()
+	if !pairs() {
+		c.demandLeaders()
+	}
 	c.replaceLostGroups()
 	c.logf("all has healed")
 	c.healed = true
@@ -95,6 +97,7 @@ func (c *cluster) awaitRecovery() {
 	calm := c.await(cleanupLimit, func() bool {
 		c.lookForSymptoms()
 		c.giveUpSecondsInDoubt()
+		c.giveUpEpochsInDoubt()
 		if c.symptomAt > max(healed+limit, time.Duration(c.allCompleteFrom()-sim.StartTime)*s+afterLoss) {
 			c.violation("%v after healing, %s", (c.symptomAt - healed).Round(s), c.lastSymptom())
 		}
@@ -144,6 +147,9 @@ func (c *cluster) pendingCleanup() string {
 	}
 	for _, id := range slices.Sorted(maps.Keys(c.view.Groups)) {
 		g := c.view.Groups[id]
+		if unsettled := c.unsettledEpoch(g); unsettled != "" {
+			return unsettled
+		}
 		if len(g.Predecessors) > 0 && len(c.lostMachines()) == 0 {
 			return fmt.Sprintf("group %d still has the predecessors %+v", id, g.Predecessors)
 		}

@@ -120,7 +120,7 @@ func (c *cluster) outage() {
 	c.expectOutage(members)
 	heal := c.powerOff(victims...)
 	c.Run(c.Between(8*s, 20*s))
-	if c.offlineUntil = c.Millis(); forGood {
+	if c.offlineUntil = min(c.offlineUntil, c.Millis()); forGood {
 		c.abandon(victims...)
 		c.replaceLostGroups()
 	} else {
@@ -244,6 +244,12 @@ func (c *cluster) loseGroup() {
 	c.announce("%v are lost, and group %d is to be replaced", names(victims...), id)
 	comeBack := c.powerOff(victims...)
 	c.abandon(victims...)
+	if pairs() {
+		if c.Chance(0.5) {
+			c.later(c.Between(15*s, 40*s), func() { victims[0].lost, victims[1].lost = false, false; comeBack() })
+		}
+		return
+	}
 	var replace func(tries int)
 	replace = func(tries int) {
 		c.unhealed++
@@ -283,6 +289,10 @@ func (c *cluster) lostGroups() (lost []city.StationID) {
 // replaceLostGroups is the operator's part, once all else has healed.
 func (c *cluster) replaceLostGroups() {
 	if !slices.ContainsFunc(c.machines, func(m *machine) bool { return m.lost }) {
+		return
+	}
+	if pairs() {
+		c.awaitTakeovers()
 		return
 	}
 	c.await(12*s, func() bool { return false })

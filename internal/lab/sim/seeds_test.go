@@ -99,7 +99,7 @@ func checkSeeds(t *testing.T, normal uint64, run func(*cluster), mustHappen []st
 			t.Errorf("seed %d: %s", seed, c.violated)
 		}
 		if count == 1 || c.violated != "" && total["seeds that failed"] <= maxEventLogs {
-			t.Logf("go test ./internal/lab/sim -run %s -v -seeds 1 -seed %d [-logs] [-messages]\n%s", t.Name(), seed, strings.Join(c.lines, "\n"))
+			t.Logf("go test ./internal/lab/sim -run %s -v -replication %s -seeds 1 -seed %d [-logs] [-messages]\n%s", t.Name(), *replication, seed, strings.Join(c.lines, "\n"))
 		}
 		return !t.Failed() || flag.Lookup("test.failfast").Value.String() != "true"
 	})

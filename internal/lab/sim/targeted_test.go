@@ -9,11 +9,13 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// steps are the messages that show a delicate operation to be half done.
-var steps = []struct {
+// A step is a message that shows a delicate operation to be half done.
+type step struct {
 	name string
 	is   func(wire.Message) bool
-}{
+}
+
+var steps = []step{
 	{"a change of the plan", updatesView(func(u *view.Update) bool { return len(u.Plan.Put)+len(u.Plan.Drop) > 0 })},
 	{"a transfer's offer", is[*wire.TransferRequest]},
 	{"a transfer's ack", is[*wire.TransferReply]},
@@ -46,7 +48,11 @@ func appendsEntries(step func(wire.RaftMessage) bool) func(wire.Message) bool {
 
 // targetedFault waits for one of the steps, and then strikes its sender, its receiver or the leading coordinator.
 func targetedFault(c *cluster, _ *machine) func() {
-	step := pick(c, steps...)
+	among := steps
+	if pairs() {
+		among = slices.Concat(steps[:1], steps[3:7], pairSteps)
+	}
+	step := pick(c, among...)
 	c.announce("a targeted fault waits for %s", step.name)
 	c.triggers = append(c.triggers, func(from, to string, m wire.Message) bool {
 		if !step.is(m) {

@@ -1,0 +1,151 @@
+package sim_test
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/epoch"
+	hardware "github.com/gridline/gridline/internal/model/machine"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/station/paired"
+)
+
+// This file has what differs where groups replicate as pairs.
+
+var replication = flag.String("replication", city.Raft, "how the groups of every simulated city replicate: raft or pair")
+
+func pairs() bool { return *replication == city.Pair }
+
+// A stationLogic is a station of either kind.
+type stationLogic interface {
+	node.Role
+	Offer(node.Now, []reading.Reading, func([]reading.Status))
+	Healthy(node.Now) error
+}
+
+// openPaired starts a station. Each start is a boot of its machine.
+func (c *cluster) openPaired(m *machine, env node.Env, attached func() *node.Attached, usage func(node.Now) node.Usage) (stationLogic, error) {
+	return paired.Open(paired.Config{
+		ID: m.self.Station, Env: env, Disk: m.disk, Run: m.self.Run, Log: c.logOf(m), Usage: usage,
+		Machine:      hardware.ID{Hardware: xxhash.Sum64String(m.self.Machine), Boot: m.self.Run},
+		HeartbeatNow: func() { attached().HeartbeatNow() },
+	})
+}
+
+// observeEpochs notes where a group has begun again after it had stopped.
+func (c *cluster) observeEpochs(id city.StationID, g view.Group) {
+	for i := 1; i < len(g.Epochs); i++ {
+		before, e := g.Epochs[i-1], g.Epochs[i]
+		if e.First == 0 || before.Ending && !before.Fenced {
+			continue
+		}
+		c.first[id] = max(c.first[id], e.First)
+		if slices.Contains(c.offline, id) && e.First.Millis() > c.offlineFrom {
+			c.offlineUntil = min(c.offlineUntil, e.First.Millis())
+		}
+	}
+}
+
+// stuckInDoubt reports whether an epoch needs the evidence of a station that is lost for good.
+func (c *cluster) stuckInDoubt(e *epoch.Epoch) bool {
+	return slices.ContainsFunc(e.Members, func(p epoch.Process) bool { return c.machine(p.Station.Name()).lost })
+}
+
+// giveUpEpochsInDoubt allows the last seconds of such epochs to stay incomplete.
+func (c *cluster) giveUpEpochsInDoubt() {
+	for _, g := range c.view.Groups {
+		for e := range g.Closing {
+			if c.stuckInDoubt(e) {
+				c.completeFrom = max(c.completeFrom, e.End)
+			}
+		}
+	}
+}
+
+// unsettledEpoch describes an epoch that should have been closed, or not be needed, by now.
+func (c *cluster) unsettledEpoch(g view.Group) string {
+	for i := range g.Epochs {
+		e := &g.Epochs[i]
+		if last := i == len(g.Epochs)-1; last && (e.Frozen || e.First == 0) || !last && !e.Closed && !c.stuckInDoubt(e) {
+			return fmt.Sprintf("epoch %v is still %s", e.ID, describeEpoch(e))
+		}
+	}
+	return ""
+}
+
+func describeEpoch(e *epoch.Epoch) string {
+	type plain struct {
+		Members                []epoch.Process
+		First, End, Record     reading.Second
+		Ending, Frozen, Fenced bool
+		Copy                   bool
+	}
+	return fmt.Sprintf("%+v", plain{e.Members, e.First, e.End, e.Record.Second, e.Ending, e.Frozen, e.Fenced, e.Copy != nil})
+}
+
+// takeoverLimit is how long a group that has one member left may save nothing.
+const takeoverLimit = 30 * s
+
+// awaitTakeovers requires every group to go on without the stations that are lost for good. An operator is needed only for one
+// that has lost every member, and starts an empty station on one of their machines.
+func (c *cluster) awaitTakeovers() {
+	c.Run(4 * s)
+	for _, id := range slices.Sorted(maps.Keys(c.view.Groups)) {
+		for _, e := range c.view.Groups[id].Epochs {
+			fences := func(p epoch.Process) bool {
+				m := c.machine(p.Station.Name())
+				return !m.lost && xxhash.Sum64String(m.self.Machine) == p.Machine.Hardware
+			}
+			i := slices.IndexFunc(e.Members, func(p epoch.Process) bool { return c.machine(p.Station.Name()).lost })
+			if e.Closed || e.End != 0 || i < 0 || slices.ContainsFunc(e.Members, fences) {
+				continue
+			}
+			m := c.machine(e.Members[i].Station.Name())
+			c.announce("%s is started empty, since group %d has no member left", m.Name, id)
+			m.disk.Wipe()
+			m.lost, m.cluster, c.disksLost = false, "", true
+			c.start(m)
+		}
+	}
+	if !c.await(takeoverLimit-4*s, func() bool { return len(c.lostGroups()) == 0 }) {
+		c.violation("groups %v have no writer", c.lostGroups())
+	}
+}
+
+func changesAnEpoch(so func(*epoch.Epoch) bool) func(wire.Message) bool {
+	return updatesView(func(u *view.Update) bool {
+		for _, g := range u.Groups.Put {
+			for i := range g.Epochs {
+				if e := &g.Epochs[i]; !e.Closed && so(e) {
+					return true
+				}
+			}
+		}
+		return false
+	})
+}
+
+func reportsAnEpoch(so func(epoch.Report) bool) func(wire.Message) bool {
+	return func(m wire.Message) bool {
+		h, is := m.(*wire.Heartbeat)
+		return is && h.Epochs != nil && slices.ContainsFunc(h.Epochs.Reports, so)
+	}
+}
+
+// pairSteps take the place of the steps that only Raft has.
+var pairSteps = []step{
+	{"a pending epoch", changesAnEpoch(func(e *epoch.Epoch) bool { return e.First == 0 })},
+	{"the end of an epoch", reportsAnEpoch(func(r epoch.Report) bool { return r.End != 0 })},
+	{"a fence", changesAnEpoch(func(e *epoch.Epoch) bool { return e.Fenced })},
+	{"evidence", reportsAnEpoch(func(r epoch.Report) bool { return r.Evidence != nil })},
+	{"a copy for a close", changesAnEpoch(func(e *epoch.Epoch) bool { return e.Copy != nil })},
+	{"a message of a pair", is[*wire.Pair]},
+}
