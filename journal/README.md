@@ -88,7 +88,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [A narrow link](narrow-link.md) | Mergers probed the link and measured its queue. It has been replaced. |
 | [Send windows](send-windows.md) | The city file states the link's width, and a sum chooses the form. A window of unacknowledged frames covers what nobody stated. |
 | [The planner](planner.md) | It acts on measured load at the first steep report, and takes loans back slowly. |
-| [What was observed](observed.md) | A leader logs the seconds that its group missed, and their frames are marked. |
+| [What was observed](observed.md) | Frames say what their leader measured: outages, shed and refused readings, and a silent home. Nothing is estimated. |
 | [Overload](overload.md) | Stations move no load without the coordinator. The admission control described there has been replaced. |
 | [Admission by waiting time](admission.md) | One controller sheds whole vehicles when work keeps waiting, senders have one retry budget, and the other remedies were switched off one at a time. |
 | [Admission on a shared machine](idle-cores.md) | Stations also read their cores' idle share, so that all of a machine's shed alike. Shedding works only above what the cluster costs with no readings. |

@@ -66,3 +66,32 @@ so the leader charges only [what the second then lacks](bugs/paused-station-look
 
 One refused reading marks the whole of its group's second, so under a long overload `observed` is far below the share of readings that were saved.
 A station that is cut off from a working group, or a radio that is dead, does not show. [The guarantees](../docs/guarantees.md#an-outage-does-not-look-like-empty-roads) list the limits.
+
+## Measure, and do not estimate
+
+By 0.7.0 the leader had five detectors, in 870 lines, which guessed at readings that nobody had seen. Four known issues were theirs, and an independent review found three more failures in ordinary use.
+
+| case | 0.7.0 | now |
+|---|---|---|
+| 600 of 600 bus reports are late, beside punctual cars | `empty`, `observed` 1 | `observed` 0, and the reports are `refused` |
+| Late buses outnumber a query's punctual cars | `observed` 0.23, and its alert never resolved | `observed` 1 |
+| The only feed is 5 to 59 s late | `observed` 0.53, and 1 in 16 of 30 seconds | 0 in every second |
+| A dead station strands 19 senders in 20 | 0.06, and 1 once it was replaced | `observed` 1 and `silent_stations` 1, until it is back or forgotten |
+
+Each detector had been mended by another rule. They are gone. A frame now states four measurements, and `model/observation` is the one place that turns them into an answer's figures.
+
+| question | option | why, or why not |
+|---|---|---|
+| Where are refusals counted? | At the leader for `late`, and at the router for the rest | It was so before. A lookup can be repeated or answered by an earlier log, and then counts twice or never. |
+| | **At the router, when the sender is told** | Chosen. One place, and the count is exactly what senders saw. |
+| In which second? | The reading's own | That frame is sealed, and an answer is never revised. |
+| | **That of the refusal** | Chosen. A count that misses the speculative frame goes into the next second, so a late feed delays no answer. |
+| What was "saved there"? | The answer's `count` alone | A quiet street in a busy cell would be unobserved for the cell's usual stragglers. |
+| | Every query's saved readings by cell and class, in every second | Exact, but it costs each query a sum each second in normal running, and packed frames would need counts by class. Not built. |
+| | **The greater of `count` and what was saved beside the refusals** | Chosen. It costs nothing without refusals, and can only err low. |
+| Which stations can be silent? | All that have fed the group | It needs their list in the log, lookups of distant ones, and proof that one is forgotten: most of the deleted code. And with a source that sends to all stations, one dead box would flag the whole city. |
+| | **The homes of the area's cells** | Chosen. The cost is that a feed which depends on one distant station is no longer missed. |
+| Are old readings that are `shed` refused? | Yes | A sender repeats them many times a second in an overload, which would swamp the share that was taken. Some are always looked up, and those count. |
+
+A `withheld` answer gets `observed` 0 in place of the saved share, from which its count could be worked out.
+Routers no longer send a leader empty messages to show that they are well. A leader that is not its group's home pings that home in each round.

@@ -7,7 +7,7 @@ import sys
 from collections import Counter, defaultdict
 from datetime import datetime
 from fractions import Fraction
-from functools import cache, cached_property
+from functools import cached_property
 
 import geometry
 from town import BIN_S
@@ -24,11 +24,12 @@ PROMISES = {
     "A4": "an answer states its window, area and bound",
     "A5": "incomplete has covered and missing, and no number",
     "A6": "in the end every saved reading can be counted again",
-    "A7": "the mean is exact, and each share lies in its band",
+    "A7": "the mean and the share that stands are exact, and each share lies in its band",
     "H1": "history has an answer for each step",
     "H2": "a bin is there within 30 s, and none from before its query",
     "O1": "observed is 1 with no fault, and leaves out an outage",
     "O2": "observed is below 1 where readings were shed",
+    "O3": "with no fault, no more are said to be refused than senders were told of",
     "S1": "every window comes once and in order",
     "S2": "resuming skips nothing, and repeats nothing of one query",
     "S3": "every window up to the end is delivered",
@@ -181,25 +182,21 @@ class Check:
             self.judge_numbers(query, answer, *window)
 
     @cached_property
-    def mostly_late(self):
-        """The seconds in which some station's part of the city had lately got more late readings than timely ones, with some slack."""
-        stations = self.of["begin"][0]["stations"]
-        stretch = math.cos(math.radians(stations[0][1] / 1e7))
-        nearest = cache(lambda x, y: min(range(len(stations)), key=lambda n: math.hypot((x - stations[n][0]) * stretch, y - stations[n][1])))
-        late, timely = Counter(), Counter()
+    def refusable(self):
+        """For each second, how many readings may have been refused for their time in it, with some slack."""
+        counts = Counter()
         for batch in self.of["readings"]:
-            for (_, time_ms, x, y, _), verdict in zip(batch["readings"], batch["verdicts"]):
-                if batch["at"] > time_ms // 1000 * 1000 + 1500 and verdict in ("late", "shed", "unknown"):
-                    late.update((batch["sent"] // 1000 + ahead, nearest(x, y)) for ahead in range(5))
-                elif verdict == "saved" and batch["sent"] < time_ms + 500:
-                    timely[batch["sent"] // 1000, nearest(x, y)] += 1
-        return {second for (second, station), count in late.items() if count >= 20 and count > 2 * timely[second, station]}
+            refused = sum(verdict in ("late", "early", "expired", "unknown") for verdict in batch["verdicts"])
+            counts.update(dict.fromkeys(range(batch["sent"] // 1000 - 1, batch["at"] // 1000 + 3), refused))
+        return counts
 
     def judge_observed(self, query, answer):
         start, end, observed = answer["start_ms"], answer["end_ms"], answer.get("observed", -1)
         self.hold("O1", 0 <= observed <= 1, answer)
         if start > self.of["begin"][0]["at"] + 3000 and not self.faults_during(start, end + 1500):
-            is_excused = observed < 1 and any(second in self.mostly_late for second in range(start // 1000, end // 1000))
+            refused = answer.get("refused", 0)
+            self.hold("O3", refused <= sum(self.refusable[second] for second in range(start // 1000, end // 1000)), answer)
+            is_excused = observed < 1 and refused > answer.get("count", 0)
             self.notes["answers partly observed beside late readings"] += is_excused
             self.hold("O1", observed == 1 or is_excused, "no fault", answer)
         for outage in self.of["outage"]:
@@ -226,6 +223,7 @@ class Check:
         if answer["count"] != n:
             return
         self.hold("A1", is_ok == (weighted.total > 0) and (n >= least or n == 0), answer, "weight", weighted.total)
+        self.hold("A7", answer.get("standing") == (None if query.get("min_speed_mps") else speeds.count(0) / max(n, 1)), answer, "stand", speeds.count(0))
         if is_ok and weighted.total:
             for value in answer["values"]:
                 self.judge_value(query, answer, value, weighted)

@@ -71,6 +71,7 @@ def spoilings(lines):
     yield "A4", "a window is a second too long", edit(lines, census, lambda line: shift(line["answer"], "start_ms", -1000))
     yield "A5", "an incomplete has a number", edit(lines, census, lambda line: line["answer"].update(status="incomplete", covered=0.5, missing=[1]))
     yield "A6", "the last count never comes", [line for line in lines if line.get("answer", {}).get("query") != "everything"]
+    yield "O3", "readings are refused that nobody sent", edit(lines, census, lambda line: line["answer"].update(refused=10**9))
     yield "A7", "a mean is 0.002 m/s off", edit(lines, census, lambda line: shift(line["answer"], "mean_mps", 0.002))
     yield "A1", "a bin lacks a reading", edit(lines, whole_history, lambda line: shift(line["reply"]["answers"][2], "count", -1))
     yield "H1", "history skips a step", edit(lines, whole_history, lambda line: line["reply"]["answers"].__delitem__(2))

@@ -156,3 +156,20 @@ func TestTheHistoryCommandWorksOnABucket(t *testing.T) {
 		t.Errorf("the bucket has %+v, %v, and not just a tombstone", left, err)
 	}
 }
+
+func TestAStandstillIsSlowerThanAnyTraffic(t *testing.T) {
+	moving := func(mps, standing float64) *step {
+		return &step{Answer: api.Answer{Status: api.OK, Observed: 1, Count: 100, Standing: &standing, Values: []api.Value{{SpeedMPS: mps, LowMPS: mps, HighMPS: mps}}}}
+	}
+	gridlock := &step{Answer: api.Answer{Status: api.Empty, Observed: 1, Count: 100, Standing: new(1.0)}}
+	for verdict, periods := range map[string][2]*step{
+		"slower: standstill after":                  {moving(3, 0.2), moving(14, 0.95)},
+		"faster: standstill before":                 {gridlock, moving(3, 0.2)},
+		"standstill in both":                        {moving(14, 0.9), gridlock},
+		"no figure: empty before, standstill after": {{Answer: api.Answer{Status: api.Empty, Observed: 1}}, gridlock},
+	} {
+		if got := compare(periods[0], periods[1])[0].Verdict; got != verdict {
+			t.Errorf("the verdict is %q, want %q", got, verdict)
+		}
+	}
+}

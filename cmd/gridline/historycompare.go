@@ -63,7 +63,7 @@ func (c *historyCompareCommand) Run(ctx context.Context, apiClient *client.Clien
 	t := c.newTable(queries)
 	for i := range before {
 		for _, row := range compare(&before[i], &after[i]) {
-			if t.mixedWith[row.Query] != "" && row.Change != nil {
+			if t.mixedWith[row.Query] != "" && row.Before.Count > 0 && row.After.Count > 0 {
 				row.Verdict = mixed
 			}
 			all = append(all, row)

@@ -123,7 +123,7 @@ func (t *historyTable) addStep(s *step) {
 		name := fmt.Sprintf("above_%.4g_%s", math.Round(10*t.fromMPS(share.SpeedMPS))/10, t.Unit)
 		t.setBand(name, 100*share.Share, 100*share.Low, 100*share.High, "_percent")
 	}
-	if s.Standing != nil && (*s.Standing > 0 || t.Out != "") {
+	if s.Standing != nil && s.Count > 0 {
 		t.setShare("standing", *s.Standing)
 	}
 	if s.Observed < 1 || t.Out != "" {

@@ -74,6 +74,16 @@ groups:
           summary: "{{ $labels.instance }} cannot deliver the alerts of {{ $value }} rules."
           runbook: docs/runbook.md#gridlinewebhookfailing
 
+  - name: Traffic
+    rules:
+      - alert: GridlineStandstill
+        expr: max by (query) (gridline_answer_standing_ratio) >= 0.9
+        for: 10m
+        labels: {severity: info}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the readings of {{ $labels.query }} stand still."
+          runbook: docs/runbook.md#gridlinestandstill
+
   - name: Nodes and logs
     rules:
       - alert: GridlineUnwatched

@@ -189,7 +189,7 @@ func (c *Coordinator) Receive(now node.Now, from string, m wire.Message) {
 		}
 	case *wire.DirectoryRequest:
 		if c.leader != nil {
-			c.env.Send(from, &wire.DirectoryReply{Directory: c.leader.state.Directory(m.Groups)})
+			c.env.Send(from, &wire.DirectoryReply{Directory: c.leader.state.View.LookUpAll(m.Groups)})
 		}
 	case *wire.ViewUpdate:
 		if m.Holder != nil && !c.applyHolder(now, *m.Holder) {

@@ -62,6 +62,9 @@ func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 		return // heartbeats count only from the process that holds the name
 	}
 	l.registry.Record(now, m, h)
+	if h.WantsTime {
+		l.env.Send(from, &wire.CentreTime{Millis: l.registry.CentreTime(now)})
+	}
 	if m.Role == view.Station || m.Role == view.Merger {
 		l.groups.NoteLosses(l.config.Notary, m.Name, h.Losses)
 		l.groups.NoteLastSeals(now, l.config.Notary, m.Role, h.LastSeals)

@@ -171,7 +171,7 @@ func (w *harness) frames(s reading.Second, readings []reading.Reading, transfers
 		case transfer.Slots == 0:
 			continue
 		case transfer.To == home:
-			frames = append(frames, frame.Frame{Group: home, Second: s, Observation: frame.Observation{Unobserved: true}, Shares: []frame.Share{share(cell, transfer.Slots)}})
+			frames = append(frames, frame.Frame{Group: home, Second: s, Observation: frame.Observation{Unobserved: true, HomeSilent: isSilent(home, s)}, Shares: []frame.Share{share(cell, transfer.Slots)}})
 			transfer.To = (home + 1) % stationCount
 		default:
 			frames[transfer.To].Shares = append(frames[transfer.To].Shares, share(cell, transfer.Slots))

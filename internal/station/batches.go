@@ -99,11 +99,6 @@ func (s *Station) unsent() int {
 
 // receiveForward gives each of a router's batches to its group, or sends it back if the station does not lead that group.
 func (s *Station) receiveForward(now node.Now, sender string, f *wire.Forward) {
-	for l := range s.leaders {
-		if sender != s.name {
-			l.observed.NoteRouter(now, sender, f.HasReadingsFor(l.log.ID))
-		}
-	}
 	for _, b := range f.Batches {
 		from := acks.Origin{Router: sender, ID: b.ID}
 		if l := s.leaderOf(b.Group); l != nil {
@@ -113,18 +108,21 @@ func (s *Station) receiveForward(now node.Now, sender string, f *wire.Forward) {
 		}
 	}
 	for _, count := range f.ShedCounts {
-		if l := s.leaderOf(count.Group); l != nil && count.Second <= s.schedule.Second(now)-reading.Second(s.view.City.ResendHorizonS) {
-			l.observed.NoteMistimed(now, count.Second, int(count.Readings))
-		} else if l != nil {
-			l.observed.NoteShed(now, count.Second, int(count.Readings), l.seals.closed)
+		if l := s.leaderOf(count.Group); l != nil {
+			l.observed.NoteShed(now, count.Second, count.Readings)
 			if sender != s.name {
 				l.noteForwarded(now, count.Second, int(count.Readings))
 			}
 		}
 	}
 	for _, count := range f.RepeatedCounts {
-		if l := s.leaderOf(count.Group); l != nil && count.Second > l.seals.closed {
-			l.observed.NoteShed(now, count.Second, int(count.Readings), l.seals.closed)
+		if l := s.leaderOf(count.Group); l != nil {
+			l.observed.NoteShed(now, count.Second, count.Readings)
+		}
+	}
+	for _, count := range f.RefusedCounts {
+		if l := s.leaderOf(count.Group); l != nil {
+			l.observed.NoteRefused(now, count.Second, count.Cells)
 		}
 	}
 	for _, group := range f.Seeking {
@@ -146,12 +144,6 @@ func (m *member) ack(to acks.Origin, b packed.Batch, statuses []reading.Status) 
 		transfers = append(transfers, m.transfersOf(cell)...)
 	}
 	m.station.replies.Statuses(to, statuses, transfers)
-}
-
-func (m *member) ackLookup(to acks.Origin, b packed.Batch, statuses []reading.Status) {
-	if m.ack(to, b, statuses); m.leader != nil {
-		m.leader.observed.NoteLookup(b.Second(), statuses)
-	}
 }
 
 // sendAcks sends the replies that have gathered, and with them what the routers are to shed.

@@ -41,8 +41,9 @@ type testNode struct {
 	station *Station
 	seen    *view.View
 
-	isolated bool // from all other stations
-	stale    bool // it gets no view updates
+	isolated  bool // from all other stations
+	stale     bool // it gets no view updates
+	forgotten bool // it is not in the others' views
 }
 
 // newTestCluster starts a cluster in which group i is kept by the stations i, i+1 and i+2.
@@ -167,8 +168,16 @@ func (s *testNode) updateView() {
 	}
 	u := s.view.Snapshot()
 	u.Nodes.Put = map[string]view.Node{s.id.Name(): {Incarnation: int64(s.Starts())}}
+	for _, other := range s.nodes {
+		if other != s && !other.forgotten {
+			u.Nodes.Put[other.Name] = view.Node{}
+		}
+	}
 	s.seen.Apply(u)
-	s.Do(func(now node.Now) { s.station.ApplyView(now, s.seen, u) })
+	s.Do(func(now node.Now) {
+		s.station.ApplyView(now, s.seen, u)
+		s.station.Receive(now, "coordinator-0", &wire.CentreTime{Millis: s.Millis()})
+	})
 }
 
 func (s *testNode) subscribe() {

@@ -59,7 +59,7 @@ func newLeader(now node.Now, m *member) *leader {
 	s := m.station
 	l := &leader{
 		station: s, member: m, log: m.log, ledger: m.ledger, schedule: s.schedule,
-		observed:      observed.New(now, s.schedule, s.view, m.ledger, m.pastLedger()),
+		observed:      observed.New(now, observed.Config{Group: m.log.ID, Self: s.ID, Env: s.Env, View: s.view, Schedule: s.schedule, Centre: &s.centre}),
 		stragglers:    stragglers.New(s.schedule, time.Duration(s.view.City.GraceMS)*time.Millisecond),
 		extraCommitAt: rounds.Never,
 		seals:         newSeals(now, m.ledger.Sealed()),
@@ -106,7 +106,6 @@ func (l *leader) admit(now node.Now, from acks.Origin, b packed.Batch) {
 	case l.overfillsUplink(b):
 		l.refuse(now, from, b)
 	default:
-		l.observed.NoteOnTime(from.Router, b.Second(), b.Len())
 		if l.proposer.Add(now, from, b) {
 			l.wake = now.Mono
 		}
@@ -152,20 +151,15 @@ func (l *leader) extraCommitFor(now node.Now, second reading.Second) time.Durati
 // refuse gives up on a batch for which the log had no room. The reply is unknown rather than shed, since an earlier copy may have been saved.
 func (l *leader) refuse(now node.Now, from acks.Origin, b packed.Batch) {
 	l.station.load.refused += b.Len()
-	l.observed.NoteShed(now, b.Second(), b.Len(), l.seals.closed)
+	l.observed.NoteShed(now, b.Second(), uint32(b.Len()))
 	l.station.replies.Unknown(from)
 }
 
 // startCommit begins a round's commit: the queued batches, any seal that is due, and the steps of slot transfers.
 func (l *leader) startCommit(now node.Now) {
-	l.observed.NoteRouter(now, l.station.name, true)
-	if !l.log.Stopped() { // Routers would leave the successor's leader for this one.
-		for _, router := range l.observed.Overdue(now) {
-			l.member.announce(router, l.station.ID)
-		}
-		l.station.router.LookUp(now, l.observed.ToLookUp())
+	if !l.log.Stopped() {
+		l.observed.NoteRound(now, l.member.leased(now))
 	}
-	l.observed.NoteRound(now, l.member.leased(now), l.seals.closed)
 	l.proposer.MakeDue()
 	l.extraCommitAt = rounds.Never
 	l.reconcileAt = now.Mono

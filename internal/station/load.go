@@ -55,6 +55,7 @@ func (s *Station) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 	if s.view == nil {
 		return
 	}
+	h.WantsTime = s.centre.Wanted(now)
 	if span := now.Mono - s.load.since; span >= minSpan || s.load.risesSteeply(now, s.router.Counts) {
 		s.computeRates(now, func(count int) int { return int(float64(count)/span.Seconds() + 0.5) })
 	}

@@ -83,16 +83,6 @@ func (s *Station) memberOf(id city.StationID) *member {
 	return nil
 }
 
-// pastLedger returns the member's own ledger, unless that has observed no second yet and the station keeps its predecessor.
-func (m *member) pastLedger() *ledger.Ledger {
-	for _, old := range m.station.members {
-		if old.log.ID == m.log.ID && old.log.Epoch+1 == m.log.Epoch && m.ledger.Usual()[0].Second == 0 {
-			return old.ledger
-		}
-	}
-	return m.ledger
-}
-
 // leaderOf returns nil unless the station leads the group.
 func (s *Station) leaderOf(id city.StationID) *leader {
 	if m := s.memberOf(id); m != nil {

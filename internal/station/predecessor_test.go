@@ -290,7 +290,7 @@ func (w *testCluster) succeedBeforeBeginning(destinations ...city.StationID) (fi
 	return first, end
 }
 
-// A router that believed it would leave the successor's leader, which would then take that router to be held up.
+// A router that believed it would leave the successor's leader.
 func TestTheLeaderOfAPredecessorTellsNoRouterThatItLeads(t *testing.T) {
 	w := newTestCluster(t, 1)
 	old := w.view.Groups[0]

@@ -1,9 +1,11 @@
 package station
 
 import (
+	"reflect"
 	"slices"
 	"time"
 
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -20,12 +22,13 @@ type recorder struct {
 	vehicles   uint64
 	stopped    bool
 
-	shares      map[cellSecond][]frame.Share
-	completeAt  map[cellSecond]time.Duration
-	unobserved  map[cellSecond]bool    // in some share
-	missed      map[cellSecond]float64 // the most in any share
-	fetched     reading.Second
-	speculative map[uint64][]byte
+	shares       map[cellSecond][]frame.Share
+	completeAt   map[cellSecond]time.Duration
+	unobserved   map[cellSecond]bool    // in some share
+	missed       map[cellSecond]float64 // the most in any share
+	observations map[groupSecond]frame.Observation
+	fetched      reading.Second
+	speculative  map[uint64][]byte
 }
 
 type cellSecond struct {
@@ -33,11 +36,16 @@ type cellSecond struct {
 	second reading.Second
 }
 
+type groupSecond struct {
+	group  city.StationID
+	second reading.Second
+}
+
 func newRecorder() recorder {
 	return recorder{
 		statuses: map[reading.Reading]reading.Status{}, told: map[reading.Status]int{},
 		shares: map[cellSecond][]frame.Share{}, completeAt: map[cellSecond]time.Duration{}, speculative: map[uint64][]byte{},
-		unobserved: map[cellSecond]bool{}, missed: map[cellSecond]float64{},
+		unobserved: map[cellSecond]bool{}, missed: map[cellSecond]float64{}, observations: map[groupSecond]frame.Observation{},
 	}
 }
 
@@ -138,6 +146,11 @@ func (w *testCluster) merge(m wire.Message) {
 	}
 	for _, encoded := range frames {
 		f := w.unpack(encoded)
+		at := groupSecond{f.Group, f.Second}
+		if was, known := w.observations[at]; known && !f.Unobserved && !was.Unobserved && !reflect.DeepEqual(was, f.Observation) {
+			w.t.Fatalf("one frame of %+v says %+v, and another %+v", at, was, f.Observation)
+		}
+		w.observations[at] = f.Observation
 		for _, share := range f.Shares {
 			at := cellSecond{share.Cell, f.Second}
 			w.mergeShare(at, share, f.Missed() > 0)

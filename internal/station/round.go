@@ -11,7 +11,8 @@ const clockTolerance = 100 // ms
 
 // knowsTime reports whether the clock is reliable enough to tell a sender to give up on a reading.
 func (s *Station) knowsTime(now node.Now) bool {
-	return len(s.view.City.Stations) == 1 || s.host.ClocksAgree(now, s.schedule.Clock(now))
+	clock := s.schedule.Clock(now)
+	return !s.centre.Doubts(now, clock) && (len(s.view.City.Stations) == 1 || s.host.ClocksAgree(now, clock))
 }
 
 // advanceRound takes the steps of the schedule that are due.

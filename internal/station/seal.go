@@ -8,6 +8,7 @@ import (
 	"github.com/gridline/gridline/internal/model/trace"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/station/ledger"
+	"github.com/gridline/gridline/internal/station/observed"
 	"github.com/gridline/gridline/internal/station/rounds"
 )
 
@@ -88,7 +89,6 @@ func (l *leader) proposeSeal(now node.Now, through reading.Second) bool {
 		return false
 	}
 	l.proposer.RefuseThrough(now, through)
-	l.noteClosing(now, through)
 	if !l.proposeUnobserved(now, through) || l.endsDictionary(through) && !l.proposer.EmptyDictionary(now) ||
 		!l.proposer.Propose(now, ledger.SealEntry(through), ownership.Forever, l.sealed) {
 		return false
@@ -107,18 +107,16 @@ func (l *leader) endsDictionary(through reading.Second) bool {
 }
 
 func (l *leader) noteOutage(now node.Now, quorumTime int64) {
-	l.observed.NoteOutage(now, quorumTime, l.ledger.Self.First, l.seals.proposed, l.seals.closed)
+	l.observed.NoteClosing(now, quorumTime, l.progress())
 }
 
-func (l *leader) noteClosing(now node.Now, through reading.Second) {
-	l.observed.NoteClosing(now, l.seals.closed, through, l.log)
+func (l *leader) progress() observed.Progress {
+	return observed.Progress{First: l.ledger.Self.First, Sealed: l.seals.proposed, Closed: l.seals.closed, Announced: l.speculation.intended}
 }
 
 // proposeUnobserved reports whether the log has all that is known of what some seconds' frames will not show.
 func (l *leader) proposeUnobserved(now node.Now, through reading.Second) bool {
-	return l.observed.Propose(l.seals.closed, through, func(entry []byte, oldest reading.Second) bool {
-		return l.proposer.Propose(now, entry, oldest, nil)
-	})
+	return l.observed.Offer(l.progress(), through, func(n observed.Note) bool { return l.proposer.Propose(now, ledger.NoteEntry(n), n.From, nil) })
 }
 
 // sealed is called when a seal has been applied.

@@ -16,7 +16,7 @@ func (m *member) lookUp(_ node.Now, from acks.Origin, b packed.Batch) bool {
 	}
 	statuses, ok := m.ledger.Lookup(b)
 	if ok {
-		m.ackLookup(from, b, statuses)
+		m.ack(from, b, statuses)
 	}
 	return ok
 }

@@ -118,7 +118,6 @@ func (l *leader) deliverBeforeSeal(now node.Now) time.Duration {
 	}
 	l.station.router.FlushThrough(now, second)
 	l.noteOutage(now, quorumTime)
-	l.noteClosing(now, second)
 	if !l.proposeUnobserved(now, second) || l.proposer.BacklogMayChange(second) {
 		return 0
 	}

@@ -10,7 +10,7 @@
 //
 //	proposer     batches on their way into the log
 //	lookups      batches that came after their seal
-//	observed     what a frame will not show: outages, and readings that were shed
+//	observed     what a frame will not show: outages, readings that were shed or refused, and a silent home
 //	stragglers   routers for which a seal waits
 //	transfers    slots that the coordinator's plan moves
 //	delivery     frames on their way to the mergers
@@ -33,6 +33,7 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/clustertime"
 	"github.com/gridline/gridline/internal/platform/disk"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/trust"
@@ -95,6 +96,7 @@ type Station struct {
 	metrics  *metrics.Metrics
 
 	schedule  *rounds.Schedule
+	centre    clustertime.Centre
 	router    *router.Router
 	admission admission.Controller
 	meter     admission.Meter
@@ -156,13 +158,6 @@ func (s *Station) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	s.host.ApplyView(now, v, u)
 	s.noteOverruns(u.Groups.Put)
 	s.noteDroppedForks(u.Groups.Put)
-	if u.Since != 0 { // A snapshot also drops a station whose join the coordinators have lost.
-		for _, name := range u.Nodes.Drop {
-			for l := range s.leaders {
-				l.observed.Forget(name)
-			}
-		}
-	}
 	if len(u.Groups.Put)+len(u.Groups.Drop) > 0 {
 		s.archive.FollowView()
 	}
@@ -206,6 +201,9 @@ func (s *Station) start(now node.Now, v *view.View) error {
 		KnowsTime:    s.knowsTime,
 		Answered:     s.metrics.Answered,
 	})
+	if s.HeartbeatNow != nil {
+		s.HeartbeatNow() // to learn the time at the centre
+	}
 	s.syncAt = now.Mono + time.Duration(s.Run%uint64(s.syncEvery()))
 	return nil
 }
@@ -216,6 +214,9 @@ func (s *Station) Receive(now node.Now, from string, m wire.Message) {
 		return
 	}
 	s.noteWitness(from, m)
+	for l := range s.leaders {
+		l.observed.NoteHeard(now, from)
+	}
 	switch m := m.(type) {
 	case *wire.Forward:
 		s.receiveForward(now, from, m)
@@ -225,9 +226,10 @@ func (s *Station) Receive(now node.Now, from string, m wire.Message) {
 		s.receiveLookup(now, m)
 	case *wire.DirectoryReply:
 		s.router.ReceiveDirectory(now, m)
-		for l := range s.leaders {
-			l.observed.NoteDirectory(from, m.Directory)
-		}
+	case *wire.Ping:
+		s.Env.Send(from, &wire.Pong{})
+	case *wire.CentreTime:
+		s.centre.Sample(now, m.Millis)
 	case *wire.TransferRequest:
 		if l := s.leaderOfEpoch(m.Offer.To); l != nil {
 			if s.view.Partial() && l.transfers.IsBehind(m) && s.HeartbeatNow != nil {
@@ -256,7 +258,7 @@ func (s *Station) Lost(now node.Now, peer string) {
 	s.host.Lost(now, peer)
 	s.router.Lost(now, peer)
 	for l := range s.leaders {
-		l.observed.NoteLost(now, peer)
+		l.observed.NoteLost(peer)
 	}
 	s.delivery.Lost(now, peer)
 }
@@ -311,12 +313,12 @@ func (s *Station) noteDelay(now node.Now) {
 	s.wakeAt = 0
 }
 
-// Healthy returns nil once the station votes in each of its groups, each has a leader, and it has their old frames.
+// Healthy returns nil once the station's clock is not slow, it votes in each of its groups, each has a leader, and it has their old frames.
 func (s *Station) Healthy(now node.Now) error {
 	if s.view == nil {
 		return errors.New("waiting for the coordinators")
 	}
-	if err := s.host.Healthy(now); err != nil {
+	if err := errors.Join(s.centre.Healthy(now), s.host.Healthy(now)); err != nil {
 		return err
 	}
 	for _, m := range s.members {

@@ -41,7 +41,7 @@ func TestReadingsReceivedAnywhereAreSavedOnceAndDeliveredJustAfterTheGrace(t *te
 		}
 		for _, s := range w.nodes {
 			held, batches := s.station.router.Held()
-			if err := s.station.Healthy(node.Now{}); err != nil || held > 0 || batches > 0 {
+			if err := s.station.Healthy(node.Now{Wall: w.Millis()}); err != nil || held > 0 || batches > 0 {
 				t.Errorf("station %d holds %d readings; health: %v", s.id, held, err)
 			}
 		}

@@ -56,7 +56,7 @@ Of these 244, 208 are fixed. The others come first under each heading, and are t
 - [A group on three old copies sealed seconds again, although running nodes had seen them sealed](old-copies-beside-nodes-that-knew-better.md) **Partly fixed.**
 - [Old copies were not found out if their log was lost before the coordinators had saved its jump](a-lost-log-took-its-jump-with-it.md) **Partly fixed.**
 - [Stations that start from unmarked old copies before the coordinators give wrong answers until those are up](old-copies-started-before-the-coordinators.md) **No fix exists.**
-- [`observed` left out the readings that a station never read](paused-station-looked-like-empty-roads.md) **Partly fixed.**
+- [`observed` left out the readings that a station never read](paused-station-looked-like-empty-roads.md)
 - [Originals that were started again mixed the two sides of a fork](rebooted-originals-mixed-two-logs.md) **Partly fixed.**
 - [After a snapshot is restored without notice, answers lack the readings that were saved since](snapshot-looks-like-a-power-cut.md) **No fix exists.**
 - [After `resume-coordinators`, one leader gave leases on a log that another had replaced](a-forced-leader-gave-leases-beside-another.md)
@@ -85,6 +85,8 @@ Of these 244, 208 are fixed. The others come first under each heading, and are t
 - [The GTFS bridge took entity ids for vehicles, so reports counted twice and speeds were made up](gtfs-entity-ids-taken-for-vehicles.md)
 - [One flipped bit in a file of history gave wrong numbers, or killed every node that read it](history-footer-unchecked.md)
 - [An import went to whichever query had the id when it arrived](import-reaches-another-query.md)
+- [Slow clocks after a power cut hid the outage](slow-clocks-hid-an-outage.md)
+- [Gridlock looked like a road without traffic](gridlock-looked-like-no-traffic.md)
 - [A feed that was wholly late looked like empty roads](late-feed-looked-like-empty-roads.md)
 - [An import did not replace an earlier one whose clock had been ahead](later-import-loses-to-earlier.md)
 - [Coordinators that had lost commits gave a lease on a log that had been replaced](lease-after-lost-commits.md)

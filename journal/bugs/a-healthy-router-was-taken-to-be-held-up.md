@@ -2,6 +2,8 @@
 
 Fixed. Misleading output.
 
+The estimate that this is about has since been [replaced by measurements](../observed.md#measure-and-do-not-estimate), and so have its tests.
+
 **How it showed.** In one seed of about 4,000 of the simulation, a window's `observed` was 0.969 though nothing kept a reading from being saved. No count was wrong.
 
 **Cause.** A leader prompts a silent router by telling it who leads. The leader of a group's stopped log did so too.

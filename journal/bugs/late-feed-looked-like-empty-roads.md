@@ -2,6 +2,8 @@
 
 Fixed. Wrong answer.
 
+The estimate that this is about has since been [replaced by measurements](../observed.md#measure-and-do-not-estimate), and so have its tests.
+
 **How it showed.** Answers were `empty` with `observed` 1, which resolves a jam alert, for a Kafka feed that lagged by 3 s, for `gridline gtfs` with its defaults, for a sender that posted every 2 s, for one whose clock was an hour behind, and for any late feed of a few vehicles.
 
 **Cause.** The Kafka source dropped old readings unsent. A leader noticed only late readings that came in three seconds in a row, ten or more in each. A router told nobody of readings that it called `expired` or `early`.

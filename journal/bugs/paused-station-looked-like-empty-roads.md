@@ -1,6 +1,8 @@
 # `observed` left out the readings that a station never read
 
-Partly fixed. Wrong answer.
+Fixed. Wrong answer.
+
+**In the end** the estimates below were deleted, with their tests. An answer now says that one of its stations was silent, and guesses at no readings ([why](../observed.md#measure-and-do-not-estimate); `TestARoadsStationIsSilentUntilItIsBackOrForgotten`).
 
 **How it showed.** With stations paused in an overload, 62% of evenly spread, timely readings were saved where `observed` was 0.85, and 49% where it was 0.70.
 It also stayed 1 for JSON that was refused with 503, and for *stranded* senders: those whose station is dead, and who can reach no other.

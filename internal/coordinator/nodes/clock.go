@@ -25,6 +25,20 @@ func (r *Registry) ClockSamples(now node.Now) clustertime.Samples {
 	}
 }
 
+// CentreTime returns the time that the clocks of most live nodes other than stations have reached, or 0 if there are none.
+func (r *Registry) CentreTime(now node.Now) int64 {
+	var clocks []int64
+	for _, m := range r.All {
+		if m.Role != view.Station && m.Alive(now) {
+			clocks = append(clocks, now.Mono.Milliseconds()+m.ClockOffset)
+		}
+	}
+	if len(clocks) == 0 {
+		return 0
+	}
+	return clustertime.Median(clocks, 0)
+}
+
 // StationsKeepTime reports whether the cluster's time comes from the stations alone.
 func (r *Registry) StationsKeepTime(now node.Now) bool {
 	alive := 0

@@ -13,7 +13,6 @@ import (
 	"strings"
 
 	"github.com/gridline/gridline/internal/coordinator/etcd"
-	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/view"
 )
@@ -275,21 +274,6 @@ func (s *State) RevisionOf(t Topic, id string) int64 { return s.history[t].newes
 // MayHaveChanged reports whether a row has changed since a revision, or its tombstone may have been deleted since.
 func (s *State) MayHaveChanged(t Topic, id string, revision int64) bool {
 	return max(s.RevisionOf(t, id), s.head.Horizons[t]) > revision
-}
-
-// Forgotten reports whether a node's row has a tombstone.
-func (s *State) Forgotten(name string) bool { return s.history[NodeTopic].newest[name].Removed }
-
-// Directory replies to a station's lookup of some groups.
-func (s *State) Directory(groups []city.StationID) view.Directory {
-	d := s.View.LookUpAll(groups)
-	d.Forgotten = map[city.StationID]int64{}
-	for _, id := range groups {
-		if s.Forgotten(id.Name()) {
-			d.Forgotten[id] = s.RevisionOf(NodeTopic, id.Name())
-		}
-	}
-	return d
 }
 
 // ChangedAfter yields the newest change of each row of a topic that has changed since a revision.

@@ -16,7 +16,7 @@ func TestAnOutageShowsInTablesAndMetrics(t *testing.T) {
 	r.add("q")
 	r.request("GET", "/v1/queries/q", "")
 	outage := r.ok("q", 2, 1000)
-	outage = answer.Answer{Query: outage.Query, End: outage.End, Status: answer.Empty, Observed: 0.25}
+	outage = answer.Answer{Query: outage.Query, End: outage.End, Status: answer.Empty, Observed: 0.25, Refused: 600, SilentStations: 2, Count: 200, Standing: 200}
 	r.send(r.ok("q", 1, 1000), outage)
 
 	registry := prometheus.NewRegistry()
@@ -24,6 +24,10 @@ func TestAnOutageShowsInTablesAndMetrics(t *testing.T) {
 	own := httptest.NewRecorder()
 	promhttp.HandlerFor(registry, promhttp.HandlerOpts{}).ServeHTTP(own, httptest.NewRequest("GET", "/metrics", nil))
 	for want, got := range map[string]string{
+		",1,600,2,": r.text(r.request("GET", "/v1/export", "")),
+		`gridline_answer_refused_readings{query="q"} 600`: r.text(r.request("GET", "/v1/metrics", "")),
+		`gridline_answer_silent_stations{query="q"} 2`:    r.text(r.request("GET", "/v1/metrics", "")),
+		`gridline_answer_standing_ratio{query="q"} 1`:     r.text(r.request("GET", "/v1/metrics", "")),
 		",0.25,": r.text(r.request("GET", "/v1/export", "")),
 		`gridline_answer_observed_ratio{query="q"} 0.25`:     r.text(r.request("GET", "/v1/metrics", "")),
 		"gridline_gateway_poorly_observed_windows_total 1\n": own.Body.String(),

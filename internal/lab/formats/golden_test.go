@@ -28,6 +28,7 @@ import (
 	"github.com/gridline/gridline/internal/quantile/pane"
 	"github.com/gridline/gridline/internal/quantile/sketch"
 	"github.com/gridline/gridline/internal/station/ledger"
+	"github.com/gridline/gridline/internal/station/observed"
 	"github.com/gridline/gridline/internal/station/replica/wal"
 )
 
@@ -177,7 +178,7 @@ func sampleLog() wal.Record {
 		ledger.OfferEntry(ownership.TransferOffer{From: other, To: self, Releases: []ownership.Release{{Cell: sampleCity.Grid.At(sampleCity.Grid.Cols-1, 0), Slots: 3, From: second + 1}}}),
 		ledger.AckEntry(ownership.TransferAck{From: other, To: self, Adopted: 1}),
 		ledger.Begin{From: second}.Entry(),
-		ledger.Unobserved{From: second + 1, Through: second + 2}.Entry(),
+		ledger.NoteEntry(observed.Note{From: second + 1, Through: second + 2, Unobserved: true}),
 		ledger.SealIntentEntry(second),
 		ledger.SealEntry(second + 1),
 	} {

@@ -62,8 +62,9 @@ type cluster struct {
 // A machine is a host with its role, and all that outlasts its processes.
 type machine struct {
 	*sim.Host
-	self    view.Node
-	cluster string // the cluster id in its folder
+	self      view.Node
+	cluster   string // the cluster id in its folder
+	startedAt int64  // its last process, in Unix milliseconds
 
 	disk     *memdisk.Disk
 	capacity float64 // how much work a station can do in a second
@@ -163,7 +164,7 @@ func (c *cluster) start(m *machine) {
 		return
 	}
 	coordinators := names(c.all(view.Coordinator)...)
-	m.self.Run = uint64(m.Starts() + 1)
+	m.self.Run, m.startedAt = uint64(m.Starts()+1), c.Millis()
 	if m.self.Role == view.Station {
 		m.self.Site = uint64(len(m.self.Machine)) // The name grows with each move.
 		if m.siteless {

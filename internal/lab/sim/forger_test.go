@@ -18,6 +18,7 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/station/ledger"
+	"github.com/gridline/gridline/internal/station/observed"
 )
 
 // A forger changes the messages of a stolen member at random. Its numbers are near the true ones, or at the ends of their range.
@@ -89,8 +90,8 @@ func (f *forger) entry() wire.Entry {
 	second := anyOf[reading.Second](f)
 	e.Data = oneOf(f, f.batches(), f.batches(), ledger.SealEntry(second), ledger.SealIntentEntry(second), ledger.LossEntry(second),
 		anyOf[ledger.TransferOut](f).Entry(), ledger.OfferEntry(f.offer()), ledger.OfferEntry(f.offer()), ledger.AckEntry(anyOf[ownership.TransferAck](f)),
-		anyOf[ledger.Renewal](f).Entry(), anyOf[ledger.Begin](f).Entry(), anyOf[ledger.Close](f).Entry(), anyOf[ledger.Feeders](f).Entry(),
-		anyOf[ledger.Unobserved](f).Entry(), anyOf[ledger.Shed](f).Entry(), anyOf[ledger.Expected](f).Entry())
+		anyOf[ledger.Renewal](f).Entry(), anyOf[ledger.Begin](f).Entry(), anyOf[ledger.Close](f).Entry(),
+		ledger.NoteEntry(anyOf[observed.Note](f)), ledger.NoteEntry(anyOf[observed.Note](f)))
 	if f.IntN(8) == 0 {
 		e.Data[f.IntN(len(e.Data))] ^= 1 << f.IntN(8)
 	}
@@ -126,7 +127,7 @@ func (f *forger) snapshot() *wire.Snapshot {
 		Transfers                           []ownership.Transfer
 		Peers, Former                       []peer
 		Closed                              bool
-		Feeders                             ledger.Feeders
+		Notes                               observed.Notes
 		Jumps                               []view.Jump
 		SavedTerms                          []view.SavedTerm
 	}](f))

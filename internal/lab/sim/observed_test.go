@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/model/view"
 )
 
 // A span is a time in Unix milliseconds.
@@ -15,12 +16,26 @@ func (s span) partOf(a *api.Answer) float64 {
 	return float64(max(0, min(s.until, a.EndMS)-max(s.from, a.StartMS))) / float64(a.EndMS-a.StartMS)
 }
 
-// checkObserved says what is wrong with a complete answer's observed fraction.
+// checkObserved says what is wrong with a complete answer's observed fraction, or its silent stations.
 func (c *cluster) checkObserved(q *query, a *api.Answer) string {
-	if q.observed = a.Observed; a.Observed < 1 {
+	q.last = *a
+	faultFree := slices.ContainsFunc(c.faultFree, func(s span) bool { return s.partOf(a) == 1 })
+	if a.Refused > 0 {
+		c.tally["answers with refused readings"]++
+	}
+	if a.Observed < 1 {
 		c.tally["answers not fully observed"]++
-		if slices.ContainsFunc(c.faultFree, func(s span) bool { return s.partOf(a) == 1 }) {
+		if faultFree && a.Refused <= a.Count {
 			return "though nothing kept a reading from being saved"
+		}
+	}
+	if a.SilentStations > 0 {
+		c.tally["answers with silent stations"]++
+		wasDown := func(m *machine) bool {
+			return m.self.Role == view.Station && (!m.Running() || m.startedAt > a.StartMS-2000)
+		}
+		if faultFree && !slices.ContainsFunc(c.machines, wasDown) {
+			return fmt.Sprintf("and %d stations are silent, though all have run", a.SilentStations)
 		}
 	}
 	g := c.footprintOf(q)

@@ -21,7 +21,7 @@ type query struct {
 	ackedAt   int64
 	deleted   bool // or about to be
 	footprint *footprint
-	observed  float64 // in its last complete answer
+	last      api.Answer // the last that was complete
 
 	replaces, replacedBy *query // by a change
 }

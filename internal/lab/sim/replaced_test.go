@@ -18,6 +18,7 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/station/ledger"
+	"github.com/gridline/gridline/internal/station/observed"
 )
 
 func TestSavedReadingsAreCountedWhenTheMembersOfAReplacedLogReturnWithTheirDisks(t *testing.T) {
@@ -104,7 +105,7 @@ func (c *cluster) withoutReadings(entries []wire.Entry) []wire.Entry {
 	entries = slices.Clone(entries)
 	for i, e := range entries {
 		if second := ledger.NewestSecondIn(&c.city.Grid, e.Data); !e.Change && second != 0 && !bytes.Equal(e.Data, ledger.SealEntry(second)) {
-			entries[i].Data = ledger.Unobserved{}.Entry()
+			entries[i].Data = ledger.NoteEntry(observed.Note{})
 		}
 	}
 	return entries

@@ -69,7 +69,7 @@ func seeds(quick, normal uint64) uint64 { return cmp.Or(*seedCount, long.Choose(
 // mustHappen lists events that a few hundred seeds are sure to cause. If one is absent, the simulation has stopped exercising it.
 var mustHappen = []string{
 	"answers checked exactly", "answers: incomplete", "answers: gap " + string(gateway.Unanswered), "acks: late", "acks: unknown",
-	"answers not fully observed",
+	"answers not fully observed", "answers with refused readings", "answers with silent stations",
 	"slot transfers", "targeted faults at a transfer's offer", "targeted faults at a change of a membership",
 	"leaders lost after a speculative frame", "stations stopped by a peer as superseded",
 	"queries made again under their ids", "queries weighed by distance", "queries for a direction",

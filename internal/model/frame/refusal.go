@@ -11,6 +11,7 @@ import (
 // A Refusal counts the readings of one cell and class that were turned away as late, early or expired during a
 // frame's second. Their own stamps are of other seconds, whose frames can no longer say so.
 type Refusal struct {
+	_        struct{} `cbor:",toarray"`
 	Cell     grid.Cell
 	Class    reading.Class
 	Readings uint32

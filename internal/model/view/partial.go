@@ -32,9 +32,6 @@ func (v *View) Grantors(group city.StationID) []city.StationID {
 type Directory struct {
 	Members map[city.StationID][]city.StationID
 	Nodes   map[string]Node
-
-	// Forgotten has the revision at which an operator removed a group's own station. Only the coordinators know that.
-	Forgotten map[city.StationID]int64 `cbor:",omitempty"`
 }
 
 // LookUp returns the directory of those of some groups that the view has. It has each one's own station, member or not, unless that is forgotten.

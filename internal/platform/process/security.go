@@ -148,7 +148,7 @@ func maySend(from view.Role, m wire.Message) bool {
 	switch m.(type) {
 	case *wire.Heartbeat:
 		return true
-	case *wire.Grant, *wire.ViewUpdate:
+	case *wire.CentreTime, *wire.Grant, *wire.ViewUpdate:
 		return from == view.Coordinator
 	case *wire.DirectoryReply:
 		return from == view.Merger || from == view.Coordinator

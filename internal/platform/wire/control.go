@@ -15,15 +15,17 @@ func init() {
 	register[LeaseGrant](15)
 	register[DirectoryRequest](17)
 	register[DirectoryReply](18)
+	register[CentreTime](39)
 }
 
 // A Heartbeat goes to the leader once a second. It is also how a node joins.
 type Heartbeat struct {
-	Node     *view.Node `cbor:",omitempty"` // until the node sees itself, as it is, in its view
-	Cluster  string     `cbor:",omitempty"` // the id of the cluster that the node's disk belongs to, if any
-	Revision int64      // of the node's view
-	Clock    int64      // Unix milliseconds
-	City     uint64     `cbor:",omitempty"` // from a coordinator: the digest of its city file
+	Node      *view.Node `cbor:",omitempty"` // until the node sees itself, as it is, in its view
+	Cluster   string     `cbor:",omitempty"` // the id of the cluster that the node's disk belongs to, if any
+	Revision  int64      // of the node's view
+	Clock     int64      // Unix milliseconds
+	WantsTime bool       `cbor:",omitempty"` // from a station: reply with a CentreTime
+	City      uint64     `cbor:",omitempty"` // from a coordinator: the digest of its city file
 
 	Wanted []city.StationID `cbor:",omitempty"` // groups that a partial view lacks, although the station's logs depend on them
 	Leased []city.StationID `cbor:",omitempty"` // groups on whose logs the station has granted leases that may still hold
@@ -47,6 +49,9 @@ type Heartbeat struct {
 	TurnedAway TurnedAway    `cbor:",omitzero"`  // from a coordinator
 	Founding   view.Founding `cbor:",omitempty"` // from a coordinator: the order in its folder
 }
+
+// CentreTime is the time that most clocks of the coordinators, mergers and gateways have reached, in Unix milliseconds.
+type CentreTime struct{ Millis int64 }
 
 // TurnedAway is who has taken a coordinator for the leader since its last heartbeat.
 type TurnedAway struct {

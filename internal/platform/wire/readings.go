@@ -1,9 +1,8 @@
 package wire
 
 import (
-	"slices"
-
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -16,6 +15,8 @@ func init() {
 	register[TransferRequest](42)
 	register[TransferReply](43)
 	register[Lookup](44)
+	register[Ping](58)
+	register[Pong](59)
 }
 
 const (
@@ -24,25 +25,29 @@ const (
 )
 
 // Forward is all that one station has for another in a round. Each batch is answered in an Acks.
-// An empty one tells a leader that the station has had no more readings, and is not held up.
 type Forward struct {
 	Batches []ForwardedBatch `cbor:",omitempty"`
 	// Seeking asks a member to reply if it leads one of these groups, now or in the next few seconds.
 	Seeking    []city.StationID `cbor:",omitempty"`
 	ShedCounts []ShedCount      `cbor:",omitempty"`
 	// RepeatedCounts were sent before, to a leader that may not have logged them.
-	RepeatedCounts []ShedCount `cbor:",omitempty"`
+	RepeatedCounts []ShedCount    `cbor:",omitempty"`
+	RefusedCounts  []RefusedCount `cbor:",omitempty"`
 }
 
-// HasReadingsFor reports whether the message has readings of a group, or counts of some that were shed.
-func (f *Forward) HasReadingsFor(group city.StationID) bool {
-	return slices.ContainsFunc(f.Batches, func(b ForwardedBatch) bool { return b.Group == group }) ||
-		slices.ContainsFunc(f.ShedCounts, func(c ShedCount) bool { return c.Group == group })
+// A RefusedCount tells a group's leader how many more of the group's readings the sender has called late, early or expired during a second.
+type RefusedCount struct {
+	_      struct{} `cbor:",toarray"`
+	Group  city.StationID
+	Second reading.Second
+	Cells  []frame.Refusal
 }
 
-// A ShedCount whose second is beyond the resend horizon is of readings that were not shed, but called expired.
-// Mistimed is the second of those that are far beyond it, and of those that were called early.
-const Mistimed reading.Second = 0
+// A Ping asks a station to show that it is in touch, with a Pong.
+type (
+	Ping struct{}
+	Pong struct{}
+)
 
 // A ShedCount tells a group's leader how many more of the group's readings of a second the sender has shed.
 type ShedCount struct {

@@ -44,7 +44,7 @@ func (l *Ledger) close(c Close, o Observer) {
 	for _, home := range l.peers {
 		l.returnAtEnd(home)
 	}
-	l.markUnobserved(Unobserved{From: min(c.Unobserved, l.end), Through: c.Until - 1}, o)
+	l.markUnobserved(unobserved{From: min(c.Unobserved, l.end), Through: c.Until - 1}, o)
 	l.sealThrough(c.Until-1, o)
 	// This comes after the seal, and so makes frames of its own. A frame that a merger got ahead of the seal must not change.
 	if c.Begin {

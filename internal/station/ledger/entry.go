@@ -33,6 +33,7 @@ const (
 	kindLoss       // then a second
 	kindFeeders    // then CBOR
 	kindRenewal    // then CBOR
+	kindNote       // then CBOR
 )
 
 // MaxBatchBytes bounds the batches in one entry, before they are compressed.
@@ -158,10 +159,10 @@ func (l *Ledger) decode(entry []byte) (change func(Observer), err error) {
 		return decodeCBOR(l.markUnobserved, body)
 	case kindShed:
 		return decodeCBOR(l.countShed, body)
-	case kindExpected:
-		return decodeCBOR(l.expect, body)
-	case kindFeeders:
-		return decodeCBOR(l.setFeeders, body)
+	case kindExpected, kindFeeders: // These held estimates, which no frame states.
+		return func(Observer) {}, nil
+	case kindNote:
+		return decodeCBOR(l.note, body)
 	case kindClose:
 		return decodeCBOR(l.close, body)
 	default:

@@ -18,11 +18,9 @@
 // deliver a second's frame before the seal is committed. Unless they know that it has not, they
 // must leave that second as they find it.
 //
-// # Unobserved seconds
+// # What was observed
 //
-// A leader logs the seconds in which its group was down, and how many readings of each second were shed. That changes no
-// status. The frames say so, so that neither an outage nor an overload is mistaken for empty roads.
-// It also logs which stations have fed the group, so that the next leader knows whom to miss.
+// A leader logs its notes of the traffic that frames will not show (package observed). They change no status.
 //
 // # Slot transfers
 //
@@ -47,6 +45,7 @@ import (
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/station/observed"
 )
 
 // Config is the same for all members of a group, except for its salt.
@@ -90,15 +89,7 @@ type Ledger struct {
 	end    reading.Second // nothing is saved from here on: see close.go
 	closed bool
 
-	unobserved []Unobserved // those that end after the newest sealed second
-	shed       []Shed       // one for each open second that has any
-	expected   []Expected
-	feeders    Feeders
-
-	// framed and usual are the traffic of the last frame that was made, and of the last two that were sealed.
-	// Members may differ in them, so they reach a frame only by way of an entry.
-	framed Traffic
-	usual  [UsualSeconds]Traffic
+	notes observed.Notes
 
 	// known is the oldest second whose readings were all applied here. It alone
 	// differs between members, since each may have begun from another snapshot.

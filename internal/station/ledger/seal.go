@@ -27,13 +27,9 @@ func (l *Ledger) sealThrough(through reading.Second, o Observer) {
 	}
 	for second := max(first, l.retained()); second <= through; second++ {
 		o.Framed(second, l.frame(second))
-		if !l.isUnobserved(second) {
-			copy(l.usual[1:], l.usual[:])
-			l.usual[0] = l.framed
-		}
 	}
 	l.speculative = nil
-	l.forgetUnobserved()
+	l.notes.Forget(l.sealed)
 	l.evictOld()
 	l.holdings.forget(l.isOver)
 }
@@ -66,7 +62,7 @@ func (l *Ledger) frame(second reading.Second) []byte {
 	if second == l.intent && l.speculative != nil {
 		return l.speculative
 	}
-	f := frame.Frame{Group: l.Self.Group, Second: second, Observation: frame.Observation{Unobserved: l.isUnobserved(second)}}
+	f := frame.Frame{Group: l.Self.Group, Second: second}
 	for _, h := range l.holdings.all {
 		if slots := l.owned(h, second); slots != 0 {
 			f.Shares = append(f.Shares, frame.Share{Cell: h.cell, Slots: slots})
@@ -79,9 +75,7 @@ func (l *Ledger) frame(second reading.Second) []byte {
 	}
 	builder := saved.NewBuilder()
 	defer builder.Release()
-	count := builder.Fill(f.Shares, l.saved[second].inMemory(), &l.City.Grid, l.Salt)
-	lost := l.lost(second, count)
-	l.framed = Traffic{Second: second, Saved: saturated(count), Counted: saturated(count + l.shedIn(second)), Estimated: saturated(count + lost)}
-	f.Shed = reading.ShareOf(lost, max(count+lost, 1))
+	builder.Fill(f.Shares, l.saved[second].inMemory(), &l.City.Grid, l.Salt)
+	l.notes.Fill(&f)
 	return f.Encode()
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/station/observed"
 )
 
 const snapshotVersion = 2
@@ -18,10 +19,9 @@ type snapshot struct {
 	Peers                   []peer               `cbor:",omitempty"`
 	Former                  []peer               `cbor:",omitempty"`
 	Closed                  bool                 `cbor:",omitempty"`
-	Unobserved              []Unobserved         `cbor:",omitempty"`
-	Shed                    []Shed               `cbor:",omitempty"`
-	Expected                []Expected           `cbor:",omitempty"`
-	Feeders                 Feeders              `cbor:",omitempty"`
+	Notes                   observed.Notes       `cbor:",omitempty"`
+	Unobserved              []unobserved         `cbor:",omitempty"` // only read
+	Shed                    []shed               `cbor:",omitempty"` // likewise
 	Jumps                   []view.Jump          `cbor:",omitempty"`
 	SavedTerms              []view.SavedTerm     `cbor:",omitempty"`
 }
@@ -34,7 +34,7 @@ func (l *Ledger) CanSnapshot() bool { return l.decoder.Len() == 0 }
 func (l *Ledger) Snapshot() []byte {
 	s := snapshot{
 		Sealed: l.sealed, Accepted: l.accepted, Begun: l.begun, SealIntent: l.intent, Closed: l.closed,
-		Unobserved: l.unobserved, Shed: l.shed, Expected: l.expected, Feeders: l.feeders, Jumps: l.Jumps, SavedTerms: l.SavedTerms,
+		Notes: l.notes, Jumps: l.Jumps, SavedTerms: l.SavedTerms,
 	}
 	for _, h := range l.holdings.all {
 		s.Transfers = append(s.Transfers, h.transfers...)
@@ -66,10 +66,13 @@ func Restore(c Config, b []byte) (*Ledger, error) {
 	l.begun = s.Begun
 	l.intent = s.SealIntent
 	l.closed = s.Closed
-	l.unobserved = s.Unobserved
-	l.shed = s.Shed
-	l.expected = s.Expected
-	l.feeders = s.Feeders
+	l.notes = s.Notes
+	for _, u := range s.Unobserved {
+		l.markUnobserved(u, nil)
+	}
+	for _, count := range s.Shed {
+		l.countShed(count, nil)
+	}
 	l.Jumps = s.Jumps
 	l.SavedTerms = s.SavedTerms
 	l.known = l.FirstUnusedSecond()

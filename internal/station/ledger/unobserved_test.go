@@ -7,6 +7,7 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/station/observed"
 )
 
 // unobservedFrames is an Observer of a log that has only seals and unobserved runs.
@@ -30,13 +31,15 @@ func TestUnobservedSecondsThatAreStillOpenOutliveASnapshot(t *testing.T) {
 	var seen unobservedFrames
 	l := New(config)
 	l.Apply(0, SealEntry(100), &seen)
-	l.Apply(0, Unobserved{From: 100, Through: 102}.Entry(), &seen)
+	l.Apply(0, encode(kindUnobserved, unobserved{From: 100, Through: 101}), &seen)
+	l.Apply(0, encode(kindExpected, []int{101, 50, 1}), &seen)
+	l.Apply(0, NoteEntry(observed.Note{From: 102, Through: 102, Unobserved: true}), &seen)
 	l.Apply(0, SealEntry(101), &seen)
 	if l, err = Restore(config, l.Snapshot()); err != nil {
 		t.Fatal(err)
 	}
 	l.Apply(0, SealEntry(104), &seen)
-	if want := []reading.Second{101, 102}; !slices.Equal(seen.unobserved, want) || len(l.unobserved) > 0 {
-		t.Errorf("frames of %v are marked, want %v; %v is still kept", seen.unobserved, want, l.unobserved)
+	if want := []reading.Second{101, 102}; !slices.Equal(seen.unobserved, want) || len(l.notes) > 0 {
+		t.Errorf("frames of %v are marked, want %v; %v is still kept", seen.unobserved, want, l.notes)
 	}
 }

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"iter"
 	"slices"
 	"time"
 
@@ -244,27 +243,6 @@ func (p *peer) discard() {
 func (h *Host) heardRecently(now node.Now, id city.StationID) bool {
 	p := h.findPeer(id)
 	return p != nil && now.Mono-p.heardAt < maxLag
-}
-
-// Silences yields how long ago each other voter was last heard from, unless it never was, or its connection has broken since.
-func (g *Group) Silences(now node.Now) iter.Seq[time.Duration] {
-	return func(yield func(time.Duration) bool) {
-		for _, id := range g.membership.Voters {
-			if p := g.host.findPeer(id); id != g.self && p != nil && !p.broken && !yield(now.Mono-p.heardAt) {
-				return
-			}
-		}
-	}
-}
-
-// Unheard returns the other voters that have not been heard from since a time, or whose connection has broken.
-func (g *Group) Unheard(since time.Duration) (ids []city.StationID) {
-	for _, id := range g.membership.Voters {
-		if p := g.host.findPeer(id); id != g.self && (p == nil || p.broken || p.heardAt < since) {
-			ids = append(ids, id)
-		}
-	}
-	return ids
 }
 
 // sharesGroup reports whether a station shares a group with this one.

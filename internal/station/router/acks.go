@@ -34,14 +34,10 @@ func (r *Router) ReceiveAcks(now node.Now, from string, acks *wire.Acks) {
 	for _, leader := range acks.Leaders {
 		name := leader.Station.Name()
 		if !r.mayLead(from, leader.Group) {
-			if name == from { // It may lead a distant group that this station has forgotten in a restart, and be waiting to hear from it.
-				r.Env.Send(from, &wire.Forward{})
-			}
 			continue
 		}
 		if name == from {
 			r.SetLeader(now, leader.Group, name)
-			r.queueFor(leader.Group).pingUntil = now.Mono + recentSpan // it may be waiting to hear from this station
 		} else if q := r.queueFor(leader.Group); q.leaderHint != name {
 			q.leaderHint = name
 			q.askAt, q.watchedUntil = 0, 0

@@ -162,7 +162,10 @@ func (r *Router) finish(now node.Now, b *batch, all reading.Status, statuses []r
 			case statuses[j] == ownership.NotOwner:
 				r.redirect(now, b, j, req)
 			default:
-				req.statuses[position] = statuses[j]
+				if req.statuses[position] = statuses[j]; isMistimed(statuses[j]) {
+					record := b.contents.At(j)
+					r.countRefused(now, record.Cell(&r.View.City.Grid, b.block), record.Vehicle, record.Attributes)
+				}
 			}
 		}
 		req.pending -= end - run.start

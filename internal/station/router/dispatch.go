@@ -36,14 +36,13 @@ type sendQueue struct {
 	lately  float64       // readings before that, of which each flush leaves a little less
 	blocked int           // bytes that were due, but found the queue to the leader full
 	usedAt  time.Duration // when its newest batch was begun
-	// Until then its leader is sent a message in every round, or it would take this station to be held up.
-	pingUntil time.Duration
 
-	shed          []wire.ShedCount // of which the leader is yet to be told
-	shedDue       bool             // some are of a second that is closing
-	told          []wire.ShedCount // of which a leader has been told, while their seconds may be open
-	repeatDue     bool             // the leader has changed since
-	shedding      wire.Shedding    // what the leader has asked for
+	refused       map[refusalKey]uint32 // of which the leader is yet to be told
+	shed          []wire.ShedCount      // of which the leader is yet to be told
+	shedDue       bool                  // some are of a second that is closing
+	told          []wire.ShedCount      // of which a leader has been told, while their seconds may be open
+	repeatDue     bool                  // the leader has changed since
+	shedding      wire.Shedding         // what the leader has asked for
 	sheddingUntil time.Duration
 
 	leader       string // empty if unknown
@@ -169,15 +168,15 @@ func (r *Router) Dispatch(now node.Now, which Flush) {
 		if flush {
 			q.lately, q.added = q.lately*7/8+float64(q.added), 0
 		}
-		if flush && !local && q.leader != "" && now.Mono < q.pingUntil {
-			out.For(q.leader) // even if it stays empty
-		}
-		if q.hasShedCounts() && q.leader == "" && r.isDistant(q.group) {
+		if (q.hasShedCounts() || len(q.refused) > 0) && q.leader == "" && r.isDistant(q.group) {
 			distant.add(now, q)
 		}
 		if flush || q.shedDue || q.repeatDue {
 			q.shedDue = false
 			r.sendShedCounts(now, q, &out)
+		}
+		if flush {
+			r.sendRefusedCounts(now, q, &out)
 		}
 		if len(q.batches) == 0 {
 			continue
@@ -252,7 +251,6 @@ func (r *Router) sendBatches(now node.Now, q *sendQueue, out *outbox.Outbox[wire
 			room -= len(b.contents)
 			b.stage = sent
 			b.sentAt = now.Mono
-			q.pingUntil = now.Mono + recentSpan
 			b.ackDue = r.Schedule.NextCommit(now, q.group, b.second) + ackTimeout
 		}
 		if b.stage == sent && b.ackDue > now.Mono {

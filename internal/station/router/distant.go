@@ -20,7 +20,7 @@ const directoryLasts = time.Minute
 // A lookup is the groups to ask about in one dispatch.
 type lookup struct {
 	groups   []city.StationID
-	repeated bool // the last request for one of them got no reply that had its own station
+	repeated bool // the last request for one of them got no reply
 }
 
 // isDistant reports whether a group is left out of a partial view.
@@ -71,9 +71,7 @@ func (r *Router) ReceiveDirectory(now node.Now, reply *wire.DirectoryReply) {
 	for _, group := range slices.Sorted(maps.Keys(d.Members)) {
 		members := d.Members[group]
 		q := r.queueFor(group)
-		if _, joined := d.Nodes[group.Name()]; joined { // Otherwise the coordinators must say whether it is forgotten.
-			q.lookingUp = false
-		}
+		q.lookingUp = false
 		if q.leader == "" && !slices.Equal(members, r.View.MembersOf(group)) {
 			r.SetLeader(now, group, members[0].Name())
 		}

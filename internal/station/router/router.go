@@ -136,14 +136,10 @@ func (r *Router) OfferWithProgress(now node.Now, readings []reading.Reading, she
 			req.statuses[i] = reading.Unknown
 		case in.Time > newest:
 			req.statuses[i] = reading.Early
-			r.countShed(r.ownerOf(in, reading.SecondOf(clock)), wire.Mistimed, 1)
+			r.refuse(now, in)
 		case in.Time < 0 || in.Time < oldest && r.KnowsTime(now): // Otherwise the leader decides: a station in no group has no clock but its own.
 			req.statuses[i] = reading.Expired
-			stamp := wire.Mistimed
-			if in.Time >= max(0, oldest-limits.AckTimeout.Milliseconds()) { // It may be a last resend, which the leader can tell by its stamp.
-				stamp = in.Second()
-			}
-			r.countShed(r.ownerOf(in, reading.SecondOf(clock)), stamp, 1)
+			r.refuse(now, in)
 		case in.Time >= liveFrom && shedding.Vehicles.Includes(in.Vehicle):
 			req.statuses[i] = reading.Shed
 			r.Counts.NotAdmitted++

@@ -242,25 +242,3 @@ func BenchmarkForwarding(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*10*len(readings)), "ns/reading")
 }
-
-// addressed keeps to whom messages are sent.
-type addressed struct {
-	node.Env
-	to []string
-}
-
-func (a *addressed) Send(to string, _ wire.Message) bool {
-	a.to = append(a.to, to)
-	return true
-}
-
-func TestALeaderThatARouterDoesNotKnowIsToldThatItIsWell(t *testing.T) {
-	now := node.Now{Mono: time.Second, Wall: 1_800_000_000_000}
-	r, _ := newSpareRouter(t, now)
-	sent := &addressed{}
-	r.Env = sent
-	r.ReceiveAcks(now, "station-5", &wire.Acks{Leaders: []wire.Leader{{Group: 0, Station: 5}}})
-	if len(sent.to) != 1 || sent.to[0] != "station-5" {
-		t.Errorf("it wrote to %v", sent.to)
-	}
-}

@@ -144,7 +144,6 @@ func (r *Router) sendShedCounts(now node.Now, q *sendQueue, out *outbox.Outbox[w
 		f.RepeatedCounts = append(f.RepeatedCounts, q.told...)
 	}
 	if len(q.shed) > 0 {
-		q.pingUntil = now.Mono + recentSpan
 		f := out.For(q.leader)
 		f.ShedCounts = append(f.ShedCounts, q.shed...)
 		for _, count := range q.shed {

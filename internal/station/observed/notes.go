@@ -1,0 +1,80 @@
+package observed
+
+import (
+	"math"
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// A Note is what was measured in each of some consecutive seconds.
+type Note struct {
+	From    reading.Second `cbor:"1,keyasint"`
+	Through reading.Second `cbor:"2,keyasint"`
+
+	Unobserved bool            `cbor:"3,keyasint,omitempty"` // the group had no writer
+	HomeSilent bool            `cbor:"4,keyasint,omitempty"`
+	Shed       uint32          `cbor:"5,keyasint,omitempty"` // readings
+	Refused    []frame.Refusal `cbor:"6,keyasint,omitempty"` // without their Saved
+}
+
+// Notes are about the seconds whose frames have not been made. They add up, in any order.
+type Notes []Note
+
+// Fill gives a frame, which has its readings, what the notes say of its second.
+func (notes Notes) Fill(f *frame.Frame) {
+	var shed, saved int
+	var refused []frame.Refusal
+	for _, n := range notes {
+		if n.From <= f.Second && f.Second <= n.Through {
+			f.Unobserved = f.Unobserved || n.Unobserved
+			f.HomeSilent = f.HomeSilent || n.HomeSilent
+			shed += int(n.Shed)
+			refused = append(refused, n.Refused...)
+		}
+	}
+	refused = addUp(refused)
+	for i := range f.Shares {
+		share := &f.Shares[i]
+		saved += len(share.Speeds)
+		// A merger takes a cell's refusals with its share. So those of a cell whose slots have all just moved are left out.
+		for ; len(refused) > 0 && refused[0].Cell <= share.Cell; refused = refused[1:] {
+			if r := refused[0]; r.Cell == share.Cell && r.Class <= reading.Bicycle {
+				r.Saved = countClass(share, r.Class)
+				f.Refused = append(f.Refused, r)
+			}
+		}
+	}
+	f.Shed = reading.ShareOf(shed, max(saved+shed, 1))
+}
+
+// Forget drops the notes whose seconds are all sealed.
+func (notes *Notes) Forget(sealed reading.Second) {
+	*notes = slices.DeleteFunc(*notes, func(n Note) bool { return n.Through <= sealed })
+}
+
+// addUp sorts refusals in place, and leaves one for each cell and class.
+func addUp(all []frame.Refusal) []frame.Refusal {
+	slices.SortFunc(all, frame.Refusal.Compare)
+	sums := all[:0]
+	for _, r := range all {
+		if n := len(sums); n > 0 && sums[n-1].Compare(r) == 0 {
+			sums[n-1].Readings = saturatedSum(sums[n-1].Readings, r.Readings)
+		} else {
+			sums = append(sums, r)
+		}
+	}
+	return sums
+}
+
+func saturatedSum(a, b uint32) uint32 { return a + min(b, math.MaxUint32-a) }
+
+func countClass(share *frame.Share, class reading.Class) (n uint32) {
+	for i := range share.Speeds {
+		if share.AttributesAt(i).Class() == class {
+			n++
+		}
+	}
+	return n
+}

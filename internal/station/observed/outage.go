@@ -1,0 +1,72 @@
+package observed
+
+import (
+	"time"
+
+	"github.com/gridline/gridline/internal/limits"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+const (
+	// A group can be without a writer for this long and lose nothing, since routers hold their readings and send them to the next.
+	maxHarmlessOutage = limits.RoutingTimeout - 400*time.Millisecond
+	// A writer that misses its rounds for this long will seal seconds whose readings are still in its sockets.
+	maxHarmlessStall = time.Second
+	// If a group's clocks are further behind, a reading that is on time seems to be too far ahead to be taken.
+	maxHarmlessLag = limits.MaxReadingAheadMS*time.Millisecond - time.Second
+)
+
+// service is since when a writer has been able to save readings without a break.
+type service struct {
+	lastRound time.Duration
+	resumed   time.Duration // when it became the writer, or its last break ended
+	broken    bool          // that was a break, however short
+	checked   bool          // it has looked for an outage that ended then
+	offset    int64         // the greatest of the group's clock from the monotonic one; 0 before the first seal
+
+	downThrough reading.Second // the last second of the last outage
+	noted       reading.Second // the newest of its seconds that has a note
+}
+
+func (s *service) resume(now node.Now) { s.resumed, s.broken, s.checked = now.Mono, true, false }
+
+func (s *service) noteRound(now node.Now, interval time.Duration, writing bool) {
+	if now.Mono-s.lastRound > interval+maxHarmlessStall {
+		s.resume(now)
+	}
+	if writing {
+		s.lastRound = now.Mono
+	}
+}
+
+// NoteRestart says that the log stood still for a restart. However short that was, readings of those seconds may be missing.
+func (t *Tracker) NoteRestart() { t.service.broken = true }
+
+// NoteClosing is called before seconds are closed, with the time of the clocks by which they are.
+//
+// The last seal shows when the group last worked, unless that is before the log's first second. Clocks that are slow show
+// no such outage: they go through its seconds afterwards, and skip others when they are set. So both count as a break.
+func (t *Tracker) NoteClosing(now node.Now, clock int64, p Progress) {
+	s := &t.service
+	lag, offset := t.Centre.Lag(now, clock), clock-now.Mono.Milliseconds()
+	if lag > maxHarmlessLag || s.offset != 0 && offset-s.offset > maxHarmlessStall.Milliseconds() {
+		s.resume(now)
+	}
+	if s.offset == 0 || offset > s.offset {
+		s.offset = offset
+	}
+	present := clock + lag.Milliseconds()
+	if resumed := present - (now.Mono - s.resumed).Milliseconds(); !s.checked {
+		if s.checked = true; s.broken || p.Sealed < p.First || -t.Schedule.UntilSeal(p.Sealed, resumed) > maxHarmlessOutage {
+			s.downThrough = reading.SecondOf(resumed - 1)
+		}
+	}
+	// A note cannot be taken back, so none is of a second that the group's own clocks have not reached.
+	s.downThrough = min(s.downThrough, reading.SecondOf(present))
+	outage := Note{From: max(p.Sealed, p.Closed, s.noted) + 1, Through: min(s.downThrough, reading.SecondOf(clock)), Unobserved: true}
+	if outage.From <= outage.Through {
+		t.notes, s.noted = append(t.notes, outage), outage.Through
+	}
+	t.checkHome(now)
+}

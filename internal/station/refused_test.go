@@ -1,0 +1,153 @@
+package station
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// refusedBySecond adds up the refusals of all frames.
+func (w *testCluster) refusedBySecond() (bySecond map[reading.Second]int, total int) {
+	bySecond = map[reading.Second]int{}
+	for at, o := range w.observations {
+		for _, r := range o.Refused {
+			bySecond[at.second] += int(r.Readings)
+			total += int(r.Readings)
+		}
+	}
+	return bySecond, total
+}
+
+// mistimed offers readings, and counts those that are refused by the second in which their sender is told.
+func (s *testNode) mistimed(told map[reading.Second]int, readings ...reading.Reading) {
+	s.Do(func(now node.Now) {
+		s.station.Offer(now, readings, func(statuses []reading.Status) {
+			for _, status := range statuses {
+				if status != reading.Late && status != reading.Early && status != reading.Expired {
+					s.t.Fatalf("a reading is %v", status)
+				}
+				told[s.Second()]++
+			}
+		})
+	})
+}
+
+func TestEveryRefusedReadingCountsInTheSecondInWhichItsSenderIsTold(t *testing.T) {
+	const second, hour = time.Second, time.Hour
+	type feed struct {
+		every time.Duration
+		sizes []int           // in turn
+		ages  []time.Duration // likewise
+	}
+	for name, f := range map[string]feed{
+		"steady":                   {second, []int{50}, []time.Duration{3 * second}},
+		"one vehicle":              {second, []int{1}, []time.Duration{3 * second}},
+		"wavering in size":         {second, []int{12, 8, 5, 10}, []time.Duration{3 * second}},
+		"with a varying delay":     {125 * ms, []int{100}, []time.Duration{5 * second, 59 * second, 31 * second, 7 * second, 44 * second}},
+		"polled":                   {5 * second, []int{50}, []time.Duration{8 * second}},
+		"polled every few minutes": {130 * second, []int{1, 50}, []time.Duration{8 * second}},
+		"falling ever further":     {5 * second, []int{50}, []time.Duration{2 * second, 5 * second, 8 * second, 11 * second}},
+		"just beyond the horizon":  {2 * second, []int{50}, []time.Duration{65 * second}},
+		"expired":                  {second, []int{50}, []time.Duration{hour}},
+		"early":                    {second, []int{50}, []time.Duration{-hour}},
+	} {
+		for _, receiver := range []int{0, 1, 3} { // the leader, a follower, and neither
+			w := newTestCluster(t, 1)
+			w.Run(70 * second)
+			told := map[reading.Second]int{}
+			for i := range int(max(15*second/f.every, 2)) {
+				w.nodes[receiver].mistimed(told, w.lot(f.sizes[i%len(f.sizes)], w.Millis()-f.ages[i%len(f.ages)].Milliseconds())...)
+				w.Run(f.every)
+			}
+			w.Run(4 * second)
+			w.fetch() // which fails if two members' frames differ
+			if got, _ := w.refusedBySecond(); len(told) == 0 || !maps.Equal(got, told) {
+				t.Errorf("%s, through station %d: senders were told of %v, and frames say %v", name, receiver, told, got)
+			}
+			w.mustHaveObservedAll()
+		}
+	}
+}
+
+func TestRefusalsAreByCellAndClassBesideWhatWasSaved(t *testing.T) {
+	w := newTestCluster(t, 1)
+	w.Run(5 * time.Second)
+	w.runTo(100 * ms)
+	cells, second := w.view.City.CellsOf(0), w.Second()
+	var readings []reading.Reading
+	add := func(n, cell int, class reading.Class, age int64) {
+		for range n {
+			r := w.reading(cells[cell], w.Millis()-age)
+			r.Attributes = reading.AttributesOf(90, class)
+			readings = append(readings, r)
+		}
+	}
+	add(100, 0, reading.Car, 0)
+	add(7, 0, reading.Car, 3000)
+	add(30, 0, reading.Bus, 3000)
+	add(4, 1, reading.Bus, -60_000)
+	add(2, 1, reading.Bus, 0)
+	w.nodes[3].offer(readings...)
+	w.Run(4 * time.Second)
+	want := []frame.Refusal{
+		{Cell: cells[0], Class: reading.Car, Readings: 7, Saved: 100}, {Cell: cells[0], Class: reading.Bus, Readings: 30},
+		{Cell: cells[1], Class: reading.Bus, Readings: 4, Saved: 2},
+	}
+	if got := w.observations[groupSecond{0, second}].Refused; !slices.Equal(got, want) {
+		t.Errorf("got %+v, want %+v", got, want)
+	}
+}
+
+func TestRefusalsFollowSlotsThatAreTransferred(t *testing.T) {
+	for _, slots := range []reading.Slots{0xffff, reading.AllSlots} {
+		w := newTestCluster(t, 1)
+		w.plan(w.view.City.CellsOf(0)[0], view.Transfer{To: 3, Slots: slots})
+		w.Run(8 * time.Second)
+		w.nodes[4].offer(w.lot(200, w.Millis()-3000)...)
+		w.Run(4 * time.Second)
+		if _, total := w.refusedBySecond(); total != 200 {
+			t.Errorf("with slots %x transferred, %d of 200 are counted", slots, total)
+		}
+	}
+}
+
+func TestAChangeOfLeaderLosesAtMostASecondOfRefusalsAndCountsNoneTwice(t *testing.T) {
+	for _, age := range []time.Duration{8 * time.Second, time.Hour} {
+		for phase := time.Duration(0); phase < time.Second; phase += 230 * ms {
+			w := newTestCluster(t, uint64(phase))
+			w.Run(10*time.Second + phase)
+			for i := range 80 {
+				if i == 30 {
+					w.nodes[0].kill()
+				}
+				w.nodes[3].offer(w.lot(5, w.Millis()-age.Milliseconds())...)
+				w.Run(100 * ms)
+			}
+			w.Run(4 * time.Second)
+			told := w.told[reading.Late] + w.told[reading.Expired]
+			if _, total := w.refusedBySecond(); told < 350 || total > told || total < told-50 {
+				t.Errorf("%v old, at %v: senders were told of %d, and frames say %d", age, phase, told, total)
+			}
+		}
+	}
+}
+
+func TestALateFeedDelaysNoFrame(t *testing.T) {
+	w := newTestCluster(t, 1)
+	w.Run(5 * time.Second)
+	began := w.Second()
+	w.Every(30*ms, func() { w.nodes[3].offer(w.lot(5, w.Millis()-time.Hour.Milliseconds())...) })
+	w.Run(12 * time.Second)
+	for second := began; second < began+10; second++ {
+		sealAt := time.Duration(second+1-firstSecond)*time.Second + 500*ms
+		if late := w.completeAt[cellSecond{w.view.City.CellsOf(0)[0], second}] - sealAt; late < 0 || late > 3*ms {
+			t.Errorf("second %d is sent %v after its grace", second-began, late)
+		}
+	}
+}
