@@ -62,9 +62,6 @@ func (j *job) readHead(path string, in *bufio.Reader) (best csvTable, lines int6
 	if err != nil && err != io.EOF {
 		return best, 0, damaged(err)
 	}
-	if bytes.IndexByte(head, 0) >= 0 && !bytes.Contains(head[:min(len(head), 200)], []byte("\n")) || bytes.HasPrefix(head, []byte("PAR1")) {
-		return best, 0, errors.New("it is neither Parquet nor CSV in UTF-8, which may be compressed with gzip or zstd")
-	}
 	if !bytes.Contains(head, []byte("\n")) && bytes.Count(head, []byte("\r")) > 1 {
 		return best, 0, errors.New("its lines end in a carriage return alone: save it as CSV for Windows or Unix")
 	}
@@ -88,6 +85,9 @@ func (j *job) readHead(path string, in *bufio.Reader) (best csvTable, lines int6
 				best, lines, bestEnd, problem = csvTable{t, separator, columns}, number, end, err
 			}
 		}
+	}
+	if problem != nil && len(head) > 0 && (bytes.IndexByte(head, 0) >= 0 || head[0] == '{' || head[0] == '[') {
+		problem = errors.New("it is neither Parquet nor CSV, which may be compressed with gzip or zstd")
 	}
 	in.Discard(bestEnd)
 	return best, lines, problem

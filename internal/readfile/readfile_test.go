@@ -214,6 +214,8 @@ func TestTheErrorForAFileThatCannotBeReadNamesTheCause(t *testing.T) {
 		{with("\n", "\r"), Format{}, "carriage return"},
 		{long[:len(long)-20], Format{}, "cut short"},
 		{"PAR1 and no more", Format{}, "cut short"},
+		{`{"vehicle":7,"lon":5.1}`, Format{}, "neither Parquet nor CSV"},
+		{"ARROW1\x00\x00", Format{}, "neither Parquet nor CSV"},
 		{"PK\x03\x04", Format{}, "workbook"},
 		{clean, Format{Columns: map[string]string{"heading": "dir"}}, `no column "dir"`},
 		{clean, Format{Columns: map[string]string{"vehicel": "id"}}, `did you mean "vehicle"`},
