@@ -186,7 +186,7 @@ func (seat *seat) readBack(at reading.Second, wanted func(reading.Second) bool, 
 // yet on disk at a crash, and the last of an epoch that was closed.
 func (seat *seat) rebuild() {
 	s, last := seat.group.station, min(seat.Mark(), seat.newestSeal())
-	if seat.Role() == epoch.Backup {
+	if role := seat.Role(); role == epoch.Backup || role == epoch.Proposer { // which will deliver them too, if it wins
 		last -= pushedWithin
 	}
 	lacks := func(at reading.Second) bool {

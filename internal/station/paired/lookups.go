@@ -106,14 +106,19 @@ func (g *group) evict(now node.Now) {
 	oldest, readings := max(newest-keep, s.horizon(now)), 0
 	for _, at := range slices.Backward(slices.Sorted(maps.Keys(seconds))) {
 		kept := seconds[at]
-		if kept.Second != nil && at < newest-lookups.OlderInMemory {
+		if kept.Second == nil { // Forgetting that would have the log read again, and the batch never passed on.
+			if at < s.horizon(now) {
+				delete(seconds, at)
+			}
+			continue
+		}
+		if at < newest-lookups.OlderInMemory {
 			readings += kept.Len()
 		}
 		justRead := now.Mono-kept.keptAt < time.Second
 		if !justRead && (at < oldest || readings > maxCached) {
-			if delete(seconds, at); kept.Second != nil {
-				kept.Release()
-			}
+			delete(seconds, at)
+			kept.Release()
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/trace"
+	"github.com/gridline/gridline/internal/platform/clustertime"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/station/rounds"
 	"github.com/gridline/gridline/internal/station/stragglers"
@@ -15,6 +16,9 @@ import (
 // firstSealDelay is how long a new writer waits before it seals, so that routers
 // can find it and send again what the last one had not acknowledged.
 const firstSealDelay = 200 * time.Millisecond
+
+// clockRetry is how long a writer that doubts the time waits before it looks again.
+const clockRetry = 50 * time.Millisecond
 
 // sealing is how far a writer has got with the end of each second.
 //
@@ -49,6 +53,10 @@ func (w *writer) seal(now node.Now) time.Duration {
 	if due := min(s.schedule.Sealable(clock), w.seat.Mark()); due > w.closed && w.seat.Writing() {
 		if now.Mono < w.firstSealAt {
 			return w.firstSealAt
+		}
+		// The schedule follows the clocks only from round to round, and one that is fast would make good readings late.
+		if confirmed := s.host.Clock(now); !s.host.ClocksAgree(now, confirmed) || !clustertime.Agree(confirmed, clock) {
+			return now.Mono + clockRetry
 		}
 		if until, hold := w.stragglers.Hold(now, w.closed+1); hold {
 			return until

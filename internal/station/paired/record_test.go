@@ -1,0 +1,326 @@
+package paired
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/quantile/form"
+)
+
+const mergerName = "merger-0"
+
+// A record is what the cluster's senders were told, and what its merger was sent.
+type record struct {
+	statuses map[reading.Reading]reading.Status // saved, late, or else unknown
+	told     map[reading.Status]int
+	made     uint64
+	stopped  bool
+
+	frames      map[groupSecond]frame.Frame
+	digests     map[groupSecond]epoch.Hash
+	deliveredAt map[groupSecond]time.Duration
+	speculative map[uint64][]byte
+	fetched     map[string]map[groupSecond]bool // by station
+}
+
+type groupSecond struct {
+	group  city.StationID
+	second reading.Second
+}
+
+func newRecord() record {
+	return record{
+		statuses: map[reading.Reading]reading.Status{}, told: map[reading.Status]int{},
+		frames: map[groupSecond]frame.Frame{}, digests: map[groupSecond]epoch.Hash{}, deliveredAt: map[groupSecond]time.Duration{},
+		speculative: map[uint64][]byte{}, fetched: map[string]map[groupSecond]bool{},
+	}
+}
+
+// reading makes up one that its place and speed identify, as a frame has no vehicles. Vehicles come again, so that dictionaries are used.
+func (c *cluster) reading(cell grid.Cell, time int64) reading.Reading {
+	c.made++
+	at := c.city.Grid.Bounds(cell).Min
+	at.X, at.Y = at.X+int32(c.made%1000), at.Y+int32(c.made/1000%1000)
+	return reading.Reading{Vehicle: uint64(cell)<<16 + c.Random.Uint64N(40), Time: time, Position: at, Speed: reading.Speed(c.Random.IntN(8))}
+}
+
+// offer sends readings once. The result holds their statuses when they have come.
+func (n *testNode) offer(readings ...reading.Reading) *[]reading.Status {
+	c, result := n.cluster, new([]reading.Status)
+	for _, r := range readings {
+		if _, before := c.statuses[r]; !before {
+			c.statuses[r] = reading.Unknown
+		}
+	}
+	n.Do(func(now node.Now) {
+		n.Offer(now, readings, func(statuses []reading.Status) {
+			*result = slices.Clone(statuses)
+			for i, status := range statuses {
+				c.note(readings[i], status)
+			}
+		})
+	})
+	return result
+}
+
+func (c *cluster) note(r reading.Reading, status reading.Status) {
+	if c.told[status]++; status != reading.Saved && status != reading.Late {
+		return
+	}
+	if before := c.statuses[r]; before != reading.Unknown && before != status {
+		c.Fatalf("%+v was called %v, and then %v", r, before, status)
+	}
+	c.statuses[r] = status
+}
+
+// want sends readings once, and fails unless they get these statuses.
+func (n *testNode) want(readings []reading.Reading, want ...reading.Status) {
+	n.cluster.Helper()
+	got := n.offer(readings...)
+	if n.cluster.await(9*sec, "an ack", func() bool { return *got != nil }); !slices.Equal(*got, want) {
+		n.cluster.Fatalf("%s says %v, want %v", n.Name, *got, want)
+	}
+}
+
+// drive starts traffic in all cells, sent to any of the given stations. Some is sent twice, and what has no final status is sent again.
+func (c *cluster) drive(receivers ...*testNode) {
+	var send func([]reading.Reading)
+	send = func(readings []reading.Reading) {
+		result := receivers[c.Random.IntN(len(receivers))].offer(readings...)
+		c.After(3*sec, func() {
+			if *result == nil || slices.Contains(*result, reading.Unknown) || slices.Contains(*result, reading.Shed) {
+				send(readings)
+			}
+		})
+	}
+	c.Every(97*ms, func() {
+		if c.stopped {
+			return
+		}
+		var readings []reading.Reading
+		for cell := range grid.Cell(c.city.Grid.Cells()) {
+			readings = append(readings, c.reading(cell, c.Millis()-c.Random.Int64N(100)))
+		}
+		if send(readings); c.Chance(0.2) {
+			c.After(c.Between(0, 2*sec), func() { send(readings) })
+		}
+	})
+}
+
+// stop ends the traffic, waits for the resends, and returns the last second that had any.
+func (c *cluster) stop() reading.Second {
+	last := c.Second()
+	c.stopped = true
+	c.Run(9 * sec)
+	return last
+}
+
+// A merger subscribes to every group at every station, and fails the test if a second has two frames.
+type merger struct {
+	*cluster
+	env         node.Env
+	view        *view.View
+	subscribeAt time.Duration
+}
+
+func (c *cluster) startMerger() {
+	c.Host(mergerName).Start(func(env node.Env) node.Logic {
+		self := view.Node{Name: mergerName, Role: view.Merger, Machine: mergerName, Run: 1}
+		return node.Attach(&merger{cluster: c, env: env}, env, self, "", []string{coordinatorName})
+	})
+}
+
+func (m *merger) ApplyView(_ node.Now, v *view.View, _ *view.Update) { m.view = v }
+func (m *merger) Lost(node.Now, string)                              {}
+
+func (m *merger) Advance(now node.Now) time.Duration {
+	if now.Mono >= m.subscribeAt {
+		m.subscribeAt = now.Mono + sec/2
+		var subscribe wire.SubscribeFrames
+		for _, n := range m.nodes {
+			subscribe.Groups = append(subscribe.Groups, wire.GroupSubscription{Group: n.id})
+		}
+		for _, n := range m.nodes {
+			m.env.Send(n.Name, &subscribe)
+		}
+	}
+	return m.subscribeAt - now.Mono
+}
+
+func (m *merger) FillHeartbeat(_ node.Now, h *wire.Heartbeat) {
+	h.Merger = &wire.MergerLoad{}
+	for _, id := range slices.Sorted(maps.Keys(m.view.Groups)) {
+		for e := range m.view.Groups[id].Closing {
+			h.Merger.Seals = append(h.Merger.Seals, wire.SeenSeal{Group: id, Epoch: e.Number})
+		}
+	}
+}
+
+func (m *merger) Receive(_ node.Now, from string, message wire.Message) {
+	switch d := message.(type) {
+	case *wire.Blocked:
+		m.env.Send(from, &wire.FrameAck{Group: d.Group, Number: d.Number})
+	case *wire.SpeculativeFrame:
+		m.env.Send(from, &wire.FrameAck{Group: d.Group, Number: d.Number})
+		m.speculative[d.Sum()] = d.Frame
+	case *wire.Delivery:
+		m.env.Send(from, &wire.FrameAck{Group: d.Group, Number: d.Number})
+		m.deliver(d.Frame)
+	case *wire.ConfirmFrame:
+		if encoded := m.speculative[d.Sum]; encoded != nil && len(d.More) > 0 {
+			m.deliver(m.unpack(encoded).With(m.unpack(d.More)).Encoded)
+		} else if encoded != nil {
+			m.deliver(encoded)
+		}
+	case *wire.FetchReply:
+		for _, encoded := range d.Frames {
+			m.fetched[from][m.take(encoded)] = true
+		}
+	}
+}
+
+func (c *cluster) unpack(b []byte) *form.Frame {
+	f, err := form.Unpack(c.city, b)
+	if err != nil {
+		c.Fatal(err)
+	}
+	return f
+}
+
+func (c *cluster) deliver(encoded []byte) {
+	if at := c.take(encoded); c.deliveredAt[at] == 0 {
+		c.deliveredAt[at] = c.Elapsed()
+	}
+}
+
+func (c *cluster) take(encoded []byte) groupSecond {
+	f, err := frame.Decode(encoded)
+	if err != nil {
+		c.Fatal(err)
+	}
+	at := groupSecond{f.Group, f.Second}
+	digest, _ := frame.Digest(encoded)
+	if before, known := c.digests[at]; known && before != digest {
+		c.Fatalf("group %d has two frames of second %d", f.Group, f.Second-c.first)
+	}
+	c.frames[at], c.digests[at] = f, digest
+	return at
+}
+
+// fetch asks every station for all the frames that it keeps.
+func (c *cluster) fetch() {
+	for _, n := range c.nodes {
+		c.fetched[n.Name] = map[groupSecond]bool{}
+		for _, group := range c.nodes {
+			n.Do(func(now node.Now) {
+				n.Receive(now, mergerName, &wire.FetchRequest{Group: group.id, From: c.first, To: c.Second()})
+			})
+			c.Run(20 * ms)
+		}
+	}
+}
+
+// audit checks the seconds through last. Each has a frame in the archives of all its group's members that run, unless no epoch has it.
+// The frames give each slot one owner, and hold exactly the readings that were saved. No reading's status is unknown.
+func (c *cluster) audit(last reading.Second) {
+	c.Helper()
+	c.fetch()
+	counted := map[reading.Reading]int{} // without vehicle and millisecond
+	for second := c.first; second <= last; second++ {
+		owned := map[grid.Cell]reading.Slots{}
+		for _, n := range c.nodes {
+			at := groupSecond{n.id, second}
+			f, made := c.frames[at]
+			if empty := c.row(n.id).IsEmpty(second); made == empty {
+				c.Fatalf("group %d in second %d: has a frame %v, has no epoch %v", n.id, second-c.first, made, empty)
+			}
+			for _, id := range c.row(n.id).Members {
+				if member := c.nodes[id]; made && member.Running() && !c.fetched[member.Name][at] {
+					c.Fatalf("%s lacks the frame of group %d in second %d", member.Name, n.id, second-c.first)
+				}
+			}
+			for _, share := range f.Shares {
+				if owned[share.Cell]&share.Slots != 0 || share.Slots&^c.slotsFor(at, share.Cell) != 0 {
+					c.Fatalf("group %d in second %d has slots of cell %d that are not its own", n.id, second-c.first, share.Cell)
+				}
+				owned[share.Cell] |= share.Slots
+				for i, speed := range share.Speeds {
+					corner := c.city.Grid.Bounds(share.Cell).Min
+					counted[reading.Reading{Time: second.Millis(), Speed: speed, Position: grid.Point{X: corner.X + int32(share.X[i]), Y: corner.Y + int32(share.Y[i])}}]++
+				}
+			}
+		}
+	}
+	for r, status := range c.statuses {
+		key, want := reading.Reading{Time: r.Second().Millis(), Speed: r.Speed, Position: r.Position}, 0
+		if status == reading.Saved {
+			want = 1
+		}
+		if inRange := c.first <= r.Second() && r.Second() <= last; inRange && (status == reading.Unknown || counted[key] != want) {
+			cell, _, _ := c.city.Grid.Locate(r.Position)
+			c.Fatalf("a reading of cell %d in second %d is %v, and is counted %d times", cell, r.Second()-c.first, status, counted[key])
+		}
+		delete(counted, key)
+	}
+	if len(counted) > 0 {
+		c.Fatalf("%d readings are counted that nobody sent", len(counted))
+	}
+}
+
+// slotsFor returns the slots of a cell that its home's frame leaves to a group.
+func (c *cluster) slotsFor(at groupSecond, cell grid.Cell) reading.Slots {
+	home := c.city.Home(cell)
+	var lent, own reading.Slots
+	for _, t := range c.frames[groupSecond{home, at.second}].Transfers {
+		if t.Cell == cell {
+			if lent |= t.Slots; t.To == at.group {
+				own |= t.Slots
+			}
+		}
+	}
+	if at.group == home {
+		return ^lent
+	}
+	return own
+}
+
+// mustBePrompt checks that every frame through last was delivered within some time of its second's end.
+func (c *cluster) mustBePrompt(last reading.Second, within time.Duration) {
+	c.Helper()
+	for second := c.first; second <= last; second++ {
+		for _, n := range c.nodes {
+			end := c.Elapsed() - time.Duration(c.Millis()-(second+1).Millis())*ms
+			if when, delivered := c.deliveredAt[groupSecond{n.id, second}]; !delivered || when-end > within {
+				c.Fatalf("group %d in second %d: delivered %v after %v, want %v", n.id, second-c.first, delivered, when-end, within)
+			}
+		}
+	}
+}
+
+func (c *cluster) mustHaveSavedAll() {
+	c.Helper()
+	for r, status := range c.statuses {
+		if status != reading.Saved {
+			cell, _, _ := c.city.Grid.Locate(r.Position)
+			c.Fatalf("a reading of cell %d at %d ms is %v; senders were told %v", cell, r.Time-c.first.Millis(), status, c.told)
+		}
+	}
+}
+
+// finish ends a test in which every reading is saved, and every frame is prompt.
+func (c *cluster) finish(within time.Duration) {
+	c.Helper()
+	last := c.stop()
+	c.mustHaveSavedAll()
+	c.mustBePrompt(last, within)
+	c.audit(last)
+}
