@@ -71,8 +71,8 @@ func TestNothingOpensBesideAnEpochThatGetsGrants(t *testing.T) {
 func TestWhatACloseWaitsFor(t *testing.T) {
 	for kinds, want := range map[string][2]Wait{ // before and after the mergers are heard
 		"l--": {ForFence, ForFence}, "dss": {ForFence, ForFence},
-		"dd-": {ForEvidence, ForEvidence}, "ld-": {ForEvidence, ForEvidence}, "dee": {ForEvidence, ForEvidence}, "lds": {ForEvidence, ForEvidence},
-		"ddd": {ForMergers, ForCopy}, "dde": {ForMergers, ForCopy}, "lde": {ForMergers, ForCopy},
+		"dd-": {ForEvidence, ForEvidence}, "ld-": {ForEvidence, ForEvidence}, "dee": {ForEvidence, ForEvidence}, "des": {ForEvidence, ForEvidence},
+		"ddd": {ForMergers, ForCopy}, "dde": {ForMergers, ForCopy}, "lde": {ForMergers, ForCopy}, "lds": {ForMergers, ForCopy}, "dds": {ForMergers, ForCopy},
 		"ll-": {ForCopy, ForCopy},
 	} {
 		e := fenced(3)

@@ -133,6 +133,7 @@ func (e *Epoch) holds(s reading.Second) bool {
 type testimony struct {
 	*Evidence       // nil unless the member has provably stopped
 	live, disk bool // the evidence is the member's memory; or its disk, which may be old. With neither, it is none.
+	replied    bool // some process has, if only on another machine
 }
 
 func (t testimony) counts() bool { return t.live || t.disk }
@@ -150,6 +151,7 @@ func (e *Epoch) testimonies(replies []Reply) []testimony {
 		} else if r.From.Machine.ProvesEnded(member.Machine) && !all[seat].live {
 			all[seat] = testimony{Evidence: r.Evidence, disk: r.From.Folder == member.Folder}
 		}
+		all[seat].replied = true
 	}
 	return all
 }
@@ -170,10 +172,10 @@ func stopped(all []testimony) bool {
 }
 
 // whole reports whether the evidence has everything that any pair made durable, even if one disk is old. A disk is believed
-// when its partner has lost its own, since that is the one bad disk.
+// when its partner has lost its own or has moved to another machine, since that is the one bad disk.
 func whole(all []testimony) bool {
 	return everyPair(all, func(a, b testimony) bool {
-		return a.live || b.live || a.Evidence != nil && b.Evidence != nil && (a.disk || b.disk)
+		return a.live || b.live || a.replied && b.replied && (a.disk || b.disk)
 	})
 }
 

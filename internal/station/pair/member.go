@@ -266,7 +266,7 @@ func (m *Member) wasSynced(now node.Now, s stored) {
 	if m.role == epoch.Backup && (s.position != before.position || !before.any) {
 		m.acknowledge(kindAck)
 	}
-	if s.note > before.note {
+	if s.note > before.note && m.seat != m.term.writer { // a writer that has proposed still syncs its own
 		m.sendNoted()
 	}
 }
