@@ -11,26 +11,25 @@ const earlySealMS = 3 * clockToleranceMS
 // follow takes a message from the writer. It looks at no entry's data.
 func (m *Member) follow(now node.Now, msg *message) {
 	l := &m.log
-	m.watch.heardWriter(now, msg)
-	sealed := m.Closed()
+	sealed, isNext := m.Closed(), msg.kind == kindBatch && msg.index == l.position.Index+1
 	m.takeSeals(now, msg)
-	switch next := l.position.Index + 1; {
-	case msg.kind == kindBatch && msg.index == next:
-		if m.fits(now, msg) {
-			l.position.Index, l.mark, l.end = next, msg.mark, msg.end
-			for _, e := range msg.entries {
-				l.add(e)
-			}
-			m.changed = true
-			m.touch()
+	if isNext && m.fits(now, msg) {
+		l.position.Index, l.mark, l.end = msg.index, msg.mark, msg.end
+		for _, e := range msg.entries {
+			l.add(e)
 		}
-		if m.Closed() == sealed {
-			return // the sync will be acknowledged
-		}
-	case msg.index >= next:
+		m.changed = true
+		m.touch()
+	}
+	// A writer whose log cannot be followed is as good as silent.
+	if msg.index <= l.position.Index {
+		m.watch.heardWriter(now, msg)
+	} else if !isNext {
 		m.acknowledge(kindGap)
 	}
-	m.acknowledge(kindAck)
+	if !isNext || m.Closed() != sealed { // otherwise the sync will be acknowledged
+		m.acknowledge(kindAck)
+	}
 }
 
 // fits reports whether the next batch keeps to the rules and quotas.

@@ -118,6 +118,18 @@ func TestADeadMemberIsReplacedEvenIfAllDisksAreSlow(t *testing.T) {
 	}
 }
 
+func TestAWriterThatStartsWithAWrongClockMissesNoSecond(t *testing.T) {
+	for seed := range uint64(12) {
+		w := settled(t, seed, 3)
+		since := w.second()
+		w.kill(w.sites[0])
+		w.sites[0].clockError = []time.Duration{8 * sec, -8 * sec, time.Hour}[seed%3]
+		w.start(w.sites[0])
+		w.run(20 * sec)
+		w.wantEverySecondSaved(since)
+	}
+}
+
 func TestAHandOverMissesNoSecond(t *testing.T) {
 	for seed := range uint64(20) {
 		w := settled(t, seed, 4)

@@ -50,7 +50,11 @@ func (h *Host) Clock(now node.Now) int64 {
 			heard = append(heard, wall)
 		}
 	})
-	if median := clustertime.Median(heard, clustertime.Median(known, now.Wall)); max(median-now.Wall, now.Wall-median) > clockToleranceMS {
+	guess := now.Wall
+	if centre, ok := h.centre.Millis(now.Mono); ok && !clustertime.Agree(centre, now.Wall) {
+		guess = centre // which is a median already
+	}
+	if median := clustertime.Median(heard, clustertime.Median(known, guess)); max(median-now.Wall, now.Wall-median) > clockToleranceMS {
 		return median
 	}
 	return now.Wall

@@ -18,7 +18,11 @@ func (m *Member) raiseMark(now node.Now) {
 		l.end, m.changed = l.mark+1, true
 		return
 	}
-	want := min(reading.SecondOf(m.host.Clock(now)+epoch.MarkLeadMS), m.ceilings.Long)
+	clock := m.host.Clock(now)
+	if !m.host.ClocksAgree(now, clock) && m.row.Copies() > 1 {
+		return // a mark that is too far ahead cannot be taken back
+	}
+	want := min(reading.SecondOf(clock+epoch.MarkLeadMS), m.ceilings.Long)
 	if m.row.End != 0 {
 		want = min(want, m.row.End-1)
 	}
