@@ -54,11 +54,21 @@ func (s *Station) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 	load := s.load.rates
 	load.PendingHandoffs = s.archive.PendingHandoffs()
 	for _, g := range s.groups {
+		if g.answersResendsAlone(now) {
+			load.PendingHandoffs++
+		}
 		if g.sitting() != nil || slices.Contains(g.row().Members, s.ID) {
 			load.Groups = append(load.Groups, g.report(now))
 		}
 	}
 	h.Station = &load
+}
+
+// answersResendsAlone reports whether the station has left the group, and its log has seconds within the resend horizon.
+// Logs are not copied, so it may be the only one that can tell whether a reading was saved.
+func (g *group) answersResendsAlone(now node.Now) bool {
+	return !slices.Contains(g.row().Members, g.station.ID) &&
+		slices.ContainsFunc(g.seats, func(seat *seat) bool { return seat.Mark() >= max(seat.Oldest(), g.station.horizon(now)) })
 }
 
 // sitting returns the process's seat in the newest epoch that it takes part in, or nil.

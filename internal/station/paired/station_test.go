@@ -205,13 +205,16 @@ func TestAnEmptiedOrDamagedStationGetsItsFramesBack(t *testing.T) {
 	}
 }
 
-func TestADrainedStationIsNeededUntilOthersHaveItsFrames(t *testing.T) {
+func TestADrainedStationIsNeededUntilOthersHaveItsFramesAndItsResendsHaveExpired(t *testing.T) {
 	c := newCluster(t, 1)
 	leaving := c.nodes[0]
 	c.drive(c.others(leaving)...)
 	c.Run(8 * sec)
 	c.ask(control.Request{Drain: &leaving.Name})
-	c.await(90*sec, "the drain", func() bool { return c.state.View.Nodes[leaving.Name].Drained })
+	if c.Run(55 * sec); c.state.View.Nodes[leaving.Name].Drained {
+		t.Error("it is called drained while its log can answer resends")
+	}
+	c.await(30*sec, "the drain", func() bool { return c.state.View.Nodes[leaving.Name].Drained })
 	leaving.kill()
 	c.Run(3 * sec)
 	c.finish(600 * ms)
