@@ -18,6 +18,9 @@ Receivers lose the heading at a standstill. With ten northbound buses that stopp
 We chose the last, once, in [track](../internal/model/track), for the Kafka source, the GTFS bridge and the import. The last heading alone is wrong for a bus that reports every 30 s and has turned a corner,
 so after 20 m it is the bearing of the way. Only the bridge does that for moving vehicles, since whole feeds have no bearing.
 
+It costs the Kafka source memory. In the test of its rate, at 100,000 messages a second, every reading has a new id, which is the worst case: 382 MB, where 0.7.0 took 61.
+The cores were 0.33 and 0.37, in one run of each. At most about two million vehicles are remembered.
+
 A heading of -1 means none in MQTT and Kafka, whose senders often never see a refusal. `POST /v1/readings` still refuses it, as its documents promise, and says what to send.
 
 ## Speeds from positions
