@@ -95,3 +95,6 @@ Each detector had been mended by another rule. They are gone. A frame now states
 
 A `withheld` answer gets `observed` 0 in place of the saved share, from which its count could be worked out.
 Routers no longer send a leader empty messages to show that they are well. A leader that is not its group's home pings that home in each round.
+
+Where groups replicate as pairs, the writer logs each note in its own second, and also that it has *attended* the second. A frame without that entry is unobserved, as are the last ones of an epoch that is closed from disks.
+A frame's digest first left the observation out, so that a seal need not wait for a late note. Two members then rebuilt different frames with one digest, in about half of the simulation's seeds. It now covers the whole frame.

@@ -43,6 +43,9 @@ func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 		return
 	}
 	keepToRole(&l.state.View, m, h)
+	if h.WantsTime {
+		l.env.Send(from, &wire.CentreTime{Millis: l.registry.CentreTime(now)})
+	}
 	if l.epochs != nil {
 		l.handlePairedHeartbeat(now, m, h)
 		return
@@ -62,9 +65,6 @@ func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 		return // heartbeats count only from the process that holds the name
 	}
 	l.registry.Record(now, m, h)
-	if h.WantsTime {
-		l.env.Send(from, &wire.CentreTime{Millis: l.registry.CentreTime(now)})
-	}
 	if m.Role == view.Station || m.Role == view.Merger {
 		l.groups.NoteLosses(l.config.Notary, m.Name, h.Losses)
 		l.groups.NoteLastSeals(now, l.config.Notary, m.Role, h.LastSeals)

@@ -18,5 +18,6 @@ A group that is over 4 s behind it counts as down, and so do seconds that its cl
 | **Believe it only up to the time at which the station's own clock last agreed with it, carried forward** | Chosen. Only a station that starts while the centre is ahead is misled, and it errs on the safe side. |
 
 The first version still called a reading `early` in the second between a station's start and its first sample. It now says `unknown` until then.
+And once stations with good clocks had taken a slow group's seats, its road was observed again, while its own station still could not pass a reading on. Such readings now count as refused.
 
 **Tests.** `TestStationsThatStartWithSlowClocksHideNoOutage`, `TestClocksThatGoWrongAtTheCentreLeaveAllObserved`.

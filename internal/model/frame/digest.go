@@ -2,20 +2,10 @@ package frame
 
 import "crypto/sha256"
 
-// Digest returns a hash of an encoded frame's group, second, shares and transfers, and false if the bytes are no frame.
-// It leaves out what the frame says of missed traffic, which a frame that is made again from a log may state differently.
+// Digest returns a hash of all that an encoded frame says, and false if the bytes are no frame.
 func Digest(encoded []byte) (digest [sha256.Size]byte, ok bool) {
-	f, err := open(encoded)
-	if err != nil {
+	if _, err := open(encoded); err != nil {
 		return digest, false
 	}
-	size := rowSize * (len(f.Shares) + len(f.Transfers))
-	for i := range f.Shares {
-		size += f.Shares[i].Size()
-	}
-	h := sha256.New()
-	h.Write(encoded[4:headerSize]) // the group, the second and the numbers of rows
-	h.Write(encoded[len(encoded)-size:])
-	h.Sum(digest[:0])
-	return digest, true
+	return sha256.Sum256(encoded), true
 }

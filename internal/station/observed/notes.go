@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/reading"
 )
@@ -17,6 +19,18 @@ type Note struct {
 	HomeSilent bool            `cbor:"4,keyasint,omitempty"`
 	Shed       uint32          `cbor:"5,keyasint,omitempty"` // readings
 	Refused    []frame.Refusal `cbor:"6,keyasint,omitempty"` // without their Saved
+}
+
+// Append adds the note's encoding to b.
+func (n Note) Append(b []byte) []byte {
+	encoded, _ := cbor.Marshal(n) // It has only numbers.
+	return append(b, encoded...)
+}
+
+// ReadNote is the inverse of Append.
+func ReadNote(b []byte) (n Note, err error) {
+	err = cbor.Unmarshal(b, &n)
+	return n, err
 }
 
 // Notes are about the seconds whose frames have not been made. They add up, in any order.

@@ -47,7 +47,7 @@ func (s *Station) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 	if s.view == nil {
 		return
 	}
-	h.Epochs = s.host.Status()
+	h.Epochs, h.WantsTime = s.host.Status(), s.centre.Wanted(now)
 	if span := now.Mono - s.load.since; span >= minSpan || s.load.risesSteeply(now, s.router.Counts) {
 		s.computeRates(now, func(count int) int { return int(float64(count)/span.Seconds() + 0.5) })
 	}
@@ -155,6 +155,9 @@ func (s *Station) Healthy(now node.Now) error {
 	}
 	if err := s.host.DiskError(); err != nil {
 		return fmt.Errorf("the log cannot be written: %w", err)
+	}
+	if err := s.centre.Healthy(now); err != nil {
+		return err
 	}
 	if !s.knowsTime(now) {
 		return errors.New("no other clock confirms the time")

@@ -12,7 +12,8 @@ const onTime = 20 * time.Millisecond
 
 // knowsTime reports whether the schedule's clock is reliable enough to tell a sender to give up on a reading.
 func (s *Station) knowsTime(now node.Now) bool {
-	return s.host.ClocksAgree(now, s.schedule.Clock(now))
+	clock := s.schedule.Clock(now)
+	return !s.centre.Doubts(now, clock) && s.host.ClocksAgree(now, clock)
 }
 
 // advanceRound takes the steps of the schedule that are due.
@@ -87,7 +88,7 @@ func (s *Station) commitRound(now node.Now) {
 	for w := range s.writers {
 		w.commit(now)
 		w.lendAndTake(now)
-		w.missed.log(now)
+		w.observeRound(now)
 	}
 	s.host.Advance(now) // The entries go first, since acks wait for them.
 	for w := range s.writers {

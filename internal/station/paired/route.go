@@ -33,7 +33,7 @@ func (s *Station) receiveForward(now node.Now, sender string, f *wire.Forward) {
 			s.passOn(now, &wire.Lookup{Router: sender, Batch: b, Untried: g.holders(now, b.Batch.Second())})
 		}
 	}
-	s.noteMissed(now, sender, f)
+	s.noteCounts(now, f)
 	for _, id := range f.Seeking {
 		if g := s.findGroup(id); g != nil {
 			g.askedForWriter(now, sender)

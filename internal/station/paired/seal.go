@@ -62,16 +62,17 @@ func (w *writer) seal(now node.Now) time.Duration {
 			return until
 		}
 		s.router.FlushThrough(now, due)
-		first := w.closed + 1
 		w.closed = due
 		if w.hasQueued(due) {
 			w.commit(now)
 		}
-		w.missed.close(now, first, due)
 	}
 	for at := w.seat.Closed() + 1; at <= w.closed; at++ {
 		second := w.second(at)
 		if second == nil || !w.seat.Settled(at) {
+			break
+		}
+		if !w.observe(now, w.closed) || !w.seat.Settled(at) { // It may have had more to log.
 			break
 		}
 		if digest, _ := frame.Digest(second.Frame()); !w.seat.Seal(digest) {

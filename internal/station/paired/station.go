@@ -5,7 +5,7 @@
 //   - Its router takes readings from senders, and forwards them in batches to the groups that own their slots (intake.go).
 //     A batch is passed on until it reaches the writer of the epoch that holds its second (route.go).
 //   - Where it is the writer, it appends batches to the pair's log, acknowledges them once both disks have them, and seals
-//     each second when its grace ends (writer.go, seal.go). It also lends and takes fractions of hot cells (loans.go).
+//     each second when its grace ends (writer.go, seal.go, observed.go). It also lends and takes fractions of hot cells (loans.go).
 //   - It keeps the frames of its groups (frames.go), with the digests that prove them (chains.go), and its log answers
 //     resends of sealed seconds (lookups.go) until it is cut (cut.go).
 //
@@ -26,6 +26,7 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/machine"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/clustertime"
 	"github.com/gridline/gridline/internal/platform/disk"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -78,6 +79,7 @@ type Station struct {
 	delivery *delivery.Sender
 
 	schedule  *rounds.Schedule
+	centre    clustertime.Centre
 	router    *router.Router
 	admission admission.Controller
 	meter     admission.Meter
@@ -166,6 +168,9 @@ func (s *Station) Receive(now node.Now, from string, m wire.Message) {
 	if s.view == nil {
 		return
 	}
+	for w := range s.writers {
+		w.tracker.NoteHeard(now, from)
+	}
 	switch m := m.(type) {
 	case *wire.Pair:
 		if id, ok := city.StationNamed(from); ok {
@@ -183,6 +188,10 @@ func (s *Station) Receive(now node.Now, from string, m wire.Message) {
 		s.router.ReceiveAcks(now, from, m)
 	case *wire.DirectoryReply:
 		s.router.ReceiveDirectory(now, m)
+	case *wire.Ping:
+		s.Env.Send(from, &wire.Pong{})
+	case *wire.CentreTime:
+		s.centre.Sample(now, m.Millis)
 	case *wire.Loans:
 		s.receiveLoans(now, from, m)
 	case *wire.SealedFrame:
@@ -205,6 +214,9 @@ func (s *Station) Lost(now node.Now, peer string) {
 	if s.view != nil {
 		if id, ok := city.StationNamed(peer); ok {
 			s.host.Lost(id)
+		}
+		for w := range s.writers {
+			w.tracker.NoteLost(peer)
 		}
 		s.router.Lost(now, peer)
 		s.delivery.Lost(now, peer)

@@ -55,9 +55,9 @@ type writer struct {
 	pendingBytes int
 
 	sealing
+	observing
 	lending
 	unpushed []*wire.SealedFrame
-	missed   missed
 
 	offered packed.CellCounts // readings in each cell, since the rates were last computed
 	rates   wire.GroupLoad    // only its Readings and Cells
@@ -88,7 +88,7 @@ func newWriter(now node.Now, seat *seat) *writer {
 	}
 	w.stragglers = stragglers.New(s.schedule, s.view.City.Schedule.First())
 	w.firstSealAt = now.Mono + firstSealDelay
-	w.missed = newMissed(now, w)
+	w.startObserving(now)
 	usual := w.takeUpLog()
 	for other := range s.writers {
 		usual += other.rates.Readings
@@ -163,7 +163,7 @@ func (w *writer) admit(now node.Now, from acks.Origin, b packed.Batch) bool {
 	case at <= w.closed:
 		return false
 	case !w.hasRoom(len(b)):
-		w.refuse(from, b)
+		w.refuse(now, from, b)
 		return true
 	}
 	w.queue, w.queued = append(w.queue, b...), append(w.queued, queued{from, now.Mono})
@@ -176,9 +176,9 @@ func (w *writer) admit(now node.Now, from acks.Origin, b packed.Batch) bool {
 }
 
 // refuse gives up on a batch for which there was no room. The reply is unknown rather than shed, since an earlier copy may have been saved.
-func (w *writer) refuse(from acks.Origin, b packed.Batch) {
+func (w *writer) refuse(now node.Now, from acks.Origin, b packed.Batch) {
 	w.station.load.refused += b.Len()
-	w.missed.noteShed(b.Second(), b.Len())
+	w.tracker.NoteShed(now, b.Second(), uint32(b.Len()))
 	w.station.replies.Unknown(from)
 }
 
@@ -212,7 +212,7 @@ func (w *writer) commit(now node.Now) {
 	queue, queued := w.queue[:0], w.queued[:0]
 	for i, b := range batches {
 		if q := w.queued[i]; b != nil && now.Mono-q.at > w.station.schedule.Interval()+maxQueueWait {
-			w.refuse(q.from, b)
+			w.refuse(now, q.from, b)
 		} else if b != nil {
 			queue, queued = append(queue, b...), append(queued, q)
 		}
@@ -258,7 +258,7 @@ func (w *writer) accept(now node.Now, at reading.Second, batches []packed.Batch)
 	}
 	for i, b := range own {
 		if !ok {
-			w.refuse(origins[i], b)
+			w.refuse(now, origins[i], b)
 			continue
 		}
 		transfers := w.group.loansOf(second, b.CellsWith(w.grid(), statuses[i], ownership.NotOwner))

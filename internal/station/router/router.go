@@ -129,8 +129,9 @@ func (r *Router) OfferWithProgress(now node.Now, readings []reading.Reading, she
 		switch in := &readings[i]; {
 		case !g.Box.Contains(in.Position) || in.Speed > reading.MaxSpeed || !in.Attributes.Valid():
 			req.statuses[i] = reading.Invalid
-		case in.Time > newest && !r.KnowsTime(now):
+		case in.Time > newest && !r.KnowsTime(now): // If the clock is slow, this may be all the traffic that the road has.
 			req.statuses[i] = reading.Unknown
+			r.refuse(now, in)
 		case in.Time > newest && in.Time <= now.Wall+limits.MaxReadingAheadMS:
 			// Peers whose messages are held up seem to have slow clocks, so they cannot overrule this station's own.
 			req.statuses[i] = reading.Unknown

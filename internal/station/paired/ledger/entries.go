@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/station/observed"
 )
 
 // The first byte of an entry is its kind.
@@ -16,7 +16,8 @@ const (
 	plainEntry    = 1 + iota // batches, end to end
 	codedEntry               // how many seconds back its dictionary comes from, and what a packed.Encoder makes of batches
 	loansEntry               // a row for each loan
-	observedEntry            // a frame without shares, whose observation replaces any earlier one
+	noteEntry                // an observed.Note
+	attendedEntry            // a zero
 )
 
 // The same vehicles report every second, so a dictionary of them halves the bytes of a reading. A second's first coded
@@ -147,10 +148,13 @@ func (r *Reader) Replay(at reading.Second) (*Second, error) {
 			return s.add(body, true)
 		case loansEntry:
 			return s.replayLoans(body)
-		case observedEntry:
-			f, err := frame.Decode(body)
-			s.observation = f.Observation
+		case noteEntry:
+			n, err := observed.ReadNote(body)
+			s.notes = append(s.notes, n)
 			return err
+		case attendedEntry:
+			s.attended = true
+			return nil
 		}
 		return fmt.Errorf("its kind, %d, is unknown", kind)
 	})

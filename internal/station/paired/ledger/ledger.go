@@ -11,7 +11,6 @@
 package ledger
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/gridline/gridline/internal/model/city"
@@ -20,6 +19,7 @@ import (
 	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/station/observed"
 	"github.com/gridline/gridline/internal/station/saved"
 )
 
@@ -62,12 +62,13 @@ type Second struct {
 	At    reading.Second
 	group *Group
 
-	loans       []frame.Transfer // lent and taken, in order of cell and borrower
-	changed     slotTable        // the blocks that have loans
-	readings    saved.Readings
-	bytes       int      // of the readings
-	buffers     [][]byte // that hold them, and can be used again
-	observation frame.Observation
+	loans    []frame.Transfer // lent and taken, in order of cell and borrower
+	changed  slotTable        // the blocks that have loans
+	readings saved.Readings
+	bytes    int      // of the readings
+	buffers  [][]byte // that hold them, and can be used again
+	notes    observed.Notes
+	attended bool
 
 	frame []byte // until the next change
 }
@@ -104,17 +105,22 @@ func (s *Second) slotsIn(block packed.Block) *[packed.BlockCells]reading.Slots {
 // Len returns the number of readings, repeats included.
 func (s *Second) Len() int { return s.readings.Len() }
 
-// Observation returns what the frame is to say of the traffic that it does not show.
-func (s *Second) Observation() frame.Observation { return s.observation }
-
-// Observe changes that. It is logged if there is a log and that has room, so that a frame which is made again says the same.
-func (s *Second) Observe(o frame.Observation, log Log) {
-	entry := func(o frame.Observation) []byte { return (&frame.Frame{Observation: o}).Encode() }
-	if encoded := entry(o); !bytes.Equal(encoded, entry(s.observation)) {
-		if s.observation, s.frame = o, nil; log != nil {
-			log(s.At, append([]byte{observedEntry}, encoded...))
-		}
+// Note adds a writer's note about the second, and reports false if the log has no room.
+func (s *Second) Note(n observed.Note, log Log) bool {
+	n.From, n.Through = s.At, s.At
+	if !log(s.At, n.Append([]byte{noteEntry})) {
+		return false
 	}
+	s.notes, s.frame = append(s.notes, n), nil
+	return true
+}
+
+// Attend says that a writer has seen the second through, and has logged all that it knew of it. It too fails without room.
+func (s *Second) Attend(log Log) bool {
+	if !s.attended && log(s.At, []byte{attendedEntry, 0}) {
+		s.attended, s.frame = true, nil
+	}
+	return s.attended
 }
 
 // Frame returns the encoded frame, which must not be changed. It is made again only after a change.
@@ -122,7 +128,8 @@ func (s *Second) Frame() []byte {
 	if s.frame != nil {
 		return s.frame
 	}
-	f := frame.Frame{Group: s.group.id, Second: s.At, Transfers: s.Lent(), Observation: s.observation}
+	f := frame.Frame{Group: s.group.id, Second: s.At, Transfers: s.Lent()}
+	f.Unobserved = !s.attended
 	f.Shares = make([]frame.Share, 0, len(s.group.home)+len(s.loans))
 	for _, cell := range s.Cells() {
 		if slots := s.Owned(cell); slots != 0 {
@@ -132,6 +139,7 @@ func (s *Second) Frame() []byte {
 	builder := saved.NewBuilder()
 	defer builder.Release()
 	builder.Fill(f.Shares, s.readings, &s.group.city.Grid, s.group.salt)
+	s.notes.Fill(&f)
 	s.frame = f.Encode()
 	return s.frame
 }

@@ -1,0 +1,94 @@
+package paired
+
+import (
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/station/observed"
+)
+
+// A writer logs its tracker's notes in the seconds that they are about, so that a frame which is made again says the same.
+// It also logs that it has attended a second. One that lacks that entry is unobserved: the epoch was closed before a writer had seen it through.
+
+// A pair is not working if a seal is this many milliseconds overdue.
+const sealOverdueMS = 500
+
+// observing is what a writer knows of the traffic that its frames will not show.
+type observing struct {
+	tracker *observed.Tracker
+	notes   observed.Notes // taken from it, and not yet logged
+}
+
+func (w *writer) startObserving(now node.Now) {
+	s := w.station
+	w.tracker = observed.New(now, observed.Config{Group: w.group.id, Self: s.ID, Env: s.Env, View: s.view, Schedule: s.schedule, Centre: &s.centre})
+}
+
+// noteCounts takes a router's counts of the readings that it has shed or refused.
+func (s *Station) noteCounts(now node.Now, f *wire.Forward) {
+	for _, count := range slices.Concat(f.ShedCounts, f.RepeatedCounts) {
+		if w := s.writerFor(count.Group, count.Second); w != nil {
+			w.tracker.NoteShed(now, count.Second, count.Readings)
+		}
+	}
+	for _, count := range f.RefusedCounts {
+		if w := s.writerFor(count.Group, count.Second); w != nil {
+			w.tracker.NoteRefused(now, count.Second, count.Cells)
+		}
+	}
+}
+
+// writerFor returns the station's writer of a group's second, or else its newest of that group, or nil.
+func (s *Station) writerFor(id city.StationID, second reading.Second) *writer {
+	g := s.findGroup(id)
+	if g != nil && g.writerOf(second) != nil {
+		return g.writerOf(second)
+	}
+	return g.newestWriter()
+}
+
+// observeRound logs the notes with a round's batches. While the pair works, it also attends the seconds that have ended or
+// get no further round, so that their seals wait for no disk.
+func (w *writer) observeRound(now node.Now) {
+	schedule := w.station.schedule
+	working := w.seat.Writing() && w.seat.Sealed() >= schedule.Sealable(schedule.Clock(now)-sealOverdueMS)
+	w.tracker.NoteRound(now, working)
+	through := schedule.Second(now) - 1
+	if schedule.HadLastRound(through + 1) {
+		through++
+	}
+	if !working {
+		through = w.seat.Closed()
+	}
+	w.observe(now, through)
+}
+
+// observe logs all that is known of the seconds up to through, and attends them. It reports false if the log has too little room.
+func (w *writer) observe(now node.Now, through reading.Second) bool {
+	sealed := w.seat.Closed()
+	progress := observed.Progress{First: w.seat.First(), Sealed: sealed, Closed: sealed, Announced: max(w.speculated, w.closed)}
+	w.tracker.NoteClosing(now, w.station.schedule.Clock(now), progress)
+	w.tracker.Offer(progress, through, func(n observed.Note) bool {
+		w.notes = append(w.notes, n)
+		return true
+	})
+	withinMark := func(n observed.Note) bool { return n.From <= w.seat.Mark() }
+	for i := slices.IndexFunc(w.notes, withinMark); i >= 0; i = slices.IndexFunc(w.notes, withinMark) {
+		n := &w.notes[i]
+		if second := w.second(n.From); second != nil && n.From > sealed && !second.Note(*n, w.append) {
+			return false
+		}
+		if n.From++; n.From > n.Through {
+			w.notes = slices.Delete(w.notes, i, i+1)
+		}
+	}
+	for at := sealed + 1; at <= min(through, w.seat.Mark()); at++ {
+		if second := w.second(at); second != nil && !second.Attend(w.append) {
+			return false
+		}
+	}
+	return true
+}
