@@ -93,7 +93,7 @@ func (g *group) report(now node.Now) wire.GroupLoad {
 	for _, seat := range g.seats {
 		load.Sealed = max(load.Sealed, seat.newestSeal())
 	}
-	if w := cmp.Or(g.writerOf(s.schedule.Second(now)), g.newestWriter()); w != nil && w.seat == g.sitting() {
+	if w := cmp.Or(g.writerOf(s.schedule.Second(now)), g.newestWriter()); w != nil && !w.seat.isOver() {
 		load.Leading, load.Readings, load.Cells = true, w.rates.Readings, w.rates.Cells
 		for _, member := range w.seat.Epoch().Members {
 			load.Members = append(load.Members, member.Station)
@@ -170,6 +170,9 @@ func (s *Station) Healthy(now node.Now) error {
 			continue
 		}
 		seat := g.sitting()
+		if g.handsOverAtFullStrength(s.schedule.Second(now)) {
+			continue
+		}
 		if seat == nil {
 			return fmt.Errorf("group %d: waiting for an epoch that names this process", g.id)
 		}
@@ -181,6 +184,18 @@ func (s *Station) Healthy(now node.Now) error {
 		}
 	}
 	return s.archive.Restored()
+}
+
+// handsOverAtFullStrength reports whether a second belongs to an epoch that is being handed over, and whose three members include no
+// earlier process of this station. The group then needs nothing more from this process, so a rolling restart may go on.
+func (g *group) handsOverAtFullStrength(second reading.Second) bool {
+	epochs, self := g.row().Epochs, g.station.host.Process()
+	if len(epochs) < 2 {
+		return false
+	}
+	old := &epochs[len(epochs)-2]
+	seat := old.Seat(self.Station)
+	return old.Ending && !old.Frozen && (old.End == 0 || second < old.End) && len(old.Members) == city.GroupSize && (seat < 0 || old.Members[seat] == self)
 }
 
 // maxSealLag is more than a switch takes, with the time until a spare is sent the frame.
