@@ -69,6 +69,7 @@ type machine struct {
 	disk     *memdisk.Disk
 	capacity float64 // how much work a station can do in a second
 	lost     bool    // nothing will start it again
+	lostRuns uint64  // the processes up to this one were lost for good, with their disk
 	retired  bool    // likewise, but it was drained first
 	failing  bool    // its disk may stop it
 

@@ -56,7 +56,10 @@ func (c *cluster) observeEpochs(id city.StationID, g view.Group) {
 
 // stuckInDoubt reports whether an epoch needs the evidence of a station that is lost for good.
 func (c *cluster) stuckInDoubt(e *epoch.Epoch) bool {
-	return slices.ContainsFunc(e.Members, func(p epoch.Process) bool { return c.machine(p.Station.Name()).lost })
+	return slices.ContainsFunc(e.Members, func(p epoch.Process) bool {
+		m := c.machine(p.Station.Name())
+		return m.lost || p.Run <= m.lostRuns
+	})
 }
 
 // giveUpEpochsInDoubt allows the last seconds of such epochs to stay incomplete.
@@ -111,7 +114,7 @@ func (c *cluster) awaitTakeovers() {
 			m := c.machine(e.Members[i].Station.Name())
 			c.announce("%s is started empty, since group %d has no member left", m.Name, id)
 			m.disk.Wipe()
-			m.lost, m.cluster, c.disksLost = false, "", true
+			m.lost, m.lostRuns, m.cluster, c.disksLost = false, m.self.Run, "", true
 			c.start(m)
 		}
 	}
