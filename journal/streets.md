@@ -25,9 +25,9 @@ They are a GeoJSON file that a gateway reads when it starts. The cost is that ea
 
 ## The libraries
 
-`paulmach/osm` reads the extract. Wherever a C compiler is installed it decompresses through a module that needs pkg-config and zlib's headers, so `go build` would fail on many machines.
-`go.mod` replaces that module with [one function](../third_party/czlib). An extract of 4.1 million nodes (26 MB) takes 1.5 s and 220 MB.
-Of 270 files that were cut or had a byte changed in or near a block's header, 269 got an error, one gave the same 160 stretches, and none a panic.
+`paulmach/osm` first read the extract, with one module replaced so that the build needed no C library. It panicked in a goroutine of its own on plain nodes, called LZ4 blocks damaged,
+and could not say that an editor had deleted a way. Guarding against those meant decoding each block once more before it did, which is most of a reader.
+So the two formats are now read directly, on `protowire` and `encoding/xml`, in 400 lines. Delaware (7.8 MB) gives the same 61,101 stretches, in 2.3 s and 200 MB against 2.4 s and 210 MB.
 
 The map stays with Leaflet. MapLibre places names well, but needs WebGL and files of glyphs for every script; it was not measured. A canvas has the browser's own fonts.
 The page loads at most 6,000 stretches, main roads first, and paints them when the map comes to rest. On a very busy machine with no graphics card, that paused the page for at most 121 ms.

@@ -98,9 +98,11 @@ func (c *initCommand) readExtract(ctx context.Context) (api.Streets, error) {
 	defer showWaiting("Reading the extract")()
 	roads, err := osm.Read(ctx, file, within)
 	if err != nil {
-		return roads, fmt.Errorf("%s: %w", c.Extract, err)
+		return api.Streets{}, fmt.Errorf("%s: %w", c.Extract, err)
+	} else if roads.Broken > 0 && within == nil {
+		fmt.Fprintf(os.Stderr, "The file lacks nodes of %s, as at the edge of an extract. Those parts are left out.\n", counted(roads.Broken, "way", "ways"))
 	}
-	return roads, nil
+	return roads.Streets, nil
 }
 
 func (c *initCommand) stations(roads api.Streets, roadKM float64) ([]city.Station, error) {

@@ -61,9 +61,11 @@ type Town struct {
 
 // NewTown makes the town as "gridline init" would.
 func NewTown(ctx context.Context, replication string) (t Town, err error) {
-	if t.Streets, err = osm.Read(ctx, bytes.NewReader(extract), nil); err != nil {
+	roads, err := osm.Read(ctx, bytes.NewReader(extract), nil)
+	if err != nil {
 		return t, err
 	}
+	t.Streets = roads.Streets
 	t.stretches = streets.Stretches(t.Streets.Features)
 	streets.NewNetwork(t.Streets.Features).Fit(t.stretches, true)
 	feed, _ := fs.Sub(schedule, "helsinki/buses")
@@ -73,9 +75,9 @@ func NewTown(ctx context.Context, replication string) (t Town, err error) {
 	file := streets.City(t.Streets.Features)
 	file.Stations = streets.ProposeStations(t.Streets.Features, stations)
 	file.CellM = 25 // so that the map shows single streets
-	file.RetentionS = 15 * 60
 	file.HistoryBinS = 15 * 60
 	file.Replication = replication
+	file.RetentionS = 2 * file.HistoryBinS // a bin that an outage has spoilt is made again from the stations, after it has ended
 	t.City, err = city.New(file)
 	return t, err
 }

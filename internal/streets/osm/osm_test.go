@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -70,6 +72,17 @@ func TestWaysBecomeStretchesInEachDirection(t *testing.T) {
 			[]string{"highway=secondary,name=O,junction=roundabout: 0/0 0.4/0 0.4/0.2 0/0.2 0/0"},
 			[]string{"O eastbound 60 0", "O westbound 60 0"},
 		},
+		"a tag for a class of vehicle overrides the general one": {
+			[]string{"highway=road,name=A,oneway=yes,motor_vehicle=private: 0/0 0/1", "highway=road,name=B,oneway=yes,access=no,motor_vehicle=yes: 1/0 1/1",
+				"highway=road,name=C,oneway=yes,access=yes,motorcar=no: 2/0 2/1", "highway=road,name=D,oneway=yes,vehicle=no,psv=yes: 3/0 3/1",
+				"highway=road,name=E,oneway=yes,vehicle=no,psv=yes,bus=no: 4/0 4/1", "highway=road,name=F,oneway:motor_vehicle=yes: 5/0 5/1"},
+			[]string{"B northbound 100 0", "D northbound 100 0", "F northbound 100 0"},
+		},
+		"buses may go against a one-way street, but bicycles do not make it two-way": {
+			[]string{"highway=road,name=A,oneway=yes,oneway:bus=no: 0/0 0/1", "highway=road,name=B,oneway=-1,busway:left=opposite_lane: 1/0 1/1",
+				"highway=road,name=C,oneway=yes,lanes:psv:backward=1: 2/0 2/1", "highway=road,name=D,oneway=yes,oneway:bicycle=no: 3/0 3/1"},
+			[]string{"A northbound 100 0", "A southbound 100 0", "B northbound 100 0", "B southbound 100 0", "C northbound 100 0", "C southbound 100 0", "D northbound 100 0"},
+		},
 		"only public roads are taken, and once": {
 			[]string{"highway=footway: 0/0 0/1", "highway=service: 1/0 1/1", "highway=residential,access=private: 2/0 2/1",
 				"highway=residential,access=no,bus=yes,oneway=yes: 3/0 3/1", "highway=residential,access=no,bus=yes,oneway=yes: 3/0 3/1"},
@@ -96,7 +109,7 @@ func helsinki(t *testing.T) []byte {
 }
 
 func TestARealExtractKeepsAllItsRoadAndABoxCropsIt(t *testing.T) {
-	read := func(box *grid.Box) (found api.Streets, km float64) {
+	read := func(box *grid.Box) (found Extract, km float64) {
 		found, err := Read(t.Context(), bytes.NewReader(helsinki(t)), box)
 		if err != nil {
 			t.Fatal(err)
@@ -129,8 +142,11 @@ func TestARealExtractKeepsAllItsRoadAndABoxCropsIt(t *testing.T) {
 func TestAnUnusableFileIsExplained(t *testing.T) {
 	good := string(helsinki(t))
 	files := map[string]string{
-		"":                                "is empty",
-		"\x1f\x8b\x08 gzip":               "not an OpenStreetMap extract",
+		"":                                      "is empty",
+		"PK\x03\x04":                            "not an OpenStreetMap extract",
+		"<osmChange/>":                          "file of changes",
+		"<osm><remark>timed out</remark></osm>": "did not finish",
+		`<osm><way id="1"><nd ref="1"/><nd ref="2"/><tag k="highway" v="road"/></way></osm>`: "lacks 2 of the 2 nodes",
 		"<!doctype html><h1>404</h1>":     "not an OpenStreetMap extract",
 		`<osm version="0.6"></osm>`:       "no roads",
 		`<osm><node id="1" lat="1" lon="`: "damaged or cut short",
@@ -146,4 +162,49 @@ func TestAnUnusableFileIsExplained(t *testing.T) {
 			t.Errorf("%.30q of %d bytes: got %v, want %q", file, len(file), err, want)
 		}
 	}
+}
+
+func TestTrucksAndBusesKeepTheirOwnLimits(t *testing.T) {
+	found, err := Read(t.Context(), extract("highway=motorway,maxspeed=108,maxspeed:hgv=72,maxspeed:bus=90: 0/0 0/1"), nil)
+	if err != nil {
+		t.Fatal(err)
+	} else if p := found.Features[0].Properties; p.LimitMPS != 30 || p.LimitTruckMPS != 20 || p.LimitBusMPS != 25 {
+		t.Errorf("got %+v", p)
+	}
+}
+
+func TestEveryFormOfAnExtractGivesTheSameStreets(t *testing.T) {
+	read := func(name string) api.Streets {
+		file, err := os.ReadFile(name)
+		if err != nil {
+			t.Fatal(err)
+		}
+		found, err := Read(t.Context(), bytes.NewReader(file), nil)
+		if err != nil || found.Broken > 0 {
+			t.Errorf("%s: %d broken ways, %v", name, found.Broken, err)
+		}
+		return found.Streets
+	}
+	want := read("testdata/town.osm")
+	forms, _ := filepath.Glob("testdata/town-*")
+	if want.Total != 2 || len(forms) < 9 {
+		t.Fatalf("there are %d streets and %d forms", want.Total, len(forms))
+	}
+	for _, name := range forms {
+		if got := read(name); !reflect.DeepEqual(got, want) {
+			t.Errorf("%s: got %+v", name, got)
+		}
+	}
+}
+
+func FuzzRead(f *testing.F) {
+	for _, form := range []string{"raw", "plain-nodes", "locations-on-ways"} {
+		file, _ := os.ReadFile("testdata/town-" + form + ".osm.pbf")
+		f.Add(file)
+	}
+	f.Fuzz(func(t *testing.T, file []byte) {
+		if found, err := Read(t.Context(), bytes.NewReader(file), &grid.Box{Min: grid.Point{X: 5e7, Y: 52e7}, Max: grid.Point{X: 6e7, Y: 53e7}}); err == nil && found.Total == 0 {
+			t.Error("no streets, and no error")
+		}
+	})
 }

@@ -202,7 +202,7 @@ func (n *network) street(r road, line streets.Line) api.Street {
 		Geometry: api.StreetLine{Type: "LineString", Coordinates: line},
 		Properties: api.StreetProperties{
 			Name: r.name, Kind: r.kind, From: n.crossStreet(line[0], r.name), To: n.crossStreet(line.End(), r.name),
-			OneWay: !r.back, LimitMPS: r.limit, LimitBackMPS: r.limitBack,
+			OneWay: !r.back, LimitMPS: r.limit, LimitBackMPS: r.limitBack, LimitTruckMPS: r.limitTruck, LimitBusMPS: r.limitBus,
 		},
 	}
 }

@@ -8,17 +8,16 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/paulmach/osm"
-
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/streets"
 )
 
 // A road is what a way's tags say, for somebody who follows its line.
 type road struct {
-	name, kind       string
-	along, back      bool // whether traffic may go that way
-	limit, limitBack float64
+	name, kind           string
+	along, back          bool // whether traffic may go that way
+	limit, limitBack     float64
+	limitTruck, limitBus float64
 }
 
 func (r road) reversed() road {
@@ -27,29 +26,60 @@ func (r road) reversed() road {
 }
 
 func (r road) withoutLimits() road {
-	r.limit, r.limitBack = 0, 0
+	r.limit, r.limitBack, r.limitTruck, r.limitBus = 0, 0, 0, 0
 	return r
 }
 
-// roadOf reports false for what is not a public road: paths, driveways, car parks and private roads.
-func roadOf(tags osm.Tags) (road, bool) {
-	is := func(key string, values ...string) bool { return slices.Contains(values, tags.Find(key)) }
-	r := road{name: cmp.Or(tags.Find("name"), numberedRoad(tags.Find("ref"))), kind: strings.TrimSuffix(tags.Find("highway"), "_link")}
-	if is("highway", "unclassified", "residential", "living_street", "busway", "road") {
+type tags map[string]string
+
+// first returns the value of the first of some keys that is there. The tag for a class of vehicle overrides that for a wider class.
+func (t tags) first(keys ...string) string {
+	for _, key := range keys {
+		if t[key] != "" {
+			return t[key]
+		}
+	}
+	return ""
+}
+
+func among(value string, values ...string) bool { return slices.Contains(values, value) }
+
+// roadOf reports false for what is not a public road: paths, driveways, car parks, and roads that are closed to cars and buses.
+func roadOf(t tags) (road, bool) {
+	r := road{name: cmp.Or(t["name"], numberedRoad(t["ref"])), kind: strings.TrimSuffix(t["highway"], "_link")}
+	if among(t["highway"], "unclassified", "residential", "living_street", "busway", "road") {
 		r.kind = "minor"
 	}
-	buses := is("bus", "yes", "designated") || is("psv", "yes", "designated") || is("highway", "busway")
-	if !slices.Contains(streets.Kinds, r.kind) || is("area", "yes") || is("access", "no", "private") && !buses {
+	closed := among(t.first("motorcar", "motor_vehicle", "vehicle", "access"), "no", "private", "agricultural", "forestry", "agricultural;forestry")
+	buses := among(t.first("bus", "psv"), "yes", "designated") || t["highway"] == "busway"
+	if !slices.Contains(streets.Kinds, r.kind) || t["area"] == "yes" || closed && !buses {
 		return road{}, false
 	}
-	implied := is("oneway", "") && (is("highway", "motorway") || is("junction", "roundabout", "circular"))
-	if r.along = !is("oneway", "-1", "reverse"); r.along {
-		r.limit = limitOf(cmp.Or(tags.Find("maxspeed:forward"), tags.Find("maxspeed")))
+	forAll := t.first("oneway:motor_vehicle", "oneway:vehicle", "oneway")
+	if forAll == "" && (t["highway"] == "motorway" || among(t["junction"], "roundabout", "circular")) {
+		forAll = "yes"
 	}
-	if r.back = !is("oneway", "yes", "true", "1") && !implied; r.back {
-		r.limitBack = limitOf(cmp.Or(tags.Find("maxspeed:backward"), tags.Find("maxspeed")))
+	for _, oneWay := range []string{cmp.Or(t["oneway:motorcar"], forAll), cmp.Or(t.first("oneway:bus", "oneway:psv"), forAll)} {
+		r.along = r.along || !among(oneWay, "-1", "reverse")
+		r.back = r.back || !among(oneWay, "yes", "true", "1")
 	}
+	if t.hasContraflowLane() {
+		r.along, r.back = true, true
+	}
+	if r.along {
+		r.limit = limitOf(t.first("maxspeed:forward", "maxspeed"))
+	}
+	if r.back {
+		r.limitBack = limitOf(t.first("maxspeed:backward", "maxspeed"))
+	}
+	r.limitTruck, r.limitBus = limitOf(t["maxspeed:hgv"]), limitOf(t.first("maxspeed:bus", "maxspeed:psv"))
 	return r, true
+}
+
+// hasContraflowLane reports the other ways in which mappers say that buses go against a one-way street.
+func (t tags) hasContraflowLane() bool {
+	return among("opposite_lane", t["busway"], t["busway:left"], t["busway:right"]) || among(t.first("bus", "psv"), "opposite", "opposite_lane") ||
+		!among(t.first("lanes:bus:backward", "lanes:psv:backward"), "", "0") && !among(t["oneway"], "-1", "reverse")
 }
 
 // numberedRoad names a road by its numbers: "7;15" is "Road 7/15", and "A1" is as it is.
