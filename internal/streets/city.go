@@ -2,14 +2,8 @@ package streets
 
 import (
 	"cmp"
-	"encoding/csv"
-	"errors"
-	"fmt"
-	"io"
 	"math"
 	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/city"
@@ -79,41 +73,4 @@ func ProposeStations(streets []api.Street, count int) (stations []city.Station) 
 	}
 	place(samples, count)
 	return stations
-}
-
-// ReadStations reads a CSV file with the columns lon and lat, and perhaps id. Without ids, the stations are numbered from 0.
-func ReadStations(file io.Reader) (stations []city.Station, err error) {
-	rows, err := csv.NewReader(file).ReadAll()
-	if err != nil {
-		return nil, err
-	} else if len(rows) == 0 {
-		return nil, errors.New("the file is empty")
-	}
-	column := func(names ...string) int {
-		return slices.IndexFunc(rows[0], func(title string) bool {
-			return slices.Contains(names, strings.ToLower(strings.Trim(title, " \ufeff")))
-		})
-	}
-	id, lon, lat := column("id"), column("lon", "lng", "longitude"), column("lat", "latitude")
-	if lon < 0 || lat < 0 {
-		return nil, fmt.Errorf("want the columns lon and lat, separated by commas, but the first line is %.80q", strings.Join(rows[0], ","))
-	}
-	for i, row := range rows[1:] {
-		s := city.Station{ID: city.StationID(i)}
-		var lonErr, latErr error
-		s.Lon, lonErr = strconv.ParseFloat(strings.TrimSpace(row[lon]), 64)
-		s.Lat, latErr = strconv.ParseFloat(strings.TrimSpace(row[lat]), 64)
-		if _, ok := grid.PointAt(s.Lon, s.Lat); !ok || lonErr != nil || latErr != nil {
-			return nil, fmt.Errorf("line %d: %q and %q are not a longitude and a latitude in degrees", i+2, row[lon], row[lat])
-		}
-		if id >= 0 {
-			n, err := strconv.ParseInt(strings.TrimSpace(row[id]), 10, 32)
-			if err != nil {
-				return nil, fmt.Errorf("line %d: the id %q is not a whole number", i+2, row[id])
-			}
-			s.ID = city.StationID(n)
-		}
-		stations = append(stations, s)
-	}
-	return stations, nil
 }

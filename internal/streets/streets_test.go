@@ -33,12 +33,15 @@ func TestProposedStationsGoWhereTheRoadsAre(t *testing.T) {
 }
 
 func TestStationsAreReadFromCSVOrTheLineAtFaultIsNamed(t *testing.T) {
-	stations, err := ReadStations(strings.NewReader("\ufeffID,Name,Latitude,Longitude\n7,Market,60.1,24.9\n"))
-	if err != nil || len(stations) != 1 || stations[0] != (city.Station{ID: 7, Lon: 24.9, Lat: 60.1}) {
-		t.Errorf("got %v, %v", stations, err)
+	for _, text := range []string{
+		"\ufeffID,Name,Latitude,Longitude\n7,Market,60.1,24.9\n", "sep=;\r\nid;lon;lat\r\n7.0;24,9;60,1\r\n;;\r\n", "X\tY\tid\r24.9\t60.1\t7\r  \r", "Stations\n\nlon, lat, id\n24.9, \"60,1\", 7,\n",
+	} {
+		if stations, err := ReadStations(strings.NewReader(text)); err != nil || len(stations) != 1 || stations[0] != (city.Station{ID: 7, Lon: 24.9, Lat: 60.1}) {
+			t.Errorf("%q: got %v, %v", text, stations, err)
+		}
 	}
 	for text, want := range map[string]string{
-		"": "is empty", "lon;lat\n1;2": "separated by commas", "lon,lat\n1,2\n385000,6672000": "line 3", "id,lon,lat\nA,1,2": "line 2", "lon,lat\n1": "line 2",
+		"": "is empty", "east,north\n1,2": "the columns lon and lat", "lon,lat\n24,9,60,1": "4 fields, for 2 columns", "lon,lat\n1,2\n385000,6672000": "line 3", "id,lon,lat\nA,1,2": "line 2", "lon,lat\n1": "line 2",
 	} {
 		if _, err := ReadStations(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v, want %q", text, err, want)
