@@ -55,7 +55,7 @@ func (c *queryAddRoutesCommand) Run(ctx context.Context, apiClient *client.Clien
 			route.Stretches[i].WidthM = cmp.Or(c.Width, route.Stretches[i].WidthM)
 		}
 		sets = append(sets, stretchSet{route.Stretches, api.Measures{Classes: classes, Weight: c.Weight}})
-		straight += route.Straight
+		straight += len(route.Straight)
 	}
 	if straight > 0 {
 		fmt.Fprintf(os.Stderr, "%d stretches have no usable line in shapes.txt. They run straight from stop to stop, and miss readings where the road bends.\n", straight)

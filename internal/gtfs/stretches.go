@@ -26,7 +26,7 @@ type Route struct {
 	Name      string
 	Class     reading.Class
 	Stretches []streets.Stretch // each way that its trips take from a stop to the next; those of the longest trips come first
-	Straight  int               // how many of them are straight lines, for lack of a shape
+	Straight  []string          // the ids of those that are straight lines, for lack of a shape
 }
 
 // A pattern is the trips of a route that have the same stops and shape.
@@ -133,9 +133,6 @@ func (s *schedule) hopsOf(p *pattern) (hops []hop) {
 // addStretches gives a hop's route a stretch for each leg of it. The route has so many other ways between the same stops.
 func (s *schedule) addStretches(h hop, others int) {
 	route, from, to := s.routes[h.route], s.stops[h.from].name, s.stops[h.to].name
-	if h.straight {
-		route.Straight++
-	}
 	legs := h.line.Legs(corridorWidth / 2)
 	for i, leg := range legs {
 		stretch := streets.Stretch{
@@ -151,6 +148,9 @@ func (s *schedule) addStretches(h hop, others int) {
 		}
 		if others+i > 0 {
 			stretch.ID = idByLine(stretch)
+		}
+		if h.straight {
+			route.Straight = append(route.Straight, stretch.ID)
 		}
 		// Two ways can have a leg in common.
 		if others == 0 || !slices.ContainsFunc(route.Stretches, func(o streets.Stretch) bool { return stopsOf(o.ID) == stopsOf(stretch.ID) && o.Line.Follows(leg) }) {
@@ -184,7 +184,7 @@ func KeepNew(routes []Route, registered map[string]streets.Line) (known int, out
 		for _, s := range route.Stretches {
 			isKnown := false
 			for _, id := range earlier[stopsOf(s.ID)] {
-				follows := registered[id].Follows(s.Line)
+				follows := registered[id].Follows(s.Line) || slices.Contains(route.Straight, s.ID) // which says nothing of the way
 				followed[id], isKnown = followed[id] || follows, isKnown || follows
 			}
 			if isKnown {

@@ -39,7 +39,7 @@ func TestStretchesFollowTheShapeFromStopToStop(t *testing.T) {
 	var got []string
 	for _, route := range routes {
 		for _, s := range route.Stretches {
-			got = append(got, fmt.Sprintf("%v, %d straight: %s, %.0f m", route.Class, route.Straight, s.Name, s.Line.Length()))
+			got = append(got, fmt.Sprintf("%v, %d straight: %s, %.0f m", route.Class, len(route.Straight), s.Name, s.Line.Length()))
 		}
 	}
 	want := []string{
@@ -208,6 +208,7 @@ func TestANewScheduleAddsOnlyTheWaysThatHaveChanged(t *testing.T) {
 		{[]string{"0/0 4/0.05 8/0"}, "1 known, 0 outdated, new: "},
 		{[]string{detour}, "0 known, 1 outdated, new: Market to Harbour, new way 1400"},
 		{[]string{detour}, "1 known, 1 outdated, new: "},
+		{[]string{""}, "1 known, 0 outdated, new: "},
 		{[]string{detour, direct}, "2 known, 0 outdated, new: "},
 	} {
 		if got := add(step.ways...); got != step.want {
