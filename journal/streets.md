@@ -46,11 +46,41 @@ The routes that list by box and name scan every query, and have no index to keep
 
 The first version sorted all that matched, and took 130 to 530 ms for the 3,000 largest on a busy machine. Registering them all with `query add-streets` took 29 s there, and 15 s on quiet cores.
 
+## Roads side by side
+
+An independent review found a 30 km/h street with a p85 of 100.8, shown as exact: a motorway's right lane was inside its corridor.
+
+| option | |
+|---|---|
+| Match each reading to a road | The right answer, but a reading is counted by its own position alone, and that is what the checker and the guarantee rest on. Not built. |
+| A polygon that ends half-way on each side | A direction needs a centre line, so it needs a new kind of area in the API, the page and the clients. Not built. |
+| One width, the least along the stretch | Every ramp and fork brings the distance to nothing, so every motorway would be as narrow as is allowed. |
+| **One width, and gaps where roads are too close** | A MultiLineString, which queries already take. It may give up a tenth of its length for more width. |
+
+The measure was made-up traffic on Wilmington, Delaware: 29,448 stretches, a reading every 3 m, and a motorway with 30 times a minor street's traffic.
+A stretch is spoilt if over 15% of what it counts is another road's, which can decide its p85. A road's continuation is not another road.
+
+| error of a position (σ) | spoilt before | spoilt now, and not marked | own readings counted, before and now |
+|---|--:|--:|--:|
+| none | 2,106 | 13 | 99.9%, 97.4% |
+| 3 m | 2,338 | 172 | 99.8%, 97.0% |
+| 6 m | 2,655 | 589 | 92.0%, 88.3% |
+
+4,256 are narrowed or cut, and 767 are marked as mixed. So a feed with poor positions still spoils one stretch in fifty, and no shape of corridor can cure that.
+The least gaps, 10 to 14 m, are half a carriageway and a few metres of error on each side. They were reasoned, and not fitted to real readings.
+
+The mark is a field of the query, and not of its answers: it changes no count, and this way an earlier query can be marked without losing its history.
+A road that is drawn on the page is moved onto its street first. Narrowing it where it was drawn would often leave the street itself outside.
+
 ## Stops on a route's shape
 
 A route can pass a place twice, so a stop's nearest segment may be on the wrong pass. The stops are given segments in order, with the least sum of distances.
 The first version kept only the segments in order, and a test with a dead end put two stops on one segment the wrong way round.
 A feed's `shape_dist_traveled` is not used, since it is optional, and one method is enough. Only made-up schedules have been tried.
+
+At first a route had one line for each pair of stops, from whichever trip and schedule came first, so a detour's buses were not counted. Now every way is a query.
+A hash of the line in each id, as for streets, would have ended a stretch's history whenever a schedule moved its shape by a metre. So lines are compared, to within 10 m.
+Taking every trip's way then made a false one: a short trip with the whole route's shape had too few stops to say on which pass it met them. The longest trip on a shape decides.
 
 ## The demo
 
