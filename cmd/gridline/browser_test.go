@@ -79,6 +79,13 @@ func (b browser) click(selector string) {
 	b.do(chromedp.Click(chromedp.CSS(selector)))
 }
 
+// choose clicks a place in the list by its name, since one that comes to a standstill moves the others down.
+func (b browser) choose(name string) {
+	b.t.Helper()
+	b.sees("#query-list .item", "^"+name)
+	b.run(`[...document.querySelectorAll("#query-list .item")].find((e) => e.innerText.startsWith(%q)).click()`, name)
+}
+
 func (b browser) fill(selector, value string) {
 	b.t.Helper()
 	b.run(`["input", "change"].map((type) => Object.assign(document.querySelector(%q), {value: %q}).dispatchEvent(new Event(type, {bubbles: true})))`, selector, value)
@@ -98,9 +105,12 @@ func (b browser) download(selector string) [][]string {
 // paints waits until some canvas within an element has a pixel of a colour, or of any for "".
 func (b browser) paints(selector, colour string) {
 	b.t.Helper()
-	harness.Await(b.t, selector+" is painted "+colour, func() bool {
-		return b.run(`[...document.querySelectorAll(%q + " canvas")].some((c) => c.width * c.height > 0 &&
-			new Uint32Array(c.getContext("2d").getImageData(0, 0, c.width, c.height).data.buffer).some((abgr) =>
-				abgr && ("#" + abgr.toString(16).padStart(8, 0).match(/../g).reverse().join("")).startsWith(%q)))`, selector, colour) == "true"
-	})
+	harness.Await(b.t, selector+" is painted "+colour, func() bool { return b.painted(selector, colour) })
+}
+
+func (b browser) painted(selector, colour string) bool {
+	b.t.Helper()
+	return b.run(`[...document.querySelectorAll(%q + " canvas")].some((c) => c.width * c.height > 0 &&
+		new Uint32Array(c.getContext("2d").getImageData(0, 0, c.width, c.height).data.buffer).some((abgr) =>
+			abgr && ("#" + abgr.toString(16).padStart(8, 0).match(/../g).reverse().join("")).startsWith(%q)))`, selector, colour) == "true"
 }

@@ -25,7 +25,7 @@ func TestAChangeIsReportedOnlyWhenTheBandsAreApart(t *testing.T) {
 	}
 	for verdict, periods := range map[string][2]*step{
 		"faster": {band(10, 11), band(11.01, 12)}, "slower": {band(10, 11), band(9, 9.99)},
-		tooClose: {band(10, 11), band(11, 12)}, "the same": {band(10, 10), band(10, 10)},
+		tooClose: {band(10, 11), band(11, 12)}, "the same": {band(10, 10), band(10.01, 10.01)},
 		"no figure: ok before, incomplete after": {band(10, 11), {Answer: api.Answer{Status: api.Incomplete}}},
 	} {
 		if got := compare(periods[0], periods[1]); got[0].Verdict != verdict {

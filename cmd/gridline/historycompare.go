@@ -41,6 +41,8 @@ const (
 
 	// A period has rush hours and nights, so a verdict needs all of it, but for a restart or two. The page has the same figure.
 	wholePeriod = 0.999
+	// A smaller change, in m/s, is under 0.1 km/h, and does not show in the figures.
+	leastChange = 0.03
 )
 
 func (c *historyCompareCommand) Run(ctx context.Context, apiClient *client.Client) error {
@@ -117,11 +119,11 @@ func compare(before, after *step) (rows []comparison) {
 		switch low, high := row.Change.LowMPS, row.Change.HighMPS; {
 		case min(before.Observed, after.Observed) < wholePeriod:
 			row.Verdict = dataMissing
-		case low > 0:
+		case low > 0 && row.Change.SpeedMPS >= leastChange:
 			row.Verdict = "faster"
-		case high < 0:
+		case high < 0 && row.Change.SpeedMPS <= -leastChange:
 			row.Verdict = "slower"
-		case low == high:
+		case -leastChange < low && high < leastChange:
 			row.Verdict = "the same"
 		default:
 			row.Verdict = tooClose

@@ -79,15 +79,28 @@ func (v placeTest) readChart(key, pattern string) {
 }
 
 func (v placeTest) driveAtTheLimit() {
-	sender, err := client.NewSender([]string{v.cluster.Node("station-0").HTTP}, client.SendOptions{Token: v.cluster.ClientOptions().Token})
-	check(v.t, err)
-	var driving sync.WaitGroup
-	v.t.Cleanup(func() { driving.Wait(); sender.Close() })
 	home := v.cluster.Target.City.Stations[0]
+	keepSending(v.t, v.cluster.Node("station-0").HTTP, v.cluster.ClientOptions().Token, func(report reportFunc) { report("car", 0, home.Lon, home.Lat, limitMPS) })
+}
+
+// A reportFunc adds the reading of a vehicle that heads east, from some time ago.
+type reportFunc func(vehicle string, ago time.Duration, lon, lat, mps float64)
+
+// keepSending sends a station some readings five times a second, until the test ends.
+func keepSending(t *testing.T, station, token string, traffic func(reportFunc)) {
+	sender, err := client.NewSender([]string{station}, client.SendOptions{Token: token})
+	check(t, err)
+	var driving sync.WaitGroup
+	t.Cleanup(func() { driving.Wait(); sender.Close() })
 	driving.Go(func() {
-		for ctx := v.t.Context(); ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
-			r, _ := client.NewReading("car", time.Now(), home.Lon, home.Lat, limitMPS)
-			sender.Send(ctx, []client.Reading{r})
+		for ctx := t.Context(); ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
+			var readings []client.Reading
+			traffic(func(vehicle string, ago time.Duration, lon, lat, mps float64) {
+				r, _ := client.NewReading(vehicle, time.Now().Add(-ago), lon, lat, mps)
+				r.Attributes, _ = client.NewAttributes(90, "")
+				readings = append(readings, r)
+			})
+			sender.Send(ctx, readings)
 		}
 	})
 }

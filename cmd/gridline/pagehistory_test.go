@@ -28,7 +28,7 @@ func (v pageTest) clickAStreet() {
 	v.sees("#chosen", studiedStreet+".*limit 40 km/h · like a roadside survey.*Above the limit")
 	v.fill("#search", "")
 	v.sees("#query-list", "Downtown")
-	v.click("#query-list .item")
+	v.choose("Around the stadium")
 	v.sees("#chosen-name", "stadium")
 
 	// With no more than one stretch on the map, any pixel of colour that is not the stadium's outline is that stretch.
@@ -110,7 +110,8 @@ func (v pageTest) studyABusRoute() {
 	v.fill("#study [name=measure]", "0.5")
 	const table = `11 places.*Median in km/h.*weekdays · 7:00 to 10:00 · buses only.*stop 1: Simonkatu.*stop 2: Asema-aukio.*stop 3: Mikonkatu.*stop 4: Fabianinkatu`
 	v.sees("#results", table)
-	v.do(chromedp.Reload()) // the address holds it all
+	v.run(`location.hash = location.hash.replace("&colour=usual", "")`) // so that the map chooses its colouring again
+	v.do(chromedp.Reload())                                             // the address holds it all
 	v.sees("#results", table)
 	rows := v.download("#results .download")
 	column := func(name string) string { return rows[1][slices.Index(rows[0], name)] }

@@ -8,6 +8,8 @@ export const useToken = (token) => sessionStorage.setItem("token", token.trim())
 
 let asking; // a promise, while the user is being asked for a token
 
+export const needsToken = () => Boolean(asking);
+
 function askForToken(refused) {
   return (asking ??= new Promise((resolve) => {
     const dialog = $("token-dialog");

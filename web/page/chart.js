@@ -14,8 +14,6 @@ const FONT = "11px Inter, system-ui, sans-serif";
 const ALERT = "#c8321f";
 const PARTIAL = { title: "Partly recorded", colour: "#a08a5f" };
 
-const caveatOf = (answer) => numberless(answer) ?? (poorlyObserved(answer) && PARTIAL);
-
 export const AXIS = { font: FONT, stroke: "#5d6b7a", ticks: { show: false }, grid: { stroke: "#edf0f4", width: 1 } };
 
 export class Chart {
@@ -45,6 +43,13 @@ export class Chart {
       },
     }, [[]], element);
     attach(this.plot, element);
+    // Nothing else tells the chart that a finger has left it. After a tap the browser would also pretend that a mouse has come to stay.
+    for (const type of ["touchend", "touchcancel"]) {
+      this.plot.root.addEventListener(type, (event) => {
+        if (event.cancelable) event.preventDefault();
+        hideCursor(this.plot);
+      });
+    }
   }
 
   show(answers, rules) {
@@ -86,6 +91,7 @@ export class Chart {
   // hatchedRanges joins the neighbouring answers that have the same caveat.
   hatchedRanges() {
     const ranges = [];
+    const caveatOf = (answer) => numberless(this.query, answer) ?? (poorlyObserved(answer) && PARTIAL);
     for (const answer of this.answers.filter(caveatOf)) {
       const [[from, to], last] = [this.timeRange(answer), ranges.at(-1)];
       if (last?.kind === caveatOf(answer) && last.to >= from) last.to = to;
@@ -116,14 +122,17 @@ export class Chart {
 
 export const size = (element) => ({ width: element.clientWidth, height: element.clientHeight });
 
+const hideCursor = (plot) => plot.setCursor({ left: -10, top: -10 });
+
 // attach keeps a plot as large as its element, and lets a finger or the arrow keys move its cursor.
 export function attach(plot, element) {
   const resizer = new ResizeObserver(() => element.clientWidth > 0 && plot.setSize(size(element)));
   resizer.observe(element);
   plot.hooks.destroy = [() => resizer.disconnect()];
   element.tabIndex = 0;
-  element.onblur = () => plot.setCursor({ left: -10, top: -10 });
-  element.ontouchmove = ({ touches }) => plot.setCursor({ left: touches[0].clientX - plot.over.getBoundingClientRect().left, top: 0 });
+  element.onblur = () => hideCursor(plot);
+  const follow = ({ touches }) => plot.setCursor({ left: touches[0].clientX - plot.over.getBoundingClientRect().left, top: 0 });
+  for (const type of ["touchstart", "touchmove"]) plot.root.addEventListener(type, follow, { passive: true });
   element.onkeydown = (event) => {
     const [step, times] = [{ ArrowLeft: -1, ArrowRight: 1, PageUp: -12, PageDown: 12 }[event.key], plot.data[0]];
     if (!step || times.length === 0) return;

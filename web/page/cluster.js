@@ -3,7 +3,7 @@
 import { $, h, show } from "./dom.js";
 import { stationStates } from "./health.js";
 import { boundsOf } from "./map.js";
-import { plan, status, view, watch } from "./state.js";
+import { plan, reachable, status, view, watch } from "./state.js";
 import { TRANSFER_COLOUR } from "./stations.js";
 import { capital, counted, percent, formatInt } from "./format.js";
 
@@ -14,8 +14,13 @@ const TONES = { good: "#59b39a", warn: "#d98200", bad: "#c8321f" };
 
 // switchOf, in a demo, makes the button that kills or restarts a station.
 export function startCluster(map, city, switchOf) {
-  watch([status, view], () => {
+  watch([status, reachable, view], () => {
     if (view.value !== "cluster") return;
+    if (!reachable.value) {
+      show($("roles"), ROLES.map((name) => h("div", h("b", { title: "Unknown" }, "?"), h("span.state", `${name}s`))));
+      show($("repairs"));
+      return show($("station-table"), h("p.hint", "Unknown, until Gridline answers again."));
+    }
     showRepairs();
     if (!status.value.leader) {
       show($("roles"));
@@ -24,7 +29,7 @@ export function startCluster(map, city, switchOf) {
     show($("roles"), ROLES.map(role));
     showStations(map, city, switchOf);
   });
-  watch([plan, view], () => view.value === "cluster" && showPlan(map));
+  watch([plan, reachable, view], () => view.value === "cluster" && (reachable.value ? showPlan(map) : show($("plan-table"), h("p.hint", "Unknown."))));
 }
 
 // showRepairs lists what is down, and what is being done about it.

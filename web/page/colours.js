@@ -2,10 +2,11 @@
 
 import { every } from "./api.js";
 import { $, h, show } from "./dom.js";
-import { found, inView, narrowed, newestOf } from "./finder.js";
-import { asSaved, capital, classesOf, figureOf, formatInt, fromMPS, isWhole, measureName, poorlyObserved, vehicleNames } from "./format.js";
+import { found, inView, narrowed, newestOf, showsMap } from "./finder.js";
+import { STANDSTILL, asSaved, capital, classesOf, figureOf, formatInt, fromMPS, isStandstill, isWhole, measureName, poorlyObserved, vehicleNames } from "./format.js";
 import { askHistory } from "./history/request.js";
-import { chosen, chosenQuery, colouring, measure, now, search, signal, status, unit, vehicles, view, watch, zone } from "./state.js";
+import { INK } from "./map.js";
+import { chosen, chosenQuery, colouring, measure, now, pickedColouring, search, signal, status, unit, vehicles, vehiclesOfAddress, view, watch, zone } from "./state.js";
 import { WEEKDAYS, addDays, codeOf, hourOf, startOf, today, weekdayOf } from "./time.js";
 
 // From slow to fast. Red against blue can be told apart with any kind of colour vision.
@@ -31,7 +32,8 @@ export const answerOf = (query) => (looksBack() ? past.value.answers.get(query.f
 
 // referenceOf is what a query's figure is compared with.
 export function referenceOf(query) {
-  if (colouring.value === "usual") return figureOf(query, (looksBack() ? past.value.before : usual.value).get(query.first_generation), measure.value);
+  const earlier = (looksBack() ? past.value.before : usual.value).get(query.first_generation);
+  if (colouring.value === "usual") return isStandstill(earlier) ? undefined : figureOf(query, earlier, measure.value);
   if (colouring.value !== "limit" || !query.limit_mps) return undefined;
   const [value, saved] = [fromMPS(query.limit_mps), fromMPS(asSaved(query.limit_mps))];
   return { value, low: Math.min(value, saved), high: Math.max(value, saved), observed: 1 };
@@ -57,19 +59,20 @@ function sureRatio(query, answer) {
 function scales() {
   const speeds = { colours: SPEED_COLOURS, breaks: SPEED_BREAKS[unit.value], valueOf: (query, answer) => figureOf(query, answer, measure.value)?.value };
   const ratio = { colours: RATIO_COLOURS, sign: "%", valueOf: sureRatio };
-  const noLimit = "no known limit, no figure, or data missing";
+  const noLimit = "no known limit, no figure, data missing, or another road mixed in";
   const hour = `${WEEKDAYS[weekdayOf(today())]}s at ${hourOf(now())}:00`;
   return {
     limit: {
       ...ratio, title: "Against the limit", breaks: [40, 60, 80, 100, 120], grey: noLimit, hint: "Of the posted limit. Blue and purple are surely above it.",
     },
     usual: {
-      ...ratio, breaks: [50, 70, 90, 110, 130], title: looksBack() ? "Against the period before" : "Against usual for this hour", grey: "no figure, no such history, or data missing",
+      ...ratio, breaks: [50, 70, 90, 110, 130], title: looksBack() ? "Against the period before" : "Against usual for this hour", grey: "no figure, no such history, data missing, or another road mixed in",
       hint: looksBack() ? "Of the speed before." : `Of the speed on the last four ${hour}, as far as they were recorded.`,
     },
     over: {
       title: "Share above the limit", colours: ["#3fae97", "#a9c75a", "#f2b43c", "#ec7143", "#c22f2a"], breaks: [15, 30, 50, 70], sign: "%", grey: noLimit,
-      valueOf: (query, answer) => figureOf(query, answer, "over")?.low, hint: "At least this share of the traffic is speeding.",
+      valueOf: (query, answer) => figureOf(query, answer, "over")?.low, hint: "At least this share of the traffic is speeding. Black is a standstill.",
+      standstill: INK, // since red is the fastest here
     },
     speed: { ...speeds, title: "Speed", hint: `In ${unit.value}.` },
     cells: { ...speeds, title: "Rough speed everywhere", hint: `Typical speed in ${unit.value}, with no guarantee.` },
@@ -78,9 +81,11 @@ function scales() {
 
 // palette returns a function that gives a query's colour.
 export function palette() {
-  const { colours, breaks, valueOf } = scales()[colouring.value ?? "speed"];
+  const { colours, breaks, valueOf, standstill = STANDSTILL.colour } = scales()[colouring.value ?? "speed"];
   return (query) => {
     const answer = answerOf(query);
+    if (query.mixed_with) return NO_FIGURE;
+    if (isStandstill(answer)) return standstill;
     const value = answer && supportsColour(answer) ? valueOf(query, answer) : undefined;
     return value === undefined ? NO_FIGURE : colours[breaks.findLastIndex((limit) => value > limit) + 1];
   };
@@ -89,20 +94,20 @@ export function palette() {
 const mayYetBeImported = (answer) => answer && !supportsComparison({ observed: answer.observed ?? 0 });
 
 export function startColours({ demo }) {
-  let picked = false;
-  $("colouring").onchange = ({ target }) => ((picked = true), colouring.set(target.value));
+  $("colouring").onchange = ({ target }) => pickedColouring.set(target.value);
   $("measure").append(...MAP_MEASURES.map((value) => h("option", { value }, capital(measureName(value)))));
   $("measure").onchange = ({ target }) => measure.set(target.value);
   // Until the user picks, the map shows the most that its queries allow. Many cities have few known limits, and bus routes none.
   const haveLimits = new Set(); // searches and vehicles; they are remembered, so that moving the map does not switch back and forth
-  watch([inView, found, search, vehicles], () => {
+  watch([inView, found, search, vehicles, pickedColouring], () => {
     const [shown, which] = [narrowed(inView), search.value ? found.value.words : vehicles.value];
     if (2 * shown.filter(({ limit_mps }) => limit_mps).length > shown.length) haveLimits.add(which);
     const best = haveLimits.has(which) ? "limit" : status.value.queries >= 20 ? "speed" : "cells";
-    if (!picked && colouring.value !== best) colouring.set(best);
-    if (narrowed(inView).length === 0 && inView.value.queries.length > 0 && !search.value) vehicles.set(classesOf(inView.value.queries[0]));
+    const wanted = Object.hasOwn(scales(), pickedColouring.value) ? pickedColouring.value : best;
+    if (colouring.value !== wanted) colouring.set(wanted);
+    if (showsMap() && !vehiclesOfAddress.value && narrowed(inView).length === 0 && inView.value.queries.length > 0 && !search.value) vehicles.set(classesOf(inView.value.queries[0]));
   });
-  watch([chosenQuery], () => chosen() && vehicles.set(classesOf(chosen())));
+  watch([chosenQuery], () => chosen() && !vehiclesOfAddress.value && vehicles.set(classesOf(chosen())));
   watch([colouring, measure, unit, view, zone, search, inView, found, vehicles], () => showLegend(demo));
   let [hour, retriedAt] = ["", 0];
   every(500, async () => {
@@ -123,7 +128,7 @@ export function startColours({ demo }) {
 
 function showLegend(demo) {
   const all = scales();
-  const { colours, breaks, sign = "", hint, grey = "no figure, or data missing" } = all[colouring.value ?? "speed"];
+  const { colours, breaks, sign = "", hint, grey = "no figure, data missing, or another road mixed in" } = all[colouring.value ?? "speed"];
   const classes = [...new Set(["", vehicles.value, ...[inView, found].flatMap(({ value }) => value.queries.map(classesOf))])].sort();
   show($("colouring"), Object.entries(all).map(([value, { title }]) => h("option", { value, disabled: value === "cells" && looksBack() }, title)));
   $("colouring").value = colouring.value === "cells" && looksBack() ? "speed" : colouring.value;

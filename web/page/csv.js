@@ -1,7 +1,7 @@
 // Downloads, in the chosen unit and time zone.
 
 import { h } from "./dom.js";
-import { figureOf, hundredths, nameOf, outwards } from "./format.js";
+import { figureOf, hundredths, isStandstill, nameOf, outwards } from "./format.js";
 import { unit } from "./state.js";
 import { withOffset } from "./time.js";
 
@@ -9,10 +9,13 @@ import { withOffset } from "./time.js";
 export function rowOf(query, answer, measures) {
   const row = {
     name: nameOf(query), query: query.id, start: withOffset(answer.start_ms ?? answer.first_end_ms), end: withOffset(answer.end_ms),
-    status: answer.status, readings: answer.count,
+    status: isStandstill(answer) ? "standstill" : answer.status, readings: answer.count,
   };
   for (const measure of measures) Object.assign(row, columnsOf(measure, figureOf(query, answer, measure)));
-  return { ...row, recorded_percent: recordedPercent(answer) };
+  return {
+    ...row, recorded_percent: recordedPercent(answer), standing_percent: answer.standing === undefined ? "" : (100 * answer.standing).toFixed(1),
+    refused_readings: answer.refused ?? 0, silent_stations: answer.silent_stations ?? 0, mixed_with: query.mixed_with,
+  };
 }
 
 export const recordedPercent = (answer) => Math.floor(100 * (answer?.observed ?? 0));

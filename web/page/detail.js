@@ -5,7 +5,7 @@ import { Chart, LINE_COLOURS } from "./chart.js";
 import { download, rowOf } from "./csv.js";
 import { $, attempt, h, show } from "./dom.js";
 import { overdue, reload } from "./finder.js";
-import { band, capital, counted, describeUsage, figureOf, measureName, nameOf, numberless, observedShare, span, terms, unitOf } from "./format.js";
+import { band, capital, counted, describeUsage, figureOf, measureName, nameOf, numberless, observedShare, span, standingShare, terms, unitOf } from "./format.js";
 import { askHistory } from "./history/request.js";
 import { alerts, choose, chosen, chosenID, chosenQuery, signal, now, reachable, status, unit, usage, view, watch, zone } from "./state.js";
 import { timeOfDay } from "./time.js";
@@ -33,7 +33,7 @@ export function startDetail(city) {
     pointedAt.set(undefined);
     if (!query) return;
     chart = new Chart($("chart"), query, (answer) => pointedAt.set(answer));
-    const after = Math.floor(now()) - KEPT_MS;
+    const after = Math.floor(now()) - (query.grace_ms ?? 0) - KEPT_MS;
     stop = subscribe(query, after, (answer) => answers.set([...answers.value.slice(1 - MAX_ANSWERS), answer]));
     const asked = query;
     earlier(query, after, city).then((older) => asked === query && answers.set([...older, ...answers.value]));
@@ -66,19 +66,30 @@ const measuresOf = (query) => [...query.quantiles, "mean", ...(query.limit_mps ?
 function showFigures(query, pointedAt, newest) {
   const used = usage.value && (view.value === "cluster" ? describeUsage(usage.value) : usage.value.service === "suspended" && "paused, because the servers are full");
   $("chosen-name").textContent = nameOf(query);
-  $("chosen-terms").textContent = [capital(terms(query)), `last ${span(query.window_s)}`, query.refresh_s > 1 && `updated every ${span(query.refresh_s)}`, used].filter(Boolean).join(" · ");
+  $("chosen-terms").textContent = [capital(terms(query)), `last ${span(query.window_s)}`, query.refresh_s > 1 && `updated every ${span(query.refresh_s)}`,
+    query.grace_ms > 1000 && `waits ${span(Math.floor(query.grace_ms / 1000))} for late readings`, used].filter(Boolean).join(" · ");
   const answer = pointedAt ?? newest;
   if (!answer) return show($("readout"), h("p.state", "Waiting for the first figures"), query.first_end_ms > now() && h("p.hint", `They are due at ${timeOfDay(query.first_end_ms)}.`));
   if (!pointedAt && overdue(query, answer)) {
     return show($("readout"), h("p.state.warn", "Waiting for data"), h("p.hint", `The last figures were for ${timeOfDay(answer.end_ms)}.`));
   }
-  const kind = numberless(answer);
-  const note = answer.observed < 1 && h("p.hint", `This period was only ${observedShare(answer)}.`);
-  if (kind) return show($("readout"), h(`h3.${kind.tone}`, kind.title), h("p.hint", `At ${timeOfDay(answer.end_ms)}. ${kind.why(answer)}`), note);
-  show($("readout"),
-    query.quantiles.map((quantile, i) => figure(query, answer, quantile, LINE_COLOURS[i])).reverse(),
-    figure(query, answer, "over"),
-    h("p.hint", `Mean ${figureOf(query, answer, "mean").value.toFixed(1)} ${unit.value}`, h("br"), `${counted(answer.count, "reading")} to ${timeOfDay(answer.end_ms)}`), note);
+  const kind = numberless(query, answer);
+  const past = answer !== newest && h("p.state.warn", `Not now, but at ${timeOfDay(answer.end_ms)}`);
+  const notes = [
+    query.mixed_with && h("p.hint.warn", `This road cannot be told apart from ${query.mixed_with}, so the figures are of both.`),
+    answer.observed < 1 && h("p.hint", `This period was only ${observedShare(answer)}.`),
+    answer.status === "ok" && answer.refused > 0 && h("p.hint", `${counted(answer.refused, "reading")} from around here came too late or too early to be saved.`),
+    answer.status === "ok" && answer.silent_stations > 0 && h("p.hint", `${counted(answer.silent_stations, "station")} here could not be reached.`),
+  ];
+  show($("readout"), past, notes.shift(),
+    kind && [h(`h3.${kind.tone}`, kind.title), h("p.hint", `At ${timeOfDay(answer.end_ms)}. ${kind.why(answer)}`)],
+    answer.status === "ok" && [
+      query.quantiles.map((quantile, i) => figure(query, answer, quantile, LINE_COLOURS[i])).reverse(),
+      figure(query, answer, "over"),
+      h("p.hint", `Mean ${figureOf(query, answer, "mean").value.toFixed(1)} ${unit.value}`, !kind && answer.standing >= 0.01 && ` · ${standingShare(answer)} standing`,
+        h("br"), `${counted(answer.count, "reading")} to ${timeOfDay(answer.end_ms)}`),
+    ],
+    notes);
 }
 
 function figure(query, answer, measure, borderColor = "transparent") {

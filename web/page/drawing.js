@@ -48,20 +48,37 @@ export class Drawing {
   }
 }
 
+const OTHER_FORMATS = { SQLite: "a GeoPackage", "\0\0'\n": "a shapefile", PK: "a zip file", "<": "KML or other XML" };
+
+// An id such as an H3 cell's has more digits than a number holds.
+const keepLongIDs = (_, value, { source } = {}) => (typeof value === "number" && /^-?\d{16,}$/.test(source) ? source : value);
+
+function isMadeOf(geometry, type) {
+  const members = geometry?.type === "GeometryCollection" ? geometry.geometries : [geometry];
+  return members?.length > 0 && members.every((member) => [type, `Multi${type}`].includes(member?.type));
+}
+
+export const isLine = (geometry) => isMadeOf(geometry, "LineString");
+const widthOf = (properties) => Object.entries(properties ?? {}).find(([key]) => key.toLowerCase() === "width_m")?.[1];
+
 // Districts are the areas and roads in a GeoJSON file. Its other features, such as points, are left out.
 export class Districts {
   kind = "districts";
 
   static async read(map, file) {
+    const bytes = new Uint8Array(await file.arrayBuffer());
+    const start = String.fromCharCode(...bytes.slice(0, 6));
+    const format = Object.entries(OTHER_FORMATS).find(([begins]) => start.startsWith(begins))?.[1];
+    if (format) throw new Error(`${file.name} is ${format}. Export it from your GIS as GeoJSON, in WGS 84 (EPSG:4326).`);
     let json;
     try {
-      json = JSON.parse(await file.text());
+      json = JSON.parse(new TextDecoder("utf-8", { fatal: true }).decode(bytes), keepLongIDs);
     } catch {
-      throw new Error(`${file.name} is not GeoJSON: it cannot be read as JSON.`);
+      throw new Error(`${file.name} is not GeoJSON: it cannot be read as JSON in UTF-8.`);
     }
     const all = Array.isArray(json?.features) ? json.features : [json?.type === "Feature" ? json : { geometry: json }];
-    const features = all.filter((feature) => ["Polygon", "MultiPolygon", "LineString"].includes(feature?.geometry?.type));
-    if (features.length === 0) throw new Error(`${file.name} has no Polygon, MultiPolygon or LineString.`);
+    const features = all.filter((feature) => isMadeOf(feature?.geometry, "Polygon") || isMadeOf(feature?.geometry, "LineString"));
+    if (features.length === 0) throw new Error(`${file.name} has no polygons or lines.`);
     return new Districts(map, file.name, features, all.length - features.length);
   }
 
@@ -82,11 +99,11 @@ export class Districts {
 
   redraw(widthM) {
     this.layers.clearLayers();
-    for (const { geometry, properties } of this.features) shapeOf(geometry, Number(properties?.width_m) || widthM, STYLE).addTo(this.layers);
+    for (const { geometry, properties } of this.features) shapeOf(geometry, Number(widthOf(properties)) || widthM, STYLE).addTo(this.layers);
   }
 
   hasRoads() {
-    return this.features.some(({ geometry }) => geometry.type === "LineString");
+    return this.features.some(({ geometry }) => isLine(geometry));
   }
 
   // namingOptions lists the ways to give each feature a name of its own, likeliest first.
@@ -102,7 +119,7 @@ export class Districts {
 
   collection(names) {
     const features = this.features.map(({ geometry, properties }, i) => (
-      { type: "Feature", id: String(names[i]), geometry, properties: { width_m: properties?.width_m } }));
+      { type: "Feature", id: String(names[i]), geometry, properties: { width_m: widthOf(properties) } }));
     return { type: "FeatureCollection", features };
   }
 

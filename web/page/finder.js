@@ -85,7 +85,7 @@ const alongTheRoute = (a, b) => collate(nameOf(a).split(",")[0], nameOf(b).split
 export function overdue(query, answer, slackMS = 2000) {
   const patience = query.patience_s ?? 5;
   const wait = { incomplete: patience, gap: patience + 8 }[answer.status] ?? 0;
-  return now() - answer.end_ms > 1000 * (query.refresh_s + wait) + extraGraceMS.value + slackMS;
+  return now() - answer.end_ms > 1000 * (query.refresh_s + wait) + Math.max(extraGraceMS.value, query.grace_ms ?? 0) + slackMS;
 }
 
 // newestOf returns a query's newest answer among those loaded, unless that is out of date.

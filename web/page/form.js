@@ -2,12 +2,13 @@
 
 import { pathOf, send } from "./api.js";
 import { $, attempt, h, onSubmit } from "./dom.js";
-import { Districts, Drawing } from "./drawing.js";
+import { Districts, Drawing, isLine } from "./drawing.js";
 import { found, inView, reload } from "./finder.js";
 import { chosenID } from "./state.js";
 import { HEADINGS, asSaved, capital, counted, hundredths, ordinal, span, toMPS } from "./format.js";
 
 const SPANS = [1, 5, 10, 30, 60, 300, 900, 1800, 3600];
+const FITTED_AT_ONCE = 100;
 
 const form = $("query-form");
 const fields = form.elements;
@@ -30,7 +31,7 @@ export function startForm(map, city) {
   fields.cancel.onclick = close;
   fields.width.oninput = () => drawnArea.redraw(Number(fields.width.value));
   fields.epsilon.onchange = explainPrecision;
-  document.addEventListener("keydown", ({ key }) => key === "Escape" && close());
+  document.addEventListener("keydown", ({ key }) => key === "Escape" && !document.querySelector("dialog[open]") && close());
   onSubmit(form, register);
   explainPrecision();
 }
@@ -45,7 +46,7 @@ function open(place, title, hint) {
   let n = 1;
   while ([...inView.value.queries, ...found.value.queries].some(({ id }) => id === `${drawnArea.kind}-${n}`)) n++;
   fields.name.value = `${drawnArea.kind}-${n}`;
-  fields.direction.value = "";
+  fields.direction.value = fields.limit.value = fields.classes.value = "";
   [form.hidden, $("traffic").hidden] = [false, true];
   (drawnArea.kind === "districts" ? fields.property : $("map")).focus();
 }
@@ -55,7 +56,7 @@ function openDistricts(districts) {
   const rest = leftOut > 0 ? ` ${counted(leftOut, "other feature")} cannot be watched.` : "";
   open(districts, "New districts", `${name} has ${counted(features.length, "place")} to watch.${rest}`);
   fields.property.replaceChildren(...districts.namingOptions().map(({ label }) => h("option", label)));
-  fields.width.closest("label").hidden = !districts.hasRoads();
+  fields.width.closest("label").hidden = fields.alone.closest("label").hidden = !districts.hasRoads();
 }
 
 function close() {
@@ -83,6 +84,17 @@ function quantiles() {
   return [...new Set(percentiles)].sort((a, b) => a - b).map((p) => Number((p / 100).toPrecision(12)));
 }
 
+// fit narrows the corridors of some places, so that they keep other streets out. One that is over 100 m wide is not meant for one road.
+async function fit(places) {
+  const roads = places.filter(({ width_m }) => fields.alone.checked && width_m >= 1 && width_m <= 100);
+  for (let i = 0; i < roads.length; i += FITTED_AT_ONCE) {
+    const some = roads.slice(i, i + FITTED_AT_ONCE);
+    const request = { roads: some.map(({ area, width_m }) => ({ area, width_m: Number(width_m) })), directed: fields.direction.value === "along" };
+    (await (await send("POST", "v1/streets/fit", request)).json()).roads.forEach((fitted, j) => Object.assign(some[j], fitted));
+  }
+  return places;
+}
+
 async function register() {
   const limit = toMPS(Number(fields.limit.value)) || undefined;
   const terms = {
@@ -101,11 +113,16 @@ async function register() {
   let id = fields.name.value.trim();
   if (drawnArea.kind === "districts") {
     const areas = drawnArea.collection(drawnArea.namingOptions()[fields.property.selectedIndex].names);
+    const roads = areas.features.filter(({ geometry }) => isLine(geometry));
+    const fitted = await fit(roads.map(({ geometry, properties }) => ({ area: geometry, width_m: properties.width_m || terms.width_m })));
+    fitted.forEach(({ area, ...properties }, i) => Object.assign(roads[i], { geometry: area, properties }));
     await send("POST", "v1/queries", { ...terms, areas });
     id = areas.features[0].id;
   } else {
     drawnArea.check();
-    await send("PUT", pathOf("queries", id), { ...terms, limit_mps: limit, thresholds_mps: limit && [limit], area: drawnArea.geometry() }).catch((error) => {
+    if (!id) throw new Error("Give it a name.");
+    const [place] = await fit([{ area: drawnArea.geometry(), width_m: terms.width_m }]);
+    await send("PUT", pathOf("queries", id), { ...terms, ...place, limit_mps: limit, thresholds_mps: limit && !place.mixed_with ? [limit] : undefined }).catch((error) => {
       throw error.message.includes("self-crossing") ? new Error("The outline crosses itself. Drag a corner to untangle it.") : error;
     });
   }

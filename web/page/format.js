@@ -16,28 +16,33 @@ export const measureName = (measure) => ({ mean: "mean", over: "share above the 
 export const unitOf = (measure) => (measure === "over" ? "%" : unit.value);
 
 // figureOf returns an answer's value for a measure, in the unit shown, and the range that surely holds the exact one. It may have none.
-// The range says nothing of the time that was not recorded, so the figure carries `observed` too.
+// The range says nothing of the time that was not recorded, or of whose traffic it is, so the figure carries `observed` and `mixed` too.
 export function figureOf(query, answer, measure) {
   if (answer?.status !== "ok") return undefined;
-  const figure = (scale, value, low = value, high = value) => ({ value: scale * value, low: scale * low, high: scale * high, observed: answer.observed });
+  const figure = (scale, value, low = value, high = value) => (
+    { value: scale * value, low: scale * low, high: scale * high, observed: answer.observed, mixed: Boolean(query.mixed_with) });
   if (measure === "mean") return figure(fromMPS(1), answer.mean_mps ?? 0);
   if (measure === "over") {
-    const above = answer.above?.find(({ speed_mps }) => Math.abs(speed_mps - query.limit_mps) < 0.01);
-    return above && figure(100, above.share, above.low, above.high);
+    const above = !query.mixed_with && answer.above?.find(({ speed_mps }) => Math.abs(speed_mps - query.limit_mps) < 0.01);
+    return above ? figure(100, above.share, above.low, above.high) : undefined;
   }
   const value = answer.values.find(({ quantile }) => quantile === Number(measure));
   return value && figure(fromMPS(1), value.speed_mps, value.low_mps, value.high_mps);
 }
 
+// By distance a standing vehicle weighs nothing, so a jam has no speed at all, or that of the few who get past it.
+export const isStandstill = (answer) => (answer?.status === "empty" && answer.count > 0) || answer?.standing >= 0.9;
+
 // The ends of a range are rounded outwards, so that what is shown still holds the exact value.
 export const outwards = ({ low, high }, digits) =>
   [Math.floor(low * 10 ** digits + 1e-9), Math.ceil(high * 10 ** digits - 1e-9)].map((end) => (end / 10 ** digits).toFixed(digits));
 
-// band says how sure a figure is. One that is of only part of its time says so, and is never called exact or sure.
+// band says how sure a figure is. One that is of only part of its time, or of two roads, says so, and is never called exact or sure.
 export function band(figure, write = String) {
   const range = figure.low !== figure.high && outwards(figure, 1).map(write).join(" to ");
-  if (figure.observed < 1) return [range, observedShare(figure)].filter(Boolean).join(", ");
-  return range ? `surely ${range}` : "exact";
+  const doubts = [figure.observed < 1 && observedShare(figure), figure.mixed && "of two roads"].filter(Boolean);
+  if (doubts.length > 0) return [range, ...doubts].filter(Boolean).join(", ");
+  return range ? `surely ${range}` : figure.standstill ? "" : "exact";
 }
 
 export const nameOf = (query) => query.name || query.id;
@@ -75,6 +80,7 @@ const headingName = (range) => Object.keys(HEADINGS).find((name) => String(HEADI
 // terms says which traffic a query counts, and how.
 export function terms(query) {
   return [
+    query.mixed_with && `mixed with ${query.mixed_with}`,
     query.classes ? `${vehicleNames(classesOf(query))} only` : "all traffic",
     query.heading_deg && headingName(query.heading_deg),
     query.limit_mps && `limit ${Math.round(fromMPS(query.limit_mps))} ${unit.value}`,
@@ -99,12 +105,36 @@ export const isWhole = ({ observed }) => observed >= WHOLE;
 export const poorlyObserved = ({ observed }) => observed < WELL_OBSERVED;
 export const observedShare = ({ observed }) => `${observed > 0 && observed < 0.01 ? "under 1" : Math.floor(100 * observed)}% recorded`;
 
-// numberless returns the kind of an answer that has no number, and nothing for one that has.
-export const numberless = (answer) => NUMBERLESS[answer.status !== "ok" && poorlyObserved(answer) ? "unobserved" : answer.status];
+// numberless returns the kind of an answer that has no number to speak for it, and nothing for one that has.
+// A lack of readings is put down to the road only if nothing else can explain it.
+export function numberless(query, answer) {
+  if (isStandstill(answer)) return STANDSTILL;
+  if (answer.status !== "empty" && answer.status !== "withheld") return NUMBERLESS[answer.status];
+  if (answer.refused > 0) return NUMBERLESS.refused;
+  if (poorlyObserved(answer)) return NUMBERLESS.unobserved;
+  if (answer.silent_stations > 0) return NUMBERLESS.silent;
+  return NUMBERLESS[answer.status === "empty" && query.min_speed_mps ? "motionless" : answer.status];
+}
+
+export const STANDSTILL = {
+  title: "Standstill", tone: "bad", colour: "#c22f2a",
+  why: ({ count, standing = 1 }) => `${standingShare({ standing: standing || 1 })} of ${counted(count, "reading")} are of standing vehicles.`,
+};
+
+export const standingShare = ({ standing }) => `${Math.floor(100 * standing + 1e-9)}%`;
 
 const NUMBERLESS = {
   empty: { title: "No traffic", tone: "", colour: "#8795a5", why: () => "No vehicle reported from here." },
+  motionless: { title: "Nothing moving", tone: "", colour: "#8795a5", why: () => "Slow vehicles are left out here, so the road is either empty or jammed." },
   unobserved: { title: "Not recorded", tone: "warn", colour: "#8a6d3b", why: () => "Readings could not be saved, so there may have been traffic." },
+  refused: {
+    title: "Readings refused", tone: "warn", colour: "#8a6d3b",
+    why: ({ refused }) => `${counted(refused, "reading")} from around here came too late or too early to be saved, so there may have been traffic.`,
+  },
+  silent: {
+    title: "Out of touch", tone: "warn", colour: "#8a6d3b",
+    why: ({ silent_stations }) => `${counted(silent_stations, "station")} here could not be reached, so there may have been traffic.`,
+  },
   withheld: { title: "Too few readings", tone: "", colour: "#7a5cc2", why: () => "So few are not shown, to protect privacy." },
   incomplete: {
     title: "Incomplete", tone: "warn", colour: "#d98200",

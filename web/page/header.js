@@ -1,37 +1,13 @@
-// The top bar, its settings, and the URL fragment, which holds the open tab, the search, the chosen queries and the History tab's form.
+// The top bar, and its settings.
 
-import { get, pathOf, useToken } from "./api.js";
+import { useToken } from "./api.js";
 import { $, h, onSubmit, show } from "./dom.js";
 import { health } from "./health.js";
-import { chosenID, reachable, search, side, status, study, ticked, unit, view, watch, zone } from "./state.js";
+import { reachable, side, status, unit, view, watch, zone } from "./state.js";
 import { UNITS } from "./format.js";
-
-// A token may come in the fragment too. Browsers never send a fragment to a server, and it is removed at once.
-export function readFragment() {
-  const fields = new URLSearchParams(location.hash.slice(1));
-  if (fields.has("token")) useToken(fields.get("token"));
-  if (fields.has("query")) chosenID.set(fields.get("query"));
-  search.set(($("search").value = fields.get("search") ?? ""));
-  view.set(["history", "cluster"].includes(fields.get("view")) ? fields.get("view") : "traffic");
-  if (fields.has("show")) study.set(Object.fromEntries([...fields].filter(([key]) => !["token", "view", "search", "query", "with"].includes(key))));
-  const loading = fields.getAll("with").map((id) => get(pathOf("queries", id)).catch(() => {}));
-  Promise.all(loading).then((queries) => ticked.set(queries.length > 0 ? queries.filter(Boolean) : undefined));
-  writeFragment();
-  window.onhashchange = readFragment;
-}
-
-function writeFragment() {
-  const fields = new URLSearchParams(view.value === "history" ? study.value : {});
-  if (view.value !== "traffic") fields.set("view", view.value);
-  if (search.value) fields.set("search", search.value);
-  if (chosenID.value) fields.set("query", chosenID.value);
-  if (view.value === "history") for (const { id } of ticked.value ?? []) fields.append("with", id);
-  history.replaceState(null, "", `#${fields}`);
-}
 
 export function startHeader(map, settings) {
   $("made-up").hidden = !settings.demo;
-  watch([view, search, chosenID, study, ticked], writeFragment);
   watch([view], () => (document.body.dataset.view = view.value));
   for (const tab of document.querySelectorAll("header nav button")) {
     tab.onclick = () => view.set(tab.value);

@@ -1,5 +1,6 @@
 // What the cluster's status means: for each station, and in a sentence.
 
+import { needsToken } from "./api.js";
 import { extraGraceMS, reachable, status } from "./state.js";
 import { capital, stations, formatInt } from "./format.js";
 
@@ -11,7 +12,7 @@ const isLate = (group) => group?.lag_ms > LATE_MS + extraGraceMS.value;
 // stationStates joins each station's node with the group that keeps its log.
 export function stationStates() {
   const { nodes, groups, leader } = status.value;
-  if (!leader) return []; // then nobody knows
+  if (!leader || !reachable.value) return []; // then nobody knows
   const groupOf = new Map(groups.map((group) => [group.group, group]));
   return nodes.filter(({ role }) => role === "station").map((node) => {
     const id = Number(node.name.slice("station-".length));
@@ -27,6 +28,7 @@ export function stationStates() {
 }
 
 export function health() {
+  if (needsToken()) return { tone: "bad", words: "Not live: an access token is needed" };
   if (!reachable.value) return { tone: "bad", words: "Gridline cannot be reached. Trying again…" };
   const { nodes, groups, leader } = status.value;
   if (!leader) return { tone: "warn", words: "Speeds are live, but nothing can be added or removed just now" };

@@ -2,7 +2,7 @@
 
 import { $, h, narrow, show } from "./dom.js";
 import { found, inView, listed, newestOf, showsMap } from "./finder.js";
-import { capital, counted, figureOf, formatInt, measureName, nameOf, numberless, observedShare, terms } from "./format.js";
+import { capital, counted, figureOf, formatInt, isStandstill, measureName, nameOf, numberless, observedShare, terms } from "./format.js";
 import { extentOf, reveal } from "./map.js";
 import { choose, chosenID, chosenQuery, measure, reachable, search, status, studied, study, ticked, unit, view, watch } from "./state.js";
 
@@ -22,14 +22,24 @@ export function startList(map) {
     if (first && !chosenID.value && inView.value.queries.length > 0) chosenID.set(inView.value.queries[0].id);
     first &&= !chosenID.value;
   });
-  watch([inView, found, search, view, chosenID, chosenQuery, ticked, measure, unit, status, reachable], () => showList(map));
+  watch([inView, found, search, view, chosenID, chosenQuery, ticked, measure, unit, status, reachable], () => {
+    showList(map);
+    if (entered !== found.value.words) return;
+    if (entered && entered === search.value) $("query-list").querySelector(".item")?.click();
+    entered = undefined;
+  });
 }
+
+let entered; // the search for which Enter was pressed, until its matches have come
 
 // The list is one stop for the Tab key, and the arrow keys move within it. Enter in the search chooses the first match.
 function moveFocus(event) {
   const stops = [$("search"), ...$("query-list").querySelectorAll(event.target.matches(".tick") ? ".tick" : ".item")];
   const { key, target } = event;
-  if (key === "Enter" && target === $("search") && found.value.words === search.value) stops[1]?.click();
+  if (key === "Enter" && target === $("search")) {
+    entered = search.value;
+    found.set(found.value);
+  }
   const step = { ArrowDown: 1, ArrowUp: -1 }[key];
   const next = step ? stops[stops.indexOf(target) + step] : /^Arrow(Left|Right)$/.test(key) && target.closest("li")?.querySelector("button:not(:focus)");
   if (!next) return;
@@ -39,7 +49,14 @@ function moveFocus(event) {
 
 function showList(map) {
   const source = listed();
-  const { queries, best, total, words } = source;
+  const { best, total, words } = source;
+  const current = (words ?? "") === search.value;
+  if (!reachable.value && !current) {
+    show($("list-head"), h("h2", "Unknown"));
+    return show($("query-list"), h("li.hint", "Nothing can be found until Gridline answers again."));
+  }
+  const stands = (query) => view.value !== "history" && !query.mixed_with && isStandstill(newestOf(query, source));
+  const queries = search.value ? source.queries : source.queries.toSorted((a, b) => stands(b) - stands(a));
   const [looksBack, others] = [view.value === "history", new Set(queries).difference(new Set(best))];
   const [first, rest] = best.length > 0 ? [best, [...others]] : [queries, []];
   // The best matches are loaded first, so there may be more of them only if nothing else was loaded.
@@ -49,12 +66,12 @@ function showList(map) {
     if (first.length > 8 && !["change", "map"].includes(study.value.show)) study.set({ ...study.value, show: "table" });
   };
   show($("list-head"),
-    h("h2", search.value ? `${count} found` : `${counted(total, "place")}${looksBack ? "" : " in view"}`),
+    h("h2", !reachable.value ? "Out of date" : !current ? "Searching…" : search.value ? `${count} found` : `${counted(total, "place")}${looksBack ? "" : " in view"}`),
     looksBack && search.value && first.length > 1 && first.length <= MAX_TICKED && h("button.quiet", { id: "tick-all", onclick: showAll }, `Select all ${first.length}`),
     !looksBack && search.value && first.length > 0 && h("button.quiet", { onclick: () => map.fitBounds(extentOf(...first).pad(0.1), { maxZoom: 17 }) }, "Zoom to these"));
   const rows = (some, offset) => some.slice(0, Math.max(0, MAX_LISTED - offset)).map((query, i) => row(map, query, newestOf(query, source), i + offset > 0 ? -1 : 0));
   const nothing = status.value.queries === 0 ? `Nothing is watched yet. Draw an area or a road${looksBack ? " in the Live tab" : ""}, or watch every street with the command “gridline query add-streets”.`
-    : search.value ? words === search.value && "Nothing has that name." : !looksBack && "Nothing is watched in this part of the map.";
+    : search.value ? current && "Nothing has that name." : !looksBack && "Nothing is watched in this part of the map.";
   show($("query-list"),
     rows(first, 0),
     rest.length > 0 && first.length < MAX_LISTED && [h("li", h("h2", "Other matches")), rows(rest, first.length)],
@@ -81,9 +98,9 @@ function row(map, query, answer, tabIndex) {
 // The headline is the map's figure, if the query has it.
 function headline(query, answer) {
   if (!answer) return [h("span.state", "Waiting")];
-  const kind = numberless(answer);
+  const kind = numberless(query, answer);
   if (kind) return [h(`span.state.${kind.tone}`, kind.title)];
   const shown = figureOf(query, answer, measure.value) ? measure.value : answer.values[0].quantile;
-  const caption = answer.observed < 1 ? observedShare(answer) : measureName(shown).replace(" percentile", "");
+  const caption = query.mixed_with ? "of two roads" : answer.observed < 1 ? observedShare(answer) : measureName(shown).replace(" percentile", "");
   return [h("span.number", h("b", figureOf(query, answer, shown).value.toFixed(1)), h("small", ` ${unit.value}`)), caption];
 }

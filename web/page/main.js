@@ -1,5 +1,6 @@
 // Starts each part of the page. What the user has chosen is in state.js, and the queries that are loaded are in finder.js.
 
+import { readAddress, startAddress } from "./address.js";
 import { startAlerts } from "./alerts.js";
 import { get, retry } from "./api.js";
 import { startCluster } from "./cluster.js";
@@ -8,7 +9,7 @@ import { startDemo } from "./demo.js";
 import { startDetail } from "./detail.js";
 import { startFinding } from "./finder.js";
 import { startForm } from "./form.js";
-import { readFragment, startHeader } from "./header.js";
+import { startHeader } from "./header.js";
 import { startHistory } from "./history/form.js";
 import { startList } from "./list.js";
 import { startMap } from "./map.js";
@@ -20,7 +21,7 @@ import { startStreets } from "./streets.js";
 
 const USUAL_GRACE_MS = 500;
 
-readFragment();
+readAddress();
 const settings = await retry(() => get("page/settings.json"));
 const city = await retry(() => get("v1/city"));
 extraGraceMS.set(Math.max(0, city.grace_ms - USUAL_GRACE_MS));
@@ -28,6 +29,7 @@ await retry(loadStatus);
 if (settings.demo && !chosenID.value) chosenID.set("stadium");
 
 const map = startMap(city);
+startAddress();
 startHeader(map, settings);
 startStreets(map);
 startFinding(map);

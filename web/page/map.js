@@ -1,7 +1,7 @@
 // The map, and shapes on it.
 
 import { $, narrow } from "./dom.js";
-import { unit, watch } from "./state.js";
+import { centre, unit, watch } from "./state.js";
 
 export const INK = "#1b2733";
 
@@ -20,6 +20,13 @@ export function startMap(city) {
   const map = L.map($("map"), { zoomSnap: 0, maxZoom: 20, doubleClickZoom: false, trackResize: false, wheelPxPerZoomLevel: 110 });
   map.attributionControl.setPrefix(false);
   map.fitBounds(boundsOf(city.bbox), { paddingTopLeft: [12, 12], paddingBottomRight: [narrow.matches ? 12 : 270, 12] });
+  const told = () => [map.getCenter().lat.toFixed(5), map.getCenter().lng.toFixed(5), map.getZoom().toFixed(2)].join();
+  let shown;
+  watch([centre], () => {
+    const [lat, lon, zoom] = centre.value?.split(",").map(Number) ?? [];
+    if (centre.value !== shown && Math.abs(lat) < 90 && Math.abs(lon) < 360 && zoom >= 0) map.setView([lat, lon], zoom, { animate: false });
+  });
+  map.on("moveend", () => centre.set((shown = told())));
   let scale;
   watch([unit], () => {
     scale?.remove();
@@ -32,10 +39,11 @@ export function startMap(city) {
   return map;
 }
 
-// shapeOf makes a layer of a GeoJSON area. A LineString is a road of some width.
-export function shapeOf({ type, coordinates }, widthM, style) {
-  const places = L.GeoJSON.coordsToLatLngs(coordinates, { LineString: 0, Polygon: 1, MultiPolygon: 2 }[type]);
-  return type === "LineString" ? new Road(places, { ...style, opacity: 0.3, widthM }) : L.polygon(places, style);
+// shapeOf makes a layer of a GeoJSON area. A line is a road of some width.
+export function shapeOf({ type, coordinates, geometries }, widthM, style) {
+  if (type === "GeometryCollection") return L.featureGroup(geometries.map((member) => shapeOf(member, widthM, style)));
+  const places = L.GeoJSON.coordsToLatLngs(coordinates, { LineString: 0, MultiLineString: 1, Polygon: 1, MultiPolygon: 2 }[type]);
+  return type.endsWith("LineString") ? new Road(places, { ...style, opacity: 0.3, widthM }) : L.polygon(places, style);
 }
 
 // A Road is a line that is as many metres wide at every zoom.

@@ -120,6 +120,7 @@ function describe(query) {
   const [answer, shown, reference] = [answerOf(query), colouring.value === "over" ? "over" : measure.value, referenceOf(query)];
   const figure = figureOf(query, answer, shown);
   const against = reference && ` · ${colouring.value === "limit" ? "limit" : view.value === "history" ? "before" : "usually"} ${Number(reference.value.toFixed(1))}${share(reference)}`;
-  const words = figure ? [`${capital(measureName(shown))} ${figure.value.toFixed(1)} ${unitOf(shown)}`, share(figure), against] : (answer && numberless(answer)?.title) ?? "No figure";
-  return h("div", h("b", nameOf(query)), h("br"), words);
+  const kind = answer && numberless(query, answer);
+  const words = figure && !kind ? [`${capital(measureName(shown))} ${figure.value.toFixed(1)} ${unitOf(shown)}`, share(figure), !figure.mixed && against] : kind?.title ?? "No figure";
+  return h("div", h("b", nameOf(query)), h("br"), words, query.mixed_with && [h("br"), `Mixed with ${query.mixed_with}`]);
 }

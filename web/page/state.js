@@ -39,13 +39,16 @@ export const chosenID = signal();
 export const ticked = signal(); // the queries whose history is shown, unless that is just the chosen one
 export const study = signal({ show: "time" }); // the History tab's form
 export const colouring = signal(); // what the map's colours stand for: see colours.js
+export const pickedColouring = signal(); // the same, if the user has chosen it
 export const measure = signal("0.85"); // the figure on the map and in the list: see figureOf
 export const vehicles = signal(""); // the classes whose queries are on the map, or "" for those without a class
+export const vehiclesOfAddress = signal(false); // whether they are as the page's address says, with nothing done since
+export const centre = signal(); // of the map, with its zoom, as "60.17,24.94,15"
 
 // What the cluster says.
 export const status = signal();
 export const extraGraceMS = signal(0); // how much later than usual every answer comes, because the city waits longer for readings
-export const reachable = signal(true);
+export const reachable = signal(true); // whether the status is recent. While it is not, this is set every second, so that whatever ages is shown again.
 export const chosenQuery = signal();
 export const usage = signal(); // what the chosen query takes at the mergers
 export const alerts = signal([]);
@@ -64,12 +67,16 @@ export function choose(query) {
 let clockOffset = 0;
 export const now = () => performance.now() + clockOffset;
 
+const STATUS_MS = 4000;
+let statusAt;
+
 export async function loadStatus() {
   try {
-    const told = await orMoveOn(() => get("v1/status", 4000));
+    const told = await orMoveOn(() => get("v1/status", STATUS_MS));
     knowGateways((told.nodes ?? []).filter(({ role }) => role === "gateway").map(({ http }) => http));
     clockOffset = (told.time_ms || Date.now()) - performance.now();
     status.set({ ...told, nodes: told.nodes ?? [], groups: told.groups ?? [] });
+    statusAt = performance.now();
     reachable.set(true);
   } catch (error) {
     reachable.set(false);
@@ -91,6 +98,8 @@ export const loadAlerts = async () => alerts.set((await get("v1/alerts")).alerts
 
 export function keepUpToDate({ demo }) {
   every(1000, loadStatus);
+  // A request can also wait for ever, as for a token.
+  setInterval(() => performance.now() - statusAt > STATUS_MS + 1000 && reachable.set(false), 1000);
   every(1000, loadAlerts);
   every(2000, loadChosen);
   watch([chosenID], () => loadChosen().catch(console.warn));

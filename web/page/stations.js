@@ -3,7 +3,7 @@
 import { h } from "./dom.js";
 import { stationStates } from "./health.js";
 import { boundsOf } from "./map.js";
-import { plan, status, view, watch } from "./state.js";
+import { plan, reachable, status, view, watch } from "./state.js";
 import { percent, formatInt } from "./format.js";
 
 export const TRANSFER_COLOUR = "#7a5cc2";
@@ -15,7 +15,7 @@ export function startStations(map, city) {
   const places = new Map(city.stations.map(({ id, lon, lat }) => [id, L.latLng(lat, lon)]));
   const size = places.size > MAX_NUMBERED ? 9 : 22;
   const markers = new Map();
-  watch([status, view], () => {
+  watch([status, reachable, view], () => {
     const states = new Map(stationStates().map((station) => [station.id, station]));
     for (const [id, place] of places) {
       const station = states.get(id);
@@ -32,9 +32,9 @@ export function startStations(map, city) {
   });
 
   const transfers = L.layerGroup().addTo(map);
-  watch([plan, view], () => {
+  watch([plan, reachable, view], () => {
     transfers.clearLayers();
-    if (view.value === "cluster") for (const layer of drawTransfers(plan.value.cells, places)) transfers.addLayer(layer);
+    if (view.value === "cluster" && reachable.value) for (const layer of drawTransfers(plan.value.cells, places)) transfers.addLayer(layer);
   });
 }
 

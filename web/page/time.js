@@ -28,10 +28,15 @@ export const daysBetween = (from, to) => (Date.parse(to) - Date.parse(from)) / D
 export const weekdayOf = (date) => (new Date(date).getUTCDay() + 6) % 7;
 export const codeOf = (weekday) => WEEKDAYS[weekday].slice(0, 3).toLowerCase();
 
+// momentOf is when the clocks show a time on a date.
+export function momentOf(date, time) {
+  const utc = Date.parse(`${date}T${time}Z`);
+  return utc - offsetAt(utc - offsetAt(utc));
+}
+
 // startOf is the first moment of a date. Where the clocks skip midnight, that is an hour later.
 export function startOf(date) {
-  const utc = Date.parse(date);
-  const start = utc - offsetAt(utc - offsetAt(utc));
+  const start = momentOf(date, "00:00");
   return dateOf(start) < date ? start + 3_600_000 : start;
 }
 

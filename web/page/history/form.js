@@ -5,9 +5,9 @@ import { download } from "../csv.js";
 import { $, attempt, h, narrow, show } from "../dom.js";
 import { found, inView, narrowed } from "../finder.js";
 import { capital, measureName } from "../format.js";
-import { chosenID, chosenQuery, extraGraceMS, measure, now, reachable, search, studied, study, ticked, unit, vehicles, view, watch, zone } from "../state.js";
-import { addDays, daysBetween, today, weekdayOf } from "../time.js";
-import { DAYS, Study } from "./study.js";
+import { chosenID, chosenQuery, measure, now, reachable, search, studied, study, ticked, unit, vehicles, view, watch, zone } from "../state.js";
+import { addDays, dateOf, daysBetween, today, weekdayOf } from "../time.js";
+import { DAYS, Study, historyEnd } from "./study.js";
 import { VIEWS } from "./views.js";
 
 const RETRY_MS = 5000; // after a view has failed, or found no history
@@ -25,7 +25,6 @@ function periods() {
 }
 
 const STEPS = { 300: "5 minutes", 900: "Quarter hour", 3600: "Hour", 86400: "Day" };
-const BIN_DELAY_S = 10; // by when a bin is normally written
 const MEASURES = ["0.15", "0.5", "0.85", "0.95", "0.99", "mean", "over"];
 
 export function startHistory(city, { demo }) {
@@ -51,7 +50,7 @@ export function startHistory(city, { demo }) {
   watch([study, view, ticked, chosenID, chosenQuery, unit, zone, search, vehicles, found, inView, reachable], () => {
     const choices = withDefaults();
     const queries = choices.show === "ranking" ? narrowed(found) : choices.show === "map" ? narrowed(inView) : studied();
-    const newestBin = (choices.show === "today" ? choices.day : choices.to) >= today() && Math.floor(((now() - extraGraceMS.value) / 1000 - BIN_DELAY_S) / city.history_bin_s);
+    const newestBin = (choices.show === "today" ? [choices.day] : [choices.to, choices.before_to]).some((last) => last >= dateOf(historyEnd(city) - 1)) && historyEnd(city);
     const wanted = view.value === "history" && JSON.stringify([choices, newestBin, unit.value, zone.value, reachable.value, queries.map(({ generation }) => generation)]);
     if (wanted === shown && !(wanted && now() > retryAt)) return;
     retryAt = Infinity;

@@ -16,7 +16,7 @@ export function plot(times, lines, unitName, limit) {
     h("p.hint", i == null ? "Point at the chart for its figures. Drag across it to zoom in, and double-click to zoom out." : `${dayName(dateOf(times[i]))}, ${minuteOf(times[i])}`),
     lines.map(({ label, colour, dashed, figures }) => h("p",
       h("i", { style: { borderTop: `3px ${dashed ? "dotted" : "solid"} ${colour}` } }), h("span", label),
-      i != null && (figures[i] ? [h("b", `${figures[i].value.toFixed(1)} ${unitName}`), h("small", band(figures[i]))] : h("small", "no figure")))));
+      i != null && (figures[i] ? [h("b", figures[i].standstill ? "Standstill" : `${figures[i].value.toFixed(1)} ${unitName}`), h("small", band(figures[i]))] : h("small", "no figure")))));
   const label = (time) => (minuteOf(time) === "00:00" ? dayName(dateOf(time)) : minuteOf(time));
   const rule = limit ? [{ stroke: AXIS.stroke, width: 1, dash: [5, 4], points: { show: false } }] : [];
   const rings = lines.map(({ colour }) => ({ stroke: colour, paths: () => null, points: { show: true, size: 6, fill: "white" } }));

@@ -1,12 +1,16 @@
 // A Study is what the History tab's form asks for. It has the form's fields, and turns them into requests and captions.
 
 import { rowOf } from "../csv.js";
-import { capital, figureOf, measureName, unitOf } from "../format.js";
-import { now } from "../state.js";
-import { DAY_MS, WEEKDAYS, addDays, codeOf, dateOf, dayName, hourOf, startOf, weekdayOf } from "../time.js";
+import { capital, figureOf, isStandstill, measureName, unitOf } from "../format.js";
+import { extraGraceMS, now } from "../state.js";
+import { DAY_MS, WEEKDAYS, addDays, codeOf, dateOf, dayName, daysBetween, hourOf, minuteOf, momentOf, startOf, timeOfDay, weekdayOf } from "../time.js";
 import { askHistory } from "./request.js";
 
 const MAX_STEPS = 10_000;
+const BIN_DELAY_MS = 10_000; // by when a bin is normally written
+
+// historyEnd is the end of the newest bin that has been written.
+export const historyEnd = ({ history_bin_s }) => 1000 * history_bin_s * Math.floor((now() - extraGraceMS.value - BIN_DELAY_MS) / (1000 * history_bin_s));
 
 export const DAYS = {
   all: { title: "every day", has: () => true },
@@ -19,7 +23,7 @@ export class Study {
   imported = false; // whether any answer so far has bins from a file
 
   constructor(choices, queries, city, demo, signal) {
-    Object.assign(this, choices, { queries, demo, signal, binMS: 1000 * city.history_bin_s, stepMS: 1000 * choices.step });
+    Object.assign(this, choices, { queries, demo, signal, binMS: 1000 * city.history_bin_s, stepMS: 1000 * choices.step, endMS: historyEnd(city) });
     if (["today", "week"].includes(this.show)) Object.assign(this, { days: "all", start: 0, end: 24 });
     if (this.show === "today") this.stepMS = Math.min(this.stepMS, DAY_MS / 24);
     [this.start, this.end] = [Number(this.start), Number(this.end)];
@@ -30,8 +34,24 @@ export class Study {
   }
 
   // totals gives each query one answer for a period, which is its first and last day.
-  async totals(period) {
-    return (await this.ask(period, this.queries, {})).map(([answer]) => answer);
+  async totals(period, parameters = {}) {
+    return (await this.ask(period, this.queries, parameters)).map(([answer]) => answer);
+  }
+
+  // alike says how far both periods of a comparison go: `ends` for each, and `words` if that is short of their last days.
+  // A morning is not like a whole day, so a period that has not ended is set against just as much of the other, or else loses its last day.
+  alike() {
+    const [periods, day] = [[this.before, this.period], dateOf(this.endMS)];
+    const whole = periods.map(([, last]) => startOf(addDays(last, 1)));
+    const open = periods.filter((_, i) => whole[i] > this.endMS);
+    if (open.length === 0) return { ends: whole };
+    if (daysBetween(...this.before) === daysBetween(...this.period)) {
+      const days = Math.min(...open.map(([first]) => daysBetween(first, day)));
+      const ends = periods.map(([first]) => momentOf(addDays(first, days), timeOfDay(this.endMS)));
+      return { ends, words: `both up to ${minuteOf(this.endMS)}${daysBetween(...this.period) > 0 ? ` on day ${days + 1}` : ""}` };
+    }
+    if (open.some(([first]) => first === day)) throw new Error("Today has not ended, so it can be compared only with the same hours of one other day.");
+    return { ends: whole.map((end) => Math.min(end, startOf(day))), words: "without today" };
   }
 
   // steps gives each query an answer for each step of a period, up to now.
@@ -45,8 +65,8 @@ export class Study {
 
   async ask([first, last], queries, parameters) {
     if (first > last) throw new Error("The last day is before the first.");
-    const [from_ms, to_ms] = [startOf(first), Math.min(startOf(addDays(last, 1)), this.binMS * Math.floor(now() / this.binMS))];
-    if (to_ms <= from_ms) throw new Error("There is no history for that time yet.");
+    const [from_ms, to_ms] = [startOf(first), Math.min(startOf(addDays(last, 1)), this.endMS)];
+    if (Math.min(to_ms, parameters.to_ms ?? to_ms) <= from_ms) throw new Error("There is no history for that time yet.");
     const answers = await askHistory(queries, {
       from_ms, to_ms, quantiles: this.measures.map(Number).filter(Number.isFinite),
       days: this.days === "all" ? undefined : this.days, hours: this.allDay ? undefined : `${this.start}-${this.end}`, ...parameters,
@@ -62,8 +82,10 @@ export class Study {
     return inHours && DAYS[this.days].has(weekdayOf(dateOf(middle)));
   }
 
+  // figureOf takes a standstill for a speed of 0, whatever the few who move are doing, so that it is the slowest in every view.
   figureOf(query, answer) {
-    return figureOf(query, answer, this.measure);
+    if (this.measure === "over" || !isStandstill(answer)) return figureOf(query, answer, this.measure);
+    return { value: 0, low: 0, high: 0, observed: answer.observed, standstill: true, mixed: Boolean(query.mixed_with) };
   }
 
   // rowOf adds to an answer's row what is needed to read it later.

@@ -2,19 +2,26 @@
 
 import { columnsOf, recordedPercent } from "../csv.js";
 import { h } from "../dom.js";
-import { band, capital, figureOf, formatInt, isWhole, measureName, nameOf, numberless, unitOf } from "../format.js";
+import { STANDSTILL, band, capital, figureOf, formatInt, isStandstill, isWhole, measureName, nameOf, numberless, observedShare, standingShare, unitOf } from "../format.js";
 import { choose, study as form } from "../state.js";
+import { withOffset } from "../time.js";
 
-// changeOf compares two answers. `least` is the smallest size that the change can have, so 0 if their ranges overlap or data is missing.
+// A change that is smaller than this does not show in the figures.
+const LEAST_CHANGE = 0.1 - 1e-9;
+
+// changeOf compares two answers. `least` is the smallest size that the change can have, or 0 if it gets no verdict of one.
 export function changeOf(study, query, before, after) {
   const [a, b] = [study.figureOf(query, before), study.figureOf(query, after)];
   if (!a || !b) return undefined;
   const [low, high] = [b.low - a.high, b.high - a.low];
-  const change = { value: b.value - a.value, low, high, observed: Math.min(a.observed, b.observed) };
-  if (!isWhole(change)) return { ...change, least: 0, verdict: "data is missing" };
+  const change = { value: b.value - a.value, low, high, observed: Math.min(a.observed, b.observed), mixed: a.mixed, standstill: a.standstill || b.standstill, least: 0 };
+  if (change.mixed) return { ...change, verdict: "mixed with another road" };
+  if (!isWhole(change)) return { ...change, verdict: "data is missing" };
+  if (a.standstill && b.standstill) return { ...change, verdict: "standstill in both" };
+  const least = Math.max(low, -high);
+  if (least <= 0 || Math.abs(change.value) < LEAST_CHANGE) return { ...change, verdict: Math.max(-low, high) < LEAST_CHANGE ? "no change" : "too close to tell" };
   const [down, up] = study.measure === "over" ? ["less speeding", "more speeding"] : ["slower", "faster"];
-  const verdict = high < 0 ? down : low > 0 ? up : low === high ? "no change" : "too close to tell";
-  return { ...change, least: Math.max(0, low, -high), verdict };
+  return { ...change, least, verdict: high < 0 ? down : up };
 }
 
 function nameCell(query) {
@@ -22,12 +29,15 @@ function nameCell(query) {
   return h("th", { scope: "row" }, h("button.quiet", { onclick, title: "Show it over time" }, nameOf(query)));
 }
 
-const whyNone = (answer) => (!answer || answer.status === "incomplete" ? "No history" : numberless(answer)?.title ?? "–");
 const heading = (words, spec = "") => h(`th.number.${spec}`, { scope: "col" }, words);
 const countCell = (answer) => h("td.number.minor", answer?.count > 0 && formatInt(answer.count));
 
-function figureCell(figure, answer) {
-  return figure ? h("td.number", h("b", figure.value.toFixed(1)), h("small", band(figure))) : h("td.number", h("small", whyNone(answer)));
+function figureCell(study, query, answer) {
+  if (!answer || answer.status === "incomplete") return h("td.number", h("small", "No history"));
+  const [figure, kind] = [study.figureOf(query, answer), numberless(query, answer)];
+  if (figure && !kind) return h("td.number", h("b", figure.value.toFixed(1)), h("small", band(figure)));
+  const doubt = !isWhole(answer) && answer.observed > 0 && observedShare(answer);
+  return h("td.number", { title: kind?.why(answer) ?? "" }, h(kind === STANDSTILL ? "b.bad" : "small", kind?.title ?? "–"), doubt && h("small", doubt));
 }
 
 const rest = (items, most) => items.length > most && `These are the first ${most}. The download has all ${formatInt(items.length)}.`;
@@ -38,31 +48,33 @@ export function speedTable(study, items, most = Infinity) {
   const longest = Math.max(...shown.map(({ figure }) => figure?.value ?? 0)) || 1;
   const title = (measure) => (measure === "over" ? "Above limit" : capital(measureName(measure).replace(" percentile", "")));
   const body = h("table.figures",
-    h("tr", h("td"), heading(`${title(study.measure)}, ${unitOf(study.measure)}`), h("td.length"), others.map((measure) => heading(title(measure), "minor")), heading("Readings", "minor")),
+    h("tr", h("td"), heading(`${title(study.measure)}, ${unitOf(study.measure)}`), h("td.length"), others.map((measure) => heading(title(measure), "minor")), heading("Standing", "minor"), heading("Readings", "minor")),
     shown.map(({ query, answer, figure }) => h("tr",
-      nameCell(query), figureCell(figure, answer),
+      nameCell(query), figureCell(study, query, answer),
       h("td.length", figure && h("i", { style: { width: `${(100 * figure.value) / longest}%` } })),
       others.map((measure) => h("td.number.minor", figureOf(query, answer, measure)?.value.toFixed(1).concat(measure === "over" ? "%" : "") ?? "–")),
-      countCell(answer))));
+      h("td.number.minor", answer?.count > 0 && answer.standing !== undefined && standingShare(answer)), countCell(answer))));
   return { body, note: rest(items, most), rows: () => items.filter(({ answer }) => answer).map(({ query, answer }) => study.rowOf(query, answer)) };
 }
 
 export function changeTable(study, items, most = Infinity) {
-  const signed = (text) => (Number(text) > 0 ? `+${text}` : text.replace("-", "−"));
+  const signed = (text) => (Number(text) > 0 ? `+${text}` : Number(text) < 0 ? text.replace("-", "−") : "0.0");
   const changeCells = (change) => [
-    h("td.number", h("b", signed(change.value.toFixed(1))), h("small", band(change, signed))),
+    h("td.number", !change.standstill && [h("b", signed(change.value.toFixed(1))), h("small", band(change, signed))]),
     h("td.verdict", h(`span.${change.least === 0 ? "" : (change.value < 0) === (study.measure === "over") ? "faster" : "slower"}`, capital(change.verdict))),
   ];
   const body = h("table.figures.changes",
     h("tr", h("td"), heading("Before"), heading("After"), heading("Change"), h("td"), heading("Readings before", "minor"), heading("Readings after", "minor")),
     items.slice(0, most).map(({ query, before, answer, change }) => h("tr",
-      nameCell(query), figureCell(study.figureOf(query, before), before), figureCell(study.figureOf(query, answer), answer),
+      nameCell(query), figureCell(study, query, before), figureCell(study, query, answer),
       change ? changeCells(change) : [h("td"), h("td")], countCell(before), countCell(answer))));
   const rows = () => items.map(({ query, before, answer, change }) => ({
     name: nameOf(query), query: query.id, before: study.before.join(" to "), after: study.period.join(" to "),
-    ...columnsOf(study.measure, study.figureOf(query, before), "before_"), ...columnsOf(study.measure, study.figureOf(query, answer), "after_"),
-    ...columnsOf(study.measure, change, "change_"), verdict: change?.verdict, readings_before: before?.count, readings_after: answer?.count,
+    ...columnsOf(study.measure, figureOf(query, before, study.measure), "before_"), ...columnsOf(study.measure, figureOf(query, answer, study.measure), "after_"),
+    ...columnsOf(study.measure, change?.standstill ? undefined : change, "change_"), verdict: change?.verdict, readings_before: before?.count, readings_after: answer?.count,
     recorded_percent_before: recordedPercent(before), recorded_percent_after: recordedPercent(answer),
+    before_end: before && withOffset(before.end_ms), after_end: answer && withOffset(answer.end_ms),
+    standstill_before: isStandstill(before), standstill_after: isStandstill(answer),
     ...study.provenance({ imported: before?.imported || answer?.imported }),
   }));
   const caveat = "A verdict needs both periods recorded, and is then certain for these readings. It does not say whether the periods were typical, or what caused the change.";

@@ -4,7 +4,7 @@ import { LINE_COLOURS } from "../chart.js";
 import { past } from "../colours.js";
 import { h, narrow } from "../dom.js";
 import { found } from "../finder.js";
-import { formatInt, fromMPS, isWhole, nameOf, observedShare, terms, unitOf } from "../format.js";
+import { formatInt, fromMPS, isStandstill, isWhole, nameOf, observedShare, span, terms, unitOf } from "../format.js";
 import { DAY_MS, WEEKDAYS, addDays, dateOf, daysBetween, minuteOf, today } from "../time.js";
 import { plot } from "./plot.js";
 import { datesOf } from "./study.js";
@@ -26,12 +26,15 @@ export const VIEWS = {
 const titleOf = (queries) => (queries.length === 1 ? nameOf(queries[0]) : `${formatInt(queries.length)} places`);
 const captionOf = (study, queries, when) => [study.caption(when), ...(new Set(queries.map(terms)).size === 1 ? [terms(queries[0])] : [])].join(" · ");
 const onlySome = (study, shown) => (shown.length < study.queries.length ? ` · only the first ${shown.length} of ${study.queries.length} places are shown` : "");
-const againstBefore = (study) => `${datesOf(study.period)}, against ${datesOf(study.before)}`;
+const againstBefore = (study) => [datesOf(study.period), `against ${datesOf(study.before)}`, study.alike().words].filter(Boolean).join(", ");
 
 function noFigures(study) {
   if (study.measure === "over" && !study.queries.some(({ limit_mps }) => limit_mps)) return new Error("No speed limit is known here. Choose another figure.");
-  const advice = study.show === "today" || study.to >= today() ? "" : ", so try the period “Today”";
-  return new Error(`There are no figures for this time. History begins when a place is first watched, and grows every few minutes${advice}.`);
+  const begins = study.binMS * Math.ceil(Math.min(...study.queries.map(({ created_ms }) => created_ms)) / study.binMS);
+  const advice = begins >= study.endMS ? `The first are due at ${minuteOf(begins + study.binMS)}.`
+    : study.show !== "today" && study.to < today() && dateOf(begins) === today() && "Try the period “Today”.";
+  const growth = `History begins when a place is first watched, and grows by ${span(study.binMS / 1000)} at a time.`;
+  return new Error(["There are no figures for this time.", growth, advice].filter(Boolean).join(" "));
 }
 
 const isPartial = (figure) => figure && !isWhole(figure);
@@ -82,13 +85,13 @@ async function todayAndLastWeek(study) {
 
 async function table(study) {
   const answers = await study.totals(study.period);
-  if (!answers.some((answer) => answer?.status === "ok")) throw noFigures(study);
+  if (!answers.some((answer) => answer?.count > 0 || answer?.refused > 0 || answer?.silent_stations > 0)) throw noFigures(study);
   const items = study.queries.map((query, i) => ({ query, answer: answers[i] }));
   return [{ title: titleOf(study.queries), caption: captionOf(study, study.queries), ...speedTable(study, items) }];
 }
 
 async function compare(study) {
-  const [before, after] = await Promise.all([study.totals(study.before), study.totals(study.period)]);
+  const [before, after] = await Promise.all([study.before, study.period].map((period, i) => study.totals(period, { to_ms: study.alike().ends[i] })));
   return study.queries.map((query, i) => ({ query, before: before[i], answer: after[i], change: changeOf(study, query, before[i], after[i]) }));
 }
 
@@ -99,16 +102,19 @@ async function beforeAndAfter(study) {
 
 // Changes are ranked by their least size that the ranges allow, so that one which may be no change at all is left out.
 async function ranking(study) {
-  const items = (await compare(study)).filter(({ query, answer }) => study.figureOf(query, answer));
+  const items = (await compare(study)).filter(({ query, answer }) => !query.mixed_with && study.figureOf(query, answer));
   if (items.length === 0) throw noFigures(study);
   const valueOf = ({ query, answer }) => study.figureOf(query, answer).value * (study.measure === "over" ? -1 : 1);
-  const changed = items.filter(({ change }) => change?.least > 0).sort((a, b) => b.change.least - a.change.least);
+  const stands = ({ answer }) => study.measure !== "over" && isStandstill(answer);
+  const changed = items.filter(({ change }) => change?.least > 0).sort((a, b) => stands(b) - stands(a) || b.change.least - a.change.least);
+  const mixed = study.queries.filter(({ mixed_with }) => mixed_with).length;
   const { queries, total } = found.value;
-  const among = `Among ${formatInt(study.queries.length)} places` + (total > queries.length ? `, the largest of ${formatInt(total)}. Search to rank others.` : ".");
+  const among = `Among ${formatInt(study.queries.length)} places` + (total > queries.length ? `, the largest of ${formatInt(total)}. Search to rank others.` : ".") +
+    (mixed > 0 ? ` Left out, since they are mixed with another road: ${formatInt(mixed)}.` : "");
   return [
     {
       title: study.measure === "over" ? "Most speeding" : "Slowest", caption: `${study.caption()}. ${among}`,
-      ...speedTable(study, items.sort((a, b) => valueOf(a) - valueOf(b)), RANKED),
+      ...speedTable(study, items.sort((a, b) => stands(b) - stands(a) || valueOf(a) - valueOf(b)), RANKED),
     },
     {
       title: "Most changed", caption: study.caption(againstBefore(study)),
@@ -118,6 +124,7 @@ async function ranking(study) {
 }
 
 async function map(study) {
+  past.set({ answers: new Map(), before: new Map() }); // or a failure would leave the last period's colours
   const items = await compare(study);
   const byQuery = (field) => new Map(items.map((item) => [item.query.first_generation, item[field]]));
   if (!study.signal.aborted) past.set({ answers: byQuery("answer"), before: byQuery("before") });
@@ -129,7 +136,7 @@ async function heatMaps(study) {
   const answers = await study.ask(study.period, queries, { group_by: "weekday_hour" });
   const figures = queries.map((query, i) => answers[i].map((answer) => study.figureOf(query, answer)));
   if (!figures.flat().some(Boolean)) throw noFigures(study);
-  const values = figures.flat().filter(Boolean).filter(isWhole).map(({ value }) => value);
+  const values = figures.flat().filter((figure) => figure && isWhole(figure) && !figure.mixed && !figure.standstill).map(({ value }) => value);
   // All share one scale, which is never so narrow that small differences look large.
   const high = Math.max(...values);
   const low = Math.min(...values, 0.75 * high);
@@ -137,6 +144,7 @@ async function heatMaps(study) {
   return queries.map((query, i) => ({
     title: nameOf(query), caption: captionOf(study, [query]) + onlySome(study, queries), body: heatMap(figures[i], heatOf),
     note: `Darker is ${study.measure === "over" ? "more speeding" : "slower"}. Each square sums up that hour of all such days in the period.` +
+      (figures[i].some((figure) => figure?.standstill) ? " ■ is a standstill." : "") +
       (figures[i].some(isPartial) ? " Where data is missing it has a star and no colour, and is of the part that was recorded." : ""),
     rows: () => answers[i].map((answer, n) => ({ weekday: WEEKDAYS[Math.floor(n / 24)], hour: n % 24, ...study.rowOf(query, answer) })),
   }));
@@ -149,12 +157,14 @@ function heatMap(figures, heatOf) {
   const [rows, columns] = narrow.matches ? [hours, days] : [days, hours];
   const cell = (n) => {
     if (!figures[n]) return h("td", "–");
-    const { value, observed } = figures[n];
-    const title = `${WEEKDAYS[Math.floor(n / 24)]} ${n % 24}:00: ${value.toFixed(1)}${observed < 1 ? `, ${observedShare(figures[n])}` : ""}`;
-    if (isPartial(figures[n])) return h("td", { title }, `${Math.round(value)}*`);
-    const heat = heatOf(value);
+    const { value, observed, standstill, mixed } = figures[n];
+    const text = standstill ? "■" : Math.round(value);
+    const title = `${WEEKDAYS[Math.floor(n / 24)]} ${n % 24}:00: ${standstill ? "Standstill" : value.toFixed(1)}${observed < 1 ? `, ${observedShare(figures[n])}` : ""}`;
+    if (isPartial(figures[n])) return h("td", { title }, `${text}*`);
+    if (mixed) return h("td", { title }, text);
+    const heat = standstill ? 1.2 : heatOf(value);
     const style = { background: `oklch(${0.97 - 0.47 * heat} ${0.03 + 0.15 * heat} ${100 - 78 * heat})`, color: heat > 0.75 ? "white" : "" };
-    return h("td", { style, title }, Math.round(value));
+    return h("td", { style, title }, text);
   };
   return h("table.heat",
     h("tr", h("td"), columns.map(({ title }) => h("th", { scope: "col" }, title))),

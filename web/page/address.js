@@ -1,0 +1,68 @@
+// The page's address. Its fragment holds what is being looked at, so that a bookmark and the Back button bring it back.
+
+import { get, pathOf, useToken } from "./api.js";
+import { MAP_MEASURES } from "./colours.js";
+import { $ } from "./dom.js";
+import { centre, chosen, chosenID, chosenQuery, measure, pickedColouring, search, study, ticked, vehicles, vehiclesOfAddress, view, watch } from "./state.js";
+
+// Any other field is one of the History tab's form.
+const FIELDS = ["token", "view", "search", "query", "with", "colour", "figure", "vehicles", "map"];
+
+let tickedIDs; // from the address, until their queries have been loaded
+let acted = false; // whether the user has just clicked or chosen something
+
+// A token may come in the fragment too. Browsers never send a fragment to a server, and it is removed at once.
+export function readAddress() {
+  const fields = new URLSearchParams(location.hash.slice(1));
+  if (fields.has("token")) useToken(fields.get("token"));
+  if (fields.has("query")) chosenID.set(fields.get("query"));
+  if (fields.has("map")) centre.set(fields.get("map"));
+  search.set(($("search").value = fields.get("search") ?? ""));
+  view.set(["history", "cluster"].includes(fields.get("view")) ? fields.get("view") : "traffic");
+  if (fields.has("show")) study.set(Object.fromEntries([...fields].filter(([key]) => !FIELDS.includes(key))));
+  pickedColouring.set(fields.get("colour"));
+  measure.set(MAP_MEASURES.includes(fields.get("figure")) ? fields.get("figure") : MAP_MEASURES[0]);
+  vehicles.set(fields.get("vehicles") ?? "");
+  vehiclesOfAddress.set(fields.has("vehicles"));
+  const ids = (tickedIDs = fields.getAll("with"));
+  Promise.all(ids.map((id) => get(pathOf("queries", id)).catch(() => {}))).then((queries) => {
+    if (ids !== tickedIDs) return;
+    tickedIDs = undefined;
+    ticked.set(queries.length > 0 ? queries.filter(Boolean) : undefined);
+  });
+  history.replaceState(null, "", `#${currentFields()}`);
+  acted = false;
+  window.onpopstate = readAddress;
+}
+
+function currentFields() {
+  const fields = new URLSearchParams(view.value === "history" ? study.value : {});
+  if (view.value !== "traffic") fields.set("view", view.value);
+  if (search.value) fields.set("search", search.value);
+  if (chosenID.value) fields.set("query", chosenID.value);
+  if (view.value === "history") for (const id of tickedIDs ?? ticked.value?.map((query) => query.id) ?? []) fields.append("with", id);
+  if (pickedColouring.value) fields.set("colour", pickedColouring.value);
+  if (measure.value !== MAP_MEASURES[0]) fields.set("figure", measure.value);
+  if (vehicles.value || vehiclesOfAddress.value || chosen()?.classes) fields.set("vehicles", vehicles.value);
+  if (centre.value) fields.set("map", centre.value);
+  return fields;
+}
+
+// Each click or choice that changes the view is a step for the Back button. Typing, moving the map and what the page does by itself are not.
+export function startAddress() {
+  for (const type of ["click", "change"]) {
+    addEventListener(type, () => {
+      acted = true;
+      vehiclesOfAddress.set(false);
+      requestAnimationFrame(() => requestAnimationFrame(() => (acted = false)));
+    }, { capture: true });
+  }
+  const stepOf = (fields) => String(new URLSearchParams([...fields].filter(([key, value]) => value && key !== "search" && key !== "map")));
+  watch([view, search, chosenID, chosenQuery, study, ticked, pickedColouring, measure, vehicles, centre], () => {
+    const [was, is] = [new URLSearchParams(location.hash.slice(1)), currentFields()];
+    if (acted && stepOf(was) !== stepOf(is)) {
+      acted = false;
+      history.pushState(null, "", `#${is}`);
+    } else if (String(was) !== String(is)) history.replaceState(null, "", `#${is}`);
+  });
+}
