@@ -106,6 +106,7 @@ func (v pageTest) drawARoadInMPH() {
 	v.click("#units button:last-child")
 	v.sees("#readout", "mph")
 	v.draw("#draw-road", [2]float64{700, 300}, [2]float64{900, 350})
+	v.click("#query-form [name=alone]") // so that it stays as it is drawn, across the streets
 	v.fill("#query-form [name=least_speed]", "10")
 	v.fill("#query-form [name=least_count]", "100000000")
 	v.click("#query-form .primary")

@@ -80,23 +80,31 @@ func (n *Network) Fit(stretches []Stretch, directed bool) {
 }
 
 // FitDrawn is Fit for lines that somebody has drawn along a road. If they have to be narrowed they are first moved onto the streets,
-// since a drawing can be further from its road than the corridor will reach.
+// since a drawing can be further from its road than the corridor will reach. One that mostly follows no street is a road of its own.
 func (n *Network) FitDrawn(lines []Line, widthM float64, directed bool) Corridor {
-	var spots []spot
+	c := Corridor{Parts: lines, WidthM: widthM}
+	var drawn []spot
 	for _, line := range lines {
-		var last spot
-		for at := range line.samples(sampleStep) {
-			if on, _ := n.nearest(at.point, widthM/2, func(other spot) bool { return parallel(at, other, directed) }); on.street != nil {
-				at.street, at.point = on.street, on.point
-			}
-			if at.street != nil && last.street != nil && Distance(at.point, last.point) > slices.Min(leastGaps) && intrudes(last, at, directed) {
-				return Corridor{lines, widthM, nameOf(at.street), true} // it goes over from one road to the next
-			}
-			spots, last = append(spots, at), at
-		}
-		spots[len(spots)-1].ends = true
+		drawn = slices.AppendSeq(drawn, line.samples(sampleStep))
+		drawn[len(drawn)-1].ends = true
 	}
-	return n.fit(Corridor{Parts: lines, WidthM: widthM}, spots, directed)
+	moved, onStreets := slices.Clone(drawn), 0
+	for i, at := range drawn {
+		if on, _ := n.nearest(at.point, widthM/2, func(other spot) bool { return parallel(at, other, directed) }); on.street != nil {
+			moved[i].street, moved[i].point = on.street, on.point
+			onStreets++
+		}
+	}
+	if 2*onStreets < len(drawn) {
+		return n.fit(c, drawn, directed)
+	}
+	for i, at := range moved[1:] {
+		if last := moved[i]; !last.ends && at.street != nil && last.street != nil && Distance(at.point, last.point) > slices.Min(leastGaps) && intrudes(last, at, directed) {
+			c.Beside, c.Mixed = nameOf(at.street), true // it goes over from one road to the next
+			return c
+		}
+	}
+	return n.fit(c, moved, directed)
 }
 
 // fit narrows and cuts a corridor, given spots all along it.

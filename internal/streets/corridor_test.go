@@ -103,11 +103,12 @@ func TestNoCorridorReachesPastHalfWayAtAJunction(t *testing.T) {
 func TestADrawnRoadIsMovedOntoItsStreetOnlyIfAnotherIsBesideIt(t *testing.T) {
 	n := NewNetwork(roads(motorway, "School minor: 0/-16.5 500/-16.5", "Far minor: 0/300 500/300"))
 	for drawn, want := range map[string]string{
-		"50/-12 450/-21": "16 m wide: 400",
-		"50/3 450/-4":    "16 m wide: 400",
-		"50/2 450/-18":   "40 m wide: 400, mixed with School",
-		"50/305 450/295": "40 m wide: 400",
-		"50/150 450/150": "40 m wide: 400",
+		"50/-12 450/-21":  "16 m wide: 400",
+		"50/3 450/-4":     "16 m wide: 400",
+		"50/2 450/-18":    "40 m wide: 400, mixed with School",
+		"50/305 450/295":  "40 m wide: 400",
+		"50/150 450/150":  "40 m wide: 400",
+		"400/285 900/285": "14 m wide: 500", // no street, but beside one for a while
 	} {
 		if c := n.FitDrawn([]Line{lineOf(drawn)}, 40, true); c.String() != want {
 			t.Errorf("%s: got %v, want %s", drawn, c, want)
