@@ -152,6 +152,7 @@ func (v pageTest) useAPhone() {
 	v.sees("#roles", "24 of 24")
 	fits()
 	v.click("#show-traffic")
+	harness.Await(v.t, "the address is that of the Live tab", func() bool { return !strings.Contains(v.run("location.hash"), "view=") })
 	v.sees("#readout", "readings")
 	fits()
 	v.do(chromedp.EmulateViewport(1440, 900), chromedp.Reload())
