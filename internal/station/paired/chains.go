@@ -146,7 +146,7 @@ func (r *recordedChains) Check(group city.StationID, second reading.Second, enco
 }
 
 func (r *recordedChains) Frameless(group city.StationID, from, to reading.Second) int {
-	frameless := to + 1 - from
+	frameless := max(0, to+1-from)
 	for _, e := range r.view.Groups[group].Epochs {
 		last := to
 		if e.Closed || e.Fenced {
