@@ -19,8 +19,6 @@ const (
 	deliveredBack = 10
 	// A backup expects the writer's frame until so many later seconds are sealed. Then it makes the frame itself.
 	pushedWithin = 3
-	// maxFrameBytes bounds what a frame from another station may expand to.
-	maxFrameBytes = 256 << 20
 )
 
 // finish is called when the backup has acknowledged the next second's seal.
@@ -29,7 +27,8 @@ func (w *writer) finish(now node.Now) {
 	second := w.second(at)
 	delete(w.open, at)
 	if w.finished = at; second != nil {
-		w.seat.keep(now, second)
+		w.deliver(now, second)
+		w.unpushed = append(w.unpushed, second.Frame())
 		w.group.remember(now, second)
 	}
 }
@@ -39,33 +38,33 @@ func fits(second *ledger.Second, digest epoch.Hash) bool {
 	return own == digest
 }
 
-// keep archives the frame of a sealed second. A writer also delivers it, and sends it to the other members in its next round.
-func (seat *seat) keep(now node.Now, second *ledger.Second) {
-	s, plain, w := seat.group.station, second.Frame(), seat.writer
-	if w != nil && second.At > s.schedule.Sealable(s.schedule.Clock(now))-deliveredBack {
-		s.delivery.Deliver(now, seat.id.Group, plain, w.holdup(now, second.At))
-	}
-	compressed := s.archive.Compress(plain)
-	s.archive.AddCompressed(now, plain, compressed)
-	if previous, _, ok := seat.sealOf(second.At); ok && w != nil {
-		w.unpushed = append(w.unpushed, &wire.SealedFrame{Epoch: seat.id, Previous: previous, Compressed: compressed})
+func (w *writer) deliver(now node.Now, second *ledger.Second) {
+	if s := w.station; second.At > s.schedule.Sealable(s.schedule.Clock(now))-deliveredBack {
+		s.delivery.Deliver(now, w.group.id, second.Frame(), w.holdup(now, second.At))
 	}
 }
 
-// pushFrames sends the frames once. A member that misses one rebuilds or repairs it.
-func (w *writer) pushFrames() {
-	s := w.station
-	if e := s.epoch(w.seat.id); e != nil {
-		for _, m := range w.unpushed {
-			for _, member := range e.Members {
-				if member.Station != s.ID {
-					s.Env.Send(member.Station.Name(), m)
-				}
+// pushFrames keeps the frames that it has delivered. That waits for a round, since all answers are being made just after a seal.
+func (w *writer) pushFrames(now node.Now) {
+	for _, plain := range w.unpushed {
+		w.seat.keep(now, plain)
+	}
+	w.unpushed = nil
+}
+
+// keep archives the frame of a sealed second. A writer also sends it to the other members, once: one that misses it rebuilds or repairs it.
+func (seat *seat) keep(now node.Now, plain []byte) {
+	s := seat.group.station
+	compressed := s.archive.Compress(plain)
+	s.archive.AddCompressed(now, plain, compressed)
+	_, at, _ := frame.Peek(plain)
+	if previous, _, ok := seat.sealOf(at); ok && seat.writer != nil {
+		for _, member := range seat.Epoch().Members {
+			if member.Station != s.ID {
+				s.Env.Send(member.Station.Name(), &wire.SealedFrame{Epoch: seat.id, Previous: previous, Compressed: compressed})
 			}
 		}
 	}
-	clear(w.unpushed)
-	w.unpushed = w.unpushed[:0]
 }
 
 // receiveFrame takes a writer's word for a second that is not yet recorded, unless the station knows better.
@@ -76,7 +75,7 @@ func (s *Station) receiveFrame(now node.Now, from string, m *wire.SealedFrame) {
 		return
 	}
 	plain, err := frame.Decompress(s.buffer[:0], m.Compressed)
-	if err != nil || len(plain) > maxFrameBytes {
+	if err != nil {
 		return
 	}
 	s.buffer = plain
@@ -186,7 +185,9 @@ func (seat *seat) readBack(at reading.Second, wanted func(reading.Second) bool, 
 // yet on disk at a crash, and the last of an epoch that was closed.
 func (seat *seat) rebuild() {
 	s, last := seat.group.station, min(seat.Mark(), seat.newestSeal())
-	if role := seat.Role(); role == epoch.Backup || role == epoch.Proposer { // which will deliver them too, if it wins
+	if w := seat.writer; w != nil {
+		last = w.finished - reading.Second(len(w.unpushed))
+	} else if role := seat.Role(); role == epoch.Backup || role == epoch.Proposer { // which will deliver them too, if it wins
 		last -= pushedWithin
 	}
 	lacks := func(at reading.Second) bool {
@@ -208,7 +209,9 @@ func (seat *seat) rebuild() {
 		seat.readBack(at, lacks, func(now node.Now, seconds map[reading.Second]*ledger.Second, _ [][]byte) {
 			for _, at := range slices.Sorted(maps.Keys(seconds)) {
 				if seconds[at] != nil && lacks(at) {
-					seat.keep(now, seconds[at])
+					if seat.keep(now, seconds[at].Frame()); seat.writer != nil {
+						seat.writer.deliver(now, seconds[at])
+					}
 				}
 			}
 			seat.rebuilding, seat.framed = false, max(seat.framed, at)

@@ -72,7 +72,7 @@ func (s *Station) followGroups(now node.Now, changes view.Changes[city.StationID
 		if s.host.SetEpochs(now, id, row.Epochs); g == nil {
 			continue
 		}
-		g.follow(row.Epochs)
+		g.follow(now, row.Epochs)
 		if !concerned {
 			g.lookups.ReturnAll()
 			s.groups = slices.DeleteFunc(s.groups, func(other *group) bool { return other == g })
@@ -90,7 +90,7 @@ func (s *Station) addGroup(id city.StationID) *group {
 	return g
 }
 
-func (g *group) follow(epochs []epoch.Epoch) {
+func (g *group) follow(now node.Now, epochs []epoch.Epoch) {
 	before := g.seats
 	g.seats, g.chainAt = nil, 0
 	for _, e := range epochs {
@@ -101,7 +101,7 @@ func (g *group) follow(epochs []epoch.Epoch) {
 		}
 	}
 	for _, seat := range before {
-		seat.stopWriting()
+		seat.stopWriting(now)
 	}
 }
 
@@ -109,7 +109,7 @@ func (g *group) follow(epochs []epoch.Epoch) {
 func (s *Station) followSeats(now node.Now) {
 	for seat := range s.seats {
 		if w := seat.writer; w != nil && !w.follow(now) {
-			seat.stopWriting()
+			seat.stopWriting(now)
 		}
 		if seat.writer == nil && seat.Writing() && !seat.isOver() {
 			seat.writer = newWriter(now, seat)
@@ -122,9 +122,9 @@ func (s *Station) followSeats(now node.Now) {
 // isOver reports whether the member knows that all the epoch's seconds are sealed.
 func (seat *seat) isOver() bool { return seat.End() != 0 && seat.Sealed()+1 >= seat.End() }
 
-func (seat *seat) stopWriting() {
+func (seat *seat) stopWriting(now node.Now) {
 	if seat.writer != nil {
-		seat.writer.stop()
+		seat.writer.stop(now)
 		seat.writer = nil
 	}
 }

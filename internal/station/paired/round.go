@@ -93,7 +93,7 @@ func (s *Station) commitRound(now node.Now) {
 	s.host.Advance(now) // The entries go first, since acks wait for them.
 	for w := range s.writers {
 		w.speculate(now)
-		w.pushFrames()
+		w.pushFrames(now)
 	}
 
 	for _, g := range s.groups {

@@ -57,7 +57,7 @@ type writer struct {
 	sealing
 	observing
 	lending
-	unpushed []*wire.SealedFrame
+	unpushed [][]byte // the frames that it has delivered since the last round
 
 	offered packed.CellCounts // readings in each cell, since the rates were last computed
 	rates   wire.GroupLoad    // only its Readings and Cells
@@ -324,12 +324,12 @@ func (w *writer) follow(now node.Now) bool {
 }
 
 // stop sends every unacknowledged batch back to its router. Some may yet be saved, and are then repeats when they come again.
-func (w *writer) stop() {
+func (w *writer) stop(now node.Now) {
 	for _, ack := range w.pending {
 		w.station.replies.Return(ack.to)
 	}
 	for _, q := range w.queued {
 		w.station.replies.Return(q.from)
 	}
-	w.pushFrames()
+	w.pushFrames(now)
 }
