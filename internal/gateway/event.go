@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"strconv"
@@ -18,6 +19,7 @@ type Query struct {
 	view.Query
 	Digest string
 	BBox   [4]float64
+	Mixed  bool // its request has mixed_with
 
 	SearchText string // its id and name, folded
 	SearchName string // the part of that by which people know it
@@ -31,6 +33,7 @@ func newQuery(of view.Query, times schedule.Schedule) Query {
 	if q.SearchName = q.SearchText; of.Name != "" {
 		q.SearchName = q.SearchText[len(search.Fold(of.ID+" ")):]
 	}
+	q.Mixed = bytes.Contains(of.Request, []byte(`"mixed_with":`)) // in a request's strings, quotes are escaped
 	q.graceMS = times.GraceMS(of.Delay)
 	q.prepareText()
 	return q

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/gateway"
 )
 
 // A family is one metric of the newest answers. They are written as text at once, because
@@ -87,7 +88,7 @@ func writeHeading(w io.Writer, name, help string) {
 }
 
 // writeMetrics writes answers and the alerts' states in Prometheus's text format. It stops at the first error.
-func writeMetrics(w io.Writer, answers []api.Answer, alerts []api.Alert) error {
+func writeMetrics(w io.Writer, queries []*gateway.Query, answers []api.Answer, alerts []api.Alert) error {
 	var text []byte
 	var labels []string
 	for _, f := range families {
@@ -111,6 +112,12 @@ func writeMetrics(w io.Writer, answers []api.Answer, alerts []api.Alert) error {
 			if _, err := w.Write(text); err != nil {
 				return err
 			}
+		}
+	}
+	writeHeading(w, "gridline_query_mixed", "1 for a query whose road cannot be told apart from another, and which should be in no ranking.")
+	for _, q := range queries {
+		if q.Mixed {
+			fmt.Fprintf(w, "gridline_query_mixed{query=\"%s\"} 1\n", escapeLabel(q.ID))
 		}
 	}
 	writeHeading(w, "gridline_alert_state", "1 for the state of an alert rule.")

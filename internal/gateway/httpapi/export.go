@@ -149,7 +149,7 @@ func (h *exportHandlers) answerMetrics(ctx context.Context, in *struct{ QueryIDs
 	return &huma.StreamResponse{Body: func(ctx huma.Context) {
 		ctx.SetHeader("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
 		text := bufio.NewWriterSize(throttled{ctx.BodyWriter(), principal, access.ConnOf(ctx.Context())}, 64<<10)
-		if writeMetrics(text, answers, alerts) == nil {
+		if writeMetrics(text, queries, answers, alerts) == nil {
 			_ = text.Flush()
 		}
 	}}, nil

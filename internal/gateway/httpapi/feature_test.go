@@ -58,6 +58,9 @@ func TestAFeatureIsRegisteredAsAGISMeantItOrRefusedWithTheCause(t *testing.T) {
 			t.Errorf("%s: got %s, %s; want %s", c[0], response.Status, got, c[1])
 		}
 	}
+	if metrics := r.text(r.request("GET", "/v1/metrics", "")); strings.Count(metrics, "gridline_query_mixed{") != 1 || !strings.Contains(metrics, `gridline_query_mixed{query="5/a"} 1`) {
+		t.Errorf("the metrics are %s", metrics)
+	}
 }
 
 func TestTheThresholdAtTheLimitFollowsIt(t *testing.T) {
