@@ -1,9 +1,11 @@
 package archive
 
 import (
+	"crypto/sha256"
 	"slices"
 
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 )
@@ -12,33 +14,52 @@ import (
 
 // A Chain knows the digests of the groups' frames.
 type Chain interface {
-	// Check compares an encoded frame with its second's digest.
-	Check(group city.StationID, second reading.Second, encoded []byte) Fit
+	// Digest returns that of a second's frame, if it is Known.
+	Digest(group city.StationID, second reading.Second) ([sha256.Size]byte, Proof)
 	// Frameless counts the seconds from from to to inclusive that are not known to have a frame.
 	Frameless(group city.StationID, from, to reading.Second) int
 }
 
-// A Fit is how a frame relates to the chain.
-type Fit uint8
+// A Proof is what the chain says of a second.
+type Proof uint8
 
 const (
-	Fits       Fit = iota
-	False          // the second has another frame, or none
-	Unrecorded     // the chain does not reach the second yet
-	Unchecked      // it does, but the station has yet to fetch those digests
+	Known      Proof = iota
+	NoFrame          // the second has none
+	Unprovable       // the chain does not reach it yet, or no station that replies has the digests
+	Fetching         // the station is asking for those
 )
 
-func (a *Archive) takeChained(now node.Now, task *repairTask, second reading.Second, b []byte) {
-	if a.Has(task.group, second) { // The two can differ only in what they say of missed traffic.
-		return
+// wants reports whether a frame of a second is missing, and could be checked. If it could not, that is noted in the task.
+func (a *Archive) wants(task *repairTask, second reading.Second) (digest [sha256.Size]byte, ok bool) {
+	if a.Has(task.group, second) {
+		return digest, false
 	}
-	switch a.Chain.Check(task.group, second, b) {
-	case Fits:
-		a.addRepaired(now, b)
-	case Unrecorded:
-		task.handoffID = 0 // The peer is still needed.
-	case Unchecked:
+	digest, proof := a.Chain.Digest(task.group, second)
+	switch proof {
+	case Unprovable:
+		task.handoffID = 0 // The peer may still be needed.
+	case Fetching:
 		task.unchecked = true
+	}
+	return digest, proof == Known
+}
+
+// wantsAny reports whether it is worth asking for some seconds' frames.
+func (a *Archive) wantsAny(task *repairTask, from, to reading.Second) bool {
+	for second := from; second <= to && a.Chain != nil; second++ {
+		if _, ok := a.wants(task, second); ok {
+			return true
+		}
+	}
+	return a.Chain == nil
+}
+
+func (a *Archive) takeChained(now node.Now, task *repairTask, second reading.Second, b []byte) {
+	if wanted, ok := a.wants(task, second); ok {
+		if digest, _ := frame.Digest(b); digest == wanted {
+			a.addRepaired(now, b)
+		}
 	}
 }
 

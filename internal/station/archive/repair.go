@@ -179,7 +179,7 @@ func (a *Archive) ask(task *repairTask) bool {
 	}
 	idx := a.indexFor(task.group)
 	for ; len(task.spans) > 0; task.spans = task.spans[:len(task.spans)-1] {
-		if p := task.spans[len(task.spans)-1]; p.next <= p.to && p.digest != idx.digest(p.from, p.to) {
+		if p := task.spans[len(task.spans)-1]; p.next <= p.to && p.digest != idx.digest(p.from, p.to) && a.wantsAny(task, p.next, p.to) {
 			a.repairs.requestID++
 			return a.env.Send(task.peer, &wire.RepairRequest{ID: a.repairs.requestID, Group: task.group, From: p.next, To: p.to, Have: idx.sums(p.next, p.to)})
 		}

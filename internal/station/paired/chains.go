@@ -1,12 +1,12 @@
 package paired
 
 import (
+	"crypto/sha256"
 	"slices"
 	"time"
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/epoch"
-	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -21,6 +21,8 @@ const (
 	chainReplyDigests = 1024
 	// Missing digests are asked for in every round at first, and then ever more slowly, down to this.
 	maxChainPause = 10 * time.Second
+	// A station does not wait for them to be healthy, once each other has been asked so often.
+	chainTries = 3
 )
 
 // extendChain adds the seals that the log has gained.
@@ -67,7 +69,7 @@ func (s *Station) digestOf(e *epoch.Epoch, second reading.Second) (epoch.Hash, b
 func (s *Station) wanted(e *epoch.Epoch) (links []epoch.Link) {
 	c, from := s.chains.Of(e.ID), e.First
 	for _, anchor := range []epoch.Link{e.Record, s.anchor(e, ownership.Forever)} {
-		if oldest := c.Back(anchor, from); from != 0 && oldest.Second >= from && !s.archive.Expired(e.Group, oldest.Second-archive.Margin/2) {
+		if oldest := c.Back(anchor, from); from != 0 && oldest.Second >= from && !s.archive.Expired(e.Group, oldest.Second-archive.Margin/4) {
 			links = append(links, oldest)
 		}
 		from = max(from, anchor.Second+1)
@@ -86,18 +88,20 @@ func (g *group) fetchChains(now node.Now) {
 	}
 	g.chainAt = rounds.Never
 	row := g.row()
+	keepers := g.keepers()
 	for i := range row.Epochs {
 		e := &row.Epochs[i]
-		if !slices.Contains(row.Members, s.ID) && s.host.Member(e.ID) == nil {
+		if len(keepers) == 0 || !slices.Contains(row.Members, s.ID) && s.host.Member(e.ID) == nil {
 			continue
 		}
 		for _, link := range s.wanted(e) {
-			keepers := g.keepers(e)
 			s.Env.Send(keepers[g.asked%len(keepers)].Name(), &wire.ChainRequest{Epoch: e.ID, To: link})
 			g.chainAt = now.Mono + min(time.Duration(g.asked/len(keepers))*time.Second, maxChainPause)
 		}
 	}
-	g.asked++
+	if g.asked++; g.chainAt == rounds.Never {
+		g.asked = 0
+	}
 }
 
 func (s *Station) sendChain(to string, m *wire.ChainRequest) {
@@ -126,23 +130,25 @@ func (s *Station) receiveChain(now node.Now, m *wire.ChainReply) {
 // recordedChains is the station as an archive.Chain.
 type recordedChains Station
 
-func (r *recordedChains) Check(group city.StationID, second reading.Second, encoded []byte) archive.Fit {
-	s, epochs := (*Station)(r), r.view.Groups[group].Epochs
+func (r *recordedChains) Digest(group city.StationID, second reading.Second) (digest [sha256.Size]byte, _ archive.Proof) {
+	s, g, epochs := (*Station)(r), (*Station)(r).findGroup(group), r.view.Groups[group].Epochs
 	i, coverage := epoch.Locate(epochs, second)
 	if coverage == epoch.Empty {
-		return archive.False
+		return digest, archive.NoFrame
 	}
-	if i < 0 || second > s.anchor(&epochs[i], second).Second {
-		return archive.Unrecorded
+	if g == nil || i < 0 || second > s.anchor(&epochs[i], second).Second {
+		return digest, archive.Unprovable
 	}
-	known, ok := s.digestOf(&epochs[i], second)
-	if !ok {
-		return archive.Unchecked
+	if digest, ok := s.digestOf(&epochs[i], second); ok {
+		return digest, archive.Known
 	}
-	if digest, _ := frame.Digest(encoded); digest != known {
-		return archive.False
+	if g.asked > chainTries*len(g.keepers()) {
+		return digest, archive.Unprovable
 	}
-	return archive.Fits
+	if g.chainAt == rounds.Never {
+		g.chainAt = 0
+	}
+	return digest, archive.Fetching
 }
 
 func (r *recordedChains) Frameless(group city.StationID, from, to reading.Second) int {

@@ -50,7 +50,7 @@ func (s *Station) archiveSynced(now node.Now, err error) {
 			continue
 		}
 		seat.synced[s.name] = s.archive.SyncedThrough(m.Group, m.From, m.Through)
-		for _, id := range seat.group.keepers(seat.Epoch()) {
+		for _, id := range seat.group.keepers() {
 			s.Env.Send(id.Name(), m)
 		}
 	}
@@ -59,7 +59,7 @@ func (s *Station) archiveSynced(now node.Now, err error) {
 func (s *Station) noteSynced(from string, m *wire.SyncedReply) {
 	sender, _ := city.StationNamed(from)
 	for seat := range s.seats {
-		if seat.id.Group == m.Group && seat.holds(m.From) && m.From <= seat.Oldest() && slices.Contains(seat.group.keepers(seat.Epoch()), sender) {
+		if seat.id.Group == m.Group && seat.holds(m.From) && m.From <= seat.Oldest() && slices.Contains(seat.group.keepers(), sender) {
 			seat.synced[from] = m.Through
 		}
 	}

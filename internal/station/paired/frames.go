@@ -220,13 +220,12 @@ func (seat *seat) rebuild() {
 	}
 }
 
-// keepers returns the other stations that may have the frames of one of a group's epochs.
-func (g *group) keepers(e *epoch.Epoch) []city.StationID {
-	stations := slices.Clone(g.row().Members)
-	for _, member := range e.Members {
-		if !slices.Contains(stations, member.Station) {
-			stations = append(stations, member.Station)
+// keepers returns the other stations that may have some of the group's frames, the present members first.
+func (g *group) keepers() (stations []city.StationID) {
+	for _, id := range g.row().Stations() {
+		if id != g.station.ID && !slices.Contains(stations, id) {
+			stations = append(stations, id)
 		}
 	}
-	return slices.DeleteFunc(stations, func(id city.StationID) bool { return id == g.station.ID })
+	return stations
 }

@@ -1,0 +1,65 @@
+package paired
+
+import (
+	"maps"
+	"strings"
+	"testing"
+
+	"github.com/gridline/gridline/internal/lab/sim"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+func TestAFrameThatDoesNotFitTheRecordedChainIsTakenFromNobody(t *testing.T) {
+	c := newCluster(t, 1)
+	members := c.members(0)
+	liar, honest, emptied := members[0], members[1], members[2]
+	c.drive(c.others(emptied)...)
+	c.Run(15 * sec)
+	at, recorded := c.first+1, c.row(0).Epochs[1].ID
+	forged := c.frames[groupSecond{0, at}]
+	forged.Shares = forged.Shares[1:]
+	liar.Do(func(now node.Now) { liar.archive.Add(now, forged.Encode()) })
+
+	emptied.kill()
+	emptied.disk.Wipe()
+	heal := c.Impair(sim.Across(honest.Name, emptied.Name), sim.Conditions{Loses: 1})
+	emptied.start()
+	for range 100 {
+		c.Run(100 * ms)
+		emptied.Do(func(now node.Now) {
+			compressed, _ := frame.Compress(nil, forged.Encode())
+			if previous, _, _ := liar.findGroup(0).seats[0].sealOf(at); emptied.view != nil && emptied.epoch(recorded).Record.Second > at {
+				emptied.Receive(now, liar.Name, &wire.SealedFrame{Epoch: recorded, Previous: previous, Compressed: compressed})
+			}
+		})
+	}
+	heal()
+	c.awaitHealth(40 * sec)
+	liar.kill()
+	c.Run(5 * sec)
+	c.audit(c.stop())
+}
+
+func TestFramesWhoseDigestsAreLostEverywhereAreStillServedAndBlockNoStation(t *testing.T) {
+	c := newCluster(t, 1, func(f *city.File) { f.ResendHorizonS = 5 })
+	c.Run(30 * sec)
+	members := c.members(0)
+	for _, n := range members {
+		n.kill()
+		image := n.disk.Snapshot()
+		maps.DeleteFunc(image, func(path string, _ map[string][]byte) bool {
+			return strings.Contains(path, "digests") || n == members[0] && strings.Contains(path, "frames")
+		})
+		n.disk.Rollback(image)
+		n.start()
+	}
+	c.Run(sec)
+	c.awaitHealth(30 * sec)
+	c.fetch()
+	if at := (groupSecond{0, c.first}); !c.fetched[members[1].Name][at] || c.fetched[members[0].Name][at] {
+		t.Errorf("it is kept: %v, and copied without proof: %v", c.fetched[members[1].Name][at], c.fetched[members[0].Name][at])
+	}
+}
