@@ -5,57 +5,44 @@ import (
 	"slices"
 
 	"github.com/gridline/gridline/internal/model/city"
-	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// The coordinators may have to close an epoch from disks alone, which could be old copies. A second of which a merger has had the frame
-// was sealed, so a log that ends before it is not whole. This file is the merger's part in that.
+// The coordinators may have to close an epoch from disks alone, which could be old copies. Each live frame says how far the log
+// had got, so a merger can show that a log is not whole. This file is the merger's part in closing epochs.
 
-// keptRuns is how many runs of seconds are remembered of each group. Each outage begins a new one.
-const keptRuns = 8
-
-// seenSeals is the seconds of which a merger has had a group's final frame.
+// seenSeals is what came with the live frames of the epochs that are not closed.
 type seenSeals struct {
-	runs    map[city.StationID][]view.Span // in order, with gaps between them
-	closing map[city.StationID]bool        // the groups with an epoch that the coordinators are closing
+	stamps  map[city.StationID][]epoch.Stamp // the highest of each epoch
+	closing map[city.StationID]bool          // the groups with an epoch that the coordinators are closing
 }
 
 func newSeenSeals() seenSeals {
-	return seenSeals{map[city.StationID][]view.Span{}, map[city.StationID]bool{}}
+	return seenSeals{map[city.StationID][]epoch.Stamp{}, map[city.StationID]bool{}}
 }
 
-func (s seenSeals) add(group city.StationID, second reading.Second) {
-	runs := s.runs[group]
-	i := len(runs)
-	for i > 0 && runs[i-1].From > second {
-		i--
+// noteStamp takes the stamp of a live frame, if the epoch is in the view.
+func (m *Merger) noteStamp(group city.StationID, stamp epoch.Stamp) {
+	stamps := m.seals.stamps[group]
+	switch i := slices.IndexFunc(stamps, func(s epoch.Stamp) bool { return s.Number == stamp.Number }); {
+	case i < 0 && m.isUnclosed(group, stamp):
+		m.seals.stamps[group] = append(stamps, stamp)
+	case i >= 0 && stamp.Position().Compare(stamps[i].Position()) > 0:
+		stamps[i] = stamp
 	}
-	if i > 0 && second <= runs[i-1].Through+1 {
-		runs[i-1].Through = max(runs[i-1].Through, second)
-		return
-	}
-	runs = slices.Insert(runs, i, view.Span{From: second, Through: second})
-	s.runs[group] = runs[max(0, len(runs)-keptRuns):]
 }
 
-// newestBefore returns 0 if no second before end was seen. With an end of 0 there is no bound.
-func (s seenSeals) newestBefore(group city.StationID, end reading.Second) reading.Second {
-	for _, run := range slices.Backward(s.runs[group]) {
-		if end == 0 {
-			return run.Through
-		} else if run.From < end {
-			return min(run.Through, end-1)
-		}
-	}
-	return 0
+func (m *Merger) isUnclosed(group city.StationID, stamp epoch.Stamp) bool {
+	return slices.ContainsFunc(m.view.Groups[group].Epochs, func(e epoch.Epoch) bool { return e.Number == stamp.Number && !e.Closed })
 }
 
 // applyEpochs counts the seconds that have been closed without frames, and notes which epochs are being closed.
 func (m *Merger) applyEpochs(now node.Now, groups map[city.StationID]view.Group) {
 	for _, id := range slices.Sorted(maps.Keys(groups)) {
+		m.seals.stamps[id] = slices.DeleteFunc(m.seals.stamps[id], func(s epoch.Stamp) bool { return !m.isUnclosed(id, s) })
 		delete(m.seals.closing, id)
 		for range groups[id].Closing {
 			m.seals.closing[id] = true
@@ -73,7 +60,13 @@ func (m *Merger) reportSeals() (seen []wire.SeenSeal) {
 			continue
 		}
 		for e := range m.view.Groups[id].Closing {
-			seen = append(seen, wire.SeenSeal{Group: id, Epoch: e.Number, Second: m.seals.newestBefore(id, e.End)})
+			seal := wire.SeenSeal{Group: id, Stamp: epoch.Stamp{Number: e.Number}}
+			for _, stamp := range m.seals.stamps[id] {
+				if stamp.Number == e.Number {
+					seal.Stamp = stamp
+				}
+			}
+			seen = append(seen, seal)
 		}
 	}
 	return seen

@@ -35,6 +35,9 @@ func withOutage(t *testing.T) (*harness, epoch.Epoch, epoch.Epoch) {
 	w := newHarness(t, options{replication: city.Pair})
 	lent := w.view.City.CellsOf(1)[0]
 	w.transfers[lent] = frame.Transfer{Cell: lent, Slots: 0xff, To: 0}
+	w.stamp = func(second reading.Second) epoch.Stamp {
+		return epoch.Stamp{Number: 1 + uint32(min(1, (second-origin)/15)), Index: uint64(second - origin)}
+	}
 	w.deserted = func(cell grid.Cell) bool { return cell == lent || w.view.City.Home(cell) == 0 }
 	w.unsaved = func(f *frame.Frame) ([]grid.Cell, bool) {
 		down := f.Group == 0 && f.Second >= origin+10 && f.Second < origin+15
@@ -49,6 +52,7 @@ func withOutage(t *testing.T) (*harness, epoch.Epoch, epoch.Epoch) {
 func TestSecondsInDoubtAreIncompleteUntilARowSaysThatTheyAreEmpty(t *testing.T) {
 	w, old, next := withOutage(t)
 	r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 20, Patience: 2000}})
+	w.changeGroup(0, func(g *view.Group) { g.Epochs = []epoch.Epoch{{ID: old.ID, First: origin}} })
 	w.run(16)
 	w.changeGroup(0, func(g *view.Group) { g.Epochs = []epoch.Epoch{old, next} })
 	w.run(8)
@@ -56,7 +60,7 @@ func TestSecondsInDoubtAreIncompleteUntilARowSaysThatTheyAreEmpty(t *testing.T) 
 
 	var h wire.Heartbeat
 	w.hosts["a"].merger.FillHeartbeat(w.hosts["a"].clock(), &h)
-	if want := []wire.SeenSeal{{Group: 0, Epoch: 1, Second: origin + 9}}; !slices.Equal(h.Merger.Seals, want) {
+	if want := []wire.SeenSeal{{Group: 0, Stamp: epoch.Stamp{Number: 1, Index: 9}}}; !slices.Equal(h.Merger.Seals, want) {
 		t.Errorf("it reports the seals %v, and should report %v", h.Merger.Seals, want)
 	}
 

@@ -94,6 +94,7 @@ func (m *Merger) receiveFrames(now node.Now, a *arrival) {
 	case *wire.Delivery:
 		if only != nil {
 			m.checkOrders(now, a.from, only)
+			m.noteStamp(only.Group, message.Stamp)
 			m.receiveLive(now, only, message.Holdup, relayed)
 		}
 	case *wire.SpeculativeFrame:
@@ -103,6 +104,7 @@ func (m *Merger) receiveFrames(now node.Now, a *arrival) {
 		}
 	case *wire.ConfirmFrame:
 		if f := m.speculative.Confirmed(message, only); f != nil && a.err == nil && (only != nil || len(message.More) == 0) {
+			m.noteStamp(f.Group, message.Stamp)
 			m.receiveLive(now, f, message.Holdup, relayed)
 		}
 	case *wire.LaterFrames:
@@ -198,7 +200,6 @@ func (m *Merger) offer(now node.Now, f *framecache.Frame, relayed bool) {
 		return
 	}
 	if f.Delay == 0 {
-		m.seals.add(f.Group, f.Second)
 	}
 	for _, e := range m.engines {
 		e.pending.Offer(now, f)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -32,7 +33,8 @@ type stations struct {
 
 	sealed map[reading.Second][]frame.Frame
 
-	deserted func(grid.Cell) bool // if set, says where no vehicle is
+	stamp    func(reading.Second) epoch.Stamp // if set, for whole frames
+	deserted func(grid.Cell) bool             // if set, says where no vehicle is
 	// unsaved, if set, may make a frame unobserved. It returns the cells whose empty shares are left out, or false to leave out the frame.
 	unsaved func(*frame.Frame) (without []grid.Cell, sent bool)
 
@@ -199,7 +201,11 @@ func (w *harness) deliver(group city.StationID, encoded []byte) {
 			confirm.More = w.packers[leader].Pack(more, min(g.Form, view.Compact), 0)
 			return confirm
 		}
-		return &wire.Delivery{Group: group, Frame: w.pack(leader, g, encoded), Relay: relay}
+		whole := &wire.Delivery{Group: group, Frame: w.pack(leader, g, encoded), Relay: relay}
+		if w.stamp != nil {
+			whole.Stamp = w.stamp(second)
+		}
+		return whole
 	})
 }
 

@@ -34,7 +34,7 @@ type Manager struct {
 	stations map[city.StationID]*station
 	awaited  map[city.StationID]awaited
 	seatsOf  map[city.StationID][]city.StationID    // by station: the groups in which it has had a seat in this term
-	seen     map[string]map[epoch.ID]reading.Second // by merger: the last seals of the epochs that are being closed
+	seen     map[string]map[epoch.ID]epoch.Position // by merger: how far the epochs that are being closed had got
 	mergers  map[city.StationID][]string            // by home
 	watches  map[epoch.ID]*watch                    // of the epochs that are not closed
 	records  records
@@ -52,7 +52,7 @@ type Manager struct {
 func NewManager(now node.Now, c nodes.Cluster, committed *state.Progress) *Manager {
 	return &Manager{
 		Cluster: c, committed: committed, records: loadRecords(now, committed), lastTick: now.Mono,
-		stations: map[city.StationID]*station{}, seen: map[string]map[epoch.ID]reading.Second{},
+		stations: map[city.StationID]*station{}, seen: map[string]map[epoch.ID]epoch.Position{},
 		awaited: map[city.StationID]awaited{}, seatsOf: map[city.StationID][]city.StationID{},
 		watches: map[epoch.ID]*watch{}, news: map[city.StationID]bool{},
 	}

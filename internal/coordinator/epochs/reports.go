@@ -5,7 +5,6 @@ import (
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/epoch"
-	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
@@ -80,13 +79,13 @@ func (m *Manager) appendReplies(replies []epoch.Reply, now node.Now, e *epoch.Ep
 
 // RecordMerger takes the seals in a merger's heartbeat.
 func (m *Manager) RecordMerger(name string, seals []wire.SeenSeal) {
-	seen := make(map[epoch.ID]reading.Second, len(seals))
+	seen := make(map[epoch.ID]epoch.Position, len(seals))
 	for _, s := range seals {
-		id := epoch.ID{Group: s.Group, Number: s.Epoch}
+		id := epoch.ID{Group: s.Group, Number: s.Stamp.Number}
 		if _, known := m.seen[name][id]; !known && m.committedEpoch(id) != nil {
 			m.news[s.Group] = true
 		}
-		seen[id] = s.Second
+		seen[id] = s.Stamp.Position()
 	}
 	m.seen[name] = seen
 }
@@ -94,11 +93,10 @@ func (m *Manager) RecordMerger(name string, seals []wire.SeenSeal) {
 // mergersOf returns what the mergers of a group's cells have seen of a fenced epoch, and those that have yet to say.
 func (m *Manager) mergersOf(e *epoch.Epoch) (mergers epoch.Mergers, awaited []string) {
 	for _, name := range m.mergers[e.Group] {
-		switch second, replied := m.seen[name][e.ID]; {
-		case !replied || e.End != 0 && second >= e.End: // the latter is of the next epoch, of which it has yet to hear
+		if position, replied := m.seen[name][e.ID]; !replied {
 			awaited = append(awaited, name)
-		case second != 0:
-			mergers.Seen = append(mergers.Seen, epoch.Link{Second: second})
+		} else if position.Compare(mergers.Durable) > 0 {
+			mergers.Durable = position
 		}
 	}
 	mergers.Heard = len(awaited) == 0

@@ -48,6 +48,7 @@ type cluster struct {
 	neighbourhood int           // see view.Cluster
 	founding      view.Founding // the order that an operator has given since the disks were emptied
 	machines      []*machine
+	hardware      []hardwarePlace
 
 	election
 	senders

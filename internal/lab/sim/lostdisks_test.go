@@ -37,7 +37,7 @@ var diskLosses = map[string]diskLoss{
 	"two emptied and one old": func(n int, old, _ memdisk.Image) memdisk.Image {
 		return []memdisk.Image{nil, nil, old}[n]
 	},
-	"logs deleted":   func(_ int, _, current memdisk.Image) memdisk.Image { return withoutFolder(current, "logs") },
+	"logs deleted":   func(_ int, _, current memdisk.Image) memdisk.Image { return withoutFolder(current, logFolder()) },
 	"frames deleted": func(_ int, _, current memdisk.Image) memdisk.Image { return withoutFolder(current, "frames") },
 }
 
@@ -97,7 +97,7 @@ func TestLosingAllOfAGroupsDisksGivesNoWrongAnswerOrAck(t *testing.T) {
 				t.Parallel()
 				c := newCluster(seed)
 				c.runScenario(func(c *cluster) { c.loseDisks(name) })
-				if logKept := name == "frames deleted"; c.reported(lossReport) == logKept {
+				if logKept := name == "frames deleted"; c.noticedLoss() == logKept {
 					c.violation("the loss of a log is reported: %v", logKept)
 				}
 				if c.violated != "" {

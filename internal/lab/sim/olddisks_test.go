@@ -57,7 +57,7 @@ func checkLoss(t *testing.T, stations int, scenario func(*cluster)) {
 			c.Run(s)
 			c.steady()
 		})
-		if !c.reported(lossReport) {
+		if !c.noticedLoss() {
 			c.violation("the loss of a log is not reported")
 		}
 	}, nil)
@@ -180,7 +180,7 @@ func TestAPausedMergerShowsOldCopiesThatLackNoSeal(t *testing.T) {
 			c.Run(s)
 			c.steady()
 		})
-		if !c.reported(lossReport) {
+		if !c.noticedLoss() {
 			c.violation("the loss of a log is not reported")
 		}
 	}, nil)
@@ -788,7 +788,7 @@ func TestASnapshotThatIsMarkedAsRestoredGivesNoWrongAnswer(t *testing.T) {
 	t.Parallel()
 	checkLoss(t, 3, func(c *cluster) {
 		c.restoreSnapshot(func(m *machine) {
-			logs, err := m.disk.Sub("logs")
+			logs, err := m.disk.Sub(logFolder())
 			must(err)
 			must(disk.WriteFile(logs, replica.RestoredFile, nil))
 		})

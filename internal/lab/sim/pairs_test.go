@@ -6,8 +6,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
-
+	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/epoch"
 	hardware "github.com/gridline/gridline/internal/model/machine"
@@ -35,9 +34,41 @@ type stationLogic interface {
 func (c *cluster) openPaired(m *machine, env node.Env, attached func() *node.Attached, usage func(node.Now) node.Usage) (stationLogic, error) {
 	return paired.Open(paired.Config{
 		ID: m.self.Station, Env: env, Disk: m.disk, Run: m.self.Run, Log: c.logOf(m), Usage: usage,
-		Machine:      hardware.ID{Hardware: xxhash.Sum64String(m.self.Machine), Boot: m.self.Run},
+		Machine:      hardware.ID{Hardware: c.hardwareOf(m), Boot: m.self.Run},
 		HeartbeatNow: func() { attached().HeartbeatNow() },
 	})
+}
+
+// hardwareOf returns a machine's identity. It goes with the disk, so a copy of a machine has another, even under the same name.
+func (c *cluster) hardwareOf(m *machine) uint64 {
+	place := hardwarePlace{m.self.Machine, m.disk}
+	if !slices.Contains(c.hardware, place) {
+		c.hardware = append(c.hardware, place)
+	}
+	return uint64(1 + slices.Index(c.hardware, place))
+}
+
+type hardwarePlace struct {
+	name string
+	disk *memdisk.Disk
+}
+
+// logFolder is where a station keeps its log.
+func logFolder() string {
+	if pairs() {
+		return paired.LogFolder
+	}
+	return "logs"
+}
+
+// noticedLoss reports whether the coordinators know that a log has lost saved readings, or may have.
+func (c *cluster) noticedLoss() bool {
+	for _, g := range c.view.Groups {
+		for range g.Closing {
+			return true
+		}
+	}
+	return c.reported(lossReport) || c.reported("never settled")
 }
 
 // observeEpochs notes where a group has begun again after it had stopped.
@@ -54,9 +85,9 @@ func (c *cluster) observeEpochs(id city.StationID, g view.Group) {
 	}
 }
 
-// stuckInDoubt reports whether an epoch needs the evidence of a station that is lost for good.
+// stuckInDoubt reports whether an epoch needs the evidence of a station that is lost for good, or of disks that were lost together.
 func (c *cluster) stuckInDoubt(e *epoch.Epoch) bool {
-	return slices.ContainsFunc(e.Members, func(p epoch.Process) bool {
+	return c.disksLost || slices.ContainsFunc(e.Members, func(p epoch.Process) bool {
 		m := c.machine(p.Station.Name())
 		return m.lost || p.Run <= m.lostRuns
 	})
@@ -105,7 +136,7 @@ func (c *cluster) awaitTakeovers() {
 		for _, e := range c.view.Groups[id].Epochs {
 			fences := func(p epoch.Process) bool {
 				m := c.machine(p.Station.Name())
-				return !m.lost && xxhash.Sum64String(m.self.Machine) == p.Machine.Hardware
+				return !m.lost && c.hardwareOf(m) == p.Machine.Hardware
 			}
 			i := slices.IndexFunc(e.Members, func(p epoch.Process) bool { return c.machine(p.Station.Name()).lost })
 			if e.Closed || e.End != 0 || i < 0 || slices.ContainsFunc(e.Members, fences) {
@@ -114,7 +145,7 @@ func (c *cluster) awaitTakeovers() {
 			m := c.machine(e.Members[i].Station.Name())
 			c.announce("%s is started empty, since group %d has no member left", m.Name, id)
 			m.disk.Wipe()
-			m.lost, m.lostRuns, m.cluster, c.disksLost = false, m.self.Run, "", true
+			m.lost, m.lostRuns, m.cluster = false, m.self.Run, ""
 			c.start(m)
 		}
 	}

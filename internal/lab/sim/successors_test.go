@@ -358,7 +358,7 @@ func (c *cluster) giveUpSecondsInDoubt() {
 
 // observeSeal notes how far each group's current log has sealed seconds in which it owned its cells.
 func (c *cluster) observeSeal(g wire.GroupLoad) {
-	if g.Leading && g.Begun != 0 && g.Sealed >= g.Begun && !g.Stopped {
+	if g.Leading && (g.Begun != 0 || pairs()) && g.Sealed >= g.Begun && !g.Stopped {
 		c.sealed[g.Group] = max(c.sealed[g.Group], g.Sealed)
 	}
 }

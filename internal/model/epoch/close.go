@@ -10,6 +10,16 @@ import (
 type Mergers struct {
 	Heard bool   // each has replied since the epoch was fenced, or is forgotten
 	Seen  []Link // the newest sealed frames of the epoch that they have. A link may lack its head.
+	// Durable is the highest position that came with a frame. A mark is seconds ahead, so an old log may reach a sealed second and yet lack its entries.
+	Durable Position
+}
+
+// A Stamp goes with each final frame that a writer delivers. It says how far the log was on both disks by then.
+type Stamp struct {
+	_      struct{} `cbor:",toarray"`
+	Number uint32   // of the epoch; 0 in a stamp that says nothing
+	Term   uint32
+	Index  uint64
 }
 
 // A Wait says why an epoch is still in doubt. It is empty once the epoch is closed.
@@ -49,7 +59,7 @@ func (e *Epoch) Close(replies []Reply, mergers Mergers) (changed bool, wait Wait
 		return false, ForMergers
 	}
 	c := e.choose(all, mergers.Seen)
-	if slices.ContainsFunc(c.Must, func(l Link) bool { return l.Second > c.Last }) {
+	if slices.ContainsFunc(c.Must, func(l Link) bool { return l.Second > c.Last }) || c.Position.Compare(mergers.Durable) < 0 {
 		return false, ForNewerLog
 	}
 	if c.First == 0 || c.Last < c.First {
@@ -117,3 +127,6 @@ func (e *Epoch) copied(replies []Reply) (Link, bool) {
 	}
 	return Link{}, false
 }
+
+// Position returns the position that a stamp gives.
+func (s Stamp) Position() Position { return Position{s.Term, s.Index} }

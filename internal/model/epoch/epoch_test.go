@@ -106,7 +106,10 @@ func TestACloseTakesTheNewestLogOnceTwoDisksHaveIt(t *testing.T) {
 
 func TestALogThatLacksASecondThatAMergerHasSeenClosesNothing(t *testing.T) {
 	e := fenced(3)
-	if changed, wait := e.Close(replies(&e, "ddd", marked), Mergers{true, []Link{{Second: 113}}}); changed || wait != ForNewerLog {
+	if changed, wait := e.Close(replies(&e, "ddd", marked), Mergers{Heard: true, Durable: Position{Index: 10}}); changed || wait != ForNewerLog {
+		t.Errorf("a log that is shorter than a merger has seen: %v, %q", changed, wait)
+	}
+	if changed, wait := e.Close(replies(&e, "ddd", marked), Mergers{Heard: true, Seen: []Link{{Second: 113}}}); changed || wait != ForNewerLog {
 		t.Errorf("got %v, %q", changed, wait)
 	}
 }

@@ -132,12 +132,11 @@ type MergerLoad struct {
 	Seals   []SeenSeal  `cbor:",omitempty"` // for each epoch of its homes that is being closed
 }
 
-// A SeenSeal is the newest second before an epoch's end of which a merger has had the group's frame, or 0.
+// A SeenSeal is the highest stamp that a merger has had with the frames of an epoch. It has only the epoch's number if there was none.
 type SeenSeal struct {
-	_      struct{} `cbor:",toarray"`
-	Group  city.StationID
-	Epoch  uint32
-	Second reading.Second
+	_     struct{} `cbor:",toarray"`
+	Group city.StationID
+	Stamp epoch.Stamp
 }
 
 // A Stamp is when a node sent a message, in milliseconds by each of its clocks. The zero Stamp says nothing.

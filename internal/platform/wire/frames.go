@@ -4,6 +4,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/trace"
@@ -64,6 +65,7 @@ type Delivery struct {
 	Number uint64        `cbor:",omitempty"` // for its FrameAck; 0 if it was relayed
 	Relay  bool          `cbor:",omitempty"` // the receiver is to pass the message on to its partner
 	Holdup *trace.Holdup `cbor:",omitempty"`
+	Stamp  epoch.Stamp   `cbor:",omitzero"`
 }
 
 // LaterFrames are live frames of later graces, in any of the forms of package form. Package frame says when they are sent.
@@ -105,6 +107,7 @@ type ConfirmFrame struct {
 	More   []byte // the form.Difference between the two, if there is any
 	Relay  bool
 	Holdup *trace.Holdup
+	Stamp  epoch.Stamp
 }
 
 // FetchRequest asks any member for a group's frames of the seconds From to To inclusive.

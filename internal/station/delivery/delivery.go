@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/trace"
 	"github.com/gridline/gridline/internal/model/view"
@@ -68,7 +69,8 @@ type group struct {
 	speculative []byte
 	copies      map[string]sentCopy // what each subscriber was sent of it
 
-	finals []*final // oldest first: those that may yet have to be sent, and the newest
+	stamp  epoch.Stamp // for the next final frame
+	finals []*final    // oldest first: those that may yet have to be sent, and the newest
 }
 
 // A final is a frame that can no longer change.
@@ -76,6 +78,7 @@ type final struct {
 	plain   []byte
 	holdup  *trace.Holdup
 	commit  *wire.CommitNote
+	stamp   epoch.Stamp
 	readyAt time.Duration
 	owed    []string // the mergers that are still to get it
 	sent    []sending
@@ -169,6 +172,9 @@ func (s *Sender) Speculate(now node.Now, id city.StationID, plain []byte) {
 // NoteCommit says how far a group's log is committed. A merger is told that before it is sent any readings, so that it can show the log's loss.
 func (s *Sender) NoteCommit(note *wire.CommitNote) { s.group(note.Group).commit = note }
 
+// Stamp says how far a pair's log is on both disks. It goes with the frames that are delivered next, so that a merger can show an old copy of the log.
+func (s *Sender) Stamp(id city.StationID, stamp epoch.Stamp) { s.group(id).stamp = stamp }
+
 func (s *Sender) sendCommit(r route, note *wire.CommitNote) {
 	for _, merger := range []string{r.to, r.relayTo} {
 		if merger != "" && note != nil && (s.config.MayNote == nil || s.config.MayNote(merger, note)) {
@@ -180,7 +186,7 @@ func (s *Sender) sendCommit(r route, note *wire.CommitNote) {
 // Deliver sends a group's final frame, with the reason why it is late, if it is.
 func (s *Sender) Deliver(now node.Now, id city.StationID, plain []byte, holdup *trace.Holdup) {
 	g := s.group(id)
-	f := &final{plain: plain, holdup: holdup, commit: g.commit, readyAt: now.Mono}
+	f := &final{plain: plain, holdup: holdup, commit: g.commit, stamp: g.stamp, readyAt: now.Mono}
 	for _, r := range s.wishes(now, id) {
 		f.owed = append(f.owed, r.to)
 	}
@@ -260,7 +266,7 @@ func (s *Sender) sendFinal(now node.Now, g *group, f *final) {
 			sent = s.send(r, m, m.More)
 		} else if g.window(r.to).hasRoom(now) {
 			m := g.delivery(now, r, packed.of(s.packer, f.plain, r))
-			m.Holdup = f.holdup
+			m.Holdup, m.Stamp = f.holdup, f.stamp
 			s.sendCommit(r, f.commit)
 			sent, number = s.send(r, m, m.Frame), m.Number
 		}
@@ -307,7 +313,7 @@ func (s *Sender) confirmation(g *group, f *final, r route) *wire.ConfirmFrame {
 	if _, speculated, _ := frame.Peek(g.speculative); second != speculated {
 		return nil
 	}
-	m := &wire.ConfirmFrame{Group: g.id, Second: second, Sum: sent.sum, Relay: r.relayTo != "", Holdup: f.holdup}
+	m := &wire.ConfirmFrame{Group: g.id, Second: second, Sum: sent.sum, Relay: r.relayTo != "", Holdup: f.holdup, Stamp: f.stamp}
 	if bytes.Equal(f.plain, g.speculative) {
 		return m
 	}

@@ -40,6 +40,9 @@ func fits(second *ledger.Second, digest epoch.Hash) bool {
 
 func (w *writer) deliver(now node.Now, second *ledger.Second) {
 	if s := w.station; second.At > s.schedule.Sealable(s.schedule.Clock(now))-deliveredBack {
+		if durable := w.seat.Durable(); durable != 0 {
+			s.delivery.Stamp(w.group.id, epoch.Stamp{Number: w.seat.id.Number, Term: w.seat.Term(), Index: durable})
+		}
 		s.delivery.Deliver(now, w.group.id, second.Frame(), w.holdup(now, second.At))
 	}
 }
