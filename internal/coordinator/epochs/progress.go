@@ -42,7 +42,7 @@ func higher(a, b epoch.Ceilings) epoch.Ceilings {
 	return epoch.Ceilings{Short: max(a.Short, b.Short), Long: max(a.Long, b.Long)}
 }
 
-// Grant returns the committed ceilings for the epochs that a station has reported on, or nil if there are none.
+// Grant returns the committed ceilings for the epochs that a station has reported on, and the stations' time. It is nil until that is known.
 //
 // It needs no proof that this coordinator still leads. A later leader freezes an epoch at ceilings that are at least these.
 func (m *Manager) Grant(now node.Now, id city.StationID) *wire.Grant {
@@ -55,9 +55,6 @@ func (m *Manager) Grant(now node.Now, id city.StationID) *wire.Grant {
 		if e := m.committedEpoch(r.ID); e != nil && !e.Frozen && !e.Closed && slices.Contains(e.Members, s.Process) {
 			grant.Epochs = append(grant.Epochs, r.ID)
 		}
-	}
-	if len(grant.Epochs) == 0 {
-		return nil
 	}
 	return &wire.Grant{Grant: grant}
 }

@@ -171,6 +171,9 @@ func (g *group) openNext() {
 	}
 	now := max(g.millis(g.now), g.records.millis(g.now, g.id))
 	first, ok := epoch.Open(g.row.Epochs, g.replies, now)
+	if g.doubtsDisks() {
+		first = max(first, reading.SecondOf(now+epoch.MaxLeadMS)+2)
+	}
 	if !ok || first > reading.SecondOf(now+epoch.MaxLeadMS)+1 && g.expectsEvidence() {
 		return
 	}
@@ -191,6 +194,16 @@ func (g *group) openNext() {
 	if e := g.newest(); e.Number > 1 {
 		g.Log.Info("opening an epoch", "group", g.id, "epoch", e.Number, "first", first, "members", stationsOf(members))
 	}
+}
+
+// doubtsDisks reports whether the mergers may show, or have shown, that the marks in an open epoch's evidence are from old copies.
+func (g *group) doubtsDisks() bool {
+	for e := range g.row.Closing {
+		if wait := g.watch(e.ID).wait; e.End == 0 && (wait == epoch.ForMergers || wait == epoch.ForNewerLog) {
+			return true
+		}
+	}
+	return false
 }
 
 // expectsEvidence reports whether the first evidence on some epoch has only just come.
