@@ -105,7 +105,7 @@ func (g *group) describeDoubt(e *epoch.Epoch) string {
 		return ""
 	}
 	span := fmt.Sprintf("Up to %d s before %s", e.End-from, clock(e.End))
-	_, mergers := g.mergersOf(e)
+	mergers := g.hearMergers(e)
 	switch wait, away := g.watch(e.ID).wait, g.away(e); {
 	case wait == epoch.ForMergers:
 		return fmt.Sprintf("%s are incomplete until there is word from %s.", span, strings.Join(mergers, " and "))

@@ -155,8 +155,8 @@ func (g *group) closeFenced() {
 		if w.evidenceAt == 0 && slices.ContainsFunc(g.replies, func(r epoch.Reply) bool { return r.ID == e.ID && r.Evidence != nil }) {
 			w.evidenceAt = g.now.Mono
 		}
-		mergers, _ := g.mergersOf(e)
-		changed, wait := e.Close(g.replies, mergers)
+		awaited := g.hearMergers(e)
+		changed, wait := e.Close(g.replies, epoch.Mergers{Heard: len(awaited) == 0})
 		g.changed, w.wait = g.changed || changed, wait
 		if g.noteRecord(e); e.Closed {
 			g.Log.Info("closed an epoch", "group", g.id, "epoch", e.Number, "last", e.Record.Second)

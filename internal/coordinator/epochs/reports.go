@@ -90,17 +90,17 @@ func (m *Manager) RecordMerger(name string, seals []wire.SeenSeal) {
 	m.seen[name] = seen
 }
 
-// mergersOf returns what the mergers of a group's cells have seen of a fenced epoch, and those that have yet to say.
-func (m *Manager) mergersOf(e *epoch.Epoch) (mergers epoch.Mergers, awaited []string) {
-	for _, name := range m.mergers[e.Group] {
-		if position, replied := m.seen[name][e.ID]; !replied {
+// hearMergers writes into a fenced epoch's row how far its group's mergers have seen it get, since they forget when they restart.
+// It returns those that have yet to say.
+func (g *group) hearMergers(e *epoch.Epoch) (awaited []string) {
+	for _, name := range g.mergers[e.Group] {
+		if position, replied := g.seen[name][e.ID]; !replied {
 			awaited = append(awaited, name)
-		} else if position.Compare(mergers.Durable) > 0 {
-			mergers.Durable = position
+		} else if position.Compare(e.Durable) > 0 {
+			e.Durable, g.changed = position, true
 		}
 	}
-	mergers.Heard = len(awaited) == 0
-	return mergers, awaited
+	return awaited
 }
 
 // takeReports raises the records, and notes where a hand-over has happened.

@@ -794,6 +794,9 @@ func TestASnapshotThatIsMarkedAsRestoredGivesNoWrongAnswer(t *testing.T) {
 		})
 		c.Run(s)
 		c.steady()
+		if pairs() {
+			return // Whether a log is lost shows in the rows, which checkLoss looks at.
+		}
 		losses := c.tally["coordinator: "+lossReport]
 		c.powerOff(c.all(view.Station)...)()
 		c.Run(s)

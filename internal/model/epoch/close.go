@@ -10,8 +10,6 @@ import (
 type Mergers struct {
 	Heard bool   // each has replied since the epoch was fenced, or is forgotten
 	Seen  []Link // the newest sealed frames of the epoch that they have. A link may lack its head.
-	// Durable is the highest position that came with a frame. A mark is seconds ahead, so an old log may reach a sealed second and yet lack its entries.
-	Durable Position
 }
 
 // A Stamp goes with each final frame that a writer delivers. It says how far the log was on both disks by then.
@@ -50,7 +48,8 @@ func (e *Epoch) Close(replies []Reply, mergers Mergers) (changed bool, wait Wait
 			return false, ForCopy
 		}
 	}
-	switch certain := everyPair(all, func(a, b testimony) bool { return a.live || b.live }); {
+	certain := everyPair(all, func(a, b testimony) bool { return a.live || b.live })
+	switch {
 	case !stopped(all):
 		return false, ForFence
 	case !whole(all):
@@ -59,7 +58,7 @@ func (e *Epoch) Close(replies []Reply, mergers Mergers) (changed bool, wait Wait
 		return false, ForMergers
 	}
 	c := e.choose(all, mergers.Seen)
-	if slices.ContainsFunc(c.Must, func(l Link) bool { return l.Second > c.Last }) || c.Position.Compare(mergers.Durable) < 0 {
+	if slices.ContainsFunc(c.Must, func(l Link) bool { return l.Second > c.Last }) || !certain && c.Position.Compare(e.Durable) < 0 {
 		return false, ForNewerLog
 	}
 	if c.First == 0 || c.Last < c.First {

@@ -77,6 +77,9 @@ type Epoch struct {
 	Frozen bool `cbor:",omitempty"`
 	// Fenced asks the members to stop for good, and their stations for evidence. It is never undone, and implies Frozen.
 	Fenced bool `cbor:",omitempty"`
+	// Durable is the highest position that a merger has had in a [Stamp], once the epoch is fenced. A log from disks must reach it.
+	// Its mark is no proof, since that was written seconds before the readings.
+	Durable Position `cbor:",omitzero"`
 	// Copy is the log that a close has chosen.
 	Copy *Copy `cbor:",omitempty"`
 

@@ -106,9 +106,6 @@ func TestACloseTakesTheNewestLogOnceTwoDisksHaveIt(t *testing.T) {
 
 func TestALogThatLacksASecondThatAMergerHasSeenClosesNothing(t *testing.T) {
 	e := fenced(3)
-	if changed, wait := e.Close(replies(&e, "ddd", marked), Mergers{Heard: true, Durable: Position{Index: 10}}); changed || wait != ForNewerLog {
-		t.Errorf("a log that is shorter than a merger has seen: %v, %q", changed, wait)
-	}
 	if changed, wait := e.Close(replies(&e, "ddd", marked), Mergers{Heard: true, Seen: []Link{{Second: 113}}}); changed || wait != ForNewerLog {
 		t.Errorf("got %v, %q", changed, wait)
 	}
@@ -142,6 +139,16 @@ func TestLocate(t *testing.T) {
 	}{9: {-1, Unsettled}, 14: {0, Recorded}, 15: {-1, Empty}, 24: {1, Recorded}, 25: {1, Unsettled}, 33: {2, Recorded}, 34: {3, Unsettled}, 99: {4, Unsettled}} {
 		if at, coverage := Locate(epochs, s); at != want.at || coverage != want.Coverage {
 			t.Errorf("second %d: got %d, %v, want %v", s, at, coverage, want)
+		}
+	}
+}
+
+func TestDisksMustReachThePositionThatAMergerHasSeen(t *testing.T) {
+	for kinds, want := range map[string]Wait{"ddd": ForNewerLog, "ldd": ForNewerLog, "ll-": ForCopy} {
+		e := fenced(3)
+		e.Durable = Position{Index: marked.Position.Index + 1}
+		if _, got := e.Close(replies(&e, kinds, marked), Mergers{Heard: true}); got != want {
+			t.Errorf("%s: got %q, want %q", kinds, got, want)
 		}
 	}
 }

@@ -160,7 +160,7 @@ func (m *merger) FillHeartbeat(_ node.Now, h *wire.Heartbeat) {
 	h.Merger = &wire.MergerLoad{}
 	for _, id := range slices.Sorted(maps.Keys(m.view.Groups)) {
 		for e := range m.view.Groups[id].Closing {
-			h.Merger.Seals = append(h.Merger.Seals, wire.SeenSeal{Group: id, Epoch: e.Number})
+			h.Merger.Seals = append(h.Merger.Seals, wire.SeenSeal{Group: id, Stamp: epoch.Stamp{Number: e.Number}})
 		}
 	}
 }
