@@ -36,8 +36,7 @@ func (e *explorer) covered(a, b reply) bool {
 	if e.Bug == "trusts-one-disk" {
 		return a == live || b == live || a == fromDisk || b == fromDisk
 	}
-	stopped := func(r reply) bool { return r == fromDisk || r == emptied }
-	return a == live || b == live || stopped(a) && stopped(b) && (a == fromDisk || b == fromDisk)
+	return a == live || b == live || a != silent && b != silent && (a == fromDisk || b == fromDisk)
 }
 
 func (e *explorer) coordinator(s state) {

@@ -157,7 +157,9 @@ func (p *process) Send(to string, m wire.Message) bool {
 	var buf bytes.Buffer
 	wire.Encode(&buf, m)
 	station, _ := city.StationNamed(to)
-	p.world.messages++
+	if p.world.messages++; station == p.station {
+		p.world.failf("station %d sends to itself", station)
+	}
 	p.world.transmit(p.station, station, func() {
 		for _, s := range p.world.sites {
 			if q := s.process; s.station == station && q != nil {
