@@ -19,15 +19,27 @@ type Frames map[city.StationID]checksummed
 type checksummed struct {
 	*form.Frame
 	sum uint64
+	// A writer that has just been replaced may not know it, and sends a frame of the same second as its successor.
+	rival *checksummed
 }
 
 // Put replaces a group's speculative frame.
-func (frames Frames) Put(f *form.Frame, sum uint64) { frames[f.Group] = checksummed{f, sum} }
+func (frames Frames) Put(f *form.Frame, sum uint64) {
+	next := checksummed{Frame: f, sum: sum}
+	if old, held := frames[f.Group]; held && old.Second >= f.Second && old.sum != sum {
+		next.rival = &checksummed{Frame: old.Frame, sum: old.sum}
+	}
+	frames[f.Group] = next
+}
 
 // Confirmed returns the frame that a group has confirmed, or nil if it never arrived.
 // In that case it is later fetched, like any other missing frame. more is the confirmation's difference, or nil.
 func (frames Frames) Confirmed(c *wire.ConfirmFrame, more *form.Frame) *form.Frame {
-	switch f, held := frames[c.Group]; {
+	f, held := frames[c.Group]
+	if f.rival != nil && f.rival.sum == c.Sum {
+		f = *f.rival
+	}
+	switch {
 	case !held || f.Second != c.Second || f.sum != c.Sum:
 		return nil
 	case more != nil:

@@ -83,4 +83,7 @@ func (m *Member) learnTerm(now node.Now, t term) {
 	if won || t.writer != m.seat && t.backup != m.seat {
 		m.enter(now, t)
 	}
+	if won { // A dropped writer that lives can then send its routers on at once.
+		m.send(t.spare(), m.message(kindTerm))
+	}
 }
