@@ -46,6 +46,8 @@ Those seals stay out of the log until the close is committed, since another log 
   quicker than the partner is late.
 - *A cut can simply stop at the newest seal that the member knows.* After a power cut that can be one second short of the record. The cut then took away the dictionary of a second that the close still had to read.
   Found by reading; the simulation's entries have no dictionary.
+- *A switch only has to be quick.* With stalled disks drawn at random, the town's p99 was 1,020 ms, against 513 with Raft. The seals were on time. The dropped writer had not yet heard of the switch,
+  and its speculative frame replaced its successor's at the mergers, which then had to fetch. Mergers now keep both, and the new writer tells the old one.
 
 ## What was checked
 
@@ -54,10 +56,10 @@ The model has one reading for each second, and finds all 18 of its planted bugs.
 | seconds | switches | faults | states, all safe |
 |--:|--:|---|--:|
 | 1 | 2 | one old disk | 3.9 M |
-| 1 | 2 | up to three emptied or copied | 1.8 M |
+| 1 | 2 | up to three emptied or copied | 1.9 M |
 | 1 | 2 | clocks behind | 0.4 M |
 | 1 | 1 | one old disk, and a hand-over | 4.2 M |
-| 1 | 1 | up to three emptied or copied, and a hand-over | 1.9 M |
+| 1 | 1 | up to three emptied or copied, and a hand-over | 2.0 M |
 | 2 | 1 | one old disk, and the long ceiling | 0.5 M |
 | 2 | 1 | clocks behind, and the short ceiling | 2.5 M |
 | 1 | 3 | none but crashes | 1.7 M |

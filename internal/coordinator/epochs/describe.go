@@ -71,7 +71,7 @@ func (g *group) describeNewest() string {
 		return "It waits for enough stations to agree on the time."
 	case !e.Closed && !e.Frozen && e.First.Millis() > g.millis(g.now):
 		return fmt.Sprintf("It saves again from %s, the first second that its earlier members cannot have used.", clock(e.First))
-	case !e.Closed && !e.Frozen && g.census(e).running < e.Copies():
+	case !e.Closed && !e.Frozen && g.census(e).running < epoch.Copies:
 		return fmt.Sprintf("It has lost touch with %s. Unless they go on, other stations take over within half a minute.", names(away))
 	case !e.Closed && !e.Frozen:
 		return ""

@@ -85,7 +85,7 @@ func (g *group) judge(e, previous *epoch.Epoch, elapsed time.Duration) {
 	if w.stalledFor += elapsed; progressed || waitsItsTurn || c.heard == 0 {
 		w.stalledFor = 0
 	}
-	if w.endingFor += elapsed; !e.Ending || e.End != 0 || c.running < e.Copies() {
+	if w.endingFor += elapsed; !e.Ending || e.End != 0 || c.running < epoch.Copies {
 		w.endingFor = 0
 	}
 	switch {
@@ -93,16 +93,16 @@ func (g *group) judge(e, previous *epoch.Epoch, elapsed time.Duration) {
 		g.fence(e, "a member is banned")
 	case e.First == 0 && previous != nil && previous.Fenced:
 		g.fence(e, "the epoch that was to hand over to it is fenced")
-	case c.possible < e.Copies() && c.heard > 0:
+	case c.possible < epoch.Copies && c.heard > 0:
 		g.fence(e, "too few of its processes are left")
-	case w.stalledFor >= slowAfter || w.stalledFor >= stalledAfter && c.running < e.Copies():
+	case w.stalledFor >= slowAfter || w.stalledFor >= stalledAfter && c.running < epoch.Copies:
 		g.fence(e, "it has stalled")
 	case w.endingFor >= endingWithin:
 		g.fence(e, "its writer does not hand it over")
 	case e.End != 0:
 	case !e.Frozen && c.heard == 0 && g.now.Mono-g.Registry.Started > stalledAfter:
 		g.freeze(e)
-	case e.Frozen && c.running >= e.Copies():
+	case e.Frozen && c.running >= epoch.Copies:
 		e.Frozen, g.changed = false, true
 	}
 }

@@ -119,7 +119,7 @@ func (e *Epoch) copied(replies []Reply) (Link, bool) {
 		if r.ID != e.ID || seat < 0 || ev == nil || ev.Attempt != e.Copy.Attempt || ev.Final.Second != e.Copy.Last {
 			continue
 		}
-		if seats[ev.Final]&^(1<<seat) != 0 || e.Copies() == 1 {
+		if seats[ev.Final]&^(1<<seat) != 0 {
 			return ev.Final, true
 		}
 		seats[ev.Final] |= 1 << seat

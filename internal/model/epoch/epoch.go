@@ -5,7 +5,7 @@
 // that may act in it. The coordinator's duties are these:
 //
 //   - An epoch's members never change, and its number is never used again. Members are on different stations, and there
-//     are three unless the city has no more that run.
+//     are three unless only two run.
 //   - It commits one pair of [Ceilings] for the cluster, and sends a [Grant] only for an epoch that is not frozen at the
 //     revision at which those were committed. Freezing writes the newest committed ceilings into the row.
 //   - An epoch's First and End come only from [Open] and [Epoch.Advance], and its Copy and Closed only from [Close]
@@ -37,6 +37,9 @@ const (
 	RecordPeriod = 5
 )
 
+// Copies is on how many disks each entry is kept, and so the fewest members that an epoch has.
+const Copies = 2
+
 // An ID names an epoch. A group's epochs are numbered in rising order.
 type ID struct {
 	Group  city.StationID
@@ -61,7 +64,7 @@ type Ceilings struct {
 // An Epoch is a row of the coordinators' store.
 type Epoch struct {
 	ID
-	Members  []Process // the first term's writer, backup and spare; fewer in a city of one or two stations
+	Members  []Process // the first term's writer, backup and spare. It lacks the spare if only two stations run.
 	GracesMS []int     // the first grace, and then any later ones. The protocol uses only the first.
 
 	// First is 0 while a hand-over to this epoch is pending. The epoch may have begun before the row says so.
@@ -93,9 +96,6 @@ type Epoch struct {
 func (e *Epoch) Seat(station city.StationID) int {
 	return slices.IndexFunc(e.Members, func(p Process) bool { return p.Station == station })
 }
-
-// Copies is on how many disks the epoch keeps each entry.
-func (e *Epoch) Copies() int { return min(2, len(e.Members)) }
 
 // SealTime is when a second's first grace ends, in Unix milliseconds.
 func (e *Epoch) SealTime(s reading.Second) int64 { return (s + 1).Millis() + int64(e.GracesMS[0]) }

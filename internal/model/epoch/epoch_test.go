@@ -41,7 +41,7 @@ var marked = Evidence{Position: Position{Index: 9}, First: 50, Mark: 112}
 
 func TestWhereTheNextEpochOpens(t *testing.T) {
 	for kinds, want := range map[string]reading.Second{
-		"ll-": 113, "ddd": 113, "dde": 113, "dd": 113, "l-": 113, "d": 113, // above the mark
+		"ll-": 113, "ddd": 113, "dde": 113, "dd": 113, "l-": 113, // above the mark
 		"ld-": 115, "dee": 115, "e-": 115, // and ahead of the clocks
 		"l--": 116, "e--": 116, "lss": 116, // and above the short ceiling
 		"---": 201, "sss": 201, // above the long ceiling

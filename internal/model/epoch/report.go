@@ -115,7 +115,7 @@ func (e *Epoch) Advance(replies []Reply, long reading.Second) (changed bool) {
 			e.End = r.End
 		}
 		for _, l := range r.Links {
-			alike := seats[l]&^(1<<seat) != 0 || e.Copies() == 1
+			alike := seats[l]&^(1<<seat) != 0
 			if seats[l] |= 1 << seat; alike && l.Second > e.Record.Second && e.holds(l.Second) && l.Second <= long {
 				e.Record = l
 			}
@@ -156,7 +156,7 @@ func (e *Epoch) testimonies(replies []Reply) []testimony {
 	return all
 }
 
-// everyPair reports whether something holds for each pair that could have formed a term. A lone member is its own pair.
+// everyPair reports whether something holds for each pair that could have formed a term.
 func everyPair(all []testimony, holds func(a, b testimony) bool) bool {
 	for i, a := range all {
 		if !holds(a, all[(i+1)%len(all)]) {

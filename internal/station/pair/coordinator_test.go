@@ -181,7 +181,7 @@ func (c *coordinator) decide(group city.StationID, rows []epoch.Epoch, replies [
 		}
 	}
 	members := c.members(group)
-	if c.drained || len(members) < min(2, w.stations) {
+	if c.drained || len(members) < epoch.Copies {
 		return rows
 	}
 	next := epoch.Epoch{ID: epoch.ID{Group: group, Number: uint32(len(rows) + 1)}, Members: members, GracesMS: []int{graceMS}, Ceilings: c.ceilings}

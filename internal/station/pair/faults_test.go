@@ -204,10 +204,10 @@ func (s *storm) heal() {
 }
 
 func runStorm(t *testing.T, seed uint64) {
-	stations := []int{3, 3, 3, 3, 4, 5, 2, 3, 3, 4, 1}[seed%11]
-	s := &storm{world: newWorld(t, seed, stations, min(2, stations)), calmAt: 90 * sec}
+	stations := []int{3, 3, 3, 3, 4, 5, 2, 3, 3, 4, 3}[seed%11]
+	s := &storm{world: newWorld(t, seed, stations, 2), calmAt: 90 * sec}
 	switch several := seed % 4; {
-	case stations == 1 || several == 0:
+	case several == 0:
 		s.wrongClocks = stations
 	case several == 1 && stations > 2: // readings may be lost, but nothing may be wrong
 		s.badDisks, s.wrongClocks = 3, 1

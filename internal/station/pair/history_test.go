@@ -157,7 +157,7 @@ func (h *history) checkCopies() {
 				copies++
 			}
 		}
-		if copies < e.Copies()-h.badDisks {
+		if copies < epoch.Copies-h.badDisks {
 			w.failf("a frame is on too few disks: %d of epoch %v is on %d", relative(id.second), f.epoch, copies)
 		}
 	}

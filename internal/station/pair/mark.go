@@ -19,7 +19,7 @@ func (m *Member) raiseMark(now node.Now) {
 		return
 	}
 	clock := m.host.Clock(now)
-	if !m.host.ClocksAgree(now, clock) && m.row.Copies() > 1 {
+	if !m.host.ClocksAgree(now, clock) {
 		return // a mark that is too far ahead cannot be taken back
 	}
 	want := min(reading.SecondOf(clock+epoch.MarkLeadMS), m.ceilings.Long)

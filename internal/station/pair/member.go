@@ -59,7 +59,7 @@ func (m *Member) Term() uint32 { return m.term.number }
 // Writer is the writer of that term, which may be over.
 func (m *Member) Writer() city.StationID { return m.row.Members[m.term.writer].Station }
 
-// Backup is the backup of that term. In an epoch of one it is the writer.
+// Backup is the backup of that term.
 func (m *Member) Backup() city.StationID { return m.row.Members[m.term.backup].Station }
 
 // First is the epoch's first second, or 0 if it has not begun here.
@@ -133,7 +133,7 @@ func (m *Member) setRow(now node.Now, row *epoch.Epoch) {
 	m.changed = m.changed || isNew || row.Closed != m.row.Closed
 	m.row, m.seat = *row, row.Seat(m.host.Station)
 	if isNew {
-		m.term = term{backup: row.Copies() - 1}
+		m.term = term{backup: 1}
 	}
 	m.raiseCeilings(row.Ceilings)
 	switch {

@@ -25,7 +25,7 @@ var plantedBugs = []mutants.Bug{
 	bug("a-seal-comes-before-the-sync", pairs, "func (m *Member) Settled(s reading.Second) bool {", "return m.Durable() != 0 && s <= m.writing.durable.mark"),
 	bug("a-seal-passes-the-mark", pairs, "func (m *Member) Settled(s reading.Second) bool {",
 		"return m.Durable() != 0 && s <= m.log.mark && (m.log.seconds[s] == nil || m.log.seconds[s].index <= m.Durable())"),
-	bug("a-seal-is-final-unacknowledged", pairs, "if m.row.Copies() == 1 {\n\t\tm.finalize(m.Closed())\n\t}", "m.finalize(m.Closed())"),
+	bug("a-seal-is-final-unacknowledged", pairs, "if !m.Settled(m.Closed() + 1) {\n\t\treturn false\n\t}\n\tm.log.seal(digest)", "m.finalize(m.Closed())"),
 	bug("the-spare-votes-twice", pairs, "\tif msg.kind == kindProposal && msg.term.number > m.term.number {\n\t\tm.vote(now, from, msg)\n\t} else if msg.term.number > m.term.number {\n\t\tm.learnTerm(now, msg.term)\n\t}",
 		"if msg.kind == kindProposal && msg.term.number == m.term.number && msg.term != m.term { m.log.replace(msg); m.enter(now, msg.term) }"),
 	bug("a-proposer-goes-on", pairs, "func (m *Member) propose(now node.Now) {", "m.sendProposal(now); return"),

@@ -198,7 +198,7 @@ func (p *process) archiveAndCut(m *pair.Member, through reading.Second) {
 				}
 			})
 		}
-		if w.archives(id) < m.Epoch().Copies() {
+		if w.archives(id) < epoch.Copies {
 			break
 		}
 		w.history.archived[m.ID()] = s

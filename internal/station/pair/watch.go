@@ -93,9 +93,6 @@ func (w *watch) overdue(now node.Now) time.Duration {
 // also lets a member that was itself paused read the messages that it took for late.
 func (m *Member) watchPartner(now node.Now) time.Duration {
 	w := &m.watch
-	if m.row.Copies() == 1 {
-		return never
-	}
 	if w.overdue(now) < 0 {
 		return w.deadline
 	}

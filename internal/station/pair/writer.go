@@ -96,9 +96,6 @@ func (m *Member) Seal(digest epoch.Hash) bool {
 		return false
 	}
 	m.log.seal(digest)
-	if m.row.Copies() == 1 {
-		m.finalize(m.Closed())
-	}
 	return true
 }
 
@@ -110,9 +107,6 @@ func (m *Member) write(now node.Now) time.Duration {
 		b.mark, b.end, b.sentAt, w.open = m.log.mark, m.log.end, now.Mono, false
 		m.touch()
 		m.sendBatch(now, b)
-	}
-	if m.row.Copies() == 1 {
-		return never
 	}
 	stalled := m.host.disk.stalled(now)
 	if w.sealsSent < m.Closed() || now.Mono >= w.speakAt || stalled != w.yielded {
@@ -139,9 +133,6 @@ func (m *Member) probe(now node.Now) {
 
 // sendToBackup adds the seals, and says when the next message is due. So the rounds and seals serve as heartbeats.
 func (m *Member) sendToBackup(now node.Now, msg message) {
-	if m.row.Copies() == 1 {
-		return
-	}
 	w := &m.writing
 	msg.link, msg.digests = m.log.sealsAfter(w.sealsAcked)
 	msg.nextRound, msg.patience = m.host.roundAt-now.Mono, m.watch.patience()
@@ -213,7 +204,7 @@ func (m *Member) settle(now node.Now) {
 	for len(w.batches) > 0 {
 		b := w.batches[0]
 		own := m.synced.any && m.synced.position.Compare(epoch.Position{Term: m.term.number, Index: b.index}) >= 0
-		if !own || b.index >= w.acked && m.row.Copies() > 1 {
+		if !own || b.index >= w.acked {
 			break
 		}
 		w.bytes -= size(b.entries)

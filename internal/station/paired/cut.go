@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -69,6 +70,13 @@ func (s *Station) cutLogs(now node.Now) {
 	if !s.knowsTime(now) {
 		return
 	}
+	// A station that was away for long may not be sent the rows of its old groups. Their epochs are forgotten by now.
+	schedule := s.view.City.Schedule
+	for m := range s.host.Members() {
+		if m.Epoch().Members == nil && m.Mark() != 0 && m.Mark() < s.horizon(now)-schedule.Retention() {
+			s.host.Drop(m.ID())
+		}
+	}
 	for _, g := range s.groups {
 		for _, seat := range g.seats {
 			seat.cut(s.horizon(now))
@@ -81,15 +89,18 @@ func (s *Station) cutLogs(now node.Now) {
 func (seat *seat) cut(horizon reading.Second) {
 	e, oldest, last := seat.Epoch(), seat.Oldest(), min(seat.Mark(), seat.newestSeal())
 	through := oldest - 1
-	if synced := slices.Sorted(maps.Values(seat.synced)); len(synced) >= 2 {
-		through = max(through, min(last, horizon-1, synced[len(synced)-2]))
+	if synced := slices.Sorted(maps.Values(seat.synced)); len(synced) >= epoch.Copies {
+		through = max(through, min(last, horizon-1, synced[len(synced)-epoch.Copies]))
 	}
 	for through < min(last, horizon-1) && seat.group.station.archive.Expired(e.Group, through+1) {
 		through++
 	}
-	if next, _ := seat.group.ledger.Period(through + 1); e.Closed && through >= last {
+	switch next, _ := seat.group.ledger.Period(through + 1); {
+	case e.Closed && through >= last:
 		seat.Cut(e.Record.Second)
-	} else if next > oldest {
+	case through >= seat.Mark() && seat.newestSeal() > seat.Mark(): // The member has left the pair, and a later term has replaced its log.
+		seat.Cut(seat.Mark() + 1)
+	case next > oldest:
 		seat.Cut(next - 1)
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -176,6 +177,26 @@ func TestTheLogIsCutAfterTheHorizonButNotBeforeTwoArchivesHaveItsFrames(t *testi
 	}
 	if c.Run(10 * sec); age() > 16 {
 		t.Errorf("the log still has %d seconds", age())
+	}
+}
+
+func TestAMemberThatWasDroppedKeepsNoVehicleIDsPastTheHorizon(t *testing.T) {
+	c := newCluster(t, 1, func(f *city.File) { f.ResendHorizonS = 10 })
+	c.drive(c.nodes...)
+	c.Run(2 * sec)
+	backup := c.members(0)[1]
+	seat := backup.findGroup(0).seats[0]
+	backup.Pause()
+	c.Run(sec)
+	backup.Resume()
+	c.Run(30 * sec)
+	if seat.Role() != epoch.Spare {
+		t.Fatalf("it is %v", seat.Role())
+	}
+	for at := seat.First(); at <= seat.Mark(); at++ {
+		if seat.Has(at) {
+			t.Errorf("it still has entries of %d s ago", c.Second()-at)
+		}
 	}
 }
 
