@@ -7,6 +7,7 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
 )
 
 // settled returns a world whose first group has had stations 0, 1 and 2 as writer, backup and spare for some seconds.
@@ -127,6 +128,21 @@ func TestAWriterThatStartsWithAWrongClockMissesNoSecond(t *testing.T) {
 		w.start(w.sites[0])
 		w.run(20 * sec)
 		w.wantEverySecondSaved(since)
+	}
+}
+
+func TestAWrongClockIsOverruledButNotARightOneBehindSlowLinks(t *testing.T) {
+	for _, c := range []struct{ wrongBy, delay time.Duration }{{0, 400 * ms}, {300 * ms, 4 * ms}, {-300 * ms, 4 * ms}, {time.Hour, 4 * ms}} {
+		w := newWorld(t, 1, 3, 3)
+		w.leastDelay, w.delay, w.sites[0].clockError = c.delay, c.delay, c.wrongBy
+		w.run(10 * sec)
+		for _, s := range w.sites {
+			s.process.call(func(now node.Now) {
+				if off := time.Duration(s.process.host.Clock(now)-epochMS)*ms - w.now; off.Abs() > 20*ms {
+					t.Errorf("%+v: station %d is %v off", c, s.station, off)
+				}
+			})
+		}
 	}
 }
 

@@ -5,54 +5,94 @@ import (
 
 	"github.com/gridline/gridline/internal/platform/clustertime"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/station/pair/wal"
 )
 
 const (
-	// A station goes by its own clock unless the median is further off than this. Others' clocks are known only as well as the links' delays are.
+	// A station goes by its own clock unless the median is further off than this.
 	clockToleranceMS = 100
 	// clockMemory is how long a silent peer's clock stays usable. A quartz clock drifts by milliseconds in that time.
 	clockMemory = 5 * time.Minute
 )
 
 // A remoteClock is a peer's wall clock, or the stations' time as the coordinator gives it.
+//
+// A time in a message is behind by the message's delay, which on a slow link or a busy machine would overrule a right clock.
+// So two peers also tell each other how far the other's monotonic clock has got at least, which bounds the error as in NTP.
 type remoteClock struct {
-	clustertime.Peer
-	heardAt time.Duration
+	wall, mono clustertime.Peer
+	atMost     int64 // the peer's wall clock minus this process's monotonic one, in milliseconds; 0 if unknown
+	heardAt    time.Duration
 }
 
-func (c *remoteClock) sample(now node.Now, wall int64) {
-	c.Sample(now.Mono, wall)
-	c.heardAt = now.Mono
+// A stamp is the times that come before a station's messages, in milliseconds.
+type stamp struct {
+	wall, mono int64
+	yourMono   int64 // the least that the receiver's can be; 0 if unknown
 }
 
-// clocks yields the time by each other clock that is known, and when that was last heard.
-func (h *Host) clocks(now node.Now, yield func(wall int64, heardAt time.Duration)) {
-	read := func(c *remoteClock) {
-		if wall, ok := c.Millis(now.Mono); ok && now.Mono-c.heardAt <= clockMemory {
-			yield(wall, c.heardAt)
-		}
+const stampSize = 24
+
+func (s stamp) appendTo(b []byte) []byte {
+	return le.AppendUint64(le.AppendUint64(le.AppendUint64(b, uint64(s.wall)), uint64(s.mono)), uint64(s.yourMono))
+}
+
+func readStamp(r *wal.Reader) stamp {
+	return stamp{int64(r.Uint64()), int64(r.Uint64()), int64(r.Uint64())}
+}
+
+func (c *remoteClock) stampFor(now node.Now) stamp {
+	s := stamp{wall: now.Wall, mono: now.Mono.Milliseconds()}
+	if mono, ok := c.mono.Millis(now.Mono); ok {
+		s.yourMono = mono
 	}
-	read(&h.centre)
-	for _, p := range h.peers {
-		read(&p.clock)
+	return s
+}
+
+func (c *remoteClock) sample(now node.Now, s stamp) {
+	c.wall.Sample(now.Mono, s.wall)
+	c.mono.Sample(now.Mono, s.mono)
+	if c.heardAt, c.atMost = now.Mono, 0; s.yourMono != 0 {
+		c.atMost = s.wall - s.yourMono
 	}
 }
 
-// Clock is the cluster's time in Unix milliseconds. One wrong clock in three does not move it. A clock that has fallen silent
-// while others have not only breaks a tie, because it is extrapolated by the monotonic clock, which stands still while
-// this machine is suspended.
+// read returns the least that the clock can show.
+func (c *remoteClock) read(now node.Now) (int64, bool) {
+	wall, ok := c.wall.Millis(now.Mono)
+	return wall, ok && now.Mono-c.heardAt <= clockMemory
+}
+
+// vote is like read, but gives this station's own time if delays can explain the difference.
+func (c *remoteClock) vote(now node.Now) (int64, bool) {
+	wall, ok := c.read(now)
+	if wall <= now.Wall && clustertime.Agree(wall, now.Wall) && (c.atMost == 0 || now.Wall <= c.atMost+now.Mono.Milliseconds()) {
+		return now.Wall, ok
+	}
+	return wall, ok
+}
+
+// Clock is the cluster's time in Unix milliseconds: the median of this station's clock and its peers'. One wrong clock in three
+// does not move it. A peer that has fallen silent while others have not only breaks a tie, because its clock is extrapolated by
+// the monotonic one, which stands still while this machine is suspended. The stations' time breaks any tie that is left.
 func (h *Host) Clock(now node.Now) int64 {
-	var latest time.Duration
-	h.clocks(now, func(_ int64, heardAt time.Duration) { latest = max(latest, heardAt) })
 	heard, known := append(make([]int64, 0, 16), now.Wall), append(make([]int64, 0, 16), now.Wall)
-	h.clocks(now, func(wall int64, heardAt time.Duration) {
-		if known = append(known, wall); heardAt >= latest-2*clustertime.SamplePeriod {
-			heard = append(heard, wall)
+	var latest time.Duration
+	for _, p := range h.peers {
+		latest = max(latest, p.clock.heardAt)
+	}
+	for _, p := range h.peers {
+		if wall, ok := p.clock.vote(now); ok {
+			if known = append(known, wall); p.clock.heardAt >= latest-2*clustertime.SamplePeriod {
+				heard = append(heard, wall)
+			}
 		}
-	})
+	}
 	guess := now.Wall
-	if centre, ok := h.centre.Millis(now.Mono); ok && !clustertime.Agree(centre, now.Wall) {
-		guess = centre // which is a median already
+	if centre, ok := h.centre.read(now); ok {
+		if guess = centre; !clustertime.Agree(centre, now.Wall) { // so it counts before any peer is heard
+			heard, known = append(heard, centre), append(known, centre)
+		}
 	}
 	if median := clustertime.Median(heard, clustertime.Median(known, guess)); max(median-now.Wall, now.Wall-median) > clockToleranceMS {
 		return median
@@ -63,12 +103,15 @@ func (h *Host) Clock(now node.Now) int64 {
 // ClocksAgree reports whether two clocks are near a time. A station that has just started has only its own.
 func (h *Host) ClocksAgree(now node.Now, millis int64) bool {
 	agreed := 0
-	count := func(wall int64, _ time.Duration) {
-		if clustertime.Agree(wall, millis) {
+	count := func(wall int64, known bool) {
+		if known && clustertime.Agree(wall, millis) {
 			agreed++
 		}
 	}
-	count(now.Wall, now.Mono)
-	h.clocks(now, count)
+	count(now.Wall, true)
+	count(h.centre.read(now))
+	for _, p := range h.peers {
+		count(p.clock.read(now))
+	}
 	return agreed >= 2
 }

@@ -133,7 +133,7 @@ func (h *Host) SetEpochs(now node.Now, group city.StationID, rows []epoch.Epoch)
 // Grant takes a coordinator's grant.
 func (h *Host) Grant(now node.Now, g *epoch.Grant) {
 	if g.Time != 0 {
-		h.centre.sample(now, g.Time)
+		h.centre.sample(now, stamp{wall: g.Time})
 	}
 	for _, id := range g.Epochs {
 		if m := h.Member(id); m != nil {
@@ -156,7 +156,7 @@ func (h *Host) Status() *epoch.Status {
 // Receive takes a message from an authenticated station, and keeps its memory.
 func (h *Host) Receive(now node.Now, from city.StationID, p *wire.Pair) {
 	r := &wal.Reader{Rest: p.Data}
-	run, wall := r.Uint64(), int64(r.Uint64())
+	run, times := r.Uint64(), readStamp(r)
 	for len(r.Rest) > 0 {
 		msg := readMessage(r)
 		m := h.Member(msg.id)
@@ -178,7 +178,7 @@ func (h *Host) Receive(now node.Now, from city.StationID, p *wire.Pair) {
 		case msg.kind >= kindWantCopy:
 			m.receiveCopy(seat, &msg)
 		case isSender(m.row.Members[seat]):
-			h.peer(from).clock.sample(now, wall)
+			h.peer(from).clock.sample(now, times)
 			m.receive(now, seat, &msg)
 		}
 	}
@@ -236,8 +236,8 @@ func (h *Host) peer(station city.StationID) *peer {
 	return h.peers[i]
 }
 
-// envelopeSize is that of the sender's run and wall clock, which come before its messages.
-const envelopeSize = 16
+// envelopeSize is that of the sender's run and stamp, which come before its messages.
+const envelopeSize = 8 + stampSize
 
 func (h *Host) send(to city.StationID, msg *message) {
 	p := h.peer(to)
@@ -252,7 +252,7 @@ func (h *Host) flush(now node.Now) {
 		if len(p.outbox) == 0 {
 			continue
 		}
-		le.AppendUint64(le.AppendUint64(p.outbox[:0], h.Run), uint64(now.Wall))
+		p.clock.stampFor(now).appendTo(le.AppendUint64(p.outbox[:0], h.Run))
 		h.Env.Send(p.name, &wire.Pair{Data: p.outbox})
 		if p.outbox = p.outbox[:0]; cap(p.outbox) > maxOutbox {
 			p.outbox = nil

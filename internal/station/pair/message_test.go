@@ -48,7 +48,7 @@ func newLone(t testing.TB, seat city.StationID) *lone {
 }
 
 func (l *lone) hear(from city.StationID, run uint64, messages []byte) {
-	data := le.AppendUint64(le.AppendUint64(nil, run), uint64(l.now.Wall))
+	data := stamp{wall: l.now.Wall}.appendTo(le.AppendUint64(nil, run))
 	l.host.Receive(l.now, from, &wire.Pair{Data: append(data, messages...)})
 	for l.host.Advance(l.now); len(l.waiting) > 0; l.host.Advance(l.now) {
 		then := l.waiting[0]

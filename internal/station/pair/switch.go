@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -20,6 +21,7 @@ func (m *Member) willing(now node.Now, ask *message) bool {
 // propose leaves the term for good. Nothing is acknowledged in a term without both of its pair, so this log has all of it.
 func (m *Member) propose(now node.Now) {
 	m.setRole(epoch.Proposer)
+	m.watch.leftForSilence = !m.watch.lost
 	m.sendProposal(now)
 }
 
@@ -42,6 +44,14 @@ func (m *Member) repeatProposal(now node.Now) time.Duration {
 // congested reports whether something large, such as an earlier copy of a log, still waits to be sent to a seat.
 func (m *Member) congested(seat int) bool {
 	return m.host.Env.Queued(m.row.Members[seat].Station.Name()) > 16<<10
+}
+
+// Replaced returns the station that a writer has dropped from the pair. It may live unless its connection had closed.
+func (m *Member) Replaced() (station city.StationID, mayLive bool) {
+	if m.role != epoch.Writer || m.term.number == 0 {
+		return 0, false
+	}
+	return m.row.Members[m.term.spare()].Station, m.watch.leftForSilence
 }
 
 // wholeLog returns a message with the seals, and the entries of the seconds that are open.

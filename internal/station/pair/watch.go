@@ -33,6 +33,8 @@ type watch struct {
 	retryAt   time.Duration
 	roundAt   time.Duration // on a backup: when the writer's next round is due
 
+	leftForSilence bool // its last proposal was not for a broken connection
+
 	roundTrip, deviation time.Duration // without the time of the sync; smoothed as in TCP
 }
 

@@ -41,6 +41,7 @@ type world struct {
 	cuts         map[[2]city.StationID]int // how many faults cut each direction
 	loss, repeat float64
 	delay        time.Duration // the most that a message takes
+	leastDelay   time.Duration
 	messages     int
 }
 
@@ -146,7 +147,7 @@ func (w *world) transmit(from, to city.StationID, deliver func()) {
 	if w.cuts[[2]city.StationID{from, to}] > 0 || w.chance(w.loss) {
 		return
 	}
-	w.after(w.between(ms, w.delay), deliver)
+	w.after(w.between(max(ms, w.leastDelay), w.delay), deliver)
 	if w.chance(w.repeat) {
 		w.after(w.between(ms, 3*sec), deliver)
 	}

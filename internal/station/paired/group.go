@@ -110,6 +110,7 @@ func (s *Station) followSeats(now node.Now) {
 	for seat := range s.seats {
 		if w := seat.writer; w != nil && !w.follow(now) {
 			seat.stopWriting(now)
+			seat.followSuccessor(now)
 		}
 		if seat.writer == nil && seat.Writing() && !seat.isOver() {
 			seat.writer = newWriter(now, seat)

@@ -13,10 +13,6 @@ import (
 	"github.com/gridline/gridline/internal/station/stragglers"
 )
 
-// firstSealDelay is how long a new writer waits before it seals, so that routers
-// can find it and send again what the last one had not acknowledged.
-const firstSealDelay = 200 * time.Millisecond
-
 // clockRetry is how long a writer that doubts the time waits before it looks again.
 const clockRetry = 50 * time.Millisecond
 
@@ -27,10 +23,10 @@ const clockRetry = 50 * time.Millisecond
 // sends the backup a seal. With the reply the frame is final, and the mergers get a confirmation, with any readings that came since.
 // So an answer waits for one round trip, and for no disk.
 type sealing struct {
-	stragglers  *stragglers.Watch
-	speculated  reading.Second // the newest second whose speculative frame was sent
-	firstSealAt time.Duration
-	resumedAt   time.Duration // when the station last woke too late for a seal
+	stragglers *stragglers.Watch
+	speculated reading.Second // the newest second whose speculative frame was sent
+	takeover
+	resumedAt time.Duration // when the station last woke too late for a seal
 }
 
 // speculate sends the next frame, if the round that has just begun is the last before its seal.

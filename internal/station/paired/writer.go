@@ -87,7 +87,7 @@ func newWriter(now node.Now, seat *seat) *writer {
 		extraCommitAt: rounds.Never, offered: packed.CellCounts{},
 	}
 	w.stragglers = stragglers.New(s.schedule, s.view.City.Schedule.First())
-	w.firstSealAt = now.Mono + firstSealDelay
+	w.takeover = newTakeover(now, seat)
 	w.startObserving(now)
 	usual := w.takeUpLog()
 	for other := range s.writers {
@@ -158,6 +158,7 @@ func (w *writer) admit(now node.Now, from acks.Origin, b packed.Batch) bool {
 	}
 	if from.Router != s.name {
 		w.stragglers.Note(now, from.Router, b, w.closed)
+		w.noteRouter(now, from.Router)
 	}
 	switch {
 	case at <= w.closed:

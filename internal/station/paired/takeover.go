@@ -1,0 +1,44 @@
+package paired
+
+import (
+	"time"
+
+	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/station/rounds"
+)
+
+// A new writer waits before it seals, so that routers can find it and send again what the last one had not acknowledged.
+// Most of a group's readings come in at its writer's own station. So if that may only have been slow, it is waited for longer.
+const (
+	firstSealDelay = 200 * time.Millisecond
+	slowWriterWait = 300 * time.Millisecond
+	// Once its readings have come, so have its replies to the other routers, and theirs follow within this.
+	resendWait = rounds.ForwardMargin
+)
+
+// takeover is a new writer's wait for the routers.
+type takeover struct {
+	firstSealAt time.Duration
+	awaited     string // the station of the writer that it has replaced, until that has sent it readings
+}
+
+func newTakeover(now node.Now, seat *seat) takeover {
+	if replaced, mayLive := seat.Replaced(); mayLive {
+		return takeover{now.Mono + slowWriterWait, replaced.Name()}
+	}
+	return takeover{firstSealAt: now.Mono + firstSealDelay}
+}
+
+func (t *takeover) noteRouter(now node.Now, router string) {
+	if router == t.awaited {
+		t.firstSealAt, t.awaited = min(t.firstSealAt, now.Mono+resendWait), ""
+	}
+}
+
+// followSuccessor has the router of a writer that was replaced send its readings on, without asking anyone where.
+func (seat *seat) followSuccessor(now node.Now) {
+	if g := seat.group; seat.Role() == epoch.Spare && g.newestWriter() == nil {
+		g.station.router.SetLeader(now, g.id, seat.Writer().Name())
+	}
+}
