@@ -51,7 +51,7 @@ Those seals stay out of the log until the close is committed, since another log 
 - *A new writer can wait a fixed 200 ms for resends, as a new leader did.* An election took 700 ms, so only dead leaders were replaced. A switch also replaces slow ones, whose stations hold most of the
   group's readings. With 250 ms of delay on one station's messages, up to 151 readings became `late`. The new writer now waits up to 300 ms for that station, and none does.
 - *The median of the peers' clocks can be taken from one-way samples, as before.* With fewer messages, a station that was short of CPU saw them all 150 to 195 ms behind, and overruled its own right clock.
-  Peers now bound the delay from both sides.
+  Peers now bound the delay from both sides. In 24 simulated seconds that station lost 83 readings in place of 572 (Raft: 26), and one behind a slow link none in place of 595 (Raft: 644).
 
 ## What was checked
 

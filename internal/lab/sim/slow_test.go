@@ -93,12 +93,16 @@ func TestAStationThatFreezesBrieflyCostsNoReadingsAndNoMoreThanThatTime(t *testi
 	atEveryMoment(t, frozenFor(300*ms), 300+30)
 }
 
-func TestADiskThatStallsCostsNeitherReadingsNorTime(t *testing.T) {
+func TestADiskThatStallsCostsNoReadingsAndLittleTime(t *testing.T) {
+	mostAdded := int64(30)
+	if pairs() {
+		mostAdded = 100 // A pair needs both its disks, so it has to switch.
+	}
 	atEveryMoment(t, func(c *cluster, m *machine) {
 		usual := m.WorkTime
 		m.WorkTime = s
 		c.After(s, func() { m.WorkTime = usual })
-	}, 30)
+	}, mostAdded)
 }
 
 func TestAStationWhoseMessagesAreSlowCostsNoReadings(t *testing.T) {
@@ -109,13 +113,17 @@ func TestAStationWhoseMessagesAreSlowCostsNoReadings(t *testing.T) {
 
 func TestTheStatusNamesTheStationThatHeldAnswersUp(t *testing.T) {
 	t.Parallel()
-	for want, slow := range map[string]func(*cluster, *machine){
+	faults := map[string]func(*cluster, *machine){
 		"station-1 pause": frozenFor(300 * ms),
 		"station-1 delivery": func(c *cluster, m *machine) {
 			mergers := sim.To(names(c.all(view.Merger)...)...)
 			c.After(s, c.Impair(func(from, to string) bool { return from == m.Name && mergers(from, to) }, sim.Conditions{Delay: 200 * ms}))
 		},
-	} {
+	}
+	if pairs() { // A writer that is frozen for so long is replaced.
+		faults["station-1 election"], faults["station-1 pause"] = frozenFor(300*ms), frozenFor(170*ms)
+	}
+	for want, slow := range faults {
 		offenders := runSlow(pairSeeds()[0], 480*ms, slow).slow.Offenders
 		if len(offenders) != 1 || fmt.Sprint(offenders[0].Node, " ", offenders[0].Stage) != want {
 			t.Errorf("want %s, got %+v", want, offenders)
