@@ -155,7 +155,7 @@ func (r *recordedChains) Frameless(group city.StationID, from, to reading.Second
 	frameless := max(0, to+1-from)
 	for _, e := range r.view.Groups[group].Epochs {
 		last := to
-		if e.Closed || e.Fenced {
+		if e.Closed || e.Fenced || r.host.Member(e.ID) == nil { // Only the members can have a frame before it is recorded.
 			last = e.Record.Second
 		} else if e.End != 0 {
 			last = e.End - 1

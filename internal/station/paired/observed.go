@@ -70,6 +70,9 @@ func (w *writer) observeRound(now node.Now) {
 func (w *writer) observe(now node.Now, through reading.Second) bool {
 	sealed := w.seat.Closed()
 	progress := observed.Progress{First: w.seat.First(), Sealed: sealed, Closed: sealed, Announced: max(w.speculated, w.closed)}
+	if w.term > 0 { // Having no seal yet shows no outage, if another writer has begun the epoch.
+		progress.First--
+	}
 	w.tracker.NoteClosing(now, w.station.schedule.Clock(now), progress)
 	w.tracker.Offer(progress, through, func(n observed.Note) bool {
 		w.notes = append(w.notes, n)

@@ -17,11 +17,10 @@ func TestAFrameThatDoesNotFitTheRecordedChainIsTakenFromNobody(t *testing.T) {
 	members := c.members(0)
 	liar, honest, emptied := members[0], members[1], members[2]
 	c.drive(c.others(emptied)...)
-	c.Run(15 * sec)
 	at, recorded := c.first+1, c.row(0).Epochs[1].ID
-	forged := c.frames[groupSecond{0, at}]
-	forged.Shares = forged.Shares[1:]
-	liar.Do(func(now node.Now) { liar.archive.Add(now, forged.Encode()) })
+	forged := frame.Frame{Group: 0, Second: at}
+	liar.Do(func(now node.Now) { liar.archive.Add(now, forged.Encode()) }) // so that it is offered before the true one
+	c.Run(15 * sec)
 
 	emptied.kill()
 	emptied.disk.Wipe()

@@ -155,6 +155,11 @@ func (s *Station) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	if len(u.Groups.Put)+len(u.Groups.Drop) > 0 {
 		s.followGroups(now, u.Groups)
 		s.archive.FollowView()
+		for _, g := range s.groups {
+			if _, changed := u.Groups.Put[g.id]; changed { // A new member can copy an epoch's last frames once they are recorded.
+				s.archive.Advertise(g.id)
+			}
+		}
 	}
 	if len(u.Plan.Put)+len(u.Plan.Drop) > 0 {
 		for w := range s.writers {
