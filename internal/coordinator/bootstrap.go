@@ -51,6 +51,10 @@ func (l *leader) bootstrap(now node.Now, b *state.Batch) {
 	// Start at the next second to be sealed. Otherwise a city with a long grace would have no answers for that long.
 	first := l.clock.Second(now) - reading.Second(l.config.City.Schedule.First()/time.Second)
 	b.Cluster = &view.Cluster{ID: l.config.ClusterID, City: l.config.City.File, First: first, UnknownPast: l.founding == view.FoundReplacement || l.metAnotherCluster}
+	if b.Cluster.UnknownPast {
+		// Subscribers tell a new query by its greater key. No cluster makes a query each microsecond, so the earlier one's are all below this.
+		b.SkipKeys(uint64(first.Millis()) * 1000)
+	}
 	if len(l.config.City.Stations) > 3*l.config.Neighbourhood { // in a smaller city, nearly everything concerns every station
 		b.Cluster.Neighbourhood = l.config.Neighbourhood
 	}

@@ -44,7 +44,7 @@ func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 	}
 	keepToRole(&l.state.View, m, h)
 	if h.WantsTime {
-		l.env.Send(from, &wire.CentreTime{Millis: l.registry.CentreTime(now)})
+		l.env.Send(from, l.timeFor(now, m))
 	}
 	if l.epochs != nil {
 		l.handlePairedHeartbeat(now, m, h)
@@ -89,6 +89,16 @@ func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 		lease = l.groups.RenewLease(now, m.Station, h, l.confirmed)
 	}
 	l.publisher.Reply(now, m, h, lease)
+}
+
+func (l *leader) timeFor(now node.Now, m *nodes.Member) *wire.CentreTime {
+	reply := &wire.CentreTime{Millis: l.registry.CentreTime(now)}
+	if m.Role == view.Merger {
+		if millis, known := l.catalog.StationTime(now); known {
+			reply.Stations = millis
+		}
+	}
+	return reply
 }
 
 // announceHolder tells a process that it now holds a name that another held. What was sent to the old process, or by it,

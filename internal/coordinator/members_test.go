@@ -133,6 +133,10 @@ func TestEmptyDisksFoundNoClusterUntilAnyCoordinatorHasAnOrder(t *testing.T) {
 		if w.Run(10 * time.Second); w.view().City == nil || w.view().Cluster.UnknownPast != (order == view.FoundReplacement) {
 			t.Errorf("after order %d the cluster is %+v", order, w.view().Cluster)
 		}
+		const earlier = 1 << 48 // about what 0.7.0 reached in 40,000 terms
+		if key := w.put(testQuery("a"))[0].Key; (key > earlier) != (order == view.FoundReplacement) || key >= 1<<53 {
+			t.Errorf("after order %d the first key is %d", order, key)
+		}
 	}
 }
 

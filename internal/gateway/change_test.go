@@ -127,38 +127,6 @@ func TestAStalledSubscriberHearsOfEveryWindowHoweverOftenTheQueryIsChanged(t *te
 	}
 }
 
-func TestAStreamRepeatsNoWindowWhenAChangeIsUndone(t *testing.T) {
-	h, old, s := begin(t)
-	q := h.changed(old, 10, 1)
-	h.put(q)
-	h.answer(11, 13, q)
-	h.expect(s, "q ok 11-13")
-	h.answer(14, 14, q)
-	h.put(old)
-	h.answer(1, 16, old)
-	h.expect(s, "q ok 14, q ok 15-16")
-}
-
-func TestAStreamSkipsNoWindowWhenAChangeToASlowerRefreshIsUndone(t *testing.T) {
-	h, old, s := begin(t)
-	q := h.changed(old, 10, 20)
-	h.put(q)
-	h.answer(20, 20, q)
-	h.expect(s, "q ok 20")
-	h.put(old)
-	h.answer(1, 23, old)
-	h.expect(s, "q ok 21-23")
-}
-
-func TestAStreamThatBeganAfterAChangeSkipsNoWindowWhenThatIsUndone(t *testing.T) {
-	h, old, _ := begin(t)
-	h.put(h.changed(old, 10, 20))
-	s := h.subscribe(Subscription{Live: true})
-	h.put(old)
-	h.answer(1, 23, old)
-	h.expect(s, "q ok 11-23")
-}
-
 func TestASubscriberThatResumesGetsEachWindowOfAnotherQueryUnderALostOnesID(t *testing.T) {
 	h := newHarness(t, 500)
 	earlier, lost := h.add("earlier", 1, 1), h.newQuery("q", 1, 1)
@@ -187,72 +155,12 @@ func TestASubscriberThatResumesTwiceGetsEachWindowOfAnotherQueryUnderALostOnesID
 	h.expect(h.subscribe(wants), "q ok 8-12")
 }
 
-func TestASubscriberThatLeavesAsAnotherQueryTakesALostOnesIDGetsEachOfItsWindows(t *testing.T) {
-	h := newHarness(t, 500)
-	h.until(1)
-	lost := h.newQuery("q", 2, 1)
-	lost.Key += 1 << 30
-	h.put(lost)
-	s := h.subscribe(Subscription{})
-	h.until(7)
-	other := h.newQuery("q", 8, 1)
-	h.until(10)
-	h.answer(2, 10, lost)
-	drain(s)
-	h.put(other)
-	offset := s.Offset(h.clock())
-	h.answer(8, 12, other)
-	h.expect(h.subscribe(Subscription{Offset: offset, AfterOf: map[string]Position{"q": {After: testStart + 10, Key: lost.Key}}}), "q ok 8-12")
-}
-
-func TestASubscriberThatVisitsAGatewayWithALostQueryGetsEachWindowOfTheNextUnderItsID(t *testing.T) {
-	h := newHarness(t, 500)
-	h.until(1)
-	lost := h.newQuery("q", 2, 1)
-	lost.Key += 1 << 30
-	h.put(lost)
-	h.until(7)
-	other := h.newQuery("q", 8, 1)
-	h.until(10)
-	h.answer(2, 10, lost)
-	read := Position{After: testStart + 8, Key: other.Key, Made: testStart + 7}
-	wants := Subscription{Offset: Offset{Position: read}, AfterOf: map[string]Position{"q": {After: read.After, Key: read.Key}}}
-	var s *Subscriber
-	for range 2 {
-		wants.Ahead = h.g.MayBeBehind(&wants)
-		s = h.subscribe(wants)
-		h.expect(s, "")
-		wants.Offset = h.offsetOf(s)
-	}
-	h.put(other)
-	h.answer(8, 12, other)
-	h.expect(s, "q ok 9-12")
-}
-
 func TestAGatewayThatMissedALaterQueryHoldsBackNoChangeOfOneThatWasRead(t *testing.T) {
 	h, q, _ := begin(t)
 	h.put(h.changed(q, 10, 1))
 	if h.g.MayBeBehind(&Subscription{Offset: Offset{Position: Position{Made: testStart + 60}}, AfterOf: map[string]Position{"q": {Key: q.Key}}}) {
 		t.Error("the change would wait for the coordinators")
 	}
-}
-
-func TestAStreamRepeatsNoWindowWhenADeletionIsUndone(t *testing.T) {
-	h, q, s := begin(t)
-	h.drop(q.ID)
-	h.expect(s, "")
-	h.put(q)
-	h.answer(1, 12, q)
-	h.expect(s, "q ok 11-12")
-}
-
-func TestAStreamThatHasNotReachedADeletionRepeatsNoWindowWhenThatIsUndone(t *testing.T) {
-	h, q, s := begin(t)
-	h.answer(1, 12, q)
-	h.drop(q.ID)
-	h.put(q)
-	h.answer(1, 14, q)
-	h.expect(s, "q ok 11-12, q ok 13-14")
 }
 
 func TestAQueryThatIsDatedAgainHasEachWindowOnceForEverySubscriber(t *testing.T) {

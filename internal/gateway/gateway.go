@@ -56,8 +56,6 @@ type Gateway struct {
 
 	sources     []*source // in order of name
 	subscribers []*Subscriber
-	subscribed  uint64 // how many there have ever been
-	bookmarks   bookmarks
 	cursors     int
 	speeds      cellSpeeds
 
@@ -110,7 +108,6 @@ func (g *Gateway) ApplyView(now node.Now, v *view.View, u *view.Update) {
 		}
 	}
 	var fresh [][]byte
-	knownKey := g.maxKey
 	for _, id := range slices.Sorted(maps.Keys(u.Queries.Put)) {
 		q := u.Queries.Put[id]
 		old := g.byID[id]
@@ -118,7 +115,7 @@ func (g *Gateway) ApplyView(now node.Now, v *view.View, u *view.Update) {
 			g.dropRing(old)
 		}
 		if g.byID[id] == nil {
-			g.addRing(now, q, old, q.FirstKey() <= knownKey)
+			g.addRing(now, q, old)
 			fresh = append(fresh, g.byID[id].entries)
 		}
 	}
@@ -132,7 +129,7 @@ func (g *Gateway) ApplyView(now node.Now, v *view.View, u *view.Update) {
 }
 
 // addRing adds a query, which may take the id of an old one.
-func (g *Gateway) addRing(now node.Now, q view.Query, old *windowRing, mayHaveReturned bool) {
+func (g *Gateway) addRing(now node.Now, q view.Query, old *windowRing) {
 	capacity := capacityFor(&q, g.view.City.Schedule)
 	// This gateway has less memory than those that were up when the query was accepted. Keeping fewer answers is better than dying.
 	if g.Memory > 0 && g.ringBytes+capacity*entrySize(&q) > g.Memory {
@@ -153,7 +150,7 @@ func (g *Gateway) addRing(now node.Now, q view.Query, old *windowRing, mayHaveRe
 		}
 	} else {
 		for _, s := range g.subscribers {
-			s.attachIfSubscribed(r, mayHaveReturned)
+			s.attachIfSubscribed(r)
 		}
 	}
 	for _, o := range g.orphans.take(q.Key) {

@@ -13,7 +13,7 @@ type Position struct {
 	After reading.Second // the windows that end by then have been read
 	// Unless Key is 0, queries with greater keys were not known yet, so After says nothing of them.
 	Key uint64
-	// Unless Made is 0, nor were queries that were made in a later second. They have smaller keys if the coordinators have lost commits.
+	// Unless Made is 0, nor were queries that were made in a later second. They have smaller keys only in a new cluster that was founded as the first.
 	Made reading.Second
 }
 

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/model/reading"
-	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
@@ -34,7 +33,7 @@ type Subscription struct {
 	Offset  Offset
 	AfterOf map[string]Position
 
-	// Ahead says that AfterOf names generations which the gateway lacks. Either it is behind, or the coordinators have lost them.
+	// Ahead says that AfterOf names generations which the gateway lacks. Either it is behind, or they are of an earlier cluster.
 	// The gateway's own generations of those queries are held back until Confirm. See Gateway.MayBeBehind.
 	Ahead bool
 
@@ -45,7 +44,6 @@ type Subscription struct {
 // A Subscriber reads each window of its queries once, in order.
 type Subscriber struct {
 	gateway *Gateway
-	number  uint64 // unique at its gateway
 	sub     Subscription
 	named   map[string]bool
 
@@ -78,8 +76,7 @@ func (c *cursor) ready() bool    { return c.readable() || c.ring.deleted }
 
 // Subscribe starts a subscriber, which must be closed.
 func (g *Gateway) Subscribe(now node.Now, sub Subscription) (*Subscriber, error) {
-	g.subscribed++
-	s := &Subscriber{gateway: g, number: g.subscribed, sub: sub}
+	s := &Subscriber{gateway: g, sub: sub}
 	rings := g.rings
 	if len(sub.Queries) > 0 {
 		s.named = make(map[string]bool, len(sub.Queries))
@@ -103,7 +100,7 @@ func (g *Gateway) Subscribe(now node.Now, sub Subscription) (*Subscriber, error)
 		if _, hasPosition := sub.AfterOf[r.ID]; sub.Live && !hasPosition {
 			millis := g.clock.Millis(now)
 			next = max(next, r.current(millis))
-			earlier = Position{After: min(next-1, reading.SecondOf(millis)), Key: r.Key} // no later, since the change may be undone
+			earlier = Position{After: min(next-1, reading.SecondOf(millis)), Key: r.Key}
 		}
 		s.attach(r, next, earlier)
 	}
@@ -137,7 +134,7 @@ func (s *Subscriber) start(r *windowRing) reading.Second {
 func (s *Subscriber) wantsAfter(r *windowRing, key uint64, created int64) reading.Second {
 	shared := s.sub.Offset.positionFor(s.gateway.view.Revision)
 	own := s.sub.AfterOf[r.ID]
-	if key < own.Key { // It may be another query, which has taken the id of a lost one.
+	if key < own.Key { // It may be another query, which has the id of one in an earlier cluster.
 		own.Made = s.sub.Offset.Made
 		own = own.ofQueryMade(created)
 	}
@@ -145,12 +142,8 @@ func (s *Subscriber) wantsAfter(r *windowRing, key uint64, created int64) readin
 }
 
 // attachIfSubscribed adds a cursor for a query that has just appeared, if the subscription includes it.
-func (s *Subscriber) attachIfSubscribed(r *windowRing, mayHaveReturned bool) {
-	switch {
-	case !s.subscribes(r):
-	case mayHaveReturned:
-		s.attachReturned(r)
-	default:
+func (s *Subscriber) attachIfSubscribed(r *windowRing) {
+	if s.subscribes(r) {
 		s.attach(r, s.start(r), Position{})
 	}
 }
@@ -158,8 +151,8 @@ func (s *Subscriber) attachIfSubscribed(r *windowRing, mayHaveReturned bool) {
 func (s *Subscriber) attach(r *windowRing, next reading.Second, earlier Position) *cursor {
 	c := &cursor{subscriber: s, ring: r, next: next, earlier: earlier, inSubscriber: int32(len(s.cursors)), inRing: int32(len(r.cursors))}
 	c.wentBack = r.Key < s.sub.AfterOf[r.ID].Key
-	c.held = s.sub.Ahead && (c.wentBack || s.gateway.mayBeLost(r, &s.sub))
-	if r.Key < s.offset.Key { // Its first event must have an id that is later than a lost query.
+	c.held = s.sub.Ahead && c.wentBack
+	if r.Key < s.offset.Key { // Its first event must have an id that is later than a query of an earlier cluster.
 		s.nextOffset = 0
 	}
 	s.cursors = append(s.cursors, c)
@@ -174,19 +167,11 @@ func (s *Subscriber) attach(r *windowRing, next reading.Second, earlier Position
 // MayBeBehind reports whether a subscriber has read a generation of some query that may be later than the gateway's.
 func (g *Gateway) MayBeBehind(sub *Subscription) bool {
 	for id, read := range sub.AfterOf {
-		if r := g.byID[id]; read.Key != 0 && (r == nil || r.Key < read.Key || g.mayBeLost(r, sub)) {
+		if r := g.byID[id]; read.Key != 0 && (r == nil || r.Key < read.Key) {
 			return true
 		}
 	}
 	return false
-}
-
-// mayBeLost reports whether the coordinators may have lost a query, and given its id to one with a smaller key, which the subscriber
-// has read. That one was made after all that this gateway knows.
-func (g *Gateway) mayBeLost(r *windowRing, sub *Subscription) bool {
-	read := sub.AfterOf[r.ID].Key
-	return read != 0 && read < r.Key && g.lastMade < sub.Offset.Made &&
-		!slices.ContainsFunc(r.Earlier(), func(earlier view.Generation) bool { return earlier.Key == read })
 }
 
 // HoldsBack reports whether some query waits for Confirm.
@@ -194,7 +179,7 @@ func (s *Subscriber) HoldsBack() bool {
 	return slices.ContainsFunc(s.cursors, func(c *cursor) bool { return c.held && !c.ring.deleted })
 }
 
-// Confirm says that the gateway has caught up since the subscriber began, so the generations that it still lacks are lost.
+// Confirm says that the gateway has caught up since the subscriber began, so the generations that it still lacks are of an earlier cluster.
 func (s *Subscriber) Confirm() {
 	s.sub.Ahead = false
 	for _, c := range s.cursors {
@@ -207,9 +192,6 @@ func (s *Subscriber) Confirm() {
 func (s *Subscriber) detach(c *cursor) {
 	if heir := c.successor; heir != nil {
 		heir.earlier = c.position()
-		heir.next = max(heir.next, heir.ring.after(heir.earlier.of(heir.ring.Key))) // further on only if a change was undone
-	} else if c.ring.deleted && !c.ring.Once {
-		s.gateway.bookmarks.put(s.readerOf(c.ring), c.position())
 	}
 	s.gateway.unread -= c.ring.unreadBytes()
 	s.cursors[len(s.cursors)-1].inSubscriber = c.inSubscriber
@@ -306,9 +288,6 @@ func (s *Subscriber) Offset(now node.Now) Offset {
 	}
 	s.nextOffset = now.Mono + offsetEvery
 	s.offset = Offset{Position: s.position(now), Revision: s.gateway.queriesRevision, Origin: s.origin}
-	if s.gateway.lastMade < s.sub.Offset.Made && s.HoldsBack() { // The next gateway may be as far behind, and must be able to tell.
-		s.offset = s.sub.Offset
-	}
 	return s.offset
 }
 

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/view"
@@ -102,17 +101,26 @@ func TestAQueryThatNeedsOnlyQuickGroupsDoesNotWaitAtAMergerThatStartsWhileMostOt
 }
 
 func TestQuickGroupsDoNotWaitAtAMergerThatStartsWithAWrongClockWhileMostOthersAreLate(t *testing.T) {
-	known.Bug(t, "all-clocks-step-back")
-	w := newHarness(t, options{})
-	quick := w.addQuery(view.Query{Spec: view.Spec{Area: northEast}})
-	for _, group := range []city.StationID{0, 1, 2, 3, 6} {
-		w.sealLag[group] = 20 * time.Second
+	for name, c := range map[string]struct{ lag, heartbeatLag, centresSkew time.Duration }{
+		"frames are late":                     {lag: 20 * time.Second},
+		"by over a minute":                    {lag: 90 * time.Second},
+		"so are heartbeats":                   {lag: 20 * time.Second, heartbeatLag: 20 * time.Second},
+		"the whole centre's clocks are wrong": {lag: 20 * time.Second, centresSkew: time.Hour},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newHarness(t, options{})
+			quick := w.addQuery(view.Query{Spec: view.Spec{Area: northEast}})
+			for _, group := range []city.StationID{0, 1, 2, 3, 6} {
+				w.sealLag[group] = c.lag
+			}
+			w.heartbeatLag, w.centresSkew = c.heartbeatLag, c.centresSkew
+			w.run(40)
+			w.kill("a")
+			w.start("a").skew = time.Hour.Milliseconds()
+			w.run(160)
+			w.wantComplete(quick, 45, 198, normal)
+		})
 	}
-	w.run(40)
-	w.kill("a")
-	w.start("a").skew = time.Hour.Milliseconds()
-	w.run(60)
-	w.wantComplete(quick, 45, 98, normal)
 }
 
 func TestFramesFarAheadOfMostGroupsExpireNoSecondOfTheOthers(t *testing.T) {

@@ -133,7 +133,7 @@ func (e *engine) openNewSeconds(now node.Now) {
 	}
 }
 
-// oldestRetained goes by the newest second only as far as most groups have come, since a few may be up to a minute ahead.
+// oldestRetained goes by the newest second only as far as most groups have come, since a few may be far ahead of them.
 func (e *engine) oldestRetained(now node.Now, newest reading.Second) reading.Second {
 	return oldestRetained(e.view, min(newest, e.clock.Newest(now)))
 }

@@ -25,6 +25,8 @@ const origin = reading.Second(1_800_000_000)
 // A harness runs real mergers among fake stations, with a simulated network and clock that a seed determines.
 // Every answer that a merger gives is checked against the readings as it is given.
 type harness struct {
+	heartbeatLag, centresSkew time.Duration // by which the stations' time is behind at the coordinator, and the centre's is ahead
+
 	t      testing.TB
 	rand   *rand.Rand
 	now    time.Duration
@@ -232,6 +234,10 @@ func (w *harness) kill(name string) { delete(w.hosts, name) }
 func (h *host) subscribe() {
 	if h.hosts[h.name] == h {
 		h.call(func(now node.Now) { h.merger.Receive(now, "gateway", &wire.SubscribeAnswers{}) })
+		millis := origin.Millis() + h.now.Milliseconds()
+		h.call(func(now node.Now) {
+			h.merger.Receive(now, "coordinator", &wire.CentreTime{Stations: millis - h.heartbeatLag.Milliseconds(), Millis: millis + h.centresSkew.Milliseconds()})
+		})
 		h.after(time.Second, h.subscribe)
 	}
 }

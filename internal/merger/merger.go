@@ -338,6 +338,7 @@ func (m *Merger) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 		}
 	}
 	h.Merger = &wire.MergerLoad{Layouts: layouts, Room: m.room(), Link: m.linkLoad(now)}
+	h.WantsTime = true
 	h.Merger.History = m.reportHistory()
 	h.Merger.Seals = m.reportSeals()
 	m.setGauges(now, layouts)

@@ -60,6 +60,8 @@ func (m *Merger) Receive(now node.Now, from string, message wire.Message) {
 		if e := m.engine(message.Layout, message.To); e != nil {
 			e.recorder.Receive(now, message)
 		}
+	case *wire.CentreTime:
+		m.clock.Told(now, message.Stations, message.Millis)
 	case *wire.SubscribeAnswers:
 		m.outbox.Subscribe(now, from)
 	case *wire.ReplayRequest:

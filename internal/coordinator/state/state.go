@@ -247,6 +247,9 @@ func (b *Batch) NextKey() uint64 {
 	return b.head.LastKey
 }
 
+// SkipKeys makes the keys of all later queries greater than a number. They must stay below 2^53, which JavaScript can hold.
+func (b *Batch) SkipKeys(through uint64) { b.head.LastKey = max(b.head.LastKey, through) }
+
 // NextIncarnation gives out an incarnation above all earlier ones, and at least the given one.
 func (b *Batch) NextIncarnation(least int64) int64 {
 	b.head.LastIncarnation = max(b.head.LastIncarnation+1, least)

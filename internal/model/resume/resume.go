@@ -24,8 +24,8 @@ type Position struct {
 // Advance moves on to an answer, and reports whether it is new. It cuts from a gap the windows that have been read.
 //
 // A generation that is greater than all before starts afresh, because a gateway that learnt of it late has meanwhile streamed later windows
-// of the old one. Any other switch means that the coordinators have lost a generation. One that was read before goes on after all the
-// windows that have been read. One that was not may be another query, which was made after the loss, so the gateway says where it begins.
+// of the old one. Any other switch means a gateway that is behind, or a new cluster. One that was read before goes on after all the
+// windows that have been read. One that was not may be another query, of that cluster, so the gateway says where it begins.
 func (p *Position) Advance(a *api.Answer) bool {
 	if a.Generation <= p.greatest {
 		read := p.firstMS

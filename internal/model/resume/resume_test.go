@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/gridline/gridline/api"
-	"github.com/gridline/gridline/internal/lab/known"
 )
 
 func TestWhichAnswersAreNewWhenAGenerationGoesBack(t *testing.T) {
@@ -43,26 +42,5 @@ func TestAGapLeavesOutTheWindowsThatWereRead(t *testing.T) {
 		if gap := (api.Answer{Generation: generation, Status: api.Gap, FirstEndMS: 1000, EndMS: 63_000}); !p.Advance(&gap) || gap.FirstEndMS != 61_000 {
 			t.Errorf("got %+v", gap)
 		}
-	}
-}
-
-// Generation 2 is lost, and 1 is another query. A gateway that is cut off still streams the lost one.
-func TestAnotherQueryLosesNoWindowWhileItsSubscriberVisitsAGatewayThatHasTheLostOne(t *testing.T) {
-	known.Bug(t, "another-query-under-a-lost-ones-id")
-	var p Position
-	for _, w := range [][2]int64{{2, 1}, {2, 2}, {1, 2}, {2, 3}, {2, 4}, {1, 3}} {
-		if !p.Advance(&api.Answer{Generation: uint64(w[0]), EndMS: w[1] * 1000}) {
-			t.Errorf("generation %d has no window that ends at %d", w[0], w[1])
-		}
-	}
-}
-
-// The subscriber begins at that gateway, when the other query has been made.
-func TestAnotherQueryLosesNoWindowToASubscriberThatBeganWithTheLostOne(t *testing.T) {
-	known.Bug(t, "another-query-under-a-lost-ones-id")
-	var p Position
-	p.Advance(&api.Answer{Generation: 2, EndMS: 5000})
-	if !p.Advance(&api.Answer{Generation: 1, EndMS: 5000}) {
-		t.Error("the other query has no window that ends at 5")
 	}
 }

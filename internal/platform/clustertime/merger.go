@@ -14,11 +14,8 @@ const (
 	offsetPeriod = 30 * time.Second
 	// maxLead is how many milliseconds ahead of most groups one group alone can move the estimate. A window waits longer than that for any frame.
 	maxLead = 200
-	// maxEarly is how many milliseconds ahead of most groups a frame can be and still be used at once.
+	// maxEarly is how many milliseconds ahead of the stations' time, or of most groups, a frame can be and still be used at once.
 	maxEarly = 2000
-	// maxEarlyIfOnTime takes its place for a frame that is on time by the merger's wall clock, or by the estimate which was
-	// given up for most groups' steady pace. Their links may only be slow.
-	maxEarlyIfOnTime = 60_000
 	// minStep is the least step back of the wall clock, in milliseconds, that is followed at once.
 	minStep = 2000
 	// Every healthy group delivers a frame within frameInterval.
@@ -41,7 +38,8 @@ type Merger struct {
 	offset, previous int64 // the greatest offset in this period, and in the one before
 	periodEnd        time.Duration
 	wallOffset       int64 // the same of the merger's own wall clock, when the period began
-	givenUp          int64 // the greatest offset that was dropped for a steady pace
+
+	told, centre int64 // the offsets of the stations' time and of the centre's, as a coordinator last gave them
 
 	seals             map[city.StationID]seal // each group's latest
 	delivered         reading.Second          // the newest that was not too early to be used at once
@@ -65,7 +63,7 @@ func (c *Merger) Sealed(now node.Now, group city.StationID, s reading.Second, gr
 	}
 	c.seals[group] = seal{offset, now.Mono, c.seals[group].pace.next(s, offset)}
 	c.latestAt = now.Mono
-	if s > c.delivered && c.majorityReached(now, offset-c.mayBeEarlyBy(now, offset), groups) {
+	if s > c.delivered && (c.onTime(now, offset) || c.majorityReached(now, offset-maxEarly, groups)) {
 		c.delivered = s
 	}
 	stepBack := c.wallOffset - (now.Wall - mono)
@@ -80,7 +78,6 @@ func (c *Merger) Sealed(now node.Now, group city.StationID, s reading.Second, gr
 		offset = max(offset, c.offset-stepBack)
 		c.beginPeriod(now, offset, offset)
 	case c.steadilyBehind(c.seals[group]) && c.majority(now, groups, c.steadilyBehind):
-		c.givenUp = max(c.givenUp, c.offset, c.previous)
 		c.beginPeriod(now, offset, offset)
 	case now.Mono >= c.periodEnd:
 		lowest := floor(now, c.offset+mono, now.Mono-c.periodEnd+offsetPeriod) - mono
@@ -97,12 +94,17 @@ func (c *Merger) beginPeriod(now node.Now, offset, previous int64) {
 	c.wallOffset = now.Wall - now.Mono.Milliseconds()
 }
 
-// mayBeEarlyBy returns how many milliseconds ahead of most groups a frame that proves an offset is still used at once.
-func (c *Merger) mayBeEarlyBy(now node.Now, offset int64) int64 {
-	if offset <= c.givenUp+maxEarly || Agree(offset+now.Mono.Milliseconds(), now.Wall) {
-		return maxEarlyIfOnTime
+// Told takes the stations' time from the leading coordinator, or 0, and the centre's. They bring no deadline nearer.
+func (c *Merger) Told(now node.Now, stations, centre int64) {
+	if c.centre = centre - now.Mono.Milliseconds(); stations != 0 {
+		c.told = stations - now.Mono.Milliseconds()
 	}
-	return maxEarly
+}
+
+// onTime reports whether a frame that proves an offset is not early, whatever other groups have delivered. Their links may only be slow.
+// So may their heartbeats be, which puts the stations' time behind. A frame is therefore also on time if the centre's time or the merger's own clock agrees.
+func (c *Merger) onTime(now node.Now, offset int64) bool {
+	return offset <= c.told+maxEarly || Agree(offset, c.centre) || Agree(offset+now.Mono.Milliseconds(), now.Wall)
 }
 
 // steadilyBehind reports whether a group's frames keep coming later than the estimate allows for, though they do not wait.
@@ -145,7 +147,7 @@ func (c *Merger) UntilSealed(now node.Now, s reading.Second) time.Duration {
 // Newest returns the newest second that should have been sealed.
 func (c *Merger) Newest(now node.Now) reading.Second { return c.NewestFor(now, 0) }
 
-// NewestDelivered returns the newest second of which a frame has come, unless that was far ahead of most groups.
+// NewestDelivered returns the newest second of which a frame has come, unless that was early.
 // It is later than Newest while most links are slow, and the queries that need only the others should not wait for those.
 func (c *Merger) NewestDelivered() reading.Second { return c.delivered }
 

@@ -24,7 +24,7 @@ type Heartbeat struct {
 	Cluster   string     `cbor:",omitempty"` // the id of the cluster that the node's disk belongs to, if any
 	Revision  int64      // of the node's view
 	Clock     int64      // Unix milliseconds
-	WantsTime bool       `cbor:",omitempty"` // from a station: reply with a CentreTime
+	WantsTime bool       `cbor:",omitempty"` // from a station or a merger: reply with a CentreTime
 	City      uint64     `cbor:",omitempty"` // from a coordinator: the digest of its city file
 
 	Wanted []city.StationID `cbor:",omitempty"` // groups that a partial view lacks, although the station's logs depend on them
@@ -51,7 +51,10 @@ type Heartbeat struct {
 }
 
 // CentreTime is the time that most clocks of the coordinators, mergers and gateways have reached, in Unix milliseconds.
-type CentreTime struct{ Millis int64 }
+type CentreTime struct {
+	Millis   int64
+	Stations int64 `cbor:",omitempty"` // for a merger: the stations' time, if the leader knows it
+}
 
 // TurnedAway is who has taken a coordinator for the leader since its last heartbeat.
 type TurnedAway struct {
