@@ -193,7 +193,7 @@ components:
             - integer
             - "null"
         generation:
-          description: Tells apart queries that have had the same id. One that was made later has a greater one, also in a cluster that is founded as a replacement.
+          description: Tells apart queries that have had the same id. One that was made later has a greater one, also in a cluster that replaces another.
           format: int64
           minimum: 0
           type: integer

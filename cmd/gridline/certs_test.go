@@ -163,7 +163,7 @@ func TestACoordinatorLeadsThroughAnOutsideEtcdOverMutualTLS(t *testing.T) {
 	coordinator(foreign(t), " --http "+clients+" --etcd-prefix other/ --etcd "+etcd+" --etcd-ca "+shown.CA+" --etcd-cert "+shown.Cert+" --etcd-key "+shown.Key)
 	harness.Await(t, "the coordinator leads", func() bool {
 		_, text := request(t, http.DefaultClient, "GET", "http://"+clients+"/healthz", "", "")
-		return strings.Contains(string(text), "gridline found")
+		return strings.Contains(string(text), "waiting to bootstrap")
 	})
 	for _, security := range []*tls.Config{{InsecureSkipVerify: true}, presenting(t, theirs, "gateway-0")} {
 		if status, _ := request(t, &http.Client{Transport: &http.Transport{TLSClientConfig: security}}, "GET", etcd+"/version", "", ""); status != 0 {

@@ -18,7 +18,7 @@ type commands struct {
 	Demo    demoCommand    `cmd:"" group:"Running a cluster" help:"Start a small town with traffic, queries and a live map."`
 	Init    initCommand    `cmd:"" group:"Running a cluster" help:"Make a city file and its streets from an OpenStreetMap extract."`
 	Up      upCommand      `cmd:"" group:"Running a cluster" help:"Start a whole cluster on this machine, each node a process."`
-	Found   foundCommand   `cmd:"" group:"Running a cluster" help:"Tell coordinators with empty folders to found a cluster. It is needed once."`
+	Found   foundCommand   `cmd:"" group:"Running a cluster" help:"Say that a new cluster is the city's first, so that the time before it is empty."`
 	Machine machineCommand `cmd:"" group:"Running a cluster" help:"Start this machine's part of a cluster, and restart nodes that die."`
 
 	// Using a cluster.

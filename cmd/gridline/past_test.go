@@ -1,10 +1,7 @@
 package main
 
 import (
-	"fmt"
 	"os"
-	"slices"
-	"strings"
 	"testing"
 
 	"github.com/gridline/gridline/api"
@@ -32,7 +29,7 @@ func statusOfThePast(t *testing.T, gateways *client.Client) string {
 	return answer.Status
 }
 
-func TestNodesThatRestartOnEmptyFoldersWaitForAnOrderThatIsUsedOnce(t *testing.T) {
+func TestThePastIsIncompleteAfterARestartOnEmptyFoldersUntilAnOperatorSaysOtherwise(t *testing.T) {
 	t.Parallel()
 	tc := harness.Start(t, harness.SmallCity(), nil)
 	if got := statusOfThePast(t, tc.Gateways); got != api.Empty {
@@ -43,20 +40,16 @@ func TestNodesThatRestartOnEmptyFoldersWaitForAnOrderThatIsUsedOnce(t *testing.T
 		tc.EmptyFolder(name)
 	}
 	restartAllBut(t, tc)
-	tc.Await("the leader to ask for an order", func() bool {
-		return slices.ContainsFunc(coordinatorNames, func(name string) bool {
-			return strings.Contains(fmt.Sprint(tc.Health(t.Context(), name)), "gridline found")
-		})
-	})
 	refused := harness.Launch(t, "found first --dir "+t.TempDir())
 	if <-refused.Ended; !refused.HasSaid("no coordinator has been started") {
-		t.Errorf("an order in another folder gets: %s", &refused.Errors)
+		t.Errorf("the command in another folder gets: %s", &refused.Errors)
 	}
-	tc.Command("found replacement").MustSucceed(t)
 	if got := statusOfThePast(t, tc.Gateways); got != api.Incomplete {
 		t.Errorf("a second of the earlier cluster is %s", got)
 	}
-	tc.Await("the order to be removed", func() bool { return founding.Read(tc.Node("coordinator-0").DataDir) == 0 })
+	tc.Command("found first").MustSucceed(t)
+	tc.Await("the past to be empty", func() bool { return statusOfThePast(t, tc.Gateways) == api.Empty })
+	tc.Await("the word to be used up", func() bool { return !founding.SaysFirst(tc.Node("coordinator-0").DataDir) })
 }
 
 func TestThePastIsIncompleteOnceUpFindsItsNodesFoldersEmptied(t *testing.T) {

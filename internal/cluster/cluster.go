@@ -22,7 +22,6 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/founding"
-	"github.com/gridline/gridline/internal/platform/process"
 	"github.com/gridline/gridline/internal/platform/trust"
 )
 
@@ -111,7 +110,7 @@ func (c *Cluster) prepare(config Config) (err error) {
 		return err
 	}
 	if config.Part == nil {
-		if err := errors.Join(c.vouchForFolders(), c.orderFounding(used)); err != nil {
+		if err := errors.Join(c.vouchForFolders(), c.sayFirst(used)); err != nil {
 			return err
 		}
 	}
@@ -121,18 +120,11 @@ func (c *Cluster) prepare(config Config) (err error) {
 	return errors.Join(err, config.issueCertificates(c.nodes))
 }
 
-// orderFounding has a single-machine cluster founded, unless some node's folder belongs to one. Used says that nodes have been started here before.
-func (c *Cluster) orderFounding(used bool) (err error) {
-	if slices.ContainsFunc(c.nodes, func(n Node) bool { return process.OwnerOf(n.DataDir).Cluster != "" }) {
-		return nil
-	}
-	order := view.FoundFirst
-	if used {
-		order = view.FoundReplacement
-	}
+// sayFirst says that a single-machine cluster is its city's first, unless nodes have been started in its folder before.
+func (c *Cluster) sayFirst(used bool) (err error) {
 	for _, n := range c.nodes {
-		if n.Role == view.Coordinator && founding.Read(n.DataDir) == 0 { // an earlier start may have been cut short
-			err = errors.Join(err, os.MkdirAll(n.DataDir, 0o700), founding.Give(n.DataDir, order))
+		if n.Role == view.Coordinator && !used {
+			err = errors.Join(err, os.MkdirAll(n.DataDir, 0o700), founding.SayFirst(n.DataDir))
 		}
 	}
 	return err

@@ -12,10 +12,7 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// awaitsFounding reports whether there is neither a cluster nor an order to found one.
-func (l *leader) awaitsFounding() bool { return !l.state.Bootstrapped() && l.founding == 0 }
-
-// bootstrap creates the cluster once that has been ordered, and the city file's stations and a pair of mergers are alive, or new nodes have stopped
+// bootstrap creates the cluster once the city file's stations and a pair of mergers are alive, or new nodes have stopped
 // arriving.
 func (l *leader) bootstrap(now node.Now, b *state.Batch) {
 	var present []city.StationID
@@ -30,7 +27,7 @@ func (l *leader) bootstrap(now node.Now, b *state.Batch) {
 	wait := l.config.BootstrapAfter
 	_, joining := l.registry.NextAdmission()
 	switch {
-	case l.awaitsFounding() || len(present) < city.GroupSize || joining || state.Touched(b.Nodes):
+	case len(present) < city.GroupSize || joining || state.Touched(b.Nodes):
 		return
 	case mapped == len(l.config.City.Stations) && len(mergers) > 0 && len(mergers)%2 == 0:
 		wait = 200 * time.Millisecond
@@ -50,8 +47,9 @@ func (l *leader) bootstrap(now node.Now, b *state.Batch) {
 	}
 	// Start at the next second to be sealed. Otherwise a city with a long grace would have no answers for that long.
 	first := l.clock.Second(now) - reading.Second(l.config.City.Schedule.First()/time.Second)
-	b.Cluster = &view.Cluster{ID: l.config.ClusterID, City: l.config.City.File, First: first, UnknownPast: l.founding == view.FoundReplacement || l.metAnotherCluster}
+	b.Cluster = &view.Cluster{ID: l.config.ClusterID, City: l.config.City.File, First: first, UnknownPast: !l.firstCluster || l.metAnotherCluster, Replaces: l.metAnotherCluster}
 	if b.Cluster.UnknownPast {
+		l.config.Log.Warn(`windows that reach back before this cluster are incomplete: if the city has had no other, run "gridline found first"`)
 		// Subscribers tell a new query by its greater key. No cluster makes a query each microsecond, so the earlier one's are all below this.
 		b.SkipKeys(uint64(first.Millis()) * 1000)
 	}
@@ -62,11 +60,17 @@ func (l *leader) bootstrap(now node.Now, b *state.Batch) {
 	l.config.Log.Info("bootstrapping the cluster", "id", b.Cluster.ID, "stations", len(present), "mergers", len(mergers))
 }
 
-// doubtThePast records that the city has had another cluster, if a node of that one has called only since the bootstrap.
-func (l *leader) doubtThePast(b *state.Batch) {
-	if cluster := l.state.View.Cluster; l.metAnotherCluster && !cluster.UnknownPast {
+// judgeThePast records that the city has had another cluster, if a node of that one has called, or else an operator's word that it has not.
+func (l *leader) judgeThePast(b *state.Batch) {
+	switch cluster := l.state.View.Cluster; {
+	case cluster.Replaces:
+	case l.metAnotherCluster:
 		l.config.Log.Warn("a node belongs to another cluster, so windows that reach back before this one are incomplete")
-		cluster.UnknownPast = true
+		cluster.UnknownPast, cluster.Replaces = true, true
+		b.Cluster = &cluster
+	case l.firstCluster && cluster.UnknownPast:
+		l.config.Log.Info("an operator has said that this is the city's first cluster")
+		cluster.UnknownPast = false
 		b.Cluster = &cluster
 	}
 }

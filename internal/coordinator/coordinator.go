@@ -70,8 +70,8 @@ type Config struct {
 
 	Notary trust.Notary // if set, checks the notes that stations have signed
 
-	Founding view.Founding // the operator's order, without which no cluster is bootstrapped
-	Dir      string        // where Run looks for that
+	FirstCluster bool   // an operator has said that the city has had no other
+	Dir          string // where Run looks for that
 
 	Plan           plan.Settings
 	Neighbourhood  int           // for view.Cluster, if this coordinator bootstraps a city of over three times as many stations
@@ -164,11 +164,9 @@ func (c *Coordinator) Ready(now node.Now) error {
 	switch {
 	case c.leader != nil && c.leader.state.Alarm() != "":
 		return errors.New(c.leader.state.Alarm())
-	case c.leader != nil && c.leader.awaitsFounding() && c.leader.metAnotherCluster:
+	case c.leader != nil && !c.leader.state.Bootstrapped() && c.leader.metAnotherCluster:
 		return errors.New("the coordinators have no cluster, but nodes of one are calling: stop the coordinators, and put their folders back. " +
-			`If those are lost, run "gridline found replacement", and empty the other nodes' folders`)
-	case c.leader != nil && c.leader.awaitsFounding():
-		return errors.New(`waiting for "gridline found first", or "gridline found replacement" if the city has had a cluster before`)
+			"If those are lost, start the other nodes on empty folders too")
 	case c.leader != nil && !c.leader.state.Bootstrapped():
 		return fmt.Errorf("waiting to bootstrap the cluster: %d of %d stations have reported",
 			len(c.leader.registry.Present(now, view.Station)), len(c.config.City.Stations))
@@ -234,7 +232,7 @@ func (c *Coordinator) Advance(now node.Now) time.Duration {
 func (c *Coordinator) ownHeartbeat(now node.Now) *wire.Heartbeat {
 	h := c.registration.FillHeartbeat(now)
 	h.Node = &c.registration.Self
-	h.City, h.Founding = c.city, c.config.Founding
+	h.City, h.FirstCluster = c.city, c.config.FirstCluster
 	return h
 }
 

@@ -32,7 +32,7 @@ type simCluster struct {
 
 	coordinatorsMachine string        // where the next coordinator is started
 	notary              trust.Notary  // and what it signs with
-	founding            view.Founding // and the order in its folder
+	firstCluster        bool          // and whether an operator has said that
 	replaceAfter        time.Duration // and how long it waits for a silent node
 
 	testing.TB
@@ -59,7 +59,7 @@ func testCity(t testing.TB, stations int) *city.City {
 
 // newSimCluster has coordinators, of which the first leads, and nothing else.
 func newSimCluster(t testing.TB, stations int) *simCluster {
-	w := &simCluster{TB: t, World: sim.New(2), city: testCity(t, stations), hosts: map[string]*host{}, replaceAfter: 30 * time.Second, founding: view.FoundFirst}
+	w := &simCluster{TB: t, World: sim.New(2), city: testCity(t, stations), hosts: map[string]*host{}, replaceAfter: 30 * time.Second, firstCluster: true}
 	w.Tap = func(_, to string, m wire.Message) {
 		if b, ok := m.(*wire.ViewUpdate); ok && b.Update != nil {
 			if w.hosts[to].updates++; b.Update.Since == 0 {
@@ -117,7 +117,7 @@ func (w *simCluster) startCoordinator(name string, c *city.City) {
 		h.coordinator = New(Config{
 			Self: view.Node{Name: name, Role: view.Coordinator, HTTP: "http://" + name, Machine: w.coordinatorsMachine, Run: uint64(h.Starts())}, City: c, ClusterID: "bootstrapped by " + name,
 			Log: slog.New(slog.DiscardHandler), Plan: plan.Settings{Mode: plan.Full, ErrorBudget: 0.5}, ReplaceAfter: w.replaceAfter, BootstrapAfter: time.Minute,
-			Notary: w.notary, Founding: w.founding,
+			Notary: w.notary, FirstCluster: w.firstCluster,
 		}, env)
 		return h.coordinator
 	})

@@ -12,14 +12,8 @@ func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 	if l.alarm.raised() {
 		return
 	}
-	if h.Cluster != "" && l.awaitsFounding() { // The coordinators' own folders may yet be put back, so the node goes on.
+	if h.Cluster != "" && !l.state.Bootstrapped() { // The coordinators' folders may yet be put back, so it is not refused.
 		l.metAnotherCluster = true
-		return
-	}
-	// A refused node exits. So before refusing one from an unknown cluster, the leader confirms its term: a newer leader may
-	// have bootstrapped that cluster.
-	if h.Cluster != "" && !l.state.Bootstrapped() && now.Mono-l.confirmed.Mono > nodes.TickInterval*3/2 {
-		l.mustConfirm = true
 		return
 	}
 	l.metAnotherCluster = l.metAnotherCluster || h.Cluster != "" && h.Cluster != l.state.View.Cluster.ID
@@ -42,6 +36,7 @@ func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 	if l.alarm.check(m, h, l.state.View.Revision); l.alarm.raised() {
 		return
 	}
+	l.firstCluster = l.firstCluster || h.FirstCluster && m.Role == view.Coordinator
 	keepToRole(&l.state.View, m, h)
 	if h.WantsTime {
 		l.env.Send(from, l.timeFor(now, m))
@@ -77,7 +72,6 @@ func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 		}
 	}
 	if m.Role == view.Coordinator {
-		l.founding = max(l.founding, h.Founding)
 		l.strays.note(now, l.registry, h.TurnedAway)
 	}
 	if h.Merger != nil {

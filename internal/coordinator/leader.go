@@ -49,8 +49,8 @@ type leader struct {
 	mustConfirm bool     // the term may be over, so no view is published until a commit has succeeded
 	confirmed   node.Now // when the last successful commit was started
 
-	founding          view.Founding // the order that any coordinator has had in this term
-	metAnotherCluster bool          // a node has called with a folder of one
+	firstCluster      bool // some coordinator has had an operator's word for that
+	metAnotherCluster bool // a node has called with a folder of one
 	ended             bool
 
 	nextTick     time.Duration
@@ -126,7 +126,7 @@ func (l *leader) tick(now node.Now) {
 	if now.Mono-l.nextTick > pausedAfter-nodes.TickInterval {
 		l.mustConfirm = true
 	}
-	l.founding = max(l.founding, l.config.Founding)
+	l.firstCluster = l.firstCluster || l.config.FirstCluster
 	l.registry.RequestJoin(now, l.owner.ownHeartbeat(now))
 	l.registry.MarkAlive(now, l.registry.ByName[l.config.Self.Name], now.Wall)
 	l.registry.Tick(now)
@@ -195,7 +195,7 @@ func (l *leader) decide(now node.Now, b *state.Batch) {
 	case !l.state.Bootstrapped():
 		l.bootstrap(now, b)
 	default:
-		l.doubtThePast(b)
+		l.judgeThePast(b)
 		l.catalog.ExpireQueries(now, b)
 		b.Deliveries = l.planner.ChooseDeliveries(now.Mono)
 		// A leader that is new, or gets heartbeats from few stations, knows too little to move any work.

@@ -109,33 +109,40 @@ func TestNodesOfAnotherClusterOrCityAreRefused(t *testing.T) {
 func TestCoordinatorsThatHaveLostEverythingDoNotBootstrapAClusterOnOldDisks(t *testing.T) {
 	w := newSimCluster(t, 3)
 	w.Run(10 * time.Second)
-	old := w.start(view.Node{Name: "station-0", Role: view.Station}, "an older cluster")
-	if w.Run(5 * time.Second); old.failure == nil || len(w.view().Nodes) != 3 {
-		t.Fatal(old.failure, w.view().Nodes)
+	var old []*host
+	for id := range city.StationID(3) {
+		old = append(old, w.start(view.Node{Name: id.Name(), Role: view.Station, Station: id}, "an older cluster"))
+	}
+	if w.Run(5 * time.Minute); old[0].failure != nil || w.view().City != nil || len(w.view().Nodes) != 3 {
+		t.Fatal(old[0].failure, w.view().Nodes)
 	}
 }
 
-func TestEmptyDisksFoundNoClusterUntilAnyCoordinatorHasAnOrder(t *testing.T) {
-	for _, order := range []view.Founding{view.FoundFirst, view.FoundReplacement} {
+func TestThePastIsUnknownUntilAnyCoordinatorIsToldThatTheClusterIsTheFirst(t *testing.T) {
+	for _, strangerCalls := range []bool{false, true} {
 		w := newSimCluster(t, 3)
-		w.founding = 0
+		w.firstCluster = false
 		for _, name := range coordinatorNames {
 			w.startCoordinator(name, w.city)
 		}
 		w.elect("coordinator-0")
 		w.startAll()
-		if w.Run(5 * time.Minute); w.view().City != nil {
-			t.Fatal("a cluster is founded")
-		}
-		w.founding = order
-		w.startCoordinator("coordinator-2", w.city)
-		w.elect("coordinator-0")
-		if w.Run(10 * time.Second); w.view().City == nil || w.view().Cluster.UnknownPast != (order == view.FoundReplacement) {
-			t.Errorf("after order %d the cluster is %+v", order, w.view().Cluster)
+		if w.Run(10 * time.Second); !w.view().Cluster.UnknownPast {
+			t.Fatalf("the cluster is %+v", w.view().Cluster)
 		}
 		const earlier = 1 << 48 // about what 0.7.0 reached in 40,000 terms
-		if key := w.put(testQuery("a"))[0].Key; (key > earlier) != (order == view.FoundReplacement) || key >= 1<<53 {
-			t.Errorf("after order %d the first key is %d", order, key)
+		if key := w.put(testQuery("a"))[0].Key; key < earlier || key >= 1<<53 {
+			t.Errorf("the first key is %d", key)
+		}
+		if strangerCalls {
+			w.start(view.Node{Name: "merger-9", Role: view.Merger}, "an older cluster")
+			w.Run(5 * time.Second)
+		}
+		w.firstCluster = true
+		w.startCoordinator("coordinator-2", w.city)
+		w.elect("coordinator-0")
+		if w.Run(5 * time.Second); w.hosts["merger-0"].role.seen.Cluster.UnknownPast != strangerCalls {
+			t.Errorf("a stranger has called: %v, and the cluster is %+v", strangerCalls, w.view().Cluster)
 		}
 	}
 }

@@ -103,19 +103,18 @@ func campaign(ctx context.Context, p *process.Process, c *Coordinator, backend e
 	}
 }
 
-// followFounding passes on the order in the coordinator's folder, and removes it once there is a cluster.
+// followFounding passes on an operator's word in the coordinator's folder, and removes that once the cluster's row has settled it.
 func followFounding(ctx context.Context, p *process.Process, c *Coordinator, backend etcd.Backend) {
 	for {
-		order, pause := founding.Read(c.config.Dir), 100*time.Millisecond
-		if rows, _ := backend.ReadLocal(ctx, state.ClusterKey); len(rows) > 0 {
-			if pause = 5 * time.Second; order != 0 && founding.Remove(c.config.Dir) != nil {
-				p.Log.Warn("cannot remove the order to found a cluster", "dir", c.config.Dir)
+		first := founding.SaysFirst(c.config.Dir)
+		if first {
+			if rows, _ := backend.ReadLocal(ctx, state.ClusterKey); len(rows) > 0 && state.PastIsSettled(rows[0]) {
+				first = founding.Remove(c.config.Dir) != nil
 			}
-			order = 0
 		}
-		p.Do(func(node.Now) { c.config.Founding = order })
+		p.Do(func(node.Now) { c.config.FirstCluster = first })
 		select {
-		case <-time.After(pause):
+		case <-time.After(250 * time.Millisecond):
 		case <-ctx.Done():
 			return
 		}

@@ -66,7 +66,7 @@ func newRealCluster(t testing.TB, stations int, edits ...func(*Config)) *realClu
 	for _, name := range coordinatorNames {
 		r.startCoordinator(name)
 	}
-	must(t, founding.Give(filepath.Join(r.dir, coordinatorNames[0]), view.FoundFirst))
+	must(t, founding.SayFirst(filepath.Join(r.dir, coordinatorNames[0])))
 	return r
 }
 

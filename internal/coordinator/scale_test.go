@@ -290,8 +290,8 @@ func (w *largeCity) elect(name string) {
 	w.background += time.Since(began)
 	w.now += time.Since(began)
 	w.leader = New(Config{
-		Founding: view.FoundFirst,
-		Self:     view.Node{Name: name, Role: view.Coordinator, Run: 1}, City: w.city, ClusterID: "large", Log: slog.New(slog.DiscardHandler),
+		FirstCluster: true,
+		Self:         view.Node{Name: name, Role: view.Coordinator, Run: 1}, City: w.city, ClusterID: "large", Log: slog.New(slog.DiscardHandler),
 		Plan: plan.Settings{Mode: plan.Full, ErrorBudget: 0.5}, ReplaceAfter: 30 * time.Second, BootstrapAfter: time.Minute,
 		Neighbourhood: 32,
 	}, w)

@@ -190,8 +190,8 @@ func (m *Merger) applyDisputes(groups map[city.StationID]view.Group) (stopped bo
 			stopped = true
 		}
 	}
-	if m.view.Cluster.UnknownPast && !m.unknownPast { // The seconds before the cluster were taken to be empty.
-		m.unknownPast, stopped = true, true
+	if m.view.Cluster.UnknownPast != m.unknownPast { // The seconds before the cluster were taken to be empty, or are now.
+		m.unknownPast, stopped = m.view.Cluster.UnknownPast, true
 	}
 	if stopped {
 		for _, e := range m.engines {

@@ -101,8 +101,8 @@ func (c *cluster) elect() {
 	h := c.Host(leaderName)
 	h.Start(func(env node.Env) node.Logic {
 		c.coordinator = coordinator.New(coordinator.Config{
-			Founding: view.FoundFirst,
-			Self:     view.Node{Name: leaderName, Role: view.Coordinator, Run: uint64(h.Starts())}, City: c.city, ClusterID: "test",
+			FirstCluster: true,
+			Self:         view.Node{Name: leaderName, Role: view.Coordinator, Run: uint64(h.Starts())}, City: c.city, ClusterID: "test",
 			Log:  slog.New(slog.NewTextHandler(&c.log, &slog.HandlerOptions{ReplaceAttr: stamp})),
 			Plan: plan.Settings{Mode: plan.Full}, ReplaceAfter: replaceAfter, BootstrapAfter: time.Minute, Neighbourhood: 12,
 		}, env)

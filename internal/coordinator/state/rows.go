@@ -242,3 +242,10 @@ func ClusterOf(row etcd.Row) string {
 	_ = decoding.Unmarshal(value, &cluster) // the store's digest guards against damage
 	return cluster.ID
 }
+
+// PastIsSettled reports whether that row says for sure if the city has had another cluster.
+func PastIsSettled(row etcd.Row) bool {
+	var cluster struct{ UnknownPast, Replaces bool }
+	_, value, _ := splitRow(row)
+	return decoding.Unmarshal(value, &cluster) == nil && (!cluster.UnknownPast || cluster.Replaces)
+}

@@ -45,8 +45,8 @@ type cluster struct {
 	seed          uint64
 	city          *city.City
 	replaceAfter  time.Duration
-	neighbourhood int           // see view.Cluster
-	founding      view.Founding // the order that an operator has given since the disks were emptied
+	neighbourhood int  // see view.Cluster
+	firstCluster  bool // an operator has said so, and that has not been used yet
 	machines      []*machine
 	hardware      []hardwarePlace
 
@@ -83,7 +83,7 @@ type machine struct {
 }
 
 func newCluster(seed uint64) *cluster {
-	c := &cluster{World: sim.New(seed), seed: seed, founding: view.FoundFirst, observer: newObserver(), eventLog: eventLog{tally: tally{}}}
+	c := &cluster{World: sim.New(seed), seed: seed, firstCluster: true, observer: newObserver(), eventLog: eventLog{tally: tally{}}}
 	c.Delay = pick(c, 100*time.Microsecond, ms, 10*ms)
 	c.Jitter = c.Delay / 2
 	c.Tap = c.observe
@@ -180,7 +180,7 @@ func (c *cluster) start(m *machine) {
 				Notary: notary.Of(m.Name),
 				Self:   m.self, City: c.city, ClusterID: fmt.Sprint(c.Random.Uint64()), Log: c.logOf(m),
 				Plan: plan.Settings{Mode: plan.Full, ErrorBudget: 0.5, Form: c.formOf(m)}, ReplaceAfter: c.replaceAfter, BootstrapAfter: 5 * s,
-				Neighbourhood: c.neighbourhood, Founding: c.order(),
+				Neighbourhood: c.neighbourhood, FirstCluster: c.saysFirst(),
 			}, env)
 			return m.coordinator
 		}
@@ -195,12 +195,10 @@ func (c *cluster) start(m *machine) {
 	})
 }
 
-// order returns the order in a coordinator's folder, which is removed once there is a cluster.
-func (c *cluster) order() view.Founding {
-	if c.store.Rows[state.ClusterKey] != nil {
-		c.founding = 0
-	}
-	return c.founding
+// saysFirst reports whether a coordinator's folder has the operator's word, which is removed once there is a cluster.
+func (c *cluster) saysFirst() bool {
+	c.firstCluster = c.firstCluster && c.store.Rows[state.ClusterKey] == nil
+	return c.firstCluster
 }
 
 // formOf returns the form of delivery that a coordinator forces, if any. In some seeds all agree, and in

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/api"
-	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/memdisk"
@@ -243,7 +242,7 @@ func TestNoAnswerLacksReadingsWhenEveryDiskIsEmptied(t *testing.T) {
 		c.Run(20 * s)
 		c.Tap = nil // The new cluster contradicts the old one's frames.
 		startAgain := c.powerOff(c.machines...)
-		c.store.Rows, c.founding = map[string][]byte{}, 0
+		c.store.Rows, c.firstCluster = map[string][]byte{}, false
 		for _, m := range c.machines {
 			if m.disk != nil {
 				m.disk.Wipe()
@@ -251,11 +250,6 @@ func TestNoAnswerLacksReadingsWhenEveryDiskIsEmptied(t *testing.T) {
 			m.cluster = ""
 		}
 		startAgain()
-		if c.Run(time.Minute); c.store.Rows[state.ClusterKey] != nil {
-			c.violation("a cluster is founded without an order")
-		}
-		c.founding = view.FoundReplacement
-		c.restartCoordinators()
 		c.Run(20 * s)
 	})
 }
@@ -274,7 +268,7 @@ func TestNoAnswerLacksReadingsWhenEveryDiskButOneIsEmptied(t *testing.T) {
 				startKept := c.powerOff(kept)
 				others := slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return m == kept })
 				startOthers := c.powerOff(others...)
-				c.store.Rows, c.founding = map[string][]byte{}, view.FoundFirst
+				c.store.Rows, c.firstCluster = map[string][]byte{}, true
 				for _, m := range others {
 					if m.disk != nil {
 						m.disk.Wipe()

@@ -33,14 +33,16 @@ type View struct {
 	Distant Directory // of the groups that a station has looked up
 }
 
-// Cluster is fixed at bootstrap, but for UnknownPast and AddedGraces.
+// Cluster is fixed at bootstrap, but for UnknownPast, Replaces and AddedGraces.
 type Cluster struct {
 	ID    string
 	City  city.File
 	First reading.Second // it has no readings of an earlier second
 
-	// UnknownPast says that another cluster, whose disks are lost, may have saved readings of those seconds. Once true, it stays so.
+	// UnknownPast says that another cluster, whose disks are lost, may have saved readings of those seconds.
 	UnknownPast bool `cbor:",omitempty"`
+	// Replaces says that a node of such a cluster has called. The past then stays unknown, whatever an operator says.
+	Replaces bool `cbor:",omitempty"`
 
 	// AddedGraces are the later graces that the city file does not list, in the order of their addition. None is ever removed.
 	AddedGraces []AddedGraces `cbor:",omitempty"`
@@ -54,14 +56,6 @@ type AddedGraces struct {
 	GracesMS []int
 	From     reading.Second
 }
-
-// A Founding is an operator's order to create a cluster. The zero value is none. Of two orders, the greater holds.
-type Founding uint8
-
-const (
-	FoundFirst       Founding = iota + 1 // the city has had no cluster
-	FoundReplacement                     // it has had one, whose data is lost
-)
 
 // An Update takes a view from one revision to a later one.
 type Update struct {
@@ -113,8 +107,8 @@ func (v *View) Apply(u *Update) error {
 			return err
 		}
 	}
-	if u.Cluster != nil && u.Cluster.UnknownPast && !v.Cluster.UnknownPast {
-		v.Cluster.UnknownPast = true
+	if c := u.Cluster; c != nil && (c.UnknownPast != v.Cluster.UnknownPast || c.Replaces != v.Cluster.Replaces) {
+		v.Cluster.UnknownPast, v.Cluster.Replaces = c.UnknownPast, c.Replaces
 	}
 	snapshot := u.Since == 0
 	apply(&v.Nodes, &u.Nodes, snapshot)

@@ -46,8 +46,8 @@ type Heartbeat struct {
 
 	GatewayMemory int `cbor:",omitempty"` // the bytes that a gateway has for queries and their answers
 
-	TurnedAway TurnedAway    `cbor:",omitzero"`  // from a coordinator
-	Founding   view.Founding `cbor:",omitempty"` // from a coordinator: the order in its folder
+	TurnedAway   TurnedAway `cbor:",omitzero"`  // from a coordinator
+	FirstCluster bool       `cbor:",omitempty"` // from a coordinator: an operator has said that the city has had no other
 }
 
 // CentreTime is the time that most clocks of the coordinators, mergers and gateways have reached, in Unix milliseconds.

@@ -107,7 +107,7 @@ func (c *cluster) startCoordinator() {
 	h := c.Host(coordinatorName)
 	h.Start(func(env node.Env) node.Logic {
 		c.coordinator = coordinator.New(coordinator.Config{
-			Self: view.Node{Name: coordinatorName, Role: view.Coordinator, Run: uint64(h.Starts())}, City: c.city, ClusterID: "test", Founding: view.FoundFirst,
+			Self: view.Node{Name: coordinatorName, Role: view.Coordinator, Run: uint64(h.Starts())}, City: c.city, ClusterID: "test", FirstCluster: true,
 			Log: c.logger(coordinatorName), Plan: plan.Settings{Mode: plan.Full}, ReplaceAfter: 20 * sec, BootstrapAfter: time.Minute,
 		}, env)
 		return c.coordinator
