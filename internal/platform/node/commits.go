@@ -116,7 +116,7 @@ func (a *Attached) lastSeals(now Now) (notes []wire.CommitNote) {
 
 // tellGrantors sends them the commit indexes of a heartbeat, if the coordinators may not be getting it.
 func (a *Attached) tellGrantors(now Now, load *wire.StationLoad) {
-	if load == nil || now.Mono < a.commits.tellAt || !a.seeking && age(now, a.leases.fromLeader) < limits.LogLeaseRenewal {
+	if load == nil || a.view.Cluster.City.Paired() || now.Mono < a.commits.tellAt || !a.seeking && age(now, a.leases.fromLeader) < limits.LogLeaseRenewal {
 		return
 	}
 	a.commits.tellAt = now.Mono + limits.HeartbeatInterval

@@ -33,11 +33,6 @@ func (w *writer) finish(now node.Now) {
 	}
 }
 
-func fits(second *ledger.Second, digest epoch.Hash) bool {
-	own, _ := frame.Digest(second.Frame())
-	return own == digest
-}
-
 func (w *writer) deliver(now node.Now, second *ledger.Second) {
 	if s := w.station; second.At > s.schedule.Sealable(s.schedule.Clock(now))-deliveredBack {
 		if durable := w.seat.Durable(); durable != 0 {
@@ -115,7 +110,7 @@ func (s *Station) digest(m *pair.Member, at reading.Second) (epoch.Hash, bool) {
 		s.Log.Error("a second cannot be read, and stays in doubt", "epoch", m.ID(), "error", err)
 		return epoch.Hash{}, false
 	}
-	return frame.Digest(second.Frame())
+	return second.Digest(), true
 }
 
 // standalone returns an open second's entries for a member that lacks the sealed seconds. Any that cannot be read go as they are.
@@ -141,7 +136,7 @@ func (seat *seat) mayHave(at reading.Second) bool {
 		return false
 	}
 	digest, sealed := seat.digestOf(at)
-	return sealed && (seat.Has(at) || fits(seat.group.ledger.Open(at), digest))
+	return sealed && (seat.Has(at) || seat.group.ledger.Open(at).Digest() == digest)
 }
 
 // readBack reads the sealed seconds that are wanted, of those in the same period as one. Done gets nil for each of which the
@@ -175,7 +170,7 @@ func (seat *seat) readBack(at reading.Second, wanted func(reading.Second) bool, 
 			reader := g.ledger.NewReader(func(at reading.Second) [][]byte { return inMemory[at-first] })
 			for _, at := range slices.Sorted(maps.Keys(digests)) {
 				second, err := reader.Replay(at)
-				if err != nil || !fits(second, digests[at]) {
+				if err != nil || second.Digest() != digests[at] {
 					second = nil
 				}
 				seconds[at] = second

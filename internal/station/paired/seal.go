@@ -3,7 +3,6 @@ package paired
 import (
 	"time"
 
-	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/trace"
@@ -71,7 +70,7 @@ func (w *writer) seal(now node.Now) time.Duration {
 		if !w.observe(now, w.closed) || !w.seat.Settled(at) { // It may have had more to log.
 			break
 		}
-		if digest, _ := frame.Digest(second.Frame()); !w.seat.Seal(digest) {
+		if !w.seat.Seal(second.Digest()) {
 			break
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"slices"
 
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/ownership"
@@ -70,7 +71,8 @@ type Second struct {
 	notes    observed.Notes
 	attended bool
 
-	frame []byte // until the next change
+	frame  []byte     // until the next change
+	digest epoch.Hash // of that
 }
 
 // Open returns a second that has no entries.
@@ -141,7 +143,14 @@ func (s *Second) Frame() []byte {
 	builder.Fill(f.Shares, s.readings, &s.group.city.Grid, s.group.salt)
 	s.notes.Fill(&f)
 	s.frame = f.Encode()
+	s.digest, _ = frame.Digest(s.frame)
 	return s.frame
+}
+
+// Digest returns that of the frame.
+func (s *Second) Digest() epoch.Hash {
+	s.Frame()
+	return s.digest
 }
 
 // Seal says that the second will not change, and that its frame is no longer needed.
