@@ -41,3 +41,9 @@ the lines between cells and at the ends of the globe, and points on and next to 
 
 A border cell's weight in `covered` is an estimate, from 610 points. A clip's cost each second is its terms times its cell's readings,
 so thousands of long edges through the same busy cells are slow; `area.Cost` tells beforehand.
+
+## Slivers
+
+Validity was checked after rounding to 1e-7 degrees, which closes or crosses the slivers that a GIS leaves. Of 600 valid unions of buffered streets, 113 were refused.
+Checking the unrounded coordinates would have needed a second, exact arithmetic. The even-odd rule gives crossed edges a meaning anyway, so where rounding has moved a vertex,
+a ring that collapses is dropped and a crossing within that distance is let be. None of the 600 is refused now, and a bow tie still is.

@@ -98,3 +98,15 @@ func TestAMistakeInACityFileIsRefusedWithWhatWasProbablyMeant(t *testing.T) {
 		}
 	}
 }
+
+func TestACityFileMayHaveAByteOrderMarkButNoNullInItsBox(t *testing.T) {
+	const rest = `, 52, 5.2, 52.1], "stations": [{"id": 0, "lon": 5.1, "lat": 52}, {"id": 1, "lon": 5.11, "lat": 52}, {"id": 2, "lon": 5.12, "lat": 52}]}`
+	if c, err := Parse([]byte("\ufeff" + `{"bbox": [5` + rest)); err != nil || c.BBox[0] != 5 {
+		t.Errorf("got %v, %v", c, err)
+	}
+	for _, west := range []string{"null", `"5"`} {
+		if _, err := Parse([]byte(`{"bbox": [` + west + rest)); err == nil || !strings.HasPrefix(err.Error(), "bbox") {
+			t.Errorf("%s: got %v", west, err)
+		}
+	}
+}

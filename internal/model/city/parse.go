@@ -47,6 +47,9 @@ func Parse(text []byte) (*City, error) {
 	if err := checkKeys[File](top, ""); err != nil {
 		return nil, err
 	}
+	if box, _ := top["bbox"].([]any); slices.Contains(box, nil) { // which would silently decode as 0
+		return nil, errors.New("bbox: want four numbers, and no null")
+	}
 	for i, s := range given.Stations {
 		if err := checkKeys[Station](s, fmt.Sprintf("stations[%d].", i)); err != nil {
 			return nil, err
@@ -75,6 +78,8 @@ func decode(text []byte, f *File) error {
 	err := json.Unmarshal(text, f)
 	if mistyped, ok := errors.AsType[*json.UnmarshalTypeError](err); ok && mistyped.Type.Kind() == reflect.Int {
 		return fmt.Errorf("%s: want a whole number, without quotes or a unit", mistyped.Field)
+	} else if ok && mistyped.Type.Kind() == reflect.Float64 {
+		return fmt.Errorf("%s: want a number, without quotes or a unit", mistyped.Field)
 	}
 	if err == nil {
 		// Unlike json.Unmarshal, this refuses a key that is given twice.
