@@ -199,6 +199,11 @@ func (a *answerer) enforceDeadlines(now node.Now, all []*query.State, newest rea
 	return now.Mono + time.Duration(min(a.nextDeadline-millis, 1000))*time.Millisecond
 }
 
+// checkWithin has all queries looked at within some milliseconds, since some may have become complete.
+func (a *answerer) checkWithin(now node.Now, millis int64) {
+	a.nextDeadline = min(a.nextDeadline, a.clock.Millis(now)+millis)
+}
+
 // watchDeadlines brings the next check forward to the earliest deadline of some queries.
 func (a *answerer) watchDeadlines(queries []*query.State) {
 	for _, q := range queries {

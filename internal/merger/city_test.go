@@ -313,8 +313,10 @@ func (c *benchCity) second() {
 			began = time.Now()
 		}
 		const scatter = 173 // shares no factor with the number of groups
-		c.receive(city.StationID(i*scatter%groups), frames[i*scatter%groups])
-		c.receiveLater(city.StationID(i * scatter % groups))
+		group := city.StationID(i * scatter % groups)
+		c.receiveLater(group, true)
+		c.receive(group, frames[group])
+		c.receiveLater(group, false)
 	}
 	c.latency = append(c.latency, time.Since(began))
 	for c.now%time.Second < time.Second-tick {
@@ -327,10 +329,10 @@ func (c *benchCity) second() {
 	}
 }
 
-func (c *benchCity) receiveLater(group city.StationID) {
+func (c *benchCity) receiveLater(group city.StationID, quiet bool) {
 	m := &wire.LaterFrames{Group: group}
 	for _, g := range c.later {
-		if s := c.next - 1 - g.delay; s >= origin {
+		if s := c.next - 1 - g.delay; s >= origin && quiet == (g.percent == 0) {
 			m.Frames = append(m.Frames, c.frame(group, s, g.delay))
 		}
 	}

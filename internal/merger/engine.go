@@ -10,6 +10,7 @@ import (
 	"github.com/gridline/gridline/internal/merger/build"
 	"github.com/gridline/gridline/internal/merger/coverage"
 	"github.com/gridline/gridline/internal/merger/exchange"
+	"github.com/gridline/gridline/internal/merger/framecache"
 	"github.com/gridline/gridline/internal/merger/layout"
 	"github.com/gridline/gridline/internal/merger/orders"
 	"github.com/gridline/gridline/internal/merger/outbox"
@@ -40,6 +41,7 @@ type engine struct {
 	env     node.Env
 	view    *view.View
 	clock   *clustertime.Merger
+	cache   *framecache.Store
 	outbox  *outbox.Outbox
 	budget  *budget.Scheduler
 	metrics *metrics
@@ -62,7 +64,7 @@ func (m *Merger) newEngine(l *layout.Layout, index int) *engine {
 	workers := m.config.Workers
 	e := &engine{
 		layout: l, index: index, territory: territory,
-		env: m.env, view: m.view, clock: &m.clock, outbox: m.outbox, budget: m.budget, metrics: m.metrics, workers: workers, clocks: timebox.Clocks{Wall: m.config.Clock, Thread: m.config.ThreadClock},
+		env: m.env, view: m.view, clock: &m.clock, cache: m.cache, outbox: m.outbox, budget: m.budget, metrics: m.metrics, workers: workers, clocks: timebox.Clocks{Wall: m.config.Clock, Thread: m.config.ThreadClock},
 	}
 	e.queries = query.NewTable(l, index)
 	e.standing = orders.NewBook(l.City, territory)
@@ -121,6 +123,7 @@ func (e *engine) openNewSeconds(now node.Now) {
 	}
 	prompt, deferred := e.moveOn(now, newest)
 	if newest-opened > pending.LiveSeconds { // The merger has just started, or was paused.
+		e.restartQuiet(now, newest)
 		for _, q := range slices.Concat(prompt, deferred) {
 			e.backfill(q, opened+1, newest)
 		}
@@ -192,7 +195,9 @@ func (e *engine) advance(now node.Now, ticked bool) time.Duration {
 	}
 	e.background.Start(now)
 	if ticked {
-		e.pending.FetchOverdue(now, e.clock.NewestFor(now, pending.FetchAfter))
+		overdue := e.clock.NewestFor(now, pending.FetchAfter)
+		e.endOverdueQuiet(now, overdue)
+		e.pending.FetchOverdue(now, overdue)
 		for _, g := range e.graces {
 			g.exchange.Retry(now, e.overduePanes(now))
 		}
@@ -236,10 +241,6 @@ func (e *engine) catchUp(now node.Now) (worked bool) {
 
 // build builds a pending second, or queues it. It returns false if the second holds its data for some of the queries.
 func (e *engine) build(now node.Now, p *pending.Second) bool {
-	if p.Delay() > 0 && p.Coverage.Complete() && p.Data.Empty() {
-		e.countNothing(now, p)
-		return true
-	}
 	if !e.pending.IsLive(p) {
 		e.background.Enqueue(now, p)
 		return true

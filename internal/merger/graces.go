@@ -6,9 +6,8 @@ import (
 	"github.com/gridline/gridline/internal/merger/backfill"
 	"github.com/gridline/gridline/internal/merger/exchange"
 	"github.com/gridline/gridline/internal/merger/framecache"
-	"github.com/gridline/gridline/internal/merger/pending"
 	"github.com/gridline/gridline/internal/merger/query"
-	"github.com/gridline/gridline/internal/model/observation"
+	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -39,44 +38,35 @@ func (e *engine) backfill(q *query.State, from, to reading.Second) {
 	}
 }
 
-// openLive opens a new due second in every grace. A grace that none of a query's windows counts is built with the deferred queries,
-// so that no answer waits for what only history needs.
+// openLive opens a new due second in every grace. For most queries a later grace waits until it turns out not to be quiet.
 func (e *engine) openLive(now node.Now, due reading.Second, prompt, deferred []*query.State) {
 	e.pending.OpenLive(now, schedule.Grace{}, due, prompt, deferred)
-	for _, g := range e.graces[1:] {
-		var urgent []*query.State
-		others := slices.Clip(deferred)
-		for i, counted := range parallel.Map(e.workers, prompt, func(q *query.State) bool { return q.InWindows(g.Grace) }) {
-			if counted {
-				urgent = append(urgent, prompt[i])
-			} else {
-				others = append(others, prompt[i])
-			}
+	for i := range e.graces[1:] {
+		if len(e.layout.Territories) > 1 {
+			e.openLater(now, i, due, func(q *query.State) bool { return !q.SharesQuiet() })
 		}
-		e.pending.OpenLive(now, g.Grace, due, urgent, others)
+		e.expectQuiet(now, i, due)
 	}
 }
 
-// countNothing takes the place of a build for a complete second of a later grace that has no new readings.
-func (e *engine) countNothing(now node.Now, p *pending.Second) {
-	g, due := e.grace(p.Grace.Delay), p.Second()
-	answerable := parallel.Map(e.workers, p.Queries, func(q *query.State) bool {
-		if !q.Needs(g.Grace, due) {
-			return false
+// openLater opens a due second of the ith later grace, for those of the served queries that choose is true of.
+// Where no window counts the grace it is built with the deferred queries, so that no answer waits for what only history needs.
+func (e *engine) openLater(now node.Now, i int, due reading.Second, choose func(*query.State) bool) {
+	g, all := e.graces[1+i].Grace, e.queries.All()
+	services := parallel.Map(e.workers, all, func(q *query.State) answer.Service {
+		switch {
+		case !choose(q):
+			return answer.Suspended
+		case q.InWindows(g):
+			return q.Account.Service
 		}
-		q.Local(g.Grace).MarkComplete(due, observation.Facts{})
-		return q.InWindows(g.Grace) && q.Complete()
+		return max(q.Account.Service, answer.Deferred)
 	})
-	var ready []*query.State
-	for i, q := range p.Queries {
-		if g.exchange.Publish(q, due); answerable[i] {
-			ready = append(ready, q)
-		}
+	var lists [answer.Suspended + 1][]*query.State
+	for i, service := range services {
+		lists[service] = append(lists[service], all[i])
 	}
-	e.traced(now, due, p.Last, func() { e.answers.answerDue(now, ready, e.pending.Newest()) })
-	e.pending.Built(p, p.Data.Bytes, nil)
-	p.Data = pending.Data{}
-	g.backfill.Built(p)
+	e.pending.OpenLive(now, g, due, lists[answer.Prompt], lists[answer.Deferred])
 }
 
 // applyGraces starts the engines afresh if the city has new graces, and reports whether it has stopped them.

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
+
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/lab/long"
@@ -56,6 +58,8 @@ func runFaultsWithLaterGraces(t *testing.T, seed uint64) {
 			w.restartGateway(l)
 		case 2, 3:
 			w.doubt(city.StationID(w.rand.IntN(stationCount)), w.second(), w.upTo(15*time.Second))
+		case 6:
+			clear(w.transfers) // or no second would be quiet
 		case 4, 5:
 			w.checkHistory(false)
 		default:
@@ -280,5 +284,21 @@ func TestAQuerysMemoryDoesNotGrowWithTheLongestGrace(t *testing.T) {
 	}
 	if short, long := held(30_500), held(400_500); long > short*3/2 {
 		t.Errorf("it holds %d bytes with a grace of 30 s, and %d with one of 400 s", short, long)
+	}
+}
+
+func TestQuietGracesAreNotOpenedForAnyQuery(t *testing.T) {
+	builds := func(later ...int) float64 {
+		w := newHistoryHarness(t, options{later: later, bin: 5})
+		w.noneLate = true
+		r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 10}})
+		w.run(60)
+		w.wantComplete(r, 2, 58, prompt)
+		w.checkHistory(true)
+		counted := w.hosts["a"].merger.metrics.builds
+		return testutil.ToFloat64(counted.WithLabelValues("live")) + testutil.ToFloat64(counted.WithLabelValues("background"))
+	}
+	if plain, quiet := builds(), builds(1500, 2500, 5500, 9500, 20_500, 30_500); quiet > plain+6 {
+		t.Errorf("%v builds without later graces, and %v with six quiet ones", plain, quiet)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
@@ -104,6 +103,9 @@ func (w *harness) sealLater(s reading.Second) {
 	w.pastLoans[s] = maps.Clone(w.transfers)
 	for _, g := range w.graces {
 		share := oneOf(w, 0, 0, 0.05, 1)
+		if (int64(s)/13+g.ms/1000)%3 == 0 { // so that there are long quiet runs
+			share = 0
+		}
 		for _, r := range w.randomReadings() {
 			if w.rand.Float64() < share && g.has(w.ownerOf(r), s) && !w.noneLate {
 				w.late[s] = append(w.late[s], lateReading{r, 1000*int64(s+1) + g.ms})
@@ -122,7 +124,7 @@ func (w *harness) sealLater(s reading.Second) {
 		}
 	}
 	for group := range city.StationID(stationCount) {
-		w.after(w.lag[group]+w.sealLag[group]+time.Millisecond, func() { w.deliverLater(group, due[group]) })
+		w.after(w.lag[group]+w.sealLag[group], func() { w.deliverLater(group, due[group]) })
 	}
 }
 

@@ -204,6 +204,7 @@ func (m *Merger) offer(now node.Now, f *framecache.Frame, relayed bool) {
 	if f.Delay == 0 {
 	}
 	for _, e := range m.engines {
+		e.offerQuiet(now, f.Frame)
 		e.pending.Offer(now, f)
 	}
 	if f.Delivered || len(f.Parts) == 0 {

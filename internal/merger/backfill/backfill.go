@@ -115,7 +115,7 @@ func (b *Scheduler) Ranges() int {
 // Add schedules some seconds for a query, which must be in no pending second for any of them.
 func (b *Scheduler) Add(q *query.State, from, to reading.Second) {
 	from = max(from, q.Oldest(b.config.Grace), b.config.View.Cluster.First)
-	if q.Once {
+	if to = q.BeforeQuiet(b.config.Grace, to); q.Once {
 		_, to = q.Needed(b.config.Grace, to)
 	}
 	if from >= to || q.Done() || q.Footprint.Empty() {

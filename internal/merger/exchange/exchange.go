@@ -115,9 +115,6 @@ func (x *Exchange) addWanted(b *batch, m *wire.PanesRequest, newest reading.Seco
 			continue
 		}
 		local := q.Local(x.grace)
-		if local == nil {
-			continue
-		}
 		for r := range local.Coverage.Runs(max(w.First, q.Oldest(x.grace)), endOf(w, newest)) {
 			if !r.Unknown && (!b.add(q, local, r) || b.bytes >= batchBytes) {
 				return false

@@ -15,7 +15,6 @@
 package pending
 
 import (
-	"slices"
 	"time"
 
 	"github.com/gridline/gridline/internal/merger/coverage"
@@ -65,12 +64,6 @@ type Data struct {
 	Shares  [][]frame.Share
 	Reduced []*form.Part // of which shares or panes were taken, and that not every query can use
 	Bytes   int
-}
-
-// Empty reports whether there are no readings in it.
-func (d *Data) Empty() bool {
-	hasReadings := func(s frame.Share) bool { return len(s.Speeds) > 0 }
-	return len(d.Reduced) == 0 && !slices.ContainsFunc(d.Shares, func(shares []frame.Share) bool { return slices.ContainsFunc(shares, hasReadings) })
 }
 
 // Book implements fetch.Request.

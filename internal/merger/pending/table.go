@@ -88,7 +88,7 @@ func (t *Table) IsLive(p *Second) bool {
 // OpenLive opens a second that is newer than any before in its grace, for those of the queries that need it.
 // The deferred queries get a pending second of their own, so that the prompt ones never wait for them.
 func (t *Table) OpenLive(now node.Now, g schedule.Grace, s reading.Second, prompt, deferred []*query.State) {
-	t.newest = s
+	t.newest = max(t.newest, s)
 	if p := t.add(now, g, s, fetch.Live, prompt, t.config.Standing, t.config.Territory.Everything()); p != nil {
 		t.unfetched = append(t.unfetched, p)
 	} else if g.Delay == 0 {

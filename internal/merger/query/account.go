@@ -157,7 +157,7 @@ func (q *State) blank() *State {
 	fresh := &State{
 		Query: q.Query, Compiled: q.Compiled, Footprint: q.Footprint, Owner: q.Owner, Owned: q.Owned,
 		Admitted: q.Admitted, Account: q.Account, Remake: q.Remake, PaneEpsilon: q.PaneEpsilon,
-		times: q.times, firstBin: q.firstBin, binLead: q.binLead,
+		times: q.times, firstBin: q.firstBin, binLead: q.binLead, quiet: q.quiet,
 	}
 	for i := range q.Parts {
 		fresh.Parts = append(fresh.Parts, q.Parts[i].blank())

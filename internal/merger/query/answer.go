@@ -16,10 +16,8 @@ func (q *State) Answer(a *answer.Answer) {
 		if !q.Suspended() {
 			q.Account.Shortage = answer.NoShortage
 		}
-	} else if a.Shortage = q.shortage(); a.Shortage != answer.NoShortage {
-		a.Status = answer.Skipped
 	} else {
-		q.answerIncomplete(a)
+		q.answerLacking(a)
 	}
 	if q.Once {
 		q.Finish()
@@ -33,6 +31,15 @@ func (q *State) answerComplete(a *answer.Answer) {
 	a.MayGrow = !q.times.Final(q.end, q.Delay)
 	facts := q.observation(q.Start(), q.end)
 	facts.Describe(a, float64(q.Window), q.sum.Totals().Count)
+}
+
+func (q *State) answerLacking(a *answer.Answer) {
+	q.copyAllQuiet()
+	if a.Shortage = q.shortage(); a.Shortage != answer.NoShortage {
+		a.Status = answer.Skipped
+	} else {
+		q.answerIncomplete(a)
+	}
 }
 
 // answerIncomplete says what fraction of the next window is covered, and from which stations the rest is missing.

@@ -135,7 +135,7 @@ func (r rowSpan) in(g schedule.Grace) (from, to reading.Second) {
 
 func (q *State) hasAll(r rowSpan) bool {
 	for i := range q.Parts {
-		if p := &q.Parts[i]; !p.complete(r.in(p.Grace)) {
+		if from, to := r.in(q.graceOf(i)); !q.has(i, from, to) {
 			return false
 		}
 	}
@@ -143,8 +143,8 @@ func (q *State) hasAll(r rowSpan) bool {
 }
 
 func (q *State) appendPanes(panes []sketch.Pane, r rowSpan) []sketch.Pane {
-	for i := range q.Parts {
-		for _, p := range q.Parts[i].panes.between(r.in(q.Parts[i].Grace)) {
+	for part := range q.busyParts {
+		for _, p := range part.panes.between(r.in(part.Grace)) {
 			panes = append(panes, p)
 		}
 	}

@@ -61,8 +61,11 @@ func (q *State) Needs(g schedule.Grace, due reading.Second) bool {
 	if q.done || due < q.Oldest(g) {
 		return false
 	}
+	if q.needsAll(g) {
+		return true
+	}
 	_, end := q.window(g)
-	return due < end || q.needsAll(g) || !q.Once && (due-g.Due(q.Start()))%reading.Second(q.Refresh) < q.width(g)
+	return due < end || !q.Once && (due-g.Due(q.Start()))%reading.Second(q.Refresh) < q.width(g)
 }
 
 // NeedsFrom reports whether any due second from s on is needed, of any grace.

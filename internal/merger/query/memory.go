@@ -33,11 +33,11 @@ func (q *State) Weigh() {
 			rest += b.panes[0].Size() // their sum; the few after it are mostly in the window too
 		}
 	}
-	for i := range q.Parts {
-		lists, bytes, n := q.Parts[i].panes.size()
+	for p := range q.busyParts {
+		lists, bytes, n := p.panes.size()
 		rest += lists
 		panes += q.pool.shareOf(bytes)
-		rest += q.Parts[i].observed.size()
+		rest += p.observed.size()
 		seconds = max(seconds, n)
 	}
 	rest += (len(q.Parts) - 1) * int(unsafe.Sizeof(Part{}))

@@ -78,7 +78,7 @@ func (p *Part) Observed(from, to reading.Second) iter.Seq[ObservedRun] {
 func (q *State) observation(from, to reading.Second) (sum observation.Facts) {
 	var area float64
 	for i := range q.Parts {
-		if q.Parts[i].Delay > 0 {
+		if q.graceOf(i).Delay > 0 {
 			continue
 		}
 		o := &q.Parts[i].observed

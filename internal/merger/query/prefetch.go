@@ -12,7 +12,7 @@ func Prefetch(queries []*State) {
 	for _, q := range queries {
 		prefetch.At(q)
 		prefetch.At(&q.Parts)
-		prefetch.At(&q.end)
+		prefetch.At(&q.kept)
 	}
 	for _, q := range queries {
 		prefetch.Start(q.Parts)

@@ -17,8 +17,8 @@ func (q *State) Slide() bool {
 		return true
 	}
 	var end reading.Second // from here on, neither kept nor summed meets a pane
-	for i := range q.Parts {
-		if p := &q.Parts[i]; len(p.panes.chunks) > 0 {
+	for p := range q.busyParts {
+		if len(p.panes.chunks) > 0 {
 			end = max(end, p.panes.end()-min(q.heldFrom(p.Grace), q.Delay))
 		}
 	}
@@ -33,8 +33,8 @@ func (q *State) Slide() bool {
 	if q.kept >= end {
 		q.kept = start
 	}
-	for i := range q.Parts {
-		q.Parts[i].panes.forget(q.kept + q.heldFrom(q.Parts[i].Grace))
+	for p := range q.busyParts {
+		p.panes.forget(q.kept + q.heldFrom(p.Grace))
 	}
 	q.summed = max(q.summed, q.kept)
 	if q.kept < start || !q.Answers() {
@@ -51,8 +51,7 @@ func (q *State) Slide() bool {
 
 // leave takes the second at kept out of the sum, and lets go of the panes that are held no longer than it. It returns the steps that this took.
 func (q *State) leave() (steps int) {
-	for i := range q.Parts {
-		p := &q.Parts[i]
+	for p := range q.busyParts {
 		if len(p.panes.chunks) == 0 {
 			continue
 		}
@@ -78,8 +77,7 @@ func (q *State) leave() (steps int) {
 
 // enter adds to the sum what a window gains when its end moves on from summed. It returns the steps that this took.
 func (q *State) enter() (steps int) {
-	for i := range q.Parts {
-		p := &q.Parts[i]
+	for p := range q.busyParts {
 		if due := q.summed + min(p.Delay, q.Delay); due >= p.Due(q.kept) {
 			if pane := p.panes.at(due); pane.Size() > 0 {
 				q.sum.Add(pane)

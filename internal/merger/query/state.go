@@ -27,29 +27,32 @@ type State struct {
 	Compiled    *pane.Query
 	Footprint   coverage.Footprint // in this territory
 	Owner       int                // the territory that answers
-	Owned       bool               // the owner is this territory
 	Admitted    int64              // when it entered the Table, in milliseconds of cluster time
-	Parts       []Part             // this territory's first, and each territory's in order of grace
 	Account     Account
-	Remake      *Remake // nil for a query from the view
-	Behind      bool    // it has more windows due than are answered at a time, and is in the list of such queries
-	Outgrown    bool    // it was finished for lack of memory, and must be Reset
 
-	end     reading.Second // of the oldest window that is not answered yet
-	lostEnd reading.Second // the seconds before it are missing for good
-	done    bool           // no window is left
-	initial bool           // it is older than the Table, and has not had all its history yet
+	// What follows is read for every query in every second, so it is kept together.
+
+	Parts    []Part  // this territory's first, and each territory's in order of grace
+	Remake   *Remake // nil for a query from the view
+	Owned    bool    // the owner is this territory
+	Behind   bool    // it has more windows due than are answered at a time, and is in the list of such queries
+	Outgrown bool    // it was finished for lack of memory, and must be Reset
+	done     bool    // no window is left
+	initial  bool    // it is older than the Table, and has not had all its history yet
+
+	end      reading.Second // of the oldest window that is not answered yet
+	firstBin reading.Second
+	binLead  reading.Second // by how much the oldest due second that its bins may need is after Start
+	lostEnd  reading.Second // the seconds before it are missing for good
+	times    *schedule.Schedule
+	quiet    []Quiet // the table's, unless the query spans territories
 
 	// sum is the sum of the panes that a window from kept up to summed counts. Slide moves these to the start and the end of the next window.
 	// Later panes are added only when that has been answered, since it may still be waiting for data.
-	sum          sketch.Window
 	kept, summed reading.Second
+	sum          sketch.Window
 
-	times    *schedule.Schedule
-	firstBin reading.Second
-	binLead  reading.Second // by how much the oldest due second that its bins may need is after Start
-	bins     binning
-
+	bins binning
 	pool *panePool // nil unless another query has had the same subject
 }
 
@@ -89,15 +92,16 @@ func (t *Table) compile(row view.Query) *State {
 			q.addParts(other, theirs.AllMissing(theirs.Footprint(q.Compiled.Cover)))
 		}
 	}
+	if len(q.Parts) == 1+len(t.quiet) {
+		q.quiet = t.quiet
+	}
 	return q
 }
 
-// addParts adds a territory's part in each of the graces that the query can need.
+// addParts adds a territory's part in each grace.
 func (q *State) addParts(territory int, all timeline.Missing) {
 	for _, g := range q.times.All() {
-		if q.InWindows(g) || q.KeepsHistory() {
-			q.Parts = append(q.Parts, Part{Grace: g, Territory: territory, all: all})
-		}
+		q.Parts = append(q.Parts, Part{Grace: g, Territory: territory, all: all})
 	}
 }
 
@@ -145,7 +149,7 @@ func (q *State) Done() bool { return q.done }
 // Answers reports whether this territory has windows of the query left to answer.
 func (q *State) Answers() bool { return !q.done && q.Owned && q.Remake == nil }
 
-// Local returns this territory's part in a grace, or nil if the query never needs that. The query must not be done.
+// Local returns this territory's part in a grace. The query must not be done.
 func (q *State) Local(g schedule.Grace) *Part { return q.Part(q.Parts[0].Territory, g.Delay) }
 
 // Part returns a territory's part in the grace with a delay, or nil if there is none.
@@ -228,25 +232,22 @@ func (q *State) Awaits(end reading.Second) bool { return !q.completeWithin(q.los
 // completeWithin reports whether nothing is missing from those of the next window's seconds that lie in a range.
 func (q *State) completeWithin(from, to reading.Second) bool {
 	for i := range q.Parts {
-		p := &q.Parts[i]
-		if first, end := q.window(p.Grace); !p.complete(max(first, p.Due(from)), min(end, p.Due(to))) {
+		g := q.graceOf(i)
+		if first, end := q.window(g); !q.has(i, max(first, g.Due(from)), min(end, g.Due(to))) {
 			return false
 		}
 	}
 	return true
 }
 
-func (p *Part) complete(from, to reading.Second) bool {
-	return from >= to || p.Coverage.Complete(from, to)
-}
-
 // Lacks reports whether a second's first grace is needed, and not complete.
 func (q *State) Lacks(s reading.Second) bool {
-	return q.Needs(schedule.Grace{}, s) && slices.ContainsFunc(q.Parts, func(p Part) bool { return p.Delay == 0 && !p.complete(s, s+1) })
+	return q.Needs(schedule.Grace{}, s) && slices.ContainsFunc(q.Parts, func(p Part) bool { return p.Delay == 0 && !p.Coverage.Complete(s, s+1) })
 }
 
 // hasUnknown reports whether nothing is known of some needed second, not even what is missing, among those from one on that are due before another.
 func (q *State) hasUnknown(from, to reading.Second) bool {
+	q.copyAllQuiet()
 	for i := range q.Parts {
 		p := &q.Parts[i]
 		if first, end := q.Needed(p.Grace, to); p.hasUnknown(max(first, p.Due(from)), end) {
@@ -287,8 +288,7 @@ func (q *State) SkipTo(end reading.Second) {
 	step := (end - q.end + refresh - 1) / refresh * refresh
 	q.takePanes(q.Start()+step+q.heldFrom(q.times.Last()), LastSecond)
 	q.end += step
-	for i := range q.Parts {
-		p := &q.Parts[i]
+	for p := range q.busyParts {
 		p.Coverage.Forget(q.Start() + q.heldFrom(p.Grace))
 		p.observed.forget(q.Start() + q.heldFrom(p.Grace))
 	}

@@ -18,6 +18,7 @@ type Table struct {
 	layout    *layout.Layout
 	territory int
 	tiles     *pane.Territory
+	quiet     []Quiet // of each later grace
 
 	keys       map[string]uint64 // by id, of every query whose bounding box overlaps the territory
 	uncompiled []view.Query
@@ -38,7 +39,11 @@ const inheritedSeconds = 300
 // NewTable returns an empty table for a territory of a layout.
 func NewTable(l *layout.Layout, territory int) *Table {
 	tiles := pane.NewTerritory(&l.City.Grid, l.Territories[territory].Cells())
-	return &Table{layout: l, territory: territory, tiles: tiles, keys: map[string]uint64{}, subjects: subjects{}}
+	t := &Table{layout: l, territory: territory, tiles: tiles, keys: map[string]uint64{}, subjects: subjects{}}
+	for _, g := range l.City.Schedule.Later() {
+		t.quiet = append(t.quiet, Quiet{Grace: g})
+	}
+	return t
 }
 
 // ByKey compares queries by key.

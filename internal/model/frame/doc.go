@@ -20,9 +20,9 @@
 //     commit a grace to the cluster's row before any group has it. A merger takes no frame that lists a grace which it does not know,
 //     so an old view can delay an answer, but cannot leave a grace out of it.
 //  5. A later frame's Observation is ignored. Only first frames say what was observed, and only they are speculative.
-//  6. The later frames that are due with a seal follow that second's first frame at once, in one wire.LaterFrames, in
-//     order of delay and in the subscribed form. Windows that do not wait need the shorter graces' frames, so a long
-//     grace's frame that is slow to make goes in a further message.
+//  6. The later frames that are due with a seal are sent at once, in wire.LaterFrames and in the subscribed form. The quiet ones go
+//     before that second's first frame, which saves a merger a pass over its queries. The others follow it in order of delay.
+//     Windows that do not wait need the shorter graces, so a long grace's frame that is slow to make goes in a further message.
 //  7. A wire.FetchRequest with a Delay is answered like any other, with the frames of that grace. All frames of a second are kept for
 //     schedule.Schedule.Retention.
 package frame

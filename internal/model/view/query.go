@@ -13,8 +13,10 @@ type Spec struct {
 	// A point is in the area when it is in any part.
 	Area      [][][]grid.Point
 	Quantiles []float64
-	Window    int // seconds
-	Refresh   int // seconds
+	Window    int            // seconds
+	Refresh   int            // seconds
+	Delay     reading.Second `cbor:",omitempty"` // how long after their seal its windows wait for later graces
+	Once      bool           // the first window is the only one, and may lie in the past
 	Epsilon   float64
 	Patience  int64  // milliseconds; see schedule.Schedule.Wait
 	MinCount  uint64 // an answer over fewer readings is withheld
@@ -27,10 +29,6 @@ type Spec struct {
 
 	Thresholds []reading.Speed `cbor:",omitempty"` // answers give the fraction of the readings above each of these
 
-	// Delay is for how many seconds after their seal its windows wait for later graces. See schedule.Schedule.Cutoff.
-	Delay reading.Second `cbor:",omitempty"`
-
-	Once      bool // the first window is the only one, and may lie in the past
 	NoHistory bool `cbor:",omitempty"`
 }
 
