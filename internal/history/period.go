@@ -26,8 +26,8 @@ type Period struct {
 	partial             bool
 	selected            []int // how many bins each step has
 
-	times   schedule.Schedule
-	written reading.Second // the rows that were due before it should be in the store
+	times     schedule.Schedule
+	writtenMS int64 // the rows that were due by then should be in the store
 }
 
 // A FieldError says what is wrong with one field of a request.
@@ -140,13 +140,13 @@ const writeTime = 30 * time.Second
 
 // CutOff has the answers count all additions that should be in the store at a time. Otherwise each step is cut off at its own end.
 func (p *Period) CutOff(times schedule.Schedule, millis int64) {
-	p.times, p.written = times, times.Open(millis-writeTime.Milliseconds())/p.bin*p.bin
+	p.times, p.writtenMS = times, millis-writeTime.Milliseconds()
 }
 
 // dueBefore returns the end of the last bin whose due readings a step counts.
 func (p *Period) dueBefore(step int) reading.Second {
 	_, end := p.Span(step)
-	return max(end, p.written)
+	return p.times.RecentEnd(end, p.writtenMS) / p.bin * p.bin
 }
 
 // Steps is the number of answers for each query.

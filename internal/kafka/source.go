@@ -136,7 +136,7 @@ func (s *Source) Run(ctx context.Context) (err error) {
 		b := batch{next, make(chan struct{})}
 		batches <- b
 		go func() {
-			sending, cancel := context.WithTimeout(running, s.Stations.grace()+settleWithin)
+			sending, cancel := context.WithTimeout(running, s.Stations.lastGrace()+settleWithin)
 			defer cancel()
 			if err := s.Stations.send(sending, readings, s.Tally); err != nil {
 				fail(err)
@@ -151,7 +151,7 @@ func (s *Source) Run(ctx context.Context) (err error) {
 
 // oldestUseful is the time, in Unix milliseconds, before which every second is surely sealed.
 func (s *Source) oldestUseful() int64 {
-	return s.Stations.city.Schedule.Open(time.Now().Add(-clockMargin).UnixMilli()).Millis()
+	return s.Stations.city.Schedule.OpenInAny(time.Now().Add(-clockMargin).UnixMilli()).Millis()
 }
 
 // checkTopics turns a mistyped address, password or topic into an error at the start, where the consumer would wait in silence.

@@ -38,7 +38,7 @@ func Connect(ctx context.Context, options client.Options) (*Stations, error) {
 	for i, station := range s.city.Stations {
 		urlOf[station.ID] = target.URLs[i]
 	}
-	sending := client.SendOptions{Grace: s.grace(), Token: options.Token, TLS: options.TLS, Silence: time.Duration(s.city.CommitMS+150) * time.Millisecond}
+	sending := client.SendOptions{Grace: s.city.Schedule.First(), Token: options.Token, TLS: options.TLS, Silence: time.Duration(s.city.CommitMS+150) * time.Millisecond}
 	for _, station := range s.city.Stations {
 		urls := []string{urlOf[station.ID]}
 		for _, other := range s.city.Nearest(station.ID, standIns) {
@@ -58,7 +58,11 @@ func (s *Stations) Close() {
 	}
 }
 
-func (s *Stations) grace() time.Duration { return s.city.Schedule.First() }
+// lastGrace is for how long after its second a reading can still be saved.
+func (s *Stations) lastGrace() time.Duration {
+	times := s.city.Schedule
+	return time.Duration(times.GraceMS(times.Last().Delay)) * time.Millisecond
+}
 
 // send returns when the readings are settled or ctx ends. Its only error is that the token is refused.
 func (s *Stations) send(ctx context.Context, readings []reading.Reading, tally *Tally) error {
@@ -90,7 +94,7 @@ func (s *Stations) settle(ctx context.Context, sender *client.Sender, readings [
 	for longest := firstPause; ; longest = min(2*longest, longestPause) {
 		statuses, err := sender.Send(ctx, readings)
 		pause := longest/2 + rand.N(longest/2)
-		openAfterPause := s.city.Schedule.Open(time.Now().Add(pause).UnixMilli())
+		openAfterPause := s.city.Schedule.OpenInAny(time.Now().Add(pause).UnixMilli())
 		var again []reading.Reading
 		final := make([]reading.Status, 0, len(statuses))
 		for i, status := range statuses {

@@ -59,7 +59,7 @@ func TestAShedReadingIsSentAgainWhileItCanStillCount(t *testing.T) {
 	}
 	s := &Stations{city: c, senders: map[city.StationID]*client.Sender{}}
 	defer s.Close()
-	if s.senders[0], err = client.NewSender([]string{server.URL}, client.SendOptions{Token: "secret", Grace: s.grace()}); err != nil {
+	if s.senders[0], err = client.NewSender([]string{server.URL}, client.SendOptions{Token: "secret", Grace: s.lastGrace()}); err != nil {
 		t.Fatal(err)
 	}
 	now, tally := time.Now().UnixMilli(), NewTally()

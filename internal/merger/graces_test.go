@@ -138,7 +138,7 @@ func (w historyHarness) checkHistory(whole bool) {
 				case !a.Complete() && whole:
 					fail("it should be whole")
 				case !a.Complete():
-				case a.CutoffMS < max(end, w.second()-31-bin).Millis()+500 || a.CutoffMS > origin.Millis()+w.now.Milliseconds() || a.CutoffMS%bin.Millis() != 500:
+				case len(w.graces) > 0 && a.CutoffMS < (w.second()-31-bin).Millis(), a.CutoffMS < end.Millis(), a.CutoffMS > origin.Millis()+w.now.Milliseconds(), a.CutoffMS%bin.Millis() != 500:
 					fail("that is no recent cut-off at the end of a bin")
 				case a.MayGrow != w.mayGrow(end, a.CutoffMS):
 					fail("it is wrong about being final")

@@ -131,7 +131,7 @@ func (h *questionHandlers) compileQuestion(ctx context.Context, question api.Que
 	if question.EndMS == 0 {
 		q.FirstEnd = c.Schedule.Open(millis)
 	}
-	q.Delay = max(0, c.Schedule.Open(millis)-q.FirstEnd) // so that it counts all that is due by now
+	q.Delay = c.Schedule.RecentEnd(q.FirstEnd, millis) - q.FirstEnd
 	switch present := reading.SecondOf(millis); {
 	case q.FirstEnd > present+2:
 		return q, invalid("body.end_ms", "%d is in the future; the cluster's time is %d", question.EndMS, millis)

@@ -156,7 +156,7 @@ func TestAQuestionIsAnsweredOnceAndLeavesNothingBehind(t *testing.T) {
 		r.send(r.ok(asked().ID, -400, 1234))
 	}()
 	question.EndMS = (testStart - 400).Millis()
-	if a, err := r.client(0).Ask(t.Context(), question); err != nil || a.EndMS != question.EndMS || a.CutoffMS != testStart.Millis()+500 || !a.Final || a.Values[0].SpeedMPS != 12.34 {
+	if a, err := r.client(0).Ask(t.Context(), question); err != nil || a.EndMS != question.EndMS || a.CutoffMS != a.EndMS+500 || !a.Final || a.Values[0].SpeedMPS != 12.34 {
 		t.Errorf("got %+v, %v", a, err)
 	}
 	await(func() bool { return !asked().Once })

@@ -124,6 +124,9 @@ func (s Schedule) SealTime(second reading.Second) int64 { return s.Cutoff(second
 // its own second if that is later.
 func (s Schedule) Open(millis int64) reading.Second { return reading.SecondOf(millis - s.firstMS) }
 
+// OpenInAny returns the oldest second whose last grace is not over at a time.
+func (s Schedule) OpenInAny(millis int64) reading.Second { return s.Open(millis) - s.Last().Delay }
+
 // Sealed returns the newest second whose first grace is over at a time.
 func (s Schedule) Sealed(millis int64) reading.Second { return s.Open(millis) - 1 }
 
@@ -143,6 +146,15 @@ func (s Schedule) GraceOf(second, arrival reading.Second) (Grace, bool) {
 // Cutoff returns the cut-off of a window that waits for some seconds after its seal.
 // It counts the graces whose due seconds are before end + delay.
 func (s Schedule) Cutoff(end, delay reading.Second) int64 { return end.Millis() + s.GraceMS(delay) }
+
+// RecentEnd returns the end, at least the given one, before which all due seconds are sealed at a time. It is for answers about the past.
+// With one grace nothing can be added to those, so the same question then always gets the same cut-off.
+func (s Schedule) RecentEnd(end reading.Second, millis int64) reading.Second {
+	if len(s.later) == 0 {
+		return end
+	}
+	return max(end, s.Open(millis))
+}
 
 // Final reports whether no grace can add to such a window.
 func (s Schedule) Final(end, delay reading.Second) bool {
