@@ -17,6 +17,7 @@ import (
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 )
@@ -301,4 +302,33 @@ func TestQuietGracesAreNotOpenedForAnyQuery(t *testing.T) {
 	if plain, quiet := builds(), builds(1500, 2500, 5500, 9500, 20_500, 30_500); quiet > plain+6 {
 		t.Errorf("%v builds without later graces, and %v with six quiet ones", plain, quiet)
 	}
+}
+
+func TestAQueryThatBeginsWhileLaterFramesAreOnTheirWayCountsThemOnce(t *testing.T) {
+	w := newHarness(t, options{later: []int{2500}})
+	w.laterLag = 200 * time.Millisecond
+	w.run(3.55)
+	var records []*record
+	for range 20 {
+		records = append(records, w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 8}}))
+		w.run(1)
+	}
+	w.run(3)
+	for _, r := range records {
+		w.wantComplete(r, 0, 25, time.Second)
+	}
+}
+
+func TestALaterFrameWithoutBorrowedSlotsEmptiesThemOnlyInItsOwnGrace(t *testing.T) {
+	w := newHarness(t, options{later: []int{2500}, replication: city.Pair, history: 1})
+	w.hot, w.noneLate, w.transfers[hotCell] = 100, true, frame.Transfer{Cell: hotCell, Slots: 0xff, To: 4}
+	w.run(15)
+	w.laterArchive[laterKey{4, origin + 10, 2}] = (&frame.Frame{Group: 4, Second: origin + 10, Graces: frame.Graces{Delay: 2, Quiet: true}}).Encode()
+	first := w.archives[4][origin+10]
+	w.archives[4][origin+10] = [][]byte{}
+	r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 30}})
+	w.run(2)
+	w.archives[4][origin+10] = first
+	w.run(5)
+	w.wantComplete(r, 0, 20, 5*time.Second)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
@@ -20,6 +21,7 @@ type later struct {
 	pastLoans    map[reading.Second]map[grid.Cell]frame.Transfer
 	laterArchive map[laterKey][]byte
 	doubts       map[laterKey]bool // these frames cannot be made yet
+	laterLag     time.Duration     // of the later frames, behind the first
 	noneLate     bool              // every reading comes in the first grace
 
 	laterFrames, quietFrames int
@@ -124,7 +126,7 @@ func (w *harness) sealLater(s reading.Second) {
 		}
 	}
 	for group := range city.StationID(stationCount) {
-		w.after(w.lag[group]+w.sealLag[group], func() { w.deliverLater(group, due[group]) })
+		w.after(w.lag[group]+w.sealLag[group]+w.laterLag, func() { w.deliverLater(group, due[group]) })
 	}
 }
 

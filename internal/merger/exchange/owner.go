@@ -96,7 +96,7 @@ func (in *Incoming) applyRange(q *query.State, r wire.PaneRange) error {
 		if !pane.Within(q.PaneEpsilon) {
 			return errors.New("a pane exceeds its query's error bound")
 		}
-		if q.Needs(part.Grace, s) && !part.Coverage.At(s).Complete() && !in.disputed(s) {
+		if q.Needs(part.Grace, s) && !part.Coverage.At(s).Complete() && !in.disputed(s-part.Delay) {
 			q.Add(part, s, pane)
 			part.MarkComplete(s, facts)
 		}

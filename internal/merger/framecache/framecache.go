@@ -91,13 +91,17 @@ func (s *Store) Forget(before reading.Second) {
 	}
 }
 
-// Discard evicts a group's frames of some seconds.
+// Discard evicts a group's frames of some seconds, in all graces.
 func (s *Store) Discard(group city.StationID, unwanted func(reading.Second) bool) {
-	for second, groups := range s.seconds {
-		if unwanted(second) {
-			for _, f := range groups[group] {
-				s.size -= f.size()
+	for due, groups := range s.seconds {
+		groups[group] = slices.DeleteFunc(groups[group], func(k entry) bool {
+			gone := unwanted(due - k.delay)
+			if gone {
+				s.size -= k.size()
 			}
+			return gone
+		})
+		if len(groups[group]) == 0 {
 			delete(groups, group)
 		}
 	}
