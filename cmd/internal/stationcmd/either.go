@@ -39,14 +39,14 @@ type either struct {
 
 // replicationOf returns how the log in a station's folder was replicated, or "" if it has none.
 func replicationOf(dir string) string {
-	has := func(folder, suffix string) bool {
-		files, _ := os.ReadDir(filepath.Join(dir, folder))
+	has := func(suffix string) bool {
+		files, _ := os.ReadDir(filepath.Join(dir, paired.LogFolder))
 		return slices.ContainsFunc(files, func(f os.DirEntry) bool { return strings.HasSuffix(f.Name(), suffix) })
 	}
 	switch {
-	case has("logs", ".wal"):
+	case has(".wal"):
 		return city.Raft
-	case has(paired.LogFolder, ".log"):
+	case has(".log"):
 		return city.Pair
 	}
 	return ""

@@ -12,7 +12,7 @@ import (
 )
 
 func TestAFolderOfOneReplicationIsRefusedInAClusterOfTheOther(t *testing.T) {
-	for file, cluster := range map[string]string{"logs/1-1.wal": city.Pair, "epochs/1-1.log": ""} {
+	for file, cluster := range map[string]string{"logs/1-1.wal": city.Pair, "logs/1-1.log": ""} {
 		dir := t.TempDir()
 		path := filepath.Join(dir, file)
 		if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil || os.WriteFile(path, nil, 0o600) != nil {

@@ -96,7 +96,7 @@ type Station struct {
 }
 
 // LogFolder is the folder of the pair's log, within a station's.
-const LogFolder = "epochs"
+const LogFolder = "logs"
 
 // Open reads the station's log.
 func Open(c Config) (*Station, error) {
