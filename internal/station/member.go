@@ -116,7 +116,7 @@ func (m *member) askedForLeader(now node.Now, asker string) {
 	s := m.station
 	m.watchers[asker] = now.Mono + router.WatchLease
 	row := s.view.Groups[m.log.ID]
-	if id, known := m.log.Leader(); m.leader != nil || known && id != s.ID && (!slices.Contains(row.Members, id) || row.HasChangedMembers()) {
+	if id, known := m.log.Leader(); known && (m.leader != nil || id != s.ID && (!slices.Contains(row.Members, id) || row.HasChangedMembers())) {
 		m.announce(asker, id)
 	}
 }
