@@ -53,6 +53,7 @@ func FuzzTheFastPathAgreesWithEncodingJSON(f *testing.F) {
 	for _, change := range [][2]string{
 		{"", ""}, {`"observed":1`, `"observed":0.833333`}, {"0.004217391304347826", "1e-07"}, {"0.004217391304347826", "0"}, {"0.01", "0.05"}, {"13.88", "-0.1"},
 		{"5120344", "12345678901234567890"}, {`"ok"`, `"gap"`}, {"harbor", `har\"bor`}, {"9.412}", `9.412,"new":1}`}, {"0.99", "0.123456789"},
+		{`"observed":1`, `"observed":0.5,"refused":600,"silent_stations":2,"standing":0.3333333333333333`},
 	} {
 		f.Add([]byte(strings.Replace(typicalAnswer, change[0], change[1], 1)))
 	}

@@ -1,0 +1,44 @@
+package history
+
+import (
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/observation"
+)
+
+func TestAStepAddsUpWhatItsBinsObservedAlsoAfterCompaction(t *testing.T) {
+	f := newFixture(t)
+	q := f.queries[1] // by distance
+	var bins []Bin
+	for i, facts := range []observation.Facts{
+		{Refusals: observation.Refusals{Refused: 12}, Silent: []city.StationID{2, 7}},
+		{Refusals: observation.Refusals{Refused: 3, Saved: 20}, Silent: []city.StationID{7}},
+		{Unobserved: binS / 2, Silent: []city.StationID{0, 2}},
+		{},
+	} {
+		b := f.bin(q, tuesday.Add(time.Duration(i)*binS*time.Second), 0, []uint16{0, 0, 0, 900})
+		if b.Observe(facts); i == 3 {
+			b.Standing = unknownStanding
+		}
+		bins = append(bins, b)
+	}
+	f.check(f.Write(t.Context(), bins[:2]))
+	f.check(f.Write(t.Context(), bins[2:]))
+	for range 2 {
+		for _, want := range []struct {
+			bins, silent      int
+			observed          float64
+			refused, standing uint64
+			unknown           bool
+		}{{1, 2, 0.25, 12, 3, false}, {2, 2, 1, 15, 6, false}, {4, 3, 0.875, 15, 9, true}} {
+			a := f.ask(api.HistoryRequest{FromMS: tuesday.UnixMilli(), ToMS: tuesday.UnixMilli() + 1000*binS*int64(want.bins)})[1][0]
+			if a.Observed != want.observed || a.Refused != want.refused || a.SilentStations != want.silent || a.Standing != want.standing || a.StandingUnknown != want.unknown {
+				t.Errorf("got %+v, want %+v", a, want)
+			}
+		}
+		f.check(f.Compact(t.Context(), later, saturday))
+	}
+}
