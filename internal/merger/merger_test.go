@@ -8,7 +8,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/merger/backfill"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/city"
@@ -417,8 +416,25 @@ func TestNewQueriesDoNotWaitForTheScanOfAnOlderOnesLongWindow(t *testing.T) {
 }
 
 func TestABurstOfQueriesWithManyDifferentWindowsIsAnsweredInTime(t *testing.T) {
-	known.Bug(t, "new-queries-held-up-each-others-backfill")
 	checkBurstBehindALongWindow(t, func(i int) int { return 10 + 19*i })
+}
+
+func TestAFewNewQueriesOverTheSameStationsReadThePastOnce(t *testing.T) {
+	w := newHarness(t, options{history: 100_000})
+	w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
+	w.run(600)
+	w.jitter, w.fetchedFrames = 10*time.Millisecond, 0
+	var records []*record
+	for range 20 {
+		records = append(records, w.addQuery(view.Query{Spec: view.Spec{Area: w.randomArea(), Window: 600, Epsilon: 0.05}}))
+	}
+	w.run(4)
+	for _, r := range records {
+		w.wantComplete(r, 601, 603, 2*time.Second)
+	}
+	if w.fetchedFrames > 2*600*stationCount {
+		t.Errorf("%d frames were fetched for 600 seconds of %d groups", w.fetchedFrames, stationCount)
+	}
 }
 
 // checkBurstBehindALongWindow adds sets of queries, and gives the i-th of each set a window.

@@ -8,6 +8,7 @@
 package backfill
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -80,7 +81,6 @@ type Scheduler struct {
 type task struct {
 	query *query.State
 	todo  timeline.Timeline // set for the seconds that the query needs, and for which it is in no pending second
-	turn  int               // the scan's, when the task was made or last took part in a range
 }
 
 // end returns the second after the newest that is left to do.
@@ -123,7 +123,7 @@ func (b *Scheduler) Add(q *query.State, from, to reading.Second) {
 	}
 	t := b.tasks[q]
 	if t == nil {
-		t = &task{query: q, turn: b.turns}
+		t = &task{query: q}
 		b.tasks[q] = t
 		b.single = append(b.single, t)
 	}
@@ -234,7 +234,6 @@ func (b *Scheduler) openRange(now node.Now, k kind) bool {
 		for _, t := range tasks {
 			if !t.todo.At(s).Unknown {
 				queries = append(queries, t.query)
-				t.turn = b.turns
 			}
 		}
 		if p := b.config.Pending.OpenPast(now, b.config.Grace, s, priority, queries, book, footprint, k == cached || k == remote); p != nil {
@@ -252,22 +251,22 @@ func (b *Scheduler) openRange(now node.Now, k kind) bool {
 }
 
 // nextTurn returns the task with which the shared scan goes on. All others that need the same seconds take part.
-// The oldest query has every other turn, and the rest go to the one that has waited longest. So those that join do not take the scan
-// back to the newest second each time. Questions have few seconds in common and would need a turn each, so they go newest first.
-func (b *Scheduler) nextTurn(tasks []*task) (next *task) {
+//
+// The oldest query goes first, so those that join do not take the scan back to the newest second each time. But it gives every
+// other turn to the oldest that has under half as much left, so a long window does not make a burst of short ones late.
+// Questions have few seconds in common and would need a turn each, so they go newest first.
+func (b *Scheduler) nextTurn(tasks []*task) *task {
 	if b.turns++; b.turns%2 == 1 {
 		return tasks[0]
 	}
-	var newest reading.Second
+	half := tasks[0].todo.Seconds() / 2
+	var next *task
 	for _, t := range tasks {
-		newest = max(newest, t.end())
-	}
-	for _, t := range tasks {
-		if (!t.query.Once || t.end() == newest) && (next == nil || t.turn < next.turn) {
+		if (next == nil || next.query.Once && t.query.Once && t.end() > next.end()) && (t.query.Once || t.todo.Seconds() < half) {
 			next = t
 		}
 	}
-	return next
+	return cmp.Or(next, tasks[0])
 }
 
 // secondsWithinWork returns how many seconds a range that ends at to may have besides its first.
@@ -311,16 +310,34 @@ func (b *Scheduler) choose(k kind) ([]*task, fetch.Priority) {
 	return best, fetch.NewQuery
 }
 
-// withRiders returns the tasks of the scan, and the single ones if many wait beside it. Their own ranges come one after
+// withRiders returns the tasks of the scan, and the single ones if many wait beside it or they need much the same frames. Their own ranges come one after
 // another, and the scan's serve them all. They keep their own too, which go first and read less than a scan of the whole territory.
 func (b *Scheduler) withRiders() []*task {
 	b.single = b.prune(b.single)
 	riders := slices.DeleteFunc(slices.Clone(b.single), (*task).isHeavy)
-	if len(b.scan) == 0 || len(riders) < minRiders {
+	if (len(b.scan) == 0 || len(riders) < minRiders) && !b.overlap(riders) {
 		return b.scan
 	}
 	slices.SortFunc(riders, func(x, y *task) int { return query.ByKey(x.query, y.query) })
 	return slices.Concat(b.scan, riders)
+}
+
+// overlap reports whether one scan would serve some tasks with under half of the fetches that they need singly.
+// Singly they get panes, of which a reply holds a whole range. The scan gets readings, of which it may hold only a few seconds.
+func (b *Scheduler) overlap(tasks []*task) bool {
+	var footprints []coverage.Footprint
+	singly, longest := 0, 0
+	for _, t := range tasks {
+		if b.kindOf(t) == remote {
+			footprints = append(footprints, t.query.Footprint)
+			singly, longest = singly+t.todo.Seconds()*t.query.Footprint.Homes(), max(longest, t.todo.Seconds())
+		}
+	}
+	if len(footprints) < 2 {
+		return false
+	}
+	all := b.config.Territory.Around(footprints)
+	return 2*longest*max(all.Homes(), b.bytesPerSecond(all)*rangeSeconds/fetch.WideReplyBytes) < singly
 }
 
 // footprint returns the cells needed by those of the tasks that may take part in a range that ends at to.

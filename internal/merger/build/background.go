@@ -15,6 +15,9 @@ import (
 const (
 	// A job that has run for this long starts no further piece, and returns the rest to the queue.
 	jobTime = 20 * time.Millisecond
+	// A job takes pieces until they have this many queries. The goroutine is idle between two jobs, for as long as the merger is busy
+	// with a live second. So with much less, a burst of new queries would wait mostly for that.
+	jobQueries = 8192
 	// A new second of deferred queries that has waited this long is left to backfill, so that its frames are freed.
 	maxWait = 5 * time.Second
 )
@@ -128,7 +131,7 @@ func (b *Background) startJob(now node.Now, m method) bool {
 	j := &job{method: m}
 	queries := 0
 	b.queue = slices.DeleteFunc(b.queue, func(p piece) bool {
-		if p.method != m || queries >= sliceQueries || m >= alone && len(j.pieces) > 0 {
+		if p.method != m || queries >= jobQueries || m >= alone && len(j.pieces) > 0 {
 			return false
 		}
 		b.leaveOut(now, p)

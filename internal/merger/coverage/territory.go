@@ -165,6 +165,9 @@ func (f Footprint) Size() int {
 	return size
 }
 
+// Homes is how many homes its cells have.
+func (f Footprint) Homes() int { return len(f.parts) }
+
 // Empty reports whether the footprint has no cells.
 func (f Footprint) Empty() bool { return len(f.parts) == 0 }
 

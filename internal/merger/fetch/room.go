@@ -12,8 +12,9 @@ import (
 
 const (
 	// Of history, a priority has at most this many fetches under way. A group has at most one of each priority and grace.
-	maxFlights     = 64
-	wideReplyBytes = 128 << 10
+	maxFlights = 64
+	// WideReplyBytes is the size at which a reply is cut short.
+	WideReplyBytes = 128 << 10
 	// Across a narrow link only few are under way, and each reply is about as large as two live frames.
 	narrowReplyBytes = 1 << 10 // at least
 
@@ -48,9 +49,9 @@ func (f *Fetcher) hasRoom(q *queue) bool {
 
 func (f *Fetcher) replyBytes(g *group) int {
 	if !g.narrow() {
-		return wideReplyBytes
+		return WideReplyBytes
 	}
-	return min(max(2*f.liveBytes/max(f.count, 1), narrowReplyBytes), wideReplyBytes)
+	return min(max(2*f.liveBytes/max(f.count, 1), narrowReplyBytes), WideReplyBytes)
 }
 
 // mayStillCome reports whether a frame is probably only late, so that asking for it would add to whatever delays it.
