@@ -64,6 +64,9 @@ var usualNames = [fieldCount][]string{
 	sendField:    {"sendms"},
 }
 
+// ownNames are what Gridline calls the columns that every file needs.
+var ownNames = [headingField]string{vehicleField: "vehicle", timeField: "t_ms", lonField: "lon", latField: "lat", speedField: "speed_mps"}
+
 var (
 	mpsPerUnit = map[string]float64{"mps": 1, "kmh": 1 / 3.6, "mph": 0.44704, "knots": 1852.0 / 3600}
 	msPerUnit  = map[string]float64{"s": 1e3, "ms": 1, "us": 1e-3, "ns": 1e-6}
@@ -161,7 +164,7 @@ func (f *Format) newTable(path string, columns []string) (t *table, err error) {
 		} else if mapped != "" && wanted != nil {
 			err = cmp.Or(err, fmt.Errorf("there is no column %q, only %s", mapped, listed(columns)))
 		} else if which < headingField {
-			err = cmp.Or(err, fmt.Errorf("there is no column %q, only %s: say which it is, with --columns %[1]s=NAME", fieldNames[which], listed(columns)))
+			err = cmp.Or(err, fmt.Errorf("there is no column %q, only %s: say which it is, with --columns %s=NAME", ownNames[which], listed(columns), fieldNames[which]))
 		}
 	}
 	for i, name := range columns {
