@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"crypto/rand"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -23,4 +24,15 @@ func (c *Cluster) Duplicate(name string, flags map[string]string) (*Cluster, err
 	n.Log = filepath.Join(c.dir, logDir, name+"-duplicate.log")
 	d := &Cluster{dir: c.dir, healthClient: c.healthClient, enter: c.enter, nodes: []Node{n}, children: map[string]*child{}}
 	return d, d.Restart(name)
+}
+
+// Reboot has a node's later processes run as if its machine had booted again.
+func (c *Cluster) Reboot(name string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	n := c.node(name)
+	if i := slices.Index(n.Argv, "--boot-id"); i >= 0 {
+		n.Argv = slices.Clone(n.Argv)
+		n.Argv[i+1] = rand.Text()
+	}
 }

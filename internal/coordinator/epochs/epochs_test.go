@@ -183,6 +183,19 @@ func TestAGroupThatHasLostAllItsMembersWaitsForItsAutonomy(t *testing.T) {
 	c.await(40*s, "the return", func() bool { return c.settled() && atHome(c) })
 }
 
+func TestAPendingEpochDoesNotProlongThatWait(t *testing.T) {
+	c := newCluster(t, 9, func(f *city.File) { f.AutonomyS = 40 })
+	members := c.membersOf(0)
+	for _, st := range members {
+		c.Impair(sim.To(st.Name), sim.Conditions{Delay: 5 * s}) // so that they never see the row
+	}
+	c.do(control.Request{Drain: &members[2].Name})
+	c.await(3*s, "the hand-over", func() bool { return len(c.row(0).Epochs) == 3 })
+	powerOff(members...)
+	c.Run(10 * s)
+	c.await(45*s, "saving", func() bool { return c.saves(0) })
+}
+
 func TestAnEmptyStationOnAMembersMachineEndsThatWait(t *testing.T) {
 	c := newCluster(t, 9)
 	members := c.membersOf(0)

@@ -100,6 +100,8 @@ func (g *group) judge(e, previous *epoch.Epoch, elapsed time.Duration) {
 	case w.endingFor >= endingWithin:
 		g.fence(e, "its writer does not hand it over")
 	case e.End != 0:
+	case e.First == 0 && previous != nil && previous.Frozen && previous.End == 0: // or its ceiling would keep the group from ever going on
+		g.freeze(e)
 	case !e.Frozen && c.heard == 0 && g.now.Mono-g.Registry.Started > stalledAfter:
 		g.freeze(e)
 	case e.Frozen && c.running >= epoch.Copies:

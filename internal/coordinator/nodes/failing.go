@@ -102,7 +102,12 @@ func (r *Registry) inSyncAnywhere(now node.Now) map[city.StationID]bool {
 //
 // A station that is in no group cannot lag, so it would look healthy although it still cannot reach its peers.
 // But it deletes a log only when one of those peers tells it to. While it has the log, it has not reached them.
+//
+// Among pairs, the same holds of the frames that it has yet to hand off.
 func (r *Registry) keepsFormerLog(m *Member) bool {
+	if r.view.Cluster.City.Paired() {
+		return m.Load != nil && m.Load.PendingHandoffs > 0
+	}
 	return m.Load != nil && slices.ContainsFunc(m.Load.Groups, func(reported wire.GroupLoad) bool {
 		g := r.view.Groups[reported.Group]
 		return g.Epoch == reported.Epoch && !g.MayVote(m.Station)

@@ -115,6 +115,7 @@ func (s *injection) powerOn(name string, damage drive.Damage) {
 		s.say("%s: %s", name, description)
 	}
 	s.must(s.network.Replug(name))
+	s.cluster.Reboot(name)
 }
 
 // impairNetwork applies rules to the network for a while.

@@ -36,7 +36,15 @@ func TestThePromisesHoldInRareCases(t *testing.T) {
 	long.Only(t, "each case takes some seeds")
 	t.Parallel()
 	for name, scenario := range directedScenarios {
-		t.Run(name, func(t *testing.T) { checkSeeds(t, 8, func(c *cluster) { c.runScenario(scenario) }, nil) })
+		t.Run(name, func(t *testing.T) {
+			checkSeeds(t, 8, func(c *cluster) {
+				// An epoch that has had several members moved is followed only after its autonomy, and its last seconds stay in doubt.
+				if pairs() && (name == "members-are-started-elsewhere" || name == "two-folders-are-moved") {
+					c.city.AutonomyS, c.disksLost = 20, true
+				}
+				c.runScenario(scenario)
+			}, nil)
+		})
 	}
 }
 

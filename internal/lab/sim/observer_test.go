@@ -119,7 +119,7 @@ func (c *cluster) observe(from, to string, m wire.Message) {
 		c.observeRaft(from, to, m)
 	case *wire.Acks:
 		c.observeAcks(from, to, m)
-	case *wire.TransferReply:
+	case *wire.TransferReply, *wire.Loans:
 		c.tally["slot transfers"]++
 	case *wire.Panes:
 		c.tally["panes between territories"]++

@@ -181,5 +181,6 @@ var pairSteps = []step{
 	{"a fence", changesAnEpoch(func(e *epoch.Epoch) bool { return e.Fenced })},
 	{"evidence", reportsAnEpoch(func(r epoch.Report) bool { return r.Evidence != nil })},
 	{"a copy for a close", changesAnEpoch(func(e *epoch.Epoch) bool { return e.Copy != nil })},
+	{"a loan", is[*wire.Loans]},
 	{"a message of a pair", is[*wire.Pair]},
 }

@@ -105,6 +105,9 @@ func checkSeeds(t *testing.T, normal uint64, run func(*cluster), mustHappen []st
 	})
 	t.Logf("%d seeds:%v", count, total)
 	for _, name := range mustHappen {
+		if pairs() {
+			name = cmp.Or(pairEvents[name], name)
+		}
 		if count >= normal && total[name] == 0 && !t.Failed() {
 			t.Errorf("no seed led to any %q", name)
 		}
