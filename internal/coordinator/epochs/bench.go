@@ -75,25 +75,18 @@ func (m *Manager) strike(now node.Now, id city.StationID) {
 
 // noteSwitches benches the member that an epoch's newest term has left out, and notes one that has not heard of that term.
 func (g *group) noteSwitches(e *epoch.Epoch, w *watch) {
-	var term uint32
 	for r := range g.fromMembers(e) {
-		term = max(term, r.Term)
-	}
-	paired := map[city.StationID]bool{}
-	for r := range g.fromMembers(e) {
-		if r.Term == term && (r.Role == epoch.Writer || r.Role == epoch.Backup) {
-			paired[r.From.Station] = true
-		}
 		if r.Term < w.term && e.End == 0 {
 			g.Registry.ByID[r.From.Station].OutOfTouch = true
 		}
 	}
-	if term == w.term || len(paired) < 2 {
+	term, pair := g.pairOf(e)
+	if term <= w.term || len(pair) != epoch.Copies {
 		return
 	}
 	w.term = term
 	for _, p := range e.Members {
-		if s := g.stations[p.Station]; !paired[p.Station] && s != nil && s.Process == p {
+		if s := g.stations[p.Station]; p != pair[0].From && p != pair[1].From && s != nil && s.Process == p {
 			g.strike(g.now, p.Station)
 		}
 	}

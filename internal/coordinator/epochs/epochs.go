@@ -43,6 +43,7 @@ type Manager struct {
 	timeKnown   bool
 	timeOffset  int64 // the stations' time minus the leader's monotonic clock, in milliseconds
 	timeAt      time.Duration
+	aged        int64 // the time by which epochs are forgotten, in Unix milliseconds
 	lastTick    time.Duration
 	ceilingsDue time.Duration
 	seating     *seating // of this tick, once it is needed
@@ -87,6 +88,7 @@ func (m *Manager) tick(now node.Now, b *state.Batch) {
 	elapsed := min(now.Mono-m.lastTick, nodes.TickInterval*3/2)
 	m.lastTick, m.seating = now.Mono, nil
 	m.raiseCeilings(now, b)
+	m.age(now, elapsed)
 	m.judgeDisks(now)
 	for _, member := range m.Registry.ByID {
 		member.OutOfTouch = false
@@ -112,6 +114,9 @@ func (m *Manager) readTime(now node.Now) {
 
 // millis returns the stations' time.
 func (m *Manager) millis(now node.Now) int64 { return now.Mono.Milliseconds() + m.timeOffset }
+
+// surelyMillis returns a time that has come unless both the stations' clocks and the leader's own are ahead.
+func (m *Manager) surelyMillis(now node.Now) int64 { return min(m.millis(now), now.Wall) }
 
 // A group is one group's row while it is being decided.
 type group struct {

@@ -166,6 +166,30 @@ func TestACloseFromDisksWaitsForBothMergers(t *testing.T) {
 	c.await(4*s, "the close", c.settled)
 }
 
+func TestACloseDoesNotWaitForAMergerThatStaysAway(t *testing.T) {
+	c := newCluster(t, 3)
+	c.Host("merger-1").Kill()
+	powerOff(c.stations...)
+	start(c.stations...)
+	c.await(replaceAfter+5*s, "the close", c.settled)
+}
+
+func (c *cluster) setClocks(skew time.Duration) {
+	for _, name := range append(names(c.stations...), leaderName) {
+		c.Host(name).Skew = skew
+	}
+}
+
+func TestAfterALeapOfAllClocksTheSkippedSecondsAreEmptyAndNoRowIsForgotten(t *testing.T) {
+	c := newCluster(t, 3)
+	from := c.Second()
+	c.setClocks(24 * time.Hour)
+	c.await(15*s, "saving", func() bool { return c.newest[0] >= c.Second()+24*3600-2 })
+	if c.Run(10 * s); !c.row(0).IsEmpty(from+3600) || c.row(0).Epochs[0].Number != 0 {
+		t.Errorf("the row is %+v", c.row(0))
+	}
+}
+
 func TestAGroupThatHasLostAllItsMembersWaitsForItsAutonomy(t *testing.T) {
 	c := newCluster(t, 9, func(f *city.File) { f.AutonomyS = 60 })
 	members := c.membersOf(0)
@@ -224,6 +248,19 @@ func TestACutFromTheCoordinatorCostsNothing(t *testing.T) {
 		if len(g.Epochs) != 2 || g.Epochs[1].Frozen {
 			t.Errorf("group %d is %+v", id, g)
 		}
+	}
+}
+
+func TestANewLeaderThatHearsOnlySparesAtFirstFencesNothing(t *testing.T) {
+	c := newCluster(t, 4)
+	c.Run(3 * time.Minute)
+	for _, st := range c.membersOf(0)[:2] {
+		c.After(2500*time.Millisecond, c.Impair(sim.Across(leaderName, st.Name), sim.Conditions{Cut: true}))
+	}
+	c.elect()
+	c.Run(15 * s)
+	if g := c.row(0); len(g.Epochs) != 2 || g.Epochs[1].Frozen {
+		t.Errorf("the group is %+v", g)
 	}
 }
 
@@ -345,5 +382,28 @@ func TestEpochsAreForgottenAfterTheRetention(t *testing.T) {
 	c.Run(2 * time.Minute)
 	if g := c.row(0); len(g.Epochs) != 1 || len(g.Leaving) > 0 {
 		t.Errorf("the row is %+v", g)
+	}
+}
+
+// BenchmarkTheLeadersSecond measures the leader alone, in a calm city and just after half of it has gone dark.
+func BenchmarkTheLeadersSecond(b *testing.B) {
+	for _, stations := range []int{500, 2000, 8000} {
+		b.Run(fmt.Sprint(stations), func(b *testing.B) {
+			c := newCluster(b, stations)
+			measure := func(name string, seconds int) {
+				c.busy, c.longest, c.stored = 0, 0, 0
+				c.Run(time.Duration(seconds) * s)
+				b.ReportMetric(c.busy.Seconds()*1000/float64(seconds), name+"-ms/s")
+				b.ReportMetric(c.longest.Seconds()*1000, name+"-longest-ms")
+				b.ReportMetric(float64(c.stored)/1000/float64(seconds), name+"-stored-kB/s")
+			}
+			for b.Loop() {
+				measure("calm", 10)
+				powerOff(c.stations[:stations/2]...)
+				if measure("dark", 30); !c.allSave() {
+					b.Error("some groups save nothing")
+				}
+			}
+		})
 	}
 }

@@ -63,16 +63,13 @@ func (g *group) reasonToHandOver(e *epoch.Epoch, members []epoch.Process) string
 
 // writer returns the station that writes in the newest term that a member has reported.
 func (g *group) writer(e *epoch.Epoch) (id city.StationID, known bool) {
-	var term uint32
-	for r := range g.fromMembers(e) {
-		if r.Term > term {
-			term, known = r.Term, false
-		}
-		if r.Term == term && r.Role == epoch.Writer {
-			id, known = r.From.Station, true
+	_, pair := g.pairOf(e)
+	for _, r := range pair {
+		if r.Role == epoch.Writer {
+			return r.From.Station, true
 		}
 	}
-	return id, known
+	return 0, false
 }
 
 // choose returns the stations that should have the group's seats, and the processes of its next epoch: writer, backup and spare.

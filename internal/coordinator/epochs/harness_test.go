@@ -11,6 +11,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/coordinator"
+	"github.com/gridline/gridline/internal/coordinator/etcd"
 	"github.com/gridline/gridline/internal/coordinator/plan"
 	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/lab/memdisk"
@@ -46,6 +47,9 @@ type cluster struct {
 	sealedBy    map[groupSecond]uint32
 	newest      map[city.StationID]reading.Second
 	log         strings.Builder
+
+	busy, longest time.Duration // the real time that the leader has taken: in all, and in one call
+	stored        int           // bytes that it has committed
 }
 
 type groupSecond struct {
@@ -106,9 +110,41 @@ func (c *cluster) elect() {
 			Log:  slog.New(slog.NewTextHandler(&c.log, &slog.HandlerOptions{ReplaceAttr: stamp})),
 			Plan: plan.Settings{Mode: plan.Full}, ReplaceAfter: replaceAfter, BootstrapAfter: time.Minute, Neighbourhood: 12,
 		}, env)
-		return c.coordinator
+		return timed{c.coordinator, c}
 	})
-	h.Do(func(now node.Now) { c.coordinator.Lead(now, term, stored) })
+	h.Do(func(now node.Now) { c.coordinator.Lead(now, counted{term, c}, stored) })
+}
+
+type timed struct {
+	*coordinator.Coordinator
+	cluster *cluster
+}
+
+func (t timed) since(start time.Time) {
+	took := time.Since(start)
+	t.cluster.busy, t.cluster.longest = t.cluster.busy+took, max(t.cluster.longest, took)
+}
+
+func (t timed) Receive(now node.Now, from string, m wire.Message) {
+	defer t.since(time.Now())
+	t.Coordinator.Receive(now, from, m)
+}
+
+func (t timed) Advance(now node.Now) time.Duration {
+	defer t.since(time.Now())
+	return t.Coordinator.Advance(now)
+}
+
+type counted struct {
+	*memstore.Term
+	cluster *cluster
+}
+
+func (t counted) Commit(rows []etcd.Row) error {
+	for _, row := range rows {
+		t.cluster.stored += len(row.Value)
+	}
+	return t.Term.Commit(rows)
 }
 
 func (c *cluster) ask(r control.Request) (reply *control.Reply) {

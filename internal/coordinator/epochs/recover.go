@@ -19,6 +19,8 @@ const (
 	slowAfter = 8 * time.Second
 	// A writer that has not ended its epoch this long after it was asked to does not hear the coordinators, or does not obey them.
 	endingWithin = 30 * time.Second
+	// An epoch that is this far behind, as after a leap of the clocks, is not left to make a frame of each second that it has missed.
+	maxBehind = 2 * time.Minute
 	// With all the evidence, the next epoch starts sooner. So the leader waits this long for the rest after the first.
 	evidenceWait = 2 * time.Second
 )
@@ -97,6 +99,8 @@ func (g *group) judge(e, previous *epoch.Epoch, elapsed time.Duration) {
 		g.fence(e, "too few of its processes are left")
 	case w.stalledFor >= slowAfter || w.stalledFor >= stalledAfter && c.running < epoch.Copies:
 		g.fence(e, "it has stalled")
+	case g.isFarBehind(e):
+		g.fence(e, "it is far behind the clocks")
 	case w.endingFor >= endingWithin:
 		g.fence(e, "its writer does not hand it over")
 	case e.End != 0:
@@ -107,6 +111,25 @@ func (g *group) judge(e, previous *epoch.Epoch, elapsed time.Duration) {
 	case e.Frozen && c.running >= epoch.Copies:
 		e.Frozen, g.changed = false, true
 	}
+}
+
+// isFarBehind goes by a writer and its backup alone, since what any other member has sealed may be from long ago.
+func (g *group) isFarBehind(e *epoch.Epoch) bool {
+	_, pair := g.pairOf(e)
+	return len(pair) == epoch.Copies && g.surelyMillis(g.now)-e.SealTime(max(pair[0].Sealed, pair[1].Sealed, e.First)) > maxBehind.Milliseconds()
+}
+
+// pairOf returns the newest term that a member has reported, and the replies of its writer and backup, as far as they are heard.
+func (g *group) pairOf(e *epoch.Epoch) (term uint32, pair []*epoch.Reply) {
+	for r := range g.fromMembers(e) {
+		if r.Term > term {
+			term, pair = r.Term, nil
+		}
+		if r.Term == term && (r.Role == epoch.Writer || r.Role == epoch.Backup) {
+			pair = append(pair, r)
+		}
+	}
+	return term, pair
 }
 
 // noteProgress reports whether a member has got further than any had before.

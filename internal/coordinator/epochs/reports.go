@@ -3,6 +3,7 @@ package epochs
 import (
 	"slices"
 
+	"github.com/gridline/gridline/internal/coordinator/plan"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -91,11 +92,13 @@ func (m *Manager) RecordMerger(name string, seals []wire.SeenSeal) {
 }
 
 // hearMergers writes into a fenced epoch's row how far its group's mergers have seen it get, since they forget when they restart.
-// It returns those that have yet to say.
+// It returns those that have yet to say. One that stays away keeps its territory if there is no other, but is not waited for.
 func (g *group) hearMergers(e *epoch.Epoch) (awaited []string) {
 	for _, name := range g.mergers[e.Group] {
 		if position, replied := g.seen[name][e.ID]; !replied {
-			awaited = append(awaited, name)
+			if member := g.Registry.ByName[name]; member != nil && g.Registry.Health(g.now, member) != plan.Dead {
+				awaited = append(awaited, name)
+			}
 		} else if position.Compare(e.Durable) > 0 {
 			e.Durable, g.changed = position, true
 		}

@@ -3,10 +3,12 @@ package epochs
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
 )
 
 // This file keeps the parts of a group's row that follow from its epochs and from the plan.
@@ -14,10 +16,20 @@ import (
 // forgetMargin is how many seconds beyond the retention an epoch is kept, for nodes whose clocks are behind.
 const forgetMargin = 60
 
+// age follows the clocks, but at most twice as fast as time passes. Clocks that leap ahead for a while must not take the rows
+// that saved readings depend on.
+func (m *Manager) age(now node.Now, elapsed time.Duration) {
+	if sure := m.surelyMillis(now); m.aged == 0 {
+		m.aged = sure
+	} else {
+		m.aged = min(sure, m.aged+2*elapsed.Milliseconds())
+	}
+}
+
 // forgetOld drops the oldest epochs, once no node asks about their seconds. One that is still in doubt is lost.
 func (g *group) forgetOld() {
 	schedule := g.View.City.Schedule
-	oldest := schedule.Sealed(g.millis(g.now)) - max(schedule.Retention(), schedule.Horizon()) - forgetMargin
+	oldest := schedule.Sealed(g.aged) - max(schedule.Retention(), schedule.Horizon()) - forgetMargin
 	for len(g.row.Epochs) > 1 && g.row.Epochs[0].End != 0 && g.row.Epochs[0].End < oldest {
 		e := g.row.Epochs[0]
 		if !e.Closed {
