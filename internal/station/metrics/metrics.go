@@ -21,6 +21,7 @@ type Metrics struct {
 
 	ackDelay, SealDelay prometheus.Histogram
 
+	Switches                                prometheus.Counter
 	Held, Backlog, SealLag, Groups, Leading prometheus.Gauge
 
 	archiveBytes, unwritten, damaged, missing prometheus.Gauge
@@ -52,6 +53,7 @@ func New(r prometheus.Registerer) *Metrics {
 		shed:         refusals.WithLabelValues("log"),
 		redirected:   counter("redirected_readings_total", "Readings that were forwarded again because a group did not own their slots."),
 		replicated:   counter("replicated_readings_total", "Readings logged for groups that other stations lead."),
+		Switches:     counter("switches_total", "Times that this station has replaced the other member of a pair, which was dead or slow."),
 		Delivered:    counter("delivered_bytes_total", "Bytes of live frames sent to mergers."),
 		Undelivered:  counter("undelivered_frames_total", "Live frames that could not be sent to a merger, which must fetch them."),
 		ackDelay:     delays("ack_delay_seconds", "From receiving a request's readings to answering their sender."),

@@ -30,6 +30,14 @@ func newTakeover(now node.Now, seat *seat) takeover {
 	return takeover{firstSealAt: now.Mono + firstSealDelay}
 }
 
+// noteSwitch tells operators that the writer's term has begun with a switch. Role is that of the station that was dropped.
+func (w *writer) noteSwitch(role epoch.Role) {
+	if replaced, mayLive := w.seat.Replaced(); w.term > 0 {
+		w.station.metrics.Switches.Inc()
+		w.station.Log.Info("replaced a member by the spare", "epoch", w.seat.id, "term", w.term, "station", replaced.Name(), "role", role, "disconnected", !mayLive)
+	}
+}
+
 func (t *takeover) noteRouter(now node.Now, router string) {
 	if router == t.awaited {
 		t.firstSealAt, t.awaited = min(t.firstSealAt, now.Mono+resendWait), ""

@@ -88,6 +88,7 @@ func newWriter(now node.Now, seat *seat) *writer {
 	}
 	w.stragglers = stragglers.New(s.schedule, s.view.City.Schedule.First())
 	w.takeover = newTakeover(now, seat)
+	w.noteSwitch(epoch.Writer)
 	w.startObserving(now)
 	usual := w.takeUpLog()
 	for other := range s.writers {
@@ -295,6 +296,7 @@ func (w *writer) follow(now node.Now) bool {
 	s, seat := w.station, w.seat
 	if seat.Writing() && seat.Term() == w.term+1 {
 		w.term++
+		w.noteSwitch(epoch.Backup)
 		w.resetCoder()
 	}
 	if seat.Term() != w.term || !seat.Writing() && seat.Role() != epoch.Proposer {
