@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/gridline/gridline/internal/platform/highwater"
@@ -21,6 +22,7 @@ const (
 	magic         = "gridline"
 	lengthSize    = 4
 	minReadBuffer = 2 << 10
+	smallWrite    = 512     // such as an acknowledgement, which waits for no turn
 	pacedChunk    = 8 << 10 // small, so that peers share a limited uplink evenly
 )
 
@@ -126,12 +128,21 @@ func (m *Mesh) greet(socket net.Conn, dialled bool) (*conn, error) {
 	return c, nil
 }
 
-func (m *Mesh) write(c *conn, b []byte) error {
+// pace waits until the uplink has room for some bytes. The peers that are not urgent take turns, and together count as one that is.
+func (m *Mesh) pace(size int, urgent bool) error {
+	if !urgent {
+		m.turn <- struct{}{}
+		defer func() { <-m.turn }()
+	}
+	return m.uplink.WaitN(m.ctx, size)
+}
+
+func (m *Mesh) write(c *conn, b []byte, urgent *atomic.Bool) error {
 	for len(b) > 0 {
 		size := len(b)
 		if m.uplink != nil {
 			size = min(size, pacedChunk)
-			if err := m.uplink.WaitN(m.ctx, size); err != nil {
+			if err := m.pace(size, urgent.Load() || size <= smallWrite); err != nil {
 				return err
 			}
 		}

@@ -62,6 +62,7 @@ type Mesh struct {
 	handler         Handler
 	log             *slog.Logger
 	uplink          *rate.Limiter // nil without a limit
+	turn            chan struct{} // held by the one ordinary write that waits for it
 	// A process with one thread gains nothing by writing from another goroutine, unless it has to wait.
 	writeInline bool
 
@@ -93,6 +94,7 @@ func New(name string, listener net.Listener, uplink float64, handler Handler, lo
 	}
 	if uplink > 0 {
 		m.uplink = rate.NewLimiter(rate.Limit(uplink), 4*pacedChunk)
+		m.turn = make(chan struct{}, 1)
 	}
 	m.ctx, m.close = context.WithCancel(context.Background())
 	return m

@@ -27,6 +27,7 @@ type peer struct {
 	name string
 
 	incarnation atomic.Int64 // of the process that holds the name; 0 if that is not known
+	urgent      atomic.Bool  // a message of a pair's log is among those that wait, and every answer waits for that
 
 	mu        sync.Mutex
 	conns     []*conn // two when both sides dialled at once; the last one is written to
@@ -58,6 +59,9 @@ func (p *peer) send(address string, m wire.Message) bool {
 	}
 	if p.queue == &emptyQueue {
 		p.queue = buffers.Get().(*bytes.Buffer)
+	}
+	if _, isPair := m.(*wire.Pair); isPair && p.mesh.uplink != nil {
+		p.urgent.Store(true)
 	}
 	start := p.queue.Len()
 	p.queue.Write(make([]byte, lengthSize))
@@ -123,10 +127,11 @@ func (p *peer) write(begun chunk) {
 	}
 	p.hasWriter = false
 	p.writing = 0
+	p.urgent.Store(false)
 }
 
 func (p *peer) writeChunk(c chunk) {
-	if err := p.mesh.write(c.conn, c.bytes.Bytes()); err != nil {
+	if err := p.mesh.write(c.conn, c.bytes.Bytes(), &p.urgent); err != nil {
 		p.drop(c.conn)
 	}
 	c.release()
