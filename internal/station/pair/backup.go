@@ -36,7 +36,8 @@ func (m *Member) follow(now node.Now, msg *message) {
 func (m *Member) fits(now node.Now, msg *message) bool {
 	l := &m.log
 	ends := msg.end == l.end && msg.mark == l.mark || l.end == 0 && (msg.end == 0 || msg.end == msg.mark+1)
-	return ends && msg.mark >= l.mark && m.near(now, msg.mark) && within(msg.entries, m.Closed(), msg.mark) && size(msg.entries) <= max(l.room(), 0)
+	marks := l.mark <= msg.mark && msg.mark <= m.Closed()+maxOpenSeconds && m.near(now, msg.mark)
+	return ends && marks && within(msg.entries, m.Closed(), msg.mark) && size(msg.entries) <= max(l.room(), 0)
 }
 
 // takeSeals needs no sync. The seconds' entries are on both disks, so a lost seal would be made again with the same digest.

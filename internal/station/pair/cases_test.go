@@ -146,6 +146,22 @@ func TestAWrongClockIsOverruledButNotARightOneBehindSlowLinks(t *testing.T) {
 	}
 }
 
+func TestAPairCatchesUpWithALeapOfTheClocksInBoundedSteps(t *testing.T) {
+	w := newWorld(t, 1, 3, 1)
+	w.coordinator.autonomy = 3600
+	w.run(8 * sec)
+	w.coordinator.down++
+	for _, s := range w.sites {
+		s.clockError = 500 * sec
+	}
+	w.until(20*sec, "the group saves again", func() bool {
+		if _, m := w.writer(0); m != nil && m.Mark() > m.Sealed()+64 {
+			w.failf("%d seconds are open", m.Mark()-m.Sealed())
+		}
+		return w.history.newest[0] >= w.second()+500
+	})
+}
+
 func TestAHandOverMissesNoSecond(t *testing.T) {
 	for seed := range uint64(20) {
 		w := settled(t, seed, 4)

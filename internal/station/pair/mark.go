@@ -22,7 +22,7 @@ func (m *Member) raiseMark(now node.Now) {
 	if !m.host.ClocksAgree(now, clock) {
 		return // a mark that is too far ahead cannot be taken back
 	}
-	want := min(reading.SecondOf(clock+epoch.MarkLeadMS), m.ceilings.Long)
+	want := min(reading.SecondOf(clock+epoch.MarkLeadMS), m.ceilings.Long, m.final+maxOpenSeconds)
 	if m.row.End != 0 {
 		want = min(want, m.row.End-1)
 	}
