@@ -53,7 +53,7 @@ func (s *syncer) stallsAt() time.Duration { return s.since + minPatience }
 // beats reports whether this disk is clearly quicker than a partner whose message is overdue by some time.
 // So a slow member is replaced by a quick one, but nothing is switched when all disks are slow.
 func (s *syncer) beats(now node.Now, overdue time.Duration) bool {
-	takes := s.usual
+	takes := max(s.usual, min(s.last, maxPatience))
 	if s.busy {
 		takes = max(takes, now.Mono-s.since)
 	}
