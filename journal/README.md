@@ -78,9 +78,10 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | entry | decision |
 |---|---|
 | [The coordinators](coordinators.md) | An embedded etcd takes a peer's log at every start, since its disk may have gone back in time. |
-| [Two coordinators of three](two-coordinators.md) | Writes wait for an in-sync set that the stations record, so that any two can usually resume. |
+| [Two coordinators of three](two-coordinators.md) | Writes waited for an in-sync set that the stations recorded, so that any two could usually resume. It has been replaced. |
 | [Coordinators that wedged](coordinator-recovery.md) | A simulation of their recovery found two wedges. One vote now begins a generation, whether two members are up or three. |
-| [Views on disk](saved-views.md) | After 8 s without a leader a node starts from its saved view, and a station first checks it with others. |
+| [Views on disk](saved-views.md) | After 8 s without a leader a node started from its saved view. It has been replaced. |
+| [Three coordinators or five](three-or-five.md) | A start hears a majority and one more, the store never goes back, and no node starts without it. A new cluster's past is unknown until an operator says otherwise. |
 | [The control plane](control-plane.md) | A station is sent only its neighbourhood and looks up the rest, and a merger only the queries near it. |
 | [Two processes under one name](duplicate-nodes.md) | The leader numbers the processes of each name, and etcd's peers register a member at every start. |
 | [Hand-overs](hand-overs.md) | Slots move as loans: only a cell's home lends, and a borrower only gives back. |

@@ -1,5 +1,7 @@
 # Views on disk
 
+This design was replaced by [three coordinators or five](three-or-five.md). Its code is in release 0.7.0.
+
 ## The problem
 
 No node kept its view. With no coordinator leading, a city that had lost power saved nothing and answered nothing, though every reading and every log was on its disks.

@@ -1,5 +1,7 @@
 # Two coordinators of three
 
+This design was replaced by [three coordinators or five](three-or-five.md). Its code is in release 0.7.0.
+
 ## The problem
 
 A coordinator that starts cannot tell whether its disk was rolled back, so it [needed both others](coordinators.md). After a power cut from which one did not return, or after

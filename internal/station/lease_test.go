@@ -198,7 +198,7 @@ func (w *testCluster) forgetDestination(destinationsClock time.Duration) {
 	}
 }
 
-// A leader that lacks a coordinator names no second in its leases.
+// A leader that has not heard the home's members names no second in its leases.
 func TestAForgottenDestinationSavesNothingInANewLogsSecondsBesideALeaderOfTwo(t *testing.T) {
 	w := newTestCluster(t, 1)
 	w.transferCell()
@@ -212,7 +212,7 @@ func TestAForgottenDestinationSavesNothingInANewLogsSecondsBesideALeaderOfTwo(t 
 	w.forgetDestination(0)
 }
 
-// The leader on the destination's side has all three coordinators, hears most stations, and remembers the transfer. The other is not forced.
+// The leader on the destination's side remembers the transfer. The other leads old copies of the coordinators' folders.
 func TestAForgottenDestinationSavesNothingInANewLogsSecondsWhileTwoCoordinatorsLead(t *testing.T) {
 	known.Bug(t, "a-forgotten-transfer-is-not-waited-for")
 	w := newTestCluster(t, 1)

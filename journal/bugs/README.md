@@ -1,19 +1,18 @@
 # Bugs
 
 One file for each bug: how it showed, what caused it, the fix and its cost, and the test that shows it. Most were found by independent reviews of 0.3.0, and some by reviews of the fixes.
-Of these 244, 208 are fixed. The others come first under each heading, and are the [known issues](../../docs/known-issues.md).
+Of these 246, 220 are fixed. The others come first under each heading, and are the [known issues](../../docs/known-issues.md).
 
 ## Lost data
 
-- [`resume-coordinators` loses the changes that only the absent coordinator has](a-forced-resume-loses-changes.md) **Partly fixed.**
 - [A former member's frame for slots that had come back was refused, and the hand-off acknowledged](a-former-members-frames-contradicted-each-other.md) **Partly fixed.**
 - [`replace-group` gives up a log's last saved readings, even if its members return with their disks](replace-group-gives-up-the-last-seconds.md) **Open.**
 - [Saved readings are lost with two of a group's three disks](two-lost-disks-lose-readings.md) **No fix exists.**
 - [Seconds were made void although the log had not forked](good-seconds-were-taken-for-a-fork.md) **Partly fixed.**
-- [Changes are lost if the witnesses and one coordinator all go back to old copies](witnesses-forget-with-a-coordinator.md) **Partly fixed.**
 - [After a burst over a token's rate, every reading was late for long after](a-burst-made-everything-late.md)
 - [A witness with a damaged file answered with an earlier record](a-damaged-witness-went-back.md)
 - [A fork of a dropped log made the seconds of all earlier logs void](a-dropped-fork-voided-earlier-logs.md)
+- [`resume-coordinators` loses the changes that only the absent coordinator has](a-forced-resume-loses-changes.md)
 - [A repeated deletion got 404 before the witnesses had it](a-repeated-deletion-did-not-wait.md)
 - [A store of history that was emptied was taken for a lost mount, and got no more bins](an-emptied-store-was-taken-for-a-lost-mount.md)
 - [A member forgot its record of a log that had ended, so a stolen member could void the whole log](an-ended-log-erased-its-record.md)
@@ -41,6 +40,7 @@ Of these 244, 208 are fixed. The others come first under each heading, and are t
 - [Two coordinators on old copies of their disks went on without changes that were acknowledged](two-old-coordinator-disks.md)
 - [Two stations could not give a lost row back if one had seen its log get further](two-stations-did-not-agree-on-a-lost-row.md)
 - [Entries that two followers had not saved were taken for a fork](unsaved-entries-were-taken-for-a-fork.md)
+- [Changes are lost if the witnesses and one coordinator all go back to old copies](witnesses-forget-with-a-coordinator.md)
 - [One machine's wrong clock deleted all history](wrong-clock-expires-history.md)
 
 ## Wrong answer
@@ -48,45 +48,39 @@ Of these 244, 208 are fixed. The others come first under each heading, and are t
 - [A copy of a machine was taken for a restart, and a successor began while the original still saved readings](a-copied-machine-was-taken-for-a-restart.md) **Partly fixed.**
 - [After a false `--earlier-stopped`, answers lacked the old log's readings for good](a-false-word-leaves-two-logs.md) **Partly fixed.**
 - [A new log claimed slots that a destination still had, if the coordinators had lost the transfer](a-forgotten-transfer-is-not-waited-for.md) **Partly fixed.**
-- [After every disk was emptied, windows whose readings had been saved were `empty`](a-new-cluster-calls-the-past-empty.md) **Partly fixed.**
 - [A new log began inside the old one's seconds, because the clocks were behind](a-new-log-began-by-clocks-that-were-behind.md) **Partly fixed.**
-- [A grantor that was put back from an old copy renewed the lease of a replaced log](an-old-copy-of-a-grantor-renewed-a-lease.md) **Partly fixed.**
-- [A deposed leading coordinator went on confirming its term](deposed-leader-confirms.md) **Partly fixed.**
 - [Copies of two members' folders, started beside their cut-off originals, fork the log](copies-of-two-members-fork-a-log.md) **Partly fixed.**
 - [A group on three old copies sealed seconds again, although running nodes had seen them sealed](old-copies-beside-nodes-that-knew-better.md) **Partly fixed.**
 - [Old copies were not found out if their log was lost before the coordinators had saved its jump](a-lost-log-took-its-jump-with-it.md) **Partly fixed.**
-- [Stations that start from unmarked old copies before the coordinators give wrong answers until those are up](old-copies-started-before-the-coordinators.md) **No fix exists.**
-- [`observed` left out the readings that a station never read](paused-station-looked-like-empty-roads.md)
 - [Originals that were started again mixed the two sides of a fork](rebooted-originals-mixed-two-logs.md) **Partly fixed.**
 - [After a snapshot is restored without notice, answers lack the readings that were saved since](snapshot-looks-like-a-power-cut.md) **No fix exists.**
-- [After `resume-coordinators`, one leader gave leases on a log that another had replaced](a-forced-leader-gave-leases-beside-another.md)
-- [A new log whose clocks were behind gave up on a destination, and claimed seconds in which that had saved readings](a-new-log-gave-up-on-a-destination.md)
-- [A log that had sealed nothing yet granted its slots for a whole grace ahead](a-young-log-granted-a-whole-grace.md)
 - [A destination that had missed a whole log of a home claimed slots in that log's seconds](a-destination-claimed-a-log-that-it-missed.md)
-- [A fork went unnoticed if the copies were switched off before the cut healed](a-fork-was-missed-once-its-copies-were-off.md)
-- [The originals of a fork stopped without reporting it](originals-stopped-without-reporting.md)
 - [A follower did not report the last entries of a brief fork](a-follower-kept-quiet-about-a-brief-fork.md)
-- [Restarted originals denied their own fork while the third member was down](restarted-originals-denied-their-fork.md)
+- [After `resume-coordinators`, one leader gave leases on a log that another had replaced](a-forced-leader-gave-leases-beside-another.md)
+- [A fork went unnoticed if the copies were switched off before the cut healed](a-fork-was-missed-once-its-copies-were-off.md)
 - [A deposed coordinator whose clocks had both stood still gave leases to a station that had restarted](a-frozen-leader-times-a-restarted-station-by-its-earlier-process.md)
 - [A leader whose old copy had forgotten a change of grantors renewed the lease of a replaced log](a-leaders-old-copy-forgot-grantors.md)
+- [With TLS, a merger's last note of a log was not believed, and the next log began inside its seconds](a-mergers-last-note-was-not-believed.md)
+- [After every disk was emptied, windows whose readings had been saved were `empty`](a-new-cluster-calls-the-past-empty.md)
+- [A new log whose clocks were behind gave up on a destination, and claimed seconds in which that had saved readings](a-new-log-gave-up-on-a-destination.md)
+- [A second restart hid the jump that followed old copies](a-second-restart-hid-a-short-jump.md)
 - [A jam alert on a query by distance was resolved when all traffic stood still](a-standstill-resolved-a-jam.md)
 - [A deposed coordinator whose machine had been suspended renewed the lease of a replaced log](a-suspended-leader-gave-leases.md)
-- [With TLS, a merger's last note of a log was not believed, and the next log began inside its seconds](a-mergers-last-note-was-not-believed.md)
 - [A merger that had just found the leader again told a new log that it knew of no loss](a-witness-replied-before-its-view-came.md)
+- [A log that had sealed nothing yet granted its slots for a whole grace ahead](a-young-log-granted-a-whole-grace.md)
 - [Two short breaches fired an alert, after a query was changed and a gateway restarted](an-alert-fired-across-missing-windows.md)
+- [A grantor that was put back from an old copy renewed the lease of a replaced log](an-old-copy-of-a-grantor-renewed-a-lease.md)
 - [A `--box` across the 180th meridian was taken for the rest of the globe](box-across-the-antimeridian.md)
 - [Comparisons set one weekday against another, and one hour against another across a change of the clocks](comparisons-paired-by-position.md)
 - [Damage to a file brought back an import that had been replaced](damage-revives-replaced-import.md)
+- [A deposed leading coordinator went on confirming its term](deposed-leader-confirms.md)
 - [A member that ran while the other two were put back from copies gave wrong statuses and counts](deposed-leaders-entries-outlive-old-copies.md)
 - [Old copies that were taken after many outages were not found out](earlier-outages-hid-a-loss.md)
 - [After 32 changes of leader and an hour, a witness could no longer show that disks were old copies](elections-pushed-out-a-doubted-jump.md)
-- [Later outages or elections pushed out the jump that a silent witness could contradict](outages-pushed-out-a-doubted-jump.md)
-- [A second restart hid the jump that followed old copies](a-second-restart-hid-a-short-jump.md)
+- [Gridlock looked like a road without traffic](gridlock-looked-like-no-traffic.md)
 - [The GTFS bridge took entity ids for vehicles, so reports counted twice and speeds were made up](gtfs-entity-ids-taken-for-vehicles.md)
 - [One flipped bit in a file of history gave wrong numbers, or killed every node that read it](history-footer-unchecked.md)
 - [An import went to whichever query had the id when it arrived](import-reaches-another-query.md)
-- [Slow clocks after a power cut hid the outage](slow-clocks-hid-an-outage.md)
-- [Gridlock looked like a road without traffic](gridlock-looked-like-no-traffic.md)
 - [A feed that was wholly late looked like empty roads](late-feed-looked-like-empty-roads.md)
 - [An import did not replace an earlier one whose clock had been ahead](later-import-loses-to-earlier.md)
 - [Coordinators that had lost commits gave a lease on a log that had been replaced](lease-after-lost-commits.md)
@@ -94,13 +88,19 @@ Of these 244, 208 are fixed. The others come first under each heading, and are t
 - [With TLS, members never heard what a merger remembered of their log](mergers-were-no-witnesses-with-tls.md)
 - ["Against usual" coloured a new place by the history of a deleted one](new-place-coloured-by-a-deleted-one.md)
 - [A gateway of a former cluster served another query's answers as `ok`](nodes-of-two-clusters.md)
+- [Stations that start from unmarked old copies before the coordinators give wrong answers until those are up](old-copies-started-before-the-coordinators.md)
 - [A late Kafka feed that was written in transactions looked like empty roads](open-transaction-hid-a-late-feed.md)
+- [The originals of a fork stopped without reporting it](originals-stopped-without-reporting.md)
+- [Later outages or elections pushed out the jump that a silent witness could contradict](outages-pushed-out-a-doubted-jump.md)
 - [The page gave the figure of a sliver of a period as the whole period's, called it exact, and gave a verdict](part-of-a-period-shown-as-whole.md)
+- [`observed` left out the readings that a station never read](paused-station-looked-like-empty-roads.md)
 - [In Python, one missing id renamed every vehicle of a table, so a resend counted twice](python-missing-id-renamed-vehicles.md)
 - [Resends from an outage looked like a late feed, and lowered `observed`](resends-looked-like-a-late-feed.md)
+- [Restarted originals denied their own fork while the third member was down](restarted-originals-denied-their-fork.md)
 - [Searching for a route in a large network found only its longer stretches](search-found-part-of-a-route.md)
 - [`observed` was 1 for seconds whose readings were mostly shed](shed-readings-left-out-of-observed.md)
 - [While any readings were shed, `observed` took every fall in traffic for a loss, without end](shedding-kept-the-busiest-second-as-usual.md)
+- [Slow clocks after a power cut hid the outage](slow-clocks-hid-an-outage.md)
 - [A stolen station that had once had slots of a home could make that home's past seconds empty](stolen-destination-gives-back-too-much.md)
 - [A stolen station can make its own group a destination of another group's slots](stolen-station-joins-transfers.md)
 - [A stolen station could replace the readings of any group at the mergers](stolen-station-replaces-frames.md)
@@ -134,7 +134,6 @@ Of these 244, 208 are fixed. The others come first under each heading, and are t
 - [A stolen member could stop an honest station with a malformed log entry](a-malformed-entry-stops-a-station.md) **Partly fixed.**
 - [A stolen member could stop its group for good, and have the future made void](a-stolen-member-sealed-far-ahead.md) **Partly fixed.**
 - [One stolen member can make the whole city's history void, or fill its group's row](a-stolen-member-recalled-a-false-row.md) **Partly fixed.**
-- [A node that started from its saved view accepted a token that had been revoked while it was down](revoked-token-on-a-saved-view.md) **Partly fixed.**
 - [A stolen station that has once had slots of a home can hold up that home's next log](stolen-destination-holds-up-its-home.md) **Partly fixed.**
 - [A stolen station is still believed about groups that it has left](stolen-former-member-is-believed.md) **Partly fixed.**
 - [`/v1/cells` showed a lone vehicle to a token that cannot ask](cells-show-a-lone-vehicle.md)
@@ -148,6 +147,7 @@ Of these 244, 208 are fixed. The others come first under each heading, and are t
 - [One token could take all of a station's room for batches, and the others' losses were not in `observed`](one-token-took-all-room-for-batches.md)
 - [A stolen station is handed the token with which Prometheus scrapes it](prometheus-token-at-stations.md)
 - [A revoked token made itself a lasting one, at a gateway that had not heard of the revocation](revoked-token-makes-another.md)
+- [A node that started from its saved view accepted a token that had been revoked while it was down](revoked-token-on-a-saved-view.md)
 - [A stolen grantor could make two members that restart give up their log](stolen-grantor-says-a-log-is-lost.md)
 - [A stolen station could stop a neighbour's process by naming a higher run of it](stolen-member-stops-a-process.md)
 - [One stolen station could stop the whole cluster with a few heartbeats](stolen-station-heartbeats.md)
@@ -160,19 +160,19 @@ Of these 244, 208 are fixed. The others come first under each heading, and are t
 
 ## Hang
 
-- [Another query under a lost one's id had its first windows skipped, with no gap](another-query-under-a-lost-ones-id.md) **Partly fixed.**
 - [A change of the witnesses that could not end stopped all changes of queries](a-change-of-witnesses-never-ended.md)
 - [Changing a query left windows with neither an answer nor a gap](a-change-skipped-windows.md)
-- [A superseded station that waited for the coordinators went on acting as a leader](a-superseded-station-went-on-leading.md)
-- [The seconds of a log that was stopped before it began stayed `incomplete` for ever](a-later-transfer-kept-a-stopped-log-from-beginning.md)
-- [A member that had missed a station's return ignored it as leader, and the group could hang](a-member-missed-a-stations-return.md)
-- [One silent member kept the others from taking a former member's last copies](a-silent-member-kept-the-last-copies-unused.md)
 - [The drain of a station whose log had gone on beyond a cut waited until its frames expired](a-drain-waited-for-disputed-frames.md)
 - [While the authority was changed, a station could be cut off from its peers](a-former-authority-cut-a-station-off.md)
 - [A gateway that started before the stations gave up an hour of future windows](a-gateway-took-the-centres-clock.md)
+- [The seconds of a log that was stopped before it began stayed `incomplete` for ever](a-later-transfer-kept-a-stopped-log-from-beginning.md)
+- [A member that had missed a station's return ignored it as leader, and the group could hang](a-member-missed-a-stations-return.md)
 - [After an overload, a sender's resends waited behind its backlog until it gave them up](a-resend-waited-behind-a-backlog.md)
+- [One silent member kept the others from taking a former member's last copies](a-silent-member-kept-the-last-copies-unused.md)
+- [A superseded station that waited for the coordinators went on acting as a leader](a-superseded-station-went-on-leading.md)
 - [A question whose gateway had died kept restarted mergers unhealthy for minutes](an-answered-question-kept-mergers-unhealthy.md)
 - [A coordinator with another cluster's folder made a node refuse every token](another-clusters-coordinator-revokes-tokens.md)
+- [Another query under a lost one's id had its first windows skipped, with no gap](another-query-under-a-lost-ones-id.md)
 - [A coordinator that had caught up was not taken back into the in-sync set until the next write](distant-coordinator-stayed-out-of-sync.md)
 - [A group waited for an operator after an emptied voter had lost its seat](emptied-voter-without-a-seat.md)
 - [A new leader dated queries by the first heartbeats that it read](first-heartbeats-dated-queries.md)
@@ -202,7 +202,6 @@ Of these 244, 208 are fixed. The others come first under each heading, and are t
 - [Frames are not copied from a substitute that left its group before the upgrade](a-substitute-from-before-the-upgrade-is-a-stranger.md) **Partly fixed.**
 - [A centre that starts while every station is down gives no gaps until one reports](no-gaps-until-a-station-reports.md) **No fix exists.**
 - [A query that was dated ahead had no windows until that time came](queries-dated-ahead-stay-so.md) **Partly fixed.**
-- [After every clock had stepped back by 8 s, 48 windows were `incomplete`](all-clocks-step-back.md) **Partly fixed.**
 - [Draining all of a group's stations made answers late or incomplete](a-drain-made-answers-late.md)
 - [A slot transfer that the plan dropped at once made an answer a second late](a-dropped-destination-delayed-an-answer.md)
 - [A flood of JSON made answers late or `incomplete`](a-flood-of-json-delays-answers.md)
@@ -213,6 +212,7 @@ Of these 244, 208 are fixed. The others come first under each heading, and are t
 - [After a restart, large queries that had grown to fill a merger did not all come back](a-restart-suspends-queries-that-had-grown.md)
 - [A sudden rise in demand had live readings shed, though the cores could just bear it](a-rise-in-demand-that-fits-is-shed.md)
 - [A station with a stated uplink shed healthy groups' readings while a successor's other voter was off](a-silent-voter-had-other-groups-shed.md)
+- [After every clock had stepped back by 8 s, 48 windows were `incomplete`](all-clocks-step-back.md)
 - [A merger that waited for a core deferred and suspended cheap queries](busy-cores-made-queries-seem-slow.md)
 - [A patient query waited for windows whose readings had expired](expired-readings-held-up-a-patient-query.md)
 - [The answers of a new cluster's first seconds came half a second late](first-subscriptions-were-ignored.md)

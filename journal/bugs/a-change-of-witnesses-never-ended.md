@@ -11,3 +11,5 @@ Fixed. Hang.
 **Cost.** A drained station stays a witness while too few others are alive.
 
 **Test.** `TestADrainBesideSilentWitnessesStopsNoChanges` and `TestAChangeIsTakenBackIfTheNewWitnessesAreLost` in internal/coordinator/etcd/quorum.
+
+**Since.** [0.8.0](../three-or-five.md) has no witnesses of the coordinators and no in-sync set, and their tests went with them. `TestANewLeaderGivesLeasesAndTakesQueriesWhileMostStationsAreAway` in internal/coordinator shows that changes need no station.

@@ -12,3 +12,5 @@ And a witness that restarted between a write and its sync repeated the grant wit
 **Cost.** A second sync for each change. With 100 witnesses on one disk, a change took 0.19 ms of CPU at each, against 0.13 ms with one sync and 0.5 to 1.3 ms with a new file. A witness that restarts on a full disk answers nothing until there is room. Files of one record without a count are still read.
 
 **Test.** `TestAWitnessWithADamagedFileDoesNotGoBackToAnEarlierRecord` and `TestAWitnessReadsAFileOfOneRecordAndSyncsItBeforeItRepeatsAGrant` in internal/platform/node.
+
+**Since.** [0.8.0](../three-or-five.md) has no witnesses of the coordinators and no in-sync set, and their tests went with them. `TestAMajorityOfOldDisksWaitsForTheRest` and `TestTwoOldDisksWaitForTheThirdAndTakeItsLog` in internal/coordinator/etcd have the scenario.

@@ -15,3 +15,5 @@ If stations have joined, moved or been forgotten in that state, `replace-group` 
 
 **Test.** `TestNoAnswerLacksReadingsWhenALogIsReplacedBeyondTheReachOfAForcedLeader` and `TestAForcedLeaderReplacesNoLogWithoutTheOperatorsWordOnceACoordinatorHasMoved` in internal/lab/sim;
 `TestATermIsForcedFromAnOrderUntilTheWitnessesReply` and `TestALeaderOfTwoIsForcedOnceItIsOrderedToDoWithoutTheWitnesses` in internal/coordinator/etcd.
+
+**Since.** [0.8.0](../three-or-five.md) has no `resume-coordinators`, and its tests went with it. `TestAMemberAndTheReplacementOfAnotherDoNotLeadBeyondACut` in internal/coordinator/etcd shows that no second leader arises.

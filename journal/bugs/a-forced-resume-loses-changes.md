@@ -1,6 +1,6 @@
 # `resume-coordinators` loses the changes that only the absent coordinator has
 
-Partly fixed. Lost data.
+Fixed. Lost data.
 
 **How it showed.** In the simulation of the coordinators. Two acknowledged changes while the third was down. One of the two then died, and the other lost its disk. That one and the third waited, as they should, and went on without those changes when the operator ordered it. Old copies of all three disks lost them too, with no order.
 
@@ -20,3 +20,5 @@ No fix exists for a change that no gateway has. If every gateway lags, the queri
 `TestQueriesOutlastAnOrderToResumeThatLosesThem` in internal/lab/sim; `TestAQueryThatOnlyALostCoordinatorHadIsTakenBackFromTheGateways` in cmd/gridline;
 `TestAnOrderToDoWithoutOneMemberDoesNotGiveUpAnother` in internal/coordinator/etcd/quorum.
 `TestAResumeThatIsForcedLosesNoWrite`, in the same package, is expected to fail.
+
+**Since.** [0.8.0](../three-or-five.md) has no `resume-coordinators`, and its tests went with it. Two that may lack a write wait for the third: `TestThoseThatMissedWritesDoNotGoOnWithAWriterWhoseDiskIsBad` in internal/coordinator/etcd/quorum.

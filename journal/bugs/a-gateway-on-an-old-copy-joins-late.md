@@ -11,3 +11,5 @@ Fixed. Late answers.
 **Cost.** A new field in a heartbeat. While it waits, such a gateway hears of a change up to a second later than the others.
 
 **Test.** `TestAGatewayOnAnOldCopyLeavesItsSavedViewSoonAfterALeaderIsBack` in internal/platform/node, and `TestAGatewayThatWaitsForItsNameIsSentTheQueries` in internal/coordinator.
+
+**Since.** In [0.8.0](../three-or-five.md) no node starts without a leading coordinator. Saved views, saved tokens and their tests are gone. `TestARoleStartsOnlyUnderALeaderAndThenGoesOnWithoutOne` in internal/platform/node has the start.

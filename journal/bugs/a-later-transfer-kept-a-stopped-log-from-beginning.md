@@ -14,3 +14,5 @@ A group that had destinations before `replace-group` still gives up these second
 
 **Test.** `TestALogThatIsStoppedBeforeItBeginsStillMakesItsFramesIfOnlyItsSuccessorHasDestinations` in internal/station; `TestARecalledDestinationMayHaveHadSlotsInAPredecessorsSeconds` in internal/coordinator/groups;
 `TestThePromisesHoldWhenAReplacedGroupsNewLogIsStoppedBeforeItBegins` in internal/lab/sim.
+
+**Since.** In [0.8.0](../three-or-five.md) no station gives a row back to the coordinators, and the tests of that are gone.

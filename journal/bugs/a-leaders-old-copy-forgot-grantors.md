@@ -13,3 +13,5 @@ and their group was replaced. The member was then started from its copy, beyond 
 A request and its reply have one more optional field each.
 
 **Test.** `TestNoAnswerLacksReadingsWhenALeadersOldCopyHasForgottenMostGrantors` in internal/lab/sim; `TestALeaderThatMayBeAnOldCopyAlsoCountsTheGrantorsOfAnotherMember` in internal/platform/node.
+
+**Since.** In [0.8.0](../three-or-five.md) no node starts without a leading coordinator. Saved views, saved tokens and their tests are gone. A leader on an old copy gets its grantors from the coordinators.

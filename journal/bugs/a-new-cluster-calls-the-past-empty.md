@@ -1,6 +1,6 @@
 # After every disk was emptied, windows whose readings had been saved were `empty`
 
-Partly fixed. Wrong answer.
+Fixed. Wrong answer.
 
 **How it showed.** In the simulation, the coordinators and stations all started on empty disks. Questions about earlier seconds were `empty`, where they should be `incomplete`. The coordinators' disks and those of three stations are enough to start a new cluster; the other stations are then refused.
 
@@ -17,3 +17,5 @@ for 96 of 774 windows, and a query over an hour would have had none for an hour.
 
 **Test.** `TestNoAnswerLacksReadingsWhenEveryDiskButOneIsEmptied` in internal/lab/sim; `TestAWindowThatReachesIntoAnUnknownPastDoesNotWaitForIt` in internal/merger; `TestThePastIsIncompleteOnceUpFindsItsNodesFoldersEmptied` in cmd/gridline.
 `TestNoAnswerLacksReadingsWhenEveryDiskIsEmptied` in internal/lab/sim is expected to fail.
+
+**Since.** In [0.8.0](../three-or-five.md) the past of a new cluster is `incomplete` until `gridline found first` says that there was none. `up` and `demo` say so in a new folder, so a first try still gets numbers. `--earlier-cluster` is gone, and the test that was expected to fail passes.

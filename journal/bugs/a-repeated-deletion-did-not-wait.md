@@ -11,3 +11,5 @@ Fixed. Lost data.
 **Cost.** With half of the stations down it gets 503, also for an id that never existed. Requests to the coordinators have a new field.
 
 **Test.** `TestARepeatedDeletionIsNotCalledDoneBeforeItWouldLast` in internal/gateway/httpapi; `TestOnlyUsersChangesWaitForTheWitnesses` in internal/coordinator.
+
+**Since.** [0.8.0](../three-or-five.md) has no witnesses of the coordinators and no in-sync set, and their tests went with them. A deletion lasts once it is committed.

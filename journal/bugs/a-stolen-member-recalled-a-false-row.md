@@ -67,3 +67,5 @@ If a thief and just one other member report a lost jump, the thief can shorten w
 `TestAStolenMemberCannotPushOutTheJumpThatShowsOldCopies` and `TestOneMemberGivesBackALostLogAndTheOldSecondsThatAreVoid` fail with the two earlier cures, and `TestSilentMergersShowOldCopiesToMembersThatHaveTheJumpFromASnapshot` with the third.
 `TestMergersThatWereForgottenBeyondACutStillShowOldCopies` fails with the last. The three other tests in internal/lab/sim/falsejumps_test.go,
 `TestAStolenMemberCannotLendAJumpOverTheCitysHistory`, `TestAStolenMemberCannotRecallAFalseRowWhileAPeerHasBeenAwaySinceAnUpgrade` and, for the cost, `TestOneMemberGivesBackAnUnsignedRowLongAfterAnUpgrade` are expected to fail.
+
+**Since.** In [0.8.0](../three-or-five.md) no station gives a row back to the coordinators, and the tests of that are gone. So a false row can do nothing. A false snapshot or false entries still can.

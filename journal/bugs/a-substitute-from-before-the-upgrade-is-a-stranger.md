@@ -21,3 +21,5 @@ Only the operator can know better, and can [copy the files to a member](../../do
 
 **Test.** `TestTheWatchersOfARowFromBeforeRowsWereSignedCountAsFormerMembers` in internal/coordinator, and `TestSegmentsThatAreCopiedIntoAMembersFolderReachAllMembers` in internal/station/archive.
 `TestFramesAreCopiedFromASubstituteThatLeftBeforeRowsNamedFormerMembers` there is expected to fail.
+
+**Since.** In [0.8.0](../three-or-five.md) rows are not signed, so nothing shows which ones 0.3.0 wrote. The fix and its test are gone, and the bug holds in large cities again.

@@ -1,6 +1,6 @@
 # After every clock had stepped back by 8 s, 48 windows were `incomplete`
 
-Partly fixed. Late answers.
+Fixed. Late answers.
 
 **How it showed.** With real processes. The guarantees say that such a step costs twice its length.
 
@@ -21,3 +21,5 @@ Left to try: a merger that starts could ask the leading coordinator for the stat
 
 **Test.** `TestAMergersEstimateGoesBackAtOnceOnlyIfItsOwnClockAndTheStationsDo`, `TestAMergersEstimateGoesBackIfOnlyTheStationsClocksDo` and `TestEstimatesFollowSealsThatAreSteadilyLateButNotThoseThatQueue` in internal/platform/clustertime; `TestAnswersAreCompleteAgainAfterOnlyTheStationsClocksHaveSteppedBack` in internal/lab/sim; `TestAQueryThatNeedsOnlyQuickGroupsDoesNotWaitWhenMostOthersBecomeSteadilyLate`, `TestAQueryThatNeedsOnlyQuickGroupsDoesNotWaitAtAMergerThatStartsWhileMostOthersAreLate` and `TestFramesFarAheadOfMostGroupsExpireNoSecondOfTheOthers` in internal/merger. `TestAGroupThatSealsHalfAMinuteEarlyDelaysNoQueryThatDoesNotNeedIt` there failed with that attempt.
 `TestQuickGroupsDoNotWaitAtAMergerThatStartsWithAWrongClockWhileMostOthersAreLate` in internal/merger is expected to fail.
+
+**Since.** In [0.8.0](../three-or-five.md) a merger starts only under a leading coordinator, which tells it the stations' time. The test that was expected to fail passes.

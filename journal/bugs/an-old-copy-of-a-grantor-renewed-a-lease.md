@@ -1,6 +1,6 @@
 # A grantor that was put back from an old copy renewed the lease of a replaced log
 
-Partly fixed. Wrong answer.
+Fixed. Wrong answer.
 
 **How it showed.** In the simulation two members were cut off, and their group was replaced. A grantor was then put back from an older copy, and started beyond the cut. The old log saved readings again, and answers were `ok` without them.
 After a first repair, which discounted one such grant, two copies did the same.
@@ -18,3 +18,5 @@ without its coordinators and one station, and the other side is as if those stat
 
 **Test.** `TestNoAnswerLacksReadingsWhenAGrantorIsPutBackBeyondACut` and `...WhenTwoGrantorsArePutBackBeyondACut` in internal/lab/sim; `TestGrantorsThatMayBeOldCopiesGiveALeaseOnlyIfNoneIsLeftThatMayRefuse` in internal/platform/node.
 `TestNoAnswerLacksReadingsWhenAllButOneOfTheRefusingGrantorsArePutBack` in internal/lab/sim is expected to fail.
+
+**Since.** In [0.8.0](../three-or-five.md) no node starts without a leading coordinator. Saved views, saved tokens and their tests are gone. A grantor on an old copy grants nothing until the coordinators have told it of the new log.

@@ -11,3 +11,5 @@ Fixed. Hang.
 **Cost.** An optional field in one message, and in the coordinator's file `tokens`.
 
 **Test.** `TestACoordinatorOfAnotherClusterTakesNoTokenAway` in internal/platform/node, and `TestACoordinatorsListOfTokensNamesItsCluster` in internal/coordinator.
+
+**Since.** In [0.8.0](../three-or-five.md) no node starts without a leading coordinator. Saved views, saved tokens and their tests are gone. A node takes tokens only from its own cluster's view.

@@ -1,6 +1,6 @@
 # Another query under a lost one's id had its first windows skipped, with no gap
 
-Partly fixed. Hang.
+Fixed. Hang.
 
 **How it showed.** In an independent review's simulation the coordinators lost a term, and a query with it. Another query was acknowledged under that id, with a smaller generation, while the gateways were cut off from them.
 In 25 of 60 seeds an open stream never gave its first one to five windows, nor a gap.
@@ -37,3 +37,5 @@ While no coordinator leads, a query that was deleted and made again is silent fo
 
 **Test.** `TestAnotherQueryUnderALostOnesIDHasEachOfItsWindows` and the one after it in internal/lab/sim; `TestAGatewayStreamsNoLostQueryToASubscriberThatHasReadTheNextUnderItsID` in internal/gateway/httpapi; `TestASubscriberThatResumesGetsEachWindowOfAnotherQueryUnderALostOnesID` and the four after it in internal/gateway; `TestWhichAnswersAreNewWhenAGenerationGoesBack` in internal/model/resume;
 `test_another_query_under_a_lost_ones_id_has_all_its_windows` in python/tests. `TestAnotherQueryLosesNoWindowWhileItsSubscriberVisitsAGatewayThatHasTheLostOne` and `TestAnotherQueryLosesNoWindowToASubscriberThatBeganWithTheLostOne` in internal/model/resume are expected to fail.
+
+**Since.** In [0.8.0](../three-or-five.md) the store no longer goes back, and nothing is taken back from other nodes. Those tests went with the code. A new cluster numbers its queries from the time of its founding, so generations still rise.

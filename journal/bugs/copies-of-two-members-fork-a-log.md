@@ -20,3 +20,5 @@ A copy of a folder from 0.3.0 that is started under its original's machine name 
 
 **Test.** `TestNoAnswerLacksReadingsWhenCopiesOfTwoCutOffMembersAreStarted`, `...WhenLeftBehindFoldersStartWithoutCoordinators`, `...WhenFoldersWereAlsoLeftBehindWithoutCoordinators` and `TestThePromisesHoldInRareCases/two-folders-are-moved` in internal/lab/sim; `TestTwoMembersThatMayBeCopiesCannotSayThatALogHasStopped` in internal/coordinator; `TestAFolderThatRecordsNoSiteCountsAsMovedOnAnotherMachineWithoutCoordinators` in internal/platform/node.
 `TestNoAnswerLacksReadingsWhenCopiesOfFoldersThatRecordNoSiteAreStartedUnderTheSameMachineNames` and `TestNoAnswerLacksReadingsWhenTheMachinesOfTwoCutOffMembersAreCopied` in internal/lab/sim are expected to fail.
+
+**Since.** In [0.8.0](../three-or-five.md) no node starts without a leading coordinator. The test of a start without one is gone.

@@ -11,3 +11,5 @@ Fixed. Faulty test.
 **Cost.** None.
 
 **Test.** `TestTwoGoOnWhenTheReceiverOfACopyFreezes` in internal/coordinator/etcd.
+
+**Since.** In [0.8.0](../three-or-five.md) these are `TestTheOthersGoOnWhenTheReceiverOfACopyFreezes` and `TestFourGoOnWhenTheSourceOfACopyFreezes`. Of three, two no longer go on without the source.

@@ -1,6 +1,6 @@
 # A deposed leading coordinator went on confirming its term
 
-Partly fixed. Wrong answer.
+Fixed. Wrong answer.
 
 **How it showed.** The leader and one peer were cut off together, that peer was replaced, and the third resumed with the replacement. The old leader's commits
 without rows still succeeded. So it could serve old lists as current, acknowledge a repeated `PUT` of a deleted query, and renew leases.
@@ -27,3 +27,5 @@ but no write to their disks. With 250 stations in one process, on a busy machine
 `TestALeaderOfTwoWaitsForTheWitnessesUntilOneOrderWaivesThem` and `TestAnOrderEndsWhenTheWitnessesReplyAgain` in internal/coordinator/etcd;
 `TestCoordinatorsAreNotOrderedToResumeBesideOneThatLeads` in internal/model/control.
 `TestOneSideLeadsAfterAResumeThatWasForcedWithoutTheWitnesses` in internal/coordinator/etcd is expected to fail.
+
+**Since.** [0.8.0](../three-or-five.md) has no `resume-coordinators`, and its tests went with it. `TestAMemberAndTheReplacementOfAnotherDoNotLeadBeyondACut` in internal/coordinator/etcd shows that no second leader arises. Copies of all three, started beside their originals, are more bad disks than the coordinators promise to bear.

@@ -12,3 +12,5 @@ could not resume by themselves.
 **Cost.** None.
 
 **Test.** `TestAMemberIsInSyncAgainIfItIsNoSlowerThanTheOther` in internal/coordinator/etcd.
+
+**Since.** [0.8.0](../three-or-five.md) has no witnesses of the coordinators and no in-sync set, and their tests went with them. A write waits only for a majority.

@@ -42,3 +42,5 @@ Because of the limit, a real fork that only one original and the third member re
 `TestNoSecondIsVoidWhenOriginalsThatStoodStillRestartWhileTheThirdMemberIsDown` and `TestNoSecondIsVoidWhenAStolenMemberPosesAsTheOtherSideOfAFork` there are expected to fail, as is `TestAStolenMemberThatPosesAsTheOtherSideOfAForkVoidsNoLastSecondOfAMemberThatWasDown`.
 So is `TestAStolenMemberThatPosesAsTheOtherSideOfAForkVoidsNoOldSecondAtAnUpgrade`, for a folder of 0.5.0. `TestTheSecondsOfAForkAreVoidIfItsOriginalsBootWithFoldersThatHaveNoRecord` and `TestTheSecondsOfAForkWithoutCoordinatorsAreIncompleteIfOneOriginalBootsWithTheOtherMembers` show what a fix must keep.
 `TestNoSecondIsVoidWhenALeaderHasMissedTheAcknowledgementsOfTwoCopiedFollowers` is expected to fail too, and `TestTheSecondsAreIncompleteWhoseReadingsOnlyTwoCopiedFollowersHaveSaved` is its other run.
+
+**Since.** In [0.8.0](../three-or-five.md) the store no longer loses restarts, and the test of that is gone.

@@ -11,3 +11,5 @@ Fixed. Wrong answer.
 **Cost.** If the leader changes while most of a group's grantors are down, its members save nothing until half are up, or the dead ones are drained and forgotten. `status` says so.
 
 **Test.** `TestANewLeaderGivesNoLeaseUntilHalfOfTheGrantorsHaveReported` in internal/coordinator; `TestThePromisesHoldInRareCases/the-store-forgets-a-replacement` and `/one-grantor-remembers` in internal/lab/sim.
+
+**Since.** In [0.8.0](../three-or-five.md) the store no longer goes back, and nothing is taken back from other nodes. Those tests went with the code. `TestThePromisesHoldWhenAStoreThatHasGoneBackIsPutRight` in internal/lab/sim shows what too many bad disks do now.

@@ -11,3 +11,5 @@ Fixed. Security.
 **Cost.** A leader that only one reachable witness knows to be deposed steps down half a second later. It acknowledges nothing meanwhile.
 
 **Test.** `TestOneWitnessCanNeitherVetoARequestNorExhaustTheGenerations` in internal/coordinator.
+
+**Since.** [0.8.0](../three-or-five.md) has no witnesses of the coordinators and no in-sync set, and their tests went with them. `TestAStationsRevisionRaisesNoAlarm` in internal/coordinator shows that a station cannot stop them either.

@@ -1,6 +1,6 @@
 # Stations that start from unmarked old copies before the coordinators give wrong answers until those are up
 
-No fix exists. Wrong answer.
+Fixed. Wrong answer.
 
 **How it showed.** After a power cut the stations were put back from a snapshot that was 30 s old. The coordinators had the true record, and started 12 s later. They never used it, and the answer stayed `empty` for 6,100 saved readings.
 
@@ -13,3 +13,5 @@ From the moment that a coordinator leads, it is fixed. The coordinators record a
 **Cost.** Rows, heartbeats and snapshots have new optional fields. When seconds turn void, all mergers backfill their windows at once, every query's history of that time is `incomplete`, even if it did not need the group, and the group saves nothing for a few seconds.
 
 **Test.** `TestCoordinatorsThatStartLateVoidTheSecondsThatWereSealedAgain`, `TestCoordinatorsThatStartLateNoticeCopiesThatLackNoSealOfTheirRecord`, `TestLostSecondsThatWereNotYetSealedAreVoidToo` and `TestSecondsAreVoidEvenIfTheStationsRestartAgainBeforeTheCoordinators` in internal/lab/sim, `TestSecondsThatTurnOutToBeVoidAreNoLongerCounted` in internal/merger, and `TestBinsWithVoidSecondsAreMissing`, `TestWhoeverReadsTheFilesGetsNoDisputedBin` and `TestCompactionDestroysNoDisputedBin` in internal/history. `TestOldCopiesGiveNoWrongAnswerBeforeTheCoordinatorsStart` in internal/lab/sim is expected to fail.
+
+**Since.** In [0.8.0](../three-or-five.md) no node starts without a leading coordinator. Saved views, saved tokens and their tests are gone. `TestOldCopiesOfAGroupsDisksThatStartBeforeTheCoordinatorsAreFoundOut` in internal/lab/sim has the scenario, and passes.

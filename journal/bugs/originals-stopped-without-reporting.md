@@ -20,3 +20,5 @@ If its clock is behind, the coordinators stop it only once its successor has run
 
 **Test.** `TestTheSecondsOfAForkedLogAreIncompleteIfTheCutHealsLongBeforeTheCoordinatorsReturn`, `TestTheSecondsOfAForkAreIncompleteIfItsOriginalsHaveMissedNoHeartbeat`, `...IfPausedOriginalsWakeWithoutCoordinators`, `...IfPausedOriginalsWakeWithoutCoordinatorsOrMembers`, `...IfNoMemberIsUpToFenceItsPausedOriginals`, `...IfTheClocksOfItsOriginalsAreBehind` and `TestASupersededProcessThatStillHoldsItsNameStopsOnceTheCoordinatorsReply` in internal/lab/sim;
 `TestASupersededProcessWaitsForTheCoordinatorsOnlyIfALogWithoutAnEndMayHaveForked` in internal/station/replica.
+
+**Since.** In [0.8.0](../three-or-five.md) no process runs before the coordinators have numbered it, and the test of one that did is gone.

@@ -16,3 +16,5 @@ smaller generation](generation-goes-back.md).
 accepted.
 
 **Test.** `TestAnOffsetSkipsNothingOfAQueryWithASmallerKeyThanOneThatWasLost` in internal/gateway.
+
+**Since.** In [0.8.0](../three-or-five.md) the store no longer goes back, and nothing is taken back from other nodes. Those tests went with the code. `TestThePromisesHoldWhenAStoreThatHasGoneBackIsPutRight` in internal/lab/sim shows what too many bad disks do now.

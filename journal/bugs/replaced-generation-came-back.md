@@ -19,3 +19,5 @@ last window that it gave, or after the moment at which it began. [When a deletio
 `TestTheIDOfAnEventOfOneQuerySaysWhichGenerationWasRead` and `TestAGatewayThatCannotCatchUpTellsItsSubscriberToTryAnother` in internal/gateway/httpapi;
 `TestAStreamRepeatsNoWindowWhenAChangeIsUndone`, `TestAStreamThatBeganAfterAChangeSkipsNoWindowWhenThatIsUndone` and `TestAStreamSkipsNoWindowWhenAChangeToASlowerRefreshIsUndone` in internal/gateway; `TestWhichAnswersAreNewWhenAGenerationGoesBack` and `TestAGapLeavesOutTheWindowsThatWereRead`
 in internal/model/resume; `test_no_window_is_repeated_by_a_gateway_that_still_has_a_lost_generation` in python/tests.
+
+**Since.** In [0.8.0](../three-or-five.md) the store no longer goes back, and nothing is taken back from other nodes. Those tests went with the code. `TestThePromisesHoldWhenAStoreThatHasGoneBackIsPutRight` in internal/lab/sim shows what too many bad disks do now.

@@ -16,3 +16,5 @@ Two old disks from before such a change go unnoticed only if most of the old wit
 
 **Test.** `TestTwoCoordinatorsGoOnAfterMostOfTheFirstStationsAreRetired` in cmd/gridline; `TestACityThatStartsWithFewOfItsStationsTakesQueries` in internal/coordinator;
 `TestTwoResumeWithWitnessesThatHaveTakenOver`, `TestNoWriteIsLostWhileTheWitnessesChange` and `TestTwoDisksFromAnyMomentOfAChangeOfWitnessesLoseNoWrite` in internal/coordinator/etcd/quorum.
+
+**Since.** [0.8.0](../three-or-five.md) has no witnesses of the coordinators and no in-sync set, and their tests went with them. `TestANewLeaderGivesLeasesAndTakesQueriesWhileMostStationsAreAway` in internal/coordinator shows that changes need no station.

@@ -1,6 +1,6 @@
 # A node that started from its saved view accepted a token that had been revoked while it was down
 
-Partly fixed. Security.
+Fixed. Security.
 
 **How it showed.** A gateway was down when a token was revoked, and started while no coordinator led. It accepted the token, although every other node refused
 it.
@@ -25,3 +25,5 @@ has its turn within about 4 minutes at a gateway, and 33 at a station. Each turn
 `TestACityRestartsWithoutCoordinatorsAndAnOldDiskRevivesNoToken` in cmd/gridline. Also `TestANodeOnASavedViewHearsOfARevocationFromAnyStationThatKnows`,
 `TestANodeOnASavedViewHearsOfARevocationFromACoordinatorThatDoesNotLead` and `TestAStationsListOfTokensCountsOnlyIfACoordinatorHasSignedIt` in internal/platform/node, and
 `TestStationsGetASignedListOfTheTokensWithEachChange` and `TestACoordinatorKnowsTheTokensBeforeItHasOpenedItsStore` in internal/coordinator. `TestANodeThatReachesNoNewerViewAcceptsNoTokenThatMayBeRevoked` and `TestAStolenStationTakesNoTokenAwayFromASavedViewThatHasNoSignedList` in internal/platform/node are expected to fail.
+
+**Since.** In [0.8.0](../three-or-five.md) no node starts without a leading coordinator. Saved views, saved tokens and their tests are gone. `TestACityThatRestartsWaitsForItsCoordinatorsAndAnOldDiskRevivesNoToken` in cmd/gridline has the scenario.

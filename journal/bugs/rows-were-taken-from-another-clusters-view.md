@@ -12,3 +12,5 @@ Its groups' rows would have been merged in. A gateway's queries and rules would 
 **Cost.** Removing the owner file no longer moves a folder to another cluster. Empty it.
 
 **Test.** `TestEveryHeartbeatNamesTheSavedViewAndItsCluster` in internal/platform/node.
+
+**Since.** In [0.8.0](../three-or-five.md) no station gives a row back to the coordinators, and the tests of that are gone.

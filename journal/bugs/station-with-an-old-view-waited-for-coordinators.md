@@ -13,3 +13,5 @@ With partial views, no two stations have the whole view that one with an empty f
 **Cost.** It grants no leases on a borrowed view. A group whose other two members have saved different rows of it still needs a coordinator, since either may be lying.
 
 **Test.** `TestAStationWhoseViewIsMissingOrOutOfDateBorrowsOne` and `TestAStationWhosePartialViewIsOutOfDateBorrowsTheNewerRows` and `TestASuccessorOfTwoVotersGoesOnWithoutCoordinatorsOnceItsThirdMemberIsBack` in internal/lab/sim. So is `TestAnEmptyStationStartsWithoutCoordinatorsWhereViewsArePartial`; `TestAnEmptyStationTakesEachOfItsGroupsFromTheOtherTwoMembers` is in internal/platform/node.
+
+**Since.** In [0.8.0](../three-or-five.md) no node starts without a leading coordinator. Saved views, saved tokens and their tests are gone. Such a station waits again, by design. `TestACityThatRestartsBeforeItsCoordinatorsWaitsAndThenRecovers` in internal/lab/sim has the scenario.

@@ -11,3 +11,5 @@ Fixed. Security.
 **Cost.** After the store has lost commits, a log that has since moved to wholly new members is taken back only when two stations, a merger or a gateway report it.
 
 **Test.** `TestNoIncarnationThatAStationClaimsKeepsOtherNodesOut`, `TestOneStationRaisesTheRevisionOnlyOnceAndALittleButTwoAreBelieved`, `TestALostRowIsTakenFromOneStationOnlyIfItIsItsOwnAndPlausible` and `TestAStationIsNotBelievedAboutOtherRolesOrOthersLogs` in internal/coordinator.
+
+**Since.** In [0.8.0](../three-or-five.md) no station gives a row back to the coordinators, and the tests of that are gone. `TestAStationsRevisionRaisesNoAlarm` in internal/coordinator shows that a station cannot stop them either.

@@ -11,3 +11,5 @@ Fixed. Security.
 **Cost.** With TLS, a row is about 550 bytes larger. On `city` that is about 220 kB in a whole view, and 4 kB a second from the leading coordinator to each node. Rows have a new field. Without TLS, none.
 
 **Test.** `TestAStolenStationCannotMakeAStartWithoutCoordinatorsEndInANewLog` in internal/lab/sim, and `TestOneStationsWordAboutALogCountsIfItIsSignedOrTheSavedRowIsNot`, `TestWhatASignatureDoesNotCoverInALentRowNeedsBothLenders` and `TestOfTwoLentRowsTheFurtherIsTakenUnlessOnlyTheOtherIsSigned` in internal/platform/node.
+
+**Since.** In [0.8.0](../three-or-five.md) no node starts without a leading coordinator. Saved views, saved tokens and their tests are gone. No station lends a row to one that starts.

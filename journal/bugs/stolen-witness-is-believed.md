@@ -14,3 +14,5 @@ A stolen witness can still withhold its record. That cannot be told from a witne
 **Cost.** With TLS, one signature for each set, and about 550 bytes more in each request and reply. Each update for a station, and each heartbeat of one that has no leader, is as much larger.
 
 **Test.** `TestOneWitnessCannotSayWhichCoordinatorsWereInSync`, `TestOneStationsRevisionDoesNotHoldUpTwoCoordinators`, `TestOneWitnessIsBelievedIfItsRecordIsSignedOrNoneIs`, `TestOneWitnessCannotRepeatASignedSetOfAnEarlierCluster`, `TestOneStationProvesItsRevisionToCoordinatorsThatHaveNoLeader`, `TestWithoutTLSOneStationsRevisionCounts` and `TestARevisionCountsFromTwoStationsOrAnotherRoleOrWhileSetsHaveNoIndex` in internal/coordinator, and `TestAWitnessKeepsTheSignaturesOfItsRecord` in internal/platform/node.
+
+**Since.** [0.8.0](../three-or-five.md) has no witnesses of the coordinators and no in-sync set, and their tests went with them. `TestAStationsRevisionRaisesNoAlarm` in internal/coordinator shows that a station cannot stop them either.

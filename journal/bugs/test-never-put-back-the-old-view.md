@@ -11,3 +11,5 @@ Fixed. Faulty test.
 **Cost.** None.
 
 **Test.** `TestAStationWhoseViewIsMissingOrOutOfDateBorrowsOne` in internal/lab/sim.
+
+**Since.** In [0.8.0](../three-or-five.md) no node starts without a leading coordinator. Saved views, saved tokens and their tests are gone. `TestACityThatRestartsBeforeItsCoordinatorsWaitsAndThenRecovers` in internal/lab/sim has the scenario.

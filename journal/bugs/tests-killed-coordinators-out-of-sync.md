@@ -15,3 +15,5 @@ What they then demand, and how soon, is unchanged. A wait for a status that fail
 
 **Test.** `TestACityRestartsWithoutCoordinatorsAndAnOldDiskRevivesNoToken`, `TestEverythingRestartsButOneCoordinatorAndThenAnotherLosesItsDisk`, `TestTwoCoordinatorsResumeBesideOneWhoseDiskHangs` and `TestTheCoordinatorsResumeWithOneLinkCut` in cmd/gridline.
 `TestTheStatusNamesTheCommandWhenTwoCoordinatorsMayLackAQuery` shows that the two must wait otherwise.
+
+**Since.** [0.8.0](../three-or-five.md) has no in-sync set. These tests now run five coordinators, or have two of three wait for the third.

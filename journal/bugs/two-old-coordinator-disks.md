@@ -14,3 +14,5 @@ With half of the stations down it gets 503 after 10 s, and may have been made. L
 That lasts until the stations return, or until `resume-coordinators`. It cannot be avoided: a change that no witness has is one that two old disks cannot know of. Sets have a new field.
 
 **Test.** `TestTwoOldDisksLoseNoWriteWhileTheThirdIsAway` in internal/coordinator/etcd/quorum; `TestTwoOldDisksAreExposedByTheWitnesses` in internal/coordinator/etcd; `TestOnlyUsersChangesWaitForTheWitnesses` in internal/coordinator.
+
+**Since.** [0.8.0](../three-or-five.md) has no witnesses of the coordinators and no in-sync set, and their tests went with them. Two old copies wait for the third, and take its log. `TestAMajorityOfOldDisksWaitsForTheRest` and `TestTwoOldDisksWaitForTheThirdAndTakeItsLog` in internal/coordinator/etcd have the scenario.

@@ -11,3 +11,5 @@ Fixed. Lost data.
 **Cost.** None.
 
 **Test.** `TestTwoStationsGiveBackALostRowAlthoughOneHasSeenItsLogGetFurther` in internal/coordinator.
+
+**Since.** In [0.8.0](../three-or-five.md) no station gives a row back to the coordinators, and the tests of that are gone. `TestThePromisesHoldWhenAStoreThatHasGoneBackIsPutRight` in internal/lab/sim shows what too many bad disks do now.

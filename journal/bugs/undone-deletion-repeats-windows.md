@@ -12,3 +12,5 @@ that had stayed open began it again from where the subscriber had started. The G
 **Cost.** Up to about 30 MB at a gateway. It keeps at least the latest 100,000 of those positions, one for each subscriber of each deleted query. Beyond that a stream repeats windows, and skips none.
 
 **Test.** `TestAStreamRepeatsNoWindowWhenADeletionIsUndone` and `TestAStreamThatHasNotReachedADeletionRepeatsNoWindowWhenThatIsUndone` in internal/gateway.
+
+**Since.** In [0.8.0](../three-or-five.md) the store no longer goes back, and nothing is taken back from other nodes. Those tests went with the code. `TestThePromisesHoldWhenAStoreThatHasGoneBackIsPutRight` in internal/lab/sim shows what too many bad disks do now.

@@ -1,6 +1,6 @@
 # Changes are lost if the witnesses and one coordinator all go back to old copies
 
-Partly fixed. Lost data.
+Fixed. Lost data.
 
 **How it showed.** In the simulation of the coordinators. Two acknowledged changes while the third was down. Then one of the two and the witnesses were put back from earlier copies, and resumed with the third, while the only good copy was away.
 
@@ -14,3 +14,5 @@ No fix exists if no node that they hear has a trace. Take two runs that are the 
 
 **Test.** `TestEmptiedWitnessesDoNotVouchForAnOldDisk` and `TestANodeThatFirstWaitsForTheAbsentMemberStillExposesOldCopies` in internal/coordinator/etcd/quorum; `TestALateWitnessThatKnowsMoreIsStillHeard` in internal/coordinator.
 `TestOldCopiesOfAMemberAndTheWitnessesLoseNoWrite` in internal/coordinator/etcd/quorum is expected to fail.
+
+**Since.** [0.8.0](../three-or-five.md) has no witnesses of the coordinators and no in-sync set, and their tests went with them. Nothing starts while the only good coordinator is away. `TestAMajorityOfOldDisksWaitsForTheRest` and `TestTwoOldDisksWaitForTheThirdAndTakeItsLog` in internal/coordinator/etcd have the scenario.

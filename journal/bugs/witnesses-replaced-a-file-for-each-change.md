@@ -29,3 +29,5 @@ Four changes a second still cost 400 stations on one disk between one and two co
 
 **Test.** `TestABurstOfChangesLeavesTheWitnessesDisksFreeMostOfTheTime` in internal/coordinator. In internal/platform/node, `TestAWitnessSyncsOnceForASetWithoutASignature`,
 `TestAWitnessKeepsItsLastGrantThroughACutAtAnyStepOfAnAppend` and `TestAWitnessKeepsItsLastGrantThroughACutWhileSignaturesComeAndGo`.
+
+**Since.** [0.8.0](../three-or-five.md) has no witnesses of the coordinators and no in-sync set, and their tests went with them. A change writes nothing on any station.
