@@ -40,7 +40,15 @@ We had meant any two known bad disks to raise the alarm. With five, two empty di
 | No forced resume, salvage or recalled rows | No change is lost by an operator's command, and no station can write a row. Five known issues. |
 | All of these | 4,206 lines of Go went and 602 came, tests aside. |
 
-SPEED
+Seconds to register 5,000 queries through a gateway, 16 at a time, with 20 stations. The versions ran alternately on four cores of a busy machine, which shared its disk.
+
+| | 0.7.0 | three | five |
+|---|---|---|---|
+| All stations up | 8.3, 12.8, 7.0 | 3.5, 3.2, 2.4 | 3.2 |
+| Half of them dead | all refused | 2.8, 3.1, 2.4 | 2.5 |
+| 200 queries, one at a time, all up | 2.2, 3.0, 2.2 | 0.60, 0.56, 0.48 | 0.75 |
+
+The aim was 3 s, and half of the runs met it.
 
 ## What it costs
 
@@ -48,7 +56,12 @@ SPEED
 - With three, a power cut from which one does not return needs an operator, who starts that one empty. So does one whose disk hangs at the start. With five, neither does.
 - An old copy beside a second bad disk can go unnoticed, if no merger or gateway has run throughout. The witnesses used to catch that.
 - Frames are no longer copied from a substitute that left its group under 0.3.0, in large cities either.
-- A cluster cannot grow from three to five. The number is chosen when it is founded.
+
+## From three to five
+
+An existing cluster needs five to get back what the witnesses gave it. etcd's own changes of membership would have a log pass through four members, which the rule does not cover.
+But the rule already does the hard part: two empty disks among five leave exactly a majority, so a generation begins only with all the old three. Its candidate writes the new two into the log that all then copy.
+Members that were started with different numbers ignore each other, and a folder of five refuses to start as one of three. Without that it would pass for damaged, and two folders from before could outvote it.
 
 ## Wrong guesses
 
@@ -85,6 +98,6 @@ Silence proves nothing, and a name, an address or a disk can be copied. `interna
 
 ## How it was checked
 
-- The quorum's simulation: SEEDS seeds each for three and for five.
+- The quorum's simulation: 400 seeds each for three and for five.
 - `gridline-lab faults` with eight faults of coordinators and blackouts, under load, for three and for five. All promises held. With five, a restart beside a dead one took 8.9 s.
-- Folders of 0.7.0 and of four earlier builds, killed while they took queries, with the leader killed earlier than the rest. Of 580 to 964 acknowledged queries in each run, 230 to 484 were on two disks only. None was lost. That was a script, and is not among the tests.
+- Folders of 0.7.0 and of four earlier builds, killed while they took queries, with the leader killed earlier than the rest. Of 580 to 964 acknowledged queries in each run, 230 to 484 were on two disks only. None was lost. Two of those builds were also started straight away as five, and lost none. That was a script, and is not among the tests.

@@ -104,6 +104,11 @@ func (e *Embedded) stage(image io.Reader, step quorum.Step) error {
 	if err := errors.Join(rebuildDatabase(database.Name(), staged.path("snap", "db")), os.Remove(database.Name())); err != nil {
 		return err
 	}
+	if step.Action == quorum.Begin {
+		if err := grow(staged.path("snap", "db"), log, e.config.Peers); err != nil {
+			return err
+		}
+	}
 	id, err := readdress(staged.path("snap", "db"), e.config.Peers, e.config.Name)
 	if err != nil {
 		return err

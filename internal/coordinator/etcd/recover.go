@@ -17,7 +17,7 @@ import (
 
 // A member may enter Raft only with a log that has everything which it ever acknowledged, and its disk may have lost some of that.
 // Package quorum decides whose log it takes, and this file takes the steps. It fetches an image, which is a copy of a member's log and
-// database, stages that in a temporary folder, and installs it in place of its own. It keeps its identity, so etcd's membership never changes.
+// database, stages that in a temporary folder, and installs it in place of its own. It keeps its identity, so etcd's membership changes only to grow (grow.go).
 
 const (
 	voteFile     = "generation" // holds the highest generation of the log in which the member has voted
@@ -124,6 +124,9 @@ func (e *Embedded) done(step quorum.Step, log quorum.Log, err error) {
 func (e *Embedded) open() error {
 	if err := e.install(); err != nil {
 		return err
+	}
+	if len(e.config.Peers) == 3 && voterCount(memberFolder(e.config.Dir).path("snap", "db")) == 5 {
+		return errShrinking
 	}
 	log, generation := e.inspect()
 	if log.Damage != "" {

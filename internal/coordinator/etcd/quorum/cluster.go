@@ -1,6 +1,9 @@
 package quorum
 
-import "slices"
+import (
+	"fmt"
+	"slices"
+)
 
 // Logs can be compared only within one cluster. A folder may be left from a former one, or the coordinators may have run on empty
 // folders while the real ones were away. So a member takes no notice of a peer whose log has another history, and neither log replaces the other.
@@ -37,14 +40,17 @@ func (s Status) disowns(other Status) bool {
 
 func unrelated(a, b Status) bool { return a.disowns(b) || b.disowns(a) }
 
-// isStranger reports whether the member must take no notice of a peer. If it knows no cluster itself, it does not choose between two.
+// isStranger reports whether the member must take no notice of a peer, as of one that counts other majorities. If it knows no cluster itself, it does not choose between two.
 func (m *Member) isStranger(peer Status) bool {
 	disputes := func(name string) bool { return unrelated(peer, m.peers[name]) }
-	return unrelated(m.own, peer) || !m.own.Committed && slices.ContainsFunc(m.names, disputes)
+	return peer.Members != len(m.names) || unrelated(m.own, peer) || !m.own.Committed && slices.ContainsFunc(m.names, disputes)
 }
 
 // describeStranger tells the operator whose folder a peer has.
 func (m *Member) describeStranger(peer Status) string {
+	if peer.Members != len(m.names) {
+		return fmt.Sprintf("%s has %d coordinators in its flags, and this one has %d", peer.Name, peer.Members, len(m.names))
+	}
 	of := func(s Status) string {
 		if s.Cluster == "" {
 			return "no cluster"

@@ -50,6 +50,7 @@ func (m *Member) Opened(now time.Duration, run uint64, log Log, generation uint6
 // Status is what the member tells its peers. They must not change it.
 func (m *Member) Status(now time.Duration) Status {
 	s := m.own
+	s.Members = len(m.names)
 	s.Waiting = !m.busy && !s.Running && (s.Vote == 0 || m.impatient(now))
 	return s
 }

@@ -54,6 +54,7 @@ type Incarnation struct{ Number, Run uint64 }
 // A Status is what a member tells its peers.
 type Status struct {
 	Name        string
+	Members     int      // how many it was started with, itself included
 	Run         uint64   // of its present or next stay in Raft
 	EarlierRuns []uint64 // of this process
 
