@@ -60,6 +60,10 @@ A member fetches digests backwards from the record, and then takes a frame from 
 The pair's station was still sending Raft's notes to grantors, which took 3% of its profile. Without those, and with the digest made ahead of the seal,
 it took 0.47 cores, with a p99 of 521 ms and 65 sleeps. The machine was quieter by then, so that is not the gain of those two changes.
 
+With 60 stations and 45 s, `cellular` had a p99 of 539 ms against Raft's 555, on 0.48 cores against 0.57. `resends` had 675 ms against 1,400, on 0.67 cores against 0.79.
+With 30 stations, the slowest answer of `crash` took 656 and 660 ms in two runs. An earlier run with 40 stations and 5,200 queries, on a machine with a load of 55, had one of 1,620 ms
+just after the killed nodes had started again. Its cause was not traced.
+
 Two aims were missed.
 
 - **It sends 8% more.** One copy of the entries and two of the frame are more than two copies of the entries. A backup that made its own frames would save about 4 bytes,

@@ -10,6 +10,7 @@ import (
 	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/highwater"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/station/acks"
@@ -43,8 +44,9 @@ type writer struct {
 	closed   reading.Second                    // no reading is added up to here
 	finished reading.Second                    // the frames up to here are final, and have been delivered
 
-	queue         []byte        // the batches for the next commit, end to end
-	queued        []queued      // one for each
+	queue         []byte   // the batches for the next commit, end to end
+	queued        []queued // one for each
+	queueUse      highwater.Mark
 	extraCommitAt time.Duration // when they are committed, if that is before the next round
 
 	blockedAt time.Duration // when they first found too much in flight, or 0
@@ -212,6 +214,9 @@ func (w *writer) commit(now node.Now) {
 		}
 	}
 	queue, queued := w.queue[:0], w.queued[:0]
+	if w.queueUse.Oversized(len(w.queue), cap(w.queue), 64) {
+		queue = nil
+	}
 	for i, b := range batches {
 		if q := w.queued[i]; b != nil && now.Mono-q.at > w.station.schedule.Interval()+maxQueueWait {
 			w.refuse(now, q.from, b)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/highwater"
 	"github.com/gridline/gridline/internal/station/observed"
 )
 
@@ -51,6 +52,7 @@ type Coder struct {
 	begun   bool           // that second has an entry of this dictionary
 
 	accepted, coded []byte // reused
+	use             highwater.Mark
 }
 
 // NewCoder returns a coder with an empty dictionary. No second from first on may have a coded entry yet.
@@ -62,6 +64,9 @@ func (g *Group) NewCoder(first reading.Second) *Coder {
 // A batch's statuses are nil if all its readings were saved, and hold once the log is durable. It reports false if there is no room.
 // The dictionary is not moved on beyond the present second, since most readings would then have to do without it.
 func (c *Coder) Accept(s *Second, batches []packed.Batch, present reading.Second, log Log) (statuses [][]reading.Status, ok bool) {
+	if c.use.Oversized(len(c.accepted), cap(c.accepted), 64) {
+		c.accepted, c.coded = nil, nil
+	}
 	c.accepted = c.accepted[:0]
 	for _, b := range batches {
 		refused := s.screen(b)
