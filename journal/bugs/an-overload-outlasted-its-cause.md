@@ -151,6 +151,11 @@ The third to fifth columns are of the time from 5 to 30 s after the peak.
 
 All three are void, since only 0.1% may be unsaved outside the peak. How many readings ended `unknown` was not recorded.
 
+**A limit that fell too slowly.** When `observed` became a measurement, a few bytes changed, and the simulated overload failed: a frame took 2.04 s. At six times the usual load, that had already happened with 6 seeds of 25, and now did with 24.
+After the first flood the limit overshot. On cores that are never idle it then fell by only 7% a round, while the queue grew. Now it falls by 19% while work waits over 300 ms in a surge.
+With 150 seeds at four to nine times the load, the slowest frame took 1.25 s in place of 2.82 s, and 0.8% less was saved. A fall of 10% left 2.5 s. Capping the rise kept the limit low after stalls.
+At twelve times the load a frame still takes 6 s, as before. This was measured in the simulation only.
+
 **What is left.** The full city recovered in all three runs, but in one some windows were still late. In the smaller cities, with a quarter of the cores idle, the collapse is gone but the 30 s are not surely met: 2% were lost there with no peak at all, and the benchmark's own load grows as it adds subscribers.
 A station that another program keeps holding up can save half of what it did before the fix. The fix stays, since the collapse was worse.
 And some readings still get no final status. In the first two pairs of smaller cities, 0.36 and 0.07 M expired before their resends were taken, where 2.4 and 3.3 M had. Most become `unknown` in the first seconds of the peak, and no resend is looked up while live readings are shed.

@@ -249,6 +249,10 @@ func (c *Controller) lowerLimit(room float64) {
 	factor, taken := cut, c.ended[0].taken
 	if room < 1 {
 		factor, taken = max(cut, room), c.ended[1].taken // since the cores are still at work on that
+		// Cores that are never idle do not show by how much the limit is too high. A queue that lasts in a surge does.
+		if c.surged && min(c.ended[0].wait, c.ended[1].wait) > 2*longWait {
+			factor = cut * cut
+		}
 	}
 	c.limit = max(min(c.limit, factor*taken), leastLimit)
 	c.ofCores = room < margin
