@@ -36,7 +36,7 @@ func (m *Member) follow(now node.Now, msg *message) {
 func (m *Member) fits(now node.Now, msg *message) bool {
 	l := &m.log
 	ends := msg.end == l.end && msg.mark == l.mark || l.end == 0 && (msg.end == 0 || msg.end == msg.mark+1)
-	marks := l.mark <= msg.mark && msg.mark <= m.Closed()+maxOpenSeconds && m.near(now, msg.mark)
+	marks := l.mark <= msg.mark && msg.mark <= m.Closed()+m.maxOpen() && m.near(now, msg.mark)
 	return ends && marks && within(msg.entries, m.Closed(), msg.mark) && size(msg.entries) <= max(l.room(), 0)
 }
 

@@ -63,7 +63,7 @@ func (m *Member) receiveCopy(from int, msg *message) {
 	switch {
 	case msg.kind == kindWantCopy && has && !m.congested(from):
 		m.send(from, m.wholeLog(kindCopy))
-	case msg.kind == kindCopy && !has && from == c.From && c.Position == epoch.Position{Term: msg.term.number, Index: msg.index} && msg.isLog():
+	case msg.kind == kindCopy && !has && from == c.From && c.Position == epoch.Position{Term: msg.term.number, Index: msg.index} && msg.isLog(m.maxOpen()):
 		// The chosen log has everything that was ever acknowledged, so this one is no longer needed as evidence.
 		m.seen = m.evidence().Seen
 		m.log.replace(msg)

@@ -15,8 +15,6 @@ const (
 	MaxOpenBytes = 64 << 20
 	// MaxKeptBytes bounds the entries that are not cut.
 	MaxKeptBytes = 4 << 30
-	// maxOpenSeconds bounds how far the mark is past the seals. So when clocks leap, neither a round nor a close has much to do.
-	maxOpenSeconds = 64
 	// entryOverhead is counted for each entry, so that empty ones are bounded too.
 	entryOverhead = 64
 )
@@ -166,9 +164,9 @@ func within(entries []wal.Entry, after, through reading.Second) bool {
 }
 
 // isLog reports whether a message is a whole log that keeps to the rules.
-func (m *message) isLog() bool {
+func (m *message) isLog(maxOpen reading.Second) bool {
 	sealed := m.link.Second + reading.Second(len(m.digests))
-	return m.first > 0 && m.first-1 <= m.link.Second && m.link.Second <= sealed && sealed <= m.mark && m.mark <= sealed+maxOpenSeconds &&
+	return m.first > 0 && m.first-1 <= m.link.Second && m.link.Second <= sealed && sealed <= m.mark && m.mark <= sealed+maxOpen &&
 		(m.end == 0 || m.end == m.mark+1) && within(m.entries, sealed, m.mark) && size(m.entries) <= maxLogBytes
 }
 

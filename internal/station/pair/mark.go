@@ -22,7 +22,7 @@ func (m *Member) raiseMark(now node.Now) {
 	if !m.host.ClocksAgree(now, clock) {
 		return // a mark that is too far ahead cannot be taken back
 	}
-	want := min(reading.SecondOf(clock+epoch.MarkLeadMS), m.ceilings.Long, m.final+maxOpenSeconds)
+	want := min(reading.SecondOf(clock+epoch.MarkLeadMS), m.ceilings.Long, m.final+m.maxOpen())
 	if m.row.End != 0 {
 		want = min(want, m.row.End-1)
 	}
@@ -34,6 +34,9 @@ func (m *Member) raiseMark(now node.Now) {
 		l.mark, m.changed = want, true
 	}
 }
+
+// maxOpen bounds how far the mark is past the seals. So when clocks leap, neither a round nor a close has much to do.
+func (m *Member) maxOpen() reading.Second { return 64 + reading.Second(m.row.GracesMS[0]/1000) }
 
 // gatherNotes asks every member to sync a note of a second, and returns the newest of which all have one.
 // So a coordinator that has stopped any one member knows how far the others can go.

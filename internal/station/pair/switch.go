@@ -78,7 +78,7 @@ func (m *Member) wholeLog(k kind) message {
 func (m *Member) vote(now node.Now, from int, msg *message) {
 	sealed := msg.link.Second + reading.Second(len(msg.digests))
 	inPair := m.role != epoch.Spare && msg.term.number == m.term.number+1
-	valid := msg.term.writer == from && msg.term.backup == m.seat && msg.isLog() && sealed >= m.final
+	valid := msg.term.writer == from && msg.term.backup == m.seat && msg.isLog(m.maxOpen()) && sealed >= m.final
 	if inPair || !valid || m.log.keptBytes >= MaxKeptBytes || !m.near(now, msg.mark) || !m.due(now, sealed) {
 		return
 	}
