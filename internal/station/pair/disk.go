@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// segmentPeriod is how long one file of the log is written. Entries stay on disk for up to three of these after they are cut.
+	// segmentPeriod is how long one file of the log is written. Entries stay on disk for up to about six of these after they are cut.
 	segmentPeriod = 5 * time.Second
 	// A sync waits for a round that is due within linger, the station's own or that of a writer that it backs, so as to serve both.
 	linger = 20 * time.Millisecond
@@ -45,7 +45,7 @@ type syncer struct {
 	lingering bool
 	lingerTo  time.Duration
 	rollAt    time.Duration
-	untidy    int // how many more segments it takes until what was dropped has left the disk
+	untidy    int // how many more segments it takes until what was cut or dropped has left the disk
 }
 
 func (s *syncer) stallsAt() time.Duration { return s.since + minPatience }

@@ -7,6 +7,7 @@ import (
 	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/station/pair/wal"
 )
 
 // A term is the time of one pair, whose members it gives by their seats in the row.
@@ -124,7 +125,7 @@ func (m *Member) Cut(through reading.Second) {
 	}
 	if through > l.unsaved.CutThrough {
 		l.discard(func(s reading.Second) bool { return s <= through })
-		l.unsaved.CutThrough, m.dirty = through, true
+		l.unsaved.CutThrough, m.dirty, m.host.disk.untidy = through, true, wal.RollsToErase
 	}
 }
 
