@@ -52,6 +52,25 @@ Those seals stay out of the log until the close is committed, since another log 
   group's readings. With 250 ms of delay on one station's messages, up to 151 readings became `late`. The new writer now waits up to 300 ms for that station, and none does.
 - *The median of the peers' clocks can be taken from one-way samples, as before.* With fewer messages, a station that was short of CPU saw them all 150 to 195 ms behind, and overruled its own right clock.
   Peers now bound the delay from both sides. In 24 simulated seconds that station lost 83 readings in place of 572 (Raft: 26), and one behind a slow link none in place of 595 (Raft: 644).
+- *The mark can always go straight to the clock.* After a leap of 12 hours a writer never finished sealing the seconds between. It now leads the seals by at most 64 s, and the first
+  version of that forgot that a grace may be 120 s. An independent review found both.
+
+## A full uplink
+
+Every answer waits for one backup, whose connection had an even share of a limited uplink, behind the forwards to twenty borrowers. Seals were late, and pairs switched, which made a hot station forward all its readings.
+These are the p99 of answers in ms, with a third to two thirds of the readings shed. Each figure is one run of 25 or 30 s on three cores of a busy machine.
+
+| | a stadium, 24 stations of 20 Mbit/s | 16 stations of 4 Mbit/s, 300,000 readings a second |
+|---|---|---|
+| Raft, with the even shares | 1,010 | 1,630 |
+| The pair | 2,020 and 1,280 | 2,590 |
+| With 500 ms more patience while the uplink is strained, and no frames for the backup then | 1,620 | 3,060 |
+| **With the pair's messages and small writes going first** | 671 | 1,700, 1,670, and once 1.5% of the windows incomplete |
+| That, and the patience | | 1,610 and 1,770 |
+| That, the patience, and no frames | 714 | 1,340, 1,390 and 1,120 |
+
+The first guess, that the timeouts were at fault, was wrong. Leaving out the backup's frames helps in the worst second of a threefold overload. But the backup then decodes, and its archive reports
+the frames as missing meanwhile, so that went to [experiments](../experiments/strained-uplink) with the patience.
 
 ## What was checked
 
