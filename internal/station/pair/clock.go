@@ -77,7 +77,7 @@ func (c *remoteClock) vote(now node.Now) (int64, bool) {
 // the monotonic one, which stands still while this machine is suspended. The stations' time breaks any tie that is left.
 func (h *Host) Clock(now node.Now) int64 {
 	heard, known := append(make([]int64, 0, 16), now.Wall), append(make([]int64, 0, 16), now.Wall)
-	var latest time.Duration
+	latest := h.centre.heardAt // A spare hears no peer, and their last messages may have been held up.
 	for _, p := range h.peers {
 		latest = max(latest, p.clock.heardAt)
 	}
