@@ -2,6 +2,7 @@ package wal
 
 import (
 	"encoding/binary"
+	"fmt"
 	"hash/crc32"
 
 	"github.com/gridline/gridline/internal/model/city"
@@ -20,7 +21,7 @@ import (
 // pass for a batch. No two batches share a page, so a torn write cannot harm one that was synced.
 const (
 	magic      = "GRIDLOG1"
-	suffix     = ".log"
+	nameFormat = "%016x-%x.log" // of the run and the sequence number with which a file was first used
 	headerSize = 48
 	prefixSize = 8
 	page       = 4096
@@ -30,6 +31,13 @@ var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 	le         = binary.LittleEndian
 )
+
+// isSegment leaves alone any other file that somebody has put in the folder.
+func isSegment(name string) bool {
+	var run, sequence uint64
+	fmt.Sscanf(name, nameFormat, &run, &sequence)
+	return name == fmt.Sprintf(nameFormat, run, sequence)
+}
 
 type header struct {
 	station  city.StationID

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/epoch"
@@ -43,7 +42,7 @@ func Open(folder disk.Folder, station city.StationID, run uint64) (*Log, Found, 
 	if err != nil {
 		return nil, found, err
 	}
-	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, suffix) })
+	names = slices.DeleteFunc(names, func(name string) bool { return !isSegment(name) })
 	var files []file
 	for _, name := range names {
 		b, err := disk.ReadFile(folder, name)

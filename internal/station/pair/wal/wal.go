@@ -164,7 +164,7 @@ func (l *Log) roll() (err error) {
 		s.name, s.size, s.stale, l.free = old.name, old.size, max(old.used, old.stale), l.free[1:]
 		f, err = l.folder.Open(s.name)
 	} else {
-		s.name = fmt.Sprintf("%016x-%x%s", l.header.run, s.sequence, suffix)
+		s.name = fmt.Sprintf(nameFormat, l.header.run, s.sequence)
 		if f, err = l.folder.Create(s.name); err == nil {
 			if err = l.folder.Sync(); err != nil {
 				f.Close()

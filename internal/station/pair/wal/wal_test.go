@@ -197,6 +197,16 @@ func TestADamagedEntryIsNotReadBack(t *testing.T) {
 	}
 }
 
+func TestOtherFilesAreLeftAlone(t *testing.T) {
+	d := memdisk.New(1)
+	if err := disk.WriteFile(d, "station.log", []byte("an operator's")); err != nil {
+		t.Fatal(err)
+	}
+	if open(t, d, 1); !onDisk(d, "an operator's") {
+		t.Error("the file is gone")
+	}
+}
+
 func TestAnotherStationsLogIsRefused(t *testing.T) {
 	d := memdisk.New(1)
 	l, _, _ := open(t, d, 1)
