@@ -197,6 +197,7 @@ Of these 246, 220 are fixed. The others come first under each heading, and are t
 
 - [A new query had no answer for as long as many others kept coming](new-queries-held-up-each-others-backfill.md)
 - [An overload went on after its peak had ended](an-overload-outlasted-its-cause.md) **Partly fixed.**
+- [A leader whose uplink was full lost its lead](a-full-uplink-deposed-its-leader.md)
 - [Beside a dead member, a group whose uplink was full could save nothing for over 15 s](a-full-uplink-beside-a-dead-member.md) **Partly fixed.**
 - [After a reboot beside a dead member, saving resumed in 18 to 20 s and not in 15](a-reboot-delayed-a-successor.md) **Partly fixed.**
 - [Frames are not copied from a substitute that left its group before the upgrade](a-substitute-from-before-the-upgrade-is-a-stranger.md) **Partly fixed.**

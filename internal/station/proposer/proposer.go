@@ -18,8 +18,9 @@ import (
 )
 
 const (
-	// An entry of this many bytes does not wait for a round.
-	entrySize = 256 << 10
+	// An entry of this many bytes does not wait for a round. A follower hears nothing while one is on its way,
+	// so the two followers' copies must cross a full uplink of 1 MB/s well within an election timeout.
+	entrySize = 128 << 10
 	// A seal cannot overtake what is before it in the log. So no batches are proposed while this many bytes are not yet committed.
 	maxInflight = 512 << 10
 	// Batches that the log has no room for may wait, up to this many bytes and this much longer than a round.
