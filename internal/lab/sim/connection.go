@@ -69,18 +69,11 @@ func (p *process) Queued(to string) (bytes int) {
 	return bytes
 }
 
-func (p *process) socket(peer string) *socket {
-	for _, s := range p.sockets {
-		if s.peer == peer {
-			return s
-		}
-	}
-	return nil
-}
+func (p *process) socket(peer string) *socket { return p.byPeer[peer] }
 
 func (p *process) open(peer string) *socket {
 	s := &socket{owner: p, peer: peer}
-	p.sockets = append(p.sockets, s)
+	p.sockets, p.byPeer[peer] = append(p.sockets, s), s
 	return s
 }
 
@@ -235,6 +228,9 @@ func (s *socket) receive(messages ...[]byte) {
 func (s *socket) vanish() {
 	s.closed = true
 	s.queue = nil
+	if s.owner.byPeer[s.peer] == s {
+		delete(s.owner.byPeer, s.peer)
+	}
 	s.owner.sockets = slices.DeleteFunc(s.owner.sockets, func(other *socket) bool { return other == s })
 }
 

@@ -62,6 +62,7 @@ type process struct {
 	ready []func(node.Now) // what waits for the CPU
 
 	sockets     []*socket
+	byPeer      map[string]*socket
 	unreachable map[string]time.Duration // until when
 }
 
@@ -69,6 +70,7 @@ type process struct {
 func (h *Host) Start(open func(node.Env) node.Logic) {
 	h.Kill()
 	p := &process{World: h.world, host: h, born: h.world.now, wake: never, suspended: never, unreachable: map[string]time.Duration{}}
+	p.byPeer = map[string]*socket{}
 	h.process = p
 	h.offline = false
 	h.starts++

@@ -20,8 +20,6 @@ var onlyRaft = []string{
 	"AForkOfADroppedLog", "SupersededProcessThatWaits", "AreVoidIfItsLogCan", "AreVoidIfItsOriginalsBootAfter", "AreVoidIfItsOriginalsBootWhen",
 	"IfItsMembersHaveRestartedSince", "IfTheOldMembersLosePowerAtOnce", "StillShowOldCopies", "SilentMergersShow", "AllSecondsAreVoid",
 	"NothingIsVoidIfALostLog", "CoordinatorsThatStartLateNotice", "GrantorsThatAreCutOff", "NewLogIsStoppedBeforeItBegins", "ALogOutlivesTwoDisksInTurn",
-	// With all disks slow, pairs take 75 ms more than it allows.
-	"ThatWasToRelayItsFrameIsLost",
 	// They are outside the fault model of pairs: several unmarked old disks of which no running merger knows better,
 	"ALossThatAMergerHasShownLate", "MembersThatAMergerHasShownToBe", "APausedMergerShowsOldCopiesThatLackNoSeal", "GrantorsShowThat",
 	"WhileAGrantorIsPausedForLong", "LostSecondsThatWereNotYetSealed", "ASnapshotThatIsNotMarked",
