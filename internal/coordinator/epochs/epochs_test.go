@@ -302,6 +302,16 @@ func TestASlowStationIsTriedEverMoreRarelyAndGetsNoNewSeat(t *testing.T) {
 	c.wantNoGap(from)
 }
 
+func TestAFailingStationIsBetterThanOneThatIsAway(t *testing.T) {
+	c := newCluster(t, 4)
+	others := slices.DeleteFunc(slices.Clone(c.stations), func(st *station) bool { return slices.Contains(c.membersOf(0), st) })
+	others[0].WorkTime = 2 * s
+	c.Run(time.Minute)
+	powerOff(c.stations[0])
+	c.await(6*s, "a guest", func() bool { return c.row(0).HasUnclosedEpochOn(others[0].id) })
+	c.await(replaceAfter, "a substitute", func() bool { return slices.Contains(c.row(0).Members, others[0].id) })
+}
+
 func TestAStationThatKeepsRestartingLosesItsSeats(t *testing.T) {
 	c := newCluster(t, 6)
 	from := c.Second()

@@ -75,17 +75,15 @@ func (g *group) writer(e *epoch.Epoch) (id city.StationID, known bool) {
 // choose returns the stations that should have the group's seats, and the processes of its next epoch: writer, backup and spare.
 // There are no processes if fewer than two run.
 //
-// For a station that is away, a guest is named if one is available. It has no seat, and so does not copy the group's older frames.
+// For a station that is away, a guest is named if any other runs. It has no seat, and so does not copy the group's older frames.
 func (g *group) choose() (seats []city.StationID, members []epoch.Process) {
 	seats = g.wantedSeats()
-	present := slices.DeleteFunc(slices.Clone(seats), func(id city.StationID) bool { return g.heard(g.now, id) == nil })
-	for _, p := range g.newest().Members {
-		if len(present) < city.GroupSize && !slices.Contains(present, p.Station) && g.steady(p.Station) {
-			present = append(present, p.Station)
-		}
-	}
+	earlier := stationsOf(g.newest().Members)
+	present := addWhile(addWhile(nil, seats, g.isHeard), earlier, g.steady)
 	if len(present) < city.GroupSize {
-		present = g.seatingAt(g.now).Fill(present)
+		s := g.seatingAt(g.now)
+		stays := func(id city.StationID) bool { return g.isHeard(id) && !g.Registry.ByID[id].Draining }
+		present = s.anyone.Fill(addWhile(s.available.Fill(present), earlier, stays))
 	}
 	for _, id := range present {
 		members = append(members, g.processOf(id))
@@ -132,7 +130,7 @@ func (g *group) mayMove(seats []city.StationID, leaving city.StationID) bool {
 func (g *group) countGuests(members []epoch.Process) {
 	for _, p := range members {
 		if !slices.Contains(g.row.Members, p.Station) {
-			g.seatingAt(g.now).Count(nil, []city.StationID{p.Station})
+			g.seatingAt(g.now).count(nil, []city.StationID{p.Station})
 		}
 	}
 }

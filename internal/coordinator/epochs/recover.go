@@ -83,7 +83,11 @@ func (g *group) stopStalled(elapsed time.Duration) {
 func (g *group) judge(e, previous *epoch.Epoch, elapsed time.Duration) {
 	c, w := g.census(e), g.watch(e.ID)
 	progressed := g.noteProgress(e, w)
-	waitsItsTurn := e.First == 0 && previous != nil && previous.End == 0 || g.millis(g.now) < e.SealTime(e.First)
+	due := e.First.Millis()
+	if e.End != 0 { // Its mark has stopped, and its seals may not have begun.
+		due = e.SealTime(e.First)
+	}
+	waitsItsTurn := e.First == 0 && previous != nil && previous.End == 0 || g.millis(g.now) < due
 	if w.stalledFor += elapsed; progressed || waitsItsTurn || c.heard == 0 {
 		w.stalledFor = 0
 	}

@@ -1,7 +1,6 @@
 package epochs
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -33,8 +32,8 @@ func (m *Manager) addGroups(now node.Now, b *state.Batch) {
 		if _, has := m.View.Groups[id]; has || member.Role != view.Station || !m.isAvailable(now, id) {
 			continue
 		}
-		if seats := m.seatingAt(now).Fill([]city.StationID{id}); len(seats) == city.GroupSize {
-			m.seating.Count(nil, seats)
+		if seats := m.seatingAt(now).available.Fill([]city.StationID{id}); len(seats) == city.GroupSize {
+			m.seating.count(nil, seats)
 			m.Log.Info("adding a group", "group", id, "members", seats)
 			state.Put(&b.Groups, id, NewGroup(id, seats, reading.SecondOf(m.millis(now))))
 		}
@@ -43,23 +42,49 @@ func (m *Manager) addGroups(now node.Now, b *state.Batch) {
 
 // A seating is the stations that can take new seats in one tick.
 type seating struct {
-	*plan.Seating
-	moves int // how many more seats may move that need not. Each starts a copy of the group's frames.
+	available *plan.Seating
+	anyone    *plan.Seating // even a station that is slow or failing is better than one that is away
+	moves     int           // how many more seats may move that need not. Each starts a copy of the group's frames.
 }
 
 func (m *Manager) seatingAt(now node.Now) *seating {
-	if m.seating == nil {
-		available := slices.DeleteFunc(slices.Collect(maps.Keys(m.Registry.ByID)), func(id city.StationID) bool {
-			return !m.isAvailable(now, id) || m.stations[id].bench.slowDisk
-		})
-		m.seating = &seating{m.Topology.NewSeating(available), 16 + len(m.View.Groups)/20}
-		for _, g := range m.View.Groups {
-			m.seating.Count(nil, g.Members)
-			m.seating.Count(nil, g.Leaving)
+	if m.seating != nil {
+		return m.seating
+	}
+	var available, anyone []city.StationID
+	for id, member := range m.Registry.ByID {
+		// After a change of leader or a cut, those that are heard first must not be taken for the only ones.
+		if m.heard(now, id) != nil && !member.Draining && now.Mono-member.AliveSince > stalledAfter {
+			anyone = append(anyone, id)
 		}
+		if m.isAvailable(now, id) && !m.stations[id].bench.slowDisk {
+			available = append(available, id)
+		}
+	}
+	m.seating = &seating{m.Topology.NewSeating(available), m.Topology.NewSeating(anyone), 16 + len(m.View.Groups)/20}
+	for _, g := range m.View.Groups {
+		m.seating.count(nil, g.Members)
+		m.seating.count(nil, g.Leaving)
 	}
 	return m.seating
 }
+
+func (s *seating) count(before, after []city.StationID) {
+	s.available.Count(before, after)
+	s.anyone.Count(before, after)
+}
+
+// addWhile adds those of some stations that pass a test, until there are three.
+func addWhile(stations, from []city.StationID, test func(city.StationID) bool) []city.StationID {
+	for _, id := range from {
+		if len(stations) < city.GroupSize && !slices.Contains(stations, id) && test(id) {
+			stations = append(stations, id)
+		}
+	}
+	return stations
+}
+
+func (g *group) isHeard(id city.StationID) bool { return g.heard(g.now, id) != nil }
 
 // isAvailable reports whether a station may be given a new seat.
 func (m *Manager) isAvailable(now node.Now, id city.StationID) bool {
@@ -126,15 +151,10 @@ func (g *group) substitute(seats []city.StationID, unwanted func(city.StationID)
 	if !slices.ContainsFunc(seats, unwanted) {
 		return seats
 	}
-	next := g.seatingAt(g.now).Fill(slices.DeleteFunc(slices.Clone(seats), unwanted))
-	for _, heard := range []bool{true, false} {
-		for _, id := range seats {
-			if len(next) < city.GroupSize && !slices.Contains(next, id) && (g.heard(g.now, id) != nil) == heard {
-				next = append(next, id)
-			}
-		}
-	}
-	return next
+	s := g.seatingAt(g.now)
+	next := addWhile(s.available.Fill(slices.DeleteFunc(slices.Clone(seats), unwanted)), seats, g.isHeard)
+	next = addWhile(next, seats, func(id city.StationID) bool { return g.health(id) != plan.Dead })
+	return addWhile(s.anyone.Fill(next), seats, func(city.StationID) bool { return true })
 }
 
 // goHome gives one substitute's seat back to the group's own station, or to another that usually has it.
@@ -167,7 +187,7 @@ func (g *group) take(seats []city.StationID) {
 	seats = slices.Clone(seats)
 	slices.SortStableFunc(seats, func(a, b city.StationID) int { return count(b == g.id) - count(a == g.id) })
 	s := g.seatingAt(g.now)
-	s.Count(g.row.Members, seats)
+	s.count(g.row.Members, seats)
 	s.moves--
 	g.Log.Info("changing a group", "group", g.id, "members", seats, "before", g.row.Members)
 	g.row.Members, g.changed = seats, true
