@@ -61,6 +61,8 @@ that were asked for, and only there does the merger know which those were.
 - **That a station without seats shows whether it is well.** One that reached no other station got its seats back. It now counts as failing until it has handed off its frames.
   But that needs every member, so beside a dead one it was failing for good, and the group stayed at two. A failing station is now preferred to one that is away.
 - **That a moved member is no reply.** One move beside one restart left seconds in doubt for good, although the model counts the moved member as the one bad disk.
+- **That the leader's estimate is the stations' time once three of them are heard.** It had not been updated yet, and was still the centre's. With those clocks two hours fast, a new leader fenced healthy epochs
+  and opened the next ones two hours ahead. Only the stations' own clocks count now.
 - An independent review found five more. A pending epoch with one living member was never frozen, so its group outwaited its autonomy. A close waited for ever for a dead merger that had no substitute.
   Clocks that leapt ahead for ten seconds made the leader forget rows. After a real leap, a writer made a frame of every skipped second. And a new epoch was not watched during a long first grace.
 

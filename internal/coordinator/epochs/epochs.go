@@ -23,6 +23,7 @@ import (
 	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/clustertime"
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
@@ -106,10 +107,23 @@ func (m *Manager) readTime(now node.Now) {
 		return
 	}
 	millis, known := m.StationTime(now)
-	if !known && m.Registry.StationsKeepTime(now) {
-		millis, known = m.Clock.Millis(now), true
+	if !known && now.Mono-m.Registry.Started > stalledAfter { // Most stations are down, and the centre's clocks contradict the rest.
+		millis, known = agreedTime(m.Registry.Clocks(now, slices.Collect(maps.Keys(m.Registry.ByID))))
 	}
 	m.timeKnown, m.timeOffset, m.timeAt = known, millis-now.Mono.Milliseconds(), now.Mono
+}
+
+// agreedTime returns the median of some clocks, if most of them and at least three say it.
+func agreedTime(clocks []int64) (millis int64, agreed bool) {
+	if len(clocks) == 0 {
+		return 0, false
+	}
+	slices.Sort(clocks)
+	millis, agreeing := clocks[len(clocks)/2], 0
+	for _, clock := range clocks {
+		agreeing += count(clustertime.Agree(clock, millis))
+	}
+	return millis, agreeing >= 3 && 2*agreeing > len(clocks)
 }
 
 // millis returns the stations' time.

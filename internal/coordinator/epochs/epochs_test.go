@@ -190,6 +190,19 @@ func TestAfterALeapOfAllClocksTheSkippedSecondsAreEmptyAndNoRowIsForgotten(t *te
 	}
 }
 
+func TestANewLeaderWithAWrongCentreGoesByTheStationsThatAreLeft(t *testing.T) {
+	c := newCluster(t, 12)
+	for _, name := range []string{leaderName, "merger-0", "merger-1"} {
+		c.Host(name).Skew = 2 * time.Hour
+	}
+	powerOff(c.stations[:7]...)
+	c.elect()
+	c.await(30*s, "saving", c.allSave)
+	if ahead := c.state.Progress.Ceilings.Short - c.Second(); ahead > 15 {
+		t.Errorf("the short ceiling is %d s ahead", ahead)
+	}
+}
+
 func TestAGroupThatHasLostAllItsMembersWaitsForItsAutonomy(t *testing.T) {
 	c := newCluster(t, 9, func(f *city.File) { f.AutonomyS = 60 })
 	members := c.membersOf(0)
