@@ -43,6 +43,7 @@ type Attached struct {
 
 	leader        int           // index of the coordinator that gets the heartbeats
 	lastContact   time.Duration // when its last message arrived, or was first tried
+	ledAt, askAt  time.Duration // when a leader was last heard, and when to ask fellows for want of one
 	seeking       bool          // it has not said that it leads
 	updated       bool          // the view has changed since the last search for a leader
 	retry         time.Duration
@@ -82,6 +83,10 @@ func (a *Attached) Receive(now Now, from string, m wire.Message) {
 		a.receiveViewUpdate(now, from, m)
 	case *wire.DirectoryRequest:
 		a.env.Send(from, &wire.DirectoryReply{Directory: a.view.LookUp(m.Groups)})
+	case *wire.HolderRequest:
+		a.env.Send(from, &wire.HolderReply{Holder: a.view.Nodes[from]})
+	case *wire.HolderReply:
+		a.hearFellow(now, from, m)
 	case *wire.LeaseRequest:
 		if !a.isSuperseded(from, m) && a.grantLease(now, m) {
 			a.env.Send(from, (*wire.LeaseGrant)(m))
@@ -130,6 +135,7 @@ func (a *Attached) Advance(now Now) time.Duration {
 	if now.Mono >= min(a.due, a.lastHeartbeat+limits.HeartbeatInterval) {
 		a.sendHeartbeat(now)
 	}
+	a.askFellows(now)
 	return min(sleep, min(a.due, a.lastHeartbeat+limits.MaxHeartbeatInterval)-now.Mono)
 }
 
@@ -172,7 +178,7 @@ func (a *Attached) receiveViewUpdate(now Now, from string, m *wire.ViewUpdate) {
 	case sender != a.leader:
 		// An update is true whoever sends it, but a deposed leader must not get the node's heartbeats again.
 	case m.Leading || m.Update != nil:
-		a.lastContact = now.Mono
+		a.lastContact, a.ledAt = now.Mono, now.Mono
 		a.seeking = false
 		a.retry = firstRetry
 	default:

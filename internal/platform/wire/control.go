@@ -16,6 +16,8 @@ func init() {
 	register[DirectoryRequest](17)
 	register[DirectoryReply](18)
 	register[CentreTime](39)
+	register[HolderRequest](140)
+	register[HolderReply](141)
 }
 
 // A Heartbeat goes to the leader once a second. It is also how a node joins.
@@ -119,6 +121,12 @@ type LeaseRequest struct {
 
 // A LeaseGrant repeats a LeaseRequest, to say that the sender's view does not show the log as replaced.
 type LeaseGrant LeaseRequest
+
+// A HolderRequest is from a station that hears no leader, to another. It asks which process holds the sender's name.
+type HolderRequest struct{}
+
+// A HolderReply answers a HolderRequest from the view.
+type HolderReply struct{ Holder view.Node }
 
 // A DirectoryRequest is from a station that has readings for groups that are not in its partial view, to a merger or a coordinator.
 type DirectoryRequest struct{ Groups []city.StationID }

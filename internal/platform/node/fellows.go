@@ -1,0 +1,52 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// A station whose name was taken while it was cut off from the coordinators can do no harm where groups are pairs, but its senders
+// get nothing saved. So it asks the other members of its groups. Their word counts only then, since one may be stolen.
+
+// askFellowsAfter is how long a station hears no leader before it asks, and how often it asks again.
+const askFellowsAfter = 5 * time.Second
+
+func (a *Attached) doubtsItsName(now Now) bool {
+	return a.started && a.view.Cluster.City.Paired() && now.Mono-a.ledAt > askFellowsAfter
+}
+
+// fellows returns the names of the other members of a station's groups.
+func (a *Attached) fellows() (names []string) {
+	self, isStation := city.StationNamed(a.registration.Self.Name)
+	for _, g := range a.view.Groups {
+		for _, member := range g.Members {
+			if isStation && member != self && slices.Contains(g.Members, self) {
+				names = append(names, member.Name())
+			}
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+func (a *Attached) askFellows(now Now) {
+	if !a.doubtsItsName(now) || now.Mono < a.askAt {
+		return
+	}
+	a.askAt = now.Mono + askFellowsAfter
+	for _, name := range a.fellows() {
+		a.env.Send(name, &wire.HolderRequest{})
+	}
+}
+
+func (a *Attached) hearFellow(now Now, from string, m *wire.HolderReply) {
+	if a.doubtsItsName(now) && slices.Contains(a.fellows(), from) {
+		registration := a.registration // a fellow can stop the process, but not change its number
+		if _, err := registration.ApplyView(m.Holder); err != nil {
+			a.env.Fail(err)
+		}
+	}
+}
