@@ -1,6 +1,6 @@
 # A new query had no answer for as long as many others kept coming
 
-Fixed. Late answers.
+Partly fixed. Late answers.
 
 **How it showed.** In `bench --profile city --attack overload --attack-queries 2000`, a few answers took 3 to 5 s. A trace showed that all were the first windows of queries that were made during the burst.
 Those had been acknowledged within 110 ms, and were all answered at the same moment, when the burst ended. In a test whose burst outlasted their patience, they were `incomplete`.
@@ -60,7 +60,16 @@ With that room, the oldest query has every other turn, and the rest go to the ol
 The windows of 1,500 s in the first row took 2.45 s in place of 3.8 s. Those of 3,000 s in the second are still `incomplete`.
 The first guess, that the order of turns was at fault, was wrong: oldest first, shortest first and equal shares all left hundreds late while the batches were small.
 With large batches, oldest first left 256 late behind 3,000 s, and the earlier turns 22. Batches of 32,768 gained nothing.
-A limit on the rate of new queries was not tried: it would refuse what can be served.
+
+**What is left.** Real processes gained less. Nine stations, the centre and 5,000 readings a second shared three cores, and the mergers had just restarted, so they had no frame. Three runs each:
+
+| the burst | late, before | now | `incomplete`, before | now | slowest, before | now |
+|---|---|---|---|---|---|---|
+| 20 of 600 s at once | 7 to 8 | 17 to 20 | 6 to 7 | 0 | 5.0 to 5.2 s | 3.2 to 4.6 s |
+| 640 of 10 to 600 s over 4 s | 277 to 339 | 187 to 259 | 0 | 0 | 3.5 to 5.0 s | 3.5 to 4.2 s |
+
+Queries that share a scan end together, so fewer of the 20 are on time. The merger's tests charge nothing for cores, which are probably the limit here. That was not profiled.
+A limit on the rate of new queries was not tried: it would refuse what can be served late.
 
 **Cost.** While a long window is being read, newer queries get half of the scan. A few queries that start a scan read all their stations' readings, and not only their own panes.
 None of this was measured at the city's size.
