@@ -25,6 +25,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [Compact windows](compact-windows.md) | Each window and pane takes the smallest form that holds it, and queries with one area share their panes. |
 | [Both mergers answer every query](sharing-a-pair.md) | Sharing the work would save 2% of the cores, and cost latency and failover time. |
 | [When a merger stops waiting](waiting.md) | Build each query when its frames have come. If some stay away, build what is there and add the rest as an instalment. |
+| [Later graces](later-graces.md) | Each grace is counted by itself, by the second in which it is due. Each one with readings costs a merger 0.15 cores, and speculative frames did not help. |
 | [Filling windows from history](history.md) | Old seconds take the way of live ones, and stations thin them for a lone query. |
 | [Months of history](bins.md) | A query sums its own panes into bins, and mergers compare the store with what it should hold. An eighth of the bound is kept for rounding bins. |
 | [Isolation](isolation.md) | Each query is timed, and one that overruns is stopped and put behind the others. Counting its cost beforehand was fooled in many ways. |

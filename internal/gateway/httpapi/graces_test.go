@@ -69,16 +69,9 @@ func TestAQueryThatWaitsStatesItsCutoffAndItsAlertCountsFromThere(t *testing.T) 
 func TestAQuestionTakesARecentCutoff(t *testing.T) {
 	r := newHarness(t, 1)
 	r.addGrace(600_500)
-	asked := func() (q view.Query) {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		for _, q = range r.view.Queries {
-		}
-		return q
-	}
 	go func() {
-		await(func() bool { return asked().Once })
-		r.send(r.ok(asked().ID, -900, 1234))
+		await(func() bool { return r.asked().Once })
+		r.send(r.ok(r.asked().ID, -900, 1234))
 	}()
 	// The window is older than retention_s, which counts from the last grace.
 	a, err := r.client(0).Ask(t.Context(), api.Question{Area: api.Box(0, 0, 1, 1), Quantiles: []float64{0.5}, WindowS: 60, EndMS: (testStart - 900).Millis()})

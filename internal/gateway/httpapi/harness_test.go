@@ -311,3 +311,12 @@ func await(done func() bool) {
 		time.Sleep(10 * time.Millisecond)
 	}
 }
+
+// asked returns the leader's only query, if it has one.
+func (r *harness) asked() (q view.Query) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, q = range r.view.Queries {
+	}
+	return q
+}

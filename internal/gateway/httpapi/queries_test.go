@@ -12,7 +12,6 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/model/reading"
-	"github.com/gridline/gridline/internal/model/view"
 )
 
 var update = flag.Bool("update", false, "write docs/openapi.yaml afresh")
@@ -144,22 +143,15 @@ func TestAQuestionIsAnsweredOnceAndLeavesNothingBehind(t *testing.T) {
 			t.Errorf("a window out of reach: %v", err)
 		}
 	}
-	asked := func() (q view.Query) {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		for _, q = range r.view.Queries {
-		}
-		return q
-	}
 	go func() {
-		await(func() bool { return asked().Once })
-		r.send(r.ok(asked().ID, -400, 1234))
+		await(func() bool { return r.asked().Once })
+		r.send(r.ok(r.asked().ID, -400, 1234))
 	}()
 	question.EndMS = (testStart - 400).Millis()
 	if a, err := r.client(0).Ask(t.Context(), question); err != nil || a.EndMS != question.EndMS || a.CutoffMS != a.EndMS+500 || !a.Final || a.Values[0].SpeedMPS != 12.34 {
 		t.Errorf("got %+v, %v", a, err)
 	}
-	await(func() bool { return !asked().Once })
+	await(func() bool { return !r.asked().Once })
 }
 
 func TestAMinimumSpeedLeavesOutExactlyTheSlowerReadings(t *testing.T) {

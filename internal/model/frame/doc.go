@@ -24,5 +24,5 @@
 //     before that second's first frame, which saves a merger a pass over its queries. The others follow it in order of delay.
 //     Windows that do not wait need the shorter graces, so a long grace's frame that is slow to make goes in a further message.
 //  7. A wire.FetchRequest with a Delay is answered like any other, with the frames of that grace. All frames of a second are kept for
-//     schedule.Schedule.Retention.
+//     schedule.Schedule.Retention. A mask is about the readings' own seconds, in every grace.
 package frame
