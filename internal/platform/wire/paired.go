@@ -39,7 +39,7 @@ type ChainRequest struct {
 	To    epoch.Link
 }
 
-// A ChainReply answers a ChainRequest with the digests of the seconds after Base.
+// A ChainReply answers a ChainRequest with the digests of the seconds after Base. It has none if the station lacks them.
 type ChainReply struct {
 	Epoch   epoch.ID
 	Base    epoch.Link

@@ -26,8 +26,8 @@ type Proof uint8
 const (
 	Known      Proof = iota
 	NoFrame          // the second has none
-	Unprovable       // the chain does not reach it yet, or no station that replies has the digests
-	Fetching         // the station is asking for those
+	Unprovable       // it is in doubt, or the other members lack the digests too
+	Fetching         // the station expects to learn its digest
 )
 
 // wants reports whether a frame of a second is missing, and could be checked. If it could not, that is noted in the task.

@@ -21,7 +21,7 @@ const (
 	chainReplyDigests = 1024
 	// Missing digests are asked for in every round at first, and then ever more slowly, down to this.
 	maxChainPause = 10 * time.Second
-	// A station does not wait for them to be healthy, once each other has been asked so often.
+	// A station does not wait for them to be healthy, once each other station has been asked so often, and the members have said that they lack them.
 	chainTries = 3
 )
 
@@ -84,7 +84,7 @@ func (g *group) fetchChains(now node.Now) {
 		return
 	}
 	if g.chainAt == 0 {
-		g.asked = 0
+		g.asked, g.lacking = 0, nil
 	}
 	g.chainAt = rounds.Never
 	row := g.row()
@@ -108,19 +108,21 @@ func (s *Station) sendChain(to string, m *wire.ChainRequest) {
 	if s.findGroup(m.Epoch.Group) == nil || s.epoch(m.Epoch) == nil {
 		return
 	}
-	if span := s.chains.Of(m.Epoch).Before(m.To, chainReplyDigests); len(span.Digests) > 0 {
-		s.Env.Send(to, &wire.ChainReply{Epoch: m.Epoch, Base: span.Base, Digests: span.Digests})
-	}
+	span := s.chains.Of(m.Epoch).Before(m.To, chainReplyDigests)
+	s.Env.Send(to, &wire.ChainReply{Epoch: m.Epoch, Base: span.Base, Digests: span.Digests})
 }
 
-func (s *Station) receiveChain(now node.Now, m *wire.ChainReply) {
+func (s *Station) receiveChain(now node.Now, from string, m *wire.ChainReply) {
 	e, g := s.epoch(m.Epoch), s.findGroup(m.Epoch.Group)
 	if e == nil || g == nil {
 		return
 	}
 	for _, link := range s.wanted(e) {
+		if link == m.Base && len(m.Digests) == 0 && !slices.Contains(g.lacking, from) {
+			g.lacking = append(g.lacking, from)
+		}
 		if link.Second == m.Base.Second+reading.Second(len(m.Digests)) && s.chains.Of(e.ID).Fill(link, chain.Span{Base: m.Base, Digests: m.Digests}) {
-			g.chainAt, g.asked = now.Mono, max(0, g.asked-1) // the same station may have more
+			g.chainAt, g.asked, g.lacking = now.Mono, max(0, g.asked-1), nil // the same station may have more
 			s.archive.Advertise(g.id)
 			return
 		}
@@ -136,13 +138,19 @@ func (r *recordedChains) Digest(group city.StationID, second reading.Second) (di
 	if coverage == epoch.Empty {
 		return digest, archive.NoFrame
 	}
-	if g == nil || i < 0 || second > s.anchor(&epochs[i], second).Second {
+	if g == nil || i < 0 || second > s.schedule.Sealing() {
 		return digest, archive.Unprovable
+	}
+	if e := &epochs[i]; second > s.anchor(e, second).Second && e.Fenced {
+		return digest, archive.Unprovable
+	} else if second > s.anchor(e, second).Second { // A running epoch's record reaches the row when it is handed over.
+		return digest, archive.Fetching
 	}
 	if digest, ok := s.digestOf(&epochs[i], second); ok {
 		return digest, archive.Known
 	}
-	if g.asked > chainTries*len(g.keepers()) {
+	mayHave := func(id city.StationID) bool { return id != s.ID && !slices.Contains(g.lacking, id.Name()) }
+	if g.asked > chainTries*len(g.keepers()) && !slices.ContainsFunc(g.row().Members, mayHave) {
 		return digest, archive.Unprovable
 	}
 	if g.chainAt == rounds.Never {

@@ -32,6 +32,7 @@ type group struct {
 	offers   map[city.StationID][]ownership.Transfer // by home: the loans that it has last made to this group
 	chainAt  time.Duration                           // when to look for missing digests next
 	asked    int                                     // how often they have been asked for
+	lacking  []string                                // the stations that have replied without them
 }
 
 // A seat is the station's part in one epoch. The epoch may name an earlier process, of which only the log is left.

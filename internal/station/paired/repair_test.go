@@ -2,6 +2,7 @@ package paired
 
 import (
 	"maps"
+	"slices"
 	"strings"
 	"testing"
 
@@ -40,6 +41,35 @@ func TestAFrameThatDoesNotFitTheRecordedChainIsTakenFromNobody(t *testing.T) {
 	liar.kill()
 	c.Run(5 * sec)
 	c.audit(c.stop())
+}
+
+func TestAnEmptiedStationIsNotHealthyBeforeItHasItsFrames(t *testing.T) {
+	for name, slowed := range map[string]func(c *cluster, n *testNode) (heal func()){
+		"at first with no later view": func(c *cluster, n *testNode) func() {
+			return c.Impair(func(from, to string) bool { return from == n.Name && to == coordinatorName && n.view != nil }, sim.Conditions{Delay: 2 * sec})
+		},
+		"at first without its peers": func(c *cluster, n *testNode) func() {
+			return c.Impair(func(from, to string) bool { return to == n.Name && from != coordinatorName }, sim.Conditions{Loses: 1})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1)
+			c.Run(40 * sec)
+			n := c.nodes[0]
+			n.kill()
+			n.disk.Wipe()
+			c.After(15*sec, slowed(c, n))
+			n.start()
+			c.await(60*sec, "its recovery", func() bool { return n.health() == nil })
+			for _, g := range n.groups {
+				for at := c.first; at < c.first+35 && slices.Contains(g.row().Members, n.id); at++ {
+					if !n.archive.Has(g.id, at) {
+						t.Fatalf("it lacks the frame of group %d in second %d", g.id, at-c.first)
+					}
+				}
+			}
+		})
+	}
 }
 
 func TestFramesWhoseDigestsAreLostEverywhereAreStillServedAndBlockNoStation(t *testing.T) {

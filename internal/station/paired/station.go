@@ -204,7 +204,7 @@ func (s *Station) Receive(now node.Now, from string, m wire.Message) {
 	case *wire.ChainRequest:
 		s.sendChain(from, m)
 	case *wire.ChainReply:
-		s.receiveChain(now, m)
+		s.receiveChain(now, from, m)
 	case *wire.SyncedRequest:
 		s.Env.Send(from, &wire.SyncedReply{Group: m.Group, From: m.From, Through: s.archive.SyncedThrough(m.Group, m.From, m.Through)})
 	case *wire.SyncedReply:
