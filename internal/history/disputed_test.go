@@ -88,3 +88,20 @@ func TestTheRemovalOfAQuerysHistoryTakesItsDisputedBinsToo(t *testing.T) {
 		}
 	}
 }
+
+func TestMaskedBinsAreMissingAndComeBackAfterACompaction(t *testing.T) {
+	f := newFixture(t)
+	start := reading.SecondOf(saturday.UnixMilli())
+	masks := view.Masks{Spans: []view.Span{{From: start + binS + 1, Through: start + binS + 1}}}
+	for _, masked := range []bool{true, false} {
+		if f.Masked = nil; masked {
+			f.Masked = MaskedIn(&view.View{Groups: map[city.StationID]view.Group{0: {Masks: masks}}})
+		}
+		f.check(f.Compact(t.Context(), later, time.Time{}))
+		for step, a := range f.ask(api.HistoryRequest{FromMS: start.Millis(), ToMS: (start + 3*binS).Millis(), StepS: binS})[0] {
+			if (masked && step == 1) != (a.Status == answer.Incomplete) {
+				t.Errorf("masked: %v, step %d: %+v", masked, step, a)
+			}
+		}
+	}
+}
