@@ -349,6 +349,39 @@ func TestAStationThatReachesNoOtherLosesItsSeats(t *testing.T) {
 	c.wantNoGap(from)
 }
 
+func TestAStolenStationsReportsChangeNoOtherGroupAndABanEndsTheirHarm(t *testing.T) {
+	c := newCluster(t, 9)
+	thief := c.stations[0]
+	far := c.Second() + 3000
+	thief.lie = func(status *epoch.Status) {
+		status.Process.Folder += c.Random.Uint64N(2)
+		status.Reports = nil
+		for id, g := range c.state.View.Groups {
+			for _, e := range g.Epochs {
+				status.Reports = append(status.Reports, epoch.Report{
+					ID: epoch.ID{Group: id, Number: e.Number}, Role: epoch.Writer, Term: 99, First: far, End: far, Sealed: far, Mark: far,
+					Links:    []epoch.Link{{Second: c.Second() + 1}, {Second: c.Second() + 1}},
+					Evidence: &epoch.Evidence{Position: epoch.Position{Term: 99}, Mark: far, Note: far},
+				})
+			}
+		}
+	}
+	if c.Run(time.Minute); len(c.row(3).Epochs) > 20 || !c.allSave() {
+		t.Errorf("one of its groups has had %d epochs, and all groups save: %v", len(c.row(3).Epochs), c.allSave())
+	}
+	// Its evidence can put off the next epoch of its own groups.
+	mates := c.membersOf(0)[1:]
+	start(mates...)
+	c.Run(20 * s)
+	for id, g := range c.state.View.Groups {
+		if !slices.Contains(g.InitialMembers, thief.id) && len(g.Epochs) != 2 {
+			t.Errorf("group %d is %+v", id, g)
+		}
+	}
+	c.do(control.Request{Ban: &control.Ban{Node: thief.Name}})
+	c.await(15*s, "saving", c.allSave)
+}
+
 func TestABannedStationIsRefusedAndItsGroupsAreClosedWithoutIt(t *testing.T) {
 	c := newCluster(t, 6)
 	thief := c.stations[0]

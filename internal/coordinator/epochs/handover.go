@@ -21,6 +21,9 @@ func (g *group) handOver() {
 	if e.Closed || e.Frozen || e.First == 0 {
 		return
 	}
+	if previous := &g.row.Epochs[max(0, len(g.row.Epochs)-2)]; previous != e && !previous.Closed && !previous.Fenced {
+		return // one at a time
+	}
 	if w := g.watch(e.ID); max(w.mark, w.sealed) < e.First || w.stalledFor > stalledAfter/2 {
 		return
 	}

@@ -245,6 +245,7 @@ type station struct {
 	id       city.StationID
 	disk     *memdisk.Disk
 	hardware uint64
+	lie      func(*epoch.Status) // if set, changes each status that it sends
 
 	pair    *pair.Host
 	view    *view.View
@@ -341,6 +342,9 @@ func (st *station) FillHeartbeat(_ node.Now, h *wire.Heartbeat) {
 		if r.Role != epoch.Stopped {
 			h.Station.Groups = append(h.Station.Groups, wire.GroupLoad{Group: r.Group, Leading: r.Role == epoch.Writer, Voting: true, Sealed: r.Sealed})
 		}
+	}
+	if st.lie != nil {
+		st.lie(h.Epochs)
 	}
 }
 

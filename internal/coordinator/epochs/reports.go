@@ -6,6 +6,7 @@ import (
 	"github.com/gridline/gridline/internal/coordinator/plan"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
@@ -17,6 +18,7 @@ type station struct {
 }
 
 // RecordStation takes the status in a heartbeat from the process that holds a station's name.
+// The station may have been stolen, so only one report is kept on each epoch that names it, and none on any other.
 func (m *Manager) RecordStation(id city.StationID, run uint64, status *epoch.Status) {
 	if status == nil || status.Process.Station != id || status.Process.Run != run {
 		return
@@ -26,26 +28,36 @@ func (m *Manager) RecordStation(id city.StationID, run uint64, status *epoch.Sta
 		s = &station{}
 		m.stations[id] = s
 	}
-	if s.Process != status.Process {
+	switch {
+	case s.Process == status.Process:
+	case s.Process.Run == run: // A process stays where it is. A stolen one could otherwise cause one hand-over after another.
+		return
+	default:
 		for _, group := range m.seatsOf[id] {
 			m.news[group] = true
 		}
 	}
-	for i := range status.Reports {
-		if r := &status.Reports[i]; m.isNews(id, r, s.report(r.ID)) {
+	next := station{Status: *status}
+	next.Reports = nil
+	for _, r := range status.Reports {
+		e := m.committedEpoch(r.ID)
+		if e == nil || e.Closed || e.Seat(id) < 0 || len(r.Links) > maxLinks || next.report(r.ID) != nil {
+			continue
+		}
+		if isNews(e, &r, s.report(r.ID)) {
 			m.news[r.Group] = true
 		}
+		next.Reports = append(next.Reports, r)
 	}
-	s.Status = *status
+	s.Status = next.Status
 }
 
+// maxLinks is more than a true report has.
+const maxLinks = 8
+
 // isNews reports whether a station's report, which follows an earlier one or nil, lets a hand-over or a close take its next step.
-func (m *Manager) isNews(from city.StationID, r, earlier *epoch.Report) bool {
-	e := m.committedEpoch(r.ID)
-	switch {
-	case e == nil || e.Closed || e.Seat(from) < 0:
-		return false
-	case r.Evidence != nil:
+func isNews(e *epoch.Epoch, r, earlier *epoch.Report) bool {
+	if r.Evidence != nil {
 		return earlier == nil || earlier.Evidence == nil || *earlier.Evidence != *r.Evidence
 	}
 	return earlier != nil && (e.First == 0 && r.First != earlier.First || e.End == 0 && r.End != earlier.End)
@@ -108,6 +120,8 @@ func (g *group) hearMergers(e *epoch.Epoch) (awaited []string) {
 
 // takeReports raises the records, and notes where a hand-over has happened.
 func (g *group) takeReports() {
+	// A row's seconds cannot be taken back, so a report of one that is far ahead waits until it is near. A ban may drop it meanwhile.
+	near := min(g.committed.Ceilings.Long, reading.SecondOf(g.millis(g.now)+2*epoch.MaxLeadMS))
 	for i := range g.row.Epochs {
 		e := &g.row.Epochs[i]
 		if e.Closed {
@@ -115,7 +129,7 @@ func (g *group) takeReports() {
 		}
 		first, end := e.First, e.End
 		g.joinAtHandOver(i)
-		e.Advance(g.replies, g.committed.Ceilings.Long)
+		e.Advance(g.replies, near)
 		g.joinAtHandOver(i)
 		g.changed = g.changed || e.First != first || e.End != end || e.Closed
 		g.noteRecord(e)

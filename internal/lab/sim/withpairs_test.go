@@ -25,6 +25,7 @@ var onlyRaft = []string{
 	"WhileAGrantorIsPausedForLong", "LostSecondsThatWereNotYetSealed", "ASnapshotThatIsNotMarked",
 	// two lost disks, or many wrong clocks beside both a bad disk and an absent member.
 	"WhenTwoOfAGroupsDisksAreLost", "ShowThatAllClocksAreBehind", "ShowsThatAllClocksAreBehind", "ASuccessorBeginsWhileClocksAreBehind",
+	"ALogThatClocksEndedTooEarly",
 }
 
 // pairEvents are the events that take the place of those that a test expects of Raft.
