@@ -3,6 +3,7 @@ package pair
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/gridline/gridline/internal/model/city"
@@ -121,6 +122,16 @@ func (m *Member) change() wal.Change {
 	c := m.log.unsaved
 	c.ID = m.row.ID
 	c.State = appendLink(le.AppendUint64(le.AppendUint64(msg.appendTo(nil), uint64(m.note)), uint64(m.final)), m.seen)
+	var stale []reading.Second
+	for s, kept := range m.log.seconds {
+		if kept.stale {
+			stale = append(stale, s)
+		}
+	}
+	slices.Sort(stale)
+	for _, s := range stale {
+		c.State = le.AppendUint64(c.State, uint64(s))
+	}
 	m.log.unsaved = wal.Change{CutThrough: c.CutThrough}
 	m.dirty, m.touched = false, false
 	return c
@@ -146,6 +157,11 @@ func (m *Member) restore(kept wal.Kept) error {
 		}
 		for _, data := range entries[0] {
 			m.log.hold(wal.Entry{Second: s, Data: data})
+		}
+	}
+	for len(r.Rest) > 0 {
+		if s := m.log.seconds[r.Second()]; s != nil {
+			s.stale = true
 		}
 	}
 	return nil

@@ -66,7 +66,7 @@ func (m *Member) receiveCopy(from int, msg *message) {
 	case msg.kind == kindCopy && !has && from == c.From && c.Position == epoch.Position{Term: msg.term.number, Index: msg.index} && msg.isLog(m.maxOpen()):
 		// The chosen log has everything that was ever acknowledged, so this one is no longer needed as evidence.
 		m.seen = m.evidence().Seen
-		m.log.replace(msg)
+		m.log.replace(msg, m.final)
 		m.final, m.closing.attempt, m.changed = min(m.final, m.Closed()), 0, true
 		m.touch()
 	}
@@ -111,6 +111,9 @@ func (m *Member) learnClose() {
 	m.closing.learnt = true
 	l, ok := m.sealedThrough(record.Second)
 	if link, _ := l.linkAt(record.Second); ok && link == record {
+		if m.closing.final != record { // It is not known to be the log that was chosen.
+			m.log.markStale(m.final)
+		}
 		// Its entries stay in memory, since the station is about to make their frames.
 		m.log.seals, m.final, m.changed = l.seals, record.Second, true
 		m.touch()

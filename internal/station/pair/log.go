@@ -43,6 +43,7 @@ type second struct {
 	entries [][]byte // nil once they are only on disk
 	bytes   int
 	index   uint64 // of the newest entry that this member appended as the writer of its present term
+	stale   bool   // it was sealed in another log, which may have had other entries
 }
 
 // head is the link of the newest seal, which may not be final.
@@ -145,8 +146,9 @@ func (l *log) adopt(m *message) {
 }
 
 // replace makes this log equal to another member's. It keeps its own entries of the seconds that the other has sealed,
-// since the message lacks those, and they may be the last copy.
-func (l *log) replace(m *message) {
+// since the message lacks those, and they may be the last copy. Those after its own final seal may be the wrong ones.
+func (l *log) replace(m *message, final reading.Second) {
+	l.markStale(final)
 	l.adopt(m)
 	sealed := l.head().Second
 	l.discard(func(s reading.Second) bool { return s > sealed })
@@ -155,6 +157,12 @@ func (l *log) replace(m *message) {
 	}
 	for _, e := range m.entries {
 		l.add(e)
+	}
+}
+
+func (l *log) markStale(after reading.Second) {
+	for s, kept := range l.seconds {
+		kept.stale = kept.stale || s > after
 	}
 }
 

@@ -98,6 +98,13 @@ func (m *Member) Entries(s reading.Second) [][]byte {
 // Has reports whether the member has any entries of a second, in memory or on disk.
 func (m *Member) Has(s reading.Second) bool { return m.log.seconds[s] != nil }
 
+// WasSealedHere reports whether a second is sealed, and any entries that the member has of it are those that were sealed.
+// Others may lead to the same digest, since that need not cover all that they say.
+func (m *Member) WasSealedHere(s reading.Second) bool {
+	kept := m.log.seconds[s]
+	return s <= m.final && (kept == nil || !kept.stale)
+}
+
 // Read reads back the synced entries of the seconds from first through last, and gives them to then, by second.
 func (m *Member) Read(first, last reading.Second, then func(now node.Now, seconds [][][]byte, err error)) {
 	var seconds [][][]byte

@@ -27,7 +27,7 @@ var plantedBugs = []mutants.Bug{
 		"return m.Durable() != 0 && s <= m.log.mark && (m.log.seconds[s] == nil || m.log.seconds[s].index <= m.Durable())"),
 	bug("a-seal-is-final-unacknowledged", pairs, "if !m.Settled(m.Closed() + 1) {\n\t\treturn false\n\t}\n\tm.log.seal(digest)", "m.finalize(m.Closed())"),
 	bug("the-spare-votes-twice", pairs, "\tif msg.kind == kindProposal && msg.term.number > m.term.number {\n\t\tm.vote(now, from, msg)\n\t} else if msg.term.number > m.term.number {\n\t\tm.learnTerm(now, msg.term)\n\t}",
-		"if msg.kind == kindProposal && msg.term.number == m.term.number && msg.term != m.term { m.log.replace(msg); m.enter(now, msg.term) }"),
+		"if msg.kind == kindProposal && msg.term.number == m.term.number && msg.term != m.term { m.log.replace(msg, m.final); m.enter(now, msg.term) }"),
 	bug("a-proposer-goes-on", pairs, "func (m *Member) propose(now node.Now) {", "m.sendProposal(now); return"),
 	bug("a-proposal-leaves-out-entries", pairs, "m.log.describe(&msg)\n\tfor _, s := range slices.Sorted(maps.Keys(m.log.seconds)) {", "if s == m.log.mark { continue }"),
 	bug("a-switch-keeps-stale-entries", pairs, "sealed := l.head().Second\n", "for _, e := range m.entries { l.add(e) }; return"),

@@ -103,12 +103,23 @@ func (p *process) round(now node.Now) {
 		if m.Epoch().Members != nil {
 			p.changed(now, m)
 			p.write(m, reading.SecondOf(clock))
+			p.checkSealedHere(m)
 			p.archiveAndCut(m, w.second()-horizon)
 		}
 	}
 }
 
 // write saves a reading of the present, and often others in the oldest and the newest second that the log allows.
+// checkSealedHere requires that a member vouches only for the entries that were sealed. A damaged disk may lack any.
+func (p *process) checkSealedHere(m *pair.Member) {
+	for s := m.Oldest(); s <= m.Sealed() && p.world.history.badDisks == 0; s++ {
+		seal, ok := m.SealOf(s)
+		if entries := m.Entries(s); ok && entries != nil && m.WasSealedHere(s) && p.world.history.digest(s, entries) != seal.Digest {
+			p.world.failf("station %d vouches for the wrong entries of second %d", p.station, relative(s))
+		}
+	}
+}
+
 func (p *process) write(m *pair.Member, present reading.Second) {
 	w := p.world
 	for _, s := range []reading.Second{present, m.Closed() + 1, m.Mark()} {
