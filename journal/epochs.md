@@ -65,6 +65,7 @@ that were asked for, and only there does the merger know which those were.
   and opened the next ones two hours ahead. Only the stations' own clocks count now.
 - **That the long ceiling is cap enough for a report.** A stolen spare could say that its epoch ends in fifty minutes, and the next one would start there, whatever was banned. It could also cause a hand-over every second.
   Such a report now waits until its second is near, and a group has one hand-over at a time.
+- **That a member which is still counted as alive is a witness of a stall.** When the leader itself was cut off, its nodes timed out one by one, and it fenced healthy epochs in between. Only time in which a heartbeat has just come counts now.
 - An independent review found five more. A pending epoch with one living member was never frozen, so its group outwaited its autonomy. A close waited for ever for a dead merger that had no substitute.
   Clocks that leapt ahead for ten seconds made the leader forget rows. After a real leap, a writer made a frame of every skipped second. And a new epoch was not watched during a long first grace.
 

@@ -44,7 +44,12 @@ var gauges = []struct {
 		}
 		return n
 	}},
-	{gauge("lost_logs", "Groups whose log was lost or given up within the retention."), func(now node.Now, l *leader) int { return l.groups.LostLogs(now) }},
+	{gauge("lost_logs", "Groups whose log was lost or given up within the retention."), func(now node.Now, l *leader) int {
+		if l.epochs != nil {
+			return l.epochs.Lost(now)
+		}
+		return l.groups.LostLogs(now)
+	}},
 	{gauge("epochs_in_doubt", "Epochs whose last seconds are incomplete until a member returns."), func(_ node.Now, l *leader) int {
 		if l.epochs == nil {
 			return 0

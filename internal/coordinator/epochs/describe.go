@@ -127,6 +127,17 @@ func (m *Manager) InDoubt() (n int) {
 	return n
 }
 
+// Lost counts those of them that waiting will not settle, since all their stations have replied.
+func (m *Manager) Lost(now node.Now) (n int) {
+	for _, g := range m.View.Groups {
+		for e := range g.Closing {
+			w, silent := m.watches[e.ID], slices.ContainsFunc(e.Members, func(p epoch.Process) bool { return m.heard(now, p.Station) == nil })
+			n += count(e.End != 0 && !silent && w != nil && w.wait != epoch.ForCopy && w.wait != epoch.ForMergers)
+		}
+	}
+	return n
+}
+
 func clock(s reading.Second) string { return time.UnixMilli(s.Millis()).UTC().Format("15:04:05 UTC") }
 
 func names(stations []city.StationID) string {

@@ -264,6 +264,26 @@ func TestACutFromTheCoordinatorCostsNothing(t *testing.T) {
 	}
 }
 
+func TestNoBriefCutFromTheCoordinatorFencesAnEpoch(t *testing.T) {
+	c := newCluster(t, 9)
+	for _, st := range c.stations { // so that their heartbeats are out of step
+		c.Run(c.Between(0, s))
+		st.start()
+		c.await(15*s, "the hand-over", c.settled)
+	}
+	for range 60 {
+		heal := c.Impair(sim.Around(leaderName), sim.Conditions{Cut: true})
+		c.Run(c.Between(s, 9*s))
+		heal()
+		c.Run(c.Between(5*s, 6*s))
+	}
+	for id, g := range c.state.View.Groups {
+		if slices.ContainsFunc(g.Epochs, func(e epoch.Epoch) bool { return e.Fenced }) {
+			t.Errorf("an epoch of group %d was fenced", id)
+		}
+	}
+}
+
 func TestANewLeaderThatHearsOnlySparesAtFirstFencesNothing(t *testing.T) {
 	c := newCluster(t, 4)
 	c.Run(3 * time.Minute)

@@ -45,6 +45,7 @@ func (m *Manager) watch(id epoch.ID) *watch {
 // A census counts an epoch's seats by what is known of them.
 type census struct {
 	heard    int // their stations are, with any process
+	fresh    int // of those, the ones that have not missed a heartbeat
 	running  int // their members are heard
 	possible int // their members are not known to have been replaced
 	banned   int
@@ -55,6 +56,7 @@ func (g *group) census(e *epoch.Epoch) (c census) {
 		member := g.Registry.ByID[p.Station]
 		heard, listed := g.heard(g.now, p.Station) != nil, member != nil && member.Run == p.Run
 		c.heard += count(heard)
+		c.fresh += count(heard && g.now.Mono-member.LastSeen <= limits.MaxHeartbeatInterval*3/2)
 		c.running += count(heard && listed)
 		c.possible += count(listed)
 		c.banned += count(member != nil && member.Banned)
@@ -88,6 +90,9 @@ func (g *group) judge(e, previous *epoch.Epoch, elapsed time.Duration) {
 		due = e.SealTime(e.First)
 	}
 	waitsItsTurn := e.First == 0 && previous != nil && previous.End == 0 || g.millis(g.now) < due
+	if c.fresh == 0 { // Silence is no sign of a stall. It may be the leader that is cut off.
+		elapsed = 0
+	}
 	if w.stalledFor += elapsed; progressed || waitsItsTurn || c.heard == 0 {
 		w.stalledFor = 0
 	}

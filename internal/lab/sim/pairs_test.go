@@ -73,6 +73,12 @@ func (c *cluster) noticedLoss() bool {
 
 // observeEpochs notes where a group has begun again after it had stopped.
 func (c *cluster) observeEpochs(id city.StationID, g view.Group) {
+	switch closing := len(slices.Collect(g.Closing)); {
+	case closing > 1:
+		c.tally["seeds with a successor of a successor"] = 1
+	case closing > 0 && len(g.Destinations) > 0:
+		c.tally["seeds with a predecessor that had transferred slots"] = 1
+	}
 	for i := 1; i < len(g.Epochs); i++ {
 		before, e := g.Epochs[i-1], g.Epochs[i]
 		if e.First == 0 || before.Ending && !before.Fenced {

@@ -24,17 +24,18 @@ var onlyRaft = []string{
 	"ALossThatAMergerHasShownLate", "MembersThatAMergerHasShownToBe", "APausedMergerShowsOldCopiesThatLackNoSeal", "GrantorsShowThat",
 	"WhileAGrantorIsPausedForLong", "LostSecondsThatWereNotYetSealed", "ASnapshotThatIsNotMarked",
 	// two lost disks, or many wrong clocks beside both a bad disk and an absent member.
-	"WhenTwoOfAGroupsDisksAreLost", "ShowThatAllClocksAreBehind", "ShowsThatAllClocksAreBehind", "ASuccessorBeginsWhileClocksAreBehind",
+	"WhenTwoOfAGroupsDisksAreLost", "ShowThatAllClocksAreBehind", "ShowsThatAllClocksAreBehind", "ASuccessorBeginsWhileClocksAreBehind/(a_disk|only_the_absent)",
 	"ALogThatClocksEndedTooEarly",
 }
 
 // pairEvents are the events that take the place of those that a test expects of Raft.
 var pairEvents = map[string]string{
-	"targeted faults at a transfer's offer":       "targeted faults at a pending epoch",
-	"targeted faults at a change of a membership": "targeted faults at a copy for a close",
-	"stations stopped by a peer as superseded":    "coordinator: handing over an epoch",
-	"coordinator: replacing a lost group":         "coordinator: opening an epoch",
-	"coordinator: starting a successor log":       "coordinator: opening an epoch",
+	"targeted faults at a transfer's offer":                   "targeted faults at a pending epoch",
+	"targeted faults at a change of a membership":             "targeted faults at a copy for a close",
+	"stations stopped by a peer as superseded":                "coordinator: handing over an epoch",
+	"coordinator: a stopped log has settled its last seconds": "coordinator: closed an epoch",
+	"coordinator: replacing a lost group":                     "coordinator: opening an epoch",
+	"coordinator: starting a successor log":                   "coordinator: opening an epoch",
 }
 
 // TestWithPairs runs this package's tests again, on cities whose groups replicate as pairs. The quick set has only the random faults.
