@@ -42,13 +42,15 @@ class Aimed(Faults):
         *paused, restarted = self.random.sample(stations, 3)
         for name in paused:
             self.local.send([name], signal.SIGSTOP)
-            self.demand_unbroken(f"without coordinators and {name}", 2 * LEASE_S)
+            self.demand_of_raft(f"without coordinators and {name}", 2 * LEASE_S)
             self.local.send([name], signal.SIGCONT)
+            if self.paired:
+                self.demand_service(f"once {name} is back", RESUME_S)
             self.demand_unbroken(f"while {name} catches up without coordinators", 2 * LEASE_S)
         self.local.kill([restarted])
-        self.demand_unbroken(f"without coordinators and {restarted}", 2 * LEASE_S)
+        self.demand_of_raft(f"without coordinators and {restarted}", 2 * LEASE_S)
         self.local.restart([restarted])
-        self.demand_unbroken(f"while {restarted} waits for the coordinators", 2 * LEASE_S)
+        self.demand_of_raft(f"while {restarted} waits for the coordinators", 2 * LEASE_S)
         self.local.restart(coordinators)
         return "stations fail in turn without coordinators"
 
@@ -57,9 +59,10 @@ class Aimed(Faults):
         followers = [name for name in self.local.named("coordinator") if name != self.local.leader()]
         victim = self.random.choice(self.local.named("station"))
         self.local.send(followers, signal.SIGSTOP)
-        time.sleep(LEASE_S - 1)
+        time.sleep(0 if self.paired else LEASE_S - 1)
         self.local.kill([victim])
-        self.demand_unbroken("beside a leader without followers", 2 * LEASE_S)
+        self.demand_unbroken("beside a leader without followers", LEASE_S if self.paired else 2 * LEASE_S)
+        time.sleep(LEASE_S * self.paired)
         self.local.send(followers, signal.SIGCONT)
         self.local.restart([victim])
         return f"pause two coordinators, and kill {victim}"
@@ -357,6 +360,13 @@ class Aimed(Faults):
         time.sleep(seconds)
         self.record.write("unbroken", what=what, span=[start, now_ms() - 2000])
 
+    def demand_of_raft(self, what, seconds):
+        """A group of pairs that lacks both the coordinators and a member stops, until either returns."""
+        if self.paired:
+            time.sleep(seconds)
+        else:
+            self.demand_unbroken(what, seconds)
+
     def move(self, names):
         """Restarts nodes as another user, by which their packets can be told from the rest."""
         subprocess.run(["chmod", "-R", "a+rwX", self.local.folder], check=True)
@@ -392,6 +402,7 @@ def main():
     parser.add_argument("--seed", type=int, default=randrange(10**6))
     parser.add_argument("--stations", type=int, default=9)
     parser.add_argument("--rate", type=int, default=300)
+    parser.add_argument("--replication", default="raft", choices=("raft", "pair"), help="how groups keep their readings")
     parser.add_argument("--program", type=Path, help="by default it is built from this tree")
     options = parser.parse_args()
     if subprocess.check_output(["ip", "link", "show", "up"]):
@@ -401,11 +412,13 @@ def main():
     folder = Path(tempfile.mkdtemp(prefix=f"gridline-aimed-{options.seed}-"))
     print(f"{options.fault}, {options.stations} stations, seed {options.seed}, in {folder}", flush=True)
     record = Record(folder / "record.jsonl")
-    with Local(options.program or build(folder), folder, Town(options.seed).city_file(options.stations)) as local:
+    city = Town(options.seed).city_file(options.stations) | {"replication": options.replication}
+    with Local(options.program or build(folder), folder, city) as local:
         recorder, faults = Recorder(local.cluster, record, options.seed, options.rate), Aimed(local, record, options.seed)
         recorder.start(changes=False)
         time.sleep(CALM_S)
         start, faults.in_doubt, faults.recorder, faults.senders = now_ms(), None, recorder, recorder.senders
+        faults.paired = options.replication == "pair"
         what = getattr(faults, options.fault)()
         local.await_health()
         record.write("fault", what=what, single=False, **{"from": start}, **({"in_doubt": faults.in_doubt} if faults.in_doubt else {}))

@@ -37,8 +37,12 @@ func TestACityThatRestartsWaitsForItsCoordinatorsAndAnOldDiskRevivesNoToken(t *t
 	killEach(tc, nodeNames(tc)...)
 	putBack()
 
+	waiting := []string{"station-0", "merger-0", gateway}
+	for _, name := range waiting { // a slow first start has said it too
+		check(t, os.Truncate(tc.Node(name).Log, 0))
+	}
 	restartAllBut(t, tc, coordinatorNames...)
-	for _, name := range []string{"station-0", "merger-0", gateway} {
+	for _, name := range waiting {
 		tc.Await(name+" to say in its log that it waits", func() bool {
 			log, _ := os.ReadFile(tc.Node(name).Log)
 			return strings.Contains(string(log), "waiting for a coordinator")

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -93,10 +94,16 @@ func (c *testCluster) await(what string, happened func() bool) {
 	}
 }
 
-// awaitAll waits until every member has a leader, and returns that.
+// awaitAll waits until all members have a leader at once, and returns that. Until then slow members may begin another generation.
 func (c *testCluster) awaitAll() heldTerm {
 	c.Helper()
-	c.awaitRunning(c.all()...)
+	c.await("all to have a leader", func() bool {
+		generation := c.members[0].status().Generation
+		return !slices.ContainsFunc(c.members, func(e *Embedded) bool {
+			s := e.status()
+			return !s.Running || s.Leaderless || s.Generation != generation
+		})
+	})
 	return c.lead()
 }
 
@@ -170,6 +177,11 @@ func (c *testCluster) lead() heldTerm {
 		case err := <-c.failed:
 			c.Fatal(err)
 		case <-time.After(waitLimit):
+			for i, e := range c.members {
+				if c.stops[i] != nil {
+					c.Logf("%+v: %s", e.status(), e.Obstacle())
+				}
+			}
 			c.Fatal("nobody leads")
 		}
 		rows, err := c.leader.Load()

@@ -131,10 +131,7 @@ func TestAMemberThatWasOnlyCutOffJoinsTheNewGeneration(t *testing.T) {
 	c.awaitRunning(a)
 	c.write(5)
 	routes[away].move(c.configs[away].Listen)
-	c.await("it to join", func() bool {
-		own := c.members[away].status()
-		return own.Running && own.Generation == c.members[a].status().Generation
-	})
+	c.awaitAll()
 	c.stop(a, b)
 	c.write(1)
 }

@@ -21,7 +21,7 @@ func (m *Member) elect(now time.Duration) Step {
 	if m.Status(now).Waiting {
 		willing = m.willingPeers(now)
 	}
-	if len(willing) == 0 {
+	if !m.suffice(willing) {
 		m.alone = now
 	}
 	m.obstacle = obstacle{awaitsPeers: true}

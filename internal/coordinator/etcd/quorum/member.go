@@ -26,7 +26,7 @@ type Member struct {
 	since    time.Duration     // when it last inspected its disk, voted or took a log
 	patience time.Duration
 	failed   bool          // its last attempt to take a log
-	alone    time.Duration // when it last had no peer to stand with
+	alone    time.Duration // when it last had too few peers to stand with
 	ledUntil time.Duration // when it last knew of a leader
 
 	obstacle obstacle

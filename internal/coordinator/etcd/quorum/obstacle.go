@@ -42,7 +42,13 @@ func (m *Member) describeBadDisks(peers []Status) string {
 		}
 	}
 	slices.Sort(names)
-	return fmt.Sprintf(badDisks, strings.Join(names, " and "))
+	text := fmt.Sprintf(badDisks, strings.Join(names, " and "))
+	for _, name := range m.names {
+		if peer, answers := m.peers[name]; answers && m.isStranger(peer) {
+			text += " Besides, " + m.describeStranger(peer) + "."
+		}
+	}
+	return text
 }
 
 func (m *Member) describe(name string) string {
