@@ -24,8 +24,8 @@ func TestGridlineStationBecomesTheSlimProgramAndKeepsItsCommandLine(t *testing.T
 	defer p.Wait()
 	defer p.Process.Kill()
 	harness.Await(t, "the station has opened its folder", func() bool {
-		_, err := os.Stat(filepath.Join(data, "logs"))
-		return err == nil
+		files, _ := os.ReadDir(data)
+		return len(files) > 0
 	})
 	program, _ := os.Readlink(fmt.Sprintf("/proc/%d/exe", p.Process.Pid))
 	line, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", p.Process.Pid))

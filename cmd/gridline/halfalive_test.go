@@ -113,6 +113,7 @@ func TestAnEmptyStationRestartsAStoppedLogOnceACoordinatorLeads(t *testing.T) {
 	t.Parallel()
 	d := startDiskLossTest(t)
 	before := d.save()
+	time.Sleep(5 * time.Second) // so that the later readings are of other seconds
 	dead, restarted := d.members[2], d.members[1]
 	killEach(d.Cluster, slices.Concat(coordinatorNames, []string{dead, restarted})...)
 	restartEach(t, d.Cluster, restarted)
