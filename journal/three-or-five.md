@@ -65,10 +65,11 @@ Members that were started with different numbers ignore each other, and a folder
 
 ## Wrong guesses
 
-The quorum's simulation now runs three and five, and found the first two.
+The quorum's simulation now runs three and five, and found all but the last of these.
 
 - **A member should leave Raft only when enough peers answer it.** With one link cut, 9 of 100 seeds then never had a leader.
 - **A latecomer may call the running members out as soon as it loses patience.** If another peer was still copying a log, the two kept undoing each other, in 1 of 100 seeds. Now running members leave only if fewer than four run together, and one that copies gets far longer.
+- **A member whose copy has failed should hold back from when its first peer is willing,** as with two of three. With five, that wait was over before enough were, so one with a full disk won every vote. It showed in 1 of 3,000 seeds, and not in the first 400.
 - **With five, a start beside a leader could do with one peer fewer.** By a counter-example, a member on an old disk could then vote twice in one term.
 
 ## Founding

@@ -200,7 +200,7 @@ func TestALogOutlivesTwoDisksInTurnWhileTheClocksAreHoursBehindIt(t *testing.T) 
 func TestALogOutlivesTwoDisksInTurnWhileTheClocksAreHoursBehindItAndNoCoordinatorRuns(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "a-stolen-member-sealed-far-ahead")
-	eachSeed(func(c *cluster) {
+	simulateAll(*firstSeed, seeds(60, 60), func(c *cluster) { // about one seed in eight shows it
 		c.settle()
 		members := c.firstMembers()
 		c.Run(2 * s)
@@ -214,7 +214,7 @@ func TestALogOutlivesTwoDisksInTurnWhileTheClocksAreHoursBehindItAndNoCoordinato
 		heal()
 		c.Run(30 * s)
 		c.demandLogOnAllMembers(t, members)
-	})
+	}, func(uint64, *cluster) bool { return true })
 }
 
 // Here the clocks are right again, and only one member is left to report the seals, which is too few for a record.
