@@ -203,6 +203,23 @@ func TestANewLeaderWithAWrongCentreGoesByTheStationsThatAreLeft(t *testing.T) {
 	}
 }
 
+func TestMembersThatBootWithSlowClocksAreNotLeftToOutvoteTheRest(t *testing.T) {
+	c := newCluster(t, 9)
+	members := c.membersOf(0)
+	powerOff(members...)
+	for _, st := range members {
+		st.Skew = -time.Minute
+	}
+	c.Run(5 * s)
+	start(members...)
+	c.await(6*s, "saving", c.allSave)
+	for range 40 {
+		if c.Run(s); !c.allSave() {
+			t.Fatalf("at %v, a group saves nothing", c.Elapsed())
+		}
+	}
+}
+
 func TestAGroupThatHasLostAllItsMembersWaitsForItsAutonomy(t *testing.T) {
 	c := newCluster(t, 9, func(f *city.File) { f.AutonomyS = 60 })
 	members := c.membersOf(0)

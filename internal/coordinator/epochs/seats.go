@@ -88,14 +88,26 @@ func (g *group) isHeard(id city.StationID) bool { return g.heard(g.now, id) != n
 
 // isAvailable reports whether a station may be given a new seat.
 func (m *Manager) isAvailable(now node.Now, id city.StationID) bool {
+	return m.isFit(now, id) && m.Registry.Health(now, m.Registry.ByID[id]) == plan.Alive
+}
+
+// maxSkewMS is how far a station's clock may be off. It allows for a slow link, whose delay looks the same.
+const maxSkewMS = 3000
+
+// isFit reports whether a station is heard, is not benched, and has the right time. Two wrong clocks would outvote the third member's.
+func (m *Manager) isFit(now node.Now, id city.StationID) bool {
 	s := m.heard(now, id)
-	return s != nil && now.Mono >= s.bench.until && m.Registry.Health(now, m.Registry.ByID[id]) == plan.Alive
+	if s == nil {
+		return false
+	}
+	skew := m.Registry.ByID[id].ClockOffset - m.timeOffset
+	return now.Mono >= s.bench.until && max(skew, -skew) <= maxSkewMS
 }
 
 // steady reports whether a station may be made a writer or a backup while another could be.
 func (g *group) steady(id city.StationID) bool {
-	s, member := g.heard(g.now, id), g.Registry.ByID[id]
-	return s != nil && g.now.Mono >= s.bench.until && !member.Troubled() && !member.Draining
+	member := g.Registry.ByID[id]
+	return g.isFit(g.now, id) && !member.Troubled() && !member.Draining
 }
 
 func (g *group) health(id city.StationID) plan.Health {
