@@ -268,3 +268,51 @@ func TestADroppedWriterDoesNotTakeOneReadingForAnotherThatLooksAlike(t *testing.
 		}
 	})
 }
+
+func TestResendsKeepTheirStatusesThroughEachKindOfRecovery(t *testing.T) {
+	restart := func(c *cluster, machines ...*machine) { c.powerOff(machines...)() }
+	for name, fault := range map[string]func(c *cluster, members []*machine){
+		"the writer dies": func(c *cluster, members []*machine) { c.powerOff(members[0]) },
+		"the pair is replaced": func(c *cluster, members []*machine) {
+			c.inject(pause, members[0], 2*s)
+			c.After(3*s, func() { c.inject(pause, members[1], 2*s) })
+		},
+		"the pair restarts": func(c *cluster, members []*machine) { restart(c, members[:2]...) },
+		"the city restarts": func(c *cluster, _ []*machine) { restart(c, c.machines...) },
+		"the city restarts twice": func(c *cluster, _ []*machine) {
+			restart(c, c.machines...)
+			c.After(8*s, func() { restart(c, c.machines...) })
+		},
+		"the city restarts, and the writer has lost its disk": func(c *cluster, members []*machine) {
+			restart(c, c.machines...)
+			members[0].disk.Wipe()
+		},
+		"all are drained": func(c *cluster, members []*machine) {
+			for _, m := range members {
+				c.call(control.Request{Drain: &m.Name}, func(*control.Reply) {})
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			checkAimed(t, func(f *city.File) { f.ResendHorizonS = 90 }, func(c *cluster) {
+				var saved []reading.Reading
+				for range 8 {
+					saved = append(saved, c.awaitSaving(10*s))
+				}
+				fault(c, c.machinesOf(c.newestEpoch()))
+				c.Run(25 * s)
+				for _, r := range saved {
+					never := r
+					never.Vehicle++
+					var got [2]reading.Status
+					if !c.await(8*s, func() bool {
+						got = [2]reading.Status{c.statusOf(r), c.statusOf(never)}
+						return !slices.Contains(got[:], reading.Unknown)
+					}) || got != [2]reading.Status{reading.Saved, reading.Late} {
+						c.violation("a saved reading of %.3f and a new one are %v", at(r.Time), got)
+					}
+				}
+			})
+		})
+	}
+}
