@@ -7,10 +7,23 @@ import (
 
 	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/lab/sim"
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
+
+var delicateSteps = []func(wire.Message) bool{
+	is[*wire.Pair], is[*wire.Loans], is[*wire.SpeculativeFrame], is[*wire.Acks], is[*wire.Lookup], is[*wire.ChainReply],
+	changesAnEpoch(func(e *epoch.Epoch) bool { return e.First == 0 }),
+	changesAnEpoch(func(e *epoch.Epoch) bool { return e.Fenced }),
+	changesAnEpoch(func(e *epoch.Epoch) bool { return e.Copy != nil }),
+	reportsAnEpoch(func(r epoch.Report) bool { return r.End != 0 }),
+	reportsAnEpoch(func(r epoch.Report) bool { return r.Evidence != nil }),
+	reportsAnEpoch(func(r epoch.Report) bool { return r.Evidence != nil && r.Evidence.Attempt != 0 }),
+}
 
 // lendersInTurmoil keeps a hot cell's home and its borrowers switching, handing over and closing. Each fault is timed by a
 // step of those. One station has a bad disk throughout, which goes back by a moment or by long, and one has a wrong clock.
@@ -93,18 +106,9 @@ func (c *cluster) lendersInTurmoil() {
 	for range 2 + c.Random.IntN(6) {
 		faults = append(faults, pick(c, kinds...))
 	}
-	steps := []func(wire.Message) bool{
-		is[*wire.Pair], is[*wire.Loans], is[*wire.SpeculativeFrame], is[*wire.Acks], is[*wire.Lookup], is[*wire.ChainReply],
-		changesAnEpoch(func(e *epoch.Epoch) bool { return e.First == 0 }),
-		changesAnEpoch(func(e *epoch.Epoch) bool { return e.Fenced }),
-		changesAnEpoch(func(e *epoch.Epoch) bool { return e.Copy != nil }),
-		reportsAnEpoch(func(r epoch.Report) bool { return r.End != 0 }),
-		reportsAnEpoch(func(r epoch.Report) bool { return r.Evidence != nil }),
-		reportsAnEpoch(func(r epoch.Report) bool { return r.Evidence != nil && r.Evidence.Attempt != 0 }),
-	}
 	gap := pick(c, 500*ms, s, 3*s)
 	for end := c.Elapsed() + 35*s; c.Elapsed() < end && c.violated == ""; c.Run(c.Between(0, gap)) {
-		step := pick(c, steps...)
+		step := pick(c, delicateSteps...)
 		c.triggers = append(c.triggers, func(from, to string, m wire.Message) bool {
 			involved := slices.ContainsFunc(members, func(m *machine) bool { return m.Name == from || m.Name == to })
 			if !involved || !step(m) {
@@ -130,4 +134,41 @@ func TestThePromisesHoldWhileLendersAndBorrowersAreInTurmoil(t *testing.T) {
 		}
 		c.runScenario((*cluster).lendersInTurmoil)
 	}, nil)
+}
+
+// Whichever stations vanish, and at whichever step, the others take over without an operator once the autonomy has passed.
+func TestEveryGroupGoesOnAfterItsAutonomyWhoeverVanishes(t *testing.T) {
+	checkAimed(t, func(f *city.File) { f.AutonomyS = 20 }, func(c *cluster) {
+		members := c.machinesOf(c.newestEpoch())
+		for range 1 + c.Random.IntN(3) {
+			c.After(c.Between(0, 6*s), func() { c.inject(pick(c, crash, pause, cutOff, drain), pick(c, members...), c.Between(0, 8*s)) })
+		}
+		for range 3 {
+			step := pick(c, delicateSteps[6:]...)
+			c.triggers = append(c.triggers, func(_, _ string, m wire.Message) bool {
+				if !step(m) {
+					return false
+				}
+				c.After(c.Between(0, pick(c, 0, 5*c.Delay, 3*s)), func() {
+					for _, m := range pick(c, members, c.machinesOf(c.newestEpoch())) {
+						if c.Chance(0.7) && len(c.lostMachines()) < len(c.all(view.Station))-3 {
+							c.announce("%s is lost for good", m.Name)
+							c.abandon(m)
+							c.powerOff(m)
+						}
+					}
+				})
+				return true
+			})
+		}
+		c.Run(30 * s)
+		c.triggers = nil
+		c.Run(time.Minute)
+		for cell := range grid.Cell(c.city.Grid.Cells()) {
+			r := c.freshReading()
+			if r.Position = c.pointIn(cell); c.statusOf(r) != reading.Saved {
+				c.violation("group %d saves nothing", c.city.Home(cell))
+			}
+		}
+	})
 }
