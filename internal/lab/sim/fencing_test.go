@@ -818,12 +818,14 @@ func (c *cluster) forkAndDrop(t *testing.T, termsAreKept bool, scenario func(c *
 	c.Run(30 * s)
 	comeBack()
 	kept := func(ref control.GroupRef) bool { return !c.view.Groups[ref.Group].HasDropped(ref.Epoch) }
-	if !c.await(4*time.Minute, func() bool { return !slices.ContainsFunc(groups, kept) }) {
+	if !c.await(4*time.Minute, func() bool { return !slices.ContainsFunc(groups, kept) }) && !pairs() {
 		t.Errorf("seed %d: the logs were not dropped", c.seed)
 	}
 	c.powerOff(members[:2]...)
 	scenario(c, members[:2], func() { c.bootOn(members, folders) })
-	c.Run(20 * s)
+	if c.Run(20 * s); pairs() { // They do not fork, so only the counts matter.
+		return
+	}
 	// In some groups the originals have saved nothing.
 	reported := slices.DeleteFunc(groups, func(ref control.GroupRef) bool { return len(c.view.Groups[ref.Group].ForkReports) == 0 })
 	if len(reported) == 0 || slices.ContainsFunc(reported, func(ref control.GroupRef) bool { return !c.view.Groups[ref.Group].Disputed(forkedIn) }) {
@@ -977,7 +979,7 @@ func TestTheSecondsOfABriefForkAreVoidIfItsLogCanNoLongerBeCompared(t *testing.T
 		comeBack()
 		c.Run(3 * time.Minute)
 		bringBack()
-		if !slices.ContainsFunc(groups, func(ref control.GroupRef) bool { return c.view.Groups[ref.Group].Disputed(forkedIn) }) {
+		if !pairs() && !slices.ContainsFunc(groups, func(ref control.GroupRef) bool { return c.view.Groups[ref.Group].Disputed(forkedIn) }) {
 			t.Errorf("seed %d: no group has given up the fork's second", c.seed)
 		}
 	})
@@ -1011,7 +1013,7 @@ func TestTheSecondsOfAForkedLogAreIncompleteIfItsMembersHaveRestartedSince(t *te
 		c.restartFromSnapshots()
 		rejoin()
 		c.Run(12 * s)
-		if !slices.ContainsFunc(slices.Collect(maps.Values(c.view.Groups)), func(g view.Group) bool { return len(g.Void) > 0 }) {
+		if !pairs() && !slices.ContainsFunc(slices.Collect(maps.Values(c.view.Groups)), func(g view.Group) bool { return len(g.Void) > 0 }) {
 			t.Errorf("seed %d: no second is void", c.seed)
 		}
 	})

@@ -203,8 +203,9 @@ func TestSavedReadingsAreCountedWhenTwoOfAGroupsDisksAreLost(t *testing.T) {
 		c.disksLost = true
 		startThird()
 		startOthers()
-		c.Run(20 * s)
-		c.demandCount(t, saved)
+		if c.Run(20 * s); !pairs() { // Pairs promise only that no answer lacks the readings.
+			c.demandCount(t, saved)
+		}
 	})
 }
 

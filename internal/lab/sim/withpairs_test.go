@@ -17,14 +17,13 @@ var onlyRaft = []string{
 	// They forge Raft's messages, or plant bugs in its code.
 	"Stolen", "Thief", "Bug", "Mutants",
 	// They read rows, reports or log lines that only Raft has: void seconds, jumps, dropped logs, commit indexes.
-	"AForkOfADroppedLog", "SupersededProcessThatWaits", "AreVoidIfItsLogCan", "AreVoidIfItsOriginalsBootAfter", "AreVoidIfItsOriginalsBootWhen",
-	"IfItsMembersHaveRestartedSince", "IfTheOldMembersLosePowerAtOnce", "StillShowOldCopies", "SilentMergersShow", "AllSecondsAreVoid",
+	"SupersededProcessThatWaits", "IfTheOldMembersLosePowerAtOnce", "StillShowOldCopies", "SilentMergersShow", "AllSecondsAreVoid", "ARowKeepsJumps",
 	"NothingIsVoidIfALostLog", "CoordinatorsThatStartLateNotice", "GrantorsThatAreCutOff", "NewLogIsStoppedBeforeItBegins", "ALogOutlivesTwoDisksInTurn",
 	// They are outside the fault model of pairs: several unmarked old disks of which no running merger knows better,
 	"ALossThatAMergerHasShownLate", "MembersThatAMergerHasShownToBe", "APausedMergerShowsOldCopiesThatLackNoSeal", "GrantorsShowThat",
 	"WhileAGrantorIsPausedForLong", "LostSecondsThatWereNotYetSealed", "ASnapshotThatIsNotMarked",
-	// two lost disks, or many wrong clocks beside both a bad disk and an absent member.
-	"WhenTwoOfAGroupsDisksAreLost", "ShowThatAllClocksAreBehind", "ShowsThatAllClocksAreBehind", "ASuccessorBeginsWhileClocksAreBehind/(a_disk|only_the_absent)",
+	// or many wrong clocks beside both a bad disk and an absent member.
+	"ShowThatAllClocksAreBehind", "ShowsThatAllClocksAreBehind", "ASuccessorBeginsWhileClocksAreBehind/(a_disk|only_the_absent)",
 	"ALogThatClocksEndedTooEarly",
 }
 
