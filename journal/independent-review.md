@@ -406,7 +406,7 @@ O1 now excuses a second in which a station's part of the city had mostly late re
 | 914183 | T2: 21 windows with a patience of 2 s were `incomplete` while a station restarted. | Probably the machine. Answers were already 1.6 s late before the fault, as several clusters had just started. |
 | 915005 | F3: `observed` was 0.92 for three seconds after a frozen station woke. | It seems that the old readings in its sockets looked like a late feed. |
 | 915011 to 915013 | R2 for 160 readings and one lookup, F1 twice, T1 for 170 windows at up to about 2.5 s, and one alert that was not announced. | Probably the machine. The three clusters failed in the same two spans of the wall clock, in different faults. |
-| 915023 | F1: after a restart without coordinators, three groups waited for them. R2 for 2,019 readings, whose horizon mostly ended meanwhile. | A [documented limit](../docs/guarantees.md#starting-without-coordinators). A station had woken 0.7 s before everything was killed, so its saved view lacked its groups' successor logs. |
+| 915023 | F1: after a restart without coordinators, three groups waited for them. R2 for 2,019 readings, whose horizon mostly ended meanwhile. | A limit that was documented then. A station had woken 0.7 s before everything was killed, so its saved view lacked its groups' successor logs. |
 
 The Go sender's count was again exact, at 34,604,530. While overloaded stations were paused, 28 to 65% of four seconds' readings were saved, and `observed` said 0.78 to 0.92.
 What comes too late because a station was paused is not in that share. `tamper.py` catches all its 29 spoilings. One was first missed, since a reading in doubt excused the extra count, and now takes a reading away.

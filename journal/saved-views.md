@@ -67,4 +67,4 @@ An old merger reached it first, and the later one stopped. A holder that the lea
 
 ## Limits
 
-They are listed in [the guarantees](../docs/guarantees.md#starting-without-coordinators).
+The guarantees listed them until [0.8.0](three-or-five.md) removed saved views.

@@ -97,7 +97,7 @@ func keepsOut(q api.Registered, s streets.Stretch) bool {
 	return s.Mixed && q.MixedWith != "" || q.WidthM <= s.WidthM && slices.EqualFunc(linesOf(q), s.Parts, slices.Equal)
 }
 
-// setAside marks the queries of some stretches as mixed, or with --replace deletes them. Many changes at once share one wait for the witnesses.
+// setAside marks the queries of some stretches as mixed, or with --replace deletes them. Many changes at once share commits.
 func (c *queryAddStreetsCommand) setAside(ctx context.Context, apiClient *client.Client, stretches []streets.Stretch, existing map[string]api.Registered) error {
 	changes, ctx := errgroup.WithContext(ctx)
 	changes.SetLimit(64)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/merger/backfill"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/city"
@@ -419,6 +420,14 @@ func TestABurstOfQueriesWithManyDifferentWindowsIsAnsweredInTime(t *testing.T) {
 	checkBurstBehindALongWindow(t, func(i int) int { return 10 + 19*i })
 }
 
+func TestWindowsOfMostOfAnHourAreCompleteAtFirstBesideABurstOfQueries(t *testing.T) {
+	known.Bug(t, "new-queries-held-up-each-others-backfill")
+	w, longOnes, _ := burstBehindALongWindow(t, 3000, func(i int) int { return 10 + 19*i })
+	for _, r := range longOnes {
+		w.wantComplete(r, 3001, 3003, time.Minute)
+	}
+}
+
 func TestAFewNewQueriesOverTheSameStationsReadThePastOnce(t *testing.T) {
 	w := newHarness(t, options{history: 100_000})
 	w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
@@ -437,11 +446,18 @@ func TestAFewNewQueriesOverTheSameStationsReadThePastOnce(t *testing.T) {
 	}
 }
 
-// checkBurstBehindALongWindow adds sets of queries, and gives the i-th of each set a window.
 func checkBurstBehindALongWindow(t *testing.T, windowOf func(i int) int) {
-	w := newHarness(t, options{history: 100_000})
+	w, _, burst := burstBehindALongWindow(t, 1500, windowOf)
+	for _, r := range burst {
+		w.wantComplete(r, 1501, 1505, 2*time.Second)
+	}
+}
+
+// burstBehindALongWindow adds sets of queries, and gives the i-th of each set a window.
+func burstBehindALongWindow(t *testing.T, longWindow int, windowOf func(i int) int) (w *harness, longOnes, burst []*record) {
+	w = newHarness(t, options{history: 100_000})
 	w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
-	w.run(1500)
+	w.run(float64(longWindow))
 	w.jitter = 10 * time.Millisecond
 	addMany := func(windowOf func(int) int) (added []*record) {
 		for i := range backfill.MinSharedScan {
@@ -449,17 +465,14 @@ func checkBurstBehindALongWindow(t *testing.T, windowOf func(i int) int) {
 		}
 		return added
 	}
-	addMany(func(int) int { return 1500 })
+	longOnes = addMany(func(int) int { return longWindow })
 	w.run(0.5)
-	var records []*record
 	for range 20 {
-		records = append(records, addMany(windowOf)...)
+		burst = append(burst, addMany(windowOf)...)
 		w.run(0.2)
 	}
 	w.run(3)
-	for _, r := range records {
-		w.wantComplete(r, 1501, 1505, 2*time.Second)
-	}
+	return w, longOnes, burst
 }
 
 func TestAPausedMergerCatchesUpWithoutCallingAnythingIncomplete(t *testing.T) {

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug: how it showed, what caused it, the fix and its cost, and the test that shows it. Most were found by independent reviews of 0.3.0, and some by reviews of the fixes.
-Of these 246, 220 are fixed. The others come first under each heading, and are the [known issues](../../docs/known-issues.md).
+Of these 247, 221 are fixed. The others come first under each heading, and are the [known issues](../../docs/known-issues.md).
 
 ## Lost data
 

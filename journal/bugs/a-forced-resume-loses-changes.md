@@ -19,6 +19,6 @@ No fix exists for a change that no gateway has. If every gateway lags, the queri
 **Test.** `TestQueriesThatAnOrderHasLostAreTakenBackFromAGateway`, `TestLostDeletionsRevocationsAndRulesAreTakenBackFromAGateway`, `TestAGatewayThatLagsBringsBackNoDeletedQuery`, `TestAGatewayThatHasMissedManyTermsUndoesNothing`, `TestWhatIsDeletedWhileItIsLostIsNotTakenBack` and `TestALostDeletionDoesNotUndoALaterRepeatOfTheSameRequest` in internal/coordinator;
 `TestQueriesOutlastAnOrderToResumeThatLosesThem` in internal/lab/sim; `TestAQueryThatOnlyALostCoordinatorHadIsTakenBackFromTheGateways` in cmd/gridline;
 `TestAnOrderToDoWithoutOneMemberDoesNotGiveUpAnother` in internal/coordinator/etcd/quorum.
-`TestAResumeThatIsForcedLosesNoWrite`, in the same package, is expected to fail.
+`TestAResumeThatIsForcedLosesNoWrite`, in the same package, was expected to fail.
 
 **Since.** [0.8.0](../three-or-five.md) has no `resume-coordinators`, and its tests went with it. Two that may lack a write wait for the third: `TestThoseThatMissedWritesDoNotGoOnWithAWriterWhoseDiskIsBad` in internal/coordinator/etcd/quorum.

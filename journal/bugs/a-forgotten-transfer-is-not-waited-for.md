@@ -63,6 +63,6 @@ with `TestAForcedLeaderStartsNoSuccessorWithinAnothersLeasesOnTransferredSlots`,
 Also `TestATermSaysWhetherItLacksACoordinator`, `TestAForgottenDestinationSavesNothingInANewLogsSecondsBesideALeaderOfTwo`, `TestALogThatIsLostUnderAForcedLeaderIsReplaced` and `TestASuccessorUnderAForcedLeaderIsOnlyLate`.
 These check the coordinators' rules and the destination's apart. None runs two leaders and a forgotten destination together.
 `TestAForgottenDestinationSavesNothingInANewLogsSecondsWhileTwoCoordinatorsLead` in internal/station is expected to fail. It is given the new log's start, so no change to the coordinators can make it pass.
-`TestOneOfTwoLeadersTakesCareWhenCopiesOfAllMembersLeadBeyondACut` in internal/coordinator/etcd is the coordinators' half, with two real leaders, and is expected to fail too.
+`TestOneOfTwoLeadersTakesCareWhenCopiesOfAllMembersLeadBeyondACut` in internal/coordinator/etcd was the coordinators' half, with two real leaders.
 
 **Since.** In [0.8.0](../three-or-five.md) the store forgets a transfer only with two bad disks, and no leader is forced. The rules for a leader that is forced, lacks a coordinator or hears few stations went, with their tests. What is left takes old copies of most coordinators, started beside their originals.

@@ -16,6 +16,6 @@ for 96 of 774 windows, and a query over an hour would have had none for an hour.
 **Cost.** The cluster's row has one more field. A node of an unrelated cluster that calls by mistake makes the past `incomplete` too, and the mergers count their windows afresh once.
 
 **Test.** `TestNoAnswerLacksReadingsWhenEveryDiskButOneIsEmptied` in internal/lab/sim; `TestAWindowThatReachesIntoAnUnknownPastDoesNotWaitForIt` in internal/merger; `TestThePastIsIncompleteOnceUpFindsItsNodesFoldersEmptied` in cmd/gridline.
-`TestNoAnswerLacksReadingsWhenEveryDiskIsEmptied` in internal/lab/sim is expected to fail.
+`TestNoAnswerLacksReadingsWhenEveryDiskIsEmptied` in internal/lab/sim was expected to fail.
 
 **Since.** In [0.8.0](../three-or-five.md) the past of a new cluster is `incomplete` until `gridline found first` says that there was none. `up` and `demo` say so in a new folder, so a first try still gets numbers. `--earlier-cluster` is gone, and the test that was expected to fail passes.

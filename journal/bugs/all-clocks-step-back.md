@@ -20,6 +20,6 @@ Left to try: a merger that starts could ask the leading coordinator for the stat
 **Cost.** If most groups' frames really are equally late for 30 s, a query's patience counts from when they come, until they are quicker again. A gateway that hears quicker seals from another territory keeps the old time, so windows that are 8 s past their patience are then gaps, not `incomplete`. A merger sends each gateway one more small message a second.
 
 **Test.** `TestAMergersEstimateGoesBackAtOnceOnlyIfItsOwnClockAndTheStationsDo`, `TestAMergersEstimateGoesBackIfOnlyTheStationsClocksDo` and `TestEstimatesFollowSealsThatAreSteadilyLateButNotThoseThatQueue` in internal/platform/clustertime; `TestAnswersAreCompleteAgainAfterOnlyTheStationsClocksHaveSteppedBack` in internal/lab/sim; `TestAQueryThatNeedsOnlyQuickGroupsDoesNotWaitWhenMostOthersBecomeSteadilyLate`, `TestAQueryThatNeedsOnlyQuickGroupsDoesNotWaitAtAMergerThatStartsWhileMostOthersAreLate` and `TestFramesFarAheadOfMostGroupsExpireNoSecondOfTheOthers` in internal/merger. `TestAGroupThatSealsHalfAMinuteEarlyDelaysNoQueryThatDoesNotNeedIt` there failed with that attempt.
-`TestQuickGroupsDoNotWaitAtAMergerThatStartsWithAWrongClockWhileMostOthersAreLate` in internal/merger is expected to fail.
+`TestQuickGroupsDoNotWaitAtAMergerThatStartsWithAWrongClockWhileMostOthersAreLate` in internal/merger was expected to fail.
 
 **Since.** In [0.8.0](../three-or-five.md) a merger starts only under a leading coordinator, which tells it the stations' time. The test that was expected to fail passes.

@@ -17,6 +17,6 @@ without its coordinators and one station, and the other side is as if those stat
 **Cost.** While no coordinator leads, a group stops saving if over half of its grantors have restarted or are dead, and one is dead; or two, if its leader has restarted too. A grantor counts as dead until it is forgotten, and also while it runs on a borrowed view. A grant has one more field.
 
 **Test.** `TestNoAnswerLacksReadingsWhenAGrantorIsPutBackBeyondACut` and `...WhenTwoGrantorsArePutBackBeyondACut` in internal/lab/sim; `TestGrantorsThatMayBeOldCopiesGiveALeaseOnlyIfNoneIsLeftThatMayRefuse` in internal/platform/node.
-`TestNoAnswerLacksReadingsWhenAllButOneOfTheRefusingGrantorsArePutBack` in internal/lab/sim is expected to fail.
+`TestNoAnswerLacksReadingsWhenAllButOneOfTheRefusingGrantorsArePutBack` in internal/lab/sim was expected to fail.
 
 **Since.** In [0.8.0](../three-or-five.md) no node starts without a leading coordinator. Saved views, saved tokens and their tests are gone. A grantor on an old copy grants nothing until the coordinators have told it of the new log.

@@ -36,6 +36,6 @@ One that follows it, and resumes several queries by an event id alone, can get w
 While no coordinator leads, a query that was deleted and made again is silent for a subscriber that has read only the old one, if it moves to a gateway that has missed a still later query. The clients then try another.
 
 **Test.** `TestAnotherQueryUnderALostOnesIDHasEachOfItsWindows` and the one after it in internal/lab/sim; `TestAGatewayStreamsNoLostQueryToASubscriberThatHasReadTheNextUnderItsID` in internal/gateway/httpapi; `TestASubscriberThatResumesGetsEachWindowOfAnotherQueryUnderALostOnesID` and the four after it in internal/gateway; `TestWhichAnswersAreNewWhenAGenerationGoesBack` in internal/model/resume;
-`test_another_query_under_a_lost_ones_id_has_all_its_windows` in python/tests. `TestAnotherQueryLosesNoWindowWhileItsSubscriberVisitsAGatewayThatHasTheLostOne` and `TestAnotherQueryLosesNoWindowToASubscriberThatBeganWithTheLostOne` in internal/model/resume are expected to fail.
+`test_another_query_under_a_lost_ones_id_has_all_its_windows` in python/tests. `TestAnotherQueryLosesNoWindowWhileItsSubscriberVisitsAGatewayThatHasTheLostOne` and `TestAnotherQueryLosesNoWindowToASubscriberThatBeganWithTheLostOne` in internal/model/resume were expected to fail.
 
 **Since.** In [0.8.0](../three-or-five.md) the store no longer goes back, and nothing is taken back from other nodes. Those tests went with the code. A new cluster numbers its queries from the time of its founding, so generations still rise.

@@ -26,6 +26,6 @@ but no write to their disks. With 250 stations in one process, on a busy machine
 **Test.** `TestALeaderThatTheWitnessesHaveGivenUpConfirmsNothing`, `TestALeaderWhoseSetOfTwoIsRecordedConfirmsNothingAfterAForcedResume`,
 `TestALeaderOfTwoWaitsForTheWitnessesUntilOneOrderWaivesThem` and `TestAnOrderEndsWhenTheWitnessesReplyAgain` in internal/coordinator/etcd;
 `TestCoordinatorsAreNotOrderedToResumeBesideOneThatLeads` in internal/model/control.
-`TestOneSideLeadsAfterAResumeThatWasForcedWithoutTheWitnesses` in internal/coordinator/etcd is expected to fail.
+`TestOneSideLeadsAfterAResumeThatWasForcedWithoutTheWitnesses` in internal/coordinator/etcd was expected to fail.
 
 **Since.** [0.8.0](../three-or-five.md) has no `resume-coordinators`, and its tests went with it. `TestAMemberAndTheReplacementOfAnotherDoNotLeadBeyondACut` in internal/coordinator/etcd shows that no second leader arises. Copies of all three, started beside their originals, are more bad disks than the coordinators promise to bear.

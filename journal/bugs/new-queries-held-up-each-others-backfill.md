@@ -76,4 +76,4 @@ None of this was measured at the city's size.
 During a burst some seconds are read more than once. Queries that come together, as after a restart, are scanned as before.
 
 **Test.** `TestANewQueryIsAnsweredWhileOthersKeepComing`, `TestQueriesThatJoinTheScanOfALongWindowDoNotHoldUpEachOther` and `TestNewQueriesDoNotWaitForTheScanOfAnOlderOnesLongWindow` in internal/merger.
-So are `TestABurstOfQueriesWithManyDifferentWindowsIsAnsweredInTime` and `TestAFewNewQueriesOverTheSameStationsReadThePastOnce`.
+So are `TestABurstOfQueriesWithManyDifferentWindowsIsAnsweredInTime` and `TestAFewNewQueriesOverTheSameStationsReadThePastOnce`. `TestWindowsOfMostOfAnHourAreCompleteAtFirstBesideABurstOfQueries` is expected to fail.

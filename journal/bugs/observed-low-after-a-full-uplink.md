@@ -2,6 +2,8 @@
 
 Fixed. Misleading output.
 
+The estimate that this is about has since been [replaced by measurements](../observed.md#measure-and-do-not-estimate), and so have its tests.
+
 **How it showed.** In about 3 of 1,000 seeds of `TestThePromisesHoldWhileAMemberIsDeadAndAnotherIsOfferedTwiceItsUplink`, a window's `observed` was 0.84 to 0.95, from 14 s to a minute after the healing,
 though nothing kept a reading from being saved. No count was wrong. In one more seed a window was answered after 4.1 s, which had [another cause](a-dropped-destination-delayed-an-answer.md).
 

@@ -12,6 +12,6 @@ From the moment that a coordinator leads, it is fixed. The coordinators record a
 
 **Cost.** Rows, heartbeats and snapshots have new optional fields. When seconds turn void, all mergers backfill their windows at once, every query's history of that time is `incomplete`, even if it did not need the group, and the group saves nothing for a few seconds.
 
-**Test.** `TestCoordinatorsThatStartLateVoidTheSecondsThatWereSealedAgain`, `TestCoordinatorsThatStartLateNoticeCopiesThatLackNoSealOfTheirRecord`, `TestLostSecondsThatWereNotYetSealedAreVoidToo` and `TestSecondsAreVoidEvenIfTheStationsRestartAgainBeforeTheCoordinators` in internal/lab/sim, `TestSecondsThatTurnOutToBeVoidAreNoLongerCounted` in internal/merger, and `TestBinsWithVoidSecondsAreMissing`, `TestWhoeverReadsTheFilesGetsNoDisputedBin` and `TestCompactionDestroysNoDisputedBin` in internal/history. `TestOldCopiesGiveNoWrongAnswerBeforeTheCoordinatorsStart` in internal/lab/sim is expected to fail.
+**Test.** `TestCoordinatorsThatStartLateVoidTheSecondsThatWereSealedAgain`, `TestCoordinatorsThatStartLateNoticeCopiesThatLackNoSealOfTheirRecord`, `TestLostSecondsThatWereNotYetSealedAreVoidToo` and `TestSecondsAreVoidEvenIfTheStationsRestartAgainBeforeTheCoordinators` in internal/lab/sim, `TestSecondsThatTurnOutToBeVoidAreNoLongerCounted` in internal/merger, and `TestBinsWithVoidSecondsAreMissing`, `TestWhoeverReadsTheFilesGetsNoDisputedBin` and `TestCompactionDestroysNoDisputedBin` in internal/history. `TestOldCopiesGiveNoWrongAnswerBeforeTheCoordinatorsStart` in internal/lab/sim was expected to fail.
 
 **Since.** In [0.8.0](../three-or-five.md) no node starts without a leading coordinator. Saved views, saved tokens and their tests are gone. `TestOldCopiesOfAGroupsDisksThatStartBeforeTheCoordinatorsAreFoundOut` in internal/lab/sim has the scenario, and passes.

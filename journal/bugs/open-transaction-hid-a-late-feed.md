@@ -11,3 +11,5 @@ Fixed. Wrong answer.
 **Cost.** None.
 
 **Test.** `TestASourceHasCaughtUpThoughATransactionIsOpen` in internal/kafka.
+
+**Since.** The source of 0.8.0 no longer stops at the last stable offset, so that test went. `TestKafka` in cmd/gridline tries an open transaction on a real broker.

@@ -49,7 +49,7 @@ Nothing is left to try for these. [The guarantees](../../docs/guarantees.md#an-o
 
 **Where it errs low.** Senders may lag by the grace, so a fall in traffic within the grace before a crash is charged to the crash.
 If nothing was lost, `observed` is then too low until the traffic or the station is back, or the station is replaced (or forgotten, if no readings come at all).
-One of 500 new seeds of the simulation showed that (730126, at c9b0d39a), and another may: its check is unchanged. `TestAFallInTrafficJustBeforeAStationDiesIsObservedWhicheverStationItIs` and `TestAFallInTrafficJustBeforeAStationWithFewSendersDiesLeavesAllObserved` are expected to fail.
+One of 500 new seeds of the simulation showed that (730126, at c9b0d39a), and another may: its check is unchanged. `TestAFallInTrafficJustBeforeAStationDiesIsObservedWhicheverStationItIs` and `TestAFallInTrafficJustBeforeAStationWithFewSendersDiesLeavesAllObserved` were expected to fail.
 
 | attempt | outcome |
 |---|---|
@@ -66,7 +66,7 @@ Now it charges from the next second, and stations that are well have until that 
 In 72 runs the leader restarted up to 2.5 s after the crash, with graces of 0.5 to 8 s. Of the 14 seconds after the crash in each, 395 in all were wrongly called observed, and now 3 are.
 Where the senders merely stopped, the same seconds were low as before. The simulation's 270 seeds of random faults and 630 new ones passed.
 
-The first second that falls short is still missed, and one more if the lead changes again at once. `TestANewLeaderDoesNotMissTheFirstSecondsOfStrandedSenders` is expected to fail.
+The first second that falls short is still missed, and one more if the lead changes again at once. `TestANewLeaderDoesNotMissTheFirstSecondsOfStrandedSenders` was expected to fail.
 To charge that second too mended it. But no station has been prompted by then, so `observed` was low wherever traffic fell, and `TestAChangeOfLeaderThatLosesNothingLeavesAllObserved` and `TestStrandedSendersAreUnobservedUntilTheyOrTheirStationAreBack` failed.
 Left to try: prompt the feeders as soon as a term begins.
 
@@ -94,7 +94,7 @@ A new leader calls no station forgotten until it has heard a gateway, and the ot
 That did not help if every gateway had missed the return. And the store need lose nothing: a forgotten station can start from its saved view and take readings without ever reaching the coordinators.
 So the directory now gives a tombstone's revision, and a group's leader believes only one that is newer than its own view was at the station's last readings. Otherwise it takes the station to be replaced.
 
-Two cases are left, with tests that are expected to fail. A new id for the station avoids both.
+Two cases are left, with tests that were expected to fail. A new id for the station avoids both.
 
 - That revision is not logged, so a later leader believes the tombstone (`TestAReturnThatIsUnknownToTheCoordinatorsHidesNothingFromANewLeader`).
 - A leader that was cut off from the coordinators since before `forget` takes the old tombstone for news (`TestALostReturnHidesNothingFromALeaderThatMissedThatTheStationWasForgotten`).

@@ -24,6 +24,6 @@ has its turn within about 4 minutes at a gateway, and 33 at a station. Each turn
 **Test.** `TestANodeOnASavedViewDropsTheTokensThatANewerViewLacks`, `TestANodeOnASavedViewHearsOfARevocationFromOneThatKnewNothingAtFirst` and `TestATokenThatWasDroppedStaysDroppedAfterARestart` in internal/platform/node, and
 `TestACityRestartsWithoutCoordinatorsAndAnOldDiskRevivesNoToken` in cmd/gridline. Also `TestANodeOnASavedViewHearsOfARevocationFromAnyStationThatKnows`,
 `TestANodeOnASavedViewHearsOfARevocationFromACoordinatorThatDoesNotLead` and `TestAStationsListOfTokensCountsOnlyIfACoordinatorHasSignedIt` in internal/platform/node, and
-`TestStationsGetASignedListOfTheTokensWithEachChange` and `TestACoordinatorKnowsTheTokensBeforeItHasOpenedItsStore` in internal/coordinator. `TestANodeThatReachesNoNewerViewAcceptsNoTokenThatMayBeRevoked` and `TestAStolenStationTakesNoTokenAwayFromASavedViewThatHasNoSignedList` in internal/platform/node are expected to fail.
+`TestStationsGetASignedListOfTheTokensWithEachChange` and `TestACoordinatorKnowsTheTokensBeforeItHasOpenedItsStore` in internal/coordinator. `TestANodeThatReachesNoNewerViewAcceptsNoTokenThatMayBeRevoked` and `TestAStolenStationTakesNoTokenAwayFromASavedViewThatHasNoSignedList` in internal/platform/node were expected to fail.
 
 **Since.** In [0.8.0](../three-or-five.md) no node starts without a leading coordinator. Saved views, saved tokens and their tests are gone. `TestACityThatRestartsWaitsForItsCoordinatorsAndAnOldDiskRevivesNoToken` in cmd/gridline has the scenario.

@@ -13,6 +13,6 @@ No fix exists if no node that they hear has a trace. Take two runs that are the 
 **Cost.** Two coordinators that both restart without the third lead about 5 s later. If half of the witnesses are emptied or down as well, they wait for the third or for an operator. Requests to witnesses have a new field.
 
 **Test.** `TestEmptiedWitnessesDoNotVouchForAnOldDisk` and `TestANodeThatFirstWaitsForTheAbsentMemberStillExposesOldCopies` in internal/coordinator/etcd/quorum; `TestALateWitnessThatKnowsMoreIsStillHeard` in internal/coordinator.
-`TestOldCopiesOfAMemberAndTheWitnessesLoseNoWrite` in internal/coordinator/etcd/quorum is expected to fail.
+`TestOldCopiesOfAMemberAndTheWitnessesLoseNoWrite` in internal/coordinator/etcd/quorum was expected to fail.
 
 **Since.** [0.8.0](../three-or-five.md) has no witnesses of the coordinators and no in-sync set, and their tests went with them. Nothing starts while the only good coordinator is away. `TestAMajorityOfOldDisksWaitsForTheRest` and `TestTwoOldDisksWaitForTheThirdAndTakeItsLog` in internal/coordinator/etcd have the scenario.
