@@ -398,7 +398,7 @@ def main():
                                           "replace_a_cut_group", "replace_beside_a_twin", "replace_beside_moved_grantors", "replace_beside_forgotten_grantors",
                                           "twins_of_a_group", "replace_on_a_false_word", "frozen", "unreachable_merger", "overload", "flood",
                                           "stale_stamps", "stutter", "forgetful_follower", "empty_after_a_successor", "emptied_group", "careless_operator",
-                                          "many_directions"))
+                                          "many_directions", "empty_each_in_turn"))
     parser.add_argument("--seed", type=int, default=randrange(10**6))
     parser.add_argument("--stations", type=int, default=9)
     parser.add_argument("--rate", type=int, default=300)

@@ -92,3 +92,22 @@ func TestFramesWhoseDigestsAreLostEverywhereAreStillServedAndBlockNoStation(t *t
 		t.Errorf("it is kept: %v, and copied without proof: %v", c.fetched[members[1].Name][at], c.fetched[members[0].Name][at])
 	}
 }
+
+func TestDisksThatAreEmptiedInTurnLoseNothing(t *testing.T) {
+	c := newCluster(t, 1)
+	c.Run(10 * sec)
+	for _, n := range slices.Concat(c.members(0), c.members(0)) {
+		n.kill()
+		n.disk.Wipe()
+		n.start()
+		c.await(60*sec, "its recovery", func() bool { return n.health() == nil })
+	}
+	c.Run(20 * sec)
+	for _, n := range c.nodes {
+		row := c.row(n.id)
+		for e := range row.Closing {
+			t.Errorf("epoch %d of group %d is in doubt", e.Number, n.id)
+		}
+	}
+	c.audit(c.stop())
+}

@@ -169,6 +169,9 @@ func (s *Station) Healthy(now node.Now) error {
 		if !slices.Contains(g.row().Members, s.ID) {
 			continue
 		}
+		if e := g.seatedEarlierProcess(); e != nil {
+			return fmt.Errorf("group %d: epoch %d, in which this station's earlier process had a seat, is not closed", g.id, e.Number)
+		}
 		seat := g.sitting()
 		if g.handsOverAtFullStrength(s.schedule.Second(now)) {
 			continue
@@ -184,6 +187,19 @@ func (s *Station) Healthy(now node.Now) error {
 		}
 	}
 	return s.archive.Restored()
+}
+
+// seatedEarlierProcess returns an epoch that runs on without an earlier process of this station, or nil. Until it is closed,
+// the loss of another member's disk would leave its last seconds in doubt for good. One that is fenced may wait for a dead member.
+func (g *group) seatedEarlierProcess() *epoch.Epoch {
+	epochs, self := g.row().Epochs, g.station.host.Process()
+	for i := range epochs {
+		e := &epochs[i]
+		if seat := e.Seat(self.Station); !e.Closed && !e.Fenced && seat >= 0 && e.Members[seat] != self {
+			return e
+		}
+	}
+	return nil
 }
 
 // handsOverAtFullStrength reports whether a second belongs to an epoch that is being handed over, and whose three members include no
