@@ -78,12 +78,14 @@ func (g *group) take(now node.Now, from acks.Origin, b packed.Batch) bool {
 	case w != nil && w.admit(now, from, b):
 	case second < s.horizon(now) && s.knowsTime(now):
 		s.replies.Statuses(from, slices.Repeat([]reading.Status{reading.Expired}, b.Len()), nil)
-	case w != nil && second > w.finished || g.canLookUp(second):
+	case w != nil && second > w.finished:
 		g.lookups.Add(now, from, b)
-	case !g.hasNoEpoch(second):
+	case !g.canLookUp(second) && !g.hasNoEpoch(second):
 		return false
-	case second > s.schedule.Sealable(s.schedule.Clock(now)): // Nobody will save it, but its sender was not late.
+	case w == nil && second > s.schedule.Sealable(s.schedule.Clock(now)): // A close has settled it early, and its sender is not late yet.
 		s.replies.Unknown(from)
+	case g.canLookUp(second):
+		g.lookups.Add(now, from, b)
 	default:
 		s.replies.Statuses(from, g.ledger.Open(second).Lookup(b), nil)
 	}

@@ -13,8 +13,9 @@ import (
 const (
 	firstSealDelay = 200 * time.Millisecond
 	slowWriterWait = 300 * time.Millisecond
-	// Once its readings have come, so have its replies to the other routers, and theirs follow within this.
-	resendWait = rounds.ForwardMargin
+	// Once its readings have come, only this much of the wait is needed. The other routers have missed an ack by the time
+	// of such a switch and have asked for the writer, so they are told at once, and reply within a round trip.
+	resendWait = 2 * rounds.ForwardMargin
 )
 
 // takeover is a new writer's wait for the routers.
@@ -38,9 +39,9 @@ func (w *writer) noteSwitch(role epoch.Role) {
 	}
 }
 
-func (t *takeover) noteRouter(now node.Now, router string) {
+func (t *takeover) noteRouter(router string) {
 	if router == t.awaited {
-		t.firstSealAt, t.awaited = min(t.firstSealAt, now.Mono+resendWait), ""
+		t.firstSealAt, t.awaited = t.firstSealAt-slowWriterWait+resendWait, ""
 	}
 }
 

@@ -161,7 +161,7 @@ func (w *writer) admit(now node.Now, from acks.Origin, b packed.Batch) bool {
 	}
 	if from.Router != s.name {
 		w.stragglers.Note(now, from.Router, b, w.closed)
-		w.noteRouter(now, from.Router)
+		w.noteRouter(from.Router)
 	}
 	switch {
 	case at <= w.closed:
