@@ -52,6 +52,8 @@ Those seals stay out of the log until the close is committed, since another log 
   group's readings. With 250 ms of delay on one station's messages, up to 151 readings became `late`. The new writer now waits up to 300 ms for that station, and none does.
 - *The median of the peers' clocks can be taken from one-way samples, as before.* With fewer messages, a station that was short of CPU saw them all 150 to 195 ms behind, and overruled its own right clock.
   Peers now bound the delay from both sides. In 24 simulated seconds that station lost 83 readings in place of 572 (Raft: 26), and one behind a slow link none in place of 595 (Raft: 644).
+- *One allowance suits both of the pair.* Over links of 10 ms a switch takes 160 ms until its first seal, so replacing a writer that froze for 300 ms cost 340. A backup now waits longer in step with the
+  round trip, and that freeze costs 265 ms. A fixed 100 ms more did the same, but delayed every silent death on quick links too.
 - *The mark can always go straight to the clock.* After a leap of 12 hours a writer never finished sealing the seconds between. It now leads the seals by at most 64 s, and the first
   version of that forgot that a grace may be 120 s. An independent review found both.
 

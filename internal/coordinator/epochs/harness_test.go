@@ -270,8 +270,8 @@ func (st *station) start() {
 		st.roundAt = 0
 		st.pair, err = pair.Open(pair.Config{
 			Station: st.id, Run: run, Machine: machine.ID{Hardware: st.hardware, Boot: run}, Folder: st.disk, Env: env,
-			Changed: st.noteSeals, HeartbeatNow: attached.HeartbeatNow,
-			Digest: func(*pair.Member, reading.Second) (epoch.Hash, bool) { return epoch.Hash{}, true },
+			HeartbeatNow: attached.HeartbeatNow,
+			Digest:       func(*pair.Member, reading.Second) (epoch.Hash, bool) { return epoch.Hash{}, true },
 		})
 		if err != nil {
 			st.cluster.Fatal(err)
@@ -285,7 +285,7 @@ func (st *station) writes(id epoch.ID) bool {
 	return m != nil && m.Writing()
 }
 
-func (st *station) noteSeals(_ node.Now, m *pair.Member) {
+func (st *station) noteSeals(m *pair.Member) {
 	c, id := st.cluster, m.ID()
 	for second := m.Sealed(); m.First() != 0 && second >= m.First(); second-- {
 		if by := c.sealedBy[groupSecond{id.Group, second}]; by == id.Number {
@@ -324,6 +324,11 @@ func (st *station) Lost(_ node.Now, peer string) {
 }
 
 func (st *station) Advance(now node.Now) time.Duration {
+	for m := range st.pair.Members() {
+		if m.Epoch().Members != nil {
+			st.noteSeals(m)
+		}
+	}
 	if now.Mono >= st.roundAt {
 		st.roundAt = now.Mono + s/2
 		st.pair.Round(now, st.roundAt)

@@ -190,7 +190,7 @@ func (g *group) closeFenced() {
 			w.evidenceAt = g.now.Mono
 		}
 		awaited := g.hearMergers(e)
-		changed, wait := e.Close(g.replies, epoch.Mergers{Heard: len(awaited) == 0})
+		changed, wait := e.Close(g.replies, len(awaited) == 0)
 		g.changed, w.wait = g.changed || changed, wait
 		if g.noteRecord(e); e.Closed {
 			g.Log.Info("closed an epoch", "group", g.id, "epoch", e.Number, "last", e.Record.Second)

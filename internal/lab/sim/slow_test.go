@@ -121,7 +121,7 @@ func TestTheStatusNamesTheStationThatHeldAnswersUp(t *testing.T) {
 		},
 	}
 	if pairs() { // A writer that is frozen for so long is replaced.
-		faults["station-1 election"], faults["station-1 pause"] = frozenFor(300*ms), frozenFor(170*ms)
+		faults["station-1 election"] = frozenFor(600 * ms)
 	}
 	for want, slow := range faults {
 		offenders := runSlow(pairSeeds()[0], 480*ms, slow).slow.Offenders

@@ -6,12 +6,6 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// Mergers is what the mergers that receive a group's frames have seen of them.
-type Mergers struct {
-	Heard bool   // each has replied since the epoch was fenced, or is forgotten
-	Seen  []Link // the newest sealed frames of the epoch that they have. A link may lack its head.
-}
-
 // A Stamp goes with each final frame that a writer delivers. It says how far the log was on both disks by then.
 type Stamp struct {
 	_      struct{} `cbor:",toarray"`
@@ -33,7 +27,8 @@ const (
 
 // Close takes the next step in closing a fenced epoch, and says whether that changed the row. It first chooses a log, as
 // Copy. Once two stations have synced that log and agree on its frames, it sets First, Record and Closed.
-func (e *Epoch) Close(replies []Reply, mergers Mergers) (changed bool, wait Wait) {
+// MergersHeard says that each merger of the group is forgotten, or has replied since the fence, and that Durable has those replies.
+func (e *Epoch) Close(replies []Reply, mergersHeard bool) (changed bool, wait Wait) {
 	if e.Closed {
 		return false, ""
 	}
@@ -54,10 +49,10 @@ func (e *Epoch) Close(replies []Reply, mergers Mergers) (changed bool, wait Wait
 		return false, ForFence
 	case !whole(all):
 		return false, ForEvidence
-	case !certain && !mergers.Heard:
+	case !certain && !mergersHeard:
 		return false, ForMergers
 	}
-	c := e.choose(all, mergers.Seen)
+	c := e.choose(all)
 	if slices.ContainsFunc(c.Must, func(l Link) bool { return l.Second > c.Last }) || !certain && c.Position.Compare(e.Durable) < 0 {
 		return false, ForNewerLog
 	}
@@ -86,7 +81,7 @@ func (e *Epoch) within(mark reading.Second) reading.Second {
 
 // choose takes the newest log as it stands. The seals that it must lead to are a second line of defence: they can
 // only be missed when several disks are old.
-func (e *Epoch) choose(all []testimony, seen []Link) *Copy {
+func (e *Epoch) choose(all []testimony) *Copy {
 	from := -1
 	for seat, t := range all {
 		if t.counts() && (from < 0 || t.Position.Compare(all[from].Position) > 0) {
@@ -95,7 +90,7 @@ func (e *Epoch) choose(all []testimony, seen []Link) *Copy {
 	}
 	best := all[from]
 	c := &Copy{From: from, Position: best.Position, First: max(best.First, e.First), Last: e.within(best.Mark)}
-	must := append([]Link{e.Record}, seen...)
+	must := []Link{e.Record}
 	for _, t := range all {
 		if t.counts() {
 			must = append(must, t.Seen)

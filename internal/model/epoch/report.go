@@ -76,7 +76,7 @@ type Copy struct {
 	Position Position
 	First    reading.Second
 	Last     reading.Second
-	Must     []Link `cbor:",omitempty"` // seals that the log has to lead to. One without a head has only to be reached.
+	Must     []Link `cbor:",omitempty"` // seals that the log has to lead to.
 }
 
 // A Reply is the latest report on an epoch from a station that is still heard.

@@ -18,7 +18,6 @@ func (m *Member) follow(now node.Now, msg *message) {
 		for _, e := range msg.entries {
 			l.add(e)
 		}
-		m.changed = true
 		m.touch()
 	}
 	// A writer whose log cannot be followed is as good as silent.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -90,15 +91,16 @@ func TestNothingIsSwitchedForNothing(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			for seed := range uint64(20) {
+			for seed := range long.Choose[uint64](20, 500) {
 				w := newWorld(t, seed, 3, 3)
 				w.run(8*sec + w.between(0, sec))
 				w.coordinator.down++
 				fault(w)
 				w.run(5 * sec)
-				if _, m := w.writer(0); m == nil || m.Term() > 0 || !w.saves() {
-					w.failf("the first pair no longer saves")
+				if _, m := w.writer(0); m == nil || m.Term() > 0 {
+					w.failf("the first pair has switched")
 				}
+				w.until(roundPeriod, "the group saves", w.saves)
 			}
 		})
 	}

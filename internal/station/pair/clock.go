@@ -25,31 +25,31 @@ type remoteClock struct {
 	heardAt    time.Duration
 }
 
-// A stamp is the times that come before a station's messages, in milliseconds.
-type stamp struct {
+// Times come before a station's messages, in milliseconds.
+type times struct {
 	wall, mono int64
 	yourMono   int64 // the least that the receiver's can be; 0 if unknown
 }
 
-const stampSize = 24
+const timesSize = 24
 
-func (s stamp) appendTo(b []byte) []byte {
+func (s times) appendTo(b []byte) []byte {
 	return le.AppendUint64(le.AppendUint64(le.AppendUint64(b, uint64(s.wall)), uint64(s.mono)), uint64(s.yourMono))
 }
 
-func readStamp(r *wal.Reader) stamp {
-	return stamp{int64(r.Uint64()), int64(r.Uint64()), int64(r.Uint64())}
+func readTimes(r *wal.Reader) times {
+	return times{int64(r.Uint64()), int64(r.Uint64()), int64(r.Uint64())}
 }
 
-func (c *remoteClock) stampFor(now node.Now) stamp {
-	s := stamp{wall: now.Wall, mono: now.Mono.Milliseconds()}
+func (c *remoteClock) timesFor(now node.Now) times {
+	s := times{wall: now.Wall, mono: now.Mono.Milliseconds()}
 	if mono, ok := c.mono.Millis(now.Mono); ok {
 		s.yourMono = mono
 	}
 	return s
 }
 
-func (c *remoteClock) sample(now node.Now, s stamp) {
+func (c *remoteClock) sample(now node.Now, s times) {
 	c.wall.Sample(now.Mono, s.wall)
 	c.mono.Sample(now.Mono, s.mono)
 	if c.heardAt, c.atMost = now.Mono, 0; s.yourMono != 0 {

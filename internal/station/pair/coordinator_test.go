@@ -170,7 +170,8 @@ func (c *coordinator) decide(group city.StationID, rows []epoch.Epoch, replies [
 		stalled := w.now-max(c.progress[e.ID].at, c.upSince) > stallAfter
 		switch {
 		case e.Fenced:
-			_, c.waits[e.ID] = e.Close(replies, epoch.Mergers{Heard: true, Seen: []epoch.Link{w.history.delivered[e.ID]}})
+			e.Durable = w.history.stamps[e.ID]
+			_, c.waits[e.ID] = e.Close(replies, true)
 		case stalled && reported && e.Frozen || w.chance(c.whims):
 			c.freeze(e)
 			e.Fenced = true

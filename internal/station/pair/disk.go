@@ -51,7 +51,7 @@ type syncer struct {
 
 func (s *syncer) stallsAt() time.Duration { return s.since + minPatience }
 
-// beats reports whether this disk is clearly quicker than a partner whose message is overdue by some time.
+// beats reports whether a sync here takes less than half as long as a partner, which is overdue by some time, has now taken.
 // So a slow member is replaced by a quick one, but nothing is switched when all disks are slow.
 func (s *syncer) beats(now node.Now, overdue time.Duration) bool {
 	takes := max(s.usual, min(s.last, maxPatience))

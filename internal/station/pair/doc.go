@@ -24,7 +24,7 @@
 // # What the station must do
 //
 //   - Pass on every row that names the station, every [wire.Grant], [wire.Pair] and lost connection. Call [Host.Round]
-//     at the start of each round's commit, and [Host.Advance] last of all after any calls. Put [Host.Status] in heartbeats.
+//     at the start of each round's commit. After any calls, look at the members, and last of all call [Host.Advance]. Put [Host.Status] in heartbeats.
 //   - Make a digest depend only on the second's entries and the row: the same in [Member.Seal] as from [Config.Digest],
 //     on any member and at any time. A second with no entries has a digest too.
 //   - Say "saved", or tell a borrower of a loan, only once [Member.Durable] has reached the entry's index. For an entry that

@@ -67,7 +67,7 @@ func (m *Member) receiveCopy(from int, msg *message) {
 		// The chosen log has everything that was ever acknowledged, so this one is no longer needed as evidence.
 		m.seen = m.evidence().Seen
 		m.log.replace(msg, m.final)
-		m.final, m.closing.attempt, m.changed = min(m.final, m.Closed()), 0, true
+		m.final, m.closing.attempt = min(m.final, m.Closed()), 0
 		m.touch()
 	}
 }
@@ -94,7 +94,7 @@ func (m *Member) lastLink(c *epoch.Copy) epoch.Link {
 	l, ok := m.sealedThrough(c.Last)
 	for _, must := range c.Must {
 		own, kept := l.linkAt(must.Second)
-		ok = ok && (!kept || must.Head == epoch.Hash{} || own == must)
+		ok = ok && (!kept || own == must)
 	}
 	if link, kept := l.linkAt(c.Last); ok && kept {
 		return link
@@ -115,7 +115,7 @@ func (m *Member) learnClose() {
 			m.log.markStale(m.final)
 		}
 		// Its entries stay in memory, since the station is about to make their frames.
-		m.log.seals, m.final, m.changed = l.seals, record.Second, true
+		m.log.seals, m.final = l.seals, record.Second
 		m.touch()
 	}
 }

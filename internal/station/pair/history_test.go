@@ -23,6 +23,7 @@ type history struct {
 
 	newest    map[city.StationID]reading.Second // in which each group has saved a reading
 	delivered map[epoch.ID]epoch.Link           // the newest seal that mergers have
+	stamps    map[epoch.ID]epoch.Position       // that came with it
 	archived  map[epoch.ID]reading.Second       // through which two archives have had every frame
 	badDisks  int
 	switches  int
@@ -45,7 +46,7 @@ type frame struct {
 func newHistory(w *world) *history {
 	return &history{
 		world: w, frames: map[frameID]*frame{}, contents: map[epoch.Hash][]uint64{}, newest: map[city.StationID]reading.Second{},
-		delivered: map[epoch.ID]epoch.Link{}, archived: map[epoch.ID]reading.Second{},
+		delivered: map[epoch.ID]epoch.Link{}, stamps: map[epoch.ID]epoch.Position{}, archived: map[epoch.ID]reading.Second{},
 	}
 }
 

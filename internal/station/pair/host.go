@@ -24,9 +24,6 @@ type Config struct {
 	Folder  disk.Folder
 	Env     node.Env
 
-	// Changed is called from Advance when a member's role, term, mark, durable index, seals or closing have changed.
-	// It may call any method but Advance.
-	Changed func(now node.Now, m *Member)
 	// Digest returns what a second would be sealed with, from m.Entries. It is false if they cannot be decoded, which leaves
 	// the epoch in doubt. It is called only for a close.
 	Digest func(m *Member, s reading.Second) (epoch.Hash, bool)
@@ -133,7 +130,7 @@ func (h *Host) SetEpochs(now node.Now, group city.StationID, rows []epoch.Epoch)
 // Grant takes a coordinator's grant.
 func (h *Host) Grant(now node.Now, g *epoch.Grant) {
 	if g.Time != 0 {
-		h.centre.sample(now, stamp{wall: g.Time})
+		h.centre.sample(now, times{wall: g.Time})
 	}
 	for _, id := range g.Epochs {
 		if m := h.Member(id); m != nil {
@@ -156,7 +153,7 @@ func (h *Host) Status() *epoch.Status {
 // Receive takes a message from an authenticated station, and keeps its memory.
 func (h *Host) Receive(now node.Now, from city.StationID, p *wire.Pair) {
 	r := &wal.Reader{Rest: p.Data}
-	run, times := r.Uint64(), readStamp(r)
+	run, sent := r.Uint64(), readTimes(r)
 	for len(r.Rest) > 0 {
 		msg := readMessage(r)
 		m := h.Member(msg.id)
@@ -178,7 +175,7 @@ func (h *Host) Receive(now node.Now, from city.StationID, p *wire.Pair) {
 		case msg.kind >= kindWantCopy:
 			m.receiveCopy(seat, &msg)
 		case isSender(m.row.Members[seat]):
-			h.peer(from).clock.sample(now, times)
+			h.peer(from).clock.sample(now, sent)
 			m.receive(now, seat, &msg)
 		}
 	}
@@ -204,18 +201,9 @@ func (h *Host) Round(now node.Now, next time.Duration) {
 	}
 }
 
-// Advance tells the station what has changed, sends what is new, and starts a sync.
+// Advance sends what is new, and starts a sync. It changes no member's role, durable index or seals.
 // It returns the time on the monotonic clock at which it is next needed.
 func (h *Host) Advance(now node.Now) (wake time.Duration) {
-	for again := true; again; {
-		again = false
-		for _, m := range h.members {
-			if m.changed && m.row.Members != nil {
-				m.changed, again = false, true
-				h.Changed(now, m)
-			}
-		}
-	}
 	wake = never
 	for _, m := range h.members {
 		wake = min(wake, m.advance(now))
@@ -236,8 +224,8 @@ func (h *Host) peer(station city.StationID) *peer {
 	return h.peers[i]
 }
 
-// envelopeSize is that of the sender's run and stamp, which come before its messages.
-const envelopeSize = 8 + stampSize
+// envelopeSize is that of the sender's run and times, which come before its messages.
+const envelopeSize = 8 + timesSize
 
 func (h *Host) send(to city.StationID, msg *message) {
 	p := h.peer(to)
@@ -252,7 +240,7 @@ func (h *Host) flush(now node.Now) {
 		if len(p.outbox) == 0 {
 			continue
 		}
-		p.clock.stampFor(now).appendTo(le.AppendUint64(p.outbox[:0], h.Run))
+		p.clock.timesFor(now).appendTo(le.AppendUint64(p.outbox[:0], h.Run))
 		h.Env.Send(p.name, &wire.Pair{Data: p.outbox})
 		if p.outbox = p.outbox[:0]; cap(p.outbox) > maxOutbox {
 			p.outbox = nil

@@ -15,12 +15,12 @@ func (m *Member) raiseMark(now node.Now) {
 	}
 	if m.row.Ending {
 		m.openBatch()
-		l.end, m.changed = l.mark+1, true
+		l.end = l.mark + 1
 		return
 	}
 	clock := m.host.Clock(now)
 	if !m.host.ClocksAgree(now, clock) {
-		return // a mark that is too far ahead cannot be taken back
+		return // One clock alone may be fast. The backup would then refuse the mark, which cannot be taken back.
 	}
 	want := min(reading.SecondOf(clock+epoch.MarkLeadMS), m.ceilings.Long, m.final+m.maxOpen())
 	if m.row.End != 0 {
@@ -31,7 +31,7 @@ func (m *Member) raiseMark(now node.Now) {
 	}
 	if want > l.mark {
 		m.openBatch()
-		l.mark, m.changed = want, true
+		l.mark = want
 	}
 }
 

@@ -35,7 +35,6 @@ type Member struct {
 
 	synced         stored // what is on disk
 	dirty, touched bool   // there is more for the disk; and it is worth a sync of its own
-	changed        bool   // the station has yet to be told
 
 	writing writing
 	watch   watch
@@ -59,9 +58,6 @@ func (m *Member) Term() uint32 { return m.term.number }
 
 // Writer is the writer of that term, which may be over.
 func (m *Member) Writer() city.StationID { return m.row.Members[m.term.writer].Station }
-
-// Backup is the backup of that term.
-func (m *Member) Backup() city.StationID { return m.row.Members[m.term.backup].Station }
 
 // First is the epoch's first second, or 0 if it has not begun here.
 func (m *Member) First() reading.Second { return m.log.first }
@@ -114,8 +110,8 @@ func (m *Member) Read(first, last reading.Second, then func(now node.Now, second
 }
 
 // Cut gives up the entries and seals through a second. A closed epoch that is cut through its last second is dropped.
-// Seconds that the member does not know to be sealed are evidence. They are kept until it has left the pair and
-// the cut has passed its mark, which shows that a later term has replaced them.
+// Seconds after Sealed are kept, since a close may need them. The exception is a member that has left the pair and is cut
+// beyond its mark: only a later term can have got so far, so no close would choose this log.
 func (m *Member) Cut(through reading.Second) {
 	if m.row.Closed && through >= m.row.Record.Second {
 		m.host.Drop(m.row.ID)
@@ -138,7 +134,6 @@ func (m *Member) Cut(through reading.Second) {
 
 func (m *Member) setRow(now node.Now, row *epoch.Epoch) {
 	isNew := m.row.Members == nil
-	m.changed = m.changed || isNew || row.Closed != m.row.Closed
 	m.row, m.seat = *row, row.Seat(m.host.Station)
 	if isNew {
 		m.term = term{backup: 1}
@@ -161,7 +156,7 @@ func (m *Member) raiseCeilings(c epoch.Ceilings) {
 
 func (m *Member) setRole(role epoch.Role) {
 	if role != m.role {
-		m.role, m.changed, m.writing = role, true, writing{}
+		m.role, m.writing = role, writing{}
 	}
 }
 
@@ -177,7 +172,7 @@ func (m *Member) begin(now node.Now, first reading.Second) {
 
 // enter takes up the member's role in a term. If that is in the pair, the log must be the term's.
 func (m *Member) enter(now node.Now, t term) {
-	m.term, m.changed = t, true
+	m.term = t
 	m.watch.reset(now)
 	switch m.seat {
 	case t.writer:
@@ -193,7 +188,7 @@ func (m *Member) enter(now node.Now, t term) {
 
 func (m *Member) finalize(through reading.Second) {
 	if through > m.final {
-		m.final, m.changed, m.dirty = through, true, true
+		m.final, m.dirty = through, true
 		m.log.forgetEntries(through - reading.Second(m.host.Keep))
 	}
 }
@@ -266,6 +261,9 @@ func (m *Member) wasSynced(now node.Now, s stored) {
 	m.synced = s
 	if m.role == epoch.Stopped {
 		return
+	}
+	if m.host.disk.last > minPatience {
+		m.watch.waitAgain(now)
 	}
 	if m.role == epoch.Writer {
 		m.settle(now)

@@ -34,7 +34,7 @@ func (l *lone) Background(work func(), then func(node.Now)) {
 
 func newLone(t testing.TB, seat city.StationID) *lone {
 	l := &lone{now: node.Now{Wall: (first + 1).Millis(), Mono: time.Second}}
-	h, err := Open(Config{Station: seat, Run: uint64(seat) + 1, Folder: memdisk.New(1), Env: l, Changed: func(node.Now, *Member) {}})
+	h, err := Open(Config{Station: seat, Run: uint64(seat) + 1, Folder: memdisk.New(1), Env: l})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -48,7 +48,7 @@ func newLone(t testing.TB, seat city.StationID) *lone {
 }
 
 func (l *lone) hear(from city.StationID, run uint64, messages []byte) {
-	data := stamp{wall: l.now.Wall}.appendTo(le.AppendUint64(nil, run))
+	data := times{wall: l.now.Wall}.appendTo(le.AppendUint64(nil, run))
 	l.host.Receive(l.now, from, &wire.Pair{Data: append(data, messages...)})
 	for l.host.Advance(l.now); len(l.waiting) > 0; l.host.Advance(l.now) {
 		then := l.waiting[0]

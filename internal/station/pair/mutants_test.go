@@ -34,7 +34,7 @@ var plantedBugs = []mutants.Bug{
 	bug("a-switch-cuts-the-log", pairs, "sealed := l.head().Second\n", "sealed = 1"),
 	bug("the-mark-passes-the-long-ceiling", pairs, "func (m *Member) raiseCeilings(c epoch.Ceilings) {", "c.Long += 1000"),
 	bug("the-mark-needs-no-notes", pairs, "func (m *Member) gatherNotes(want reading.Second) reading.Second {", "return want"),
-	bug("a-successor-begins-before-the-end-is-durable", pairs, "l.end, m.changed = l.mark+1, true", "m.writing.durable.end = l.end; m.beginSuccessor(now)"),
+	bug("a-successor-begins-before-the-end-is-durable", pairs, "l.end = l.mark + 1", "m.writing.durable.end = l.end; m.beginSuccessor(now)"),
 	bug("a-fenced-member-goes-on", pairs, "m.raiseCeilings(row.Ceilings)", "if row.Fenced && !row.Closed && row.Copy == nil && !isNew { return }"),
 	bug("a-copy-of-a-machine-is-believed", epochs, "if member := e.Members[seat]; r.From.Run == member.Run {\n\t\t\tall[seat] = testimony{Evidence: r.Evidence, live: true}\n\t\t} else if r.From.Machine.ProvesEnded(member.Machine) && !all[seat].live {\n\t\t\tall[seat] = testimony{Evidence: r.Evidence, disk: r.From.Folder == member.Folder}\n\t\t}",
 		"if all[seat].Evidence == nil { all[seat] = testimony{Evidence: r.Evidence, disk: true} }"),

@@ -52,7 +52,6 @@ func (w *world) start(s *site) {
 	var err error
 	p.host, err = pair.Open(pair.Config{
 		Station: s.station, Run: w.unique(), Machine: s.machine, Folder: s.disk, Env: p, Keep: 2,
-		Changed:      p.changed,
 		HeartbeatNow: func() { p.heartbeatAt = 0 },
 		Digest: func(m *pair.Member, s reading.Second) (epoch.Hash, bool) {
 			return w.history.digest(s, m.Entries(s)), true
@@ -83,7 +82,10 @@ func (p *process) advance(now node.Now) time.Duration {
 	}
 	wake := p.roundAt
 	for m := range p.host.Members() {
-		wake = min(wake, p.seal(now, m))
+		if m.Epoch().Members != nil {
+			p.follow(m)
+			wake = min(wake, p.seal(now, m))
+		}
 	}
 	wake = min(wake, p.host.Advance(now))
 	if now.Mono >= p.heartbeatAt {
@@ -101,7 +103,7 @@ func (p *process) round(now node.Now) {
 	p.host.Round(now, p.roundAt)
 	for m := range p.host.Members() {
 		if m.Epoch().Members != nil {
-			p.changed(now, m)
+			p.follow(m)
 			p.write(m, reading.SecondOf(clock))
 			p.checkSealedHere(m)
 			p.archiveAndCut(m, w.second()-horizon)
@@ -151,10 +153,10 @@ func (p *process) seal(now node.Now, m *pair.Member) (wake time.Duration) {
 	return p.roundAt
 }
 
-func (p *process) changed(now node.Now, m *pair.Member) {
+func (p *process) follow(m *pair.Member) {
 	h, id := p.world.history, m.ID()
 	if t := p.tenures[id]; m.Writing() && (t == nil || t.term != m.Term()) {
-		p.world.logf("station %d writes %v in term %d, with station %d", p.station, id, m.Term(), m.Backup())
+		p.world.logf("station %d writes %v in term %d", p.station, id, m.Term())
 		t = &tenure{term: m.Term()}
 		p.tenures[id] = t
 		if m.Term() > 0 {
@@ -173,12 +175,14 @@ func (p *process) changed(now node.Now, m *pair.Member) {
 			}
 			return r.index <= m.Durable()
 		})
-		p.seal(now, m)
 	}
 	for s := max(p.noted[id]+1, m.First()); s <= m.Sealed(); s++ {
 		if seal, ok := m.SealOf(s); ok {
 			h.seal(id, seal, m.Writing())
 			p.noted[id] = s
+			if stamp := (epoch.Position{Term: m.Term(), Index: m.Durable()}); stamp.Index != 0 && stamp.Compare(h.stamps[id]) > 0 {
+				h.stamps[id] = stamp
+			}
 		}
 	}
 }

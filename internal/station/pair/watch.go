@@ -27,11 +27,12 @@ const (
 
 // A watch is how one of the pair tells that the other is dead or slow.
 type watch struct {
-	deadline  time.Duration // for the partner's next message
-	lost      bool          // the connection broke, and the partner has not been heard since
-	calmUntil time.Duration
-	retryAt   time.Duration
-	roundAt   time.Duration // on a backup: when the writer's next round is due
+	deadline   time.Duration // for the partner's next message
+	lost       bool          // the connection broke, and the partner has not been heard since
+	extendedTo time.Duration
+	calmUntil  time.Duration
+	retryAt    time.Duration
+	roundAt    time.Duration // on a backup: when the writer's next round is due
 
 	leftForSilence bool // its last proposal was not for a broken connection
 
@@ -66,13 +67,23 @@ func (w *watch) expect(now node.Now) {
 	}
 }
 
+// waitAgain is for a member that was itself held up, since the same may have held up its partner. It works once for each deadline.
+func (w *watch) waitAgain(now node.Now) {
+	if now.Mono >= w.deadline && w.deadline != w.extendedTo {
+		w.deadline = now.Mono + w.patience()
+		w.extendedTo = w.deadline
+	}
+}
+
 func (w *watch) heardWriter(now node.Now, msg *message) {
 	w.lost, w.roundAt = false, now.Mono+msg.nextRound
 	if msg.kind == kindYield {
 		w.deadline = min(w.deadline, max(now.Mono, w.calmUntil))
 		return
 	}
-	w.deadline = now.Mono + min(msg.next, maxSilence) + min(msg.patience, maxPatience) + w.calm(now)
+	// Replacing a writer takes about five round trips, so on a slow link it pays to wait a little longer for it.
+	switching := min(2*max(msg.patience-minPatience, 0), minPatience)
+	w.deadline = now.Mono + min(msg.next, maxSilence) + min(msg.patience, maxPatience) + switching + w.calm(now)
 }
 
 // partner is the other seat of the pair.
@@ -91,10 +102,12 @@ func (w *watch) overdue(now node.Now) time.Duration {
 	return now.Mono - w.deadline
 }
 
-// watchPartner asks the spare before it stops, so that it does not stop for a spare that is dead. The round trip
-// also lets a member that was itself paused read the messages that it took for late.
+// watchPartner asks the spare before it stops, so that it does not stop for a spare that is dead.
 func (m *Member) watchPartner(now node.Now) time.Duration {
 	w := &m.watch
+	if now.Mono-w.deadline > probeDelay && w.retryAt <= w.deadline { // It has slept through the deadline.
+		w.waitAgain(now)
+	}
 	if w.overdue(now) < 0 {
 		return w.deadline
 	}

@@ -209,7 +209,7 @@ func (m *Member) settle(now node.Now) {
 		}
 		w.bytes -= size(b.entries)
 		w.batches[0], b.entries = batch{}, nil
-		w.batches, w.durable, m.changed = w.batches[1:], b, true
+		w.batches, w.durable = w.batches[1:], b
 	}
 	if !ended && w.durable.end != 0 {
 		m.host.urgent = true

@@ -113,7 +113,6 @@ func Open(c Config) (*Station, error) {
 	s.host, err = pair.Open(pair.Config{
 		Folder: folder, Station: c.ID, Run: c.Run, Machine: c.Machine, Env: c.Env, HeartbeatNow: s.HeartbeatNow,
 		Digest: s.digest, Standalone: s.standalone, Keep: ledger.MaxPeriod,
-		Changed: func(node.Now, *pair.Member) {}, // Advance looks at every member first.
 	})
 	return s, err
 }

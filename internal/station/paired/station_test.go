@@ -102,6 +102,30 @@ func TestAllThatWasSavedOutlivesAPowerLossEverywhere(t *testing.T) {
 	}
 }
 
+func TestAQuickCloseCallsNoReadingLateBeforeItsGraceHasEnded(t *testing.T) {
+	c := newCluster(t, 1)
+	pair, other := c.members(0)[:2], c.members(0)[2]
+	cell := c.city.CellsOf(0)[0]
+	for _, n := range pair {
+		n.kill()
+		n.start()
+	}
+	for range 80 {
+		r := c.reading(cell, c.Millis())
+		other.Do(func(now node.Now) {
+			other.Offer(now, []reading.Reading{r}, func(statuses []reading.Status) {
+				if early := c.city.Schedule.SealTime(reading.SecondOf(r.Time)) - c.Millis(); statuses[0] == reading.Late && early > 0 {
+					t.Errorf("a reading was called late %d ms before the end of its grace", early)
+				}
+			})
+		})
+		c.Run(100 * ms)
+	}
+	if !slices.ContainsFunc(c.row(0).Epochs, func(e epoch.Epoch) bool { return e.Fenced && e.Closed }) {
+		t.Error("no epoch was closed")
+	}
+}
+
 func TestAGroupThatLosesBothOfItsPairIsInDoubtUntilTheyReturn(t *testing.T) {
 	c := newCluster(t, 1)
 	pair := c.members(0)[:2]
