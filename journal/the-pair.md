@@ -92,11 +92,12 @@ The model has one reading for each second, and finds all 18 of its planted bugs.
 The simulation runs the real package for 90 s of faults in each seed, and then requires every group to save again, every epoch to close, and every frame to be on two disks, less one for a bad disk.
 It found nothing in its first 3,000 seeds, which proved little until it had found 26 planted bugs. Nineteen fell within 80 seeds. Seven took from 197 to 2,205,
 most because they need the centre to be away for over 15 s and then to reach only part of a group. Those about ceilings, notes and pending epochs have scenarios of their own now.
+A later sweep found one real bug. A damaged log had been cut past a seal that the chosen log had lost with its memory, so it could not serve as the second disk, and the epoch never closed.
 
-In simulated time, with links of 1 to 4 ms, this is the latest that any seal came after its second's end when one of the pair failed. The grace is 500 ms, and a real new writer waits another 200 ms for resends.
+In simulated time, with links of 1 to 4 ms, this is the latest that any seal came after its second's end when one of the pair failed. The grace is 500 ms, and a real new writer waits up to 300 ms more for resends.
 
 | killed | power cut | paused | disk stalled, slow or failing |
 |--:|--:|--:|--:|
-| 514 ms | 688 ms | 688 ms | 508 ms |
+| 514 ms | 708 ms | 708 ms | 508 ms |
 
 A quiet station sends 6 messages a second. It syncs twice if its own round and that of the writer that it backs are within 20 ms, and otherwise four times.

@@ -152,6 +152,7 @@ func (l *log) replace(m *message, final reading.Second) {
 	l.adopt(m)
 	sealed := l.head().Second
 	l.discard(func(s reading.Second) bool { return s > sealed })
+	l.unsaved.CutThrough = min(l.unsaved.CutThrough, sealed) // The other log may have lost a seal that this one was cut by.
 	if l.unsaved.DropFrom == 0 || sealed < l.unsaved.DropFrom {
 		l.unsaved.DropFrom = sealed + 1
 	}

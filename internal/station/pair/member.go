@@ -262,9 +262,6 @@ func (m *Member) wasSynced(now node.Now, s stored) {
 	if m.role == epoch.Stopped {
 		return
 	}
-	if m.host.disk.last > minPatience {
-		m.watch.waitAgain(now)
-	}
 	if m.role == epoch.Writer {
 		m.settle(now)
 		return

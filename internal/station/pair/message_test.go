@@ -161,3 +161,22 @@ func FuzzNoMessageCrashesAMember(f *testing.F) {
 		}
 	})
 }
+
+func TestALogThatWasCutPastTheChosenOnesSealsCanStillBeItsSecondCopy(t *testing.T) {
+	l, msg := newLone(t, 2), goodBatch()
+	l.host.Digest = func(*Member, reading.Second) (epoch.Hash, bool) { return epoch.Hash{}, true }
+	row := l.row
+	row.Fenced, row.Copy = true, &epoch.Copy{Attempt: 1, Position: epoch.Position{Index: 1}, First: first, Last: msg.mark}
+	l.host.SetEpochs(l.now, 0, []epoch.Epoch{row})
+	l.Cut(first)
+	msg.kind = kindCopy
+	l.hear(0, 99, msg.appendTo(nil))
+	if final := l.evidence().Final; final.Second != msg.mark {
+		t.Errorf("it reports %v", final)
+	}
+	l.touch()
+	l.hear(0, 99, nil)
+	if seconds, err := l.host.disk.log.Read(row.ID, first, first); err != nil || len(seconds[0]) != 1 {
+		t.Errorf("its disk has %q, %v", seconds, err)
+	}
+}

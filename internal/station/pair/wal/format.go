@@ -90,7 +90,7 @@ func (l *Log) apply(records []byte, s *segment, end int64) {
 			k = &index{seconds: map[reading.Second][]location{}}
 			l.logs[id] = k
 		}
-		k.cutThrough = max(k.cutThrough, r.Second())
+		k.cutThrough = r.Second()
 		dropFrom := r.Second()
 		k.state = append(k.state[:0], r.Bytes(r.Uint32())...)
 		for second := range k.seconds {

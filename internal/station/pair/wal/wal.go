@@ -44,7 +44,7 @@ type Entry struct {
 // A Change is to one epoch's log. Its parts take effect in this order.
 type Change struct {
 	ID         epoch.ID
-	CutThrough reading.Second // the entries up to this second go
+	CutThrough reading.Second // the entries up to this second go; it is kept, as the state is
 	DropFrom   reading.Second // unless it is 0, so do those from this second on
 	Entries    []Entry        // are added to their seconds
 	State      []byte         // replaces the state. If it is empty, the whole log goes.
