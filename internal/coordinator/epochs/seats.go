@@ -88,26 +88,27 @@ func (g *group) isHeard(id city.StationID) bool { return g.heard(g.now, id) != n
 
 // isAvailable reports whether a station may be given a new seat.
 func (m *Manager) isAvailable(now node.Now, id city.StationID) bool {
-	return m.isFit(now, id) && m.Registry.Health(now, m.Registry.ByID[id]) == plan.Alive
+	s := m.heard(now, id)
+	return s != nil && now.Mono >= s.bench.until && !m.hasWrongClock(id) && m.Registry.Health(now, m.Registry.ByID[id]) == plan.Alive
 }
 
 // maxSkewMS is how far a station's clock may be off. It allows for a slow link, whose delay looks the same.
 const maxSkewMS = 3000
 
-// isFit reports whether a station is heard, is not benched, and has the right time. Two wrong clocks would outvote the third member's.
-func (m *Manager) isFit(now node.Now, id city.StationID) bool {
-	s := m.heard(now, id)
-	if s == nil {
-		return false
-	}
+func (m *Manager) hasWrongClock(id city.StationID) bool {
 	skew := m.Registry.ByID[id].ClockOffset - m.timeOffset
-	return now.Mono >= s.bench.until && max(skew, -skew) <= maxSkewMS
+	return max(skew, -skew) > maxSkewMS
 }
 
 // steady reports whether a station may be made a writer or a backup while another could be.
+// One wrong clock is put right by the other members'. Two would outvote the third.
 func (g *group) steady(id city.StationID) bool {
-	member := g.Registry.ByID[id]
-	return g.isFit(g.now, id) && !member.Troubled() && !member.Draining
+	s, member := g.heard(g.now, id), g.Registry.ByID[id]
+	if s == nil || g.now.Mono < s.bench.until || member.Troubled() || member.Draining {
+		return false
+	}
+	isWrongToo := func(other city.StationID) bool { return other != id && g.isHeard(other) && g.hasWrongClock(other) }
+	return !g.hasWrongClock(id) || !slices.ContainsFunc(g.row.Members, isWrongToo)
 }
 
 func (g *group) health(id city.StationID) plan.Health {
