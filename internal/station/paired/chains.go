@@ -19,7 +19,7 @@ import (
 const (
 	// chainReplyDigests is about the most that one reply holds.
 	chainReplyDigests = 1024
-	// Missing digests are asked for in every round at first, and then ever more slowly, down to this.
+	// Missing digests are asked for from one station in each round, and then from all at once and ever more slowly, down to this.
 	maxChainPause = 10 * time.Second
 	// A station does not wait for them to be healthy, once each other station has been asked so often, and the members have said that they lack them.
 	chainTries = 3
@@ -88,15 +88,22 @@ func (g *group) fetchChains(now node.Now) {
 	}
 	g.chainAt = rounds.Never
 	row := g.row()
-	keepers := g.keepers()
+	keepers, pause := g.keepers(), time.Duration(0)
+	if g.asked < len(keepers) {
+		keepers = keepers[g.asked:][:1]
+	} else {
+		pause = min(time.Duration(g.asked+1-len(keepers))*time.Second, maxChainPause)
+	}
 	for i := range row.Epochs {
 		e := &row.Epochs[i]
 		if len(keepers) == 0 || !slices.Contains(row.Members, s.ID) && s.host.Member(e.ID) == nil {
 			continue
 		}
 		for _, link := range s.wanted(e) {
-			s.Env.Send(keepers[g.asked%len(keepers)].Name(), &wire.ChainRequest{Epoch: e.ID, To: link})
-			g.chainAt = now.Mono + min(time.Duration(g.asked/len(keepers))*time.Second, maxChainPause)
+			for _, id := range keepers {
+				s.Env.Send(id.Name(), &wire.ChainRequest{Epoch: e.ID, To: link})
+			}
+			g.chainAt = now.Mono + pause
 		}
 	}
 	if g.asked++; g.chainAt == rounds.Never {
@@ -122,7 +129,8 @@ func (s *Station) receiveChain(now node.Now, from string, m *wire.ChainReply) {
 			g.lacking = append(g.lacking, from)
 		}
 		if link.Second == m.Base.Second+reading.Second(len(m.Digests)) && s.chains.Of(e.ID).Fill(link, chain.Span{Base: m.Base, Digests: m.Digests}) {
-			g.chainAt, g.asked, g.lacking = now.Mono, max(0, g.asked-1), nil // the same station may have more
+			sender := slices.IndexFunc(g.keepers(), func(id city.StationID) bool { return id.Name() == from })
+			g.chainAt, g.asked, g.lacking = now.Mono, max(0, sender), nil // the same station may have more
 			s.archive.Advertise(g.id)
 			return
 		}
@@ -150,7 +158,7 @@ func (r *recordedChains) Digest(group city.StationID, second reading.Second) (di
 		return digest, archive.Known
 	}
 	mayHave := func(id city.StationID) bool { return id != s.ID && !slices.Contains(g.lacking, id.Name()) }
-	if g.asked > chainTries*len(g.keepers()) && !slices.ContainsFunc(g.row().Members, mayHave) {
+	if g.asked >= len(g.keepers())+chainTries && !slices.ContainsFunc(g.row().Members, mayHave) {
 		return digest, archive.Unprovable
 	}
 	if g.chainAt == rounds.Never {
