@@ -54,6 +54,9 @@ Those seals stay out of the log until the close is committed, since another log 
   Peers now bound the delay from both sides. In 24 simulated seconds that station lost 83 readings in place of 572 (Raft: 26), and one behind a slow link none in place of 595 (Raft: 644).
 - *One allowance suits both of the pair.* Over links of 10 ms a switch takes 160 ms until its first seal, so replacing a writer that froze for 300 ms cost 340. A backup now waits longer in step with the
   round trip, and that freeze costs 265 ms. A fixed 100 ms more did the same, but delayed every silent death on quick links too.
+- *A restarted station is healthy once its new epoch has begun.* The old epoch closes a second or two later. Disks that were emptied in turn, by `/healthz`, took two of its members
+  within that time, and left 1 to 4 s in doubt for good. The review's faults found it on real processes. A station now waits for the close: 319 incomplete answers became none, and nine nodes took 38 s in place of 26.
+- *A replaced process need only hear the coordinators.* One that was cut off from them ran on, and its senders got nothing saved. It now asks its fellows after 5 s, as Raft's peers told it.
 - *The mark can always go straight to the clock.* After a leap of 12 hours a writer never finished sealing the seconds between. It now leads the seals by at most 64 s, and the first
   version of that forgot that a grace may be 120 s. An independent review found both.
 

@@ -92,7 +92,8 @@ class Check:
 
     def unbroken(self, what, start, end):
         answers = [line["answer"] for line in self.of["answer"] if line["answer"]["query"] == "census"]
-        whole = {answer["start_ms"] for answer in answers if answer["status"] == "ok" and answer["observed"] == 1}
+        whole = {answer["start_ms"] for answer in answers if answer["status"] == "ok"
+                 and (answer["observed"] == 1 or answer.get("refused", 0) > answer["count"])}  # as in O1: senders are late on purpose
         for second in range(start, end, 1000):
             self.hold("F3", second in whole, what, "after", (second - start) // 1000, "s")
 
