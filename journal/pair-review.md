@@ -42,7 +42,8 @@ costs an `unknown` where both of the right logs are away.
 
 - A station that keeps restarting would swell its groups' rows until they could not be written. It loses its seats instead: 120 restarts made 6 epochs.
 - The turmoil would find more than reading. It found nothing. Each of the eight needs a setting, a clock or a coincidence that no random fault draws.
-- Its first failure looked like lost data, and was the scenario's own mistake: it had let a second disk go bad.
+- A log that was cut past a seal which the chosen log has lost seemed harmless, since two other stations would do for the copy. In an epoch of two members it never closed, as [the pair's own sweep](the-pair.md) then showed.
+- The turmoil's first failure looked like lost data, and was the scenario's own mistake: it had let a second disk go bad.
 
 ## What was not looked at
 
