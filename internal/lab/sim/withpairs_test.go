@@ -57,6 +57,6 @@ func TestWithPairs(t *testing.T) {
 	t.Run("random faults", func(t *testing.T) { run(t, long.Choose("", "1"), randomFaults) })
 	t.Run("scenarios", func(t *testing.T) {
 		long.Only(t, "there are a hundred")
-		run(t, "", ".", randomFaults)
+		run(t, "1", ".", randomFaults)
 	})
 }
