@@ -21,6 +21,8 @@ const (
 	linger = 20 * time.Millisecond
 	// writeRetry is the pause after a write has failed.
 	writeRetry = 500 * time.Millisecond
+	// What syncs have taken counts half as much after each such time without one. A spare seldom syncs, and would stay unwilling long after a slow spell.
+	slownessHalfLife = 2 * time.Second
 )
 
 // stored is what the protocol needs to know of a member's state on disk.
@@ -40,6 +42,7 @@ type syncer struct {
 	since     time.Duration // when the batch that is busy was begun
 	usual     time.Duration // how long a sync takes, smoothed
 	last      time.Duration // how long the last one took
+	endedAt   time.Duration // when it ended
 	err       error         // of its last try
 	retry     func()        // tries it again
 	retryAt   time.Duration
@@ -54,11 +57,20 @@ func (s *syncer) stallsAt() time.Duration { return s.since + minPatience }
 // beats reports whether a sync here takes less than half as long as a partner, which is overdue by some time, has now taken.
 // So a slow member is replaced by a quick one, but nothing is switched when all disks are slow.
 func (s *syncer) beats(now node.Now, overdue time.Duration) bool {
-	takes := max(s.usual, min(s.last, maxPatience))
+	takes := s.aged(now, max(s.usual, min(s.last, maxPatience)))
 	if s.busy {
 		takes = max(takes, now.Mono-s.since)
 	}
 	return s.err == nil && 2*takes < minPatience+overdue
+}
+
+// aged discounts what earlier syncs took by how long the disk has been idle.
+func (s *syncer) aged(now node.Now, took time.Duration) time.Duration {
+	idleUntil := now.Mono
+	if s.busy {
+		idleUntil = s.since
+	}
+	return took >> ((idleUntil - s.endedAt) / slownessHalfLife)
 }
 
 func (s *syncer) stalled(now node.Now) bool {
@@ -242,8 +254,8 @@ func (h *Host) startBatch(now node.Now) {
 				d.retry, d.retryAt = try, now.Mono+writeRetry
 				return
 			}
-			d.busy = false
-			d.last = now.Mono - d.since
+			d.usual = d.aged(now, d.usual)
+			d.busy, d.last, d.endedAt = false, now.Mono-d.since, now.Mono
 			d.usual += (min(d.last, maxPatience) - d.usual) / 8
 			for i, m := range members {
 				m.wasSynced(now, states[i])
