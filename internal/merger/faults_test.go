@@ -173,7 +173,7 @@ func (w *harness) heal() {
 }
 
 func (w *harness) wantNothingLeftOver() {
-	open := 2 + 4*len(w.graces)
+	open := 2
 	if w.short {
 		open *= 2 // deferred queries have pending seconds of their own
 	}
@@ -183,9 +183,21 @@ func (w *harness) wantNothingLeftOver() {
 			for _, g := range e.graces {
 				queries, ranges = queries+g.backfill.Queries(), ranges+g.backfill.Ranges()
 			}
-			if unbuilt := e.pending.Unbuilt(); e.pending.Len() > open || queries > 0 || ranges != 0 || unbuilt < 0 || unbuilt > 10_000 {
+			first, later := 0, map[[2]reading.Second]int{}
+			for p := range e.pending.All() {
+				if p.Delay() == 0 {
+					first++
+					continue
+				}
+				// A later grace opens a second for the queries that span territories and for the rest, each prompt and deferred.
+				key := [2]reading.Second{p.Delay(), p.Second()}
+				if later[key]++; later[key] > 4 || p.Second() < e.pending.Newest()-1 {
+					w.t.Errorf("%s has %d pending seconds of grace %d that are %d s old", name, later[key], p.Delay(), e.pending.Newest()-p.Second())
+				}
+			}
+			if unbuilt := e.pending.Unbuilt(); first > open || queries > 0 || ranges != 0 || unbuilt < 0 || unbuilt > 10_000 {
 				w.t.Errorf("%s has %d pending seconds, %d queries to backfill, %d open ranges and %d bytes to build",
-					name, e.pending.Len(), queries, ranges, unbuilt)
+					name, first, queries, ranges, unbuilt)
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package pending
 
 import (
+	"iter"
 	"math"
 	"slices"
 	"time"
@@ -79,6 +80,9 @@ func (t *Table) Unbuilt() int { return t.unbuilt }
 
 // Len is the number of pending seconds.
 func (t *Table) Len() int { return len(t.open) }
+
+// All returns the pending seconds, in the order of opening.
+func (t *Table) All() iter.Seq[*Second] { return slices.Values(t.open) }
 
 // IsLive reports whether answers are probably waiting for a pending second.
 func (t *Table) IsLive(p *Second) bool {
