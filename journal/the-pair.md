@@ -47,7 +47,7 @@ Those seals stay out of the log until the close is committed, since another log 
 - *A cut can simply stop at the newest seal that the member knows.* After a power cut that can be one second short of the record. The cut then took away the dictionary of a second that the close still had to read.
   Found by reading; the simulation's entries have no dictionary.
 - *A switch only has to be quick.* With stalled disks drawn at random, the town's p99 was 1,020 ms, against 513 with Raft. The seals were on time. The dropped writer had not yet heard of the switch,
-  and its speculative frame replaced its successor's at the mergers, which then had to fetch. Mergers now keep both, and the new writer tells the old one.
+  and its speculative frame replaced its successor's at the mergers, which then had to fetch. Mergers now keep both, and the new writer tells the old one: 516 ms.
 - *A new writer can wait a fixed 200 ms for resends, as a new leader did.* An election took 700 ms, so only dead leaders were replaced. A switch also replaces slow ones, whose stations hold most of the
   group's readings. With 250 ms of delay on one station's messages, up to 151 readings became `late`. The new writer now waits up to 300 ms for that station, and none does.
 - *The median of the peers' clocks can be taken from one-way samples, as before.* With fewer messages, a station that was short of CPU saw them all 150 to 195 ms behind, and overruled its own right clock.
