@@ -52,6 +52,8 @@ Those seals stay out of the log until the close is committed, since another log 
   group's readings. With 250 ms of delay on one station's messages, up to 151 readings became `late`. The new writer now waits up to 300 ms for that station, and none does.
 - *The median of the peers' clocks can be taken from one-way samples, as before.* With fewer messages, a station that was short of CPU saw them all 150 to 195 ms behind, and overruled its own right clock.
   Peers now bound the delay from both sides. In 24 simulated seconds that station lost 83 readings in place of 572 (Raft: 26), and one behind a slow link none in place of 595 (Raft: 644).
+- *A log that leads to the sealed digest can answer resends.* A frame names no vehicle, so a replaced writer's last reading can pass for the one that its successor saved. An independent review found that.
+  Trusting only logs with the final seal then left a second `unknown` for good, when the seal had reached neither disk that had its entries. Only a writer's own entries that were not yet durable are now distrusted.
 - *One allowance suits both of the pair.* Over links of 10 ms a switch takes 160 ms until its first seal, so replacing a writer that froze for 300 ms cost 340. A backup now waits longer in step with the
   round trip, and that freeze costs 265 ms. A fixed 100 ms more did the same, but delayed every silent death on quick links too.
 - *A restarted station is healthy once its new epoch has begun.* The old epoch closes a second or two later. Disks that were emptied in turn, by `/healthz`, took two of its members
@@ -93,7 +95,7 @@ The model has one reading for each second, and finds all 18 of its planted bugs.
 | 1 | 3 | none but crashes | 1.7 M |
 
 The simulation runs the real package for 90 s of faults in each seed, and then requires every group to save again, every epoch to close, and every frame to be on two disks, less one for a bad disk.
-It found nothing in its first 3,000 seeds, which proved little until it had found 26 planted bugs. Nineteen fell within 80 seeds. Seven took from 197 to 2,205,
+It found nothing in its first 3,000 seeds, which proved little until it had found its 26 planted bugs. Nineteen fell within 80 seeds. Seven took from 197 to 2,205,
 most because they need the centre to be away for over 15 s and then to reach only part of a group. Those about ceilings, notes and pending epochs have scenarios of their own now.
 A later sweep found one real bug. A damaged log had been cut past a seal that the chosen log had lost with its memory, so it could not serve as the second disk, and the epoch never closed.
 

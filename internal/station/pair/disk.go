@@ -134,14 +134,14 @@ func (m *Member) change() wal.Change {
 	c := m.log.unsaved
 	c.ID = m.row.ID
 	c.State = appendLink(le.AppendUint64(le.AppendUint64(msg.appendTo(nil), uint64(m.note)), uint64(m.final)), m.seen)
-	var stale []reading.Second
+	var unsure []reading.Second
 	for s, kept := range m.log.seconds {
-		if kept.stale {
-			stale = append(stale, s)
+		if kept.unsure {
+			unsure = append(unsure, s)
 		}
 	}
-	slices.Sort(stale)
-	for _, s := range stale {
+	slices.Sort(unsure)
+	for _, s := range unsure {
 		c.State = le.AppendUint64(c.State, uint64(s))
 	}
 	m.log.unsaved = wal.Change{CutThrough: c.CutThrough}
@@ -173,7 +173,7 @@ func (m *Member) restore(kept wal.Kept) error {
 	}
 	for len(r.Rest) > 0 {
 		if s := m.log.seconds[r.Second()]; s != nil {
-			s.stale = true
+			s.unsure = true
 		}
 	}
 	return nil

@@ -66,7 +66,7 @@ func (m *Member) receiveCopy(from int, msg *message) {
 	case msg.kind == kindCopy && !has && from == c.From && c.Position == epoch.Position{Term: msg.term.number, Index: msg.index} && msg.isLog(m.maxOpen()):
 		// The chosen log has everything that was ever acknowledged, so this one is no longer needed as evidence.
 		m.seen = m.evidence().Seen
-		m.log.replace(msg, m.final)
+		m.log.replace(msg)
 		m.final, m.closing.attempt = min(m.final, m.Closed()), 0
 		m.touch()
 	}
@@ -111,8 +111,8 @@ func (m *Member) learnClose() {
 	m.closing.learnt = true
 	l, ok := m.sealedThrough(record.Second)
 	if link, _ := l.linkAt(record.Second); ok && link == record {
-		if m.closing.final != record { // It is not known to be the log that was chosen.
-			m.log.markStale(m.final)
+		if m.closing.final == record { // It is the log that was chosen.
+			m.log.assure()
 		}
 		// Its entries stay in memory, since the station is about to make their frames.
 		m.log.seals, m.final = l.seals, record.Second

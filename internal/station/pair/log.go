@@ -43,7 +43,7 @@ type second struct {
 	entries [][]byte // nil once they are only on disk
 	bytes   int
 	index   uint64 // of the newest entry that this member appended as the writer of its present term
-	stale   bool   // it was sealed in another log, which may have had other entries
+	unsure  bool   // it has entries that this member appended as the writer, and does not know its backup to have had
 }
 
 // head is the link of the newest seal, which may not be final.
@@ -146,9 +146,8 @@ func (l *log) adopt(m *message) {
 }
 
 // replace makes this log equal to another member's. It keeps its own entries of the seconds that the other has sealed,
-// since the message lacks those, and they may be the last copy. Those after its own final seal may be the wrong ones.
-func (l *log) replace(m *message, final reading.Second) {
-	l.markStale(final)
+// since the message lacks those, and they may be the last copy.
+func (l *log) replace(m *message) {
 	l.adopt(m)
 	sealed := l.head().Second
 	l.discard(func(s reading.Second) bool { return s > sealed })
@@ -161,9 +160,10 @@ func (l *log) replace(m *message, final reading.Second) {
 	}
 }
 
-func (l *log) markStale(after reading.Second) {
+// assure is for a log whose open seconds have been taken up as they stand, by a new term or a close.
+func (l *log) assure() {
 	for s, kept := range l.seconds {
-		kept.stale = kept.stale || s > after
+		kept.unsure = kept.unsure && s <= l.head().Second
 	}
 }
 

@@ -94,11 +94,12 @@ func (m *Member) Entries(s reading.Second) [][]byte {
 // Has reports whether the member has any entries of a second, in memory or on disk.
 func (m *Member) Has(s reading.Second) bool { return m.log.seconds[s] != nil }
 
-// WasSealedHere reports whether a second is sealed, and any entries that the member has of it are those that were sealed.
-// Others may lead to the same digest, since that need not cover all that they say.
-func (m *Member) WasSealedHere(s reading.Second) bool {
+// Vouches reports whether the member's entries of a second are the sealed ones if they lead to the sealed digest. A digest need not
+// cover all that entries say. But one list is the beginning of the other, unless this member was replaced as the writer before
+// its last entries were durable, and its successor then appended others.
+func (m *Member) Vouches(s reading.Second) bool {
 	kept := m.log.seconds[s]
-	return s <= m.final && (kept == nil || !kept.stale)
+	return kept == nil || !kept.unsure
 }
 
 // Read reads back the synced entries of the seconds from first through last, and gives them to then, by second.

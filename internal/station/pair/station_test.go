@@ -105,23 +105,29 @@ func (p *process) round(now node.Now) {
 		if m.Epoch().Members != nil {
 			p.follow(m)
 			p.write(m, reading.SecondOf(clock))
-			p.checkSealedHere(m)
+			p.checkVouching(m)
 			p.archiveAndCut(m, w.second()-horizon)
 		}
 	}
 }
 
-// write saves a reading of the present, and often others in the oldest and the newest second that the log allows.
-// checkSealedHere requires that a member vouches only for the entries that were sealed. A damaged disk may lack any.
-func (p *process) checkSealedHere(m *pair.Member) {
-	for s := m.Oldest(); s <= m.Sealed() && p.world.history.badDisks == 0; s++ {
-		seal, ok := m.SealOf(s)
-		if entries := m.Entries(s); ok && entries != nil && m.WasSealedHere(s) && p.world.history.digest(s, entries) != seal.Digest {
+// checkVouching requires that a member vouches only for entries that begin as the sealed ones do. A damaged disk may lack any.
+func (p *process) checkVouching(m *pair.Member) {
+	h := p.world.history
+	for s := m.Oldest(); s <= m.Mark() && h.badDisks == 0; s++ {
+		f := h.frames[frameID{m.ID().Group, s}]
+		if f == nil || !f.sealed || f.epoch != m.ID() || !m.Vouches(s) {
+			continue
+		}
+		own, final := m.Entries(s), h.contents[f.digest]
+		n := min(len(own), len(final))
+		if !slices.EqualFunc(own[:n], final[:n], func(entry []byte, id uint64) bool { return readingID(entry) == id }) {
 			p.world.failf("station %d vouches for the wrong entries of second %d", p.station, relative(s))
 		}
 	}
 }
 
+// write saves a reading of the present, and often others in the oldest and the newest second that the log allows.
 func (p *process) write(m *pair.Member, present reading.Second) {
 	w := p.world
 	for _, s := range []reading.Second{present, m.Closed() + 1, m.Mark()} {

@@ -82,7 +82,7 @@ func (m *Member) vote(now node.Now, from int, msg *message) {
 	if inPair || !valid || m.log.keptBytes >= MaxKeptBytes || !m.near(now, msg.mark) || !m.due(now, sealed) {
 		return
 	}
-	m.log.replace(msg, m.final)
+	m.log.replace(msg)
 	m.finalize(sealed)
 	m.enter(now, msg.term)
 }

@@ -42,6 +42,7 @@ func (m *Member) startWriting(now node.Now) {
 	for _, s := range m.log.seconds {
 		s.index = 0
 	}
+	m.log.assure()
 	m.writing.batches = []batch{{index: m.log.position.Index, mark: m.log.mark, end: m.log.end}}
 	m.writing.sealsSent, m.writing.sealsAcked = m.Closed(), m.final
 	m.touch()
@@ -76,7 +77,8 @@ func (m *Member) Append(s reading.Second, data []byte) (index uint64, ok bool) {
 	b, e := m.openBatch(), wal.Entry{Second: s, Data: data}
 	b.entries = append(b.entries, e)
 	m.writing.bytes += len(data) + entryOverhead
-	m.log.add(e).index = b.index
+	kept := m.log.add(e)
+	kept.index, kept.unsure = b.index, true
 	return b.index, true
 }
 
@@ -206,6 +208,10 @@ func (m *Member) settle(now node.Now) {
 		own := m.synced.any && m.synced.position.Compare(epoch.Position{Term: m.term.number, Index: b.index}) >= 0
 		if !own || b.index >= w.acked {
 			break
+		}
+		for _, e := range b.entries {
+			kept := m.log.seconds[e.Second]
+			kept.unsure = kept.index > b.index
 		}
 		w.bytes -= size(b.entries)
 		w.batches[0], b.entries = batch{}, nil

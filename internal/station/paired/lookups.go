@@ -14,8 +14,8 @@ import (
 	"github.com/gridline/gridline/internal/station/paired/ledger"
 )
 
-// A reading that comes after its second's seal was either saved before, or is late. The two logs in which that second was sealed
-// can tell which. The seal's digest shows that such a log is whole. It does not vouch for any other, since frames name no vehicles.
+// A reading that comes after its second's seal was either saved before, or is late. A log that leads to the seal's digest can tell
+// which, unless it is that of a writer who was replaced in that second: frames name no vehicles, so other readings may look alike.
 //
 // Few readings come so late, so a second soon leaves memory. Senders that have asked about old seconds go on doing so.
 // Seconds therefore stay until they are older than any that was lately asked about, and a stream of resends has the log read only at its start.
@@ -42,7 +42,7 @@ func (g *group) remember(now node.Now, second *ledger.Second) {
 // logOf returns the seat whose log has a sealed second, or nil.
 func (g *group) logOf(second reading.Second) *seat {
 	for _, seat := range g.seats {
-		if seat.WasSealedHere(second) && seat.mayHave(second) {
+		if seat.Vouches(second) && seat.mayHave(second) {
 			return seat
 		}
 	}
@@ -83,7 +83,7 @@ func (g *group) lookUp(now node.Now, from acks.Origin, b packed.Batch) bool {
 func (g *group) load(at reading.Second, done func(node.Now, [][]byte)) {
 	isEvicted := func(at reading.Second) bool { return g.sealed[at] == nil }
 	seat := g.logOf(at)
-	wanted := func(at reading.Second) bool { return isEvicted(at) && seat.WasSealedHere(at) }
+	wanted := func(at reading.Second) bool { return isEvicted(at) && seat.Vouches(at) }
 	seat.readBack(at, wanted, func(now node.Now, seconds map[reading.Second]*ledger.Second, entries [][]byte) {
 		for at, second := range seconds {
 			if second != nil {
