@@ -19,6 +19,7 @@ import (
 	"github.com/gridline/gridline/internal/load"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
+	"github.com/gridline/gridline/internal/readfile"
 )
 
 type gtfsCommand struct {
@@ -28,6 +29,7 @@ type gtfsCommand struct {
 	Fleet       string            `help:"A name that keeps this feed's vehicle ids apart from others. By default the feed's host and path."`
 	Class       string            `default:"other" enum:"other,car,truck,bus,tram,motorcycle,bicycle" help:"The class of the feed's vehicles, such as bus or tram."`
 	DeriveSpeed bool              `help:"Take a feed that has no speeds at all, with the straight-line mean since each vehicle's last report."`
+	SpeedUnit   string            `enum:",mps,kmh,mph,knots" default:"" placeholder:"UNIT" help:"mps, kmh, mph or knots. By default mps, as the standard says, and a feed whose speeds are far too high for that is refused."`
 	Polls       int               `help:"Stop after this many polls, and fail if one of them does."`
 
 	Station       []string `placeholder:"URL" group:"Finding the cluster" help:"Stations to send to. By default any of the cluster's."`
@@ -53,7 +55,7 @@ func (c *gtfsCommand) Run(ctx context.Context) error {
 	defer sender.Close()
 	bridge := &gtfs.Bridge{
 		URL: c.Feed.String(), Header: http.Header{}, Fleet: cmp.Or(c.Fleet, c.Feed.Host+c.Feed.Path),
-		DeriveSpeed: c.DeriveSpeed, Send: sender.Send,
+		DeriveSpeed: c.DeriveSpeed, MPSPerUnit: readfile.MPSPerUnit[c.SpeedUnit], Send: sender.Send,
 	}
 	bridge.Class, _ = reading.ParseClass(c.Class)
 	for name, value := range c.Header {
@@ -143,7 +145,8 @@ func describePoll(p gtfs.Poll) string {
 // pollAdvice explains the outcomes whose names do not say enough.
 var pollAdvice = map[string]string{
 	gtfs.NoVehicle:          "this feed has trip updates or alerts: give the URL of the vehicle positions",
-	gtfs.NoSpeed:            "the feed has no speeds: see --derive-speed",
+	gtfs.NoSpeed:            "the feed has no speeds, or only 0: see --derive-speed",
+	gtfs.WrongUnit:          "the feed's speeds are far too high for the way that its vehicles cover: give --speed-unit",
 	gtfs.NoID:               "no speed can be derived for a vehicle without an id or a licence plate",
 	gtfs.NoFixTime:          "no speed can be derived, since the feed gives its own time for positions that are older",
 	client.Invalid.String(): "invalid ones are outside the city",

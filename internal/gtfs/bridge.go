@@ -34,6 +34,8 @@ type Bridge struct {
 	// A report that has no speed gets the mean speed in a straight line since the vehicle's last one.
 	// That means something else than a speedometer's, so a feed without any speeds needs DeriveSpeed.
 	DeriveSpeed bool
+	// MPSPerUnit converts the feed's speeds. If it is 0 they are in m/s, as the standard says, and are refused if they cannot be.
+	MPSPerUnit float64
 	// Send sends readings and returns their statuses, as a client.Sender does.
 	Send func(context.Context, []reading.Reading) ([]reading.Status, error)
 
@@ -41,7 +43,7 @@ type Bridge struct {
 
 	vehicles     map[uint64]vehicle
 	headings     track.Headings
-	statesSpeeds bool // some report had one
+	statesSpeeds bool // some report had one above 0
 	pace         pace
 
 	unacked []reading.Reading

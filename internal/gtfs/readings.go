@@ -22,7 +22,8 @@ const (
 	NoTime     = "no_time"
 	NoPosition = "no_position"
 	BadSpeed   = "bad_speed"
-	NoSpeed    = "no_speed" // and none is derived, because the feed has none at all
+	NoSpeed    = "no_speed"   // and none is derived, because the feed has none at all
+	WrongUnit  = "wrong_unit" // the feed's speeds are far above those at which its vehicles get on
 
 	// Why no speed can be derived.
 	NoSpeedYet = "no_speed_yet" // there are too few earlier reports
@@ -36,13 +37,15 @@ const maxVehicles = 1 << 18
 // A report is a reading that may still lack its speed and heading.
 type report struct {
 	reading.Reading
-	statedMPS *float32
+	statedMPS *float64
 	named     bool // the vehicle can be followed from one report to the next
 	ownTime   bool // as against the feed's
 
 	step    step
 	vehicle vehicle // as of this report
 }
+
+func (r *report) statesMotion() bool { return r.statedMPS != nil && *r.statedMPS > 0 }
 
 // newReadings returns the readings of a feed that were not in an earlier one.
 func (b *Bridge) newReadings(feed *feed, poll *Poll) (readings []reading.Reading) {
@@ -53,9 +56,13 @@ func (b *Bridge) newReadings(feed *feed, poll *Poll) (readings []reading.Reading
 	b.headings.Expire(now.UnixMilli())
 	for i := range reports {
 		r := &reports[i]
-		derived := r.named && b.headings.Complete(&r.Reading)
+		if b.isPlaceholder(r) {
+			r.statedMPS = nil
+		}
 		var why string
-		if r.Speed, why = b.speed(r, tooSoon); why != "" {
+		r.Speed, why = b.speed(r, tooSoon)
+		derived := r.named && b.headings.Complete(&r.Reading)
+		if why != "" {
 			poll.Skipped[why]++
 			continue
 		}
@@ -96,7 +103,7 @@ func (b *Bridge) newReports(feed *feed, poll *Poll, now time.Time) (reports []re
 		}
 		if r.vehicle = b.vehicles[r.Vehicle]; r.vehicle.time != r.Time || r.vehicle.position != r.Position {
 			r.step = r.vehicle.advance(&r)
-			b.statesSpeeds = b.statesSpeeds || r.statedMPS != nil
+			b.statesSpeeds = b.statesSpeeds || r.statesMotion()
 			reports = append(reports, r)
 		}
 		r.vehicle.seen = now
@@ -130,7 +137,7 @@ func (b *Bridge) locate(header *realtime.FeedHeader, stated *realtime.VehiclePos
 		heading, _ = reading.HeadingOf(float64(*bearing))
 	}
 	if speed := stated.Position.Speed; speed != nil && *speed >= 0 {
-		r.statedMPS = new(*speed)
+		r.statedMPS = new(float64(*speed) * cmp.Or(b.MPSPerUnit, 1))
 	}
 	id := cmp.Or(stated.Vehicle.GetId(), stated.Vehicle.GetLicensePlate())
 	if r.named = id != ""; !r.named {

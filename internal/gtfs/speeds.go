@@ -16,8 +16,9 @@ type vehicle struct {
 	seen     time.Time // when a feed last had it
 
 	repeated    bool // the last had the position of the one before
-	statesSpeed bool // some report had one
+	statesSpeed bool // some report had one above 0
 	hasMoved    bool
+	drives      int // how many of its steps were
 }
 
 // A step is the way from a vehicle's last report to its new one.
@@ -27,6 +28,11 @@ type step struct {
 }
 
 func (s step) isRepeat() bool { return s.seconds > 0 && s.metres == 0 }
+
+// isDrive reports whether a step is too quick for the wandering of a position, and slow enough for a bus.
+func (s step) isDrive() bool {
+	return s.seconds > 0 && s.metres >= quickMPS*s.seconds && s.metres <= fastestBusMPS*s.seconds
+}
 
 // advance moves the vehicle on to a report, unless that is older than its last.
 func (v *vehicle) advance(r *report) (s step) {
@@ -38,7 +44,10 @@ func (v *vehicle) advance(r *report) (s step) {
 		s = step{track.Metres(v.position, r.Position), float64(elapsed) / 1000, v.repeated}
 	}
 	v.time, v.position, v.repeated = r.Time, r.Position, s.isRepeat()
-	v.statesSpeed, v.hasMoved = v.statesSpeed || r.statedMPS != nil, v.hasMoved || s.metres > 0
+	v.statesSpeed, v.hasMoved = v.statesSpeed || r.statesMotion(), v.hasMoved || s.metres > 0
+	if s.isDrive() {
+		v.drives++
+	}
 	return s
 }
 
@@ -49,12 +58,19 @@ func (v *vehicle) advance(r *report) (s step) {
 type pace struct {
 	leaps, strides int // quick steps that followed a repeated position, and the other quick steps
 
+	// Of the drives that ended in a stated speed: their number, their length, and what it would be at that speed.
+	drives, metres, statedMetres float64
+
 	feeds   int     // that had new reports
 	seconds float64 // about how long those span
 }
 
 const (
-	quickMPS = 4
+	quickMPS, fastestBusMPS = 4, 40
+	// So many drives of one vehicle, or of a feed, show whether its speeds can be believed.
+	vehicleDrives, feedDrives = 4, 20
+	// A straight line cuts corners, but not by this factor. Speeds in mph are 2.2 times too high, and in km/h 3.6 times.
+	mostOverstated = 1.8
 	// A feed is taken to repeat old positions if it has fewer than so many strides for each leap.
 	stridesPerLeap = 3
 	// paceMemory is about how many quick steps a verdict rests on, so that it follows a feed that changes.
@@ -80,6 +96,12 @@ func (p *pace) note(reports []report) (tooSoon bool) {
 		} else if quick {
 			p.strides++
 		}
+		if mps := reports[i].statedMPS; mps != nil && s.isDrive() {
+			p.drives, p.metres, p.statedMetres = p.drives+1, p.metres+s.metres, p.statedMetres+min(*mps*s.seconds, 4*s.metres) // one absurd speed decides nothing
+		}
+	}
+	if p.drives > paceMemory {
+		p.drives, p.metres, p.statedMetres = p.drives/2, p.metres/2, p.statedMetres/2
 	}
 	if p.leaps+p.strides > paceMemory {
 		p.leaps, p.strides = p.leaps/2, p.strides/2
@@ -90,12 +112,23 @@ func (p *pace) note(reports []report) (tooSoon bool) {
 
 func (p *pace) repeatsOldPositions() bool { return p.strides < stridesPerLeap*p.leaps }
 
+func (p *pace) overstatesSpeeds() bool {
+	return p.drives >= feedDrives && p.statedMetres > mostOverstated*p.metres
+}
+
+// isPlaceholder reports whether a report's speed is a 0 that its vehicle, or the whole feed, gives however it drives.
+func (b *Bridge) isPlaceholder(r *report) bool {
+	return !r.vehicle.statesSpeed && (r.vehicle.drives >= vehicleDrives || !b.statesSpeeds && b.pace.drives >= feedDrives)
+}
+
 // speed returns a report's speed, or why it has none.
 func (b *Bridge) speed(r *report, tooSoon bool) (_ reading.Speed, why string) {
 	var mps float64
 	switch {
+	case b.MPSPerUnit == 0 && b.pace.overstatesSpeeds():
+		return 0, WrongUnit
 	case r.statedMPS != nil:
-		mps = float64(*r.statedMPS)
+		mps = *r.statedMPS
 	case !r.named:
 		return 0, NoID
 	case !b.statesSpeeds && !b.DeriveSpeed:

@@ -136,3 +136,48 @@ func TestABusThatStandsKeepsItsBearing(t *testing.T) {
 		t.Errorf("%d of 72 readings have the heading", northwards)
 	}
 }
+
+// stating is the report of a bus that goes north at 10 m/s, in a feed that is rewritten every 10 s.
+func stating(feed, id int, speed float32) *realtime.FeedEntity {
+	entity := northbound(id, 10*feed, 100*feed)
+	entity.Vehicle.Position.Speed = &speed
+	return entity
+}
+
+func TestASpeedThatIsAlwaysZeroIsNoStandstill(t *testing.T) {
+	all := func(feed, id int) *realtime.FeedEntity { return stating(feed, id, 0) }
+	// The first reports cannot show it.
+	if speeds, skipped := newHarness(t).drive(10, all); !maps.Equal(speeds, map[int]int{0: 24}) || skipped[NoSpeed] != 96 {
+		t.Errorf("got %v, and %v were skipped", speeds, skipped)
+	}
+	r := newHarness(t)
+	r.DeriveSpeed = true
+	if speeds, _ := r.drive(10, all); !maps.Equal(speeds, map[int]int{0: 24, 10: 96}) {
+		t.Errorf("derived %v", speeds)
+	}
+	// One bus has no speedometer, and another is at a stop whenever it reports again.
+	speeds, _ := newHarness(t).drive(10, func(feed, id int) *realtime.FeedEntity {
+		if id == 0 || id == 1 && feed > 0 {
+			return stating(feed, id, 0)
+		}
+		return stating(feed, id, 10)
+	})
+	if want := map[int]int{0: vehicleDrives + 9, 10: 111 - vehicleDrives}; !maps.Equal(speeds, want) {
+		t.Errorf("got %v, want %v", speeds, want)
+	}
+}
+
+func TestSpeedsInAnotherUnitAreRefusedUntilItIsStated(t *testing.T) {
+	for _, c := range []struct {
+		stated     float32
+		mpsPerUnit float64
+		want       map[int]int
+	}{{36, 0, map[int]int{36: 24}}, {22, 0, map[int]int{22: 24}}, {14, 0, map[int]int{14: 120}}, {36, 1 / 3.6, map[int]int{10: 120}}, {36, 1, map[int]int{36: 120}}} {
+		r := newHarness(t)
+		r.MPSPerUnit = c.mpsPerUnit
+		speeds, skipped := r.drive(10, func(feed, id int) *realtime.FeedEntity { return stating(feed, id, c.stated) })
+		if !maps.Equal(speeds, c.want) || len(r.saved)+skipped[WrongUnit] != 120 {
+			t.Errorf("%+v: got %v, and %v were skipped", c, speeds, skipped)
+		}
+	}
+}

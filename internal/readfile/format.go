@@ -68,7 +68,8 @@ var usualNames = [fieldCount][]string{
 var ownNames = [headingField]string{vehicleField: "vehicle", timeField: "t_ms", lonField: "lon", latField: "lat", speedField: "speed_mps"}
 
 var (
-	mpsPerUnit = map[string]float64{"mps": 1, "kmh": 1 / 3.6, "mph": 0.44704, "knots": 1852.0 / 3600}
+	// MPSPerUnit has the units of speed that a file or a feed may be in.
+	MPSPerUnit = map[string]float64{"mps": 1, "kmh": 1 / 3.6, "mph": 0.44704, "knots": 1852.0 / 3600}
 	msPerUnit  = map[string]float64{"s": 1e3, "ms": 1, "us": 1e-3, "ns": 1e-6}
 )
 
@@ -105,8 +106,8 @@ func (f *Format) check() (err error) {
 		}
 		f.columns[which], f.keyUnit = column, cmp.Or(f.keyUnit, speedUnitIn(key))
 	}
-	if f.SpeedUnit != "" && mpsPerUnit[f.SpeedUnit] == 0 {
-		return fmt.Errorf("--speed-unit is %q, which is not one of %s", f.SpeedUnit, strings.Join(slices.Sorted(maps.Keys(mpsPerUnit)), ", "))
+	if f.SpeedUnit != "" && MPSPerUnit[f.SpeedUnit] == 0 {
+		return fmt.Errorf("--speed-unit is %q, which is not one of %s", f.SpeedUnit, strings.Join(slices.Sorted(maps.Keys(MPSPerUnit)), ", "))
 	}
 	if f.TimeUnit != "" && msPerUnit[f.TimeUnit] == 0 {
 		return fmt.Errorf("--time-unit is %q, which is not one of s, ms, us, ns", f.TimeUnit)
@@ -172,7 +173,7 @@ func (f *Format) newTable(path string, columns []string) (t *table, err error) {
 			t.unused = append(t.unused, name)
 		}
 	}
-	if t.mpsPerUnit = mpsPerUnit[cmp.Or(f.SpeedUnit, speedUnitIn(t.names[speedField]), f.keyUnit)]; t.mpsPerUnit == 0 {
+	if t.mpsPerUnit = MPSPerUnit[cmp.Or(f.SpeedUnit, speedUnitIn(t.names[speedField]), f.keyUnit)]; t.mpsPerUnit == 0 {
 		err = cmp.Or(err, fmt.Errorf("the column %q does not say its unit: give --speed-unit mps, kmh, mph or knots", t.names[speedField]))
 	}
 	return t, err

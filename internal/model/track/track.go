@@ -1,10 +1,12 @@
 // Package track follows vehicles from one reading to the next, so that a sender can give a heading to a reading that has none.
 //
 // A satellite receiver works the heading out from movement, so many leave it out while the vehicle stands. Such a reading is in
-// no query for a direction, and a queue would look like a road on which everyone drives freely.
+// no query for a direction, and a queue would look like a road on which everyone drives freely. Others write 0 for none, which
+// puts every queue in the queries for north.
 package track
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/gridline/gridline/internal/model/grid"
@@ -25,10 +27,12 @@ const (
 	maxVehicles = 1 << 20
 )
 
+var north, _ = reading.HeadingOf(0)
+
 // Metres returns the distance between two points of one city.
 func Metres(p, q grid.Point) float64 { return math.Hypot(offset(p, q)) }
 
-func offset(from, to grid.Point) (east, north float64) {
+func offset(from, to grid.Point) (dx, dy float64) {
 	const metres = grid.MetresPerDegree / float64(grid.UnitsPerDegree)
 	return (float64(to.X) - float64(from.X)) * grid.Box{Min: from, Max: to}.LonScale() * metres, (float64(to.Y) - float64(from.Y)) * metres
 }
@@ -46,6 +50,7 @@ type Headings struct {
 type place struct {
 	position grid.Point
 	heading  reading.Heading
+	stated   bool  // it has stated a heading that was not in doubt
 	seenMS   int64 // the time of its last reading
 }
 
@@ -57,38 +62,46 @@ func (h *Headings) Expire(nowMS int64) {
 }
 
 // Complete takes each vehicle's readings in order of time. One that stands and has no heading keeps the vehicle's last, or,
-// if it has come some way since then, gets the bearing of that way. Complete reports whether it has given a heading.
+// if it has come some way since then, gets the bearing of that way. So does one whose heading of 0 that contradicts.
+// Complete reports whether it has given a heading.
 func (h *Headings) Complete(r *reading.Reading) bool {
 	if h.recent == nil {
 		h.recent = make(map[uint64]place, len(h.older))
 	}
-	here := place{r.Position, r.Attributes.Heading(), r.Time}
-	if here.heading != reading.NoHeading {
-		h.recent[r.Vehicle] = here
+	own := r.Attributes.Heading()
+	if own != reading.NoHeading && own != north {
+		h.recent[r.Vehicle] = place{r.Position, own, true, r.Time}
 		return false
 	}
 	last, known := h.recent[r.Vehicle]
 	if !known {
 		last, known = h.older[r.Vehicle]
 	}
-	if !h.OfMoving && (!known || r.Speed >= creeping) {
+	if own == north && r.Speed > 0 && (last.stated || !h.OfMoving) {
+		h.recent[r.Vehicle] = place{r.Position, own, true, r.Time}
 		return false
 	}
-	elapsed := r.Time - last.seenMS
-	east, north := offset(last.position, r.Position)
-	switch metres := math.Hypot(east, north); {
+	if own == reading.NoHeading && !h.OfMoving && (!known || r.Speed >= creeping) {
+		return false
+	}
+	here, elapsed := place{r.Position, own, last.stated, r.Time}, r.Time-last.seenMS
+	dx, dy := offset(last.position, r.Position)
+	switch metres := math.Hypot(dx, dy); {
 	case known && elapsed < 0 && elapsed >= -MaxStepMS:
 		return false // it has been overtaken by a later reading
 	case !known || elapsed < 0 || elapsed > MaxStepMS || metres > wanderMetres+fastestMPS*float64(elapsed)/1000:
-		if !h.OfMoving {
+		if own == reading.NoHeading && !h.OfMoving {
 			return false
 		}
 	case metres < wanderMetres:
-		here.position, here.heading = last.position, last.heading
+		here.position, here.heading = last.position, cmp.Or(last.heading, own)
 	default:
-		here.heading, _ = reading.HeadingOf(math.Mod(math.Atan2(east, north)*180/math.Pi+360, 360))
+		here.heading, _ = reading.HeadingOf(math.Mod(math.Atan2(dx, dy)*180/math.Pi+360, 360))
+	}
+	if own == north && (here.heading <= north+45 || here.heading >= north+315) {
+		here.heading = north
 	}
 	h.recent[r.Vehicle] = here
 	r.Attributes = reading.AttributesOf(here.heading, r.Attributes.Class())
-	return here.heading != reading.NoHeading
+	return here.heading != own
 }

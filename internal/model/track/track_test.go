@@ -44,6 +44,15 @@ func TestVehiclesThatNeverStateAHeadingGetThatOfTheirWayOnRequest(t *testing.T) 
 	follow(t, &Headings{OfMoving: true}, []step{{0, 0, 9, none, none}, {1, 12, 9, none, none}, {2, 24, 9, none, 90}, {3, 30, 0, none, 90}, {30, -100, 9, none, 270}})
 }
 
+func TestAHeadingOfZeroStandsUnlessTheVehiclesWayContradictsIt(t *testing.T) {
+	follow(t, new(Headings), []step{{0, 0, 9, 80, 80}, {1, 4, 0, 0, 80}, {100, 3, 0, 0, 80}, {130, 200, 0, 0, 90}})
+	follow(t, new(Headings), []step{{0, 0, 9, 350, 350}, {1, 0, 0, 0, 0}})
+	follow(t, new(Headings), []step{{0, 0, 9, 90, 90}, {1, 9, 9, 0, 0}, {2, 9, 0, 0, 0}}) // it has turned north
+	follow(t, new(Headings), []step{{0, 0, 0, 0, 0}, {1, 0, 0, none, 0}})
+	follow(t, &Headings{OfMoving: true}, []step{{0, 0, 9, 0, 0}, {3, 27, 9, 0, 90}, {4, 36, 9, 0, 90}}) // it never states another
+	follow(t, &Headings{OfMoving: true}, []step{{0, 0, 9, 90, 90}, {3, 27, 9, 0, 0}})
+}
+
 func TestEverNewIDsTakeBoundedMemory(t *testing.T) {
 	var h Headings
 	for id := range uint64(2*maxVehicles + 1) {
