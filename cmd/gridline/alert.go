@@ -53,6 +53,9 @@ func (c *alertAddCommand) Run(ctx context.Context, apiClient *client.Client) err
 	if err != nil {
 		return err
 	}
+	if q, _ := apiClient.Query(ctx, c.Query); q.MixedWith != "" {
+		return c.say(a, "Rule %s has no data for as long as %s is marked as mixed with %s.", a.ID, q.ID, q.MixedWith)
+	}
 	return c.say(a, "Rule %s fires when %s.", a.ID, c.condition(a.Rule))
 }
 

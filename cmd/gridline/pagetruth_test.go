@@ -129,6 +129,23 @@ func TestNothingLooksCurrentWhileThePageIsCutOff(t *testing.T) {
 	v.sees("#readout", "Waiting for data")
 }
 
+func TestARoadIsNotCalledEmptyWhenItsVehiclesMayBeHidden(t *testing.T) {
+	t.Parallel()
+	v := startPlaceTest(t, harness.City(4), "UTC")
+	place, err := v.cluster.Gateways.Query(t.Context(), "place")
+	check(t, err)
+	place.MinSpeedMPS = 2
+	_, err = v.cluster.Gateways.PutQuery(t.Context(), "moving", place.Query)
+	check(t, err)
+	v.sees("#readout", `No traffic.*No vehicle reported`)
+	v.choose("moving")
+	v.sees("#readout", `Nothing moving.*either empty or jammed`)
+	v.choose("place")
+	check(t, syscall.Kill(v.cluster.Node("station-0").PID, syscall.SIGKILL))
+	v.sees("#readout", `Out of touch.*1 station here could not be reached`)
+	v.sees("#query-list", `^(?!.*No traffic).*place\s+Out of touch`)
+}
+
 func TestABookmarkAndTheBackButtonBringTheSameViewBack(t *testing.T) {
 	t.Parallel()
 	v := startPlaceTest(t, harness.City(3), "UTC")
@@ -212,6 +229,12 @@ func TestAStandstillIsTheWorstJamAndAMixedRoadGetsNoVerdict(t *testing.T) {
 	v.sees("#readout", `Readings refused.*too late`)
 	v.choose("Roof Street")
 	v.sees("#readout", `^This road cannot be told apart from Tunnel(?!.*(exact|Above the limit))`)
+	queries, err := v.Connect(t).Queries(t.Context())
+	check(t, err)
+	mixed := queries[slices.IndexFunc(queries, func(q api.Registered) bool { return q.MixedWith == "Tunnel" })]
+	rule, err := v.Connect(t).PutRule(t.Context(), "speeding", api.Rule{Query: mixed.ID, Quantile: 0.85, AboveMPS: new(10.0)})
+	check(t, err)
+	v.sees("#alert-list", rule.ID+`\s+No data`)
 	v.choose("School Street")
 	v.sees("#readout", `Standstill.*100% of \d+ readings are of standing vehicles`)
 	v.paints(".leaflet-places-pane", red)
@@ -221,8 +244,6 @@ func TestAStandstillIsTheWorstJamAndAMixedRoadGetsNoVerdict(t *testing.T) {
 
 	// In history: School Street stands, Jam Road all but stands while one vehicle gets past, and the motorway crawls.
 	apiClient, day := v.Connect(t), time.Now().UTC().Truncate(oneDay).Add(-2*oneDay)
-	queries, err := apiClient.Queries(t.Context())
-	check(t, err)
 	speeds := map[string][2]uint32{"school": {100, 0}, "jam": {95, 2500}, "motorway": {0, 50}, "roof": {0, 10}} // how many stand, and the speed of five more
 	var bins api.Import
 	for _, q := range queries {

@@ -77,7 +77,7 @@ groups:
   - name: Traffic
     rules:
       - alert: GridlineStandstill
-        expr: max by (query) (gridline_answer_standing_ratio) >= 0.9
+        expr: max by (query) (gridline_answer_standing_ratio) >= 0.9 unless on (query) gridline_query_mixed
         for: 10m
         labels: {severity: info}
         annotations:

@@ -32,6 +32,7 @@ export function startDetail(city) {
     answers.set([]);
     pointedAt.set(undefined);
     if (!query) return;
+    $("add-alert").hidden = Boolean(query.mixed_with);
     chart = new Chart($("chart"), query, (answer) => pointedAt.set(answer));
     const after = Math.floor(now()) - (query.grace_ms ?? 0) - KEPT_MS;
     stop = subscribe(query, after, (answer) => answers.set([...answers.value.slice(1 - MAX_ANSWERS), answer]));

@@ -10,6 +10,8 @@
 //
 // A standstill is a breach of every rule for slow traffic, whatever the values of the few vehicles that move.
 //
+// A road that cannot be told apart from another gets no verdict: each of its windows is missing data.
+//
 // A rule's state is a function of its query's answers, which are the same at every gateway unless data is missing. So no gateway
 // is elected: each evaluates every rule, and gives an alert an id derived from the rule and the window in which the episode
 // began. Alerts then flow with one gateway left and no coordinator. Every gateway posts to Alertmanager, which drops the
@@ -92,6 +94,7 @@ type State struct {
 	Value     api.Value `json:"value"` // of the newest breach
 
 	Standstill bool `json:"standstill,omitempty"` // that breach was one
+	Mixed      bool `json:"mixed,omitempty"`      // data is missing because the query takes in another road
 }
 
 // Start is a rule's state before any window.
@@ -100,14 +103,17 @@ func (r *Rule) Start() State { return State{CreatedMS: r.CreatedMS, EndMS: r.Cre
 // minMissingMS is the least hold time for missing data, as a window or two may be lost to any restart.
 const minMissingMS = 10_000
 
-// Step returns the state after one more answer of a query that has some filter.
+// Step returns the state after one more answer of a query that has some filter, and may be mixed with another road.
 //
 // A query with a least speed shows gridlock as a road without traffic. Its jam is therefore over only when traffic is seen to move.
-func (r *Rule) Step(s State, a *api.Answer, filter reading.Filter) State {
+func (r *Rule) Step(s State, a *api.Answer, filter reading.Filter, mixed bool) State {
 	if a.EndMS <= s.EndMS {
 		return s
 	}
 	outcome, value := r.Evaluate(a)
+	if s.Mixed = mixed; mixed {
+		outcome, s.Speed = Missing, Episode{} // what fired may have been the other road's
+	}
 	_, below := r.limit()
 	mayStand := below && filter.MinSpeed > 0
 	hold := int64(r.HoldS) * 1000

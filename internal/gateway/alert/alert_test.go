@@ -17,7 +17,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-func (r *Rule) step(s State, a *api.Answer) State { return r.Step(s, a, reading.Filter{}) }
+func (r *Rule) step(s State, a *api.Answer) State { return r.Step(s, a, reading.Filter{}, false) }
 
 // window is an answer for a rule of "below 5": Breach, Uncertain, Clear, Empty, a Standstill by distance, Incomplete, or a Gap of one window.
 // N is clear but Nearly all stand, and R and Q are empty with Refused readings or a Quiet station.
@@ -117,7 +117,7 @@ func TestAQueryThatLeavesOutSlowReadingsEndsAJamOnlyWhenTrafficMoves(t *testing.
 	rule := Rule{Rule: api.Rule{Quantile: 0.5, BelowMPS: new(5.0)}}
 	state := rule.Start()
 	for i, want := range []string{api.NoTraffic, api.Firing, api.Firing, api.Normal} {
-		state = rule.Step(state, window(rune("EBEC"[i]), i+1), reading.Filter{MinSpeed: 100})
+		state = rule.Step(state, window(rune("EBEC"[i]), i+1), reading.Filter{MinSpeed: 100}, false)
 		if name, _ := state.Name(); name != want {
 			t.Errorf("window %d: %s", i, name)
 		}
@@ -268,4 +268,21 @@ func TestANotificationIsTakenOverFromAGatewayThatDies(t *testing.T) {
 			t.Error("it was never posted")
 		}
 	})
+}
+
+func TestARoadThatIsMixedWithAnotherGetsNoVerdict(t *testing.T) {
+	rule := Rule{ID: "jam", Rule: api.Rule{Query: "q", Quantile: 0.5, BelowMPS: new(5.0)}}
+	state := rule.step(rule.Start(), window('B', 1))
+	for i, kind := range "BCES" {
+		state = rule.Step(state, window(kind, i+2), reading.Filter{}, true)
+		if name, _ := state.Name(); name != api.NoData || state.Speed.Firing {
+			t.Errorf("after %c: %+v", kind, state)
+		}
+	}
+	if n := rule.Firing(state); len(n) != 1 || n[0].Annotations["summary"] != "q cannot be told apart from another road, so rule jam cannot be evaluated" {
+		t.Errorf("got %+v", n)
+	}
+	if name, _ := rule.step(state, window('B', 6)).Name(); name != api.Firing {
+		t.Errorf("%s once the mark is gone", name)
+	}
 }

@@ -59,6 +59,9 @@ func (r *Rule) notification(name string, e Episode, s State) Notification {
 	n.Annotations["id"] = n.ID
 	if name == NoDataAlert {
 		n.Annotations["summary"] = fmt.Sprintf("%s has no complete answers, or too little of it was observed, so rule %s cannot be evaluated", r.Query, r.ID)
+		if s.Mixed {
+			n.Annotations["summary"] = fmt.Sprintf("%s cannot be told apart from another road, so rule %s cannot be evaluated", r.Query, r.ID)
+		}
 		return n
 	}
 	if r.annotate(n.Annotations, s.Value); s.Standstill {

@@ -180,7 +180,7 @@ func (m *monitor) evaluate(e *gateway.Event) {
 	if e.Gap == gateway.Expired || e.Gap == gateway.Changed {
 		m.moveTo(state.Skip(a.EndMS))
 	} else {
-		m.moveTo(m.rule.Step(state, &a, e.Query.Filter))
+		m.moveTo(m.rule.Step(state, &a, e.Query.Filter, e.Query.Mixed))
 	}
 }
 
@@ -193,7 +193,7 @@ func (m *monitor) checkQueryExists() {
 		return m.backend.Millis(now)
 	})
 	// The gap starts from the last window, which every gateway agrees on, so the alert's id is the same at each.
-	m.moveTo(m.rule.Step(m.current(), &api.Answer{Status: api.Gap, EndMS: millis}, reading.Filter{}))
+	m.moveTo(m.rule.Step(m.current(), &api.Answer{Status: api.Gap, EndMS: millis}, reading.Filter{}, false))
 }
 
 // keepSaved saves the state when it changes. It has its own goroutine, because evaluation must not wait for a coordinator.
