@@ -29,10 +29,7 @@ type step struct {
 
 func (s step) isRepeat() bool { return s.seconds > 0 && s.metres == 0 }
 
-// isDrive reports whether a step is too quick for the wandering of a position, and slow enough for a bus.
-func (s step) isDrive() bool {
-	return s.seconds > 0 && s.metres >= quickMPS*s.seconds && s.metres <= fastestBusMPS*s.seconds
-}
+func (s step) isDrive() bool { return track.IsDrive(s.metres, s.seconds) }
 
 // advance moves the vehicle on to a report, unless that is older than its last.
 func (v *vehicle) advance(r *report) (s step) {
@@ -66,9 +63,9 @@ type pace struct {
 }
 
 const (
-	quickMPS, fastestBusMPS = 4, 40
-	// So many drives of one vehicle, or of a feed, show whether its speeds can be believed.
-	vehicleDrives, feedDrives = 4, 20
+	quickMPS = 4
+	// So many drives of one vehicle show whether its speeds can be believed.
+	vehicleDrives = 4
 	// A straight line cuts corners, but not by this factor. Speeds in mph are 2.2 times too high, and in km/h 3.6 times.
 	mostOverstated = 1.8
 	// A feed is taken to repeat old positions if it has fewer than so many strides for each leap.
@@ -113,12 +110,12 @@ func (p *pace) note(reports []report) (tooSoon bool) {
 func (p *pace) repeatsOldPositions() bool { return p.strides < stridesPerLeap*p.leaps }
 
 func (p *pace) overstatesSpeeds() bool {
-	return p.drives >= feedDrives && p.statedMetres > mostOverstated*p.metres
+	return p.drives >= track.TellingDrives && p.statedMetres > mostOverstated*p.metres
 }
 
 // isPlaceholder reports whether a report's speed is a 0 that its vehicle, or the whole feed, gives however it drives.
 func (b *Bridge) isPlaceholder(r *report) bool {
-	return !r.vehicle.statesSpeed && (r.vehicle.drives >= vehicleDrives || !b.statesSpeeds && b.pace.drives >= feedDrives)
+	return !r.vehicle.statesSpeed && (r.vehicle.drives >= vehicleDrives || !b.statesSpeeds && b.pace.drives >= track.TellingDrives)
 }
 
 // speed returns a report's speed, or why it has none.

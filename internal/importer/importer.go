@@ -55,6 +55,7 @@ type Importer struct {
 	bins                    map[int64]*bin // by start; one with rows only in other places is there too
 	usable, timeless        int            // rows in all bins; and unreadable ones without a time
 	hasHeadings, hasClasses bool
+	moves, turns            bool // some row has a speed, or a heading, other than 0
 
 	rowless    int // how many of the bins to import have no row
 	headings   track.Headings
@@ -122,6 +123,7 @@ func (im *Importer) Add(rows []readfile.Row) error {
 			b := im.binAt(r.Time)
 			im.usable, b.usable = im.usable+1, b.usable+1
 			im.hasHeadings = im.hasHeadings || r.Attributes.Heading() != reading.NoHeading
+			im.moves, im.turns = im.moves || r.Speed > 0, im.turns || r.Attributes.Heading() > track.North
 			im.hasClasses = im.hasClasses || r.Attributes.Class() != reading.Other
 			b.readings = im.appendIfNeeded(b.readings, r)
 		case r.HasPosition && !im.city.Grid.Box.Contains(r.Position):
@@ -201,6 +203,9 @@ type Unused struct {
 func (im *Importer) Send(ctx context.Context, c *client.Client, progress func(Result)) (Result, error) {
 	result := &im.result
 	result.Counted, result.Observed, result.Recorded = map[string]int{}, map[string]float64{}, map[string]Unused{}
+	if err := im.checkZeros(); err != nil {
+		return *result, err
+	}
 	queries, starts := im.answerable(), im.starts()
 	if len(queries) == 0 {
 		return *result, nil

@@ -60,6 +60,7 @@ type outcome struct {
 	readfile.Report
 	Result
 	sent api.Import
+	err  error
 }
 
 // run imports some files for those queries, through a gateway that gives a reply.
@@ -82,7 +83,9 @@ func run(t *testing.T, reply string, files ...string) (o outcome) {
 	}
 	im := must(New(must(city.New(city.File{BBox: []float64{0, 0, 0.1, 0.1}, Stations: []city.Station{{ID: 0}, {ID: 1}, {ID: 2}}})), queries))
 	o.Report = must(readfile.Read(t.Context(), []string{folder}, readfile.Format{}, readfile.Sink{Exclude: im.Exclude, Take: im.Add}))
-	o.Result = must(im.Send(t.Context(), must(client.New(client.Options{API: []string{gateway.URL}})), nil))
+	if o.Result, o.err = im.Send(t.Context(), must(client.New(client.Options{API: []string{gateway.URL}})), nil); o.err != nil {
+		t.Log(o.err)
+	}
 	return o
 }
 
@@ -188,5 +191,26 @@ func TestReadingsInBinsThatTheClusterHasRecordedAreNotCalledImported(t *testing.
 		head+"a,DAYT10:00:00Z,0.01,0.01,5,0,bus\nb,DAYT10:00:00Z,0.01,0.01,5,0,bus\na,DAYT10:05:00Z,0.01,0.01,5,0,bus\n")
 	if !maps.Equal(o.Counted, map[string]int{"all": 1, "north": 3, "northbound buses": 3}) || !maps.Equal(o.Recorded, map[string]Unused{"all": {1, 2}, "buses": {2, 3}}) {
 		t.Errorf("%+v", o.Result)
+	}
+}
+
+func TestAColumnOfZerosIsNotBelievedOfVehiclesThatDrive(t *testing.T) {
+	driving := func(mps, stepDegrees float64) outcome {
+		file := "vehicle,time,lon,lat,speed_mps,heading_deg,class\n"
+		for i := range 30 {
+			file += fmt.Sprintf("bus,DAYT10:00:%02dZ,0.01,%f,%v,0,bus\n", i, 0.01+float64(i)*stepDegrees, mps)
+		}
+		return run(t, "", file)
+	}
+	if o := driving(11, -1e-4); len(o.LackHeadings) != 2 || !maps.Equal(o.Counted, map[string]int{"all": 30, "buses": 30}) {
+		t.Errorf("going south: %+v", o.Result)
+	}
+	if o := driving(0, 1e-4); o.err == nil || !strings.Contains(o.err.Error(), "every speed is 0") || len(o.sent.Queries) > 0 {
+		t.Errorf("without speeds: %v, and %+v was sent", o.err, o.sent)
+	}
+	for _, o := range []outcome{driving(11, 1e-4), driving(0, 0)} {
+		if o.Counted["north"] != 30 {
+			t.Errorf("going or facing north: %+v, %v", o.Result, o.err)
+		}
 	}
 }

@@ -27,10 +27,26 @@ const (
 	maxVehicles = 1 << 20
 )
 
-var north, _ = reading.HeadingOf(0)
+// North is a heading of 0 degrees.
+var North, _ = reading.HeadingOf(0)
 
 // Metres returns the distance between two points of one city.
 func Metres(p, q grid.Point) float64 { return math.Hypot(offset(p, q)) }
+
+// IsDrive reports whether a step between two readings is too quick for the wandering of a position, and slow enough for a road.
+func IsDrive(metres, seconds float64) bool {
+	const slowestMPS, roadMPS = 4, 40
+	return seconds > 0 && seconds <= MaxStepMS/1000 && metres >= slowestMPS*seconds && metres <= roadMPS*seconds
+}
+
+// TellingDrives is how many drives show that a source's speeds or headings cannot be believed.
+const TellingDrives = 20
+
+// GoesNorth reports whether the way between two points is within 45 degrees of north.
+func GoesNorth(from, to grid.Point) bool {
+	dx, dy := offset(from, to)
+	return dy >= math.Abs(dx)
+}
 
 func offset(from, to grid.Point) (dx, dy float64) {
 	const metres = grid.MetresPerDegree / float64(grid.UnitsPerDegree)
@@ -69,7 +85,7 @@ func (h *Headings) Complete(r *reading.Reading) bool {
 		h.recent = make(map[uint64]place, len(h.older))
 	}
 	own := r.Attributes.Heading()
-	if own != reading.NoHeading && own != north {
+	if own != reading.NoHeading && own != North {
 		h.recent[r.Vehicle] = place{r.Position, own, true, r.Time}
 		return false
 	}
@@ -77,7 +93,7 @@ func (h *Headings) Complete(r *reading.Reading) bool {
 	if !known {
 		last, known = h.older[r.Vehicle]
 	}
-	if own == north && r.Speed > 0 && (last.stated || !h.OfMoving) {
+	if own == North && r.Speed > 0 && (last.stated || !h.OfMoving) {
 		h.recent[r.Vehicle] = place{r.Position, own, true, r.Time}
 		return false
 	}
@@ -98,8 +114,8 @@ func (h *Headings) Complete(r *reading.Reading) bool {
 	default:
 		here.heading, _ = reading.HeadingOf(math.Mod(math.Atan2(dx, dy)*180/math.Pi+360, 360))
 	}
-	if own == north && (here.heading <= north+45 || here.heading >= north+315) {
-		here.heading = north
+	if own == North && (here.heading <= North+45 || here.heading >= North+315) {
+		here.heading = North
 	}
 	h.recent[r.Vehicle] = here
 	r.Attributes = reading.AttributesOf(here.heading, r.Attributes.Class())
