@@ -94,6 +94,9 @@ func (f *binFlags) fetch(ctx context.Context, c *client.Client, queries []api.Re
 	return steps, nil
 }
 
+// unwrittenFor is how long after its end a bin may not be there yet.
+const unwrittenFor = 10 * time.Second
+
 // request moves the period's start back to that of a step, and its end to that of the last whole one.
 func (f *binFlags) request(from, to flags.LocalTime, binS int64) (r api.HistoryRequest, err error) {
 	zone, err := f.zone()
@@ -103,7 +106,6 @@ func (f *binFlags) request(from, to flags.LocalTime, binS int64) (r api.HistoryR
 	if f.By != "" && f.Step != 0 {
 		return r, errors.New("give --step or --by, not both")
 	}
-	const unwrittenFor = 10 * time.Second
 	start, end := from.In(zone), to.In(zone).Unix()
 	unit, first := max(int64(f.Step), binS), start.Unix()/binS*binS
 	_, offset := start.Zone()

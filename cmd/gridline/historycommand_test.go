@@ -173,3 +173,28 @@ func TestAStandstillIsSlowerThanAnyTraffic(t *testing.T) {
 		}
 	}
 }
+
+func TestAPeriodThatHasNotEndedIsCutLikeTheOther(t *testing.T) {
+	zone, err := time.LoadLocation("Europe/Berlin")
+	check(t, err)
+	newest := time.Date(2027, 3, 29, 11, 30, 0, 0, zone) // the clocks went forward on the 28th
+	for periods, want := range map[string]string{
+		"03-22..03-23 03-29..03-30":       "03-22 11:30, 03-29 11:30, true",
+		"03-29..03-30 03-22..03-23":       "03-29 11:30, 03-22 11:30, true",
+		"03-19..03-26 03-26..04-02":       "03-22 11:30, 03-29 11:30, true",
+		"03-01..03-15 03-26..04-02":       "03-15 00:00, 03-29 00:00, true",
+		"03-01..03-15 03-29..03-30":       "03-15 00:00, 03-30 00:00, false",
+		"03-22..03-23 03-29..03-29T11:00": "03-23 00:00, 03-29 11:00, false",
+		"03-01..03-15 03-22..03-29":       "03-15 00:00, 03-29 00:00, true",
+	} {
+		var c historyCompareCommand
+		before, after, _ := strings.Cut(periods, " ")
+		withYears := func(period string) []byte { return []byte("2027-" + strings.Replace(period, "..", "..2027-", 1)) }
+		check(t, c.Before.UnmarshalText(withYears(before)))
+		check(t, c.After.UnmarshalText(withYears(after)))
+		_, alike := c.cutAlike(newest)
+		if got := fmt.Sprintf("%s, %s, %v", c.Before.To.In(zone).Format("01-02 15:04"), c.After.To.In(zone).Format("01-02 15:04"), alike); got != want {
+			t.Errorf("%s: got %s, want %s", periods, got, want)
+		}
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/cmd/internal/flags"
+	"github.com/gridline/gridline/internal/model/wallclock"
 )
 
 type historyCompareCommand struct {
@@ -38,6 +39,7 @@ const (
 	tooClose    = "cannot tell"
 	dataMissing = "data is missing"
 	mixed       = "mixed with another road"
+	otherHours  = "not the same hours"
 
 	// A period has rush hours and nights, so a verdict needs all of it, but for a restart or two. The page has the same figure.
 	wholePeriod = 0.999
@@ -50,6 +52,11 @@ func (c *historyCompareCommand) Run(ctx context.Context, apiClient *client.Clien
 	if err != nil {
 		return err
 	}
+	zone, err := c.zone()
+	if err != nil {
+		return err
+	}
+	cut, alike := c.cutAlike(time.Now().Add(-unwrittenFor).Truncate(time.Second).In(zone))
 	before, err := c.fetch(ctx, apiClient, queries, c.Before.From, c.Before.To)
 	if err != nil {
 		return fmt.Errorf("--before: %w", err)
@@ -63,10 +70,17 @@ func (c *historyCompareCommand) Run(ctx context.Context, apiClient *client.Clien
 	}
 	var all []comparison
 	t := c.newTable(queries)
+	if cut != "" {
+		t.notes = append(t.notes, cut)
+	}
 	for i := range before {
 		for _, row := range compare(&before[i], &after[i]) {
-			if t.mixedWith[row.Query] != "" && row.Before.Count > 0 && row.After.Count > 0 {
+			switch {
+			case row.Before.Count == 0 || row.After.Count == 0:
+			case t.mixedWith[row.Query] != "":
 				row.Verdict = mixed
+			case !alike:
+				row.Verdict = otherHours
 			}
 			all = append(all, row)
 			t.addComparison(&before[i], &after[i], &row)
@@ -76,6 +90,41 @@ func (c *historyCompareCommand) Run(ctx context.Context, apiClient *client.Clien
 		t.notes = append(t.notes, `Where it says "`+tooClose+`", the bands are too wide to tell the periods apart. A query with a smaller epsilon has narrower ones.`)
 	}
 	return c.output(t, map[string]any{"comparisons": all})
+}
+
+// cutAlike shortens periods that end after the newest history, and says how. A morning is not like a whole day, so such a period is set
+// against just as much of the other, or else loses its last day. It reports false if part of a day would still stand against other hours.
+func (c *historyCompareCommand) cutAlike(newest time.Time) (words string, alike bool) {
+	const day = 24 * time.Hour
+	const partOfADay = "Part of a day can be compared only with a period of the same length. For today, give the dates of today and tomorrow."
+	zone, periods := newest.Location(), []*flags.Period{&c.Before, &c.After}
+	shown := func(t time.Time) time.Time {
+		_, offset := t.Zone()
+		return t.UTC().Add(time.Duration(offset) * time.Second)
+	}
+	start := func(p *flags.Period) time.Time { return shown(p.From.In(zone)) }
+	length := func(p *flags.Period) time.Duration { return shown(p.To.In(zone)).Sub(start(p)).Round(time.Second) }
+	elapsed := func(p *flags.Period) time.Duration { return shown(newest).Sub(start(p)) }
+	shorten := func(p *flags.Period, to time.Duration) { p.To = flags.At(wallclock.Reached(start(p).Add(to), zone)) }
+	open := slices.DeleteFunc(slices.Clone(periods), func(p *flags.Period) bool { return !p.To.In(zone).After(newest) })
+	least := min(elapsed(&c.Before), elapsed(&c.After))
+	switch {
+	case len(open) == 0 && c.Hours+c.By == "" && (length(&c.Before) < day) != (length(&c.After) < day):
+		return partOfADay, false
+	case len(open) == 0 || least <= 0:
+		return "", true
+	case length(&c.Before) == length(&c.After):
+		for _, p := range periods {
+			shorten(p, least)
+		}
+		return fmt.Sprintf("A period has not ended, so only the first %v of both are compared.", least.Truncate(time.Second)), true
+	case slices.ContainsFunc(open, func(p *flags.Period) bool { return elapsed(p) < day }):
+		return partOfADay, false
+	}
+	for _, p := range open {
+		shorten(p, elapsed(p).Truncate(day))
+	}
+	return "A period has not ended, so only its whole days are compared.", true
 }
 
 // checkPairs makes sure that the steps at the same place in both periods are alike.

@@ -21,6 +21,9 @@ func (t *LocalTime) UnmarshalText(text []byte) error {
 	return nil
 }
 
+// At returns the LocalTime of an instant, to the second.
+func At(t time.Time) LocalTime { return LocalTime{t.Format(time.RFC3339)} }
+
 // Relative reports whether the time is a span before now.
 func (t LocalTime) Relative() bool {
 	_, err := time.ParseDuration(t.text)
