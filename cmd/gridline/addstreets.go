@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -21,6 +22,7 @@ type queryAddStreetsCommand struct {
 	Class   []string `enum:"other,car,truck,bus,tram,motorcycle,bicycle" help:"Count only these classes of vehicle, such as car,truck."`
 	Weight  string   `default:"distance" enum:"time,distance" help:"By distance, percentiles compare with a roadside survey's. By time, each reading counts once."`
 	Replace bool     `help:"Make again the queries whose corridors take in another road. Their history so far is kept as that of deleted queries."`
+	Limits  bool     `help:"Give earlier queries the limits that the streets now have. They keep their history."`
 	stretchFlags
 }
 
@@ -34,7 +36,7 @@ func (c *queryAddStreetsCommand) Run(ctx context.Context, apiClient *client.Clie
 		return err
 	}
 	var told stretchSummary
-	var tooWide []streets.Stretch
+	var tooWide, otherLimit []streets.Stretch
 	stretches = slices.DeleteFunc(stretches, func(s streets.Stretch) bool {
 		q, exists := existing[s.ID]
 		if exists && s.Beside != "" && !keepsOut(q, s) {
@@ -42,11 +44,19 @@ func (c *queryAddStreetsCommand) Run(ctx context.Context, apiClient *client.Clie
 			return !c.Replace
 		} else if exists {
 			told.Existing++
+			if s.LimitMPS > 0 && q.MixedWith == "" && math.Abs(s.LimitMPS-q.LimitMPS) >= 0.01 {
+				otherLimit = append(otherLimit, s)
+			}
 		}
 		return exists
 	})
 	if err := c.setAside(ctx, apiClient, tooWide, existing); err != nil {
 		return err
+	}
+	if c.Limits {
+		if err := c.setLimits(ctx, apiClient, otherLimit); err != nil {
+			return err
+		}
 	}
 	if err := c.register(ctx, apiClient, &told, stretchSet{stretches, api.Measures{Classes: c.Class, Weight: c.Weight}}); err != nil {
 		return err
@@ -63,6 +73,12 @@ func (c *queryAddStreetsCommand) Run(ctx context.Context, apiClient *client.Clie
 		told.Outdated = len(tooWide)
 		notes = append(notes, fmt.Sprintf("%d earlier queries, such as %s, take in a road beside them, and are now marked mixed_with. To make them again, add --replace.",
 			told.Outdated, c.Prefix+tooWide[0].ID))
+	}
+	if told.OtherLimit = len(otherLimit); told.OtherLimit > 0 && c.Limits {
+		notes = append(notes, fmt.Sprintf("%d earlier queries got their street's limit.", told.OtherLimit))
+	} else if told.OtherLimit > 0 {
+		notes = append(notes, fmt.Sprintf("%d earlier queries, such as %s, have another limit than their street now has. To give them that, add --limits.",
+			told.OtherLimit, c.Prefix+otherLimit[0].ID))
 	}
 	return c.report(told, notes)
 }
@@ -97,19 +113,32 @@ func keepsOut(q api.Registered, s streets.Stretch) bool {
 	return s.Mixed && q.MixedWith != "" || q.WidthM <= s.WidthM && slices.EqualFunc(linesOf(q), s.Parts, slices.Equal)
 }
 
-// setAside marks the queries of some stretches as mixed, or with --replace deletes them. Many changes at once share commits.
+// setAside marks the queries of some stretches as mixed, or with --replace deletes them.
 func (c *queryAddStreetsCommand) setAside(ctx context.Context, apiClient *client.Client, stretches []streets.Stretch, existing map[string]api.Registered) error {
+	return changeEach(ctx, stretches, func(ctx context.Context, s streets.Stretch) (err error) {
+		if q := existing[s.ID]; c.Replace {
+			err = apiClient.DeleteQuery(ctx, q.ID)
+		} else if q.MixedWith == "" {
+			_, err = apiClient.ChangeQuery(ctx, q.ID, api.Change{MixedWith: &s.Beside})
+		}
+		return err
+	})
+}
+
+// setLimits is done only on request, since a query's own limit may be a correction of the map's.
+func (c *queryAddStreetsCommand) setLimits(ctx context.Context, apiClient *client.Client, stretches []streets.Stretch) error {
+	return changeEach(ctx, stretches, func(ctx context.Context, s streets.Stretch) error {
+		_, err := apiClient.ChangeQuery(ctx, c.Prefix+s.ID, api.Change{LimitMPS: &s.LimitMPS})
+		return err
+	})
+}
+
+// changeEach makes many changes at once, so that they share commits.
+func changeEach(ctx context.Context, stretches []streets.Stretch, change func(context.Context, streets.Stretch) error) error {
 	changes, ctx := errgroup.WithContext(ctx)
 	changes.SetLimit(64)
 	for _, s := range stretches {
-		changes.Go(func() (err error) {
-			if q := existing[s.ID]; c.Replace {
-				err = apiClient.DeleteQuery(ctx, q.ID)
-			} else if q.MixedWith == "" {
-				_, err = apiClient.ChangeQuery(ctx, q.ID, api.Change{MixedWith: &s.Beside})
-			}
-			return err
-		})
+		changes.Go(func() error { return change(ctx, s) })
 	}
 	return changes.Wait()
 }

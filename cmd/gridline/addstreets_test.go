@@ -77,6 +77,12 @@ func TestAStreetBesideAMotorwayHasItsOwnSpeedsOrSaysThatItCannot(t *testing.T) {
 	if got := figures(); got != "1 7 [{5.56 1 1 1}]" {
 		t.Errorf("with a lower limit it has %s", got)
 	}
+	if said := run("query add-streets --kind minor"); !strings.Contains(said, "1 earlier queries, such as "+school.ID+", have another limit") || figures() != "1 7 [{5.56 1 1 1}]" {
+		t.Errorf("it said %s, and left %s", said, figures())
+	}
+	if run("query add-streets --kind minor --limits"); figures() != "1 7 [{8.33 0 0 0}]" {
+		t.Errorf("with its street's limit it has %s", figures())
+	}
 	at := func(minutes time.Duration) string { return day.Add(minutes * time.Minute).Format(time.RFC3339) }
 	if got := run("history compare " + roof.ID + " --before " + at(0) + ".." + at(5) + " --after " + at(5) + ".." + at(10)); !strings.Contains(got, mixed) || strings.Contains(got, "faster") {
 		t.Errorf("a mixed street got a verdict:\n%s", got)

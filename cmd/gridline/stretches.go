@@ -35,9 +35,10 @@ type stretchSummary struct {
 	Registered int `json:"registered"`
 	Existing   int `json:"existing"`
 	Outside    int `json:"outside"`
-	Narrowed   int `json:"narrowed"` // of those registered
-	Mixed      int `json:"mixed"`    // likewise
-	Outdated   int `json:"outdated"` // earlier queries whose corridors are no longer right
+	Narrowed   int `json:"narrowed"`              // of those registered
+	Mixed      int `json:"mixed"`                 // likewise
+	Outdated   int `json:"outdated"`              // earlier queries whose corridors are no longer right
+	OtherLimit int `json:"other_limit,omitempty"` // earlier queries whose limits differed from their streets'
 }
 
 // A stretchSet is stretches that are measured in the same way.

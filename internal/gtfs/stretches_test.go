@@ -111,6 +111,7 @@ func TestAFlawCostsOnlyItsOwnRowAndIsQuoted(t *testing.T) {
 		{"routes.txt", "Ferry,4", "Ferry,boat", clean, `routes.txt, line 4: route_type is "boat"`},
 		{"stop_times.txt", "short,O,2", "short,X,2", clean, `stop_times.txt, line 7: stop "X" has no position`},
 		{"stop_times.txt", "short,O,2", "short,O,", clean, `stop_sequence is ""`},
+		{"stop_times.txt", "short,O,2", "short,O,NaN", clean, `stop_sequence is "NaN"`},
 		{"shapes.txt", "s,0,0,1\n", "s,0,0,1\ns,,,1.5\n", clean, `shapes.txt, line 3`},
 		{"stops.txt", "O,Out,0.001", "O,Out,north", withoutOut, `stops.txt, line 3: stop_lat is "north"`},
 		{"stops.txt", "O,Out,0.001", "O,Out, North,0.001", withoutOut, `5 fields, for 4 columns`},

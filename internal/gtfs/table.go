@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"iter"
+	"math"
 	"regexp"
 	"slices"
 	"strconv"
@@ -36,7 +37,7 @@ func (r *row) text(column string) string {
 
 func (r *row) number(column string) float64 {
 	n, err := strconv.ParseFloat(r.text(column), 64)
-	if err != nil {
+	if err != nil || math.IsNaN(n) || math.IsInf(n, 0) {
 		r.err = fmt.Errorf("%s is %q, which is not a number", column, r.text(column))
 	}
 	return n

@@ -92,6 +92,10 @@ func parse(text []byte) (api.Streets, error) {
 	if err == nil {
 		err = json.Unmarshal(text, &file)
 	}
+	if wrong, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+		line, field := 1+bytes.Count(text[:wrong.Offset], []byte("\n")), wrong.Field[strings.LastIndex(wrong.Field, ".")+1:]
+		err = fmt.Errorf("line %d: %q cannot be this %s: each street is one LineString, with limits that are numbers and names that are text", line, field, wrong.Value)
+	}
 	if err != nil {
 		return api.Streets{}, err
 	}
