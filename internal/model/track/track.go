@@ -60,6 +60,8 @@ type Headings struct {
 
 	recent, older map[uint64]place
 	sinceMS       int64 // when recent was begun
+
+	standing, standingAtZero int64 // readings with a heading and a speed of 0; and those whose heading was 0
 }
 
 // A place is where a vehicle's heading was last known, or else where it was first seen.
@@ -85,6 +87,11 @@ func (h *Headings) Complete(r *reading.Reading) bool {
 		h.recent = make(map[uint64]place, len(h.older))
 	}
 	own := r.Attributes.Heading()
+	if own != reading.NoHeading && r.Speed == 0 {
+		if h.standing++; own == North {
+			h.standingAtZero++
+		}
+	}
 	if own != reading.NoHeading && own != North {
 		h.recent[r.Vehicle] = place{r.Position, own, true, r.Time}
 		return false
@@ -93,7 +100,7 @@ func (h *Headings) Complete(r *reading.Reading) bool {
 	if !known {
 		last, known = h.older[r.Vehicle]
 	}
-	if own == North && r.Speed > 0 && (last.stated || !h.OfMoving) {
+	if own == North && !h.doubtsZero(r, last) {
 		h.recent[r.Vehicle] = place{r.Position, own, true, r.Time}
 		return false
 	}
@@ -120,4 +127,15 @@ func (h *Headings) Complete(r *reading.Reading) bool {
 	h.recent[r.Vehicle] = here
 	r.Attributes = reading.AttributesOf(here.heading, r.Attributes.Class())
 	return here.heading != own
+}
+
+// doubtsZero reports whether a reading's heading of 0 may stand for none. A track says little of where a vehicle faces, so it takes more
+// to overrule one: the vehicle has had no time to turn, or nearly all that stand have 0, or it has never stated another.
+func (h *Headings) doubtsZero(r *reading.Reading, last place) bool {
+	const turnMS, telling = 5000, 20
+	if h.OfMoving && !last.stated {
+		return true
+	}
+	unturned := r.Time-last.seenMS <= turnMS && Metres(last.position, r.Position) < wanderMetres
+	return r.Speed == 0 && (unturned || h.standingAtZero >= telling && 10*h.standingAtZero >= 9*h.standing)
 }

@@ -45,7 +45,13 @@ func TestVehiclesThatNeverStateAHeadingGetThatOfTheirWayOnRequest(t *testing.T) 
 }
 
 func TestAHeadingOfZeroStandsUnlessTheVehiclesWayContradictsIt(t *testing.T) {
-	follow(t, new(Headings), []step{{0, 0, 9, 80, 80}, {1, 4, 0, 0, 80}, {100, 3, 0, 0, 80}, {130, 200, 0, 0, 90}})
+	follow(t, new(Headings), []step{{0, 0, 9, 80, 80}, {1, 4, 0, 0, 80}, {5, 3, 0, 0, 80}, {35, 200, 0, 0, 0}})
+	// Seldom reports are believed until it is plain that all who stand have 0.
+	var stops []step
+	for i := range 30 {
+		stops = append(stops, step{60 * i, 400 * i, 9, 80, 80}, step{60*i + 30, 400*i + 200, 0, 0, 90 * min(i/19, 1)})
+	}
+	follow(t, new(Headings), stops)
 	follow(t, new(Headings), []step{{0, 0, 9, 350, 350}, {1, 0, 0, 0, 0}})
 	follow(t, new(Headings), []step{{0, 0, 9, 90, 90}, {1, 9, 9, 0, 0}, {2, 9, 0, 0, 0}}) // it has turned north
 	follow(t, new(Headings), []step{{0, 0, 0, 0, 0}, {1, 0, 0, none, 0}})
