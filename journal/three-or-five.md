@@ -99,6 +99,6 @@ Silence proves nothing, and a name, an address or a disk can be copied. `interna
 
 ## How it was checked
 
-- The quorum's simulation: 400 seeds each for three and for five.
+- The quorum's simulation: 3,000 seeds of each story, for three and for five.
 - `gridline-lab faults` with eight faults of coordinators and blackouts, under load, for three and for five. All promises held. With five, a restart beside a dead one took 8.9 s.
 - Folders of 0.7.0 and of four earlier builds, killed while they took queries, with the leader killed earlier than the rest. Of 580 to 964 acknowledged queries in each run, 230 to 484 were on two disks only. None was lost. Two of those builds were also started straight away as five, and lost none. That was a script, and is not among the tests.

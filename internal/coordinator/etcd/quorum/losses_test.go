@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -99,5 +100,25 @@ func TestOneOfFiveThatCannotGetInDisturbsTheOthersOnlyOnce(t *testing.T) {
 				t.Fatalf("%s, seed %d:\n%s", name, seed, strings.Join(w.story, "\n"))
 			}
 		}
+	}
+}
+
+// Or one whose disk is full would stand with the rest each time, and win if its name is the last.
+func TestOneOfFiveWhoseCopyFailedLetsTheOthersStandFirst(t *testing.T) {
+	log := Log{Last: Position{Term: 1, Index: 1}}
+	m := NewMember("e", []string{"a", "b", "c", "d", "e"}, time.Second)
+	m.Opened(0, 1, log, 0)
+	m.Done(0, Step{Action: Begin}, log, errors.New("the disk is full"))
+	waits := func(name string) { m.Hear(Status{Name: name, Members: 5, Log: log, Waiting: true}) }
+
+	waits("a")
+	m.Next(time.Minute, false)
+	waits("b")
+	waits("c")
+	if m.Next(time.Minute, false).Action != Wait {
+		t.Fatal("it stands as soon as enough are willing")
+	}
+	if m.Next(time.Minute+holdBack*time.Second, false).Action != SaveVote {
+		t.Fatal("it does not stand when no other has")
 	}
 }
