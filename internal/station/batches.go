@@ -133,12 +133,12 @@ func (s *Station) receiveForward(now node.Now, sender string, f *wire.Forward) {
 }
 
 // ack gives a router the statuses of a batch. Nil means that all its readings were saved.
-func (m *member) ack(to acks.Origin, b packed.Batch, statuses []reading.Status) {
+func (m *member) ack(now node.Now, to acks.Origin, b packed.Batch, statuses []reading.Status) {
 	if statuses == nil {
 		m.station.replies.Saved(to)
 		return
 	}
-	statuses = m.withholdDoubted(b.Second(), m.withholdExpired(b.Second(), statuses))
+	statuses = m.withholdDoubted(now, b.Second(), m.withholdExpired(b.Second(), statuses))
 	var transfers []ownership.Transfer
 	for _, cell := range b.CellsWith(&m.ledger.City.Grid, statuses, ownership.NotOwner) {
 		transfers = append(transfers, m.transfersOf(cell)...)

@@ -44,6 +44,7 @@ type testNode struct {
 	isolated  bool // from all other stations
 	stale     bool // it gets no view updates
 	forgotten bool // it is not in the others' views
+	grantor   bool // the others' views make it a witness of their logs, and it never replies
 }
 
 // newTestCluster starts a cluster in which group i is kept by the stations i, i+1 and i+2.
@@ -171,6 +172,9 @@ func (s *testNode) updateView() {
 	for _, other := range s.nodes {
 		if other != s && !other.forgotten {
 			u.Nodes.Put[other.Name] = view.Node{}
+			if other.grantor {
+				u.Nodes.Put[other.Name] = view.Node{Name: other.Name, Role: view.Station}
+			}
 		}
 	}
 	s.seen.Apply(u)

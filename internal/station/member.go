@@ -233,7 +233,7 @@ func (o *entryObserver) Accepted(b packed.Batch, statuses []reading.Status) {
 		o.member.station.load.replicated += b.Len()
 		return
 	}
-	o.member.ack(o.Origins[0], b, statuses)
+	o.member.ack(o.now, o.Origins[0], b, statuses)
 	o.Origins = o.Origins[1:]
 }
 

@@ -73,6 +73,51 @@ func TestAReadingOfASecondInDoubtIsLateOnceThatIsSettledAsUnobserved(t *testing.
 	w.mustNotHaveObserved(0, onTime.Second(), end)
 }
 
+// settleInDoubt has group 0 settle its seconds in doubt after two restarts, while a grantor is dead. It returns a reading of those seconds.
+func (w *testCluster) settleInDoubt() reading.Reading {
+	w.nodes[4].grantor = true
+	w.nodes[4].kill()
+	w.change(view.Update{})
+	w.nodes[2].kill()
+	w.nodes[1].kill()
+	w.nodes[1].start()
+	w.Run(2 * time.Second)
+	r := w.reading(0, w.Millis())
+	w.succeed(0)
+	w.Run(20 * time.Second)
+	w.nodes[2].start()
+	w.Run(5 * time.Second)
+	return r
+}
+
+func TestAPredecessorWaitsForADeadGrantorAsLongAsAnyLog(t *testing.T) {
+	w := newTestCluster(t, 1)
+	r := w.settleInDoubt()
+	got := w.nodes[3].offer(r)
+	w.Run(grantorWaitS * time.Second)
+	expect(t, got, reading.Unknown)
+
+	got = w.nodes[3].offer(r)
+	w.Run(time.Second)
+	expect(t, got, reading.Late)
+}
+
+func TestAPredecessorThatSettledBeforeAnOutageDoesNotWaitForADeadGrantorAgain(t *testing.T) {
+	w := newTestCluster(t, 1)
+	r := w.settleInDoubt()
+	for _, s := range w.nodes[:3] {
+		s.kill()
+	}
+	w.Run(15 * time.Second)
+	for _, s := range w.nodes[:3] {
+		s.start()
+	}
+	w.Run(5 * time.Second)
+	got := w.nodes[3].offer(r)
+	w.Run(3 * time.Second)
+	expect(t, got, reading.Late)
+}
+
 // waitAsSuccessor has group 0 go through a log that never owns its cells, and returns a reading of that time.
 func (w *testCluster) waitAsSuccessor() reading.Reading {
 	w.nodes[1].kill()

@@ -10,13 +10,13 @@ import (
 )
 
 // lookUp answers a batch of a closed second, or reports false if the ledger cannot tell yet.
-func (m *member) lookUp(_ node.Now, from acks.Origin, b packed.Batch) bool {
+func (m *member) lookUp(now node.Now, from acks.Origin, b packed.Batch) bool {
 	if b.Second() > m.ledger.Sealed() {
 		return false
 	}
 	statuses, ok := m.ledger.Lookup(b)
 	if ok {
-		m.ack(from, b, statuses)
+		m.ack(now, from, b, statuses)
 	}
 	return ok
 }

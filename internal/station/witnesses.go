@@ -130,12 +130,12 @@ func (m *member) awaitsAWitness(ago reading.Second) bool {
 
 // withholdDoubted replaces the statuses that lost entries may contradict. Those may have saved a reading that is now late.
 // Or they sealed a second without one that a deposed leader had appended, and that has been committed since.
-func (m *member) withholdDoubted(second reading.Second, statuses []reading.Status) []reading.Status {
+func (m *member) withholdDoubted(now node.Now, second reading.Second, statuses []reading.Status) []reading.Status {
 	open := reading.SecondOf(int64(m.ledger.City.GraceMS)) + 1 + maxOpenAhead // after a jump, and perhaps with readings before the restart
-	instead, saved := reading.Unknown, m.mayHaveResealed(second, 0)
+	instead, saved := reading.Unknown, m.mayHaveResealed(now, second, 0)
 	if m.station.view.Groups[m.log.ID].IsVoid(second) {
 		instead, saved = reading.Expired, true
-	} else if !m.mayLackReadings(second) && !m.mayHaveResealed(second, open) {
+	} else if !m.mayLackReadings(second) && !m.mayHaveResealed(now, second, open) {
 		return statuses
 	}
 	statuses = slices.Clone(statuses)
@@ -148,7 +148,7 @@ func (m *member) withholdDoubted(second reading.Second, statuses []reading.Statu
 }
 
 // mayHaveResealed reports whether a second is in a jump, or so many after it, that follows a loss, or may by the note of a silent witness.
-func (m *member) mayHaveResealed(second, after reading.Second) bool {
+func (m *member) mayHaveResealed(now node.Now, second, after reading.Second) bool {
 	if next := (view.Jump{From: m.ledger.Sealed() + 1}); control.DoubtedFrom(next) <= second && second < next.From && m.resumesUnwitnessed(second) {
 		return true
 	}
@@ -157,8 +157,21 @@ func (m *member) mayHaveResealed(second, after reading.Second) bool {
 			return false
 		}
 		followsRestart := jump.Term <= m.log.ResumedIn() || m.precedesOthersRestart(jump.From)
-		return m.isLost(jump) || followsRestart && m.awaitsAWitness(m.ledger.Sealed()-jump.Through)
+		return m.isLost(jump) || followsRestart && m.awaitsAWitness(m.ageOf(now, jump))
 	})
+}
+
+// ageOf returns how many seconds ago a jump was. A log's later seals tell that, but those of a stopped log have ended.
+func (m *member) ageOf(now node.Now, jump view.Jump) reading.Second {
+	age := m.ledger.Sealed() - jump.Through
+	if !m.log.Stopped() {
+		return age
+	}
+	age += reading.SecondOf((now.Mono - m.sealedAt).Milliseconds())
+	if jump.Term < m.log.ResumedIn() { // It is from before the outage, which a log that went on would have sealed and so counted.
+		age = max(age, m.station.schedule.Second(now)-jump.Through)
+	}
+	return age
 }
 
 // precedesOthersRestart reports whether a second had begun when two other members restarted, while this one ran.
@@ -175,7 +188,11 @@ func (l *leader) mayReopen(now node.Now, second reading.Second) bool {
 // resumesUnwitnessed reports whether the member leads after a restart that may have cost a second readings, has yet to seal, and awaits a witness.
 func (m *member) resumesUnwitnessed(second reading.Second) bool {
 	term, _ := m.log.AppliedTerm()
-	return m.sealTerm != term && (m.log.FollowsRestart() || m.precedesOthersRestart(second)) && m.awaitsAWitness(0)
+	ago := reading.Second(0)
+	if m.ledger.Closed() { // No seal is to come that would end a wait for a grantor. The jump that closed the log has its own.
+		ago = grantorWaitS
+	}
+	return m.sealTerm != term && (m.log.FollowsRestart() || m.precedesOthersRestart(second)) && m.awaitsAWitness(ago)
 }
 
 func (s *Station) mayNote(merger string, note *wire.CommitNote) bool {

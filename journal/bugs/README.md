@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug: how it showed, what caused it, the fix and its cost, and the test that shows it. Most were found by independent reviews of 0.3.0, and some by reviews of the fixes.
-Of these 247, 221 are fixed. The others come first under each heading, and are the [known issues](../../docs/known-issues.md).
+Of these 248, 222 are fixed. The others come first under each heading, and are the [known issues](../../docs/known-issues.md).
 
 ## Lost data
 
@@ -169,6 +169,7 @@ Of these 247, 221 are fixed. The others come first under each heading, and are t
 - [A member that had missed a station's return ignored it as leader, and the group could hang](a-member-missed-a-stations-return.md)
 - [After an overload, a sender's resends waited behind its backlog until it gave them up](a-resend-waited-behind-a-backlog.md)
 - [One silent member kept the others from taking a former member's last copies](a-silent-member-kept-the-last-copies-unused.md)
+- [A stopped log waited for a dead grantor without end, and resends stayed `unknown`](a-stopped-log-waited-for-a-dead-grantor.md)
 - [A superseded station that waited for the coordinators went on acting as a leader](a-superseded-station-went-on-leading.md)
 - [A question whose gateway had died kept restarted mergers unhealthy for minutes](an-answered-question-kept-mergers-unhealthy.md)
 - [A coordinator with another cluster's folder made a node refuse every token](another-clusters-coordinator-revokes-tokens.md)

@@ -48,7 +48,7 @@ var mutantBugs = []mutants.Bug{
 var successorBugs = []mutants.Bug{
 	bug("a-successor-begins-too-soon", "coordinator/groups", "next.Absent = absent", "next.First -= epochLead + 4"),
 	bug("a-second-in-doubt-is-late", "station", "func (l *leader) askPredecessor(now node.Now, from acks.Origin, b packed.Batch) bool {",
-		"l.member.ack(from, b, slices.Repeat([]reading.Status{reading.Late}, b.Len())); return true"),
+		"l.member.ack(now, from, b, slices.Repeat([]reading.Status{reading.Late}, b.Len())); return true"),
 	bug("a-restart-resets-the-timer", "coordinator/nodes", "func (t *troubles) noteRestart() {", "*t = troubles{}; return"),
 }
 
