@@ -1,0 +1,91 @@
+# An independent check of 0.8.0
+
+The coordinators, the founding and `observed` changed under both kinds of replication, and pairs are new. Their authors' tests pass, but share their authors' assumptions.
+So a reviewer who wrote none of it listed what the documents promise, and held real processes to that list.
+
+**No run had a wrong count, a wrong bound, a changed final status, a lost query or a crash.** Pairs broke promises about statuses and time, and two of those faults are mended.
+
+## The method
+
+A checker that is not in this repository gives each node a network namespace, sends 54,000 to 80,000 readings a second with repeats and resends, and keeps about 75 queries
+that come and go. It records what clients send and get back, counts every answer again with its own geometry, and in the end asks emptied mergers for every second.
+It was written for an earlier version, and changed only where a promise was changed on purpose:
+
+| promise | now checked |
+|---|---|
+| A city restarts with no coordinator | Every node says that it waits, keeps running, and saves nothing. |
+| Two coordinators resume without the third | Those that run go on. After a restart the third is started, even empty, or there are five. |
+| `replace-group` | With pairs no command is given, and a group with one survivor saves again within 30 s. |
+| A new cluster's past is empty | `gridline found first` is run once. |
+
+The check that `observed` hides no outage needed no change. New are checks of `cutoff_ms`, `refused` and `silent_stations`, and faults *aimed* at the new code:
+members that freeze in turn, single links within a group, reboots that only the hardware's id can prove, copied machines, wrong clocks, and a bare majority of coordinators of which one goes back.
+
+## Every run
+
+Commits are those of the main branch as it moved. The machine was shared, so a missed time is excused in a second in which it stalled or its cores were full: the column "busy", of 220 to 350 s.
+Only one was, in seed 8017.
+
+| seed | commit | replication | stations, coordinators | faults | saved | answers checked | busy | broken |
+|---|---|---|---|---|---|---|---|---|
+| 8001 | 0e23525d | Raft | 12, 3 | random | 22.2 M | 13,948 | 212 s | none |
+| 8004 | 8a700ccf | Raft | 6, 3 | aimed | 19.8 M | 15,864 | 83 s | none |
+| 8012 | 2607a02b | Raft | 7, 5 | random | 28.9 M | 18,388 | 6 s | `refused` too high (4) |
+| 8014 | 417e632f | Raft | 6, 3 | random | 16.4 M | 20,260 | 56 s | `refused` too high (4) |
+| 8007 | 47225162 | Raft | 6, 3 | clocks, coordinators | 11.7 M | 19,856 | 37 s | `refused` a second late (4) |
+| 8018 | 7e239529 | Raft | 6, 3 | random | 14.9 M | 13,362 | 5 s | none |
+| 8002 | 0e23525d | pair | 6, 3 | random | 17.2 M | 19,824 | 223 s | `late` too soon (1); its logs showed (2) |
+| 8003 | 8a700ccf | pair | 7, 3 | aimed | 17.0 M | 16,072 | 148 s | `late` too soon (1) |
+| 8013 | f1de366c | pair | 6, 5 | random | 28.5 M | 19,302 | 23 s | `late` too soon (1) |
+| 8005 | ee4712ef | pair | 6, 3 | aimed | 12.6 M | 16,418 | 2 s | `refused` too high (4) |
+| 8015 | 89ad0ac7 | pair | 6, 3 | random | 12.4 M | 15,586 | 48 s | `refused` too low (3) |
+| 8006 | 47225162 | pair | 9, 3 | copies, clocks, two dead | 17.0 M | 15,160 | 87 s | `refused` too low (3) |
+| 8017 | d710e0ce | pair | 9, 3 | aimed, all in a surge | 30.9 M | 14,492 | 18 s | no recovery (6) |
+| 8008 | d710e0ce | pair | 6, 5 | emptied and drained members | 15.4 M | 20,790 | 11 s | a resend never settled (5) |
+| 8020 | 7e239529 | pair | 12, 3 | random | 28.5 M | 22,411 | 52 s | two resends never settled (5) |
+
+A city of 36 stations with pairs, at 28,800 readings a second, broke nothing:
+
+| failure | seed | commit | groups with a survivor saved again within | new queries accepted meanwhile |
+|---|---|---|---|---|
+| A third of the stations lose power for two minutes | 81 | f1de366c | 20 s, all 36 | 60 of 60 |
+| Half of them | 82 | ee4712ef | 20 s, all 36 | 60 of 60 |
+| One zone of three | 83 | 6b4dd159 | 5 s, all 36, and no window of the city was incomplete | 60 of 60 |
+| All coordinators, mergers and gateways, for three minutes | 84 | 89ad0ac7 | every reading was saved | none, until 1 s after their return |
+
+Of 24 groups in three zones, none had two members in one zone (f1de366c).
+
+## What it found
+
+1. **After a close, pairs said `late` before the grace had ended,** for the empty seconds up to the next epoch. The status was true, but tells the sender to send sooner. Mended.
+2. **A coordinator that was merely cut off fenced four healthy epochs of six.** It took its own deafness for their stall, and each lost about 3 s of readings when the cut healed.
+   No check failed for it, since none looked past the healing. One now does. Mended (`TestNoBriefCutFromTheCoordinatorFencesAnEpoch`).
+3. **With pairs `refused` was 8% too low for 7 s after a close.** The cause is not proved. Open, and in the [known issues](../docs/known-issues.md).
+4. **Refusals that miss their frame go in the next,** so the first second after an outage had 982,727 of them and `observed` 0.12, although 99.7% of its readings were saved.
+   That errs on the safe side, and dropping them would not, so the guarantees now say so. The new check was changed to allow it, after which those four records pass, and the two of (3) still fail.
+5. **With pairs, `/healthz` does not wait for an emptied station's old log.** Three members were emptied in turn, each after the last said 200, and an earlier reading then stayed `unknown`
+   for the rest of its horizon. Raft copies the log. This weakens a promise that was not given up. Open, and in the known issues.
+6. **Three members that are replaced beyond a cut stop their groups for `autonomy_s`,** an hour, although the originals came back and stopped. Windows were `incomplete` and readings `unknown`.
+   It is outside the fault model, and is the price of having no `replace-group`. Open, and in the known issues.
+
+One more promise is a little weaker with pairs: a stalled disk may delay answers by 100 ms once, where it was to delay none.
+
+## Earlier bugs
+
+Of 142 reproductions of earlier bugs, run with Raft at 417e632f, 126 held as they were, and six more once they were made to compile.
+
+| the other ten | why |
+|---|---|
+| Two still fail: unmarked old copies of all of a group's disks, or of the whole cluster | No fix exists, as before. |
+| Three need `resume-coordinators` or the witnesses | Those are gone. |
+| Two put all the coordinators' stores back | The coordinators now refuse to lead. |
+| Two start a station with no coordinator, and one has two restarted coordinators lead | Those now wait. |
+
+Of 19 other probes, of recovery and of hostile queries (d710e0ce), 14 held. Four ask for what was given up: two coordinators that lead after a restart, or a station that starts without one.
+One reads `shed_groups`, which is gone. Five more, which need `resume-coordinators` or the witnesses, were not run.
+
+## Not judged
+
+- Power cuts drop no unsynced data here, and links have no delay. `gridline-lab faults` does those.
+- A surge's effect on other queries' times. That one killed node delays no answer was judged in only two runs of each kind, and that `observed` is 1 in about ten calm seconds a run.
+- TLS, tokens, feeds, alerts, upgrades, `ban` and `mask`; outages as long as `autonomy_s`; any city of over 36 stations.
