@@ -18,6 +18,7 @@ About 250 test functions went or were renamed. Each of these changes can hide a 
 | Six scenarios of copied machines and lost disks did not run with pairs, only because their last demand is about Raft. | They run, and their counts are checked. |
 | CI ran neither the tests on real processes nor the fault injector with pairs, and the injector not with five coordinators. | It does. |
 | Pairs give wrong counts in some scenarios outside their fault model that Raft passes. The known issues did not say so. | They do. |
+| The check from outside that service is unbroken excused any `observed`, once more readings were refused than counted. | It excuses only as much as those refusals explain. A break that is smaller than that can still hide. |
 | One open bug had lost its failing test, and ten closed ones still named theirs as expected to fail. | Mended. |
 
 A wrong guess: tests that set a city's retention after it is made seemed to have lost their effect, now that a schedule holds the times. Nodes make their schedule from the file, so they have not.

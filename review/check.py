@@ -62,6 +62,12 @@ def hundredths(mps):
     return round(mps * 100)
 
 
+def least_observed(answer):
+    """Senders are late on purpose. Their refusals can lower observed this far, and only a break in the service further."""
+    refused, count = answer.get("refused", 0), answer["count"]
+    return count / (count + refused) - 2e-6 if refused > count else 1
+
+
 class Check:
     def __init__(self, lines, truth=None):
         self.lines, self.of = lines, defaultdict(list)
@@ -92,8 +98,7 @@ class Check:
 
     def unbroken(self, what, start, end):
         answers = [line["answer"] for line in self.of["answer"] if line["answer"]["query"] == "census"]
-        whole = {answer["start_ms"] for answer in answers if answer["status"] == "ok"
-                 and (answer["observed"] == 1 or answer.get("refused", 0) > answer["count"])}  # as in O1: senders are late on purpose
+        whole = {answer["start_ms"] for answer in answers if answer["status"] == "ok" and answer["observed"] >= least_observed(answer)}
         for second in range(start, end, 1000):
             self.hold("F3", second in whole, what, "after", (second - start) // 1000, "s")
 

@@ -83,7 +83,9 @@ func run(t *testing.T, reply string, files ...string) (o outcome) {
 	}
 	im := must(New(must(city.New(city.File{BBox: []float64{0, 0, 0.1, 0.1}, Stations: []city.Station{{ID: 0}, {ID: 1}, {ID: 2}}})), queries))
 	o.Report = must(readfile.Read(t.Context(), []string{folder}, readfile.Format{}, readfile.Sink{Exclude: im.Exclude, Take: im.Add}))
-	if o.Result, o.err = im.Send(t.Context(), must(client.New(client.Options{API: []string{gateway.URL}})), nil); o.err != nil {
+	if o.Result, o.err = im.Send(t.Context(), must(client.New(client.Options{API: []string{gateway.URL}})), nil); o.err != nil && len(o.sent.Queries) > 0 {
+		t.Fatal(o.err)
+	} else if o.err != nil {
 		t.Log(o.err)
 	}
 	return o
