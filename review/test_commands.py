@@ -128,7 +128,7 @@ class Commands(Probe):
             self.assertEqual(result.returncode, 0, result.stderr)
             self.assertEqual([self.window(registered, origin + n * 1000)["count"] for n in (1, 2)], counts)
         path.write_text("vehicle,t_ms,lon,lat\n1,0,-3.06,53.32\n")
-        self.assertRefused(self.gridline("load", "--dir", local.manifest_path.parent, "--replay", path), 'no column "speed"')
+        self.assertRefused(self.gridline("load", "--dir", local.manifest_path.parent, "--replay", path), "speed_mps")
 
     def test_covered_is_the_share_of_the_window_that_is_known(self):
         local = self.fresh()
