@@ -21,6 +21,8 @@ About 250 test functions went or were renamed. Each of these changes can hide a 
 | The check from outside that service is unbroken excused any `observed`, once more readings were refused than counted. | It excuses only as much as those refusals explain. A break that is smaller than that can still hide. |
 | One open bug had lost its failing test, and ten closed ones still named theirs as expected to fail. | Mended. |
 
+The changes that this review made to tests were read by a second reviewer: the one to F3 and the one to the import only make them stricter.
+
 A wrong guess: tests that set a city's retention after it is made seemed to have lost their effect, now that a schedule holds the times. Nodes make their schedule from the file, so they have not.
 
 ## What is weaker, on purpose or still

@@ -46,6 +46,25 @@ that of the layers listed packages by a pattern that makes Go fetch modules whic
 At 0.6.0, on two cores of a machine whose others were busy, the demo printed its address after 99 s from an empty build cache. `go test ./...` then passed in 649 s, of which the simulation took 411.
 That is more than the 8 minutes that the quick set is allowed.
 
+## CI's steps side by side
+
+At 43cfbc69 `.ci/run` took 34 minutes on 32 cores. The long simulation used 4,070 CPU-seconds, of which the mutants, one at a time, used 1,130. The quick one used 550, and was repeated whole under the race detector.
+
+| change | by itself |
+|---|---|
+| Known bugs' tests only in the long set; one seed for each scenario of counts, and two for random faults, in the quick set | Not measured apart. On two cores the quick simulation now takes 131 s, with the pairs' tests added, where it took 411 at 0.6.0. |
+| `GOGC=400` in the simulation | 6.75 to 5.97 CPU-seconds on two tests, one run each. |
+| The race detector takes only the simulation's random faults | 73 s for both kinds of replication. It no longer sees the scenarios. |
+| Mutants in parallel, on two cores each; the review's four files in parallel | The review ends with its longest file, after 530 s. |
+
+The first try ran all steps at once, with only the simulation at a low priority. Two things went wrong. The other packages' own simulations starved the tests of real nodes, so packages are now in four sets, with priorities.
+And the simulation grew to 28 GB: each parallel test started a worker for each core, and the larger `GOGC` multiplied that. Its tests now share one set of cores, and its largest process was seen at 13 GB.
+
+At ea5a4eee, in a fresh clone with an empty build cache, the whole took 806 s, beside a check on four cores. That includes the pairs' tests, the quick set and Schemathesis, which are new.
+Schemathesis at once found a parameter that took more than its schema allows. The longest steps are the coordinators' simulation (697 s) and the long tests of `cmd/gridline` (631 s).
+
+The quick set took 482 s on two cores from an empty build cache, in one run at a high priority while CI used the other 30. That is 2 s over its 8 minutes.
+
 ## What the split costs
 
 A change can now break a long test unnoticed. Within minutes, a renamed parameter left two mutants without their place in the code.

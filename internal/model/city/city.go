@@ -50,7 +50,7 @@ type File struct {
 	// Replication is how a group keeps its readings: Raft, which is the default, or Pair.
 	//
 	// Pair takes a quarter fewer cores, and a group of pairs goes on with one survivor. It is off because it cannot yet open
-	// the folders of earlier versions, and has had little use. Turn it on for a new cluster. See journal/epochs.md and journal/the-pair.md.
+	// the folders of earlier versions, and has had little use. Turn it on for a new cluster. See journal/pairs-against-raft.md.
 	Replication string `json:"replication,omitempty"`
 	// AutonomyS is for how long pairs go on saving without a coordinator, and so how long a group waits that has lost all its members.
 	AutonomyS int `json:"autonomy_s,omitempty"`
