@@ -44,6 +44,18 @@ Only one was, in seed 8017.
 | 8008 | d710e0ce | pair | 6, 5 | emptied and drained members | 15.4 M | 20,790 | 11 s | a resend never settled (5) |
 | 8020 | 7e239529 | pair | 12, 3 | random | 28.5 M | 22,411 | 52 s | two resends never settled (5) |
 
+After the last fixes it was repeated with new seeds. None of these empties members in turn or replaces three beyond a cut, so they say nothing of (5) and (6).
+
+| seed | commit | replication | stations, coordinators | faults | saved | answers checked | busy | broken |
+|---|---|---|---|---|---|---|---|---|
+| 8021 | cd80a634 | pair | 6, 3 | a surge, single kills | 11.4 M | 12,091 | 2 s | none |
+| 8022 | ea5a4eee | pair | 7, 3 | aimed | 13.7 M | 13,962 | 20 s | none |
+| 9012 | ea5a4eee | pair | 7, 3 | random | 24.9 M | 20,449 | 21 s | none |
+| 9003 | ea5a4eee | Raft | 9, 3 | random | 24.9 M | 17,732 | 56 s | none |
+| 9006 | ea5a4eee | Raft | 7, 5 | aimed | 14.8 M | 15,772 | 7 s | none |
+
+The changed checker still catches all of 32 ways of spoiling a record. None of those tests its three new checks.
+
 A city of 36 stations with pairs, at 28,800 readings a second, broke nothing:
 
 | failure | seed | commit | groups with a survivor saved again within | new queries accepted meanwhile |
@@ -87,5 +99,5 @@ One reads `shed_groups`, which is gone. Five more, which need `resume-coordinato
 ## Not judged
 
 - Power cuts drop no unsynced data here, and links have no delay. `gridline-lab faults` does those.
-- A surge's effect on other queries' times. That one killed node delays no answer was judged in only two runs of each kind, and that `observed` is 1 in about ten calm seconds a run.
+- A surge's effect on other queries' times was judged only in seed 8021. That one killed node delays no answer was judged in few runs, and that `observed` is 1 in about ten calm seconds a run.
 - TLS, tokens, feeds, alerts, upgrades, `ban` and `mask`; outages as long as `autonomy_s`; any city of over 36 stations.
