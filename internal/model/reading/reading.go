@@ -92,10 +92,30 @@ const (
 	Shed                  // there was no room for it, and nothing was done with it
 )
 
+// The statuses from savedLater on say in which later grace a reading was saved. They are also the codes of the binary stream.
+const savedLater, savedLaterCodes Status = 16, 16
+
+// SavedLater is the status of a reading that was saved in one of the city's later graces, counted from 0.
+// That is an upper bound: another copy may have been saved sooner.
+func SavedLater(grace int) Status { return savedLater + Status(grace) }
+
+// LaterGrace returns the argument of SavedLater, or false for any other status.
+func (s Status) LaterGrace() (grace int, ok bool) {
+	return int(s - savedLater), s-savedLater < savedLaterCodes
+}
+
+// Plain returns Saved for a reading that was saved in any grace, and otherwise the status itself.
+func (s Status) Plain() Status {
+	if _, later := s.LaterGrace(); later {
+		return Saved
+	}
+	return s
+}
+
 var statusNames = [...]string{"saved", "late", "early", "invalid", "unknown", "expired", "shed"}
 
 func (s Status) String() string {
-	if int(s) < len(statusNames) {
+	if s = s.Plain(); int(s) < len(statusNames) {
 		return statusNames[s]
 	}
 	return "status " + strconv.Itoa(int(s))
