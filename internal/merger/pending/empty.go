@@ -43,6 +43,9 @@ func (t *Table) offerIfClosed(now node.Now, p *Second, group city.StationID) {
 
 // OfferUntaken gives the pending seconds the lent slots that a borrower's frame lacks. The frame must have all its shares of the given cells.
 func (t *Table) OfferUntaken(now node.Now, f *form.Frame, cells []grid.Span) {
+	if !t.config.View.Groups[f.Group].ShowsAllLoans(&f.Frame) {
+		return
+	}
 	for _, p := range t.bySecond[f.Due()] {
 		if p.Delay() != f.Delay {
 			continue

@@ -24,6 +24,8 @@ type Group struct {
 	Epochs []epoch.Epoch `cbor:",omitempty"`
 	Masks  Masks         `cbor:",omitzero"`
 
+	Inherited *Inherited `cbor:",omitempty"` // nil unless the group has lately been upgraded
+
 	// Unfenced members were started in another place than before, and have not voted since.
 	// Their earlier processes may still be running.
 	Unfenced []city.StationID `cbor:",omitempty"`
@@ -191,7 +193,7 @@ func (g Group) AwaitsLeases() bool { return g.GivenUp || g.Stopping && len(g.Reb
 
 // Stations returns the stations that have a part in any of the group's logs. Some are repeated.
 func (g Group) Stations() []city.StationID {
-	stations := slices.Concat(g.Members, g.InitialMembers, g.Leaving, g.epochStations())
+	stations := slices.Concat(g.Members, g.InitialMembers, g.Leaving, g.epochStations(), g.Inherited.keepers())
 	for _, p := range g.Predecessors {
 		stations = append(stations, p.Stations()...)
 	}

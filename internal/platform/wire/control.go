@@ -46,6 +46,8 @@ type Heartbeat struct {
 	Merger  *MergerLoad   `cbor:",omitempty"`
 	Epochs  *epoch.Status `cbor:"2,keyasint,omitempty"` // of a station, where groups replicate as pairs
 
+	OldLogs *OldLogs `cbor:",omitempty"` // of a station, while a row has an old log that is not settled
+
 	GatewayMemory int `cbor:",omitempty"` // the bytes that a gateway has for queries and their answers
 
 	TurnedAway   TurnedAway `cbor:",omitzero"`  // from a coordinator
