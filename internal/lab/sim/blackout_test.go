@@ -30,15 +30,6 @@ func (c *cluster) restartWithoutCoordinators(damage func()) (startCoordinators f
 	}
 }
 
-// admitAndLeave starts the coordinators just long enough for the nodes that are awake to start, and cuts their power again.
-func (c *cluster) admitAndLeave() {
-	coordinators := c.all(view.Coordinator)
-	c.startAll(coordinators)
-	waits := func(m *machine) bool { return !m.Running() || m.Awake() && !m.attached.Started() }
-	c.await(10*s, func() bool { return !slices.ContainsFunc(c.all(view.Station), waits) })
-	c.powerOff(coordinators...)
-}
-
 // demandServiceOnceCoordinatorsLead has the city wait for them after a power cut, and then answer its standing queries in full.
 func (c *cluster) demandServiceOnceCoordinatorsLead(damage func()) {
 	standing := slices.Clone(c.queries)

@@ -22,15 +22,14 @@ import (
 	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/lab/memstore"
-	"github.com/gridline/gridline/internal/lab/notary"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/merger"
 	"github.com/gridline/gridline/internal/model/city"
-	"github.com/gridline/gridline/internal/model/reading"
+	hardware "github.com/gridline/gridline/internal/model/machine"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
-	"github.com/gridline/gridline/internal/station"
+	"github.com/gridline/gridline/internal/station/paired"
 )
 
 const (
@@ -75,11 +74,9 @@ type machine struct {
 	failing  bool    // its disk may stop it
 
 	attached    *node.Attached
-	station     stationLogic
+	station     *paired.Station
 	gateway     *gateway.Gateway
 	coordinator *coordinator.Coordinator
-
-	siteless bool // a station records nothing of where it runs, as in 0.3.0
 }
 
 func newCluster(seed uint64) *cluster {
@@ -112,7 +109,7 @@ func (c *cluster) drawCity() *city.City {
 	f := city.File{
 		BBox: []float64{west, south, west + side, south + side}, CellM: pick(c, 300.0, 450),
 		GraceMS: pick(c, 500, 500, 500, 500, 200, 1200, 3000), CommitMS: pick(c, 0, 250, 250, 150, 400, 1000),
-		ResendHorizonS: pick(c, 8, 15, 25, 60), RetentionS: pick(c, 3600, 3600, 3600, 30), Replication: *replication,
+		ResendHorizonS: pick(c, 8, 15, 25, 60), RetentionS: pick(c, 3600, 3600, 3600, 30), Replication: city.Pair,
 	}
 	for id := range city.StationID(pick(c, 3, 4, 5, 6, 6, 6, 7, 7, 9)) {
 		f.Stations = append(f.Stations, city.Station{ID: id, Lon: west + side*c.Random.Float64(), Lat: south + side*c.Random.Float64()})
@@ -167,18 +164,11 @@ func (c *cluster) start(m *machine) {
 	}
 	coordinators := names(c.all(view.Coordinator)...)
 	m.self.Run, m.startedAt = uint64(m.Starts()+1), c.Millis()
-	if m.self.Role == view.Station {
-		m.self.Site = uint64(len(m.self.Machine)) // The name grows with each move.
-		if m.siteless {
-			m.self.Site = 0
-		}
-	}
 	m.Start(func(env node.Env) node.Logic {
 		if m.self.Role == view.Coordinator {
 			m.Knows = func(peer string) bool { return slices.Contains(coordinators, peer) }
 			m.coordinator = coordinator.New(coordinator.Config{
-				Notary: notary.Of(m.Name),
-				Self:   m.self, City: c.city, ClusterID: fmt.Sprint(c.Random.Uint64()), Log: c.logOf(m),
+				Self: m.self, City: c.city, ClusterID: fmt.Sprint(c.Random.Uint64()), Log: c.logOf(m),
 				Plan: plan.Settings{Mode: plan.Full, ErrorBudget: 0.5, Form: c.formOf(m)}, ReplaceAfter: c.replaceAfter, BootstrapAfter: 5 * s,
 				Neighbourhood: c.neighbourhood, FirstCluster: c.saysFirst(),
 			}, env)
@@ -186,7 +176,7 @@ func (c *cluster) start(m *machine) {
 		}
 		var attached *node.Attached
 		attached = node.Attach(c.role(m, env, func() *node.Attached { return attached }), env, m.self, m.cluster, coordinators)
-		m.attached, attached.Notary = attached, notary.Of(m.Name)
+		m.attached = attached
 		attached.OnFirstJoin = func(id string) error { m.cluster = id; return nil }
 		m.Knows = func(peer string) bool {
 			return attached.View().AddressOf(peer) != "" || slices.Contains(coordinators, peer)
@@ -229,26 +219,29 @@ func (c *cluster) role(m *machine, env node.Env, attached func() *node.Attached)
 	usage := func(node.Now) node.Usage {
 		return node.Usage{Uplink: m.Sending - before, UplinkLimit: float64(m.Uplink())}
 	}
-	if pairs() {
-		if m.station, err = c.openPaired(m, env, attached, usage); err != nil {
-			env.Fail(err)
-		}
-		return &metered{Role: m.station, machine: m, sent: m.Sent}
-	}
-	m.station, err = station.Open(station.Config{
-		ID: m.self.Station, Env: env, Disk: m.disk, Run: run, Log: c.logOf(m), Notary: notary.Of(m.Name),
-		Site: m.self.Site, ReplacedSite: func() uint64 { return attached().ReplacedSite() },
-		HomeTime: func(home city.StationID) reading.Second { return attached().HomeTime(home) },
-		LeaseAge: func(now node.Now) time.Duration { return attached().LeaseAge(now) },
-		Leased: func(now node.Now, group city.StationID, epoch uint32) bool {
-			return attached().Leased(now, group, epoch)
-		},
-		Usage: usage,
+	m.station, err = paired.Open(paired.Config{
+		ID: m.self.Station, Env: env, Disk: m.disk, Run: m.self.Run, Log: c.logOf(m), Usage: usage,
+		Machine:      hardware.ID{Hardware: c.hardwareOf(m), Boot: m.self.Run}, // Each start is a boot.
+		HeartbeatNow: func() { attached().HeartbeatNow() },
 	})
 	if err != nil {
 		env.Fail(err)
 	}
 	return &metered{Role: m.station, machine: m, sent: m.Sent}
+}
+
+// hardwareOf returns a machine's identity. It goes with the disk, so a copy of a machine has another, even under the same name.
+func (c *cluster) hardwareOf(m *machine) uint64 {
+	place := hardwarePlace{m.self.Machine, m.disk}
+	if !slices.Contains(c.hardware, place) {
+		c.hardware = append(c.hardware, place)
+	}
+	return uint64(1 + slices.Index(c.hardware, place))
+}
+
+type hardwarePlace struct {
+	name string
+	disk *memdisk.Disk
 }
 
 // metered adds to a station's heartbeats what the operating system would measure. Its CPU is a model; its uplink is simulated.

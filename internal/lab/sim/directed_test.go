@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/lab/long"
+	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
@@ -15,21 +16,21 @@ import (
 
 // Random faults meet these cases in one seed of hundreds. Each scenario aims at one, and most have a bug in mutants_test.go that shows that they hit.
 var directedScenarios = map[string]func(*cluster){
-	"a-leader-wakes-after-the-end":    (*cluster).leaderWakesAfterTheEnd,
-	"a-member-is-started-elsewhere":   (*cluster).splitMember,
-	"two-members-miss-the-stop":       (*cluster).twoMembersMissTheStop,
-	"only-the-dead-member-has-it-all": (*cluster).onlyTheDeadMemberHasItAll,
-	"a-destination-is-not-told":       (*cluster).destinationIsNotTold,
-	"a-replaced-log-has-a-lease":      (*cluster).replacedLogHasALease,
-	"grantors-are-started-elsewhere":  (*cluster).grantorsAreStartedElsewhere,
-	"grantors-are-forgotten":          (*cluster).grantorsAreForgotten,
-	"grantors-join":                   (*cluster).grantorsJoin,
-	"members-are-started-elsewhere":   (*cluster).membersAreStartedElsewhere,
-	"the-operator-is-wrong":           (*cluster).operatorIsWrong,
-	"a-deposed-leader-wakes":          (*cluster).leaderWakesBesideAReplacedLog,
-	"a-machine-is-copied":             (*cluster).machineIsCopied,
-	"two-folders-are-moved":           (*cluster).twoFoldersAreMoved,
-	"the-city-reboots-but-one":        (*cluster).cityRebootsButOneStation,
+	"a-writer-wakes-after-the-end":     (*cluster).writerWakesAfterTheEnd,
+	"a-member-is-started-elsewhere":    (*cluster).splitMember,
+	"two-members-miss-the-fence":       (*cluster).twoMembersMissTheFence,
+	"only-the-dead-member-has-it-all":  (*cluster).onlyTheDeadMemberHasItAll,
+	"a-destination-is-not-told":        (*cluster).destinationIsNotTold,
+	"members-reach-no-coordinator":     (*cluster).membersReachNoCoordinator,
+	"bystanders-are-started-elsewhere": (*cluster).bystandersAreStartedElsewhere,
+	"bystanders-are-forgotten":         (*cluster).bystandersAreForgotten,
+	"bystanders-join":                  (*cluster).bystandersJoin,
+	"members-are-started-elsewhere":    (*cluster).membersAreStartedElsewhere,
+	"members-seem-as-dead-as-others":   (*cluster).membersSeemAsDeadAsOthers,
+	"a-deposed-leader-wakes":           (*cluster).leaderWakesBesideAReplacedEpoch,
+	"a-machine-is-copied":              (*cluster).machineIsCopied,
+	"two-folders-are-moved":            (*cluster).twoFoldersAreMoved,
+	"the-city-reboots-but-one":         (*cluster).cityRebootsButOneStation,
 }
 
 func TestThePromisesHoldInRareCases(t *testing.T) {
@@ -39,7 +40,7 @@ func TestThePromisesHoldInRareCases(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			checkSeeds(t, 8, func(c *cluster) {
 				// An epoch that has had several members moved is followed only after its autonomy, and its last seconds stay in doubt.
-				if pairs() && (name == "members-are-started-elsewhere" || name == "two-folders-are-moved") {
+				if name == "members-are-started-elsewhere" || name == "two-folders-are-moved" {
 					c.city.AutonomyS, c.disksLost = 20, true
 				}
 				c.runScenario(scenario)
@@ -55,46 +56,44 @@ func (c *cluster) settle() {
 	c.Run(c.Between(s, 3*s))
 }
 
-// leaderWakesAfterTheEnd pauses a leader until its successor's first second is due to be sealed. It wakes with nobody to tell it so,
-// and with a lease that still holds, so it appends a seal of that second to the old log. Then the others hear from it again.
-func (c *cluster) leaderWakesAfterTheEnd() {
+// writerWakesAfterTheEnd pauses a writer until the next epoch's first second is due to be sealed. It wakes with nobody to tell it so.
+// Then the others hear from it again.
+func (c *cluster) writerWakesAfterTheEnd() {
 	c.settle()
 	id := pick(c, c.city.Stations...).ID
-	old := c.view.Groups[id]
-	leader := c.machine(id.Name())
-	peers := slices.DeleteFunc(slices.Clone(old.Members), func(member city.StationID) bool { return member == id })
-	c.announce("%s is paused and cut off", leader.Name)
-	leader.Pause()
-	reconnect := c.Impair(sim.Around(leader.Name), sim.Conditions{Cut: true})
-	crash(c, c.machine(pick(c, peers...).Name()))()
-	if c.await(resumeLimit, func() bool { return c.view.Groups[id].Epoch != old.Epoch }) {
-		sealAt := (int64(c.view.Groups[id].First)+1)*1000 + int64(c.city.GraceMS)
-		c.Run(time.Duration(sealAt-c.Millis())*ms + 50*ms)
+	old := c.newestEpochOf(id)
+	members := c.machinesOf(old)
+	writer := members[0]
+	c.announce("%s is paused and cut off", writer.Name)
+	writer.Pause()
+	reconnect := c.Impair(sim.Around(writer.Name), sim.Conditions{Cut: true})
+	crash(c, pick(c, members[1:]...))()
+	if !c.await(resumeLimit, func() bool { return c.newestEpochOf(id).First > old.First }) {
+		c.violation("no epoch follows %v", old.ID)
 	}
-	c.logf("%s resumes", leader.Name)
-	leader.Resume()
+	next := c.newestEpochOf(id)
+	c.Run(time.Duration(next.SealTime(next.First)-c.Millis())*ms + 50*ms)
+	c.logf("%s resumes", writer.Name)
+	writer.Resume()
 	c.Run(c.Between(100*ms, s))
 	reconnect()
 }
 
-// twoMembersMissTheStop has the absent member return just as its log is to be stopped. It and the
+// twoMembersMissTheFence has the absent member return just as its epoch is fenced. It and the
 // restarted member are cut off together before they hear of that, so they go on saving readings.
-func (c *cluster) twoMembersMissTheStop() {
+func (c *cluster) twoMembersMissTheFence() {
 	c.settle()
 	members := c.someMembers()
 	absent, restarted := members[0], members[1]
 	comeBack := cutOff(c, absent)
 	crash(c, restarted)()
 	var reconnect func()
-	stops := updatesView(func(u *view.Update) bool {
-		return slices.ContainsFunc(slices.Collect(maps.Values(u.Groups.Put)), func(g view.Group) bool { return g.Stopping })
-	})
 	c.triggers = append(c.triggers, func(_, _ string, m wire.Message) bool {
-		if stops(m) {
+		if fencesAnEpoch(m) {
 			c.announce("%v are cut off together", names(absent, restarted))
 			reconnect = c.Impair(sim.Around(absent.Name, restarted.Name), sim.Conditions{Cut: true})
 		}
-		return stops(m)
+		return fencesAnEpoch(m)
 	})
 	c.await(resumeLimit, func() bool { return reconnect != nil })
 	c.triggers = nil
@@ -136,13 +135,90 @@ func (c *cluster) destinationIsNotTold() {
 	comeBack()
 }
 
-// replacedLogHasALease has an operator replace a group whose members reach all but the coordinators, so that other stations renew its lease.
-func (c *cluster) replacedLogHasALease() {
+// membersReachNoCoordinator has a group go on whose members reach all other nodes.
+func (c *cluster) membersReachNoCoordinator() {
 	for len(c.all(view.Station)) <= 2*city.GroupSize {
 		c.start(c.add(view.Station))
 	}
 	c.settle()
 	side := names(c.someMembers()...)
 	c.announce("%v are cut off from the coordinators", side)
-	c.replaceBeyond(c.linksToCoordinators(side), side)
+	c.cutForATakeover(c.linksToCoordinators(side))
+}
+
+// leaderWakesBesideAReplacedEpoch suspends a machine that has the leading coordinator and two members. It wakes before its network does.
+func (c *cluster) leaderWakesBesideAReplacedEpoch() {
+	c.addSpares()
+	site := slices.Concat(c.someMembers()[:2], []*machine{c.leader()})
+	c.announce("%v are suspended and cut off together", names(site...))
+	for _, m := range site {
+		m.Suspend()
+	}
+	heal := c.Impair(sim.Around(names(site...)...), sim.Conditions{Cut: true})
+	c.runWithFailovers(35 * s)
+	for _, m := range site {
+		m.Resume()
+	}
+	c.Run(8 * s)
+	heal()
+}
+
+// machineIsCopied cuts two members off together, and starts a copy of the machine of one, with the same name and address.
+func (c *cluster) machineIsCopied() {
+	c.settle()
+	side := c.someMembers()[:2]
+	original := side[1]
+	crash(c, original)()
+	c.settle()
+	c.announce("%v are cut off together, and the machine of %s is copied", names(side...), original.Name)
+	rejoin := sim.Isolate(hostsOf(side)...)
+	c.Run(c.Between(0, 3*s))
+	c.startBeside(original)
+	c.Run(c.Between(20*s, 30*s))
+	rejoin()
+}
+
+// twoFoldersAreMoved moves two members at once. Nothing tells them from copies, whose originals may still run.
+func (c *cluster) twoFoldersAreMoved() {
+	c.settle()
+	pair := c.someMembers()[:2]
+	c.announce("the folders of %v are moved", names(pair...))
+	for _, m := range pair {
+		m.Kill()
+	}
+	for _, m := range pair {
+		c.startOn(m, m.Name+"'", m.disk)
+	}
+	c.Run(c.Between(5*s, 15*s))
+	pair[0].Kill()
+	c.start(pair[0])
+}
+
+// cityRebootsButOneStation cuts the power of all machines, and one station stays down. The others must go on.
+func (c *cluster) cityRebootsButOneStation() {
+	c.settle()
+	c.powerOff(c.machines...)()
+	c.settle()
+	c.Run(5 * s)
+	dead := pick(c, c.all(view.Station)...)
+	c.announce("all machines lose power, and all but %s boot again", dead.Name)
+	c.powerOff(c.machines...)
+	for _, m := range c.machines {
+		if m != dead {
+			c.start(m)
+		}
+	}
+	since := c.Elapsed()
+	c.demandProgress(dead)
+	c.Run(since + 30*s - c.Elapsed())
+	c.start(dead)
+}
+
+// startOn starts a station on a machine, and leaves its earlier process running, if it has one.
+func (c *cluster) startOn(m *machine, machine string, folder *memdisk.Disk) {
+	if m.Running() {
+		m.Supersede(func(error) {})()
+	}
+	m.disk, m.self.Machine = folder, machine
+	c.start(m)
 }

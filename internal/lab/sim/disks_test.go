@@ -99,9 +99,6 @@ func (c *cluster) watchDisks() {
 	if m := pick(c, c.all(view.Station)...); c.backups[m] == nil || c.Chance(0.3) {
 		c.backups[m] = m.disk.Snapshot()
 	}
-	if len(c.lostSources) > 0 && !c.healed {
-		c.completeFrom = max(c.completeFrom, c.Second()+3)
-	}
 	if c.unhealed > 0 || c.unhealthy() != nil {
 		c.healthySince = c.Elapsed()
 	} else if c.Elapsed()-c.healthySince > 3*s {

@@ -51,9 +51,6 @@ func (c *cluster) darken(oneIn int) {
 }
 
 func TestEveryGroupWithASurvivorRidesOutADistrictsOutage(t *testing.T) {
-	if !pairs() {
-		t.Skip("Raft does not promise that; TestWithPairs runs it")
-	}
 	t.Parallel()
 	for name, oneIn := range map[string]int{"a third": 3, "a half": 2} {
 		t.Run(name, func(t *testing.T) {

@@ -23,7 +23,6 @@ type faultState struct {
 	wrongClock   *machine // its clock is far off, or lately was
 	lostData     *machine // it has lost data, and not yet caught up
 	disksLost    bool     // several of one group
-	startedApart bool     // their stations, so that the lost log may have been stopped for a successor
 	healthySince time.Duration
 	backups      map[*machine]memdisk.Image
 	triggers     []func(from, to string, m wire.Message) bool // each is shown messages until it has injected its fault

@@ -36,10 +36,7 @@ func (c *cluster) leaveWithLastCopies() {
 	former := c.machine(pick(c, c.view.Groups[group].Members...).Name())
 	comeBack := crash(c, former)
 	c.call(control.Request{Drain: &former.Name}, func(*control.Reply) {})
-	if !c.await(2*time.Minute, func() bool {
-		_, left := c.view.Groups[group].LastSecondOf(former.Name)
-		return left || pairs() && !c.view.Groups[group].MayVote(former.self.Station)
-	}) {
+	if !c.await(2*time.Minute, func() bool { return !c.view.Groups[group].MayVote(former.self.Station) }) {
 		c.violation("%s never leaves", former.Name)
 	}
 	c.Run(c.Between(0, 90*s))

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
@@ -12,28 +11,22 @@ import (
 	"github.com/gridline/gridline/internal/quantile/form"
 )
 
-// lastOfGrace is how much of the end of the grace a change of leader may cost: how early a seal intent is pinned (see package
-// replica), plus the differences between clocks.
+// lastOfGrace is how much of the end of the grace a change of writer may cost, with the differences between clocks.
 const lastOfGrace = 50*ms + 10*ms
-
-// earliestIntentMS is the most by which a seal intent precedes its seal (package rounds), in a city of this size.
-const earliestIntentMS = 260
 
 // graces is what the observer needs in order to tell whether a reading is rightly called late.
 type graces struct {
 	bootstrappedAt reading.Second
 	graceLeft      map[forwarding]time.Duration
-	recovering     map[replicaID]bool
-	pinsLostAt     map[city.StationID]int64
 }
 
 func newGraces() graces {
-	return graces{graceLeft: map[forwarding]time.Duration{}, recovering: map[replicaID]bool{}, pinsLostAt: map[city.StationID]int64{}}
+	return graces{graceLeft: map[forwarding]time.Duration{}}
 }
 
 // A forwarding is a batch that one station has forwarded to another.
 type forwarding struct {
-	router, leader string
+	router, writer string
 	batchID        uint64
 }
 
@@ -44,38 +37,14 @@ func (c *cluster) observeBatches(router, to string, batches ...wire.ForwardedBat
 		second := packed.Batch(p.Batch).Second()
 		seal := (second + 1).Millis() + int64(c.city.GraceMS)
 		left := time.Duration(seal-c.Millis()) * ms
-		beforeTheLog := second < max(c.bootstrappedAt, c.replacedAt) || pairs() && second < c.first[p.Group]
-		if beforeTheLog || c.pinsLostAt[p.Group] >= seal-min(int64(c.city.CommitMS), earliestIntentMS) {
+		if second < max(c.bootstrappedAt, c.first[p.Group]) {
 			left = 0
 		}
 		c.graceLeft[forwarding{router, to, p.ID}] = left
 	}
 }
 
-// observeRaft notes when a group loses track of its pins, after which a seal intent binds whether it was pinned or not.
-// That is when its membership changes, or a member recovers from the log status of another that has just started too.
-func (c *cluster) observeRaft(from, to string, m *wire.Raft) {
-	for _, message := range m.Messages {
-		if slices.ContainsFunc(message.Entries, func(e wire.Entry) bool { return e.Change }) {
-			c.pinsLostAt[message.Group] = c.Millis()
-		}
-	}
-	for _, status := range m.Statuses {
-		recovering := status.Pin == nil
-		c.recovering[replicaID{from, status.Group}] = recovering
-		if recovering && c.recovering[replicaID{to, status.Group}] {
-			c.pinsLostAt[status.Group] = c.Millis()
-		}
-	}
-}
-
-// A replicaID names one station's copy of one group's log.
-type replicaID struct {
-	station string
-	group   city.StationID
-}
-
-// observeAcks checks that a leader calls no reading late that reached it inside the grace.
+// observeAcks checks that a writer calls no reading late that reached it inside the grace.
 func (c *cluster) observeAcks(from, to string, m *wire.Acks) {
 	for _, v := range m.Others {
 		if left := c.graceLeft[forwarding{to, from, v.ID}]; left > lastOfGrace && slices.Contains(v.Statuses, reading.Late) {
@@ -84,9 +53,9 @@ func (c *cluster) observeAcks(from, to string, m *wire.Acks) {
 	}
 }
 
-// lostAfterSpeculation strikes a leader between a speculative frame and its seal, while more readings of that second are coming.
+// lostAfterSpeculation strikes a writer between a speculative frame and its seal, while more readings of that second are coming.
 func lostAfterSpeculation(c *cluster, _ *machine) func() {
-	c.announce("a leader is about to be lost after a speculative frame")
+	c.announce("a writer is about to be lost after a speculative frame")
 	c.triggers = append(c.triggers, func(from, _ string, m wire.Message) bool {
 		speculative, is := m.(*wire.SpeculativeFrame)
 		if !is || c.machine(from).self.Role != view.Station {
@@ -102,7 +71,7 @@ func lostAfterSpeculation(c *cluster, _ *machine) func() {
 		left = max(left, 0)
 		strike := pick(c, c.Between(0, left), max(0, left-c.Between(0, lastOfGrace)))
 		c.later(strike, func() {
-			c.tally["leaders lost after a speculative frame"]++
+			c.tally["writers lost after a speculative frame"]++
 			c.inject(pick(c, crash, cutFromPeers, cutFromPeers), c.machine(from), c.Between(0, 3*s))
 		})
 		for range 6 {

@@ -139,7 +139,7 @@ func (c *cluster) checkHistory() {
 	whole := func(from reading.Second) api.HistoryRequest {
 		return api.HistoryRequest{FromMS: from.Millis(), ToMS: to.Millis()}
 	}
-	due := (max(c.allCompleteFrom(), to+20-reading.Second(c.city.RetentionS)) + binS - 1) / binS * binS
+	due := (max(c.completeFrom, to+20-reading.Second(c.city.RetentionS)) + binS - 1) / binS * binS
 	var lacking *query
 	lacks := func(q *query) bool {
 		lacking = q

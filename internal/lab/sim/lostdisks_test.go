@@ -12,10 +12,8 @@ import (
 	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/station/paired"
 )
-
-// lossReport is what the leading coordinator logs. It is a violation unless several disks were lost.
-const lossReport = "saved readings are lost, so the group begins a new log"
 
 // expectsError reports whether the scenario justifies an error in a coordinator's log.
 func (c *cluster) expectsError(message string) bool {
@@ -25,7 +23,7 @@ func (c *cluster) expectsError(message string) bool {
 	if message == "the store has gone back" {
 		return c.tally["fault: the store loses its newest commits"] > 0
 	}
-	return c.disksLost && (strings.HasPrefix(message, lossReport) || c.startedApart && message == "saved readings are lost with a stopped log")
+	return false
 }
 
 // A diskLoss says what the nth member of a group finds on its disk, given an old copy and what was there.
@@ -37,7 +35,7 @@ var diskLosses = map[string]diskLoss{
 	"two emptied and one old": func(n int, old, _ memdisk.Image) memdisk.Image {
 		return []memdisk.Image{nil, nil, old}[n]
 	},
-	"logs deleted":   func(_ int, _, current memdisk.Image) memdisk.Image { return withoutFolder(current, logFolder()) },
+	"logs deleted":   func(_ int, _, current memdisk.Image) memdisk.Image { return withoutFolder(current, paired.LogFolder) },
 	"frames deleted": func(_ int, _, current memdisk.Image) memdisk.Image { return withoutFolder(current, "frames") },
 }
 
@@ -108,7 +106,7 @@ func TestLosingAllOfAGroupsDisksGivesNoWrongAnswerOrAck(t *testing.T) {
 	}
 }
 
-// findLostDisk empties the disks of a group, and starts its members so far apart that their log may get a successor before its
+// findLostDisk empties the disks of a group, and starts its members so far apart that the next epoch may open before the
 // loss is noticed. One disk is then put back, and the seconds that its archive holds must be answered again.
 func (c *cluster) findLostDisk() {
 	c.Run(2 * s)
@@ -129,7 +127,6 @@ func (c *cluster) findLostDisk() {
 		c.later(c.Between(0, 8*s), func() { c.start(m) })
 	}
 	c.disksLost = true
-	c.startedApart = true
 	c.completeFrom = c.Second() + 1
 	c.await(time.Minute, func() bool { return c.unhealed == 0 && finder.healthy() })
 
@@ -159,5 +156,5 @@ func TestADiskThatIsFoundAfterAGroupsLossHasItsFramesServedAgain(t *testing.T) {
 		must(err)
 		c.replaceAfter = time.Minute
 		c.runScenario((*cluster).findLostDisk)
-	}, []string{"coordinator: starting a successor log"})
+	}, []string{"coordinator: opening an epoch"})
 }

@@ -2,7 +2,6 @@ package sim_test
 
 import (
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -10,9 +9,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/lab/audit"
 	"github.com/gridline/gridline/internal/model/city"
-	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/grid"
-	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -26,22 +23,14 @@ type observer struct {
 	gatewayView       view.View                         // the newest that any gateway was sent
 	destinations      map[grid.Cell][]city.StationID    // that any plan has named
 	regrouped         map[city.StationID]bool           // its members have changed
-	epochs            map[city.StationID]uint32         // the newest of each group
-	first             map[city.StationID]reading.Second // that epoch's first second
-	begun             map[city.StationID]reading.Second // from when that epoch owns the group's cells
+	first             map[city.StationID]reading.Second // where each group last began again, after it had stopped
 	sealed            map[city.StationID]reading.Second
-	lostAt            map[city.StationID]reading.Second
-	inDoubt           map[city.StationID]reading.Second // the end of the last seconds that a station's return would settle
-	ledAt             map[control.GroupRef]time.Duration
-	voters            map[control.GroupRef][]city.StationID
+	ledAt             map[city.StationID]time.Duration
+	voters            map[city.StationID][]city.StationID
 	shares            map[cellSecond][]seenShare
 	unobserved        map[shareSecond]bool
 	speculativeFrames map[uint64]*form.Frame
 	completeFrom      reading.Second // earlier seconds may have been lost with a group
-	replacedAt        reading.Second // the newest first second after a lost log
-	// Lost groups that had transferred slots out. Their next epochs begin only when the destinations can be reached.
-	lostSources map[city.StationID]bool
-	waitedUntil map[city.StationID]reading.Second // for a destination's new log, by lost source
 
 	mayBeIncomplete func(*query) bool // whether a query's answers may be incomplete; nil allows it for all
 	promptWithin    time.Duration     // of their grace
@@ -70,12 +59,11 @@ type shareSecond struct {
 
 func newObserver() observer {
 	return observer{
-		destinations: map[grid.Cell][]city.StationID{}, ledAt: map[control.GroupRef]time.Duration{},
-		voters: map[control.GroupRef][]city.StationID{}, shares: map[cellSecond][]seenShare{}, speculativeFrames: map[uint64]*form.Frame{},
-		unobserved: map[shareSecond]bool{}, epochs: map[city.StationID]uint32{},
-		regrouped: map[city.StationID]bool{}, lostSources: map[city.StationID]bool{}, waitedUntil: map[city.StationID]reading.Second{},
-		begun: map[city.StationID]reading.Second{}, lostAt: map[city.StationID]reading.Second{}, inDoubt: map[city.StationID]reading.Second{},
-		first: map[city.StationID]reading.Second{}, sealed: map[city.StationID]reading.Second{}, graces: newGraces(),
+		destinations: map[grid.Cell][]city.StationID{}, ledAt: map[city.StationID]time.Duration{},
+		voters: map[city.StationID][]city.StationID{}, shares: map[cellSecond][]seenShare{}, speculativeFrames: map[uint64]*form.Frame{},
+		unobserved: map[shareSecond]bool{},
+		regrouped:  map[city.StationID]bool{},
+		first:      map[city.StationID]reading.Second{}, sealed: map[city.StationID]reading.Second{}, graces: newGraces(),
 	}
 }
 
@@ -115,11 +103,9 @@ func (c *cluster) observe(from, to string, m wire.Message) {
 		c.observeBatches(from, to, m.Batches...)
 	case *wire.Lookup:
 		c.observeBatches(m.Router, to, m.Batch)
-	case *wire.Raft:
-		c.observeRaft(from, to, m)
 	case *wire.Acks:
 		c.observeAcks(from, to, m)
-	case *wire.TransferReply, *wire.Loans:
+	case *wire.Loans:
 		c.tally["slot transfers"]++
 	case *wire.Panes:
 		c.tally["panes between territories"]++
@@ -141,28 +127,9 @@ func (c *cluster) observeUpdate(u view.Update, to view.Role) {
 			}
 		}
 	}
-	var newLogs []city.StationID
 	for id, g := range u.Groups.Put {
 		c.regrouped[id] = c.regrouped[id] || !slices.Equal(g.Members, g.InitialMembers)
-		if g.Epoch > c.epochs[id] {
-			c.epochs[id] = g.Epoch
-			c.first[id] = g.First
-			c.begun[id] = ownership.Forever
-			newLogs = append(newLogs, id)
-		}
-		c.observePredecessors(g)
 		c.observeEpochs(id, g)
-		if g.LostAt > c.lostAt[id] {
-			c.lostAt[id] = g.LostAt
-			c.replacedAt = max(c.replacedAt, g.LostAt)
-			c.completeFrom = max(c.completeFrom, g.LostAt)
-			if slices.ContainsFunc(c.city.CellsOf(id), func(cell grid.Cell) bool { return c.destinations[cell] != nil }) {
-				c.lostSources[id] = true
-			}
-		}
-	}
-	for _, id := range newLogs { // after all losses, so that the map's order does not matter
-		c.observeDestinationsNewLog(id, c.first[id])
 	}
 	if own := u; to == view.Gateway && u.Since <= c.gatewayView.Revision && u.Revision > c.gatewayView.Revision {
 		must(c.gatewayView.Apply(&own))
@@ -175,53 +142,20 @@ func (c *cluster) observeUpdate(u view.Update, to view.Role) {
 	}
 }
 
-// observeDestinationsNewLog allows a lost group's new log to begin no sooner than a new log of one of its destinations,
-// if that was started while it waited. The destination's earlier log may have had the slots until then.
-func (c *cluster) observeDestinationsNewLog(id city.StationID, first reading.Second) {
-	for source := range c.lostSources {
-		if c.sealed[source] < c.lostAt[source] && slices.Contains(c.view.Groups[source].Destinations, id) {
-			c.waitedUntil[source] = max(c.waitedUntil[source], first)
-		}
-	}
-}
-
-// allCompleteFrom returns the second from which no group may lack any.
-func (c *cluster) allCompleteFrom() reading.Second {
-	return slices.Max(append(slices.Collect(maps.Values(c.waitedUntil)), c.completeFrom))
-}
-
-// mayStayIncomplete reports whether a window may have been lost with a group.
-func (c *cluster) mayStayIncomplete(a *api.Answer) bool {
-	hadBegun := func(group int) bool { return a.StartMS >= c.waitedUntil[city.StationID(group)].Millis() }
-	return a.StartMS < c.completeFrom.Millis() || len(a.Missing) > 0 && !slices.ContainsFunc(a.Missing, hadBegun)
-}
-
-// lostWithGroup reports whether replacing a group can have lost a reading's status. The wait for transfer destinations affects only
-// the source's own cells.
-func (c *cluster) lostWithGroup(r reading.Reading) bool {
-	cell, _, _ := c.city.Grid.Locate(r.Position)
-	home := c.city.Home(cell)
-	return r.Second() < c.replacedAt || r.Second() < max(c.completeFrom, c.waitedUntil[home]) && c.lostSources[home]
-}
-
-// beforeSuccessor reports whether a reading may be of a second for which no running log knows the statuses.
-func (c *cluster) beforeSuccessor(r reading.Reading) bool {
+// beforeATakeover reports whether a reading may be of a second for which no running log knows the statuses.
+func (c *cluster) beforeATakeover(r reading.Reading) bool {
 	cell, _, _ := c.city.Grid.Locate(r.Position)
 	home := c.city.Home(cell)
 	before := func(group city.StationID) bool { return r.Second() < c.first[group] }
-	return before(home) || slices.ContainsFunc(c.destinations[cell], before) ||
-		r.Second() < c.begun[home] && len(c.view.Groups[home].Destinations) > 0
+	return before(home) || slices.ContainsFunc(c.destinations[cell], before)
 }
 
 func (c *cluster) observeLoad(load *wire.StationLoad) {
 	for _, g := range load.Groups {
-		c.observeSeal(g)
-		if g.Begun != 0 && g.Epoch == c.epochs[g.Group] && g.Epoch > 0 {
-			c.begun[g.Group] = g.Begun
-		}
-		if ref := (control.GroupRef{Group: g.Group, Epoch: g.Epoch}); g.Leading {
-			c.ledAt[ref] = c.Elapsed()
-			c.voters[ref] = slices.Sorted(slices.Values(g.Members))
+		if g.Leading {
+			c.sealed[g.Group] = max(c.sealed[g.Group], g.Sealed)
+			c.ledAt[g.Group] = c.Elapsed()
+			c.voters[g.Group] = slices.Sorted(slices.Values(g.Members))
 		}
 	}
 }

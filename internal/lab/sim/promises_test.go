@@ -10,7 +10,6 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/lab/sim"
-	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
@@ -85,10 +84,7 @@ func (c *cluster) awaitRecovery() {
 	if !c.await(10*time.Minute, func() bool { return c.unhealed == 0 }) {
 		c.violation("an operator's request is never carried out")
 	}
-	if !pairs() {
-		c.demandLeaders()
-	}
-	c.replaceLostGroups()
+	c.awaitTakeovers()
 	c.logf("all has healed")
 	c.healed = true
 	healed := c.Elapsed()
@@ -96,9 +92,8 @@ func (c *cluster) awaitRecovery() {
 	c.symptomAt = healed
 	calm := c.await(cleanupLimit, func() bool {
 		c.lookForSymptoms()
-		c.giveUpSecondsInDoubt()
 		c.giveUpEpochsInDoubt()
-		if c.symptomAt > max(healed+limit, time.Duration(c.allCompleteFrom()-sim.StartTime)*s+afterLoss) {
+		if c.symptomAt > max(healed+limit, time.Duration(c.completeFrom-sim.StartTime)*s+afterLoss) {
 			c.violation("%v after healing, %s", (c.symptomAt - healed).Round(s), c.lastSymptom())
 		}
 		return c.Elapsed()-c.symptomAt >= calmSpan && c.pendingCleanup() == ""
@@ -150,10 +145,7 @@ func (c *cluster) pendingCleanup() string {
 		if unsettled := c.unsettledEpoch(g); unsettled != "" {
 			return unsettled
 		}
-		if len(g.Predecessors) > 0 && len(c.lostMachines()) == 0 {
-			return fmt.Sprintf("group %d still has the predecessors %+v", id, g.Predecessors)
-		}
-		if voters := c.voters[control.GroupRef{Group: id, Epoch: g.Epoch}]; !slices.Equal(voters, slices.Sorted(slices.Values(g.Members))) {
+		if voters := c.voters[id]; !slices.Equal(voters, slices.Sorted(slices.Values(g.Members))) {
 			return fmt.Sprintf("group %d should be kept by %v, and is by %v", id, g.Members, voters)
 		}
 	}
@@ -192,7 +184,7 @@ func (c *cluster) rereadHistory() {
 		switch a := answerTo(q); {
 		case len(a) == 0:
 			c.violation("the question about the window ending %.0f is not answered", at(q.row.FirstEnd.Millis()))
-		case a[0].Status == api.Gap, a[0].Status == api.Incomplete && !c.mayStayIncomplete(&a[0]):
+		case a[0].Status == api.Gap, a[0].Status == api.Incomplete && a[0].StartMS >= c.completeFrom.Millis():
 			c.violation("the window ending %.0f is %s for ever: %v%s", at(a[0].EndMS), a[0].Status, a[0].Missing, a[0].Reason)
 		}
 	}

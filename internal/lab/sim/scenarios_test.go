@@ -100,7 +100,7 @@ func (c *cluster) oneAtATime() {
 }
 
 // outage takes away two members of a group. Only the queries that need a group without a majority may
-// suffer. The members come back, or an operator replaces the groups, after which they may come back as well.
+// suffer. The members come back, or others take over, after which they may come back as well.
 func (c *cluster) outage() {
 	c.Run(2 * s)
 	c.steady()
@@ -122,13 +122,13 @@ func (c *cluster) outage() {
 	c.Run(c.Between(8*s, 20*s))
 	if c.offlineUntil = min(c.offlineUntil, c.Millis()); forGood {
 		c.abandon(victims...)
-		c.replaceLostGroups()
+		c.awaitTakeovers()
 	} else {
 		heal()
 	}
 	if forGood && c.Chance(0.5) {
 		c.await(time.Minute, func() bool { return len(c.lostGroups()) == 0 })
-		c.announce("the members of replaced groups come back")
+		c.announce("the members that were replaced come back")
 		victims[0].lost, victims[1].lost = false, false
 		heal()
 	}
@@ -232,8 +232,7 @@ func (c *cluster) loseStations() {
 	}
 }
 
-// loseGroup takes away two members of a group, and has the operator replace it at once, whatever else is going on.
-// That is safe if the members have never changed, for then those two are surely a majority.
+// loseGroup takes away two members of a group whose members have never changed, whatever else is going on.
 func (c *cluster) loseGroup() {
 	id := pick(c, c.city.Stations...).ID
 	initialMembers := c.view.Groups[id].InitialMembers
@@ -241,30 +240,12 @@ func (c *cluster) loseGroup() {
 		return
 	}
 	victims := []*machine{c.machine(initialMembers[c.Random.IntN(2)].Name()), c.machine(initialMembers[2].Name())}
-	c.announce("%v are lost, and group %d is to be replaced", names(victims...), id)
+	c.announce("%v of group %d are lost", names(victims...), id)
 	comeBack := c.powerOff(victims...)
 	c.abandon(victims...)
-	if pairs() {
-		if c.Chance(0.5) {
-			c.later(c.Between(15*s, 40*s), func() { victims[0].lost, victims[1].lost = false, false; comeBack() })
-		}
-		return
+	if c.Chance(0.5) {
+		c.later(c.Between(15*s, 40*s), func() { victims[0].lost, victims[1].lost = false, false; comeBack() })
 	}
-	var replace func(tries int)
-	replace = func(tries int) {
-		c.unhealed++
-		c.call(control.Request{ReplaceGroup: &control.GroupRef{Group: id}}, func(reply *control.Reply) {
-			switch c.unhealed--; {
-			case reply.Failure != nil && tries > 0 && !c.regrouped[id]:
-				c.later(s, func() { replace(tries - 1) })
-			case c.Chance(0.5):
-				c.announce("the members of a replaced group come back")
-				victims[0].lost, victims[1].lost = false, false
-				comeBack()
-			}
-		})
-	}
-	replace(30)
 }
 
 func (c *cluster) abandon(machines ...*machine) {
@@ -279,39 +260,9 @@ func (c *cluster) lostGroups() (lost []city.StationID) {
 		return nil
 	}
 	for _, id := range slices.Sorted(maps.Keys(c.view.Groups)) {
-		if c.ledAt[control.GroupRef{Group: id, Epoch: c.view.Groups[id].Epoch}] < c.Elapsed()-3*s {
+		if c.ledAt[id] < c.Elapsed()-3*s {
 			lost = append(lost, id)
 		}
 	}
 	return lost
-}
-
-// replaceLostGroups is the operator's part, once all else has healed.
-func (c *cluster) replaceLostGroups() {
-	if !slices.ContainsFunc(c.machines, func(m *machine) bool { return m.lost }) {
-		return
-	}
-	if pairs() {
-		c.awaitTakeovers()
-		return
-	}
-	c.await(12*s, func() bool { return false })
-	replaced := c.await(time.Minute, func() bool {
-		lost := c.lostGroups()
-		earlierStopped := !slices.ContainsFunc(c.machines, func(m *machine) bool { return m.Superseded() > 0 })
-		for _, id := range lost {
-			c.call(control.Request{ReplaceGroup: &control.GroupRef{Group: id, Epoch: c.view.Groups[id].Epoch}, EarlierStopped: earlierStopped}, func(reply *control.Reply) {
-				if reply.Failure != nil {
-					c.logf("group %d is not replaced: %v", id, reply.Failure)
-				}
-			})
-		}
-		if len(lost) > 0 {
-			c.Run(6 * s)
-		}
-		return len(lost) == 0
-	})
-	if !replaced {
-		c.violation("groups %v have no leader, and cannot be replaced", c.lostGroups())
-	}
 }

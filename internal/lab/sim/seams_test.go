@@ -21,9 +21,6 @@ import (
 
 // checkAimed runs a scenario that makes its own demands, in a city of at least six stations with the given changes to its file.
 func checkAimed(t *testing.T, change func(*city.File), scenario func(*cluster)) {
-	if !pairs() {
-		t.Skip("only groups that replicate as pairs have epochs")
-	}
 	t.Parallel()
 	simulateAll(*firstSeed, seeds(1, 6), func(c *cluster) {
 		for len(c.all(view.Station)) < 6 {
@@ -52,8 +49,10 @@ func checkAimed(t *testing.T, change func(*city.File), scenario func(*cluster)) 
 func asItIs(*city.File) {}
 
 // newestEpoch is that of the first cell's home.
-func (c *cluster) newestEpoch() epoch.Epoch {
-	epochs := c.view.Groups[c.city.Home(0)].Epochs
+func (c *cluster) newestEpoch() epoch.Epoch { return c.newestEpochOf(c.city.Home(0)) }
+
+func (c *cluster) newestEpochOf(group city.StationID) epoch.Epoch {
+	epochs := c.view.Groups[group].Epochs
 	return epochs[len(epochs)-1]
 }
 

@@ -70,14 +70,14 @@ func seeds(quick, normal uint64) uint64 { return cmp.Or(*seedCount, long.Choose(
 var mustHappen = []string{
 	"answers checked exactly", "answers: incomplete", "answers: gap " + string(gateway.Unanswered), "acks: late", "acks: unknown",
 	"answers not fully observed", "answers with refused readings", "answers with silent stations",
-	"slot transfers", "targeted faults at a transfer's offer", "targeted faults at a change of a membership",
-	"leaders lost after a speculative frame", "stations stopped by a peer as superseded",
+	"slot transfers", "targeted faults at a pending epoch", "targeted faults at a copy for a close",
+	"writers lost after a speculative frame", "coordinator: handing over an epoch",
 	"queries made again under their ids", "queries weighed by distance", "queries for a direction",
 	"confirmed speculative frames", "panes between territories", "frames repaired",
 	"speculative frames: plain", "speculative parts: exact", "speculative parts: compact", "speculative parts: panes",
 	"added frames: plain", "added parts: compact", "fetched parts: compact", "fetched parts: panes",
 	"speculative frames relayed", "delivered frames relayed", "fetched frames relayed",
-	"coordinator: changing a group", "coordinator: replacing a lost group", "coordinator: retiring a layout",
+	"coordinator: changing a group", "coordinator: opening an epoch", "coordinator: retiring a layout",
 }
 
 func TestThePromisesHoldThroughAnyFaults(t *testing.T) {
@@ -99,15 +99,12 @@ func checkSeeds(t *testing.T, normal uint64, run func(*cluster), mustHappen []st
 			t.Errorf("seed %d: %s", seed, c.violated)
 		}
 		if count == 1 || c.violated != "" && total["seeds that failed"] <= maxEventLogs {
-			t.Logf("go test ./internal/lab/sim -run %s -v -replication %s -seeds 1 -seed %d [-logs] [-messages]\n%s", t.Name(), *replication, seed, strings.Join(c.lines, "\n"))
+			t.Logf("go test ./internal/lab/sim -run %s -v -seeds 1 -seed %d [-logs] [-messages]\n%s", t.Name(), seed, strings.Join(c.lines, "\n"))
 		}
 		return !t.Failed() || flag.Lookup("test.failfast").Value.String() != "true"
 	})
 	t.Logf("%d seeds:%v", count, total)
 	for _, name := range mustHappen {
-		if pairs() {
-			name = cmp.Or(pairEvents[name], name)
-		}
 		if count >= normal && total[name] == 0 && !t.Failed() {
 			t.Errorf("no seed led to any %q", name)
 		}

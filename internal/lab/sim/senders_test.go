@@ -132,9 +132,9 @@ func (c *cluster) takeAcks(from *machine, batch []reading.Reading, statuses []re
 		}
 		within := c.Millis()-r.Time < 1000*int64(c.city.ResendHorizonS-1)
 		switch {
-		case v == reading.Expired && within && c.wrongClock != from && !c.lostWithGroup(r):
+		case v == reading.Expired && within && c.wrongClock != from:
 			c.violation("%s calls a reading of %.3f expired", from.Name, at(r.Time))
-		case v == reading.Unknown && !fresh && c.beforeSuccessor(r):
+		case v == reading.Unknown && !fresh && c.beforeATakeover(r):
 		case v == reading.Unknown || v == reading.Shed || fresh && v != reading.Saved:
 			c.symptom("%s calls a reading of %.3f %v", from.Name, at(r.Time), v)
 		}

@@ -94,10 +94,7 @@ func TestAStationThatFreezesBrieflyCostsNoReadingsAndNoMoreThanThatTime(t *testi
 }
 
 func TestADiskThatStallsCostsNoReadingsAndLittleTime(t *testing.T) {
-	mostAdded := int64(30)
-	if pairs() {
-		mostAdded = 100 // A pair needs both its disks, so it has to switch.
-	}
+	const mostAdded = 100 // A pair needs both its disks, so it has to switch.
 	atEveryMoment(t, func(c *cluster, m *machine) {
 		usual := m.WorkTime
 		m.WorkTime = s
@@ -114,14 +111,12 @@ func TestAStationWhoseMessagesAreSlowCostsNoReadings(t *testing.T) {
 func TestTheStatusNamesTheStationThatHeldAnswersUp(t *testing.T) {
 	t.Parallel()
 	faults := map[string]func(*cluster, *machine){
-		"station-1 pause": frozenFor(300 * ms),
+		"station-1 pause":    frozenFor(300 * ms),
+		"station-1 election": frozenFor(600 * ms), // A writer that is frozen for so long is replaced.
 		"station-1 delivery": func(c *cluster, m *machine) {
 			mergers := sim.To(names(c.all(view.Merger)...)...)
 			c.After(s, c.Impair(func(from, to string) bool { return from == m.Name && mergers(from, to) }, sim.Conditions{Delay: 200 * ms}))
 		},
-	}
-	if pairs() { // A writer that is frozen for so long is replaced.
-		faults["station-1 election"] = frozenFor(600 * ms)
 	}
 	for want, slow := range faults {
 		offenders := runSlow(pairSeeds()[0], 480*ms, slow).slow.Offenders

@@ -3,8 +3,7 @@ package sim_test
 import (
 	"slices"
 
-	"go.etcd.io/raft/v3/raftpb"
-
+	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
@@ -17,14 +16,17 @@ type step struct {
 
 var steps = []step{
 	{"a change of the plan", updatesView(func(u *view.Update) bool { return len(u.Plan.Put)+len(u.Plan.Drop) > 0 })},
-	{"a transfer's offer", is[*wire.TransferRequest]},
-	{"a transfer's ack", is[*wire.TransferReply]},
 	{"a speculative frame", is[*wire.SpeculativeFrame]},
 	{"a speculative frame's confirmation", is[*wire.ConfirmFrame]},
 	{"a change of a group", updatesView(func(u *view.Update) bool { return len(u.Groups.Put) > 0 })},
 	{"a change of the layouts", updatesView(func(u *view.Update) bool { return len(u.Layouts.Put)+len(u.Layouts.Drop) > 0 })},
-	{"a change of a membership", appendsEntries(func(s wire.RaftMessage) bool { return len(s.Entries) > 0 && s.Entries[len(s.Entries)-1].Change })},
-	{"a vote", appendsEntries(func(s wire.RaftMessage) bool { return s.Type == int32(raftpb.MsgVoteResp) })},
+	{"a pending epoch", changesAnEpoch(func(e *epoch.Epoch) bool { return e.First == 0 })},
+	{"the end of an epoch", reportsAnEpoch(func(r epoch.Report) bool { return r.End != 0 })},
+	{"a fence", fencesAnEpoch},
+	{"evidence", reportsAnEpoch(func(r epoch.Report) bool { return r.Evidence != nil })},
+	{"a copy for a close", changesAnEpoch(func(e *epoch.Epoch) bool { return e.Copy != nil })},
+	{"a loan", is[*wire.Loans]},
+	{"a message of a pair", is[*wire.Pair]},
 }
 
 func is[M wire.Message](m wire.Message) bool {
@@ -39,20 +41,31 @@ func updatesView(of func(*view.Update) bool) func(wire.Message) bool {
 	}
 }
 
-func appendsEntries(step func(wire.RaftMessage) bool) func(wire.Message) bool {
+func changesAnEpoch(so func(*epoch.Epoch) bool) func(wire.Message) bool {
+	return updatesView(func(u *view.Update) bool {
+		for _, g := range u.Groups.Put {
+			for i := range g.Epochs {
+				if e := &g.Epochs[i]; !e.Closed && so(e) {
+					return true
+				}
+			}
+		}
+		return false
+	})
+}
+
+func reportsAnEpoch(so func(epoch.Report) bool) func(wire.Message) bool {
 	return func(m wire.Message) bool {
-		r, is := m.(*wire.Raft)
-		return is && slices.ContainsFunc(r.Messages, step)
+		h, is := m.(*wire.Heartbeat)
+		return is && h.Epochs != nil && slices.ContainsFunc(h.Epochs.Reports, so)
 	}
 }
 
+var fencesAnEpoch = changesAnEpoch(func(e *epoch.Epoch) bool { return e.Fenced })
+
 // targetedFault waits for one of the steps, and then strikes its sender, its receiver or the leading coordinator.
 func targetedFault(c *cluster, _ *machine) func() {
-	among := steps
-	if pairs() {
-		among = slices.Concat(steps[:1], steps[3:7], pairSteps)
-	}
-	step := pick(c, among...)
+	step := pick(c, steps...)
 	c.announce("a targeted fault waits for %s", step.name)
 	c.triggers = append(c.triggers, func(from, to string, m wire.Message) bool {
 		if !step.is(m) {

@@ -124,9 +124,6 @@ func (c *cluster) lendersInTurmoil() {
 }
 
 func TestThePromisesHoldWhileLendersAndBorrowersAreInTurmoil(t *testing.T) {
-	if !pairs() {
-		t.Skip("only groups that replicate as pairs have epochs")
-	}
 	t.Parallel()
 	checkSeeds(t, 40, func(c *cluster) {
 		if c.seed%5 == 4 {

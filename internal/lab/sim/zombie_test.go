@@ -2,7 +2,6 @@ package sim_test
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"strings"
 
@@ -10,7 +9,6 @@ import (
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
-	"github.com/gridline/gridline/internal/station/replica"
 )
 
 // zombieStation pauses a station, starts another process under its name, and resumes the first. The replacement's disk is empty or a
@@ -22,13 +20,8 @@ func zombieStation(c *cluster, m *machine) func() {
 		return nil
 	}
 	c.lostData = m
-	old := m.station
 	wake := m.Supersede(func(err error) {
 		c.logf("the old %s stops: %v", m.Name, err)
-		// One that a peer has stopped in all its groups exits only when it has reported to the coordinators.
-		if errors.Is(err, replica.ErrSuperseded) || errors.Is(old.Healthy(node.Now{}), replica.ErrSuperseded) {
-			c.tally["stations stopped by a peer as superseded"]++
-		}
 		if !strings.Contains(err.Error(), "superseded") {
 			c.violation("the old %s stops for another reason: %v", m.Name, err)
 		}

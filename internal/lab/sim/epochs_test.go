@@ -1,65 +1,15 @@
 package sim_test
 
 import (
-	"flag"
 	"fmt"
 	"maps"
 	"slices"
 
-	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/epoch"
-	hardware "github.com/gridline/gridline/internal/model/machine"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
-	"github.com/gridline/gridline/internal/platform/node"
-	"github.com/gridline/gridline/internal/platform/wire"
-	"github.com/gridline/gridline/internal/station/paired"
 )
-
-// This file has what differs where groups replicate as pairs.
-
-var replication = flag.String("replication", city.Raft, "how the groups of every simulated city replicate: raft or pair")
-
-func pairs() bool { return *replication == city.Pair }
-
-// A stationLogic is a station of either kind.
-type stationLogic interface {
-	node.Role
-	Offer(node.Now, []reading.Reading, func([]reading.Status))
-	Healthy(node.Now) error
-}
-
-// openPaired starts a station. Each start is a boot of its machine.
-func (c *cluster) openPaired(m *machine, env node.Env, attached func() *node.Attached, usage func(node.Now) node.Usage) (stationLogic, error) {
-	return paired.Open(paired.Config{
-		ID: m.self.Station, Env: env, Disk: m.disk, Run: m.self.Run, Log: c.logOf(m), Usage: usage,
-		Machine:      hardware.ID{Hardware: c.hardwareOf(m), Boot: m.self.Run},
-		HeartbeatNow: func() { attached().HeartbeatNow() },
-	})
-}
-
-// hardwareOf returns a machine's identity. It goes with the disk, so a copy of a machine has another, even under the same name.
-func (c *cluster) hardwareOf(m *machine) uint64 {
-	place := hardwarePlace{m.self.Machine, m.disk}
-	if !slices.Contains(c.hardware, place) {
-		c.hardware = append(c.hardware, place)
-	}
-	return uint64(1 + slices.Index(c.hardware, place))
-}
-
-type hardwarePlace struct {
-	name string
-	disk *memdisk.Disk
-}
-
-// logFolder is where a station keeps its log.
-func logFolder() string {
-	if pairs() {
-		return paired.LogFolder
-	}
-	return "logs"
-}
 
 // noticedLoss reports whether the coordinators know that a log has lost saved readings, or may have.
 func (c *cluster) noticedLoss() bool {
@@ -68,7 +18,7 @@ func (c *cluster) noticedLoss() bool {
 			return true
 		}
 	}
-	return c.reported(lossReport) || c.reported("never settled")
+	return c.reported("never settled")
 }
 
 // observeEpochs notes where a group has begun again after it had stopped.
@@ -137,6 +87,9 @@ const takeoverLimit = 30 * s
 // awaitTakeovers requires every group to go on without the stations that are lost for good. An operator is needed only for one
 // that has lost every member, and starts an empty station on one of their machines.
 func (c *cluster) awaitTakeovers() {
+	if len(c.lostMachines()) == 0 {
+		return
+	}
 	c.Run(4 * s)
 	for _, id := range slices.Sorted(maps.Keys(c.view.Groups)) {
 		for _, e := range c.view.Groups[id].Epochs {
@@ -158,35 +111,4 @@ func (c *cluster) awaitTakeovers() {
 	if !c.await(takeoverLimit-4*s, func() bool { return len(c.lostGroups()) == 0 }) {
 		c.violation("groups %v have no writer", c.lostGroups())
 	}
-}
-
-func changesAnEpoch(so func(*epoch.Epoch) bool) func(wire.Message) bool {
-	return updatesView(func(u *view.Update) bool {
-		for _, g := range u.Groups.Put {
-			for i := range g.Epochs {
-				if e := &g.Epochs[i]; !e.Closed && so(e) {
-					return true
-				}
-			}
-		}
-		return false
-	})
-}
-
-func reportsAnEpoch(so func(epoch.Report) bool) func(wire.Message) bool {
-	return func(m wire.Message) bool {
-		h, is := m.(*wire.Heartbeat)
-		return is && h.Epochs != nil && slices.ContainsFunc(h.Epochs.Reports, so)
-	}
-}
-
-// pairSteps take the place of the steps that only Raft has.
-var pairSteps = []step{
-	{"a pending epoch", changesAnEpoch(func(e *epoch.Epoch) bool { return e.First == 0 })},
-	{"the end of an epoch", reportsAnEpoch(func(r epoch.Report) bool { return r.End != 0 })},
-	{"a fence", changesAnEpoch(func(e *epoch.Epoch) bool { return e.Fenced })},
-	{"evidence", reportsAnEpoch(func(r epoch.Report) bool { return r.Evidence != nil })},
-	{"a copy for a close", changesAnEpoch(func(e *epoch.Epoch) bool { return e.Copy != nil })},
-	{"a loan", is[*wire.Loans]},
-	{"a message of a pair", is[*wire.Pair]},
 }

@@ -13,23 +13,23 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// In these scenarios a log goes on beyond a cut, and an operator who takes that side for dead changes the stations on this one.
+// In these scenarios an epoch goes on beyond a cut, and an operator who takes that side for dead changes the stations on this one.
 
-func (c *cluster) grantorsAreStartedElsewhere() {
+func (c *cluster) bystandersAreStartedElsewhere() {
 	idle := c.drainHalf()
-	c.replaceIsolated(slices.Concat(idle, c.someMembers()[:2]), func() {
+	c.isolateWhile(slices.Concat(idle, c.someMembers()[:2]), func() {
 		for _, m := range idle {
 			c.startElsewhere(m)
 		}
 	})
 }
 
-func (c *cluster) grantorsAreForgotten() {
+func (c *cluster) bystandersAreForgotten() {
 	idle := c.drainHalf()
-	c.replaceIsolated(slices.Concat(idle, c.someMembers()[:2]), func() { c.forget(idle) })
+	c.isolateWhile(slices.Concat(idle, c.someMembers()[:2]), func() { c.forget(idle) })
 }
 
-func (c *cluster) grantorsJoin() {
+func (c *cluster) bystandersJoin() {
 	idle := c.drainHalf()
 	startAgain := c.powerOff(idle...)
 	c.forget(idle)
@@ -40,15 +40,14 @@ func (c *cluster) grantorsJoin() {
 			side = append(side, m)
 		}
 	}
-	c.replaceIsolated(side, startAgain)
+	c.isolateWhile(side, startAgain)
 }
 
 // membersAreStartedElsewhere gives the names of two or three members to empty stations. In the end
-// the operator does stop the old processes, and says so, which loses their disks.
+// the operator does stop the old processes, which loses their disks.
 func (c *cluster) membersAreStartedElsewhere() {
 	c.addSpares()
 	side := c.someMembers()[:pick(c, 2, 3)]
-	groups := c.groupsBeyond(names(side...))
 	c.announce("%v are cut off together", names(side...))
 	sim.Isolate(hostsOf(side)...)
 	c.disksLost = true
@@ -61,27 +60,22 @@ func (c *cluster) membersAreStartedElsewhere() {
 	for _, m := range side {
 		m.KillSuperseded()
 	}
-	c.keepReplacing(groups, 45*s, true)
+	c.runWithFailovers(45 * s)
 }
 
-// operatorIsWrong has an operator say that members have stopped which reach all but the coordinators. Some other
-// stations have stopped indeed, so the word is needed. Those that are up must still end the members' lease.
-func (c *cluster) operatorIsWrong() {
+// membersSeemAsDeadAsOthers has a group's members reach all but the coordinators, while some other stations have stopped indeed.
+func (c *cluster) membersSeemAsDeadAsOthers() {
 	idle := c.drainHalf()
 	startAgain := c.powerOff(idle[:(len(c.city.Stations)-1)/2]...)
 	side := names(c.someMembers()...)
 	c.announce("%v are cut off from the coordinators", side)
 	heal := c.Impair(c.linksToCoordinators(side), sim.Conditions{Cut: true})
-	groups := c.groupsBeyond(side)
-	// If the stations on that side are half of the grantors, nothing can stop them.
-	farGrantors := slices.DeleteFunc(names(c.all(view.Station)[:len(c.city.Stations)]...), func(name string) bool { return !slices.Contains(side, name) })
-	c.keepReplacing(groups, 40*s, 2*len(farGrantors) < len(c.city.Stations))
+	c.runWithFailovers(40 * s)
 	heal()
 	startAgain()
-	c.awaitReplacement(groups)
 }
 
-// addSpares adds stations that are not in the city file, and so are nobody's grantors.
+// addSpares adds stations that are not in the city file.
 func (c *cluster) addSpares() {
 	for range 6 {
 		c.start(c.add(view.Station))
@@ -90,7 +84,7 @@ func (c *cluster) addSpares() {
 	c.Run(5 * s)
 }
 
-// drainHalf leaves half of the grantors running, with no part in any group.
+// drainHalf leaves half of the city's stations running, with no part in any group.
 func (c *cluster) drainHalf() (idle []*machine) {
 	c.addSpares()
 	idle = c.all(view.Station)[:(len(c.city.Stations)+1)/2]
@@ -117,15 +111,13 @@ func (c *cluster) forget(machines []*machine) {
 	}
 }
 
-// replaceIsolated cuts some stations off together, and has the operator change others and keep asking to replace the groups that are beyond the cut.
-func (c *cluster) replaceIsolated(side []*machine, change func()) {
+// isolateWhile cuts some stations off together, while the operator changes others.
+func (c *cluster) isolateWhile(side []*machine, change func()) {
 	c.announce("%v are cut off together", names(side...))
 	rejoin := sim.Isolate(hostsOf(side)...)
-	groups := c.groupsBeyond(names(side...))
 	change()
-	c.keepReplacing(groups, 35*s, false)
+	c.runWithFailovers(35 * s)
 	rejoin()
-	c.awaitReplacement(groups)
 }
 
 // startElsewhere starts an empty station in the name of one that goes on running. Senders still reach both.

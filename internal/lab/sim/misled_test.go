@@ -8,11 +8,10 @@ import (
 
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
-	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
-// In these scenarios the coordinators act on something that is not so: a store that has lost commits, a wrong clock, or an operator's word.
+// In these scenarios the coordinators act on something that is not so: a store that has lost commits, a wrong clock, or members that seem dead.
 
 func TestThePromisesHoldWhenAStoreThatHasGoneBackIsPutRight(t *testing.T) {
 	t.Parallel()
@@ -21,12 +20,12 @@ func TestThePromisesHoldWhenAStoreThatHasGoneBackIsPutRight(t *testing.T) {
 
 func TestThePromisesHoldWhenTheCentresClockIsWrong(t *testing.T) {
 	t.Parallel()
-	checkSeeds(t, 12, func(c *cluster) { c.runScenario((*cluster).wrongCentre) }, []string{"coordinator: starting a successor log"})
+	checkSeeds(t, 12, func(c *cluster) { c.runScenario((*cluster).wrongCentre) }, []string{"coordinator: opening an epoch"})
 }
 
 func TestThePromisesHoldWhenAGroupThatIsOnlyCutOffIsReplaced(t *testing.T) {
 	t.Parallel()
-	checkSeeds(t, 24, func(c *cluster) { c.runScenario((*cluster).replacedWhileCutOff) }, []string{"coordinator: replacing a lost group"})
+	checkSeeds(t, 24, func(c *cluster) { c.runScenario((*cluster).replacedWhileCutOff) }, []string{"coordinator: opening an epoch"})
 }
 
 // storeGoesBack puts old copies in place of all the coordinators' folders, after queries were made and perhaps a log was succeeded.
@@ -61,7 +60,7 @@ func (c *cluster) storeGoesBack() {
 	swap(own)
 }
 
-// wrongCentre has a log stopped for a successor while the clock of every node but the stations is wrong.
+// wrongCentre has an epoch closed while the clock of every node but the stations is wrong.
 func (c *cluster) wrongCentre() {
 	c.warmUp()
 	skew := pick(c, time.Hour, 2*time.Hour, -time.Hour, -15*s)
@@ -86,7 +85,7 @@ func (c *cluster) wrongCentre() {
 	comeBack()
 }
 
-// replacedWhileCutOff has an operator replace groups whose members are alive beyond a cut, where senders still reach them.
+// replacedWhileCutOff has groups taken over whose members are alive beyond a cut, where senders still reach them.
 func (c *cluster) replacedWhileCutOff() {
 	c.warmUp()
 	members := c.someMembers()
@@ -107,7 +106,7 @@ func (c *cluster) replacedWhileCutOff() {
 	} else {
 		c.announce("%v are cut off together", side)
 	}
-	c.replaceBeyond(cut, side)
+	c.cutForATakeover(cut)
 }
 
 func (c *cluster) linksToCoordinators(side []string) sim.Links {
@@ -117,39 +116,29 @@ func (c *cluster) linksToCoordinators(side []string) sim.Links {
 	}
 }
 
-// replaceBeyond cuts some links for a while, and keeps asking to replace the groups that have most of their members on the far side.
-func (c *cluster) replaceBeyond(cut sim.Links, side []string) {
+// cutForATakeover cuts some links for about as long as the groups on the far side need to be taken over, or longer.
+func (c *cluster) cutForATakeover(cut sim.Links) {
 	heal := c.Impair(cut, sim.Conditions{Cut: true})
-	groups := c.groupsBeyond(side)
-	c.keepReplacing(groups, c.Between(12*s, 40*s), false)
+	c.runWithFailovers(c.Between(12*s, 40*s))
 	heal()
-	c.awaitReplacement(groups)
 }
 
 // groupsBeyond returns the groups that have most of their members on one side of a cut.
-func (c *cluster) groupsBeyond(side []string) (groups []control.GroupRef) {
+func (c *cluster) groupsBeyond(side []string) (groups []city.StationID) {
 	for _, id := range slices.Sorted(maps.Keys(c.view.Groups)) {
 		g := c.view.Groups[id]
 		if len(slices.DeleteFunc(slices.Clone(g.Members), func(s city.StationID) bool { return slices.Contains(side, s.Name()) })) < 2 {
-			groups = append(groups, control.GroupRef{Group: id, Epoch: g.Epoch})
+			groups = append(groups, id)
 		}
 	}
 	return groups
 }
 
-func (c *cluster) keepReplacing(groups []control.GroupRef, span time.Duration, earlierStopped bool) {
+// runWithFailovers lets time pass, in which the leading coordinator crashes now and then.
+func (c *cluster) runWithFailovers(span time.Duration) {
 	for end := c.Elapsed() + span; c.Elapsed() < end; c.Run(s) {
-		for _, ref := range groups {
-			c.call(control.Request{ReplaceGroup: &ref, EarlierStopped: earlierStopped}, func(*control.Reply) {})
-		}
 		if c.Chance(0.03) {
 			c.inject(crash, c.leader(), s)
 		}
 	}
-}
-
-func (c *cluster) awaitReplacement(groups []control.GroupRef) {
-	c.await(time.Minute, func() bool {
-		return !slices.ContainsFunc(groups, func(ref control.GroupRef) bool { return c.view.Groups[ref.Group].GivenUp })
-	})
 }

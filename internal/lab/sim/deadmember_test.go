@@ -3,15 +3,13 @@ package sim_test
 import (
 	"maps"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
-	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -26,7 +24,7 @@ func TestThePromisesHoldWhileAMemberIsDead(t *testing.T) {
 		c.runScenario(pick(c, (*cluster).deadMember, (*cluster).deadMember, (*cluster).deadMemberInTurmoil,
 			(*cluster).deadMemberInTurmoil, (*cluster).failingStation, (*cluster).splitMember))
 	}, []string{
-		"coordinator: starting a successor log", "coordinator: a stopped log has settled its last seconds",
+		"coordinator: opening an epoch", "coordinator: closed an epoch",
 		"seeds with a successor of a successor", "seeds with a predecessor that had transferred slots",
 	})
 }
@@ -40,35 +38,14 @@ func TestThePromisesHoldWhileAMemberIsDeadAndAnotherIsOfferedTwiceItsUplink(t *t
 }
 
 func TestSavingResumesInTimeWhileAMemberIsDeadAndAnotherIsOfferedEightTimesItsUplink(t *testing.T) {
-	long.Only(t, "about one seed in 600 shows it")
+	long.Only(t, "a delay may show in only one seed of hundreds")
 	t.Parallel()
-	known.Bug(t, "a-full-uplink-beside-a-dead-member")
 	simulateAll(*firstSeed, seeds(1000, 1000), (*cluster).deadMemberBesideFloodedUplink, func(seed uint64, c *cluster) bool {
 		if c.violated != "" {
 			t.Errorf("seed %d: %s", seed, c.violated)
 		}
 		return !t.Failed()
 	})
-}
-
-// A station that took readings while its other voter waited would miss the limit in about a quarter of the seeds.
-// With leaders that take any burst, or step down at a short silence, one seed in 25 would.
-func TestAFloodedUplinkRarelyDelaysASuccessor(t *testing.T) {
-	long.Only(t, "it needs many seeds")
-	t.Parallel()
-	const count, allowed = 300, 4
-	missed := 0
-	simulateAll(0, count, (*cluster).deadMemberBesideFloodedUplink, func(seed uint64, c *cluster) bool {
-		if strings.Contains(c.violated, "save nothing") {
-			missed++
-		} else if c.violated != "" {
-			t.Errorf("seed %d: %s", seed, c.violated)
-		}
-		return true
-	})
-	if missed > allowed {
-		t.Errorf("%d of %d seeds miss the limit", missed, count)
-	}
 }
 
 // deadMemberBesideFloodedUplink has an uplink that is wide enough for the usual traffic, and is offered eight times its width.
@@ -112,36 +89,32 @@ func (c *cluster) deadMemberBesideFullUplink(surges int) {
 	comeBack()
 }
 
-func TestThePromisesHoldWhenAReplacedGroupsNewLogIsStoppedBeforeItBegins(t *testing.T) {
+func TestThePromisesHoldWhenANewEpochLosesMembersAsItBegins(t *testing.T) {
 	t.Parallel()
-	checkSeeds(t, 24, func(c *cluster) { c.runScenario((*cluster).newLogStoppedAtOnce) }, []string{"logs stopped before they began"})
+	checkSeeds(t, 24, func(c *cluster) { c.runScenario((*cluster).newEpochStoppedAtOnce) }, []string{"epochs struck before their first second"})
 }
 
-// newLogStoppedAtOnce has one member of a replaced group's new log die, and another restart, around the moment at which it would begin.
-func (c *cluster) newLogStoppedAtOnce() {
+// newEpochStoppedAtOnce has one member of the epoch that takes a group over die, and another restart, around the moment at which it would begin.
+func (c *cluster) newEpochStoppedAtOnce() {
 	c.warmUp()
 	c.addSpares()
 	lost := c.someMembers()[:2]
 	comeBack := c.powerOff(lost...)
-	groups := c.groupsBeyond(names(lost...))
-	row := func() view.Group { return c.view.Groups[groups[0].Group] }
-	for i := 0; i < 5000 && row().Epoch == groups[0].Epoch; i++ {
-		for _, ref := range groups {
-			if i%100 == 0 {
-				c.call(control.Request{ReplaceGroup: &ref, EarlierStopped: true}, func(*control.Reply) {})
-			}
-		}
+	group := c.groupsBeyond(names(lost...))[0]
+	old := c.newestEpochOf(group)
+	for i := 0; i < 5000 && (c.newestEpochOf(group).ID == old.ID || c.newestEpochOf(group).First == 0); i++ {
 		c.Run(10 * ms)
 	}
 	c.Run(c.Between(0, pick(c, 20*ms, 500*ms)))
-	next, order := row(), c.Random.Perm(city.GroupSize)
-	startAgain := powerLoss(c, c.machine(next.Members[order[0]].Name()))
-	pick[fault](c, crash, powerLoss)(c, c.machine(next.Members[order[1]].Name()))()
-	c.Run(c.Between(3*s, 25*s))
-	if p, kept := row().Log(next.Epoch); kept && p.End != 0 && p.Bootstrapping {
-		c.tally["logs stopped before they began"]++
+	next := c.newestEpochOf(group)
+	if next.First > c.Second() {
+		c.tally["epochs struck before their first second"]++
 	}
-	if c.Chance(0.5) { // The group may transfer its first slots before that log is settled.
+	members, order := c.machinesOf(next), c.Random.Perm(city.GroupSize)
+	startAgain := powerLoss(c, members[order[0]])
+	pick[fault](c, crash, powerLoss)(c, members[order[1]])()
+	c.Run(c.Between(3*s, 25*s))
+	if c.Chance(0.5) { // The group may lend its first slots before that epoch is closed.
 		for range 4 {
 			c.inject(overload, nil, 8*s)
 		}
@@ -228,26 +201,16 @@ func (c *cluster) demandProgress(away *machine) {
 	c.tally["groups go on within "+((c.Elapsed()-since)/s*s+s).String()]++
 }
 
-// mustProgress reports whether at most one of the stations that a group may need is away, and no process may be hidden with it.
+// mustProgress reports whether at most one of the stations that a group may need is away.
 func (c *cluster) mustProgress(id city.StationID, away ...*machine) bool {
 	g := c.view.Groups[id]
 	absent := slices.DeleteFunc(slices.Concat(g.Members, g.Leaving), func(s city.StationID) bool {
 		return !slices.Contains(away, c.machine(s.Name()))
 	})
-	return len(absent) == 0 || len(absent) == 1 && len(g.Unfenced) == 0
+	return len(absent) <= 1
 }
 
-// demandLeaders is called when all has healed but for stations that are lost. A group that has lost only one needs no operator.
-func (c *cluster) demandLeaders() {
-	stalled := func() []city.StationID {
-		return slices.DeleteFunc(c.lostGroups(), func(id city.StationID) bool { return !c.mustProgress(id, c.lostMachines()...) })
-	}
-	if !c.await(recoveryLimit, func() bool { return len(stalled()) == 0 }) {
-		c.violation("groups %v have a majority of their members, and no leader", stalled())
-	}
-}
-
-// deadMemberInTurmoil does the same as deadMember while other faults strike, above all at the steps that start a successor.
+// deadMemberInTurmoil does the same as deadMember while other faults strike, above all at the steps of a close.
 func (c *cluster) deadMemberInTurmoil() {
 	c.warmUp()
 	c.impatient = true
@@ -257,7 +220,7 @@ func (c *cluster) deadMemberInTurmoil() {
 		c.Run(c.Between(0, 2*s))
 		c.inject(pick[fault](c, crash, lossyDisk), members[1], c.Between(0, s))
 		for range c.Random.IntN(4) {
-			c.strikeAtSuccession(members)
+			c.strikeAtAClose(members)
 		}
 		for end := c.Elapsed() + c.Between(5*s, 20*s); c.Elapsed() < end; c.Run(c.Between(0, 8*s)) {
 			c.inject(pick(c, overlappingKinds...), pick(c, pick(c, members...), c.victim()), c.Between(0, 6*s))
@@ -266,14 +229,10 @@ func (c *cluster) deadMemberInTurmoil() {
 	c.triggers = nil
 }
 
-func (c *cluster) strikeAtSuccession(members []*machine) {
-	changes := func(so func(view.Group) bool) func(wire.Message) bool {
-		return updatesView(func(u *view.Update) bool { return slices.ContainsFunc(slices.Collect(maps.Values(u.Groups.Put)), so) })
-	}
-	step := pick(c,
-		changes(func(g view.Group) bool { return g.Stopping }),
-		changes(func(g view.Group) bool { return len(g.Predecessors) > 0 }),
-		appendsEntries(func(s wire.RaftMessage) bool { return s.Ended && len(s.Entries) > 0 }))
+func (c *cluster) strikeAtAClose(members []*machine) {
+	step := pick(c, fencesAnEpoch,
+		changesAnEpoch(func(e *epoch.Epoch) bool { return e.Fenced && e.End != 0 }),
+		changesAnEpoch(func(e *epoch.Epoch) bool { return e.Copy != nil }))
 	c.triggers = append(c.triggers, func(_, _ string, m wire.Message) bool {
 		if step(m) {
 			c.later(c.Between(0, pick(c, 20*ms, 1500*ms)), func() {
@@ -285,7 +244,7 @@ func (c *cluster) strikeAtSuccession(members []*machine) {
 }
 
 // splitMember cuts two members off from everything else. They go on saving readings, while an operator starts one of them
-// again on another machine. That process and the third member must not start a successor.
+// again on another machine. That process and the third member must not take over their seconds.
 func (c *cluster) splitMember() {
 	c.warmUp()
 	members := c.someMembers()
@@ -335,36 +294,7 @@ func (c *cluster) failingStation() {
 	c.Run(s)
 }
 
-func (c *cluster) observePredecessors(g view.Group) {
-	for _, p := range g.Predecessors {
-		for _, station := range slices.Concat(p.Members, p.Leaving) {
-			c.inDoubt[station] = max(c.inDoubt[station], p.End, p.Handover)
-		}
-		if len(g.Predecessors) > 1 {
-			c.tally["seeds with a successor of a successor"] = 1
-		}
-		if len(g.Destinations) > 0 {
-			c.tally["seeds with a predecessor that had transferred slots"] = 1
-		}
-	}
-}
-
-// giveUpSecondsInDoubt allows those seconds to stay incomplete that only a station that is lost for good could settle.
-func (c *cluster) giveUpSecondsInDoubt() {
-	for _, m := range c.lostMachines() {
-		c.completeFrom = max(c.completeFrom, c.inDoubt[m.self.Station])
-	}
-}
-
-// observeSeal notes how far each group's current log has sealed seconds in which it owned its cells.
-func (c *cluster) observeSeal(g wire.GroupLoad) {
-	if g.Leading && (g.Begun != 0 || pairs()) && g.Sealed >= g.Begun && !g.Stopped {
-		c.sealed[g.Group] = max(c.sealed[g.Group], g.Sealed)
-	}
-}
-
-// The successor's leader is slow to step down when its only other voter falls silent. That must not delay the next successor.
-func TestSavingResumesInTimeWhenASuccessorsFollowerDiesAsTheDeadMemberReturns(t *testing.T) {
+func TestSavingResumesInTimeWhenAnotherMemberDiesAsTheDeadMemberReturns(t *testing.T) {
 	t.Parallel()
 	checkSeeds(t, 12, func(c *cluster) {
 		c.replaceAfter = time.Minute
