@@ -15,6 +15,10 @@ type City struct {
 	ResendHorizonS int     `json:"resend_horizon_s"`
 	HistoryBinS    int     `json:"history_bin_s"`
 	HistoryDays    int     `json:"history_days"`
+
+	ArchiveDays     int    `json:"archive_days,omitempty" doc:"For how long readings are archived. Absent if they are not."`
+	ArchiveMinCount uint64 `json:"archive_min_count,omitempty" doc:"The least min_count of all but administrators."`
+	ArchivedMS      int64  `json:"archived_ms,omitempty" doc:"The readings that were due before this time are in the archive's files."`
 }
 
 // A CityStation is a station's position, and the URL at which it takes readings once it has joined.

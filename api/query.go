@@ -67,7 +67,8 @@ type Query struct {
 	MinCount    uint64   `json:"min_count,omitempty" doc:"An answer over fewer readings is withheld."`
 	Measures
 
-	History *bool `json:"history,omitempty" doc:"Whether its readings are summed in bins and kept. By default true."`
+	History        *bool `json:"history,omitempty" doc:"Whether its readings are summed in bins and kept. By default true."`
+	BackfillFromMS int64 `json:"backfill_from_ms,omitempty" minimum:"0" maximum:"7258118400000" doc:"Its history is made from the archive, back to the bin that has this time."`
 }
 
 // Measures are the parts of a query that choose vehicles by their heading and class, weigh their readings, and ask for shares.
@@ -138,7 +139,7 @@ type Question struct {
 	Area      Geometry  `json:"area"`
 	WidthM    float64   `json:"width_m,omitempty" exclusiveMinimum:"0"`
 	Quantiles []float64 `json:"quantiles" nullable:"false" minItems:"1" maxItems:"128"`
-	WindowS   int       `json:"window_s" minimum:"1" maximum:"3600"`
+	WindowS   int       `json:"window_s,omitempty" minimum:"1" maximum:"3600" doc:"Give this, or from_ms and to_ms."`
 	EndMS     int64     `json:"end_ms,omitempty" minimum:"0" multipleOf:"1000" doc:"The window's end. By default the end of the newest sealed second."`
 	Epsilon   float64   `json:"epsilon" minimum:"0" maximum:"0.5"`
 
@@ -146,6 +147,26 @@ type Question struct {
 	MinSpeedMPS float64  `json:"min_speed_mps,omitempty" minimum:"0" maximum:"163.8"`
 	MinCount    uint64   `json:"min_count,omitempty"`
 	Measures
+	Period
+}
+
+// A Period is the time of a question to the archive, in place of a window. Its fields mean the same as in a HistoryRequest.
+type Period struct {
+	FromMS  int64  `json:"from_ms,omitempty" minimum:"0" maximum:"7258118400000" doc:"This, to_ms and step_s are multiples of the city's history_bin_s."`
+	ToMS    int64  `json:"to_ms,omitempty" minimum:"0" maximum:"7258118400000"`
+	StepS   int64  `json:"step_s,omitempty" minimum:"1" maximum:"7258118400" doc:"By default there is one answer for the whole span."`
+	GroupBy string `json:"group_by,omitempty" enum:"hour,weekday_hour" doc:"In place of steps: an answer for each of the 24 hours of the day, or of the 168 of the week from Monday 0:00."`
+
+	Days    string `json:"days,omitempty" maxLength:"100" doc:"Only the bins that start on these days, such as mon,tue or mon-fri."`
+	Hours   string `json:"hours,omitempty" maxLength:"100" doc:"Only the bins that start in these hours: 7-10 is from 7:00 to before 10:00, and 20-6 wraps."`
+	TZ      string `json:"tz,omitempty" maxLength:"100" doc:"The IANA name of the zone of the days and hours. By default UTC."`
+	Partial bool   `json:"partial,omitempty" doc:"Answer from what is there. What is missing then counts 0 in observed. A step that has nothing is still incomplete."`
+}
+
+// A Job is a question about a period that is still being answered. Only the gateway that was asked knows it.
+type Job struct {
+	ID       string  `json:"id"`
+	Progress float64 `json:"progress" doc:"From 0 to 1."`
 }
 
 // A Collection defines one query for each feature of a GeoJSON FeatureCollection. Its other fields mean the same as in Query.
@@ -169,7 +190,8 @@ type Collection struct {
 	MinCount    uint64   `json:"min_count,omitempty"`
 	Measures
 
-	History *bool `json:"history,omitempty"`
+	History        *bool `json:"history,omitempty"`
+	BackfillFromMS int64 `json:"backfill_from_ms,omitempty" minimum:"0" maximum:"7258118400000"`
 }
 
 // A FeatureCollection is a GeoJSON list of features.

@@ -446,6 +446,25 @@ components:
     City:
       additionalProperties: false
       properties:
+        archive_days:
+          description: For how long readings are archived. Absent if they are not.
+          format: int64
+          type:
+            - integer
+            - "null"
+        archive_min_count:
+          description: The least min_count of all but administrators.
+          format: int64
+          minimum: 0
+          type:
+            - integer
+            - "null"
+        archived_ms:
+          description: The readings that were due before this time are in the archive's files.
+          format: int64
+          type:
+            - integer
+            - "null"
         bbox:
           items:
             format: double
@@ -585,6 +604,13 @@ components:
       properties:
         areas:
           $ref: "#/components/schemas/FeatureCollection"
+        backfill_from_ms:
+          format: int64
+          maximum: 7258118400000
+          minimum: 0
+          type:
+            - integer
+            - "null"
         classes:
           description: Only readings of these classes are counted.
           items:
@@ -745,6 +771,14 @@ components:
       properties:
         area:
           $ref: "#/components/schemas/Geometry"
+        backfill_from_ms:
+          description: Its history is made from the archive, back to the bin that has this time.
+          format: int64
+          maximum: 7258118400000
+          minimum: 0
+          type:
+            - integer
+            - "null"
         classes:
           description: Only readings of these classes are counted.
           items:
@@ -1849,6 +1883,14 @@ components:
       properties:
         area:
           $ref: "#/components/schemas/Geometry"
+        backfill_from_ms:
+          description: Its history is made from the archive, back to the bin that has this time.
+          format: int64
+          maximum: 7258118400000
+          minimum: 0
+          type:
+            - integer
+            - "null"
         classes:
           description: Only readings of these classes are counted.
           items:
@@ -2051,6 +2093,12 @@ components:
           type:
             - array
             - "null"
+        days:
+          description: Only the bins that start on these days, such as mon,tue or mon-fri.
+          maxLength: 100
+          type:
+            - string
+            - "null"
         direction:
           description: "For a corridor, in place of heading_deg: only readings whose heading is within 45 degrees of the nearest segment's bearing, or of its reverse, are counted."
           enum:
@@ -2072,6 +2120,22 @@ components:
           maximum: 0.5
           minimum: 0
           type: number
+        from_ms:
+          description: This, to_ms and step_s are multiples of the city's history_bin_s.
+          format: int64
+          maximum: 7258118400000
+          minimum: 0
+          type:
+            - integer
+            - "null"
+        group_by:
+          description: "In place of steps: an answer for each of the 24 hours of the day, or of the 168 of the week from Monday 0:00."
+          enum:
+            - hour
+            - weekday_hour
+          type:
+            - string
+            - "null"
         heading_deg:
           description: "Two whole degrees from 0 to 359. Only readings whose heading runs clockwise from the first to the second, both included, are counted: [315, 45] is northbound."
           items:
@@ -2081,6 +2145,12 @@ components:
           minItems: 2
           type:
             - array
+            - "null"
+        hours:
+          description: "Only the bins that start in these hours: 7-10 is from 7:00 to before 10:00, and 20-6 wraps."
+          maxLength: 100
+          type:
+            - string
             - "null"
         min_count:
           format: int64
@@ -2094,6 +2164,11 @@ components:
           minimum: 0
           type:
             - number
+            - "null"
+        partial:
+          description: Answer from what is there. What is missing then counts 0 in observed. A step that has nothing is still incomplete.
+          type:
+            - boolean
             - "null"
         patience_s:
           description: How long the saved readings are waited for. By default 30.
@@ -2110,6 +2185,14 @@ components:
           maxItems: 128
           minItems: 1
           type: array
+        step_s:
+          description: By default there is one answer for the whole span.
+          format: int64
+          maximum: 7258118400
+          minimum: 1
+          type:
+            - integer
+            - "null"
         thresholds_mps:
           description: Speeds from 0 to 163.8. Each answer gives the share above each.
           items:
@@ -2118,6 +2201,19 @@ components:
           maxItems: 128
           type:
             - array
+            - "null"
+        to_ms:
+          format: int64
+          maximum: 7258118400000
+          minimum: 0
+          type:
+            - integer
+            - "null"
+        tz:
+          description: The IANA name of the zone of the days and hours. By default UTC.
+          maxLength: 100
+          type:
+            - string
             - "null"
         weight:
           description: By time, the default, each reading weighs 1. By distance it weighs its speed, which estimates what a roadside survey sees.
@@ -2134,14 +2230,16 @@ components:
             - number
             - "null"
         window_s:
+          description: Give this, or from_ms and to_ms.
           format: int64
           maximum: 3600
           minimum: 1
-          type: integer
+          type:
+            - integer
+            - "null"
       required:
         - area
         - quantiles
-        - window_s
         - epsilon
       type: object
     Registered:
@@ -2149,6 +2247,14 @@ components:
       properties:
         area:
           $ref: "#/components/schemas/Geometry"
+        backfill_from_ms:
+          description: Its history is made from the archive, back to the bin that has this time.
+          format: int64
+          maximum: 7258118400000
+          minimum: 0
+          type:
+            - integer
+            - "null"
         classes:
           description: Only readings of these classes are counted.
           items:

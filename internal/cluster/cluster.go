@@ -195,7 +195,7 @@ func (c *Cluster) saveCity(wanted *city.City) error {
 	if err != nil || reflect.DeepEqual(kept.File, wanted.File) {
 		return err
 	}
-	if kept.CentreMbit = wanted.CentreMbit; !reflect.DeepEqual(kept.File, wanted.File) {
+	if !reflect.DeepEqual(kept.Fixed(), wanted.Fixed()) {
 		return fmt.Errorf("%s holds a cluster for another city, or with other settings: see %s", c.dir, path)
 	}
 	return writeJSON(path, wanted.File)

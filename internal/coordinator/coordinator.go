@@ -103,8 +103,7 @@ func New(config Config, env node.Env) *Coordinator {
 
 // digest hashes a city file's contents, ignoring its formatting.
 func digest(c *city.City) uint64 {
-	f := c.File
-	f.CentreMbit = 0 // it may change
+	f := c.Fixed()
 	if f.HistoryBinS == city.DefaultHistoryBinS && f.HistoryDays == city.DefaultHistoryDays {
 		f.HistoryBinS, f.HistoryDays = 0, 0 // so that it agrees with a release that lacks these settings
 	}

@@ -153,7 +153,7 @@ func (c *chunkDay) add(b *Bin) {
 		return
 	}
 	query, _ := slices.BinarySearch(c.want.generations, b.Generation)
-	step, selected := c.period.stepOf(b.Start())
+	step, selected := c.period.StepOf(b.Start())
 	if !selected || b.Query != c.queries[c.indexes[query]].ID || reading.Second(b.Seconds) != c.period.bin {
 		return
 	}

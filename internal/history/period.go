@@ -116,15 +116,15 @@ func (p *Period) countBins() {
 	p.selected = make([]int, max(p.hoursInCycle, int((p.to-p.from)/p.step)))
 	for start := p.from; start < p.to; {
 		end := min(start/quarter*quarter+quarter, start+p.step-(start-p.from)%p.step)
-		if step, ok := p.stepOf(start); ok {
+		if step, ok := p.StepOf(start); ok {
 			p.selected[step] += int((end - start) / p.bin)
 		}
 		start = end
 	}
 }
 
-// stepOf returns the step to which a bin of the span belongs, if the bin is selected.
-func (p *Period) stepOf(start reading.Second) (step int, selected bool) {
+// StepOf returns the step to which a bin of the span belongs, if the bin is selected.
+func (p *Period) StepOf(start reading.Second) (step int, selected bool) {
 	_, offset := time.Unix(int64(start), 0).In(p.zone).Zone()
 	const thursday = 3 * day // of the epoch
 	hourOfWeek := int((start + reading.Second(offset) + thursday) / hour % (7 * 24))
@@ -163,3 +163,6 @@ func (p *Period) Span(step int) (start, end reading.Second) {
 	start = p.from + reading.Second(step)*p.step
 	return start, start + p.step
 }
+
+// Seconds returns how many seconds a step's selected bins have.
+func (p *Period) Seconds(step int) reading.Second { return reading.Second(p.selected[step]) * p.bin }

@@ -24,7 +24,7 @@ type feature struct {
 func (f feature) query(c *api.Collection) (id string, q api.Query, err error) {
 	q = api.Query{
 		Quantiles: c.Quantiles, WindowS: c.WindowS, RefreshS: c.RefreshS, Epsilon: c.Epsilon,
-		GraceMS: c.GraceMS, PatienceS: c.PatienceS, MinSpeedMPS: c.MinSpeedMPS, MinCount: c.MinCount, Measures: c.Measures, History: c.History,
+		GraceMS: c.GraceMS, PatienceS: c.PatienceS, MinSpeedMPS: c.MinSpeedMPS, MinCount: c.MinCount, Measures: c.Measures, History: c.History, BackfillFromMS: c.BackfillFromMS,
 	}
 	var nameErr, mixedErr, limitErr, widthErr error
 	q.Area, err = joined(f.Geometry, f.field+".geometry")

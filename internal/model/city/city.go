@@ -56,8 +56,21 @@ type File struct {
 	AutonomyS int `json:"autonomy_s,omitempty"`
 
 	// CentreMbit is the width of a link to the centre that all stations share, or 0 if it is wide or not known.
-	// Only the leading coordinator uses it, so it alone may be changed later.
 	CentreMbit float64 `json:"centre_mbit,omitempty"`
+
+	// ArchiveDays is for how long sealed readings are kept in the store of history, so that any place can be asked about afterwards.
+	//
+	// It is off because a reading takes 5 to 7 bytes, and because a lone vehicle can be followed in the files. Turn it on
+	// if the store has the room, and only trusted people can read it. See journal/archive.md.
+	ArchiveDays int `json:"archive_days,omitempty"`
+	// ArchiveMinCount is the least min_count of all but administrators, while the archive is on.
+	ArchiveMinCount int `json:"archive_min_count,omitempty"`
+}
+
+// Fixed returns the file without the settings that may be changed later. Only the leading coordinator's values of those count.
+func (f File) Fixed() File {
+	f.CentreMbit, f.ArchiveDays, f.ArchiveMinCount = 0, 0, 0
+	return f
 }
 
 // The values of File.Replication.
@@ -79,7 +92,8 @@ const (
 	// The defaults of the settings for history.
 	DefaultHistoryBinS, DefaultHistoryDays = 300, 400
 
-	cellsPerStation = 50
+	cellsPerStation        = 50
+	defaultArchiveMinCount = 100
 )
 
 // A City is a checked File with its defaults filled in. It is safe for concurrent use.
@@ -186,6 +200,8 @@ func (f *File) applyDefaults(box grid.Box) error {
 		{"resend_horizon_s", &f.ResendHorizonS, 60 + f.GraceMS/1000, 2 + f.GraceMS/1000, 3600},
 		{"history_bin_s", &f.HistoryBinS, DefaultHistoryBinS, 5, 900},
 		{"history_days", &f.HistoryDays, DefaultHistoryDays, 1, 36_500},
+		{"archive_days", &f.ArchiveDays, 0, 0, 36_500},
+		{"archive_min_count", &f.ArchiveMinCount, defaultArchiveMinCount * min(f.ArchiveDays, 1), 0, math.MaxInt32},
 	} {
 		if *s.value == 0 {
 			*s.value = s.fallback

@@ -30,6 +30,8 @@ type Spec struct {
 	Thresholds []reading.Speed `cbor:",omitempty"` // answers give the fraction of the readings above each of these
 
 	NoHistory bool `cbor:",omitempty"`
+	// BackfillFrom is the start of a bin, back to which the query's history is made from the archive, or 0.
+	BackfillFrom reading.Second `cbor:",omitempty"`
 }
 
 // KeepsHistory reports whether the query's readings are summed in bins.

@@ -33,7 +33,7 @@ type View struct {
 	Distant Directory // of the groups that a station has looked up
 }
 
-// Cluster is fixed at bootstrap, but for UnknownPast, Replaces and AddedGraces.
+// Cluster is fixed at bootstrap, but for UnknownPast, Replaces, AddedGraces and Archive.
 type Cluster struct {
 	ID    string
 	City  city.File
@@ -46,6 +46,8 @@ type Cluster struct {
 
 	// AddedGraces are the later graces that the city file does not list, in the order of their addition. None is ever removed.
 	AddedGraces []AddedGraces `cbor:",omitempty"`
+
+	Archive Archive `cbor:",omitzero"`
 
 	// Neighbourhood is how many of its nearest neighbours a station hears of. With 0 it hears of all.
 	Neighbourhood int `cbor:",omitempty"`
@@ -103,6 +105,7 @@ func (v *View) Apply(u *Update) error {
 		v.Cluster.AddedGraces = nil
 	}
 	if u.Cluster != nil {
+		v.Cluster.Archive = u.Cluster.Archive
 		if err := v.addGraces(u.Cluster.AddedGraces); err != nil {
 			return err
 		}

@@ -1,0 +1,263 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/parquet-go/parquet-go"
+
+	"github.com/gridline/gridline/internal/history/store"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/past"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+const midnight reading.Second = 1798761600
+
+// A fixture is an archive in a folder, and every reading that it was given.
+type fixture struct {
+	*Archive
+	t      *testing.T
+	dir    string
+	random *rand.Rand
+	given  []record
+}
+
+func newFixture(t *testing.T) *fixture {
+	c, err := city.New(city.File{BBox: []float64{-0.02, 50, 0.02, 50.02}, CellM: 500, Stations: []city.Station{{ID: 0, Lon: -0.01, Lat: 50.01}, {ID: 1, Lon: 0.01, Lat: 50.01}, {ID: 7, Lon: 0, Lat: 50}}})
+	f := &fixture{t: t, dir: t.TempDir(), random: rand.New(rand.NewPCG(1, 2))}
+	f.must(err)
+	f.Archive = &Archive{Store: store.Folder(f.dir), Cluster: "c", City: c, Log: slog.New(slog.DiscardHandler)}
+	return f
+}
+
+func (f *fixture) must(err error) {
+	f.t.Helper()
+	if err != nil {
+		f.t.Fatal(err)
+	}
+}
+
+// block makes up readings for home 0, most of them in one cell.
+func (f *fixture) block(from, to reading.Second, busy int) *past.Block {
+	b := &past.Block{Extent: past.Extent{From: from, To: to}}
+	for i, cell := range f.City.CellsOf(0) {
+		bounds, rows := f.City.Grid.Bounds(cell), make(past.Rows, f.random.IntN(3))
+		if i == 2 {
+			rows = make(past.Rows, busy)
+		}
+		for j := range rows {
+			rows[j] = past.Row{
+				X: uint16(f.random.Int32N(bounds.Max.X - bounds.Min.X + 1)), Y: uint16(f.random.Int32N(bounds.Max.Y - bounds.Min.Y + 1)),
+				Speed: reading.Speed(f.random.IntN(16381)), Attributes: reading.AttributesOf(reading.Heading(f.random.IntN(361)), reading.Class(f.random.IntN(7))),
+				Due: uint16(int(from%past.Hour) + j*int(to-from)/len(rows)), Delay: uint16(f.random.IntN(2) * 21600),
+			}
+		}
+		b.Cells = append(b.Cells, past.Cell{Cell: cell, Rows: rows})
+	}
+	f.given = f.records(f.given, b)
+	return b
+}
+
+func (f *fixture) records(records []record, b *past.Block) []record {
+	for _, c := range b.Cells {
+		corner := f.City.Grid.Bounds(c.Cell).Min
+		for _, r := range c.Rows {
+			heading := -1
+			if degrees, has := r.Attributes.Heading().Degrees(); has {
+				heading = degrees
+			}
+			if due := past.HourOf(b.From) + reading.Second(r.Due); b.From <= due && due < b.To {
+				records = append(records, record{int64(due) - int64(r.Delay), corner.X + int32(r.X), corner.Y + int32(r.Y), int32(r.Speed), int32(heading), int32(r.Attributes.Class()), int32(r.Delay)})
+			}
+		}
+	}
+	return records
+}
+
+func (f *fixture) writePieces(from, to reading.Second, busy int) {
+	for ; from < to; from += 900 {
+		f.must(f.Write(f.t.Context(), f.block(from, from+900, busy)))
+	}
+}
+
+func (f *fixture) readAll(want Want) (records []record, notes []past.Note, gaps []past.Extent) {
+	l, err := f.List(f.t.Context())
+	f.must(err)
+	gaps, err = l.Read(f.t.Context(), want, func(b *past.Block) { records, notes = f.records(records, b), append(notes, b.Notes...) })
+	f.must(err)
+	return records, notes, gaps
+}
+
+func (f *fixture) files(pattern string) []string {
+	names, err := filepath.Glob(filepath.Join(f.dir, "c", Folder, pattern))
+	f.must(err)
+	return names
+}
+
+// inDays reads the files of the days as any other program would.
+func (f *fixture) inDays() (records []record) {
+	for _, name := range f.files("day=*/*/*.parquet") {
+		rows, err := parquet.ReadFile[record](name)
+		f.must(err)
+		records = append(records, rows...)
+	}
+	return records
+}
+
+func same(a, b []record) bool {
+	order := func(a, b record) int {
+		return cmp.Or(cmp.Compare(a.Second, b.Second), cmp.Compare(a.Lon, b.Lon), cmp.Compare(a.Lat, b.Lat), cmp.Compare(a.Speed, b.Speed))
+	}
+	return slices.Equal(slices.SortedFunc(slices.Values(a), order), slices.SortedFunc(slices.Values(b), order))
+}
+
+var firstHour = Want{Extent: past.Extent{From: midnight, To: midnight + past.Hour}}
+
+// A failing store refuses every change after some.
+type failing struct {
+	store.Store
+	changes int
+}
+
+func (s *failing) change(do func() error) error {
+	if s.changes--; s.changes < 0 {
+		return errors.New("the store is away")
+	}
+	return do()
+}
+
+func (s *failing) Write(ctx context.Context, name string, data []byte) error {
+	return s.change(func() error { return s.Store.Write(ctx, name, data) })
+}
+
+func (s *failing) Remove(ctx context.Context, name string) error {
+	return s.change(func() error { return s.Store.Remove(ctx, name) })
+}
+
+func TestEachReadingCountsOnceWhereverACompactionStops(t *testing.T) {
+	for changes := range 6 {
+		f := newFixture(t)
+		repeated := f.block(midnight, midnight+900, 100)
+		f.must(f.Write(t.Context(), repeated))
+		f.writePieces(midnight+900, midnight+past.Hour, 100)
+		stopping := *f.Archive
+		stopping.Store = &failing{f.Store, changes}
+		_ = stopping.Compact(t.Context(), midnight+past.Hour)
+		f.must(f.Write(t.Context(), repeated))
+		if got, _, gaps := f.readAll(firstHour); !same(got, f.given) || len(gaps) > 0 || changes > 0 && !same(f.inDays(), f.given) {
+			t.Fatalf("after %d changes it has %d of %d readings, and lacks %v", changes, len(got), len(f.given), gaps)
+		}
+		f.must(f.Compact(t.Context(), midnight+past.Hour))
+		if left := f.files("recent/*"); len(left) > 0 || len(f.files("day=*/*/*")) != 1 || !same(f.inDays(), f.given) {
+			t.Fatalf("a compaction that went on after %d changes left %v, and %d of %d readings", changes, left, len(f.inDays()), len(f.given))
+		}
+	}
+}
+
+func TestASmallAreaReadsFewOfABusyCellsRows(t *testing.T) {
+	f := newFixture(t)
+	f.writePieces(midnight, midnight+past.Hour, 40_000)
+	f.must(f.Compact(t.Context(), midnight+past.Hour))
+	want := firstHour
+	want.Cells = f.City.CellsOf(0)[2:3]
+	corner := f.City.Grid.Bounds(want.Cells[0]).Min
+	box := grid.Box{Min: corner, Max: grid.Point{X: corner.X + 5000, Y: corner.Y + 5000}}
+	want.Near = box.Overlaps
+	got, _, _ := f.readAll(want)
+	if len(got) > len(f.given)/2 {
+		t.Errorf("it read %d of %d rows", len(got), len(f.given))
+	}
+	outside := func(r record) bool { return !box.Contains(grid.Point{X: r.Lon, Y: r.Lat}) }
+	if got, given := slices.DeleteFunc(got, outside), slices.DeleteFunc(f.given, outside); len(got) == 0 || !same(got, given) {
+		t.Errorf("it found %d of the %d in the area", len(got), len(given))
+	}
+}
+
+func TestCompactionKeepsNotesAndGapsAndWaitsForTheHoursEnd(t *testing.T) {
+	f := newFixture(t)
+	note := past.Note{From: midnight + 5, To: midnight + 9, Fact: past.Fact{Kind: past.Missing, Cell: past.AllCells, Delay: 30, Part: 1}}
+	f.must(f.Write(t.Context(), &past.Block{Extent: past.Extent{From: midnight, To: midnight + 900}, Notes: []past.Note{note}}))
+	f.writePieces(midnight+1800, midnight+past.Hour+900, 10)
+	f.must(f.Compact(t.Context(), midnight+past.Hour+900))
+	_, notes, gaps := f.readAll(firstHour)
+	if !slices.Equal(notes, []past.Note{note}) || !slices.Equal(gaps, []past.Extent{{From: midnight + 900, To: midnight + 1800}}) || len(f.files("recent/*")) != 1 {
+		t.Errorf("the notes are %v, the gaps %v, and the pieces %v", notes, gaps, f.files("recent/*"))
+	}
+}
+
+func TestAReaderNoticesACompactionSinceItsListing(t *testing.T) {
+	f := newFixture(t)
+	f.writePieces(midnight, midnight+past.Hour, 10)
+	l, err := f.List(t.Context())
+	f.must(err)
+	_, err = l.filesOf(t.Context(), firstHour.Extent)
+	f.must(cmp.Or(err, f.Compact(t.Context(), midnight+past.Hour)))
+	if _, err := l.Read(t.Context(), firstHour, func(*past.Block) {}); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestNoDamagedByteChangesAReading(t *testing.T) {
+	f := newFixture(t)
+	f.writePieces(midnight, midnight+900, 10)
+	name := f.files("recent/*")[0]
+	data, err := os.ReadFile(name)
+	f.must(err)
+	file, err := os.OpenFile(name, os.O_WRONLY, 0)
+	f.must(err)
+	defer file.Close()
+	for i := range data {
+		data[i] ^= 1 << (i % 8)
+		_, err := file.WriteAt(data, 0)
+		f.must(err)
+		data[i] ^= 1 << (i % 8)
+		if got, notes, _ := f.readAll(firstHour); !same(got, f.given) && (len(notes) == 0 || notes[0].Kind != past.Missing) {
+			t.Fatalf("damage to byte %d went unnoticed", i)
+		}
+	}
+}
+
+func TestTheFilesOfACityWithOtherStationsAreOutOfReach(t *testing.T) {
+	f := newFixture(t)
+	f.writePieces(midnight, midnight+900, 10)
+	f.City.Stations[1].Lon = 0
+	if got, notes, _ := f.readAll(firstHour); len(got) > 0 || len(notes) != 1 || notes[0].Kind != past.Missing {
+		t.Errorf("got %d readings, and %v", len(got), notes)
+	}
+}
+
+func TestAnImportReplacesOnlyItsOwnSeconds(t *testing.T) {
+	f := newFixture(t)
+	for _, span := range [][2]reading.Second{{0, 3600}, {600, 1200}, {900, 2400}, {900, 2400}} {
+		from, to := midnight+span[0], midnight+span[1]
+		f.given = slices.DeleteFunc(f.given, func(r record) bool { due := reading.Second(r.Second + int64(r.Delay)); return from <= due && due < to })
+		f.must(f.Import(t.Context(), f.block(from, to, 100)))
+		if got, _, gaps := f.readAll(firstHour); !same(got, f.given) || !same(f.inDays(), f.given) || len(gaps) > 0 {
+			t.Fatalf("after %v it has %d of %d readings, and lacks %v", span, len(got), len(f.given), gaps)
+		}
+	}
+}
+
+func TestDaysExpireByTheClockAndTheStoreTogether(t *testing.T) {
+	f := newFixture(t)
+	for i := range reading.Second(5) {
+		f.writePieces(midnight+i*day, midnight+i*day+900, 1)
+	}
+	f.must(f.Compact(t.Context(), midnight+5*day))
+	for _, c := range []struct{ today, left int }{{2, 5}, {3, 4}, {4, 3}, {4000, 3}} {
+		f.must(f.Expire(t.Context(), midnight+reading.Second(c.today)*day, 2))
+		if left := f.files("day=*"); len(left) != c.left {
+			t.Errorf("on day %d it has %v", c.today, left)
+		}
+	}
+}

@@ -1,0 +1,76 @@
+package archive
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/encoding/thrift"
+	"github.com/parquet-go/parquet-go/format"
+
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/past"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// A decoder turns row groups back into cells. It reuses its memory.
+type decoder struct {
+	buffer  []byte // for its user to read row groups into
+	seconds []int64
+	columns [6][]int32 // the other fields of a record
+	rows    past.Rows
+	cells   []past.Cell
+}
+
+var decoders = sync.Pool{New: func() any { return new(decoder) }}
+
+// decode returns the cells of a row group, given its bytes. They are valid until the next call.
+func (d *decoder) decode(g *grid.Grid, hour reading.Second, group *rowGroup, data []byte) (_ []past.Cell, err error) {
+	if xxhash.Sum64(data) != group.Checksum {
+		return nil, damaged("a row group does not match its checksum")
+	}
+	d.seconds, data, err = decodeColumn(d.seconds, data, group.Rows, parquet.DeltaBinaryPacked.DecodeInt64)
+	for i := 0; i < len(d.columns) && err == nil; i++ {
+		d.columns[i], data, err = decodeColumn(d.columns[i], data, group.Rows, parquet.DeltaBinaryPacked.DecodeInt32)
+	}
+	if err != nil {
+		return nil, damaged("%v", err)
+	}
+	lons, lats, speeds, headings, classes, delays := d.columns[0], d.columns[1], d.columns[2], d.columns[3], d.columns[4], d.columns[5]
+	d.rows, d.cells = slices.Grow(d.rows[:0], group.Rows)[:group.Rows], d.cells[:0]
+	for i := 0; i < len(d.rows); {
+		cell, _, _ := g.Locate(grid.Point{X: lons[i], Y: lats[i]})
+		first, bounds := i, g.Bounds(cell)
+		for ; i < len(d.rows) && bounds.Contains(grid.Point{X: lons[i], Y: lats[i]}); i++ {
+			d.rows[i] = past.Row{
+				X: uint16(lons[i] - bounds.Min.X), Y: uint16(lats[i] - bounds.Min.Y), Speed: reading.Speed(speeds[i]),
+				Attributes: reading.AttributesOf(reading.Heading(headings[i]+1), reading.Class(classes[i])),
+				Due:        uint16(d.seconds[i] + int64(delays[i]) - int64(hour)), Delay: uint16(delays[i]),
+			}
+		}
+		if i == first {
+			return nil, damaged("a reading lies outside the city")
+		}
+		d.cells = append(d.cells, past.Cell{Cell: cell, Rows: d.rows[first:i]})
+	}
+	return d.cells, nil
+}
+
+// decodeColumn decodes the pages with which data begins until it has so many values, and returns the bytes after them.
+func decodeColumn[T any](values []T, data []byte, rows int, decode func([]T, []byte) ([]T, error)) (_ []T, rest []byte, _ error) {
+	for values = slices.Grow(values[:0], rows); len(values) < rows; {
+		var header format.PageHeader
+		r := new(thrift.CompactProtocol).NewReaderFromBytes(data)
+		if err := thrift.NewDecoder(r).Decode(&header); err != nil {
+			return nil, nil, err
+		}
+		data = data[r.BytesRead():]
+		page, err := decode(values[len(values):], data[:header.CompressedPageSize])
+		if err != nil {
+			return nil, nil, err
+		}
+		values, data = append(values, page...), data[header.CompressedPageSize:]
+	}
+	return values, data, nil
+}

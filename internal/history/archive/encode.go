@@ -1,0 +1,139 @@
+package archive
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"math/bits"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/parquet-go/parquet-go"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/past"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// A record is a row of a file. Packed differences leave nothing for a compressor to find, so there is none.
+type record struct {
+	Second  int64 `parquet:"second,delta"`
+	Lon     int32 `parquet:"lon_e7,delta"`
+	Lat     int32 `parquet:"lat_e7,delta"`
+	Speed   int32 `parquet:"speed_cmps,delta"`
+	Heading int32 `parquet:"heading_deg,delta"` // or -1
+	Class   int32 `parquet:"class,delta"`
+	Delay   int32 `parquet:"delay_s,delta"`
+}
+
+const (
+	// A row group is the least that is read. It ends with a cell, unless that would make it too small or too large.
+	leastGroupRows, mostGroupRows = 4 << 10, 32 << 10
+
+	// A cell is cut into at most 16 by 16 tiles, but not so many that they have fewer rows than this.
+	maxTileBits, tileRows = 4, 512
+)
+
+// An encoder makes a file. Its rows are in order of cell, then of a tile within the cell, and then as they were given, which is by time.
+// So a street is in few row groups, and neighbouring rows differ little in place and time.
+type encoder struct {
+	city    *city.City
+	index   index
+	data    bytes.Buffer
+	parquet *parquet.GenericWriter[record]
+	err     error
+
+	group   rowGroup
+	records []record // of that group
+	tiles   []uint8
+	sorted  past.Rows
+}
+
+func newEncoder(c *city.City, extent past.Extent) *encoder {
+	e := &encoder{city: c, index: index{Extent: extent, Places: placesOf(c)}}
+	e.parquet = parquet.NewGenericWriter[record](&e.data, parquet.WriteBufferSize(0), parquet.DataPageStatistics(false))
+	return e
+}
+
+// add takes the cells in order.
+func (e *encoder) add(c past.Cell) {
+	if len(e.records) >= leastGroupRows {
+		e.endGroup()
+	}
+	extent, corner := e.index.Extent, e.city.Grid.Bounds(c.Cell).Min
+	hour := past.HourOf(extent.From)
+	for _, r := range e.byTile(c.Rows) {
+		due := hour + reading.Second(r.Due)
+		if due < extent.From || due >= extent.To {
+			continue
+		}
+		if len(e.records) == 0 {
+			e.group = rowGroup{First: c.Cell}
+		}
+		e.group.Last = c.Cell
+		e.records = append(e.records, record{
+			Second: int64(due) - int64(r.Delay), Lon: corner.X + int32(r.X), Lat: corner.Y + int32(r.Y), Speed: int32(r.Speed),
+			Heading: int32(r.Attributes.Heading()) - 1, Class: int32(r.Attributes.Class()), Delay: int32(r.Delay),
+		})
+		if len(e.records) == mostGroupRows {
+			e.endGroup()
+		}
+	}
+}
+
+// byTile returns a cell's rows in the Z-order of their tiles.
+func (e *encoder) byTile(rows past.Rows) past.Rows {
+	tileBits := min(maxTileBits, (bits.Len(uint(len(rows)/tileRows))-1)/2)
+	if tileBits <= 0 {
+		return rows
+	}
+	spread := [1 << maxTileBits]uint8{0, 1, 4, 5, 16, 17, 20, 21, 64, 65, 68, 69, 80, 81, 84, 85}
+	perX, perY := uint64(1)<<(32+tileBits)/uint64(e.city.Grid.Width), uint64(1)<<(32+tileBits)/uint64(e.city.Grid.Height)
+	var next [1 << (2 * maxTileBits)]int
+	e.tiles, e.sorted = slices.Grow(e.tiles[:0], len(rows))[:len(rows)], slices.Grow(e.sorted[:0], len(rows))[:len(rows)]
+	for i, r := range rows {
+		e.tiles[i] = spread[uint64(r.X)*perX>>32%16] | spread[uint64(r.Y)*perY>>32%16]<<1
+		next[e.tiles[i]]++
+	}
+	start := 0
+	for tile, count := range next {
+		next[tile], start = start, start+count
+	}
+	for i, tile := range e.tiles {
+		e.sorted[next[tile]] = rows[i]
+		next[tile]++
+	}
+	return e.sorted
+}
+
+func (e *encoder) endGroup() {
+	const magicBytes = 4
+	g := e.group
+	g.Rows = len(e.records)
+	g.Offset, g.Box = int64(max(e.data.Len(), magicBytes)), [4]int32{math.MaxInt32, math.MaxInt32, math.MinInt32, math.MinInt32}
+	for i := range e.records {
+		r := &e.records[i]
+		g.Box[0], g.Box[1], g.Box[2], g.Box[3] = min(g.Box[0], r.Lon), min(g.Box[1], r.Lat), max(g.Box[2], r.Lon), max(g.Box[3], r.Lat)
+	}
+	_, err := e.parquet.Write(e.records)
+	e.err = cmp.Or(e.err, err, e.parquet.Flush())
+	if e.records = e.records[:0]; e.err == nil {
+		written := e.data.Bytes()[g.Offset:]
+		g.Size, g.Checksum = int64(len(written)), xxhash.Sum64(written)
+		e.index.Groups = append(e.index.Groups, g)
+	}
+}
+
+func (e *encoder) finish(notes []past.Note, graces int) ([]byte, error) {
+	if len(e.records) > 0 {
+		e.endGroup()
+	}
+	e.index.Graces = graces
+	if err := cmp.Or(e.err, e.index.setNotes(notes)); err != nil {
+		return nil, err
+	}
+	text, err := e.index.text()
+	e.parquet.SetKeyValueMetadata(indexKey, text)
+	err = cmp.Or(err, e.parquet.Close())
+	return e.data.Bytes(), err
+}

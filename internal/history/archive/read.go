@@ -1,0 +1,146 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/past"
+)
+
+// A Want is what a reader needs of an extent.
+type Want struct {
+	past.Extent
+	Cells []grid.Cell         // in order; nil for all
+	Near  func(grid.Box) bool // whether any reading in a box may be needed; nil if all may
+}
+
+func (w *Want) hasAnyCell(first, last grid.Cell) bool {
+	i, _ := slices.BinarySearch(w.Cells, first)
+	return w.Cells == nil || i < len(w.Cells) && w.Cells[i] <= last
+}
+
+// A Listing is the files that the archive had at some time, or has had since. It is safe for concurrent use.
+type Listing struct {
+	archive *Archive
+	recent  map[city.StationID][]file
+	days    sync.Map // by folder: a func that lists it once
+}
+
+// List lists the small files. A day's are listed later, when they are needed, so that a compaction in between can hide nothing.
+func (a *Archive) List(ctx context.Context) (*Listing, error) {
+	files, err := a.list(ctx, a.recentFolder())
+	l := &Listing{archive: a, recent: map[city.StationID][]file{}}
+	for _, f := range files {
+		l.recent[f.Home] = append(l.recent[f.Home], f)
+	}
+	return l, err
+}
+
+// filesOf returns, in order, the files that have any of an extent.
+func (l *Listing) filesOf(ctx context.Context, e past.Extent) (files []file, _ error) {
+	folder := l.archive.dayFolder(e.Home, e.From)
+	list, _ := l.days.LoadOrStore(folder, sync.OnceValues(func() ([]file, error) { return l.archive.list(ctx, folder) }))
+	ofDay, err := list.(func() ([]file, error))()
+	for _, f := range slices.Concat(ofDay, l.recent[e.Home]) {
+		if overlap(f.Extent, e) {
+			files = append(files, f)
+		}
+	}
+	slices.SortStableFunc(files, inOrder)
+	return files, err
+}
+
+// HasPiece reports whether a piece has been written, and not yet compacted.
+func (l *Listing) HasPiece(e past.Extent) bool {
+	return slices.ContainsFunc(l.recent[e.Home], func(f file) bool { return within(e, f.Extent) })
+}
+
+// Read gives take what the archive has of a want, in several blocks that it must not keep. It returns the extents that the archive lacks.
+// A damaged file is logged, and counts as out of reach.
+//
+// The error matches fs.ErrNotExist if a file has been compacted since it was listed. The caller must then begin again with a new listing.
+func (l *Listing) Read(ctx context.Context, want Want, take func(*past.Block)) (gaps []past.Extent, _ error) {
+	files, err := l.filesOf(ctx, want.Extent)
+	if err != nil {
+		return nil, err
+	}
+	a, rest := l.archive, want.Extent
+	for _, f := range files {
+		if rest.From < f.From {
+			gaps = append(gaps, past.Extent{Home: rest.Home, From: rest.From, To: f.From})
+		}
+		if want.From, want.To = max(rest.From, f.From), min(rest.To, f.To); !want.Valid() {
+			continue
+		}
+		if err := a.read(ctx, f, &want, take); errors.Is(err, errDamaged) {
+			a.Log.Error("passed over a file of the archive", "file", f.path, "error", err)
+			take(past.OutOfReach(want.Extent, a.City.Schedule))
+		} else if err != nil {
+			return nil, err
+		}
+		rest.From = want.To
+	}
+	if rest.Valid() {
+		gaps = append(gaps, rest)
+	}
+	return gaps, nil
+}
+
+const (
+	// usualTail is how much of a file's end is read to find its index. It is the whole of many a quiet station's file.
+	usualTail = 64 << 10
+	// Row groups are read with one request, up to a size, if so little lies between them that a bucket would take longer over another.
+	mostSkipped, mostRead = 256 << 10, 8 << 20
+)
+
+func (a *Archive) read(ctx context.Context, f file, want *Want, take func(*past.Block)) error {
+	x, tail, err := a.readIndex(ctx, f, usualTail)
+	if err != nil {
+		return err
+	}
+	notes, err := x.notes(want)
+	if err != nil {
+		return err
+	}
+	take(&past.Block{Extent: want.Extent, Notes: notes, Graces: x.Graces})
+	groups := slices.DeleteFunc(x.Groups, func(g rowGroup) bool {
+		return !want.hasAnyCell(g.First, g.Last) || want.Near != nil && !want.Near(g.box())
+	})
+	d := decoders.Get().(*decoder)
+	defer decoders.Put(d)
+	for len(groups) > 0 && ctx.Err() == nil {
+		start, end, n := nextRequest(groups)
+		var data []byte
+		if inTail := start - (f.size - int64(len(tail))); inTail >= 0 {
+			data = tail[inTail:]
+		} else {
+			d.buffer = slices.Grow(d.buffer[:0], int(end-start))
+			data = d.buffer[:end-start]
+			if err := a.Store.ReadAt(ctx, f.path, data, start); err != nil {
+				return err
+			}
+		}
+		for _, g := range groups[:n] {
+			cells, err := d.decode(&a.City.Grid, past.HourOf(f.From), &g, data[g.Offset-start:][:g.Size])
+			if err != nil {
+				return err
+			}
+			take(&past.Block{Extent: want.Extent, Cells: cells})
+		}
+		groups = groups[n:]
+	}
+	return ctx.Err()
+}
+
+// nextRequest returns the bytes that hold the first n of some row groups.
+func nextRequest(groups []rowGroup) (start, end int64, n int) {
+	start, end = groups[0].Offset, groups[0].Offset
+	for ; n < len(groups) && groups[n].Offset-end <= mostSkipped && end-start < mostRead; n++ {
+		end = groups[n].Offset + groups[n].Size
+	}
+	return start, end, n
+}

@@ -1,0 +1,78 @@
+package history
+
+import (
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/quantile/pane"
+	"github.com/gridline/gridline/internal/quantile/sketch"
+)
+
+// A Row names the readings of one bin that were due in another, or in the same. Both are given by their starts.
+type Row struct{ Start, Due reading.Second }
+
+// A Binner makes bins that no live query has summed: lost ones, those from before a query existed, and imported ones.
+// It is immutable, so several goroutines can use it, each with a tally of its own.
+type Binner struct {
+	*pane.Survey
+	queries []*view.Query
+	times   schedule.Schedule
+	length  reading.Second
+}
+
+// NewBinner compiles some queries.
+func NewBinner(c *city.City, queries []*view.Query) *Binner {
+	compiled := make([]*pane.Query, len(queries))
+	for i, q := range queries {
+		compiled[i] = pane.Compile(&c.Grid, q, nil)
+		compiled[i].Epsilon /= 2 // The rest is left for rounding each bin.
+	}
+	return &Binner{pane.NewSurvey(c, compiled), queries, c.Schedule, reading.Second(c.HistoryBinS)}
+}
+
+// Tally returns an empty tally, which is to be given the blocks of all the Homes.
+func (b *Binner) Tally() *pane.Tally[Row] {
+	return pane.NewTally(b.Survey, func(second, due reading.Second) (Row, bool) {
+		return Row{second / b.length * b.length, due / b.length * b.length}, true
+	})
+}
+
+// Bins returns the complete rows that were due in some whole bins, of which the tally has had all blocks.
+func (b *Binner) Bins(t *pane.Tally[Row], from, to reading.Second) (bins []Bin) {
+	rows := b.Rows(from, to)
+	for i, q := range b.queries {
+		for _, row := range rows {
+			sum := t.Sum(i, row)
+			if !sum.Complete() {
+				continue
+			}
+			bin := row.Bin(q.ID, q.FirstKey(), b.length, b.times.NextDueBin(row.Start, row.Due, b.length))
+			bin.Observe(sum.Facts)
+			bin.Fill(sketch.Merge(q.Epsilon, sum.Panes...))
+			bins = append(bins, bin)
+		}
+	}
+	return bins
+}
+
+// Rows returns the rows that are due in some whole bins.
+func (b *Binner) Rows(from, to reading.Second) (rows []Row) {
+	for _, offset := range b.times.BinOffsets(b.length) {
+		for due := from; due < to; due += b.length {
+			if b.times.AnyDueIn(due-offset, due, b.length) {
+				rows = append(rows, Row{due - offset, due})
+			}
+		}
+	}
+	return rows
+}
+
+// Bin returns the row of a query, without readings or facts.
+func (r Row) Bin(query string, generation uint64, length, nextDue reading.Second) Bin {
+	b := Bin{Query: query, Generation: generation, StartMS: r.Start.Millis(), Seconds: int64(length), NextDueMS: nextDue.Millis()}
+	if r.Due != r.Start {
+		b.DueMS = r.Due.Millis()
+	}
+	return b
+}

@@ -1,0 +1,121 @@
+// Package past defines the form in which readings of past seconds are handed around, wherever they come from.
+//
+// A frame is what one group saved in one second. To count from frames, one must know who owned each slot, and which seconds
+// were closed without a frame. A Block has that settled: it is all that was saved in one station's cells over a span of time,
+// each reading once, with notes on whatever was not normal. Mergers make blocks from frames, imports make them from files,
+// the archive stores them, and a pane.Tally sums them into bins.
+//
+// A block's span is of due seconds (see package schedule). So it never grows, and a cut-off is just the end of a span.
+package past
+
+import (
+	"encoding/binary"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// Hour is the length of the hours, counted from the Unix epoch, of which no block spans two.
+const Hour reading.Second = 3600
+
+// HourOf returns the start of a second's hour.
+func HourOf(s reading.Second) reading.Second { return s / Hour * Hour }
+
+// An Extent is one home's cells in the due seconds from From up to To, which lie in one hour.
+type Extent struct {
+	Home     city.StationID
+	From, To reading.Second
+}
+
+// Valid reports whether the extent has some seconds, all of one hour.
+func (e Extent) Valid() bool { return 0 <= e.From && e.From < e.To && e.To-HourOf(e.From) <= Hour }
+
+// A Block is the readings of an extent, or of those of its cells that were asked for.
+// Rows and notes outside the extent are no part of it, so a block is cut by narrowing that.
+type Block struct {
+	Extent
+	Cells  []Cell // in order; one without readings may be left out
+	Notes  []Note
+	Graces int // how many later graces its maker knew of
+}
+
+// A Cell is the readings of one cell, in any order.
+type Cell struct {
+	Cell grid.Cell
+	Rows Rows
+}
+
+// A Row is a reading without its vehicle.
+type Row struct {
+	X, Y       uint16 // offsets from the cell's south-west corner
+	Speed      reading.Speed
+	Attributes reading.Attributes
+	Due        uint16 // as a second of the block's hour
+	Delay      uint16 // of its grace; its own second is so long before Due
+}
+
+// Rows are sent as bytes, since there are millions.
+type Rows []Row
+
+// RowBytes is the size of a row, in memory and in a message.
+const RowBytes = 12
+
+// MarshalBinary implements encoding.BinaryMarshaler.
+func (rows Rows) MarshalBinary() ([]byte, error) {
+	b := make([]byte, 0, RowBytes*len(rows))
+	for _, r := range rows {
+		b = binary.LittleEndian.AppendUint64(b, uint64(r.X)|uint64(r.Y)<<16|uint64(r.Speed)<<32|uint64(r.Attributes)<<48)
+		b = binary.LittleEndian.AppendUint32(b, uint32(r.Due)|uint32(r.Delay)<<16)
+	}
+	return b, nil
+}
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (rows *Rows) UnmarshalBinary(b []byte) error {
+	if len(b)%RowBytes != 0 {
+		return errors.New("rows are cut short")
+	}
+	*rows = make(Rows, 0, len(b)/RowBytes)
+	for ; len(b) > 0; b = b[RowBytes:] {
+		word, times := binary.LittleEndian.Uint64(b), binary.LittleEndian.Uint32(b[8:])
+		*rows = append(*rows, Row{uint16(word), uint16(word >> 16), reading.Speed(word >> 32), reading.Attributes(word >> 48), uint16(times), uint16(times >> 16)})
+	}
+	return nil
+}
+
+// Readings returns the number of the block's rows.
+func (b *Block) Readings() (n int) {
+	for _, c := range b.Cells {
+		n += len(c.Rows)
+	}
+	return n
+}
+
+// Blocks returns a block for each of the city's stations, in their order, as if the readings had all come on time.
+// The readings must differ from each other, and lie in the city and in the span, which is within one hour.
+func Blocks(c *city.City, from, to reading.Second, readings []reading.Reading) []*Block {
+	byCell := map[grid.Cell]*Rows{}
+	for i := range readings {
+		r := &readings[i]
+		cell, x, y := c.Grid.Locate(r.Position)
+		rows := byCell[cell]
+		if rows == nil {
+			rows = new(Rows)
+			byCell[cell] = rows
+		}
+		*rows = append(*rows, Row{X: x, Y: y, Speed: r.Speed, Attributes: r.Attributes, Due: uint16(r.Second() % Hour)})
+	}
+	blocks := make([]*Block, len(c.Stations))
+	for i, s := range c.Stations {
+		blocks[i] = &Block{Extent: Extent{s.ID, from, to}}
+	}
+	for _, cell := range slices.Sorted(maps.Keys(byCell)) {
+		i, _ := c.Index(c.Home(cell))
+		blocks[i].Cells = append(blocks[i].Cells, Cell{cell, *byCell[cell]})
+	}
+	return blocks
+}

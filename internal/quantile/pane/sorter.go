@@ -1,0 +1,95 @@
+package pane
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// A binnedRow is a reading with the number of its bin.
+type binnedRow struct {
+	x, y       uint16
+	speed      reading.Speed
+	attributes reading.Attributes
+	bin        int32
+}
+
+// A sorter turns a block's rows into one share for each cell and bin, so that a whole bin is clipped as a second is.
+type sorter struct {
+	rows, spare []binnedRow     // of one cell
+	ends        []int           // by bin
+	columns     frame.Share     // the memory of the shares
+	shares      [][]frame.Share // by bin
+}
+
+var sorters = sync.Pool{New: func() any { return new(sorter) }}
+
+func (s *sorter) release() {
+	for bin := range s.shares {
+		clear(s.shares[bin])
+		s.shares[bin] = s.shares[bin][:0]
+	}
+	s.shares, s.columns = s.shares[:0], rowsOf(&s.columns, 0, 0)
+	sorters.Put(s)
+}
+
+func rowsOf(s *frame.Share, from, to int) frame.Share {
+	return frame.Share{Cell: s.Cell, Speeds: s.Speeds[from:to], X: s.X[from:to], Y: s.Y[from:to], Attributes: s.Attributes[from:to]}
+}
+
+func extended[T any](list []T, by int) []T { return slices.Grow(list, by)[:len(list)+by] }
+
+// makeShares makes shares of the rows, whose bins are numbered below a bound.
+func (s *sorter) makeShares(cell grid.Cell, bins int) {
+	s.sortBySpeed()
+	c, n := &s.columns, len(s.rows)
+	start := len(c.Speeds)
+	*c = frame.Share{Cell: cell, Speeds: extended(c.Speeds, n), X: extended(c.X, n), Y: extended(c.Y, n), Attributes: extended(c.Attributes, n)}
+	s.shares, s.ends = extended(s.shares, bins-len(s.shares)), extended(s.ends[:0], bins)
+	clear(s.ends)
+	for _, r := range s.rows {
+		s.ends[r.bin]++
+	}
+	countsToStarts(s.ends, start)
+	for _, r := range s.rows {
+		i := s.ends[r.bin]
+		s.ends[r.bin]++
+		c.Speeds[i], c.X[i], c.Y[i], c.Attributes[i] = r.speed, r.x, r.y, r.attributes
+	}
+	for bin, end := range s.ends {
+		if start < end {
+			s.shares[bin] = append(s.shares[bin], rowsOf(c, start, end))
+		}
+		start = end
+	}
+}
+
+// sortBySpeed is a radix sort, in two passes of seven bits.
+func (s *sorter) sortBySpeed() {
+	const bits, mask = 7, 1<<7 - 1
+	var low, high [mask + 1]int
+	for _, r := range s.rows {
+		low[r.speed&mask]++
+		high[r.speed>>bits&mask]++
+	}
+	countsToStarts(low[:], 0)
+	countsToStarts(high[:], 0)
+	s.spare = extended(s.spare[:0], len(s.rows))
+	for _, r := range s.rows {
+		s.spare[low[r.speed&mask]] = r
+		low[r.speed&mask]++
+	}
+	for _, r := range s.spare {
+		s.rows[high[r.speed>>bits&mask]] = r
+		high[r.speed>>bits&mask]++
+	}
+}
+
+func countsToStarts(counts []int, start int) {
+	for i, count := range counts {
+		counts[i], start = start, start+count
+	}
+}

@@ -1,0 +1,267 @@
+package pane
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/observation"
+	"github.com/gridline/gridline/internal/model/past"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/quantile/sketch"
+)
+
+// A Survey is some queries, arranged by the homes whose cells they touch. It is immutable.
+type Survey struct {
+	grid    *grid.Grid
+	queries []*Query
+	areas   []float64 // of each query, in cells
+	homes   map[city.StationID]*surveyedHome
+}
+
+type surveyedHome struct {
+	cells   []grid.Cell // that any query touches, in order
+	bounds  grid.Box    // of those queries
+	queries []int
+	areas   []float64 // of each of those within the home's cells
+}
+
+// NewSurvey arranges queries that were compiled for a city's grid.
+func NewSurvey(c *city.City, queries []*Query) *Survey {
+	s := &Survey{grid: &c.Grid, queries: queries, areas: make([]float64, len(queries)), homes: map[city.StationID]*surveyedHome{}}
+	touched := make([]bool, c.Grid.Cells())
+	for i, q := range queries {
+		for _, span := range q.Cover.Spans() {
+			for cell := span.First; cell <= span.Last; cell++ {
+				h := s.homes[c.Home(cell)]
+				if h == nil {
+					h = &surveyedHome{bounds: q.Cover.Bounds()}
+					s.homes[c.Home(cell)] = h
+				}
+				if n := len(h.queries); n == 0 || h.queries[n-1] != i {
+					h.queries, h.areas, h.bounds = append(h.queries, i), append(h.areas, 0), h.bounds.Union(q.Cover.Bounds())
+				}
+				if !touched[cell] {
+					touched[cell], h.cells = true, append(h.cells, cell)
+				}
+				weight := q.Cover.Weight(cell)
+				h.areas[len(h.areas)-1] += weight
+				s.areas[i] += weight
+			}
+		}
+	}
+	for _, h := range s.homes {
+		slices.Sort(h.cells)
+	}
+	return s
+}
+
+// Homes returns, in order, the homes whose blocks the queries need.
+func (s *Survey) Homes() []city.StationID { return slices.Sorted(maps.Keys(s.homes)) }
+
+// Cells returns, in order, the cells that they need of one of those. The caller must not change them.
+func (s *Survey) Cells(home city.StationID) []grid.Cell { return s.homes[home].cells }
+
+// Share returns the part of a query's area that lies in the cells of one of the homes.
+func (s *Survey) Share(query int, home city.StationID) float64 {
+	if i, touches := slices.BinarySearch(s.homes[home].queries, query); touches {
+		return s.homes[home].areas[i] / s.areas[query]
+	}
+	return 0
+}
+
+// A Sum is what one query has in one bin. Its unit of time and place is one second of the whole area.
+// The zero Sum is complete, and has no readings.
+type Sum struct {
+	Panes []sketch.Pane
+	Facts observation.Facts
+
+	Missing  float64          // added up over the graces
+	Stations []city.StationID // from which that is missing, in order
+}
+
+// Complete reports whether nothing is missing.
+func (s *Sum) Complete() bool { return len(s.Stations) == 0 }
+
+// Add includes the sum of another place or time.
+func (s *Sum) Add(other Sum) {
+	const mostPanes = 16
+	if s.Panes = append(s.Panes, other.Panes...); len(s.Panes) > mostPanes {
+		s.Panes = []sketch.Pane{sketch.Merge(0, s.Panes...)}
+	}
+	s.Facts.Add(other.Facts)
+	s.Missing += other.Missing
+	for _, id := range other.Stations {
+		if i, listed := slices.BinarySearch(s.Stations, id); !listed {
+			s.Stations = slices.Insert(s.Stations, i, id)
+		}
+	}
+}
+
+// A Tally sums blocks into the bins of a survey's queries. Its caller says what a bin is, and names each by a B.
+// All that is counted after the event is counted this way: questions about a period, lost bins, backfills and imports.
+//
+// It must be given each due second of each home once, if only as a block that is out of reach. It is not safe for concurrent use.
+type Tally[B comparable] struct {
+	survey *Survey
+	binOf  func(second, due reading.Second) (bin B, selected bool)
+	bins   []B
+	number map[B]int32     // a bin's index in bins
+	sums   map[sumKey]*Sum // those that are not zero
+
+	// The number of the bin of each due second of an hour, by the grace's delay.
+	hour    reading.Second
+	numbers map[uint16]*[past.Hour]int32
+}
+
+type sumKey struct{ query, bin int32 }
+
+// In place of a bin's number.
+const (
+	unselected = -1
+	unknownBin = -2
+)
+
+// NewTally returns an empty tally. BinOf gives the bin of the readings of one second that were due in another.
+func NewTally[B comparable](s *Survey, binOf func(second, due reading.Second) (bin B, selected bool)) *Tally[B] {
+	return &Tally[B]{survey: s, binOf: binOf, number: map[B]int32{}, sums: map[sumKey]*Sum{}, numbers: map[uint16]*[past.Hour]int32{}}
+}
+
+// Add counts a block. It keeps no part of it.
+func (t *Tally[B]) Add(b *past.Block) {
+	home := t.survey.homes[b.Home]
+	if home == nil {
+		return
+	}
+	if hour := past.HourOf(b.From); hour != t.hour {
+		t.hour = hour
+		clear(t.numbers)
+	}
+	for i := range b.Notes {
+		t.addNote(b, home, &b.Notes[i])
+	}
+	sorter := sorters.Get().(*sorter)
+	defer sorter.release()
+	for _, c := range b.Cells {
+		if _, needed := slices.BinarySearch(home.cells, c.Cell); needed {
+			sorter.rows = t.choose(sorter.rows[:0], b, c, home.bounds)
+			sorter.makeShares(c.Cell, len(t.bins))
+		}
+	}
+	for bin, shares := range sorter.shares {
+		for i := 0; i < len(home.queries) && len(shares) > 0; i++ {
+			if p := t.survey.queries[home.queries[i]].Pane(nil, shares); p.Count() > 0 {
+				t.sum(home.queries[i], int32(bin)).Add(Sum{Panes: []sketch.Pane{p}})
+			}
+		}
+	}
+}
+
+// choose appends those of a cell's rows that lie in the block's extent, in a selected bin and in a box.
+func (t *Tally[B]) choose(chosen []binnedRow, b *past.Block, c past.Cell, box grid.Box) []binnedRow {
+	corner := t.survey.grid.Bounds(c.Cell).Min
+	from, to := uint16(b.From-t.hour), uint16(b.To-t.hour)
+	delay, numbers := uint16(0), t.numbersOf(0)
+	for _, r := range c.Rows {
+		if r.Due < from || r.Due >= to || !box.Contains(grid.Point{X: corner.X + int32(r.X), Y: corner.Y + int32(r.Y)}) {
+			continue
+		}
+		if r.Delay != delay {
+			delay, numbers = r.Delay, t.numbersOf(r.Delay)
+		}
+		bin := numbers[r.Due]
+		if bin == unknownBin {
+			bin = t.binAt(t.hour+reading.Second(r.Due), reading.Second(delay))
+		}
+		if bin != unselected {
+			chosen = append(chosen, binnedRow{r.X, r.Y, r.Speed, r.Attributes, bin})
+		}
+	}
+	return chosen
+}
+
+func (t *Tally[B]) numbersOf(delay uint16) *[past.Hour]int32 {
+	if t.numbers[delay] == nil {
+		t.numbers[delay] = (*[past.Hour]int32)(slices.Repeat([]int32{unknownBin}, int(past.Hour)))
+	}
+	return t.numbers[delay]
+}
+
+// binAt returns the number of the bin of one grace's due second, or unselected.
+func (t *Tally[B]) binAt(due, delay reading.Second) int32 {
+	known := &t.numbersOf(uint16(delay))[due-t.hour]
+	if *known != unknownBin {
+		return *known
+	}
+	bin, selected := t.binOf(due-delay, due)
+	number, seen := t.number[bin]
+	switch {
+	case !selected:
+		number = unselected
+	case !seen:
+		number = int32(len(t.bins))
+		t.number[bin], t.bins = number, append(t.bins, bin)
+	}
+	*known = number
+	return number
+}
+
+func (t *Tally[B]) addNote(b *past.Block, home *surveyedHome, n *past.Note) {
+	for due, end := max(n.From, b.From), min(n.To, b.To); due < end; {
+		first, bin := due, t.binAt(due, n.Delay)
+		for due < end && t.binAt(due, n.Delay) == bin {
+			due++
+		}
+		for i := 0; i < len(home.queries) && bin != unselected; i++ {
+			query, cells := home.queries[i], home.areas[i]
+			q := t.survey.queries[query]
+			if n.Cell != past.AllCells {
+				cells = q.Cover.Weight(n.Cell)
+			}
+			if cells > 0 {
+				t.sum(query, bin).Add(sumOfFact(&n.Fact, b.Home, q, float64(due-first), cells/t.survey.areas[query]))
+			}
+		}
+	}
+}
+
+// sumOfFact returns what a fact means for a query, if it holds for some seconds in a share of the query's area.
+func sumOfFact(f *past.Fact, home city.StationID, q *Query, seconds, share float64) (s Sum) {
+	switch f.Kind {
+	case past.Missing:
+		s.Missing, s.Stations = f.Part*seconds*share, []city.StationID{f.Group}
+	case past.Unobserved:
+		s.Facts.Unobserved = f.Part * seconds * share
+	case past.Silent:
+		s.Facts.Silent = []city.StationID{home}
+	case past.Refused:
+		if q.Filter.Classes.Has(f.Class) {
+			s.Facts.Refusals = observation.Refusals{Refused: uint64(f.Readings) * uint64(seconds), Saved: uint64(f.Saved) * uint64(seconds)}
+		}
+	}
+	return s
+}
+
+func (t *Tally[B]) sum(query int, bin int32) *Sum {
+	key := sumKey{int32(query), bin}
+	s := t.sums[key]
+	if s == nil {
+		s = new(Sum)
+		t.sums[key] = s
+	}
+	return s
+}
+
+// Bins returns the bins in which any query's sum may not be zero.
+func (t *Tally[B]) Bins() []B { return t.bins }
+
+// Sum returns what a query has in a bin, given its index in the survey.
+func (t *Tally[B]) Sum(query int, bin B) Sum {
+	if number, seen := t.number[bin]; seen {
+		if s := t.sums[sumKey{int32(query), number}]; s != nil {
+			return *s
+		}
+	}
+	return Sum{}
+}
