@@ -3762,7 +3762,7 @@ paths:
             - administer
       summary: Count some masked seconds of a group again
     put:
-      description: "Windows that need them are incomplete, and all bins of history that overlap them are missing. Nothing is deleted. It needs a city with \"replication\": \"pair\"."
+      description: "Windows that need them are incomplete, and all bins of history that overlap them are missing. Nothing is deleted."
       operationId: mask
       parameters:
         - description: The id of the group's station.
@@ -4504,7 +4504,7 @@ paths:
             - administer
       summary: Accept a station's name again
     put:
-      description: "Its groups stop for a few seconds, and go on with other stations. It needs a city with \"replication\": \"pair\"."
+      description: "Its groups stop for a few seconds, and go on with other stations."
       operationId: ban
       parameters:
         - in: path

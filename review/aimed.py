@@ -402,7 +402,6 @@ def main():
     parser.add_argument("--seed", type=int, default=randrange(10**6))
     parser.add_argument("--stations", type=int, default=9)
     parser.add_argument("--rate", type=int, default=300)
-    parser.add_argument("--replication", default="raft", choices=("raft", "pair"), help="how groups keep their readings")
     parser.add_argument("--program", type=Path, help="by default it is built from this tree")
     options = parser.parse_args()
     if subprocess.check_output(["ip", "link", "show", "up"]):
@@ -412,13 +411,13 @@ def main():
     folder = Path(tempfile.mkdtemp(prefix=f"gridline-aimed-{options.seed}-"))
     print(f"{options.fault}, {options.stations} stations, seed {options.seed}, in {folder}", flush=True)
     record = Record(folder / "record.jsonl")
-    city = Town(options.seed).city_file(options.stations) | {"replication": options.replication}
+    city = Town(options.seed).city_file(options.stations)
     with Local(options.program or build(folder), folder, city) as local:
         recorder, faults = Recorder(local.cluster, record, options.seed, options.rate), Aimed(local, record, options.seed)
         recorder.start(changes=False)
         time.sleep(CALM_S)
         start, faults.in_doubt, faults.recorder, faults.senders = now_ms(), None, recorder, recorder.senders
-        faults.paired = options.replication == "pair"
+        faults.paired = True
         what = getattr(faults, options.fault)()
         local.await_health()
         record.write("fault", what=what, single=False, **{"from": start}, **({"in_doubt": faults.in_doubt} if faults.in_doubt else {}))

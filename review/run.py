@@ -27,7 +27,7 @@ def build(folder):
 
 
 def record_under_faults(options, folder):
-    city = Town(options.seed).city_file(options.stations) | {"replication": options.replication}
+    city = Town(options.seed).city_file(options.stations)
     record = Record(folder / "record.jsonl")
     lookout = Lookout(record)
     flags = ["--mergers", "4" if options.seed % 2 else "2", "--mqtt", "--webhook-allow", lookout.webhook] + ["--tls"] * options.tls
@@ -52,7 +52,6 @@ def main():
     parser.add_argument("--form", default="auto", choices=("auto", "plain", "compact", "panes"), help="how stations deliver to mergers")
     parser.add_argument("--for-good", action="store_true", help="end with a restart from which three nodes never return")
     parser.add_argument("--tls", action="store_true")
-    parser.add_argument("--replication", default="raft", choices=("raft", "pair"), help="how groups keep their readings")
     parser.add_argument("--program", type=Path, help="by default it is built from this tree")
     parser.add_argument("--keep", action="store_true", help="keep the record and the logs even if all is well")
     options = parser.parse_args()

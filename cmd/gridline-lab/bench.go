@@ -31,14 +31,13 @@ type benchCommand struct {
 
 // cityFlags choose a made-up city.
 type cityFlags struct {
-	Profile     string     `default:"town" enum:"town,city,stadium,crash,cellular,field,overload,resends,tight,streets,backhaul,region" help:"The load: town, city, stadium, crash, cellular, field, overload, resends, tight, streets, backhaul or region."`
-	Stations    int        `help:"Number of stations, in place of the profile's. Each has about 50 cells."`
-	Seed        uint64     `help:"Seed of the city, the traffic and the queries. By default a new one."`
-	CommitMS    int        `help:"Time between a station's commits."`
-	GraceMS     int        `help:"Time from a second's end to its seal."`
-	Retention   flags.Span `placeholder:"SPAN" help:"How long frames are kept. It must hold the longest window, which is 900 s unless --window is given."`
-	HistoryBin  flags.Span `placeholder:"SPAN" help:"Length of a bin of history. The default, 300 s, is longer than a run."`
-	Replication string     `default:"raft" enum:"raft,pair" help:"How groups keep their readings: raft or pair."`
+	Profile    string     `default:"town" enum:"town,city,stadium,crash,cellular,field,overload,resends,tight,streets,backhaul,region" help:"The load: town, city, stadium, crash, cellular, field, overload, resends, tight, streets, backhaul or region."`
+	Stations   int        `help:"Number of stations, in place of the profile's. Each has about 50 cells."`
+	Seed       uint64     `help:"Seed of the city, the traffic and the queries. By default a new one."`
+	CommitMS   int        `help:"Time between a station's commits."`
+	GraceMS    int        `help:"Time from a second's end to its seal."`
+	Retention  flags.Span `placeholder:"SPAN" help:"How long frames are kept. It must hold the longest window, which is 900 s unless --window is given."`
+	HistoryBin flags.Span `placeholder:"SPAN" help:"Length of a bin of history. The default, 300 s, is longer than a run."`
 }
 
 func (f *cityFlags) city() (*city.City, error) {
@@ -52,7 +51,6 @@ func (f *cityFlags) city() (*city.City, error) {
 	file.GraceMS = f.GraceMS
 	file.RetentionS = int(f.Retention)
 	file.HistoryBinS = int(f.HistoryBin)
-	file.Replication = f.Replication
 	return city.New(file)
 }
 

@@ -11,12 +11,11 @@ type faultsCommand struct {
 	Timed    bool     `help:"Inject faults one at a time, and check the latency guarantees too. The machine needs cores to spare."`
 	JSON     bool     `help:"Print the report as one line of JSON, and the progress to standard error."`
 
-	Stations     int    `group:"Changing the cluster" default:"9" help:"Number of stations."`
-	Mergers      int    `group:"Changing the cluster" default:"2" help:"Number of mergers. Each pair has a territory."`
-	Coordinators int    `group:"Changing the cluster" default:"3" enum:"3,5" help:"Number of coordinators."`
-	Rate         int    `group:"Changing the cluster" default:"1800" help:"Readings a second. A surge multiplies those of three stations by 50."`
-	TLS          bool   `name:"tls" group:"Changing the cluster" help:"Use TLS between nodes and with clients."`
-	Replication  string `group:"Changing the cluster" default:"raft" enum:"raft,pair" help:"How groups keep their readings: raft or pair."`
+	Stations     int  `group:"Changing the cluster" default:"9" help:"Number of stations."`
+	Mergers      int  `group:"Changing the cluster" default:"2" help:"Number of mergers. Each pair has a territory."`
+	Coordinators int  `group:"Changing the cluster" default:"3" enum:"3,5" help:"Number of coordinators."`
+	Rate         int  `group:"Changing the cluster" default:"1800" help:"Readings a second. A surge multiplies those of three stations by 50."`
+	TLS          bool `name:"tls" group:"Changing the cluster" help:"Use TLS between nodes and with clients."`
 	nodeBinaryFlag
 	Dir  string `group:"Changing the cluster" type:"existingdir" help:"Where to make the folder for the nodes' logs. By default among temporary files."`
 	Keep bool   `group:"Changing the cluster" help:"Keep the logs even if no promise is broken."`

@@ -33,9 +33,9 @@ func TestPromisesAreKeptThroughFaults(t *testing.T) {
 	}
 }
 
-func TestPromisesAreKeptThroughFaultsWithPairsAndFiveCoordinators(t *testing.T) {
+func TestPromisesAreKeptThroughFaultsWithFiveCoordinators(t *testing.T) {
 	long.Only(t, "a cluster is broken for some minutes")
-	report, succeeded := injectFaults(t, "--replication pair --coordinators 5 --faults 9 --together 3 --only "+
+	report, succeeded := injectFaults(t, "--coordinators 5 --faults 9 --together 3 --only "+
 		"blackout,blackout-one-coordinator-lost,dark-third,lose-two,empty-disk-station,mute-station,clock-station,pause-leader,kill-merger")
 	if !succeeded || report.Faults != 9 || report.Checked == 0 || report.Outcomes.Saved == 0 || report.HistorySeconds == 0 {
 		t.Errorf("%d faults, %d readings saved, %d answers checked: %v", report.Faults, report.Outcomes.Saved, report.Checked, report.Err())

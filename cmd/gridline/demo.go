@@ -21,13 +21,12 @@ import (
 )
 
 type demoCommand struct {
-	Dir         string `default:"gridline-data" type:"path" help:"Folder for the demo's data, which is deleted at the end. If it is taken, one beside it is used."`
-	Replication string `default:"raft" enum:"raft,pair" help:"How groups keep their readings: raft or pair."`
+	Dir string `default:"gridline-data" type:"path" help:"Folder for the demo's data, which is deleted at the end. If it is taken, one beside it is used."`
 	jsonFlag
 }
 
 func (c *demoCommand) Run(ctx context.Context) error {
-	town, err := demo.NewTown(ctx, c.Replication)
+	town, err := demo.NewTown(ctx)
 	if err != nil {
 		return err
 	}

@@ -10,14 +10,12 @@ import (
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/lab/harness"
 	"github.com/gridline/gridline/internal/lab/long"
-	"github.com/gridline/gridline/internal/model/city"
 )
 
 func TestAStolenStationIsBannedAndItsSecondsAreMaskedUntilThatIsUndone(t *testing.T) {
 	long.Waits(t, "a station loses its seats, and gets them back")
 	t.Parallel()
 	file := harness.SmallCity()
-	file.Replication = city.Pair
 	tc := harness.Start(t, file, nil)
 	apiClient, err := client.New(tc.ClientOptions())
 	check(t, err)

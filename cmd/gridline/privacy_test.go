@@ -54,8 +54,8 @@ func TestAVehicleIsNamedNowhereButInTheLogsOfStationsAndLeavesThose(t *testing.T
 	long.Waits(t, "the logs must be cut twice")
 	t.Parallel()
 	tc := &harness.Launcher{Dir: t.TempDir(), CityFile: filepath.Join(t.TempDir(), "city.json")}
-	check(t, os.WriteFile(tc.CityFile, fmt.Appendf(nil, `{"bbox": [0, 0, 0.02, 0.02], "grace_ms": 1500, "resend_horizon_s": %d, "replication": %q, "stations": [
-		{"id": 0, "lon": 0, "lat": 0}, {"id": 1, "lon": 0.02, "lat": 0}, {"id": 2, "lon": 0, "lat": 0.02}, {"id": 3, "lon": 0.02, "lat": 0.02}]}`, privacyHorizonS, os.Getenv("GRIDLINE_REPLICATION")), 0o600))
+	check(t, os.WriteFile(tc.CityFile, fmt.Appendf(nil, `{"bbox": [0, 0, 0.02, 0.02], "grace_ms": 1500, "resend_horizon_s": %d, "stations": [
+		{"id": 0, "lon": 0, "lat": 0}, {"id": 1, "lon": 0.02, "lat": 0}, {"id": 2, "lon": 0, "lat": 0.02}, {"id": 3, "lon": 0.02, "lat": 0.02}]}`, privacyHorizonS), 0o600))
 	tc.Up(t)
 	_, err := tc.Connect(t).PutQuery(t.Context(), "all", api.Query{Area: api.Box(-1, -1, 1, 1), Quantiles: []float64{0.5}, WindowS: 600, RefreshS: 1})
 	check(t, err)

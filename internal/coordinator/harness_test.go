@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -16,7 +17,9 @@ import (
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/trust"
@@ -42,6 +45,8 @@ type simCluster struct {
 	leader *host
 	store  memstore.Store
 	term   *memstore.Term
+
+	handOvers map[epoch.ID]reading.Second // where each epoch ends
 }
 
 func testCity(t testing.TB, stations int) *city.City {
@@ -60,6 +65,7 @@ func testCity(t testing.TB, stations int) *city.City {
 // newSimCluster has coordinators, of which the first leads, and nothing else.
 func newSimCluster(t testing.TB, stations int) *simCluster {
 	w := &simCluster{TB: t, World: sim.New(2), city: testCity(t, stations), hosts: map[string]*host{}, replaceAfter: 30 * time.Second, firstCluster: true}
+	w.handOvers = map[epoch.ID]reading.Second{}
 	w.Tap = func(_, to string, m wire.Message) {
 		if b, ok := m.(*wire.ViewUpdate); ok && b.Update != nil {
 			if w.hosts[to].updates++; b.Update.Since == 0 {
@@ -130,7 +136,7 @@ func (w *simCluster) startStation(id city.StationID) *host {
 func (w *simCluster) start(self view.Node, cluster string) *host {
 	h := w.newHost(self.Name)
 	self.Run = uint64(h.Starts() + 1)
-	h.role = &role{host: h, self: self, joined: map[city.StationID]time.Duration{}}
+	h.role = &role{host: h, self: self, joined: map[city.StationID]time.Duration{}, named: map[city.StationID]bool{}}
 	h.Start(func(env node.Env) node.Logic {
 		h.attached = node.Attach(h.role, env, self, cluster, coordinatorNames)
 		return h.attached
@@ -240,6 +246,7 @@ type role struct {
 	self    view.Node
 	seen    *view.View
 	joined  map[city.StationID]time.Duration
+	named   map[city.StationID]bool // the groups whose rows have named it
 	layouts map[int64]time.Duration
 	stuck   bool // it never catches up with a layout, or leads a group
 
@@ -253,6 +260,9 @@ func (*role) Advance(node.Now) time.Duration         { return time.Hour }
 func (r *role) ApplyView(_ node.Now, v *view.View, u *view.Update) {
 	r.seen = v
 	for id, g := range u.Groups.Put {
+		if g.HasUnclosedEpochOn(r.self.Station) {
+			r.named[id] = true
+		}
 		if _, was := r.joined[id]; r.self.Role != view.Station || !slices.Contains(g.Members, r.self.Station) {
 			delete(r.joined, id)
 		} else if !was {
@@ -297,7 +307,41 @@ func (r *role) FillHeartbeat(_ node.Now, heartbeat *wire.Heartbeat) {
 			heartbeat.Station.Groups = append(heartbeat.Station.Groups, load)
 		}
 		heartbeat.Station.Groups = append(heartbeat.Station.Groups, r.leaving...)
+		heartbeat.Epochs = r.epochs(sealed)
 	}
+}
+
+// epochs reports on each epoch that names the station. A hand-over is at the second in which any member first hears of it.
+func (r *role) epochs(sealed reading.Second) *epoch.Status {
+	status := &epoch.Status{Process: epoch.Process{Station: r.self.Station, Run: r.self.Run}}
+	if r.seen == nil {
+		return status
+	}
+	ends := r.simCluster.handOvers
+	for _, id := range slices.Sorted(maps.Keys(r.named)) {
+		for _, e := range r.seen.Groups[id].Epochs {
+			seat := slices.Index(e.Members, status.Process)
+			if seat < 0 || e.Closed {
+				continue
+			}
+			if e.Ending && ends[e.ID] == 0 {
+				ends[e.ID] = max(sealed, e.First) + 2
+			}
+			report := epoch.Report{ID: e.ID, First: cmp.Or(e.First, ends[epoch.ID{Group: id, Number: e.Number - 1}]), End: ends[e.ID]}
+			if e.Fenced {
+				report.Role, report.Evidence = epoch.Stopped, &epoch.Evidence{First: report.First, Mark: sealed}
+			} else if report.First != 0 {
+				report.Role, report.Sealed, report.Mark = epoch.Writer+epoch.Role(seat), sealed, sealed+3
+				linked := sealed - sealed%epoch.RecordPeriod
+				if report.End != 0 && sealed >= report.End-1 {
+					report.Sealed, linked = report.End-1, report.End-1
+				}
+				report.Links = []epoch.Link{{Second: linked}}
+			}
+			status.Reports = append(status.Reports, report)
+		}
+	}
+	return status
 }
 
 func (r *role) voters(group city.StationID) (voters []city.StationID) {

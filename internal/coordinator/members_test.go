@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/api"
-	"github.com/gridline/gridline/internal/coordinator/groups"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
@@ -161,7 +160,7 @@ func TestAStationThatStaysDownLeavesItsGroupsAndRejoinsThem(t *testing.T) {
 	w.expectGroups(initial)
 }
 
-func TestALeaderWithFewHeartbeatsReplacesNobody(t *testing.T) {
+func TestEveryGroupHasItsSeatsAgainAfterTheLeaderHasHeardFewStations(t *testing.T) {
 	w := bootstrappedCluster(t, 13)
 	initial := maps.Clone(w.view().Groups)
 	reachable := initial[0].Members[:2]
@@ -171,83 +170,7 @@ func TestALeaderWithFewHeartbeatsReplacesNobody(t *testing.T) {
 	w.Run(5 * time.Minute)
 	heal()
 	w.Run(time.Minute)
-	if !reflect.DeepEqual(w.view().Groups, initial) {
-		t.Fatal(w.view().Groups)
-	}
-}
-
-func TestALostGroupWaitsForTheOperator(t *testing.T) {
-	w := bootstrappedCluster(t, 12)
-	initial := maps.Clone(w.view().Groups)
-	replace := control.Request{ReplaceGroup: &control.GroupRef{Group: 5}}
-	w.kill(initial[5].Members[0].Name())
-	w.Run(15 * time.Second)
-	w.expect(control.ErrConflict, replace)
-	w.kill(initial[5].Members[1].Name())
-	w.Run(5 * time.Second)
-	w.expect(control.ErrConflict, replace)
-	w.Run(time.Minute)
 	w.expectGroups(initial)
-
-	w.elect("coordinator-1")
-	w.expect(control.ErrConflict, replace)
-	w.Run(15 * time.Second)
-	g := w.expect(nil, replace).Group
-	for end := w.Elapsed() + 3*time.Second; g.Epoch == 0 && w.Elapsed() < end; {
-		g = w.expect(nil, replace).Group
-	}
-	if g.Epoch == 0 || g.First.Millis() < w.Millis()+3000 || slices.Contains(g.Members, 5) {
-		t.Errorf("%+v", g)
-	}
-	if again := w.expect(nil, replace).Group; !reflect.DeepEqual(again, g) {
-		t.Errorf("repeated: %+v", again)
-	}
-}
-
-// The earlier process and the other lost member may only be cut off. They would be half of the grantors, and keep their lease.
-func TestAGrantorThatWasStartedElsewhereCountsOnlyIfItsEarlierProcessHasStopped(t *testing.T) {
-	w := bootstrappedCluster(t, 4)
-	lost := w.view().Groups[0].Members[:2]
-	w.kill(lost[0].Name())
-	w.kill(lost[1].Name())
-	w.Run(5 * time.Second)
-	moved := w.start(view.Node{Name: lost[0].Name(), Role: view.Station, Station: lost[0], Machine: "elsewhere"}, "")
-	moved.role.editLoad = func(load *wire.GroupLoad) { load.Voting, load.Leading = false, false } // it waits for the other
-	w.Run(groups.StuckAfter + 5*time.Second)
-	replace := control.Request{ReplaceGroup: &control.GroupRef{Group: 0}}
-	w.expect(control.ErrConflict, replace)
-	replace.EarlierStopped = true
-	w.expect(nil, replace)
-}
-
-func TestASecondEmptyMemberInANewPlaceIsAdmittedOnlyOnceTheFirstHasVoted(t *testing.T) {
-	w := bootstrappedCluster(t, 3)
-	startElsewhere := func(id city.StationID) *host {
-		return w.start(view.Node{Name: id.Name(), Role: view.Station, Station: id, Machine: "elsewhere"}, "")
-	}
-	first := startElsewhere(0)
-	first.role.editLoad = func(load *wire.GroupLoad) { load.Voting, load.Leading = false, false }
-	w.Run(2 * time.Second)
-	startElsewhere(1)
-	if w.Run(20 * time.Second); w.view().Nodes["station-1"].Machine != "" {
-		t.Fatal("both are admitted")
-	}
-	first.role.editLoad = nil
-	if w.Run(5 * time.Second); w.view().Nodes["station-1"].Machine == "" {
-		t.Error("the second is never admitted")
-	}
-}
-
-func TestAGroupWhoseMembersReportButElectNobodyCanBeReplacedInTheEnd(t *testing.T) {
-	w := bootstrappedCluster(t, 6)
-	for _, id := range w.view().Groups[5].Members {
-		w.hosts[id.Name()].role.stuck = true
-	}
-	replace := control.Request{ReplaceGroup: &control.GroupRef{Group: 5}}
-	w.Run(groups.StuckAfter - 3*time.Second)
-	w.expect(control.ErrConflict, replace)
-	w.Run(5 * time.Second)
-	w.expect(nil, replace)
 }
 
 func TestAStationIsNotDrainedWhileOthersMayLackItsFrames(t *testing.T) {

@@ -15,7 +15,6 @@ import (
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
-	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 // partialCluster has 90 stations with partial views, and three territories.
@@ -160,20 +159,6 @@ func TestAPlanReachesTheGroupsThatItConcernsAtOnceAndFewOthers(t *testing.T) {
 	}
 	if knowing > 15 {
 		t.Errorf("%d stations have the plan", knowing)
-	}
-}
-
-func TestAFormerMemberStaysAWatcherAndSoDoesOneThatAsks(t *testing.T) {
-	w := partialCluster(t)
-	l := w.leader.coordinator.leader
-	b, g := l.state.NewBatch(), w.view().Groups[0]
-	former := g.Members[2]
-	g.Members, g.InitialMembers = []city.StationID{g.Members[0], g.Members[1], 1000}, nil
-	state.Put(&b.Groups, 0, g)
-	l.groups.Record(node.Now{}, 1001, &wire.Heartbeat{Wanted: []city.StationID{0, 1}})
-	w.leader.Do(func(now node.Now) { l.groups.Finish(now, b, true) })
-	if got := b.Groups.Put; !slices.Equal(got[0].Watchers, []city.StationID{former, 1001}) || !slices.Equal(got[1].Watchers, []city.StationID{1001}) {
-		t.Errorf("%+v", got)
 	}
 }
 

@@ -129,7 +129,7 @@ func TestANodeThatMissedExpiredTombstonesGetsAFullView(t *testing.T) {
 func TestManyStationsJoinInFewCommitsAndGetOneViewEach(t *testing.T) {
 	w := bootstrappedCluster(t, 150)
 	for _, h := range w.hosts {
-		if h.role != nil && h.updates != 1 {
+		if h.role != nil && (h.snapshots != 1 || h.updates > 2) { // The second opens the first epochs.
 			t.Fatalf("%s got %d updates", h.Name, h.updates)
 		}
 	}

@@ -19,14 +19,14 @@ func (k killed) Kill(name string)          { k[name] = true }
 func (k killed) Restart(name string) error { delete(k, name); return nil }
 
 func TestTheTownKeepsReadingsLongEnoughToMakeABinAgain(t *testing.T) {
-	town, err := NewTown(t.Context(), "")
+	town, err := NewTown(t.Context())
 	if check(t, err); town.City.RetentionS < 2*town.City.HistoryBinS {
 		t.Errorf("it keeps %d s, and a bin has %d", town.City.RetentionS, town.City.HistoryBinS)
 	}
 }
 
 func TestOnlyThisSiteCanKillAndOnlyStations(t *testing.T) {
-	town, err := NewTown(t.Context(), "")
+	town, err := NewTown(t.Context())
 	check(t, err)
 	socket, err := net.Listen("unix", filepath.Join(t.TempDir(), "s"))
 	check(t, err)

@@ -60,7 +60,7 @@ type Town struct {
 }
 
 // NewTown makes the town as "gridline init" would.
-func NewTown(ctx context.Context, replication string) (t Town, err error) {
+func NewTown(ctx context.Context) (t Town, err error) {
 	roads, err := osm.Read(ctx, bytes.NewReader(extract), nil)
 	if err != nil {
 		return t, err
@@ -76,7 +76,6 @@ func NewTown(ctx context.Context, replication string) (t Town, err error) {
 	file.Stations = streets.ProposeStations(t.Streets.Features, stations)
 	file.CellM = 25 // so that the map shows single streets
 	file.HistoryBinS = 15 * 60
-	file.Replication = replication
 	file.RetentionS = 2 * file.HistoryBinS // a bin that an outage has spoilt is made again from the stations, after it has ended
 	t.City, err = city.New(file)
 	return t, err

@@ -32,7 +32,7 @@ func (w *harness) wantIncomplete(r *record, from, to int) {
 // withOutage returns a harness in which group 0 has no frames of the seconds 10 to 14, and the epoch that has stopped there.
 // Group 1 lends it slots of a cell.
 func withOutage(t *testing.T) (*harness, epoch.Epoch, epoch.Epoch) {
-	w := newHarness(t, options{replication: city.Pair})
+	w := newHarness(t, options{})
 	lent := w.view.City.CellsOf(1)[0]
 	w.transfers[lent] = frame.Transfer{Cell: lent, Slots: 0xff, To: 0}
 	w.stamp = func(second reading.Second) epoch.Stamp {
@@ -81,29 +81,24 @@ func TestNoWindowWaitsForSecondsThatAreKnownToBeEmpty(t *testing.T) {
 	w.wantComplete(r, 5, 22, 700*time.Millisecond)
 }
 
-func TestLentSlotsThatTheBorrowerHasNotTakenAreEmptyOnlyAmongPairs(t *testing.T) {
-	for _, replication := range []string{city.Pair, city.Raft} {
-		w := newHarness(t, options{replication: replication})
-		w.transfers[hotCell] = frame.Transfer{Cell: hotCell, Slots: 0xff, To: 4}
-		w.deserted = func(cell grid.Cell) bool { return cell == hotCell }
-		w.unsaved = func(f *frame.Frame) ([]grid.Cell, bool) {
-			if f.Group != 4 || f.Second != origin+10 {
-				return nil, true
-			}
-			f.Observation = frame.Observation{Unobserved: true}
-			return []grid.Cell{hotCell}, true
+func TestLentSlotsThatTheBorrowerHasNotTakenAreEmpty(t *testing.T) {
+	w := newHarness(t, options{})
+	w.transfers[hotCell] = frame.Transfer{Cell: hotCell, Slots: 0xff, To: 4}
+	w.deserted = func(cell grid.Cell) bool { return cell == hotCell }
+	w.unsaved = func(f *frame.Frame) ([]grid.Cell, bool) {
+		if f.Group != 4 || f.Second != origin+10 {
+			return nil, true
 		}
-		r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Patience: 2000}})
-		if w.run(20); replication == city.Pair {
-			w.wantComplete(r, 5, 17, 1200*time.Millisecond)
-		} else {
-			w.wantIncomplete(r, 11, 15) // a further frame may have them
-		}
+		f.Observation = frame.Observation{Unobserved: true}
+		return []grid.Cell{hotCell}, true
 	}
+	r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Patience: 2000}})
+	w.run(20)
+	w.wantComplete(r, 5, 17, 1200*time.Millisecond)
 }
 
 func TestAMaskMakesWindowsIncompleteUntilItIsUndone(t *testing.T) {
-	w := threeTerritories(t, options{replication: city.Pair, history: 100_000_000})
+	w := threeTerritories(t, options{history: 100_000_000})
 	r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 30, Patience: 2000}})
 	seconds := view.Span{From: origin + 10, Through: origin + 12}
 	w.run(20)

@@ -139,6 +139,9 @@ func (w *harness) randomFault() {
 		w.lag[station] = w.upTo(2 * time.Second)
 	case 4, 5:
 		w.transfers[cell] = frame.Transfer{Cell: cell, Slots: oneOf(w, 0, reading.AllSlots, reading.Slots(w.rand.Uint64())), To: station}
+		if station == w.view.City.Home(cell) {
+			delete(w.transfers, cell)
+		}
 	case 6:
 		w.setDelivery(oneOf(w, view.Delivery{}, view.Delivery{Form: view.Compact}, view.Delivery{Form: view.Panes, ErrorBudget: 0.3}, view.Delivery{Form: view.Panes, ErrorBudget: 1}))
 	case 7:

@@ -320,7 +320,7 @@ func TestAQueryThatBeginsWhileLaterFramesAreOnTheirWayCountsThemOnce(t *testing.
 }
 
 func TestALaterFrameWithoutBorrowedSlotsEmptiesThemOnlyInItsOwnGrace(t *testing.T) {
-	w := newHarness(t, options{later: []int{2500}, replication: city.Pair, history: 1})
+	w := newHarness(t, options{later: []int{2500}, history: 1})
 	w.hot, w.noneLate, w.transfers[hotCell] = 100, true, frame.Transfer{Cell: hotCell, Slots: 0xff, To: 4}
 	w.run(15)
 	w.laterArchive[laterKey{4, origin + 10, 2}] = (&frame.Frame{Group: 4, Second: origin + 10, Graces: frame.Graces{Delay: 2, Quiet: true}}).Encode()

@@ -65,7 +65,6 @@ type options struct {
 	bin       int
 	configure func(*harness) // changes the mergers' configuration
 
-	replication string
 }
 
 // newHarness starts nine stations, and one territory with the merger "a".
@@ -77,7 +76,6 @@ func newHarness(t testing.TB, o options) *harness {
 		o.configure(w)
 	}
 	file := city.File{BBox: []float64{0, 0, 0.012, 0.012}, CellM: 112, GraceMS: o.grace, LaterGracesMS: o.later, RetentionS: o.retention, HistoryBinS: o.bin}
-	file.Replication = o.replication
 	u := &view.Update{Revision: 1, Cluster: &view.Cluster{ID: "test", First: origin}}
 	u.Groups.Put = map[city.StationID]view.Group{}
 	for id := range city.StationID(stationCount) {

@@ -12,7 +12,6 @@ import (
 
 	"github.com/gridline/gridline/internal/cluster"
 	"github.com/gridline/gridline/internal/platform/node"
-	"github.com/gridline/gridline/internal/station/replica"
 )
 
 // Run gives the chosen command a context that SIGINT and SIGTERM end. If the command fails, it exits.
@@ -30,7 +29,7 @@ func Run(commands any, args []string, options ...kong.Option) {
 	defer stop()
 	command.BindTo(ctx, (*context.Context)(nil))
 	err = command.Run()
-	if errors.Is(err, node.ErrSuperseded) || errors.Is(err, replica.ErrSuperseded) {
+	if errors.Is(err, node.ErrSuperseded) {
 		command.Errorf("%s", err)
 		command.Exit(cluster.ExitSuperseded)
 	}

@@ -8,8 +8,8 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/disk"
+	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/process"
-	"github.com/gridline/gridline/internal/station"
 	"github.com/gridline/gridline/internal/station/ingest"
 	"github.com/gridline/gridline/internal/station/paired"
 )
@@ -32,28 +32,17 @@ func (c *Command) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	either := &either{replication: replicationOf(c.Dir), dir: c.Dir, fail: p.Fail}
-	senders := ingest.New(p.Do, either)
+	var senders *ingest.Server
+	logic, err := paired.Open(paired.Config{
+		ID: c.ID, Env: p, Disk: folder, Run: p.Self.Run, Secret: rand.Uint64(), Machine: p.MachineID, Log: p.Log, Metrics: p.Metrics,
+		Collect: func(now node.Now) { senders.Collect(now) }, HeartbeatNow: p.HeartbeatNow, Usage: p.Usage, CPUTime: process.CPUTime, IdleTime: process.IdleClock(),
+	})
+	if err != nil {
+		return err
+	}
+	senders = ingest.New(p.Do, logic)
 	senders.Log = p.Log
 	senders.Mount(p.Mux)
-	either.open = func(replication string) (logic, error) {
-		if replication == city.Pair {
-			return paired.Open(paired.Config{
-				ID: c.ID, Env: p, Disk: folder, Run: p.Self.Run, Secret: rand.Uint64(), Machine: p.MachineID, Log: p.Log, Metrics: p.Metrics,
-				Collect: senders.Collect, HeartbeatNow: p.HeartbeatNow, Usage: p.Usage, CPUTime: process.CPUTime, IdleTime: process.IdleClock(),
-			})
-		}
-		return station.Open(station.Config{
-			ID: c.ID, Collect: senders.Collect, Env: p, Disk: folder, Run: rand.Uint64(), Secret: rand.Uint64(), Log: p.Log, Metrics: p.Metrics,
-			Usage: p.Usage, CPUTime: process.CPUTime, IdleTime: process.IdleClock(), HeartbeatNow: p.HeartbeatNow, Leased: p.Leased, LeaseAge: p.LeaseAge,
-			HomeTime: p.HomeTime, Site: p.Self.Site, ReplacedSite: p.ReplacedSite, Notary: p.Notary(),
-		})
-	}
-	if either.replication != "" {
-		if err := either.choose(either.replication); err != nil {
-			return err
-		}
-	}
 	if c.MQTT != "" {
 		listener, err := p.ListenForClients("--mqtt", c.MQTT)
 		if err != nil {
@@ -61,6 +50,6 @@ func (c *Command) Run(ctx context.Context) error {
 		}
 		go senders.ServeMQTT(ctx, listener, p.Mux.Keyring())
 	}
-	p.Ready(either.Healthy)
-	return p.Serve(ctx, either)
+	p.Ready(logic.Healthy)
+	return p.Serve(ctx, logic)
 }

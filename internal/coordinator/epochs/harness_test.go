@@ -59,7 +59,7 @@ type groupSecond struct {
 
 // newCluster returns a cluster whose groups all run. Its stations are numbered from west to east.
 func newCluster(t testing.TB, stations int, change ...func(*city.File)) *cluster {
-	f := city.File{BBox: []float64{0, 50, 0.2, 50.1}, Replication: city.Pair}
+	f := city.File{BBox: []float64{0, 50, 0.2, 50.1}}
 	random := rand.New(rand.NewPCG(1, 1))
 	for i := range stations {
 		f.Stations = append(f.Stations, city.Station{ID: city.StationID(i), Lon: 0.2 * float64(i) / float64(stations), Lat: 50 + 0.1*random.Float64()})

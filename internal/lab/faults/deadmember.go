@@ -67,7 +67,7 @@ func (s *injection) awaitSettledSeconds() {
 		status, err := s.status(ctx)
 		for _, g := range status.Groups {
 			i := slices.IndexFunc(s.before.Groups, func(before api.GroupStatus) bool { return before.Group == g.Group })
-			if g.Repair != "" && (i < 0 || !s.city.Paired() || strings.Count(g.Repair, ".") > strings.Count(s.before.Groups[i].Repair, ".")) {
+			if g.Repair != "" && (i < 0 || strings.Count(g.Repair, ".") > strings.Count(s.before.Groups[i].Repair, ".")) {
 				return fmt.Errorf("group %d: %s", g.Group, g.Repair)
 			}
 		}

@@ -27,7 +27,6 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/lab/audit"
-	"github.com/gridline/gridline/internal/model/city"
 )
 
 // Options describe a run.
@@ -43,7 +42,6 @@ type Options struct {
 	Coordinators      int // 3 or 5; 0 for 3
 	Rate              int // readings a second, without the surge
 	TLS               bool
-	Replication       string // as in the city file
 	Binary            string
 	Dir               string // where to make the folder for the nodes' logs
 	Keep              bool   // the logs, even of a run that finds nothing
@@ -66,7 +64,7 @@ type run struct {
 // The error says that the run could not be made; broken promises are in the report.
 func Run(ctx context.Context, o Options) (*Report, error) {
 	r := &run{Options: o, random: rand.New(rand.NewPCG(o.Seed, 0)), began: time.Now(), report: Report{Seed: o.Seed}}
-	schedule, err := newSchedule(o.Only, o.Replication == city.Pair)
+	schedule, err := newSchedule(o.Only)
 	if err != nil {
 		return nil, err
 	}

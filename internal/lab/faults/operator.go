@@ -30,11 +30,6 @@ func (s *injection) operate(args ...string) bool {
 	}))
 }
 
-// replaceGroup gives up a group's log. Pairs need no command.
-func (s *injection) replaceGroup(group int32) bool {
-	return s.city.Paired() || s.operate("replace-group", "--yes", fmt.Sprint(group))
-}
-
 // stayDown keeps a station down until other stations have replaced it in all its groups, with no operator.
 func stayDown(s *injection) {
 	s.victim = s.choose(view.Station, nil)
@@ -68,7 +63,7 @@ func loseTwo(s *injection) {
 	s.checkUnobserved(&o, endedMS)
 }
 
-// loseTwoForGood has the operator give up the lost logs. Answers must be complete without the two stations, and stay right when those
+// loseTwoForGood keeps two members of a group down. Answers must be complete without the two stations, and stay right when those
 // return after all, one of them with its old disk.
 func loseTwoForGood(s *injection) {
 	s.auditHistory(s.ctx) // before the history is lost
@@ -77,12 +72,6 @@ func loseTwoForGood(s *injection) {
 	}
 	o := s.loseTwo()
 	s.vehicles.lostBeforeMS.Store(math.MaxInt64)
-	status, _ := s.status(s.ctx)
-	for _, g := range status.Groups {
-		if len(g.Voting) < 2 && !s.replaceGroup(g.Group) {
-			return
-		}
-	}
 	_ = s.require(s.awaitRecovery(s.ctx, o.down...)) && s.operate("forget", o.down[0])
 	s.historyMS = time.Now().UnixMilli()
 	s.vehicles.lostBeforeMS.Store(s.historyMS)
@@ -91,25 +80,19 @@ func loseTwoForGood(s *injection) {
 	s.restart(o.down...)
 }
 
-// replaceCutOff has the operator give up logs whose members are only cut off, and which senders still reach. Those
-// must stop acknowledging readings before the new logs begin.
+// replaceCutOff cuts off two members of a group, which senders still reach. Those
+// must stop acknowledging readings before the next epoch begins.
 func replaceCutOff(s *injection) {
 	s.auditHistory(s.ctx) // before the history is lost
 	if !s.require(s.awaitRecovery(s.ctx)) {
 		return
 	}
-	status, _ := s.status(s.ctx)
 	members := namesOf(pick(s.random, s.before.Groups).Members)
 	away := without(members, pick(s.random, members))
 	s.say("%s are cut off together", list(away))
 	s.vehicles.lostBeforeMS.Store(math.MaxInt64)
 	for _, rule := range bothWays(network.Rule{From: away, To: without(s.names, away...), Loss: 1}) {
 		defer s.network.Impose(rule)()
-	}
-	for _, g := range status.Groups {
-		if len(without(namesOf(g.Members), away...)) < 2 && !s.replaceGroup(g.Group) {
-			return
-		}
 	}
 	s.require(s.awaitRecovery(s.ctx, away...))
 	s.historyMS = time.Now().UnixMilli()

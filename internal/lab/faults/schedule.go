@@ -24,8 +24,7 @@ type faultType struct {
 	damages string
 	// latencyLimit, if set, says that this fault alone must leave every window complete, and how long an answer may then take.
 	latencyLimit func(medianMS int64) int64
-	onlyPairs    bool // a city that replicates by Raft does not promise to ride it out
-	copies       int  // how often it occurs in one pass of the schedule
+	copies       int // how often it occurs in one pass of the schedule
 }
 
 // toAnyNode are the faults that strike one node of any role.
@@ -61,8 +60,8 @@ var toTheCluster = []faultType{
 	{name: "lose-two", execute: loseTwo, copies: 3},
 	{name: "lose-two-for-good", execute: loseTwoForGood, copies: 1},
 	{name: "replace-cut-off", execute: replaceCutOff, copies: 1},
-	{name: "dark-third", execute: darken(3), copies: 1, onlyPairs: true},
-	{name: "dark-half", execute: darken(2), copies: 2, onlyPairs: true},
+	{name: "dark-third", execute: darken(3), copies: 1},
+	{name: "dark-half", execute: darken(2), copies: 2},
 	{name: "three-empty-disks", execute: loseDisks(0), copies: 1},
 	{name: "three-old-disks", execute: loseDisks(3), copies: 1},
 	{name: "two-empty-one-old", execute: loseDisks(1), copies: 1},
@@ -126,16 +125,16 @@ func Names() (names []string) {
 type schedule struct{ all, left []faultType }
 
 // newSchedule takes the faults whose names match, once for each pattern that does. Without patterns it takes all.
-func newSchedule(patterns []string, pairs bool) (*schedule, error) {
+func newSchedule(patterns []string) (*schedule, error) {
 	d := &schedule{}
-	possible := slices.DeleteFunc(allFaultTypes(), func(c faultType) bool { return c.onlyPairs && !pairs })
+	possible := allFaultTypes()
 	for _, pattern := range patterns {
 		matching := slices.DeleteFunc(slices.Clone(possible), func(c faultType) bool {
 			matches, _ := path.Match(pattern, c.name)
 			return !matches
 		})
 		if len(matching) == 0 {
-			return nil, fmt.Errorf("--only: no fault is called %q, or it needs --replication pair; see --list", pattern)
+			return nil, fmt.Errorf("--only: no fault is called %q; see --list", pattern)
 		}
 		d.all = append(d.all, matching...)
 	}

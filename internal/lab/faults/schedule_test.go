@@ -9,7 +9,7 @@ import (
 )
 
 func TestAScheduleDrawsEveryFaultAndNeverTwoBadDisksAtOnce(t *testing.T) {
-	d, _ := newSchedule(nil, true)
+	d, _ := newSchedule(nil)
 	random := rand.New(rand.NewPCG(1, 1))
 	undrawn := Names()
 	for count := 0; count < len(d.all); {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"flag"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -12,24 +11,16 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/batch"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
-	"github.com/gridline/gridline/internal/model/ownership"
-	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
-	"github.com/gridline/gridline/internal/platform/disk"
-	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/quantile/form"
 	"github.com/gridline/gridline/internal/quantile/pane"
 	"github.com/gridline/gridline/internal/quantile/sketch"
-	"github.com/gridline/gridline/internal/station/ledger"
-	"github.com/gridline/gridline/internal/station/observed"
-	"github.com/gridline/gridline/internal/station/replica/wal"
 )
 
 var add = flag.Bool("add", false, "write the specimens that are missing")
@@ -147,91 +138,4 @@ func TestPanes(t *testing.T) {
 		p, _, err := sketch.ReadPane(b)
 		return p, err
 	})
-}
-
-// frames is a ledger.Observer.
-type frames []frame.Frame
-
-func (*frames) Accepted(packed.Batch, []reading.Status) {}
-func (*frames) Missed(packed.Batch)                     {}
-func (*frames) Moved(grid.Cell)                         {}
-func (f *frames) Framed(_ reading.Second, b []byte)     { *f = append(*f, must(frame.Decode(b))) }
-
-var ledgerConfig = ledger.Config{City: sampleCity, ClusterStart: second, Self: ownership.GroupEpoch{Group: 0, First: second}}
-
-// sampleLog has an entry of every kind.
-func sampleLog() wal.Record {
-	self := ledgerConfig.Self
-	other := ownership.GroupEpoch{Group: 1, First: second}
-	_, block, record := packed.Pack(&sampleCity.Grid, &reading.Reading{Vehicle: 8, Time: second.Millis() + 5, Position: grid.Point{X: 70, Y: 90}, Speed: 1388}, second)
-	r := wal.Record{Term: 3, Vote: 1, Commit: 2, Base: &wal.Base{Snapshot: &wire.Snapshot{}}}
-	_, _, moved := packed.Pack(&sampleCity.Grid, &reading.Reading{
-		Vehicle: 8, Time: second.Millis() + 905, Position: grid.Point{X: 900, Y: 20}, Speed: 1201, Attributes: reading.AttributesOf(91, reading.Bus),
-	}, second)
-	encoder := packed.NewEncoder(&sampleCity.Grid, 0)
-	inFull, _ := ledger.BatchesEntry(encoder, nil, packed.NewBatch(nil, second, block).Append(record))
-	asDifferences, _ := ledger.BatchesEntry(encoder, nil, packed.NewBatch(nil, second, block).Append(moved))
-	for _, entry := range [][]byte{
-		inFull,
-		asDifferences,
-		ledger.TransferOut{To: other, Parts: []ledger.CellSlots{{Cell: 0, Slots: 0xf0}}}.Entry(),
-		ledger.OfferEntry(ownership.TransferOffer{From: other, To: self, Releases: []ownership.Release{{Cell: sampleCity.Grid.At(sampleCity.Grid.Cols-1, 0), Slots: 3, From: second + 1}}}),
-		ledger.AckEntry(ownership.TransferAck{From: other, To: self, Adopted: 1}),
-		ledger.Begin{From: second}.Entry(),
-		ledger.NoteEntry(observed.Note{From: second + 1, Through: second + 2, Unobserved: true}),
-		ledger.SealIntentEntry(second),
-		ledger.SealEntry(second + 1),
-	} {
-		r.Entries = append(r.Entries, wire.Entry{Term: 3, Data: entry})
-	}
-	return r
-}
-
-func replay(entries []wire.Entry) (*ledger.Ledger, frames, error) {
-	l := ledger.New(ledgerConfig)
-	made := frames{}
-	for i, e := range entries {
-		if err := l.Apply(uint64(i+1), e.Data, &made); err != nil {
-			return nil, nil, err
-		}
-	}
-	return l, made, nil
-}
-
-func TestAStationsLogMakesTheSameFrames(t *testing.T) {
-	folder := memdisk.New(1)
-	log, _, err := wal.Open(folder, 0, 1)
-	if err := errors.Join(err, log.Append([]wal.Record{sampleLog()}, true), log.Close()); err != nil {
-		t.Fatal(err)
-	}
-	name := must(folder.List())[0]
-	today := append(bytes.TrimRight(must(disk.ReadFile(folder, name)), "\x00"), make([]byte, 16)...)
-	readsAlike(t, "log.2", today, func(b []byte) (any, error) {
-		folder := memdisk.New(1)
-		err := disk.WriteFile(folder, name, b)
-		_, records, openErr := wal.Open(folder, 0, 2)
-		if err = errors.Join(err, openErr); err != nil || len(records) != 1 {
-			return nil, fmt.Errorf("%d logs: %w", len(records), err)
-		}
-		l, made, err := replay(records[0].Entries)
-		if err != nil || len(made) != 2 {
-			return nil, fmt.Errorf("%d frames: %w", len(made), err)
-		}
-		return []any{records[0].Term, records[0].Vote, records[0].Commit, made, l.Snapshot()}, nil
-	})
-	_, _, err = replay([]wire.Entry{{Data: []byte{200}}})
-	mustRefuse(t, err, "newer version")
-}
-
-func TestSnapshots(t *testing.T) {
-	l, _, _ := replay(sampleLog().Entries)
-	readsAlike(t, "snapshot.2", l.Snapshot(), func(b []byte) ([]byte, error) {
-		restored, err := ledger.Restore(ledgerConfig, b)
-		if err != nil {
-			return nil, err
-		}
-		return restored.Snapshot(), nil
-	})
-	_, err := ledger.Restore(ledgerConfig, append([]byte{9}, l.Snapshot()[1:]...))
-	mustRefuse(t, err, "not in format")
 }

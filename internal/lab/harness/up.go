@@ -17,10 +17,9 @@ import (
 func SmallCity() city.File { return City(4) }
 
 // City returns a made-up city whose grace is long enough for a busy machine to save readings.
-// Its groups replicate as GRIDLINE_REPLICATION says, if that is set.
 func City(stations int) city.File {
 	file := traffic.NewCity(stations, 1)
-	file.GraceMS, file.Replication = 1500, os.Getenv("GRIDLINE_REPLICATION")
+	file.GraceMS = 1500
 	return file
 }
 

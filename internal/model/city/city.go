@@ -47,11 +47,6 @@ type File struct {
 	HistoryBinS    int     `json:"history_bin_s,omitempty"`    // the length of a bin of history
 	HistoryDays    int     `json:"history_days,omitempty"`     // how long bins are kept
 
-	// Replication is how a group keeps its readings: Raft, which is the default, or Pair.
-	//
-	// Pair takes a quarter fewer cores, and a group of pairs goes on with one survivor. It is off because it cannot yet open
-	// the folders of earlier versions, and has had little use. Turn it on for a new cluster. See journal/pairs-against-raft.md.
-	Replication string `json:"replication,omitempty"`
 	// AutonomyS is for how long pairs go on saving without a coordinator, and so how long a group waits that has lost all its members.
 	AutonomyS int `json:"autonomy_s,omitempty"`
 
@@ -73,14 +68,8 @@ func (f File) Fixed() File {
 	return f
 }
 
-// The values of File.Replication.
-const (
-	Raft = "raft" // a log of three stations, for the life of the group
-	Pair = "pair" // a writer and a backup with a spare, in epochs that the coordinators commit
-)
-
 // Paired reports whether the city's groups replicate as pairs.
-func (f *File) Paired() bool { return f.Replication == Pair }
+func (f *File) Paired() bool { return true }
 
 // Autonomy returns AutonomyS, or its default of an hour.
 func (f *File) Autonomy() reading.Second { return reading.Second(cmp.Or(f.AutonomyS, 3600)) }
@@ -177,14 +166,8 @@ func (f *File) applyDefaults(box grid.Box) error {
 	if f.CentreMbit < 0 {
 		return fmt.Errorf("centre_mbit: %v is negative", f.CentreMbit)
 	}
-	if f.Replication != "" && f.Replication != Raft && f.Replication != Pair {
-		return fmt.Errorf("replication: %q is neither %q nor %q", f.Replication, Raft, Pair)
-	}
 	if least, most := 15, 7*86400; f.AutonomyS != 0 && (f.AutonomyS < least || f.AutonomyS > most) {
 		return fmt.Errorf("autonomy_s: %d is not between %d and %d", f.AutonomyS, least, most)
-	}
-	if f.Replication == Raft {
-		f.Replication = "" // as in the cities that were stored without this setting, to which it must compare equal
 	}
 	// By default the grace holds two commits, which gives a reading that went to the wrong owner time to reach the right
 	// one.

@@ -15,7 +15,7 @@ func TestAStationStopsOnTheWordOfAFellowOnlyWhileItHearsNoLeader(t *testing.T) {
 	r := &harness{T: t}
 	r.attached = Attach(r, r, self, "", []string{"a"})
 	self.Incarnation = 3
-	file := city.File{BBox: []float64{0, 0, 0.01, 0.01}, Stations: []city.Station{{ID: 0}, {ID: 1}, {ID: 2}, {ID: 3}}, Replication: city.Pair}
+	file := city.File{BBox: []float64{0, 0, 0.01, 0.01}, Stations: []city.Station{{ID: 0}, {ID: 1}, {ID: 2}, {ID: 3}}}
 	u := &view.Update{Revision: 5, Cluster: &view.Cluster{ID: "ours", City: file}}
 	u.Nodes.Put = map[string]view.Node{self.Name: self}
 	u.Groups.Put = map[city.StationID]view.Group{0: {Members: []city.StationID{0, 1, 2}}, 3: {Members: []city.StationID{3, 1, 2}}}

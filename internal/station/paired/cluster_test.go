@@ -56,7 +56,7 @@ type testNode struct {
 
 // newCluster returns a cluster whose stations are all healthy. They stand in a row, with three cells each.
 func newCluster(t testing.TB, seed uint64, adjust ...func(*city.File)) *cluster {
-	file := city.File{BBox: []float64{0, 0, 0.018, 0.001}, CellM: 112, Replication: city.Pair}
+	file := city.File{BBox: []float64{0, 0, 0.018, 0.001}, CellM: 112}
 	for id := range city.StationID(citySize) {
 		file.Stations = append(file.Stations, city.Station{ID: id, Lon: 0.0015 + 0.003*float64(id)})
 	}

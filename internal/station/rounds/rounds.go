@@ -108,16 +108,10 @@ func (s *Schedule) NextCommit(now node.Now, group city.StationID, second reading
 
 func (s *Schedule) forwardMargin() time.Duration { return min(ForwardMargin, s.Interval()/4) }
 
-// lead returns how many milliseconds before each seal a group commits. The stations
-// that keep each other's logs share their syncs, so they go by the last of them.
+// lead returns how many milliseconds before each seal a group commits.
 func (s *Schedule) lead(group city.StationID) int64 {
 	c := s.view.City
 	along := c.Along(group)
-	for _, member := range s.view.MembersOf(group) {
-		if !c.Paired() { // A pair's members are far apart.
-			along = max(along, c.Along(member))
-		}
-	}
 	crossing := min(maxCrossing, maxStep*math.Sqrt(float64(len(c.Stations))))
 	return int64(fullGrace/2-(along-crossedAtMiddle)*crossing) * min(s.grace, fullGrace) / fullGrace
 }

@@ -54,19 +54,6 @@ func TestABusyStationHasARoundBetweenEachTwo(t *testing.T) {
 	}
 }
 
-func TestStationsThatKeepEachOthersLogsCommitTogether(t *testing.T) {
-	v := road(t)
-	ring := []city.StationID{10, 200, 30}
-	for _, id := range ring {
-		v.Groups[id] = view.Group{Members: ring}
-	}
-	for _, id := range ring {
-		if got, want := commits(v, id, false), commits(road(t), 200, false); !slices.Equal(got, want) {
-			t.Errorf("station %d commits at %v, want %v", id, got, want)
-		}
-	}
-}
-
 func TestAStationForwardsInTimeForAGroupThatCommitsEarlier(t *testing.T) {
 	s := New(node.Now{Wall: someStart}, road(t), stations-1)
 	if s.ForwardInTimeFor(0); s.ForwardAt != 211*ms-ForwardMargin {
