@@ -10,8 +10,8 @@ import (
 	"github.com/gridline/gridline/internal/platform/disk"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/process"
+	"github.com/gridline/gridline/internal/station"
 	"github.com/gridline/gridline/internal/station/ingest"
-	"github.com/gridline/gridline/internal/station/paired"
 )
 
 // A Command is a station's flags.
@@ -33,7 +33,7 @@ func (c *Command) Run(ctx context.Context) error {
 		return err
 	}
 	var senders *ingest.Server
-	logic, err := paired.Open(paired.Config{
+	logic, err := station.Open(station.Config{
 		ID: c.ID, Env: p, Disk: folder, Run: p.Self.Run, Secret: rand.Uint64(), Machine: p.MachineID, Log: p.Log, Metrics: p.Metrics,
 		Collect: func(now node.Now) { senders.Collect(now) }, HeartbeatNow: p.HeartbeatNow, Usage: p.Usage, CPUTime: process.CPUTime, IdleTime: process.IdleClock(),
 	})

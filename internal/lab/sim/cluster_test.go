@@ -29,7 +29,7 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
-	"github.com/gridline/gridline/internal/station/paired"
+	"github.com/gridline/gridline/internal/station"
 )
 
 const (
@@ -74,7 +74,7 @@ type machine struct {
 	failing  bool    // its disk may stop it
 
 	attached    *node.Attached
-	station     *paired.Station
+	station     *station.Station
 	gateway     *gateway.Gateway
 	coordinator *coordinator.Coordinator
 }
@@ -109,7 +109,7 @@ func (c *cluster) drawCity() *city.City {
 	f := city.File{
 		BBox: []float64{west, south, west + side, south + side}, CellM: pick(c, 300.0, 450),
 		GraceMS: pick(c, 500, 500, 500, 500, 200, 1200, 3000), CommitMS: pick(c, 0, 250, 250, 150, 400, 1000),
-		ResendHorizonS: pick(c, 8, 15, 25, 60), RetentionS: pick(c, 3600, 3600, 3600, 30), Replication: city.Pair,
+		ResendHorizonS: pick(c, 8, 15, 25, 60), RetentionS: pick(c, 3600, 3600, 3600, 30),
 	}
 	for id := range city.StationID(pick(c, 3, 4, 5, 6, 6, 6, 7, 7, 9)) {
 		f.Stations = append(f.Stations, city.Station{ID: id, Lon: west + side*c.Random.Float64(), Lat: south + side*c.Random.Float64()})
@@ -219,7 +219,7 @@ func (c *cluster) role(m *machine, env node.Env, attached func() *node.Attached)
 	usage := func(node.Now) node.Usage {
 		return node.Usage{Uplink: m.Sending - before, UplinkLimit: float64(m.Uplink())}
 	}
-	m.station, err = paired.Open(paired.Config{
+	m.station, err = station.Open(station.Config{
 		ID: m.self.Station, Env: env, Disk: m.disk, Run: m.self.Run, Log: c.logOf(m), Usage: usage,
 		Machine:      hardware.ID{Hardware: c.hardwareOf(m), Boot: m.self.Run}, // Each start is a boot.
 		HeartbeatNow: func() { attached().HeartbeatNow() },

@@ -12,7 +12,7 @@ import (
 	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
-	"github.com/gridline/gridline/internal/station/paired"
+	"github.com/gridline/gridline/internal/station"
 )
 
 // expectsError reports whether the scenario justifies an error in a coordinator's log.
@@ -35,7 +35,7 @@ var diskLosses = map[string]diskLoss{
 	"two emptied and one old": func(n int, old, _ memdisk.Image) memdisk.Image {
 		return []memdisk.Image{nil, nil, old}[n]
 	},
-	"logs deleted":   func(_ int, _, current memdisk.Image) memdisk.Image { return withoutFolder(current, paired.LogFolder) },
+	"logs deleted":   func(_ int, _, current memdisk.Image) memdisk.Image { return withoutFolder(current, station.LogFolder) },
 	"frames deleted": func(_ int, _, current memdisk.Image) memdisk.Image { return withoutFolder(current, "frames") },
 }
 

@@ -1,4 +1,4 @@
-// Package paired is the logic of a station whose groups replicate as pairs.
+// Package station is the logic of a station.
 //
 // A station has three jobs:
 //
@@ -11,7 +11,7 @@
 //
 // Package pair decides who the writer is, and what is durable. Only the writer reads the entries, unless a frame is missing.
 // All this work is done in rounds, a few each second (round.go).
-package paired
+package station
 
 import (
 	"cmp"
@@ -33,11 +33,11 @@ import (
 	"github.com/gridline/gridline/internal/station/acks"
 	"github.com/gridline/gridline/internal/station/admission"
 	"github.com/gridline/gridline/internal/station/archive"
+	"github.com/gridline/gridline/internal/station/chain"
 	"github.com/gridline/gridline/internal/station/delivery"
+	"github.com/gridline/gridline/internal/station/ledger"
 	"github.com/gridline/gridline/internal/station/metrics"
 	"github.com/gridline/gridline/internal/station/pair"
-	"github.com/gridline/gridline/internal/station/paired/chain"
-	"github.com/gridline/gridline/internal/station/paired/ledger"
 	"github.com/gridline/gridline/internal/station/rounds"
 	"github.com/gridline/gridline/internal/station/router"
 )

@@ -1,4 +1,4 @@
-package paired
+package station
 
 import (
 	"cmp"
@@ -15,7 +15,7 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/station/acks"
 	"github.com/gridline/gridline/internal/station/admission"
-	"github.com/gridline/gridline/internal/station/paired/ledger"
+	"github.com/gridline/gridline/internal/station/ledger"
 	"github.com/gridline/gridline/internal/station/rounds"
 	"github.com/gridline/gridline/internal/station/stragglers"
 )

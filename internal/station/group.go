@@ -1,4 +1,4 @@
-package paired
+package station
 
 import (
 	"cmp"
@@ -14,9 +14,9 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/station/ledger"
 	"github.com/gridline/gridline/internal/station/lookups"
 	"github.com/gridline/gridline/internal/station/pair"
-	"github.com/gridline/gridline/internal/station/paired/ledger"
 )
 
 // A group is the station's part in a group of which it is a member, or which has an epoch that names it.

@@ -1,4 +1,4 @@
-package paired
+package station
 
 import (
 	"maps"
@@ -10,8 +10,8 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/station/acks"
+	"github.com/gridline/gridline/internal/station/ledger"
 	"github.com/gridline/gridline/internal/station/lookups"
-	"github.com/gridline/gridline/internal/station/paired/ledger"
 )
 
 // A reading that comes after its second's seal was either saved before, or is late. A log that leads to the seal's digest can tell

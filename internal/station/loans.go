@@ -1,4 +1,4 @@
-package paired
+package station
 
 import (
 	"maps"
@@ -12,7 +12,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
-	"github.com/gridline/gridline/internal/station/paired/ledger"
+	"github.com/gridline/gridline/internal/station/ledger"
 )
 
 // The planner's fractions of a hot cell are advice to the cell's home. In each round its writer lends those slots for each

@@ -1,4 +1,4 @@
-package paired
+package station
 
 import (
 	"crypto/sha256"
@@ -12,7 +12,7 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/station/archive"
-	"github.com/gridline/gridline/internal/station/paired/chain"
+	"github.com/gridline/gridline/internal/station/chain"
 	"github.com/gridline/gridline/internal/station/rounds"
 )
 

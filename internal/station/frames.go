@@ -1,4 +1,4 @@
-package paired
+package station
 
 import (
 	"maps"
@@ -10,8 +10,8 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/station/ledger"
 	"github.com/gridline/gridline/internal/station/pair"
-	"github.com/gridline/gridline/internal/station/paired/ledger"
 )
 
 const (
