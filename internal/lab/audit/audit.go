@@ -8,7 +8,7 @@
 //   - An acks.Set gathers the statuses of one reading, and says whether it counts.
 //   - A StreamChecker takes a query's answers as a subscriber got them, and checks all that needs no
 //     readings: order, presence, and that each answer is well formed and about what was asked.
-//   - Verify counts the saved readings in the window and area of each answer, and checks its
+//   - Verify counts the saved readings in the window and area of each answer that were due by its cut-off, and checks its
 //     count, its rank errors, its bands, its mean and its shares.
 //
 // A Record does all three for a run that is small enough to be written down reading by reading.
@@ -56,7 +56,7 @@ const examples = 5
 // A Result is the outcome of some checks. The zero Result is that of none.
 type Result struct {
 	Checked   int `json:"checked"`   // answers compared with the exact readings
-	Undecided int `json:"undecided"` // answers that could be checked only loosely, because some readings may or may not have been saved
+	Undecided int `json:"undecided"` // answers that could be checked only loosely, because they count readings that were not known to be saved and due
 
 	// WorstErrorOverBound is the greatest true rank error, as a part of its query's epsilon.
 	WorstErrorOverBound float64 `json:"worst_error_over_bound"`

@@ -144,7 +144,7 @@ func (s *fixture) sorted(end int64) api.Answer {
 		}
 	}
 	slices.Sort(speeds)
-	a := api.Answer{Query: "harbor", Status: api.Empty, StartMS: end - 2000, EndMS: end, Epsilon: 0.01,
+	a := api.Answer{Query: "harbor", Status: api.Empty, StartMS: end - 2000, EndMS: end, CutoffMS: end + 500, Epsilon: 0.01,
 		Area: api.Area{Digest: "d", BBox: [4]float64{0, 0, 300e-7, 100e-7}}, Count: uint64(len(speeds))}
 	for _, q := range s.query.Asked.Quantiles {
 		if a.Count > 0 {
@@ -250,7 +250,7 @@ func TestAReadingWithStatusUnknownMayCountOnceOrNot(t *testing.T) {
 		s := newFixture()
 		s.Ack(client.Reading{Vehicle: 1 << 40, Time: 15_500, Position: client.Position{X: 5, Y: 5}}, client.Unknown)
 		s.answers[6].Count += uint64(extra)
-		if r := s.check(t); r.Wrong != wrong || r.Undecided != 1 || len(s.Unsettled()) != 1 {
+		if r := s.check(t); r.Wrong != wrong || r.Undecided != min(extra, 1) || len(s.Unsettled()) != 1 {
 			t.Errorf("counted %d times: %+v", extra, r)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 // as the windows of a query whose window and refresh are the step: each must come once, in order, and within the bound.
 func (r *Record) History(q *Query, request api.HistoryRequest, answers []api.Answer) {
 	steps := *q
+	steps.past = true
 	step := cmp.Or(request.StepS, (request.ToMS-request.FromMS)/1000)
 	steps.Asked.WindowS, steps.Asked.RefreshS = int(step), int(step)
 	steps.FirstEndMS, steps.offsetMS = request.FromMS+1000*step, request.FromMS%(1000*step)

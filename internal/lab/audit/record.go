@@ -16,6 +16,9 @@ import (
 // A Record is a whole run written down: every ack that senders got, and every answer
 // that subscribers got. The zero Record is empty. It is safe for concurrent use.
 type Record struct {
+	// Graces must be set before Check if the city has later graces. Answers' cut-offs are then checked too.
+	Graces Graces
+
 	mu       sync.Mutex
 	readings map[identity]entry
 	streams  []*Stream
@@ -32,7 +35,9 @@ type entry struct {
 	speed        client.Speed
 	attributes   client.Attributes
 	statuses     acks.Set
-	copiesDiffer bool // in speed, heading or class, and a sender cannot know which was saved first
+	copiesDiffer bool  // in speed, heading or class, and a sender cannot know which was saved first
+	sentMS       int64 // when its first copy was sent; 0 if that was not recorded
+	graceMS      int64 // the shortest in which it was called saved; 0 for the first
 }
 
 // fastest is the greatest speed that a station accepts.
@@ -40,7 +45,16 @@ const fastest client.Speed = 16380
 
 // Ack records the status that a sender got for a reading. Record Unknown before sending it, if there is any chance that no status will
 // be recorded afterwards.
-func (r *Record) Ack(sent client.Reading, v client.ReadingStatus) {
+func (r *Record) Ack(sent client.Reading, v client.ReadingStatus) { r.note(sent, v, 0, 0) }
+
+// Sending is Ack with Unknown for a copy that is about to be sent. It cannot be saved in a grace that ended before atMS,
+// so take off as much as faults and wrong clocks may delay a seal.
+func (r *Record) Sending(sent client.Reading, atMS int64) { r.note(sent, client.Unknown, atMS, 0) }
+
+// SavedIn is Ack with Saved for a reading whose acknowledgement names a grace.
+func (r *Record) SavedIn(sent client.Reading, graceMS int64) { r.note(sent, client.Saved, 0, graceMS) }
+
+func (r *Record) note(sent client.Reading, v client.ReadingStatus, sentMS, graceMS int64) {
 	if v == client.Invalid && sent.Speed > fastest {
 		return // that says nothing about a copy with a better speed
 	}
@@ -51,7 +65,13 @@ func (r *Record) Ack(sent client.Reading, v client.ReadingStatus) {
 	}
 	id := identity{sent.Vehicle, sent.Time, sent.Position}
 	e, known := r.readings[id]
-	r.readings[id] = entry{sent.Speed, sent.Attributes, e.statuses.With(v), e.copiesDiffer || known && id.with(e) != sent}
+	if !known {
+		e.sentMS, e.graceMS = sentMS, Never
+	}
+	if v == client.Saved {
+		e.graceMS = min(e.graceMS, graceMS)
+	}
+	r.readings[id] = entry{sent.Speed, sent.Attributes, e.statuses.With(v), e.copiesDiffer || known && id.with(e) != sent, e.sentMS, e.graceMS}
 }
 
 // Unsettled returns, in order of time, the readings that must be resent before every answer can be checked exactly.
@@ -118,18 +138,19 @@ func (r *Record) Check(ctx context.Context) Result {
 	for _, s := range r.streams {
 		f := s.query.CheckStream(s.afterMS)
 		for _, a := range s.answers {
-			result.Add(f.Take(&a))
+			result.Add(cmp.Or(f.Take(&a), r.Graces.CheckCutoff(s.query, &a)))
 			claims = append(claims, Claim{s.query, a})
 		}
 		result.Add(f.Finish(s.throughMS))
 	}
-	var certain, doubtful, contradictory []client.Reading
+	var contradictory []client.Reading
+	sorted := batches{}
 	for id, e := range r.readings {
-		switch {
-		case e.statuses.Doubtful(), e.statuses.Saved() && e.copiesDiffer:
-			doubtful = append(doubtful, id.with(e))
-		case e.statuses.Saved():
-			certain = append(certain, id.with(e))
+		if e.copiesDiffer {
+			e.graceMS = Never
+		}
+		if e.statuses.Doubtful() || e.statuses.Saved() {
+			sorted.add(id.with(e), r.Graces.DueOf(1000*(secondOf(id.time)+1), e.sentMS, e.graceMS))
 		}
 		if e.statuses.Contradictory() {
 			contradictory = append(contradictory, id.with(e))
@@ -139,7 +160,7 @@ func (r *Record) Check(ctx context.Context) Result {
 	for _, c := range contradictory {
 		result.Add(Contradicted(c, r.readings[identity{c.Vehicle, c.Time, c.Position}].statuses))
 	}
-	result.Merge(Verify(ctx, claims, TruthOf(certain, doubtful)))
+	result.Merge(Verify(ctx, claims, sorted.truth()))
 	return result
 }
 
@@ -148,9 +169,33 @@ func Contradicted(r client.Reading, f acks.Set) *Violation {
 	return &Violation{Kind: Contradiction, Detail: fmt.Sprintf("the reading at %d from %d, %d was called %s", r.Time, r.Position.X, r.Position.Y, f)}
 }
 
-// TruthOf is the truth of lists of different readings: those that were saved, and those that may have been.
+// TruthOf is the truth of lists of different readings: those that were saved in the first grace, and those that may have been.
 func TruthOf(saved, doubtful []client.Reading) Truth {
-	if len(saved)+len(doubtful) == 0 {
+	sorted := batches{}
+	for _, r := range saved {
+		sorted.add(r, Due{})
+	}
+	for _, r := range doubtful {
+		sorted.add(r, Due{LatestMS: Never})
+	}
+	return sorted.truth()
+}
+
+func secondOf(ms int64) int64 { return int64(math.Floor(float64(ms) / 1000)) }
+
+// batches holds readings by second and due time.
+type batches map[int64]map[Due][]client.Reading
+
+func (b batches) add(r client.Reading, due Due) {
+	second := secondOf(r.Time)
+	if b[second] == nil {
+		b[second] = map[Due][]client.Reading{}
+	}
+	b[second][due] = append(b[second][due], r)
+}
+
+func (b batches) truth() Truth {
+	if len(b) == 0 {
 		return Truth{}
 	}
 	t := Truth{
@@ -158,25 +203,20 @@ func TruthOf(saved, doubtful []client.Reading) Truth {
 		SouthWest: client.Position{X: math.MaxInt32, Y: math.MaxInt32},
 		NorthEast: client.Position{X: math.MinInt32, Y: math.MinInt32},
 	}
-	batches := map[int64][2][]client.Reading{}
-	for kind, readings := range [][]client.Reading{saved, doubtful} {
-		for _, r := range readings {
-			second := int64(math.Floor(float64(r.Time) / 1000))
-			batch := batches[second]
-			batch[kind] = append(batch[kind], r)
-			batches[second] = batch
-			t.First = min(t.First, second)
-			t.End = max(t.End, second+1)
-			t.Rate = max(t.Rate, len(batch[kind]))
-			t.SouthWest = client.Position{X: min(t.SouthWest.X, r.Position.X), Y: min(t.SouthWest.Y, r.Position.Y)}
-			t.NorthEast = client.Position{X: max(t.NorthEast.X, r.Position.X), Y: max(t.NorthEast.Y, r.Position.Y)}
+	for second, byDue := range b {
+		t.First = min(t.First, second)
+		t.End = max(t.End, second+1)
+		for _, batch := range byDue {
+			t.Rate = max(t.Rate, len(batch))
+			for _, r := range batch {
+				t.SouthWest = client.Position{X: min(t.SouthWest.X, r.Position.X), Y: min(t.SouthWest.Y, r.Position.Y)}
+				t.NorthEast = client.Position{X: max(t.NorthEast.X, r.Position.X), Y: max(t.NorthEast.Y, r.Position.Y)}
+			}
 		}
 	}
-	t.Second = func(second int64, take func([]client.Reading, bool)) {
-		for kind, batch := range batches[second] {
-			if len(batch) > 0 {
-				take(batch, kind == 1)
-			}
+	t.Second = func(second int64, take func([]client.Reading, Due)) {
+		for due, batch := range b[second] {
+			take(batch, due)
 		}
 	}
 	return t

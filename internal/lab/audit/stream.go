@@ -16,6 +16,7 @@ type Query struct {
 	Digest     string // of the area, as acknowledged; if empty, any is accepted
 
 	offsetMS int64 // of the windows' ends from the multiples of the refresh, which only steps of history have
+	past     bool  // its answers are from history, and so take a recent cut-off
 }
 
 // NewQuery pairs a request with its acknowledgement, of which it trusts only the id, the digest and the first window.

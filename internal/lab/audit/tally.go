@@ -15,11 +15,11 @@ const roundOff = 1e-12
 // A tally holds the exact counts of readings that are needed to check one answer.
 type tally struct {
 	answer     *api.Answer
-	count      uint64         // readings that were certainly saved
+	count      uint64         // readings that were certainly saved, and due by the cut-off
 	weight     uint64         // theirs
 	weighted   uint64         // the sum of their weights times their speeds
 	standing   uint64         // how many of them have speed 0
-	doubtful   uint64         // readings that may or may not have been saved
+	doubtful   uint64         // readings that may or may not have been
 	rankCounts [][4]rankCount // for each of the answer's values, indexed by the constants below
 	thresholds []rankCount    // for each of its shares
 }
@@ -70,9 +70,11 @@ type sums struct {
 }
 
 // add counts some readings of the window.
-func (t *tally) add(s *sums, doubtful bool) {
-	if doubtful {
-		t.doubtful += s.count
+func (t *tally) add(s *sums, due Due) {
+	if cutoff := t.answer.CutoffMS; cutoff < due.LatestMS {
+		if cutoff >= due.EarliestMS {
+			t.doubtful += s.count
+		}
 		return
 	}
 	last := len(s.upto) - 1
@@ -95,7 +97,8 @@ func (t *tally) add(s *sums, doubtful bool) {
 
 func (t *tally) verify(q *Query, result *Result) {
 	violation := t.verifyCount(q)
-	if t.doubtful > 0 {
+	// An answer with the count of the certain readings can hold no other, and so is checked in full.
+	if t.doubtful > 0 && t.answer.Count != t.count {
 		result.Undecided++
 		result.Add(violation)
 		return

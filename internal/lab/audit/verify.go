@@ -20,9 +20,9 @@ type Truth struct {
 	Rate                 int             // roughly how many there are in a second, to size an index
 
 	// Second hands the readings of one second to take, in as many batches as it likes, each reading once.
-	// A doubtful batch is of readings that may or may not have been counted. Take does not keep the slice.
+	// Take does not keep the slice.
 	// Second is called for several seconds at once, and only for those that some answer depends on.
-	Second func(second int64, take func(batch []client.Reading, doubtful bool))
+	Second func(second int64, take func(batch []client.Reading, due Due))
 }
 
 // A Claim is an answer to be checked against the truth.
@@ -153,7 +153,7 @@ func (c *counter) countSecond(cases []*queryCase, truth Truth, second int64) {
 	if len(cases) == 0 {
 		return
 	}
-	truth.Second(second, func(batch []client.Reading, doubtful bool) {
+	truth.Second(second, func(batch []client.Reading, due Due) {
 		c.fill(batch)
 		for _, qc := range cases {
 			if !c.mayHold(qc.query.Area) {
@@ -162,7 +162,7 @@ func (c *counter) countSecond(cases []*queryCase, truth Truth, second int64) {
 			c.sum(qc)
 			qc.mu.Lock()
 			for tallies, i := qc.including(second), 0; i < len(tallies); i++ {
-				tallies[i].add(&c.sums, doubtful)
+				tallies[i].add(&c.sums, due)
 			}
 			qc.mu.Unlock()
 		}

@@ -136,7 +136,7 @@ func (r *Record) truth(m *traffic.Model) audit.Truth {
 	return audit.Truth{
 		First: int64(r.Start), End: int64(r.Start) + int64(r.Profile.Seconds),
 		SouthWest: box.Min, NorthEast: box.Max, Rate: max(r.Profile.Rate, r.Profile.PeakRate),
-		Second: func(unix int64, take func([]client.Reading, bool)) {
+		Second: func(unix int64, take func([]client.Reading, audit.Due)) {
 			s := sorters.Get().(*readingSorter)
 			second := reading.Second(unix)
 			defer sorters.Put(s)

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/lab/audit"
 	"github.com/gridline/gridline/internal/load"
 	"github.com/gridline/gridline/internal/load/acks"
 	"github.com/gridline/gridline/internal/model/city"
@@ -174,9 +175,9 @@ func (s *readingSorter) sortBatch(c *city.City, e Exception) {
 	}
 }
 
-func (s *readingSorter) empty(take func([]client.Reading, bool)) {
-	if take(s.saved, false); len(s.doubtful) > 0 {
-		take(s.doubtful, true)
+func (s *readingSorter) empty(take func([]client.Reading, audit.Due)) {
+	if take(s.saved, audit.Due{}); len(s.doubtful) > 0 {
+		take(s.doubtful, audit.Due{LatestMS: audit.Never})
 	}
 	s.saved = s.saved[:0]
 	s.doubtful = s.doubtful[:0]
