@@ -36,7 +36,7 @@ func hotCell(cell grid.Box, rate *atomic.Int32) load.Source {
 			ms := i * 1000 / n
 			at := grid.Point{X: cell.Min.X + i*31%(cell.Max.X-cell.Min.X), Y: cell.Min.Y + i*57%(cell.Max.Y-cell.Min.Y)}
 			batch.Readings = append(batch.Readings, client.Reading{Vehicle: uint64(i), Time: batch.Second.Millis() + int64(ms), Position: at, Speed: reading.Speed(i * 7 % 4000)})
-			batch.ReceivedMS = append(batch.ReceivedMS, uint16(ms))
+			batch.ReceivedMS = append(batch.ReceivedMS, uint32(ms))
 		}
 	}
 }

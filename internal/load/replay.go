@@ -33,7 +33,7 @@ type secondKey struct {
 // recorded is some of the readings of one station and second.
 type recorded struct {
 	readings   []client.Reading
-	receivedMS []uint16
+	receivedMS []uint32
 }
 
 // ReadRecording reads a file or a folder, to be replayed in a city. A row
@@ -63,7 +63,7 @@ func (r *Recording) add(rows []readfile.Row) error {
 			seconds[key] = s
 		}
 		s.readings = append(s.readings, row.Reading)
-		s.receivedMS = append(s.receivedMS, uint16(row.SendMS-key.second.Millis()))
+		s.receivedMS = append(s.receivedMS, uint32(row.SendMS-key.second.Millis()))
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()

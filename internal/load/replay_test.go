@@ -62,9 +62,9 @@ func TestCSVAndParquetReplayTheSameReadings(t *testing.T) {
 			t.Errorf("%d rows, %d unusable, sent from %d to %d", r.Rows, r.RowsLeftOut(), replay.First, replay.End)
 		}
 		for _, want := range []*StationSecond{
-			{Station: 2, Second: 102, ReceivedMS: []uint16{300}, Readings: []client.Reading{
+			{Station: 2, Second: 102, ReceivedMS: []uint32{300}, Readings: []client.Reading{
 				{Vehicle: reading.VehicleID("bus-7"), Time: 101_250, Position: client.Position{X: -30_950_000, Y: 533_050_000}, Speed: 1388}}},
-			{Station: 0, Second: 99, ReceivedMS: []uint16{960}, Readings: []client.Reading{
+			{Station: 0, Second: 99, ReceivedMS: []uint32{960}, Readings: []client.Reading{
 				{Vehicle: 90817, Time: 99_960, Position: client.Position{X: -30_999_000, Y: 533_001_000}, Speed: 250}}},
 		} {
 			got := &StationSecond{Station: want.Station, Second: want.Second}

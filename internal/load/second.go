@@ -16,7 +16,7 @@ type StationSecond struct {
 	Second  reading.Second
 
 	Readings   []client.Reading
-	ReceivedMS []uint16    // when the station receives each, from the second's start less the load's Ahead
+	ReceivedMS []uint32    // when the station receives each, from the second's start less the load's Ahead
 	Duplicates []int32     // indexes of those that its nearest neighbour receives too
 	Repeats    [2][]Repeat // that the station receives, and that its nearest neighbour does
 	Statuses   []acks.Set
@@ -34,7 +34,7 @@ type StationSecond struct {
 // A Repeat is a further copy of a reading.
 type Repeat struct {
 	Index      int32
-	ReceivedMS uint16
+	ReceivedMS uint32
 }
 
 // Reset empties ss, for a Source to fill with another second.
@@ -60,7 +60,7 @@ func (s *Sender) newSecond(load Load, station int, second reading.Second, phase 
 	ss.first = time.UnixMilli((second - load.Ahead).Millis()).Add(phase)
 	const tickMS = int(tick / time.Millisecond)
 	late := tickMS - 1 - int(phase/time.Millisecond)
-	tickOf := func(ms uint16) int { return (int(ms) + late) / tickMS }
+	tickOf := func(ms uint32) int { return (int(ms) + late) / tickMS }
 	ss.own.fill(len(ss.Readings), func(i int) (int32, int) { return int32(i), tickOf(ss.ReceivedMS[i]) })
 	ss.duplicates.fill(len(ss.Duplicates), func(i int) (int32, int) { return ss.Duplicates[i], tickOf(ss.ReceivedMS[ss.Duplicates[i]]) })
 	for to, repeats := range ss.Repeats {
@@ -84,7 +84,7 @@ func (ss *StationSecond) enqueueDue(to *feed, due time.Time) bool {
 	if !neighbour.paced.Load() {
 		neighbour.flush()
 	}
-	if n+1 < max(ss.own.ticks(), ss.repeats[0].ticks(), ss.repeats[1].ticks()) {
+	if !ss.own.ended() || !ss.repeats[0].ended() || !ss.repeats[1].ended() {
 		return true
 	}
 	ss.unref()
@@ -117,41 +117,53 @@ func (ss *StationSecond) unref() {
 	}
 }
 
-// A schedule is indexes of readings, sorted by the tick at which they are due.
+// A schedule is indexes of readings, sorted by the tick at which they are due. It lists only the ticks
+// that have any, since one reading can be an hour behind the others.
 type schedule struct {
 	indexes []int32
-	ends    []int32 // by tick
+	ticks   []scheduled
+	next    int // in ticks
 }
 
+type scheduled struct{ tick, start, end int32 }
+
+var tickCounts = sync.Pool{New: func() any { return new([]int32) }}
+
 func (s *schedule) fill(n int, item func(int) (index int32, tick int)) {
-	s.indexes = slices.Grow(s.indexes[:0], n)[:n]
-	s.ends = s.ends[:0]
+	*s = schedule{indexes: slices.Grow(s.indexes[:0], n)[:n], ticks: s.ticks[:0]}
+	scratch := tickCounts.Get().(*[]int32)
+	defer tickCounts.Put(scratch)
+	byTick := (*scratch)[:0] // first how many each has, and then where its next one goes
 	for i := range n {
 		_, at := item(i)
-		for len(s.ends) <= at {
-			s.ends = append(s.ends, 0)
+		for len(byTick) <= at {
+			byTick = append(byTick, 0)
 		}
-		s.ends[at]++
+		byTick[at]++
 	}
 	start := int32(0)
-	for at, count := range s.ends {
-		s.ends[at], start = start, start+count
+	for at, count := range byTick {
+		if count > 0 {
+			s.ticks = append(s.ticks, scheduled{int32(at), start, start + count})
+		}
+		byTick[at], start = start, start+count
 	}
 	for i := range n {
 		index, at := item(i)
-		s.indexes[s.ends[at]] = index
-		s.ends[at]++
+		s.indexes[byTick[at]] = index
+		byTick[at]++
 	}
+	*scratch = byTick
 }
 
-func (s *schedule) ticks() int { return len(s.ends) }
+func (s *schedule) ended() bool { return s.next == len(s.ticks) }
 
+// at returns those that are due at a tick. It must be called for every tick, in order.
 func (s *schedule) at(tick int) []int32 {
-	switch {
-	case tick >= len(s.ends):
+	if s.ended() || int(s.ticks[s.next].tick) > tick {
 		return nil
-	case tick == 0:
-		return s.indexes[:s.ends[0]]
 	}
-	return s.indexes[s.ends[tick-1]:s.ends[tick]]
+	due := s.ticks[s.next]
+	s.next++
+	return s.indexes[due.start:due.end]
 }

@@ -19,7 +19,7 @@ func Synthetic(m *traffic.Model, surge func() traffic.Surge) Source {
 		*received = m.Received((*received)[:0], s.Station, s.Second, surge().Crowd(s.Second))
 		for i, r := range *received {
 			s.Readings = append(s.Readings, r.Reading)
-			s.ReceivedMS = append(s.ReceivedMS, uint16(r.Time-s.Second.Millis())+r.Delay)
+			s.ReceivedMS = append(s.ReceivedMS, uint32(r.Time-s.Second.Millis())+uint32(r.Delay))
 			if r.Duplicate {
 				s.Duplicates = append(s.Duplicates, int32(i))
 			}

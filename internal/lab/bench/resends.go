@@ -39,10 +39,10 @@ func withRepeats(source load.Source, seed uint64) load.Source {
 			if hash := r.Vehicle * 0x9e3779b97f4a7c15 >> 32; hash%wrongClockIn == 0 {
 				received += int(hash/wrongClockIn%(2*maxClockError)) - maxClockError
 			}
-			s.ReceivedMS[i] = uint16(received)
+			s.ReceivedMS[i] = uint32(received)
 			repeat := func(afterMS int) {
 				to := &s.Repeats[random.IntN(len(s.Repeats))]
-				*to = append(*to, load.Repeat{Index: int32(i), ReceivedMS: uint16(received + afterMS)})
+				*to = append(*to, load.Repeat{Index: int32(i), ReceivedMS: uint32(received + afterMS)})
 			}
 			if random.IntN(soonRepeatIn) == 0 {
 				repeat(random.IntN(1000))

@@ -29,9 +29,9 @@ func TestAThousandthOfARegionsRecordStaysUnder60KB(t *testing.T) {
 	}
 	source := load.Synthetic(m, func() traffic.Surge { return traffic.Surge{} })
 	random := rand.New(rand.NewPCG(1, 1))
-	for name, unsaved := range map[string]func(second int, sentMS uint16) bool{
-		"1% at random":     func(int, uint16) bool { return random.IntN(100) == 0 },
-		"30% in stretches": func(second int, sentMS uint16) bool { return (int(sentMS)+second*70)%1000 < 300 },
+	for name, unsaved := range map[string]func(second int, sentMS uint32) bool{
+		"1% at random":     func(int, uint32) bool { return random.IntN(100) == 0 },
+		"30% in stretches": func(second int, sentMS uint32) bool { return (int(sentMS)+second*70)%1000 < 300 },
 	} {
 		r := &Record{Profile: p, Start: start, Answers: newAnswers(p.Seconds), Sent: newSent(p.Seconds)}
 		r.Sent.Acks = latency.Histogram{}

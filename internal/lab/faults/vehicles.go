@@ -67,7 +67,7 @@ func (v *vehicles) fill(batch *load.StationSecond) {
 	}
 	seal := 1000 + v.run.city.GraceMS
 	for i := 0; i < len(batch.Readings); i += stragglerOneIn {
-		batch.ReceivedMS[i] = uint16(seal - 300 + int((batch.Readings[i].Vehicle+uint64(batch.Second))*37%600))
+		batch.ReceivedMS[i] = uint32(seal - 300 + int((batch.Readings[i].Vehicle+uint64(batch.Second))*37%600))
 	}
 }
 

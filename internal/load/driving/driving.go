@@ -108,7 +108,7 @@ func (t *Traffic) Fill(s *load.StationSecond) {
 	key := stationSecond{s.Station, s.Second}
 	for _, r := range t.waiting[key] {
 		s.Readings = append(s.Readings, r)
-		s.ReceivedMS = append(s.ReceivedMS, uint16(r.Time-s.Second.Millis()+radioDelay))
+		s.ReceivedMS = append(s.ReceivedMS, uint32(r.Time-s.Second.Millis()+radioDelay))
 	}
 	delete(t.waiting, key)
 }
