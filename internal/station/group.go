@@ -125,9 +125,10 @@ func (s *Station) followSeats(now node.Now) {
 func (seat *seat) isOver() bool { return seat.End() != 0 && seat.Sealed()+1 >= seat.End() }
 
 func (seat *seat) stopWriting(now node.Now) {
-	if seat.writer != nil {
-		seat.writer.stop(now)
+	if w := seat.writer; w != nil {
+		w.stop(now)
 		seat.writer = nil
+		w.passOnRefusals(now)
 	}
 }
 
@@ -136,11 +137,13 @@ func (seat *seat) holds(second reading.Second) bool {
 	return seat.First() != 0 && seat.First() <= second && (seat.End() == 0 || second < seat.End())
 }
 
-// writerOf returns nil unless the station writes the epoch that holds a second.
+// writerOf returns nil unless the station writes the epoch that holds a second. The group may be nil.
 func (g *group) writerOf(second reading.Second) *writer {
-	for _, seat := range g.seats {
-		if seat.writer != nil && seat.holds(second) {
-			return seat.writer
+	if g != nil {
+		for _, seat := range g.seats {
+			if seat.writer != nil && seat.holds(second) {
+				return seat.writer
+			}
 		}
 	}
 	return nil

@@ -27,27 +27,71 @@ func (w *writer) startObserving(now node.Now) {
 	w.tracker = observed.New(now, observed.Config{Group: w.group.id, Self: s.ID, Env: s.Env, View: s.view, Schedule: s.schedule, Centre: &s.centre})
 }
 
-// noteCounts takes a router's counts of the readings that it has shed or refused.
-func (s *Station) noteCounts(now node.Now, f *wire.Forward) {
-	for _, count := range slices.Concat(f.ShedCounts, f.RepeatedCounts) {
-		if w := s.writerFor(count.Group, count.Second); w != nil {
-			w.tracker.NoteShed(now, count.Second, count.Readings)
+// noteCounts takes a router's counts of the readings that it has shed or refused, or passes them on.
+func (s *Station) noteCounts(now node.Now, router string, counts wire.Counts) {
+	route := func(g *group, second reading.Second, one wire.Counts) {
+		if !s.takeCounts(now, router, one) {
+			s.passOn(now, &wire.Lookup{Router: router, Counts: one, Untried: g.holders(now, second)})
 		}
 	}
-	for _, count := range f.RefusedCounts {
-		if w := s.writerFor(count.Group, count.Second); w != nil {
-			w.tracker.NoteRefused(now, count.Second, count.Cells)
+	find := func(id city.StationID) *group {
+		g := s.findGroup(id)
+		if g.newestWriter() == nil {
+			s.replies.NotLed(router, id)
+		}
+		return g
+	}
+	for _, count := range counts.ShedCounts {
+		if g := find(count.Group); g != nil {
+			route(g, count.Second, wire.Counts{ShedCounts: []wire.ShedCount{count}})
+		}
+	}
+	for _, count := range counts.RefusedCounts {
+		if g := find(count.Group); g != nil {
+			count.Second = g.secondForRefusals(now, count.Second)
+			route(g, count.Second, wire.Counts{RefusedCounts: []wire.RefusedCount{count}})
 		}
 	}
 }
 
-// writerFor returns the station's writer of a group's second, or else its newest of that group, or nil.
-func (s *Station) writerFor(id city.StationID, second reading.Second) *writer {
-	g := s.findGroup(id)
-	if g != nil && g.writerOf(second) != nil {
-		return g.writerOf(second)
+// secondForRefusals returns the first second, from theirs on, that can still have a writer. Their router's clock may be wrong.
+func (g *group) secondForRefusals(now node.Now, second reading.Second) reading.Second {
+	schedule := g.station.schedule
+	second = max(min(second, schedule.Second(now)), schedule.Sealable(schedule.Clock(now))+1)
+	for _, e := range g.row().Epochs {
+		if e.Fenced {
+			second = max(second, e.End)
+		}
 	}
-	return g.newestWriter()
+	return second
+}
+
+// takeCounts reports whether the station writes the second of a count, and has taken it.
+func (s *Station) takeCounts(now node.Now, router string, counts wire.Counts) (taken bool) {
+	for _, count := range counts.ShedCounts {
+		if w := s.findGroup(count.Group).writerOf(count.Second); w != nil {
+			w.tracker.NoteShedTotal(now, router, count.Second, count.Readings)
+			taken = true
+		}
+	}
+	for _, count := range counts.RefusedCounts {
+		if w := s.findGroup(count.Group).writerOf(count.Second); w != nil {
+			w.tracker.NoteRefused(now, count.Second, count.Cells)
+			taken = true
+		}
+	}
+	return taken
+}
+
+// passOnRefusals gives the next writer those that one which has stopped could not log.
+func (w *writer) passOnRefusals(now node.Now) {
+	var counts wire.Counts
+	for _, n := range append(w.tracker.TakeRefusals(), w.notes...) {
+		if len(n.Refused) > 0 {
+			counts.RefusedCounts = append(counts.RefusedCounts, wire.RefusedCount{Group: w.group.id, Second: n.From, Cells: n.Refused})
+		}
+	}
+	w.station.noteCounts(now, w.station.name, counts)
 }
 
 // observeRound logs the notes with a round's batches. While the pair works, it also attends the seconds that have ended or

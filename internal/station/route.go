@@ -33,7 +33,7 @@ func (s *Station) receiveForward(now node.Now, sender string, f *wire.Forward) {
 			s.passOn(now, &wire.Lookup{Router: sender, Batch: b, Untried: g.holders(now, b.Batch.Second())})
 		}
 	}
-	s.noteCounts(now, f)
+	s.noteCounts(now, sender, f.Counts)
 	for _, id := range f.Seeking {
 		if g := s.findGroup(id); g != nil {
 			g.askedForWriter(now, sender)
@@ -41,10 +41,14 @@ func (s *Station) receiveForward(now node.Now, sender string, f *wire.Forward) {
 	}
 }
 
-// route takes a batch that another station has passed on.
+// route takes a batch or a count that another station has passed on.
 func (s *Station) route(now node.Now, m *wire.Lookup) {
 	b, g := m.Batch.Batch, s.findGroup(m.Batch.Group)
 	switch {
+	case b == nil:
+		if !s.takeCounts(now, m.Router, m.Counts) {
+			s.passOn(now, m)
+		}
 	case b.Check() != nil:
 	case g == nil || !g.take(now, acks.Origin{Router: m.Router, ID: m.Batch.ID}, b):
 		s.passOn(now, m)
@@ -53,16 +57,16 @@ func (s *Station) route(now node.Now, m *wire.Lookup) {
 	}
 }
 
-// passOn sends a batch to the first of its untried stations that can be reached.
+// passOn sends a batch or a count to the first of its untried stations that can be reached.
 func (s *Station) passOn(now node.Now, m *wire.Lookup) {
 	for i, id := range m.Untried {
-		next := wire.Lookup{Router: m.Router, Batch: m.Batch, Untried: m.Untried[i+1:]}
+		next := wire.Lookup{Router: m.Router, Batch: m.Batch, Counts: m.Counts, Untried: m.Untried[i+1:]}
 		if id != s.ID && s.Env.Queued(id.Name()) < limits.ForwardQueueBytes && s.Env.Send(id.Name(), &next) {
 			return
 		}
 	}
 	// A second that is open may be about to get a writer, and the router sends the batch again.
-	if m.Batch.Batch.Second() <= s.schedule.Sealable(s.schedule.Clock(now)) {
+	if b := m.Batch.Batch; b != nil && b.Second() <= s.schedule.Sealable(s.schedule.Clock(now)) {
 		s.replies.Unknown(acks.Origin{Router: m.Router, ID: m.Batch.ID})
 	}
 }

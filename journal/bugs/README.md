@@ -99,6 +99,7 @@ Of these 248, 222 are fixed. The others come first under each heading, and are t
 - [Restarted originals denied their own fork while the third member was down](restarted-originals-denied-their-fork.md)
 - [Searching for a route in a large network found only its longer stretches](search-found-part-of-a-route.md)
 - [`observed` was 1 for seconds whose readings were mostly shed](shed-readings-left-out-of-observed.md)
+- [Counts of refused and shed readings went to a former writer](counts-went-to-a-former-writer.md)
 - [While any readings were shed, `observed` took every fall in traffic for a loss, without end](shedding-kept-the-busiest-second-as-usual.md)
 - [Slow clocks after a power cut hid the outage](slow-clocks-hid-an-outage.md)
 - [A stolen station that had once had slots of a home could make that home's past seconds empty](stolen-destination-gives-back-too-much.md)

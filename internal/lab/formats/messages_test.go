@@ -17,7 +17,7 @@ import (
 // retired are the fields that are no longer sent. A node ignores a field that it does not know, and an older
 // node reads a missing one as zero, which for these is harmless. Their names must not be used again.
 var retired = []string{"Costs", "Lacking", "SpareWork", "Standby", "Claim", "Sent", "Delays", "Read", "SealedMS", "WorstMS", "Width", "Shed", "Slow", "Refused",
-	"SavedRevision", "Synced", "Signed", "Catalog", "WantGroups", "HolderAlive", "HolderUptimeMS", "Unchanging"}
+	"SavedRevision", "Synced", "Signed", "Catalog", "WantGroups", "HolderAlive", "HolderUptimeMS", "Unchanging", "RepeatedCounts"}
 
 // retiredKeys are the same for single messages. A station's load has had another key since version 3.
 var retiredKeys = map[string][]any{"Raft": {uint64(11), uint64(12)}, "Heartbeat": {"Station", "Groups", "Waiting"}}

@@ -102,7 +102,9 @@ func (c *cluster) observe(from, to string, m wire.Message) {
 	case *wire.Forward:
 		c.observeBatches(from, to, m.Batches...)
 	case *wire.Lookup:
-		c.observeBatches(m.Router, to, m.Batch)
+		if m.Batch.Batch != nil { // Otherwise it has counts.
+			c.observeBatches(m.Router, to, m.Batch)
+		}
 	case *wire.Acks:
 		c.observeAcks(from, to, m)
 	case *wire.Loans:

@@ -28,11 +28,14 @@ const (
 type Forward struct {
 	Batches []ForwardedBatch `cbor:",omitempty"`
 	// Seeking asks a member to reply if it leads one of these groups, now or in the next few seconds.
-	Seeking    []city.StationID `cbor:",omitempty"`
-	ShedCounts []ShedCount      `cbor:",omitempty"`
-	// RepeatedCounts were sent before, to a leader that may not have logged them.
-	RepeatedCounts []ShedCount    `cbor:",omitempty"`
-	RefusedCounts  []RefusedCount `cbor:",omitempty"`
+	Seeking []city.StationID `cbor:",omitempty"`
+	Counts
+}
+
+// Counts are of the readings that a router has turned away. Like batches, they are passed on to the writers of their seconds. They get no ack.
+type Counts struct {
+	ShedCounts    []ShedCount    `cbor:",omitempty"`
+	RefusedCounts []RefusedCount `cbor:",omitempty"`
 }
 
 // A RefusedCount tells a group's leader how many more of the group's readings the sender has called late, early or expired during a second.
@@ -49,7 +52,7 @@ type (
 	Pong struct{}
 )
 
-// A ShedCount tells a group's leader how many more of the group's readings of a second the sender has shed.
+// A ShedCount tells a group's leader how many of the group's readings of a second the sender has shed so far. So it may be repeated.
 type ShedCount struct {
 	_        struct{} `cbor:",toarray"`
 	Group    city.StationID
@@ -74,11 +77,12 @@ type ForwardedBatch struct {
 
 // Acks answers any number of Forwards.
 type Acks struct {
-	Saved    []uint64  `cbor:",omitempty"` // the batches in which every reading was saved
-	Others   []Ack     `cbor:",omitempty"`
-	Returned []uint64  `cbor:",omitempty"` // the batches whose group this station does not lead, or no longer does
-	Leaders  []Leader  `cbor:",omitempty"` // the sender, or a leader that its view does not list as a member
-	Shedding *Shedding `cbor:",omitempty"` // what routers are to shed for the groups that the sender leads
+	Saved    []uint64         `cbor:",omitempty"` // the batches in which every reading was saved
+	Others   []Ack            `cbor:",omitempty"`
+	Returned []uint64         `cbor:",omitempty"` // the batches whose group this station does not lead, or no longer does
+	NotLed   []city.StationID `cbor:",omitempty"` // the groups of counts, likewise
+	Leaders  []Leader         `cbor:",omitempty"` // the sender, or a leader that its view does not list as a member
+	Shedding *Shedding        `cbor:",omitempty"` // what routers are to shed for the groups that the sender leads
 }
 
 // An Ack answers a batch in which not every reading was saved.
@@ -95,10 +99,11 @@ type Leader struct {
 	Station city.StationID
 }
 
-// A Lookup passes a batch to another member of a stopped log, which may know the batch's second. The ack goes straight to the router.
+// A Lookup passes a batch, or counts, to a station that may write their second or have it in its log. The ack goes straight to the router.
 type Lookup struct {
-	Router  string
-	Batch   ForwardedBatch
+	Router string
+	Batch  ForwardedBatch `cbor:",omitzero"`
+	Counts
 	Untried []city.StationID `cbor:",omitempty"` // the members to ask next
 }
 

@@ -2,6 +2,7 @@
 package acks
 
 import (
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -54,6 +55,12 @@ func (r *Replies) Unknown(to Origin) {
 func (r *Replies) Return(to Origin) {
 	reply := r.out.For(to.Router)
 	reply.Returned = append(reply.Returned, to.ID)
+}
+
+// NotLed tells a router to find a group's leader.
+func (r *Replies) NotLed(router string, group city.StationID) {
+	reply := r.out.For(router)
+	reply.NotLed = append(reply.NotLed, group)
 }
 
 // Announce tells a router who leads a group.

@@ -1,6 +1,7 @@
 package observed
 
 import (
+	"maps"
 	"time"
 
 	"github.com/gridline/gridline/internal/model/reading"
@@ -43,7 +44,10 @@ func (t *Tracker) NoteHeard(now node.Now, from string) {
 }
 
 // NoteLost is called when the connection to a peer breaks.
-func (t *Tracker) NoteLost(peer string) { t.home.lost = t.home.lost || peer == t.home.name }
+func (t *Tracker) NoteLost(peer string) {
+	t.home.lost = t.home.lost || peer == t.home.name
+	maps.DeleteFunc(t.totals, func(key routerSecond, _ uint32) bool { return key.router == peer }) // After a restart it counts from 0.
+}
 
 // expectsHome reports whether the home is another station, which has joined the cluster and has not been forgotten.
 func (t *Tracker) expectsHome() bool {

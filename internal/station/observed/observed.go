@@ -12,6 +12,7 @@
 package observed
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/gridline/gridline/internal/limits"
@@ -41,6 +42,7 @@ type Tracker struct {
 	Config
 	service service
 	home    home
+	totals  map[routerSecond]uint32 // of what was shed, as last told
 
 	// These are yet to be handed over.
 	notes    Notes
@@ -48,9 +50,14 @@ type Tracker struct {
 	due      bool  // a round has begun since all were offered
 }
 
+type routerSecond struct {
+	router string
+	second reading.Second
+}
+
 // New returns the tracker of a station that has just become a group's writer.
 func New(now node.Now, c Config) *Tracker {
-	t := &Tracker{Config: c, service: service{lastRound: now.Mono, resumed: now.Mono}, home: newHome(now, c)}
+	t := &Tracker{Config: c, service: service{lastRound: now.Mono, resumed: now.Mono}, home: newHome(now, c), totals: map[routerSecond]uint32{}}
 	t.watchHome(now)
 	return t
 }
@@ -73,6 +80,20 @@ func (t *Tracker) NoteShed(now node.Now, second reading.Second, readings uint32)
 	} else {
 		t.notes = append(t.notes, Note{From: second, Through: second, Shed: readings})
 	}
+}
+
+// NoteShedTotal takes a router's count of all that it has shed of a second.
+func (t *Tracker) NoteShedTotal(now node.Now, router string, second reading.Second, total uint32) {
+	if key := (routerSecond{router, second}); total > t.totals[key] && second <= t.Schedule.Second(now)+maxAhead {
+		t.NoteShed(now, second, total-t.totals[key])
+		t.totals[key] = total
+	}
+}
+
+// TakeRefusals returns those that are yet to be handed over, and forgets them.
+func (t *Tracker) TakeRefusals() (refusals Notes) {
+	refusals, t.refusals = t.refusals, nil
+	return refusals
 }
 
 // NoteRefused takes a router's counts of the readings that it has called late, early or expired during a second.
@@ -105,6 +126,7 @@ type Progress struct {
 // No frame waits for refusals. Those that come too late for their second's frame count in the next.
 func (t *Tracker) Offer(p Progress, through reading.Second, take func(Note) bool) bool {
 	t.notes.Forget(p.Closed)
+	maps.DeleteFunc(t.totals, func(key routerSecond, _ uint32) bool { return key.second <= p.Closed })
 	t.notes = slices.DeleteFunc(t.notes, func(n Note) bool {
 		n.From = max(n.From, p.Closed+1)
 		return (n.From <= through || t.due) && take(n)

@@ -31,6 +31,11 @@ func (r *Router) ReceiveAcks(now node.Now, from string, acks *wire.Acks) {
 			r.SetLeader(now, b.group, "")
 		}
 	}
+	for _, q := range r.queues {
+		if q.leader == from && slices.Contains(acks.NotLed, q.group) {
+			r.SetLeader(now, q.group, "")
+		}
+	}
 	for _, leader := range acks.Leaders {
 		name := leader.Station.Name()
 		if !r.mayLead(from, leader.Group) {

@@ -38,10 +38,8 @@ type sendQueue struct {
 	usedAt  time.Duration // when its newest batch was begun
 
 	refused       map[refusalKey]uint32 // of which the leader is yet to be told
-	shed          []wire.ShedCount      // of which the leader is yet to be told
-	shedDue       bool                  // some are of a second that is closing
-	told          []wire.ShedCount      // of which a leader has been told, while their seconds may be open
-	repeatDue     bool                  // the leader has changed since
+	shed          []shedTotal           // of the seconds that may be open
+	shedDue       bool                  // they do not wait for a round: one's second is closing, or the leader has changed
 	shedding      wire.Shedding         // what the leader has asked for
 	sheddingUntil time.Duration
 
@@ -149,7 +147,7 @@ func (r *Router) FlushThrough(now node.Now, second reading.Second) {
 				r.close(b)
 			}
 		}
-		q.shedDue = slices.ContainsFunc(q.shed, func(c wire.ShedCount) bool { return c.Second == second })
+		q.shedDue = q.shedDue || slices.ContainsFunc(q.shed, func(c shedTotal) bool { return c.Second == second && !c.told })
 	}
 	r.Dispatch(now, flushNone)
 }
@@ -168,10 +166,10 @@ func (r *Router) Dispatch(now node.Now, which Flush) {
 		if flush {
 			q.lately, q.added = q.lately*7/8+float64(q.added), 0
 		}
-		if (q.hasShedCounts() || len(q.refused) > 0) && q.leader == "" && r.isDistant(q.group) {
+		if len(q.shed)+len(q.refused) > 0 && q.leader == "" && r.isDistant(q.group) {
 			distant.add(now, q)
 		}
-		if flush || q.shedDue || q.repeatDue {
+		if flush || q.shedDue {
 			q.shedDue = false
 			r.sendShedCounts(now, q, &out)
 		}

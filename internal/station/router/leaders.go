@@ -50,7 +50,9 @@ func (r *Router) SetLeader(now node.Now, group city.StationID, leader string) {
 		return
 	}
 	q.leader = leader
-	q.repeatDue = q.hasShedCounts()
+	for i := range q.shed {
+		q.shed[i].told, q.shedDue = false, true
+	}
 	q.askAt, q.watchedUntil = 0, 0
 	r.wake = now.Mono
 	for _, b := range q.batches {

@@ -52,7 +52,7 @@ func (r *Router) sendRefusedCounts(now node.Now, q *sendQueue, out *outbox.Outbo
 	if len(q.refused) == 0 {
 		return
 	}
-	if len(q.batches) == 0 { // Nothing else would show that the leader has changed.
+	if len(q.batches) == 0 { // Nothing else would show that the leader has died.
 		r.askForLeader(now, q, out)
 	}
 	if q.leader == "" {

@@ -104,53 +104,39 @@ func (r *Router) ownerOf(in *reading.Reading, second reading.Second) city.Statio
 	return r.routes.owner(cell, in.Vehicle, second)
 }
 
+// A shedTotal is how many of a group's readings of a second have been shed.
+type shedTotal struct {
+	wire.ShedCount
+	told bool // to the present leader
+}
+
 // countShed remembers to tell a group's leader of a reading that was shed, so that its second is not mistaken for one with little traffic.
 func (r *Router) countShed(group city.StationID, second reading.Second, readings int) {
 	q := r.queueFor(group)
-	q.shed = addCount(q.shed, wire.ShedCount{Group: group, Second: second, Readings: uint32(readings)})
-}
-
-func addCount(counts []wire.ShedCount, more wire.ShedCount) []wire.ShedCount {
-	for i := range slices.Backward(counts) {
-		if counts[i].Second == more.Second {
-			counts[i].Readings += more.Readings
-			return counts
+	for i := range slices.Backward(q.shed) {
+		if total := &q.shed[i]; total.Second == second {
+			total.Readings, total.told = total.Readings+uint32(readings), false
+			return
 		}
 	}
-	return append(counts, more)
+	q.shed = append(q.shed, shedTotal{ShedCount: wire.ShedCount{Group: group, Second: second, Readings: uint32(readings)}})
 }
 
-func (q *sendQueue) hasShedCounts() bool { return len(q.shed)+len(q.told) > 0 }
-
-// sendShedCounts puts the counts in the leader's message. They get no ack, so each is kept for a new leader while one
-// could seal its second without calling that an outage. A count that both leaders log makes observed too low, which is the safe side.
+// sendShedCounts puts the totals that have changed in the leader's message. They get no ack, so each is kept for a new leader while one
+// could seal its second without calling that an outage. A total that both leaders log makes observed too low, which is the safe side.
 func (r *Router) sendShedCounts(now node.Now, q *sendQueue, out *outbox.Outbox[wire.Forward]) {
-	repeat := q.repeatDue
-	if q.repeatDue = false; !q.hasShedCounts() {
+	if len(q.shed) == 0 {
 		return
 	}
-	settled := r.Schedule.Sealable(r.Schedule.Clock(now) - limits.RoutingTimeout.Milliseconds())
-	isSettled := func(c wire.ShedCount) bool { return c.Second <= settled }
-	q.told = slices.DeleteFunc(q.told, isSettled)
-	if len(q.batches) == 0 { // Nothing else would show that the leader has changed.
+	if len(q.batches) == 0 { // Nothing else would show that the leader has died.
 		r.askForLeader(now, q, out)
 	}
-	if q.leader == "" {
-		q.shed = slices.DeleteFunc(q.shed, isSettled)
-		return
-	}
-	if repeat && len(q.told) > 0 {
-		f := out.For(q.leader)
-		f.RepeatedCounts = append(f.RepeatedCounts, q.told...)
-	}
-	if len(q.shed) > 0 {
-		f := out.For(q.leader)
-		f.ShedCounts = append(f.ShedCounts, q.shed...)
-		for _, count := range q.shed {
-			if !isSettled(count) {
-				q.told = addCount(q.told, count)
-			}
+	for i := range q.shed {
+		if total := &q.shed[i]; !total.told && q.leader != "" {
+			f := out.For(q.leader)
+			f.ShedCounts, total.told = append(f.ShedCounts, total.ShedCount), true
 		}
-		q.shed = q.shed[:0]
 	}
+	settled := r.Schedule.Sealable(r.Schedule.Clock(now) - limits.RoutingTimeout.Milliseconds())
+	q.shed = slices.DeleteFunc(q.shed, func(c shedTotal) bool { return c.Second <= settled })
 }
