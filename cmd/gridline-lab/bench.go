@@ -31,13 +31,14 @@ type benchCommand struct {
 
 // cityFlags choose a made-up city.
 type cityFlags struct {
-	Profile    string     `default:"town" enum:"town,city,stadium,crash,cellular,field,overload,resends,tight,streets,backhaul,region" help:"The load: town, city, stadium, crash, cellular, field, overload, resends, tight, streets, backhaul or region."`
-	Stations   int        `help:"Number of stations, in place of the profile's. Each has about 50 cells."`
-	Seed       uint64     `help:"Seed of the city, the traffic and the queries. By default a new one."`
-	CommitMS   int        `help:"Time between a station's commits."`
-	GraceMS    int        `help:"Time from a second's end to its seal."`
-	Retention  flags.Span `placeholder:"SPAN" help:"How long frames are kept. It must hold the longest window, which is 900 s unless --window is given."`
-	HistoryBin flags.Span `placeholder:"SPAN" help:"Length of a bin of history. The default, 300 s, is longer than a run."`
+	Profile       string     `default:"town" enum:"town,city,stadium,crash,cellular,field,feeds,swift,overload,resends,tight,streets,backhaul,region" help:"The load: town, city, stadium, crash, cellular, field, feeds, swift, overload, resends, tight, streets, backhaul or region."`
+	Stations      int        `help:"Number of stations, in place of the profile's. Each has about 50 cells."`
+	Seed          uint64     `help:"Seed of the city, the traffic and the queries. By default a new one."`
+	CommitMS      int        `help:"Time between a station's commits."`
+	GraceMS       int        `help:"Time from a second's end to its seal."`
+	LaterGracesMS []int      `help:"The city's later graces, in place of the profile's."`
+	Retention     flags.Span `placeholder:"SPAN" help:"How long frames are kept. It must hold the longest window, which is 900 s unless --window is given."`
+	HistoryBin    flags.Span `placeholder:"SPAN" help:"Length of a bin of history. The default, 300 s, is longer than a run."`
 }
 
 func (f *cityFlags) city() (*city.City, error) {
@@ -48,7 +49,13 @@ func (f *cityFlags) city() (*city.City, error) {
 	f.Seed = cmp.Or(f.Seed, 1+rand.Uint64N(1e9))
 	file := traffic.NewCity(f.Stations, f.Seed)
 	file.CommitMS = f.CommitMS
-	file.GraceMS = f.GraceMS
+	file.GraceMS = cmp.Or(f.GraceMS, p.GraceMS)
+	if file.LaterGracesMS = p.LaterGracesMS; f.LaterGracesMS != nil {
+		if p.LaterGracesMS == nil && f.Profile != "field" {
+			return nil, errors.New("--later-graces-ms needs --profile field, feeds or swift")
+		}
+		file.LaterGracesMS = f.LaterGracesMS
+	}
 	file.RetentionS = int(f.Retention)
 	file.HistoryBinS = int(f.HistoryBin)
 	return city.New(file)
@@ -56,18 +63,20 @@ func (f *cityFlags) city() (*city.City, error) {
 
 // loadFlags change a profile's load.
 type loadFlags struct {
-	Rate          int        `group:"Changing the load" help:"Readings a second. By default 5,000 for each station."`
-	Queries       int        `group:"Changing the load" help:"Number of standing queries."`
-	Streets       int        `group:"Changing the load" help:"Number of further queries about stretches of street."`
-	Seconds       int        `group:"Changing the load" help:"Length of the run. By default 120, 90 with overload and 60 with resends."`
-	PeakRate      int        `group:"Changing the load" help:"Readings a second in the middle third of the run. With overload the default is 6,000,000."`
-	Churn         int        `group:"Changing the load" default:"2" help:"Queries that are added, and deleted, each second."`
-	AreaCells     float64    `group:"Changing the load" help:"Give every query an area of this many cells."`
-	Window        flags.Span `group:"Changing the load" placeholder:"SPAN" help:"Give every query this window."`
-	Epsilon       *float64   `group:"Changing the load" help:"Give every query this bound."`
-	NoHistory     bool       `group:"Changing the load" help:"Register every query without history."`
-	Checks        *int       `group:"Changing the load" help:"About how many answers to check exactly; 0 for all. By default all in a town, and otherwise 4,000."`
-	NoRetryBudget bool       `group:"Changing the load" help:"Have the senders resend without limit, as ill-mannered ones would."`
+	Rate           int        `group:"Changing the load" help:"Readings a second. By default 5,000 for each station."`
+	Queries        int        `group:"Changing the load" help:"Number of standing queries."`
+	Streets        int        `group:"Changing the load" help:"Number of further queries about stretches of street."`
+	Seconds        int        `group:"Changing the load" help:"Length of the run. By default 120, 90 with overload and 60 with resends."`
+	PeakRate       int        `group:"Changing the load" help:"Readings a second in the middle third of the run. With overload the default is 6,000,000."`
+	Churn          int        `group:"Changing the load" default:"2" help:"Queries that are added, and deleted, each second."`
+	AreaCells      float64    `group:"Changing the load" help:"Give every query an area of this many cells."`
+	Window         flags.Span `group:"Changing the load" placeholder:"SPAN" help:"Give every query this window."`
+	Epsilon        *float64   `group:"Changing the load" help:"Give every query this bound."`
+	NoHistory      bool       `group:"Changing the load" help:"Register every query without history."`
+	Checks         *int       `group:"Changing the load" help:"About how many answers to check exactly; 0 for all. By default all in a town, and otherwise 4,000."`
+	SupplierOutage flags.Span `group:"Changing the load" placeholder:"SPAN" help:"With feeds: half way through the run, a quarter of the suppliers send nothing for so long, and then catch up at four times the pace."`
+	Surge          bool       `group:"Changing the load" help:"Add the crowd of stadium."`
+	NoRetryBudget  bool       `group:"Changing the load" help:"Have the senders resend without limit, as ill-mannered ones would."`
 }
 
 func (f *loadFlags) profile(name string, stations int, seed uint64) (bench.Profile, error) {
@@ -83,6 +92,8 @@ func (f *loadFlags) profile(name string, stations int, seed uint64) (bench.Profi
 	p.Seconds = cmp.Or(f.Seconds, p.Seconds)
 	p.PeakRate = cmp.Or(f.PeakRate, p.PeakRate)
 	p.Churn = f.Churn
+	p.SupplierOutage = int(f.SupplierOutage)
+	p.Surge = p.Surge || f.Surge
 	p.NoHistory = f.NoHistory
 	p.NoRetryBudget = p.NoRetryBudget || f.NoRetryBudget
 	p.Mix = traffic.Mix{Cells: f.AreaCells, Window: int(f.Window), Epsilon: f.Epsilon}
@@ -126,6 +137,7 @@ type benchRunCommand struct {
 	reportFlags
 
 	Attack        string `group:"Changing the load" enum:",combs,hours,questions,overload" default:"" help:"Add a hostile load for the middle third of the run: combs, hours, questions or overload."`
+	Faults        bool   `group:"Changing the load" help:"With feeds: add the faults of resends."`
 	AttackQueries int    `group:"Changing the load" help:"The attack's number of queries, in place of its usual one."`
 	Backlogs      int    `group:"Changing the load" placeholder:"FEEDS" help:"Half way through the run, have this many feeds of 10,000 readings a second each replay a minute."`
 
@@ -160,6 +172,10 @@ func (c *benchRunCommand) Run(ctx context.Context) error {
 		return err
 	}
 	profile.NodeCores = cmp.Or(c.NodeCores, profile.NodeCores)
+	if c.Faults && !profile.Feeds || c.Backlogs > 0 && len(place.LaterGracesMS) > 0 {
+		return errors.New("--faults needs --profile feeds, and --backlogs a city with one grace")
+	}
+	profile.Resends = profile.Resends || c.Faults
 	for role := range c.Kill {
 		if !slices.Contains([]view.Role{view.Station, view.Merger, view.Gateway, view.Coordinator}, role) {
 			return errors.New("--kill: want station, merger, gateway or coordinator")

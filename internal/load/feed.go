@@ -83,12 +83,12 @@ func (r request) settle(f *feed, statuses []client.ReadingStatus) {
 	unknown, unsettled := 0, 0
 	r.second.mu.Lock()
 	for i, index := range r.indexes {
-		if r.second.Statuses[index] = r.second.Statuses[index].With(statuses[i]); statuses[i] == client.Unknown {
+		if r.second.note(index, statuses[i]); statuses[i] == client.Unknown {
 			unknown++
 		}
 		if statuses[i] == client.Shed && resends {
 			shed = append(shed, index)
-		} else if !acks.Set(0).With(statuses[i]).Settled() {
+		} else if !acks.Set(0).With(statuses[i].Plain()).Settled() {
 			unsettled++
 		}
 	}

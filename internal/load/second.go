@@ -20,6 +20,7 @@ type StationSecond struct {
 	Duplicates []int32     // indexes of those that its nearest neighbour receives too
 	Repeats    [2][]Repeat // that the station receives, and that its nearest neighbour does
 	Statuses   []acks.Set
+	Graces     []uint8 // for each that was saved, the earliest grace that an ack named: 0 is the first
 
 	sender     *Sender
 	own        schedule
@@ -56,6 +57,7 @@ func (s *Sender) newSecond(load Load, station int, second reading.Second, phase 
 	load.Source(ss)
 	ss.Statuses = slices.Grow(ss.Statuses[:0], len(ss.Readings))[:len(ss.Readings)]
 	clear(ss.Statuses)
+	ss.Graces = append(ss.Graces[:0], make([]uint8, len(ss.Readings))...)
 
 	ss.first = time.UnixMilli((second - load.Ahead).Millis()).Add(phase)
 	const tickMS = int(tick / time.Millisecond)
@@ -99,6 +101,18 @@ func (ss *StationSecond) enqueue(to *feed, r request) {
 		r.second = ss
 		to.enqueue(r)
 	}
+}
+
+// note records a reading's status. The caller holds the lock.
+func (ss *StationSecond) note(index int32, status client.ReadingStatus) {
+	var grace uint8
+	if later, ok := status.LaterGrace(); ok {
+		grace, status = uint8(later+1), client.Saved
+	}
+	if status == client.Saved && (!ss.Statuses[index].Saved() || grace < ss.Graces[index]) {
+		ss.Graces[index] = grace
+	}
+	ss.Statuses[index] = ss.Statuses[index].With(status)
 }
 
 // unref drops one reference. The last one adds the second to the totals and returns it to the pool.

@@ -122,5 +122,6 @@ func (s *Sent) noteCopies(c *city.City, source load.Source, start reading.Second
 			statuses[order[place]] = statuses[order[place]].With(client.Unknown)
 		}
 		s.Exceptions[i] = exceptionOf(e.Station, e.Second, order, statuses)
+		s.Exceptions[i].Moved = e.Moved
 	}
 }

@@ -131,7 +131,7 @@ func (r *Record) truth(m *traffic.Model) audit.Truth {
 		missing[part] = true
 	}
 	source := r.Profile.source(m, r.Start)
-	sorters := sync.Pool{New: func() any { return new(readingSorter) }}
+	sorters := sync.Pool{New: func() any { return &readingSorter{slackMS: r.Profile.sealSlackMS()} }}
 	box := m.City.Grid.Box
 	return audit.Truth{
 		First: int64(r.Start), End: int64(r.Start) + int64(r.Profile.Seconds),
@@ -146,8 +146,8 @@ func (r *Record) truth(m *traffic.Model) audit.Truth {
 				e := exceptions[[2]int{station, int(second - r.Start)}]
 				e.Unlisted = e.Unlisted || missing[station%len(missing)]
 				s.sortBatch(m.City, e)
-				if len(s.saved)+len(s.doubtful) > batchSize || station == len(m.City.Stations)-1 {
-					s.empty(take)
+				if s.held > batchSize || station == len(m.City.Stations)-1 {
+					s.empty(m.City, take)
 				}
 			}
 		},

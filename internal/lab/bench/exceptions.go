@@ -13,28 +13,37 @@ import (
 	"github.com/gridline/gridline/internal/load/acks"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 )
 
 // exceptionBytes is how much the lists of unsaved readings may take in the records of all parts together.
 const exceptionBytes = 32 << 20
 
-// An Exception lists the readings of one station and second that were not saved, by their places in sendingOrder.
+// An Exception lists the readings of one station and second that were not saved, or not in the grace in which they were sent, by their places in sendingOrder.
 type Exception struct {
 	_                 struct{} `cbor:",toarray"`
 	Station, Second   int      // the second is counted from the run's start
 	Unsaved, Doubtful placeList
-	Unlisted          bool // there are no lists, so all the readings are in doubt
+	Moved             []placeList // by the grace in which they were saved
+	Unlisted          bool        // there are no lists, so all the readings are in doubt
 }
 
 func exceptionOf(station, second int, order []int32, statuses []acks.Set) Exception {
 	return Exception{
 		Station: station, Second: second,
-		Unsaved:  placesOf(order, statuses, func(f acks.Set) bool { return !f.Saved() }),
-		Doubtful: placesOf(order, statuses, acks.Set.Doubtful),
+		Unsaved:  placesOf(order, func(i int32) bool { return !statuses[i].Saved() }),
+		Doubtful: placesOf(order, func(i int32) bool { return statuses[i].Doubtful() }),
 	}
 }
 
-func (e Exception) size() int { return len(e.Unsaved) + len(e.Doubtful) }
+func (e Exception) size() int {
+	return len(e.Unsaved) + len(e.Doubtful) + len(slices.Concat(e.Moved...))
+}
+
+// plannedGrace returns the index of the grace in which a reading is first sent.
+func plannedGrace(graces audit.Graces, batch *load.StationSecond, i int32) uint8 {
+	return uint8(graces.OpenAfter(int64(batch.ReceivedMS[i]) - 1000))
+}
 
 // sendingOrder sorts the indexes of a station's readings of one second by their home, and then by when they were sent. A group
 // that fails for a moment loses all that is sent to it then, so in this order the unsaved readings form a few long runs.
@@ -61,15 +70,15 @@ func sendingOrder(c *city.City, batch *load.StationSecond) []int32 {
 // A placeList is ascending places, each as its distance from the one before. A 0 is followed by the length of a run of further places.
 type placeList []byte
 
-func placesOf(order []int32, statuses []acks.Set, wanted func(acks.Set) bool) (p placeList) {
+func placesOf(order []int32, wanted func(index int32) bool) (p placeList) {
 	last := -1
 	for place := 0; place < len(order); place++ {
-		if !wanted(statuses[order[place]]) {
+		if !wanted(order[place]) {
 			continue
 		}
 		p = binary.AppendUvarint(p, uint64(place-last))
 		last = place
-		for last+1 < len(order) && wanted(statuses[order[last+1]]) {
+		for last+1 < len(order) && wanted(order[last+1]) {
 			last++
 		}
 		if last > place {
@@ -107,20 +116,41 @@ func (p placeList) below(limit int) iter.Seq[int] {
 // note records what became of one station's second. The sort takes long, so it holds the lock only afterwards.
 func (s *Sent) note(lock *sync.Mutex, c *city.City, batch *load.StationSecond, start reading.Second) {
 	second := int(batch.Second - start)
-	saved := 0
-	for _, replies := range batch.Statuses {
-		if replies.Saved() {
-			saved++
+	graces := gracesOf(c)
+	moved := func(i int32) bool {
+		return len(graces) > 1 && batch.Statuses[i].Saved() && batch.Graces[i] != plannedGrace(graces, batch, i)
+	}
+	// A reading that is sent in a later grace counts for the second of the run in which it is sent, as its cost does.
+	var counts []struct{ offered, saved uint64 }
+	asPlanned := true
+	for i, replies := range batch.Statuses {
+		after := 0
+		if plannedGrace(graces, batch, int32(i)) > 0 {
+			after = min(int(batch.ReceivedMS[i]/1000), len(s.Offered)-1-second)
 		}
+		for len(counts) <= after {
+			counts = append(counts, struct{ offered, saved uint64 }{})
+		}
+		if counts[after].offered++; replies.Saved() {
+			counts[after].saved++
+		}
+		asPlanned = asPlanned && replies.Saved() && !moved(int32(i))
 	}
 	var exceptions []Exception
-	if saved < len(batch.Statuses) {
-		exceptions = append(exceptions, exceptionOf(batch.Station, second, sendingOrder(c, batch), batch.Statuses))
+	if !asPlanned {
+		order := sendingOrder(c, batch)
+		e := exceptionOf(batch.Station, second, order, batch.Statuses)
+		for grace := 0; len(graces) > 1 && grace < len(graces); grace++ {
+			e.Moved = append(e.Moved, placesOf(order, func(i int32) bool { return int(batch.Graces[i]) == grace && moved(i) }))
+		}
+		exceptions = append(exceptions, e)
 	}
 	lock.Lock()
 	defer lock.Unlock()
-	s.Offered[second] += uint64(len(batch.Statuses))
-	s.Saved[second] += uint64(saved)
+	for after, n := range counts {
+		s.Offered[second+after] += n.offered
+		s.Saved[second+after] += n.saved
+	}
 	s.Exceptions = append(s.Exceptions, exceptions...)
 }
 
@@ -140,45 +170,67 @@ func (s *Sent) shrink(bytes int) (dropped int) {
 	return dropped
 }
 
-// A readingSorter sorts stations' readings into the saved and the doubtful.
+// A readingSorter sorts the readings of one second by their due times.
 type readingSorter struct {
-	batch           load.StationSecond
-	saved, doubtful []client.Reading
+	batch   load.StationSecond
+	slackMS int64 // see Profile.sealSlackMS
+	held    int
+
+	// The readings, by the first grace in which they may have been saved, and the last, which is unacknowledged if they are in doubt.
+	sorted [unacknowledged][unacknowledged + 1][]client.Reading
 }
+
+// These stand in for the index of a grace.
+const (
+	unacknowledged = 1 + schedule.MaxLater + iota
+	notSaved
+)
 
 // sortBatch sorts the readings in s.batch.
 func (s *readingSorter) sortBatch(c *city.City, e Exception) {
-	readings := s.batch.Readings
-	switch {
-	case e.Unlisted:
-		s.doubtful = append(s.doubtful, readings...)
-		return
-	case e.size() == 0:
-		s.saved = append(s.saved, readings...)
+	readings, graces := s.batch.Readings, gracesOf(c)
+	if s.held += len(readings); len(graces) == 1 && e.size() == 0 && !e.Unlisted {
+		s.sorted[0][0] = append(s.sorted[0][0], readings...)
 		return
 	}
-	order := sendingOrder(c, &s.batch)
-	unsaved := make([]bool, len(order))
-	doubtful := make([]bool, len(order))
-	for place := range e.Unsaved.below(len(order)) {
-		unsaved[order[place]] = true
+	savedIn := slices.Repeat([]uint8{unacknowledged}, len(readings))
+	for i := 0; i < len(readings) && !e.Unlisted; i++ {
+		savedIn[i] = plannedGrace(graces, &s.batch, int32(i))
 	}
-	for place := range e.Doubtful.below(len(order)) {
-		doubtful[order[place]] = true
+	if e.size() > 0 {
+		order := sendingOrder(c, &s.batch)
+		mark := func(places placeList, grace uint8) {
+			for place := range places.below(len(order)) {
+				savedIn[order[place]] = grace
+			}
+		}
+		mark(e.Unsaved, notSaved)
+		mark(e.Doubtful, unacknowledged)
+		for grace, places := range e.Moved {
+			mark(places, uint8(grace))
+		}
 	}
 	for i, r := range readings {
-		if doubtful[i] {
-			s.doubtful = append(s.doubtful, r)
-		} else if !unsaved[i] {
-			s.saved = append(s.saved, r)
+		if last := savedIn[i]; last != notSaved {
+			first := min(last, uint8(graces.OpenAfter(int64(s.batch.ReceivedMS[i])-1000-s.slackMS)))
+			s.sorted[first][last] = append(s.sorted[first][last], r)
 		}
 	}
 }
 
-func (s *readingSorter) empty(take func([]client.Reading, audit.Due)) {
-	if take(s.saved, audit.Due{}); len(s.doubtful) > 0 {
-		take(s.doubtful, audit.Due{LatestMS: audit.Never})
+func (s *readingSorter) empty(c *city.City, take func([]client.Reading, audit.Due)) {
+	graces, endMS := gracesOf(c), (s.batch.Second + 1).Millis()
+	for first := range graces {
+		for last, readings := range s.sorted[first] {
+			graceMS := int64(audit.Never)
+			if last < len(graces) {
+				graceMS = graces[last].MS
+			}
+			if len(readings) > 0 {
+				take(readings, graces.DueOf(endMS, endMS+graces[first].MS, graceMS))
+			}
+			s.sorted[first][last] = readings[:0]
+		}
 	}
-	s.saved = s.saved[:0]
-	s.doubtful = s.doubtful[:0]
+	s.held = 0
 }

@@ -26,6 +26,9 @@ func (p Profile) phaseOf(second int) int { return second * phaseCount / p.Second
 func (p Profile) source(m *traffic.Model, start reading.Second) load.Source {
 	surge := p.surge(start)
 	usual := load.Synthetic(m, func() traffic.Surge { return surge })
+	if p.Feeds {
+		return withLateFeeds(usual, p, m.City, start)
+	}
 	if p.Resends {
 		return withRepeats(usual, p.Seed)
 	}

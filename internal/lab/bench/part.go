@@ -99,7 +99,13 @@ func (p *Runner) send(ctx context.Context, r *Record) {
 		End:      r.Start + reading.Second(p.Profile.Seconds),
 		Done:     func(batch *load.StationSecond) { r.Sent.note(&noting, p.Target.City, batch, r.Start) },
 	}
-	if p.Profile.Resends {
+	if p.Profile.Feeds {
+		// The senders would otherwise go on for as long as the last grace.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, time.UnixMilli(l.End.Millis()).Add(time.Minute))
+		defer cancel()
+		l.ResendShedFor = resendShedFor
+	} else if p.Profile.Resends {
 		l.Ahead, l.ResendShedFor = clocksAhead, resendShedFor
 	}
 	p.sender.Run(ctx, l)

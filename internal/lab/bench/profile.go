@@ -13,6 +13,7 @@ package bench
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/gridline/gridline/internal/load/traffic"
 	"github.com/gridline/gridline/internal/model/city"
@@ -33,6 +34,13 @@ type Profile struct {
 	Crash          bool `json:"crash"`
 	Cellular       bool `json:"cellular,omitempty"` // some readings are delayed further: see traffic.Model
 	Untidy         bool `json:"untidy,omitempty"`   // ids change, and readings jitter and come in any order
+
+	// The graces of the city that is made for the profile.
+	GraceMS       int   `json:"-" cbor:"-"`
+	LaterGracesMS []int `json:"-" cbor:"-"`
+
+	Feeds          bool `json:"feeds,omitempty"`             // most readings come late, from a few suppliers, and some queries wait for them: see feeds.go
+	SupplierOutage int  `json:"supplier_outage_s,omitempty"` // for how long a quarter of the suppliers hold their readings back, from the middle of the run
 
 	Resends       bool `json:"resends,omitempty"`         // readings are repeated, and nodes fail in turn: see resends.go
 	NoRetryBudget bool `json:"no_retry_budget,omitempty"` // the senders resend without limit
@@ -77,6 +85,12 @@ func Named(name string) (Profile, error) {
 	case "field":
 		p.Cellular = true
 		p.Untidy = true
+	case "feeds":
+		p.Cellular, p.Untidy, p.Feeds = true, true, true
+		p.LaterGracesMS = []int{5500, 30_500, 120_500, 3_600_500}
+	case "swift":
+		p.Cellular = true
+		p.GraceMS, p.LaterGracesMS = 150, []int{1150}
 	case "overload":
 		p.Seconds = 90
 		p.PeakRate = 6_000_000
@@ -96,7 +110,7 @@ func Named(name string) (Profile, error) {
 		p.Rate = 20_000_000
 		p.Queries = 100_000
 	default:
-		return p, fmt.Errorf("no profile %q: want town, city, stadium, crash, cellular, field, overload, resends, tight, streets, backhaul or region", name)
+		return p, fmt.Errorf("no profile %q: want town, city, stadium, crash, cellular, field, feeds, swift, overload, resends, tight, streets, backhaul or region", name)
 	}
 	return p, nil
 }
@@ -113,6 +127,8 @@ func (p Profile) Validate() error {
 		return errors.New("--rate and --queries must be at least 1, and --seconds at least 2")
 	case p.Churn < 0 || p.Streets < 0 || p.Checks < 0 || p.Mix.Cells < 0 || p.Mix.Window < 0:
 		return errors.New("--churn, --streets, --checks, --area-cells and --window cannot be negative")
+	case p.SupplierOutage < 0 || p.SupplierOutage > 0 && !p.Feeds:
+		return errors.New("--supplier-outage needs --profile feeds, and cannot be negative")
 	case p.Crash && p.Seconds < 20:
 		return errors.New("--seconds: nodes need at least 20 to be killed and come back")
 	}
@@ -143,7 +159,20 @@ func (p Profile) unsavedLimit() float64 {
 }
 
 // steadyFrom is how many seconds into the run the nodes' costs begin to be counted.
-func (p Profile) steadyFrom() int { return min(10, p.Seconds/4) }
+func (p Profile) steadyFrom() int {
+	if p.Feeds { // by then 96% of the full rate arrives
+		return min(60, p.Seconds/2)
+	}
+	return min(10, p.Seconds/4)
+}
+
+// sealSlackMS is how long after its time a second may be sealed. Until then a copy that gets no reply may be saved in it.
+func (p Profile) sealSlackMS() int64 {
+	if p.Crash || p.Resends {
+		return 2000
+	}
+	return 0
+}
 
 // surge begins a quarter of the way into a run, and stays at its peak for 60 s or half of the run.
 func (p Profile) surge(start reading.Second) traffic.Surge {
@@ -199,6 +228,13 @@ func (p Profile) query(m *traffic.Model, number int) traffic.Query {
 		q = m.TightQuery(number, p.Mix)
 	default:
 		q = m.Query(number, p.Mix)
+	}
+	if p.Feeds && number%waitingIn == 1 {
+		// A grace that is longer than the run would give only empty windows.
+		graces := slices.DeleteFunc(m.City.Schedule.LaterMS(), func(ms int) bool { return ms >= 1000*p.Seconds })
+		if len(graces) > 0 {
+			q.GraceMS = graces[number/waitingIn%len(graces)]
+		}
 	}
 	q.ID = fmt.Sprintf("%04x-%s", uint16(p.Seed), q.ID)
 	return q

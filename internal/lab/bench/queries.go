@@ -56,9 +56,10 @@ func newQueryLoad(p Profile, part Part, m *traffic.Model, options client.Options
 		}
 		a.clients = append(a.clients, c)
 	}
+	graces := gracesOf(m.City)
 	for i, s := range p.lifetimes() {
 		if i%part.Count == part.Index {
-			a.queries = append(a.queries, &trackedQuery{lifetime: s, score: a.scores.of(len(a.queries)), answered: make(chan struct{}), finished: make(chan struct{})})
+			a.queries = append(a.queries, &trackedQuery{lifetime: s, graces: graces, score: a.scores.of(len(a.queries)), answered: make(chan struct{}), finished: make(chan struct{})})
 		}
 	}
 	return a, nil
@@ -90,7 +91,7 @@ func (a *queryLoad) client(i int) *client.Client { return a.clients[i%len(a.clie
 // awaitAnswers waits until every standing query that refreshes each second has had a complete answer.
 func (a *queryLoad) awaitAnswers(ctx context.Context) error {
 	for _, f := range a.queries {
-		if f.isNew || f.Asked.RefreshS > 1 {
+		if f.isNew || f.Asked.RefreshS > 1 || f.waitMS() > 0 {
 			continue
 		}
 		select {

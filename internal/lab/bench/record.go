@@ -51,6 +51,7 @@ func newSent(seconds int) Sent {
 // Answers is the subscribers' record.
 type Answers struct {
 	Latency, Far              latency.Histogram
+	Waiting                   latency.Histogram   // from the cut-off, for the queries that wait for a later grace; they are in no other
 	BySecond                  []latency.Histogram // of the windows that end with each second of the run
 	First, FirstOfEverySecond latency.Histogram   // until a new query's first complete answer; of all, and of those that refresh each second
 	Incomplete, Gaps          int                 // windows
@@ -60,7 +61,7 @@ type Answers struct {
 }
 
 func newAnswers(seconds int) Answers {
-	h := Answers{Latency: latency.Histogram{}, Far: latency.Histogram{}, First: latency.Histogram{}, FirstOfEverySecond: latency.Histogram{}}
+	h := Answers{Latency: latency.Histogram{}, Far: latency.Histogram{}, Waiting: latency.Histogram{}, First: latency.Histogram{}, FirstOfEverySecond: latency.Histogram{}}
 	for range seconds {
 		h.BySecond = append(h.BySecond, latency.Histogram{})
 	}
@@ -70,6 +71,7 @@ func newAnswers(seconds int) Answers {
 func (h *Answers) merge(other *Answers) {
 	h.Latency.Merge(other.Latency)
 	h.Far.Merge(other.Far)
+	h.Waiting.Merge(other.Waiting)
 	h.First.Merge(other.First)
 	h.FirstOfEverySecond.Merge(other.FirstOfEverySecond)
 	for i := range min(len(h.BySecond), len(other.BySecond)) {

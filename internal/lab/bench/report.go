@@ -21,12 +21,13 @@ type Report struct {
 	PlanResponse *PlanResponse `json:"plan_response,omitempty"`
 	Attack       *AttackResult `json:"attack,omitempty"`
 
-	Profile  Profile `json:"profile"`
-	Cells    int     `json:"cells"`
-	CommitMS int     `json:"commit_ms"`
-	GraceMS  int     `json:"grace_ms"`
-	Parts    int     `json:"parts"`
-	StartMS  int64   `json:"start_ms"`
+	Profile       Profile `json:"profile"`
+	Cells         int     `json:"cells"`
+	CommitMS      int     `json:"commit_ms"`
+	GraceMS       int     `json:"grace_ms"`
+	LaterGracesMS []int   `json:"later_graces_ms,omitempty"`
+	Parts         int     `json:"parts"`
+	StartMS       int64   `json:"start_ms"`
 
 	Outcomes                 load.Outcomes   `json:"outcomes"`
 	Resent                   uint64          `json:"resent"`
@@ -40,6 +41,7 @@ type Report struct {
 	Latency          latency.Summary  `json:"latency_ms"`
 	FarLatency       latency.Summary  `json:"far_latency_ms"`
 	AdaptedLatency   *latency.Summary `json:"adapted_latency_ms,omitempty"` // from adaptSeconds after the link was other than stated
+	WaitingLatency   *latency.Summary `json:"waiting_latency_ms,omitempty"` // from the cut-off, for queries that wait for a later grace
 	Ack              latency.Summary  `json:"ack_ms"`
 	FirstAnswer      latency.Summary  `json:"first_answer_ms"`
 	SavedPerS        float64          `json:"saved_per_s"`
@@ -84,7 +86,13 @@ func newReport(combined *Record, c *city.City, machines []Machine, checked audit
 		UnsavedFraction: ratio(sent.Outcomes.Readings-sent.Outcomes.Saved, sent.Outcomes.Readings),
 		Result:          checked, MissingParts: combined.Missing, Notes: combined.Notes, VoidBecause: combined.Void,
 	}
-	r.CompleteFraction = ratio(r.Latency.Count-r.Latency.Endless, r.Latency.Count)
+	r.LaterGracesMS = c.Schedule.LaterMS()
+	waiting := seen.Waiting.Summary()
+	if waiting.Count > 0 {
+		r.WaitingLatency = &waiting
+	}
+	windows := r.Latency.Count + waiting.Count
+	r.CompleteFraction = ratio(windows-r.Latency.Endless-waiting.Endless, windows)
 	if r.SendLag.P99 > 100 {
 		r.Notes = append(r.Notes, "the senders fell behind, which happens on a machine that is too busy")
 	}
@@ -204,6 +212,9 @@ func (r *Report) Print(w io.Writer) {
 	}
 	if r.AdaptedLatency != nil {
 		waits(fmt.Sprintf("  from second %d", r.Profile.HalveAt+adaptSeconds), *r.AdaptedLatency)
+	}
+	if r.WaitingLatency != nil {
+		waits("later cut-off to answer", *r.WaitingLatency)
 	}
 	waits("acknowledgement", r.Ack)
 	waits("first answer", r.FirstAnswer)

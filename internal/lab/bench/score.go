@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -20,6 +21,7 @@ const mostNotes = 10
 type trackedQuery struct {
 	lifetime
 	score                *score
+	graces               audit.Graces
 	*audit.StreamChecker // nil until the query is acknowledged
 
 	askedAt  time.Time
@@ -30,6 +32,14 @@ type trackedQuery struct {
 	counting   bool  // it has had a complete answer
 	scoredToMS int64 // the windows up to here are in the score, or are not due
 	closed     bool
+}
+
+// waitMS is by how much the query's windows are due later than others'.
+func (f *trackedQuery) waitMS() int64 {
+	if f.Asked.GraceMS == 0 {
+		return 0
+	}
+	return int64(f.Asked.GraceMS) - f.graces[0].MS
 }
 
 // A score turns answers into a subscribers' record. Every window that is due enters it exactly
@@ -73,7 +83,7 @@ func (s *score) admit(f *trackedQuery, q *audit.Query, askedAt, ackedAt time.Tim
 	s.finishIfDone(f)
 }
 
-func (s *score) lastEndMS(f *trackedQuery) int64 { return s.startMS + int64(f.goes)*1000 }
+func (s *score) lastEndMS(f *trackedQuery) int64 { return s.startMS + int64(f.goes)*1000 - f.waitMS() }
 
 func (s *score) finishIfDone(f *trackedQuery) {
 	if f.NextEndMS > s.lastEndMS(f) && !isClosed(f.finished) {
@@ -101,7 +111,7 @@ func (s *score) take(f *trackedQuery, a *api.Answer, at time.Time) {
 	if f.closed {
 		return
 	}
-	s.seen.Audit.Add(f.Take(a))
+	s.seen.Audit.Add(cmp.Or(f.Take(a), f.graces.CheckCutoff(f.Query, a)))
 	defer s.finishIfDone(f)
 	if a.Status == api.Incomplete || a.Status == api.Gap {
 		if missed := s.miss(f, a.EndMS); a.Status == api.Gap {
@@ -119,7 +129,7 @@ func (s *score) take(f *trackedQuery, a *api.Answer, at time.Time) {
 	}
 	if a.EndMS > max(s.startMS, f.scoredToMS) && a.EndMS <= s.lastEndMS(f) {
 		f.scoredToMS = a.EndMS
-		s.window(f, a.EndMS, func(h latency.Histogram) { h.Add(at.Sub(time.UnixMilli(a.EndMS)), 1) })
+		s.window(f, a.EndMS, func(h latency.Histogram) { h.Add(at.Sub(time.UnixMilli(a.EndMS+int64(f.Asked.GraceMS))), 1) })
 	}
 	if s.draws(f, a) {
 		a.Query = ""
@@ -143,6 +153,10 @@ func (s *score) miss(f *trackedQuery, throughMS int64) (missed int) {
 
 // window adds to each histogram in which a window belongs.
 func (s *score) window(f *trackedQuery, endMS int64, add func(latency.Histogram)) {
+	if f.waitMS() > 0 {
+		add(s.seen.Waiting)
+		return
+	}
 	add(s.seen.Latency)
 	add(s.seen.BySecond[(endMS-s.startMS-1)/1000])
 	if !f.near {
@@ -152,7 +166,7 @@ func (s *score) window(f *trackedQuery, endMS int64, add func(latency.Histogram)
 
 // firstAnswer adds to each histogram in which the wait for a query's first answer belongs.
 func (s *score) firstAnswer(f *trackedQuery, add func(latency.Histogram)) {
-	if f.isNew {
+	if f.isNew && f.waitMS() == 0 {
 		add(s.seen.First)
 		if f.Asked.RefreshS == 1 && f.Asked.WindowS <= 60 {
 			add(s.seen.FirstOfEverySecond)

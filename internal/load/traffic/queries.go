@@ -20,6 +20,7 @@ type Query struct {
 	Refresh   int // seconds
 	Epsilon   float64
 	Measures  api.Measures
+	GraceMS   int // 0 for the first
 
 	// A corridor is asked for by its centre line and width. Its Area is then only roughly its outline.
 	Line   []grid.Point
@@ -57,7 +58,7 @@ func (q Query) Request() api.Query {
 		}
 		area = api.LineString(line)
 	}
-	return api.Query{Area: area, WidthM: q.WidthM, Quantiles: q.Quantiles, WindowS: q.Window, RefreshS: q.Refresh, Epsilon: q.Epsilon, Measures: q.Measures}
+	return api.Query{Area: area, WidthM: q.WidthM, Quantiles: q.Quantiles, WindowS: q.Window, RefreshS: q.Refresh, Epsilon: q.Epsilon, Measures: q.Measures, GraceMS: q.GraceMS}
 }
 
 const (
