@@ -20,14 +20,15 @@ type (
 	Speed = reading.Speed
 	// Attributes are a reading's heading and class. The zero value has neither. NewAttributes makes others.
 	Attributes = reading.Attributes
-	// A ReadingStatus is what became of a reading.
+	// A ReadingStatus is what became of a reading. With SendOptions.ReportGrace, a reading that was saved in a later grace has none of the
+	// statuses below: its Plain method gives Saved, and its LaterGrace method gives the grace's index in the city's later_graces_ms.
 	ReadingStatus = reading.Status
 )
 
 // The statuses of a reading.
 const (
 	Saved   = reading.Saved   // on disk at two or more stations, and counted exactly once
-	Late    = reading.Late    // its second was sealed without it; never counted
+	Late    = reading.Late    // its last grace ended without it; never counted
 	Early   = reading.Early   // stamped more than 5 s ahead; not counted by this request
 	Invalid = reading.Invalid // out of range, or outside the city; never counted
 	Unknown = reading.Unknown // perhaps counted: send it again, to any station

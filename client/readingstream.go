@@ -35,14 +35,19 @@ type SendOptions struct {
 	Timeout time.Duration
 	// Backlog is how many readings may wait for an ack on one connection. The default is 2^20.
 	Backlog int
+	// ReportGrace makes each status say in which grace its reading was saved. Without it, all that are saved have the status Saved.
+	ReportGrace bool
 
 	// The rest are for a Sender only.
 
 	// Silence is how long a station may acknowledge nothing while batches wait, before their readings go to another station as well.
 	// It should be a little over the city's commit_ms. The default is 650 ms. A station that has lately been slow gets up to 1.8 times as long.
 	Silence time.Duration
-	// Grace is the city's grace_ms, by which the sender knows which readings can still be saved. The default is 500 ms.
+	// Grace is what the sender takes for the city's grace_ms until a station has told it the city's graces. The default is 500 ms.
 	Grace time.Duration
+	// MaxHeld is how many readings from Submit may be unsettled. Beyond it, the oldest calls are settled as they stand.
+	// The default is 2^23, which is about 300 MB with the caller's own readings. Send has no such limit, since its caller waits.
+	MaxHeld int
 	// GiveUpAfter, if set, is how long readings may stay unsettled before they are sent no more.
 	GiveUpAfter time.Duration
 	// NoRetryBudget makes the sender resend at least every second, however loaded the cluster is. It is for testing clusters.
@@ -54,6 +59,7 @@ type SendOptions struct {
 // A Stream never resends and never reconnects; a Sender does both. It is safe for concurrent use.
 type Stream struct {
 	conn      net.Conn
+	header    http.Header // of the station's reply to the upgrade
 	timeout   time.Duration
 	backlog   int
 	silence   time.Duration
@@ -96,7 +102,7 @@ func dialStream(ctx context.Context, station string, o SendOptions, onSilence fu
 	ctx, cancel := context.WithTimeout(ctx, s.timeout)
 	defer cancel()
 	var err error
-	if s.conn, err = openStream(ctx, station, o); err != nil {
+	if s.conn, s.header, err = openStream(ctx, station, o); err != nil {
 		return nil, fmt.Errorf("station %s: %w", station, err)
 	}
 	go s.write()
@@ -320,30 +326,33 @@ func (r *StreamRefusal) Error() string {
 	return fmt.Sprintf("stream refused with %d %s: %s", r.Code, http.StatusText(r.Code), r.Body)
 }
 
-func openStream(ctx context.Context, station string, o SendOptions) (net.Conn, error) {
+func openStream(ctx context.Context, station string, o SendOptions) (net.Conn, http.Header, error) {
 	request, err := http.NewRequest(http.MethodGet, strings.TrimSuffix(station, "/")+batch.Path, nil)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	request.Header.Set("Connection", "Upgrade")
-	request.Header.Set("Upgrade", batch.Protocol)
+	request.Header.Set("Upgrade", batch.SecondProtocol)
+	if o.ReportGrace {
+		request.Header.Set("Upgrade", batch.Protocol)
+	}
 	if o.Token != "" {
 		request.Header.Set("Authorization", "Bearer "+o.Token)
 	}
 	conn, err := dialStation(ctx, request, o.TLS)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	stop := context.AfterFunc(ctx, func() { conn.Close() })
-	err = upgrade(conn, request)
+	header, err := upgrade(conn, request)
 	if !stop() {
 		err = ctx.Err()
 	}
 	if err != nil {
 		conn.Close()
-		return nil, err
+		return nil, nil, err
 	}
-	return conn, nil
+	return conn, header, nil
 }
 
 func dialStation(ctx context.Context, request *http.Request, config *tls.Config) (net.Conn, error) {
@@ -361,17 +370,17 @@ func dialStation(ctx context.Context, request *http.Request, config *tls.Config)
 }
 
 // upgrade makes the HTTP Upgrade handshake. Its read buffer can be dropped, because a station sends nothing more until it has been sent a batch.
-func upgrade(conn net.Conn, request *http.Request) error {
+func upgrade(conn net.Conn, request *http.Request) (http.Header, error) {
 	if err := request.Write(conn); err != nil {
-		return err
+		return nil, err
 	}
 	response, err := http.ReadResponse(bufio.NewReader(conn), request)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if response.StatusCode != http.StatusSwitchingProtocols {
 		body, _ := io.ReadAll(io.LimitReader(response.Body, 1024))
-		return &StreamRefusal{response.StatusCode, string(body)}
+		return nil, &StreamRefusal{response.StatusCode, string(body)}
 	}
-	return nil
+	return response.Header, nil
 }

@@ -1,23 +1,21 @@
 package client
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
-	"sort"
 	"sync"
 	"time"
 )
 
 const (
-	// A reading that can no longer be saved is sent again only to learn its status. The pause before that doubles each time.
+	// The pause before a reading that is not live is sent again doubles each time.
 	firstPause, longestPause = 250 * time.Millisecond, 8 * time.Second
-	// A reading that can still be saved waits no longer than this, so that it does not sleep past its seal.
+	// A reading that is live, or near the end of its last grace, waits no longer than this.
 	longestLivePause = time.Second
 	// A reading that is this far ahead, or still early after this long, cannot have been saved by an earlier attempt.
 	surelyEarly = time.Minute
-	// maxOldSent is how many such readings may wait for an ack, so that a backlog never fills the connection ahead of live ones.
-	maxOldSent = 2 * MaxBatch
 	// pollInterval is how often the attempts that wait are looked at.
 	pollInterval = 50 * time.Millisecond
 	// A hedge is a copy that is sent to a second station while the first is silent. One of at most smallHedge readings may use the budget's free allowance.
@@ -29,8 +27,9 @@ const (
 // An attempt is one batch of a submission's readings. It is sent once, and to a second station if the first falls silent.
 type attempt struct {
 	*submission
-	indexes []int32
-	newest  int64 // of its readings' times
+	indexes        []int32
+	oldest, newest int64 // of its readings' times
+	priority       int64 // among those that wait; the least goes first
 
 	tries     int          // how many attempts came before it
 	charged   bool         // to the retry budget
@@ -43,22 +42,32 @@ type attempt struct {
 }
 
 func newAttempt(sub *submission, indexes []int32) *attempt {
-	a := &attempt{submission: sub, indexes: indexes}
+	a := &attempt{submission: sub, indexes: indexes, oldest: math.MaxInt64}
 	for _, i := range indexes {
-		a.newest = max(a.newest, sub.readings[i].Time)
+		a.oldest, a.newest = min(a.oldest, sub.readings[i].Time), max(a.newest, sub.readings[i].Time)
 	}
 	return a
 }
 
 // certainty ranks the statuses. Shed and Early speak only of one request, so they do not replace an Unknown from another, which may have saved the reading.
-var certainty = [...]uint8{Shed: 0, Early: 1, Unknown: 2, Expired: certain, Invalid: certain, Late: certain, Saved: certain}
+func certainty(status ReadingStatus) int {
+	switch status {
+	case Shed:
+		return 0
+	case Early:
+		return 1
+	case Unknown:
+		return 2
+	}
+	return certain
+}
 
 const certain = 3 // a final status
 
 // record takes the statuses of one ack, and returns how many readings they gave a final status, and how many are without one.
 func (a *attempt) record(statuses []ReadingStatus) (learnt, open int) {
 	for j, i := range a.indexes {
-		was, is := certainty[a.statuses[i]], certainty[statuses[j]]
+		was, is := certainty(a.statuses[i]), certainty(statuses[j])
 		if is > was || statuses[j] == Early && a.statuses[i] == Unknown && a.isSurelyEarly(i) {
 			a.statuses[i] = statuses[j]
 		}
@@ -78,18 +87,17 @@ func (a *attempt) isSurelyEarly(i int32) bool {
 	return a.readings[i].Time > time.Now().Add(surelyEarly).UnixMilli() || time.Since(a.began) > surelyEarly
 }
 
-// start sends an attempt, or has it wait. A resend keeps its submission's place, since behind a backlog it could wait until it is given up.
+// start sends an attempt, or has it wait.
 func (s *Sender) start(now time.Time, a *attempt) {
 	if a.attempts++; !s.trySend(now, a) {
-		place := sort.Search(len(s.waiting), func(i int) bool { return a.precedes(s.waiting[i]) })
-		s.waiting = slices.Insert(s.waiting, place, a)
+		s.waiting = append(s.waiting, a)
 		s.setTimer()
 	}
 }
 
-// precedes orders attempts by their submissions, and within one puts the resends first.
-func (a *attempt) precedes(other *attempt) bool {
-	return a.began.Before(other.began) || a.began.Equal(other.began) && a.tries > 0 && other.tries == 0
+// compare orders the attempts that wait. A resend keeps its submission's place, since behind a backlog it could wait until it is given up.
+func (a *attempt) compare(other *attempt) int {
+	return cmp.Or(cmp.Compare(a.priority, other.priority), a.began.Compare(other.began), cmp.Compare(min(other.tries, 1), min(a.tries, 1)))
 }
 
 func (s *Sender) setTimer() {
@@ -107,10 +115,11 @@ func (s *Sender) setTimer() {
 // sendWaiting sends what it can of the attempts that wait, the live ones first.
 func (s *Sender) sendWaiting() {
 	now := time.Now()
-	from := s.liveFrom(now)
-	for _, live := range []bool{true, false} {
-		s.waiting = slices.DeleteFunc(s.waiting, func(a *attempt) bool { return a.newest >= from == live && s.trySend(now, a) })
+	for _, a := range s.waiting {
+		a.priority = s.priority(now, a)
 	}
+	slices.SortStableFunc(s.waiting, (*attempt).compare)
+	s.waiting = slices.DeleteFunc(s.waiting, func(a *attempt) bool { return s.trySend(now, a) })
 	s.setTimer()
 }
 
@@ -122,11 +131,11 @@ func (s *Sender) trySend(now time.Time, a *attempt) bool {
 	if a.settled == nil {
 		return true
 	}
-	if now.Before(a.notBefore) || a.newest < s.liveFrom(now) && s.oldSent >= maxOldSent {
+	if now.Before(a.notBefore) {
 		return false
 	}
 	link := s.pick(now, a.notAt)
-	return link != nil && (!a.charged || s.afford(now, len(a.indexes), true)) && s.write(now, a, link)
+	return link != nil && s.hasRoom(now, a, link) && (!a.charged || s.afford(now, len(a.indexes), true)) && s.write(now, a, link)
 }
 
 var batchPool = sync.Pool{New: func() any { return new([]Reading) }}
@@ -151,9 +160,9 @@ func (s *Sender) write(now time.Time, a *attempt, link *stationLink) bool {
 	err := stream.Send(batch, func(statuses []ReadingStatus) {
 		s.lock()
 		defer s.unlock()
-		s.oldSent -= old
+		reopened := old > 0 && link.window.release(statuses, time.Since(now) < promptSilences*s.options.Silence)
 		s.acknowledged(a, link, statuses, charged, stream.Err() != nil)
-		if old > 0 {
+		if reopened {
 			s.sendWaiting()
 		}
 	})
@@ -166,7 +175,7 @@ func (s *Sender) write(now time.Time, a *attempt, link *stationLink) bool {
 	if a.copies++; a.copies == 1 {
 		a.unacked = append(a.unacked, a)
 	}
-	s.oldSent += old
+	link.window.used += old
 	link.unacked[a] = true
 	return true
 }
@@ -177,6 +186,7 @@ func (s *Sender) acknowledged(a *attempt, link *stationLink, statuses []ReadingS
 	delete(link.unacked, a)
 	a.copies--
 	link.noteAck(now, statuses)
+	s.checkGraces(now, link, statuses)
 	if a.ended || a.settled == nil {
 		return
 	}
@@ -195,8 +205,8 @@ func (s *Sender) acknowledged(a *attempt, link *stationLink, statuses []ReadingS
 
 // retry starts the next attempt for the readings that need one.
 func (s *Sender) retry(now time.Time, a *attempt, link *stationLink, broken bool) {
-	with := func(status ReadingStatus) *attempt {
-		next := newAttempt(a.submission, slices.DeleteFunc(slices.Clone(a.indexes), func(i int32) bool { return a.statuses[i] != status }))
+	with := func(status ReadingStatus, from int64) *attempt {
+		next := newAttempt(a.submission, slices.DeleteFunc(slices.Clone(a.indexes), func(i int32) bool { return a.statuses[i] != status || a.readings[i].Time < from }))
 		next.tries = a.tries + 1
 		next.notAt = link
 		// What a broken connection had is lost, so sending it elsewhere adds no load.
@@ -204,22 +214,37 @@ func (s *Sender) retry(now time.Time, a *attempt, link *stationLink, broken bool
 		return next
 	}
 	hasty := a.newest >= s.liveFrom(now) && a.tries < 2
-	if next := with(Unknown); len(next.indexes) > 0 {
+	if next := with(Unknown, math.MinInt64); len(next.indexes) > 0 {
 		if !hasty {
-			pause := min(firstPause<<min(a.tries, 8), longestPause)
-			if s.options.NoRetryBudget || next.newest >= s.liveFrom(now) {
-				pause = min(pause, longestLivePause)
-			}
-			next.notBefore = now.Add(pause/2 + rand.N(pause/2))
+			s.pause(now, next)
 		}
 		s.start(now, next)
 	}
-	// A station that sheds a whole batch has a trouble of its own, such as a full uplink, so the batch gets one more chance, now or never.
+	// A station that sheds a whole batch has a trouble of its own, such as a full uplink, so the batch gets one more chance at once.
 	if other := s.pick(now, link); hasty && a.tries == 0 && other != nil && other != link {
-		if next := with(Shed); len(next.indexes) == len(a.indexes) && s.afford(now, len(next.indexes), false) && s.write(now, next, other) {
+		if next := with(Shed, math.MinInt64); len(next.indexes) == len(a.indexes) && s.afford(now, len(next.indexes), false) && s.write(now, next, other) {
 			a.attempts++
+			return
 		}
 	}
+	if len(s.times.Later()) == 0 {
+		return
+	}
+	if next := with(Shed, s.savableFrom(now)); len(next.indexes) > 0 {
+		link.window.closedUntil = now.Add(firstPause)
+		s.pause(now, next)
+		s.start(now, next)
+	}
+}
+
+// pause sets when a resend may go.
+func (s *Sender) pause(now time.Time, a *attempt) {
+	pause := min(firstPause<<min(a.tries-1, 8), longestPause)
+	lastChance := a.newest >= s.savableFrom(now) && a.oldest < s.savableFrom(now.Add(2*pause))
+	if s.options.NoRetryBudget || a.newest >= s.liveFrom(now) || lastChance {
+		pause = min(pause, longestLivePause)
+	}
+	a.notBefore = now.Add(pause/2 + rand.N(pause/2))
 }
 
 // hedge is called for each period of silence. If the budget allows, it sends another station the live readings that the silent
@@ -228,12 +253,16 @@ func (s *Sender) hedge(silent *stationLink) {
 	s.lock()
 	defer s.unlock()
 	now := time.Now()
-	var live []*attempt
+	var live, delayed []*attempt
 	readings := 0
 	for a := range silent.unacked {
-		if !a.hedged && !a.ended && a.settled != nil && a.newest >= s.liveFrom(now) {
+		switch {
+		case a.hedged || a.ended || a.settled == nil:
+		case a.newest >= s.liveFrom(now):
 			live = append(live, a)
 			readings += len(a.indexes)
+		case a.newest >= s.savableFrom(now):
+			delayed = append(delayed, a)
 		}
 	}
 	other := s.pick(now, silent)
@@ -243,6 +272,15 @@ func (s *Sender) hedge(silent *stationLink) {
 	}
 	if hedging {
 		for _, a := range live {
+			a.hedged = true
+			s.write(now, a, other)
+		}
+	}
+	if silent.silences < mostSilences || other == nil || other == silent {
+		return
+	}
+	for _, a := range delayed { // Their grace could end before the connection times out.
+		if s.hasRoom(now, a, other) && s.afford(now, len(a.indexes), len(a.indexes) <= smallHedge) {
 			a.hedged = true
 			s.write(now, a, other)
 		}

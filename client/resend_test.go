@@ -4,10 +4,12 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/gridline/gridline/internal/model/schedule"
 )
 
 func TestALiveReadingIsNotPutOffForLongHoweverOftenItHasFailed(t *testing.T) {
-	s := &Sender{options: SendOptions{Grace: 30 * time.Second}, timerSet: true}
+	s := &Sender{times: schedule.New(30_000, 0, 0), timerSet: true}
 	now := time.Now()
 	sub := &submission{readings: []Reading{{Time: now.UnixMilli()}}, statuses: []ReadingStatus{Unknown}, settled: func([]ReadingStatus) {}}
 	a := newAttempt(sub, []int32{0})
@@ -19,7 +21,7 @@ func TestALiveReadingIsNotPutOffForLongHoweverOftenItHasFailed(t *testing.T) {
 }
 
 func TestAResendDoesNotWaitBehindALaterBacklog(t *testing.T) {
-	s := &Sender{timerSet: true, oldSent: maxOldSent}
+	s := &Sender{timerSet: true}
 	now := time.Now()
 	old := func(began time.Time, status ReadingStatus) *attempt {
 		return newAttempt(&submission{readings: []Reading{{}}, statuses: []ReadingStatus{status}, settled: func([]ReadingStatus) {}, began: began}, []int32{0})
@@ -28,18 +30,20 @@ func TestAResendDoesNotWaitBehindALaterBacklog(t *testing.T) {
 		s.start(now, old(now, Shed))
 	}
 	unknown := old(now.Add(-time.Second), Unknown)
-	if s.retry(now, unknown, nil, false); len(s.waiting) != 4 || s.waiting[0].submission != unknown.submission {
+	s.retry(now, unknown, nil, false)
+	if s.sendWaiting(); len(s.waiting) != 4 || s.waiting[0].submission != unknown.submission {
 		t.Errorf("it is not the first of the %d that wait", len(s.waiting))
 	}
 }
 
 func TestAResendDoesNotWaitBehindTheRestOfItsOwnSubmission(t *testing.T) {
-	s := &Sender{timerSet: true, oldSent: maxOldSent}
-	sub := s.submit(make([]Reading, 3*MaxBatch), func([]ReadingStatus) {})
+	s := &Sender{timerSet: true}
+	sub := s.submit(make([]Reading, 3*MaxBatch), false, func([]ReadingStatus) {})
 	first := s.waiting[0]
 	s.waiting = s.waiting[1:]
 	sub.statuses[0] = Unknown
 	s.retry(time.Now(), first, nil, false)
+	s.sendWaiting()
 	if place := slices.IndexFunc(s.waiting, func(a *attempt) bool { return a.tries > 0 }); place != 0 {
 		t.Errorf("it waits behind %d batches that were never sent", place)
 	}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"container/list"
 	"context"
 	"errors"
 	"fmt"
@@ -10,28 +11,34 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/gridline/gridline/internal/model/schedule"
 )
 
 // A Sender sends readings, and resends them until it knows what became of each. That is safe, because a reading counts once
 // however often and wherever it is sent. A Sender is safe for concurrent use.
 //
 // It uses the first of its stations that works. It is also careful not to add to an overload: all resends draw on one
-// retry budget, and only readings that can still be saved are sent in haste. docs/ingest.md has the rules.
+// retry budget, and only live readings, whose first grace has not ended, are sent in haste. In a city with later graces it
+// also resends what was shed, behind the live readings, for as long as that can still be saved. docs/ingest.md has the rules.
 type Sender struct {
 	options SendOptions
 	ctx     context.Context // of the dials; it ends with Close
 	cancel  context.CancelFunc
 
-	mu       sync.Mutex
-	links    []*stationLink
-	budget   retryBudget
-	waiting  []*attempt // for a station, for their pause to end, or for the budget; in the order of their submissions
-	timerSet bool
-	oldSent  int // readings that are too old to be saved, and wait for an ack
-	resent   uint64
-	cause    error    // of the last failure to reach a station
-	fatal    error    // why nothing more can be sent
-	after    []func() // to be called once the lock is released
+	mu           sync.Mutex
+	links        []*stationLink
+	budget       retryBudget
+	times        schedule.Schedule // the city's graces, as far as stations have told of them
+	askedAt      time.Time         // for those
+	waiting      []*attempt        // for a station, for their pause to end, for room in a window, or for the budget
+	timerSet     bool
+	held         list.List // the unsettled submissions of Submit, oldest first
+	heldReadings int
+	resent       uint64
+	cause        error    // of the last failure to reach a station
+	fatal        error    // why nothing more can be sent
+	after        []func() // to be called once the lock is released
 }
 
 // A submission is the readings of one call of Submit.
@@ -42,6 +49,7 @@ type submission struct {
 	began    time.Time
 	attempts int // that are waiting or under way
 	unacked  []*attempt
+	held     *list.Element // nil for a call of Send
 }
 
 // NewSender returns a sender for stations at URLs such as http://127.0.0.1:8500, the nearest first.
@@ -51,23 +59,24 @@ func NewSender(stations []string, o SendOptions) (*Sender, error) {
 	}
 	o.Silence = cmp.Or(o.Silence, 650*time.Millisecond)
 	o.Grace = cmp.Or(o.Grace, 500*time.Millisecond)
-	s := &Sender{options: o}
+	o.MaxHeld = cmp.Or(o.MaxHeld, 1<<23)
+	s := &Sender{options: o, times: schedule.New(int(o.Grace.Milliseconds()), 0, 0)}
 	for _, station := range stations {
 		if u, err := url.Parse(station); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
 			return nil, fmt.Errorf("station %q: want a URL such as http://127.0.0.1:8500", station)
 		}
-		s.links = append(s.links, &stationLink{url: station, unacked: map[*attempt]bool{}})
+		s.links = append(s.links, &stationLink{url: station, unacked: map[*attempt]bool{}, window: backlogWindow{size: smallestWindow}})
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s, nil
 }
 
-// Send returns a status for each of any number of readings. Shed means that the cluster had no room for a reading, which is
-// then not counted. None is Unknown unless there is an error: ctx or GiveUpAfter has ended, the sender is closed, or the stations
+// Send returns a status for each of any number of readings. Shed means that the cluster had no room for a reading in any of
+// its graces, and it is not counted. None is Unknown unless there is an error: ctx or GiveUpAfter has ended, the sender is closed, or the stations
 // have refused the token. The statuses hold even then, with Shed for a reading that no station was sent.
 func (s *Sender) Send(ctx context.Context, readings []Reading) ([]ReadingStatus, error) {
 	result := make(chan []ReadingStatus, 1)
-	sub := s.submit(readings, func(statuses []ReadingStatus) { result <- statuses })
+	sub := s.submit(readings, false, func(statuses []ReadingStatus) { result <- statuses })
 	defer context.AfterFunc(ctx, func() {
 		s.lock()
 		defer s.unlock()
@@ -85,14 +94,17 @@ func (s *Sender) Send(ctx context.Context, readings []Reading) ([]ReadingStatus,
 // Submit is Send for a caller that must not wait. It calls settled exactly once, perhaps before it returns, and
 // until then the readings must not change. Settled must return quickly, and must not call Close.
 func (s *Sender) Submit(readings []Reading, settled func([]ReadingStatus)) {
-	s.submit(readings, settled)
+	s.submit(readings, true, settled)
 }
 
-func (s *Sender) submit(readings []Reading, settled func([]ReadingStatus)) *submission {
+func (s *Sender) submit(readings []Reading, bounded bool, settled func([]ReadingStatus)) *submission {
 	now := time.Now()
+	s.lock()
+	from := s.liveFrom(now)
+	s.unlock()
 	sub := &submission{readings: readings, statuses: slices.Repeat([]ReadingStatus{Shed}, len(readings)), settled: settled, began: now, attempts: 1}
 	var live, old []int32
-	if from := s.liveFrom(now); len(readings) > MaxBatch || slices.ContainsFunc(readings, func(r Reading) bool { return r.Time < from }) {
+	if len(readings) > MaxBatch || slices.ContainsFunc(readings, func(r Reading) bool { return r.Time < from }) {
 		for i := range readings {
 			if readings[i].Time >= from {
 				live = append(live, int32(i))
@@ -105,6 +117,9 @@ func (s *Sender) submit(readings []Reading, settled func([]ReadingStatus)) *subm
 	}
 	s.lock()
 	defer s.unlock()
+	if bounded {
+		s.hold(sub)
+	}
 	for _, indexes := range [][]int32{live, old} {
 		for batch := range slices.Chunk(indexes, MaxBatch) {
 			s.start(now, newAttempt(sub, batch))
@@ -112,6 +127,15 @@ func (s *Sender) submit(readings []Reading, settled func([]ReadingStatus)) *subm
 	}
 	s.finish(sub)
 	return sub
+}
+
+// hold counts a submission against MaxHeld, and gives up the oldest to make room for it.
+func (s *Sender) hold(sub *submission) {
+	for s.held.Len() > 0 && s.heldReadings+len(sub.readings) > s.options.MaxHeld {
+		s.abandon(s.held.Front().Value.(*submission))
+	}
+	sub.held = s.held.PushBack(sub)
+	s.heldReadings += len(sub.readings)
 }
 
 // firstIndexes is 0, 1, 2 and so on, which the usual submission would otherwise allocate.
@@ -122,9 +146,9 @@ var firstIndexes = func() (indexes [MaxBatch]int32) {
 	return indexes
 }()
 
-// liveFrom returns the start of the oldest second that is not yet sealed. Readings from then on are live: they can still be saved.
+// liveFrom returns the start of the oldest second that is not yet sealed. Readings from then on are live.
 func (s *Sender) liveFrom(now time.Time) int64 {
-	return now.Add(-s.options.Grace).Unix() * 1000
+	return s.times.Open(now.UnixMilli()).Millis()
 }
 
 // finish ends one of a submission's attempts, and settles it after the last.
@@ -137,6 +161,10 @@ func (s *Sender) finish(sub *submission) {
 func (s *Sender) settle(sub *submission) {
 	if settled := sub.settled; settled != nil {
 		sub.settled = nil
+		if sub.held != nil {
+			s.held.Remove(sub.held)
+			s.heldReadings -= len(sub.readings)
+		}
 		s.after = append(s.after, func() { settled(sub.statuses) })
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/station/ingest"
@@ -23,6 +24,7 @@ type scriptedStation struct {
 
 	mu       sync.Mutex
 	received int
+	times    schedule.Schedule
 }
 
 const stationToken = "secret"
@@ -48,6 +50,8 @@ func (*scriptedStation) Invalid(int)                                            
 func (*scriptedStation) MayDecode(int) bool                                     { return true }
 func (*scriptedStation) Refused(node.Now, int)                                  { panic("refused") }
 func (*scriptedStation) LiveFrom(node.Now) int64                                { return 0 }
+
+func (s *scriptedStation) Schedule() schedule.Schedule { return s.times }
 
 func (s *scriptedStation) OfferWithProgress(_ node.Now, readings []client.Reading, _ func(int), settled func([]client.ReadingStatus)) {
 	if s.received += len(readings); s.status == nil {

@@ -26,6 +26,7 @@ type stationLink struct {
 	url        string
 	stream     *Stream
 	unacked    map[*attempt]bool
+	window     backlogWindow
 	avoidUntil time.Time
 	silences   int // how many times SendOptions.Silence has passed since the last ack
 
@@ -83,6 +84,9 @@ func (s *Sender) dial(now time.Time, l *stationLink) {
 		l.dialling = false
 		l.stream, l.failure = stream, err
 		l.avoidUntil = time.Time{}
+		if stream != nil {
+			s.learnGraces(stream.header)
+		}
 		if s.cause = cmp.Or(err, s.cause); RefusesToken(err) {
 			s.cause = errors.New(err.Error()) // so that a caller does not take it for the whole cluster's word
 		}

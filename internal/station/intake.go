@@ -5,6 +5,7 @@ import (
 
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/station/admission"
@@ -73,6 +74,14 @@ func (s *Station) LiveFrom(now node.Now) int64 {
 		return 0
 	}
 	return s.router.LiveFrom(now)
+}
+
+// Schedule implements ingest.Station.
+func (s *Station) Schedule() schedule.Schedule {
+	if s.view == nil {
+		return schedule.Schedule{}
+	}
+	return s.view.City.Schedule
 }
 
 // shedding returns which readings the station has no room for.

@@ -20,8 +20,10 @@ const (
 	// Path is where a client opens a stream, with a GET that upgrades to Protocol.
 	Path = "/v1/readings/stream"
 	// Protocol names this format and its version.
-	Protocol = "gridline-readings/2"
-	// FirstProtocol names the version whose readings have no heading or class. Stations still take it.
+	Protocol = "gridline-readings/3"
+	// SecondProtocol names the version whose acks do not say in which grace a reading was saved.
+	SecondProtocol = "gridline-readings/2"
+	// FirstProtocol names the version whose readings also have no heading or class.
 	FirstProtocol = "gridline-readings/1"
 	// MaxReadings is the most that one batch holds.
 	MaxReadings = 1 << 14
@@ -119,6 +121,15 @@ func attributesOf(degrees uint16, class reading.Class) reading.Attributes {
 
 // AppendAck appends a batch's ack: a row for each run of readings that share a status other than saved.
 func AppendAck(b []byte, number uint32, statuses []reading.Status) []byte {
+	return appendAck(b, number, statuses, true)
+}
+
+// AppendAckWithoutGraces is AppendAck for the first two versions, in which a reading of a later grace is simply saved.
+func AppendAckWithoutGraces(b []byte, number uint32, statuses []reading.Status) []byte {
+	return appendAck(b, number, statuses, false)
+}
+
+func appendAck(b []byte, number uint32, statuses []reading.Status, withGraces bool) []byte {
 	start := len(b)
 	b = le.AppendUint32(le.AppendUint32(b, number), 0)
 	for i := 0; i < len(statuses); {
@@ -126,7 +137,7 @@ func AppendAck(b []byte, number uint32, statuses []reading.Status) []byte {
 		for i < len(statuses) && statuses[i] == status {
 			i++
 		}
-		if status != reading.Saved {
+		if status != reading.Saved && (withGraces || status.Plain() != reading.Saved) {
 			b = append(le.AppendUint16(le.AppendUint16(b, uint16(first)), uint16(i-first)), byte(status))
 		}
 	}
@@ -141,7 +152,7 @@ func (m Message) Statuses(buffer []reading.Status, n int) ([]reading.Status, err
 	done := 0
 	for row := range slices.Chunk(m.rows, runSize) {
 		first, length, status := int(le.Uint16(row)), int(le.Uint16(row[2:])), reading.Status(row[4])
-		if first < done || first+length > n || status > reading.Shed {
+		if first < done || first+length > n || status.Plain() > reading.Shed {
 			return nil, fmt.Errorf("ack %d does not fit its batch of %d readings", m.Number, n)
 		}
 		for done = first; done < first+length; done++ {

@@ -82,6 +82,11 @@ func (s Schedule) Since(first reading.Second) Schedule {
 // First is the length of the first grace.
 func (s Schedule) First() time.Duration { return time.Duration(s.firstMS) * time.Millisecond }
 
+// Longest is the length of the last grace.
+func (s Schedule) Longest() time.Duration {
+	return time.Duration(s.GraceMS(s.Last().Delay)) * time.Millisecond
+}
+
 // Later returns the later graces, in order. The caller must not change them.
 func (s Schedule) Later() []Grace { return s.later }
 
@@ -141,6 +146,12 @@ func (s Schedule) GraceOf(second, arrival reading.Second) (Grace, bool) {
 		}
 	}
 	return Grace{}, false
+}
+
+// Deadline returns when the grace ends in which a reading of a second would be saved at a time. It reports false if the reading would be late.
+func (s Schedule) Deadline(second reading.Second, millis int64) (int64, bool) {
+	g, ok := s.GraceOf(second, s.Open(millis))
+	return s.SealTime(g.Due(second)), ok
 }
 
 // Cutoff returns the cut-off of a window that waits for some seconds after its seal.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
 )
@@ -30,6 +31,7 @@ type fakeStation struct {
 	shed      int
 	refused   int
 	liveFrom  int64
+	times     schedule.Schedule
 }
 
 func newStation() *fakeStation { return newStationWith(access.NewKeyring("")) }
@@ -55,7 +57,7 @@ func (s *fakeStation) listen(t testing.TB) string {
 }
 
 func statusOf(r reading.Reading) reading.Status {
-	if r.Vehicle <= uint64(reading.Shed) {
+	if r.Vehicle <= uint64(reading.Shed) || r.Vehicle == uint64(reading.SavedLater(1)) {
 		return reading.Status(r.Vehicle)
 	}
 	return reading.Saved
@@ -73,6 +75,8 @@ func (s *fakeStation) MayDecode(int) bool { return !s.noTime.Load() }
 func (s *fakeStation) Refused(_ node.Now, readings int) { s.refused += readings }
 
 func (s *fakeStation) LiveFrom(node.Now) int64 { return s.liveFrom }
+
+func (s *fakeStation) Schedule() schedule.Schedule { return s.times }
 
 func (s *fakeStation) OfferWithProgress(now node.Now, readings []reading.Reading, progress func(int), done func([]reading.Status)) {
 	s.offeredAt = now

@@ -4,7 +4,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/gridline/gridline/internal/model/batch"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -109,7 +108,7 @@ func (o *offer) complete(statuses []reading.Status) {
 		// Until it is written, an ack weighs one for each run of statuses.
 		st.mu.Lock()
 		before := len(st.acks)
-		st.acks = batch.AppendAck(st.acks, o.number, statuses)
+		st.acks = st.appendAck(st.acks, o.number, statuses)
 		weight := batchWeight + (len(st.acks)-before)/ackRunBytes
 		st.acked += weight
 		st.window += weight - o.weight

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/gridline/gridline/internal/model/batch"
 	"github.com/gridline/gridline/internal/platform/access"
 )
 
@@ -55,7 +56,9 @@ func (s *Server) post(w http.ResponseWriter, r *http.Request) {
 		refuse(w, http.StatusBadRequest, err.Error())
 	default:
 		_ = control.SetReadDeadline(time.Time{})
-		reply := s.submit(sent).result()
+		pending := s.submit(sent)
+		reply := pending.result()
+		batch.SetGraces(w.Header(), pending.times)
 		_ = control.SetWriteDeadline(time.Now().Add(senderTimeout))
 		w.Header().Set("Content-Type", "application/json")
 		_ = json.NewEncoder(w).Encode(reply)

@@ -8,6 +8,7 @@ import (
 	"github.com/gridline/gridline/internal/model/batch"
 	"github.com/gridline/gridline/internal/model/mistake"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
@@ -16,8 +17,15 @@ const outsideDetail = "lon, lat: the position is outside the city"
 
 // A result tells a sender of JSON what became of its readings.
 type result struct {
-	Saved  int              `json:"saved"`
-	Others []unsavedReading `json:"others"`
+	Saved   int              `json:"saved"`
+	Others  []unsavedReading `json:"others"`
+	Delayed []delayedReading `json:"delayed,omitempty"`
+}
+
+// A delayedReading is one of the saved readings that missed its first grace.
+type delayedReading struct {
+	Index   int   `json:"index"`
+	GraceMS int64 `json:"grace_ms"`
 }
 
 // An unsavedReading is a reading that was not saved.
@@ -33,6 +41,9 @@ type pendingRequest struct {
 	hints    map[int]string   // by index among those offered, for readings whose time seems to be in another unit
 	statuses []reading.Status // only the logic may use it until done is closed
 	done     chan struct{}
+
+	// times is the schedule when the readings were offered, and latest that when the last got its status. Like statuses, that one is the logic's.
+	times, latest schedule.Schedule
 }
 
 // submit offers readings in batches of the largest size.
@@ -40,12 +51,14 @@ func (s *Server) submit(sent submission) *pendingRequest {
 	readings := sent.readings
 	left := len(readings)
 	offered := false
-	p := &pendingRequest{sent.invalid, timeUnitHints(readings), slices.Repeat([]reading.Status{reading.Unknown}, left), make(chan struct{})}
+	p := &pendingRequest{invalid: sent.invalid, hints: timeUnitHints(readings), statuses: slices.Repeat([]reading.Status{reading.Unknown}, left), done: make(chan struct{})}
 	s.do(func(now node.Now) {
+		p.times = s.schedule()
 		for first := 0; first < len(readings); first += batch.MaxReadings {
 			offered = true
 			s.station.OfferWithProgress(now, readings[first:min(first+batch.MaxReadings, len(readings))], nil, func(statuses []reading.Status) {
 				if left -= copy(p.statuses[first:], statuses); left == 0 {
+					p.latest = s.schedule()
 					close(p.done)
 				}
 			})
@@ -91,9 +104,12 @@ func (p *pendingRequest) result() result {
 			invalid = invalid[1:]
 			continue
 		}
-		switch status := statuses[0]; status {
+		switch status := statuses[0]; status.Plain() {
 		case reading.Saved:
 			out.Saved++
+			if i, delayed := status.LaterGrace(); delayed {
+				out.Delayed = append(out.Delayed, delayedReading{index, p.graceMS(i)})
+			}
 		case reading.Invalid:
 			out.Others = append(out.Others, unsavedReading{index, status.String(), outsideDetail})
 		default:
@@ -102,4 +118,14 @@ func (p *pendingRequest) result() result {
 		statuses = statuses[1:]
 	}
 	return out
+}
+
+// graceMS returns the length of a later grace, given its place in the list. Graces may have been added while the request waited.
+// That can only shorten the grace at any place, so the earlier list gives an upper bound, which is what a sender is promised.
+func (p *pendingRequest) graceMS(i int) int64 {
+	grace := p.latest.Last()
+	if later := p.times.Later(); i < len(later) {
+		grace = later[i]
+	}
+	return p.latest.GraceMS(grace.Delay)
 }

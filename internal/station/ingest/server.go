@@ -22,6 +22,7 @@ import (
 
 	"github.com/gridline/gridline/internal/model/batch"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
 )
@@ -40,7 +41,7 @@ type Station interface {
 	Invalid(readings int)
 	// MayDecode reports whether the station's cores have time for about so many readings of JSON. Any goroutine may call it.
 	MayDecode(readings int) bool
-	// LiveFrom returns the oldest time, in Unix milliseconds, of a reading that can still be saved.
+	// LiveFrom returns the oldest time, in Unix milliseconds, of a reading that can still be saved, in any grace.
 	LiveFrom(now node.Now) int64
 }
 
@@ -88,6 +89,14 @@ func New(do func(func(node.Now)), station Station) *Server {
 		invalidLog: rate.Sometimes{Interval: time.Minute},
 		buffering:  map[*stream]bool{},
 	}
+}
+
+// schedule returns the city's graces. Only the station's logic may call it.
+func (s *Server) schedule() schedule.Schedule {
+	if station, ok := s.station.(interface{ Schedule() schedule.Schedule }); ok {
+		return station.Schedule()
+	}
+	return schedule.Schedule{}
 }
 
 // Mount adds the server's routes.

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"bytes"
 	"net"
 	"net/http"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/batch"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/highwater"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -46,6 +48,7 @@ type stream struct {
 	socket        socket                    // not usable on every system
 	readNow, send func([]byte) (int, error) // through TLS, if there is any; readNow needs the socket
 	nextBatch     func([]byte) (batch.Message, bool, error)
+	appendAck     func([]byte, uint32, []reading.Status) []byte
 
 	// Only the station's logic uses these, except that the handler reads into "in" if the socket is not usable.
 	in        []byte // read, and not yet a complete batch
@@ -66,10 +69,21 @@ type stream struct {
 	wake    chan struct{} // for the writer
 }
 
+var protocols = []string{batch.Protocol, batch.SecondProtocol, batch.FirstProtocol}
+
+// switchingProtocols returns the reply with which a stream begins.
+func (s *Server) switchingProtocols(protocol string) []byte {
+	header := http.Header{"Connection": {"Upgrade"}, "Upgrade": {protocol}}
+	s.do(func(node.Now) { batch.SetGraces(header, s.schedule()) })
+	reply := bytes.NewBufferString("HTTP/1.1 101 Switching Protocols\r\n")
+	_ = header.Write(reply)
+	return append(reply.Bytes(), "\r\n"...)
+}
+
 func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 	protocol := strings.ToLower(r.Header.Get("Upgrade"))
-	if protocol != batch.Protocol && protocol != batch.FirstProtocol || r.ProtoMajor != 1 {
-		w.Header().Set("Upgrade", batch.Protocol+", "+batch.FirstProtocol)
+	if !slices.Contains(protocols, protocol) || r.ProtoMajor != 1 {
+		w.Header().Set("Upgrade", strings.Join(protocols, ", "))
 		refuse(w, http.StatusUpgradeRequired, "ask in HTTP/1.1 with Connection: Upgrade and Upgrade: "+batch.Protocol)
 		return
 	}
@@ -85,7 +99,7 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 	}
 	defer conn.Close()
 	_ = conn.SetDeadline(time.Time{})
-	if _, err := conn.Write([]byte("HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + protocol + "\r\n\r\n")); err != nil {
+	if _, err := conn.Write(s.switchingProtocols(protocol)); err != nil {
 		return
 	}
 	early, _ := buffered.Peek(buffered.Reader.Buffered())
@@ -93,6 +107,9 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 	st.readNow, st.send = st.socket.read, rawconn.Conn(conn).Write
 	if st.nextBatch = batch.NextBatch; protocol == batch.FirstProtocol {
 		st.nextBatch = batch.NextFirstBatch
+	}
+	if st.appendAck = batch.AppendAck; protocol != batch.Protocol {
+		st.appendAck = batch.AppendAckWithoutGraces
 	}
 	st.changed.L = &st.mu
 	if s := newNonblockingTLS(conn); s != nil {

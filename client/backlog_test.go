@@ -1,0 +1,94 @@
+package client_test
+
+import (
+	"net/http/httptest"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
+)
+
+// startStationWithGraces has later graces of ten minutes and an hour.
+func startStationWithGraces(t *testing.T, status func(client.Reading) client.ReadingStatus) *scriptedStation {
+	s := startStation(t, status)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.times, _ = schedule.New(500, 60, 3600).With([]int{600_500, 3600_500}, 0)
+	return s
+}
+
+func readingsAged(n int, age time.Duration) []client.Reading {
+	return slices.Repeat([]client.Reading{{Vehicle: uint64(age), Time: time.Now().Add(-age).UnixMilli()}}, n)
+}
+
+func TestASenderReportsGracesOnlyIfAsked(t *testing.T) {
+	station := startStationWithGraces(t, always(reading.SavedLater(1)))
+	for report, want := range map[bool]client.ReadingStatus{false: client.Saved, true: reading.SavedLater(1)} {
+		sender := connectedSender(t, client.SendOptions{ReportGrace: report}, station)
+		statuses, err := sender.Send(t.Context(), readingsAged(1, time.Hour/2))
+		if graces := sender.Graces(); err != nil || statuses[0] != want || len(graces) != 3 || graces[2] != time.Hour+500*time.Millisecond {
+			t.Errorf("got %d, %v, with the graces %v", statuses, err, graces)
+		}
+	}
+}
+
+func TestShedReadingsAreResentOnlyWhileTheyCanBeSaved(t *testing.T) {
+	sends := map[uint64]int{}
+	station := startStationWithGraces(t, func(r client.Reading) client.ReadingStatus {
+		if sends[r.Vehicle]++; sends[r.Vehicle] <= 2 {
+			return client.Shed
+		}
+		return client.Saved
+	})
+	readings := slices.Concat(liveReadings(1), readingsAged(1, time.Minute), readingsAged(1, 2*time.Hour))
+	statuses, err := connectedSender(t, client.SendOptions{}, station).Send(t.Context(), readings)
+	if err != nil || !slices.Equal(statuses, []client.ReadingStatus{client.Saved, client.Saved, client.Shed}) {
+		t.Errorf("got %v, %v", statuses, err)
+	}
+}
+
+func TestABacklogGoesByTheEndOfEachReadingsGrace(t *testing.T) {
+	var ages []time.Duration
+	station := startStationWithGraces(t, func(r client.Reading) client.ReadingStatus {
+		ages = append(ages, time.Duration(r.Vehicle))
+		return client.Saved
+	})
+	sender := connectedSender(t, client.SendOptions{}, station)
+	want := []time.Duration{20 * time.Minute, -time.Hour, 55 * time.Minute, time.Minute, 30 * time.Minute, 2 * time.Hour}
+	settled := make(chan struct{}, len(want))
+	done := func([]client.ReadingStatus) { settled <- struct{}{} }
+	station.mu.Lock()
+	sender.Submit(readingsAged(2*client.MaxBatch, want[0]), done) // These fill the window.
+	for _, age := range slices.Backward(want[1:]) {
+		sender.Submit(readingsAged(1, age), done)
+	}
+	station.mu.Unlock()
+	for range want {
+		<-settled
+	}
+	station.mu.Lock()
+	defer station.mu.Unlock()
+	if ages = slices.Compact(ages); !slices.Equal(ages, want) {
+		t.Errorf("they came in the order %v", ages)
+	}
+}
+
+func TestASenderThatHoldsTooMuchGivesUpTheOldest(t *testing.T) {
+	dead := httptest.NewServer(nil)
+	dead.Close()
+	sender := startSender(t, client.SendOptions{MaxHeld: 25}, dead.URL)
+	givenUp := make(chan int, 4)
+	for i := range 4 {
+		sender.Submit(liveReadings(10), func(statuses []client.ReadingStatus) {
+			if givenUp <- i; statuses[0] != client.Shed {
+				t.Errorf("a reading that was never sent is %v", statuses[0])
+			}
+		})
+	}
+	if len(givenUp) != 2 || <-givenUp != 0 || <-givenUp != 1 {
+		t.Error("the first two were not the ones")
+	}
+}
