@@ -10,6 +10,7 @@ import (
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/station/ingest"
@@ -26,6 +27,7 @@ func (*busyStation) Shed(node.Now, []reading.Reading) []reading.Status { panic("
 func (*busyStation) MayDecode(int) bool                                { return true }
 func (*busyStation) Refused(node.Now, int)                             {}
 func (*busyStation) Invalid(int)                                       {}
+func (*busyStation) Schedule() schedule.Schedule                       { return schedule.Schedule{} }
 func (*busyStation) LiveFrom(node.Now) int64                           { return 0 }
 
 func (s *busyStation) OfferWithProgress(_ node.Now, readings []reading.Reading, _ func(int), done func([]reading.Status)) {

@@ -41,7 +41,7 @@ type Load struct {
 	First, End reading.Second // the seconds [First, End)
 	Ahead      reading.Second // how long before a second's start its first readings may be sent
 
-	// ResendShedFor is how long readings that were shed are sent again, which a client.Sender does not do.
+	// ResendShedFor is how long readings that were shed are sent again, which a client.Sender does only while a later grace can save them.
 	ResendShedFor time.Duration
 
 	// Done, if set, is given each StationSecond once no more acks will come for it. Calls may be concurrent, and must not
@@ -70,6 +70,8 @@ func NewSender(target *Target, options client.SendOptions) *Sender {
 	options.Timeout = cmp.Or(options.Timeout, 5*time.Second)
 	options.Silence = cmp.Or(options.Silence, time.Duration(target.City.CommitMS)*time.Millisecond+silenceMargin)
 	options.Grace = target.City.Schedule.First()
+	options.ReportGrace = true
+	options.MaxHeld = math.MaxInt // The load holds each second until it is settled or given up, so dropping readings would free nothing.
 	options.GiveUpAfter = time.Duration(target.City.Schedule.Horizon()) * time.Second
 	s := &Sender{target: target, totals: Totals{Acks: latency.Histogram{}, Lag: latency.Histogram{}}}
 	for i := range target.URLs {

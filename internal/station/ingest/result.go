@@ -53,12 +53,12 @@ func (s *Server) submit(sent submission) *pendingRequest {
 	offered := false
 	p := &pendingRequest{invalid: sent.invalid, hints: timeUnitHints(readings), statuses: slices.Repeat([]reading.Status{reading.Unknown}, left), done: make(chan struct{})}
 	s.do(func(now node.Now) {
-		p.times = s.schedule()
+		p.times = s.station.Schedule()
 		for first := 0; first < len(readings); first += batch.MaxReadings {
 			offered = true
 			s.station.OfferWithProgress(now, readings[first:min(first+batch.MaxReadings, len(readings))], nil, func(statuses []reading.Status) {
 				if left -= copy(p.statuses[first:], statuses); left == 0 {
-					p.latest = s.schedule()
+					p.latest = s.station.Schedule()
 					close(p.done)
 				}
 			})

@@ -43,6 +43,8 @@ type Station interface {
 	MayDecode(readings int) bool
 	// LiveFrom returns the oldest time, in Unix milliseconds, of a reading that can still be saved, in any grace.
 	LiveFrom(now node.Now) int64
+	// Schedule returns the city's graces, or the zero Schedule while they are not known.
+	Schedule() schedule.Schedule
 }
 
 // A Server takes readings from senders and offers them to a station.
@@ -89,14 +91,6 @@ func New(do func(func(node.Now)), station Station) *Server {
 		invalidLog: rate.Sometimes{Interval: time.Minute},
 		buffering:  map[*stream]bool{},
 	}
-}
-
-// schedule returns the city's graces. Only the station's logic may call it.
-func (s *Server) schedule() schedule.Schedule {
-	if station, ok := s.station.(interface{ Schedule() schedule.Schedule }); ok {
-		return station.Schedule()
-	}
-	return schedule.Schedule{}
 }
 
 // Mount adds the server's routes.

@@ -74,7 +74,7 @@ var protocols = []string{batch.Protocol, batch.SecondProtocol, batch.FirstProtoc
 // switchingProtocols returns the reply with which a stream begins.
 func (s *Server) switchingProtocols(protocol string) []byte {
 	header := http.Header{"Connection": {"Upgrade"}, "Upgrade": {protocol}}
-	s.do(func(node.Now) { batch.SetGraces(header, s.schedule()) })
+	s.do(func(node.Now) { batch.SetGraces(header, s.station.Schedule()) })
 	reply := bytes.NewBufferString("HTTP/1.1 101 Switching Protocols\r\n")
 	_ = header.Write(reply)
 	return append(reply.Bytes(), "\r\n"...)
