@@ -12,13 +12,13 @@ import (
 // A compressed frame takes about two thirds of the bytes, and is for disks and links. Sorted speeds differ little from
 // each other, and the readings of a cell seldom need all sixteen bits for their offsets.
 //
-//	the frame's head; for each share its row; the transfers' rows as they are; and for each share its columns
+//	the frame's head; for each share its row; the transfers' rows as they are; for each share its columns; and any trailer
 //	row:     varints of the cell less the previous row's, the shape, and the slots that are absent
 //	columns: the gaps between speeds, in chunks of bitpack.MaxLen; and the others as bitpack.AppendEven makes them
 
 // Compress appends to dst the compressed form of an encoded frame. Peek can read that too.
 func Compress(dst, encoded []byte) ([]byte, error) {
-	f, err := open(encoded)
+	f, trailer, err := openWithTrailer(encoded)
 	if err != nil {
 		return dst, err
 	}
@@ -41,7 +41,7 @@ func Compress(dst, encoded []byte) ([]byte, error) {
 		dst = bitpack.AppendEven(dst, bytesOf(s.Y))
 		dst = bitpack.AppendEven(dst, bytesOf(s.Attributes))
 	}
-	return dst, nil
+	return append(dst, trailer...), nil
 }
 
 func appendGaps(dst []byte, speeds []reading.Speed, values *bitpack.Column) []byte {
@@ -93,10 +93,10 @@ func Decompress(dst, compressed []byte) ([]byte, error) {
 		r.Even(bytesOf(s.Y))
 		r.Even(bytesOf(s.Attributes))
 	}
-	if r.Err != nil || len(r.Rest) > 0 {
+	if r.Err != nil || !f.mayEndWith(r.Rest) {
 		return dst, bitpack.ErrMalformed
 	}
-	return b, nil
+	return append(b, r.Rest...), nil
 }
 
 func readGaps(r *bitpack.Reader, speeds []reading.Speed, values *bitpack.Column) {

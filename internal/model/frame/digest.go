@@ -2,10 +2,29 @@ package frame
 
 import "crypto/sha256"
 
+// A frame names no vehicles. Where there are later graces, stations also keep what arrived in each second, and one digest must prove both.
+// So they keep such a second's first frame with a trailer, which is a hash of those arrivals. Mergers ignore it.
+
+const trailerSize = sha256.Size
+
 // Digest returns a hash of all that an encoded frame says, and false if the bytes are no frame.
 func Digest(encoded []byte) (digest [sha256.Size]byte, ok bool) {
-	if _, err := open(encoded); err != nil {
+	_, trailer, err := openWithTrailer(encoded)
+	if err != nil {
 		return digest, false
 	}
-	return sha256.Sum256(encoded), true
+	if digest = sha256.Sum256(encoded[:len(encoded)-len(trailer)]); len(trailer) > 0 {
+		digest = JoinDigests(digest, [trailerSize]byte(trailer))
+	}
+	return digest, true
+}
+
+// JoinDigests returns the digest that a frame has with a trailer, given the one that it has without.
+func JoinDigests(plain, trailer [sha256.Size]byte) [sha256.Size]byte {
+	return sha256.Sum256(append(plain[:], trailer[:]...))
+}
+
+// mayEndWith reports whether some bytes may follow the frame's columns.
+func (f *Frame) mayEndWith(rest []byte) bool {
+	return len(rest) == 0 || len(rest) == trailerSize && f.Delay == 0 && len(f.Later) > 0
 }

@@ -174,26 +174,31 @@ func split(b []byte) (h head, rest []byte, err error) {
 }
 
 func open(b []byte) (Frame, error) {
+	f, _, err := openWithTrailer(b)
+	return f, err
+}
+
+func openWithTrailer(b []byte) (_ Frame, trailer []byte, _ error) {
 	h, rows, err := split(b)
 	if err != nil {
-		return Frame{}, err
+		return Frame{}, nil, err
 	}
 	f := Frame{Group: city.StationID(le.Uint32(b[4:])), Second: reading.Second(le.Uint64(b[8:]))}
 	f.Observation = Observation{Unobserved: h.flags&unobservedFlag != 0, Shed: reading.Share(b[3]), HomeSilent: h.flags&homeSilentFlag != 0}
 	if h.flags&gracesFlag != 0 {
 		if f.Graces, err = readGraces(h.graces); err != nil {
-			return Frame{}, err
+			return Frame{}, nil, err
 		}
 	}
 	for row := range slices.Chunk(h.refusalRows, rowSize) {
 		if le.Uint32(row[4:]) > uint32(reading.Bicycle) {
-			return Frame{}, errors.New("frame has a refusal of an unknown class")
+			return Frame{}, nil, errors.New("frame has a refusal of an unknown class")
 		}
 		f.Refused = append(f.Refused, readRefusal(row))
 	}
 	shares, transfers := h.shares, h.transfers
 	if len(rows)/rowSize < shares+transfers {
-		return Frame{}, errTruncated
+		return Frame{}, nil, errTruncated
 	}
 	columns := rows[rowSize*(shares+transfers):]
 	f.Shares = make([]Share, shares)
@@ -201,7 +206,7 @@ func open(b []byte) (Frame, error) {
 		cell, word, slots := readRow(rows[rowSize*i:])
 		sh := shape(word)
 		if len(columns) < sh.size() || sh == hasAttributes {
-			return Frame{}, errTruncated
+			return Frame{}, nil, errTruncated
 		}
 		f.Shares[i] = Share{Cell: cell, Slots: slots}
 		f.Shares[i].aliasColumns(columns, sh)
@@ -211,10 +216,10 @@ func open(b []byte) (Frame, error) {
 		cell, to, slots := readRow(rows[rowSize*(shares+i):])
 		f.Transfers = append(f.Transfers, Transfer{cell, slots, city.StationID(to)})
 	}
-	if len(columns) > 0 {
-		return Frame{}, errors.New("frame has bytes after its end")
+	if !f.mayEndWith(columns) {
+		return Frame{}, nil, errors.New("frame has bytes after its end")
 	}
-	return f, f.checkQuiet()
+	return f, columns, f.checkQuiet()
 }
 
 var errTruncated = errors.New("frame is cut short")

@@ -14,6 +14,14 @@ func Peek(b []byte) (group city.StationID, second reading.Second, ok bool) {
 	return city.StationID(le.Uint32(b[4:])), reading.Second(le.Uint64(b[8:])), true
 }
 
+// PeekDelay returns the delay of the encoded frame b, or 0 if it is none.
+func PeekDelay(b []byte) reading.Second {
+	if h, _, err := split(b); err == nil && h.flags&gracesFlag != 0 {
+		return reading.Second(le.Uint16(h.graces))
+	}
+	return 0
+}
+
 // Select appends to dst the frame b with only the shares, transfers and refusals of the given cells, which
 // are in order. It copies bytes and looks at no reading. It appends nothing if b is not a frame.
 func Select(dst, b []byte, cells []grid.Span) []byte {

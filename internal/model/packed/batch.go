@@ -78,12 +78,12 @@ func (r Record) Same(o Record) bool {
 	return r.Vehicle == o.Vehicle && (r.Fields^o.Fields)>>SpeedBits == 0
 }
 
-// A Batch is readings of one second and one block. The station that receives them packs it,
+// A Batch is readings of one block, and of one second unless it is delayed (delayed.go). The station that receives them packs it,
 // and it goes unchanged through the owner's log and into the ledger, where it is read in place.
 type Batch []byte
 
 // A batch's header is its second, its block, its number of records in three bytes, and in one more the size of a
-// record's attributes. That is zero unless one of the records has any.
+// record's attributes and age. That is zero unless the batch is delayed, or one of the records has attributes.
 const (
 	headerSize       = 16
 	countMask        = 1<<24 - 1
@@ -183,7 +183,7 @@ func CutBatch(b []byte) (Batch, []byte, error) {
 	}
 	each := Batch(b).rowSize()
 	size := headerSize + each*Batch(b).Len()
-	if each != RecordSize && each != RecordSize+attributesSize || size > len(b) {
+	if each != RecordSize && each != RecordSize+attributesSize && !Batch(b).Delayed() || size > len(b) {
 		return nil, nil, errLength
 	}
 	return Batch(b[:size:size]), b[size:], nil

@@ -1,0 +1,41 @@
+package packed
+
+import (
+	"math"
+
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// Readings that have missed their first grace are of many seconds, with few of each. So they travel in delayed batches, in which each
+// record has an age: by how many seconds its own is before the batch's. In a log, the batch's second is that of their arrival.
+
+// MaxAge is more than the longest grace.
+const MaxAge = math.MaxUint16
+
+const ageSize = 2
+
+// NewDelayedBatch returns an empty delayed batch, in buf if that has room.
+func NewDelayedBatch(buf []byte, second reading.Second, block Block) Batch {
+	b := NewBatch(buf, second, block)
+	b[attributesSizeAt] = attributesSize + ageSize
+	return b
+}
+
+// Delayed reports whether the records have ages.
+func (b Batch) Delayed() bool { return b[attributesSizeAt] == attributesSize+ageSize }
+
+// AppendOf adds a record of some second, which must be the batch's own unless that is delayed.
+func (b Batch) AppendOf(second reading.Second, r Record) Batch {
+	if b = b.Append(r); b.Delayed() {
+		return le.AppendUint16(b, uint16(b.Second()-second))
+	}
+	return b
+}
+
+// SecondOf returns the second of one record.
+func (b Batch) SecondOf(i int) reading.Second {
+	if !b.Delayed() {
+		return b.Second()
+	}
+	return b.Second() - reading.Second(le.Uint16(b.row(i)[RecordSize+attributesSize:]))
+}

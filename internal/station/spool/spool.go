@@ -1,0 +1,110 @@
+// Package spool sorts bytes by second, on disk, in a bounded amount of memory.
+//
+// Delayed readings are saved in the order of their arrival, and needed by their own second, up to hours later. A Spool gathers each
+// second's in a buffer. When the buffers are too large together, it appends the largest to a file, each as a chunk that points to
+// that second's chunk before. So memory holds one pointer for each second, and a second whose readings trickle in has few chunks.
+//
+// A spool holds only copies. Nothing is synced, and its files are removed when the station starts.
+package spool
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// A Spool is part of a station's node.Logic. After any error it is of no further use, and must be closed.
+type Spool struct {
+	folder *Folder
+
+	seconds  map[reading.Second]*second
+	buffered int
+
+	files   []*file // oldest first
+	writing *write  // one runs at a time
+	closed  bool
+	err     error
+}
+
+type second struct {
+	at     reading.Second
+	buffer []byte
+	newest pointer // to the chunk before the buffer
+}
+
+// Append adds to the bytes of a second.
+func (s *Spool) Append(at reading.Second, b []byte) {
+	sec := s.seconds[at]
+	if sec == nil {
+		sec = &second{at: at}
+		s.seconds[at] = sec
+	}
+	sec.buffer = append(sec.buffer, b...)
+	s.buffered += len(b)
+}
+
+// Full reports whether the buffers wait for the disk.
+func (s *Spool) Full() bool { return s.buffered > s.folder.Memory }
+
+// Err returns the failure of a write.
+func (s *Spool) Err() error { return s.err }
+
+// Spill starts to write the largest buffers, if the spool is full.
+func (s *Spool) Spill() {
+	if !s.Full() || s.writing != nil || s.err != nil {
+		return
+	}
+	largest := slices.SortedFunc(maps.Values(s.seconds), func(a, b *second) int {
+		return cmp.Or(cmp.Compare(len(b.buffer), len(a.buffer)), cmp.Compare(a.at, b.at))
+	})
+	f := s.activeFile()
+	w := &write{file: f.number, offset: f.size, bytes: make([]byte, 0, s.buffered-s.folder.Memory/3)}
+	for _, sec := range largest {
+		if s.buffered <= s.folder.Memory/2 {
+			break
+		}
+		s.buffered -= len(sec.buffer)
+		sec.newest, sec.buffer = w.add(sec.newest, sec.buffer), nil
+		f.note(sec.at)
+	}
+	f.size += int64(len(w.bytes))
+	s.writing = w
+	var err error
+	s.folder.env.Background(func() { err = w.run(s.folder.disk) }, func(node.Now) {
+		if s.writing, s.err = nil, err; s.closed {
+			s.Close()
+		}
+		s.Spill()
+	})
+}
+
+// Reader returns a function that reads what a second has now, in the order in which it was appended, and in buf if that has room.
+// It can run in the background.
+func (s *Spool) Reader(at reading.Second) func(buf []byte) ([]byte, error) {
+	sec, unwritten := *cmp.Or(s.seconds[at], &second{}), s.writing
+	return func(buf []byte) ([]byte, error) {
+		size := int(sec.newest.total) + len(sec.buffer)
+		b, err := readChunks(slices.Grow(buf[:0], size+pointerSize), s.folder.disk, unwritten, sec.newest)
+		return append(b, sec.buffer...), err
+	}
+}
+
+// Forget drops the seconds before one.
+func (s *Spool) Forget(before reading.Second) {
+	maps.DeleteFunc(s.seconds, func(at reading.Second, sec *second) bool {
+		if at < before {
+			s.buffered -= len(sec.buffer)
+		}
+		return at < before
+	})
+	s.remove(func(f *file) bool { return f.newest < before })
+}
+
+// Close removes the spool's files.
+func (s *Spool) Close() {
+	s.seconds, s.buffered, s.closed = nil, 0, true
+	s.remove(func(*file) bool { return true })
+}
