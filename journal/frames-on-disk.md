@@ -30,7 +30,7 @@ goes for a full disk. If memory comes to matter, `writeBytes` trades it for sync
 Memory holds 32 bytes for each frame, 350 KB for a station's hour. An entry for each block of frames would be smaller, but then
 further frames for old seconds, repaired frames and repeats would each need a case of their own. With the checksum as the key, they are all one insertion.
 
-`go test -bench . ./internal/station/archive`, an hour of a mean station (324 MB), cache warm, without the cost of sending:
+`go test -bench . ./internal/station/framestore`, an hour of a mean station (324 MB), cache warm, without the cost of sending:
 
 | | |
 |---|---|

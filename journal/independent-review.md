@@ -9,7 +9,7 @@ and wrote a recorder and a checker that share nothing with the program: [review/
 
 | | how it showed | the mend |
 |---|---|---|
-| **Replacing every disk in turn, as the runbook said, lost saved readings for good.** `/healthz` said 200 once the log had caught up, but the log brings back only the last minute. The older frames were still on their way when the next disk went. | Seed 8: three groups lost their first seconds. Windows over them were truthfully `incomplete`, for ever. The limit was written down, but the one signal that operators were told to wait for did not cover it. | A station is not healthy until it has compared its frames with both fellows, and synced what it lacked (`internal/station/archive/restore.go`). |
+| **Replacing every disk in turn, as the runbook said, lost saved readings for good.** `/healthz` said 200 once the log had caught up, but the log brings back only the last minute. The older frames were still on their way when the next disk went. | Seed 8: three groups lost their first seconds. Windows over them were truthfully `incomplete`, for ever. The limit was written down, but the one signal that operators were told to wait for did not cover it. | A station is not healthy until it has compared its frames with both fellows, and synced what it lacked (`internal/station/framestore/restore.go`). |
 | `up` would not resume if anything had taken one of its ports. Every cluster wishes for 8410, so that was likely. | A probe, by accident, beside another cluster. | It takes other ports, once it knows that none of its own nodes still runs. etcd's peer ports cannot move. |
 | A dead node's port was given to another cluster's node, so its `argv` failed. | Seed 24, during a 35 s absence. | A launcher claims its ports for as long as it runs. |
 | A station ignored a SIGTERM that came just before it ran itself again at its start. | Seeds 3 and 5 hung in a flap. | Signals are caught only after that. |

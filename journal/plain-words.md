@@ -45,7 +45,7 @@ Each of the twenty had at least one.
 `api/query.go`, `cmd/gridline/plan.go`, `internal/coordinator/etcd/pages.go`, `internal/coordinator/plan/thin.go`, `internal/gateway/ring.go`,
 `internal/lab/audit/tally.go`, `internal/lab/faults/lostdisks.go`, `internal/lab/faults/vehicles.go`, `internal/model/control/control.go`,
 `internal/platform/cgroup/quota.go`, `internal/platform/process/env.go`, `internal/platform/process/neighbours.go`, `internal/platform/process/pages_linux.go`,
-`internal/platform/process/process.go`, `internal/platform/wire/raft.go`, `internal/station/acks.go`, `internal/station/archive/serve.go`,
+`internal/platform/process/process.go`, `internal/platform/wire/raft.go`, `internal/station/acks.go`, `internal/station/framestore/serve.go`,
 `internal/station/checkpoints.go`, `internal/station/load.go`, `web/page/header.js`
 
 | file | listed | became |

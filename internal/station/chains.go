@@ -11,8 +11,8 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
-	"github.com/gridline/gridline/internal/station/archive"
 	"github.com/gridline/gridline/internal/station/chain"
+	"github.com/gridline/gridline/internal/station/framestore"
 	"github.com/gridline/gridline/internal/station/rounds"
 )
 
@@ -69,7 +69,7 @@ func (s *Station) digestOf(e *epoch.Epoch, second reading.Second) (epoch.Hash, b
 func (s *Station) wanted(e *epoch.Epoch) (links []epoch.Link) {
 	c, from := s.chains.Of(e.ID), e.First
 	for _, anchor := range []epoch.Link{e.Record, s.anchor(e, ownership.Forever)} {
-		if oldest := c.Back(anchor, from); from != 0 && oldest.Second >= from && !s.archive.Expired(e.Group, oldest.Second-archive.Margin/4) {
+		if oldest := c.Back(anchor, from); from != 0 && oldest.Second >= from && !s.frames.Expired(e.Group, oldest.Second-framestore.Margin/4) {
 			links = append(links, oldest)
 		}
 		from = max(from, anchor.Second+1)
@@ -131,40 +131,40 @@ func (s *Station) receiveChain(now node.Now, from string, m *wire.ChainReply) {
 		if link.Second == m.Base.Second+reading.Second(len(m.Digests)) && s.chains.Of(e.ID).Fill(link, chain.Span{Base: m.Base, Digests: m.Digests}) {
 			sender := slices.IndexFunc(g.keepers(), func(id city.StationID) bool { return id.Name() == from })
 			g.chainAt, g.asked, g.lacking = now.Mono, max(0, sender), nil // the same station may have more
-			s.archive.Advertise(g.id)
+			s.frames.Advertise(g.id)
 			return
 		}
 	}
 }
 
-// recordedChains is the station as an archive.Chain.
+// recordedChains is the station as an framestore.Chain.
 type recordedChains Station
 
-func (r *recordedChains) Digest(group city.StationID, second reading.Second) (digest [sha256.Size]byte, _ archive.Proof) {
+func (r *recordedChains) Digest(group city.StationID, second reading.Second) (digest [sha256.Size]byte, _ framestore.Proof) {
 	s, g, epochs := (*Station)(r), (*Station)(r).findGroup(group), r.view.Groups[group].Epochs
 	i, coverage := epoch.Locate(epochs, second)
 	if coverage == epoch.Empty {
-		return digest, archive.NoFrame
+		return digest, framestore.NoFrame
 	}
 	if g == nil || i < 0 || second > s.schedule.Sealing() {
-		return digest, archive.Unprovable
+		return digest, framestore.Unprovable
 	}
 	if e := &epochs[i]; second > s.anchor(e, second).Second && e.Fenced {
-		return digest, archive.Unprovable
+		return digest, framestore.Unprovable
 	} else if second > s.anchor(e, second).Second { // A running epoch's record reaches the row when it is handed over.
-		return digest, archive.Fetching
+		return digest, framestore.Fetching
 	}
 	if digest, ok := s.digestOf(&epochs[i], second); ok {
-		return digest, archive.Known
+		return digest, framestore.Known
 	}
 	mayHave := func(id city.StationID) bool { return id != s.ID && !slices.Contains(g.lacking, id.Name()) }
 	if g.asked >= len(g.keepers())+chainTries && !slices.ContainsFunc(g.row().Members, mayHave) {
-		return digest, archive.Unprovable
+		return digest, framestore.Unprovable
 	}
 	if g.chainAt == rounds.Never {
 		g.chainAt = 0
 	}
-	return digest, archive.Fetching
+	return digest, framestore.Fetching
 }
 
 func (r *recordedChains) Frameless(group city.StationID, from, to reading.Second) int {

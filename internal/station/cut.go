@@ -14,43 +14,43 @@ import (
 )
 
 // A second leaves the log, and with it the vehicles' ids, once two things are true: it is older than the resend horizon,
-// and two archives have synced its frame.
+// and two stores have synced its frame.
 
-// syncEvery is the time between syncs of the archive. Two of them fit in the resend horizon, so that they do not delay a cut.
+// syncEvery is the time between syncs of the store. Two of them fit in the resend horizon, so that they do not delay a cut.
 func (s *Station) syncEvery() time.Duration {
 	return min(time.Duration(s.view.City.Schedule.Horizon())*time.Second/3, 20*time.Second)
 }
 
-// syncArchive syncs the digests and the frames when that is due. Each station starts at a random time in the period.
-func (s *Station) syncArchive(now node.Now) {
+// syncStores syncs the digests and the frames when that is due. Each station starts at a random time in the period.
+func (s *Station) syncStores(now node.Now) {
 	if now.Mono < s.syncAt {
 		return
 	}
 	s.syncAt = rounds.Never
-	s.chains.Sync(now, s.archive.Expired, func(_ node.Now, err error) {
+	s.chains.Sync(now, s.frames.Expired, func(_ node.Now, err error) {
 		if err != nil {
 			s.Log.Error("the digests of frames are not safe on disk", "error", err)
 		}
-		s.archive.Sync(s.archiveSynced)
+		s.frames.Sync(s.storesSynced)
 	})
 }
 
-func (s *Station) archiveSynced(now node.Now, err error) {
+func (s *Station) storesSynced(now node.Now, err error) {
 	s.syncAt = now.Mono + s.syncEvery()
 	if err != nil {
 		s.Log.Error("frames are not safe on disk", "error", err)
 	}
-	stats := s.archive.Stats()
+	stats := s.frames.Stats()
 	if stats.Missing > s.metrics.Archive.Missing {
 		s.Log.Warn("frames are missing, and are lost unless another station has them", "seconds", stats.Missing)
 	}
 	s.metrics.Archived(stats)
 	for seat := range s.seats {
-		m := &wire.SyncedRequest{Group: seat.id.Group, From: seat.Oldest(), Through: min(seat.Mark(), seat.newestSeal())}
+		m := &wire.SyncedRequest{Series: seat.group.series(0), From: seat.Oldest(), Through: min(seat.Mark(), seat.newestSeal())}
 		if m.From > m.Through {
 			continue
 		}
-		seat.synced[s.name] = s.archive.SyncedThrough(m.Group, m.From, m.Through)
+		seat.synced[s.name] = s.frames.SyncedThrough(m.Series, m.From, m.Through)
 		for _, id := range seat.group.keepers() {
 			s.Env.Send(id.Name(), m)
 		}
@@ -85,14 +85,14 @@ func (s *Station) cutLogs(now node.Now) {
 	}
 }
 
-// cut gives up the whole periods before a second that two archives have, or that have expired.
+// cut gives up the whole periods before a second that two stores have, or that have expired.
 func (seat *seat) cut(horizon reading.Second) {
 	e, oldest, last := seat.Epoch(), seat.Oldest(), min(seat.Mark(), seat.newestSeal())
 	through := oldest - 1
 	if synced := slices.Sorted(maps.Values(seat.synced)); len(synced) >= epoch.Copies {
 		through = max(through, min(last, horizon-1, synced[len(synced)-epoch.Copies]))
 	}
-	for through < min(last, horizon-1) && seat.group.station.archive.Expired(e.Group, through+1) {
+	for through < min(last, horizon-1) && seat.group.station.frames.Expired(e.Group, through+1) {
 		through++
 	}
 	switch next, _ := seat.group.ledger.Period(through + 1); {

@@ -50,11 +50,11 @@ func (w *writer) pushFrames(now node.Now) {
 	w.unpushed = nil
 }
 
-// keep archives the frame of a sealed second. A writer also sends it to the other members, once: one that misses it rebuilds or repairs it.
+// keep stores the frame of a sealed second. A writer also sends it to the other members, once: one that misses it rebuilds or repairs it.
 func (seat *seat) keep(now node.Now, plain []byte) {
 	s := seat.group.station
-	compressed := s.archive.Compress(plain)
-	s.archive.AddCompressed(now, plain, compressed)
+	compressed := s.frames.Compress(plain)
+	s.frames.AddCompressed(now, plain, compressed)
 	_, at, _ := frame.Peek(plain)
 	if previous, _, ok := seat.sealOf(at); ok && seat.writer != nil {
 		for _, member := range seat.Epoch().Members {
@@ -69,7 +69,7 @@ func (seat *seat) keep(now node.Now, plain []byte) {
 func (s *Station) receiveFrame(now node.Now, from string, m *wire.SealedFrame) {
 	e, g, at := s.epoch(m.Epoch), s.findGroup(m.Epoch.Group), m.Previous.Second+1
 	sender, _ := city.StationNamed(from)
-	if e == nil || g == nil || e.Seat(sender) < 0 || at > s.schedule.Second(now) && s.knowsTime(now) || s.archive.Has(g.id, at) {
+	if e == nil || g == nil || e.Seat(sender) < 0 || at > s.schedule.Second(now) && s.knowsTime(now) || s.frames.Has(g.series(0), at) {
 		return
 	}
 	plain, err := frame.Decompress(s.buffer[:0], m.Compressed)
@@ -100,7 +100,7 @@ func (s *Station) receiveFrame(now node.Now, from string, m *wire.SealedFrame) {
 			g.chainAt = 0
 		}
 	}
-	s.archive.AddCompressed(now, plain, m.Compressed)
+	s.frames.AddCompressed(now, plain, m.Compressed)
 }
 
 // digest is how the pair checks and seals the last seconds of an epoch that is being closed.
@@ -179,7 +179,7 @@ func (seat *seat) readBack(at reading.Second, wanted func(reading.Second) bool, 
 	})
 }
 
-// rebuild makes from the log the frames that the archive lacks: those that the writer has not sent, those that were not
+// rebuild makes from the log the frames that the store lacks: those that the writer has not sent, those that were not
 // yet on disk at a crash, and the last of an epoch that was closed.
 func (seat *seat) rebuild() {
 	s, last := seat.group.station, min(seat.Mark(), seat.newestSeal())
@@ -189,7 +189,7 @@ func (seat *seat) rebuild() {
 		last -= pushedWithin
 	}
 	lacks := func(at reading.Second) bool {
-		return at > seat.framed && at <= last && !s.archive.Has(seat.id.Group, at)
+		return at > seat.framed && at <= last && !s.frames.Has(seat.group.series(0), at)
 	}
 	if seat.framed < last {
 		seat.framed = max(seat.framed, seat.Oldest()-1)
@@ -213,7 +213,7 @@ func (seat *seat) rebuild() {
 				}
 			}
 			seat.rebuilding, seat.framed = false, max(seat.framed, at)
-			s.archive.Advertise(seat.id.Group)
+			s.frames.Advertise(seat.id.Group)
 		})
 	}
 }

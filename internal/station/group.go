@@ -14,6 +14,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/station/ledger"
 	"github.com/gridline/gridline/internal/station/lookups"
 	"github.com/gridline/gridline/internal/station/pair"
@@ -43,12 +44,16 @@ type seat struct {
 	writer *writer // nil unless the process is the writer
 
 	chained    reading.Second // the chain has the log's seals up to here
-	framed     reading.Second // the archive has their frames, or they cannot be made
+	framed     reading.Second // the store has their frames, or they cannot be made
 	rebuilding bool
-	synced     map[string]reading.Second // by station: its archive has the frames of the log's seconds up to here
+	synced     map[string]reading.Second // by station: its store has the frames of the log's seconds up to here
 }
 
 func (g *group) row() view.Group { return g.station.view.Groups[g.id] }
+
+func (g *group) series(delay reading.Second) wire.Series {
+	return wire.Series{Group: g.id, Delay: delay}
+}
 
 // epoch returns the row of one of a group's epochs, or nil if the view has none.
 func (s *Station) epoch(id epoch.ID) *epoch.Epoch {

@@ -229,7 +229,7 @@ func (c *cluster) fetch() {
 	}
 }
 
-// audit checks the seconds through last. Each has a frame in the archives of all its group's members that run, unless no epoch has it.
+// audit checks the seconds through last. Each has a frame in the stores of all its group's members that run, unless no epoch has it.
 // The frames give each slot one owner, and hold exactly the readings that were saved. No reading's status is unknown.
 func (c *cluster) audit(last reading.Second) {
 	c.Helper()

@@ -20,7 +20,7 @@ func TestAFrameThatDoesNotFitTheRecordedChainIsTakenFromNobody(t *testing.T) {
 	c.drive(c.others(emptied)...)
 	at, recorded := c.first+1, c.row(0).Epochs[1].ID
 	forged := frame.Frame{Group: 0, Second: at}
-	liar.Do(func(now node.Now) { liar.archive.Add(now, forged.Encode()) }) // so that it is offered before the true one
+	liar.Do(func(now node.Now) { liar.frames.Add(now, forged.Encode()) }) // so that it is offered before the true one
 	c.Run(15 * sec)
 
 	emptied.kill()
@@ -63,7 +63,7 @@ func TestAnEmptiedStationIsNotHealthyBeforeItHasItsFrames(t *testing.T) {
 			c.await(60*sec, "its recovery", func() bool { return n.health() == nil })
 			for _, g := range n.groups {
 				for at := c.first; at < c.first+35 && slices.Contains(g.row().Members, n.id); at++ {
-					if !n.archive.Has(g.id, at) {
+					if !n.frames.Has(g.series(0), at) {
 						t.Fatalf("it lacks the frame of group %d in second %d", g.id, at-c.first)
 					}
 				}

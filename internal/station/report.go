@@ -52,7 +52,7 @@ func (s *Station) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 		s.computeRates(now, func(count int) int { return int(float64(count)/span.Seconds() + 0.5) })
 	}
 	load := s.load.rates
-	load.PendingHandoffs = s.archive.PendingHandoffs()
+	load.PendingHandoffs = s.frames.PendingHandoffs()
 	for _, g := range s.groups {
 		if g.answersResendsAlone(now) {
 			load.PendingHandoffs++
@@ -89,7 +89,7 @@ func (s *Station) votes(id city.StationID) bool {
 
 func (g *group) report(now node.Now) wire.GroupLoad {
 	s := g.station
-	load := wire.GroupLoad{Group: g.id, Copying: s.archive.Copying(g.id), Voting: g.sitting() != nil}
+	load := wire.GroupLoad{Group: g.id, Copying: s.frames.Copying(g.id), Voting: g.sitting() != nil}
 	for _, seat := range g.seats {
 		load.Sealed = max(load.Sealed, seat.newestSeal())
 	}
@@ -186,7 +186,7 @@ func (s *Station) Healthy(now node.Now) error {
 			return fmt.Errorf("group %d: epoch %d has yet to reach its first second", g.id, seat.id.Number)
 		}
 	}
-	return s.archive.Restored()
+	return s.frames.Restored()
 }
 
 // seatedEarlierProcess returns an epoch that runs on without an earlier process of this station, or nil. Until it is closed,

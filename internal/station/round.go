@@ -102,8 +102,8 @@ func (s *Station) commitRound(now node.Now) {
 		g.fetchChains(now)
 	}
 	s.cutLogs(now)
-	s.syncArchive(now)
-	s.archive.Limit(s.meter.ForThePast(now, s.admission.HasRoomForThePast()))
+	s.syncStores(now)
+	s.frames.Limit(s.meter.ForThePast(now, s.admission.HasRoomForThePast()))
 	s.router.PruneTransfers(now)
 	s.publishGauges(now)
 }

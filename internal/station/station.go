@@ -32,9 +32,9 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/station/acks"
 	"github.com/gridline/gridline/internal/station/admission"
-	"github.com/gridline/gridline/internal/station/archive"
 	"github.com/gridline/gridline/internal/station/chain"
 	"github.com/gridline/gridline/internal/station/delivery"
+	"github.com/gridline/gridline/internal/station/framestore"
 	"github.com/gridline/gridline/internal/station/ledger"
 	"github.com/gridline/gridline/internal/station/metrics"
 	"github.com/gridline/gridline/internal/station/pair"
@@ -74,7 +74,7 @@ type Station struct {
 	view    *view.View // nil until the first ApplyView, as is all that needs it
 
 	host     *pair.Host
-	archive  *archive.Archive
+	frames   *framestore.Store
 	chains   *chain.Store
 	delivery *delivery.Sender
 
@@ -89,7 +89,7 @@ type Station struct {
 	replies acks.Replies
 	load    load
 
-	syncAt   time.Duration // when the archive is next synced
+	syncAt   time.Duration // when the store is next synced
 	wakeAt   time.Duration // when Advance should be called next, or 0
 	roundCPU time.Duration // CPUTime when the round began
 	buffer   []byte        // for a frame that is being checked
@@ -123,14 +123,14 @@ func (s *Station) start(now node.Now, v *view.View) error {
 	if err := errors.Join(err, other); err != nil {
 		return fmt.Errorf("folders for frames: %w", err)
 	}
-	if s.archive, err = archive.Open(frames, s.Env, s.ID, v); err != nil {
+	if s.frames, err = framestore.Open(framestore.Frames, frames, s.Env, s.ID, v); err != nil {
 		return err
 	}
 	if s.chains, err = chain.Open(digests, s.Env); err != nil {
 		return err
 	}
 	s.view = v
-	s.archive.CPUTime, s.archive.Chain, s.archive.Votes = s.CPUTime, (*recordedChains)(s), s.votes
+	s.frames.CPUTime, s.frames.Chain, s.frames.Votes = s.CPUTime, (*recordedChains)(s), s.votes
 	s.delivery = delivery.New(delivery.Config{
 		Env: s.Env, City: v.City, Log: s.Log, CPUTime: s.CPUTime, Delivered: s.metrics.Delivered, Undelivered: s.metrics.Undelivered,
 	})
@@ -153,10 +153,10 @@ func (s *Station) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	s.router.ApplyGroups(now, u.Groups.Put)
 	if len(u.Groups.Put)+len(u.Groups.Drop) > 0 {
 		s.followGroups(now, u.Groups)
-		s.archive.FollowView()
+		s.frames.FollowView()
 		for _, g := range s.groups {
 			if _, changed := u.Groups.Put[g.id]; changed { // A new member can copy an epoch's last frames once they are recorded.
-				s.archive.Advertise(g.id)
+				s.frames.Advertise(g.id)
 			}
 		}
 	}
@@ -205,11 +205,11 @@ func (s *Station) Receive(now node.Now, from string, m wire.Message) {
 	case *wire.ChainReply:
 		s.receiveChain(now, from, m)
 	case *wire.SyncedRequest:
-		s.Env.Send(from, &wire.SyncedReply{Group: m.Group, From: m.From, Through: s.archive.SyncedThrough(m.Group, m.From, m.Through)})
+		s.Env.Send(from, &wire.SyncedReply{Series: m.Series, From: m.From, Through: s.frames.SyncedThrough(m.Series, m.From, m.Through)})
 	case *wire.SyncedReply:
 		s.noteSynced(from, m)
 	default:
-		_ = s.delivery.Receive(now, from, m) || s.archive.Receive(now, from, m)
+		_ = s.delivery.Receive(now, from, m) || s.frames.Receive(now, from, m)
 	}
 }
 
@@ -246,7 +246,7 @@ func (s *Station) Advance(now node.Now) time.Duration {
 		wake = min(wake, g.lookups.Wake(now))
 	}
 	s.sendAcks(now)
-	wake = min(wake, now.Mono+s.archive.Advance(now))
+	wake = min(wake, now.Mono+s.frames.Advance(now))
 	wake = min(wake, s.schedule.ForwardAt, s.schedule.CommitAt, s.schedule.CloseAt, s.schedule.SealAt, s.router.Wake())
 	s.wakeAt = max(wake, now.Mono)
 	return s.wakeAt - now.Mono
@@ -255,8 +255,8 @@ func (s *Station) Advance(now node.Now) time.Duration {
 // Close releases the station's files. No background work may be running.
 func (s *Station) Close() error {
 	err := s.host.Close()
-	if s.archive != nil {
-		err = errors.Join(err, s.archive.Close())
+	if s.frames != nil {
+		err = errors.Join(err, s.frames.Close())
 	}
 	return err
 }

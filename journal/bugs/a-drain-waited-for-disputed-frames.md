@@ -11,4 +11,4 @@ The new members never acknowledged the hand-off of such a station.
 
 **Cost.** None.
 
-**Test.** `TestADrainDoesNotWaitForTheFramesOfALogThatWentOnBeyondACut` in internal/station/archive.
+**Test.** `TestADrainDoesNotWaitForTheFramesOfALogThatWentOnBeyondACut` in internal/station/framestore.

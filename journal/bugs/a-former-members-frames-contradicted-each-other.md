@@ -14,5 +14,5 @@ The destination's frames cannot decide, since it may be the one that is down, or
 
 **Cost.** In that case the drain waits until the frames expire.
 
-**Test.** `TestTheLastCopiesOfASecondInWhichSlotsWereTakenBackAreAllHandedOff` and `TestAStationIsStillNeededIfTheMembersHaveRefusedItsSlotsThatWereTakenBack` in internal/station/archive; `TestTheLastCopiesAreAnsweredFromAfterSlotsCameBackLate` in internal/lab/sim.
-`TestSlotsThatWereTakenBackAreHandedOffAfterAnotherFormerMembersCopy` in internal/station/archive is expected to fail.
+**Test.** `TestTheLastCopiesOfASecondInWhichSlotsWereTakenBackAreAllHandedOff` and `TestAStationIsStillNeededIfTheMembersHaveRefusedItsSlotsThatWereTakenBack` in internal/station/framestore; `TestTheLastCopiesAreAnsweredFromAfterSlotsCameBackLate` in internal/lab/sim.
+`TestSlotsThatWereTakenBackAreHandedOffAfterAnotherFormerMembersCopy` in internal/station/framestore is expected to fail.

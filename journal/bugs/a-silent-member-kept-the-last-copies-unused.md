@@ -11,4 +11,4 @@ The first version skipped both others if both were silent. A thief could then gi
 
 **Cost.** A stolen former member can forge a frame that only the silent member has.
 
-**Test.** `TestTheLastCopiesAreTakenWhileAMemberStaysSilent` and `TestAFormerMemberForgesNothingAtANewMemberThatHearsNeitherOfTheOthers` in internal/station/archive; `TestTheLastCopiesAreAnsweredFromWhileAMemberIsCutOffFromTheOthers` in internal/lab/sim.
+**Test.** `TestTheLastCopiesAreTakenWhileAMemberStaysSilent` and `TestAFormerMemberForgesNothingAtANewMemberThatHearsNeitherOfTheOthers` in internal/station/framestore; `TestTheLastCopiesAreAnsweredFromWhileAMemberIsCutOffFromTheOthers` in internal/lab/sim.

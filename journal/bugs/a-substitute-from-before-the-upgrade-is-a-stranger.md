@@ -19,7 +19,7 @@ Only the operator can know better, and can [copy the files to a member](../../do
 
 **Cost.** A station that was stolen under 0.3.0 or 0.4.0, and asked for a row then, is believed as [a former member](stolen-former-member-is-believed.md) is. Without TLS no row is signed, so every watcher is.
 
-**Test.** `TestTheWatchersOfARowFromBeforeRowsWereSignedCountAsFormerMembers` in internal/coordinator, and `TestSegmentsThatAreCopiedIntoAMembersFolderReachAllMembers` in internal/station/archive.
+**Test.** `TestTheWatchersOfARowFromBeforeRowsWereSignedCountAsFormerMembers` in internal/coordinator, and `TestSegmentsThatAreCopiedIntoAMembersFolderReachAllMembers` in internal/station/framestore.
 `TestFramesAreCopiedFromASubstituteThatLeftBeforeRowsNamedFormerMembers` there is expected to fail.
 
 **Since.** In [0.8.0](../three-or-five.md) rows are not signed, so nothing shows which ones 0.3.0 wrote. The fix and its test are gone, and the bug holds in large cities again.

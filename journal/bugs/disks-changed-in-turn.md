@@ -10,4 +10,4 @@ Fixed. Lost data.
 
 **Cost.** A station that is given a seat says 503 until it has copied that group's frames, though it takes readings meanwhile. One that restarts says 503 while a member of a former group is down and not yet replaced. Digests, heartbeats and the status each have a new optional field.
 
-**Test.** `TestASubstituteIsNotRestoredUntilItHasTheFrames`, `TestASubstituteThatLostItsSeatWithItsDiskIsNotRestoredUntilTheNextOneIs` and `TestAStationThatLostItsSeatWithItsDiskIsNotRestoredUntilItsSubstituteIs` in internal/station/archive, and `TestTheStatusNamesAMemberThatIsStillCopyingFrames` in internal/coordinator.
+**Test.** `TestASubstituteIsNotRestoredUntilItHasTheFrames`, `TestASubstituteThatLostItsSeatWithItsDiskIsNotRestoredUntilTheNextOneIs` and `TestAStationThatLostItsSeatWithItsDiskIsNotRestoredUntilItsSubstituteIs` in internal/station/framestore, and `TestTheStatusNamesAMemberThatIsStillCopyingFrames` in internal/coordinator.

@@ -10,4 +10,4 @@ Fixed. Lost data.
 
 **Cost.** After a leap or a long outage, old frames stay for up to one more retention, so the frames can take up to twice their usual room, and three times after two in a row. Frames from before a leap are served, but no longer repaired.
 
-**Test.** `TestAnotherGroupsSealsExpireNoFrames`, `TestFramesFromBeforeALeapOfTheSealsHaveTheirTime` and `TestFramesFromBetweenTwoLeapsHaveTheirTime` in internal/station/archive.
+**Test.** `TestAnotherGroupsSealsExpireNoFrames`, `TestFramesFromBeforeALeapOfTheSealsHaveTheirTime` and `TestFramesFromBetweenTwoLeapsHaveTheirTime` in internal/station/framestore.

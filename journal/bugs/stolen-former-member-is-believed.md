@@ -42,6 +42,6 @@ A leader whose view lacks the return, or the other group's row, takes no step of
 `TestAStationThatHasLeftAGroupGivesBackItsRowOnlyIfItProvesALoss` and `TestADepartureKeepsItsDateUnlessTheStationMayHaveComeBack` in internal/coordinator. `TestAWitnessTakesANoteOnlyFromAStationThatHasAVoteInTheLog` in internal/platform/node.
 `TestAFormerMemberCannotReplaceTheFramesOfSecondsAfterItLeft` and `TestAFormerMemberCannotReplaceTheFramesOfSecondsBeforeItLeft` in internal/merger.
 `TestTheLastCopiesAreHandedOffAndAnsweredFromAStationThatHasLeft` in internal/lab/sim shows that honest copies are still used.
-`TestAFormerMemberCannotInventAFrameThatAllMembersHaveLost` in internal/station/archive is expected to fail.
+`TestAFormerMemberCannotInventAFrameThatAllMembersHaveLost` in internal/station/framestore is expected to fail.
 
 **Since.** In [0.8.0](../three-or-five.md) no station gives a row back to the coordinators, and the tests of that are gone.

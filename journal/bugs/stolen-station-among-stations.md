@@ -12,4 +12,4 @@ That a stolen station could [stop a neighbour's process](stolen-member-stops-a-p
 
 **Cost.** A station that knows a new member of some group neither by its view nor by its log ignores it until it does. That costs time only while the coordinators are out of its reach, and a transfer of slots may then wait for them. Rows have a new field. They do not name [a substitute that left before the upgrade](a-substitute-from-before-the-upgrade-is-a-stranger.md).
 
-**Test.** `TestAStationThatHasNoPartInALogCannotChangeIt` in internal/station/replica, `TestOnlyAGroupsOwnStationsCanLeadItOrSayThatAReadingIsSaved` in internal/station/router, `TestAStationCannotOfferSlotsThatAreNotItsGroups` and `TestAStationCannotAcknowledgeSlotsInAnotherGroupsName` in internal/station, `TestFramesAreNotCopiedFromAStationThatNeverWasAMember` in internal/station/archive, and `TestARowNamesTheStationsThatHaveLeftItsGroup` in internal/coordinator.
+**Test.** `TestAStationThatHasNoPartInALogCannotChangeIt` in internal/station/replica, `TestOnlyAGroupsOwnStationsCanLeadItOrSayThatAReadingIsSaved` in internal/station/router, `TestAStationCannotOfferSlotsThatAreNotItsGroups` and `TestAStationCannotAcknowledgeSlotsInAnotherGroupsName` in internal/station, `TestFramesAreNotCopiedFromAStationThatNeverWasAMember` in internal/station/framestore, and `TestARowNamesTheStationsThatHaveLeftItsGroup` in internal/coordinator.

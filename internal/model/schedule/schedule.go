@@ -90,6 +90,14 @@ func (s Schedule) Longest() time.Duration {
 // Later returns the later graces, in order. The caller must not change them.
 func (s Schedule) Later() []Grace { return s.later }
 
+// Delays returns those of the later graces, in order.
+func (s Schedule) Delays() (delays []reading.Second) {
+	for _, g := range s.later {
+		delays = append(delays, g.Delay)
+	}
+	return delays
+}
+
 // All returns every grace, in order.
 func (s Schedule) All() []Grace { return append([]Grace{{}}, s.later...) }
 

@@ -5,7 +5,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// Between the archives of two stations: kinds 120 to 139.
+// Between the frame stores of two stations: kinds 120 to 139.
 func init() {
 	register[FrameDigests](120)
 	register[RepairRequest](121)
@@ -13,13 +13,25 @@ func init() {
 	register[HandoffAck](123)
 }
 
+// A Series is a group's frames of one grace, or its arrivals. In messages about it, seconds are due seconds.
+type Series struct {
+	Group city.StationID
+	Delay reading.Second `cbor:",omitempty"` // or ArrivalsDelay
+}
+
+// ArrivalsDelay names the series of what arrived in each second, which is kept where there are later graces.
+const ArrivalsDelay reading.Second = -1
+
+// About returns the series of a message that embeds it.
+func (s Series) About() Series { return s }
+
 // DigestSpan is the number of seconds that one digest covers.
 const DigestSpan = 64
 
 // FrameDigests tells a group's members which of its frames the sender has, of the seconds From to To
 // inclusive. A digest is the sum of the checksums of a span's frames; the first span begins at From.
 type FrameDigests struct {
-	Group     city.StationID
+	Series
 	From, To  reading.Second
 	Digests   []uint64
 	Ask       bool   `cbor:",omitempty"` // the sender may be missing frames, and wants digests in return
@@ -29,21 +41,22 @@ type FrameDigests struct {
 
 // HandoffAck says that a member has on its disk all the frames that a FrameDigests covered.
 type HandoffAck struct {
-	Group     city.StationID
+	Series
 	HandoffID uint64
 }
 
 // RepairRequest asks for a group's frames of the seconds From to To inclusive, other than those with the checksums in Have.
 type RepairRequest struct {
-	ID       uint64
-	Group    city.StationID
+	ID uint64
+	Series
 	From, To reading.Second
 	Have     []uint64
 }
 
 // RepairReply answers a RepairRequest as far as the second Through.
 type RepairReply struct {
-	ID      uint64
+	ID uint64
+	Series
 	Frames  [][]byte
 	Through reading.Second
 }

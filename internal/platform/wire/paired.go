@@ -25,7 +25,7 @@ type Loans struct {
 	Loans    []ownership.Transfer
 }
 
-// A SealedFrame goes from a writer to the other members of its epoch, for their archives.
+// A SealedFrame goes from a writer to the other members of its epoch, for their stores.
 type SealedFrame struct {
 	_          struct{} `cbor:",toarray"`
 	Epoch      epoch.ID
@@ -46,11 +46,11 @@ type ChainReply struct {
 	Digests []epoch.Hash
 }
 
-// A SyncedRequest asks how far an archive's disk has a group's frames, from a second on. A log is cut only once two have them.
+// A SyncedRequest asks how far a station's disk has a series, from a second on. A log is cut only once two have them.
 type SyncedRequest struct {
-	Group         city.StationID
+	Series
 	From, Through reading.Second
 }
 
-// A SyncedReply repeats a SyncedRequest, with Through lowered to what the archive has without a gap.
+// A SyncedReply repeats a SyncedRequest, with Through lowered to what the disk has without a gap.
 type SyncedReply SyncedRequest

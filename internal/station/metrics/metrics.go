@@ -8,7 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/gridline/gridline/internal/model/reading"
-	"github.com/gridline/gridline/internal/station/archive"
+	"github.com/gridline/gridline/internal/station/framestore"
 	"github.com/gridline/gridline/internal/station/router"
 )
 
@@ -26,7 +26,7 @@ type Metrics struct {
 
 	archiveBytes, unwritten, damaged, missing prometheus.Gauge
 	repaired                                  prometheus.Counter
-	Archive                                   archive.Stats // as last published
+	Archive                                   framestore.Stats // as last published
 }
 
 // New registers the metrics, unless r is nil.
@@ -102,8 +102,8 @@ func (m *Metrics) Count(routed router.Counts, refused, replicated int) {
 	m.replicated.Add(float64(replicated))
 }
 
-// Archived publishes the state of the archive.
-func (m *Metrics) Archived(stats archive.Stats) {
+// Archived publishes the state of the store.
+func (m *Metrics) Archived(stats framestore.Stats) {
 	m.archiveBytes.Set(float64(stats.Bytes))
 	m.unwritten.Set(float64(stats.Unwritten))
 	m.damaged.Set(float64(stats.Damaged))

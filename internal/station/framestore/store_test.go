@@ -1,4 +1,4 @@
-package archive
+package framestore
 
 import (
 	"bytes"
@@ -12,6 +12,7 @@ import (
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/platform/disk"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -89,7 +90,7 @@ func TestAPeerThatIsBackedUpWaitsAndHoldsUpNoOther(t *testing.T) {
 
 func TestDiskAndIndexLevelOffBeyondTheRetention(t *testing.T) {
 	c, s := singleStation(t, 1)
-	c.view.City.RetentionS = 100
+	c.view.City.Schedule = schedule.New(500, 60, 100)
 	c.seal(1000, 1)
 	const kept = 100 + Margin
 	s.mustHold(c.made[len(c.made)-kept:])
@@ -102,7 +103,7 @@ const twoYears = 2 * 365 * 86400
 
 func TestAnotherGroupsSealsExpireNoFrames(t *testing.T) {
 	c, s := singleStation(t, 1)
-	c.view.City.RetentionS = 100
+	c.view.City.Schedule = schedule.New(500, 60, 100)
 	const kept = 100 + Margin
 	for seconds := range 4 * kept {
 		if c.seal(1, 1); seconds >= kept/2 {
@@ -119,7 +120,7 @@ func TestAnotherGroupsSealsExpireNoFrames(t *testing.T) {
 
 func TestFramesFromBeforeALeapOfTheSealsHaveTheirTime(t *testing.T) {
 	c, s := singleStation(t, 1)
-	c.view.City.RetentionS = 100
+	c.view.City.Schedule = schedule.New(500, 60, 100)
 	const kept = 100 + Margin
 	c.seal(50, 1)
 	before := c.made
@@ -140,7 +141,7 @@ func TestFramesFromBeforeALeapOfTheSealsHaveTheirTime(t *testing.T) {
 
 func TestFramesFromBetweenTwoLeapsHaveTheirTime(t *testing.T) {
 	c, s := singleStation(t, 1)
-	c.view.City.RetentionS = 100
+	c.view.City.Schedule = schedule.New(500, 60, 100)
 	const kept = 100 + Margin
 	c.seal(10, 1)
 	c.next += Margin // as after an outage
@@ -248,7 +249,7 @@ func TestAFlippedBitCostsOnlyItsFrame(t *testing.T) {
 func FuzzAnySegmentServesOnlyFramesThatMatchTheirChecksums(f *testing.F) {
 	d := memdisk.New(1)
 	s, _ := createSegment(d, 1)
-	a := &Archive{view: newTestCluster(nil, 1, 1).stations[0].view, writes: writeState{unwritten: map[key][]byte{}}}
+	a := &Store{kind: Frames, view: newTestCluster(nil, 1, 1).stations[0].view, writes: writeState{unwritten: map[key][]byte{}}}
 	one, other := frameOf(0, first, 1, 1), frameOf(0, first+1, 1, 0)
 	a.Add(node.Now{}, one)
 	a.Add(node.Now{}, other)
@@ -270,7 +271,7 @@ func FuzzAnySegmentServesOnlyFramesThatMatchTheirChecksums(f *testing.F) {
 	})
 }
 
-func (a *Archive) frames() (n int) {
+func (a *Store) frames() (n int) {
 	for _, idx := range a.indexes {
 		n += len(idx.entries)
 	}

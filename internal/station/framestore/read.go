@@ -1,4 +1,4 @@
-package archive
+package framestore
 
 import (
 	"sync"
@@ -24,8 +24,9 @@ type item struct {
 
 func (it item) onDisk() bool { return it.segment != 0 }
 
-// A readJob gathers the frames for one reply. It touches nothing of the archive's but the disk.
+// A readJob gathers the frames for one reply. It touches nothing of the store's but the disk.
 type readJob struct {
+	kind      Kind
 	items     []item // in order of second
 	cells     []grid.Span
 	packing   *packing
@@ -69,7 +70,7 @@ func (j *readJob) run(folder disk.Folder) {
 			chunk = chunk[min(len(chunk), len(stored)+prefixSize):]
 		}
 		var intact bool
-		if j.encoded, intact = decompress(j.encoded, stored, it.sum); intact {
+		if j.encoded, intact = decompress(j.kind, j.encoded, stored, it.sum); intact {
 			j.take(j.encoded)
 		} else {
 			it.damaged = true
@@ -132,4 +133,30 @@ func (j *readJob) closeFile() {
 		j.file.Close()
 		j.file = nil
 	}
+}
+
+// A Read is the station's own read of some seconds of a series. It is not throttled.
+type Read struct {
+	store  *Store
+	series Series
+	job    *readJob
+}
+
+// Read prepares to read the seconds from from to to inclusive, or as many of the first as a few megabytes hold.
+func (st *Store) Read(series Series, from, to reading.Second) Read {
+	job := st.prepareRead(request{series: series, from: from, to: to})
+	job.limit, job.workLimit, job.checkOnly = readBytes, never, false
+	return Read{st, series, job}
+}
+
+// Run returns the intact frames, oldest first. It can run in the background.
+func (r Read) Run() [][]byte {
+	r.job.run(r.store.folder)
+	return r.job.frames
+}
+
+// Finish ends the use of those frames, and has any that were damaged repaired.
+func (r Read) Finish() {
+	r.job.release()
+	r.store.noteDamage(r.series, r.job)
 }

@@ -1,17 +1,15 @@
-package archive
+package framestore
 
 import (
 	"slices"
 	"sort"
-	"time"
 
-	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
 // An entry says where one frame is. It takes 32 bytes and holds no pointer.
 type entry struct {
-	second  reading.Second
+	second  reading.Second // when it was due
 	sum     uint64
 	segment uint32 // 0 while the frame is only in memory
 	offset  uint32 // of the frame's own bytes
@@ -19,48 +17,44 @@ type entry struct {
 	damaged bool // the last attempt to read it failed
 }
 
-// A record is an entry with its group.
+// A record is an entry with its series.
 type record struct {
-	group city.StationID
+	series Series
 	entry
 }
 
 // A key identifies a frame.
 type key struct {
-	group  city.StationID
+	series Series
 	second reading.Second
 	sum    uint64
 }
 
-func (r record) key() key { return key{r.group, r.second, r.sum} }
+func (r record) key() key { return key{r.series, r.second, r.sum} }
 
-// A groupIndex lists one group's frames, and holds the state of their repair.
-type groupIndex struct {
-	group         city.StationID
+// A seriesIndex lists the frames of one series, and holds the state of their repair.
+type seriesIndex struct {
+	series        Series
 	entries       []entry        // in order of second
 	newest        reading.Second // the newest second that is known to be sealed
 	age           age
 	digestTimer   digestTimer
 	handoff       handoff
 	startupRepair startupRepair
-
-	copiedThrough map[string]reading.Second // by member: this station has copied its frames up to that second
-	silentSince   map[string]time.Duration  // by member: since then, no repair from it has made progress
-	skipped       string                    // the one silent member that is no longer waited for, if there is one
 }
 
 // search returns the place of the first entry that is not before second.
-func (idx *groupIndex) search(second reading.Second) int {
+func (idx *seriesIndex) search(second reading.Second) int {
 	return sort.Search(len(idx.entries), func(i int) bool { return idx.entries[i].second >= second })
 }
 
 // between returns the entries of the seconds from to to inclusive.
-func (idx *groupIndex) between(from, to reading.Second) []entry {
+func (idx *seriesIndex) between(from, to reading.Second) []entry {
 	rest := idx.entries[idx.search(from):]
 	return rest[:sort.Search(len(rest), func(i int) bool { return rest[i].second > to })]
 }
 
-func (idx *groupIndex) find(second reading.Second, sum uint64) *entry {
+func (idx *seriesIndex) find(second reading.Second, sum uint64) *entry {
 	for i := idx.search(second); i < len(idx.entries) && idx.entries[i].second == second; i++ {
 		if idx.entries[i].sum == sum {
 			return &idx.entries[i]
@@ -69,7 +63,7 @@ func (idx *groupIndex) find(second reading.Second, sum uint64) *entry {
 	return nil
 }
 
-func (idx *groupIndex) put(e entry) {
+func (idx *seriesIndex) put(e entry) {
 	if known := idx.find(e.second, e.sum); known != nil {
 		*known = e
 		return
@@ -80,7 +74,7 @@ func (idx *groupIndex) put(e entry) {
 }
 
 // sums returns the checksums of the intact frames of the seconds from to to inclusive.
-func (idx *groupIndex) sums(from, to reading.Second) []uint64 {
+func (idx *seriesIndex) sums(from, to reading.Second) []uint64 {
 	var sums []uint64
 	for _, e := range idx.between(from, to) {
 		if !e.damaged {
@@ -91,7 +85,7 @@ func (idx *groupIndex) sums(from, to reading.Second) []uint64 {
 }
 
 // digest adds up what sums would return.
-func (idx *groupIndex) digest(from, to reading.Second) (digest uint64) {
+func (idx *seriesIndex) digest(from, to reading.Second) (digest uint64) {
 	for _, e := range idx.between(from, to) {
 		if !e.damaged {
 			digest += e.sum

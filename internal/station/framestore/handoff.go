@@ -1,6 +1,9 @@
-package archive
+package framestore
 
 import (
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
@@ -16,43 +19,44 @@ type handoff struct {
 }
 
 // PendingHandoffs counts the groups that the station has left, and whose members may lack some of its frames.
-func (a *Archive) PendingHandoffs() (groups int) {
-	for _, idx := range a.indexes {
-		if a.handoffPending(idx) {
-			groups++
+func (st *Store) PendingHandoffs() int {
+	var groups []city.StationID
+	for _, idx := range st.indexes {
+		if st.handoffPending(idx) {
+			groups = append(groups, idx.series.Group)
 		}
 	}
-	return groups
+	return len(slices.Compact(groups))
 }
 
-func (a *Archive) handoffPending(idx *groupIndex) bool {
-	for _, member := range a.view.Groups[idx.group].Members {
+func (st *Store) handoffPending(idx *seriesIndex) bool {
+	for _, member := range st.view.Groups[idx.series.Group].Members {
 		if idx.handoff.acked[member.Name()] != idx.handoff.id {
-			return !a.isMember(idx.group)
+			return !st.isMember(idx.series.Group)
 		}
 	}
 	return false
 }
 
-func (a *Archive) handsOff(idx *groupIndex) bool {
-	return a.view.Nodes[a.self.Name()].Draining && a.handoffPending(idx)
+func (st *Store) handsOff(idx *seriesIndex) bool {
+	return st.view.Nodes[st.self.Name()].Draining && st.handoffPending(idx)
 }
 
 // ackHandoff acknowledges a finished task that was part of a hand-off, once its frames are durable.
-func (a *Archive) ackHandoff(task *repairTask) {
-	if task.handoffID == 0 || len(a.writes.waiters) >= maxRepairTasks {
+func (st *Store) ackHandoff(task *repairTask) {
+	if task.handoffID == 0 || len(st.writes.waiters) >= maxRepairTasks {
 		return
 	}
-	a.Sync(func(_ node.Now, err error) {
+	st.Sync(func(_ node.Now, err error) {
 		if err == nil {
-			a.env.Send(task.peer, &wire.HandoffAck{Group: task.group, HandoffID: task.handoffID})
+			st.env.Send(task.peer, &wire.HandoffAck{Series: task.series, HandoffID: task.handoffID})
 		}
 	})
 }
 
-func (a *Archive) receiveHandoffAck(from string, m *wire.HandoffAck) {
-	idx := a.index(m.Group)
-	if idx == nil || !a.hasSeat(from, m.Group) {
+func (st *Store) receiveHandoffAck(from string, m *wire.HandoffAck) {
+	idx := st.index(m.Series)
+	if idx == nil || !st.hasSeat(from, m.Group) {
 		return
 	}
 	if idx.handoff.acked == nil {

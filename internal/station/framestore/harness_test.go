@@ -1,7 +1,8 @@
-package archive
+package framestore
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -36,12 +38,14 @@ type testCluster struct {
 	fetched  []*wire.FetchReply
 	sent     map[string]int // bytes, by receiver
 
+	allChained bool // no second is from before an upgrade
+
 	next reading.Second
 	made [][]byte // every frame, in order of second
 }
 
 type station struct {
-	*Archive // nil while it is down
+	*Store   // nil while it is down
 	cluster  *testCluster
 	id       city.StationID
 	disk     *memdisk.Disk
@@ -68,12 +72,17 @@ func newTestCluster(t *testing.T, seed uint64, stations int) *testCluster {
 }
 
 func (c *testCluster) setMembers(members ...city.StationID) {
-	g := view.Group{Members: members, Sealed: c.next - 1, Departures: c.view.Groups[0].Departures}
-	g.Formers = g.FormersAfter(c.view.Groups[0])
-	g.Departures = g.DeparturesAt(c.next)
+	var next epoch.Epoch
+	for _, id := range members {
+		next.Members = append(next.Members, epoch.Process{Station: id})
+	}
+	g := view.Group{Members: members, Epochs: append(c.view.Groups[0].Epochs, next)}
+	if n := len(g.Epochs); n > 1 {
+		g.Epochs[n-2].End = c.next
+	}
 	c.view.Groups = map[city.StationID]view.Group{0: g}
 	for _, s := range c.stations {
-		if s.Archive != nil {
+		if s.Store != nil {
 			s.FollowView()
 		}
 	}
@@ -81,22 +90,39 @@ func (c *testCluster) setMembers(members ...city.StationID) {
 
 func (s *station) start() {
 	var err error
-	if s.Archive, err = Open(s.disk, s, s.id, &s.cluster.view); err != nil {
+	if s.Store, err = Open(Frames, s.disk, s, s.id, &s.cluster.view); err != nil {
 		s.cluster.Fatal(err)
 	}
+	s.Chain = s.cluster
 }
+
+// Digest implements Chain. A second with several frames stands for one from before an upgrade.
+func (c *testCluster) Digest(_ city.StationID, second reading.Second) (digest [sha256.Size]byte, proof Proof) {
+	proof = NoFrame
+	for _, b := range c.made {
+		if _, at, _ := frame.Peek(b); at == second && proof == Known {
+			return digest, Unchained
+		} else if at == second {
+			digest, _ = frame.Digest(b)
+			proof = Known
+		}
+	}
+	return digest, proof
+}
+
+func (c *testCluster) Frameless(city.StationID, reading.Second, reading.Second) int { return 0 }
 
 func (s *station) Queued(to string) int { return s.backedUp[to] }
 func (s *station) Fail(err error)       { s.failure = err }
 
 func (s *station) Background(work func(), then func(node.Now)) {
 	c := s.cluster
-	run := s.Archive
+	run := s.Store
 	c.events = append(c.events, func() {
-		if s.Archive == run {
+		if s.Store == run {
 			work()
 			c.events = append(c.events, func() {
-				if s.Archive == run {
+				if s.Store == run {
 					then(c.now)
 				}
 			})
@@ -116,7 +142,7 @@ func (s *station) Send(to string, m wire.Message) bool {
 	}
 	c.events = append(c.events, func() {
 		for _, peer := range c.stations {
-			if peer.id.Name() == to && peer.Archive != nil && c.random.Float64() >= c.loss {
+			if peer.id.Name() == to && peer.Store != nil && c.random.Float64() >= c.loss {
 				peer.Receive(c.now, s.id.Name(), m)
 			}
 		}
@@ -134,7 +160,7 @@ func (c *testCluster) run(d time.Duration) {
 			happen()
 		}
 		for _, s := range c.stations {
-			if s.Archive != nil {
+			if s.Store != nil {
 				s.Advance(c.now)
 			}
 		}
@@ -153,7 +179,7 @@ func frameOf(group city.StationID, second reading.Second, slots reading.Slots, r
 
 func (c *testCluster) addToMembers(b []byte) {
 	for _, id := range c.view.Groups[0].Members {
-		if s := c.stations[id]; s.Archive != nil {
+		if s := c.stations[id]; s.Store != nil {
 			s.Add(c.now, b)
 		}
 	}
@@ -163,7 +189,7 @@ func (c *testCluster) addToMembers(b []byte) {
 func (c *testCluster) seal(seconds, readings int) {
 	for range seconds {
 		frames := [][]byte{frameOf(0, c.next, 1, readings)}
-		if c.next%17 == 0 {
+		if c.next%17 == 0 && !c.allChained {
 			frames = append(frames, frameOf(0, c.next, 2, 0))
 		}
 		for _, b := range frames {

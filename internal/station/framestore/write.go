@@ -1,4 +1,4 @@
-package archive
+package framestore
 
 import (
 	"cmp"
@@ -18,7 +18,7 @@ const (
 	writeBytes    = 512 << 10
 	writeDelay    = 30 * time.Second
 	minWriteDelay = 4 * time.Second
-	// maxWriteBytes keeps one sync of the archive from holding up those of the log for long.
+	// maxWriteBytes keeps one sync of the store from holding up those of the log for long.
 	maxWriteBytes = 8 << 20
 	writeRetry    = time.Second
 
@@ -27,7 +27,7 @@ const (
 	minSegmentAge = 30 * time.Second
 
 	// The station stops when this much waits for a disk that has taken nothing for this long.
-	// That loses nothing, because its log has not been compacted.
+	// That loses nothing, because its log has not been cut.
 	maxQueuedBytes = 256 << 20
 	maxStall       = time.Minute
 )
@@ -63,85 +63,86 @@ type waiter struct {
 
 // Sync calls done, from a later call of the logic, once every frame added so far is durable, or with
 // the reason why one is not. After a failure the frames are still served, and writing them is tried again.
-func (a *Archive) Sync(done func(node.Now, error)) {
-	a.writes.waiters = append(a.writes.waiters, waiter{a.writes.written + len(a.writes.queue), done})
+func (st *Store) Sync(done func(node.Now, error)) {
+	st.writes.waiters = append(st.writes.waiters, waiter{st.writes.written + len(st.writes.queue), done})
 }
 
-func (a *Archive) enqueue(now node.Now, k key, b []byte) {
-	if len(a.writes.queue) == 0 {
-		a.writes.waitingFrom = now.Mono
+func (st *Store) enqueue(now node.Now, k key, b []byte) {
+	if len(st.writes.queue) == 0 {
+		st.writes.waitingFrom = now.Mono
 	}
-	a.writes.queue = append(a.writes.queue, queued{k, b})
-	a.writes.queuedBytes += len(b)
-	a.writes.unwritten[k] = b
-	if a.writes.queuedBytes > maxQueuedBytes && now.Mono-a.writes.waitingFrom > maxStall {
-		a.env.Fail(fmt.Errorf("%d MB of frames cannot be saved: %w", a.writes.queuedBytes>>20, cmp.Or(a.writes.writeErr, errStalled)))
+	st.writes.queue = append(st.writes.queue, queued{k, b})
+	st.writes.queuedBytes += len(b)
+	st.writes.unwritten[k] = b
+	if st.writes.queuedBytes > maxQueuedBytes && now.Mono-st.writes.waitingFrom > maxStall {
+		st.env.Fail(fmt.Errorf("%d MB of frames cannot be saved: %w", st.writes.queuedBytes>>20, cmp.Or(st.writes.writeErr, errStalled)))
 	}
 }
 
 var errStalled = errors.New("the disk does not respond")
 
 // write calls the waiters whose frames are durable, and starts a write if one is due.
-func (a *Archive) write(now node.Now) {
-	for len(a.writes.waiters) > 0 && a.writes.waiters[0].written <= a.writes.written {
-		done := a.writes.waiters[0].done
-		a.writes.waiters = a.writes.waiters[1:]
+func (st *Store) write(now node.Now) {
+	for len(st.writes.waiters) > 0 && st.writes.waiters[0].written <= st.writes.written {
+		done := st.writes.waiters[0].done
+		st.writes.waiters = st.writes.waiters[1:]
 		done(now, nil)
 	}
-	waited := now.Mono - a.writes.waitingFrom
-	size := a.writes.queuedBytes
-	due := len(a.writes.waiters) > 0 || size >= maxWriteBytes || size >= writeBytes && waited >= minWriteDelay || waited >= writeDelay
-	if !due || len(a.writes.queue) == 0 || a.writes.busy || now.Mono < a.writes.retryAt {
+	waited := now.Mono - st.writes.waitingFrom
+	size := st.writes.queuedBytes
+	due := len(st.writes.waiters) > 0 || size >= maxWriteBytes || size >= writeBytes && waited >= minWriteDelay || waited >= writeDelay
+	if !due || len(st.writes.queue) == 0 || st.writes.busy || now.Mono < st.writes.retryAt {
 		return
 	}
-	w := &writeJob{frames: a.nextFrames(), active: a.writes.active}
-	if a.writes.active == nil || a.writes.active.size >= segmentBytes || now.Mono >= a.writes.activeUntil || a.writes.damagedSegment == a.writes.active.number {
-		a.writes.lastSegment++
-		w.next = a.writes.lastSegment
-		a.writes.activeUntil = now.Mono + max(minSegmentAge, time.Duration(a.view.City.RetentionS)*time.Second/60)
+	w := &writeJob{frames: st.nextFrames(), active: st.writes.active}
+	if st.writes.active == nil || st.writes.active.size >= segmentBytes || now.Mono >= st.writes.activeUntil || st.writes.damagedSegment == st.writes.active.number {
+		st.writes.lastSegment++
+		w.next = st.writes.lastSegment
+		needed, _ := st.kind.Kept(st.view.City.Schedule)
+		st.writes.activeUntil = now.Mono + max(minSegmentAge, time.Duration(needed-st.view.City.Schedule.Last().Delay)*time.Second/60)
 	}
-	a.writes.busy = true
-	a.writes.active = nil
-	a.env.Background(func() { w.run(a.folder) }, func(now node.Now) { a.wrote(now, w) })
+	st.writes.busy = true
+	st.writes.active = nil
+	st.env.Background(func() { w.run(st.folder) }, func(now node.Now) { st.wrote(now, w) })
 }
 
-// nextFrames takes from the head of the queue, and puts each group's frames together so that one read gets them.
-func (a *Archive) nextFrames() []queued {
+// nextFrames takes from the head of the queue, and puts each series' frames together so that one read gets them.
+func (st *Store) nextFrames() []queued {
 	n := 0
-	for size := 0; n < len(a.writes.queue) && size < maxWriteBytes; n++ {
-		size += len(a.writes.queue[n].bytes)
+	for size := 0; n < len(st.writes.queue) && size < maxWriteBytes; n++ {
+		size += len(st.writes.queue[n].bytes)
 	}
-	frames := slices.Clone(a.writes.queue[:n])
+	frames := slices.Clone(st.writes.queue[:n])
 	slices.SortStableFunc(frames, func(f, g queued) int {
-		return cmp.Or(cmp.Compare(f.group, g.group), cmp.Compare(f.second, g.second))
+		return cmp.Or(compareSeries(f.series, g.series), cmp.Compare(f.second, g.second))
 	})
 	return frames
 }
 
-func (a *Archive) wrote(now node.Now, w *writeJob) {
-	a.writes.busy = false
-	a.writes.active = w.active
-	a.writes.writeErr = w.err
-	a.segments = append(a.segments, w.closed...)
+func (st *Store) wrote(now node.Now, w *writeJob) {
+	st.writes.busy = false
+	st.writes.active = w.active
+	st.writes.writeErr = w.err
+	st.segments = append(st.segments, w.closed...)
 	if w.err != nil {
-		a.writes.retryAt = now.Mono + writeRetry
-		waiters := a.writes.waiters
-		a.writes.waiters = nil
+		st.writes.retryAt = now.Mono + writeRetry
+		waiters := st.writes.waiters
+		st.writes.waiters = nil
 		for _, waiter := range waiters {
 			waiter.done(now, fmt.Errorf("saving frames: %w", w.err))
 		}
 		return
 	}
 	for _, r := range w.records {
-		if e := a.find(r.key()); e != nil {
+		if e := st.find(r.key()); e != nil {
 			*e = r.entry
 		}
-		delete(a.writes.unwritten, r.key())
-		a.writes.queuedBytes -= int(r.size)
+		delete(st.writes.unwritten, r.key())
+		st.writes.queuedBytes -= int(r.size)
 	}
-	a.writes.queue = slices.Delete(a.writes.queue, 0, len(w.records))
-	a.writes.written += len(w.records)
-	a.writes.waitingFrom = now.Mono
+	st.writes.queue = slices.Delete(st.writes.queue, 0, len(w.records))
+	st.writes.written += len(w.records)
+	st.writes.waitingFrom = now.Mono
 }
 
 // A writeJob runs in the background.

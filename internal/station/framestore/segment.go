@@ -1,4 +1,4 @@
-package archive
+package framestore
 
 import (
 	"bufio"
@@ -12,7 +12,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/gridline/gridline/internal/model/city"
-	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/disk"
 )
@@ -29,6 +28,8 @@ const (
 	prefixSize    = 12
 	footerRowSize = 28
 	trailerSize   = 12
+	// A row has its series' delay in the top bits of its second.
+	delayShift = 48
 )
 
 var le = binary.LittleEndian
@@ -92,7 +93,7 @@ func (s *openSegment) append(frames []queued) ([]record, error) {
 		w.Write(prefix[:]) // an error is kept for Flush
 		w.Write(f.bytes)
 		size += prefixSize
-		records = append(records, record{f.group, entry{
+		records = append(records, record{f.series, entry{
 			second: f.second, sum: f.sum, segment: s.number, offset: uint32(size), size: uint32(len(f.bytes)),
 		}})
 		size += int64(len(f.bytes))
@@ -125,7 +126,7 @@ func (s *openSegment) abandon(folder disk.Folder) {
 }
 
 // recoverSegment returns the frames of a file from an earlier run that are known to be durable.
-func recoverSegment(folder disk.Folder, number uint32) []record {
+func recoverSegment(kind Kind, folder disk.Folder, number uint32) []record {
 	file, err := folder.Open(segmentName(number))
 	if err != nil {
 		return nil
@@ -142,7 +143,7 @@ func recoverSegment(folder disk.Folder, number uint32) []record {
 	// The last run may have died between a write and its sync. The frames that are found
 	// now will not be written again, so they are made durable first, or else left to be repaired.
 	synced := file.Sync() == nil
-	records := scan(file, size, number)
+	records := scan(kind, file, size, number)
 	if synced {
 		_, _ = file.WriteAt(encodeFooter(records), size)
 		return records
@@ -154,7 +155,7 @@ func recoverSegment(folder disk.Folder, number uint32) []record {
 }
 
 // scan finds the intact frames of a file. It steps over a damaged frame, and stops at a damaged size.
-func scan(file disk.File, size int64, number uint32) []record {
+func scan(kind Kind, file disk.File, size int64, number uint32) []record {
 	r := bufio.NewReaderSize(io.NewSectionReader(file, 0, size), 256<<10)
 	var (
 		records    []record
@@ -175,25 +176,25 @@ func scan(file disk.File, size int64, number uint32) []record {
 			return records
 		}
 		var ok bool
-		if encoded, ok = decompress(encoded, b, sum); ok {
-			group, second, _ := frame.Peek(encoded)
-			records = append(records, record{group, entry{second: second, sum: sum, segment: number, offset: uint32(offset), size: length}})
+		if encoded, ok = decompress(kind, encoded, b, sum); ok {
+			series, second, _ := kind.Peek(encoded)
+			records = append(records, record{series, entry{second: second, sum: sum, segment: number, offset: uint32(offset), size: length}})
 		}
 		offset += int64(length)
 	}
 }
 
 // decompress returns a stored frame in buf's memory, and reports whether it is intact.
-func decompress(buf, stored []byte, sum uint64) ([]byte, bool) {
-	encoded, err := frame.Decompress(buf[:0], stored)
+func decompress(kind Kind, buf, stored []byte, sum uint64) ([]byte, bool) {
+	encoded, err := kind.Decompress(buf[:0], stored)
 	return encoded, err == nil && xxhash.Sum64(encoded) == sum
 }
 
 func encodeFooter(records []record) []byte {
 	b := make([]byte, 0, footerRowSize*len(records)+trailerSize)
 	for _, r := range records {
-		b = le.AppendUint64(le.AppendUint64(b, uint64(r.second)), r.sum)
-		b = le.AppendUint32(le.AppendUint32(le.AppendUint32(b, uint32(r.group)), r.offset), r.size)
+		b = le.AppendUint64(le.AppendUint64(b, uint64(r.second)|uint64(r.series.Delay)<<delayShift), r.sum)
+		b = le.AppendUint32(le.AppendUint32(le.AppendUint32(b, uint32(r.series.Group)), r.offset), r.size)
 	}
 	b = le.AppendUint32(b, uint32(len(records)))
 	return le.AppendUint64(b, xxhash.Sum64(b))
@@ -216,8 +217,9 @@ func readFooter(file disk.File, size int64, number uint32) ([]record, bool) {
 	records := make([]record, rows)
 	for i := range records {
 		row := b[footerRowSize*i:]
-		records[i] = record{city.StationID(le.Uint32(row[16:])), entry{
-			second: reading.Second(le.Uint64(row)), sum: le.Uint64(row[8:]),
+		both := reading.Second(le.Uint64(row))
+		records[i] = record{Series{Group: city.StationID(le.Uint32(row[16:])), Delay: both >> delayShift}, entry{
+			second: both & (1<<delayShift - 1), sum: le.Uint64(row[8:]),
 			segment: number, offset: le.Uint32(row[20:]), size: le.Uint32(row[24:]),
 		}}
 	}

@@ -1,4 +1,4 @@
-package archive
+package framestore
 
 import "time"
 
@@ -21,7 +21,7 @@ type throttle struct {
 }
 
 // Limit sets the bytes a second and the cores that replies may take. Zero, as at first, is no limit.
-func (a *Archive) Limit(uplink, cores float64) { a.throttle.uplink, a.throttle.cores = uplink, cores }
+func (st *Store) Limit(uplink, cores float64) { st.throttle.uplink, st.throttle.cores = uplink, cores }
 
 // workLimit is the work at which a reply ends.
 func (p *throttle) workLimit() time.Duration {
@@ -46,6 +46,6 @@ func (p *throttle) charge(now, work time.Duration) {
 }
 
 // hasRoom reports whether a request's reply could be sent now.
-func (a *Archive) hasRoom(now time.Duration, r request) bool {
-	return r.peer == "" || (r.live || now >= a.throttle.nextReplyAt) && a.env.Queued(r.peer) == 0
+func (st *Store) hasRoom(now time.Duration, r request) bool {
+	return r.peer == "" || (r.live || now >= st.throttle.nextReplyAt) && st.env.Queued(r.peer) == 0
 }

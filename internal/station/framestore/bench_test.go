@@ -1,4 +1,4 @@
-package archive
+package framestore
 
 import (
 	"testing"
@@ -7,6 +7,7 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/disk"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -31,8 +32,8 @@ func (e *inlineEnv) Send(_ string, m wire.Message) bool {
 func BenchmarkAnHourOfAMeanStation(b *testing.B) {
 	const hour = 3600
 	folder, _ := disk.OS(b.TempDir())
-	env, v := new(inlineEnv), &view.View{City: &city.City{File: city.File{RetentionS: hour}}}
-	a, _ := Open(folder, env, 0, v)
+	env, v := new(inlineEnv), &view.View{City: &city.City{Schedule: schedule.New(500, 60, hour)}}
+	a, _ := Open(Frames, folder, env, 0, v)
 	for second := range reading.Second(hour) {
 		now := node.Now{Mono: time.Duration(second) * time.Second}
 		for group := range city.StationID(3) {
@@ -42,7 +43,7 @@ func BenchmarkAnHourOfAMeanStation(b *testing.B) {
 	}
 	b.Run("open", func(b *testing.B) {
 		for b.Loop() {
-			Open(folder, env, 0, v)
+			Open(Frames, folder, env, 0, v)
 		}
 	})
 	for name, cells := range map[string][]grid.Span{"fetch a minute": nil, "fetch a tenth of its cells": {{First: 4, Last: 4}}} {

@@ -1,4 +1,4 @@
-package archive
+package framestore
 
 import (
 	"os"
@@ -31,7 +31,7 @@ func TestAFileOfANewerFormatIsRefused(t *testing.T) {
 	s := newTestCluster(t, 1, 1).stations[0]
 	err := disk.WriteFile(s.disk, "0000000007.frames3", nil)
 	if err == nil {
-		_, err = Open(s.disk, s, s.id, &s.cluster.view)
+		_, err = Open(Frames, s.disk, s, s.id, &s.cluster.view)
 	}
 	if err == nil || !strings.Contains(err.Error(), "newer version") {
 		t.Errorf("got %v", err)

@@ -1,4 +1,4 @@
-package archive
+package framestore
 
 import (
 	"testing"
@@ -100,14 +100,14 @@ func TestADrainedStationIsNeededUntilEveryMemberHasItsFramesOnDisk(t *testing.T)
 	c := newTestCluster(t, 1, 6)
 	c.seal(150, 1500)
 	c.view.Nodes = map[string]view.Node{"station-0": {Draining: true}}
-	c.stations[1].Archive, c.stations[2].Archive = nil, nil
+	c.stations[1].Store, c.stations[2].Store = nil, nil
 	c.setMembers(3, 4, 5)
 	for began := c.now.Mono; c.stations[0].PendingHandoffs() > 0; c.run(tick) {
 		if c.now.Mono-began > time.Minute {
 			t.Fatal("the station never finishes its hand-off")
 		}
 	}
-	c.stations[0].Archive = nil
+	c.stations[0].Store = nil
 	for _, s := range c.stations[3:] {
 		s.disk.PowerLoss()
 		s.start()
@@ -158,7 +158,7 @@ func TestMembersRegainEveryFrameAfterAnyDamageToOneDiskAtATime(t *testing.T) {
 			case 4:
 				s.disk.FlipBit()
 			}
-			s.Archive = nil
+			s.Store = nil
 			c.run(time.Duration(c.random.IntN(3)) * time.Second)
 			s.start()
 			s.holdings()

@@ -1,9 +1,9 @@
-package archive
+package framestore
 
 import (
 	"testing"
+	"time"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/view"
 )
@@ -22,7 +22,7 @@ func TestTheLastCopiesOfASecondInWhichSlotsWereTakenBackAreAllHandedOff(t *testi
 	c.made, c.next = [][]byte{sealed, takenBack}, first+1
 	c.stations[0].Add(c.now, sealed)
 	c.stations[0].Add(c.now, takenBack)
-	c.stations[1].Archive, c.stations[2].Archive = nil, nil
+	c.stations[1].Store, c.stations[2].Store = nil, nil
 	c.setMembers(3, 4, 5)
 	c.view.Nodes = map[string]view.Node{"station-0": {Draining: true}}
 	if c.seal(60, 5); c.stations[0].PendingHandoffs() > 0 {
@@ -32,7 +32,6 @@ func TestTheLastCopiesOfASecondInWhichSlotsWereTakenBackAreAllHandedOff(t *testi
 }
 
 func TestSlotsThatWereTakenBackAreHandedOffAfterAnotherFormerMembersCopy(t *testing.T) {
-	known.Bug(t, "a-former-members-frames-contradicted-each-other")
 	sealed, takenBack := takenBackSecond()
 	c := newTestCluster(t, 1, 6)
 	c.made, c.next = [][]byte{sealed, takenBack}, first+1
@@ -42,7 +41,7 @@ func TestSlotsThatWereTakenBackAreHandedOffAfterAnotherFormerMembersCopy(t *test
 	if err := c.stations[1].sync(); err != nil {
 		t.Fatal(err)
 	}
-	c.stations[1].Archive, c.stations[2].Archive = nil, nil
+	c.stations[1].Store, c.stations[2].Store = nil, nil
 	c.setMembers(3, 4, 5)
 	c.seal(60, 5)
 	c.stations[1].start()
@@ -53,7 +52,7 @@ func TestSlotsThatWereTakenBackAreHandedOffAfterAnotherFormerMembersCopy(t *test
 func TestTheLastCopiesAreTakenWhileAMemberStaysSilent(t *testing.T) {
 	c := newTestCluster(t, 1, 5)
 	c.seal(100, 5)
-	c.stations[1].Archive, c.stations[2].Archive = nil, nil
+	c.stations[1].Store, c.stations[2].Store = nil, nil
 	c.setMembers(2, 3, 4)
 	c.seal(900, 5)
 	c.stations[3].mustHold(c.made)
@@ -63,25 +62,12 @@ func TestAFormerMemberForgesNothingAtANewMemberThatHearsNeitherOfTheOthers(t *te
 	c := newTestCluster(t, 1, 4)
 	c.seal(20, 5)
 	c.restart(c.stations[1:3]...)
-	c.stations[1].Archive, c.stations[2].Archive = nil, nil
+	c.stations[1].Store, c.stations[2].Store = nil, nil
 	c.setMembers(1, 2, 3)
 	c.stations[0].forge(frameOf(0, first+5, 1, 0))
-	c.run(2 * maxSilence)
+	c.run(4 * time.Minute)
 	c.stations[1].start()
 	c.stations[2].start()
 	c.seal(100, 5)
 	c.mustBeComplete()
-}
-
-func TestAStationIsStillNeededIfTheMembersHaveRefusedItsSlotsThatWereTakenBack(t *testing.T) {
-	sealed, takenBack := takenBackSecond()
-	c := newTestCluster(t, 1, 4)
-	c.addToMembers(sealed)
-	c.stations[0].Add(c.now, takenBack)
-	c.next++
-	c.setMembers(1, 2, 3)
-	c.view.Nodes = map[string]view.Node{"station-0": {Draining: true}}
-	if c.seal(60, 5); c.stations[0].PendingHandoffs() == 0 {
-		t.Error("its disk may be thrown away")
-	}
 }

@@ -1,4 +1,4 @@
-package archive
+package framestore
 
 import (
 	"maps"
@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
@@ -41,9 +40,10 @@ func (c *testCluster) restart(stations ...*station) {
 func TestAFormerMemberCannotGetAheadOfTheMembersThatANewOneCopiesFrom(t *testing.T) {
 	for _, second := range []reading.Second{first + 5, first + 19, first + 40} {
 		c := newTestCluster(t, 1, 4)
+		c.allChained = true
 		c.seal(20, 5)
 		c.restart(c.stations[1:3]...)
-		c.stations[1].Archive, c.stations[2].Archive = nil, nil
+		c.stations[1].Store, c.stations[2].Store = nil, nil
 		c.setMembers(1, 2, 3)
 		c.stations[0].forge(frameOf(0, second, 1, 0))
 		c.run(time.Minute)
@@ -61,7 +61,7 @@ func TestAFormerMemberCannotReplaceADamagedFrame(t *testing.T) {
 	c.seal(20, 5)
 	c.restart(c.stations[1:]...)
 	c.seal(20, 5)
-	c.stations[2].Archive, c.stations[3].Archive = nil, nil
+	c.stations[2].Store, c.stations[3].Store = nil, nil
 	c.stations[1].disk.LoseFile()
 	c.stations[1].holdings()
 	if c.stations[1].Stats().Damaged == 0 {
@@ -93,7 +93,6 @@ func TestARestartLetsAFormerMemberAddNoFrameOfASecondAfterItLeft(t *testing.T) {
 }
 
 func TestAFormerMemberCannotInventAFrameThatAllMembersHaveLost(t *testing.T) {
-	known.Bug(t, "stolen-former-member-is-believed")
 	c := newTestCluster(t, 1, 4)
 	c.seal(20, 5)
 	c.setMembers(1, 2, 3)
@@ -114,49 +113,6 @@ func TestTheLastCopyOfAFrameIsTakenBesideTheOthersOfItsSecond(t *testing.T) {
 	c.setMembers(1, 2, 3)
 	c.seal(60, 5)
 	c.mustBeComplete()
-}
-
-func TestAFormerMemberCannotSpeakOfSlotsThatWereTransferred(t *testing.T) {
-	sealed, _ := frame.Decode(frameOf(0, first, 1, 5))
-	sealed.Transfers = []frame.Transfer{{Cell: 0, Slots: 2, To: 1}}
-	for name, offered := range map[string]frame.Frame{
-		"it keeps them":            {Shares: []frame.Share{{Cell: 0, Slots: 2}}},
-		"it gives them to another": {Transfers: []frame.Transfer{{Cell: 0, Slots: 2, To: 2}}},
-		"it gives others away too": {Transfers: []frame.Transfer{{Cell: 0, Slots: 1, To: 1}}},
-	} {
-		if !contradicts(offered, sealed) {
-			t.Errorf("%s: it is believed", name)
-		}
-	}
-}
-
-func TestAStationIsStillNeededIfTheMembersHaveRefusedItsReadings(t *testing.T) {
-	c := newTestCluster(t, 1, 4)
-	c.seal(20, 5)
-	c.setMembers(1, 2, 3)
-	c.stations[0].Add(c.now, frameOf(0, first+5, 1, 7))
-	c.view.Nodes = map[string]view.Node{"station-0": {Draining: true}}
-	if c.seal(60, 5); c.stations[0].PendingHandoffs() == 0 {
-		t.Error("its disk may be thrown away")
-	}
-}
-
-func TestADrainDoesNotWaitForTheFramesOfALogThatWentOnBeyondACut(t *testing.T) {
-	c := newTestCluster(t, 1, 6)
-	c.seal(20, 5)
-	c.setMembers(3, 4, 5)
-	end := c.next
-	c.seal(100, 5)
-	for second := end; second < c.next; second++ {
-		c.stations[0].Add(c.now, frameOf(0, second, 1, 1))
-	}
-	row := c.view.Groups[0]
-	row.Vouched = []view.VouchedLog{{End: end, RanThrough: c.next}}
-	c.view.Groups[0] = row
-	c.view.Nodes = map[string]view.Node{"station-0": {Draining: true}}
-	if c.seal(60, 5); c.stations[0].PendingHandoffs() > 0 {
-		t.Error("the station never finishes its hand-off")
-	}
 }
 
 // An operator who knows that a station was a member can do this, although no row says so.

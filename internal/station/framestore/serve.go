@@ -1,11 +1,10 @@
-package archive
+package framestore
 
 import (
 	"slices"
 	"time"
 
 	"github.com/gridline/gridline/internal/limits"
-	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
@@ -40,19 +39,17 @@ type readState struct {
 	scrubbed  reading.Second // the next scrub ends before this second
 }
 
-// A request is for a group's frames of the seconds from to to inclusive.
+// A request is for a series' frames of the seconds from to to inclusive.
 type request struct {
 	peer     string // none for a scrub
-	group    city.StationID
+	series   Series
 	from, to reading.Second
 	cells    []grid.Span // none means all
 	except   []uint64    // sorted checksums of the frames to leave out
 	packing  *packing    // nil for plain frames
 	maxBytes int         // 0 if the peer sets no limit
-	fetch    bool        // from a merger
 	live     bool        // for the newest few seconds, and so not throttled
 	reply    func(*readJob) wire.Message
-	then     func(node.Now, *readJob) // in place of a peer and a reply
 	expires  time.Duration
 }
 
@@ -63,91 +60,91 @@ type packing struct {
 	errorBudget float64
 }
 
-func (a *Archive) receiveFetch(now node.Now, from string, m *wire.FetchRequest) {
-	r := request{peer: from, group: m.Group, from: m.From, to: m.To, cells: m.Cells, maxBytes: m.MaxBytes, fetch: true}
-	if idx := a.index(m.Group); idx != nil {
-		r.live = m.From > idx.newest-liveSeconds
+func (st *Store) receiveFetch(now node.Now, from string, m *wire.FetchRequest) {
+	r := request{peer: from, series: Series{Group: m.Group, Delay: m.Delay}, from: m.From + m.Delay, to: m.To + m.Delay, cells: m.Cells, maxBytes: m.MaxBytes}
+	if idx := st.index(r.series); idx != nil {
+		r.live = r.from > idx.newest-liveSeconds
 	}
 	if m.Form != view.Plain && len(m.Orders) <= limits.FetchOrdersBytes {
-		if packer, err := form.NewFetchPacker(a.view.City, m.Orders); err == nil {
-			packer.Clock = a.CPUTime
+		if packer, err := form.NewFetchPacker(st.view.City, m.Orders); err == nil {
+			packer.Clock = st.CPUTime
 			r.packing = &packing{packer, m.Form, m.ErrorBudget}
 		}
 	}
 	r.reply = func(j *readJob) wire.Message {
-		return &wire.FetchReply{ID: m.ID, Frames: j.frames, Through: j.through}
+		return &wire.FetchReply{ID: m.ID, Frames: j.frames, Through: j.through - m.Delay}
 	}
-	a.request(now, r)
+	st.request(now, r)
 }
 
-func (a *Archive) request(now node.Now, r request) {
-	if len(a.reads.requests) < maxRequests {
+func (st *Store) request(now node.Now, r request) {
+	if len(st.reads.requests) < maxRequests {
 		r.expires = now.Mono + requestTimeout
-		a.reads.requests = append(a.reads.requests, r)
+		st.reads.requests = append(st.reads.requests, r)
 	}
 }
 
 // scrub reads a range of frames only to find damage before anyone needs those frames.
-func (a *Archive) scrub(now node.Now) {
-	if a.reads.scrubAt == 0 {
-		a.reads.scrubAt = now.Mono + a.stagger(scrubSeconds*time.Second)
+func (st *Store) scrub(now node.Now) {
+	if st.reads.scrubAt == 0 {
+		st.reads.scrubAt = now.Mono + st.stagger(scrubSeconds*time.Second)
 	}
-	if now.Mono < a.reads.scrubAt {
+	if now.Mono < st.reads.scrubAt {
 		return
 	}
-	a.reads.scrubAt = now.Mono + scrubSeconds*time.Second
-	kept := func(idx *groupIndex) bool { return len(idx.entries) > 0 && idx.entries[0].second < a.reads.scrubbed }
-	if !slices.ContainsFunc(a.indexes, kept) {
-		a.reads.scrubbed = a.newest + 1
+	st.reads.scrubAt = now.Mono + scrubSeconds*time.Second
+	kept := func(idx *seriesIndex) bool { return len(idx.entries) > 0 && idx.entries[0].second < st.reads.scrubbed }
+	if !slices.ContainsFunc(st.indexes, kept) {
+		st.reads.scrubbed = st.newest + 1
 	}
-	a.reads.scrubbed -= scrubSeconds
-	for _, idx := range a.indexes {
-		a.request(now, request{group: idx.group, from: a.reads.scrubbed, to: a.reads.scrubbed + scrubSeconds - 1})
+	st.reads.scrubbed -= scrubSeconds
+	for _, idx := range st.indexes {
+		st.request(now, request{series: idx.series, from: st.reads.scrubbed, to: st.reads.scrubbed + scrubSeconds - 1})
 	}
 }
 
 // stagger returns a fraction of period that differs between stations, so that those on one machine take turns.
-func (a *Archive) stagger(period time.Duration) time.Duration {
-	return period * time.Duration(1+uint32(a.self)*0x9e3779b9>>24) / 256
+func (st *Store) stagger(period time.Duration) time.Duration {
+	return period * time.Duration(1+uint32(st.self)*0x9e3779b9>>24) / 256
 }
 
 // serve starts the first request whose reply could be sent now, and returns how long to wait before the next call.
-func (a *Archive) serve(now node.Now) time.Duration {
-	for !a.reads.isReading && len(a.reads.requests) > 0 {
-		i := slices.IndexFunc(a.reads.requests, func(r request) bool { return now.Mono >= r.expires || a.hasRoom(now.Mono, r) })
+func (st *Store) serve(now node.Now) time.Duration {
+	for !st.reads.isReading && len(st.reads.requests) > 0 {
+		i := slices.IndexFunc(st.reads.requests, func(r request) bool { return now.Mono >= r.expires || st.hasRoom(now.Mono, r) })
 		if i < 0 {
 			return backedUpRetry
 		}
-		r := a.reads.requests[i]
-		a.reads.requests = slices.Delete(a.reads.requests, i, i+1)
+		r := st.reads.requests[i]
+		st.reads.requests = slices.Delete(st.reads.requests, i, i+1)
 		if now.Mono < r.expires {
-			a.start(now, r)
+			st.start(now, r)
 		}
 	}
 	return never
 }
 
-func (a *Archive) start(now node.Now, r request) {
-	job := a.prepareRead(r)
+func (st *Store) start(now node.Now, r request) {
+	job := st.prepareRead(r)
 	if !slices.ContainsFunc(job.items, item.onDisk) {
-		job.run(a.folder)
-		a.finish(now, r, job)
+		job.run(st.folder)
+		st.finish(now, r, job)
 		return
 	}
-	a.reads.isReading = true
-	a.env.Background(func() { job.run(a.folder) }, func(now node.Now) {
-		a.reads.isReading = false
-		a.finish(now, r, job)
+	st.reads.isReading = true
+	st.env.Background(func() { job.run(st.folder) }, func(now node.Now) {
+		st.reads.isReading = false
+		st.finish(now, r, job)
 	})
 }
 
 // prepareRead copies from the index all that a read needs.
-func (a *Archive) prepareRead(r request) *readJob {
-	job := &readJob{cells: r.cells, packing: r.packing, limit: a.throttle.replyLimit(), workLimit: a.throttle.workLimit(), checkOnly: r.peer == "" && r.then == nil, through: r.from - 1}
+func (st *Store) prepareRead(r request) *readJob {
+	job := &readJob{kind: st.kind, cells: r.cells, packing: r.packing, limit: st.throttle.replyLimit(), workLimit: st.throttle.workLimit(), checkOnly: r.peer == "", through: r.from - 1}
 	if r.maxBytes > 0 {
 		job.limit = min(job.limit, r.maxBytes)
 	}
-	idx := a.index(r.group)
+	idx := st.index(r.series)
 	if idx == nil {
 		return job
 	}
@@ -158,12 +155,12 @@ func (a *Archive) prepareRead(r request) *readJob {
 			job.through = e.second - 1
 			break
 		}
-		if _, has := slices.BinarySearch(r.except, e.sum); has || r.fetch && a.Withholds != nil && a.Withholds(r.peer, r.group, e.second) {
+		if _, has := slices.BinarySearch(r.except, e.sum); has {
 			continue
 		}
 		it := item{entry: e}
 		if !it.onDisk() {
-			it.bytes = a.writes.unwritten[record{r.group, e}.key()]
+			it.bytes = st.writes.unwritten[record{r.series, e}.key()]
 		}
 		job.items = append(job.items, it)
 		size += int(e.size)
@@ -171,24 +168,26 @@ func (a *Archive) prepareRead(r request) *readJob {
 	return job
 }
 
-func (a *Archive) finish(now node.Now, r request, job *readJob) {
+func (st *Store) finish(now node.Now, r request, job *readJob) {
 	defer job.release()
 	if r.peer != "" {
-		a.env.Send(r.peer, r.reply(job))
-		a.throttle.charge(now.Mono, job.work)
-	} else if r.then != nil {
-		r.then(now, job)
-	} else if len(job.items) > 0 && job.through < r.to && len(a.reads.requests) < maxRequests {
+		st.env.Send(r.peer, r.reply(job))
+		st.throttle.charge(now.Mono, job.work)
+	} else if len(job.items) > 0 && job.through < r.to && len(st.reads.requests) < maxRequests {
 		r.from = job.through + 1
-		a.reads.requests = append(a.reads.requests, r)
+		st.reads.requests = append(st.reads.requests, r)
 	}
+	st.noteDamage(r.series, job)
+}
+
+func (st *Store) noteDamage(series Series, job *readJob) {
 	for _, it := range job.items {
-		e := a.find(key{r.group, it.second, it.sum})
+		e := st.find(key{series, it.second, it.sum})
 		if e == nil || e.segment != it.segment || e.offset != it.offset || e.damaged || !it.damaged {
 			continue
 		}
 		e.damaged = true
-		a.writes.damagedSegment = max(a.writes.damagedSegment, e.segment)
-		a.index(r.group).digestTimer.reset()
+		st.writes.damagedSegment = max(st.writes.damagedSegment, e.segment)
+		st.index(series).digestTimer.reset()
 	}
 }

@@ -1,0 +1,121 @@
+package framestore
+
+import (
+	"crypto/sha256"
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// A second has one first frame, and a chain of digests says which. So it does not matter who sends it.
+// No chain covers a later frame. That is taken only where there is none, and only from a station that could have made it.
+
+// A Chain knows the digests of the groups' frames.
+type Chain interface {
+	// Digest returns that of a second's frame, if it is Known.
+	Digest(group city.StationID, second reading.Second) ([sha256.Size]byte, Proof)
+	// Frameless counts the seconds from from to to inclusive that are not known to have a frame.
+	Frameless(group city.StationID, from, to reading.Second) int
+}
+
+// A Proof is what the chain says of a second.
+type Proof uint8
+
+const (
+	Known      Proof = iota
+	NoFrame          // the second has none
+	Unprovable       // it is in doubt, or the other members lack the digests too
+	Fetching         // the station expects to learn its digest
+	Unchained        // it has no digest, and may have several frames
+)
+
+// wants reports whether a frame of a second may be missing, and could be checked. If it could not, that is noted in the task.
+func (st *Store) wants(task *repairTask, second reading.Second) (digest [sha256.Size]byte, proof Proof, ok bool) {
+	has := st.Has(task.series, second)
+	if task.series.Delay > 0 {
+		return digest, Unchained, !has && st.Believes(task.peer, task.series.Group, second)
+	}
+	switch digest, proof = st.Chain.Digest(task.series.Group, second); {
+	case proof == Unchained:
+		return digest, proof, st.Believes(task.peer, task.series.Group, second)
+	case has:
+	case proof == Unprovable:
+		task.handoffID = 0 // The peer may still be needed.
+	case proof == Fetching:
+		task.unchecked = true
+	}
+	return digest, proof, proof == Known && !has
+}
+
+// Believes reports whether a station has a seat in a group, or had a part in it in some second or later.
+func (st *Store) Believes(name string, group city.StationID, second reading.Second) bool {
+	row := st.view.Groups[group]
+	id, isStation := city.StationNamed(name)
+	return st.hasSeat(name, group) || isStation && (row.Inherits(second) && slices.Contains(row.Inherited.Keepers, id) ||
+		slices.ContainsFunc(row.Epochs, func(e epoch.Epoch) bool { return e.Seat(id) >= 0 && (e.End == 0 && !e.Closed || second < e.End) }))
+}
+
+func (st *Store) hasSeat(name string, group city.StationID) bool {
+	return slices.ContainsFunc(st.view.Groups[group].Members, named(name))
+}
+
+func named(name string) func(city.StationID) bool {
+	return func(id city.StationID) bool { return id.Name() == name }
+}
+
+// wantsAny reports whether it is worth asking for some seconds' frames.
+func (st *Store) wantsAny(task *repairTask, from, to reading.Second) bool {
+	for second := from; second <= to; second++ {
+		if _, _, ok := st.wants(task, second); ok {
+			return true
+		}
+	}
+	return false
+}
+
+// take keeps a frame from a repair, if it is wanted and true.
+func (st *Store) take(now node.Now, task *repairTask, b []byte) {
+	series, second, ok := st.kind.Peek(b)
+	if !ok || series != task.series {
+		return
+	}
+	wanted, proof, ok := st.wants(task, second)
+	if !ok {
+		return
+	}
+	if digest, ok := st.kind.Digest(b); ok && (proof == Unchained || digest == wanted) && st.Add(now, b) {
+		st.repaired++
+	}
+}
+
+// Has reports whether the store has a frame of a second that is not known to be damaged.
+func (st *Store) Has(series Series, second reading.Second) bool {
+	idx := st.index(series)
+	return idx != nil && slices.ContainsFunc(idx.between(second, second), func(e entry) bool { return !e.damaged })
+}
+
+// Advertise has the store compare a group's frames with the members' soon.
+func (st *Store) Advertise(group city.StationID) {
+	for _, idx := range st.indexesFor(group) {
+		idx.digestTimer.reset()
+	}
+}
+
+// SyncedThrough returns the last second up to which the disk has a frame of each second from from on. It looks no further than to.
+func (st *Store) SyncedThrough(series Series, from, to reading.Second) reading.Second {
+	through := from - 1
+	if idx := st.index(series); idx != nil {
+		for _, e := range idx.between(from, to) {
+			if e.second > through+1 {
+				break
+			}
+			if e.segment != 0 && !e.damaged {
+				through = e.second
+			}
+		}
+	}
+	return through
+}

@@ -1,0 +1,116 @@
+package framestore
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// An age is the second by which one group's frames expire. A seal is the word of two clocks, which may share a machine, and
+// says nothing about other groups. So an age moves on with the station's monotonic clock, but never beyond the newest seal.
+// When the group's own seals leap ahead, it follows them only once the frames from before the leap have had their time.
+type age struct {
+	second reading.Second // 0 until the group has a frame
+	at     time.Duration  // when it was last moved on; 0 if never
+	behind reading.Second // for how long the group's seals have been far ahead
+	leapTo reading.Second // their newest when that began
+}
+
+// kept is for how many seconds frames are kept.
+func (st *Store) kept() reading.Second {
+	needed, margin := st.kind.Kept(st.view.City.Schedule)
+	return needed + margin
+}
+
+// oldest returns the first second of a group that has not expired at some age.
+func (st *Store) oldest(group city.StationID, age reading.Second) reading.Second {
+	oldest := age - st.kept()
+	if st.Needed != nil {
+		oldest = min(oldest, max(st.Needed(group), age-st.view.City.Schedule.Retention()-Margin))
+	}
+	return oldest
+}
+
+// Oldest returns the first second of a series that is still kept.
+func (st *Store) Oldest(series Series) reading.Second {
+	if idx := st.index(series); idx != nil && idx.age.second != 0 {
+		return st.oldest(series.Group, idx.age.second)
+	}
+	return st.oldest(series.Group, st.newest)
+}
+
+// Expired reports whether a second's first frames are no longer kept.
+func (st *Store) Expired(group city.StationID, second reading.Second) bool {
+	return second < st.Oldest(Series{Group: group})
+}
+
+// oldestCompared is the first second of a group that its digests may cover. They cannot span a leap.
+func (st *Store) oldestCompared(idx *seriesIndex) reading.Second {
+	return st.oldest(idx.series.Group, max(idx.age.second, idx.newest))
+}
+
+// resumeAges sets the ages so that no frame expires at a start, which may follow a leap.
+func (st *Store) resumeAges() {
+	for _, idx := range st.indexes {
+		idx.age.second = min(idx.newest, idx.entries[0].second+st.kept())
+	}
+}
+
+func (st *Store) moveAgeOn(now node.Now, idx *seriesIndex) {
+	age := &idx.age
+	if age.second == 0 {
+		age.second = idx.newest
+	}
+	if age.second == 0 || age.at == 0 {
+		age.at = now.Mono
+		return
+	}
+	passed := (now.Mono - age.at) / time.Second
+	age.at += passed * time.Second
+	age.second = min(age.second+reading.Second(passed), st.newest)
+	if age.behind == 0 {
+		age.leapTo = idx.newest
+	}
+	age.behind += reading.Second(passed)
+	switch {
+	case idx.newest <= age.second+Margin/2:
+		age.second, age.behind = max(age.second, idx.newest), 0
+	case age.behind > st.kept(): // a further leap since then has to wait in its turn
+		age.second, age.behind = max(age.second, min(age.leapTo+age.behind, idx.newest)), 0
+	}
+}
+
+func (st *Store) expire(now node.Now) {
+	st.indexes = slices.DeleteFunc(st.indexes, func(idx *seriesIndex) bool {
+		st.moveAgeOn(now, idx)
+		idx.entries = idx.entries[idx.search(st.oldest(idx.series.Group, idx.age.second)):]
+		return len(idx.entries) == 0 && !st.isMember(idx.series.Group) && !idx.startupRepair.due
+	})
+	var expired []string
+	st.segments = slices.DeleteFunc(st.segments, func(s segment) bool {
+		gone := s.newest < st.newest-st.kept() && !st.isInUse(s)
+		if gone {
+			expired = append(expired, segmentName(s.number))
+		}
+		return gone
+	})
+	if len(expired) == 0 {
+		return
+	}
+	// A file that cannot be removed, or comes back after a power loss, expires again after the next start.
+	st.env.Background(func() {
+		for _, name := range expired {
+			_ = st.folder.Remove(name)
+		}
+	}, func(node.Now) {})
+}
+
+// isInUse reports whether a segment has a frame that has not expired.
+func (st *Store) isInUse(s segment) bool {
+	return slices.ContainsFunc(st.indexes, func(idx *seriesIndex) bool {
+		return slices.ContainsFunc(idx.between(0, s.newest), func(e entry) bool { return e.segment == s.number })
+	})
+}

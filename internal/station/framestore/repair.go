@@ -1,0 +1,207 @@
+package framestore
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+const (
+	// Digests are sent at once after a change of members or the discovery of damage, and then at doubling intervals up
+	// to this.
+	maxDigestInterval = 32 * time.Second
+	// The newest seconds are left out of the digests, because members are still making them from the log.
+	recentSeconds = 3
+
+	repairBytesPerSecond = 4 << 20
+	repairTimeout        = requestTimeout + time.Second
+	maxRepairTasks       = 64
+)
+
+// A digestTimer says when to send a group's digests next.
+type digestTimer struct {
+	members  []city.StationID // as last seen
+	at       time.Duration
+	interval time.Duration
+}
+
+func (timer *digestTimer) reset() { timer.at, timer.interval = 0, 0 }
+
+// repairState tracks the fetching of frames that other stations have and this one is missing. Only one request is
+// outstanding at a time.
+type repairState struct {
+	tasks     []*repairTask // served round-robin; the outstanding request is for the first
+	requestID uint64
+	asking    bool
+	askAt     time.Duration // when the next request may be sent, or the outstanding one times out
+}
+
+// A repairTask is what remains to be fetched from one peer, according to one message of digests.
+type repairTask struct {
+	peer      string
+	series    Series
+	handoffID uint64 // not 0 if the peer wants a wire.HandoffAck
+	unchecked bool   // it has passed over frames that could not be checked yet
+	spans     []span // oldest first, and done from the end: new queries want the newest frames
+}
+
+// A span is some seconds in which a peer's frames differ from this station's.
+type span struct {
+	from, to reading.Second
+	digest   uint64
+	next     reading.Second // the first that has not been asked for
+}
+
+func (st *Store) sendDigests(now node.Now) {
+	for _, idx := range st.indexes {
+		timer := &idx.digestTimer
+		if members := st.view.Groups[idx.series.Group].Members; !slices.Equal(members, timer.members) {
+			timer.members = slices.Clone(members)
+			timer.reset()
+		}
+		handsOff := st.handsOff(idx)
+		_, restoring := st.awaited(idx)
+		idx.startupRepair.due = restoring // The station that it waited for may have been replaced.
+		if now.Mono < timer.at && !handsOff && !restoring {
+			continue
+		}
+		m := st.digests(idx)
+		m.Ask = restoring || timer.interval < maxDigestInterval && st.isMember(idx.series.Group)
+		if handsOff {
+			m.HandoffID = idx.handoff.id
+		}
+		for _, member := range timer.members {
+			if member != st.self {
+				st.env.Send(member.Name(), m)
+			}
+		}
+		if now.Mono >= timer.at || handsOff {
+			timer.interval = min(max(2*timer.interval, 2*time.Second), maxDigestInterval)
+			timer.at = now.Mono + timer.interval/2 + st.stagger(timer.interval)
+		}
+	}
+}
+
+func (st *Store) digests(idx *seriesIndex) *wire.FrameDigests {
+	m := &wire.FrameDigests{Series: idx.series, To: idx.newest, Restored: idx.startupRepair.member && !st.Copying(idx.series.Group) && st.votes(idx.series.Group)}
+	if st.isMember(idx.series.Group) && idx.newest > st.newest-recentSeconds {
+		m.To = st.newest - recentSeconds
+	}
+	if len(idx.entries) == 0 {
+		return m
+	}
+	// Frames that are about to expire are left out too, since stations differ a little on when they do.
+	_, margin := st.kind.Kept(st.view.City.Schedule)
+	m.From = max(idx.entries[0].second, st.oldestCompared(idx)+margin/2)
+	for from := m.From; from <= m.To; from += wire.DigestSpan {
+		m.Digests = append(m.Digests, idx.digest(from, min(from+wire.DigestSpan-1, m.To)))
+	}
+	return m
+}
+
+func (st *Store) receiveDigests(from string, m *wire.FrameDigests) {
+	if idx := st.index(m.Series); idx != nil && m.Ask {
+		st.env.Send(from, st.digests(idx))
+	}
+	if !st.isMember(m.Group) {
+		if idx := st.index(m.Series); idx != nil && m.Restored {
+			st.stopAwaiting(idx, from)
+		}
+		return
+	}
+	idx := st.indexFor(m.Series)
+	task := &repairTask{peer: from, series: m.Series, handoffID: m.HandoffID}
+	for i, digest := range m.Digests {
+		first := m.From + reading.Second(i*wire.DigestSpan)
+		last := min(first+wire.DigestSpan-1, m.To)
+		if digest != 0 && last >= st.oldestCompared(idx) && digest != idx.digest(first, last) {
+			task.spans = append(task.spans, span{first, last, digest, first})
+		}
+	}
+	// A task that is under way is left to finish. Later digests will show what it misses.
+	underWay := slices.ContainsFunc(st.repairs.tasks, func(o *repairTask) bool { return o.peer == from && o.series == m.Series })
+	switch {
+	case len(task.spans) == 0:
+		st.finishTask(task)
+	case underWay:
+	case st.hasSeat(from, m.Group) || len(st.repairs.tasks) < maxRepairTasks && slices.ContainsFunc(st.view.Groups[m.Group].Stations(), named(from)):
+		st.repairs.tasks = append(st.repairs.tasks, task)
+	}
+}
+
+// repair sends the next repair request if it is time to, and returns when to look again.
+func (st *Store) repair(now node.Now) time.Duration {
+	for len(st.repairs.tasks) > 0 {
+		if now.Mono < st.repairs.askAt {
+			return st.repairs.askAt - now.Mono
+		}
+		if st.writes.queuedBytes > maxWriteBytes {
+			return never // the disk is behind, and the end of a write wakes the logic
+		}
+		if st.repairs.asking || !st.ask(st.repairs.tasks[0]) {
+			st.repairs.asking = false
+			st.repairs.tasks = st.repairs.tasks[1:]
+			continue
+		}
+		st.repairs.asking = true
+		st.repairs.askAt = now.Mono + repairTimeout
+	}
+	return never
+}
+
+// ask sends a repair request for the newest span that still differs. It reports false if the task is over.
+func (st *Store) ask(task *repairTask) bool {
+	if !st.isMember(task.series.Group) {
+		return false
+	}
+	idx := st.indexFor(task.series)
+	for ; len(task.spans) > 0; task.spans = task.spans[:len(task.spans)-1] {
+		if p := task.spans[len(task.spans)-1]; p.next <= p.to && p.digest != idx.digest(p.from, p.to) && st.wantsAny(task, p.next, p.to) {
+			st.repairs.requestID++
+			return st.env.Send(task.peer, &wire.RepairRequest{ID: st.repairs.requestID, Series: task.series, From: p.next, To: p.to, Have: idx.sums(p.next, p.to)})
+		}
+	}
+	st.finishTask(task)
+	return false
+}
+
+// finishTask is called when the station has every frame that the peer's digests covered.
+func (st *Store) finishTask(task *repairTask) {
+	if task.unchecked {
+		return
+	}
+	st.ackHandoff(task)
+	st.noteCompared(task)
+}
+
+func (st *Store) receiveRepairRequest(now node.Now, from string, m *wire.RepairRequest) {
+	st.request(now, request{
+		peer: from, series: m.Series, from: m.From, to: m.To, except: slices.Sorted(slices.Values(m.Have)),
+		reply: func(j *readJob) wire.Message {
+			return &wire.RepairReply{ID: m.ID, Series: m.Series, Frames: j.frames, Through: j.through}
+		},
+	})
+}
+
+func (st *Store) receiveRepairReply(now node.Now, from string, m *wire.RepairReply) {
+	if !st.repairs.asking || m.ID != st.repairs.requestID || from != st.repairs.tasks[0].peer {
+		return
+	}
+	task, size := st.repairs.tasks[0], 0
+	for _, b := range m.Frames {
+		st.take(now, task, b)
+		size += len(b)
+	}
+	p := &task.spans[len(task.spans)-1]
+	if m.Through < p.next {
+		m.Through = p.to // the peer no longer has what it offered
+	}
+	p.next = m.Through + 1
+	st.repairs.tasks = append(st.repairs.tasks[1:], task)
+	st.repairs.asking = false
+	st.repairs.askAt = now.Mono + time.Duration(size)*time.Second/repairBytesPerSecond
+}

@@ -1,0 +1,140 @@
+package framestore
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// A station that starts cannot tell what its disk has lost, and the log brings back only the last minute. An
+// operator who replaces disks one at a time must wait until the older frames are back too, or the last copy is lost
+// with the third disk. So the station is not healthy until it has finished a repair from each other member.
+//
+// The same goes for a station that is given a seat. And a change of disks usually takes so long that substitutes have the
+// station's seats when it returns. It is then not healthy until each member of those groups says that it has the frames,
+// and votes. Until then the group may have only two voters, and the operator must not stop either. A station that loses a seat
+// in which it did not vote waits in the same way. One that did vote keeps its vote until the substitute has caught up.
+
+// A startupRepair tracks with which members a group's frames have been compared since the station started, or became a member.
+type startupRepair struct {
+	due      bool
+	member   bool
+	compared []string // the stations whose frames are all on this station's disk; if it is no member, those that have said that they are restored
+}
+
+// Restored says which frames the station may be missing, or which member of a former group it waits for, or returns nil.
+func (st *Store) Restored() error {
+	for _, idx := range st.indexes {
+		if peer, ok := st.awaited(idx); ok && idx.startupRepair.member {
+			return fmt.Errorf("group %d: copying any frames that it is missing from %s", idx.series.Group, peer)
+		} else if ok {
+			return fmt.Errorf("group %d: another station has its seat, and %s may still be copying frames or catching up", idx.series.Group, peer)
+		}
+	}
+	return nil
+}
+
+// Copying reports whether the station is a member of a group, and may still lack some of its frames.
+func (st *Store) Copying(group city.StationID) bool {
+	return slices.ContainsFunc(st.indexes, func(idx *seriesIndex) bool {
+		_, copying := st.awaited(idx)
+		return copying && idx.series.Group == group && idx.startupRepair.member
+	})
+}
+
+// missing counts the first frames that a member is still missing after it has copied what the others have.
+func (st *Store) missing(idx *seriesIndex) int {
+	if !st.isMember(idx.series.Group) || idx.startupRepair.due || idx.series.Delay != 0 {
+		return 0
+	}
+	first := max(st.view.Groups[idx.series.Group].First, st.newest-st.view.City.Schedule.Retention())
+	missing, previous := max(0, int(idx.newest-first)+1), first-1
+	for _, e := range idx.between(first, idx.newest) {
+		if e.second != previous {
+			missing--
+		}
+		previous = e.second
+	}
+	return max(0, missing-st.Chain.Frameless(idx.series.Group, first, idx.newest))
+}
+
+// beginStartupRepair makes the station wait for the groups that it is in, and for those in which it may have been replaced while it was down.
+func (st *Store) beginStartupRepair() {
+	for group, g := range st.view.Groups {
+		if group == st.self || slices.Contains(g.Stations(), st.self) {
+			for _, idx := range st.indexesFor(group) {
+				idx.startupRepair.due = true
+			}
+		}
+	}
+	st.FollowView()
+}
+
+// FollowView must be called when the view's groups or graces have changed.
+func (st *Store) FollowView() {
+	for group := range st.view.Groups {
+		if st.isMember(group) {
+			st.indexesFor(group)
+		}
+	}
+	for _, idx := range st.indexes {
+		if member := st.isMember(idx.series.Group); member != idx.startupRepair.member {
+			idx.startupRepair = startupRepair{member: member, due: member || idx.startupRepair.due || !st.votes(idx.series.Group)}
+		}
+	}
+}
+
+// indexesFor returns the index of each series that a group has.
+func (st *Store) indexesFor(group city.StationID) (indexes []*seriesIndex) {
+	for _, delay := range st.kind.Delays(st.view.City.Schedule) {
+		indexes = append(indexes, st.indexFor(Series{Group: group, Delay: delay}))
+	}
+	return indexes
+}
+
+func (st *Store) votes(group city.StationID) bool { return st.Votes == nil || st.Votes(group) }
+
+// awaited names a station that may have frames which this one lacks. If this one has no seat in the group, it names a member that may lack some.
+func (st *Store) awaited(idx *seriesIndex) (string, bool) {
+	r, members := &idx.startupRepair, st.view.Groups[idx.series.Group].Members
+	if !r.due || !r.member && st.view.Nodes[st.self.Name()].Draining {
+		return "", false
+	}
+	for _, member := range members {
+		if member != st.self && !slices.Contains(r.compared, member.Name()) {
+			return member.Name(), true
+		}
+	}
+	for _, task := range st.repairs.tasks { // If all the members are new, only a former one has the frames.
+		if task.series == idx.series && !slices.Contains(r.compared, task.peer) {
+			return task.peer, true
+		}
+	}
+	return "", false
+}
+
+// noteCompared records a finished task, once what it fetched is on the disk.
+func (st *Store) noteCompared(task *repairTask) {
+	idx := st.indexFor(task.series)
+	note := func(_ node.Now, err error) {
+		if err == nil && idx.startupRepair.member {
+			st.stopAwaiting(idx, task.peer)
+		}
+	}
+	switch {
+	case !idx.startupRepair.due || slices.Contains(idx.startupRepair.compared, task.peer):
+	case st.repaired == 0:
+		note(node.Now{}, nil)
+	case len(st.writes.waiters) < maxRepairTasks:
+		st.Sync(note)
+	}
+}
+
+func (st *Store) stopAwaiting(idx *seriesIndex, peer string) {
+	if r := &idx.startupRepair; r.due && !slices.Contains(r.compared, peer) {
+		r.compared = append(r.compared, peer)
+		_, r.due = st.awaited(idx)
+	}
+}

@@ -1,0 +1,241 @@
+// Package framestore keeps a station's frames on disk, serves them, and repairs them.
+//
+// A frame is made from a group's log, and the log is cut soon after. From then on the stores of the group's
+// members hold the only copies. Mergers read them to backfill the windows of new queries.
+//
+// The frames of all of a station's groups go to one series of append-only segments (segment.go). They wait in
+// memory, and are written and synced together when the station wants to cut its log or enough has gathered
+// (write.go). So a station costs its disk one sync in several seconds, and leaves no dirty pages to be flushed at
+// a bad moment. Memory holds one small entry for each frame (index.go).
+//
+// A frame is identified by its checksum. That makes adding it twice harmless, and lets a second have several frames.
+// The checksum is verified at every read (read.go), so damage is never served as data. The rest of the package
+// treats a damaged frame as a missing one.
+//
+// Repair is by anti-entropy: a station that holds frames of a group periodically sends digests of them to the
+// group's members, and a member fetches what it is missing (repair.go). That one mechanism covers a new member, an
+// emptied disk, a lost file and a flipped bit. A station that starts or joins a group is not healthy until it has compared its frames
+// with every other member (restore.go). A station that has left a group keeps sending digests until its frames
+// expire, and if it is being drained it waits to hear that they were copied (handoff.go). A chain of digests says which frames are true (chained.go).
+//
+// Frames expire when both the seals and this station's monotonic clock say so, since either may be wrong (expiry.go).
+//
+// A station with later graces has a second store, for what arrived in each second. All that is said of frames holds for that too (kind.go).
+package framestore
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/disk"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+const (
+	// Expiry, digests and scrubbing run at most this often. They can be delayed as long again, in the hope that the
+	// station wakes for another reason.
+	maintenanceInterval = time.Second
+)
+
+// A Store is part of a station's node.Logic, and may be called only from it.
+type Store struct {
+	// CPUTime, if set, limits and paces the packing of old frames.
+	CPUTime func() time.Duration
+	// Needed, if set, returns the second from which a group's frames outlive their time, though never the retention.
+	Needed func(group city.StationID) reading.Second
+	// Votes, if set, reports whether the station is a member of one of a group's running epochs.
+	Votes func(group city.StationID) bool
+	// Chain decides which frames of other stations are true (chained.go).
+	Chain Chain
+
+	kind   Kind
+	folder disk.Folder
+	env    node.Env
+	self   city.StationID
+	view   *view.View
+
+	indexes       []*seriesIndex // in order of series
+	segments      []segment      // those that are no longer written to, oldest first
+	newest        reading.Second
+	maintenanceAt time.Duration
+	repaired      int
+	compressed    []byte // the memory in which the last frame was compressed
+
+	writes   writeState
+	reads    readState
+	throttle throttle
+	repairs  repairState
+}
+
+// Open reads the store in a folder of its own. The view is the station's, of a bootstrapped cluster.
+// What cannot be read is left out, to be repaired.
+func Open(kind Kind, folder disk.Folder, env node.Env, self city.StationID, v *view.View) (*Store, error) {
+	st := &Store{kind: kind, folder: folder, env: env, self: self, view: v}
+	st.writes.unwritten = map[key][]byte{}
+	names, err := folder.List()
+	if err != nil {
+		return nil, fmt.Errorf("listing frames: %w", err)
+	}
+	if i := slices.IndexFunc(names, ofNewerFormat); i >= 0 {
+		return nil, fmt.Errorf("the frames in %s are in a format that a newer version must have written", names[i])
+	}
+	for _, name := range names {
+		if number, ok := segmentNumber(name); ok {
+			st.writes.lastSegment = number
+			records := recoverSegment(kind, folder, number)
+			st.segments = append(st.segments, describe(number, records))
+			for _, r := range records {
+				st.insert(r)
+			}
+		}
+	}
+	st.resumeAges()
+	st.beginStartupRepair()
+	return st, nil
+}
+
+// Add keeps an encoded frame. Adding a frame again is harmless.
+// It reports whether the frame was needed.
+func (st *Store) Add(now node.Now, b []byte) bool { return st.AddCompressed(now, b, nil) }
+
+// AddCompressed is Add for a frame of which the caller may have the compressed form, which the store then keeps.
+func (st *Store) AddCompressed(now node.Now, b, compressed []byte) bool {
+	series, second, ok := st.kind.Peek(b)
+	if !ok {
+		panic("framestore: not a frame")
+	}
+	r := record{series, entry{second: second, sum: xxhash.Sum64(b)}}
+	if e := st.find(r.key()); e != nil && !e.damaged {
+		return false
+	}
+	if idx := st.indexFor(series); second < st.oldest(series.Group, idx.age.second) {
+		idx.newest = max(idx.newest, second)
+		return false
+	}
+	if compressed == nil {
+		compressed = st.Compress(b)
+	}
+	r.size = uint32(len(compressed))
+	st.insert(r)
+	st.enqueue(now, r.key(), compressed)
+	return true
+}
+
+// Compress returns the form in which an encoded frame is kept.
+func (st *Store) Compress(b []byte) []byte {
+	var err error
+	if st.compressed, err = st.kind.Compress(st.compressed[:0], b); err != nil {
+		panic(fmt.Errorf("framestore: %w", err))
+	}
+	return slices.Clone(st.compressed)
+}
+
+// Receive handles m, and reports true, if it is a wire.FetchRequest or a message between stores about one of its series.
+func (st *Store) Receive(now node.Now, from string, m wire.Message) bool {
+	if m, ok := m.(interface{ About() Series }); ok && !slices.Contains(st.kind.Delays(st.view.City.Schedule), m.About().Delay) {
+		return false
+	}
+	switch m := m.(type) {
+	case *wire.FetchRequest:
+		st.receiveFetch(now, from, m)
+	case *wire.RepairRequest:
+		st.receiveRepairRequest(now, from, m)
+	case *wire.FrameDigests:
+		st.receiveDigests(from, m)
+	case *wire.HandoffAck:
+		st.receiveHandoffAck(from, m)
+	case *wire.RepairReply:
+		st.receiveRepairReply(now, from, m)
+	default:
+		return false
+	}
+	return true
+}
+
+// Advance does what is due, and returns how long the store can sleep.
+func (st *Store) Advance(now node.Now) time.Duration {
+	if now.Mono >= st.maintenanceAt {
+		st.maintenanceAt = now.Mono + maintenanceInterval
+		st.expire(now)
+		st.sendDigests(now)
+		st.scrub(now)
+	}
+	st.write(now)
+	return min(st.maintenanceAt+maintenanceInterval-now.Mono, st.serve(now), st.repair(now))
+}
+
+// Close releases the open file, without saving anything. No background work may be running.
+func (st *Store) Close() error {
+	if st.writes.active == nil {
+		return nil
+	}
+	return st.writes.active.file.Close()
+}
+
+// Stats describe a store.
+type Stats struct {
+	Bytes     int64
+	Unwritten int // bytes that wait in memory
+	Damaged   int // frames that could not be read, and are not yet repaired
+	Missing   int // sealed seconds of the station's groups, within the retention, of which it has no frame
+	Repaired  int // frames fetched from other stations since the start
+}
+
+// Stats takes time in proportion to the number of frames.
+func (st *Store) Stats() Stats {
+	stats := Stats{Unwritten: st.writes.queuedBytes, Repaired: st.repaired}
+	for _, idx := range st.indexes {
+		stats.Missing += st.missing(idx)
+		for _, e := range idx.entries {
+			stats.Bytes += int64(e.size)
+			if e.damaged {
+				stats.Damaged++
+			}
+		}
+	}
+	return stats
+}
+
+func (st *Store) isMember(group city.StationID) bool {
+	return slices.Contains(st.view.Groups[group].Members, st.self)
+}
+
+// insert adds a frame to its series' index, or records the new location of a known one.
+func (st *Store) insert(r record) {
+	st.indexFor(r.series).put(r.entry)
+	st.newest = max(st.newest, r.second)
+}
+
+func (st *Store) find(k key) *entry {
+	if idx := st.index(k.series); idx != nil {
+		return idx.find(k.second, k.sum)
+	}
+	return nil
+}
+
+// index returns nil for a series of which nothing is known.
+func (st *Store) index(series Series) *seriesIndex {
+	for _, idx := range st.indexes {
+		if idx.series == series {
+			return idx
+		}
+	}
+	return nil
+}
+
+func (st *Store) indexFor(series Series) *seriesIndex {
+	idx := st.index(series)
+	if idx == nil {
+		idx = &seriesIndex{series: series}
+		st.indexes = append(st.indexes, idx)
+		slices.SortFunc(st.indexes, func(x, y *seriesIndex) int { return compareSeries(x.series, y.series) })
+	}
+	return idx
+}
