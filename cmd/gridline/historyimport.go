@@ -24,7 +24,8 @@ import (
 type historyImportCommand struct {
 	Files     []string      `arg:"" name:"file" type:"path" help:"CSV or Parquet, or a folder of parts, with a vehicle, a time, lon, lat and a speed, and perhaps a heading and a class."`
 	Query     []string      `short:"q" default:"*" sep:"none" placeholder:"ID" help:"A query to make history for. A * stands for any text. By default all."`
-	Covers    *flags.Period `placeholder:"FROM..TO" help:"The period of which the files have all the readings. By default from the first to the last, without pauses of a day or more."`
+	Covers    *flags.Period `xor:"earlier" placeholder:"FROM..TO" help:"The period of which the files have all the readings, so that they replace its earlier imports. By default from the first to the last, without pauses of a day or more."`
+	Add       bool          `xor:"earlier" help:"The files are further readings of a time that has been imported, such as another fleet's."`
 	readFlags `group:"Reading the files"`
 	zoneFlag
 	jsonFlag
@@ -33,8 +34,8 @@ type historyImportCommand struct {
 
 func (*historyImportCommand) Help() string {
 	return `Times are Unix milliseconds, ISO 8601 or Parquet timestamps. Those without a zone are in that of --tz, or else in UTC.
-Importing a bin again replaces it, so give all the files of a period at once. Only with --covers does a bin without readings
-replace one that has some. A bin that the cluster records itself is never replaced. Examples:
+Files may overlap those of earlier imports, or come again: each reading counts once, and a corrected one replaces the old.
+A bin that the cluster records itself is never replaced. Examples:
 
   gridline history import march.parquet -q high-street -q 'route-7/*'
   gridline history import vendor/ --columns vehicle=unit,time=gps_time --speed-unit mph --tz America/Chicago`
@@ -60,7 +61,7 @@ func (c *historyImportCommand) Run(ctx context.Context, apiClient *client.Client
 	if err != nil {
 		return err
 	}
-	if c.Covers != nil {
+	if im.Zone, im.Additional = zone, c.Add; c.Covers != nil {
 		im.Cover(c.Covers.From.In(zone), c.Covers.To.In(zone))
 	}
 	everySecond := rate.Sometimes{Interval: time.Second}
@@ -77,7 +78,7 @@ func (c *historyImportCommand) Run(ctx context.Context, apiClient *client.Client
 	}
 	// Files of which no row is of any use have been misread, and do not say that the roads were empty.
 	if im.Usable() || !slices.ContainsFunc(report.LeftOut, func(r readfile.Reason) bool { return r.Problem != importer.OutsideSpan }) {
-		if report.Result, err = im.Send(ctx, apiClient, func(r importer.Result) { show("Importing: %d of %d bins", r.Bins, r.Of) }); err != nil {
+		if report.Result, err = im.Send(ctx, client.Batches{Client: apiClient}, func(r importer.Result) { show("Importing: %d of %d bins", r.Bins, r.Of) }); err != nil {
 			return err
 		}
 	}
@@ -115,6 +116,9 @@ func (r *importReport) describe(w *tabwriter.Writer, zone *time.Location) {
 	}
 	if r.KeptHeadings > 0 {
 		fmt.Fprintf(w, "%d readings of standing vehicles had no heading, and got one from the vehicle's earlier readings.\n", r.KeptHeadings)
+	}
+	if r.ImportedBefore+r.Corrected > 0 {
+		fmt.Fprintf(w, "%d readings had been imported before, and count once. %d of them now have another speed or position.\n", r.ImportedBefore+r.Corrected, r.Corrected)
 	}
 	const layout, mostListed = "2006-01-02 15:04", 20
 	amount := fmt.Sprintf("%d bins of each query", r.Bins)

@@ -41,7 +41,7 @@ func (h *History) compactDay(ctx context.Context, midnight reading.Second, settl
 		}
 	}
 	if gone {
-		return err
+		return errors.Join(err, h.sweepNotes(ctx, midnight, settled))
 	}
 	ended, span := reading.Second(settled.Unix()), day
 	if midnight+day > ended {
@@ -62,7 +62,7 @@ func (h *History) compactDay(ctx context.Context, midnight reading.Second, settl
 		}
 	}
 	if rewritten { // perhaps with bins that were removed meanwhile
-		err = errors.Join(err, h.purge(ctx, midnight))
+		err = errors.Join(err, h.purge(ctx, midnight), h.sweepNotes(ctx, midnight, settled.Add(-longestImport)))
 	}
 	return err
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/parquet-go/parquet-go"
 )
 
-// The columns, in the order of Bin's fields. Those before queryColumn, secondsColumn and dueColumn are enough to tell which bins there are.
+// The columns, in the order of Bin's fields.
 const (
 	generationColumn = iota
 	startColumn
@@ -32,9 +32,14 @@ const (
 	silentColumn
 	dueColumn
 	nextDueColumn
+	manifestColumn
+	partsColumn
 
 	leastColumns = weightsColumn + 1 // of the oldest files
 )
+
+// keyColumns are enough to tell which bins there are.
+var keyColumns = []int{generationColumn, startColumn, importedColumn, secondsColumn, countColumn, dueColumn, manifestColumn}
 
 // errDamaged matches the error of a file that was read, but does not hold bins.
 var errDamaged = errors.New("damaged")
@@ -135,7 +140,7 @@ func (c *cursor) decode(chunks []parquet.ColumnChunk) error {
 		c.rows[i] = Bin{Standing: unknownStanding}
 	}
 	for column, chunk := range chunks {
-		if c.want.keysOnly && column >= queryColumn && column != secondsColumn && column != dueColumn {
+		if c.want.keysOnly && !slices.Contains(keyColumns, column) {
 			continue
 		}
 		if err := c.decodeColumn(column, chunk); err != nil {
@@ -210,17 +215,17 @@ func (c *cursor) decodePage(column int, page parquet.Page, rows []Bin) error {
 		for i, v := range data.Double() {
 			rows[i].Observed = v
 		}
-	case queryColumn:
+	case queryColumn, manifestColumn, partsColumn:
 		values := make([]parquet.Value, len(rows))
 		if _, err := page.Values().ReadValues(values); err != nil && err != io.EOF {
 			return err
 		}
-		id := ""
+		text := ""
 		for i, v := range values {
-			if string(v.ByteArray()) != id {
-				id = string(v.ByteArray())
+			if string(v.ByteArray()) != text {
+				text = string(v.ByteArray())
 			}
-			rows[i].Query = id
+			rows[i].setText(column, text)
 		}
 	default:
 		for i, v := range data.Int64() {
@@ -228,6 +233,17 @@ func (c *cursor) decodePage(column int, page parquet.Page, rows []Bin) error {
 		}
 	}
 	return nil
+}
+
+func (b *Bin) setText(column int, text string) {
+	switch column {
+	case queryColumn:
+		b.Query = text
+	case manifestColumn:
+		b.Manifest = text
+	case partsColumn:
+		b.Parts = append([]byte(nil), text...)
+	}
 }
 
 func (b *Bin) set(column int, v int64) {

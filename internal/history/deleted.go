@@ -89,7 +89,7 @@ func (h *History) Remove(ctx context.Context, d *Deleted) error {
 	if err := h.Store.Write(ctx, path.Join(h.Cluster, tombstoneFolder, fmt.Sprintf(tombstoneName, d.FirstGeneration)), []byte(d.ID)); err != nil {
 		return err
 	}
-	if err := h.purgeAll(ctx); err != nil {
+	if err := h.purgeAll(ctx, time.UnixMilli(d.DeletedMS)); err != nil {
 		return err
 	}
 	return h.Store.Remove(ctx, h.pathOf(d))
@@ -108,10 +108,10 @@ func (h *History) tombstones(ctx context.Context) (generations []uint64, _ error
 	return generations, err
 }
 
-func (h *History) purgeAll(ctx context.Context) error {
+func (h *History) purgeAll(ctx context.Context, notesBefore time.Time) error {
 	midnights, err := h.days(ctx, everything.from, everything.to)
 	for i := 0; err == nil && i < len(midnights); i++ {
-		err = h.purge(ctx, midnights[i])
+		err = errors.Join(h.purge(ctx, midnights[i]), h.sweepNotes(ctx, midnights[i], notesBefore))
 	}
 	return err
 }
@@ -145,7 +145,7 @@ func (h *History) expireTombstones(ctx context.Context, settled time.Time) error
 	entries, err := h.Store.List(ctx, path.Join(h.Cluster, tombstoneFolder))
 	entries = slices.DeleteFunc(entries, func(e store.Entry) bool { return e.Modified.After(settled.Add(-time.Hour)) })
 	if err == nil && len(entries) > 0 {
-		err = h.purgeAll(ctx)
+		err = h.purgeAll(ctx, settled.Add(-longestImport))
 	}
 	for i := 0; err == nil && i < len(entries); i++ {
 		err = h.Store.Remove(ctx, path.Join(h.Cluster, tombstoneFolder, entries[i].Name))

@@ -16,6 +16,7 @@ package history
 import (
 	"cmp"
 	"log/slog"
+	"slices"
 
 	"github.com/gridline/gridline/internal/history/store"
 	"github.com/gridline/gridline/internal/model/city"
@@ -61,6 +62,16 @@ type Bin struct {
 
 	DueMS     int64 `parquet:"due_ms,delta"`      // of an addition: the start of the later bin in which its readings were due; otherwise 0
 	NextDueMS int64 `parquet:"next_due_ms,delta"` // that of the bin's next addition, or 0 if it can have no more
+
+	Manifest string `parquet:"manifest,dict"` // of an imported bin: the note that lists its parts, if there is one
+	Parts    []byte `parquet:"parts"`         // each of them, packed, if there are several
+}
+
+// clone returns a copy that shares no memory with a cursor.
+func (b *Bin) clone() *Bin {
+	c := *b
+	c.Speeds, c.Weights, c.SilentStations = slices.Clone(b.Speeds), slices.Clone(b.Weights), slices.Clone(b.SilentStations)
+	return &c
 }
 
 // unknownStanding marks a bin that was recorded before standing readings were counted.

@@ -392,8 +392,9 @@ func TestAnImportIsToldWhichOfItsBinsNoAnswerWouldUse(t *testing.T) {
 	q, retained := f.queries[0], tuesday.Add(time.Hour)
 	beforeTheQuery, lost := f.bin(q, saturday.Add(-time.Hour), 5, nil), f.bin(q, tuesday, 5, nil)
 	inStore, stillToCome := f.bin(q, saturday, 5, nil), f.bin(q, retained, 5, nil)
-	wanted, recorded, err := f.Unrecorded(t.Context(), []Bin{beforeTheQuery, inStore, lost, stillToCome},
-		map[uint64]reading.Second{q.Key: reading.Second(saturday.Unix())}, reading.Second(retained.Unix()))
+	q.Created = saturday.UnixMilli() - 1
+	wanted, recorded, err := f.unrecorded(t.Context(), []Bin{beforeTheQuery, inStore, lost, stillToCome},
+		&Destination{Queries: []*view.Query{q}, Bin: binS, Retained: reading.Second(retained.Unix())})
 	if f.check(err); !reflect.DeepEqual(wanted, []Bin{beforeTheQuery, lost}) || !reflect.DeepEqual(recorded, []Bin{inStore, stillToCome}) {
 		t.Errorf("%+v are wanted, and %+v recorded", wanted, recorded)
 	}

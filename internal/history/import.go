@@ -54,13 +54,42 @@ func Imported(q *view.Query, counts *api.ImportedBin, seconds int, importedMS in
 	return b, err
 }
 
-// Unrecorded divides imported bins into those that answers would use, and those that the cluster has recorded or can still record.
-// It records each generation from its first bin on, and can do so from a second on which the stations still have.
-func (h *History) Unrecorded(ctx context.Context, bins []Bin, firstBins map[uint64]reading.Second, retained reading.Second) (wanted, recorded []Bin, err error) {
-	inStore := map[key]bool{}
-	from, to := retained, reading.Second(0)
+// A Destination is the queries that an import is for, and what else the gateway knows of it.
+type Destination struct {
+	Queries    []*view.Query
+	Bin        reading.Second
+	Retained   reading.Second // the cluster can still record the bins from this second on
+	ImportedMS int64
+	Token      string // empty for the root, which may make any number of files
+}
+
+// Import stores the bins that answers would use. It returns the others, which the cluster has recorded or can still record, and the bytes that it has stored.
+func (h *History) Import(ctx context.Context, bins []Bin, to *Destination) (recorded []Bin, bytes int, err error) {
+	if bins, recorded, err = h.unrecorded(ctx, bins, to); err != nil {
+		return nil, 0, err
+	}
+	w, err := h.writeImport(ctx, bins, to.Token)
+	return recorded, w.bytes, err
+}
+
+// ImportResult lists the bins that were not taken.
+func ImportResult(recorded []Bin) api.ImportResult {
+	result := api.ImportResult{Recorded: map[string][]int64{}}
+	for _, b := range recorded {
+		result.Recorded[b.Query] = append(result.Recorded[b.Query], b.StartMS)
+	}
+	return result
+}
+
+// unrecorded divides imported bins as Import does. It reuses their slice.
+func (h *History) unrecorded(ctx context.Context, bins []Bin, d *Destination) (wanted, recorded []Bin, err error) {
+	firstBins, inStore := map[uint64]reading.Second{}, map[key]bool{}
+	for _, q := range d.Queries {
+		firstBins[q.FirstKey()] = q.FirstBin(d.Bin)
+	}
+	from, to := d.Retained, reading.Second(0)
 	for i := range bins {
-		if b := &bins[i]; b.Start() >= firstBins[b.Generation] && b.Start() < retained {
+		if b := &bins[i]; b.Start() >= firstBins[b.Generation] && b.Start() < d.Retained {
 			inStore[b.key()], from, to = false, min(from, b.Start()), max(to, b.Start()+1)
 		}
 	}
@@ -69,8 +98,9 @@ func (h *History) Unrecorded(ctx context.Context, bins []Bin, firstBins map[uint
 			inStore[b.key()] = true
 		}
 	})
+	wanted = bins[:0]
 	for _, b := range bins {
-		if inStore[b.key()] || b.Start() >= max(firstBins[b.Generation], retained) {
+		if inStore[b.key()] || b.Start() >= max(firstBins[b.Generation], d.Retained) {
 			recorded = append(recorded, b)
 		} else {
 			wanted = append(wanted, b)
@@ -91,11 +121,11 @@ const LeastFileBytes = 4 << 10
 // ErrTooManyFiles is the refusal of an import.
 var ErrTooManyFiles = errors.New("one of these days has too many files")
 
-// Import is Write for a token, and returns the bytes that it has stored. The root, whose name is empty, may make any number of files.
+// writeImport is Write for a token.
 //
 // The hashes in the names of a token's files all begin alike, so every gateway can count those that have not been compacted yet.
-func (h *History) Import(ctx context.Context, bins []Bin, token string) (bytes int, _ error) {
-	w := writer{History: h}
+func (h *History) writeImport(ctx context.Context, bins []Bin, token string) (*writer, error) {
+	w := &writer{History: h}
 	if token != "" {
 		w.mark = xxhash.Sum64String(token)>>markShift | 1
 	}
@@ -105,19 +135,18 @@ func (h *History) Import(ctx context.Context, bins []Bin, token string) (bytes i
 			listed[midnight] = true
 			entries, err := h.Store.List(ctx, h.folderOf(midnight))
 			if err != nil {
-				return 0, err
+				return w, err
 			}
 			own := slices.DeleteFunc(h.parse(midnight, entries), func(f file) bool { return f.hash>>markShift != w.mark })
 			if len(entries) >= MaxFilesOfDay && len(own) >= SureFilesOfToken || len(own) >= MaxFilesOfToken {
-				return 0, ErrTooManyFiles
+				return w, ErrTooManyFiles
 			}
 		}
 	}
 	if err := h.dateAfterEarlierImports(ctx, bins); err != nil {
-		return 0, err
+		return w, err
 	}
-	err := w.writeAll(ctx, bins)
-	return w.bytes, err
+	return w, w.writeAll(ctx, bins)
 }
 
 // dateAfterEarlierImports makes bins replace the imports that the store has, also those that were dated by a clock that was ahead.

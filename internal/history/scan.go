@@ -15,7 +15,7 @@ import (
 type selection struct {
 	from, to    reading.Second
 	generations []uint64 // ascending; nil means all
-	keysOnly    bool     // only Generation, StartMS, DueMS, ImportedMS and Seconds are read
+	keysOnly    bool     // only the keyColumns are read
 	recorded    bool     // only the bins that were not imported
 	since       int64    // only the bins whose ImportedMS is at least this
 

@@ -43,10 +43,11 @@ const markShift = 48
 // A writer makes files of bins that come in order of day and key.
 type writer struct {
 	*History
-	replaced string // the names of the files that the bins are from
-	mark     uint64 // unless 0, it takes the place of each hash's bits from markShift up
-	aside    bool   // the bins are disputed
-	bytes    int    // stored so far
+	replaced string   // the names of the files that the bins are from
+	mark     uint64   // unless 0, it takes the place of each hash's bits from markShift up
+	aside    bool     // the bins are disputed
+	bytes    int      // stored so far
+	written  []string // in these files
 
 	parquet         *parquet.GenericWriter[Bin]
 	data            bytes.Buffer
@@ -101,7 +102,8 @@ func (w *writer) finish(ctx context.Context) error {
 	w.bytes += max(len(data), LeastFileBytes)
 	midnight := f.from / day * day
 	name := fmt.Sprintf(nameFormat(w.aside), f.from-midnight, f.to-midnight, f.first, f.last, hash)
-	err = w.Store.Write(ctx, path.Join(w.folderOf(midnight), name), data)
+	w.written = append(w.written, path.Join(w.folderOf(midnight), name))
+	err = w.Store.Write(ctx, w.written[len(w.written)-1], data)
 	w.data.Reset()
 	w.parquet.Reset(&w.data)
 	w.open, w.entries, w.groups = nil, 0, 0

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/quantile/pane"
@@ -14,47 +14,78 @@ import (
 // unknownClass stands in a held reading for an Other that may be any class. It takes the one code that classes leave free.
 const unknownClass = reading.Class(1<<reading.ClassBits - 1)
 
-// A bin is the rows of some minutes.
-type bin struct {
-	readings   []reading.Reading // near the queries
-	unreadable []reading.Reading // near the queries too; only their position and class are known
+// held is the rows of one bin, as they were read.
+type held struct {
+	readings   []reading.Reading
+	unreadable []reading.Reading // only their position and class are known
 
-	usable, unplaced int // rows anywhere in the city; and unreadable ones without a position
+	usable, unplaced int // rows; and unreadable ones without a position
 }
 
-// count returns each query's counts by speed in one bin, and frees that.
-func (im *Importer) count(start int64, queries []*query) []api.ImportedBin {
-	b := im.bins[start]
-	delete(im.bins, start)
-	observed := im.observedAnywhere(b)
-	if b == nil {
-		b = new(bin)
+func (h *held) rows() int {
+	if h == nil {
+		return 0
 	}
-	b.readings = im.different(b.readings)
-	if slices.ContainsFunc(queries, func(q *query) bool { return q.needsHeading }) {
-		im.headings.Expire(start)
+	return h.usable
+}
+
+// A bin is the rows of some minutes, without repeats.
+type bin struct {
+	start                int64
+	noRows               bool
+	readings, unreadable []reading.Reading
+	fingerprints         fingerprints
+	repeats              int
+	observed             float64 // by all queries
+}
+
+func (im *Importer) load(start int64) *bin {
+	h := im.bins[start]
+	b := &bin{start: start, noRows: h == nil, observed: im.observedAnywhere(h)}
+	if h != nil {
+		h.readings = different(h.readings)
+		b.readings, b.unreadable, b.repeats = h.readings, h.unreadable, h.usable-len(h.readings)
+		b.fingerprints = fingerprintsOf(b.readings, start)
+	}
+	return b
+}
+
+// completeHeadings takes the bins in order.
+func (im *Importer) completeHeadings(b *bin) {
+	if slices.ContainsFunc(im.queries, func(q *query) bool { return q.needsHeading }) {
+		im.headings.Expire(b.start)
 		for i := range b.readings {
 			if im.headings.Complete(&b.readings[i]) {
 				im.result.KeptHeadings++
 			}
 		}
 	}
-	panes := im.panes(queries, (*query).exact, b.readings)
-	counted := make([]api.ImportedBin, len(queries))
-	for i, share := range im.observedIn(b, queries) {
-		counted[i].StartMS = start
-		for _, e := range panes[i].Entries() {
-			counted[i].SpeedsCMPS, counted[i].Counts = append(counted[i].SpeedsCMPS, uint16(e.Speed)), append(counted[i].Counts, uint32(e.Weight))
-		}
-		if share *= observed; share < 1 {
-			counted[i].Observed = &share
-		}
+}
+
+func (b *bin) readingsWithout(known fingerprints) []reading.Reading {
+	return slices.DeleteFunc(slices.Clone(b.readings), func(r reading.Reading) bool {
+		_, found := slices.BinarySearch(known, fingerprintOf(&r, b.start))
+		return found
+	})
+}
+
+// count returns what each query makes of some of a bin's readings.
+func (im *Importer) count(b *bin, readings []reading.Reading) []history.Bin {
+	near := slices.DeleteFunc(slices.Clone(readings), func(r reading.Reading) bool {
+		cell, _, _ := im.city.Grid.Locate(r.Position)
+		return !im.needed[cell]
+	})
+	panes := im.panes(im.queries, (*query).exact, near)
+	counted := make([]history.Bin, len(im.queries))
+	for i, share := range im.observedIn(&bin{readings: near, unreadable: b.unreadable}, im.queries) {
+		counted[i].Fill(sketch.Merge(im.queries[i].row.Epsilon, panes[i]))
+		counted[i].Observed = share * b.observed
 	}
 	return counted
 }
 
 // observedAnywhere allows for the unreadable rows that could belong to any query: those without a position, and those without a time.
-func (im *Importer) observedAnywhere(b *bin) float64 {
+func (im *Importer) observedAnywhere(b *held) float64 {
 	share := shareOf(im.usable, im.usable+im.timeless)
 	if b == nil {
 		// Each row without a time may have been the only one of a bin that has none.
@@ -109,7 +140,7 @@ func shareOf(part, whole int) float64 {
 }
 
 // different drops the repeats among some readings, and leaves each vehicle's in order of time. Of two copies it keeps the one that says more.
-func (im *Importer) different(all []reading.Reading) []reading.Reading {
+func different(all []reading.Reading) []reading.Reading {
 	identity := func(a, b reading.Reading) int {
 		if a.Vehicle != b.Vehicle {
 			return cmp.Compare(a.Vehicle, b.Vehicle)
@@ -130,9 +161,7 @@ func (im *Importer) different(all []reading.Reading) []reading.Reading {
 		}
 		return cmp.Or(cmp.Compare(lacks(a), lacks(b)), cmp.Compare(a.Speed, b.Speed), cmp.Compare(a.Attributes, b.Attributes))
 	})
-	different := slices.CompactFunc(all, func(a, b reading.Reading) bool { return identity(a, b) == 0 })
-	im.result.Repeats += len(all) - len(different)
-	return different
+	return slices.CompactFunc(all, func(a, b reading.Reading) bool { return identity(a, b) == 0 })
 }
 
 // panes counts some readings for one form of each query. It changes their order.

@@ -1,23 +1,27 @@
 package importer
 
 import (
-	"encoding/json"
+	"context"
+	"errors"
 	"fmt"
-	"io"
+	"log/slog"
 	"maps"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
-	"reflect"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/gridline/gridline/api"
-	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/gateway/httpapi"
+	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/lab/memfiles"
+	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/readfile"
 )
 
@@ -55,61 +59,108 @@ var (
 	}
 )
 
-// An outcome is what an import read, sent and says.
-type outcome struct {
-	readfile.Report
-	Result
-	sent api.Import
-	err  error
+// A cluster takes imports into a history in memory, as a gateway would.
+type cluster struct {
+	t *testing.T
+	history.History
+	city    *city.City
+	queries map[string]*view.Query
+	chosen  []string // the queries that files are imported for
 }
 
-// run imports some files for those queries, through a gateway that gives a reply.
-func run(t *testing.T, reply string, files ...string) (o outcome) {
-	folder := t.TempDir()
+func registered(id string) api.Registered {
+	return api.Registered{ID: id, FirstGeneration: uint64(len(id))<<8 + uint64(id[0]), Query: api.Query{
+		Area: api.LineString([][2]float64{{0.01, 0}, {0.01, 0.02}}), WidthM: 10, WindowS: 1, RefreshS: 1, Epsilon: 0.3, Measures: measures[id],
+	}}
+}
+
+func newCluster(t *testing.T) *cluster {
+	c := &cluster{
+		t: t, History: history.History{Store: &memfiles.Store{}, Cluster: "c", Log: slog.Default()}, queries: map[string]*view.Query{}, chosen: slices.Collect(maps.Keys(measures)),
+		city: must(city.New(city.File{BBox: []float64{0, 0, 0.1, 0.1}, Stations: []city.Station{{ID: 0}, {ID: 1}, {ID: 2}}})),
+	}
+	for id := range measures {
+		c.queries[id] = new(must(httpapi.Compile(id, registered(id).Query, c.city)))
+		c.queries[id].Key = registered(id).FirstGeneration
+	}
+	return c
+}
+
+func (c *cluster) find(named []api.BatchQuery) (queries []*view.Query) {
+	for _, q := range named {
+		if queries = append(queries, c.queries[q.ID]); q.FirstGeneration != c.queries[q.ID].Key {
+			c.t.Errorf("the import may reach another query: %+v", q)
+		}
+	}
+	return queries
+}
+
+func (c *cluster) Manifests(ctx context.Context, r api.ManifestRequest) ([]api.Manifest, error) {
+	return c.History.Manifests(ctx, c.find(r.Queries), r.FromMS, r.ToMS)
+}
+
+func (c *cluster) Import(ctx context.Context, b *api.Batch) (api.ImportResult, error) {
+	now := time.Now().UnixMilli()
+	recorded, _, err := c.ImportBatch(ctx, b, &history.Destination{Queries: c.find(b.Queries), Bin: 300, Retained: reading.SecondOf(now), ImportedMS: now})
+	if errors.Is(err, history.ErrChanged) {
+		err = &api.Problem{Status: http.StatusPreconditionFailed}
+	}
+	return history.ImportResult(recorded), err
+}
+
+// An outcome is what an import read and says.
+type outcome struct {
+	*cluster
+	readfile.Report
+	Result
+	err error
+}
+
+// run imports some files, after prepare, if that is not nil.
+func (c *cluster) run(prepare func(*Importer), files ...string) outcome {
+	folder := c.t.TempDir()
 	for i, file := range files {
 		text := strings.NewReplacer("DAY", day.Format(time.DateOnly), "LATER", later.Format(time.DateOnly)).Replace(file)
 		must(0, os.WriteFile(filepath.Join(folder, fmt.Sprint(i)), []byte(text), 0o600))
 	}
-	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		must(0, json.NewDecoder(r.Body).Decode(&o.sent))
-		io.WriteString(w, reply)
-	}))
-	defer gateway.Close()
 	var queries []api.Registered
-	for id, m := range measures {
-		queries = append(queries, api.Registered{ID: id, FirstGeneration: 7, Query: api.Query{
-			Area: api.LineString([][2]float64{{0.01, 0}, {0.01, 0.02}}), WidthM: 10, WindowS: 1, RefreshS: 1, Epsilon: 0.3, Measures: m,
-		}})
+	for _, id := range c.chosen {
+		queries = append(queries, registered(id))
 	}
-	im := must(New(must(city.New(city.File{BBox: []float64{0, 0, 0.1, 0.1}, Stations: []city.Station{{ID: 0}, {ID: 1}, {ID: 2}}})), queries))
-	o.Report = must(readfile.Read(t.Context(), []string{folder}, readfile.Format{}, readfile.Sink{Exclude: im.Exclude, Take: im.Add}))
-	if o.Result, o.err = im.Send(t.Context(), must(client.New(client.Options{API: []string{gateway.URL}})), nil); o.err != nil && len(o.sent.Queries) > 0 {
+	im := must(New(c.city, queries))
+	if prepare != nil {
+		prepare(im)
+	}
+	o := outcome{cluster: c, Report: must(readfile.Read(c.t.Context(), []string{folder}, readfile.Format{}, readfile.Sink{Exclude: im.Exclude, Take: im.Add}))}
+	o.Result, o.err = im.Send(c.t.Context(), c, nil)
+	return o
+}
+
+// run imports some files into a new cluster.
+func run(t *testing.T, files ...string) outcome {
+	o := newCluster(t).run(nil, files...)
+	if o.err != nil && len(o.bins("all")) > 0 {
 		t.Fatal(o.err)
-	} else if o.err != nil {
-		t.Log(o.err)
 	}
 	return o
 }
 
-func (o *outcome) bins(id string) []api.ImportedBin {
-	if i := slices.IndexFunc(o.sent.Queries, func(q api.ImportedQuery) bool { return q.Query == id }); i >= 0 {
-		return o.sent.Queries[i].Bins
-	}
-	return nil
+// bins returns the answers for a query's bins that are there.
+func (c *cluster) bins(id string) (found []history.Answer) {
+	period := must(history.NewPeriod(&api.HistoryRequest{FromMS: day.UnixMilli(), ToMS: day.AddDate(0, 0, 3).UnixMilli(), StepS: 300}, 300))
+	found = make([]history.Answer, period.Steps())
+	must(0, c.Answer(c.t.Context(), []*view.Query{c.queries[id]}, period, func(a *history.Answer) { found[a.Step] = *a }))
+	return slices.DeleteFunc(found, func(a history.Answer) bool { return a.Status == answer.Incomplete })
 }
 
 // want compares each query's bins, written as their counts and any observed share.
-func (o *outcome) want(t *testing.T, all map[string]string) {
+func (c *cluster) want(t *testing.T, all map[string]string) {
 	t.Helper()
 	for id, want := range all {
 		var got []string
-		for _, b := range o.bins(id) {
-			count := uint32(0)
-			for _, n := range b.Counts {
-				count += n
-			}
-			if got = append(got, fmt.Sprint(count)); b.Observed != nil {
-				got[len(got)-1] += fmt.Sprintf("@%.2f", *b.Observed)
+		for _, b := range c.bins(id) {
+			if got = append(got, fmt.Sprint(b.Count)); b.Observed < 1 {
+				got[len(got)-1] += fmt.Sprintf("@%.2f", b.Observed)
 			}
 		}
 		if strings.Join(got, " ") != want {
@@ -119,15 +170,13 @@ func (o *outcome) want(t *testing.T, all map[string]string) {
 }
 
 func TestAFileBecomesBinsAndEveryRowIsAccountedFor(t *testing.T) {
-	o := run(t, "", readings)
-	if want := []api.ImportedBin{
-		{StartMS: ten, SpeedsCMPS: []uint16{0, 500}, Counts: []uint32{1, 2}}, {StartMS: ten + 300_000}, {StartMS: ten + 600_000},
-		{StartMS: later.Add(10 * time.Hour).UnixMilli(), SpeedsCMPS: []uint16{300}, Counts: []uint32{1}},
-	}; !reflect.DeepEqual(o.bins("northbound buses"), want) {
-		t.Errorf("sent %+v", o.sent)
+	o := run(t, readings)
+	var got []string
+	for _, b := range o.bins("northbound buses") {
+		got = append(got, fmt.Sprint(b.Step, b.Count, b.Standing, int(b.Mean)))
 	}
-	if o.sent.Queries[0].FirstGeneration != 7 || !o.sent.KeepReadings {
-		t.Errorf("the import may reach another query, or empty an earlier one: %+v", o.sent)
+	if !slices.Equal(got, []string{"120 3 1 5000", "121 0 0 0", "122 0 0 0", "696 1 0 3000"}) {
+		t.Errorf("the bins are %q", got)
 	}
 	lines := map[string]int64{}
 	for _, reason := range o.LeftOut {
@@ -141,7 +190,7 @@ func TestAFileBecomesBinsAndEveryRowIsAccountedFor(t *testing.T) {
 const head = "vehicle,time,lon,lat,speed_mps,heading_deg,class\n"
 
 func TestAnUnreadableRowLowersWhatIsObservedWhereItMightHaveCounted(t *testing.T) {
-	o := run(t, "", head+`a,DAYT10:00:00Z,0.01,0.01,5,0,bus
+	o := run(t, head+`a,DAYT10:00:00Z,0.01,0.01,5,0,bus
 b,DAYT10:00:00Z,0.01,0.01,,0,car
 c,DAYT10:00:00Z,0.05,0.05,,0,bus
 a,DAYT10:05:00Z,0.01,0.01,5,0,bus
@@ -156,13 +205,13 @@ a,DAYT10:15:00Z,0.01,0.01,fast,0,bus
 }
 
 func TestAPauseIsNotTakenForAnEmptyRoadIfRowsWithoutATimeCouldFillIt(t *testing.T) {
-	o := run(t, "", head+"a,DAYT10:00:00Z,0.01,0.01,5,0,bus\na,five past,0.01,0.01,5,0,bus\na,DAYT10:10:00Z,0.01,0.01,5,0,bus\n")
+	o := run(t, head+"a,DAYT10:00:00Z,0.01,0.01,5,0,bus\na,five past,0.01,0.01,5,0,bus\na,DAYT10:10:00Z,0.01,0.01,5,0,bus\n")
 	o.want(t, map[string]string{"all": "1@0.67 0@0.00 1@0.67"})
 }
 
 func TestAQueryGetsNothingFromFilesThatLackTheFieldByWhichItFilters(t *testing.T) {
 	for _, file := range []string{"vehicle,time,lon,lat,speed_mps\na,DAYT10:00:00Z,0.01,0.01,5\n", head + "a,DAYT10:00:00Z,0.01,0.01,5,NA,\n", head + "a,DAYT10:00:00Z,0.01,0.01,5,north,7\n"} {
-		o := run(t, "", file)
+		o := run(t, file)
 		o.want(t, map[string]string{"all": "1", "north": "", "buses": "", "northbound buses": ""})
 		if len(o.LackHeadings) != 2 || !slices.Equal(o.LackClasses, []string{"buses"}) || len(o.Counted) != 1 {
 			t.Errorf("%+v", o.Result)
@@ -171,13 +220,13 @@ func TestAQueryGetsNothingFromFilesThatLackTheFieldByWhichItFilters(t *testing.T
 }
 
 func TestRowsThatLackAFieldAreNotTakenForAnEmptyRoad(t *testing.T) {
-	o := run(t, "", head+"a,DAYT10:00:00Z,0.01,0.01,5,0,bus\nb,DAYT10:00:00Z,0.01,0.01,5,0,coach\n",
+	o := run(t, head+"a,DAYT10:00:00Z,0.01,0.01,5,0,bus\nb,DAYT10:00:00Z,0.01,0.01,5,0,coach\n",
 		"vehicle,time,lon,lat,speed_mps\na,DAYT10:00:00Z,0.01,0.01,5\nc,DAYT10:05:00Z,0.01,0.01,5\n")
 	o.want(t, map[string]string{"all": "2 1", "north": "2 0@0.00", "buses": "1@0.50 0@0.00"})
 }
 
 func TestVehiclesInAQueueCountInTheirDirectionThoughTheyGiveNoHeading(t *testing.T) {
-	o := run(t, "", head+`a,DAYT10:05:30Z,0.01,0.01,0,-1,bus
+	o := run(t, head+`a,DAYT10:05:30Z,0.01,0.01,0,-1,bus
 a,DAYT10:04:50Z,0.01,0.0099,5,0,bus
 a,DAYT10:04:55Z,0.01,0.01,0,NA,bus
 b,DAYT10:04:50Z,0.01,0.0101,5,180,bus
@@ -189,8 +238,12 @@ b,DAYT10:04:55Z,0.01,0.01,0,,bus
 }
 
 func TestReadingsInBinsThatTheClusterHasRecordedAreNotCalledImported(t *testing.T) {
-	o := run(t, fmt.Sprintf(`{"recorded": {"all": [%d], "buses": [%[1]d, %d]}}`, ten, ten+300_000),
-		head+"a,DAYT10:00:00Z,0.01,0.01,5,0,bus\nb,DAYT10:00:00Z,0.01,0.01,5,0,bus\na,DAYT10:05:00Z,0.01,0.01,5,0,bus\n")
+	c := newCluster(t)
+	recorded := func(id string, ms int64) history.Bin {
+		return history.Bin{Query: id, Generation: c.queries[id].Key, StartMS: ms, Seconds: 300}
+	}
+	must(0, c.Write(t.Context(), []history.Bin{recorded("all", ten), recorded("buses", ten), recorded("buses", ten+300_000)}))
+	o := c.run(nil, head+"a,DAYT10:00:00Z,0.01,0.01,5,0,bus\nb,DAYT10:00:00Z,0.01,0.01,5,0,bus\na,DAYT10:05:00Z,0.01,0.01,5,0,bus\n")
 	if !maps.Equal(o.Counted, map[string]int{"all": 1, "north": 3, "northbound buses": 3}) || !maps.Equal(o.Recorded, map[string]Unused{"all": {1, 2}, "buses": {2, 3}}) {
 		t.Errorf("%+v", o.Result)
 	}
@@ -202,13 +255,13 @@ func TestAColumnOfZerosIsNotBelievedOfVehiclesThatDrive(t *testing.T) {
 		for i := range 30 {
 			file += fmt.Sprintf("bus,DAYT10:00:%02dZ,0.01,%f,%v,0,bus\n", i, 0.01+float64(i)*stepDegrees, mps)
 		}
-		return run(t, "", file)
+		return run(t, file)
 	}
 	if o := driving(11, -1e-4); len(o.LackHeadings) != 2 || !maps.Equal(o.Counted, map[string]int{"all": 30, "buses": 30}) {
 		t.Errorf("going south: %+v", o.Result)
 	}
-	if o := driving(0, 1e-4); o.err == nil || !strings.Contains(o.err.Error(), "every speed is 0") || len(o.sent.Queries) > 0 {
-		t.Errorf("without speeds: %v, and %+v was sent", o.err, o.sent)
+	if o := driving(0, 1e-4); o.err == nil || !strings.Contains(o.err.Error(), "every speed is 0") || len(o.bins("all")) > 0 {
+		t.Errorf("without speeds: %v, and %+v was stored", o.err, o.bins("all"))
 	}
 	for _, o := range []outcome{driving(11, 1e-4), driving(0, 0)} {
 		if o.Counted["north"] != 30 {

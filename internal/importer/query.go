@@ -27,11 +27,20 @@ func newQuery(r *api.Registered, c *city.City) (*query, error) {
 	if err != nil {
 		return nil, err
 	}
-	row.Epsilon, row.Weight = 0, reading.ByTime // the gateway weighs and rounds
+	exact := row
+	exact.Epsilon = 0
 	return &query{
-		id: r.ID, firstGeneration: r.FirstGeneration, grid: &c.Grid, row: row, compiled: pane.Compile(&c.Grid, &row, nil),
+		id: r.ID, firstGeneration: r.FirstGeneration, grid: &c.Grid, row: row, compiled: pane.Compile(&c.Grid, &exact, nil),
 		needsHeading: row.Course != nil || !row.Headings.Has(reading.NoHeading), needsClass: row.Classes != 0 && row.Classes.With(reading.Other) != row.Classes,
 	}, nil
+}
+
+func namesOf(queries []*query) []api.BatchQuery {
+	names := make([]api.BatchQuery, len(queries))
+	for i, q := range queries {
+		names[i] = api.BatchQuery{ID: q.id, FirstGeneration: q.firstGeneration}
+	}
+	return names
 }
 
 func (q *query) exact() *pane.Query { return q.compiled }

@@ -14,7 +14,7 @@ func (im *Importer) checkZeros() error {
 	}
 	drives, northward := 0, 0
 	for _, b := range im.bins {
-		b.readings = im.different(b.readings)
+		b.readings = different(b.readings)
 		for i := 1; i < len(b.readings); i++ {
 			from, to := &b.readings[i-1], &b.readings[i]
 			if from.Vehicle != to.Vehicle || !track.IsDrive(track.Metres(from.Position, to.Position), float64(to.Time-from.Time)/1000) {

@@ -34,6 +34,7 @@ Of these 248, 222 are fixed. The others come first under each heading, and are t
 - [An MQTT 3.1.1 client that had subscribed to refusals got a PUBACK for readings that were not saved](puback-followed-a-refusal.md)
 - [The coordinators could take rows back from the saved view of another cluster](rows-were-taken-from-another-clusters-view.md)
 - [A second import wiped an earlier one with which it shared no bin of readings](second-import-empties-the-first.md)
+- [One stray row replaced a bin of an earlier import](../overlapping-imports.md)
 - [An empty file of history was taken for a failing store, so missed bins were never made again](short-history-file-fails-the-store.md)
 - [`drain --wait` called a station drained when the leader merely had no report from it](silence-taken-for-drained.md)
 - [A stolen station could act for any group in its messages to other stations](stolen-station-among-stations.md)

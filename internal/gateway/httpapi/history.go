@@ -47,6 +47,7 @@ type historyHandlers struct {
 	users   chan struct{} // a semaphore of the full turns
 	brief   chan struct{} // and one of the brief turn
 	deleted deletedWriter
+	hours   hourLocks
 }
 
 func newHistoryHandlers(ctx context.Context, b *backend, o Options) *historyHandlers {
@@ -66,12 +67,7 @@ func (h *historyHandlers) register(rs *routes) {
 		route: "POST /v1/history", right: Read, id: "post-history", summary: "Answer for any choice of bins, for many queries",
 		details: "It gives at most 250,000 answers.", refusals: notFound, maxBody: maxHistoryBytes,
 	}, h.postHistory)
-	register(rs, operation{
-		route: "POST /v1/history/import", right: Manage, id: "import-history", summary: "Add bins that were made from old readings",
-		refusals: []int{http.StatusNotFound, http.StatusConflict}, maxBody: maxHistoryBytes, unchecked: true,
-		details: "The reply is 204 if all were taken. A bin that the cluster records itself is not, and a reply of 200 lists those.",
-		replies: map[string]*huma.Response{"204": {Description: "No Content"}},
-	}, h.importHistory)
+	h.registerImports(rs)
 	register(rs, operation{
 		route: "GET /v1/history/deleted", right: Read, id: "list-deleted", summary: "List the deleted queries whose history is kept",
 	}, h.listDeleted)

@@ -2,102 +2,18 @@ package httpapi
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"net/http"
 	"slices"
 	"time"
 
-	"github.com/danielgtaylor/huma/v2"
-
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/history"
-	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/quantile/area"
 )
-
-type importReply struct {
-	Status int
-	Body   api.ImportResult
-}
-
-func (h *historyHandlers) importHistory(ctx context.Context, in *struct{ Body api.Import }) (*importReply, error) {
-	ids := make([]string, len(in.Body.Queries))
-	for i, q := range in.Body.Queries {
-		ids[i] = q.Query
-	}
-	if len(ids) == 0 {
-		return nil, invalid("body.queries", "there is nothing to import")
-	}
-	_, c, err := h.open()
-	if err != nil {
-		return nil, err
-	}
-	if err := h.backend.catchUp(ctx); err != nil { // or the bins might be filed under a query that has been deleted
-		return nil, huma.Error503ServiceUnavailable(err.Error())
-	}
-	queries, err := h.standing(ctx, "body.queries", ids)
-	if err != nil {
-		return nil, err
-	}
-	var millis int64
-	if err := h.backend.do(func(now node.Now) error { millis = h.backend.Millis(now); return h.backend.Ready(now) }); err != nil {
-		return nil, err
-	}
-	binMS, oldest := int64(c.HistoryBinS)*1000, max(0, time.UnixMilli(millis).AddDate(0, 0, -c.HistoryDays).UnixMilli())
-	var bins []history.Bin
-	firstBins := map[uint64]reading.Second{}
-	for i, imported := range in.Body.Queries {
-		q := &queries[i].Query
-		if !access.PrincipalOf(ctx).Owns(q.Owner) {
-			return nil, refuse(http.StatusForbidden, "body.queries", "%q was made with another token, so importing needs the right to administer", q.ID)
-		}
-		if imported.FirstGeneration != 0 && imported.FirstGeneration != q.FirstKey() {
-			return nil, refuse(http.StatusConflict, fmt.Sprintf("body.queries[%d].first_generation", i), "query %q has been deleted and made again since these bins were made", q.ID)
-		}
-		firstBins[q.FirstKey()] = q.FirstBin(reading.Second(c.HistoryBinS))
-		for j := range imported.Bins {
-			b, err := history.Imported(q, &imported.Bins[j], c.HistoryBinS, max(millis, history.BeforeAllImports+1))
-			if b.StartMS%binMS != 0 || b.StartMS < oldest || b.StartMS > millis-binMS {
-				err = fmt.Errorf("start_ms %d is not the start of a bin of %d s that has ended, within the last %d days", b.StartMS, c.HistoryBinS, c.HistoryDays)
-			}
-			if err != nil {
-				return nil, invalid(fmt.Sprintf("body.queries[%d].bins[%d]", i, j), "%v", err)
-			}
-			if in.Body.KeepReadings && b.Count == 0 {
-				b.ImportedMS = history.BeforeAllImports
-			}
-			bins = append(bins, b)
-		}
-	}
-	principal := access.PrincipalOf(ctx)
-	if err := h.backend.mayStore(principal); err != nil {
-		return nil, err
-	}
-	recorded, err := useStore(ctx, h, func(ctx context.Context, kept *history.History) ([]history.Bin, error) {
-		wanted, recorded, err := kept.Unrecorded(ctx, bins, firstBins, reading.SecondOf(millis)-c.Schedule.Retention())
-		if err != nil {
-			return nil, err
-		}
-		bytes, err := kept.Import(ctx, wanted, principal.Name)
-		principal.ChargeStore(bytes)
-		return recorded, err
-	})
-	if errors.Is(err, history.ErrTooManyFiles) {
-		return nil, refuse(http.StatusTooManyRequests, "body.queries", "%v; try again when they have been compacted, with more bins in each request", history.ErrTooManyFiles)
-	} else if err != nil || len(recorded) == 0 {
-		return &importReply{Status: http.StatusNoContent}, err
-	}
-	result := api.ImportResult{Recorded: map[string][]int64{}}
-	for _, b := range recorded {
-		result.Recorded[b.Query] = append(result.Recorded[b.Query], b.StartMS)
-	}
-	return &importReply{http.StatusOK, result}, nil
-}
 
 // A deletedWriter stores the records of deleted queries, without holding up a deletion when the store fails.
 type deletedWriter struct{ waiting, writing chan struct{} } // semaphores

@@ -1,0 +1,43 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+
+	"github.com/gridline/gridline/api"
+)
+
+// Batches makes the calls of "gridline history import", which may change with that command. Other programs use Import.
+type Batches struct{ Client *Client }
+
+// Manifests returns what has been imported already.
+func (b Batches) Manifests(ctx context.Context, r api.ManifestRequest) ([]api.Manifest, error) {
+	var reply api.Manifests
+	err := b.call(ctx, http.MethodPost, "manifests", r, &reply)
+	return reply.Bins, err
+}
+
+// WriteNote stores a note, and returns its name.
+func (b Batches) WriteNote(ctx context.Context, n api.Note) (string, error) {
+	var stored api.Extent
+	err := b.call(ctx, http.MethodPost, "notes", n, &stored)
+	return stored.Note, err
+}
+
+// ReadNote returns some bytes of one of a day's notes.
+func (b Batches) ReadNote(ctx context.Context, dayMS int64, e api.Extent) ([]byte, error) {
+	var n api.Note
+	err := b.call(ctx, http.MethodGet, fmt.Sprintf("notes/%s?day_ms=%d&offset=%d&size=%d", segment(e.Note), dayMS, e.Offset, e.Size), nil, &n)
+	return n.Data, err
+}
+
+// Import stores a batch, and says which of its bins were not taken.
+func (b Batches) Import(ctx context.Context, batch *api.Batch) (result api.ImportResult, err error) {
+	err = b.call(ctx, http.MethodPost, "batches", batch, &result)
+	return result, err
+}
+
+func (b Batches) call(ctx context.Context, method, path string, in, out any) error {
+	return b.Client.callWithin(ctx, b.Client.options.Timeout+historyTimeout, method, "/v1/history/import/"+path, in, out)
+}

@@ -1,0 +1,253 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/access"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+const hourMS, dayMS = 3600_000, 24 * 3600_000
+
+func (h *historyHandlers) registerImports(rs *routes) {
+	ofQueries := []int{http.StatusNotFound, http.StatusConflict}
+	noContent := func() map[string]*huma.Response { return map[string]*huma.Response{"204": {Description: "No Content"}} }
+	register(rs, operation{
+		route: "POST /v1/history/import", right: Manage, id: "import-history", summary: "Add bins that were made from old readings",
+		refusals: ofQueries, maxBody: maxHistoryBytes, unchecked: true, replies: noContent(),
+		details: "The reply is 204 if all were taken. A bin that the cluster records itself is not, and a reply of 200 lists those.",
+	}, h.importHistory)
+
+	const ofCommand = "It serves the command \"gridline history import\", and may change with that."
+	register(rs, operation{
+		route: "POST /v1/history/import/manifests", right: Manage, id: "list-manifests", summary: "List the parts of imported bins",
+		details: ofCommand, refusals: ofQueries, maxBody: maxHistoryBytes, unchecked: true,
+	}, h.listManifests)
+	register(rs, operation{
+		route: "POST /v1/history/import/batches", right: Manage, id: "import-batch", summary: "Add parts to imported bins, or replace them",
+		details: ofCommand, refusals: append(ofQueries, http.StatusPreconditionFailed), maxBody: maxHistoryBytes, unchecked: true, replies: noContent(),
+	}, h.importBatch)
+	register(rs, operation{
+		route: "POST /v1/history/import/notes", right: Manage, id: "write-note", summary: "Store fingerprints of imported readings",
+		details: ofCommand, maxBody: maxHistoryBytes, unchecked: true,
+	}, h.writeNote)
+	register(rs, operation{
+		route: "GET /v1/history/import/notes/{name}", right: Manage, id: "read-note", summary: "Read fingerprints of imported readings",
+		details: ofCommand, refusals: []int{http.StatusNotFound},
+	}, h.readNote)
+}
+
+// A destination is the queries of an import, and the bins that they take.
+type destination struct {
+	history.Destination
+	days int
+}
+
+// destinationOf checks that the caller may import to some queries.
+func (h *historyHandlers) destinationOf(ctx context.Context, named []api.BatchQuery) (*destination, error) {
+	_, c, err := h.open()
+	if err != nil {
+		return nil, err
+	}
+	if err := h.backend.catchUp(ctx); err != nil { // or the bins might be filed under a query that has been deleted
+		return nil, huma.Error503ServiceUnavailable(err.Error())
+	}
+	var millis int64
+	if err := h.backend.do(func(now node.Now) error { millis = h.backend.Millis(now); return h.backend.Ready(now) }); err != nil {
+		return nil, err
+	}
+	d := &destination{days: c.HistoryDays, Destination: history.Destination{
+		Bin: reading.Second(c.HistoryBinS), Retained: reading.SecondOf(millis) - c.Schedule.Retention(),
+		ImportedMS: max(millis, history.BeforeAllImports+1), Token: access.PrincipalOf(ctx).Name,
+	}}
+	if len(named) == 0 {
+		return d, nil
+	}
+	ids := make([]string, len(named))
+	for i, q := range named {
+		ids[i] = q.ID
+	}
+	queries, err := h.standing(ctx, "body.queries", ids)
+	for i := range queries {
+		q := &queries[i].Query
+		if !access.PrincipalOf(ctx).Owns(q.Owner) {
+			return nil, refuse(http.StatusForbidden, "body.queries", "%q was made with another token, so importing needs the right to administer", q.ID)
+		}
+		if named[i].FirstGeneration != 0 && named[i].FirstGeneration != q.FirstKey() {
+			return nil, refuse(http.StatusConflict, fmt.Sprintf("body.queries[%d].first_generation", i), "query %q has been deleted and made again since these bins were made", q.ID)
+		}
+		d.Queries = append(d.Queries, q)
+	}
+	return d, err
+}
+
+// checkStart says why a time is not the start of a bin that can be imported, if it is not.
+func (d *destination) checkStart(ms int64) error {
+	if ms%d.Bin.Millis() != 0 || ms < max(0, time.UnixMilli(d.ImportedMS).AddDate(0, 0, -d.days).UnixMilli()) || ms > d.ImportedMS-d.Bin.Millis() {
+		return fmt.Errorf("start_ms %d is not the start of a bin of %d s that has ended, within the last %d days", ms, d.Bin, d.days)
+	}
+	return nil
+}
+
+func nothingToImport() error { return invalid("body.queries", "there is nothing to import") }
+
+func (h *historyHandlers) importHistory(ctx context.Context, in *struct{ Body api.Import }) (*importReply, error) {
+	named := make([]api.BatchQuery, len(in.Body.Queries))
+	for i, q := range in.Body.Queries {
+		named[i] = api.BatchQuery{ID: q.Query, FirstGeneration: q.FirstGeneration}
+	}
+	if len(named) == 0 {
+		return nil, nothingToImport()
+	}
+	to, err := h.destinationOf(ctx, named)
+	if err != nil {
+		return nil, err
+	}
+	var bins []history.Bin
+	for i, imported := range in.Body.Queries {
+		for j := range imported.Bins {
+			b, err := history.Imported(to.Queries[i], &imported.Bins[j], int(to.Bin), to.ImportedMS)
+			if err = errors.Join(to.checkStart(b.StartMS), err); err != nil {
+				return nil, invalid(fmt.Sprintf("body.queries[%d].bins[%d]", i, j), "%v", err)
+			}
+			if in.Body.KeepReadings && b.Count == 0 {
+				b.ImportedMS = history.BeforeAllImports
+			}
+			bins = append(bins, b)
+		}
+	}
+	return importReplyOf(storeCharged(ctx, h, func(ctx context.Context, kept *history.History) ([]history.Bin, int, error) {
+		return kept.Import(ctx, bins, &to.Destination)
+	}))
+}
+
+func (h *historyHandlers) importBatch(ctx context.Context, in *struct{ Body api.Batch }) (*importReply, error) {
+	bins := in.Body.Bins
+	if rows := len(bins) * len(in.Body.Queries); rows == 0 {
+		return nil, nothingToImport()
+	} else if rows > history.MaxBatchRows {
+		return nil, invalid("body.bins", "a batch has at most %d bins of all its queries together", history.MaxBatchRows)
+	}
+	to, err := h.destinationOf(ctx, in.Body.Queries)
+	if err != nil {
+		return nil, err
+	}
+	for i, b := range bins {
+		if err := to.checkStart(b.StartMS); err != nil {
+			return nil, invalid(fmt.Sprintf("body.bins[%d]", i), "%v", err)
+		} else if i > 0 && b.StartMS <= bins[i-1].StartMS || b.StartMS/dayMS != bins[0].StartMS/dayMS {
+			return nil, invalid("body.bins", "they must ascend, within one day in UTC")
+		}
+	}
+	return importReplyOf(storeCharged(ctx, h, func(ctx context.Context, kept *history.History) ([]history.Bin, int, error) {
+		defer h.hours.lock(bins[0].StartMS, bins[len(bins)-1].StartMS)()
+		return kept.ImportBatch(ctx, &in.Body, &to.Destination)
+	}))
+}
+
+// hourLocks lets the batches of one gateway take turns at an hour's bins, so that they need not withdraw. Days that are a week apart share theirs.
+type hourLocks [7][24]sync.Mutex
+
+func (l *hourLocks) lock(firstMS, lastMS int64) (unlock func()) {
+	hours := l[firstMS/dayMS%7][firstMS%dayMS/hourMS : lastMS%dayMS/hourMS+1]
+	for i := range hours {
+		hours[i].Lock()
+	}
+	return func() {
+		for i := range hours {
+			hours[i].Unlock()
+		}
+	}
+}
+
+// storeCharged is useStore for an f that stores some bytes, which count against the caller's quota.
+func storeCharged[T any](ctx context.Context, h *historyHandlers, f func(context.Context, *history.History) (T, int, error)) (none T, _ error) {
+	principal := access.PrincipalOf(ctx)
+	if err := h.backend.mayStore(principal); err != nil {
+		return none, err
+	}
+	return useStore(ctx, h, func(ctx context.Context, kept *history.History) (T, error) {
+		result, bytes, err := f(ctx, kept)
+		principal.ChargeStore(bytes)
+		return result, err
+	})
+}
+
+type importReply struct {
+	Status int
+	Body   api.ImportResult
+}
+
+func importReplyOf(recorded []history.Bin, err error) (*importReply, error) {
+	switch {
+	case errors.Is(err, history.ErrTooManyFiles):
+		return nil, refuse(http.StatusTooManyRequests, "body.queries", "%v; try again when they have been compacted, with more bins in each request", history.ErrTooManyFiles)
+	case errors.Is(err, history.ErrChanged):
+		return nil, refuse(http.StatusPreconditionFailed, "body.bins", "%v", history.ErrChanged)
+	case errors.Is(err, history.ErrMalformed):
+		return nil, invalid("body.bins", "%v", history.ErrMalformed)
+	case err != nil || len(recorded) == 0:
+		return &importReply{Status: http.StatusNoContent}, err
+	}
+	return &importReply{http.StatusOK, history.ImportResult(recorded)}, nil
+}
+
+func (h *historyHandlers) listManifests(ctx context.Context, in *struct{ Body api.ManifestRequest }) (*reply[api.Manifests], error) {
+	r := &in.Body
+	if len(r.Queries) == 0 {
+		return nil, nothingToImport()
+	} else if r.FromMS < 0 || r.ToMS <= r.FromMS || (r.ToMS-1)/dayMS != r.FromMS/dayMS {
+		return nil, invalid("body.to_ms", "it must be after from_ms, within one day in UTC")
+	}
+	to, err := h.destinationOf(ctx, r.Queries)
+	if err != nil {
+		return nil, err
+	}
+	found, err := readStore(ctx, h, func(ctx context.Context, kept *history.History) ([]api.Manifest, error) {
+		return kept.Manifests(ctx, to.Queries, r.FromMS, r.ToMS)
+	})
+	return &reply[api.Manifests]{api.Manifests{Bins: found}}, err
+}
+
+func (h *historyHandlers) writeNote(ctx context.Context, in *struct{ Body api.Note }) (*reply[api.Extent], error) {
+	to, err := h.destinationOf(ctx, nil)
+	if err != nil {
+		return nil, err
+	} else if err := to.checkStart(in.Body.DayMS); err != nil {
+		return nil, invalid("body.day_ms", "%v", err)
+	}
+	name, err := storeCharged(ctx, h, func(ctx context.Context, kept *history.History) (string, int, error) {
+		name, err := kept.WriteNote(ctx, in.Body)
+		return name, max(len(in.Body.Data), history.LeastFileBytes), err
+	})
+	return &reply[api.Extent]{api.Extent{Note: name, Size: len(in.Body.Data)}}, err
+}
+
+func (h *historyHandlers) readNote(ctx context.Context, in *struct {
+	Name   string `path:"name"`
+	DayMS  int64  `query:"day_ms" required:"true" minimum:"0" maximum:"7258118400000"`
+	Offset int    `query:"offset" minimum:"0" maximum:"33554432"`
+	Size   int    `query:"size" required:"true" minimum:"1" maximum:"4194304"`
+}) (*reply[api.Note], error) {
+	if err := reserve(ctx, 3*in.Size); err != nil {
+		return nil, err
+	}
+	data, err := readStore(ctx, h, func(ctx context.Context, kept *history.History) ([]byte, error) {
+		return kept.ReadNote(ctx, in.DayMS, api.Extent{Note: in.Name, Offset: in.Offset, Size: in.Size})
+	})
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, refuse(http.StatusNotFound, "path.name", "the fingerprints of an earlier import are missing from the store, so its bins can only be replaced: give --covers")
+	}
+	return &reply[api.Note]{api.Note{DayMS: in.DayMS, Data: data}}, err
+}

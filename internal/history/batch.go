@@ -1,0 +1,247 @@
+package history
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"slices"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/quantile/sketch"
+)
+
+// MaxBatchRows bounds the memory that a batch takes: it has a row for each of its bins and queries.
+const MaxBatchRows = 100_000
+
+// ErrChanged is the refusal of a batch that was made for other manifests than its bins have now.
+var ErrChanged = errors.New("another import has changed these bins meanwhile")
+
+// importedOf selects the imported bins of some queries in a span, but for those that replace nothing.
+func importedOf(queries []*view.Query, fromMS, toMS int64) *selection {
+	want := &selection{from: reading.SecondOf(fromMS), to: reading.SecondOf(toMS), since: BeforeAllImports + 1}
+	for _, q := range queries {
+		want.generations = append(want.generations, q.FirstKey())
+	}
+	slices.Sort(want.generations)
+	return want
+}
+
+// Manifests returns those of some queries' bins, in a span within one day, in order of time.
+func (h *History) Manifests(ctx context.Context, queries []*view.Query, fromMS, toMS int64) (found []api.Manifest, err error) {
+	type use struct {
+		startMS int64
+		name    string
+	}
+	uses := map[use]bool{}
+	want := importedOf(queries, fromMS, toMS)
+	want.keysOnly = true
+	files, err := h.files(ctx, want.from/day*day)
+	if err == nil {
+		err = h.read(ctx, want.from/day*day, files, want, func(b *Bin) {
+			if b.Manifest != "" || b.Count > 0 {
+				uses[use{b.StartMS, b.Manifest}] = true
+			}
+		})
+	}
+	read := map[string]manifest{}
+	for u := range uses {
+		if err == nil && read[u.name] == nil {
+			read[u.name], err = h.readManifest(ctx, fromMS, u.name)
+		}
+		m := api.Manifest{StartMS: u.startMS, Parts: read[u.name][u.startMS]}
+		if m.Parts != nil {
+			m.Name = u.name
+		}
+		found = append(found, m)
+	}
+	slices.SortFunc(found, func(a, b api.Manifest) int {
+		return cmp.Or(cmp.Compare(a.StartMS, b.StartMS), cmp.Compare(a.Name, b.Name))
+	})
+	return found, err
+}
+
+// ImportBatch is Import for a batch, whose bins must ascend within one day.
+//
+// Two imports may build on the same bin at once. So each looks for the other's file after it has written its own, and withdraws if there is one.
+// At least one of them does.
+func (h *History) ImportBatch(ctx context.Context, batch *api.Batch, to *Destination) (recorded []Bin, bytes int, err error) {
+	want := importedOf(to.Queries, batch.Bins[0].StartMS, batch.Bins[len(batch.Bins)-1].StartMS+1000)
+	midnight := want.from / day * day
+	m := merging{History: h, to: to, stored: map[key]*Bin{}, old: map[string]manifest{}, new: map[string]manifest{}}
+	before, err := h.files(ctx, midnight)
+	if err == nil && !batch.Replace {
+		err = h.read(ctx, midnight, before, want, func(b *Bin) { m.stored[b.key()] = b.clone() })
+	}
+	m.bins = make([]Bin, 0, len(batch.Bins)*len(to.Queries))
+	for i := 0; err == nil && i < len(batch.Bins); i++ {
+		err = m.add(ctx, &batch.Bins[i], batch.Replace)
+	}
+	if err == nil {
+		m.bins, recorded, err = h.unrecorded(ctx, m.bins, to)
+	}
+	if err == nil {
+		bytes, err = m.writeManifests(ctx)
+	}
+	if err != nil {
+		return nil, bytes, err
+	}
+	w, err := h.writeImport(ctx, m.bins, to.Token)
+	if err == nil && !batch.Replace {
+		err = m.checkUnchanged(ctx, midnight, want, before, w.written)
+	}
+	if errors.Is(err, ErrChanged) {
+		for _, name := range w.written {
+			err = cmp.Or(h.Store.Remove(ctx, name), err)
+		}
+	}
+	return recorded, bytes + w.bytes, err
+}
+
+// A merging makes the rows of a batch.
+type merging struct {
+	*History
+	to       *Destination
+	stored   map[key]*Bin
+	old, new map[string]manifest // by the name of the old; the new one of the bins that keep no part is under ""
+	bins     []Bin               // until the new manifests are written, they name the old
+}
+
+func (m *merging) add(ctx context.Context, in *api.BatchBin, replace bool) error {
+	own, err := m.unpack(in.StartMS, in.Counts)
+	if err != nil {
+		return err
+	}
+	if in.NoRows {
+		for i := 0; i < len(own) && !replace; i++ {
+			own[i].ImportedMS = BeforeAllImports
+		}
+		m.bins = append(m.bins, own...)
+		return nil
+	}
+	m.list("", in.StartMS, []api.Part{in.Part})
+	byManifest := map[string][]int{}
+	for i := range own {
+		if old := m.stored[own[i].key()]; old != nil && (old.Manifest != "" || old.Count > 0) {
+			byManifest[old.Manifest] = append(byManifest[old.Manifest], i)
+		}
+	}
+	for name, queries := range byManifest {
+		at := slices.IndexFunc(in.Merges, func(merge api.Merge) bool { return merge.Manifest == name })
+		if at < 0 {
+			return ErrChanged
+		}
+		if err := m.keep(ctx, own, queries, &in.Merges[at]); err != nil {
+			return err
+		}
+	}
+	m.bins = append(m.bins, own...)
+	return nil
+}
+
+// keep makes some queries' rows of one bin from the parts that stay, and the new part.
+func (m *merging) keep(ctx context.Context, rows []Bin, queries []int, merge *api.Merge) (err error) {
+	name, startMS := merge.Manifest, rows[0].StartMS
+	if len(merge.Keep) == 0 {
+		return nil
+	}
+	if m.old[name] == nil {
+		if m.old[name], err = m.readManifest(ctx, startMS, name); err != nil {
+			return err
+		}
+	}
+	listed, ok := pick(m.old[name][startMS], merge.Keep)
+	added, err := m.unpack(startMS, merge.Counts)
+	if err != nil || !ok {
+		return ErrMalformed
+	}
+	m.list(name, startMS, append(listed, merge.Part))
+	for _, i := range queries {
+		parts, err := m.stored[rows[i].key()].parts()
+		if parts, ok = pick(parts, merge.Keep); err != nil || !ok {
+			return ErrMalformed
+		}
+		rows[i] = added[i]
+		rows[i].Manifest = name
+		if err := rows[i].join(append(parts, added[i]), m.to.Queries[i].Epsilon); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// pick returns the items at some indexes, if those ascend within the list.
+func pick[T any](list []T, indexes []int) (picked []T, ok bool) {
+	last := -1
+	for _, i := range indexes {
+		if i <= last || i >= len(list) {
+			return nil, false
+		}
+		picked, last = append(picked, list[i]), i
+	}
+	return picked, true
+}
+
+// unpack returns a row for each query.
+func (m *merging) unpack(startMS int64, packed []byte) (rows []Bin, err error) {
+	rows = make([]Bin, len(m.to.Queries))
+	for i, q := range m.to.Queries {
+		b := &rows[i]
+		*b = Bin{Query: q.ID, Generation: q.FirstKey(), StartMS: startMS, Seconds: int64(m.to.Bin), ImportedMS: m.to.ImportedMS}
+		if packed, err = b.unpack(packed); err != nil || b.Slack > sketch.Budget(b.Weight, q.Epsilon) {
+			return nil, ErrMalformed
+		}
+	}
+	return rows, nil
+}
+
+func (m *merging) list(old string, startMS int64, parts []api.Part) {
+	if m.new[old] == nil {
+		m.new[old] = manifest{}
+	}
+	m.new[old][startMS] = parts
+}
+
+// writeManifests stores the new manifests that the rows need, and has the rows name them.
+func (m *merging) writeManifests(ctx context.Context) (bytes int, _ error) {
+	names := map[string]string{}
+	for i := range m.bins {
+		b := &m.bins[i]
+		if m.new[b.Manifest][b.StartMS] == nil {
+			continue
+		}
+		if names[b.Manifest] == "" {
+			text, err := json.Marshal(m.new[b.Manifest])
+			if bytes += max(len(text), LeastFileBytes); err == nil {
+				names[b.Manifest], err = m.WriteNote(ctx, api.Note{DayMS: b.StartMS, Data: text})
+			}
+			if err != nil {
+				return bytes, err
+			}
+		}
+		b.Manifest = names[b.Manifest]
+	}
+	return bytes, nil
+}
+
+// checkUnchanged returns ErrChanged if a file that is new, and not one of the batch's own, has a newer copy of one of its rows. They are in order by now.
+func (m *merging) checkUnchanged(ctx context.Context, midnight reading.Second, want *selection, before []file, own []string) error {
+	known := map[string]bool{}
+	for _, f := range before {
+		known[f.path] = true
+	}
+	return m.eachFile(ctx, midnight, func(f file) error {
+		if known[f.path] || slices.Contains(own, f.path) {
+			return nil
+		}
+		return m.merge(ctx, []file{f}, want, true, func(b *Bin) error {
+			at, ours := slices.BinarySearchFunc(m.bins, b.key(), func(b Bin, k key) int { return b.key().compare(k) })
+			if old := m.stored[b.key()]; ours && m.bins[at].ImportedMS != BeforeAllImports && (old == nil || b.ImportedMS > old.ImportedMS) {
+				return ErrChanged
+			}
+			return nil
+		})
+	})
+}

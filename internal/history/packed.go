@@ -1,0 +1,97 @@
+package history
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/quantile/sketch"
+)
+
+// Pack appends what an import knows of a bin's readings, as varints. Files hold such bytes, so their form must not change.
+func (b *Bin) Pack(to []byte) []byte {
+	for _, n := range [...]uint64{math.Float64bits(b.Observed) ^ math.Float64bits(1), b.Count, uint64(b.Standing), b.Sum, b.Slack, uint64(len(b.Speeds))} {
+		to = binary.AppendUvarint(to, n)
+	}
+	previous := int32(0)
+	for i, speed := range b.Speeds {
+		to, previous = binary.AppendUvarint(binary.AppendUvarint(to, uint64(speed-previous)), uint64(b.Weights[i])), speed
+	}
+	return to
+}
+
+// ErrMalformed is the refusal of a batch that the command would not have made.
+var ErrMalformed = errors.New("the batch is malformed")
+
+// unpack is the inverse of Pack, and returns the bytes that follow.
+func (b *Bin) unpack(from []byte) (rest []byte, err error) {
+	next := func() uint64 {
+		n, size := binary.Uvarint(from)
+		if size <= 0 {
+			err = ErrMalformed
+			return 0
+		}
+		from = from[size:]
+		return n
+	}
+	b.Observed, b.Count, b.Standing, b.Sum, b.Slack = math.Float64frombits(next()^math.Float64bits(1)), next(), int64(next()), next(), next()
+	entries := min(next(), uint64(len(from)), uint64(reading.MaxSpeed)+2)
+	b.Speeds, b.Weights, b.Weight = make([]int32, entries), make([]int64, entries), 0
+	const mostWeight = math.MaxUint32 * uint64(reading.MaxSpeed)
+	speed := int32(0)
+	for i := range entries {
+		speed += int32(next())
+		weight := min(next(), mostWeight+1)
+		b.Speeds[i], b.Weights[i], b.Weight = speed, int64(weight), b.Weight+weight
+	}
+	if !b.consistent() || !(b.Observed >= 0 && b.Observed <= 1) || b.Standing < 0 || b.Count > math.MaxUint32 || b.Weight > b.Count*uint64(reading.MaxSpeed) {
+		err = ErrMalformed
+	}
+	return from, err
+}
+
+// pane is the inverse of Fill.
+func (b *Bin) pane() (sketch.Pane, error) {
+	entries := make([]sketch.Entry, len(b.Speeds))
+	for i, speed := range b.Speeds {
+		entries[i] = sketch.Entry{Speed: reading.Speed(speed), Weight: uint64(b.Weights[i])}
+	}
+	return sketch.PaneOf(entries, b.Slack, sketch.Totals{Count: b.Count, Standing: uint64(b.Standing), Weight: b.Weight, Sum: b.Sum})
+}
+
+// parts returns what each import gave to the bin.
+func (b *Bin) parts() (parts []Bin, err error) {
+	if len(b.Parts) == 0 {
+		return []Bin{*b}, nil
+	}
+	for rest := b.Parts; len(rest) > 0 && err == nil; {
+		var part Bin
+		rest, err = part.unpack(rest)
+		parts = append(parts, part)
+	}
+	return parts, err
+}
+
+// join gives the bin the readings of several parts. Its observed share is that of the readings which they have or lack together.
+func (b *Bin) join(parts []Bin, epsilon float64) (err error) {
+	panes := make([]sketch.Pane, len(parts))
+	lacking := 0.0
+	for i, part := range parts {
+		if panes[i], err = part.pane(); err != nil {
+			return ErrMalformed
+		}
+		if b.Parts = part.Pack(b.Parts); part.Count == 0 {
+			lacking += 1 - part.Observed
+		} else {
+			lacking += float64(part.Count) * (1/part.Observed - 1)
+		}
+		b.Observed = min(b.Observed, part.Observed)
+	}
+	if b.Fill(sketch.Merge(epsilon, panes...)); b.Count > math.MaxUint32 {
+		return ErrMalformed
+	} else if b.Count > 0 {
+		b.Observed = float64(b.Count) / (float64(b.Count) + lacking)
+	}
+	return nil
+}

@@ -1,0 +1,88 @@
+package importer
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// A fingerprint stands for a reading of some bin. From the top, its bits are the reading's second in the bin, a hash of its vehicle
+// and time, a hash of its position, and the low bits of its speed. The store holds them, so their form must not change.
+type fingerprint uint64
+
+// A likeness is how many low bits two fingerprints may differ in.
+type likeness uint
+
+const (
+	identical    likeness = 0
+	samePosition likeness = 12 // and vehicle and time: the same reading, perhaps with another speed
+	sameReport   likeness = 22 // the same vehicle and time
+	sameSecond   likeness = 54
+)
+
+func fingerprintOf(r *reading.Reading, binStartMS int64) fingerprint {
+	var b [24]byte
+	binary.LittleEndian.PutUint64(b[:], r.Vehicle)
+	binary.LittleEndian.PutUint64(b[8:], uint64(r.Time))
+	binary.LittleEndian.PutUint32(b[16:], uint32(r.Position.X))
+	binary.LittleEndian.PutUint32(b[20:], uint32(r.Position.Y))
+	field := func(value uint64, from, to likeness) fingerprint {
+		return fingerprint(value % (1 << (to - from)) << from)
+	}
+	return field(uint64(r.Time-binStartMS)/1000, sameSecond, 64) | field(xxhash.Sum64(b[:16]), sameReport, sameSecond) |
+		field(xxhash.Sum64(b[:]), samePosition, sameReport) | field(uint64(r.Speed), identical, samePosition)
+}
+
+func (f fingerprint) second(binStartMS int64) reading.Second {
+	return reading.SecondOf(binStartMS) + reading.Second(f>>sameSecond)
+}
+
+// fingerprints is a list in ascending order.
+type fingerprints []fingerprint
+
+func fingerprintsOf(readings []reading.Reading, binStartMS int64) fingerprints {
+	all := make(fingerprints, len(readings))
+	for i := range readings {
+		all[i] = fingerprintOf(&readings[i], binStartMS)
+	}
+	slices.Sort(all)
+	return all
+}
+
+// without returns those that are left when each of the others has taken away one that is like it.
+func (list fingerprints) without(others fingerprints, like likeness) (left fingerprints) {
+	for _, f := range list {
+		for len(others) > 0 && others[0]>>like < f>>like {
+			others = others[1:]
+		}
+		if len(others) > 0 && others[0]>>like == f>>like {
+			others = others[1:]
+		} else {
+			left = append(left, f)
+		}
+	}
+	return left
+}
+
+const fingerprintBytes = 8
+
+func (list fingerprints) appendTo(b []byte) []byte {
+	for _, f := range list {
+		b = binary.LittleEndian.AppendUint64(b, uint64(f))
+	}
+	return b
+}
+
+func (list fingerprints) appendFrom(b []byte) fingerprints {
+	for ; len(b) >= fingerprintBytes; b = b[fingerprintBytes:] {
+		list = append(list, fingerprint(binary.LittleEndian.Uint64(b)))
+	}
+	return list
+}
+
+func checksumOf(list fingerprints) uint64 {
+	return xxhash.Sum64(list.appendTo(make([]byte, 0, fingerprintBytes*len(list))))
+}

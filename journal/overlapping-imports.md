@@ -1,0 +1,24 @@
+# Imports that overlap
+
+An import replaced each bin for which it had a row. Vendors cut their daily files by the time of arrival, so today's file has a few rows of yesterday.
+Each of those replaced a whole bin of yesterday's import, which then had a count of 1 and said that it was fully observed. Files that overlap by some minutes lost readings likewise.
+A stray row also made all the hours between it and the others an empty road.
+
+The cause is that a bin is a sum, and does not know which readings are in it. So a second import can neither add to it nor tell that it need not.
+
+| option | |
+|---|---|
+| Leave out the rows beyond the file's own day | The late rows are lost, and it has to guess the day. Files that are cut inside a bin still lose half of it. |
+| Refuse any import to a bin that has readings | Right, but it refuses every ordinary daily file. |
+| A count and a digest for each bin or second | It knows the same file again. It cannot tell whether a stray row is new. |
+| Keep the imported readings, and make the bins again from all of them | The simplest. But it keeps every vehicle's way, which is why the archive is off by default. |
+| Fingerprints in each query's row | Atomic with the bin. But a reading is in hundreds of large queries. |
+| **Fingerprints once, in notes that the rows name** | Chosen. It costs 8 bytes a reading, which is several times the bins of street queries. |
+
+None but the last was built. A bin consists of parts that share no reading, one from each import. A part of which the new files have every vehicle and time is replaced; any other stays, and they add what it lacks.
+That one rule covers strays, overlaps, the same file and a corrected file. Our first design kept only the sum, and so had to refuse a corrected file as soon as the next day's had added a stray to it. A row with several parts now keeps each.
+
+Two cases cannot be decided from the input. A file that lacks some readings of an import of the same time may have dropped them on purpose, or be another fleet's. A file that corrects only some of a part's readings would need those taken out of a rounded sum. Both are refused before anything is stored.
+
+The store has no locks. A gateway lets its batches take turns at an hour. Between gateways, each import looks for another's file after writing its own, and withdraws if it finds one.
+A gateway that crashes just between the two, while another imports to the same bin, can lose the other's part of that bin until its file is imported again.
