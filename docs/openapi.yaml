@@ -294,6 +294,93 @@ components:
         - digest
         - bbox
       type: object
+    Batch:
+      additionalProperties: false
+      properties:
+        bins:
+          description: In order of time.
+          items:
+            $ref: "#/components/schemas/BatchBin"
+          type: array
+        queries:
+          items:
+            $ref: "#/components/schemas/BatchQuery"
+          type: array
+        replace:
+          description: No part of an earlier import stays.
+          type:
+            - boolean
+            - "null"
+      required:
+        - queries
+        - bins
+      type: object
+    BatchBin:
+      additionalProperties: false
+      properties:
+        checksum:
+          description: Of the fingerprints.
+          format: int64
+          minimum: 0
+          type:
+            - integer
+            - "null"
+        counts:
+          contentEncoding: base64
+          type:
+            - string
+            - "null"
+        fingerprints:
+          items:
+            $ref: "#/components/schemas/Extent"
+          type:
+            - array
+            - "null"
+        import:
+          description: Tells imports apart.
+          format: int64
+          minimum: 0
+          type:
+            - integer
+            - "null"
+        import_rows:
+          description: In all the import's bins.
+          format: int64
+          type:
+            - integer
+            - "null"
+        merges:
+          description: One for each manifest that the bin has now. If one is lacking, the reply is 412.
+          items:
+            $ref: "#/components/schemas/Merge"
+          type:
+            - array
+            - "null"
+        no_rows:
+          type:
+            - boolean
+            - "null"
+        start_ms:
+          format: int64
+          type: integer
+      required:
+        - start_ms
+      type: object
+    BatchQuery:
+      additionalProperties: false
+      properties:
+        first_generation:
+          description: If another query has the id now, the reply is 409.
+          format: int64
+          minimum: 0
+          type:
+            - integer
+            - "null"
+        id:
+          type: string
+      required:
+        - id
+      type: object
     CellPlan:
       additionalProperties: false
       properties:
@@ -1064,6 +1151,22 @@ components:
             - string
             - "null"
       type: object
+    Extent:
+      additionalProperties: false
+      properties:
+        note:
+          type: string
+        offset:
+          format: int64
+          type: integer
+        size:
+          format: int64
+          type: integer
+      required:
+        - note
+        - offset
+        - size
+      type: object
     Feature:
       additionalProperties: true
       properties:
@@ -1747,6 +1850,55 @@ components:
         - replicated_per_s
         - refused_per_s
       type: object
+    Manifest:
+      additionalProperties: false
+      properties:
+        name:
+          type:
+            - string
+            - "null"
+        parts:
+          items:
+            $ref: "#/components/schemas/Part"
+          type:
+            - array
+            - "null"
+        start_ms:
+          format: int64
+          type: integer
+      required:
+        - start_ms
+      type: object
+    ManifestRequest:
+      additionalProperties: false
+      properties:
+        from_ms:
+          format: int64
+          type: integer
+        queries:
+          items:
+            $ref: "#/components/schemas/BatchQuery"
+          type: array
+        to_ms:
+          format: int64
+          type: integer
+      required:
+        - queries
+        - from_ms
+        - to_ms
+      type: object
+    Manifests:
+      additionalProperties: false
+      properties:
+        bins:
+          items:
+            $ref: "#/components/schemas/Manifest"
+          type:
+            - array
+            - "null"
+      required:
+        - bins
+      type: object
     Member:
       additionalProperties: true
       properties:
@@ -1761,6 +1913,53 @@ components:
       required:
         - type
         - coordinates
+      type: object
+    Merge:
+      additionalProperties: false
+      properties:
+        checksum:
+          description: Of the fingerprints.
+          format: int64
+          minimum: 0
+          type:
+            - integer
+            - "null"
+        counts:
+          contentEncoding: base64
+          type:
+            - string
+            - "null"
+        fingerprints:
+          items:
+            $ref: "#/components/schemas/Extent"
+          type:
+            - array
+            - "null"
+        import:
+          description: Tells imports apart.
+          format: int64
+          minimum: 0
+          type:
+            - integer
+            - "null"
+        import_rows:
+          description: In all the import's bins.
+          format: int64
+          type:
+            - integer
+            - "null"
+        keep:
+          description: The parts that stay, ascending.
+          items:
+            format: int64
+            type: integer
+          type:
+            - array
+            - "null"
+        manifest:
+          type: string
+      required:
+        - manifest
       type: object
     NodeStatus:
       additionalProperties: false
@@ -1817,6 +2016,20 @@ components:
         - silent_ms
         - skew_ms
       type: object
+    Note:
+      additionalProperties: false
+      properties:
+        data:
+          contentEncoding: base64
+          type: string
+        day_ms:
+          description: The start of any bin of the day.
+          format: int64
+          type: integer
+      required:
+        - day_ms
+        - data
+      type: object
     Offender:
       additionalProperties: false
       properties:
@@ -1852,6 +2065,36 @@ components:
         - delivery_ms
         - build_ms
         - gateway_ms
+      type: object
+    Part:
+      additionalProperties: false
+      properties:
+        checksum:
+          description: Of the fingerprints.
+          format: int64
+          minimum: 0
+          type:
+            - integer
+            - "null"
+        fingerprints:
+          items:
+            $ref: "#/components/schemas/Extent"
+          type:
+            - array
+            - "null"
+        import:
+          description: Tells imports apart.
+          format: int64
+          minimum: 0
+          type:
+            - integer
+            - "null"
+        import_rows:
+          description: In all the import's bins.
+          format: int64
+          type:
+            - integer
+            - "null"
       type: object
     Plan:
       additionalProperties: false
@@ -3762,7 +4005,7 @@ paths:
             - administer
       summary: Count some masked seconds of a group again
     put:
-      description: "Windows that need them are incomplete, and all bins of history that overlap them are missing. Nothing is deleted."
+      description: Windows that need them are incomplete, and all bins of history that overlap them are missing. Nothing is deleted.
       operationId: mask
       parameters:
         - description: The id of the group's station.
@@ -4206,6 +4449,370 @@ paths:
         - token:
             - manage
       summary: Add bins that were made from old readings
+  /v1/history/import/batches:
+    post:
+      description: It serves the command "gridline history import", and may change with that.
+      operationId: import-batch
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/Batch"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/ImportResult"
+          description: OK
+        "204":
+          description: No Content
+        "400":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Bad Request
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "404":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Not Found
+        "408":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Request Timeout
+        "409":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Conflict
+        "412":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Precondition Failed
+        "413":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Request Entity Too Large
+        "415":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unsupported Media Type
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      security:
+        - token:
+            - manage
+      summary: Add parts to imported bins, or replace them
+  /v1/history/import/manifests:
+    post:
+      description: It serves the command "gridline history import", and may change with that.
+      operationId: list-manifests
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/ManifestRequest"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Manifests"
+          description: OK
+        "400":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Bad Request
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "404":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Not Found
+        "408":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Request Timeout
+        "409":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Conflict
+        "413":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Request Entity Too Large
+        "415":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unsupported Media Type
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      security:
+        - token:
+            - manage
+      summary: List the parts of imported bins
+  /v1/history/import/notes:
+    post:
+      description: It serves the command "gridline history import", and may change with that.
+      operationId: write-note
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/Note"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Extent"
+          description: OK
+        "400":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Bad Request
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "408":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Request Timeout
+        "413":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Request Entity Too Large
+        "415":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unsupported Media Type
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      security:
+        - token:
+            - manage
+      summary: Store fingerprints of imported readings
+  /v1/history/import/notes/{name}:
+    get:
+      description: It serves the command "gridline history import", and may change with that.
+      operationId: read-note
+      parameters:
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+        - explode: false
+          in: query
+          name: day_ms
+          required: true
+          schema:
+            format: int64
+            maximum: 7258118400000
+            minimum: 0
+            type: integer
+        - explode: false
+          in: query
+          name: offset
+          schema:
+            format: int64
+            maximum: 33554432
+            minimum: 0
+            type: integer
+        - explode: false
+          in: query
+          name: size
+          required: true
+          schema:
+            format: int64
+            maximum: 4194304
+            minimum: 1
+            type: integer
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Note"
+          description: OK
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "404":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Not Found
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      security:
+        - token:
+            - manage
+      summary: Read fingerprints of imported readings
   /v1/latest:
     get:
       description: The queries are those that GET /v1/queries lists for the same parameters. One that has no answer yet is left out.
@@ -4504,7 +5111,7 @@ paths:
             - administer
       summary: Accept a station's name again
     put:
-      description: "Its groups stop for a few seconds, and go on with other stations."
+      description: Its groups stop for a few seconds, and go on with other stations.
       operationId: ban
       parameters:
         - in: path

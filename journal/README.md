@@ -28,6 +28,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [Later graces](later-graces.md) | Each grace is counted by itself, by the second in which it is due. Each one with readings costs a merger 0.15 cores, and speculative frames did not help. |
 | [Filling windows from history](history.md) | Old seconds take the way of live ones, and stations thin them for a lone query. |
 | [Months of history](bins.md) | A query sums its own panes into bins, and mergers compare the store with what it should hold. An eighth of the bound is kept for rounding bins. |
+| [Imports that overlap](overlapping-imports.md) | An imported bin consists of parts, and the store keeps a fingerprint of each reading. What cannot be decided is refused. |
 | [Zeros that stand for no value](placeholders.md) | A heading or a speed of 0 is believed unless the vehicle's own track and the rest of its source speak against it. |
 | [Isolation](isolation.md) | Each query is timed, and one that overruns is stopped and put behind the others. Counting its cost beforehand was fooled in many ways. |
 | [Isolation by counted cost](counted-cost.md) | The design before that, with what it taught about cutting capacity and pacing backfill. |
