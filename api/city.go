@@ -46,10 +46,3 @@ type Cells struct {
 	MedianMPS []float64 `json:"median_mps"`
 	Missing   []int     `json:"missing"` // stations whose readings are not in it
 }
-
-// A Group is the stations that keep one station's log, from FirstMS on.
-type Group struct {
-	Epoch   uint32 `json:"epoch"`
-	Members []int  `json:"members"`
-	FirstMS int64  `json:"first_ms"`
-}

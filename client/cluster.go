@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 
 	"github.com/gridline/gridline/api"
@@ -45,12 +44,4 @@ func (c *Client) Undrain(ctx context.Context, node string) error {
 // Forget removes a node that has been drained and stopped.
 func (c *Client) Forget(ctx context.Context, node string) error {
 	return c.call(ctx, http.MethodDelete, "/v1/nodes/"+segment(node), nil, nil)
-}
-
-// ReplaceGroup gives up one epoch of a station's log as lost for good, and returns the next.
-// Windows that need the lost seconds stay incomplete. Set earlierStopped only if you have made
-// sure that the log's lost members have stopped for good: if two are only cut off, answers can be wrong.
-func (c *Client) ReplaceGroup(ctx context.Context, group int, epoch uint32, earlierStopped bool) (g api.Group, err error) {
-	err = c.call(ctx, http.MethodPost, fmt.Sprintf("/v1/groups/%d/replace", group), map[string]any{"epoch": epoch, "earlier_stopped": earlierStopped}, &g)
-	return g, err
 }

@@ -81,7 +81,7 @@ func (c *coordinatorCommand) Run(ctx context.Context) error {
 		settings.Form = &form
 	}
 	return coordinator.Run(ctx, p, coordinator.Config{
-		Self: p.Self, City: place, ClusterID: strings.ToLower(rand.Text()[:16]), Log: p.Log, Notary: p.Notary(), Addresses: c.Coordinators,
+		Self: p.Self, City: place, ClusterID: strings.ToLower(rand.Text()[:16]), Log: p.Log, Addresses: c.Coordinators,
 		Plan: settings, Neighbourhood: c.Neighbourhood, ReplaceAfter: c.ReplaceAfter, BootstrapAfter: c.BootstrapAfter, Dir: c.Dir,
 	}, backend)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gridline/gridline/internal/coordinator/epochs"
 	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -41,9 +42,7 @@ func (l *leader) bootstrap(now node.Now, b *state.Batch) {
 	b.Groups.Drop = slices.Sorted(maps.Keys(l.state.View.Groups))
 	b.Layouts.Drop = slices.Sorted(maps.Keys(l.state.View.Layouts))
 	if len(mergers) > 0 {
-		layout := l.topology.Layout(mergers)
-		l.topology.UpdateLayout(layout)
-		state.Put(&b.Layouts, b.Revision, layout)
+		state.Put(&b.Layouts, b.Revision, l.topology.Layout(mergers))
 	}
 	// Start at the next second to be sealed. Otherwise a city with a long grace would have no answers for that long.
 	first := l.clock.Second(now) - reading.Second(l.config.City.Schedule.First()/time.Second)
@@ -56,7 +55,9 @@ func (l *leader) bootstrap(now node.Now, b *state.Batch) {
 	if len(l.config.City.Stations) > 3*l.config.Neighbourhood { // in a smaller city, nearly everything concerns every station
 		b.Cluster.Neighbourhood = l.config.Neighbourhood
 	}
-	b.Groups.Put = l.firstGroups(present, b.Cluster.First)
+	for id, seats := range l.topology.FirstSeats(present) {
+		state.Put(&b.Groups, id, epochs.NewGroup(id, seats, first))
+	}
 	l.config.Log.Info("bootstrapping the cluster", "id", b.Cluster.ID, "stations", len(present), "mergers", len(mergers))
 }
 

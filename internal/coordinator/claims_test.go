@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/model/city"
-	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -48,7 +47,7 @@ func TestAStationIsNotBelievedAboutOtherRolesOrOthersLogs(t *testing.T) {
 	w, foreign := stolenStation(t, 5)
 	lie := wire.Heartbeat{
 		GatewayMemory: 1, Merger: &wire.MergerLoad{History: "a lie"},
-		Station: &wire.StationLoad{CPULimit: 1, Groups: []wire.GroupLoad{{Group: foreign, Leading: true, Sealed: w.Second() + 100, Committed: 1 << 40}}},
+		Station: &wire.StationLoad{CPULimit: 1, Groups: []wire.GroupLoad{{Group: foreign, Leading: true, Sealed: w.Second() + 100}}},
 	}
 	w.forge(5, lie)
 	w.leader.Do(func(now node.Now) {
@@ -60,60 +59,5 @@ func TestAStationIsNotBelievedAboutOtherRolesOrOthersLogs(t *testing.T) {
 	q := testQuery("q")
 	if q.Kept = 1000; w.put(q)[0].Failure != nil {
 		t.Error("a query is refused")
-	}
-	// A member that could not find this index would give up the log as lost.
-	if w.Run(12 * time.Second); w.view().Groups[foreign].Committed == 1<<40 {
-		t.Error("its commit index was stored")
-	}
-}
-
-// claimSlots has a station report that its group owns a cell of another's, and returns that one's destinations.
-func (w *simCluster) claimSlots(station, home city.StationID) []city.StationID {
-	cells := wire.CellLoads{{Cell: w.view().City.CellsOf(home)[0], Slots: reading.AllSlots}}
-	for range 30 {
-		load := wire.GroupLoad{Group: station, Leading: true, Sealed: w.Second() + 1, Cells: cells}
-		w.forge(station, wire.Heartbeat{Station: &wire.StationLoad{CPULimit: 1, Groups: []wire.GroupLoad{load}}})
-	}
-	return w.view().Groups[home].Destinations
-}
-
-// claimSlotsOfAStoppingLog is claimSlots while the home's members say that its log has stopped.
-func claimSlotsOfAStoppingLog(t *testing.T) []city.StationID {
-	w, foreign := stolenStation(t, 5)
-	for _, id := range w.view().Groups[foreign].Members {
-		w.hosts[id.Name()].role.editLoad = func(load *wire.GroupLoad) {
-			if load.Group == foreign && load.Epoch == 0 {
-				*load = wire.GroupLoad{Group: foreign, Stopped: true}
-			}
-		}
-	}
-	return w.claimSlots(5, foreign)
-}
-
-func TestAGroupsClaimToTheSlotsOfOneThatWorksDoesNotCount(t *testing.T) {
-	w, foreign := stolenStation(t, 5)
-	if got := w.claimSlots(5, foreign); len(got) > 0 {
-		t.Errorf("a group that works has the destinations %v", got)
-	}
-}
-
-func TestOneStationCannotNameItsGroupAsAnothersDestination(t *testing.T) {
-	if got := claimSlotsOfAStoppingLog(t); len(got) > 0 {
-		t.Errorf("a group that never transferred a slot has the destinations %v", got)
-	}
-}
-
-func TestARowNamesTheStationsThatHaveLeftItsGroup(t *testing.T) {
-	w := bootstrappedCluster(t, 6)
-	stranger := city.StationID(0)
-	for slices.Contains(w.view().Groups[5].Stations(), stranger) {
-		stranger++
-	}
-	before := w.view().Groups[5]
-	row := view.Group{Members: []city.StationID{5, before.Members[1], stranger}, Epoch: 5, First: w.view().Cluster.First + 5}
-	row.InitialMembers = row.Members
-	w.writeRow(5, row)
-	if got := w.view().Groups[5].Formers; !slices.Equal(got, before.Members[2:]) {
-		t.Errorf("after %v were followed by %v, the former members are %v", before.Members, row.Members, got)
 	}
 }

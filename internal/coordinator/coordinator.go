@@ -17,8 +17,7 @@
 //   - alarm.go: what happens if the store has gone back;
 //   - strays.go: nodes and calls that do not reach the leader;
 //   - package catalog: queries, records and quotas;
-//   - package groups: the members of groups, and when a group gets a new log;
-//   - package epochs: the same where groups replicate as pairs (replication.go chooses);
+//   - package epochs: the members of groups, and when each epoch opens and closes;
 //   - layouts.go: changes of the mergers' layout;
 //   - package plan: slot transfers and the forms of delivery;
 //   - package publish: sending view updates to nodes.
@@ -45,7 +44,6 @@ import (
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
-	"github.com/gridline/gridline/internal/platform/trust"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
@@ -67,8 +65,6 @@ type Config struct {
 	ClusterID string // used if this coordinator bootstraps the cluster; must never be reused
 	Log       *slog.Logger
 	Addresses map[string]string // of all coordinators, for nodes that were started before one moved
-
-	Notary trust.Notary // if set, checks the notes that stations have signed
 
 	FirstCluster bool   // an operator has said that the city has had no other
 	Dir          string // where Run looks for that
@@ -103,11 +99,7 @@ func New(config Config, env node.Env) *Coordinator {
 
 // digest hashes a city file's contents, ignoring its formatting.
 func digest(c *city.City) uint64 {
-	f := c.Fixed()
-	if f.HistoryBinS == city.DefaultHistoryBinS && f.HistoryDays == city.DefaultHistoryDays {
-		f.HistoryBinS, f.HistoryDays = 0, 0 // so that it agrees with a release that lacks these settings
-	}
-	text, _ := json.Marshal(f)
+	text, _ := json.Marshal(c.Fixed())
 	return xxhash.Sum64(text)
 }
 

@@ -22,7 +22,6 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
-	"github.com/gridline/gridline/internal/platform/trust"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
@@ -34,7 +33,6 @@ type simCluster struct {
 	gatewayMemory int              // and every gateway
 
 	coordinatorsMachine string        // where the next coordinator is started
-	notary              trust.Notary  // and what it signs with
 	firstCluster        bool          // and whether an operator has said that
 	replaceAfter        time.Duration // and how long it waits for a silent node
 
@@ -46,7 +44,7 @@ type simCluster struct {
 	store  memstore.Store
 	term   *memstore.Term
 
-	handOvers map[epoch.ID]reading.Second // where each epoch ends
+	handOvers handOvers
 }
 
 func testCity(t testing.TB, stations int) *city.City {
@@ -65,7 +63,7 @@ func testCity(t testing.TB, stations int) *city.City {
 // newSimCluster has coordinators, of which the first leads, and nothing else.
 func newSimCluster(t testing.TB, stations int) *simCluster {
 	w := &simCluster{TB: t, World: sim.New(2), city: testCity(t, stations), hosts: map[string]*host{}, replaceAfter: 30 * time.Second, firstCluster: true}
-	w.handOvers = map[epoch.ID]reading.Second{}
+	w.handOvers = handOvers{}
 	w.Tap = func(_, to string, m wire.Message) {
 		if b, ok := m.(*wire.ViewUpdate); ok && b.Update != nil {
 			if w.hosts[to].updates++; b.Update.Since == 0 {
@@ -123,7 +121,7 @@ func (w *simCluster) startCoordinator(name string, c *city.City) {
 		h.coordinator = New(Config{
 			Self: view.Node{Name: name, Role: view.Coordinator, HTTP: "http://" + name, Machine: w.coordinatorsMachine, Run: uint64(h.Starts())}, City: c, ClusterID: "bootstrapped by " + name,
 			Log: slog.New(slog.DiscardHandler), Plan: plan.Settings{Mode: plan.Full, ErrorBudget: 0.5}, ReplaceAfter: w.replaceAfter, BootstrapAfter: time.Minute,
-			Notary: w.notary, FirstCluster: w.firstCluster,
+			FirstCluster: w.firstCluster,
 		}, env)
 		return h.coordinator
 	})
@@ -170,21 +168,6 @@ func (w *simCluster) elect(name string, unaware ...string) {
 			}
 		})
 	}
-}
-
-// writeRow has the leader commit a group's row.
-func (w *simCluster) writeRow(id city.StationID, row view.Group) {
-	l := w.leader.coordinator.leader
-	for l.committing {
-		w.Run(time.Millisecond)
-	}
-	w.leader.Do(func(now node.Now) {
-		b := l.state.NewBatch()
-		state.Put(&b.Groups, id, row)
-		l.groups.Finish(now, b, true)
-		l.commit(now, b)
-	})
-	w.Run(100 * time.Millisecond)
 }
 
 // view returns the leader's view.
@@ -240,7 +223,6 @@ const catchUpTime = 3 * time.Second
 // A role does no work, and reports what a station or a merger would.
 type role struct {
 	editLoad func(*wire.GroupLoad)
-	leaving  []wire.GroupLoad // of logs that it still has, though it is no longer wanted in them
 
 	*host
 	self    view.Node
@@ -296,8 +278,8 @@ func (r *role) FillHeartbeat(_ node.Now, heartbeat *wire.Heartbeat) {
 	case view.Station:
 		heartbeat.Station = &wire.StationLoad{CPULimit: 1, PendingHandoffs: r.pendingHandoffs}
 		for _, id := range slices.Sorted(maps.Keys(r.joined)) {
-			g, voters := r.seen.Groups[id], r.voters(id)
-			load := wire.GroupLoad{Group: id, Epoch: g.Epoch, Voting: slices.Contains(voters, r.self.Station), Sealed: sealed}
+			voters := r.voters(id)
+			load := wire.GroupLoad{Group: id, Voting: slices.Contains(voters, r.self.Station), Sealed: sealed}
 			if len(voters) >= 2 && voters[0] == r.self.Station && !r.stuck {
 				load.Leading, load.Members = true, voters
 			}
@@ -306,20 +288,18 @@ func (r *role) FillHeartbeat(_ node.Now, heartbeat *wire.Heartbeat) {
 			}
 			heartbeat.Station.Groups = append(heartbeat.Station.Groups, load)
 		}
-		heartbeat.Station.Groups = append(heartbeat.Station.Groups, r.leaving...)
-		heartbeat.Epochs = r.epochs(sealed)
+		heartbeat.Epochs = r.simCluster.handOvers.status(r.self, r.seen, slices.Sorted(maps.Keys(r.named)), sealed)
 	}
 }
 
-// epochs reports on each epoch that names the station. A hand-over is at the second in which any member first hears of it.
-func (r *role) epochs(sealed reading.Second) *epoch.Status {
-	status := &epoch.Status{Process: epoch.Process{Station: r.self.Station, Run: r.self.Run}}
-	if r.seen == nil {
-		return status
-	}
-	ends := r.simCluster.handOvers
-	for _, id := range slices.Sorted(maps.Keys(r.named)) {
-		for _, e := range r.seen.Groups[id].Epochs {
+// handOvers has the end of each epoch that is handed over: just after any member first hears of that.
+type handOvers map[epoch.ID]reading.Second
+
+// status reports on those epochs of some groups that name a process, as if all went well in them.
+func (ends handOvers) status(self view.Node, v *view.View, groups []city.StationID, sealed reading.Second) *epoch.Status {
+	status := &epoch.Status{Process: epoch.Process{Station: self.Station, Run: self.Run}}
+	for _, id := range groups {
+		for _, e := range v.Groups[id].Epochs {
 			seat := slices.Index(e.Members, status.Process)
 			if seat < 0 || e.Closed {
 				continue

@@ -41,48 +41,36 @@ func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 	if h.WantsTime {
 		l.env.Send(from, l.timeFor(now, m))
 	}
-	if l.epochs != nil {
-		l.handlePairedHeartbeat(now, m, h)
-		return
-	}
-	if m.Listed && h.Run != m.Run && l.groups.NoteSuperseded(now, m, h) {
-		l.groups.NoteOverruns(m.Station, h)
-		return
-	}
 	// The view lists another process under this name, or the sender has not heard that it is the one listed.
 	if m.Listed && (h.Run != m.Run || h.Incarnation != m.Incarnation) {
 		l.env.Send(from, &wire.ViewUpdate{Leading: true, Holder: new(m.Node)})
-	}
-	if m.Role == view.Station {
-		l.groups.NoteOverruns(m.Station, h)
 	}
 	if m.Listed && h.Run != m.Run {
 		return // heartbeats count only from the process that holds the name
 	}
 	l.registry.Record(now, m, h)
-	if m.Role == view.Station || m.Role == view.Merger {
-		l.groups.NoteLosses(l.config.Notary, m.Name, h.Losses)
-		l.groups.NoteLastSeals(now, l.config.Notary, m.Role, h.LastSeals)
-	}
-	if m.Role == view.Station {
-		l.groups.Record(now, m.Station, h)
-		l.groups.NoteDroppedForks(now, m.Station, h.Forks)
+	l.takeReport(now, m, h)
+	l.publisher.Reply(now, m, h)
+}
+
+// takeReport passes on the part of a heartbeat that depends on its sender's role.
+func (l *leader) takeReport(now node.Now, m *nodes.Member, h *wire.Heartbeat) {
+	switch {
+	case m.Role == view.Station:
+		l.epochs.RecordStation(m.Station, m.Run, h.Epochs)
 		if h.Station != nil {
 			l.planner.RecordLoad(now.Mono, m.Station, h.Station)
 		}
-	}
-	if m.Role == view.Coordinator {
+		if grant := l.epochs.Grant(now, m.Station); grant != nil {
+			l.env.Send(m.Name, grant)
+		}
+	case m.Role == view.Coordinator:
 		l.strays.note(now, l.registry, h.TurnedAway)
-	}
-	if h.Merger != nil {
+	case h.Merger != nil:
+		l.epochs.RecordMerger(m.Name, h.Merger.Seals)
 		l.planner.RecordLink(now.Mono, m.Name, h.Merger.Link)
 		l.layouts.recordProgress(now, m, h.Merger)
 	}
-	var lease *wire.Lease
-	if m.Role == view.Station && h.Revision <= l.state.View.Revision && !l.mustConfirm {
-		lease = l.groups.RenewLease(now, m.Station, h, l.confirmed)
-	}
-	l.publisher.Reply(now, m, h, lease)
 }
 
 func (l *leader) timeFor(now node.Now, m *nodes.Member) *wire.CentreTime {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/gridline/gridline/internal/coordinator/catalog"
 	"github.com/gridline/gridline/internal/coordinator/epochs"
-	"github.com/gridline/gridline/internal/coordinator/groups"
 	"github.com/gridline/gridline/internal/coordinator/nodes"
 	"github.com/gridline/gridline/internal/coordinator/plan"
 	"github.com/gridline/gridline/internal/coordinator/publish"
@@ -38,8 +37,7 @@ type leader struct {
 	queue     writeQueue
 	publisher *publish.Publisher
 	catalog   *catalog.Catalog
-	groups    *groups.Manager
-	epochs    *epochs.Manager // takes the place of groups where they replicate as pairs, and is nil otherwise
+	epochs    *epochs.Manager
 	layouts   layoutManager
 	planner   *plan.Planner
 	alarm     alarm
@@ -76,14 +74,11 @@ func newLeader(now node.Now, config *Config, env node.Env, owner termOwner, stor
 
 		publisher: publish.New(env, stored, info.Registry),
 		catalog:   catalog.New(info, store.MaxRowBytes()),
-		groups:    groups.NewManager(info, stored.Newest(state.Stations)),
+		epochs:    epochs.NewManager(now, info, &stored.Progress),
 		layouts:   layoutManager{Cluster: info, progress: map[string]map[int64]bool{}},
 		planner:   plan.NewPlanner(config.Plan, config.City, info.Topology, info.View),
 		alarm:     newAlarm(stored),
 		strays:    strays{nodes: map[string]time.Duration{}},
-	}
-	if config.City.Paired() {
-		l.epochs = epochs.NewManager(now, info, &stored.Progress)
 	}
 	l.applyView(now, stored.View.Snapshot())
 	return l
@@ -151,13 +146,13 @@ func (l *leader) startCommit(now node.Now) (wake time.Duration) {
 	}
 	serving := len(l.queue.waiting) > 0 && l.clockKnown(now) && l.stationsHeard(now)
 	joining := waiting && now.Mono >= admitAt
-	if !serving && !joining && !l.decisionsDue && !l.mustConfirm && !l.groupsDue() && l.planner.Due() > now.Mono {
+	if !serving && !joining && !l.decisionsDue && !l.mustConfirm && !l.epochs.Due() && l.planner.Due() > now.Mono {
 		return wake
 	}
 
 	b := l.state.NewBatch()
 	if joining {
-		l.admit(now, b)
+		l.registry.Admit(now, b)
 	}
 	tick := l.decisionsDue
 	if l.decisionsDue {
@@ -170,7 +165,9 @@ func (l *leader) startCommit(now node.Now) (wake time.Duration) {
 	if serving {
 		l.queue.takeBatch(func(r *control.Request) *control.Reply { return l.serve(now, b, r) })
 	}
-	l.finishGroups(now, b, tick)
+	if l.state.Bootstrapped() {
+		l.epochs.Decide(now, b, tick)
+	}
 	l.commit(now, b)
 	return min(wake, max(l.planner.Due(), now.Mono+time.Millisecond))
 }
@@ -206,13 +203,12 @@ func (l *leader) decide(now node.Now, b *state.Batch) {
 		if informed && l.registry.MostAlive {
 			l.catalog.RedateQueries(now, b)
 		}
-		l.decideGroups(now, b, informed)
 		l.registry.NoteDrained(now, b)
 	}
 }
 
 // commit writes b in the background, and then applies it and replies to its requests. Any error ends the term.
-// A batch without changes only confirms the term, which leases depend on.
+// A batch without changes only confirms the term, so that a deposed leader soon learns of it.
 func (l *leader) commit(started node.Now, b *state.Batch) {
 	writes := l.state.Changes(b)
 	confirms := l.mustConfirm
@@ -269,7 +265,5 @@ func (l *leader) applyView(now node.Now, u *view.Update) {
 	l.layouts.applyView(u)
 	l.catalog.ApplyView(u)
 	l.planner.ApplyView(u)
-	if l.epochs != nil {
-		l.epochs.ApplyView(u)
-	}
+	l.epochs.ApplyView(u)
 }

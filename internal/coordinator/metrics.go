@@ -44,18 +44,8 @@ var gauges = []struct {
 		}
 		return n
 	}},
-	{gauge("lost_logs", "Groups whose log was lost or given up within the retention."), func(now node.Now, l *leader) int {
-		if l.epochs != nil {
-			return l.epochs.Lost(now)
-		}
-		return l.groups.LostLogs(now)
-	}},
-	{gauge("epochs_in_doubt", "Epochs whose last seconds are incomplete until a member returns."), func(_ node.Now, l *leader) int {
-		if l.epochs == nil {
-			return 0
-		}
-		return l.epochs.InDoubt()
-	}},
+	{gauge("lost_logs", "Groups whose disks have lost readings within the retention."), func(now node.Now, l *leader) int { return l.epochs.Lost(now) }},
+	{gauge("epochs_in_doubt", "Epochs whose last seconds are incomplete until a member returns."), func(_ node.Now, l *leader) int { return l.epochs.InDoubt() }},
 	{gauge("leaderless_groups", "Groups that no member says it leads."), func(now node.Now, l *leader) (n int) {
 		for id := range l.state.View.Groups {
 			if _, reported := l.registry.GroupLeader(now, id); reported == nil {

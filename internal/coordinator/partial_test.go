@@ -42,7 +42,7 @@ func (w *simCluster) transfer(home, to city.StationID) {
 		} else {
 			state.Put(&b.Plan, cell, view.CellPlan{Transfers: []view.Transfer{{To: to, Slots: 1}}})
 		}
-		l.groups.Finish(now, b, true)
+		l.epochs.Decide(now, b, false)
 		l.commit(now, b)
 	})
 	w.Run(20 * time.Millisecond)
@@ -58,19 +58,11 @@ func (w *simCluster) expectPartialViewsInSync() {
 			continue
 		}
 		seen := h.role.seen
-		needed := append(w.city.Nearest(s.ID, 3), all.SampleFor(s.ID)...)
+		needed := w.city.Nearest(s.ID, 3)
 		for id, g := range all.Groups {
 			own := func(id city.StationID) bool { return slices.Contains(all.Groups[id].Stations(), s.ID) }
-			if slices.Contains(all.SampleFor(id), s.ID) {
-				needed = append(needed, id)
-			}
 			if own(id) {
 				needed = append(needed, g.Destinations...)
-				for _, other := range all.SampleFor(id) {
-					if seen.Nodes[other.Name()] != all.Nodes[other.Name()] {
-						w.Fatalf("%s has %+v in a sample, and not %+v", h.Name, seen.Nodes[other.Name()], all.Nodes[other.Name()])
-					}
-				}
 			}
 			if !own(id) && !slices.ContainsFunc(g.Destinations, own) {
 				continue

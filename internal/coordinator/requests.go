@@ -53,16 +53,10 @@ func (l *leader) serve(now node.Now, b *state.Batch, r *control.Request) *contro
 		reply.Failure = l.registry.Drain(now, b, *r.Undrain, false)
 	case r.Forget != nil:
 		reply.Failure = l.registry.Forget(now, b, *r.Forget)
-	case (r.Ban != nil || r.Mask != nil) && l.epochs == nil:
-		reply.Failure = control.ErrConflict.WithDetail(`bans and masks need a city with "replication": "pair"`)
 	case r.Ban != nil:
 		reply.Failure = l.epochs.Ban(b, *r.Ban)
 	case r.Mask != nil:
 		reply.Failure = l.epochs.Mask(b, *r.Mask)
-	case r.ReplaceGroup != nil && l.epochs != nil:
-		reply.Failure = control.ErrConflict.WithDetail("groups that replicate as pairs are replaced without a command: the status says what this one waits for")
-	case r.ReplaceGroup != nil:
-		reply.Group, reply.Failure = l.groups.GiveUp(now, b, *r.ReplaceGroup, r.EarlierStopped)
 	}
 	return reply
 }

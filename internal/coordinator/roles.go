@@ -23,8 +23,8 @@ func keepToRole(v *view.View, m *nodes.Member, h *wire.Heartbeat) {
 	}
 	for i, load := range h.Station.Groups {
 		// It may still have a copy of such a log, which keeps it from being called drained.
-		if g := v.Groups[load.Group]; load.Epoch == g.Epoch && !g.MayVote(m.Station) && !slices.Contains(g.InitialMembers, m.Station) {
-			h.Station.Groups[i] = wire.GroupLoad{Group: load.Group, Epoch: load.Epoch, Stopped: load.Stopped}
+		if g := v.Groups[load.Group]; !g.MayVote(m.Station) && !slices.Contains(g.InitialMembers, m.Station) {
+			h.Station.Groups[i] = wire.GroupLoad{Group: load.Group}
 		}
 	}
 }

@@ -54,12 +54,13 @@ const (
 // A largeCity is the node.Env of its leader.
 type largeCity struct {
 	*testing.B
-	city   *city.City
-	store  memstore.Store
-	leader *Coordinator
-	nodes  []*lightNode
-	named  map[string]*lightNode
-	random *rand.Rand
+	city      *city.City
+	store     memstore.Store
+	leader    *Coordinator
+	nodes     []*lightNode
+	handOvers handOvers
+	named     map[string]*lightNode
+	random    *rand.Rand
 
 	now      time.Duration
 	beats    int // sent or skipped so far; the nodes take turns
@@ -91,7 +92,7 @@ type lightNode struct {
 }
 
 func newLargeCity(b *testing.B, stations int) *largeCity {
-	w := &largeCity{B: b, named: map[string]*lightNode{}, random: rand.New(rand.NewPCG(1, 1))}
+	w := &largeCity{handOvers: handOvers{}, B: b, named: map[string]*lightNode{}, random: rand.New(rand.NewPCG(1, 1))}
 	side := 0.0064 * math.Sqrt(float64(stations))
 	f := city.File{BBox: []float64{0, 0, side, side}}
 	for id := range city.StationID(stations) {
@@ -236,8 +237,9 @@ func (w *largeCity) heartbeat(n *lightNode) *wire.Heartbeat {
 		h.Merger = &wire.MergerLoad{Room: &wire.MergerRoom{Memory: 1 << 40}}
 	case view.Station:
 		h.Station = &wire.StationLoad{CPULimit: 1, Received: n.rate}
+		h.Epochs = w.handOvers.status(n.Node, v, n.groups, reading.SecondOf(h.Clock)-1)
 		for _, id := range n.groups {
-			g := wire.GroupLoad{Group: id, Voting: true, Committed: uint64(w.now / time.Second), Sealed: reading.SecondOf(h.Clock) - 1}
+			g := wire.GroupLoad{Group: id, Voting: true, Sealed: reading.SecondOf(h.Clock) - 1}
 			if g.Leading = id == n.Station; g.Leading {
 				g.Members = v.Groups[id].Members
 				g.Readings = n.rate
@@ -249,7 +251,7 @@ func (w *largeCity) heartbeat(n *lightNode) *wire.Heartbeat {
 			}
 			h.Station.Groups = append(h.Station.Groups, g)
 		}
-		h.Station.CPU = (2.6*float64(n.rate) + 1.2*float64(h.Station.Replicated)) / (25 * normalRate)
+		h.Station.CPU = (2.6*float64(n.rate) + 0.5*float64(h.Station.Replicated)) / (18 * normalRate)
 	}
 	return h
 }
@@ -307,7 +309,7 @@ func (w *largeCity) bootstrap() {
 			w.nodes[member].groups = append(w.nodes[member].groups, id)
 		}
 	}
-	w.await(w.nodes, func(n *lightNode) bool { return w.receive(n) > 0 && !w.view().Groups[n.Station].Bootstrapping })
+	w.await(w.nodes, func(n *lightNode) bool { return w.receive(n) > 0 && len(w.view().Groups[n.Station].Epochs) > 1 })
 	w.await(w.nodes, func(n *lightNode) bool { return n.Role != view.Station || w.hasRow(n, state.GroupTopic, n.Station) })
 }
 

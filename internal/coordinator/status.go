@@ -52,7 +52,7 @@ func (l *leader) nodeStatus(now node.Now, m *nodes.Member) api.NodeStatus {
 		Banned: m.Banned, Draining: m.Draining, Drained: l.registry.Drained(now, m),
 	}
 	if m.Role == view.Station {
-		s.Repair = l.describer().DescribeStation(now, m)
+		s.Repair = l.epochs.DescribeStation(now, m)
 	} else if !s.Alive && now.Mono-m.LastSeen > limits.NodeTimeout {
 		s.Repair = whileDown[m.Role]
 	}
@@ -75,7 +75,7 @@ func (l *leader) nodeStatus(now node.Now, m *nodes.Member) api.NodeStatus {
 
 func (l *leader) groupStatus(now node.Now, id city.StationID) api.GroupStatus {
 	g := l.state.View.Groups[id]
-	s := api.GroupStatus{Group: int32(id), Epoch: g.Epoch, Voting: []int32{}}
+	s := api.GroupStatus{Group: int32(id), Voting: []int32{}}
 	if n := len(g.Epochs); n > 0 {
 		s.Epoch = g.Epochs[n-1].Number
 	}
@@ -88,8 +88,7 @@ func (l *leader) groupStatus(now node.Now, id city.StationID) api.GroupStatus {
 			}
 		}
 	}
-	sealed, _ := l.registry.NewestSeconds(id)
-	s.SealedMS = max(sealed+1, g.First).Millis()
+	s.SealedMS = max(l.registry.NewestSeal(id)+1, g.First).Millis()
 	s.LagMS = l.clock.Millis(now) - s.SealedMS
 	if leader, reported := l.registry.GroupLeader(now, id); reported != nil {
 		s.Leader = leader.Name()
@@ -97,7 +96,7 @@ func (l *leader) groupStatus(now node.Now, id city.StationID) api.GroupStatus {
 		s.LagMS -= min(now.Mono-l.registry.ByID[leader].LastSeen, nodes.TickInterval).Milliseconds()
 	}
 	s.LagMS = max(s.LagMS, 0)
-	s.Repair = l.describer().DescribeGroup(now, id)
+	s.Repair = l.epochs.DescribeGroup(now, id)
 	return s
 }
 

@@ -79,7 +79,7 @@ func (h *History) Answer(ctx context.Context, queries []*view.Query, p *Period, 
 					if err != nil {
 						return err
 					}
-					return h.read(ctx, midnight, files, &c.want, h.Disputed.leaveOut(h.Masked.leaveOut((&chunkDay{chunk: c}).add)))
+					return h.read(ctx, midnight, files, &c.want, h.Masked.leaveOut((&chunkDay{chunk: c}).add))
 				})
 			}
 			err := days.Wait()

@@ -27,7 +27,7 @@ func (h *History) Compact(ctx context.Context, settled, expired time.Time) error
 	expired, err = h.confirmExpiry(ctx, midnights, settled, expired)
 	failures := []error{err}
 	for _, midnight := range midnights {
-		failures = append(failures, h.compactDay(ctx, midnight, settled, expired), h.setDisputedAside(ctx, midnight))
+		failures = append(failures, h.compactDay(ctx, midnight, settled, expired))
 	}
 	return errors.Join(append(failures, h.expireDeleted(ctx, expired), h.expireTombstones(ctx, settled))...)
 }
@@ -101,28 +101,25 @@ func batches(files []file) (batches [][]file) {
 	return slices.DeleteFunc(batches, func(batch []file) bool { return len(batch) == 1 })
 }
 
-// replace writes the bins of some files to new ones, but for those of some generations, and then removes the old files. It sets disputed bins aside.
+// replace writes the bins of some files to new ones, but for those of some generations, and then removes the old files. Either all of them are set aside, or none.
 func (h *History) replace(ctx context.Context, files []file, without []uint64) error {
 	w := writer{History: h}
 	for _, f := range files {
 		w.replaced += f.Name
+		w.aside = f.aside
 		// Damage that showed only after some new files were written would leave more copies at each attempt.
 		if err := h.merge(ctx, []file{f}, &everyKey, false, func(*Bin) error { return nil }); err != nil {
 			return err
 		}
 	}
-	aside := writer{History: h, replaced: w.replaced, aside: true}
 	err := h.merge(ctx, files, &everything, false, func(b *Bin) error {
 		if _, left := slices.BinarySearch(without, b.Generation); left {
 			return nil
 		}
-		if h.Disputed.has(b) {
-			return aside.add(ctx, b)
-		}
 		return w.add(ctx, b)
 	})
 	if err == nil {
-		err = errors.Join(aside.finish(ctx), w.finish(ctx))
+		err = w.finish(ctx)
 	}
 	for i := 0; err == nil && i < len(files); i++ {
 		err = h.Store.Remove(ctx, files[i].path)

@@ -18,7 +18,7 @@ const (
 	// A file's name says from and to which second of the day its bins run, and their least and greatest generation.
 	// It ends with a hash of its contents, and of the names of any files that it replaces.
 	fileName = "s%05d-%05d_g%d-%d_%016x.parquet"
-	// Disputed bins are set aside in files that DuckDB passes over for the end of their names, and pandas for the underscore.
+	// Releases before 0.8.0 set doubtful bins aside in files that DuckDB passes over for the end of their names, and pandas for the underscore.
 	asideName = "_s%05d-%05d_g%d-%d_%016x.disputed"
 )
 

@@ -33,8 +33,7 @@ type History struct {
 
 	MaxBytes int             // that the sums and open files of one call of Answer may take; 0 for no limit
 	Standing map[uint64]bool // the first generations of the queries that exist, whose bins go only when they expire
-	Disputed Disputed        // their bins are not answered with, and compaction sets them aside
-	Masked   Disputed        // nor are the bins of these seconds, which stay where they are, since a mask can be undone
+	Masked   Masked          // their bins are not answered with, but stay where they are, since a mask can be undone
 }
 
 // A Bin is one query's readings of some seconds, and a row of a file.

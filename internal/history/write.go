@@ -45,7 +45,7 @@ type writer struct {
 	*History
 	replaced string   // the names of the files that the bins are from
 	mark     uint64   // unless 0, it takes the place of each hash's bits from markShift up
-	aside    bool     // the bins are disputed
+	aside    bool     // the bins come from a file that was set aside
 	bytes    int      // stored so far
 	written  []string // in these files
 

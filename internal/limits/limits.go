@@ -16,21 +16,6 @@ const (
 	CoordinatorTimeout = 3500 * time.Millisecond
 	// NodeTimeout is how long after its last heartbeat the leader still counts a node as alive.
 	NodeTimeout = 3500 * time.Millisecond
-	// LongJump is the length from which a member keeps a jump of a log even if no new leader made it.
-	LongJump = 8 * time.Second
-	// LogLease is how long a group's leader may add to its log after it last learnt that no operator has replaced the log.
-	LogLease = 10 * time.Second
-	// LogLeaseRenewal is the age at which a lease is renewed by other stations, if no coordinator has renewed it.
-	LogLeaseRenewal = 7 * time.Second
-	// EpochLead is how many seconds in the future a new log starts, after any second for which the old one can have acknowledged a
-	// reading. A leader takes readings up to two seconds ahead, and a further second allows for clocks that differ.
-	EpochLead = 4
-	// MaxLogLead is by how many seconds a log may be ahead of the clocks. Members refuse a later seal, and after a report of a later second no new log begins.
-	MaxLogLead = 3600
-	// TransferLease is for how many seconds after a coordinator's lease a group may keep slots beyond what their home has granted.
-	TransferLease = 4
-	// MaxBeyondGrant is for how many seconds in all such leases can take it beyond that grant.
-	MaxBeyondGrant = 25
 	// LoadStaleAfter is the age at which the planner stops using the load in a station's heartbeat.
 	LoadStaleAfter = 3 * time.Second
 )
@@ -41,8 +26,6 @@ const (
 	MaxReadingAheadMS = 5000
 	// RoutingTimeout is how long a station tries to get a reading saved or refused by the leader of its group.
 	RoutingTimeout = 2500 * time.Millisecond
-	// ElectionTimeout is how long a group's leader may be silent before the first follower starts an election.
-	ElectionTimeout = 700 * time.Millisecond
 	// AckTimeout is how long a sender's request waits for its ack. A working station replies long before, so this is only a backstop.
 	AckTimeout = 15 * time.Second
 )

@@ -18,10 +18,7 @@ func TestLimitsAgreeWithEachOther(t *testing.T) {
 	less(t, 3*MaxHeartbeatInterval, NodeTimeout, "a node stays alive through two lost heartbeats")
 	less(t, 2*MaxHeartbeatInterval, CoordinatorTimeout, "a node stays with a leader that answers every second heartbeat")
 	less(t, 2*MaxHeartbeatInterval, LoadStaleAfter, "the planner keeps a station's load through one lost heartbeat")
-	less(t, 2*MaxHeartbeatInterval+CoordinatorTimeout, LogLeaseRenewal, "a quick change of coordinator does not make every station ask its peers for leases")
-	less(t, LogLeaseRenewal+2*time.Second, LogLease, "peers can be asked several times before a lease is over")
 
-	less(t, 2*ElectionTimeout, RoutingTimeout, "a reading outlasts an election, with time left to send it again")
 	less(t, MaxReadingAheadMS*time.Millisecond+RoutingTimeout, AckTimeout, "a running station always answers before the request gives up")
 
 	less(t, 3*AnswerLeaseRenewal, AnswerLease, "a subscription outlasts lost renewals")

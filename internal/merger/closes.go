@@ -76,7 +76,7 @@ func (m *Merger) reportSeals() (seen []wire.SeenSeal) {
 func (m *Merger) offerUntaken(now node.Now, a *arrival, reply *wire.FetchReply) {
 	group, cells := m.fetcher.Asked(a.from, reply)
 	for _, f := range a.frames {
-		if f.Group == group && len(cells) > 0 && m.view.Groups[group].ShowsAllLoans(&f.Frame) && !m.view.Groups[group].Disputed(f.Second) {
+		if f.Group == group && len(cells) > 0 && m.view.Groups[group].ShowsAllLoans(&f.Frame) && !m.view.Groups[group].Masks.Has(f.Second) {
 			for _, e := range m.engines {
 				e.pending.OfferUntaken(now, f, cells)
 			}

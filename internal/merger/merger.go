@@ -105,8 +105,8 @@ type Merger struct {
 	engines     []*engine            // in order of layout and territory
 	draining    []*recorder.Recorder // of stopped engines, whose bins still wait for the store
 	nextTick    time.Duration
-	disputed    map[city.StationID]reading.Second // how many seconds of each group two logs have used
-	unknownPast bool                              // as the engines take it
+	maskChanges map[city.StationID]int // as last seen
+	unknownPast bool                   // as the engines take it
 
 	budget   *budget.Scheduler
 	planned  reading.Second            // after whose seal the queries were last placed
@@ -131,7 +131,7 @@ func New(env node.Env, c Config) *Merger {
 		cache:       framecache.NewStore(memory.frames),
 		speculative: speculative.Frames{},
 		outbox:      answers,
-		disputed:    map[city.StationID]reading.Second{},
+		maskChanges: map[city.StationID]int{},
 		budget:      budget.New(c.Cores, memory.queries),
 	}
 }
@@ -169,7 +169,7 @@ func (m *Merger) ApplyView(now node.Now, v *view.View, u *view.Update) {
 		e.applyQueries(u.Queries)
 	}
 	regraced := m.applyGraces()
-	layoutsChanged := m.applyDisputes(u.Groups.Put) || regraced || len(u.Layouts.Put)+len(u.Layouts.Drop) > 0
+	layoutsChanged := m.applyMasks(u.Groups.Put) || regraced || len(u.Layouts.Put)+len(u.Layouts.Drop) > 0
 	if layoutsChanged {
 		m.applyLayouts()
 		m.fetcher.Need(m.neededGroups())
@@ -181,12 +181,12 @@ func (m *Merger) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	m.applyEpochs(now, u.Groups.Put)
 }
 
-// applyDisputes forgets all that was counted, if a group's frames of some seconds turn out to lack saved readings. It reports whether it has stopped the engines.
-func (m *Merger) applyDisputes(groups map[city.StationID]view.Group) (stopped bool) {
+// applyMasks forgets all that was counted, if a group's masks have changed. It reports whether it has stopped the engines.
+func (m *Merger) applyMasks(groups map[city.StationID]view.Group) (stopped bool) {
 	for id, g := range groups {
-		if disputed := g.DisputedSeconds(); disputed > m.disputed[id] {
-			m.disputed[id] = disputed
-			m.cache.Discard(id, g.Disputed)
+		if g.Masks.Changes > m.maskChanges[id] {
+			m.maskChanges[id] = g.Masks.Changes
+			m.cache.Discard(id, g.Masks.Has)
 			stopped = true
 		}
 	}

@@ -171,7 +171,7 @@ func TestAMemberThatLeftBeforeTheMergerStartedIsRefusedButNotReported(t *testing
 	w := newHarness(t, options{})
 	r := w.addQuery(view.Query{Spec: view.Spec{Area: southWest}})
 	row := w.view.Groups[0]
-	row.Formers = []city.StationID{1}
+	row.InitialMembers = []city.StationID{1}
 	var u view.Update
 	u.Groups.Put = map[city.StationID]view.Group{0: row}
 	w.change(&u)

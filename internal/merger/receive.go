@@ -7,7 +7,6 @@ import (
 	"github.com/gridline/gridline/internal/merger/framecache"
 	"github.com/gridline/gridline/internal/merger/pending"
 	"github.com/gridline/gridline/internal/model/city"
-	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/trace"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -28,8 +27,6 @@ func (m *Merger) Receive(now node.Now, from string, message wire.Message) {
 	case *wire.ConfirmFrame:
 		if !m.fetcher.MayHave(from, message.Group) {
 			m.suspect(now, from, message.Group)
-		} else if m.fetcher.HadLeft(from, message.Group, message.Second) {
-			return
 		} else if m.relay(from, message.Group, &message.Relay, message); len(message.More) > 0 {
 			m.enqueue(now, from, message, message.More)
 		} else {
@@ -71,9 +68,9 @@ func (m *Merger) Receive(now node.Now, from string, message wire.Message) {
 	}
 }
 
-// relay passes a message on to the partner if its flag asks for that. The partner could not check the second of a former member's frame.
+// relay passes a message on to the partner if its flag asks for that.
 func (m *Merger) relay(from string, group city.StationID, asked *bool, message wire.Message) {
-	if *asked && m.fetcher.MayHave(from, group) && !m.fetcher.HadLeft(from, group, ownership.Forever) {
+	if *asked && m.fetcher.MayHave(from, group) {
 		*asked = false
 		m.partner.send(m.env, message)
 	}
@@ -148,7 +145,7 @@ func (m *Merger) isForeign(now node.Now, a *arrival, f *form.Frame) bool {
 		return false // it only adds to a frame of the group that it names
 	}
 	if m.fetcher.MayHave(a.from, f.Group) && (f.Group == named || a.from != m.partner.name) {
-		return m.fetcher.HadLeft(a.from, f.Group, f.Due())
+		return false
 	}
 	m.suspect(now, a.from, f.Group)
 	return true
@@ -198,7 +195,7 @@ func (m *Merger) receiveSpeculative(now node.Now, f *form.Frame, sum uint64) {
 
 // offer offers a frame to the seconds that are pending now, and keeps it if it may serve those that are opened later.
 func (m *Merger) offer(now node.Now, f *framecache.Frame, relayed bool) {
-	if m.disputed[f.Group] > 0 && m.view.Groups[f.Group].Disputed(f.Second) {
+	if m.maskChanges[f.Group] > 0 && m.view.Groups[f.Group].Masks.Has(f.Second) {
 		return
 	}
 	if f.Delay == 0 {

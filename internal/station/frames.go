@@ -81,10 +81,8 @@ func (s *Station) receiveFrame(now node.Now, from string, m *wire.SealedFrame) {
 	if err != nil || f.Group != g.id || f.Second != at {
 		return
 	}
-	if m := s.host.Member(e.ID); m != nil && m.Role() == epoch.Backup { // which has not counted them in the entries
-		for i := range f.Shares {
-			s.load.replicated += len(f.Shares[i].Speeds)
-		}
+	for i := range f.Shares {
+		s.load.replicated += len(f.Shares[i].Speeds)
 	}
 	digest, _ := frame.Digest(plain)
 	c := s.chains.Of(e.ID)

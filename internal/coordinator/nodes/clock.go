@@ -128,24 +128,3 @@ func (r *Registry) Clocks(now node.Now, stations []city.StationID) (clocks []int
 	}
 	return clocks
 }
-
-// LastClocks is Clocks for all that have been heard in this term. Those of the silent are taken to have run on.
-func (r *Registry) LastClocks(now node.Now, stations []city.StationID) (clocks []int64) {
-	for _, id := range stations {
-		if m := r.ByID[id]; m != nil && m.reported {
-			clocks = append(clocks, now.Mono.Milliseconds()+m.ClockOffset)
-		}
-	}
-	return clocks
-}
-
-// HalfAgree reports whether at least half of all stations, and at least two, have clocks that say a time.
-func (r *Registry) HalfAgree(now node.Now, millis int64) bool {
-	agreed := 0
-	for _, m := range r.ByID {
-		if m.says(now, millis) {
-			agreed++
-		}
-	}
-	return 2*agreed >= max(len(r.ByID), 4)
-}

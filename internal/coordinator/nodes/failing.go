@@ -6,7 +6,6 @@ import (
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/platform/node"
-	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 // A station that stays silent is replaced after --replace-after. But a station can be useless without staying silent: it may crash
@@ -74,7 +73,7 @@ func (r *Registry) trackTroubles(now node.Now, elapsed time.Duration) {
 			continue
 		}
 		ok, judged := inSync[id]
-		behind := judged && !ok || m.OutOfTouch || m.troubles.failing && r.keepsFormerLog(m)
+		behind := judged && !ok || m.OutOfTouch || m.troubles.failing && m.hasFramesToHandOff()
 		silent := m.silentFor > 0
 		m.troubles.add(elapsed, silent, behind && !silent, r.replaceAfter)
 	}
@@ -98,21 +97,9 @@ func (r *Registry) inSyncAnywhere(now node.Now) map[city.StationID]bool {
 	return inSync
 }
 
-// keepsFormerLog reports whether a station still has the log of a group that has removed it.
-//
-// A station that is in no group cannot lag, so it would look healthy although it still cannot reach its peers.
-// But it deletes a log only when one of those peers tells it to. While it has the log, it has not reached them.
-//
-// Among pairs, the same holds of the frames that it has yet to hand off.
-func (r *Registry) keepsFormerLog(m *Member) bool {
-	if r.view.Cluster.City.Paired() {
-		return m.Load != nil && m.Load.PendingHandoffs > 0
-	}
-	return m.Load != nil && slices.ContainsFunc(m.Load.Groups, func(reported wire.GroupLoad) bool {
-		g := r.view.Groups[reported.Group]
-		return g.Epoch == reported.Epoch && !g.MayVote(m.Station)
-	})
-}
+// hasFramesToHandOff reports whether a station has left a group, and has not heard that its members have its frames.
+// One that is in no group cannot lag, so this is the only sign that it still cannot reach its peers.
+func (m *Member) hasFramesToHandOff() bool { return m.Load != nil && m.Load.PendingHandoffs > 0 }
 
 // Trouble tells an operator what is wrong with a station, if anything, and how soon it will be replaced unless it recovers.
 func (r *Registry) Trouble(now node.Now, m *Member) (problem string, replacedIn time.Duration) {

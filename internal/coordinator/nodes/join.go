@@ -25,7 +25,6 @@ const maxClaimed = 1<<32 - 1<<28
 type joinRequest struct {
 	view.Node
 	replaces int64 // the incarnation that it expects to replace
-	empty    bool  // its folder has never been part of the cluster
 }
 
 // valid reports whether the request may replace the listed row, which is zero if there is none.
@@ -39,7 +38,7 @@ func (j joinRequest) valid(listed view.Node) bool {
 
 // RequestJoin queues a process for admission, unless the view already describes it correctly.
 func (r *Registry) RequestJoin(now node.Now, h *wire.Heartbeat) {
-	j := joinRequest{*h.Node, h.Replaces, h.Cluster == ""}
+	j := joinRequest{*h.Node, h.Replaces}
 	m := r.add(now, j.Node)
 	j.Draining, j.Drained = m.Draining, m.Drained
 	if (!m.Listed || j.Node != m.Node) && j.valid(r.view.Nodes[j.Name]) {
@@ -47,16 +46,13 @@ func (r *Registry) RequestJoin(now node.Now, h *wire.Heartbeat) {
 	}
 }
 
-// Admit adds the queued processes to b. One with an empty folder must also pass admitEmpty, or else ask again.
-func (r *Registry) Admit(now node.Now, b *state.Batch, admitEmpty func(*state.Batch, view.Node) bool) {
+// Admit adds the queued processes to b.
+func (r *Registry) Admit(now node.Now, b *state.Batch) {
 	for _, name := range slices.Sorted(maps.Keys(r.joining)) {
 		j := r.joining[name]
 		listed := r.view.Nodes[name]
 		if !j.valid(listed) {
 			continue // another was admitted while it waited
-		}
-		if j.empty && !admitEmpty(b, j.Node) {
-			continue
 		}
 		n := j.Node
 		n.Draining, n.Drained = listed.Draining, listed.Drained && n.Run == listed.Run
@@ -113,7 +109,6 @@ const CityMismatch = "--city: this is not the city file with which the cluster w
 // NoteNewHolder forgets what came from the process that held the name until now.
 func (m *Member) NoteNewHolder() {
 	m.Load = nil
-	m.uptimeMS, m.Revision = 0, 0
 	m.troubles.noteRestart()
 }
 

@@ -37,15 +37,11 @@ type Member struct {
 	LastSeen   time.Duration // its last heartbeat, or else when the leader learnt of it
 	AliveSince time.Duration // the start of its current unbroken series of heartbeats
 
-	// From its last heartbeat.
-	Revision      int64             // of its view; a later process starts from no older one
 	ClockOffset   int64             // its wall clock minus the leader's monotonic clock, in milliseconds
 	Load          *wire.StationLoad // of a station
-	Leased        []city.StationID  // of a station: the groups that may have a lease from it
 	Room          *wire.MergerRoom  // of a merger: what it has left for new queries
 	History       string            // of a merger: what is wrong with its store
 	GatewayMemory int               // of a gateway: the bytes that it has for queries
-	uptimeMS      int64             // 0 unless it came from the process that now holds the name
 
 	OutOfTouch bool // of a station: its groups have gone on to new pairs, and it has not heard
 
@@ -61,9 +57,6 @@ type Member struct {
 func (m *Member) Alive(now node.Now) bool {
 	return m.reported && now.Mono-m.LastSeen <= limits.NodeTimeout
 }
-
-// RanFor reports whether the process that holds the name had run for some time at its last heartbeat.
-func (m *Member) RanFor(d time.Duration) bool { return m.uptimeMS > d.Milliseconds() }
 
 // Troubled reports whether a station keeps restarting, or does not keep up with its groups.
 func (m *Member) Troubled() bool {
@@ -82,15 +75,14 @@ type Registry struct {
 	Central []*Member // those that are not stations, in the same order
 	ByID    map[city.StationID]*Member
 	joining map[string]joinRequest
-	leads   map[city.StationID]leadership // by group
+	leads   map[city.StationID]city.StationID // by group: the station that last said it leads, which may have no seat
 
 	LastArrival       time.Duration // when any node last became alive
 	LastMergerArrival time.Duration
 	nextAdmit         time.Duration // no node is admitted before then
 	lastTick          time.Duration
-	quietFrom         time.Duration // after this, no live station has said that a log is lost, is stopped, waits for a member or has had an outage
-	MostAlive         bool          // more than half the stations are alive
-	Informed          bool          // enough are alive to move work: most, or two where groups replicate as pairs
+	MostAlive         bool // more than half the stations are alive
+	Informed          bool // enough are alive to move work: most, or two
 }
 
 // NewRegistry returns the registry of a term that begins now. A node's work goes to others after it has been silent for replaceAfter.
@@ -98,7 +90,7 @@ func NewRegistry(now node.Now, v *view.View, cityDigest uint64, replaceAfter tim
 	return &Registry{
 		view: v, cityDigest: cityDigest, replaceAfter: replaceAfter,
 		ByName: map[string]*Member{}, ByID: map[city.StationID]*Member{},
-		joining: map[string]joinRequest{}, leads: map[city.StationID]leadership{},
+		joining: map[string]joinRequest{}, leads: map[city.StationID]city.StationID{},
 		Started: now.Mono, LastArrival: now.Mono, LastMergerArrival: now.Mono, lastTick: now.Mono,
 	}
 }
@@ -151,7 +143,7 @@ func (r *Registry) Tick(now node.Now) {
 		}
 	}
 	r.MostAlive = 2*alive > known
-	r.Informed = r.MostAlive || alive >= 2 && r.view.Cluster.City.Paired()
+	r.Informed = r.MostAlive || alive >= 2
 	elapsed := min(now.Mono-r.lastTick, 2*TickInterval)
 	r.lastTick = now.Mono
 	for _, m := range r.All {
@@ -190,12 +182,9 @@ func (r *Registry) Health(now node.Now, m *Member) plan.Health {
 // Record takes a heartbeat from the process that holds a member's name.
 func (r *Registry) Record(now node.Now, m *Member, h *wire.Heartbeat) {
 	r.MarkAlive(now, m, h.Clock)
-	m.uptimeMS = h.UptimeMS
-	m.Revision = h.Revision
-	m.Leased = h.Leased
 	m.GatewayMemory = h.GatewayMemory
 	if h.Station != nil && m.Role == view.Station {
-		r.recordStation(now, m, h.Station)
+		r.recordStation(m, h.Station)
 	}
 	if h.Merger != nil {
 		m.Room, m.History = h.Merger.Room, h.Merger.History

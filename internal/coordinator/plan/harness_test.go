@@ -80,7 +80,10 @@ func newSimCluster(t testing.TB, stations int, mode Mode, cores, uplink float64)
 		f.cpuLimit = append(f.cpuLimit, cores)
 		f.uplinkLimit = append(f.uplinkLimit, uplink)
 	}
-	f.view.Groups = NewTopology(c).Place(ids, 0)
+	f.view.Groups = map[city.StationID]view.Group{}
+	for id, seats := range NewTopology(c).FirstSeats(ids) {
+		f.view.Groups[id] = view.Group{Members: seats}
+	}
 	f.newLeader(mode)
 	return f
 }

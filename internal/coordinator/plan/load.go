@@ -32,8 +32,8 @@ func (w work) plus(v work, times float64) work {
 // unitCosts are what one reading costs: uplink in bytes, and CPU in relative units. They only predict the effect of a move.
 // Actual use is measured, so later heartbeats correct any error.
 var unitCosts = [resources]work{
-	cpu:    {received: 1, forwarded: 0.3, owned: 1.6, replicated: 1.2},
-	uplink: {forwarded: 16, owned: 32}, // as in a surge, whose vehicles are new to the dictionary; known ones take about 20
+	cpu:    {received: 1, forwarded: 0.3, owned: 1.6, replicated: 0.5}, // a backup takes about 0.3 of what a writer does, and a spare 0.25
+	uplink: {forwarded: 16, owned: 32},                                 // as in a surge, whose vehicles are new to the dictionary; known ones take about 20
 }
 
 func (w work) cost(r resource) float64 {

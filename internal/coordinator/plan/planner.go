@@ -151,7 +151,7 @@ func (p *Planner) RecordLoad(now time.Duration, id city.StationID, load *wire.St
 	}
 	for i := range load.Groups {
 		reported := &load.Groups[i]
-		if row, exists := p.view.Groups[reported.Group]; exists && reported.Leading && reported.Epoch == row.Epoch {
+		if _, exists := p.view.Groups[reported.Group]; exists && reported.Leading {
 			p.group(reported.Group).record(now, s, reported)
 		}
 	}

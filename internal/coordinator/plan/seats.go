@@ -10,6 +10,16 @@ import (
 
 // This file chooses the three stations of an epoch, so that no one failure takes two of them.
 
+// Health is the leader's assessment of a node, from its heartbeats.
+type Health uint8
+
+const (
+	Dead     Health = iota // silent or failing for so long that its work should go to others, or forgotten
+	Draining               // running, but its work is to go to others
+	Suspect                // silent for a while, or only just back
+	Alive
+)
+
 // Penalties for seating two stations in one group. Each outweighs the sum of those below it.
 const (
 	sharedMachine = 100_000
@@ -146,7 +156,7 @@ func (top *Topology) FirstSeats(present []city.StationID) map[city.StationID][]c
 // separate replaces each member but the first if it shares a machine or a zone with another, and some station would not.
 func (s *Seating) separate(members []city.StationID) {
 	for i := len(members) - 1; i > 0; i-- {
-		others := without(members, members[i])
+		others := slices.Delete(slices.Clone(members), i, i+1)
 		shared := s.cost(s.top.site(members[i]), others, 0) / sharedZone
 		if shared == 0 {
 			continue

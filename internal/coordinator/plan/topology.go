@@ -1,10 +1,9 @@
 // Package plan decides where work goes. It is pure: it is given the cluster's state and the time, and returns rows for the view.
 //
-// It makes four kinds of decision, from the rarest to the most frequent:
+// It makes three kinds of decision, from the rarest to the most frequent:
 //
 //   - which pair of mergers answers for which part of the city (layout.go);
-//   - which three stations keep each log, at bootstrap (placement.go);
-//   - which station replaces a member that is dead or draining (repair.go);
+//   - which three stations have the seats of a group (seats.go);
 //   - what fraction of a hot cell each station processes, and how much error it may spend (planner.go).
 //
 // Correctness depends on none of these. A wrong or stale decision can delay an answer, but cannot change a count.
@@ -18,14 +17,6 @@ import (
 
 // radioNeighbours is how many nearby stations are assumed to see the same surges as a station.
 const radioNeighbours = 8
-
-// Penalties for keeping two replicas of a log on a pair of stations. Each outweighs all those below it.
-const (
-	sameMachine    = 10_000
-	neighbours     = 1000
-	sameZone       = 100
-	otherTerritory = 10
-)
 
 // A site is where a station is, on the map and among the machines.
 type site struct {
@@ -43,23 +34,6 @@ func (s *site) distance(t *site) float64 { return (s.x-t.x)*(s.x-t.x) + (s.y-t.y
 // near reports whether two stations are radio neighbours.
 func (s *site) near(t *site) bool {
 	return s.radiusSquared >= 0 && t.radiusSquared >= 0 && s.distance(t) <= max(s.radiusSquared, t.radiusSquared)
-}
-
-// cost is how bad it is for two stations to keep the same log.
-func (s *site) cost(t *site) (cost int) {
-	if s.machine == t.machine {
-		cost += sameMachine
-	}
-	if s.near(t) {
-		cost += neighbours
-	}
-	if s.zone == t.zone {
-		cost += sameZone
-	}
-	if s.territory != t.territory {
-		cost += otherTerritory
-	}
-	return cost
 }
 
 // A Topology knows the stations' positions, machines, zones and territories.

@@ -1,7 +1,6 @@
 package publish
 
 import (
-	"reflect"
 	"slices"
 	"strings"
 
@@ -17,7 +16,6 @@ import (
 //   - its homes: its own groups, those that have transferred slots to them, and its nearest neighbours' groups;
 //   - the plan for its homes' cells, and their mergers;
 //   - the destinations of its own and its neighbours' groups;
-//   - the groups whose sample it is in, and the stations in the samples of its own groups (view.View.SampleFor);
 //   - the nodes that all those groups name, the coordinators, and the tokens.
 //
 // The set follows from the view alone, and no group or station ever leaves it. A row enters it only through a change of another
@@ -39,13 +37,11 @@ type interests struct {
 type vertex struct {
 	id          city.StationID
 	name        string
-	group, node int64       // the revisions of their rows
-	row         *view.Group // without its commit index
+	group, node int64 // the revisions of their rows
 
 	names, namedBy        []edge // the stations that the group's row names, and the groups whose rows name the station
 	destinations, sources []edge
-	unmapped              []edge              // the groups that are not in the city file, and have this station in their sample
-	near, sample          []*vertex           // nil until needed
+	near                  []*vertex           // nil until needed
 	planned               map[grid.Cell]int64 // the revision at which the plan last changed, for cells of this home
 	mergers               []string
 
@@ -105,20 +101,7 @@ func (x *interests) catchUp(note func(*recipient)) (all bool) {
 	}
 	for c := range s.ChangedAfter(state.GroupTopic, x.indexed) {
 		group := x.vertex(state.ParseKey[city.StationID](c.Id))
-		if !x.addGroup(group, c.Revision) {
-			for _, named := range group.names {
-				noteStation(named.to)
-			}
-			for _, other := range x.sampleFor(group) {
-				if m := x.recipients.of(x.registry.ByID[other.id]); m != nil {
-					m.delivery.stale = true // its next heartbeat is soon enough
-				}
-			}
-			continue
-		}
-		for _, station := range x.sampleFor(group) {
-			noteStation(station)
-		}
+		x.addGroup(group, c.Revision)
 		for _, e := range append(slices.Clip(group.destinations), edge{to: group}) {
 			for _, named := range e.to.names {
 				noteStation(named.to)
@@ -166,36 +149,16 @@ func (x *interests) catchUp(note func(*recipient)) (all bool) {
 	return all
 }
 
-// addGroup takes a group's row. It returns false if only the commit index has changed, which concerns only the stations that the
-// row names and its sample. The others keep the older index until they are sent the row for another reason.
-func (x *interests) addGroup(group *vertex, revision int64) bool {
+// addGroup takes a group's row.
+func (x *interests) addGroup(group *vertex, revision int64) {
 	row := x.state.View.Groups[group.id]
-	row.Committed, row.Term = 0, 0
-	row.Bootstrapping = false
 	group.group = revision
-	if reflect.DeepEqual(&row, group.row) {
-		return false
-	}
-	if group.row == nil && !slices.Contains(x.sampleFor(group), group) {
-		for _, station := range group.sample {
-			station.unmapped = append(station.unmapped, edge{group, revision})
-		}
-	}
-	group.row = &row
 	for _, station := range x.verticesOf(row.Recipients()) {
 		link(group, station, &group.names, &station.namedBy, revision)
 	}
 	for _, to := range x.verticesOf(row.Destinations) {
 		link(group, to, &group.destinations, &to.sources, revision)
 	}
-	return true
-}
-
-func (x *interests) sampleFor(v *vertex) []*vertex {
-	if v.sample == nil {
-		v.sample = x.verticesOf(x.state.View.SampleFor(v.id))
-	}
-	return v.sample
 }
 
 func (x *interests) addLayouts() {

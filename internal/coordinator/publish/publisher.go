@@ -132,8 +132,8 @@ var audienceOf = map[view.Role]state.Audience{view.Station: state.Stations, view
 
 var stillLeading = wire.EncodeOnce(&wire.ViewUpdate{Leading: true})
 
-// Reply answers a heartbeat, with a lease if there is one, and schedules a resend if it shows that an update was lost.
-func (p *Publisher) Reply(now node.Now, to *nodes.Member, r *wire.Heartbeat, lease *wire.Lease) {
+// Reply answers a heartbeat, and schedules a resend if it shows that an update was lost.
+func (p *Publisher) Reply(now node.Now, to *nodes.Member, r *wire.Heartbeat) {
 	m := p.recipients.of(to)
 	hasCluster := r.Cluster != "" && r.Revision > 0
 	m.delivery.hasCluster = m.delivery.hasCluster || hasCluster
@@ -161,10 +161,7 @@ func (p *Publisher) Reply(now node.Now, to *nodes.Member, r *wire.Heartbeat, lea
 	if behind && m.delivery.sent < p.state.Newest(a) {
 		p.broadcasts[a].behind = true
 	}
-	if lease != nil {
-		m.delivery.lastSent = now.Mono
-		p.env.Send(m.Name, &wire.ViewUpdate{Leading: true, Lease: lease})
-	} else if r.Node != nil || behind || now.Mono-m.delivery.lastSent > nodes.TickInterval*3/2 {
+	if r.Node != nil || behind || now.Mono-m.delivery.lastSent > nodes.TickInterval*3/2 {
 		m.delivery.lastSent = now.Mono
 		p.env.Send(m.Name, stillLeading)
 	}

@@ -13,7 +13,6 @@ import (
 const (
 	homeScope = iota
 	groupScope
-	sampleScope // the stations that it may have to ask about its own groups
 	stationScope
 	scopeKinds
 )
@@ -60,18 +59,8 @@ func (x *interests) walk(self *vertex) {
 	for _, home := range self.near {
 		homes.add(home, 0)
 	}
-	for _, other := range x.sampleFor(self) {
-		groups.add(other, 0)
-	}
-	for _, e := range self.unmapped {
-		groups.add(e.to, e.since)
-	}
 	for _, own := range self.namedBy {
 		homes.add(own.to, own.since)
-		for _, other := range x.sampleFor(own.to) {
-			x.scopes[sampleScope].add(other, own.since)
-			stations.add(other, own.since)
-		}
 	}
 	for home, since := range homes.all {
 		for _, e := range home.destinations {
@@ -94,9 +83,9 @@ func (x *interests) walk(self *vertex) {
 	}
 }
 
-// follow makes a station a follower of the groups and samples in its scope, which only grows.
+// follow makes a station a follower of the groups in its scope, which only grows.
 func (x *interests) follow(m *recipient) {
-	groups := slices.Concat(x.scopes[groupScope].vertices, x.scopes[sampleScope].vertices)
+	groups := x.scopes[groupScope].vertices
 	if len(groups) == m.follows {
 		return
 	}

@@ -11,13 +11,13 @@ import (
 // Package formats keeps a specimen of every field. These are of the keys, and of the revision before each value.
 func TestRowsOfThisFormatStayReadableAndOthersAreRefused(t *testing.T) {
 	rows := []etcd.Row{
-		{Key: "group/12", Value: []byte("\x05\xa1\x65Epoch\x03")},
+		{Key: "group/12", Value: []byte("\x05\xa1\x65First\x03")},
 		{Key: "query/gone", Value: []byte("\x06")},
 		{Key: "query/harbor", Value: []byte("\x81\x01\xa2\x62ID\x66harbor\x63Key\x07")},
 		{Key: "head", Value: []byte("\x81\x01\xa2\x66Format\x02\x67LastKey\x07")},
 	}
 	s, err := Load(rows)
-	if err != nil || s.View.Revision != 129 || s.head.LastKey != 7 || s.View.Groups[12].Epoch != 3 || len(s.View.Queries) != 1 || s.View.Queries["harbor"].Key != 7 {
+	if err != nil || s.View.Revision != 129 || s.head.LastKey != 7 || s.View.Groups[12].First != 3 || len(s.View.Queries) != 1 || s.View.Queries["harbor"].Key != 7 {
 		t.Fatalf("%+v, %v", s, err)
 	}
 	rows[0].Value = []byte("\x05something else")

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/api"
-	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/access"
@@ -48,11 +47,6 @@ func (h *clusterHandlers) register(rs *routes) {
 	register(rs, operation{
 		route: "DELETE /v1/nodes/{name}", right: Administer, id: "forget", summary: "Remove a node that is drained and stopped", refusals: refusals(),
 	}, onNode(h.backend.control.Forget))
-	register(rs, operation{
-		route: "POST /v1/groups/{group}/replace", right: Administer, id: "replace-group", summary: "Give up a station's log as lost for good",
-		details:  "A new log takes over the future. Windows that need the lost seconds stay incomplete. It is refused while a majority of the group is alive.",
-		refusals: refusals(), maxBody: 1 << 10,
-	}, h.replaceGroup)
 }
 
 type nodeRequest struct {
@@ -66,21 +60,6 @@ func onNode(act func(context.Context, string) error) func(context.Context, *node
 		}
 		return nil, act(ctx, in.Name)
 	}
-}
-
-func (h *clusterHandlers) replaceGroup(ctx context.Context, in *struct {
-	Group int32 `path:"group" minimum:"0" maximum:"2147483647" doc:"The id of the group's station."`
-	Body  struct {
-		Epoch uint32 `json:"epoch" maximum:"4294967295" doc:"The epoch to give up, as the status shows it, so that a repeated request replaces only once."`
-
-		EarlierStopped bool `json:"earlier_stopped,omitempty" doc:"Go on although too few stations are up to stop the old log. You have made sure that its lost members have stopped for good. If two are only cut off, answers will lack readings that they acknowledge."`
-	}
-}) (*reply[api.Group], error) {
-	g, err := h.backend.control.ReplaceGroup(ctx, city.StationID(in.Group), in.Body.Epoch, in.Body.EarlierStopped)
-	if err != nil {
-		return nil, err
-	}
-	return &reply[api.Group]{api.Group{Epoch: g.Epoch, Members: ints(g.Members), FirstMS: g.First.Millis()}}, nil
 }
 
 // ClusterReport is api.Status under a name of its own in the OpenAPI document.

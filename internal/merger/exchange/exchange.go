@@ -35,8 +35,8 @@ type Exchange struct {
 	queries   *query.Table
 	grace     schedule.Grace
 
-	disputes []view.Group   // the groups that have disputed seconds
-	disputed reading.Second // how many they have
+	masked      []view.Group // the groups that have had masks
+	maskChanges int          // of all groups
 
 	outgoing  []batch // by destination territory
 	nextRetry time.Duration
@@ -44,12 +44,12 @@ type Exchange struct {
 }
 
 // New returns the exchange of a territory. One merger may serve two territories, so env must be able to send to itself.
-// It must be made anew, with its queries, when more seconds are disputed or the city has more graces.
+// It must be made anew, with its queries, when a mask changes or the city has more graces.
 func New(env node.Env, v *view.View, l *layout.Layout, territory int, queries *query.Table, g schedule.Grace) *Exchange {
 	x := &Exchange{env: env, view: v, layout: l.ID, territory: territory, queries: queries, grace: g, outgoing: make([]batch, len(l.Territories))}
 	for _, row := range v.Groups {
-		if n := row.DisputedSeconds(); n > 0 {
-			x.disputes, x.disputed = append(x.disputes, row), x.disputed+n
+		if n := row.Masks.Changes; n > 0 {
+			x.masked, x.maskChanges = append(x.masked, row), x.maskChanges+n
 		}
 	}
 	return x
@@ -89,7 +89,7 @@ func (x *Exchange) Flush() {
 }
 
 func (x *Exchange) panes(to int, ranges []wire.PaneRange, more bool) *wire.Panes {
-	return &wire.Panes{Layout: x.layout, From: x.territory, To: to, Parts: ranges, More: more, Disputed: x.disputed, Delay: x.grace.Delay, Graces: x.laterGraces()}
+	return &wire.Panes{Layout: x.layout, From: x.territory, To: to, Parts: ranges, More: more, MaskChanges: x.maskChanges, Delay: x.grace.Delay, Graces: x.laterGraces()}
 }
 
 func (x *Exchange) laterGraces() int { return len(x.view.City.Schedule.Later()) }

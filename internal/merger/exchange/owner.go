@@ -28,7 +28,7 @@ type Incoming struct {
 	delay  reading.Second
 	newest reading.Second // the last second that is accepted
 
-	disputes []view.Group // set if the sender has yet to hear of some of them, and so may have counted their seconds
+	masked []view.Group // set if the sender has yet to hear of some of their masks, and so may have counted those seconds
 }
 
 // Receive groups a message's panes by query, given this territory's newest second.
@@ -38,8 +38,8 @@ func (x *Exchange) Receive(m *wire.Panes, newest reading.Second) *Incoming {
 		return nil
 	}
 	in := &Incoming{from: m.From, delay: x.grace.Delay, newest: newest + maxAhead}
-	if m.Disputed < x.disputed {
-		in.disputes = x.disputes
+	if m.MaskChanges < x.maskChanges {
+		in.masked = x.masked
 	}
 	index := map[*query.State]int{}
 	for _, r := range m.Parts {
@@ -96,7 +96,7 @@ func (in *Incoming) applyRange(q *query.State, r wire.PaneRange) error {
 		if !pane.Within(q.PaneEpsilon) {
 			return errors.New("a pane exceeds its query's error bound")
 		}
-		if q.Needs(part.Grace, s) && !part.Coverage.At(s).Complete() && !in.disputed(s-part.Delay) {
+		if q.Needs(part.Grace, s) && !part.Coverage.At(s).Complete() && !in.isMasked(s-part.Delay) {
 			q.Add(part, s, pane)
 			part.MarkComplete(s, facts)
 		}
@@ -104,8 +104,8 @@ func (in *Incoming) applyRange(q *query.State, r wire.PaneRange) error {
 	return nil
 }
 
-func (in *Incoming) disputed(s reading.Second) bool {
-	return slices.ContainsFunc(in.disputes, func(g view.Group) bool { return g.Disputed(s) })
+func (in *Incoming) isMasked(s reading.Second) bool {
+	return slices.ContainsFunc(in.masked, func(g view.Group) bool { return g.Masks.Has(s) })
 }
 
 // recordMissing leaves alone the seconds that are known to be missing less, since messages may arrive out of order.

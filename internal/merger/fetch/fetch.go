@@ -215,8 +215,7 @@ func (f *Fetcher) launch(now node.Now, q *queue) bool {
 			m.Form = min(q.group.wanted.Form, view.Compact)
 		}
 	}
-	formers := formersOf(f.view.Groups[q.group.id])
-	members := slices.DeleteFunc(slices.Concat(q.group.members, formers), func(id city.StationID) bool {
+	members := slices.DeleteFunc(slices.Concat(q.group.members, f.view.Groups[q.group.id].Leaving), func(id city.StationID) bool {
 		return now.Mono < f.skipped[id.Name()] && !slices.Contains(q.group.members, id)
 	})
 	s := &f.schedulers[q.priority]

@@ -17,6 +17,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/trust"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
@@ -158,4 +159,10 @@ func (f *Fetcher) Lost(now node.Now, peer string) {
 			}
 		}
 	}
+}
+
+// MayHave reports whether a node is believed about a group: a station that may act for it, or a merger that relays its frames.
+// A station that has left may have been stolen since. If it has the last copies of some frames, the members check and serve them.
+func (f *Fetcher) MayHave(name string, id city.StationID) bool {
+	return trust.RoleOf(name) != view.Station || f.view.MayLead(name, id)
 }

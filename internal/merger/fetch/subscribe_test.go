@@ -60,8 +60,7 @@ func TestOnlyStationsWithAVoteAndMergersAreBelievedAboutAGroup(t *testing.T) {
 	f := New(sendCounts{to: map[string]int{}}, v)
 	f.Need([]city.StationID{0})
 	v.Groups[0] = view.Group{
-		Members: []city.StationID{0, 1, 3}, Leaving: []city.StationID{4},
-		Predecessors: []view.Group{{Members: []city.StationID{0, 1, 5}}},
+		Members: []city.StationID{0, 1, 3}, Leaving: []city.StationID{4, 5},
 	}
 	var u view.Update
 	u.Groups.Put = v.Groups

@@ -30,7 +30,7 @@ func (t *Table) OfferClosed(now node.Now, group city.StationID) {
 }
 
 func (t *Table) offerIfClosed(now node.Now, p *Second, group city.StationID) {
-	if row := t.config.View.Groups[group]; p.Delay() > 0 || !row.IsEmpty(p.second) || row.Disputed(p.second) {
+	if row := t.config.View.Groups[group]; p.Delay() > 0 || !row.IsEmpty(p.second) || row.Masks.Has(p.second) {
 		return
 	}
 	t.offerEmpty(now, p, group, func(cell grid.Cell) reading.Slots {

@@ -22,34 +22,6 @@ func (c *City) Nearest(id StationID, n int) (ids []StationID) {
 	return ids
 }
 
-// Sample divides the city file into sets of about the same size, each spread evenly over the file, and returns the set to which
-// a station belongs. A station that is not in the file is given one of the sets, but is not in it.
-func (c *City) Sample(id StationID, size int) (ids []StationID) {
-	// A set is every step-th station. Stations are often assigned to machines round-robin, and then a set lies on one machine
-	// if the number of machines divides step. A prime step makes that rare.
-	step := max(1, len(c.Stations)/size)
-	for step > 1 && !isPrime(step) {
-		step--
-	}
-	index, listed := c.index[id]
-	if !listed {
-		index = int32(max(id, 0))
-	}
-	for i := int(index) % step; i < len(c.Stations); i += step {
-		ids = append(ids, c.Stations[i].ID)
-	}
-	return ids
-}
-
-func isPrime(n int) bool {
-	for factor := 2; factor*factor <= n; factor++ {
-		if n%factor == 0 {
-			return false
-		}
-	}
-	return n > 1
-}
-
 // A candidate is a station, by its index in the city file, and its squared distance from the place being searched around.
 type candidate struct {
 	distance int64

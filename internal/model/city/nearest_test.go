@@ -35,13 +35,3 @@ func TestTheSearchFindsWhatComparingEveryStationDoes(t *testing.T) {
 		}
 	}
 }
-
-func TestTheStationsOfASampleAllHaveThatSample(t *testing.T) {
-	c := latticeCity(t, 100)
-	for _, s := range c.Stations {
-		sample := c.Sample(s.ID, 9)
-		if len(sample) < 9 || !slices.Contains(sample, s.ID) || !slices.Equal(c.Sample(sample[0], 9), sample) {
-			t.Fatalf("station %d has %v", s.ID, sample)
-		}
-	}
-}

@@ -2,11 +2,8 @@ package control
 
 import (
 	"context"
-	"time"
 
 	"github.com/gridline/gridline/api"
-	"github.com/gridline/gridline/internal/limits"
-	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 )
@@ -151,17 +148,4 @@ func (c *Client) Undrain(ctx context.Context, node string) error {
 func (c *Client) Forget(ctx context.Context, node string) error {
 	_, err := c.Call(ctx, &Request{Forget: &node})
 	return err
-}
-
-// ReplaceGroup gives up the given epoch of a group as lost for good, and waits for the next.
-// It returns ErrConflict while a majority of the group's members still send heartbeats.
-func (c *Client) ReplaceGroup(ctx context.Context, group city.StationID, epoch uint32, earlierStopped bool) (*view.Group, error) {
-	const patience = 2 * limits.LogLease
-	for start := time.Now(); time.Since(start) < patience; time.Sleep(4 * retryPause) {
-		reply, err := c.Call(ctx, &Request{ReplaceGroup: &GroupRef{group, epoch}, EarlierStopped: earlierStopped})
-		if err != nil || reply.Group.Epoch > epoch {
-			return reply.Group, err
-		}
-	}
-	return nil, ErrUnavailable.WithDetail("the log is given up, but the next has not begun: the status says what it waits for")
 }

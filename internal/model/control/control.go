@@ -18,7 +18,6 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/gridline/gridline/api"
-	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
@@ -61,18 +60,15 @@ type Request struct {
 	Plan   bool `cbor:",omitempty"`
 
 	// Drain, Undrain and Forget each name a node. Forget removes it from the cluster's metadata.
-	Drain        *string   `cbor:",omitempty"`
-	Undrain      *string   `cbor:",omitempty"`
-	Forget       *string   `cbor:",omitempty"`
-	ReplaceGroup *GroupRef `cbor:",omitempty"`
-	// EarlierStopped is the operator's word, with ReplaceGroup, that the processes of the log's lost members have stopped for good.
-	EarlierStopped bool `cbor:",omitempty"`
+	Drain   *string `cbor:",omitempty"`
+	Undrain *string `cbor:",omitempty"`
+	Forget  *string `cbor:",omitempty"`
 }
 
 // Writes reports whether the request may change anything.
 func (r *Request) Writes() bool {
 	return len(r.PutQueries) > 0 || r.DeleteQuery != nil || r.WriteRecord != nil ||
-		r.Drain != nil || r.Undrain != nil || r.Forget != nil || r.ReplaceGroup != nil || r.Ban != nil || r.Mask != nil
+		r.Drain != nil || r.Undrain != nil || r.Forget != nil || r.Ban != nil || r.Mask != nil
 }
 
 // A QueryRef names a query by the id that its user chose and by a key that it has had since it was registered.
@@ -80,12 +76,6 @@ func (r *Request) Writes() bool {
 type QueryRef struct {
 	ID  string
 	Key uint64
-}
-
-// A GroupRef names one epoch of a group, so that a repeated command replaces it only once.
-type GroupRef struct {
-	Group city.StationID
-	Epoch uint32
 }
 
 // A RecordWrite sets a record, or deletes it if Value is empty.
@@ -105,7 +95,6 @@ type Reply struct {
 	Puts   []PutResult        `cbor:",omitempty"`
 	Query  *view.Query        `cbor:",omitempty"`
 	Record []byte             `cbor:",omitempty"`
-	Group  *view.Group        `cbor:",omitempty"`
 	Status *api.ClusterStatus `cbor:",omitempty"`
 	Plan   *api.Plan          `cbor:",omitempty"`
 

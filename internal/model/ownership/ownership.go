@@ -24,14 +24,6 @@ const NotOwner reading.Status = 0x80
 // then nobody has saved the reading, and it is late.
 const NotTaken reading.Status = 0x81
 
-// A GroupEpoch is one epoch of one group: one log, and one ledger on each of its members.
-type GroupEpoch struct {
-	_     struct{} `cbor:",toarray"`
-	Group city.StationID
-	Epoch uint32
-	First reading.Second // earlier epochs saved nothing from this second on
-}
-
 // A Transfer gives some slots of a cell to a group other than the cell's home, for the seconds [From, Until).
 // Both groups keep a copy, and either may learn of the start or the end later than the other.
 type Transfer struct {
@@ -47,38 +39,3 @@ func (t *Transfer) Covers(second reading.Second) bool { return t.From <= second 
 
 // Open reports whether no end has been set.
 func (t Transfer) Open() bool { return t.Until == Forever }
-
-// A Release says that the source no longer owns some slots, from a second on.
-type Release struct {
-	_     struct{} `cbor:",toarray"`
-	Cell  grid.Cell
-	Slots reading.Slots
-	From  reading.Second
-}
-
-// A TransferOffer holds the releases that the destination has not acknowledged. Releases from one group epoch to another
-// are numbered, and adopted once each and in order. An offer with none still tells the destination the source's epoch.
-type TransferOffer struct {
-	From, To GroupEpoch
-	Before   uint64 // how many releases came before the first of these
-	Releases []Release
-
-	Note []byte `cbor:",omitempty"` // of the source's log, for the destination to keep
-
-	// Lease is the last second in which the destination may have slots of the source's cells, unless that is renewed.
-	Lease reading.Second `cbor:",omitempty"`
-}
-
-// A TransferAck tells the source what the destination has committed.
-type TransferAck struct {
-	From, To GroupEpoch
-	Adopted  uint64 // how many releases
-
-	// Clear is a second from which no epoch of the destination owns slots that it got from an earlier epoch of the source.
-	Clear reading.Second
-
-	Note []byte `cbor:",omitempty"` // of the destination's log, for the source to keep
-
-	// Lease renews the lease on slots of the sender's cells, as in an offer.
-	Lease reading.Second `cbor:",omitempty"`
-}

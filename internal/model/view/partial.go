@@ -7,26 +7,11 @@ import (
 )
 
 // In a large city a station's view is partial: it has only the groups, nodes and plan that concern that station. All of those
-// are as they were at the view's revision, but for the commit indexes of groups that it neither has a part in nor is asked about.
+// are as they were at the view's revision.
 // For any other group the station looks up the members when it has readings for it.
 
 // Partial reports whether stations' views are partial.
 func (v *View) Partial() bool { return v.Cluster.Neighbourhood > 0 }
-
-// SampleFor returns the stations, spread over the city, that are sent a group's row although they may have nothing to do with
-// the group. They are its grantors.
-func (v *View) SampleFor(group city.StationID) []city.StationID {
-	const least, most = 5, 9 // Most of a sample must be left when two members are lost.
-	if !v.Partial() {
-		return v.City.Sample(group, most)
-	}
-	return v.City.Sample(group, min(max(1+v.Cluster.Neighbourhood, least), most))
-}
-
-// Grantors returns the stations that can give a lease on a group's log: those of its sample that are part of the cluster.
-func (v *View) Grantors(group city.StationID) []city.StationID {
-	return slices.DeleteFunc(v.SampleFor(group), func(id city.StationID) bool { return v.Nodes[id.Name()].Role != Station })
-}
 
 // A Directory is what is needed to send readings to some groups. It is only a hint, and is not saved.
 type Directory struct {
@@ -81,19 +66,16 @@ func (v *View) MembersOf(group city.StationID) []city.StationID {
 	return v.Distant.Members[group]
 }
 
-// HasPartIn reports whether a station is known to keep one of a group's logs, or to have begun one.
+// HasPartIn reports whether a station is known to have had a part in a group within the retention.
 func (v *View) HasPartIn(name string, group city.StationID) bool {
 	is := func(id city.StationID) bool { return id.Name() == name }
 	return slices.ContainsFunc(v.MembersOf(group), is) || slices.ContainsFunc(v.Groups[group].Stations(), is)
 }
 
-// MayLead reports whether a station is known to have a vote in a group's current log, or in the predecessor that has an epoch.
-// One that has left has none, even if it began the log.
-func (v *View) MayLead(name string, group city.StationID, epoch uint32) bool {
+// MayLead reports whether a station is known to be one of StationsOf.
+func (v *View) MayLead(name string, group city.StationID) bool {
 	is := func(id city.StationID) bool { return id.Name() == name }
-	row := v.Groups[group]
-	return slices.ContainsFunc(v.MembersOf(group), is) ||
-		slices.ContainsFunc(row.Stations(), func(id city.StationID) bool { return is(id) && row.MayVoteIn(epoch, id) })
+	return slices.ContainsFunc(v.MembersOf(group), is) || slices.ContainsFunc(v.Groups[group].Leaving, is)
 }
 
 // AddressOf returns the address of the latest process that is known to hold a name, or "".

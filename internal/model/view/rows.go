@@ -32,23 +32,7 @@ type Node struct {
 
 	Run         uint64 `cbor:",omitempty"` // drawn at random when the process starts
 	Incarnation int64  `cbor:",omitempty"` // greater than that of any process that had the name before
-	// Socket stands for the port that the process has bound, in one network of one running kernel. It is 0 from older versions.
-	Socket uint64 `cbor:",omitempty"`
-	// Site stands for a station's machine, host and folder. It is 0 from older versions.
-	Site uint64 `cbor:",omitempty"`
 }
-
-// MayRunBeside reports whether an earlier process in the same place can still be running. Two processes cannot bind one socket.
-// But a machine that has booted again cannot be told from a copy of it, with the same name and address, on the other side of a cut.
-func (n Node) MayRunBeside(earlier Node) bool {
-	return earlier.Socket != 0 && n.Socket != earlier.Socket
-}
-
-// A Place is where others reach a process. Two share one only if a machine has been copied.
-type Place struct{ Address, Machine string }
-
-// Place returns where the node's process listens.
-func (n Node) Place() Place { return Place{n.Address, n.Machine} }
 
 // A Layout divides the city among pairs of mergers. Each layout can answer every query by
 // itself, so mergers are added or drained by running a new layout beside the old one until it has caught up.
@@ -128,15 +112,4 @@ func (f Form) String() string { return formNames[min(f, Panes)] }
 func ParseForm(name string) (Form, bool) {
 	i := slices.Index(formNames[:], name)
 	return Form(max(i, 0)), i >= 0
-}
-
-// UnknownSite is no process's, since theirs are odd.
-const UnknownSite = 2
-
-// HasLeftSiteOf reports whether a station has another machine, host or folder than an earlier process. Of an older version's, only the machine is known.
-func (n Node) HasLeftSiteOf(earlier Node) bool {
-	if earlier.Site == 0 {
-		return earlier.Role == Station && n.Machine != earlier.Machine
-	}
-	return n.Site != earlier.Site
 }

@@ -154,19 +154,6 @@ func (v *View) Snapshot() *Update {
 	return u
 }
 
-// Clone returns a snapshot with tables of its own. Rows are never changed in place, so they stay shared.
-func (u *Update) Clone() *Update {
-	c := *u
-	c.Nodes.Put = maps.Clone(u.Nodes.Put)
-	c.Groups.Put = maps.Clone(u.Groups.Put)
-	c.Layouts.Put = maps.Clone(u.Layouts.Put)
-	c.Queries.Put = maps.Clone(u.Queries.Put)
-	c.Plan.Put = maps.Clone(u.Plan.Put)
-	c.Deliveries.Put = maps.Clone(u.Deliveries.Put)
-	c.Records.Put = maps.Clone(u.Records.Put)
-	return &c
-}
-
 func apply[K interface {
 	~string | ~int32 | ~int64 | ~uint32
 }, V any](table *map[K]V, c *Changes[K, V], snapshot bool) {

@@ -7,9 +7,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/limits"
-	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
-	"github.com/gridline/gridline/internal/platform/trust"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
@@ -26,8 +24,6 @@ const (
 type Attached struct {
 	// OnFirstJoin, if set, is called with the cluster's id before the role's first ApplyView.
 	OnFirstJoin func(cluster string) error
-	// Notary, if set, signs what other stations are to repeat.
-	Notary trust.Notary
 
 	role         Role
 	env          Env
@@ -38,14 +34,10 @@ type Attached struct {
 	clusterRow   *view.Cluster // sent ahead of a partial snapshot
 	started      bool
 
-	leases  leases
-	commits commits
-
 	leader        int           // index of the coordinator that gets the heartbeats
 	lastContact   time.Duration // when its last message arrived, or was first tried
 	ledAt, askAt  time.Duration // when a leader was last heard, and when to ask fellows for want of one
 	seeking       bool          // it has not said that it leads
-	updated       bool          // the view has changed since the last search for a leader
 	retry         time.Duration
 	lastHeartbeat time.Duration
 	due           time.Duration // of an extra heartbeat; never if there is none
@@ -58,8 +50,6 @@ func Attach(role Role, env Env, self view.Node, cluster string, coordinators []s
 	return &Attached{
 		role: role, env: env, registration: Registration{Self: self}, cluster: cluster,
 		coordinators: slices.Sorted(slices.Values(coordinators)),
-		leases:       leases{fromPeers: map[city.StationID]*peerLease{}, granted: map[city.StationID]time.Duration{}},
-		commits:      commits{highest: map[wire.CommitRequest]wire.CommitNote{}, notedAt: map[city.StationID]time.Duration{}},
 		seeking:      true, retry: firstRetry,
 	}
 }
@@ -69,9 +59,6 @@ func (a *Attached) View() *view.View { return &a.view }
 
 // Started reports whether the role has seen a bootstrapped cluster.
 func (a *Attached) Started() bool { return a.started }
-
-// ReplacedSite returns the site of the process from which this one has taken its name, or 0.
-func (a *Attached) ReplacedSite() uint64 { return a.registration.replacedSite }
 
 // HeartbeatNow causes a heartbeat to be sent at once. It is for the role to call.
 func (a *Attached) HeartbeatNow() { a.due = 0 }
@@ -87,25 +74,6 @@ func (a *Attached) Receive(now Now, from string, m wire.Message) {
 		a.env.Send(from, &wire.HolderReply{Holder: a.view.Nodes[from]})
 	case *wire.HolderReply:
 		a.hearFellow(now, from, m)
-	case *wire.LeaseRequest:
-		if !a.isSuperseded(from, m) && a.grantLease(now, m) {
-			a.env.Send(from, (*wire.LeaseGrant)(m))
-		}
-	case *wire.LeaseGrant:
-		a.leases.noteGrant(from, m)
-	case *wire.CommitNote:
-		a.noteCommit(now, from, m)
-	case *wire.CommitRequest:
-		if !a.doubtsEarlierLog(m) {
-			a.env.Send(from, a.commits.reply(m))
-		}
-	case *wire.CommitReply:
-		if Invented(a.Notary, &a.view, from, wire.CommitNote(*m)) {
-			m = &wire.CommitReply{Group: m.Group, Epoch: m.Epoch}
-		}
-		if a.started {
-			a.role.Receive(now, from, m)
-		}
 	default:
 		if a.started {
 			a.role.Receive(now, from, m)
@@ -142,7 +110,7 @@ func (a *Attached) Advance(now Now) time.Duration {
 func (a *Attached) tryCoordinator(now Now, coordinator int) {
 	a.leader = coordinator % len(a.coordinators)
 	a.lastContact = now.Mono
-	a.seeking, a.updated = true, false
+	a.seeking = true
 	a.due = min(a.due, now.Mono+a.retry)
 	a.retry = min(2*a.retry, limits.HeartbeatInterval/2)
 }
@@ -150,8 +118,6 @@ func (a *Attached) tryCoordinator(now Now, coordinator int) {
 func (a *Attached) sendHeartbeat(now Now) {
 	h := a.registration.FillHeartbeat(now)
 	h.Cluster, h.Revision = a.cluster, a.view.Revision
-	h.Leased = a.leases.grantedTo(now)
-	h.Losses, h.LastSeals = a.losses(), a.lastSeals(now)
 	self := &a.registration.Self
 	listed := a.view.Nodes[self.Name]
 	listed.Draining, listed.Drained = false, false
@@ -160,7 +126,6 @@ func (a *Attached) sendHeartbeat(now Now) {
 	}
 	if a.started {
 		a.role.FillHeartbeat(now, h)
-		a.tellGrantors(now, h.Station)
 	}
 	a.lastHeartbeat = now.Mono
 	a.due = never
@@ -191,22 +156,16 @@ func (a *Attached) receiveViewUpdate(now Now, from string, m *wire.ViewUpdate) {
 	if m.Cluster != nil && a.view.City == nil {
 		a.clusterRow = m.Cluster
 	}
-	if m.Lease != nil {
-		a.leases.offered = m.Lease
-	}
 	var err error
 	if m.Holder != nil {
 		err = a.applyHolder(now, *m.Holder)
 	}
 	if err == nil && m.Update != nil {
-		before := a.view.Revision
 		err = a.update(now, m.Update)
-		a.updated = a.updated || a.view.Revision != before
 	}
 	if err != nil {
 		a.env.Fail(err)
 	}
-	a.leases.applyView(&a.view)
 }
 
 func (a *Attached) applyHolder(now Now, holder view.Node) error {

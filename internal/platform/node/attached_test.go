@@ -62,24 +62,6 @@ func TestHeartbeatsFollowTheLeaderAndSkipASilentOne(t *testing.T) {
 	}
 }
 
-func TestAWitnessSaysNothingOfALaterLogUntilALeaderThatItHasFoundSendsAView(t *testing.T) {
-	r := newHarness(t, "")
-	r.update("a", 0, 5)
-	r.attached.commits.highest[wire.CommitRequest{}] = wire.CommitNote{Committed: 7}
-	replies := func() bool {
-		r.sentTo = ""
-		r.attached.Receive(r.now, "station-0", &wire.CommitRequest{Epoch: 9})
-		return r.sentTo == "station-0"
-	}
-	r.runFor(limits.CoordinatorTimeout + time.Second)
-	if r.attached.Receive(r.now, r.sentTo, &wire.ViewUpdate{Leading: true}); replies() {
-		t.Error("it replies by its old view")
-	}
-	if r.update("b", 5, 6); !replies() {
-		t.Error("it does not reply by the leader's view")
-	}
-}
-
 func TestAViewNeverGoesBackOrSkipsAnUpdate(t *testing.T) {
 	r := newHarness(t, "")
 	r.update("a", 0, 5)

@@ -19,13 +19,11 @@ var ErrSuperseded = errors.New("superseded")
 type Registration struct {
 	Self     view.Node // its Incarnation is 0 until the name is given
 	replaces int64
-
-	replacedSite uint64 // of the last process that this one has asked to replace
 }
 
 // FillHeartbeat returns a heartbeat with the process's identity and clock filled in.
 func (r *Registration) FillHeartbeat(now Now) *wire.Heartbeat {
-	return &wire.Heartbeat{Run: r.Self.Run, Incarnation: r.Self.Incarnation, Replaces: r.replaces, UptimeMS: now.Mono.Milliseconds(), Clock: now.Wall}
+	return &wire.Heartbeat{Run: r.Self.Run, Incarnation: r.Self.Incarnation, Replaces: r.replaces, Clock: now.Wall}
 }
 
 // ApplyView records the process that holds the name, or once did. It reports whether the leader
@@ -37,7 +35,7 @@ func (r *Registration) ApplyView(holder view.Node) (changed bool, _ error) {
 		r.Self.Incarnation = max(r.Self.Incarnation, holder.Incarnation)
 		r.replaces = 0
 	case r.Self.Incarnation == 0:
-		r.replaces, r.replacedSite = holder.Incarnation, holder.Site
+		r.replaces = holder.Incarnation
 	case holder.Incarnation > r.Self.Incarnation:
 		return false, fmt.Errorf("%w: another process has been started as %s, at %s on %s; "+
 			"starting this one again would take the name from it", ErrSuperseded, holder.Name, holder.Address, holder.Machine)

@@ -7,8 +7,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/gridline/gridline/internal/model/city"
-	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/cgroup"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -57,20 +55,6 @@ func ThreadTime() time.Duration {
 	unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &used)
 	return time.Duration(used.Nano())
 }
-
-// LeaseAge is node.Attached.LeaseAge. It is called as a method of the logic.
-func (p *Process) LeaseAge(now node.Now) time.Duration { return p.attached.LeaseAge(now) }
-
-// HomeTime is node.Attached.HomeTime. It is called as a method of the logic.
-func (p *Process) HomeTime(home city.StationID) reading.Second { return p.attached.HomeTime(home) }
-
-// Leased is node.Attached.Leased. It is called as a method of the logic.
-func (p *Process) Leased(now node.Now, group city.StationID, epoch uint32) bool {
-	return p.attached.Leased(now, group, epoch)
-}
-
-// ReplacedSite is node.Attached.ReplacedSite. It is called as a method of the logic.
-func (p *Process) ReplacedSite() uint64 { return p.attached.ReplacedSite() }
 
 // HeartbeatNow causes a heartbeat to be sent at once. It is called as a method of the logic.
 func (p *Process) HeartbeatNow() { p.attached.HeartbeatNow() }

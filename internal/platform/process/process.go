@@ -104,11 +104,8 @@ func Open(o Options, self view.Node) (_ *Process, err error) {
 	if o.Machine == "" {
 		p.Self.Machine, _ = os.Hostname()
 	}
-	if self.Role == view.Station {
-		p.Self.Site = siteID(p.Self, o.Dir)
-		if p.MachineID.Hardware == 0 {
-			p.Log.Warn("the firmware's UUID cannot be read, so after a reboot this station cannot be told from a copy of it: give --machine-id")
-		}
+	if self.Role == view.Station && p.MachineID.Hardware == 0 {
+		p.Log.Warn("the firmware's UUID cannot be read, so after a reboot this station cannot be told from a copy of it: give --machine-id")
 	}
 	p.addOperatorRoutes()
 	p.publishCapacity()
@@ -133,7 +130,6 @@ func (p *Process) bind() error {
 		p.mesh.TLS = p.Identity.PeerConfig()
 	}
 	p.Self.Address = advertised(o.Advertise, nodes)
-	p.Self.Socket = socketID(nodes)
 	p.MachineID = machineID(*o, nodes, p.folder.dir)
 	p.Self.HTTP = scheme + advertised(o.Advertise, p.clients)
 	return nil
@@ -170,7 +166,6 @@ func (p *Process) Serve(ctx context.Context, role node.Role) error {
 		go logic.neighbours.keepConnected(ctx, p.mesh.Connect)
 	}
 	p.attached = node.Attach(logic, p, p.Self, p.folder.Cluster, coordinators)
-	p.attached.Notary = p.Notary()
 	p.mesh.SetCluster(p.folder.Cluster)
 	p.attached.OnFirstJoin = func(cluster string) error {
 		p.mesh.SetCluster(cluster)

@@ -71,14 +71,6 @@ func (p *Process) configureClientTLS() error {
 
 func fromGateway(r *http.Request) bool { return trust.RoleOf(trust.PeerName(r.TLS)) == view.Gateway }
 
-// Notary returns what signs in the node's name, or nil without TLS.
-func (p *Process) Notary() trust.Notary {
-	if p.Identity == nil {
-		return nil
-	}
-	return p.Identity
-}
-
 // CoordinatorCredentials returns what a gateway presents to the coordinators' API: its certificate, or else the root token.
 func (p *Process) CoordinatorCredentials() (token string, security *tls.Config) {
 	if p.Identity != nil {
@@ -156,7 +148,7 @@ func maySend(from view.Role, m wire.Message) bool {
 		return from == view.Gateway
 	case *wire.Answers, *wire.ReplayReply, *wire.CellSpeedsReply, *wire.QueryUsages, *wire.Panes, *wire.PanesRequest, *wire.Remakes, *wire.SubscribeFrames, *wire.Orders, *wire.FetchRequest, *wire.PartnerAlive, *wire.FrameAck:
 		return from == view.Merger
-	case *wire.Delivery, *wire.SpeculativeFrame, *wire.ConfirmFrame, *wire.FetchReply, *wire.CommitReply:
+	case *wire.Delivery, *wire.SpeculativeFrame, *wire.ConfirmFrame, *wire.LaterFrames, *wire.FetchReply:
 		return from == view.Station || from == view.Merger
 	}
 	return from == view.Station

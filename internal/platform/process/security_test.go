@@ -16,9 +16,9 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-func TestAMergerMayReplyAsAWitness(t *testing.T) {
-	if !maySend(view.Merger, &wire.CommitReply{}) {
-		t.Error("with TLS, no member hears what a merger remembers")
+func TestAMergerMayRelayLaterFrames(t *testing.T) {
+	if !maySend(view.Merger, &wire.LaterFrames{}) {
+		t.Error("with TLS, its partner never gets them")
 	}
 }
 
@@ -29,7 +29,7 @@ func TestAStationCannotSendTheMessagesOfOtherRoles(t *testing.T) {
 		}
 	}
 	for _, role := range []view.Role{view.Merger, view.Gateway, view.Coordinator, ""} {
-		if maySend(role, &wire.Raft{}) || maySend(role, &wire.Forward{}) {
+		if maySend(role, &wire.Pair{}) || maySend(role, &wire.Forward{}) {
 			t.Errorf("a %q may write to a station's log", role)
 		}
 	}

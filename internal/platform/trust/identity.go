@@ -55,9 +55,6 @@ func Load(f Files) (*Identity, error) {
 	if err == nil {
 		err = id.verify(chain, nil)
 	}
-	if err == nil && id.Signer("", id.Sign("")) != id.Name {
-		err = errors.New("other nodes could not check what it signs: its chain is too large, or far shorter-lived than itself")
-	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", f.Cert, err)
 	}
@@ -109,10 +106,6 @@ func PeerName(state *tls.ConnectionState) string {
 
 // verify checks that a chain is a node's, and if any roles are given, that it has one of them.
 func (id *Identity) verify(chain []*x509.Certificate, roles []view.Role) error {
-	return id.verifyAt(time.Now(), chain, roles)
-}
-
-func (id *Identity) verifyAt(at time.Time, chain []*x509.Certificate, roles []view.Role) error {
 	if len(chain) == 0 {
 		return errors.New("there is no certificate")
 	}
@@ -121,7 +114,7 @@ func (id *Identity) verifyAt(at time.Time, chain []*x509.Certificate, roles []vi
 		intermediates.AddCert(c)
 	}
 	// Asking for client use rejects server-only certificates that the same authority has issued for other purposes.
-	options := x509.VerifyOptions{Roots: id.roots, Intermediates: intermediates, CurrentTime: at, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
+	options := x509.VerifyOptions{Roots: id.roots, Intermediates: intermediates, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
 	if _, err := chain[0].Verify(options); err != nil {
 		return err
 	}

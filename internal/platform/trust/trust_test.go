@@ -91,29 +91,3 @@ func TestAMachineIsGivenNeitherTheAuthoritysKeyNorTheRootToken(t *testing.T) {
 		t.Errorf("it has %v", files)
 	}
 }
-
-func TestASignatureNamesItsSignerAndOutlastsItsCertificate(t *testing.T) {
-	ours, theirs := newSecrets(t), newSecrets(t)
-	checker, signer := identity(t, ours, "station-0"), identity(t, ours, "station-1")
-	must(t, ours.Issue(ours, []string{"station-2"}, nil, -time.Hour))
-	expired, err := tls.LoadX509KeyPair(ours.Of("station-2").Cert, ours.Of("station-2").Key)
-	must(t, err)
-	borrowed := *signer
-	borrowed.own.Certificate = checker.own.Certificate
-	for name, c := range map[string]struct {
-		signature []byte
-		want      string
-	}{
-		"genuine":                    {signer.Sign("this"), "station-1"},
-		"by an expired certificate":  {(&Identity{own: expired}).Sign("this"), "station-2"},
-		"of another statement":       {signer.Sign("that"), ""},
-		"with another's certificate": {borrowed.Sign("this"), ""},
-		"by another authority":       {identity(t, theirs, "station-1").Sign("this"), ""},
-		"padded":                     {append(signer.Sign("this"), make([]byte, maxSignature)...), ""},
-		"missing":                    {nil, ""},
-	} {
-		if got := checker.Signer("this", c.signature); got != c.want {
-			t.Errorf("%s: the signer is %q, want %q", name, got, c.want)
-		}
-	}
-}

@@ -11,8 +11,6 @@ import (
 func init() {
 	register[Heartbeat](1)
 	register[ViewUpdate](2)
-	register[LeaseRequest](14)
-	register[LeaseGrant](15)
 	register[DirectoryRequest](17)
 	register[DirectoryReply](18)
 	register[CentreTime](39)
@@ -29,22 +27,13 @@ type Heartbeat struct {
 	WantsTime bool       `cbor:",omitempty"` // from a station or a merger: reply with a CentreTime
 	City      uint64     `cbor:",omitempty"` // from a coordinator: the digest of its city file
 
-	Wanted []city.StationID `cbor:",omitempty"` // groups that a partial view lacks, although the station's logs depend on them
-	Leased []city.StationID `cbor:",omitempty"` // groups on whose logs the station has granted leases that may still hold
-
-	Overruns  []Overrun     `cbor:",omitempty"` // of a station, until its view shows them
-	Forks     []DroppedFork `cbor:",omitempty"` // likewise
-	Losses    []CommitNote  `cbor:",omitempty"` // of a witness: its notes that show a loss in a dropped log, until those seconds are void
-	LastSeals []CommitNote  `cbor:",omitempty"` // of a witness: its last notes of logs that have fallen silent, while their rows lag
-
 	Run         uint64 `cbor:",omitempty"` // of the process, as in its Node
 	Incarnation int64  `cbor:",omitempty"` // 0 until it has been given its name
 	Replaces    int64  `cbor:",omitempty"` // until then: the incarnation from which it asks to take the name
-	UptimeMS    int64  `cbor:",omitempty"`
 
 	Station *StationLoad  `cbor:"1,keyasint,omitempty"`
 	Merger  *MergerLoad   `cbor:",omitempty"`
-	Epochs  *epoch.Status `cbor:"2,keyasint,omitempty"` // of a station, where groups replicate as pairs
+	Epochs  *epoch.Status `cbor:"2,keyasint,omitempty"` // of a station
 
 	OldLogs *OldLogs `cbor:",omitempty"` // of a station, while a row has an old log that is not settled
 
@@ -66,21 +55,6 @@ type TurnedAway struct {
 	Calls bool     `cbor:",omitempty"`
 }
 
-// An Overrun says that a log went on after it was taken to have stopped.
-type Overrun struct {
-	Group   city.StationID
-	Epoch   uint32
-	Through reading.Second // the last second that it may have used
-}
-
-// A DroppedFork says that a station's disk had one side of a fork, in a log that was dropped before the station could compare it.
-type DroppedFork struct {
-	Group city.StationID
-	Epoch uint32
-	Own   view.Span // from the coordinators' last record that it has, to the last second that it has used
-	Last  view.SavedTerm
-}
-
 // A ViewUpdate answers a Heartbeat, and is also sent unasked when the view changes. The leader answers
 // every heartbeat that has a Node or an old revision, and at least one in two of the others.
 type ViewUpdate struct {
@@ -91,38 +65,8 @@ type ViewUpdate struct {
 	Refusal string        `cbor:",omitempty"` // why the node may not join; it stops
 	Holder  *view.Node    `cbor:",omitempty"` // the process that holds the node's name, if the node may not know
 
-	Lease *Lease `cbor:",omitempty"`
-
 	Coordinators map[string]string `cbor:",omitempty"` // from a coordinator that does not lead: the addresses of all, by name
 }
-
-// A Lease from the leading coordinator covers all of a station's logs, once its view has reached a revision.
-type Lease struct {
-	From     Stamp // of the station's heartbeat
-	Revision int64
-	Homes    []HomeTime `cbor:",omitempty"` // of the groups that have transferred slots to one of the station's
-}
-
-// A HomeTime is the second in which a lease was given, by the clocks from which a group's next log would start.
-type HomeTime struct {
-	Home   city.StationID
-	Second reading.Second
-}
-
-// A LeaseRequest is from the leader of a log who gets no lease from the coordinators, to the group's grantors.
-type LeaseRequest struct {
-	Group city.StationID
-	Epoch uint32
-	From  Stamp      // when it was sent
-	To    view.Place // where the grantor is, as far as the leader knows; a process of that name elsewhere does not reply
-
-	// The leader's process, as in its Heartbeat.
-	Run         uint64 `cbor:",omitempty"`
-	Incarnation int64  `cbor:",omitempty"`
-}
-
-// A LeaseGrant repeats a LeaseRequest, to say that the sender's view does not show the log as replaced.
-type LeaseGrant LeaseRequest
 
 // A HolderRequest is from a station that hears no leader, to another. It asks which process holds the sender's name.
 type HolderRequest struct{}
@@ -150,12 +94,6 @@ type SeenSeal struct {
 	_     struct{} `cbor:",toarray"`
 	Group city.StationID
 	Stamp epoch.Stamp
-}
-
-// A Stamp is when a node sent a message, in milliseconds by each of its clocks. The zero Stamp says nothing.
-type Stamp struct {
-	_          struct{} `cbor:",toarray"`
-	Mono, Wall int64
 }
 
 // LinkLoad is what a merger asks of its link from the stations.

@@ -8,7 +8,6 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
-	"github.com/gridline/gridline/internal/model/view"
 )
 
 // Every station reports its load each second, across the link that its frames need. So these fields are keyed by number, and the cells are varints.
@@ -27,57 +26,18 @@ type StationLoad struct {
 	PendingHandoffs int         `cbor:"10,keyasint,omitempty"` // groups that it has left, and whose members may lack some of its frames
 }
 
-// GroupLoad is what one member knows of a group's log. A predecessor is a log that was stopped so that a new one could take the later seconds.
+// GroupLoad is what one member knows of a group.
 type GroupLoad struct {
 	Group   city.StationID `cbor:"1,keyasint"`
-	Epoch   uint32         `cbor:"2,keyasint"`
 	Leading bool           `cbor:"3,keyasint,omitempty"`
-	Voting  bool           `cbor:"4,keyasint,omitempty"` // false while the member is catching up
+	Voting  bool           `cbor:"4,keyasint,omitempty"` // it is a member of an epoch that goes on
 	Sealed  reading.Second `cbor:"5,keyasint"`
-	Newest  reading.Second `cbor:"6,keyasint,omitempty"` // of a log without a leader: the newest second that is sealed or has a saved reading
 
-	// SealAgeMS goes with Newest. It is the time since the member applied Sealed, by its monotonic clock.
-	SealAgeMS uint32 `cbor:"75,keyasint,omitempty"`
+	Copying bool `cbor:"30,keyasint,omitempty"` // the member may still lack older frames
 
-	Committed uint64 `cbor:"7,keyasint,omitempty"`  // an index of the log that is committed
-	Term      uint64 `cbor:"32,keyasint,omitempty"` // of the entry at that index
-	Lost      bool   `cbor:"8,keyasint,omitempty"`  // no member has as much of the log as the view says was committed
-
-	// Awaited are the stations that the member waits for. While the log is being stopped, those are the ones that may not have stopped.
-	Awaited  []city.StationID `cbor:"9,keyasint,omitempty"`
-	Stopped  bool             `cbor:"10,keyasint,omitempty"` // the member's disk says that the log is stopped
-	End      reading.Second   `cbor:"11,keyasint,omitempty"` // of a predecessor: the first second of its successor
-	Begun    reading.Second   `cbor:"12,keyasint,omitempty"` // the log owns the group's cells from this second on; 0 until it does
-	Closed   bool             `cbor:"13,keyasint,omitempty"` // of a predecessor: it has sealed all its seconds, and Begun is final
-	Settled  bool             `cbor:"14,keyasint,omitempty"` // of a predecessor: it has made all its frames, and they are on the member's disk
-	Offering bool             `cbor:"15,keyasint,omitempty"` // it has released slots that their destination has yet to adopt
-	Copying  bool             `cbor:"30,keyasint,omitempty"` // the member may still lack frames from before its log
-	Moved    bool             `cbor:"40,keyasint,omitempty"` // the member's folder may be a copy, whose original the others have yet to fence
-
-	// Jumps are those that end after the view's Sealed, and those that are lost and not yet void.
-	Jumps []view.Jump `cbor:"31,keyasint,omitempty"`
-	// Doubted are the jumps that may follow a loss, until the group's row has them.
-	Doubted []view.Jump `cbor:"33,keyasint,omitempty"`
-
-	// These two count only if the process has been superseded. Recorded is the Sealed of its view, up to which any later process has the same log.
-	Recorded reading.Second  `cbor:"45,keyasint,omitempty"`
-	Last     *view.SavedTerm `cbor:"46,keyasint,omitempty"`
-	// Compared are the view's ForkReports that were waiting for the members' verdict, with this one's.
-	Compared []view.ForkReport `cbor:"47,keyasint,omitempty"`
-
-	// ForkedAt is the first second in which the member, as it started, found that its log may differ from another's, or 0.
-	ForkedAt reading.Second `cbor:"73,keyasint,omitempty"`
-	// SavedIn is the newest term in which the log has saved readings.
-	SavedIn uint64 `cbor:"72,keyasint,omitempty"`
-	// Terms are the last of a closed log, for the row to keep when the log is dropped.
-	Terms []view.SavedTerm `cbor:"60,keyasint,omitempty"`
-
-	// From the leader only.
-	Unsettled []string         `cbor:"-"`                     // the witnesses that must keep the notes that they have; not sent
-	Members   []city.StationID `cbor:"16,keyasint,omitempty"` // the voters that are caught up
-	Involved  []city.StationID `cbor:"17,keyasint,omitempty"` // all that are in the membership, or that the leader's view wants in it
-	Readings  int              `cbor:"18,keyasint,omitempty"` // offered to the group, whether saved or refused
-	Cells     CellLoads        `cbor:"19,keyasint,omitzero"`  // the busiest cells and all that are part of a slot transfer
+	Members  []city.StationID `cbor:"16,keyasint,omitempty"` // of its epoch
+	Readings int              `cbor:"18,keyasint,omitempty"` // offered to the group, whether saved or refused
+	Cells    CellLoads        `cbor:"19,keyasint,omitzero"`  // the busiest cells and all that are part of a slot transfer
 }
 
 // CellLoad is the readings offered to one group in one cell, and the slots that it owns there.

@@ -7,7 +7,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// Between stations whose groups replicate as pairs, beside the pair's own protocol.
+// Between stations, beside the pair's own protocol.
 func init() {
 	register[Loans](46)
 	register[SealedFrame](124)

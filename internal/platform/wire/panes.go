@@ -23,7 +23,7 @@ type Panes struct {
 	Delay  reading.Second `cbor:",omitempty"` // of the grace that the parts are of; their seconds are its due seconds
 	Graces int            `cbor:",omitempty"` // how many later graces the sender knows
 
-	Disputed reading.Second `cbor:",omitempty"` // how many seconds the sender knows to be disputed, in all groups
+	MaskChanges int `cbor:",omitempty"` // how many the sender knows of, in all groups
 }
 
 // A PaneRange is what a territory has of consecutive seconds of one query. Either the seconds are complete and each

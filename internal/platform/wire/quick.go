@@ -18,8 +18,6 @@ import (
 func decodeQuickly(b []byte) (m Message) {
 	r := reader{rest: b[1:]}
 	switch b[0] {
-	case raftKind:
-		m = r.raft()
 	case pairKind:
 		r.expect(majorArray, 1)
 		m = &Pair{Data: r.bytes()}
@@ -67,69 +65,6 @@ func (r *reader) acks() *Acks {
 		m.Shedding = &Shedding{Vehicles: reading.Share(r.uint(math.MaxUint8)), Old: r.bool()}
 	}
 	return m
-}
-
-func (r *reader) raft() *Raft {
-	m := new(Raft)
-	for key := range r.keys {
-		switch key {
-		case 1:
-			m.From = r.station()
-		case 2:
-			m.Run = r.uint(math.MaxUint64)
-		case 3:
-			m.ToRun = r.uint(math.MaxUint64)
-		case 4:
-			m.Number = r.uint(math.MaxUint64)
-		case 5:
-			m.Wall = int64(r.uint(math.MaxInt64))
-		case 6:
-			m.Messages = list(r, r.raftMessage)
-		case 10:
-			m.Runs = list(r, func(run *StationRun) {
-				r.expect(majorArray, 2)
-				run.Station = r.station()
-				run.Run = r.uint(math.MaxUint64)
-			})
-		default:
-			r.fail()
-		}
-	}
-	return m
-}
-
-func (r *reader) raftMessage(m *RaftMessage) {
-	for key := range r.keys {
-		switch key {
-		case 1:
-			m.Group = r.station()
-		case 2:
-			m.Epoch = uint32(r.uint(math.MaxUint32))
-		case 3:
-			m.Type = int32(r.uint(math.MaxInt32))
-		case 4:
-			m.Term = r.uint(math.MaxUint64)
-		case 5:
-			m.LogTerm = r.uint(math.MaxUint64)
-		case 6:
-			m.Index = r.uint(math.MaxUint64)
-		case 7:
-			m.Commit = r.uint(math.MaxUint64)
-		case 10:
-			m.Entries = list(r, func(e *Entry) {
-				r.expect(majorArray, 3)
-				e.Term = r.uint(math.MaxUint64)
-				if r.bool() {
-					r.fail()
-				}
-				e.Data = r.bytes()
-			})
-		case 20:
-			m.Pin = r.uint(math.MaxUint64)
-		default:
-			r.fail()
-		}
-	}
 }
 
 // CBOR's major types (RFC 8949, section 3.1).
@@ -218,20 +153,6 @@ func (r *reader) names(known ...string) iter.Seq[string] {
 			}
 			known = known[i+1:]
 		}
-	}
-}
-
-// keys yields the numbers of a struct's fields, which must rise. The caller reads each value.
-func (r *reader) keys(yield func(uint64) bool) {
-	var last uint64
-	for n := r.head(majorMap); n > 0 && !r.failed; n-- {
-		key := r.head(majorUint)
-		if key <= last {
-			r.fail()
-		} else if !yield(key) {
-			return
-		}
-		last = key
 	}
 }
 

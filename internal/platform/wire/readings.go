@@ -12,8 +12,6 @@ import (
 func init() {
 	register[Forward](forwardKind)
 	register[Acks](acksKind)
-	register[TransferRequest](42)
-	register[TransferReply](43)
 	register[Lookup](44)
 	register[Ping](58)
 	register[Pong](59)
@@ -105,15 +103,4 @@ type Lookup struct {
 	Batch  ForwardedBatch `cbor:",omitzero"`
 	Counts
 	Untried []city.StationID `cbor:",omitempty"` // the members to ask next
-}
-
-// TransferRequest carries an offer to a member of the group that is the transfer's destination.
-type TransferRequest struct {
-	Offer    ownership.TransferOffer
-	Revision int64 // of the view whose plan the source follows
-}
-
-// TransferReply answers a TransferRequest that has been committed.
-type TransferReply struct {
-	Ack ownership.TransferAck
 }

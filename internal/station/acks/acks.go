@@ -13,21 +13,6 @@ import (
 type Origin struct {
 	Router string
 	ID     uint64
-
-	// Order is set once the batch is in the log, which reorders it. It has the position that each record was sent at.
-	Order []uint32
-}
-
-// inSentOrder takes statuses in the order of a batch from the log, and returns them in the order in which its router sent it.
-func (o Origin) inSentOrder(statuses []reading.Status) []reading.Status {
-	if o.Order == nil {
-		return statuses
-	}
-	sent := make([]reading.Status, len(statuses))
-	for i, position := range o.Order {
-		sent[position] = statuses[i]
-	}
-	return sent
 }
 
 // Replies are the acks that have not been sent yet.
@@ -42,7 +27,7 @@ func (r *Replies) Saved(to Origin) {
 // Statuses gives each reading's status, with the transfers that explain those which the group does not own.
 func (r *Replies) Statuses(to Origin, statuses []reading.Status, transfers []ownership.Transfer) {
 	reply := r.out.For(to.Router)
-	reply.Others = append(reply.Others, wire.Ack{ID: to.ID, Statuses: to.inSentOrder(statuses), Transfers: transfers})
+	reply.Others = append(reply.Others, wire.Ack{ID: to.ID, Statuses: statuses, Transfers: transfers})
 }
 
 // Unknown says that the status of a batch's readings is unknown.

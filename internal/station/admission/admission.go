@@ -306,9 +306,6 @@ func (c *Controller) Shedding(now node.Now) reading.Share {
 // A share would not do. It is reckoned from what the station reads, so the further behind the station was, the less it would shed.
 func (c *Controller) Flooded() bool { return c.present.flooded }
 
-// Overloaded reports whether the station limits its readings, or has just been kept waiting long.
-func (c *Controller) Overloaded() bool { return c.limit > 0 || c.present.delay > longWait }
-
 // ShedsOld reports whether readings that are too old to be saved are now shed. A few are shed only if live ones are too.
 // Their senders would ask again, and on a machine that stays busy they would never learn what became of them.
 func (c *Controller) ShedsOld() bool {

@@ -65,12 +65,6 @@ func (m *Meter) UplinkWait(now node.Now, unsent func() int) time.Duration {
 // UplinkLimit returns the uplink's stated width in bytes a second, or 0 if it has none.
 func (m *Meter) UplinkLimit() float64 { return m.used.UplinkLimit }
 
-// UplinkHasRoom reports whether so little of the uplink was used in the last period that it cannot be why a message waits.
-func (m *Meter) UplinkHasRoom() bool {
-	const usedFraction = 1.0 / 3
-	return m.uplink < usedFraction
-}
-
 // ForThePast returns the bytes a second and the cores that old frames may take. Each is 0 if there is no limit.
 func (m *Meter) ForThePast(now node.Now, hasRoom bool) (uplink, cores float64) {
 	if m.sample(now); !hasRoom {

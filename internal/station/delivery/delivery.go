@@ -43,10 +43,6 @@ type Config struct {
 	Log     *slog.Logger
 	CPUTime func() time.Duration // optional; it lets packing be given up when it takes too long
 
-	// Serves and MayNote, if set, report whether a merger may be sent a group's frames, and a note.
-	Serves  func(merger string, group city.StationID) bool
-	MayNote func(merger string, note *wire.CommitNote) bool
-
 	Delivered, Undelivered prometheus.Counter // bytes of frames, and frames
 }
 
@@ -61,7 +57,6 @@ type Sender struct {
 // A group is what has been sent of one group's frames, and what is still to be.
 type group struct {
 	id      city.StationID
-	commit  *wire.CommitNote   // for the next frame
 	number  uint64             // of the last frame that was sent
 	windows map[string]*window // by merger
 	relay   string             // the partner that its packed frames go to, once it has proved the quicker
@@ -77,7 +72,6 @@ type group struct {
 type final struct {
 	plain   []byte
 	holdup  *trace.Holdup
-	commit  *wire.CommitNote
 	stamp   epoch.Stamp
 	readyAt time.Duration
 	owed    []string // the mergers that are still to get it
@@ -162,31 +156,19 @@ func (s *Sender) Speculate(now node.Now, id city.StationID, plain []byte) {
 			continue
 		}
 		m := (*wire.SpeculativeFrame)(g.delivery(now, r, packed.of(s.packer, plain, r)))
-		s.sendCommit(r, g.commit)
 		if s.send(r, m, m.Frame) {
 			g.copies[r.to] = sentCopy{m.Number, m.Sum(), r.Form, len(m.Frame), m.Relay}
 		}
 	}
 }
 
-// NoteCommit says how far a group's log is committed. A merger is told that before it is sent any readings, so that it can show the log's loss.
-func (s *Sender) NoteCommit(note *wire.CommitNote) { s.group(note.Group).commit = note }
-
 // Stamp says how far a pair's log is on both disks. It goes with the frames that are delivered next, so that a merger can show an old copy of the log.
 func (s *Sender) Stamp(id city.StationID, stamp epoch.Stamp) { s.group(id).stamp = stamp }
-
-func (s *Sender) sendCommit(r route, note *wire.CommitNote) {
-	for _, merger := range []string{r.to, r.relayTo} {
-		if merger != "" && note != nil && (s.config.MayNote == nil || s.config.MayNote(merger, note)) {
-			s.config.Env.Send(merger, note)
-		}
-	}
-}
 
 // Deliver sends a group's final frame, with the reason why it is late, if it is.
 func (s *Sender) Deliver(now node.Now, id city.StationID, plain []byte, holdup *trace.Holdup) {
 	g := s.group(id)
-	f := &final{plain: plain, holdup: holdup, commit: g.commit, stamp: g.stamp, readyAt: now.Mono}
+	f := &final{plain: plain, holdup: holdup, stamp: g.stamp, readyAt: now.Mono}
 	for _, r := range s.wishes(now, id) {
 		f.owed = append(f.owed, r.to)
 	}
@@ -260,14 +242,10 @@ func (s *Sender) sendFinal(now node.Now, g *group, f *final) {
 		sent, number := false, g.copies[r.to].number
 		// A confirmation needs no room in the window: it is small, and the speculative frame has already been counted.
 		if m := s.confirmation(g, f, r); m != nil {
-			if len(m.More) > 0 {
-				s.sendCommit(r, f.commit)
-			}
 			sent = s.send(r, m, m.More)
 		} else if g.window(r.to).hasRoom(now) {
 			m := g.delivery(now, r, packed.of(s.packer, f.plain, r))
 			m.Holdup, m.Stamp = f.holdup, f.stamp
-			s.sendCommit(r, f.commit)
 			sent, number = s.send(r, m, m.Frame), m.Number
 		}
 		if sent {

@@ -71,7 +71,7 @@ func (r route) serves(merger string) bool { return merger == r.to || merger == r
 func (s *Sender) wishes(now node.Now, id city.StationID) (wishes []route) {
 	for _, sub := range s.subscribers {
 		i := slices.IndexFunc(sub.Groups, func(g wire.GroupSubscription) bool { return g.Group == id })
-		if i < 0 || now.Mono >= sub.expiry || s.config.Serves != nil && !s.config.Serves(sub.name, id) {
+		if i < 0 || now.Mono >= sub.expiry {
 			continue
 		}
 		r := route{to: sub.name, GroupSubscription: sub.Groups[i]}

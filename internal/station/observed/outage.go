@@ -40,9 +40,6 @@ func (s *service) noteRound(now node.Now, interval time.Duration, writing bool) 
 	}
 }
 
-// NoteRestart says that the log stood still for a restart. However short that was, readings of those seconds may be missing.
-func (t *Tracker) NoteRestart() { t.service.broken = true }
-
 // NoteClosing is called before seconds are closed, with the time of the clocks by which they are.
 //
 // The last seal shows when the group last worked, unless that is before the log's first second. Clocks that are slow show

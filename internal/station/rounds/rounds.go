@@ -174,11 +174,6 @@ func (s *Schedule) Clock(now node.Now) int64 { return s.zero + now.Mono.Millisec
 // Second returns the cluster's current second.
 func (s *Schedule) Second(now node.Now) reading.Second { return reading.SecondOf(s.Clock(now)) }
 
-// IsOpen reports whether a second has begun, and its grace is not over.
-func (s *Schedule) IsOpen(now node.Now, second reading.Second) bool {
-	return s.Sealable(s.Clock(now)) < second && second <= s.Second(now)
-}
-
 // Sealable returns the newest second whose grace is over at a time of the cluster.
 func (s *Schedule) Sealable(clock int64) reading.Second { return reading.SecondOf(clock-s.grace) - 1 }
 

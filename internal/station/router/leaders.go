@@ -87,7 +87,7 @@ func (r *Router) forgetFormerLeader(now node.Now, q *sendQueue) {
 }
 
 func (r *Router) hasVote(name string, group city.StationID) bool {
-	return name == r.Self || r.View.MayLead(name, group, r.View.Groups[group].Epoch)
+	return name == r.Self || r.View.MayLead(name, group)
 }
 
 // Lost is called when the connection to a peer breaks.

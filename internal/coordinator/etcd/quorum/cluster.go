@@ -14,14 +14,6 @@ type Founding struct {
 	Committed bool // the row is known to be committed, so every log that is further on has it too
 }
 
-// KnownCluster returns the cluster's id, or none while another log could still create another.
-func (f Founding) KnownCluster() string {
-	if !f.Committed {
-		return ""
-	}
-	return f.Cluster
-}
-
 // Founded notes that the member has applied the row that creates a cluster.
 func (m *Member) Founded(cluster string) { m.own.Founding = Founding{cluster, true} }
 

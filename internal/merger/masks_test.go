@@ -7,12 +7,12 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 )
 
-func TestAStandingQueryForgetsTheSecondsThatTwoLogsTurnOutToHaveUsed(t *testing.T) {
+func TestAStandingQueryForgetsTheSecondsThatAreMasked(t *testing.T) {
 	w := newHarness(t, options{history: 100_000_000})
 	r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 30, Patience: 2000}})
 	w.run(20)
 	g := w.view.Groups[0]
-	g.Vouched = []view.VouchedLog{{End: origin + 10, RanThrough: origin + 12}}
+	g.Masks = g.Masks.With(view.Span{From: origin + 10, Through: origin + 12}, true)
 	w.change(&view.Update{Groups: view.Changes[city.StationID, view.Group]{Put: map[city.StationID]view.Group{0: g}}})
 	w.run(35)
 	for end := origin + 21; end <= origin+42; end++ {
@@ -23,14 +23,14 @@ func TestAStandingQueryForgetsTheSecondsThatTwoLogsTurnOutToHaveUsed(t *testing.
 	w.wantComplete(r, 43, 50, forever)
 }
 
-func TestAnOwnerTakesNoDisputedSecondFromATerritoryThatHasNotHeardOfTheDispute(t *testing.T) {
+func TestAnOwnerTakesNoMaskedSecondFromATerritoryThatHasNotHeardOfTheMask(t *testing.T) {
 	w := threeTerritories(t, options{})
 	r := w.addQuery(view.Query{Spec: view.Spec{Area: rectangle(1, 1, 3, 4.8), Window: 30, Patience: 2000}}) // mostly station 0's, and the rest station 3's
 	w.run(20)
 	behind := w.hosts["b"]
 	delete(w.hosts, "b")
 	g := w.view.Groups[3]
-	g.Vouched = []view.VouchedLog{{End: origin + 10, RanThrough: origin + 12}}
+	g.Masks = g.Masks.With(view.Span{From: origin + 10, Through: origin + 12}, true)
 	w.change(&view.Update{Groups: view.Changes[city.StationID, view.Group]{Put: map[city.StationID]view.Group{3: g}}})
 	w.hosts["b"] = behind
 	w.run(35)

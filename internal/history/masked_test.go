@@ -15,33 +15,14 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 )
 
-func TestBinsThatWereRecordedWhileTwoLogsRanAreMissing(t *testing.T) {
-	f := newFixture(t)
-	start := reading.SecondOf(saturday.UnixMilli())
-	f.Disputed = Disputed{{End: start + 2*binS - 1, RanThrough: start + 2*binS}, {End: start}}
-	for step, a := range f.ask(api.HistoryRequest{FromMS: start.Millis(), ToMS: (start + 4*binS).Millis(), StepS: binS})[0] {
-		if disputed := step == 1 || step == 2; disputed != (a.Status == answer.Incomplete) {
-			t.Errorf("step %d: %+v", step, a)
+// setAllAside gives every file the name that releases before 0.8.0 gave to those of doubtful bins, and compacts them.
+func (f *fixture) setAllAside() {
+	for name, data := range f.files.Files() {
+		if base, isBins := strings.CutSuffix(path.Base(name), ".parquet"); isBins {
+			f.check(f.files.Write(f.t.Context(), path.Join(path.Dir(name), "_"+base+".disputed"), data))
+			f.check(f.files.Remove(f.t.Context(), name))
 		}
 	}
-}
-
-func TestBinsWithVoidSecondsAreMissing(t *testing.T) {
-	f := newFixture(t)
-	start := reading.SecondOf(saturday.UnixMilli())
-	void := []view.Span{{From: start + binS, Through: start + 2*binS - 1}}
-	f.Disputed = DisputedIn(&view.View{Groups: map[city.StationID]view.Group{0: {Void: void}}})
-	for step, a := range f.ask(api.HistoryRequest{FromMS: start.Millis(), ToMS: (start + 3*binS).Millis(), StepS: binS})[0] {
-		if (step == 1) != (a.Status == answer.Incomplete) {
-			t.Errorf("step %d: %+v", step, a)
-		}
-	}
-}
-
-// disputeSecondBin compacts the files while the second bin of all is disputed, and then forgets the dispute.
-func (f *fixture) disputeSecondBin() {
-	start := reading.SecondOf(saturday.UnixMilli())
-	f.Disputed = Disputed{{End: start + binS, RanThrough: start + 2*binS - 1}}
 	f.check(f.Compact(f.t.Context(), later, time.Time{}))
 	f.check(f.Compact(f.t.Context(), later, time.Time{}))
 	compacted := f.files.Files()
@@ -49,19 +30,18 @@ func (f *fixture) disputeSecondBin() {
 	if !maps.EqualFunc(compacted, f.files.Files(), bytes.Equal) {
 		f.t.Error("every compaction writes the files again")
 	}
-	f.Disputed = nil
 }
 
 func TestWhoeverReadsTheFilesGetsNoDisputedBin(t *testing.T) {
 	f := newFixture(t)
-	f.disputeSecondBin()
+	f.setAllAside()
 	for name := range f.files.Files() {
 		if path.Ext(name) != ".parquet" && strings.HasPrefix(path.Base(name), "_") { // which DuckDB and pandas both pass over
 			f.check(f.files.Remove(t.Context(), name))
 		}
 	}
 	for step, a := range f.ask(api.HistoryRequest{StepS: binS})[0] {
-		if (step == 1) != (a.Status == answer.Incomplete) {
+		if a.Status != answer.Incomplete {
 			t.Errorf("step %d: %+v", step, a)
 		}
 	}
@@ -70,7 +50,7 @@ func TestWhoeverReadsTheFilesGetsNoDisputedBin(t *testing.T) {
 // Most of them are right, since most queries do not need the group. And the dispute itself may be a mistake or a lie.
 func TestCompactionDestroysNoDisputedBin(t *testing.T) {
 	f := newFixture(t)
-	f.disputeSecondBin()
+	f.setAllAside()
 	for _, answers := range f.ask(api.HistoryRequest{StepS: binS}) {
 		f.compare(answers[1], saturday.Add(binS*time.Second).Equal)
 	}
@@ -78,7 +58,7 @@ func TestCompactionDestroysNoDisputedBin(t *testing.T) {
 
 func TestTheRemovalOfAQuerysHistoryTakesItsDisputedBinsToo(t *testing.T) {
 	f := newFixture(t)
-	f.disputeSecondBin()
+	f.setAllAside()
 	var removed Deleted
 	removed.FirstGeneration = f.queries[0].Key
 	f.check(f.Remove(t.Context(), &removed))

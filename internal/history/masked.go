@@ -1,0 +1,37 @@
+package history
+
+import (
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+)
+
+// Masked are the seconds that are masked in any group. A bin does not say which groups it needed, so all that overlap them are taken as missing.
+type Masked []view.Span
+
+// MaskedIn returns those of a view.
+func MaskedIn(v *view.View) (m Masked) {
+	for _, g := range v.Groups {
+		m = append(m, g.Masks.Spans...)
+	}
+	return m
+}
+
+// overlaps reports whether any second from one up to another is masked.
+func (m Masked) overlaps(from, to reading.Second) bool {
+	return slices.ContainsFunc(m, func(s view.Span) bool { return from <= s.Through && s.From < to })
+}
+
+func (m Masked) has(b *Bin) bool {
+	return b.ImportedMS == 0 && m.overlaps(b.Start(), b.Start()+reading.Second(b.Seconds))
+}
+
+// leaveOut returns a function that calls take with all other bins.
+func (m Masked) leaveOut(take func(*Bin)) func(*Bin) {
+	return func(b *Bin) {
+		if !m.has(b) {
+			take(b)
+		}
+	}
+}
