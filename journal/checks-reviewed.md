@@ -29,7 +29,7 @@ A wrong guess: tests that set a city's retention after it is made seemed to have
 
 - The race detector sees only the simulation's random faults, and no longer its scenarios.
 - Under pairs a stalled disk may cost 100 ms in place of 30, and two members that move at once may leave seconds in doubt.
-- `TestNothingIsSwitchedForNothing` failed on one of its new seeds, and now avoids the 50 ms in which only some disks have synced. A stall of all disks that begins there can cause a needless switch, and that test no longer tries it.
+- `TestNothingIsSwitchedForNothing` failed on one of its new seeds, and was made to avoid the 50 ms in which only some disks have synced. It has since been restored, and [the cause mended](the-pair.md#wrong-guesses).
 - About 60 of the simulation's 205 tests still run only with Raft. Most are of thieves, void seconds and old copies. No planted bug shows that the whole simulation would catch one in a pair, though the protocol's own has them.
 - Nothing reports senders that a dead station outside the area has stranded. The tests that asked for that went with the estimate, and it is a limit now.
 - The fix for [substitutes from before 0.4.0](bugs/a-substitute-from-before-the-upgrade-is-a-stranger.md) in large cities went with signed rows.

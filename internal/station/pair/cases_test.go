@@ -80,9 +80,6 @@ func TestNothingIsSwitchedForNothing(t *testing.T) {
 	for name, fault := range map[string]func(*world){
 		"the spare is dead and the backup stalls": func(w *world) { w.cutPower(w.sites[2]); w.sites[1].stalledUntil = w.now + 2*sec },
 		"all disks stall": func(w *world) {
-			if phase := w.now % roundPeriod; phase > 240*ms && phase < 290*ms {
-				w.run(50 * ms) // If only some have synced this round, those disks have every reason to seem quicker.
-			}
 			for _, s := range w.sites {
 				s.stalledUntil = w.now + 2*sec
 			}

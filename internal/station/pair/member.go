@@ -230,8 +230,8 @@ func (m *Member) receive(now node.Now, from int, msg *message) {
 		m.acknowledge(kindAck)
 	case (k == kindAck || k == kindGap) && from == m.term.backup && m.role == epoch.Writer:
 		m.acknowledged(now, msg)
-	case k == kindAsk && m.role == epoch.Spare && m.willing(now, msg):
-		m.send(from, m.message(kindWilling))
+	case k == kindAsk && m.role == epoch.Spare:
+		m.answer(now, question{from, msg.mark, msg.took})
 	case k == kindWilling && from == m.term.spare() && m.suspects(now):
 		m.propose(now)
 	case k == kindNote && fromWriter:
@@ -269,6 +269,9 @@ func (m *Member) wasSynced(now node.Now, s stored) {
 	}
 	if m.role == epoch.Backup && (s.position != before.position || !before.any) {
 		m.acknowledge(kindAck)
+	}
+	if q := m.watch.question; q != nil {
+		m.answer(now, *q)
 	}
 	if s.note > before.note && m.seat != m.term.writer { // a writer that has proposed still syncs its own
 		m.sendNoted()

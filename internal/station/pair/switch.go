@@ -14,8 +14,25 @@ import (
 
 const proposalRetry = 250 * time.Millisecond
 
-func (m *Member) willing(now node.Now, ask *message) bool {
-	return m.log.keptBytes < MaxKeptBytes && m.near(now, ask.mark) && m.host.disk.beats(now, ask.took)
+// A question asks the spare whether it would replace a member that is overdue.
+type question struct {
+	from    int
+	mark    reading.Second
+	overdue time.Duration
+}
+
+// answer replies if the spare is willing. What holds up the other member may hold up this disk too, and an idle disk shows
+// nothing. So unless it has synced since that member was due, it first does.
+func (m *Member) answer(now node.Now, q question) {
+	m.watch.question = nil
+	switch disk := &m.host.disk; {
+	case m.log.keptBytes >= MaxKeptBytes || !m.near(now, q.mark) || !disk.beats(now, q.overdue):
+	case now.Mono-disk.endedAt > q.overdue+minPatience/2:
+		m.watch.question = &q
+		m.touch()
+	default:
+		m.send(q.from, m.message(kindWilling))
+	}
 }
 
 // propose leaves the term for good. Nothing is acknowledged in a term without both of its pair, so this log has all of it.

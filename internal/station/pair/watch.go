@@ -34,13 +34,14 @@ type watch struct {
 	retryAt    time.Duration
 	roundAt    time.Duration // on a backup: when the writer's next round is due
 
-	leftForSilence bool // its last proposal was not for a broken connection
+	question       *question // on a spare: one that waits for a sync
+	leftForSilence bool      // its last proposal was not for a broken connection
 
 	roundTrip, deviation time.Duration // without the time of the sync; smoothed as in TCP
 }
 
 func (w *watch) reset(now node.Now) {
-	w.calmUntil, w.lost, w.retryAt = now.Mono+calmPeriod, false, 0
+	w.calmUntil, w.lost, w.retryAt, w.question = now.Mono+calmPeriod, false, 0, nil
 	w.deadline = now.Mono + w.patience() + calmPatience
 }
 
