@@ -67,6 +67,27 @@ func TestAGroupOutlivesOneMemberAfterAnother(t *testing.T) {
 	c.wantNoGap(from)
 }
 
+func TestTwoMembersThatReturnTogetherGetTheirSeatsBackTogether(t *testing.T) {
+	for _, lost := range []int{2, 3} {
+		c := newCluster(t, 9)
+		members := c.membersOf(0)[:lost]
+		for _, st := range members {
+			powerOff(st)
+			c.Run(10 * s)
+		}
+		c.Run(replaceAfter + 70*s)
+		back := func() (n int) {
+			g := c.state.View.Groups[0]
+			return len(slices.DeleteFunc(slices.Clone(g.Members), func(id city.StationID) bool { return !slices.Contains(g.InitialMembers, id) }))
+		}
+		start(members...)
+		c.await(20*s, "a return", func() bool { return back() > 3-lost })
+		if got := back() - (3 - lost); got != 2 { // One seat must keep the frames.
+			t.Errorf("of %d members, %d came back at first", lost, got)
+		}
+	}
+}
+
 func atHome(c *cluster) bool {
 	for _, g := range c.state.View.Groups {
 		if slices.ContainsFunc(g.Members, func(id city.StationID) bool { return !slices.Contains(g.InitialMembers, id) }) {

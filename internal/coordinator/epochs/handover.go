@@ -126,7 +126,8 @@ func (g *group) mayMove(seats []city.StationID, leaving city.StationID) bool {
 		r := g.Registry.Report(g.now, id, g.id)
 		return id != leaving && r != nil && !r.Copying && slices.Contains(e.Members, g.processOf(id))
 	}
-	return slices.ContainsFunc(seats, hasFrames) || reading.SecondOf(g.millis(g.now)-copyingWait.Milliseconds()) > e.First
+	waited := reading.SecondOf(g.millis(g.now)-copyingWait.Milliseconds()) > e.First
+	return slices.ContainsFunc(seats, hasFrames) || waited && len(seats) == len(g.row.Members) // Then only one moves at a time.
 }
 
 // countGuests keeps one station from being every group's guest.

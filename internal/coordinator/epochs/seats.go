@@ -170,26 +170,28 @@ func (g *group) substitute(seats []city.StationID, unwanted func(city.StationID)
 	return addWhile(s.anyone.Fill(next), seats, func(city.StationID) bool { return true })
 }
 
-// goHome gives one substitute's seat back to the group's own station, or to another that usually has it.
+// goHome gives substitutes' seats back to the group's own station, and to the others that usually have them.
+// As many move at once as leaves one seat that has the frames.
 func (g *group) goHome(seats []city.StationID) []city.StationID {
 	usual := func(id city.StationID) bool { return id == g.id || slices.Contains(g.row.InitialMembers, id) }
+	staying, back := slices.Clone(seats), []city.StationID{}
 	for _, id := range append([]city.StationID{g.id}, g.row.InitialMembers...) {
-		if slices.Contains(seats, id) || !g.isAvailable(g.now, id) {
+		if slices.Contains(seats, id) || slices.Contains(back, id) || !g.isAvailable(g.now, id) {
 			continue
 		}
 		// The seat is one whose station is away, or else a substitute's. The group's own station may take any.
-		at := slices.IndexFunc(seats, func(other city.StationID) bool { return !usual(other) && g.heard(g.now, other) == nil })
+		at := slices.IndexFunc(staying, func(other city.StationID) bool { return !usual(other) && g.heard(g.now, other) == nil })
 		if at < 0 {
-			at = slices.IndexFunc(seats, func(other city.StationID) bool { return !usual(other) })
+			at = slices.IndexFunc(staying, func(other city.StationID) bool { return !usual(other) && g.mayMove(staying, other) })
 		}
-		if at < 0 && id == g.id {
-			at = len(seats) - 1
+		if id == g.id && !slices.ContainsFunc(staying, func(other city.StationID) bool { return !usual(other) }) {
+			at = len(staying) - 1
 		}
-		if at >= 0 && g.mayMove(seats, seats[at]) && g.seatingAt(g.now).moves > 0 {
-			return append(slices.Delete(slices.Clone(seats), at, at+1), id)
+		if at >= 0 && g.mayMove(staying, staying[at]) && g.seatingAt(g.now).moves > 0 {
+			staying, back = slices.Delete(staying, at, at+1), append(back, id)
 		}
 	}
-	return seats
+	return append(staying, back...)
 }
 
 // take gives the group its seats, with its own station first.
