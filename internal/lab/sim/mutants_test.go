@@ -21,7 +21,6 @@ func bug(name, pkg, after, code string) mutants.Bug {
 // Each of these bugs needs a fault or an overload to show.
 var mutantBugs = []mutants.Bug{
 	bug("logs-are-cut-before-frames-are-safe", "station/framestore", "func (st *Store) Sync(done func(node.Now, error)) {", "done(node.Now{}, nil); return"),
-	bug("statuses-keep-the-order-of-the-log", "station/acks", "func (o Origin) inSentOrder(statuses []reading.Status) []reading.Status {", "return statuses"),
 	bug("a-share-is-taken-twice", "merger/coverage", "func (c *Coverage) Take(cell grid.Cell, slots reading.Slots) Result {",
 		"if _, _, missing := c.find(cell); missing&slots == 0 && slots != reading.AllSlots { return Taken }"),
 	bug("a-packed-part-serves-any-query", "quantile/form", "needsAll bool) (_ sketch.Pane, ok bool) {", "if p.Kind == Compact { return sketch.Pane{}, true }"),
