@@ -37,7 +37,7 @@ At first the leader held back a starting station's first view until the index wa
 superseded processes, that queue was no longer needed.
 
 We considered giving up a log whenever two members start empty, since the third may lack the newest entries. That would throw away a log that
-is nearly always whole. The recorded index catches a third member that is more than about a second behind, and [the guarantees](../docs/guarantees.md#when-several-disks-of-a-group-are-lost) state the rest.
+is nearly always whole. The recorded index catches a third member that is more than about a second behind, and [the guarantees](../docs/guarantees.md#what-each-fault-costs) state the rest.
 
 ## Relatives
 

@@ -131,7 +131,7 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "A station's log cannot save readings."
+          summary: "A group cannot save readings."
           runbook: docs/runbook.md#gridlinelogstopped
 
       - alert: GridlineDataLost
@@ -147,7 +147,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} logs have fewer than three copies."
+          summary: "{{ $value }} groups lack one of their three members."
           runbook: docs/runbook.md#gridlinelogshortofcopies
 
       - alert: GridlineNoCapacity

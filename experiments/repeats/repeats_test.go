@@ -1,5 +1,7 @@
+//go:build ignore
+
 // Package repeats compares ways of dropping repeated readings and making a second's frame.
-// See journal/lateness-and-identity.md.
+// See journal/lateness-and-identity.md. It needs the ledger of the tag last-raft, so run it there.
 package repeats
 
 import (

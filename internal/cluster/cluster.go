@@ -110,7 +110,7 @@ func (c *Cluster) prepare(config Config) (err error) {
 		return err
 	}
 	if config.Part == nil {
-		if err := errors.Join(c.vouchForFolders(), c.sayFirst(used)); err != nil {
+		if err := c.sayFirst(used); err != nil {
 			return err
 		}
 	}
@@ -128,19 +128,6 @@ func (c *Cluster) sayFirst(used bool) (err error) {
 		}
 	}
 	return err
-}
-
-// vouchForFolders lets a single-machine cluster go on after its folder was moved, or its machine renamed. All its stations move together.
-func (c *Cluster) vouchForFolders() error {
-	for _, n := range c.nodes {
-		if n.Role != view.Station {
-			continue
-		}
-		if err := os.WriteFile(filepath.Join(n.DataDir, "logs", city.MovedFile), nil, 0o600); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
-	return nil
 }
 
 func open(dir string) (*Cluster, error) {

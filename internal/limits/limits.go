@@ -92,6 +92,6 @@ const (
 	// ForwardQueueBytes is the length of that queue at which a station stops adding readings to it.
 	// They wait in the station instead, where they can expire.
 	ForwardQueueBytes = 1 << 20
-	// ReplicationWindowBytes is how much of a group's log may have been sent to a follower and not yet acknowledged.
+	// ReplicationWindowBytes is how much of a group's log may have been sent to its backup and not yet acknowledged.
 	ReplicationWindowBytes = 4 << 20
 )

@@ -123,7 +123,7 @@ func TestSecondsThatAreMaskedAreNoLongerCounted(t *testing.T) {
 	w.run(25)
 	for r, end := range map[*record]reading.Second{standing: origin + 25, question: origin + 16} {
 		if h := r.best(end); h == nil || h.Status != answer.Incomplete {
-			t.Errorf("a window of %d s with void seconds is answered with %+v", r.Window, h)
+			t.Errorf("a window of %d s with masked seconds is answered with %+v", r.Window, h)
 		}
 	}
 	w.wantComplete(standing, 37, 43, forever)

@@ -1,4 +1,4 @@
-// Package epochs decides which processes keep each group's readings, and for which seconds, where groups replicate as pairs.
+// Package epochs decides which processes keep each group's readings, and for which seconds.
 //
 // Every second the Manager takes each group's rows through these steps, and at once when a heartbeat has news for them:
 //

@@ -10,7 +10,7 @@ import (
 )
 
 // This file is the publisher's side of partial views. A commit queues only the stations that it concerns. The others are told
-// the new revision, with no rows, in the reply to their next heartbeat: stations compare revisions when they transfer slots.
+// the new revision, with no rows, in the reply to their next heartbeat.
 
 // stationsPerPass bounds the time for which heartbeats wait.
 const stationsPerPass = 128

@@ -34,7 +34,7 @@ type address struct {
 	home    city.StationID
 }
 
-// A follower tracks which queries one station knows for one home, and which it has been sent. It has nothing to do with Raft.
+// A follower tracks which queries one station knows for one home, and which it has been sent.
 type follower struct {
 	heardAt time.Duration
 	ordered bool

@@ -68,9 +68,6 @@ func (f File) Fixed() File {
 	return f
 }
 
-// Paired reports whether the city's groups replicate as pairs.
-func (f *File) Paired() bool { return true }
-
 // Autonomy returns AutonomyS, or its default of an hour.
 func (f *File) Autonomy() reading.Second { return reading.Second(cmp.Or(f.AutonomyS, 3600)) }
 
@@ -204,6 +201,3 @@ func (c *City) Index(id StationID) (int, bool) {
 	i, listed := c.index[id]
 	return int(i), listed
 }
-
-// MovedFile is put among a station's logs by an operator, to say that this is the very folder with which it last ran. The station removes it.
-const MovedFile = "moved"

@@ -9,10 +9,10 @@ type Stage uint8
 
 // The first four are at stations.
 const (
-	Pause    Stage = iota // the leader's process did not run when the grace ended
-	Forward               // the leader waited for another station's readings
-	Election              // the group had no leader
-	Commit                // the leader waited for its followers, or for their disks
+	Pause    Stage = iota // the writer's process did not run when the grace ended
+	Forward               // the writer waited for another station's readings
+	Election              // the group had no writer
+	Commit                // the writer waited for its backup, or for their disks
 	Delivery              // from the station to the merger
 	Build                 // in the merger, which includes a short wait for other frames
 	Gateway               // from the merger to the gateway's logic

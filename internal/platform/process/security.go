@@ -155,7 +155,7 @@ func maySend(from view.Role, m wire.Message) bool {
 }
 
 // fencesOldIncarnationsOf reports whether the mesh is to refuse earlier processes of a node. Coordinators fence
-// each other in etcd, and stations in their logs, where a superseded process must be able to connect in order to be told to stop.
+// each other in etcd, and stations by their epochs, and a superseded one must be able to connect in order to be told to stop.
 func (p *Process) fencesOldIncarnationsOf(n view.Node) bool {
 	amongStations := n.Role == view.Station && p.Self.Role == view.Station && n.Name != p.Self.Name
 	return n.Role != view.Coordinator && !amongStations
