@@ -120,7 +120,7 @@ class Check:
         return any(fault["in_doubt"][0] <= end and start < fault["in_doubt"][1] for fault in self.of["fault"] if "in_doubt" in fault)
 
     def is_given_up(self, time_ms):
-        """A reading cannot be looked up after replace-group, or if an outage or a backlog outlasts its horizon."""
+        """A reading cannot be looked up while its second is in doubt, or if an outage or a backlog outlasts its horizon."""
         return any(time_ms < line["before"] for line in self.of["given up"])
 
     def is_query_in_doubt(self, name, end):

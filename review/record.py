@@ -188,7 +188,7 @@ def main():
     parser.add_argument("--seed", type=int, required=True, help="the seed that the city file was made with")
     parser.add_argument("--seconds", type=int, default=120)
     parser.add_argument("--rate", type=int, default=1000, help="ordinary readings a second; surges and resends come on top")
-    parser.add_argument("--in-doubt", type=int, nargs=2, metavar=("FROM", "TO"), help="the seconds of the run that replace-group may give up")
+    parser.add_argument("--in-doubt", type=int, nargs=2, metavar=("FROM", "TO"), help="the seconds of the run that may stay in doubt")
     parser.add_argument("--out", required=True)
     options = parser.parse_args()
     cluster = Cluster(options.api.split(","), [], options.token)
