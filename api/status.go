@@ -86,7 +86,7 @@ type Load struct {
 	Refused     int     `json:"refused_per_s"`
 }
 
-// GroupStatus is one station's log.
+// GroupStatus is one station's group.
 type GroupStatus struct {
 	Group    int32   `json:"group"`
 	Epoch    uint32  `json:"epoch"`

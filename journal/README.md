@@ -45,6 +45,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [The pair](the-pair.md) | Only a running process votes, in an epoch that the coordinators commit. A writer and a backup save each reading, and a spare takes over. |
 | [Epochs at the coordinator](epochs.md) | Each group is handed over, fenced and reopened on its own stations' reports. Seats change slowly, and the members of epochs quickly. |
 | [Pairs against Raft](pairs-against-raft.md) | At full size they keep the p99 on about three quarters of the cores. On a starved host they may lose more. |
+| [Deleting the Raft core](one-core.md) | What went, what had to stay, and the line counts. The tag `last-raft` has both cores. |
 | [A review of the pair](pair-review.md) | Read against its invariants, and attacked where the model does not reach. Eight faults, none in the modelled protocol. |
 | [The writer's station](the-writer.md) | Only the writer reads the entries. Anyone else who uses a log rebuilds the second, and compares it with the seal. |
 | [Lost disks](lost-disks.md) | The coordinators record how far each log has come, and a group that has less gets a new epoch. |

@@ -66,7 +66,7 @@ function showStations(map, city, switchOf) {
       h("tr", h("th", "No."), h("th", { title: "The busier of its processor and its uplink" }, "Load"),
         heading("Receives", "Readings a second from vehicles in range"),
         heading("Handles", "Readings a second that it saves and passes on, its own or others'"),
-        heading("Copies", "Stations that have its log up to date. Answers need two."),
+        heading("Copies", "Members of its group that work and have its frames. Answers need two."),
         heading("Lag", "Age of the newest second that its log has sealed"), switchOf && h("th")),
       stations.slice(0, MAX_ROWS).map((s) => h("tr", { onclick: () => goTo(s.id) }, cellsOf(s), switchOf && h("td.number", switchOf(s))))),
     stations.length > MAX_ROWS && h("p.hint", `… and ${formatInt(stations.length - MAX_ROWS)} that are less busy.`));

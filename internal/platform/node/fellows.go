@@ -15,7 +15,7 @@ import (
 const askFellowsAfter = 5 * time.Second
 
 func (a *Attached) doubtsItsName(now Now) bool {
-	return a.started && a.view.Cluster.City.Paired() && now.Mono-a.ledAt > askFellowsAfter
+	return a.started && now.Mono-a.ledAt > askFellowsAfter
 }
 
 // fellows returns the names of the other members of a station's groups.

@@ -86,7 +86,7 @@ func (r *Router) RecentGroups(now node.Now) iter.Seq[city.StationID] {
 }
 
 // Unsent returns about how many bytes the readings that wait for the next round will cost the uplink.
-// Each goes once to another leader, or from this one to two followers.
+// Each goes once to another leader, or from this one to its backup, and again in a frame.
 func (r *Router) Unsent() (bytes int) {
 	for _, q := range r.queues {
 		bytes += q.added * packed.RecordSize
