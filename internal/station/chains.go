@@ -131,7 +131,7 @@ func (s *Station) receiveChain(now node.Now, from string, m *wire.ChainReply) {
 		if link.Second == m.Base.Second+reading.Second(len(m.Digests)) && s.chains.Of(e.ID).Fill(link, chain.Span{Base: m.Base, Digests: m.Digests}) {
 			sender := slices.IndexFunc(g.keepers(), func(id city.StationID) bool { return id.Name() == from })
 			g.chainAt, g.asked, g.lacking = now.Mono, max(0, sender), nil // the same station may have more
-			s.frames.Advertise(g.id)
+			g.advertise()
 			return
 		}
 	}

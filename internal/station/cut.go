@@ -1,6 +1,7 @@
 package station
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -14,11 +15,22 @@ import (
 )
 
 // A second leaves the log, and with it the vehicles' ids, once two things are true: it is older than the resend horizon,
-// and two stores have synced its frame.
+// and two stores have synced its frame and any arrivals.
+
+// syncedThrough says by station up to which second its disk has a series.
+type syncedThrough map[string]reading.Second
+
+// onTwoDisks returns up to which second enough have it, or 0.
+func (s syncedThrough) onTwoDisks() reading.Second {
+	if len(s) < epoch.Copies {
+		return 0
+	}
+	return slices.Sorted(maps.Values(s))[len(s)-epoch.Copies]
+}
 
 // syncEvery is the time between syncs of the store. Two of them fit in the resend horizon, so that they do not delay a cut.
 func (s *Station) syncEvery() time.Duration {
-	return min(time.Duration(s.view.City.Schedule.Horizon())*time.Second/3, 20*time.Second)
+	return min(time.Duration(s.view.City.ResendHorizonS)*time.Second/3, 20*time.Second)
 }
 
 // syncStores syncs the digests and the frames when that is due. Each station starts at a random time in the period.
@@ -31,7 +43,9 @@ func (s *Station) syncStores(now node.Now) {
 		if err != nil {
 			s.Log.Error("the digests of frames are not safe on disk", "error", err)
 		}
-		s.frames.Sync(s.storesSynced)
+		s.frames.Sync(func(_ node.Now, err error) {
+			s.arrivals.Sync(func(now node.Now, other error) { s.storesSynced(now, errors.Join(err, other)) })
+		})
 	})
 }
 
@@ -40,28 +54,59 @@ func (s *Station) storesSynced(now node.Now, err error) {
 	if err != nil {
 		s.Log.Error("frames are not safe on disk", "error", err)
 	}
-	stats := s.frames.Stats()
+	stats, arrivals := s.frames.Stats(), s.arrivals.Stats()
+	stats.Bytes, stats.Unwritten, stats.Damaged = stats.Bytes+arrivals.Bytes, stats.Unwritten+arrivals.Unwritten, stats.Damaged+arrivals.Damaged
 	if stats.Missing > s.metrics.Archive.Missing {
 		s.Log.Warn("frames are missing, and are lost unless another station has them", "seconds", stats.Missing)
 	}
 	s.metrics.Archived(stats)
-	for seat := range s.seats {
-		m := &wire.SyncedRequest{Series: seat.group.series(0), From: seat.Oldest(), Through: min(seat.Mark(), seat.newestSeal())}
-		if m.From > m.Through {
-			continue
-		}
-		seat.synced[s.name] = s.frames.SyncedThrough(m.Series, m.From, m.Through)
-		for _, id := range seat.group.keepers() {
-			s.Env.Send(id.Name(), m)
+	for _, g := range s.groups {
+		g.forgetPast()
+		for m, synced := range g.awaitedOnDisk {
+			if m.From > m.Through {
+				continue
+			}
+			synced[s.name] = s.syncedThrough(&m)
+			for _, id := range g.keepers() {
+				s.Env.Send(id.Name(), &m)
+			}
 		}
 	}
 }
 
+// awaitedOnDisk yields the seconds that must be on two disks before a log is cut, or arrivals are removed, and how far they are known to be.
+func (g *group) awaitedOnDisk(yield func(wire.SyncedRequest, syncedThrough) bool) {
+	for _, seat := range g.seats {
+		m := wire.SyncedRequest{Series: g.series(0), From: seat.Oldest(), Through: min(seat.Mark(), seat.newestSeal())}
+		if len(seat.Epoch().GracesMS) > 1 {
+			m.Delay = wire.ArrivalsDelay
+		}
+		if !yield(m, seat.synced) {
+			return
+		}
+	}
+	for _, grace := range g.graces {
+		if !yield(wire.SyncedRequest{Series: g.series(grace.Delay), From: grace.unsafeFrom(), Through: g.newestOver()}, grace.synced) {
+			return
+		}
+	}
+}
+
+func (s *Station) syncedThrough(m *wire.SyncedRequest) reading.Second {
+	if m.Delay != wire.ArrivalsDelay {
+		return s.frames.SyncedThrough(m.Series, m.From, m.Through)
+	}
+	arrivals := s.arrivals.SyncedThrough(m.Series, max(m.From, s.arrivals.Oldest(m.Series)), m.Through)
+	return min(arrivals, s.frames.SyncedThrough(wire.Series{Group: m.Group}, m.From, m.Through))
+}
+
 func (s *Station) noteSynced(from string, m *wire.SyncedReply) {
 	sender, _ := city.StationNamed(from)
-	for seat := range s.seats {
-		if seat.id.Group == m.Group && seat.holds(m.From) && m.From <= seat.Oldest() && slices.Contains(seat.group.keepers(), sender) {
-			seat.synced[from] = m.Through
+	if g := s.findGroup(m.Group); g != nil && slices.Contains(g.keepers(), sender) {
+		for awaited, synced := range g.awaitedOnDisk {
+			if awaited.Series == m.Series && m.From <= awaited.From && awaited.From <= m.Through+1 {
+				synced[from] = m.Through
+			}
 		}
 	}
 }
@@ -88,10 +133,7 @@ func (s *Station) cutLogs(now node.Now) {
 // cut gives up the whole periods before a second that two stores have, or that have expired.
 func (seat *seat) cut(horizon reading.Second) {
 	e, oldest, last := seat.Epoch(), seat.Oldest(), min(seat.Mark(), seat.newestSeal())
-	through := oldest - 1
-	if synced := slices.Sorted(maps.Values(seat.synced)); len(synced) >= epoch.Copies {
-		through = max(through, min(last, horizon-1, synced[len(synced)-epoch.Copies]))
-	}
+	through := max(oldest-1, min(last, horizon-1, seat.synced.onTwoDisks()))
 	for through < min(last, horizon-1) && seat.group.station.frames.Expired(e.Group, through+1) {
 		through++
 	}

@@ -21,20 +21,33 @@ const (
 	pushedWithin = 3
 )
 
+// sealed is what stations keep of a sealed second.
+type sealed struct {
+	frame    []byte
+	arrivals []byte // nil without later graces
+}
+
+func sealedOf(second *ledger.Second) sealed { return sealed{second.KeptFrame(), second.Arrivals()} }
+
 // finish is called when the backup has acknowledged the next second's seal.
 func (w *writer) finish(now node.Now) {
 	at := w.finished + 1
 	second := w.second(at)
 	delete(w.open, at)
 	if w.finished = at; second != nil {
+		kept := sealedOf(second)
+		if w.station.hasLaterGraces() { // Quiet frames go before the first.
+			w.group.addSealed(kept)
+			w.group.advanceLater(now)
+		}
 		w.deliver(now, second)
-		w.unpushed = append(w.unpushed, second.Frame())
+		w.unpushed = append(w.unpushed, kept)
 		w.group.remember(now, second)
 	}
 }
 
 func (w *writer) deliver(now node.Now, second *ledger.Second) {
-	if s := w.station; second.At > s.schedule.Sealable(s.schedule.Clock(now))-deliveredBack {
+	if s := w.station; s.isRecent(now, second.At) {
 		if durable := w.seat.Durable(); durable != 0 {
 			s.delivery.Stamp(w.group.id, epoch.Stamp{Number: w.seat.id.Number, Term: w.seat.Term(), Index: durable})
 		}
@@ -42,49 +55,82 @@ func (w *writer) deliver(now node.Now, second *ledger.Second) {
 	}
 }
 
+// isRecent reports whether frames that are due with a second are still delivered.
+func (s *Station) isRecent(now node.Now, due reading.Second) bool {
+	return due > s.schedule.Sealable(s.schedule.Clock(now))-deliveredBack
+}
+
 // pushFrames keeps the frames that it has delivered. That waits for a round, since all answers are being made just after a seal.
 func (w *writer) pushFrames(now node.Now) {
-	for _, plain := range w.unpushed {
-		w.seat.keep(now, plain)
+	for _, second := range w.unpushed {
+		w.seat.keep(now, second)
 	}
 	w.unpushed = nil
 }
 
 // keep stores the frame of a sealed second. A writer also sends it to the other members, once: one that misses it rebuilds or repairs it.
-func (seat *seat) keep(now node.Now, plain []byte) {
+func (seat *seat) keep(now node.Now, second sealed) {
 	s := seat.group.station
-	compressed := s.frames.Compress(plain)
-	s.frames.AddCompressed(now, plain, compressed)
-	_, at, _ := frame.Peek(plain)
+	compressed := s.frames.Compress(second.frame)
+	seat.group.store(now, second, compressed)
+	_, at, _ := frame.Peek(second.frame)
 	if previous, _, ok := seat.sealOf(at); ok && seat.writer != nil {
-		for _, member := range seat.Epoch().Members {
-			if member.Station != s.ID {
-				s.Env.Send(member.Station.Name(), &wire.SealedFrame{Epoch: seat.id, Previous: previous, Compressed: compressed})
+		for _, id := range seat.receivers() {
+			s.Env.Send(id.Name(), &wire.SealedFrame{Epoch: seat.id, Previous: previous, Compressed: compressed, Arrivals: second.arrivals})
+		}
+	}
+}
+
+// receivers returns the stations that a writer sends its sealed seconds to. With later graces, the next epoch's writer needs the last ones at once.
+func (seat *seat) receivers() (stations []city.StationID) {
+	for _, e := range seat.group.row().Epochs {
+		for _, member := range e.Members {
+			needs := e.ID == seat.id || e.Number > seat.id.Number && !e.Closed && len(e.GracesMS) > 1
+			if needs && member.Station != seat.group.station.ID && !slices.Contains(stations, member.Station) {
+				stations = append(stations, member.Station)
 			}
 		}
 	}
+	return stations
+}
+
+func (g *group) store(now node.Now, second sealed, compressed []byte) {
+	if g.station.frames.AddCompressed(now, second.frame, compressed); len(second.arrivals) > 0 {
+		g.station.arrivals.AddCompressed(now, second.arrivals, second.arrivals)
+	}
+	g.laterDue = true
+}
+
+// lacks reports whether the stores lack anything of one of an epoch's seconds.
+func (g *group) lacks(e *epoch.Epoch, at reading.Second) bool {
+	return !g.station.frames.Has(g.series(0), at) || g.lacksArrivals(e, at)
+}
+
+// decompress returns a frame from another station, which is valid until the buffer's next use.
+func (s *Station) decompress(compressed []byte) (f frame.Frame, plain []byte, ok bool) {
+	plain, err := frame.Decompress(s.buffer[:0], compressed)
+	if err == nil {
+		s.buffer = plain
+		f, err = frame.Decode(plain)
+	}
+	return f, plain, err == nil
 }
 
 // receiveFrame takes a writer's word for a second that is not yet recorded, unless the station knows better.
 func (s *Station) receiveFrame(now node.Now, from string, m *wire.SealedFrame) {
 	e, g, at := s.epoch(m.Epoch), s.findGroup(m.Epoch.Group), m.Previous.Second+1
 	sender, _ := city.StationNamed(from)
-	if e == nil || g == nil || e.Seat(sender) < 0 || at > s.schedule.Second(now) && s.knowsTime(now) || s.frames.Has(g.series(0), at) {
+	if e == nil || g == nil || e.Seat(sender) < 0 || at > s.schedule.Second(now) && s.knowsTime(now) || !g.lacks(e, at) {
 		return
 	}
-	plain, err := frame.Decompress(s.buffer[:0], m.Compressed)
-	if err != nil {
-		return
-	}
-	s.buffer = plain
-	f, err := frame.Decode(plain)
-	if err != nil || f.Group != g.id || f.Second != at {
+	f, plain, ok := s.decompress(m.Compressed)
+	digest, _ := frame.Digest(plain)
+	if !ok || f.Group != g.id || f.Second != at || f.Delay != 0 || !belongTogether(&f, digest, m.Arrivals) {
 		return
 	}
 	for i := range f.Shares {
 		s.load.replicated += len(f.Shares[i].Speeds)
 	}
-	digest, _ := frame.Digest(plain)
 	c := s.chains.Of(e.ID)
 	switch newest := c.Newest(); {
 	case at <= max(newest.Second, e.Record.Second):
@@ -98,12 +144,12 @@ func (s *Station) receiveFrame(now node.Now, from string, m *wire.SealedFrame) {
 			g.chainAt = 0
 		}
 	}
-	s.frames.AddCompressed(now, plain, m.Compressed)
+	g.store(now, sealed{plain, m.Arrivals}, m.Compressed)
 }
 
 // digest is how the pair checks and seals the last seconds of an epoch that is being closed.
 func (s *Station) digest(m *pair.Member, at reading.Second) (epoch.Hash, bool) {
-	second, err := s.findGroup(m.ID().Group).ledger.NewReader(m.Entries).Replay(at)
+	second, err := s.findGroup(m.ID().Group).ledger.In(m.Epoch()).NewReader(m.Entries).Replay(at)
 	if err != nil {
 		s.Log.Error("a second cannot be read, and stays in doubt", "epoch", m.ID(), "error", err)
 		return epoch.Hash{}, false
@@ -113,7 +159,7 @@ func (s *Station) digest(m *pair.Member, at reading.Second) (epoch.Hash, bool) {
 
 // standalone returns an open second's entries for a member that lacks the sealed seconds. Any that cannot be read go as they are.
 func (s *Station) standalone(m *pair.Member, at reading.Second) [][]byte {
-	entries, err := s.findGroup(m.ID().Group).ledger.NewReader(m.Entries).Standalone(at)
+	entries, err := s.findGroup(m.ID().Group).ledger.In(m.Epoch()).NewReader(m.Entries).Standalone(at)
 	if err != nil {
 		return m.Entries(at)
 	}
@@ -134,7 +180,7 @@ func (seat *seat) mayHave(at reading.Second) bool {
 		return false
 	}
 	digest, sealed := seat.digestOf(at)
-	return sealed && (seat.Has(at) || seat.group.ledger.Open(at).Digest() == digest)
+	return sealed && (seat.Has(at) || seat.ledger.Open(at).Digest() == digest)
 }
 
 // readBack reads the sealed seconds that are wanted, of those in the same period as one. Done gets nil for each of which the
@@ -165,7 +211,7 @@ func (seat *seat) readBack(at reading.Second, wanted func(reading.Second) bool, 
 		}
 		seconds := map[reading.Second]*ledger.Second{}
 		g.station.Env.Background(func() {
-			reader := g.ledger.NewReader(func(at reading.Second) [][]byte { return inMemory[at-first] })
+			reader := seat.ledger.NewReader(func(at reading.Second) [][]byte { return inMemory[at-first] })
 			for _, at := range slices.Sorted(maps.Keys(digests)) {
 				second, err := reader.Replay(at)
 				if err != nil || second.Digest() != digests[at] {
@@ -180,14 +226,14 @@ func (seat *seat) readBack(at reading.Second, wanted func(reading.Second) bool, 
 // rebuild makes from the log the frames that the store lacks: those that the writer has not sent, those that were not
 // yet on disk at a crash, and the last of an epoch that was closed.
 func (seat *seat) rebuild() {
-	s, last := seat.group.station, min(seat.Mark(), seat.newestSeal())
+	last := min(seat.Mark(), seat.newestSeal())
 	if w := seat.writer; w != nil {
 		last = w.finished - reading.Second(len(w.unpushed))
 	} else if role := seat.Role(); role == epoch.Backup || role == epoch.Proposer { // which will deliver them too, if it wins
 		last -= pushedWithin
 	}
 	lacks := func(at reading.Second) bool {
-		return at > seat.framed && at <= last && !s.frames.Has(seat.group.series(0), at)
+		return at > seat.framed && at <= last && seat.group.lacks(seat.Epoch(), at)
 	}
 	if seat.framed < last {
 		seat.framed = max(seat.framed, seat.Oldest()-1)
@@ -205,13 +251,13 @@ func (seat *seat) rebuild() {
 		seat.readBack(at, lacks, func(now node.Now, seconds map[reading.Second]*ledger.Second, _ [][]byte) {
 			for _, at := range slices.Sorted(maps.Keys(seconds)) {
 				if seconds[at] != nil && lacks(at) {
-					if seat.keep(now, seconds[at].Frame()); seat.writer != nil {
+					if seat.keep(now, sealedOf(seconds[at])); seat.writer != nil {
 						seat.writer.deliver(now, seconds[at])
 					}
 				}
 			}
 			seat.rebuilding, seat.framed = false, max(seat.framed, at)
-			s.frames.Advertise(seat.id.Group)
+			seat.group.advertise()
 		})
 	}
 }

@@ -34,6 +34,10 @@ type group struct {
 	chainAt  time.Duration                           // when to look for missing digests next
 	asked    int                                     // how often they have been asked for
 	lacking  []string                                // the stations that have replied without them
+
+	laterFrames
+	delayed *lookups.Queue // the batches of seconds that have later graces, and have missed the first
+	finals  map[reading.Second]*finalSecond
 }
 
 // A seat is the station's part in one epoch. The epoch may name an earlier process, of which only the log is left.
@@ -41,18 +45,25 @@ type seat struct {
 	*pair.Member
 	group  *group
 	id     epoch.ID
+	ledger *ledger.Group
 	writer *writer // nil unless the process is the writer
 
 	chained    reading.Second // the chain has the log's seals up to here
 	framed     reading.Second // the store has their frames, or they cannot be made
 	rebuilding bool
-	synced     map[string]reading.Second // by station: its store has the frames of the log's seconds up to here
+	synced     syncedThrough // the frames of the log's seconds
 }
 
 func (g *group) row() view.Group { return g.station.view.Groups[g.id] }
 
 func (g *group) series(delay reading.Second) wire.Series {
 	return wire.Series{Group: g.id, Delay: delay}
+}
+
+// advertise has both stores compare the group's seconds with the members' soon.
+func (g *group) advertise() {
+	g.station.frames.Advertise(g.id)
+	g.station.arrivals.Advertise(g.id)
 }
 
 // epoch returns the row of one of a group's epochs, or nil if the view has none.
@@ -73,7 +84,7 @@ func (s *Station) followGroups(now node.Now, changes view.Changes[city.StationID
 		row, g := s.view.Groups[id], s.findGroup(id)
 		concerned := slices.Contains(row.Stations(), s.ID)
 		if g == nil && concerned {
-			g = s.addGroup(id)
+			g = s.addGroup(now, id)
 		}
 		if s.host.SetEpochs(now, id, row.Epochs); g == nil {
 			continue
@@ -81,16 +92,20 @@ func (s *Station) followGroups(now node.Now, changes view.Changes[city.StationID
 		g.follow(now, row.Epochs)
 		if !concerned {
 			g.lookups.ReturnAll()
+			g.delayed.ReturnAll()
+			g.dropPast()
 			s.groups = slices.DeleteFunc(s.groups, func(other *group) bool { return other == g })
 		}
 	}
 	s.followSeats(now)
 }
 
-func (s *Station) addGroup(id city.StationID) *group {
+func (s *Station) addGroup(now node.Now, id city.StationID) *group {
 	g := &group{station: s, id: id, watchers: map[string]time.Duration{}, offers: map[city.StationID][]ownership.Transfer{}}
 	g.ledger, g.sealed = ledger.NewGroup(s.view.City, id, s.salt()), map[reading.Second]*sealedSecond{}
 	g.lookups = lookups.New(lookups.Config{Replies: &s.replies, Salt: s.salt(), Answer: g.lookUp, Evicted: g.isOnlyInLog, Load: g.load})
+	g.delayed = lookups.New(lookups.Config{Replies: &s.replies, Salt: s.salt(), Answer: g.answerDelayed, Evicted: g.isFinalOnDisk, Load: g.loadFinal})
+	g.past, g.joinedAt, g.finals = s.newPast(), now.Mono, map[reading.Second]*finalSecond{}
 	s.groups = append(s.groups, g)
 	slices.SortFunc(s.groups, func(a, b *group) int { return cmp.Compare(a.id, b.id) })
 	return g
@@ -103,7 +118,7 @@ func (g *group) follow(now node.Now, epochs []epoch.Epoch) {
 		if at := slices.IndexFunc(before, func(seat *seat) bool { return seat.id == e.ID }); at >= 0 {
 			g.seats, before = append(g.seats, before[at]), slices.Delete(before, at, at+1)
 		} else if m := g.station.host.Member(e.ID); m != nil {
-			g.seats = append(g.seats, &seat{Member: m, group: g, id: e.ID, synced: map[string]reading.Second{}})
+			g.seats = append(g.seats, &seat{Member: m, group: g, id: e.ID, ledger: g.ledger.In(&e), synced: syncedThrough{}})
 		}
 	}
 	for _, seat := range before {

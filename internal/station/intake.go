@@ -12,6 +12,8 @@ import (
 	"github.com/gridline/gridline/internal/station/router"
 )
 
+var shedAll = wire.Shedding{Vehicles: reading.Whole, Delayed: reading.Whole, Old: true}
+
 func (s *Station) newRouter() *router.Router {
 	return router.New(router.Config{
 		Self: s.name, Run: s.Run, Secret: s.Secret, Env: s.Env, View: s.view, Schedule: s.schedule,
@@ -38,11 +40,12 @@ func (s *Station) OfferWithProgress(now node.Now, readings []reading.Reading, pr
 	shedding := s.shedding(now)
 	shedding.Old = shedding.Old || s.admission.HasTakenEnoughOld()
 	if s.admission.Flooded() { // Other routers are not asked to do the same, since they would go on for several rounds.
-		shedding = wire.Shedding{Vehicles: reading.Whole, Old: true}
+		shedding = shedAll
 	}
-	old, shedAgain := s.router.OfferWithProgress(now, readings, shedding, progress, done)
-	if s.admission.NoteOffered(len(readings)-old-shedAgain, old); !shedding.Old {
-		s.admission.NoteOldTaken(old)
+	n := s.router.OfferWithProgress(now, readings, shedding, progress, done)
+	s.admission.NoteDelayed(n.Delayed)
+	if s.admission.NoteOffered(len(readings)-n.Delayed-n.Old-n.ShedAgain, n.Old); !shedding.Old {
+		s.admission.NoteOldTaken(n.Old)
 	}
 }
 
@@ -87,9 +90,10 @@ func (s *Station) Schedule() schedule.Schedule {
 // shedding returns which readings the station has no room for.
 func (s *Station) shedding(now node.Now) wire.Shedding {
 	if s.meter.UplinkWait(now, s.unsent) > admission.MaxUplinkWait {
-		return wire.Shedding{Vehicles: reading.Whole, Old: true}
+		return shedAll
 	}
-	return wire.Shedding{Vehicles: s.admission.Shedding(now), Old: s.admission.ShedsOld()}
+	punctual, delayed := s.admission.Split(s.admission.Shedding(now))
+	return wire.Shedding{Vehicles: punctual, Delayed: delayed, Old: s.admission.ShedsOld()}
 }
 
 // unsent returns about how many bytes the next round will send.
@@ -108,7 +112,10 @@ func (s *Station) sendAcks(now node.Now) {
 		return
 	}
 	shedding := s.shedding(now)
-	shedding.Old = shedding.Old || slices.ContainsFunc(s.groups, func(g *group) bool { return g.lookups.Behind(now) })
+	shedding.Old = shedding.Old || slices.ContainsFunc(s.groups, func(g *group) bool { return g.lookups.Behind(now) || g.delayed.Behind(now) })
+	if slices.ContainsFunc(s.groups, func(g *group) bool { return g.delayed.Bytes() > maxDelayedWaiting }) {
+		shedding.Delayed = reading.Whole
+	}
 	for _, item := range replies {
 		if shedding != (wire.Shedding{}) {
 			item.Message.Shedding = &shedding

@@ -52,7 +52,7 @@ func (s *Station) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 		s.computeRates(now, func(count int) int { return int(float64(count)/span.Seconds() + 0.5) })
 	}
 	load := s.load.rates
-	load.PendingHandoffs = s.frames.PendingHandoffs()
+	load.PendingHandoffs = max(s.frames.PendingHandoffs(), s.arrivals.PendingHandoffs())
 	for _, g := range s.groups {
 		if g.answersResendsAlone(now) {
 			load.PendingHandoffs++
@@ -89,7 +89,7 @@ func (s *Station) votes(id city.StationID) bool {
 
 func (g *group) report(now node.Now) wire.GroupLoad {
 	s := g.station
-	load := wire.GroupLoad{Group: g.id, Copying: s.frames.Copying(g.id), Voting: g.sitting() != nil}
+	load := wire.GroupLoad{Group: g.id, Copying: s.frames.Copying(g.id) || s.arrivals.Copying(g.id), Voting: g.sitting() != nil}
 	for _, seat := range g.seats {
 		load.Sealed = max(load.Sealed, seat.newestSeal())
 	}
@@ -186,7 +186,7 @@ func (s *Station) Healthy(now node.Now) error {
 			return fmt.Errorf("group %d: epoch %d has yet to reach its first second", g.id, seat.id.Number)
 		}
 	}
-	return s.frames.Restored()
+	return cmp.Or(s.frames.Restored(), s.arrivals.Restored())
 }
 
 // seatedEarlierProcess returns an epoch that runs on without an earlier process of this station, or nil. Until it is closed,
@@ -237,6 +237,7 @@ func (s *Station) publishGauges(now node.Now) {
 	}
 	held, _ := s.router.Held()
 	s.metrics.Held.Set(float64(held))
+	s.metrics.Kept.Set(float64(s.router.Kept()))
 	s.metrics.Backlog.Set(float64(backlog))
 	s.metrics.SealLag.Set(lag.Seconds())
 	s.metrics.Groups.Set(float64(groups))

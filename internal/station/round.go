@@ -100,10 +100,15 @@ func (s *Station) commitRound(now node.Now) {
 		g.lookups.Retry(now)
 		g.evict(now)
 		g.fetchChains(now)
+		if s.hasLaterGraces() {
+			g.laterRound(now)
+		}
 	}
 	s.cutLogs(now)
 	s.syncStores(now)
-	s.frames.Limit(s.meter.ForThePast(now, s.admission.HasRoomForThePast()))
+	uplink, cores := s.meter.ForThePast(now, s.admission.HasRoomForThePast())
+	s.frames.Limit(uplink, cores)
+	s.arrivals.Limit(uplink, cores)
 	s.router.PruneTransfers(now)
 	s.publishGauges(now)
 }

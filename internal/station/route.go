@@ -23,14 +23,14 @@ import (
 // receiveForward takes a router's batches, or sends back those whose group the station does not write.
 func (s *Station) receiveForward(now node.Now, sender string, f *wire.Forward) {
 	for _, b := range f.Batches {
-		from := acks.Origin{Router: sender, ID: b.ID}
+		from := acks.Origin{Router: sender, ID: b.ID, Lent: b.Lent}
 		switch g := s.findGroup(b.Group); {
 		case g.newestWriter() == nil:
 			s.replies.Return(from)
 		case b.Batch.Check() != nil:
 			s.replies.Unknown(from)
 		case !g.take(now, from, b.Batch):
-			s.passOn(now, &wire.Lookup{Router: sender, Batch: b, Untried: g.holders(now, b.Batch.Second())})
+			s.passOn(now, &wire.Lookup{Router: sender, Batch: b, Untried: g.takers(now, b.Batch)})
 		}
 	}
 	s.noteCounts(now, sender, f.Counts)
@@ -50,7 +50,7 @@ func (s *Station) route(now node.Now, m *wire.Lookup) {
 			s.passOn(now, m)
 		}
 	case b.Check() != nil:
-	case g == nil || !g.take(now, acks.Origin{Router: m.Router, ID: m.Batch.ID}, b):
+	case g == nil || !g.take(now, acks.Origin{Router: m.Router, ID: m.Batch.ID, Lent: m.Batch.Lent}, b):
 		s.passOn(now, m)
 	case g.writerOf(b.Second()) != nil && g.writerOf(s.schedule.Second(now)) != nil:
 		g.announce(m.Router)
@@ -76,12 +76,22 @@ func (g *group) take(now node.Now, from acks.Origin, b packed.Batch) bool {
 	s, second := g.station, b.Second()
 	w := g.writerOf(second)
 	if from.Router != s.name {
-		s.noteForwarded(now, second, b.Len())
+		s.noteForwarded(now, b)
 	}
-	switch {
-	case w != nil && w.admit(now, from, b):
-	case second < s.horizon(now) && s.knowsTime(now):
+	if b.Delayed() {
+		return g.takeDelayed(now, from, b)
+	}
+	if w != nil && w.admit(now, from, b) {
+		return true
+	}
+	switch graces, known := g.gracesOf(second); {
+	case !known:
+		return false
+	case lastDue(second, graces) < s.horizon(now) && s.knowsTime(now):
 		s.replies.Statuses(from, slices.Repeat([]reading.Status{reading.Expired}, b.Len()), nil)
+	case len(graces) > 0:
+		isOver := w != nil || second <= s.schedule.Sealable(s.schedule.Clock(now)) || g.hasNoEpoch(second)
+		return isOver && g.takeDelayed(now, from, b)
 	case w != nil && second > w.finished:
 		g.lookups.Add(now, from, b)
 	case !g.canLookUp(second) && !g.hasNoEpoch(second):
@@ -96,19 +106,22 @@ func (g *group) take(now node.Now, from acks.Origin, b packed.Batch) bool {
 	return true
 }
 
-// horizon returns the oldest second whose readings can be looked up. It is a little older
+// horizon returns the oldest second whose readings can be looked up, unless it has later graces. It is a little older
 // than senders are promised, so that a resend does not expire on its way.
 func (s *Station) horizon(now node.Now) reading.Second {
-	return s.schedule.Sealable(s.schedule.Clock(now)) - s.view.City.Schedule.Horizon() - 1
+	return s.schedule.Sealable(s.schedule.Clock(now)) - reading.Second(s.view.City.ResendHorizonS) - 1
 }
 
 // noteForwarded tells admission control of readings that another station has received.
 // The clock says which are old. A writer whose seal is late would otherwise take a backlog for a surge, and shed live readings.
-func (s *Station) noteForwarded(now node.Now, second reading.Second, readings int) {
-	if second >= s.schedule.Sealable(s.schedule.Clock(now)) {
-		s.admission.NoteOffered(readings, 0)
-	} else {
-		s.admission.NoteOffered(0, readings)
+func (s *Station) noteForwarded(now node.Now, b packed.Batch) {
+	switch {
+	case b.Delayed():
+		s.admission.NoteDelayed(b.Len())
+	case b.Second() >= s.schedule.Sealable(s.schedule.Clock(now)):
+		s.admission.NoteOffered(b.Len(), 0)
+	default:
+		s.admission.NoteOffered(0, b.Len())
 	}
 }
 
@@ -116,6 +129,15 @@ func (s *Station) noteForwarded(now node.Now, second reading.Second, readings in
 func (g *group) hasNoEpoch(second reading.Second) bool {
 	_, coverage := epoch.Locate(g.row().Epochs, second)
 	return coverage == epoch.Empty || second < g.station.view.Cluster.First
+}
+
+// takers returns the other stations that may take a batch, the likeliest first.
+func (g *group) takers(now node.Now, b packed.Batch) []city.StationID {
+	open := g.station.view.City.Schedule.Open(g.station.schedule.Clock(now))
+	if graces, _ := g.gracesOf(b.Second()); !b.Delayed() && (len(graces) == 0 || b.Second() >= open) {
+		return g.holders(now, b.Second())
+	}
+	return append(g.holders(now, open), g.holders(now, open+1)...) // The first may be closed meanwhile.
 }
 
 // holders returns the other stations that may write a second, or have it in their logs, the likeliest first.

@@ -9,6 +9,9 @@
 //   - It keeps the frames of its groups (frames.go), with the digests that prove them (chains.go), and its log answers
 //     resends of sealed seconds (lookups.go) until it is cut (cut.go).
 //
+// Where there are later graces, a writer also logs readings that have missed their first (delayed.go). Members keep all that arrived in
+// each second (arrivals.go). That is sorted by the readings' own seconds (past.go), and made into the later graces' frames (later.go).
+//
 // Package pair decides who the writer is, and what is durable. Only the writer reads the entries, unless a frame is missing.
 // All this work is done in rounds, a few each second (round.go).
 package station
@@ -40,6 +43,7 @@ import (
 	"github.com/gridline/gridline/internal/station/pair"
 	"github.com/gridline/gridline/internal/station/rounds"
 	"github.com/gridline/gridline/internal/station/router"
+	"github.com/gridline/gridline/internal/station/spool"
 )
 
 // Config is what a Station needs.
@@ -75,6 +79,8 @@ type Station struct {
 
 	host     *pair.Host
 	frames   *framestore.Store
+	arrivals *framestore.Store
+	spools   *spool.Folder
 	chains   *chain.Store
 	delivery *delivery.Sender
 
@@ -120,10 +126,18 @@ func Open(c Config) (*Station, error) {
 func (s *Station) start(now node.Now, v *view.View) error {
 	frames, err := s.Disk.Sub("frames")
 	digests, other := s.Disk.Sub("digests")
-	if err := errors.Join(err, other); err != nil {
+	arrivals, third := s.Disk.Sub("arrivals")
+	spools, fourth := s.Disk.Sub("spool")
+	if err := errors.Join(err, other, third, fourth); err != nil {
 		return fmt.Errorf("folders for frames: %w", err)
 	}
 	if s.frames, err = framestore.Open(framestore.Frames, frames, s.Env, s.ID, v); err != nil {
+		return err
+	}
+	if s.arrivals, err = framestore.Open(arrivalsKind{}, arrivals, s.Env, s.ID, v); err != nil {
+		return err
+	}
+	if s.spools, err = spool.Open(spools, s.Env); err != nil {
 		return err
 	}
 	if s.chains, err = chain.Open(digests, s.Env); err != nil {
@@ -131,6 +145,7 @@ func (s *Station) start(now node.Now, v *view.View) error {
 	}
 	s.view = v
 	s.frames.CPUTime, s.frames.Chain, s.frames.Votes = s.CPUTime, (*recordedChains)(s), s.votes
+	s.arrivals.Needed, s.arrivals.Chain, s.arrivals.Votes = s.neededArrivals, (*recordedChains)(s), s.votes
 	s.delivery = delivery.New(delivery.Config{
 		Env: s.Env, City: v.City, Log: s.Log, CPUTime: s.CPUTime, Delivered: s.metrics.Delivered, Undelivered: s.metrics.Undelivered,
 	})
@@ -151,12 +166,14 @@ func (s *Station) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	}
 	s.router.ApplyPlan(now, u.Plan)
 	s.router.ApplyGroups(now, u.Groups.Put)
-	if len(u.Groups.Put)+len(u.Groups.Drop) > 0 {
+	if len(u.Groups.Put)+len(u.Groups.Drop) > 0 || u.Cluster != nil {
 		s.followGroups(now, u.Groups)
 		s.frames.FollowView()
+		s.arrivals.FollowView()
 		for _, g := range s.groups {
+			g.followGraces()
 			if _, changed := u.Groups.Put[g.id]; changed { // A new member can copy an epoch's last frames once they are recorded.
-				s.frames.Advertise(g.id)
+				g.advertise()
 			}
 		}
 	}
@@ -200,16 +217,21 @@ func (s *Station) Receive(now node.Now, from string, m wire.Message) {
 		s.receiveLoans(now, from, m)
 	case *wire.SealedFrame:
 		s.receiveFrame(now, from, m)
+	case *wire.LaterCopies:
+		s.receiveLater(now, from, m)
+	case *wire.FetchRequest:
+		s.noteFetch(m)
+		s.frames.Receive(now, from, m)
 	case *wire.ChainRequest:
 		s.sendChain(from, m)
 	case *wire.ChainReply:
 		s.receiveChain(now, from, m)
 	case *wire.SyncedRequest:
-		s.Env.Send(from, &wire.SyncedReply{Series: m.Series, From: m.From, Through: s.frames.SyncedThrough(m.Series, m.From, m.Through)})
+		s.Env.Send(from, &wire.SyncedReply{Series: m.Series, From: m.From, Through: s.syncedThrough(m)})
 	case *wire.SyncedReply:
 		s.noteSynced(from, m)
 	default:
-		_ = s.delivery.Receive(now, from, m) || s.frames.Receive(now, from, m)
+		_ = s.delivery.Receive(now, from, m) || s.frames.Receive(now, from, m) || s.arrivals.Receive(now, from, m)
 	}
 }
 
@@ -236,6 +258,9 @@ func (s *Station) Advance(now node.Now) time.Duration {
 	s.followSeats(now)
 	s.advanceRound(now)
 	s.router.Advance(now)
+	for _, g := range s.groups {
+		g.advanceLater(now)
+	}
 	wake := rounds.Never
 	for w := range s.writers {
 		wake = min(wake, w.advance(now))
@@ -243,10 +268,11 @@ func (s *Station) Advance(now node.Now) time.Duration {
 	wake = min(wake, s.host.Advance(now))
 	for _, g := range s.groups {
 		g.lookups.Search(now, s.admission.Idle())
-		wake = min(wake, g.lookups.Wake(now))
+		g.delayed.Search(now, s.admission.Idle())
+		wake = min(wake, g.lookups.Wake(now), g.delayed.Wake(now))
 	}
 	s.sendAcks(now)
-	wake = min(wake, now.Mono+s.frames.Advance(now))
+	wake = min(wake, now.Mono+s.frames.Advance(now), now.Mono+s.arrivals.Advance(now))
 	wake = min(wake, s.schedule.ForwardAt, s.schedule.CommitAt, s.schedule.CloseAt, s.schedule.SealAt, s.router.Wake())
 	s.wakeAt = max(wake, now.Mono)
 	return s.wakeAt - now.Mono
@@ -255,8 +281,8 @@ func (s *Station) Advance(now node.Now) time.Duration {
 // Close releases the station's files. No background work may be running.
 func (s *Station) Close() error {
 	err := s.host.Close()
-	if s.frames != nil {
-		err = errors.Join(err, s.frames.Close())
+	if s.view != nil {
+		err = errors.Join(err, s.frames.Close(), s.arrivals.Close())
 	}
 	return err
 }

@@ -59,23 +59,23 @@ type writer struct {
 	sealing
 	observing
 	lending
-	unpushed [][]byte // the frames that it has delivered since the last round
+	unpushed []sealed // the seconds that it has delivered since the last round
 
 	offered packed.CellCounts // readings in each cell, since the rates were last computed
 	rates   wire.GroupLoad    // only its Readings and Cells
 }
 
 type queued struct {
-	from acks.Origin
-	at   time.Duration
+	from  acks.Origin
+	at    time.Duration
+	reply wire.Ack // of a delayed batch, which has been screened already
 }
 
 // A pending ack waits for both disks to have the log up to an index.
 type pending struct {
-	index     uint64
-	to        acks.Origin
-	statuses  []reading.Status // nil if all were saved
-	transfers []ownership.Transfer
+	index uint64
+	to    acks.Origin
+	reply wire.Ack // without statuses if all were saved in their first grace
 
 	bytes  int
 	sentAt time.Duration
@@ -107,7 +107,7 @@ func newWriter(now node.Now, seat *seat) *writer {
 
 // takeUpLog reads the seconds that earlier writers have left open, and returns the most readings that one has.
 func (w *writer) takeUpLog() (most int) {
-	reader := w.group.ledger.NewReader(w.seat.Entries)
+	reader := w.seat.ledger.NewReader(w.seat.Entries)
 	for at := w.finished + 1; at <= w.seat.Mark(); at++ {
 		if !w.seat.Has(at) {
 			continue
@@ -131,14 +131,14 @@ func (w *writer) resetCoder() {
 			first = max(first, at+1)
 		}
 	}
-	w.coder = w.group.ledger.NewCoder(first)
+	w.coder = w.seat.ledger.NewCoder(first)
 }
 
 // second returns one that is not finished, or nil if it is beyond the mark, or an earlier writer has logged nonsense in it.
 func (w *writer) second(at reading.Second) *ledger.Second {
 	second, known := w.open[at]
 	if !known && w.finished < at && at <= w.seat.Mark() {
-		second = w.group.ledger.Open(at)
+		second = w.seat.ledger.Open(at)
 		w.open[at] = second
 	}
 	return second
@@ -170,19 +170,25 @@ func (w *writer) admit(now node.Now, from acks.Origin, b packed.Batch) bool {
 		w.refuse(now, from, b)
 		return true
 	}
-	w.queue, w.queued = append(w.queue, b...), append(w.queued, queued{from, now.Mono})
+	w.enqueue(now, queued{from: from}, b)
+	return true
+}
+
+func (w *writer) enqueue(now node.Now, q queued, b packed.Batch) {
+	q.at = now.Mono
+	w.queue, w.queued = append(w.queue, b...), append(w.queued, q)
 	if len(w.queue) >= fullCommit {
 		w.extraCommitAt = now.Mono
-	} else if s.schedule.JustCommitted(now) || at <= w.speculated || now.Mono < w.firstSealAt {
+	} else if w.station.schedule.JustCommitted(now) || b.Second() <= w.speculated || now.Mono < w.firstSealAt {
 		w.extraCommitAt = min(w.extraCommitAt, now.Mono+extraCommitWait)
 	}
-	return true
 }
 
 // refuse gives up on a batch for which there was no room. The reply is unknown rather than shed, since an earlier copy may have been saved.
 func (w *writer) refuse(now node.Now, from acks.Origin, b packed.Batch) {
-	w.station.load.refused += b.Len()
-	w.tracker.NoteShed(now, b.Second(), uint32(b.Len()))
+	if w.station.load.refused += b.Len(); !b.Delayed() {
+		w.tracker.NoteShed(now, b.Second(), uint32(b.Len()))
+	}
 	w.station.replies.Unknown(from)
 }
 
@@ -210,7 +216,8 @@ func (w *writer) commit(now node.Now) {
 	blocked := w.pendingBytes >= maxInflight || w.seat.Room() == 0
 	for _, at := range secondsOf(batches) {
 		if !blocked || at <= w.closed {
-			w.accept(now, at, batches)
+			w.accept(now, at, false, batches)
+			w.accept(now, at, true, batches)
 		}
 	}
 	queue, queued := w.queue[:0], w.queued[:0]
@@ -245,31 +252,37 @@ func secondsOf(batches []packed.Batch) (seconds []reading.Second) {
 	return seconds
 }
 
-// accept appends or refuses the queued batches of one second, and sets them to nil. Those beyond the mark are left to wait for it.
-func (w *writer) accept(now node.Now, at reading.Second, batches []packed.Batch) {
+// accept appends or refuses the queued batches of one second that are delayed, or those that are not, and sets them to nil.
+// Those beyond the mark are left to wait for it.
+func (w *writer) accept(now node.Now, at reading.Second, delayed bool, batches []packed.Batch) {
 	second := w.second(at)
 	if second == nil && at > w.closed && w.seat.End() == 0 {
 		return
 	}
 	var own []packed.Batch
-	var origins []acks.Origin
+	var origins []queued
 	for i, b := range batches {
-		if b != nil && b.Second() == at {
-			own, origins, batches[i] = append(own, b), append(origins, w.queued[i].from), nil
+		if b != nil && b.Second() == at && b.Delayed() == delayed {
+			own, origins, batches[i] = append(own, b), append(origins, w.queued[i]), nil
 		}
 	}
 	var statuses [][]reading.Status
-	ok := second != nil
-	if ok {
+	ok := second != nil && len(own) > 0
+	if ok && delayed {
+		ok = second.AddPlain(own, w.append)
+	} else if ok {
 		statuses, ok = w.coder.Accept(second, own, w.station.schedule.Second(now), w.append)
 	}
 	for i, b := range own {
 		if !ok {
-			w.refuse(now, origins[i], b)
+			w.refuse(now, origins[i].from, b)
 			continue
 		}
-		transfers := w.group.loansOf(second, b.CellsWith(w.grid(), statuses[i], ownership.NotOwner))
-		w.pending = append(w.pending, pending{w.appended, origins[i], statuses[i], transfers, len(b), now.Mono})
+		reply := origins[i].reply
+		if !delayed {
+			reply = wire.Ack{Statuses: statuses[i], Transfers: w.group.loansOf(second, b.CellsWith(w.grid(), statuses[i], ownership.NotOwner))}
+		}
+		w.pending = append(w.pending, pending{w.appended, origins[i].from, reply, len(b), now.Mono})
 		w.pendingBytes += len(b)
 	}
 }
@@ -310,17 +323,19 @@ func (w *writer) follow(now node.Now) bool {
 	done := 0
 	for ; done < len(w.pending) && w.isDurable(w.pending[done].index); done++ {
 		ack := &w.pending[done]
-		if ack.statuses == nil {
+		if ack.reply.Statuses == nil {
 			s.replies.Saved(ack.to)
 		} else {
-			s.replies.Statuses(ack.to, ack.statuses, ack.transfers)
+			s.replies.Others(ack.to, ack.reply)
 		}
 		if done == 0 && w.pendingBytes > minQueue {
 			s.admission.NoteWait(now.Mono - ack.sentAt - s.schedule.Interval()) // for so long it has kept the next round waiting
 		}
 		w.pendingBytes -= ack.bytes
 	}
-	w.pending = slices.Delete(w.pending, 0, done)
+	if w.pending = slices.Delete(w.pending, 0, done); done > 0 && w.group.delayed.Bytes() > 0 {
+		w.group.laterDue = true
+	}
 	w.offerLoans(now)
 	if w.finished < seat.Sealed() {
 		for w.finished < seat.Sealed() {

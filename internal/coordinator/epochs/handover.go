@@ -53,6 +53,9 @@ func (g *group) reasonToHandOver(e *epoch.Epoch, members []epoch.Process) string
 			return p.Station.Name() + " leaves"
 		}
 	}
+	if len(e.LaterDelays()) < len(g.View.City.Schedule.Later()) {
+		return "the city has a new grace"
+	}
 	if writer, known := g.writer(e); known && writer != members[0].Station {
 		return members[0].Station.Name() + " takes the lead"
 	}

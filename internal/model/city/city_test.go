@@ -17,14 +17,13 @@ func TestTheErrorForABadCityFileSaysWhatIsWrong(t *testing.T) {
 		`{"bbox": [1, 0, 0, 1]}`:  "west must be less than east",
 		`{"bbox": [0, 0, 1, 91]}`: "latitudes",
 		`{"bbox": [0, 0, 1, 1]}`:  "stations",
-		`{"bbox": [0, 0, 1, 1], "stations": [{"id": 1}, {"id": 1}, {"id": 2}]}`:    "stations[1].id",
-		`{"bbox": [0, 0, 1, 1], "stations": [{"id": 0}, {"id": 1}, {"id": 2}]}`:    "lon and lat",
-		`{"bbox": [0, 0, 1, 1], "cell_m": -5, ` + threeStations + `}`:              "cell_m",
-		`{"bbox": [0, 0, 1, 1], "cell_m": 1, ` + threeStations + `}`:               "cells is more than",
-		`{"bbox": [0, 0, 1, 1], "later_graces_ms": [400], ` + threeStations + `}`:  "later_graces_ms: 400 is not above",
-		`{"bbox": [0, 0, 1, 1], "later_graces_ms": [5500], ` + threeStations + `}`: "cannot yet",
-		`{"bbox": [0, 0, 1, 1], "grace_ms": 1, ` + threeStations + `}`:             "grace_ms",
-		`{"bbox": [0, 0, 1, 1], "replication": "paxos", ` + threeStations + `}`:    "replication",
+		`{"bbox": [0, 0, 1, 1], "stations": [{"id": 1}, {"id": 1}, {"id": 2}]}`:   "stations[1].id",
+		`{"bbox": [0, 0, 1, 1], "stations": [{"id": 0}, {"id": 1}, {"id": 2}]}`:   "lon and lat",
+		`{"bbox": [0, 0, 1, 1], "cell_m": -5, ` + threeStations + `}`:             "cell_m",
+		`{"bbox": [0, 0, 1, 1], "cell_m": 1, ` + threeStations + `}`:              "cells is more than",
+		`{"bbox": [0, 0, 1, 1], "later_graces_ms": [400], ` + threeStations + `}`: "later_graces_ms: 400 is not above",
+		`{"bbox": [0, 0, 1, 1], "grace_ms": 1, ` + threeStations + `}`:            "grace_ms",
+		`{"bbox": [0, 0, 1, 1], "replication": "paxos", ` + threeStations + `}`:   "replication",
 	} {
 		if _, err := Parse([]byte(text)); err == nil || !strings.Contains(err.Error(), fault) {
 			t.Errorf("%s: got %v, want a word on %q", text, err, fault)

@@ -59,9 +59,6 @@ func Parse(text []byte) (*City, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(f.LaterGracesMS) > 0 {
-		return nil, errors.New("later_graces_ms: stations cannot yet save readings in later graces; leave it out, and raise grace_ms for a late feed")
-	}
 	for i, s := range given.Stations {
 		// A missing field would silently decode as 0.
 		if s["id"] == nil || s["lon"] == nil || s["lat"] == nil {

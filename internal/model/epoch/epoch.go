@@ -100,6 +100,14 @@ func (e *Epoch) Seat(station city.StationID) int {
 // SealTime is when a second's first grace ends, in Unix milliseconds.
 func (e *Epoch) SealTime(s reading.Second) int64 { return (s + 1).Millis() + int64(e.GracesMS[0]) }
 
+// LaterDelays returns by how many seconds each later grace ends after the first.
+func (e *Epoch) LaterDelays() (delays []reading.Second) {
+	for i := 1; i < len(e.GracesMS); i++ {
+		delays = append(delays, reading.SecondOf(int64(e.GracesMS[i]-e.GracesMS[0])))
+	}
+	return delays
+}
+
 // A Grant raises the ceilings of the epochs that it names.
 type Grant struct {
 	Ceilings Ceilings

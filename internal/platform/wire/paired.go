@@ -15,6 +15,7 @@ func init() {
 	register[ChainReply](126)
 	register[SyncedRequest](127)
 	register[SyncedReply](128)
+	register[LaterCopies](139)
 }
 
 // Loans tells the members of a borrower's group what the writer of a home has lent it, in the seconds that are still open.
@@ -31,6 +32,13 @@ type SealedFrame struct {
 	Epoch      epoch.ID
 	Previous   epoch.Link // of the second before
 	Compressed []byte
+	Arrivals   []byte // if the epoch has later graces
+}
+
+// LaterCopies go from a station that has made frames of later graces to the members of their group.
+type LaterCopies struct {
+	_          struct{} `cbor:",toarray"`
+	Compressed [][]byte
 }
 
 // A ChainRequest asks for the digests that lead to a link.
@@ -46,7 +54,8 @@ type ChainReply struct {
 	Digests []epoch.Hash
 }
 
-// A SyncedRequest asks how far a station's disk has a series, from a second on. A log is cut only once two have them.
+// A SyncedRequest asks how far a station's disk has a series, from a second on. A log is cut only once two have its
+// first frames, or with later graces its arrivals. The reply for those covers the first frames too.
 type SyncedRequest struct {
 	Series
 	From, Through reading.Second

@@ -37,10 +37,11 @@ func (r *reader) forward() *Forward {
 	for name := range r.names("Batches", "ShedCounts") {
 		if name == "Batches" {
 			m.Batches = list(r, func(b *ForwardedBatch) {
-				r.expect(majorArray, 3)
+				r.expect(majorArray, 4)
 				b.ID = r.uint(math.MaxUint64)
 				b.Group = r.station()
 				b.Batch = r.bytes()
+				b.Lent = r.bool()
 			})
 			continue
 		}
@@ -61,8 +62,8 @@ func (r *reader) acks() *Acks {
 			m.Saved = list(r, func(id *uint64) { *id = r.uint(math.MaxUint64) })
 			continue
 		}
-		r.expect(majorArray, 2)
-		m.Shedding = &Shedding{Vehicles: reading.Share(r.uint(math.MaxUint8)), Old: r.bool()}
+		r.expect(majorArray, 3)
+		m.Shedding = &Shedding{Vehicles: reading.Share(r.uint(math.MaxUint8)), Delayed: reading.Share(r.uint(math.MaxUint8)), Old: r.bool()}
 	}
 	return m
 }

@@ -60,9 +60,10 @@ type ShedCount struct {
 
 // Shedding says which readings a station has no room for.
 type Shedding struct {
-	_        struct{} `cbor:",toarray"`
-	Vehicles reading.Share
-	Old      bool // all those that are too old to be saved
+	_        struct{}      `cbor:",toarray"`
+	Vehicles reading.Share // of those that are in their first grace
+	Delayed  reading.Share // of those that a later grace could save
+	Old      bool          // all those that are too old to be saved
 }
 
 // ForwardedBatch is a batch for the leader of a group.
@@ -71,6 +72,7 @@ type ForwardedBatch struct {
 	ID    uint64   // never used for another batch, even after a restart
 	Group city.StationID
 	Batch packed.Batch
+	Lent  bool // the cells' home has said that the group had these slots in the readings' seconds
 }
 
 // Acks answers any number of Forwards.
@@ -83,11 +85,14 @@ type Acks struct {
 	Shedding *Shedding        `cbor:",omitempty"` // what routers are to shed for the groups that the sender leads
 }
 
-// An Ack answers a batch in which not every reading was saved.
+// An Ack answers a batch in which not every reading was saved in its first grace.
 type Ack struct {
 	ID        uint64
 	Statuses  []reading.Status     `cbor:",omitempty"` // one for each reading, perhaps ownership.NotOwner; none means all are unknown
 	Transfers []ownership.Transfer `cbor:",omitempty"` // all that the group has made in the cells where it says NotOwner
+	// Delays names the graces that the statuses count. It is set for seconds that have later graces and have missed the first.
+	// Transfers then has only those of the readings' own seconds.
+	Delays []reading.Second `cbor:",omitempty"`
 }
 
 // Leader says which station is believed to lead a group.

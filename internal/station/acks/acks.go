@@ -13,6 +13,7 @@ import (
 type Origin struct {
 	Router string
 	ID     uint64
+	Lent   bool // as in wire.ForwardedBatch
 }
 
 // Replies are the acks that have not been sent yet.
@@ -26,14 +27,17 @@ func (r *Replies) Saved(to Origin) {
 
 // Statuses gives each reading's status, with the transfers that explain those which the group does not own.
 func (r *Replies) Statuses(to Origin, statuses []reading.Status, transfers []ownership.Transfer) {
-	reply := r.out.For(to.Router)
-	reply.Others = append(reply.Others, wire.Ack{ID: to.ID, Statuses: statuses, Transfers: transfers})
+	r.Others(to, wire.Ack{Statuses: statuses, Transfers: transfers})
 }
 
 // Unknown says that the status of a batch's readings is unknown.
-func (r *Replies) Unknown(to Origin) {
+func (r *Replies) Unknown(to Origin) { r.Others(to, wire.Ack{}) }
+
+// Others gives any reply but Saved. It fills in the id.
+func (r *Replies) Others(to Origin, ack wire.Ack) {
 	reply := r.out.For(to.Router)
-	reply.Others = append(reply.Others, wire.Ack{ID: to.ID})
+	ack.ID = to.ID
+	reply.Others = append(reply.Others, ack)
 }
 
 // Return tells a router to find the group's leader, and to send the batch there.

@@ -63,6 +63,7 @@ type round struct {
 	wait       time.Duration // the longest of a round's work
 	delay      time.Duration // the longest of any timer
 	live, old  int           // readings that were offered
+	delayed    int           // of the live ones, those that only a later grace can save
 	unread     int           // about so many more were refused before they were decoded
 	oldTaken   int           // of those, from the station's own senders
 	demand     float64       // live readings a second, in this round and the one before
@@ -125,6 +126,28 @@ func (c *Controller) idleSoFar(now node.Now) time.Duration {
 func (c *Controller) NoteOffered(live, old int) {
 	c.present.live += live
 	c.present.old += old
+}
+
+// NoteDelayed counts readings that only a later grace can save. They are part of the live demand, and the first of it to be shed.
+func (c *Controller) NoteDelayed(readings int) {
+	c.present.live += readings
+	c.present.delayed += readings
+}
+
+// Split divides a share of the live demand that is to be shed between the punctual readings and the delayed ones.
+func (c *Controller) Split(shed reading.Share) (punctual, delayed reading.Share) {
+	part := 0.0
+	for _, r := range []*round{&c.present, &c.ended[0]} {
+		part = max(part, float64(r.delayed)/float64(r.live+1))
+	}
+	switch all := shed.Fraction(); {
+	case part == 0:
+		return shed, shed
+	case all <= part:
+		return 0, reading.Share(all / part * float64(reading.Whole))
+	default:
+		return reading.Share((all - part) / (1 - part) * float64(reading.Whole)), reading.Whole
+	}
 }
 
 // NoteUnread counts readings that were refused before they were decoded.

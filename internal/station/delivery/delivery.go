@@ -66,6 +66,7 @@ type group struct {
 
 	stamp  epoch.Stamp // for the next final frame
 	finals []*final    // oldest first: those that may yet have to be sent, and the newest
+	later  []*laterFrames
 }
 
 // A final is a frame that can no longer change.
@@ -168,10 +169,7 @@ func (s *Sender) Stamp(id city.StationID, stamp epoch.Stamp) { s.group(id).stamp
 // Deliver sends a group's final frame, with the reason why it is late, if it is.
 func (s *Sender) Deliver(now node.Now, id city.StationID, plain []byte, holdup *trace.Holdup) {
 	g := s.group(id)
-	f := &final{plain: plain, holdup: holdup, stamp: g.stamp, readyAt: now.Mono}
-	for _, r := range s.wishes(now, id) {
-		f.owed = append(f.owed, r.to)
-	}
+	f := &final{plain: plain, holdup: holdup, stamp: g.stamp, readyAt: now.Mono, owed: s.subscribersOf(now, id)}
 	g.finals = append(g.finals, f)
 	s.reportBlocked(now, g)
 	s.flush(now, g)
@@ -231,6 +229,7 @@ func (s *Sender) flush(now node.Now, g *group) {
 	for len(g.finals) > 1 && len(g.finals[0].owed) == 0 && !slices.ContainsFunc(g.finals[0].sent, g.unacknowledged) {
 		g.finals = slices.Delete(g.finals, 0, 1)
 	}
+	s.flushLater(now, g)
 }
 
 func (s *Sender) sendFinal(now node.Now, g *group, f *final) {
@@ -273,11 +272,13 @@ func (g *group) delivery(now node.Now, r route, encoded []byte) *wire.Delivery {
 	return &wire.Delivery{Group: g.id, Frame: encoded, Number: g.number, Relay: r.relayTo != ""}
 }
 
-func (s *Sender) send(r route, m wire.Message, readings []byte) bool {
+func (s *Sender) send(r route, m wire.Message, frames ...[]byte) bool {
 	if !s.config.Env.Send(r.to, m) {
 		return false
 	}
-	s.config.Delivered.Add(float64(len(readings)))
+	for _, b := range frames {
+		s.config.Delivered.Add(float64(len(b)))
+	}
 	return true
 }
 

@@ -83,6 +83,13 @@ func (s *Sender) wishes(now node.Now, id city.StationID) (wishes []route) {
 	return wishes
 }
 
+func (s *Sender) subscribersOf(now node.Now, id city.StationID) (mergers []string) {
+	for _, r := range s.wishes(now, id) {
+		mergers = append(mergers, r.to)
+	}
+	return mergers
+}
+
 // routes returns one route for each two subscribers that offer to relay to each other, and one for each other subscriber.
 func (s *Sender) routes(now node.Now, g *group) (routes []route) {
 	wishes := s.wishes(now, g.id)

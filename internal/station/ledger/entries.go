@@ -14,7 +14,7 @@ import (
 
 // The first byte of an entry is its kind.
 const (
-	plainEntry    = 1 + iota // batches, end to end
+	plainEntry    = 1 + iota // batches, end to end, which may be delayed
 	codedEntry               // how many seconds back its dictionary comes from, and what a packed.Encoder makes of batches
 	loansEntry               // a row for each loan
 	noteEntry                // an observed.Note
@@ -75,12 +75,11 @@ func (c *Coder) Accept(s *Second, batches []packed.Batch, present reading.Second
 	if len(c.accepted) == 0 {
 		return statuses, true
 	}
+	if s.At < c.at || s.At > present {
+		return statuses, s.AddPlain([]packed.Batch{c.accepted}, log)
+	}
 	if s.bytes+len(c.accepted) > maxSecondBytes {
 		return nil, false
-	}
-	if s.At < c.at || s.At > present {
-		entry := append([]byte{plainEntry}, c.accepted...)
-		return statuses, log(s.At, entry) && s.add(entry[1:], false) == nil
 	}
 	var back reading.Second
 	if first, _ := c.group.Period(s.At); c.at < first || !c.begun {
@@ -96,6 +95,12 @@ func (c *Coder) Accept(s *Second, batches []packed.Batch, present reading.Second
 	}
 	// The frame depends on the order of the readings, which must be the one in which they are decoded.
 	return statuses, s.add(packed.Reorder(s.buffer(len(c.accepted)), c.accepted, order), false) == nil
+}
+
+// AddPlain logs batches that have been screened, as they are. It keeps none, and reports false if there is no room.
+func (s *Second) AddPlain(batches []packed.Batch, log Log) bool {
+	entry := slices.Concat(append([]packed.Batch{{plainEntry}}, batches...)...)
+	return s.bytes+len(entry) <= maxSecondBytes && log(s.At, entry) && s.add(entry[1:], false) == nil
 }
 
 // appendSaved appends a batch without the readings that were refused, unless that is all of them.
@@ -117,16 +122,25 @@ func appendSaved(dst []byte, b packed.Batch, statuses []reading.Status) []byte {
 
 // add keeps batches that lie end to end. Those that this process has not screened are checked.
 func (s *Second) add(batches []byte, check bool) error {
-	s.frame, s.bytes = nil, s.bytes+len(batches)
+	if s.bytes += len(batches); len(s.group.later) > 0 {
+		s.noteArrived(batches)
+	}
 	for len(batches) > 0 {
 		b, rest, err := packed.CutBatch(batches)
-		if err != nil || check && (b.Second() != s.At || s.screen(b) != nil) {
+		if err != nil || check && !s.couldAccept(b) {
 			return errors.New("it has readings that the group could not have accepted")
 		}
-		s.readings.Add(b, nil)
-		batches = rest
+		if batches = rest; !b.Delayed() {
+			s.readings.Add(b, nil)
+			s.frame = nil
+		}
 	}
 	return nil
+}
+
+// couldAccept cannot tell who owned the slots of delayed readings. They are screened again when their frames are made.
+func (s *Second) couldAccept(b packed.Batch) bool {
+	return b.Second() == s.At && (b.Delayed() && len(s.group.later) > 0 || !b.Delayed() && s.screen(b) == nil)
 }
 
 // A Reader makes seconds again from their entries, which may come from a station that is not honest.

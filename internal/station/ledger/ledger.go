@@ -8,9 +8,13 @@
 // nothing has to be looked up before the acknowledgement.
 //
 // A group owns the slots of its home cells, but for those that it lends, and the slots that it takes from other homes (loans.go).
+//
+// Where there are later graces, a second also takes readings of earlier ones. They are in its arrivals (arrivals.go) and not in its
+// frame. The frames of the later graces are made from those (later.go).
 package ledger
 
 import (
+	"hash"
 	"slices"
 
 	"github.com/gridline/gridline/internal/model/city"
@@ -26,9 +30,10 @@ import (
 
 // A Group is what all of a group's seconds have in common.
 type Group struct {
-	id   city.StationID
-	city *city.City
-	salt uint64
+	id    city.StationID
+	city  *city.City
+	salt  uint64
+	later []reading.Second // the delays of the later graces
 
 	home  []grid.Cell // in order
 	slots slotTable   // of a second without loans
@@ -55,6 +60,11 @@ func NewGroup(c *city.City, id city.StationID, salt uint64) *Group {
 	return g
 }
 
+// In returns the group as it is in one of its epochs.
+func (g *Group) In(e *epoch.Epoch) *Group {
+	return &Group{id: g.id, city: g.city, salt: g.salt, later: e.LaterDelays(), home: g.home, slots: g.slots}
+}
+
 // Home returns the group's home cells, in order.
 func (g *Group) Home() []grid.Cell { return g.home }
 
@@ -70,6 +80,9 @@ type Second struct {
 	buffers  [][]byte // that hold them, and can be used again
 	notes    observed.Notes
 	attended bool
+
+	arrived     [][]byte // all batches, if there are later graces
+	arrivedHash hash.Hash
 
 	frame  []byte     // until the next change
 	digest epoch.Hash // of that
@@ -130,14 +143,8 @@ func (s *Second) Frame() []byte {
 	if s.frame != nil {
 		return s.frame
 	}
-	f := frame.Frame{Group: s.group.id, Second: s.At, Transfers: s.Lent()}
-	f.Unobserved = !s.attended
-	f.Shares = make([]frame.Share, 0, len(s.group.home)+len(s.loans))
-	for _, cell := range s.Cells() {
-		if slots := s.Owned(cell); slots != 0 {
-			f.Shares = append(f.Shares, frame.Share{Cell: cell, Slots: slots})
-		}
-	}
+	f := frame.Frame{Group: s.group.id, Second: s.At, Shares: s.shares(), Transfers: s.Lent()}
+	f.Unobserved, f.Later = !s.attended, s.group.later
 	builder := saved.NewBuilder()
 	defer builder.Release()
 	builder.Fill(f.Shares, s.readings, &s.group.city.Grid, s.group.salt)
@@ -147,9 +154,22 @@ func (s *Second) Frame() []byte {
 	return s.frame
 }
 
-// Digest returns that of the frame.
+// shares returns one without readings for each cell in which the group has slots.
+func (s *Second) shares() []frame.Share {
+	shares := make([]frame.Share, 0, len(s.group.home)+len(s.loans))
+	for _, cell := range s.Cells() {
+		if slots := s.Owned(cell); slots != 0 {
+			shares = append(shares, frame.Share{Cell: cell, Slots: slots})
+		}
+	}
+	return shares
+}
+
+// Digest returns that of the KeptFrame.
 func (s *Second) Digest() epoch.Hash {
-	s.Frame()
+	if s.Frame(); len(s.group.later) > 0 {
+		return frame.JoinDigests(s.digest, s.trailer())
+	}
 	return s.digest
 }
 

@@ -30,10 +30,17 @@ func (s *Second) AddLoans(loans []frame.Transfer, log Log) bool {
 	for _, loan := range loans {
 		if loan.Slots &= trial.available(loan); loan.Slots != 0 {
 			trial.list(loan)
-			entry = le.AppendUint64(le.AppendUint32(le.AppendUint32(entry, uint32(loan.Cell)), uint32(loan.To)), uint64(loan.Slots))
+			entry = appendLoans(entry, loan)
 		}
 	}
 	return len(entry) > 1 && log(s.At, entry) && s.replayLoans(entry[1:]) == nil
+}
+
+func appendLoans(rows []byte, loans ...frame.Transfer) []byte {
+	for _, loan := range loans {
+		rows = le.AppendUint64(le.AppendUint32(le.AppendUint32(rows, uint32(loan.Cell)), uint32(loan.To)), uint64(loan.Slots))
+	}
+	return rows
 }
 
 // available returns the slots that a loan may have.

@@ -106,6 +106,9 @@ func (q *Queue) Behind(now node.Now) bool {
 	return len(q.waiting) > 0 && max(q.resumeAt, now.Mono)-q.waiting[0].since > limits.RoutingTimeout/2
 }
 
+// Bytes returns the size of the batches that wait.
+func (q *Queue) Bytes() int { return q.bytes }
+
 // Wake returns when a pause between searches ends, if any lookup waits for that.
 func (q *Queue) Wake(now node.Now) time.Duration {
 	if len(q.waiting) > 0 && q.resumeAt > now.Mono {

@@ -14,15 +14,15 @@ import (
 
 // Metrics are one station's.
 type Metrics struct {
-	readings                  [reading.Shed + 1]prometheus.Counter
-	noRoom, notAdmitted, shed prometheus.Counter
-	redirected, replicated    prometheus.Counter
-	Delivered, Undelivered    prometheus.Counter
+	readings                        [reading.Shed + 1]prometheus.Counter
+	noRoom, notAdmitted, shed       prometheus.Counter
+	redirected, replicated, notKept prometheus.Counter
+	Delivered, Undelivered          prometheus.Counter
 
 	ackDelay, SealDelay prometheus.Histogram
 
-	Switches                                prometheus.Counter
-	Held, Backlog, SealLag, Groups, Leading prometheus.Gauge
+	Switches                                      prometheus.Counter
+	Held, Kept, Backlog, SealLag, Groups, Leading prometheus.Gauge
 
 	archiveBytes, unwritten, damaged, missing prometheus.Gauge
 	repaired                                  prometheus.Counter
@@ -59,6 +59,8 @@ func New(r prometheus.Registerer) *Metrics {
 		ackDelay:     delays("ack_delay_seconds", "From receiving a request's readings to answering their sender."),
 		SealDelay:    delays("seal_delay_seconds", "From the end of a second's grace to its frame, at the leader."),
 		Held:         gauge("held_readings", "Readings that were received and have no status yet."),
+		Kept:         gauge("kept_readings", "Readings that could not be handed on, and are kept for a later grace."),
+		notKept:      counter("abandoned_readings_total", "Readings that could not be handed on, and for which there was no more room or time."),
 		Backlog:      gauge("backlog_bytes", "Bytes of batches that wait to be committed in the groups that this station leads."),
 		SealLag:      gauge("seal_lag_seconds", "How long the most overdue seal of this station's groups has been due."),
 		Groups:       gauge("groups", "Groups of which this station is a member."),
@@ -80,7 +82,7 @@ func New(r prometheus.Registerer) *Metrics {
 func (m *Metrics) Answered(statuses []reading.Status, delay time.Duration) {
 	var counts [len(m.readings)]int
 	for _, status := range statuses {
-		counts[status]++
+		counts[status.Plain()]++
 	}
 	for status, n := range counts {
 		if n > 0 {
@@ -98,6 +100,7 @@ func (m *Metrics) Count(routed router.Counts, refused, replicated int) {
 	m.noRoom.Add(float64(routed.NoRoom))
 	m.notAdmitted.Add(float64(routed.NotAdmitted))
 	m.redirected.Add(float64(routed.Redirected))
+	m.notKept.Add(float64(routed.NotKept))
 	m.shed.Add(float64(refused))
 	m.replicated.Add(float64(replicated))
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/station/rounds"
@@ -77,16 +78,25 @@ func (r *Router) expectsAcks() bool {
 
 // receiveStatuses takes the ack of a batch in which not every reading was saved, and corrects the routes by it.
 func (r *Router) receiveStatuses(now node.Now, b *batch, ack *wire.Ack) {
+	ownStatuses := r.laterStatuses(ack.Delays)
 	for i, status := range ack.Statuses {
 		if status == ownership.NotTaken && b.lent {
 			ack.Statuses[i] = reading.Late
 		} else if status == ownership.NotTaken {
 			ack.Statuses[i] = ownership.NotOwner
+		} else if grace, later := status.LaterGrace(); later {
+			ack.Statuses[i] = ownStatuses[min(grace, schedule.MaxLater)]
 		}
 	}
-	undefined := func(s reading.Status) bool { return s > reading.Expired && s != ownership.NotOwner }
+	undefined := func(s reading.Status) bool {
+		return s.Plain() > reading.Expired && s != ownership.NotOwner && (s != ownership.BySecond || !b.delayed)
+	}
 	if len(ack.Statuses) == 0 || len(ack.Statuses) != len(b.positions) || slices.ContainsFunc(ack.Statuses, undefined) {
 		r.finish(now, b, reading.Unknown, nil)
+		return
+	}
+	if ack.Delays != nil { // Loans of the past say nothing of the present.
+		r.finish(now, b, reading.Unknown, ack)
 		return
 	}
 	c := r.View.City
@@ -98,17 +108,30 @@ func (r *Router) receiveStatuses(now node.Now, b *batch, ack *wire.Ack) {
 		}
 	}
 	second, block := b.second, b.block
-	r.finish(now, b, reading.Unknown, ack.Statuses)
+	r.finish(now, b, reading.Unknown, ack)
 	if slices.Contains(ack.Statuses, ownership.NotOwner) && r.Schedule.HadLastRound(second) {
 		r.hurry(now, second, block)
 	}
+}
+
+// laterStatuses returns this station's status for each of a writer's graces. That of one which its view still lacks is unknown.
+func (r *Router) laterStatuses(delays []reading.Second) (statuses [schedule.MaxLater + 1]reading.Status) {
+	for i := range statuses {
+		statuses[i] = reading.Unknown
+		for own, grace := range r.View.City.Schedule.Later() {
+			if i < len(delays) && delays[i] == grace.Delay {
+				statuses[i] = reading.SavedLater(own)
+			}
+		}
+	}
+	return statuses
 }
 
 // hurry sends redirected readings on at once. If they waited for the seal, there would be no time to find their group's leader.
 func (r *Router) hurry(now node.Now, second reading.Second, block packed.Block) {
 	for _, q := range r.queues {
 		for _, lent := range []bool{false, true} {
-			if b := r.filling[batchKey{second, q.group, block, lent}]; b != nil {
+			if b := r.filling[batchKey{second: second, group: q.group, block: block, lent: lent}]; b != nil {
 				r.close(b)
 				r.wake = now.Mono
 			}

@@ -11,6 +11,7 @@ import (
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 const (
@@ -22,10 +23,11 @@ const (
 
 // A batchKey is what the readings of one batch have in common.
 type batchKey struct {
-	second reading.Second
-	group  city.StationID
-	block  packed.Block
-	lent   bool // the cells' home has said that the group has these slots in this second
+	second  reading.Second
+	group   city.StationID
+	block   packed.Block
+	lent    bool // the cells' home has said that the group has these slots in the readings' seconds
+	delayed bool // they are of earlier seconds
 }
 
 func (k batchKey) hash() uint8 {
@@ -75,7 +77,7 @@ const (
 )
 
 // add puts a reading in the batch for its key, or reports false if there is no room.
-func (r *Router) add(now node.Now, key batchKey, record packed.Record, req *request, position int32) bool {
+func (r *Router) add(now node.Now, key batchKey, second reading.Second, record packed.Record, req *request, position int32) bool {
 	b := r.cache[key.hash()]
 	if b == nil || b.batchKey != key {
 		b = r.batchFor(now, key)
@@ -87,7 +89,7 @@ func (r *Router) add(now node.Now, key batchKey, record packed.Record, req *requ
 	if len(b.runs) == 0 || b.runs[len(b.runs)-1].request != req {
 		b.runs = append(b.runs, run{req, len(b.positions)})
 	}
-	b.contents = b.contents.Append(record)
+	b.contents = b.contents.AppendOf(second, record)
 	b.positions = append(b.positions, position)
 	req.pending++
 	b.queue.held++
@@ -95,6 +97,8 @@ func (r *Router) add(now node.Now, key batchKey, record packed.Record, req *requ
 	r.held++
 	if b.old {
 		r.heldOld++
+	} else if b.delayed {
+		r.heldDelayed++
 	}
 	if len(b.positions) == fullBatch {
 		r.close(b)
@@ -118,6 +122,9 @@ func (r *Router) batchFor(now node.Now, key batchKey) *batch {
 			batchKey: key, id: r.ids.Uint64(), queue: q, old: key.second < r.oldBefore(now), deadline: now.Mono + untilBegun + limits.RoutingTimeout,
 			contents: packed.NewBatch(b.contents, key.second, key.block), positions: b.positions[:0], runs: b.runs[:0],
 		}
+		if key.delayed {
+			b.contents = packed.NewDelayedBatch(b.contents, key.second, key.block)
+		}
 		r.batches[b.id] = b
 		r.filling[key] = b
 		q.batches = append(q.batches, b)
@@ -137,9 +144,13 @@ func (r *Router) close(b *batch) {
 	}
 }
 
-// finish ends a batch with a status for each reading, or with the same for all if statuses is nil.
+// finish ends a batch with the statuses of an ack, or with the same for all if that is nil.
 // Readings that went to the wrong group are put in another batch.
-func (r *Router) finish(now node.Now, b *batch, all reading.Status, statuses []reading.Status) {
+func (r *Router) finish(now node.Now, b *batch, all reading.Status, ack *wire.Ack) {
+	var statuses []reading.Status
+	if ack != nil {
+		statuses = ack.Statuses
+	}
 	r.close(b)
 	b.stage = done
 	delete(r.batches, b.id)
@@ -147,6 +158,13 @@ func (r *Router) finish(now node.Now, b *batch, all reading.Status, statuses []r
 	r.held -= len(b.positions)
 	if b.old {
 		r.heldOld -= len(b.positions)
+	} else if b.delayed {
+		r.heldDelayed -= len(b.positions)
+	}
+	if statuses == nil && all == reading.Unknown {
+		for i := range b.positions {
+			r.keep(now, b.queue, keptReading{b.contents.SecondOf(i), b.block, b.contents.At(i)})
+		}
 	}
 
 	for i, run := range b.runs {
@@ -159,10 +177,10 @@ func (r *Router) finish(now node.Now, b *batch, all reading.Status, statuses []r
 			switch position := b.positions[j]; {
 			case statuses == nil:
 				req.statuses[position] = all
-			case statuses[j] == ownership.NotOwner:
-				r.redirect(now, b, j, req)
+			case statuses[j] == ownership.NotOwner, statuses[j] == ownership.BySecond:
+				r.redirect(now, b, j, req, ack)
 			default:
-				if req.statuses[position] = statuses[j]; isMistimed(statuses[j]) {
+				if req.statuses[position] = statuses[j]; isMistimed(statuses[j]) && !req.own {
 					record := b.contents.At(j)
 					r.countRefused(now, record.Cell(&r.View.City.Grid, b.block), record.Vehicle, record.Attributes)
 				}
@@ -174,19 +192,32 @@ func (r *Router) finish(now node.Now, b *batch, all reading.Status, statuses []r
 }
 
 // redirect puts a batch's i'th reading in a batch for the group that is now thought to own it.
-func (r *Router) redirect(now node.Now, b *batch, i int, req *request) {
-	if now.Mono-req.offered > limits.RoutingTimeout && r.Schedule.Clock(now)-b.second.Millis() > limits.RoutingTimeout.Milliseconds() {
+func (r *Router) redirect(now node.Now, b *batch, i int, req *request, ack *wire.Ack) {
+	second, record := b.contents.SecondOf(i), b.contents.At(i)
+	if now.Mono-req.offered > limits.RoutingTimeout && r.Schedule.Clock(now)-second.Millis() > limits.RoutingTimeout.Milliseconds() {
 		req.statuses[b.positions[i]] = reading.Unknown
+		r.keep(now, b.queue, keptReading{second, b.block, record})
 		return
 	}
 	r.Counts.Redirected++
-	record := b.contents.At(i)
-	cell := record.Cell(&r.View.City.Grid, b.block)
-	owner := r.routes.owner(cell, record.Vehicle, b.second)
-	lent := owner != b.group && b.group == r.View.City.Home(cell)
-	if !r.add(now, batchKey{b.second, owner, b.block, lent}, record, req, b.positions[i]) {
-		req.statuses[b.positions[i]] = reading.Unknown
-		r.countShed(owner, b.second, 1)
+	key := batchKey{second: second, group: b.group, block: b.block, lent: b.lent}
+	if ack.Statuses[i] == ownership.NotOwner {
+		cell := record.Cell(&r.View.City.Grid, b.block)
+		home := r.View.City.Home(cell)
+		switch key = b.batchKey; {
+		case ack.Delays == nil:
+			key.group = r.routes.owner(cell, record.Vehicle, second)
+		case b.group == home:
+			key.group = ownerBy(ack.Transfers, home, cell, record.Vehicle, second)
+		default:
+			key.group = home
+		}
+		key.lent = key.group != home && b.group == home
+	}
+	if !r.add(now, key, second, record, req, b.positions[i]) {
+		if req.statuses[b.positions[i]] = reading.Unknown; ack.Delays == nil {
+			r.countShed(key.group, second, 1)
+		}
 	}
 }
 

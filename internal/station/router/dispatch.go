@@ -48,6 +48,8 @@ type sendQueue struct {
 	askAt        time.Duration
 	watchedUntil time.Duration // the members remember the last question until then
 
+	keptQueue
+
 	lookUpAt  time.Duration // a distant group is not looked up again before then
 	lookingUp bool
 }
@@ -164,6 +166,7 @@ func (r *Router) Dispatch(now node.Now, which Flush) {
 		local := q.leader == r.Self
 		flush := which == FlushLocal && local || which == FlushRemote && !local
 		if flush {
+			r.handOn(now, q)
 			q.lately, q.added = q.lately*7/8+float64(q.added), 0
 		}
 		if len(q.shed)+len(q.refused) > 0 && q.leader == "" && r.isDistant(q.group) {
@@ -245,7 +248,7 @@ func (r *Router) sendBatches(now node.Now, q *sendQueue, out *outbox.Outbox[wire
 			r.wake = min(r.wake, now.Mono+rounds.ForwardMargin/5)
 		default:
 			f := out.For(q.leader)
-			f.Batches = append(f.Batches, wire.ForwardedBatch{ID: b.id, Group: q.group, Batch: b.contents})
+			f.Batches = append(f.Batches, wire.ForwardedBatch{ID: b.id, Group: q.group, Batch: b.contents, Lent: b.lent})
 			room -= len(b.contents)
 			b.stage = sent
 			b.sentAt = now.Mono

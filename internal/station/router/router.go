@@ -56,6 +56,7 @@ type Counts struct {
 	NoRoom      int // of those, shed because the router was full
 	NotAdmitted int // of those, shed by admission control
 	Redirected  int // forwarded again, to another group
+	NotKept     int // called unknown, and then given up for lack of room or time
 }
 
 // A Router is not safe for concurrent use.
@@ -71,12 +72,14 @@ type Router struct {
 	wake      time.Duration
 	overdueAt time.Duration // when an ack is next overdue
 
-	batches map[uint64]*batch   // all that are not done
-	filling map[batchKey]*batch // those that can take more readings
-	cache   [256]*batch         // of those, the last to be found under each hash
-	ids     *rand.ChaCha8
-	held    int // readings
-	heldOld int // of those, in batches that were too old to be saved
+	batches     map[uint64]*batch   // all that are not done
+	filling     map[batchKey]*batch // those that can take more readings
+	cache       [256]*batch         // of those, the last to be found under each hash
+	ids         *rand.ChaCha8
+	held        int             // readings
+	heldOld     int             // of those, in batches that were too old to be saved
+	heldDelayed int             // and in delayed batches
+	kept        map[uint64]bool // the hashes of the kept readings
 
 	sheddingUntil time.Duration // the latest of any queue whose leader has asked for something to be shed
 	shedLive      shedSet
@@ -87,6 +90,7 @@ type request struct {
 	statuses []reading.Status
 	pending  int
 	offered  time.Duration
+	own      bool              // they are kept readings, for which no sender waits
 	progress func(pending int) // may be nil
 	done     func([]reading.Status)
 }
@@ -101,25 +105,26 @@ func New(c Config) *Router {
 		batches:   map[uint64]*batch{},
 		filling:   map[batchKey]*batch{},
 		shedLive:  shedSet{hashes: map[reading.Second]map[uint64]struct{}{}},
+		kept:      map[uint64]bool{},
 		ids:       newIDs(c.Run, c.Secret),
 	}
 }
 
 // Offer takes a sender's readings, and calls done exactly once with the status of each. It does not
 // keep the slice. It sheds what it is told to, and what the groups' leaders have asked for.
-// It returns how many of the readings were too old to be saved, and how many others it has shed before and now sheds again.
-func (r *Router) Offer(now node.Now, readings []reading.Reading, shedding wire.Shedding, done func([]reading.Status)) (oldReadings, shedAgain int) {
+func (r *Router) Offer(now node.Now, readings []reading.Reading, shedding wire.Shedding, done func([]reading.Status)) Offered {
 	return r.OfferWithProgress(now, readings, shedding, nil, done)
 }
 
 // OfferWithProgress is Offer, and until it calls done also tells progress how many readings still wait for their status.
-func (r *Router) OfferWithProgress(now node.Now, readings []reading.Reading, shedding wire.Shedding, progress func(int), done func([]reading.Status)) (oldReadings, shedAgain int) {
+func (r *Router) OfferWithProgress(now node.Now, readings []reading.Reading, shedding wire.Shedding, progress func(int), done func([]reading.Status)) (offered Offered) {
 	req := &request{statuses: make([]reading.Status, len(readings)), offered: now.Mono, progress: progress, done: done}
 	g := &r.View.City.Grid
 	clock := r.Schedule.Clock(now)
-	oldest, newest := max(0, clock-1000*int64(r.View.City.ResendHorizonS)), clock+limits.MaxReadingAheadMS
-	oldBefore := r.oldBefore(now)
-	urgentBefore := clock - 1000*int64(r.View.City.ResendHorizonS)/urgentDivisor
+	oldest, newest := max(0, clock-r.View.City.Schedule.Horizon().Millis()), clock+limits.MaxReadingAheadMS
+	ages := r.ages(now)
+	oldBefore, closing := ages.live, r.Schedule.IsClosing(ages.live+1)
+	urgentBefore := clock - (ages.live - ages.delayed).Millis() - 1000*int64(r.View.City.ResendHorizonS)/urgentDivisor
 	r.shedLive.keep(oldBefore, reading.SecondOf(newest))
 	liveFrom := oldBefore.Millis()
 	if shedding.Vehicles == 0 {
@@ -147,26 +152,31 @@ func (r *Router) OfferWithProgress(now node.Now, readings []reading.Reading, she
 			if r.shedLive.add(in) {
 				r.countShed(r.ownerOf(in, in.Second()), in.Second(), 1)
 			} else {
-				shedAgain++
+				offered.ShedAgain++
 			}
 		default:
 			second := in.Second()
 			cell, block, record := packed.Pack(g, in, second)
 			group := r.routes.owner(cell, in.Vehicle, second)
-			old := second < oldBefore
+			key, old := ages.key(second, group, block), second < ages.delayed
 			if old {
-				oldReadings++
+				offered.Old++
+			} else if key.delayed {
+				offered.Delayed++
+				r.hurryIfDue(now, closing, second)
 			}
-			if r.sheds(now, shedding, group, in.Vehicle, old, in.Time < urgentBefore) {
+			if r.sheds(now, shedding, key, in.Vehicle, old, in.Time < urgentBefore) {
 				r.Counts.NotAdmitted++
-			} else if r.add(now, batchKey{second: second, group: group, block: block}, record, req, int32(i)) {
+			} else if r.add(now, key, second, record, req, int32(i)) {
 				continue
 			}
-			req.statuses[i] = reading.Shed
+			if req.statuses[i] = reading.Shed; key.delayed { // What was observed is about the first grace.
+				continue
+			}
 			if old || r.shedLive.add(in) {
 				r.countShed(group, max(second, oldBefore-1), 1)
 			} else {
-				shedAgain++
+				offered.ShedAgain++
 			}
 		}
 	}
@@ -175,7 +185,7 @@ func (r *Router) OfferWithProgress(now node.Now, readings []reading.Reading, she
 		r.wake = now.Mono
 	}
 	r.answerIfDone(now, req)
-	return oldReadings, shedAgain
+	return offered
 }
 
 // oldBefore returns the newest second whose grace is over. A leader that is behind may still save readings of that one.
@@ -185,7 +195,9 @@ func (r *Router) oldBefore(now node.Now) reading.Second {
 
 func (r *Router) answerIfDone(now node.Now, req *request) {
 	if req.pending == 0 {
-		r.Answered(req.statuses, now.Mono-req.offered)
+		if !req.own {
+			r.Answered(req.statuses, now.Mono-req.offered)
+		}
 		req.done(req.statuses)
 	} else if req.progress != nil {
 		req.progress(req.pending)

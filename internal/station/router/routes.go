@@ -31,16 +31,22 @@ func newRoutes(v *view.View) routes {
 }
 
 func (r *routes) owner(cell grid.Cell, vehicle uint64, second reading.Second) city.StationID {
-	if len(r.transfers) > 0 {
-		transfers := r.transfers[cell]
-		slot := reading.SlotOf(vehicle)
-		for i := range transfers {
-			if transfers[i].Slots&slot != 0 && transfers[i].Covers(second) {
-				return transfers[i].To
-			}
+	home := r.view.City.Home(cell)
+	if len(r.transfers) == 0 {
+		return home
+	}
+	return ownerBy(r.transfers[cell], home, cell, vehicle, second)
+}
+
+// ownerBy returns the group to which some transfers give a vehicle's slot, or else the cell's home.
+func ownerBy(transfers []ownership.Transfer, home city.StationID, cell grid.Cell, vehicle uint64, second reading.Second) city.StationID {
+	slot := reading.SlotOf(vehicle)
+	for i := range transfers {
+		if t := &transfers[i]; t.Slots&slot != 0 && t.Cell == cell && t.Covers(second) {
+			return t.To
 		}
 	}
-	return r.view.City.Home(cell)
+	return home
 }
 
 // expect assumes that a cell's plan is in force from a second on.

@@ -19,6 +19,8 @@ import (
 const (
 	// maxHeldOld bounds the readings that wait for a lookup, so that a backlog never fills a sender's stream.
 	maxHeldOld = 1 << 15
+	// maxHeldDelayed does the same for delayed readings. They also leave half of a group's room to live ones.
+	maxHeldDelayed = 1 << 20
 	// An old reading is urgent once a third of its resend horizon has passed. That leaves its sender a few more tries.
 	urgentDivisor = 3
 	// What a leader has asked for lapses after this long, since a router that sheds everything gets no more acks.
@@ -28,14 +30,17 @@ const (
 )
 
 // sheds reports whether a reading is to be shed for the sake of its group's leader, or because it is old.
-func (r *Router) sheds(now node.Now, own wire.Shedding, group city.StationID, vehicle uint64, old, urgent bool) bool {
+func (r *Router) sheds(now node.Now, own wire.Shedding, key batchKey, vehicle uint64, old, urgent bool) bool {
 	var leader wire.Shedding
 	if now.Mono < r.sheddingUntil {
-		if q := r.queueFor(group); now.Mono < q.sheddingUntil {
+		if q := r.queueFor(key.group); now.Mono < q.sheddingUntil {
 			leader = q.shedding
 		}
 	}
 	switch {
+	case key.delayed:
+		return r.heldDelayed >= maxHeldDelayed || r.held > MaxHeldPerGroup/2 && r.queueFor(key.group).held > MaxHeldPerGroup/2 ||
+			max(own.Delayed, leader.Delayed).Includes(vehicle)
 	case !old:
 		return leader.Vehicles > 0 && leader.Vehicles.Includes(vehicle)
 	case r.heldOld >= maxHeldOld:
@@ -64,10 +69,12 @@ func (r *Router) noteShedding(now node.Now, from string, asked wire.Shedding) {
 
 // Shed turns readings away for a reason of the caller's, and tells their groups. Any that have waited past their own
 // second's seal count against the oldest second that is open, since that second's readings are waiting behind them.
+// Delayed ones do not count.
 func (r *Router) Shed(now node.Now, readings []reading.Reading) []reading.Status {
 	oldest, newest := r.oldBefore(now)+1, reading.SecondOf(r.Schedule.Clock(now)+limits.MaxReadingAheadMS)
+	ages := r.ages(now)
 	for i := range readings {
-		if in := &readings[i]; r.View.City.Grid.Box.Contains(in.Position) && in.Second() <= newest {
+		if in := &readings[i]; r.View.City.Grid.Box.Contains(in.Position) && in.Second() <= newest && !ages.isDelayed(in.Second()) {
 			second := max(in.Second(), oldest)
 			r.countShed(r.ownerOf(in, second), second, 1)
 		}
@@ -95,8 +102,8 @@ func (r *Router) Refused(now node.Now, own city.StationID, readings int) {
 	}
 }
 
-// LiveFrom returns the start of the oldest second whose grace is not over, in Unix milliseconds.
-func (r *Router) LiveFrom(now node.Now) int64 { return (r.oldBefore(now) + 1).Millis() }
+// LiveFrom returns the start of the oldest second whose last grace is not over, in Unix milliseconds.
+func (r *Router) LiveFrom(now node.Now) int64 { return (r.ages(now).delayed + 1).Millis() }
 
 // ownerOf returns the group that is thought to own a reading's slot in a second.
 func (r *Router) ownerOf(in *reading.Reading, second reading.Second) city.StationID {

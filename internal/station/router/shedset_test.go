@@ -24,7 +24,7 @@ func TestAReadingThatIsShedAgainAndAgainIsCountedOnce(t *testing.T) {
 		}
 		demand := 0
 		for range 20 {
-			_, shedAgain := r.Offer(now, readings, asked.own, func([]reading.Status) {})
+			shedAgain := r.Offer(now, readings, asked.own, func([]reading.Status) {}).ShedAgain
 			demand += len(readings) - shedAgain
 		}
 		if told := int(r.queueFor(0).shed[0].Readings); demand != len(readings) || told != len(readings) {
@@ -43,7 +43,7 @@ func TestTheReadingsThatAreShedInAFloodAreCountedButNotRemembered(t *testing.T) 
 		for i := range readings {
 			readings[i] = reading.Reading{Vehicle: uint64(i), Time: now.Wall, Position: c.Grid.Bounds(c.CellsOf(0)[0]).Min}
 		}
-		_, shedAgain = r.Offer(now, readings, wire.Shedding{Vehicles: reading.Whole}, func([]reading.Status) {})
+		shedAgain = r.Offer(now, readings, wire.Shedding{Vehicles: reading.Whole}, func([]reading.Status) {}).ShedAgain
 		return shedAgain
 	}
 	remembered := 0

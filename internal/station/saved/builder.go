@@ -46,6 +46,9 @@ func (b *Builder) Fill(shares []frame.Share, r Readings, g *grid.Grid, salt uint
 			return &shares[at]
 		}
 		b.distinct.fill(s, salt)
+		if r.Earlier != nil {
+			b.distinct.remove(func(drop func(packed.Record)) { r.Earlier(s.block, drop) })
+		}
 		b.sortInto(shareAt)
 		if s.hasAttributes {
 			b.addAttributes(shareAt)

@@ -8,7 +8,11 @@ import (
 )
 
 // Readings are batches of one second, repeats included. The zero value has none.
-type Readings struct{ blocks []*block }
+type Readings struct {
+	blocks []*block
+	// Earlier, if set, passes on those of a block that an earlier frame has. A Builder leaves them out.
+	Earlier func(block packed.Block, drop func(packed.Record))
+}
 
 // A block is the readings of one packed.Block.
 type block struct {

@@ -37,6 +37,17 @@ func (set *recordSet) fill(s *block, salt uint64) {
 	}
 }
 
+// remove drops some readings from the records. The table is of no use after that.
+func (set *recordSet) remove(each func(drop func(packed.Record))) {
+	const dropped = ^reading.Attributes(0) // which are not valid
+	each(func(r packed.Record) {
+		if at := *set.find(r); at != 0 {
+			set.records[at-1].Attributes = dropped
+		}
+	})
+	set.records = slices.DeleteFunc(set.records, func(r packed.Record) bool { return r.Attributes == dropped })
+}
+
 func (set *recordSet) has(r packed.Record) bool { return len(set.table) > 0 && *set.find(r) != 0 }
 
 // find returns the table's entry for r, or the free one where it belongs. At least half are free.

@@ -52,8 +52,8 @@ func (s *Spool) Full() bool { return s.buffered > s.folder.Memory }
 // Err returns the failure of a write.
 func (s *Spool) Err() error { return s.err }
 
-// Spill starts to write the largest buffers, if the spool is full.
-func (s *Spool) Spill() {
+// Spill starts to write the largest buffers, if the spool is full, and calls done after that.
+func (s *Spool) Spill(done func()) {
 	if !s.Full() || s.writing != nil || s.err != nil {
 		return
 	}
@@ -77,7 +77,7 @@ func (s *Spool) Spill() {
 		if s.writing, s.err = nil, err; s.closed {
 			s.Close()
 		}
-		s.Spill()
+		done()
 	})
 }
 

@@ -1,0 +1,128 @@
+package station
+
+import (
+	"crypto/sha256"
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/ownership"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
+	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/station/ledger"
+)
+
+// An epoch with later graces keeps each second's arrivals (package ledger) beside its frame, in a store of their own. They
+// are pushed, proved and repaired as frames are. They name vehicles, so they go after the resend horizon: but only once two stations have
+// synced every later frame that could need them.
+
+// arrivalsMargin is how many seconds they outlive the horizon, since stations differ a little on where that is.
+const arrivalsMargin = 20
+
+// arrivalsKind is a framestore.Kind.
+type arrivalsKind struct{}
+
+func (arrivalsKind) Peek(encoded []byte) (wire.Series, reading.Second, bool) {
+	a, err := ledger.ReadArrivals(encoded)
+	return wire.Series{Group: a.Group, Delay: wire.ArrivalsDelay}, a.Second, err == nil
+}
+
+func (arrivalsKind) Digest(encoded []byte) ([sha256.Size]byte, bool) {
+	a, err := ledger.ReadArrivals(encoded)
+	return a.Digest(), err == nil
+}
+
+// Compress changes nothing: ids and positions that come once each are nearly random.
+func (arrivalsKind) Compress(dst, encoded []byte) ([]byte, error) {
+	return append(dst, encoded...), nil
+}
+
+func (k arrivalsKind) Decompress(dst, kept []byte) ([]byte, error) { return k.Compress(dst, kept) }
+
+func (arrivalsKind) Delays(s schedule.Schedule) []reading.Second {
+	if len(s.Later()) == 0 {
+		return nil
+	}
+	return []reading.Second{wire.ArrivalsDelay}
+}
+
+func (arrivalsKind) Kept(s schedule.Schedule) (needed, margin reading.Second) {
+	return s.Horizon(), arrivalsMargin
+}
+
+func (s *Station) hasLaterGraces() bool { return len(s.view.City.Schedule.Later()) > 0 }
+
+// lacksArrivals reports whether the store should have the arrivals of one of an epoch's seconds, and does not.
+func (g *group) lacksArrivals(e *epoch.Epoch, at reading.Second) bool {
+	store, series := g.station.arrivals, g.series(wire.ArrivalsDelay)
+	return len(e.GracesMS) > 1 && at >= store.Oldest(series) && !store.Has(series, at)
+}
+
+// belongTogether reports whether some arrivals, if there are any, are those of a frame.
+func belongTogether(f *frame.Frame, digest epoch.Hash, arrivals []byte) bool {
+	a, err := ledger.ReadArrivals(arrivals)
+	return len(arrivals) == 0 || err == nil && a.Group == f.Group && a.Second == f.Second && a.Digest() == digest
+}
+
+// gracesOf returns the delays of the later graces that a second has in the group. They are those of its epoch, or if it has
+// none, of the epoch before. It reports false if the station cannot tell which epoch that is.
+func (g *group) gracesOf(at reading.Second) (delays []reading.Second, known bool) {
+	graces := g.station.view.City.Schedule.Later()
+	if !slices.ContainsFunc(graces, func(grace schedule.Grace) bool { return grace.From <= at }) || g.predates(at) {
+		return nil, true
+	}
+	own := g.epochAt(at)
+	if own == nil {
+		return nil, false
+	}
+	for _, grace := range graces {
+		// A group's first epoch has no members, and lists no graces.
+		if grace.From <= at && (slices.Contains(own.LaterDelays(), grace.Delay) || own.Members == nil && grace.From <= own.First) {
+			delays = append(delays, grace.Delay)
+		}
+	}
+	return delays, true
+}
+
+// epochAt returns the newest epoch that began with a second or before it. It returns nil if that depends on a hand-over of which the
+// station has not heard, and the graces change with it.
+func (g *group) epochAt(at reading.Second) (own *epoch.Epoch) {
+	epochs, inside := g.row().Epochs, false
+	for i := range epochs {
+		e := &epochs[i]
+		first, sealed := e.First, e.Record.Second
+		if m := g.station.host.Member(e.ID); m != nil && !e.Closed {
+			first, sealed = max(first, m.First()), max(sealed, m.Sealed())
+		}
+		if first != 0 && first <= at {
+			own, inside = e, at <= sealed || at < e.End
+		} else if first == 0 && !e.Closed && own != nil && !inside && len(e.GracesMS) != len(own.GracesMS) {
+			own = nil
+		}
+	}
+	return own
+}
+
+// predates reports whether a second is from before the group's epochs.
+func (g *group) predates(at reading.Second) bool {
+	row := g.row()
+	return at < row.First || row.Inherits(at)
+}
+
+// neededArrivals is the store's Needed.
+func (s *Station) neededArrivals(id city.StationID) reading.Second {
+	needed := ownership.Forever
+	if g := s.findGroup(id); g != nil {
+		for _, grace := range g.graces {
+			needed = min(needed, grace.unsafeFrom()-grace.Delay)
+		}
+	}
+	return needed
+}
+
+// unsafeFrom returns the first due second whose frame is still of use, and is not known to be on two disks.
+func (grace *laterGrace) unsafeFrom() reading.Second {
+	return max(grace.firstDue, grace.synced.onTwoDisks()+1)
+}

@@ -1,0 +1,169 @@
+package station
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/ownership"
+	"github.com/gridline/gridline/internal/model/packed"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/station/acks"
+	"github.com/gridline/gridline/internal/station/ledger"
+)
+
+// A reading that has missed its first grace is logged in the oldest second that is open, its second of arrival. That decides
+// its grace. Nothing is looked up: a repeat is acknowledged too, and dropped when the grace's frame is made.
+// Only after its last grace is a reading looked up, among all that arrived from its own second to that grace's end.
+//
+// Both are the work of the station that writes the second of arrival. A batch waits there, in a queue, while live readings need the log
+// or the group's past lacks what it needs.
+
+const (
+	// Delayed readings are appended only while fewer bytes than this are not yet durable.
+	maxDelayedInflight = maxInflight / 2
+	// Routers are asked to shed them while so many bytes wait.
+	maxDelayedWaiting = 2 << 20
+	// finalKept is how long a second stays in memory after its last lookup.
+	finalKept = 2 * time.Second
+)
+
+// A finalSecond is one whose last grace is over, and that has been read for lookups.
+type finalSecond struct {
+	*ledger.Final
+	usedAt time.Duration
+}
+
+// arrivalWriter returns nil unless the station writes the group's oldest open second.
+func (g *group) arrivalWriter(now node.Now) *writer {
+	open := g.station.view.City.Schedule.Open(g.station.schedule.Clock(now) + onTime.Milliseconds())
+	for _, seat := range g.seats {
+		w := seat.writer
+		if w == nil || seat.End() != 0 && w.closed+1 >= seat.End() {
+			continue
+		}
+		precedes := func(e epoch.Epoch) bool { return e.Number < seat.id.Number && !e.Fenced && !e.Closed }
+		if seat.First() <= open || !slices.ContainsFunc(g.row().Epochs, precedes) {
+			return w
+		}
+	}
+	return nil
+}
+
+// takeDelayed is take for a batch of seconds that have later graces, and have missed the first.
+func (g *group) takeDelayed(now node.Now, from acks.Origin, b packed.Batch) bool {
+	if g.arrivalWriter(now) == nil {
+		return false
+	}
+	g.delayed.Add(now, from, b)
+	return true
+}
+
+// answerDelayed saves or looks up such a batch, or reports false if it must wait.
+func (g *group) answerDelayed(now node.Now, from acks.Origin, b packed.Batch) bool {
+	w, at := g.arrivalWriter(now), b.Second()
+	if w == nil {
+		g.station.replies.Return(from)
+		return true
+	}
+	arrival := w.closed + 1
+	switch second := g.past.seconds[at]; {
+	case b.Delayed():
+	case second == nil || at >= arrival:
+		return false
+	case arrival > lastDue(at, second.graces):
+		return g.lookUpFinal(now, from, b)
+	}
+	if len(w.queue)+w.pendingBytes >= maxDelayedInflight || !w.hasRoom(2*len(b)) || arrival > w.seat.Mark() {
+		return false
+	}
+	accepted, reply := g.screen(b, arrival, from.Lent)
+	if accepted.Len() == 0 {
+		g.station.replies.Others(from, reply)
+	} else {
+		w.enqueue(now, queued{from: from, reply: reply}, accepted)
+	}
+	return true
+}
+
+// lastDue returns the due second of a second's last grace.
+func lastDue(at reading.Second, graces []reading.Second) reading.Second {
+	if len(graces) == 0 {
+		return at
+	}
+	return at + graces[len(graces)-1]
+}
+
+// screen returns those of a batch's readings that can be saved in a second of arrival, and the reply that holds once they are durable.
+// The result is valid until the next call.
+func (g *group) screen(b packed.Batch, arrival reading.Second, lent bool) (packed.Batch, wire.Ack) {
+	s, block := g.station, b.Block()
+	accepted := packed.NewDelayedBatch(s.buffer, arrival, block)
+	reply := wire.Ack{Statuses: make([]reading.Status, b.Len()), Delays: s.view.City.Schedule.Delays()}
+	for i := range reply.Statuses {
+		at, r := b.SecondOf(i), b.At(i)
+		second := g.past.seconds[at]
+		if second == nil || at >= arrival || arrival > lastDue(at, second.graces) {
+			reply.Statuses[i] = ownership.BySecond
+			continue
+		}
+		switch reply.Statuses[i] = second.owner.Screen(block, r, lent); reply.Statuses[i] {
+		case reading.Saved:
+			own, _ := slices.BinarySearch(second.graces, arrival-at)
+			reply.Statuses[i] = reading.SavedLater(slices.Index(reply.Delays, second.graces[own]))
+			accepted = accepted.AppendOf(at, r)
+		case ownership.NotOwner:
+			cell := r.Cell(&s.view.City.Grid, block)
+			reply.Transfers = appendLent(reply.Transfers, second.owner.At(at), func(c grid.Cell) bool { return c == cell })
+		}
+	}
+	s.buffer = accepted
+	return accepted, reply
+}
+
+func (g *group) lookUpFinal(now node.Now, from acks.Origin, b packed.Batch) bool {
+	s, final := g.station, g.finals[b.Second()]
+	// A close may have settled the last grace early, and the sender is not late yet.
+	if final == nil || lastDue(final.At, final.Graces) > s.schedule.Sealable(s.schedule.Clock(now)) {
+		return false
+	}
+	final.usedAt = now.Mono
+	reply := wire.Ack{Statuses: final.Lookup(b), Delays: final.Graces}
+	cells := b.CellsWith(&s.view.City.Grid, reply.Statuses, ownership.NotOwner)
+	reply.Transfers = appendLent(nil, final.Second, func(cell grid.Cell) bool { return slices.Contains(cells, cell) })
+	s.replies.Others(from, reply)
+	return true
+}
+
+// isFinalOnDisk reports whether a second can be read for lookups, and has not been.
+func (g *group) isFinalOnDisk(at reading.Second) bool {
+	second := g.past.seconds[at]
+	return second != nil && g.finals[at] == nil && g.canRead(at, lastDue(at, second.graces))
+}
+
+func (g *group) loadFinal(at reading.Second, done func(node.Now, [][]byte)) {
+	var final *ledger.Final
+	p, read := g.past, g.readPast(at)
+	g.station.Env.Background(func() { read.run(func(second *ledger.Past) { final = second.Final() }) }, func(now node.Now) {
+		if g.finishRead(now, p, read); final == nil {
+			done(now, nil)
+			return
+		}
+		g.finals[at] = &finalSecond{final, now.Mono}
+		done(now, [][]byte{read.Delayed})
+	})
+}
+
+// evictFinals drops the seconds that are no longer asked about, and those for which there is no room.
+func (g *group) evictFinals(now node.Now) {
+	readings := 0
+	for _, at := range slices.Backward(slices.Sorted(maps.Keys(g.finals))) {
+		if readings += g.finals[at].Len(); readings > maxCached || now.Mono-g.finals[at].usedAt > finalKept {
+			delete(g.finals, at)
+		}
+	}
+}

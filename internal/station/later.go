@@ -1,0 +1,222 @@
+package station
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/ownership"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/station/framestore"
+	"github.com/gridline/gridline/internal/station/ledger"
+	"github.com/gridline/gridline/internal/station/spool"
+)
+
+// A later frame is a function of the arrivals from its own second to its due second, so any member can make it. The writer does so as
+// soon as it has sealed the due second, and sends it to the mergers and the other members. Another member makes only the frames that
+// it has gone without: when a merger asks for them, or when repair has had its chance.
+
+const (
+	// repairedWithin is how many seconds that takes.
+	repairedWithin = 50
+	// framesAtOnce is how many are made together. Those of graces up to shortDelay, which most windows need, do not wait for longer ones.
+	framesAtOnce, shortDelay = 6, 60
+)
+
+// A laterGrace is how far a group has got with the frames of one grace. Its seconds are due seconds.
+type laterGrace struct {
+	schedule.Grace
+	firstDue reading.Second // no merger asks for an earlier frame
+	asked    reading.Second // a merger has asked for those up to here
+	held     spool.Seconds  // the store has had these
+	synced   syncedThrough
+}
+
+// laterFrames is a group's part in the later graces.
+type laterFrames struct {
+	graces      []*laterGrace // the city's
+	past        *past
+	laterDue    bool // something has happened that may let more be done
+	making      bool
+	joinedAt    time.Duration
+	undelivered [][]byte
+	unpushed    [][]byte // compressed
+}
+
+// followGraces takes up those that are new to the view.
+func (g *group) followGraces() {
+	for i, grace := range g.station.view.City.Schedule.Later() {
+		if i == len(g.graces) || g.graces[i].Grace != grace {
+			g.graces = slices.Insert(g.graces, i, &laterGrace{Grace: grace, firstDue: grace.Due(grace.From), synced: syncedThrough{}})
+		}
+	}
+}
+
+// newestOver returns the newest second that is known to be sealed or without an epoch. Earlier ones may be in doubt.
+func (g *group) newestOver() (newest reading.Second) {
+	epochs := g.row().Epochs
+	for i := range epochs {
+		newest = max(newest, epochs[i].First-1, epochs[i].Record.Second)
+	}
+	for _, seat := range g.seats {
+		newest = max(newest, seat.newestSeal())
+	}
+	return newest
+}
+
+// advanceLater makes the frames that are due and can be made, and reads what the others need.
+func (g *group) advanceLater(now node.Now) {
+	if len(g.graces) == 0 {
+		return
+	}
+	if err := g.past.delayed.Err(); err != nil {
+		g.restartPast(now, err)
+	}
+	s, times, writing := g.station, g.station.view.City.Schedule, g.newestWriter() != nil
+	for g.laterDue && (writing || slices.Contains(g.row().Members, s.ID)) {
+		g.laterDue = false
+		over := g.newestOver()
+		newest, from := min(over, s.schedule.Sealable(s.schedule.Clock(now)+onTime.Milliseconds())), ownership.Forever
+		var jobs []*frameJob
+		for _, grace := range g.graces {
+			grace.firstDue, from = grace.Due(max(grace.From, newest-times.Retention()-framestore.Margin/2)), min(from, grace.From)
+			through := newest
+			if !writing && now.Mono-g.joinedAt > repairedWithin*time.Second {
+				through = max(min(grace.asked, newest), newest-repairedWithin)
+			} else if !writing {
+				through = min(grace.asked, newest)
+			}
+			jobs = g.planFrames(now, grace, through, jobs)
+		}
+		g.makeFrames(now, jobs)
+		if writing {
+			g.loadPast(now, max(from, newest-times.Horizon()-1), over)
+		}
+		g.delayed.Retry(now)
+	}
+	g.past.delayed.Spill(func() { g.laterDue = true })
+}
+
+// A frameJob makes one later frame that may have readings.
+type frameJob struct {
+	*pastRead
+	grace             *laterGrace
+	plain, compressed []byte
+}
+
+// planFrames goes through a grace's missing frames, newest first. It makes those without readings at once, and adds jobs for others.
+func (g *group) planFrames(now node.Now, grace *laterGrace, through reading.Second, jobs []*frameJob) []*frameJob {
+	s, p, loadedFrom := g.station, g.past, ownership.Forever
+	for due := range grace.held.Missing(grace.firstDue, through) {
+		at := due - grace.Delay
+		if s.frames.Has(g.series(grace.Delay), due) {
+			grace.held.Add(due)
+			continue
+		}
+		if second := p.seconds[at]; second == nil || slices.Contains(second.graces, grace.Delay) && !p.known.Covers(at, due) {
+			g.loadPast(now, at, min(due, loadedFrom-1))
+			loadedFrom = at
+			continue
+		}
+		full := g.making || len(jobs) == framesAtOnce || len(jobs) > 0 && jobs[0].grace.Delay <= shortDelay && grace.Delay > shortDelay
+		if second := p.pastOf(at); !second.MayHave(grace.Delay, p.lags[at]) {
+			plain := second.Frame(grace.Delay)
+			g.keepLater(now, grace, due, plain, s.frames.Compress(plain))
+		} else if !full && g.canRead(at, due) {
+			jobs = append(jobs, &frameJob{pastRead: g.readPast(at), grace: grace})
+		}
+	}
+	return jobs
+}
+
+// makeFrames runs some jobs. First it sends the frames that needed none.
+func (g *group) makeFrames(now node.Now, jobs []*frameJob) {
+	s, p := g.station, g.past
+	if g.deliverLater(now); len(jobs) == 0 {
+		return
+	}
+	g.making = true
+	s.Env.Background(func() {
+		for _, job := range jobs {
+			job.run(func(second *ledger.Past) {
+				job.plain = second.Frame(job.grace.Delay)
+				job.compressed, _ = frame.Compress(make([]byte, 0, len(job.plain)), job.plain)
+			})
+		}
+	}, func(now node.Now) {
+		g.making, g.laterDue = false, true
+		for _, job := range jobs {
+			if g.finishRead(now, p, job.pastRead); job.plain != nil {
+				g.keepLater(now, job.grace, job.grace.Due(job.At), job.plain, job.compressed)
+			}
+		}
+		g.deliverLater(now)
+	})
+}
+
+func (g *group) keepLater(now node.Now, grace *laterGrace, due reading.Second, plain, compressed []byte) {
+	s := g.station
+	grace.held.Add(due)
+	s.frames.AddCompressed(now, plain, compressed)
+	if s.isRecent(now, due) {
+		g.undelivered, g.unpushed = append(g.undelivered, plain), append(g.unpushed, compressed)
+	} else {
+		s.frames.Advertise(g.id)
+	}
+}
+
+func (g *group) deliverLater(now node.Now) {
+	if len(g.undelivered) > 0 {
+		g.station.delivery.DeliverLater(now, g.id, g.undelivered)
+		g.undelivered = nil
+	}
+}
+
+// laterRound is a round's work for the later graces.
+func (g *group) laterRound(now node.Now) {
+	s := g.station
+	for _, id := range g.row().Members {
+		if id != s.ID && len(g.unpushed) > 0 {
+			s.Env.Send(id.Name(), &wire.LaterCopies{Compressed: g.unpushed})
+		}
+	}
+	g.unpushed, g.laterDue = nil, true
+	g.delayed.Retry(now)
+	g.evictFinals(now)
+}
+
+// forgetPast drops what is known of the seconds whose arrivals have expired.
+func (g *group) forgetPast() {
+	g.past.forget(g.station.arrivals.Oldest(g.series(wire.ArrivalsDelay)))
+	for _, grace := range g.graces {
+		grace.held.Forget(grace.firstDue)
+	}
+}
+
+// receiveLater keeps the later frames that another station has just made.
+func (s *Station) receiveLater(now node.Now, from string, m *wire.LaterCopies) {
+	for _, compressed := range m.Compressed {
+		f, plain, ok := s.decompress(compressed)
+		_, isGrace := s.view.City.Schedule.Find(f.Delay)
+		if ok && isGrace && f.Delay > 0 && f.Due() <= s.schedule.Second(now) && s.frames.Believes(from, f.Group, f.Due()) &&
+			!s.frames.Has(wire.Series{Group: f.Group, Delay: f.Delay}, f.Due()) {
+			s.frames.AddCompressed(now, plain, compressed)
+		}
+	}
+}
+
+// noteFetch has the station make the later frames that a merger wants, unless the writer's may still come.
+func (s *Station) noteFetch(m *wire.FetchRequest) {
+	g := s.findGroup(m.Group)
+	if g == nil {
+		return
+	}
+	for _, grace := range g.graces {
+		if through := min(grace.Due(m.To), s.schedule.Sealing()-pushedWithin); grace.Delay == m.Delay && through > grace.asked {
+			grace.asked, g.laterDue = through, true
+		}
+	}
+}

@@ -1,0 +1,236 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/ownership"
+	"github.com/gridline/gridline/internal/model/packed"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/station/saved"
+)
+
+// A delayed reading belongs to the group that had its slot in the reading's own second: the home, or the borrower that the home's
+// frame names. A borrower may have sealed that second without hearing of the loan. It saves the slot's delayed readings
+// all the same, on the home's word, since the home will not. Its later frames have them in shares of their own, which a merger
+// takes only if the home's frame agrees.
+
+// An Owner is the slots that a group had in a second that is over. It is immutable, and seconds with the same loans can share one.
+type Owner struct{ loans *Second }
+
+// NoLoans returns the owner of a second without loans.
+func (g *Group) NoLoans() Owner { return Owner{g.Open(0)} }
+
+// OwnerIn returns the owner of a second, given its arrivals.
+func (g *Group) OwnerIn(a *Arrivals) (Owner, error) {
+	o := g.NoLoans()
+	return o, o.loans.replayLoans(a.loans)
+}
+
+// OwnerInFrame returns the owner of a second, given its first frame.
+func (g *Group) OwnerInFrame(f *frame.Frame) (Owner, error) {
+	loans := appendLoans(nil, f.Transfers...)
+	for _, s := range f.Shares {
+		if _, isHome := slices.BinarySearch(g.home, s.Cell); !isHome {
+			loans = appendLoans(loans, frame.Transfer{Cell: s.Cell, Slots: s.Slots, To: g.id})
+		}
+	}
+	return g.OwnerIn(&Arrivals{loans: loans})
+}
+
+// Equal reports whether two owners have the same loans.
+func (o Owner) Equal(other Owner) bool { return slices.Equal(o.loans.loans, other.loans.loans) }
+
+// At returns a second with the owner's loans, and no readings.
+func (o Owner) At(at reading.Second) *Second {
+	return &Second{At: at, group: o.loans.group, loans: o.loans.loans, changed: o.loans.changed}
+}
+
+// Screen returns reading.Saved if the group may save a delayed reading. Lent is the home's word that the group had its slot.
+func (o Owner) Screen(block packed.Block, r packed.Record, lent bool) reading.Status {
+	switch {
+	case !r.Valid():
+		return reading.Invalid
+	case o.loans.slotsIn(block)[r.Place()]&reading.SlotOf(r.Vehicle) != 0, lent && o.loans.group.mayBorrow(block, r.Place()):
+		return reading.Saved
+	}
+	return ownership.NotOwner
+}
+
+// mayBorrow reports whether a place is a cell of another home.
+func (g *Group) mayBorrow(block packed.Block, place uint8) bool {
+	cell := block.Cell(&g.city.Grid, int(place))
+	if int(cell) >= g.city.Grid.Cells() {
+		return false
+	}
+	trueBlock, truePlace := packed.PlaceOf(&g.city.Grid, cell)
+	return trueBlock == block && truePlace == place && g.city.Home(cell) != g.id
+}
+
+// A Past is what a group has saved for one second, up to the end of some grace or later. Its methods can run in the background.
+type Past struct {
+	At      reading.Second
+	Owner   Owner
+	Graces  []reading.Second // the delays of its later graces
+	First   Arrivals         // its own. Frame needs them only if the grace has readings.
+	Delayed Rows
+}
+
+// Frame returns the encoded frame of a later grace: the readings that came in it, but for those of which a copy came sooner.
+func (p *Past) Frame(delay reading.Second) []byte {
+	s := p.Owner.At(p.At)
+	f := frame.Frame{Group: s.group.id, Second: p.At, Graces: frame.Graces{Delay: delay}}
+	owned, untaken := p.savedIn(delay)
+	if len(owned)+len(untaken)+len(s.loans) > 0 {
+		after := p.before(delay)
+		builder, other := saved.NewBuilder(), saved.NewBuilder()
+		defer builder.Release()
+		defer other.Release()
+		fill := func(b *saved.Builder, shares []frame.Share, batches []packed.Batch) int {
+			readings := readingsOf(batches)
+			readings.Earlier = func(block packed.Block, drop func(packed.Record)) { p.eachUpTo(after, block, drop) }
+			return b.Fill(shares, readings, &s.group.city.Grid, s.group.salt)
+		}
+		shares, further := s.shares(), sharesFor(untaken, &s.group.city.Grid)
+		if fill(builder, shares, owned)+fill(other, further, untaken)+len(s.loans) > 0 {
+			f.Shares, f.Transfers = append(shares, further...), s.Lent()
+			slices.SortStableFunc(f.Shares, func(a, b frame.Share) int { return cmp.Compare(a.Cell, b.Cell) })
+			return f.Encode()
+		}
+	}
+	f.Quiet = true
+	return f.Encode()
+}
+
+// before returns the delay of the second's grace before one. If it lacks that one, it returns the delay itself, so nothing is between.
+func (p *Past) before(delay reading.Second) reading.Second {
+	switch i := slices.Index(p.Graces, delay); i {
+	case -1:
+		return delay
+	case 0:
+		return 0
+	default:
+		return p.Graces[i-1]
+	}
+}
+
+// MayHave reports whether a grace can have readings, if none came more than some seconds after its own.
+func (p *Past) MayHave(delay, longestLag reading.Second) bool {
+	return p.before(delay) < min(delay, longestLag)
+}
+
+// savedIn returns the readings that came in a grace, in the order of their arrival: those of the slots that the group owned, and those
+// of loans that it had not taken. A log that is not honest may have others, which are left out.
+func (p *Past) savedIn(delay reading.Second) (owned, untaken []packed.Batch) {
+	var order []uint64 // each row's lag, and its offset
+	after := p.before(delay)
+	for at := 0; at < len(p.Delayed); at += rowSize {
+		if lag := p.Delayed[at:].lag(); after < lag && lag <= delay {
+			order = append(order, uint64(lag)<<48|uint64(at))
+		}
+	}
+	slices.Sort(order)
+	for _, key := range order {
+		row := p.Delayed[key%(1<<48):]
+		if block, r := row.block(), row.record(); p.Owner.Screen(block, r, false) == reading.Saved {
+			owned = p.appendTo(owned, block, r)
+		} else if p.Owner.Screen(block, r, true) == reading.Saved {
+			untaken = p.appendTo(untaken, block, r)
+		}
+	}
+	return owned, untaken
+}
+
+func (p *Past) appendTo(batches []packed.Batch, block packed.Block, r packed.Record) []packed.Batch {
+	for i, b := range batches {
+		if b.Block() == block {
+			batches[i] = b.Append(r)
+			return batches
+		}
+	}
+	return append(batches, packed.NewBatch(nil, p.At, block).Append(r))
+}
+
+func readingsOf(batches []packed.Batch) (readings saved.Readings) {
+	for _, b := range batches {
+		readings.Add(b, nil)
+	}
+	return readings
+}
+
+// sharesFor returns shares with just the slots of some readings.
+func sharesFor(batches []packed.Batch, g *grid.Grid) (shares []frame.Share) {
+	for _, b := range batches {
+		for i := range b.Len() {
+			cell := b.At(i).Cell(g, b.Block())
+			at, found := slices.BinarySearchFunc(shares, cell, func(s frame.Share, cell grid.Cell) int { return cmp.Compare(s.Cell, cell) })
+			if !found {
+				shares = slices.Insert(shares, at, frame.Share{Cell: cell})
+			}
+			shares[at].Slots |= reading.SlotOf(b.At(i).Vehicle)
+		}
+	}
+	return shares
+}
+
+// eachUpTo passes on a block's readings that came at most so many seconds after their own.
+func (p *Past) eachUpTo(lag reading.Second, block packed.Block, take func(packed.Record)) {
+	for b := range p.First.all {
+		if !b.Delayed() && b.Block() == block {
+			for i := range b.Len() {
+				take(b.At(i))
+			}
+		}
+	}
+	for rows := p.Delayed; len(rows) > 0; rows = rows[rowSize:] {
+		if rows.lag() <= lag && rows.block() == block {
+			take(rows.record())
+		}
+	}
+}
+
+// A Final second is one whose last grace is over.
+type Final struct {
+	*Second
+	Graces []reading.Second
+	later  []saved.Readings // by grace
+}
+
+// Final returns the second, given all that came up to the end of its last grace. It keeps none of the past's memory.
+func (p *Past) Final() *Final {
+	f := &Final{Second: p.Owner.At(p.At), Graces: p.Graces}
+	for b := range p.First.all {
+		if !b.Delayed() {
+			f.readings.Add(slices.Clone(b), nil)
+		}
+	}
+	for _, delay := range p.Graces {
+		f.later = append(f.later, readingsOf(slices.Concat(p.savedIn(delay))))
+	}
+	return f
+}
+
+// Lookup returns the status of each reading in a checked batch. A later grace is given by its place in Graces.
+func (f *Final) Lookup(b packed.Batch) []reading.Status {
+	statuses := f.Second.Lookup(b)
+	for grace, readings := range f.later {
+		isSaved := readings.In(b.Block(), f.group.salt)
+		for i, status := range statuses {
+			if status.Plain() != reading.Saved && status != reading.Invalid && isSaved(b.At(i)) {
+				statuses[i] = reading.SavedLater(grace)
+			}
+		}
+	}
+	return statuses
+}
+
+// Len returns the number of readings, repeats included.
+func (f *Final) Len() int {
+	n := f.Second.Len()
+	for _, readings := range f.later {
+		n += readings.Len()
+	}
+	return n
+}

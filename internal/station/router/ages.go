@@ -1,0 +1,50 @@
+package router
+
+import (
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/packed"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// ages tells three kinds of readings apart, at one time. A live one can be saved in its first grace, and a delayed one in a later grace.
+// An old one can only be looked up. That is a guess from the clock, for batching and shedding: a group's writer decides.
+type ages struct {
+	live    reading.Second // the newest whose first grace is over. A writer that is behind may still save readings of that one.
+	delayed reading.Second // likewise for the last grace
+}
+
+func (r *Router) ages(now node.Now) ages {
+	live := r.oldBefore(now)
+	delayed := live
+	for _, grace := range r.View.City.Schedule.Later() {
+		delayed = min(delayed, max(live-grace.Delay, grace.From))
+	}
+	return ages{live, delayed}
+}
+
+func (a ages) isDelayed(second reading.Second) bool { return second < a.live && second >= a.delayed }
+
+// key returns that of the batch for a reading. Delayed readings of all seconds share one.
+func (a ages) key(second reading.Second, group city.StationID, block packed.Block) batchKey {
+	if a.isDelayed(second) {
+		return batchKey{second: a.live, group: group, block: block, delayed: true}
+	}
+	return batchKey{second: second, group: group, block: block}
+}
+
+// Offered counts the readings of an offer that are not new live ones.
+type Offered struct {
+	Delayed, Old int
+	ShedAgain    int // live ones that were shed before, and now are again
+}
+
+// hurryIfDue has the second that is closing closed again, if that ends a grace of a delayed reading.
+func (r *Router) hurryIfDue(now node.Now, closing bool, second reading.Second) {
+	if !closing {
+		return
+	}
+	if _, ends := r.View.City.Schedule.Find(r.Schedule.Sealing() - second); ends {
+		r.Schedule.NoteBatch(now, r.Schedule.Sealing())
+	}
+}

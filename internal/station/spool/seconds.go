@@ -1,0 +1,55 @@
+package spool
+
+import (
+	"iter"
+	"slices"
+	"sort"
+
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// Seconds is a set of seconds that mostly follow each other. The zero value is empty.
+type Seconds struct{ runs []run } // in order, and with gaps between them
+
+type run struct{ from, through reading.Second }
+
+// search returns the place of the first run that reaches a second.
+func (s *Seconds) search(at reading.Second) int {
+	return sort.Search(len(s.runs), func(i int) bool { return s.runs[i].through >= at })
+}
+
+// Add puts a second in the set.
+func (s *Seconds) Add(at reading.Second) {
+	joined, first := run{at, at}, s.search(at-1)
+	end := first
+	for ; end < len(s.runs) && s.runs[end].from <= at+1; end++ {
+		joined = run{min(joined.from, s.runs[end].from), max(joined.through, s.runs[end].through)}
+	}
+	s.runs = slices.Replace(s.runs, first, end, joined)
+}
+
+// Covers reports whether the set has all the seconds from from to through inclusive.
+func (s *Seconds) Covers(from, through reading.Second) bool {
+	i := s.search(through)
+	return i < len(s.runs) && s.runs[i].from <= from
+}
+
+// Missing yields those of them that it lacks, newest first. The set may change meanwhile.
+func (s *Seconds) Missing(from, through reading.Second) iter.Seq[reading.Second] {
+	return func(yield func(reading.Second) bool) {
+		for at := through; at >= from; at-- {
+			if i := s.search(at); i < len(s.runs) && s.runs[i].from <= at {
+				at = s.runs[i].from
+			} else if !yield(at) {
+				return
+			}
+		}
+	}
+}
+
+// Forget drops the seconds before one.
+func (s *Seconds) Forget(before reading.Second) {
+	if s.runs = s.runs[s.search(before):]; len(s.runs) > 0 {
+		s.runs[0].from = max(s.runs[0].from, before)
+	}
+}
