@@ -186,7 +186,7 @@ func (g *group) fence(e *epoch.Epoch, reason string) {
 func (g *group) closeFenced() {
 	for e := range g.row.Closing {
 		w := g.watch(e.ID)
-		if w.evidenceAt == 0 && slices.ContainsFunc(g.replies, func(r epoch.Reply) bool { return r.ID == e.ID && r.Evidence != nil }) {
+		if w.evidenceAt == 0 && g.testified(e) > 0 {
 			w.evidenceAt = g.now.Mono
 		}
 		awaited := g.hearMergers(e)
@@ -240,12 +240,23 @@ func (g *group) doubtsDisks() bool {
 	return false
 }
 
-// expectsEvidence reports whether the first evidence on some epoch has only just come.
+// expectsEvidence reports whether the first evidence on some epoch has only just come, and more is likely to: from a station that is heard,
+// or from any if none of the members runs, as when the power returns.
 func (g *group) expectsEvidence() bool {
 	for e := range g.row.Closing {
 		if at := g.watch(e.ID).evidenceAt; e.End == 0 && at != 0 && g.now.Mono-at < evidenceWait {
-			return true
+			if c := g.census(e); c.running == 0 || g.testified(e) < c.heard {
+				return true
+			}
 		}
 	}
 	return false
+}
+
+// testified counts the stations that have given evidence on an epoch.
+func (g *group) testified(e *epoch.Epoch) (n int) {
+	for _, r := range g.replies {
+		n += count(r.ID == e.ID && r.Evidence != nil)
+	}
+	return n
 }

@@ -15,7 +15,7 @@ func (v *View) Partial() bool { return v.Cluster.Neighbourhood > 0 }
 
 // A Directory is what is needed to send readings to some groups. It is only a hint, and is not saved.
 type Directory struct {
-	Members map[city.StationID][]city.StationID
+	Members map[city.StationID][]city.StationID // as from StationsOf
 	Nodes   map[string]Node
 }
 
@@ -23,12 +23,11 @@ type Directory struct {
 func (v *View) LookUp(groups []city.StationID) Directory {
 	d := Directory{Members: map[city.StationID][]city.StationID{}, Nodes: map[string]Node{}}
 	for _, id := range groups {
-		g, listed := v.Groups[id]
-		if !listed {
+		if _, listed := v.Groups[id]; !listed {
 			continue
 		}
-		d.Members[id] = g.Members
-		for _, station := range append(slices.Clip(g.Members), id) {
+		d.Members[id] = v.StationsOf(id)
+		for _, station := range append(v.StationsOf(id), id) {
 			if n, joined := v.Nodes[station.Name()]; joined {
 				d.Nodes[n.Name] = n
 			}
@@ -44,7 +43,7 @@ func (v *View) LookUpAll(groups []city.StationID) Directory {
 		return d
 	}
 	for _, id := range groups {
-		d.Members[id] = v.Groups[id].Members
+		d.Members[id] = v.StationsOf(id)
 		if n, joined := v.Nodes[id.Name()]; joined {
 			d.Nodes[n.Name] = n
 		}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -38,16 +37,9 @@ func (r *Router) ReceiveAcks(now node.Now, from string, acks *wire.Acks) {
 		}
 	}
 	for _, leader := range acks.Leaders {
-		name := leader.Station.Name()
-		if !r.mayLead(from, leader.Group) {
-			continue
-		}
-		if name == from {
-			r.SetLeader(now, leader.Group, name)
-		} else if q := r.queueFor(leader.Group); q.leaderHint != name {
-			q.leaderHint = name
-			q.askAt, q.watchedUntil = 0, 0
-			r.wake = now.Mono
+		// Any station without a vote may have been stolen, and would lose the readings that it was sent.
+		if leader.Station.Name() == from && r.hasVote(from, leader.Group) {
+			r.SetLeader(now, leader.Group, from)
 		}
 	}
 	if !r.expectsAcks() {
@@ -55,19 +47,10 @@ func (r *Router) ReceiveAcks(now node.Now, from string, acks *wire.Acks) {
 	}
 }
 
-// mayLead reports whether a station is a member of a group, by the view or by a member's word. Any other may have been
-// stolen, and would lose the readings that it was sent.
-func (r *Router) mayLead(name string, group city.StationID) bool {
-	if r.hasVote(name, group) {
-		return true
-	}
-	return slices.ContainsFunc(r.queues, func(q *sendQueue) bool { return q.group == group && (q.leader == name || q.leaderHint == name) })
-}
-
 // mayAnswer reports whether a station's ack of a batch counts. A member of an earlier log may give it, and those of a distant group are not known.
 // There the proof is that the station knows the id.
 func (r *Router) mayAnswer(from string, b *batch) bool {
-	return b.queue.leader == from || r.isDistant(b.group) || r.mayLead(from, b.group) || r.View.HasPartIn(from, b.group)
+	return b.queue.leader == from || r.isDistant(b.group) || r.hasVote(from, b.group) || r.View.HasPartIn(from, b.group)
 }
 
 func (r *Router) expectsAcks() bool {

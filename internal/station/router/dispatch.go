@@ -44,7 +44,6 @@ type sendQueue struct {
 	sheddingUntil time.Duration
 
 	leader       string // empty if unknown
-	leaderHint   string // a leader that some member has named, who may not be in the view yet
 	askAt        time.Duration
 	watchedUntil time.Duration // the members remember the last question until then
 

@@ -31,12 +31,8 @@ func (r *Router) askForLeader(now node.Now, q *sendQueue, out *outbox.Outbox[wir
 		return
 	}
 	q.askAt, q.watchedUntil = now.Mono+askEvery, now.Mono+WatchLease-limits.RoutingTimeout
-	asked := []string{q.leaderHint}
-	for _, id := range r.View.MembersOf(q.group) {
-		asked = append(asked, id.Name())
-	}
-	for i, name := range asked {
-		if name != "" && name != q.leader && !slices.Contains(asked[:i], name) {
+	for _, id := range r.View.StationsOf(q.group) {
+		if name := id.Name(); name != q.leader {
 			f := out.For(name)
 			f.Seeking = append(f.Seeking, q.group)
 		}
@@ -72,15 +68,13 @@ func (r *Router) ApplyGroups(now node.Now, rows map[city.StationID]view.Group) {
 	for _, q := range r.queues {
 		if _, changed := rows[q.group]; changed {
 			r.forgetFormerLeader(now, q)
+			q.watchedUntil = 0 // A new member has not been asked.
 		}
 	}
 }
 
 // forgetFormerLeader drops a leader that has no vote in its group. A stolen one would not say that it no longer leads.
 func (r *Router) forgetFormerLeader(now node.Now, q *sendQueue) {
-	if !r.hasVote(q.leaderHint, q.group) {
-		q.leaderHint = ""
-	}
 	if !r.hasVote(q.leader, q.group) {
 		r.SetLeader(now, q.group, "")
 	}
@@ -95,7 +89,7 @@ func (r *Router) Lost(now node.Now, peer string) {
 	r.forgetLeader(now, peer)
 	isPeer := func(id city.StationID) bool { return id.Name() == peer }
 	for _, q := range r.queues {
-		if !slices.ContainsFunc(r.View.MembersOf(q.group), isPeer) {
+		if !slices.ContainsFunc(r.View.StationsOf(q.group), isPeer) {
 			continue
 		}
 		if q.watchedUntil = 0; q.leader == "" && len(q.batches) > 0 {

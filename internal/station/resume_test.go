@@ -1,0 +1,74 @@
+package station
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/lab/long"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// lastUnsaved has every station that runs offer group 0 a reading five times a second. It returns when the newest that was not saved was sent.
+func (c *cluster) lastUnsaved(senders []*testNode) *time.Duration {
+	last := new(time.Duration)
+	c.Every(200*ms, func() {
+		for _, n := range senders {
+			sent, got := c.Elapsed(), n.offer(c.reading(0, c.Millis()))
+			c.After(3*sec, func() {
+				if !slices.Equal(*got, []reading.Status{reading.Saved}) {
+					*last = max(*last, sent)
+				}
+			})
+		}
+	})
+	return last
+}
+
+func TestSavingResumesWithinFifteenSecondsOfARestartBesideADeadMember(t *testing.T) {
+	for seed := range long.Choose[uint64](6, 120) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, seed)
+			members := c.members(0)
+			unsaved := c.lastUnsaved(c.others(members...))
+			c.Random.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+			away, restarted := members[0], members[1]
+			old := restarted.disk.Snapshot()
+			c.Run(c.Between(sec, 4*sec))
+			[]func(){away.kill, away.powerOff, away.Pause}[c.Random.IntN(3)]()
+			c.Run(c.Between(0, 14*sec))
+			[]func(){restarted.kill, restarted.powerOff}[c.Random.IntN(2)]()
+			[]func(){func() {}, restarted.disk.Wipe, func() { restarted.disk.Rollback(old) }}[seed%3]()
+			c.Run(c.Between(0, 3*sec))
+			restarted.start()
+			began := c.Elapsed()
+			c.Run(40 * sec)
+			if *unsaved-began > 15*sec {
+				t.Errorf("a reading was not saved %v after the restart", *unsaved-began)
+			}
+		})
+	}
+}
+
+func TestRoutersFindAWriterThatHasNoSeat(t *testing.T) {
+	c := newCluster(t, 1)
+	seats := c.members(0)
+	seats[2].kill()
+	c.Run(8 * sec)
+	guest := c.members(0)[2]
+	unsaved := c.lastUnsaved(c.others(append(seats, guest)...))
+	for _, n := range seats[:2] {
+		n.Pause()
+		c.After(1500*ms, n.Resume)
+		c.Run(2 * sec)
+	}
+	if guest.findGroup(0).newestWriter() == nil {
+		t.Fatal("the guest does not write")
+	}
+	began := c.Elapsed()
+	if c.Run(10 * sec); *unsaved > began {
+		t.Errorf("a reading was not saved %v after the guest began to write", *unsaved-began)
+	}
+}
