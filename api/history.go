@@ -68,3 +68,27 @@ type DeletedQueries struct {
 	Queries []DeletedQuery `json:"queries"`
 	More    bool           `json:"more,omitempty" doc:"There are older ones; ask for those before the last generation here."`
 }
+
+// An Adoption copies one day of another cluster's history, which must be in the same store, to this cluster's. It can be repeated.
+type Adoption struct {
+	Cluster string         `json:"cluster" pattern:"^[A-Za-z0-9][A-Za-z0-9_-]*$" maxLength:"100" doc:"The id of the other cluster, which names its folder. It may be this one's, for a query that has got another id."`
+	Queries []AdoptedQuery `json:"queries,omitempty" maxItems:"10000"`
+	Archive bool           `json:"archive,omitempty" doc:"Its archive is copied too."`
+	FromMS  int64          `json:"from_ms,omitempty" minimum:"0" maximum:"7258118400000" doc:"The day is the first that begins at or after this."`
+	AsOfMS  int64          `json:"as_of_ms,omitempty" minimum:"0" maximum:"7258118400000" doc:"A query without a generation gets the bins of the one that had its id at this time."`
+}
+
+// An AdoptedQuery gets the bins of one that had the same area, filters, weight and epsilon. The caller answers for that.
+type AdoptedQuery struct {
+	Query      string `json:"query"`
+	Generation uint64 `json:"generation,omitempty" doc:"The other query's first_generation."`
+}
+
+// Adopted is what an Adoption has done.
+type Adopted struct {
+	Bins         int            `json:"bins"`
+	ArchiveFiles int            `json:"archive_files"`
+	DaysLeft     int            `json:"days_left"`
+	NextMS       int64          `json:"next_ms" doc:"The from_ms of the next day."`
+	Queries      []AdoptedQuery `json:"queries,omitempty" doc:"Those of the request whose generation is known, for the next day."`
+}

@@ -52,3 +52,9 @@ func (c *Client) RemoveHistory(ctx context.Context, id string, generation uint64
 	path := fmt.Sprintf("/v1/queries/%s/history?generation=%d", segment(id), generation)
 	return c.callWithin(ctx, c.options.Timeout+historyTimeout, http.MethodDelete, path, nil, nil)
 }
+
+// Adopt copies one day of another cluster's history.
+func (c *Client) Adopt(ctx context.Context, a api.Adoption) (done api.Adopted, err error) {
+	err = c.callWithin(ctx, c.options.Timeout+historyTimeout, http.MethodPost, "/v1/history/adopt", a, &done)
+	return done, err
+}

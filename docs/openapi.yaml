@@ -1,5 +1,88 @@
 components:
   schemas:
+    Adopted:
+      additionalProperties: false
+      properties:
+        archive_files:
+          format: int64
+          type: integer
+        bins:
+          format: int64
+          type: integer
+        days_left:
+          format: int64
+          type: integer
+        next_ms:
+          description: The from_ms of the next day.
+          format: int64
+          type: integer
+        queries:
+          description: Those of the request whose generation is known, for the next day.
+          items:
+            $ref: "#/components/schemas/AdoptedQuery"
+          type:
+            - array
+            - "null"
+      required:
+        - bins
+        - archive_files
+        - days_left
+        - next_ms
+      type: object
+    AdoptedQuery:
+      additionalProperties: false
+      properties:
+        generation:
+          description: The other query's first_generation.
+          format: int64
+          minimum: 0
+          type:
+            - integer
+            - "null"
+        query:
+          type: string
+      required:
+        - query
+      type: object
+    Adoption:
+      additionalProperties: false
+      properties:
+        archive:
+          description: Its archive is copied too.
+          type:
+            - boolean
+            - "null"
+        as_of_ms:
+          description: A query without a generation gets the bins of the one that had its id at this time.
+          format: int64
+          maximum: 7258118400000
+          minimum: 0
+          type:
+            - integer
+            - "null"
+        cluster:
+          description: The id of the other cluster, which names its folder. It may be this one's, for a query that has got another id.
+          maxLength: 100
+          pattern: ^[A-Za-z0-9][A-Za-z0-9_-]*$
+          type: string
+        from_ms:
+          description: The day is the first that begins at or after this.
+          format: int64
+          maximum: 7258118400000
+          minimum: 0
+          type:
+            - integer
+            - "null"
+        queries:
+          items:
+            $ref: "#/components/schemas/AdoptedQuery"
+          maxItems: 10000
+          type:
+            - array
+            - "null"
+      required:
+        - cluster
+      type: object
     Alert:
       additionalProperties: false
       properties:
@@ -4143,6 +4226,98 @@ paths:
         - token:
             - read
       summary: Answer for any choice of bins, for many queries
+  /v1/history/adopt:
+    post:
+      operationId: adopt-history
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/Adoption"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Adopted"
+          description: OK
+        "400":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Bad Request
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "404":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Not Found
+        "408":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Request Timeout
+        "409":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Conflict
+        "413":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Request Entity Too Large
+        "415":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unsupported Media Type
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      security:
+        - token:
+            - administer
+      summary: Copy a day of another cluster's history and archive
   /v1/history/deleted:
     get:
       operationId: list-deleted

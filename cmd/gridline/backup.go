@@ -38,14 +38,17 @@ func (c *backupCommand) Run(ctx context.Context, apiClient *client.Client) error
 }
 
 type restoreCommand struct {
-	File    string `arg:"" help:"What \"gridline backup\" wrote, or - for standard input."`
-	Replace bool   `help:"Where an id is taken by another query or rule, delete that one. Its subscribers' streams end."`
+	File      string `arg:"" help:"What \"gridline backup\" wrote, or - for standard input."`
+	Replace   bool   `help:"Where an id is taken by another rule, or by a query that counts other readings, delete that one. Its subscribers' streams end."`
+	NoHistory bool   `help:"Do not adopt the history and the archive of the cluster that was backed up."`
+	Unedited  bool   `help:"For a backup of 0.7.0 or earlier: its queries have not been edited, so each may get the history of its id."`
 	jsonFlag
 	flags.Cluster
 }
 
 func (*restoreCommand) Help() string {
-	return "What is there already is left alone, so a restore that was cut short can be run again."
+	return `A query that is there with another name, limit, window or percentiles is changed, and keeps its history. A new cluster adopts
+the old one's history and archive, if they are in its store. A restore that was cut short can be run again.`
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {
@@ -60,8 +63,10 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	if !c.JSON {
 		fmt.Fprintf(os.Stderr, "Restoring %d queries and %d rules ...\n", len(b.Queries), len(b.Rules))
 	}
-	result, err := b.Restore(ctx, apiClient, c.Replace)
-	said := c.say(result, "%d queries and %d rules are in place.", result.Queries, result.Rules)
+	bar := newProgressBar("Adopting the history")
+	result, err := b.Restore(ctx, apiClient, backup.Options{Replace: c.Replace, NoHistory: c.NoHistory, Unedited: c.Unedited, Progress: bar.show})
+	bar.end()
+	said := c.say(result, "%d queries and %d rules are in place.%s", result.Queries, result.Rules, describeAdopted(result.Adopted))
 	for _, refusal := range result.Refused {
 		fmt.Fprintln(os.Stderr, refusal)
 	}
@@ -69,6 +74,19 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		err = fmt.Errorf("%d were refused", len(result.Refused))
 	}
 	return errors.Join(err, said)
+}
+
+func describeAdopted(a backup.Adopted) (text string) {
+	if a.Bins > 0 {
+		text += fmt.Sprintf("\n%d queries have their history, with %d bins.", a.Queries, a.Bins)
+	}
+	if a.ArchiveFiles > 0 {
+		text += fmt.Sprintf("\nThe archive has the old one's %d files.", a.ArchiveFiles)
+	}
+	for _, note := range a.Notes {
+		text += "\n" + note
+	}
+	return text
 }
 
 func (c *restoreCommand) read() (b *backup.Backup, err error) {

@@ -127,7 +127,9 @@ func describeServing(running *cluster.Cluster) serving {
 }
 
 // terminal reports whether a person reads what is printed. Otherwise it may go to a log, which is no place for the root token.
-func terminal() bool {
-	info, err := os.Stdout.Stat()
+func terminal() bool { return isTerminal(os.Stdout) }
+
+func isTerminal(f *os.File) bool {
+	info, err := f.Stat()
 	return err == nil && info.Mode()&os.ModeCharDevice != 0
 }

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -33,6 +34,8 @@ type Backup struct {
 	Taken   time.Time            `json:"taken"`
 	Queries map[string]api.Query `json:"queries"`
 	Rules   map[string]api.Rule  `json:"rules"`
+
+	Histories []History `json:"histories,omitempty"` // in order of generation; none in a backup of 0.7.0
 }
 
 // Take returns all that had been acknowledged when it was called. It fails if no coordinator leads, since it could then miss some.
@@ -52,7 +55,7 @@ func Take(ctx context.Context, apiClient *client.Client) (*Backup, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := &Backup{format, status.Cluster, time.UnixMilli(status.TimeMS).UTC(), map[string]api.Query{}, map[string]api.Rule{}}
+	b := &Backup{format, status.Cluster, time.UnixMilli(status.TimeMS).UTC(), map[string]api.Query{}, map[string]api.Rule{}, historiesOf(list.Queries)}
 	for _, q := range list.Queries {
 		b.Queries[q.ID] = q.Query
 	}
@@ -98,15 +101,43 @@ type Result struct {
 	Queries int      `json:"queries"`
 	Rules   int      `json:"rules"`
 	Refused []string `json:"refused,omitempty"`
+
+	Adopted Adopted `json:"adopted"`
 }
 
-// Restore registers the queries and then the rules, which become the caller's.
+// Options are the choices of a restore.
+type Options struct {
+	Replace   bool // what has an id, and cannot be changed in place, is deleted
+	NoHistory bool
+	Unedited  bool                // the queries are as they were backed up, so their history can be found by id
+	Progress  func(share float64) // of adopting the history
+}
+
+// Restore registers the queries and then the rules, which become the caller's, and then adopts their history.
 // One that is refused does not stop the others; any other failure does.
-func (b *Backup) Restore(ctx context.Context, apiClient *client.Client, replace bool) (r Result, err error) {
-	queries := restorer[api.Query, api.Registered]{"query", apiClient.PutQuery, apiClient.DeleteQuery, replace}
-	rules := restorer[api.Rule, api.Alert]{"rule", apiClient.PutRule, apiClient.DeleteRule, replace}
-	if r.Queries, err = queries.restoreAll(ctx, b.Queries, &r.Refused); err == nil {
-		r.Rules, err = rules.restoreAll(ctx, b.Rules, &r.Refused)
+func (b *Backup) Restore(ctx context.Context, apiClient *client.Client, o Options) (r Result, err error) {
+	put := func(ctx context.Context, id string, q api.Query) (api.Registered, error) {
+		return putOrChange(ctx, apiClient, id, q)
+	}
+	queries := restorer[api.Query, api.Registered]{"query", put, apiClient.DeleteQuery, o.Replace}
+	rules := restorer[api.Rule, api.Alert]{"rule", apiClient.PutRule, apiClient.DeleteRule, o.Replace}
+	a := adopter{Backup: b, Options: o, client: apiClient, result: &r}
+	// A query with backfill_from_ms reads the archive as soon as it is registered. Otherwise nothing should wait for that.
+	archiveFirst := slices.ContainsFunc(slices.Collect(maps.Values(b.Queries)), func(q api.Query) bool { return q.BackfillFromMS != 0 })
+	if archiveFirst {
+		err = a.adoptArchive(ctx)
+	}
+	if err == nil {
+		r.Queries, err = queries.restoreAll(ctx, b.Queries, b.inOrder(), &r.Refused)
+	}
+	if err == nil {
+		r.Rules, err = rules.restoreAll(ctx, b.Rules, slices.Sorted(maps.Keys(b.Rules)), &r.Refused)
+	}
+	if err == nil {
+		err = a.adoptBins(ctx)
+	}
+	if err == nil && !archiveFirst {
+		err = a.adoptArchive(ctx)
 	}
 	slices.Sort(r.Refused)
 	return r, err
@@ -120,17 +151,17 @@ type restorer[T, Reply any] struct {
 	replace bool
 }
 
-func (s restorer[T, Reply]) restoreAll(ctx context.Context, all map[string]T, refused *[]string) (restored int, err error) {
+func (s restorer[T, Reply]) restoreAll(ctx context.Context, all map[string]T, order []string, refused *[]string) (restored int, err error) {
 	const callsAtOnce = 32 // which the leader commits together
 	var mu sync.Mutex
 	calls, ctx := errgroup.WithContext(ctx)
 	calls.SetLimit(callsAtOnce)
-	for id, item := range all {
+	for _, id := range order {
 		calls.Go(func() error {
-			err := s.restoreOne(ctx, id, item)
+			err := s.restoreOne(ctx, id, all[id])
 			mu.Lock()
 			defer mu.Unlock()
-			switch status := statusOf(err); {
+			switch status := client.StatusOf(err); {
 			case err == nil:
 				restored++
 			case status/100 == 4 && status != http.StatusUnauthorized && status != http.StatusForbidden:
@@ -147,17 +178,33 @@ func (s restorer[T, Reply]) restoreAll(ctx context.Context, all map[string]T, re
 
 func (s restorer[T, Reply]) restoreOne(ctx context.Context, id string, item T) error {
 	_, err := s.put(ctx, id, item)
-	if s.replace && statusOf(err) == http.StatusConflict {
-		if err = s.remove(ctx, id); err == nil || statusOf(err) == http.StatusNotFound {
+	if s.replace && client.StatusOf(err) == http.StatusConflict {
+		if err = s.remove(ctx, id); err == nil || client.StatusOf(err) == http.StatusNotFound {
 			_, err = s.put(ctx, id, item)
 		}
 	}
 	return err
 }
 
-func statusOf(err error) int {
-	if problem, ok := errors.AsType[*api.Problem](err); ok {
-		return problem.Status
+// putOrChange registers a query. If one with its id differs only in what can be changed, it changes that one, which so keeps its history.
+func putOrChange(ctx context.Context, apiClient *client.Client, id string, q api.Query) (api.Registered, error) {
+	r, conflict := apiClient.PutQuery(ctx, id, q)
+	if client.StatusOf(conflict) != http.StatusConflict {
+		return r, conflict
 	}
-	return 0
+	old, err := apiClient.Query(ctx, id)
+	if err != nil {
+		return r, err
+	}
+	if subjectOf(&old.Query) != subjectOf(&q) || old.MinCount != q.MinCount || old.GraceMS != q.GraceMS || keepsHistory(&old.Query) != keepsHistory(&q) || old.BackfillFromMS != q.BackfillFromMS {
+		return r, conflict
+	}
+	const usualPatienceS = 5.0
+	if q.PatienceS == nil && old.PatienceS != nil {
+		q.PatienceS = new(usualPatienceS)
+	}
+	return apiClient.ChangeQuery(ctx, id, api.Change{
+		Name: &q.Name, LimitMPS: &q.LimitMPS, MixedWith: &q.MixedWith, Quantiles: &q.Quantiles, ThresholdsMPS: new(append([]float64{}, q.ThresholdsMPS...)),
+		WindowS: &q.WindowS, RefreshS: &q.RefreshS, PatienceS: q.PatienceS,
+	})
 }

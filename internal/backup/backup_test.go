@@ -36,3 +36,28 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestASubjectChangesOnlyWithWhatIsCounted(t *testing.T) {
+	subject := func(old, new string) string {
+		b, err := Parse([]byte(strings.Replace(firstFormat, old, new, 1)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		q := b.Queries["harbor"]
+		return subjectOf(&q)
+	}
+	const stored = "5b52a90f1e47b9e02d941647"
+	for old, new := range map[string]string{"[1,1]": "[1.0, 1e0]", `"window_s":60`: `"window_s":5,"name":"Quay","weight":"time","thresholds_mps":[9]`} {
+		if got := subject(old, new); got != stored {
+			t.Errorf("with %s it is %s", new, got)
+		}
+	}
+	for _, field := range []string{`"width_m":31`, `"epsilon":0`, `"min_speed_mps":1`, `"heading_deg":[0,9]`, `"direction":"along"`, `"classes":["bus"]`, `"weight":"distance"`} {
+		if subject(`"epsilon":0.01`, `"epsilon":0.01,`+field) == stored {
+			t.Errorf("%s does not change it", field)
+		}
+	}
+	if subject("[0,0],[1,1]", "[1,1],[0,0]") == stored {
+		t.Error("reversing the line does not change it")
+	}
+}

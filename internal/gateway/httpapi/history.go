@@ -69,6 +69,10 @@ func (h *historyHandlers) register(rs *routes) {
 	}, h.postHistory)
 	h.registerImports(rs)
 	register(rs, operation{
+		route: "POST /v1/history/adopt", right: Administer, id: "adopt-history", summary: "Copy a day of another cluster's history and archive",
+		refusals: []int{http.StatusNotFound, http.StatusConflict}, maxBody: maxHistoryBytes,
+	}, h.adopt)
+	register(rs, operation{
 		route: "GET /v1/history/deleted", right: Read, id: "list-deleted", summary: "List the deleted queries whose history is kept",
 	}, h.listDeleted)
 	register(rs, operation{

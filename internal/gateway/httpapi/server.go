@@ -78,6 +78,7 @@ func New(ctx context.Context, host Host, o Options) *Server {
 	allowNulls(s.routes.huma.OpenAPI())
 	go b.learnTime(ctx)
 	go history.keepCompacting()
+	go history.keepStoringMasks()
 	if s, ok := o.History.(storeOnDisk); ok {
 		go b.watchDisk(ctx, s)
 	}

@@ -155,7 +155,7 @@ func (a *Archive) readIndex(ctx context.Context, f file, tailBytes int64) (x *in
 		return nil, nil, damaged("it has been renamed")
 	}
 	if x.Places != placesOf(a.City) {
-		return nil, nil, damaged("it is of a city with another box, other cells or other stations")
+		return nil, nil, fmt.Errorf("%w: %w", errDamaged, ErrOtherCity)
 	}
 	return x, tail, nil
 }

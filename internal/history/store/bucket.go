@@ -58,6 +58,34 @@ func (b *bucket) List(ctx context.Context, folder string) (entries []Entry, err 
 	return entries, ctx.Err()
 }
 
+func (b *bucket) listFolders(ctx context.Context, parent, first, last string) (map[string][]Entry, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stalled := time.AfterFunc(callTimeout, cancel) // it may take many requests
+	defer stalled.Stop()
+	found, prefix := map[string][]Entry{}, path.Join(b.prefix, parent)+"/"
+	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: prefix, StartAfter: prefix + first, Recursive: true}) {
+		if stalled.Reset(callTimeout); object.Err != nil {
+			return nil, object.Err
+		}
+		folder, name, _ := strings.Cut(strings.TrimPrefix(object.Key, prefix), "/")
+		if folder > last {
+			break
+		} else if name != "" && !strings.Contains(name, "/") {
+			found[folder] = append(found[folder], Entry{name, object.Size, object.LastModified})
+		}
+	}
+	return found, ctx.Err()
+}
+
+func (b *bucket) copy(ctx context.Context, from, to string) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	_, err := b.client.Client.CopyObject(ctx,
+		minio.CopyDestOptions{Bucket: b.name, Object: path.Join(b.prefix, to)}, minio.CopySrcOptions{Bucket: b.name, Object: path.Join(b.prefix, from)})
+	return err
+}
+
 func (b *bucket) ReadAt(ctx context.Context, name string, into []byte, offset int64) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/gridline/gridline/internal/platform/disk"
 )
@@ -69,6 +70,18 @@ func (f Folder) Write(_ context.Context, name string, data []byte) error {
 		return err
 	}
 	return disk.SyncFolder(folder)
+}
+
+// copy makes a link. Its file counts as new, as a copy would.
+func (f Folder) copy(_ context.Context, from, to string) error {
+	folder := filepath.Dir(f.path(to))
+	if err := makeFolder(folder); err != nil {
+		return err
+	}
+	if err := os.Link(f.path(from), f.path(to)); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return errors.Join(os.Chtimes(f.path(to), time.Time{}, time.Now()), disk.SyncFolder(folder))
 }
 
 // Remove implements Store.

@@ -200,6 +200,11 @@ func (m *Mount) Write(ctx context.Context, name string, data []byte) error {
 	return m.do(func() error { return m.folder.Write(ctx, name, data) })
 }
 
+func (m *Mount) copy(ctx context.Context, from, to string) error {
+	m.writes.Store(true)
+	return m.do(func() error { return m.folder.copy(ctx, from, to) })
+}
+
 // Remove implements Store.
 func (m *Mount) Remove(ctx context.Context, name string) error {
 	return m.do(func() error { return m.folder.Remove(ctx, name) })

@@ -50,6 +50,15 @@ func TestAFolderAndABucketBehaveAlike(t *testing.T) {
 		if err := s.ReadAt(ctx, "c/day=1/a", part, 2); err != nil || string(part) != "day" {
 			t.Errorf("%s gives %q, %v", location, part, err)
 		}
+		check(t, errors.Join(Copy(ctx, s, "cc/a", "cc/b/a", 4), Copy(ctx, s, "cc/a", "cc/b/a", 4), s.Remove(ctx, "cc/a")))
+		if err := s.ReadAt(ctx, "cc/b/a", part, 1); err != nil || string(part) != "c/a" {
+			t.Errorf("%s has a copy with %q, %v", location, part, err)
+		}
+		for span, want := range map[[2]string][2]int{{"day=", "day=9"}: {1, 2}, {"day=1", "day=1"}: {1, 0}, {"day=2", "day=2"}: {0, 2}} {
+			if days, err := ListFolders(ctx, s, "c", span[0], span[1]); err != nil || [2]int{len(days["day=1"]), len(days["day=2"])} != want {
+				t.Errorf("%s has %v in %v, %v", location, days, span, err)
+			}
+		}
 		check(t, errors.Join(s.Remove(ctx, "c/day=1/a"), s.Remove(ctx, "c/day=1/a")))
 		if err := s.ReadAt(ctx, "c/day=1/a", part, 0); !errors.Is(err, fs.ErrNotExist) {
 			t.Errorf("%s reads a removed file: %v", location, err)

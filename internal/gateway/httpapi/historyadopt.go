@@ -1,0 +1,140 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/history/archive"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+var (
+	errNoSuchHistory = errors.New("no such history")
+	errArchiveOff    = errors.New("this cluster keeps none: set archive_days")
+)
+
+func (h *historyHandlers) adopt(ctx context.Context, in *struct{ Body api.Adoption }) (*reply[api.Adopted], error) {
+	named := make([]api.BatchQuery, len(in.Body.Queries))
+	for i, q := range in.Body.Queries {
+		named[i].ID = q.Query
+	}
+	to, err := h.destinationOf(ctx, named)
+	if err != nil {
+		return nil, err
+	}
+	a := adoption{Adoption: &in.Body, to: to}
+	if err := h.backend.do(func(node.Now) error {
+		v := h.backend.View()
+		a.cluster, a.archive = v.Cluster, archive.Archive{Store: h.store, Cluster: v.Cluster.ID, City: v.City, Log: h.log}
+		return nil
+	}); err != nil {
+		return nil, err
+	}
+	done, err := useStore(ctx, h, a.run)
+	switch {
+	case errors.Is(err, errNoSuchHistory):
+		err = refuse(http.StatusNotFound, "body.cluster", "the store has no history in a folder %q; copy that there from the old cluster's store, and restore again", a.Cluster)
+	case errors.Is(err, history.ErrOtherBins):
+		err = refuse(http.StatusConflict, "body.cluster", "%v", errors.Unwrap(err))
+	case errors.Is(err, archive.ErrOtherCity), errors.Is(err, errArchiveOff):
+		err = refuse(http.StatusConflict, "body.archive", "the other cluster has an archive, but %v", errors.Unwrap(err))
+	}
+	return &reply[api.Adopted]{done}, err
+}
+
+type adoption struct {
+	*api.Adoption
+	to      *destination
+	cluster view.Cluster
+	archive archive.Archive
+}
+
+func (a *adoption) run(ctx context.Context, kept *history.History) (done api.Adopted, err error) {
+	other := &history.History{Store: kept.Store, Cluster: a.Cluster, Log: kept.Log}
+	readings := archive.Adoption{Other: &archive.Archive{Store: kept.Store, Cluster: a.Cluster}, Before: a.cluster.First}
+	days, err := a.days(ctx, other, readings.Other)
+	if err != nil || len(days) == 0 {
+		return done, err
+	}
+	done.DaysLeft, done.NextMS = len(days)-1, days[0].Millis()+dayMS
+	heirs, err := a.heirs(ctx, other, &done)
+	if err == nil {
+		done.Bins, err = kept.Adopt(ctx, other, days[0], a.to.Bin, heirs)
+	}
+	if err == nil && a.Archive {
+		readings.Midnight = days[0]
+		if readings.Masked, err = other.StoredMasks(ctx); err == nil {
+			done.ArchiveFiles, err = a.archive.Adopt(ctx, readings)
+		}
+	}
+	return done, err
+}
+
+// days returns the midnights of those that are still to be copied, in order.
+func (a *adoption) days(ctx context.Context, bins *history.History, readings *archive.Archive) (days []reading.Second, _ error) {
+	ofBins, err := bins.Days(ctx)
+	if err != nil {
+		return nil, err
+	}
+	ofReadings, err := readings.Days(ctx)
+	switch {
+	case err != nil:
+		return nil, err
+	case len(ofBins)+len(ofReadings) == 0 && a.Cluster != a.cluster.ID:
+		return nil, errNoSuchHistory
+	case a.Archive && len(ofReadings) > 0 && !a.cluster.Archive.On():
+		return nil, errArchiveOff
+	case a.Archive:
+		days = ofReadings
+	}
+	if len(a.Queries) > 0 {
+		days = append(days, ofBins...)
+	}
+	slices.Sort(days)
+	return slices.DeleteFunc(slices.Compact(days), func(midnight reading.Second) bool { return midnight.Millis() < a.FromMS }), nil
+}
+
+// heirs returns the queries by the other history's generations, and lists those in the reply.
+func (a *adoption) heirs(ctx context.Context, other *history.History, done *api.Adopted) (_ map[uint64][]*view.Query, err error) {
+	var unknown []string
+	for _, q := range a.Queries {
+		if q.Generation == 0 {
+			unknown = append(unknown, q.Query)
+		}
+	}
+	var found map[string]uint64
+	if len(unknown) > 0 {
+		found, err = other.GenerationsAt(ctx, unknown, a.AsOfMS)
+	}
+	heirs := map[uint64][]*view.Query{}
+	for i, q := range a.Queries {
+		if q.Generation += found[q.Query]; q.Generation != 0 {
+			heirs[q.Generation], done.Queries = append(heirs[q.Generation], a.to.Queries[i]), append(done.Queries, q)
+		}
+	}
+	return heirs, err
+}
+
+// keepStoringMasks tells the store of each change of the masks, for a cluster that may adopt this one's history.
+func (h *historyHandlers) keepStoringMasks() {
+	var stored history.Masked
+	for known := false; ; {
+		select {
+		case <-time.After(5 * time.Second):
+		case <-h.ctx.Done():
+			return
+		}
+		if kept, _, err := h.open(); err == nil && !(known && slices.Equal(kept.Masked, stored)) && h.backend.catchUp(h.ctx) == nil {
+			if kept, _, err = h.open(); err == nil {
+				stored, known = kept.Masked, kept.StoreMasks(h.ctx) == nil
+			}
+		}
+	}
+}

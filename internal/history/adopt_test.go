@@ -1,0 +1,57 @@
+package history
+
+import (
+	"errors"
+	"maps"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+)
+
+func TestAnotherClusterAdoptsTheBinsThatAreNeitherMaskedNorItsOwn(t *testing.T) {
+	old := newFixture(t)
+	want, first := old.ask(api.HistoryRequest{StepS: binS}), reading.Second(saturday.Unix())
+	for _, masked := range []reading.Second{first + 7*binS, first + binS} { // the first mask is undone
+		old.Masked = Masked{{From: masked, Through: masked}}
+		old.check(old.StoreMasks(t.Context()))
+	}
+	old.Masked = nil
+	f, heirs := &fixture{t: t, History: &History{Store: old.Store, Cluster: "new", Log: old.Log}}, map[uint64][]*view.Query{}
+	for i, q := range old.queries {
+		heir := &view.Query{ID: "new " + q.ID, Key: uint64(i + 1), Spec: q.Spec, Created: tuesday.Add(-20 * time.Minute).UnixMilli()}
+		f.queries, heirs[q.Key] = append(f.queries, heir), []*view.Query{heir}
+	}
+	for i := range reading.Second(6) {
+		_, err := f.Adopt(t.Context(), old.History, first+i/2*day, binS, heirs)
+		f.check(err)
+	}
+	for query, answers := range f.ask(api.HistoryRequest{StepS: binS}) {
+		for step, a := range answers {
+			if leftOut := step == 1 || step == len(answers)-1; leftOut && a.Status != answer.Incomplete || !leftOut && !reflect.DeepEqual(a, want[query][step]) {
+				t.Fatalf("got %+v for %+v", a, want[query][step])
+			}
+		}
+	}
+	if _, err := f.Adopt(t.Context(), old.History, first, 300, heirs); !errors.Is(err, ErrOtherBins) {
+		t.Errorf("bins of another length give %v", err)
+	}
+}
+
+func TestAnIdIsResolvedToTheQueryThatHadItAtATime(t *testing.T) {
+	f := newFixture(t)
+	successor := *f.queries[0]
+	successor.Key += 10
+	f.check(f.Write(t.Context(), []Bin{f.bin(&successor, tuesday, 0, nil)}))
+	f.keepDeleted(f.queries[1])
+	for at, want := range map[time.Time]uint64{tuesday: f.queries[0].Key, later: successor.Key} {
+		got, err := f.GenerationsAt(t.Context(), []string{"q0", "q1", "other"}, at.UnixMilli())
+		if f.check(err); !maps.Equal(got, map[string]uint64{"q0": want}) {
+			t.Errorf("at %v: %v", at, got)
+		}
+	}
+}
