@@ -26,6 +26,7 @@ A station could do so alone, a round trip sooner. But then only the groups at th
 and takes all its groups along when over a sixteenth of them are short.
 
 A window also runs out when a merger has no core, and packing would make that worse. So a merger that has kept messages waiting ignores the shortage.
+A station that had no core took its own unread acknowledgements for a shortage too, which a change of timing elsewhere brought out in the simulation. It now leaves that time out.
 That is the only delay that is still measured, and it can only prevent a change. A station had a like rule for its own late frames, whose gain did not show.
 
 A merger is told once two frames have found the window run out. The runs are those described [below](#each-part-switched-off).

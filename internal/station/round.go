@@ -60,6 +60,7 @@ func (s *Station) noteDelay(now node.Now) {
 	if s.wakeAt == 0 || late <= onTime {
 		return
 	}
+	s.delivery.HeldUp(late)
 	if s.CPUTime != nil {
 		late -= s.CPUTime() - s.roundCPU
 	}

@@ -52,3 +52,14 @@ func (w *window) noteShortage(now node.Now) bool {
 	w.shortAt = now.Mono
 	return w.shortages >= persistentAfter
 }
+
+// HeldUp says that the station has not run for some time. Acknowledgements may have waited in its sockets, so that time is not the links'.
+func (s *Sender) HeldUp(span time.Duration) {
+	for _, g := range s.groups {
+		for _, w := range g.windows {
+			for i := range w.unacknowledged {
+				w.unacknowledged[i].at += span
+			}
+		}
+	}
+}
