@@ -76,5 +76,5 @@ that were asked for, and only there does the merger know which those were.
 ## What is left
 
 Three unmarked old disks are outside the fault model, but are still caught if the record or a running merger knows better. Raft also caught them by its grantors, and by copies that lacked only the last round.
-Those scenarios, and those in which a thief forges Raft's messages, are listed in [withpairs_test.go](../internal/lab/sim/withpairs_test.go), and do not run with pairs. No simulated thief forges the messages of pairs in a whole cluster yet.
+Those scenarios, and those in which a thief forges Raft's messages, are listed in withpairs_test.go, and do not run with pairs. No simulated thief forges the messages of pairs in a whole cluster yet.
 The planner still weighs a backup's work as a Raft follower's, which is too much; measured load corrects that.

@@ -312,3 +312,43 @@ func TestSavingResumesInTimeWhenAnotherMemberDiesAsTheDeadMemberReturns(t *testi
 		})
 	}, nil)
 }
+
+func TestSavingResumesInTimeAfterARebootBesideADeadMember(t *testing.T) {
+	t.Parallel()
+	checkRebootBesideADeadMember(t, func(c *cluster) { c.Run(5 * s) })
+}
+
+func TestSavingResumesInTimeAfterAnInstantRebootBesideADeadMember(t *testing.T) {
+	t.Parallel()
+	checkRebootBesideADeadMember(t, func(c *cluster) { c.Run(0) })
+}
+
+func TestSavingResumesInTimeAfterARebootBesideADeadMemberUnderANewLeader(t *testing.T) {
+	t.Parallel()
+	checkRebootBesideADeadMember(t, func(c *cluster) {
+		old := c.leader()
+		old.Kill()
+		c.await(resumeLimit, func() bool { return c.leader() != old })
+		c.start(old)
+	})
+}
+
+func checkRebootBesideADeadMember(t *testing.T, whileItBoots func(*cluster)) {
+	checkSeeds(t, 12, func(c *cluster) {
+		c.replaceAfter = time.Minute
+		c.runScenario(func(c *cluster) {
+			c.settle()
+			members := c.someMembers()
+			crash(c, members[1])()
+			c.settle()
+			c.Run(15 * s)
+			comeBack := powerLoss(c, members[0])
+			c.Run(c.Between(0, 3*s))
+			boot := powerLoss(c, members[1])
+			whileItBoots(c)
+			boot()
+			c.demandProgress(members[0])
+			comeBack()
+		})
+	}, nil)
+}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/lab/long"
-	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
@@ -212,13 +211,4 @@ func (c *cluster) cityRebootsButOneStation() {
 	c.demandProgress(dead)
 	c.Run(since + 30*s - c.Elapsed())
 	c.start(dead)
-}
-
-// startOn starts a station on a machine, and leaves its earlier process running, if it has one.
-func (c *cluster) startOn(m *machine, machine string, folder *memdisk.Disk) {
-	if m.Running() {
-		m.Supersede(func(error) {})()
-	}
-	m.disk, m.self.Machine = folder, machine
-	c.start(m)
 }

@@ -14,11 +14,7 @@ import (
 func TestTheLastCopiesAreHandedOffAndAnsweredFromAStationThatHasLeft(t *testing.T) {
 	t.Parallel()
 	checkSeeds(t, 8, func(c *cluster) {
-		f := c.city.File
-		f.RetentionS = 3600
-		var err error
-		c.city, err = city.New(f)
-		must(err)
+		c.changeCity(keepAnHour)
 		c.runScenario((*cluster).leaveWithLastCopies)
 	}, nil)
 }

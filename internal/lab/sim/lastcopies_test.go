@@ -20,11 +20,7 @@ func checkLastCopies(t *testing.T, scenario func(*cluster)) {
 		if len(c.city.Stations) <= city.GroupSize {
 			return
 		}
-		f := c.city.File
-		f.RetentionS = 3600
-		var err error
-		c.city, err = city.New(f)
-		must(err)
+		c.changeCity(keepAnHour)
 		c.runScenario(scenario)
 	}, nil)
 }

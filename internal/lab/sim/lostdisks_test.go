@@ -10,7 +10,6 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/lab/memdisk"
-	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/station"
 )
@@ -149,12 +148,62 @@ func TestADiskThatIsFoundAfterAGroupsLossHasItsFramesServedAgain(t *testing.T) {
 	t.Parallel()
 	// Only about one seed in four starts the members far enough apart.
 	checkSeeds(t, 48, func(c *cluster) {
-		f := c.city.File
-		f.RetentionS = 3600
-		var err error
-		c.city, err = city.New(f)
-		must(err)
+		c.changeCity(keepAnHour)
 		c.replaceAfter = time.Minute
 		c.runScenario((*cluster).findLostDisk)
 	}, []string{"coordinator: opening an epoch"})
+}
+
+func (c *cluster) emptyDisks(stations ...*machine) {
+	heal := c.powerOff(stations...)
+	for _, m := range stations {
+		m.disk.Rollback(nil)
+	}
+	heal()
+}
+
+func TestNoAnswerIsWrongWhenTheOnlyTwoDisksWithSomeReadingsAreEmptied(t *testing.T) {
+	checkCounts(t, 8, func(c *cluster) {
+		c.settle()
+		members := c.someMembers()
+		startThird := c.powerOff(members[2])
+		c.Run(3 * s)
+		c.powerOff(c.all(view.Merger)...)()
+		c.emptyDisks(members[:2]...)
+		startThird()
+		c.Run(20 * s)
+	})
+}
+
+// foundAgain empties the folders of all machines but some, and has the operator say whether the new cluster is the city's first.
+func (c *cluster) foundAgain(first bool, but ...*machine) {
+	c.settle()
+	c.Run(20 * s)
+	c.Tap = nil // The new cluster contradicts the old one's frames.
+	c.powerOff(c.machines...)
+	c.store.Rows, c.firstCluster = map[string][]byte{}, first
+	for _, m := range without(c.machines, but...) {
+		if m.cluster = ""; m.disk != nil {
+			m.disk.Wipe()
+		}
+	}
+	c.startAll(without(c.machines, but...))
+}
+
+func TestNoAnswerIsWrongWhenANewClusterFollowsOneThatWasLost(t *testing.T) {
+	wronglyFirst := func(callsAfter time.Duration) func(*cluster) {
+		return func(c *cluster) {
+			kept := c.all(view.Merger)[0]
+			kept.failing = true // It is refused.
+			c.foundAgain(true, kept)
+			c.Run(callsAfter)
+			c.startAll([]*machine{kept})
+			c.Run(30*s - callsAfter)
+		}
+	}
+	checkCountsOfEach(t, 8, map[string]func(*cluster){
+		"every disk is emptied":                                   func(c *cluster) { c.foundAgain(false); c.Run(20 * s) },
+		"it is called the first, and an old merger calls at once": wronglyFirst(0),
+		"it is called the first, and an old merger calls later":   wronglyFirst(20 * s),
+	})
 }

@@ -3,6 +3,8 @@ package sim_test
 import (
 	"fmt"
 	"slices"
+	"testing"
+	"time"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/view"
@@ -66,4 +68,25 @@ func (c *cluster) expectFullyObserved() (end func()) {
 	i := len(c.faultFree)
 	c.faultFree = append(c.faultFree, span{c.Millis(), 1 << 62})
 	return func() { c.faultFree[i].until = c.Millis() - int64(c.city.GraceMS) - sealing }
+}
+
+func TestEvenTheShortestRestartOfAWholeGroupIsNotFullyObserved(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, 12, func(c *cluster) {
+		c.runScenario(func(c *cluster) {
+			c.settle()
+			c.Run(time.Duration(1700-c.Millis()%1000) * ms)
+			end := c.Second() + 1
+			c.powerOff(c.all(view.Station)...)()
+			c.Run(s)
+			c.steady()
+			q := c.create(api.Query{Area: everywhere, Quantiles: []float64{0.5}, WindowS: 1, RefreshS: 1, PatienceS: new(15.0)}, end)
+			c.Run(10 * s)
+			for _, sub := range c.subscribers {
+				if got := sub.got[q]; sub.subscribesTo(q) && (len(got) == 0 || got[0].Observed == 1) {
+					c.violation("the second of the restart is called fully observed: %+v", got)
+				}
+			}
+		})
+	}, nil)
 }

@@ -7,10 +7,7 @@ import (
 	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/control"
-	"github.com/gridline/gridline/internal/model/grid"
-	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
-	"github.com/gridline/gridline/internal/platform/node"
 )
 
 // In these scenarios an epoch goes on beyond a cut, and an operator who takes that side for dead changes the stations on this one.
@@ -134,13 +131,7 @@ func (c *cluster) startBeside(m *machine) {
 	m.disk = memdisk.New(c.Random.Uint64())
 	m.cluster = ""
 	c.start(m)
-	c.Every(trafficTick, func() {
-		m.DoSuperseded(func(now node.Now) {
-			r := reading.Reading{Vehicle: c.Random.Uint64(), Time: c.Millis(), Position: c.pointIn(grid.Cell(c.Random.IntN(c.city.Grid.Cells())))}
-			c.record.Ack(r, reading.Unknown)
-			old.Offer(now, []reading.Reading{r}, func(statuses []reading.Status) { c.record.Ack(r, statuses[0]) })
-		})
-	})
+	c.Every(trafficTick, func() { c.offerOnce(m.DoSuperseded, old, c.anyReading()) })
 }
 
 func hostsOf(machines []*machine) (hosts []*sim.Host) {

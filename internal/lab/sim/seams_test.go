@@ -27,12 +27,8 @@ func checkAimed(t *testing.T, change func(*city.File), scenario func(*cluster)) 
 			m := c.add(view.Station)
 			c.After(0, func() { c.start(m) })
 		}
-		f := c.city.File
-		f.RetentionS = 3600
-		change(&f)
-		var err error
-		c.city, err = city.New(f)
-		must(err)
+		c.changeCity(keepAnHour)
+		c.changeCity(change)
 		c.Run(15 * s)
 		scenario(c)
 	}, func(seed uint64, c *cluster) bool {
@@ -69,7 +65,11 @@ func (c *cluster) statusOf(r reading.Reading) reading.Status {
 	if len(running) == 0 {
 		return reading.Unknown
 	}
-	to, status, answered := running[len(running)-1], reading.Unknown, false
+	return c.statusAt(running[len(running)-1], r)
+}
+
+func (c *cluster) statusAt(to *machine, r reading.Reading) reading.Status {
+	status, answered := reading.Unknown, false
 	to.Do(func(now node.Now) {
 		to.station.Offer(now, []reading.Reading{r}, func(got []reading.Status) { status, answered = got[0], true })
 	})
@@ -93,17 +93,7 @@ func (c *cluster) awaitSaving(limit time.Duration) (r reading.Reading) {
 
 // demandCounted requires a complete answer that counts a reading, which is the only one of its second.
 func (c *cluster) demandCounted(r reading.Reading) {
-	q := c.create(api.Query{Area: everywhere, Quantiles: []float64{0.5}, WindowS: 1, RefreshS: 1, PatienceS: new(15.0)}, r.Second()+1)
-	var got []api.Answer
-	c.await(40*s, func() bool {
-		for _, sub := range c.subscribers {
-			got = append(got, sub.got[q]...)
-		}
-		return len(got) > 0
-	})
-	if len(got) == 0 {
-		c.violation("the question about second %.0f is not answered", at(r.Time))
-	} else if a := got[0]; a.Status != api.OK || a.Count != 1 {
+	if a := c.answerAbout(r.Second(), r.Second()+1, 15*s); a.Status != api.OK || a.Count != 1 {
 		c.violation("second %.0f, with one saved reading, is %s with a count of %d, and misses %v", at(r.Time), a.Status, a.Count, a.Missing)
 	}
 }
@@ -129,11 +119,7 @@ func TestAGroupGoesOnAfterItsAutonomyIfAllItsMembersVanishDuringAHandOver(t *tes
 
 // skewStations also stops the observer from checking frames, since those are sealed by the wrong clocks.
 func (c *cluster) skewStations(skew time.Duration) {
-	c.Tap = func(from, to string, m wire.Message) {
-		if is[*wire.ViewUpdate](m) {
-			c.observe(from, to, m)
-		}
-	}
+	c.observeOnlyViews()
 	for _, m := range c.all(view.Station) {
 		m.Skew = skew
 	}

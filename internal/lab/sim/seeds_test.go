@@ -87,8 +87,12 @@ func TestThePromisesHoldThroughAnyFaults(t *testing.T) {
 
 // checkSeeds runs the normal number of seeds, or as many as the flags ask for.
 func checkSeeds(t *testing.T, normal uint64, run func(*cluster), mustHappen []string) {
+	checkSomeSeeds(t, 2, normal, run, mustHappen)
+}
+
+func checkSomeSeeds(t *testing.T, quick, normal uint64, run func(*cluster), mustHappen []string) {
 	const maxEventLogs = 3
-	count := seeds(2, normal)
+	count := seeds(quick, normal)
 	total := tally{}
 	simulateAll(*firstSeed, count, run, func(seed uint64, c *cluster) bool {
 		for name, n := range c.tally {

@@ -133,8 +133,8 @@ func (c *Chain) Digest(trusted epoch.Link, second reading.Second) (epoch.Hash, b
 // Before returns as many as limit digests that lead to a link, for a station that lacks them.
 func (c *Chain) Before(link epoch.Link, limit int) Span {
 	span := Span{Base: c.Back(link, link.Second-reading.Second(limit))}
-	for second := span.Base.Second + 1; second <= link.Second; second++ {
-		digest, _ := c.digest(second)
+	for before := span.Base.Second; before < link.Second; before++ { // The link is a peer's, and may have the greatest second.
+		digest, _ := c.digest(before + 1)
 		span.Digests = append(span.Digests, digest)
 	}
 	return span

@@ -1,6 +1,7 @@
 package framestore
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -117,7 +118,7 @@ func (st *Store) receiveDigests(from string, m *wire.FrameDigests) {
 	task := &repairTask{peer: from, series: m.Series, handoffID: m.HandoffID}
 	for i, digest := range m.Digests {
 		first := m.From + reading.Second(i*wire.DigestSpan)
-		last := min(first+wire.DigestSpan-1, m.To)
+		last := min(first+wire.DigestSpan-1, m.To, math.MaxInt64-1) // so that a loop can pass it
 		if digest != 0 && last >= st.oldestCompared(idx) && digest != idx.digest(first, last) {
 			task.spans = append(task.spans, span{first, last, digest, first})
 		}
@@ -200,7 +201,7 @@ func (st *Store) receiveRepairReply(now node.Now, from string, m *wire.RepairRep
 	if m.Through < p.next {
 		m.Through = p.to // the peer no longer has what it offered
 	}
-	p.next = m.Through + 1
+	p.next = min(m.Through, p.to) + 1
 	st.repairs.tasks = append(st.repairs.tasks[1:], task)
 	st.repairs.asking = false
 	st.repairs.askAt = now.Mono + time.Duration(size)*time.Second/repairBytesPerSecond

@@ -1,0 +1,221 @@
+package sim_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/lab/sim"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/view"
+)
+
+// In these scenarios most clocks are wrong.
+
+// stepBack sets back the clocks of all machines but some, until it is undone.
+func (c *cluster) stepBack(but ...*machine) (undo func()) {
+	set := func(skew time.Duration) {
+		for _, m := range c.machines {
+			if !slices.Contains(but, m) {
+				m.Skew = skew
+			}
+		}
+	}
+	skew := pick(c, -15*s, -30*s)
+	c.announce("all clocks but those of %v step by %v", names(but...), skew)
+	set(skew)
+	return func() { set(0) }
+}
+
+// runWithSpares returns the members of some group, once there are enough other stations to replace them.
+func (c *cluster) runWithSpares() []*machine {
+	c.settle()
+	c.addSpares()
+	c.Run(c.Between(30*s, 40*s))
+	return c.someMembers()
+}
+
+func (c *cluster) takeOverWhileClocksAreBehind(side []*machine, meanwhile func()) {
+	c.cut(side...)
+	undo := c.stepBack(side...)
+	meanwhile()
+	c.runWithFailovers(30 * s)
+	undo()
+	c.Run(20 * s)
+}
+
+func TestNoAnswerIsWrongWhenAGroupIsTakenOverWhileClocksAreBehind(t *testing.T) {
+	t.Parallel()
+	for name, scenario := range map[string]func(*cluster){
+		"the leader stays":   func(c *cluster) { c.takeOverWhileClocksAreBehind(c.runWithSpares()[:2], func() {}) },
+		"the leader changes": func(c *cluster) { c.takeOverWhileClocksAreBehind(c.runWithSpares()[:2], c.restartCoordinators) },
+		"no member is left to ask": func(c *cluster) {
+			members := c.runWithSpares()
+			c.takeOverWhileClocksAreBehind(members[:2], func() { c.powerOff(append(c.all(view.Coordinator), members[2])...)() })
+		},
+		"the record is old": func(c *cluster) {
+			members := c.runWithSpares()
+			startAgain := c.powerOff(c.all(view.Coordinator)...)
+			c.Run(30 * s)
+			c.takeOverWhileClocksAreBehind(members[:2], startAgain)
+		},
+	} {
+		t.Run(name, func(t *testing.T) { checkCounts(t, 8, scenario) })
+	}
+}
+
+func (c *cluster) restartEmpty(machines ...*machine) {
+	for _, m := range machines {
+		m.Kill()
+		m.disk.Wipe()
+	}
+	c.startAll(machines)
+}
+
+func TestNoAnswerIsWrongWhenALogIsLostWhileClocksAreBehind(t *testing.T) {
+	t.Parallel()
+	for name, meanwhile := range map[string]func(*cluster){"the leader stays": func(*cluster) {}, "the leader changes": (*cluster).restartCoordinators} {
+		t.Run(name, func(t *testing.T) {
+			checkCounts(t, 8, func(c *cluster) {
+				members := c.runWithSpares()
+				undo := c.stepBack()
+				c.restartEmpty(members...)
+				meanwhile(c)
+				c.Run(20 * s)
+				undo()
+				c.Run(20 * s)
+			})
+		})
+	}
+}
+
+// Two members go on without the third and the coordinators. Then one of them loses power, and the others reboot.
+func TestNoAnswerIsWrongWhenMembersRebootBesideADeadOneWhileClocksAreBehind(t *testing.T) {
+	checkCounts(t, 8, func(c *cluster) {
+		members := c.runWithSpares()
+		heal := c.cut(members[2])
+		reconnect := c.Impair(c.linksToCoordinators(names(members[:2]...)), sim.Conditions{Cut: true})
+		c.Run(12 * s)
+		c.powerOff(members[0])
+		undo := c.stepBack(members[0])
+		c.powerOff(append(c.all(view.Coordinator), members[1:]...)...)()
+		heal()
+		reconnect()
+		c.Run(20 * s)
+		undo()
+		c.Run(10 * s)
+	})
+}
+
+func TestAnEmptyMemberCatchesUpOnceTheClocksAreNoLongerHoursBehind(t *testing.T) {
+	checkCounts(t, 4, func(c *cluster) {
+		c.settle()
+		c.Run(60 * s)
+		members := c.firstMembers()
+		c.skewStations(-5 * time.Hour)
+		c.emptyDisks(members[2])
+		c.Run(15 * s)
+		c.skewStations(0)
+		c.Run(15 * s)
+		c.powerOff(members[0])
+		c.Run(5 * s)
+		c.demandSaving(members[2])
+	})
+}
+
+// skewAll puts every clock off the true time by the same amount.
+func (c *cluster) skewAll(skew time.Duration) {
+	c.observeOnlyViews()
+	for _, m := range c.machines {
+		m.Skew = skew
+	}
+}
+
+// The first member must get the frames although they look far ahead to it.
+func TestASavedReadingOutlivesTwoDisksInTurnWhileAllClocksAreHoursOff(t *testing.T) {
+	t.Parallel()
+	inTurn := func(skews ...time.Duration) func(*cluster, []*machine) {
+		return func(c *cluster, members []*machine) {
+			for _, skew := range skews {
+				c.skewAll(skew)
+				c.Run(6 * s)
+			}
+			for _, m := range members[:2] {
+				c.emptyDisks(m)
+				c.Run(15 * s)
+			}
+			c.skewAll(0)
+			c.Run(30 * s)
+		}
+	}
+	for name, run := range map[string]struct {
+		seeds    uint64
+		scenario func(c *cluster, members []*machine)
+	}{
+		"behind":          {4, inTurn(-5 * time.Hour)},
+		"ahead, and back": {4, inTurn(5*time.Hour, 0)},
+		"behind, with no coordinator": {60, func(c *cluster, members []*machine) {
+			c.Run(2 * s)
+			c.skewAll(-5 * time.Hour)
+			c.emptyDisks(members[0])
+			c.Run(2 * s)
+			heal := c.stopCoordinators()
+			c.Run(15 * s)
+			c.emptyDisks(members[1])
+			c.skewAll(0)
+			heal()
+			c.Run(30 * s)
+		}},
+		"ahead, and back with no coordinator": {4, func(c *cluster, members []*machine) {
+			c.skewAll(5 * time.Hour)
+			c.Run(4 * s)
+			heal := c.stopCoordinators()
+			c.skewAll(0)
+			c.emptyDisks(members[0])
+			c.Run(15 * s)
+			c.emptyDisks(members[1])
+			heal()
+			c.Run(30 * s)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			checkSomeSeeds(t, 1, run.seeds, func(c *cluster) {
+				c.changeCity(func(f *city.File) { f.RetentionS = 6 * 3600 })
+				c.settle()
+				r := c.awaitSaving(10 * s)
+				c.Run(10 * s) // Until it is sealed, only two disks have it.
+				run.scenario(c, c.firstMembers())
+				if strings.HasPrefix(name, "ahead") { // The city waits for the true time to catch up.
+					c.skewAll(5 * time.Hour)
+					c.Run(30 * s)
+				}
+				c.powerOff(c.all(view.Merger)...)()
+				c.Run(5 * s)
+				c.demandCounted(r)
+			}, nil)
+		})
+	}
+}
+
+// Half of the clocks are a day ahead, but only the writer's in this group.
+func TestAGroupGoesOnAfterItsWriterWasOfferedAReadingThatIsFarAhead(t *testing.T) {
+	t.Parallel()
+	checkSomeSeeds(t, 21, 40, func(c *cluster) {
+		if len(c.city.Stations) != 4 {
+			return
+		}
+		c.settle()
+		members := c.firstMembers()
+		c.observeOnlyViews()
+		for _, m := range without(c.all(view.Station), members[1:]...) {
+			m.Skew = 24 * time.Hour
+		}
+		c.Run(5 * s)
+		ahead := c.freshReading()
+		ahead.Time += members[0].Skew.Milliseconds()
+		c.offerOnce(members[0].Do, members[0].station, ahead)
+		c.Run(5 * s)
+		c.demandSaving(members[1])
+	}, nil)
+}
