@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io/fs"
 	"runtime"
 	"slices"
 	"sync"
@@ -11,22 +12,19 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/gridline/gridline/internal/history/store"
 	"github.com/gridline/gridline/internal/model/answer"
-	"github.com/gridline/gridline/internal/model/observation"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
 // Queries are summed a chunk at a time, to bound memory. A chunk has at most chunkQueries queries, and at most
-// chunkSteps steps in all, unless a single query has more.
+// chunkSteps long steps in all, unless a single query has more. A long step is one that has bins of several days.
 const chunkQueries, chunkSteps = 256, 2048
 
 // workerBytes is enough for the files of a large city's day that one goroutine has open, if that day is compacted by the hour.
 const workerBytes = 64 << 20
-
-// maxWeight keeps a step's sums from overflowing. Only made-up counts come near it, and a bin that would exceed it is taken as missing.
-const maxWeight = 1 << 62
 
 // ErrTooLarge is the error of a request whose sums and open files would exceed MaxBytes.
 var ErrTooLarge = errors.New("it needs more memory than this gateway has for one request")
@@ -41,61 +39,80 @@ type Answer struct {
 	StandingUnknown bool  // some of its bins do not say how many readings stood still
 }
 
+// A request is one call of Answer.
+type request struct {
+	*History
+	queries []*view.Query
+	period  *Period
+	emit    func(*Answer)
+	catalog *catalog
+	memory  allowance
+
+	long      []int // each step's number among the long ones, or -1
+	longSteps int
+}
+
 // Answer calls emit once for each step of each query, in any order and from several goroutines. The queries must all differ.
-func (h *History) Answer(ctx context.Context, queries []*view.Query, p *Period, emit func(*Answer)) error {
-	midnights, err := h.days(ctx, p.from, p.to)
-	if err != nil {
+func (h *History) Answer(ctx context.Context, queries []*view.Query, p *Period, emit func(*Answer)) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	r := &request{History: h, queries: queries, period: p, emit: emit, memory: allowance{most: int64(h.MaxBytes), cancel: cancel}}
+	if r.catalog, err = h.catalog(ctx, p.from, p.to); err != nil {
 		return err
 	}
-	listings := make([]func() ([]file, error), len(midnights))
-	for i, midnight := range midnights {
-		listings[i] = sync.OnceValues(func() ([]file, error) { return h.files(ctx, midnight) })
-	}
-	order := make([]int, len(queries))
-	for i := range order {
-		order[i] = i
-	}
-	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(queries[a].FirstKey(), queries[b].FirstKey()) })
-	chunks := slices.Collect(slices.Chunk(order, max(1, min(chunkQueries, chunkSteps/p.Steps()))))
+	sources, chunks := h.plan(r.catalog, p), r.chunks()
 
 	// Half of the cores are left to live answers.
 	workers := max(2, min(8, runtime.GOMAXPROCS(0)/2))
 	if h.MaxBytes > 0 {
 		workers = min(workers, max(1, h.MaxBytes/workerBytes))
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	memory := &allowance{most: int64(h.MaxBytes), cancel: cancel}
+	atOnce := max(1, workers/max(1, len(chunks)))
+	if store.IsRemote(h.Store) { // The sums of a few queries take far longer to come than to add.
+		const requestsAtOnce = 16
+		atOnce = max(atOnce, requestsAtOnce/(1+len(queries)/32))
+	}
+	readingBins := make(chan struct{}, workers)
 	all, chunkCtx := errgroup.WithContext(ctx)
 	all.SetLimit(workers)
 	for _, indexes := range chunks {
 		all.Go(func() error {
-			c := newChunk(queries, indexes, p, emit, memory)
-			days, ctx := errgroup.WithContext(chunkCtx)
-			days.SetLimit(max(1, workers/len(chunks)))
-			for i, midnight := range midnights {
-				days.Go(func() error {
-					files, err := listings[i]()
-					if err != nil {
-						return err
-					}
-					return h.read(ctx, midnight, files, &c.want, h.Masked.leaveOut((&chunkDay{chunk: c}).add))
-				})
+			c := r.newChunk(indexes)
+			reads, ctx := errgroup.WithContext(chunkCtx)
+			reads.SetLimit(atOnce)
+			for _, s := range sources {
+				reads.Go(func() error { return (&pass{chunk: c}).run(ctx, s, readingBins) })
 			}
-			err := days.Wait()
+			err := reads.Wait()
 			if err == nil {
 				c.finish()
 			}
 			return err
 		})
 	}
-	if err := all.Wait(); !memory.exceeded.Load() {
+	if err := all.Wait(); !r.memory.exceeded.Load() {
 		return err
 	}
 	return ErrTooLarge
 }
 
-// An allowance limits the memory that one request's sums and open files take, and cancels it when they exceed that. A complete sum
+// chunks numbers the long steps, and divides the queries' indexes in order of generation.
+func (r *request) chunks() [][]int {
+	r.long = slices.Repeat([]int{-1}, r.period.Steps())
+	for step := range r.long {
+		if start, end := r.period.Span(step); start/day != (end-1)/day {
+			r.long[step], r.longSteps = r.longSteps, r.longSteps+1
+		}
+	}
+	order := make([]int, len(r.queries))
+	for i := range order {
+		order[i] = i
+	}
+	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(r.queries[a].FirstKey(), r.queries[b].FirstKey()) })
+	return slices.Collect(slices.Chunk(order, max(1, min(chunkQueries, chunkSteps/max(1, r.longSteps)))))
+}
+
+// An allowance limits the memory that one request's long steps and open files take, and cancels it when they exceed that. A complete step
 // is freed at once, but one that lacks a bin stays until its chunk ends, so a patchy history takes the most.
 type allowance struct {
 	most     int64
@@ -111,91 +128,144 @@ func (a *allowance) add(bytes int) {
 	}
 }
 
-// A chunk is the sums of some queries. Several goroutines may add to it, each for a day of its own.
-type chunk struct {
-	queries []*view.Query
-	indexes []int // into queries, in order of generation
-	period  *Period
-	want    selection
-	emit    func(*Answer)
-	memory  *allowance
-	sums    []sum // by query and step
+// A total is the terms of one query in one step, added up.
+type total struct {
+	window sketch.Window
+	wholeBins
 }
 
-// A sum is the bins of one query in one step, added up.
-type sum struct {
+func (s *total) add(t *term) {
+	if t.totals.Weight <= maxWeight-s.window.Totals().Weight {
+		s.window.AddEntries(t.speeds, t.weights, t.slack, t.totals)
+		s.wholeBins.add(&t.wholeBins)
+	}
+}
+
+type sharedTotal struct {
 	sync.Mutex
-	window          sketch.Window
-	bins, imported  int // of those that are whole
-	mayGrow         bool
-	facts           observation.Facts
-	standingUnknown bool
+	total
 }
 
-func newChunk(queries []*view.Query, indexes []int, p *Period, emit func(*Answer), memory *allowance) *chunk {
-	c := &chunk{queries: queries, indexes: indexes, period: p, want: selection{from: p.from, to: p.to, memory: memory}, emit: emit, memory: memory, sums: make([]sum, len(indexes)*p.Steps())}
+// A chunk is some queries of a request. Several passes may add to it at once.
+type chunk struct {
+	*request
+	indexes     []int // into queries
+	generations []uint64
+	totals      []sharedTotal // by query and long step
+	answered    []bool        // by query and step
+}
+
+func (r *request) newChunk(indexes []int) *chunk {
+	c := &chunk{request: r, indexes: indexes, totals: make([]sharedTotal, len(indexes)*r.longSteps), answered: make([]bool, len(indexes)*len(r.long))}
 	for _, i := range indexes {
-		c.want.generations = append(c.want.generations, queries[i].FirstKey())
+		c.generations = append(c.generations, r.queries[i].FirstKey())
 	}
 	return c
 }
 
-// A chunkDay adds one day's rows to a chunk. They come in order, so a bin's additions follow it.
-type chunkDay struct {
+// A pass reads one source for one chunk. Terms come in order of query and time, so it answers a step that is not long as soon as it comes to another.
+type pass struct {
 	*chunk
-	awaited key               // the addition that the last bin needs next
-	facts   observation.Facts // of that bin
+	query, step int // of the last term
+	short       total
+	open        bool // short has terms
 }
 
-// add counts a row. A step is answered as soon as all its bins are whole, which frees its memory.
-func (c *chunkDay) add(b *Bin) {
-	if b.DueMS != 0 && b.key() != c.awaited {
+// run reads the bins in place of any sums that have gone since they were listed, or are damaged. That takes a place in a semaphore.
+func (p *pass) run(ctx context.Context, s source, readingBins chan struct{}) (err error) {
+	want := selection{from: p.period.from, to: p.period.to, generations: p.generations, forAnswers: true, memory: &p.memory}
+	if s.sums != nil {
+		selects := func(start reading.Second) bool {
+			_, selected := p.period.StepOf(start)
+			return selected && want.from <= start && start < want.to
+		}
+		r := sumReader{store: p.Store, want: &want, selects: selects, visit: func(t *term) {
+			step, _ := p.period.StepOf(t.start)
+			p.add(t, step)
+		}}
+		if err := r.read(ctx, s.sums); err == nil {
+			p.flush()
+			return nil
+		} else if err := p.discardIfDamaged(ctx, s.sums, err); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		want.least = r.done + 1
+	}
+	readingBins <- struct{}{}
+	defer func() { <-readingBins }()
+	var rows chain
+	addRow := p.Masked.leaveOut(func(b *Bin) {
+		step, selected := p.period.StepOf(b.Start())
+		dueBeforeMS := int64(0)
+		if b.NextDueMS != 0 {
+			dueBeforeMS = p.period.dueBefore(step).Millis()
+		}
+		if t := rows.next(b, dueBeforeMS); t != nil && selected {
+			p.add(t, step)
+		}
+	})
+	for midnight := s.from; midnight < s.to && err == nil; midnight += day {
+		err = p.read(ctx, midnight, p.catalog.bins[midnight], &want, addRow)
+	}
+	if err == nil {
+		p.flush()
+	}
+	return err
+}
+
+func (p *pass) add(t *term, step int) {
+	if step != p.step || t.generation != p.generations[p.query] {
+		p.flush()
+		p.step = step
+		p.query, _ = slices.BinarySearch(p.generations, t.generation)
+	}
+	if t.query != p.queries[p.indexes[p.query]].ID || t.binLength != p.period.bin || p.memory.exceeded.Load() {
 		return
 	}
-	query, _ := slices.BinarySearch(c.want.generations, b.Generation)
-	step, selected := c.period.StepOf(b.Start())
-	if !selected || b.Query != c.queries[c.indexes[query]].ID || reading.Second(b.Seconds) != c.period.bin {
+	if p.long[step] < 0 {
+		p.short.add(t)
+		p.open = true
 		return
 	}
-	s := &c.sums[query*c.period.Steps()+step]
+	s := &p.totals[p.query*p.longSteps+p.long[step]]
 	s.Lock()
 	defer s.Unlock()
-	if b.Weight > maxWeight-s.window.Totals().Weight || c.memory.exceeded.Load() {
-		return
-	}
 	before := s.window.Size()
-	standing, known := b.standing()
-	s.standingUnknown = s.standingUnknown || !known
-	s.window.AddEntries(b.Speeds, b.Weights, b.Slack, sketch.Totals{Count: b.Count, Standing: standing, Weight: b.Weight, Sum: b.Sum})
-	c.memory.add(s.window.Size() - before)
-	if b.DueMS == 0 {
-		c.facts = b.facts()
+	s.add(t)
+	if p.memory.add(s.window.Size() - before); s.bins == p.period.selected[step] {
+		p.answerLong(p.query, step)
 	}
-	if b.NextDueMS != 0 && b.NextDueMS < c.period.dueBefore(step).Millis() {
-		c.awaited = key{b.Generation, b.StartMS, b.NextDueMS}
-		return
-	}
-	s.mayGrow = s.mayGrow || b.NextDueMS != 0
-	s.facts.Add(c.facts)
-	if b.ImportedMS != 0 {
-		s.imported++
-	}
-	if s.bins++; s.bins == c.period.selected[step] {
-		c.answer(query, step, s)
+}
+
+func (p *pass) flush() {
+	if p.open {
+		p.answer(p.query, p.step, &p.short)
+		p.short.window.Clear()
+		p.short.wholeBins, p.open = wholeBins{}, false
 	}
 }
 
 // finish answers the steps that lack bins, or that have none selected.
 func (c *chunk) finish() {
-	steps := c.period.Steps()
-	for i := range c.sums {
-		if s := &c.sums[i]; s.bins == 0 || s.bins < c.period.selected[i%steps] {
-			c.answer(i/steps, i%steps, s)
+	for i, answered := range c.answered {
+		switch query, step := i/len(c.long), i%len(c.long); {
+		case answered:
+		case c.long[step] < 0:
+			c.answer(query, step, &total{})
+		default:
+			c.answerLong(query, step)
 		}
 	}
 }
 
-func (c *chunk) answer(query, step int, s *sum) {
+func (c *chunk) answerLong(query, step int) {
+	s := &c.totals[query*c.longSteps+c.long[step]].total
+	c.answer(query, step, s)
+	c.memory.add(-s.window.Size())
+	s.window.Reset()
+}
+
+func (c *chunk) answer(query, step int, s *total) {
 	a := &Answer{Query: c.indexes[query], Step: step}
 	selected := c.period.selected[step]
 	share := func(bins float64) float64 { return bins / float64(max(selected, 1)) }
@@ -210,7 +280,6 @@ func (c *chunk) answer(query, step int, s *sum) {
 		s.facts.Describe(&a.Answer, float64(selected), s.window.Totals().Count)
 		a.Observed = answer.Observed(answer.Unobserved(a.Observed))
 	}
-	c.memory.add(-s.window.Size())
-	s.window.Reset()
+	c.answered[query*len(c.long)+step] = true
 	c.emit(a)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -14,26 +15,25 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// Compact merges the files of each hour that has ended, and then of each day, so that a query's bins come to lie in one file
+// Compact merges the files that end in each past hour, and then those of each day that is final, so that a query's bins come to lie in one file
 // a day. It leaves alone what has ended or was written after the time settled, and removes what ended before the time expired,
 // as far as confirmExpiry allows.
 //
 // Two nodes may compact at once. That wastes work, and leaves copies for the next time.
 func (h *History) Compact(ctx context.Context, settled, expired time.Time) error {
-	midnights, err := h.days(ctx, everything.from, everything.to)
+	days, err := h.listDays(ctx, h.Cluster, h.TendFrom, everything.to)
 	if err != nil {
 		return err
 	}
-	expired, err = h.confirmExpiry(ctx, midnights, settled, expired)
+	expired, err = h.confirmExpiry(ctx, days, settled, expired)
 	failures := []error{err}
-	for _, midnight := range midnights {
-		failures = append(failures, h.compactDay(ctx, midnight, settled, expired))
+	for _, midnight := range slices.Sorted(maps.Keys(days)) {
+		failures = append(failures, h.compactDay(ctx, midnight, days[midnight], settled, expired))
 	}
 	return errors.Join(append(failures, h.expireDeleted(ctx, expired), h.expireTombstones(ctx, settled))...)
 }
 
-func (h *History) compactDay(ctx context.Context, midnight reading.Second, settled, expired time.Time) error {
-	entries, err := h.Store.List(ctx, h.folderOf(midnight))
+func (h *History) compactDay(ctx context.Context, midnight reading.Second, entries []store.Entry, settled, expired time.Time) (err error) {
 	gone := midnight+day <= reading.Second(expired.Unix())
 	for _, e := range entries {
 		if gone || strings.HasPrefix(e.Name, store.Unfinished) && e.Modified.Before(settled.Add(-time.Hour)) {
@@ -44,13 +44,13 @@ func (h *History) compactDay(ctx context.Context, midnight reading.Second, settl
 		return errors.Join(err, h.sweepNotes(ctx, midnight, settled))
 	}
 	ended, span := reading.Second(settled.Unix()), day
-	if midnight+day > ended {
+	if midnight+day+h.GrowsFor > ended {
 		span = hour
 	}
 	files, rewritten := h.parse(midnight, entries), false
 	for from := midnight; from+span <= min(ended, midnight+day); from += span {
 		within := slices.DeleteFunc(slices.Clone(files), func(f file) bool {
-			return f.aside || f.from < from || f.to > from+span || f.Modified.After(settled)
+			return f.aside || f.to <= from || f.to > from+span || f.Modified.After(settled)
 		})
 		for _, group := range overlapping(within) {
 			for _, batch := range batches(group) {

@@ -140,7 +140,7 @@ func (c *cursor) decode(chunks []parquet.ColumnChunk) error {
 		c.rows[i] = Bin{Standing: unknownStanding}
 	}
 	for column, chunk := range chunks {
-		if c.want.keysOnly && !slices.Contains(keyColumns, column) {
+		if c.want.keysOnly && !slices.Contains(keyColumns, column) || c.want.forAnswers && (column == manifestColumn || column == partsColumn) {
 			continue
 		}
 		if err := c.decodeColumn(column, chunk); err != nil {

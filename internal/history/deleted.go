@@ -92,6 +92,13 @@ func (h *History) Remove(ctx context.Context, d *Deleted) error {
 	if err := h.purgeAll(ctx, time.UnixMilli(d.DeletedMS)); err != nil {
 		return err
 	}
+	c, err := h.catalog(ctx, everything.from, everything.to)
+	if err == nil {
+		err = h.removeStaleSums(ctx, c, time.Unix(lastDate, 0))
+	}
+	if err != nil {
+		return err
+	}
 	return h.Store.Remove(ctx, h.pathOf(d))
 }
 

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gridline/gridline/internal/history/store"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
@@ -17,7 +18,8 @@ type span struct{ from, to reading.Second }
 
 // confirmExpiry moves the time of expiry back to where the store agrees, since that time comes from a clock, and the store is the only copy.
 // A day goes only when the bins of later days cover as long as bins are kept, and a day more. The time that a clock has skipped is not in them.
-func (h *History) confirmExpiry(ctx context.Context, midnights []reading.Second, settled, expired time.Time) (time.Time, error) {
+func (h *History) confirmExpiry(ctx context.Context, days map[reading.Second][]store.Entry, settled, expired time.Time) (time.Time, error) {
+	midnights := slices.Sorted(maps.Keys(days))
 	needed := (reading.Second(settled.Unix()-expired.Unix())+day/2)/day*day + day
 	for _, readBins := range []bool{false, true} { // the files' names are enough to tell, most of the time, that nothing is due
 		if len(midnights) == 0 || int64(midnights[0]+day) > expired.Unix() {
@@ -26,7 +28,7 @@ func (h *History) confirmExpiry(ctx context.Context, midnights []reading.Second,
 		lacking, first := needed, len(midnights)
 		for lacking > 0 && first > 0 {
 			first--
-			seconds, err := h.secondsOf(ctx, midnights[first], readBins)
+			seconds, err := h.secondsOf(ctx, h.parse(midnights[first], days[midnights[first]]), readBins)
 			if err != nil {
 				return time.Time{}, err
 			}
@@ -38,13 +40,9 @@ func (h *History) confirmExpiry(ctx context.Context, midnights []reading.Second,
 }
 
 // secondsOf returns how many seconds of a day lie in the span of a file, or if it is to read them, in a bin.
-func (h *History) secondsOf(ctx context.Context, midnight reading.Second, readBins bool) (reading.Second, error) {
-	entries, err := h.Store.List(ctx, h.folderOf(midnight))
-	if err != nil {
-		return 0, err
-	}
+func (h *History) secondsOf(ctx context.Context, files []file, readBins bool) (reading.Second, error) {
 	oldest := map[span][]file{} // of the files with one span, those with the oldest query
-	for _, f := range h.parse(midnight, entries) {
+	for _, f := range files {
 		if others := oldest[span{f.from, f.to}]; others == nil || f.first < others[0].first {
 			oldest[span{f.from, f.to}] = []file{f}
 		} else if f.first == others[0].first {

@@ -45,8 +45,10 @@ func (f *file) covers(b *Bin) bool {
 }
 
 func (h *History) folderOf(midnight reading.Second) string {
-	return path.Join(h.Cluster, time.Unix(int64(midnight), 0).UTC().Format(dayFolder))
+	return path.Join(h.Cluster, nameOfDay(midnight))
 }
+
+func nameOfDay(s reading.Second) string { return time.Unix(int64(s), 0).UTC().Format(dayFolder) }
 
 // days returns the start of each day that has a folder, and that overlaps a span.
 func (h *History) days(ctx context.Context, from, to reading.Second) (midnights []reading.Second, err error) {

@@ -10,7 +10,9 @@
 // With later graces, a bin has additions: further rows, by the bin in which their readings were due. Each row names the next, and one
 // without readings is written too. So the rules hold for every row, and a reader can tell from the rows alone whether a bin is whole up to a cut-off.
 //
-// Every file is Parquet with one row for each bin or addition, in order of query and time. docs/history.md describes the layout.
+// Answers for long steps come from sums of hours, days and months, which are a cache of the bins (see Sum).
+//
+// A file of bins is Parquet with one row for each bin or addition, in order of query and time. docs/history.md describes the layout.
 package history
 
 import (
@@ -34,6 +36,9 @@ type History struct {
 	MaxBytes int             // that the sums and open files of one call of Answer may take; 0 for no limit
 	Standing map[uint64]bool // the first generations of the queries that exist, whose bins go only when they expire
 	Masked   Masked          // their bins are not answered with, but stay where they are, since a mask can be undone
+
+	GrowsFor reading.Second // how long after its end a bin can get additions
+	TendFrom reading.Second // Compact and Sum pass over the days that end by then
 }
 
 // A Bin is one query's readings of some seconds, and a row of a file.

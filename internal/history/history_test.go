@@ -188,12 +188,12 @@ func TestSumsThatLackBinsAreHeldOnlyWithinTheMemory(t *testing.T) {
 	f := newFixture(t)
 	f.MaxBytes = 1 << 20
 	var bins []Bin
-	for hours := range 200 {
-		bins = append(bins, f.bin(f.queries[0], tuesday.Add(time.Duration(hours)*time.Hour), 1, []uint16{16380}))
+	for days := range 200 {
+		bins = append(bins, f.bin(f.queries[0], tuesday.AddDate(0, 0, days), 1, []uint16{16380}))
 	}
 	f.check(f.Write(t.Context(), bins))
-	for step, want := range map[int64]error{binS: nil, 3600: ErrTooLarge} {
-		p, err := NewPeriod(&api.HistoryRequest{FromMS: tuesday.UnixMilli(), ToMS: tuesday.Add(200 * time.Hour).UnixMilli(), StepS: step}, binS)
+	for step, want := range map[int64]error{3600: nil, 2 * 86400: ErrTooLarge} {
+		p, err := NewPeriod(&api.HistoryRequest{FromMS: tuesday.UnixMilli(), ToMS: tuesday.AddDate(0, 0, 200).UnixMilli(), StepS: step}, binS)
 		if f.check(err); !errors.Is(f.Answer(t.Context(), f.queries, p, func(*Answer) {}), want) {
 			t.Errorf("steps of %d s do not give %v", step, want)
 		}

@@ -110,9 +110,10 @@ func parseHours(text string) (first, last int, ok bool) {
 	return int(start), int(end+23) % 24, err1 == nil && err2 == nil && start < 24 && end <= 24 && start != end
 }
 
-// countBins goes a quarter hour at a time, since every zone's hours begin on one.
+// quarter is a quarter hour. Every zone's hours begin on one.
+const quarter = 900
+
 func (p *Period) countBins() {
-	const quarter = 900
 	p.selected = make([]int, max(p.hoursInCycle, int((p.to-p.from)/p.step)))
 	for start := p.from; start < p.to; {
 		end := min(start/quarter*quarter+quarter, start+p.step-(start-p.from)%p.step)

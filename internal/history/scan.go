@@ -13,11 +13,13 @@ import (
 
 // A selection is the bins of some queries that start in a span.
 type selection struct {
-	from, to    reading.Second
-	generations []uint64 // ascending; nil means all
-	keysOnly    bool     // only the keyColumns are read
-	recorded    bool     // only the bins that were not imported
-	since       int64    // only the bins whose ImportedMS is at least this
+	from, to      reading.Second
+	generations   []uint64 // ascending; nil means all
+	least, beyond uint64   // only the generations from least on, and before beyond unless that is 0
+	forAnswers    bool     // what only imports need is not read
+	keysOnly      bool     // only the keyColumns are read
+	recorded      bool     // only the bins that were not imported
+	since         int64    // only the bins whose ImportedMS is at least this
 
 	memory *allowance // is charged for the open files; nil for no limit
 }
@@ -29,6 +31,9 @@ var (
 
 // hasAny reports whether any generation from first to last is selected.
 func (s *selection) hasAny(first, last uint64) bool {
+	if first, last = max(first, s.least), min(last, s.beyond-1); first > last {
+		return false
+	}
 	i, _ := slices.BinarySearch(s.generations, first)
 	return s.generations == nil || i < len(s.generations) && s.generations[i] <= last
 }

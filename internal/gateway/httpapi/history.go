@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -48,6 +49,8 @@ type historyHandlers struct {
 	brief   chan struct{} // and one of the brief turn
 	deleted deletedWriter
 	hours   hourLocks
+
+	changedMS atomic.Int64 // when a request last changed some old days
 }
 
 func newHistoryHandlers(ctx context.Context, b *backend, o Options) *historyHandlers {

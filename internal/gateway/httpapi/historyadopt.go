@@ -38,6 +38,7 @@ func (h *historyHandlers) adopt(ctx context.Context, in *struct{ Body api.Adopti
 		return nil, err
 	}
 	done, err := useStore(ctx, h, a.run)
+	h.noteChange()
 	switch {
 	case errors.Is(err, errNoSuchHistory):
 		err = refuse(http.StatusNotFound, "body.cluster", "the store has no history in a folder %q; copy that there from the old cluster's store, and restore again", a.Cluster)

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -130,15 +132,22 @@ func (h *historyHandlers) removeHistory(ctx context.Context, in *struct {
 		return nil, err
 	}
 	return useStore(ctx, h, func(ctx context.Context, kept *history.History) (*struct{}, error) {
+		defer h.noteChange()
 		kept.Standing = standing
 		return nil, kept.Remove(ctx, d)
 	})
 }
 
+func (h *historyHandlers) noteChange() { h.changedMS.Store(time.Now().UnixMilli()) }
+
 // keepCompacting compacts the store from time to time. Each gateway leaves files alone for longer
 // than the one before it by name, so the first that is up does the work.
+//
+// A bucket charges for each listing. So it looks at the old days only a few times a day, and after it has changed some.
 func (h *historyHandlers) keepCompacting() {
 	const every, settle, stagger = 5 * time.Minute, time.Minute, 20 * time.Minute
+	const allDaysEvery, recent = 6 * time.Hour, 24 * 3600
+	var allDaysDue time.Time
 	for ticker := time.NewTicker(every); ; {
 		select {
 		case <-ticker.C:
@@ -168,7 +177,15 @@ func (h *historyHandlers) keepCompacting() {
 		}
 		slices.Sort(gateways)
 		rank, _ := slices.BinarySearch(gateways, h.name)
-		if err := kept.Compact(h.ctx, now.Add(-settle-time.Duration(rank)*stagger), now.AddDate(0, 0, -c.HistoryDays)); err != nil && h.ctx.Err() == nil {
+		began, wait := time.Now(), time.Duration(rank)*stagger
+		kept.GrowsFor = c.Schedule.Last().Delay
+		if began.After(allDaysDue) || began.Sub(time.UnixMilli(h.changedMS.Load())) < wait+settle+3*every {
+			allDaysDue = began.Add(allDaysEvery)
+		} else {
+			kept.TendFrom = reading.Second(now.Unix()) - recent
+		}
+		err = kept.Compact(h.ctx, now.Add(-settle-wait), now.AddDate(0, 0, -c.HistoryDays))
+		if err = errors.Join(err, kept.Sum(h.ctx, now.Add(time.Since(began)-wait))); err != nil && h.ctx.Err() == nil {
 			h.log.Error("cannot compact history", "error", err)
 		}
 	}

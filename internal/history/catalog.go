@@ -1,0 +1,131 @@
+package history
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/gridline/gridline/internal/history/store"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// sumsFolder has a folder for each day. The sums of a month are in that of its first.
+const sumsFolder = "_sums"
+
+// A unit is what each sum of a file is of, in UTC.
+type unit rune
+
+const ofHour, ofDay, ofMonth unit = 'h', 'd', 'm'
+
+// monthOf returns the month that has a second.
+func monthOf(s reading.Second) span {
+	year, month, _ := time.Unix(int64(s), 0).UTC().Date()
+	first := time.Date(year, month, 1, 0, 0, 0, 0, time.UTC)
+	return span{reading.Second(first.Unix()), reading.Second(first.AddDate(0, 1, 0).Unix())}
+}
+
+func dayAt(midnight reading.Second) span { return span{midnight, midnight + day} }
+
+// A catalog is the files of some days, by their midnights.
+type catalog struct {
+	bins map[reading.Second][]file
+	sums map[reading.Second][]sumFile
+}
+
+// lastDate is the last second whose year has four digits.
+const lastDate = 253402300799
+
+// listDays lists the folders of the days that overlap a span.
+func (h *History) listDays(ctx context.Context, parent string, from, to reading.Second) (map[reading.Second][]store.Entry, error) {
+	folders, err := store.ListFolders(ctx, h.Store, parent, nameOfDay(from), nameOfDay(min(to-1, lastDate)))
+	days := make(map[reading.Second][]store.Entry, len(folders))
+	for name, entries := range folders {
+		if t, notDay := time.Parse(dayFolder, name); notDay == nil {
+			days[reading.Second(t.Unix())] = entries
+		}
+	}
+	return days, err
+}
+
+// catalog lists the days that overlap a span. As files does, it believes only a listing that shows nothing new.
+func (h *History) catalog(ctx context.Context, from, to reading.Second) (*catalog, error) {
+	first, err := h.listDays(ctx, h.Cluster, from, to)
+	if err != nil {
+		return nil, err
+	}
+	c := &catalog{bins: map[reading.Second][]file{}, sums: map[reading.Second][]sumFile{}}
+	second, err := h.listDays(ctx, h.Cluster, from, to)
+	either := maps.Clone(first)
+	maps.Copy(either, second)
+	for midnight := range either {
+		if slices.EqualFunc(first[midnight], second[midnight], func(a, b store.Entry) bool { return a.Name == b.Name }) {
+			c.bins[midnight] = h.parse(midnight, second[midnight])
+		} else if err == nil {
+			c.bins[midnight], err = h.files(ctx, midnight)
+		}
+	}
+	if err != nil || to-from < hour {
+		return c, err
+	}
+	sums, err := h.listDays(ctx, path.Join(h.Cluster, sumsFolder), from, to)
+	for midnight, entries := range sums {
+		for _, e := range entries {
+			f := sumFile{Entry: e, path: path.Join(h.sumsOf(midnight), e.Name)}
+			if _, malformed := fmt.Sscanf(e.Name+"\n", sumName+"\n", &f.unit, &f.digest, &f.first, &f.last, &f.lastDueMS, &f.blocks); malformed != nil {
+				f.unit = 0
+			}
+			c.sums[midnight] = append(c.sums[midnight], f)
+		}
+		slices.SortFunc(c.sums[midnight], func(a, b sumFile) int { return cmp.Compare(a.first, b.first) })
+	}
+	return c, err
+}
+
+func (h *History) sumsOf(midnight reading.Second) string {
+	return path.Join(h.Cluster, sumsFolder, nameOfDay(midnight))
+}
+
+// midnights returns those of the days that have bins, in order.
+func (c *catalog) midnights() []reading.Second {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.bins)), func(midnight reading.Second) bool { return len(c.bins[midnight]) == 0 })
+}
+
+// digest is a hash of the names of some days' files. Those have a hash of their contents, so it changes with any bin.
+func (c *catalog) digest(days span) uint64 {
+	hash := xxhash.New()
+	for midnight := days.from; midnight < days.to; midnight += day {
+		for i := range c.bins[midnight] {
+			_, _ = hash.WriteString(c.bins[midnight][i].Name)
+		}
+		_, _ = hash.WriteString("/")
+	}
+	return hash.Sum64()
+}
+
+// current returns, in order, the files of sums that were made from just the bins that some days have now. It is nil unless they are all there.
+func (c *catalog) current(u unit, days span) (files []sumFile) {
+	digest, next := c.digest(days), uint64(0)
+	for _, f := range c.sums[days.from] {
+		if f.unit != u || f.digest != digest || f.first != next {
+			continue
+		}
+		if files, next = append(files, f), f.last+1; f.last == math.MaxUint64 {
+			return files
+		}
+	}
+	return nil
+}
+
+func lastDueOf(files []sumFile) (ms int64) {
+	for i := range files {
+		ms = max(ms, files[i].lastDueMS)
+	}
+	return ms
+}

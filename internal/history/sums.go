@@ -1,0 +1,201 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"maps"
+	"math"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// Sum adds up the bins of each compacted day, by the hour and as a whole, and then the days of each month. It removes the sums that
+// are out of date, and leaves alone what has ended or was written after the time settled.
+//
+// Sums are only a cache. Their names say which files they were made from, and a reader uses them only while a day has just those.
+// So whatever adds, replaces or removes bins need not know of them.
+func (h *History) Sum(ctx context.Context, settled time.Time) error {
+	c, err := h.catalog(ctx, h.TendFrom, everything.to)
+	if err != nil {
+		return err
+	}
+	failures := []error{h.removeStaleSums(ctx, c, settled)}
+	final := reading.Second(settled.Unix()) - h.GrowsFor
+	changed := false
+	for _, midnight := range c.midnights() {
+		files := c.bins[midnight]
+		if midnight+day <= final && (c.current(ofHour, dayAt(midnight)) == nil || c.current(ofDay, dayAt(midnight)) == nil) && compacted(files, settled) {
+			failures, changed = append(failures, h.sumDay(ctx, c, midnight)), true
+		}
+	}
+	if changed {
+		if c, err = h.catalog(ctx, monthOf(h.TendFrom).from, everything.to); err != nil {
+			return err
+		}
+	}
+	var month span
+	for _, midnight := range c.midnights() {
+		if midnight < month.to {
+			continue
+		}
+		if month = monthOf(midnight); month.to <= final && (changed || month.from >= h.TendFrom) && c.current(ofMonth, month) == nil {
+			failures = append(failures, h.sumMonth(ctx, c, month))
+		}
+	}
+	return errors.Join(slices.DeleteFunc(failures, func(err error) bool { return errors.Is(err, fs.ErrNotExist) })...) // its input has changed meanwhile
+}
+
+// compacted reports whether a day's files are as Compact leaves them, and were so by a time.
+func compacted(files []file, by time.Time) bool {
+	inUse := slices.DeleteFunc(slices.Clone(files), func(f file) bool { return f.aside })
+	return len(overlapping(inUse)) == len(inUse) && !slices.ContainsFunc(files, func(f file) bool { return f.Modified.After(by) })
+}
+
+// removeStaleSums removes the sums that were written by a time, and are not of the catalog's bins.
+func (h *History) removeStaleSums(ctx context.Context, c *catalog, by time.Time) error {
+	for midnight, files := range c.sums {
+		ofThisDay, ofItsMonth := c.digest(dayAt(midnight)), c.digest(monthOf(midnight))
+		for _, f := range files {
+			if f.unit != 0 && (f.digest == ofThisDay || f.digest == ofItsMonth) || f.Modified.After(by) {
+				continue
+			}
+			if err := h.Store.Remove(ctx, f.path); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (h *History) newSummer(ctx context.Context, c *catalog, u unit, days span) *summer {
+	return &summer{ctx: ctx, writer: sumWriter{store: h.Store, folder: h.sumsOf(days.from), open: sumFile{unit: u, digest: c.digest(days)}}}
+}
+
+func (h *History) sumDay(ctx context.Context, c *catalog, midnight reading.Second) error {
+	hours, whole := h.newSummer(ctx, c, ofHour, dayAt(midnight)), h.newSummer(ctx, c, ofDay, dayAt(midnight))
+	var rows chain
+	err := h.merge(ctx, c.bins[midnight], &selection{to: everything.to, forAnswers: true}, false, func(b *Bin) error {
+		if t := rows.next(b, math.MaxInt64); t != nil {
+			hours.add(t, t.start/hour*hour, b.NextDueMS)
+			whole.add(t, midnight, b.NextDueMS)
+		}
+		return hours.err
+	})
+	if err != nil {
+		return err
+	}
+	return errors.Join(hours.finish(), whole.finish())
+}
+
+// sumMonth does nothing until each of the month's days has its sums. It takes a few queries at a time, to bound memory.
+func (h *History) sumMonth(ctx context.Context, c *catalog, month span) error {
+	var days [][]sumFile
+	bytesUpTo := map[uint64]uint64{math.MaxUint64: sumReadBytes} // of the blocks that end with a generation
+	for midnight := month.from; midnight < month.to; midnight += day {
+		files := c.current(ofDay, dayAt(midnight))
+		if days = append(days, files); files == nil && len(c.bins[midnight]) > 0 {
+			return nil
+		}
+		for i := range files {
+			blocks, err := readSumIndex(ctx, h.Store, &files[i])
+			if err != nil {
+				return h.discardIfDamaged(ctx, files, err)
+			}
+			for _, b := range blocks {
+				bytesUpTo[b.Last] += b.Size
+			}
+		}
+	}
+	whole, lastDueMS := h.newSummer(ctx, c, ofMonth, month), lastDueOf(slices.Concat(days...))
+	var first, bytes uint64
+	for _, last := range slices.Sorted(maps.Keys(bytesUpTo)) {
+		if bytes += bytesUpTo[last]; bytes < sumReadBytes {
+			continue
+		}
+		terms := map[uint64][]term{}
+		for _, files := range days {
+			r := sumReader{store: h.Store, want: &selection{least: first, beyond: last + 1}, visit: func(t *term) {
+				terms[t.generation] = append(terms[t.generation], *t)
+				t.speeds, t.weights = nil, nil
+			}}
+			if err := r.read(ctx, files); err != nil {
+				return h.discardIfDamaged(ctx, files, err)
+			}
+		}
+		for _, generation := range slices.Sorted(maps.Keys(terms)) {
+			for i := range terms[generation] {
+				whole.add(&terms[generation][i], month.from, lastDueMS)
+			}
+		}
+		first, bytes = last+1, 0
+	}
+	return whole.finish()
+}
+
+// discardIfDamaged takes the error of reading some sums. If they are damaged it removes them, so that they are made again.
+func (h *History) discardIfDamaged(ctx context.Context, files []sumFile, err error) error {
+	if !errors.Is(err, errDamaged) {
+		return err
+	}
+	h.Log.Error("passed over some sums of history, which will be made again", "error", err)
+	for _, f := range files {
+		_ = h.Store.Remove(ctx, f.path) // or the next reader tries again
+	}
+	return nil
+}
+
+// A summer adds up the consecutive terms that have the same origin, and writes their sums. It rounds nothing, so an answer is the same with them or without.
+type summer struct {
+	ctx    context.Context
+	writer sumWriter
+	err    error
+
+	sum       term
+	begun     bool
+	lastDueMS int64
+	weights   [reading.MaxSpeed + 1]int64
+	used      [reading.MaxSpeed/64 + 1]uint64 // a bit for each speed
+}
+
+// add counts a term in the sum that begins at a second. Any rows that it has or awaits are due by a time.
+func (s *summer) add(t *term, start reading.Second, lastDueMS int64) {
+	of := t.origin
+	if of.start = start; of != s.sum.origin {
+		s.flush()
+	}
+	if s.begun, s.sum.origin, s.lastDueMS = true, of, max(s.lastDueMS, lastDueMS); t.totals.Weight > maxWeight-s.sum.totals.Weight {
+		return
+	}
+	for i, speed := range t.speeds {
+		s.weights[speed] += t.weights[i]
+		s.used[uint32(speed)/64] |= 1 << (uint32(speed) % 64)
+	}
+	s.sum.slack += t.slack
+	s.sum.totals.Add(t.totals)
+	s.sum.wholeBins.add(&t.wholeBins)
+}
+
+func (s *summer) flush() {
+	for word, used := range &s.used {
+		for ; used != 0; used &= used - 1 {
+			speed := 64*word + bits.TrailingZeros64(used)
+			s.sum.speeds, s.sum.weights = append(s.sum.speeds, int32(speed)), append(s.sum.weights, s.weights[speed])
+			s.weights[speed], s.used[word] = 0, 0
+		}
+	}
+	if s.begun && s.err == nil {
+		s.err = s.writer.add(s.ctx, &s.sum, s.lastDueMS)
+	}
+	s.sum, s.begun, s.lastDueMS = term{speeds: s.sum.speeds[:0], weights: s.sum.weights[:0]}, false, 0
+}
+
+func (s *summer) finish() error {
+	if s.flush(); s.err != nil {
+		return s.err
+	}
+	return s.writer.finish(s.ctx, math.MaxUint64)
+}

@@ -1,0 +1,70 @@
+package history
+
+import (
+	"github.com/gridline/gridline/internal/model/observation"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/quantile/sketch"
+)
+
+// maxWeight keeps sums from overflowing. Only made-up counts come near it, and a bin that would exceed it is taken as missing.
+const maxWeight = 1 << 62
+
+// A term is something that an answer adds up: one row of a bin, or the stored sum of an hour, a day or a month.
+type term struct {
+	origin
+	speeds  []int32
+	weights []int64
+	slack   uint64
+	totals  sketch.Totals
+	wholeBins
+}
+
+// An origin says what a term is of.
+type origin struct {
+	generation uint64
+	query      string
+	start      reading.Second
+	binLength  reading.Second
+}
+
+// wholeBins describes the bins of which all rows up to the cut-off have been added.
+type wholeBins struct {
+	bins, imported           int
+	mayGrow, standingUnknown bool
+	facts                    observation.Facts
+}
+
+func (w *wholeBins) add(other *wholeBins) {
+	w.bins, w.imported = w.bins+other.bins, w.imported+other.imported
+	w.mayGrow, w.standingUnknown = w.mayGrow || other.mayGrow, w.standingUnknown || other.standingUnknown
+	w.facts.Add(other.facts)
+}
+
+// A chain makes terms of rows that come in order, so that a bin's additions follow it.
+type chain struct {
+	awaited key               // the addition that the last bin needs next
+	facts   observation.Facts // of that bin
+	term    term
+}
+
+// next returns what a row adds, if additions count that were due before a time. It is nil for one that comes after a gap or after that time.
+// The term is valid until the next call.
+func (c *chain) next(b *Bin, dueBeforeMS int64) *term {
+	if b.DueMS == 0 {
+		c.facts = b.facts()
+	} else if b.key() != c.awaited {
+		return nil
+	}
+	standing, known := b.standing()
+	t := &c.term
+	t.origin, t.speeds, t.weights, t.slack = origin{b.Generation, b.Query, b.Start(), reading.Second(b.Seconds)}, b.Speeds, b.Weights, b.Slack
+	t.totals, t.wholeBins = sketch.Totals{Count: b.Count, Standing: standing, Weight: b.Weight, Sum: b.Sum}, wholeBins{standingUnknown: !known}
+	if b.NextDueMS != 0 && b.NextDueMS < dueBeforeMS {
+		c.awaited = key{b.Generation, b.StartMS, b.NextDueMS}
+		return t
+	}
+	if t.bins, t.mayGrow, t.facts = 1, b.NextDueMS != 0, c.facts; b.ImportedMS != 0 {
+		t.imported = 1
+	}
+	return t
+}
