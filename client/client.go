@@ -103,6 +103,9 @@ func (c *Client) callWithin(ctx context.Context, timeout time.Duration, method, 
 			return err
 		}
 		defer reply.Close()
+		if large, ok := out.(interface{ read(io.Reader) error }); ok {
+			return large.read(reply)
+		}
 		text, err := io.ReadAll(reply)
 		if err != nil || out == nil || len(text) == 0 && method == http.MethodPost {
 			return err

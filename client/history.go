@@ -1,8 +1,13 @@
 package client
 
 import (
+	"bufio"
+	"bytes"
+	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"time"
@@ -15,9 +20,35 @@ const historyTimeout = 5 * time.Minute
 
 // History returns an answer for each step of each query: first all the steps of the first query, and so on.
 func (c *Client) History(ctx context.Context, r api.HistoryRequest) ([]api.Answer, error) {
-	var h api.History
+	var h historyReply
 	err := c.callWithin(ctx, c.options.Timeout+historyTimeout, http.MethodPost, "/v1/history", r, &h)
 	return h.Answers, err
+}
+
+type historyReply api.History
+
+// read takes the reply a line at a time, if it has an answer on each, as a gateway writes it.
+func (h *historyReply) read(body io.Reader) error {
+	const head, tail, longestLine = "{\"answers\":[\n", "]}", 1 << 20
+	in := bufio.NewReader(body)
+	if first, _ := in.Peek(len(head)); string(first) != head {
+		return json.NewDecoder(in).Decode((*api.History)(h))
+	}
+	lines := bufio.NewScanner(in)
+	lines.Buffer(make([]byte, 64<<10), longestLine)
+	var p parser
+	h.Answers = nil
+	for lines.Scan(); lines.Scan(); {
+		if string(lines.Bytes()) == tail {
+			_, err := io.Copy(io.Discard, in) // so that the connection can be used again
+			return err
+		}
+		h.Answers = append(h.Answers, api.Answer{})
+		if _, err := p.parse(bytes.TrimSuffix(lines.Bytes(), []byte(",")), &h.Answers[len(h.Answers)-1]); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(lines.Err(), io.ErrUnexpectedEOF)
 }
 
 // Import adds bins that were made from old readings, and says which of them were not taken. Doing so again is harmless.

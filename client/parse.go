@@ -115,6 +115,9 @@ func (p *parser) parseFast(data []byte, a *api.Answer) *seenQuery {
 	if a.Final = s.has(`,"final":true`); !a.Final {
 		s.skip(`,"final":false`)
 	}
+	if s.has(`,"imported":`) {
+		a.Imported = s.number()
+	}
 	if empty {
 		if a.Count = s.skip(`,"count":`).integer(); s.bad || string(s.rest) != "}" {
 			return nil

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"text/tabwriter"
 	"time"
 
@@ -23,11 +24,16 @@ type historyCommand struct {
 	Rm      historyRemoveCommand  `cmd:"" help:"Remove the history of a deleted query, for good."`
 }
 
-// binFlags choose queries and bins within a period, and what to ask of them.
+// binFlags choose queries, and what to ask of their bins.
 type binFlags struct {
-	IDs         []string     `arg:"" optional:"" name:"id" help:"The queries' ids. A * stands for any text."`
-	Search      string       `placeholder:"NAME" help:"The queries whose name or id contains these words."`
-	Generation  uint64       `help:"For a deleted query: its generation, as \"gridline history list\" shows it."`
+	IDs        []string `arg:"" optional:"" name:"id" help:"The queries' ids. A * stands for any text."`
+	Search     string   `placeholder:"NAME" help:"The queries whose name or id contains these words."`
+	Generation uint64   `help:"For a deleted query: its generation, as \"gridline history list\" shows it."`
+	periodFlags
+}
+
+// periodFlags choose bins within a period, what to ask of them, and how to show that.
+type periodFlags struct {
 	Step        flags.Span   `placeholder:"15m" help:"Give a row for each step of this length. By default one for the whole period."`
 	By          string       `enum:",hour,weekday-hour" default:"" placeholder:"hour|weekday-hour" help:"Give a row for each hour of the day, or of the week."`
 	Days        string       `placeholder:"mon-fri" help:"Only these days."`
@@ -48,57 +54,99 @@ type step struct {
 	number int
 }
 
-// fetch returns the steps of a period that have any selected bin, query by query. It divides a request that is too large.
+// fetch returns the steps that eachStep visits.
 func (f *binFlags) fetch(ctx context.Context, c *client.Client, queries []api.Registered, from, to flags.LocalTime) (steps []step, _ error) {
+	err := f.eachStep(ctx, c, queries, from, to, func(s *step) { steps = append(steps, *s) })
+	return steps, err
+}
+
+// eachStep visits the steps of a period that have any selected bin, query by query. It divides them among requests, of which a few are under way at once.
+func (f *binFlags) eachStep(ctx context.Context, c *client.Client, queries []api.Registered, from, to flags.LocalTime, visit func(*step)) error {
+	const requestsAtOnce = 3
 	city, err := c.City(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	whole, err := f.request(from, to, int64(city.HistoryBinS))
+	if whole.Generation = f.Generation; err != nil {
+		return err
+	}
+	parts, err := divide(whole, queries, city.HistoryBinS)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	var ids []string
-	for _, q := range queries {
-		ids = append(ids, q.ID)
-	}
-	defer showWaiting("Reading history")()
-	const mostAnswers = 100_000
-	perQuery, longest := int64(7*24), whole.ToMS-whole.FromMS
-	if whole.StepS > 0 {
-		perQuery, longest = longest/1000/whole.StepS, history.MaxSteps*whole.StepS*1000
-	}
-	for some := range slices.Chunk(ids, int(max(1, mostAnswers/perQuery))) {
-		byQuery := make([][]step, len(some))
-		for r, before := whole, 0; r.FromMS < whole.ToMS; r.FromMS, before = r.ToMS, before+history.MaxSteps {
-			r.Queries, r.ToMS = some, min(whole.ToMS, r.FromMS+longest)
-			period, err := history.NewPeriod(&r, city.HistoryBinS)
-			if bad, ok := errors.AsType[*history.FieldError](err); ok {
-				return nil, fmt.Errorf("--%s: %s", strings.Split(bad.Field, "_")[0], bad.Problem)
-			}
-			answers, err := c.History(ctx, r)
-			if err != nil {
-				return nil, err
-			}
-			for i, a := range answers {
-				if query, n := i/period.Steps(), i%period.Steps(); period.Selects(n) {
-					byQuery[query] = append(byQuery[query], step{a, before + n})
-				}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	bar := newProgressBar("Reading history")
+	defer bar.end()
+	var replies []func() ([]api.Answer, error)
+	var s step
+	for i, part := range parts {
+		for len(replies) < min(requestsAtOnce, len(parts)-i) {
+			r := parts[i+len(replies)].HistoryRequest
+			reply := sync.OnceValues(func() ([]api.Answer, error) { return c.History(ctx, r) })
+			replies = append(replies, reply)
+			go reply()
+		}
+		answers, err := replies[0]()
+		if replies = slices.Delete(replies, 0, 1); err != nil {
+			return err
+		}
+		for j := range answers {
+			if n := j % part.period.Steps(); part.period.Selects(n) {
+				s = step{answers[j], part.before + n}
+				visit(&s)
 			}
 		}
-		steps = append(steps, slices.Concat(byQuery...)...)
+		bar.show(float64(i+1) / float64(len(parts)))
 	}
-	if len(steps) == 0 {
+	return nil
+}
+
+// A requestPart is a request for some of a period's steps.
+type requestPart struct {
+	api.HistoryRequest
+	period *history.Period
+	before int // steps
+}
+
+// divide returns requests that together give all the steps of each query in turn.
+func divide(whole api.HistoryRequest, queries []api.Registered, binS int) (parts []requestPart, _ error) {
+	const mostAnswers = 16_000
+	var spans []requestPart
+	steps, selected := 0, false
+	for r := whole; r.FromMS < whole.ToMS; r.FromMS = r.ToMS {
+		if whole.StepS > 0 {
+			r.ToMS = min(whole.ToMS, r.FromMS+history.MaxSteps*whole.StepS*1000)
+		}
+		period, err := history.NewPeriod(&r, binS)
+		if bad, ok := errors.AsType[*history.FieldError](err); ok {
+			return nil, fmt.Errorf("--%s: %s", strings.Split(bad.Field, "_")[0], bad.Problem)
+		}
+		spans, steps = append(spans, requestPart{r, period, steps}), steps+period.Steps()
+		for n := range period.Steps() {
+			selected = selected || period.Selects(n)
+		}
+	}
+	if !selected {
 		return nil, errors.New("--days and --hours leave nothing of the period")
 	}
-	return steps, nil
+	for some := range slices.Chunk(queries, max(1, mostAnswers/steps)) {
+		for _, part := range spans {
+			for _, q := range some {
+				part.Queries = append(part.Queries, q.ID)
+			}
+			parts = append(parts, part)
+		}
+	}
+	return parts, nil
 }
 
 // unwrittenFor is how long after its end a bin may not be there yet.
 const unwrittenFor = 10 * time.Second
 
 // request moves the period's start back to that of a step, and its end to that of the last whole one.
-func (f *binFlags) request(from, to flags.LocalTime, binS int64) (r api.HistoryRequest, err error) {
+func (f *periodFlags) request(from, to flags.LocalTime, binS int64) (r api.HistoryRequest, err error) {
 	zone, err := f.zone()
 	if err != nil {
 		return r, err
@@ -123,7 +171,7 @@ func (f *binFlags) request(from, to flags.LocalTime, binS int64) (r api.HistoryR
 		return r, fmt.Errorf("the period has no whole step of %v that has ended", time.Duration(unit)*time.Second)
 	}
 	r = api.HistoryRequest{
-		Generation: f.Generation, FromMS: 1000 * first, ToMS: 1000 * (end - (end-first)%unit), StepS: int64(f.Step), GroupBy: strings.ReplaceAll(f.By, "-", "_"),
+		FromMS: 1000 * first, ToMS: 1000 * (end - (end-first)%unit), StepS: int64(f.Step), GroupBy: strings.ReplaceAll(f.By, "-", "_"),
 		Days: f.Days, Hours: f.Hours, Partial: f.Partial, Quantiles: quantilesOf(f.Percentiles), ThresholdsMPS: f.allToMPS(f.Above),
 	}
 	if f.Days+f.Hours+f.By != "" {
@@ -151,15 +199,13 @@ func (c *historyShowCommand) Run(ctx context.Context, apiClient *client.Client) 
 	if err != nil {
 		return err
 	}
-	steps, err := c.fetch(ctx, apiClient, queries, c.From, c.To)
+	t, err := c.newTable(queries)
 	if err != nil {
 		return err
 	}
 	var all api.History
-	t := c.newTable(queries)
-	for _, s := range steps {
-		all.Answers = append(all.Answers, s.Answer)
-		t.addStep(&s)
+	if err := c.eachStep(ctx, apiClient, queries, c.From, c.To, t.collect(&all)); err != nil {
+		return err
 	}
 	return c.output(t, all)
 }

@@ -69,7 +69,10 @@ func (c *historyCompareCommand) Run(ctx context.Context, apiClient *client.Clien
 		return fmt.Errorf("%w, so they cannot be set side by side", err)
 	}
 	var all []comparison
-	t := c.newTable(queries)
+	t, err := c.newTable(queries)
+	if err != nil {
+		return err
+	}
 	if cut != "" {
 		t.notes = append(t.notes, cut)
 	}
@@ -128,7 +131,7 @@ func (c *historyCompareCommand) cutAlike(newest time.Time) (words string, alike 
 }
 
 // checkPairs makes sure that the steps at the same place in both periods are alike.
-func (f *binFlags) checkPairs(before, after []step) error {
+func (f *periodFlags) checkPairs(before, after []step) error {
 	if !slices.EqualFunc(before, after, func(a, b step) bool { return a.Query == b.Query }) {
 		return errors.New("the periods have different numbers of steps")
 	}

@@ -1,23 +1,18 @@
 package main
 
 import (
-	"encoding/csv"
+	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"math"
 	"os"
 	"path/filepath"
-	"reflect"
 	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
 
-	"github.com/parquet-go/parquet-go"
-
 	"github.com/gridline/gridline/api"
-	"github.com/gridline/gridline/internal/gateway/export"
 )
 
 // zoneFlag chooses the zone of the times that people type and read.
@@ -51,29 +46,43 @@ func (f zoneFlag) zoneName() (string, error) {
 	return "", errors.New("give --tz, since this machine's time zone has no name")
 }
 
-// A historyTable is rows for people or for a file, in the user's unit and zone. Its columns are those that any row has.
+// A historyTable is rows for people or for a file, in the user's unit and zone.
 type historyTable struct {
-	*binFlags
-	zone      *time.Location
+	*periodFlags
+	table
 	labels    map[string]string // by id
 	mixedWith map[string]string // likewise
-	columns   []string
-	rows      []map[string]any // of strings, int64s, float64s and times
 	notes     []string
+
+	percentiles, thresholds map[float64]string // the names of their columns
 }
 
-func (f *binFlags) newTable(queries []api.Registered) *historyTable {
-	zone, _ := f.zone() // it has been checked
-	t := &historyTable{binFlags: f, zone: zone, labels: labelsOf(queries), mixedWith: map[string]string{}}
+// newTable returns an empty table. One for a file waits beside that, in a file without a name.
+func (f *periodFlags) newTable(queries []api.Registered) (*historyTable, error) {
+	zone, err := f.zone()
+	t := &historyTable{
+		periodFlags: f, table: table{zone: zone, indexes: map[string]int64{}, spool: new(bytes.Buffer)},
+		labels: labelsOf(queries), mixedWith: map[string]string{}, percentiles: map[float64]string{}, thresholds: map[float64]string{},
+	}
 	for _, q := range queries {
 		t.mixedWith[q.ID] = q.MixedWith
 	}
-	return t
+	if f.Out == "" || err != nil {
+		return t, err
+	} else if ending := filepath.Ext(f.Out); ending != ".csv" && ending != ".parquet" {
+		return nil, fmt.Errorf("--out %s: the name must end in .csv or .parquet", f.Out)
+	}
+	spool, err := os.CreateTemp(filepath.Dir(f.Out), ".gridline-")
+	if err != nil {
+		return nil, fmt.Errorf("--out %s: %w", f.Out, errors.Unwrap(err))
+	}
+	t.spool = spool
+	return t, os.Remove(spool.Name())
 }
 
 // addRow begins a row that says which query and step it is about.
 func (t *historyTable) addRow(s *step) {
-	t.rows = append(t.rows, map[string]any{})
+	t.newRow()
 	if t.Out == "" {
 		t.set("query", t.labels[s.Query])
 	} else if t.set("query", s.Query); t.labels[s.Query] != s.Query {
@@ -88,17 +97,25 @@ func (t *historyTable) addRow(s *step) {
 	if t.By != "" {
 		t.set("hour", int64(s.number%24))
 	} else if t.Step > 0 {
-		t.set("start", time.UnixMilli(s.StartMS).In(t.zone))
+		t.set("start", time.UnixMilli(s.StartMS))
 	}
+}
+
+// collect returns a function that adds a step to the table, or to a list if that is to be printed as JSON.
+func (t *historyTable) collect(list *api.History) func(*step) {
+	if t.JSON && t.Out == "" {
+		return func(s *step) { list.Answers = append(list.Answers, s.Answer) }
+	}
+	return t.addStep
 }
 
 func (t *historyTable) addStep(s *step) {
 	t.addRow(s)
 	if t.Step == 0 && (t.By == "" || t.Out != "") {
-		t.set("start", time.UnixMilli(s.StartMS).In(t.zone))
+		t.set("start", time.UnixMilli(s.StartMS))
 	}
 	if t.Step == 0 && t.By == "" || t.Out != "" {
-		t.set("end", time.UnixMilli(s.EndMS).In(t.zone))
+		t.set("end", time.UnixMilli(s.EndMS))
 	}
 	if t.Out == "" {
 		t.set("status", statusOf(&s.Answer))
@@ -114,14 +131,19 @@ func (t *historyTable) addStep(s *step) {
 		t.set("readings", int64(s.Count))
 	}
 	for _, v := range s.Values {
-		t.setSpeed(percentileName(v.Quantile), v)
+		if t.percentiles[v.Quantile] == "" {
+			t.percentiles[v.Quantile] = percentileName(v.Quantile)
+		}
+		t.setSpeed(t.percentiles[v.Quantile], v)
 	}
 	if s.Status == api.OK {
 		t.setSpeed("mean", api.Value{SpeedMPS: s.MeanMPS, LowMPS: math.NaN()})
 	}
 	for _, share := range s.Above {
-		name := fmt.Sprintf("above_%.4g_%s", math.Round(10*t.fromMPS(share.SpeedMPS))/10, t.Unit)
-		t.setBand(name, 100*share.Share, 100*share.Low, 100*share.High, "_percent")
+		if t.thresholds[share.SpeedMPS] == "" {
+			t.thresholds[share.SpeedMPS] = fmt.Sprintf("above_%.4g_%s", math.Round(10*t.fromMPS(share.SpeedMPS))/10, t.Unit)
+		}
+		t.setBand(t.thresholds[share.SpeedMPS], 100*share.Share, 100*share.Low, 100*share.High, "percent")
 	}
 	if s.Standing != nil && s.Count > 0 {
 		t.setShare("standing", *s.Standing)
@@ -164,26 +186,13 @@ func (t *historyTable) noteMissing(s *step) {
 	}
 }
 
-// set gives the last row a cell. A new column goes after that of the row's previous cell.
-func (t *historyTable) set(column string, value any) {
-	row := t.rows[len(t.rows)-1]
-	if !slices.Contains(t.columns, column) {
-		at := len(t.columns)
-		for at > 0 && row[t.columns[at-1]] == nil {
-			at--
-		}
-		t.columns = slices.Insert(t.columns, at, column)
-	}
-	row[column] = value
-}
-
 // setShare rounds down, so that it never says 100% of less.
 func (t *historyTable) setShare(column string, share float64) {
-	t.set(column+"_percent", math.Floor(1000*share)/10)
+	t.setCell(columnName{column, "_percent"}, ofThousandths, 100*int64(1000*share))
 }
 
 func (t *historyTable) setSpeed(column string, v api.Value) {
-	t.setBand(column, t.fromMPS(v.SpeedMPS), t.fromMPS(v.LowMPS), t.fromMPS(v.HighMPS), "_"+t.Unit)
+	t.setBand(column, t.fromMPS(v.SpeedMPS), t.fromMPS(v.LowMPS), t.fromMPS(v.HighMPS), t.Unit)
 }
 
 // setBand rounds the band outwards. A file has it in two further columns. A low of NaN means that the value has none.
@@ -191,97 +200,52 @@ func (t *historyTable) setBand(column string, value, low, high float64, unit str
 	round := func(f func(float64) float64, x, scale float64) float64 {
 		return f(math.Round(x*scale*1e6)/1e6)/scale + 0 // never -0
 	}
+	inFile := func(infix string, f func(float64) float64, x float64) {
+		t.setCell(columnName{column, infix, unit}, ofThousandths, int64(f(math.RoundToEven(x*1e9)/1e6)))
+	}
 	switch {
 	case t.Out != "":
-		if t.set(column+unit, round(math.Round, value, 1000)); !math.IsNaN(low) {
-			t.set(column+"_low"+unit, round(math.Floor, low, 1000))
-			t.set(column+"_high"+unit, round(math.Ceil, high, 1000))
+		if inFile("_", math.Round, value); !math.IsNaN(low) {
+			inFile("_low_", math.Floor, low)
+			inFile("_high_", math.Ceil, high)
 		}
 	case low < high:
-		t.set(column+unit, fmt.Sprintf("%.1f (%.1f to %.1f)", round(math.Round, value, 10), round(math.Floor, low, 10), round(math.Ceil, high, 10)))
+		t.set(column+"_"+unit, fmt.Sprintf("%.1f (%.1f to %.1f)", round(math.Round, value, 10), round(math.Floor, low, 10), round(math.Ceil, high, 10)))
 	default:
-		t.set(column+unit, fmt.Sprintf("%.1f", round(math.Round, value, 10)))
+		t.set(column+"_"+unit, fmt.Sprintf("%.1f", round(math.Round, value, 10)))
 	}
 }
 
 // output saves the table, or prints it, or prints v as JSON.
-func (f *binFlags) output(t *historyTable, v any) error {
+func (f *periodFlags) output(t *historyTable, v any) error {
 	if f.Out == "" {
 		return f.print(v, t.print)
 	}
-	write := map[string]func(io.Writer) error{".csv": t.writeCSV, ".parquet": t.writeParquet}[filepath.Ext(f.Out)]
-	if write == nil {
-		return fmt.Errorf("--out %s: the name must end in .csv or .parquet", f.Out)
+	write := t.writeParquet
+	if filepath.Ext(f.Out) == ".csv" {
+		write = t.writeCSV
 	}
 	file, err := os.Create(f.Out)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(write(file), file.Close()); err != nil {
+	done := showWaiting("Writing " + f.Out)
+	err = errors.Join(write(file), file.Close())
+	if done(); err != nil {
 		return err
 	}
-	return f.say(map[string]any{"file": f.Out, "rows": len(t.rows)}, "Wrote %d rows to %s.%s", len(t.rows), f.Out, strings.Join(append([]string{""}, t.notes...), "\n"))
+	return f.say(map[string]any{"file": f.Out, "rows": t.rows}, "Wrote %d rows to %s.%s", t.rows, f.Out, strings.Join(append([]string{""}, t.notes...), "\n"))
 }
 
 func (t *historyTable) print(w *tabwriter.Writer) {
-	heading := strings.NewReplacer("_kmh", " km/h", "_mps", " m/s", "_percent", " %", "_", " ").Replace(strings.Join(t.columns, "\t"))
+	heading := strings.NewReplacer("_kmh", " km/h", "_mps", " m/s", "_percent", " %", "_", " ").Replace(strings.Join(t.names(), "\t"))
 	fmt.Fprintln(w, strings.ToUpper(heading))
 	layout := "Mon 2006-01-02 15:04"
 	if t.Step%60 != 0 {
 		layout += ":05"
 	}
-	for _, row := range t.rows {
-		fmt.Fprintln(w, strings.Join(t.cells(row, layout), "\t"))
-	}
+	_ = t.writeText(w, '\t', layout, func(text string) string { return text }) // from memory to memory
 	for _, note := range t.notes {
 		fmt.Fprintf(w, "\n%s\n", note)
 	}
-}
-
-func (t *historyTable) cells(row map[string]any, timeLayout string) []string {
-	cells := make([]string, len(t.columns))
-	for i, column := range t.columns {
-		if at, ok := row[column].(time.Time); ok {
-			cells[i] = at.Format(timeLayout)
-		} else if row[column] != nil {
-			cells[i] = fmt.Sprint(row[column])
-		}
-	}
-	return cells
-}
-
-func (t *historyTable) writeCSV(out io.Writer) error {
-	records := [][]string{t.columns}
-	for _, row := range t.rows {
-		cells := t.cells(row, time.RFC3339)
-		for i := range cells {
-			cells[i] = export.AsText(cells[i])
-		}
-		records = append(records, cells)
-	}
-	return csv.NewWriter(out).WriteAll(records)
-}
-
-// writeParquet makes a struct type for the rows, since only that keeps the order of the columns.
-func (t *historyTable) writeParquet(out io.Writer) error {
-	fields := make([]reflect.StructField, len(t.columns))
-	for i, column := range t.columns {
-		sample := t.rows[slices.IndexFunc(t.rows, func(row map[string]any) bool { return row[column] != nil })][column]
-		fields[i] = reflect.StructField{Name: fmt.Sprint("F", i), Type: reflect.PointerTo(reflect.TypeOf(sample)), Tag: reflect.StructTag(fmt.Sprintf("parquet:%q", column))}
-	}
-	record := reflect.New(reflect.StructOf(fields))
-	w := parquet.NewWriter(out, parquet.SchemaOf(record.Interface()), parquet.Compression(&parquet.Zstd))
-	for _, row := range t.rows {
-		record.Elem().SetZero()
-		for i, column := range t.columns {
-			if field := record.Elem().Field(i); row[column] != nil {
-				field.Set(reflect.New(field.Type().Elem()))
-				field.Elem().Set(reflect.ValueOf(row[column]))
-			}
-		}
-		if err := w.Write(record.Interface()); err != nil {
-			return err
-		}
-	}
-	return w.Close()
 }

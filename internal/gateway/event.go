@@ -46,6 +46,18 @@ func (q Query) as(g *view.Generation) *Query {
 	return &q
 }
 
+// Asking returns the query as it would be with other quantiles and thresholds. An empty list leaves its own.
+func (q Query) Asking(quantiles []float64, thresholds []reading.Speed) Query {
+	if len(quantiles) > 0 {
+		q.Quantiles = quantiles
+	}
+	if len(thresholds) > 0 {
+		q.Thresholds = thresholds
+	}
+	q.prepareText()
+	return q
+}
+
 func (q *Query) prepareText() {
 	id, _ := json.Marshal(q.ID)
 	box, _ := json.Marshal(q.BBox)
@@ -83,6 +95,15 @@ type Event struct {
 	Answer  answer.Answer
 	Gap     Reason
 	GapFrom reading.Second
+	Step    *Step // nil unless the answer is about a step of a period, and not a window
+}
+
+// A Step is what an answer from history says besides.
+type Step struct {
+	Start           reading.Second
+	CutoffMS        int64
+	Imported        float64
+	StandingUnknown bool
 }
 
 var statusNames = [...]string{answer.OK: "ok", answer.Empty: "empty", answer.Withheld: "withheld", answer.Incomplete: "incomplete"}
@@ -96,15 +117,25 @@ func (e *Event) Status() string {
 }
 
 // Start is the start of the event's window, or of the last window of a gap.
-func (e *Event) Start() reading.Second { return e.Answer.End - reading.Second(e.Query.Window) }
+func (e *Event) Start() reading.Second {
+	if e.Step != nil {
+		return e.Step.Start
+	}
+	return e.Answer.End - reading.Second(e.Query.Window)
+}
 
 // CutoffMS is the time by which the readings of the event's window were due.
-func (e *Event) CutoffMS() int64 { return e.Answer.End.Millis() + e.Query.graceMS }
+func (e *Event) CutoffMS() int64 {
+	if e.Step != nil {
+		return e.Step.CutoffMS
+	}
+	return e.Answer.End.Millis() + e.Query.graceMS
+}
 
 // Standing returns the share of an answer's readings that stand still. A query with a least speed cannot know it.
 func (e *Event) Standing() (share float64, known bool) {
 	a := &e.Answer
-	known = e.Gap == "" && (a.Status == answer.OK || a.Status == answer.Empty) && e.Query.MinSpeed == 0
+	known = e.Gap == "" && (a.Status == answer.OK || a.Status == answer.Empty) && e.Query.MinSpeed == 0 && (e.Step == nil || !e.Step.StandingUnknown)
 	return float64(a.Standing) / float64(max(a.Count, 1)), known
 }
 
@@ -131,6 +162,9 @@ func (e *Event) AppendJSON(b []byte) []byte {
 		}
 		b = strconv.AppendInt(append(b, `,"cutoff_ms":`...), e.CutoffMS(), 10)
 		b = strconv.AppendBool(append(b, `,"final":`...), !a.MayGrow)
+		if e.Step != nil && e.Step.Imported > 0 {
+			b = appendFloat(append(b, `,"imported":`...), e.Step.Imported)
+		}
 	}
 	switch {
 	case e.Gap != "":

@@ -207,21 +207,21 @@ type historyRequest struct {
 	Thresholds []float64 `query:"threshold_mps,explode" maxItems:"128" doc:"By default the query's own."`
 }
 
-func (h *historyHandlers) getHistory(ctx context.Context, in *historyRequest) (*reply[api.History], error) {
+func (h *historyHandlers) getHistory(ctx context.Context, in *historyRequest) (*reply[historyEvents], error) {
 	return h.answer(ctx, &api.HistoryRequest{
 		Queries: []string{in.ID}, Generation: in.Generation, FromMS: in.FromMS, ToMS: in.ToMS, StepS: in.StepS, GroupBy: in.GroupBy,
 		Days: in.Days, Hours: in.Hours, TZ: in.TZ, Partial: in.Partial, Quantiles: in.Quantiles, ThresholdsMPS: in.Thresholds,
 	}, fieldNames{"query.", "path.id", "query.quantile", "query.threshold_mps"})
 }
 
-func (h *historyHandlers) postHistory(ctx context.Context, in *struct{ Body api.HistoryRequest }) (*reply[api.History], error) {
+func (h *historyHandlers) postHistory(ctx context.Context, in *struct{ Body api.HistoryRequest }) (*reply[historyEvents], error) {
 	return h.answer(ctx, &in.Body, fieldNames{"body.", "body.queries", "body.quantiles", "body.thresholds_mps"})
 }
 
 // fieldNames are what the two forms of a request call their fields.
 type fieldNames struct{ prefix, queries, quantiles, thresholds string }
 
-func (h *historyHandlers) answer(ctx context.Context, r *api.HistoryRequest, fields fieldNames) (*reply[api.History], error) {
+func (h *historyHandlers) answer(ctx context.Context, r *api.HistoryRequest, fields fieldNames) (*reply[historyEvents], error) {
 	_, c, err := h.open()
 	if err != nil {
 		return nil, err
@@ -243,33 +243,32 @@ func (h *historyHandlers) answer(ctx context.Context, r *api.HistoryRequest, fie
 	if err := reserve(ctx, replyBytes); err != nil {
 		return nil, err
 	}
-	answers, err := readStore(ctx, h, func(ctx context.Context, kept *history.History) ([]api.Answer, error) {
+	answers, err := readStore(ctx, h, func(ctx context.Context, kept *history.History) (historyEvents, error) {
 		if kept.MaxBytes > 0 {
 			if kept.MaxBytes -= replyBytes; kept.MaxBytes <= 0 {
 				return nil, history.ErrTooLarge
 			}
 		}
-		answers := make([]api.Answer, len(queries)*period.Steps())
+		answers := make(historyEvents, len(queries)*period.Steps())
 		return answers, kept.Answer(ctx, asked, period, func(a *history.Answer) {
-			answers[a.Query*period.Steps()+a.Step] = HistoryAnswer(&queries[a.Query], period, a)
+			answers[a.Query*period.Steps()+a.Step] = historyEvent(&queries[a.Query], period, a)
 		})
 	})
 	if errors.Is(err, history.ErrTooLarge) {
 		return nil, invalid(fields.queries, "%v; ask for fewer queries or steps at a time", history.ErrTooLarge)
 	}
-	return &reply[api.History]{api.History{Answers: answers}}, err
+	return &reply[historyEvents]{answers}, err
 }
 
 // HistoryAnswer converts the answer for one step to the public type.
 func HistoryAnswer(q *gateway.Query, period *history.Period, a *history.Answer) api.Answer {
-	shown := answerOf(&gateway.Event{Query: q, Answer: a.Answer})
-	start, end := period.Span(a.Step)
-	shown.StartMS, shown.EndMS, shown.Imported = start.Millis(), end.Millis(), a.Imported
-	shown.CutoffMS = a.CutoffMS
-	if a.StandingUnknown {
-		shown.Standing = nil
-	}
-	return shown
+	return answerOf(new(historyEvent(q, period, a)))
+}
+
+func historyEvent(q *gateway.Query, period *history.Period, a *history.Answer) gateway.Event {
+	e := gateway.Event{Query: q, Answer: a.Answer, Step: &gateway.Step{CutoffMS: a.CutoffMS, Imported: a.Imported, StandingUnknown: a.StandingUnknown}}
+	e.Step.Start, e.Answer.End = period.Span(a.Step)
+	return e
 }
 
 // askOf gives the queries the request's quantiles and thresholds, and checks that the reply will not be too large.
@@ -283,13 +282,8 @@ func askOf(queries []gateway.Query, r *api.HistoryRequest, steps int, fields fie
 	}
 	values := 0
 	for i := range queries {
+		queries[i] = queries[i].Asking(r.Quantiles, thresholds)
 		q := &queries[i].Query
-		if len(r.Quantiles) > 0 {
-			q.Quantiles = r.Quantiles
-		}
-		if len(thresholds) > 0 {
-			q.Thresholds = thresholds
-		}
 		values += steps * (len(q.Quantiles) + len(q.Thresholds))
 		asked = append(asked, q)
 	}

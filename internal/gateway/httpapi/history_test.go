@@ -37,10 +37,10 @@ func TestTheHistoryRouteAnswersAsALiveQueryWould(t *testing.T) {
 	for parameters, want := range map[string][]string{
 		"": {`"status":"incomplete"`, `"covered":0.666`, `"missing":[]`, `"epsilon":0.01`},
 		"&step_s=300&quantile=0&quantile=1&threshold_mps=10": {
-			`"values":[{"quantile":0,"speed_mps":0,"low_mps":0,"high_mps":0},{"quantile":1,"speed_mps":20,`,
+			`"values":[{"quantile":0,"speed_mps":0.00,"low_mps":0.00,"high_mps":0.00},{"quantile":1,"speed_mps":20.00,`,
 			`"count":4`, `"mean_mps":10`, `"share":0.25`, `"imported":1`, `"status":"empty"`, `"covered":0,`,
 		},
-		"&partial=true": {`"status":"ok"`, `"observed":0.666667`, `{"quantile":0.5,"speed_mps":10,`},
+		"&partial=true": {`"status":"ok"`, `"observed":0.666667`, `{"quantile":0.5,"speed_mps":10.00,`},
 		"&hours=8-9&tz=Europe/Paris&days=fri&partial=true": {`"count":4`},
 		"&hours=8-9": {`"status":"empty"`, `"count":0`},
 	} {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"reflect"
 	"slices"
 	"strconv"
 
@@ -14,21 +15,31 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/gateway"
 )
 
-// marshal writes history an answer at a time. Its text can be hundreds of megabytes, which encoding/json would hold several times over.
+// historyEvents is written as an api.History.
+type historyEvents []gateway.Event
+
+// Schema implements huma.SchemaProvider.
+func (historyEvents) Schema(r huma.Registry) *huma.Schema {
+	return r.Schema(reflect.TypeFor[api.History](), true, "")
+}
+
+// marshal writes history an answer at a time, since its text can be hundreds of megabytes. The Go client reads it fastest with one on each line.
 func marshal(w io.Writer, v any) error {
-	h, ok := v.(api.History)
+	events, ok := v.(historyEvents)
 	if !ok {
 		return huma.DefaultJSONFormat.Marshal(w, v)
 	}
-	out := bufio.NewWriterSize(w, 64<<10)
-	_, _ = out.WriteString(`{"answers":[`) // the writer keeps its first error
-	for i := range h.Answers {
-		if i > 0 {
-			_ = out.WriteByte(',')
+	out, line := bufio.NewWriterSize(w, 64<<10), []byte(nil)
+	_, _ = out.WriteString("{\"answers\":[\n") // the writer keeps its first error
+	for i := range events {
+		if line = events[i].AppendJSON(line[:0]); i < len(events)-1 {
+			line = append(line, ',')
 		}
-		if err := huma.DefaultJSONFormat.Marshal(out, &h.Answers[i]); err != nil {
+		line = append(line, '\n')
+		if _, err := out.Write(line); err != nil {
 			return err
 		}
 	}
