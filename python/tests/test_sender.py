@@ -14,18 +14,22 @@ import gridline
 
 @pytest.fixture
 def station():
-    """Starts a station that gives each reading the status that a function returns. Its `got` lists the batches."""
+    """Starts a station that gives each reading the status, or the later grace, that a function returns. Its `got` lists the batches."""
     servers = []
 
-    def start(status_of, code=200):
+    def start(status_of, code=200, graces=None):
         class Handler(BaseHTTPRequestHandler):
             def do_POST(self):
                 readings = json.loads(self.rfile.read(int(self.headers["Content-Length"])))["readings"]
                 server.got.append(readings)
                 others = [{"index": i, "status": status} for i, r in enumerate(readings) if (status := status_of(r)) != "saved"]
                 self.send_response(server.code)
+                if graces:
+                    self.send_header("Gridline-Graces-Ms", graces)
                 self.end_headers()
-                self.wfile.write(json.dumps({"saved": len(readings) - len(others), "others": others}).encode())
+                delayed = [{"index": o["index"], "grace_ms": o["status"]} for o in others if isinstance(o["status"], int)]
+                others = [o for o in others if isinstance(o["status"], str)]
+                self.wfile.write(json.dumps({"saved": len(readings) - len(others), "others": others} | ({"delayed": delayed} if delayed else {})).encode())
 
             def log_message(self, *_):
                 pass
@@ -104,7 +108,7 @@ def test_a_resend_does_not_wait_behind_a_backlog(station, monkeypatch):
     monkeypatch.setattr(asyncio, "sleep", lambda _: sleep(0))
     monkeypatch.setattr(gridline.sender._RetryBudget, "spend", lambda *_: resend_waits.set() or True)
     monkeypatch.setattr(gridline.sender, "_BATCH", 1)
-    monkeypatch.setattr(gridline.sender, "_OLD_BATCHES", 1)
+    monkeypatch.setattr(gridline.sender, "_WINDOW", 1)
     replies = iter(["unknown"])
     only = station(lambda r: next(replies, None) or resend_waits.wait(60) and "late")
     with sender(only) as s:
@@ -155,3 +159,26 @@ def test_a_gateway_that_does_not_know_the_token_is_passed_over(station):
     stale, current = station(lambda r: "saved", code=401), station(lambda r: "saved")
     gateways = gridline.gateways.Gateways([stale.url, current.url], None, None, 10)
     assert gateways.open("POST", "/", {"readings": []})[0] == current.url
+
+
+def test_a_shed_reading_is_resent_while_a_later_grace_can_save_it(station):
+    only = station(lambda r: 3600_500 if len(only.got) > 2 else "shed", graces="500, 3600500")
+    with sender(only, horizon_s=0.2, later_graces_s=[110]) as s:
+        outcome = s.send([reading("bus", age_s=200), reading("lost", age_s=4000)])
+    assert (outcome.statuses, outcome.delayed) == (["saved", "shed"], {0: 3600_500})
+
+
+def test_many_small_batches_of_a_late_feed_are_under_way_at_once(station):
+    together = threading.Barrier(20, timeout=60)
+    with sender(station(lambda r: together.wait() * 0 + 600_500), grace_s=0.5, later_graces_s=[600.5]) as s:
+        outcomes = [s.submit([reading(age_s=30)]) for _ in range(20)]
+    assert not together.broken and all(o.result().delayed == {0: 600_500} for o in outcomes)
+
+
+def test_a_sender_that_holds_too_much_gives_up_the_oldest(station):
+    down = station(lambda r: "saved", code=503)
+    with sender(down, max_held=2) as s:
+        outcomes = [s.submit([reading()]) for _ in range(3)]
+        assert outcomes[0].result().statuses[0] in ("shed", "unknown")
+        down.code = 200
+    assert [o.result().statuses for o in outcomes[1:]] == [["saved"], ["saved"]]

@@ -218,7 +218,8 @@ class Client:
             stations.sort(key=lambda s: (s["lon"] - near[0]) ** 2 + (s["lat"] - near[1]) ** 2)
         return Sender(
             [s["url"] for s in stations], token=self._gateways.token, ca=self._gateways.ca,
-            grace_s=city["grace_ms"] / 1000, silence_s=city["commit_ms"] / 1000 + 0.15, give_up_s=city["resend_horizon_s"],
+            grace_s=city["grace_ms"] / 1000, later_graces_s=[ms / 1000 for ms in city.get("later_graces_ms", [])],
+            silence_s=city["commit_ms"] / 1000 + 0.15, horizon_s=city["resend_horizon_s"],
         )
 
 

@@ -3,6 +3,7 @@
 import asyncio
 import concurrent.futures
 import contextlib
+import heapq
 import itertools
 import logging
 import math
@@ -10,7 +11,7 @@ import random
 import threading
 import time
 from collections import Counter
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any, Literal, NotRequired, Self, TypedDict
 
@@ -37,7 +38,8 @@ _FIRST_PAUSE_S, _LONGEST_PAUSE_S = 0.25, 8
 _LONGEST_LIVE_PAUSE_S = 1  # a longer one could outlast the grace
 _HASTY_TRIES = 3  # live readings get so many without a pause
 _MOST_REFUSALS = 5  # so many stations that refuse a token speak for all
-_OLD_BATCHES = 4  # of readings that can no longer be saved, under way at once
+_WINDOW = 4 * _BATCH  # so many readings that are not live are under way at once
+_LEAST_WEIGHT = _WINDOW // 64  # a request counts as at least so many of them
 
 # "shed" and "early" speak only of one request, so they do not undo an "unknown" from another. Every other status is final.
 _CERTAINTY = {"shed": 0, "early": 1, "unknown": 2}
@@ -46,10 +48,14 @@ _FINAL = 3
 
 @dataclass
 class Outcome:
-    """What became of some readings, in their order. Only "saved" ones surely count. `details` explains some of the others, by index."""
+    """What became of some readings, in their order. Only "saved" ones surely count. `details` explains some of the others, by index.
+
+    `delayed` has the `grace_ms` of each that was saved in a later grace, by index.
+    """
 
     statuses: list[Status]
     details: dict[int, str] = field(default_factory=dict)
+    delayed: dict[int, int] = field(default_factory=dict)
 
     @property
     def counts(self) -> Counter[Status]:
@@ -66,6 +72,8 @@ class Outcome:
             self.details.pop(index, None)
             if "detail" in reply:
                 self.details[index] = reply["detail"]
+            if "grace_ms" in reply:
+                self.delayed[index] = reply["grace_ms"]
         return was < now == _FINAL
 
 
@@ -92,6 +100,35 @@ class _RetryBudget:
         return True
 
 
+class _Window:
+    """Lets only so much of a backlog be under way, so that it holds up no live reading. The batch with the least priority goes first."""
+
+    def __init__(self) -> None:
+        self._used = 0
+        self._waiting: list[tuple[tuple[float, ...], int, int, asyncio.Future[None]]] = []
+        self._arrivals = itertools.count()
+
+    @contextlib.asynccontextmanager
+    async def room_for(self, weight: int, priority: tuple[float, ...]) -> AsyncIterator[None]:
+        turn = asyncio.get_running_loop().create_future()
+        heapq.heappush(self._waiting, (priority, next(self._arrivals), weight, turn))
+        try:
+            self._admit()
+            await turn
+            yield
+        finally:
+            if not turn.cancelled():
+                self._used -= weight
+                self._admit()
+
+    def _admit(self) -> None:
+        while self._waiting and self._used < _WINDOW:
+            *_, weight, turn = heapq.heappop(self._waiting)
+            if not turn.cancelled():
+                self._used += weight
+                turn.set_result(None)
+
+
 @dataclass(eq=False)
 class _Station:
     url: str
@@ -106,26 +143,29 @@ class _Batch:
     outcome: Outcome
     indexes: list[int]  # of those that this batch has still to settle
 
-    def having(self, status: Status) -> list[int]:
-        return [i for i in self.indexes if self.outcome.statuses[i] == status]
-
 
 class Sender:
     """Sends readings to the first of some stations that works, and resends those whose fate is unknown. A reading counts once however often it is sent.
 
     `Client.sender` makes one with the cluster's own settings. Make one directly if your token may only send.
-    `grace_s` is the city's grace, and `silence_s` a little over its time between commits. Threads can share a sender.
+    `silence_s` is a little over the city's time between commits. `grace_s` and `later_graces_s` hold until a station has stated the city's graces.
+
+    It gives readings up after `give_up_s`: by default the city's resend horizon, `horizon_s`, plus its last later grace.
+    While over `max_held` readings from `submit` are unsettled, it gives up the oldest. Threads can share a sender.
     """
 
     def __init__(
-        self, stations: Sequence[str], *, token: str | None = None, ca: str | None = None, grace_s: float = 0.5, silence_s: float = 0.65, give_up_s: float = 60
+        self, stations: Sequence[str], *, token: str | None = None, ca: str | None = None, grace_s: float = 0.5, later_graces_s: Sequence[float] = (),
+        silence_s: float = 0.65, horizon_s: float = 60, give_up_s: float | None = None, max_held: int = 1_000_000,
     ) -> None:
         self._http = httpx.AsyncClient(**connection_settings(stations, token, ca), timeout=_ACK_TIMEOUT_S, limits=httpx.Limits(max_connections=None))
         self._stations = [_Station(url.rstrip("/") + "/v1/readings") for url in stations]
-        self._grace_s, self._silence_s, self._give_up_s = grace_s, silence_s, give_up_s
+        self._graces_s = [grace_s, *later_graces_s]
+        self._silence_s, self._horizon_s, self._give_up_s = silence_s, horizon_s, give_up_s
+        self._held: dict[asyncio.Future[None], int] = {}  # the size of each submission, oldest first, by what gives it up
+        self._room = max_held
         self._budget = _RetryBudget()
-        self._old_batches = asyncio.Semaphore(_OLD_BATCHES)
-        self._backlog = asyncio.Semaphore(_OLD_BATCHES)  # Unsent old batches wait here first, so that resends need not wait behind them all.
+        self._window = _Window()
         self._loop = asyncio.new_event_loop()
         self._thread = threading.Thread(target=self._loop.run_forever, name="gridline sender", daemon=True)
         self._thread.start()
@@ -137,13 +177,16 @@ class Sender:
         self.close()
 
     def send(self, readings: Iterable[Reading] | pd.DataFrame) -> Outcome:
-        """Sends readings, and waits until they are settled or `give_up_s` has passed. Those that no station took are then "shed" or "unknown"."""
-        return self.submit(readings).result()
+        """Sends readings, and waits until they are settled or given up. Those that no station took are then "shed" or "unknown"."""
+        return self._start(readings, bounded=False).result()
 
     def submit(self, readings: Iterable[Reading] | pd.DataFrame) -> concurrent.futures.Future[Outcome]:
         """Sends without waiting. A live feed should use this, so that trouble with one batch does not make the next one late."""
+        return self._start(readings, bounded=True)
+
+    def _start(self, readings: Iterable[Reading] | pd.DataFrame, *, bounded: bool) -> concurrent.futures.Future[Outcome]:
         rows: Iterable[Mapping[Any, Any]] = readings.to_dict("records") if isinstance(readings, pd.DataFrame) else readings
-        return asyncio.run_coroutine_threadsafe(self._submit([_plain(row) for row in rows]), self._loop)
+        return asyncio.run_coroutine_threadsafe(self._submit([_plain(row) for row in rows], bounded), self._loop)
 
     def close(self) -> None:
         """Waits for what was submitted, and ends the connections."""
@@ -158,7 +201,7 @@ class Sender:
             self._thread.join()
             self._loop.close()
 
-    async def _submit(self, readings: list[dict[str, Any]]) -> Outcome:
+    async def _submit(self, readings: list[dict[str, Any]], bounded: bool) -> Outcome:
         outcome = Outcome(["shed"] * len(readings))
         live: list[int] = []
         old: list[int] = []
@@ -166,17 +209,41 @@ class Sender:
             (live if self._is_live(reading) else old).append(i)
         batches = [_Batch(readings, outcome, part[first:first + _BATCH]) for part in (live, old) for first in range(0, len(part), _BATCH)]
         tasks = [asyncio.create_task(self._settle(batch)) for batch in batches]
+        began, settled, crowded_out = time.monotonic(), asyncio.gather(*tasks), self._loop.create_future()
+        if bounded:
+            self._hold(crowded_out, len(readings))
         try:
-            with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(asyncio.gather(*tasks), self._give_up_s)
+            # The limit grows if a station tells of a longer grace meanwhile.
+            while not settled.done() and not crowded_out.done() and (left := began + self._patience_s() - time.monotonic()) > 0:
+                await asyncio.wait([settled, crowded_out], timeout=left, return_when=asyncio.FIRST_COMPLETED)
+            if settled.done():
+                settled.result()
         finally:
-            await _cancel(tasks)
+            self._room += self._held.pop(crowded_out, 0)
+            await _cancel([*tasks, settled])
         return outcome
+
+    def _hold(self, crowded_out: asyncio.Future[None], readings: int) -> None:
+        while self._held and self._room < readings:
+            oldest = next(iter(self._held))
+            self._room += self._held.pop(oldest)
+            oldest.set_result(None)
+        self._held[crowded_out] = readings
+        self._room -= readings
+
+    def _patience_s(self) -> float:
+        return self._graces_s[-1] - self._graces_s[0] + self._horizon_s if self._give_up_s is None else self._give_up_s
+
+    def _deadline(self, reading: Mapping[str, Any], now: float) -> float:
+        """Returns when the grace ends in which a reading would now be saved, or infinity if its last has ended."""
+        if not isinstance(ms := reading.get("time_ms"), int | float):
+            return math.inf
+        return next((end for grace in self._graces_s if (end := ms // 1000 + 1 + grace) > now), math.inf)
 
     def _is_live(self, reading: Mapping[str, Any]) -> bool:
         """A reading is live while its second is not sealed. One without a proper time is too, so that the station soon says what is wrong."""
         ms = reading.get("time_ms")
-        return not isinstance(ms, int | float) or ms // 1000 + 1 + self._grace_s > time.time()
+        return not isinstance(ms, int | float) or ms // 1000 + 1 + self._graces_s[0] > time.time()
 
     def _pick(self, but: _Station | None = None) -> _Station:
         """Returns the first station that has not failed lately, or else the one that failed longest ago."""
@@ -192,25 +259,41 @@ class Sender:
         resend = False
         for failures in itertools.count(1):
             live = any(self._is_live(batch.readings[i]) for i in batch.indexes)
-            station = self._pick(but=station)
-            async with contextlib.nullcontext() if live or resend else self._backlog, contextlib.nullcontext() if live else self._old_batches:
+            async with contextlib.nullcontext() if live else self._room_for(batch, resend):
+                station = self._pick(but=station)
                 taken = await self._attempt(batch, station, resend=resend, hedge=live)
             # What no station took is sent elsewhere free of charge, since that adds no load.
             if taken:
                 # One station may be overloaded by itself, so live readings that it shed get one more chance.
                 again = {"unknown", "shed"} if live and not resend and len(self._stations) > 1 else {"unknown"}
-                batch.indexes = [i for i in batch.indexes if batch.outcome.statuses[i] in again]
+                batch.indexes = [i for i in batch.indexes if batch.outcome.statuses[i] in again or self._is_worth_resending(batch, i)]
                 resend = True
             if not batch.indexes:
                 return
             if not live or failures >= _HASTY_TRIES:
-                longest = _LONGEST_LIVE_PAUSE_S if live else _LONGEST_PAUSE_S
+                longest = _LONGEST_LIVE_PAUSE_S if live or self._is_nearly_late(batch) else _LONGEST_PAUSE_S
                 await asyncio.sleep(min(_FIRST_PAUSE_S * 2 ** min(failures - 1, 8), longest) * random.uniform(0.5, 1))
             while taken and not self._budget.spend(len(batch.indexes)):
-                batch.indexes = batch.having("unknown")  # that chance was now or never
+                batch.indexes = [i for i in batch.indexes if self._is_worth_resending(batch, i)]  # that one more chance was now or never
                 if not batch.indexes:
                     return
                 await asyncio.sleep(0.05)
+
+    def _room_for(self, batch: _Batch, resend: bool) -> contextlib.AbstractAsyncContextManager[None]:
+        """Batches go by the end of their present grace. One that only asks for statuses weighs as a full one."""
+        now = time.time()
+        deadline = min(self._deadline(batch.readings[i], now) for i in batch.indexes)
+        return self._window.room_for(max(len(batch.indexes), _LEAST_WEIGHT) if deadline < math.inf else _BATCH, (deadline, not resend))
+
+    def _is_worth_resending(self, batch: _Batch, index: int) -> bool:
+        """A reading that was shed is so while a later grace can save it."""
+        status = batch.outcome.statuses[index]
+        return status == "unknown" or status == "shed" and len(self._graces_s) > 1 and self._deadline(batch.readings[index], time.time()) < math.inf
+
+    def _is_nearly_late(self, batch: _Batch) -> bool:
+        now = time.time()
+        readings = (batch.readings[i] for i in batch.indexes)
+        return any(self._deadline(r, now) < self._deadline(r, now + 2 * _LONGEST_PAUSE_S) == math.inf for r in readings)
 
     async def _attempt(self, batch: _Batch, station: _Station, *, resend: bool, hedge: bool) -> bool:
         """Sends a batch, and to a second station too if the first falls silent. Returns whether any may have taken it."""
@@ -237,7 +320,10 @@ class Sender:
             response = await self._http.post(station.url, content=encode({"readings": [batch.readings[i] for i in batch.indexes]}))
             station.refuses_token = response.status_code in (401, 403)
             if response.is_success:
-                others = {other["index"]: other for other in response.json()["others"]}
+                reply = response.json()
+                others = {other["index"]: {"status": "saved"} | other for other in reply["others"] + reply.get("delayed", [])}
+                graces_s = [int(ms) / 1000 for ms in response.headers.get_list("Gridline-Graces-Ms", split_commas=True)]
+                self._graces_s = max(graces_s, self._graces_s, key=len)  # None is ever removed, so a shorter list is out of date.
                 station.heard = time.monotonic()
                 for each in self._stations:  # They may have heard of the token by now.
                     each.refuses_token = False
@@ -261,7 +347,7 @@ class Sender:
         return True
 
 
-async def _cancel(tasks: Sequence[asyncio.Task[Any]]) -> None:
+async def _cancel(tasks: Sequence[asyncio.Future[Any]]) -> None:
     for task in tasks:
         task.cancel()
     await asyncio.gather(*tasks, return_exceptions=True)
