@@ -15,6 +15,7 @@ export function rowOf(query, answer, measures) {
   return {
     ...row, recorded_percent: recordedPercent(answer), standing_percent: answer.standing === undefined ? "" : (100 * answer.standing).toFixed(1),
     refused_readings: answer.refused ?? 0, silent_stations: answer.silent_stations ?? 0, mixed_with: query.mixed_with,
+    cutoff_ms: answer.cutoff_ms, final: answer.final,
   };
 }
 

@@ -5,7 +5,7 @@ import { Chart, LINE_COLOURS } from "./chart.js";
 import { download, rowOf } from "./csv.js";
 import { $, attempt, h, show } from "./dom.js";
 import { overdue, reload } from "./finder.js";
-import { band, capital, counted, describeUsage, figureOf, measureName, nameOf, numberless, observedShare, span, standingShare, terms, unitOf } from "./format.js";
+import { band, capital, counted, describeUsage, figureOf, graceSpan, measureName, nameOf, numberless, observedShare, span, standingShare, terms, unitOf } from "./format.js";
 import { askHistory } from "./history/request.js";
 import { alerts, choose, chosen, chosenID, chosenQuery, signal, now, reachable, status, unit, usage, view, watch, zone } from "./state.js";
 import { timeOfDay } from "./time.js";
@@ -68,7 +68,7 @@ function showFigures(query, pointedAt, newest) {
   const used = usage.value && (view.value === "cluster" ? describeUsage(usage.value) : usage.value.service === "suspended" && "paused, because the servers are full");
   $("chosen-name").textContent = nameOf(query);
   $("chosen-terms").textContent = [capital(terms(query)), `last ${span(query.window_s)}`, query.refresh_s > 1 && `updated every ${span(query.refresh_s)}`,
-    query.grace_ms > 1000 && `waits ${span(Math.floor(query.grace_ms / 1000))} for late readings`, used].filter(Boolean).join(" · ");
+    query.grace_ms > 1000 && `waits ${graceSpan(query.grace_ms)} for late readings`, used].filter(Boolean).join(" · ");
   const answer = pointedAt ?? newest;
   if (!answer) return show($("readout"), h("p.state", "Waiting for the first figures"), query.first_end_ms > now() && h("p.hint", `They are due at ${timeOfDay(query.first_end_ms)}.`));
   if (!pointedAt && overdue(query, answer)) {
@@ -81,6 +81,7 @@ function showFigures(query, pointedAt, newest) {
     answer.observed < 1 && h("p.hint", `This period was only ${observedShare(answer)}.`),
     answer.status === "ok" && answer.refused > 0 && h("p.hint", `${counted(answer.refused, "reading")} from around here came too late or too early to be saved.`),
     answer.status === "ok" && answer.silent_stations > 0 && h("p.hint", `${counted(answer.silent_stations, "station")} here could not be reached.`),
+    answer.final === false && h("p.hint", `It counts what was due by ${timeOfDay(answer.cutoff_ms)}. Late readings can still add to this period.`),
   ];
   show($("readout"), past, notes.shift(),
     kind && [h(`h3.${kind.tone}`, kind.title), h("p.hint", `At ${timeOfDay(answer.end_ms)}. ${kind.why(answer)}`)],

@@ -4,8 +4,8 @@ import { pathOf, send } from "./api.js";
 import { $, attempt, h, onSubmit } from "./dom.js";
 import { Districts, Drawing, isLine } from "./drawing.js";
 import { found, inView, reload } from "./finder.js";
-import { chosenID } from "./state.js";
-import { HEADINGS, asSaved, capital, counted, hundredths, ordinal, span, toMPS } from "./format.js";
+import { chosenID, status } from "./state.js";
+import { HEADINGS, asSaved, capital, counted, graceSpan, hundredths, ordinal, span, toMPS } from "./format.js";
 
 const SPANS = [1, 5, 10, 30, 60, 300, 900, 1800, 3600];
 const FITTED_AT_ONCE = 100;
@@ -46,9 +46,17 @@ function open(place, title, hint) {
   let n = 1;
   while ([...inView.value.queries, ...found.value.queries].some(({ id }) => id === `${drawnArea.kind}-${n}`)) n++;
   fields.name.value = `${drawnArea.kind}-${n}`;
+  offerGraces();
   fields.direction.value = fields.limit.value = fields.classes.value = "";
   [form.hidden, $("traffic").hidden] = [false, true];
   (drawnArea.kind === "districts" ? fields.property : $("map")).focus();
+}
+
+// offerGraces goes by the status, since graces can be added while the page is open.
+function offerGraces() {
+  const later = status.value?.graces?.slice(1) ?? [];
+  fields.grace.replaceChildren(h("option", { value: "" }, "No"), ...later.map(({ grace_ms }) => h("option", { value: grace_ms }, graceSpan(grace_ms))));
+  fields.grace.closest("label").hidden = later.length === 0;
 }
 
 function openDistricts(districts) {
@@ -105,6 +113,7 @@ async function register() {
     quantiles: quantiles(),
     window_s: Number(fields.window.value),
     refresh_s: Number(fields.refresh.value),
+    grace_ms: Number(fields.grace.value) || undefined,
     epsilon: Number(fields.epsilon.value),
     min_speed_mps: asSaved(toMPS(Number(fields.least_speed.value))),
     min_count: Number(fields.least_count.value),

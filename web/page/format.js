@@ -73,6 +73,8 @@ export function stations(ids) {
   return `station${ids.length === 1 ? "" : "s"} ${new Intl.ListFormat("en-GB").format(names.map(String))}`;
 }
 
+export const graceSpan = (ms) => span(Math.floor(ms / 1000));
+
 export const HEADINGS = { northbound: [315, 45], eastbound: [45, 135], southbound: [135, 225], westbound: [225, 315] };
 
 const headingName = (range) => Object.keys(HEADINGS).find((name) => String(HEADINGS[name]) === String(range)) ?? `heading ${range.join("° to ")}°`;
@@ -113,6 +115,7 @@ export function numberless(query, answer) {
   if (answer.refused > 0) return NUMBERLESS.refused;
   if (poorlyObserved(answer)) return NUMBERLESS.unobserved;
   if (answer.silent_stations > 0) return NUMBERLESS.silent;
+  if (answer.status === "empty" && answer.final === false && !query.min_speed_mps) return NUMBERLESS.emptySoFar;
   return NUMBERLESS[answer.status === "empty" && query.min_speed_mps ? "motionless" : answer.status];
 }
 
@@ -125,6 +128,7 @@ export const standingShare = ({ standing }) => `${Math.floor(100 * standing + 1e
 
 const NUMBERLESS = {
   empty: { title: "No traffic", tone: "", colour: "#8795a5", why: () => "No vehicle reported from here." },
+  emptySoFar: { title: "No traffic so far", tone: "", colour: "#8795a5", why: () => "No vehicle has reported from here yet." },
   motionless: { title: "Nothing moving", tone: "", colour: "#8795a5", why: () => "Slow vehicles are left out here, so the road is either empty or jammed." },
   unobserved: { title: "Not recorded", tone: "warn", colour: "#8a6d3b", why: () => "Readings could not be saved, so there may have been traffic." },
   refused: {
