@@ -47,7 +47,8 @@ type Alert struct {
 	Rule
 
 	State         string `json:"state" enum:"normal,pending,firing,no_traffic,no_data"`
-	SinceMS       int64  `json:"since_ms,omitempty" doc:"When pending, firing or without data: the end of the first window that was so."`
+	SinceMS       int64  `json:"since_ms,omitempty" doc:"When pending, firing or without data: the end of the first window that was so, plus any wait for a later grace."`
+	CutoffMS      int64  `json:"cutoff_ms,omitempty" doc:"When pending or firing: the cut-off of the newest window that was beyond the threshold."`
 	DeliveryError string `json:"delivery_error,omitempty" doc:"Why the last call of the webhook failed, if it did."`
 }
 

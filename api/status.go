@@ -48,6 +48,7 @@ type ClusterStatus struct {
 	TimeMS   int64          `json:"time_ms"` // by the median of the nodes' clocks
 	FirstMS  int64          `json:"first_ms"`
 	Queries  int            `json:"queries"`
+	Graces   []Grace        `json:"graces,omitempty"`
 	Nodes    []NodeStatus   `json:"nodes"`
 	Groups   []GroupStatus  `json:"groups"`
 	Layouts  []LayoutStatus `json:"layouts"`

@@ -20,6 +20,8 @@ const (
 	promptSilences = 2
 	// askEvery is how often, at most, a sender asks whether the city has gained a grace.
 	askEvery = 30 * time.Second
+	// askSoon is the same once an ack has shown that it has.
+	askSoon = time.Second
 )
 
 // A backlogWindow is how many readings of a backlog may wait for one station's ack, so that they never fill the connection ahead
@@ -94,11 +96,12 @@ func (s *Sender) learnGraces(header http.Header) {
 
 // checkGraces asks a station for the graces again, if an ack shows that it would matter if some had been added. Only a new stream is told them.
 func (s *Sender) checkGraces(now time.Time, link *stationLink, statuses []ReadingStatus) {
+	since := now.Sub(s.askedAt)
 	matters := func(status ReadingStatus) bool {
 		i, delayed := status.LaterGrace()
-		return status == Shed || status == Unknown || delayed && i >= len(s.times.Later())
+		return (status == Shed || status == Unknown) && since >= askEvery || delayed && i >= len(s.times.Later())
 	}
-	if now.Sub(s.askedAt) < askEvery || !slices.ContainsFunc(statuses, matters) {
+	if since < askSoon || !slices.ContainsFunc(statuses, matters) {
 		return
 	}
 	s.askedAt = now

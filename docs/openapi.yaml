@@ -121,6 +121,12 @@ components:
         created_ms:
           format: int64
           type: integer
+        cutoff_ms:
+          description: "When pending or firing: the cut-off of the newest window that was beyond the threshold."
+          format: int64
+          type:
+            - integer
+            - "null"
         delivery_error:
           description: Why the last call of the webhook failed, if it did.
           type:
@@ -167,7 +173,7 @@ components:
           minLength: 1
           type: string
         since_ms:
-          description: "When pending, firing or without data: the end of the first window that was so."
+          description: "When pending, firing or without data: the end of the first window that was so, plus any wait for a later grace."
           format: int64
           type:
             - integer
@@ -728,6 +734,12 @@ components:
           type: integer
         gateway:
           $ref: "#/components/schemas/GatewayStatus"
+        graces:
+          items:
+            $ref: "#/components/schemas/Grace"
+          type:
+            - array
+            - "null"
         groups:
           items:
             $ref: "#/components/schemas/GroupStatus"
@@ -1396,6 +1408,32 @@ components:
       required:
         - type
       type: object
+    Grace:
+      additionalProperties: false
+      properties:
+        from_ms:
+          description: The start of the first second that has it. An earlier reading is not saved in it.
+          format: int64
+          type: integer
+        grace_ms:
+          format: int64
+          type: integer
+      required:
+        - grace_ms
+        - from_ms
+      type: object
+    Graces:
+      additionalProperties: false
+      properties:
+        graces:
+          items:
+            $ref: "#/components/schemas/Grace"
+          type:
+            - array
+            - "null"
+      required:
+        - graces
+      type: object
     Grant:
       additionalProperties: false
       properties:
@@ -2021,6 +2059,20 @@ components:
           type: string
       required:
         - manifest
+      type: object
+    NewGraces:
+      additionalProperties: false
+      properties:
+        graces_ms:
+          description: Each is rounded up to the city's grace_ms plus whole seconds. One that the city has is left as it is.
+          items:
+            format: int64
+            type: integer
+          maxItems: 6
+          minItems: 1
+          type: array
+      required:
+        - graces_ms
       type: object
     NodeStatus:
       additionalProperties: false
@@ -3957,6 +4009,136 @@ paths:
         - token:
             - read
       summary: Download the answers that are kept, as a table
+  /v1/graces:
+    get:
+      operationId: list-graces
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Graces"
+          description: OK
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      security:
+        - token:
+            - read
+      summary: List the city's graces
+    post:
+      description: They hold from a second shortly after the reply, which states it, and can never be removed. The same request again is harmless.
+      operationId: add-graces
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/NewGraces"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Graces"
+          description: OK
+        "400":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Bad Request
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "408":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Request Timeout
+        "409":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Conflict
+        "413":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Request Entity Too Large
+        "415":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unsupported Media Type
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      security:
+        - token:
+            - administer
+      summary: Add later graces to the running cluster
   /v1/groups/{group}/mask:
     delete:
       operationId: unmask

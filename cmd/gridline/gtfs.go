@@ -18,7 +18,6 @@ import (
 	"github.com/gridline/gridline/internal/gtfs"
 	"github.com/gridline/gridline/internal/load"
 	"github.com/gridline/gridline/internal/model/reading"
-	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/readfile"
 )
 
@@ -57,6 +56,9 @@ func (c *gtfsCommand) Run(ctx context.Context) error {
 		URL: c.Feed.String(), Header: http.Header{}, Fleet: cmp.Or(c.Fleet, c.Feed.Host+c.Feed.Path),
 		DeriveSpeed: c.DeriveSpeed, MPSPerUnit: readfile.MPSPerUnit[c.SpeedUnit], Send: sender.Send,
 	}
+	if c.Polls == 0 {
+		bridge.Wait = max(c.Every, time.Second)
+	}
 	bridge.Class, _ = reading.ParseClass(c.Class)
 	for name, value := range c.Header {
 		bridge.Header.Set(name, value)
@@ -68,7 +70,7 @@ func (c *gtfsCommand) Run(ctx context.Context) error {
 		switch {
 		case ctx.Err() != nil:
 		case err == nil:
-			if err := c.say(poll, "%s  %s", time.Now().Format(time.TimeOnly), describePoll(poll)); err != nil || polls == c.Polls {
+			if err := c.say(poll, "%s  %s", time.Now().Format(time.TimeOnly), describePoll(poll, slices.Max(sender.Graces()))); err != nil || polls == c.Polls {
 				return err
 			}
 		case c.Polls > 0 || client.RefusesToken(err):
@@ -93,8 +95,7 @@ func (c *gtfsCommand) sender(ctx context.Context) (*client.Sender, error) {
 		if err != nil {
 			return nil, err
 		}
-		// The city's grace is not known, so a report is taken to be live for as long as it could be.
-		return client.NewSender(c.Station, client.SendOptions{Token: options.Token, TLS: options.TLS, Grace: schedule.MaxFirstMS * time.Millisecond})
+		return client.NewSender(c.Station, client.SendOptions{Token: options.Token, TLS: options.TLS})
 	}
 	options, err := c.Options()
 	if err != nil {
@@ -108,7 +109,7 @@ func (c *gtfsCommand) sender(ctx context.Context) (*client.Sender, error) {
 	return client.NewSender(stations, client.SendOptions{Token: options.Token, TLS: options.TLS, Grace: target.City.Schedule.First()})
 }
 
-func describePoll(p gtfs.Poll) string {
+func describePoll(p gtfs.Poll, lastGrace time.Duration) string {
 	if len(p.Statuses)+len(p.Skipped) == 0 {
 		return "nothing new"
 	}
@@ -121,9 +122,7 @@ func describePoll(p gtfs.Poll) string {
 	line := strings.Join(parts, ", ")
 	if p.MaxAgeMS > 0 {
 		line += fmt.Sprintf("; %.1f s old, %.1f s at most", float64(p.MedianAgeMS)/1000, float64(p.MaxAgeMS)/1000)
-		if p.Statuses[client.Late.String()]+p.Statuses[client.Expired.String()] > 0 {
-			line += fmt.Sprintf(" (saving them all takes a grace_ms of %d)", (p.MaxAgeMS/1000+1)*1000)
-		}
+		line += lateAdvice(p.Lateness, lastGrace)
 	}
 	if p.DerivedSpeeds > 0 {
 		line += fmt.Sprintf("; %d speeds derived", p.DerivedSpeeds)

@@ -15,12 +15,13 @@ import (
 )
 
 type initCommand struct {
-	Extract     string `arg:"" type:"existingfile" help:"An OpenStreetMap extract, such as CITY.osm.pbf."`
-	Out         string `short:"o" default:"city.json" placeholder:"FILE" help:"The city file to write. The streets go beside it, in city.streets.geojson."`
-	Box         *box   `placeholder:"W,S,E,N" help:"Take only this part of the extract."`
-	Stations    int    `xor:"stations" placeholder:"N" help:"Propose so many stations. By default one for each 100 km of road, from 3 to 24."`
-	StationsCSV string `xor:"stations" type:"existingfile" placeholder:"FILE" help:"Take the stations from a file with the columns lon, lat and perhaps id."`
-	Overwrite   bool   `help:"Replace the files if they exist."`
+	Extract     string      `arg:"" type:"existingfile" help:"An OpenStreetMap extract, such as CITY.osm.pbf."`
+	Out         string      `short:"o" default:"city.json" placeholder:"FILE" help:"The city file to write. The streets go beside it, in city.streets.geojson."`
+	Box         *box        `placeholder:"W,S,E,N" help:"Take only this part of the extract."`
+	Stations    int         `xor:"stations" placeholder:"N" help:"Propose so many stations. By default one for each 100 km of road, from 3 to 24."`
+	StationsCSV string      `xor:"stations" type:"existingfile" placeholder:"FILE" help:"Take the stations from a file with the columns lon, lat and perhaps id."`
+	Graces      []graceSpan `placeholder:"5s,30s,2m,1h" help:"Later graces, for readings that are over half a second late. They can also be added afterwards."`
+	Overwrite   bool        `help:"Replace the files if they exist."`
 	jsonFlag
 }
 
@@ -45,6 +46,12 @@ and, in another terminal:
     gridline query add-streets
     gridline load               # made-up vehicles, until you have a feed of your own`
 
+const initWithoutGraces = `
+
+This city refuses readings that are over half a second late. For a slower feed, such as a transit agency's:
+
+    gridline graces add 5s 30s 2m`
+
 func (c *initCommand) Run(ctx context.Context) error {
 	told := initSummary{City: c.Out, Streets: streets.FileOf(c.Out)}
 	for _, path := range []string{told.City, told.Streets} {
@@ -63,6 +70,7 @@ func (c *initCommand) Run(ctx context.Context) error {
 		}
 	}
 	file := streets.City(roads.Features)
+	file.LaterGracesMS = millisOf(c.Graces)
 	if file.Stations, err = c.stations(roads, told.RoadKM); err != nil {
 		return err
 	}
@@ -77,7 +85,11 @@ func (c *initCommand) Run(ctx context.Context) error {
 		return err
 	}
 	told.BBox, told.Stations, told.Stretches = file.BBox, len(file.Stations), roads.Total
-	return c.say(told, initBanner, told.RoadKM, told.Stretches, 100*told.PostedKM/told.RoadKM, told.City, told.Stations, told.Streets)
+	banner := initBanner
+	if len(c.Graces) == 0 {
+		banner += initWithoutGraces
+	}
+	return c.say(told, banner, told.RoadKM, told.Stretches, 100*told.PostedKM/told.RoadKM, told.City, told.Stations, told.Streets)
 }
 
 func (c *initCommand) readExtract(ctx context.Context) (api.Streets, error) {

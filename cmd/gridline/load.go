@@ -21,6 +21,7 @@ import (
 	"github.com/gridline/gridline/internal/load/traffic"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/streets"
 )
 
@@ -28,6 +29,7 @@ type loadCommand struct {
 	Rate       int         `group:"Made-up vehicles" help:"Readings a second. By default 1,000 for each station."`
 	Seconds    flags.Span  `group:"Made-up vehicles" placeholder:"SPAN" help:"How long to send for. By default until interrupted."`
 	Seed       uint64      `group:"Made-up vehicles" help:"Seed of the streets and the traffic. By default a new one."`
+	Late       flags.Span  `group:"Made-up vehicles" placeholder:"SPAN" help:"Make a fifth of the vehicles report up to so late."`
 	SurgeAfter *flags.Span `group:"Made-up vehicles" placeholder:"SPAN" help:"Start a surge, as when a stadium empties, after so long. SIGUSR1 does so at any time."`
 	SurgeFor   flags.Span  `group:"Made-up vehicles" default:"60s" help:"How long a surge lasts."`
 
@@ -44,6 +46,8 @@ type loadCommand struct {
 // A loadSummary is what the load command prints at its end.
 type loadSummary struct {
 	load.Outcomes
+	load.Lateness
+	Delayed  map[int]int64   `json:"delayed,omitempty"`
 	Resent   uint64          `json:"resent"`
 	Ack      latency.Summary `json:"ack_ms"`
 	SendLag  latency.Summary `json:"send_lag_ms"`
@@ -76,12 +80,13 @@ func (c *loadCommand) Run(ctx context.Context) error {
 	}
 	totals := sendWithProgress(ctx, sender, work)
 	summary.Outcomes.Merge(totals.Outcomes)
-	summary.Resent = totals.Resent
+	summary.Resent, summary.Delayed, summary.Lateness = totals.Resent, totals.Delayed, totals.Lateness
 	summary.Ack = totals.Acks.Summary()
 	summary.SendLag = totals.Lag.Summary()
 	return errors.Join(finish(), totals.Err(), c.say(summary,
-		"%d readings: %d saved, %d late, %d early, %d invalid, %d unknown, %d expired, %d shed, %d never sent.\nAcknowledged in %v (median) and %v (p99). Times count from %d.",
-		summary.Readings, summary.Saved, summary.Late, summary.Early, summary.Invalid, summary.Unknown, summary.Expired, summary.Shed, summary.Unsent,
+		"%d readings: %d saved%s, %d late%s, %d early, %d invalid, %d unknown, %d expired, %d shed, %d never sent.\nAcknowledged in %v (median) and %v (p99). Times count from %d.",
+		summary.Readings, summary.Saved, delayedNote(summary.Delayed), summary.Late, lateAdvice(summary.Lateness, sender.City().Schedule.Longest()),
+		summary.Early, summary.Invalid, summary.Unknown, summary.Expired, summary.Shed, summary.Unsent,
 		summary.Ack.P50, summary.Ack.P99, summary.OriginMS))
 }
 
@@ -97,6 +102,11 @@ func (c *loadCommand) synthetic(ctx context.Context, place *city.City, summary *
 	source, rate, err := c.vehicles(ctx, place, summary.Seed, stadium)
 	if err != nil {
 		return load.Load{}, err
+	}
+	if c.Late > flags.Span(schedule.MaxDelay) {
+		return load.Load{}, errors.New("--late can be at most 6h")
+	} else if c.Late > 0 {
+		source = load.Delayed(source, time.Duration(c.Late)*time.Second, func(r reading.Reading) bool { return r.Vehicle%5 == 0 })
 	}
 	work := load.Load{Source: source, First: soon(), End: load.Forever}
 	if c.Seconds > 0 {

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
-	"time"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
@@ -119,10 +118,10 @@ func readArea(path string) (api.Geometry, []api.Feature, error) {
 type queryAddCommand struct {
 	ID string `arg:"" optional:"" help:"The query's id. For a collection of several features, what goes before each one's name."`
 	questionFlags
-	Refresh flags.Span    `short:"r" default:"1s" help:"Time between answers."`
-	Grace   time.Duration `hidden:"" placeholder:"30.5s" help:"One of the city's graces, for which each answer waits. By default the first."`
-	History *bool         `negatable:"" help:"Whether to keep its history. By default it is kept."`
-	NameBy  string        `placeholder:"PROPERTY" help:"The property that names each feature's query. By default its id, or else its name."`
+	Refresh flags.Span `short:"r" default:"1s" help:"Time between answers."`
+	graceFlag
+	History *bool  `negatable:"" help:"Whether to keep its history. By default it is kept."`
+	NameBy  string `placeholder:"PROPERTY" help:"The property that names each feature's query. By default its id, or else its name."`
 	jsonFlag
 	flags.Cluster
 }
@@ -133,7 +132,7 @@ func (*queryAddCommand) Help() string {
   gridline query add harbor --area harbor.geojson -p 50,99 --window 5m
   gridline query add ring-road --area road.geojson --width 30 -p 85 --min-speed 5
   gridline query add northbound --area road.geojson --width 30 -p 85 --heading north --weight distance --above 50
-  gridline query add bus/ --area stretches.geojson --width 20 --direction along --class bus
+  gridline query add bus/ --area stretches.geojson --width 20 --direction along --class bus --grace 2m
   gridline query add district/ --area districts.geojson --name-by NAME`
 }
 
@@ -142,7 +141,10 @@ func (c *queryAddCommand) Run(ctx context.Context, apiClient *client.Client) err
 	if err != nil {
 		return err
 	}
-	q.RefreshS, q.GraceMS, q.History = int(c.Refresh), int(c.Grace.Milliseconds()), c.History
+	if q.GraceMS, err = c.graceMS(ctx, apiClient); err != nil {
+		return err
+	}
+	q.RefreshS, q.History = int(c.Refresh), c.History
 	if len(features) > 1 || len(features) == 1 && (c.ID == "" || c.NameBy != "") {
 		return c.addCollection(ctx, apiClient, q, features)
 	}
@@ -251,6 +253,9 @@ func (c *queryShowCommand) Run(ctx context.Context, apiClient *client.Client) er
 		queryTable(shown.Registered)(w)
 		if u := shown.Usage; u != nil && u.Reason != "" {
 			fmt.Fprintf(w, "It is %s: %s.\n", u.Service, u.Reason)
+		}
+		if shown.GraceMS > 0 {
+			fmt.Fprintf(w, "Each answer waits %v for late readings.\n", graceSpan(shown.GraceMS))
 		}
 		if shown.MinSpeedMPS > 0 {
 			fmt.Fprintf(w, "Readings slower than %s are left out.\n", c.speed(shown.MinSpeedMPS))

@@ -51,7 +51,14 @@ func summarise(w io.Writer, s *api.Status) {
 	for _, g := range s.Groups {
 		readings += g.Readings
 	}
-	fmt.Fprintf(w, "%d readings/s, %s. The leader is %s.\n\n", readings, counted(s.Queries, "query", "queries"), s.Leader)
+	fmt.Fprintf(w, "%d readings/s, %s. The leader is %s.\n", readings, counted(s.Queries, "query", "queries"), s.Leader)
+	fmt.Fprintf(w, "Graces: %s.", listGraces(s.Graces))
+	for _, g := range s.Graces {
+		if g.FromMS > s.TimeMS {
+			fmt.Fprintf(w, " That of %v begins at %s.", graceSpan(g.GraceMS), timeOfDay(g.FromMS))
+		}
+	}
+	fmt.Fprint(w, "\n\n")
 	for _, role := range []view.Role{view.Station, view.Merger, view.Gateway, view.Coordinator} {
 		var all, up int
 		var notes []string

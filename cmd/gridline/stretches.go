@@ -26,6 +26,7 @@ type stretchFlags struct {
 	MinCount    uint64       `placeholder:"N" help:"Withhold answers over fewer readings."`
 	NoHeadings  bool         `help:"Count traffic whichever way it goes, for a feed that has no headings."`
 	Prefix      string       `help:"Goes before each id, so that a stretch can have a second query."`
+	graceFlag
 	jsonFlag
 	flags.Cluster
 }
@@ -80,6 +81,9 @@ func (f *stretchFlags) register(ctx context.Context, apiClient *client.Client, t
 	}
 	template := api.Collection{IDPrefix: f.Prefix, WindowS: int(f.Window), RefreshS: int(f.Refresh), Epsilon: f.Epsilon, MinCount: f.MinCount}
 	template.Quantiles = quantilesOf(f.Percentiles)
+	if template.GraceMS, err = f.graceMS(ctx, apiClient); err != nil {
+		return err
+	}
 	defer showWaiting("Registering the queries")()
 	for _, set := range sets {
 		var inside []streets.Stretch

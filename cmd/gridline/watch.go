@@ -148,7 +148,7 @@ func observedNote(a *api.Answer) (note string) {
 		note += ", " + counted(a.SilentStations, "station", "stations") + " silent"
 	}
 	if a.CutoffMS != 0 && !a.Final {
-		note += ", more may come"
+		note += ", as due by " + timeOfDay(a.CutoffMS) + ": more may come"
 	}
 	return note
 }

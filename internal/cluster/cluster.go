@@ -182,6 +182,9 @@ func (c *Cluster) saveCity(wanted *city.City) error {
 	if err != nil || reflect.DeepEqual(kept.File, wanted.File) {
 		return err
 	}
+	if !slices.Equal(kept.LaterGracesMS, wanted.LaterGracesMS) {
+		return fmt.Errorf(`%s holds a cluster that began with later_graces_ms %v: leave that in the city file, and add others with "gridline graces add"`, c.dir, kept.LaterGracesMS)
+	}
 	if !reflect.DeepEqual(kept.Fixed(), wanted.Fixed()) {
 		return fmt.Errorf("%s holds a cluster for another city, or with other settings: see %s", c.dir, path)
 	}

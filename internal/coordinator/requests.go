@@ -55,6 +55,8 @@ func (l *leader) serve(now node.Now, b *state.Batch, r *control.Request) *contro
 		reply.Failure = l.registry.Forget(now, b, *r.Forget)
 	case r.Ban != nil:
 		reply.Failure = l.epochs.Ban(b, *r.Ban)
+	case len(r.AddGracesMS) > 0:
+		reply.Failure = l.addGraces(now, b, r.AddGracesMS)
 	case r.Mask != nil:
 		reply.Failure = l.epochs.Mask(b, *r.Mask)
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/gridline/gridline/internal/coordinator/nodes"
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -18,7 +19,7 @@ func (l *leader) status(now node.Now) *api.ClusterStatus {
 	v := &l.state.View
 	s := &api.ClusterStatus{
 		Cluster: v.Cluster.ID, Leader: l.config.Self.Name, Revision: v.Revision,
-		TimeMS: l.clock.Millis(now), FirstMS: v.Cluster.First.Millis(), Queries: len(v.Queries),
+		TimeMS: l.clock.Millis(now), FirstMS: v.Cluster.First.Millis(), Queries: len(v.Queries), Graces: control.GracesOf(v),
 	}
 	for _, m := range slices.SortedFunc(slices.Values(l.registry.All), func(m, n *nodes.Member) int {
 		return cmp.Or(cmp.Compare(m.Role, n.Role), cmp.Compare(len(m.Name), len(n.Name)), cmp.Compare(m.Name, n.Name))

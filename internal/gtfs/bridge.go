@@ -4,7 +4,7 @@
 // rewrites every so often and which has to be polled. So the same report is seen many times,
 // and a new one is already old: by the vehicle's own delay, the agency's period and ours.
 // A report keeps the time that the feed gives it, since any other would put it in the wrong
-// window and would make it a new reading each time that it is seen. The cluster's grace must
+// window and would make it a new reading each time that it is seen. The cluster's last grace must
 // therefore cover the reports' age, and the bridge measures that age in order to say so.
 //
 // A reading counts once however often it is sent. So a bridge keeps nothing on disk, and can
@@ -12,11 +12,14 @@
 package gtfs
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"time"
 
+	"github.com/gridline/gridline/internal/load"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/track"
 )
@@ -38,6 +41,9 @@ type Bridge struct {
 	MPSPerUnit float64
 	// Send sends readings and returns their statuses, as a client.Sender does.
 	Send func(context.Context, []reading.Reading) ([]reading.Status, error)
+	// Wait, if set, is the longest that a poll waits for statuses, so that no version of the feed is missed while the cluster is down.
+	// The next poll sends what is left. It is an error only when nothing has been settled for sendTimeout.
+	Wait time.Duration
 
 	validators http.Header // ask for the feed only if it has changed
 
@@ -47,6 +53,7 @@ type Bridge struct {
 	pace         pace
 
 	unacked []reading.Reading
+	stalled time.Duration // for how long it has waited since a reading was last settled
 }
 
 // A Poll is the result of fetching the feed once.
@@ -64,6 +71,7 @@ type Poll struct {
 	// first poll has none, because a feed also holds the last reports of vehicles that stopped long ago.
 	MedianAgeMS int64 `json:"median_age_ms,omitempty"`
 	MaxAgeMS    int64 `json:"max_age_ms,omitempty"`
+	load.Lateness
 }
 
 // Poll fetches the feed, and sends the reports that it has not seen before.
@@ -72,6 +80,9 @@ func (b *Bridge) Poll(ctx context.Context) (Poll, error) {
 	poll := Poll{Statuses: map[string]int{}, Skipped: map[string]int{}}
 	feed, err := b.fetch(ctx)
 	if err != nil {
+		if len(b.unacked) > 0 {
+			err = errors.Join(err, b.send(ctx, nil, &poll))
+		}
 		return poll, err
 	}
 	first := b.vehicles == nil
@@ -82,7 +93,10 @@ func (b *Bridge) Poll(ctx context.Context) (Poll, error) {
 	if !first {
 		poll.MedianAgeMS, poll.MaxAgeMS = ages(readings, time.Now())
 	}
-	return poll, b.send(ctx, readings, &poll)
+	if err = b.send(ctx, readings, &poll); first {
+		poll.Lateness = load.Lateness{}
+	}
+	return poll, err
 }
 
 // maxUnacked bounds what is kept through an outage. The oldest go first, being the likeliest to be late by now.
@@ -91,16 +105,21 @@ const maxUnacked = 1 << 18
 func (b *Bridge) send(ctx context.Context, readings []reading.Reading, poll *Poll) error {
 	readings = append(b.unacked[max(0, len(b.unacked)-maxUnacked):], readings...)
 	b.unacked = nil
-	ctx, cancel := context.WithTimeout(ctx, sendTimeout)
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(b.Wait, sendTimeout))
 	defer cancel()
+	sent := time.Now()
 	statuses, err := b.Send(ctx, readings)
 	for i, status := range statuses {
 		poll.Statuses[status.String()]++
+		poll.Lateness.Note(status, sent.UnixMilli()-readings[i].Time)
 		if status == reading.Unknown || status == reading.Shed {
 			b.unacked = append(b.unacked, readings[i])
 		}
 	}
-	if err != nil {
+	if b.stalled += time.Since(sent); err == nil || len(b.unacked) < len(readings) {
+		b.stalled = 0
+	}
+	if goesOn := b.Wait > 0 && ctx.Err() != nil && b.stalled < sendTimeout; err != nil && !goesOn {
 		return fmt.Errorf("sending: %w", err)
 	}
 	return nil

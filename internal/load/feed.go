@@ -81,10 +81,14 @@ func (r request) settle(f *feed, statuses []client.ReadingStatus) {
 	resends := time.Since(r.due) < sender.resendShedFor
 	var shed []int32
 	unknown, unsettled := 0, 0
+	var late Lateness
 	r.second.mu.Lock()
 	for i, index := range r.indexes {
 		if r.second.note(index, statuses[i]); statuses[i] == client.Unknown {
 			unknown++
+		}
+		if statuses[i] != client.Saved {
+			late.Note(statuses[i], r.due.UnixMilli()-r.second.Readings[index].Time)
 		}
 		if statuses[i] == client.Shed && resends {
 			shed = append(shed, index)
@@ -94,7 +98,7 @@ func (r request) settle(f *feed, statuses []client.ReadingStatus) {
 	}
 	r.second.mu.Unlock()
 	if !r.duplicate {
-		sender.noteAck(r, unknown)
+		sender.noteAck(r, unknown, late)
 	}
 	if len(shed)+unsettled > 0 {
 		sender.noteUnsettled(len(shed), unsettled)

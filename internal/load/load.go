@@ -30,6 +30,9 @@ const (
 	// A station acknowledges in every round. It counts as silent when it is this late.
 	silenceMargin = 150 * time.Millisecond
 
+	// maxHeld is how many unsettled readings are kept for one station: over two minutes of a supplier that sends 100,000 a second.
+	maxHeld = 1 << 24
+
 	// Forever is the end of a load that lasts until it is stopped.
 	Forever reading.Second = math.MaxInt64 / 1000
 )
@@ -71,9 +74,9 @@ func NewSender(target *Target, options client.SendOptions) *Sender {
 	options.Silence = cmp.Or(options.Silence, time.Duration(target.City.CommitMS)*time.Millisecond+silenceMargin)
 	options.Grace = target.City.Schedule.First()
 	options.ReportGrace = true
-	options.MaxHeld = math.MaxInt // The load holds each second until it is settled or given up, so dropping readings would free nothing.
+	options.MaxHeld = cmp.Or(options.MaxHeld, maxHeld)
 	options.GiveUpAfter = time.Duration(target.City.Schedule.Horizon()) * time.Second
-	s := &Sender{target: target, totals: Totals{Acks: latency.Histogram{}, Lag: latency.Histogram{}}}
+	s := &Sender{target: target, totals: Totals{Acks: latency.Histogram{}, Lag: latency.Histogram{}, Delayed: map[int]int64{}}}
 	for i := range target.URLs {
 		sender, _ := client.NewSender(target.urlsFor(i), options) // it fails only if none of those has joined
 		s.feeds = append(s.feeds, &feed{sender: sender})
@@ -87,7 +90,7 @@ func Dial(ctx context.Context, options client.Options) (*Sender, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := NewSender(target, client.SendOptions{Token: options.Token, TLS: options.TLS})
+	s := NewSender(target, client.SendOptions{Token: options.Token, TLS: options.TLS, MaxHeld: max(maxHeld/len(target.URLs), 1<<19)})
 	if err := s.Connect(nil); err != nil {
 		s.Close()
 		return nil, err

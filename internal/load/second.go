@@ -23,9 +23,9 @@ type StationSecond struct {
 	Graces     []uint8 // for each that was saved, the earliest grace that an ack named: 0 is the first
 
 	sender     *Sender
-	own        schedule
-	duplicates schedule
-	repeats    [2]schedule
+	own        timetable
+	duplicates timetable
+	repeats    [2]timetable
 	first      time.Time // of tick 0
 
 	mu   sync.Mutex // guards Statuses too
@@ -131,9 +131,9 @@ func (ss *StationSecond) unref() {
 	}
 }
 
-// A schedule is indexes of readings, sorted by the tick at which they are due. It lists only the ticks
+// A timetable is indexes of readings, sorted by the tick at which they are due. It lists only the ticks
 // that have any, since one reading can be an hour behind the others.
-type schedule struct {
+type timetable struct {
 	indexes []int32
 	ticks   []scheduled
 	next    int // in ticks
@@ -143,8 +143,8 @@ type scheduled struct{ tick, start, end int32 }
 
 var tickCounts = sync.Pool{New: func() any { return new([]int32) }}
 
-func (s *schedule) fill(n int, item func(int) (index int32, tick int)) {
-	*s = schedule{indexes: slices.Grow(s.indexes[:0], n)[:n], ticks: s.ticks[:0]}
+func (s *timetable) fill(n int, item func(int) (index int32, tick int)) {
+	*s = timetable{indexes: slices.Grow(s.indexes[:0], n)[:n], ticks: s.ticks[:0]}
 	scratch := tickCounts.Get().(*[]int32)
 	defer tickCounts.Put(scratch)
 	byTick := (*scratch)[:0] // first how many each has, and then where its next one goes
@@ -170,10 +170,10 @@ func (s *schedule) fill(n int, item func(int) (index int32, tick int)) {
 	*scratch = byTick
 }
 
-func (s *schedule) ended() bool { return s.next == len(s.ticks) }
+func (s *timetable) ended() bool { return s.next == len(s.ticks) }
 
 // at returns those that are due at a tick. It must be called for every tick, in order.
-func (s *schedule) at(tick int) []int32 {
+func (s *timetable) at(tick int) []int32 {
 	if s.ended() || int(s.ticks[s.next].tick) > tick {
 		return nil
 	}

@@ -58,6 +58,9 @@ type Totals struct {
 	Acks      latency.Histogram // from when each reading was due to be sent, until its last ack
 	Lag       latency.Histogram // by how much the sender itself was behind at each tick
 
+	Delayed  map[int]int64 // of the saved, those that missed the first grace, by their grace_ms
+	Lateness Lateness
+
 	Contradictions []acks.Contradiction
 }
 
@@ -80,6 +83,7 @@ func (s *Sender) Totals() Totals {
 		}
 	}
 	t.Acks = maps.Clone(t.Acks)
+	t.Delayed = maps.Clone(t.Delayed)
 	t.Lag = maps.Clone(t.Lag)
 	t.Contradictions = slices.Clone(t.Contradictions)
 	return t
@@ -91,11 +95,12 @@ func (s *Sender) noteLag(lag time.Duration) {
 	s.totals.Lag.Add(lag, 1)
 }
 
-func (s *Sender) noteAck(r request, unknown int) {
+func (s *Sender) noteAck(r request, unknown int, late Lateness) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.totals.Acks.Add(time.Since(r.due), len(r.indexes)-unknown)
 	s.totals.Acks.AddEndless(unknown)
+	s.totals.Lateness.Merge(late)
 }
 
 func (s *Sender) noteUnsettled(resent, givenUp int) {
@@ -108,10 +113,16 @@ func (s *Sender) noteUnsettled(resent, givenUp int) {
 func (s *Sender) addToTotals(ss *StationSecond) {
 	var counts [1 << 8]uint64
 	var contradictions []acks.Contradiction
+	var byGrace [1 << 8]int64
 	for i, statuses := range ss.Statuses {
+		byGrace[ss.Graces[i]]++
 		if counts[statuses]++; statuses.Contradictory() {
 			contradictions = append(contradictions, acks.Contradiction{Reading: ss.Readings[i], Statuses: statuses})
 		}
+	}
+	var graces []time.Duration
+	if byGrace[0] < int64(len(ss.Statuses)) && s.feeds[ss.Station].sender != nil {
+		graces = s.feeds[ss.Station].sender.Graces()[1:]
 	}
 	if s.done != nil {
 		s.done(ss)
@@ -121,6 +132,11 @@ func (s *Sender) addToTotals(ss *StationSecond) {
 	for statuses, n := range counts {
 		if n > 0 {
 			s.totals.Outcomes.add(acks.Set(statuses), n)
+		}
+	}
+	for i, grace := range graces {
+		if n := byGrace[i+1]; n > 0 {
+			s.totals.Delayed[int(grace.Milliseconds())] += n
 		}
 	}
 	s.totals.Contradictions = append(s.totals.Contradictions, contradictions...)

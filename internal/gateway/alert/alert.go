@@ -93,8 +93,10 @@ type State struct {
 	Data      Episode   `json:"data"`
 	Value     api.Value `json:"value"` // of the newest breach
 
-	Standstill bool `json:"standstill,omitempty"` // that breach was one
-	Mixed      bool `json:"mixed,omitempty"`      // data is missing because the query takes in another road
+	CutoffMS   int64 `json:"cutoff_ms,omitempty"`  // of that breach
+	Final      bool  `json:"final,omitempty"`      // no later grace could add to it
+	Standstill bool  `json:"standstill,omitempty"` // it was one
+	Mixed      bool  `json:"mixed,omitempty"`      // data is missing because the query takes in another road
 }
 
 // Start is a rule's state before any window.
@@ -121,6 +123,7 @@ func (r *Rule) Step(s State, a *api.Answer, filter reading.Filter, mixed bool) S
 	case outcome == Breach:
 		s.Speed.extend(a.EndMS, a.EndMS, hold)
 		s.Value, s.Standstill = value, below && a.Standstill()
+		s.CutoffMS, s.Final = a.CutoffMS, a.Final
 	case outcome == Clear || outcome == NoTraffic && !mayStand || !s.Speed.Firing:
 		s.Speed = Episode{}
 	}

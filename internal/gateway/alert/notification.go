@@ -64,6 +64,9 @@ func (r *Rule) notification(name string, e Episode, s State) Notification {
 		}
 		return n
 	}
+	if s.CutoffMS != 0 {
+		n.Annotations["cutoff_ms"], n.Annotations["final"] = fmt.Sprint(s.CutoffMS), fmt.Sprint(s.Final)
+	}
 	if r.annotate(n.Annotations, s.Value); s.Standstill {
 		n.Annotations["summary"] = r.Query + " is at a standstill: all or nearly all of its vehicles stand still"
 	}

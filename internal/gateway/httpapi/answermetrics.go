@@ -22,6 +22,9 @@ type family struct {
 var families = []family{
 	{"status", "1 for the status of the newest answer.", "status", func(a *api.Answer, add func(string, float64)) { add(a.Status, 1) }},
 	single("window_end_seconds", "Unix time of the end of the newest window.", func(a *api.Answer) float64 { return float64(a.EndMS / 1000) }),
+	single("cutoff_seconds", "Unix time by which the readings that the newest window counts were due. Absent when incomplete or in a gap.",
+		func(a *api.Answer) float64 { return float64(a.CutoffMS) / 1000 }, api.OK, api.Empty, api.Withheld),
+	single("final", "1 if no later grace can add to the newest window. Absent when incomplete or in a gap.", final, api.OK, api.Empty, api.Withheld),
 	single("covered_ratio", "The fraction of the newest window that is covered. Absent in a gap.", covered, api.OK, api.Empty, api.Withheld, api.Incomplete),
 	single("observed_ratio", "The fraction of the newest window that was observed. Absent when incomplete or in a gap.",
 		func(a *api.Answer) float64 { return a.Observed }, api.OK, api.Empty, api.Withheld),
@@ -53,6 +56,13 @@ func covered(a *api.Answer) float64 {
 		return a.Covered
 	}
 	return 1
+}
+
+func final(a *api.Answer) float64 {
+	if a.Final {
+		return 1
+	}
+	return 0
 }
 
 // single is a family with a series for each answer that has one of some statuses, or any status if none is given.

@@ -59,7 +59,7 @@ func TestAQueryThatWaitsStatesItsCutoffAndItsAlertCountsFromThere(t *testing.T) 
 	}
 	await(func() bool {
 		a, _ := r.client(0).Alert(t.Context(), "jam")
-		return a.State == api.Firing
+		return a.State == api.Firing && a.CutoffMS == (testStart+4).Millis()+30_500
 	})
 	if a, err := r.client(0).Latest(t.Context(), "q"); err != nil || a.CutoffMS != a.EndMS+30_500 || !a.Final {
 		t.Errorf("got %+v, %v", a, err)

@@ -214,7 +214,10 @@ func (m *monitor) keepSaved(ctx context.Context) {
 
 func (m *monitor) describe() api.Alert {
 	a := api.Alert{ID: m.rule.ID, CreatedMS: m.rule.CreatedMS, Owner: m.rule.Owner, Rule: m.rule.Rule}
-	a.State, a.SinceMS = m.current().Name()
+	state := m.current()
+	if a.State, a.SinceMS = state.Name(); a.State == api.Pending || a.State == api.Firing {
+		a.CutoffMS = state.CutoffMS
+	}
 	if err := m.notifier.Failure(); err != nil {
 		a.DeliveryError = err.Error()
 	}

@@ -71,6 +71,7 @@ func New(ctx context.Context, host Host, o Options) *Server {
 		s.alerts,
 		&clusterHandlers{backend: b, name: o.Name},
 		&distrustHandlers{backend: b},
+		&graceHandlers{backend: b},
 		s.tokens,
 	} {
 		handlers.register(s.routes)

@@ -56,6 +56,8 @@ type Request struct {
 	Ban  *Ban  `cbor:",omitempty"`
 	Mask *Mask `cbor:",omitempty"`
 
+	AddGracesMS []int `cbor:",omitempty"`
+
 	Status bool `cbor:",omitempty"`
 	Plan   bool `cbor:",omitempty"`
 
@@ -68,7 +70,7 @@ type Request struct {
 // Writes reports whether the request may change anything.
 func (r *Request) Writes() bool {
 	return len(r.PutQueries) > 0 || r.DeleteQuery != nil || r.WriteRecord != nil ||
-		r.Drain != nil || r.Undrain != nil || r.Forget != nil || r.Ban != nil || r.Mask != nil
+		r.Drain != nil || r.Undrain != nil || r.Forget != nil || r.Ban != nil || r.Mask != nil || len(r.AddGracesMS) > 0
 }
 
 // A QueryRef names a query by the id that its user chose and by a key that it has had since it was registered.

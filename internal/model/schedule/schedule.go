@@ -50,10 +50,10 @@ func (s Schedule) With(gracesMS []int, from reading.Second) (Schedule, error) {
 	later := slices.Clone(s.later)
 	var previous reading.Second
 	for _, ms := range gracesMS {
-		if longest := s.GraceMS(MaxDelay); int64(ms) <= s.firstMS || int64(ms) > longest {
-			return s, fmt.Errorf("%d is not above grace_ms, which is %d, and at most six hours above it", ms, s.firstMS)
+		delay, err := s.DelayOf(ms)
+		if err != nil {
+			return s, err
 		}
-		delay := reading.SecondOf(int64(ms) - s.firstMS + 999)
 		if _, exists := s.Find(delay); exists {
 			return s, fmt.Errorf("the city already has a grace of %d ms", s.GraceMS(delay))
 		}
@@ -68,6 +68,14 @@ func (s Schedule) With(gracesMS []int, from reading.Second) (Schedule, error) {
 	slices.SortFunc(later, func(a, b Grace) int { return cmp.Compare(a.Delay, b.Delay) })
 	s.later = later
 	return s, nil
+}
+
+// DelayOf returns the delay of a later grace of so many milliseconds, rounded up.
+func (s Schedule) DelayOf(graceMS int) (reading.Second, error) {
+	if ms := int64(graceMS); ms <= s.firstMS || ms > s.GraceMS(MaxDelay) {
+		return 0, fmt.Errorf("%d is not above grace_ms, which is %d, and at most six hours above it", ms, s.firstMS)
+	}
+	return reading.SecondOf(int64(graceMS) - s.firstMS + 999), nil
 }
 
 // Since returns the schedule of a cluster that begins with a second. No reading can come for an earlier one.

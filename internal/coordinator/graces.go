@@ -1,0 +1,47 @@
+package coordinator
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/gridline/gridline/internal/coordinator/state"
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// graceNotice is how long after its commit an added grace begins. By then every group that is in touch has it.
+const graceNotice reading.Second = 10
+
+// addGraces gives the cluster those of some later graces that it lacks, or else none of them.
+func (l *leader) addGraces(now node.Now, b *state.Batch, gracesMS []int) *control.Failure {
+	millis, known := l.catalog.StationTime(now)
+	if !known { // A wrong clock could put their beginning off for good.
+		return control.ErrUnavailable.WithDetail("too few stations have confirmed the time")
+	}
+	cluster, times := *cmp.Or(b.Cluster, &l.state.View.Cluster), l.state.View.City.Schedule
+	for _, uncommitted := range cluster.AddedGraces[len(l.state.View.Cluster.AddedGraces):] {
+		times, _ = times.With(uncommitted.GracesMS, uncommitted.From) // It was checked when it joined the batch.
+	}
+	added := view.AddedGraces{From: reading.SecondOf(millis) + graceNotice}
+	for _, ms := range slices.Sorted(slices.Values(gracesMS)) {
+		delay, err := times.DelayOf(ms)
+		if err != nil {
+			return control.ErrInvalid.WithDetail("%v", err)
+		}
+		if _, exists := times.Find(delay); exists {
+			continue
+		}
+		if times, err = times.With([]int{ms}, added.From); err != nil {
+			return control.ErrConflict.WithDetail("%v", err)
+		}
+		added.GracesMS = append(added.GracesMS, int(times.GraceMS(delay)))
+	}
+	if len(added.GracesMS) > 0 {
+		l.config.Log.Info("adding later graces", "graces_ms", added.GracesMS, "from", added.From)
+		cluster.AddedGraces = append(slices.Clip(cluster.AddedGraces), added)
+		b.Cluster = &cluster
+	}
+	return nil
+}

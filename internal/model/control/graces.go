@@ -1,0 +1,25 @@
+package control
+
+import (
+	"context"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/model/view"
+)
+
+// AddGraces gives the cluster those of some later graces that it lacks.
+func (c *Client) AddGraces(ctx context.Context, gracesMS []int) error {
+	_, err := c.Call(ctx, &Request{AddGracesMS: gracesMS})
+	return err
+}
+
+// GracesOf returns a cluster's graces as the API lists them.
+func GracesOf(v *view.View) (graces []api.Grace) {
+	if v.City == nil {
+		return nil
+	}
+	for _, g := range v.City.Schedule.All() {
+		graces = append(graces, api.Grace{GraceMS: int(v.City.Schedule.GraceMS(g.Delay)), FromMS: max(g.From, v.Cluster.First).Millis()})
+	}
+	return graces
+}
