@@ -42,6 +42,7 @@ func (w *writer) finish(now node.Now) {
 		}
 		w.deliver(now, second)
 		w.unpushed = append(w.unpushed, kept)
+		w.group.lastSaved = second.Len()
 		w.group.remember(now, second)
 	}
 }
@@ -128,9 +129,11 @@ func (s *Station) receiveFrame(now node.Now, from string, m *wire.SealedFrame) {
 	if !ok || f.Group != g.id || f.Second != at || f.Delay != 0 || !belongTogether(&f, digest, m.Arrivals) {
 		return
 	}
+	g.lastSaved = 0
 	for i := range f.Shares {
-		s.load.replicated += len(f.Shares[i].Speeds)
+		g.lastSaved += len(f.Shares[i].Speeds)
 	}
+	s.load.replicated += g.lastSaved
 	c := s.chains.Of(e.ID)
 	switch newest := c.Newest(); {
 	case at <= max(newest.Second, e.Record.Second):

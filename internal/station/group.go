@@ -27,6 +27,8 @@ type group struct {
 	seats   []*seat // in order of epoch
 	ledger  *ledger.Group
 
+	lastSaved int // the readings in the newest frame that the station has made or been sent
+
 	sealed   map[reading.Second]*sealedSecond // those in memory
 	lookups  *lookups.Queue
 	watchers map[string]time.Duration                // the routers that want to be told of a new writer, and until when

@@ -100,6 +100,7 @@ func (w *writer) observeRound(now node.Now) {
 	schedule := w.station.schedule
 	working := w.seat.Writing() && w.seat.Sealed() >= schedule.Sealable(schedule.Clock(now)-sealOverdueMS)
 	w.tracker.NoteRound(now, working)
+	w.home.NoteRound(now)
 	through := schedule.Second(now) - 1
 	if schedule.HadLastRound(through + 1) {
 		through++

@@ -30,6 +30,8 @@ type record struct {
 	deliveredAt map[groupSecond]time.Duration
 	speculative map[uint64][]byte
 	fetched     map[string]map[groupSecond]bool // by station
+
+	fetchedThrough reading.Second // in the last reply that had frames
 }
 
 type groupSecond struct {
@@ -183,7 +185,7 @@ func (m *merger) Receive(_ node.Now, from string, message wire.Message) {
 		}
 	case *wire.FetchReply:
 		for _, encoded := range d.Frames {
-			m.fetched[from][m.take(encoded)] = true
+			m.fetched[from][m.take(encoded)], m.fetchedThrough = true, d.Through
 		}
 	}
 }
@@ -203,6 +205,7 @@ func (c *cluster) deliver(encoded []byte) {
 }
 
 func (c *cluster) take(encoded []byte) groupSecond {
+	encoded = c.unpack(encoded).Encoded // A large frame is compressed.
 	f, err := frame.Decode(encoded)
 	if err != nil {
 		c.Fatal(err)
@@ -221,10 +224,13 @@ func (c *cluster) fetch() {
 	for _, n := range c.nodes {
 		c.fetched[n.Name] = map[groupSecond]bool{}
 		for _, group := range c.nodes {
-			n.Do(func(now node.Now) {
-				n.Receive(now, mergerName, &wire.FetchRequest{Group: group.id, From: c.first, To: c.Second()})
-			})
-			c.Run(20 * ms)
+			for from, to := c.first, c.Second(); from <= to; from = c.fetchedThrough + 1 {
+				c.fetchedThrough = to
+				n.Do(func(now node.Now) {
+					n.Receive(now, mergerName, &wire.FetchRequest{Group: group.id, From: from, To: to})
+				})
+				c.Run(20 * ms)
+			}
 		}
 	}
 }

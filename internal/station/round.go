@@ -44,7 +44,8 @@ func (s *Station) advanceRound(now node.Now) {
 
 func (s *Station) adjustAdmission(now node.Now) {
 	s.admission.NoteWait(s.meter.UplinkWait(now, s.router.Blocked))
-	s.admission.NoteWait(now.Mono - s.schedule.ForwardAt)
+	s.admission.NoteLateRound(now.Mono - s.schedule.ForwardAt)
+	s.admission.Light = s.meter.Light(now)
 	s.admission.EndRound(now)
 	s.router.UrgentAllowance = s.admission.UrgentAllowance(s.router.UrgentAllowance)
 	s.router.SetIntake(max(s.admission.UsualDemand(), s.admission.Limit()))

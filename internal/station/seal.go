@@ -23,6 +23,7 @@ const clockRetry = 50 * time.Millisecond
 // So an answer waits for one round trip, and for no disk.
 type sealing struct {
 	stragglers *stragglers.Watch
+	home       stragglers.Home
 	speculated reading.Second // the newest second whose speculative frame was sent
 	takeover
 	resumedAt time.Duration // when the station last woke too late for a seal
@@ -54,6 +55,9 @@ func (w *writer) seal(now node.Now) time.Duration {
 			return now.Mono + clockRetry
 		}
 		if until, hold := w.stragglers.Hold(now, w.closed+1); hold {
+			return until
+		}
+		if until, hold := w.home.Hold(now, w.closed+1); hold {
 			return until
 		}
 		s.router.FlushThrough(now, due)
@@ -101,6 +105,8 @@ func (w *writer) holdup(now node.Now, second reading.Second) *trace.Holdup {
 		h.Stage, h.Node = trace.Election, w.group.id.Name()
 	case w.resumedAt > half:
 		h.Stage = trace.Pause
+	case w.home.HeldUntil(second) > half:
+		h.Stage, h.Node = trace.Forward, w.home.Name
 	case held > late/2:
 		h.Stage, h.Node = trace.Forward, router
 	}

@@ -191,6 +191,7 @@ func (s *Station) Receive(now node.Now, from string, m wire.Message) {
 	}
 	for w := range s.writers {
 		w.tracker.NoteHeard(now, from)
+		w.home.NoteHeard(now, from)
 	}
 	switch m := m.(type) {
 	case *wire.Pair:
@@ -243,6 +244,7 @@ func (s *Station) Lost(now node.Now, peer string) {
 		}
 		for w := range s.writers {
 			w.tracker.NoteLost(peer)
+			w.home.NoteLost(peer)
 		}
 		s.router.Lost(now, peer)
 		s.delivery.Lost(now, peer)

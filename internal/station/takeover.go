@@ -6,6 +6,7 @@ import (
 	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/station/rounds"
+	"github.com/gridline/gridline/internal/station/stragglers"
 )
 
 // A new writer waits before it seals, so that routers can find it and send again what the last one had not acknowledged.
@@ -29,6 +30,13 @@ func newTakeover(now node.Now, seat *seat) takeover {
 		return takeover{now.Mono + slowWriterWait, replaced.Name()}
 	}
 	return takeover{firstSealAt: now.Mono + firstSealDelay}
+}
+
+// watchHome expects the group's home from the start if that is the writer which was replaced, and may live. Otherwise it must first be heard.
+func (seat *seat) watchHome() stragglers.Home {
+	g := seat.group
+	replaced, mayLive := seat.Replaced()
+	return stragglers.Home{Schedule: g.station.schedule, Name: g.id.Name(), Expected: mayLive && replaced == g.id}
 }
 
 // noteSwitch tells operators that the writer's term has begun with a switch. Role is that of the station that was dropped.

@@ -89,12 +89,15 @@ func newWriter(now node.Now, seat *seat) *writer {
 		extraCommitAt: rounds.Never, offered: packed.CellCounts{},
 	}
 	w.stragglers = stragglers.New(s.schedule, s.view.City.Schedule.First())
-	w.takeover = newTakeover(now, seat)
+	w.takeover, w.home = newTakeover(now, seat), seat.watchHome()
 	w.noteSwitch(epoch.Writer)
 	w.startObserving(now)
-	usual := w.takeUpLog()
-	for other := range s.writers {
-		usual += other.rates.Readings
+	w.takeUpLog()
+	usual := 0
+	for _, g := range s.groups {
+		if g == w.group || g.id == s.ID || g.newestWriter() != nil { // Its own group's readings come in here, whoever writes them.
+			usual += g.lastSaved
+		}
 	}
 	s.admission.NoteLead(usual)
 	w.resetCoder()
@@ -105,8 +108,8 @@ func newWriter(now node.Now, seat *seat) *writer {
 	return w
 }
 
-// takeUpLog reads the seconds that earlier writers have left open, and returns the most readings that one has.
-func (w *writer) takeUpLog() (most int) {
+// takeUpLog reads the seconds that earlier writers have left open.
+func (w *writer) takeUpLog() {
 	reader := w.seat.ledger.NewReader(w.seat.Entries)
 	for at := w.finished + 1; at <= w.seat.Mark(); at++ {
 		if !w.seat.Has(at) {
@@ -118,9 +121,8 @@ func (w *writer) takeUpLog() (most int) {
 			w.open[at] = nil
 			continue
 		}
-		w.open[at], most = second, max(most, second.Len())
+		w.open[at] = second
 	}
-	return most
 }
 
 // resetCoder begins a dictionary, after the seconds that have readings. A new backup has those without one.

@@ -1,6 +1,6 @@
 # An overload went on after its peak had ended
 
-Partly fixed. Late answers.
+Fixed, but for a limit. Late answers.
 
 **How it showed.** Two of three runs of `bench --profile overload` had not recovered 30 s after the peak. After a first mend, [two runs](../cost-of-the-fixes.md#resends-and-overload) still took 19 and 24 s,
 and others recovered and then dipped to 83%. And a station that had been paused in a surge still shed 40% of its readings 7 s after it woke, from the moment that it led its group again.
@@ -163,6 +163,11 @@ And some readings still get no final status. In the first two pairs of smaller c
 Left to try: to look up the resends that are nearing the horizon even while live readings are shed, and to shed by a quota in each round in place of a share, which would take less in a peak's first seconds.
 Also to run the full city with the mends, counting what ends `unknown`, and again with a station flooded only by live readings above its first limit.
 
+**With pairs.** A station that is only held up [no longer sheds its usual load](../starved-hosts.md), and saves 98% in the first case of the last table.
+A tenfold peak leaves no reading without a status, since a pair works off its first seconds before the routers give up. In the same simulation, whose peak of 12 s outlasts its horizon of 10,
+fourteen times the load still leaves 5,221, and twenty times 85,858. All are of the peak's first two seconds or the one before. To look them up while live readings are shed
+[kept a real overload going](resends-never-settled.md), so that is a published limit.
+
 **Cost.** Memory for those seconds. The resends that an overload leaves are settled more slowly, so more of them may reach the horizon. Two runs just before the first change left 0 and 151,809 `unknown` or `expired`.
 A flooded station saves nothing of its own senders' for a round. Resends can make a station that is held up for over a second seem flooded, as the reviews' tables show.
 In a flood, a reading that is shed twice counts twice, so `observed` may be lower than the truth, and senders that resend in haste have more shed than need be.
@@ -172,4 +177,4 @@ In a flood, a reading that is shed twice counts twice, so `observed` may be lowe
 `TestAStationThatLostItsGroupsInAPauseTakesTheirReadingsWhenItLeadsAgain`, `TestTheUsualLoadIsTakenAsSoonAsASurgeAndItsShortageAreOver`, `TestALimitRisesEverFasterWhileNothingWaits`,
 `TestTheUsualLoadIsNoSurgeWhenItsSendersHaveCaughtUp`, `TestALimitThatFellWhileSendersWereBehindEndsWithTheShortage`, `TestAStationThatIsFarBehindOnFullCoresTakesNothingUntilItHasCaughtUp`,
 `TestAStationThatIsOnlyHeldUpByAnotherProgramIsNotFlooded` and `TestASmallStationThatTakesTheLeadOfABusyGroupInAShortageTakesItsUsualLoad`. `TestAReadingThatAPeakLeftUnknownIsSettledWithinTheResendHorizon` and
-`TestALoadThatFitsBetweenAnotherProgramsTurnsOnTheCoreIsSaved` in internal/station are expected to fail. The second passed before the fix.
+`TestALoadThatFitsBetweenAnotherProgramsTurnsOnTheCoreIsSaved` in internal/station.

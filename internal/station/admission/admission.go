@@ -46,6 +46,8 @@ const (
 	leastLimit = 1000
 	// Where the cores are full and work still waits floodWait, the station is flooded, and to shed a share of the decoded readings is not enough.
 	floodWait = 500 * time.Millisecond
+	// Rounds that keep waiting hopelessWait make answers late, so even a light station then sheds its usual load.
+	hopelessWait = 1500 * time.Millisecond
 	// Traffic begins with a trickle from vehicles whose clocks are fast, so the demand of its first rounds says nothing of the usual.
 	firstRounds = 10
 	// The usual demand is an average over about so many rounds.
@@ -61,6 +63,7 @@ const (
 type round struct {
 	span, idle time.Duration
 	wait       time.Duration // the longest of a round's work
+	queued     time.Duration // likewise, but only for room in a log or for the uplink
 	delay      time.Duration // the longest of any timer
 	live, old  int           // readings that were offered
 	delayed    int           // of the live ones, those that only a later grace can save
@@ -80,6 +83,8 @@ func (r *round) sendersAreBehind() bool { return r.oldDemand > r.demand }
 type Controller struct {
 	// IdleTime, if set, says for how long the cores that the station shares have had nothing to do.
 	IdleTime func() time.Duration
+	// Light says that the station's own work is too little to be why it waits for a core.
+	Light bool
 
 	present           round
 	began, idleBefore time.Duration
@@ -103,8 +108,14 @@ type Controller struct {
 	noPast      bool
 }
 
-// NoteWait says that some work has waited for so long.
-func (c *Controller) NoteWait(d time.Duration) { c.present.wait = max(c.present.wait, d) }
+// NoteWait says that some work has waited in a queue for so long.
+func (c *Controller) NoteWait(d time.Duration) {
+	c.present.queued = max(c.present.queued, d)
+	c.NoteLateRound(d)
+}
+
+// NoteLateRound says that a round has waited for a core for so long.
+func (c *Controller) NoteLateRound(d time.Duration) { c.present.wait = max(c.present.wait, d) }
 
 // NoteDelay says that a timer was so late. If the cores are full too, the limit begins before the readings that have piled up are taken.
 func (c *Controller) NoteDelay(now node.Now, d time.Duration) {
@@ -187,7 +198,8 @@ func (c *Controller) EndRound(now node.Now) {
 	wait := min(last.wait, before.wait)
 	room := (1 - leastIdle) / max(1-c.Idle(), 0.01) // the factor by which the cores' work may grow
 	delay := min(last.delay, before.delay)
-	surged := c.limit > 0 && last.pressure > margin*c.firstLimit
+	heldUp := c.isOnlyHeldUp(now)
+	surged := c.limit > 0 && !heldUp && last.pressure > margin*c.firstLimit
 	c.surged = c.surged || surged || c.limit > 0 && last.sendersAreBehind()
 	full := room < 1 && (delay > mediumWait || surged && delay > shortWait)
 	short := wait > longWait || full && (surged || delay > longWait || last.taken > c.firstLimit)
@@ -204,15 +216,15 @@ func (c *Controller) EndRound(now node.Now) {
 			c.limit, c.untroubled, c.surged = max(c.limit, c.firstLimit), c.firstLimit, false
 		}
 		c.raiseLimit(room)
-	case surged || now.Mono-c.calmAt > patience:
+	case surged || now.Mono-c.calmAt > patience && !heldUp:
 		c.lowerLimit(room)
 	}
 	if c.limit == 0 {
 		c.followDemand()
 		c.surged = false
 	}
-	c.present.flooded = c.limit > 0 && full && c.hasExcess() && (wait > floodWait || surged && last.wait > floodWait)
-	c.limitDecoding(now, full && wait > floodWait, room)
+	c.present.flooded = c.limit > 0 && full && !heldUp && c.hasExcess() && (wait > floodWait || surged && last.wait > floodWait)
+	c.limitDecoding(now, full && !heldUp && wait > floodWait, room)
 	if full || wait > shortWait {
 		c.noPastUntil = now.Mono + pastSpan
 	}
@@ -223,6 +235,22 @@ func (c *Controller) EndRound(now node.Now) {
 	case !c.noPast && (float64(last.oldTaken) >= c.oldAllowance || last.oldDemand < c.oldAllowance):
 		c.oldAllowance *= margin
 	}
+}
+
+// isOnlyHeldUp reports whether a light station with its usual load waits for a core that others have. Shedding would not get it one sooner.
+// Its readings come in heaps between its turns, which would pass for a surge, so this goes by all the rounds that are remembered.
+func (c *Controller) isOnlyHeldUp(now node.Now) bool {
+	if !c.Light || c.limit < c.firstLimit || min(c.ended[0].wait, c.ended[1].wait) > hopelessWait || min(c.ended[0].queued, c.ended[1].queued) > longWait {
+		return false
+	}
+	live, old, span := c.present.live+c.present.unread, c.present.old, now.Mono-c.began
+	for i, r := range c.ended {
+		if span += r.span; i < len(c.ended)-1 { // Readings that wait in a socket are counted a round later.
+			live, old = live+r.live+r.unread, old+r.old
+		}
+	}
+	allowed := c.firstLimit * span.Seconds()
+	return float64(live) <= allowed && float64(live+old) <= 2*allowed
 }
 
 // hasExcess reports whether the station is offered enough for that to be why it is behind.
@@ -311,7 +339,7 @@ func (c *Controller) Idle() float64 {
 
 // Shedding returns the share of the vehicles whose readings are now shed.
 func (c *Controller) Shedding(now node.Now) reading.Share {
-	if c.limit == 0 {
+	if c.limit == 0 || c.isOnlyHeldUp(now) {
 		return 0
 	}
 	last, before := c.ended[0], c.ended[1]

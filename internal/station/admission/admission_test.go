@@ -383,3 +383,29 @@ func TestASmallStationThatTakesTheLeadOfABusyGroupInAShortageTakesItsUsualLoad(t
 		}
 	}
 }
+
+func TestALightStationThatWaitsForOthersWorkShedsOnlyWhatIsUnusualOrHopeless(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		light  bool
+		factor float64
+		wait   time.Duration
+		sheds  bool
+	}{{true, 1, time.Second, false}, {false, 1, time.Second, true}, {true, 2, time.Second, true}, {true, 1, 2 * time.Second, true}} {
+		s := &server{capacity: 1_000_000}
+		s.IdleTime, s.Light = func() time.Duration { return 0 }, c.light
+		s.offer(7000, 20)
+		sheds := false
+		for range 20 {
+			s.now.Mono += c.wait
+			s.NoteDelay(s.now, c.wait)
+			s.NoteLateRound(c.wait)
+			s.EndRound(s.now)
+			s.NoteOffered(int(c.factor*7000*c.wait.Seconds()), 0)
+			sheds = sheds || s.Flooded() || s.Shedding(s.now) > 0
+		}
+		if sheds != c.sheds {
+			t.Errorf("%+v: it sheds: %v", c, sheds)
+		}
+	}
+}

@@ -16,6 +16,8 @@ const (
 	// Old frames get this fraction of the uplink and of the CPU. Without room for them they
 	// still get leastCPU, or a peer that is missing frames could wait for ever.
 	pastFraction, leastCPU = 0.25, 0.03
+	// At this fraction of a resource, a round's work takes it for 50 ms.
+	busyFraction = 0.1
 )
 
 // A Meter follows a station's use of its stated uplink and of its CPU.
@@ -75,7 +77,12 @@ func (m *Meter) ForThePast(now node.Now, hasRoom bool) (uplink, cores float64) {
 
 // Busy reports whether the station uses so much of a resource that a round's work, coming all at once, would take long.
 func (m *Meter) Busy(now node.Now) bool {
-	const busyFraction = 0.1
 	m.sample(now)
 	return max(m.cpu, m.uplink) > busyFraction
+}
+
+// Light reports whether the station uses little of its CPU limit, and little of one core.
+func (m *Meter) Light(now node.Now) bool {
+	m.sample(now)
+	return m.cpu*max(m.used.CPULimit, 1) <= busyFraction
 }
