@@ -69,7 +69,7 @@ type NodeStatus struct {
 	Banned   bool   `json:"banned,omitempty"`
 	Repair   string `json:"repair,omitempty"` // of a node that is down or failing, or a coordinator without a leader: what is being done about it
 
-	History string `json:"history,omitempty"` // of a merger: what is wrong with the store of history
+	History string `json:"history,omitempty"` // what is wrong with the store of history, or with the archive
 
 	Load *Load `json:"load,omitempty"` // stations only
 }

@@ -1720,6 +1720,19 @@ components:
         - query
         - bins
       type: object
+    Job:
+      additionalProperties: false
+      properties:
+        id:
+          type: string
+        progress:
+          description: From 0 to 1.
+          format: double
+          type: number
+      required:
+        - id
+        - progress
+      type: object
     LatestAnswers:
       additionalProperties: false
       properties:
@@ -3765,8 +3778,25 @@ paths:
           content:
             application/json:
               schema:
-                $ref: "#/components/schemas/Answer"
-          description: OK
+                anyOf:
+                  - $ref: "#/components/schemas/Answer"
+                  - $ref: "#/components/schemas/History"
+          description: The answer for a window, or the answers for a period
+          headers:
+            Location:
+              schema:
+                description: "With 202: the path of the job, at this gateway."
+                type: string
+        "202":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Job"
+          description: The answers are not ready. Get them from the path in Location, at the same gateway.
+          headers:
+            Location:
+              schema:
+                type: string
         "400":
           content:
             application/problem+json:
@@ -3831,7 +3861,146 @@ paths:
         - token:
             - read
             - manage
-      summary: Ask once about a window within retention
+      summary: Ask once about a window, or about any period in the archive
+  /v1/ask/{id}:
+    delete:
+      operationId: delete-job
+      parameters:
+        - in: path
+          name: id
+          required: true
+          schema:
+            maxLength: 100
+            type: string
+      responses:
+        "204":
+          description: No Content
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "404":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Not Found
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      security:
+        - token:
+            - read
+            - manage
+      summary: Cancel a long question
+    get:
+      description: It waits up to a second for the answers.
+      operationId: get-job
+      parameters:
+        - in: path
+          name: id
+          required: true
+          schema:
+            maxLength: 100
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/History"
+          description: OK
+          headers:
+            Location:
+              schema:
+                description: "With 202: the path of the job, at this gateway."
+                type: string
+        "202":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Job"
+          description: The answers are not ready. Get them from the path in Location, at the same gateway.
+          headers:
+            Location:
+              schema:
+                type: string
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "404":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Not Found
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      security:
+        - token:
+            - read
+            - manage
+      summary: Get the progress of a long question, or its answers
   /v1/cells:
     get:
       operationId: cells

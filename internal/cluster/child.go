@@ -25,7 +25,7 @@ func (c *Cluster) Restart(name string) error {
 	if c.Running(name) {
 		return fmt.Errorf("%s is already running", name)
 	}
-	started, err := spawn(c.Node(name), c.enter)
+	started, err := spawn(c.Node(name), c.env, c.enter)
 	if err != nil {
 		return fmt.Errorf("starting %s: %w", name, err)
 	}
@@ -41,13 +41,14 @@ func (c *Cluster) Restart(name string) error {
 
 const centralNice = -10
 
-func spawn(n Node, enter func(name string) error) (*child, error) {
+func spawn(n Node, env []string, enter func(name string) error) (*child, error) {
 	log, err := os.OpenFile(n.Log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err
 	}
 	defer log.Close()
 	command := exec.Command(n.Argv[0], n.Argv[1:]...)
+	command.Env = append(os.Environ(), env...)
 	command.Stdout = log
 	command.Stderr = log
 	command.SysProcAttr = dieWithParent()

@@ -44,6 +44,7 @@ type Cluster struct {
 	healthClient *http.Client
 	started      func(Node) error
 	waiting      func(node string, why error)
+	env          []string
 	enter        func(name string) error
 	tolerant     bool
 
@@ -76,7 +77,7 @@ func Launch(config Config) (*Cluster, error) {
 	config.Dir = c.dir
 	c.started = config.Started
 	c.waiting = config.Waiting
-	c.enter = config.Enter
+	c.env, c.enter = config.Env, config.Enter
 	c.tolerant = config.Tolerant
 	err = c.prepare(config)
 	for _, n := range c.Nodes() {

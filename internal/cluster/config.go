@@ -31,6 +31,7 @@ type Config struct {
 	MQTT    bool                // whether stations listen for MQTT
 	Binary  string              // the program to run; this one if left out
 	Args    func(Node) []string // further flags for a node
+	Env     []string            // further variables for the nodes' environment
 
 	// HistoryStore is a folder or a bucket. By default it is the folder history in Dir.
 	HistoryStore string

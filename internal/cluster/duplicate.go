@@ -22,7 +22,7 @@ func (c *Cluster) Duplicate(name string, flags map[string]string) (*Cluster, err
 	}
 	n.DataDir = n.Argv[slices.Index(n.Argv, "--dir")+1]
 	n.Log = filepath.Join(c.dir, logDir, name+"-duplicate.log")
-	d := &Cluster{dir: c.dir, healthClient: c.healthClient, enter: c.enter, nodes: []Node{n}, children: map[string]*child{}}
+	d := &Cluster{dir: c.dir, healthClient: c.healthClient, env: c.env, enter: c.enter, nodes: []Node{n}, children: map[string]*child{}}
 	return d, d.Restart(name)
 }
 

@@ -58,6 +58,7 @@ func (l *leader) bootstrap(now node.Now, b *state.Batch) {
 	for id, seats := range l.topology.FirstSeats(present) {
 		state.Put(&b.Groups, id, epochs.NewGroup(id, seats, first))
 	}
+	l.tendArchive(now, b)
 	l.config.Log.Info("bootstrapping the cluster", "id", b.Cluster.ID, "stations", len(present), "mergers", len(mergers))
 }
 

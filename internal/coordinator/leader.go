@@ -13,6 +13,7 @@ import (
 	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/clustertime"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -75,7 +76,7 @@ func newLeader(now node.Now, config *Config, env node.Env, owner termOwner, stor
 		publisher: publish.New(env, stored, info.Registry),
 		catalog:   catalog.New(info, store.MaxRowBytes()),
 		epochs:    epochs.NewManager(now, info, &stored.Progress),
-		layouts:   layoutManager{Cluster: info, progress: map[string]map[int64]bool{}},
+		layouts:   layoutManager{Cluster: info, progress: map[string]map[int64]bool{}, archivedBy: map[string]map[int64]reading.Second{}},
 		planner:   plan.NewPlanner(config.Plan, config.City, info.Topology, info.View),
 		alarm:     newAlarm(stored),
 		strays:    strays{nodes: map[string]time.Duration{}},
@@ -193,6 +194,7 @@ func (l *leader) decide(now node.Now, b *state.Batch) {
 		l.bootstrap(now, b)
 	default:
 		l.judgeThePast(b)
+		l.tendArchive(now, b)
 		l.catalog.ExpireQueries(now, b)
 		b.Deliveries = l.planner.ChooseDeliveries(now.Mono)
 		// A leader that is new, or gets heartbeats from few stations, knows too little to move any work.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/coordinator/nodes"
@@ -63,6 +64,9 @@ func (l *leader) nodeStatus(now node.Now, m *nodes.Member) api.NodeStatus {
 	s.SkewMS = l.clock.Skew(m.ClockOffset)
 	s.History = m.History
 	if r := m.Load; r != nil {
+		if r.DroppedBefore != 0 {
+			s.History = "Its disk is nearly full, so it has dropped readings that were not archived yet, up to " + time.Unix(int64(r.DroppedBefore), 0).UTC().Format(time.RFC3339) + "."
+		}
 		s.Load = &api.Load{
 			Station: int32(m.Station), CPU: r.CPU, CPULimit: r.CPULimit, Uplink: r.Uplink, UplinkLimit: r.UplinkLimit,
 			Received: r.Received, Replicated: r.Replicated, Refused: r.Refused,

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -36,7 +35,7 @@ func (g *Gateway) CellSpeeds(now node.Now, done func(*wire.CellSpeedsReply)) {
 		s.asked = map[string]view.Territory{}
 		s.result = &wire.CellSpeedsReply{}
 		for _, t := range g.territories() {
-			if merger := g.pickMerger(now, t); merger != "" && g.env.Send(merger, &wire.CellSpeedsRequest{ID: s.id}) {
+			if merger := g.pickMerger(now, t, s.turn); merger != "" && g.env.Send(merger, &wire.CellSpeedsRequest{ID: s.id}) {
 				s.asked[merger] = t
 			} else {
 				s.result.Silent = append(s.result.Silent, t.Homes...)
@@ -44,23 +43,6 @@ func (g *Gateway) CellSpeeds(now node.Now, done func(*wire.CellSpeedsReply)) {
 		}
 	}
 	s.finish()
-}
-
-// territories are those of the oldest layout, which is the one that is sure to have caught up.
-func (g *Gateway) territories() []view.Territory {
-	if len(g.view.Layouts) == 0 {
-		return nil
-	}
-	return g.view.Layouts[slices.Min(slices.Collect(maps.Keys(g.view.Layouts)))].Territories
-}
-
-func (g *Gateway) pickMerger(now node.Now, t view.Territory) string {
-	for i := range t.Mergers {
-		if s := g.source(t.Mergers[(g.speeds.turn+i)%len(t.Mergers)]); s != nil && s.alive(now) {
-			return s.name
-		}
-	}
-	return ""
 }
 
 func (s *cellSpeeds) add(from string, part *wire.CellSpeedsReply) {

@@ -38,6 +38,8 @@ type Gateway struct {
 	Memory int
 	// FaultIn, if set, is given the memory of new rings in the background. Otherwise other answers would wait for their first.
 	FaultIn func([]byte)
+	// OnBlock, if set, is given the mergers' replies to requests for blocks.
+	OnBlock func(*wire.BlockReply)
 
 	env   node.Env
 	view  *view.View
@@ -128,6 +130,9 @@ func (g *Gateway) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	}
 }
 
+// QueriesRevision changes whenever the queries do.
+func (g *Gateway) QueriesRevision() int64 { return g.queriesRevision }
+
 // addRing adds a query, which may take the id of an old one.
 func (g *Gateway) addRing(now node.Now, q view.Query, old *windowRing) {
 	capacity := capacityFor(&q, g.view.City.Schedule)
@@ -207,6 +212,10 @@ func (g *Gateway) Receive(now node.Now, from string, m wire.Message) {
 		g.recordUsages(m)
 	case *wire.CellSpeedsReply:
 		g.speeds.add(from, m)
+	case *wire.BlockReply:
+		if g.OnBlock != nil {
+			g.OnBlock(m)
+		}
 	}
 	s.requestReplay(now, g.env)
 }

@@ -1,12 +1,15 @@
 package gateway
 
 import (
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/gridline/gridline/internal/limits"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
@@ -137,4 +140,31 @@ func (s *source) replayPendingUntil(now node.Now) int64 {
 	}
 	// The clock is behind by the time that a seal takes to get here.
 	return s.missed[len(s.missed)-1].found + time.Second.Milliseconds()
+}
+
+// territories are those of the oldest layout, which is the one that is sure to have caught up.
+func (g *Gateway) territories() []view.Territory {
+	if len(g.view.Layouts) == 0 {
+		return nil
+	}
+	return g.view.Layouts[slices.Min(slices.Collect(maps.Keys(g.view.Layouts)))].Territories
+}
+
+func (g *Gateway) pickMerger(now node.Now, t view.Territory, turn int) string {
+	for i := range t.Mergers {
+		if s := g.source(t.Mergers[(turn+i)%len(t.Mergers)]); s != nil && s.alive(now) {
+			return s.name
+		}
+	}
+	return ""
+}
+
+// SendToMerger sends a message to a live merger of a home's territory, and reports whether it could. Turn chooses among the pair.
+func (g *Gateway) SendToMerger(now node.Now, home city.StationID, turn int, m wire.Message) bool {
+	for _, t := range g.territories() {
+		if merger := g.pickMerger(now, t, turn); merger != "" && slices.Contains(t.Homes, home) {
+			return g.env.Send(merger, m)
+		}
+	}
+	return false
 }

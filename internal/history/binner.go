@@ -32,10 +32,11 @@ func NewBinner(c *city.City, queries []*view.Query) *Binner {
 }
 
 // Tally returns an empty tally, which is to be given the blocks of all the Homes.
-func (b *Binner) Tally() *pane.Tally[Row] {
-	return pane.NewTally(b.Survey, func(second, due reading.Second) (Row, bool) {
-		return Row{second / b.length * b.length, due / b.length * b.length}, true
-	})
+func (b *Binner) Tally() *pane.Tally[Row] { return pane.NewTally(b.Survey, b.RowOf) }
+
+// RowOf returns the row of the readings of one second that were due in another. It selects them all.
+func (b *Binner) RowOf(second, due reading.Second) (_ Row, selected bool) {
+	return Row{second / b.length * b.length, due / b.length * b.length}, true
 }
 
 // Bins returns the complete rows that were due in some whole bins, of which the tally has had all blocks.

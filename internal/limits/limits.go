@@ -95,3 +95,7 @@ const (
 	// ReplicationWindowBytes is how much of a group's log may have been sent to its backup and not yet acknowledged.
 	ReplicationWindowBytes = 4 << 20
 )
+
+// BlockPatience is how long a merger waits for a station, before it tells a gateway that some readings are out of reach.
+// That is time to try each member of a group. The gateway must wait longer.
+const BlockPatience = 4 * time.Second

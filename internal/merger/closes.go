@@ -76,8 +76,13 @@ func (m *Merger) reportSeals() (seen []wire.SeenSeal) {
 func (m *Merger) offerUntaken(now node.Now, a *arrival, reply *wire.FetchReply) {
 	group, cells := m.fetcher.Asked(a.from, reply)
 	for _, f := range a.frames {
-		if f.Group == group && len(cells) > 0 && m.view.Groups[group].ShowsAllLoans(&f.Frame) && !m.view.Groups[group].Masks.Has(f.Second) {
-			for _, e := range m.engines {
+		row := m.view.Groups[group]
+		if f.Group != group || len(cells) == 0 || !row.ShowsAllLoans(&f.Frame) {
+			continue
+		}
+		m.source.Offer(now, f, cells)
+		for _, e := range m.engines {
+			if !row.Masks.Has(f.Second) {
 				e.pending.OfferUntaken(now, f, cells)
 			}
 		}

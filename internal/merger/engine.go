@@ -57,6 +57,7 @@ type engine struct {
 	background *build.Background
 	answers    *answerer
 	recorder   *recorder.Recorder
+	archiver   *recorder.Archiver
 }
 
 func (m *Merger) newEngine(l *layout.Layout, index int) *engine {
@@ -82,7 +83,7 @@ func (m *Merger) newEngine(l *layout.Layout, index int) *engine {
 	e.background = build.NewBackground(m.env, builders)
 	e.answers = &answerer{clock: &m.clock, outbox: m.outbox, metrics: m.metrics, workers: workers}
 	e.answers.evict = func(q *query.State) { e.suspend(q, answer.ShortOfMemory) }
-	e.recorder = m.newRecorder(e)
+	e.recorder, e.archiver = m.newRecorder(e), m.newArchiver(e)
 	e.applyQueries(view.Changes[string, view.Query]{Put: m.view.Queries})
 	return e
 }
@@ -91,6 +92,7 @@ func (m *Merger) newEngine(l *layout.Layout, index int) *engine {
 func (e *engine) stop() {
 	e.stopped = true
 	e.pending.Stop()
+	e.archiver.Stop()
 }
 
 func (e *engine) applyQueries(changes view.Changes[string, view.Query]) {
@@ -202,6 +204,7 @@ func (e *engine) advance(now node.Now, ticked bool) time.Duration {
 			g.exchange.Retry(now, e.overduePanes(now))
 		}
 		e.recorder.Tick(now, e.overduePanes(now))
+		e.archiver.Tick(now, e.overduePanes(now))
 	}
 	deadline := e.answers.enforceDeadlines(now, e.queries.All(), newest)
 	for _, g := range e.graces {
@@ -347,7 +350,7 @@ func (e *engine) overduePanes(now node.Now) reading.Second {
 // progress says how far this engine is from being able to replace those of older layouts.
 func (e *engine) progress() wire.LayoutProgress {
 	newest := e.pending.Newest()
-	p := wire.LayoutProgress{Layout: e.layout.ID, Newest: e.pending.NewestBuilt()}
+	p := wire.LayoutProgress{Layout: e.layout.ID, Newest: e.pending.NewestBuilt(), Archived: e.archiver.Before()}
 	if e.queries.Idle() {
 		p.Newest = newest
 	}

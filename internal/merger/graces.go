@@ -77,6 +77,7 @@ func (m *Merger) applyGraces() (stopped bool) {
 		return false
 	}
 	m.clock.Schedule = times
+	m.source.EndAll()
 	for _, e := range m.engines {
 		m.retire(e)
 	}

@@ -5,8 +5,10 @@ import (
 	"slices"
 
 	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/history/archive"
 	"github.com/gridline/gridline/internal/merger/recorder"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
 )
 
 func (m *Merger) newRecorder(e *engine) *recorder.Recorder {
@@ -21,6 +23,15 @@ func (m *Merger) newRecorder(e *engine) *recorder.Recorder {
 		c.History = &history.History{Store: m.config.Store, Cluster: m.view.Cluster.ID, Log: m.config.Log}
 	}
 	return recorder.New(c)
+}
+
+func (m *Merger) newArchiver(e *engine) *recorder.Archiver {
+	first := m.view.Layouts[e.layout.ID].Territories[e.index].Mergers[0]
+	return recorder.NewArchiver(recorder.ArchiverConfig{
+		Env: m.env, Log: m.config.Log, View: m.view, Source: m.source, Homes: e.territory.Homes(),
+		Archive: &archive.Archive{Store: m.config.Store, Cluster: m.view.Cluster.ID, City: m.view.City, Log: m.config.Log},
+		Follows: func(now node.Now) bool { return m.partner.alive(now) == first },
+	})
 }
 
 // historyStatus adds up all the recorders.
@@ -39,6 +50,9 @@ func (m *Merger) historyStatus() (all recorder.Status) {
 // reportHistory sets the gauges of history, and returns any problem with its store.
 func (m *Merger) reportHistory() string {
 	all := m.historyStatus()
+	for _, e := range m.engines {
+		all.Problem = cmp.Or(all.Problem, e.archiver.Problem())
+	}
 	m.metrics.missingBins.Set(float64(all.Missing))
 	m.metrics.storeFailing.Set(float64(min(len(all.Problem), 1)))
 	m.metrics.memory.WithLabelValues("bins").Set(float64(all.WaitingBytes))

@@ -20,6 +20,7 @@ import (
 	"github.com/gridline/gridline/internal/merger/orders"
 	"github.com/gridline/gridline/internal/merger/outbox"
 	"github.com/gridline/gridline/internal/merger/recorder"
+	"github.com/gridline/gridline/internal/merger/source"
 	"github.com/gridline/gridline/internal/merger/speculative"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/city"
@@ -94,6 +95,7 @@ type Merger struct {
 	seals       seenSeals
 	fetcher     *fetch.Fetcher
 	cache       *framecache.Store
+	source      *source.Source
 	recent      framecache.Recent
 	speculative speculative.Frames
 	outbox      *outbox.Outbox
@@ -160,6 +162,7 @@ func (m *Merger) ApplyView(now node.Now, v *view.View, u *view.Update) {
 		m.clock.Schedule = v.City.Schedule
 		m.fetcher = fetch.New(m.env, v)
 		m.fetcher.NumberFor(m.config.Run)
+		m.source = source.New(source.Config{Env: m.env, View: v, Fetcher: m.fetcher, Cache: m.cache})
 		m.orders = orders.NewSender(m.env, m.bookOf)
 		m.cellSpeeds = cellspeeds.NewServer(m.env, v, m.fetcher, m.cache)
 	}
@@ -306,6 +309,7 @@ func (m *Merger) Advance(now node.Now) time.Duration {
 		unbuilt += e.pending.Unbuilt()
 	}
 	m.outbox.Flush(now)
+	m.source.Advance(now)
 	if additions != m.ordered {
 		m.ordered = additions
 		m.orders.Refresh(now)
@@ -332,7 +336,7 @@ func (m *Merger) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 			sum := &layouts[n-1]
 			sum.Queries += p.Queries
 			sum.Backfilling += p.Backfilling
-			sum.Newest = min(sum.Newest, p.Newest)
+			sum.Newest, sum.Archived = min(sum.Newest, p.Newest), min(sum.Archived, p.Archived)
 		} else {
 			layouts = append(layouts, p)
 		}

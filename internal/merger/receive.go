@@ -63,6 +63,8 @@ func (m *Merger) Receive(now node.Now, from string, message wire.Message) {
 		m.outbox.Subscribe(now, from)
 	case *wire.ReplayRequest:
 		m.outbox.Replay(from, message)
+	case *wire.BlockRequest:
+		m.source.Serve(now, from, message)
 	case *wire.CellSpeedsRequest:
 		m.serveCellSpeeds(now, from, message.ID)
 	}
@@ -195,6 +197,7 @@ func (m *Merger) receiveSpeculative(now node.Now, f *form.Frame, sum uint64) {
 
 // offer offers a frame to the seconds that are pending now, and keeps it if it may serve those that are opened later.
 func (m *Merger) offer(now node.Now, f *framecache.Frame, relayed bool) {
+	m.source.Offer(now, f.Frame, nil) // even if it is masked, since that can be undone
 	if m.maskChanges[f.Group] > 0 && m.view.Groups[f.Group].Masks.Has(f.Second) {
 		return
 	}

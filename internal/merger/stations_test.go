@@ -101,7 +101,7 @@ func (w *harness) seal(s reading.Second) {
 	}
 	w.sealLater(s)
 	for _, archive := range w.archives {
-		delete(archive, s-w.view.City.Schedule.Retention())
+		delete(archive, w.view.KeptFrom(s+1-w.view.City.Schedule.Retention())-1)
 	}
 }
 

@@ -59,6 +59,9 @@ func (s *Station) storesSynced(now node.Now, err error) {
 	if stats.Missing > s.metrics.Archive.Missing {
 		s.Log.Warn("frames are missing, and are lost unless another station has them", "seconds", stats.Missing)
 	}
+	if stats.GivenUp > s.metrics.Archive.GivenUp {
+		s.Log.Error("the disk is nearly full, so frames were dropped before they were archived", "before", stats.GivenUp)
+	}
 	s.metrics.Archived(stats)
 	for _, g := range s.groups {
 		g.forgetPast()
@@ -118,7 +121,7 @@ func (s *Station) cutLogs(now node.Now) {
 	// A station that was away for long may not be sent the rows of its old groups. Their epochs are forgotten by now.
 	schedule := s.view.City.Schedule
 	for m := range s.host.Members() {
-		if m.Epoch().Members == nil && m.Mark() != 0 && m.Mark() < s.horizon(now)-schedule.Retention() {
+		if m.Epoch().Members == nil && m.Mark() != 0 && m.Mark() < s.view.KeptFrom(s.horizon(now)-schedule.Retention()) {
 			s.host.Drop(m.ID())
 		}
 	}

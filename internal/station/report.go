@@ -52,6 +52,7 @@ func (s *Station) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 		s.computeRates(now, func(count int) int { return int(float64(count)/span.Seconds() + 0.5) })
 	}
 	load := s.load.rates
+	load.DroppedBefore = s.frames.GivenUp()
 	load.PendingHandoffs = max(s.frames.PendingHandoffs(), s.arrivals.PendingHandoffs())
 	for _, g := range s.groups {
 		if g.answersResendsAlone(now) {

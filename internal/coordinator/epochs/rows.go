@@ -29,7 +29,7 @@ func (m *Manager) age(now node.Now, elapsed time.Duration) {
 // forgetOld drops the oldest epochs, once no node asks about their seconds. One that is still in doubt is lost.
 func (g *group) forgetOld() {
 	schedule := g.View.City.Schedule
-	oldest := schedule.Sealed(g.aged) - max(schedule.Retention(), schedule.Horizon()) - forgetMargin
+	oldest := g.View.KeptFrom(schedule.Sealed(g.aged)-max(schedule.Retention(), schedule.Horizon())) - forgetMargin
 	for len(g.row.Epochs) > 1 && g.row.Epochs[0].End != 0 && g.row.Epochs[0].End < oldest {
 		e := g.row.Epochs[0]
 		if !e.Closed {

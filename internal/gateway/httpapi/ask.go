@@ -4,17 +4,20 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"net/http"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
+	"github.com/gridline/gridline/internal/gateway/ask"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 const (
@@ -29,17 +32,41 @@ const (
 type questionHandlers struct {
 	backend *backend
 	asking  chan struct{} // a semaphore, with an element for each question in progress
+	history *historyHandlers
+	mergers ask.Link
+	jobs    ask.Jobs[func() []api.Answer]
+}
+
+func newQuestionHandlers(b *backend, history *historyHandlers) *questionHandlers {
+	h := &questionHandlers{backend: b, asking: make(chan struct{}, maxQuestions), history: history}
+	b.OnBlock = h.mergers.Receive
+	h.mergers.Send = func(home city.StationID, try int, m wire.Message) bool {
+		sent, _ := inspect(b, func(now node.Now) bool { return b.SendToMerger(now, home, try+1, m) }) // The first of a pair writes the archive.
+		return sent
+	}
+	return h
 }
 
 func (h *questionHandlers) register(rs *routes) {
+	const json = "application/json"
+	either := content[api.Answer](rs, "The answer for a window, or the answers for a period", json)
+	either.Content[json].Schema = &huma.Schema{AnyOf: []*huma.Schema{either.Content[json].Schema, content[api.History](rs, "", json).Content[json].Schema}}
+	job := content[api.Job](rs, "The answers are not ready. Get them from the path in Location, at the same gateway.", json)
+	job.Headers = map[string]*huma.Param{"Location": {Schema: &huma.Schema{Type: huma.TypeString}}}
+	notFound := []int{http.StatusNotFound}
 	register(rs, operation{
-		route: "POST /v1/ask", right: Read | Manage, longRunning: true, id: "ask", summary: "Ask once about a window within retention",
-		maxBody: maxQueryBytes,
+		route: "POST /v1/ask", right: Read | Manage, longRunning: true, id: "ask", summary: "Ask once about a window, or about any period in the archive",
+		maxBody: maxQueryBytes, replies: map[string]*huma.Response{"200": either, "202": job},
 	}, h.ask)
+	register(rs, operation{
+		route: "GET /v1/ask/{id}", right: Read | Manage, id: "get-job", summary: "Get the progress of a long question, or its answers", refusals: notFound,
+		details: "It waits up to a second for the answers.",
+		replies: map[string]*huma.Response{"200": content[api.History](rs, "OK", json), "202": job},
+	}, h.getJob)
+	register(rs, operation{route: "DELETE /v1/ask/{id}", right: Read | Manage, id: "delete-job", summary: "Cancel a long question", refusals: notFound}, h.deleteJob)
 }
 
-// ask makes a query with a single window, waits for its answer, and deletes it.
-func (h *questionHandlers) ask(ctx context.Context, in *struct{ Body api.Question }) (*reply[api.Answer], error) {
+func (h *questionHandlers) ask(ctx context.Context, in *struct{ Body api.Question }) (*askReply, error) {
 	c, err := h.backend.city()
 	if err != nil {
 		return nil, err
@@ -47,15 +74,36 @@ func (h *questionHandlers) ask(ctx context.Context, in *struct{ Body api.Questio
 	if err := h.acquireQuota(ctx); err != nil { // first, or any number of questions could wait to be compiled
 		return nil, err
 	}
-	q, err := h.compileQuestion(ctx, in.Body, c)
+	if in.Body.Period != (api.Period{}) {
+		return h.askAboutPeriod(ctx, in.Body, c)
+	}
+	q, retained, err := h.compileQuestion(ctx, in.Body, c)
+	if err == nil {
+		err = h.backend.chargeHistory(ctx, q)
+	}
 	if err != nil {
 		h.releaseQuota(ctx)
 		return nil, err
 	}
-	defer func() { go h.deleteQuestion(context.WithoutCancel(ctx), q.ID) }()
-	if err := h.backend.chargeHistory(ctx, q); err != nil {
-		return nil, err
+	// The archive is the quicker for a long window. If its store fails, the stations still have the readings.
+	const longWindow = 120
+	window := ask.Window{Start: q.FirstEnd - reading.Second(q.Window), End: q.FirstEnd}
+	if state := h.backend.archive(); !retained || state.On() && min(state.Before, window.End)-window.Start >= longWindow {
+		answers, err := h.answerFromArchive(ctx, ask.Question{Query: &q, Period: window}, func(float64) {})
+		if err == nil {
+			h.releaseQuota(ctx)
+			return &askReply{Status: http.StatusOK, Body: answers()[0]}, nil
+		} else if !retained {
+			h.releaseQuota(ctx)
+			return nil, err
+		}
 	}
+	return h.askMergers(ctx, q, c)
+}
+
+// askMergers makes a query with a single window, waits for its answer, and deletes it. It takes over the caller's quota.
+func (h *questionHandlers) askMergers(ctx context.Context, q view.Query, c *city.City) (*askReply, error) {
+	defer func() { go h.deleteQuestion(context.WithoutCancel(ctx), q.ID) }()
 	f, err := h.backend.subscribe(gateway.Subscription{Queries: []string{q.ID}})
 	if err != nil {
 		return nil, err
@@ -76,7 +124,7 @@ func (h *questionHandlers) ask(ctx context.Context, in *struct{ Body api.Questio
 		if events, err := f.read(); err != nil {
 			return nil, err
 		} else if len(events) > 0 {
-			return &reply[api.Answer]{answerOf(&events[0])}, nil
+			return &askReply{Status: http.StatusOK, Body: answerOf(&events[0])}, nil
 		}
 	}
 }
@@ -107,36 +155,46 @@ func (h *questionHandlers) releaseQuota(ctx context.Context) {
 	access.PrincipalOf(ctx).Release(access.Questions, 1)
 }
 
-func (h *questionHandlers) compileQuestion(ctx context.Context, question api.Question, c *city.City) (q view.Query, err error) {
-	if err := checkMillis("body.end_ms", question.EndMS); err != nil {
-		return q, err
-	}
+// compileArea compiles all of a question but its time.
+func (h *questionHandlers) compileArea(ctx context.Context, question api.Question, c *city.City) (q view.Query, err error) {
 	if question.PatienceS == nil {
 		question.PatienceS = new(questionPatienceS)
 	}
-	q, err = compileWithinLimits(ctx, "ask-"+rand.Text(), api.Query{
+	q, err = h.backend.compileWithinLimits(ctx, "ask-"+rand.Text(), api.Query{
 		Area: question.Area, WidthM: question.WidthM, Quantiles: question.Quantiles, WindowS: question.WindowS, RefreshS: 1,
 		Epsilon: question.Epsilon, PatienceS: question.PatienceS, MinSpeedMPS: question.MinSpeedMPS, MinCount: question.MinCount,
 		Measures: question.Measures,
 	}, "body.area", c)
-	if err != nil {
-		return q, err
+	q.Once = true
+	return q, err
+}
+
+// compileQuestion compiles one about a window, and reports whether the stations still have that.
+func (h *questionHandlers) compileQuestion(ctx context.Context, question api.Question, c *city.City) (q view.Query, retained bool, err error) {
+	if question.WindowS == 0 {
+		return q, false, invalid("body.window_s", "give window_s, or from_ms and to_ms")
+	}
+	if err := checkMillis("body.end_ms", question.EndMS); err != nil {
+		return q, false, err
+	}
+	if q, err = h.compileArea(ctx, question, c); err != nil {
+		return q, false, err
 	}
 	var millis int64
 	if err := h.backend.do(func(now node.Now) error { millis = h.backend.Millis(now); return h.backend.Ready(now) }); err != nil {
-		return q, err
+		return q, false, err
 	}
-	q.Once = true
 	q.FirstEnd = reading.SecondOf(question.EndMS)
 	if question.EndMS == 0 {
 		q.FirstEnd = c.Schedule.Open(millis)
 	}
 	q.Delay = c.Schedule.RecentEnd(q.FirstEnd, millis) - q.FirstEnd
-	switch present := reading.SecondOf(millis); {
+	present := reading.SecondOf(millis)
+	switch retained = question.EndMS == 0 || q.FirstEnd-reading.Second(q.Window) >= present-c.Schedule.Retention(); {
 	case q.FirstEnd > present+2:
-		return q, invalid("body.end_ms", "%d is in the future; the cluster's time is %d", question.EndMS, millis)
-	case question.EndMS != 0 && q.FirstEnd-reading.Second(q.Window) < present-c.Schedule.Retention():
-		return q, invalid("body.end_ms", "the window begins over %d s ago, and older readings are not kept", c.Schedule.Retention())
+		err = invalid("body.end_ms", "%d is in the future; the cluster's time is %d", question.EndMS, millis)
+	case !retained && !h.backend.archive().On():
+		err = invalid("body.end_ms", "the window begins over %d s ago, and older readings are not kept", c.Schedule.Retention())
 	}
-	return q, nil
+	return q, retained, err
 }

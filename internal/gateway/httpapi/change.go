@@ -37,7 +37,7 @@ func (h *queryHandlers) changeQuery(ctx context.Context, in *struct {
 	if err != nil {
 		return nil, err
 	}
-	q, err := compileWithinLimits(ctx, in.ID, changed(was.Query, &in.Body), "body.area", c)
+	q, err := h.backend.compileWithinLimits(ctx, in.ID, changed(was.Query, &in.Body), "body.area", c)
 	if err == nil {
 		err = h.checkRules(ctx, old, &q)
 	}

@@ -117,6 +117,9 @@ func (h *clusterHandlers) describeCity(context.Context, *struct{}) (*reply[api.C
 			CellM: c.CellM, GraceMS: c.GraceMS, LaterGracesMS: c.Schedule.LaterMS(), CommitMS: c.CommitMS, RetentionS: c.RetentionS, ResendHorizonS: c.ResendHorizonS,
 			HistoryBinS: c.HistoryBinS, HistoryDays: c.HistoryDays,
 		}
+		if a := v.Cluster.Archive; a.On() {
+			described.ArchiveDays, described.ArchiveMinCount, described.ArchivedMS = a.Days, a.MinCount, a.Before.Millis()
+		}
 		for _, station := range c.Stations {
 			described.Stations = append(described.Stations, api.CityStation{
 				ID: int(station.ID), Lon: station.Lon, Lat: station.Lat, URL: v.Nodes[station.ID.Name()].HTTP,
@@ -132,7 +135,10 @@ func (h *clusterHandlers) describeCity(context.Context, *struct{}) (*reply[api.C
 const leastInCell = 10
 
 func (h *clusterHandlers) cells(ctx context.Context, _ *struct{}) (*reply[api.Cells], error) {
-	mayAsk := access.PrincipalOf(ctx).Has(Manage)
+	least := h.backend.leastCount(ctx)
+	if !access.PrincipalOf(ctx).Has(Manage) {
+		least = max(least, leastInCell)
+	}
 	done := make(chan *wire.CellSpeedsReply, 1)
 	if err := h.backend.do(func(now node.Now) error {
 		h.backend.CellSpeeds(now, func(r *wire.CellSpeedsReply) { done <- r })
@@ -147,7 +153,7 @@ func (h *clusterHandlers) cells(ctx context.Context, _ *struct{}) (*reply[api.Ce
 			Cell: []uint32{}, Count: []uint32{}, MedianMPS: []float64{},
 		}
 		for i, cell := range r.Cells {
-			if mayAsk || r.Counts[i] >= leastInCell {
+			if uint64(r.Counts[i]) >= least {
 				cells.Cell = append(cells.Cell, uint32(cell))
 				cells.Count = append(cells.Count, r.Counts[i])
 				cells.MedianMPS = append(cells.MedianMPS, r.Medians[i].MPS())

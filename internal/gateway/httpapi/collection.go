@@ -78,7 +78,7 @@ func (h *queryHandlers) compileCollection(ctx context.Context, c *api.Collection
 		if err != nil {
 			return nil, nil, err
 		}
-		compiled, err := compileWithinLimits(ctx, id, q, featureField(i)+".geometry", city)
+		compiled, err := h.backend.compileWithinLimits(ctx, id, q, featureField(i)+".geometry", city)
 		if err != nil {
 			return nil, nil, err
 		}

@@ -100,6 +100,7 @@ func compile(id string, q api.Query, areaField string, c *city.City) (view.Query
 	if err := compileMeasures(&compiled, q.Measures, lines, cover); err != nil {
 		return view.Query{}, err
 	}
+	compiled.BackfillFrom = reading.SecondOf(q.BackfillFromMS) / reading.Second(c.HistoryBinS) * reading.Second(c.HistoryBinS)
 	compiled.Kept = gateway.MemoryFor(&compiled, c.Schedule)
 	compiled.Cost = costOf(&compiled, crossings)
 	compiled.Memory = memoryOf(&compiled, cover, c)

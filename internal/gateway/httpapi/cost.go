@@ -74,7 +74,7 @@ func usageOf(u *wire.QueryUsage) *api.Usage {
 }
 
 // compileWithinLimits is compile within the limits of the caller's token, which becomes the query's owner.
-func compileWithinLimits(ctx context.Context, id string, q api.Query, areaField string, c *city.City) (compiled view.Query, err error) {
+func (b *backend) compileWithinLimits(ctx context.Context, id string, q api.Query, areaField string, c *city.City) (compiled view.Query, err error) {
 	principal := access.PrincipalOf(ctx)
 	vertices := positionsIn(q.Area.Coordinates)
 	for _, member := range q.Area.Geometries {
@@ -83,6 +83,10 @@ func compileWithinLimits(ctx context.Context, id string, q api.Query, areaField 
 	if principal.Limited() && vertices > principal.Limits.Vertices {
 		return compiled, invalid(areaField, "it has %d vertices, and token %q may have %d", vertices, principal.Name, principal.Limits.Vertices)
 	}
+	if err := b.checkBackfill(id, &q); err != nil {
+		return compiled, err
+	}
+	q.MinCount = max(q.MinCount, b.leastCount(ctx))
 	principal.RunExpensive(func() {
 		if err = ctx.Err(); err == nil {
 			compiled, err = compile(id, q, areaField, c)
@@ -114,7 +118,7 @@ func (b *backend) chargeHistory(ctx context.Context, queries ...view.Query) erro
 	for i := range queries {
 		boxes[i] = area.Bounds(queries[i].Area)
 	}
-	return b.do(func(node.Now) error {
+	return b.do(func(now node.Now) error {
 		g := &b.View().City.Grid
 		each := 0
 		longest := 0
@@ -125,7 +129,7 @@ func (b *backend) chargeHistory(ctx context.Context, queries ...view.Query) erro
 				longest = max(longest, q.Window)
 			}
 			if b.Query(q.ID) == nil && q.KeepsHistory() {
-				stored += max(len(q.Request), history.LeastFileBytes)
+				stored += max(len(q.Request), history.LeastFileBytes) + b.backfillBytes(now, &q)
 			}
 		}
 		if err := b.mayStore(principal); err != nil && stored > 0 {

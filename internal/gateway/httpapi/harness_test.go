@@ -203,6 +203,9 @@ func (r *harness) putQueries(queries []view.Query) (puts []control.PutResult) {
 		} else if !q.Once {
 			q.FirstEnd = testStart + reading.Second(q.Refresh)
 		}
+		if q.BackfillFrom != 0 {
+			q.Created = testStart.Millis()
+		}
 		u.Queries.Put[q.ID] = q
 		puts = append(puts, control.PutResult{IsNew: !exists, Key: q.Key, FirstEnd: q.FirstEnd})
 	}

@@ -236,6 +236,10 @@ func (h *historyHandlers) answer(ctx context.Context, r *api.HistoryRequest, fie
 		return nil, invalid(fields.prefix+bad.Field, "%s", bad.Problem)
 	}
 	period.CutOff(c.Schedule, untilMS)
+	least := h.backend.leastCount(ctx)
+	for i := range queries {
+		queries[i].MinCount = max(queries[i].MinCount, least)
+	}
 	asked, replyBytes, err := askOf(queries, r, period.Steps(), fields)
 	if err != nil {
 		return nil, err

@@ -90,7 +90,7 @@ func (h *queryHandlers) putQuery(ctx context.Context, in *struct {
 	if err != nil {
 		return nil, err
 	}
-	q, err := compileWithinLimits(ctx, in.ID, in.Body, "body.area", c)
+	q, err := h.backend.compileWithinLimits(ctx, in.ID, in.Body, "body.area", c)
 	if err == nil {
 		err = h.backend.chargeHistory(ctx, q)
 	}

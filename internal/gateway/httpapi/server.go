@@ -61,11 +61,12 @@ func New(ctx context.Context, host Host, o Options) *Server {
 		tokens:  &tokenHandlers{backend: b},
 	}
 	history := newHistoryHandlers(ctx, b, o)
+	questions := newQuestionHandlers(b, history)
 	for _, handlers := range []interface{ register(*routes) }{
 		&queryHandlers{backend: b, alerts: s.alerts, history: history},
 		history,
 		&findHandlers{backend: b, streets: cmp.Or(o.Streets, &streets.Map{})},
-		&questionHandlers{backend: b, asking: make(chan struct{}, maxQuestions)},
+		questions,
 		&answerHandlers{backend: b},
 		&exportHandlers{backend: b, alerts: s.alerts},
 		s.alerts,
@@ -78,6 +79,8 @@ func New(ctx context.Context, host Host, o Options) *Server {
 	}
 	allowNulls(s.routes.huma.OpenAPI())
 	go b.learnTime(ctx)
+	go questions.keepBackfilling()
+	go questions.keepArchiveTidy()
 	go history.keepCompacting()
 	go history.keepStoringMasks()
 	if s, ok := o.History.(storeOnDisk); ok {

@@ -43,15 +43,6 @@ const (
 	nameFormat = "s%d-%d_h%d.parquet"
 )
 
-// PieceLength is how many due seconds a merger writes to one file. They must fit in its cache of frames, or they are fetched again.
-func PieceLength(c *city.City) reading.Second {
-	const manyStations, shortPiece = 64, 60
-	if len(c.Stations) > manyStations {
-		return reading.Second(min(c.HistoryBinS, shortPiece))
-	}
-	return reading.Second(c.HistoryBinS)
-}
-
 type file struct {
 	past.Extent
 	path string
@@ -96,9 +87,25 @@ func within(inner, outer past.Extent) bool {
 	return inner.Home == outer.Home && outer.From <= inner.From && inner.To <= outer.To
 }
 
-// Write adds a piece: a block of all of a home's cells, up to the next multiple of PieceLength.
+// Write adds a piece: a block of all of a home's cells, up to the next multiple of the city's ArchivePiece.
 func (a *Archive) Write(ctx context.Context, b *past.Block) error {
 	return a.write(ctx, a.recentFolder(), b)
+}
+
+// WriteUnlessThere is Write, but does nothing if any file has some of the block's seconds.
+func (a *Archive) WriteUnlessThere(ctx context.Context, b *past.Block) error {
+	if files, err := a.filesOf(ctx, b.Extent); err != nil || len(files) > 0 {
+		return err
+	}
+	return a.Write(ctx, b)
+}
+
+func (a *Archive) filesOf(ctx context.Context, e past.Extent) ([]file, error) {
+	l, err := a.List(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return l.filesOf(ctx, e)
 }
 
 func (a *Archive) write(ctx context.Context, folder string, b *past.Block) error {
@@ -116,11 +123,7 @@ func (a *Archive) write(ctx context.Context, folder string, b *past.Block) error
 // Import puts a block in place of all that the archive has of its extent, which must be from before the cluster began.
 // Such files are not compacted, so an extent should be a whole hour unless that has millions of readings.
 func (a *Archive) Import(ctx context.Context, b *past.Block) error {
-	l, err := a.List(ctx)
-	if err != nil {
-		return err
-	}
-	files, err := l.filesOf(ctx, b.Extent)
+	files, err := a.filesOf(ctx, b.Extent)
 	if err != nil {
 		return err
 	}

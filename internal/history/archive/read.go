@@ -94,7 +94,7 @@ const (
 	// usualTail is how much of a file's end is read to find its index. It is the whole of many a quiet station's file.
 	usualTail = 64 << 10
 	// Row groups are read with one request, up to a size, if so little lies between them that a bucket would take longer over another.
-	mostSkipped, mostRead = 256 << 10, 8 << 20
+	mostSkipped, mostRead = 256 << 10, 2 << 20
 )
 
 func (a *Archive) read(ctx context.Context, f file, want *Want, take func(*past.Block)) error {

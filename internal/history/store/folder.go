@@ -91,11 +91,8 @@ func (f Folder) Remove(_ context.Context, name string) error {
 	return unlessAbsent(err)
 }
 
-// NearlyFull reports whether the folder's disk has less than a tenth of its space left, and less than a gigabyte.
-func (f Folder) NearlyFull() bool {
-	var s syscall.Statfs_t
-	return syscall.Statfs(string(f), &s) == nil && s.Bavail < s.Blocks/10 && s.Bavail*uint64(s.Bsize) < 1<<30
-}
+// NearlyFull reports whether the folder's disk is.
+func (f Folder) NearlyFull() bool { return disk.NearlyFullAt(string(f)) }
 
 // isElsewhere reports whether the folder is a link, or on another file system than its parent.
 func (f Folder) isElsewhere() bool {

@@ -123,6 +123,18 @@ func (t *Territory) Footprint(cover *area.Cover) Footprint {
 // Everything returns all the cells of the territory.
 func (t *Territory) Everything() Footprint { return t.homesWhere(func(int) bool { return true }) }
 
+// Some returns those of some cells, which are in order, that have one of the Homes. Nil stands for all.
+func (t *Territory) Some(home city.StationID, cells []grid.Cell) (f Footprint) {
+	own := t.CellsOf(home)
+	if cells != nil {
+		own = slices.DeleteFunc(slices.Clone(cells), func(cell grid.Cell) bool { return !t.IsHomeOf(home, cell) })
+	}
+	if len(own) > 0 {
+		f.parts = []homePart{{home: t.index[home], cells: own}}
+	}
+	return f
+}
+
 // Around returns all the cells of every home that any of the footprints touches.
 func (t *Territory) Around(footprints []Footprint) Footprint {
 	touched := make([]bool, len(t.homes))

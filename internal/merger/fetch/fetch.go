@@ -22,6 +22,8 @@ type Request interface {
 	MissingFrom(group city.StationID) []grid.Cell
 	// Book returns the queries that the frames must serve. With pushdown there is one, whose panes are better than readings.
 	Book() (_ Book, pushdown bool)
+	// Denied says that a station has replied without any of a group's frames.
+	Denied(group city.StationID, station string)
 }
 
 // A Book is some queries.
@@ -215,7 +217,7 @@ func (f *Fetcher) launch(now node.Now, q *queue) bool {
 			m.Form = min(q.group.wanted.Form, view.Compact)
 		}
 	}
-	members := slices.DeleteFunc(slices.Concat(q.group.members, f.view.Groups[q.group.id].Leaving), func(id city.StationID) bool {
+	members := slices.DeleteFunc(f.Holders(q.group.id), func(id city.StationID) bool {
 		return now.Mono < f.skipped[id.Name()] && !slices.Contains(q.group.members, id)
 	})
 	s := &f.schedulers[q.priority]
@@ -234,6 +236,11 @@ func (f *Fetcher) launch(now node.Now, q *queue) bool {
 	q.postpone(now, requests, next)
 	q.backOff(now)
 	return false
+}
+
+// Holders returns the stations that are asked for a group's frames, its members first.
+func (f *Fetcher) Holders(id city.StationID) []city.StationID {
+	return slices.Concat(f.view.Groups[id].Members, f.view.Groups[id].Leaving)
 }
 
 // prune drops the requests that are done, and gives Bulk priority to those that have failed for a while.
@@ -328,6 +335,9 @@ func (f *Fetcher) Fetched(now node.Now, m *wire.FetchReply) {
 		return
 	}
 	if len(m.Frames) == 0 {
+		for _, r := range q.flight.requests {
+			r.Denied(q.group.id, q.flight.peer)
+		}
 		f.fail(now, q)
 		return
 	}

@@ -41,6 +41,8 @@ func (n *need) MissingFrom(city.StationID) []grid.Cell {
 	return []grid.Cell{3, 4}
 }
 
+func (n *need) Denied(city.StationID, string) {}
+
 func (n *need) Book() (Book, bool) { return nil, false }
 
 func newMembers(seconds reading.Second, has func(string, reading.Second) bool) *members {

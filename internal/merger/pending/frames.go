@@ -70,7 +70,7 @@ func (t *Table) takePart(now node.Now, p *Second, f *framecache.Frame, part *for
 
 // takeSketched takes all the shares or none, because a pane cannot be split.
 func (t *Table) takeSketched(p *Second, f *framecache.Frame, shares []frame.Share) bool {
-	foreign := func(s frame.Share) bool { return !t.owns(p, f.Group, s.Cell, s.Slots) }
+	foreign := func(s frame.Share) bool { return !p.Coverage.Owns(f.Group, s.Cell, s.Slots) }
 	if slices.ContainsFunc(shares, foreign) || !p.Coverage.TakeAll(shares) {
 		return false
 	}
@@ -91,7 +91,7 @@ func (t *Table) takeSketched(p *Second, f *framecache.Frame, shares []frame.Shar
 func (t *Table) finishOffer(now node.Now, p *Second, f *framecache.Frame, took bool) {
 	var destinations []city.StationID
 	for _, transfer := range f.Transfers {
-		if t.isHome(f.Group, transfer.Cell) && p.Coverage.RecordTransfer(transfer) && !slices.Contains(destinations, transfer.To) {
+		if t.config.Territory.IsHomeOf(f.Group, transfer.Cell) && p.Coverage.RecordTransfer(transfer) && !slices.Contains(destinations, transfer.To) {
 			destinations = append(destinations, transfer.To)
 		}
 	}
@@ -125,7 +125,7 @@ func (t *Table) takeShares(now node.Now, p *Second, f *framecache.Frame, shares 
 
 // take reports whether all the slots of a share were missing, so that its readings must be counted.
 func (t *Table) take(now node.Now, p *Second, f *framecache.Frame, cell grid.Cell, slots reading.Slots) bool {
-	if !t.owns(p, f.Group, cell, slots) {
+	if !p.Coverage.Owns(f.Group, cell, slots) {
 		if p.Coverage.Check(cell, slots) == coverage.Overlaps {
 			t.config.Overlap(now, f, cell)
 		}
@@ -139,15 +139,4 @@ func (t *Table) take(now node.Now, p *Second, f *framecache.Frame, cell grid.Cel
 		p.Coverage.ObserveShare(&f.Frame.Frame, cell, slots)
 	}
 	return result == coverage.Taken
-}
-
-// owns reports whether a group is a cell's home, or the home's frame of that second says that the group has the slots.
-// A stolen station could otherwise replace another group's readings with its own group's frames.
-func (t *Table) owns(p *Second, group city.StationID, cell grid.Cell, slots reading.Slots) bool {
-	return t.isHome(group, cell) || slots&^p.Coverage.Transferred(cell, group) == 0
-}
-
-func (t *Table) isHome(group city.StationID, cell grid.Cell) bool {
-	c := t.config.View.City
-	return int(cell) < c.Grid.Cells() && c.Home(cell) == group
 }

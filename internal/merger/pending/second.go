@@ -93,3 +93,6 @@ func (p *Second) Waited(now node.Now) time.Duration { return now.Mono - p.dirtyS
 func (p *Second) Hold(queries []*query.State) {
 	p.Queries, p.held, p.due = queries, true, p.opened+MaxHold
 }
+
+// Denied implements fetch.Request. A second is waited for as long as a query needs it.
+func (p *Second) Denied(city.StationID, string) {}

@@ -79,7 +79,7 @@ const (
 	DefaultHistoryBinS, DefaultHistoryDays = 300, 400
 
 	cellsPerStation        = 50
-	defaultArchiveMinCount = 100
+	defaultArchiveMinCount = 30
 )
 
 // A City is a checked File with its defaults filled in. It is safe for concurrent use.
@@ -194,6 +194,15 @@ func (f *File) applyDefaults(box grid.Box) error {
 		return fmt.Errorf("history_bin_s: %d does not divide 900, so bins would not add up to quarter hours", f.HistoryBinS)
 	}
 	return nil
+}
+
+// ArchivePiece is how many due seconds a merger writes to one file of the archive. They should fit in its cache of frames.
+func (c *City) ArchivePiece() reading.Second {
+	const manyStations, shortPiece = 64, 60
+	if len(c.Stations) > manyStations {
+		return reading.Second(min(c.HistoryBinS, shortPiece))
+	}
+	return reading.Second(c.HistoryBinS)
 }
 
 // Index returns a station's place in the city file, if it has one.

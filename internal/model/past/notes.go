@@ -2,6 +2,7 @@ package past
 
 import (
 	"math"
+	"slices"
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
@@ -42,8 +43,13 @@ const (
 	Unobserved Kind = 2 // Part had no writer, or was shed
 	Silent     Kind = 3 // the home station was out of touch
 	Refused    Kind = 4 // so many Readings of a Class were turned away for their time
-	Lent       Kind = 5 // Part was saved by Group, and not by the home
+	Lent       Kind = 5 // Part was saved by Group. That goes without saying of the home.
 )
+
+// Complete reports whether nothing is missing from the block.
+func (b *Block) Complete() bool {
+	return !slices.ContainsFunc(b.Notes, func(n Note) bool { return n.Kind == Missing })
+}
 
 // A Notebook makes one note of the same fact in consecutive seconds. The zero Notebook is empty.
 type Notebook struct {
@@ -66,13 +72,17 @@ func (n *Notebook) Add(due reading.Second, f Fact) {
 
 // OutOfReach returns a block of which everything is missing.
 func OutOfReach(e Extent, times schedule.Schedule) *Block {
-	b := &Block{Extent: e}
+	return &Block{Extent: e, Notes: Throughout(e, times, Missing)}
+}
+
+// Throughout returns notes of one kind about the home's own group, in all cells and graces of an extent.
+func Throughout(e Extent, times schedule.Schedule, kind Kind) (notes []Note) {
 	for _, g := range times.All() {
 		if from := max(e.From, g.Due(g.From)); from < e.To {
-			b.Notes = append(b.Notes, Note{from, e.To, Fact{Kind: Missing, Cell: AllCells, Delay: g.Delay, Part: 1, Group: e.Home}})
+			notes = append(notes, Note{from, e.To, Fact{Kind: kind, Cell: AllCells, Delay: g.Delay, Part: 1, Group: e.Home}})
 		}
 	}
-	return b
+	return notes
 }
 
 // Unwatched returns the block of a time in which no reading could be saved.
@@ -80,12 +90,12 @@ func Unwatched(e Extent) *Block {
 	return &Block{Extent: e, Notes: []Note{{e.From, e.To, Fact{Kind: Unobserved, Cell: AllCells, Part: 1}}}}
 }
 
-// Masked returns a block without rows that says what masks take from the groups that some notes name.
+// Masked returns a block without rows that says what masks take from the groups that some notes say have saved readings.
 // Masks can be undone, so they are applied when blocks are counted, and never stored in them.
 func Masked(e Extent, notes []Note, masks map[city.StationID]view.Masks) *Block {
 	b := &Block{Extent: e}
 	for _, n := range notes {
-		if n.Kind != Lent && n.Kind != Missing {
+		if n.Kind != Lent {
 			continue
 		}
 		n.Kind = Missing

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 )
 
 // OS returns a folder of the operating system, and durably makes it if need be.
@@ -44,6 +45,20 @@ func (d osFolder) List() ([]string, error) {
 }
 
 func (d osFolder) Sync() error { return SyncFolder(string(d)) }
+
+// NearlyFull reports whether a folder knows that its disk is nearly full.
+func NearlyFull(d Folder) bool {
+	measured, ok := d.(interface{ NearlyFull() bool })
+	return ok && measured.NearlyFull()
+}
+
+func (d osFolder) NearlyFull() bool { return NearlyFullAt(string(d)) }
+
+// NearlyFullAt reports whether the disk of a path has less than a tenth of its space left, and less than a gigabyte.
+func NearlyFullAt(path string) bool {
+	var s syscall.Statfs_t
+	return syscall.Statfs(path, &s) == nil && s.Bavail < s.Blocks/10 && s.Bavail*uint64(s.Bsize) < 1<<30
+}
 
 // SyncFolder makes the list of names in a folder of the operating system durable.
 func SyncFolder(path string) error {

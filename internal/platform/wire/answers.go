@@ -6,6 +6,7 @@ import (
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/past"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/trace"
 )
@@ -19,6 +20,8 @@ func init() {
 	register[CellSpeedsRequest](104)
 	register[CellSpeedsReply](105)
 	register[QueryUsages](106)
+	register[BlockRequest](107)
+	register[BlockReply](108)
 }
 
 // SubscribeAnswers asks a merger, for the length of limits.AnswerLease, for each batch of answers as it is made.
@@ -79,4 +82,17 @@ type CellSpeedsReply struct {
 	Counts  []uint32
 	Medians []reading.Speed
 	Silent  []city.StationID // groups that are missing
+}
+
+// BlockRequest asks a merger for readings that are too new to be in the archive.
+type BlockRequest struct {
+	ID     uint64
+	Extent past.Extent
+	Cells  []grid.Cell // in order
+}
+
+// BlockReply answers a BlockRequest with its first seconds, or all of them.
+type BlockReply struct {
+	ID    uint64
+	Block past.Block
 }

@@ -133,4 +133,5 @@ type LayoutProgress struct {
 	Queries     int // that it answers
 	Backfilling int // of those, still waiting for history
 	Newest      reading.Second
+	Archived    reading.Second `cbor:",omitempty"` // the due second before which the archive has all of its territories
 }

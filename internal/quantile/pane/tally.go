@@ -9,12 +9,14 @@ import (
 	"github.com/gridline/gridline/internal/model/observation"
 	"github.com/gridline/gridline/internal/model/past"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
 // A Survey is some queries, arranged by the homes whose cells they touch. It is immutable.
 type Survey struct {
 	grid    *grid.Grid
+	times   schedule.Schedule
 	queries []*Query
 	areas   []float64 // of each query, in cells
 	homes   map[city.StationID]*surveyedHome
@@ -29,7 +31,7 @@ type surveyedHome struct {
 
 // NewSurvey arranges queries that were compiled for a city's grid.
 func NewSurvey(c *city.City, queries []*Query) *Survey {
-	s := &Survey{grid: &c.Grid, queries: queries, areas: make([]float64, len(queries)), homes: map[city.StationID]*surveyedHome{}}
+	s := &Survey{grid: &c.Grid, times: c.Schedule, queries: queries, areas: make([]float64, len(queries)), homes: map[city.StationID]*surveyedHome{}}
 	touched := make([]bool, c.Grid.Cells())
 	for i, q := range queries {
 		for _, span := range q.Cover.Spans() {
@@ -77,7 +79,7 @@ type Sum struct {
 	Panes []sketch.Pane
 	Facts observation.Facts
 
-	Missing  float64          // added up over the graces
+	Missing  float64          // each of a second's graces counts alike
 	Stations []city.StationID // from which that is missing, in order
 }
 
@@ -194,17 +196,27 @@ func (t *Tally[B]) binAt(due, delay reading.Second) int32 {
 	if *known != unknownBin {
 		return *known
 	}
-	bin, selected := t.binOf(due-delay, due)
+	*known = unselected
+	if bin, selected := t.binOf(due-delay, due); selected {
+		*known = t.numberOf(bin)
+	}
+	return *known
+}
+
+func (t *Tally[B]) numberOf(bin B) int32 {
 	number, seen := t.number[bin]
-	switch {
-	case !selected:
-		number = unselected
-	case !seen:
+	if !seen {
 		number = int32(len(t.bins))
 		t.number[bin], t.bins = number, append(t.bins, bin)
 	}
-	*known = number
 	return number
+}
+
+// Merge counts the blocks that another tally of the same survey has had.
+func (t *Tally[B]) Merge(other *Tally[B]) {
+	for key, s := range other.sums {
+		t.sum(int(key.query), t.numberOf(other.bins[key.bin])).Add(*s)
+	}
 }
 
 func (t *Tally[B]) addNote(b *past.Block, home *surveyedHome, n *past.Note) {
@@ -220,27 +232,37 @@ func (t *Tally[B]) addNote(b *past.Block, home *surveyedHome, n *past.Note) {
 				cells = q.Cover.Weight(n.Cell)
 			}
 			if cells > 0 {
-				t.sum(query, bin).Add(sumOfFact(&n.Fact, b.Home, q, float64(due-first), cells/t.survey.areas[query]))
+				t.sum(query, bin).Add(t.survey.sumOfFact(&n.Fact, b.Home, q, first-n.Delay, float64(due-first), cells/t.survey.areas[query]))
 			}
 		}
 	}
 }
 
 // sumOfFact returns what a fact means for a query, if it holds for some seconds in a share of the query's area.
-func sumOfFact(f *past.Fact, home city.StationID, q *Query, seconds, share float64) (s Sum) {
+func (s *Survey) sumOfFact(f *past.Fact, home city.StationID, q *Query, second reading.Second, seconds, share float64) (sum Sum) {
 	switch f.Kind {
 	case past.Missing:
-		s.Missing, s.Stations = f.Part*seconds*share, []city.StationID{f.Group}
+		sum.Missing, sum.Stations = f.Part*seconds*share/s.gracesOf(second), []city.StationID{f.Group}
 	case past.Unobserved:
-		s.Facts.Unobserved = f.Part * seconds * share
+		sum.Facts.Unobserved = f.Part * seconds * share
 	case past.Silent:
-		s.Facts.Silent = []city.StationID{home}
+		sum.Facts.Silent = []city.StationID{home}
 	case past.Refused:
 		if q.Filter.Classes.Has(f.Class) {
-			s.Facts.Refusals = observation.Refusals{Refused: uint64(f.Readings) * uint64(seconds), Saved: uint64(f.Saved) * uint64(seconds)}
+			sum.Facts.Refusals = observation.Refusals{Refused: uint64(f.Readings) * uint64(seconds), Saved: uint64(f.Saved) * uint64(seconds)}
 		}
 	}
-	return s
+	return sum
+}
+
+func (s *Survey) gracesOf(second reading.Second) float64 {
+	graces := 1.0
+	for _, g := range s.times.Later() {
+		if g.From <= second {
+			graces++
+		}
+	}
+	return graces
 }
 
 func (t *Tally[B]) sum(query int, bin int32) *Sum {

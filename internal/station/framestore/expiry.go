@@ -31,6 +31,9 @@ func (st *Store) oldest(group city.StationID, age reading.Second) reading.Second
 	if st.Needed != nil {
 		oldest = min(oldest, max(st.Needed(group), age-st.view.City.Schedule.Retention()-Margin))
 	}
+	if unarchived, holds := st.oldestUnarchived(); holds {
+		oldest = min(oldest, unarchived)
+	}
 	return oldest
 }
 
@@ -84,6 +87,7 @@ func (st *Store) moveAgeOn(now node.Now, idx *seriesIndex) {
 }
 
 func (st *Store) expire(now node.Now) {
+	st.makeRoom()
 	st.indexes = slices.DeleteFunc(st.indexes, func(idx *seriesIndex) bool {
 		st.moveAgeOn(now, idx)
 		idx.entries = idx.entries[idx.search(st.oldest(idx.series.Group, idx.age.second)):]

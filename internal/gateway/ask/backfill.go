@@ -1,0 +1,176 @@
+package ask
+
+import (
+	"context"
+	"encoding/json"
+	"math/rand/v2"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/history/archive"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/past"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/quantile/pane"
+)
+
+// A Backfiller makes the bins of queries from before they existed.
+//
+// Only complete bins are written, and history takes each once. So nothing needs to be agreed: work that is repeated, after a crash or
+// by two gateways, costs only time. To save that, each gateway leaves a note of its progress in the store, and takes over only when those stand still.
+type Backfiller struct {
+	Gateway string
+
+	progress map[uint64]reading.Second // by a query's first key: the due second before which its rows have been made
+	movedAt  time.Time                 // when another gateway was last seen to make progress, or the work came up
+	leads    bool
+	oldest   reading.Second // the first midnight that both the archive and history keep
+}
+
+const (
+	// takeOverAfter is how long a gateway waits for each one before it.
+	takeOverAfter = 20 * time.Second
+	// rowsAtOnce bounds the memory of one round.
+	rowsAtOnce = 100_000
+
+	day = 24 * past.Hour
+)
+
+// Advance does one round of what the given queries still need, and reports whether there may be more to do at once.
+// Rank is the gateway's place among all.
+func (b *Backfiller) Advance(ctx context.Context, s *Source, kept *history.History, queries []*view.Query, rank int) (more bool, err error) {
+	b.oldest = (s.Open/day - reading.Second(min(s.Cluster.Archive.Days, s.Archive.City.HistoryDays))) * day
+	if len(b.due(s, queries)) == 0 {
+		b.movedAt, b.leads = time.Time{}, false
+		return false, nil
+	}
+	if !b.leads {
+		if err := b.readNotes(ctx, s.Archive); err != nil {
+			return false, err
+		}
+		b.leads = time.Since(b.movedAt) >= time.Duration(rank)*takeOverAfter
+	}
+	due := b.due(s, queries)
+	if !b.leads || len(due) == 0 {
+		return false, nil
+	}
+	due, from, to := b.nextRound(s, due)
+	bins, end, err := s.bins(ctx, due, from, to)
+	if err == nil {
+		err = kept.Write(ctx, bins)
+	}
+	if err != nil || end == from {
+		return false, err
+	}
+	for _, q := range due {
+		b.progress[q.FirstKey()] = max(end, b.next(q))
+	}
+	return true, b.writeNote(ctx, s.Archive, queries)
+}
+
+func (b *Backfiller) next(q *view.Query) reading.Second {
+	return max(q.BackfillFrom, b.oldest, b.progress[q.FirstKey()])
+}
+
+// ready returns the end of the due seconds in which a query has rows that can be made now.
+// Its old bins get additions until the longest grace has passed.
+func (s *Source) ready(q *view.Query) reading.Second {
+	c := s.Archive.City
+	bin := reading.Second(c.HistoryBinS)
+	return min(q.FirstBin(bin)+c.Schedule.Last().Delay+bin-1, s.Open-1) / bin * bin
+}
+
+func (b *Backfiller) due(s *Source, queries []*view.Query) []*view.Query {
+	return slices.DeleteFunc(slices.Clone(queries), func(q *view.Query) bool { return b.next(q) >= s.ready(q) })
+}
+
+// nextRound chooses a span, and the queries that share one reading of it. It goes on with any query, so that a long backfill holds up no short one.
+func (b *Backfiller) nextRound(s *Source, due []*view.Query) (queries []*view.Query, from, to reading.Second) {
+	lead, bin := due[rand.IntN(len(due))], reading.Second(s.Archive.City.HistoryBinS)
+	from = b.next(lead)
+	to = min(s.ready(lead), from/day*day+day, from+max(1, reading.Second(rowsAtOnce/len(due)))*bin)
+	if hour := past.HourOf(to); hour > from {
+		to = hour // so that no file is read twice
+	}
+	return slices.DeleteFunc(due, func(q *view.Query) bool { return b.next(q) < from || b.next(q) >= to }), from, to
+}
+
+// bins returns the queries' old rows that were due in some whole bins. End is the first of those bins that lacks something which may yet come.
+func (s *Source) bins(ctx context.Context, queries []*view.Query, from, to reading.Second) (bins []history.Bin, end reading.Second, err error) {
+	s.Masks = nil // History applies them when it is read.
+	binner, length := history.NewBinner(s.Archive.City, queries), reading.Second(s.Archive.City.HistoryBinS)
+	var all *pane.Tally[history.Row]
+	err = s.again(func() error {
+		all = binner.Tally()
+		return scan(ctx, s, &selection[history.Row]{
+			survey: binner.Survey, from: from, to: to, batch: to - from, binOf: binner.RowOf,
+			selectsAny: func(_, _ reading.Second) bool { return true },
+			take:       func(_ city.StationID, t *pane.Tally[history.Row]) { all.Merge(t) },
+			passed:     func(reading.Second) {},
+		})
+	})
+	if err != nil {
+		return nil, from, err
+	}
+	end = to
+	byKey := make(map[uint64]*view.Query, len(queries))
+	for i, q := range queries {
+		byKey[q.FirstKey()] = q
+		for _, row := range all.Bins() {
+			if sum := all.Sum(i, row); !sum.Complete() && row.Due+length > s.Cluster.Archive.Before {
+				end = min(end, row.Due)
+			}
+		}
+	}
+	for _, b := range binner.Bins(all, from, end) {
+		q, imported := byKey[b.Generation], b.Start()+length <= s.Cluster.First
+		if imported {
+			b.ImportedMS = history.BeforeAllImports // so that a later import can replace it
+		}
+		unwatched := imported && b.Count == 0 && b.Observed < rounding
+		if q.BackfillFrom <= b.Start() && b.Start() < q.FirstBin(length) && !unwatched {
+			bins = append(bins, b)
+		}
+	}
+	return bins, end, nil
+}
+
+func notesFolder(a *archive.Archive) string { return path.Join(a.Cluster, "_backfills") }
+
+// readNotes takes up the progress of all gateways. One that is being replaced, and so cannot be read, tells nothing.
+func (b *Backfiller) readNotes(ctx context.Context, a *archive.Archive) error {
+	entries, err := a.Store.List(ctx, notesFolder(a))
+	if b.progress == nil {
+		b.progress = map[uint64]reading.Second{}
+	}
+	if b.movedAt.IsZero() {
+		b.movedAt = time.Now()
+	}
+	for _, e := range entries {
+		var note map[uint64]reading.Second
+		if data := make([]byte, e.Size); a.Store.ReadAt(ctx, path.Join(notesFolder(a), e.Name), data, 0) != nil || json.Unmarshal(data, &note) != nil {
+			continue
+		}
+		for key, next := range note {
+			if next > b.progress[key] {
+				b.progress[key], b.movedAt = next, time.Now()
+			}
+		}
+	}
+	return err
+}
+
+func (b *Backfiller) writeNote(ctx context.Context, a *archive.Archive, standing []*view.Query) error {
+	note := map[uint64]reading.Second{}
+	for _, q := range standing {
+		note[q.FirstKey()] = b.next(q)
+	}
+	data, err := json.Marshal(note)
+	if err != nil {
+		return err
+	}
+	return a.Store.Write(ctx, path.Join(notesFolder(a), b.Gateway+".json"), data)
+}

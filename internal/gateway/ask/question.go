@@ -1,0 +1,165 @@
+package ask
+
+import (
+	"context"
+	"math"
+
+	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/quantile/area"
+	"github.com/gridline/gridline/internal/quantile/pane"
+	"github.com/gridline/gridline/internal/quantile/sketch"
+)
+
+// A Period is a choice of seconds, divided into steps. A history.Period is one.
+type Period interface {
+	Steps() int
+	// Span returns the start and the end of a step. Neither is before that of an earlier step.
+	Span(step int) (start, end reading.Second)
+	// Seconds returns how many of a step's seconds are selected.
+	Seconds(step int) reading.Second
+	// StepOf takes a second of the period. All of those in one quarter hour are selected, or none.
+	StepOf(reading.Second) (step int, selected bool)
+}
+
+// A Window is a Period of one step.
+type Window struct{ Start, End reading.Second }
+
+func (w Window) Steps() int                                      { return 1 }
+func (w Window) Span(int) (start, end reading.Second)            { return w.Start, w.End }
+func (w Window) Seconds(int) reading.Second                      { return w.End - w.Start }
+func (w Window) StepOf(reading.Second) (step int, selected bool) { return 0, true }
+
+// A Question is about one area and filter over a period.
+type Question struct {
+	Query  *view.Query
+	Period Period
+	// Partial leaves out each station's bins that lack anything, and counts them as not observed.
+	Partial bool
+}
+
+// An Answer is that of one step.
+type Answer struct {
+	answer.Answer
+	CutoffMS int64 // when it is complete
+}
+
+// Answer returns an answer for each step. Meanwhile it reports its progress, from 0 to 1.
+func (s *Source) Answer(ctx context.Context, q Question, progress func(float64)) (answers []Answer, _ error) {
+	c := s.Archive.City
+	compiled := pane.Compile(&c.Grid, q.Query, nil)
+	compiled.Epsilon = 0 // Rounding would save little, and answers would depend on how the files were cut.
+	a := &answering{Source: s, Question: q, times: c.Schedule, bin: reading.Second(c.HistoryBinS), survey: pane.NewSurvey(c, []*pane.Query{compiled})}
+	a.from, _ = q.Period.Span(0)
+	_, a.to = q.Period.Span(q.Period.Steps() - 1)
+	a.dueEnd = max(min(a.to, s.Open), s.Open-1) // The later frames of the newest seal may still be on their way.
+	sel := &selection[part]{
+		survey: a.survey, near: func(box grid.Box) bool { return area.Near(q.Query.Area, box) },
+		from: a.from, to: a.lastDue(a.to), binOf: a.partOf, selectsAny: a.selectsAny, take: a.take,
+		batch: openSteps * (a.to - a.from) / reading.Second(q.Period.Steps()),
+	}
+	sel.passed = func(due reading.Second) {
+		a.answerBefore(due)
+		progress(min(1, float64(due-sel.from)/float64(sel.to-sel.from)))
+	}
+	err := s.again(func() error {
+		a.sums, a.answers = make([]pane.Sum, q.Period.Steps()), nil
+		return scan(ctx, s, sel)
+	})
+	return a.answers, err
+}
+
+// openSteps is about how many steps are being summed at a time. That bounds a question's memory.
+const openSteps = 256
+
+// rounding is more than the error of a sum of shares.
+const rounding = 1e-9
+
+type answering struct {
+	*Source
+	Question
+	times         schedule.Schedule
+	survey        *pane.Survey
+	from, to, bin reading.Second
+	dueEnd        reading.Second // the readings that count were due before it
+
+	sums    []pane.Sum // by step
+	answers []Answer   // of the first steps
+}
+
+// A part is a step, or of a partial question one bin of a step.
+type part struct {
+	step int
+	bin  reading.Second
+}
+
+// lastDue returns the end of the due seconds that are needed for the seconds before some end.
+func (a *answering) lastDue(end reading.Second) reading.Second {
+	return max(end, min(end+a.times.Last().Delay, a.dueEnd))
+}
+
+func (a *answering) partOf(second, due reading.Second) (p part, selected bool) {
+	if second < a.from || second >= a.to || due >= a.dueEnd && due != second {
+		return p, false
+	}
+	if p.step, selected = a.Period.StepOf(second); a.Partial {
+		p.bin = second / a.bin * a.bin
+	}
+	return p, selected
+}
+
+func (a *answering) selectsAny(from, to reading.Second) bool {
+	const quarter = 900
+	for second := max(from, a.from); second < min(to, a.to); second = second/quarter*quarter + quarter {
+		if _, selected := a.Period.StepOf(second); selected {
+			return true
+		}
+	}
+	return false
+}
+
+func (a *answering) take(home city.StationID, t *pane.Tally[part]) {
+	for _, p := range t.Bins() {
+		sum := t.Sum(0, p)
+		if a.Partial && !sum.Complete() {
+			sum = pane.Sum{Missing: float64(a.bin) * a.survey.Share(0, home), Stations: sum.Stations}
+		}
+		a.sums[p.step].Add(sum)
+	}
+}
+
+// answerBefore answers the steps to which nothing is added from a due second on.
+func (a *answering) answerBefore(due reading.Second) {
+	for step := len(a.answers); step < len(a.sums); step++ {
+		if _, end := a.Period.Span(step); a.lastDue(end) > due {
+			return
+		}
+		a.answers, a.sums[step] = append(a.answers, a.answer(step, a.sums[step])), pane.Sum{}
+	}
+}
+
+func (a *answering) answer(step int, sum pane.Sum) (r Answer) {
+	_, r.End = a.Period.Span(step)
+	whole := float64(a.Period.Seconds(step))
+	if !sum.Complete() {
+		if covered := 1 - sum.Missing/whole; !a.Partial || covered < rounding {
+			r.Status, r.Covered, r.Missing = answer.Incomplete, min(max(0, math.Round(covered/rounding)/(1/rounding)), 1-rounding), sum.Stations
+			return r
+		}
+	}
+	var window sketch.Window
+	for _, p := range sum.Panes {
+		window.Add(p)
+	}
+	window.Answer(&a.Query.Spec, &r.Answer)
+	sum.Facts.Unobserved += sum.Missing
+	sum.Facts.Describe(&r.Answer, whole, window.Totals().Count)
+	r.Observed = answer.Observed(answer.Unobserved(r.Observed))
+	dueEnd := a.times.RecentEnd(r.End, a.times.Cutoff(a.dueEnd, 0))
+	r.CutoffMS, r.MayGrow = a.times.Cutoff(dueEnd, 0), !a.times.Final(r.End, dueEnd-r.End)
+	return r
+}

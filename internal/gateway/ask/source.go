@@ -1,0 +1,235 @@
+// Package ask answers questions about any past period, and makes the history of queries from before they existed.
+//
+// Both read one Source. It has each due second from the archive or, if that is too new, from a merger, which has it from
+// its cache or the stations. What none of them has is missing, and makes an answer incomplete.
+// All of the work is done at the gateway, on a part of its cores, so no live answer waits for it.
+package ask
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/gridline/gridline/internal/history/archive"
+	"github.com/gridline/gridline/internal/history/store"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/past"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/quantile/pane"
+)
+
+// A Source is a cluster's past, as of one moment.
+type Source struct {
+	Archive *archive.Archive
+	Cluster view.Cluster
+	Masks   map[city.StationID]view.Masks
+	Open    reading.Second // the oldest due second that is not sealed
+	Mergers Mergers
+	// Patience is for how long readings that are out of the mergers' reach are asked for again.
+	Patience time.Duration
+
+	// An adopted archive may have graces that this cluster does not know. Its readings count as if they had come on time.
+	adoptedGraces bool
+}
+
+// Mergers have the readings that the stations still keep.
+type Mergers interface {
+	// Block returns some cells of the first seconds of an extent, or nil if there is no reply. Each try may go to another merger.
+	Block(ctx context.Context, e past.Extent, cells []grid.Cell, try int) *past.Block
+}
+
+// SourceOf returns the past of a view's cluster at a time. It keeps nothing of the view that may change.
+func SourceOf(v *view.View, kept store.Store, log *slog.Logger, millis int64, mergers Mergers) *Source {
+	s := &Source{
+		Archive: &archive.Archive{Store: kept, Cluster: v.Cluster.ID, City: v.City, Log: log},
+		Cluster: v.Cluster, Masks: map[city.StationID]view.Masks{}, Open: v.City.Schedule.Open(millis), Mergers: mergers,
+	}
+	for id, g := range v.Groups {
+		if len(g.Masks.Spans) > 0 {
+			s.Masks[id] = g.Masks
+		}
+	}
+	return s
+}
+
+// SealsSoon reports whether some seconds before an end are not sealed, though they are over, or nearly so.
+func (s *Source) SealsSoon(end reading.Second) bool {
+	const nearly = 2
+	return s.Open < end && end <= reading.SecondOf(s.Archive.City.Schedule.SealTime(s.Open))+nearly
+}
+
+// A selection is what a scan counts.
+type selection[B comparable] struct {
+	survey   *pane.Survey
+	near     func(grid.Box) bool // as in an archive.Want
+	from, to reading.Second      // due seconds
+	binOf    func(second, due reading.Second) (B, bool)
+	// selectsAny reports whether binOf may select any second from one up to another.
+	selectsAny func(from, to reading.Second) bool
+	batch      reading.Second // so many due seconds at most are counted between two calls of passed
+
+	take   func(city.StationID, *pane.Tally[B]) // is given each home's part of each hour, one at a time
+	passed func(due reading.Second)             // all before it has been taken
+}
+
+var errAdoptedGraces = errors.New("the archive has readings of an earlier cluster's later graces")
+
+// again calls f, which scans, a second time if the first has shown that it must read further.
+func (s *Source) again(f func() error) error {
+	err := f()
+	if errors.Is(err, errAdoptedGraces) {
+		s.adoptedGraces = true
+		return f()
+	}
+	return err
+}
+
+// scan counts a selection, oldest hours first.
+func scan[B comparable](ctx context.Context, s *Source, sel *selection[B]) error {
+	const readsInBatch = 256
+	homes := sel.survey.Homes()
+	batch := max(1, min(reading.Second(readsInBatch/max(1, len(homes))), sel.batch/past.Hour)) * past.Hour
+	var taking sync.Mutex
+	for from := past.HourOf(sel.from); from < sel.to; from += batch {
+		reads, ctx := errgroup.WithContext(ctx)
+		reads.SetLimit(readsOfScan)
+		listing := sync.OnceValues(func() (*archive.Listing, error) { return s.list(ctx) })
+		for hour := from; hour < from+batch; hour += past.Hour {
+			first, end := sel.duesIn(s, hour)
+			for i := 0; i < len(homes) && first < end; i++ {
+				want := archive.Want{Extent: past.Extent{Home: homes[i], From: first, To: end}, Cells: sel.survey.Cells(homes[i]), Near: sel.near}
+				reads.Go(func() error {
+					return inTurn(ctx, func() error {
+						tally, err := sel.count(ctx, s, listing, want)
+						if err == nil {
+							taking.Lock()
+							defer taking.Unlock()
+							sel.take(want.Home, tally)
+						}
+						return err
+					})
+				})
+			}
+		}
+		if err := reads.Wait(); err != nil {
+			return err
+		}
+		sel.passed(from + batch)
+	}
+	return nil
+}
+
+// duesIn returns the span of an hour in which anything that is selected was due. It is empty if nothing was.
+func (sel *selection[B]) duesIn(s *Source, hour reading.Second) (from, to reading.Second) {
+	from, to = max(hour, sel.from), min(hour+past.Hour, sel.to)
+	for _, g := range s.Archive.City.Schedule.All() {
+		if from < to && sel.selectsAny(from-g.Delay, to-g.Delay) {
+			return from, to
+		}
+	}
+	return 0, 0
+}
+
+// count returns the tally of a want. It begins again if a file has been compacted meanwhile.
+func (sel *selection[B]) count(ctx context.Context, s *Source, listing func() (*archive.Listing, error), want archive.Want) (*pane.Tally[B], error) {
+	const mostTries = 4
+	own := want.Extent
+	binOf := func(second, due reading.Second) (none B, _ bool) {
+		if second < s.Cluster.First {
+			due = second
+		}
+		if due < own.From || due >= own.To {
+			return none, false
+		}
+		return sel.binOf(second, due)
+	}
+	end := own.To
+	if s.adoptedGraces {
+		end = max(end, min(end+schedule.MaxDelay, s.Cluster.First))
+	}
+	l, err := listing()
+	for try := 1; err == nil; try++ {
+		tally := pane.NewTally(sel.survey, binOf)
+		for want.From = own.From; want.From < end && err == nil; want.From = want.To {
+			want.To = min(end, past.HourOf(want.From)+past.Hour)
+			err = s.read(ctx, l, want, tally.Add)
+		}
+		if !errors.Is(err, fs.ErrNotExist) || try == mostTries {
+			return tally, err
+		}
+		l, err = s.list(ctx)
+	}
+	return nil, err
+}
+
+func (s *Source) list(ctx context.Context) (*archive.Listing, error) {
+	a := *s.Archive
+	a.Store = yieldingStore{a.Store}
+	return a.List(ctx)
+}
+
+// read gives add each second of a want once, and what the masks take from it.
+func (s *Source) read(ctx context.Context, l *archive.Listing, want archive.Want, add func(*past.Block)) error {
+	times := s.Archive.City.Schedule
+	var unknownGraces error
+	take := func(b *past.Block) {
+		if adopted := b.From < s.Cluster.First; adopted && b.Graces > 0 && !s.adoptedGraces {
+			unknownGraces = errAdoptedGraces
+		} else if !adopted && b.Graces > len(times.Later()) {
+			unknownGraces = errors.New("the city has just been given a further grace")
+		}
+		add(b)
+		if len(s.Masks) > 0 {
+			add(past.Masked(b.Extent, b.Notes, s.Masks))
+		}
+	}
+	add(past.Masked(want.Extent, past.Throughout(want.Extent, times, past.Lent), s.Masks))
+	gaps, err := l.Read(ctx, want, take)
+	for _, gap := range gaps {
+		s.fill(ctx, gap, want.Cells, take)
+	}
+	return cmp.Or(err, ctx.Err(), unknownGraces)
+}
+
+// fill accounts for an extent that the archive lacks.
+func (s *Source) fill(ctx context.Context, rest past.Extent, cells []grid.Cell, take func(*past.Block)) {
+	c := s.Archive.City
+	upTo := func(end reading.Second) past.Extent {
+		return past.Extent{Home: rest.Home, From: rest.From, To: min(end, rest.To)}
+	}
+	pass := func(b *past.Block) {
+		if b.Valid() {
+			take(b)
+			rest.From = b.To
+		}
+	}
+	if !s.Cluster.UnknownPast {
+		pass(past.Unwatched(upTo(s.Cluster.First)))
+	}
+	retained := max(s.Cluster.First, min(s.Cluster.Archive.Before, s.Open-reading.Second(c.RetentionS)))
+	pass(past.OutOfReach(upTo(retained), c.Schedule))
+	deadline := time.Now().Add(s.Patience)
+	for try := 0; upTo(s.Open).Valid() && ctx.Err() == nil; {
+		var b *past.Block
+		withoutCore(func() { b = s.Mergers.Block(ctx, upTo(s.Open), cells, try) })
+		if b != nil && b.Complete() {
+			pass(b)
+			deadline = time.Now().Add(s.Patience)
+		} else if try++; time.Now().After(deadline) {
+			if b != nil {
+				pass(b)
+			}
+			break
+		}
+	}
+	pass(past.OutOfReach(rest, c.Schedule))
+}

@@ -1,0 +1,276 @@
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/gateway"
+	"github.com/gridline/gridline/internal/gateway/ask"
+	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/past"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/access"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/quantile/area"
+)
+
+const (
+	// A question about a period becomes a job after the first time. A request for a job waits for the second.
+	questionWait, jobWait = 3 * time.Second, time.Second
+	// leastSpanDays may be asked about whatever the archive's length, though most of that may be incomplete.
+	leastSpanDays = 400
+)
+
+// An askReply has an api.Answer, an api.History or an api.Job.
+type askReply struct {
+	Status   int
+	Location string `header:"Location" doc:"With 202: the path of the job, at this gateway."`
+	Body     any
+}
+
+// source returns the past as the gateway knows it now, or nil if there is no archive.
+func (h *questionHandlers) source() (s *ask.Source, err error) {
+	err = h.backend.do(func(now node.Now) error {
+		v := h.backend.View()
+		if err := h.backend.Ready(now); err != nil || !v.Cluster.Archive.On() {
+			return err
+		}
+		if h.history.store == nil {
+			return errors.New("this gateway has no store of history")
+		}
+		s = ask.SourceOf(v, h.history.store, h.history.log, h.backend.Millis(now), &h.mergers)
+		return nil
+	})
+	return s, err
+}
+
+// answerFromArchive first waits for the period's end, if that is about to be sealed.
+func (h *questionHandlers) answerFromArchive(ctx context.Context, q ask.Question, progress func(float64)) (answers func() []api.Answer, _ error) {
+	s, err := h.source()
+	for _, end := q.Period.Span(q.Period.Steps() - 1); s != nil && s.SealsSoon(end) && ctx.Err() == nil; s, err = h.source() {
+		time.Sleep(50 * time.Millisecond)
+	}
+	if s == nil {
+		return nil, cmp.Or(err, invalid("body.to_ms", "this cluster keeps no archive; ask about a window_s, or set archive_days in the city file"))
+	}
+	s.Patience = time.Duration(q.Query.Patience) * time.Millisecond
+	found, err := s.Answer(ctx, q, progress)
+	if err != nil {
+		return nil, fmt.Errorf("the archive cannot be read: %w", err)
+	}
+	shown := &gateway.Query{Query: *q.Query, Digest: area.Digest(q.Query.Area), BBox: area.Bounds(q.Query.Area).Degrees()}
+	return func() []api.Answer { // which take several times the memory
+		answers := make([]api.Answer, len(found))
+		for step, a := range found {
+			answers[step] = answerOf(&gateway.Event{Query: shown, Answer: a.Answer})
+			start, end := q.Period.Span(step)
+			answers[step].StartMS, answers[step].EndMS, answers[step].CutoffMS = start.Millis(), end.Millis(), a.CutoffMS
+		}
+		return answers
+	}, nil
+}
+
+// askAboutPeriod takes over the caller's quota.
+func (h *questionHandlers) askAboutPeriod(ctx context.Context, in api.Question, c *city.City) (*askReply, error) {
+	q, err := h.compileAboutPeriod(ctx, in, c)
+	if err != nil {
+		h.releaseQuota(ctx)
+		return nil, err
+	}
+	job := h.jobs.Start(h.history.ctx, access.PrincipalOf(ctx).Name, func(jobCtx context.Context, progress func(float64)) (func() []api.Answer, error) {
+		defer h.releaseQuota(ctx)
+		return h.answerFromArchive(jobCtx, q, progress)
+	})
+	r, err := replyOf(ctx, job, questionWait)
+	if err != nil || r.Status == http.StatusOK {
+		h.jobs.Remove(job)
+	}
+	return r, err
+}
+
+func (h *questionHandlers) compileAboutPeriod(ctx context.Context, in api.Question, c *city.City) (q ask.Question, err error) {
+	switch days := max(h.backend.archive().Days, leastSpanDays) + 1; {
+	case in.WindowS != 0 || in.EndMS != 0:
+		return q, invalid("body.window_s", "give window_s and end_ms, or from_ms and to_ms, but not both")
+	case in.ToMS-in.FromMS > (time.Duration(days) * 24 * time.Hour).Milliseconds():
+		return q, invalid("body.from_ms", "the period is over %d days long", days)
+	}
+	if err := cmp.Or(checkMillis("body.from_ms", in.FromMS), checkMillis("body.to_ms", in.ToMS)); err != nil {
+		return q, err
+	}
+	period, err := history.NewPeriod(&api.HistoryRequest{FromMS: in.FromMS, ToMS: in.ToMS, StepS: in.StepS, GroupBy: in.GroupBy, Days: in.Days, Hours: in.Hours, TZ: in.TZ}, c.HistoryBinS)
+	if bad, ok := errors.AsType[*history.FieldError](err); ok {
+		return q, invalid("body."+bad.Field, "%s", bad.Problem)
+	}
+	in.WindowS = min(int(c.ArchivePiece()), c.RetentionS) // which is what the mergers are asked for, and the token is charged
+	query, err := h.compileArea(ctx, in, c)
+	if err == nil {
+		err = h.backend.chargeHistory(ctx, query)
+	}
+	return ask.Question{Query: &query, Period: period, Partial: in.Partial}, err
+}
+
+func replyOf(ctx context.Context, job *ask.Job[func() []api.Answer], wait time.Duration) (*askReply, error) {
+	switch answers, done, err := job.Wait(ctx, wait); {
+	case err != nil:
+		return nil, err
+	case done:
+		return &askReply{Status: http.StatusOK, Body: api.History{Answers: answers()}}, nil
+	}
+	return &askReply{http.StatusAccepted, "/v1/ask/" + job.ID, api.Job{ID: job.ID, Progress: job.Progress()}}, nil
+}
+
+type jobRequest struct {
+	ID string `path:"id" maxLength:"100"`
+}
+
+func (h *questionHandlers) findJob(ctx context.Context, id string) (*ask.Job[func() []api.Answer], error) {
+	job := h.jobs.Find(id)
+	if job == nil || !access.PrincipalOf(ctx).Owns(job.Owner) {
+		return nil, refuse(http.StatusNotFound, "path.id", "this gateway has no job %q; it was cancelled, has expired, or is another gateway's, so ask again", id)
+	}
+	return job, nil
+}
+
+func (h *questionHandlers) getJob(ctx context.Context, in *jobRequest) (*askReply, error) {
+	job, err := h.findJob(ctx, in.ID)
+	if err != nil {
+		return nil, err
+	}
+	return replyOf(ctx, job, jobWait)
+}
+
+func (h *questionHandlers) deleteJob(ctx context.Context, in *jobRequest) (*struct{}, error) {
+	job, err := h.findJob(ctx, in.ID)
+	if err == nil {
+		h.jobs.Remove(job)
+	}
+	return nil, err
+}
+
+// keepBackfilling makes the old bins of the queries that ask for them.
+func (h *questionHandlers) keepBackfilling() {
+	const every, afterFailure = time.Second, 5 * time.Second
+	ctx, backfiller := h.history.ctx, ask.Backfiller{Gateway: h.history.name}
+	var queries []*view.Query
+	var revision int64
+	for wait := every; sleep(ctx, wait); {
+		wait = every
+		s, _ := h.source()
+		kept, _, err := h.history.open()
+		if s == nil || err != nil {
+			continue
+		}
+		rank, _ := inspect(h.backend, func(node.Now) int {
+			if revision != h.backend.QueriesRevision() {
+				queries, revision = h.backend.backfilled(), h.backend.QueriesRevision()
+			}
+			return h.backend.rank(h.history.name)
+		})
+		if more, err := backfiller.Advance(ctx, s, kept, queries, rank); err != nil && ctx.Err() == nil {
+			h.history.log.Error("cannot backfill history", "error", err)
+			wait = afterFailure
+		} else if more {
+			wait = 0
+		}
+	}
+}
+
+// keepArchiveTidy compacts and expires the archive. Each gateway leaves that for longer than the one before it, so the first that is up does it.
+func (h *questionHandlers) keepArchiveTidy() {
+	const every, stagger = time.Minute, 1200
+	var tidied reading.Second
+	for ctx := h.history.ctx; sleep(ctx, every); {
+		s, _ := h.source()
+		if s == nil {
+			continue
+		}
+		rank, _ := inspect(h.backend, func(node.Now) int { return h.backend.rank(h.history.name) })
+		state := s.Cluster.Archive
+		hour := past.HourOf(min(state.Before, s.Open-reading.Second(rank*stagger)))
+		if hour == tidied {
+			continue
+		}
+		tidied = hour
+		if err := errors.Join(s.Archive.Expire(ctx, hour, state.Days), s.Archive.Compact(ctx, hour)); err != nil && ctx.Err() == nil {
+			h.history.log.Error("cannot compact the archive", "error", err)
+		}
+	}
+}
+
+// sleep reports false if the context ends first.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func (b *backend) archive() view.Archive {
+	state, _ := inspect(b, func(node.Now) view.Archive { return b.View().Cluster.Archive })
+	return state
+}
+
+// leastCount returns the fewest readings of which the caller may be told anything.
+func (b *backend) leastCount(ctx context.Context) uint64 {
+	if access.PrincipalOf(ctx).Has(Administer) {
+		return 0
+	}
+	return b.archive().MinCount
+}
+
+// rank returns how many gateways come before one by name.
+func (b *backend) rank(gateway string) (rank int) {
+	for name, n := range b.View().Nodes {
+		if n.Role == view.Gateway && name < gateway {
+			rank++
+		}
+	}
+	return rank
+}
+
+func (b *backend) backfilled() (queries []*view.Query) {
+	for _, q := range b.Queries() {
+		if q.BackfillFrom != 0 {
+			queries = append(queries, &q.Query)
+		}
+	}
+	return queries
+}
+
+// checkBackfill refuses a new query whose past cannot be made. One that exists may be repeated or changed, however old it is.
+func (b *backend) checkBackfill(id string, q *api.Query) error {
+	const field = "body.backfill_from_ms"
+	if err := checkMillis(field, q.BackfillFromMS); err != nil || q.BackfillFromMS == 0 {
+		return err
+	}
+	return b.do(func(node.Now) error {
+		switch {
+		case q.History != nil && !*q.History:
+			return invalid(field, "the query keeps no history")
+		case b.Query(id) == nil && !b.View().Cluster.Archive.On():
+			return invalid(field, "this cluster keeps no archive; set archive_days in the city file")
+		}
+		return nil
+	})
+}
+
+// backfillBytes estimates the size of a new query's old bins.
+func (b *backend) backfillBytes(now node.Now, q *view.Query) int {
+	const binBytes = 150
+	if q.BackfillFrom == 0 {
+		return 0
+	}
+	v := b.View()
+	seconds := min(int(reading.SecondOf(b.Millis(now))-q.BackfillFrom), v.Cluster.Archive.Days*24*int(past.Hour))
+	return max(0, seconds) / v.City.HistoryBinS * binBytes
+}

@@ -1,0 +1,136 @@
+package merger
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/gridline/gridline/internal/history/archive"
+	"github.com/gridline/gridline/internal/lab/long"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/past"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+)
+
+func newArchiveHarness(t *testing.T, o options) historyHarness {
+	o.bin = 5
+	w := newHistoryHarness(t, o)
+	cluster := w.view.Cluster
+	cluster.Archive = view.Archive{Days: 1, Before: origin}
+	u := &view.Update{Cluster: &cluster}
+	u.Nodes.Put = map[string]view.Node{}
+	for id := range city.StationID(stationCount) {
+		u.Nodes.Put[id.Name()] = view.Node{Name: id.Name(), Role: view.Station, Station: id}
+	}
+	w.change(u)
+	return w
+}
+
+// archived returns how many readings the archive has of each due second before one, and which of those seconds lack anything.
+func (w historyHarness) archived(to reading.Second) (counts []int, lacking []reading.Second) {
+	counts = make([]int, to)
+	a := archive.Archive{Store: w.files, Cluster: w.view.Cluster.ID, City: w.view.City}
+	l, err := a.List(w.t.Context())
+	for home := city.StationID(0); home < stationCount && err == nil; home++ {
+		var gaps []past.Extent
+		lack := func(from, to reading.Second) {
+			for ; from < to; from++ {
+				lacking = append(lacking, from-origin)
+			}
+		}
+		gaps, err = l.Read(w.t.Context(), archive.Want{Extent: past.Extent{Home: home, From: origin, To: origin + to}}, func(b *past.Block) {
+			for _, c := range b.Cells {
+				for _, r := range c.Rows {
+					counts[r.Due]++
+				}
+			}
+			for _, n := range b.Notes {
+				if n.Kind == past.Missing {
+					lack(n.From, n.To)
+				}
+			}
+		})
+		for _, gap := range gaps {
+			lack(gap.From, gap.To)
+		}
+	}
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	slices.Sort(lacking)
+	return counts, slices.Compact(lacking)
+}
+
+func (w historyHarness) wantArchived(to reading.Second, but ...reading.Second) {
+	w.t.Helper()
+	counts, lacking := w.archived(to)
+	if !slices.Equal(lacking, but) {
+		w.t.Fatalf("the archive lacks seconds %v, and should lack %v", lacking, but)
+	}
+	for due := range to {
+		want := 0
+		for _, g := range w.view.City.Schedule.All() {
+			for group := city.StationID(0); group < stationCount && origin+due >= g.Due(g.From); group++ {
+				for _, encoded := range w.harness.archived(group, origin+due-g.Delay, g.Delay) {
+					for _, s := range frame.Reopen(encoded).Shares {
+						want += len(s.Speeds)
+					}
+				}
+			}
+		}
+		if counts[due] != want && !slices.Contains(but, due) {
+			w.t.Fatalf("the archive has %d readings that were due in second %d, and %d were saved", counts[due], due, want)
+		}
+	}
+}
+
+func TestEachReadingOfEachGraceIsArchivedOnceThroughRestartsAndAFailingStore(t *testing.T) {
+	for seed := range uint64(long.Choose(3, 40)) {
+		w := newArchiveHarness(t, options{seed: seed, later: []int{2500, 7500}})
+		w.start("b")
+		w.putLayout(2, []string{"a", "b"})
+		w.dropLayout(1)
+		w.loss, w.repeats = 0.02, 0.05
+		failing := false
+		w.files.Before = func(string, string) error {
+			if failing {
+				return errors.New("the store fails")
+			}
+			return nil
+		}
+		for range 20 {
+			w.transfers[hotCell] = frame.Transfer{Cell: hotCell, Slots: reading.Slots(w.rand.Uint64()), To: city.StationID(1 + w.rand.IntN(stationCount-1))}
+			w.run(3 * w.rand.Float64())
+			failing = w.rand.IntN(3) == 0
+			w.start([]string{"a", "b"}[w.rand.IntN(2)])
+		}
+		failing = false
+		w.run(90 - w.now.Seconds())
+		w.wantArchived(50)
+		for _, h := range w.hosts {
+			if before := h.merger.engines[0].progress().Archived; before < origin+50 {
+				t.Errorf("seed %d: a merger reports only %d s as archived", seed, before-origin)
+			}
+		}
+	}
+}
+
+func TestTheArchiveWaitsForAnAbsentStationButNotForAFrameThatAllLack(t *testing.T) {
+	w := newArchiveHarness(t, options{retention: 10})
+	w.down[4] = true
+	w.unsaved = func(f *frame.Frame) ([]grid.Cell, bool) { return nil, f.Group != 4 || f.Second != origin+7 }
+	w.run(60)
+	archiver := w.hosts["a"].merger.engines[0].archiver
+	if _, lacking := w.archived(50); !slices.Equal(lacking, []reading.Second{5, 6, 7, 8, 9}) || archiver.Before() != origin+5 || !strings.Contains(archiver.Problem(), "station-4") {
+		t.Fatalf("it lacks %v, has got to %d, and says %q", lacking, archiver.Before()-origin, archiver.Problem())
+	}
+	w.down[4] = false
+	w.run(100)
+	if _, lacking := w.archived(150); !slices.Equal(lacking, []reading.Second{7}) || archiver.Before() < origin+150 || archiver.Problem() != "" {
+		t.Errorf("it lacks %v, has got to %d, and says %q", lacking, archiver.Before()-origin, archiver.Problem())
+	}
+}

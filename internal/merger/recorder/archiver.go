@@ -1,0 +1,240 @@
+package recorder
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/gridline/gridline/internal/history/archive"
+	"github.com/gridline/gridline/internal/merger/fetch"
+	"github.com/gridline/gridline/internal/merger/source"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/past"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// An Archiver writes the readings of one territory to the archive, a piece for each home and span of due seconds.
+//
+// It keeps nothing on disk. The view says before which second all is archived, and the stations keep every later frame.
+// So it starts there, and reports how far it has got, from which the coordinators move that second on.
+// The second merger of a pair writes only the pieces that the first has left for a while. If both write one, it is the same file.
+type Archiver struct {
+	ArchiverConfig
+	length reading.Second
+	newest reading.Second
+
+	pieces   []*piece       // that are due and not yet written, oldest first
+	listedTo reading.Second // the end of the last that was added to them
+	stopped  bool
+
+	checking  bool
+	checkedAt reading.Second // when the store was last searched for the pieces
+	failure   error          // of the last use of the store
+	failedAt  reading.Second
+}
+
+// ArchiverConfig is what an Archiver depends on.
+type ArchiverConfig struct {
+	Env     node.Env
+	Log     *slog.Logger
+	View    *view.View
+	Archive *archive.Archive // its store is nil if this merger has none
+	Source  *source.Source
+	Homes   []city.StationID
+	Follows func(node.Now) bool // whether this is the second merger of a pair, and the first is alive
+}
+
+type piece struct {
+	past.Extent
+	busy  bool        // it is being read or written
+	block *past.Block // once it has been read
+
+	// Once a reading has lacked something.
+	tries   int
+	retryAt reading.Second
+	unheard []city.StationID
+	lostAt  reading.Second // since when no station has been unheard
+}
+
+const (
+	// piecesAtOnce bounds the memory and the cores that archiving takes.
+	piecesAtOnce = 3
+	maxPieces    = 1 << 14
+	readPatience = 10 * time.Second
+
+	// In seconds.
+	longestRetry = 60
+	// sureLoss is for how long all stations must say that they lack a frame. One that has just returned may need a moment to settle its last seconds.
+	sureLoss = 20
+)
+
+// NewArchiver returns an archiver that does nothing while the archive is off.
+func NewArchiver(c ArchiverConfig) *Archiver {
+	return &Archiver{ArchiverConfig: c, length: c.View.City.ArchivePiece()}
+}
+
+// Stop lets the work that is under way end, and starts no more.
+func (a *Archiver) Stop() { a.stopped = true }
+
+// Before returns the due second before which all of the territory is archived.
+func (a *Archiver) Before() reading.Second {
+	if len(a.pieces) > 0 {
+		return a.pieces[0].From
+	}
+	return a.listedTo
+}
+
+// Tick is called with the newest second whose frames should all have come.
+func (a *Archiver) Tick(now node.Now, newest reading.Second) {
+	state := a.View.Cluster.Archive
+	if !state.On() {
+		a.pieces, a.listedTo, a.failure = nil, 0, nil
+	}
+	if newest == a.newest || !state.On() || a.Archive.Store == nil {
+		return
+	}
+	a.newest = newest
+	a.pieces = slices.DeleteFunc(a.pieces, func(p *piece) bool { return p.To <= state.Before && !p.busy })
+	a.listedTo = max(a.listedTo, state.Before)
+	for to := a.listedTo/a.length*a.length + a.length; to <= newest+1 && len(a.pieces) < maxPieces; to += a.length {
+		for _, home := range a.Homes {
+			a.pieces = append(a.pieces, &piece{Extent: past.Extent{Home: home, From: a.listedTo, To: to}})
+		}
+		a.listedTo = to
+	}
+	a.work(now)
+}
+
+// usualTime is how long after its end a piece is written in normal running, and the coordinators have heard of that.
+func (a *Archiver) usualTime() reading.Second { return 5 + min(a.length, 60) }
+
+// work starts whatever can be started.
+func (a *Archiver) work(now node.Now) {
+	if a.stopped || a.checking || a.failure != nil && a.newest < a.failedAt+retryAfter {
+		return
+	}
+	room, retrying := piecesAtOnce, false
+	for _, p := range a.pieces {
+		if !p.busy && p.block != nil {
+			a.write(p)
+		}
+		if p.busy {
+			room, retrying = room-1, retrying || p.tries > 0
+		}
+	}
+	// New pieces go first, while the cache has their frames.
+	old := sort.Search(len(a.pieces), func(i int) bool { return a.newest < a.pieces[i].To+a.usualTime() })
+	for i := range a.pieces {
+		p, overdue := a.pieces[(old+i)%len(a.pieces)], old+i >= len(a.pieces)
+		switch {
+		case room <= 0:
+			return
+		case !overdue && a.Follows(now):
+		case p.busy || p.tries > 0 && (retrying || a.newest < p.retryAt): // Those that wait for a station must not hold up the rest.
+		case overdue && a.newest >= a.checkedAt+retryAfter:
+			a.check()
+			return
+		default:
+			room, retrying = room-1, retrying || p.tries > 0
+			a.read(now, p)
+		}
+	}
+}
+
+// check drops the pieces that the store has already.
+func (a *Archiver) check() {
+	var listing *archive.Listing
+	var err error
+	a.checking = true
+	a.Env.Background(func() { listing, err = a.Archive.List(context.Background()) }, func(now node.Now) {
+		a.checking = false
+		if err != nil || !slices.ContainsFunc(a.pieces, func(p *piece) bool { return p.block != nil }) { // A full store can still be listed.
+			a.noteStore(err)
+		}
+		if err != nil {
+			return
+		}
+		a.checkedAt = a.newest
+		a.pieces = slices.DeleteFunc(a.pieces, func(p *piece) bool { return !p.busy && listing.HasPiece(p.Extent) })
+		a.work(now)
+	})
+}
+
+// read gets a piece's block. It does without a frame only after the retention, and when every station that could have it says that it has not.
+func (a *Archiver) read(now node.Now, p *piece) {
+	p.busy = true
+	a.Source.Read(now, source.Request{Extent: p.Extent, Priority: fetch.Bulk, Patience: readPatience}, func(now node.Now, r source.Result) {
+		p.busy, p.unheard = false, r.Unheard
+		if p.lostAt = cmp.Or(p.lostAt, a.newest); r.Complete() || len(r.Unheard) > 0 {
+			p.lostAt = 0
+		}
+		switch {
+		case r.Complete():
+			p.block = r.Block
+		case p.lostAt != 0 && a.newest >= max(p.lostAt+sureLoss, p.To+a.View.City.Schedule.Retention()):
+			a.Log.Error("no station has some frames, so the archive records them as missing", "station", p.Home, "from", p.From, "to", p.To)
+			p.block = r.Block
+		default:
+			p.tries++
+			p.retryAt = a.newest + min(reading.Second(1)<<min(p.tries, 10), longestRetry)
+		}
+		a.work(now)
+	})
+}
+
+func (a *Archiver) write(p *piece) {
+	p.busy = true
+	block, lacking := p.block, p.lostAt != 0
+	var err error
+	a.Env.Background(func() { err = a.store(block, lacking) }, func(now node.Now) {
+		if p.busy = false; err == nil {
+			a.pieces = slices.DeleteFunc(a.pieces, func(other *piece) bool { return other == p })
+		}
+		a.noteStore(err)
+		a.work(now)
+	})
+}
+
+// store does not let a block that lacks frames replace a piece. The stations may have dropped them just because another merger had written it.
+func (a *Archiver) store(b *past.Block, lacking bool) error {
+	ctx := context.Background()
+	if lacking {
+		return a.Archive.WriteUnlessThere(ctx, b)
+	}
+	return a.Archive.Write(ctx, b)
+}
+
+func (a *Archiver) noteStore(err error) {
+	if err != nil && a.failure == nil {
+		a.Log.Error("cannot write the archive; the stations keep their frames meanwhile", "error", err)
+	} else if err == nil && a.failure != nil {
+		a.Log.Info("the archive is written again")
+	}
+	a.failure, a.failedAt = err, a.newest
+}
+
+// Problem says in a sentence why the territory's archive is behind, if it is.
+func (a *Archiver) Problem() string {
+	switch {
+	case a.View.Cluster.Archive.On() && a.Archive.Store == nil:
+		return "The archive is on, but this merger has no store of history."
+	case len(a.pieces) == 0:
+		return ""
+	case a.failure != nil:
+		return fmt.Sprintf("The archive cannot be written: %.300v.", a.failure)
+	}
+	switch oldest := a.pieces[0]; {
+	case a.newest < oldest.To+2*a.usualTime():
+		return ""
+	case len(oldest.unheard) > 0:
+		return fmt.Sprintf("The archive waits for readings that %s may have. Start that station, or forget it.", oldest.unheard[0].Name())
+	default:
+		return fmt.Sprintf("The archive is %v behind.", time.Duration(a.newest-oldest.To)*time.Second)
+	}
+}

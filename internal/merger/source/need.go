@@ -1,0 +1,84 @@
+package source
+
+import (
+	"slices"
+
+	"github.com/gridline/gridline/internal/merger/coverage"
+	"github.com/gridline/gridline/internal/merger/fetch"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// A need is one due second of a job, in one grace. It is a fetch.Request.
+type need struct {
+	job        *job
+	due, delay reading.Second
+	coverage   *coverage.Coverage
+
+	taken   []takenShares
+	silent  bool
+	denials []denial
+}
+
+// takenShares are from one frame.
+type takenShares struct {
+	group       city.StationID
+	observation *frame.Observation
+	shares      []*frame.Share
+}
+
+// A denial is a station's word that it does not have a group's frame.
+type denial struct {
+	group   city.StationID
+	station string
+}
+
+var unobserved = frame.Observation{Unobserved: true}
+
+func (n *need) Second() reading.Second { return n.due }
+
+func (n *need) Delay() reading.Second { return n.delay }
+
+func (n *need) MissingFrom(group city.StationID) []grid.Cell {
+	if n.job.ended {
+		return nil
+	}
+	return n.coverage.MissingFrom(group)
+}
+
+func (n *need) Book() (_ fetch.Book, pushdown bool) { return noOrders{}, false }
+
+// With noOrders a station may compress frames, but leaves nothing out of them.
+type noOrders struct{}
+
+func (noOrders) Orders([]grid.Span) []byte { return nil }
+
+func (n *need) Denied(group city.StationID, station string) {
+	n.job.denied = true
+	if d := (denial{group, station}); !slices.Contains(n.denials, d) {
+		n.denials = append(n.denials, d)
+	}
+}
+
+// take keeps those of a group's shares that are missing.
+func (n *need) take(now node.Now, group city.StationID, o *frame.Observation, shares []frame.Share) {
+	t := takenShares{group: group, observation: o}
+	for i := range shares {
+		if s := &shares[i]; n.coverage.Owns(group, s.Cell, s.Slots) && n.coverage.Take(s.Cell, s.Slots) == coverage.Taken {
+			t.shares = append(t.shares, s)
+		}
+	}
+	if len(t.shares) > 0 {
+		n.taken = append(n.taken, t)
+		n.progress(now)
+	}
+}
+
+func (n *need) progress(now node.Now) {
+	if n.job.progressAt = now.Mono; n.coverage.Complete() {
+		n.job.open--
+	}
+}

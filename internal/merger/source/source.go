@@ -1,0 +1,210 @@
+// Package source makes blocks of past seconds from a merger's cache of frames and, where that lacks any, from the stations.
+//
+// Whatever a merger does after the event gets its readings here: the archive's files, the bins that were missed,
+// and the newest part of a gateway's question. Package coverage sees to it that each slot is taken once.
+package source
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/merger/coverage"
+	"github.com/gridline/gridline/internal/merger/fetch"
+	"github.com/gridline/gridline/internal/merger/framecache"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/past"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/quantile/form"
+)
+
+// Config is what a Source depends on.
+type Config struct {
+	Env     node.Env
+	View    *view.View
+	Fetcher *fetch.Fetcher
+	Cache   *framecache.Store
+}
+
+// A Source serves a whole merger.
+type Source struct {
+	Config
+	everywhere *coverage.Territory // nil until it is needed
+	jobs       []*job
+	checkedAt  time.Duration
+}
+
+// A Request asks for one block.
+type Request struct {
+	past.Extent
+	Cells    []grid.Cell // in order; nil for all of the home's
+	MaxRows  int         // unless 0, the block ends with the second in which it has about so many
+	Priority fetch.Priority
+	Patience time.Duration // for which nothing may arrive, before the block is made without what is missing
+}
+
+// A Result is the block of a request.
+type Result struct {
+	*past.Block
+	// Unheard are the stations that may have something of what is missing. All others have said that they do not.
+	Unheard []city.StationID
+}
+
+type job struct {
+	Request
+	graces     [][]*need // for each grace, by due second; nil for a second that does not have the grace
+	open       int       // needs that are not complete
+	progressAt time.Duration
+	denied     bool // some station has said that it lacks a frame
+	ended      bool
+	done       func(node.Now, Result)
+}
+
+// New returns an idle source.
+func New(c Config) *Source { return &Source{Config: c} }
+
+// Read calls done once, and not before it has returned. The extent must be valid, and its home one of the city's.
+func (s *Source) Read(now node.Now, r Request, done func(node.Now, Result)) {
+	c := s.View.City
+	if s.everywhere == nil {
+		var homes []city.StationID
+		for _, station := range c.Stations {
+			homes = append(homes, station.ID)
+		}
+		s.everywhere = coverage.NewTerritory(c, homes)
+	}
+	footprint := s.everywhere.Some(r.Home, r.Cells)
+	if r.MaxRows > 0 {
+		r.To = min(r.To, r.From+1+reading.Second(r.MaxRows*frame.ReadingSize/(1+s.everywhere.Bytes(footprint, s.Fetcher.FrameBytes))))
+	}
+	j := &job{Request: r, progressAt: now.Mono, done: done}
+	for _, g := range c.Schedule.All() {
+		needs := make([]*need, r.To-r.From)
+		for due := max(r.From, g.Due(g.From)); due < r.To && !footprint.Empty(); due++ {
+			n := &need{job: j, due: due, delay: g.Delay, coverage: s.everywhere.Open(footprint)}
+			needs[due-r.From] = n
+			j.open++
+			s.lookFor(now, n, r.Home)
+		}
+		j.graces = append(j.graces, needs)
+	}
+	s.jobs = append(s.jobs, j)
+	s.endJobs(func(other *job) bool { return other == j && j.open == 0 })
+}
+
+// lookFor takes what is at hand of a group, and fetches the rest.
+func (s *Source) lookFor(now node.Now, n *need, group city.StationID) {
+	for _, f := range s.Cache.Frames(n.due, n.delay, group) {
+		s.offer(now, n, f.Frame)
+	}
+	s.offerIfClosed(now, n, group)
+	if len(n.MissingFrom(group)) > 0 {
+		s.Fetcher.Ask(now, group, n.job.Priority, n)
+	}
+}
+
+func (s *Source) offer(now node.Now, n *need, f *form.Frame) {
+	n.silent = n.silent || f.Group == n.job.Home && f.HomeSilent
+	if f.Quiet && n.coverage.TakeQuiet(f.Group) {
+		n.progress(now)
+	}
+	if len(f.Parts) == 0 {
+		n.take(now, f.Group, &f.Observation, f.Shares)
+	}
+	for i := range f.Parts {
+		if part := &f.Parts[i]; !part.Reduced() {
+			n.take(now, f.Group, &f.Observation, f.Shares[part.First:part.End])
+		}
+	}
+	var borrowers []city.StationID
+	for _, t := range f.Transfers {
+		if f.Group == n.job.Home && n.coverage.RecordTransfer(t) && !slices.Contains(borrowers, t.To) {
+			borrowers = append(borrowers, t.To)
+		}
+	}
+	for _, group := range borrowers {
+		s.lookFor(now, n, group)
+	}
+}
+
+func (s *Source) offerIfClosed(now node.Now, n *need, group city.StationID) {
+	if n.delay == 0 && !n.coverage.Complete() && s.View.Groups[group].IsEmpty(n.due) {
+		n.take(now, group, &unobserved, n.coverage.Frameless(group))
+	}
+}
+
+// Offer gives the jobs a frame that has arrived. If it is known to have all its shares of some cells, those are given too.
+func (s *Source) Offer(now node.Now, f *form.Frame, whole []grid.Span) {
+	for _, j := range s.jobs {
+		for _, needs := range j.graces {
+			if f.Due() < j.From || f.Due() >= j.To {
+				break
+			}
+			if n := needs[f.Due()-j.From]; n != nil && n.delay == f.Delay && !n.coverage.Complete() {
+				s.offer(now, n, f)
+				n.take(now, f.Group, &unobserved, n.coverage.Untaken(&f.Frame, whole))
+			}
+		}
+	}
+}
+
+// Advance ends the jobs that are complete, or that have nothing more to wait for.
+func (s *Source) Advance(now node.Now) {
+	const checkEvery = 200 * time.Millisecond
+	check := now.Mono-s.checkedAt >= checkEvery
+	if check {
+		s.checkedAt = now.Mono
+	}
+	s.endJobs(func(j *job) bool {
+		if j.open == 0 || !check || now.Mono-j.progressAt < checkEvery {
+			return j.open == 0
+		}
+		for n := range j.unmet {
+			for _, group := range n.coverage.Sources() {
+				s.offerIfClosed(now, n, group)
+			}
+		}
+		return j.open == 0 || now.Mono-j.progressAt >= j.Patience || j.denied && len(s.unheard(j)) == 0
+	})
+}
+
+// EndAll ends the jobs with what they have. It must be called when the city gets a new grace, before any frame that lists it is offered.
+func (s *Source) EndAll() { s.endJobs(func(*job) bool { return true }) }
+
+func (s *Source) endJobs(over func(*job) bool) {
+	s.jobs = slices.DeleteFunc(s.jobs, func(j *job) bool {
+		if j.ended = over(j); j.ended {
+			r := Result{Unheard: s.unheard(j)}
+			s.Env.Background(func() { r.Block = j.block() }, func(now node.Now) { j.done(now, r) })
+		}
+		return j.ended
+	})
+}
+
+func (s *Source) unheard(j *job) (stations []city.StationID) {
+	for n := range j.unmet {
+		var groups []city.StationID
+		for gap := range n.coverage.Gaps {
+			groups = append(groups, gap.To)
+		}
+		for _, group := range slices.Compact(groups) {
+			for _, id := range s.Fetcher.Holders(group) {
+				if row, listed := s.View.Nodes[id.Name()]; listed && !row.Banned && !slices.Contains(n.denials, denial{group, id.Name()}) && !slices.Contains(stations, id) {
+					stations = append(stations, id)
+				}
+			}
+		}
+	}
+	return stations
+}
+
+func (j *job) unmet(yield func(*need) bool) {
+	for _, n := range slices.Concat(j.graces...) {
+		if n != nil && !n.coverage.Complete() && !yield(n) {
+			return
+		}
+	}
+}

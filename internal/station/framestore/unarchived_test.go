@@ -1,0 +1,35 @@
+package framestore
+
+import (
+	"testing"
+
+	"github.com/gridline/gridline/internal/model/schedule"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/disk"
+)
+
+type fullDisk struct{ disk.Folder }
+
+func (fullDisk) NearlyFull() bool { return true }
+
+func TestFramesAreKeptUntilTheyAreArchivedOrTheDiskIsFull(t *testing.T) {
+	c, s := singleStation(t, 1)
+	c.view.City.Schedule, c.view.Cluster.Archive = schedule.New(500, 60, 10), view.Archive{Days: 1, Before: first}
+	const kept = 10 + Margin
+	c.seal(kept, 1)
+	archived := len(c.made)
+	c.seal(3*kept, 1)
+	s.mustHold(c.made)
+
+	c.view.Cluster.Archive.Before += kept
+	c.seal(5, 1)
+	if s.mustHold(c.made[archived:]); !s.Expired(0, first+kept-1) || s.GivenUp() != 0 {
+		t.Errorf("it keeps frames from %d, and has given up those before %d", s.Oldest(Series{})-first, s.GivenUp())
+	}
+
+	s.folder = fullDisk{s.folder}
+	c.seal(30, 1)
+	if s.mustHold(c.made[len(c.made)-kept:]); s.GivenUp() < first+2*kept || !s.Expired(0, first+2*kept) {
+		t.Errorf("with a full disk it keeps frames from %d, and has given up those before %d", s.Oldest(Series{})-first, s.GivenUp())
+	}
+}
