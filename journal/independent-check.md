@@ -76,7 +76,7 @@ Of 24 groups in three zones, none had two members in one zone (f1de366c).
 4. **Refusals that miss their frame go in the next,** so the first second after an outage had 982,727 of them and `observed` 0.12, although 99.7% of its readings were saved.
    That errs on the safe side, and dropping them would not, so the guarantees now say so. The new check was changed to allow it, after which those four records pass, and the two of (3) still fail.
 5. **With pairs, `/healthz` does not wait for an emptied station's old log.** Three members were emptied in turn, each after the last said 200, and an earlier reading then stayed `unknown`
-   for the rest of its horizon. Raft copies the log. This weakens a promise that was not given up. Open, and in the known issues.
+   for the rest of its horizon. Raft copies the log. This weakened a promise that was not given up. [Mended](bugs/emptied-members-forgot-what-was-saved.md).
 6. **Three members that are replaced beyond a cut stop their groups for `autonomy_s`,** an hour, although the originals came back and stopped. Windows were `incomplete` and readings `unknown`.
    It is outside the fault model, and is the price of having no `replace-group`. Open, and in the known issues.
 

@@ -37,6 +37,7 @@ type group struct {
 	asked    int                                     // how often they have been asked for
 	lacking  []string                                // the stations that have replied without them
 
+	copiedLogs
 	laterFrames
 	delayed *lookups.Queue // the batches of seconds that have later graces, and have missed the first
 	finals  map[reading.Second]*finalSecond
@@ -108,6 +109,7 @@ func (s *Station) addGroup(now node.Now, id city.StationID) *group {
 	g.lookups = lookups.New(lookups.Config{Replies: &s.replies, Salt: s.salt(), Answer: g.lookUp, Evicted: g.isOnlyInLog, Load: g.load})
 	g.delayed = lookups.New(lookups.Config{Replies: &s.replies, Salt: s.salt(), Answer: g.answerDelayed, Evicted: g.isFinalOnDisk, Load: g.loadFinal})
 	g.past, g.joinedAt, g.finals = s.newPast(), now.Mono, map[reading.Second]*finalSecond{}
+	g.copiedLogs = copiedLogs{map[epoch.ID]*logCopy{}, map[reading.Second][][]byte{}}
 	s.groups = append(s.groups, g)
 	slices.SortFunc(s.groups, func(a, b *group) int { return cmp.Compare(a.id, b.id) })
 	return g

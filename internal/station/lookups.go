@@ -53,11 +53,11 @@ func (g *group) canLookUp(second reading.Second) bool {
 	if kept := g.sealed[second]; kept != nil {
 		return kept.Second != nil
 	}
-	return g.logOf(second) != nil
+	return g.isOnlyInLog(second)
 }
 
 func (g *group) isOnlyInLog(second reading.Second) bool {
-	return g.sealed[second] == nil && g.logOf(second) != nil
+	return g.sealed[second] == nil && (g.hasCopied(second) || g.logOf(second) != nil)
 }
 
 // lookUp answers a batch of a closed second, or reports false if that has yet to be sealed or read.
@@ -81,6 +81,10 @@ func (g *group) lookUp(now node.Now, from acks.Origin, b packed.Batch) bool {
 
 // load reads a second back from the log, with the others of its period.
 func (g *group) load(at reading.Second, done func(node.Now, [][]byte)) {
+	if g.hasCopied(at) {
+		g.loadCopy(at, done)
+		return
+	}
 	isEvicted := func(at reading.Second) bool { return g.sealed[at] == nil }
 	seat := g.logOf(at)
 	wanted := func(at reading.Second) bool { return isEvicted(at) && seat.Vouches(at) }

@@ -66,7 +66,7 @@ func (s *Station) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 }
 
 // answersResendsAlone reports whether the station has left the group, and its log has seconds within the resend horizon.
-// Logs are not copied, so it may be the only one that can tell whether a reading was saved.
+// Logs are not copied to new members, so it may be the only one that can tell whether a reading was saved.
 func (g *group) answersResendsAlone(now node.Now) bool {
 	return !slices.Contains(g.row().Members, g.station.ID) &&
 		slices.ContainsFunc(g.seats, func(seat *seat) bool { return seat.Mark() >= max(seat.Oldest(), g.station.horizon(now)) })
@@ -172,6 +172,9 @@ func (s *Station) Healthy(now node.Now) error {
 		}
 		if e := g.seatedEarlierProcess(); e != nil {
 			return fmt.Errorf("group %d: epoch %d, in which this station's earlier process had a seat, is not closed", g.id, e.Number)
+		}
+		if err := g.logsRestored(now); err != nil {
+			return err
 		}
 		seat := g.sitting()
 		if g.handsOverAtFullStrength(s.schedule.Second(now)) {

@@ -72,3 +72,32 @@ func TestRoutersFindAWriterThatHasNoSeat(t *testing.T) {
 		t.Errorf("a reading was not saved %v after the guest began to write", *unsaved-began)
 	}
 }
+
+func TestAResendIsSettledAfterAllMembersAreEmptiedInTurn(t *testing.T) {
+	for seed := range long.Choose[uint64](2, 24) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, seed)
+			members := c.members(0)
+			sender := c.others(members...)[0]
+			c.drive(sender)
+			c.Run(c.Between(0, 20*sec))
+			c.Random.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+			var readings []reading.Reading
+			var want []reading.Status
+			for _, n := range members {
+				readings = append(readings, c.reading(0, c.Millis()), c.reading(0, c.Millis()+1))
+				want = append(want, reading.Saved, reading.Late)
+				sender.want(readings[len(readings)-2:][:1], reading.Saved)
+				c.Run(time.Duration(seed%3) * 6 * sec)
+				n.kill()
+				n.disk.Wipe()
+				n.start()
+				c.await(20*sec, "its health", func() bool { return n.health() == nil })
+			}
+			members[seed%3].kill() // The others must still have a copy.
+			c.Run(2 * sec)
+			sender.want(readings, want...)
+		})
+	}
+}

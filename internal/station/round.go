@@ -102,6 +102,7 @@ func (s *Station) commitRound(now node.Now) {
 		g.lookups.Retry(now)
 		g.evict(now)
 		g.fetchChains(now)
+		g.copyLogs(now)
 		if s.hasLaterGraces() {
 			g.laterRound(now)
 		}

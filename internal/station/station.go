@@ -7,7 +7,7 @@
 //   - Where it is the writer, it appends batches to the pair's log, acknowledges them once both disks have them, and seals
 //     each second when its grace ends (writer.go, seal.go, observed.go). It also lends and takes fractions of hot cells (loans.go).
 //   - It keeps the frames of its groups (frames.go), with the digests that prove them (chains.go), and its log answers
-//     resends of sealed seconds (lookups.go) until it is cut (cut.go).
+//     resends of sealed seconds (lookups.go, logcopy.go) until it is cut (cut.go).
 //
 // Where there are later graces, a writer also logs readings that have missed their first (delayed.go). Members keep all that arrived in
 // each second (arrivals.go). That is sorted by the readings' own seconds (past.go), and made into the later graces' frames (later.go).
@@ -227,6 +227,10 @@ func (s *Station) Receive(now node.Now, from string, m wire.Message) {
 		s.sendChain(from, m)
 	case *wire.ChainReply:
 		s.receiveChain(now, from, m)
+	case *wire.LogRequest:
+		s.sendLog(from, m)
+	case *wire.LogReply:
+		s.receiveLog(now, from, m)
 	case *wire.SyncedRequest:
 		s.Env.Send(from, &wire.SyncedReply{Series: m.Series, From: m.From, Through: s.syncedThrough(m)})
 	case *wire.SyncedReply:

@@ -169,6 +169,7 @@ Of these 248, 222 are fixed. The others come first under each heading, and are t
 - [A gateway that started before the stations gave up an hour of future windows](a-gateway-took-the-centres-clock.md)
 - [The seconds of a log that was stopped before it began stayed `incomplete` for ever](a-later-transfer-kept-a-stopped-log-from-beginning.md)
 - [A member that had missed a station's return ignored it as leader, and the group could hang](a-member-missed-a-stations-return.md)
+- [Members that were emptied in turn could not tell which readings were saved](emptied-members-forgot-what-was-saved.md)
 - [After an overload, a sender's resends waited behind its backlog until it gave them up](a-resend-waited-behind-a-backlog.md)
 - [One silent member kept the others from taking a former member's last copies](a-silent-member-kept-the-last-copies-unused.md)
 - [A stopped log waited for a dead grantor without end, and resends stayed `unknown`](a-stopped-log-waited-for-a-dead-grantor.md)

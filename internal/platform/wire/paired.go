@@ -16,6 +16,8 @@ func init() {
 	register[SyncedRequest](127)
 	register[SyncedReply](128)
 	register[LaterCopies](139)
+	register[LogRequest](150)
+	register[LogReply](151)
 }
 
 // Loans tells the members of a borrower's group what the writer of a home has lent it, in the seconds that are still open.
@@ -52,6 +54,19 @@ type ChainReply struct {
 	Epoch   epoch.ID
 	Base    epoch.Link
 	Digests []epoch.Hash
+}
+
+// A LogRequest asks another member of a closed epoch for the entries of a second.
+type LogRequest struct {
+	Epoch  epoch.ID
+	Second reading.Second
+}
+
+// A LogReply has the entries that the member's log has, which may be none or only some.
+type LogReply struct {
+	LogRequest
+	Entries [][]byte
+	Vouches bool // that they are the sealed ones, if they lead to the sealed digest
 }
 
 // A SyncedRequest asks how far a station's disk has a series, from a second on. A log is cut only once two have its

@@ -188,6 +188,11 @@ func (r *Reader) Standalone(at reading.Second) (entries [][]byte, err error) {
 	return entries, err
 }
 
+// ReplayAlone returns the second that entries from Standalone lead to.
+func (g *Group) ReplayAlone(at reading.Second, entries [][]byte) (*Second, error) {
+	return g.NewReader(func(reading.Second) [][]byte { return entries }).Replay(at)
+}
+
 // each passes on a second's entries, with the coded ones made plain.
 func (r *Reader) each(at reading.Second, take func(kind byte, body []byte) error) error {
 	room, first := uint64(maxSecondBytes), true
