@@ -104,26 +104,29 @@ func (c *kafkaCommand) Run(ctx context.Context, apiClient *client.Client) error 
 	for tick := time.Tick(c.Every); ; {
 		select {
 		case <-tick:
-			if err := c.report(source.Tally.Take()); err != nil {
+			if err := c.report(source.Tally.Take(), source.Stations); err != nil {
 				return err
 			}
 		case err := <-ended:
 			if last := source.Tally.Take(); len(last.Outcomes) > 0 {
-				return errors.Join(err, c.report(last))
+				return errors.Join(err, c.report(last, source.Stations))
 			}
 			return err
 		}
 	}
 }
 
-func (c *kafkaCommand) report(r kafka.Report) error {
+func (c *kafkaCommand) report(r kafka.Report, to *kafka.Stations) error {
 	var parts []string
 	for _, name := range slices.Sorted(maps.Keys(r.Outcomes)) {
 		parts = append(parts, fmt.Sprintf("%d %s", r.Outcomes[name], strings.ReplaceAll(name, "_", " ")))
 	}
 	line := cmp.Or(strings.Join(parts, ", "), "nothing new")
-	if r.Outcomes["late"]+r.Outcomes[kafka.TooOld] > r.Outcomes["saved"] {
-		line += " (if this lasts, the feed needs a longer grace_ms)"
+	line += delayedNote(r.Delayed)
+	if advice := lateAdvice(r.Lateness, to.Schedule().Longest()); advice != "" {
+		line += advice
+	} else if r.Outcomes[kafka.TooOld] > 0 {
+		line += ` (a backlog is saved only as far back as the last grace: see "gridline graces")`
 	}
 	if r.FirstBad != "" {
 		line += "; the first bad one is in " + r.FirstBad

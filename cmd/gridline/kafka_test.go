@@ -41,10 +41,13 @@ func (b *broker) newFeed(t *testing.T, topic string, graceMS int) *feed {
 func (b *broker) newCluster(t *testing.T, topic string, graceMS int) *feed {
 	file := harness.SmallCity()
 	file.GraceMS = graceMS
-	cluster := harness.Start(t, file, nil)
+	return b.feedOf(t, harness.Start(t, file, nil), topic)
+}
+
+func (b *broker) feedOf(t *testing.T, cluster *harness.Cluster, topic string) *feed {
 	status, err := cluster.Gateways.Status(t.Context())
 	check(t, err)
-	return &feed{broker: b, cluster: cluster, box: file.BBox, topic: topic, group: "gridline-" + topic + "-" + status.Cluster}
+	return &feed{broker: b, cluster: cluster, box: cluster.Target.City.BBox, topic: topic, group: "gridline-" + topic + "-" + status.Cluster}
 }
 
 func (f *feed) source(flags string) *harness.Program {
@@ -127,11 +130,14 @@ func (f *feed) awaitSealed() (endMS int64) {
 func outcomesOf(t *testing.T, source *harness.Program) (total kafka.Report) {
 	t.Helper()
 	source.Process.Signal(syscall.SIGTERM)
-	total.Outcomes = map[string]int64{}
+	total.Outcomes, total.Delayed = map[string]int64{}, map[int]int64{}
 	for line := range strings.Lines(string(source.MustSucceed(t))) {
 		var r kafka.Report
 		check(t, json.Unmarshal([]byte(line), &r))
 		total.FirstBad += r.FirstBad
+		for grace, n := range r.Delayed {
+			total.Delayed[grace] += n
+		}
 		for outcome, n := range r.Outcomes {
 			total.Outcomes[outcome] += n
 		}

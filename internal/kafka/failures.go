@@ -23,9 +23,19 @@ type streak struct {
 	times       int
 }
 
+// handleErrors is handle for a poll that may have none.
+func (s *Source) handleErrors(r *reader, fetches kgo.Fetches, fail func(error)) {
+	failures := fetches.Errors()
+	if err := s.handle(r, failures, time.Now()); err != nil {
+		fail(err)
+	} else if len(failures) > 0 && fetches.Empty() {
+		time.Sleep(linger) // the brokers reply with an error at once
+	}
+}
+
 // handle deals with the errors of a poll. It returns one if the source cannot read all its messages and waiting will not help.
 // No station hears of messages that are not read, so a source that stayed up would make the roads look empty.
-func (s *Source) handle(failures []kgo.FetchError, now time.Time) error {
+func (s *Source) handle(r *reader, failures []kgo.FetchError, now time.Time) error {
 	for _, f := range failures {
 		at := topicPartition{f.Topic, f.Partition}
 		_, tooLarge := errors.AsType[*kgo.ErrDecompressTooLarge](f.Err)
@@ -36,10 +46,10 @@ func (s *Source) handle(failures []kgo.FetchError, now time.Time) error {
 		case errors.Is(f.Err, kerr.InvalidSessionTimeout):
 			return fmt.Errorf("the brokers do not allow a session timeout of %v: give a --session-timeout within their group.min.session.timeout.ms and group.max.session.timeout.ms", s.SessionTimeout)
 		case errors.Is(f.Err, kerr.UnknownTopicID) && f.Topic != "":
-			s.startAfresh(f.Topic)
+			s.startAfresh(r, f.Topic)
 			return nil // its other partitions have the same error, and any other error will come again
 		case tooLarge:
-		case refused && refusal.Retriable, !refused && f.Topic == "", !s.lasts(at, now):
+		case refused && refusal.Retriable, !refused && f.Topic == "", !r.lasts(at, now):
 			s.warnings.Log(kgo.LogLevelWarn, "cannot fetch", "topic", f.Topic, "error", f.Err)
 			continue
 		}
@@ -53,26 +63,21 @@ func (s *Source) handle(failures []kgo.FetchError, now time.Time) error {
 	return nil
 }
 
-func (s *Source) lasts(at topicPartition, now time.Time) bool {
-	errors := s.streaks[at]
+func (r *reader) lasts(at topicPartition, now time.Time) bool {
+	errors := r.streaks[at]
 	if now.Sub(errors.last) > lastingFor {
 		errors = streak{first: now}
 	}
 	errors.last, errors.times = now, errors.times+1
-	s.streaks[at] = errors
+	r.streaks[at] = errors
 	return errors.times >= lastingTimes && now.Sub(errors.first) >= lastingFor
 }
 
 // startAfresh forgets a topic that has been deleted. The library reads no new one of the same name until it is told to.
-func (s *Source) startAfresh(topic string) {
+func (s *Source) startAfresh(r *reader, topic string) {
 	s.warnings.Log(kgo.LogLevelWarn, "a topic has been deleted, and is read from its start when it is there again", "topic", topic)
-	s.consumer.PurgeTopicsFromConsuming(topic)
-	s.consumer.AddConsumeTopics(topic)
-	for at := range s.partitions {
-		if at.topic == topic {
-			delete(s.partitions, at)
-		}
-	}
+	r.consumer.PurgeTopicsFromClient(topic)
+	r.forget(topic)
 }
 
 // warnings logs what goes wrong with brokers. They are tried several times a second, so repeats are left out.

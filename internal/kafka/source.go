@@ -1,9 +1,13 @@
 // Package kafka consumes readings from Kafka topics, and sends each to the station nearest to it.
 //
 // Delivery is at least once, and a reading counts once however often it is sent. An offset is committed only when every
-// reading before it is settled, so a source that is killed and started again within the city's grace loses nothing.
-// Readings whose second is sealed can no longer count, so a backlog of them is not sent, or even fetched. But those that are
+// reading before it is settled, so a source that is killed and started again within the city's last grace loses nothing.
+// Readings whose last grace has ended can no longer count, so a backlog of them is not sent, or even fetched. But those that are
 // late when they reach a source which has caught up are sent, or the stations would take a late feed for empty roads.
+//
+// In a partition the backlog lies in front of the live messages. So in a city with later graces a source has two readers. The live one
+// stays at each partition's end. What it jumps over, has no room for, or cannot settle soon, it leaves to the backlog's reader as a span
+// of offsets. An outage of any length therefore takes no more memory than a short one.
 package kafka
 
 import (
@@ -11,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,7 +24,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/gridline/gridline/internal/model/reading"
-	"github.com/gridline/gridline/internal/model/track"
 )
 
 const (
@@ -32,9 +36,11 @@ const (
 	settleWithin = 10 * time.Second
 	// lookEvery is how often the brokers are asked for new partitions. What one gets before it is found may be late.
 	lookEvery     = 250 * time.Millisecond
-	commitEvery   = 500 * time.Millisecond
 	brokerTimeout = 5 * time.Second
-	maxBatches    = 1 << 16 // under way at once
+	// endSlack is how near to a partition's end a fetch must come for the source to have caught up.
+	endSlack = 16
+	// While so many of the live reader's readings are unsettled, it leaves those that are not live to the backlog.
+	maxUnsettled = 1 << 20
 )
 
 // A Decoder returns the readings in a message, and an error for each part of it that is bad.
@@ -54,13 +60,13 @@ type Source struct {
 
 	SessionTimeout time.Duration // how long a dead source's partitions wait for another
 
-	consumer *kgo.Client
 	warnings warnings
+	ledgers  ledgers
+	backlog  backlog
+	settling sync.WaitGroup
 
-	// Only the goroutine that polls uses these.
-	partitions map[topicPartition]*partition
-	streaks    map[topicPartition]streak
-	headings   track.Headings
+	live    reader
+	cursors map[topicPartition]*cursor // the live reader's
 }
 
 // A clusterBalancer has the cluster's id in its name. All members of a group must have a balancer in common, so the
@@ -72,86 +78,69 @@ type clusterBalancer struct {
 
 func (b clusterBalancer) ProtocolName() string { return "gridline-" + b.cluster }
 
-// offsets holds, for some partitions of some topics, the offset of the next message.
-type offsets map[string]map[int32]kgo.EpochOffset
-
-func (o offsets) set(topic string, partition int32, next kgo.EpochOffset) {
-	if o[topic] == nil {
-		o[topic] = map[int32]kgo.EpochOffset{}
+// Run consumes until ctx ends, and then settles and commits what it can. It outlasts failures of brokers and of stations.
+func (s *Source) Run(ctx context.Context) error {
+	if err := s.join(); err != nil {
+		return err
 	}
-	o[topic][partition] = next
+	defer s.live.consumer.CloseAllowingRebalance()
+	if err := s.checkTopics(ctx); err != nil {
+		return err
+	}
+	backlog := &replayer{Source: s, passes: map[topicPartition]*pass{}}
+	backlog.forget = backlog.restart
+	if err := s.connect(&backlog.reader); err != nil {
+		return err
+	}
+	defer backlog.consumer.Close()
+
+	// A failure abandons what is under way, and commits none of it. The end of ctx stops the polling, and a little later the sending.
+	running, fail := context.WithCancelCause(context.Background())
+	defer fail(nil)
+	sending, stopSending := context.WithCancel(running)
+	defer stopSending()
+	ctx, stop := context.WithCancel(ctx)
+	defer context.AfterFunc(running, stop)()
+	defer stop()
+	settled := make(chan struct{})
+	var committing sync.WaitGroup
+	committing.Go(func() { s.commit(running, settled) })
+	s.settling.Go(func() { backlog.run(ctx, sending, fail) })
+	for ctx.Err() == nil {
+		fetches := s.live.consumer.PollFetches(ctx)
+		b := s.read(ctx, fetches)
+		if s.live.consumer.AllowRebalance(); ctx.Err() == nil {
+			s.handleErrors(&s.live, fetches, fail)
+		}
+		s.settle(sending, &s.live, b, s.Stations.Schedule().First(), fail)
+	}
+	defer time.AfterFunc(settleWithin, stopSending).Stop()
+	s.settling.Wait()
+	close(settled)
+	committing.Wait()
+	return context.Cause(running)
 }
 
-// A batch is what one poll returned.
-type batch struct {
-	next    offsets
-	settled chan struct{} // closed when its offsets may be committed
-}
-
-// Run consumes until ctx ends, and then settles and commits what it has read. It outlasts failures of brokers and of stations.
-func (s *Source) Run(ctx context.Context) (err error) {
-	s.partitions, s.streaks = map[topicPartition]*partition{}, map[topicPartition]streak{}
+// join makes the live reader a member of the group.
+func (s *Source) join() error {
+	s.cursors = map[topicPartition]*cursor{}
+	s.live.forget = func(topic string) {
+		s.ledgers.revoke(func(p topicPartition) bool { return p.topic == topic })
+		s.live.consumer.AddConsumeTopics(topic)
+	}
 	// A source that returns under its name is given its old partitions, even if the topics have changed meanwhile.
 	var joined sync.Once
 	rebalanceOnce := func(_ context.Context, consumer *kgo.Client, _ map[string][]int32) {
 		joined.Do(consumer.ForceRebalance)
 	}
-	s.consumer, err = kgo.NewClient(append(s.Connection,
-		kgo.SeedBrokers(s.Brokers...), kgo.ConsumeTopics(s.Topics...), kgo.ConsumerGroup(s.Group), kgo.InstanceID(s.Name),
-		kgo.Balancers(clusterBalancer{kgo.CooperativeStickyBalancer(), s.Cluster}), kgo.MetadataMinAge(lookEvery), kgo.MetadataMaxAge(lookEvery),
-		kgo.SessionTimeout(s.SessionTimeout), kgo.HeartbeatInterval(time.Second), kgo.DisableAutoCommit(), kgo.BlockRebalanceOnPoll(), kgo.OnPartitionsAssigned(rebalanceOnce),
-		// A new group skips the past like any backlog. To start at a time would miss what is produced during that look-up.
-		kgo.ConsumeResetOffset(kgo.NewOffset().AtStart()), kgo.FetchIsolationLevel(kgo.ReadUncommitted()), kgo.KeepControlRecords(),
-		kgo.KeepRetryableFetchErrors(), // or a deleted topic would be noticed only after many seconds
-		kgo.FetchMinBytes(1<<20), kgo.FetchMaxWait(linger), kgo.WithLogger(&s.warnings),
-	)...)
-	if err != nil {
-		return err
+	revoke := func(_ context.Context, _ *kgo.Client, lost map[string][]int32) {
+		s.ledgers.revoke(func(p topicPartition) bool { return slices.Contains(lost[p.topic], p.number) })
 	}
-	defer s.consumer.CloseAllowingRebalance()
-	if err := s.checkTopics(ctx); err != nil {
-		return err
-	}
-
-	// A failure abandons what is under way, and commits none of it. The end of ctx only stops the polling.
-	running, fail := context.WithCancelCause(context.Background())
-	defer fail(nil)
-	ctx, stop := context.WithCancel(ctx)
-	defer context.AfterFunc(running, stop)()
-	defer stop()
-	batches := make(chan batch, maxBatches)
-	var committing sync.WaitGroup
-	committing.Go(func() { s.commit(running, batches) })
-	for ctx.Err() == nil {
-		fetches := s.consumer.PollFetches(ctx)
-		readings, next := s.read(ctx, fetches)
-		s.consumer.AllowRebalance()
-		if failures := fetches.Errors(); len(failures) > 0 && ctx.Err() == nil {
-			if err := s.handle(failures, time.Now()); err != nil {
-				fail(err)
-			} else if len(next) == 0 {
-				time.Sleep(linger) // the brokers reply with an error at once
-			}
-		}
-		b := batch{next, make(chan struct{})}
-		batches <- b
-		go func() {
-			sending, cancel := context.WithTimeout(running, s.Stations.lastGrace()+settleWithin)
-			defer cancel()
-			if err := s.Stations.send(sending, readings, s.Tally); err != nil {
-				fail(err)
-			}
-			close(b.settled)
-		}()
-	}
-	close(batches)
-	committing.Wait()
-	return context.Cause(running)
-}
-
-// oldestUseful is the time, in Unix milliseconds, before which every second is surely sealed.
-func (s *Source) oldestUseful() int64 {
-	return s.Stations.city.Schedule.OpenInAny(time.Now().Add(-clockMargin).UnixMilli()).Millis()
+	return s.connect(&s.live,
+		kgo.ConsumeTopics(s.Topics...), kgo.ConsumerGroup(s.Group), kgo.InstanceID(s.Name), kgo.MetadataMaxAge(lookEvery),
+		kgo.Balancers(clusterBalancer{kgo.CooperativeStickyBalancer(), s.Cluster}), kgo.SessionTimeout(s.SessionTimeout), kgo.HeartbeatInterval(time.Second),
+		kgo.DisableAutoCommit(), kgo.BlockRebalanceOnPoll(), kgo.OnPartitionsAssigned(rebalanceOnce), kgo.OnPartitionsRevoked(revoke), kgo.OnPartitionsLost(revoke),
+	)
 }
 
 // checkTopics turns a mistyped address, password or topic into an error at the start, where the consumer would wait in silence.
@@ -162,7 +151,7 @@ func (s *Source) checkTopics(ctx context.Context) error {
 	for _, topic := range s.Topics {
 		request.Topics = append(request.Topics, kmsg.MetadataRequestTopic{Topic: &topic})
 	}
-	reply, err := request.RequestWith(ctx, s.consumer)
+	reply, err := request.RequestWith(ctx, s.live.consumer)
 	if err != nil {
 		return fmt.Errorf("cannot reach Kafka at %v: %w", s.Brokers, err)
 	}
@@ -176,105 +165,79 @@ func (s *Source) checkTopics(ctx context.Context) error {
 	return nil
 }
 
-// read decodes the partitions of a poll in parallel. It returns the readings to send.
-func (s *Source) read(ctx context.Context, fetches kgo.Fetches) (readings []reading.Reading, next offsets) {
-	next = offsets{}
-	skips := offsets{}
-	var mu sync.Mutex
-	var decoding sync.WaitGroup
-	fetches.EachPartition(func(p kgo.FetchTopicPartition) {
-		if len(p.Records) == 0 {
-			return
+// read decodes a poll of the live reader, and moves it past any backlog.
+func (s *Source) read(ctx context.Context, fetches kgo.Fetches) batch {
+	fetchedTo := map[*cursor]int64{}
+	b := s.live.decode(fetches, func(p kgo.FetchTopicPartition) func() ([]reading.Reading, span) {
+		of := topicPartition{p.Topic, p.Partition}
+		if l := s.ledgers.of(of); s.cursors[of] == nil || s.cursors[of].ledger != l {
+			s.cursors[of] = &cursor{ledger: l}
 		}
-		key := topicPartition{p.Topic, p.Partition}
-		delete(s.streaks, key)
-		state := s.partitions[key]
-		if state == nil {
-			state = new(partition)
-			s.partitions[key] = state
-		}
-		decoding.Go(func() {
-			live := state.take(p.FetchPartition, s.Decode, s.oldestUseful(), s.Tally)
-			at := kgo.EpochOffset{Epoch: p.Records[len(p.Records)-1].LeaderEpoch, Offset: state.next}
-			skipTo := at
-			if len(live) == 0 && at.Offset < p.HighWatermark {
-				skipTo = s.firstUseful(ctx, p)
-			}
-			mu.Lock()
-			defer mu.Unlock()
-			if skipTo.Offset > at.Offset {
-				s.Tally.add(TooOld, state.skipTo(skipTo.Offset))
-				at = skipTo
-				skips.set(p.Topic, p.Partition, at)
-			}
-			readings = append(readings, live...)
-			next.set(p.Topic, p.Partition, state.resumeAt(at))
-		})
+		c := s.cursors[of]
+		fetchedTo[c] = p.Records[len(p.Records)-1].Offset + 1
+		return func() ([]reading.Reading, span) { return s.readPartition(ctx, c, p.FetchPartition) }
 	})
-	if decoding.Wait(); len(skips) > 0 {
-		s.consumer.SetOffsets(skips)
+	jumps := offsets{}
+	for c, next := range fetchedTo {
+		if c.next != next {
+			jumps.set(c.ledger.topicPartition, c.at.EpochOffset)
+		}
 	}
-	s.headings.Expire(time.Now().UnixMilli())
-	for i := range readings {
-		s.headings.Complete(&readings[i])
+	if len(jumps) > 0 {
+		s.live.consumer.SetOffsets(jumps)
 	}
-	return readings, next
+	return b
 }
 
-// firstUseful asks the broker where a partition's backlog ends. A message is made after the readings in it, so
-// one whose own timestamp is too old holds nothing that can count. If the broker does not say, the result is offset 0.
-func (s *Source) firstUseful(ctx context.Context, p kgo.FetchTopicPartition) kgo.EpochOffset {
+// readPartition returns the readings of a fetch that are to be sent now.
+func (s *Source) readPartition(ctx context.Context, c *cursor, fetch kgo.FetchPartition) ([]reading.Reading, span) {
+	readings, read := c.take(fetch.Records, func(int64) bool { return true }, s.Decode, s.Tally)
+	wasAtEnd, end := c.caughtUp, fetch.HighWatermark
+	if c.caughtUp = c.next+endSlack >= end; !wasAtEnd || !c.caughtUp {
+		readings = s.withoutTooOld(readings)
+	}
+	if len(readings) == 0 && c.next < end {
+		if useful := s.firstSince(ctx, c, s.Stations.oldestUseful(), end); useful > c.next {
+			s.Tally.add(TooOld, c.skipTo(useful))
+		}
+	}
+	times := s.Stations.Schedule()
+	if len(times.Later()) == 0 {
+		return readings, read
+	}
+	liveFrom := times.Open(time.Now().UnixMilli()).Millis()
+	isLive := func(r reading.Reading) bool { return r.Time >= liveFrom }
+	if c.next+endSlack < end && !slices.ContainsFunc(readings, isLive) {
+		live := s.firstSince(ctx, c, liveFrom, end)
+		if live <= c.next { // The backlog has new timestamps, as when a supplier sends it again.
+			live = end
+		}
+		s.backlog.add(c.jumpTo(live))
+	}
+	if all := len(readings); s.live.unsettled.Load() >= maxUnsettled {
+		if readings = since(readings, liveFrom); len(readings) < all {
+			s.backlog.add(span{c.ledger.hold(read.from.EpochOffset), read.until})
+		}
+	}
+	return readings, read
+}
+
+// firstSince asks the broker for the first message whose timestamp is not before a time, and returns end if there is none.
+// A message is made after the readings in it, so all those before it are older. If the broker does not say, the result is 0.
+func (s *Source) firstSince(ctx context.Context, c *cursor, millis, end int64) int64 {
 	ctx, cancel := context.WithTimeout(ctx, brokerTimeout)
 	defer cancel()
 	partition := kmsg.NewListOffsetsRequestTopicPartition()
-	partition.Partition = p.Partition
-	partition.Timestamp = s.oldestUseful()
+	partition.Partition = c.ledger.number
+	partition.Timestamp = millis
 	request := kmsg.NewPtrListOffsetsRequest()
-	request.Topics = []kmsg.ListOffsetsRequestTopic{{Topic: p.Topic, Partitions: []kmsg.ListOffsetsRequestTopicPartition{partition}}}
-	reply, err := request.RequestWith(ctx, s.consumer)
+	request.Topics = []kmsg.ListOffsetsRequestTopic{{Topic: c.ledger.topic, Partitions: []kmsg.ListOffsetsRequestTopicPartition{partition}}}
+	reply, err := request.RequestWith(ctx, s.live.consumer)
 	if err != nil || len(reply.Topics) != 1 || len(reply.Topics[0].Partitions) != 1 || reply.Topics[0].Partitions[0].ErrorCode != 0 {
-		return kgo.EpochOffset{}
+		return 0
 	}
 	if found := reply.Topics[0].Partitions[0].Offset; found >= 0 {
-		return kgo.EpochOffset{Epoch: -1, Offset: found}
+		return found
 	}
-	return kgo.EpochOffset{Epoch: -1, Offset: p.HighWatermark} // every message is too old
-}
-
-// commit takes the batches in order, and commits the offsets of those that are settled.
-// A commit that fails, or that comes after a partition has moved to another source, only causes repeats.
-func (s *Source) commit(running context.Context, batches <-chan batch) {
-	settled := offsets{}
-	flush := func() {
-		ctx, cancel := context.WithTimeout(running, brokerTimeout)
-		defer cancel()
-		s.consumer.CommitOffsetsSync(ctx, settled, func(_ *kgo.Client, _ *kmsg.OffsetCommitRequest, _ *kmsg.OffsetCommitResponse, err error) {
-			if err != nil && running.Err() == nil {
-				slog.Warn("cannot commit offsets", "error", err)
-			}
-		})
-		settled = offsets{}
-	}
-	tick := time.NewTicker(commitEvery)
-	defer tick.Stop()
-	var oldest batch
-	for incoming := batches; running.Err() == nil; {
-		select {
-		case b, open := <-incoming:
-			if !open {
-				flush()
-				return
-			}
-			oldest, incoming = b, nil
-		case <-oldest.settled:
-			for topic, partitions := range oldest.next {
-				for partition, next := range partitions {
-					settled.set(topic, partition, next)
-				}
-			}
-			oldest, incoming = batch{}, batches
-		case <-tick.C:
-			flush()
-		}
-	}
+	return end
 }

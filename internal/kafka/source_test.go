@@ -32,7 +32,7 @@ func TestAWarningIsNotRepeatedAtEveryAttempt(t *testing.T) {
 // newSource returns one whose messages all hold the same readings.
 func newSource(readings ...reading.Reading) *Source {
 	return &Source{
-		Stations: &Stations{city: new(city.City)}, Tally: NewTally(), partitions: map[topicPartition]*partition{}, streaks: map[topicPartition]streak{},
+		Stations: &Stations{city: new(city.City)}, Tally: NewTally(), cursors: map[topicPartition]*cursor{}, live: reader{streaks: map[topicPartition]streak{}},
 		Decode: func([]byte) ([]reading.Reading, []error) { return readings, nil },
 	}
 }
@@ -45,7 +45,7 @@ func lastMessage(offset int64) kgo.Fetches {
 func TestOldReadingsAreSentOnlyOnceTheSourceHasCaughtUp(t *testing.T) {
 	s := newSource(reading.Reading{Time: time.Now().Add(-time.Minute).UnixMilli()})
 	for offset, want := range []int{0, 1, 1} {
-		if got, _ := s.read(t.Context(), lastMessage(int64(offset))); len(got) != want {
+		if got := s.read(t.Context(), lastMessage(int64(offset))).readings; len(got) != want {
 			t.Errorf("of fetch %d, %d readings are sent", offset, len(got))
 		}
 	}
@@ -54,7 +54,7 @@ func TestOldReadingsAreSentOnlyOnceTheSourceHasCaughtUp(t *testing.T) {
 func TestAVehicleThatStopsKeepsItsHeading(t *testing.T) {
 	soon, eastwards := time.Now().Add(time.Hour).UnixMilli(), reading.AttributesOf(91, reading.Car)
 	s := newSource(reading.Reading{Time: soon, Speed: 300, Attributes: eastwards}, reading.Reading{Time: soon + 1000, Attributes: reading.AttributesOf(reading.NoHeading, reading.Car)})
-	if got, _ := s.read(t.Context(), lastMessage(0)); len(got) != 2 || got[1].Attributes != eastwards {
+	if got := s.read(t.Context(), lastMessage(0)).readings; len(got) != 2 || got[1].Attributes != eastwards {
 		t.Errorf("got %+v", got)
 	}
 }
@@ -77,7 +77,7 @@ func TestOnlyAnErrorThatWaitingCannotCureEndsTheSource(t *testing.T) {
 	} {
 		s, got := newSource(), ""
 		for i := range time.Duration(30) {
-			if err := s.handle([]kgo.FetchError{c.failure}, time.Unix(1e9, 0).Add(i*c.every)); err != nil {
+			if err := s.handle(&s.live, []kgo.FetchError{c.failure}, time.Unix(1e9, 0).Add(i*c.every)); err != nil {
 				got = err.Error()
 			}
 		}

@@ -59,14 +59,14 @@ func TestAShedReadingIsSentAgainWhileItCanStillCount(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := &Stations{city: c, senders: map[city.StationID]*client.Sender{}}
+	s := &Stations{city: c, senders: map[city.StationID]*client.Sender{}, stopWatching: func() {}}
 	defer s.Close()
-	if s.senders[0], err = client.NewSender([]string{server.URL}, client.SendOptions{Token: "secret", Grace: s.lastGrace()}); err != nil {
+	if s.senders[0], err = client.NewSender([]string{server.URL}, client.SendOptions{Token: "secret", Grace: c.Schedule.First()}); err != nil {
 		t.Fatal(err)
 	}
 	now, tally := time.Now().UnixMilli(), NewTally()
-	err = s.send(t.Context(), []reading.Reading{{Vehicle: 1, Time: now}, {Vehicle: 2, Time: now - 70_000}}, tally)
-	if got := tally.Take().Outcomes; err != nil || !maps.Equal(got, map[string]int64{"saved": 1, "shed": 1}) {
+	settled, err := s.send(t.Context(), []reading.Reading{{Vehicle: 1, Time: now}, {Vehicle: 2, Time: now - 70_000}}, tally)
+	if got := tally.Take().Outcomes; err != nil || !settled || !maps.Equal(got, map[string]int64{"saved": 1, "shed": 1}) {
 		t.Errorf("the outcomes are %v, and the error %v", got, err)
 	}
 }

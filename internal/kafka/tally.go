@@ -3,19 +3,22 @@ package kafka
 import (
 	"fmt"
 	"net/http"
+	"strconv"
 	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/twmb/franz-go/pkg/kgo"
 
+	"github.com/gridline/gridline/internal/load"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 )
 
 // The outcomes of what is not sent. Those of the rest are the statuses that stations give.
 const (
 	Bad     = "bad"     // it could not be read, or lacks a position, a time or a speed
-	TooOld  = "too_old" // its second was sealed before it was read; a message that was skipped unread counts as one
+	TooOld  = "too_old" // its last grace had ended before it was read; a message that was skipped unread counts as one
 	Outside = "outside" // it is not in the city
 )
 
@@ -23,11 +26,14 @@ const (
 type Report struct {
 	Outcomes map[string]int64 `json:"outcomes"`
 	FirstBad string           `json:"first_bad,omitempty"` // where the first bad message is, and what is wrong with it
+
+	Delayed map[int]int64 `json:"delayed,omitempty"` // those of the saved that missed the first grace, by their grace_ms
+	load.Lateness
 }
 
 // A Tally counts outcomes, for reports and for Prometheus. It is safe for concurrent use.
 type Tally struct {
-	totals *prometheus.CounterVec
+	totals, delayed *prometheus.CounterVec
 
 	mu     sync.Mutex
 	report Report
@@ -36,13 +42,16 @@ type Tally struct {
 // NewTally returns an empty tally.
 func NewTally() *Tally {
 	options := prometheus.CounterOpts{Name: "gridline_kafka_readings_total", Help: "Readings from Kafka, by what became of them."}
-	return &Tally{totals: prometheus.NewCounterVec(options, []string{"outcome"}), report: Report{Outcomes: map[string]int64{}}}
+	delayed := prometheus.CounterOpts{Name: "gridline_kafka_delayed_readings_total", Help: "Readings from Kafka that were saved in a later grace."}
+	return &Tally{totals: prometheus.NewCounterVec(options, []string{"outcome"}), delayed: prometheus.NewCounterVec(delayed, []string{"grace_ms"}), report: newReport()}
 }
+
+func newReport() Report { return Report{Outcomes: map[string]int64{}, Delayed: map[int]int64{}} }
 
 // Metrics serves the totals to Prometheus.
 func (t *Tally) Metrics() http.Handler {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(t.totals)
+	registry.MustRegister(t.totals, t.delayed)
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
 }
 
@@ -51,7 +60,7 @@ func (t *Tally) Take() Report {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	report := t.report
-	t.report = Report{Outcomes: map[string]int64{}}
+	t.report = newReport()
 	return report
 }
 
@@ -65,14 +74,22 @@ func (t *Tally) add(outcome string, n int64) {
 	t.report.Outcomes[outcome] += n
 }
 
-func (t *Tally) addStatuses(statuses []reading.Status) {
-	var counts [256]int64
-	for _, status := range statuses {
-		counts[status]++
-	}
+// statusCounts are numbers of readings, by status.
+type statusCounts [256]int64
+
+func (t *Tally) addStatuses(counts *statusCounts, lateness load.Lateness, times schedule.Schedule) {
 	for status, n := range counts {
 		if n > 0 {
 			t.add(reading.Status(status).String(), n)
+		}
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.report.Lateness.Merge(lateness)
+	for i, graceMS := range times.LaterMS() {
+		if n := counts[reading.SavedLater(i)]; n > 0 {
+			t.report.Delayed[graceMS] += n
+			t.delayed.WithLabelValues(strconv.Itoa(graceMS)).Add(float64(n))
 		}
 	}
 }

@@ -1,33 +1,29 @@
 package kafka
 
 import (
-	"math"
-
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-const (
-	// endSlack is how near to a partition's end a fetch must come for the source to have caught up.
-	endSlack = 16
-	// maxUncommitted is how many readings of one transaction wait for its end. Later ones could hardly be in time.
-	maxUncommitted = 1 << 20
-)
+// maxUncommitted is how many readings of one transaction wait for its end.
+const maxUncommitted = 1 << 20
 
 type topicPartition struct {
 	topic  string
 	number int32
 }
 
-// A partition is what the source knows of one from its earlier fetches.
+// A cursor is a reader's place in a partition.
 //
 // A broker that is asked only for committed messages holds back everything behind a transaction that is open, so one producer that
 // hangs would make all the others' readings late. The source asks for all messages, and holds back only those of that transaction.
-type partition struct {
+type cursor struct {
+	ledger   *ledger
 	next     int64 // the offset that follows the last fetch
-	caughtUp bool  // that fetch reached the end
+	at       *hold // where another source would have to begin, once all that was taken is settled
+	caughtUp bool  // the last fetch reached the end
 
 	open map[int64]*transaction // by producer
 }
@@ -38,33 +34,36 @@ type transaction struct {
 	readings []reading.Reading
 }
 
-// take decodes a fetch, and returns the readings to send. Those of a backlog are left out if they are older than oldestUseful.
-func (p *partition) take(fetch kgo.FetchPartition, decode Decoder, oldestUseful int64, tally *Tally) []reading.Reading {
-	if fetch.Records[0].Offset != p.next {
-		p.open = nil // their ends may be among the messages that were skipped, or that another source has read
+// take decodes the wanted messages of a fetch. The caller gets their readings, and the span from which they could be read again.
+func (p *cursor) take(records []*kgo.Record, wanted func(offset int64) bool, decode Decoder, tally *Tally) ([]reading.Reading, span) {
+	first, last := records[0], records[len(records)-1]
+	if first.Offset != p.next {
+		p.open = nil // their ends may be among the messages that the broker no longer has
 	}
-	p.next = fetch.Records[len(fetch.Records)-1].Offset + 1
-	wasAtEnd := p.caughtUp
-	if p.caughtUp = p.next+endSlack >= fetch.HighWatermark; wasAtEnd && p.caughtUp {
-		oldestUseful = math.MinInt64
+	from := p.at
+	if from == nil || first.Offset < from.Offset {
+		from = p.ledger.hold(kgo.EpochOffset{Epoch: first.LeaderEpoch, Offset: first.Offset})
+		p.at.release()
 	}
-	live := make([]reading.Reading, 0, len(fetch.Records))
-	var tooOld int64
-	for _, record := range fetch.Records {
-		for _, r := range p.committedBy(record, decode, tally) {
-			if r.Time >= oldestUseful {
-				live = append(live, r)
-			} else {
-				tooOld++
-			}
+	readings := make([]reading.Reading, 0, len(records))
+	for _, record := range records {
+		if record.Attrs.IsControl() || wanted(record.Offset) {
+			readings = append(readings, p.committedBy(record, decode, tally)...)
 		}
 	}
-	tally.add(TooOld, tooOld)
-	return live
+	p.next = last.Offset + 1
+	resumeAt := kgo.EpochOffset{Epoch: last.LeaderEpoch, Offset: p.next}
+	for _, t := range p.open {
+		if t.first.Offset < resumeAt.Offset {
+			resumeAt = t.first
+		}
+	}
+	p.at = p.ledger.hold(resumeAt)
+	return readings, span{from, p.next}
 }
 
 // committedBy returns the readings of an ordinary message, or those of the transaction that a marker commits.
-func (p *partition) committedBy(record *kgo.Record, decode Decoder, tally *Tally) []reading.Reading {
+func (p *cursor) committedBy(record *kgo.Record, decode Decoder, tally *Tally) []reading.Reading {
 	if record.Attrs.IsControl() {
 		ended := p.open[record.ProducerID]
 		delete(p.open, record.ProducerID)
@@ -97,22 +96,19 @@ func (p *partition) committedBy(record *kgo.Record, decode Decoder, tally *Tally
 	return nil
 }
 
-// resumeAt returns where another source would have to begin, once all before next is settled.
-func (p *partition) resumeAt(next kgo.EpochOffset) kgo.EpochOffset {
-	for _, t := range p.open {
-		if t.first.Offset < next.Offset {
-			next = t.first
-		}
-	}
-	return next
+// jumpTo moves on to an offset, and returns the span that is left unread. It includes the transactions that were open.
+func (p *cursor) jumpTo(offset int64) span {
+	left := span{p.at, offset}
+	p.next, p.open, p.at = offset, nil, p.ledger.hold(kgo.EpochOffset{Epoch: -1, Offset: offset})
+	return left
 }
 
 // skipTo gives up the messages before an offset, and returns how many there are, with the readings of open transactions.
-func (p *partition) skipTo(offset int64) (skipped int64) {
+func (p *cursor) skipTo(offset int64) (skipped int64) {
 	skipped = offset - p.next
 	for _, t := range p.open {
 		skipped += int64(len(t.readings))
 	}
-	p.next, p.open = offset, nil
+	p.jumpTo(offset).from.release()
 	return skipped
 }
