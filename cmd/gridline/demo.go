@@ -118,7 +118,7 @@ func (c *demoCommand) drive(ctx context.Context, town demo.Town, stadium *load.S
 }
 
 const demoBanner = `
-%d made-up cars and some buses are driving through central Helsinki. Open the live map:
+%d made-up cars and some buses are driving through central Helsinki. The buses report up to 20 s late. Open the live map:
 
     %s
 

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
+	"time"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
@@ -22,6 +23,7 @@ import (
 	"github.com/gridline/gridline/internal/load/traffic"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/streets"
 	"github.com/gridline/gridline/internal/streets/osm"
 )
@@ -36,6 +38,10 @@ const (
 	stations      = 24
 	busesPerRoute = 20
 	seed          = 6
+
+	// The buses report through their agency, up to busDelay late.
+	busDelay   = 20 * time.Second
+	busGraceMS = 30_500
 )
 
 var (
@@ -75,6 +81,7 @@ func NewTown(ctx context.Context) (t Town, err error) {
 	file := streets.City(t.Streets.Features)
 	file.Stations = streets.ProposeStations(t.Streets.Features, stations)
 	file.CellM = 25 // so that the map shows single streets
+	file.LaterGracesMS = []int{5500, busGraceMS}
 	file.HistoryBinS = 15 * 60
 	file.RetentionS = 2 * file.HistoryBinS // a bin that an outage has spoilt is made again from the stations, after it has ended
 	t.City, err = city.New(file)
@@ -89,7 +96,7 @@ func (t Town) Traffic(crowd *load.Stadium) load.Source {
 		vehicles.AddBuses(driving.NewRoads(route.Stretches), busesPerRoute)
 	}
 	vehicles.AddCrowd(t.stretches, stadium, traffic.SurgeFactor*Cars/stations, crowd)
-	return vehicles.Fill
+	return load.Delayed(vehicles.Fill, busDelay, func(r reading.Reading) bool { return r.Attributes.Class() == reading.Bus })
 }
 
 // Ask registers the town's queries, and an alert that the stadium's crowd sets off.
@@ -122,8 +129,12 @@ func (t Town) districts() map[string]api.Query {
 	box := t.City.BBox
 	return map[string]api.Query{
 		"whole-town": {Name: "Whole town", Area: api.Box(box[0], box[1], box[2], box[3]), Quantiles: []float64{0.5, 0.85, 0.99}, WindowS: 60, Epsilon: 0.005},
-		"downtown":   {Name: "Downtown", Area: t.district(downtown), Quantiles: []float64{0.15, 0.5, 0.85}, WindowS: 15, Epsilon: 0.02},
-		"stadium":    {Name: "Around the stadium", Area: t.district(stadium), Quantiles: []float64{0.5, 0.85}, WindowS: 5, Epsilon: 0.05},
+		"all-buses": {
+			Name: "All buses, with the late ones", Area: api.Box(box[0], box[1], box[2], box[3]), Quantiles: []float64{0.5, 0.85}, WindowS: 15, Epsilon: 0.01,
+			GraceMS: busGraceMS, Measures: api.Measures{Classes: []string{"bus"}},
+		},
+		"downtown": {Name: "Downtown", Area: t.district(downtown), Quantiles: []float64{0.15, 0.5, 0.85}, WindowS: 15, Epsilon: 0.02},
+		"stadium":  {Name: "Around the stadium", Area: t.district(stadium), Quantiles: []float64{0.5, 0.85}, WindowS: 5, Epsilon: 0.05},
 	}
 }
 
