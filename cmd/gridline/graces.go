@@ -12,7 +12,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/cmd/internal/flags"
-	"github.com/gridline/gridline/internal/load"
+	"github.com/gridline/gridline/internal/model/schedule"
 )
 
 type gracesCommand struct {
@@ -120,7 +120,7 @@ func (f graceFlag) graceMS(ctx context.Context, apiClient *client.Client) (int, 
 }
 
 // lateAdvice says how a source's late readings could be saved, in a city with some last grace. It is empty if no grace would help.
-func lateAdvice(l load.Lateness, last time.Duration) string {
+func lateAdvice(l schedule.Lateness, last time.Duration) string {
 	grace, ok := l.FittingGrace(last)
 	if !ok {
 		return ""

@@ -16,7 +16,7 @@ import (
 	"github.com/gridline/gridline/internal/lab/audit"
 	"github.com/gridline/gridline/internal/lab/harness"
 	"github.com/gridline/gridline/internal/lab/long"
-	"github.com/gridline/gridline/internal/load"
+	"github.com/gridline/gridline/internal/model/schedule"
 )
 
 // A graceTest sends late readings to a cluster, and checks its answers against their acks.
@@ -215,7 +215,7 @@ func TestALateSourceIsToldAGraceThatFits(t *testing.T) {
 	for age, want := range map[time.Duration]string{
 		400 * time.Millisecond: "", 2 * time.Second: "add 5s)", 28 * time.Second: "add 2m)", 31 * time.Minute: "add 1h)", 5 * time.Hour: "add 6h)", 68 * time.Hour: "",
 	} {
-		var l load.Lateness
+		var l schedule.Lateness
 		l.Note(client.Saved, time.Hour.Milliseconds())
 		l.Note(client.Late, age.Milliseconds())
 		if got := lateAdvice(l, time.Second/2); !strings.HasSuffix(got, want) || (got == "") != (want == "") {

@@ -46,7 +46,7 @@ type loadCommand struct {
 // A loadSummary is what the load command prints at its end.
 type loadSummary struct {
 	load.Outcomes
-	load.Lateness
+	schedule.Lateness
 	Delayed  map[int]int64   `json:"delayed,omitempty"`
 	Resent   uint64          `json:"resent"`
 	Ack      latency.Summary `json:"ack_ms"`

@@ -19,8 +19,8 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/gridline/gridline/internal/load"
 	"github.com/gridline/gridline/internal/model/reading"
+	times "github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/model/track"
 )
 
@@ -71,7 +71,7 @@ type Poll struct {
 	// first poll has none, because a feed also holds the last reports of vehicles that stopped long ago.
 	MedianAgeMS int64 `json:"median_age_ms,omitempty"`
 	MaxAgeMS    int64 `json:"max_age_ms,omitempty"`
-	load.Lateness
+	times.Lateness
 }
 
 // Poll fetches the feed, and sends the reports that it has not seen before.
@@ -94,7 +94,7 @@ func (b *Bridge) Poll(ctx context.Context) (Poll, error) {
 		poll.MedianAgeMS, poll.MaxAgeMS = ages(readings, time.Now())
 	}
 	if err = b.send(ctx, readings, &poll); first {
-		poll.Lateness = load.Lateness{}
+		poll.Lateness = times.Lateness{}
 	}
 	return poll, err
 }

@@ -136,7 +136,7 @@ func (s *Stations) settle(ctx context.Context, sender *client.Sender, readings [
 		}
 		var again []reading.Reading
 		var counts statusCounts
-		var lateness load.Lateness
+		var lateness schedule.Lateness
 		for i, status := range statuses {
 			if (status == reading.Shed || status == reading.Unknown) && readings[i].Time >= worthSending {
 				again = append(again, readings[i])

@@ -10,7 +10,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/twmb/franz-go/pkg/kgo"
 
-	"github.com/gridline/gridline/internal/load"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
 )
@@ -28,7 +27,7 @@ type Report struct {
 	FirstBad string           `json:"first_bad,omitempty"` // where the first bad message is, and what is wrong with it
 
 	Delayed map[int]int64 `json:"delayed,omitempty"` // those of the saved that missed the first grace, by their grace_ms
-	load.Lateness
+	schedule.Lateness
 }
 
 // A Tally counts outcomes, for reports and for Prometheus. It is safe for concurrent use.
@@ -77,7 +76,7 @@ func (t *Tally) add(outcome string, n int64) {
 // statusCounts are numbers of readings, by status.
 type statusCounts [256]int64
 
-func (t *Tally) addStatuses(counts *statusCounts, lateness load.Lateness, times schedule.Schedule) {
+func (t *Tally) addStatuses(counts *statusCounts, lateness schedule.Lateness, times schedule.Schedule) {
 	for status, n := range counts {
 		if n > 0 {
 			t.add(reading.Status(status).String(), n)

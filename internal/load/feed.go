@@ -8,6 +8,7 @@ import (
 
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/load/acks"
+	"github.com/gridline/gridline/internal/model/schedule"
 )
 
 // A feed sends what one station hears by radio, as a program beside that station would.
@@ -81,7 +82,7 @@ func (r request) settle(f *feed, statuses []client.ReadingStatus) {
 	resends := time.Since(r.due) < sender.resendShedFor
 	var shed []int32
 	unknown, unsettled := 0, 0
-	var late Lateness
+	var late schedule.Lateness
 	r.second.mu.Lock()
 	for i, index := range r.indexes {
 		if r.second.note(index, statuses[i]); statuses[i] == client.Unknown {

@@ -1,8 +1,10 @@
 package load
 
 import (
+	"math/bits"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/gridline/gridline/internal/load/traffic"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -41,4 +43,17 @@ func (s *Stadium) Surge() traffic.Surge {
 		return *surge
 	}
 	return traffic.Surge{}
+}
+
+// Delayed returns a source in which the readings of some vehicles come late. Each of those has a steady delay of its own, up to the longest.
+func Delayed(source Source, longest time.Duration, isDelayed func(reading.Reading) bool) Source {
+	return func(s *StationSecond) {
+		source(s)
+		for i, r := range s.Readings {
+			if isDelayed(r) {
+				delay, _ := bits.Mul64(r.Vehicle*0x9e3779b97f4a7c15, uint64(longest.Milliseconds()))
+				s.ReceivedMS[i] += uint32(delay)
+			}
+		}
+	}
 }

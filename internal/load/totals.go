@@ -9,6 +9,7 @@ import (
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/load/acks"
 	"github.com/gridline/gridline/internal/load/latency"
+	"github.com/gridline/gridline/internal/model/schedule"
 )
 
 // Outcomes counts readings by their final status. A reading that was sent twice counts once.
@@ -59,7 +60,7 @@ type Totals struct {
 	Lag       latency.Histogram // by how much the sender itself was behind at each tick
 
 	Delayed  map[int]int64 // of the saved, those that missed the first grace, by their grace_ms
-	Lateness Lateness
+	Lateness schedule.Lateness
 
 	Contradictions []acks.Contradiction
 }
@@ -95,7 +96,7 @@ func (s *Sender) noteLag(lag time.Duration) {
 	s.totals.Lag.Add(lag, 1)
 }
 
-func (s *Sender) noteAck(r request, unknown int, late Lateness) {
+func (s *Sender) noteAck(r request, unknown int, late schedule.Lateness) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.totals.Acks.Add(time.Since(r.due), len(r.indexes)-unknown)
