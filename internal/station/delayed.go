@@ -74,9 +74,9 @@ func (g *group) answerDelayed(now node.Now, from acks.Origin, b packed.Batch) bo
 	switch second := g.past.seconds[at]; {
 	case b.Delayed():
 	case second == nil || at >= arrival:
-		return false
+		return g.refuseIfLacking(from, at, at)
 	case arrival > lastDue(at, second.graces):
-		return g.lookUpFinal(now, from, b)
+		return g.lookUpFinal(now, from, b) || g.refuseIfLacking(from, at, lastDue(at, second.graces))
 	}
 	if len(w.queue)+w.pendingBytes >= maxDelayedInflight || !w.hasRoom(2*len(b)) || arrival > w.seat.Mark() {
 		return false
@@ -87,6 +87,17 @@ func (g *group) answerDelayed(now node.Now, from acks.Origin, b packed.Batch) bo
 	} else {
 		w.enqueue(now, queued{from: from, reply: reply}, accepted)
 	}
+	return true
+}
+
+// refuseIfLacking says unknown, and reports true, if the past lacks one of some seconds and is not about to get it. One that is
+// in doubt may take hours, and a queue that is always behind has the lookups of other seconds shed.
+func (g *group) refuseIfLacking(from acks.Origin, first, last reading.Second) bool {
+	p := g.past
+	if last = min(last, g.station.schedule.Sealing()-pushedWithin-1); first > last || p.known.Covers(first, last) || p.loading || g.laterDue {
+		return false
+	}
+	g.station.replies.Unknown(from)
 	return true
 }
 

@@ -3,6 +3,7 @@ package station
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/epoch"
@@ -19,6 +20,8 @@ const (
 	deliveredBack = 10
 	// A backup expects the writer's frame until so many later seconds are sealed. Then it makes the frame itself.
 	pushedWithin = 3
+	// Arrivals are left out if they would keep the uplink busy for longer than this. The backup has them in its log, and repair waits for room.
+	maxArrivalsWait = 100 * time.Millisecond
 )
 
 // sealed is what stations keep of a sealed second.
@@ -76,7 +79,11 @@ func (seat *seat) keep(now node.Now, second sealed) {
 	seat.group.store(now, second, compressed)
 	_, at, _ := frame.Peek(second.frame)
 	if previous, _, ok := seat.sealOf(at); ok && seat.writer != nil {
-		for _, id := range seat.receivers() {
+		receivers := seat.receivers()
+		if size := len(receivers) * len(second.arrivals); size > 0 && s.meter.UplinkWait(now, func() int { return size }) > maxArrivalsWait {
+			second.arrivals = nil
+		}
+		for _, id := range receivers {
 			s.Env.Send(id.Name(), &wire.SealedFrame{Epoch: seat.id, Previous: previous, Compressed: compressed, Arrivals: second.arrivals})
 		}
 	}

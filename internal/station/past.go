@@ -21,6 +21,8 @@ import (
 // new writer, so that the short graces go on at once, and by another member only if it has to make a later frame itself.
 
 const (
+	// spoolMemory is about ten seconds of a usual group's delayed readings.
+	spoolMemory = 1 << 20
 	// loadSeconds is the most that are read at once.
 	loadSeconds = 16
 	// spoolRetry is how long after a failure of the spool's disk the past is read again.
@@ -96,7 +98,7 @@ func (g *group) addFrame(encoded []byte) {
 
 // loadPast starts to read the newest of some seconds that the past lacks and the stores have.
 func (g *group) loadPast(now node.Now, from, through reading.Second) {
-	s, p := g.station, g.past
+	s, p, advertised := g.station, g.past, false
 	for at := range p.known.Missing(max(from, p.oldest), through) {
 		graces, known := g.gracesOf(at)
 		switch {
@@ -109,6 +111,9 @@ func (g *group) loadPast(now node.Now, from, through reading.Second) {
 			g.loadFrom(s.arrivals, g.series(wire.ArrivalsDelay), from, at, g.addArrivals)
 		case len(graces) == 0 && s.frames.Has(g.series(0), at):
 			g.loadFrom(s.frames, g.series(0), from, at, g.addFrame)
+		case at < s.schedule.Sealing()-pushedWithin && !advertised:
+			s.arrivals.Advertise(g.id)
+			advertised = true
 		}
 	}
 }

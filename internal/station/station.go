@@ -58,6 +58,9 @@ type Config struct {
 	Log     *slog.Logger          // optional
 	Metrics prometheus.Registerer // optional
 
+	// SpoolMemory, if set, replaces the bytes of delayed readings that each group keeps in memory.
+	SpoolMemory int
+
 	// Collect, if set, is called at the start of each round and just before each seal, and may call Offer.
 	Collect func(node.Now)
 	// HeartbeatNow, if set, has the next heartbeat sent at once.
@@ -137,7 +140,7 @@ func (s *Station) start(now node.Now, v *view.View) error {
 	if s.arrivals, err = framestore.Open(arrivalsKind{}, arrivals, s.Env, s.ID, v); err != nil {
 		return err
 	}
-	if s.spools, err = spool.Open(spools, s.Env); err != nil {
+	if s.spools, err = spool.Open(spools, s.Env, cmp.Or(s.SpoolMemory, spoolMemory)); err != nil {
 		return err
 	}
 	if s.chains, err = chain.Open(digests, s.Env); err != nil {

@@ -100,6 +100,7 @@ func newWriter(now node.Now, seat *seat) *writer {
 		}
 	}
 	s.admission.NoteLead(usual)
+	w.group.laterDue = true
 	w.resetCoder()
 	w.followPlan(now)
 	if seat.First() <= s.schedule.Second(now) || w.term > 0 { // Otherwise the routers are told when it gets their first batches.

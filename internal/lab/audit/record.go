@@ -54,6 +54,17 @@ func (r *Record) Sending(sent client.Reading, atMS int64) { r.note(sent, client.
 // SavedIn is Ack with Saved for a reading whose acknowledgement names a grace.
 func (r *Record) SavedIn(sent client.Reading, graceMS int64) { r.note(sent, client.Saved, 0, graceMS) }
 
+// FirstSavedIn is SavedIn for a copy that was sent after the last grace. Its acknowledgement is no upper bound, but the grace itself.
+func (r *Record) FirstSavedIn(sent client.Reading, graceMS int64) {
+	r.SavedIn(sent, graceMS)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	id := identity{sent.Vehicle, sent.Time, sent.Position}
+	e := r.readings[id]
+	e.sentMS = (sent.Second() + 1).Millis() + graceMS
+	r.readings[id] = e
+}
+
 func (r *Record) note(sent client.Reading, v client.ReadingStatus, sentMS, graceMS int64) {
 	if v == client.Invalid && sent.Speed > fastest {
 		return // that says nothing about a copy with a better speed

@@ -33,7 +33,7 @@ var mutantBugs = []mutants.Bug{
 		"if p, placed := s.sub.AfterOf[r.ID]; placed { return r.after(p.After) }"),
 }
 
-var allBugs = slices.Concat(mutantBugs, measureBugs, historyBugs)
+var allBugs = slices.Concat(mutantBugs, measureBugs, laterBugs, historyBugs)
 
 var firstViolation = regexp.MustCompile(`seed (\d+): .*`)
 
@@ -51,6 +51,7 @@ func TestTheSimulationCatchesMutants(t *testing.T) {
 		t.Fatal(err)
 	}
 	catchAll(t, programs, "PromisesHoldThroughAnyFaults", slices.Concat(mutantBugs, measureBugs))
+	catchAll(t, programs, "LaterGracesHoldThroughAnyFaults", laterBugs)
 	catchAll(t, programs, "HistoryHoldsThroughAnyFaults", historyBugs)
 }
 

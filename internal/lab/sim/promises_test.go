@@ -51,14 +51,14 @@ func (c *cluster) checkTiming(q *query, a *api.Answer, sub *subscriber) {
 			c.violation("%s, of which %.3f is observed, %s", what(), a.Observed, why)
 		}
 	}
-	if patience := a.EndMS + q.row.Patience - 20; c.Millis() < patience && (a.Status == api.Incomplete || a.Status == api.Gap) {
+	if patience := a.EndMS + q.row.Delay.Millis() + q.row.Patience - 20; c.Millis() < patience && (a.Status == api.Incomplete || a.Status == api.Gap) {
 		c.violation("%s, before its patience has ended", what())
 	}
 	if q.row.Once {
 		return
 	}
 	mayBeIncomplete := c.mayBeIncomplete == nil || c.mayBeIncomplete(q)
-	delay := time.Duration(c.Millis()-a.EndMS) * ms
+	delay := time.Duration(c.Millis()-a.EndMS-q.row.Delay.Millis()) * ms
 	switch grace := time.Duration(c.city.GraceMS) * ms; {
 	case (a.Status == api.Incomplete || a.Status == api.Gap) && !mayBeIncomplete:
 		c.violation("%s, and no fault justifies that: %v%s", what(), a.Missing, a.Reason)
@@ -93,7 +93,7 @@ func (c *cluster) awaitRecovery() {
 	calm := c.await(cleanupLimit, func() bool {
 		c.lookForSymptoms()
 		c.giveUpEpochsInDoubt()
-		if c.symptomAt > max(healed+limit, time.Duration(c.completeFrom-sim.StartTime)*s+afterLoss) {
+		if c.symptomAt > max(healed+limit, time.Duration(c.completeFrom+c.longestDelay-sim.StartTime)*s+afterLoss) {
 			c.violation("%v after healing, %s", (c.symptomAt - healed).Round(s), c.lastSymptom())
 		}
 		return c.Elapsed()-c.symptomAt >= calmSpan && c.pendingCleanup() == ""
@@ -125,7 +125,7 @@ func (c *cluster) lookForSymptoms() {
 	}
 	for _, q := range c.standing() {
 		for _, sub := range c.subscribers {
-			if due := max(q.row.FirstEnd, sub.lastOf(q)+reading.Second(q.row.Refresh)); sub.subscribesTo(q) && due < c.newestSealed()-1 {
+			if due := max(q.row.FirstEnd, sub.lastOf(q)+reading.Second(q.row.Refresh)); sub.subscribesTo(q) && due+q.row.Delay < c.newestSealed()-1 {
 				c.symptom("a subscriber waits for the window of %s that ends at %.0f", q.row.ID, at(due.Millis()))
 			}
 		}
@@ -163,14 +163,16 @@ func (c *cluster) rereadHistory() {
 	endCalm := c.expectFullyObserved()
 	c.Run(6 * s)
 	endCalm()
+	c.Run(time.Duration(c.longestDelay) * s)
 	c.logf("everything is started again, and asked about the past")
 	c.powerOff(c.machines...)()
 	var questions []*query
-	kept := max(sim.StartTime-10, c.Second()+10-reading.Second(c.city.RetentionS))
-	span := 2 + (c.Second()-kept)/8
-	for end := c.newestSealed(); end-span >= kept; end -= span {
+	kept := max(sim.StartTime-10, c.Second()+10-c.city.Schedule.Retention())
+	span := 2 + (c.Second()-c.longestDelay-kept)/8
+	for end := c.newestSealed() - c.longestDelay; end-span >= kept; end -= span {
 		questions = append(questions, c.create(api.Query{
 			Area: everywhere, Quantiles: []float64{0.1, 0.5, 0.9}, WindowS: int(span), RefreshS: 1, PatienceS: new(15.0),
+			GraceMS: int(c.times().GraceMS(c.times().Last().Delay)),
 		}, end))
 	}
 	answerTo := func(q *query) []api.Answer {
@@ -192,6 +194,7 @@ func (c *cluster) rereadHistory() {
 
 // audit checks all acks and answers against each other.
 func (c *cluster) audit() {
+	c.auditGraces()
 	for _, q := range c.queries {
 		if q.acked == nil {
 			continue
@@ -208,7 +211,7 @@ func (c *cluster) audit() {
 				stream.Got(a)
 			}
 			if !q.deleted && !q.row.Once {
-				stream.Due(c.dueThrough.Millis())
+				stream.Due((c.dueThrough - q.row.Delay).Millis())
 			} else if q.replacedBy != nil && q.lives() {
 				stream.Due(min(c.dueThrough.Millis(), q.replacedBy.row.Created-1000))
 			}

@@ -62,6 +62,7 @@ func (c *cluster) drawQuery() api.Query {
 	if c.impatient {
 		q.PatienceS = new(pick(c, 0.0, 2, 5, 5, 9))
 	}
+	q.GraceMS = c.drawGrace()
 	return q
 }
 
@@ -94,6 +95,7 @@ func (c *cluster) createAs(id string, asked api.Query, end reading.Second) *quer
 		ID: id, FirstEnd: end, Request: request,
 		Spec: view.Spec{Quantiles: asked.Quantiles, Window: asked.WindowS, Refresh: asked.RefreshS, Epsilon: asked.Epsilon, Patience: int64(*asked.PatienceS * 1000), Filter: reading.Filter{MinSpeed: minSpeed}, MinCount: asked.MinCount, Once: end != 0},
 	}}
+	q.row.Delay = reading.SecondOf(int64(max(0, asked.GraceMS-c.city.GraceMS)))
 	compileAreaAndMeasures(&q.row, asked)
 	c.queries = append(c.queries, q)
 	askedAt := c.Millis()

@@ -21,6 +21,7 @@ type senders struct {
 	sendingStopped bool // no more readings are made
 	noAttributes   bool // readings have no headings or classes
 	onSaved        func()
+	laterSenders
 }
 
 // A surge is many readings in one cell.
@@ -46,7 +47,7 @@ func (c *cluster) drive() {
 
 func (c *cluster) emit(cell grid.Cell, n int) {
 	// Most batches are fresh. Some are stamped ahead, and some race their seal.
-	age := pick(c, 0, 0, 0, 0, 0, 0, c.Between(-1500*ms, 0), c.Between(0, 2*s))
+	age := pick(c, 0, 0, 0, 0, 0, 0, c.Between(-1500*ms, 0), c.Between(0, 2*s)) + c.drawLateness()
 	batch := make([]reading.Reading, n)
 	for i := range batch {
 		batch[i] = reading.Reading{
@@ -64,9 +65,10 @@ func (c *cluster) emit(cell grid.Cell, n int) {
 		first = pick(c, stations...)
 	}
 	c.send(first, batch, age <= 0)
+	c.followUp(batch)
 	// Another station receives the batch too, or the sender asks again long after it knows.
 	if c.Chance(0.2) {
-		later := pick(c, 0, c.Between(0, 2*s), c.Between(0, time.Duration(c.city.ResendHorizonS+3)*s))
+		later := pick(c, 0, c.Between(0, 2*s), c.Between(0, time.Duration(c.city.ResendHorizonS+3)*s)) + c.drawLateness()
 		c.After(later, func() { c.send(pick(c, stations...), batch, false) })
 	}
 }
@@ -95,7 +97,7 @@ func (c *cluster) send(to *machine, batch []reading.Reading, fresh bool) {
 		}
 		waiting = false
 		c.After(c.Between(0, 600*ms), func() {
-			if len(rest) > 0 && c.Millis()-rest[0].Time < 1000*int64(c.city.ResendHorizonS) {
+			if len(rest) > 0 && c.Millis()-rest[0].Time < c.times().Horizon().Millis() {
 				c.send(pick(c, c.all(view.Station)...), rest, false)
 			}
 		})
@@ -111,6 +113,7 @@ func (c *cluster) send(to *machine, batch []reading.Reading, fresh bool) {
 		resend(batch)
 	})
 	to.Do(func(now node.Now) {
+		to := to.thisProcess()
 		to.station.Offer(now, batch, func(statuses []reading.Status) {
 			if answered {
 				c.violation("%s answers a batch twice", to.Name)
@@ -125,17 +128,18 @@ func (c *cluster) send(to *machine, batch []reading.Reading, fresh bool) {
 func (c *cluster) takeAcks(from *machine, batch []reading.Reading, statuses []reading.Status, fresh bool) (rest []reading.Reading) {
 	for i, v := range statuses {
 		r := batch[i]
-		c.record.Ack(r, v)
+		c.noteAck(from, r, v)
+		v = v.Plain()
 		c.tally["acks: "+v.String()]++
-		if v == reading.Unknown || v == reading.Shed || v == reading.Early || v == reading.Expired && from == c.wrongClock {
+		if v == reading.Unknown || v == reading.Shed || v == reading.Early || v == reading.Expired && c.hasWrongClock(from) {
 			rest = append(rest, r)
 		}
-		within := c.Millis()-r.Time < 1000*int64(c.city.ResendHorizonS-1)
+		within := c.Millis()-r.Time < (c.horizonOf(r) - 1).Millis()
 		switch {
-		case v == reading.Expired && within && c.wrongClock != from:
+		case v == reading.Expired && within && !c.hasWrongClock(from):
 			c.violation("%s calls a reading of %.3f expired", from.Name, at(r.Time))
 		case v == reading.Unknown && !fresh && c.beforeATakeover(r):
-		case v == reading.Unknown || v == reading.Shed || fresh && v != reading.Saved:
+		case v == reading.Unknown || v == reading.Shed || fresh && statuses[i] != reading.Saved:
 			c.symptom("%s calls a reading of %.3f %v", from.Name, at(r.Time), v)
 		}
 	}
@@ -144,4 +148,11 @@ func (c *cluster) takeAcks(from *machine, batch []reading.Reading, statuses []re
 		c.After(0, saved)
 	}
 	return rest
+}
+
+// thisProcess returns the machine as it is now. A process that has been superseded still answers, by its own view.
+func (m *machine) thisProcess() *machine { return new(*m) }
+
+func (c *cluster) hasWrongClock(m *machine) bool {
+	return c.wrongClock != nil && c.wrongClock.Name == m.Name
 }

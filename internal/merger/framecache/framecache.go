@@ -73,7 +73,8 @@ func (s *Store) Add(f *Frame) {
 	k := entry{f.Encoded, f.Parts, f.Delay, f.Delivered}
 	groups[f.Group] = append(groups[f.Group], k)
 	s.size += k.size()
-	for s.size > s.budget {
+	// The newest second stays, since a borrower's live frame waits here for its home's.
+	for s.size > s.budget && len(s.order) > 1 {
 		s.Forget(s.order[0] + 1)
 	}
 }

@@ -409,3 +409,14 @@ func TestALightStationThatWaitsForOthersWorkShedsOnlyWhatIsUnusualOrHopeless(t *
 		}
 	}
 }
+
+func TestDelayedReadingsAreShedBeforePunctualOnes(t *testing.T) {
+	var c Controller
+	c.NoteOffered(20_000, 0)
+	c.NoteDelayed(80_000)
+	for shed, want := range map[reading.Share][2]reading.Share{0: {0, 0}, 102: {0, 127}, 230: {130, reading.Whole}, reading.Whole: {reading.Whole, reading.Whole}} {
+		if punctual, delayed := c.Split(shed); [2]reading.Share{punctual, delayed} != want {
+			t.Errorf("%d is split into %d and %d, want %v", shed, punctual, delayed, want)
+		}
+	}
+}

@@ -143,8 +143,12 @@ func (st *Store) repair(now node.Now) time.Duration {
 		if st.writes.queuedBytes > maxWriteBytes {
 			return never // the disk is behind, and the end of a write wakes the logic
 		}
-		if st.repairs.asking || !st.ask(st.repairs.tasks[0]) {
+		if silent := st.repairs.tasks[0].peer; st.repairs.asking { // Each of its other tasks would cost a timeout too.
 			st.repairs.asking = false
+			st.repairs.tasks = slices.DeleteFunc(st.repairs.tasks, func(task *repairTask) bool { return task.peer == silent })
+			continue
+		}
+		if !st.ask(st.repairs.tasks[0]) {
 			st.repairs.tasks = st.repairs.tasks[1:]
 			continue
 		}

@@ -169,6 +169,7 @@ func (r *Router) finish(now node.Now, b *batch, all reading.Status, ack *wire.Ac
 
 	for i, run := range b.runs {
 		req := run.request
+		req.countGracesAs(r.View.City.Schedule.Later())
 		end := len(b.positions)
 		if i+1 < len(b.runs) {
 			end = b.runs[i+1].start

@@ -9,12 +9,14 @@ package router
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -88,6 +90,7 @@ type Router struct {
 // A request is the readings of one call of Offer, while some of their statuses are pending.
 type request struct {
 	statuses []reading.Status
+	graces   []schedule.Grace // the later ones, as the statuses count them
 	pending  int
 	offered  time.Duration
 	own      bool              // they are kept readings, for which no sender waits
@@ -191,6 +194,16 @@ func (r *Router) OfferWithProgress(now node.Now, readings []reading.Reading, she
 // oldBefore returns the newest second whose grace is over. A leader that is behind may still save readings of that one.
 func (r *Router) oldBefore(now node.Now) reading.Second {
 	return r.Schedule.Sealable(r.Schedule.Clock(now))
+}
+
+// countGracesAs changes the statuses so far, if the city has gained a grace while the request waits.
+func (req *request) countGracesAs(graces []schedule.Grace) {
+	for i := 0; len(req.graces) > 0 && len(req.graces) < len(graces) && i < len(req.statuses); i++ {
+		if grace, later := req.statuses[i].LaterGrace(); later {
+			req.statuses[i] = reading.SavedLater(slices.Index(graces, req.graces[grace]))
+		}
+	}
+	req.graces = graces
 }
 
 func (r *Router) answerIfDone(now node.Now, req *request) {

@@ -20,21 +20,19 @@ var le = binary.LittleEndian
 
 // A Folder holds the files of all a station's spools.
 type Folder struct {
-	// Memory is about how many bytes each spool keeps from the disk.
-	Memory int
-
+	memory   int
 	disk     disk.Folder
 	env      node.Env
 	lastFile uint64
 }
 
-// Open empties a folder, which is to have nothing but spools.
-func Open(d disk.Folder, env node.Env) (*Folder, error) {
+// Open empties a folder, which is to have nothing but spools. Each keeps about so many bytes in memory.
+func Open(d disk.Folder, env node.Env, memory int) (*Folder, error) {
 	names, err := d.List()
 	for _, name := range names {
 		_ = d.Remove(name) // or it is overwritten, or removed at the next start
 	}
-	return &Folder{Memory: 1 << 20, disk: d, env: env}, err
+	return &Folder{memory: memory, disk: d, env: env}, err
 }
 
 // New returns an empty spool.

@@ -47,7 +47,7 @@ func (s *Spool) Append(at reading.Second, b []byte) {
 }
 
 // Full reports whether the buffers wait for the disk.
-func (s *Spool) Full() bool { return s.buffered > s.folder.Memory }
+func (s *Spool) Full() bool { return s.buffered > s.folder.memory }
 
 // Err returns the failure of a write.
 func (s *Spool) Err() error { return s.err }
@@ -61,9 +61,9 @@ func (s *Spool) Spill(done func()) {
 		return cmp.Or(cmp.Compare(len(b.buffer), len(a.buffer)), cmp.Compare(a.at, b.at))
 	})
 	f := s.activeFile()
-	w := &write{file: f.number, offset: f.size, bytes: make([]byte, 0, s.buffered-s.folder.Memory/3)}
+	w := &write{file: f.number, offset: f.size, bytes: make([]byte, 0, s.buffered-s.folder.memory/3)}
 	for _, sec := range largest {
-		if s.buffered <= s.folder.Memory/2 {
+		if s.buffered <= s.folder.memory/2 {
 			break
 		}
 		s.buffered -= len(sec.buffer)

@@ -1,0 +1,61 @@
+package ledger
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/ownership"
+	"github.com/gridline/gridline/internal/model/packed"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/quantile/form"
+)
+
+func TestABorrowerSavesTheDelayedReadingsOfALoanThatItHadNotTakenInAShareOfTheirOwn(t *testing.T) {
+	c, err := city.New(city.File{BBox: []float64{0, 0, 0.01, 0.01}, CellM: 200, Stations: []city.Station{{ID: 0}, {ID: 1, Lon: 0.01}, {ID: 2, Lat: 0.01}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	const at, taken, untaken = 1000, 1, 2
+	g, cell := NewGroup(c, 1, 7).In(&epoch.Epoch{GracesMS: []int{500, 5500}}), c.CellsOf(0)[0]
+	log := func(reading.Second, []byte) bool { return true }
+	own := g.Open(at)
+	own.AddLoans([]frame.Transfer{{Cell: cell, Slots: reading.SlotOf(taken), To: 1}}, log)
+	past := Past{At: at, Graces: []reading.Second{5}}
+	past.First, _ = ReadArrivals(own.Arrivals())
+	past.Owner, _ = g.OwnerIn(&past.First)
+
+	arrival := g.Open(at + 2)
+	for vehicle, unlessLent := range map[uint64]reading.Status{taken: reading.Saved, untaken: ownership.NotOwner} {
+		_, block, r := packed.Pack(&c.Grid, &reading.Reading{Vehicle: vehicle, Time: 1000 * at, Position: c.Grid.Bounds(cell).Min}, at)
+		if past.Owner.Screen(block, r, false) != unlessLent || past.Owner.Screen(block, r, true) != reading.Saved || past.Owner.Screen(block+1, r, true) != ownership.NotOwner {
+			t.Errorf("vehicle %d is screened wrongly", vehicle)
+		}
+		arrival.AddPlain([]packed.Batch{packed.NewDelayedBatch(nil, arrival.At, block).AppendOf(at, r)}, log)
+	}
+	arrivals, _ := ReadArrivals(arrival.Arrivals())
+	if ofFrame, _ := frame.Digest(arrival.KeptFrame()); ofFrame != arrival.Digest() || arrivals.Digest() != ofFrame || g.Open(arrival.At).Digest() == ofFrame {
+		t.Error("one digest does not cover the frame and the arrivals")
+	}
+	for _, row := range arrivals.Delayed {
+		past.Delayed = append(past.Delayed, row...)
+	}
+	for _, packing := range []view.Form{view.Plain, view.Compact} {
+		f, err := form.Unpack(c, form.NewPacker(c).Pack(past.Frame(5), packing, 0))
+		if err != nil {
+			t.Fatal(err)
+		}
+		var slots []reading.Slots
+		for _, share := range f.Shares {
+			if share.Cell == cell && len(share.Speeds) == 1 {
+				slots = append(slots, share.Slots)
+			}
+		}
+		if !slices.Equal(slots, []reading.Slots{reading.SlotOf(taken), reading.SlotOf(untaken)}) {
+			t.Errorf("%v: the shares with a reading have the slots %x", packing, slots)
+		}
+	}
+}
