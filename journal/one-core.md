@@ -11,7 +11,7 @@ And the later graces would have had to be written for both.
 | option | |
 |---|---|
 | Keep Raft as a fallback for one release | Its open bugs and its forcing commands would stay, and a cluster cannot change between the two, so nobody could fall back. |
-| Delete the station, and leave its rows and messages | Quick, but a group's row would keep 39 fields, of which pairs use nine. |
+| Delete the station, and leave its rows and messages | Quick, but a group's row would keep 36 fields, of which pairs use eight. |
 | **Delete all that pairs do not reach** | Chosen. The readers of old logs and rows live on in the upgrade alone. |
 
 ## What went

@@ -21,7 +21,7 @@ func TestAStationThatWasGivenUpStopsWhenItComesBackAndNoReadingIsLost(t *testing
 }
 
 // comeBackAfterReplacement leaves readings with one station and the replacement of another, and then lets the
-// replaced process meet the third. All three logs are on these stations, so it is a leader as well as a follower.
+// replaced process meet the third. All three groups are on these stations, so it has every role.
 func comeBackAfterReplacement(t *testing.T, copyFolder bool) {
 	const upToDate, replaced, lagging = "station-0", "station-1", "station-2"
 	tc := harness.Start(t, harness.City(3), nil)
@@ -82,7 +82,7 @@ func signalAll(b *harness.Cluster, role view.Role, signal syscall.Signal) {
 	}
 }
 
-// readingsAtEveryStation are all of one second, which is a little ahead so that they outlast an election.
+// readingsAtEveryStation are all of one second, which is a little ahead so that they outlast a switch.
 func readingsAtEveryStation(t *testing.T, b *harness.Cluster, n int) (readings []client.Reading) {
 	at := time.Now().Add(time.Second)
 	stations := b.Target.City.Stations

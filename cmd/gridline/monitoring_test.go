@@ -142,7 +142,8 @@ func TestPrometheusFillsTheDashboardAndNoticesDeadNodes(t *testing.T) {
 	p.finds(`absent(ALERTS{alertname=~"Gridline(NodeDown|NoLeader|NoMerger|LogStopped|LogShortOfCopies|Unwatched)"})`)
 	kill(city.StationID(status.Groups[0].Members[0]).Name() + ".")
 	p.fires("NodeDown", "LogShortOfCopies")
-	kill(city.StationID(status.Groups[0].Members[1]).Name() + ".")
+	// Another station has joined the group by now, so it stops only if two more die together.
+	kill(city.StationID(status.Groups[0].Members[1]).Name()+".", city.StationID(status.Groups[0].Members[2]).Name()+".")
 	p.fires("LogStopped", "AnswersMissing", "ReadingsRefused")
 	kill("merger", "coordinator")
 	p.fires("NoLeader", "NoMerger")
