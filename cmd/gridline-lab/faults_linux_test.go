@@ -59,8 +59,13 @@ var bugsUnderFaults = []struct {
 }{
 	{
 		mutants.Bug{Name: "skipped-sync", Edits: []mutants.Edit{ // the log's, and only for half of each second
-			{Package: "internal/station/replica/wal", After: "s.note(records)", Code: "if !end && mutantNow().UnixMilli()%1000 < 500 { return nil }"}}},
-		// It shows only if all three members of a group have just skipped a sync. They go by one clock, so that is so in most blackouts.
+			{Package: "internal/station/pair/wal", After: "if _, err = l.file.WriteAt(l.buf, s.used); err == nil {", Code: `
+				if s.used > 0 && mutantNow().UnixMilli()%1000 < 500 {
+					l.apply(l.buf[start+prefixSize:end], s, s.used+int64(end))
+					s.used += int64(len(l.buf))
+					return nil
+				}`}}},
+		// It shows only if both of a pair have just skipped a sync. They go by one clock, so that is so in most blackouts.
 		30, "blackout", []audit.Kind{audit.Contradiction, audit.WrongCount},
 	},
 	{
@@ -70,7 +75,7 @@ var bugsUnderFaults = []struct {
 	},
 	{
 		mutants.Bug{Name: "acknowledgement-after-the-seal", Edits: []mutants.Edit{
-			{Package: "internal/station/ledger", After: "} else if !isSaved(r) {", Code: "continue"}}},
+			{Package: "internal/station/ledger", After: "status == reading.Saved && !isSaved(r) {", Code: "continue"}}},
 		1, "pause-station", []audit.Kind{audit.WrongCount},
 	},
 	{

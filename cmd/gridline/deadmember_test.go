@@ -56,8 +56,12 @@ func TestAGroupGoesOnWithoutADeadStationAndIsCompleteWhenItReturns(t *testing.T)
 			inDoubt, _ := client.NewReading("tram", restarted.Add(time.Second), d.home.Lon, d.home.Lat, 10)
 
 			var fresh client.Reading
+			var offeredInDoubt []client.Reading
 			d.Await("a new reading to be saved", func() bool {
 				fresh, _ = client.NewReading("bus", time.Now(), d.home.Lon, d.home.Lat, 10)
+				if fresh.Second() == inDoubt.Second() {
+					offeredInDoubt = append(offeredInDoubt, fresh)
+				}
 				return d.offerBriefly(fresh) == client.Saved
 			})
 			if a := d.askAbout(fresh, harness.Timeout); a.Status != api.OK {
@@ -76,8 +80,17 @@ func TestAGroupGoesOnWithoutADeadStationAndIsCompleteWhenItReturns(t *testing.T)
 			if a := d.askAbout(before, harness.Timeout); a.Status != api.OK {
 				t.Errorf("the second before the restart is %s", a.Status)
 			}
-			if a := d.askAbout(inDoubt, harness.Timeout); a.Status != api.Empty || a.Observed != 0 {
-				t.Errorf("the second that was in doubt is %s, and %v observed", a.Status, a.Observed)
+			// A writer that has lost its backup still logs readings, and the close takes its log as it stands.
+			saved := slices.DeleteFunc(offeredInDoubt, func(r client.Reading) bool { return d.offer(r) != client.Saved })
+			want := api.Empty
+			if len(saved) > 0 {
+				want = api.OK
+			}
+			if a := d.askAbout(inDoubt, harness.Timeout); a.Status != want || int(a.Count) != len(saved) || a.Observed != 0 {
+				t.Errorf("%d readings of the second that was in doubt are saved, and its answer is %+v", len(saved), a)
+			}
+			if ack := d.offer(inDoubt); ack != client.Late {
+				t.Errorf("a new reading of that second is %v", ack)
 			}
 		})
 	}
