@@ -139,7 +139,7 @@ class Aimed(Faults):
         return idle
 
     def twins_of_a_group(self):
-        """A whole group is cut off, and empty stations are started in all three names. Later the cut heals."""
+        """A whole group is cut off, and empty stations are started in all three names. That loses its disks, and it waits for autonomy_s."""
         island = self.group()
         self.move(island)
         with self.cut(island):
@@ -150,6 +150,7 @@ class Aimed(Faults):
         self.demand("F2", "the old processes stop", lambda: not any(is_running(self.local.nodes[name]["pid"]) for name in island), 2 * RESUME_S)
         self.local.forget(island)
         self.demand_service("after the cut", 2 * RESUME_S)
+        self.in_doubt = 0, now_ms()
         return "start twins of " + " ".join(island)
 
     def cut_off_half(self):
@@ -389,7 +390,7 @@ def main():
     folder = Path(tempfile.mkdtemp(prefix=f"gridline-aimed-{options.seed}-"))
     print(f"{options.fault}, {options.stations} stations, seed {options.seed}, in {folder}", flush=True)
     record = Record(folder / "record.jsonl")
-    city = Town(options.seed).city_file(options.stations)
+    city = Town(options.seed).city_file(options.stations) | ({"autonomy_s": 4 * SPELL_S} if options.fault == "twins_of_a_group" else {})
     with Local(options.program or build(folder), folder, city) as local:
         recorder, faults = Recorder(local.cluster, record, options.seed, options.rate), Aimed(local, record, options.seed)
         recorder.start(changes=False)
