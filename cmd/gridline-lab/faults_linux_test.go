@@ -80,8 +80,7 @@ var bugsUnderFaults = []struct {
 	},
 	{
 		mutants.Bug{Name: "a-remade-bin-lacks-a-second", Edits: []mutants.Edit{
-			{Package: "internal/merger/query", After: "func (q *State) appendPanes(panes []sketch.Pane, r rowSpan) []sketch.Pane {",
-				Code: "if q.Remake != nil && !q.SkipsSeconds() { r.from++ }"}}},
+			{Package: "internal/merger/recorder", After: "tallies[i] = m.binner.Tally()", Code: "results[i].From++"}}},
 		2, "lost-store", []audit.Kind{audit.WrongCount},
 	},
 	{

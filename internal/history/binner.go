@@ -28,6 +28,11 @@ func NewBinner(c *city.City, queries []*view.Query) *Binner {
 		compiled[i] = pane.Compile(&c.Grid, q, nil)
 		compiled[i].Epsilon /= 2 // The rest is left for rounding each bin.
 	}
+	return BinnerOf(c, queries, compiled)
+}
+
+// BinnerOf is NewBinner for queries that have been compiled.
+func BinnerOf(c *city.City, queries []*view.Query, compiled []*pane.Query) *Binner {
 	return &Binner{pane.NewSurvey(c, compiled), queries, c.Schedule, reading.Second(c.HistoryBinS)}
 }
 
@@ -42,17 +47,24 @@ func (b *Binner) RowOf(second, due reading.Second) (_ Row, selected bool) {
 // Bins returns the complete rows that were due in some whole bins, of which the tally has had all blocks.
 func (b *Binner) Bins(t *pane.Tally[Row], from, to reading.Second) (bins []Bin) {
 	rows := b.Rows(from, to)
-	for i, q := range b.queries {
-		for _, row := range rows {
-			sum := t.Sum(i, row)
-			if !sum.Complete() {
-				continue
-			}
-			bin := row.Bin(q.ID, q.FirstKey(), b.length, b.times.NextDueBin(row.Start, row.Due, b.length))
-			bin.Observe(sum.Facts)
-			bin.Fill(sketch.Merge(q.Epsilon, sum.Panes...))
-			bins = append(bins, bin)
+	for i := range b.queries {
+		bins = b.AppendBins(bins, t, i, rows)
+	}
+	return bins
+}
+
+// AppendBins appends those of some rows of one query that are complete.
+func (b *Binner) AppendBins(bins []Bin, t *pane.Tally[Row], query int, rows []Row) []Bin {
+	q := b.queries[query]
+	for _, row := range rows {
+		sum := t.Sum(query, row)
+		if !sum.Complete() {
+			continue
 		}
+		bin := row.Bin(q.ID, q.FirstKey(), b.length, b.times.NextDueBin(row.Start, row.Due, b.length))
+		bin.Observe(sum.Facts)
+		bin.Fill(sketch.Merge(q.Epsilon, sum.Panes...))
+		bins = append(bins, bin)
 	}
 	return bins
 }

@@ -51,9 +51,7 @@ func (w *harness) watch(q view.Query) *record {
 func (w *harness) gatewayReceives(from *host, m wire.Message) {
 	if u, ok := m.(*wire.QueryUsages); ok {
 		for _, usage := range u.Queries {
-			if isRemake := usage.Key >= 1<<63; !isRemake {
-				w.records[usage.Key].usage = usage
-			}
+			w.records[usage.Key].usage = usage
 		}
 		return
 	}

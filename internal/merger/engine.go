@@ -203,7 +203,7 @@ func (e *engine) advance(now node.Now, ticked bool) time.Duration {
 		for _, g := range e.graces {
 			g.exchange.Retry(now, e.overduePanes(now))
 		}
-		e.recorder.Tick(now, e.overduePanes(now))
+		e.recorder.Tick(e.overduePanes(now))
 		e.archiver.Tick(now, e.overduePanes(now))
 	}
 	deadline := e.answers.enforceDeadlines(now, e.queries.All(), newest)

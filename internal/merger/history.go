@@ -7,16 +7,13 @@ import (
 	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/history/archive"
 	"github.com/gridline/gridline/internal/merger/recorder"
-	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
 func (m *Merger) newRecorder(e *engine) *recorder.Recorder {
 	c := recorder.Config{
-		Env: loopback{m.env, m.config.Name, m.Receive}, Name: m.config.Name, Log: m.config.Log,
-		View: m.view, Layout: e.layout.ID, Territory: e.index, Queries: e.queries, Admit: e.admit,
-		Drop:    func(ids []string) { e.applyQueries(view.Changes[string, view.Query]{Drop: ids}) },
-		Workers: e.workers, SpareBytes: m.budget.Spare,
+		Env: m.env, Name: m.config.Name, Log: m.config.Log,
+		View: m.view, Layout: e.layout.ID, Territory: e.index, Queries: e.queries, Source: m.source, Workers: e.workers,
 		HasRoom: func() bool { return m.historyStatus().WaitingBytes < m.memory.unbuilt },
 	}
 	if m.config.Store != nil {

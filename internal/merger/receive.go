@@ -53,10 +53,6 @@ func (m *Merger) Receive(now node.Now, from string, message wire.Message) {
 		if e := m.engine(message.Layout, message.To); e != nil && e.grace(message.Delay) != nil {
 			e.grace(message.Delay).exchange.Resend(from, message, e.pending.Newest())
 		}
-	case *wire.Remakes:
-		if e := m.engine(message.Layout, message.To); e != nil {
-			e.recorder.Receive(now, message)
-		}
 	case *wire.CentreTime:
 		m.clock.Told(now, message.Stations, message.Millis)
 	case *wire.SubscribeAnswers:

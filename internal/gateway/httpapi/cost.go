@@ -34,9 +34,17 @@ const (
 func costOf(q *view.Query, crossings int) int {
 	speeds := int(min(1/q.Epsilon, float64(reading.MaxSpeed)))
 	// A window that waits keeps the seconds that come meanwhile.
-	seconds := q.Window + int(q.Delay) + int(q.Patience/1000)
+	seconds := heldSeconds(q) + int(q.Delay) + int(q.Patience/1000)
 	return 1 + crossings/crossingsPerCost + speeds/speedsPerCost + speeds*seconds/keptPerCost + len(q.Quantiles)/quantilesPerCost +
 		q.Kept/bytesPerCost + len(q.Request)/textPerCost
+}
+
+// heldSeconds is of how many seconds a merger holds a query's panes. Bins need those between its windows too.
+func heldSeconds(q *view.Query) int {
+	if q.KeepsHistory() {
+		return max(q.Window, q.Refresh)
+	}
+	return q.Window
 }
 
 // memoryOf estimates the bytes that a query will take at a merger, in a busy city.
@@ -51,7 +59,7 @@ func memoryOf(q *view.Query, cover *area.Cover, c *city.City) int {
 	}
 	panes := 0
 	for _, g := range c.Schedule.All() {
-		panes += max(0, q.Window+int(q.Delay-g.Delay))
+		panes += max(0, heldSeconds(q)+int(q.Delay-g.Delay))
 	}
 	return fixed + area.Size(q.Area) + 2*cover.Size() + cover.IndexSize() + panes*(perPane+perSpeed*int(speeds))
 }

@@ -38,15 +38,15 @@ func TestHistoryHoldsThroughAnyFaults(t *testing.T) {
 var historyBugs = []mutants.Bug{
 	bug("a-bin-lacks-a-second", "merger/query", "func (q *State) takePanesFor(b *binSum, end, giveUp reading.Second) {",
 		"if b.next < end && giveUp == LastSecond && q.Lacks(b.next) && (b.next+1)%q.bins.length != 0 { b.next++ }"),
-	bug("a-remake-takes-an-incomplete-bin", "merger/query", "complete := q.Owned && span.to <= newest+1 && q.hasAll(span)",
-		"complete = q.Owned && span.to <= newest+1 && !q.hasUnknown(span.from, span.to)"),
+	bug("a-remake-takes-an-incomplete-bin", "history", "sum := t.Sum(query, row)", "sum.Stations = nil"),
 	bug("a-bin-spends-its-bound-twice", "merger/query", "func (q *State) bin(r rowSpan, panes []sketch.Pane, facts observation.Facts) Bin {",
 		"defer func(was float64) { q.Epsilon = was }(q.Epsilon); q.Epsilon += q.PaneEpsilon"),
 	bug("a-bin-is-called-observed", "merger/query", "func (q *State) bin(r rowSpan, panes []sketch.Pane, facts observation.Facts) Bin {", "facts.Unobserved = 0"),
 	bug("a-missed-bin-is-not-remade", "merger/recorder", "func (r *Recorder) isLive(q *query.State) bool {", "return false"),
 	bug("a-lost-store-is-not-noticed", "merger/recorder", "times: r.View.City.Schedule}", "c.from = max(c.from, r.checkFrom)"),
-	bug("a-territory-takes-no-part-in-remakes", "merger/recorder", "func (r *Recorder) Receive(now node.Now, m *wire.Remakes) {", "return"),
-	bug("a-change-starts-a-new-history", "merger/query", "func (q *State) beginBins(length reading.Second) {", "if q.Remake == nil { q.Changed = nil }"),
+	bug("a-remake-reads-only-its-own-territory", "merger/recorder", "for _, home := range m.binner.Homes() {",
+		"if l := r.View.Layouts[r.Layout]; r.retired || !slices.Contains(l.Territories[r.Territory].Homes, home) { continue }"),
+	bug("a-change-starts-a-new-history", "merger/query", "func (q *State) beginBins(length reading.Second) {", "q.Changed = nil"),
 	{Name: "each-copy-of-a-bin-counts", Edits: []mutants.Edit{
 		{Package: "internal/history", After: "c := open[0]", Code: "last = key{}"},
 		{Package: "internal/history", After: "want, true, func(b *Bin) error {", Code: "done = key{}"},
@@ -62,6 +62,12 @@ type keptHistory struct {
 
 // runWithHistory is runSeed with short bins, in a store that has faults of its own, while queries are changed.
 func (c *cluster) runWithHistory() {
+	c.useStore()
+	c.Every(3*s, c.disturbHistory)
+	c.runSeed()
+}
+
+func (c *cluster) useStore() {
 	c.city.HistoryBinS = int(binS)
 	c.files = &memfiles.Store{Before: func(call, _ string) error {
 		if c.failing && (call == "write" || c.Chance(0.1)) {
@@ -69,8 +75,6 @@ func (c *cluster) runWithHistory() {
 		}
 		return nil
 	}}
-	c.Every(3*s, c.disturbHistory)
-	c.runSeed()
 }
 
 func (c *cluster) history() *history.History {
@@ -164,14 +168,17 @@ func (c *cluster) checkHistory() {
 }
 
 func (c *cluster) auditHistory(q *query, r api.HistoryRequest) []api.Answer {
-	answers := c.historyOf(q, r)
+	return c.auditSteps(q, r, c.historyOf(q, r), "history")
+}
+
+func (c *cluster) auditSteps(q *query, r api.HistoryRequest, answers []api.Answer, of string) []api.Answer {
 	c.record.History(q.acked, r, answers)
 	for _, a := range answers {
 		if a.Status == api.Incomplete {
 			continue
 		}
-		if c.tally["steps of history"]++; a.Observed < 1 {
-			c.tally["steps of history not fully observed"]++
+		if c.tally["steps of "+of]++; a.Observed < 1 {
+			c.tally["steps of "+of+" not fully observed"]++
 		}
 		if why := c.checkObserved(q, &a); why != "" {
 			c.violation("%.3f is observed of the history of %s that ends at %.0f, %s", a.Observed, a.Query, at(a.EndMS), why)

@@ -16,7 +16,7 @@ import (
 
 // expectsError reports whether the scenario justifies an error in a coordinator's log.
 func (c *cluster) expectsError(message string) bool {
-	if strings.HasPrefix(message, "cannot write history") {
+	if strings.HasPrefix(message, "cannot write history") || strings.HasPrefix(message, "cannot write the archive") {
 		return c.tally["stores failed"] > 0
 	}
 	if message == "the store has gone back" {

@@ -115,8 +115,10 @@ func (c *cluster) observe(from, to string, m wire.Message) {
 		c.tally["slot transfers"]++
 	case *wire.Panes:
 		c.tally["panes between territories"]++
-	case *wire.Remakes:
-		c.tally["remakes between territories"]++
+	case *wire.FetchRequest:
+		if len(m.Cells) > 0 && !c.answersFor(from, c.view.City.Home(m.Cells[0].First)) {
+			c.tally["remakes between territories"]++
+		}
 	case *wire.RepairReply:
 		c.tally["frames repaired"] += len(m.Frames)
 	}
@@ -331,4 +333,16 @@ func (c *cluster) expectOutage(lost []city.StationID) {
 		_, needs := c.fractionOf(c.footprintOf(q), c.offline...)
 		return needs
 	}
+}
+
+// answersFor reports whether a home is in any territory of a merger.
+func (c *cluster) answersFor(merger string, home city.StationID) bool {
+	for _, l := range c.view.Layouts {
+		if slices.ContainsFunc(l.Territories, func(t view.Territory) bool {
+			return slices.Contains(t.Mergers, merger) && slices.Contains(t.Homes, home)
+		}) {
+			return true
+		}
+	}
+	return false
 }

@@ -35,6 +35,7 @@ func (c *cluster) runScenario(scenario func(*cluster)) {
 	scenario(c)
 	c.awaitRecovery()
 	c.checkHistory()
+	c.checkArchive()
 	c.rereadHistory()
 	c.audit()
 	for _, m := range c.machines {

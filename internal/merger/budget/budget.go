@@ -318,11 +318,6 @@ func (s *Scheduler) Room() wire.MergerRoom {
 	return wire.MergerRoom{Memory: s.capacity.bytes, MemoryUsed: s.used.bytes, ShortOfCPU: s.used.work > sevenEighths(s.capacity.work)}
 }
 
-// Spare returns the bytes that could be taken without leaving less room for small queries.
-func (s *Scheduler) Spare() int {
-	return sevenEighths(limits.RoomFor(s.capacity.bytes, s.capacity.bytes)) - s.used.bytes
-}
-
 // Cores returns the measured work of the queries that are served, and the capacity for it.
 func (s *Scheduler) Cores() (used, capacity float64) {
 	return s.used.work.Seconds(), s.capacity.work.Seconds()

@@ -94,13 +94,13 @@ func compare(slots, missing reading.Slots) Result {
 	return Taken
 }
 
-// TakeAll takes either all of some shares, which are in order of cell, or none. It reports true if each was Taken.
-func (c *Coverage) TakeAll(shares []frame.Share) bool {
+// TakeAll takes either all of a group's shares, which are in order of cell, or none. It reports true if each was Taken.
+func (c *Coverage) TakeAll(group city.StationID, shares []frame.Share) bool {
 	type position struct{ home, i int }
 	positions := make([]position, 0, 128)
 	for n, s := range shares {
 		home, i, missing := c.find(s.Cell)
-		if s.Slots == 0 || s.Slots&^missing != 0 || n > 0 && shares[n-1].Cell >= s.Cell {
+		if s.Slots == 0 || s.Slots&^missing != 0 || !c.Owns(group, s.Cell, s.Slots) || n > 0 && shares[n-1].Cell >= s.Cell {
 			return false
 		}
 		positions = append(positions, position{home, i})

@@ -70,8 +70,7 @@ func (t *Table) takePart(now node.Now, p *Second, f *framecache.Frame, part *for
 
 // takeSketched takes all the shares or none, because a pane cannot be split.
 func (t *Table) takeSketched(p *Second, f *framecache.Frame, shares []frame.Share) bool {
-	foreign := func(s frame.Share) bool { return !p.Coverage.Owns(f.Group, s.Cell, s.Slots) }
-	if slices.ContainsFunc(shares, foreign) || !p.Coverage.TakeAll(shares) {
+	if !p.Coverage.TakeAll(f.Group, shares) {
 		return false
 	}
 	hasReadings := false

@@ -156,7 +156,7 @@ func (t *Table) Reset(q *State, cluster *view.Cluster, newest reading.Second) *S
 func (q *State) blank() *State {
 	fresh := &State{
 		Query: q.Query, Compiled: q.Compiled, Footprint: q.Footprint, Owner: q.Owner, Owned: q.Owned,
-		Admitted: q.Admitted, Account: q.Account, Remake: q.Remake, PaneEpsilon: q.PaneEpsilon,
+		Admitted: q.Admitted, Account: q.Account, PaneEpsilon: q.PaneEpsilon,
 		times: q.times, firstBin: q.firstBin, binLead: q.binLead, quiet: q.quiet,
 	}
 	for i := range q.Parts {

@@ -1,8 +1,7 @@
 package query
 
 import (
-	"slices"
-
+	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/model/observation"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
@@ -20,12 +19,9 @@ const (
 	BinPatience = 5
 )
 
-// A Row names the readings of one bin that were due in another, or in the same. Both are given by their starts.
-type Row struct{ Start, Due reading.Second }
-
 // A Bin is the panes of one query for one Row, all complete.
 type Bin struct {
-	Row
+	history.Row
 	NextDue reading.Second // of the bin's next row, or 0 if this is its last
 	Query   string
 	Key     uint64 // the query's first
@@ -67,17 +63,14 @@ func (b *binning) all(yield func(*binSum) bool) {
 	}
 }
 
-// SkipsSeconds reports whether some seconds are in none of the query's windows, so that its own panes cannot make bins.
-func (q *State) SkipsSeconds() bool { return q.Refresh > q.Window }
-
-// HasRow reports whether the query's history has a row, in a city whose bins have a given length.
-func (q *State) HasRow(r Row, length reading.Second) bool {
+// hasRow reports whether the query's history has a row, in a city whose bins have a given length.
+func (q *State) hasRow(r history.Row, length reading.Second) bool {
 	return r.Start >= q.firstBin && q.times.AnyDueIn(r.Start, r.Due, length)
 }
 
 // beginBins starts with the first bin of which no due second has been skipped.
 func (q *State) beginBins(length reading.Second) {
-	if !q.Owned || !q.KeepsHistory() || q.SkipsSeconds() {
+	if !q.Owned || !q.KeepsHistory() {
 		return
 	}
 	next := q.firstBin
@@ -103,7 +96,7 @@ func (q *State) takePanes(end, giveUp reading.Second) {
 func (q *State) takePanesFor(b *binSum, end, giveUp reading.Second) {
 	for length := q.bins.length; b.next < end; {
 		due := b.next / length * length
-		span := rowSpan{Row{due - b.offset, due}, length, b.next, min(end, due+length)}
+		span := rowSpan{history.Row{Start: due - b.offset, Due: due}, length, b.next, min(end, due+length)}
 		switch {
 		case q.hasAll(span):
 			b.panes = q.appendPanes(b.panes, span)
@@ -111,7 +104,7 @@ func (q *State) takePanesFor(b *binSum, end, giveUp reading.Second) {
 			if b.next = span.to; span.to < due+length {
 				return
 			}
-			if q.HasRow(span.Row, length) {
+			if q.hasRow(span.Row, length) {
 				q.bins.finished = append(q.bins.finished, q.bin(span, b.panes, b.facts))
 			}
 		case due+length > giveUp:
@@ -123,7 +116,7 @@ func (q *State) takePanesFor(b *binSum, end, giveUp reading.Second) {
 
 // A rowSpan is the part of a row that was due in a range of seconds.
 type rowSpan struct {
-	Row
+	history.Row
 	length, from, to reading.Second
 }
 
@@ -160,16 +153,13 @@ func (q *State) factsOf(r rowSpan) observation.Facts {
 }
 
 func (q *State) bin(r rowSpan, panes []sketch.Pane, facts observation.Facts) Bin {
-	return Bin{Row: r.Row, NextDue: q.times.NextDueBin(r.Start, r.Due, r.length), Query: q.historyID(), Key: q.FirstKey(), Panes: panes, Facts: facts, Bound: q.Epsilon}
+	return Bin{Row: r.Row, NextDue: q.times.NextDueBin(r.Start, r.Due, r.length), Query: q.ID, Key: q.FirstKey(), Panes: panes, Facts: facts, Bound: q.Epsilon}
 }
 
 // TakeBins returns the bins that have become complete. It must be called once a second, with the newest sealed one.
 func (q *State) TakeBins(newest reading.Second) []Bin {
-	switch {
-	case q.done:
+	if q.done {
 		return nil
-	case q.Remake != nil:
-		return q.takeRemade(newest)
 	}
 	turn := (q.Key+uint64(newest))%sumEvery == 0
 	for b := range q.bins.all {
@@ -182,34 +172,5 @@ func (q *State) TakeBins(newest reading.Second) []Bin {
 	}
 	finished := q.bins.finished
 	q.bins.finished = nil
-	return finished
-}
-
-// A Remake is what makes a one-off query count some bins of a standing query afresh. It is never answered.
-type Remake struct {
-	Of     uint64 // the standing query's key
-	ID     string // and its id
-	Length reading.Second
-	Left   []Row // those that are not complete yet, in order of Due
-}
-
-func (q *State) historyID() string {
-	if q.Remake != nil {
-		return q.Remake.ID
-	}
-	return q.ID
-}
-
-// takeRemade takes each bin as soon as it is complete, since another may never be.
-func (q *State) takeRemade(newest reading.Second) (finished []Bin) {
-	r := q.Remake
-	r.Left = slices.DeleteFunc(r.Left, func(row Row) bool {
-		span := rowSpan{row, r.Length, row.Due, row.Due + r.Length}
-		complete := q.Owned && span.to <= newest+1 && q.hasAll(span)
-		if complete {
-			finished = append(finished, q.bin(span, q.appendPanes(nil, span), q.factsOf(span)))
-		}
-		return complete
-	})
 	return finished
 }

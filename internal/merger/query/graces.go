@@ -21,7 +21,7 @@ const unbinned = LastSecond
 // useGraces is called once, before the query has any parts.
 func (q *State) useGraces(times *schedule.Schedule, binLength reading.Second) {
 	q.times, q.firstBin, q.binLead = times, q.FirstBin(binLength), unbinned
-	if len(times.Later()) > 0 && q.KeepsHistory() && !q.SkipsSeconds() {
+	if q.KeepsHistory() && (len(times.Later()) > 0 || q.Refresh > q.Window) {
 		q.binLead = reading.Second(q.Window-q.Refresh) + q.Delay - binSlack
 	}
 }
@@ -32,7 +32,7 @@ func (q *State) width(g schedule.Grace) reading.Second {
 }
 
 // InWindows reports whether the query's answers count any readings of a grace.
-func (q *State) InWindows(g schedule.Grace) bool { return q.Remake == nil && q.width(g) > 0 }
+func (q *State) InWindows(g schedule.Grace) bool { return q.width(g) > 0 }
 
 // window returns the due seconds of a grace that the next window counts. The range may be empty.
 func (q *State) window(g schedule.Grace) (from, to reading.Second) {

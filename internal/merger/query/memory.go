@@ -17,10 +17,8 @@ const EmptySize = 600 + int(unsafe.Sizeof(State{}))
 // openAccount returns the account of a query that is being admitted. It starts suspended.
 func (q *State) openAccount() Account {
 	a := Account{Service: answer.Suspended, Newcomer: true, Fixed: EmptySize}
-	if q.Remake == nil { // a remake shares these with its query
-		a.Fixed += area.Size(q.Area) + q.Compiled.Size() + q.Footprint.Size()
-		a.indexes = q.Compiled.Cover.IndexSize()
-	}
+	a.Fixed += area.Size(q.Area) + q.Compiled.Size() + q.Footprint.Size()
+	a.indexes = q.Compiled.Cover.IndexSize()
 	a.Needed, a.Reserved = a.indexes, a.indexes
 	return a
 }

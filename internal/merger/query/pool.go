@@ -78,9 +78,6 @@ type subject struct {
 }
 
 func (all subjects) add(q *State) {
-	if q.Remake != nil { // it would make its standing query keep a pool for ever
-		return
-	}
 	s := all[q.Compiled.Subject()]
 	switch s.queries++; {
 	case s.queries == 1:
@@ -95,9 +92,6 @@ func (all subjects) add(q *State) {
 }
 
 func (all subjects) remove(q *State) {
-	if q.Remake != nil {
-		return
-	}
 	s := all[q.Compiled.Subject()]
 	if s.queries--; s.queries == 0 {
 		delete(all, q.Compiled.Subject())

@@ -32,13 +32,12 @@ type State struct {
 
 	// What follows is read for every query in every second, so it is kept together.
 
-	Parts    []Part  // this territory's first, and each territory's in order of grace
-	Remake   *Remake // nil for a query from the view
-	Owned    bool    // the owner is this territory
-	Behind   bool    // it has more windows due than are answered at a time, and is in the list of such queries
-	Outgrown bool    // it was finished for lack of memory, and must be Reset
-	done     bool    // no window is left
-	initial  bool    // it is older than the Table, and has not had all its history yet
+	Parts    []Part // this territory's first, and each territory's in order of grace
+	Owned    bool   // the owner is this territory
+	Behind   bool   // it has more windows due than are answered at a time, and is in the list of such queries
+	Outgrown bool   // it was finished for lack of memory, and must be Reset
+	done     bool   // no window is left
+	initial  bool   // it is older than the Table, and has not had all its history yet
 
 	end      reading.Second // of the oldest window that is not answered yet
 	firstBin reading.Second
@@ -112,6 +111,11 @@ func (q *State) ForPanes() *view.Query {
 	return &row
 }
 
+// Outline returns a copy of what the query is, without any of what it has counted. Other goroutines may use that.
+func (q *State) Outline() *State {
+	return &State{Query: q.Query, PaneEpsilon: q.PaneEpsilon, Compiled: q.Compiled}
+}
+
 // begin chooses the first window to answer. Seconds before the cluster's first are complete and unobserved,
 // unless an earlier cluster may have saved readings of them. They are then missing for good.
 func (q *State) begin(cluster *view.Cluster, newest reading.Second) {
@@ -147,7 +151,7 @@ func (q *State) End() reading.Second { return q.end }
 func (q *State) Done() bool { return q.done }
 
 // Answers reports whether this territory has windows of the query left to answer.
-func (q *State) Answers() bool { return !q.done && q.Owned && q.Remake == nil }
+func (q *State) Answers() bool { return !q.done && q.Owned }
 
 // Local returns this territory's part in a grace. The query must not be done.
 func (q *State) Local(g schedule.Grace) *Part { return q.Part(q.Parts[0].Territory, g.Delay) }

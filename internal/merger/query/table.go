@@ -143,7 +143,7 @@ func (t *Table) Admit(compiled []*State, cluster *view.Cluster, newest reading.S
 		t.subjects.add(q)
 		q.Admitted = millis
 		q.initial = !t.loaded
-		if q.Account = q.openAccount(); t.loaded && q.Remake == nil { // Until it has been measured, it is taken to need what the coordinators allowed for.
+		if q.Account = q.openAccount(); t.loaded { // Until it has been measured, it is taken to need what the coordinators allowed for.
 			q.Account.Reserved = max(q.Account.Reserved, q.Memory-q.Account.Fixed)
 		}
 		if q.initial {
@@ -177,7 +177,7 @@ func (t *Table) Progress(from, to reading.Second) (owned, backfilling int) {
 		backfilling = owned
 	}
 	for _, q := range t.admitted {
-		if !q.Owned || q.Remake != nil {
+		if !q.Owned {
 			continue
 		}
 		owned++
@@ -188,3 +188,5 @@ func (t *Table) Progress(from, to reading.Second) (owned, backfilling int) {
 	}
 	return owned, backfilling
 }
+
+func (t *Table) binLength() reading.Second { return reading.Second(t.layout.City.HistoryBinS) }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/gridline/gridline/internal/history/archive"
@@ -52,8 +51,9 @@ type ArchiverConfig struct {
 
 type piece struct {
 	past.Extent
-	busy  bool        // it is being read or written
-	block *past.Block // once it has been read
+	busy   bool // it is being read or written
+	readAt time.Duration
+	block  *past.Block // once it has been read
 
 	// Once a reading has lacked something.
 	tries   int
@@ -65,8 +65,10 @@ type piece struct {
 const (
 	// piecesAtOnce bounds the memory and the cores that archiving takes.
 	piecesAtOnce = 3
-	maxPieces    = 1 << 14
-	readPatience = 10 * time.Second
+	// A read that takes longer than usual waits for a station, and must not hold up the others.
+	usualRead, mostWaiting = 300 * time.Millisecond, 48
+	maxPieces              = 1 << 14
+	readPatience           = 10 * time.Second
 
 	// In seconds.
 	longestRetry = 60
@@ -96,7 +98,7 @@ func (a *Archiver) Tick(now node.Now, newest reading.Second) {
 	if !state.On() {
 		a.pieces, a.listedTo, a.failure = nil, 0, nil
 	}
-	if newest == a.newest || !state.On() || a.Archive.Store == nil {
+	if !state.On() || a.Archive.Store == nil {
 		return
 	}
 	a.newest = newest
@@ -119,32 +121,48 @@ func (a *Archiver) work(now node.Now) {
 	if a.stopped || a.checking || a.failure != nil && a.newest < a.failedAt+retryAfter {
 		return
 	}
-	room, retrying := piecesAtOnce, false
+	working, waiting := 0, 0
 	for _, p := range a.pieces {
 		if !p.busy && p.block != nil {
 			a.write(p)
 		}
-		if p.busy {
-			room, retrying = room-1, retrying || p.tries > 0
+		if p.busy && p.block == nil && now.Mono-p.readAt >= usualRead {
+			waiting++
+		} else if p.busy {
+			working++
 		}
 	}
-	// New pieces go first, while the cache has their frames.
-	old := sort.Search(len(a.pieces), func(i int) bool { return a.newest < a.pieces[i].To+a.usualTime() })
-	for i := range a.pieces {
-		p, overdue := a.pieces[(old+i)%len(a.pieces)], old+i >= len(a.pieces)
-		switch {
-		case room <= 0:
+	for ; working < piecesAtOnce && working+waiting < mostWaiting; working++ {
+		p := a.next(a.Follows(now), working+waiting < mostWaiting/2)
+		if p == nil {
 			return
-		case !overdue && a.Follows(now):
-		case p.busy || p.tries > 0 && (retrying || a.newest < p.retryAt): // Those that wait for a station must not hold up the rest.
-		case overdue && a.newest >= a.checkedAt+retryAfter:
+		}
+		if a.overdue(p) && a.newest >= a.checkedAt+retryAfter {
 			a.check()
 			return
-		default:
-			room, retrying = room-1, retrying || p.tries > 0
-			a.read(now, p)
+		}
+		a.read(now, p)
+	}
+}
+
+func (a *Archiver) overdue(p *piece) bool { return a.newest >= p.To+a.usualTime() }
+
+// next chooses a piece to read: a new one, while the cache has its frames; or else the oldest that has not been tried;
+// or else the one that has waited longest to be tried again.
+func (a *Archiver) next(follows, mayRetry bool) *piece {
+	var untried, again *piece
+	for _, p := range a.pieces {
+		switch {
+		case p.busy || follows && !a.overdue(p):
+		case p.tries == 0 && !a.overdue(p):
+			return p
+		case p.tries == 0:
+			untried = cmp.Or(untried, p)
+		case mayRetry && p.retryAt <= a.newest && (again == nil || p.retryAt < again.retryAt):
+			again = p
 		}
 	}
+	return cmp.Or(untried, again)
 }
 
 // check drops the pieces that the store has already.
@@ -168,7 +186,7 @@ func (a *Archiver) check() {
 
 // read gets a piece's block. It does without a frame only after the retention, and when every station that could have it says that it has not.
 func (a *Archiver) read(now node.Now, p *piece) {
-	p.busy = true
+	p.busy, p.readAt = true, now.Mono
 	a.Source.Read(now, source.Request{Extent: p.Extent, Priority: fetch.Bulk, Patience: readPatience}, func(now node.Now, r source.Result) {
 		p.busy, p.unheard = false, r.Unheard
 		if p.lostAt = cmp.Or(p.lostAt, a.newest); r.Complete() || len(r.Unheard) > 0 {

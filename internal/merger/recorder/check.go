@@ -95,6 +95,18 @@ func (c *check) run(ctx context.Context, h *history.History) error {
 	return nil
 }
 
+// absentRows returns those of one query, in order of due time.
+func (c *check) absentRows(e *expected) (rows []history.Row) {
+	for i, absent := range e.absent {
+		for bit, offset := range c.offsets {
+			if due := e.from + reading.Second(i)*c.bin; absent&(1<<bit) != 0 {
+				rows = append(rows, history.Row{Start: due - offset, Due: due})
+			}
+		}
+	}
+	return rows
+}
+
 // oldestRetained returns the oldest due second of which the stations keep the frames of every grace.
 func (r *Recorder) oldestRetained() reading.Second {
 	return r.newest - reading.Second(r.View.City.RetentionS)

@@ -1,4 +1,4 @@
-// Package recorder writes the history of one territory's queries, and remakes the bins that the store lacks.
+// Package recorder writes one territory's part of the store: its queries' bins, and its readings for the archive (archiver.go).
 //
 // A standing query sums its own panes into bins. Both mergers of a pair do so, but the second waits a little, and writes only
 // what the first has not. The recorder keeps no list of what it has missed or failed to write: after each bin it compares the
@@ -19,6 +19,8 @@ import (
 
 	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/merger/query"
+	"github.com/gridline/gridline/internal/merger/source"
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -38,19 +40,17 @@ const (
 
 // Config is what a Recorder depends on.
 type Config struct {
-	Env        node.Env // it must be able to send to its own node
-	Name       string
-	Log        *slog.Logger
-	History    *history.History // nil if this merger has no store
-	View       *view.View
-	Layout     int64
-	Territory  int
-	Queries    *query.Table
-	Admit      func(node.Now, []*query.State)
-	Drop       func(ids []string)
-	Workers    int
-	SpareBytes func() int  // for remakes
-	HasRoom    func() bool // for more bins to wait for the store
+	Env       node.Env
+	Name      string
+	Log       *slog.Logger
+	History   *history.History // nil if this merger has no store
+	View      *view.View
+	Layout    int64
+	Territory int
+	Queries   *query.Table
+	Source    *source.Source
+	Workers   int
+	HasRoom   func() bool // for more bins to wait for the store
 }
 
 // queriesPerWorker is how many queries are worth a goroutine, since some of them add up their panes in each second.
@@ -62,7 +62,11 @@ type Recorder struct {
 	bin     reading.Second
 	offsets []reading.Second // as schedule.Schedule.BinOffsets
 	newest  reading.Second
-	remakes map[uint64]reading.Second // by key: when each was last wanted
+
+	remake      *remake        // nil unless one is at work
+	remade      []history.Bin  // by the last one, until they are written
+	remadeTo    reading.Second // the end of its span
+	failedHomes map[city.StationID]bool
 
 	queue   []batch // oldest first
 	running bool
@@ -93,11 +97,11 @@ type batch struct {
 // New returns a recorder that has yet to look at the store.
 func New(c Config) *Recorder {
 	bin := reading.Second(c.View.City.HistoryBinS)
-	return &Recorder{Config: c, bin: bin, offsets: c.View.City.Schedule.BinOffsets(bin), remakes: map[uint64]reading.Second{}}
+	return &Recorder{Config: c, bin: bin, offsets: c.View.City.Schedule.BinOffsets(bin), failedHomes: map[city.StationID]bool{}}
 }
 
 // Tick is called with the newest sealed second, once that second's answers have left.
-func (r *Recorder) Tick(now node.Now, newest reading.Second) {
+func (r *Recorder) Tick(newest reading.Second) {
 	if newest <= r.newest {
 		return
 	}
@@ -105,7 +109,6 @@ func (r *Recorder) Tick(now node.Now, newest reading.Second) {
 	all := r.Queries.All()
 	taken := make([][]query.Bin, parallel.Chunks(len(all)))
 	parallel.ForChunked(min(r.Workers, 1+len(all)/queriesPerWorker), len(all), func(chunk, i int) { taken[chunk] = append(taken[chunk], all[i].TakeBins(newest)...) })
-	r.tendRemakes()
 	if r.History == nil {
 		return
 	}
@@ -113,7 +116,6 @@ func (r *Recorder) Tick(now node.Now, newest reading.Second) {
 	if bins := slices.Concat(taken...); len(bins) > 0 && r.HasRoom() {
 		r.queue = append(r.queue, newBatch(newest, bins))
 	}
-	r.openAhead(now)
 	if !r.running && (r.failure == nil || newest >= r.began+retryAfter) {
 		r.startJob()
 	}
@@ -130,6 +132,7 @@ func newBatch(second reading.Second, bins []query.Bin) batch {
 // A job writes some batches, and then may check the store.
 type job struct {
 	batches []batch
+	remade  []history.Bin
 	check   *check
 	err     error
 }
@@ -141,32 +144,32 @@ func (r *Recorder) startJob() {
 	for n < len(r.queue) && r.queue[n].second <= due {
 		n++
 	}
-	j := &job{batches: slices.Clone(r.queue[:n]), check: r.dueCheck(due)}
-	if n > 0 || j.check != nil {
+	j := &job{batches: slices.Clone(r.queue[:n]), remade: r.remade, check: r.dueCheck(due)}
+	if n+len(j.remade) > 0 || j.check != nil {
 		r.start(j)
 	}
 }
 
 // Retire lets go of the recorder's engine, which has stopped.
 func (r *Recorder) Retire() {
-	r.Queries, r.Admit, r.Drop = nil, nil, nil
+	r.Queries, r.remake = nil, nil
 	r.retired, r.missing = true, 0
 }
 
 // Drain takes the place of Tick for a retired recorder, until it reports that no bins wait.
 // The stations may no longer have their seconds, so no other recorder could make them again.
 func (r *Recorder) Drain(now node.Now) (empty bool) {
-	if !r.running && len(r.queue) > 0 && now.Mono >= r.retryAt {
+	if !r.running && len(r.queue)+len(r.remade) > 0 && now.Mono >= r.retryAt {
 		r.retryAt = now.Mono + retryAfter*time.Second
-		r.start(&job{batches: slices.Clone(r.queue)})
+		r.start(&job{batches: slices.Clone(r.queue), remade: r.remade})
 	}
-	return len(r.queue) == 0
+	return len(r.queue)+len(r.remade) == 0
 }
 
 func (r *Recorder) start(j *job) {
 	r.running, r.began = true, r.newest
 	h, bin := r.History, r.bin
-	r.Env.Background(func() { j.run(h, bin) }, func(now node.Now) { r.finishJob(now, j) })
+	r.Env.Background(func() { j.run(h, bin) }, func(node.Now) { r.finishJob(j) })
 }
 
 func (j *job) run(h *history.History, length reading.Second) {
@@ -207,7 +210,7 @@ func (j *job) write(ctx context.Context, h *history.History, length reading.Seco
 			return err
 		}
 	}
-	return nil
+	return h.Write(ctx, j.remade)
 }
 
 func writeNew(ctx context.Context, h *history.History, all []*query.Bin, length reading.Second) error {
@@ -236,10 +239,7 @@ func writeNew(ctx context.Context, h *history.History, all []*query.Bin, length 
 }
 
 func rowOf(b *query.Bin, length reading.Second) history.Bin {
-	row := history.Bin{Query: b.Query, Generation: b.Key, StartMS: b.Start.Millis(), Seconds: int64(length), NextDueMS: b.NextDue.Millis()}
-	if b.Due != b.Start {
-		row.DueMS = b.Due.Millis()
-	}
+	row := b.Bin(b.Query, b.Key, length, b.NextDue)
 	row.Observe(b.Facts)
 	row.Fill(b.Panes[0])
 	return row
@@ -247,14 +247,14 @@ func rowOf(b *query.Bin, length reading.Second) history.Bin {
 
 type binKey struct {
 	query uint64
-	query.Row
+	history.Row
 }
 
 func keyOf(b *history.Bin) binKey {
-	return binKey{b.Generation, query.Row{Start: b.Start(), Due: b.Due()}}
+	return binKey{b.Generation, history.Row{Start: b.Start(), Due: b.Due()}}
 }
 
-func (r *Recorder) finishJob(now node.Now, j *job) {
+func (r *Recorder) finishJob(j *job) {
 	if j.err != nil && r.failure == nil {
 		r.Log.Error("cannot write history; bins are kept in memory, or made again later", "error", j.err)
 	} else if j.err == nil && r.failure != nil {
@@ -266,8 +266,11 @@ func (r *Recorder) finishJob(now node.Now, j *job) {
 		return
 	}
 	r.queue = slices.Delete(r.queue, 0, len(j.batches))
+	if len(j.remade) > 0 {
+		r.remade = nil
+	}
 	if !r.retired && j.check != nil {
-		r.remakeMissing(now, j.check)
+		r.remakeMissing(j.check)
 	}
 }
 

@@ -1,123 +1,94 @@
 package recorder
 
 import (
-	"maps"
-	"math/bits"
 	"slices"
 
+	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/merger/coverage"
+	"github.com/gridline/gridline/internal/merger/fetch"
+	"github.com/gridline/gridline/internal/merger/orders"
 	"github.com/gridline/gridline/internal/merger/pending"
 	"github.com/gridline/gridline/internal/merger/query"
+	"github.com/gridline/gridline/internal/merger/source"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/past"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
-	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/quantile/pane"
+	"github.com/gridline/gridline/internal/quantile/parallel"
 )
 
-// A bin is remade by a one-off query, which is scheduled, backfilled and exchanged between territories like any other.
-// It waits for missing stations for as long as they retain its seconds.
-
-// In seconds.
-const (
-	// remakeSpan bounds a remake's memory, unless one bin is longer.
-	remakeSpan = 300
-	// remakeLease is how long a territory keeps a remake that its owner no longer asks for.
-	remakeLease = 10
-)
-
-func (r *Recorder) span() reading.Second { return max(1, remakeSpan/r.bin) * r.bin }
-
-// open appends a new remake to a list, unless it is open already or there is no room. Its bins are then remade later.
-func (r *Recorder) open(opened []*query.State, of *query.State, from, to reading.Second) []*query.State {
-	key := query.RemakeKey(of.Key, from, to)
-	if _, exists := r.remakes[key]; !exists {
-		if (len(opened)+1)*query.EmptySize > r.SpareBytes() {
-			return opened
-		}
-		opened = append(opened, r.Queries.NewRemake(of, from, to))
-	}
-	r.remakes[key] = r.newest
-	return opened
-}
-
-func (r *Recorder) admit(now node.Now, opened []*query.State) {
-	if len(opened) > 0 {
-		r.Admit(now, opened)
-	}
-}
-
-// openAhead opens remakes for the coming seconds of the queries whose own windows skip some, so that those are counted live.
-func (r *Recorder) openAhead(now node.Now) {
-	var opened []*query.State
-	from := (r.newest + pending.LiveSeconds) / r.span() * r.span()
-	for _, q := range r.Queries.All() {
-		if q.SkipsSeconds() && q.Owned && q.KeepsHistory() && q.FirstBin(r.bin) < from+r.span() {
-			opened = r.open(opened, q, max(from, q.FirstBin(r.bin)), from+r.span())
-		}
-	}
-	r.admit(now, opened)
-}
-
-// remakeMissing opens a remake of each query's oldest missing bins. A query has only one at work at a time.
+// A remake makes the missing rows of a few bins again, for all the queries that lack any. It reads each home's blocks
+// from the source, whichever territory that is in, and sums them in the background. There is one at a time.
 //
-// While its live seconds are incomplete a remake may only hold memory, so it is put off. But those seconds may just be late,
-// for longer than the stations retain them. So after a quarter of the retention the query gets one, and no second beside it.
-func (r *Recorder) remakeMissing(now node.Now, c *check) {
+// It keeps nothing for later. Rows that stay incomplete are found missing by the next check, and tried again in their turn.
+// The homes that have failed go first then, so that no other is read for a query that cannot be completed.
+type remake struct {
+	from, to reading.Second // due seconds
+	queries  []*query.State
+	wanted   [][]history.Row // for each query
+
+	// These are made in the background.
+	binner  *history.Binner
+	tally   *pane.Tally[history.Row]
+	book    *orders.Book
+	touched map[city.StationID][]touch
+
+	left    []past.Extent   // to be read
+	reading int             // extents
+	read    []source.Result // and not yet summed
+	summing bool
+}
+
+// A touch is a query's need of one home.
+type touch struct {
+	query    int
+	needsAll bool
+}
+
+const (
+	// remakeSpan is the most seconds of one remake, unless a bin is longer.
+	remakeSpan = 300
+	// These bound a remake's memory.
+	homesAtOnce, blockRows = 4, 1 << 20
+)
+
+// remakeMissing notes what a check has found, and starts a remake if none is at work.
+//
+// While a query's live seconds are incomplete, its old ones probably are too, so it is put off. But those seconds may just be late,
+// for longer than the stations retain them. So that ends after a quarter of the retention.
+func (r *Recorder) remakeMissing(c *check) {
 	verified := r.checkFrom
 	r.checkFrom, r.checkedTo, r.checkedAt, r.missing = c.to, c.to, r.newest, 0
 	if len(c.lacking) == 0 {
+		clear(r.failedHomes)
 		return
 	}
-	coming, busy := r.coming()
-	var opened []*query.State
+	queued := map[binKey]bool{}
+	for _, batch := range r.queue {
+		for _, b := range batch.bins {
+			queued[binKey{b.Key, b.Row}] = true
+		}
+	}
+	m := &remake{}
 	for _, e := range c.lacking {
 		if r.checkFrom = min(r.checkFrom, e.from); e.from < verified {
 			r.checkFrom = 0
 		}
-		var from, to reading.Second
-		for i, absent := range e.absent {
-			start := e.from + reading.Second(i)*r.bin
-			r.missing += bits.OnesCount16(absent)
-			for bit, offset := range r.offsets {
-				if absent != 0 && coming[binKey{e.firstKey, query.Row{Start: start - offset, Due: start}}] {
-					absent &^= 1 << bit
-				}
-			}
-			switch {
-			case absent == 0:
-			case from == 0:
-				from, to = start, start+r.bin
-			case start < from+r.span():
-				to = start + r.bin
-			}
-		}
-		q := r.Queries.Find(e.key)
-		if from == 0 || q == nil || q.Suspended() {
+		q, rows := r.Queries.Find(e.key), c.absentRows(&e)
+		if r.missing += len(rows); q == nil || q.Suspended() {
 			continue
 		}
-		atWork, hasOne := busy[e.key]
-		if r.isLive(q) && !atWork || from+r.bin <= r.newest-reading.Second(r.View.City.RetentionS/4) && !hasOne {
-			opened = r.open(opened, q, from, to)
-		}
+		live := r.isLive(q)
+		rows = slices.DeleteFunc(rows, func(row history.Row) bool {
+			return queued[binKey{e.firstKey, row}] || !live && row.Due+r.bin > r.newest-reading.Second(r.View.City.RetentionS/4)
+		})
+		m.queries, m.wanted = append(m.queries, q), append(m.wanted, rows)
 	}
-	r.admit(now, opened)
-}
-
-// coming returns the bins that are queued or being remade, and for each query that has remakes, whether one is at work.
-func (r *Recorder) coming() (bins map[binKey]bool, busy map[uint64]bool) {
-	bins, busy = map[binKey]bool{}, map[uint64]bool{}
-	for _, batch := range r.queue {
-		for _, b := range batch.bins {
-			bins[binKey{b.Key, b.Row}] = true
-		}
+	if r.remake == nil && len(r.remade) == 0 && r.narrow(m) {
+		r.startRemake(m)
 	}
-	for key := range r.remakes {
-		if q := r.Queries.Find(key); q != nil && q.Owned {
-			for _, row := range q.Remake.Left {
-				bins[binKey{q.FirstKey(), row}] = true
-			}
-			busy[q.Remake.Of] = busy[q.Remake.Of] || q.Building(r.newest-r.View.City.Schedule.Retention(), r.newest-pending.LiveSeconds)
-		}
-	}
-	return bins, busy
 }
 
 // isLive reports whether a query has had all of a recent second, as far as it can tell.
@@ -125,44 +96,127 @@ func (r *Recorder) isLive(q *query.State) bool {
 	return !q.Lacks(r.newest - pending.LiveSeconds)
 }
 
-// tendRemakes drops the remakes that are over, and asks other territories for their part in the rest.
-func (r *Recorder) tendRemakes() {
-	var over []string
-	asks := map[int][]wire.QueryRange{}
-	expired := r.oldestRetained() - remakeLease
-	for _, key := range slices.Backward(slices.Sorted(maps.Keys(r.remakes))) { // the table drops its last query fastest
-		q := r.Queries.Find(key)
-		if q == nil {
-			delete(r.remakes, key)
-			continue
-		}
-		left := q.Remake.Left
-		if r.Queries.Find(q.Remake.Of) == nil || len(left) == 0 || left[len(left)-1].Due+r.bin < expired || !q.Owned && r.remakes[key] < r.newest-remakeLease {
-			delete(r.remakes, key)
-			over = append(over, q.ID)
-			continue
-		}
-		for i := 1; i < len(q.Parts); i++ {
-			territory := q.Parts[i].Territory
-			asks[territory] = append(asks[territory], wire.QueryRange{Query: q.Remake.Of, First: q.Start(), Count: q.Window})
+// narrow leaves a remake the first span after the last one's, or else the oldest. It reports whether there is any.
+func (r *Recorder) narrow(m *remake) bool {
+	oldest, next := query.LastSecond, query.LastSecond
+	for _, row := range slices.Concat(m.wanted...) {
+		if oldest = min(oldest, row.Due); row.Due >= r.remadeTo {
+			next = min(next, row.Due)
 		}
 	}
-	r.Drop(over)
-	for _, territory := range slices.Sorted(maps.Keys(asks)) {
-		for _, merger := range r.View.Layouts[r.Layout].Territories[territory].Mergers {
-			r.Env.Send(merger, &wire.Remakes{Layout: r.Layout, To: territory, Wanted: asks[territory]})
+	if m.from = next; next == query.LastSecond {
+		m.from = oldest
+	}
+	end, n := min(m.from+max(1, remakeSpan/r.bin)*r.bin, past.HourOf(m.from)+past.Hour), 0
+	for i, rows := range m.wanted {
+		if rows = slices.DeleteFunc(rows, func(row history.Row) bool { return row.Due < m.from || row.Due >= end }); len(rows) > 0 {
+			m.queries[n], m.wanted[n], m.to = m.queries[i].Outline(), rows, max(m.to, rows[len(rows)-1].Due+r.bin)
+			n++
 		}
+	}
+	m.queries, m.wanted = m.queries[:n], m.wanted[:n]
+	return n > 0
+}
+
+func (r *Recorder) startRemake(m *remake) {
+	r.remake, r.remadeTo = m, m.to
+	c, everywhere := r.View.City, r.Source.Everywhere()
+	r.Env.Background(func() { m.prepare(c, everywhere) }, func(now node.Now) {
+		for _, failed := range []bool{true, false} {
+			for _, home := range m.binner.Homes() {
+				if r.failedHomes[home] == failed {
+					m.left = append(m.left, past.Extent{Home: home, From: m.from, To: m.to})
+				}
+			}
+		}
+		r.advanceRemake(now, m)
+	})
+}
+
+func (m *remake) prepare(c *city.City, everywhere *coverage.Territory) {
+	m.book, m.touched = orders.NewBook(c, everywhere), map[city.StationID][]touch{}
+	rows, compiled := make([]*view.Query, len(m.queries)), make([]*pane.Query, len(m.queries))
+	for i, q := range m.queries {
+		rows[i], compiled[i], q.Footprint = &q.Query, q.Compiled, everywhere.Footprint(q.Compiled.Cover)
+		m.book.Add(q)
+		for home, needsAll := range q.Homes(everywhere) {
+			m.touched[home] = append(m.touched[home], touch{i, needsAll})
+		}
+	}
+	m.binner = history.BinnerOf(c, rows, compiled)
+	m.tally = m.binner.Tally()
+}
+
+func (r *Recorder) advanceRemake(now node.Now, m *remake) {
+	if m.summing || r.retired {
+		return
+	}
+	for ; len(m.left) > 0 && m.reading < homesAtOnce; m.left = m.left[1:] {
+		if !m.needs(m.left[0].Home) {
+			continue
+		}
+		m.reading++
+		r.Source.Read(now, source.Request{
+			Extent: m.left[0], Cells: m.binner.Cells(m.left[0].Home), Book: m.book, MaxRows: blockRows, Priority: fetch.Bulk, Patience: readPatience,
+		}, func(now node.Now, result source.Result) {
+			m.reading, m.read = m.reading-1, append(m.read, result)
+			r.failedHomes[result.Home] = r.failedHomes[result.Home] || !result.Complete()
+			if result.To < m.to {
+				m.left = slices.Insert(m.left, 0, past.Extent{Home: result.Home, From: result.To, To: m.to})
+			}
+			r.advanceRemake(now, m)
+		})
+	}
+	read, last := m.read, m.reading == 0
+	if len(read) == 0 && !last {
+		return
+	}
+	m.read, m.summing = nil, true
+	var bins []history.Bin
+	r.Env.Background(func() {
+		if m.sum(read, max(1, r.Workers/4)); last {
+			bins = m.bins()
+		}
+	}, func(now node.Now) {
+		if m.summing = false; last {
+			r.remake, r.remade = nil, bins
+		} else {
+			r.advanceRemake(now, m)
+		}
+	})
+}
+
+// needs reports whether any row that depends on a home may yet be complete.
+func (m *remake) needs(home city.StationID) bool {
+	return slices.ContainsFunc(m.touched[home], func(t touch) bool {
+		return slices.ContainsFunc(m.wanted[t.query], func(row history.Row) bool {
+			sum := m.tally.Sum(t.query, row)
+			return sum.Complete()
+		})
+	})
+}
+
+func (m *remake) sum(results []source.Result, workers int) {
+	tallies := make([]*pane.Tally[history.Row], len(results))
+	parallel.For(workers, len(results), func(i int) {
+		tallies[i] = m.binner.Tally()
+		tallies[i].Add(results[i].Block)
+		for _, s := range results[i].Sketched {
+			row, _ := m.binner.RowOf(s.Second, s.Due)
+			for _, t := range m.touched[s.Home] {
+				p, _ := s.Use(m.queries[t.query].Key, m.queries[t.query].PaneEpsilon, t.needsAll)
+				tallies[i].AddPane(t.query, row, p)
+			}
+		}
+	})
+	for _, t := range tallies {
+		m.tally.Merge(t)
 	}
 }
 
-// Receive opens or renews this territory's part in another's remakes.
-func (r *Recorder) Receive(now node.Now, m *wire.Remakes) {
-	var opened []*query.State
-	for _, w := range m.Wanted {
-		q, count := r.Queries.Find(w.Query), reading.Second(w.Count)
-		if q != nil && !q.Owned && q.KeepsHistory() && 0 < count && count <= r.span() && 0 < w.First && w.First <= r.newest+r.span() {
-			opened = r.open(opened, q, w.First, w.First+count)
-		}
+func (m *remake) bins() (bins []history.Bin) {
+	for i, rows := range m.wanted {
+		bins = m.binner.AppendBins(bins, m.tally, i, rows)
 	}
-	r.admit(now, opened)
+	return bins
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/quantile/form"
 )
 
 // A need is one due second of a job, in one grace. It is a fetch.Request.
@@ -49,7 +50,12 @@ func (n *need) MissingFrom(group city.StationID) []grid.Cell {
 	return n.coverage.MissingFrom(group)
 }
 
-func (n *need) Book() (_ fetch.Book, pushdown bool) { return noOrders{}, false }
+func (n *need) Book() (_ fetch.Book, pushdown bool) {
+	if n.job.Book == nil {
+		return noOrders{}, false
+	}
+	return n.job.Book, false
+}
 
 // With noOrders a station may compress frames, but leaves nothing out of them.
 type noOrders struct{}
@@ -73,6 +79,23 @@ func (n *need) take(now node.Now, group city.StationID, o *frame.Observation, sh
 	}
 	if len(t.shares) > 0 {
 		n.taken = append(n.taken, t)
+		n.progress(now)
+	}
+}
+
+// takePart takes all the shares of a sketched part or none, because a pane cannot be split.
+func (n *need) takePart(now node.Now, f *form.Frame, part *form.Part) {
+	shares := f.Shares[part.First:part.End]
+	switch {
+	case part.Reduced() && (n.job.Book == nil || !n.job.Book.Accepts(part)):
+	case part.Kind != form.Sketched:
+		n.take(now, f.Group, &f.Observation, shares)
+	case len(shares) > 0 && n.coverage.TakeAll(f.Group, shares):
+		t := takenShares{group: f.Group, observation: &f.Observation}
+		for i := range shares {
+			t.shares = append(t.shares, &shares[i])
+		}
+		n.taken, n.job.sketched = append(n.taken, t), append(n.job.sketched, Sketched{f.Second, n.due, part})
 		n.progress(now)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/gridline/gridline/internal/merger/coverage"
 	"github.com/gridline/gridline/internal/merger/fetch"
 	"github.com/gridline/gridline/internal/merger/framecache"
+	"github.com/gridline/gridline/internal/merger/orders"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
@@ -40,8 +41,9 @@ type Source struct {
 // A Request asks for one block.
 type Request struct {
 	past.Extent
-	Cells    []grid.Cell // in order; nil for all of the home's
-	MaxRows  int         // unless 0, the block ends with the second in which it has about so many
+	Cells    []grid.Cell  // in order; nil for all of the home's
+	MaxRows  int          // unless 0, the block ends with the second in which it has about so many
+	Book     *orders.Book // if set, only these queries will count the block, so a narrow link need not carry every reading
 	Priority fetch.Priority
 	Patience time.Duration // for which nothing may arrive, before the block is made without what is missing
 }
@@ -51,12 +53,21 @@ type Result struct {
 	*past.Block
 	// Unheard are the stations that may have something of what is missing. All others have said that they do not.
 	Unheard []city.StationID
+	// Sketched stands for further readings of the block. There is none without a book.
+	Sketched []Sketched
+}
+
+// Sketched is the panes that a station has made of one second in one grace. Every query of the book can use them.
+type Sketched struct {
+	Second, Due reading.Second
+	*form.Part
 }
 
 type job struct {
 	Request
 	graces     [][]*need // for each grace, by due second; nil for a second that does not have the grace
 	open       int       // needs that are not complete
+	sketched   []Sketched
 	progressAt time.Duration
 	denied     bool // some station has said that it lacks a frame
 	ended      bool
@@ -66,17 +77,21 @@ type job struct {
 // New returns an idle source.
 func New(c Config) *Source { return &Source{Config: c} }
 
-// Read calls done once, and not before it has returned. The extent must be valid, and its home one of the city's.
-func (s *Source) Read(now node.Now, r Request, done func(node.Now, Result)) {
-	c := s.View.City
+// Everywhere returns the whole city as one territory.
+func (s *Source) Everywhere() *coverage.Territory {
 	if s.everywhere == nil {
 		var homes []city.StationID
-		for _, station := range c.Stations {
+		for _, station := range s.View.City.Stations {
 			homes = append(homes, station.ID)
 		}
-		s.everywhere = coverage.NewTerritory(c, homes)
+		s.everywhere = coverage.NewTerritory(s.View.City, homes)
 	}
-	footprint := s.everywhere.Some(r.Home, r.Cells)
+	return s.everywhere
+}
+
+// Read calls done once, and not before it has returned. The extent must be valid, and its home one of the city's.
+func (s *Source) Read(now node.Now, r Request, done func(node.Now, Result)) {
+	c, footprint := s.View.City, s.Everywhere().Some(r.Home, r.Cells)
 	if r.MaxRows > 0 {
 		r.To = min(r.To, r.From+1+reading.Second(r.MaxRows*frame.ReadingSize/(1+s.everywhere.Bytes(footprint, s.Fetcher.FrameBytes))))
 	}
@@ -115,9 +130,7 @@ func (s *Source) offer(now node.Now, n *need, f *form.Frame) {
 		n.take(now, f.Group, &f.Observation, f.Shares)
 	}
 	for i := range f.Parts {
-		if part := &f.Parts[i]; !part.Reduced() {
-			n.take(now, f.Group, &f.Observation, f.Shares[part.First:part.End])
-		}
+		n.takePart(now, f, &f.Parts[i])
 	}
 	var borrowers []city.StationID
 	for _, t := range f.Transfers {
@@ -178,7 +191,10 @@ func (s *Source) endJobs(over func(*job) bool) {
 	s.jobs = slices.DeleteFunc(s.jobs, func(j *job) bool {
 		if j.ended = over(j); j.ended {
 			r := Result{Unheard: s.unheard(j)}
-			s.Env.Background(func() { r.Block = j.block() }, func(now node.Now) { j.done(now, r) })
+			s.Env.Background(func() {
+				r.Block = j.block()
+				r.Sketched = slices.DeleteFunc(j.sketched, func(s Sketched) bool { return s.Due >= r.To })
+			}, func(now node.Now) { j.done(now, r) })
 		}
 		return j.ended
 	})

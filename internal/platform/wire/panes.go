@@ -5,11 +5,10 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// Between the mergers of different territories: kinds 80 to 99.
+// Between the mergers of different territories: kinds 80 to 99, of which 82 is retired.
 func init() {
 	register[Panes](80)
 	register[PanesRequest](81)
-	register[Remakes](82)
 }
 
 // Panes carries one territory's part of some queries to the territory that answers them. Each merger of the
@@ -56,11 +55,4 @@ type PanesRequest struct {
 	From, To int
 	Wanted   []QueryRange
 	Delay    reading.Second `cbor:",omitempty"` // as in Panes
-}
-
-// Remakes asks a territory to count some bins of standing queries again, and to send their panes. It is repeated while they are wanted.
-type Remakes struct {
-	Layout int64
-	To     int
-	Wanted []QueryRange
 }

@@ -212,6 +212,11 @@ func (t *Tally[B]) numberOf(bin B) int32 {
 	return number
 }
 
+// AddPane counts readings that have been summed elsewhere.
+func (t *Tally[B]) AddPane(query int, bin B, p sketch.Pane) {
+	t.sum(query, t.numberOf(bin)).Add(Sum{Panes: []sketch.Pane{p}})
+}
+
 // Merge counts the blocks that another tally of the same survey has had.
 func (t *Tally[B]) Merge(other *Tally[B]) {
 	for key, s := range other.sums {

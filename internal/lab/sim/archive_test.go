@@ -1,0 +1,67 @@
+package sim_test
+
+import (
+	"context"
+	"log/slog"
+	"testing"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/gateway"
+	"github.com/gridline/gridline/internal/gateway/ask"
+	"github.com/gridline/gridline/internal/gateway/httpapi"
+	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/past"
+	"github.com/gridline/gridline/internal/quantile/area"
+)
+
+func TestTheArchiveHoldsThroughAnyFaults(t *testing.T) {
+	checkSomeSeeds(t, 1, 60, (*cluster).runWithArchive, []string{"steps of the archive", "steps of the archive not fully observed", "stores failed", "slot transfers"})
+}
+
+// runWithArchive is runSeed with the archive on, in a store that fails for much of the time.
+func (c *cluster) runWithArchive() {
+	c.city.ArchiveDays = 1
+	c.useStore()
+	c.Every(3*s, func() {
+		if c.failing = !c.healed && !c.storeQuiet && c.failing != c.Chance(0.15); c.failing {
+			c.tally["stores failed"]++
+		}
+	})
+	c.runSeed()
+}
+
+// noMergers leaves a question only the archive's files.
+type noMergers struct{}
+
+func (noMergers) Block(context.Context, past.Extent, []grid.Cell, int) *past.Block { return nil }
+
+// checkArchive waits until the archive has every second that was not lost, and has its answers for each query's area audited.
+func (c *cluster) checkArchive() {
+	if c.city.ArchiveDays == 0 || c.violated != "" {
+		return
+	}
+	to := c.newestSealed() / binS * binS
+	if !c.await(3*binLimit, func() bool { return c.view.Cluster.Archive.Before >= to }) && c.completeFrom <= c.view.Cluster.First {
+		c.violation("the archive has got only to %.0f", at(c.view.Cluster.Archive.Before.Millis()))
+	}
+	r := api.HistoryRequest{FromMS: (c.view.Cluster.First / binS * binS).Millis(), ToMS: to.Millis(), StepS: int64(binS)}
+	period, err := history.NewPeriod(&r, int(binS))
+	must(err)
+	source := ask.SourceOf(&c.view, c.files, slog.New(slog.DiscardHandler), c.view.City.Schedule.Cutoff(to, 0), noMergers{})
+	if c.Chance(0.5) {
+		must(source.Archive.Compact(context.Background(), to+past.Hour))
+	}
+	for _, q := range c.standing() {
+		found, err := source.Answer(context.Background(), ask.Question{Query: &q.row, Period: period}, func(float64) {})
+		must(err)
+		shown, answers := &gateway.Query{Query: q.row, BBox: area.Bounds(q.row.Area).Degrees()}, make([]api.Answer, len(found))
+		for step, a := range found {
+			answers[step] = httpapi.HistoryAnswer(shown, period, &history.Answer{Answer: a.Answer, Step: step, CutoffMS: a.CutoffMS})
+			if !a.Complete() && a.End-binS >= c.completeFrom {
+				c.violation("the archive lacks readings of %v for %s before %.0f, and has got to %.0f", a.Missing, q.row.ID, at(a.End.Millis()), at(c.view.Cluster.Archive.Before.Millis()))
+			}
+		}
+		c.auditSteps(q, r, answers, "the archive")
+	}
+}
