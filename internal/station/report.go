@@ -167,9 +167,6 @@ func (s *Station) Healthy(now node.Now) error {
 		return fmt.Errorf("its clock is %v off the other stations'", time.Duration(now.Wall-clock)*time.Millisecond)
 	}
 	for _, g := range s.groups {
-		if !slices.Contains(g.row().Members, s.ID) {
-			continue
-		}
 		if e := g.seatedEarlierProcess(); e != nil {
 			return fmt.Errorf("group %d: epoch %d, in which this station's earlier process had a seat, is not closed", g.id, e.Number)
 		}
@@ -177,7 +174,7 @@ func (s *Station) Healthy(now node.Now) error {
 			return err
 		}
 		seat := g.sitting()
-		if g.handsOverAtFullStrength(s.schedule.Second(now)) {
+		if !slices.Contains(g.row().Members, s.ID) || g.handsOverAtFullStrength(s.schedule.Second(now)) {
 			continue
 		}
 		if seat == nil {

@@ -7,7 +7,11 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/lab/long"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 // lastUnsaved has every station that runs offer group 0 a reading five times a second. It returns when the newest that was not saved was sent.
@@ -99,5 +103,45 @@ func TestAResendIsSettledAfterAllMembersAreEmptiedInTurn(t *testing.T) {
 			c.Run(2 * sec)
 			sender.want(readings, want...)
 		})
+	}
+}
+
+func TestAfterAPowerCutALongGraceDelaysNoHealthAndStillSavesTheOutage(t *testing.T) {
+	c := newCluster(t, 1, func(f *city.File) { f.GraceMS = 40_000 })
+	c.drive(c.nodes...)
+	c.Run(3 * sec)
+	for _, n := range c.nodes {
+		n.powerOff()
+	}
+	c.Run(5 * sec) // The seconds up to the mark end with the epoch.
+	taken := []reading.Reading{c.reading(0, c.Millis())}
+	c.Run(10 * sec)
+	for _, n := range c.nodes {
+		n.start()
+	}
+	c.awaitHealth(15 * sec)
+	c.nodes[1].want(taken, reading.Saved)
+}
+
+func TestAStationThatHasLostItsSeatsIsHealthyOnlyOnceItsLastEpochsAreClosed(t *testing.T) {
+	c := newCluster(t, 1, func(f *city.File) { f.GraceMS = 40_000 })
+	n := c.members(0)[1]
+	n.kill()
+	c.ask(control.Request{Drain: &n.Name})
+	c.await(30*sec, "a substitute", func() bool { return !slices.Contains(c.row(0).Members, n.id) })
+	n.start()
+	if c.await(60*sec, "its health", func() bool { return n.health() == nil }); !c.row(0).Epochs[1].Closed {
+		t.Error("it is healthy while the loss of one more member would stop an epoch")
+	}
+}
+
+func TestAFrameCanBeFetchedAsSoonAsItIsDelivered(t *testing.T) {
+	c := newCluster(t, 1)
+	c.runTo(520 * ms)
+	n, at := c.nodes[0], groupSecond{0, c.Second() - 1}
+	c.fetched[n.Name] = map[groupSecond]bool{}
+	n.Do(func(now node.Now) { n.Receive(now, mergerName, &wire.FetchRequest{From: at.second, To: at.second}) })
+	if c.Run(20 * ms); c.deliveredAt[at] == 0 || !c.fetched[n.Name][at] {
+		t.Errorf("it was delivered at %v, and fetched: %v", c.deliveredAt[at], c.fetched[n.Name][at])
 	}
 }

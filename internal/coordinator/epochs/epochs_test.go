@@ -88,6 +88,21 @@ func TestTwoMembersThatReturnTogetherGetTheirSeatsBackTogether(t *testing.T) {
 	}
 }
 
+func TestAStationThatFallsSilentBetweenTwoTicksIsNamedInNoEpoch(t *testing.T) {
+	for after := 2 * s; after < 4*s; after += s / 10 {
+		c := newCluster(t, 4)
+		powerOff(c.stations[3])
+		c.Run(2 * s)
+		c.do(control.Request{Drain: new("station-0")})
+		c.Run(replaceAfter + 10*s) // Substitutes are now looked for at every tick, in vain.
+		powerOff(c.stations[2])
+		c.Run(after)
+		c.stations[1].start()
+		c.Run(2 * s)
+		c.checkRows()
+	}
+}
+
 func atHome(c *cluster) bool {
 	for _, g := range c.state.View.Groups {
 		if slices.ContainsFunc(g.Members, func(id city.StationID) bool { return !slices.Contains(g.InitialMembers, id) }) {

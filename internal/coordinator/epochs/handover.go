@@ -91,7 +91,7 @@ func (g *group) choose() (seats []city.StationID, members []epoch.Process) {
 		stays := func(id city.StationID) bool { return g.isHeard(id) && !g.Registry.ByID[id].Draining }
 		present = s.anyone.Fill(addWhile(s.available.Fill(present), earlier, stays))
 	}
-	for _, id := range present {
+	for _, id := range addWhile(nil, present, g.isHeard) { // The seating is of the last tick.
 		members = append(members, g.processOf(id))
 	}
 	if len(members) < 2 {

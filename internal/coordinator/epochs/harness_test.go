@@ -211,6 +211,13 @@ func (c *cluster) wantNoGap(from reading.Second) {
 }
 
 func (c *cluster) checkRows() {
+	for _, g := range c.state.View.Groups {
+		for _, e := range g.Epochs {
+			if slices.Contains(e.Members, epoch.Process{}) {
+				c.Errorf("epoch %v names a process that never was", e.ID)
+			}
+		}
+	}
 	for sealed := range c.sealedBy {
 		if c.row(sealed.group).IsEmpty(sealed.second) {
 			c.Errorf("second %d of group %d was sealed, and is called empty", sealed.second-sim.StartTime, sealed.group)

@@ -16,6 +16,9 @@ const (
 // time of the group's record plus the time since it was made, whichever is later.
 func Open(epochs []Epoch, replies []Reply, now int64) (first reading.Second, ok bool) {
 	first = reading.SecondOf(now)
+	if n := len(epochs); n > 0 && len(epochs[n-1].GracesMS) > 0 { // With a long grace, the readings of an outage can still be saved.
+		first -= reading.Second(epochs[n-1].GracesMS[0] / 1000)
+	}
 	for i := range epochs {
 		e := &epochs[i]
 		first = max(first, e.First, e.End, e.Record.Second+1)
