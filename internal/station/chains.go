@@ -142,6 +142,9 @@ type recordedChains Station
 
 func (r *recordedChains) Digest(group city.StationID, second reading.Second) (digest [sha256.Size]byte, _ framestore.Proof) {
 	s, g, epochs := (*Station)(r), (*Station)(r).findGroup(group), r.view.Groups[group].Epochs
+	if r.view.Groups[group].Inherits(second) {
+		return digest, framestore.Unchained
+	}
 	i, coverage := epoch.Locate(epochs, second)
 	if coverage == epoch.Empty {
 		return digest, framestore.NoFrame
@@ -169,6 +172,13 @@ func (r *recordedChains) Digest(group city.StationID, second reading.Second) (di
 
 func (r *recordedChains) Frameless(group city.StationID, from, to reading.Second) int {
 	frameless := max(0, to+1-from)
+	if past := r.view.Groups[group].Inherited; past != nil {
+		for _, log := range past.Logs {
+			if log.Settled {
+				frameless -= max(0, min(log.End-1, to)+1-max(log.First, from))
+			}
+		}
+	}
 	for _, e := range r.view.Groups[group].Epochs {
 		last := to
 		if e.Closed || e.Fenced || r.host.Member(e.ID) == nil { // Only the members can have a frame before it is recorded.

@@ -48,12 +48,13 @@ func (s *Station) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 		return
 	}
 	h.Epochs, h.WantsTime = s.host.Status(), s.centre.Wanted(now)
+	h.OldLogs = s.old.Report()
 	if span := now.Mono - s.load.since; span >= minSpan || s.load.risesSteeply(now, s.router.Counts) {
 		s.computeRates(now, func(count int) int { return int(float64(count)/span.Seconds() + 0.5) })
 	}
 	load := s.load.rates
 	load.DroppedBefore = s.frames.GivenUp()
-	load.PendingHandoffs = max(s.frames.PendingHandoffs(), s.arrivals.PendingHandoffs())
+	load.PendingHandoffs = max(s.frames.PendingHandoffs(), s.arrivals.PendingHandoffs(), s.old.Len())
 	for _, g := range s.groups {
 		if g.answersResendsAlone(now) {
 			load.PendingHandoffs++
@@ -187,7 +188,7 @@ func (s *Station) Healthy(now node.Now) error {
 			return fmt.Errorf("group %d: epoch %d has yet to reach its first second", g.id, seat.id.Number)
 		}
 	}
-	return cmp.Or(s.frames.Restored(), s.arrivals.Restored())
+	return cmp.Or(s.old.Ready(), s.frames.Restored(), s.arrivals.Restored())
 }
 
 // seatedEarlierProcess returns an epoch that runs on without an earlier process of this station, or nil. Until it is closed,

@@ -108,6 +108,7 @@ func (s *Station) commitRound(now node.Now) {
 		}
 	}
 	s.cutLogs(now)
+	s.old.Advance(now, s.frames, s.horizon(now), s.knowsTime(now))
 	s.syncStores(now)
 	uplink, cores := s.meter.ForThePast(now, s.admission.HasRoomForThePast())
 	s.frames.Limit(uplink, cores)

@@ -89,6 +89,8 @@ func (g *group) take(now node.Now, from acks.Origin, b packed.Batch) bool {
 		return false
 	case lastDue(second, graces) < s.horizon(now) && s.knowsTime(now):
 		s.replies.Statuses(from, slices.Repeat([]reading.Status{reading.Expired}, b.Len()), nil)
+	case g.row().Inherits(second) && second >= s.view.Cluster.First:
+		return g.lookUpInherited(now, from, b)
 	case len(graces) > 0:
 		isOver := w != nil || second <= s.schedule.Sealable(s.schedule.Clock(now)) || g.hasNoEpoch(second)
 		return isOver && g.takeDelayed(now, from, b)
@@ -102,6 +104,20 @@ func (g *group) take(now node.Now, from acks.Origin, b packed.Batch) bool {
 		g.lookups.Add(now, from, b)
 	default:
 		s.replies.Statuses(from, g.ledger.Open(second).Lookup(b), nil)
+	}
+	return true
+}
+
+// lookUpInherited answers a batch from the logs of an earlier version, or reports false if those of this station cannot.
+func (g *group) lookUpInherited(now node.Now, from acks.Origin, b packed.Batch) bool {
+	s := g.station
+	switch statuses, loans := s.old.Lookup(g.id, b); {
+	case statuses == nil:
+		return false
+	case b.Second() > s.schedule.Sealable(s.schedule.Clock(now)): // Its sender is not late yet.
+		s.replies.Unknown(from)
+	default:
+		s.replies.Statuses(from, statuses, loans)
 	}
 	return true
 }
@@ -142,6 +158,11 @@ func (g *group) takers(now node.Now, b packed.Batch) []city.StationID {
 
 // holders returns the other stations that may write a second, or have it in their logs, the likeliest first.
 func (g *group) holders(now node.Now, second reading.Second) (stations []city.StationID) {
+	if g.row().Inherits(second) {
+		voters := g.row().Inherited.OldVoters()
+		turn := int(now.Mono/time.Second) % len(voters)
+		return slices.Concat(voters[turn:], voters[:turn])
+	}
 	for _, e := range slices.Backward(g.row().Epochs) {
 		first, end, writer := e.First, e.End, city.StationID(-1)
 		if m := g.station.host.Member(e.ID); m != nil && m.Role() != epoch.Stopped && m.Role() != epoch.Waiting {

@@ -41,6 +41,7 @@ import (
 	"github.com/gridline/gridline/internal/station/framestore"
 	"github.com/gridline/gridline/internal/station/ledger"
 	"github.com/gridline/gridline/internal/station/metrics"
+	"github.com/gridline/gridline/internal/station/oldlog"
 	"github.com/gridline/gridline/internal/station/pair"
 	"github.com/gridline/gridline/internal/station/rounds"
 	"github.com/gridline/gridline/internal/station/router"
@@ -82,6 +83,7 @@ type Station struct {
 	view    *view.View // nil until the first ApplyView, as is all that needs it
 
 	host     *pair.Host
+	old      *oldlog.Logs
 	frames   *framestore.Store
 	arrivals *framestore.Store
 	spools   *spool.Folder
@@ -117,8 +119,12 @@ func Open(c Config) (*Station, error) {
 	}
 	s.meter.Usage, s.admission.IdleTime = c.Usage, c.IdleTime
 	folder, err := c.Disk.Sub(LogFolder)
-	if err != nil {
+	frames, other := c.Disk.Sub("frames")
+	if err := errors.Join(err, other); err != nil {
 		return nil, fmt.Errorf("folder for the log: %w", err)
+	}
+	if s.old, err = oldlog.Open(oldlog.Config{Station: c.ID, Logs: folder, Frames: frames, Env: c.Env, Log: s.Log}); err != nil {
+		return nil, err
 	}
 	s.host, err = pair.Open(pair.Config{
 		Folder: folder, Station: c.ID, Run: c.Run, Machine: c.Machine, Env: c.Env, HeartbeatNow: s.HeartbeatNow,
@@ -148,6 +154,7 @@ func (s *Station) start(now node.Now, v *view.View) error {
 		return err
 	}
 	s.view = v
+	s.old.FollowView(v)
 	s.frames.CPUTime, s.frames.Chain, s.frames.Votes = s.CPUTime, (*recordedChains)(s), s.votes
 	s.arrivals.Needed, s.arrivals.Chain, s.arrivals.Votes = s.neededArrivals, (*recordedChains)(s), s.votes
 	s.delivery = delivery.New(delivery.Config{
@@ -173,6 +180,7 @@ func (s *Station) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	if len(u.Groups.Put)+len(u.Groups.Drop) > 0 || u.Cluster != nil {
 		s.followGroups(now, u.Groups)
 		s.frames.FollowView()
+		s.old.FollowView(v)
 		s.arrivals.FollowView()
 		for _, g := range s.groups {
 			g.followGraces()
@@ -245,7 +253,7 @@ func (s *Station) Receive(now node.Now, from string, m wire.Message) {
 	case *wire.SyncedReply:
 		s.noteSynced(from, m)
 	default:
-		_ = s.delivery.Receive(now, from, m) || s.frames.Receive(now, from, m) || s.arrivals.Receive(now, from, m)
+		_ = s.delivery.Receive(now, from, m) || s.frames.Receive(now, from, m) || s.arrivals.Receive(now, from, m) || s.old.Receive(from, m)
 	}
 }
 

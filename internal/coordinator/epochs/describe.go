@@ -48,9 +48,9 @@ func (m *Manager) DescribeStation(now node.Now, member *nodes.Member) string {
 func (m *Manager) DescribeGroup(now node.Now, id city.StationID) string {
 	g := m.openGroup(now, &state.Batch{}, id)
 	if len(g.row.Epochs) == 0 {
-		return ""
+		return m.Upgrade.Describe(id)
 	}
-	sentences := []string{g.describeNewest()}
+	sentences := []string{g.describeNewest(), m.Upgrade.Describe(id)}
 	for e := range g.row.Closing {
 		if e.End != 0 {
 			sentences = append(sentences, g.describeDoubt(e))
@@ -119,6 +119,7 @@ func (g *group) describeDoubt(e *epoch.Epoch) string {
 
 // InDoubt counts the epochs that have been followed by another, and whose last seconds are not settled.
 func (m *Manager) InDoubt() (n int) {
+	n, _ = m.Upgrade.Count()
 	for _, g := range m.View.Groups {
 		for e := range g.Closing {
 			n += count(e.End != 0)
@@ -129,6 +130,7 @@ func (m *Manager) InDoubt() (n int) {
 
 // Lost counts those of them that waiting will not settle, since all their stations have replied.
 func (m *Manager) Lost(now node.Now) (n int) {
+	_, n = m.Upgrade.Count()
 	for _, g := range m.View.Groups {
 		for e := range g.Closing {
 			w, silent := m.watches[e.ID], slices.ContainsFunc(e.Members, func(p epoch.Process) bool { return m.heard(now, p.Station) == nil })

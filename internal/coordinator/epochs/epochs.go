@@ -25,11 +25,13 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/clustertime"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/upgrade"
 )
 
 // A Manager decides the epochs of all groups, for one term of the leading coordinator.
 type Manager struct {
 	nodes.Cluster
+	Upgrade   *upgrade.Settler
 	committed *state.Progress
 
 	stations map[city.StationID]*station
@@ -53,7 +55,7 @@ type Manager struct {
 // NewManager returns the manager of a term that begins with some committed progress. It follows later changes of that.
 func NewManager(now node.Now, c nodes.Cluster, committed *state.Progress) *Manager {
 	return &Manager{
-		Cluster: c, committed: committed, records: loadRecords(now, committed), lastTick: now.Mono,
+		Cluster: c, Upgrade: upgrade.NewSettler(c.View), committed: committed, records: loadRecords(now, committed), lastTick: now.Mono,
 		stations: map[city.StationID]*station{}, seen: map[string]map[epoch.ID]epoch.Position{},
 		awaited: map[city.StationID]awaited{}, seatsOf: map[city.StationID][]city.StationID{},
 		watches: map[epoch.ID]*watch{}, news: map[city.StationID]bool{},
@@ -161,6 +163,9 @@ func (m *Manager) openGroup(now node.Now, b *state.Batch, id city.StationID) *gr
 // decideGroup takes a group through all steps. Elapsed is the time since the last tick, or 0 between ticks.
 func (m *Manager) decideGroup(now node.Now, b *state.Batch, id city.StationID, elapsed time.Duration) {
 	g := m.openGroup(now, b, id)
+	if m.Upgrade.Decide(now.Mono, reading.SecondOf(m.millis(now)), id, &g.row) {
+		state.Put(&b.Groups, id, g.row)
+	}
 	if len(g.row.Epochs) == 0 {
 		return
 	}

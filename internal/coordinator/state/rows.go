@@ -17,6 +17,7 @@ import (
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
+	"github.com/gridline/gridline/internal/upgrade"
 )
 
 // Each row of the view is one row of the store. Its key is "topic/id", and its value is the revision that wrote it, followed
@@ -119,6 +120,9 @@ func (t keyed[K, V]) each(u *view.Update, f func(string, any)) {
 func (t keyed[K, V]) decode(u *view.Update, id string, value []byte) error {
 	var row V
 	err := decoding.Unmarshal(value, &row)
+	if g, isGroup := any(&row).(*view.Group); isGroup && err == nil {
+		err = upgrade.Group(g, value)
+	}
 	Put(t.changes(u), ParseKey[K](id), row)
 	return err
 }

@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// format is the version of the stored rows.
-	format  = 2
+	// format is the version of the stored rows. Those of earlier versions can be read too.
+	format  = 3
 	headKey = "head"
 	// KeptTombstones is how many removed rows of a topic are remembered. A node that has missed more gets a full view.
 	KeptTombstones = 4096
@@ -76,10 +76,10 @@ func Load(rows []etcd.Row) (*State, error) {
 			unreadable = fmt.Errorf("stored row %q: %w", row.Key, err)
 		}
 	}
-	if s.head.Format != format {
+	if s.head.Format > format {
 		return nil, fmt.Errorf("the stored rows have format %d, and this version reads %d", s.head.Format, format)
 	}
-	if unreadable != nil {
+	if s.head.Format = format; unreadable != nil {
 		return nil, unreadable
 	}
 	for t := range s.history {

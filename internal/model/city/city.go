@@ -65,6 +65,9 @@ type File struct {
 // Fixed returns the file without the settings that may be changed later. Only the leading coordinator's values of those count.
 func (f File) Fixed() File {
 	f.CentreMbit, f.ArchiveDays, f.ArchiveMinCount = 0, 0, 0
+	if f.CommitMS == min(250, f.GraceMS/2) { // Folders of format 1 have this for a file that leaves it out.
+		f.CommitMS = min(500, f.GraceMS)
+	}
 	return f
 }
 

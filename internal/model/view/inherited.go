@@ -64,12 +64,13 @@ func (g Group) Inherits(s reading.Second) bool {
 	return g.Inherited != nil && (g.Inherited.End == 0 || s < g.Inherited.End)
 }
 
-// OldVoters returns the stations that may have an old log. Some are repeated.
+// OldVoters returns the stations that may have an old log.
 func (i *Inherited) OldVoters() (voters []city.StationID) {
-	for _, log := range slices.Backward(i.Logs) {
+	for _, log := range i.Logs {
 		voters = append(voters, log.Voters...)
 	}
-	return voters
+	slices.Sort(voters)
+	return slices.Compact(voters)
 }
 
 func (i *Inherited) keepers() []city.StationID {

@@ -85,11 +85,7 @@ func (f *folder) lockAndCheck(name string) error {
 	}
 	// The owner file guards against an operator's mistake. A damaged one must not keep the node down.
 	readable := json.Unmarshal(text, f) == nil
-	if readable && string(text) == string(f.format1OwnerText()) {
-		return errors.New("an older version wrote it in format 1, and this one reads only later ones: " +
-			"save the queries with that version's `gridline backup`, start on empty folders, and use `gridline restore`")
-	}
-	if !readable || string(text) != string(f.ownerText()) {
+	if !readable || string(text) != string(f.ownerText()) && string(text) != string(f.format1OwnerText()) {
 		f.Node, f.Cluster = name, ""
 	}
 	if f.Node != name {
@@ -125,7 +121,7 @@ func (f *folder) ownerText() []byte {
 	return fmt.Appendf(nil, `{"node": %q, "cluster": %q, "format": %d, "checksum": %d}`+"\n", f.Node, f.Cluster, ownerFormat, sum)
 }
 
-// format1OwnerText is the owner file of format 1. A missing file "format-2" would not identify that format, since a disk can lose one.
+// format1OwnerText is the owner file of format 1.
 func (f *folder) format1OwnerText() []byte {
 	sum := crc32.ChecksumIEEE([]byte(f.Node + " " + f.Cluster))
 	return fmt.Appendf(nil, `{"node": %q, "cluster": %q, "checksum": %d}`+"\n", f.Node, f.Cluster, sum)

@@ -33,7 +33,7 @@ func TestAFolderOrPortThatCannotBeUsedIsRefusedWithTheReason(t *testing.T) {
 	first.folder.close()
 	refused(options, "merger-1", "holds the data of merger-0")
 	os.WriteFile(filepath.Join(options.Dir, ownerFile), first.folder.format1OwnerText(), 0o600)
-	refused(options, "merger-0", "an older version wrote it in format 1")
+	refused(options, "merger-1", "holds the data of merger-0")
 	os.WriteFile(filepath.Join(options.Dir, "format-8"), nil, 0o600)
 	refused(options, "merger-0", "format 8")
 }

@@ -1,0 +1,133 @@
+package oldlog
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/disk"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// The copy that the coordinators choose may be on one disk only. Before anything depends on it, another voter fetches it.
+
+const (
+	chunkBytes = 64 << 10
+	// A request is repeated once a second. After so many tries the next voter is asked, from the start, since its file may differ.
+	triesEach = 3
+)
+
+type fetch struct {
+	wire.OldLogRequest
+	from  city.StationID
+	turn  int
+	tries int
+	data  []byte
+	done  bool // it is being written
+}
+
+func (l *Logs) find(id logID, last view.OldPosition) *held {
+	if i := slices.IndexFunc(l.copies, func(c *held) bool { return c.id() == id && c.last() == last }); i >= 0 {
+		return l.copies[i]
+	}
+	return nil
+}
+
+func (l *Logs) fetchChosen() {
+	l.unsettled = false
+	for _, group := range slices.Sorted(maps.Keys(l.view.Groups)) {
+		past := l.view.Groups[group].Inherited
+		if past == nil || !slices.Contains(past.Keepers, l.Station) {
+			continue
+		}
+		for _, log := range past.Logs {
+			id := logID{group, log.Number}
+			l.unsettled = l.unsettled || !log.Settled
+			if !log.Settled && log.Chosen != nil && slices.Contains(log.Voters, l.Station) && l.find(id, *log.Chosen) == nil {
+				l.ask(id, log)
+			} else {
+				delete(l.fetches, id)
+			}
+		}
+	}
+}
+
+func (l *Logs) ask(id logID, log view.OldLog) {
+	f := l.fetches[id]
+	if f != nil && f.done {
+		return
+	}
+	if f == nil || f.Last != *log.Chosen || f.tries >= triesEach || f.Offset == 0 && f.turn < len(log.Voters) {
+		others := slices.DeleteFunc(slices.Clone(log.Voters), func(id city.StationID) bool { return id == l.Station })
+		next := &fetch{OldLogRequest: wire.OldLogRequest{Group: id.group, Number: id.number, Last: *log.Chosen}}
+		if f != nil {
+			next.turn = f.turn + 1
+		}
+		next.from = others[next.turn%len(others)]
+		f, l.fetches[id] = next, next
+	}
+	f.tries++
+	l.Env.Send(f.from.Name(), &f.OldLogRequest)
+}
+
+// Receive handles m, and reports true, if it is about an old log.
+func (l *Logs) Receive(from string, m wire.Message) bool {
+	switch m := m.(type) {
+	case *wire.OldLogRequest:
+		l.serve(from, m)
+	case *wire.OldLogReply:
+		if f := l.fetches[logID{m.Group, m.Number}]; f != nil && !f.done && f.from.Name() == from && f.OldLogRequest == m.OldLogRequest {
+			l.take(f, m.Data)
+		}
+	default:
+		return false
+	}
+	return true
+}
+
+// serve answers only the log's voters, since it names vehicles.
+func (l *Logs) serve(to string, m *wire.OldLogRequest) {
+	id := logID{m.Group, m.Number}
+	c, log := l.find(id, m.Last), l.rowOf(id)
+	if asker, ok := city.StationNamed(to); !ok || c == nil || log == nil || !slices.Contains(log.Voters, asker) {
+		return
+	}
+	if c.file == nil {
+		c.file = c.encode()
+	}
+	if 0 <= m.Offset && m.Offset <= len(c.file) {
+		l.Env.Send(to, &wire.OldLogReply{OldLogRequest: *m, Data: c.file[m.Offset:min(m.Offset+chunkBytes, len(c.file))]})
+	}
+}
+
+func (l *Logs) take(f *fetch, chunk []byte) {
+	if len(chunk) > 0 {
+		f.data = append(f.data, chunk...)
+		f.Offset, f.tries = len(f.data), 0
+		l.Env.Send(f.from.Name(), &f.OldLogRequest)
+		return
+	}
+	id, c := logID{f.Group, f.Number}, decodeCopy(f.data)
+	if c == nil || c.id() != id || c.last() != f.Last {
+		f.tries = triesEach
+		return
+	}
+	// The sender may have begun from another's snapshot, so that this disk alone has some earlier readings.
+	for _, own := range l.copies {
+		earlier := own.record
+		if earlier.Entries = slices.Clone(own.Entries); own.id() == id && c.join(&earlier) {
+			c.Base.Snapshot = own.Base.Snapshot
+		}
+	}
+	c.Base.Short, f.done = false, true // It was chosen on whole evidence.
+	var err error
+	l.Env.Background(func() { err = disk.WriteFile(l.Logs, c.name(), c.encode()) }, func(node.Now) {
+		if delete(l.fetches, id); err != nil {
+			l.Log.Error("a log from before the upgrade cannot be copied to this disk", "file", c.name(), "error", err)
+		} else if l.find(id, f.Last) == nil {
+			l.copies, l.dueAt = append(l.copies, &held{logCopy: c}), 0
+		}
+	})
+}

@@ -1,0 +1,237 @@
+// Package oldlog reads the Raft logs that versions before 0.8.0 have left in a station's folder. It never adds an entry to one.
+//
+// It makes their frames, answers resends of their seconds, and deletes them after the resend horizon. Until the coordinators
+// have settled a log, only the entries that a copy knows to be committed are applied. Package upgrade has the whole procedure.
+package oldlog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/ownership"
+	"github.com/gridline/gridline/internal/model/packed"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/disk"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// Config is what Logs need of their station.
+type Config struct {
+	Station      city.StationID
+	Logs, Frames disk.Folder
+	Env          node.Env
+	Log          *slog.Logger
+}
+
+// A Store keeps frames. Adding one twice is harmless.
+type Store interface {
+	Add(node.Now, []byte) bool
+	Sync(done func(node.Now, error))
+}
+
+// Logs are a station's copies of old logs. A station that has none still reports that, and may be asked to keep one.
+type Logs struct {
+	Config
+	view      *view.View // nil until FollowView
+	copies    []*held
+	fetches   map[logID]*fetch
+	replaying bool
+	unsettled bool // some row has a log that is not settled
+	dueAt     time.Duration
+}
+
+// A held copy is one that is on the disk.
+type held struct {
+	*logCopy
+	file []byte // while others may ask for it
+
+	goal   *goal // of its last replay
+	report view.OldCopy
+	ledger *ledger // nil if it cannot be read
+	synced bool    // the store's disk has the frames of that replay
+}
+
+// A goal says how far a copy is to be applied.
+type goal struct {
+	first, end reading.Second
+	index      uint64
+	handover   reading.Second // 0 unless it is the settled copy
+}
+
+// Open brings a station's folders to the present format. It must come before anything else reads them.
+func Open(c Config) (*Logs, error) {
+	if err := errors.Join(splitWAL(c.Logs, c.Station), convertFrames(c.Frames)); err != nil {
+		return nil, fmt.Errorf("upgrading the folder: %w", err)
+	}
+	copies, err := readCopies(c.Logs)
+	if err != nil {
+		return nil, fmt.Errorf("reading the logs from before the upgrade: %w", err)
+	}
+	l := &Logs{Config: c, fetches: map[logID]*fetch{}}
+	for _, c := range copies {
+		l.copies = append(l.copies, &held{logCopy: c})
+	}
+	return l, nil
+}
+
+// FollowView must be called when the view's groups have changed.
+func (l *Logs) FollowView(v *view.View) { l.view, l.dueAt = v, 0 }
+
+// Advance does what is due. Seconds before the horizon are no longer looked up.
+func (l *Logs) Advance(now node.Now, store Store, horizon reading.Second, knowsTime bool) {
+	if now.Mono < l.dueAt || l.dueAt != 0 && len(l.copies) == 0 && !l.unsettled {
+		return
+	}
+	l.dueAt = now.Mono + time.Second
+	l.fetchChosen()
+	l.copies = slices.DeleteFunc(l.copies, func(c *held) bool {
+		log := l.rowOf(c.id())
+		if log != nil {
+			if next := l.goalOf(c, log); c.goal == nil || *c.goal != next {
+				l.replay(c, next, store)
+				return false
+			}
+			if !log.Settled || !c.synced || log.Handover == 0 || log.Handover > horizon || !knowsTime {
+				return false
+			}
+		}
+		l.Env.Background(func() { _ = remove(l.Logs, c.name()) }, func(node.Now) {}) // or after the next start
+		return true
+	})
+}
+
+func (l *Logs) rowOf(id logID) *view.OldLog {
+	if past := l.view.Groups[id.group].Inherited; past != nil {
+		if i := slices.IndexFunc(past.Logs, func(log view.OldLog) bool { return log.Number == id.number }); i >= 0 {
+			return &past.Logs[i]
+		}
+	}
+	return nil
+}
+
+func (l *Logs) goalOf(c *held, log *view.OldLog) goal {
+	g := goal{first: max(log.First, l.view.Cluster.First), end: cmp.Or(log.End, ownership.Forever), index: c.Commit}
+	if log.Settled && c.last() == *log.Chosen {
+		g.index, g.handover = c.last().Index, max(log.End, log.Handover)
+	}
+	return g
+}
+
+// replay applies a copy from its start, in the background, and gives its frames to the store.
+func (l *Logs) replay(c *held, g goal, store Store) {
+	if l.replaying {
+		return
+	}
+	l.replaying = true
+	var result replayed
+	var err error
+	place := l.view.City
+	l.Env.Background(func() { result, err = c.replayTo(g, place) }, func(now node.Now) {
+		l.replaying, l.dueAt = false, 0
+		c.goal, c.report, c.ledger, c.synced = &g, result.report, result.ledger, false
+		if err != nil {
+			l.Log.Error("a log from before the upgrade cannot be read, and counts as lost", "file", c.name(), "error", err)
+		}
+		for _, b := range result.frames {
+			store.Add(now, b)
+		}
+		var synced func(node.Now, error)
+		synced = func(_ node.Now, err error) {
+			if err != nil {
+				store.Sync(synced)
+			} else if c.goal == &g {
+				c.synced = true
+			}
+		}
+		store.Sync(synced)
+	})
+}
+
+type replayed struct {
+	report view.OldCopy
+	ledger *ledger
+	frames [][]byte
+}
+
+func (c *logCopy) replayTo(g goal, place *city.City) (r replayed, _ error) {
+	all, err := replay(c, c.last().Index, place, g.first, g.end, nil)
+	if err != nil {
+		return r, err
+	}
+	r.report = view.OldCopy{
+		Group: c.Group, Number: c.Number, Last: c.last(), Voters: c.voters(), Short: c.Base.Short,
+		Sealed: all.sealed, Used: all.firstUnused() - 1, Borrowers: all.borrowers(),
+	}
+	if all.begun != ownership.Forever {
+		r.report.Begun, r.report.Used = all.begun, max(r.report.Used, all.begun-1)
+	}
+	r.ledger, err = replay(c, g.index, place, g.first, g.end, func(b []byte) { r.frames = append(r.frames, b) })
+	if err == nil && g.handover != 0 {
+		r.ledger.finish(g.handover)
+	}
+	return r, err
+}
+
+// Report returns the station's evidence, or nil if none is wanted, or it is not ready.
+func (l *Logs) Report() *wire.OldLogs {
+	if !l.unsettled {
+		return nil
+	}
+	report := &wire.OldLogs{}
+	for _, c := range l.copies {
+		if c.goal == nil {
+			return nil
+		} else if c.ledger != nil {
+			report.Copies = append(report.Copies, c.report)
+		}
+	}
+	return report
+}
+
+// Lookup returns the statuses of a checked batch, and the loans of the cells in which some are NotOwner. It returns none unless it knows all.
+func (l *Logs) Lookup(group city.StationID, b packed.Batch) (statuses []reading.Status, loans []ownership.Transfer) {
+	var ledgers []*ledger
+	for _, c := range l.copies {
+		if c.Group == group && c.ledger != nil {
+			ledgers = append(ledgers, c.ledger)
+		}
+	}
+	for i := range b.Len() {
+		for _, ledger := range ledgers {
+			status, known := ledger.status(b, b.At(i))
+			if !known {
+				continue
+			}
+			cell := b.At(i).Cell(&ledger.city.Grid, b.Block())
+			if status == ownership.NotOwner && !slices.ContainsFunc(loans, func(t ownership.Transfer) bool { return t.Cell == cell }) {
+				loans = append(loans, ledger.lent(cell, b.Second())...)
+			}
+			statuses = append(statuses, status)
+			break
+		}
+		if len(statuses) <= i {
+			return nil, nil
+		}
+	}
+	return statuses, loans
+}
+
+// Len is the number of copies that the station still keeps. It must not be called drained while it has any.
+func (l *Logs) Len() int { return len(l.copies) }
+
+// Ready says which frames the station has yet to make or sync, or returns nil. It does not wait for a log to be settled.
+func (l *Logs) Ready() error {
+	for _, c := range l.copies {
+		if log := l.rowOf(c.id()); log != nil && (!c.synced || *c.goal != l.goalOf(c, log)) {
+			return fmt.Errorf("group %d: making the frames of its log from before the upgrade", c.Group)
+		}
+	}
+	return nil
+}

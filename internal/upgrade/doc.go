@@ -1,0 +1,15 @@
+// Package upgrade carries a cluster over from the versions that replicated by Raft, which wrote the folder formats 1 to 6.
+//
+// Their frames stay where they are. But each group's last readings are only in its Raft logs, and one disk's copy may lack
+// committed entries, or have some that were not. So the old logs are closed much as an epoch is:
+//
+//  1. A group's old row becomes a [view.Inherited] with no epochs (rows.go).
+//  2. Each station makes the frames of the entries that it knows to be committed, and reports how far its copies go (package oldlog).
+//  3. Once all but one of the voters have reported, no old process can commit any more. The coordinator then ends the old logs after
+//     every second that they or their borrowers can have used, and the group's epochs begin there (settle.go).
+//  4. Once all have, it chooses the copy with the highest term and index, as an election would. When two disks have that copy,
+//     the log is settled. Its stations apply the remaining entries, and seal the seconds up to the end as unobserved.
+//
+// Until then those seconds have no frames, and so are incomplete. Each decision is committed before anyone acts on it, and no copy is changed,
+// so any node may stop at any time. journal/upgrading-from-raft.md has the alternatives.
+package upgrade

@@ -1,0 +1,62 @@
+package upgrade
+
+import (
+	"slices"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+)
+
+// A raftRow is what is still needed of a group's old row. Each format has some of these fields.
+type raftRow struct {
+	Members, InitialMembers, Leaving, Formers []city.StationID
+	Founders                                  []city.StationID // InitialMembers in format 1
+
+	Epoch                        uint32
+	First, End, Handover, Sealed reading.Second
+	Committed                    uint64
+	Bootstrapping                bool
+	Predecessors                 []raftRow // stopped logs whose last seconds were not yet settled
+
+	Void    []view.Span                                // seconds that were sealed again after a loss
+	Vouched []struct{ End, RanThrough reading.Second } // seconds in which two logs may have saved readings
+}
+
+// Group completes a row that was decoded from some stored bytes, if an earlier version wrote those.
+func Group(g *view.Group, stored []byte) error {
+	if len(g.Epochs) > 0 || g.Inherited != nil {
+		return nil
+	}
+	var old raftRow
+	if err := cbor.Unmarshal(stored, &old); err != nil {
+		return err
+	}
+	past := &view.Inherited{}
+	for _, log := range append(old.Predecessors, old) {
+		past.Keepers = union(past.Keepers, log.Members, log.InitialMembers, log.Founders, log.Leaving, log.Formers)
+		past.Logs = append(past.Logs, view.OldLog{
+			Number: log.Epoch, First: log.First, End: log.End, Voters: union(log.Members, log.Leaving),
+			Committed: log.Committed, Unused: log.Bootstrapping, Handover: log.Handover, Sealed: log.Sealed,
+		})
+	}
+	for _, v := range old.Vouched {
+		old.Void = append(old.Void, view.Span{From: v.End, Through: v.RanThrough})
+	}
+	for _, span := range old.Void {
+		if span.From <= span.Through {
+			g.Masks = g.Masks.With(span, true)
+		}
+	}
+	if g.InitialMembers == nil {
+		g.InitialMembers = old.Founders
+	}
+	g.Inherited, g.First = past, past.Logs[0].First
+	return nil
+}
+
+func union(lists ...[]city.StationID) []city.StationID {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...))))
+}
