@@ -46,6 +46,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [Epochs at the coordinator](epochs.md) | Each group is handed over, fenced and reopened on its own stations' reports. Seats change slowly, and the members of epochs quickly. |
 | [Pairs against Raft](pairs-against-raft.md) | At full size they keep the p99 on about three quarters of the cores. On a starved host they may lose more. |
 | [Deleting the Raft core](one-core.md) | What went, what had to stay, and the line counts. The tag `last-raft` has both cores. |
+| [Upgrading from Raft](upgrading-from-raft.md) | Old logs are closed beside the epochs, on the evidence of all their voters. Old frames stay as they are, in no chain. |
 | [A review of the pair](pair-review.md) | Read against its invariants, and attacked where the model does not reach. Eight faults, none in the modelled protocol. |
 | [The writer's station](the-writer.md) | Only the writer reads the entries. Anyone else who uses a log rebuilds the second, and compares it with the seal. |
 | [Lost disks](lost-disks.md) | The coordinators record how far each log has come, and a group that has less gets a new epoch. |

@@ -30,7 +30,7 @@ import (
 
 var (
 	oldProgram  = flag.String("old", "", "the program of an earlier release, for TestAnOldProgramsClusterIsUpgraded")
-	oldArchive  = flag.String("old-archive", "", "save its folders in this file, and do not upgrade them")
+	oldArchive  = flag.String("old-archive", "", "the file in which its folders are saved, or without -old, from which they are read")
 	oldSeed     = flag.Uint64("old-seed", 1, "draws its faults, and the moment at which it is killed")
 	oldVehicles = flag.Int("old-vehicles", 2000, "how many vehicles report to it")
 	oldStations = flag.Int("old-stations", 9, "how many stations it has")

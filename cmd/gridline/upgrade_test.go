@@ -119,13 +119,16 @@ func TestFoldersOfEveryReleaseOpenWhole(t *testing.T) {
 }
 
 func TestAnOldProgramsClusterIsUpgraded(t *testing.T) {
-	if *oldProgram == "" {
-		t.Skip("it needs -old")
-	}
 	dir := t.TempDir()
-	if runOldProgram(t, dir); *oldArchive != "" {
-		packFolder(t, dir, *oldArchive)
-		return
+	switch {
+	case *oldProgram != "":
+		if runOldProgram(t, dir); *oldArchive != "" {
+			packFolder(t, dir, *oldArchive)
+		}
+	case *oldArchive != "":
+		unpackFolder(t, *oldArchive, dir)
+	default:
+		t.Skip("it needs -old or -old-archive")
 	}
 	checkUpgrade(t, dir, *upgradeTrouble, int(*oldSeed))
 }
