@@ -69,7 +69,8 @@ func belongTogether(f *frame.Frame, digest epoch.Hash, arrivals []byte) bool {
 // gracesOf returns the delays of the later graces that a second has in the group. They are those of its epoch, or if it has
 // none, of the epoch before. It reports false if the station cannot tell which epoch that is.
 func (g *group) gracesOf(at reading.Second) (delays []reading.Second, known bool) {
-	graces := g.station.view.City.Schedule.Later()
+	times := g.station.view.City.Schedule
+	graces := times.Later()
 	if !slices.ContainsFunc(graces, func(grace schedule.Grace) bool { return grace.From <= at }) || g.predates(at) {
 		return nil, true
 	}
@@ -79,7 +80,7 @@ func (g *group) gracesOf(at reading.Second) (delays []reading.Second, known bool
 	}
 	for _, grace := range graces {
 		// A group's first epoch has no members, and lists no graces.
-		if grace.From <= at && (slices.Contains(own.LaterDelays(), grace.Delay) || own.Members == nil && grace.From <= own.First) {
+		if grace.From <= at && (slices.Contains(own.GracesMS, int(times.GraceMS(grace.Delay))) || own.Members == nil && grace.From <= own.First) {
 			delays = append(delays, grace.Delay)
 		}
 	}

@@ -35,7 +35,8 @@ func (g Grace) Due(s reading.Second) reading.Second { return s + g.Delay }
 // A Schedule is a city's times. It is immutable. The zero Schedule seals each second at its end.
 type Schedule struct {
 	firstMS            int64
-	later              []Grace // in order of delay
+	later              []Grace          // in order of delay
+	delays             []reading.Second // theirs
 	horizon, retention reading.Second
 }
 
@@ -66,7 +67,10 @@ func (s Schedule) With(gracesMS []int, from reading.Second) (Schedule, error) {
 		return s, fmt.Errorf("that makes %d later graces, and the most is %d", len(later), MaxLater)
 	}
 	slices.SortFunc(later, func(a, b Grace) int { return cmp.Compare(a.Delay, b.Delay) })
-	s.later = later
+	s.later, s.delays = later, nil
+	for _, g := range later {
+		s.delays = append(s.delays, g.Delay)
+	}
 	return s, nil
 }
 
@@ -98,13 +102,8 @@ func (s Schedule) Longest() time.Duration {
 // Later returns the later graces, in order. The caller must not change them.
 func (s Schedule) Later() []Grace { return s.later }
 
-// Delays returns those of the later graces, in order.
-func (s Schedule) Delays() (delays []reading.Second) {
-	for _, g := range s.later {
-		delays = append(delays, g.Delay)
-	}
-	return delays
-}
+// Delays returns those of the later graces, in order. The caller must not change them.
+func (s Schedule) Delays() []reading.Second { return s.delays }
 
 // All returns every grace, in order.
 func (s Schedule) All() []Grace { return append([]Grace{{}}, s.later...) }

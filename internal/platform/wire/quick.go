@@ -57,15 +57,35 @@ func (r *reader) forward() *Forward {
 
 func (r *reader) acks() *Acks {
 	m := new(Acks)
-	for name := range r.names("Saved", "Shedding") {
-		if name == "Saved" {
+	for name := range r.names("Saved", "Others", "Shedding") {
+		switch name {
+		case "Saved":
 			m.Saved = list(r, func(id *uint64) { *id = r.uint(math.MaxUint64) })
-			continue
+		case "Others":
+			m.Others = list(r, r.ack)
+		default:
+			r.expect(majorArray, 3)
+			m.Shedding = &Shedding{Vehicles: reading.Share(r.uint(math.MaxUint8)), Delayed: reading.Share(r.uint(math.MaxUint8)), Old: r.bool()}
 		}
-		r.expect(majorArray, 3)
-		m.Shedding = &Shedding{Vehicles: reading.Share(r.uint(math.MaxUint8)), Delayed: reading.Share(r.uint(math.MaxUint8)), Old: r.bool()}
 	}
 	return m
+}
+
+func (r *reader) ack(a *Ack) {
+	for name := range r.names("ID", "Statuses", "Delays") {
+		switch name {
+		case "ID":
+			a.ID = r.uint(math.MaxUint64)
+		case "Statuses":
+			codes := r.take(r.head(majorBytes))
+			a.Statuses = make([]reading.Status, len(codes))
+			for i, code := range codes {
+				a.Statuses[i] = reading.Status(code)
+			}
+		default:
+			a.Delays = list(r, func(delay *reading.Second) { *delay = reading.Second(r.uint(math.MaxInt64)) })
+		}
+	}
 }
 
 // CBOR's major types (RFC 8949, section 3.1).

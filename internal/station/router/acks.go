@@ -31,8 +31,8 @@ func (r *Router) ReceiveAcks(now node.Now, from string, acks *wire.Acks) {
 			r.SetLeader(now, b.group, "")
 		}
 	}
-	for _, q := range r.queues {
-		if q.leader == from && slices.Contains(acks.NotLed, q.group) {
+	for i := 0; len(acks.NotLed) > 0 && i < len(r.queues); i++ {
+		if q := r.queues[i]; q.leader == from && slices.Contains(acks.NotLed, q.group) {
 			r.SetLeader(now, q.group, "")
 		}
 	}
@@ -42,7 +42,7 @@ func (r *Router) ReceiveAcks(now node.Now, from string, acks *wire.Acks) {
 			r.SetLeader(now, leader.Group, from)
 		}
 	}
-	if !r.expectsAcks() {
+	if r.awaited == 0 {
 		r.overdueAt = rounds.Never
 	}
 }
@@ -51,12 +51,6 @@ func (r *Router) ReceiveAcks(now node.Now, from string, acks *wire.Acks) {
 // There the proof is that the station knows the id.
 func (r *Router) mayAnswer(from string, b *batch) bool {
 	return b.queue.leader == from || r.isDistant(b.group) || r.hasVote(from, b.group) || r.View.HasPartIn(from, b.group)
-}
-
-func (r *Router) expectsAcks() bool {
-	return slices.ContainsFunc(r.queues, func(q *sendQueue) bool {
-		return slices.ContainsFunc(q.batches, func(b *batch) bool { return b.stage == sent })
-	})
 }
 
 // receiveStatuses takes the ack of a batch in which not every reading was saved, and corrects the routes by it.

@@ -39,12 +39,10 @@ type Offered struct {
 	ShedAgain    int // live ones that were shed before, and now are again
 }
 
-// hurryIfDue has the second that is closing closed again, if that ends a grace of a delayed reading.
-func (r *Router) hurryIfDue(now node.Now, closing bool, second reading.Second) {
-	if !closing {
-		return
-	}
-	if _, ends := r.View.City.Schedule.Find(r.Schedule.Sealing() - second); ends {
-		r.Schedule.NoteBatch(now, r.Schedule.Sealing())
+// noteAge has a delayed batch sent before the coming seal, if that ends the grace of a reading in it. Otherwise it waits for a round.
+func (r *Router) noteAge(now node.Now, b *batch, second reading.Second) {
+	if _, ends := r.View.City.Schedule.Find(b.second + 1 - second); ends {
+		b.neededBy = b.second + 1
+		r.Schedule.NoteBatch(now, b.neededBy)
 	}
 }

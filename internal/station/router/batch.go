@@ -44,7 +44,8 @@ type batch struct {
 	positions []int32 // of each reading in its request
 	runs      []run
 
-	old      bool // it was begun too late for its readings to be saved
+	old      bool           // it was begun too late for its readings to be saved
+	neededBy reading.Second // it is sent before the seal of this
 	stage    stage
 	sentAt   time.Duration
 	ackDue   time.Duration
@@ -93,12 +94,15 @@ func (r *Router) add(now node.Now, key batchKey, second reading.Second, record p
 	b.positions = append(b.positions, position)
 	req.pending++
 	b.queue.held++
-	b.queue.added++
+	if b.queue.added++; b.queue.added == burstShare {
+		r.crowded = append(r.crowded, b.queue)
+	}
 	r.held++
 	if b.old {
 		r.heldOld++
 	} else if b.delayed {
 		r.heldDelayed++
+		r.noteAge(now, b, second)
 	}
 	if len(b.positions) == fullBatch {
 		r.close(b)
@@ -122,8 +126,8 @@ func (r *Router) batchFor(now node.Now, key batchKey) *batch {
 			batchKey: key, id: r.ids.Uint64(), queue: q, old: key.second < r.oldBefore(now), deadline: now.Mono + untilBegun + limits.RoutingTimeout,
 			contents: packed.NewBatch(b.contents, key.second, key.block), positions: b.positions[:0], runs: b.runs[:0],
 		}
-		if key.delayed {
-			b.contents = packed.NewDelayedBatch(b.contents, key.second, key.block)
+		if b.neededBy = key.second; key.delayed {
+			b.contents, b.neededBy = packed.NewDelayedBatch(b.contents, key.second, key.block), key.second+2
 		}
 		r.batches[b.id] = b
 		r.filling[key] = b
@@ -133,6 +137,15 @@ func (r *Router) batchFor(now node.Now, key batchKey) *batch {
 	}
 	r.cache[key.hash()] = b
 	return b
+}
+
+func (r *Router) setStage(b *batch, to stage) {
+	if b.stage == sent {
+		r.awaited--
+	}
+	if b.stage = to; to == sent {
+		r.awaited++
+	}
 }
 
 // close stops a batch from taking more readings.
@@ -152,7 +165,7 @@ func (r *Router) finish(now node.Now, b *batch, all reading.Status, ack *wire.Ac
 		statuses = ack.Statuses
 	}
 	r.close(b)
-	b.stage = done
+	r.setStage(b, done)
 	delete(r.batches, b.id)
 	b.queue.held -= len(b.positions)
 	r.held -= len(b.positions)

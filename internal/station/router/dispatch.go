@@ -20,6 +20,9 @@ const (
 	// This many readings for other stations do not wait for a round. A hot station's
 	// uplink could not carry a whole round's readings between the round's two steps.
 	burstSize = 1 << 13
+	// Only groups with at least this many count, and are sent to. A station that is fed from the whole city would otherwise send every group
+	// a handful of readings many times a round.
+	burstShare = burstSize / 16
 	// A batch goes to the same leader again after this much more than a round, in case it was lost.
 	resendAfter = 550 * time.Millisecond
 	// recentSpan is how long after its last batch a group is expected to get more.
@@ -108,7 +111,7 @@ func (r *Router) Blocked() (bytes int) {
 
 func (r *Router) hasBurst() bool {
 	added := 0
-	for _, q := range r.queues {
+	for _, q := range r.crowded {
 		if q.leader != r.Self {
 			added += q.added
 		}
@@ -121,9 +124,10 @@ type Flush uint8
 
 // A round flushes remote groups in its first step, and local ones in its second.
 const (
-	flushNone   Flush = iota
-	FlushRemote       // the groups that other stations lead
-	FlushLocal        // those that this station leads
+	flushNone    Flush = iota
+	FlushRemote        // the groups that other stations lead
+	FlushLocal         // those that this station leads
+	flushCrowded       // those of a burst
 )
 
 // Wake returns when Advance next has something to do.
@@ -134,7 +138,7 @@ func (r *Router) Advance(now node.Now) {
 	switch {
 	case now.Mono < r.Wake():
 	case r.hasBurst():
-		r.Dispatch(now, FlushRemote)
+		r.Dispatch(now, flushCrowded)
 	default:
 		r.Dispatch(now, flushNone)
 	}
@@ -144,7 +148,7 @@ func (r *Router) Advance(now node.Now) {
 func (r *Router) FlushThrough(now node.Now, second reading.Second) {
 	for _, q := range r.queues {
 		for _, b := range q.batches {
-			if b.second <= second {
+			if b.neededBy <= second {
 				r.close(b)
 			}
 		}
@@ -163,10 +167,11 @@ func (r *Router) Dispatch(now node.Now, which Flush) {
 		r.expire(now, q)
 		q.blocked = 0
 		local := q.leader == r.Self
-		flush := which == FlushLocal && local || which == FlushRemote && !local
+		flush := which == FlushLocal && local || which == FlushRemote && !local || which == flushCrowded && !local && q.added >= burstShare
 		if flush {
 			r.handOn(now, q)
 			q.lately, q.added = q.lately*7/8+float64(q.added), 0
+			r.crowded = slices.DeleteFunc(r.crowded, func(other *sendQueue) bool { return other == q })
 		}
 		if len(q.shed)+len(q.refused) > 0 && q.leader == "" && r.isDistant(q.group) {
 			distant.add(now, q)
@@ -236,7 +241,7 @@ func (r *Router) sendBatches(now node.Now, q *sendQueue, out *outbox.Outbox[wire
 		if b.stage == sent {
 			overdue = overdue || b.resent || now.Mono >= b.ackDue
 			if now.Mono-b.sentAt > r.Schedule.Interval()+resendAfter && queued == 0 && !r.Strained() {
-				b.stage = ready
+				r.setStage(b, ready)
 				b.resent = true
 			}
 		}
@@ -249,7 +254,7 @@ func (r *Router) sendBatches(now node.Now, q *sendQueue, out *outbox.Outbox[wire
 			f := out.For(q.leader)
 			f.Batches = append(f.Batches, wire.ForwardedBatch{ID: b.id, Group: q.group, Batch: b.contents, Lent: b.lent})
 			room -= len(b.contents)
-			b.stage = sent
+			r.setStage(b, sent)
 			b.sentAt = now.Mono
 			b.ackDue = r.Schedule.NextCommit(now, q.group, b.second) + ackTimeout
 		}

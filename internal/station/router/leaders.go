@@ -53,7 +53,7 @@ func (r *Router) SetLeader(now node.Now, group city.StationID, leader string) {
 	r.wake = now.Mono
 	for _, b := range q.batches {
 		if b.stage == sent {
-			b.stage = ready
+			r.setStage(b, ready)
 			b.resent = false
 		}
 		// A round may have been missed, and a seal may be waiting.

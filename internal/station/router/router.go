@@ -71,6 +71,8 @@ type Router struct {
 	routes    routes
 	queues    []*sendQueue    // in order of group
 	recent    [256]*sendQueue // of those, the last to be found under the low byte of its group
+	crowded   []*sendQueue    // and those that have gained burstShare readings since their last flush
+	awaited   int             // the batches that have been sent, and wait for their acks
 	wake      time.Duration
 	overdueAt time.Duration // when an ack is next overdue
 
@@ -126,7 +128,7 @@ func (r *Router) OfferWithProgress(now node.Now, readings []reading.Reading, she
 	clock := r.Schedule.Clock(now)
 	oldest, newest := max(0, clock-r.View.City.Schedule.Horizon().Millis()), clock+limits.MaxReadingAheadMS
 	ages := r.ages(now)
-	oldBefore, closing := ages.live, r.Schedule.IsClosing(ages.live+1)
+	oldBefore := ages.live
 	urgentBefore := clock - (ages.live - ages.delayed).Millis() - 1000*int64(r.View.City.ResendHorizonS)/urgentDivisor
 	r.shedLive.keep(oldBefore, reading.SecondOf(newest))
 	liveFrom := oldBefore.Millis()
@@ -166,7 +168,6 @@ func (r *Router) OfferWithProgress(now node.Now, readings []reading.Reading, she
 				offered.Old++
 			} else if key.delayed {
 				offered.Delayed++
-				r.hurryIfDue(now, closing, second)
 			}
 			if r.sheds(now, shedding, key, in.Vehicle, old, in.Time < urgentBefore) {
 				r.Counts.NotAdmitted++

@@ -58,6 +58,8 @@ func (r *Router) sheds(now node.Now, own wire.Shedding, key batchKey, vehicle ui
 func (r *Router) noteShedding(now node.Now, from string, asked wire.Shedding) {
 	if asked != (wire.Shedding{}) {
 		r.sheddingUntil = now.Mono + sheddingLease
+	} else if now.Mono >= r.sheddingUntil {
+		return
 	}
 	for _, q := range r.queues {
 		if q.leader == from {
