@@ -49,7 +49,7 @@ var historyBugs = []mutants.Bug{
 	bug("a-change-starts-a-new-history", "merger/query", "func (q *State) beginBins(length reading.Second) {", "q.Changed = nil"),
 	{Name: "each-copy-of-a-bin-counts", Edits: []mutants.Edit{
 		{Package: "internal/history", After: "c := open[0]", Code: "last = key{}"},
-		{Package: "internal/history", After: "want, true, func(b *Bin) error {", Code: "done = key{}"},
+		{Package: "internal/history", After: "files, want, true, func(b *Bin) error {", Code: "done = key{}"},
 	}},
 }
 
