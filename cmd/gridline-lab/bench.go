@@ -38,6 +38,7 @@ type cityFlags struct {
 	GraceMS       int        `help:"Time from a second's end to its seal."`
 	LaterGracesMS []int      `help:"The city's later graces, in place of the profile's."`
 	Retention     flags.Span `placeholder:"SPAN" help:"How long frames are kept. It must hold the longest window, which is 900 s unless --window is given."`
+	ArchiveDays   int        `placeholder:"N" help:"Turn the archive of readings on."`
 	HistoryBin    flags.Span `placeholder:"SPAN" help:"Length of a bin of history. The default, 300 s, is longer than a run."`
 }
 
@@ -57,7 +58,7 @@ func (f *cityFlags) city() (*city.City, error) {
 		file.LaterGracesMS = f.LaterGracesMS
 	}
 	file.RetentionS = int(f.Retention)
-	file.HistoryBinS = int(f.HistoryBin)
+	file.HistoryBinS, file.ArchiveDays = int(f.HistoryBin), f.ArchiveDays
 	return city.New(file)
 }
 

@@ -177,9 +177,14 @@ func (h *questionHandlers) compileQuestion(ctx context.Context, question api.Que
 	if err := checkMillis("body.end_ms", question.EndMS); err != nil {
 		return q, false, err
 	}
+	window, archived := question.WindowS, h.backend.archive().On()
+	if archived { // It may be longer than the retention.
+		question.WindowS = min(window, c.RetentionS)
+	}
 	if q, err = h.compileArea(ctx, question, c); err != nil {
 		return q, false, err
 	}
+	q.Window = window
 	var millis int64
 	if err := h.backend.do(func(now node.Now) error { millis = h.backend.Millis(now); return h.backend.Ready(now) }); err != nil {
 		return q, false, err
@@ -190,10 +195,10 @@ func (h *questionHandlers) compileQuestion(ctx context.Context, question api.Que
 	}
 	q.Delay = c.Schedule.RecentEnd(q.FirstEnd, millis) - q.FirstEnd
 	present := reading.SecondOf(millis)
-	switch retained = question.EndMS == 0 || q.FirstEnd-reading.Second(q.Window) >= present-c.Schedule.Retention(); {
+	switch retained = question.EndMS == 0 && window <= c.RetentionS || q.FirstEnd-reading.Second(q.Window) >= present-c.Schedule.Retention(); {
 	case q.FirstEnd > present+2:
 		err = invalid("body.end_ms", "%d is in the future; the cluster's time is %d", question.EndMS, millis)
-	case !retained && !h.backend.archive().On():
+	case !retained && !archived:
 		err = invalid("body.end_ms", "the window begins over %d s ago, and older readings are not kept", c.Schedule.Retention())
 	}
 	return q, retained, err

@@ -43,11 +43,10 @@ func (d *decoder) decode(g *grid.Grid, hour reading.Second, group *rowGroup, dat
 		cell, _, _ := g.Locate(grid.Point{X: lons[i], Y: lats[i]})
 		first, bounds := i, g.Bounds(cell)
 		for ; i < len(d.rows) && bounds.Contains(grid.Point{X: lons[i], Y: lats[i]}); i++ {
-			d.rows[i] = past.Row{
-				X: uint16(lons[i] - bounds.Min.X), Y: uint16(lats[i] - bounds.Min.Y), Speed: reading.Speed(speeds[i]),
-				Attributes: reading.AttributesOf(reading.Heading(headings[i]+1), reading.Class(classes[i])),
-				Due:        uint16(d.seconds[i] + int64(delays[i]) - int64(hour)), Delay: uint16(delays[i]),
-			}
+			r := &d.rows[i] // Field by field, since copying a row that was just put together stalls the processor.
+			r.X, r.Y, r.Speed = uint16(lons[i]-bounds.Min.X), uint16(lats[i]-bounds.Min.Y), reading.Speed(speeds[i])
+			r.Attributes = reading.AttributesOf(reading.Heading(headings[i]+1), reading.Class(classes[i]))
+			r.Due, r.Delay = uint16(d.seconds[i]+int64(delays[i])-int64(hour)), uint16(delays[i])
 		}
 		if i == first {
 			return nil, damaged("a reading lies outside the city")

@@ -11,7 +11,7 @@ import (
 
 // A binnedRow is a reading with the number of its bin.
 type binnedRow struct {
-	x, y       uint16
+	position   uint32 // x, and above it y: with four fields a row stays in registers
 	speed      reading.Speed
 	attributes reading.Attributes
 	bin        int32
@@ -57,7 +57,7 @@ func (s *sorter) makeShares(cell grid.Cell, bins int) {
 	for _, r := range s.rows {
 		i := s.ends[r.bin]
 		s.ends[r.bin]++
-		c.Speeds[i], c.X[i], c.Y[i], c.Attributes[i] = r.speed, r.x, r.y, r.attributes
+		c.Speeds[i], c.X[i], c.Y[i], c.Attributes[i] = r.speed, uint16(r.position), uint16(r.position>>16), r.attributes
 	}
 	for bin, end := range s.ends {
 		if start < end {

@@ -165,7 +165,8 @@ func (t *Tally[B]) choose(chosen []binnedRow, b *past.Block, c past.Cell, box gr
 	corner := t.survey.grid.Bounds(c.Cell).Min
 	from, to := uint16(b.From-t.hour), uint16(b.To-t.hour)
 	delay, numbers := uint16(0), t.numbersOf(0)
-	for _, r := range c.Rows {
+	for i := range c.Rows {
+		r := &c.Rows[i]
 		if r.Due < from || r.Due >= to || !box.Contains(grid.Point{X: corner.X + int32(r.X), Y: corner.Y + int32(r.Y)}) {
 			continue
 		}
@@ -177,7 +178,7 @@ func (t *Tally[B]) choose(chosen []binnedRow, b *past.Block, c past.Cell, box gr
 			bin = t.binAt(t.hour+reading.Second(r.Due), reading.Second(delay))
 		}
 		if bin != unselected {
-			chosen = append(chosen, binnedRow{r.X, r.Y, r.Speed, r.Attributes, bin})
+			chosen = append(chosen, binnedRow{uint32(r.X) | uint32(r.Y)<<16, r.Speed, r.Attributes, bin})
 		}
 	}
 	return chosen
