@@ -94,14 +94,14 @@ func (w *writer) passOnRefusals(now node.Now) {
 	w.station.noteCounts(now, w.station.name, counts)
 }
 
-// observeRound logs the notes with a round's batches. While the pair works, it also attends the seconds that have ended or
-// get no further round, so that their seals wait for no disk.
+// observeRound logs the notes with a round's batches. While the pair works, it also attends the next second to be sealed once that has ended or
+// gets no further round, so that its seal waits for no disk.
 func (w *writer) observeRound(now node.Now) {
 	schedule := w.station.schedule
 	working := w.seat.Writing() && w.seat.Sealed() >= schedule.Sealable(schedule.Clock(now)-sealOverdueMS)
 	w.tracker.NoteRound(now, working)
 	w.home.NoteRound(now)
-	through := schedule.Second(now) - 1
+	through := min(schedule.Second(now)-1, schedule.Sealing())
 	if schedule.HadLastRound(through + 1) {
 		through++
 	}

@@ -121,6 +121,10 @@ func TestAfterAPowerCutALongGraceDelaysNoHealthAndStillSavesTheOutage(t *testing
 	}
 	c.awaitHealth(15 * sec)
 	c.nodes[1].want(taken, reading.Saved)
+	c.Run(3 * sec)
+	if c.fetch(); !c.frames[groupSecond{0, c.first}].Unobserved {
+		t.Error("a second whose grace was cut short counts as observed")
+	}
 }
 
 func TestAStationThatHasLostItsSeatsIsHealthyOnlyOnceItsLastEpochsAreClosed(t *testing.T) {

@@ -89,15 +89,15 @@ func TestTwoMembersThatReturnTogetherGetTheirSeatsBackTogether(t *testing.T) {
 }
 
 func TestAStationThatFallsSilentBetweenTwoTicksIsNamedInNoEpoch(t *testing.T) {
-	for after := 2 * s; after < 4*s; after += s / 10 {
+	for after := s / 10; after < s; after += s / 10 {
 		c := newCluster(t, 4)
-		powerOff(c.stations[3])
-		c.Run(2 * s)
-		c.do(control.Request{Drain: new("station-0")})
-		c.Run(replaceAfter + 10*s) // Substitutes are now looked for at every tick, in vain.
-		powerOff(c.stations[2])
+		members := c.membersOf(1)
+		guest := c.stations[slices.IndexFunc(c.stations, func(st *station) bool { return !slices.Contains(members, st) })]
+		powerOff(members[2])
+		c.Run(15*s + 3*after)
+		members[1].start() // It is handed the group once it has sent its status.
 		c.Run(after)
-		c.stations[1].start()
+		guest.start()
 		c.Run(2 * s)
 		c.checkRows()
 	}
