@@ -96,7 +96,7 @@ func (g *group) fetchChains(now node.Now) {
 	}
 	for i := range row.Epochs {
 		e := &row.Epochs[i]
-		if len(keepers) == 0 || !slices.Contains(row.Members, s.ID) && s.host.Member(e.ID) == nil {
+		if len(keepers) == 0 || !slices.Contains(row.Members, s.ID) && s.host.Member(e.ID) == nil && g.copies[e.ID] == nil {
 			continue
 		}
 		for _, link := range s.wanted(e) {

@@ -175,7 +175,13 @@ func (s *Station) Healthy(now node.Now) error {
 			return err
 		}
 		seat := g.sitting()
-		if !slices.Contains(g.row().Members, s.ID) || g.handsOverAtFullStrength(s.schedule.Second(now)) {
+		if !slices.Contains(g.row().Members, s.ID) {
+			continue
+		}
+		if e := g.lacksASpare(); e != nil {
+			return fmt.Errorf("group %d: epoch %d runs without this station, and has no spare", g.id, e.Number)
+		}
+		if g.handsOverAtFullStrength(s.schedule.Second(now)) {
 			continue
 		}
 		if seat == nil {
@@ -198,6 +204,17 @@ func (g *group) seatedEarlierProcess() *epoch.Epoch {
 	for i := range epochs {
 		e := &epochs[i]
 		if seat := e.Seat(self.Station); !e.Closed && !e.Fenced && seat >= 0 && e.Members[seat] != self {
+			return e
+		}
+	}
+	return nil
+}
+
+// lacksASpare returns an epoch of two other members that runs or is pending, or nil. The loss of either would stop it.
+func (g *group) lacksASpare() *epoch.Epoch {
+	epochs := g.row().Epochs
+	for i := range epochs {
+		if e := &epochs[i]; !e.Closed && !e.Fenced && len(e.Members) < city.GroupSize && e.Seat(g.station.ID) < 0 {
 			return e
 		}
 	}

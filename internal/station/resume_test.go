@@ -9,6 +9,7 @@ import (
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -147,5 +148,35 @@ func TestAFrameCanBeFetchedAsSoonAsItIsDelivered(t *testing.T) {
 	n.Do(func(now node.Now) { n.Receive(now, mergerName, &wire.FetchRequest{From: at.second, To: at.second}) })
 	if c.Run(20 * ms); c.deliveredAt[at] == 0 || !c.fetched[n.Name][at] {
 		t.Errorf("it was delivered at %v, and fetched: %v", c.deliveredAt[at], c.fetched[n.Name][at])
+	}
+}
+
+func TestAnEmptiedStationThatHasLostItsSeatsBecomesHealthy(t *testing.T) {
+	c := newCluster(t, 1)
+	n := c.members(0)[1]
+	c.drive(c.others(n)...)
+	n.kill()
+	n.disk.Wipe()
+	c.ask(control.Request{Drain: &n.Name})
+	c.Run(15 * sec)
+	n.start()
+	c.awaitHealth(10 * sec)
+}
+
+func TestAStationIsNotHealthyWhileItsGroupHasNoSpareForWantOfIt(t *testing.T) {
+	c := newCluster(t, 1)
+	members := c.members(0)
+	for _, n := range c.others(members...) {
+		n.kill()
+	}
+	hasNoSpare := func() bool {
+		return slices.ContainsFunc(c.row(0).Epochs, func(e epoch.Epoch) bool { return !e.Closed && len(e.Members) == 2 })
+	}
+	members[2].Pause()
+	c.await(30*sec, "an epoch of two", hasNoSpare)
+	members[2].Resume()
+	c.Run(sec)
+	if c.await(60*sec, "its health", func() bool { return members[2].health() == nil }); hasNoSpare() {
+		t.Error("it is healthy while the loss of another member would stop the group")
 	}
 }
