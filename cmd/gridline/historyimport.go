@@ -6,13 +6,10 @@ import (
 	"fmt"
 	"maps"
 	"math"
-	"os"
 	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/cmd/internal/flags"
@@ -64,21 +61,20 @@ func (c *historyImportCommand) Run(ctx context.Context, apiClient *client.Client
 	if im.Zone, im.Additional = zone, c.Add; c.Covers != nil {
 		im.Cover(c.Covers.From.In(zone), c.Covers.To.In(zone))
 	}
-	everySecond := rate.Sometimes{Interval: time.Second}
-	everySecond.Do(func() {}) // a short import shows no progress
-	show := func(format string, args ...any) {
-		everySecond.Do(func() { fmt.Fprintf(os.Stderr, format+" ...\n", args...) })
-	}
+	bar := newProgressBar("Reading")
 	report := importReport{Skipped: map[string]int{}, Result: importer.Result{Counted: map[string]int{}}}
 	report.Report, err = readfile.Read(ctx, c.Files, format, readfile.Sink{
-		Exclude: im.Exclude, Take: im.Add, Progress: func(share float64, rows int) { show("Reading: %.0f%%, %d rows so far", 100*share, rows) },
+		Exclude: im.Exclude, Take: im.Add, Progress: func(share float64, _ int) { bar.show(share) },
 	})
+	bar.end()
 	if err != nil {
 		return err
 	}
 	// Files of which no row is of any use have been misread, and do not say that the roads were empty.
 	if im.Usable() || !slices.ContainsFunc(report.LeftOut, func(r readfile.Reason) bool { return r.Problem != importer.OutsideSpan }) {
-		if report.Result, err = im.Send(ctx, client.Batches{Client: apiClient}, func(r importer.Result) { show("Importing: %d of %d bins", r.Bins, r.Of) }); err != nil {
+		bar = newProgressBar("Importing")
+		report.Result, err = im.Send(ctx, client.Batches{Client: apiClient}, bar.show)
+		if bar.end(); err != nil {
 			return err
 		}
 	}

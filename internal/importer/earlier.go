@@ -3,21 +3,24 @@ package importer
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/gridline/gridline/api"
 )
 
 // earlier returns the manifests of the queries' bins from one start to another of the same day, by start.
-func (im *Importer) earlier(ctx context.Context, starts []int64) (map[int64][]api.Manifest, error) {
-	if im.covers() {
+func (t *target) earlier(ctx context.Context, starts []int64) (map[int64][]api.Manifest, error) {
+	if t.covers() {
 		return nil, nil
 	}
 	const queriesAtOnce = 10_000
 	found := map[int64][]api.Manifest{}
-	for queries := range slices.Chunk(im.queries, queriesAtOnce) {
-		manifests, err := im.cluster.Manifests(ctx, api.ManifestRequest{Queries: namesOf(queries), FromMS: starts[0], ToMS: starts[len(starts)-1] + im.binMS})
+	for queries := range slices.Chunk(t.names, queriesAtOnce) {
+		manifests, err := t.cluster.Manifests(ctx, api.ManifestRequest{Queries: queries, FromMS: starts[0], ToMS: starts[len(starts)-1] + t.binMS})
 		if err != nil {
 			return nil, err
 		}
@@ -42,26 +45,26 @@ type comparison struct {
 	corrected  int          // and how many replace a different one
 }
 
-func (im *Importer) compare(ctx context.Context, own fingerprints, m *api.Manifest) (c comparison, _ error) {
+func (t *target) compare(ctx context.Context, own fingerprints, m *api.Manifest) (c comparison, _ error) {
 	if m.Name == "" {
 		return c, fmt.Errorf("the bin of %s has readings that a program or an earlier version imported, so it is not known which of these it has: "+
-			"give --covers with the period of which the files have all the readings", im.show(m.StartMS))
+			"give --covers with the period of which the files have all the readings", t.show(m.StartMS))
 	}
 	like := sameReport
-	if im.Additional {
+	if t.Additional {
 		like = samePosition // as in one file, where a vehicle may have several positions at one time
 	}
 	for i, part := range m.Parts {
 		var old fingerprints
 		for _, e := range part.Fingerprints {
-			data, err := im.cluster.ReadNote(ctx, m.StartMS, e)
+			data, err := t.cluster.ReadNote(ctx, m.StartMS, e)
 			if err != nil {
 				return c, err
 			}
 			old = old.appendFrom(data)
 		}
 		if checksumOf(old) != part.Checksum {
-			return c, fmt.Errorf("the store's fingerprints of the bin of %s are damaged, so it can only be replaced: give --covers", im.show(m.StartMS))
+			return c, fmt.Errorf("the store's fingerprints of the bin of %s are damaged, so it can only be replaced: give --covers", t.show(m.StartMS))
 		}
 		different := old.without(own, identical)
 		lacked := different.without(own.without(old, identical), like)
@@ -76,7 +79,7 @@ func (im *Importer) compare(ctx context.Context, own fingerprints, m *api.Manife
 	slices.Sort(c.repeats)
 	if c.contradict > 0 {
 		return c, fmt.Errorf("the files give another speed or position to %d imported readings in the bin of %s, but lack others that came with those: "+
-			"import the corrected files of that time together, or give --covers with the period of which these have all the readings", c.contradict, im.show(m.StartMS))
+			"import the corrected files of that time together, or give --covers with the period of which these have all the readings", c.contradict, t.show(m.StartMS))
 	}
 	return c, nil
 }
@@ -93,63 +96,71 @@ type overlap struct {
 //
 // Files that meet another import at its edges, or with a few strays, add to it. But if they are mostly of the same bins and lack some of
 // its readings, they may be a correction that has dropped those, or other vehicles.
-func (im *Importer) checkEarlier(ctx context.Context, starts []int64) error {
+func (t *target) checkEarlier(ctx context.Context, starts []int64) error {
 	overlaps := map[uint64]*overlap{}
+	days, ctx := errgroup.WithContext(ctx)
+	days.SetLimit(requestsAtOnce)
 	for _, ofDay := range byDay(starts) {
-		earlier, err := im.earlier(ctx, ofDay)
-		for i := 0; err == nil && i < len(ofDay); i++ {
-			err = im.addOverlaps(ctx, overlaps, earlier[ofDay[i]])
-		}
-		if err != nil {
+		days.Go(func() error {
+			earlier, err := t.earlier(ctx, ofDay)
+			for i := 0; err == nil && i < len(ofDay); i++ {
+				err = t.addOverlaps(ctx, overlaps, earlier[ofDay[i]])
+			}
 			return err
-		}
+		})
+	}
+	if err := days.Wait(); err != nil {
+		return err
 	}
 	for _, o := range overlaps {
-		if o.lacked > 0 && 2*o.inSameBins > min(o.rows, im.usable) && !im.Additional {
+		if o.lacked > 0 && 2*o.inSameBins > min(o.rows, t.usable) && !t.Additional {
 			return fmt.Errorf("an earlier import of the same time has %d readings that the files lack, the first at %s. "+
-				"If the files replace it, give --covers with their period; if they are further readings, give --add", o.lacked, im.show(o.firstLackedMS))
+				"If the files replace it, give --covers with their period; if they are further readings, give --add", o.lacked, t.show(o.firstLackedMS))
 		}
 	}
 	return nil
 }
 
 // addOverlaps takes the manifests of one bin.
-func (im *Importer) addOverlaps(ctx context.Context, overlaps map[uint64]*overlap, manifests []api.Manifest) error {
+func (t *target) addOverlaps(ctx context.Context, overlaps map[uint64]*overlap, manifests []api.Manifest) error {
 	if len(manifests) == 0 {
 		return nil
 	}
 	start := manifests[0].StartMS
-	b := im.load(start)
+	b, err := t.load(start)
+	if err != nil {
+		return err
+	}
 	counted := map[uint64]bool{} // an import may be in several of them
 	for _, m := range manifests {
 		if m.Name == "" && b.noRows {
 			continue
 		}
-		c, err := im.compare(ctx, b.fingerprints, &m)
+		c, err := t.compare(ctx, b.fingerprints, &m)
 		if err != nil {
 			return err
 		}
+		t.mu.Lock()
 		for i, part := range m.Parts {
 			if counted[part.Import] {
 				continue
 			}
 			if counted[part.Import] = true; overlaps[part.Import] == nil {
-				overlaps[part.Import] = &overlap{rows: part.ImportRows}
+				overlaps[part.Import] = &overlap{rows: part.ImportRows, firstLackedMS: math.MaxInt64}
 			}
 			o := overlaps[part.Import]
 			o.inSameBins += min(len(c.parts[i]), len(b.fingerprints))
 			for _, f := range c.lacked[i] {
-				if at := f.second(start); im.first <= at && at <= im.last {
-					if o.lacked++; o.lacked == 1 {
-						o.firstLackedMS = at.Millis()
-					}
+				if at := f.second(start); t.first <= at && at <= t.last {
+					o.lacked, o.firstLackedMS = o.lacked+1, min(o.firstLackedMS, at.Millis())
 				}
 			}
 		}
+		t.mu.Unlock()
 	}
 	return nil
 }
 
-func (im *Importer) show(ms int64) string {
-	return time.UnixMilli(ms).In(im.Zone).Format("2006-01-02 15:04:05 MST")
+func (t *target) show(ms int64) string {
+	return time.UnixMilli(ms).In(t.Zone).Format("2006-01-02 15:04:05 MST")
 }

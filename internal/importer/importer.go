@@ -1,7 +1,7 @@
 // Package importer makes bins of history from old readings, and sends them to a cluster.
 //
-// It counts with the code that the mergers use, so a query's area and filters mean exactly what they mean live. It holds
-// the readings in memory, at about 40 bytes each, so they may come in any order and more than once.
+// It counts with the code that the mergers use, so a query's area and filters mean exactly what they mean live. The rows
+// wait in a temporary file, by bin, so they may come in any order and more than once.
 //
 // A bin without readings says that the road was empty, so what the files lack must not pass for that. A row that cannot be read,
 // or that lacks a field by which a query filters, lowers the observed share of every bin in which it might have counted.
@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"runtime"
 	"sync"
 	"time"
 
@@ -21,7 +20,7 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/track"
-	"github.com/gridline/gridline/internal/quantile/pane"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/readfile"
 )
 
@@ -44,18 +43,17 @@ type Importer struct {
 	binMS           int64
 	oldestMS, endMS int64 // of the bins that the cluster takes
 	fromMS, toMS    int64 // of the bins that the readings are known to cover; 0 if not given
-	queries         []*query
-	builder         *pane.Builder
-	needed          []bool // by cell
+	queries         []*view.Query
 
 	mu                      sync.Mutex
+	spool                   spool
 	bins                    map[int64]*held // by start
 	first, last             reading.Second  // of the usable rows
 	usable, timeless        int             // rows in all bins; and unreadable ones without a time
 	hasHeadings, hasClasses bool
+	mayLackHeading          bool // some row may get one from the vehicle's earlier rows
 	moves, turns            bool // some row has a speed, or a heading, other than 0
 
-	cluster  Cluster
 	rowless  int // how many of the bins to import have no row
 	headings track.Headings
 	result   Result
@@ -66,18 +64,13 @@ func New(c *city.City, queries []api.Registered) (*Importer, error) {
 	now, binMS := time.Now(), int64(c.HistoryBinS)*1000
 	im := &Importer{
 		city: c, binMS: binMS, oldestMS: now.AddDate(0, 0, -c.HistoryDays).Add(time.Hour).UnixMilli()/binMS*binMS + binMS, endMS: now.Add(-5*time.Second).UnixMilli() / binMS * binMS,
-		builder: pane.NewBuilder(&c.Grid, runtime.GOMAXPROCS(0)), needed: make([]bool, c.Grid.Cells()), bins: map[int64]*held{},
+		spool: spool{most: mostInMemory}, bins: map[int64]*held{},
 		Zone: time.UTC, id: rand.Uint64(), first: math.MaxInt64, result: newResult(),
 	}
 	for i := range queries {
 		q, err := newQuery(&queries[i], c)
 		if err != nil {
 			return nil, fmt.Errorf("query %q: %w", queries[i].ID, err)
-		}
-		for _, span := range q.compiled.Cover.Spans() {
-			for cell := span.First; cell <= span.Last; cell++ {
-				im.needed[cell] = true
-			}
 		}
 		im.queries = append(im.queries, q)
 	}
@@ -117,16 +110,21 @@ func (im *Importer) excludeTime(ms int64) string {
 func (im *Importer) Add(rows []readfile.Row) error {
 	im.mu.Lock()
 	defer im.mu.Unlock()
+	var b *held
+	var start int64
 	for i := range rows {
 		switch r := &rows[i]; {
 		case !r.Unreadable:
-			b := im.binAt(r.Time)
-			im.usable, b.usable = im.usable+1, b.usable+1
+			if b == nil || r.Time < start || r.Time >= start+im.binMS { // rows mostly come in order
+				b, start = im.binAt(r.Time), r.Time/im.binMS*im.binMS
+			}
+			im.usable++
 			im.hasHeadings = im.hasHeadings || r.Attributes.Heading() != reading.NoHeading
 			im.moves, im.turns = im.moves || r.Speed > 0, im.turns || r.Attributes.Heading() > track.North
+			im.mayLackHeading = im.mayLackHeading || track.MayGetHeading(&r.Reading)
 			im.hasClasses = im.hasClasses || r.Attributes.Class() != reading.Other
 			im.first, im.last = min(im.first, r.Second()), max(im.last, r.Second())
-			b.readings = append(b.readings, readingOf(r))
+			im.spool.add(&b.readings, readingOf(r))
 		case r.HasPosition && !im.city.Grid.Box.Contains(r.Position):
 		case !r.HasTime:
 			im.timeless++
@@ -136,7 +134,7 @@ func (im *Importer) Add(rows []readfile.Row) error {
 			}
 		}
 	}
-	return nil
+	return im.spool.saveIfFull()
 }
 
 func (im *Importer) addUnreadable(r *readfile.Row, ms int64) {
@@ -144,7 +142,7 @@ func (im *Importer) addUnreadable(r *readfile.Row, ms int64) {
 		return
 	}
 	if b := im.binAt(ms); r.HasPosition {
-		b.unreadable = append(b.unreadable, readingOf(r))
+		im.spool.add(&b.unreadable, readingOf(r))
 	} else {
 		b.unplaced++
 	}
@@ -172,13 +170,13 @@ func readingOf(row *readfile.Row) reading.Reading {
 func (im *Importer) Usable() bool { return im.usable > 0 }
 
 // answerable returns the queries whose fields the files have, and notes the others.
-func (im *Importer) answerable() (queries []*query) {
+func (im *Importer) answerable() (queries []*view.Query) {
 	for _, q := range im.queries {
 		switch {
-		case im.Usable() && q.needsHeading && !im.hasHeadings:
-			im.result.LackHeadings = append(im.result.LackHeadings, q.id)
-		case im.Usable() && q.needsClass && !im.hasClasses:
-			im.result.LackClasses = append(im.result.LackClasses, q.id)
+		case im.Usable() && needsHeading(q) && !im.hasHeadings:
+			im.result.LackHeadings = append(im.result.LackHeadings, q.ID)
+		case im.Usable() && needsClass(q) && !im.hasClasses:
+			im.result.LackClasses = append(im.result.LackClasses, q.ID)
 		default:
 			queries = append(queries, q)
 		}

@@ -128,7 +128,7 @@ func (c *cluster) run(prepare func(*Importer), files ...string) outcome {
 		queries = append(queries, registered(id))
 	}
 	im := must(New(c.city, queries))
-	if prepare != nil {
+	if im.spool.most = 5; prepare != nil {
 		prepare(im)
 	}
 	o := outcome{cluster: c, Report: must(readfile.Read(c.t.Context(), []string{folder}, readfile.Format{}, readfile.Sink{Exclude: im.Exclude, Take: im.Add}))}

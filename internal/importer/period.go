@@ -34,7 +34,7 @@ func (im *Importer) strays() func(ms int64) bool {
 	dateOf := func(ms int64) string { return time.UnixMilli(ms).In(im.Zone).Format(time.DateOnly) }
 	rows, most := map[string]int{}, 0
 	for start, b := range im.bins {
-		rows[dateOf(start)] += b.usable
+		rows[dateOf(start)] += b.rows()
 		most = max(most, rows[dateOf(start)])
 	}
 	return func(ms int64) bool { return 100*rows[dateOf(ms)] <= most }

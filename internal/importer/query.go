@@ -1,71 +1,110 @@
 package importer
 
 import (
+	"slices"
+	"sync"
+
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway/httpapi"
+	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/model/city"
-	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/past"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
-	"github.com/gridline/gridline/internal/quantile/pane"
 )
 
-// A query is one that gets history. Its wider forms find the rows that it might have counted, had they said more.
-type query struct {
-	id              string
-	firstGeneration uint64
-	// It counts no reading that lacks a heading, or a class.
-	needsHeading, needsClass bool
-
-	grid                        *grid.Grid
-	row                         view.Query
-	compiled, wider, unfiltered *pane.Query
+func newQuery(r *api.Registered, c *city.City) (*view.Query, error) {
+	counted := r.Query
+	counted.GraceMS, counted.BackfillFromMS = 0, 0
+	q, err := httpapi.Compile(r.ID, counted, c)
+	q.Key = r.FirstGeneration
+	return &q, err
 }
 
-func newQuery(r *api.Registered, c *city.City) (*query, error) {
-	row, err := httpapi.Compile(r.ID, r.Query, c)
-	if err != nil {
-		return nil, err
-	}
-	exact := row
-	exact.Epsilon = 0
-	return &query{
-		id: r.ID, firstGeneration: r.FirstGeneration, grid: &c.Grid, row: row, compiled: pane.Compile(&c.Grid, &exact, nil),
-		needsHeading: row.Course != nil || !row.Headings.Has(reading.NoHeading), needsClass: row.Classes != 0 && row.Classes.With(reading.Other) != row.Classes,
-	}, nil
+// needsHeading reports whether a query counts no reading that lacks one.
+func needsHeading(q *view.Query) bool { return q.Course != nil || !q.Headings.Has(reading.NoHeading) }
+
+// needsClass reports whether a query counts no reading that lacks one.
+func needsClass(q *view.Query) bool {
+	return q.Classes != 0 && q.Classes.With(reading.Other) != q.Classes
 }
 
-func namesOf(queries []*query) []api.BatchQuery {
-	names := make([]api.BatchQuery, len(queries))
-	for i, q := range queries {
-		names[i] = api.BatchQuery{ID: q.id, FirstGeneration: q.firstGeneration}
-	}
-	return names
+// A counter makes the bins of some queries. Their wider forms find the rows that they might have counted, had those said more.
+// It is safe for concurrent use.
+type counter struct {
+	city                          *city.City
+	queries                       []*view.Query
+	exact, anyHeading, anyVehicle func() *history.Binner
+	byHeading, byClass            bool // some query filters so
 }
 
-func (q *query) exact() *pane.Query { return q.compiled }
-
-// anyHeading is the query for its area and classes.
-func (q *query) anyHeading() *pane.Query {
-	if q.wider == nil {
-		q.wider = q.with(reading.Filter{Classes: q.row.Classes})
+func newCounter(c *city.City, queries []*view.Query) *counter {
+	wider := func(keepClasses bool) func() *history.Binner {
+		return sync.OnceValue(func() *history.Binner {
+			forms := make([]*view.Query, len(queries))
+			for i, q := range queries {
+				forms[i] = new(*q)
+				if forms[i].Filter, forms[i].Course, forms[i].Against = (reading.Filter{}), nil, false; keepClasses {
+					forms[i].Classes = q.Classes
+				}
+			}
+			return history.NewBinner(c, forms)
+		})
 	}
-	return q.wider
+	return &counter{
+		city: c, queries: queries, exact: sync.OnceValue(func() *history.Binner { return history.NewBinner(c, queries) }), anyHeading: wider(true), anyVehicle: wider(false),
+		byHeading: slices.ContainsFunc(queries, needsHeading), byClass: slices.ContainsFunc(queries, needsClass),
+	}
 }
 
-// anyVehicle is the query for its area.
-func (q *query) anyVehicle() *pane.Query {
-	if q.row.Classes == 0 {
-		return q.anyHeading()
+// count returns each query's bin. Its observed share is that of the rows in its area and classes of which it could tell whether they count.
+func (c *counter) count(b *bin) []history.Bin {
+	bins := c.bins(c.exact(), b.start, b.readings)
+	for i := range bins {
+		bins[i].Observed = b.observed
 	}
-	if q.unfiltered == nil {
-		q.unfiltered = q.with(reading.Filter{})
+	var headless, unclassed []reading.Reading
+	for i, rows := range [][]reading.Reading{b.readings, b.unreadable} {
+		for _, r := range rows {
+			if c.byHeading && i == 0 && r.Attributes.Heading() == reading.NoHeading {
+				headless = append(headless, r)
+			}
+			if c.byClass && r.Attributes.Class() == unknownClass {
+				unclassed = append(unclassed, r)
+			}
+		}
 	}
-	return q.unfiltered
+	if len(headless)+len(unclassed)+len(b.unreadable) == 0 {
+		return bins
+	}
+	read, unread := c.bins(c.anyHeading(), b.start, b.readings), c.bins(c.anyHeading(), b.start, b.unreadable)
+	noHeading, noClass := c.bins(c.anyHeading(), b.start, headless), c.bins(c.anyVehicle(), b.start, unclassed)
+	for i, q := range c.queries {
+		clear, all := read[i].Count, read[i].Count+unread[i].Count
+		if needsHeading(q) {
+			clear -= noHeading[i].Count
+		}
+		if needsClass(q) {
+			all += noClass[i].Count
+		}
+		bins[i].Observed *= shareOf(int(clear), int(all))
+	}
+	return bins
 }
 
-func (q *query) with(filter reading.Filter) *pane.Query {
-	row := q.row
-	row.Filter, row.Course, row.Against = filter, nil, false
-	return pane.Compile(q.grid, &row, nil)
+// bins counts some rows as readings of one bin that came on time.
+func (c *counter) bins(binner *history.Binner, startMS int64, rows []reading.Reading) []history.Bin {
+	readings := slices.Clone(rows)
+	for i := range readings {
+		r := &readings[i]
+		if r.Time = startMS; r.Attributes.Class() == unknownClass {
+			r.Attributes = reading.AttributesOf(r.Attributes.Heading(), reading.Other)
+		}
+	}
+	from, tally := reading.SecondOf(startMS), binner.Tally()
+	to := from + reading.Second(c.city.HistoryBinS)
+	for _, block := range past.Blocks(c.city, from, to, readings) {
+		tally.Add(block)
+	}
+	return slices.DeleteFunc(binner.Bins(tally, from, to), func(b history.Bin) bool { return b.DueMS != 0 })
 }

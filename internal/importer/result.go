@@ -1,11 +1,14 @@
 package importer
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/gridline/gridline/api"
+)
 
 // A Result is what has been imported so far.
 type Result struct {
 	Bins    int            `json:"bins"` // of each query, but for those that are Recorded
-	Of      int            `json:"-"`    // how many there will be
 	FromMS  int64          `json:"from_ms"`
 	ToMS    int64          `json:"to_ms"`
 	Counted map[string]int `json:"counted"` // readings, by query; only those that got some bin are there
@@ -37,30 +40,31 @@ func newResult() Result {
 }
 
 // add notes what became of a batch. The starts of the bins that were recorded already are in order.
-func (r *Result) add(queries []*query, updates []update, recorded map[string][]int64) {
+func (r *Result) add(queries []api.BatchQuery, updates []update, recorded map[string][]int64) {
 	for _, u := range updates {
 		r.ImportedBefore, r.Corrected = r.ImportedBefore+u.same, r.Corrected+u.corrected
 	}
 	for i, q := range queries {
-		refused, unused, counted := recorded[q.id], r.Recorded[q.id], 0
+		refused, unused, counted := recorded[q.ID], r.Recorded[q.ID], 0
 		for _, u := range updates {
 			b := &u.own.counts[i]
 			if _, found := slices.BinarySearch(refused, u.start); found {
 				unused = Unused{unused.Bins + 1, unused.Readings + int(b.Count)}
 			} else if counted += int(b.Count); b.Observed < 1 {
-				r.unobserved[q.id] += 1 - b.Observed
+				r.unobserved[q.ID] += 1 - b.Observed
 			}
 		}
 		if len(refused) > 0 {
-			r.Recorded[q.id] = unused
+			r.Recorded[q.ID] = unused
 		}
 		if len(refused) < len(updates) {
-			r.Counted[q.id] += counted
+			r.Counted[q.ID] += counted
 		}
 	}
 }
 
-func (r *Result) finish() {
+func (r *Result) finish(fromMS, toMS int64) {
+	r.FromMS, r.ToMS = fromMS, toMS
 	for id, unobserved := range r.unobserved {
 		r.Observed[id] = 1 - unobserved/float64(r.Bins-r.Recorded[id].Bins)
 	}

@@ -1,17 +1,21 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"runtime"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/history"
-	"github.com/gridline/gridline/internal/model/reading"
 )
 
 // requestBytes is about the most that a request carries. With its encoding, that is within what a token may send by default.
@@ -25,38 +29,154 @@ type Cluster interface {
 	Import(context.Context, *api.Batch) (api.ImportResult, error)
 }
 
-// Send makes the bins and imports them, oldest first. It calls progress, if that is not nil, after each batch.
-func (im *Importer) Send(ctx context.Context, to Cluster, progress func(Result)) (Result, error) {
-	im.cluster = to
-	result := &im.result
+// A target is what the readings are imported into.
+type target struct {
+	*Importer
+	cluster  Cluster
+	names    []api.BatchQuery
+	oldestMS int64
+	count    func(*bin) []history.Bin // one for each name
+	note     func(updates []update, recorded map[string][]int64)
+}
+
+// Send makes the bins and imports them, a few batches at a time and roughly in order. It calls progress, if that is not nil, after each.
+func (im *Importer) Send(ctx context.Context, to Cluster, progress func(share float64)) (Result, error) {
+	defer im.spool.file.Close()
 	if err := im.checkZeros(); err != nil {
-		return *result, err
+		return im.result, err
 	}
-	starts := im.starts()
-	if im.queries = im.answerable(); len(im.queries) == 0 {
-		return *result, nil
+	starts, targets := im.starts(), im.targets(to)
+	if im.rowless = len(starts) - len(im.bins); len(targets) == 0 || len(starts) == 0 {
+		return im.result, nil
 	}
-	result.Of, im.rowless = len(starts), len(starts)-len(im.bins)
-	if err := im.checkEarlier(ctx, starts); err != nil {
-		return *result, fmt.Errorf("nothing was imported: %w", err)
-	}
-	for _, batch := range im.batches(starts) {
-		var bins []*bin
-		for _, start := range batch {
-			b := im.load(start)
-			im.completeHeadings(b)
-			bins, result.Repeats = append(bins, b), result.Repeats+b.repeats
-		}
-		if err := im.sendUntilTaken(ctx, batch, bins); err != nil {
-			return *result, err
-		}
-		result.Bins, result.FromMS, result.ToMS = result.Bins+len(batch), starts[0], batch[len(batch)-1]+im.binMS
-		if progress != nil {
-			progress(*result)
+	for _, t := range targets {
+		if err := t.checkEarlier(ctx, starts[t.tooOld(starts):]); err != nil {
+			return im.result, fmt.Errorf("nothing was imported: %w", err)
 		}
 	}
-	result.finish()
-	return *result, nil
+	const mostRows = 4 << 20 // in the batches that are under way, unless one has more
+	room := semaphore.NewWeighted(mostRows)
+	all, batchCtx := errgroup.WithContext(ctx)
+	all.SetLimit(runtime.GOMAXPROCS(0) + requestsAtOnce)
+	var previous *batch
+	for _, some := range im.batches(starts) {
+		b, rows := &batch{starts: some, headed: make(chan struct{})}, int64(0)
+		for _, start := range some {
+			rows = min(mostRows, rows+int64(im.bins[start].rows()+len(im.queries)))
+		}
+		if previous != nil {
+			b.turn = previous.headed
+		}
+		if previous = b; room.Acquire(batchCtx, rows) != nil {
+			break
+		}
+		all.Go(func() error {
+			defer room.Release(rows)
+			err := im.run(batchCtx, b, targets)
+			im.mu.Lock()
+			defer im.mu.Unlock()
+			if im.result.Bins += len(some); progress != nil {
+				progress(float64(im.result.Bins) / float64(len(starts)))
+			}
+			return err
+		})
+	}
+	err := cmp.Or(all.Wait(), ctx.Err())
+	im.result.finish(starts[0], starts[len(starts)-1]+im.binMS)
+	return im.result, err
+}
+
+func (im *Importer) targets(to Cluster) (targets []*target) {
+	to = &limited{to, make(chan struct{}, requestsAtOnce)}
+	if im.queries = im.answerable(); len(im.queries) > 0 {
+		t := &target{Importer: im, cluster: to, oldestMS: im.oldestMS, count: newCounter(im.city, im.queries).count}
+		for _, q := range im.queries {
+			t.names = append(t.names, api.BatchQuery{ID: q.ID, FirstGeneration: q.Key})
+		}
+		t.note = func(updates []update, recorded map[string][]int64) { im.result.add(t.names, updates, recorded) }
+		targets = append(targets, t)
+	}
+	return targets
+}
+
+// tooOld returns how many of some ascending starts the target does not take.
+func (t *target) tooOld(starts []int64) int {
+	n, _ := slices.BinarySearch(starts, t.oldestMS)
+	return n
+}
+
+// requestsAtOnce is how many a gateway serves from its store.
+const requestsAtOnce = 4
+
+// A limited cluster lets only so many large requests be under way.
+type limited struct {
+	Cluster
+	turns chan struct{}
+}
+
+func (l *limited) WriteNote(ctx context.Context, n api.Note) (string, error) {
+	l.turns <- struct{}{}
+	defer func() { <-l.turns }()
+	return l.Cluster.WriteNote(ctx, n)
+}
+
+func (l *limited) Import(ctx context.Context, b *api.Batch) (api.ImportResult, error) {
+	l.turns <- struct{}{}
+	defer func() { <-l.turns }()
+	return l.Cluster.Import(ctx, b)
+}
+
+// A batch is some bins of one day. Vehicles keep their headings from bin to bin, so for that step the batches take turns.
+type batch struct {
+	starts       []int64
+	turn, headed chan struct{} // are closed when the batch before has had its turn, and this one; the first has no turn to wait for
+}
+
+func (im *Importer) run(ctx context.Context, batch *batch, targets []*target) (err error) {
+	bins, repeats, kept := make([]*bin, len(batch.starts)), 0, 0
+	for i, start := range batch.starts {
+		if bins[i], err = im.load(start); err != nil {
+			return err
+		}
+		repeats += bins[i].repeats
+	}
+	if im.hasHeadings && im.mayLackHeading {
+		kept, err = im.completeHeadings(ctx, batch, bins)
+	}
+	for _, t := range targets {
+		if old := t.tooOld(batch.starts); err == nil && old < len(bins) {
+			err = t.sendUntilTaken(ctx, batch.starts[old:], bins[old:])
+		}
+	}
+	im.mu.Lock()
+	defer im.mu.Unlock()
+	im.result.Repeats, im.result.KeptHeadings = im.result.Repeats+repeats, im.result.KeptHeadings+kept
+	return err
+}
+
+// completeHeadings returns how many readings have got one.
+func (im *Importer) completeHeadings(ctx context.Context, batch *batch, bins []*bin) (kept int, _ error) {
+	orders := make([][]int32, len(bins))
+	for i, b := range bins {
+		orders[i] = b.inOrderOfTime(im.binMS)
+	}
+	if batch.turn != nil {
+		select {
+		case <-batch.turn:
+		case <-ctx.Done():
+			return 0, ctx.Err()
+		}
+	}
+	defer close(batch.headed)
+	for i, b := range bins {
+		im.headings.Expire(b.start)
+		for _, j := range orders[i] {
+			if im.headings.Complete(&b.readings[j]) {
+				kept++
+			}
+		}
+	}
+	return kept, nil
 }
 
 // batches divides the bins among requests.
@@ -78,10 +198,10 @@ func (im *Importer) batches(starts []int64) (batches [][]int64) {
 }
 
 // sendUntilTaken makes a batch again whenever another import has changed its bins meanwhile.
-func (im *Importer) sendUntilTaken(ctx context.Context, starts []int64, bins []*bin) error {
+func (t *target) sendUntilTaken(ctx context.Context, starts []int64, bins []*bin) error {
 	const mostTries = 20
 	for tries := 1; ; tries++ {
-		err := im.sendBatch(ctx, starts, bins)
+		err := t.sendBatch(ctx, starts, bins)
 		if client.StatusOf(err) != http.StatusPreconditionFailed || tries == mostTries {
 			return err
 		}
@@ -110,53 +230,54 @@ type merge struct {
 	added    *part // nil if nothing is kept
 }
 
-func (im *Importer) sendBatch(ctx context.Context, starts []int64, bins []*bin) error {
-	earlier, err := im.earlier(ctx, starts)
+func (t *target) sendBatch(ctx context.Context, starts []int64, bins []*bin) error {
+	earlier, err := t.earlier(ctx, starts)
 	if err != nil {
 		return err
 	}
 	var parts []*part
-	newPart := func(b *bin, readings []reading.Reading, prints fingerprints) *part {
-		parts = append(parts, &part{api.Part{Import: im.id, ImportRows: im.usable, Checksum: checksumOf(prints)}, prints, im.count(b, readings)})
+	newPart := func(b *bin) *part {
+		parts = append(parts, &part{api.Part{Import: t.id, ImportRows: t.usable, Checksum: checksumOf(b.fingerprints)}, b.fingerprints, t.count(b)})
 		return parts[len(parts)-1]
 	}
 	updates := make([]update, len(bins))
 	for i, b := range bins {
 		u := &updates[i]
-		u.bin, u.own = b, newPart(b, b.readings, b.fingerprints)
+		u.bin, u.own = b, newPart(b)
 		for j := 0; j < len(earlier[b.start]) && !b.noRows; j++ {
-			c, err := im.compare(ctx, b.fingerprints, &earlier[b.start][j])
+			c, err := t.compare(ctx, b.fingerprints, &earlier[b.start][j])
 			if err != nil {
 				return err
 			}
 			m := merge{manifest: earlier[b.start][j].Name, keep: c.keep}
 			if len(c.keep) > 0 {
-				added := b.readingsWithout(c.repeats)
-				m.added = newPart(b, added, fingerprintsOf(added, b.start))
+				m.added = newPart(b.without(c.repeats))
 			}
 			u.merges, u.same, u.corrected = append(u.merges, m), max(u.same, c.same), max(u.corrected, c.corrected)
 		}
 	}
-	if err := im.writeFingerprints(ctx, starts[0], parts); err != nil {
+	if err := t.writeFingerprints(ctx, starts[0], parts); err != nil {
 		return err
 	}
 	recorded := map[string][]int64{}
-	if err := im.send(ctx, updates, 0, len(im.queries), recorded); err != nil {
+	if err := t.send(ctx, updates, 0, len(t.names), recorded); err != nil {
 		return err
 	}
-	im.result.add(im.queries, updates, recorded)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.note(updates, recorded)
 	return nil
 }
 
 // writeFingerprints stores those of some parts of one day in as few notes as will do, and tells the parts where they are.
-func (im *Importer) writeFingerprints(ctx context.Context, dayMS int64, parts []*part) error {
+func (t *target) writeFingerprints(ctx context.Context, dayMS int64, parts []*part) error {
 	var all []byte
 	for _, p := range parts {
 		all = p.fingerprints.appendTo(all)
 	}
 	var names []string
 	for data := range slices.Chunk(all, requestBytes) {
-		name, err := im.cluster.WriteNote(ctx, api.Note{DayMS: dayMS, Data: data})
+		name, err := t.cluster.WriteNote(ctx, api.Note{DayMS: dayMS, Data: data})
 		if err != nil {
 			return err
 		}
@@ -174,9 +295,9 @@ func (im *Importer) writeFingerprints(ctx context.Context, dayMS int64, parts []
 }
 
 // send imports the updates for the queries from one index up to another. It halves those until they fit in a request.
-func (im *Importer) send(ctx context.Context, updates []update, from, to int, recorded map[string][]int64) error {
+func (t *target) send(ctx context.Context, updates []update, from, to int, recorded map[string][]int64) error {
 	const bytesOfQuery = 50 // besides its id
-	batch, bytes := api.Batch{Queries: namesOf(im.queries[from:to]), Replace: im.covers()}, 0
+	batch, bytes := api.Batch{Queries: t.names[from:to], Replace: t.covers()}, 0
 	for _, q := range batch.Queries {
 		bytes += bytesOfQuery + len(q.ID)
 	}
@@ -195,12 +316,12 @@ func (im *Importer) send(ctx context.Context, updates []update, from, to int, re
 		batch.Bins = append(batch.Bins, b)
 	}
 	if middle := (from + to) / 2; middle > from && (bytes > requestBytes || (to-from)*len(updates) > history.MaxBatchRows) {
-		if err := im.send(ctx, updates, from, middle, recorded); err != nil {
+		if err := t.send(ctx, updates, from, middle, recorded); err != nil {
 			return err
 		}
-		return im.send(ctx, updates, middle, to, recorded)
+		return t.send(ctx, updates, middle, to, recorded)
 	}
-	reply, err := im.cluster.Import(ctx, &batch)
+	reply, err := t.cluster.Import(ctx, &batch)
 	for id, starts := range reply.Recorded {
 		recorded[id] = starts
 	}

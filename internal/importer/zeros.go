@@ -1,8 +1,11 @@
 package importer
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/track"
 )
 
@@ -13,8 +16,14 @@ func (im *Importer) checkZeros() error {
 		return nil
 	}
 	drives, northward := 0, 0
-	for _, b := range im.bins {
-		b.readings = different(b.readings)
+	for start := range im.bins {
+		b, err := im.load(start)
+		if err != nil {
+			return err
+		}
+		slices.SortFunc(b.readings, func(a, b reading.Reading) int {
+			return cmp.Or(cmp.Compare(a.Vehicle, b.Vehicle), cmp.Compare(a.Time, b.Time))
+		})
 		for i := 1; i < len(b.readings); i++ {
 			from, to := &b.readings[i-1], &b.readings[i]
 			if from.Vehicle != to.Vehicle || !track.IsDrive(track.Metres(from.Position, to.Position), float64(to.Time-from.Time)/1000) {

@@ -79,6 +79,12 @@ func (h *Headings) Expire(nowMS int64) {
 	}
 }
 
+// MayGetHeading reports whether Complete, without OfMoving, can change a reading.
+func MayGetHeading(r *reading.Reading) bool {
+	own := r.Attributes.Heading()
+	return own == reading.NoHeading && r.Speed < creeping || own == North && r.Speed == 0
+}
+
 // Complete takes each vehicle's readings in order of time. One that stands and has no heading keeps the vehicle's last, or,
 // if it has come some way since then, gets the bearing of that way. So does one whose heading of 0 that contradicts.
 // Complete reports whether it has given a heading.
