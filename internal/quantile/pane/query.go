@@ -119,6 +119,18 @@ func innerCells(g *grid.Grid, spans []grid.Span, t tile) (some, all bool) {
 	return some, all
 }
 
+// paneOfCells is Pane for shares that are in order of cell, and the spans of the query's cover. It looks only at the shares in those.
+func (q *Query) paneOfCells(spans []grid.Span, shares []frame.Share) sketch.Pane {
+	g := GetCollector()
+	defer g.Release()
+	for _, span := range spans {
+		for i := sort.Search(len(shares), func(i int) bool { return shares[i].Cell >= span.First }); i < len(shares) && shares[i].Cell <= span.Last; i++ {
+			g.AddCovered(&shares[i], shares[i].Cell, q.Cover, q.course, q.Filter)
+		}
+	}
+	return g.Pane(q.Epsilon, q.Filter.Weight)
+}
+
 // Pane returns this query's pane of some lists of shares, such as those of several frames, in any order.
 // Its cost grows with the shares given, so leave out frames that the query does not touch.
 // The box, which may be nil, limits its time. The pane is useless if the box has expired.

@@ -18,7 +18,8 @@ type Survey struct {
 	grid    *grid.Grid
 	times   schedule.Schedule
 	queries []*Query
-	areas   []float64 // of each query, in cells
+	areas   []float64     // of each query, in cells
+	spans   [][]grid.Span // of each query
 	homes   map[city.StationID]*surveyedHome
 }
 
@@ -34,7 +35,8 @@ func NewSurvey(c *city.City, queries []*Query) *Survey {
 	s := &Survey{grid: &c.Grid, times: c.Schedule, queries: queries, areas: make([]float64, len(queries)), homes: map[city.StationID]*surveyedHome{}}
 	touched := make([]bool, c.Grid.Cells())
 	for i, q := range queries {
-		for _, span := range q.Cover.Spans() {
+		s.spans = append(s.spans, q.Cover.Spans())
+		for _, span := range s.spans[i] {
 			for cell := span.First; cell <= span.Last; cell++ {
 				h := s.homes[c.Home(cell)]
 				if h == nil {
@@ -153,7 +155,7 @@ func (t *Tally[B]) Add(b *past.Block) {
 	}
 	for bin, shares := range sorter.shares {
 		for i := 0; i < len(home.queries) && len(shares) > 0; i++ {
-			if p := t.survey.queries[home.queries[i]].Pane(nil, shares); p.Count() > 0 {
+			if p := t.survey.queries[home.queries[i]].paneOfCells(t.survey.spans[home.queries[i]], shares); p.Count() > 0 {
 				t.sum(home.queries[i], int32(bin)).Add(Sum{Panes: []sketch.Pane{p}})
 			}
 		}
