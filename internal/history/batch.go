@@ -236,9 +236,9 @@ func (m *merging) checkUnchanged(ctx context.Context, midnight reading.Second, w
 		if known[f.path] || slices.Contains(own, f.path) {
 			return nil
 		}
-		return m.merge(ctx, []file{f}, want, true, func(b *Bin) error {
-			at, ours := slices.BinarySearchFunc(m.bins, b.key(), func(b Bin, k key) int { return b.key().compare(k) })
-			if old := m.stored[b.key()]; ours && m.bins[at].ImportedMS != BeforeAllImports && (old == nil || b.ImportedMS > old.ImportedMS) {
+		return m.merge(ctx, []file{f}, want, true, func(other *Bin) error {
+			at, ours := slices.BinarySearchFunc(m.bins, other.key(), func(b Bin, k key) int { return b.key().compare(k) })
+			if old := m.stored[other.key()]; ours && m.bins[at].ImportedMS != BeforeAllImports && (old == nil || other.ImportedMS > old.ImportedMS) {
 				return ErrChanged
 			}
 			return nil

@@ -47,7 +47,7 @@ type comparison struct {
 
 func (t *target) compare(ctx context.Context, own fingerprints, m *api.Manifest) (c comparison, _ error) {
 	if m.Name == "" {
-		return c, fmt.Errorf("the bin of %s has readings that a program or an earlier version imported, so it is not known which of these it has: "+
+		return c, fmt.Errorf("the bin of %s has readings from a backfill, a program or an earlier version, so it is not known which of these it has: "+
 			"give --covers with the period of which the files have all the readings", t.show(m.StartMS))
 	}
 	like := sameReport

@@ -2,7 +2,6 @@ package importer
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -42,15 +41,6 @@ func (f fingerprint) second(binStartMS int64) reading.Second {
 
 // fingerprints is a list in ascending order.
 type fingerprints []fingerprint
-
-func fingerprintsOf(readings []reading.Reading, binStartMS int64) fingerprints {
-	all := make(fingerprints, len(readings))
-	for i := range readings {
-		all[i] = fingerprintOf(&readings[i], binStartMS)
-	}
-	slices.Sort(all)
-	return all
-}
 
 // without returns those that are left when each of the others has taken away one that is like it.
 func (list fingerprints) without(others fingerprints, like likeness) (left fingerprints) {

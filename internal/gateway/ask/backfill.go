@@ -128,7 +128,7 @@ func (s *Source) bins(ctx context.Context, queries []*view.Query, from, to readi
 	for _, b := range binner.Bins(all, from, end) {
 		q, imported := byKey[b.Generation], b.Start()+length <= s.Cluster.First
 		if imported {
-			b.ImportedMS = history.BeforeAllImports // so that a later import can replace it
+			b.ImportedMS = history.BeforeAllImports + 1 // so that an import can replace it, but not with a guess or a stray row
 		}
 		unwatched := imported && b.Count == 0 && b.Observed < rounding
 		if q.BackfillFrom <= b.Start() && b.Start() < q.FirstBin(length) && !unwatched {
