@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/coordinator"
+	"github.com/gridline/gridline/internal/coordinator/epochs"
 	"github.com/gridline/gridline/internal/coordinator/plan"
 	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/lab/memdisk"
@@ -21,6 +22,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 const (
@@ -52,10 +54,34 @@ type testNode struct {
 	cluster *cluster
 	disk    *memdisk.Disk
 	id      city.StationID
+	rejoin  func() // undoes isolate
+
+	reportsNothing bool // in its heartbeats
 }
 
 // newCluster returns a cluster whose stations are all healthy. They stand in a row, with three cells each.
 func newCluster(t testing.TB, seed uint64, adjust ...func(*city.File)) *cluster {
+	return prepareCluster(t, seed, adjust).run(seed)
+}
+
+// newRing returns one in which group i is kept by the stations i, i+1 and i+2, and whose traffic is twice as dense.
+func newRing(t testing.TB, seed uint64, adjust ...func(*city.File)) *cluster {
+	c := prepareCluster(t, seed, adjust)
+	c.trafficTick = 47 * ms
+	term, rows := c.store.Elect()
+	stored, _ := state.Load(rows)
+	b, first := stored.NewBatch(), c.Second()-reading.Second(c.city.GraceMS/1000)
+	b.Cluster = &view.Cluster{ID: "test", City: c.city.File, First: first}
+	for id := range city.StationID(citySize) {
+		state.Put(&b.Groups, id, epochs.NewGroup(id, []city.StationID{id, (id + 1) % citySize, (id + 2) % citySize}, first))
+	}
+	if err := term.Commit(b.Rows()); err != nil {
+		t.Fatal(err)
+	}
+	return c.run(seed)
+}
+
+func prepareCluster(t testing.TB, seed uint64, adjust []func(*city.File)) *cluster {
 	file := city.File{BBox: []float64{0, 0, 0.018, 0.001}, CellM: 112}
 	for id := range city.StationID(citySize) {
 		file.Stations = append(file.Stations, city.Station{ID: id, Lon: 0.0015 + 0.003*float64(id)})
@@ -73,10 +99,14 @@ func newCluster(t testing.TB, seed uint64, adjust ...func(*city.File)) *cluster 
 			t.Log(c.log.String())
 		}
 	})
+	return c
+}
+
+func (c *cluster) run(seed uint64) *cluster {
 	c.startCoordinator()
 	c.startMerger()
-	for _, s := range file.Stations {
-		n := &testNode{Host: c.Host(s.ID.Name()), cluster: c, id: s.ID, disk: memdisk.New(seed + uint64(s.ID))}
+	for _, s := range c.city.Stations {
+		n := &testNode{Host: c.Host(s.ID.Name()), cluster: c, id: s.ID, rejoin: func() {}, disk: memdisk.New(seed + uint64(s.ID))}
 		c.nodes = append(c.nodes, n)
 		n.start()
 	}
@@ -158,6 +188,13 @@ func (c *cluster) members(group city.StationID) (nodes []*testNode) {
 	return nodes
 }
 
+func (c *cluster) stations(ids ...int) (nodes []*testNode) {
+	for _, id := range ids {
+		nodes = append(nodes, c.nodes[id])
+	}
+	return nodes
+}
+
 // others returns all stations but some.
 func (c *cluster) others(but ...*testNode) []*testNode {
 	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *testNode) bool { return slices.Contains(but, n) })
@@ -181,6 +218,12 @@ func (c *cluster) lend(cell grid.Cell, transfers ...view.Transfer) {
 func (n *testNode) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	maps.Copy(v.Plan, n.cluster.plan)
 	n.Station.ApplyView(now, v, u)
+}
+
+func (n *testNode) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
+	if !n.reportsNothing {
+		n.Station.FillHeartbeat(now, h)
+	}
 }
 
 func (n *testNode) start() {
@@ -211,7 +254,25 @@ func (n *testNode) powerOff() {
 	n.disk.PowerLoss()
 }
 
+// isolate silently loses all that a station and the other stations send each other.
+func (n *testNode) isolate() {
+	n.rejoin = n.cluster.Impair(func(from, to string) bool {
+		return sim.Around(n.Name)(from, to) && strings.HasPrefix(from, "station") && strings.HasPrefix(to, "station")
+	}, sim.Conditions{Loses: 1})
+}
+
 func (n *testNode) health() (err error) {
 	n.Do(func(now node.Now) { err = n.Healthy(now) })
 	return err
+}
+
+// awaitEpoch waits until a group's epoch of some number, or a later one, has been opened, and returns its first second.
+func (c *cluster) awaitEpoch(group city.StationID, number uint32) (first reading.Second) {
+	c.Helper()
+	c.await(30*sec, "the next epoch", func() bool {
+		e := c.row(group).Epochs[len(c.row(group).Epochs)-1]
+		first = e.First
+		return e.Number >= number && first != 0
+	})
+	return first
 }

@@ -3,6 +3,7 @@ package station
 import (
 	"maps"
 	"slices"
+	"testing"
 	"time"
 
 	"github.com/gridline/gridline/internal/model/city"
@@ -25,6 +26,9 @@ type record struct {
 	made     uint64
 	stopped  bool
 
+	trafficTick, slowestAck time.Duration
+	lateRepeats             int // how often drive has repeated readings that could not wait for a round
+
 	frames      map[groupSecond]frame.Frame
 	digests     map[groupSecond]epoch.Hash
 	deliveredAt map[groupSecond]time.Duration
@@ -41,7 +45,7 @@ type groupSecond struct {
 
 func newRecord() record {
 	return record{
-		statuses: map[reading.Reading]reading.Status{}, told: map[reading.Status]int{},
+		statuses: map[reading.Reading]reading.Status{}, told: map[reading.Status]int{}, trafficTick: 97 * ms,
 		frames: map[groupSecond]frame.Frame{}, digests: map[groupSecond]epoch.Hash{}, deliveredAt: map[groupSecond]time.Duration{},
 		speculative: map[uint64][]byte{}, fetched: map[string]map[groupSecond]bool{},
 	}
@@ -57,7 +61,7 @@ func (c *cluster) reading(cell grid.Cell, time int64) reading.Reading {
 
 // offer sends readings once. The result holds their statuses when they have come.
 func (n *testNode) offer(readings ...reading.Reading) *[]reading.Status {
-	c, result := n.cluster, new([]reading.Status)
+	c, result, sent := n.cluster, new([]reading.Status), n.cluster.Elapsed()
 	for _, r := range readings {
 		if _, before := c.statuses[r]; !before {
 			c.statuses[r] = reading.Unknown
@@ -65,7 +69,7 @@ func (n *testNode) offer(readings ...reading.Reading) *[]reading.Status {
 	}
 	n.Do(func(now node.Now) {
 		n.Offer(now, readings, func(statuses []reading.Status) {
-			*result = slices.Clone(statuses)
+			*result, c.slowestAck = slices.Clone(statuses), max(c.slowestAck, c.Elapsed()-sent)
 			for i, status := range statuses {
 				c.note(readings[i], status)
 			}
@@ -104,7 +108,7 @@ func (c *cluster) drive(receivers ...*testNode) {
 			}
 		})
 	}
-	c.Every(97*ms, func() {
+	c.Every(c.trafficTick, func() {
 		if c.stopped {
 			return
 		}
@@ -113,7 +117,12 @@ func (c *cluster) drive(receivers ...*testNode) {
 			readings = append(readings, c.reading(cell, c.Millis()-c.Random.Int64N(100)))
 		}
 		if send(readings); c.Chance(0.2) {
-			c.After(c.Between(0, 2*sec), func() { send(readings) })
+			c.After(c.Between(0, 2*sec), func() {
+				if slices.ContainsFunc(readings, func(r reading.Reading) bool { return c.isClosing(r.Second()) }) {
+					c.lateRepeats++
+				}
+				send(readings)
+			})
 		}
 	})
 }
@@ -309,6 +318,19 @@ func (c *cluster) mustBePrompt(last reading.Second, within time.Duration) {
 				c.Fatalf("group %d in second %d: delivered %v after %v, want %v", n.id, second-c.first, delivered, when-end, within)
 			}
 		}
+	}
+}
+
+// mustHaveBeenPrompt checks that of all frames that are due by now.
+func (c *cluster) mustHaveBeenPrompt(within time.Duration) {
+	c.Helper()
+	c.mustBePrompt(reading.SecondOf(c.Millis()-within.Milliseconds())-2, within)
+}
+
+func expect(t *testing.T, got *[]reading.Status, want ...reading.Status) {
+	t.Helper()
+	if !slices.Equal(*got, want) {
+		t.Fatalf("statuses are %v, want %v", *got, want)
 	}
 }
 

@@ -1,0 +1,187 @@
+package station
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/lab/long"
+	"github.com/gridline/gridline/internal/lab/sim"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/ownership"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// In these tests group 0 lends cell 0 to group 3, with which it shares no station.
+
+// cutOffBorrower parts group 3's members from the other stations, and perhaps from the coordinator.
+func (c *cluster) cutOffBorrower(coordinatorToo bool) (heal func()) {
+	beyond := sim.Around(c.nodes[3].Name, c.nodes[4].Name, c.nodes[5].Name)
+	return c.Impair(func(from, to string) bool {
+		ends := []string{from, to}
+		return beyond(from, to) && !slices.Contains(ends, mergerName) && (coordinatorToo || !slices.Contains(ends, coordinatorName))
+	}, sim.Conditions{Loses: 1})
+}
+
+// forgetLoans has the home's members restart, with a plan that has no loan. The others keep the plan that they have.
+func (c *cluster) forgetLoans() {
+	clear(c.plan)
+	for _, n := range c.nodes[:3] {
+		n.kill()
+		n.start()
+	}
+}
+
+func TestASlotHasOneOwnerWhenItsHomeStartsAgainWithoutACutOffBorrower(t *testing.T) {
+	t.Parallel()
+	for name, run := range map[string]struct {
+		coordinatorToo bool
+		home, borrower time.Duration // how far their clocks are off
+		graceMS        int
+	}{
+		"it hears nobody":           {coordinatorToo: true},
+		"it hears the coordinator":  {},
+		"its clocks are ahead":      {coordinatorToo: true, borrower: 10 * sec},
+		"the home's are behind":     {coordinatorToo: true, home: -40 * sec},
+		"the home's are far behind": {home: -2 * time.Minute},
+		"the grace is long":         {coordinatorToo: true, borrower: time.Minute, graceMS: schedule.MaxFirstMS},
+	} {
+		for phase := time.Duration(0); phase < long.Choose(ms, sec); phase += 150 * ms {
+			t.Run(fmt.Sprint(name, " at ", phase), func(t *testing.T) {
+				t.Parallel()
+				c := newRing(t, 1, func(f *city.File) { f.GraceMS, f.ResendHorizonS = run.graceMS, 300 })
+				c.trafficTick = 250 * ms
+				c.lend(0, view.Transfer{To: 3, Slots: reading.AllSlots})
+				c.lend(9, view.Transfer{To: 0, Slots: half})
+				c.drive(c.nodes...)
+				c.Run(8*sec + phase)
+				heal := c.cutOffBorrower(run.coordinatorToo)
+				for i, n := range c.nodes {
+					n.Skew = []time.Duration{run.home, run.borrower}[i/3]
+				}
+				for range 2 { // so that the borrower misses a whole epoch
+					c.forgetLoans()
+					c.Run(20 * sec)
+				}
+				for _, n := range c.nodes {
+					n.Skew = 0
+				}
+				heal()
+				c.Run(10 * sec)
+				last := c.stop()
+				c.Run(run.borrower + time.Duration(run.graceMS)*ms + 30*sec)
+				c.audit(last)
+				for _, r := range slices.SortedFunc(maps.Keys(c.statuses), func(a, b reading.Reading) int {
+					return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.Vehicle, b.Vehicle))
+				}) { // A status that changes fails the test.
+					if cell, _, _ := c.city.Grid.Locate(r.Position); cell == 0 || cell == 9 {
+						c.nodes[r.Time%citySize].offer(r)
+					}
+				}
+				c.Run(4 * sec)
+			})
+		}
+	}
+}
+
+func TestLoansGoOnWithoutACoordinator(t *testing.T) {
+	t.Parallel()
+	c := newRing(t, 1)
+	c.lend(0, view.Transfer{To: 3, Slots: reading.AllSlots})
+	c.drive(c.nodes[3])
+	c.Run(3 * sec)
+	c.Host(coordinatorName).Kill()
+	c.Run(18 * sec)
+	if c.finish(550 * ms); c.taken(3, 0) < 20 {
+		t.Errorf("the borrower has had the slots in %d seconds", c.taken(3, 0))
+	}
+}
+
+func TestARouterThatKnowsNoPlanLearnsFromTheOwners(t *testing.T) {
+	t.Parallel()
+	c := newRing(t, 1)
+	c.Every(ms, func() { clear(c.nodes[5].view.Plan) })
+	c.drive(c.nodes[5])
+	c.Run(sec)
+	c.lend(0, view.Transfer{To: 3, Slots: reading.AllSlots})
+	c.Run(4 * sec)
+	c.lend(0)
+	c.Run(4 * sec)
+	c.finish(sec)
+}
+
+func TestLoansInBothDirectionsGoOnAfterATakeover(t *testing.T) {
+	t.Parallel()
+	c := newRing(t, 1)
+	c.lend(0, view.Transfer{To: 3, Slots: half})
+	c.lend(9, view.Transfer{To: 0, Slots: half})
+	c.drive(c.nodes[2:]...)
+	c.Run(10 * sec)
+	c.nodes[0].kill()
+	c.nodes[1].kill()
+	c.first = max(c.awaitEpoch(0, 2), c.awaitEpoch(5, 2))
+	c.Run(16 * sec)
+	lent, borrowed := c.taken(3, 0), c.taken(0, 9)
+	if c.audit(c.stop()); c.taken(3, 0) < lent+9 || c.taken(0, 9) < borrowed+9 {
+		t.Error("the loans have stopped")
+	}
+}
+
+func TestAStolenStationCanLendOnlyTheSlotsOfItsOwnGroups(t *testing.T) {
+	t.Parallel()
+	for name, run := range map[string]struct {
+		thief, home, to city.StationID
+		hasLeft         bool
+	}{
+		"in the home's name":       {thief: 5, home: 0, to: 3},
+		"in its own group's name":  {thief: 5, home: 5, to: 3},
+		"back to their home":       {thief: 5, home: 5, to: 0},
+		"as a former borrower":     {thief: 3, home: 3, to: 0},
+		"as the home's own, once":  {thief: 0, home: 0, to: 3, hasLeft: true},
+		"as another former member": {thief: 2, home: 0, to: 3, hasLeft: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newRing(t, 1)
+			c.drive(c.nodes...)
+			c.lend(0, view.Transfer{To: 3, Slots: reading.AllSlots})
+			c.Run(3 * sec)
+			if c.lend(0); run.hasLeft {
+				c.ask(control.Request{Drain: &c.nodes[run.thief].Name})
+			}
+			c.Run(20 * sec)
+			loan := ownership.Transfer{Slots: reading.AllSlots, To: run.to, From: c.first, Until: ownership.Forever}
+			to := c.nodes[run.to]
+			to.Do(func(now node.Now) {
+				to.Receive(now, run.thief.Name(), &wire.Loans{Home: run.home, To: run.to, Loans: []ownership.Transfer{loan}})
+			})
+			c.Run(3 * sec)
+			c.lend(0, view.Transfer{To: 4, Slots: half})
+			if c.finish(600 * ms); c.taken(4, 0) == 0 {
+				t.Error("the next plan is not carried out")
+			}
+		})
+	}
+}
+
+func TestAHomeGoesOnHoweverLongItsBorrowerIsAway(t *testing.T) {
+	t.Parallel()
+	c := newRing(t, 1)
+	c.lend(0, view.Transfer{To: 3, Slots: reading.AllSlots})
+	c.Run(3 * sec)
+	for _, n := range c.nodes[3:] {
+		n.powerOff()
+	}
+	c.forgetLoans()
+	for _, wait := range []time.Duration{10 * sec, 150 * sec} {
+		c.Run(wait)
+		c.nodes[0].want(c.lot(1, c.Millis()), reading.Saved)
+	}
+}

@@ -1,0 +1,88 @@
+package station
+
+import (
+	"maps"
+	"testing"
+
+	"github.com/gridline/gridline/internal/lab/sim"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+func TestAnEmptyStationInADeadOnesNameLosesNothing(t *testing.T) {
+	t.Parallel()
+	c := newRing(t, 1, func(f *city.File) { f.ResendHorizonS = 20 })
+	c.drive(c.stations(3, 4, 5)...)
+	c.Run(35 * sec)
+	c.nodes[0].kill()
+	c.Run(2 * sec)
+	c.nodes[1].kill()
+	c.nodes[1].start()
+	c.Run(5 * sec)
+	c.nodes[0].disk.Wipe()
+	c.nodes[0].start()
+	c.Run(5 * sec)
+	c.audit(c.stop())
+}
+
+func TestAnOutageLongerThanTheHorizonOrTheRetentionEndsLikeAnyOther(t *testing.T) {
+	t.Parallel()
+	for _, retention := range []int{3600, 30} {
+		c := newRing(t, 1, func(f *city.File) { f.RetentionS = retention })
+		c.drive(c.nodes...)
+		c.Run(3 * sec)
+		c.stop()
+		c.nodes[0].offer(c.newVehicle(0, c.Millis()))
+		c.Run(300 * ms)
+		for _, s := range c.nodes {
+			s.kill()
+		}
+		c.Run(200 * sec)
+		for _, s := range c.nodes {
+			s.start()
+		}
+		c.Run(2 * sec)
+		c.stopped = false
+		c.Run(3 * sec)
+		last := c.stop()
+		c.first = max(c.first, c.Second()-reading.Second(retention)+2)
+		c.audit(last)
+	}
+}
+
+// A deposed coordinator may send a station that has just started a view from before its group's newest epoch.
+func TestAStationThatStartsWithAnOldViewKeepsTheLogOfANewerEpoch(t *testing.T) {
+	t.Parallel()
+	c := newRing(t, 1)
+	old := c.state.View.Snapshot()
+	old.Groups.Put = maps.Clone(old.Groups.Put)
+	c.drive(c.stations(3, 4, 5)...)
+	c.Run(2 * sec)
+	c.nodes[2].kill()
+	c.nodes[2].start()
+	c.awaitEpoch(0, 2)
+	c.Run(8 * sec)
+	writer, backup := c.nodes[0], c.nodes[1]
+	backup.kill()
+	backup.disk.Wipe() // so that only the writer's disk has the last readings
+	writer.kill()
+	heal := c.Impair(sim.Across(writer.Name, coordinatorName), sim.Conditions{Cut: true})
+	writer.start()
+	var stale view.View
+	if err := stale.Apply(old); err != nil {
+		t.Fatal(err)
+	}
+	writer.Do(func(now node.Now) { writer.Station.ApplyView(now, &stale, old) })
+	for range 100 {
+		writer.Do(func(now node.Now) { writer.Advance(now) })
+		c.Run(10 * ms)
+	}
+	writer.kill()
+	heal()
+	writer.start()
+	backup.start()
+	c.Run(15 * sec)
+	c.audit(c.stop())
+}

@@ -1,0 +1,211 @@
+package station
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/lab/known"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/station/rounds"
+)
+
+func TestReadingsReceivedAnywhereAreSavedOnceAndDeliveredJustAfterTheGrace(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a-seal-costs-a-round-trip")
+	for _, delay := range []time.Duration{ms, 20 * ms} {
+		c := newRing(t, 1)
+		c.Delay = delay
+		c.drive(c.nodes...)
+		c.Run(10 * sec)
+		c.finish(525*ms + 3*delay)
+		if c.slowestAck > 500*ms+rounds.ForwardMargin+30*ms+4*delay { // 500 ms is a round, and 30 ms the wait for other groups
+			t.Errorf("a batch was answered after %v", c.slowestAck)
+		}
+		for _, s := range c.nodes {
+			held, batches := s.router.Held()
+			if err := s.health(); err != nil || held > 0 || batches > 0 {
+				t.Errorf("station %d holds %d readings; health: %v", s.id, held, err)
+			}
+		}
+	}
+}
+
+func TestReadingsThatComeAroundTheEndOfTheGraceDelayTheFrameByOneCommitAtMost(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a-seal-costs-a-round-trip")
+	for first := 450 * ms; first < 500*ms; first += 9 * ms {
+		for second := 500 * ms; second < 530*ms; second += 9 * ms {
+			c := newRing(t, 1)
+			c.Delay = 20 * ms
+			offer := func(ago int64) {
+				for cell := range grid.Cell(c.city.Grid.Cells()) {
+					c.nodes[3].offer(c.newVehicle(cell, c.Millis()-ago))
+				}
+			}
+			c.Every(100*ms, func() { offer(0) })
+			c.Run(3 * sec)
+			for _, phase := range []time.Duration{first, second} {
+				c.runTo(phase)
+				offer(1000)
+			}
+			c.Run(sec)
+			c.audit(c.Second() - 2)
+			c.mustHaveBeenPrompt(525*ms + 3*c.Delay)
+		}
+	}
+}
+
+func TestEachReadingOfABatchGetsItsOwnStatus(t *testing.T) {
+	t.Parallel()
+	c := newRing(t, 1, func(f *city.File) { f.ResendHorizonS = 8 })
+	c.Run(5 * sec)
+	at := func(offset int64) reading.Reading { return c.newVehicle(9, c.Millis()+offset) }
+	outside, fast := at(0), at(0)
+	outside.Position.Y = -1
+	fast.Speed = reading.MaxSpeed + 1
+	got := c.nodes[0].offer(at(0), at(-2000), at(-6000), at(-8001), at(5001), outside, fast, c.newVehicle(9, math.MinInt64), c.newVehicle(9, math.MaxInt64))
+	c.Run(400 * ms)
+	expect(t, got, reading.Saved, reading.Late, reading.Late, reading.Expired, reading.Early, reading.Invalid, reading.Invalid, reading.Expired, reading.Early)
+}
+
+func TestAReadingStampedAheadIsHeldUntilItsSecondBegins(t *testing.T) {
+	t.Parallel()
+	c := newRing(t, 1)
+	got := c.nodes[0].offer(c.newVehicle(0, c.Millis()+4500), c.newVehicle(9, c.Millis()+5000))
+	c.Run(4900 * ms)
+	expect(t, got)
+	c.Run(500 * ms)
+	expect(t, got, reading.Saved, reading.Saved)
+	c.audit(c.stop())
+}
+
+func TestAReadingThatReachesAnyStationJustBeforeTheSealIsSaved(t *testing.T) {
+	t.Parallel()
+	c := newRing(t, 1)
+	c.Delay = 20 * ms
+	c.Run(sec)
+	for _, k := range []struct {
+		phase time.Duration
+		want  reading.Status
+	}{{440 * ms, reading.Saved}, {470 * ms, reading.Saved}, {530 * ms, reading.Late}} {
+		c.runTo(k.phase)
+		got := c.nodes[0].offer(c.newVehicle(0, c.Millis()-1000), c.newVehicle(9, c.Millis()-1000))
+		c.Run(400 * ms)
+		expect(t, got, k.want, k.want)
+	}
+	c.audit(c.stop())
+}
+
+func TestTheSealIsARoundWhateverTheSettings(t *testing.T) {
+	t.Parallel()
+	for _, k := range [][2]int{{50, 10}, {500, 1000}, {730, 300}, {3200, 250}} {
+		c := newRing(t, 1, func(f *city.File) { f.GraceMS, f.CommitMS = k[0], k[1] })
+		c.drive(c.nodes...)
+		c.Run(3 * sec)
+		c.audit(c.stop())
+		c.mustHaveBeenPrompt(time.Duration(k[0]+25) * ms)
+	}
+}
+
+func TestARoundCostsOneMessageEachWayForEachPeer(t *testing.T) {
+	t.Parallel()
+	c := newRing(t, 1)
+	// Nothing is resent: a resend into a sealed second is answered at once, in a message of its own.
+	c.Every(47*ms, func() {
+		var readings []reading.Reading
+		for cell := range grid.Cell(c.city.Grid.Cells()) {
+			readings = append(readings, c.newVehicle(cell, c.Millis()))
+		}
+		c.nodes[0].offer(readings...)
+	})
+	c.Run(2 * sec)
+	sent := c.countMessages()
+	c.Run(sec)
+	for _, kind := range []string{"*wire.Forward", "*wire.Acks"} {
+		if n := sent[kind]; n != 2*(citySize-1) {
+			t.Errorf("%d of %s in two rounds to %d peers", n, kind, citySize-1)
+		}
+	}
+}
+
+// A resend into a sealed second is answered at once, so each Forward that carries one may cost one more message.
+// How many Forwards there are between the rounds depends on when the resends come, since each that comes after the close takes one.
+func TestResendsCostAtMostOneMoreAcksMessageForEachForward(t *testing.T) {
+	t.Parallel()
+	const seeds, inRounds, mostOnAverage = 20, 2 * (citySize - 1), 4 * (citySize - 1)
+	total := 0
+	for seed := range uint64(seeds) {
+		c := newRing(t, seed)
+		c.drive(c.stations(0)...)
+		c.Run(2 * sec)
+		c.lateRepeats = 0
+		withResends, withFresh := 0, 0
+		c.Tap = func(from, to string, m wire.Message) {
+			f, is := m.(*wire.Forward)
+			if is && slices.ContainsFunc(f.Batches, c.isPastItsGrace) {
+				withResends++
+			}
+			if is && (len(f.Batches) == 0 || slices.ContainsFunc(f.Batches, c.canWaitForARound)) {
+				withFresh++
+			}
+		}
+		sent := c.countMessages()
+		c.Run(sec)
+		forwards, acks := sent["*wire.Forward"], sent["*wire.Acks"]
+		most := inRounds + (1+c.lateRepeats)*(citySize-1) // the one is at the close
+		if total += forwards; forwards > most || withFresh != inRounds || acks < inRounds || acks > forwards+withResends {
+			t.Errorf("seed %d: %d forwards, %d with fresh readings, %d with resends, and %d acks in two rounds and %d late repeats to %d peers",
+				seed, forwards, withFresh, withResends, acks, c.lateRepeats, citySize-1)
+		}
+	}
+	if total > seeds*mostOnAverage {
+		t.Errorf("%d forwards in %d runs of two rounds to %d peers", total, seeds, citySize-1)
+	}
+}
+
+// canWaitForARound reports whether a batch's second has yet to be closed.
+func (c *cluster) canWaitForARound(p wire.ForwardedBatch) bool {
+	return !c.isClosing(p.Batch.Second())
+}
+
+// isClosing reports whether a second is closing or closed.
+func (c *cluster) isClosing(second reading.Second) bool {
+	return (second+1).Millis()+int64(c.city.GraceMS)-rounds.CloseMargin.Milliseconds() <= c.Millis()
+}
+
+// isPastItsGrace reports whether a batch that is sent now is too late for its second.
+func (c *cluster) isPastItsGrace(p wire.ForwardedBatch) bool {
+	return (p.Batch.Second()+1).Millis()+int64(c.city.GraceMS) <= c.Millis()
+}
+
+func TestASealThatFallsBehindCatchesUpWithoutWaitingForARound(t *testing.T) {
+	t.Parallel()
+	c := newRing(t, 1, func(f *city.File) { f.CommitMS = 1000 })
+	c.Delay = 20 * ms // so the others' clocks seem a little short in every round
+	for _, skew := range []time.Duration{-2 * sec, 0} {
+		for _, s := range c.nodes {
+			s.Skew = skew
+		}
+		c.Run(5 * sec)
+	}
+	c.first = c.Second() - 1
+	c.Run(4 * sec)
+	c.mustHaveBeenPrompt(700 * ms)
+}
+
+// countMessages counts those that arrive from now on, by type.
+func (c *cluster) countMessages() map[string]int {
+	counts, earlier := map[string]int{}, c.Tap
+	c.Tap = func(from, to string, m wire.Message) {
+		if counts[fmt.Sprintf("%T", m)]++; earlier != nil {
+			earlier(from, to, m)
+		}
+	}
+	return counts
+}

@@ -1,0 +1,149 @@
+package station
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// expectHome requires each of a group's frames in [from, until) to say that its own station was silent, or that it was not.
+func (c *cluster) expectHome(group city.StationID, silent bool, from, until reading.Second) {
+	c.Helper()
+	for second := from; second < until; second++ {
+		if o, framed := c.frames[groupSecond{group, second}]; !framed || o.HomeSilent != silent {
+			c.Fatalf("second %d of %d to %d should say that station %d is silent: %v; framed: %v", second, from, until, group, silent, framed)
+		}
+	}
+}
+
+func (c *cluster) awaitReplacement(id city.StationID) {
+	c.Helper()
+	c.await(time.Minute, "the replacement", func() bool { return !slices.Contains(c.row(id).Members, id) })
+}
+
+func TestAStationIsSilentUntilItIsBackOrForgotten(t *testing.T) {
+	t.Parallel()
+	stops := map[string]func(*testNode){"killed": (*testNode).kill, "cut off": func(s *testNode) { s.isolate() }, "paused": (*testNode).Pause}
+	meanwhile := map[string]func(*cluster){
+		"nothing happens": func(*cluster) {},
+		"it is replaced":  func(c *cluster) { c.awaitReplacement(0) },
+		"it is replaced, and the others restart": func(c *cluster) {
+			c.awaitReplacement(0)
+			for _, member := range []int{1, 2, 5} {
+				c.Run(10 * sec)
+				c.nodes[member].kill()
+				c.Run(50 * ms)
+				c.nodes[member].start()
+			}
+		},
+	}
+	ends := map[string]func(*cluster){
+		"back": func(c *cluster) {
+			c.nodes[0].kill()
+			c.nodes[0].rejoin()
+			c.nodes[0].start()
+		},
+		"forgotten": func(c *cluster) {
+			c.nodes[0].kill()
+			c.awaitReplacement(0)
+			c.Run(10 * sec)
+			c.ask(control.Request{Forget: &c.nodes[0].Name})
+		},
+	}
+	for how, stop := range stops {
+		for then, change := range meanwhile {
+			for end, heal := range ends {
+				t.Run(how+", "+then+", "+end, func(t *testing.T) {
+					c := newRing(t, 1)
+					c.Every(100*ms, func() { c.nodes[3].offer(c.lot(1, c.Millis())...) }) // Some senders reach a neighbour.
+					c.Run(5*sec + 300*ms)
+					began := c.Second()
+					stop(c.nodes[0])
+					c.Run(5 * sec)
+					change(c)
+					c.Run(10 * sec)
+					ended := c.Second()
+					heal(c)
+					healed := c.Second()
+					c.Run(10 * sec)
+					c.fetch()
+					c.expectHome(0, false, c.first+2, began-1)
+					c.expectHome(0, true, began, ended)
+					c.expectHome(0, false, healed+2, healed+8)
+					c.expectHome(3, false, c.first+2, ended+8)
+				})
+			}
+		}
+	}
+}
+
+func TestNoSecondOfAStationsAbsenceIsMissedWhateverTheGrace(t *testing.T) {
+	t.Parallel()
+	for _, graceMS := range []int{500, 3000, 8000} {
+		for phase := time.Duration(0); phase < sec; phase += 190 * ms {
+			c := newRing(t, uint64(phase), func(f *city.File) { f.GraceMS = graceMS })
+			c.Run(12*sec + phase)
+			died := c.Second()
+			c.nodes[0].kill()
+			c.Run(20 * sec)
+			c.expectHome(0, false, died-5, died-1)
+			c.expectHome(0, true, died, died+10)
+		}
+	}
+}
+
+func TestAStationIsSilentInTheEpochAfterAClose(t *testing.T) {
+	t.Parallel()
+	c := newRing(t, 1)
+	c.Run(5 * sec)
+	c.nodes[0].kill()
+	c.nodes[1].kill()
+	c.nodes[1].start()
+	c.Run(2 * sec)
+	first := c.awaitEpoch(0, 2)
+	c.Run(20 * sec)
+	back := c.Second()
+	c.nodes[0].start()
+	c.Run(15 * sec)
+	c.expectHome(0, true, first, back)
+	c.expectHome(0, false, back+2, back+12)
+}
+
+func TestAStationThatRunsWithoutASeatIsNotSilent(t *testing.T) {
+	t.Parallel()
+	c := newRing(t, 1)
+	c.Run(5 * sec)
+	c.ask(control.Request{Drain: &c.nodes[0].Name})
+	c.Run(30 * sec)
+	if c.nodes[0].findGroup(0).newestWriter() != nil {
+		t.Fatal("it still writes")
+	}
+	c.expectHome(0, false, c.first+2, c.Second()-2)
+}
+
+// Nobody can tell senders that have left from those that are stranded, so neither is guessed at.
+func TestAFallInTrafficBesideADeadStationLeavesAllObserved(t *testing.T) {
+	t.Parallel()
+	for _, dead := range [][]int{{0}, {1}, {4}, {4, 5}} { // the writer, the backup, and neither
+		c := newRing(t, 1)
+		c.Every(100*ms, func() {
+			if c.nodes[3].offer(c.lot(1, c.Millis())...); c.nodes[dead[0]].Running() {
+				c.nodes[dead[0]].offer(c.lot(20, c.Millis())...)
+			}
+		})
+		c.Run(12 * sec)
+		died := c.Second()
+		for _, station := range dead {
+			c.nodes[station].kill()
+		}
+		c.Run(15 * sec)
+		if got := c.unobservedOf(0); got != nil {
+			t.Errorf("stations %v died in %d, and %v are unobserved", dead, died, got)
+		}
+		c.expectHome(0, dead[0] == 0, died, died+12)
+	}
+}
