@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -59,5 +61,41 @@ func TestAStationIsNotBelievedAboutOtherRolesOrOthersLogs(t *testing.T) {
 	q := testQuery("q")
 	if q.Kept = 1000; w.put(q)[0].Failure != nil {
 		t.Error("a query is refused")
+	}
+}
+
+func TestAStationCannotNameItsGroupAsAnothersBorrower(t *testing.T) {
+	for _, homeIsDown := range []bool{false, true} {
+		w, home := stolenStation(t, 5)
+		for _, id := range w.view().Groups[home].Members[:2] {
+			if homeIsDown {
+				w.kill(id.Name())
+			}
+		}
+		cells := wire.CellLoads{{Cell: w.view().City.CellsOf(home)[0], Slots: reading.AllSlots}}
+		for range 60 {
+			load := wire.GroupLoad{Group: 5, Leading: true, Sealed: w.Second() + 1, Cells: cells}
+			w.forge(5, wire.Heartbeat{Station: &wire.StationLoad{CPULimit: 1, Groups: []wire.GroupLoad{load}}})
+		}
+		if got := w.view().Groups[home].Destinations; len(got) > 0 {
+			t.Errorf("a group that never lent a slot has the borrowers %v", got)
+		}
+	}
+}
+
+func TestAStationThatCallsItselfAMergerCannotHoldUpAClose(t *testing.T) {
+	w, foreign := stolenStation(t, 5)
+	posing := w.view().Nodes["station-5"]
+	posing.Role = view.Merger
+	for _, id := range w.view().Groups[foreign].Members[:2] {
+		w.startStation(id)
+	}
+	seen := &wire.MergerLoad{Seals: []wire.SeenSeal{{Group: foreign, Stamp: epoch.Stamp{Number: 1, Term: 99}}}}
+	for range 100 {
+		w.forge(5, wire.Heartbeat{Node: &posing, Merger: seen})
+		w.forge(5, wire.Heartbeat{Merger: seen})
+	}
+	if e := w.view().Groups[foreign].Epochs[1]; !e.Fenced || e.Durable.Term == 99 {
+		t.Errorf("the epoch is fenced: %v; its log must reach %v", e.Fenced, e.Durable)
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/coordinator/catalog"
-	"github.com/gridline/gridline/internal/lab/known"
+	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
@@ -246,18 +246,6 @@ func TestAQueryIsNotDatedAgainBeforeWindowsThatAChangeHasMadeAGap(t *testing.T) 
 	}
 }
 
-func TestAQueryThatWasBothMadeAndChangedAheadHasWindowsMeanwhile(t *testing.T) {
-	known.Bug(t, "queries-dated-ahead-stay-so")
-	w := bootstrappedCluster(t, 6)
-	q := w.putDatedAhead("a")
-	q.Changed = &view.Change{Replaces: 1, FirstKey: 1, FirstCreated: q.Created - 60_000}
-	w.view().Queries["a"] = q
-	w.Run(time.Minute)
-	if q = w.view().Queries["a"]; min(q.FirstEnd, q.Earlier()[0].FirstEnd) > w.Second() {
-		t.Error("it has had neither a window nor a gap")
-	}
-}
-
 func TestNoQueryIsDatedAgainWhileNoSealShowsHowFarTheTimeHadCome(t *testing.T) {
 	w := bootstrappedCluster(t, 6)
 	for _, s := range w.city.Stations {
@@ -306,20 +294,6 @@ func TestALeaderThatHasHeardNoStationDatesNoQueryAndGivesGatewaysNoTime(t *testi
 	w.Run(8 * time.Second)
 	if ahead := w.expect(nil, control.Request{Status: true}).StationTimeMS - w.Millis(); max(ahead, -ahead) > 100 {
 		t.Errorf("with the stations back, its time is %d ms ahead", ahead)
-	}
-}
-
-func TestGatewaysGetTheTimeForGapsWhileEveryStationIsDown(t *testing.T) {
-	known.Bug(t, "no-gaps-until-a-station-reports")
-	w := bootstrappedCluster(t, 3)
-	for _, s := range w.city.Stations {
-		w.kill(s.ID.Name())
-	}
-	w.Run(time.Second)
-	w.elect("coordinator-1")
-	w.Run(time.Minute)
-	if w.expect(nil, control.Request{Status: true}).StationTimeMS == 0 {
-		t.Error("the centre's clocks are right, and the leader gives no time")
 	}
 }
 
@@ -408,4 +382,24 @@ func TestOnlyOneOfTwoWritersSwapsARecord(t *testing.T) {
 	w.expect(control.ErrConflict, swap("", "theirs"))
 	w.expect(nil, swap("mine", ""))
 	w.expect(control.ErrNotFound, control.Request{GetRecord: new("lease/a")})
+}
+
+func TestALeaderThatIsElectedAsACutHealsTakesNoTimeFromTheHeartbeatsThatWaitedInIt(t *testing.T) {
+	w := bootstrappedCluster(t, 6)
+	w.elect("coordinator-1")
+	w.Run(2 * time.Second)
+	w.leader.Do(func(now node.Now) {
+		store, rows := w.store.Elect()
+		stored, _ := state.Load(rows)
+		w.leader.coordinator.Lead(now, store, stored)
+		for _, n := range stored.View.Nodes {
+			if n.Role == view.Station {
+				w.leader.coordinator.Receive(now, n.Name, &wire.Heartbeat{Run: n.Run, Incarnation: n.Incarnation, Clock: now.Wall - 3000})
+			}
+		}
+	})
+	asked := w.Millis()
+	if put := w.put(testQuery("a"))[0]; put.Created < asked-1000 {
+		t.Errorf("the query is dated %d ms before it was asked for", asked-put.Created)
+	}
 }

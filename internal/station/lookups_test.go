@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -171,6 +172,7 @@ func TestAResendThatNearsItsHorizonIsShedBesideLiveReadings(t *testing.T) {
 
 // Shedding them for a moment makes a lull. That must not delay the next search so much that they are shed again.
 func TestResendsThatKeepComingAreLookedUpOnAHalfIdleMachine(t *testing.T) {
+	long.Only(t, "it simulates minutes of load")
 	t.Parallel()
 	for seed := range uint64(8) {
 		c := newRing(t, seed)

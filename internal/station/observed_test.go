@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/lab/known"
+	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
@@ -269,6 +270,7 @@ func TestAShedReadingIsUnobservedAfterAChangeOfWriter(t *testing.T) {
 }
 
 func TestNoWayOfLosingAWriterLosesAnotherRoutersCountOfShedReadings(t *testing.T) {
+	long.Only(t, "it tries many moments")
 	t.Parallel()
 	t.Run("it is killed as it is told", func(t *testing.T) { shedAndLoseTheWriter(t, 3, 0, 0, (*testNode).kill) })
 	t.Run("it is told while cut off", func(t *testing.T) { shedAndLoseTheWriter(t, 3, 0, 0, (*testNode).isolate) })

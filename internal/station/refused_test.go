@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -40,6 +41,7 @@ func (s *testNode) mistimed(told map[reading.Second]int, readings ...reading.Rea
 }
 
 func TestEveryRefusedReadingCountsInTheSecondInWhichItsSenderIsTold(t *testing.T) {
+	long.Only(t, "each feed runs for minutes")
 	t.Parallel()
 	const second, hour = sec, time.Hour
 	type feed struct {

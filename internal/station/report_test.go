@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
@@ -77,6 +78,7 @@ func TestFramesThatNoMemberHasAreCountedAsMissing(t *testing.T) {
 
 // An operator stops the next station as soon as the last one is healthy.
 func TestAStationThatLostItsSeatWhileDownIsHealthyOnlyOnceItsGroupCanLoseAnother(t *testing.T) {
+	long.Only(t, "each case takes a minute")
 	t.Parallel()
 	for _, downFor := range []time.Duration{2 * sec, 19 * sec, 22 * sec, 24 * sec, 30 * sec} { // It is replaced after 20 s.
 		t.Run(fmt.Sprint(downFor), func(t *testing.T) {

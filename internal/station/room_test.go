@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/lab/known"
+	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -140,6 +141,7 @@ func TestAWriterTakesNoMoreOfABurstThanItsUplinkSoonCarries(t *testing.T) {
 }
 
 func TestHistoryAndRepairTakeOnlyWhatLiveTrafficLeavesOfANarrowUplink(t *testing.T) {
+	long.Only(t, "it simulates minutes of load")
 	t.Parallel()
 	const uplink, past = 75_000, 90
 	asks := map[string]func(from, to reading.Second) wire.Message{

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -26,6 +27,7 @@ func (c *cluster) awaitReplacement(id city.StationID) {
 }
 
 func TestAStationIsSilentUntilItIsBackOrForgotten(t *testing.T) {
+	long.Only(t, "each case takes a minute")
 	t.Parallel()
 	stops := map[string]func(*testNode){"killed": (*testNode).kill, "cut off": func(s *testNode) { s.isolate() }, "paused": (*testNode).Pause}
 	meanwhile := map[string]func(*cluster){
@@ -82,6 +84,7 @@ func TestAStationIsSilentUntilItIsBackOrForgotten(t *testing.T) {
 }
 
 func TestNoSecondOfAStationsAbsenceIsMissedWhateverTheGrace(t *testing.T) {
+	long.Only(t, "it tries many moments")
 	t.Parallel()
 	for _, graceMS := range []int{500, 3000, 8000} {
 		for phase := time.Duration(0); phase < sec; phase += 190 * ms {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
@@ -43,21 +44,15 @@ func (c *cluster) storeGoesBack() {
 	}
 	c.await(time.Minute, func() bool { return !slices.ContainsFunc(c.queries, func(q *query) bool { return q.acked == nil }) })
 	c.Run(c.Between(3*s, 6*s))
-	swap := func(rows map[string][]byte) (before map[string][]byte) {
-		startAgain := c.powerOff(c.all(view.Coordinator)...)
-		before, c.store.Rows = c.store.Rows, rows
-		startAgain()
-		return before
-	}
 	c.announce("the store loses its newest commits")
-	own := swap(backup)
+	own := c.swapStore(backup)
 	c.Run(10 * s)
 	q := c.create(c.drawQuery(), 0)
 	c.inject(crash, c.leader(), s)
 	if c.Run(c.Between(5*s, 30*s)); q.acked != nil {
 		c.violation("%s is acknowledged by a store that has gone back", q.row.ID)
 	}
-	swap(own)
+	c.swapStore(own)
 }
 
 // wrongCentre has an epoch closed while the clock of every node but the stations is wrong.
@@ -141,4 +136,42 @@ func (c *cluster) runWithFailovers(span time.Duration) {
 			c.inject(crash, c.leader(), s)
 		}
 	}
+}
+
+// Some nodes hear of the loss late, and others restart, which makes them forget what they knew. Seconds may be incomplete from then on.
+func TestNoAnswerIsWrongWhileAStoreStaysBehindEpochsThatItHadOpened(t *testing.T) {
+	checkCounts(t, 24, func(c *cluster) {
+		c.warmUp()
+		c.subscribe()
+		c.create(api.Query{Area: everywhere, Quantiles: []float64{0.5}, WindowS: 1, RefreshS: 1, PatienceS: new(5.0)}, 0)
+		c.Run(2 * s)
+		backup, members := maps.Clone(c.store.Rows), c.someMembers()
+		comeBack := c.beginASuccessor(members)
+		if c.Chance(0.5) {
+			comeBack()
+			c.Run(c.Between(0, 30*s))
+		}
+		c.Run(c.Between(3*s, 6*s))
+		for _, m := range c.all(view.Station, view.Merger, view.Gateway) {
+			if m.Running() && c.Chance(0.3) {
+				c.inject(pick[fault](c, pause, cutOff, crash), m, c.Between(s, 12*s))
+			}
+		}
+		c.announce("the store loses its newest commits")
+		own := c.swapStore(backup)
+		if c.Run(8 * s); c.Chance(0.5) {
+			c.powerOff(members[1:]...)()
+		}
+		c.Run(c.Between(0, 15*s))
+		comeBack()
+		c.swapStore(own)
+		c.Run(20 * s)
+	})
+}
+
+// swapStore restarts the coordinators on other rows, and returns those that they had.
+func (c *cluster) swapStore(rows map[string][]byte) (before map[string][]byte) {
+	defer c.stopCoordinators()()
+	before, c.store.Rows = c.store.Rows, rows
+	return before
 }

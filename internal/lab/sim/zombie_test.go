@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"testing"
+	"time"
 
 	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/lab/sim"
@@ -86,4 +88,55 @@ func (m *machine) healthy() (healthy bool) {
 		m.Do(func(now node.Now) { healthy = m.station.Healthy(now) == nil })
 	}
 	return healthy
+}
+
+// A writer sleeps while it is replaced, and wakes when no coordinator can tell it so. Then its replacement and its backup are lost.
+func TestASupersededWriterThatWakesWithoutCoordinatorsDoesNotHoldUpItsGroup(t *testing.T) {
+	checkCounts(t, 8, func(c *cluster) {
+		c.addSpares()
+		c.settle()
+		members := c.firstMembers()
+		m, start := members[0], c.stopCoordinators()
+		c.Run(15 * s)
+		folder, rejoin := c.copyOfFolder(m), sim.Isolate(m.Host)
+		m.Suspend()
+		wake := m.Supersede(func(error) {})
+		start()
+		c.Run(5 * s)
+		c.startOn(m, m.Name+"'", folder)
+		c.settle()
+		start = c.stopCoordinators()
+		rejoin()
+		wake()
+		c.Run(10 * s)
+		c.powerOff(members[:2]...)
+		start()
+		c.awaitSaving(takeoverLimit)
+	})
+}
+
+// Its copy never reached the coordinators, so the original is still the member.
+func TestAStationWhoseCopyBootedAndDiedWithoutCoordinatorsGoesOn(t *testing.T) {
+	checkCounts(t, 8, func(c *cluster) {
+		c.settle()
+		c.Run(time.Minute)
+		members := c.firstMembers()
+		m, folder := members[0], c.copyOfFolder(members[0])
+		start, rejoin := c.stopCoordinators(), sim.Isolate(m.Host)
+		wake := m.Supersede(func(error) {})
+		c.startOn(m, m.Name, folder)
+		c.powerOff(members[1])()
+		c.Run(20 * s)
+		m.Kill()
+		rejoin()
+		wake()
+		c.Run(5 * s)
+		start()
+		c.Run(20 * s)
+		c.start(m)
+		if c.Run(10 * s); m.Superseded() > 0 {
+			c.violation("the original still runs beside a later process")
+		}
+		c.awaitSaving(10 * s)
+	})
 }

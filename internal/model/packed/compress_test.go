@@ -124,3 +124,18 @@ func FuzzTheDecoderMakesWholeBatchesOrAnError(f *testing.F) {
 		}
 	})
 }
+
+func TestPackAgreesWithTheGrid(t *testing.T) {
+	g, _ := grid.New(grid.Box{Min: grid.Point{X: -5e6, Y: -3e6}, Max: grid.Point{X: 4e6, Y: 2e6}}, 700)
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 10_000 {
+		r := reading.Reading{Position: grid.Point{X: random.Int32N(9e6+1) - 5e6, Y: random.Int32N(5e6+1) - 3e6}}
+		want, x, y := g.Locate(r.Position)
+		cell, block, record := Pack(&g, &r, 0)
+		wantBlock, place := PlaceOf(&g, want)
+		if cell != want || record.Cell(&g, block) != want || block != wantBlock || record.Place() != place ||
+			uint16(record.Fields>>XShift) != x || uint16(record.Fields>>YShift) != y {
+			t.Fatalf("%+v is packed as cell %d, block %d, %x", r.Position, cell, block, record.Fields)
+		}
+	}
+}

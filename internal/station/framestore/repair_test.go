@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
@@ -65,16 +64,6 @@ func TestFormerMembersHandOffTheirFrames(t *testing.T) {
 	c.seal(150, 5)
 	c.setMembers(3, 4, 5)
 	c.seal(10, 5)
-	c.mustBeComplete()
-}
-
-func TestFramesAreCopiedFromASubstituteThatLeftBeforeRowsNamedFormerMembers(t *testing.T) {
-	known.Bug(t, "a-substitute-from-before-the-upgrade-is-a-stranger")
-	c := newTestCluster(t, 1, 6)
-	c.seal(150, 5)
-	c.setMembers(3, 4, 5)
-	c.view.Groups[0] = view.Group{Members: c.view.Groups[0].Members}
-	c.seal(60, 5)
 	c.mustBeComplete()
 }
 

@@ -173,3 +173,13 @@ func FuzzAnyEntryGivesAnErrorOrAValidFrame(f *testing.F) {
 		}
 	})
 }
+
+func TestAnImpossibleSpeedIsNotSaved(t *testing.T) {
+	w := newWriter(t)
+	r := reading.Reading{Time: start.Millis(), Position: w.city.Grid.Bounds(homeCell).Min, Speed: reading.MaxSpeed + 1}
+	_, block, record := packed.Pack(&w.city.Grid, &r, start)
+	second := w.Open(start)
+	if got := w.accept(second, packed.NewBatch(nil, start, block).Append(record)); !slices.Equal(got, []reading.Status{reading.Invalid}) || count(second.Frame()) != 0 {
+		t.Errorf("it is %v", got)
+	}
+}

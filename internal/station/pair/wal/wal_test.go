@@ -217,3 +217,68 @@ func TestAnotherStationsLogIsRefused(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+// appendSteps returns what a new log holds after some steps.
+func appendSteps(t *testing.T, d disk.Folder, steps int) (*Log, contents) {
+	rng := rand.New(rand.NewPCG(1, 0))
+	l, want, _ := open(t, d, 1)
+	for n := range steps {
+		changes := step(rng, n)
+		if err := l.Append(changes, n%5 == 0); err != nil {
+			t.Fatal(err)
+		}
+		want = want.after(changes)
+	}
+	return l, want
+}
+
+func TestRealFilesKeepTheLog(t *testing.T) {
+	folder, err := disk.OS(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	l, want := appendSteps(t, folder, 62)
+	if err := l.Close(); err != nil {
+		t.Fatal(err)
+	}
+	if _, got, damaged := open(t, folder, 2); damaged || !maps.Equal(got, want) {
+		t.Error("the log changed")
+	}
+}
+
+func TestWhatIsReadAfterAFailedSyncIsDurable(t *testing.T) {
+	for n := 30; n < 42; n++ {
+		d := memdisk.New(1)
+		l, _ := appendSteps(t, d, n)
+		if d.FailSyncs(1); l.Append(step(rand.New(rand.NewPCG(2, 0)), n), false) == nil {
+			t.Fatal("the failure was not reported")
+		}
+		_, before, _ := open(t, d, 2)
+		d.PowerLoss()
+		if _, after, _ := open(t, d, 3); !maps.Equal(before, after) {
+			t.Errorf("after %d batches, the log changed", n)
+		}
+	}
+}
+
+func TestFilesDoNotPileUp(t *testing.T) {
+	d := memdisk.New(1)
+	appendSteps(t, d, 500)
+	if names, _ := d.List(); len(names) > 10 {
+		t.Errorf("%d files for 100 segments", len(names))
+	}
+}
+
+func FuzzAnyFileIsReadOrRefused(f *testing.F) {
+	d := memdisk.New(1)
+	l, _, _ := Open(d, 7, 1)
+	_ = l.Append([]Change{{State: []byte("s"), Entries: []Entry{{5, []byte("x")}}}}, false)
+	names, _ := d.List()
+	text, _ := disk.ReadFile(d, names[0])
+	f.Add(append(bytes.TrimRight(text, "\x00"), make([]byte, 16)...))
+	f.Fuzz(func(_ *testing.T, text []byte) {
+		d := memdisk.New(1)
+		_ = disk.WriteFile(d, names[0], text)
+		_, _, _ = Open(d, 7, 2)
+	})
+}

@@ -1,0 +1,207 @@
+package epochs_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/coordinator/state"
+	"github.com/gridline/gridline/internal/lab/known"
+	"github.com/gridline/gridline/internal/lab/memdisk"
+	"github.com/gridline/gridline/internal/lab/sim"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// In these tests clocks, reports or the leader's own past suggest something that is not so.
+
+// stall leaves group 0 without a pair: its first member is dead, and its second restarts.
+func (c *cluster) stall() {
+	members := c.membersOf(0)
+	powerOff(members[0])
+	members[1].start()
+}
+
+// wantNearEpochs fails if an epoch after the first begins before a second, or far ahead.
+func (c *cluster) wantNearEpochs(from reading.Second) {
+	c.Helper()
+	for _, g := range c.state.View.Groups {
+		for _, e := range g.Epochs[2:] {
+			if e.First != 0 && (e.First < from || e.First > c.Second()+10) {
+				c.Fatalf("epoch %v begins %d s from now", e.ID, e.First-c.Second())
+			}
+		}
+	}
+}
+
+func TestADeposedLeaderThatWakesGrantsNothingNew(t *testing.T) {
+	for name, asleep := range map[string]struct{ leadersClockStands, station, itsClockStands, restarts bool }{
+		"its wall clock went on":            {},
+		"both its clocks stood still":       {leadersClockStands: true},
+		"a station has restarted meanwhile": {leadersClockStands: true, restarts: true},
+		"a station slept too":               {leadersClockStands: true, station: true},
+		"that station's clocks stood still": {station: true, itsClockStands: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 6)
+			leader, st := c.Host(leaderName), c.stations[0]
+			if leader.Suspend(); asleep.station {
+				st.Suspend()
+			}
+			_, rows := c.store.Elect()
+			stored, _ := state.Load(rows)
+			if c.Run(time.Minute); asleep.restarts {
+				st.start()
+			}
+			if asleep.leadersClockStands {
+				leader.Skew = -time.Minute
+			}
+			if asleep.itsClockStands {
+				st.Skew = -time.Minute
+			}
+			c.Tap = func(_, _ string, m wire.Message) {
+				if g, is := m.(*wire.Grant); is && (g.Ceilings.Short > stored.Progress.Ceilings.Short || g.Ceilings.Long > stored.Progress.Ceilings.Long) {
+					t.Errorf("it grants %v, and %v is committed", g.Ceilings, stored.Progress.Ceilings)
+				}
+			}
+			leader.WorkTime = 5 * s // so that it is slow to learn that it is deposed
+			leader.Resume()
+			st.Resume()
+			c.Run(10 * s)
+		})
+	}
+}
+
+func TestANewLeaderGrantsSecondsWhileMostStationsAreAwayOrEachCommitIsSlow(t *testing.T) {
+	for name, commitTime := range map[string]time.Duration{"quick commits": 2 * time.Millisecond, "slow ones": 1100 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 6)
+			for _, st := range c.stations {
+				if !slices.Contains(c.membersOf(0)[:2], st) { // Without its third member, the group depends on grants.
+					st.Pause()
+				}
+			}
+			c.Run(5 * s)
+			c.elect()
+			c.Host(leaderName).WorkTime = commitTime
+			for c.Run(10 * s); c.Elapsed() < time.Minute; c.Run(s) {
+				if !c.saves(0) {
+					t.Fatalf("at %v, the group saves nothing", c.Elapsed())
+				}
+			}
+		})
+	}
+}
+
+func TestALoneStationsWrongClockPutsNoEpochInThePastOrTheFuture(t *testing.T) {
+	for _, skew := range []time.Duration{time.Hour, -time.Hour} {
+		c := newCluster(t, 3)
+		from := c.Second()
+		powerOff(c.stations[0], c.stations[2])
+		c.Run(5 * s)
+		c.stations[1].Skew = skew
+		c.Run(30 * s)
+		c.wantNearEpochs(from)
+		start(c.stations[0], c.stations[2])
+		c.await(15*s, "saving", c.allSave)
+		c.wantNearEpochs(from)
+	}
+}
+
+func TestNoEpochIsDatedByOneOfTwoClocksWhoseMachineHasTheWholeCentre(t *testing.T) {
+	known.Bug(t, "one-machines-clock-dated-an-epoch")
+	for _, skew := range []time.Duration{-time.Minute, time.Hour} {
+		c := newCluster(t, 3)
+		from, oneMachine := c.Second(), []string{c.membersOf(0)[1].Name, leaderName, "merger-0"}
+		set := func(skew time.Duration) {
+			for _, name := range oneMachine {
+				c.Host(name).Skew = skew
+			}
+		}
+		set(skew)
+		c.stall()
+		c.Run(20 * s)
+		c.wantNearEpochs(from)
+		set(0)
+		c.await(15*s, "saving", c.allSave)
+		c.wantNearEpochs(from)
+	}
+}
+
+func TestOtherStationsTellWhichOfTwoClocksIsRight(t *testing.T) {
+	for _, skew := range []time.Duration{-time.Minute, time.Hour} {
+		c := newCluster(t, 4)
+		from := c.Second()
+		c.membersOf(0)[1].Skew = skew
+		c.stall()
+		c.Run(4 * s)
+		c.await(11*s, "saving", c.allSave)
+		c.wantNearEpochs(from)
+	}
+}
+
+func TestTheRecordIsBelievedHoweverFarAllClocksAreBehind(t *testing.T) {
+	c := newCluster(t, 6)
+	c.Run(20 * s)
+	members, sealed := c.membersOf(0), c.newest[0]
+	powerOff(members...)
+	c.setClocks(-24 * time.Hour)
+	for _, st := range members {
+		st.disk.Wipe()
+	}
+	start(members...)
+	c.Run(15 * s)
+	c.wantNearEpochs(sealed + 1)
+}
+
+// The harness fails the test if a second that was sealed is called empty, or is sealed again.
+func TestAStolenMemberCannotEndAnEpochLongAgoOrFarAhead(t *testing.T) {
+	for _, off := range []reading.Second{-50, -sim.StartTime, 24 * 3600} {
+		for name, end := range map[string]func(*cluster){"a close": (*cluster).stall, "a hand-over": func(c *cluster) { c.membersOf(0)[1].start() }} {
+			t.Run(fmt.Sprint(name, " ", off), func(t *testing.T) {
+				c := newCluster(t, 6)
+				c.Run(time.Minute)
+				thief, from := c.membersOf(0)[2], c.Second()
+				thief.lie = func(status *epoch.Status) {
+					for i := range status.Reports {
+						status.Reports[i].End = from + off
+					}
+				}
+				end(c)
+				c.Run(15 * s)
+				if c.wantNearEpochs(from); !c.allSave() {
+					t.Error("a group saves nothing")
+				}
+			})
+		}
+	}
+}
+
+func TestStationsOnOtherMachinesDoNotSpeakForTheMembersThatGoOnBeyondACut(t *testing.T) {
+	for name, empty := range map[string]bool{"with copies": false, "with empty folders": true} {
+		for moved := 1; moved <= city.GroupSize; moved++ {
+			t.Run(fmt.Sprint(moved, " ", name), func(t *testing.T) {
+				c := newCluster(t, 3, func(f *city.File) { f.AutonomyS = 40 })
+				members := c.membersOf(0)
+				var beyond []*sim.Host
+				for _, st := range members[:max(moved, 2)] {
+					beyond = append(beyond, st.Host)
+				}
+				sim.Isolate(beyond...)
+				for _, st := range members[:moved] {
+					st.Supersede(func(error) {})()
+					elsewhere := &station{Host: st.Host, cluster: c, id: st.id, disk: memdisk.New(9), hardware: st.hardware + 100}
+					if !empty {
+						elsewhere.disk.Rollback(st.disk.Snapshot())
+					}
+					elsewhere.start()
+				}
+				c.await(time.Minute, "a new epoch's seals", func() bool { return c.saves(0) && c.sealedBy[groupSecond{0, c.newest[0]}] > 1 })
+				c.Run(20 * s) // The harness fails the test if both epochs seal one second.
+			})
+		}
+	}
+}
