@@ -24,6 +24,8 @@ const (
 	repairedWithin = 50
 	// framesAtOnce is how many are made together. Those of graces up to shortDelay, which most windows need, do not wait for longer ones.
 	framesAtOnce, shortDelay = 6, 60
+	// stepsAtOnce bounds the work on seconds without readings, of which an outage leaves many, so that it holds up no seal.
+	stepsAtOnce = 256
 )
 
 // A laterGrace is how far a group has got with the frames of one grace. Its seconds are due seconds.
@@ -76,20 +78,22 @@ func (g *group) advanceLater(now node.Now) {
 		g.restartPast(now, err)
 	}
 	s, times, writing := g.station, g.station.view.City.Schedule, g.newestWriter() != nil
-	for g.laterDue && (writing || slices.Contains(g.row().Members, s.ID)) {
+	// The first pass may take in seconds without an epoch, which the second needs.
+	for pass := 0; pass < 2 && g.laterDue && (writing || slices.Contains(g.row().Members, s.ID)); pass++ {
 		g.laterDue = false
 		over := g.newestOver()
 		newest, from := min(over, s.schedule.Sealable(s.schedule.Clock(now)+onTime.Milliseconds())), ownership.Forever
+		retained := newest - times.Retention() - framestore.Margin/2
 		var jobs []*frameJob
 		for _, grace := range g.graces {
-			grace.firstDue, from = grace.Due(max(grace.From, newest-times.Retention()-framestore.Margin/2)), min(from, grace.From)
+			grace.firstDue, from = grace.Due(max(grace.From, s.view.KeptFrom(retained))), min(from, grace.From)
 			through := newest
 			if !writing && now.Mono-g.joinedAt > repairedWithin*time.Second {
 				through = max(min(grace.asked, newest), newest-repairedWithin)
 			} else if !writing {
 				through = min(grace.asked, newest)
 			}
-			jobs = g.planFrames(now, grace, through, jobs)
+			jobs = g.planFrames(now, grace, retained, through, jobs)
 		}
 		g.makeFrames(now, jobs)
 		if writing {
@@ -108,12 +112,18 @@ type frameJob struct {
 }
 
 // planFrames goes through a grace's missing frames, newest first. It makes those without readings at once, and adds jobs for others.
-func (g *group) planFrames(now node.Now, grace *laterGrace, through reading.Second, jobs []*frameJob) []*frameJob {
-	s, p, loadedFrom := g.station, g.past, ownership.Forever
+// Only the archive wants seconds before retained, and it needs no frames of a long outage.
+func (g *group) planFrames(now node.Now, grace *laterGrace, retained, through reading.Second, jobs []*frameJob) []*frameJob {
+	s, p, loadedFrom, steps := g.station, g.past, ownership.Forever, 0
 	for due := range grace.held.Missing(grace.firstDue, through) {
 		at := due - grace.Delay
-		if s.frames.Has(g.series(grace.Delay), due) {
+		if steps == stepsAtOnce {
+			g.laterDue = true
+			break
+		}
+		if s.frames.Has(g.series(grace.Delay), due) || at < retained && g.hasNoEpoch(at) && g.epochAt(at) == g.epochAt(due) {
 			grace.held.Add(due)
+			steps++
 			continue
 		}
 		if second := p.seconds[at]; second == nil || slices.Contains(second.graces, grace.Delay) && !p.known.Covers(at, due) {
@@ -125,6 +135,7 @@ func (g *group) planFrames(now node.Now, grace *laterGrace, through reading.Seco
 		if second := p.pastOf(at); !second.MayHave(grace.Delay, p.lags[at]) {
 			plain := second.Frame(grace.Delay)
 			g.keepLater(now, grace, due, plain, s.frames.Compress(plain))
+			steps++
 		} else if !full && g.canRead(at, due) {
 			jobs = append(jobs, &frameJob{pastRead: g.readPast(at), grace: grace})
 		}

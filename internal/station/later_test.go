@@ -127,3 +127,22 @@ func TestVehiclesLeaveTheDisksAndSecondsLeaveMemoryAfterTheHorizon(t *testing.T)
 		t.Errorf("the writer knows %d seconds", held)
 	}
 }
+
+func TestSavedReadingsGetTheirFrameAfterAStopThatOutlastsTheHorizon(t *testing.T) {
+	c := newCluster(t, 1, withLaterGraces)
+	at, readings := c.Second(), c.someReadings(2)
+	c.nodes[0].want(readings[:1], reading.Saved)
+	c.Run(10 * sec)
+	c.nodes[0].want(readings, reading.SavedLater(1), reading.SavedLater(1))
+	pair := c.members(0)[:2]
+	for _, n := range pair {
+		n.powerOff()
+	}
+	c.Run(6 * time.Minute)
+	for _, n := range pair {
+		n.start()
+	}
+	c.awaitHealth(time.Minute)
+	c.Run(30 * sec)
+	c.wantLater(at, 40, 1)
+}

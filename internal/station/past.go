@@ -98,13 +98,16 @@ func (g *group) addFrame(encoded []byte) {
 
 // loadPast starts to read the newest of some seconds that the past lacks and the stores have.
 func (g *group) loadPast(now node.Now, from, through reading.Second) {
-	s, p, advertised := g.station, g.past, false
+	s, p, advertised, steps := g.station, g.past, false, 0
 	for at := range p.known.Missing(max(from, p.oldest), through) {
 		graces, known := g.gracesOf(at)
 		switch {
 		case !known:
 		case g.predates(at) || g.hasNoEpoch(at):
 			g.addToPast(g.ledger.NoLoans(), &ledger.Arrivals{Second: at})
+			if steps++; steps == stepsAtOnce {
+				return
+			}
 		case p.loading || p.delayed.Full() || now.Mono < p.loadAt:
 			return
 		case s.arrivals.Has(g.series(wire.ArrivalsDelay), at):

@@ -63,10 +63,10 @@ func TestNoReadingIsLostWhileTheWholeClusterIsStoppedForAMinute(t *testing.T) {
 
 var laterBugs = []mutants.Bug{
 	bug("a-repeat-counts-in-two-graces", "station/ledger", "take func(packed.Record)) {", "lag = 0"),
-	bug("a-delayed-reading-is-always-its-homes", "station/ledger", "lent bool) reading.Status {", "o = o.loans.group.NoLoans()"),
+	bug("a-later-frame-without-readings-has-no-loans", "station/ledger", "owned, untaken := p.savedIn(delay)", "if owned == nil { s = s.group.Open(s.At) }"),
 	bug("a-later-frame-does-not-wait-for-a-second-in-doubt", "station/spool", "func (s *Seconds) Covers(from, through reading.Second) bool {", "from = through"),
-	bug("a-second-in-doubt-has-no-loans", "station", "graces, known := g.gracesOf(at)",
-		"if i, how := epoch.Locate(g.row().Epochs, at); how == epoch.Unsettled && i >= 0 && g.row().Epochs[i].Fenced { g.addToPast(g.ledger.NoLoans(), &ledger.Arrivals{Second: at}) }"),
+	bug("a-second-in-doubt-is-taken-for-empty", "station", "graces, known := g.gracesOf(at)",
+		"if e := g.epochAt(at); e != nil && e.Fenced && at > e.Record.Second { g.addToPast(g.ledger.NoLoans(), &ledger.Arrivals{Second: at}) }"),
 	bug("a-lookup-forgets-the-later-graces", "station/ledger", "statuses := f.Second.Lookup(b)", "return statuses"),
 	bug("arrivals-go-before-their-frames-are-made", "station", "func (s *Station) neededArrivals(id city.StationID) reading.Second {", "return ownership.Forever"),
 }

@@ -29,7 +29,7 @@ func (st *Store) kept() reading.Second {
 func (st *Store) oldest(group city.StationID, age reading.Second) reading.Second {
 	oldest := age - st.kept()
 	if st.Needed != nil {
-		oldest = min(oldest, max(st.Needed(group), age-st.view.City.Schedule.Retention()-Margin))
+		oldest = min(oldest, max(st.Needed(group), st.view.KeptFrom(age-st.view.City.Schedule.Retention()-Margin)))
 	}
 	if unarchived, holds := st.oldestUnarchived(); holds {
 		oldest = min(oldest, unarchived)

@@ -48,7 +48,7 @@ const (
 type Store struct {
 	// CPUTime, if set, limits and paces the packing of old frames.
 	CPUTime func() time.Duration
-	// Needed, if set, returns the second from which a group's frames outlive their time, though never the retention.
+	// Needed, if set, returns the second from which a group's arrivals outlive their time, though never the frames'.
 	Needed func(group city.StationID) reading.Second
 	// Votes, if set, reports whether the station is a member of one of a group's running epochs.
 	Votes func(group city.StationID) bool

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"bytes"
+	"os"
 	"slices"
 	"testing"
 
@@ -14,11 +16,28 @@ import (
 	"github.com/gridline/gridline/internal/quantile/form"
 )
 
-func TestABorrowerSavesTheDelayedReadingsOfALoanThatItHadNotTakenInAShareOfTheirOwn(t *testing.T) {
+func threeHomes(t testing.TB) *city.City {
 	c, err := city.New(city.File{BBox: []float64{0, 0, 0.01, 0.01}, CellM: 200, Stations: []city.Station{{ID: 0}, {ID: 1, Lon: 0.01}, {ID: 2, Lat: 0.01}}})
 	if err != nil {
 		t.Fatal(err)
 	}
+	return c
+}
+
+// Stations keep arrivals through an upgrade, and rebuild them from their logs under a digest that was sealed before it.
+func TestTheFormatOfArrivalsStaysAsItIs(t *testing.T) {
+	c, log := threeHomes(t), func(reading.Second, []byte) bool { return true }
+	s := NewGroup(c, 0, 7).In(&epoch.Epoch{GracesMS: []int{500, 5500}}).Open(1000)
+	s.AddLoans([]frame.Transfer{{Cell: 1, Slots: 6, To: 1}}, log)
+	r := packed.Record{Vehicle: 77, Fields: 1234}
+	s.AddPlain([]packed.Batch{packed.NewBatch(nil, s.At, 0).Append(r), packed.NewDelayedBatch(nil, s.At, 0).AppendOf(s.At-3, r)}, log)
+	if stored, err := os.ReadFile("testdata/arrivals.1"); err != nil || !bytes.Equal(s.Arrivals(), stored) {
+		t.Errorf("they are now % x: %v", s.Arrivals(), err)
+	}
+}
+
+func TestABorrowerSavesTheDelayedReadingsOfALoanThatItHadNotTakenInAShareOfTheirOwn(t *testing.T) {
+	c := threeHomes(t)
 	const at, taken, untaken = 1000, 1, 2
 	g, cell := NewGroup(c, 1, 7).In(&epoch.Epoch{GracesMS: []int{500, 5500}}), c.CellsOf(0)[0]
 	log := func(reading.Second, []byte) bool { return true }
