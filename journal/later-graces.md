@@ -4,7 +4,7 @@ In recordings of real feeds nearly every reading is over half a second old, and 
 So a second gets several graces. An answer states a cut-off, and counts exactly the readings whose grace had ended by then.
 
 This entry is about mergers, history and gateways. It was written before any station could save a reading in a later grace, so its stations are simulated.
-[Package frame](../internal/model/frame/doc.go) lists what real ones must do.
+[Package frame](../internal/model/frame/doc.go) lists what real ones must do, and [another entry](delayed-readings.md) how they do it.
 
 Figures are from `BenchmarkCity/steady`: one merger, 2 M readings a second and 5,000 queries, on three cores of a busy AMD EPYC.
 "Streets" has 30,000 streets and 500 other queries. `-city.later 5:17,30:49` gives each later grace's delay and its percentage of the readings.

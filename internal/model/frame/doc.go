@@ -15,8 +15,8 @@
 //     exists only once every second of arrival up to its due second is sealed or closed. Until then a member sends nothing for it.
 //  3. Its shares and transfers cover the home's cells as those of the first frame do, since a reading belongs to the owner of
 //     its slot in its own second. A borrower's later frame lists the borrowed slots, also if they have no readings.
-//     A later frame without readings, transfers or borrowed slots should be Quiet. It then takes about 40 bytes, and need not be stored.
-//  4. Every frame, first or later, lists in Later the later graces that its group has in the frame's due second. The coordinators
+//     A later frame without readings, transfers or borrowed slots should be Quiet. It then takes about 40 bytes.
+//  4. A first frame lists in Later the later graces that its group has in that second. The coordinators
 //     commit a grace to the cluster's row before any group has it. A merger takes no frame that lists a grace which it does not know,
 //     so an old view can delay an answer, but cannot leave a grace out of it.
 //  5. A later frame's Observation is ignored. Only first frames say what was observed, and only they are speculative.

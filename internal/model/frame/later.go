@@ -11,7 +11,7 @@ import (
 // Graces says which grace a frame is of. The zero value is that of a city with only one. The package comment has the rules.
 type Graces struct {
 	Delay reading.Second   // names the frame's grace; 0 is the first
-	Later []reading.Second // the delays of the later graces that the group has in the frame's due second, in order
+	Later []reading.Second // in a first frame, the delays of the later graces that the group has, in order
 
 	// Quiet stands for a share without readings in all slots of each of the group's own cells.
 	// Only a later frame can be quiet, and it then lists nothing.

@@ -1,0 +1,82 @@
+# Delayed readings at the stations
+
+[Later graces](later-graces.md) need stations to save a reading up to six hours after its second, count it once, and give the same frame from any member.
+The [pair](the-pair.md) seals a second in half a second, and was not to change. So a delayed reading is logged in the second in which it arrives, and a later frame is a function of sealed seconds.
+
+Unless a figure says otherwise, it is from one run on four cores of a busy AMD EPYC.
+
+## Where repeats are dropped
+
+`BenchmarkRepeats` has one group's second: 5,000 readings in five graces.
+
+| | CPU for each group | memory for each group, with an hour's grace |
+|---|---|---|
+| On arrival, with every open second's index in memory | not built | about 35 bytes a reading, so 640 MB |
+| On arrival, reading the second back | 0.56 to 0.61 ms for each second that a round touches. In `feeds` that is about a hundred, twice a second: 0.12 cores | none |
+| **At the grace's end** | 0.60 to 0.76 ms a second for all four frames, sorting included | none |
+
+The price is that an acknowledgement's grace is only an upper bound, and that a repeat takes disk space. A lookup after the last grace does read the second back, and gives the true grace.
+
+## What is kept
+
+Each second has *arrivals*: its loans, and all its batches as they were logged. A second store keeps them, with the code that keeps frames. The frame ends with their hash, and they
+begin with the frame's, so the one digest that the pair seals proves either without the other.
+
+We had planned to keep identities in every city, so that an emptied member would get them back by repair. That lost. With graces that no reading uses, `field` on 32 stations has:
+
+| | one grace | four more |
+|---|--:|--:|
+| Stations' cores | 0.29 | 0.33 |
+| Bytes written for each reading | 34 | 84 |
+| Bytes sent | 31 | 64 |
+| p99 of answers, ms | 554 | 558 |
+
+So only epochs with later graces have arrivals. The first later grace has that cost even without readings, since any punctual reading may be repeated.
+A further one without readings costs a frame of 40 bytes a second, which is stored so that repair has no special case.
+
+Arrivals are not compressed. By calculation, packing their columns would save an eighth. A hash in place of each identity would save half, and would now and then lose a reading.
+
+## Sorting by second
+
+An hour's frame needs a few readings from each of 3,600 seconds of arrivals.
+
+| option | verdict |
+|---|---|
+| An index of which arrivals have which seconds | Its memory grows with the readings. Not built. |
+| A file for every few seconds | Hundreds of small appends at each flush. Not built. |
+| Every member sorts | Three times the writes, to save a new writer some seconds. Not built. |
+| **The writer has 1 MB of buffers, and appends the largest to one file as linked chunks** | One sequential write, and few reads for a second whose readings trickle in. |
+
+That *spool* is only a copy, and is never synced. A new writer makes it again from the arrivals, newest first. So the short graces go on at once, and the hour's waits until 360 MB have been read.
+No reading stays in memory, but the indexes do: about 250 bytes for each second of each group, or 5 MB a station with an hour's grace.
+
+## Who owns a delayed reading
+
+A borrower that was down may have sealed a second without taking its loan. In the first grace such readings are `late`. With later graces that would lose readings in every outage of a busy cell.
+So the borrower saves them on the home's word, which the router passes on. They go in a share of their own, so that a router that lies spoils no other.
+
+A second's graces are those of its own epoch, and not of the epoch in which a reading arrives. Otherwise a reading could be `late`, and then be saved once a longer grace had been added.
+
+## How many graces
+
+`feeds` on 32 stations with 1,000 queries, for 40 s:
+
+| later graces | stations' cores | mergers' cores | p50 and p99, ms |
+|---|--:|--:|--:|
+| 1 h | 0.52 | 0.16 | 532, 556 |
+| 30 s, 1 h | 0.49 | 0.17 | 529, 580 |
+| 5 s, 30 s, 2 min, 1 h | 0.50 | 0.22 | 546, 588 |
+| 1, 5, 10, 20 and 30 s, 1 h | 0.55 | 0.35 | 569, 618 |
+
+Stations hardly notice the number. Mergers do, so two that are shorter than the usual window are about right. No grace of 2 minutes or more ends in such a run.
+
+## What the simulation found
+
+[Its runs](../internal/lab/sim/later_test.go) have late senders, repeats in other graces and added graces, through every kind of fault. Each reading is asked about after its last grace, so that answers can be checked exactly.
+It finds all six planted bugs, five of them within two seeds. It found no wrong count, and these:
+
+- A request with several batches named the wrong grace, if a shorter one was added while it waited.
+- Lookups of seconds in doubt waited in the queue, which then looked overloaded, so all other lookups were shed. They are now `unknown` at once.
+- Repair waited 6 s for a dead station once for each series, and a group now has up to eight. It waits once.
+- On a narrow uplink, copies of arrivals held up the pair's own messages. They are now left out there: the backup has them in its log, and the spare repairs them.
+- A merger with a full cache dropped a borrower's live frame before the home's had come, and fetched it again.
