@@ -9,6 +9,7 @@ import (
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/station/acks"
 	"github.com/gridline/gridline/internal/station/ledger"
 	"github.com/gridline/gridline/internal/station/lookups"
@@ -73,6 +74,8 @@ func (g *group) lookUp(now node.Now, from acks.Origin, b packed.Batch) bool {
 		return false
 	case g.newestWriter() == nil && kept == nil: // It has stopped writing, and the next writer may still save the batch.
 		s.replies.Return(from)
+	case kept != nil: // The log has turned out to lack some of the second, and another may have it all.
+		s.passOn(now, &wire.Lookup{Router: from.Router, Batch: wire.ForwardedBatch{ID: from.ID, Group: g.id, Batch: b}, Untried: g.holders(now, at)})
 	default:
 		s.replies.Unknown(from)
 	}

@@ -180,3 +180,18 @@ func TestAStationIsNotHealthyWhileItsGroupHasNoSpareForWantOfIt(t *testing.T) {
 		t.Error("it is healthy while the loss of another member would stop the group")
 	}
 }
+
+func TestTheFirstResendIsSettledThoughTheWritersLogLacksPartOfItsSecond(t *testing.T) {
+	c := newCluster(t, 1)
+	home, sender := c.nodes[0], c.others(c.members(0)...)[0]
+	c.drive(sender)
+	c.Run(2*sec + 400*ms)
+	readings := []reading.Reading{c.reading(0, c.Millis())}
+	home.Pause()
+	sender.want(readings, reading.Saved)
+	home.Resume()
+	if c.Run(20 * sec); home.findGroup(0).newestWriter() == nil {
+		t.Fatal("the home does not write again")
+	}
+	sender.want(readings, reading.Saved)
+}
