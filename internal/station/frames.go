@@ -89,11 +89,12 @@ func (seat *seat) keep(now node.Now, second sealed) {
 	}
 }
 
-// receivers returns the stations that a writer sends its sealed seconds to. With later graces, the next epoch's writer needs the last ones at once.
+// receivers returns the stations that a writer sends its sealed seconds to. The next epoch's members could otherwise check the frames that they copy only
+// once this one is closed. And with later graces its writer needs the last ones at once.
 func (seat *seat) receivers() (stations []city.StationID) {
 	for _, e := range seat.group.row().Epochs {
 		for _, member := range e.Members {
-			needs := e.ID == seat.id || e.Number > seat.id.Number && !e.Closed && len(e.GracesMS) > 1
+			needs := e.ID == seat.id || e.Number > seat.id.Number && !e.Closed
 			if needs && member.Station != seat.group.station.ID && !slices.Contains(stations, member.Station) {
 				stations = append(stations, member.Station)
 			}

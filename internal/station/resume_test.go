@@ -195,3 +195,14 @@ func TestTheFirstResendIsSettledThoughTheWritersLogLacksPartOfItsSecond(t *testi
 	}
 	sender.want(readings, reading.Saved)
 }
+
+func TestANewMemberHasTheFramesBeforeTheOldEpochIsClosed(t *testing.T) {
+	c := newCluster(t, 1, func(f *city.File) { f.GraceMS = 3000 })
+	before := c.members(0)
+	c.ask(control.Request{Drain: &before[2].Name})
+	c.await(5*sec, "a substitute", func() bool { return !slices.Contains(c.members(0), before[2]) })
+	joined := slices.DeleteFunc(c.members(0), func(n *testNode) bool { return slices.Contains(before, n) })[0]
+	if c.Run(4 * sec); joined.frames.Copying(0) {
+		t.Error("it is still copying")
+	}
+}

@@ -9,7 +9,6 @@
 package fetch
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -128,7 +127,10 @@ func (f *Fetcher) Crossed(id city.StationID, station string, bytes int) {
 	if g := f.groups[id]; g != nil {
 		f.liveBytes += bytes - g.linkBytes
 		g.linkBytes = bytes
-		g.leader = cmp.Or(station, g.leader)
+		if station != "" && station != g.leader { // The last one may have been replaced for its silence.
+			g.leader = station
+			g.queue(Live, 0).preferred = max(0, slices.IndexFunc(g.members, func(id city.StationID) bool { return id.Name() == station }))
+		}
 	}
 }
 

@@ -125,3 +125,13 @@ func TestHistoryComesNewestFirst(t *testing.T) {
 		t.Errorf("the newest of %d unmet seconds is %d", len(unmet), unmet[len(unmet)-1])
 	}
 }
+
+func TestALiveFrameIsFirstAskedOfTheStationThatHasBegunToDeliver(t *testing.T) {
+	m := newMembers(0, func(string, reading.Second) bool { return true })
+	m.dead, m.requests[0] = "station-0", &need{}
+	m.fetcher.Ask(m.now, 0, Live, m.requests[0])
+	m.fetcher.Crossed(0, "station-2", 100)
+	if unmet := m.run(100 * time.Millisecond); len(unmet) > 0 {
+		t.Errorf("it is unmet after asking %v", m.asked)
+	}
+}
