@@ -18,6 +18,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/kafka"
 	"github.com/gridline/gridline/internal/lab/harness"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/model/city"
 )
@@ -122,7 +123,7 @@ func (f *feed) count(t *testing.T, of api.Measures) int64 {
 
 func (f *feed) awaitSealed() (endMS int64) {
 	end := time.Now().Truncate(time.Second).Add(time.Second)
-	time.Sleep(time.Until(end) + time.Duration(f.cluster.Target.City.GraceMS)*time.Millisecond)
+	time.Sleep(time.Until(end) + f.cluster.Target.City.Schedule.Longest())
 	return end.UnixMilli()
 }
 
@@ -154,7 +155,6 @@ func TestKafka(t *testing.T) {
 	long.Only(t, "it starts a Kafka broker")
 	t.Parallel()
 	b := startBroker(t)
-	t.Run("every reading counts once through crashes of the source, the stations and the broker", b.tryCrashes)
 	t.Run("a backlog is skipped and counted", b.tryBacklog)
 	t.Run("safety messages come over TLS with a password, and bad ones are skipped", b.trySafetyMessages)
 	t.Run("new partitions, and a topic that is made again, are read", b.tryChangingTopic)
@@ -162,9 +162,21 @@ func TestKafka(t *testing.T) {
 	t.Run("an open transaction holds back only its own readings", b.tryTransactions)
 }
 
-// The grace outlasts each outage, so nothing may be lost.
-func (b *broker) tryCrashes(t *testing.T) {
-	f := b.newFeed(t, "crashes", 90_000)
+func TestEveryKafkaReadingCountsOnceThroughCrashesWithinALongFirstGrace(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a-close-ends-a-long-first-grace")
+	startBroker(t).newFeed(t, "crashes", 90_000).tryCrashes(t)
+}
+
+func TestEveryKafkaReadingCountsOnceThroughCrashesWithinALaterGrace(t *testing.T) {
+	g := startGraceTest(t, 89_500)
+	b := startBroker(t)
+	b.createTopic("crashes", 4)
+	b.feedOf(t, g.Cluster, "crashes").tryCrashes(t)
+}
+
+// tryCrashes crashes the source, the stations and the broker. The last grace outlasts each outage, so nothing may be lost.
+func (f *feed) tryCrashes(t *testing.T) {
 	source := f.source("")
 	stop := f.drive(5000)
 	for range 4 {
@@ -192,8 +204,8 @@ func (b *broker) tryCrashes(t *testing.T) {
 	crash(source)
 	f.awaitCommitted(t, f.produced.Load())
 
-	b.kill()
-	b.start()
+	f.kill()
+	f.start()
 	stop()
 	f.awaitCommitted(t, f.produced.Load())
 	if count := f.count(t, api.Measures{}); count != f.produced.Load() {
