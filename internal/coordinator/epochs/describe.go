@@ -76,7 +76,7 @@ func (g *group) describeNewest() string {
 	case !e.Closed && !e.Frozen:
 		return ""
 	}
-	first, near := epoch.Open(g.row.Epochs, g.replies, g.millis(g.now))
+	first, near := epoch.Open(g.row.Epochs, g.replies, g.millis(g.now), g.View.City.GraceMS)
 	if near || first == 0 {
 		return "It saves nothing, and waits for two stations that can take its seats."
 	}

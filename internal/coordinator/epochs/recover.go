@@ -204,7 +204,7 @@ func (g *group) openNext() {
 		return
 	}
 	now := max(g.millis(g.now), g.records.millis(g.now, g.id))
-	first, ok := epoch.Open(g.row.Epochs, g.replies, now)
+	first, ok := epoch.Open(g.row.Epochs, g.replies, now, g.View.City.GraceMS)
 	if g.doubtsDisks() {
 		first = max(first, reading.SecondOf(now+epoch.MaxLeadMS)+2)
 	}

@@ -47,7 +47,7 @@ func TestWhereTheNextEpochOpens(t *testing.T) {
 		"---": 201, "sss": 201, // above the long ceiling
 	} {
 		e := fenced(len(kinds))
-		if got, ok := Open([]Epoch{e}, replies(&e, kinds, marked), 109_000); got != want || ok != (want < 200) {
+		if got, ok := Open([]Epoch{e}, replies(&e, kinds, marked), 109_000, 500); got != want || ok != (want < 200) {
 			t.Errorf("%s: got %d, %v, want %d", kinds, got, ok, want)
 		}
 	}
@@ -56,14 +56,14 @@ func TestWhereTheNextEpochOpens(t *testing.T) {
 func TestOnlyTheLongCeilingCapsAReport(t *testing.T) {
 	e := fenced(3)
 	for note, want := range map[reading.Second]reading.Second{150: 151, 9999: 201} {
-		if got, _ := Open([]Epoch{e}, replies(&e, "l--", Evidence{Note: note}), 109_000); got != want {
+		if got, _ := Open([]Epoch{e}, replies(&e, "l--", Evidence{Note: note}), 109_000, 500); got != want {
 			t.Errorf("note %d: got %d, want %d", note, got, want)
 		}
 	}
 }
 
 func TestNothingOpensBesideAnEpochThatGetsGrants(t *testing.T) {
-	if first, ok := Open([]Epoch{{End: 100}, {Ceilings: Ceilings{1, 1}}}, nil, 500_000); ok {
+	if first, ok := Open([]Epoch{{End: 100}, {Ceilings: Ceilings{1, 1}}}, nil, 500_000, 500); ok {
 		t.Errorf("opened at %d", first)
 	}
 }

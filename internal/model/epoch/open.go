@@ -14,11 +14,8 @@ const (
 //
 // Epochs are all of the group's, and replies may be of any of them. Now is the stations' time in Unix milliseconds, or the
 // time of the group's record plus the time since it was made, whichever is later.
-func Open(epochs []Epoch, replies []Reply, now int64) (first reading.Second, ok bool) {
-	first = reading.SecondOf(now)
-	if n := len(epochs); n > 0 && len(epochs[n-1].GracesMS) > 0 { // With a long grace, the readings of an outage can still be saved.
-		first -= reading.Second(epochs[n-1].GracesMS[0] / 1000)
-	}
+func Open(epochs []Epoch, replies []Reply, now int64, graceMS int) (first reading.Second, ok bool) {
+	first = reading.SecondOf(now) - reading.Second(graceMS/1000) // With a long grace, the readings of an outage can still be saved.
 	for i := range epochs {
 		e := &epochs[i]
 		first = max(first, e.First, e.End, e.Record.Second+1)

@@ -18,6 +18,8 @@ const (
 	maxEarly = 2000
 	// minStep is the least step back of the wall clock, in milliseconds, that is followed at once.
 	minStep = 2000
+	// A merger that starts waits for a frame to tell it the time, unless the grace is longer than this.
+	longGrace = 5 * time.Second
 	// Every healthy group delivers a frame within frameInterval.
 	frameInterval = 1200 * time.Millisecond
 )
@@ -95,9 +97,17 @@ func (c *Merger) beginPeriod(now node.Now, offset, previous int64) {
 }
 
 // Told takes the stations' time from the leading coordinator, or 0, and the centre's. They bring no deadline nearer.
+//
+// But a close settles all the seconds that were open, so after a power cut no frame is delivered for a whole grace.
+// If that is long, the first estimate is the stations' time, provided that the other two clocks agree with it.
 func (c *Merger) Told(now node.Now, stations, centre int64) {
 	if c.centre = centre - now.Mono.Milliseconds(); stations != 0 {
 		c.told = stations - now.Mono.Milliseconds()
+	}
+	if !c.known && c.Schedule.First() > longGrace && stations != 0 && Agree(stations, centre) && Agree(stations, now.Wall) {
+		offset := min(stations, centre, now.Wall) - now.Mono.Milliseconds()
+		c.known = true
+		c.beginPeriod(now, offset, offset)
 	}
 }
 

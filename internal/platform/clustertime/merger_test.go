@@ -110,3 +110,17 @@ func TestEstimatesFollowSealsThatAreSteadilyLateButNotThoseThatQueue(t *testing.
 		}
 	}
 }
+
+func TestAMergerStartsWithoutAFrameOnlyIfTheGraceIsLongAndAllClocksAgree(t *testing.T) {
+	now := node.Now{Mono: time.Second, Wall: epoch.Millis()}
+	for _, c := range []struct {
+		graceMS          int
+		stations, centre int64
+		known            bool
+	}{{30_000, 0, 0, true}, {500, 0, 0, false}, {30_000, 9000, 0, false}, {30_000, 9000, 9000, false}} {
+		m := Merger{Schedule: schedule.New(c.graceMS, 60, 3600)}
+		if m.Told(now, now.Wall+c.stations, now.Wall+c.centre); m.Known() != c.known {
+			t.Errorf("%+v: known is %v", c, m.Known())
+		}
+	}
+}

@@ -196,7 +196,7 @@ func (c *coordinator) decide(group city.StationID, rows []epoch.Epoch, replies [
 		}
 	}
 	var ok bool
-	if next.First, ok = epoch.Open(rows, replies, c.time()); !ok {
+	if next.First, ok = epoch.Open(rows, replies, c.time(), graceMS); !ok {
 		return rows
 	}
 	for i := range rows {
