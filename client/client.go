@@ -95,23 +95,25 @@ func (c *Client) callWithin(ctx context.Context, timeout time.Duration, method, 
 			return err
 		}
 	}
-	return c.anyGateway(ctx, func(gatewayURL string) error {
-		ctx, cancel := context.WithTimeout(ctx, timeout)
-		defer cancel()
-		reply, err := c.request(ctx, method, gatewayURL+path, body)
-		if err != nil {
-			return err
-		}
-		defer reply.Close()
-		if large, ok := out.(interface{ read(io.Reader) error }); ok {
-			return large.read(reply)
-		}
-		text, err := io.ReadAll(reply)
-		if err != nil || out == nil || len(text) == 0 && method == http.MethodPost {
-			return err
-		}
-		return json.Unmarshal(text, out)
-	})
+	return c.anyGateway(ctx, func(gatewayURL string) error { return c.callOnce(ctx, timeout, method, gatewayURL+path, body, out) })
+}
+
+func (c *Client) callOnce(ctx context.Context, timeout time.Duration, method, url string, body []byte, out any) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	reply, err := c.request(ctx, method, url, body)
+	if err != nil {
+		return err
+	}
+	defer reply.Close()
+	if large, ok := out.(interface{ read(io.Reader) error }); ok {
+		return large.read(reply)
+	}
+	text, err := io.ReadAll(reply)
+	if err != nil || out == nil || len(text) == 0 && method == http.MethodPost {
+		return err
+	}
+	return json.Unmarshal(text, out)
 }
 
 // anyGateway tries each gateway once, starting with the one that served last.

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"net/url"
 	"strings"
@@ -37,8 +38,11 @@ func (c *Client) PutCollection(ctx context.Context, collection api.Collection) (
 	return list.Queries, err
 }
 
-// Ask answers a one-off question.
+// Ask answers a one-off question about a window.
 func (c *Client) Ask(ctx context.Context, q api.Question) (a api.Answer, err error) {
+	if q.ToMS != 0 {
+		return a, errors.New("the question has a period: use AskPeriod")
+	}
 	patience := 30 * time.Second
 	if q.PatienceS != nil {
 		patience = time.Duration(*q.PatienceS * float64(time.Second))

@@ -32,17 +32,22 @@ type binFlags struct {
 	periodFlags
 }
 
-// periodFlags choose bins within a period, what to ask of them, and how to show that.
+// stepFlags choose bins within a period, and divide them into the rows of a table.
+type stepFlags struct {
+	Step    flags.Span `placeholder:"15m" help:"Give a row for each step of this length. By default one for the whole period."`
+	By      string     `enum:",hour,weekday-hour" default:"" placeholder:"hour|weekday-hour" help:"Give a row for each hour of the day, or of the week."`
+	Days    string     `placeholder:"mon-fri" help:"Only these days."`
+	Hours   string     `placeholder:"7-10" help:"Only these hours: 7-10 is from 7:00 to before 10:00."`
+	Partial bool       `help:"Use the bins that are there, even if some are missing."`
+	Out     string     `short:"o" type:"path" placeholder:"FILE" help:"Save the table as FILE.csv or FILE.parquet."`
+	zoneFlag
+}
+
+// periodFlags also say what to ask of those bins, and how to show it.
 type periodFlags struct {
-	Step        flags.Span   `placeholder:"15m" help:"Give a row for each step of this length. By default one for the whole period."`
-	By          string       `enum:",hour,weekday-hour" default:"" placeholder:"hour|weekday-hour" help:"Give a row for each hour of the day, or of the week."`
-	Days        string       `placeholder:"mon-fri" help:"Only these days."`
-	Hours       string       `placeholder:"7-10" help:"Only these hours: 7-10 is from 7:00 to before 10:00."`
-	Partial     bool         `help:"Use the bins that are there, even if some are missing."`
+	stepFlags
 	Percentiles []percentile `short:"p" help:"Percentiles, each from 0 to 100. By default the query's own."`
 	Above       []float64    `placeholder:"SPEED" help:"Speeds, for the share of readings above each. By default the query's own."`
-	Out         string       `short:"o" type:"path" placeholder:"FILE" help:"Save the table as FILE.csv or FILE.parquet."`
-	zoneFlag
 	unitFlag
 	jsonFlag
 	flags.Cluster
@@ -80,7 +85,6 @@ func (f *binFlags) eachStep(ctx context.Context, c *client.Client, queries []api
 	bar := newProgressBar("Reading history")
 	defer bar.end()
 	var replies []func() ([]api.Answer, error)
-	var s step
 	for i, part := range parts {
 		for len(replies) < min(requestsAtOnce, len(parts)-i) {
 			r := parts[i+len(replies)].HistoryRequest
@@ -92,12 +96,7 @@ func (f *binFlags) eachStep(ctx context.Context, c *client.Client, queries []api
 		if replies = slices.Delete(replies, 0, 1); err != nil {
 			return err
 		}
-		for j := range answers {
-			if n := j % part.period.Steps(); part.period.Selects(n) {
-				s = step{answers[j], part.before + n}
-				visit(&s)
-			}
-		}
+		part.eachSelected(answers, visit)
 		bar.show(float64(i+1) / float64(len(parts)))
 	}
 	return nil
@@ -108,6 +107,17 @@ type requestPart struct {
 	api.HistoryRequest
 	period *history.Period
 	before int // steps
+}
+
+// eachSelected takes the request's answers, and visits those of the steps that have any selected bin.
+func (r *requestPart) eachSelected(answers []api.Answer, visit func(*step)) {
+	var s step
+	for i := range answers {
+		if n := i % r.period.Steps(); r.period.Selects(n) {
+			s = step{answers[i], r.before + n}
+			visit(&s)
+		}
+	}
 }
 
 // divide returns requests that together give all the steps of each query in turn.

@@ -56,7 +56,7 @@ func TestOnlyStepsThatAreAlikeAreCompared(t *testing.T) {
 		return steps
 	}
 	london := zoneFlag{TZ: "Europe/London"} // whose clocks went forward on 29 March 2020
-	byHour, inSteps := periodFlags{By: "weekday-hour", zoneFlag: london}, periodFlags{Step: 3600, zoneFlag: london}
+	byHour, inSteps := periodFlags{stepFlags: stepFlags{By: "weekday-hour", zoneFlag: london}}, periodFlags{stepFlags: stepFlags{Step: 3600, zoneFlag: london}}
 	monday := hoursFrom("2020-03-02", 0)
 	check(t, byHour.checkPairs(monday, hoursFrom("2020-03-09", 0)))
 	check(t, inSteps.checkPairs(monday, hoursFrom("2020-03-11", 0)))
@@ -72,7 +72,7 @@ func TestStepsOfADayIncludeTheLastWhenTheClocksChange(t *testing.T) {
 	for _, week := range []string{"2020-03-26..2020-04-02", "2020-10-22..2020-10-29"} {
 		var period flags.Period
 		check(t, period.UnmarshalText([]byte(week)))
-		f := periodFlags{Step: 86400, zoneFlag: zoneFlag{TZ: "Europe/Helsinki"}}
+		f := periodFlags{stepFlags: stepFlags{Step: 86400, zoneFlag: zoneFlag{TZ: "Europe/Helsinki"}}}
 		r, err := f.request(period.From, period.To, 300)
 		if check(t, err); r.ToMS-r.FromMS != 7*86400_000 {
 			t.Errorf("%s has %d steps", week, (r.ToMS-r.FromMS)/86400_000)
@@ -91,7 +91,7 @@ func TestAQueryGoesByItsNameUnlessThatIsNotEnough(t *testing.T) {
 func TestAPeriodIsInTheChosenZoneAndHasWholeSteps(t *testing.T) {
 	var period flags.Period
 	check(t, period.UnmarshalText([]byte("2020-03-29..2020-03-29T03:40")))
-	f := periodFlags{Step: 1800, Hours: "1-2", zoneFlag: zoneFlag{TZ: "Europe/London"}}
+	f := periodFlags{stepFlags: stepFlags{Step: 1800, Hours: "1-2", zoneFlag: zoneFlag{TZ: "Europe/London"}}}
 	r, err := f.request(period.From, period.To, 300)
 	midnight := time.Date(2020, 3, 29, 0, 0, 0, 0, time.UTC) // the clocks go forward an hour later
 	if check(t, err); r.FromMS != midnight.UnixMilli() || r.ToMS != midnight.Add(150*time.Minute).UnixMilli() || r.TZ != f.TZ {

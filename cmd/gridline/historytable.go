@@ -80,13 +80,20 @@ func (f *periodFlags) newTable(queries []api.Registered) (*historyTable, error) 
 	return t, os.Remove(spool.Name())
 }
 
+// ofQuestion reports whether the table is about no standing query.
+func (t *historyTable) ofQuestion() bool { return len(t.labels) == 0 }
+
 // addRow begins a row that says which query and step it is about.
 func (t *historyTable) addRow(s *step) {
 	t.newRow()
-	if t.Out == "" {
-		t.set("query", t.labels[s.Query])
-	} else if t.set("query", s.Query); t.labels[s.Query] != s.Query {
-		t.set("name", t.labels[s.Query])
+	switch label := t.labels[s.Query]; {
+	case t.ofQuestion():
+	case t.Out == "":
+		t.set("query", label)
+	default:
+		if t.set("query", s.Query); label != s.Query {
+			t.set("name", label)
+		}
 	}
 	if road := t.mixedWith[s.Query]; road != "" {
 		t.set("mixed_with", road)
@@ -155,6 +162,10 @@ func (t *historyTable) addStep(s *step) {
 	if s.Imported > 0 {
 		t.setShare("imported", s.Imported)
 	}
+	if !s.Final {
+		t.set("cutoff", time.UnixMilli(s.CutoffMS))
+		t.note("A row with a cutoff counts the readings that were due by then. Later ones can still add to it.")
+	}
 }
 
 // statusOf is an answer's status as people read it.
@@ -177,12 +188,20 @@ func (t *historyTable) setLacks(refused uint64, silentStations int) {
 
 // noteMissing says what to do about a step that is incomplete.
 func (t *historyTable) noteMissing(s *step) {
-	note := "Part of the period has no history. With --partial, the figures are of the part that has."
-	if s.Covered == 0 {
-		note = `A query's history begins with the first whole bin after it was registered. For earlier times there is "gridline history import".`
+	switch {
+	case s.Status != api.Incomplete:
+	case t.ofQuestion():
+		t.note("The archive lacks some of the period. With --partial, the figures are of the part that it has.")
+	case s.Covered == 0:
+		t.note(`A query's history begins with the first whole bin after it was registered. For earlier times there are "gridline history import" and "gridline query ask --from".`)
+	default:
+		t.note("Part of the period has no history. With --partial, the figures are of the part that has.")
 	}
-	if s.Status == api.Incomplete && !slices.Contains(t.notes, note) {
-		t.notes = append(t.notes, note)
+}
+
+func (t *historyTable) note(text string) {
+	if !slices.Contains(t.notes, text) {
+		t.notes = append(t.notes, text)
 	}
 }
 

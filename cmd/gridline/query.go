@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -11,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
@@ -26,7 +26,7 @@ type queryCommand struct {
 	Show       queryShowCommand       `cmd:"" help:"Show a query and its newest answer."`
 	Change     queryChangeCommand     `cmd:"" help:"Change a query's percentiles, times, name or limit, and keep its history."`
 	Rm         queryRemoveCommand     `cmd:"" help:"End queries."`
-	Ask        queryAskCommand        `cmd:"" help:"Ask once, about now or about a past window."`
+	Ask        queryAskCommand        `cmd:"" help:"Ask once, about now, a past window, or any period of the archive."`
 }
 
 // questionFlags are what is asked, whether once or again and again.
@@ -120,8 +120,9 @@ type queryAddCommand struct {
 	questionFlags
 	Refresh flags.Span `short:"r" default:"1s" help:"Time between answers."`
 	graceFlag
-	History *bool  `negatable:"" help:"Whether to keep its history. By default it is kept."`
-	NameBy  string `placeholder:"PROPERTY" help:"The property that names each feature's query. By default its id, or else its name."`
+	History  *bool            `negatable:"" help:"Whether to keep its history. By default it is kept."`
+	Backfill *flags.LocalTime `placeholder:"TIME" help:"Make its history from the archive, back to this time: 2027-03-01, or 30d."`
+	NameBy   string           `placeholder:"PROPERTY" help:"The property that names each feature's query. By default its id, or else its name."`
 	jsonFlag
 	flags.Cluster
 }
@@ -145,6 +146,9 @@ func (c *queryAddCommand) Run(ctx context.Context, apiClient *client.Client) err
 		return err
 	}
 	q.RefreshS, q.History = int(c.Refresh), c.History
+	if c.Backfill != nil {
+		q.BackfillFromMS = c.Backfill.In(time.Local).UnixMilli()
+	}
 	if len(features) > 1 || len(features) == 1 && (c.ID == "" || c.NameBy != "") {
 		return c.addCollection(ctx, apiClient, q, features)
 	}
@@ -161,7 +165,7 @@ func (c *queryAddCommand) Run(ctx context.Context, apiClient *client.Client) err
 func (c *queryAddCommand) addCollection(ctx context.Context, apiClient *client.Client, q api.Query, features []api.Feature) error {
 	done := showWaiting(fmt.Sprintf("Registering %d queries", len(features)))
 	queries, err := apiClient.PutCollection(ctx, api.Collection{
-		Areas: api.FeatureCollection{Type: "FeatureCollection", Features: features}, IDProperty: c.NameBy, IDPrefix: c.ID, History: q.History,
+		Areas: api.FeatureCollection{Type: "FeatureCollection", Features: features}, IDProperty: c.NameBy, IDPrefix: c.ID, History: q.History, BackfillFromMS: q.BackfillFromMS,
 		WidthM: q.WidthM, Quantiles: q.Quantiles, WindowS: q.WindowS, RefreshS: q.RefreshS, Epsilon: q.Epsilon,
 		GraceMS: q.GraceMS, PatienceS: q.PatienceS, MinSpeedMPS: q.MinSpeedMPS, MinCount: q.MinCount, Measures: q.Measures,
 	})
@@ -327,31 +331,4 @@ func (f jsonFlag) deleteEach(ctx context.Context, ids []string, remove func(cont
 		}
 	}
 	return nil
-}
-
-type queryAskCommand struct {
-	questionFlags
-	End flags.Moment `placeholder:"TIME" help:"End of the window: how long ago (10m), a time today (17:30:00), or RFC 3339. By default now."`
-	jsonFlag
-	flags.Cluster
-}
-
-func (c *queryAskCommand) Run(ctx context.Context, apiClient *client.Client) error {
-	q, features, err := c.query(ctx, apiClient)
-	if len(features) > 1 {
-		err = cmp.Or(err, fmt.Errorf("--area: a question is about one area, and this file has %d", len(features)))
-	}
-	if err != nil {
-		return err
-	}
-	done := showWaiting("Fetching the saved readings")
-	a, err := apiClient.Ask(ctx, api.Question{
-		Area: q.Area, WidthM: q.WidthM, Quantiles: q.Quantiles, WindowS: q.WindowS, EndMS: int64(c.End), Epsilon: q.Epsilon,
-		PatienceS: q.PatienceS, MinSpeedMPS: q.MinSpeedMPS, MinCount: q.MinCount, Measures: q.Measures,
-	})
-	done()
-	if err != nil {
-		return err
-	}
-	return c.say(a, "%s to %s  %s", timeOfDay(a.StartMS), timeOfDay(a.EndMS), c.describe(&a))
 }

@@ -14,7 +14,7 @@ import (
 
 func TestASavedTableHasTheColumnsOfAllItsRows(t *testing.T) {
 	save := func(name string) string {
-		f := periodFlags{Step: 900, Out: filepath.Join(t.TempDir(), name), zoneFlag: zoneFlag{TZ: "Asia/Tokyo"}, unitFlag: unitFlag{Unit: "kmh"}}
+		f := periodFlags{stepFlags: stepFlags{Step: 900, Out: filepath.Join(t.TempDir(), name), zoneFlag: zoneFlag{TZ: "Asia/Tokyo"}}, unitFlag: unitFlag{Unit: "kmh"}}
 		table := must(f.newTable([]api.Registered{{ID: "a", Query: api.Query{Name: `=High, "old"`}}}))
 		table.addStep(&step{Answer: api.Answer{Query: "a", Status: api.Incomplete, EndMS: 900_000, Covered: 2.0 / 3}})
 		table.addStep(&step{Answer: api.Answer{

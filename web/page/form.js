@@ -4,6 +4,7 @@ import { pathOf, send } from "./api.js";
 import { $, attempt, h, onSubmit } from "./dom.js";
 import { Districts, Drawing, isLine } from "./drawing.js";
 import { found, inView, reload } from "./finder.js";
+import { backfillFrom } from "./history/backfill.js";
 import { chosenID, status } from "./state.js";
 import { HEADINGS, asSaved, capital, counted, graceSpan, hundredths, ordinal, span, toMPS } from "./format.js";
 
@@ -32,7 +33,7 @@ export function startForm(map, city) {
   fields.width.oninput = () => drawnArea.redraw(Number(fields.width.value));
   fields.epsilon.onchange = explainPrecision;
   document.addEventListener("keydown", ({ key }) => key === "Escape" && !document.querySelector("dialog[open]") && close());
-  onSubmit(form, register);
+  onSubmit(form, () => register(city));
   explainPrecision();
 }
 
@@ -103,7 +104,7 @@ async function fit(places) {
   return places;
 }
 
-async function register() {
+async function register(city) {
   const limit = toMPS(Number(fields.limit.value)) || undefined;
   const terms = {
     heading_deg: HEADINGS[fields.direction.value],
@@ -117,6 +118,7 @@ async function register() {
     epsilon: Number(fields.epsilon.value),
     min_speed_mps: asSaved(toMPS(Number(fields.least_speed.value))),
     min_count: Number(fields.least_count.value),
+    backfill_from_ms: backfillFrom(city),
     width_m: drawnArea.kind === "area" ? undefined : Number(fields.width.value),
   };
   let id = fields.name.value.trim();

@@ -3,7 +3,7 @@
 import json
 import os
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from datetime import timedelta
 from pathlib import Path
@@ -21,13 +21,11 @@ from .subscription import Subscription
 from .times import Time, millis, timestamp
 
 
-class Question(TypedDict, total=False):
+class Measures(TypedDict, total=False):
     """What to measure in an area. These are the API's own fields."""
 
     quantiles: Sequence[float]
     """0.85 is the 85th percentile. By default 0.5 and 0.85."""
-    window_s: int
-    """By default 60."""
     epsilon: float
     """The rank error allowed, where 0 is exact. By default 0.01."""
     width_m: float
@@ -44,6 +42,13 @@ class Question(TypedDict, total=False):
     min_speed_mps: float
     min_count: int
     patience_s: float
+
+
+class Question(Measures, total=False):
+    """What to measure in a window."""
+
+    window_s: int
+    """By default 60."""
 
 
 class Settings(Question, total=False):
@@ -77,6 +82,7 @@ class Changes(TypedDict, total=False):
 
 
 _DEFAULTS = {"quantiles": [0.5, 0.85], "window_s": 60, "epsilon": 0.01}
+_ANSWERS_AT_ONCE = 50_000
 
 
 @dataclass(frozen=True)
@@ -120,9 +126,12 @@ class Client:
         _, response = self._gateways.open(method, path, body, timeout=timeout_s)
         return response.json() if response.content else None
 
-    def add_query(self, id: str, area: Area, **settings: Unpack[Settings]) -> Query:
-        """Registers a standing query. The same again is harmless, and another under the same id raises `Conflict`."""
-        return Query.from_json(self.request("PUT", _path(id), {**_DEFAULTS, "refresh_s": 1, **settings, "area": geometry_of(area)}))
+    def add_query(self, id: str, area: Area, *, backfill_from: Time | None = None, **settings: Unpack[Settings]) -> Query:
+        """Registers a standing query. The same again is harmless, and another under the same id raises `Conflict`.
+
+        With `backfill_from`, its history is made from the cluster's archive, back to that time.
+        """
+        return Query.from_json(self.request("PUT", _path(id), {**_standing(backfill_from), **settings, "area": geometry_of(area)}))
 
     def add_queries(
         self,
@@ -131,6 +140,7 @@ class Client:
         id_column: str | None = None,
         id_prefix: str = "",
         name_column: str | None = None,
+        backfill_from: Time | None = None,
         **settings: Unpack[Settings],
     ) -> list[Query]:
         """Registers a query for each row of a GeoDataFrame, or of a shapefile or any other file that GeoPandas reads, in any coordinate system.
@@ -138,7 +148,7 @@ class Client:
         Each one's id is `id_prefix` and its `id_column`, by default the index. A column `width_m` gives lines their own widths.
         """
         collection = {"type": "FeatureCollection", "features": features_of(areas, id_column, name_column)}
-        body = {**_DEFAULTS, "refresh_s": 1, **settings, "areas": collection, "id_prefix": id_prefix, "name_property": "name" if name_column else ""}
+        body = {**_standing(backfill_from), **settings, "areas": collection, "id_prefix": id_prefix, "name_property": "name" if name_column else ""}
         return [Query.from_json(q) for q in self.request("POST", "/v1/queries", body, timeout_s=60)["queries"]]
 
     def query(self, id: str) -> Query:
@@ -163,6 +173,32 @@ class Client:
         """Asks once about a window that ends now, or at a whole second within the cluster's retention, by default an hour."""
         body = {**_DEFAULTS, **question, "area": geometry_of(area), "end_ms": 0 if end is None else millis(end)}
         return Answer.from_json(self.request("POST", "/v1/ask", body, timeout_s=question.get("patience_s", 30) + self._gateways.timeout))
+
+    def ask_period(
+        self,
+        area: Area,
+        start: Time,
+        end: Time | None = None,
+        *,
+        step: timedelta | str | None = None,
+        days: str | None = None,
+        hours: str | None = None,
+        tz: str = "UTC",
+        unit: Unit = "kmh",
+        partial: bool = False,
+        progress: Callable[[float], object] | None = None,
+        **measures: Unpack[Measures],
+    ) -> pd.DataFrame:
+        """Is `history` for any area, from the cluster's archive.
+
+        While it takes long, it calls `progress` about once a second with the share that is done. An interrupt cancels the work.
+        """
+        body = _given({
+            **_DEFAULTS, "window_s": None, **measures, "area": geometry_of(area),
+            **self._span(start, end, step, tz), "days": days, "hours": hours, "tz": tz, "partial": partial,
+        })
+        reply = self._gateways.run_job("/v1/ask", body, progress)
+        return to_frame(map(Answer.from_json, reply["answers"]), unit=unit, tz=tz, quantiles=body["quantiles"]).drop(columns="query")
 
     def watch(self, *queries: str | Query, after: Time | None = None, count: int | None = None, silence_s: float = 2) -> Subscription:
         """Follows the answers of some queries, or of all, and stops after `count` of them if that is given.
@@ -196,6 +232,17 @@ class Client:
         ids = _ids([queries] if isinstance(queries, str | Query) else queries)
         if not ids:
             raise ValueError("no query was given")
+        body = _given({
+            **self._span(start, end, step, tz), "days": days, "hours": hours, "tz": tz,
+            "quantiles": quantiles, "thresholds_mps": thresholds_mps, "partial": partial,
+        })
+        steps = (body["to_ms"] - body["from_ms"]) // (1000 * body["step_s"]) if body.get("step_s") else 1
+        at_once = max(1, _ANSWERS_AT_ONCE // max(1, steps))
+        replies = (self.request("POST", "/v1/history", {**body, "queries": ids[i:i + at_once]}, timeout_s=120) for i in range(0, len(ids), at_once))
+        answers = (Answer.from_json(answer) for reply in replies for answer in reply["answers"])
+        return to_frame(answers, unit=unit, tz=tz, quantiles=() if quantiles is None else quantiles)
+
+    def _span(self, start: Time, end: Time | None, step: timedelta | str | None, tz: str) -> dict[str, Any]:
         step_s = None if step is None else int(pd.Timedelta(step).total_seconds())
         from_ms = millis(start, tz)
         if end is None:
@@ -203,12 +250,7 @@ class Client:
             to_ms = from_ms + (int(time.time() * 1000) - from_ms) // whole_ms * whole_ms
         else:
             to_ms = millis(end, tz)
-        body = {
-            "queries": ids, "from_ms": from_ms, "to_ms": to_ms, "step_s": step_s, "days": days, "hours": hours, "tz": tz,
-            "quantiles": quantiles, "thresholds_mps": thresholds_mps, "partial": partial,
-        }
-        reply = self.request("POST", "/v1/history", {name: value for name, value in body.items() if value is not None}, timeout_s=120)
-        return to_frame(map(Answer.from_json, reply["answers"]), unit=unit, tz=tz, quantiles=() if quantiles is None else quantiles)
+        return {"from_ms": from_ms, "to_ms": to_ms, "step_s": step_s}
 
     def sender(self, near: tuple[float, float] | None = None) -> Sender:
         """Returns a sender of readings. It prefers the stations that are `near` a longitude and latitude."""
@@ -245,6 +287,14 @@ def connect(
     if not token and (file := env("GRIDLINE_TOKEN_FILE")):
         token = Path(file).read_text().strip()
     return Client(found["api"], token=token or found.get("token"), ca=ca or env("GRIDLINE_CA") or found.get("ca"))
+
+
+def _standing(backfill_from: Time | None) -> dict[str, Any]:
+    return {**_DEFAULTS, "refresh_s": 1} | ({} if backfill_from is None else {"backfill_from_ms": millis(backfill_from)})
+
+
+def _given(fields: Mapping[str, Any]) -> dict[str, Any]:
+    return {name: value for name, value in fields.items() if value is not None}
 
 
 def _path(id: str) -> str:

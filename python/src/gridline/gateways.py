@@ -1,13 +1,16 @@
 """Makes a request of whichever gateway can serve it."""
 
+import contextlib
 import json
 import ssl
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import httpx
 
-from .errors import Unavailable, refusal_in
+from .errors import NotFound, Refused, Unavailable, refusal_in
+
+_UNTIL_JOB_S = 5
 
 
 def encode(body: Any) -> bytes:
@@ -69,3 +72,25 @@ class Gateways:
         if unknown_token and not (failures and stream):  # a subscription waits for the gateways that are down
             raise unknown_token
         raise Unavailable("no gateway could serve: " + "; ".join(failures))
+
+    def run_job(self, path: str, body: Any, progress: Callable[[float], object] | None) -> Any:
+        """Makes a request that may become a job, and returns the JSON of its result. If the gateway loses the job, another begins it again."""
+        untried = list(self.urls)
+        while True:
+            url, response = self.open("POST", path, body, timeout=self.timeout + _UNTIL_JOB_S, urls=untried)
+            if response.status_code != httpx.codes.ACCEPTED:
+                return response.json()
+            job = f"{path}/{response.json()['id']}"
+            try:
+                while response.status_code == httpx.codes.ACCEPTED:
+                    if progress:
+                        progress(response.json()["progress"])
+                    _, response = self.open("GET", job, timeout=self.timeout + _UNTIL_JOB_S, urls=[url])
+                return response.json()
+            except (NotFound, Unavailable):
+                untried.remove(url)
+                if not untried:
+                    raise
+            finally:  # This cancels a job that was interrupted, and frees the answers of one that is done.
+                with contextlib.suppress(Refused, Unavailable):
+                    self.open("DELETE", job, timeout=2, urls=[url])

@@ -6,7 +6,7 @@ import { $, attempt, h, narrow, show } from "../dom.js";
 import { found, inView, narrowed } from "../finder.js";
 import { capital, measureName } from "../format.js";
 import { chosenID, chosenQuery, measure, now, reachable, search, studied, study, ticked, unit, vehicles, view, watch, zone } from "../state.js";
-import { addDays, dateOf, daysBetween, today, weekdayOf } from "../time.js";
+import { addDays, dateOf, daysBetween, minuteOf, today, weekdayOf } from "../time.js";
 import { DAYS, Study, historyEnd } from "./study.js";
 import { VIEWS } from "./views.js";
 
@@ -104,6 +104,10 @@ async function run(one) {
   plots = blocks.flatMap(({ draw }) => draw?.() ?? []);
   const source = one.demo ? "This history is made up for the demo" : one.imported ? "Includes readings imported from files" : "";
   Object.assign($("history-source"), { textContent: source, hidden: !source });
+  const growth = one.filling ? "Its past comes from the archive, so gaps may still be filled"
+    : one.growsAfter < Infinity ? `Counts what was due by ${minuteOf(one.growsAfter)}. Late readings can still add to these figures` : "";
+  Object.assign($("history-growth"), { textContent: growth, hidden: !growth });
+  if (growth) retryAt = Math.min(retryAt, now() + (one.filling ? RETRY_MS : one.binMS));
 }
 
 function section(one, { title, caption, body, note, rows }) {

@@ -1,16 +1,20 @@
 // A Study is what the History tab's form asks for. It has the form's fields, and turns them into requests and captions.
 
 import { rowOf } from "../csv.js";
-import { capital, figureOf, isStandstill, measureName, unitOf } from "../format.js";
+import { capital, figureOf, isStandstill, isWhole, measureName, unitOf } from "../format.js";
 import { extraGraceMS, now } from "../state.js";
 import { DAY_MS, WEEKDAYS, addDays, codeOf, dateOf, dayName, daysBetween, hourOf, minuteOf, momentOf, startOf, timeOfDay, weekdayOf } from "../time.js";
 import { askHistory } from "./request.js";
 
 const MAX_STEPS = 10_000;
 const BIN_DELAY_MS = 10_000; // by when a bin is normally written
+const BACKFILL_MS = 600_000; // and a backfill has ended
 
 // historyEnd is the end of the newest bin that has been written.
 export const historyEnd = ({ history_bin_s }) => 1000 * history_bin_s * Math.floor((now() - extraGraceMS.value - BIN_DELAY_MS) / (1000 * history_bin_s));
+
+// mayFill reports whether an answer lacks bins that a backfill may still be making. The API does not say when one has ended.
+export const mayFill = (query, answer) => now() - query.created_ms < BACKFILL_MS && answer.end_ms > query.backfill_from_ms && answer.start_ms < query.created_ms && !isWhole(answer);
 
 export const DAYS = {
   all: { title: "every day", has: () => true },
@@ -21,6 +25,8 @@ export const DAYS = {
 
 export class Study {
   imported = false; // whether any answer so far has bins from a file
+  growsAfter = Infinity; // the earliest cut-off of those to which late readings can still add
+  filling = false; // whether any lacks bins that may still come from the archive
 
   constructor(choices, queries, city, demo, signal) {
     Object.assign(this, choices, { queries, demo, signal, binMS: 1000 * city.history_bin_s, stepMS: 1000 * choices.step, endMS: historyEnd(city) });
@@ -72,6 +78,8 @@ export class Study {
       days: this.days === "all" ? undefined : this.days, hours: this.allDay ? undefined : `${this.start}-${this.end}`, ...parameters,
     }, this.signal);
     this.imported ||= answers.some((list) => list.some(({ imported }) => imported > 0));
+    for (const { final, cutoff_ms } of answers.flat()) if (final === false) this.growsAfter = Math.min(this.growsAfter, cutoff_ms);
+    this.filling ||= queries.some((query, i) => answers[i].some((answer) => mayFill(query, answer)));
     return answers;
   }
 

@@ -1,0 +1,37 @@
+"""How a question about a period follows its job."""
+
+import httpx
+import pytest
+
+from gridline.gateways import Gateways
+
+
+def scripted(*replies: tuple[int, object]) -> tuple[Gateways, list[str]]:
+    calls: list[str] = []
+
+    def reply(request: httpx.Request) -> httpx.Response:
+        status, body = replies[len(calls)]
+        calls.append(f"{request.method} {request.url.host}{request.url.path}")
+        return httpx.Response(status, json=body)
+
+    gateways = Gateways(["http://one", "http://two"], None, None, 1)
+    gateways.http = httpx.Client(transport=httpx.MockTransport(reply))
+    return gateways, calls
+
+
+def test_a_job_that_a_gateway_loses_is_begun_again_at_another() -> None:
+    gateways, calls = scripted((202, {"id": "a", "progress": 0.5}), (404, {}), (404, {}), (202, {"id": "b", "progress": 0.1}), (200, {"answers": []}), (204, None))
+    shares: list[float] = []
+    assert gateways.run_job("/ask", {}, shares.append) == {"answers": []}
+    assert calls == ["POST one/ask", "GET one/ask/a", "DELETE one/ask/a", "POST two/ask", "GET two/ask/b", "DELETE two/ask/b"]
+    assert shares == [0.5, 0.1]
+
+
+def test_an_interrupt_cancels_the_job() -> None:
+    def interrupt(_: float) -> None:
+        raise KeyboardInterrupt
+
+    gateways, calls = scripted((202, {"id": "a", "progress": 0}), (204, None))
+    with pytest.raises(KeyboardInterrupt):
+        gateways.run_job("/ask", {}, interrupt)
+    assert calls == ["POST one/ask", "DELETE one/ask/a"]
