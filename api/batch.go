@@ -44,6 +44,8 @@ type Part struct {
 	ImportRows   int      `json:"import_rows,omitempty" doc:"In all the import's bins."`
 	Fingerprints []Extent `json:"fingerprints,omitempty"`
 	Checksum     uint64   `json:"checksum,omitempty" doc:"Of the fingerprints."`
+	Rows         []Extent `json:"rows,omitempty" doc:"For the archive: the readings, without their vehicles."`
+	RowsChecksum uint64   `json:"rows_checksum,omitempty"`
 }
 
 // An Extent is some bytes of a note.
@@ -76,4 +78,9 @@ type Manifest struct {
 	StartMS int64  `json:"start_ms"`
 	Name    string `json:"name,omitempty"`
 	Parts   []Part `json:"parts,omitempty"`
+}
+
+// An ImportedHour is one for which the archive's files are to be made from the parts that were imported for it.
+type ImportedHour struct {
+	StartMS int64 `json:"start_ms" minimum:"0" maximum:"7258118400000" doc:"Any time of the hour."`
 }

@@ -4,12 +4,16 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"strings"
 
 	"github.com/gridline/gridline/api"
 )
 
 // Batches makes the calls of "gridline history import", which may change with that command. Other programs use Import.
-type Batches struct{ Client *Client }
+type Batches struct {
+	Client  *Client
+	Archive bool // the calls are about the archive, and not about queries
+}
 
 // Manifests returns what has been imported already.
 func (b Batches) Manifests(ctx context.Context, r api.ManifestRequest) ([]api.Manifest, error) {
@@ -38,6 +42,14 @@ func (b Batches) Import(ctx context.Context, batch *api.Batch) (result api.Impor
 	return result, err
 }
 
+// WriteArchive makes the archive's files of an hour from what has been imported for it.
+func (b Batches) WriteArchive(ctx context.Context, hourMS int64) error {
+	return Batches{Client: b.Client}.call(ctx, http.MethodPost, "archive", api.ImportedHour{StartMS: hourMS}, nil)
+}
+
 func (b Batches) call(ctx context.Context, method, path string, in, out any) error {
+	if route, parameters, _ := strings.Cut(path, "?"); b.Archive {
+		path = route + "?archive=true&" + parameters
+	}
 	return b.Client.callWithin(ctx, b.Client.options.Timeout+historyTimeout, method, "/v1/history/import/"+path, in, out)
 }

@@ -449,6 +449,19 @@ components:
           type:
             - boolean
             - "null"
+        rows:
+          description: "For the archive: the readings, without their vehicles."
+          items:
+            $ref: "#/components/schemas/Extent"
+          type:
+            - array
+            - "null"
+        rows_checksum:
+          format: int64
+          minimum: 0
+          type:
+            - integer
+            - "null"
         start_ms:
           format: int64
           type: integer
@@ -1700,6 +1713,18 @@ components:
       required:
         - start_ms
       type: object
+    ImportedHour:
+      additionalProperties: false
+      properties:
+        start_ms:
+          description: Any time of the hour.
+          format: int64
+          maximum: 7258118400000
+          minimum: 0
+          type: integer
+      required:
+        - start_ms
+      type: object
     ImportedQuery:
       additionalProperties: false
       properties:
@@ -2070,6 +2095,19 @@ components:
             - "null"
         manifest:
           type: string
+        rows:
+          description: "For the archive: the readings, without their vehicles."
+          items:
+            $ref: "#/components/schemas/Extent"
+          type:
+            - array
+            - "null"
+        rows_checksum:
+          format: int64
+          minimum: 0
+          type:
+            - integer
+            - "null"
       required:
         - manifest
       type: object
@@ -2218,6 +2256,19 @@ components:
         import_rows:
           description: In all the import's bins.
           format: int64
+          type:
+            - integer
+            - "null"
+        rows:
+          description: "For the archive: the readings, without their vehicles."
+          items:
+            $ref: "#/components/schemas/Extent"
+          type:
+            - array
+            - "null"
+        rows_checksum:
+          format: int64
+          minimum: 0
           type:
             - integer
             - "null"
@@ -4832,10 +4883,101 @@ paths:
         - token:
             - manage
       summary: Add bins that were made from old readings
+  /v1/history/import/archive:
+    post:
+      description: It serves the command "gridline history import", and may change with that.
+      operationId: archive-imported
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/ImportedHour"
+        required: true
+      responses:
+        "204":
+          description: No Content
+        "400":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Bad Request
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "408":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Request Timeout
+        "409":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Conflict
+        "413":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Request Entity Too Large
+        "415":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unsupported Media Type
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      security:
+        - token:
+            - administer
+      summary: Make the archive's files of an imported hour
   /v1/history/import/batches:
     post:
       description: It serves the command "gridline history import", and may change with that.
       operationId: import-batch
+      parameters:
+        - description: The call is about the archive, in place of any queries. That needs the right to administer.
+          explode: false
+          in: query
+          name: archive
+          schema:
+            description: The call is about the archive, in place of any queries. That needs the right to administer.
+            type: boolean
       requestBody:
         content:
           application/json:
@@ -4937,6 +5079,14 @@ paths:
     post:
       description: It serves the command "gridline history import", and may change with that.
       operationId: list-manifests
+      parameters:
+        - description: The call is about the archive, in place of any queries. That needs the right to administer.
+          explode: false
+          in: query
+          name: archive
+          schema:
+            description: The call is about the archive, in place of any queries. That needs the right to administer.
+            type: boolean
       requestBody:
         content:
           application/json:
@@ -5030,6 +5180,14 @@ paths:
     post:
       description: It serves the command "gridline history import", and may change with that.
       operationId: write-note
+      parameters:
+        - description: The call is about the archive, in place of any queries. That needs the right to administer.
+          explode: false
+          in: query
+          name: archive
+          schema:
+            description: The call is about the archive, in place of any queries. That needs the right to administer.
+            type: boolean
       requestBody:
         content:
           application/json:
@@ -5067,6 +5225,12 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Request Timeout
+        "409":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Conflict
         "413":
           content:
             application/problem+json:
@@ -5112,6 +5276,13 @@ paths:
       description: It serves the command "gridline history import", and may change with that.
       operationId: read-note
       parameters:
+        - description: The call is about the archive, in place of any queries. That needs the right to administer.
+          explode: false
+          in: query
+          name: archive
+          schema:
+            description: The call is about the archive, in place of any queries. That needs the right to administer.
+            type: boolean
         - in: path
           name: name
           required: true

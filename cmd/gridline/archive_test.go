@@ -1,12 +1,7 @@
 package main
 
 import (
-	"bytes"
-	"cmp"
-	"context"
-	"encoding/json"
 	"errors"
-	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -21,7 +16,6 @@ import (
 	"github.com/johannesboyne/gofakes3/backend/s3mem"
 
 	"github.com/gridline/gridline/api"
-	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/cluster"
 	"github.com/gridline/gridline/internal/lab/harness"
 	"github.com/gridline/gridline/internal/lab/long"
@@ -82,7 +76,7 @@ func (a *archiveTest) check() {
 		a.Register(t, a.Gateways, id, q)
 		question := api.Question{Area: q.Area, WidthM: q.WidthM, Quantiles: q.Quantiles, Epsilon: q.Epsilon, MinSpeedMPS: q.MinSpeedMPS, Measures: q.Measures}
 		question.FromMS, question.ToMS, question.StepS = period.FromMS, period.ToMS, period.StepS
-		asked, err := askPeriod(ctx, a.ClientOptions(), question)
+		asked, err := a.Gateways.AskPeriod(ctx, question, nil)
 		harness.Check(t, err)
 		if lacking := a.Queries[id].CheckPresent(asked); lacking != nil || i > 0 && !slices.ContainsFunc(asked, func(a api.Answer) bool { return a.Count > 0 }) {
 			t.Fatalf("%v: %+v", lacking, asked)
@@ -161,27 +155,4 @@ func TestTheArchiveInABucketOutlastsKillsAndALongOutage(t *testing.T) {
 	}))
 	t.Cleanup(server.Close)
 	startArchiveTest(t, "s3://traffic/gridline", "AWS_ENDPOINT_URL_S3="+server.URL, "AWS_REGION=here", "AWS_ACCESS_KEY_ID=id", "AWS_SECRET_ACCESS_KEY=secret").outlastOutage(failing.Store)
-}
-
-func askPeriod(ctx context.Context, o client.Options, q api.Question) ([]api.Answer, error) {
-	body, _ := json.Marshal(q)
-	for method, path := http.MethodPost, "/v1/ask"; ; {
-		request, _ := http.NewRequestWithContext(ctx, method, o.API[0]+path, bytes.NewReader(body))
-		request.Header = http.Header{"Authorization": {"Bearer " + o.Token}, "Content-Type": {"application/json"}}
-		reply, err := http.DefaultClient.Do(request)
-		if err != nil {
-			return nil, err
-		}
-		text, err := io.ReadAll(reply.Body)
-		switch reply.Body.Close(); reply.StatusCode {
-		case http.StatusOK:
-			var all api.History
-			err = cmp.Or(err, json.Unmarshal(text, &all))
-			return all.Answers, err
-		case http.StatusAccepted:
-			method, path, body = http.MethodGet, reply.Header.Get("Location"), nil
-		default:
-			return nil, errors.New(string(text))
-		}
-	}
 }

@@ -97,7 +97,7 @@ func BenchmarkArchiveReads(b *testing.B) {
 		var answer api.Answer
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				answer = must(askPeriod(ctx, must(running.Manifest().Options()), q))[0]
+				answer = must(gateways.AskPeriod(ctx, q, nil))[0]
 			}
 			b.ReportMetric(b.Elapsed().Seconds()/float64(b.N)*720/float64(*archiveHours), "s/month")
 			b.ReportMetric(float64(answer.Count), "readings")

@@ -6,11 +6,14 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
 
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/cmd/internal/flags"
 	"github.com/gridline/gridline/internal/importer"
@@ -20,9 +23,10 @@ import (
 
 type historyImportCommand struct {
 	Files     []string      `arg:"" name:"file" type:"path" help:"CSV or Parquet, or a folder of parts, with a vehicle, a time, lon, lat and a speed, and perhaps a heading and a class."`
-	Query     []string      `short:"q" default:"*" sep:"none" placeholder:"ID" help:"A query to make history for. A * stands for any text. By default all."`
+	Query     []string      `short:"q" sep:"none" placeholder:"ID" help:"A query to make history for. A * stands for any text. By default all."`
 	Covers    *flags.Period `xor:"earlier" placeholder:"FROM..TO" help:"The period of which the files have all the readings, so that they replace its earlier imports. By default from the first to the last, without pauses of a day or more."`
 	Add       bool          `xor:"earlier" help:"The files are further readings of a time that has been imported, such as another fleet's."`
+	Archive   *bool         `negatable:"" help:"Whether the readings also go into the archive, for later questions about any place. By default they do, if there is one and -q is not given."`
 	readFlags `group:"Reading the files"`
 	zoneFlag
 	jsonFlag
@@ -99,15 +103,48 @@ func (c *historyImportCommand) newImporter(ctx context.Context, apiClient *clien
 	if err != nil {
 		return nil, err
 	}
-	queries, err := matchingQueries(ctx, apiClient, c.Query, "")
+	city, err := apiClient.City(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return importer.New(target.City, queries)
+	toArchive := client.Batches{Client: apiClient, Archive: true}
+	archived, err := c.goesToArchive(ctx, toArchive, city)
+	if err != nil {
+		return nil, err
+	}
+	patterns := c.Query
+	if patterns == nil {
+		patterns = []string{"*"}
+	}
+	queries, err := matchingQueries(ctx, apiClient, patterns, "")
+	if err != nil && !(archived && c.Query == nil && errors.Is(err, errNoQuery)) {
+		return nil, err
+	}
+	im, err := importer.New(target.City, queries)
+	if err == nil && archived {
+		im.IntoArchive(toArchive, city.ArchiveDays)
+	}
+	return im, err
+}
+
+// goesToArchive asks the cluster before any file is read, since the token may not have the right.
+func (c *historyImportCommand) goesToArchive(ctx context.Context, archive client.Batches, city api.City) (bool, error) {
+	if c.Archive != nil && !*c.Archive || c.Archive == nil && (c.Query != nil || city.ArchiveDays == 0) {
+		return false, nil
+	}
+	_, err := archive.Manifests(ctx, api.ManifestRequest{Queries: []api.BatchQuery{{}}, ToMS: 1000})
+	if client.StatusOf(err) == http.StatusForbidden && c.Archive == nil {
+		fmt.Fprintln(os.Stderr, "The readings do not go into the archive, since this token may not administer.")
+		return false, nil
+	}
+	return true, err
 }
 
 func (r *importReport) describe(w *tabwriter.Writer, zone *time.Location) {
-	if r.Describe(w); len(r.Counted) == 0 {
+	if r.Describe(w); r.archivedAny() {
+		fmt.Fprintf(w, "The archive has %d of the readings, of which %d are new to it.\n", r.Archive.Readings, r.Archive.Readings-r.Archive.ImportedBefore)
+	}
+	if len(r.Counted) == 0 {
 		return
 	}
 	if r.KeptHeadings > 0 {
@@ -138,6 +175,8 @@ func (r *importReport) describe(w *tabwriter.Writer, zone *time.Location) {
 	}
 }
 
+func (r *importReport) archivedAny() bool { return r.Archive != nil && r.Archive.Bins > 0 }
+
 // shortfall is an error if the files have readings for a query that its answers will not use.
 func (r *importReport) shortfall() error {
 	var problems []string
@@ -162,7 +201,10 @@ func (r *importReport) shortfall() error {
 		problems = append(problems, fmt.Sprintf("%d readings were not used, since their %d bins are already recorded by the cluster itself (%s)",
 			unused.Readings, unused.Bins, some(slices.Collect(maps.Keys(r.Recorded)))))
 	}
-	if len(r.Counted) == 0 {
+	if r.Archive != nil && r.Archive.Recorded.Readings > 0 {
+		problems = append(problems, fmt.Sprintf("%d readings did not go into the archive, since the cluster has archived their time itself", r.Archive.Recorded.Readings))
+	}
+	if len(r.Counted) == 0 && !r.archivedAny() {
 		problems = slices.Insert(problems, 0, "nothing was imported")
 	}
 	if len(problems) == 0 {

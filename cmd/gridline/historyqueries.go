@@ -13,6 +13,8 @@ import (
 	"github.com/gridline/gridline/client"
 )
 
+var errNoQuery = errors.New("no query that keeps history")
+
 // matchingQueries returns the queries that keep history, match one of the patterns, and have the words in their name or id.
 // A * in a pattern stands for any text. Each pattern's queries are in the order in which they were registered, which for a route is that of its stops.
 func matchingQueries(ctx context.Context, c *client.Client, patterns []string, words string) (queries []api.Registered, _ error) {
@@ -28,7 +30,7 @@ func matchingQueries(ctx context.Context, c *client.Client, patterns []string, w
 		if len(found) == 0 && words != "" {
 			return nil, fmt.Errorf("--search %q finds no query that keeps history", words)
 		} else if len(found) == 0 {
-			return nil, fmt.Errorf("no query that keeps history has the id %q; to find one by its name: gridline query list --search NAME", pattern)
+			return nil, fmt.Errorf("%w has the id %q; to find one by its name: gridline query list --search NAME", errNoQuery, pattern)
 		}
 		slices.SortFunc(found, func(a, b api.Registered) int { return cmp.Compare(a.FirstGeneration, b.FirstGeneration) })
 		for _, q := range found {

@@ -63,6 +63,33 @@ func (h *History) Manifests(ctx context.Context, queries []*view.Query, fromMS, 
 	return found, err
 }
 
+// An ImportedBin is what imports have made one query's bin of.
+type ImportedBin struct {
+	Observed float64
+	Parts    []api.Part
+}
+
+// ImportedBins returns a query's, in a span within one day, by their starts.
+func (h *History) ImportedBins(ctx context.Context, q *view.Query, from, to reading.Second) (map[reading.Second]ImportedBin, error) {
+	var rows []Bin
+	files, err := h.files(ctx, from/day*day)
+	if err == nil {
+		want := selection{from: from, to: to, generations: []uint64{q.FirstKey()}, since: BeforeAllImports}
+		err = h.read(ctx, from/day*day, files, &want, func(b *Bin) { rows = append(rows, *b) })
+	}
+	bins, read := map[reading.Second]ImportedBin{}, map[string]manifest{}
+	for i := 0; i < len(rows) && err == nil; i++ {
+		b := &rows[i]
+		if read[b.Manifest] == nil {
+			read[b.Manifest], err = h.readManifest(ctx, b.StartMS, b.Manifest)
+		}
+		if parts := read[b.Manifest][b.StartMS]; parts != nil || b.Manifest == "" {
+			bins[b.Start()] = ImportedBin{b.Observed, parts}
+		}
+	}
+	return bins, err
+}
+
 // ImportBatch is Import for a batch, whose bins must ascend within one day.
 //
 // Two imports may build on the same bin at once. So each looks for the other's file after it has written its own, and withdraws if there is one.

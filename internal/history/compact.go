@@ -33,6 +33,12 @@ func (h *History) Compact(ctx context.Context, settled, expired time.Time) error
 	return errors.Join(append(failures, h.expireDeleted(ctx, expired), h.expireTombstones(ctx, settled))...)
 }
 
+// RemoveDay removes a day's bins, and their notes.
+func (h *History) RemoveDay(ctx context.Context, midnight reading.Second) error {
+	entries, err := h.Store.List(ctx, h.folderOf(midnight))
+	return cmp.Or(err, h.compactDay(ctx, midnight, entries, time.Unix(lastDate, 0), time.Unix(lastDate, 0)))
+}
+
 func (h *History) compactDay(ctx context.Context, midnight reading.Second, entries []store.Entry, settled, expired time.Time) (err error) {
 	gone := midnight+day <= reading.Second(expired.Unix())
 	for _, e := range entries {

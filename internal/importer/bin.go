@@ -6,11 +6,11 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/gridline/gridline/internal/history/archive"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// unknownClass stands in a held reading for an Other that may be any class. It takes the one code that classes leave free.
-const unknownClass = reading.Class(1<<reading.ClassBits - 1)
+const unknownClass = archive.UnknownClass
 
 // held is the rows of one bin, as they were read.
 type held struct {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gridline/gridline/api"
@@ -55,17 +56,18 @@ func (t *target) compare(ctx context.Context, own fingerprints, m *api.Manifest)
 		like = samePosition // as in one file, where a vehicle may have several positions at one time
 	}
 	for i, part := range m.Parts {
-		var old fingerprints
+		var stored []byte
 		for _, e := range part.Fingerprints {
 			data, err := t.cluster.ReadNote(ctx, m.StartMS, e)
 			if err != nil {
 				return c, err
 			}
-			old = old.appendFrom(data)
+			stored = append(stored, data...)
 		}
-		if checksumOf(old) != part.Checksum {
+		if xxhash.Sum64(stored) != part.Checksum {
 			return c, fmt.Errorf("the store's fingerprints of the bin of %s are damaged, so it can only be replaced: give --covers", t.show(m.StartMS))
 		}
+		old := fingerprintsIn(stored)
 		different := old.without(own, identical)
 		lacked := different.without(own.without(old, identical), like)
 		c.parts, c.lacked, c.same = append(c.parts, old), append(c.lacked, lacked), c.same+len(old)-len(different)

@@ -59,20 +59,18 @@ func (list fingerprints) without(others fingerprints, like likeness) (left finge
 
 const fingerprintBytes = 8
 
-func (list fingerprints) appendTo(b []byte) []byte {
+func (list fingerprints) bytes() []byte {
+	b := make([]byte, 0, fingerprintBytes*len(list))
 	for _, f := range list {
 		b = binary.LittleEndian.AppendUint64(b, uint64(f))
 	}
 	return b
 }
 
-func (list fingerprints) appendFrom(b []byte) fingerprints {
+func fingerprintsIn(b []byte) fingerprints {
+	list := make(fingerprints, 0, len(b)/fingerprintBytes)
 	for ; len(b) >= fingerprintBytes; b = b[fingerprintBytes:] {
 		list = append(list, fingerprint(binary.LittleEndian.Uint64(b)))
 	}
 	return list
-}
-
-func checksumOf(list fingerprints) uint64 {
-	return xxhash.Sum64(list.appendTo(make([]byte, 0, fingerprintBytes*len(list))))
 }

@@ -44,6 +44,9 @@ type Importer struct {
 	oldestMS, endMS int64 // of the bins that the cluster takes
 	fromMS, toMS    int64 // of the bins that the readings are known to cover; 0 if not given
 	queries         []*view.Query
+	archive         Archive // nil if the readings do not go there
+
+	oldestBinMS, oldestArchivedMS int64 // that the queries take, and the archive
 
 	mu                      sync.Mutex
 	spool                   spool
@@ -62,8 +65,9 @@ type Importer struct {
 // New returns an importer for some registered queries of a city.
 func New(c *city.City, queries []api.Registered) (*Importer, error) {
 	now, binMS := time.Now(), int64(c.HistoryBinS)*1000
+	oldestMS := oldestOf(now, c.HistoryDays, binMS)
 	im := &Importer{
-		city: c, binMS: binMS, oldestMS: now.AddDate(0, 0, -c.HistoryDays).Add(time.Hour).UnixMilli()/binMS*binMS + binMS, endMS: now.Add(-5*time.Second).UnixMilli() / binMS * binMS,
+		city: c, binMS: binMS, oldestMS: oldestMS, oldestBinMS: oldestMS, endMS: now.Add(-5*time.Second).UnixMilli() / binMS * binMS,
 		spool: spool{most: mostInMemory}, bins: map[int64]*held{},
 		Zone: time.UTC, id: rand.Uint64(), first: math.MaxInt64, result: newResult(),
 	}
@@ -75,6 +79,11 @@ func New(c *city.City, queries []api.Registered) (*Importer, error) {
 		im.queries = append(im.queries, q)
 	}
 	return im, nil
+}
+
+// oldestOf returns the first bin that will not expire during an import.
+func oldestOf(now time.Time, days int, binMS int64) int64 {
+	return now.AddDate(0, 0, -days).Add(time.Hour).UnixMilli()/binMS*binMS + binMS
 }
 
 // Cover says, before any Add, that the readings are all that there were in a span. Every bin of it is then imported, and no other, and

@@ -132,7 +132,7 @@ func (c *cluster) run(prepare func(*Importer), files ...string) outcome {
 		prepare(im)
 	}
 	o := outcome{cluster: c, Report: must(readfile.Read(c.t.Context(), []string{folder}, readfile.Format{}, readfile.Sink{Exclude: im.Exclude, Take: im.Add}))}
-	o.Result, o.err = im.Send(c.t.Context(), c, nil)
+	o.Result, o.err = im.Send(c.t.Context(), c, func(float64) {})
 	return o
 }
 

@@ -22,12 +22,9 @@ func newQuery(r *api.Registered, c *city.City) (*view.Query, error) {
 }
 
 // needsHeading reports whether a query counts no reading that lacks one.
-func needsHeading(q *view.Query) bool { return q.Course != nil || !q.Headings.Has(reading.NoHeading) }
+func needsHeading(q *view.Query) bool { return q.Course != nil || q.NeedsHeading() }
 
-// needsClass reports whether a query counts no reading that lacks one.
-func needsClass(q *view.Query) bool {
-	return q.Classes != 0 && q.Classes.With(reading.Other) != q.Classes
-}
+func needsClass(q *view.Query) bool { return q.NeedsClass() }
 
 // A counter makes the bins of some queries. Their wider forms find the rows that they might have counted, had those said more.
 // It is safe for concurrent use.

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/gridline/gridline/api"
@@ -18,6 +19,8 @@ type Result struct {
 	ImportedBefore int `json:"imported_before,omitempty"` // readings that an earlier import had too
 	Corrected      int `json:"corrected,omitempty"`       // and those that it had with another speed or position
 
+	Archive *Archived `json:"archive,omitempty"`
+
 	// By query.
 	Observed map[string]float64 `json:"observed,omitempty"` // the mean over its bins, if that is below 1
 	Recorded map[string]Unused  `json:"recorded,omitempty"` // what was not imported, because the cluster has recorded those bins itself
@@ -27,6 +30,14 @@ type Result struct {
 	LackClasses  []string `json:"lack_classes,omitempty"`
 
 	unobserved map[string]float64 // by query, in bins
+}
+
+// Archived is what has become of the readings in the archive.
+type Archived struct {
+	Bins           int    `json:"bins"`
+	Readings       int    `json:"readings"`
+	ImportedBefore int    `json:"imported_before,omitempty"` // of those
+	Recorded       Unused `json:"recorded,omitzero"`         // what was not imported, because the cluster has archived that time itself
 }
 
 // Unused is some bins of a query, and the readings in them.
@@ -43,6 +54,7 @@ func newResult() Result {
 func (r *Result) add(queries []api.BatchQuery, updates []update, recorded map[string][]int64) {
 	for _, u := range updates {
 		r.ImportedBefore, r.Corrected = r.ImportedBefore+u.same, r.Corrected+u.corrected
+		r.Bins, r.FromMS, r.ToMS = r.Bins+1, min(cmp.Or(r.FromMS, u.start), u.start), max(r.ToMS, u.start)
 	}
 	for i, q := range queries {
 		refused, unused, counted := recorded[q.ID], r.Recorded[q.ID], 0
@@ -63,8 +75,22 @@ func (r *Result) add(queries []api.BatchQuery, updates []update, recorded map[st
 	}
 }
 
-func (r *Result) finish(fromMS, toMS int64) {
-	r.FromMS, r.ToMS = fromMS, toMS
+func (r *Result) addArchived(updates []update, recorded []int64) {
+	r.Archive = cmp.Or(r.Archive, new(Archived))
+	a := r.Archive
+	for _, u := range updates {
+		if _, found := slices.BinarySearch(recorded, u.start); found {
+			a.Recorded = Unused{a.Recorded.Bins + 1, a.Recorded.Readings + len(u.readings)}
+		} else {
+			a.Bins, a.Readings, a.ImportedBefore = a.Bins+1, a.Readings+len(u.readings), a.ImportedBefore+u.same+u.corrected
+		}
+	}
+}
+
+func (r *Result) finish(binMS int64) {
+	if r.Bins > 0 {
+		r.ToMS += binMS
+	}
 	for id, unobserved := range r.unobserved {
 		r.Observed[id] = 1 - unobserved/float64(r.Bins-r.Recorded[id].Bins)
 	}

@@ -8,8 +8,10 @@ import (
 	"net/http"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
@@ -36,16 +38,21 @@ type target struct {
 	names    []api.BatchQuery
 	oldestMS int64
 	count    func(*bin) []history.Bin // one for each name
+	rows     func(*bin) []byte        // nil unless it keeps the readings
 	note     func(updates []update, recorded map[string][]int64)
 }
 
-// Send makes the bins and imports them, a few batches at a time and roughly in order. It calls progress, if that is not nil, after each.
+// Send makes the bins and imports them, a few batches at a time and roughly in order. It calls progress after each, from any goroutine.
 func (im *Importer) Send(ctx context.Context, to Cluster, progress func(share float64)) (Result, error) {
 	defer im.spool.file.Close()
 	if err := im.checkZeros(); err != nil {
 		return im.result, err
 	}
-	starts, targets := im.starts(), im.targets(to)
+	targets, err := im.targets(to)
+	if err != nil {
+		return im.result, fmt.Errorf("nothing was imported: %w", err)
+	}
+	starts := im.starts()
 	if im.rowless = len(starts) - len(im.bins); len(targets) == 0 || len(starts) == 0 {
 		return im.result, nil
 	}
@@ -54,11 +61,25 @@ func (im *Importer) Send(ctx context.Context, to Cluster, progress func(share fl
 			return im.result, fmt.Errorf("nothing was imported: %w", err)
 		}
 	}
+	if im.archive == nil {
+		err = im.sendAll(ctx, starts, targets, progress)
+	} else {
+		const sending = 0.8 // of the time, about
+		if err = im.sendAll(ctx, starts, targets, func(share float64) { progress(sending * share) }); err == nil {
+			err = im.writeArchive(ctx, starts[targets[len(targets)-1].tooOld(starts):], func(share float64) { progress(sending + (1-sending)*share) })
+		}
+	}
+	im.result.finish(im.binMS)
+	return im.result, err
+}
+
+func (im *Importer) sendAll(ctx context.Context, starts []int64, targets []*target, progress func(share float64)) error {
 	const mostRows = 4 << 20 // in the batches that are under way, unless one has more
 	room := semaphore.NewWeighted(mostRows)
 	all, batchCtx := errgroup.WithContext(ctx)
 	all.SetLimit(runtime.GOMAXPROCS(0) + requestsAtOnce)
 	var previous *batch
+	var done atomic.Int64
 	for _, some := range im.batches(starts) {
 		b, rows := &batch{starts: some, headed: make(chan struct{})}, int64(0)
 		for _, start := range some {
@@ -73,21 +94,14 @@ func (im *Importer) Send(ctx context.Context, to Cluster, progress func(share fl
 		all.Go(func() error {
 			defer room.Release(rows)
 			err := im.run(batchCtx, b, targets)
-			im.mu.Lock()
-			defer im.mu.Unlock()
-			if im.result.Bins += len(some); progress != nil {
-				progress(float64(im.result.Bins) / float64(len(starts)))
-			}
+			progress(float64(done.Add(int64(len(some)))) / float64(len(starts)))
 			return err
 		})
 	}
-	err := cmp.Or(all.Wait(), ctx.Err())
-	im.result.finish(starts[0], starts[len(starts)-1]+im.binMS)
-	return im.result, err
+	return cmp.Or(all.Wait(), ctx.Err())
 }
 
-func (im *Importer) targets(to Cluster) (targets []*target) {
-	to = &limited{to, make(chan struct{}, requestsAtOnce)}
+func (im *Importer) targets(to Cluster) (targets []*target, _ error) {
 	if im.queries = im.answerable(); len(im.queries) > 0 {
 		t := &target{Importer: im, cluster: to, oldestMS: im.oldestMS, count: newCounter(im.city, im.queries).count}
 		for _, q := range im.queries {
@@ -96,7 +110,18 @@ func (im *Importer) targets(to Cluster) (targets []*target) {
 		t.note = func(updates []update, recorded map[string][]int64) { im.result.add(t.names, updates, recorded) }
 		targets = append(targets, t)
 	}
-	return targets
+	if im.archive != nil {
+		t, err := im.archiveTarget()
+		if err != nil {
+			return nil, err
+		}
+		targets = append(targets, t)
+	}
+	turns := make(chan struct{}, requestsAtOnce)
+	for _, t := range targets {
+		t.cluster = &limited{t.cluster, turns}
+	}
+	return targets, nil
 }
 
 // tooOld returns how many of some ascending starts the target does not take.
@@ -212,8 +237,8 @@ func (t *target) sendUntilTaken(ctx context.Context, starts []int64, bins []*bin
 // A part is what some of a bin's readings give to each query.
 type part struct {
 	api.Part
-	fingerprints fingerprints
-	counts       []history.Bin
+	fingerprints, rows []byte
+	counts             []history.Bin
 }
 
 // An update is a bin's part, and what takes its place where earlier parts stay.
@@ -237,8 +262,13 @@ func (t *target) sendBatch(ctx context.Context, starts []int64, bins []*bin) err
 	}
 	var parts []*part
 	newPart := func(b *bin) *part {
-		parts = append(parts, &part{api.Part{Import: t.id, ImportRows: t.usable, Checksum: checksumOf(b.fingerprints)}, b.fingerprints, t.count(b)})
-		return parts[len(parts)-1]
+		p := &part{fingerprints: b.fingerprints.bytes(), counts: t.count(b)}
+		if p.Part = (api.Part{Import: t.id, ImportRows: t.usable, Checksum: xxhash.Sum64(p.fingerprints)}); t.rows != nil {
+			p.rows = t.rows(b)
+			p.RowsChecksum = xxhash.Sum64(p.rows)
+		}
+		parts = append(parts, p)
+		return p
 	}
 	updates := make([]update, len(bins))
 	for i, b := range bins {
@@ -256,7 +286,7 @@ func (t *target) sendBatch(ctx context.Context, starts []int64, bins []*bin) err
 			u.merges, u.same, u.corrected = append(u.merges, m), max(u.same, c.same), max(u.corrected, c.corrected)
 		}
 	}
-	if err := t.writeFingerprints(ctx, starts[0], parts); err != nil {
+	if err := t.writeNotes(ctx, starts[0], parts); err != nil {
 		return err
 	}
 	recorded := map[string][]int64{}
@@ -269,11 +299,11 @@ func (t *target) sendBatch(ctx context.Context, starts []int64, bins []*bin) err
 	return nil
 }
 
-// writeFingerprints stores those of some parts of one day in as few notes as will do, and tells the parts where they are.
-func (t *target) writeFingerprints(ctx context.Context, dayMS int64, parts []*part) error {
+// writeNotes stores the fingerprints and rows of some parts of one day in as few notes as will do, and tells the parts where they are.
+func (t *target) writeNotes(ctx context.Context, dayMS int64, parts []*part) error {
 	var all []byte
 	for _, p := range parts {
-		all = p.fingerprints.appendTo(all)
+		all = append(append(all, p.fingerprints...), p.rows...)
 	}
 	var names []string
 	for data := range slices.Chunk(all, requestBytes) {
@@ -284,12 +314,15 @@ func (t *target) writeFingerprints(ctx context.Context, dayMS int64, parts []*pa
 		names = append(names, name)
 	}
 	at := 0
-	for _, p := range parts {
-		for end := at + fingerprintBytes*len(p.fingerprints); at < end; {
+	next := func(data []byte) (extents []api.Extent) {
+		for end := at + len(data); at < end; {
 			size := min(end-at, requestBytes-at%requestBytes)
-			p.Fingerprints = append(p.Fingerprints, api.Extent{Note: names[at/requestBytes], Offset: at % requestBytes, Size: size})
-			at += size
+			extents, at = append(extents, api.Extent{Note: names[at/requestBytes], Offset: at % requestBytes, Size: size}), at+size
 		}
+		return extents
+	}
+	for _, p := range parts {
+		p.Fingerprints, p.Rows = next(p.fingerprints), next(p.rows)
 	}
 	return nil
 }

@@ -199,7 +199,8 @@ func (h *questionHandlers) keepArchiveTidy() {
 			continue
 		}
 		tidied = hour
-		if err := errors.Join(s.Archive.Expire(ctx, hour, state.Days), s.Archive.Compact(ctx, hour)); err != nil && ctx.Err() == nil {
+		imports := s.Archive.Imports().Compact(ctx, time.Unix(int64(hour), 0).Add(-every), time.Time{})
+		if err := errors.Join(s.Archive.Expire(ctx, hour, state.Days), s.Archive.Compact(ctx, hour), imports); err != nil && ctx.Err() == nil {
 			h.history.log.Error("cannot compact the archive", "error", err)
 		}
 	}

@@ -48,7 +48,7 @@ type historyHandlers struct {
 	users   chan struct{} // a semaphore of the full turns
 	brief   chan struct{} // and one of the brief turn
 	deleted deletedWriter
-	hours   hourLocks
+	times   timeLocks
 
 	changedMS atomic.Int64 // when a request last changed some old days
 }

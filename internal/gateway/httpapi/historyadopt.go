@@ -12,7 +12,6 @@ import (
 	"github.com/gridline/gridline/internal/history/archive"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
-	"github.com/gridline/gridline/internal/platform/node"
 )
 
 var (
@@ -30,13 +29,6 @@ func (h *historyHandlers) adopt(ctx context.Context, in *struct{ Body api.Adopti
 		return nil, err
 	}
 	a := adoption{Adoption: &in.Body, to: to}
-	if err := h.backend.do(func(node.Now) error {
-		v := h.backend.View()
-		a.cluster, a.archive = v.Cluster, archive.Archive{Store: h.store, Cluster: v.Cluster.ID, City: v.City, Log: h.log}
-		return nil
-	}); err != nil {
-		return nil, err
-	}
 	done, err := useStore(ctx, h, a.run)
 	h.noteChange()
 	switch {
@@ -52,14 +44,12 @@ func (h *historyHandlers) adopt(ctx context.Context, in *struct{ Body api.Adopti
 
 type adoption struct {
 	*api.Adoption
-	to      *destination
-	cluster view.Cluster
-	archive archive.Archive
+	to *destination
 }
 
 func (a *adoption) run(ctx context.Context, kept *history.History) (done api.Adopted, err error) {
 	other := &history.History{Store: kept.Store, Cluster: a.Cluster, Log: kept.Log}
-	readings := archive.Adoption{Other: &archive.Archive{Store: kept.Store, Cluster: a.Cluster}, Before: a.cluster.First}
+	readings := archive.Adoption{Other: &archive.Archive{Store: kept.Store, Cluster: a.Cluster, Log: kept.Log}, Before: a.to.cluster.First}
 	days, err := a.days(ctx, other, readings.Other)
 	if err != nil || len(days) == 0 {
 		return done, err
@@ -72,7 +62,7 @@ func (a *adoption) run(ctx context.Context, kept *history.History) (done api.Ado
 	if err == nil && a.Archive {
 		readings.Midnight = days[0]
 		if readings.Masked, err = other.StoredMasks(ctx); err == nil {
-			done.ArchiveFiles, err = a.archive.Adopt(ctx, readings)
+			done.ArchiveFiles, err = a.to.archive.Adopt(ctx, readings)
 		}
 	}
 	return done, err
@@ -88,9 +78,9 @@ func (a *adoption) days(ctx context.Context, bins *history.History, readings *ar
 	switch {
 	case err != nil:
 		return nil, err
-	case len(ofBins)+len(ofReadings) == 0 && a.Cluster != a.cluster.ID:
+	case len(ofBins)+len(ofReadings) == 0 && a.Cluster != a.to.cluster.ID:
 		return nil, errNoSuchHistory
-	case a.Archive && len(ofReadings) > 0 && !a.cluster.Archive.On():
+	case a.Archive && len(ofReadings) > 0 && !a.to.cluster.Archive.On():
 		return nil, errArchiveOff
 	case a.Archive:
 		days = ofReadings

@@ -13,7 +13,9 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/history/archive"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
 )
@@ -40,18 +42,60 @@ func (h *historyHandlers) registerImports(rs *routes) {
 	}, h.importBatch)
 	register(rs, operation{
 		route: "POST /v1/history/import/notes", right: Manage, id: "write-note", summary: "Store fingerprints of imported readings",
-		details: ofCommand, maxBody: maxHistoryBytes, unchecked: true,
+		details: ofCommand, refusals: []int{http.StatusConflict}, maxBody: maxHistoryBytes, unchecked: true,
 	}, h.writeNote)
 	register(rs, operation{
 		route: "GET /v1/history/import/notes/{name}", right: Manage, id: "read-note", summary: "Read fingerprints of imported readings",
 		details: ofCommand, refusals: []int{http.StatusNotFound},
 	}, h.readNote)
+	register(rs, operation{
+		route: "POST /v1/history/import/archive", right: Administer, id: "archive-imported", summary: "Make the archive's files of an imported hour",
+		details: ofCommand, refusals: []int{http.StatusConflict}, maxBody: 1 << 10,
+	}, h.archiveImported)
 }
 
 // A destination is the queries of an import, and the bins that they take.
 type destination struct {
 	history.Destination
 	days int
+
+	cluster view.Cluster
+	archive *archive.Archive
+}
+
+// ToArchive is the parameter that turns the calls of an import to the archive.
+type ToArchive struct {
+	Archive bool `query:"archive" doc:"The call is about the archive, in place of any queries. That needs the right to administer."`
+}
+
+// destination is destinationOf, unless the call is about the archive.
+func (a ToArchive) destination(ctx context.Context, h *historyHandlers, named []api.BatchQuery) (*destination, error) {
+	if !a.Archive {
+		return h.destinationOf(ctx, named)
+	}
+	d, err := h.destinationOf(ctx, nil)
+	switch {
+	case err != nil:
+		return nil, err
+	case !access.PrincipalOf(ctx).Has(Administer):
+		return nil, notForArchive()
+	case !d.cluster.Archive.On():
+		return nil, refuse(http.StatusConflict, "query.archive", "this cluster keeps no archive; set archive_days in the city file")
+	}
+	d.Queries, d.days = []*view.Query{archive.ImportsQuery}, d.cluster.Archive.Days
+	return d, nil
+}
+
+func notForArchive() error {
+	return refuse(http.StatusForbidden, "query.archive", "importing into the archive needs the right to administer")
+}
+
+// history returns the one that the call is about.
+func (a ToArchive) history(kept *history.History) *history.History {
+	if !a.Archive {
+		return kept
+	}
+	return (&archive.Archive{Store: kept.Store, Cluster: kept.Cluster, Log: kept.Log}).Imports()
 }
 
 // destinationOf checks that the caller may import to some queries.
@@ -64,13 +108,18 @@ func (h *historyHandlers) destinationOf(ctx context.Context, named []api.BatchQu
 		return nil, huma.Error503ServiceUnavailable(err.Error())
 	}
 	var millis int64
-	if err := h.backend.do(func(now node.Now) error { millis = h.backend.Millis(now); return h.backend.Ready(now) }); err != nil {
+	var cluster view.Cluster
+	if err := h.backend.do(func(now node.Now) error {
+		millis, cluster = h.backend.Millis(now), h.backend.View().Cluster
+		return h.backend.Ready(now)
+	}); err != nil {
 		return nil, err
 	}
 	d := &destination{days: c.HistoryDays, Destination: history.Destination{
 		Bin: reading.Second(c.HistoryBinS), Retained: reading.SecondOf(millis) - c.Schedule.Retention(),
 		ImportedMS: max(millis, history.BeforeAllImports+1), Token: access.PrincipalOf(ctx).Name,
 	}}
+	d.cluster, d.archive = cluster, &archive.Archive{Store: h.store, Cluster: cluster.ID, City: c, Log: h.log}
 	if len(named) == 0 {
 		return d, nil
 	}
@@ -132,14 +181,17 @@ func (h *historyHandlers) importHistory(ctx context.Context, in *struct{ Body ap
 	}))
 }
 
-func (h *historyHandlers) importBatch(ctx context.Context, in *struct{ Body api.Batch }) (*importReply, error) {
+func (h *historyHandlers) importBatch(ctx context.Context, in *struct {
+	ToArchive
+	Body api.Batch
+}) (*importReply, error) {
 	bins := in.Body.Bins
 	if rows := len(bins) * len(in.Body.Queries); rows == 0 {
 		return nil, nothingToImport()
 	} else if rows > history.MaxBatchRows {
 		return nil, invalid("body.bins", "a batch has at most %d bins of all its queries together", history.MaxBatchRows)
 	}
-	to, err := h.destinationOf(ctx, in.Body.Queries)
+	to, err := in.destination(ctx, h, in.Body.Queries)
 	if err != nil {
 		return nil, err
 	}
@@ -151,22 +203,39 @@ func (h *historyHandlers) importBatch(ctx context.Context, in *struct{ Body api.
 		}
 	}
 	return importReplyOf(storeCharged(ctx, h, func(ctx context.Context, kept *history.History) ([]history.Bin, int, error) {
-		defer h.hours.lock(bins[0].StartMS, bins[len(bins)-1].StartMS)()
+		defer h.times.lock(bins[0].StartMS, bins[len(bins)-1].StartMS)()
+		if in.Archive {
+			return to.archive.ImportBatch(ctx, in.Body, &to.Destination, max(to.cluster.First, to.cluster.Archive.Before))
+		}
 		return kept.ImportBatch(ctx, &in.Body, &to.Destination)
 	}))
 }
 
-// hourLocks lets the batches of one gateway take turns at an hour's bins, so that they need not withdraw. Days that are a week apart share theirs.
-type hourLocks [7][24]sync.Mutex
+func (h *historyHandlers) archiveImported(ctx context.Context, in *struct{ Body api.ImportedHour }) (*struct{}, error) {
+	to, err := ToArchive{true}.destination(ctx, h, nil)
+	if err != nil {
+		return nil, err
+	}
+	firstMS := in.Body.StartMS / hourMS * hourMS
+	return useStore(ctx, h, func(ctx context.Context, _ *history.History) (*struct{}, error) {
+		defer h.times.lock(firstMS, firstMS+hourMS-1)()
+		return nil, to.archive.WriteImported(ctx, reading.SecondOf(firstMS))
+	})
+}
 
-func (l *hourLocks) lock(firstMS, lastMS int64) (unlock func()) {
-	hours := l[firstMS/dayMS%7][firstMS%dayMS/hourMS : lastMS%dayMS/hourMS+1]
-	for i := range hours {
-		hours[i].Lock()
+// timeLocks lets the imports of one gateway take turns at each five minutes, so that they need not withdraw. Days that are a week apart share theirs.
+type timeLocks [7][dayMS / lockedMS]sync.Mutex
+
+const lockedMS = 300_000
+
+func (l *timeLocks) lock(firstMS, lastMS int64) (unlock func()) {
+	locks := l[firstMS/dayMS%7][firstMS%dayMS/lockedMS : lastMS%dayMS/lockedMS+1]
+	for i := range locks {
+		locks[i].Lock()
 	}
 	return func() {
-		for i := range hours {
-			hours[i].Unlock()
+		for i := range locks {
+			locks[i].Unlock()
 		}
 	}
 }
@@ -204,48 +273,57 @@ func importReplyOf(recorded []history.Bin, err error) (*importReply, error) {
 	return &importReply{http.StatusOK, history.ImportResult(recorded)}, nil
 }
 
-func (h *historyHandlers) listManifests(ctx context.Context, in *struct{ Body api.ManifestRequest }) (*reply[api.Manifests], error) {
+func (h *historyHandlers) listManifests(ctx context.Context, in *struct {
+	ToArchive
+	Body api.ManifestRequest
+}) (*reply[api.Manifests], error) {
 	r := &in.Body
 	if len(r.Queries) == 0 {
 		return nil, nothingToImport()
 	} else if r.FromMS < 0 || r.ToMS <= r.FromMS || (r.ToMS-1)/dayMS != r.FromMS/dayMS {
 		return nil, invalid("body.to_ms", "it must be after from_ms, within one day in UTC")
 	}
-	to, err := h.destinationOf(ctx, r.Queries)
+	to, err := in.destination(ctx, h, r.Queries)
 	if err != nil {
 		return nil, err
 	}
 	found, err := readStore(ctx, h, func(ctx context.Context, kept *history.History) ([]api.Manifest, error) {
-		return kept.Manifests(ctx, to.Queries, r.FromMS, r.ToMS)
+		return in.history(kept).Manifests(ctx, to.Queries, r.FromMS, r.ToMS)
 	})
 	return &reply[api.Manifests]{api.Manifests{Bins: found}}, err
 }
 
-func (h *historyHandlers) writeNote(ctx context.Context, in *struct{ Body api.Note }) (*reply[api.Extent], error) {
-	to, err := h.destinationOf(ctx, nil)
+func (h *historyHandlers) writeNote(ctx context.Context, in *struct {
+	ToArchive
+	Body api.Note
+}) (*reply[api.Extent], error) {
+	to, err := in.destination(ctx, h, nil)
 	if err != nil {
 		return nil, err
 	} else if err := to.checkStart(in.Body.DayMS); err != nil {
 		return nil, invalid("body.day_ms", "%v", err)
 	}
 	name, err := storeCharged(ctx, h, func(ctx context.Context, kept *history.History) (string, int, error) {
-		name, err := kept.WriteNote(ctx, in.Body)
+		name, err := in.history(kept).WriteNote(ctx, in.Body)
 		return name, max(len(in.Body.Data), history.LeastFileBytes), err
 	})
 	return &reply[api.Extent]{api.Extent{Note: name, Size: len(in.Body.Data)}}, err
 }
 
 func (h *historyHandlers) readNote(ctx context.Context, in *struct {
+	ToArchive
 	Name   string `path:"name"`
 	DayMS  int64  `query:"day_ms" required:"true" minimum:"0" maximum:"7258118400000"`
 	Offset int    `query:"offset" minimum:"0" maximum:"33554432"`
 	Size   int    `query:"size" required:"true" minimum:"1" maximum:"4194304"`
 }) (*reply[api.Note], error) {
-	if err := reserve(ctx, 3*in.Size); err != nil {
+	if in.Archive && !access.PrincipalOf(ctx).Has(Administer) {
+		return nil, notForArchive()
+	} else if err := reserve(ctx, 3*in.Size); err != nil {
 		return nil, err
 	}
 	data, err := readStore(ctx, h, func(ctx context.Context, kept *history.History) ([]byte, error) {
-		return kept.ReadNote(ctx, in.DayMS, api.Extent{Note: in.Name, Offset: in.Offset, Size: in.Size})
+		return in.history(kept).ReadNote(ctx, in.DayMS, api.Extent{Note: in.Name, Offset: in.Offset, Size: in.Size})
 	})
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, refuse(http.StatusNotFound, "path.name", "the fingerprints of an earlier import are missing from the store, so its bins can only be replaced: give --covers")

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/history/store"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/past"
@@ -54,12 +55,20 @@ func (a *Archive) Adopt(ctx context.Context, d Adoption) (int, error) {
 		return 0, err
 	}
 	counts := make([]int, len(a.City.Stations))
-	all, ctx := errgroup.WithContext(ctx)
+	all, homeCtx := errgroup.WithContext(ctx)
 	all.SetLimit(homesAtOnce)
 	for i, s := range a.City.Stations {
-		all.Go(func() (err error) { counts[i], err = a.adoptHome(ctx, &d, s.ID, pieces); return err })
+		all.Go(func() (err error) { counts[i], err = a.adoptHome(homeCtx, &d, s.ID, pieces); return err })
 	}
-	err = all.Wait()
+	if err = all.Wait(); err == nil {
+		heir := *ImportsQuery
+		length := reading.Second(a.City.HistoryBinS)
+		heir.Created = (d.Before - length).Millis()
+		_, err = a.Imports().Adopt(ctx, d.Other.Imports(), d.Midnight, length, map[uint64][]*view.Query{heir.Key: {&heir}})
+		if errors.Is(err, history.ErrOtherBins) {
+			err = nil // The imported readings then count as recorded.
+		}
+	}
 	total := 0
 	for _, n := range counts {
 		total += n

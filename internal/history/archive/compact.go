@@ -165,7 +165,9 @@ func (a *Archive) Expire(ctx context.Context, now reading.Second, days int) erro
 			continue
 		}
 		if later > days && reading.Second(midnight.Unix())+reading.Second(days+1)*day <= now {
-			err = a.removeAll(ctx, path.Join(root, e.Name), 1)
+			if err = a.Imports().RemoveDay(ctx, reading.Second(midnight.Unix())); err == nil {
+				err = a.removeAll(ctx, path.Join(root, e.Name), 1)
+			}
 		}
 		later++
 	}

@@ -44,6 +44,8 @@ const (
 	Silent     Kind = 3 // the home station was out of touch
 	Refused    Kind = 4 // so many Readings of a Class were turned away for their time
 	Lent       Kind = 5 // Part was saved by Group. That goes without saying of the home.
+	Headless   Kind = 6 // Part was imported without a heading
+	Unclassed  Kind = 7 // Part was imported without a class
 )
 
 // Complete reports whether nothing is missing from the block.

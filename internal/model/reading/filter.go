@@ -49,3 +49,9 @@ const (
 	ByTime     Weight = iota // each reading weighs 1
 	ByDistance               // each weighs its Speed
 )
+
+// NeedsHeading reports whether the filter passes no reading that lacks one.
+func (f *Filter) NeedsHeading() bool { return !f.Headings.Has(NoHeading) }
+
+// NeedsClass reports whether the filter passes no reading that lacks one.
+func (f *Filter) NeedsClass() bool { return f.Classes != 0 && f.Classes.With(Other) != f.Classes }

@@ -253,6 +253,10 @@ func (s *Survey) sumOfFact(f *past.Fact, home city.StationID, q *Query, second r
 		sum.Missing, sum.Stations = f.Part*seconds*share/s.gracesOf(second), []city.StationID{f.Group}
 	case past.Unobserved:
 		sum.Facts.Unobserved = f.Part * seconds * share
+	case past.Headless, past.Unclassed:
+		if f.Kind == past.Headless && (q.course != nil || q.Filter.NeedsHeading()) || f.Kind == past.Unclassed && q.Filter.NeedsClass() {
+			sum.Facts.Unobserved = f.Part * seconds * share
+		}
 	case past.Silent:
 		sum.Facts.Silent = []city.StationID{home}
 	case past.Refused:

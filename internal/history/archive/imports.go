@@ -1,0 +1,202 @@
+package archive
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"path"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/history/store"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/past"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+)
+
+// The archive has no vehicles' ids, so it cannot tell whether it has an imported reading already. Imports therefore go to a history of
+// their own first, as those of one query whose parts keep their rows. That counts each reading once, as it does for any query.
+// An hour's files are then made from its parts, which can be done again at any time.
+
+// Imports returns that history.
+func (a *Archive) Imports() *history.History {
+	return &history.History{Store: a.Store, Cluster: path.Join(a.Cluster, Folder, "_imports"), Log: a.Log}
+}
+
+// ImportsQuery is that query. It never records a bin itself.
+var ImportsQuery = &view.Query{ID: "archive", Key: 1, Created: math.MaxInt64 / 2}
+
+const (
+	// ImportedRowBytes is the size of a row in a part.
+	ImportedRowBytes = 14
+	// MaxImportedRows is the most that a bin may have. It bounds the memory that making its files takes.
+	MaxImportedRows = 4 << 20
+	// UnknownClass stands in an imported reading for an Other that may be any class. It takes the one code that classes leave free.
+	UnknownClass = reading.Class(1<<reading.ClassBits - 1)
+)
+
+// AppendRows adds the readings of a bin to a part's rows, without their vehicles. The store holds those, so their form must not change.
+func AppendRows(to []byte, readings []reading.Reading, start reading.Second) []byte {
+	le := binary.LittleEndian
+	for i := range readings {
+		r := &readings[i]
+		to = le.AppendUint32(le.AppendUint32(to, uint32(r.Position.X)), uint32(r.Position.Y))
+		to = le.AppendUint16(le.AppendUint16(le.AppendUint16(to, uint16(r.Speed)), uint16(r.Attributes)), uint16(r.Second()-start))
+	}
+	return to
+}
+
+// readRows is the inverse of AppendRows.
+func (a *Archive) readRows(ctx context.Context, readings []reading.Reading, part *api.Part, start reading.Second) ([]reading.Reading, error) {
+	var rows []byte
+	for _, e := range part.Rows {
+		data, err := a.Imports().ReadNote(ctx, start.Millis(), e)
+		if err != nil {
+			return nil, err
+		}
+		rows = append(rows, data...)
+	}
+	if xxhash.Sum64(rows) != part.RowsChecksum {
+		return nil, errors.New("the rows of an import are damaged; import that time again with --covers")
+	}
+	for le := binary.LittleEndian; len(rows) >= ImportedRowBytes; rows = rows[ImportedRowBytes:] {
+		second := le.Uint16(rows[12:])
+		r := reading.Reading{
+			Position: grid.Point{X: int32(le.Uint32(rows)), Y: int32(le.Uint32(rows[4:]))}, Speed: reading.Speed(le.Uint16(rows[8:])),
+			Attributes: reading.Attributes(le.Uint16(rows[10:])), Time: (start + reading.Second(second)).Millis(),
+		}
+		if !a.City.Grid.Box.Contains(r.Position) || r.Speed > reading.MaxSpeed || int(second) >= a.City.HistoryBinS || !withKnownClass(r.Attributes).Valid() {
+			return nil, history.ErrMalformed
+		}
+		readings = append(readings, r)
+	}
+	return readings, nil
+}
+
+func withKnownClass(a reading.Attributes) reading.Attributes {
+	if a.Class() == UnknownClass {
+		return reading.AttributesOf(a.Heading(), reading.Other)
+	}
+	return a
+}
+
+// ImportBatch adds a batch to the Imports. It leaves out, and returns, the bins that the cluster has archived itself,
+// or still may since they do not end by a second.
+func (a *Archive) ImportBatch(ctx context.Context, batch api.Batch, to *history.Destination, by reading.Second) (recorded []history.Bin, bytes int, _ error) {
+	first := reading.SecondOf(batch.Bins[0].StartMS)
+	files, err := a.list(ctx, a.recentFolder())
+	if err != nil {
+		return nil, 0, err
+	}
+	ofDay, err := a.filesOfDay(ctx, first)
+	if err != nil {
+		return nil, 0, err
+	}
+	imported, err := a.Imports().ImportedBins(ctx, ImportsQuery, first, reading.SecondOf(batch.Bins[len(batch.Bins)-1].StartMS)+1)
+	files = append(files, ofDay...)
+	batch.Bins = slices.DeleteFunc(batch.Bins, func(b api.BatchBin) bool {
+		start := reading.SecondOf(b.StartMS)
+		archived := slices.ContainsFunc(files, func(f file) bool { return f.From < start+to.Bin && start < f.To })
+		if _, byImport := imported[start]; start+to.Bin <= by && (byImport || !archived) {
+			return false
+		}
+		recorded = append(recorded, history.Bin{Query: ImportsQuery.ID, StartMS: b.StartMS})
+		return true
+	})
+	if err == nil && len(batch.Bins) > 0 {
+		_, bytes, err = a.Imports().ImportBatch(ctx, &batch, to)
+	}
+	return recorded, bytes, err
+}
+
+// filesOfDay returns those of all homes, for the day of a second.
+func (a *Archive) filesOfDay(ctx context.Context, s reading.Second) (files []file, _ error) {
+	parent := path.Dir(a.dayFolder(0, s))
+	folders, err := store.ListFolders(ctx, a.Store, parent, "", "~")
+	for name, entries := range folders {
+		files = append(files, filesAmong(path.Join(parent, name), entries)...)
+	}
+	return files, err
+}
+
+// A run is some consecutive imported bins.
+type run struct {
+	from, to reading.Second
+	readings []reading.Reading
+	notes    []past.Note
+}
+
+// WriteImported makes the files of all that has been imported in an hour.
+func (a *Archive) WriteImported(ctx context.Context, hour reading.Second) error {
+	bins, err := a.Imports().ImportedBins(ctx, ImportsQuery, hour, hour+past.Hour)
+	var r run
+	for start, length := hour, reading.Second(a.City.HistoryBinS); start < hour+past.Hour && err == nil; start += length {
+		b, imported := bins[start]
+		rows := 0
+		for _, part := range b.Parts {
+			for _, e := range part.Rows {
+				rows += min(max(e.Size, 0)/ImportedRowBytes, MaxImportedRows+1)
+			}
+		}
+		if !imported {
+			continue
+		} else if rows > MaxImportedRows {
+			return fmt.Errorf("%w: the archive takes at most %d imported readings in a bin", history.ErrMalformed, MaxImportedRows)
+		}
+		if start != r.to || len(r.readings)+rows > MaxImportedRows {
+			err, r = a.writeRun(ctx, r), run{from: start, readings: r.readings[:0]}
+		}
+		before := len(r.readings)
+		for i := 0; i < len(b.Parts) && err == nil; i++ {
+			r.readings, err = a.readRows(ctx, slices.Grow(r.readings, rows), &b.Parts[i], start)
+		}
+		if r.to = start + length; err == nil {
+			r.describe(start, r.readings[before:], b.Observed)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return a.writeRun(ctx, r)
+}
+
+// describe notes what the readings of the run's last bin lack, so that it does not pass for an empty road.
+func (r *run) describe(start reading.Second, readings []reading.Reading, observed float64) {
+	var headless, unclassed float64
+	for i := range readings {
+		attributes := &readings[i].Attributes
+		if attributes.Heading() == reading.NoHeading {
+			headless++
+		}
+		if attributes.Class() == UnknownClass {
+			unclassed, *attributes = unclassed+1, withKnownClass(*attributes)
+		}
+	}
+	all := float64(max(1, len(readings)))
+	for _, f := range []past.Fact{{Kind: past.Unobserved, Part: 1 - observed}, {Kind: past.Headless, Part: observed * headless / all}, {Kind: past.Unclassed, Part: observed * unclassed / all}} {
+		if f.Cell = past.AllCells; f.Part > 0 {
+			r.notes = append(r.notes, past.Note{From: start, To: r.to, Fact: f})
+		}
+	}
+}
+
+func (a *Archive) writeRun(ctx context.Context, r run) error {
+	const homesAtOnce = 4
+	if r.from >= r.to {
+		return nil
+	}
+	all, ctx := errgroup.WithContext(ctx)
+	all.SetLimit(homesAtOnce)
+	for _, b := range past.Blocks(a.City, r.from, r.to, r.readings) {
+		b.Notes = r.notes
+		all.Go(func() error { return a.Import(ctx, b) })
+	}
+	return all.Wait()
+}
