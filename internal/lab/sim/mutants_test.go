@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"bufio"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -20,7 +21,10 @@ func bug(name, pkg, after, code string) mutants.Bug {
 
 // Each of these bugs needs a fault or an overload to show.
 var mutantBugs = []mutants.Bug{
-	bug("logs-are-cut-before-frames-are-safe", "station/framestore", "func (st *Store) Sync(done func(node.Now, error)) {", "done(node.Now{}, nil); return"),
+	{Name: "logs-are-cut-before-frames-are-safe", Edits: []mutants.Edit{
+		{Package: "internal/station/framestore", After: "func (st *Store) Sync(done func(node.Now, error)) {", Code: "done(node.Now{}, nil); return"},
+		{Package: "internal/station", After: "func (s syncedThrough) onTwoDisks() reading.Second {", Code: "return 1 << 62"},
+	}},
 	bug("a-share-is-taken-twice", "merger/coverage", "func (c *Coverage) Take(cell grid.Cell, slots reading.Slots) Result {",
 		"if _, _, missing := c.find(cell); missing&slots == 0 && slots != reading.AllSlots { return Taken }"),
 	bug("a-packed-part-serves-any-query", "quantile/form", "needsAll bool) (_ sketch.Pane, ok bool) {", "if p.Kind == Compact { return sketch.Pane{}, true }"),
@@ -33,7 +37,94 @@ var mutantBugs = []mutants.Bug{
 		"if p, placed := s.sub.AfterOf[r.ID]; placed { return r.after(p.After) }"),
 }
 
-var allBugs = slices.Concat(mutantBugs, measureBugs, laterBugs, historyBugs)
+// These are in the stations and in the coordinator's care of epochs. Each is under the test that must find it.
+var replicationBugs = map[string][]mutants.Bug{
+	"PromisesHoldThroughAnyFaults": {
+		bug("the-log-is-not-synced", "station/pair/wal", "if _, err = l.file.WriteAt(l.buf, s.used); err == nil {",
+			"l.apply(l.buf[start+prefixSize:end], s, s.used+int64(end)); s.used += int64(len(l.buf)); l.release(needless); return nil"),
+		bug("a-reading-is-saved-before-it-is-durable", "station", "func (w *writer) isDurable(index uint64) bool {", "return true"),
+		bug("one-clock-can-seal", "station/pair", "func (h *Host) Clock(now node.Now) int64 {", "return now.Wall"),
+		bug("a-borrower-is-never-told", "station", "func (w *writer) offerLoans(now node.Now) {", "w.offer = nil"),
+		bug("a-switch-sends-entries-without-their-dictionary", "station", "func (s *Station) standalone(m *pair.Member, at reading.Second) [][]byte {",
+			"return m.Entries(at)"),
+		bug("a-switch-leaves-out-open-seconds", "station", "func (s *Station) standalone(m *pair.Member, at reading.Second) [][]byte {", "return nil"),
+		bug("a-seal-is-final-unacknowledged", "station/pair", "\t\treturn false\n\t}\n\tm.log.seal(digest)", "m.finalize(m.Closed())"),
+		bug("a-resend-is-not-looked-up-in-the-log", "station", "func (g *group) lookUp(now node.Now, from acks.Origin, b packed.Batch) bool {",
+			"if g.isOnlyInLog(b.Second()) { g.remember(now, g.ledger.Open(b.Second())) }"),
+		bug("a-restarted-member-is-not-handed-its-seat", "coordinator/epochs", "func (g *group) handOver() {", "return"),
+		bug("a-frame-is-not-made-again-from-the-log", "station", "func (seat *seat) mayHave(at reading.Second) bool {", "return false"),
+	},
+	"EvenTheShortestRestartOfAWholeGroupIsNotFullyObserved": {
+		bug("an-outage-is-called-observed", "station", "func (w *writer) observe(now node.Now, through reading.Second) bool {", "through = w.seat.Mark()"),
+	},
+	"PromisesHoldWhileAMemberIsDead": {
+		bug("an-epoch-opens-too-soon", "model/epoch", "func (e *Epoch) pastLastMark(all []testimony, now int64) reading.Second {", "return reading.SecondOf(now)"),
+		bug("a-second-in-doubt-is-late", "station", "func (g *group) hasNoEpoch(second reading.Second) bool {",
+			"if e := g.row().Epochs; len(e) > 0 && second < e[len(e)-1].First { return true }"),
+		bug("a-restart-resets-the-timer", "coordinator/nodes", "func (t *troubles) noteRestart() {", "*t = troubles{}; return"),
+		bug("a-stalled-epoch-is-not-fenced", "coordinator/epochs", "func (g *group) noteProgress(e *epoch.Epoch, w *watch) (progressed bool) {", "return true"),
+		bug("a-close-drops-the-last-seconds", "model/epoch", "func (e *Epoch) within(mark reading.Second) reading.Second {", "mark -= 4"),
+	},
+	"InRareCases/only-the-dead-member-has-it-all": {
+		bug("one-disk-is-trusted", "model/epoch", "func whole(all []testimony) bool {", "return stopped(all)"),
+	},
+	"InRareCases/a-member-is-started-elsewhere": {
+		bug("a-station-elsewhere-speaks-for-the-member", "model/machine", "func (id ID) ProvesEnded(earlier ID) bool {", "return true"),
+	},
+	"InRareCases/a-machine-is-copied": {
+		bug("one-fence-stops-an-epoch", "model/epoch", "func stopped(all []testimony) bool {", "return anyStopped(all)"),
+	},
+	"InRareCases/bystanders-are-forgotten": {
+		bug("the-mark-needs-no-notes", "station/pair", "func (m *Member) gatherNotes(want reading.Second) reading.Second {", "return want"),
+	},
+	"InRareCases/members-are-started-elsewhere": {
+		bug("the-mark-passes-the-long-ceiling", "station/pair", "func (m *Member) raiseCeilings(c epoch.Ceilings) {", "c.Long += 1000"),
+	},
+	"InRareCases/members-reach-no-coordinator": {
+		bug("silent-members-are-taken-for-dead", "model/epoch", "past := e.Ceilings.Long + 1", "if !anyStopped(all) { past = e.Ceilings.Short + 1 }"),
+	},
+	"WhenAGroupThatIsOnlyCutOffIsReplaced": {
+		bug("a-freeze-keeps-the-first-ceilings", "coordinator/epochs", "func (g *group) freeze(e *epoch.Epoch) {", "if !e.Frozen { e.Frozen, g.changed = true, true }"),
+		bug("the-mark-passes-the-short-ceiling", "station/pair", "func (m *Member) raiseCeilings(c epoch.Ceilings) {", "c.Short += 10"),
+		bug("a-grant-runs-ahead-of-its-commit", "coordinator/epochs", "Time: m.millis(now)}", "grant.Ceilings.Short += 10"),
+		bug("a-close-needs-only-one-member", "model/epoch", "func everyPair(all []testimony, holds func(a, b testimony) bool) bool {",
+			"return slices.ContainsFunc(all, func(t testimony) bool { return holds(t, t) })"),
+	},
+	"InRareCases/the-city-reboots-but-one": {
+		bug("a-reboot-proves-no-end", "model/machine", "func (id ID) ProvesEnded(earlier ID) bool {", "return false"),
+	},
+	"WhenAStoreThatHasGoneBackIsPutRight": {
+		bug("no-alarm-is-raised", "coordinator", "func (a *alarm) raised() bool {", "return false"),
+	},
+	"WhenTheCentresClockIsWrong": {
+		bug("an-epoch-goes-by-the-leaders-clock", "coordinator/epochs", "func (m *Manager) millis(now node.Now) int64 {", "return now.Wall"),
+	},
+	"AMergerShowsThatAGroupsDisksAreOldCopies": {
+		bug("a-close-asks-no-merger", "coordinator/epochs", "func (g *group) hearMergers(e *epoch.Epoch) (awaited []string) {", "return nil"),
+	},
+	"OldCopiesGiveNoWrongAnswerBeforeTheCoordinatorsStart": {
+		bug("a-close-ignores-the-record", "model/epoch", "must := []Link{e.Record}", "must = nil"),
+	},
+	"ASnapshotThatIsMarkedAsRestoredGivesNoWrongAnswer": {
+		bug("a-restored-folder-is-evidence", "model/epoch", "disk: r.From.Folder == member.Folder}", "all[seat].disk = true"),
+	},
+	"LendersAndBorrowersAreInTurmoil": {{Name: "a-loan-includes-saved-readings", Edits: []mutants.Edit{
+		{Package: "internal/station", After: "loanNotice.Milliseconds()) + 1", Code: "firstLent = 0"},
+		{Package: "internal/station/ledger", After: "func (s *Second) available(loan frame.Transfer) reading.Slots {",
+			Code: "if s.Len() > 0 && s.Owned(loan.Cell) == reading.AllSlots { return loan.Slots }"},
+	}}},
+	"RidesOutADistrictsOutage": {
+		bug("one-survivor-is-not-enough", "model/epoch", "func anyStopped(all []testimony) bool {", "return false"),
+	},
+	"AStolenWriterThatRunsFarAheadIsGone/with_its_mark": {
+		bug("a-backup-takes-any-batch", "station/pair", "func (m *Member) fits(now node.Now, msg *message) bool {", "return true"),
+	},
+	"AStationWithANewDiskIsHealthyOnlyOnceItHasTheFrames": {
+		bug("a-station-is-healthy-without-its-frames", "station/framestore", "func (st *Store) Restored() error {", "return nil"),
+	},
+}
+
+var allBugs = slices.Concat(slices.Concat(slices.Collect(maps.Values(replicationBugs))...), mutantBugs, measureBugs, laterBugs, historyBugs)
 
 var firstViolation = regexp.MustCompile(`seed (\d+): .*`)
 
@@ -52,6 +143,9 @@ func TestTheSimulationCatchesMutants(t *testing.T) {
 	}
 	catchAll(t, programs, "PromisesHoldThroughAnyFaults", slices.Concat(mutantBugs, measureBugs))
 	catchAll(t, programs, "LaterGracesHoldThroughAnyFaults", laterBugs)
+	for test, bugs := range replicationBugs {
+		catchAll(t, programs, test, bugs)
+	}
 	catchAll(t, programs, "HistoryHoldsThroughAnyFaults", historyBugs)
 }
 
