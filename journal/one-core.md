@@ -32,7 +32,8 @@ Read those with care:
 - The first column leaves out `model/epoch`, 535 lines that belong to the new core, and about 730 lines of the old one in the view, the API and the mergers.
 - It includes the removal of saved views and of the coordinators' witnesses, which came earlier.
 - The second column also has all else that was added since 0.7.0, such as the reading of users' files.
-- Neither has the upgrade of old folders, which is a cost of the new core, nor the later graces and the archive, which are not. They were written at the same time.
+- Neither has the upgrade of old folders, which is a cost of the new core. It adds 1,462 lines to the first column and 1,913 to the second, **which leaves −7,355 and −904.**
+- Nor do they have the later graces, the archive, or later mends of the pair. With those, the two columns were soon at 34,640 and 94,485.
 
 `deadcode` found almost nothing once the station was gone, since message handlers and methods of rows still called each other. Deleting the fields first, and following the compiler, found the rest.
 A last pass listed the fields that no code writes, or none reads.
@@ -46,3 +47,18 @@ A last pass listed the fields that no code writes, or none reads.
 
 Stations of a large city no longer get the rows of a sample of distant groups, which only grantors needed.
 The planner now takes a backup or a spare to cost 0.3 of a writer's CPU for each reading, where a follower cost 0.75.
+
+## The tests on real processes
+
+They ran on three cores of a busy machine. `gridline-lab faults` injected each of its 124 faults once, at 64bf53ac with seeds 901 to 912, and no promise was broken.
+Of the 22 aimed faults of `review`, all but `flood` were run, and 18 held at once. These did not, or had assumed Raft:
+
+| test | what it showed |
+|---|---|
+| The Kafka source, with a first grace of 90 s, while all stations restart | 23,600 of 565,500 readings were not counted. A close ends the grace of all seconds up to the next epoch, where Raft kept them open. |
+| The alert for a stopped group | Two deaths some seconds apart no longer stop a group. It takes two together. |
+| A second in doubt must end up empty | A writer without a backup still logs readings, and the close keeps them. The count must now equal the resends that are `saved`. |
+| `twins_of_a_group` | All three empty twins get their names, so the group waits for `autonomy_s`, and its past may be `incomplete`. Raft admitted only one. |
+| `empty_each_in_turn` | 252 resends never settled. None was left once an emptied member copied the log that answers them. |
+| `overload` | Stations with uplinks of 1 Mbit/s still shed 106 readings some 14 s after the fault, where the check allows 8 s. `observed` said so. Why they did is not known. |
+| The planted bug of a skipped sync | It is still caught, but only after all 30 blackouts, which took 13 minutes. |
