@@ -108,7 +108,7 @@ def test_a_resend_does_not_wait_behind_a_backlog(station, monkeypatch):
     monkeypatch.setattr(asyncio, "sleep", lambda _: sleep(0))
     monkeypatch.setattr(gridline.sender._RetryBudget, "spend", lambda *_: resend_waits.set() or True)
     monkeypatch.setattr(gridline.sender, "_BATCH", 1)
-    monkeypatch.setattr(gridline.sender, "_WINDOW", 1)
+    monkeypatch.setattr(gridline.sender, "_OLD_BATCHES", 1)
     replies = iter(["unknown"])
     only = station(lambda r: next(replies, None) or resend_waits.wait(60) and "late")
     with sender(only) as s:
@@ -168,11 +168,26 @@ def test_a_shed_reading_is_resent_while_a_later_grace_can_save_it(station):
     assert (outcome.statuses, outcome.delayed) == (["saved", "shed"], {0: 3600_500})
 
 
-def test_many_small_batches_of_a_late_feed_are_under_way_at_once(station):
-    together = threading.Barrier(20, timeout=60)
-    with sender(station(lambda r: together.wait() * 0 + 600_500), grace_s=0.5, later_graces_s=[600.5]) as s:
-        outcomes = [s.submit([reading(age_s=30)]) for _ in range(20)]
-    assert not together.broken and all(o.result().delayed == {0: 600_500} for o in outcomes)
+def test_the_small_batches_of_a_backlog_share_requests_and_keep_their_own_statuses(station):
+    released = threading.Event()
+    only = station(lambda r: "saved" if r["vehicle"] == "live" else released.wait(60) and int(r["vehicle"]))
+    with sender(only, later_graces_s=[600]) as s:
+        outcomes = [s.submit([reading(n, age_s=200), reading(-n, age_s=200)]) for n in range(1, 100)]
+        s.send([reading("live")])
+        released.set()
+    assert [o.result().delayed for o in outcomes] == [{0: n, 1: -n} for n in range(1, 100)]
+    assert len(only.got) <= 6
+
+
+def test_a_backlog_that_is_given_up_on_its_way_is_unknown_and_stays_so(station):
+    arrived, released = threading.Event(), threading.Event()
+    with sender(station(lambda r: arrived.set() or released.wait(60) and "late"), max_held=1) as s:
+        first = s.submit([reading(age_s=200)])
+        arrived.wait(60)
+        s.submit([reading(age_s=200)])
+        outcome = first.result()
+        released.set()
+    assert outcome.statuses == ["unknown"]
 
 
 def test_a_sender_that_holds_too_much_gives_up_the_oldest(station):

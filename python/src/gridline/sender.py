@@ -2,7 +2,6 @@
 
 import asyncio
 import concurrent.futures
-import contextlib
 import heapq
 import itertools
 import logging
@@ -11,7 +10,7 @@ import random
 import threading
 import time
 from collections import Counter
-from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any, Literal, NotRequired, Self, TypedDict
 
@@ -38,8 +37,7 @@ _FIRST_PAUSE_S, _LONGEST_PAUSE_S = 0.25, 8
 _LONGEST_LIVE_PAUSE_S = 1  # a longer one could outlast the grace
 _HASTY_TRIES = 3  # live readings get so many without a pause
 _MOST_REFUSALS = 5  # so many stations that refuse a token speak for all
-_WINDOW = 4 * _BATCH  # so many readings that are not live are under way at once
-_LEAST_WEIGHT = _WINDOW // 64  # a request counts as at least so many of them
+_OLD_BATCHES = 4  # requests with readings that are not live, under way at once
 
 # "shed" and "early" speak only of one request, so they do not undo an "unknown" from another. Every other status is final.
 _CERTAINTY = {"shed": 0, "early": 1, "unknown": 2}
@@ -100,35 +98,6 @@ class _RetryBudget:
         return True
 
 
-class _Window:
-    """Lets only so much of a backlog be under way, so that it holds up no live reading. The batch with the least priority goes first."""
-
-    def __init__(self) -> None:
-        self._used = 0
-        self._waiting: list[tuple[tuple[float, ...], int, int, asyncio.Future[None]]] = []
-        self._arrivals = itertools.count()
-
-    @contextlib.asynccontextmanager
-    async def room_for(self, weight: int, priority: tuple[float, ...]) -> AsyncIterator[None]:
-        turn = asyncio.get_running_loop().create_future()
-        heapq.heappush(self._waiting, (priority, next(self._arrivals), weight, turn))
-        try:
-            self._admit()
-            await turn
-            yield
-        finally:
-            if not turn.cancelled():
-                self._used -= weight
-                self._admit()
-
-    def _admit(self) -> None:
-        while self._waiting and self._used < _WINDOW:
-            *_, weight, turn = heapq.heappop(self._waiting)
-            if not turn.cancelled():
-                self._used += weight
-                turn.set_result(None)
-
-
 @dataclass(eq=False)
 class _Station:
     url: str
@@ -137,11 +106,19 @@ class _Station:
     refuses_token: bool = False
 
 
-@dataclass
+@dataclass(eq=False)
 class _Batch:
     readings: list[dict[str, Any]]  # the whole submission's
     outcome: Outcome
     indexes: list[int]  # of those that this batch has still to settle
+    station: _Station | None = None  # that it was last sent to
+    resend: bool = False  # a station may have taken it before
+    under_way: bool = False  # in a request that it may share with others
+    given_up: bool = False
+
+    def note(self, replies: Iterator[Mapping[str, Any]]) -> int:
+        """Takes a reply for each of its readings, and returns how many they settled."""
+        return sum(not self.given_up and self.outcome._note(i, reply) for i, reply in zip(self.indexes, replies, strict=False))
 
 
 class Sender:
@@ -165,7 +142,9 @@ class Sender:
         self._held: dict[asyncio.Future[None], int] = {}  # the size of each submission, oldest first, by what gives it up
         self._room = max_held
         self._budget = _RetryBudget()
-        self._window = _Window()
+        self._backlog: list[tuple[tuple[float, ...], _Batch, asyncio.Future[bool]]] = []  # a heap
+        self._arrivals = itertools.count()
+        self._old_posts: set[asyncio.Task[Any] | None] = set()
         self._loop = asyncio.new_event_loop()
         self._thread = threading.Thread(target=self._loop.run_forever, name="gridline sender", daemon=True)
         self._thread.start()
@@ -255,19 +234,15 @@ class Sender:
         return sum(s.refuses_token for s in self._stations) >= min(len(self._stations), _MOST_REFUSALS)
 
     async def _settle(self, batch: _Batch) -> None:
-        station = None
-        resend = False
         for failures in itertools.count(1):
             live = any(self._is_live(batch.readings[i]) for i in batch.indexes)
-            async with contextlib.nullcontext() if live else self._room_for(batch, resend):
-                station = self._pick(but=station)
-                taken = await self._attempt(batch, station, resend=resend, hedge=live)
+            taken = await (self._attempt(batch) if live else self._queue(batch))
             # What no station took is sent elsewhere free of charge, since that adds no load.
             if taken:
                 # One station may be overloaded by itself, so live readings that it shed get one more chance.
-                again = {"unknown", "shed"} if live and not resend and len(self._stations) > 1 else {"unknown"}
+                again = {"unknown", "shed"} if live and not batch.resend and len(self._stations) > 1 else {"unknown"}
                 batch.indexes = [i for i in batch.indexes if batch.outcome.statuses[i] in again or self._is_worth_resending(batch, i)]
-                resend = True
+                batch.resend = True
             if not batch.indexes:
                 return
             if not live or failures >= _HASTY_TRIES:
@@ -279,11 +254,43 @@ class Sender:
                     return
                 await asyncio.sleep(0.05)
 
-    def _room_for(self, batch: _Batch, resend: bool) -> contextlib.AbstractAsyncContextManager[None]:
-        """Batches go by the end of their present grace. One that only asks for statuses weighs as a full one."""
-        now = time.time()
+    async def _queue(self, batch: _Batch) -> bool:
+        """Sends a batch behind the live ones, by the end of its present grace. Returns whether a station may have taken it."""
+        now, taken = time.time(), self._loop.create_future()
         deadline = min(self._deadline(batch.readings[i], now) for i in batch.indexes)
-        return self._window.room_for(max(len(batch.indexes), _LEAST_WEIGHT) if deadline < math.inf else _BATCH, (deadline, not resend))
+        heapq.heappush(self._backlog, ((deadline, not batch.resend, next(self._arrivals)), batch, taken))
+        self._send_backlog()
+        try:
+            return bool(await taken)
+        finally:
+            if batch.under_way:  # It is given up, but the station may have the readings even so.
+                batch.note(itertools.repeat({"status": "unknown"}))
+                batch.given_up = True
+
+    def _send_backlog(self) -> None:
+        """Puts small batches together. An outage leaves thousands, and a request costs far more than its readings."""
+        while self._backlog and len(self._old_posts) < _OLD_BATCHES:
+            turns: dict[_Batch, asyncio.Future[bool]] = {}
+            room = _BATCH
+            while self._backlog and len(self._backlog[0][1].indexes) <= room:
+                _, batch, taken = heapq.heappop(self._backlog)
+                if not taken.cancelled():
+                    turns[batch], batch.under_way = taken, True
+                    room -= len(batch.indexes)
+            if turns:
+                self._old_posts.add(asyncio.create_task(self._post_old(turns)))
+
+    async def _post_old(self, turns: dict[_Batch, asyncio.Future[bool]]) -> None:
+        station = self._pick(but=next(iter(turns)).station)
+        (result,) = await asyncio.gather(self._post(list(turns), station), return_exceptions=True)
+        for batch, taken in turns.items():
+            batch.under_way = False
+            if not taken.cancelled():
+                taken.set_exception(result) if isinstance(result, BaseException) else taken.set_result(result)
+        if station.failed > -math.inf:  # The rest of the backlog would fare no better.
+            await asyncio.sleep(_FIRST_PAUSE_S)
+        self._old_posts.discard(asyncio.current_task())
+        self._send_backlog()
 
     def _is_worth_resending(self, batch: _Batch, index: int) -> bool:
         """A reading that was shed is so while a later grace can save it."""
@@ -295,15 +302,16 @@ class Sender:
         readings = (batch.readings[i] for i in batch.indexes)
         return any(self._deadline(r, now) < self._deadline(r, now + 2 * _LONGEST_PAUSE_S) == math.inf for r in readings)
 
-    async def _attempt(self, batch: _Batch, station: _Station, *, resend: bool, hedge: bool) -> bool:
-        """Sends a batch, and to a second station too if the first falls silent. Returns whether any may have taken it."""
-        posts = [asyncio.create_task(self._post(batch, station, resend))]
+    async def _attempt(self, batch: _Batch) -> bool:
+        """Sends a live batch, and to a second station too if the first falls silent. Returns whether any may have taken it."""
+        station = self._pick(but=batch.station)
+        posts = [asyncio.create_task(self._post([batch], station))]
         try:
-            while hedge and len(posts) == 1 and not (await asyncio.wait(posts, timeout=self._silence_s))[0]:
+            while len(posts) == 1 and not (await asyncio.wait(posts, timeout=self._silence_s))[0]:
                 if time.monotonic() - station.heard >= self._silence_s:
                     station.failed = time.monotonic()
                     if (other := self._pick(but=station)) is not station and self._budget.spend(len(batch.indexes)):
-                        posts.append(asyncio.create_task(self._post(batch, other, True)))
+                        posts.append(asyncio.create_task(self._post([batch], other, hedge=True)))
             taken = False
             for post in asyncio.as_completed(posts):
                 taken |= await post
@@ -313,11 +321,12 @@ class Sender:
         finally:
             await _cancel(posts)
 
-    async def _post(self, batch: _Batch, station: _Station, resend: bool) -> bool:
+    async def _post(self, batches: Sequence[_Batch], station: _Station, *, hedge: bool = False) -> bool:
         """Makes one request, and notes the statuses. Returns False if the station could not be reached, or refused the token."""
-        others: dict[int, dict[str, Any]] = dict.fromkeys(range(len(batch.indexes)), {"status": "unknown"})
+        readings = [batch.readings[i] for batch in batches for i in batch.indexes]
+        others: dict[int, dict[str, Any]] = dict.fromkeys(range(len(readings)), {"status": "unknown"})
         try:
-            response = await self._http.post(station.url, content=encode({"readings": [batch.readings[i] for i in batch.indexes]}))
+            response = await self._http.post(station.url, content=encode({"readings": readings}))
             station.refuses_token = response.status_code in (401, 403)
             if response.is_success:
                 reply = response.json()
@@ -340,10 +349,12 @@ class Sender:
             log.info("no reply from %s: %r", station.url, error)
         finally:  # also when the wait is given up, for the station may have the readings even so
             saved = {"status": "saved"}
-            settled = sum(batch.outcome._note(i, others.get(j, saved)) for j, i in enumerate(batch.indexes))
+            replies = (others.get(j, saved) for j in range(len(readings)))
+            for batch in batches:
+                batch.station = batch.station if hedge else station
+                # A resend that settles a reading is refunded, so only resends in vain are limited.
+                self._budget.add(batch.note(replies) * (1.1 if batch.resend or hedge else 0.1))
             station.failed = time.monotonic() if any(other["status"] in ("unknown", "shed") for other in others.values()) else -math.inf
-        # A resend that settles a reading is refunded, so only resends in vain are limited.
-        self._budget.add(settled * (1.1 if resend else 0.1))
         return True
 
 
