@@ -18,6 +18,8 @@ const (
 	surelyEarly = time.Minute
 	// pollInterval is how often the attempts that wait are looked at.
 	pollInterval = 50 * time.Millisecond
+	// The interval is at least pollCosts times what the last look took, since an outage can leave a million attempts.
+	pollCosts = 10
 	// A hedge is a copy that is sent to a second station while the first is silent. One of at most smallHedge readings may use the budget's free allowance.
 	smallHedge = 256
 	// After mostSilences periods of silence a station is left, even if the budget allows no hedge.
@@ -103,7 +105,7 @@ func (a *attempt) compare(other *attempt) int {
 func (s *Sender) setTimer() {
 	if !s.timerSet && len(s.waiting) > 0 {
 		s.timerSet = true
-		time.AfterFunc(pollInterval, func() {
+		time.AfterFunc(max(pollInterval, min(pollCosts*s.lastPoll, longestLivePause)), func() {
 			s.lock()
 			defer s.unlock()
 			s.timerSet = false
@@ -120,6 +122,7 @@ func (s *Sender) sendWaiting() {
 	}
 	slices.SortStableFunc(s.waiting, (*attempt).compare)
 	s.waiting = slices.DeleteFunc(s.waiting, func(a *attempt) bool { return s.trySend(now, a) })
+	s.lastPoll = time.Since(now)
 	s.setTimer()
 }
 

@@ -95,7 +95,7 @@ func (s *Sender) dial(now time.Time, l *stationLink) {
 			s.fail(err)
 		case stream != nil && s.fatal != nil:
 			stream.fail(s.fatal)
-		default:
+		case len(s.waiting) > 0 && s.pick(time.Now(), nil) != nil:
 			s.sendWaiting()
 		}
 	}()
