@@ -26,6 +26,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [Both mergers answer every query](sharing-a-pair.md) | Sharing the work would save 2% of the cores, and cost latency and failover time. |
 | [When a merger stops waiting](waiting.md) | Build each query when its frames have come. If some stay away, build what is there and add the rest as an instalment. |
 | [Later graces](later-graces.md) | Each grace is counted by itself, by the second in which it is due. Each one with readings costs a merger 0.15 cores, and speculative frames did not help. |
+| [Backlogs](backlogs.md) | A second Kafka reader keeps live readings on time while a backlog drains. Senders had to cope with very many small batches. |
 | [Delayed readings at the stations](delayed-readings.md) | They are logged in their second of arrival, sorted on disk, and rid of repeats when their grace ends. Only cities with later graces pay for that. |
 | [Filling windows from history](history.md) | Old seconds take the way of live ones, and stations thin them for a lone query. |
 | [Months of history](bins.md) | A query sums its own panes into bins, and mergers compare the store with what it should hold. An eighth of the bound is kept for rounding bins. |
