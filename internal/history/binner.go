@@ -9,6 +9,9 @@ import (
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
+// smallPane is the size in bytes below which rounding a pane again takes time, and saves next to nothing.
+const smallPane = 160
+
 // A Row names the readings of one bin that were due in another, or in the same. Both are given by their starts.
 type Row struct{ Start, Due reading.Second }
 
@@ -63,7 +66,11 @@ func (b *Binner) AppendBins(bins []Bin, t *pane.Tally[Row], query int, rows []Ro
 		}
 		bin := row.Bin(q.ID, q.FirstKey(), b.length, b.times.NextDueBin(row.Start, row.Due, b.length))
 		bin.Observe(sum.Facts)
-		bin.Fill(sketch.Merge(q.Epsilon, sum.Panes...))
+		if len(sum.Panes) == 1 && sum.Panes[0].Size() < smallPane {
+			bin.Fill(sum.Panes[0])
+		} else {
+			bin.Fill(sketch.Merge(q.Epsilon, sum.Panes...))
+		}
 		bins = append(bins, bin)
 	}
 	return bins

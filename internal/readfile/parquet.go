@@ -31,13 +31,13 @@ func (j *job) readParquet(path string, file io.ReaderAt, size int64) (err error)
 		return err
 	}
 	j.report.noteUnused(t.unused)
-	var converters [fieldCount]converter
+	var converters [fieldCount]columnConverter
 	for which, at := range t.at {
 		if at < 0 {
 			continue
 		}
 		leaf, _ := f.Schema().Lookup(paths[at]...)
-		if converters[which] = converterFor(leaf.Node.Type()); leaf.MaxRepetitionLevel > 0 {
+		if converters[which] = columnConverterFor(leaf.Node.Type()); leaf.MaxRepetitionLevel > 0 {
 			return fmt.Errorf("the column %q holds lists", names[at])
 		}
 	}
@@ -62,7 +62,7 @@ func recoverAsError(err *error) {
 	}
 }
 
-func (j *job) readRowGroup(t *table, group parquet.RowGroup, converters *[fieldCount]converter, row int64) error {
+func (j *job) readRowGroup(t *table, group parquet.RowGroup, converters *[fieldCount]columnConverter, row int64) error {
 	const valuesAtOnce, rowsAtOnce = 1 << 10, 1 << 16
 	type column struct {
 		which  field
@@ -94,12 +94,8 @@ func (j *job) readRowGroup(t *table, group parquet.RowGroup, converters *[fieldC
 				if got == 0 {
 					return damaged(fmt.Errorf("the column %q lacks values: %w", t.names[c.which], err))
 				}
-				for _, v := range values[:got] {
-					if c.cells[filled] = (cell{}); !v.IsNull() {
-						c.cells[filled] = converters[c.which](v)
-					}
-					filled++
-				}
+				converters[c.which](c.cells[filled:], values[:got])
+				filled += got
 			}
 		}
 		for i := range n {
@@ -116,6 +112,34 @@ func (j *job) readRowGroup(t *table, group parquet.RowGroup, converters *[fieldC
 		}
 	}
 	return p.flush()
+}
+
+// A columnConverter makes a cell of each of some values.
+type columnConverter func([]cell, []parquet.Value)
+
+// columnConverterFor sets plain numbers in place, which is several times faster than returning each cell.
+func columnConverterFor(t parquet.Type) columnConverter {
+	convert, plain := converterFor(t), t.LogicalType() == nil
+	if !plain {
+		whole, ok := t.LogicalType().Value.(*format.IntType)
+		plain = ok && whole.IsSigned
+	}
+	return func(cells []cell, values []parquet.Value) {
+		for i := range values {
+			switch c, v := &cells[i], &values[i]; {
+			case v.IsNull():
+				*c = cell{}
+			case plain && v.Kind() == parquet.Double && !math.IsNaN(v.Double()):
+				c.kind, c.number = double, v.Double()
+			case plain && v.Kind() == parquet.Int64:
+				c.kind, c.number, c.bits = integer, float64(v.Int64()), v.Uint64()
+			case plain && v.Kind() == parquet.Int32:
+				c.kind, c.number, c.bits = integer, float64(v.Int32()), uint64(v.Int32())
+			default:
+				*c = convert(*v)
+			}
+		}
+	}
 }
 
 // A converter makes a cell of a value that is not null.

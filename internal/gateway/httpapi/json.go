@@ -12,6 +12,7 @@ import (
 	"strconv"
 
 	"github.com/danielgtaylor/huma/v2"
+	jsonv2 "github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/gridline/gridline/api"
@@ -49,6 +50,10 @@ func marshal(w io.Writer, v any) error {
 
 // unmarshal is json.Unmarshal, but takes 5.0 and 5e0 for the integer 5, as JSON Schema does and as some languages write it.
 func unmarshal(text []byte, v any) error {
+	switch v.(type) {
+	case *api.Note, *api.Batch: // which are megabytes of base64, and come only from the command
+		return jsonv2.Unmarshal(text, v)
+	}
 	err := json.Unmarshal(text, v)
 	if _, mistyped := errors.AsType[*json.UnmarshalTypeError](err); mistyped {
 		err = json.Unmarshal(withPlainIntegers(text), v)

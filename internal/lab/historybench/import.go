@@ -22,6 +22,8 @@ type row struct {
 	Heading int32   `parquet:"heading_deg,dict"`
 }
 
+func fileMS() int64 { return int64(min(*days, 7)) * dayMS }
+
 func filePath() string { return filepath.Join(*dir, "readings.parquet") }
 
 // makeFile keeps each reading away from the junctions, so that just one query counts it.
@@ -31,14 +33,14 @@ func makeFile() {
 	for stretch := range *streets / 2 {
 		lines = append(lines, slices.Repeat([][3][2]float64{lineOf(stretch)}, busyness[stretch%len(busyness)]/5)...)
 	}
-	file, random, from := must(os.Create(filePath())), rand.New(rand.NewPCG(*seed, 1)), endMS()-7*dayMS
+	file, random, from := must(os.Create(filePath())), rand.New(rand.NewPCG(*seed, 1)), endMS()-fileMS()
 	w := parquet.NewGenericWriter[row](file, parquet.Compression(&parquet.Snappy), parquet.MaxRowsPerRowGroup(groupRows))
 	var rows []row
 	for i := range *readings {
 		line, half, along := &lines[random.IntN(len(lines))], random.IntN(2), 0.35+0.6*random.Float64()
 		dx, dy := line[1][0]-line[2*half][0], line[1][1]-line[2*half][1]
 		p, heading := degrees(line[2*half][0]+along*dx, line[2*half][1]+along*dy), math.Atan2(dx, dy)*180/math.Pi+360+180*float64(random.IntN(2))
-		rows = append(rows, row{int64(i % vehicles), from + int64(i)*7*dayMS/int64(*readings), p[0], p[1], float64(drawSpeed(random)) / 100, int32(heading) % 360})
+		rows = append(rows, row{int64(i % vehicles), from + int64(i)*fileMS()/int64(*readings), p[0], p[1], float64(drawSpeed(random)) / 100, int32(heading) % 360})
 		if len(rows) == groupRows || i == *readings-1 {
 			must(w.Write(rows))
 			rows = rows[:0]
@@ -53,7 +55,7 @@ func importFile() {
 	r := start("imported")
 	defer r.stop()
 	took, counted := r.run("history", "import", filePath()), 0
-	for _, a := range must(r.History(ctx, api.HistoryRequest{FromMS: endMS() - 7*dayMS, ToMS: endMS()})) {
+	for _, a := range must(r.History(ctx, api.HistoryRequest{FromMS: endMS() - fileMS(), ToMS: endMS()})) {
 		expect(a.Status == api.OK && a.Observed == 1, "%+v", a)
 		counted += int(a.Count)
 	}

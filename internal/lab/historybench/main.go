@@ -31,7 +31,7 @@ var (
 	dir      = flag.String("dir", "historybench-data", "where the data is kept between runs")
 	streets  = flag.Int("streets", 3200, "how many queries there are")
 	days     = flag.Int("days", 365, "of history")
-	readings = flag.Int("readings", 100_000_000, "in the file, which is of a week")
+	readings = flag.Int("readings", 100_000_000, "in the file, which is of those days, or at most a week")
 	seed     = flag.Uint64("seed", 1, "of the made-up traffic")
 	format   = flag.String("format", "csv", "in which the week is saved")
 	archived = flag.Bool("archive", false, "the city has an archive")
