@@ -35,6 +35,10 @@ var upgradeTroubles = map[string]func(u *upgraded, victim string){
 		check(u.t, os.RemoveAll(filepath.Join(u.dir, victim)))
 		u.launch()
 	},
+	"an-empty-coordinator": func(u *upgraded, _ string) {
+		check(u.t, os.RemoveAll(filepath.Join(u.dir, "coordinator-0")))
+		u.launch()
+	},
 	"a-log-without-its-end": func(u *upgraded, victim string) {
 		segments, _ := filepath.Glob(filepath.Join(u.dir, victim, "logs", "*.wal"))
 		for _, path := range segments {
@@ -183,6 +187,7 @@ func checkUpgrade(t *testing.T, dir, trouble string, victim int) {
 		t.Errorf("the time in which the cluster was stopped reads as %+v", a)
 	}
 	u.checkWhatWasRegistered()
+	u.checkLastBin()
 }
 
 func (u *upgraded) launch() {
@@ -333,5 +338,21 @@ func (u *upgraded) checkWhatWasRegistered() {
 		}) {
 			t.Errorf("history lacks %+v: %v", old, err)
 		}
+	}
+}
+
+// checkLastBin waits for the bin of history that was open at the stop, in a city whose bins take 5 s.
+func (u *upgraded) checkLastBin() {
+	if u.place.HistoryBinS != 5 {
+		return
+	}
+	from := (u.Killed - 1) / 5 * 5
+	var bins []api.Answer
+	harness.Await(u.t, "the bin that was open at the stop", func() bool {
+		bins, _ = u.gateways.History(u.t.Context(), api.HistoryRequest{FromMS: from * 1000, ToMS: (from + 5) * 1000})
+		return len(bins) == 1 && bins[0].Status != api.Incomplete
+	})
+	if want := u.ask(from, 5, 30).Count; bins[0].Count != want {
+		u.t.Errorf("the bin that was open at the stop has %d readings, and not %d", bins[0].Count, want)
 	}
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
@@ -28,7 +29,7 @@ import (
 	"github.com/gridline/gridline/internal/upgrade"
 )
 
-var seeds = flag.Uint64("seeds", 400, "how many upgrades to simulate")
+var seeds = flag.Uint64("seeds", long.Choose[uint64](60, 1000), "how many upgrades to simulate")
 
 const first reading.Second = 1_798_761_600
 
