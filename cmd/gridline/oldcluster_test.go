@@ -148,7 +148,7 @@ func runOldProgram(t *testing.T, dir string) {
 	r, c := &oldRun{Vehicles: *oldVehicles}, &oldCluster{t: t, processes: map[string]*os.Process{}}
 	var stations []map[string]any
 	for id := range *oldStations {
-		stations = append(stations, map[string]any{"id": id, "lon": 5 + 0.1*(float64(id)+0.5)/float64(*oldStations), "lat": 52.01})
+		stations = append(stations, map[string]any{"id": id, "lon": 5 + 0.1*(float64(id%9)+0.5)/9 + 0.011*float64(min(id/9, 1)), "lat": 52.01 + 0.0009*float64(id/9)})
 	}
 	list, _ := json.Marshal(stations)
 	r.City = fmt.Appendf(nil, `{%s "bbox": [5, 52, 5.1, 52.02], "resend_horizon_s": %d, "stations": %s}`, *oldSettings, oldHorizon, list)

@@ -248,7 +248,7 @@ func (u *upgraded) resend() {
 		go func() {
 			changes, second := map[string]int{}, u.First+int64(i)
 			for v, status := range u.settle(second) {
-				if status == "expired" && second < u.now()-oldHorizon {
+				if status == "expired" && second <= u.now()-oldHorizon { // Readings are stamped at their second's start.
 					changes["beyond the horizon"]++
 					continue
 				}

@@ -161,7 +161,14 @@ func (s *station) Add(_ node.Now, b []byte) bool {
 }
 
 func (s *station) Sync(done func(node.Now, error)) {
-	s.later(func() { maps.Copy(s.stored, s.unsynced); done(s.now, nil) })
+	s.later(func() {
+		if s.faulty && s.IntN(20) > 0 { // The disk is slow.
+			s.Sync(done)
+			return
+		}
+		maps.Copy(s.stored, s.unsynced)
+		done(s.now, nil)
+	})
 }
 
 func (w *world) settle(r sent, status reading.Status) {
