@@ -15,7 +15,7 @@ ledger refused some, by its transfers and leases at that point.
 | Ask for a clean stop. | No release has one that seals and syncs, and a killed cluster must open too. |
 | Make each old log an epoch, and close it as any other. | The evidence differs: no process, machine or folder id was recorded, and a log may have two voters or four. An epoch also has one frame a second, and a stopped log shares seconds with its successor. Each would have been a case in the model-checked close. |
 | Chain the old frames, as was first planned. | Members would have to agree on one frame for each second of the retention, after reading about 200 MB each at 5,000 readings a second. With a member away, the whole hour would have no record. |
-| **Close old logs beside the epochs, and leave their frames unchained.** | Chosen. The protocol is unchanged. For one retention, a stolen member or former member can forge its own groups' old frames, much as before the upgrade. |
+| **Close old logs beside the epochs, and leave their frames unchained.** | Chosen. It takes about 1,900 lines, and the protocol is unchanged. For one retention, a stolen member or former member can forge its own groups' old frames, much as before the upgrade. |
 
 The lines are counted. The other options were reasoned about, and not built.
 
@@ -30,7 +30,24 @@ The lines are counted. The other options were reasoned about, and not built.
 - **Who must reply is read from the best copy,** and not from the row. A successor's row names the dead member that it left out, and would wait for it.
 - **Format 1 is read too,** although the five releases after it refused it. Its ledger differs in one rule and a few names, and its frames only in not being compressed.
 
+## What was checked
+
+All ran on three cores of a busy machine. The old programs were killed under load while a cell was split, most of them soon after one station had died and another had restarted.
+Every second's count was then held against what its senders had been told, and the last 30 s were sent again.
+
+| | result |
+|---|---|
+| Each of the six stored folders, with each of: a station away, an empty disk, a truncated log, five crashes, a stop of 50 minutes, an empty coordinator | 36 of 36 whole |
+| Each release with 16 stations and 20,000 readings a second; 0.7.0 with 98 stations | whole; some resends came after the horizon |
+| Folders of the last commit with both cores, under Raft and as pairs | whole, once `replication` was taken out of the city file and its copy |
+| `up --tls` of each release, with four stations | healthy 5 to 6 s after the start, and gave the same answer |
+| `go test ./internal/station/oldlog -seeds 10000`: one group through power cuts, lost messages, new leaders and bad disks | no status changed |
+| Seven bugs planted for that simulation | six found. Deleting a log before its frames were synced was found once syncs were made slow. |
+
+Nodes on separate machines were not tried. No stored folder has a void or disputed span, or a group that an operator had replaced.
+
 ## Wrong guesses
 
 - The first stored folders had no transfers. The planner lends only to a group that shares no member with the hot one, so five stations are too few. The script now fails if no cell is split.
 - Formats 1 and 2 did not store that a station was drained. One that stays down shows as draining, so the upgrade step says to start it.
+- Five larger runs failed on resends that were `expired` at an age of 40.x s, with a horizon of 40 s. The test had rounded the age down.
