@@ -8,7 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
-	"github.com/gridline/gridline/internal/lab/known"
+	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/merger/backfill"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/city"
@@ -421,7 +421,7 @@ func TestABurstOfQueriesWithManyDifferentWindowsIsAnsweredInTime(t *testing.T) {
 }
 
 func TestWindowsOfMostOfAnHourAreCompleteAtFirstBesideABurstOfQueries(t *testing.T) {
-	known.Bug(t, "new-queries-held-up-each-others-backfill")
+	long.Only(t, "it simulates most of an hour")
 	w, longOnes, _ := burstBehindALongWindow(t, 3000, func(i int) int { return 10 + 19*i })
 	for _, r := range longOnes {
 		w.wantComplete(r, 3001, 3003, time.Minute)

@@ -199,7 +199,7 @@ Of these 248, 222 are fixed. The others come first under each heading, and are t
 
 ## Late answers
 
-- [A new query had no answer for as long as many others kept coming](new-queries-held-up-each-others-backfill.md) **Partly fixed.**
+- [A new query had no answer for as long as many others kept coming](new-queries-held-up-each-others-backfill.md)
 - [An overload went on after its peak had ended](an-overload-outlasted-its-cause.md)
 - [A leader whose uplink was full lost its lead](a-full-uplink-deposed-its-leader.md)
 - [Beside a dead member, a group whose uplink was full could save nothing for over 15 s](a-full-uplink-beside-a-dead-member.md) **Partly fixed.**

@@ -293,6 +293,9 @@ func (b *Scheduler) choose(k kind) ([]*task, fetch.Priority) {
 		return b.withRiders(), fetch.Bulk
 	}
 	b.single = b.prune(b.single)
+	if k == remote && len(b.single) >= minRiders && b.overlap(b.single) {
+		return nil, fetch.NewQuery // They share a scan, and the stations would only pack the same frames again for each.
+	}
 	var best []*task
 	least := 0
 	for _, t := range b.single {

@@ -67,9 +67,10 @@ type scheduler struct {
 type queueKey struct {
 	priority Priority
 	delay    reading.Second
+	lane     int
 }
 
-// A queue is the requests of one priority and one grace to one group. It has at most one fetch in flight.
+// A queue is the requests of one priority, grace and lane to one group. It has at most one fetch in flight.
 type queue struct {
 	queueKey
 	group       *group
@@ -82,11 +83,16 @@ type queue struct {
 	idleUntil   time.Duration // no request is due before this
 }
 
-// queue makes fetches of history start at the second member, to spare the uplink of the first, which usually leads.
-func (g *group) queue(p Priority, delay reading.Second) *queue {
-	key := queueKey{p, delay}
+// queue returns the one for a request. Fetches of history spare the uplink of the first member, which usually leads.
+// Where the link is wide, a long scan asks the other two side by side, by stripes of seconds, since it waits for its round trips.
+func (g *group) queue(p Priority, due, delay reading.Second) *queue {
+	const lanes, stripe = city.GroupSize - 1, maxSeconds / 2
+	key := queueKey{priority: p, delay: delay}
+	if p == Bulk && !g.narrow() && due < g.newest-2*maxSeconds {
+		key.lane = int(due / stripe % lanes)
+	}
 	if g.queues[key] == nil {
-		g.queues[key] = &queue{queueKey: key, group: g, preferred: min(int(p), 1)}
+		g.queues[key] = &queue{queueKey: key, group: g, preferred: min(int(p), 1) + key.lane}
 	}
 	return g.queues[key]
 }
@@ -142,7 +148,7 @@ func (f *Fetcher) Ask(now node.Now, id city.StationID, p Priority, r Request) {
 		if wait := f.partnersTurn(g, p); wait > 0 {
 			waiting.due = now.Mono + wait
 		}
-		f.enqueue(g.queue(p, r.Delay()), waiting)
+		f.enqueue(g.queue(p, r.Second(), r.Delay()), waiting)
 	}
 }
 
@@ -251,7 +257,7 @@ func (f *Fetcher) prune(now node.Now, q *queue) {
 		}
 		demoted := q.priority != Bulk && r.tries > 0 && now.Mono-r.since > demoteAfter
 		if demoted {
-			f.enqueue(q.group.queue(Bulk, q.delay), r)
+			f.enqueue(q.group.queue(Bulk, r.Second(), r.Delay()), r)
 		}
 		return demoted
 	})

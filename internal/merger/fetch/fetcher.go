@@ -129,7 +129,7 @@ func (f *Fetcher) Crossed(id city.StationID, station string, bytes int) {
 		g.linkBytes = bytes
 		if station != "" && station != g.leader { // The last one may have been replaced for its silence.
 			g.leader = station
-			g.queue(Live, 0).preferred = max(0, slices.IndexFunc(g.members, func(id city.StationID) bool { return id.Name() == station }))
+			g.queue(Live, 0, 0).preferred = max(0, slices.IndexFunc(g.members, func(id city.StationID) bool { return id.Name() == station }))
 		}
 	}
 }
