@@ -29,6 +29,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [Backlogs](backlogs.md) | A second Kafka reader keeps live readings on time while a backlog drains. Senders had to cope with very many small batches. |
 | [Delayed readings at the stations](delayed-readings.md) | They are logged in their second of arrival, sorted on disk, and rid of repeats when their grace ends. Only cities with later graces pay for that. |
 | [Filling windows from history](history.md) | Old seconds take the way of live ones, and stations thin them for a lone query. |
+| [The archive of readings](archive.md) | Mergers write one file for each station and span of due time, under a name that makes a repeat harmless. One committed second tells the stations what to keep. |
 | [Months of history](bins.md) | A query sums its own panes into bins, and mergers compare the store with what it should hold. An eighth of the bound is kept for rounding bins. |
 | [Imports that overlap](overlapping-imports.md) | An imported bin consists of parts, and the store keeps a fingerprint of each reading. What cannot be decided is refused. |
 | [Zeros that stand for no value](placeholders.md) | A heading or a speed of 0 is believed unless the vehicle's own track and the rest of its source speak against it. |

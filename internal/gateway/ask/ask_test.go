@@ -15,6 +15,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/history/archive"
 	"github.com/gridline/gridline/internal/lab/memfiles"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/city"
@@ -150,9 +151,23 @@ func (w *world) check(q *view.Query, p Period, step int, a *answer.Answer, cutof
 		}
 	}
 	slices.Sort(speeds)
-	if !a.Complete() || a.Count != uint64(len(speeds)) || a.Count > 0 && a.Values[0].Speed != speeds[(85*len(speeds)+99)/100-1] {
+	standing, _ := slices.BinarySearch(speeds, 1)
+	if !a.Complete() || a.Count != uint64(len(speeds)) || a.Standing != uint64(standing) || a.Count > 0 && a.Values[0].Speed != p85(speeds, q.Weight) {
 		w.t.Fatalf("step %d has %d readings, and its answer is %+v", step, len(speeds), a)
 	}
+}
+
+func p85(ascending []reading.Speed, by reading.Weight) reading.Speed {
+	upTo, total := make([]int, len(ascending)), 0
+	for i, speed := range ascending {
+		if by == reading.ByTime {
+			speed = 1
+		}
+		total += int(speed)
+		upTo[i] = 100 * total
+	}
+	i, _ := slices.BinarySearch(upTo, 85*total)
+	return ascending[i]
 }
 
 func (w *world) checkAll(q *view.Query, p Period) {
@@ -285,5 +300,47 @@ func TestARemovedJobIsCancelledAndFewFinishedOnesAreKept(t *testing.T) {
 	jobs.Remove(slow)
 	if _, _, err := slow.Wait(t.Context(), time.Hour); !errors.Is(err, context.Canceled) || jobs.Find(slow.ID) != nil {
 		t.Errorf("a removed job ends with %v", err)
+	}
+}
+
+func TestBinsThatWereMissedForTheWholeRetentionAreMadeFromTheArchive(t *testing.T) {
+	w := newWorld(t, 5500)
+	q := *wide
+	q.Created = monday.Millis()
+	kept := &history.History{Store: w.files, Cluster: "c", Log: w.Archive.Log}
+	early := *w.Source
+	early.Cluster.Archive.Before = monday
+	for range 2 { // The second time, nothing is missing.
+		w.must(w.files.Remove(t.Context(), "c/_backfills/mended.json"))
+		w.must(early.Mend(t.Context(), kept, nil))
+		w.must(w.Mend(t.Context(), kept, []*view.Query{&q}))
+		w.files.Before = func(_, name string) error {
+			if strings.Contains(name, archive.Folder) {
+				return errors.New("the archive is read again")
+			}
+			return nil
+		}
+	}
+	p := w.period(bin, 19*bin, api.HistoryRequest{StepS: 3 * int64(bin)})
+	p.CutOff(w.Archive.City.Schedule, w.Open.Millis())
+	w.must(kept.Answer(t.Context(), []*view.Query{&q}, p, func(a *history.Answer) { w.check(&q, p, a.Step, &a.Answer, a.CutoffMS) }))
+}
+
+func TestABusyCellInsideAnAreaCountsTheSameFromItsSpeedsAlone(t *testing.T) {
+	w := newWorld(t, 5500)
+	random := rand.New(rand.NewPCG(3, 4))
+	const from = 4 * past.Hour
+	for range 40_000 {
+		due := monday + from + reading.Second(random.Int64N(int64(4*bin)))
+		r := reading.Reading{Time: (due - reading.Second(5*random.IntN(2))).Millis(), Position: grid.Point{X: 1000, Y: 1000}, Speed: reading.Speed(random.IntN(4) * random.IntN(300))}
+		w.saved = append(w.saved, saved{r, due})
+	}
+	for i := range reading.Second(4) {
+		w.write(0, monday+from+i*bin)
+	}
+	for _, filter := range []reading.Filter{{}, {MinSpeed: 100}, {Weight: reading.ByDistance}, wide.Filter} {
+		q := &view.Query{Spec: view.Spec{Area: area.Area{{{{X: -9, Y: -9}, {X: 50_000, Y: -9}, {X: 50_000, Y: 50_000}, {X: -9, Y: 50_000}}}}, Quantiles: wide.Quantiles, Filter: filter}}
+		w.checkAll(q, Window{monday + from, monday + from + 3*bin + 7})
+		w.checkAll(q, w.period(from, from+4*bin, api.HistoryRequest{StepS: 2 * int64(bin)}))
 	}
 }

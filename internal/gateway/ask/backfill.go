@@ -2,14 +2,11 @@ package ask
 
 import (
 	"context"
-	"encoding/json"
 	"math/rand/v2"
-	"path"
 	"slices"
 	"time"
 
 	"github.com/gridline/gridline/internal/history"
-	"github.com/gridline/gridline/internal/history/archive"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/past"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -24,10 +21,10 @@ import (
 type Backfiller struct {
 	Gateway string
 
-	progress map[uint64]reading.Second // by a query's first key: the due second before which its rows have been made
-	movedAt  time.Time                 // when another gateway was last seen to make progress, or the work came up
+	progress progress
+	movedAt  time.Time // when another gateway was last seen to make progress, or the work came up
 	leads    bool
-	oldest   reading.Second // the first midnight that both the archive and history keep
+	oldest   reading.Second
 }
 
 const (
@@ -42,14 +39,21 @@ const (
 // Advance does one round of what the given queries still need, and reports whether there may be more to do at once.
 // Rank is the gateway's place among all.
 func (b *Backfiller) Advance(ctx context.Context, s *Source, kept *history.History, queries []*view.Query, rank int) (more bool, err error) {
-	b.oldest = (s.Open/day - reading.Second(min(s.Cluster.Archive.Days, s.Archive.City.HistoryDays))) * day
+	b.oldest = s.oldestDay()
 	if len(b.due(s, queries)) == 0 {
 		b.movedAt, b.leads = time.Time{}, false
 		return false, nil
 	}
 	if !b.leads {
-		if err := b.readNotes(ctx, s.Archive); err != nil {
+		notes, err := readNotes(ctx, s.Archive)
+		if err != nil {
 			return false, err
+		}
+		if b.progress == nil {
+			b.progress = progress{}
+		}
+		if b.progress.merge(notes) || b.movedAt.IsZero() {
+			b.movedAt = time.Now()
 		}
 		b.leads = time.Since(b.movedAt) >= time.Duration(rank)*takeOverAfter
 	}
@@ -60,7 +64,7 @@ func (b *Backfiller) Advance(ctx context.Context, s *Source, kept *history.Histo
 	due, from, to := b.nextRound(s, due)
 	bins, end, err := s.bins(ctx, due, from, to)
 	if err == nil {
-		err = kept.Write(ctx, bins)
+		err = kept.Write(ctx, s.oldOnes(due, bins))
 	}
 	if err != nil || end == from {
 		return false, err
@@ -68,7 +72,11 @@ func (b *Backfiller) Advance(ctx context.Context, s *Source, kept *history.Histo
 	for _, q := range due {
 		b.progress[q.FirstKey()] = max(end, b.next(q))
 	}
-	return true, b.writeNote(ctx, s.Archive, queries)
+	note := progress{}
+	for _, q := range queries {
+		note[q.FirstKey()] = b.next(q)
+	}
+	return true, writeNote(ctx, s.Archive, "by-"+b.Gateway, note)
 }
 
 func (b *Backfiller) next(q *view.Query) reading.Second {
@@ -98,7 +106,7 @@ func (b *Backfiller) nextRound(s *Source, due []*view.Query) (queries []*view.Qu
 	return slices.DeleteFunc(due, func(q *view.Query) bool { return b.next(q) < from || b.next(q) >= to }), from, to
 }
 
-// bins returns the queries' old rows that were due in some whole bins. End is the first of those bins that lacks something which may yet come.
+// bins returns the queries' complete rows that were due in some whole bins. End is the first of those bins that lacks something which may yet come.
 func (s *Source) bins(ctx context.Context, queries []*view.Query, from, to reading.Second) (bins []history.Bin, end reading.Second, err error) {
 	s.Masks = nil // History applies them when it is read.
 	binner, length := history.NewBinner(s.Archive.City, queries), reading.Second(s.Archive.City.HistoryBinS)
@@ -116,61 +124,36 @@ func (s *Source) bins(ctx context.Context, queries []*view.Query, from, to readi
 		return nil, from, err
 	}
 	end = to
-	byKey := make(map[uint64]*view.Query, len(queries))
-	for i, q := range queries {
-		byKey[q.FirstKey()] = q
-		for _, row := range all.Bins() {
-			if sum := all.Sum(i, row); !sum.Complete() && row.Due+length > s.Cluster.Archive.Before {
+	for _, row := range all.Bins() {
+		for i := 0; i < len(queries) && row.Due+length > s.Cluster.Archive.Before; i++ {
+			if sum := all.Sum(i, row); !sum.Complete() {
 				end = min(end, row.Due)
 			}
 		}
 	}
-	for _, b := range binner.Bins(all, from, end) {
+	return binner.Bins(all, from, end), end, nil
+}
+
+// oldOnes returns those of the queries' bins that their backfills are to make.
+func (s *Source) oldOnes(queries []*view.Query, all []history.Bin) (bins []history.Bin) {
+	length, byKey := reading.Second(s.Archive.City.HistoryBinS), make(map[uint64]*view.Query, len(queries))
+	for _, q := range queries {
+		byKey[q.FirstKey()] = q
+	}
+	for _, b := range all {
 		q, imported := byKey[b.Generation], b.Start()+length <= s.Cluster.First
 		if imported {
-			b.ImportedMS = history.BeforeAllImports + 1 // so that an import can replace it, but not with a guess or a stray row
+			b.ImportedMS = history.BeforeAllImports // so that a later import can replace it
 		}
 		unwatched := imported && b.Count == 0 && b.Observed < rounding
 		if q.BackfillFrom <= b.Start() && b.Start() < q.FirstBin(length) && !unwatched {
 			bins = append(bins, b)
 		}
 	}
-	return bins, end, nil
+	return bins
 }
 
-func notesFolder(a *archive.Archive) string { return path.Join(a.Cluster, "_backfills") }
-
-// readNotes takes up the progress of all gateways. One that is being replaced, and so cannot be read, tells nothing.
-func (b *Backfiller) readNotes(ctx context.Context, a *archive.Archive) error {
-	entries, err := a.Store.List(ctx, notesFolder(a))
-	if b.progress == nil {
-		b.progress = map[uint64]reading.Second{}
-	}
-	if b.movedAt.IsZero() {
-		b.movedAt = time.Now()
-	}
-	for _, e := range entries {
-		var note map[uint64]reading.Second
-		if data := make([]byte, e.Size); a.Store.ReadAt(ctx, path.Join(notesFolder(a), e.Name), data, 0) != nil || json.Unmarshal(data, &note) != nil {
-			continue
-		}
-		for key, next := range note {
-			if next > b.progress[key] {
-				b.progress[key], b.movedAt = next, time.Now()
-			}
-		}
-	}
-	return err
-}
-
-func (b *Backfiller) writeNote(ctx context.Context, a *archive.Archive, standing []*view.Query) error {
-	note := map[uint64]reading.Second{}
-	for _, q := range standing {
-		note[q.FirstKey()] = b.next(q)
-	}
-	data, err := json.Marshal(note)
-	if err != nil {
-		return err
-	}
-	return a.Store.Write(ctx, path.Join(notesFolder(a), b.Gateway+".json"), data)
+// oldestDay returns the first midnight that both the archive and history keep. It goes by the archive, and not by a clock.
+func (s *Source) oldestDay() reading.Second {
+	return (s.Cluster.Archive.Before/day - reading.Second(min(s.Cluster.Archive.Days, s.Archive.City.HistoryDays))) * day
 }

@@ -1,6 +1,6 @@
-// Package ask answers questions about any past period, and makes the history of queries from before they existed.
+// Package ask answers questions about any past period, and makes the history of queries from before they existed, or where it has holes.
 //
-// Both read one Source. It has each due second from the archive or, if that is too new, from a merger, which has it from
+// All read one Source. It has each due second from the archive or, if that is too new, from a merger, which has it from
 // its cache or the stations. What none of them has is missing, and makes an answer incomplete.
 // All of the work is done at the gateway, on a part of its cores, so no live answer waits for it.
 package ask
@@ -159,6 +159,9 @@ func (sel *selection[B]) count(ctx context.Context, s *Source, listing func() (*
 	l, err := listing()
 	for try := 1; err == nil; try++ {
 		tally := pane.NewTally(sel.survey, binOf)
+		if !s.adoptedGraces {
+			want.OnlySpeeds = tally.NeedsOnlySpeeds
+		}
 		for want.From = own.From; want.From < end && err == nil; want.From = want.To {
 			want.To = min(end, past.HourOf(want.From)+past.Hour)
 			err = s.read(ctx, l, want, tally.Add)

@@ -170,7 +170,7 @@ func (h *questionHandlers) keepBackfilling() {
 		}
 		rank, _ := inspect(h.backend, func(node.Now) int {
 			if revision != h.backend.QueriesRevision() {
-				queries, revision = h.backend.backfilled(), h.backend.QueriesRevision()
+				queries, revision = h.backend.queriesWhere(func(q *view.Query) bool { return q.BackfillFrom != 0 }), h.backend.QueriesRevision()
 			}
 			return h.backend.rank(h.history.name)
 		})
@@ -183,7 +183,8 @@ func (h *questionHandlers) keepBackfilling() {
 	}
 }
 
-// keepArchiveTidy compacts and expires the archive. Each gateway leaves that for longer than the one before it, so the first that is up does it.
+// keepArchiveTidy compacts and expires the archive, and mends history from it.
+// Each gateway leaves that for longer than the one before it, so the first that is up does it.
 func (h *questionHandlers) keepArchiveTidy() {
 	const every, stagger = time.Minute, 1200
 	var tidied reading.Second
@@ -200,10 +201,19 @@ func (h *questionHandlers) keepArchiveTidy() {
 		}
 		tidied = hour
 		imports := s.Archive.Imports().Compact(ctx, time.Unix(int64(hour), 0).Add(-every), time.Time{})
-		if err := errors.Join(s.Archive.Expire(ctx, hour, state.Days), s.Archive.Compact(ctx, hour), imports); err != nil && ctx.Err() == nil {
-			h.history.log.Error("cannot compact the archive", "error", err)
+		if err := errors.Join(s.Archive.Expire(ctx, hour, state.Days), s.Archive.Compact(ctx, hour), imports, h.mend(ctx, s)); err != nil && ctx.Err() == nil {
+			h.history.log.Error("cannot tidy the archive", "error", err)
 		}
 	}
+}
+
+func (h *questionHandlers) mend(ctx context.Context, s *ask.Source) error {
+	kept, _, err := h.history.open()
+	queries, other := inspect(h.backend, func(node.Now) []*view.Query { return h.backend.queriesWhere((*view.Query).KeepsHistory) })
+	if err := cmp.Or(err, other); err != nil {
+		return err
+	}
+	return s.Mend(ctx, kept, queries)
 }
 
 // sleep reports false if the context ends first.
@@ -239,9 +249,9 @@ func (b *backend) rank(gateway string) (rank int) {
 	return rank
 }
 
-func (b *backend) backfilled() (queries []*view.Query) {
+func (b *backend) queriesWhere(wanted func(*view.Query) bool) (queries []*view.Query) {
 	for _, q := range b.Queries() {
-		if q.BackfillFrom != 0 {
+		if wanted(&q.Query) {
 			queries = append(queries, &q.Query)
 		}
 	}

@@ -261,3 +261,14 @@ func TestDaysExpireByTheClockAndTheStoreTogether(t *testing.T) {
 		}
 	}
 }
+
+// The sample was written by the first version that had an archive. Every later one must read it.
+func TestAFileOfTheFirstFormatCanBeRead(t *testing.T) {
+	f := newFixture(t)
+	b := f.block(midnight, midnight+900, 50)
+	b.Notes = []past.Note{{From: midnight, To: midnight + 2, Fact: past.Fact{Kind: past.Refused, Cell: 1, Delay: 2, Part: 0.25, Group: 7, Class: reading.Bus, Readings: 4, Saved: 5}}}
+	f.Store = store.Folder("testdata")
+	if got, notes, _ := f.readAll(firstHour); !same(got, f.given) || !slices.Equal(notes, b.Notes) {
+		t.Errorf("got %d of %d readings, and %v", len(got), len(f.given), notes)
+	}
+}

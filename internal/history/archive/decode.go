@@ -20,22 +20,46 @@ type decoder struct {
 	seconds []int64
 	columns [6][]int32 // the other fields of a record
 	rows    past.Rows
+	speeds  []reading.Speed
 	cells   []past.Cell
 }
 
 var decoders = sync.Pool{New: func() any { return new(decoder) }}
 
-// decode returns the cells of a row group, given its bytes. They are valid until the next call.
-func (d *decoder) decode(g *grid.Grid, hour reading.Second, group *rowGroup, data []byte) (_ []past.Cell, err error) {
+// decodeColumns decodes a row group's speeds, and the other columns too if all is set.
+func (d *decoder) decodeColumns(group *rowGroup, data []byte, all bool) (err error) {
 	if xxhash.Sum64(data) != group.Checksum {
-		return nil, damaged("a row group does not match its checksum")
+		return damaged("a row group does not match its checksum")
 	}
-	d.seconds, data, err = decodeColumn(d.seconds, data, group.Rows, parquet.DeltaBinaryPacked.DecodeInt64)
+	d.seconds, data, err = decodeColumn(d.seconds, data, group.Rows, all, parquet.DeltaBinaryPacked.DecodeInt64)
 	for i := 0; i < len(d.columns) && err == nil; i++ {
-		d.columns[i], data, err = decodeColumn(d.columns[i], data, group.Rows, parquet.DeltaBinaryPacked.DecodeInt32)
+		d.columns[i], data, err = decodeColumn(d.columns[i], data, group.Rows, all || i == speedsColumn, parquet.DeltaBinaryPacked.DecodeInt32)
 	}
 	if err != nil {
-		return nil, damaged("%v", err)
+		return damaged("%v", err)
+	}
+	return nil
+}
+
+const speedsColumn = 2
+
+// decodeSpeeds is decode for a row group of one cell, of which only the speeds are wanted.
+func (d *decoder) decodeSpeeds(group *rowGroup, data []byte) ([]past.Cell, error) {
+	if err := d.decodeColumns(group, data, false); err != nil {
+		return nil, err
+	}
+	speeds := slices.Grow(d.speeds[:0], group.Rows)[:group.Rows]
+	for i, speed := range d.columns[speedsColumn][:len(speeds)] {
+		speeds[i] = reading.Speed(speed)
+	}
+	d.speeds = speeds
+	return []past.Cell{{Cell: group.First, Speeds: speeds}}, nil
+}
+
+// decode returns the cells of a row group, given its bytes. They are valid until the next call.
+func (d *decoder) decode(g *grid.Grid, hour reading.Second, group *rowGroup, data []byte) ([]past.Cell, error) {
+	if err := d.decodeColumns(group, data, true); err != nil {
+		return nil, err
 	}
 	lons, lats, speeds, headings, classes, delays := d.columns[0], d.columns[1], d.columns[2], d.columns[3], d.columns[4], d.columns[5]
 	d.rows, d.cells = slices.Grow(d.rows[:0], group.Rows)[:group.Rows], d.cells[:0]
@@ -56,20 +80,22 @@ func (d *decoder) decode(g *grid.Grid, hour reading.Second, group *rowGroup, dat
 	return d.cells, nil
 }
 
-// decodeColumn decodes the pages with which data begins until it has so many values, and returns the bytes after them.
-func decodeColumn[T any](values []T, data []byte, rows int, decode func([]T, []byte) ([]T, error)) (_ []T, rest []byte, _ error) {
-	for values = slices.Grow(values[:0], rows); len(values) < rows; {
+// decodeColumn decodes or skips the pages of so many rows with which data begins, and returns the bytes after them.
+func decodeColumn[T any](values []T, data []byte, rows int, wanted bool, decode func([]T, []byte) ([]T, error)) (_ []T, rest []byte, _ error) {
+	for values = slices.Grow(values[:0], rows); rows > 0; {
 		var header format.PageHeader
 		r := new(thrift.CompactProtocol).NewReaderFromBytes(data)
 		if err := thrift.NewDecoder(r).Decode(&header); err != nil {
 			return nil, nil, err
 		}
-		data = data[r.BytesRead():]
-		page, err := decode(values[len(values):], data[:header.CompressedPageSize])
-		if err != nil {
-			return nil, nil, err
+		if data = data[r.BytesRead():]; wanted {
+			page, err := decode(values[len(values):], data[:header.CompressedPageSize])
+			if err != nil {
+				return nil, nil, err
+			}
+			values = append(values, page...)
 		}
-		values, data = append(values, page...), data[header.CompressedPageSize:]
+		rows, data = rows-int(header.DataPageHeaderV2.V.NumValues), data[header.CompressedPageSize:]
 	}
 	return values, data, nil
 }

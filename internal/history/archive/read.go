@@ -16,6 +16,8 @@ type Want struct {
 	past.Extent
 	Cells []grid.Cell         // in order; nil for all
 	Near  func(grid.Box) bool // whether any reading in a box may be needed; nil if all may
+	// OnlySpeeds, if set, reports whether the speeds will do for all of a cell's readings in an extent.
+	OnlySpeeds func(past.Extent, grid.Cell) bool
 }
 
 func (w *Want) hasAnyCell(first, last grid.Cell) bool {
@@ -125,7 +127,12 @@ func (a *Archive) read(ctx context.Context, f file, want *Want, take func(*past.
 			}
 		}
 		for _, g := range groups[:n] {
-			cells, err := d.decode(&a.City.Grid, past.HourOf(f.From), &g, data[g.Offset-start:][:g.Size])
+			var cells []past.Cell
+			if own := data[g.Offset-start:][:g.Size]; g.First == g.Last && want.Extent == f.Extent && want.OnlySpeeds != nil && want.OnlySpeeds(f.Extent, g.First) {
+				cells, err = d.decodeSpeeds(&g, own)
+			} else {
+				cells, err = d.decode(&a.City.Grid, past.HourOf(f.From), &g, own)
+			}
 			if err != nil {
 				return err
 			}

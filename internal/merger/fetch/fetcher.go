@@ -134,6 +134,9 @@ func (f *Fetcher) Crossed(id city.StationID, station string, bytes int) {
 	}
 }
 
+// Newest returns the last second that a group has delivered, or 0.
+func (f *Fetcher) Newest(id city.StationID) reading.Second { return f.group(id).newest }
+
 // Silent reports whether a group that should be delivering is not.
 func (f *Fetcher) Silent(now node.Now, id city.StationID) bool {
 	g := f.groups[id]

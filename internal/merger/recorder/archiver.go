@@ -185,6 +185,7 @@ func (a *Archiver) check() {
 }
 
 // read gets a piece's block. It does without a frame only after the retention, and when every station that could have it says that it has not.
+// The home's own seals must show that the retention has passed, since stations also lack the frames that are yet to be made.
 func (a *Archiver) read(now node.Now, p *piece) {
 	p.busy, p.readAt = true, now.Mono
 	a.Source.Read(now, source.Request{Extent: p.Extent, Priority: fetch.Bulk, Patience: readPatience}, func(now node.Now, r source.Result) {
@@ -195,7 +196,7 @@ func (a *Archiver) read(now node.Now, p *piece) {
 		switch {
 		case r.Complete():
 			p.block = r.Block
-		case p.lostAt != 0 && a.newest >= max(p.lostAt+sureLoss, p.To+a.View.City.Schedule.Retention()):
+		case p.lostAt != 0 && a.newest >= p.lostAt+sureLoss && min(a.newest, a.Source.Fetcher.Newest(p.Home)) >= p.To+a.View.City.Schedule.Retention():
 			a.Log.Error("no station has some frames, so the archive records them as missing", "station", p.Home, "from", p.From, "to", p.To)
 			p.block = r.Block
 		default:

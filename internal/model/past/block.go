@@ -47,6 +47,8 @@ type Block struct {
 type Cell struct {
 	Cell grid.Cell
 	Rows Rows
+	// Speeds stand for further rows, if their reader has said that nothing else of them matters.
+	Speeds []reading.Speed `cbor:"-"`
 }
 
 // A Row is a reading without its vehicle.
@@ -115,7 +117,7 @@ func Blocks(c *city.City, from, to reading.Second, readings []reading.Reading) [
 	}
 	for _, cell := range slices.Sorted(maps.Keys(byCell)) {
 		i, _ := c.Index(c.Home(cell))
-		blocks[i].Cells = append(blocks[i].Cells, Cell{cell, *byCell[cell]})
+		blocks[i].Cells = append(blocks[i].Cells, Cell{Cell: cell, Rows: *byCell[cell]})
 	}
 	return blocks
 }

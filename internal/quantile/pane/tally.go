@@ -117,6 +117,9 @@ type Tally[B comparable] struct {
 	// The number of the bin of each due second of an hour, by the grace's delay.
 	hour    reading.Second
 	numbers map[uint16]*[past.Hour]int32
+
+	checked past.Extent // the last that NeedsOnlySpeeds was asked about
+	oneBin  bool
 }
 
 type sumKey struct{ query, bin int32 }
@@ -138,10 +141,7 @@ func (t *Tally[B]) Add(b *past.Block) {
 	if home == nil {
 		return
 	}
-	if hour := past.HourOf(b.From); hour != t.hour {
-		t.hour = hour
-		clear(t.numbers)
-	}
+	t.goTo(past.HourOf(b.From))
 	for i := range b.Notes {
 		t.addNote(b, home, &b.Notes[i])
 	}
@@ -149,6 +149,7 @@ func (t *Tally[B]) Add(b *past.Block) {
 	defer sorter.release()
 	for _, c := range b.Cells {
 		if _, needed := slices.BinarySearch(home.cells, c.Cell); needed {
+			t.addSpeeds(b, home, c)
 			sorter.rows = t.choose(sorter.rows[:0], b, c, home.bounds)
 			sorter.makeShares(c.Cell, len(t.bins))
 		}
@@ -159,6 +160,55 @@ func (t *Tally[B]) Add(b *past.Block) {
 				t.sum(home.queries[i], int32(bin)).Add(Sum{Panes: []sketch.Pane{p}})
 			}
 		}
+	}
+}
+
+// NeedsOnlySpeeds reports whether all of a cell's readings in an extent are in one bin, and each query tells them apart by speed alone.
+// That is so for most of a large area, and saves nearly all the work.
+func (t *Tally[B]) NeedsOnlySpeeds(e past.Extent, cell grid.Cell) bool {
+	for _, i := range t.survey.homes[e.Home].queries {
+		if q := t.survey.queries[i]; q.Cover.Touches(cell) && (!q.Cover.Holds(cell) || q.course != nil || q.Filter.ReadsAttributes()) {
+			return false
+		}
+	}
+	if e != t.checked {
+		t.goTo(past.HourOf(e.From))
+		t.checked, t.oneBin = e, true
+		for _, g := range t.survey.times.All() {
+			for due, first := e.From, t.binAt(e.From, 0); due < e.To && t.oneBin; due++ {
+				t.oneBin = t.binAt(due, g.Delay) == first
+			}
+		}
+	}
+	return t.oneBin
+}
+
+func (t *Tally[B]) addSpeeds(b *past.Block, home *surveyedHome, c past.Cell) {
+	if len(c.Speeds) == 0 {
+		return
+	}
+	for _, i := range home.queries {
+		if q, bin := t.survey.queries[i], t.binAt(b.From, 0); bin != unselected && q.Cover.Holds(c.Cell) {
+			t.sum(i, bin).Add(Sum{Panes: []sketch.Pane{q.paneOfSpeeds(c.Speeds)}})
+		}
+	}
+}
+
+// paneOfSpeeds takes them in any order.
+func (q *Query) paneOfSpeeds(speeds []reading.Speed) sketch.Pane {
+	g := GetCollector()
+	defer g.Release()
+	if least := q.Filter.MinSpeed; least > 0 {
+		speeds = slices.DeleteFunc(slices.Clone(speeds), func(s reading.Speed) bool { return s < least })
+	}
+	g.builder.AddUnsorted(speeds)
+	return g.Pane(q.Epsilon, q.Filter.Weight)
+}
+
+func (t *Tally[B]) goTo(hour reading.Second) {
+	if hour != t.hour {
+		t.hour = hour
+		clear(t.numbers)
 	}
 }
 
