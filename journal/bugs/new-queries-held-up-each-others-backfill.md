@@ -79,10 +79,12 @@ Eight stations and 5,000 readings a second shared three cores with another clust
 |---|---|---|---|
 | 20 of 600 s: the slowest | 3.7 to 5.0 s | 4.1 to 5.6 s, twice with some `incomplete` | 1.2 to 3.2 s |
 | CPU of all mergers and stations | | 5.4 to 6.3 s | 2.6 to 3.0 s |
-| 640 of 10 to 600 s: how many were late | 256 to 350 | 9 to 80 | LATE |
-| the slowest | 3.6 to 4.8 s | 2.2 to 2.5 s | SLOW |
+| 640 of 10 to 600 s: how many were late | 236 to 350 | 9 to 194 | 85 to 393 |
+| the slowest | 3.6 to 4.8 s | 2.2 to 3.4 s | 2.6 to 4.2 s |
+| CPU | 8.0 to 9.0 s | 8.2 to 8.5 s | 8.2 to 9.2 s |
 
-Sharing a scan at twice as many bytes was no better: 2.0 to 5.6 s. What remains is the work of reading the past once, which takes as long as the cores need.
+Sharing a scan at twice as many bytes was no better: 2.0 to 5.6 s. The 640 gained little that the noise does not hide: they need over 8 core-seconds within 4 s.
+That is a [limit](../../docs/overload.md), and was not measured with cores to spare.
 A limit on the rate of new queries was not tried: it would refuse what can be served late.
 
 **Cost.** While a long window is being read, newer queries get half of the scan. A few queries that start a scan read all their stations' readings, and not only their own panes.
