@@ -120,6 +120,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [An independent check](independent-check.md) | Real processes were held to the promises of 0.8.0, with Raft and with pairs. Every run, and what broke. |
 | [An independent reading](code-reading.md) | Bugs that random faults seldom reach. The size of the code, and its mechanisms. |
 | [Did any check get weaker?](checks-reviewed.md) | Not those of Raft, but pairs were held to fewer than they could pass. |
+| [The tests of the Raft core, ported](ported-tests.md) | Each old test, and its successor or why it has none. The port found seven bugs. |
 | [Tried by someone new](newcomer.md) | Five tasks from the documents alone. What had been tried only on the demo stumbled on a second city. |
 | [Scaling out](scaling-out.md) | What broke on the way to many machines. |
 | [Against Kafka, Flink and ClickHouse](peers.md) | A rival that is tuned with our own ideas takes fewer cores than Gridline. |

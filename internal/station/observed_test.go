@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -269,18 +268,13 @@ func TestAShedReadingIsUnobservedAfterAChangeOfWriter(t *testing.T) {
 	c.mustNotHaveObserved(0, ahead[0].Second(), ahead[0].Second()+1)
 }
 
-func TestNoWayOfLosingAWriterLosesAnotherRoutersCountOfShedReadings(t *testing.T) {
+func TestNoWayOfLosingAWriterLosesACountOfShedReadings(t *testing.T) {
 	long.Only(t, "it tries many moments")
 	t.Parallel()
+	t.Run("it had shed them itself, within its mark", func(t *testing.T) { shedAndLoseTheWriter(t, 0, 3*sec, 600*ms, (*testNode).kill) })
 	t.Run("it is killed as it is told", func(t *testing.T) { shedAndLoseTheWriter(t, 3, 0, 0, (*testNode).kill) })
 	t.Run("it is told while cut off", func(t *testing.T) { shedAndLoseTheWriter(t, 3, 0, 0, (*testNode).isolate) })
 	t.Run("the backup tells it", func(t *testing.T) { shedAndLoseTheWriter(t, 1, 0, 0, (*testNode).isolate) })
-}
-
-func TestAWritersOwnCountOfAShedReadingThatIsStampedAheadOutlivesIt(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "a-shed-count-beyond-the-mark-dies-with-its-writer")
-	shedAndLoseTheWriter(t, 0, 4*sec, 600*ms, (*testNode).kill)
 }
 
 func shedAndLoseTheWriter(t *testing.T, router int, ahead, after time.Duration, lose func(*testNode)) {

@@ -204,3 +204,23 @@ func TestHistoryAndRepairTakeOnlyWhatLiveTrafficLeavesOfANarrowUplink(t *testing
 		})
 	}
 }
+
+// A backup that refused what its writer may send would hold the group up.
+func TestAPairTakesAWholeCitysReadingsOfOneSecond(t *testing.T) {
+	long.Only(t, "there are two million")
+	t.Parallel()
+	c, saved := newRing(t, 1), 0
+	home, second := c.nodes[0], c.Second()
+	for range 100 {
+		home.Do(func(now node.Now) {
+			home.Offer(now, c.lot(20_000, c.Millis()), func(statuses []reading.Status) {
+				saved += len(slices.DeleteFunc(slices.Clone(statuses), func(s reading.Status) bool { return s != reading.Saved }))
+			})
+		})
+		c.Run(10 * ms)
+	}
+	c.Run(2 * sec)
+	if f := c.frames[groupSecond{0, second}]; saved != 2_000_000 || len(f.Shares) == 0 || len(f.Shares[0].Speeds) != saved || !home.writes(0) {
+		t.Errorf("%d are saved, the frame has %d shares, and the station still writes: %v", saved, len(f.Shares), home.writes(0))
+	}
+}

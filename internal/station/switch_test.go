@@ -7,6 +7,7 @@ import (
 	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/disk"
 )
@@ -146,4 +147,19 @@ func TestAReadingFromBeforeTheClusterIsLate(t *testing.T) {
 	t.Parallel()
 	c := newRing(t, 1)
 	c.nodes[3].want(c.lot(1, (c.state.View.Cluster.First-1).Millis()), reading.Late)
+}
+
+func TestARouterWhoseViewIsBehindFollowsAStationThatHasComeBack(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a-router-missed-a-writers-return")
+	c := newRing(t, 1)
+	home := c.nodes[0]
+	c.ask(control.Request{Drain: &home.Name})
+	c.Run(20 * sec)
+	behind := c.others(append(c.members(0), home)...)[0]
+	c.Impair(sim.Across(behind.Name, coordinatorName), sim.Conditions{Cut: true})
+	c.ask(control.Request{Undrain: &home.Name})
+	c.await(20*sec, "its return", func() bool { return home.writes(0) })
+	c.Run(6 * sec)
+	behind.want(c.lot(1, c.Millis()), reading.Saved)
 }

@@ -1,14 +1,14 @@
 # Bugs
 
 One file for each bug: how it showed, what caused it, the fix and its cost, and the test that shows it. Most were found by independent reviews of 0.3.0, and some by reviews of the fixes.
-Of these 248, 222 are fixed. The others come first under each heading, and are the [known issues](../../docs/known-issues.md).
+Those that are not marked are fixed. The others are among the [known issues](../../docs/known-issues.md).
 
 ## Lost data
 
-- [A former member's frame for slots that had come back was refused, and the hand-off acknowledged](a-former-members-frames-contradicted-each-other.md) **Partly fixed.**
-- [`replace-group` gives up a log's last saved readings, even if its members return with their disks](replace-group-gives-up-the-last-seconds.md) **Open.**
-- [Saved readings are lost with two of a group's three disks](two-lost-disks-lose-readings.md) **No fix exists.**
-- [Seconds were made void although the log had not forked](good-seconds-were-taken-for-a-fork.md) **Partly fixed.**
+- [A former member's frame for slots that had come back was refused, and the hand-off acknowledged](a-former-members-frames-contradicted-each-other.md)
+- [`replace-group` gives up a log's last saved readings, even if its members return with their disks](replace-group-gives-up-the-last-seconds.md)
+- [Saved readings are lost with two of a group's three disks](two-lost-disks-lose-readings.md) **A limit.**
+- [Seconds were made void although the log had not forked](good-seconds-were-taken-for-a-fork.md)
 - [After a burst over a token's rate, every reading was late for long after](a-burst-made-everything-late.md)
 - [A witness with a damaged file answered with an earlier record](a-damaged-witness-went-back.md)
 - [A fork of a dropped log made the seconds of all earlier logs void](a-dropped-fork-voided-earlier-logs.md)
@@ -46,15 +46,15 @@ Of these 248, 222 are fixed. The others come first under each heading, and are t
 
 ## Wrong answer
 
-- [A copy of a machine was taken for a restart, and a successor began while the original still saved readings](a-copied-machine-was-taken-for-a-restart.md) **Partly fixed.**
-- [After a false `--earlier-stopped`, answers lacked the old log's readings for good](a-false-word-leaves-two-logs.md) **Partly fixed.**
-- [A new log claimed slots that a destination still had, if the coordinators had lost the transfer](a-forgotten-transfer-is-not-waited-for.md) **Partly fixed.**
-- [A new log began inside the old one's seconds, because the clocks were behind](a-new-log-began-by-clocks-that-were-behind.md) **Partly fixed.**
-- [Copies of two members' folders, started beside their cut-off originals, fork the log](copies-of-two-members-fork-a-log.md) **Partly fixed.**
-- [A group on three old copies sealed seconds again, although running nodes had seen them sealed](old-copies-beside-nodes-that-knew-better.md) **Partly fixed.**
-- [Old copies were not found out if their log was lost before the coordinators had saved its jump](a-lost-log-took-its-jump-with-it.md) **Partly fixed.**
-- [Originals that were started again mixed the two sides of a fork](rebooted-originals-mixed-two-logs.md) **Partly fixed.**
-- [After a snapshot is restored without notice, answers lack the readings that were saved since](snapshot-looks-like-a-power-cut.md) **No fix exists.**
+- [A copy of a machine was taken for a restart, and a successor began while the original still saved readings](a-copied-machine-was-taken-for-a-restart.md)
+- [After a false `--earlier-stopped`, answers lacked the old log's readings for good](a-false-word-leaves-two-logs.md)
+- [A new log claimed slots that a destination still had, if the coordinators had lost the transfer](a-forgotten-transfer-is-not-waited-for.md)
+- [A new log began inside the old one's seconds, because the clocks were behind](a-new-log-began-by-clocks-that-were-behind.md) **A limit.**
+- [Copies of two members' folders, started beside their cut-off originals, fork the log](copies-of-two-members-fork-a-log.md)
+- [A group on three old copies sealed seconds again, although running nodes had seen them sealed](old-copies-beside-nodes-that-knew-better.md) **A limit.**
+- [Old copies were not found out if their log was lost before the coordinators had saved its jump](a-lost-log-took-its-jump-with-it.md) **A limit.**
+- [Originals that were started again mixed the two sides of a fork](rebooted-originals-mixed-two-logs.md)
+- [After a snapshot is restored without notice, answers lack the readings that were saved since](snapshot-looks-like-a-power-cut.md) **A limit.**
 - [A destination that had missed a whole log of a home claimed slots in that log's seconds](a-destination-claimed-a-log-that-it-missed.md)
 - [A follower did not report the last entries of a brief fork](a-follower-kept-quiet-about-a-brief-fork.md)
 - [After `resume-coordinators`, one leader gave leases on a log that another had replaced](a-forced-leader-gave-leases-beside-another.md)
@@ -133,11 +133,11 @@ Of these 248, 222 are fixed. The others come first under each heading, and are t
 
 ## Security
 
-- [A stolen member could stop an honest station with a malformed log entry](a-malformed-entry-stops-a-station.md) **Partly fixed.**
-- [A stolen member could stop its group for good, and have the future made void](a-stolen-member-sealed-far-ahead.md) **Partly fixed.**
-- [One stolen member can make the whole city's history void, or fill its group's row](a-stolen-member-recalled-a-false-row.md) **Partly fixed.**
-- [A stolen station that has once had slots of a home can hold up that home's next log](stolen-destination-holds-up-its-home.md) **Partly fixed.**
-- [A stolen station is still believed about groups that it has left](stolen-former-member-is-believed.md) **Partly fixed.**
+- [A stolen member could stop an honest station with a malformed log entry](a-malformed-entry-stops-a-station.md)
+- [A stolen member could stop its group for good, and have the future made void](a-stolen-member-sealed-far-ahead.md)
+- [One stolen member can make the whole city's history void, or fill its group's row](a-stolen-member-recalled-a-false-row.md)
+- [A stolen station that has once had slots of a home can hold up that home's next log](stolen-destination-holds-up-its-home.md)
+- [A stolen station is still believed about groups that it has left](stolen-former-member-is-believed.md)
 - [`/v1/cells` showed a lone vehicle to a token that cannot ask](cells-show-a-lone-vehicle.md)
 - [A compaction wrote back the bins that `history rm` had removed](compaction-revives-removed-history.md)
 - [An id such as `=1+1` was written to CSV as it is](formulas-in-csv.md)
@@ -162,6 +162,8 @@ Of these 248, 222 are fixed. The others come first under each heading, and are t
 
 ## Hang
 
+- [A router that was cut off from the coordinators missed a writer's return](a-router-missed-a-writers-return.md) **Open.**
+- [One machine's clock dated an epoch an hour ahead](one-machines-clock-dated-an-epoch.md) **Open.**
 - [A change of the witnesses that could not end stopped all changes of queries](a-change-of-witnesses-never-ended.md)
 - [Changing a query left windows with neither an answer nor a gap](a-change-skipped-windows.md)
 - [The drain of a station whose log had gone on beyond a cut waited until its frames expired](a-drain-waited-for-disputed-frames.md)
@@ -199,14 +201,16 @@ Of these 248, 222 are fixed. The others come first under each heading, and are t
 
 ## Late answers
 
+- [A writer that heard nothing kept its place](a-deaf-writer-kept-its-place.md) **Open.**
+- [A writer took more than its uplink carries](a-writer-took-more-than-its-uplink-carries.md) **Open.**
 - [A new query had no answer for as long as many others kept coming](new-queries-held-up-each-others-backfill.md)
 - [An overload went on after its peak had ended](an-overload-outlasted-its-cause.md)
 - [A leader whose uplink was full lost its lead](a-full-uplink-deposed-its-leader.md)
-- [Beside a dead member, a group whose uplink was full could save nothing for over 15 s](a-full-uplink-beside-a-dead-member.md) **Partly fixed.**
-- [After a reboot beside a dead member, saving resumed in 18 to 20 s and not in 15](a-reboot-delayed-a-successor.md) **Partly fixed.**
-- [Frames are not copied from a substitute that left its group before the upgrade](a-substitute-from-before-the-upgrade-is-a-stranger.md) **Partly fixed.**
-- [A centre that starts while every station is down gives no gaps until one reports](no-gaps-until-a-station-reports.md) **No fix exists.**
-- [A query that was dated ahead had no windows until that time came](queries-dated-ahead-stay-so.md) **Partly fixed.**
+- [Beside a dead member, a group whose uplink was full could save nothing for over 15 s](a-full-uplink-beside-a-dead-member.md)
+- [After a reboot beside a dead member, saving resumed in 18 to 20 s and not in 15](a-reboot-delayed-a-successor.md)
+- [Frames are not copied from a substitute that left its group before the upgrade](a-substitute-from-before-the-upgrade-is-a-stranger.md) **A limit.**
+- [A centre that starts while every station is down gives no gaps until one reports](no-gaps-until-a-station-reports.md) **A limit.**
+- [A query that was dated ahead had no windows until that time came](queries-dated-ahead-stay-so.md) **A limit.**
 - [Draining all of a group's stations made answers late or incomplete](a-drain-made-answers-late.md)
 - [A slot transfer that the plan dropped at once made an answer a second late](a-dropped-destination-delayed-an-answer.md)
 - [A flood of JSON made answers late or `incomplete`](a-flood-of-json-delays-answers.md)
@@ -232,7 +236,7 @@ Of these 248, 222 are fixed. The others come first under each heading, and are t
 
 ## Misleading output
 
-- [Old copies can call a saved reading late, if only a grantor knows better and it stays silent](a-silent-grantor-is-waited-for-only-briefly.md) **Open.**
+- [Old copies can call a saved reading late, if only a grantor knows better and it stays silent](a-silent-grantor-is-waited-for-only-briefly.md) **A limit.**
 - [A merger refused the frames that it had asked a former member for](a-former-members-reply-was-refused.md)
 - [`observed` was too low for one second, 10 s after all faults had healed](a-healthy-router-was-taken-to-be-held-up.md)
 - [A heavy query over a lost group got gaps for lack of CPU on an idle merger](a-lost-group-looked-like-a-lack-of-cpu.md)

@@ -1,6 +1,6 @@
 # A copy of a machine was taken for a restart, and a successor began while the original still saved readings
 
-Partly fixed. Wrong answer.
+Fixed. Wrong answer.
 
 **How it showed.** Two members were cut off, and a copy of one's machine was started with its name and address. A successor began with no command. The old pair acknowledged 800 more readings, whose answer was `empty`.
 An independent review of the first repair got the same answer with a copy of one grantor's machine, which made up the majority for `replace-group`.
@@ -24,4 +24,6 @@ The originals cannot tell the third run from the first, and nobody else can tell
 
 **Test.** `TestThePromisesHoldInRareCases/a-machine-is-copied` in internal/lab/sim; `TestAnOperatorsWordGivesASuccessorToALogWhoseMemberHasRebooted` and `TestASuccessorBesideARebootedMemberBeginsWhenTheLeasesAreOver` in internal/coordinator;
 `TestAGrantorThatMayBeACopyDoesNotMakeUpAMajority` there; `TestThePromisesHoldInRareCases/the-city-reboots-but-one` for the cost; `TestTheSecondsOfAForkedLogAreIncompleteOnceTheCutHeals`, `...IfItsOriginalsReportToDifferentLeaders`, `...IfTheLeaderFailsAsItStopsAnOriginal`, `...IfItsMembersHaveRestartedSince`, `TestTheSecondsOfABriefForkAreIncompleteOnceTheCutHeals` and `TestTheSecondsOfALogThatForkedWithoutCoordinatorsAreIncompleteOnceTheCutHeals` in internal/lab/sim.
-`TestNoAnswerLacksReadingsWhenTheMachinesOfTwoCutOffMembersAreCopied` in internal/lab/sim is expected to fail.
+`TestNoAnswerLacksReadingsWhenTheMachinesOfTwoCutOffMembersAreCopied` in internal/lab/sim was expected to fail.
+
+**Closed** by [pairs](../../docs/replication.md). A copy is another process, and has no vote. `TestNoAnswerIsWrongWhileTheOriginalsOfCopiedMembersGoOnBeyondACut` shows that. [What became of the earlier tests](../ported-tests.md).

@@ -1,6 +1,6 @@
 # After a false `--earlier-stopped`, answers lacked the old log's readings for good
 
-Partly fixed. Wrong answer.
+Fixed. Wrong answer.
 
 **How it showed.** Two members and half of the grantors were cut off, and an operator said that they had stopped. Both logs saved readings. Answers were `ok` with those of one, also after the cut had healed.
 
@@ -15,4 +15,6 @@ No fix exists for the answers that are given while the cut lasts: [neither side 
 
 **Test.** `TestTheSecondsThatTwoLogsHaveUsedAreIncompleteOnceTheCutHeals`, `...OnceTheOldMembersRestart`, `...IfTheOldMembersLosePowerAtOnce` and `...IfTheOldMembersRestartBeforeTheyReport` in internal/lab/sim; `TestAStandingQueryForgetsTheSecondsThatTwoLogsTurnOutToHaveUsed` and `TestAnOwnerTakesNoDisputedSecond...` in internal/merger;
 `TestBinsThatWereRecordedWhileTwoLogsRanAreMissing` in internal/history.
-`TestNoAnswerLacksReadingsWhileALogGoesOnAfterAFalseWord` in internal/lab/sim is expected to fail.
+`TestNoAnswerLacksReadingsWhileALogGoesOnAfterAFalseWord` in internal/lab/sim was expected to fail.
+
+**Closed** by [pairs](../../docs/replication.md). The command is gone, and the next epoch begins past all that the old one was granted. `TestNoAnswerIsWrongWhenHalfOfTheStationsGoOnBeyondACut` shows that. [What became of the earlier tests](../ported-tests.md).

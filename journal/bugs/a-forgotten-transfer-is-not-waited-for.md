@@ -1,6 +1,6 @@
 # A new log claimed slots that a destination still had, if the coordinators had lost the transfer
 
-Partly fixed. Wrong answer.
+Fixed. Wrong answer.
 
 **How it showed.** By reading, in an independent review, and then in tests. The coordinators' store is put back to before a home's first transfer to some group, and the home then needs a new log. That log does not wait for the destination. If the destination has not heard of this, it saves readings in slots that the home's frames claim, and complete answers lack them.
 
@@ -62,7 +62,9 @@ For two leaders, `TestALeaderThatLacksACoordinatorGivesNoLeaseOnTransferredSlots
 with `TestAForcedLeaderStartsNoSuccessorWithinAnothersLeasesOnTransferredSlots`, `TestAForcedLeadersDelaysDoNotAddUp` and `TestALeaderThatIsCutOffFromMostStationsGivesNoLeaseOnTransferredSlots`.
 Also `TestATermSaysWhetherItLacksACoordinator`, `TestAForgottenDestinationSavesNothingInANewLogsSecondsBesideALeaderOfTwo`, `TestALogThatIsLostUnderAForcedLeaderIsReplaced` and `TestASuccessorUnderAForcedLeaderIsOnlyLate`.
 These check the coordinators' rules and the destination's apart. None runs two leaders and a forgotten destination together.
-`TestAForgottenDestinationSavesNothingInANewLogsSecondsWhileTwoCoordinatorsLead` in internal/station is expected to fail. It is given the new log's start, so no change to the coordinators can make it pass.
+`TestAForgottenDestinationSavesNothingInANewLogsSecondsWhileTwoCoordinatorsLead` in internal/station was expected to fail. It is given the new log's start, so no change to the coordinators can make it pass.
 `TestOneOfTwoLeadersTakesCareWhenCopiesOfAllMembersLeadBeyondACut` in internal/coordinator/etcd was the coordinators' half, with two real leaders.
 
 **Since.** In [0.8.0](../three-or-five.md) the store forgets a transfer only with two bad disks, and no leader is forced. The rules for a leader that is forced, lacks a coordinator or hears few stations went, with their tests. What is left takes old copies of most coordinators, started beside their originals.
+
+**Closed** by [pairs](../../docs/replication.md). A loan is of named seconds within the home's mark. `TestASlotHasOneOwnerWhenItsHomeStartsAgainWithoutACutOffBorrower` shows that. [What became of the earlier tests](../ported-tests.md).

@@ -1,6 +1,6 @@
 # Beside a dead member, a group whose uplink was full could save nothing for over 15 s
 
-Partly fixed. Late answers.
+Fixed. Late answers.
 
 **How it showed.** In seeds 8840037, 7001090 and 2250190 of the simulation. In each, a surge or a catch-up filled the uplink of one of the two members that were left.
 
@@ -30,5 +30,7 @@ Above that the bug remained: with 35%, 64% and 84% of the uplink used, 8, 35 and
 
 **Test.** `TestThePromisesHoldWhileAMemberIsDeadAndAnotherIsOfferedTwiceItsUplink` and `TestAFloodedUplinkRarelyDelaysASuccessor` in internal/lab/sim, with the long set's seeds. `TestALeaderTakesNoMoreOfABurstThanItsUplinkSoonCarries` and `TestASuccessorsLeaderOutlastsAShortSilenceOfItsOtherVoterAndReportsIt` in internal/station,
 with `TestLookupsGetNoReplyWhileASuccessorsOtherVoterWaitsForAFullUplink` and `TestAnUnansweredOfferIsRepeatedOnlyOnceASecondOnAFullUplink`. `TestALogIsStoppedWhileItsLeaderWaitsForItsOnlyOtherVoter` in internal/coordinator.
-`TestSavingResumesInTimeWhileAMemberIsDeadAndAnotherIsOfferedEightTimesItsUplink` in internal/lab/sim is expected to fail.
+`TestSavingResumesInTimeWhileAMemberIsDeadAndAnotherIsOfferedEightTimesItsUplink` in internal/lab/sim was expected to fail.
 `TestAStationWithAnIdleUplinkAnswersLookupsWhileASuccessorsOtherVoterHasASlowLink` in internal/station and `TestAStationWithAThirdOfItsUplinkFreeAnswersLookupsWhileASuccessorsOtherVoterHasASlowLink` show the case of a slow voter.
+
+**Closed** by [pairs](../../docs/replication.md). Nobody is elected or catches up, and none of 1,000 seeds misses the limit. `TestSavingResumesInTimeWhileAMemberIsDeadAndAnotherIsOfferedEightTimesItsUplink` shows that. [What became of the earlier tests](../ported-tests.md).

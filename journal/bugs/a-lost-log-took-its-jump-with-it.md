@@ -1,6 +1,6 @@
 # Old copies were not found out if their log was lost before the coordinators had saved its jump
 
-Partly fixed. Wrong answer.
+A limit. Wrong answer.
 
 **How it showed.** In the simulation. A group started from [old copies](old-copies-beside-nodes-that-knew-better.md) while the coordinators were down and the mergers cut off. Two or three of its disks were then emptied. The seconds that it had sealed again never became void.
 
@@ -18,4 +18,6 @@ It also missed [three other forms](old-copies-beside-nodes-that-knew-better.md).
 **Cost.** A stolen member can name false jumps when the others are down or the log is replaced, but only of seconds since the record.
 
 **Test.** `TestSilentMergersShowOldCopiesOfWhichOnlyOneMemberIsLeft`, `TestNothingIsVoidIfALostLogWasSeenToItsEnd` and `TestNothingIsVoidIfALostLogWasSeenOnlyByItsWitnesses` in internal/lab/sim.
-`TestSilentMergersShowOldCopiesWhoseLogIsLostBeforeTheCoordinatorsReturn` there is expected to fail.
+`TestSilentMergersShowOldCopiesWhoseLogIsLostBeforeTheCoordinatorsReturn` there was expected to fail.
+
+**Now a limit.** Nodes now wait for a coordinator, and a close from disks asks the record and the mergers. Unmarked old copies of which none of those knows better are outside the [fault model](../../docs/replication.md#the-fault-model). [What became of the earlier tests](../ported-tests.md).

@@ -1,6 +1,6 @@
 # A stolen member could stop an honest station with a malformed log entry
 
-Partly fixed. Security.
+Fixed. Security.
 
 **How it showed.** In the simulation, during [work on `replace-group`](replace-group-gives-up-the-last-seconds.md). An independent review then showed it in a healthy cluster: a stolen leader sent its followers an entry of no known kind, and an honest station stopped, in both seeds that were tried.
 That station also left its other groups, in which the thief had no part. A snapshot did the same, and so did batches that were well formed but needed another dictionary of vehicles.
@@ -32,5 +32,7 @@ Such entries used to stop the station. No cure has been tried. Raft takes entrie
 No format has changed.
 
 **Test.** In internal/lab/sim, `TestAStolenMemberCannotStopAStationWithAMalformedEntry`, `TestAGroupRecoversFromAStolenLeaderWhoseEntriesCannotBeApplied` and `TestNoStationStopsWhateverAStolenMemberSendsInItsLogs`.
-The others are in `check_test.go` of internal/station/replica and internal/station/ledger. In the latter, `TestAStolenLeaderCannotFillAMembersMemoryWithReadings` is expected to fail, and `TestAMemberTakesAWholeCitysReadingsOfOneSecond` fails with the limit on open readings.
-`TestAGroupRecoversFromAStolenLeaderThatSendsTwoVersionsOfAnEntry` in internal/lab/sim is expected to fail too. `TestFollowersTakeTheLargestEntriesThatALeaderMakes` is in internal/station/proposer.
+The others are in `check_test.go` of internal/station/replica and internal/station/ledger. In the latter, `TestAStolenLeaderCannotFillAMembersMemoryWithReadings` was expected to fail, and `TestAMemberTakesAWholeCitysReadingsOfOneSecond` fails with the limit on open readings.
+`TestAGroupRecoversFromAStolenLeaderThatSendsTwoVersionsOfAnEntry` in internal/lab/sim was expected to fail too. `TestFollowersTakeTheLargestEntriesThatALeaderMakes` is in internal/station/proposer.
+
+**Closed** by [pairs](../../docs/replication.md). A backup keeps entries unread, within a quota, and each goes to one backup. `TestAGroupRecoversOnceAStolenWriterThatSendsNonsenseIsGone` shows that. [What became of the earlier tests](../ported-tests.md).

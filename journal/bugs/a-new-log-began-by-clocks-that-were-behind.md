@@ -1,6 +1,6 @@
 # A new log began inside the old one's seconds, because the clocks were behind
 
-Partly fixed. Wrong answer.
+A limit. Wrong answer.
 
 **How it showed.** In an independent review's simulation, two members with right clocks were cut off, and saved readings on their lease. The other stations' clocks stepped back 15 s, and `replace-group` was accepted.
 The new log began inside those seconds, and they were answered `empty`. The same then showed for a log that was lost with its disks, and for a successor beside a dead member and an emptied one.
@@ -45,5 +45,7 @@ A group whose clocks were far ahead can no longer be freed by emptying its disks
 Heartbeats have two more optional fields, and rows one.
 
 **Test.** `TestNoAnswerLacksReadingsWhenAGroupIsReplacedWhileClocksAreBehind`, `...WhenALogIsLostWhileClocksAreBehind` and `...WhenASuccessorBeginsWhileClocksAreBehind`, and
-`TestNoAnswerLacksReadingsWhileOnlyWitnessesShowThatAllClocksAreBehindALog` and `TestTheSecondsOfALogThatClocksEndedTooEarlyAreIncompleteOnceItIsHeard`, in internal/lab/sim; `TestWhatAStolenMemberOnceSaidOfItsSealsDoesNotPutOffTheNextLog` and the others in internal/coordinator/seals_test.go. `TestNoAnswerLacksReadingsWhileNothingShowsThatAllClocksAreBehindALog` is expected to fail.
+`TestNoAnswerLacksReadingsWhileOnlyWitnessesShowThatAllClocksAreBehindALog` and `TestTheSecondsOfALogThatClocksEndedTooEarlyAreIncompleteOnceItIsHeard`, in internal/lab/sim; `TestWhatAStolenMemberOnceSaidOfItsSealsDoesNotPutOffTheNextLog` and the others in internal/coordinator/seals_test.go. `TestNoAnswerLacksReadingsWhileNothingShowsThatAllClocksAreBehindALog` was expected to fail.
 So is `TestAStolenMemberCannotMakeTheSecondsOfASuccessorIncomplete` in internal/coordinator.
+
+**Now a limit.** An epoch begins past the marks of the last, and no report makes seconds void. Several wrong clocks beside both a bad disk and an absent member are outside the [fault model](../../docs/replication.md#the-fault-model). [What became of the earlier tests](../ported-tests.md).

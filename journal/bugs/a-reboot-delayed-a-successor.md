@@ -1,6 +1,6 @@
 # After a reboot beside a dead member, saving resumed in 18 to 20 s and not in 15
 
-Partly fixed. Late answers.
+Fixed. Late answers.
 
 **How it showed.** An independent review killed one member, and started another as after a boot.
 
@@ -29,4 +29,6 @@ That alone is not safe: the old leader would also have to limit its batches and 
 **Cost.** None.
 
 **Test.** `TestSavingResumesInTimeAfterARebootBesideADeadMember` in internal/lab/sim, and `TestACoordinatorsLeaseLastsForThePromisedTenSeconds` in internal/coordinator.
-`TestSavingResumesInTimeAfterAnInstantRebootBesideADeadMember` and `TestSavingResumesInTimeAfterARebootBesideADeadMemberUnderANewLeader` in internal/lab/sim are expected to fail.
+`TestSavingResumesInTimeAfterAnInstantRebootBesideADeadMember` and `TestSavingResumesInTimeAfterARebootBesideADeadMemberUnderANewLeader` in internal/lab/sim were expected to fail.
+
+**Closed** by [pairs](../../docs/replication.md). There is no lease to wait out. `TestSavingResumesInTimeAfterAnInstantRebootBesideADeadMember` shows that. [What became of the earlier tests](../ported-tests.md).

@@ -1,6 +1,6 @@
 # Old copies can call a saved reading late, if only a grantor knows better and it stays silent
 
-Open. Misleading output.
+A limit. Misleading output.
 
 **How it showed.** In the simulation. While no coordinator led, a group's disks were copied and more was saved. Then all nodes but one paused grantor restarted, and the group [from the copies](old-copies-beside-nodes-that-knew-better.md). A resend of a lost reading was called `late`. The seconds became void once the grantor woke.
 
@@ -12,4 +12,6 @@ No status is left. The members cannot tell the two runs apart. In the real power
 
 **Cost.** None.
 
-**Test.** `TestOldCopiesCallNoSavedReadingLateWhileAGrantorIsPausedForLong` in internal/lab/sim is expected to fail.
+**Test.** `TestOldCopiesCallNoSavedReadingLateWhileAGrantorIsPausedForLong` in internal/lab/sim was expected to fail.
+
+**Now a limit.** Nodes now wait for a coordinator, and a close from disks asks the record and the mergers. Unmarked old copies of which none of those knows better are outside the [fault model](../../docs/replication.md#the-fault-model). [What became of the earlier tests](../ported-tests.md).

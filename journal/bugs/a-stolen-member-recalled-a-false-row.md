@@ -1,6 +1,6 @@
 # One stolen member can make the whole city's history void, or fill its group's row
 
-Partly fixed. Security.
+Fixed. Security.
 
 **How it showed.** In an independent review, in the simulation, with no other fault. A stolen member said that the coordinators had lost a change, and sent its group's row with every second so far marked as void. That was saved.
 The history of every query is then `incomplete` for good, wherever its area is, and revoking the station does not bring it back. The bins are only [set aside](../../docs/history.md#reading-the-files-yourself).
@@ -66,6 +66,8 @@ If a thief and just one other member report a lost jump, the thief can shorten w
 **Test.** `TestAStolenMemberCannotRecallThatTheCitysHistoryIsVoid` and the others in internal/lab/sim/falserows_test.go, and those in recalled_test.go and jumps_test.go of internal/coordinator, with `TestAStolenMemberCannotEndALogLongAgoOrFarAhead` and `TestAnOperatorsWordDoesNotLetAStolenMemberEndALogLongAgo`.
 `TestAStolenMemberCannotPushOutTheJumpThatShowsOldCopies` and `TestOneMemberGivesBackALostLogAndTheOldSecondsThatAreVoid` fail with the two earlier cures, and `TestSilentMergersShowOldCopiesToMembersThatHaveTheJumpFromASnapshot` with the third.
 `TestMergersThatWereForgottenBeyondACutStillShowOldCopies` fails with the last. The three other tests in internal/lab/sim/falsejumps_test.go,
-`TestAStolenMemberCannotLendAJumpOverTheCitysHistory`, `TestAStolenMemberCannotRecallAFalseRowWhileAPeerHasBeenAwaySinceAnUpgrade` and, for the cost, `TestOneMemberGivesBackAnUnsignedRowLongAfterAnUpgrade` are expected to fail.
+`TestAStolenMemberCannotLendAJumpOverTheCitysHistory`, `TestAStolenMemberCannotRecallAFalseRowWhileAPeerHasBeenAwaySinceAnUpgrade` and, for the cost, `TestOneMemberGivesBackAnUnsignedRowLongAfterAnUpgrade` were expected to fail.
 
 **Since.** In [0.8.0](../three-or-five.md) no station gives a row back to the coordinators, and the tests of that are gone. So a false row can do nothing. A false snapshot or false entries still can.
+
+**Closed** by [pairs](../../docs/replication.md). No station's word changes a recorded second. `TestAStolenMemberCannotSpoilRecordedSeconds` shows that. [What became of the earlier tests](../ported-tests.md).

@@ -1,6 +1,6 @@
 # A stolen member could stop its group for good, and have the future made void
 
-Partly fixed. Security.
+Fixed. Security.
 
 **How it showed.** In the simulation, with [random forgeries](a-malformed-entry-stops-a-station.md) of a stolen member's log messages. In 3 of 60 seeds a group's next log began thousands of years ahead, or its seconds were made void that far.
 Nothing undoes either, and void seconds set aside the whole city's history. An independent review then showed each way by itself, and found one more in the thief's heartbeats.
@@ -45,5 +45,7 @@ A log that would have begun over an hour ahead of the clocks is now begun only a
 
 **Test.** In internal/lab/sim, `TestAGroupRecoversFromAStolenLeaderThatSealsFarAhead`, `TestAStolenMemberCannotPutOffItsGroupsNextLogForGood` and, for the cost, `TestAnEmptyMemberCatchesUpOnceTheClocksAreNoLongerHoursBehind`.
 For the review's findings, `TestAStolenMemberCannotPutOffItsGroupsLogsByOneHourAfterAnother`, `TestALogOutlivesTwoDisksInTurnWhileTheClocksAreHoursBehindIt` and `TestAStolenLeaderCannotHaveASealRecordedThatIsFarAhead`.
-`TestALogGoesOnAfterItsLeaderHasTakenAReadingThatIsFarAhead` fails with the attempt, and `TestAGroupRecoversFromAStolenLeaderThatSendsReadingsFarAhead` is expected to fail.
+`TestALogGoesOnAfterItsLeaderHasTakenAReadingThatIsFarAhead` fails with the attempt, and `TestAGroupRecoversFromAStolenLeaderThatSendsReadingsFarAhead` was expected to fail.
 So are `TestAGroupRecoversFromAReportThatIsFarAheadOnceTheThiefIsGone`, `TestALogOutlivesTwoDisksInTurnWhileTheClocksAreHoursBehindItAndNoCoordinatorRuns` and `TestALogOutlivesTwoDisksInTurnAfterSealsHoursAheadThatNoCoordinatorRecorded`.
+
+**Closed** by [pairs](../../docs/replication.md). A backup refuses a mark that is over 4 s ahead, and an epoch is opened only when it is near. `TestAGroupRecoversOnceAStolenWriterThatRunsFarAheadIsGone` shows that. [What became of the earlier tests](../ported-tests.md).

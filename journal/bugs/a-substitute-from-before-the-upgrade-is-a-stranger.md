@@ -1,6 +1,6 @@
 # Frames are not copied from a substitute that left its group before the upgrade
 
-Partly fixed. Late answers.
+A limit. Late answers.
 
 **How it showed.** In an independent review of [the rule that archives copy only from former members](stolen-station-among-stations.md), and then in a test.
 If a cluster is stopped for the upgrade before any member has copied such a station's frames, windows that need them are `incomplete`. The frames stay on its disk, and its drain waits until they expire.
@@ -20,6 +20,8 @@ Only the operator can know better, and can [copy the files to a member](../../do
 **Cost.** A station that was stolen under 0.3.0 or 0.4.0, and asked for a row then, is believed as [a former member](stolen-former-member-is-believed.md) is. Without TLS no row is signed, so every watcher is.
 
 **Test.** `TestTheWatchersOfARowFromBeforeRowsWereSignedCountAsFormerMembers` in internal/coordinator, and `TestSegmentsThatAreCopiedIntoAMembersFolderReachAllMembers` in internal/station/framestore.
-`TestFramesAreCopiedFromASubstituteThatLeftBeforeRowsNamedFormerMembers` there is expected to fail.
+`TestFramesAreCopiedFromASubstituteThatLeftBeforeRowsNamedFormerMembers` there was expected to fail.
 
 **Since.** In [0.8.0](../three-or-five.md) rows are not signed, so nothing shows which ones 0.3.0 wrote. The fix and its test are gone, and the bug holds in large cities again.
+
+**Now a limit.** Such frames expire one retention after an upgrade from 0.3.0. [What became of the earlier tests](../ported-tests.md).

@@ -1,6 +1,6 @@
 # Copies of two members' folders, started beside their cut-off originals, fork the log
 
-Partly fixed. Wrong answer.
+Fixed. Wrong answer.
 
 **How it showed.** In the simulation, two members are cut off together, and copies of their folders are started elsewhere. With the third member they go on with the same log. Answers are `ok`, and lack what the originals have acknowledged. On real processes an answer was `empty` for 1,500 saved readings.
 
@@ -19,6 +19,8 @@ A copy of a folder from 0.3.0 that is started under its original's machine name 
 **Cost.** Moving or renaming two members of a group at once needs an operator's word. So may two unmarked old copies that start without coordinators. A log's record on disk, its status, a group's load, a group's row and a station's row each have one more field.
 
 **Test.** `TestNoAnswerLacksReadingsWhenCopiesOfTwoCutOffMembersAreStarted`, `...WhenLeftBehindFoldersStartWithoutCoordinators`, `...WhenFoldersWereAlsoLeftBehindWithoutCoordinators` and `TestThePromisesHoldInRareCases/two-folders-are-moved` in internal/lab/sim; `TestTwoMembersThatMayBeCopiesCannotSayThatALogHasStopped` in internal/coordinator; `TestAFolderThatRecordsNoSiteCountsAsMovedOnAnotherMachineWithoutCoordinators` in internal/platform/node.
-`TestNoAnswerLacksReadingsWhenCopiesOfFoldersThatRecordNoSiteAreStartedUnderTheSameMachineNames` and `TestNoAnswerLacksReadingsWhenTheMachinesOfTwoCutOffMembersAreCopied` in internal/lab/sim are expected to fail.
+`TestNoAnswerLacksReadingsWhenCopiesOfFoldersThatRecordNoSiteAreStartedUnderTheSameMachineNames` and `TestNoAnswerLacksReadingsWhenTheMachinesOfTwoCutOffMembersAreCopied` in internal/lab/sim were expected to fail.
 
 **Since.** In [0.8.0](../three-or-five.md) no node starts without a leading coordinator. The test of a start without one is gone.
+
+**Closed** by [pairs](../../docs/replication.md). A copy is another process, and has no vote. `TestNoAnswerIsWrongWhenTwoCutOffMembersAreStartedElsewhere` shows that. [What became of the earlier tests](../ported-tests.md).

@@ -1,6 +1,6 @@
 # Seconds were made void although the log had not forked
 
-Partly fixed. Lost data.
+Fixed. Lost data.
 
 **How it showed.** An independent review found three ways in the simulation. The coordinators' store lost some restarts of stations whose clocks were 0.1 s ahead, and every group gave up ten seconds, with no copy anywhere.
 Two members were each cut off alone, and booted again from copies. Their originals had committed nothing, but their return made ten seconds `incomplete` for good.
@@ -39,8 +39,10 @@ Because of the limit, a real fork that only one original and the third member re
 **Test.** `TestAStoreThatHasLostSomeRestartsTakesThemForNoFork` in internal/coordinator; `TestNoSecondIsVoidWhenTheOriginalsOfTwoCopiedMachinesHaveStoodStill`, `TestNoSecondIsVoidWhenTheOriginalsHaveStoodStillDuringAnOutageOfTheCoordinators` and `TestNoSecondIsVoidWhenTheOriginalsStoodStillLongAgoAfterAnElectionWithoutCoordinators` in internal/lab/sim.
 `TestNoSecondIsVoidWhenTheOriginalsStoodStillDuringAnOutageOfTheCoordinatorsAndTheirLogHasEnded` and `...AndTwoLogsHaveEnded` there show the dropped logs.
 `TestNoSecondIsVoidWhenAStolenThirdMemberClaimsAFork` and `TestNoSecondIsVoidWhenTheCopiesOfOriginalsThatStoodStillRestartWhileTheThirdMemberIsDown` show the copies' word, and `TestAStolenMemberThatPosesAsTheOtherSideOfAForkVoidsNoSecondLongBeforeItsPeerStopped` the limit.
-`TestNoSecondIsVoidWhenOriginalsThatStoodStillRestartWhileTheThirdMemberIsDown` and `TestNoSecondIsVoidWhenAStolenMemberPosesAsTheOtherSideOfAFork` there are expected to fail, as is `TestAStolenMemberThatPosesAsTheOtherSideOfAForkVoidsNoLastSecondOfAMemberThatWasDown`.
+`TestNoSecondIsVoidWhenOriginalsThatStoodStillRestartWhileTheThirdMemberIsDown` and `TestNoSecondIsVoidWhenAStolenMemberPosesAsTheOtherSideOfAFork` there were expected to fail, as is `TestAStolenMemberThatPosesAsTheOtherSideOfAForkVoidsNoLastSecondOfAMemberThatWasDown`.
 So is `TestAStolenMemberThatPosesAsTheOtherSideOfAForkVoidsNoOldSecondAtAnUpgrade`, for a folder of 0.5.0. `TestTheSecondsOfAForkAreVoidIfItsOriginalsBootWithFoldersThatHaveNoRecord` and `TestTheSecondsOfAForkWithoutCoordinatorsAreIncompleteIfOneOriginalBootsWithTheOtherMembers` show what a fix must keep.
-`TestNoSecondIsVoidWhenALeaderHasMissedTheAcknowledgementsOfTwoCopiedFollowers` is expected to fail too, and `TestTheSecondsAreIncompleteWhoseReadingsOnlyTwoCopiedFollowersHaveSaved` is its other run.
+`TestNoSecondIsVoidWhenALeaderHasMissedTheAcknowledgementsOfTwoCopiedFollowers` was expected to fail too, and `TestTheSecondsAreIncompleteWhoseReadingsOnlyTwoCopiedFollowersHaveSaved` is its other run.
 
 **Since.** In [0.8.0](../three-or-five.md) the store no longer loses restarts, and the test of that is gone.
+
+**Closed** by [pairs](../../docs/replication.md). No log forks, and nothing is made void. `TestAStolenMemberCannotSpoilRecordedSeconds` shows that. [What became of the earlier tests](../ported-tests.md).

@@ -1,6 +1,6 @@
 # A centre that starts while every station is down gives no gaps until one reports
 
-No fix exists. Late answers.
+A limit. Late answers.
 
 **How it showed.** An independent review found it in the cost of [another fix](a-gateway-took-the-centres-clock.md). Such gateways are not ready, and windows whose patience has ended get their notices only once a station has reported. None is skipped.
 
@@ -10,4 +10,6 @@ No fix exists. Late answers.
 
 **Cost.** None.
 
-**Test.** `TestGatewaysGetTheTimeForGapsWhileEveryStationIsDown` in internal/coordinator is expected to fail.
+**Test.** `TestGatewaysGetTheTimeForGapsWhileEveryStationIsDown` in internal/coordinator was expected to fail.
+
+**Now a limit.** No window is skipped. [What became of the earlier tests](../ported-tests.md).

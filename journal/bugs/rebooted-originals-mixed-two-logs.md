@@ -1,6 +1,6 @@
 # Originals that were started again mixed the two sides of a fork
 
-Partly fixed. Wrong answer.
+Fixed. Wrong answer.
 
 **How it showed.** An independent review [forked a log](a-copied-machine-was-taken-for-a-restart.md) in the simulation, and booted the originals with their own disks in the copies' places, beside the third member.
 If they had not reported first, the fork's seconds stayed `ok` without one side's readings. Some stations stopped at an entry that they could not apply. In other runs, also after a report, the members exchanged over 50 times their usual messages, without end.
@@ -32,5 +32,7 @@ If two originals boot at once, the next log [may need an operator](a-copied-mach
 The second of those met its case in about one seed of 250, and no longer does in its own. `TestTwoLogsContradictEachOtherIfTheyHaveBegunOneTermWithOtherSeals` in internal/station/replica fails without that fix.
 So do `...IfOneHasAppliedNoSealOfATermThatBothHaveUsed` and `...IfTheyHaveOtherEntriesOfOneTerm` without theirs.
 `TestTheSecondsOfAForkAreIncompleteIfOneOriginalBootsWithTheThirdMemberAndTheOtherLater`, `TestTheSecondsOfAForkAreVoidIfItsOriginalsBootAfterTheLogWasDropped` and `TestNoSecondIsVoidWhenAStolenMemberClaimsAForkOfADroppedLogAndItsPeerBootsFromAnOldCopy` in internal/lab/sim show the dropped logs.
-`TestTheSecondsOfAForkedLogAreIncompleteIfOnlyOneOriginalReturns`, `TestTheSecondsOfAForkAreVoidIfItsOriginalsBootWhenNothingIsLeftOfTheLog` and `TestTheSecondsOfAForkOfOneRoundAreIncompleteIfItsOriginalsReboot` there are expected to fail.
+`TestTheSecondsOfAForkedLogAreIncompleteIfOnlyOneOriginalReturns`, `TestTheSecondsOfAForkAreVoidIfItsOriginalsBootWhenNothingIsLeftOfTheLog` and `TestTheSecondsOfAForkOfOneRoundAreIncompleteIfItsOriginalsReboot` there were expected to fail.
 So is `TestTheSecondsOfAForkAreIncompleteIfOnlyOneOriginalBootsWithTheThirdMemberAsTheirLogEnds`.
+
+**Closed** by [pairs](../../docs/replication.md). Copies cannot go on with a log, so none forks. `TestNoAnswerIsWrongWhenTheOriginalsOfCopiedMembersBoot` shows that. [What became of the earlier tests](../ported-tests.md).

@@ -1,6 +1,6 @@
 # `replace-group` gives up a log's last saved readings, even if its members return with their disks
 
-Open. Lost data.
+Fixed. Lost data.
 
 **How it showed.** The guarantees named it as a limit, and an independent review pointed out that it breaks a promise. Two members are cut off or switched off, an operator replaces their log, and they come back.
 The seconds that the log had sealed are served again. Those from its last seal to the new log's first stay `incomplete`, and the first one or two of them have saved readings. No answer is wrong.
@@ -39,6 +39,8 @@ To call the seconds complete is right in the first run, and wrong in the second.
 
 **Cost.** None.
 
-**Test.** In internal/lab/sim, `TestSavedReadingsAreCountedWhenTheMembersOfAReplacedLogReturnWithTheirDisks`, `TestSavedReadingsAreCountedWhenTheMembersOfAReplacedLogWereCutOffTogether` and `TestSavedReadingsAreCountedWhenTheMembersOfAReplacedLogWereCutOffOneByOne` are expected to fail.
+**Test.** In internal/lab/sim, `TestSavedReadingsAreCountedWhenTheMembersOfAReplacedLogReturnWithTheirDisks`, `TestSavedReadingsAreCountedWhenTheMembersOfAReplacedLogWereCutOffTogether` and `TestSavedReadingsAreCountedWhenTheMembersOfAReplacedLogWereCutOffOneByOne` were expected to fail.
 `TestNoAnswerLacksReadingsWhenTheMembersOfAReplacedLogReturnOnOldCopies` fails with the first attempt, `TestNoAnswerLacksReadingsWhenAThiefLeadsAReplacedLog` with the third, `TestNoSecondIsVoidWhenOriginalsThatStoodStillAreBootedInTheirCopiesPlaces` with the fifth,
 and `TestNoSecondIsVoidWhenMachinesAreCopiedJustAfterTheirLeaseHasRunOut` with the sixth.
+
+**Closed** by [pairs](../../docs/replication.md). An epoch stays in doubt until its members return. `TestSavedReadingsAreCountedWhenTwoMembersReturnAfterATakeover` shows that. [What became of the earlier tests](../ported-tests.md).

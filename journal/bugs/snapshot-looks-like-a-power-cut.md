@@ -1,6 +1,6 @@
 # After a snapshot is restored without notice, answers lack the readings that were saved since
 
-No fix exists. Wrong answer.
+A limit. Wrong answer.
 
 **How it showed.** The whole cluster was put back from a snapshot, or one group from copies that were 150 ms old. The answer was `empty` for saved readings. In the second case `observed` was 1.
 
@@ -12,4 +12,6 @@ Two things narrow it. The seconds in which two members restarted are now marked 
 
 **Cost.** `observed` is under 1 for a second or two after a quick restart of two members, even if nothing was lost.
 
-**Test.** `TestASnapshotThatIsNotMarkedAsRestoredGivesNoWrongAnswer` in internal/lab/sim is expected to fail. `TestASnapshotThatIsMarkedAsRestoredGivesNoWrongAnswer` and `TestEvenTheShortestRestartOfAWholeGroupIsNotFullyObserved` there pass.
+**Test.** `TestASnapshotThatIsNotMarkedAsRestoredGivesNoWrongAnswer` in internal/lab/sim was expected to fail. `TestASnapshotThatIsMarkedAsRestoredGivesNoWrongAnswer` and `TestEvenTheShortestRestartOfAWholeGroupIsNotFullyObserved` there pass.
+
+**Now a limit.** It is outside the [fault model](../../docs/replication.md#the-fault-model). [What became of the earlier tests](../ported-tests.md).

@@ -1,6 +1,6 @@
 # A stolen station that has once had slots of a home can hold up that home's next log
 
-Partly fixed. Security.
+Fixed. Security.
 
 **How it showed.** In an independent review, and then in tests. A new log owns its cells only from a second that all its former destinations have named. One that named a second in the next year put it off until then, even after the thief was gone. One that does not reply holds it up for as long as the thief leads its group. Readings are not acknowledged meanwhile, and no answer is wrong.
 
@@ -18,4 +18,6 @@ And a row that is recalled after lost commits would have to tell a group that wa
 
 **Cost.** None.
 
-**Test.** `TestAFormerDestinationCannotPutOffItsHomesNextLogForGood` and `TestANewLogBeginsHoweverLongAnHonestDestinationWasAway` in internal/station. `TestAFormerDestinationCannotHoldUpItsHomesNextLog` there is expected to fail.
+**Test.** `TestAFormerDestinationCannotPutOffItsHomesNextLogForGood` and `TestANewLogBeginsHoweverLongAnHonestDestinationWasAway` in internal/station. `TestAFormerDestinationCannotHoldUpItsHomesNextLog` there was expected to fail.
+
+**Closed** by [pairs](../../docs/replication.md). Loans run out, and a home asks no borrower for anything. `TestAHomeGoesOnHoweverLongItsBorrowerIsAway` shows that. [What became of the earlier tests](../ported-tests.md).

@@ -1,6 +1,6 @@
 # A stolen station is still believed about groups that it has left
 
-Partly fixed. Security.
+Fixed. Security.
 
 **How it showed.** In an independent review, and then in tests. After it had been drained or replaced, a stolen station could still replace a group's frames at the mergers, and add frames to the members' archives.
 If it had begun the group's log, or had the group's number, it could also pose as the log's leader, have routers send it readings and call them saved, give back transferred slots that the group still used,
@@ -42,6 +42,8 @@ A leader whose view lacks the return, or the other group's row, takes no step of
 `TestAStationThatHasLeftAGroupGivesBackItsRowOnlyIfItProvesALoss` and `TestADepartureKeepsItsDateUnlessTheStationMayHaveComeBack` in internal/coordinator. `TestAWitnessTakesANoteOnlyFromAStationThatHasAVoteInTheLog` in internal/platform/node.
 `TestAFormerMemberCannotReplaceTheFramesOfSecondsAfterItLeft` and `TestAFormerMemberCannotReplaceTheFramesOfSecondsBeforeItLeft` in internal/merger.
 `TestTheLastCopiesAreHandedOffAndAnsweredFromAStationThatHasLeft` in internal/lab/sim shows that honest copies are still used.
-`TestAFormerMemberCannotInventAFrameThatAllMembersHaveLost` in internal/station/framestore is expected to fail.
+`TestAFormerMemberCannotInventAFrameThatAllMembersHaveLost` in internal/station/framestore was expected to fail.
 
 **Since.** In [0.8.0](../three-or-five.md) no station gives a row back to the coordinators, and the tests of that are gone.
+
+**Closed** by [pairs](../../docs/replication.md). A frame must fit the recorded chain. `TestAFrameThatDoesNotFitTheRecordedChainIsTakenFromNobody` shows that. [What became of the earlier tests](../ported-tests.md).

@@ -1,6 +1,6 @@
 # Saved readings are lost with two of a group's three disks
 
-No fix exists. Lost data.
+A limit. Lost data.
 
 **How it showed.** The guarantees named it as a limit, and an independent review pointed out that the known issues did not. Two members save readings while the third is down or behind, and then lose their disks. Windows that need those seconds stay `incomplete`.
 
@@ -12,4 +12,6 @@ What can be done is to notice the loss, [so that no answer is wrong](two-emptied
 
 **Cost.** None.
 
-**Test.** `TestSavedReadingsAreCountedWhenTwoOfAGroupsDisksAreLost` in internal/lab/sim is expected to fail.
+**Test.** `TestSavedReadingsAreCountedWhenTwoOfAGroupsDisksAreLost` in internal/lab/sim was expected to fail.
+
+**Now a limit.** The windows are `incomplete`, which `TestNoAnswerIsWrongWhenTheOnlyTwoDisksWithSomeReadingsAreEmptied` checks. [What became of the earlier tests](../ported-tests.md).

@@ -93,3 +93,18 @@ func BenchmarkFirstSeats(b *testing.B) {
 		top.FirstSeats(ids)
 	}
 }
+
+func TestEveryStationWritesItsOwnGroupAndHasFewOtherSeats(t *testing.T) {
+	for n := city.GroupSize; n < 30; n++ {
+		top, ids := topologyWith(t, n, func(int) int { return 0 })
+		groups := top.FirstSeats(ids)
+		for _, id := range ids {
+			if members := groups[id]; members[0] != id || len(slices.Compact(slices.Sorted(slices.Values(members)))) != city.GroupSize {
+				t.Errorf("%d stations: group %d is %v", n, id, members)
+			}
+		}
+		if most := mostSeats(groups); most > city.GroupSize+n%city.GroupSize {
+			t.Errorf("%d stations: one has %d seats", n, most)
+		}
+	}
+}

@@ -411,6 +411,15 @@ func TestNoAnswerIsWrongWhenTheOriginalsOfCopiedMembersBoot(t *testing.T) {
 		},
 		"without the third, having saved some seconds": func(c *copying) { withoutTheThird(c, c.stallAndCopy(3*s), 8*s) },
 		"without the third, having saved nothing":      func(c *copying) { withoutTheThird(c, c.stallAndCopy(0), 8*s) },
+		"beside a copy of the third": func(c *copying) {
+			old := c.copyOfFolder(c.third)
+			bringBack := c.stallAndCopy(3 * s)
+			withoutTheThird(c, func() {
+				bringBack()
+				c.startOn(c.third, c.third.Name, old)
+				c.Run(2 * s)
+			}, 20*s)
+		},
 		"twice without the third": func(c *copying) {
 			c.cutOffAndCopy()
 			withoutTheThird(c, func() {}, 20*s)
