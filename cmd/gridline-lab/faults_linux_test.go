@@ -134,10 +134,10 @@ func TestFaultsExposeMutants(t *testing.T) {
 	for _, b := range bugsUnderFaults {
 		t.Run(b.Name, func(t *testing.T) {
 			t.Parallel()
-			// A bug may end a run before it has shown as it should: a skipped sync can cost a log or a slot
-			// transfer, and no reading. The faults that are left then strike a new cluster.
+			// A bug may show only in the audit at the end of a run, or end one before it has shown. So runs are short,
+			// and the faults that are left strike a new cluster.
 			for left := b.times; left > 0; {
-				report, succeeded := injectFaults(t, fmt.Sprintf("--faults %d --only %s --node-binary %s", left, b.fault, filepath.Join(programs, b.Name)))
+				report, succeeded := injectFaults(t, fmt.Sprintf("--faults %d --only %s --node-binary %s", min(left, 8), b.fault, filepath.Join(programs, b.Name)))
 				t.Logf("after %d faults: %v, such as %v", report.Faults, report.Kinds, report.Examples[:min(1, len(report.Examples))])
 				if !succeeded && slices.ContainsFunc(b.shows, func(kind audit.Kind) bool { return report.Kinds[kind] > 0 }) {
 					return
