@@ -45,7 +45,7 @@ which includes this. Small streets gain little: their panes are exact anyway, so
 | option | |
 |---|---|
 | A file for each query and day | The simplest to read and to remove. But 105,000 queries make 42 million files in 400 days, and each five minutes must still be written as one. |
-| Sums by hour and by day, beside the bins | They only help steps of a day or more, since an hour's sum has as many entries as several bins. Reading was fast enough without. Not built. |
+| Sums by hour and by day, beside the bins | They only help steps of a day or more, since an hour's sum has as many entries as several bins. Reading was fast enough without, for one query. [They came later.](history-sums.md) |
 | The sketch's own encoding, in a binary column | DuckDB and pandas could not add bins up. |
 | **One kind of file, sorted by query and time, merged by the hour and then by the day** | Chosen. A name says which queries and seconds are inside, and one merge serves reading, compaction, imports and removal. |
 

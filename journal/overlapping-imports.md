@@ -22,3 +22,11 @@ Two cases cannot be decided from the input. A file that lacks some readings of a
 
 The store has no locks. A gateway lets its batches take turns at an hour. Between gateways, each import looks for another's file after writing its own, and withdraws if it finds one.
 A gateway that crashes just between the two, while another imports to the same bin, can lose the other's part of that bin until its file is imported again.
+
+## Into the archive
+
+The archive has no ids, and its files of a day must not overlap. We first meant to read a bin back, take out the rows of the parts that were replaced, and add the new ones.
+A fingerprint's second, speed and ten bits of position do not find a row surely enough: at 10,000 readings a second, about one in a hundred has a double. It would not have survived a crash half-way either.
+
+So the archive is one more query, in a history of its own, whose parts keep their rows. An hour's files are made from those parts, which can be repeated at any time. No rule is written twice.
+It costs 22 bytes a reading besides the archive's own 7, measured on 20 million.

@@ -28,7 +28,7 @@ import (
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
-// These benchmarks give the figures of docs/history.md. Run them with -run - -bench History -benchtime 3x.
+// These benchmarks are of the profiles' large queries, and give the sizes in docs/history.md. Run them with -run - -bench History -benchtime 3x.
 
 const sampleS, binsPerDay = 300, 288
 

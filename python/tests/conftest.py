@@ -48,7 +48,7 @@ def program(tmp_path_factory):
 def cluster(program, tmp_path):
     """It has TLS, and a grace that is long enough for a busy machine."""
     stations = [{"id": id, "lon": lon, "lat": lat} for id, (lon, lat) in enumerate(STATIONS)]
-    (tmp_path / "city.json").write_text(json.dumps({"bbox": BOX, "stations": stations, "grace_ms": 8000}))
+    (tmp_path / "city.json").write_text(json.dumps({"bbox": BOX, "stations": stations, "grace_ms": 8000, "archive_days": 7}))
     up = subprocess.Popen([program, "up", "--tls", "--city", "city.json"], cwd=tmp_path, stdout=subprocess.DEVNULL)
     try:
         wait_until(lambda: up.poll() is not None or (tmp_path / "gridline-data/cluster.json").exists())

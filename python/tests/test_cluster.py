@@ -1,6 +1,7 @@
 """The package against a real cluster."""
 
 import signal
+import subprocess
 import time
 
 import geopandas
@@ -134,3 +135,16 @@ def test_a_sender_learns_of_an_added_grace_and_a_query_waits_for_it(city):
     with city.watch("patient") as answers:
         first = next(a for a in answers if a.count)
     assert (first.count, first.final, first.cutoff.timestamp()) == (1, True, grace["from_ms"] / 1000 + 21)
+
+
+def test_a_place_that_nobody_watched_can_be_asked_about_and_given_its_past(city, cluster, program, tmp_path):
+    start = pd.Timestamp.now("UTC").floor("h") - pd.Timedelta(days=2)
+    times = pd.date_range(start, periods=120, freq="min")
+    pd.DataFrame({"vehicle": 1, "time": times, "lon": 5.1, "lat": 52.1, "speed_mps": [10] * 60 + [5] * 60}).to_csv(tmp_path / "old.csv", index=False)
+    subprocess.run([program, "history", "import", tmp_path / "old.csv", "--dir", cluster.dir], check=True)
+    period = start, start + pd.Timedelta(hours=2)
+    table = city.ask_period(BOX, *period, step="1h", quantiles=[0.5], unit="mps")
+    assert table[["count", "p50_mps"]].values.tolist() == [[60, 10], [60, 5]]
+    city.add_query("town", BOX, backfill_from=start)
+    wait_until(lambda: city.history("town", *period)["status"].tolist() == ["ok"])
+    assert city.history("town", *period)["count"].tolist() == [120]
