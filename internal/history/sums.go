@@ -7,10 +7,12 @@ import (
 	"maps"
 	"math"
 	"math/bits"
+	"runtime"
 	"slices"
 	"time"
 
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/quantile/parallel"
 )
 
 // Sum adds up the bins of each compacted day, by the hour and as a whole, and then the days of each month. It removes the sums that
@@ -23,15 +25,15 @@ func (h *History) Sum(ctx context.Context, settled time.Time) error {
 	if err != nil {
 		return err
 	}
-	failures := []error{h.removeStaleSums(ctx, c, settled)}
-	final := reading.Second(settled.Unix()) - h.GrowsFor
-	changed := false
-	for _, midnight := range c.midnights() {
-		files := c.bins[midnight]
-		if midnight+day <= final && (c.current(ofHour, dayAt(midnight)) == nil || c.current(ofDay, dayAt(midnight)) == nil) && compacted(files, settled) {
-			failures, changed = append(failures, h.sumDay(ctx, c, midnight)), true
-		}
+	if err := h.removeStaleSums(ctx, c, settled); err != nil {
+		return err
 	}
+	final := reading.Second(settled.Unix()) - h.GrowsFor
+	due := slices.DeleteFunc(c.midnights(), func(midnight reading.Second) bool {
+		return midnight+day > final || c.current(ofHour, dayAt(midnight)) != nil && c.current(ofDay, dayAt(midnight)) != nil || !compacted(c.bins[midnight], settled)
+	})
+	failures, changed := make([]error, len(due)), len(due) > 0
+	parallel.For(max(1, min(8, runtime.GOMAXPROCS(0)/4)), len(due), func(i int) { failures[i] = h.sumDay(ctx, c, due[i]) })
 	if changed {
 		if c, err = h.catalog(ctx, monthOf(h.TendFrom).from, everything.to); err != nil {
 			return err
