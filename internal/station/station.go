@@ -65,6 +65,8 @@ type Config struct {
 
 	// Collect, if set, is called at the start of each round and just before each seal, and may call Offer.
 	Collect func(node.Now)
+	// HoldInput, if set, keeps a peer's messages from waking the station, or ends that.
+	HoldInput func(peer string, hold bool)
 	// HeartbeatNow, if set, has the next heartbeat sent at once.
 	HeartbeatNow func()
 	// Usage, if set, lets the station refuse what it has no capacity for.
@@ -97,9 +99,10 @@ type Station struct {
 	meter     admission.Meter
 	decoding  admission.Bucket // of readings in JSON
 
-	groups  []*group // in order of id
-	replies acks.Replies
-	load    load
+	groups    []*group // in order of id
+	replies   acks.Replies
+	suppliers suppliers
+	load      load
 
 	syncAt   time.Duration // when the store is next synced
 	wakeAt   time.Duration // when Advance should be called next, or 0
@@ -117,6 +120,7 @@ func Open(c Config) (*Station, error) {
 	if s.HeartbeatNow == nil {
 		s.HeartbeatNow = func() {}
 	}
+	s.suppliers.forget()
 	s.meter.Usage, s.admission.IdleTime = c.Usage, c.IdleTime
 	folder, err := c.Disk.Sub(LogFolder)
 	frames, other := c.Disk.Sub("frames")
@@ -179,6 +183,7 @@ func (s *Station) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	s.router.ApplyGroups(now, u.Groups.Put)
 	if len(u.Groups.Put)+len(u.Groups.Drop) > 0 || u.Cluster != nil {
 		s.followGroups(now, u.Groups)
+		s.suppliers.forget()
 		s.frames.FollowView()
 		s.old.FollowView(v)
 		s.arrivals.FollowView()
@@ -284,7 +289,7 @@ func (s *Station) Advance(now node.Now) time.Duration {
 	for _, g := range s.groups {
 		g.advanceLater(now)
 	}
-	wake := rounds.Never
+	wake := s.releaseSuppliers(now)
 	for w := range s.writers {
 		wake = min(wake, w.advance(now))
 	}

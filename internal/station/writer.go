@@ -345,6 +345,7 @@ func (w *writer) follow(now node.Now) bool {
 			w.finish(now)
 		}
 		w.group.lookups.Retry(now)
+		s.holdSuppliers(now)
 	}
 	return !seat.isOver() || len(w.pending) > 0
 }

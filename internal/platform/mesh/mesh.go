@@ -29,6 +29,7 @@ import (
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
+	"github.com/gridline/gridline/internal/platform/rawconn"
 	"github.com/gridline/gridline/internal/platform/trust"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
@@ -207,6 +208,23 @@ func (m *Mesh) Queued(to string) int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.queued()
+}
+
+// heldBytes is how much may gather in a held connection before it is read after all.
+const heldBytes = 32 << 10
+
+// HoldInput lets a peer's messages wait in their socket, where they wake nobody, or ends that. It is only a hint.
+func (m *Mesh) HoldInput(from string, hold bool) {
+	bytes := 1
+	if hold {
+		bytes = heldBytes
+	}
+	p := m.peer(from)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, c := range p.conns {
+		rawconn.WakeAt(c.socket, bytes)
+	}
 }
 
 // Close ends every connection.

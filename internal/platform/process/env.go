@@ -96,6 +96,9 @@ func (p *Process) Send(to string, m wire.Message) bool {
 // Queued implements node.Env.
 func (p *Process) Queued(to string) int { return p.mesh.Queued(to) }
 
+// HoldInput is that of the mesh.
+func (p *Process) HoldInput(from string, hold bool) { p.mesh.HoldInput(from, hold) }
+
 // Background implements node.Env.
 func (p *Process) Background(work func(), then func(node.Now)) {
 	go func() {

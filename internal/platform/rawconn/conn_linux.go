@@ -49,6 +49,17 @@ func TryWrite(c net.Conn, b []byte) (n int) {
 	return n
 }
 
+// WakeAt sets how many bytes must have arrived for a TCP connection to count as readable, and reports whether it could.
+// Fewer can still be read, and the connection's end always counts.
+func WakeAt(c net.Conn, bytes int) (ok bool) {
+	if plain, isTCP := Conn(c).(conn); isTCP {
+		_ = plain.raw.Control(func(fd uintptr) {
+			ok = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, bytes) == nil
+		})
+	}
+	return ok
+}
+
 // Read is syscall.Read for a descriptor that does not block.
 func Read(fd uintptr, b []byte) (int, error) { return transfer(syscall.SYS_READ, fd, b) }
 

@@ -9,3 +9,6 @@ func Conn(c net.Conn) net.Conn { return c }
 
 // TryWrite writes nothing.
 func TryWrite(net.Conn, []byte) int { return 0 }
+
+// WakeAt changes nothing.
+func WakeAt(net.Conn, int) bool { return false }

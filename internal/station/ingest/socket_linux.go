@@ -47,13 +47,7 @@ func (s socket) read(b []byte) (n int, err error) {
 }
 
 // wakeAt sets how many bytes must have arrived for the socket to count as readable. Fewer can still be read.
-func (s socket) wakeAt(bytes int) bool {
-	var err error
-	closed := s.raw.Control(func(fd uintptr) {
-		err = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, bytes)
-	})
-	return closed == nil && err == nil
-}
+func (s socket) wakeAt(bytes int) bool { return rawconn.WakeAt(s.tcp, bytes) }
 
 // closeRead makes sure that a goroutine in onReadable hears of the end.
 func (s socket) closeRead() { _ = s.tcp.CloseRead() }

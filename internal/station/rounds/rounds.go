@@ -106,6 +106,21 @@ func (s *Schedule) NextCommit(now node.Now, group city.StationID, second reading
 	return round
 }
 
+// NextIntake returns when batches that arrive from now on must be read: some time before a commit, or half way from the close to the seal.
+func (s *Schedule) NextIntake(now node.Now, margin time.Duration) time.Duration {
+	at := s.CommitAt - margin
+	if at <= now.Mono {
+		at = s.nextRound(node.Now{Mono: s.CommitAt + margin}, s.lead(s.self), s.interval) - margin
+	}
+	if closing := s.SealAt - s.closeMargin()/2; now.Mono < closing {
+		return min(at, closing)
+	}
+	if now.Mono < s.SealAt { // A router closes a second again for each further reading.
+		return now.Mono
+	}
+	return at
+}
+
 func (s *Schedule) forwardMargin() time.Duration { return min(ForwardMargin, s.Interval()/4) }
 
 // lead returns how many milliseconds before each seal a group commits.

@@ -89,6 +89,11 @@ func (r *Router) RecentGroups(now node.Now) iter.Seq[city.StationID] {
 	}
 }
 
+// ForwardsTo reports whether a station leads a group for which there have lately been readings.
+func (r *Router) ForwardsTo(now node.Now, name string) bool {
+	return slices.ContainsFunc(r.queues, func(q *sendQueue) bool { return q.leader == name && now.Mono-q.usedAt < recentSpan })
+}
+
 // Unsent returns about how many bytes the readings that wait for the next round will cost the uplink.
 // Each goes once to another leader, or from this one to its backup, and again in a frame.
 func (r *Router) Unsent() (bytes int) {
