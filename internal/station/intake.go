@@ -107,7 +107,7 @@ func (s *Station) unsent() int {
 
 // sendAcks sends the replies that have gathered, and with them what the routers are to shed.
 func (s *Station) sendAcks(now node.Now) {
-	replies := s.replies.Take()
+	replies := s.replies.Take(func(router string, m *wire.Acks) bool { return s.suppliers.mayWait(now, router, m) })
 	if len(replies) == 0 {
 		return
 	}

@@ -27,6 +27,7 @@ func (s *Station) advanceRound(now node.Now) {
 	if now.Mono >= s.schedule.CloseAt {
 		s.collect(now)
 		s.schedule.Closed()
+		s.suppliers.acksAt = s.schedule.CommitAt + ackWait
 		s.router.FlushThrough(now, s.schedule.Sealing())
 	}
 	if now.Mono >= s.schedule.SealAt {
@@ -37,7 +38,7 @@ func (s *Station) advanceRound(now node.Now) {
 		}
 		s.schedule.NextSeal(now)
 	}
-	if now.Mono >= s.schedule.CommitAt {
+	if now.Mono >= max(s.schedule.CommitAt, s.suppliers.readAt) {
 		s.commitRound(now)
 	}
 }

@@ -284,12 +284,12 @@ func (s *Station) Advance(now node.Now) time.Duration {
 	}
 	s.noteDelay(now)
 	s.followSeats(now)
+	wake := s.releaseSuppliers(now)
 	s.advanceRound(now)
 	s.router.Advance(now)
 	for _, g := range s.groups {
 		g.advanceLater(now)
 	}
-	wake := s.releaseSuppliers(now)
 	for w := range s.writers {
 		wake = min(wake, w.advance(now))
 	}
@@ -299,9 +299,11 @@ func (s *Station) Advance(now node.Now) time.Duration {
 		g.delayed.Search(now, s.admission.Idle())
 		wake = min(wake, g.lookups.Wake(now), g.delayed.Wake(now))
 	}
-	s.sendAcks(now)
+	if s.sendAcks(now); s.replies.Waiting() {
+		wake = min(wake, s.suppliers.acksAt)
+	}
 	wake = min(wake, now.Mono+s.frames.Advance(now), now.Mono+s.arrivals.Advance(now))
-	wake = min(wake, s.schedule.ForwardAt, s.schedule.CommitAt, s.schedule.CloseAt, s.schedule.SealAt, s.router.Wake())
+	wake = min(wake, s.schedule.ForwardAt, max(s.schedule.CommitAt, s.suppliers.readAt), s.schedule.CloseAt, s.schedule.SealAt, s.router.Wake())
 	s.wakeAt = max(wake, now.Mono)
 	return s.wakeAt - now.Mono
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/station/rounds"
@@ -19,6 +20,8 @@ import (
 const (
 	// readingTime is how long the connections' readers are given before a commit or a seal.
 	readingTime = 2 * time.Millisecond
+	// The acks of a second's last readings go with those of the next round, or so long after its commit. All answers are being made in between.
+	ackWait = 50 * time.Millisecond
 	// supplierSpan is how long after its last delayed batch a router is treated so.
 	supplierSpan = 2 * time.Second
 )
@@ -29,12 +32,13 @@ type suppliers struct {
 	held      []string      // those whose messages now wait in their sockets
 	releaseAt time.Duration // for them
 	readAt    time.Duration // when the last that were released have been read
+	acksAt    time.Duration // until then their acks wait, unless they have news
 }
 
 // holdSupplier is called after each Forward.
 func (s *Station) holdSupplier(now node.Now, router string, f *wire.Forward) {
 	u := &s.suppliers
-	if s.HoldInput == nil || router == s.name {
+	if router == s.name {
 		return
 	}
 	if now.Mono >= u.until[router]-supplierSpan/2 && slices.ContainsFunc(f.Batches, isDelayed) && !s.expectsMoreFrom(now, router) {
@@ -53,7 +57,7 @@ func (s *Station) holdSuppliers(now node.Now) {
 
 func (s *Station) hold(now node.Now, router string) {
 	u := &s.suppliers
-	if now.Mono >= u.until[router] || slices.Contains(u.held, router) {
+	if s.HoldInput == nil || now.Mono >= u.until[router] || slices.Contains(u.held, router) {
 		return
 	}
 	if len(u.held) == 0 {
@@ -90,3 +94,18 @@ func (s *Station) releaseSuppliers(now node.Now) time.Duration {
 
 // forget is called when the station's groups have changed, since a supplier may now be a member.
 func (u *suppliers) forget() { u.until, u.releaseAt = map[string]time.Duration{}, 0 }
+
+// mayWait reports whether a reply can be left for the next round: it is for a supplier, and says only that readings are saved.
+func (u *suppliers) mayWait(now node.Now, router string, m *wire.Acks) bool {
+	isNews := func(a wire.Ack) bool {
+		return a.Statuses == nil || slices.ContainsFunc(a.Statuses, func(s reading.Status) bool { return s.Plain() != reading.Saved })
+	}
+	return now.Mono < min(u.acksAt, u.until[router]) && len(m.Returned)+len(m.NotLed)+len(m.Leaders) == 0 && !slices.ContainsFunc(m.Others, isNews)
+}
+
+// noteDurable is called when a commit that began at some time is on both disks.
+func (u *suppliers) noteDurable(began time.Duration) {
+	if began >= u.acksAt-ackWait {
+		u.acksAt = 0
+	}
+}

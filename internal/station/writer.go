@@ -335,6 +335,7 @@ func (w *writer) follow(now node.Now) bool {
 			s.admission.NoteWait(now.Mono - ack.sentAt - s.schedule.Interval()) // for so long it has kept the next round waiting
 		}
 		w.pendingBytes -= ack.bytes
+		s.suppliers.noteDurable(ack.sentAt)
 	}
 	if w.pending = slices.Delete(w.pending, 0, done); done > 0 && w.group.delayed.Bytes() > 0 {
 		w.group.laterDue = true

@@ -2,6 +2,8 @@
 package acks
 
 import (
+	"slices"
+
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -58,9 +60,17 @@ func (r *Replies) Announce(router string, leader wire.Leader) {
 	reply.Leaders = append(reply.Leaders, leader)
 }
 
-// Take returns the messages, and forgets them.
-func (r *Replies) Take() outbox.Outbox[wire.Acks] {
-	out := r.out
-	r.out = nil
-	return out
+// Take returns the messages but for those that may wait, and forgets them.
+func (r *Replies) Take(mayWait func(router string, m *wire.Acks) bool) (due outbox.Outbox[wire.Acks]) {
+	r.out = slices.DeleteFunc(r.out, func(item outbox.Item[wire.Acks]) bool {
+		waits := mayWait(item.To, item.Message)
+		if !waits {
+			due = append(due, item)
+		}
+		return !waits
+	})
+	return due
 }
+
+// Waiting reports whether any are left.
+func (r *Replies) Waiting() bool { return len(r.out) > 0 }

@@ -124,7 +124,7 @@ func (p *Past) MayHave(delay, longestLag reading.Second) bool {
 // savedIn returns the readings that came in a grace, in the order of their arrival: those of the slots that the group owned, and those
 // of loans that it had not taken. A log that is not honest may have others, which are left out.
 func (p *Past) savedIn(delay reading.Second) (owned, untaken []packed.Batch) {
-	var order []uint64 // each row's lag, and its offset
+	order := make([]uint64, 0, len(p.Delayed)/rowSize) // each row's lag, and its offset
 	after := p.before(delay)
 	for at := 0; at < len(p.Delayed); at += rowSize {
 		if lag := p.Delayed[at:].lag(); after < lag && lag <= delay {
@@ -132,25 +132,26 @@ func (p *Past) savedIn(delay reading.Second) (owned, untaken []packed.Batch) {
 		}
 	}
 	slices.Sort(order)
-	for _, key := range order {
+	for i, key := range order {
 		row := p.Delayed[key%(1<<48):]
 		if block, r := row.block(), row.record(); p.Owner.Screen(block, r, false) == reading.Saved {
-			owned = p.appendTo(owned, block, r)
+			owned = p.appendTo(owned, block, r, len(order)-i)
 		} else if p.Owner.Screen(block, r, true) == reading.Saved {
-			untaken = p.appendTo(untaken, block, r)
+			untaken = p.appendTo(untaken, block, r, 1)
 		}
 	}
 	return owned, untaken
 }
 
-func (p *Past) appendTo(batches []packed.Batch, block packed.Block, r packed.Record) []packed.Batch {
+// appendTo adds a record to the batch of its block. A new batch gets room for so many.
+func (p *Past) appendTo(batches []packed.Batch, block packed.Block, r packed.Record, room int) []packed.Batch {
 	for i, b := range batches {
 		if b.Block() == block {
 			batches[i] = b.Append(r)
 			return batches
 		}
 	}
-	return append(batches, packed.NewBatch(nil, p.At, block).Append(r))
+	return append(batches, packed.NewBatch(make([]byte, 0, rowSize*room>>len(batches)), p.At, block).Append(r))
 }
 
 func readingsOf(batches []packed.Batch) (readings saved.Readings) {

@@ -106,6 +106,14 @@ func (s *Schedule) NextCommit(now node.Now, group city.StationID, second reading
 	return round
 }
 
+// NextAck is NextCommit, unless the writer acknowledges the router's batches only in rounds.
+func (s *Schedule) NextAck(now node.Now, group city.StationID, second reading.Second, inRounds bool) time.Duration {
+	if inRounds {
+		return s.nextRound(now, s.lead(group), s.interval)
+	}
+	return s.NextCommit(now, group, second)
+}
+
 // NextIntake returns when batches that arrive from now on must be read: some time before a commit, or half way from the close to the seal.
 func (s *Schedule) NextIntake(now node.Now, margin time.Duration) time.Duration {
 	at := s.CommitAt - margin

@@ -128,6 +128,7 @@ func (r *Router) batchFor(now node.Now, key batchKey) *batch {
 		}
 		if b.neededBy = key.second; key.delayed {
 			b.contents, b.neededBy = packed.NewDelayedBatch(b.contents, key.second, key.block), key.second+2
+			q.suppliesUntil = now.Mono + recentSpan
 		}
 		r.batches[b.id] = b
 		r.filling[key] = b

@@ -31,14 +31,15 @@ const (
 
 // A sendQueue is the batches for one group, and what is known of its leader.
 type sendQueue struct {
-	group   city.StationID
-	batches []*batch // oldest first
-	spares  []*batch
-	held    int           // readings
-	added   int           // readings since the last flush
-	lately  float64       // readings before that, of which each flush leaves a little less
-	blocked int           // bytes that were due, but found the queue to the leader full
-	usedAt  time.Duration // when its newest batch was begun
+	group         city.StationID
+	batches       []*batch // oldest first
+	spares        []*batch
+	held          int           // readings
+	added         int           // readings since the last flush
+	lately        float64       // readings before that, of which each flush leaves a little less
+	blocked       int           // bytes that were due, but found the queue to the leader full
+	usedAt        time.Duration // when its newest batch was begun
+	suppliesUntil time.Duration // it has had delayed batches so lately that its writer may put off an ack
 
 	refused       map[refusalKey]uint32 // of which the leader is yet to be told
 	shed          []shedTotal           // of the seconds that may be open
@@ -261,7 +262,7 @@ func (r *Router) sendBatches(now node.Now, q *sendQueue, out *outbox.Outbox[wire
 			room -= len(b.contents)
 			r.setStage(b, sent)
 			b.sentAt = now.Mono
-			b.ackDue = r.Schedule.NextCommit(now, q.group, b.second) + ackTimeout
+			b.ackDue = r.Schedule.NextAck(now, q.group, b.second, now.Mono < q.suppliesUntil) + ackTimeout
 		}
 		if b.stage == sent && b.ackDue > now.Mono {
 			r.overdueAt = min(r.overdueAt, b.ackDue)
