@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/model/epoch"
-	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -85,6 +84,7 @@ func (g *group) answerDelayed(now node.Now, from acks.Origin, b packed.Batch) bo
 	if accepted.Len() == 0 {
 		g.station.replies.Others(from, reply)
 	} else {
+		w.offered.Add(accepted)
 		w.enqueue(now, queued{from: from, reply: reply}, accepted)
 	}
 	return true
@@ -115,6 +115,7 @@ func (g *group) screen(b packed.Batch, arrival reading.Second, lent bool) (packe
 	s, block := g.station, b.Block()
 	accepted := packed.NewDelayedBatch(s.buffer, arrival, block)
 	reply := wire.Ack{Statuses: make([]reading.Status, b.Len()), Delays: s.view.City.Schedule.Delays()}
+	explained := map[reading.Second]bool{} // by second and place
 	for i := range reply.Statuses {
 		at, r := b.SecondOf(i), b.At(i)
 		second := g.past.seconds[at]
@@ -128,8 +129,10 @@ func (g *group) screen(b packed.Batch, arrival reading.Second, lent bool) (packe
 			reply.Statuses[i] = reading.SavedLater(slices.Index(reply.Delays, second.graces[own]))
 			accepted = accepted.AppendOf(at, r)
 		case ownership.NotOwner:
-			cell := r.Cell(&s.view.City.Grid, block)
-			reply.Transfers = appendLent(reply.Transfers, second.owner.At(at), func(c grid.Cell) bool { return c == cell })
+			if key := at<<8 | reading.Second(r.Place()); !explained[key] {
+				explained[key] = true
+				reply.Transfers = second.owner.AppendLent(reply.Transfers, r.Cell(&s.view.City.Grid, block), at)
+			}
 		}
 	}
 	s.buffer = accepted
@@ -144,8 +147,9 @@ func (g *group) lookUpFinal(now node.Now, from acks.Origin, b packed.Batch) bool
 	}
 	final.usedAt = now.Mono
 	reply := wire.Ack{Statuses: final.Lookup(b), Delays: final.Graces}
-	cells := b.CellsWith(&s.view.City.Grid, reply.Statuses, ownership.NotOwner)
-	reply.Transfers = appendLent(nil, final.Second, func(cell grid.Cell) bool { return slices.Contains(cells, cell) })
+	for _, cell := range b.CellsWith(&s.view.City.Grid, reply.Statuses, ownership.NotOwner) {
+		reply.Transfers = final.Owner.AppendLent(reply.Transfers, cell, final.At)
+	}
 	s.replies.Others(from, reply)
 	return true
 }

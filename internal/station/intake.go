@@ -93,7 +93,7 @@ func (s *Station) shedding(now node.Now) wire.Shedding {
 		return shedAll
 	}
 	punctual, delayed := s.admission.Split(s.admission.Shedding(now))
-	return wire.Shedding{Vehicles: punctual, Delayed: delayed, Old: s.admission.ShedsOld()}
+	return wire.Shedding{Vehicles: punctual, Delayed: max(delayed, s.meter.ShedsDelayed()), Old: s.admission.ShedsOld()}
 }
 
 // unsent returns about how many bytes the next round will send.

@@ -3,6 +3,7 @@ package admission
 import (
 	"time"
 
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
@@ -16,6 +17,9 @@ const (
 	// Old frames get this fraction of the uplink and of the CPU. Without room for them they
 	// still get leastCPU, or a peer that is missing frames could wait for ever.
 	pastFraction, leastCPU = 0.25, 0.03
+	// Delayed readings may fill either to this fraction. They cost little until their grace ends, so to wait for a queue would be too late.
+	// The share that is taken is at least leastDelayed, and grows by at most delayedGrowth in a second.
+	delayedUpTo, leastDelayed, delayedGrowth = 0.6, 0.05, 1.5
 	// At this fraction of a resource, a round's work takes it for 50 ms.
 	busyFraction = 0.1
 )
@@ -32,6 +36,7 @@ type Meter struct {
 	periodBegan time.Duration
 	before      node.Usage // the period
 	cpu, uplink float64    // the fractions that were used in the last period, of a second or more
+	delayedShed float64    // the share of delayed readings for which that leaves no room
 }
 
 func (m *Meter) sample(now node.Now) {
@@ -49,6 +54,8 @@ func (m *Meter) sample(now node.Now) {
 		m.uplink = float64(used.Uplink-m.before.Uplink) / float64(span)
 		m.periodBegan = now.Mono
 		m.before = used
+		room := delayedUpTo / max(m.cpu, m.uplink, delayedUpTo/delayedGrowth)
+		m.delayedShed = 1 - min(max((1-m.delayedShed)*room, leastDelayed), 1)
 	}
 }
 
@@ -73,6 +80,11 @@ func (m *Meter) ForThePast(now node.Now, hasRoom bool) (uplink, cores float64) {
 		return m.used.UplinkLimit * pastFraction, m.used.CPULimit * leastCPU
 	}
 	return m.used.UplinkLimit * pastFraction, m.used.CPULimit * pastFraction
+}
+
+// ShedsDelayed returns the share of the vehicles whose delayed readings would take the room that live ones need.
+func (m *Meter) ShedsDelayed() reading.Share {
+	return reading.Share(m.delayedShed * float64(reading.Whole))
 }
 
 // Busy reports whether the station uses so much of a resource that a round's work, coming all at once, would take long.

@@ -48,6 +48,16 @@ func (o Owner) At(at reading.Second) *Second {
 	return &Second{At: at, group: o.loans.group, loans: o.loans.loans, changed: o.loans.changed}
 }
 
+// AppendLent appends the loans that the group had made of one of its cells, as transfers of a second.
+func (o Owner) AppendLent(transfers []ownership.Transfer, cell grid.Cell, at reading.Second) []ownership.Transfer {
+	for _, loan := range o.loans.loans {
+		if loan.Cell == cell && loan.To != o.loans.group.id {
+			transfers = append(transfers, ownership.Transfer{Cell: cell, Slots: loan.Slots, To: loan.To, From: at, Until: at + 1})
+		}
+	}
+	return transfers
+}
+
 // Screen returns reading.Saved if the group may save a delayed reading. Lent is the home's word that the group had its slot.
 func (o Owner) Screen(block packed.Block, r packed.Record, lent bool) reading.Status {
 	switch {
@@ -195,13 +205,14 @@ func (p *Past) eachUpTo(lag reading.Second, block packed.Block, take func(packed
 // A Final second is one whose last grace is over.
 type Final struct {
 	*Second
+	Owner  Owner
 	Graces []reading.Second
 	later  []saved.Readings // by grace
 }
 
 // Final returns the second, given all that came up to the end of its last grace. It keeps none of the past's memory.
 func (p *Past) Final() *Final {
-	f := &Final{Second: p.Owner.At(p.At), Graces: p.Graces}
+	f := &Final{Second: p.Owner.At(p.At), Owner: p.Owner, Graces: p.Graces}
 	for b := range p.First.all {
 		if !b.Delayed() {
 			f.readings.Add(slices.Clone(b), nil)

@@ -73,6 +73,7 @@ func (r *Router) receiveStatuses(now node.Now, b *batch, ack *wire.Ack) {
 		return
 	}
 	if ack.Delays != nil { // Loans of the past say nothing of the present.
+		r.pastRoutes.learn(r.View.City, b.group, ack.Transfers, r.oldBefore(now))
 		r.finish(now, b, reading.Unknown, ack)
 		return
 	}

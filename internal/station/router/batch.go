@@ -128,7 +128,7 @@ func (r *Router) batchFor(now node.Now, key batchKey) *batch {
 		}
 		if b.neededBy = key.second; key.delayed {
 			b.contents, b.neededBy = packed.NewDelayedBatch(b.contents, key.second, key.block), key.second+2
-			q.suppliesUntil = now.Mono + recentSpan
+			q.suppliesUntil, r.lastDelayed = now.Mono+recentSpan, key.second
 		}
 		r.batches[b.id] = b
 		r.filling[key] = b
@@ -223,7 +223,7 @@ func (r *Router) redirect(now node.Now, b *batch, i int, req *request, ack *wire
 		case ack.Delays == nil:
 			key.group = r.routes.owner(cell, record.Vehicle, second)
 		case b.group == home:
-			key.group = ownerBy(ack.Transfers, home, cell, record.Vehicle, second)
+			key.group = r.pastRoutes.owner(r.View.City, cell, record.Vehicle, second)
 		default:
 			key.group = home
 		}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/limits"
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -85,6 +86,9 @@ type Router struct {
 	heldDelayed int             // and in delayed batches
 	kept        map[uint64]bool // the hashes of the kept readings
 
+	pastRoutes              pastRoutes
+	remembered, lastDelayed reading.Second // the newest that it has been given; and that of the last delayed batch
+
 	sheddingUntil time.Duration // the latest of any queue whose leader has asked for something to be shed
 	shedLive      shedSet
 }
@@ -103,15 +107,16 @@ type request struct {
 // New returns a router that holds no readings.
 func New(c Config) *Router {
 	return &Router{
-		Config:    c,
-		routes:    newRoutes(c.View),
-		wake:      rounds.Never,
-		overdueAt: rounds.Never,
-		batches:   map[uint64]*batch{},
-		filling:   map[batchKey]*batch{},
-		shedLive:  shedSet{hashes: map[reading.Second]map[uint64]struct{}{}},
-		kept:      map[uint64]bool{},
-		ids:       newIDs(c.Run, c.Secret),
+		Config:     c,
+		routes:     newRoutes(c.View),
+		wake:       rounds.Never,
+		overdueAt:  rounds.Never,
+		batches:    map[uint64]*batch{},
+		filling:    map[batchKey]*batch{},
+		shedLive:   shedSet{hashes: map[reading.Second]map[uint64]struct{}{}},
+		pastRoutes: pastRoutes{},
+		kept:       map[uint64]bool{},
+		ids:        newIDs(c.Run, c.Secret),
 	}
 }
 
@@ -162,7 +167,12 @@ func (r *Router) OfferWithProgress(now node.Now, readings []reading.Reading, she
 		default:
 			second := in.Second()
 			cell, block, record := packed.Pack(g, in, second)
-			group := r.routes.owner(cell, in.Vehicle, second)
+			var group city.StationID
+			if ages.isDelayed(second) {
+				group = r.pastRoutes.owner(r.View.City, cell, in.Vehicle, second)
+			} else {
+				group = r.routes.owner(cell, in.Vehicle, second)
+			}
 			key, old := ages.key(second, group, block), second < ages.delayed
 			if old {
 				offered.Old++

@@ -35,14 +35,14 @@ func (r *routes) owner(cell grid.Cell, vehicle uint64, second reading.Second) ci
 	if len(r.transfers) == 0 {
 		return home
 	}
-	return ownerBy(r.transfers[cell], home, cell, vehicle, second)
+	return ownerBy(r.transfers[cell], home, vehicle, second)
 }
 
-// ownerBy returns the group to which some transfers give a vehicle's slot, or else the cell's home.
-func ownerBy(transfers []ownership.Transfer, home city.StationID, cell grid.Cell, vehicle uint64, second reading.Second) city.StationID {
+// ownerBy returns the group to which a cell's transfers give a vehicle's slot, or else its home.
+func ownerBy(transfers []ownership.Transfer, home city.StationID, vehicle uint64, second reading.Second) city.StationID {
 	slot := reading.SlotOf(vehicle)
 	for i := range transfers {
-		if t := &transfers[i]; t.Slots&slot != 0 && t.Cell == cell && t.Covers(second) {
+		if t := &transfers[i]; t.Slots&slot != 0 && t.Covers(second) {
 			return t.To
 		}
 	}
@@ -96,6 +96,7 @@ func (r *Router) LearnTransfers(cell grid.Cell, transfers []ownership.Transfer) 
 // PruneTransfers drops, every few seconds, the transfers that ended before the resend horizon.
 func (r *Router) PruneTransfers(now node.Now) {
 	const every = 10
+	r.rememberLoans(now)
 	second := r.Schedule.Second(now)
 	if second/every == r.routes.pruned/every {
 		return
