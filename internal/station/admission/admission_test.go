@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -417,6 +418,24 @@ func TestDelayedReadingsAreShedBeforePunctualOnes(t *testing.T) {
 	for shed, want := range map[reading.Share][2]reading.Share{0: {0, 0}, 102: {0, 127}, 230: {130, reading.Whole}, reading.Whole: {reading.Whole, reading.Whole}} {
 		if punctual, delayed := c.Split(shed); [2]reading.Share{punctual, delayed} != want {
 			t.Errorf("%d is split into %d and %d, want %v", shed, punctual, delayed, want)
+		}
+	}
+}
+
+func TestABacklogLeavesRoomInTheCPUAndIsTakenWholeOnceItFits(t *testing.T) {
+	var now node.Now
+	var used node.Usage
+	m := Meter{Usage: func(node.Now) node.Usage { return used }}
+	const live = 0.2
+	for _, backlog := range []float64{3, 0.3} {
+		load := 0.0
+		for range 12 {
+			load = min(1, live+backlog*(1-m.ShedsDelayed().Fraction()))
+			now.Mono, used.CPU = now.Mono+time.Second, used.CPU+time.Duration(load*float64(time.Second))
+			m.Busy(now)
+		}
+		if want := min(live+backlog, delayedUpTo); math.Abs(load-want) > 0.02 {
+			t.Errorf("with a backlog that would take %v of the CPU, %.2f is used", backlog, load)
 		}
 	}
 }

@@ -18,9 +18,11 @@ const pastRoutesSpan = 130
 // all the delayed readings of the slots that it has lent, only to send them on.
 type pastRoutes map[cellSecond]pastLoans
 
-type cellSecond struct {
-	cell   grid.Cell
-	second reading.Second
+// A cellSecond is one word, since it is looked up for each delayed reading.
+type cellSecond uint64
+
+func keyOf(cell grid.Cell, second reading.Second) cellSecond {
+	return cellSecond(second)<<32 | cellSecond(cell)
 }
 
 type pastLoans struct {
@@ -29,7 +31,7 @@ type pastLoans struct {
 }
 
 func (p pastRoutes) owner(c *city.City, cell grid.Cell, vehicle uint64, second reading.Second) city.StationID {
-	return ownerBy(p[cellSecond{cell, second}].transfers, c.Home(cell), vehicle, second)
+	return ownerBy(p[keyOf(cell, second)].transfers, c.Home(cell), vehicle, second)
 }
 
 // note takes the guess about a second that has just been sealed, which its live readings have corrected.
@@ -37,7 +39,7 @@ func (p pastRoutes) note(live *routes, sealed reading.Second) {
 	for cell, transfers := range live.transfers {
 		covering := slices.DeleteFunc(slices.Clone(transfers), func(t ownership.Transfer) bool { return !t.Covers(sealed) })
 		if len(covering) > 0 {
-			p[cellSecond{cell, sealed}] = pastLoans{slices.Clone(covering), sealed}
+			p[keyOf(cell, sealed)] = pastLoans{slices.Clone(covering), sealed}
 		}
 	}
 }
@@ -45,12 +47,12 @@ func (p pastRoutes) note(live *routes, sealed reading.Second) {
 // learn takes a home's word, which has all the loans of each cell and second that it names, one after another.
 func (p pastRoutes) learn(c *city.City, home city.StationID, transfers []ownership.Transfer, now reading.Second) {
 	for len(transfers) > 0 {
-		key, n := cellSecond{transfers[0].Cell, transfers[0].From}, 1
-		for n < len(transfers) && key == (cellSecond{transfers[n].Cell, transfers[n].From}) {
+		cell, second, n := transfers[0].Cell, transfers[0].From, 1
+		for n < len(transfers) && transfers[n].Cell == cell && transfers[n].From == second {
 			n++
 		}
-		if int(key.cell) < c.Grid.Cells() && c.Home(key.cell) == home {
-			p[key] = pastLoans{transfers[:n], now}
+		if int(cell) < c.Grid.Cells() && c.Home(cell) == home {
+			p[keyOf(cell, second)] = pastLoans{transfers[:n], now}
 		}
 		transfers = transfers[n:]
 	}
