@@ -19,7 +19,7 @@ type backupCommand struct {
 }
 
 func (*backupCommand) Help() string {
-	return "A backup holds every standing query and alert rule, as JSON. It holds no readings and no tokens."
+	return "A backup holds every standing query, alert rule and later grace, as JSON. It holds no readings and no tokens."
 }
 
 func (c *backupCommand) Run(ctx context.Context, apiClient *client.Client) error {
@@ -66,7 +66,7 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	bar := newProgressBar("Adopting the history")
 	result, err := b.Restore(ctx, apiClient, backup.Options{Replace: c.Replace, NoHistory: c.NoHistory, Unedited: c.Unedited, Progress: bar.show})
 	bar.end()
-	said := c.say(result, "%d queries and %d rules are in place.%s", result.Queries, result.Rules, describeAdopted(result.Adopted))
+	said := c.say(result, "%d queries and %d rules are in place.%s%s", result.Queries, result.Rules, describeAdded(result.AddedGracesMS), describeAdopted(result.Adopted))
 	for _, refusal := range result.Refused {
 		fmt.Fprintln(os.Stderr, refusal)
 	}
@@ -74,6 +74,13 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		err = fmt.Errorf("%d were refused", len(result.Refused))
 	}
 	return errors.Join(err, said)
+}
+
+func describeAdded(gracesMS []int) (text string) {
+	for _, ms := range gracesMS {
+		text += fmt.Sprintf("\nAdded the grace of %v.", graceSpan(ms))
+	}
+	return text
 }
 
 func describeAdopted(a backup.Adopted) (text string) {

@@ -88,6 +88,7 @@ func TestABackupRestoresQueriesAndRulesIntoAnotherCluster(t *testing.T) {
 		_, err := c.PutQuery(t.Context(), id, q)
 		check(t, err)
 	}
+	whole.GraceMS = must(c.AddGraces(t.Context(), 30_000, 120_000))[1].GraceMS
 	put("whole", whole)
 	put("ring/road", road)
 	_, err = c.PutRule(t.Context(), "jam", api.Rule{Query: "ring/road", Quantile: 0.85, BelowMPS: &slow, Labels: map[string]string{"team": "roads"}})
@@ -104,12 +105,15 @@ func TestABackupRestoresQueriesAndRulesIntoAnotherCluster(t *testing.T) {
 	}
 	harness.Launch(t, "restore --replace "+file+" --dir "+to.Dir).MustSucceed(t)
 
-	var saved, restored struct{ Queries, Rules map[string]any }
+	var saved, restored struct {
+		Queries, Rules map[string]any
+		Graces         []int `json:"later_graces_ms"`
+	}
 	text, err := os.ReadFile(file)
 	check(t, err)
 	check(t, json.Unmarshal(text, &saved))
 	harness.Launch(t, "backup - --dir "+to.Dir).LastLine(t, &restored)
-	if len(saved.Queries) != 2 || len(saved.Rules) != 1 || !reflect.DeepEqual(saved, restored) {
+	if len(saved.Queries) != 2 || len(saved.Rules) != 1 || len(saved.Graces) != 2 || !reflect.DeepEqual(saved, restored) {
 		t.Errorf("saved %v\nrestored %v", saved, restored)
 	}
 }

@@ -1,4 +1,4 @@
-// Package backup copies a cluster's standing queries and alert rules to a file, and back.
+// Package backup copies a cluster's standing queries, alert rules and later graces to a file, and back.
 //
 // They are the only data in a cluster that users wrote and that cannot be recomputed. A backup goes through the public API
 // and holds the API's own JSON. So it can be read and edited, and restored into any cluster, even one of a later version or
@@ -36,6 +36,8 @@ type Backup struct {
 	Rules   map[string]api.Rule  `json:"rules"`
 
 	Histories []History `json:"histories,omitempty"` // in order of generation; none in a backup of 0.7.0
+
+	LaterGracesMS []int `json:"later_graces_ms,omitempty"` // the city file lacks those that were added to the running cluster
 }
 
 // Take returns all that had been acknowledged when it was called. It fails if no coordinator leads, since it could then miss some.
@@ -55,7 +57,14 @@ func Take(ctx context.Context, apiClient *client.Client) (*Backup, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := &Backup{format, status.Cluster, time.UnixMilli(status.TimeMS).UTC(), map[string]api.Query{}, map[string]api.Rule{}, historiesOf(list.Queries)}
+	graces, err := apiClient.Graces(ctx)
+	if err != nil {
+		return nil, err
+	}
+	b := &Backup{format, status.Cluster, time.UnixMilli(status.TimeMS).UTC(), map[string]api.Query{}, map[string]api.Rule{}, historiesOf(list.Queries), nil}
+	for _, g := range graces[1:] {
+		b.LaterGracesMS = append(b.LaterGracesMS, g.GraceMS)
+	}
 	for _, q := range list.Queries {
 		b.Queries[q.ID] = q.Query
 	}
@@ -102,7 +111,8 @@ type Result struct {
 	Rules   int      `json:"rules"`
 	Refused []string `json:"refused,omitempty"`
 
-	Adopted Adopted `json:"adopted"`
+	AddedGracesMS []int   `json:"added_graces_ms,omitempty"`
+	Adopted       Adopted `json:"adopted"`
 }
 
 // Options are the choices of a restore.
@@ -113,7 +123,7 @@ type Options struct {
 	Progress  func(share float64) // of adopting the history
 }
 
-// Restore registers the queries and then the rules, which become the caller's, and then adopts their history.
+// Restore adds the graces, registers the queries and then the rules, which become the caller's, and then adopts their history.
 // One that is refused does not stop the others; any other failure does.
 func (b *Backup) Restore(ctx context.Context, apiClient *client.Client, o Options) (r Result, err error) {
 	put := func(ctx context.Context, id string, q api.Query) (api.Registered, error) {
@@ -124,7 +134,7 @@ func (b *Backup) Restore(ctx context.Context, apiClient *client.Client, o Option
 	a := adopter{Backup: b, Options: o, client: apiClient, result: &r}
 	// A query with backfill_from_ms reads the archive as soon as it is registered. Otherwise nothing should wait for that.
 	archiveFirst := slices.ContainsFunc(slices.Collect(maps.Values(b.Queries)), func(q api.Query) bool { return q.BackfillFromMS != 0 })
-	if archiveFirst {
+	if err = b.restoreGraces(ctx, apiClient, &r); err == nil && archiveFirst {
 		err = a.adoptArchive(ctx)
 	}
 	if err == nil {
@@ -141,6 +151,29 @@ func (b *Backup) Restore(ctx context.Context, apiClient *client.Client, o Option
 	}
 	slices.Sort(r.Refused)
 	return r, err
+}
+
+// restoreGraces adds only those that the cluster lacks, since that takes the right to administer.
+func (b *Backup) restoreGraces(ctx context.Context, apiClient *client.Client, r *Result) error {
+	graces, err := apiClient.Graces(ctx)
+	if err != nil {
+		return err
+	}
+	lacking := slices.DeleteFunc(slices.Clone(b.LaterGracesMS), func(ms int) bool {
+		return ms <= graces[0].GraceMS || slices.ContainsFunc(graces, func(g api.Grace) bool { return ms <= g.GraceMS && g.GraceMS < ms+1000 })
+	})
+	if len(lacking) == 0 {
+		return nil
+	}
+	switch _, err := apiClient.AddGraces(ctx, lacking...); {
+	case err == nil:
+		r.AddedGracesMS = lacking
+	case client.StatusOf(err)/100 == 4:
+		r.Refused = append(r.Refused, fmt.Sprintf("later_graces_ms %v: %v", lacking, err))
+	default:
+		return err
+	}
+	return nil
 }
 
 // A restorer holds the API calls that restore either queries or rules.
