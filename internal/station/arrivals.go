@@ -117,7 +117,7 @@ func (s *Station) neededArrivals(id city.StationID) reading.Second {
 	needed := ownership.Forever
 	if g := s.findGroup(id); g != nil {
 		for _, grace := range g.graces {
-			needed = min(needed, grace.unsafeFrom()-grace.Delay)
+			needed = min(needed, grace.unsafeFrom()-grace.Delay-arrivalsMargin)
 		}
 	}
 	return needed

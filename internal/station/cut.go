@@ -89,7 +89,7 @@ func (g *group) awaitedOnDisk(yield func(wire.SyncedRequest, syncedThrough) bool
 		}
 	}
 	for _, grace := range g.graces {
-		if !yield(wire.SyncedRequest{Series: g.series(grace.Delay), From: grace.unsafeFrom(), Through: g.newestOver()}, grace.synced) {
+		if !yield(wire.SyncedRequest{Series: g.series(grace.Delay), From: grace.unsafeFrom(), Through: g.station.schedule.Sealing()}, grace.synced) {
 			return
 		}
 	}

@@ -31,7 +31,7 @@ const (
 // A laterGrace is how far a group has got with the frames of one grace. Its seconds are due seconds.
 type laterGrace struct {
 	schedule.Grace
-	firstDue reading.Second // no merger asks for an earlier frame
+	firstDue reading.Second // earlier frames are no longer made
 	asked    reading.Second // a merger has asked for those up to here
 	held     spool.Seconds  // the store has had these
 	synced   syncedThrough
@@ -69,6 +69,27 @@ func (g *group) newestOver() (newest reading.Second) {
 	return newest
 }
 
+// followExpiry gives up the later frames of the seconds whose first frames are about to expire. That goes by the store's age, which follows
+// neither a leap of the clocks nor a long stop at once. It returns the oldest second that is within the retention of the newest.
+func (g *group) followExpiry(newest reading.Second) (retained reading.Second) {
+	s := g.station
+	retained = newest - s.view.City.Schedule.Retention() - framestore.Margin/2
+	kept := s.view.KeptFrom(retained)
+	if oldest := s.frames.Oldest(g.series(0)); oldest > 0 { // An empty store has no age.
+		kept = min(kept, oldest+framestore.Margin/2)
+	}
+	for _, grace := range g.graces {
+		grace.firstDue = max(grace.firstDue, grace.Due(kept))
+	}
+	return retained
+}
+
+// mayHaveSaved reports false for a second that the station has in neither its store nor a log, unless it was near the end of an outage.
+func (g *group) mayHaveSaved(at, due reading.Second) bool {
+	return g.station.frames.Has(g.series(0), at) || g.hasNoEpoch(at) && g.epochAt(at) != g.epochAt(due) ||
+		slices.ContainsFunc(g.seats, func(seat *seat) bool { return seat.Base().Second < at && at <= seat.Mark() })
+}
+
 // advanceLater makes the frames that are due and can be made, and reads what the others need.
 func (g *group) advanceLater(now node.Now) {
 	if len(g.graces) == 0 {
@@ -83,10 +104,10 @@ func (g *group) advanceLater(now node.Now) {
 		g.laterDue = false
 		over := g.newestOver()
 		newest, from := min(over, s.schedule.Sealable(s.schedule.Clock(now)+onTime.Milliseconds())), ownership.Forever
-		retained := newest - times.Retention() - framestore.Margin/2
+		retained := g.followExpiry(newest)
 		var jobs []*frameJob
 		for _, grace := range g.graces {
-			grace.firstDue, from = grace.Due(max(grace.From, s.view.KeptFrom(retained))), min(from, grace.From)
+			from = min(from, grace.From)
 			through := newest
 			if !writing && now.Mono-g.joinedAt > repairedWithin*time.Second {
 				through = max(min(grace.asked, newest), newest-repairedWithin)
@@ -112,7 +133,7 @@ type frameJob struct {
 }
 
 // planFrames goes through a grace's missing frames, newest first. It makes those without readings at once, and adds jobs for others.
-// Only the archive wants seconds before retained, and it needs no frames of a long outage.
+// Before retained it leaves out those of a long outage, which may be millions.
 func (g *group) planFrames(now node.Now, grace *laterGrace, retained, through reading.Second, jobs []*frameJob) []*frameJob {
 	s, p, loadedFrom, steps := g.station, g.past, ownership.Forever, 0
 	for due := range grace.held.Missing(grace.firstDue, through) {
@@ -121,7 +142,7 @@ func (g *group) planFrames(now node.Now, grace *laterGrace, retained, through re
 			g.laterDue = true
 			break
 		}
-		if s.frames.Has(g.series(grace.Delay), due) || at < retained && g.hasNoEpoch(at) && g.epochAt(at) == g.epochAt(due) {
+		if s.frames.Has(g.series(grace.Delay), due) || at < retained && !g.mayHaveSaved(at, due) {
 			grace.held.Add(due)
 			steps++
 			continue
@@ -201,6 +222,9 @@ func (g *group) laterRound(now node.Now) {
 
 // forgetPast drops what is known of the seconds whose arrivals have expired.
 func (g *group) forgetPast() {
+	if g.followExpiry(g.newestOver()); g.newestWriter() == nil && !slices.Contains(g.row().Members, g.station.ID) {
+		g.dropPast()
+	}
 	g.past.forget(g.station.arrivals.Oldest(g.series(wire.ArrivalsDelay)))
 	for _, grace := range g.graces {
 		grace.held.Forget(grace.firstDue)

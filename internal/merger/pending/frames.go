@@ -1,6 +1,7 @@
 package pending
 
 import (
+	"math"
 	"slices"
 
 	"github.com/gridline/gridline/internal/merger/coverage"
@@ -14,6 +15,8 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/quantile/form"
 )
+
+var allCells = []grid.Span{{Last: math.MaxUint32}}
 
 // Offer lets each pending second take what it is missing from a frame.
 func (t *Table) Offer(now node.Now, f *framecache.Frame) {
@@ -46,6 +49,9 @@ func (t *Table) offer(now node.Now, p *Second, f *framecache.Frame) {
 	}
 	t.unbuilt += p.Data.Bytes - before
 	t.finishOffer(now, p, f, took)
+	if f.Delivered && f.Delay > 0 { // Or each loan that a fault kept from its borrower would delay answers again at the end of every grace.
+		t.offerEmpty(now, p, f.Group, p.Coverage.Untaken(&f.Frame.Frame, allCells))
+	}
 }
 
 // takePart takes a reduced part only if all the queries can use it. The exception is a live delivery,

@@ -29,7 +29,7 @@ func (st *Store) kept() reading.Second {
 func (st *Store) oldest(group city.StationID, age reading.Second) reading.Second {
 	oldest := age - st.kept()
 	if st.Needed != nil {
-		oldest = min(oldest, max(st.Needed(group), st.view.KeptFrom(age-st.view.City.Schedule.Retention()-Margin)))
+		oldest = min(oldest, st.Needed(group))
 	}
 	if unarchived, holds := st.oldestUnarchived(); holds {
 		oldest = min(oldest, unarchived)
@@ -73,7 +73,9 @@ func (st *Store) moveAgeOn(now node.Now, idx *seriesIndex) {
 	}
 	passed := (now.Mono - age.at) / time.Second
 	age.at += passed * time.Second
-	age.second = min(age.second+reading.Second(passed), st.newest)
+	if age.second += reading.Second(passed); st.Needed == nil {
+		age.second = min(age.second, st.newest)
+	}
 	if age.behind == 0 {
 		age.leapTo = idx.newest
 	}
@@ -93,9 +95,14 @@ func (st *Store) expire(now node.Now) {
 		idx.entries = idx.entries[idx.search(st.oldest(idx.series.Group, idx.age.second)):]
 		return len(idx.entries) == 0 && !st.isMember(idx.series.Group) && !idx.startupRepair.due
 	})
+	st.finishIdleSegment(now)
+	if len(st.segments) == 0 {
+		return
+	}
 	var expired []string
+	oldest := st.segments[0]
 	st.segments = slices.DeleteFunc(st.segments, func(s segment) bool {
-		gone := s.newest < st.newest-st.kept() && !st.isInUse(s)
+		gone := (s.newest < st.newest-st.kept() || st.Needed != nil && s == oldest) && !st.isInUse(s)
 		if gone {
 			expired = append(expired, segmentName(s.number))
 		}

@@ -48,7 +48,8 @@ const (
 type Store struct {
 	// CPUTime, if set, limits and paces the packing of old frames.
 	CPUTime func() time.Duration
-	// Needed, if set, returns the second from which a group's arrivals outlive their time, though never the frames'.
+	// Needed, if set, returns the second from which a group's arrivals outlive their time.
+	// The others then expire even if no further second is sealed, since they name vehicles.
 	Needed func(group city.StationID) reading.Second
 	// Votes, if set, reports whether the station is a member of one of a group's running epochs.
 	Votes func(group city.StationID) bool

@@ -106,6 +106,14 @@ func (st *Store) write(now node.Now) {
 	st.env.Background(func() { w.run(st.folder) }, func(now node.Now) { st.wrote(now, w) })
 }
 
+// finishIdleSegment lets the last segment expire, on a station that is no longer sent anything.
+func (st *Store) finishIdleSegment(now node.Now) {
+	if idle := st.writes.active; idle != nil && now.Mono >= st.writes.activeUntil+writeDelay {
+		st.writes.active = nil
+		st.env.Background(idle.finish, func(node.Now) { st.segments = append(st.segments, describe(idle.number, idle.records)) })
+	}
+}
+
 // nextFrames takes from the head of the queue, and puts each series' frames together so that one read gets them.
 func (st *Store) nextFrames() []queued {
 	n := 0
