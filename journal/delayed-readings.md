@@ -70,6 +70,39 @@ A second's graces are those of its own epoch, and not of the epoch in which a re
 
 Stations hardly notice the number. Mergers do, so two that are shorter than the usual window are about right. No grace of 2 minutes or more ends in such a run.
 
+## What `feeds` costs at full size
+
+The aims were a p99 of 650 ms, on 1.5 times the cores of `field`. **Both were missed.** These runs had 400 stations on 32 cores, three of each. None left a reading unsaved, or had a wrong answer.
+
+| | seconds | stations' cores | p50, ms | p99, ms |
+|---|--:|--:|--:|--:|
+| `field` | 20 | 4.7 | 580 | 633, 649, 637 |
+| `feeds`, as first built, with the profiler on | 64 | 18 | 740 | 1190, 1090, 1110 |
+| A burst is sent only to the groups that have much of it; acks are decoded by hand | 64 | 12.7 | 701, 697, 681 | 968, 775, 847 |
+| A second's last acks go with the next round's | 40 | 12.0, 13.2, 11.4 | 734, 694, 655 | 1790, 960, 759 |
+| A supplier's connection wakes a writer only before a commit or a seal | 40 | 10.9, 11.1, 10.3 | 698, 677, 657 | 903, 757, 735 |
+
+The last two rows alternated, and the host was disturbed in their first two runs. A shorter run has fewer of its late readings, so they cannot be compared with the row above, and the acks' own gain is not known.
+Mergers took 1.5 to 2.5 cores, against 1.15.
+
+We had guessed that bytes and repeats would be the cost. But making later frames is 3% of the stations' profile, and keeping and sorting arrivals about 12%.
+Most of the rest comes from where the readings enter: 16 stations each forward to all 400, three times a second. Small runs hid the worst of it, a rule that sent everything after each 8,192 readings.
+Relaying through 20 stations would need a ninth of those messages. It was not built, since a stolen relay could acknowledge other groups' readings.
+
+## A surge of late readings
+
+`feeds --surge --station-cores 0.1`, on 24 stations, asks for about all the CPU that they have. `field` gets through it with every window complete.
+
+| | unsaved | windows complete |
+|---|--:|--:|
+| As first built | 39% | 80% |
+| The planner counts delayed readings | 9.8% | 80% |
+| They may fill only 60% of a station's CPU or uplink | 39% | 93% |
+| Routers remember two minutes of loans | 0, 0 | 93%, 100% |
+
+The last was the cause: routers knew only the present loans, so the busy homes got every delayed reading of their lent slots, only to send it on.
+The late frames that are left came from a supplier's own station, which was full though it shed nine tenths of them.
+
 ## What the simulation found
 
 [Its runs](../internal/lab/sim/later_test.go) have late senders, repeats in other graces and added graces, through every kind of fault. Each reading is asked about after its last grace, so that answers can be checked exactly.
@@ -80,3 +113,7 @@ It finds all six planted bugs, five of them within two seeds. It found no wrong 
 - Repair waited 6 s for a dead station once for each series, and a group now has up to eight. It waits once.
 - On a narrow uplink, copies of arrivals held up the pair's own messages. They are now left out there: the backup has them in its log, and the spare repairs them.
 - A merger with a full cache dropped a borrower's live frame before the home's had come, and fetched it again.
+- A loan that its borrower had missed cost a fetch again at the end of every grace. A live later frame now shows that as well.
+
+An independent review found what it had not. Later frames were given up by the clock, so a leap of all clocks, or a stop that outlasted the retention, lost acknowledged readings.
+They now go by the age of the first frames. And a drained station kept its last arrivals for ever, since only new seconds made old ones expire.
