@@ -199,17 +199,17 @@ func TestResendsThatKeepComingAreLookedUpOnAHalfIdleMachine(t *testing.T) {
 
 func TestAStationWithAnIdleUplinkAnswersLookupsWhileItsOnlyPartnerHasASlowLink(t *testing.T) {
 	t.Parallel()
-	checkLookupsBesideASlowVoter(t, 20_000)
+	checkLookupsBesideASlowPartner(t, 20_000)
 }
 
 func TestAStationWithAThirdOfItsUplinkFreeAnswersLookupsWhileItsOnlyPartnerHasASlowLink(t *testing.T) {
 	t.Parallel()
-	checkLookupsBesideASlowVoter(t, 7000)
+	checkLookupsBesideASlowPartner(t, 7000)
 }
 
 // Only station 1 knows a second of group 0's fenced epoch. It also writes group 1, whose only other member has a slow link.
 // It sends about 4,500 bytes a second.
-func checkLookupsBesideASlowVoter(t *testing.T, uplink int) {
+func checkLookupsBesideASlowPartner(t *testing.T, uplink int) {
 	c := newRing(t, 1)
 	c.nodes[1].stateUplink(uplink)
 	saved := c.newVehicle(0, c.Millis())

@@ -51,7 +51,7 @@ func (c *cluster) completeAfter(millis int64, queries []*query) bool {
 	})
 }
 
-func (c *cluster) beginASuccessor(members []*machine) (comeBack func()) {
+func (c *cluster) goOnWithoutAMember(members []*machine) (comeBack func()) {
 	comeBack = powerLoss(c, members[0])
 	crash(c, members[1])()
 	c.demandProgress(members[0])
@@ -69,9 +69,9 @@ func TestACityThatRestartsBeforeItsCoordinatorsWaitsAndThenRecovers(t *testing.T
 		"an empty disk": func(c *cluster, members []*machine) func() {
 			return func() { c.lostData, members[0].cluster = members[0], ""; members[0].disk.Wipe() }
 		},
-		"the third member of a successor returns": (*cluster).beginASuccessor,
-		"a member has lately joined a successor": func(c *cluster, members []*machine) func() {
-			c.beginASuccessor(members)()
+		"a member that the group went on without returns": (*cluster).goOnWithoutAMember,
+		"that member has lately returned": func(c *cluster, members []*machine) func() {
+			c.goOnWithoutAMember(members)()
 			c.Run(s)
 			c.steady()
 			return func() {}

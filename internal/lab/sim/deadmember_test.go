@@ -25,7 +25,7 @@ func TestThePromisesHoldWhileAMemberIsDead(t *testing.T) {
 			(*cluster).deadMemberInTurmoil, (*cluster).failingStation, (*cluster).splitMember))
 	}, []string{
 		"coordinator: opening an epoch", "coordinator: closed an epoch",
-		"seeds with a successor of a successor", "seeds with a predecessor that had transferred slots",
+		"seeds with two epochs of a group in doubt", "seeds with an epoch in doubt that had lent slots",
 	})
 }
 

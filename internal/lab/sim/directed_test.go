@@ -115,7 +115,7 @@ func (c *cluster) onlyTheDeadMemberHasItAll() {
 	comeBack()
 }
 
-// destinationIsNotTold has a group start a successor while the groups that have slots of its cells hear nothing from the coordinators.
+// destinationIsNotTold has a group begin a new epoch while the groups that have slots of its cells hear nothing from the coordinators.
 func (c *cluster) destinationIsNotTold() {
 	c.settle()
 	c.inject(overload, nil, 25*s)

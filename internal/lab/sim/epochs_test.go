@@ -25,9 +25,9 @@ func (c *cluster) noticedLoss() bool {
 func (c *cluster) observeEpochs(id city.StationID, g view.Group) {
 	switch closing := len(slices.Collect(g.Closing)); {
 	case closing > 1:
-		c.tally["seeds with a successor of a successor"] = 1
+		c.tally["seeds with two epochs of a group in doubt"] = 1
 	case closing > 0 && len(g.Destinations) > 0:
-		c.tally["seeds with a predecessor that had transferred slots"] = 1
+		c.tally["seeds with an epoch in doubt that had lent slots"] = 1
 	}
 	for i := 1; i < len(g.Epochs); i++ {
 		before, e := g.Epochs[i-1], g.Epochs[i]

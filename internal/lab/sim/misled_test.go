@@ -146,7 +146,7 @@ func TestNoAnswerIsWrongWhileAStoreStaysBehindEpochsThatItHadOpened(t *testing.T
 		c.create(api.Query{Area: everywhere, Quantiles: []float64{0.5}, WindowS: 1, RefreshS: 1, PatienceS: new(5.0)}, 0)
 		c.Run(2 * s)
 		backup, members := maps.Clone(c.store.Rows), c.someMembers()
-		comeBack := c.beginASuccessor(members)
+		comeBack := c.goOnWithoutAMember(members)
 		if c.Chance(0.5) {
 			comeBack()
 			c.Run(c.Between(0, 30*s))

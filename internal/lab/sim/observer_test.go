@@ -26,7 +26,7 @@ type observer struct {
 	first             map[city.StationID]reading.Second // where each group last began again, after it had stopped
 	sealed            map[city.StationID]reading.Second
 	ledAt             map[city.StationID]time.Duration
-	voters            map[city.StationID][]city.StationID
+	seated            map[city.StationID][]city.StationID
 	shares            map[cellSecond][]seenShare
 	unobserved        map[shareSecond]bool
 	speculativeFrames map[uint64]*form.Frame
@@ -37,7 +37,7 @@ type observer struct {
 	promptFrom      int64             // unless 0, windows that end from then on must be answered in time
 	dueThrough      reading.Second
 
-	offline                   []city.StationID // groups that had no majority
+	offline                   []city.StationID // groups that had no pair
 	offlineFrom, offlineUntil int64
 	faultFree                 []span // in which no fault may cost a reading
 
@@ -60,7 +60,7 @@ type shareSecond struct {
 func newObserver() observer {
 	return observer{
 		destinations: map[grid.Cell][]city.StationID{}, ledAt: map[city.StationID]time.Duration{},
-		voters: map[city.StationID][]city.StationID{}, shares: map[cellSecond][]seenShare{}, speculativeFrames: map[uint64]*form.Frame{},
+		seated: map[city.StationID][]city.StationID{}, shares: map[cellSecond][]seenShare{}, speculativeFrames: map[uint64]*form.Frame{},
 		unobserved: map[shareSecond]bool{},
 		regrouped:  map[city.StationID]bool{},
 		first:      map[city.StationID]reading.Second{}, sealed: map[city.StationID]reading.Second{}, graces: newGraces(),
@@ -163,7 +163,7 @@ func (c *cluster) observeLoad(load *wire.StationLoad) {
 		if g.Leading {
 			c.sealed[g.Group] = max(c.sealed[g.Group], g.Sealed)
 			c.ledAt[g.Group] = c.Elapsed()
-			c.voters[g.Group] = slices.Sorted(slices.Values(g.Members))
+			c.seated[g.Group] = slices.Sorted(slices.Values(g.Members))
 		}
 	}
 }
@@ -309,7 +309,7 @@ func (c *cluster) checkIncomplete(q *query, a *api.Answer) string {
 		return ""
 	}
 	if slices.ContainsFunc(missing, func(id city.StationID) bool { return !slices.Contains(c.offline, id) }) {
-		return fmt.Sprintf("but only %v have no majority", c.offline)
+		return fmt.Sprintf("but only %v have no pair", c.offline)
 	}
 	if absent, _ := c.fractionOf(g, c.offline...); a.StartMS > c.offlineFrom && c.Millis() < c.offlineUntil && math.Abs(1-a.Covered-absent) > footprintError {
 		return fmt.Sprintf("but the lost stations have %.3f of it", absent)
@@ -317,7 +317,7 @@ func (c *cluster) checkIncomplete(q *query, a *api.Answer) string {
 	return ""
 }
 
-// expectOutage requires complete data from all groups but those that some stations' loss leaves without a majority.
+// expectOutage requires complete data from all groups but those that some stations' loss leaves without a pair.
 func (c *cluster) expectOutage(lost []city.StationID) {
 	for id, g := range c.view.Groups {
 		if !slices.ContainsFunc(lost, func(m city.StationID) bool { return !slices.Contains(g.Members, m) }) {

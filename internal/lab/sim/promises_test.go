@@ -145,8 +145,8 @@ func (c *cluster) pendingCleanup() string {
 		if unsettled := c.unsettledEpoch(g); unsettled != "" {
 			return unsettled
 		}
-		if voters := c.voters[id]; !slices.Equal(voters, slices.Sorted(slices.Values(g.Members))) {
-			return fmt.Sprintf("group %d should be kept by %v, and is by %v", id, g.Members, voters)
+		if seated := c.seated[id]; !slices.Equal(seated, slices.Sorted(slices.Values(g.Members))) {
+			return fmt.Sprintf("group %d should be kept by %v, and is by %v", id, g.Members, seated)
 		}
 	}
 	return ""

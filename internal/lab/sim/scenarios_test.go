@@ -100,7 +100,7 @@ func (c *cluster) oneAtATime() {
 	}
 }
 
-// outage takes away two members of a group. Only the queries that need a group without a majority may
+// outage takes away two members of a group. Only the queries that need a group without a pair may
 // suffer. The members come back, or others take over, after which they may come back as well.
 func (c *cluster) outage() {
 	c.Run(2 * s)

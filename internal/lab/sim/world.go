@@ -34,7 +34,7 @@ type World struct {
 	Random *rand.Rand
 	// Delay is the least time that a message takes, and Jitter the most that chance adds to it, or to any work.
 	Delay, Jitter time.Duration
-	// Tap, if set, is shown each message just before its receiver is. It must not change it.
+	// Tap, if set, is shown each message just before its receiver is. A change to it stands for a thief's.
 	Tap func(from, to string, m wire.Message)
 
 	now         time.Duration
