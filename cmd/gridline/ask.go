@@ -85,7 +85,7 @@ func (c *queryAskCommand) askAboutPeriod(ctx context.Context, apiClient *client.
 	if err != nil {
 		return err
 	}
-	parts, err := divide(whole, []api.Registered{{}}, city.HistoryBinS)
+	parts, err := f.divide(whole, []api.Registered{{}}, city.HistoryBinS)
 	if err != nil {
 		return err
 	}

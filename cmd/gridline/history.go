@@ -14,6 +14,7 @@ import (
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/cmd/internal/flags"
 	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/model/wallclock"
 )
 
 type historyCommand struct {
@@ -76,7 +77,7 @@ func (f *binFlags) eachStep(ctx context.Context, c *client.Client, queries []api
 	if whole.Generation = f.Generation; err != nil {
 		return err
 	}
-	parts, err := divide(whole, queries, city.HistoryBinS)
+	parts, err := f.divide(whole, queries, city.HistoryBinS)
 	if err != nil {
 		return err
 	}
@@ -121,13 +122,17 @@ func (r *requestPart) eachSelected(answers []api.Answer, visit func(*step)) {
 }
 
 // divide returns requests that together give all the steps of each query in turn.
-func divide(whole api.HistoryRequest, queries []api.Registered, binS int) (parts []requestPart, _ error) {
+func (f zoneFlag) divide(whole api.HistoryRequest, queries []api.Registered, binS int) (parts []requestPart, _ error) {
 	const mostAnswers = 16_000
+	zone, err := f.zone()
+	if err != nil {
+		return nil, err
+	}
 	var spans []requestPart
 	steps, selected := 0, false
 	for r := whole; r.FromMS < whole.ToMS; r.FromMS = r.ToMS {
 		if whole.StepS > 0 {
-			r.ToMS = min(whole.ToMS, r.FromMS+history.MaxSteps*whole.StepS*1000)
+			r.StepS, r.ToMS = equalSteps(time.UnixMilli(r.FromMS).In(zone), whole.ToMS, whole.StepS)
 		}
 		period, err := history.NewPeriod(&r, binS)
 		if bad, ok := errors.AsType[*history.FieldError](err); ok {
@@ -152,6 +157,29 @@ func divide(whole api.HistoryRequest, queries []api.Registered, binS int) (parts
 	return parts, nil
 }
 
+// endOfStep follows the clocks if the step is of whole days from midnight. Otherwise every day after they change would have an hour of another.
+func endOfStep(start time.Time, stepS int64) time.Time {
+	const dayS = 86400
+	if stepS%dayS == 0 && start.Equal(wallclock.StartOfDay(start, 0)) {
+		return wallclock.StartOfDay(start, int(stepS/dayS))
+	}
+	return start.Add(time.Duration(stepS) * time.Second)
+}
+
+// equalSteps returns the length of the first step, and the end of as many of that length as one request can have.
+func equalSteps(start time.Time, toMS, stepS int64) (lengthS, endMS int64) {
+	end := endOfStep(start, stepS)
+	length := end.Sub(start)
+	for range history.MaxSteps - 1 {
+		next := endOfStep(end, stepS)
+		if next.UnixMilli() > toMS || next.Sub(end) != length {
+			break
+		}
+		end = next
+	}
+	return int64(length.Seconds()), end.UnixMilli()
+}
+
 // unwrittenFor is how long after its end a bin may not be there yet.
 const unwrittenFor = 10 * time.Second
 
@@ -167,7 +195,9 @@ func (f *periodFlags) request(from, to flags.LocalTime, binS int64) (r api.Histo
 	start, end := from.In(zone), to.In(zone).Unix()
 	unit, first := max(int64(f.Step), binS), start.Unix()/binS*binS
 	_, offset := start.Zone()
-	if from.Relative() && unit%binS == 0 && 86400%unit == 0 {
+	if from.Relative() && unit == 86400 {
+		first = wallclock.StartOfDay(start, 0).Unix()
+	} else if from.Relative() && unit%binS == 0 && 86400%unit == 0 {
 		first -= (first + int64(offset)) % unit
 	}
 	if _, offsetAtEnd := to.In(zone).Zone(); offsetAtEnd > offset && unit > int64(offsetAtEnd-offset) {
@@ -177,11 +207,17 @@ func (f *periodFlags) request(from, to flags.LocalTime, binS int64) (r api.Histo
 		}
 	}
 	end = min(end, time.Now().Add(-unwrittenFor).Unix())
-	if end-first < unit {
+	last := end - (end-first)%unit
+	if unit%86400 == 0 {
+		for t := time.Unix(first, 0).In(zone); t.Unix() <= end; t = endOfStep(t, unit) {
+			last = t.Unix()
+		}
+	}
+	if last <= first {
 		return r, fmt.Errorf("the period has no whole step of %v that has ended", time.Duration(unit)*time.Second)
 	}
 	r = api.HistoryRequest{
-		FromMS: 1000 * first, ToMS: 1000 * (end - (end-first)%unit), StepS: int64(f.Step), GroupBy: strings.ReplaceAll(f.By, "-", "_"),
+		FromMS: 1000 * first, ToMS: 1000 * last, StepS: int64(f.Step), GroupBy: strings.ReplaceAll(f.By, "-", "_"),
 		Days: f.Days, Hours: f.Hours, Partial: f.Partial, Quantiles: quantilesOf(f.Percentiles), ThresholdsMPS: f.allToMPS(f.Above),
 	}
 	if f.Days+f.Hours+f.By != "" {

@@ -68,14 +68,24 @@ func TestOnlyStepsThatAreAlikeAreCompared(t *testing.T) {
 	}
 }
 
-func TestStepsOfADayIncludeTheLastWhenTheClocksChange(t *testing.T) {
-	for _, week := range []string{"2020-03-26..2020-04-02", "2020-10-22..2020-10-29"} {
+func TestStepsOfADayRunFromMidnightToMidnightWhenTheClocksChange(t *testing.T) {
+	for _, week := range []string{"2020-03-26..2020-04-02", "2020-10-22..2020-10-29", "2020-03-23..2020-03-30", "2020-10-25..2020-11-01"} {
 		var period flags.Period
 		check(t, period.UnmarshalText([]byte(week)))
-		f := periodFlags{stepFlags: stepFlags{Step: 86400, zoneFlag: zoneFlag{TZ: "Europe/Helsinki"}}}
-		r, err := f.request(period.From, period.To, 300)
-		if check(t, err); r.ToMS-r.FromMS != 7*86400_000 {
-			t.Errorf("%s has %d steps", week, (r.ToMS-r.FromMS)/86400_000)
+		f := periodFlags{stepFlags: stepFlags{Step: 86400, Days: "mon-fri", zoneFlag: zoneFlag{TZ: "Europe/Helsinki"}}}
+		midnight, steps, selected := period.From.In(must(f.zone())), 0, 0
+		for _, part := range must(f.divide(must(f.request(period.From, period.To, 300)), []api.Registered{{}}, 300)) {
+			for i := range part.period.Steps() {
+				if start, end := part.period.Span(i); int64(start) != midnight.Unix() || int64(end) != midnight.AddDate(0, 0, 1).Unix() || part.before+i != steps {
+					t.Errorf("step %d of %s is from %d to %d", part.before+i, week, start, end)
+				}
+				if midnight, steps = midnight.AddDate(0, 0, 1), steps+1; part.period.Selects(i) {
+					selected++
+				}
+			}
+		}
+		if steps != 7 || selected != 5 {
+			t.Errorf("%s has %d steps, of which %d are weekdays", week, steps, selected)
 		}
 	}
 }

@@ -155,6 +155,18 @@ func TestThePageComparesTheSameHoursAcrossAChangeOfTheClocks(t *testing.T) {
 	v.showHistory("change&step=3600", weekAfter, weekAfter)
 	v.readChart(kb.ArrowRight, `12:00`)
 	v.sees(".plot-key", `12:00.*108\.0 km/h.*108\.0 km/h`)
+
+	// Each day has just its own hours.
+	v.importSpeeds(day.AddDate(0, 0, 1), day.AddDate(0, 0, 3), byHour)
+	v.showHistory("time&step=86400", day, day.AddDate(0, 0, 2))
+	v.sees("#results", day.AddDate(0, 0, 2).Format("Mon 2 Jan"))
+	rows := v.download("#results .download")
+	for i := range 3 {
+		want := fmt.Sprint(day.AddDate(0, 0, i+1).Sub(day.AddDate(0, 0, i)).Hours() * 120)
+		if len(rows) != 4 || rows[1+i][slices.Index(rows[0], "readings")] != want {
+			t.Fatalf("day %d has %s readings, and the file has %q", i, want, rows)
+		}
+	}
 }
 
 func TestTheLiveTabKeepsUpWithALongGraceAndOverstatesNothing(t *testing.T) {

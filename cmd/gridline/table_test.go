@@ -50,7 +50,7 @@ func TestALargeRequestIsDividedSoThatEachQuerysStepsStayTogether(t *testing.T) {
 	queries := []api.Registered{{ID: "a"}, {ID: "b"}, {ID: "c"}}
 	for _, steps := range []int{1, 7000, 12_000, 25_000} {
 		query, next := 0, 0
-		for _, part := range must(divide(api.HistoryRequest{ToMS: int64(steps) * 300_000, StepS: 300}, queries, 300)) {
+		for _, part := range must(zoneFlag{}.divide(api.HistoryRequest{ToMS: int64(steps) * 300_000, StepS: 300}, queries, 300)) {
 			for _, id := range part.Queries {
 				if id != queries[query].ID || part.before != next || part.FromMS != int64(next)*300_000 {
 					t.Fatalf("of %d steps, %s from %d comes in place of %d from %d", steps, id, part.before, query, next)

@@ -62,11 +62,20 @@ export class Study {
 
   // steps gives each query an answer for each step of a period, up to now.
   async steps(period, queries) {
-    const count = Math.max(1, Math.round((startOf(addDays(period[1], 1)) - startOf(period[0])) / this.stepMS));
+    const first = startOf(period[0]);
+    const count = Math.max(1, Math.round((startOf(addDays(period[1], 1)) - first) / this.stepMS));
     if (count > MAX_STEPS) throw new Error("That is too many points for one chart. Choose fewer days, or a longer time under “For each”.");
-    const upToNow = Math.max(1, Math.ceil((now() - startOf(period[0])) / this.stepMS));
-    const answers = await this.ask(period, queries, { step_s: this.stepMS / 1000, to_ms: startOf(period[0]) + Math.min(count, upToNow) * this.stepMS });
-    return { answers, times: Array.from({ length: count }, (_, i) => startOf(period[0]) + i * this.stepMS) };
+    const startOfStep = (i) => (this.stepMS === DAY_MS ? startOf(addDays(period[0], i)) : first + i * this.stepMS);
+    const times = Array.from({ length: count }, (_, i) => startOfStep(i));
+    const runs = []; // of equal steps: the day on which the clocks change needs a request of its own
+    for (let i = 0; i === 0 || times[i] < now(); i++) {
+      const [from_ms, to_ms] = [times[i], startOfStep(i + 1)];
+      const step_s = (to_ms - from_ms) / 1000;
+      if (runs.at(-1)?.step_s === step_s) runs.at(-1).to_ms = to_ms;
+      else runs.push({ from_ms, to_ms, step_s });
+    }
+    const replies = await Promise.all(runs.map((run) => this.ask(period, queries, run)));
+    return { answers: queries.map((_, i) => replies.flatMap((reply) => reply[i])), times };
   }
 
   async ask([first, last], queries, parameters) {
@@ -86,8 +95,7 @@ export class Study {
   // selects reports whether a step is on the chosen days, and in the chosen hours.
   selects({ start_ms }) {
     const inHours = this.allDay || this.stepMS === DAY_MS || (hourOf(start_ms) - this.start + 24) % 24 < (this.end - this.start + 24) % 24;
-    const middle = start_ms + this.stepMS / 2; // a step of a day starts an hour off midnight once the clocks have changed
-    return inHours && DAYS[this.days].has(weekdayOf(dateOf(middle)));
+    return inHours && DAYS[this.days].has(weekdayOf(dateOf(start_ms)));
   }
 
   // figureOf takes a standstill for a speed of 0, whatever the few who move are doing, so that it is the slowest in every view.
