@@ -16,13 +16,16 @@ import (
 )
 
 func TestTheArchiveHoldsThroughAnyFaults(t *testing.T) {
-	checkSomeSeeds(t, 1, 60, (*cluster).runWithArchive, []string{"steps of the archive", "steps of the archive not fully observed", "stores failed", "slot transfers"})
+	checkSomeSeeds(t, 1, 60, (*cluster).runWithArchive, []string{"steps of the archive", "steps of the archive not fully observed", "stores failed", "slot transfers", "acks in a later grace"})
 }
 
 // runWithArchive is runSeed with the archive on, in a store that fails for much of the time.
 func (c *cluster) runWithArchive() {
 	c.city.ArchiveDays = 1
 	c.useStore()
+	if c.seed%2 == 1 {
+		c.addGraces(c.drawLaterGraces(), 3*s)
+	}
 	c.Every(3*s, func() {
 		if c.failing = !c.healed && !c.storeQuiet && c.failing != c.Chance(0.15); c.failing {
 			c.tally["stores failed"]++
@@ -58,7 +61,7 @@ func (c *cluster) checkArchive() {
 		shown, answers := &gateway.Query{Query: q.row, BBox: area.Bounds(q.row.Area).Degrees()}, make([]api.Answer, len(found))
 		for step, a := range found {
 			answers[step] = httpapi.HistoryAnswer(shown, period, &history.Answer{Answer: a.Answer, Step: step, CutoffMS: a.CutoffMS})
-			if !a.Complete() && a.End-binS >= c.completeFrom {
+			if !a.Complete() && a.End-binS >= c.completeFrom+c.longestDelay { // Until then, pieces wait for lost readings of later graces.
 				c.violation("the archive lacks readings of %v for %s before %.0f, and has got to %.0f", a.Missing, q.row.ID, at(a.End.Millis()), at(c.view.Cluster.Archive.Before.Millis()))
 			}
 		}

@@ -125,6 +125,7 @@ func (c *cluster) change(old *query) {
 func (c *cluster) historyOf(q *query, r api.HistoryRequest) []api.Answer {
 	period, err := history.NewPeriod(&r, int(binS))
 	must(err)
+	period.CutOff(c.view.City.Schedule, c.Millis())
 	answers := make([]api.Answer, period.Steps())
 	shown := &gateway.Query{Query: q.row, BBox: area.Bounds(q.row.Area).Degrees()}
 	must(c.history().Answer(context.Background(), []*view.Query{&q.row}, period, func(a *history.Answer) {
