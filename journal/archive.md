@@ -46,6 +46,8 @@ On two cores of a busy machine, for two hours of 10,000 readings a second, alter
 - 4.2 bytes a reading, as in a station's frames. It is 4.8. Parquet packs differences, which take a bit more than the values of a column without order, and a frame needs no column for the time.
 - 12 ns a row. A counted reading took about 50, spread over decoding, choosing and sorting by speed. A lone query needs no sort, which would save a fifth.
 - Three pieces at a time would do. In five of 600 simulated runs, pieces that waited for a lost station took all the turns, and good ones were 90 s late. A read that takes long now gives up its turn.
+- Time before the cluster could be empty, as in a live answer. An independent review asked about a month of which ten days were imported, and got `ok`. A period now goes by history's rule.
+- A file need only say how many graces it has. The same review saw that an adopted archive's last seconds then passed for whole without their later graces. It now lists them.
 
 ## Not done
 

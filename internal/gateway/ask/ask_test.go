@@ -92,7 +92,7 @@ func (w *world) block(e past.Extent) *past.Block {
 			}
 		}
 	}
-	b := &past.Block{Extent: e, Notes: w.notes, Graces: len(c.Schedule.Later())}
+	b := &past.Block{Extent: e, Notes: w.notes, Later: c.Schedule.Later()}
 	for _, cell := range slices.Sorted(maps.Keys(rows)) {
 		b.Cells = append(b.Cells, past.Cell{Cell: cell, Rows: rows[cell]})
 	}
@@ -223,14 +223,28 @@ func TestWhatIsMissingOrMaskedMakesOnlyItsOwnAnswersIncomplete(t *testing.T) {
 	}
 }
 
-func TestTimeBeforeTheClusterIsUnobservedAndTheFutureIsIncomplete(t *testing.T) {
+func TestAPeriodBeforeTheClustersFirstBinOrInTheFutureIsIncomplete(t *testing.T) {
 	w := newWorld(t)
 	q := Question{Query: wide, Period: w.period(-6*past.Hour, 14*past.Hour, api.HistoryRequest{StepS: 4 * 3600})}
-	if a := w.ask(q); statuses(a) != "eooii" || a[0].Observed != 0 || a[1].Observed != 0.5 || a[2].Observed != 1 || a[4].Covered != 0 {
+	if a := w.ask(q); statuses(a) != "iioii" || a[0].Covered != 0 || a[1].Covered != 0.5 || a[2].Observed != 1 || a[4].Covered != 0 {
 		t.Errorf("%+v", a)
 	}
-	if w.Cluster.UnknownPast = true; statuses(w.ask(q)) != "iioii" {
-		t.Errorf("after another cluster: %+v", w.ask(q))
+	if q.Partial = true; statuses(w.ask(q)) != "ioooi" || w.ask(q)[1].Observed != 0.5 {
+		t.Errorf("partly: %+v", w.ask(q))
+	}
+	w.Cluster.First -= bin / 2
+	for home := range city.StationID(3) {
+		w.must(w.Archive.Write(t.Context(), &past.Block{Extent: past.Extent{Home: home, From: w.Cluster.First, To: monday}}))
+	}
+	for _, p := range []Period{w.period(-bin, 0, api.HistoryRequest{}), Window{w.Cluster.First - 1800, w.Cluster.First + 1800}} {
+		w.Cluster.UnknownPast = false
+		if a := w.ask(Question{Query: wide, Period: p}); !a[0].Complete() || a[0].Observed != 0.5 {
+			t.Errorf("around the cluster's start: %+v", a)
+		}
+		w.Cluster.UnknownPast = true
+		if a := w.ask(Question{Query: wide, Period: p}); a[0].Complete() {
+			t.Errorf("after another cluster: %+v", a)
+		}
 	}
 }
 
@@ -252,6 +266,11 @@ func TestAnAdoptedArchiveCountsTheGracesOfItsOwnCluster(t *testing.T) {
 	w := newWorld(t, 3_700_500)
 	w.Cluster.First, w.Archive.City.Schedule = w.Cluster.Archive.Before, schedule.New(500, 60, 3600)
 	w.checkAll(wide, w.period(0, 4*past.Hour, api.HistoryRequest{Hours: "1-2"}))
+	end := w.Cluster.First - 3700 // The later grace of the seconds from here on was never archived.
+	w.checkAll(wide, Window{end - 3600, end})
+	if a := w.ask(Question{Query: wide, Period: Window{end - 9, end + 1}}); a[0].Complete() || a[0].Covered != 0.95 {
+		t.Errorf("%+v", a)
+	}
 }
 
 func TestABackfillWaitsForWhatMayStillComeAndAnotherGatewayGoesOnFromThere(t *testing.T) {

@@ -145,8 +145,7 @@ func (s *Source) oldOnes(queries []*view.Query, all []history.Bin) (bins []histo
 		if imported {
 			b.ImportedMS = history.BeforeAllImports // so that a later import can replace it
 		}
-		unwatched := imported && b.Count == 0 && b.Observed < rounding
-		if q.BackfillFrom <= b.Start() && b.Start() < q.FirstBin(length) && !unwatched {
+		if q.BackfillFrom <= b.Start() && b.Start() < q.FirstBin(length) {
 			bins = append(bins, b)
 		}
 	}

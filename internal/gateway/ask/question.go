@@ -51,6 +51,7 @@ type Answer struct {
 // Answer returns an answer for each step. Meanwhile it reports its progress, from 0 to 1.
 func (s *Source) Answer(ctx context.Context, q Question, progress func(float64)) (answers []Answer, _ error) {
 	c := s.Archive.City
+	_, s.emptyBefore = q.Period.(Window)
 	compiled := pane.Compile(&c.Grid, q.Query, nil)
 	compiled.Epsilon = 0 // Rounding would save little, and answers would depend on how the files were cut.
 	a := &answering{Source: s, Question: q, times: c.Schedule, bin: reading.Second(c.HistoryBinS), survey: pane.NewSurvey(c, []*pane.Query{compiled})}

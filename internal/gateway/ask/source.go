@@ -11,6 +11,7 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -39,6 +40,8 @@ type Source struct {
 
 	// An adopted archive may have graces that this cluster does not know. Its readings count as if they had come on time.
 	adoptedGraces bool
+	// A window takes all time before the cluster as empty, like a live one. Otherwise that goes only for the rest of its first bin.
+	emptyBefore bool
 }
 
 // Mergers have the readings that the stations still keep.
@@ -162,10 +165,12 @@ func (sel *selection[B]) count(ctx context.Context, s *Source, listing func() (*
 		if !s.adoptedGraces {
 			want.OnlySpeeds = tally.NeedsOnlySpeeds
 		}
+		var adopted adoptedFiles
 		for want.From = own.From; want.From < end && err == nil; want.From = want.To {
 			want.To = min(end, past.HourOf(want.From)+past.Hour)
-			err = s.read(ctx, l, want, tally.Add)
+			err = s.read(ctx, l, want, func(b *past.Block) { adopted.note(b, s.Cluster.First); tally.Add(b) })
 		}
+		tally.Add(adopted.lacking(own))
 		if !errors.Is(err, fs.ErrNotExist) || try == mostTries {
 			return tally, err
 		}
@@ -185,10 +190,12 @@ func (s *Source) read(ctx context.Context, l *archive.Listing, want archive.Want
 	times := s.Archive.City.Schedule
 	var unknownGraces error
 	take := func(b *past.Block) {
-		if adopted := b.From < s.Cluster.First; adopted && b.Graces > 0 && !s.adoptedGraces {
-			unknownGraces = errAdoptedGraces
-		} else if !adopted && b.Graces > len(times.Later()) {
-			unknownGraces = errors.New("the city has just been given a further grace")
+		for _, g := range b.Later {
+			if adopted := g.From < s.Cluster.First; adopted && b.From < s.Cluster.First && !s.adoptedGraces {
+				unknownGraces = errAdoptedGraces
+			} else if !adopted && b.From >= s.Cluster.First && !slices.Contains(times.Later(), g) {
+				unknownGraces = errors.New("the city has just been given a further grace")
+			}
 		}
 		add(b)
 		if len(s.Masks) > 0 {
@@ -214,6 +221,9 @@ func (s *Source) fill(ctx context.Context, rest past.Extent, cells []grid.Cell, 
 			take(b)
 			rest.From = b.To
 		}
+	}
+	if bin := reading.Second(c.HistoryBinS); !s.emptyBefore {
+		pass(past.OutOfReach(upTo(s.Cluster.First/bin*bin), c.Schedule))
 	}
 	if !s.Cluster.UnknownPast {
 		pass(past.Unwatched(upTo(s.Cluster.First)))

@@ -113,7 +113,7 @@ func (a *Archive) write(ctx context.Context, folder string, b *past.Block) error
 	for _, c := range b.Cells {
 		e.add(c)
 	}
-	data, err := e.finish(b.Notes, b.Graces)
+	data, err := e.finish(b.Notes, b.Later)
 	if err != nil {
 		return err
 	}

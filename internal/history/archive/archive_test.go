@@ -19,6 +19,7 @@ import (
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/past"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 )
 
 const midnight reading.Second = 1798761600
@@ -267,6 +268,7 @@ func TestAFileOfTheFirstFormatCanBeRead(t *testing.T) {
 	f := newFixture(t)
 	b := f.block(midnight, midnight+900, 50)
 	b.Notes = []past.Note{{From: midnight, To: midnight + 2, Fact: past.Fact{Kind: past.Refused, Cell: 1, Delay: 2, Part: 0.25, Group: 7, Class: reading.Bus, Readings: 4, Saved: 5}}}
+	b.Later = []schedule.Grace{{Delay: 21600, From: midnight - day}}
 	f.Store = store.Folder("testdata")
 	if got, notes, _ := f.readAll(firstHour); !same(got, f.given) || !slices.Equal(notes, b.Notes) {
 		t.Errorf("got %d of %d readings, and %v", len(got), len(f.given), notes)

@@ -14,6 +14,7 @@ import (
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/past"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 )
 
 // fileBytes is the size at which an hour goes on in another file. It bounds the memory of a compaction.
@@ -92,7 +93,7 @@ type input struct {
 func (a *Archive) merge(ctx context.Context, extent past.Extent, files []file) error {
 	inputs := make([]input, len(files))
 	var notes []past.Note
-	graces := 0
+	var later []schedule.Grace
 	for i, f := range files {
 		x, data, err := a.readIndex(ctx, f, f.size)
 		if err != nil {
@@ -102,13 +103,14 @@ func (a *Archive) merge(ctx context.Context, extent past.Extent, files []file) e
 		if err != nil {
 			return fmt.Errorf("%s: %w", f.path, err)
 		}
-		inputs[i], notes, graces = input{path: f.path, data: data, groups: x.Groups}, append(notes, own...), max(graces, x.Graces)
+		inputs[i], notes = input{path: f.path, data: data, groups: x.Groups}, append(notes, own...)
+		later = append(later, slices.DeleteFunc(x.Later, func(g schedule.Grace) bool { return slices.Contains(later, g) })...)
 	}
 	e := newEncoder(a.City, extent)
 	if err := a.mergeCells(e, inputs); err != nil {
 		return err
 	}
-	data, err := e.finish(notes, graces)
+	data, err := e.finish(notes, later)
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/past"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 )
 
 // A record is a row of a file. Packed differences leave nothing for a compressor to find, so there is none.
@@ -124,11 +125,11 @@ func (e *encoder) endGroup() {
 	}
 }
 
-func (e *encoder) finish(notes []past.Note, graces int) ([]byte, error) {
+func (e *encoder) finish(notes []past.Note, later []schedule.Grace) ([]byte, error) {
 	if len(e.records) > 0 {
 		e.endGroup()
 	}
-	e.index.Graces = graces
+	e.index.Later = later
 	if err := cmp.Or(e.err, e.index.setNotes(notes)); err != nil {
 		return nil, err
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/past"
+	"github.com/gridline/gridline/internal/model/schedule"
 )
 
 // An index is all that a reader needs to find some cells in a file. Parquet's own footer has no checksum,
@@ -26,7 +27,7 @@ type index struct {
 	_      struct{} `cbor:",toarray"`
 	Extent past.Extent
 	Places uint64 // as placesOf
-	Graces int
+	Later  []schedule.Grace
 	Groups []rowGroup
 	Notes  []cellNotes // in order
 }

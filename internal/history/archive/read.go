@@ -108,7 +108,7 @@ func (a *Archive) read(ctx context.Context, f file, want *Want, take func(*past.
 	if err != nil {
 		return err
 	}
-	take(&past.Block{Extent: want.Extent, Notes: notes, Graces: x.Graces})
+	take(&past.Block{Extent: want.Extent, Notes: notes, Later: x.Later})
 	groups := slices.DeleteFunc(x.Groups, func(g rowGroup) bool {
 		return !want.hasAnyCell(g.First, g.Last) || want.Near != nil && !want.Near(g.box())
 	})

@@ -12,7 +12,7 @@ import (
 
 // block copies what a job has taken. It goes grace by grace, so that each cell's rows are mostly in order of time.
 func (j *job) block() *past.Block {
-	b := &past.Block{Extent: j.Extent, Graces: len(j.graces) - 1}
+	b := &past.Block{Extent: j.Extent, Later: j.later}
 	var counts map[grid.Cell]int
 	b.To, counts = j.countRows()
 	rows := make(map[grid.Cell]*past.Rows, len(counts))

@@ -17,6 +17,7 @@ import (
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/past"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/quantile/form"
@@ -65,6 +66,7 @@ type Sketched struct {
 
 type job struct {
 	Request
+	later      []schedule.Grace
 	graces     [][]*need // for each grace, by due second; nil for a second that does not have the grace
 	open       int       // needs that are not complete
 	sketched   []Sketched
@@ -95,7 +97,7 @@ func (s *Source) Read(now node.Now, r Request, done func(node.Now, Result)) {
 	if r.MaxRows > 0 {
 		r.To = min(r.To, r.From+1+reading.Second(r.MaxRows*frame.ReadingSize/(1+s.everywhere.Bytes(footprint, s.Fetcher.FrameBytes))))
 	}
-	j := &job{Request: r, progressAt: now.Mono, done: done}
+	j := &job{Request: r, later: c.Schedule.Later(), progressAt: now.Mono, done: done}
 	for _, g := range c.Schedule.All() {
 		needs := make([]*need, r.To-r.From)
 		for due := max(r.From, g.Due(g.From)); due < r.To && !footprint.Empty(); due++ {

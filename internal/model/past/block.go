@@ -17,6 +17,7 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 )
 
 // Hour is the length of the hours, counted from the Unix epoch, of which no block spans two.
@@ -38,9 +39,9 @@ func (e Extent) Valid() bool { return 0 <= e.From && e.From < e.To && e.To-HourO
 // Rows and notes outside the extent are no part of it, so a block is cut by narrowing that.
 type Block struct {
 	Extent
-	Cells  []Cell // in order; one without readings may be left out
-	Notes  []Note
-	Graces int // how many later graces its maker knew of
+	Cells []Cell // in order; one without readings may be left out
+	Notes []Note
+	Later []schedule.Grace // the later graces that its maker knew of
 }
 
 // A Cell is the readings of one cell, in any order.
