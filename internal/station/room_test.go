@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/limits"
@@ -51,7 +50,6 @@ func TestAGroupInTroubleTakesBoundedRoomAndDelaysNoOther(t *testing.T) {
 
 func TestAnOwnerThatIsOfferedTooMuchRefusesTheExcessAndStillSeals(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "a-writer-took-more-than-its-uplink-carries")
 	c := newRing(t, 1)
 	hot := c.nodes[0]
 	hot.SetUplink(1 << 20) // enough to replicate some 30,000 readings a second
@@ -121,7 +119,6 @@ func checkOtherGroupsAreServed(t *testing.T, troublePartner func(*cluster)) {
 
 func TestAWriterTakesNoMoreOfABurstThanItsUplinkSoonCarries(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "a-writer-took-more-than-its-uplink-carries")
 	const uplink = 10_000
 	c := newRing(t, 1)
 	home := c.nodes[0]

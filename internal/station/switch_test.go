@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
@@ -28,7 +27,6 @@ func TestTheBackupTakesOverFromAWriterThatFallsSilent(t *testing.T) {
 
 func TestTheBackupTakesOverFromAWriterThatHearsNothing(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "a-deaf-writer-kept-its-place")
 	checkSwitch(t, losing(sim.To), 1200*ms)
 }
 

@@ -31,6 +31,8 @@ const (
 	maxQueue, maxQueueWait = 8 << 20, 400 * time.Millisecond
 	// Fewer bytes than this are not why a commit was slow, so shedding would not hurry it.
 	minQueue = 64 << 10
+	// Once two commits running have had more and taken slowCommit, no batches wait for room: they would hold up the next seal.
+	slowCommit = 200 * time.Millisecond
 )
 
 // A writer is what a process does while it writes an epoch. It lasts for one term: all that the next needs is in the log.
@@ -49,7 +51,8 @@ type writer struct {
 	queueUse      highwater.Mark
 	extraCommitAt time.Duration // when they are committed, if that is before the next round
 
-	blockedAt time.Duration // when they first found too much in flight, or 0
+	blockedAt   time.Duration // when they first found too much in flight, or 0
+	slowCommits int           // in a row
 
 	coder        *ledger.Coder
 	appended     uint64    // the index of its last entry
@@ -201,8 +204,11 @@ func (w *writer) grid() *grid.Grid { return &w.station.view.City.Grid }
 // Routers are asked to shed well before there is none. But what they have held, as during a switch, arrives all at once.
 func (w *writer) hasRoom(bytes int) bool {
 	waiting, room := len(w.queue)+w.pendingBytes, maxQueue
+	if w.slowCommits >= 2 {
+		room = maxInflight
+	}
 	if width := w.station.meter.UplinkLimit(); width > 0 {
-		room = min(room, int(4*width*admission.MaxUplinkWait.Seconds())) // twice the longest wait, at half the bytes
+		room = min(room, int(width*admission.MaxUplinkWait.Seconds())) // With their frames they take about twice that long.
 	}
 	return waiting == 0 || waiting+bytes <= room
 }
@@ -331,8 +337,8 @@ func (w *writer) follow(now node.Now) bool {
 		} else {
 			s.replies.Others(ack.to, ack.reply)
 		}
-		if done == 0 && w.pendingBytes > minQueue {
-			s.admission.NoteWait(now.Mono - ack.sentAt - s.schedule.Interval()) // for so long it has kept the next round waiting
+		if done == 0 {
+			w.noteCommit(now.Mono - ack.sentAt)
 		}
 		w.pendingBytes -= ack.bytes
 		s.suppliers.noteDurable(ack.sentAt)
@@ -349,6 +355,17 @@ func (w *writer) follow(now node.Now) bool {
 		s.holdSuppliers(now)
 	}
 	return !seat.isOver() || len(w.pending) > 0
+}
+
+// noteCommit is told how long the oldest pending batch has taken to reach both disks.
+func (w *writer) noteCommit(took time.Duration) {
+	large := w.pendingBytes > minQueue
+	if large {
+		w.station.admission.NoteWait(took - w.station.schedule.Interval()) // for so long it has kept the next round waiting
+	}
+	if w.slowCommits++; !large || took < slowCommit {
+		w.slowCommits = 0
+	}
 }
 
 // stop sends every unacknowledged batch back to its router. Some may yet be saved, and are then repeats when they come again.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/coordinator/state"
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
@@ -112,7 +111,6 @@ func TestALoneStationsWrongClockPutsNoEpochInThePastOrTheFuture(t *testing.T) {
 }
 
 func TestNoEpochIsDatedByOneOfTwoClocksWhoseMachineHasTheWholeCentre(t *testing.T) {
-	known.Bug(t, "one-machines-clock-dated-an-epoch")
 	for _, skew := range []time.Duration{-time.Minute, time.Hour} {
 		c := newCluster(t, 3)
 		from, oneMachine := c.Second(), []string{c.membersOf(0)[1].Name, leaderName, "merger-0"}

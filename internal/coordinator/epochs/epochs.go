@@ -109,10 +109,22 @@ func (m *Manager) readTime(now node.Now) {
 		return
 	}
 	millis, known := m.StationTime(now)
+	clocks := m.Registry.Clocks(now, slices.Collect(maps.Keys(m.Registry.ByID)))
 	if !known && now.Mono-m.Registry.Started > stalledAfter { // Most stations are down, and the centre's clocks contradict the rest.
-		millis, known = agreedTime(m.Registry.Clocks(now, slices.Collect(maps.Keys(m.Registry.ByID))))
+		millis, known = agreedTime(clocks)
+	}
+	// One station may share its machine with most of the centre. So it cannot bring in a new time against another station.
+	if before := m.millis(now); known && (!m.timeKnown || !isNear(millis, before)) && countNear(clocks, millis) < min(2, len(clocks)) {
+		millis, known = before, m.timeKnown && countNear(clocks, before) > 0
 	}
 	m.timeKnown, m.timeOffset, m.timeAt = known, millis-now.Mono.Milliseconds(), now.Mono
+}
+
+func countNear(clocks []int64, millis int64) (n int) {
+	for _, clock := range clocks {
+		n += count(isNear(clock, millis))
+	}
+	return n
 }
 
 // agreedTime returns the median of some clocks, if most of them and at least three say it.

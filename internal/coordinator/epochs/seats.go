@@ -95,9 +95,10 @@ func (m *Manager) isAvailable(now node.Now, id city.StationID) bool {
 // maxSkewMS is how far a station's clock may be off. It allows for a slow link, whose delay looks the same.
 const maxSkewMS = 3000
 
+func isNear(a, b int64) bool { return max(a-b, b-a) <= maxSkewMS }
+
 func (m *Manager) hasWrongClock(id city.StationID) bool {
-	skew := m.Registry.ByID[id].ClockOffset - m.timeOffset
-	return max(skew, -skew) > maxSkewMS
+	return !isNear(m.Registry.ByID[id].ClockOffset, m.timeOffset)
 }
 
 // steady reports whether a station may be made a writer or a backup while another could be.

@@ -77,10 +77,7 @@ func (c *remoteClock) vote(now node.Now) (int64, bool) {
 // the monotonic one, which stands still while this machine is suspended. The stations' time breaks any tie that is left.
 func (h *Host) Clock(now node.Now) int64 {
 	heard, known := append(make([]int64, 0, 16), now.Wall), append(make([]int64, 0, 16), now.Wall)
-	latest := h.centre.heardAt // A spare hears no peer, and their last messages may have been held up.
-	for _, p := range h.peers {
-		latest = max(latest, p.clock.heardAt)
-	}
+	latest := h.heardAt() // A spare hears no peer, and their last messages may have been held up.
 	for _, p := range h.peers {
 		if wall, ok := p.clock.vote(now); ok {
 			if known = append(known, wall); p.clock.heardAt >= latest-2*clustertime.SamplePeriod {
@@ -98,6 +95,15 @@ func (h *Host) Clock(now node.Now) int64 {
 		return median
 	}
 	return now.Wall
+}
+
+// heardAt returns when a peer or a coordinator was last heard.
+func (h *Host) heardAt() time.Duration {
+	latest := h.centre.heardAt
+	for _, p := range h.peers {
+		latest = max(latest, p.clock.heardAt)
+	}
+	return latest
 }
 
 // ClocksAgree reports whether two clocks are near a time. A station that has just started has only its own.

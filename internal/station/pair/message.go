@@ -16,7 +16,7 @@ const (
 	// From the writer to the backup. Each has the seals that are not yet acknowledged, which follow link.
 	kindBatch kind = iota // the entries, mark and end that make index
 	kindProbe             // nothing new: index is the last that was sent
-	kindYield             // a probe from a writer whose disk has stalled
+	kindYield             // a probe from a writer whose disk has stalled, or that hears nobody
 
 	// From the backup. Index is synced, and link.Second is sealed.
 	kindAck

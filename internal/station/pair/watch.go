@@ -23,6 +23,10 @@ const (
 	idleProbe  = 250 * time.Millisecond // between probes, while no round is due
 	maxSilence = time.Second            // that a writer may announce
 	retry      = 100 * time.Millisecond // between questions to the spare
+	deafAfter  = 800 * time.Millisecond // longer than the usual time between another writer's rounds
+
+	// A batch of over largeBatch bytes is given the time that it takes at leastRate bytes a second. Round trips then show what it really takes.
+	largeBatch, leastRate = 64 << 10, 1 << 20
 )
 
 // A watch is how one of the pair tells that the other is dead or slow.

@@ -110,23 +110,44 @@ func (m *Member) write(now node.Now) time.Duration {
 		m.touch()
 		m.sendBatch(now, b)
 	}
-	stalled := m.host.disk.stalled(now)
-	if w.sealsSent < m.Closed() || now.Mono >= w.speakAt || stalled != w.yielded {
+	if w.sealsSent < m.Closed() || now.Mono >= w.speakAt || m.unfit(now) != w.yielded {
 		m.probe(now)
 	}
 	return w.speakAt
 }
 
 func (m *Member) sendBatch(now node.Now, b *batch) {
+	if bytes := size(b.entries); bytes > largeBatch {
+		m.announce(now, b.index, time.Duration(bytes)*time.Second/leastRate)
+	}
 	msg := m.message(kindBatch)
 	msg.index, msg.mark, msg.end, msg.entries = b.index, b.mark, b.end, b.entries
 	m.writing.yielded = false
 	m.sendToBackup(now, msg)
 }
 
+// announce goes ahead of a large batch, in a message of its own. Each of the pair would otherwise take the time that the batch needs for the other's silence.
+func (m *Member) announce(now node.Now, index uint64, transit time.Duration) {
+	msg := m.message(kindProbe)
+	msg.index, msg.next, msg.nextRound, msg.patience = index-1, transit, m.host.roundAt-now.Mono, m.watch.patience()
+	m.send(m.term.backup, msg)
+	m.host.flush(now)
+	if m.watch.deadline == never {
+		m.watch.expect(now)
+		m.watch.deadline += min(transit, maxSilence)
+	}
+}
+
+// unfit reports whether the backup should take over: the writer's disk has stalled, or it hears nobody, and so cannot go on with the spare.
+func (m *Member) unfit(now node.Now) bool {
+	w := &m.watch
+	askedInVain := w.retryAt > w.deadline && now.Mono-w.deadline >= 2*retry
+	return m.host.disk.stalled(now) || askedInVain && now.Mono-m.host.heardAt() > deafAfter
+}
+
 func (m *Member) probe(now node.Now) {
 	msg := m.message(kindProbe)
-	if m.writing.yielded = m.host.disk.stalled(now); m.writing.yielded {
+	if m.writing.yielded = m.unfit(now); m.writing.yielded {
 		msg.kind = kindYield
 	}
 	msg.index = m.log.position.Index
