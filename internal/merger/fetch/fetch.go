@@ -282,7 +282,7 @@ func (q *queue) choose(now node.Now) (requests []*pending, next int) {
 	}
 	next = lead.member
 	if lead.tries == 0 {
-		next = q.preferred
+		next = q.firstToAsk()
 	}
 	wanted := q.packingOf(lead)
 	requests = slices.DeleteFunc(slices.Clone(q.requests), func(r *pending) bool { return q.packingOf(r) != wanted })
@@ -386,6 +386,9 @@ func (f *Fetcher) fail(now node.Now, q *queue) {
 	flight := f.finishFlight(q)
 	q.postpone(now, flight.requests, flight.member)
 	q.preferred = q.group.after(flight.member)
+	if flight.peer == q.group.leader && now.Mono >= flight.deadline {
+		q.group.replaced = ""
+	}
 	q.backOff(now)
 }
 

@@ -127,11 +127,23 @@ func (f *Fetcher) Crossed(id city.StationID, station string, bytes int) {
 	if g := f.groups[id]; g != nil {
 		f.liveBytes += bytes - g.linkBytes
 		g.linkBytes = bytes
-		if station != "" && station != g.leader { // The last one may have been replaced for its silence.
-			g.leader = station
-			g.queue(Live, 0, 0).preferred = max(0, slices.IndexFunc(g.members, func(id city.StationID) bool { return id.Name() == station }))
+		if station != "" && station != g.leader {
+			g.leader, g.replaced = station, g.leader
 		}
 	}
+}
+
+// firstToAsk returns the index of a member. The last leader is passed over while another than the group's own station delivers,
+// since it may have been replaced for its silence.
+func (q *queue) firstToAsk() int {
+	g := q.group
+	index := func(name string) int {
+		return slices.IndexFunc(g.members, func(id city.StationID) bool { return id.Name() == name })
+	}
+	if q.preferred == index(g.replaced) && g.leader != g.id.Name() {
+		return max(0, index(g.leader))
+	}
+	return q.preferred
 }
 
 // Newest returns the last second that a group has delivered, or 0.

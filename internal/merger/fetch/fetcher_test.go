@@ -130,7 +130,20 @@ func TestALiveFrameIsFirstAskedOfTheStationThatHasBegunToDeliver(t *testing.T) {
 	m := newMembers(0, func(string, reading.Second) bool { return true })
 	m.dead, m.requests[0] = "station-0", &need{}
 	m.fetcher.Ask(m.now, 0, Live, m.requests[0])
+	m.fetcher.Crossed(0, "station-0", 100)
 	m.fetcher.Crossed(0, "station-2", 100)
+	if unmet := m.run(100 * time.Millisecond); len(unmet) > 0 {
+		t.Errorf("it is unmet after asking %v", m.asked)
+	}
+}
+
+func TestANewQuerysFrameIsNotFirstAskedOfALeaderThatWasReplaced(t *testing.T) {
+	m := newMembers(1, func(string, reading.Second) bool { return true })
+	m.run(time.Second)
+	m.dead, m.requests[0] = "station-1", &need{}
+	m.fetcher.Crossed(0, "station-1", 100)
+	m.fetcher.Crossed(0, "station-2", 100)
+	m.fetcher.Ask(m.now, 0, NewQuery, m.requests[0])
 	if unmet := m.run(100 * time.Millisecond); len(unmet) > 0 {
 		t.Errorf("it is unmet after asking %v", m.asked)
 	}
