@@ -66,6 +66,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [Ahead of the seal](ahead-of-the-seal.md) | A draft of the frame goes early, which takes the disks off the answer's way. |
 | [Late inside the grace](late-inside-the-grace.md) | A notice binds a new leader only if it was pinned, 50 ms before the seal. |
 | [Slow seconds](slow-seconds.md) | The merger's collections, and all that was done for the first time in the first second. |
+| [Starved hosts](starved-hosts.md) | Stations shed readings for waits that others caused, and a stand-in sealed without its paused home. Both are mended. |
 | [Slow machines](slow-machines.md) | A seal waits for a late router, and senders leave a silent station within a round. A slow leader once resigned, which is deleted. |
 | [What gives way first](capacity.md) | 7 M readings a second held on one machine, and 10 M did not, while stations kept a minute in memory. |
 | [Bytes for each reading](bytes.md) | A dictionary of vehicles halves what is sent and written, and costs CPU. |

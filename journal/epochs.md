@@ -67,7 +67,7 @@ that were asked for, and only there does the merger know which those were.
   Such a report now waits until its second is near, and a group has one hand-over at a time.
 - **That a member which is still counted as alive is a witness of a stall.** When the leader itself was cut off, its nodes timed out one by one, and it fenced healthy epochs in between. Only time in which a heartbeat has just come counts now.
 - **That a guest is only ever the spare.** After two switches it writes, and routers asked only the stations with seats for the writer. Their readings were `unknown` until the next hand-over.
-  They now ask every station of an open epoch, and the members' hints, which nobody gave any more, are gone.
+  They now ask every station of an open epoch. The members' hints then seemed needless, but [a router with an old view](bugs/a-router-missed-a-writers-return.md) depends on them.
 - **That waiting 2 s for more evidence always pays.** It was also waited for from a station that had long been silent. In 400 simulated restarts beside a dead member the slowest group saved again after 14 s. Without that wait it was 11.3 s in 120.
 - **That seats must go home one at a time.** Each took 7 s, so a group was whole 21 s after all had healed, in 2 seeds of 24 of one scenario. Two now move together if the third has the frames.
 - An independent review found five more. A pending epoch with one living member was never frozen, so its group outwaited its autonomy. A close waited for ever for a dead merger that had no substitute.

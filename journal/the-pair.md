@@ -108,3 +108,14 @@ In simulated time, with links of 1 to 4 ms, this is the latest that any seal cam
 | 514 ms | 708 ms | 708 ms | 508 ms |
 
 A quiet station sends 6 messages a second. It syncs twice if its own round and that of the writer that it backs are within 20 ms, and otherwise four times.
+
+## A long first grace through a close
+
+A close ends the first grace of every second up to the mark, so with a grace of 90 s a power cut makes readings late that Raft would have saved. The next epoch now starts as far back as the grace allows, which leaves only the seconds up to the mark.
+
+Those could stay open too. If a second were sealed only once the synced mark is a grace past it, whole evidence would bound the lost seals with no clock. But the open seconds have saved entries, which somebody must then go on from. Two ways were thought through, and neither was modelled or built:
+
+- **The next epoch inherits them.** If it is fenced before it has synced them, they must go back to the old one, which is closed by then, or on to a third, whose first second may already be fixed. Two rows then have a claim on one second.
+- **The epoch goes on with new processes.** Then a fence is no longer for good. A survivor's old evidence could close the revived epoch, so every report would need an incarnation, and every reader of a row would have to allow for its members to change.
+
+Neither helps while a member stays dead, and a later grace already survives any close.

@@ -67,6 +67,11 @@ func (s *Station) noteDelay(now node.Now) {
 		late -= s.CPUTime() - s.roundCPU
 	}
 	s.admission.NoteDelay(now, late)
+	for w := range s.writers {
+		if late > onTime { // Its commits were slow for want of a core.
+			w.slowCommits = 0
+		}
+	}
 	s.wakeAt = 0
 }
 

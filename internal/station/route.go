@@ -189,11 +189,13 @@ func (g *group) holders(now node.Now, second reading.Second) (stations []city.St
 	return stations
 }
 
-// askedForWriter replies to a router if this station is the writer. Otherwise the router is told if it becomes that:
+// askedForWriter names the writer to a router, which is also told if this station becomes that:
 // asking again and again would add to an overload.
 func (g *group) askedForWriter(now node.Now, asker string) {
 	if g.newestWriter() != nil {
 		g.announce(asker)
+	} else if seat := g.sitting(); seat != nil && seat.Writer() != g.station.ID { // The router's view may be too old to list the writer.
+		g.station.replies.Announce(asker, wire.Leader{Group: g.id, Station: seat.Writer()})
 	}
 	g.watchers[asker] = now.Mono + router.WatchLease
 }

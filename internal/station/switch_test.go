@@ -149,7 +149,6 @@ func TestAReadingFromBeforeTheClusterIsLate(t *testing.T) {
 
 func TestARouterWhoseViewIsBehindFollowsAStationThatHasComeBack(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "a-router-missed-a-writers-return")
 	c := newRing(t, 1)
 	home := c.nodes[0]
 	c.ask(control.Request{Drain: &home.Name})

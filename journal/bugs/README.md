@@ -162,8 +162,8 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 ## Hang
 
-- [A router that was cut off from the coordinators missed a writer's return](a-router-missed-a-writers-return.md) **Open.**
-- [One machine's clock dated an epoch an hour ahead](one-machines-clock-dated-an-epoch.md) **Open.**
+- [A router that was cut off from the coordinators missed a writer's return](a-router-missed-a-writers-return.md)
+- [One machine's clock dated an epoch an hour ahead](one-machines-clock-dated-an-epoch.md)
 - [A change of the witnesses that could not end stopped all changes of queries](a-change-of-witnesses-never-ended.md)
 - [Changing a query left windows with neither an answer nor a gap](a-change-skipped-windows.md)
 - [The drain of a station whose log had gone on beyond a cut waited until its frames expired](a-drain-waited-for-disputed-frames.md)
@@ -201,8 +201,8 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 ## Late answers
 
-- [A writer that heard nothing kept its place](a-deaf-writer-kept-its-place.md) **Open.**
-- [A writer took more than its uplink carries](a-writer-took-more-than-its-uplink-carries.md) **Open.**
+- [A writer that heard nothing kept its place](a-deaf-writer-kept-its-place.md)
+- [A writer took more than its uplink carries](a-writer-took-more-than-its-uplink-carries.md)
 - [A new query had no answer for as long as many others kept coming](new-queries-held-up-each-others-backfill.md)
 - [An overload went on after its peak had ended](an-overload-outlasted-its-cause.md)
 - [A leader whose uplink was full lost its lead](a-full-uplink-deposed-its-leader.md)

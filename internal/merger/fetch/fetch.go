@@ -386,7 +386,7 @@ func (f *Fetcher) fail(now node.Now, q *queue) {
 	flight := f.finishFlight(q)
 	q.postpone(now, flight.requests, flight.member)
 	q.preferred = q.group.after(flight.member)
-	if flight.peer == q.group.leader && now.Mono >= flight.deadline {
+	if flight.peer == q.group.leader && now.Mono >= flight.deadline { // Now that is the silent one.
 		q.group.replaced = ""
 	}
 	q.backOff(now)

@@ -57,6 +57,7 @@ type group struct {
 	size            int              // of its last delivery
 	waitsUntil      time.Duration    // until then its frames are assumed to be waiting for room in its send window
 	leader          string           // the station that last sent this merger one of its frames
+	replaced        string           // the one before it
 	linkBytes       int              // the size of its last frame on the link
 	newest          reading.Second   // the newest second that it has delivered
 	hasDelivered    bool

@@ -50,16 +50,12 @@ func TestAnyBatchesAreDecodedExactlyWithEachVehiclesRecordsInOrder(t *testing.T)
 			if err != nil || len(decoded) != len(given) {
 				t.Fatalf("%d bytes were decoded as %d: %v", len(given), len(decoded), err)
 			}
-			var newest reading.Second
 			for len(given) > 0 {
 				var want, got Batch
 				want, given, _ = CutBatch(given)
 				got, decoded, _ = CutBatch(decoded)
 				mustBeReordered(t, e, got, want, order[:want.Len()])
-				order, newest = order[want.Len():], max(newest, want.Second())
-			}
-			if got := NewestSecond(g, compressed); got != newest {
-				t.Fatalf("without the dictionary the newest second is %d, and not %d", got, newest)
+				order = order[want.Len():]
 			}
 		}
 	}
@@ -113,10 +109,6 @@ func FuzzTheDecoderMakesWholeBatchesOrAnError(f *testing.F) {
 	f.Fuzz(func(t *testing.T, compressed []byte) {
 		d := NewDecoder(g)
 		rest, err := d.Append(nil, compressed)
-		extent, refusal := Measure(compressed)
-		if decodable := refusal == nil && extent.Follows(0) == nil; decodable != (err == nil) || decodable && extent != (Extent{0, uint64(d.Len()), uint64(len(rest))}) {
-			t.Fatalf("they measure %+v (%v), and decode to %d bytes and %d vehicles (%v)", extent, refusal, len(rest), d.Len(), err)
-		}
 		for err == nil && len(rest) > 0 {
 			if _, rest, err = CutBatch(rest); err != nil {
 				t.Fatal(err)

@@ -1,7 +1,6 @@
 package packed
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -37,8 +36,11 @@ const maxExpansion = bitpack.MaxLen * RecordSize / 4
 func (d *Decoder) Append(dst, compressed []byte) ([]byte, error) {
 	r := bitpack.Reader{Rest: compressed}
 	vehicles, size, err := readSizes(&r)
-	if err = cmp.Or(err, Extent{Needs: vehicles}.Follows(uint64(d.Len()))); err != nil {
+	if err != nil {
 		return nil, err
+	}
+	if vehicles != 0 && vehicles != uint64(d.Len()) {
+		return nil, fmt.Errorf("batches need a dictionary of %d vehicles, and this one has %d", vehicles, d.Len())
 	}
 	if vehicles == 0 {
 		d.empty()
@@ -68,61 +70,6 @@ func (d *Decoder) Append(dst, compressed []byte) ([]byte, error) {
 		return nil, bitpack.ErrMalformed
 	}
 	return dst[:len(dst)+int(size)], nil
-}
-
-// NewestSecond returns the newest second of some compressed batches, or 0 if they are malformed. It needs none that came before them.
-func NewestSecond(g *grid.Grid, compressed []byte) (newest reading.Second) {
-	// Only the records depend on what a dictionary holds, so any of the right size will do.
-	r, d := bitpack.Reader{Rest: compressed}, NewDecoder(g)
-	d.vehicles = make([]latest, min(r.Uvarint(), maxVehicles))
-	batches, _ := d.Append(nil, compressed)
-	for len(batches) > 0 {
-		var b Batch
-		b, batches, _ = CutBatch(batches) // Append has cut them once
-		newest = max(newest, b.Second())
-	}
-	return newest
-}
-
-// An Extent is what can be told of compressed batches without their dictionary.
-type Extent struct {
-	Needs, Leaves uint64 // the vehicles in the dictionary before and after them; they need none if they stand alone
-	Size          uint64 // in bytes, once they are decoded
-}
-
-// Follows returns an error unless the batches can be decoded with a dictionary of so many vehicles.
-func (e Extent) Follows(vehicles uint64) error {
-	if e.Needs != 0 && e.Needs != vehicles {
-		return fmt.Errorf("batches need a dictionary of %d vehicles, and this one has %d", e.Needs, vehicles)
-	}
-	return nil
-}
-
-// Measure reads compressed batches and makes no records. If neither it nor Follows returns an error, Decoder.Append will not.
-func Measure(compressed []byte) (Extent, error) {
-	r := bitpack.Reader{Rest: compressed}
-	vehicles, size, err := readSizes(&r)
-	if err != nil {
-		return Extent{}, err
-	}
-	e := Extent{Needs: vehicles, Leaves: vehicles}
-	var c chunk
-	for e.Size < size && r.Err == nil {
-		_, _, length := r.Varint(), r.Uvarint(), r.Uvarint()
-		count, rowSize := int(length/2&countMask), RecordSize+int(length%2)*attributesSize
-		if e.Size += uint64(headerSize + count*rowSize); length/2 > countMask || e.Size > size {
-			r.Fail()
-		}
-		c.number = 0
-		for ; count > 0 && r.Err == nil; count -= bitpack.MaxLen {
-			c.read(&r, min(bitpack.MaxLen, count), rowSize, e.Leaves)
-			e.Leaves += uint64(len(c.news) / rowSize)
-		}
-	}
-	if len(r.Rest) > 0 {
-		r.Fail()
-	}
-	return e, r.Err
 }
 
 // readSizes reads what comes before the first batch.

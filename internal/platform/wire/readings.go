@@ -81,7 +81,7 @@ type Acks struct {
 	Others   []Ack            `cbor:",omitempty"`
 	Returned []uint64         `cbor:",omitempty"` // the batches whose group this station does not lead, or no longer does
 	NotLed   []city.StationID `cbor:",omitempty"` // the groups of counts, likewise
-	Leaders  []Leader         `cbor:",omitempty"` // the groups that the sender leads
+	Leaders  []Leader         `cbor:",omitempty"` // the sender, or the writer that it knows of
 	Shedding *Shedding        `cbor:",omitempty"` // what routers are to shed for the groups that the sender leads
 }
 

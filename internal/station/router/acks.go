@@ -38,8 +38,19 @@ func (r *Router) ReceiveAcks(now node.Now, from string, acks *wire.Acks) {
 	}
 	for _, leader := range acks.Leaders {
 		// Any station without a vote may have been stolen, and would lose the readings that it was sent.
-		if leader.Station.Name() == from && r.hasVote(from, leader.Group) {
+		isNamed := func(q *sendQueue) bool { return q.group == leader.Group && q.named == from }
+		switch name := leader.Station.Name(); {
+		case !r.hasVote(from, leader.Group) && !slices.ContainsFunc(r.queues, isNamed):
+		case name == from:
 			r.SetLeader(now, leader.Group, from)
+		case !r.hasVote(name, leader.Group):
+			q := r.queueFor(leader.Group)
+			if q.named == "" {
+				q.askAt, r.wake = 0, now.Mono
+			}
+			if q.named != name {
+				q.named, q.watchedUntil = name, 0
+			}
 		}
 	}
 	if r.awaited == 0 {
@@ -50,7 +61,7 @@ func (r *Router) ReceiveAcks(now node.Now, from string, acks *wire.Acks) {
 // mayAnswer reports whether a station's ack of a batch counts. A member of an earlier log may give it, and those of a distant group are not known.
 // There the proof is that the station knows the id.
 func (r *Router) mayAnswer(from string, b *batch) bool {
-	return b.queue.leader == from || r.isDistant(b.group) || r.hasVote(from, b.group) || r.View.HasPartIn(from, b.group)
+	return b.queue.leader == from || b.queue.named == from || r.isDistant(b.group) || r.hasVote(from, b.group) || r.View.HasPartIn(from, b.group)
 }
 
 // receiveStatuses takes the ack of a batch in which not every reading was saved, and corrects the routes by it.

@@ -48,6 +48,7 @@ type sendQueue struct {
 	sheddingUntil time.Duration
 
 	leader       string // empty if unknown
+	named        string // a leader that a member has named, and that the view does not list
 	askAt        time.Duration
 	watchedUntil time.Duration // the members remember the last question until then
 

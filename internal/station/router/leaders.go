@@ -31,8 +31,12 @@ func (r *Router) askForLeader(now node.Now, q *sendQueue, out *outbox.Outbox[wir
 		return
 	}
 	q.askAt, q.watchedUntil = now.Mono+askEvery, now.Mono+WatchLease-limits.RoutingTimeout
+	asked := []string{q.named}
 	for _, id := range r.View.StationsOf(q.group) {
-		if name := id.Name(); name != q.leader {
+		asked = append(asked, id.Name())
+	}
+	for _, name := range asked {
+		if name != "" && name != q.leader {
 			f := out.For(name)
 			f.Seeking = append(f.Seeking, q.group)
 		}
@@ -75,7 +79,7 @@ func (r *Router) ApplyGroups(now node.Now, rows map[city.StationID]view.Group) {
 
 // forgetFormerLeader drops a leader that has no vote in its group. A stolen one would not say that it no longer leads.
 func (r *Router) forgetFormerLeader(now node.Now, q *sendQueue) {
-	if !r.hasVote(q.leader, q.group) {
+	if q.named = ""; !r.hasVote(q.leader, q.group) {
 		r.SetLeader(now, q.group, "")
 	}
 }

@@ -126,9 +126,9 @@ func TestOnlyAGroupsOwnStationsCanLeadItOrSayThatAReadingIsSaved(t *testing.T) {
 			t.Fatalf("on a stranger's word the reading is %v, and %s leads", got, r.queueFor(0).leader)
 		}
 	}
-	r.View.Groups[0] = view.Group{Members: []city.StationID{0, 1, 2}, Leaving: []city.StationID{5}}
+	r.ReceiveAcks(now, "station-1", &wire.Acks{Leaders: claim.Leaders})
 	if r.ReceiveAcks(now, "station-5", claim); len(got) != 1 || r.queueFor(0).leader != "station-5" {
-		t.Errorf("once the row names it the reading is %v, and %s leads", got, r.queueFor(0).leader)
+		t.Errorf("once a member has named it the reading is %v, and %s leads", got, r.queueFor(0).leader)
 	}
 }
 
