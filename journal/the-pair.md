@@ -46,6 +46,8 @@ Those seals stay out of the log until the close is committed, since another log 
   quicker than the partner is late.
 - *A disk whose last sync was quick is quick.* When all disks stalled just after two of them had synced a round, those two replaced the third, for nothing. The spare now says that it is willing
   only once it has synced since the late member was due. That adds one sync to a switch for silence, and none to a switch for a closed connection.
+- *A spare that is willing is quicker.* A writer whose own messages were slow blamed its backup, and switched on a reply that had taken just as long: 1,395 ms for an answer in place of 1,100.
+  The reply must now come in half the time that the partner has taken.
 - *A cut can simply stop at the newest seal that the member knows.* After a power cut that can be one second short of the record. The cut then took away the dictionary of a second that the close still had to read.
   Found by reading; the simulation's entries have no dictionary.
 - *A switch only has to be quick.* With stalled disks drawn at random, the town's p99 was 1,020 ms, against 513 with Raft. The seals were on time. The dropped writer had not yet heard of the switch,

@@ -231,8 +231,8 @@ func (m *Member) receive(now node.Now, from int, msg *message) {
 	case (k == kindAck || k == kindGap) && from == m.term.backup && m.role == epoch.Writer:
 		m.acknowledged(now, msg)
 	case k == kindAsk && m.role == epoch.Spare:
-		m.answer(now, question{from, msg.mark, msg.took})
-	case k == kindWilling && from == m.term.spare() && m.suspects(now):
+		m.answer(now, question{from, msg.mark, msg.took, msg.index})
+	case k == kindWilling && from == m.term.spare() && m.suspects(now) && m.watch.isQuicker(now, time.Duration(msg.index)):
 		m.propose(now)
 	case k == kindNote && fromWriter:
 		m.takeNote(now, msg)

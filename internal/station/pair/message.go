@@ -22,8 +22,8 @@ const (
 	kindAck
 	kindGap // asks for the batches after index again
 
-	kindAsk      // to the spare: would it accept a proposal with this mark?
-	kindWilling  // its reply
+	kindAsk      // to the spare: would it accept a proposal with this mark? Index is the sender's monotonic time.
+	kindWilling  // its reply, with the same index
 	kindProposal // to the spare: a whole log, for the term and pair that the message names
 	kindTerm     // tells a member that its term is over
 

@@ -19,6 +19,7 @@ type question struct {
 	from    int
 	mark    reading.Second
 	overdue time.Duration
+	askedAt uint64
 }
 
 // answer replies if the spare is willing. What holds up the other member may hold up this disk too, and an idle disk shows
@@ -31,7 +32,9 @@ func (m *Member) answer(now node.Now, q question) {
 		m.watch.question = &q
 		m.touch()
 	default:
-		m.send(q.from, m.message(kindWilling))
+		msg := m.message(kindWilling)
+		msg.index = q.askedAt
+		m.send(q.from, msg)
 	}
 }
 

@@ -107,6 +107,11 @@ func (w *watch) overdue(now node.Now) time.Duration {
 	return now.Mono - w.deadline
 }
 
+// isQuicker reports whether the spare has replied in less than half the time that the partner has now taken. If not, the member's own link may be what is slow.
+func (w *watch) isQuicker(now node.Now, askedAt time.Duration) bool {
+	return 2*(now.Mono-askedAt) < w.patience()+w.overdue(now)
+}
+
 // watchPartner asks the spare before it stops, so that it does not stop for a spare that is dead.
 func (m *Member) watchPartner(now node.Now) time.Duration {
 	w := &m.watch
@@ -123,7 +128,7 @@ func (m *Member) watchPartner(now node.Now) time.Duration {
 		}
 		if len(m.row.Members) == 3 && m.suspects(now) {
 			msg := m.message(kindAsk)
-			msg.mark, msg.took = m.log.mark, w.overdue(now)
+			msg.mark, msg.took, msg.index = m.log.mark, w.overdue(now), uint64(now.Mono)
 			m.send(m.term.spare(), msg)
 		}
 	}
