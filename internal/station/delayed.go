@@ -23,8 +23,8 @@ import (
 // or the group's past lacks what it needs.
 
 const (
-	// Delayed readings are appended only while fewer bytes than this are not yet durable.
-	maxDelayedInflight = maxInflight / 2
+	// Delayed readings are appended only while fewer bytes than this are not yet durable, and a narrow uplink needs less time for those.
+	maxDelayedInflight, maxDelayedUplink = maxInflight / 2, 100 * time.Millisecond
 	// Routers are asked to shed them while so many bytes wait.
 	maxDelayedWaiting = 2 << 20
 	// finalKept is how long a second stays in memory after its last lookup.
@@ -77,7 +77,7 @@ func (g *group) answerDelayed(now node.Now, from acks.Origin, b packed.Batch) bo
 	case arrival > lastDue(at, second.graces):
 		return g.lookUpFinal(now, from, b) || g.refuseIfLacking(from, at, lastDue(at, second.graces))
 	}
-	if len(w.queue)+w.pendingBytes >= maxDelayedInflight || !w.hasRoom(2*len(b)) || arrival > w.seat.Mark() {
+	if !w.hasRoomForDelayed() || arrival > w.seat.Mark() {
 		return false
 	}
 	accepted, reply := g.screen(b, arrival, from.Lent)
@@ -99,6 +99,11 @@ func (g *group) refuseIfLacking(from acks.Origin, first, last reading.Second) bo
 	}
 	g.station.replies.Unknown(from)
 	return true
+}
+
+func (w *writer) hasRoomForDelayed() bool {
+	waiting, width := len(w.queue)+w.pendingBytes, w.station.meter.UplinkLimit()
+	return waiting < maxDelayedInflight && (width == 0 || float64(waiting) < width*maxDelayedUplink.Seconds())
 }
 
 // lastDue returns the due second of a second's last grace.

@@ -72,6 +72,8 @@ func (r *Router) receiveStatuses(now node.Now, b *batch, ack *wire.Ack) {
 			ack.Statuses[i] = reading.Late
 		} else if status == ownership.NotTaken {
 			ack.Statuses[i] = ownership.NotOwner
+		} else if status == reading.Expired && !b.lent && !r.isAtHome(b, i) { // The second may have had longer graces at its owner.
+			ack.Statuses[i] = ownership.NotOwner
 		} else if grace, later := status.LaterGrace(); later {
 			ack.Statuses[i] = ownStatuses[min(grace, schedule.MaxLater)]
 		}
@@ -101,6 +103,12 @@ func (r *Router) receiveStatuses(now node.Now, b *batch, ack *wire.Ack) {
 	if slices.Contains(ack.Statuses, ownership.NotOwner) && r.Schedule.HadLastRound(second) {
 		r.hurry(now, second, block)
 	}
+}
+
+// isAtHome reports false if a batch has an i'th reading, of another group's cell.
+func (r *Router) isAtHome(b *batch, i int) bool {
+	c := r.View.City
+	return i >= len(b.positions) || c.Home(b.contents.At(i).Cell(&c.Grid, b.block)) == b.group
 }
 
 // laterStatuses returns this station's status for each of a writer's graces. That of one which its view still lacks is unknown.

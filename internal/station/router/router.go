@@ -131,7 +131,7 @@ func (r *Router) OfferWithProgress(now node.Now, readings []reading.Reading, she
 	req := &request{statuses: make([]reading.Status, len(readings)), offered: now.Mono, progress: progress, done: done}
 	g := &r.View.City.Grid
 	clock := r.Schedule.Clock(now)
-	oldest, newest := max(0, clock-r.View.City.Schedule.Horizon().Millis()), clock+limits.MaxReadingAheadMS
+	oldest, newest := max(0, clock-r.View.City.Schedule.ExpiryMS()), clock+limits.MaxReadingAheadMS
 	ages := r.ages(now)
 	oldBefore := ages.live
 	urgentBefore := clock - (ages.live - ages.delayed).Millis() - 1000*int64(r.View.City.ResendHorizonS)/urgentDivisor
