@@ -3,8 +3,10 @@ package coordinator
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/view"
 )
 
 func TestGracesAreAddedOnceAndAllOrNone(t *testing.T) {
@@ -20,5 +22,18 @@ func TestGracesAreAddedOnceAndAllOrNone(t *testing.T) {
 	}
 	if graces := w.expect(nil, control.Request{Status: true}).Status.Graces; len(graces) != 4 || graces[2].FromMS != v.Cluster.AddedGraces[1].From.Millis() {
 		t.Errorf("the status lists %+v", graces)
+	}
+}
+
+func TestStationsWithPartialViewsHearOfAddedGracesAlsoAfterARestart(t *testing.T) {
+	w := partialCluster(t)
+	w.expect(nil, control.Request{AddGracesMS: []int{5500}})
+	w.hosts["station-7"].Kill()
+	w.start(view.Node{Name: "station-7", Role: view.Station, Station: 7}, "")
+	w.Run(3 * time.Second)
+	for _, s := range w.city.Stations {
+		if got := w.hosts[s.ID.Name()].role.seen.Cluster.AddedGraces; len(got) != 1 {
+			t.Errorf("station %d has the additions %v", s.ID, got)
+		}
 	}
 }

@@ -144,7 +144,7 @@ func (x *interests) catchUp(note func(*recipient)) (all bool) {
 		x.addLayouts()
 		all = true
 	}
-	all = all || s.LastChange(state.TokenTopic) > x.indexed
+	all = all || max(s.LastChange(state.TokenTopic), s.LastChange(state.ClusterTopic)) > x.indexed
 	x.indexed = v.Revision
 	return all
 }

@@ -20,7 +20,7 @@ type partialViews struct {
 	interests *interests
 	waiting   []*recipient
 	starting  []*recipient // those that need the cluster's row first, so that they do not hold up the others
-	cluster   wire.Encoded // that row
+	cluster   wire.Encoded // that row, of which they take only the city file
 }
 
 func (p *Publisher) isPartial(m *recipient) bool {

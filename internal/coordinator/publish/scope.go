@@ -97,7 +97,7 @@ func (x *interests) follow(m *recipient) {
 	m.follows = len(groups)
 }
 
-// update is State.update for one station with a partial view. It leaves out the cluster's row, which is large and the same for all.
+// update is State.update for one station with a partial view. The cluster's row goes without the city file, which is large and never changes.
 func (x *interests) update(m *recipient, since int64) *view.Update {
 	s, v := x.state, &x.state.View
 	x.walk(x.vertex(m.Station))
@@ -106,6 +106,10 @@ func (x *interests) update(m *recipient, since int64) *view.Update {
 	if since == 0 {
 		u.Groups.Put = make(map[city.StationID]view.Group, len(x.scopes[groupScope].vertices))
 		u.Nodes.Put = make(map[string]view.Node, len(x.scopes[stationScope].vertices)+8)
+	}
+	if s.LastChange(state.ClusterTopic) > since {
+		u.Cluster = new(v.Cluster)
+		u.Cluster.City = city.File{}
 	}
 	for group, concerns := range x.scopes[groupScope].all {
 		if max(concerns, group.group) > since {

@@ -33,7 +33,7 @@ const (
 	PlanTopic
 	TokenTopic
 	LayoutTopic
-	clusterTopic // after the rows above, so that a bootstrap takes effect only when all of it is written
+	ClusterTopic // after the rows above, so that a bootstrap takes effect only when all of it is written
 	QueryTopic
 	recordTopic
 	deliveryTopic
@@ -73,7 +73,7 @@ var tables = [topics]table{
 		func(v *view.View) map[city.StationID]view.Delivery { return v.Deliveries }, nil},
 	TokenTopic:   records(TokenTopic),
 	recordTopic:  records(recordTopic),
-	clusterTopic: clusterTable{},
+	ClusterTopic: clusterTable{},
 }
 
 // TopicOfRecord returns the topic that a record is in.
@@ -237,7 +237,7 @@ func TokensIn(rows []etcd.Row) (records map[string][]byte) {
 }
 
 // ClusterKey is the key of the stored row that creates the cluster.
-var ClusterKey = rowKey(clusterTopic, "")
+var ClusterKey = rowKey(ClusterTopic, "")
 
 // ClusterOf returns the cluster's id from that row.
 func ClusterOf(row etcd.Row) string {

@@ -3,6 +3,7 @@ package sim_test
 import (
 	"testing"
 
+	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
 )
@@ -30,4 +31,15 @@ func TestThePromisesHoldWithPartialViews(t *testing.T) {
 		c.usePartialViews()
 		c.runSeed()
 	}, []string{"slot transfers", "coordinator: changing a group"})
+}
+
+func TestAddedGracesReachStationsWithPartialViews(t *testing.T) {
+	long.Only(t, "its cities are large")
+	t.Parallel()
+	checkSeeds(t, 8, func(c *cluster) {
+		c.usePartialViews()
+		c.useLaterGraces(12)
+		c.addGraces([]int{2, 5}, 3*s)
+		c.runSeed()
+	}, []string{"graces added"})
 }

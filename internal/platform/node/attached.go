@@ -185,10 +185,12 @@ func (a *Attached) knownCluster() *view.Cluster {
 }
 
 func (a *Attached) update(now Now, u *view.Update) error {
-	if u.Since == 0 && u.Cluster == nil {
-		if u.Cluster = a.knownCluster(); u.Cluster == nil {
+	if u.Cluster != nil && len(u.Cluster.City.Stations) == 0 { // A partial view gets the city file by itself.
+		known := a.knownCluster()
+		if known == nil {
 			return nil // the next heartbeat shows that it was lost
 		}
+		u.Cluster.City = known.City
 	}
 	if u.Cluster != nil && a.cluster != "" && u.Cluster.ID != a.cluster {
 		return fmt.Errorf("this node belongs to cluster %s, and the coordinators to %s", a.cluster, u.Cluster.ID)

@@ -61,7 +61,7 @@ type ViewUpdate struct {
 	Leader  string        `cbor:",omitempty"` // from a coordinator that does not lead: the one that does, if known
 	Leading bool          `cbor:",omitempty"`
 	Update  *view.Update  `cbor:",omitempty"`
-	Cluster *view.Cluster `cbor:",omitempty"` // for the partial snapshot that follows, which leaves it out
+	Cluster *view.Cluster `cbor:",omitempty"` // for the partial snapshot that follows, which leaves out its city file
 	Refusal string        `cbor:",omitempty"` // why the node may not join; it stops
 	Holder  *view.Node    `cbor:",omitempty"` // the process that holds the node's name, if the node may not know
 
