@@ -113,7 +113,9 @@ func TestThePageSaysWhereHistoryIsMissingAndGivesNoVerdictOnIt(t *testing.T) {
 	v.importSpeeds(weekBefore, weekBefore.Add(oneDay), always(45))
 	v.importSpeeds(day.Add(8*time.Hour), day.Add(8*time.Hour+15*time.Minute), always(18))
 
+	v.run(`document.querySelector("#draw-area").click()`) // A drawing that is left open does not hide History's list.
 	v.showHistory("time&step=86400", day, day)
+	v.sees("aside", "place")
 	v.sees("#results", "data is missing, a ring")
 	v.readChart(kb.ArrowRight, `18\.0 km/h\s*1% recorded`)
 

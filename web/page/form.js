@@ -49,7 +49,7 @@ function open(place, title, hint) {
   fields.name.value = `${drawnArea.kind}-${n}`;
   offerGraces();
   fields.direction.value = fields.limit.value = fields.classes.value = "";
-  [form.hidden, $("traffic").hidden] = [false, true];
+  form.hidden = false;
   (drawnArea.kind === "districts" ? fields.property : $("map")).focus();
 }
 
@@ -71,7 +71,7 @@ function openDistricts(districts) {
 function close() {
   drawnArea?.discard();
   drawnArea = undefined;
-  [form.hidden, $("traffic").hidden] = [true, false];
+  form.hidden = true;
 }
 
 function explainPrecision() {
