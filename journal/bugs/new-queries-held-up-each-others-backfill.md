@@ -1,6 +1,6 @@
 # A new query had no answer for as long as many others kept coming
 
-Fixed. Late answers.
+Fixed, but for what a burst takes in cores. Late answers.
 
 **How it showed.** In `bench --profile city --attack overload --attack-queries 2000`, a few answers took 3 to 5 s. A trace showed that all were the first windows of queries that were made during the burst.
 Those had been acknowledged within 110 ms, and were all answered at the same moment, when the burst ended. In a test whose burst outlasted their patience, they were `incomplete`.
@@ -70,21 +70,26 @@ Real processes gained less. Nine stations, the centre and 5,000 readings a secon
 
 Queries that share a scan end together, so fewer of the 20 are on time. The guess was that cores were simply short. There were two more causes:
 
-- A group had one fetch in flight, so a scan waited for round trips. Now the two members that do not write are asked side by side, for alternate stripes of 32 s. The windows of 3,000 s are then complete.
-- A profile of the 20 showed 8,186 builds for 600 seconds. Queries that took part in a scan kept their own ranges too, so the stations packed the same frames again for each. Now eight or more that overlap leave those.
+- A group had one fetch in flight, so a scan waited for round trips. Now a scan of seconds over two minutes old asks two members side by side, for alternate stripes of 32 s. The windows of 3,000 s are then complete.
+- A profile of the 20 showed 8,186 builds for 600 seconds. Queries that took part in a scan kept their own ranges too, so the stations packed the same frames again for each.
+  Now eight or more that overlap, and have the scan to themselves, fetch nothing alone.
 
-Eight stations and 5,000 readings a second shared three cores with another cluster, on a busy machine. The versions ran alternately, three to ten times each:
+Eight stations and 5,000 readings a second shared three cores with another cluster, on a busy machine. The versions ran alternately, three or four times each:
 
-| the burst | before | with two fetches | and without their own ranges |
-|---|---|---|---|
-| 20 of 600 s: the slowest | 3.7 to 5.0 s | 4.1 to 5.6 s, twice with some `incomplete` | 1.2 to 3.2 s |
-| CPU of all mergers and stations | | 5.4 to 6.3 s | 2.6 to 3.0 s |
-| 640 of 10 to 600 s: how many were late | 236 to 350 | 9 to 194 | 85 to 393 |
-| the slowest | 3.6 to 4.8 s | 2.2 to 3.4 s | 2.6 to 4.2 s |
-| CPU | 8.0 to 9.0 s | 8.2 to 8.5 s | 8.2 to 9.2 s |
+| the burst | before | now |
+|---|---|---|
+| 20 of 600 s: the slowest | 3.7 to 5.1 s | 2.3 to 3.5 s |
+| how many were late | 15 to 17 | 2 to 20 |
+| CPU of all mergers and stations | 4.7 to 5.7 s | 2.9 to 3.9 s |
+| 640 of 10 to 600 s, before the second change had its last form: the slowest | 2.8 to 4.6 s | 2.6 to 3.4 s |
+| CPU | 8.8 to 10.0 s | 8.1 to 9.1 s |
 
-Sharing a scan at twice as many bytes was no better: 2.0 to 5.6 s. The 640 gained little that the noise does not hide: they need over 8 core-seconds within 4 s.
-That is a [limit](../../docs/overload.md), and was not measured with cores to spare.
+So on those cores a burst is still late. That is a [limit](../../docs/overload.md), and it was not measured with cores to spare. These were not kept:
+
+- Two fetches for every past second. A lone query then fetched more plain frames of lent cells. A merger that restarted with its memory full suspended a query, in 12 of 12 runs of a test; why was not traced.
+- Moving the overlapping queries into the scan for good. The 20 took 1.2 to 3.2 s, but in the tests they read the past over twice.
+- Deciding afresh for each range whether they overlap, which gained almost nothing. Sharing a scan at twice as many bytes: 2.0 to 5.6 s.
+
 A limit on the rate of new queries was not tried: it would refuse what can be served late.
 
 **Cost.** While a long window is being read, newer queries get half of the scan. A few queries that start a scan read all their stations' readings, and not only their own panes.

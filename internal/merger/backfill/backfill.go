@@ -70,6 +70,9 @@ type Scheduler struct {
 	scan   []*task // in order of key
 
 	turns int // how many ranges the shared scan has had
+	// Many single tasks were found to need much the same frames. While they have the scan to themselves they fetch nothing alone,
+	// since the stations would pack those frames again for each.
+	sharing bool
 
 	rangeOf        map[*pending.Second]*openRange
 	ranges         [kinds]int // how many are open
@@ -293,13 +296,10 @@ func (b *Scheduler) choose(k kind) ([]*task, fetch.Priority) {
 		return b.withRiders(), fetch.Bulk
 	}
 	b.single = b.prune(b.single)
-	if k == remote && len(b.single) >= minRiders && b.overlap(b.single) {
-		return nil, fetch.NewQuery // They share a scan, and the stations would only pack the same frames again for each.
-	}
 	var best []*task
 	least := 0
 	for _, t := range b.single {
-		if b.kindOf(t) != k {
+		if b.kindOf(t) != k || k == remote && b.sharing {
 			continue
 		}
 		if left := t.todo.Seconds() * b.bytesPerSecond(t.query.Footprint); best == nil || left < least {
@@ -318,7 +318,8 @@ func (b *Scheduler) choose(k kind) ([]*task, fetch.Priority) {
 func (b *Scheduler) withRiders() []*task {
 	b.single = b.prune(b.single)
 	riders := slices.DeleteFunc(slices.Clone(b.single), (*task).isHeavy)
-	if (len(b.scan) == 0 || len(riders) < minRiders) && !b.overlap(riders) {
+	overlap := b.overlap(riders)
+	if b.sharing = len(b.scan) == 0 && len(riders) >= minRiders && (b.sharing || overlap); !b.sharing && !overlap && (len(b.scan) == 0 || len(riders) < minRiders) {
 		return b.scan
 	}
 	slices.SortFunc(riders, func(x, y *task) int { return query.ByKey(x.query, y.query) })
