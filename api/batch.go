@@ -19,8 +19,9 @@ type BatchQuery struct {
 
 // A BatchBin is one bin of each query. One without rows is only a guess that the roads were empty, so it replaces nothing unless the batch says so.
 type BatchBin struct {
-	StartMS int64 `json:"start_ms"`
-	NoRows  bool  `json:"no_rows,omitempty"`
+	StartMS     int64 `json:"start_ms"`
+	NoRows      bool  `json:"no_rows,omitempty"`
+	FromArchive bool  `json:"from_archive,omitempty" doc:"Its counts are of all that the archive has been given for it, and not of one part."`
 	NewPart
 	Merges []Merge `json:"merges,omitempty" doc:"One for each manifest that the bin has now. If one is lacking, the reply is 412."`
 }
@@ -35,7 +36,8 @@ type Merge struct {
 // A NewPart is a part, and what each query counts of it.
 type NewPart struct {
 	Part
-	Counts []byte `json:"counts,omitempty"`
+	Counts   []byte `json:"counts,omitempty"`
+	Fragment bool   `json:"fragment,omitempty" doc:"The bin had other readings, so it counts as missing unless another import covers it."`
 }
 
 // A Part is the readings that one import gave to a bin.

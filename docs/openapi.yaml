@@ -425,6 +425,16 @@ components:
           type:
             - array
             - "null"
+        fragment:
+          description: The bin had other readings, so it counts as missing unless another import covers it.
+          type:
+            - boolean
+            - "null"
+        from_archive:
+          description: Its counts are of all that the archive has been given for it, and not of one part.
+          type:
+            - boolean
+            - "null"
         import:
           description: Tells imports apart.
           format: int64
@@ -2071,6 +2081,11 @@ components:
             $ref: "#/components/schemas/Extent"
           type:
             - array
+            - "null"
+        fragment:
+          description: The bin had other readings, so it counts as missing unless another import covers it.
+          type:
+            - boolean
             - "null"
         import:
           description: Tells imports apart.

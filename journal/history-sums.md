@@ -45,3 +45,12 @@ We expected to need a format of columns between the gateway and the command. The
 
 Listing the cluster's keys in order, a thousand to a request, replaced a listing for each day. For 400 days of a small city a round went from over 400 requests to 5.
 That is not enough for a city with 900 files a day, so old days are looked at only every six hours, and after the gateway has changed some.
+
+## Against 0.7.0
+
+Three runs of each in turn, on six cores of an idle machine, for 400 streets so that the old code ends soon. [The full size](../docs/history.md#what-it-costs) was run with the new code alone.
+
+| | 0.7.0 | now |
+|---|---|---|
+| a year | 15.7, 18.3, 17.4 s | 0.21, 0.21, 0.26 s |
+| a week by quarter hours | 10.7, 10.4, 11.9 s; 950 MB | 1.09, 1.13, 1.51 s; 95 MB |

@@ -30,3 +30,10 @@ A fingerprint's second, speed and ten bits of position do not find a row surely 
 
 So the archive is one more query, in a history of its own, whose parts keep their rows. An hour's files are made from those parts, which can be repeated at any time. No rule is written twice.
 It costs 22 bytes a reading besides the archive's own 7, measured on 20 million.
+
+## What an independent review found
+
+- We had called a day's rows strays if they were under a hundredth. A file that overlaps by 20 minutes has 1.4% in the day before, so three stray rows made 245 bins empty. Strays are now judged bin by bin from each end.
+- A stray's own bin, and the bin of a query that had missed an earlier import, were called whole. Such a row now awaits an addition that cannot come, so every reader takes it as missing with no new rule, until an import covers it.
+- One backfilled query made every later import fail, since its bins have no fingerprints. They are now made again from the archive's rows.
+- A file with only a header, and `--covers`, emptied that period.

@@ -62,6 +62,12 @@ func TestImportedReadingsCountOnceInQuestionsAndOutliveTheirCluster(t *testing.T
 	o.says("history import "+yesterday, "The archive has 3700 of the readings, of which 3700 are new")
 	o.says("history import "+today, "The archive has 3701 of the readings, of which 3501 are new")
 	o.says("history import "+yesterday, "of which 0 are new")
+	for _, useless := range []string{o.file(10), o.file(10, [2]int{90_000, 90_100})} {
+		refused := harness.Launch(t, "history import "+useless+" --covers 3d..2d --tz UTC --dir "+o.Dir)
+		if <-refused.Ended; refused.ProcessState.Success() || !refused.HasSaid("nothing was imported") {
+			t.Errorf("a file with no row of the period that it covers gives: %s", &refused.Errors)
+		}
+	}
 	const once = `ok +3601 +10\.0 .*ok +3600 +10\.0 `
 	o.says("history all"+hours, once)
 	o.says("query ask"+hours, once)
@@ -88,6 +94,19 @@ func TestImportedReadingsCountOnceInQuestionsAndOutliveTheirCluster(t *testing.T
 	const corrected = `ok +3601 .*ok +3600 [^\n]* 20\.0 +15\.0 `
 	next.says("history town"+hours, corrected)
 	next.says("query ask"+hours, corrected)
+
+	next.says("query add plain", "Registered")
+	next.says("query add filled --backfill 5d", "Registered")
+	harness.Await(t, "the backfill", func() bool {
+		return regexp.MustCompile("(?s)" + corrected).Match(harness.Launch(t, "history filled"+hours+" --dir "+next.Dir).MustSucceed(t))
+	})
+	fleet := next.file(30, [2]int{}, [2]int{}, [2]int{-3600, 3600})
+	for range 2 {
+		next.says("history import --add "+fleet, "The archive has 7200")
+		for _, command := range []string{"history town", "history plain", "history filled", "query ask"} {
+			next.says(command+hours, `ok +7201 .*ok +7200 `)
+		}
+	}
 }
 
 func TestAPlaceThatWasJustDrawnShowsItsLastMonthAndWhatCanStillGrow(t *testing.T) {

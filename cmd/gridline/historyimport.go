@@ -75,7 +75,7 @@ func (c *historyImportCommand) Run(ctx context.Context, apiClient *client.Client
 		return err
 	}
 	// Files of which no row is of any use have been misread, and do not say that the roads were empty.
-	if im.Usable() || !slices.ContainsFunc(report.LeftOut, func(r readfile.Reason) bool { return r.Problem != importer.OutsideSpan }) {
+	if im.Usable() {
 		bar = newProgressBar("Importing")
 		report.Result, err = im.Send(ctx, client.Batches{Client: apiClient}, bar.show)
 		if bar.end(); err != nil {
@@ -143,6 +143,9 @@ func (c *historyImportCommand) goesToArchive(ctx context.Context, archive client
 func (r *importReport) describe(w *tabwriter.Writer, zone *time.Location) {
 	if r.Describe(w); r.archivedAny() {
 		fmt.Fprintf(w, "The archive has %d of the readings, of which %d are new to it.\n", r.Archive.Readings, r.Archive.Readings-r.Archive.ImportedBefore)
+	}
+	if r.TooOldToArchive > 0 {
+		fmt.Fprintf(w, "%d rows are older than archive_days, and did not go into the archive.\n", r.TooOldToArchive)
 	}
 	if len(r.Counted) == 0 {
 		return

@@ -16,6 +16,12 @@ import (
 // MaxBatchRows bounds the memory that a batch takes: it has a row for each of its bins and queries.
 const MaxBatchRows = 100_000
 
+// FromArchive is in place of the manifest of a bin that counts all the archive's imported readings.
+const FromArchive = "archive"
+
+// A fragment is an imported bin that is known to lack readings. It awaits an addition that cannot come, so readers take it as missing.
+func (b *Bin) fragment() bool { return b.NextDueMS == b.StartMS }
+
 // ErrChanged is the refusal of a batch that was made for other manifests than its bins have now.
 var ErrChanged = errors.New("another import has changed these bins meanwhile")
 
@@ -52,7 +58,7 @@ func (h *History) Manifests(ctx context.Context, queries []*view.Query, fromMS, 
 			read[u.name], err = h.readManifest(ctx, fromMS, u.name)
 		}
 		m := api.Manifest{StartMS: u.startMS, Parts: read[u.name][u.startMS]}
-		if m.Parts != nil {
+		if m.Parts != nil || u.name == FromArchive {
 			m.Name = u.name
 		}
 		found = append(found, m)
@@ -83,7 +89,7 @@ func (h *History) ImportedBins(ctx context.Context, q *view.Query, from, to read
 		if read[b.Manifest] == nil {
 			read[b.Manifest], err = h.readManifest(ctx, b.StartMS, b.Manifest)
 		}
-		if parts := read[b.Manifest][b.StartMS]; parts != nil || b.Manifest == "" {
+		if parts := read[b.Manifest][b.StartMS]; !b.fragment() && (parts != nil || b.Manifest == "") {
 			bins[b.Start()] = ImportedBin{b.Observed, parts}
 		}
 	}
@@ -96,6 +102,7 @@ func (h *History) ImportedBins(ctx context.Context, q *view.Query, from, to read
 // At least one of them does.
 func (h *History) ImportBatch(ctx context.Context, batch *api.Batch, to *Destination) (recorded []Bin, bytes int, err error) {
 	want := importedOf(to.Queries, batch.Bins[0].StartMS, batch.Bins[len(batch.Bins)-1].StartMS+1000)
+	want.since = BeforeAllImports
 	midnight := want.from / day * day
 	m := merging{History: h, to: to, stored: map[key]*Bin{}, old: map[string]manifest{}, new: map[string]manifest{}}
 	before, err := h.files(ctx, midnight)
@@ -143,14 +150,25 @@ func (m *merging) add(ctx context.Context, in *api.BatchBin, replace bool) error
 	}
 	if in.NoRows {
 		for i := 0; i < len(own) && !replace; i++ {
-			own[i].ImportedMS = BeforeAllImports
+			old := m.stored[own[i].key()]
+			if old != nil && old.fragment() && slices.ContainsFunc(in.Merges, func(m api.Merge) bool { return m.Manifest == old.Manifest && !m.Fragment }) {
+				own[i] = *old
+				own[i].ImportedMS, own[i].NextDueMS = m.to.ImportedMS, 0
+			} else if own[i].ImportedMS = BeforeAllImports; in.Fragment {
+				own[i].NextDueMS = in.StartMS
+			}
 		}
-		m.bins = append(m.bins, own...)
+		m.bins = append(m.bins, slices.DeleteFunc(own, func(b Bin) bool { return b.fragment() })...)
 		return nil
 	}
-	m.list("", in.StartMS, []api.Part{in.Part})
+	if !in.FromArchive {
+		m.list("", in.StartMS, []api.Part{in.Part})
+	}
 	byManifest := map[string][]int{}
 	for i := range own {
+		if m.markFragment(&own[i], &in.NewPart); in.FromArchive {
+			own[i].Manifest = FromArchive
+		}
 		if old := m.stored[own[i].key()]; old != nil && (old.Manifest != "" || old.Count > 0) {
 			byManifest[old.Manifest] = append(byManifest[old.Manifest], i)
 		}
@@ -166,6 +184,12 @@ func (m *merging) add(ctx context.Context, in *api.BatchBin, replace bool) error
 	}
 	m.bins = append(m.bins, own...)
 	return nil
+}
+
+func (m *merging) markFragment(b *Bin, part *api.NewPart) {
+	if old := m.stored[b.key()]; part.Fragment && (old == nil || old.fragment()) {
+		b.NextDueMS = b.StartMS
+	}
 }
 
 // keep makes some queries' rows of one bin from the parts that stay, and the new part.
@@ -192,6 +216,7 @@ func (m *merging) keep(ctx context.Context, rows []Bin, queries []int, merge *ap
 		}
 		rows[i] = added[i]
 		rows[i].Manifest = name
+		m.markFragment(&rows[i], &merge.NewPart)
 		if err := rows[i].join(append(parts, added[i]), m.to.Queries[i].Epsilon); err != nil {
 			return err
 		}
@@ -265,7 +290,7 @@ func (m *merging) checkUnchanged(ctx context.Context, midnight reading.Second, w
 		}
 		return m.merge(ctx, []file{f}, want, true, func(other *Bin) error {
 			at, ours := slices.BinarySearchFunc(m.bins, other.key(), func(b Bin, k key) int { return b.key().compare(k) })
-			if old := m.stored[other.key()]; ours && m.bins[at].ImportedMS != BeforeAllImports && (old == nil || other.ImportedMS > old.ImportedMS) {
+			if old := m.stored[other.key()]; ours && m.bins[at].ImportedMS != BeforeAllImports && other.ImportedMS != BeforeAllImports && (old == nil || other.ImportedMS > old.ImportedMS) {
 				return ErrChanged
 			}
 			return nil

@@ -31,7 +31,9 @@ func (im *Importer) IntoArchive(to Archive, days int) {
 
 func (im *Importer) archiveTarget() (*target, error) {
 	for start, h := range im.bins {
-		if h.rows() > archive.MaxImportedRows && start >= im.oldestArchivedMS {
+		if start < im.oldestArchivedMS {
+			im.result.TooOldToArchive += h.rows()
+		} else if h.rows() > archive.MaxImportedRows {
 			return nil, fmt.Errorf("a bin has %d rows, and the archive takes at most %d: give --no-archive", h.rows(), archive.MaxImportedRows)
 		}
 	}

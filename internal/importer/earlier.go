@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/history"
 )
 
 // earlier returns the manifests of the queries' bins from one start to another of the same day, by start.
@@ -34,6 +35,19 @@ func (t *target) earlier(ctx context.Context, starts []int64) (map[int64][]api.M
 	return found, nil
 }
 
+// earlierOfBoth also returns those of the other target, if there is one.
+func (t *target) earlierOfBoth(ctx context.Context, starts []int64) (own, beside map[int64][]api.Manifest, err error) {
+	if own, err = t.earlier(ctx, starts); err == nil && t.other != nil {
+		beside, err = t.other.earlier(ctx, starts)
+	}
+	return own, beside, err
+}
+
+// remade reports whether a bin was made from the archive's imports, and can be made from them again.
+func remade(m *api.Manifest, archived map[int64][]api.Manifest) bool {
+	return m.Name == history.FromArchive && len(archived[m.StartMS]) > 0
+}
+
 // A comparison is what a bin's readings do to the parts that it has from earlier imports.
 // A part of which they have every report is replaced. Any other stays, and they add what it lacks.
 type comparison struct {
@@ -47,8 +61,11 @@ type comparison struct {
 }
 
 func (t *target) compare(ctx context.Context, own fingerprints, m *api.Manifest) (c comparison, _ error) {
-	if m.Name == "" {
-		return c, fmt.Errorf("the bin of %s has readings from a backfill, a program or an earlier version, so it is not known which of these it has: "+
+	if m.Name == history.FromArchive {
+		return c, fmt.Errorf("a query has its bin of %s from the archive, so it can be added to only if that was imported, and these readings go there too: "+
+			"give --archive, or choose other queries with -q", t.show(m.StartMS))
+	} else if m.Name == "" {
+		return c, fmt.Errorf("the bin of %s has readings from a program or an earlier version, so it is not known which of these it has: "+
 			"give --covers with the period of which the files have all the readings", t.show(m.StartMS))
 	}
 	like := sameReport
@@ -104,9 +121,9 @@ func (t *target) checkEarlier(ctx context.Context, starts []int64) error {
 	days.SetLimit(requestsAtOnce)
 	for _, ofDay := range byDay(starts) {
 		days.Go(func() error {
-			earlier, err := t.earlier(ctx, ofDay)
+			earlier, beside, err := t.earlierOfBoth(ctx, ofDay)
 			for i := 0; err == nil && i < len(ofDay); i++ {
-				err = t.addOverlaps(ctx, overlaps, earlier[ofDay[i]])
+				err = t.addOverlaps(ctx, overlaps, slices.DeleteFunc(earlier[ofDay[i]], func(m api.Manifest) bool { return remade(&m, beside) }))
 			}
 			return err
 		})
@@ -135,7 +152,7 @@ func (t *target) addOverlaps(ctx context.Context, overlaps map[uint64]*overlap, 
 	}
 	counted := map[uint64]bool{} // an import may be in several of them
 	for _, m := range manifests {
-		if m.Name == "" && b.noRows {
+		if m.Parts == nil && b.noRows {
 			continue
 		}
 		c, err := t.compare(ctx, b.fingerprints, &m)

@@ -96,8 +96,33 @@ func TestAStrayRowOfYesterdayIsAddedToYesterdaysImport(t *testing.T) {
 	}
 }
 
-func TestAStrayRowDoesNotMakeTheTimeUntilTheOthersAnEmptyRoad(t *testing.T) {
-	newCluster(t).take(nil, drive(1, 0, 1200, 5), []row{{2, -20_000, 30}}).want(t, map[string]string{"all": "1 30 30 30 30"})
+func TestStrayRowsCoverNeitherTheirBinsNorTheTimeUntilTheOthers(t *testing.T) {
+	for _, rows := range [][][]row{
+		{drive(1, 0, 1200, 5), {{2, -20_000, 30}}},
+		{drive(1, -600, 600, 5), {{2, -70_000, 30}, {2, -9000, 30}, {2, -1500, 30}, {2, 2000, 30}}},
+	} {
+		newCluster(t).take(nil, rows...).want(t, map[string]string{"all": "30 30 30 30"})
+	}
+	night := []row{{1, 0, 5}, {1, 600, 5}}
+	newCluster(t).take(nil, night, drive(1, 900, 950, 5), drive(1, 1200, 1800, 5)).want(t, map[string]string{"all": "1 0 1 5 30 30"})
+}
+
+func TestAStrayRowCountsInABinThatAnotherImportFoundEmpty(t *testing.T) {
+	files := [][]row{{{1, -1500, 5}, {1, -900, 5}}, append(drive(1, 0, 600, 5), row{2, -1000, 30})}
+	for first := range files {
+		c := newCluster(t)
+		c.take(nil, files[first])
+		c.take(nil, files[1-first]).want(t, map[string]string{"all": "1 1 1 30 30"})
+	}
+}
+
+func TestAQueryThatMissedAnImportLacksItsBinsUntilThatIsRepeated(t *testing.T) {
+	c, first, other := newCluster(t), drive(1, 0, 900, 5), append(drive(2, 0, 300, 9), drive(2, 600, 1200, 9)...)
+	c.chosen = []string{"all"}
+	c.take(nil, first)
+	c.chosen = []string{"all", "north"}
+	c.take(additional, other).want(t, map[string]string{"all": "60 30 60 30", "north": "30"})
+	c.take(additional, first).want(t, map[string]string{"all": "60 30 60 30", "north": "60 30 60 30"})
 }
 
 func TestFilesThatOverlapAtTheirEdgesCountEachReadingOnceInAnyOrder(t *testing.T) {
@@ -155,7 +180,7 @@ func TestQueriesThatHaveHadDifferentImportsEachCountAReadingOnce(t *testing.T) {
 	}
 	c.has("all", files...)
 	c.has("north", files...)
-	c.has("buses", files[2])
+	c.has("buses", files[2][25:]) // Its first bin is known to lack readings.
 }
 
 func TestBinsWithoutUsableFingerprintsAreNotAddedTo(t *testing.T) {

@@ -57,6 +57,8 @@ type Importer struct {
 	mayLackHeading          bool // some row may get one from the vehicle's earlier rows
 	moves, turns            bool // some row has a speed, or a heading, other than 0
 
+	bodyFromMS, bodyLastMS int64 // the first and last bin that do not have only strays
+
 	rowless  int // how many of the bins to import have no row
 	headings track.Headings
 	result   Result

@@ -19,7 +19,8 @@ type Result struct {
 	ImportedBefore int `json:"imported_before,omitempty"` // readings that an earlier import had too
 	Corrected      int `json:"corrected,omitempty"`       // and those that it had with another speed or position
 
-	Archive *Archived `json:"archive,omitempty"`
+	Archive         *Archived `json:"archive,omitempty"`
+	TooOldToArchive int       `json:"too_old_to_archive,omitempty"` // rows
 
 	// By query.
 	Observed map[string]float64 `json:"observed,omitempty"` // the mean over its bins, if that is below 1

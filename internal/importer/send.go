@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
@@ -34,6 +33,7 @@ type Cluster interface {
 // A target is what the readings are imported into.
 type target struct {
 	*Importer
+	other    *target // the archive beside the queries, or the reverse; or nil
 	cluster  Cluster
 	names    []api.BatchQuery
 	oldestMS int64
@@ -116,6 +116,9 @@ func (im *Importer) targets(to Cluster) (targets []*target, _ error) {
 			return nil, err
 		}
 		targets = append(targets, t)
+	}
+	if len(targets) == 2 {
+		targets[0].other, targets[1].other = targets[1], targets[0]
 	}
 	turns := make(chan struct{}, requestsAtOnce)
 	for _, t := range targets {
@@ -234,57 +237,19 @@ func (t *target) sendUntilTaken(ctx context.Context, starts []int64, bins []*bin
 	}
 }
 
-// A part is what some of a bin's readings give to each query.
-type part struct {
-	api.Part
-	fingerprints, rows []byte
-	counts             []history.Bin
-}
-
-// An update is a bin's part, and what takes its place where earlier parts stay.
-type update struct {
-	*bin
-	own             *part
-	merges          []merge
-	same, corrected int
-}
-
-type merge struct {
-	manifest string
-	keep     []int
-	added    *part // nil if nothing is kept
-}
-
 func (t *target) sendBatch(ctx context.Context, starts []int64, bins []*bin) error {
-	earlier, err := t.earlier(ctx, starts)
+	earlier, beside, err := t.earlierOfBoth(ctx, starts)
 	if err != nil {
 		return err
 	}
+	var updates []update
 	var parts []*part
-	newPart := func(b *bin) *part {
-		p := &part{fingerprints: b.fingerprints.bytes(), counts: t.count(b)}
-		if p.Part = (api.Part{Import: t.id, ImportRows: t.usable, Checksum: xxhash.Sum64(p.fingerprints)}); t.rows != nil {
-			p.rows = t.rows(b)
-			p.RowsChecksum = xxhash.Sum64(p.rows)
+	for _, b := range bins {
+		u, err := t.newUpdate(ctx, b, earlier, beside)
+		if err != nil {
+			return err
 		}
-		parts = append(parts, p)
-		return p
-	}
-	updates := make([]update, len(bins))
-	for i, b := range bins {
-		u := &updates[i]
-		u.bin, u.own = b, newPart(b)
-		for j := 0; j < len(earlier[b.start]) && !b.noRows; j++ {
-			c, err := t.compare(ctx, b.fingerprints, &earlier[b.start][j])
-			if err != nil {
-				return err
-			}
-			m := merge{manifest: earlier[b.start][j].Name, keep: c.keep}
-			if len(c.keep) > 0 {
-				m.added = newPart(b.without(c.repeats))
-			}
-			u.merges, u.same, u.corrected = append(u.merges, m), max(u.same, c.same), max(u.corrected, c.corrected)
-		}
+		updates, parts = append(updates, u), append(parts, u.parts()...)
 	}
 	if err := t.writeNotes(ctx, starts[0], parts); err != nil {
 		return err
@@ -336,15 +301,16 @@ func (t *target) send(ctx context.Context, updates []update, from, to int, recor
 	}
 	pack := func(p *part) (packed api.NewPart) {
 		for i := from; i < to && p != nil; i++ {
-			packed.Part, packed.Counts = p.Part, p.counts[i].Pack(packed.Counts)
+			packed.Part, packed.Fragment, packed.Counts = p.Part, p.fragment, p.counts[i].Pack(packed.Counts)
 		}
 		bytes += len(packed.Counts)
 		return packed
 	}
 	for _, u := range updates {
-		b := api.BatchBin{StartMS: u.start, NoRows: u.noRows, NewPart: pack(u.own)}
+		b := api.BatchBin{StartMS: u.start, NoRows: u.noRows, FromArchive: u.fromArchive, NewPart: pack(u.own)}
 		for _, m := range u.merges {
 			b.Merges = append(b.Merges, api.Merge{Manifest: m.manifest, Keep: m.keep, NewPart: pack(m.added)})
+			b.Merges[len(b.Merges)-1].Fragment = m.fragment
 		}
 		batch.Bins = append(batch.Bins, b)
 	}

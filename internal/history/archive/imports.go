@@ -15,6 +15,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/history/store"
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/past"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -53,11 +54,16 @@ func AppendRows(to []byte, readings []reading.Reading, start reading.Second) []b
 	return to
 }
 
-// readRows is the inverse of AppendRows.
-func (a *Archive) readRows(ctx context.Context, readings []reading.Reading, part *api.Part, start reading.Second) ([]reading.Reading, error) {
+// Notes are those of the Imports, or a gateway that has them.
+type Notes interface {
+	ReadNote(ctx context.Context, dayMS int64, e api.Extent) ([]byte, error)
+}
+
+// ReadRows is the inverse of AppendRows.
+func ReadRows(ctx context.Context, notes Notes, c *city.City, readings []reading.Reading, part *api.Part, start reading.Second) ([]reading.Reading, error) {
 	var rows []byte
 	for _, e := range part.Rows {
-		data, err := a.Imports().ReadNote(ctx, start.Millis(), e)
+		data, err := notes.ReadNote(ctx, start.Millis(), e)
 		if err != nil {
 			return nil, err
 		}
@@ -72,7 +78,7 @@ func (a *Archive) readRows(ctx context.Context, readings []reading.Reading, part
 			Position: grid.Point{X: int32(le.Uint32(rows)), Y: int32(le.Uint32(rows[4:]))}, Speed: reading.Speed(le.Uint16(rows[8:])),
 			Attributes: reading.Attributes(le.Uint16(rows[10:])), Time: (start + reading.Second(second)).Millis(),
 		}
-		if !a.City.Grid.Box.Contains(r.Position) || r.Speed > reading.MaxSpeed || int(second) >= a.City.HistoryBinS || !withKnownClass(r.Attributes).Valid() {
+		if !c.Grid.Box.Contains(r.Position) || r.Speed > reading.MaxSpeed || int(second) >= c.HistoryBinS || !withKnownClass(r.Attributes).Valid() {
 			return nil, history.ErrMalformed
 		}
 		readings = append(readings, r)
@@ -155,7 +161,7 @@ func (a *Archive) WriteImported(ctx context.Context, hour reading.Second) error 
 		}
 		before := len(r.readings)
 		for i := 0; i < len(b.Parts) && err == nil; i++ {
-			r.readings, err = a.readRows(ctx, slices.Grow(r.readings, rows), &b.Parts[i], start)
+			r.readings, err = ReadRows(ctx, a.Imports(), a.City, slices.Grow(r.readings, rows), &b.Parts[i], start)
 		}
 		if r.to = start + length; err == nil {
 			r.describe(start, r.readings[before:], b.Observed)

@@ -1,0 +1,123 @@
+package importer
+
+import (
+	"context"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/history/archive"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// A part is what some of a bin's readings give to each query.
+type part struct {
+	api.Part
+	fingerprints, rows []byte
+	counts             []history.Bin
+	fragment           bool
+}
+
+// An update is a bin's part, and what takes its place where earlier parts stay.
+type update struct {
+	*bin
+	own             *part
+	fromArchive     bool // own also counts what the archive has of other imports
+	merges          []merge
+	same, corrected int
+}
+
+type merge struct {
+	manifest string
+	keep     []int
+	added    *part // nil if nothing is kept
+	fragment bool
+	others   fingerprints // the readings of the kept parts that the files lack
+}
+
+func (t *target) newPart(b *bin) *part {
+	p := &part{fingerprints: b.fingerprints.bytes(), counts: t.count(b)}
+	if p.Part = (api.Part{Import: t.id, ImportRows: t.usable, Checksum: xxhash.Sum64(p.fingerprints)}); t.rows != nil {
+		p.rows = t.rows(b)
+		p.RowsChecksum = xxhash.Sum64(p.rows)
+	}
+	return p
+}
+
+// newUpdate takes the manifests of this target, and those of the other.
+//
+// A query may have missed an import that another query or the archive has had. Its bin is then made from the archive's rows, or else is a fragment.
+func (t *target) newUpdate(ctx context.Context, b *bin, earlier, beside map[int64][]api.Manifest) (u update, _ error) {
+	u.bin = b
+	var others []fingerprints // of each manifest: its readings that the files lack
+	for _, m := range earlier[b.start] {
+		if remade(&m, beside) || m.Parts == nil && b.noRows {
+			u.merges = append(u.merges, merge{manifest: m.Name})
+			continue
+		}
+		c, err := t.compare(ctx, b.fingerprints, &m)
+		if err != nil {
+			return u, err
+		}
+		merged := merge{manifest: m.Name, keep: c.keep, others: c.others()}
+		if len(c.keep) > 0 && !b.noRows {
+			merged.added = t.newPart(b.without(c.repeats))
+		}
+		if u.merges, others = append(u.merges, merged), append(others, merged.others); c.same+c.corrected > u.same+u.corrected {
+			u.same, u.corrected = c.same, c.corrected
+		}
+	}
+	for _, m := range beside[b.start] {
+		if m.Parts == nil {
+			continue
+		}
+		c, err := t.other.compare(ctx, b.fingerprints, &m)
+		if others = append(others, c.others()); err == nil && t.other.rows != nil && len(c.keep) > 0 && !b.noRows {
+			err = t.countArchived(ctx, &u, &m, &c)
+		}
+		if err != nil {
+			return u, err
+		}
+	}
+	lacksAny := func(has fingerprints) bool {
+		return t.stray(b.start) || slices.ContainsFunc(others, func(list fingerprints) bool { return len(list.without(has, samePosition)) > 0 })
+	}
+	if u.fromArchive {
+		u.own.fragment = lacksAny(others[len(others)-1])
+	} else {
+		u.own = t.newPart(b)
+		u.own.fragment = lacksAny(nil)
+	}
+	for i := range u.merges {
+		u.merges[i].fragment = lacksAny(u.merges[i].others)
+	}
+	return u, nil
+}
+
+func (c *comparison) others() fingerprints {
+	return slices.Sorted(slices.Values(slices.Concat(c.lacked...)))
+}
+
+// countArchived has an update count all that the archive's bin will have.
+func (t *target) countArchived(ctx context.Context, u *update, m *api.Manifest, c *comparison) (err error) {
+	all := u.without(c.repeats)
+	for _, i := range c.keep {
+		if all.readings, err = archive.ReadRows(ctx, t.other.cluster, t.city, all.readings, &m.Parts[i], reading.SecondOf(u.start)); err != nil {
+			return err
+		}
+	}
+	u.own, u.fromArchive = &part{counts: t.count(all)}, true
+	return nil
+}
+
+func (u *update) parts() []*part {
+	parts := []*part{u.own}
+	for _, m := range u.merges {
+		if m.added != nil {
+			parts = append(parts, m.added)
+		}
+	}
+	return parts
+}
