@@ -30,6 +30,58 @@ A wrong guess: tests that set a city's retention after it is made seemed to have
 - The race detector sees only the simulation's random faults, and no longer its scenarios.
 - Under pairs a stalled disk may cost 100 ms in place of 30, and two members that move at once may leave seconds in doubt.
 - `TestNothingIsSwitchedForNothing` failed on one of its new seeds, and was made to avoid the 50 ms in which only some disks have synced. It has since been restored, and [the cause mended](the-pair.md#wrong-guesses).
-- About 60 of the simulation's 205 tests still run only with Raft. Most are of thieves, void seconds and old copies. No planted bug shows that the whole simulation would catch one in a pair, though the protocol's own has them.
+- About 60 of the simulation's 205 tests ran only with Raft, and no planted bug showed that the whole simulation would catch one in a pair. They have since been [ported](ported-tests.md).
 - Nothing reports senders that a dead station outside the area has stranded. The tests that asked for that went with the estimate, and it is a limit now.
 - The fix for [substitutes from before 0.4.0](bugs/a-substitute-from-before-the-upgrade-is-a-stranger.md) in large cities went with signed rows.
+
+## The port to pairs
+
+When Raft was deleted, each scenario was to be [ported](ported-tests.md) as strict, unless its promise was given up or it lay outside the fault model. A second independent review checked that from the code.
+
+It read the difference from `last-raft` of every test file that still exists, and the 38 tests that kept their name in another file. Of the table's 414 rows it drew 45 at random, and added 20 that had been matched by name.
+It also read the 150 earlier deletions that nobody had. Of those, and of the rows, it read each test's own body, but not every function that one calls.
+
+### Looser, with no such reason
+
+Each old demand is back. Where pairs miss it, it is expected to fail, and the wider test runs beside it.
+
+| what the port did | declared | with the old demand |
+|---|---|---|
+| A former member's forgery was tried only on chained seconds. | yes | [fails](bugs/frames-from-before-an-upgrade-have-no-chain.md) |
+| Five limits on a frame's delay were raised. | yes | [fail](bugs/a-frame-waits-for-the-backup.md) |
+| A shed reading was stamped 3 s ahead, and not 4. | yes | [fails](bugs/a-writer-takes-a-count-past-its-mark-with-it.md) |
+| The end of an outage had no limit. | as 6 s | [fails](bugs/an-outage-outlasts-its-members-return.md) |
+| A batch of resends lost its reading of a second in doubt. | no | [fails](bugs/a-second-in-doubt-holds-up-a-batch.md) |
+| Two failing tests of the coordinators were deleted, which had nothing to do with Raft. | as limits | fail, as before |
+| The power cut of all stations came before any log was cut, and had 23 s to heal in place of 5. | no | passes |
+| The test of an overloaded owner lost its audit. | no | passes |
+| A restarted station had 32 s to write again in place of 6, one with a wrong clock 10 s to route in place of 1, and a router with an old view 9 s in place of 3. | no | pass |
+| Slow disks took 400 ms in place of 1,500. | no | passes |
+| A new leader without most stations no longer had to take a query. | no | passes |
+| Two cases of one old disk beside an absent member were left to chance. | no | pass |
+
+None of the undeclared ones hid a wrong count or status. Several had kept their name, and so had no row: a name is no evidence.
+
+### The planted bugs, and the checker
+
+- `logs-are-cut-before-frames-are-safe` now removes two guards at once, which is easier to notice. A new one skips only the sync of frames, and the simulation finds that too.
+- The dropped one, a record on one member's word, is just what `TestTheRecordNeedsTwoMembersAlike` tries.
+- `skipped-sync` has the same 30 blackouts and the same demand. Each short run has the same seed, so only real time varies them.
+- `headings-lost-from-the-log` went unnoticed in CI, and the test was wrong. Raft made every frame from the decoded log, and a pair decodes only the open seconds at a switch.
+  In both runs that missed it, one of those began a dictionary, where the bug is idle, and the other had no headings. It is now planted where readings are packed, for half of the vehicles.
+  The decoder's is in the simulation, which has no such luck.
+- With one grace, the checker's cut-offs excuse nothing, and it now checks in full an answer that leaves out every doubtful reading.
+  It believes the cut-off that a step of history states. That such a step becomes final is demanded on real processes, and not in the simulation.
+
+### Looser, with a reason
+
+- `twins_of_a_group` loses three disks, and its wait for `autonomy_s` was given up. It does excuse incomplete answers of every group, and not only that one.
+- Scenarios with two copied or old disks now demand only that nothing is wrong, where some demanded complete answers.
+- Of the 150, most are of witnesses, forcing, saved views and lost commits, and 66 of the [estimates of `observed`](observed.md). The others have successors, which were matched by their names or their cases.
+
+### Still weaker
+
+- Nothing fuzzes the reader of old snapshots, and the log's fuzzer no longer gives its records valid checksums.
+- Nothing guards the fields of messages within one version of the protocol. That matters once 0.8.0 is released.
+- A drain no longer waits where two frames from before an upgrade contradict each other.
+- A station may get five seats at first, where each had three.

@@ -38,6 +38,7 @@ Scenarios keep their faults, times and seed numbers. An operator's `replace-grou
 
 Three tests of slow links kept their names, and allow one more round trip: `FramesDoNotWaitForDisksOverSlowLinks` (593 ms for 563), `ReadingsReceivedAnywhere…` and `ReadingsThatComeAround…` (625 for 585).
 Raft had its followers promise a frame before the grace ended, and a pair asks its backup afterwards.
+A [review](checks-reviewed.md#the-port-to-pairs) has put the old limits of these, and of 5 to 7, back as tests that are expected to fail.
 With a thief as writer, only seconds from before the theft must be complete, since it may falsify its own groups.
 
 ## Reasons
@@ -98,9 +99,6 @@ Tests on real processes are not listed.
 | EveryStationLeadsOneLogAndFollowsTwo | `EveryStationWritesItsOwnGroupAndHasFewOtherSeats` (4) |
 | CopiesAreKeptApart | `MembersAreInDifferentZonesWheneverThreeExist`; members now span territories on purpose |
 | AFormerMemberThatStillHoldsTheLogReplacesOneThatIsDown | gone: Raft |
-| **coordinator/queries** | |
-| AQueryThatWasBothMadeAndChangedAheadHasWindowsMeanwhile | limit: no notice could keep the order of its windows |
-| GatewaysGetTheTimeForGapsWhileEveryStationIsDown | limit: no time is trusted while all stations are down |
 | **coordinator/replace** | |
 | AGroupIsNotReplacedWhileHalfOfItsGrantorsMayBeWithItsMembers | `StationsOnOtherMachinesDoNotSpeakForTheMembersThatGoOnBeyondACut` |
 | ALostLogIsNotReplacedWhileItsMembersEarlierProcessesMayHaveALease | `StationsOnOtherMachinesDoNotSpeakForTheMembersThatGoOnBeyondACut` |
@@ -140,8 +138,8 @@ Tests on real processes are not listed.
 | BinsThatWereRecordedWhileTwoLogsRanAreMissing | `MaskedBinsAreMissingAndComeBackAfterACompaction` |
 | BinsWithVoidSecondsAreMissing | `MaskedBinsAreMissingAndComeBackAfterACompaction` |
 | **lab/formats/golden** | |
-| AStationsLogMakesTheSameFrames | `AStoredLogIsStillRead`, `FoldersOfEveryReleaseOpenWhole` |
-| Snapshots | `AStoredLogIsStillRead`, `FoldersOfEveryReleaseOpenWhole` |
+| AStationsLogMakesTheSameFrames | `AStoredLogAndItsSnapshotGiveTheSameTransfers`, `FoldersOfEveryReleaseOpenWhole` |
+| Snapshots | `AStoredLogAndItsSnapshotGiveTheSameTransfers`, `FoldersOfEveryReleaseOpenWhole` |
 | **lab/formats/messages** | |
 | NoMessageLosesAField | `NoStoredRowLosesAField`. Nothing guards the fields of other messages: nodes of two versions of the protocol refuse each other |
 | AStationsLoad | `NoStoredRowLosesAField`. Nothing guards the fields of other messages: nodes of two versions of the protocol refuse each other |
@@ -455,8 +453,8 @@ Tests on real processes are not listed.
 | TwoLogsContradictEachOtherIfTheyHaveOtherEntriesOfOneTerm | gone: voiding |
 | **station/replica/recovery** | |
 | ARestartedMemberVotesWithinASecondWhateverItsDisk | `AnEmptiedOrDamagedStationGetsItsFramesBack` |
-| ARolledBackMemberDoesNotElectOneThatLacksACommittedEntry | `ThePromisesHoldInRareCases`/only-the-dead-member-has-it-all, `ThePromisesHoldWhileLendersAndBorrowersAreInTurmoil` |
-| ARolledBackMemberDoesNotHelpADeposedLeader | `ThePromisesHoldInRareCases`/only-the-dead-member-has-it-all, `ThePromisesHoldWhileLendersAndBorrowersAreInTurmoil` |
+| ARolledBackMemberDoesNotElectOneThatLacksACommittedEntry | `OneOldDiskLosesNothingWhileItsPartnerIsAway` |
+| ARolledBackMemberDoesNotHelpADeposedLeader | `OneOldDiskLosesNothingWhileItsPartnerIsAway` |
 | PowerLossEverywhereAndOneEmptyDiskLoseNothing | `ACityThatRestartsBeforeItsCoordinatorsWaitsAndThenRecovers`/an empty disk |
 | AStationWhoseDiskFailsStops | `NothingIsSavedWhileOneOfAGroupsLastTwoDisksFails` |
 | ARolledBackMemberLearnsTheTermBeforeItAcknowledges | `ThePromisesHoldInRareCases`/only-the-dead-member-has-it-all, `ThePromisesHoldWhileLendersAndBorrowersAreInTurmoil` |
@@ -475,7 +473,7 @@ Tests on real processes are not listed.
 | AFollowerThatCannotHearDisturbsNobody | `ABackupThatCannotHearItsWriterCostsNoReading` |
 | AStallOfTheWholeMachineCausesNoElection | `AStallOfTheWholeMachineCausesNoSwitch` |
 | OneSlowDiskDelaysNoCommit | `ADiskThatStallsCostsNoReadingsAndLittleTime` |
-| ALeaderIsElectedWhenEveryDiskIsSlow | `ADeadMemberIsReplacedEvenIfAllDisksAreSlow` |
+| ALeaderIsElectedWhenEveryDiskIsSlow | `ADeadWriterIsReplacedAsAllDisksBecomeVerySlow` |
 | ALostMemberIsReplacedAndDeletesItsCopyWhenItReturns | `AGroupOutlivesOneMemberAfterAnother` |
 | CatchingUpOverASlowLinkLeavesRoomForOtherMessages | `HistoryAndRepairTakeOnlyWhatLiveTrafficLeavesOfANarrowUplink` |
 | CatchingUpOverAVeryNarrowLinkDeposesNoLeader | `HistoryAndRepairTakeOnlyWhatLiveTrafficLeavesOfANarrowUplink` |
@@ -551,7 +549,7 @@ Tests on real processes are not listed.
 ## Deleted between 0.7.0 and that
 
 These had been [judged by their names](checks-reviewed.md). Those of the core were now read.
-The other 150 were not read again: those of the coordinators' witnesses in `etcd`, of saved views in `node/offline`, of streams across lost commits, of the estimates of `observed`, on real processes, and a few that were renamed.
+The other 150 were read by the later review: those of the coordinators' witnesses in `etcd`, of saved views in `node/offline`, of streams across lost commits, of the estimates of `observed`, on real processes, and a few that were renamed.
 
 | old test | successor, or why there is none |
 |---|---|

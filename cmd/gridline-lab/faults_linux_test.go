@@ -91,9 +91,9 @@ var bugsUnderFaults = []struct {
 		8, "pause-leader", []audit.Kind{faults.LostQuery, audit.Missing, faults.Stuck, faults.Crash},
 	},
 	{
-		mutants.Bug{Name: "headings-lost-from-the-log", Edits: []mutants.Edit{
-			{Package: "internal/model/packed", After: "*kept = reading.AttributesOf(heading, kept.Class()^reading.Class(changes[classField][at]))",
-				Code: "*kept = reading.AttributesOf(reading.NoHeading, kept.Class())"}}},
+		mutants.Bug{Name: "headings-lost-from-the-log", Edits: []mutants.Edit{ // on the way in; the simulation has that of the way out
+			{Package: "internal/model/packed", After: "second reading.Second) (grid.Cell, Block, Record) {",
+				Code: "if r.Vehicle%2 == 0 { r = new(*r); r.Attributes = reading.AttributesOf(reading.NoHeading, r.Attributes.Class()) }"}}},
 		1, "kill-station", []audit.Kind{audit.WrongCount},
 	},
 	{

@@ -8,6 +8,7 @@ import (
 
 	"github.com/gridline/gridline/internal/coordinator/catalog"
 	"github.com/gridline/gridline/internal/coordinator/state"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
@@ -401,5 +402,48 @@ func TestALeaderThatIsElectedAsACutHealsTakesNoTimeFromTheHeartbeatsThatWaitedIn
 	asked := w.Millis()
 	if put := w.put(testQuery("a"))[0]; put.Created < asked-1000 {
 		t.Errorf("the query is dated %d ms before it was asked for", asked-put.Created)
+	}
+}
+
+func TestAQueryThatWasBothMadeAndChangedAheadHasWindowsMeanwhile(t *testing.T) {
+	known.Bug(t, "queries-dated-ahead-stay-so")
+	w := bootstrappedCluster(t, 6)
+	q := w.putDatedAhead("a")
+	q.Changed = &view.Change{Replaces: 1, FirstKey: 1, FirstCreated: q.Created - 60_000}
+	w.view().Queries["a"] = q
+	w.Run(time.Minute)
+	if q = w.view().Queries["a"]; min(q.FirstEnd, q.Earlier()[0].FirstEnd) > w.Second() {
+		t.Error("it has had neither a window nor a gap")
+	}
+}
+
+func TestGatewaysGetTheTimeForGapsWhileEveryStationIsDown(t *testing.T) {
+	known.Bug(t, "no-gaps-until-a-station-reports")
+	w := bootstrappedCluster(t, 3)
+	for _, s := range w.city.Stations {
+		w.kill(s.ID.Name())
+	}
+	w.Run(time.Second)
+	w.elect("coordinator-1")
+	w.Run(time.Minute)
+	if w.expect(nil, control.Request{Status: true}).StationTimeMS == 0 {
+		t.Error("the centre's clocks are right, and the leader gives no time")
+	}
+}
+
+func TestANewLeaderTakesQueriesWhileMostStationsAreAway(t *testing.T) {
+	w := bootstrappedCluster(t, 6)
+	members := w.view().Groups[0].Members[:2]
+	for _, s := range w.city.Stations {
+		if s.ID != members[0] && s.ID != members[1] {
+			w.hosts[s.ID.Name()].Pause()
+		}
+	}
+	w.Run(5 * time.Second)
+	w.elect("coordinator-1")
+	w.Run(5 * time.Second)
+	commits := w.store.Commits
+	if put := w.put(testQuery("a"))[0]; put.Failure != nil || w.store.Commits != commits+1 {
+		t.Errorf("a query takes %d commits: %v", w.store.Commits-commits, put.Failure)
 	}
 }

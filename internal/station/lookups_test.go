@@ -239,6 +239,10 @@ func checkLookupsBesideASlowPartner(t *testing.T, uplink int) {
 
 func TestAResendIsAnsweredByWhicheverMemberOfAFencedEpochKnowsItsSecond(t *testing.T) {
 	t.Parallel()
+	checkResendsToAFencedEpoch(t, limits.RoutingTimeout+500*ms) // and a round
+}
+
+func checkResendsToAFencedEpoch(t *testing.T, inDoubtWithin time.Duration) {
 	for emptied := range 2 {
 		c := newRing(t, 1)
 		c.Run(sec)
@@ -249,10 +253,14 @@ func TestAResendIsAnsweredByWhicheverMemberOfAFencedEpochKnowsItsSecond(t *testi
 		c.nodes[emptied].kill()
 		c.nodes[emptied].disk.Wipe()
 		c.nodes[emptied].start()
+		inDoubt := c.newVehicle(0, c.Millis()+2000)
 		c.Run(time.Duration(c.awaitEpoch(0, 2)+3-c.Second()) * sec)
 		got := c.nodes[3].offer(c.newVehicle(0, c.Millis()), saved, neverSent)
 		c.Run(sec)
 		expect(t, got, reading.Saved, reading.Saved, reading.Late)
+		got = c.nodes[3].offer(c.newVehicle(0, c.Millis()), saved, neverSent, inDoubt)
+		c.Run(inDoubtWithin)
+		expect(t, got, reading.Saved, reading.Saved, reading.Late, reading.Unknown)
 	}
 }
 

@@ -3,6 +3,7 @@ package station
 import (
 	"maps"
 	"testing"
+	"time"
 
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
@@ -85,4 +86,53 @@ func TestAStationThatStartsWithAnOldViewKeepsTheLogOfANewerEpoch(t *testing.T) {
 	backup.start()
 	c.Run(15 * sec)
 	c.audit(c.stop())
+}
+
+func TestAllThatWasSavedOutlivesAPowerLossAfterTheLogsWereCut(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(5) {
+		c := newRing(t, seed, func(f *city.File) { f.ResendHorizonS = 12 })
+		c.drive(c.nodes...)
+		c.Run(25*sec + time.Duration(seed)*251*ms)
+		for _, n := range c.nodes {
+			n.kill()
+		}
+		c.Run(2 * sec)
+		for _, n := range c.nodes {
+			n.start()
+		}
+		c.Run(5 * sec)
+		c.audit(c.stop())
+	}
+}
+
+func TestAStationWritesItsGroupAgainSoonAfterItsRestart(t *testing.T) {
+	t.Parallel()
+	for _, phase := range []time.Duration{0, 100 * ms, 252 * ms, 449 * ms, 480 * ms, 501 * ms, 503 * ms, 505 * ms, 700 * ms} {
+		c := newRing(t, uint64(phase))
+		c.drive(c.nodes[1:]...)
+		c.Run(2*sec + phase)
+		c.nodes[0].kill()
+		c.Run(3 * sec)
+		c.nodes[0].start()
+		c.Run(6 * sec)
+		if c.finish(sec); !c.nodes[0].writes(0) {
+			t.Errorf("killed at %v, it does not", phase)
+		}
+	}
+}
+
+func TestAStationThatStartsWithAWrongClockRoutesReadingsAfterASecond(t *testing.T) {
+	t.Parallel()
+	for _, skew := range []time.Duration{time.Hour, -time.Hour} {
+		c := newRing(t, 1)
+		c.Run(sec)
+		c.nodes[0].kill()
+		c.nodes[0].Skew = skew
+		c.nodes[0].start()
+		c.Run(sec)
+		got := c.nodes[0].offer(c.newVehicle(9, c.Millis()), c.newVehicle(9, c.Millis()-100_000))
+		c.Run(sec)
+		expect(t, got, reading.Saved, reading.Expired)
+	}
 }

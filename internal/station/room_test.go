@@ -63,7 +63,8 @@ func TestAnOwnerThatIsOfferedTooMuchRefusesTheExcessAndStillSeals(t *testing.T) 
 		c.Run(25 * ms)
 	}
 	elsewhere := c.nodes[4].offer(c.newVehicle(9, c.Millis()))
-	c.stop()
+	from := c.Second() + 1
+	last := c.stop()
 	expect(t, elsewhere, reading.Saved)
 	c.mustHaveBeenPrompt(2 * sec)
 	if saved := c.told[reading.Saved]; saved < 100_000 || c.told[reading.Unknown] == 0 {
@@ -74,6 +75,8 @@ func TestAnOwnerThatIsOfferedTooMuchRefusesTheExcessAndStillSeals(t *testing.T) 
 	} else if len(w.queue)+w.pendingBytes != 0 {
 		t.Errorf("%d bytes wait, and %d are in flight", len(w.queue), w.pendingBytes)
 	}
+	c.first = from
+	c.audit(last)
 }
 
 // stateUplink gives a station an uplink of some bytes a second, and tells it so.

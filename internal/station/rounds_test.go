@@ -16,12 +16,16 @@ import (
 
 func TestReadingsReceivedAnywhereAreSavedOnceAndDeliveredJustAfterTheGrace(t *testing.T) {
 	t.Parallel()
+	checkReadingsFromAnywhere(t, 5) // a last commit, the seal, and the delivery
+}
+
+func checkReadingsFromAnywhere(t *testing.T, hops time.Duration) {
 	for _, delay := range []time.Duration{ms, 20 * ms} {
 		c := newRing(t, 1)
 		c.Delay = delay
 		c.drive(c.nodes...)
 		c.Run(10 * sec)
-		c.finish(525*ms + 5*delay)                                    // a last commit, the seal, and the delivery
+		c.finish(525*ms + hops*delay)
 		if c.slowestAck > 500*ms+rounds.ForwardMargin+30*ms+4*delay { // 500 ms is a round, and 30 ms the wait for other groups
 			t.Errorf("a batch was answered after %v", c.slowestAck)
 		}
@@ -36,6 +40,10 @@ func TestReadingsReceivedAnywhereAreSavedOnceAndDeliveredJustAfterTheGrace(t *te
 
 func TestReadingsThatComeAroundTheEndOfTheGraceDelayTheFrameByOneCommitAtMost(t *testing.T) {
 	t.Parallel()
+	checkReadingsAroundTheEndOfTheGrace(t, 5)
+}
+
+func checkReadingsAroundTheEndOfTheGrace(t *testing.T, hops time.Duration) {
 	for first := 450 * ms; first < 500*ms; first += 9 * ms {
 		for second := 500 * ms; second < 530*ms; second += 9 * ms {
 			c := newRing(t, 1)
@@ -53,7 +61,7 @@ func TestReadingsThatComeAroundTheEndOfTheGraceDelayTheFrameByOneCommitAtMost(t 
 			}
 			c.Run(sec)
 			c.audit(c.Second() - 2)
-			c.mustHaveBeenPrompt(525*ms + 5*c.Delay)
+			c.mustHaveBeenPrompt(525*ms + hops*c.Delay)
 		}
 	}
 }

@@ -158,5 +158,7 @@ func TestARouterWhoseViewIsBehindFollowsAStationThatHasComeBack(t *testing.T) {
 	c.ask(control.Request{Undrain: &home.Name})
 	c.await(20*sec, "its return", func() bool { return home.writes(0) })
 	c.Run(6 * sec)
-	behind.want(c.lot(1, c.Millis()), reading.Saved)
+	got := behind.offer(c.lot(1, c.Millis())...)
+	c.Run(3 * sec)
+	expect(t, got, reading.Saved)
 }

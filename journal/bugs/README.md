@@ -133,6 +133,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 ## Security
 
+- [A stolen former member can forge frames from before an upgrade](frames-from-before-an-upgrade-have-no-chain.md) **Open.**
 - [A stolen member could stop an honest station with a malformed log entry](a-malformed-entry-stops-a-station.md)
 - [A stolen member could stop its group for good, and have the future made void](a-stolen-member-sealed-far-ahead.md)
 - [One stolen member can make the whole city's history void, or fill its group's row](a-stolen-member-recalled-a-false-row.md)
@@ -201,6 +202,9 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 ## Late answers
 
+- [A group can save nothing for 6 s after its members have returned](an-outage-outlasts-its-members-return.md) **Open.**
+- [A reading of a second in doubt holds up the acknowledgement of its batch](a-second-in-doubt-holds-up-a-batch.md) **Open.**
+- [A frame waits for one particular backup](a-frame-waits-for-the-backup.md) **Open.**
 - [A writer that heard nothing kept its place](a-deaf-writer-kept-its-place.md)
 - [A writer took more than its uplink carries](a-writer-took-more-than-its-uplink-carries.md)
 - [A new query had no answer for as long as many others kept coming](new-queries-held-up-each-others-backfill.md)
@@ -236,6 +240,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 ## Misleading output
 
+- [A writer that dies loses the count of what it shed past its mark](a-writer-takes-a-count-past-its-mark-with-it.md) **Open.**
 - [Old copies can call a saved reading late, if only a grantor knows better and it stays silent](a-silent-grantor-is-waited-for-only-briefly.md) **A limit.**
 - [A merger refused the frames that it had asked a former member for](a-former-members-reply-was-refused.md)
 - [`observed` was too low for one second, 10 s after all faults had healed](a-healthy-router-was-taken-to-be-held-up.md)

@@ -10,6 +10,6 @@ A limit. Late answers.
 
 **Cost.** None.
 
-**Test.** `TestGatewaysGetTheTimeForGapsWhileEveryStationIsDown` in internal/coordinator was expected to fail.
+**Test.** `TestGatewaysGetTheTimeForGapsWhileEveryStationIsDown` in internal/coordinator is expected to fail.
 
 **Now a limit.** No window is skipped. [What became of the earlier tests](../ported-tests.md).

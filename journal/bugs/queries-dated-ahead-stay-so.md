@@ -19,6 +19,6 @@ Deleting it and making it again ends the wait.
 **Cost.** A query's row has a new field. The leader looks at every query twice a minute. As after any change, the query has a new generation. Its `created_ms` becomes the new date. So does that of a query which is changed while the clocks have been set back to before it was made.
 
 **Test.** `TestAQueryThatWasDatedAheadIsDatedAgain`, `TestAQueryThatWasMadeBeforeTheClocksWereSetBackKeepsItsDate`, `TestTheHistoryOfAQueryThatIsDatedAgainBeginsAtItsNewDate`, `TestAQueryIsNotDatedAgainBeforeWindowsThatAChangeHasMadeAGap` and `TestNoQueryIsDatedAgainWhileNoSealShowsHowFarTheTimeHadCome` in internal/coordinator; `TestAQueryThatIsDatedAgainHasEachWindowOnceForEverySubscriber` and `TestAQueryThatWasMadeAheadAndChangedOnTimeRepeatsNoWindowAfterAnotherChange` in internal/gateway.
-`TestAQueryThatWasBothMadeAndChangedAheadHasWindowsMeanwhile` in internal/coordinator was expected to fail.
+`TestAQueryThatWasBothMadeAndChangedAheadHasWindowsMeanwhile` in internal/coordinator is expected to fail.
 
 **Now a limit.** What remains breaks no promise, since the query was acknowledged with that first window, and any fix would break the order of its windows. [What became of the earlier tests](../ported-tests.md).

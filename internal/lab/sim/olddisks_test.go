@@ -544,3 +544,36 @@ func TestSlotsHaveAnOwnerAgainAfterAllOfABorrowersMembersForgetTheirLoan(t *test
 		}
 	}, []string{"slot transfers"})
 }
+
+// The only other member that has the newest readings is away, so the old disk and the third member must not settle their seconds.
+func TestOneOldDiskLosesNothingWhileItsPartnerIsAway(t *testing.T) {
+	scenario := func(behind, away int, leave, vanish fault) func(*cluster) {
+		return func(c *cluster) {
+			c.changeCity(keepAnHour)
+			c.settle()
+			members, from := c.firstMembers(), c.Second()
+			putBack, rejoin := c.copyDisks(members[1]), leave(c, members[behind])
+			c.feed(members[1], []city.StationID{c.city.Home(0)})
+			c.Run(3 * s)
+			comeBack, start := vanish(c, members[away]), c.powerOff(members[1])
+			putBack()
+			start()
+			rejoin()
+			c.Run(10 * s)
+			comeBack()
+			c.Run(8 * s)
+			c.powerOff(c.all(view.Merger)...)()
+			for second := from; second < from+8; second++ {
+				c.demandComplete(second)
+			}
+		}
+	}
+	asleep := func(c *cluster, m *machine) func() {
+		reconnect, resume := cutOff(c, m), pause(c, m)
+		return func() { reconnect(); resume() }
+	}
+	checkCountsOfEach(t, 8, map[string]func(*cluster){
+		"beside a spare that lacks them":    scenario(2, 0, cutOff, powerLoss),
+		"beside a writer that was replaced": scenario(0, 2, asleep, cutOff),
+	})
+}

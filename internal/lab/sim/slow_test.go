@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
@@ -94,12 +95,18 @@ func TestAStationThatFreezesBrieflyCostsNoReadingsAndNoMoreThanThatTime(t *testi
 }
 
 func TestADiskThatStallsCostsNoReadingsAndLittleTime(t *testing.T) {
-	const mostAdded = 100 // A pair needs both its disks, so it has to switch.
-	atEveryMoment(t, func(c *cluster, m *machine) {
-		usual := m.WorkTime
-		m.WorkTime = s
-		c.After(s, func() { m.WorkTime = usual })
-	}, mostAdded)
+	atEveryMoment(t, stallDiskForASecond, 100) // A pair needs both its disks, so it has to switch.
+}
+
+func TestADiskThatStallsCostsNeitherReadingsNorTime(t *testing.T) {
+	known.Bug(t, "a-frame-waits-for-the-backup")
+	atEveryMoment(t, stallDiskForASecond, 30)
+}
+
+func stallDiskForASecond(c *cluster, m *machine) {
+	usual := m.WorkTime
+	m.WorkTime = s
+	c.After(s, func() { m.WorkTime = usual })
 }
 
 func TestAStationWhoseMessagesAreSlowCostsNoReadings(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
@@ -38,9 +39,18 @@ func (c *testCluster) restart(stations ...*station) {
 }
 
 func TestAFormerMemberCannotGetAheadOfTheMembersThatANewOneCopiesFrom(t *testing.T) {
+	forgeAheadOfTheMembers(t, true)
+}
+
+func TestAFormerMemberCannotGetAheadOfTheMembersWithAFrameFromBeforeAnUpgrade(t *testing.T) {
+	known.Bug(t, "frames-from-before-an-upgrade-have-no-chain")
+	forgeAheadOfTheMembers(t, false)
+}
+
+func forgeAheadOfTheMembers(t *testing.T, allChained bool) {
 	for _, second := range []reading.Second{first + 5, first + 19, first + 40} {
 		c := newTestCluster(t, 1, 4)
-		c.allChained = true
+		c.allChained = allChained
 		c.seal(20, 5)
 		c.restart(c.stations[1:3]...)
 		c.stations[1].Store, c.stations[2].Store = nil, nil

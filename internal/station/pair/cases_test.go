@@ -121,6 +121,19 @@ func TestADeadMemberIsReplacedEvenIfAllDisksAreSlow(t *testing.T) {
 	}
 }
 
+func TestADeadWriterIsReplacedAsAllDisksBecomeVerySlow(t *testing.T) {
+	w := newWorld(t, 1, 3, 3)
+	w.run(15 * sec)
+	for _, s := range w.sites {
+		s.slowness = 1500 * ms
+	}
+	p, _ := w.writer(0)
+	w.cutPower(p.site)
+	mark := w.second() + 4
+	w.run(2 * sec)
+	w.until(20*sec, "the group saves", func() bool { return w.history.newest[0] >= mark })
+}
+
 func TestAWriterThatStartsWithAWrongClockMissesNoSecond(t *testing.T) {
 	for seed := range uint64(12) {
 		w := settled(t, seed, 3)

@@ -1,0 +1,51 @@
+package station
+
+import (
+	"testing"
+
+	"github.com/gridline/gridline/internal/lab/known"
+)
+
+// These are the limits that 0.7.0 kept. The same scenarios also run with wider ones, so that their counts and statuses stay checked.
+
+func TestAFrameOverSlowLinksWaitsForNoRoundTrip(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a-frame-waits-for-the-backup")
+	checkSlowLinks(t, 563*ms)
+}
+
+func TestAFrameOfReadingsFromAnywhereWaitsForOneCommitOnly(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a-frame-waits-for-the-backup")
+	checkReadingsFromAnywhere(t, 3)
+}
+
+func TestAFrameOfReadingsAroundTheEndOfTheGraceWaitsForOneCommitOnly(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a-frame-waits-for-the-backup")
+	checkReadingsAroundTheEndOfTheGrace(t, 3)
+}
+
+func TestAFrameDoesNotWaitForASilentBackup(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a-frame-waits-for-the-backup")
+	checkSilentMembers(t, 503*ms)
+}
+
+func TestSecondsAreObservedWithinTwoOfAPairsReturn(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "an-outage-outlasts-its-members-return")
+	checkSecondsWithoutAPair(t, 0)
+}
+
+func TestAWriterThatDiesLosesNoCountOfAReadingThatItShedPastItsMark(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a-writer-takes-a-count-past-its-mark-with-it")
+	shedAndLoseTheWriter(t, 0, 4*sec, 600*ms, (*testNode).kill)
+}
+
+func TestAReadingOfASecondInDoubtDoesNotHoldUpItsBatch(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a-second-in-doubt-holds-up-a-batch")
+	checkResendsToAFencedEpoch(t, sec)
+}

@@ -1,0 +1,15 @@
+# A frame waits for one particular backup
+
+Raft had either follower promise a frame before the grace ended. A pair asks its one backup afterwards, and has to switch if that is slow.
+Five tests were given wider limits for that. An [independent review](../checks-reviewed.md) put the old ones back beside them. In the simulation:
+
+| case | Raft's limit | a pair |
+|---|---|---|
+| links of 30 ms | 563 ms | 593 ms |
+| links of 20 ms, with readings up to the end of the grace (two tests) | 585 ms | 591 ms and more, but under 625 |
+| a disk stalls | 30 ms more | 50 ms more, or up to 100 |
+| only the link to the backup is lost, and syncs take 90 ms | 503 ms | up to 2 s |
+
+No count or status is wrong.
+
+Tests: the four of this bug in internal/station/knownbugs_test.go, and `TestADiskThatStallsCostsNeitherReadingsNorTime` in internal/lab/sim.
