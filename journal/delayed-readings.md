@@ -112,7 +112,7 @@ It finds all six planted bugs, five of them within two seeds. It found no wrong 
 - Lookups of seconds in doubt waited in the queue, which then looked overloaded, so all other lookups were shed. They are now `unknown` at once.
 - Repair waited 6 s for a dead station once for each series, and a group now has up to eight. It waits once.
 - On a narrow uplink, copies of arrivals held up the pair's own messages. They are now left out there: the backup has them in its log, and the spare repairs them.
-- Delayed readings could fill such an uplink for two seconds. They now get a tenth of one at a time.
+- That repair then took half of the uplink, and is now paced. Our first guess, that delayed readings filled the log, was wrong.
 - A group that had joined later called a reading `expired`, when a router had wrongly guessed that it was the borrower. The home is now asked.
 - A merger with a full cache dropped a borrower's live frame before the home's had come, and fetched it again.
 - A loan that its borrower had missed cost a fetch again at the end of every grace. A live later frame now shows that as well.

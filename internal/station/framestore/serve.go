@@ -173,6 +173,9 @@ func (st *Store) finish(now node.Now, r request, job *readJob) {
 	if r.peer != "" {
 		st.env.Send(r.peer, r.reply(job))
 		st.throttle.charge(now.Mono, job.work)
+		if r.series.Delay == wire.ArrivalsDelay { // One second of those can be many times the size that a reply should have.
+			st.throttle.chargeUplink(now.Mono, len(job.reply))
+		}
 	} else if len(job.items) > 0 && job.through < r.to && len(st.reads.requests) < maxRequests {
 		r.from = job.through + 1
 		st.reads.requests = append(st.reads.requests, r)

@@ -45,6 +45,12 @@ func (p *throttle) charge(now, work time.Duration) {
 	}
 }
 
+func (p *throttle) chargeUplink(now time.Duration, bytes int) {
+	if p.uplink > 0 {
+		p.nextReplyAt = max(p.nextReplyAt, now+time.Duration(float64(bytes)/p.uplink*float64(time.Second)))
+	}
+}
+
 // hasRoom reports whether a request's reply could be sent now.
 func (st *Store) hasRoom(now time.Duration, r request) bool {
 	return r.peer == "" || (r.live || now >= st.throttle.nextReplyAt) && st.env.Queued(r.peer) == 0
