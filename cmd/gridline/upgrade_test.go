@@ -235,6 +235,9 @@ func (u *upgraded) settle(second int64) []string {
 		for i, status := range u.send(station.HTTP, u.Token, second, open) {
 			statuses[open[i]] = status
 		}
+		if age := u.now() - second; age < oldHorizon && slices.Contains(statuses, "expired") { // Readings are stamped at their second's start.
+			u.t.Errorf("readings of second %d are expired after %d s", second-u.Killed, age)
+		}
 	}
 	u.t.Errorf("readings of second %d get no final status", second-u.Killed)
 	return statuses
@@ -248,7 +251,7 @@ func (u *upgraded) resend() {
 		go func() {
 			changes, second := map[string]int{}, u.First+int64(i)
 			for v, status := range u.settle(second) {
-				if status == "expired" && second <= u.now()-oldHorizon { // Readings are stamped at their second's start.
+				if status == "expired" {
 					changes["beyond the horizon"]++
 					continue
 				}
@@ -266,7 +269,7 @@ func (u *upgraded) resend() {
 	}
 	u.t.Logf("resent by %d s after the stop: %v", u.now()-u.Killed, all)
 	for change, n := range all {
-		if from, to, _ := strings.Cut(change, " to "); (from == "saved" || from == "late") && from != to || to == "expired" {
+		if from, to, _ := strings.Cut(change, " to "); (from == "saved" || from == "late") && from != to {
 			u.t.Errorf("%d readings went from %s", n, change)
 		}
 	}
