@@ -76,10 +76,11 @@ func (s *Source) settle(ctx context.Context, r *reader, b batch, grace time.Dura
 	}
 	r.unsettled.Add(int64(len(b.readings)))
 	s.settling.Go(func() {
-		defer r.unsettled.Add(-int64(len(b.readings)))
+		readings := b.readings
+		b.readings = nil // or a group that is down would keep the others' readings in memory too
 		ctx, cancel := context.WithTimeout(ctx, grace+settleWithin)
 		defer cancel()
-		switch settled, err := s.Stations.send(ctx, b.readings, s.Tally); {
+		switch settled, err := s.Stations.send(ctx, readings, s.Tally, func(n int) { r.unsettled.Add(-int64(n)) }); {
 		case err != nil:
 			fail(err)
 		case !settled:

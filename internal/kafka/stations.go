@@ -93,12 +93,13 @@ func (s *Stations) Close() {
 }
 
 // send returns when the readings are settled or ctx ends, and reports whether they are: each has a final status, or can no longer be saved.
-// Its only error is that the token is refused.
-func (s *Stations) send(ctx context.Context, readings []reading.Reading, tally *Tally) (settled bool, err error) {
+// Meanwhile it tells done how many more it has finished with. Its only error is that the token is refused.
+func (s *Stations) send(ctx context.Context, readings []reading.Reading, tally *Tally, done func(int)) (settled bool, err error) {
 	byHome := map[city.StationID][]reading.Reading{}
 	for _, r := range readings {
 		if !s.city.Grid.Box.Contains(r.Position) {
 			tally.add(Outside, 1)
+			done(1)
 			continue
 		}
 		cell, _, _ := s.city.Grid.Locate(r.Position)
@@ -109,6 +110,7 @@ func (s *Stations) send(ctx context.Context, readings []reading.Reading, tally *
 	var unsettled atomic.Bool
 	for home, readings := range byHome {
 		sending.Go(func() error {
+			defer done(len(readings))
 			left, err := s.settle(ctx, s.senders[home], readings, tally)
 			if left > 0 {
 				unsettled.Store(true)

@@ -2,10 +2,14 @@ package kafka
 
 import (
 	"maps"
+	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/model/city"
@@ -41,9 +45,8 @@ func (s *busyStation) OfferWithProgress(_ node.Now, readings []reading.Reading, 
 	done(statuses)
 }
 
-// After an outage the backlog comes all at once, so the stations shed much of it.
-func TestAShedReadingIsSentAgainWhileItCanStillCount(t *testing.T) {
-	station := &busyStation{seen: map[uint64]bool{}}
+// stationsWith returns those of a city in which station 0 is the given one, and station 1 is down.
+func stationsWith(t *testing.T, station *busyStation) *Stations {
 	mux := access.NewRouter(access.NewKeyring(access.DigestOf("secret")))
 	mux.Keyring().ApplyView(nil)
 	ingest.New(func(f func(node.Now)) {
@@ -51,8 +54,7 @@ func TestAShedReadingIsSentAgainWhileItCanStillCount(t *testing.T) {
 		defer station.Unlock()
 		f(node.Now{})
 	}, station).Mount(mux)
-	server := httptest.NewServer(mux)
-	defer server.Close()
+	down := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) })
 
 	c, err := city.Parse([]byte(`{"bbox": [0, 0, 0.01, 0.01], "grace_ms": 60000, "resend_horizon_s": 120,
 		"stations": [{"id": 0, "lon": 0, "lat": 0}, {"id": 1, "lon": 0.01, "lat": 0}, {"id": 2, "lon": 0, "lat": 0.01}]}`))
@@ -60,12 +62,36 @@ func TestAShedReadingIsSentAgainWhileItCanStillCount(t *testing.T) {
 		t.Fatal(err)
 	}
 	s := &Stations{city: c, senders: map[city.StationID]*client.Sender{}, stopWatching: func() {}}
-	defer s.Close()
-	if s.senders[0], err = client.NewSender([]string{server.URL}, client.SendOptions{Token: "secret", Grace: c.Schedule.First()}); err != nil {
-		t.Fatal(err)
+	for id, handler := range []http.Handler{mux, down} {
+		server := httptest.NewServer(handler)
+		t.Cleanup(server.Close)
+		if s.senders[city.StationID(id)], err = client.NewSender([]string{server.URL}, client.SendOptions{Token: "secret", Grace: c.Schedule.First()}); err != nil {
+			t.Fatal(err)
+		}
 	}
+	t.Cleanup(s.Close)
+	return s
+}
+
+// Otherwise one group that is down would stop the whole city's backlog, and send all its late feeds there.
+func TestOnlyTheReadingsOfAGroupThatIsDownCountAsUnsettled(t *testing.T) {
+	s := &Source{Stations: stationsWith(t, &busyStation{seen: map[uint64]bool{0: true}}), Tally: NewTally()}
+	t.Cleanup(s.settling.Wait)
+	readings := slices.Repeat([]reading.Reading{{Time: time.Now().UnixMilli()}}, 100)
+	readings[0].Position.X = s.Stations.city.Grid.Box.Max.X
+	s.settle(t.Context(), &s.live, batch{readings, []span{{s.ledgers.of(topicPartition{}).hold(kgo.EpochOffset{}), 1}}}, time.Hour, nil)
+	for began := time.Now(); s.live.unsettled.Load() != 1; time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > 20*time.Second {
+			t.Fatalf("%d readings are unsettled", s.live.unsettled.Load())
+		}
+	}
+}
+
+// After an outage the backlog comes all at once, so the stations shed much of it.
+func TestAShedReadingIsSentAgainWhileItCanStillCount(t *testing.T) {
+	s := stationsWith(t, &busyStation{seen: map[uint64]bool{}})
 	now, tally := time.Now().UnixMilli(), NewTally()
-	settled, err := s.send(t.Context(), []reading.Reading{{Vehicle: 1, Time: now}, {Vehicle: 2, Time: now - 70_000}}, tally)
+	settled, err := s.send(t.Context(), []reading.Reading{{Vehicle: 1, Time: now}, {Vehicle: 2, Time: now - 70_000}}, tally, func(int) {})
 	if got := tally.Take().Outcomes; err != nil || !settled || !maps.Equal(got, map[string]int64{"saved": 1, "shed": 1}) {
 		t.Errorf("the outcomes are %v, and the error %v", got, err)
 	}
