@@ -67,7 +67,7 @@ func (p past) send(ctx context.Context, apiClient *client.Client, from, to time.
 		routeRoads[r] = driving.NewRoads(route.Stretches)
 	}
 	for start := from; start.Before(to); start = start.Add(time.Duration(p.City.HistoryBinS) * time.Second) {
-		districts := map[string]*histogram{"whole-town": {}, "downtown": {}, "stadium": {}}
+		districts := map[string]*histogram{"whole-town": {}, "downtown": {}, "stadium": {}, "all-buses": {}}
 		for i, h := range p.sample(roads, p.stretches, reading.Car, Cars, start) {
 			s := p.stretches[i]
 			add(s.ID, start, &h)
@@ -84,6 +84,7 @@ func (p past) send(ctx context.Context, apiClient *client.Client, from, to time.
 		for r, route := range p.routes {
 			for i, h := range p.sample(routeRoads[r], route.Stretches, reading.Bus, busesPerRoute, start) {
 				add(route.Stretches[i].ID, start, &h)
+				districts["all-buses"].add(&h)
 			}
 		}
 	}
