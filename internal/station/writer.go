@@ -173,6 +173,7 @@ func (w *writer) admit(now node.Now, from acks.Origin, b packed.Batch) bool {
 	case at <= w.closed:
 		return false
 	case !w.hasRoom(len(b)):
+		s.admission.NoteWait(admission.MaxUplinkWait) // What is refused comes back, and what is shed does not.
 		w.refuse(now, from, b)
 		return true
 	}
@@ -208,7 +209,8 @@ func (w *writer) hasRoom(bytes int) bool {
 		room = maxInflight
 	}
 	if width := w.station.meter.UplinkLimit(); width > 0 {
-		room = min(room, int(width*admission.MaxUplinkWait.Seconds())) // With their frames they take about twice that long.
+		soon := int(width * admission.MaxUplinkWait.Seconds()) // With their frames so many take about twice that long.
+		room = min(room, w.pendingBytes+soon, 4*soon)
 	}
 	return waiting == 0 || waiting+bytes <= room
 }
