@@ -51,5 +51,6 @@ On two cores of a busy machine, for two hours of 10,000 readings a second, alter
 
 ## Not done
 
+The aims were a street's month in 5 s and twice as fast as DuckDB, and its last hour in 0.5 s. Ordinary streets meet them, and the very busiest [do not](../docs/archive.md#what-it-costs), at least on three cores.
 With the archive off, a long window still makes stations unpack whole frames. Their checksum is of the unpacked frame, so reading a few cells needs a new format.
 Long steps with a filter on class or heading, and short steps, do not get the quick way for inner cells.
