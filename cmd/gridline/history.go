@@ -86,6 +86,7 @@ func (f *binFlags) eachStep(ctx context.Context, c *client.Client, queries []api
 	bar := newProgressBar("Reading history")
 	defer bar.end()
 	var replies []func() ([]api.Answer, error)
+	take := queryByQuery(whole.ToMS, visit)
 	for i, part := range parts {
 		for len(replies) < min(requestsAtOnce, len(parts)-i) {
 			r := parts[i+len(replies)].HistoryRequest
@@ -97,7 +98,7 @@ func (f *binFlags) eachStep(ctx context.Context, c *client.Client, queries []api
 		if replies = slices.Delete(replies, 0, 1); err != nil {
 			return err
 		}
-		part.eachSelected(answers, visit)
+		take(part, answers)
 		bar.show(float64(i+1) / float64(len(parts)))
 	}
 	return nil
@@ -118,6 +119,24 @@ func (r *requestPart) eachSelected(answers []api.Answer, visit func(*step)) {
 			s = step{answers[i], r.before + n}
 			visit(&s)
 		}
+	}
+}
+
+// queryByQuery returns a function that takes each part's answers in turn. It holds them until their queries' period has ended, and then visits each query's steps together.
+func queryByQuery(toMS int64, visit func(*step)) func(requestPart, []api.Answer) {
+	var held []func(query int)
+	return func(part requestPart, answers []api.Answer) {
+		steps := part.period.Steps()
+		held = append(held, func(query int) { part.eachSelected(answers[query*steps:][:steps], visit) })
+		if part.ToMS < toMS {
+			return
+		}
+		for query := range len(answers) / steps {
+			for _, visitPart := range held {
+				visitPart(query)
+			}
+		}
+		held = nil
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -87,6 +88,24 @@ func TestStepsOfADayRunFromMidnightToMidnightWhenTheClocksChange(t *testing.T) {
 		if steps != 7 || selected != 5 {
 			t.Errorf("%s has %d steps, of which %d are weekdays", week, steps, selected)
 		}
+	}
+}
+
+func TestAQuerysDaysStayTogetherWhenTheClocksChange(t *testing.T) {
+	var period flags.Period
+	check(t, period.UnmarshalText([]byte("2020-10-24..2020-10-28")))
+	f := periodFlags{stepFlags: stepFlags{Step: 86400, zoneFlag: zoneFlag{TZ: "Europe/Helsinki"}}}
+	whole, got := must(f.request(period.From, period.To, 300)), ""
+	take := queryByQuery(whole.ToMS, func(s *step) { got += fmt.Sprint(s.Query, s.number) })
+	for _, part := range must(f.divide(whole, []api.Registered{{ID: "a"}, {ID: "b"}}, 300)) {
+		var answers []api.Answer
+		for _, id := range part.Queries {
+			answers = append(answers, slices.Repeat([]api.Answer{{Query: id}}, part.period.Steps())...)
+		}
+		take(part, answers)
+	}
+	if got != "a0a1a2a3b0b1b2b3" {
+		t.Errorf("the steps come as %s", got)
 	}
 }
 
