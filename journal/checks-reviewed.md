@@ -38,7 +38,7 @@ A wrong guess: tests that set a city's retention after it is made seemed to have
 
 When Raft was deleted, each scenario was to be [ported](ported-tests.md) as strict, unless its promise was given up or it lay outside the fault model. A second independent review checked that from the code.
 
-It read the difference from `last-raft` of every test file that still exists, and the 38 tests that kept their name in another file. Of the table's 414 rows it drew 45 at random, and added 20 that had been matched by name.
+It read the difference from `last-raft` of every test file that still exists, and the 38 tests that kept their name in another file. Of the table's 414 rows it drew 45 at random, and added 20 that had been matched by name, and 76 of stations and coordinators that name a successor.
 It also read the 150 earlier deletions that nobody had. Of those, and of the rows, it read each test's own body, but not every function that one calls.
 
 ### Looser, with no such reason
@@ -52,10 +52,14 @@ Each old demand is back. Where pairs miss it, it is expected to fail, and the wi
 | A shed reading was stamped 3 s ahead, and not 4. | yes | [fails](bugs/a-writer-takes-a-count-past-its-mark-with-it.md) |
 | The end of an outage had no limit. | as 6 s | [fails](bugs/an-outage-outlasts-its-members-return.md) |
 | A batch of resends lost its reading of a second in doubt. | no | [fails](bugs/a-second-in-doubt-holds-up-a-batch.md) |
+| A restarted member had 30 s to be healthy, in place of 1. | no | [fails](bugs/a-restarted-member-waits-for-a-hand-over.md) |
 | Two failing tests of the coordinators were deleted, which had nothing to do with Raft. | as limits | fail, as before |
 | The power cut of all stations came before any log was cut, and had 23 s to heal in place of 5. | no | passes |
 | The test of an overloaded owner lost its audit. | no | passes |
 | A restarted station had 32 s to write again in place of 6, one with a wrong clock 10 s to route in place of 1, and a router with an old view 9 s in place of 3. | no | pass |
+| Frames during loans could take 550 ms, in place of 520. | no | passes |
+| A run of random faults had 8 in place of 25, none aimed at a loan's steps, and 80 s to heal in place of 5. | no | passes; in 3 seeds of 40 a frame's third copy comes later, which Raft's test did not ask for |
+| A resend of what a borrower had saved beyond a cut could stay `unknown`. | no | passes |
 | Slow disks took 400 ms in place of 1,500. | no | passes |
 | A new leader without most stations no longer had to take a query. | no | passes |
 | Two cases of one old disk beside an absent member were left to chance. | no | pass |
@@ -84,4 +88,6 @@ None of the undeclared ones hid a wrong count or status. Several had kept their 
 - Nothing fuzzes the reader of old snapshots, and the log's fuzzer no longer gives its records valid checksums.
 - Nothing guards the fields of messages within one version of the protocol. That matters once 0.8.0 is released.
 - A drain no longer waits where two frames from before an upgrade contradict each other.
+- No test has an emptied member catch up over a narrow link. Only the station that serves it is tried.
+- Loans take seconds to begin and end, where a transfer took 600 ms.
 - A station may get five seats at first, where each had three.

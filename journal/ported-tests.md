@@ -333,10 +333,10 @@ Tests on real processes are not listed.
 | LosingALeaderAtAnyMomentLosesNoReadingAndDelaysLittle | `KillingAStationAtAnyMomentLosesNoReadingAndDelaysLittle` |
 | ALeaderThatIsCutOffSilentlyIsReplacedBeforeItsReadingsAreGivenUp | `ASilentStationIsReplacedBeforeItsReadingsAreGivenUp` |
 | AClockThatIsAnHourOffChangesNothing | `AClockThatIsAnHourOffChangesNothingButHealth` |
-| SlotsAreTransferredOutOnAndBackWithoutLosingTime | `LoansFollowThePlanAndCostNoReading` |
+| SlotsAreTransferredOutOnAndBackWithoutLosingTime | `SlotsAreLentOutOnAndBackWithoutLosingTime`, `LoansFollowThePlanAndCostNoReading` |
 | ARouterWithAStalePlanLearnsFromTheOwners | `ARouterThatKnowsNoPlanLearnsFromTheOwners` |
 | AReplacedGroupIsCompleteAgainWithItsTransfersInBothDirections | `LoansInBothDirectionsGoOnAfterATakeover` |
-| CountsStayExactThroughRandomFaultsAndPlans | `RandomFaultsNeverGiveAWrongStatusOrFrame` |
+| CountsStayExactThroughRandomFaultsAndPlans | `CountsStayExactThroughFaultsJustAfterEachChangeOfThePlan` |
 | AnEmptyStationInADeadOnesNameFreesItsGroupsAndLosesNothing | `AnEmptyStationInADeadOnesNameLosesNothing` |
 | ALogIsNotAppliedByTheViewOfAnEarlierEpoch | `AStationThatStartsWithAnOldViewKeepsTheLogOfANewerEpoch` |
 | **station/health** | |
@@ -452,7 +452,7 @@ Tests on real processes are not listed.
 | TwoLogsContradictEachOtherIfOneHasAppliedNoSealOfATermThatBothHaveUsed | gone: voiding |
 | TwoLogsContradictEachOtherIfTheyHaveOtherEntriesOfOneTerm | gone: voiding |
 | **station/replica/recovery** | |
-| ARestartedMemberVotesWithinASecondWhateverItsDisk | `AnEmptiedOrDamagedStationGetsItsFramesBack` |
+| ARestartedMemberVotesWithinASecondWhateverItsDisk | `ARestartedMemberIsSoonHealthyWhateverItsDisk`, `ARestartedMemberIsHealthyWithinASecond` |
 | ARolledBackMemberDoesNotElectOneThatLacksACommittedEntry | `OneOldDiskLosesNothingWhileItsPartnerIsAway` |
 | ARolledBackMemberDoesNotHelpADeposedLeader | `OneOldDiskLosesNothingWhileItsPartnerIsAway` |
 | PowerLossEverywhereAndOneEmptyDiskLoseNothing | `ACityThatRestartsBeforeItsCoordinatorsWaitsAndThenRecovers`/an empty disk |

@@ -12,6 +12,7 @@ import (
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
@@ -184,4 +185,95 @@ func TestAHomeGoesOnHoweverLongItsBorrowerIsAway(t *testing.T) {
 		c.Run(wait)
 		c.nodes[0].want(c.lot(1, c.Millis()), reading.Saved)
 	}
+}
+
+func TestSlotsAreLentOutOnAndBackWithoutLosingTime(t *testing.T) {
+	t.Parallel()
+	for phase := time.Duration(0); phase < sec; phase += long.Choose(450*ms, 90*ms) {
+		c := newRing(t, uint64(phase))
+		c.drive(c.nodes...)
+		c.Run(sec + phase)
+		for _, transfers := range [][]view.Transfer{
+			{{To: 3, Slots: 0xffff_ffff}, {To: 5, Slots: 0xffff << 32}},
+			{{To: 4, Slots: 0xffff}, {To: 3, Slots: 0xffff_ffff << 16}},
+			nil,
+		} {
+			c.lend(0, transfers...)
+			c.Run(3 * sec)
+		}
+		c.finish(520 * ms)
+	}
+}
+
+func TestAReadingThatABorrowerSavedBeyondACutIsFoundThereAfterItsHomeHasRestarted(t *testing.T) {
+	t.Parallel()
+	c := newRing(t, 1)
+	c.lend(0, view.Transfer{To: 3, Slots: reading.AllSlots})
+	c.Run(5 * sec)
+	heal := c.cutOffBorrower(true)
+	c.forgetLoans()
+	readings := c.lot(2, c.Millis())
+	c.nodes[3].want(readings[:1], reading.Saved)
+	c.Run(8 * sec)
+	heal()
+	c.Run(15 * sec)
+	got := c.nodes[1].offer(readings...) // Its router knows nothing of the loan.
+	c.Run(4 * sec)
+	expect(t, got, reading.Saved, reading.Late)
+}
+
+// The steps of a loan are milliseconds apart.
+func TestCountsStayExactThroughFaultsJustAfterEachChangeOfThePlan(t *testing.T) {
+	long.Only(t, "each seed takes a minute of a city")
+	t.Parallel()
+	for seed := range uint64(40) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			c := newRing(t, seed, func(f *city.File) { f.ResendHorizonS = 25 })
+			c.drive(c.nodes...)
+			for range 25 {
+				c.lend(grid.Cell(3*c.Random.IntN(3)), view.Transfer{To: city.StationID(c.Random.IntN(citySize)), Slots: reading.Slots(c.Random.Uint64())})
+				c.Run(c.Between(0, 40*ms))
+				heal := c.nodes[c.Random.IntN(citySize)].injectFault()
+				c.Run(c.Between(0, 2500*ms))
+				heal()
+				c.Run(c.Between(0, sec))
+			}
+			c.Run(5 * sec)
+			last := c.stop()
+			c.fetch()
+			for r, status := range c.statuses {
+				if status == reading.Unknown && r.Second() <= last {
+					t.Fatalf("a reading of second %d is still unknown", r.Second()-c.first)
+				}
+			}
+			for second := c.first; second <= last; second++ {
+				for _, n := range c.nodes {
+					if _, made := c.frames[groupSecond{n.id, second}]; !made && !c.row(n.id).IsEmpty(second) {
+						t.Fatalf("no station has the frame of group %d in second %d", n.id, second-c.first)
+					}
+				}
+			}
+			c.Run(30 * sec) // The audit wants the third copies too.
+			c.audit(last)
+		})
+	}
+}
+
+func (n *testNode) injectFault() (heal func()) {
+	switch c := n.cluster; c.Random.IntN(6) {
+	case 0:
+		n.isolate()
+		return n.rejoin
+	case 1:
+		return c.Impair(sim.Across(n.Name, coordinatorName), sim.Conditions{Cut: true})
+	case 2:
+		return c.Impair(func(_, to string) bool { return to != mergerName }, sim.Conditions{Loses: 0.2})
+	case 3:
+		usual := n.WorkTime
+		n.WorkTime = 400 * ms
+		return func() { n.WorkTime = usual }
+	}
+	n.kill()
+	return n.start
 }

@@ -49,3 +49,9 @@ func TestAReadingOfASecondInDoubtDoesNotHoldUpItsBatch(t *testing.T) {
 	known.Bug(t, "a-second-in-doubt-holds-up-a-batch")
 	checkResendsToAFencedEpoch(t, sec)
 }
+
+func TestARestartedMemberIsHealthyWithinASecond(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a-restarted-member-waits-for-a-hand-over")
+	checkRestartedMember(t, sec)
+}

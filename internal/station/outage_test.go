@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -134,5 +135,38 @@ func TestAStationThatStartsWithAWrongClockRoutesReadingsAfterASecond(t *testing.
 		got := c.nodes[0].offer(c.newVehicle(9, c.Millis()), c.newVehicle(9, c.Millis()-100_000))
 		c.Run(sec)
 		expect(t, got, reading.Saved, reading.Expired)
+	}
+}
+
+func TestARestartedMemberIsSoonHealthyWhateverItsDisk(t *testing.T) {
+	t.Parallel()
+	checkRestartedMember(t, 7*sec)
+}
+
+// Once it is healthy, its group must be able to lose another.
+func checkRestartedMember(t *testing.T, healthyWithin time.Duration) {
+	for name, damage := range map[string]func(*memdisk.Disk, memdisk.Image){
+		"intact":      func(*memdisk.Disk, memdisk.Image) {},
+		"empty":       func(d *memdisk.Disk, _ memdisk.Image) { d.Wipe() },
+		"rolled back": (*memdisk.Disk).Rollback,
+		"flipped bit": func(d *memdisk.Disk, _ memdisk.Image) { d.FlipBit() },
+		"lost file":   func(d *memdisk.Disk, _ memdisk.Image) { d.LoseFile() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newRing(t, 1)
+			n := c.nodes[2]
+			old := n.disk.Snapshot()
+			c.Run(15 * sec)
+			n.powerOff()
+			damage(n.disk, old)
+			n.start()
+			began := c.Elapsed()
+			c.await(healthyWithin, "its health", func() bool { return n.health() == nil })
+			t.Log("it took", c.Elapsed()-began)
+			c.nodes[1].kill()
+			got := c.nodes[0].offer(c.lot(1, c.Millis())...)
+			c.Run(sec)
+			expect(t, got, reading.Saved)
+		})
 	}
 }
