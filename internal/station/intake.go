@@ -89,11 +89,12 @@ func (s *Station) Schedule() schedule.Schedule {
 
 // shedding returns which readings the station has no room for.
 func (s *Station) shedding(now node.Now) wire.Shedding {
-	if s.meter.UplinkWait(now, s.unsent) > admission.MaxUplinkWait {
+	wait := s.meter.UplinkWait(now, s.unsent)
+	if wait > admission.MaxUplinkWait {
 		return shedAll
 	}
 	punctual, delayed := s.admission.Split(s.admission.Shedding(now))
-	return wire.Shedding{Vehicles: punctual, Delayed: max(delayed, s.meter.ShedsDelayed()), Old: s.admission.ShedsOld()}
+	return wire.Shedding{Vehicles: punctual, Delayed: max(delayed, s.meter.ShedsDelayed()), Old: s.admission.ShedsOld() || wait > admission.MaxUplinkWaitForOld}
 }
 
 // unsent returns about how many bytes the next round will send.

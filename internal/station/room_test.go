@@ -224,3 +224,15 @@ func TestAPairTakesAWholeCitysReadingsOfOneSecond(t *testing.T) {
 		t.Errorf("%d are saved, the frame has %d shares, and the station still writes: %v", saved, len(f.Shares), home.writes(0))
 	}
 }
+
+func TestABurstOfResendsOnANarrowUplinkHasNoLiveReadingShed(t *testing.T) {
+	t.Parallel()
+	c := newRing(t, 1)
+	router := c.nodes[3]
+	router.stateUplink(125_000)
+	c.Run(6 * sec)
+	for range 50 {
+		router.offer(c.lot(100, c.Millis()-4000)...)
+	}
+	router.want(c.lot(1, c.Millis()), reading.Saved)
+}

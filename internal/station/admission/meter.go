@@ -14,6 +14,8 @@ const (
 	uplinkEfficiency = 0.95
 	// MaxUplinkWait is the wait for the uplink at which all readings are shed, since they would only delay the seals.
 	MaxUplinkWait = 500 * time.Millisecond
+	// MaxUplinkWaitForOld is that for old readings, so that a burst of resends has no live ones shed.
+	MaxUplinkWaitForOld = MaxUplinkWait / 4
 	// Old frames get this fraction of the uplink and of the CPU. Without room for them they
 	// still get leastCPU, or a peer that is missing frames could wait for ever.
 	pastFraction, leastCPU = 0.25, 0.03
