@@ -47,7 +47,7 @@ Each old demand is back. Where pairs miss it, it is expected to fail, and the wi
 
 | what the port did | declared | with the old demand |
 |---|---|---|
-| A former member's forgery was tried only on chained seconds. | yes | [fails](bugs/frames-from-before-an-upgrade-have-no-chain.md) |
+| A former member's forgery was tried only on chained seconds. | yes | [failed, and is fixed](bugs/frames-from-before-an-upgrade-have-no-chain.md) |
 | Five limits on a frame's delay were raised. | yes | [fail](bugs/a-frame-waits-for-the-backup.md) |
 | A shed reading was stamped 3 s ahead, and not 4. | yes | [fails](bugs/a-writer-takes-a-count-past-its-mark-with-it.md) |
 | The end of an outage had no limit. | as 6 s | [fails](bugs/an-outage-outlasts-its-members-return.md) |

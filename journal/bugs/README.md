@@ -5,7 +5,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 ## Lost data
 
-- [A former member's frame for slots that had come back was refused, and the hand-off acknowledged](a-former-members-frames-contradicted-each-other.md)
+- [A former member's frame for slots that had come back was refused, and the hand-off acknowledged](a-former-members-frames-contradicted-each-other.md) **Partly fixed.**
 - [`replace-group` gives up a log's last saved readings, even if its members return with their disks](replace-group-gives-up-the-last-seconds.md)
 - [Saved readings are lost with two of a group's three disks](two-lost-disks-lose-readings.md) **A limit.**
 - [Seconds were made void although the log had not forked](good-seconds-were-taken-for-a-fork.md)
@@ -133,7 +133,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 ## Security
 
-- [A stolen former member can forge frames from before an upgrade](frames-from-before-an-upgrade-have-no-chain.md) **Open.**
+- [A stolen former member can forge frames from before an upgrade](frames-from-before-an-upgrade-have-no-chain.md)
 - [A stolen member could stop an honest station with a malformed log entry](a-malformed-entry-stops-a-station.md)
 - [A stolen member could stop its group for good, and have the future made void](a-stolen-member-sealed-far-ahead.md)
 - [One stolen member can make the whole city's history void, or fill its group's row](a-stolen-member-recalled-a-false-row.md)

@@ -86,7 +86,7 @@ func (st *Store) take(now node.Now, task *repairTask, b []byte) {
 	if !ok {
 		return
 	}
-	if digest, ok := st.kind.Digest(b); ok && (proof == Unchained || digest == wanted) && st.Add(now, b) {
+	if digest, ok := st.kind.Digest(b); ok && (proof == Known && digest == wanted || proof == Unchained && (series.Delay > 0 || st.mayTakeInherited(task, b))) && st.Add(now, b) {
 		st.repaired++
 	}
 }

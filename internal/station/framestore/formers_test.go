@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
@@ -43,7 +42,6 @@ func TestAFormerMemberCannotGetAheadOfTheMembersThatANewOneCopiesFrom(t *testing
 }
 
 func TestAFormerMemberCannotGetAheadOfTheMembersWithAFrameFromBeforeAnUpgrade(t *testing.T) {
-	known.Bug(t, "frames-from-before-an-upgrade-have-no-chain")
 	forgeAheadOfTheMembers(t, false)
 }
 
@@ -145,4 +143,30 @@ func TestSegmentsThatAreCopiedIntoAMembersFolderReachAllMembers(t *testing.T) {
 	c.stations[3].start()
 	c.seal(60, 5)
 	c.mustBeComplete()
+}
+
+func TestAFormerMemberCannotSpeakOfSlotsThatWereTransferred(t *testing.T) {
+	sealed, _ := frame.Decode(frameOf(0, first, 1, 5))
+	sealed.Transfers = []frame.Transfer{{Cell: 0, Slots: 2, To: 1}}
+	for name, offered := range map[string]frame.Frame{
+		"it keeps them":            {Shares: []frame.Share{{Cell: 0, Slots: 2}}},
+		"it gives them to another": {Transfers: []frame.Transfer{{Cell: 0, Slots: 2, To: 2}}},
+		"it gives others away too": {Transfers: []frame.Transfer{{Cell: 0, Slots: 1, To: 1}}},
+	} {
+		if !contradicts(offered, sealed) {
+			t.Errorf("%s: it is believed", name)
+		}
+	}
+}
+
+func TestAStationIsStillNeededIfTheMembersHaveRefusedItsReadings(t *testing.T) {
+	c := newTestCluster(t, 1, 4)
+	c.noneChained = true
+	c.seal(20, 5)
+	c.setMembers(1, 2, 3)
+	c.stations[0].Add(c.now, frameOf(0, first+5, 1, 7))
+	c.view.Nodes = map[string]view.Node{"station-0": {Draining: true}}
+	if c.seal(60, 5); c.stations[0].PendingHandoffs() == 0 {
+		t.Error("its disk may be thrown away")
+	}
 }

@@ -38,7 +38,7 @@ type testCluster struct {
 	fetched  []*wire.FetchReply
 	sent     map[string]int // bytes, by receiver
 
-	allChained bool // no second is from before an upgrade
+	allChained, noneChained bool // no second, or every second, is from before an upgrade
 
 	next reading.Second
 	made [][]byte // every frame, in order of second
@@ -98,7 +98,9 @@ func (s *station) start() {
 
 // Digest implements Chain. A second with several frames stands for one from before an upgrade.
 func (c *testCluster) Digest(_ city.StationID, second reading.Second) (digest [sha256.Size]byte, proof Proof) {
-	proof = NoFrame
+	if proof = NoFrame; c.noneChained {
+		return digest, Unchained
+	}
 	for _, b := range c.made {
 		if _, at, _ := frame.Peek(b); at == second && proof == Known {
 			return digest, Unchained

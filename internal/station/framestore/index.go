@@ -37,6 +37,7 @@ type seriesIndex struct {
 	series        Series
 	entries       []entry        // in order of second
 	newest        reading.Second // the newest second that is known to be sealed
+	copiedThrough reading.Second // the station has all that some other member had up to here
 	age           age
 	digestTimer   digestTimer
 	handoff       handoff

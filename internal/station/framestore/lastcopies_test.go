@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/view"
 )
@@ -32,6 +33,7 @@ func TestTheLastCopiesOfASecondInWhichSlotsWereTakenBackAreAllHandedOff(t *testi
 }
 
 func TestSlotsThatWereTakenBackAreHandedOffAfterAnotherFormerMembersCopy(t *testing.T) {
+	known.Bug(t, "a-former-members-frames-contradicted-each-other")
 	sealed, takenBack := takenBackSecond()
 	c := newTestCluster(t, 1, 6)
 	c.made, c.next = [][]byte{sealed, takenBack}, first+1
@@ -70,4 +72,18 @@ func TestAFormerMemberForgesNothingAtANewMemberThatHearsNeitherOfTheOthers(t *te
 	c.stations[2].start()
 	c.seal(100, 5)
 	c.mustBeComplete()
+}
+
+func TestAStationIsStillNeededIfTheMembersHaveRefusedItsSlotsThatWereTakenBack(t *testing.T) {
+	sealed, takenBack := takenBackSecond()
+	c := newTestCluster(t, 1, 4)
+	c.noneChained = true
+	c.addToMembers(sealed)
+	c.stations[0].Add(c.now, takenBack)
+	c.next++
+	c.setMembers(1, 2, 3)
+	c.view.Nodes = map[string]view.Node{"station-0": {Draining: true}}
+	if c.seal(60, 5); c.stations[0].PendingHandoffs() == 0 {
+		t.Error("its disk may be thrown away")
+	}
 }

@@ -45,9 +45,11 @@ type repairState struct {
 type repairTask struct {
 	peer      string
 	series    Series
-	handoffID uint64 // not 0 if the peer wants a wire.HandoffAck
-	unchecked bool   // it has passed over frames that could not be checked yet
-	spans     []span // oldest first, and done from the end: new queries want the newest frames
+	handoffID uint64         // not 0 if the peer wants a wire.HandoffAck
+	through   reading.Second // the last second that the digests cover
+	unchecked bool           // it has passed over frames that could not be checked yet
+	gap       reading.Second // the last from before an upgrade that it has filled
+	spans     []span         // oldest first, and done from the end: new queries want the newest frames
 }
 
 // A span is some seconds in which a peer's frames differ from this station's.
@@ -115,7 +117,7 @@ func (st *Store) receiveDigests(from string, m *wire.FrameDigests) {
 		return
 	}
 	idx := st.indexFor(m.Series)
-	task := &repairTask{peer: from, series: m.Series, handoffID: m.HandoffID}
+	task := &repairTask{peer: from, series: m.Series, handoffID: m.HandoffID, through: m.To}
 	for i, digest := range m.Digests {
 		first := m.From + reading.Second(i*wire.DigestSpan)
 		last := min(first+wire.DigestSpan-1, m.To, math.MaxInt64-1) // so that a loop can pass it
@@ -178,6 +180,9 @@ func (st *Store) ask(task *repairTask) bool {
 func (st *Store) finishTask(task *repairTask) {
 	if task.unchecked {
 		return
+	}
+	if idx := st.indexFor(task.series); st.hasSeat(task.peer, task.series.Group) {
+		idx.copiedThrough = max(idx.copiedThrough, task.through)
 	}
 	st.ackHandoff(task)
 	st.noteCompared(task)
