@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -106,6 +107,15 @@ func TestImportedReadingsCountOnceInQuestionsAndOutliveTheirCluster(t *testing.T
 		for _, command := range []string{"history town", "history plain", "history filled", "query ask"} {
 			next.says(command+hours, `ok +7201 .*ok +7200 `)
 		}
+	}
+	var atOnce sync.WaitGroup
+	for vehicle := 3; vehicle < 7; vehicle++ {
+		running := harness.Launch(t, "history import --add "+next.file(5, append(make([][2]int, vehicle), [2]int{0, 100})...)+" --dir "+next.Dir)
+		atOnce.Go(func() { <-running.Ended })
+	}
+	atOnce.Wait()
+	for _, command := range []string{"history town", "history plain", "history filled", "query ask"} {
+		next.says(command+hours, `ok +7201 .*ok +7600 `)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"reflect"
 	"runtime"
 	"slices"
 	"sync/atomic"
@@ -171,7 +172,7 @@ func (im *Importer) run(ctx context.Context, batch *batch, targets []*target) (e
 	if im.hasHeadings && im.mayLackHeading {
 		kept, err = im.completeHeadings(ctx, batch, bins)
 	}
-	for _, t := range targets {
+	for _, t := range slices.Backward(targets) { // The archive is first, since a query may get its bins from that.
 		if old := t.tooOld(batch.starts); err == nil && old < len(bins) {
 			err = t.sendUntilTaken(ctx, batch.starts[old:], bins[old:])
 		}
@@ -257,6 +258,14 @@ func (t *target) sendBatch(ctx context.Context, starts []int64, bins []*bin) err
 	recorded := map[string][]int64{}
 	if err := t.send(ctx, updates, 0, len(t.names), recorded); err != nil {
 		return err
+	}
+	if t.other != nil && t.other.rows != nil {
+		// Another import may have added to the archive meanwhile, and had its bins replaced by these.
+		if archived, err := t.other.earlier(ctx, starts); err != nil {
+			return err
+		} else if !reflect.DeepEqual(archived, beside) {
+			return &api.Problem{Status: http.StatusPreconditionFailed, Detail: history.ErrChanged.Error()}
+		}
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -70,7 +70,7 @@ func (t *target) newUpdate(ctx context.Context, b *bin, earlier, beside map[int6
 		}
 	}
 	for _, m := range beside[b.start] {
-		if m.Parts == nil {
+		if !slices.ContainsFunc(m.Parts, func(p api.Part) bool { return p.Import != t.id }) {
 			continue
 		}
 		c, err := t.other.compare(ctx, b.fingerprints, &m)
