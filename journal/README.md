@@ -127,5 +127,6 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [Did any check get weaker?](checks-reviewed.md) | Not those of Raft, but pairs were held to fewer than they could pass. |
 | [The tests of the Raft core, ported](ported-tests.md) | Each old test, and its successor or why it has none. The port found seven bugs. |
 | [Tried by someone new](newcomer.md) | Five tasks from the documents alone. What had been tried only on the demo stumbled on a second city. |
+| [The archive, tried as an office would](office.md) | Recorded readings were counted exactly. The false figures were where an import, a backfill or an old cluster ended. |
 | [Scaling out](scaling-out.md) | What broke on the way to many machines. |
 | [Against Kafka, Flink and ClickHouse](peers.md) | A rival that is tuned with our own ideas takes fewer cores than Gridline. |

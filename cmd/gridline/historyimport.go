@@ -147,6 +147,9 @@ func (r *importReport) describe(w *tabwriter.Writer, zone *time.Location) {
 	if r.TooOldToArchive > 0 {
 		fmt.Fprintf(w, "%d rows are older than archive_days, and did not go into the archive.\n", r.TooOldToArchive)
 	}
+	if r.Strays > 0 {
+		fmt.Fprintf(w, "%d rows lie apart from the rest in time, and count only in bins that another import covers. If the files have all the readings of that time, give --covers.\n", r.Strays)
+	}
 	if len(r.Counted) == 0 {
 		return
 	}
@@ -172,6 +175,9 @@ func (r *importReport) describe(w *tabwriter.Writer, zone *time.Location) {
 	}
 	if len(ids) > mostListed {
 		fmt.Fprintf(w, "  and %d more queries\n", len(ids)-mostListed)
+	}
+	if r.CountedArchived {
+		fmt.Fprintln(w, "Those counts include what the archive has of the same bins from other imports.")
 	}
 	if len(r.Observed) > 0 {
 		fmt.Fprintf(w, "%d of the queries are not fully observed: rows that they might count were unreadable, or lacked a heading or a class.\n", len(r.Observed))

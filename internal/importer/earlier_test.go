@@ -107,6 +107,12 @@ func TestStrayRowsCoverNeitherTheirBinsNorTheTimeUntilTheOthers(t *testing.T) {
 	newCluster(t).take(nil, night, drive(1, 900, 950, 5), drive(1, 1200, 1800, 5)).want(t, map[string]string{"all": "1 0 1 5 30 30"})
 }
 
+func TestStrayRowsAreReported(t *testing.T) {
+	if got := newCluster(t).take(nil, drive(1, 0, 1200, 5), []row{{2, -20_000, 30}}).Strays; got != 1 {
+		t.Errorf("%d rows are called strays", got)
+	}
+}
+
 func TestAStrayRowCountsInABinThatAnotherImportFoundEmpty(t *testing.T) {
 	files := [][]row{{{1, -1500, 5}, {1, -900, 5}}, append(drive(1, 0, 600, 5), row{2, -1000, 30})}
 	for first := range files {

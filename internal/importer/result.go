@@ -18,6 +18,9 @@ type Result struct {
 	KeptHeadings   int `json:"kept_headings,omitempty"`   // readings of standing vehicles that got one from the vehicle's earlier readings
 	ImportedBefore int `json:"imported_before,omitempty"` // readings that an earlier import had too
 	Corrected      int `json:"corrected,omitempty"`       // and those that it had with another speed or position
+	Strays         int `json:"strays,omitempty"`          // rows outside the time that the files cover
+
+	CountedArchived bool `json:"counted_archived,omitempty"` // Counted includes readings of other imports, from the archive
 
 	Archive         *Archived `json:"archive,omitempty"`
 	TooOldToArchive int       `json:"too_old_to_archive,omitempty"` // rows
@@ -54,6 +57,7 @@ func newResult() Result {
 // add notes what became of a batch. The starts of the bins that were recorded already are in order.
 func (r *Result) add(queries []api.BatchQuery, updates []update, recorded map[string][]int64) {
 	for _, u := range updates {
+		r.CountedArchived = r.CountedArchived || u.fromArchive
 		r.ImportedBefore, r.Corrected = r.ImportedBefore+u.same, r.Corrected+u.corrected
 		r.Bins, r.FromMS, r.ToMS = r.Bins+1, min(cmp.Or(r.FromMS, u.start), u.start), max(r.ToMS, u.start)
 	}

@@ -54,6 +54,11 @@ func (im *Importer) Send(ctx context.Context, to Cluster, progress func(share fl
 		return im.result, fmt.Errorf("nothing was imported: %w", err)
 	}
 	starts := im.starts()
+	for start, b := range im.bins {
+		if im.stray(start) {
+			im.result.Strays += b.rows()
+		}
+	}
 	if im.rowless = len(starts) - len(im.bins); len(targets) == 0 || len(starts) == 0 {
 		return im.result, nil
 	}
