@@ -70,6 +70,7 @@ that were asked for, and only there does the merger know which those were.
   They now ask every station of an open epoch. The members' hints then seemed needless, but [a router with an old view](bugs/a-router-missed-a-writers-return.md) depends on them.
 - **That waiting 2 s for more evidence always pays.** It was also waited for from a station that had long been silent. In 400 simulated restarts beside a dead member the slowest group saved again after 14 s. Without that wait it was 11.3 s in 120.
 - **That seats must go home one at a time.** Each took 7 s, so a group was whole 21 s after all had healed, in 2 seeds of 24 of one scenario. Two now move together if the third has the frames.
+- **That a station which is heard again can take its seats back.** One that could send but not receive got and lost them every 6 s. Its view must now have moved since it was given up.
 - An independent review found five more. A pending epoch with one living member was never frozen, so its group outwaited its autonomy. A close waited for ever for a dead merger that had no substitute.
   Clocks that leapt ahead for ten seconds made the leader forget rows. After a real leap, a writer made a frame of every skipped second. And a new epoch was not watched during a long first grace.
 

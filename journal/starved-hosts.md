@@ -51,3 +51,9 @@ Where another program takes a simulated core for 1.1 s in every 1.3, 98% are sav
 
 A true overload did not get worse, as far as such noisy runs show. With 40 stations on one core and a tenfold peak, these many thousands were saved each second at the peak and in the 20 s after it, of 200:
 140 and 66, 193 and 193, 147 and 88 before; 183 and 104, 147 and 183, 229 and 105 after. All six runs were void, and only two had recovered by their end.
+
+## What is left
+
+A station in a surge is not light, and still takes its stops for a shortage. A `stadium` of 24 stations, stopped for about 100 ms after 300, left 0 to 48% unsaved in ten runs of the pair, and 0.2, 7 and 20% in three of 0.7.0.
+
+An answer of 1.57 s in `crash`, on the same kind of host, was not traced. With 30 stations the slowest answers took 659, 946 and 978 ms when undisturbed. With stops of about 60 ms each second they took 1,950 and 1,100 ms, and with 0.7.0 2,570 and 1,110. In the second of those the pair shed 30% and 0.7.0 2%; other work kept the cores full, which counts as a shortage in a surge.

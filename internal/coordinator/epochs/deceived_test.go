@@ -203,3 +203,19 @@ func TestStationsOnOtherMachinesDoNotSpeakForTheMembersThatGoOnBeyondACut(t *tes
 		}
 	}
 }
+
+func TestAStationThatCanOnlySendGetsItsSeatsBackOnceItHearsAgain(t *testing.T) {
+	c := newCluster(t, 6)
+	st := c.stations[0]
+	heal := c.Impair(sim.To(st.Name), sim.Conditions{Loses: 1})
+	st.Pause()
+	c.Run(replaceAfter + 10*s)
+	st.Resume()
+	for range 30 {
+		if c.Run(s); slices.Contains(c.row(0).Members, st.id) {
+			t.Fatal("it has its seat, and has not even heard that it had lost it")
+		}
+	}
+	heal()
+	c.await(30*s, "its return", func() bool { return atHome(c) })
+}

@@ -15,11 +15,14 @@ import (
 type station struct {
 	epoch.Status
 	bench bench
+
+	revision int64 // of its view
+	unaware  bool  // It has been given up, and its view has not moved since. One that can only send would otherwise be tried again and again.
 }
 
 // RecordStation takes the status in a heartbeat from the process that holds a station's name.
 // The station may have been stolen, so only one report is kept on each epoch that names it, and none on any other.
-func (m *Manager) RecordStation(id city.StationID, run uint64, status *epoch.Status) {
+func (m *Manager) RecordStation(id city.StationID, run uint64, revision int64, status *epoch.Status) {
 	if status == nil || status.Process.Station != id || status.Process.Run != run {
 		return
 	}
@@ -37,6 +40,7 @@ func (m *Manager) RecordStation(id city.StationID, run uint64, status *epoch.Sta
 			m.news[group] = true
 		}
 	}
+	s.unaware, s.revision = s.unaware && s.revision == revision && s.Process == status.Process, revision
 	next := station{Status: *status}
 	next.Reports = nil
 	for _, r := range status.Reports {

@@ -89,7 +89,7 @@ func (g *group) isHeard(id city.StationID) bool { return g.heard(g.now, id) != n
 // isAvailable reports whether a station may be given a new seat.
 func (m *Manager) isAvailable(now node.Now, id city.StationID) bool {
 	s := m.heard(now, id)
-	return s != nil && now.Mono >= s.bench.until && !m.hasWrongClock(id) && m.Registry.Health(now, m.Registry.ByID[id]) == plan.Alive
+	return s != nil && !s.unaware && now.Mono >= s.bench.until && !m.hasWrongClock(id) && m.Registry.Health(now, m.Registry.ByID[id]) == plan.Alive
 }
 
 // maxSkewMS is how far a station's clock may be off. It allows for a slow link, whose delay looks the same.
@@ -205,6 +205,11 @@ func (g *group) take(seats []city.StationID) {
 	s := g.seatingAt(g.now)
 	s.count(g.row.Members, seats)
 	s.moves--
+	for _, id := range g.row.Members {
+		if left := g.stations[id]; left != nil && !slices.Contains(seats, id) && g.health(id) == plan.Dead {
+			left.unaware = true
+		}
+	}
 	g.Log.Info("changing a group", "group", g.id, "members", seats, "before", g.row.Members)
 	g.row.Members, g.changed = seats, true
 }
