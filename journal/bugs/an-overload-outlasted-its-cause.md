@@ -168,6 +168,10 @@ A tenfold peak leaves no reading without a status, since a pair works off its fi
 fourteen times the load still leaves 5,221, and twenty times 85,858. All are of the peak's first two seconds or the one before. To look them up while live readings are shed
 [kept a real overload going](resends-never-settled.md), so that is a published limit.
 
+On uplinks of 1 Mbit/s, bursts of resends filled the uplink after the peak, and everything was then shed for a moment. Resends are now shed from a quarter of that wait.
+In single runs of `review/aimed.py overload` on a busy machine, the city was not whole within 15 s in two of four before that, and in none of three after. Two of those three still shed a few live readings
+up to about 20 s after the peak, which is not traced. In one, too little was shed at the start of the peak for the check of `observed` to have a case.
+
 **Cost.** Memory for those seconds. The resends that an overload leaves are settled more slowly, so more of them may reach the horizon. Two runs just before the first change left 0 and 151,809 `unknown` or `expired`.
 A flooded station saves nothing of its own senders' for a round. Resends can make a station that is held up for over a second seem flooded, as the reviews' tables show.
 In a flood, a reading that is shed twice counts twice, so `observed` may be lower than the truth, and senders that resend in haste have more shed than need be.
