@@ -17,6 +17,7 @@ The city had three stations, and its store was a folder. The five questions had 
 | A corrected file, a second fleet with `--add`, and `--covers` | exact |
 | Sums of those days, before and after a further import | exact |
 | 39,532 live readings, up to 100 s late. A grace was added, both mergers and a station were killed, and everything was stopped for 40 s. | All 67 bins were exact, in all three ways. |
+| 5,859 live readings, with a simulated bucket that hung for 80 s, at a retention of 30 s. A merger and a station were killed meanwhile. | exact |
 | A mask, and its undoing | `incomplete`, and then exact |
 | The floor on `min_count`: questions, queries, collections, changes, history, a deleted query's history, and cells | It held in each. |
 | A job of 17 s, with Ctrl-C, and with its gateway killed | The work stopped; the other gateway gave the same answer. |
@@ -52,4 +53,4 @@ The first version of that put the rows of several queries out of order, and `com
 
 ## Not tried
 
-A bucket, the archive's expiry in real time, and sums of recorded bins, which need a day that has ended.
+A real bucket, the archive's expiry in real time, and sums of recorded bins, which need a day that has ended.
