@@ -87,7 +87,6 @@ None of the undeclared ones hid a wrong count or status. Several had kept their 
 
 - Nothing fuzzes the reader of old snapshots, and the log's fuzzer no longer gives its records valid checksums.
 - Nothing guards the fields of messages within one version of the protocol. That matters once 0.8.0 is released.
-- A drain no longer waits where two frames from before an upgrade contradict each other.
 - No test has an emptied member catch up over a narrow link. Only the station that serves it is tried.
 - Loans take seconds to begin and end, where a transfer took 600 ms.
 - A station may get five seats at first, where each had three.

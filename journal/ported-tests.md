@@ -322,11 +322,7 @@ Tests on real processes are not listed.
 | **platform/trust/trust** | |
 | ASignatureNamesItsSignerAndOutlastsItsCertificate | gone: nothing is signed |
 | **station/archive/formers** | |
-| AFormerMemberCannotSpeakOfSlotsThatWereTransferred | `AFrameThatDoesNotFitTheRecordedChainIsTakenFromNobody` |
-| AStationIsStillNeededIfTheMembersHaveRefusedItsReadings | gone: a second has one frame; `ADrainedStationIsNeededUntilOthersHaveItsFramesAndItsResendsHaveExpired` |
 | ADrainDoesNotWaitForTheFramesOfALogThatWentOnBeyondACut | gone: voiding |
-| **station/archive/lastcopies** | |
-| AStationIsStillNeededIfTheMembersHaveRefusedItsSlotsThatWereTakenBack | gone: a second has one frame; `ADrainedStationIsNeededUntilOthersHaveItsFramesAndItsResendsHaveExpired` |
 | **station/archive/repair** | |
 | FramesAreCopiedFromASubstituteThatLeftBeforeRowsNamedFormerMembers | limit: such frames expire one retention after an upgrade from 0.3.0 |
 | **station/faults** | |

@@ -17,6 +17,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/history/store"
+	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
 )
@@ -32,7 +33,7 @@ func summedFixture(t *testing.T) *fixture {
 	var bins []Bin
 	for at := february.AddDate(0, 0, -1); at.Before(march.AddDate(0, 0, 2)); at = at.Add(binS * time.Second) {
 		for i, q := range f.queries {
-			b := f.bin(q, at, 0, []uint16{0, uint16(random.IntN(100)), uint16(random.IntN(400))}[random.IntN(4):])
+			b := f.bin(q, at, 0, []uint16{0, uint16(random.IntN(long.Choose(100, 3000))), uint16(random.IntN(long.Choose(400, 16381)))}[random.IntN(4):])
 			switch random.IntN(12) {
 			case 0:
 				b.ImportedMS = 5
