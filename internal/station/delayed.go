@@ -1,6 +1,7 @@
 package station
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -37,9 +38,14 @@ type finalSecond struct {
 	usedAt time.Duration
 }
 
+// openSecond returns the oldest second whose first grace is not about to end, by the clock.
+func (s *Station) openSecond(now node.Now) reading.Second {
+	return s.view.City.Schedule.Open(s.schedule.Clock(now) + onTime.Milliseconds())
+}
+
 // arrivalWriter returns nil unless the station writes the group's oldest open second.
 func (g *group) arrivalWriter(now node.Now) *writer {
-	open := g.station.view.City.Schedule.Open(g.station.schedule.Clock(now) + onTime.Milliseconds())
+	open := g.station.openSecond(now)
 	for _, seat := range g.seats {
 		w := seat.writer
 		if w == nil || seat.End() != 0 && w.closed+1 >= seat.End() {
@@ -77,7 +83,7 @@ func (g *group) answerDelayed(now node.Now, from acks.Origin, b packed.Batch) bo
 	case arrival > lastDue(at, second.graces):
 		return g.lookUpFinal(now, from, b) || g.refuseIfLacking(from, at, lastDue(at, second.graces))
 	}
-	if !w.hasRoomForDelayed() || arrival > w.seat.Mark() {
+	if !w.hasRoomForDelayed() || arrival > w.seat.Mark() || !w.keepsOrder(now, arrival) {
 		return false
 	}
 	accepted, reply := g.screen(b, arrival, from.Lent)
@@ -88,6 +94,25 @@ func (g *group) answerDelayed(now node.Now, from acks.Origin, b packed.Batch) bo
 		w.enqueue(now, queued{from: from, reply: reply}, accepted)
 	}
 	return true
+}
+
+// keepsOrder reports whether a reading that is logged in a second of arrival comes after all that have been acknowledged, and before
+// all that are sent once it has been. Of two copies, the one in the earlier second stands.
+//
+// So a writer waits until the epochs before its own have sealed their last seconds. One that is fenced may never say so. There the clocks
+// divide the time: its writer takes nothing once they are past its mark, and the next takes nothing before.
+func (w *writer) keepsOrder(now node.Now, arrival reading.Second) bool {
+	s, first := w.station, w.seat.First()
+	open := s.openSecond(now)
+	mayTakeMore := func(e epoch.Epoch) bool {
+		if e.Number >= w.seat.id.Number || e.Closed {
+			return false
+		} else if e.Fenced {
+			return open < first
+		}
+		return s.anchor(&e, ownership.Forever).Second+1 < cmp.Or(e.End, first)
+	}
+	return arrival >= w.leastArrival && open <= w.seat.Mark() && !slices.ContainsFunc(w.group.row().Epochs, mayTakeMore)
 }
 
 // refuseIfLacking says unknown, and reports true, if the past lacks one of some seconds and is not about to get it. One that is

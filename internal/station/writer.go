@@ -46,6 +46,8 @@ type writer struct {
 	closed   reading.Second                    // no reading is added up to here
 	finished reading.Second                    // the frames up to here are final, and have been delivered
 
+	leastArrival reading.Second // the newest second in which an earlier writer has logged delayed readings
+
 	queue         []byte   // the batches for the next commit, end to end
 	queued        []queued // one for each
 	queueUse      highwater.Mark
@@ -125,7 +127,9 @@ func (w *writer) takeUpLog() {
 			w.open[at] = nil
 			continue
 		}
-		w.open[at] = second
+		if w.open[at] = second; second.HasDelayed() {
+			w.leastArrival = at
+		}
 	}
 }
 

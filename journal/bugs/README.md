@@ -100,6 +100,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [Restarted originals denied their own fork while the third member was down](restarted-originals-denied-their-fork.md)
 - [Searching for a route in a large network found only its longer stretches](search-found-part-of-a-route.md)
 - [`observed` was 1 for seconds whose readings were mostly shed](shed-readings-left-out-of-observed.md)
+- [A later copy replaced a delayed reading](a-later-copy-replaced-a-delayed-reading.md)
 - [Counts of refused and shed readings went to a former writer](counts-went-to-a-former-writer.md)
 - [While any readings were shed, `observed` took every fall in traffic for a loss, without end](shedding-kept-the-busiest-second-as-usual.md)
 - [Slow clocks after a power cut hid the outage](slow-clocks-hid-an-outage.md)

@@ -130,6 +130,7 @@ func (s *Second) add(batches []byte, check bool) error {
 		if err != nil || check && !s.couldAccept(b) {
 			return errors.New("it has readings that the group could not have accepted")
 		}
+		s.hasDelayed = s.hasDelayed || b.Delayed()
 		if batches = rest; !b.Delayed() {
 			s.readings.Add(b, nil)
 			s.frame = nil

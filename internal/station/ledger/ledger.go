@@ -86,7 +86,12 @@ type Second struct {
 
 	frame  []byte     // until the next change
 	digest epoch.Hash // of that
+
+	hasDelayed bool
 }
+
+// HasDelayed reports whether readings of earlier seconds have arrived in this one.
+func (s *Second) HasDelayed() bool { return s.hasDelayed }
 
 // Open returns a second that has no entries.
 func (g *Group) Open(at reading.Second) *Second { return &Second{At: at, group: g} }

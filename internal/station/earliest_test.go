@@ -1,0 +1,75 @@
+package station
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/gridline/gridline/internal/lab/long"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// sendCopiesAfterAcks sends group 0 delayed readings, each with a speed of its own. Soon after one is saved, every station is sent
+// a copy with another speed. It returns the speeds that were saved first, by second.
+func (c *cluster) sendCopiesAfterAcks() map[reading.Second][]reading.Speed {
+	saved, speed := map[reading.Second][]reading.Speed{}, reading.Speed(0)
+	c.Every(40*ms, func() {
+		if c.stopped {
+			return
+		}
+		r, n := c.newVehicle(0, c.Millis()-4000), c.nodes[c.Random.IntN(citySize)]
+		speed++
+		r.Speed = speed
+		n.Do(func(now node.Now) {
+			n.Offer(now, []reading.Reading{r}, func(statuses []reading.Status) {
+				if statuses[0] == reading.SavedLater(0) {
+					saved[r.Second()], r.Speed = append(saved[r.Second()], r.Speed), 0
+					for _, n := range c.nodes {
+						c.After(c.Between(0, 300*ms), func() { n.offer(r) })
+					}
+				}
+			})
+		})
+	})
+	return saved
+}
+
+func TestACopyThatIsSentAfterTheAckNeverReplacesADelayedReading(t *testing.T) {
+	for name, fault := range map[string]func(*cluster){
+		"a hand-over from a writer that lags": func(c *cluster) {
+			old := c.nodes[0]
+			c.drive(c.nodes[3:]...) // So some routers move on to the next writer, and others stay.
+			c.ask(control.Request{Drain: &old.Name})
+			c.Run(c.Between(2*sec, 3*sec))
+			old.Do(func(now node.Now) { old.findGroup(0).newestWriter().firstSealAt = now.Mono + 4*sec })
+		},
+		"a switch before the backup has taken a seal": func(c *cluster) {
+			c.Run(2 * sec)
+			c.runTo(c.Between(900*ms, sec-ms))
+			c.nodes[0].Do(func(node.Now) { c.nodes[0].findGroup(0).newestWriter().closed++ }) // as with a clock that is a little fast
+			c.Run(150 * ms)
+			c.nodes[0].kill()
+		},
+	} {
+		for seed := range long.Choose[uint64](3, 20) {
+			t.Run(fmt.Sprint(name, " ", seed), func(t *testing.T) {
+				t.Parallel()
+				c := newCluster(t, seed, func(f *city.File) { f.LaterGracesMS, f.CommitMS = []int{10_500}, 50 })
+				c.Run(5 * sec)
+				saved := c.sendCopiesAfterAcks()
+				fault(c)
+				c.Run(5 * sec)
+				c.stop()
+				for at, speeds := range saved {
+					got, _ := c.members(0)[0].laterSpeeds(at, 10)
+					if slices.ContainsFunc(speeds, func(s reading.Speed) bool { return !slices.Contains(got, s) }) {
+						t.Errorf("in second %d, %v were saved first, and the frame has %v", at-c.first, speeds, got)
+					}
+				}
+			})
+		}
+	}
+}
