@@ -121,7 +121,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [Faults on real processes](faults.md) | Disks, networks and clocks are broken underneath the program that ships. |
 | [Quick tests](quick-tests.md) | One switch for the long tests, and ports that no outgoing connection can take. |
 | [An independent review](independent-review.md) | A second checker, which shares nothing with the program, and what it found. |
-| [An independent check](independent-check.md) | Real processes were held to the promises of 0.8.0, with Raft and with pairs. Every run, and what broke. |
+| [An independent check](independent-check.md) | Real processes were held to the promises of 0.8.0, with cut-offs and the archive. Every run, and what broke. |
 | [An independent reading](code-reading.md) | Bugs that random faults seldom reach. The size of the code, and its mechanisms. |
 | [A review of the later graces](graces-review.md) | Large cities never heard of an added grace, a leap of the clocks lost saved readings, and ids stayed on drained stations. All three are mended. |
 | [Did any check get weaker?](checks-reviewed.md) | Not those of Raft, but pairs were held to fewer than they could pass. |

@@ -1,11 +1,76 @@
 # An independent check of 0.8.0
 
+Authors' tests share their authors' assumptions. So reviewers who wrote none of the code listed the promises, and held real processes to them:
+first [while there were two cores](#the-earlier-check-with-both-cores), and again once the pair was the only one, and later graces and the archive were built.
+
+**In the second check, no saved reading was lost or doubled inside the fault model. One kind of wrong answer was found:** of two copies of a late reading that differ, the later could stand.
+
+## What the second check found
+
+| | how it showed | what was done |
+|---|---|---|
+| **Around a hand-over, the later of two differing copies could stand.** The new epoch took late readings while the old one was stalled. The old one then resumed, and logged later copies in earlier seconds of arrival. | Seed 9118: 9 of 407,305 readings had their second copy's class, so 15 answers for a class were one off. A fault aimed at it, `lagging_hand_overs`, then gave 127 and 80 readings. | A writer takes late readings only once the epochs before its own can take no more. |
+| An added grace did not hold from the time that the reply stated, if a fault held up a group's hand-over. | Six runs. For up to 15 s, readings were `late` and `expired` as if it had not been added. No count was wrong. | It is a [published limit](../docs/graces.md#limits). The check now counts such readings, and does not fail for them. |
+| `expired` came up to half a second before the documented horizon. | Every run, until it was mended. | Mended. |
+| In a city of four stations, an emptied one was not healthy within 90 s of a fault. | Seeds 9113 and 9115, with a surge on uplinks of 2 Mbit/s. | The surge overloaded the uplinks, which left little for the copy. In a repeat it ended within 22 s of the surge. Seed 9113 held at 16 Mbit/s. |
+
+## With one grace
+
+The checker of the earlier check ran again, failing also on the documents' exceptions. It was changed only for founding, and for the promises that were given up.
+Three runs shared six cores, so the steady load was 30% of its own: 16,000 to 24,000 readings a second. Its surges and floods were whole.
+
+| seed | commit | saved | answers counted again | seconds in which the machine was stalled or full | broken |
+|---|---|---|---|---|---|
+| 73200 | 8be8cf30 | 8.4 M | 14,676 | 11 | none |
+| 73201 | 8be8cf30 | 9.4 M | 13,959 | 4 | none |
+| 73202 | 8be8cf30 | 15.2 M | 16,985 | 20 | none |
+| 73203 | 8be8cf30 | 11.9 M | 15,739 | 15 | none |
+| 73204 | 8be8cf30 | 14.4 M | 19,417 | 18 | none |
+| 73205 | 8be8cf30 | 21.1 M | 22,987 | 12 | none |
+| 73206 | 8be8cf30 | 10.6 M | 15,018 | 49 | none |
+| 73207 | 8be8cf30 | 11.1 M | 20,143 | 49 | none |
+| 73208 | 215456f0 | 2.3 M | 10,985 | 67 | none |
+
+The last ran the five faults that the others had no time for. In it, one second in which too few readings were saved was excused, since the machine was stalled or full. That `observed` is 1 was judged in only about five calm seconds a run.
+
+A city of 36 stations, at 215456f0, lost power in a district for two minutes. No promise was broken, and every new query was accepted.
+
+| dark | what followed |
+|---|---|
+| a third | From 20 s on, every reading was saved. |
+| a half | So were those of the 33 groups that had a survivor. |
+| one of three zones | Every window of the whole city was complete and on time. |
+
+## With later graces and the archive
+
+[review/cutoffs](../review/README.md#later-graces-and-the-archive) is new. It sends 1,000 new readings a second, or 5,000 in a surge, of which about half are late. Every kill also drops what was not synced.
+
+An acknowledgement gives only an upper bound on a reading's grace, and an `unknown` reading may or may not count. Allowing for both would give each count a range, in which a double could hide.
+So the archive's files are held against the acknowledgements, and then say when each reading was due. Every answer must be exact for that. The check caught each of 25 spoilings of a record.
+
+| seeds | commit | faults | broken |
+|---|---|---|---|
+| 9101 | 8be8cf30 | switches, an added grace, members emptied in turn | `expired` |
+| 9102 to 9105 | d501f769 | closes, power cuts, old and damaged disks, a copied machine, clocks, a drain, no mergers, no store, loans | that; the added grace |
+| 9111 to 9113 | 4d710ca0 | emptied and drained stations while the store was away beyond the retention; a grace of 90 s | those; slow repair |
+| 9114 to 9118 | 4d710ca0 | drawn from all of those | those; the later copy |
+| 9121 to 9126 | 215456f0 | two or three lost disks, a stop of over two minutes, clocks, stale members during loans | none |
+| 9131, 9132 | 215456f0 | `lagging_hand_overs` | the later copy |
+
+These 23 runs saved 8.5 million readings, and counted 334,000 answers again. After several lost disks, windows may stay `incomplete`, so those two runs check only that no answer is wrong.
+No grace was over 90 s, and no city had over seven stations.
+
+A wrong guess: the faults were aimed at what a group keeps for its later frames, and that held throughout. The wrong answer came from a full uplink that happened to stall a hand-over.
+It showed only because the repeats differed from their originals.
+
+## The earlier check, with both cores
+
 The coordinators, the founding and `observed` changed under both kinds of replication, and pairs are new. Their authors' tests pass, but share their authors' assumptions.
 So a reviewer who wrote none of it listed what the documents promise, and held real processes to that list.
 
 **No run had a wrong count, a wrong bound, a changed final status, a lost query or a crash.** Pairs broke promises about statuses and time, and two of those faults are mended.
 
-## The method
+### The method
 
 A checker that is not in this repository gives each node a network namespace, sends 54,000 to 80,000 readings a second with repeats and resends, and keeps about 75 queries
 that come and go. It records what clients send and get back, counts every answer again with its own geometry, and in the end asks emptied mergers for every second.
@@ -21,7 +86,7 @@ It was written for an earlier version, and changed only where a promise was chan
 The check that `observed` hides no outage needed no change. New are checks of `cutoff_ms`, `refused` and `silent_stations`, and faults *aimed* at the new code:
 members that freeze in turn, single links within a group, reboots that only the hardware's id can prove, copied machines, wrong clocks, and a bare majority of coordinators of which one goes back.
 
-## Every run
+### Every run
 
 Commits are those of the main branch as it moved. The machine was shared, so a missed time is excused in a second in which it stalled or its cores were full: the column "busy", of 220 to 350 s.
 Only one was, in seed 8017.
@@ -67,7 +132,7 @@ A city of 36 stations with pairs, at 28,800 readings a second, broke nothing:
 
 Of 24 groups in three zones, none had two members in one zone (f1de366c).
 
-## What it found
+### What it found
 
 1. **After a close, pairs said `late` before the grace had ended,** for the empty seconds up to the next epoch. The status was true, but tells the sender to send sooner. Mended.
 2. **A coordinator that was merely cut off fenced four healthy epochs of six.** It took its own deafness for their stall, and each lost about 3 s of readings when the cut healed.
@@ -82,7 +147,7 @@ Of 24 groups in three zones, none had two members in one zone (f1de366c).
 
 One more promise is a little weaker with pairs: a stalled disk may delay answers by 100 ms once, where it was to delay none.
 
-## Earlier bugs
+### Earlier bugs
 
 Of 142 reproductions of earlier bugs, run with Raft at 417e632f, 126 held as they were, and six more once they were made to compile.
 
@@ -96,7 +161,7 @@ Of 142 reproductions of earlier bugs, run with Raft at 417e632f, 126 held as the
 Of 19 other probes, of recovery and of hostile queries (d710e0ce), 14 held. Four ask for what was given up: two coordinators that lead after a restart, or a station that starts without one.
 One reads `shed_groups`, which is gone. Five more, which need `resume-coordinators` or the witnesses, were not run.
 
-## Not judged
+### Not judged
 
 - Power cuts drop no unsynced data here, and links have no delay. `gridline-lab faults` does those.
 - A surge's effect on other queries' times was judged only in seed 8021. That one killed node delays no answer was judged in few runs, and that `observed` is 1 in about ten calm seconds a run.

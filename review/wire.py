@@ -14,6 +14,7 @@ from urllib.parse import urlsplit
 
 BROKEN = (OSError, http.client.HTTPException)
 VERDICTS = ["saved", "late", "early", "invalid", "unknown", "expired", "shed"]
+FIRST_LATER_CODE = 16
 CLASSES = ["other", "car", "truck", "bus", "tram", "motorcycle", "bicycle"]
 HEADINGS = [None, 0, 359, 44, 45, 46, 314, 315, 180, 90, 271]
 
@@ -83,20 +84,22 @@ class Cluster:
             time.sleep(0.4)
         return reply, attempt
 
-    def post_readings(self, station, readings, timeout):
-        """Sends readings as JSON, and returns a verdict for each."""
+    def post_readings(self, station, readings, timeout, graces=False):
+        """Sends readings as JSON, and returns a verdict for each. With `graces`, that of a delayed one is its grace."""
         reply = self.call("POST", station + "/v1/readings", {"readings": [as_json(r) for r in readings]}, timeout=timeout)
         if reply.status in (0, 503):
             return ["unknown"] * len(readings)
         if reply.status != 200 or reply.body["saved"] + len(reply.body["others"]) != len(readings):
             return [f"malformed reply {reply.status}"] * len(readings)
         others = {other["index"]: other["status"] for other in reply.body["others"]}
+        if graces:
+            others |= {delayed["index"]: delayed["grace_ms"] for delayed in reply.body.get("delayed", ())}
         return [others.get(index, "saved") for index in range(len(readings))]
 
-    def stream_readings(self, station, readings, timeout):
-        """Sends readings as one binary batch, and returns a verdict for each."""
+    def stream_readings(self, station, readings, timeout, graces=False):
+        """The same, as one binary batch."""
         parts = urlsplit(station)
-        version = 1 if all(attributes(reading) == (None, "other") for reading in readings) else 2
+        version = 3 if graces else 1 if all(attributes(reading) == (None, "other") for reading in readings) else 2
         greeting = (f"GET /v1/readings/stream HTTP/1.1\r\nHost: {parts.netloc}\r\nConnection: Upgrade\r\n"
                     f"Upgrade: gridline-readings/{version}\r\nAuthorization: Bearer {self.token}\r\n\r\n")
         batch = struct.pack("<II", 7, len(readings)) + b"".join(as_bytes(reading, version) for reading in readings)
@@ -105,14 +108,14 @@ class Cluster:
                 link.sendall(greeting.encode())
                 if b" 101 " not in incoming.readline():
                     return ["unknown"] * len(readings)
-                while incoming.readline().strip():
-                    pass
+                listed = http.client.parse_headers(incoming).get("Gridline-Graces-Ms", "")
+                names = dict(enumerate(VERDICTS)) | dict(enumerate(map(int, listed.split(",")[1:]), FIRST_LATER_CODE))
                 link.sendall(batch)
                 _, runs = struct.unpack("<II", incoming.read(8))
                 verdicts = ["saved"] * len(readings)
                 for _ in range(runs):
                     first, count, code = struct.unpack("<HHB", incoming.read(5))
-                    verdicts[first:first + count] = [VERDICTS[code]] * count
+                    verdicts[first:first + count] = [names.get(code, "unknown") if graces else VERDICTS[code]] * count
                 return verdicts
         except (OSError, struct.error):
             return ["unknown"] * len(readings)
@@ -131,7 +134,7 @@ def attributes(reading):
 def as_bytes(reading, version):
     heading, kind = attributes(reading)
     more = struct.pack("<HB", 65535 if heading is None else heading, CLASSES.index(kind))
-    return struct.pack("<QqiiH", *reading) + (more if version == 2 else b"")
+    return struct.pack("<QqiiH", *reading) + (more if version > 1 else b"")
 
 
 def as_json(reading):
