@@ -50,7 +50,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [Replication](replication.md) | Every start is suspect, so a member is mute until it has heard both fellows. |
 | [The pair](the-pair.md) | Only a running process votes, in an epoch that the coordinators commit. A writer and a backup save each reading, and a spare takes over. |
 | [Epochs at the coordinator](epochs.md) | Each group is handed over, fenced and reopened on its own stations' reports. Seats change slowly, and the members of epochs quickly. |
-| [Pairs against Raft](pairs-against-raft.md) | At full size they keep the p99 on about three quarters of the cores. On a starved host they may lose more. |
+| [Pairs against Raft](pairs-against-raft.md) | At full size they keep the p99 on about three quarters of the cores. Most of that gain is from deleting the witnesses. |
 | [Deleting the Raft core](one-core.md) | What went, what had to stay, and the line counts. The tag `last-raft` has both cores. |
 | [Upgrading from Raft](upgrading-from-raft.md) | Old logs are closed beside the epochs, on the evidence of all their voters. Old frames stay as they are, in no chain. |
 | [A review of the pair](pair-review.md) | Read against its invariants, and attacked where the model does not reach. Eight faults, none in the modelled protocol. |

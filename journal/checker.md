@@ -87,3 +87,11 @@ and each rare bug has a scenario that aims at it (`internal/lab/sim/directed_tes
 
 With real processes, six blackouts missed the skipped sync in 4 runs of 13, since all three members of a group must have skipped one together.
 A bug that skips every sync would always show, but would ask less of the check. So it skips half of them, and gets 30 blackouts. All stations skip theirs [in the same half of each second](bugs/a-mutants-run-could-end-too-early.md).
+
+## Cut-offs
+
+An acknowledgement's grace is only an upper bound, since a copy that got no reply may have been saved sooner. So a sender's record gives each reading a range of due times, from the grace in which it was first sent.
+Calling every such reading doubtful would leave almost no large area to check exactly: in each second, some readings are sent just before a seal and miss it.
+
+But doubtful readings can only add to a count. So an answer whose count is that of the certain readings holds no others, and is checked in full. That also made the check stricter for cities with one grace.
+In undisturbed runs of `feeds` no answer is then undecided. With `--faults` so many are that the run is void. Resending each reading after its last grace would give its true grace, and is not built.

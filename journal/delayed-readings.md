@@ -103,6 +103,18 @@ Relaying through 20 stations would need a ninth of those messages. It was not bu
 The last was the cause: routers knew only the present loans, so the busy homes got every delayed reading of their lent slots, only to send it on.
 The late frames that are left came from a supplier's own station, which was full though it shed nine tenths of them.
 
+## An hour's grace for eighty minutes
+
+`bench --profile feeds --stations 8 --rate 4000 --queries 48 --churn 0 --window 60 --retention 300 --seconds 4800`, once, at 934c0fb1, which is before the fixes below.
+All 19.1 million readings were saved, and every window was complete, also of the queries that wait an hour. None of 3,448 answers was wrong. The p99 was 554 ms, and 56 ms after a later cut-off.
+
+| minute | 0 | 15 | 30 | 45 | 60 | 65 | 70 | 75 | 78 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| private memory of all nodes, MB | 200 | 409 | 566 | 716 | 864 | 934 | 967 | 980 | 984 |
+
+So memory was level only in the last ten minutes. The stations had 143 MB at most, and the two mergers 741. By the code that is their cache of frames, which fills until the retention or `--history-mb` ends it,
+and the retention counts from the last grace. No heap profile was taken.
+
 ## What the simulation found
 
 [Its runs](../internal/lab/sim/later_test.go) have late senders, repeats in other graces and added graces, through every kind of fault. Each reading is asked about after its last grace, so that answers can be checked exactly.

@@ -27,7 +27,22 @@ It is an eighth. This is `city` for 30 s, with Raft at 5dd6f33f and pairs at a98
 
 The two tables are from different days, and cannot be compared with each other.
 
+## Against 0.7.0, after the switch
+
+| | commit | p99 ms, 0.7.0 | pairs | cores, 0.7.0 | pairs |
+|---|---|---|---|---|---|
+| `city`, 20 s | bb5c082d | 625, 587, 560 | 587, 585, 595 | 7.8, 7.1, 7.0 | 4.9, 4.8, 4.7 |
+| `cellular`, 20 s | bb5c082d | 707, 653, 624 | 646, 686, 632 | 9.2, 8.5, 8.1 | 6.4, 6.4, 6.2 |
+| `crash`, 40 s | 073b1fe5 | 2,880, 2,050, 674 | 704, 640, 571 | 13.8, 11.2, 9.9 | 6.3, 6.9, 6.0 |
+| `resends`, 40 s | 073b1fe5 | 946, 683, 1,120 | 673, 912, 712 | 13.3, 9.6, 12.1 | 7.5, 8.5, 10.0 |
+
+The 5,000 queries were all being answered after 1.7 to 2.0 s, against 10.7 to 12.0 s.
+
+**The last two rows are not a fair comparison.** The host was disturbed: in each of 0.7.0's turns the cores waited 415 to 1,226 s for it in all, and in each of the pair's 171 to 188 s.
+0.7.0's first `crash` is void, with 42% unsaved. The rows do show that the pair passes its own limits even so: the slowest answers in `crash` took 711, 991 and 676 ms,
+with nothing unsaved, and in `resends` every copy got a final status.
+
 ## On a starved host
 
 In some of the first runs the machine's own host took its cores away for long stretches, and not equally in each run. Pairs then left 2% and 28% of `cellular` unsaved.
-The worst of 0.7.0 was 0.4% there, and 14% in `city`. One `crash` run with pairs had an answer of 1.57 s.
+The worst of 0.7.0 was 0.4% there, and 14% in `city`. One `crash` run with pairs had an answer of 1.57 s. [Starved hosts](starved-hosts.md) has what came of that.

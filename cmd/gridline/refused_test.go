@@ -103,6 +103,16 @@ func (s *street) awaitState(id string, states ...string) {
 	s.Await(fmt.Sprint("rule ", id, " is in ", states), func() bool { return slices.Contains(states, must(s.Gateways.Alert(s.t.Context(), id)).State) })
 }
 
+// logAnswers shows the windows from which a rule's state followed.
+func (s *street) logAnswers(id string, afterMS, throughMS int64) {
+	answers := must(s.Gateways.Watch(s.t.Context(), client.WatchOptions{Queries: []string{id}, AfterMS: afterMS}))
+	defer answers.Close()
+	for a := (api.Answer{}); a.EndMS < throughMS; {
+		a = must(answers.Next())
+		s.t.Logf("%d: %s, count %d, observed %v, refused %d", a.EndMS, a.Status, a.Count, a.Observed, a.Refused)
+	}
+}
+
 func (s *street) history(id string, fromMS, toMS int64) (a api.Answer) {
 	s.t.Helper()
 	s.Await("the history of "+id, func() bool {
@@ -164,6 +174,7 @@ func TestGridlockIsTheWorstJamEvenByDistance(t *testing.T) {
 	}
 	if alert := must(s.Gateways.Alert(t.Context(), "street")); alert.State != api.Firing || alert.SinceMS != since {
 		t.Errorf("it fired from %d, and is now %+v", since, alert)
+		s.logAnswers("street", since, jamMS+5000)
 	}
 	time.Sleep(time.Until(time.UnixMilli(jamMS + 15_000))) // The command leaves out the last ten seconds.
 	period := func(fromMS int64) string {
