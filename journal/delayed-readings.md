@@ -115,6 +115,8 @@ All 19.1 million readings were saved, and every window was complete, also of the
 So memory was level only in the last ten minutes. The stations had 143 MB at most, and the two mergers 741. By the code that is their cache of frames, which fills until the retention or `--history-mb` ends it,
 and the retention counts from the last grace. No heap profile was taken.
 
+A second run, of 90 minutes at 19a426c8, also saved everything and had no wrong answer. Its memory did not level: 997 MB at minute 73, and 1,032 at minute 87. So level memory is not shown.
+
 ## What the simulation found
 
 [Its runs](../internal/lab/sim/later_test.go) have late senders, repeats in other graces and added graces, through every kind of fault. Each reading is asked about after its last grace, so that answers can be checked exactly.

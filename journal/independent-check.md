@@ -63,6 +63,14 @@ No grace was over 90 s, and no city had over seven stations.
 A wrong guess: the faults were aimed at what a group keeps for its later frames, and that held throughout. The wrong answer came from a full uplink that happened to stall a hand-over.
 It showed only because the repeats differed from their originals.
 
+## The repeat at 40626d91
+
+Four strict runs on new seeds held, with 42.6 M readings and 69,281 answers. Eight aimed ones had no wrong answer in 137,801, but three failed on time:
+
+- Seeds 9202 and 9203: with later graces on uplinks of 2 Mbit/s, stations were unhealthy for over 90 s. At 16 Mbit/s the first recovered in 14 to 16 s. Repair's quarter of the uplink is the suspect.
+- Seed 9203: 42 of 1,442 answers in calm times were late or incomplete, after five hand-overs at once on a busy machine. It is not traced.
+- Seed 9205: with one grace, `expired` came up to 0.5 s early.
+
 ## The earlier check, with both cores
 
 The coordinators, the founding and `observed` changed under both kinds of replication, and pairs are new. Their authors' tests pass, but share their authors' assumptions.

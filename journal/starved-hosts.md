@@ -57,3 +57,8 @@ A true overload did not get worse, as far as such noisy runs show. With 40 stati
 A station in a surge is not light, and still takes its stops for a shortage. A `stadium` of 24 stations, stopped for about 100 ms after 300, left 0 to 48% unsaved in ten runs of the pair, and 0.2, 7 and 20% in three of 0.7.0.
 
 An answer of 1.57 s in `crash`, on the same kind of host, was not traced. With 30 stations the slowest answers took 659, 946 and 978 ms when undisturbed. With stops of about 60 ms each second they took 1,950 and 1,100 ms, and with 0.7.0 2,570 and 1,110. In the second of those the pair shed 30% and 0.7.0 2%; other work kept the cores full, which counts as a shortage in a surge.
+
+## Overload at full size
+
+`bench --profile overload --seconds 45` was run three times at 40626d91, alternating with 0.7.0. The host was disturbed, and our limit of 140 s a run was too short: five of the six gave no report, so there is no comparison.
+The sixth, with pairs on a quiet host, had no wrong answer, but is void. Of its windows 95% were complete before the peak, 6% during it, and 2% after it, when 1.47 M of 2 M readings a second were saved. That is not traced.
