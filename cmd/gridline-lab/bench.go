@@ -31,7 +31,7 @@ type benchCommand struct {
 
 // cityFlags choose a made-up city.
 type cityFlags struct {
-	Profile       string     `default:"town" enum:"town,city,stadium,crash,cellular,field,feeds,swift,overload,resends,tight,streets,backhaul,region" help:"The load: town, city, stadium, crash, cellular, field, feeds, swift, overload, resends, tight, streets, backhaul or region."`
+	Profile       string     `default:"town" enum:"town,city,stadium,crash,cellular,field,feeds,swift,overload,resends,tight,streets,country,backhaul,region" help:"The load: town, city, stadium, crash, cellular, field, feeds, swift, overload, resends, tight, streets, country, backhaul or region."`
 	Stations      int        `help:"Number of stations, in place of the profile's. Each has about 50 cells."`
 	Seed          uint64     `help:"Seed of the city, the traffic and the queries. By default a new one."`
 	CommitMS      int        `help:"Time between a station's commits."`
@@ -65,13 +65,16 @@ func (f *cityFlags) city() (*city.City, error) {
 // loadFlags change a profile's load.
 type loadFlags struct {
 	Rate           int        `group:"Changing the load" help:"Readings a second. By default 5,000 for each station."`
-	Queries        int        `group:"Changing the load" help:"Number of standing queries."`
+	Queries        int        `group:"Changing the load" help:"Number of standing queries. With country, of roads; a fiftieth as many more refresh every second."`
 	Streets        int        `group:"Changing the load" help:"Number of further queries about stretches of street."`
 	Seconds        int        `group:"Changing the load" help:"Length of the run. By default 120, 90 with overload and 60 with resends."`
 	PeakRate       int        `group:"Changing the load" help:"Readings a second in the middle third of the run. With overload the default is 6,000,000."`
 	Churn          int        `group:"Changing the load" default:"2" help:"Queries that are added, and deleted, each second."`
 	AreaCells      float64    `group:"Changing the load" help:"Give every query an area of this many cells."`
 	Window         flags.Span `group:"Changing the load" placeholder:"SPAN" help:"Give every query this window."`
+	Refresh        flags.Span `group:"Changing the load" placeholder:"SPAN" help:"Give every query this refresh. With country, only the roads."`
+	RegisterAt     int        `group:"Changing the load" placeholder:"SECOND" help:"With country: register the roads so far into the run, and not before it."`
+	ReplaceAt      int        `group:"Changing the load" placeholder:"SECOND" help:"With country: replace 3% of the roads so far into the run."`
 	Epsilon        *float64   `group:"Changing the load" help:"Give every query this bound."`
 	NoHistory      bool       `group:"Changing the load" help:"Register every query without history."`
 	Checks         *int       `group:"Changing the load" help:"About how many answers to check exactly; 0 for all. By default all in a town, and otherwise 4,000."`
@@ -88,7 +91,10 @@ func (f *loadFlags) profile(name string, stations int, seed uint64) (bench.Profi
 	p.Rate = cmp.Or(f.Rate, p.Rate/p.Stations*stations)
 	p.Seed = seed
 	p.Stations = stations
-	p.Queries = cmp.Or(f.Queries, p.Queries)
+	if p.Queries = cmp.Or(f.Queries, p.Queries); p.Country && f.Queries > 0 {
+		p.Streets, p.Queries = f.Queries, max(1, f.Queries/bench.RoadsPerPromptQuery)
+	}
+	p.RegisterAt, p.ReplaceAt = f.RegisterAt, f.ReplaceAt
 	p.Streets = cmp.Or(f.Streets, p.Streets)
 	p.Seconds = cmp.Or(f.Seconds, p.Seconds)
 	p.PeakRate = cmp.Or(f.PeakRate, p.PeakRate)
@@ -97,7 +103,7 @@ func (f *loadFlags) profile(name string, stations int, seed uint64) (bench.Profi
 	p.Surge = p.Surge || f.Surge
 	p.NoHistory = f.NoHistory
 	p.NoRetryBudget = p.NoRetryBudget || f.NoRetryBudget
-	p.Mix = traffic.Mix{Cells: f.AreaCells, Window: int(f.Window), Epsilon: f.Epsilon}
+	p.Mix = traffic.Mix{Cells: f.AreaCells, Window: int(f.Window), Refresh: int(f.Refresh), Epsilon: f.Epsilon}
 	if f.Checks != nil {
 		p.Checks = *f.Checks
 	}
@@ -231,7 +237,7 @@ func (c *benchCityFileCommand) Run() error {
 }
 
 type benchPartCommand struct {
-	Profile string `default:"city" enum:"town,city,stadium,crash,cellular,field,overload,tight,streets,region" help:"The load. With crash, the faults are yours to inject."`
+	Profile string `default:"city" enum:"town,city,stadium,crash,cellular,field,overload,tight,streets,country,region" help:"The load. With crash, the faults are yours to inject."`
 	Seed    uint64 `required:"" help:"Seed of the traffic and the queries, the same for all parts and new for each run."`
 	Part    string `placeholder:"I/N" help:"Send for part I (from 0) of N of the stations, as \"gridline machine\" divides them, and subscribe to that part of the queries. Without it, only watch the nodes in --dir."`
 	Out     string `required:"" type:"path" placeholder:"FILE" help:"Where to write the record."`

@@ -42,6 +42,15 @@ func TestBenchFindsEveryAnswerOfATownRight(t *testing.T) {
 	}
 }
 
+func TestBenchChecksTheRoadsOfACountryWhileSomeAreReplaced(t *testing.T) {
+	t.Parallel()
+	var report bench.Report
+	harness.Launch(t, "bench --json --profile country --refresh 2s --window 1m --replace-at 2 --dir "+t.TempDir()+smallCity+briefLoad).LastLine(t, &report)
+	if checkReport(t, &report); report.RoadLatency.Count < 2*27 || report.RegisterS == 0 || report.ReplaceS == 0 {
+		t.Errorf("roads had %+v, and took %+v", report.RoadLatency, report.Bulk)
+	}
+}
+
 func TestPartsOfARunCombineIntoOneReport(t *testing.T) {
 	long.Waits(t, "the parts begin together at a later time")
 	t.Parallel()

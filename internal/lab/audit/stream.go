@@ -28,6 +28,12 @@ func NewQuery(asked api.Query, ack api.Registered) (*Query, error) {
 	return &Query{ID: ack.ID, Asked: asked, Area: area, FirstEndMS: ack.FirstEndMS, Digest: ack.Digest}, nil
 }
 
+// ForgetShape keeps only the box of the query's area. That is enough to check its stream, but not to Verify its answers.
+func (q *Query) ForgetShape() {
+	q.Area = &Area{min: q.Area.min, max: q.Area.max}
+	q.Asked.Area, q.Asked.Name = api.Geometry{}, ""
+}
+
 // RefreshMS is the time from one window's end to the next.
 func (q *Query) RefreshMS() int64 { return int64(q.Asked.RefreshS) * 1000 }
 

@@ -65,6 +65,8 @@ func addUp(records []*Record) (*Record, error) {
 		}
 		combined.Attack = cmp.Or(combined.Attack, r.Attack)
 		combined.PlanResponse = cmp.Or(combined.PlanResponse, r.PlanResponse)
+		combined.Bulk.merge(r.Bulk)
+		combined.Recoveries = append(combined.Recoveries, r.Recoveries...)
 		combined.Notes = append(combined.Notes, r.Notes...)
 		combined.Void = append(combined.Void, r.Void...)
 		if r.Part.Count == 0 {

@@ -85,6 +85,9 @@ func (p *Runner) Run(ctx context.Context, start reading.Second) (*Record, error)
 		p.queryLoad.listening.Wait()
 		r.Fingerprint = p.model.Fingerprint()
 		p.queryLoad.scores.fill(r)
+		if r.Bulk = p.queryLoad.bulk; p.queryLoad.bulkErr != nil {
+			r.Void = append(r.Void, "the roads were not registered: "+p.queryLoad.bulkErr.Error())
+		}
 	}
 	return r, ctx.Err()
 }

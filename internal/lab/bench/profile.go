@@ -51,6 +51,10 @@ type Profile struct {
 	Tight   bool `json:"tight,omitempty"`   // one cell has a fifth of the traffic, and half of the bounds are tight
 	Streets int  `json:"streets,omitempty"` // further queries, about stretches of street; readings then have headings and classes
 
+	Country    bool `json:"country,omitempty"`       // the streets are roads, which come in bulk and are scored apart: see country.go
+	RegisterAt int  `json:"register_at_s,omitempty"` // the second of the run in which the roads are registered; 0 for before it
+	ReplaceAt  int  `json:"replace_at_s,omitempty"`  // that in which some are replaced; 0 for never
+
 	CentreMbit float64 `json:"centre_mbit,omitempty"` // the width of a link to the centre that all stations share; 0 for no such link
 	Untold     bool    `json:"untold,omitempty"`      // the city file does not state that width
 	HalveAt    int     `json:"halve_at_s,omitempty"`  // the second of the run in which it halves; 0 for never
@@ -103,6 +107,9 @@ func Named(name string) (Profile, error) {
 		p.Tight = true
 	case "streets":
 		p.Streets = 100_000
+	case "country":
+		p.Country = true
+		p.Streets, p.Queries = 1_000_000, 1_000_000/RoadsPerPromptQuery
 	case "backhaul":
 		p.CentreMbit = 40
 	case "region":
@@ -110,7 +117,7 @@ func Named(name string) (Profile, error) {
 		p.Rate = 20_000_000
 		p.Queries = 100_000
 	default:
-		return p, fmt.Errorf("no profile %q: want town, city, stadium, crash, cellular, field, feeds, swift, overload, resends, tight, streets, backhaul or region", name)
+		return p, fmt.Errorf("no profile %q: want town, city, stadium, crash, cellular, field, feeds, swift, overload, resends, tight, streets, country, backhaul or region", name)
 	}
 	return p, nil
 }
@@ -129,6 +136,10 @@ func (p Profile) Validate() error {
 		return errors.New("--churn, --streets, --checks, --area-cells and --window cannot be negative")
 	case p.SupplierOutage < 0 || p.SupplierOutage > 0 && !p.Feeds:
 		return errors.New("--supplier-outage needs --profile feeds, and cannot be negative")
+	case p.Mix.Refresh < 0 || p.RegisterAt < 0 || p.ReplaceAt < 0 || max(p.RegisterAt, p.ReplaceAt) >= p.Seconds:
+		return errors.New("--refresh cannot be negative, and --register-at and --replace-at must be within the run")
+	case p.RegisterAt+p.ReplaceAt > 0 && !p.Country || p.RegisterAt > 0 && p.ReplaceAt > 0:
+		return errors.New("--register-at and --replace-at need --profile country, and exclude each other")
 	case p.Crash && p.Seconds < 20:
 		return errors.New("--seconds: nodes need at least 20 to be killed and come back")
 	}
@@ -193,6 +204,7 @@ func (p Profile) outage() (from, until int) {
 type lifetime struct {
 	number int // in the model's sequence of queries; the stadium's and then the streets' are numbered -1, -2, ...
 	isNew  bool
+	isRoad bool
 	comes  int // for a query that is added during the run
 	goes   int // its last window ends no later; the run's length if it stays to the end
 }
@@ -201,16 +213,20 @@ type lifetime struct {
 // from start to end, and long windows fill.
 func (p Profile) lifetimes() []lifetime {
 	var lifetimes []lifetime
-	for n := range p.StadiumQueries + p.Streets {
-		lifetimes = append(lifetimes, lifetime{number: -1 - n, goes: p.Seconds})
+	if p.Country {
+		lifetimes = p.roadLifetimes()
+	} else {
+		for n := range p.StadiumQueries + p.Streets {
+			lifetimes = append(lifetimes, lifetime{number: -1 - n, goes: p.Seconds})
+		}
 	}
 	pool := min(60*p.Churn, p.Queries/2)
-	firstToGo := p.Queries - pool
+	firstToGo := len(lifetimes) + p.Queries - pool
 	for n := range p.Queries {
 		lifetimes = append(lifetimes, lifetime{number: n, goes: p.Seconds})
 	}
 	for i := 0; pool > 0 && 1+i/p.Churn < p.Seconds; i++ {
-		lifetimes[p.StadiumQueries+p.Streets+firstToGo+i].goes = 1 + i/p.Churn
+		lifetimes[firstToGo+i].goes = 1 + i/p.Churn
 		lifetimes = append(lifetimes, lifetime{number: p.Queries + i, isNew: true, comes: 1 + i/p.Churn, goes: p.Seconds})
 	}
 	return lifetimes
@@ -220,6 +236,11 @@ func (p Profile) lifetimes() []lifetime {
 func (p Profile) query(m *traffic.Model, number int) traffic.Query {
 	var q traffic.Query
 	switch {
+	case p.Country && number < 0:
+		q = m.RoadQuery("avenue", -1-number, p.Mix)
+	case p.Country:
+		q = m.RoadQuery("motorway", number, p.Mix)
+		q.Refresh = 1
 	case number < -p.StadiumQueries:
 		q = m.StreetQuery(-1-p.StadiumQueries-number, p.Mix)
 	case number < 0:

@@ -40,6 +40,8 @@ type queryLoad struct {
 	clients []*client.Client // each starts with another gateway
 	scores  scores
 	queries []*trackedQuery
+	bulk    Bulk
+	bulkErr error // why roads were not added during the run
 
 	listening sync.WaitGroup
 }
@@ -67,7 +69,7 @@ func newQueryLoad(p Profile, part Part, m *traffic.Model, options client.Options
 
 // registerInitial registers the queries that are there from the start, and subscribes to them until ctx ends.
 func (a *queryLoad) registerInitial(ctx context.Context, callsAtOnce int) error {
-	standing := slices.DeleteFunc(slices.Clone(a.queries), func(f *trackedQuery) bool { return f.isNew })
+	standing := slices.DeleteFunc(slices.Clone(a.queries), func(f *trackedQuery) bool { return f.isNew || f.isRoad })
 	asking, failed := errgroup.WithContext(ctx)
 	asking.SetLimit(callsAtOnce)
 	for i, f := range standing {
@@ -83,7 +85,12 @@ func (a *queryLoad) registerInitial(ctx context.Context, callsAtOnce int) error 
 			return err
 		}
 	}
-	return nil
+	began := time.Now()
+	err := a.registerRoads(ctx, a.roadsThat(func(l lifetime) bool { return !l.isNew }))
+	if a.profile.Country {
+		a.bulk.RegisterS = rounded(time.Since(began).Seconds())
+	}
+	return err
 }
 
 func (a *queryLoad) client(i int) *client.Client { return a.clients[i%len(a.clients)] }
@@ -175,8 +182,11 @@ func (a *queryLoad) runChurn(ctx context.Context, start reading.Second) {
 	a.scores.begin(start, a.queries)
 	var churning sync.WaitGroup
 	for i, f := range a.queries {
-		churning.Go(func() { a.runQuery(ctx, a.client(i), f, start) })
+		if !f.isRoad {
+			churning.Go(func() { a.runQuery(ctx, a.client(i), f, start) })
+		}
 	}
+	a.runRoads(ctx, start)
 	churning.Wait()
 }
 
@@ -196,16 +206,25 @@ func (a *queryLoad) runQuery(ctx context.Context, c *client.Client, f *trackedQu
 			return
 		}
 	}
-	select {
-	case <-f.finished:
-	case <-time.After(time.Until(at(a.profile.Seconds).Add(answerTimeout))):
-	case <-ctx.Done():
-		return
-	}
-	f.score.close(f)
+	a.awaitLastWindows(ctx, start, f)
 	// A query leaves only after its last window has come, so that leaving hides no lateness.
 	if f.goes < a.profile.Seconds && load.SleepUntil(ctx, at(f.goes)) {
 		a.remove(ctx, c, f)
+	}
+}
+
+// awaitLastWindows closes each query's score, once its last window has come or has timed out.
+func (a *queryLoad) awaitLastWindows(ctx context.Context, start reading.Second, queries ...*trackedQuery) {
+	waiting, cancel := context.WithDeadline(ctx, time.UnixMilli((start + reading.Second(a.profile.Seconds)).Millis()).Add(answerTimeout))
+	defer cancel()
+	for _, f := range queries {
+		select {
+		case <-f.finished:
+		case <-waiting.Done():
+		}
+		if ctx.Err() == nil {
+			f.score.close(f)
+		}
 	}
 }
 
@@ -223,15 +242,17 @@ func (a *queryLoad) remove(ctx context.Context, c *client.Client, f *trackedQuer
 
 // deleteAll deletes the queries that are left, so that the cluster can be used again.
 func (a *queryLoad) deleteAll(ctx context.Context, callsAtOnce int) {
+	a.removeAll(ctx, slices.DeleteFunc(slices.Clone(a.queries), func(f *trackedQuery) bool { return f.StreamChecker == nil || f.goes != a.profile.Seconds }), callsAtOnce)
+}
+
+func (a *queryLoad) removeAll(ctx context.Context, queries []*trackedQuery, callsAtOnce int) {
 	var removing errgroup.Group
 	removing.SetLimit(callsAtOnce)
-	for i, f := range a.queries {
-		if f.StreamChecker != nil && f.goes == a.profile.Seconds {
-			removing.Go(func() error {
-				a.remove(ctx, a.client(i), f)
-				return nil
-			})
-		}
+	for i, f := range queries {
+		removing.Go(func() error {
+			a.remove(ctx, a.client(i), f)
+			return nil
+		})
 	}
 	removing.Wait()
 }

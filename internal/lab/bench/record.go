@@ -27,6 +27,8 @@ type Record struct {
 
 	Sent         Sent
 	Answers      Answers
+	Bulk         Bulk
+	Recoveries   []Recovery
 	Machine      *Machine      // nil if the part watched no nodes
 	PlanResponse *PlanResponse // nil unless the stations were limited and there was a surge
 	Attack       *AttackResult // nil unless there was one
@@ -52,6 +54,7 @@ func newSent(seconds int) Sent {
 type Answers struct {
 	Latency, Far              latency.Histogram
 	Waiting                   latency.Histogram   // from the cut-off, for the queries that wait for a later grace; they are in no other
+	Roads, FirstOfRoads       latency.Histogram   // for the roads of country, which are in no other
 	BySecond                  []latency.Histogram // of the windows that end with each second of the run
 	First, FirstOfEverySecond latency.Histogram   // until a new query's first complete answer; of all, and of those that refresh each second
 	Incomplete, Gaps          int                 // windows
@@ -62,6 +65,7 @@ type Answers struct {
 
 func newAnswers(seconds int) Answers {
 	h := Answers{Latency: latency.Histogram{}, Far: latency.Histogram{}, Waiting: latency.Histogram{}, First: latency.Histogram{}, FirstOfEverySecond: latency.Histogram{}}
+	h.Roads, h.FirstOfRoads = latency.Histogram{}, latency.Histogram{}
 	for range seconds {
 		h.BySecond = append(h.BySecond, latency.Histogram{})
 	}
@@ -72,6 +76,8 @@ func (h *Answers) merge(other *Answers) {
 	h.Latency.Merge(other.Latency)
 	h.Far.Merge(other.Far)
 	h.Waiting.Merge(other.Waiting)
+	h.Roads.Merge(other.Roads)
+	h.FirstOfRoads.Merge(other.FirstOfRoads)
 	h.First.Merge(other.First)
 	h.FirstOfEverySecond.Merge(other.FirstOfEverySecond)
 	for i := range min(len(h.BySecond), len(other.BySecond)) {

@@ -42,12 +42,16 @@ type Report struct {
 	FarLatency       latency.Summary  `json:"far_latency_ms"`
 	AdaptedLatency   *latency.Summary `json:"adapted_latency_ms,omitempty"` // from adaptSeconds after the link was other than stated
 	WaitingLatency   *latency.Summary `json:"waiting_latency_ms,omitempty"` // from the cut-off, for queries that wait for a later grace
+	RoadLatency      *latency.Summary `json:"road_latency_ms,omitempty"`    // for the roads of country
+	RoadFirstAnswer  *latency.Summary `json:"road_first_answer_ms,omitempty"`
 	Ack              latency.Summary  `json:"ack_ms"`
 	FirstAnswer      latency.Summary  `json:"first_answer_ms"`
 	SavedPerS        float64          `json:"saved_per_s"`
 	UnsavedFraction  float64          `json:"unsaved_fraction"`
 	CompleteFraction float64          `json:"complete_fraction"`
 	Phases           []Phase          `json:"phases,omitempty"`
+	Recoveries       []Recovery       `json:"recoveries,omitempty"`
+	Bulk
 	audit.Result
 
 	Cores                  ByRole  `json:"cores"`
@@ -91,8 +95,12 @@ func newReport(combined *Record, c *city.City, machines []Machine, checked audit
 	if waiting.Count > 0 {
 		r.WaitingLatency = &waiting
 	}
-	windows := r.Latency.Count + waiting.Count
-	r.CompleteFraction = ratio(windows-r.Latency.Endless-waiting.Endless, windows)
+	roads := seen.Roads.Summary()
+	if r.Bulk, r.Recoveries = combined.Bulk, combined.Recoveries; r.Profile.Country {
+		r.RoadLatency, r.RoadFirstAnswer = &roads, new(seen.FirstOfRoads.Summary())
+	}
+	windows := r.Latency.Count + waiting.Count + roads.Count
+	r.CompleteFraction = ratio(windows-r.Latency.Endless-waiting.Endless-roads.Endless, windows)
 	if r.SendLag.P99 > 100 {
 		r.Notes = append(r.Notes, "the senders fell behind, which happens on a machine that is too busy")
 	}
@@ -216,6 +224,10 @@ func (r *Report) Print(w io.Writer) {
 	if r.WaitingLatency != nil {
 		waits("later cut-off to answer", *r.WaitingLatency)
 	}
+	if r.RoadLatency != nil {
+		waits("the same for roads", *r.RoadLatency)
+		waits("a new road's first answer", *r.RoadFirstAnswer)
+	}
 	waits("acknowledgement", r.Ack)
 	waits("first answer", r.FirstAnswer)
 	waits("  refresh 1 s, window to 60 s", r.FirstAnswerOfEverySecond)
@@ -234,6 +246,12 @@ func (r *Report) Print(w io.Writer) {
 		r.DiskBytesPerReading, r.StoredBytesPerReading, r.NetworkBytesPerReading)
 	fmt.Fprintf(w, "Windows:   %.6g%% complete, %d incomplete, %d in gaps\n", 100*r.CompleteFraction, r.IncompleteWindows, r.GapWindows)
 	fmt.Fprintf(w, "Checked:   %d answers exactly, %d wrong; the worst rank error was %.3f of its bound\n", r.Checked, r.Wrong, r.WorstErrorOverBound)
+	if r.Profile.Country {
+		r.Bulk.print(w, r.Profile)
+	}
+	for _, recovery := range r.Recoveries {
+		recovery.print(w)
+	}
 	for _, phase := range r.Phases {
 		phase.print(w)
 	}

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -92,7 +94,7 @@ func (o *Options) record(ctx context.Context) (*Record, error) {
 	if err := o.prepare(ctx, runner); err != nil {
 		return nil, err
 	}
-	start := reading.SecondOf(time.Now().UnixMilli()+100) + 2
+	start := p.startAfter(reading.SecondOf(time.Now().UnixMilli()+100) + 2)
 
 	var beside sync.WaitGroup
 	var crashNote string
@@ -103,8 +105,9 @@ func (o *Options) record(ctx context.Context) (*Record, error) {
 	if p.Resends {
 		beside.Go(func() { crashNote, crashErr = failInTurn(ctx, running, p, start) })
 	}
-	for role, second := range o.Kill {
-		beside.Go(func() { killOne(ctx, running, runner, role, start+reading.Second(second)) })
+	recoveries := make([]Recovery, len(o.Kill))
+	for i, role := range slices.Sorted(maps.Keys(o.Kill)) {
+		beside.Go(func() { recoveries[i] = killOne(ctx, running, runner, role, start+reading.Second(o.Kill[role])) })
 	}
 	if o.CPUProfiles != "" {
 		beside.Go(func() { profileErr = takeProfiles(ctx, o.CPUProfiles, runner, start) })
@@ -157,6 +160,7 @@ func (o *Options) record(ctx context.Context) (*Record, error) {
 	}
 	record.Notes = append(record.Notes, slowAnswersNote(ctx, runner)...)
 	record.Attack = attack
+	record.Recoveries = recoveries
 	record.PlanResponse = planResponse
 	if rollErr != nil {
 		record.Void = append(record.Void, "the rolling restart failed: "+rollErr.Error())

@@ -153,7 +153,10 @@ func (s *score) miss(f *trackedQuery, throughMS int64) (missed int) {
 
 // window adds to each histogram in which a window belongs.
 func (s *score) window(f *trackedQuery, endMS int64, add func(latency.Histogram)) {
-	if f.waitMS() > 0 {
+	if f.isRoad {
+		add(s.seen.Roads)
+		return
+	} else if f.waitMS() > 0 {
 		add(s.seen.Waiting)
 		return
 	}
@@ -166,7 +169,9 @@ func (s *score) window(f *trackedQuery, endMS int64, add func(latency.Histogram)
 
 // firstAnswer adds to each histogram in which the wait for a query's first answer belongs.
 func (s *score) firstAnswer(f *trackedQuery, add func(latency.Histogram)) {
-	if f.isNew && f.waitMS() == 0 {
+	if f.isNew && f.isRoad {
+		add(s.seen.FirstOfRoads)
+	} else if f.isNew && f.waitMS() == 0 {
 		add(s.seen.First)
 		if f.Asked.RefreshS == 1 && f.Asked.WindowS <= 60 {
 			add(s.seen.FirstOfEverySecond)
@@ -179,12 +184,18 @@ func (s *score) draws(f *trackedQuery, a *api.Answer) bool {
 	if s.profile.Used && a.StartMS < s.startMS {
 		return false
 	}
-	if s.drawn >= 1 {
+	drawn := s.drawn
+	if f.isRoad {
+		drawn *= float64(f.Asked.RefreshS)
+	} else if s.profile.Country { // as many again as of the roads
+		drawn *= float64(s.profile.standing()) / float64(s.profile.Queries)
+	}
+	if drawn >= 1 {
 		return true
 	}
 	batch := rand.NewPCG(s.profile.Seed, uint64(f.number)<<32|uint64(uint32(a.EndMS-s.startMS)))
 	batch.Uint64()
-	return a.EndMS > s.startMS && rand.New(batch).Float64() < s.drawn
+	return a.EndMS > s.startMS && rand.New(batch).Float64() < drawn
 }
 
 // close ends the wait for a query's windows.

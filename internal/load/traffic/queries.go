@@ -14,6 +14,8 @@ import (
 // A Query is a standing query about the traffic.
 type Query struct {
 	ID        string
+	Name      string
+	LimitMPS  float64
 	Area      [][][]grid.Point // parts, rings (the outline first), vertices without the closing one
 	Quantiles []float64
 	Window    int // seconds
@@ -22,7 +24,7 @@ type Query struct {
 	Measures  api.Measures
 	GraceMS   int // 0 for the first
 
-	// A corridor is asked for by its centre line and width. Its Area is then only roughly its outline.
+	// A corridor is asked for by its centre line and width. Its Area is then only roughly its outline, or absent.
 	Line   []grid.Point
 	WidthM float64
 }
@@ -32,6 +34,7 @@ type Query struct {
 type Mix struct {
 	Cells   float64  `json:"area_cells,omitempty"`
 	Window  int      `json:"window_s,omitempty"`
+	Refresh int      `json:"refresh_s,omitempty"`
 	Epsilon *float64 `json:"epsilon,omitempty"`
 }
 
@@ -47,18 +50,28 @@ func (q Query) Request() api.Query {
 			parts[i] = append(parts[i], closed)
 		}
 	}
-	area := api.Polygon(parts[0]...)
-	if len(parts) > 1 {
+	var area api.Geometry
+	switch {
+	case q.Line != nil:
+		area = api.LineString(q.LineDegrees())
+	case len(parts) > 1:
 		area = api.MultiPolygon(parts...)
+	default:
+		area = api.Polygon(parts[0]...)
 	}
-	if q.Line != nil {
-		line := make([][2]float64, len(q.Line))
-		for i, p := range q.Line {
-			line[i][0], line[i][1] = p.Degrees()
-		}
-		area = api.LineString(line)
+	return api.Query{
+		Name: q.Name, LimitMPS: q.LimitMPS, Area: area, WidthM: q.WidthM,
+		Quantiles: q.Quantiles, WindowS: q.Window, RefreshS: q.Refresh, Epsilon: q.Epsilon, Measures: q.Measures, GraceMS: q.GraceMS,
 	}
-	return api.Query{Area: area, WidthM: q.WidthM, Quantiles: q.Quantiles, WindowS: q.Window, RefreshS: q.Refresh, Epsilon: q.Epsilon, Measures: q.Measures, GraceMS: q.GraceMS}
+}
+
+// LineDegrees returns a corridor's centre line as longitudes and latitudes.
+func (q Query) LineDegrees() [][2]float64 {
+	line := make([][2]float64, len(q.Line))
+	for i, p := range q.Line {
+		line[i][0], line[i][1] = p.Degrees()
+	}
+	return line
 }
 
 const (
@@ -99,7 +112,7 @@ func (m *Model) parameters(id string, n int, mix Mix, random *rand.Rand) Query {
 		Refresh: []int{1, 2, 5, 10}[m.class(n, math.SqrtPi, 90, 3, 4, 3)],
 		Epsilon: []float64{0.001, 0.005, 0.01, 0.05}[m.class(n, math.E, 10, 20, 50, 20)],
 	}
-	q.Window = cmp.Or(mix.Window, q.Window)
+	q.Window, q.Refresh = cmp.Or(mix.Window, q.Window), cmp.Or(mix.Refresh, q.Refresh)
 	if mix.Epsilon != nil {
 		q.Epsilon = *mix.Epsilon
 	}

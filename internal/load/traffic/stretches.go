@@ -1,9 +1,11 @@
 package traffic
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/gridline/gridline/api"
 )
@@ -55,4 +57,34 @@ func cut(line []place, from, to float64) []place {
 		part = append(part, line[int(i)])
 	}
 	return append(part, at(to))
+}
+
+// RoadTiming returns the window and the refresh of the nth RoadQuery. Most windows are due on the minute.
+func (m *Model) RoadTiming(n int, mix Mix) (window, refresh int) {
+	window = []int{60, 300, 900, 1800, 3600}[m.class(n, math.Sqrt2, 15, 45, 25, 10, 5)]
+	refresh = min(window, []int{30, 60, 120, 300}[m.class(n, math.SqrtPi, 10, 70, 10, 10)])
+	return cmp.Or(mix.Window, window), cmp.Or(mix.Refresh, refresh)
+}
+
+// RoadQuery is StreetQuery as "gridline query add-streets" would make it: with a name and a limit, by distance, and along its line.
+// Each kind is a sequence of its own.
+func (m *Model) RoadQuery(kind string, n int, mix Mix) Query {
+	id := fmt.Sprintf("%s-%d-%s", kind, n, []string{"northbound", "southbound"}[n%2])
+	random := newRandom(m.seed, id)
+	limit := []float64{8.33, 13.89, 19.44, 27.78}[random.IntN(4)]
+	q := Query{
+		ID: id, Name: fmt.Sprintf("Avenue %d, Street %d to Street %d", n, random.IntN(100_000), random.IntN(100_000)), LimitMPS: limit,
+		Quantiles: []float64{0.5, 0.85}, Epsilon: 0.01, WidthM: math.Round(2.5 * laneWidth * m.plane.spacing),
+		Measures: api.Measures{Direction: api.Along, Weight: api.ByDistance, ThresholdsMPS: []float64{limit}},
+	}
+	if q.Window, q.Refresh = m.RoadTiming(n, mix); mix.Epsilon != nil {
+		q.Epsilon = *mix.Epsilon
+	}
+	for _, at := range m.stretch(between(random, 100, 500), random) {
+		q.Line = append(q.Line, m.plane.pointOf(at))
+	}
+	if n%2 == 1 {
+		slices.Reverse(q.Line)
+	}
+	return q
 }
