@@ -1435,15 +1435,22 @@ components:
       additionalProperties: false
       properties:
         from_ms:
-          description: The start of the first second that has it. An earlier reading is not saved in it.
+          description: The start of the second from which every reading has it. Absent while some group has yet to take up an added grace.
           format: int64
-          type: integer
+          type:
+            - integer
+            - "null"
         grace_ms:
           format: int64
           type: integer
+        partly_from_ms:
+          description: Present if a fault has held up some groups. The others have it from this second on.
+          format: int64
+          type:
+            - integer
+            - "null"
       required:
         - grace_ms
-        - from_ms
       type: object
     Graces:
       additionalProperties: false
@@ -4289,7 +4296,7 @@ paths:
             - read
       summary: List the city's graces
     post:
-      description: They hold from a second shortly after the reply, which states it, and can never be removed. The same request again is harmless.
+      description: They hold from a second shortly after the reply, which states it as from_ms, and can never be removed. If some group takes over 6 s to take them up, the reply comes without from_ms, and the list has it later. The same request again is harmless.
       operationId: add-graces
       requestBody:
         content:

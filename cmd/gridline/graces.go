@@ -47,7 +47,11 @@ A city can have six later graces, of up to 6h. None can be removed, so add few, 
 }
 
 func (c *gracesAddCommand) Run(ctx context.Context, apiClient *client.Client) error {
+	isPending := func(g api.Grace) bool { return g.FromMS == 0 }
 	graces, err := apiClient.AddGraces(ctx, millisOf(c.Graces)...)
+	for try := 0; try < 4 && err == nil && slices.ContainsFunc(graces, isPending); try++ { // Each waits some seconds for the groups.
+		graces, err = apiClient.AddGraces(ctx, millisOf(c.Graces)...)
+	}
 	if err != nil {
 		return err
 	}
@@ -58,7 +62,11 @@ func graceTable(graces []api.Grace) func(*tabwriter.Writer) {
 	return func(w *tabwriter.Writer) {
 		fmt.Fprintln(w, "GRACE\tGRACE_MS\tFOR READINGS TAKEN FROM")
 		for _, g := range graces {
-			fmt.Fprintf(w, "%v\t%d\t%s\n", graceSpan(g.GraceMS), g.GraceMS, time.UnixMilli(g.FromMS).Format(time.DateTime))
+			from := time.UnixMilli(g.FromMS).Format(time.DateTime)
+			if g.FromMS == 0 {
+				from = "not yet: some group has not taken it up (see gridline status)"
+			}
+			fmt.Fprintf(w, "%v\t%d\t%s\n", graceSpan(g.GraceMS), g.GraceMS, from)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -104,7 +105,7 @@ func (g *graceTest) checkAnswers(afterMS int64, enough func(api.Answer) bool) {
 	graces, err := g.Gateways.Graces(g.t.Context())
 	check(g.t, err)
 	for _, grace := range graces {
-		g.Graces = append(g.Graces, audit.Grace{MS: int64(grace.GraceMS), FromMS: grace.FromMS})
+		g.Graces = append(g.Graces, audit.Grace{MS: int64(grace.GraceMS), FromMS: cmp.Or(grace.PartlyFromMS, grace.FromMS)})
 	}
 	g.Listen(g.t, g.Gateways, afterMS, func(a api.Answer) bool { g.MustBeComplete(a); return enough(a) })
 	result := g.Check(g.t.Context())

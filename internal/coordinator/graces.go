@@ -11,7 +11,7 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// graceNotice is how long after its commit an added grace begins. By then every group that is in touch has it.
+// graceNotice is how long after its commit an added grace begins at the soonest. By then every group that is in touch has it.
 const graceNotice reading.Second = 10
 
 // addGraces gives the cluster those of some later graces that it lacks, or else none of them.
@@ -44,4 +44,20 @@ func (l *leader) addGraces(now node.Now, b *state.Batch, gracesMS []int) *contro
 		b.Cluster = &cluster
 	}
 	return nil
+}
+
+// confirmGraces states from which second added graces hold, once every group has an epoch with them.
+func (l *leader) confirmGraces(b *state.Batch) {
+	for i, added := range l.state.View.Cluster.AddedGraces {
+		if added.Everywhere != 0 {
+			continue
+		}
+		if from, lacking := l.state.View.TakenUp(added.GracesMS[0]); len(lacking) == 0 {
+			added.Everywhere = max(added.From, from)
+			l.config.Log.Info("every group has the added graces", "graces_ms", added.GracesMS, "from", added.Everywhere)
+			b.Cluster = new(*cmp.Or(b.Cluster, &l.state.View.Cluster))
+			b.Cluster.AddedGraces = slices.Clone(b.Cluster.AddedGraces)
+			b.Cluster.AddedGraces[i] = added
+		}
+	}
 }

@@ -20,6 +20,7 @@ func TestGracesAreAddedOnceAndAllOrNone(t *testing.T) {
 	if added := v.Cluster.AddedGraces; len(added) != 2 || added[0].From < v.Cluster.First+graceNotice || !slices.Equal(v.City.Schedule.LaterMS(), []int{5500, 10_500, 30_500}) {
 		t.Errorf("the additions are %+v", added)
 	}
+	w.Run(20 * time.Second)
 	if graces := w.expect(nil, control.Request{Status: true}).Status.Graces; len(graces) != 4 || graces[2].FromMS != v.Cluster.AddedGraces[1].From.Millis() {
 		t.Errorf("the status lists %+v", graces)
 	}

@@ -195,6 +195,7 @@ func (l *leader) decide(now node.Now, b *state.Batch) {
 	default:
 		l.judgeThePast(b)
 		l.tendArchive(now, b)
+		l.confirmGraces(b)
 		l.catalog.ExpireQueries(now, b)
 		b.Deliveries = l.planner.ChooseDeliveries(now.Mono)
 		// A leader that is new, or gets heartbeats from few stations, knows too little to move any work.

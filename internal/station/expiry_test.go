@@ -114,23 +114,3 @@ func TestSavedReadingsGetTheirFrameAfterAStopThatOutlastsTheRetention(t *testing
 	c.Run(60 * sec)
 	c.wantLater(at, 40, 1)
 }
-
-func TestAGroupThatIsDownGetsAnAddedGraceWithItsNextEpoch(t *testing.T) {
-	c := newCluster(t, 1)
-	members := c.members(0)
-	for _, n := range members {
-		n.powerOff()
-	}
-	c.Run(5 * sec)
-	c.ask(control.Request{AddGracesMS: []int{120_500}})
-	c.Run(20 * sec)
-	readings := c.someReadings(1)
-	c.Run(5 * sec)
-	for _, n := range members {
-		n.start()
-	}
-	c.awaitHealth(time.Minute)
-	readings = append(readings, c.someReadings(1)...)
-	c.Run(5 * sec)
-	c.nodes[0].want(readings, reading.Late, reading.SavedLater(0))
-}

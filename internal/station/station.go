@@ -218,6 +218,7 @@ func (s *Station) Receive(now node.Now, from string, m wire.Message) {
 	case *wire.Grant:
 		if _, isStation := city.StationNamed(from); !isStation {
 			s.host.Grant(now, &m.Grant)
+			s.router.NoteGrant(m)
 		}
 	case *wire.Forward:
 		s.receiveForward(now, from, m)

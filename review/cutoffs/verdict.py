@@ -54,6 +54,10 @@ class Verdict:
     def graces_of(self, second: int) -> list[int]:
         return sorted(grace["grace_ms"] for grace in self.record.graces if grace.get("from_ms", 0) <= second * 1000) or [FIRST_MS]
 
+    def possible_graces_of(self, second: int) -> list[int]:
+        """Includes those that only some groups are stated to have."""
+        return sorted({*self.graces_of(second), *(grace["grace_ms"] for grace in self.record.graces if grace.get("partly_from_ms", NEVER) <= second * 1000)})
+
     def calm(self, start: int, end: int, word: str = "") -> bool:
         return not any(since < end and start < until + SETTLING_MS and word in name for name, since, until in self.record.faults)
 
@@ -66,7 +70,7 @@ class Verdict:
         for reading, told in tries.items():
             _, taken, x, y, speed = reading
             second, at = taken // 1000, told[0][1]
-            end, graces, said = second * 1000 + 1000, self.graces_of(second), {one[0] for one in told}
+            end, graces, said = second * 1000 + 1000, self.possible_graces_of(second), {one[0] for one in told}
             saved = min((verdict for verdict in said if isinstance(verdict, int)), default=0)
             self.check_statuses(reading, told, end, graces, saved)
             heading, kind = attributes(reading)
@@ -86,14 +90,11 @@ class Verdict:
         return counted
 
     def check_statuses(self, reading: tuple, told: list[tuple], end: int, graces: list[int], saved: int) -> None:
-        # A fault may hold up a grace that is added during it. That is a published limit.
-        added = [since for name, since, until in self.record.faults if name.startswith("grace_added") and since < end < until + SETTLING_MS]
-        last = self.graces_of(added[0] // 1000)[-1] if added else graces[-1]
+        last = self.graces_of(end // 1000 - 1)[-1]
         for verdict, sent, acked, _ in told:
             if verdict == "late":
                 self.test("G1", not saved, acked, reading, told)
                 self.test("G2", acked >= end + last - 60 or not self.calm(sent - 12_000, acked, "clocks"), acked, "late too soon", reading, graces, told)
-                self.figures["late within a grace that was held up"] += end + last <= acked < end + graces[-1]
             elif verdict == "expired":
                 self.test("R3", acked >= reading[1] + last + HORIZON_MS or not self.calm(sent - 12_000, acked, "clocks"), acked, "expired too soon", reading, told)
             elif isinstance(verdict, int):
@@ -114,7 +115,7 @@ class Verdict:
         end, cutoff = answer["end_ms"], answer["cutoff_ms"]
         stated = cutoff == end + query["grace_ms"] if source.startswith("live") else cutoff >= end + FIRST_MS
         self.test("G4", stated and (source != "history" or cutoff % BIN_MS == FIRST_MS), at, source, answer)
-        whole = cutoff >= end + self.graces_of(end // 1000 - 1)[-1]
+        whole = cutoff >= end + self.possible_graces_of(end // 1000 - 1)[-1]
         self.test("G5", whole if answer["final"] else cutoff < end + self.graces_of(NEVER)[-1], at, source, answer)
 
     def check_numbers(self, source: str, at: int, query: dict, answer: dict) -> None:

@@ -56,7 +56,7 @@ func (m *Manager) Grant(now node.Now, id city.StationID) *wire.Grant {
 			grant.Epochs = append(grant.Epochs, r.ID)
 		}
 	}
-	return &wire.Grant{Grant: grant}
+	return &wire.Grant{Grant: grant, LaterGraces: len(m.View.City.Schedule.Later())}
 }
 
 func (m *Manager) committedEpoch(id epoch.ID) *epoch.Epoch {

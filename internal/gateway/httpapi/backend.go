@@ -46,7 +46,7 @@ func tokenOf(ctx context.Context) control.Token {
 	return control.Token{}
 }
 
-// ApplyView passes a view update on, and wakes the requests that wait in catchUp.
+// ApplyView passes a view update on, and wakes the requests that wait in awaitView.
 func (b *backend) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	b.Gateway.ApplyView(now, v, u)
 	b.control.ApplyView(v, u)
@@ -74,24 +74,34 @@ func (b *backend) catchUp(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
 	revision, err := b.control.Revision(ctx)
-	for err == nil {
-		var changed chan struct{}
-		changed, err = inspect(b, func(node.Now) chan struct{} {
-			if b.View().Revision >= revision {
+	if err != nil {
+		return err
+	}
+	err = b.awaitView(ctx, func(v *view.View) bool { return v.Revision >= revision })
+	if err != nil && ctx.Err() != nil {
+		return errors.New("this gateway has not received the newest changes from the coordinators")
+	}
+	return err
+}
+
+// awaitView waits until something is true of the view.
+func (b *backend) awaitView(ctx context.Context, holds func(*view.View) bool) error {
+	for {
+		changed, err := inspect(b, func(node.Now) chan struct{} {
+			if holds(b.View()) {
 				return nil
 			}
 			return b.changed
 		})
 		if changed == nil {
-			break
+			return err
 		}
 		select {
 		case <-changed:
 		case <-ctx.Done():
-			err = errors.New("this gateway has not received the newest changes from the coordinators")
+			return ctx.Err()
 		}
 	}
-	return err
 }
 
 // learnTime runs until the gateway knows the cluster's time. One that starts while

@@ -3,11 +3,17 @@ package httpapi
 import (
 	"context"
 	"net/http"
+	"slices"
+	"time"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 )
+
+// takeUpWait is how long a request waits for the groups to take up its graces. Healthy ones need about three seconds.
+const takeUpWait = 6 * time.Second
 
 // graceHandlers list the city's graces, and add to them.
 type graceHandlers struct{ backend *backend }
@@ -16,7 +22,8 @@ func (h *graceHandlers) register(rs *routes) {
 	register(rs, operation{route: "GET /v1/graces", right: Read, id: "list-graces", summary: "List the city's graces"}, h.list)
 	register(rs, operation{
 		route: "POST /v1/graces", right: Administer, id: "add-graces", summary: "Add later graces to the running cluster",
-		details:  "They hold from a second shortly after the reply, which states it, and can never be removed. The same request again is harmless.",
+		details: "They hold from a second shortly after the reply, which states it as from_ms, and can never be removed. " +
+			"If some group takes over 6 s to take them up, the reply comes without from_ms, and the list has it later. The same request again is harmless.",
 		refusals: []int{http.StatusConflict}, maxBody: 1 << 10,
 	}, h.add)
 }
@@ -43,5 +50,9 @@ func (h *graceHandlers) add(ctx context.Context, in *struct{ Body api.NewGraces 
 	if err := h.backend.catchUp(ctx); err != nil {
 		return nil, err
 	}
+	ctx, cancel := context.WithTimeout(ctx, takeUpWait)
+	defer cancel()
+	isPending := func(g api.Grace) bool { return g.FromMS == 0 }
+	_ = h.backend.awaitView(ctx, func(v *view.View) bool { return !slices.ContainsFunc(control.GracesOf(v), isPending) }) // The list shows how it went.
 	return h.list(ctx, nil)
 }

@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"slices"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/view"
@@ -19,7 +20,13 @@ func GracesOf(v *view.View) (graces []api.Grace) {
 		return nil
 	}
 	for _, g := range v.City.Schedule.All() {
-		graces = append(graces, api.Grace{GraceMS: int(v.City.Schedule.GraceMS(g.Delay)), FromMS: max(g.From, v.Cluster.First).Millis()})
+		grace := api.Grace{GraceMS: int(v.City.Schedule.GraceMS(g.Delay)), FromMS: max(g.From, v.Cluster.First).Millis()}
+		for _, added := range v.Cluster.AddedGraces {
+			if slices.Contains(added.GracesMS, grace.GraceMS) && added.Everywhere != added.From {
+				grace.FromMS, grace.PartlyFromMS = added.Everywhere.Millis(), added.From.Millis()
+			}
+		}
+		graces = append(graces, grace)
 	}
 	return graces
 }

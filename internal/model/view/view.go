@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 )
@@ -53,10 +54,12 @@ type Cluster struct {
 	Neighbourhood int `cbor:",omitempty"`
 }
 
-// AddedGraces are later graces that the seconds from From on have. They are committed before any group uses them.
+// AddedGraces are later graces that are added in two commits. After the first, each group takes them up with its next epoch.
+// The second sets Everywhere, and only that is promised to users.
 type AddedGraces struct {
-	GracesMS []int
-	From     reading.Second
+	GracesMS   []int
+	From       reading.Second // no earlier second has them
+	Everywhere reading.Second `cbor:",omitempty"` // every group has them from this second on; 0 while some group lacks them
 }
 
 // An Update takes a view from one revision to a later one.
@@ -133,9 +136,24 @@ func (v *View) addGraces(all []AddedGraces) (err error) {
 		if c.Schedule, err = c.Schedule.With(all[i].GracesMS, all[i].From); err != nil {
 			return fmt.Errorf("added graces: %w", err)
 		}
-		v.City, v.Cluster.AddedGraces = &c, all[:i+1:i+1]
+		v.City = &c
 	}
+	v.Cluster.AddedGraces = slices.Clip(all)
 	return nil
+}
+
+// TakenUp returns the groups that have no epoch with a later grace yet, in order, and a second from which all others have it.
+// An epoch that is pending does not count, since it is not known where it will begin.
+func (v *View) TakenUp(graceMS int) (from reading.Second, lacking []city.StationID) {
+	for id, g := range v.Groups {
+		if i := slices.IndexFunc(g.Epochs, func(e epoch.Epoch) bool { return e.First != 0 && slices.Contains(e.GracesMS, graceMS) }); i >= 0 {
+			from = max(from, g.Epochs[i].First)
+		} else {
+			lacking = append(lacking, id)
+		}
+	}
+	slices.Sort(lacking)
+	return from, lacking
 }
 
 // Snapshot returns the update that makes any view equal to this one. It shares the view's tables.

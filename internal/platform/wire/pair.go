@@ -17,4 +17,7 @@ type Pair struct {
 }
 
 // Grant goes from the leading coordinator to a station.
-type Grant struct{ epoch.Grant }
+type Grant struct {
+	epoch.Grant
+	LaterGraces int `cbor:",omitempty"` // how many the city has
+}

@@ -2,9 +2,11 @@ package router
 
 import (
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 // ages tells three kinds of readings apart, at one time. A live one can be saved in its first grace, and a delayed one in a later grace.
@@ -32,6 +34,16 @@ func (a ages) key(second reading.Second, group city.StationID, block packed.Bloc
 	}
 	return batchKey{second: second, group: group, block: block}
 }
+
+// NoteGrant learns up to when the view has all graces. One that is committed after a grant's ceilings begins well after they were set.
+func (r *Router) NoteGrant(g *wire.Grant) {
+	if g.LaterGraces <= len(r.View.City.Schedule.Later()) {
+		r.gracesKnownBefore = max(r.gracesKnownBefore, g.Ceilings.Short-epoch.ShortCeilingMS/1000)
+	}
+}
+
+// KnowsGraces reports whether the view is sure to have all of a second's graces. Otherwise only its epoch can tell that it has expired.
+func (r *Router) KnowsGraces(second reading.Second) bool { return second < r.gracesKnownBefore }
 
 // Offered counts the readings of an offer that are not new live ones.
 type Offered struct {

@@ -86,6 +86,8 @@ type Router struct {
 	heldDelayed int             // and in delayed batches
 	kept        map[uint64]bool // the hashes of the kept readings
 
+	gracesKnownBefore reading.Second // a grace that the view lacks holds for no earlier second
+
 	pastRoutes              pastRoutes
 	remembered, lastDelayed reading.Second // the newest that it has been given; and that of the last delayed batch
 
@@ -131,7 +133,7 @@ func (r *Router) OfferWithProgress(now node.Now, readings []reading.Reading, she
 	req := &request{statuses: make([]reading.Status, len(readings)), offered: now.Mono, progress: progress, done: done}
 	g := &r.View.City.Grid
 	clock := r.Schedule.Clock(now)
-	oldest, newest := max(0, clock-r.View.City.Schedule.ExpiryMS()), clock+limits.MaxReadingAheadMS
+	oldest, newest := min(clock-r.View.City.Schedule.ExpiryMS(), r.gracesKnownBefore.Millis()), clock+limits.MaxReadingAheadMS
 	ages := r.ages(now)
 	oldBefore := ages.live
 	urgentBefore := clock - (ages.live - ages.delayed).Millis() - 1000*int64(r.View.City.ResendHorizonS)/urgentDivisor

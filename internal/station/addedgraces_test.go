@@ -1,0 +1,62 @@
+package station
+
+import (
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/lab/sim"
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// statedFrom returns the from_ms of the city's only later grace.
+func (c *cluster) statedFrom() int64 { return control.GracesOf(&c.state.View)[1].FromMS }
+
+// cutFromCoordinator silently loses all that a station and the coordinator send each other.
+func (n *testNode) cutFromCoordinator() {
+	n.rejoin = n.cluster.Impair(func(from, to string) bool {
+		return sim.Around(n.Name)(from, to) && sim.Around(coordinatorName)(from, to)
+	}, sim.Conditions{Loses: 1})
+}
+
+func TestAnAddedGraceIsStatedOnlyFromASecondThatEveryGroupHasIt(t *testing.T) {
+	for name, fault := range map[string]struct{ begin, end func(*testNode) }{
+		"down":    {(*testNode).powerOff, (*testNode).start},
+		"cut off": {(*testNode).cutFromCoordinator, func(n *testNode) { n.rejoin() }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1)
+			members := c.members(0)
+			for _, n := range members {
+				fault.begin(n)
+			}
+			c.Run(5 * sec)
+			c.ask(control.Request{AddGracesMS: []int{120_500}})
+			if c.Run(25 * sec); c.statedFrom() != 0 {
+				t.Error("the grace is stated while a group lacks it")
+			}
+			for _, n := range members {
+				fault.end(n)
+			}
+			c.await(time.Minute, "stating the grace", func() bool { return c.statedFrom() != 0 })
+			c.Run(15 * sec)
+			c.awaitHealth(time.Minute)
+			readings := c.someReadings(1)
+			readings[0].Time = c.statedFrom()
+			c.nodes[0].want(readings, reading.SavedLater(0))
+		})
+	}
+}
+
+func TestAStationThatHasNotHeardOfAGraceCallsNoReadingWithinItExpired(t *testing.T) {
+	c := newCluster(t, 1)
+	unaware, before := c.others(c.members(0)...)[0], c.someReadings(1)
+	unaware.cutFromCoordinator()
+	c.ask(control.Request{AddGracesMS: []int{300_500}})
+	c.await(2*time.Minute, "the grace", func() bool { return c.statedFrom() != 0 && c.Millis() > c.statedFrom()+1000 })
+	within := c.someReadings(1)
+	c.Run(70 * sec)
+	unaware.want(before, reading.Expired)
+	unaware.want(within, reading.Unknown) // It has no name for the grace in which the reading is saved.
+	c.members(0)[0].want(within, reading.SavedLater(0))
+}
