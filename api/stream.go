@@ -8,6 +8,9 @@ const StartHeader = "Gridline-Start"
 // or that it holds a query back, because it is behind and reaches no leading coordinator.
 const IsolatedComment = ": isolated"
 
+// ArrowFormat asks for a stream of answers in columns, whose media type is ArrowStream.
+const ArrowFormat, ArrowStream = "arrow", "application/vnd.apache.arrow.stream"
+
 // A WatchRequest is the body of POST /v1/answers, which has room for many queries and a time for each.
 type WatchRequest struct {
 	Queries        []string          `json:"queries,omitempty" maxItems:"1000000" doc:"None means all of them, later ones too."`
@@ -17,4 +20,5 @@ type WatchRequest struct {
 	GenerationOf   map[string]uint64 `json:"generation_of,omitempty" doc:"The generation of each of those windows. A query that has since been made again then starts with its first window."`
 	KeepAliveMS    int               `json:"keep_alive_ms,omitempty" minimum:"20" maximum:"60000" doc:"Write a comment after so much silence. By default 5000."`
 	UnlessIsolated bool              `json:"unless_isolated,omitempty" doc:"Refuse with 503 if this gateway is out of touch with the mergers."`
+	Format         string            `json:"format,omitempty" enum:"events,arrow" doc:"Server-sent events, which is the default, or an Apache Arrow stream."`
 }

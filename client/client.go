@@ -149,8 +149,8 @@ type reply struct {
 	header http.Header
 }
 
-// request makes one request, and turns a refusal into a Problem.
-func (c *Client) request(ctx context.Context, method, url string, body []byte) (reply, error) {
+// request makes one request, and turns a refusal into a Problem. The caller decodes any of the encodings that it accepts.
+func (c *Client) request(ctx context.Context, method, url string, body []byte, encodings ...string) (reply, error) {
 	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
 	if err != nil {
 		return reply{}, err
@@ -158,6 +158,7 @@ func (c *Client) request(ctx context.Context, method, url string, body []byte) (
 	if body != nil {
 		request.Header.Set("Content-Type", "application/json")
 	}
+	request.Header["Accept-Encoding"] = encodings
 	if c.options.Token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.options.Token)
 	}

@@ -68,6 +68,16 @@ func (q *seenQuery) learn(constant []byte) {
 	}
 }
 
+// name gives an answer its query's id, and returns that query.
+func (p *parser) name(id []byte, a *api.Answer) *seenQuery {
+	if q := p.queries[string(id)]; q != nil {
+		a.Query = q.id
+		return q
+	}
+	a.Query = string(id)
+	return p.add(a)
+}
+
 func (p *parser) add(a *api.Answer) *seenQuery {
 	if p.queries == nil {
 		p.queries = map[string]*seenQuery{}

@@ -1,19 +1,18 @@
 package client
 
 import (
-	"bufio"
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"maps"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/model/resume"
 )
 
 const (
@@ -23,6 +22,8 @@ const (
 	retryPause     = 100 * time.Millisecond // after every gateway has been tried
 	// A query that has been silent for longer than the longest refresh, grace and patience was deleted.
 	forgetAfterMS = 9 * 3600 * 1000
+	// So many positions fit in a request, with ids of 200 bytes.
+	maxPositions = 1 << 16
 )
 
 // WatchOptions choose the answers of a Subscription.
@@ -32,6 +33,10 @@ type WatchOptions struct {
 
 	// AfterMSOf has the end of the last window that an earlier subscription received of each query, so that none is repeated.
 	AfterMSOf map[string]int64
+
+	// Columns has the answers sent in compressed columns, which suits a subscriber of thousands of queries: they
+	// take a fifteenth of the bytes, and are read several times faster. They then have no Area.
+	Columns bool
 
 	// Silence is how long a gateway may say nothing before another is tried. The default is 200 ms. It should be
 	// well above the round trip; if it is not, it doubles until the subscription holds.
@@ -92,28 +97,38 @@ func (s *Subscription) Next() (api.Answer, error) {
 	}
 }
 
+// NextBatch is Next for a caller that handles many answers at a time. It appends the next answer to batch, and with Columns all that came with it.
+func (s *Subscription) NextBatch(batch []api.Answer) ([]api.Answer, error) {
+	a, err := s.Next()
+	if err != nil {
+		return batch, err
+	}
+	for batch = append(batch, a); s.link.buffered(); {
+		if fresh, _ := s.read(&a); fresh { // reading what is buffered cannot fail
+			batch = append(batch, a)
+		}
+	}
+	return batch, nil
+}
+
 // Close ends the subscription.
 func (s *Subscription) Close() { s.cancel() }
 
-// read takes one line of the stream. A gateway writes an event as its id and then one line of data.
+// read takes the next piece of the stream, and reports whether that was a new answer.
 func (s *Subscription) read(a *api.Answer) (fresh bool, err error) {
-	line, err := s.link.line()
-	if err != nil {
-		return false, err
-	}
-	if id, ok := bytes.CutPrefix(line, []byte("id: ")); ok {
-		s.link.id = append(s.link.id[:0], id...)
-	} else if data, ok := bytes.CutPrefix(line, []byte("data: ")); ok {
-		q, err := s.parser.parse(data, a)
-		if err != nil {
-			return false, err
-		}
-		s.lastID = append(s.lastID[:0], s.link.id...)
-		fresh = q.last.Advance(a)
-	} else if string(line) == api.IsolatedComment && time.Since(s.probedAt) > probeEvery {
+	q, isolated, err := s.link.read(&s.parser, a)
+	if isolated && time.Since(s.probedAt) > probeEvery {
 		s.leaveIsolated()
 	}
-	return fresh, nil
+	switch {
+	case q == nil:
+		return false, err
+	case s.link.positioned:
+		return q.last.Advance(a), nil
+	case q.last.EndMS == 0 && !resume.Trim(a, s.options.AfterMSOf[q.id]):
+		return false, nil
+	}
+	return q.last.AdvanceUnstated(a), nil
 }
 
 // leaveIsolated moves to a gateway that is not isolated. If all are, no gateway can do better, so it stays and takes the gaps.
@@ -190,24 +205,38 @@ func (s *Subscription) reconnect() error {
 	return s.ctx.Err()
 }
 
+// positioned reports whether a request has room for the position of each query.
+func (s *Subscription) positioned() bool {
+	return len(s.parser.queries) <= maxPositions && len(s.options.AfterMSOf) <= maxPositions
+}
+
 // request says where to start. A position for each query makes resuming exact and cheap: a query that is minutes behind does not
-// make the gateway repeat other queries' answers.
+// make the gateway repeat other queries' answers. With too many queries for that, the repeats are dropped here.
 func (s *Subscription) request(unlessIsolated bool) ([]byte, error) {
 	r := api.WatchRequest{
 		Queries:        s.options.Queries,
 		LastEventID:    string(s.lastID),
-		AfterMSOf:      make(map[string]int64, len(s.parser.queries)),
-		GenerationOf:   make(map[string]uint64, len(s.parser.queries)),
 		KeepAliveMS:    int(min(max(s.silence.Milliseconds()/4, 20), 60000)),
 		UnlessIsolated: unlessIsolated,
+	}
+	if s.options.Columns {
+		r.Format = api.ArrowFormat
 	}
 	if s.options.AfterMS != 0 {
 		r.AfterMS = &s.options.AfterMS
 	}
+	if !s.positioned() {
+		if r.AfterMS == nil && len(s.options.AfterMSOf) > 0 {
+			r.AfterMS = new(slices.Min(slices.Collect(maps.Values(s.options.AfterMSOf))))
+		}
+		return json.Marshal(r)
+	}
+	r.AfterMSOf, r.GenerationOf = make(map[string]int64, len(s.parser.queries)), make(map[string]uint64, len(s.parser.queries))
 	maps.Copy(r.AfterMSOf, s.options.AfterMSOf)
 	for _, q := range s.parser.queries {
-		r.AfterMSOf[q.id] = q.last.EndMS
-		r.GenerationOf[q.id] = q.last.Generation
+		if q.last.EndMS != 0 {
+			r.AfterMSOf[q.id], r.GenerationOf[q.id] = q.last.EndMS, q.last.Generation
+		}
 	}
 	return json.Marshal(r)
 }
@@ -218,63 +247,18 @@ func (s *Subscription) connect(gatewayURL string, limit time.Duration, unlessIso
 		return err
 	}
 	ctx, cancel := context.WithCancelCause(s.ctx)
-	l := &link{ctx: ctx, cancel: cancel, silence: s.silence, resumed: len(s.lastID) > 0}
+	l := &link{ctx: ctx, cancel: cancel, silence: s.silence, resumed: len(s.lastID) > 0, positioned: s.positioned(), lastID: &s.lastID}
 	l.watchdog = time.AfterFunc(limit, func() { cancel(errSilent) })
-	reply, err := s.client.request(ctx, http.MethodPost, gatewayURL+"/v1/answers", body)
+	reply, err := s.client.request(ctx, http.MethodPost, gatewayURL+"/v1/answers", body, "zstd")
 	if l.watchdog.Stop(); err != nil {
 		cancel(nil)
 		return err
 	}
-	l.body = reply
-	l.lines = bufio.NewReaderSize(l, 256<<10)
-	l.opened = time.Now()
+	l.begin(reply)
 	s.link = l
 	s.lastID = append(s.lastID[:0], reply.header.Get(api.StartHeader)...)
 	for s.client.options.API[s.at] != gatewayURL {
 		s.at = (s.at + 1) % len(s.client.options.API)
 	}
 	return nil
-}
-
-var (
-	errSilent   = errors.New("the gateway fell silent")
-	errIsolated = errors.New("the gateway is out of touch with the mergers")
-)
-
-// A link is one connection's stream of events.
-type link struct {
-	ctx      context.Context
-	cancel   context.CancelCauseFunc
-	body     io.ReadCloser
-	lines    *bufio.Reader
-	id       []byte // of the event being read
-	opened   time.Time
-	resumed  bool
-	silence  time.Duration
-	watchdog *time.Timer
-}
-
-// Read counts only the time spent waiting for the gateway as silence, not the time that the caller takes over its answers.
-func (l *link) Read(p []byte) (int, error) {
-	l.watchdog.Reset(l.silence)
-	n, err := l.body.Read(p)
-	l.watchdog.Stop()
-	if err != nil && l.ctx.Err() != nil {
-		err = context.Cause(l.ctx)
-	}
-	return n, err
-}
-
-// line returns the next line without its newline. It is valid until the next call.
-func (l *link) line() ([]byte, error) {
-	line, err := l.lines.ReadSlice('\n')
-	if err != nil {
-		return nil, fmt.Errorf("reading answers: %w", err)
-	}
-	return line[:len(line)-1], nil
-}
-
-func (l *link) close() {
-	l.cancel(nil)
-	l.body.Close()
 }

@@ -14,7 +14,7 @@ const module = "github.com/gridline/gridline/"
 // may import only from its own folder and from lower layers. So folders of one layer are independent of each other.
 var layers = [][]string{
 	{"api", "internal/model", "internal/limits"},
-	{"internal/model/control", "internal/model/resume"},
+	{"internal/model/control", "internal/model/resume", "internal/model/columns"},
 	{"client", "internal/quantile", "internal/platform", "internal/streets"},
 	{"internal/history", "internal/readfile", "internal/upgrade"},
 	{"internal/station", "internal/merger", "internal/gateway", "internal/coordinator", "web"},
@@ -74,7 +74,7 @@ func TestTheProductLinksNothingFromTheLab(t *testing.T) {
 
 func TestTheStationsProgramLinksNoOtherRole(t *testing.T) {
 	for pkg := range strings.FieldsSeq(goList(t, "-deps", module+"cmd/gridline-station")) {
-		for _, heavy := range []string{module + "internal/coordinator", module + "internal/gateway", module + "internal/merger", module + "web", "google.golang.org/grpc", "github.com/parquet-go", "github.com/minio"} {
+		for _, heavy := range []string{module + "internal/coordinator", module + "internal/gateway", module + "internal/merger", module + "web", "google.golang.org/grpc", "github.com/parquet-go", "github.com/minio", "github.com/apache"} {
 			if within(pkg, heavy) {
 				t.Errorf("gridline-station links %s", pkg)
 			}

@@ -7,18 +7,16 @@ import (
 	"os/exec"
 	"sync"
 	"time"
+
+	"github.com/gridline/gridline/internal/platform/node"
 )
 
 const minRestartDelay, maxRestartDelay = 250 * time.Millisecond, 30 * time.Second
 
-// ExitSuperseded is the exit status of a node whose name another process has taken. It must
-// not be started again without an operator, or the two would take the name from each other for ever.
-const ExitSuperseded = 3
-
 // Superseded reports whether a node has stopped because another process has taken its name.
 func (c *Cluster) Superseded(name string) bool {
 	var exit *exec.ExitError
-	return !c.Running(name) && errors.As(c.child(name).exit, &exit) && exit.ExitCode() == ExitSuperseded
+	return !c.Running(name) && errors.As(c.child(name).exit, &exit) && exit.ExitCode() == node.ExitSuperseded
 }
 
 // Supervise restarts nodes that die until ctx ends, more slowly when one keeps dying.

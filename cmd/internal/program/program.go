@@ -10,7 +10,6 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/gridline/gridline/internal/cluster"
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
@@ -31,7 +30,7 @@ func Run(commands any, args []string, options ...kong.Option) {
 	err = command.Run()
 	if errors.Is(err, node.ErrSuperseded) {
 		command.Errorf("%s", err)
-		command.Exit(cluster.ExitSuperseded)
+		command.Exit(node.ExitSuperseded)
 	}
 	command.FatalIfErrorf(err)
 }

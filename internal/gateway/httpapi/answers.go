@@ -1,13 +1,12 @@
 package httpapi
 
 import (
-	"cmp"
 	"context"
 	"net/http"
-	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
+	"github.com/klauspost/compress/gzhttp"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
@@ -27,7 +26,7 @@ type answerHandlers struct{ backend *backend }
 
 func (h *answerHandlers) register(rs *routes) {
 	events := func() map[string]*huma.Response {
-		return map[string]*huma.Response{"200": content[string](rs, "Server-sent events. The data of each is one Answer in JSON.", "text/event-stream")}
+		return map[string]*huma.Response{"200": content[string](rs, "Server-sent events, the data of each being one Answer in JSON; or Arrow record batches with a row for each answer.", "text/event-stream", api.ArrowStream)}
 	}
 	register(rs, operation{
 		route: "GET /v1/answers", right: Read, longRunning: true, id: "watch", summary: "Stream answers",
@@ -87,9 +86,10 @@ func checkStarts(r api.WatchRequest) error {
 func (h *answerHandlers) watchByURL(ctx context.Context, in *struct {
 	Selection
 	KeepAliveMS int    `query:"keep_alive_ms" minimum:"20" maximum:"60000" doc:"Write a comment after so much silence. By default 5000."`
+	Format      string `query:"format" enum:"events,arrow" doc:"Server-sent events, which is the default, or an Apache Arrow stream."`
 	LastEventID string `header:"Last-Event-ID" pattern:"^[0-9]{1,18}(-[0-9]{1,19}){0,6}$" doc:"Resumes exactly for one query. For several it may repeat answers."`
 }) (*huma.StreamResponse, error) {
-	request := api.WatchRequest{Queries: in.Queries, AfterMS: in.after, LastEventID: in.LastEventID, KeepAliveMS: in.KeepAliveMS}
+	request := api.WatchRequest{Queries: in.Queries, AfterMS: in.after, LastEventID: in.LastEventID, KeepAliveMS: in.KeepAliveMS, Format: in.Format}
 	return h.watch(ctx, request, "query.query", "header.Last-Event-ID")
 }
 
@@ -109,6 +109,9 @@ func (h *answerHandlers) watch(ctx context.Context, r api.WatchRequest, queriesF
 			err = unknownQuery(queriesField, r.Queries[0])
 		}
 	}
+	if err == nil && r.Format == api.ArrowFormat {
+		err = reserve(ctx, columnStreamBytes)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -123,10 +126,15 @@ func (h *answerHandlers) watch(ctx context.Context, r api.WatchRequest, queriesF
 		if sub.Ahead {
 			go f.confirm(request.Context())
 		}
-		st := stream{feed: f, w: w, control: http.NewResponseController(w), single: len(r.Queries) == 1}
-		if st.begin() == nil && request.Method != http.MethodHead {
-			st.run(ctx.Context(), time.Duration(max(minKeepAliveMS, cmp.Or(r.KeepAliveMS, defaultKeepAliveMS)))*time.Millisecond)
+		serve := http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+			if st := newStream(f, w, &r); st.begin() == nil && request.Method != http.MethodHead {
+				st.run(ctx.Context())
+			}
+		})
+		if r.Format == api.ArrowFormat {
+			serve = gzhttp.GzipHandler(serve)
 		}
+		serve(w, request)
 	}}, nil
 }
 

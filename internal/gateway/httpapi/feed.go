@@ -125,10 +125,19 @@ func (f *feed) close() {
 }
 
 // answerOf converts an event to the public type. Streams use the faster Event.AppendJSON instead.
-func answerOf(e *gateway.Event) api.Answer {
-	q := e.Query
-	from := &e.Answer
-	a := api.Answer{
+func answerOf(e *gateway.Event) api.Answer { return *new(converter).answer(e) }
+
+// A converter converts one event after another in the same memory.
+type converter struct {
+	last     api.Answer
+	standing float64
+}
+
+// answer returns an answer that is valid until the next call.
+func (c *converter) answer(e *gateway.Event) *api.Answer {
+	q, from, a := e.Query, &e.Answer, &c.last
+	*a = api.Answer{
+		Values: a.Values[:0], Above: a.Above[:0],
 		Query: q.ID, Status: e.Status(), StartMS: e.Start().Millis(), EndMS: from.End.Millis(),
 		Area: api.Area{Digest: q.Digest, BBox: q.BBox}, Generation: q.Key, Epsilon: q.Epsilon,
 		Observed: from.Observed, Refused: from.Refused, SilentStations: from.SilentStations,
@@ -137,7 +146,7 @@ func answerOf(e *gateway.Event) api.Answer {
 		a.CutoffMS, a.Final = e.CutoffMS(), !from.MayGrow
 	}
 	if share, known := e.Standing(); known {
-		a.Standing = &share
+		c.standing, a.Standing = share, &c.standing
 	}
 	switch {
 	case e.Gap != "":

@@ -1,70 +1,88 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"time"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
+	"github.com/gridline/gridline/internal/model/columns"
 )
 
 // stallLimit is how long a subscriber may read nothing. It is well beyond the answers kept, so that it can see its gap.
 const stallLimit = 20 * time.Minute
 
-// maxText is more than the text of a full read of ordinary answers.
-const maxText = 128 << 10
-
-// A stream writes a feed as server-sent events.
+// A stream writes a feed to its subscriber.
 type stream struct {
 	*feed
-	w       http.ResponseWriter
-	control *http.ResponseController
-	single  bool // it has one query, so each event's id can be exact
-	text    []byte
+	format    format
+	w         http.ResponseWriter
+	control   *http.ResponseController
+	keepAlive time.Duration
+}
+
+// A format is a way to write a stream.
+type format interface {
+	// begin is called before the headers are sent.
+	begin() error
+	// send takes the events of one read. It may keep some back only while more are to follow at once.
+	send(events []gateway.Event, more bool) error
+	// showLife writes something that has no answers. Like send, it warns the subscriber if this gateway is isolated.
+	showLife() error
+}
+
+func newStream(f *feed, w http.ResponseWriter, r *api.WatchRequest) *stream {
+	s := &stream{feed: f, w: w, control: http.NewResponseController(w)}
+	s.keepAlive = time.Duration(max(minKeepAliveMS, cmp.Or(r.KeepAliveMS, defaultKeepAliveMS))) * time.Millisecond
+	if r.Format == api.ArrowFormat {
+		s.format = &columnFormat{stream: s, batches: columns.NewWriter(s)}
+	} else {
+		s.format = &eventFormat{stream: s, single: len(r.Queries) == 1}
+	}
+	return s
 }
 
 func (s *stream) begin() error {
 	h := s.w.Header()
-	h.Set("Content-Type", "text/event-stream")
 	h.Set("Cache-Control", "no-store")
 	h.Set("X-Accel-Buffering", "no") // or nginx holds events back
 	h.Set(api.StartHeader, string(s.offset.Append(nil)))
-	s.w.WriteHeader(http.StatusOK)
-	return s.control.Flush()
+	return cmp.Or(s.format.begin(), s.control.Flush())
 }
 
-func (s *stream) run(ctx context.Context, keepAlive time.Duration) {
-	idleTimer := time.NewTimer(keepAlive)
+func (s *stream) run(ctx context.Context) {
+	idleTimer := time.NewTimer(s.keepAlive)
 	defer idleTimer.Stop()
 	for checked := false; ; {
 		events, err := s.read()
-		if err != nil || len(events) > 0 && s.send(events) != nil {
+		if err != nil || s.format.send(events, s.full(events)) != nil {
 			return
 		}
 		if len(events) > 0 {
-			idleTimer.Reset(keepAlive)
+			idleTimer.Reset(s.keepAlive)
 			checked = false
 		}
 		switch {
 		case s.full(events):
 			continue
+		case s.control.Flush() != nil:
+			return
 		case s.ended && (checked || s.backend.catchUp(ctx) != nil):
 			return
 		case s.ended: // the view may have been between a query's deletion and its return
 			checked = true
 			continue
-		case len(events) == 0 && s.control.Flush() != nil:
-			return
 		}
-		if !s.idle(ctx, idleTimer, keepAlive) {
+		if !s.idle(ctx, idleTimer) {
 			return
 		}
 	}
 }
 
 // idle waits for more to read, and meanwhile shows the subscriber and any proxy that the stream is alive.
-func (s *stream) idle(ctx context.Context, idleTimer *time.Timer, keepAlive time.Duration) bool {
+func (s *stream) idle(ctx context.Context, idleTimer *time.Timer) bool {
 	for {
 		select {
 		case <-s.wake:
@@ -72,7 +90,7 @@ func (s *stream) idle(ctx context.Context, idleTimer *time.Timer, keepAlive time
 		case <-ctx.Done():
 			return false
 		case <-idleTimer.C:
-			if idleTimer.Reset(keepAlive); s.write(s.comment(nil), true) != nil {
+			if idleTimer.Reset(s.keepAlive); cmp.Or(s.format.showLife(), s.control.Flush()) != nil {
 				return false
 			}
 		}
@@ -82,43 +100,7 @@ func (s *stream) idle(ctx context.Context, idleTimer *time.Timer, keepAlive time
 // isolated reports whether another gateway may serve the subscriber better.
 func (s *stream) isolated() bool { return s.backend.Isolated() || s.stuck.Load() }
 
-// comment appends a keep-alive comment, which also warns the subscriber if this gateway is isolated.
-func (s *stream) comment(text []byte) []byte {
-	if s.isolated() {
-		return append(text, api.IsolatedComment+"\n\n"...)
-	}
-	return append(text, ":\n\n"...)
-}
-
-// send writes the events of one read. Long ones take several writes, since the text is held for as long as the subscriber stalls.
-func (s *stream) send(events []gateway.Event) error {
-	var room [96]byte
-	id := s.offset.Append(room[:0])
-	text := s.text[:0]
-	if s.isolated() {
-		text = s.comment(text)
-	}
-	for i := range events {
-		if len(text) >= maxText {
-			if err := s.write(text, false); err != nil {
-				return err
-			}
-			text = text[:0]
-		}
-		if s.single {
-			id = gateway.Offset{Position: events[i].Position()}.Append(room[:0])
-		}
-		text = append(append(append(text, "id: "...), id...), "\ndata: "...)
-		text = append(events[i].AppendJSON(text), "\n\n"...)
-	}
-	s.text = text
-	return s.write(text, !s.full(events))
-}
-
-func (s *stream) write(text []byte, flush bool) error {
+func (s *stream) Write(b []byte) (int, error) {
 	_ = s.control.SetWriteDeadline(time.Now().Add(stallLimit)) // a writer without deadlines just has none
-	if _, err := s.w.Write(text); err != nil || !flush {
-		return err
-	}
-	return s.control.Flush()
+	return s.w.Write(b)
 }

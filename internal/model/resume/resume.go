@@ -26,19 +26,30 @@ type Position struct {
 // A generation that is greater than all before starts afresh, because a gateway that learnt of it late has meanwhile streamed later windows
 // of the old one. Any other switch means a gateway that is behind, or a new cluster. One that was read before goes on after all the
 // windows that have been read. One that was not may be another query, of that cluster, so the gateway says where it begins.
-func (p *Position) Advance(a *api.Answer) bool {
+func (p *Position) Advance(a *api.Answer) bool { return p.advance(a, true) }
+
+// AdvanceUnstated is Advance for a stream whose gateway was not told the position. One that is behind
+// then holds nothing back, so every smaller generation counts as read before.
+func (p *Position) AdvanceUnstated(a *api.Answer) bool { return p.advance(a, false) }
+
+// Trim reports whether an answer has a window that ends after a time, and cuts the others from a gap.
+func Trim(a *api.Answer, afterMS int64) bool {
+	if a.Status == api.Gap && a.EndMS > afterMS {
+		a.FirstEndMS = max(a.FirstEndMS, afterMS+1000)
+	}
+	return a.EndMS > afterMS
+}
+
+func (p *Position) advance(a *api.Answer, stated bool) bool {
 	if a.Generation <= p.greatest {
 		read := p.firstMS
 		if a.Generation == p.Generation {
 			read = p.EndMS
-		} else if slices.Contains(p.earlier, a.Generation) {
+		} else if !stated || slices.Contains(p.earlier, a.Generation) {
 			read = p.furthestMS
 		}
-		if a.EndMS <= read {
+		if !Trim(a, read) {
 			return false
-		}
-		if a.Status == api.Gap {
-			a.FirstEndMS = max(a.FirstEndMS, read+1000)
 		}
 	}
 	if p.firstMS == 0 {

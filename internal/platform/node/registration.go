@@ -8,6 +8,10 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
+// ExitSuperseded is the exit status of a node whose name another process has taken. It must
+// not be started again without an operator, or the two would take the name from each other for ever.
+const ExitSuperseded = 3
+
 // ErrSuperseded is why a process stops when a later one has been given its name.
 var ErrSuperseded = errors.New("superseded")
 

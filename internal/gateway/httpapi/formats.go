@@ -1,0 +1,111 @@
+package httpapi
+
+import (
+	"net/http"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/gateway"
+	"github.com/gridline/gridline/internal/model/columns"
+)
+
+// maxText is more than the text of a full read of ordinary answers.
+const maxText = 128 << 10
+
+// eventFormat writes server-sent events.
+type eventFormat struct {
+	stream *stream
+	single bool // it has one query, so each event's id can be exact
+	text   []byte
+}
+
+func (f *eventFormat) begin() error {
+	f.stream.w.Header().Set("Content-Type", "text/event-stream")
+	f.stream.w.WriteHeader(http.StatusOK)
+	return nil
+}
+
+func (f *eventFormat) showLife() error {
+	if f.warnIfIsolated(); len(f.text) == 0 {
+		f.text = append(f.text, ":\n\n"...)
+	}
+	return f.write()
+}
+
+func (f *eventFormat) warnIfIsolated() {
+	if f.stream.isolated() {
+		f.text = append(f.text, api.IsolatedComment+"\n\n"...)
+	}
+}
+
+// send takes several writes for long events, since the text is held for as long as the subscriber stalls.
+func (f *eventFormat) send(events []gateway.Event, _ bool) error {
+	if len(events) == 0 {
+		return nil
+	}
+	var room [96]byte
+	id := f.stream.offset.Append(room[:0])
+	f.warnIfIsolated()
+	for i := range events {
+		if len(f.text) >= maxText {
+			if err := f.write(); err != nil {
+				return err
+			}
+		}
+		if f.single {
+			id = gateway.Offset{Position: events[i].Position()}.Append(room[:0])
+		}
+		f.text = append(append(append(f.text, "id: "...), id...), "\ndata: "...)
+		f.text = append(events[i].AppendJSON(f.text), "\n\n"...)
+	}
+	return f.write()
+}
+
+func (f *eventFormat) write() error {
+	_, err := f.stream.Write(f.text)
+	f.text = f.text[:0]
+	return err
+}
+
+const (
+	// A batch is sent once its columns have about so many bytes, which is 8,000 ordinary answers.
+	batchBytes = 2 << 20
+	// columnStreamBytes is the memory of a batch, with its room to grow, and of its compressor.
+	columnStreamBytes = 2*batchBytes + 1<<20
+)
+
+// columnFormat writes Arrow record batches.
+type columnFormat struct {
+	stream    *stream
+	batches   *columns.Writer
+	converter converter
+	bytes     int            // of the batch that is being gathered
+	offset    gateway.Offset // from before it
+}
+
+func (f *columnFormat) begin() error {
+	f.stream.w.Header().Set("Content-Type", api.ArrowStream)
+	return f.showLife()
+}
+
+func (f *columnFormat) showLife() error {
+	f.offset = f.stream.offset
+	return f.write()
+}
+
+func (f *columnFormat) send(events []gateway.Event, more bool) error {
+	if f.bytes == 0 {
+		f.offset = f.stream.offset
+	}
+	for i := range events {
+		f.bytes += f.batches.Add(f.converter.answer(&events[i]))
+	}
+	if f.bytes == 0 || more && f.bytes < batchBytes {
+		return nil
+	}
+	return f.write()
+}
+
+func (f *columnFormat) write() error {
+	f.bytes = 0
+	return f.batches.Flush(columns.Mark{EventID: string(f.offset.Append(nil)), Isolated: f.stream.isolated()})
+}

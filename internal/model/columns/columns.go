@@ -1,0 +1,156 @@
+// Package columns writes and reads answers as an Apache Arrow IPC stream (docs/api.md).
+//
+// Each record batch stands by itself, with a row for each answer. Compression is left to HTTP. Speeds and the standing
+// readings are the integers that the mergers found, which compress to a third of what their quotients would.
+package columns
+
+import (
+	"math"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/model/answer"
+)
+
+// A Mark is what a batch says of its stream.
+type Mark struct {
+	EventID  string // resumes the stream from before the batch
+	Isolated bool   // see api.IsolatedComment
+}
+
+// The keys of a Mark in a batch's metadata.
+const eventIDKey, isolatedKey = "id", "isolated"
+
+// A table is the answers of one batch.
+type table struct {
+	query, status, reason             texts
+	generation                        numbers[uint64]
+	start, end, cutoff, firstEnd      numbers[int64]
+	epsilon, error, observed, covered numbers[float64]
+	count, standing, refused          numbers[int64]
+	mean, silent                      numbers[int32]
+	final                             flags
+
+	values           lists
+	quantile         numbers[float64]
+	speed, low, high numbers[int16]
+
+	above     lists
+	threshold numbers[int16]
+	share     numbers[float64]
+
+	missing lists
+	station numbers[int32]
+}
+
+// layout is the stream's schema. New columns go last.
+func (t *table) layout() structs {
+	t.values.items = structs{{"quantile", &t.quantile}, {"speed_cmps", &t.speed}, {"low_cmps", &t.low}, {"high_cmps", &t.high}}
+	t.above.items = structs{{"speed_cmps", &t.threshold}, {"share", &t.share}}
+	t.missing.items = &t.station
+	return structs{
+		{"query", &t.query}, {"generation", &t.generation}, {"status", &t.status}, {"start_ms", &t.start}, {"end_ms", &t.end},
+		{"epsilon", &t.epsilon}, {"error", &t.error}, {"count", &t.count}, {"standing_count", &t.standing},
+		{"values", &t.values}, {"mean_mmps", &t.mean}, {"above", &t.above},
+		{"observed", &t.observed}, {"refused", &t.refused}, {"silent_stations", &t.silent}, {"cutoff_ms", &t.cutoff}, {"final", &t.final},
+		{"covered", &t.covered}, {"missing", &t.missing}, {"first_end_ms", &t.firstEnd}, {"reason", &t.reason},
+	}
+}
+
+func centimetres(metres float64) int16 { return int16(metres*100 + 0.5) }
+func metres(centimetres int16) float64 { return float64(centimetres) / 100 }
+
+func (t *table) add(a *api.Answer) {
+	ok, gap, incomplete := a.Status == api.OK, a.Status == api.Gap, a.Status == api.Incomplete
+	complete := !gap && !incomplete
+	t.query.add(a.Query, true)
+	t.generation.add(a.Generation, true)
+	t.status.add(a.Status, true)
+	t.start.add(a.StartMS, true)
+	t.end.add(a.EndMS, true)
+	t.epsilon.add(a.Epsilon, true)
+	t.error.add(a.Error, ok)
+	t.count.add(int64(a.Count), ok || a.Status == api.Empty)
+	if a.Standing != nil {
+		t.standing.add(int64(math.RoundToEven(*a.Standing*float64(a.Count))), true)
+	} else {
+		t.standing.add(0, false)
+	}
+	for _, v := range a.Values {
+		t.quantile.add(v.Quantile, true)
+		t.speed.add(centimetres(v.SpeedMPS), true)
+		t.low.add(centimetres(v.LowMPS), true)
+		t.high.add(centimetres(v.HighMPS), true)
+	}
+	t.values.add(len(a.Values))
+	t.mean.add(int32(a.MeanMPS*1000+0.5), ok)
+	for _, s := range a.Above {
+		t.threshold.add(centimetres(s.SpeedMPS), true)
+		t.share.add(s.Share, true)
+	}
+	t.above.add(len(a.Above))
+	t.observed.add(a.Observed, complete)
+	t.refused.add(int64(a.Refused), complete)
+	t.silent.add(int32(a.SilentStations), complete)
+	t.cutoff.add(a.CutoffMS, complete)
+	t.final.add(a.Final, complete)
+	t.covered.add(a.Covered, incomplete)
+	for _, id := range a.Missing {
+		t.station.add(int32(id), true)
+	}
+	t.missing.add(len(a.Missing))
+	t.firstEnd.add(a.FirstEndMS, gap)
+	t.reason.add(a.Reason, gap)
+}
+
+// blocks are the memory from which answers' lists are cut, so that each needs no allocation of its own.
+type blocks struct {
+	values   []api.Value
+	shares   []api.Share
+	standing []float64
+}
+
+func cut[T any](block *[]T, n int) (part []T) {
+	if n == 0 {
+		return nil
+	}
+	if len(*block) < n {
+		*block = make([]T, max(n, 512))
+	}
+	part, *block = (*block)[:n:n], (*block)[n:]
+	return part
+}
+
+// read sets a to a row, but for its Query. The writer has put a zero under each null.
+func (t *table) read(i int, a *api.Answer, memory *blocks) {
+	*a = api.Answer{
+		Status: api.OK, Generation: t.generation.values[i], StartMS: t.start.values[i], EndMS: t.end.values[i],
+		Epsilon: t.epsilon.values[i], Error: t.error.values[i], Count: uint64(t.count.values[i]), MeanMPS: answer.Mean(t.mean.values[i]).MPS(),
+		Observed: t.observed.values[i], Refused: uint64(t.refused.values[i]), SilentStations: int(t.silent.values[i]),
+		CutoffMS: t.cutoff.values[i], Final: t.final.at(i),
+		Covered: t.covered.values[i], FirstEndMS: t.firstEnd.values[i], Reason: string(t.reason.at(i)),
+	}
+	if status := t.status.at(i); string(status) != api.OK {
+		a.Status = string(status)
+	}
+	if t.standing.has(i) {
+		a.Standing = &cut(&memory.standing, 1)[0]
+		*a.Standing = float64(t.standing.values[i]) / float64(max(a.Count, 1))
+	}
+	first, n := t.values.span(i)
+	a.Values = cut(&memory.values, n)
+	for j := range n {
+		at := first + j
+		a.Values[j] = api.Value{Quantile: t.quantile.values[at], SpeedMPS: metres(t.speed.values[at]), LowMPS: metres(t.low.values[at]), HighMPS: metres(t.high.values[at])}
+	}
+	first, n = t.above.span(i)
+	a.Above = cut(&memory.shares, n)
+	for j := range n {
+		s := &a.Above[j]
+		s.SpeedMPS, s.Share = metres(t.threshold.values[first+j]), t.share.values[first+j]
+		s.Low, s.High = (&answer.Answer{Error: a.Error}).Band(s.Share)
+	}
+	first, n = t.missing.span(i)
+	for _, id := range t.station.values[first:][:n] {
+		a.Missing = append(a.Missing, int(id))
+	}
+}

@@ -1,0 +1,114 @@
+package columns
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"slices"
+	"strconv"
+	"sync"
+
+	"github.com/apache/arrow-go/v18/arrow"
+	"github.com/apache/arrow-go/v18/arrow/array"
+	"github.com/apache/arrow-go/v18/arrow/ipc"
+
+	"github.com/gridline/gridline/api"
+)
+
+var schema = sync.OnceValue(func() *arrow.Schema {
+	columns := new(table).layout()
+	columns.reset()
+	return arrow.NewSchema(columns.data().DataType().(*arrow.StructType).Fields(), nil)
+})
+
+// A Writer gathers answers into batches.
+type Writer struct {
+	table
+	columns structs
+	stream  *ipc.Writer
+}
+
+// NewWriter writes nothing until the first Flush.
+func NewWriter(to io.Writer) *Writer {
+	w := &Writer{stream: ipc.NewWriter(to, ipc.WithSchema(schema()))}
+	w.columns = w.layout()
+	w.columns.reset()
+	return w
+}
+
+// Add copies an answer, but for its Area, into the next batch. It returns about how many bytes that takes.
+func (w *Writer) Add(a *api.Answer) (bytes int) {
+	const row, item = 140, 14
+	w.add(a)
+	return row + len(a.Query) + len(a.Reason) + item*(len(a.Values)+len(a.Above)+len(a.Missing))
+}
+
+// Flush writes a batch, even if it has no answers.
+func (w *Writer) Flush(m Mark) error {
+	defer w.columns.reset()
+	arrays := make([]arrow.Array, len(w.columns))
+	for i, c := range w.columns {
+		arrays[i] = array.MakeFromData(c.data())
+	}
+	metadata := arrow.NewMetadata([]string{eventIDKey, isolatedKey}, []string{m.EventID, strconv.FormatBool(m.Isolated)})
+	return w.stream.Write(array.NewRecordBatchWithMetadata(schema(), arrays, int64(w.query.rows()), metadata))
+}
+
+// A Reader reads what a Writer wrote.
+type Reader struct {
+	table
+	columns    structs
+	from       io.Reader
+	stream     *ipc.Reader
+	next, rows int
+	memory     blocks
+}
+
+// NewReader reads nothing until the first NextBatch.
+func NewReader(from io.Reader) *Reader {
+	r := &Reader{from: from}
+	r.columns = r.layout()
+	return r
+}
+
+// NextBatch waits for the whole of the next batch.
+func (r *Reader) NextBatch() (m Mark, err error) {
+	if r.stream == nil {
+		if r.stream, err = open(r.from); err != nil {
+			return m, err
+		}
+	}
+	if !r.stream.Next() {
+		return m, cmp.Or(r.stream.Err(), io.EOF)
+	}
+	batch := r.stream.RecordBatch()
+	for i, c := range r.columns {
+		c.load(batch.Column(i).Data())
+	}
+	r.next, r.rows = 0, int(batch.NumRows())
+	metadata := batch.(arrow.RecordBatchWithMetadata).Metadata().ToMap()
+	return Mark{EventID: metadata[eventIDKey], Isolated: metadata[isolatedKey] == "true"}, nil
+}
+
+func open(from io.Reader) (*ipc.Reader, error) {
+	stream, err := ipc.NewReader(from)
+	if err != nil {
+		return nil, err
+	}
+	got, want := stream.Schema().Fields(), schema().Fields()
+	if !slices.EqualFunc(got[:min(len(got), len(want))], want, arrow.Field.Equal) {
+		return nil, errors.New("the stream does not have the columns of answers")
+	}
+	return stream, nil
+}
+
+// Left returns how many of the batch's answers are still to be read.
+func (r *Reader) Left() int { return r.rows - r.next }
+
+// Read sets a to the batch's next answer, which the caller may keep. The query's id is returned apart, and is
+// valid until NextBatch, so that a caller who knows the query need not make a string of it again.
+func (r *Reader) Read(a *api.Answer) (query []byte) {
+	r.next++
+	r.read(r.next-1, a, &r.memory)
+	return r.query.at(r.next - 1)
+}
