@@ -3319,6 +3319,14 @@ components:
           type:
             - object
             - "null"
+        format:
+          description: Server-sent events, which is the default, or an Apache Arrow stream.
+          enum:
+            - events
+            - arrow
+          type:
+            - string
+            - "null"
         generation_of:
           additionalProperties:
             format: int64
@@ -3692,6 +3700,16 @@ paths:
             maximum: 60000
             minimum: 20
             type: integer
+        - description: Server-sent events, which is the default, or an Apache Arrow stream.
+          explode: false
+          in: query
+          name: format
+          schema:
+            description: Server-sent events, which is the default, or an Apache Arrow stream.
+            enum:
+              - events
+              - arrow
+            type: string
         - description: Resumes exactly for one query. For several it may repeat answers.
           in: header
           name: Last-Event-ID
@@ -3702,10 +3720,13 @@ paths:
       responses:
         "200":
           content:
+            application/vnd.apache.arrow.stream:
+              schema:
+                type: string
             text/event-stream:
               schema:
                 type: string
-          description: Server-sent events. The data of each is one Answer in JSON.
+          description: Server-sent events, the data of each being one Answer in JSON; or Arrow record batches with a row for each answer.
         "401":
           content:
             application/problem+json:
@@ -3763,10 +3784,13 @@ paths:
       responses:
         "200":
           content:
+            application/vnd.apache.arrow.stream:
+              schema:
+                type: string
             text/event-stream:
               schema:
                 type: string
-          description: Server-sent events. The data of each is one Answer in JSON.
+          description: Server-sent events, the data of each being one Answer in JSON; or Arrow record batches with a row for each answer.
         "400":
           content:
             application/problem+json:

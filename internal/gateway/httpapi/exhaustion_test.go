@@ -199,9 +199,9 @@ func TestAStreamHoldsLittleTextHoweverLongItsEventsAre(t *testing.T) {
 	r.request("GET", "/v1/queries/q", "")
 	q, _ := inspect(r.gateways[0].backend, func(node.Now) *gateway.Query { return r.gateways[0].Query("q") })
 	w := httptest.NewRecorder()
-	s := stream{feed: &feed{backend: r.gateways[0].backend}, w: w, control: http.NewResponseController(w)}
+	s := eventFormat{stream: &stream{feed: &feed{backend: r.gateways[0].backend}, w: w, control: http.NewResponseController(w)}}
 	long := gateway.Event{Query: q, Answer: answer.Answer{Status: answer.Incomplete, Missing: make([]city.StationID, 4000)}}
-	r.must(s.send(slices.Repeat([]gateway.Event{long}, maxRead)))
+	r.must(s.send(slices.Repeat([]gateway.Event{long}, maxRead), false))
 	if events := strings.Count(w.Body.String(), "\ndata: "); events != maxRead || cap(s.text) > 2*maxText {
 		t.Errorf("it wrote %d events, and holds %d bytes", events, cap(s.text))
 	}

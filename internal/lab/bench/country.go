@@ -130,6 +130,7 @@ func (a *queryLoad) askTogether(ctx context.Context, c *client.Client, roads []*
 			return err
 		}
 		query.ForgetShape()
+		query.InColumns = true
 		f.score.admit(f, query, began, acked, false)
 	}
 	return nil

@@ -144,7 +144,7 @@ func (a *queryLoad) touchesSurge(area *audit.Area) bool {
 
 // subscribe receives some queries' answers from their first windows, in the background.
 func (a *queryLoad) subscribe(ctx context.Context, c *client.Client, queries []*trackedQuery) error {
-	options := client.WatchOptions{AfterMS: queries[0].FirstEndMS - 1, Moved: func(string, error) { moved(queries) }}
+	options := client.WatchOptions{AfterMS: queries[0].FirstEndMS - 1, Columns: queries[0].InColumns, Moved: func(string, error) { moved(queries) }}
 	byID := map[string]*trackedQuery{}
 	for _, f := range queries {
 		byID[f.ID] = f
