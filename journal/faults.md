@@ -108,3 +108,13 @@ at intervals that double. If the query is deleted within seconds, that try arriv
 
 A try that is given up is now reset, which drops its unsent bytes. A key for each creation, remembered after the deletion, would also cover a try that waits inside a coordinator, but needs a new table in the store.
 After that, 480 splits and 250 other faults broke no promise. At the rate of before, 480 splits would pass by chance about one time in seven, so this is weak evidence.
+
+## A loan that the checker did not see
+
+Once in CI, `lose-two` found a window that covered 0.6309, where the checker allowed 0.6384 to 0.8556. Its logs were not kept.
+The difference is one of the area's cells. The lower limit takes every cell for lost that the checker has seen lent, and is usually met to the fourth digit, since the lost groups are the borrowers.
+So one lent cell that it has not seen is enough, and it read the plan only twice a second.
+
+To see whether that misses any, 50 runs read the plan every 20 ms as well. In 13 of them some cell was in the plan for 40 to 516 ms, and the slow reader never saw it.
+A home lends up to its mark as soon as it is told, so such a loan lasts some 3 s. None of the 50 had one in the checked windows: the cause is inferred, and the failure itself was not repeated.
+The checker now reads the plan every 20 ms, which is the planner's shortest step. Its limits are unchanged.

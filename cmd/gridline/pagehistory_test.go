@@ -20,6 +20,14 @@ import (
 
 const studiedStreet = "Unioninkatu northbound, Yliopistonkatu to Rauhankatu"
 
+// oddZone is 45 minutes off the hour, and an hour or more from midnight, so that its day has history and does not end during the test.
+var oddZone = func() string {
+	if hour := time.Now().UTC().Hour(); 17 <= hour && hour < 20 {
+		return "Australia/Eucla"
+	}
+	return "Asia/Kathmandu"
+}()
+
 func (v pageTest) clickAStreet() {
 	// Unlike a keyboard, chromedp types the slash even though the page has taken its key.
 	v.do(chromedp.KeyEvent("/"), chromedp.KeyEvent(kb.Backspace), chromedp.KeyEvent("unioninkatu northbound, yliop"))
@@ -60,7 +68,7 @@ func (v pageTest) studyAStreet() {
 	harness.Await(v.t, "the demo has imported all of it", func() bool { return v.demo.HasSaid("now have history") })
 	v.click("#look-back")
 	v.sees("#history", "made up")
-	zone, err := time.LoadLocation("Asia/Kathmandu")
+	zone, err := time.LoadLocation(oddZone)
 	check(v.t, err)
 	v.click("#zone")
 	v.fill("#settings-dialog [name=zone]", v.run(`new Intl.DateTimeFormat("en", {timeZone: %q}).resolvedOptions().timeZone`, zone))
@@ -71,7 +79,7 @@ func (v pageTest) studyAStreet() {
 	column := func(row int, name string) string { return rows[row][slices.Index(rows[0], name)] }
 	start, err := time.ParseInLocation(time.DateTime+"-07:00", column(1, "start"), zone)
 	check(v.t, err)
-	if len(rows) != 1+7*96 || !strings.HasSuffix(column(1, "start"), " 00:00:00+05:45") || column(1, "source") != "made up" {
+	if len(rows) != 1+7*96 || !strings.HasSuffix(column(1, "start"), time.Now().In(zone).Format(" 00:00:00-07:00")) || column(1, "source") != "made up" {
 		v.t.Fatalf("the file has %d rows, which begin %q", len(rows), rows[:2])
 	}
 	answers, err := v.apiClient.History(v.t.Context(), api.HistoryRequest{
@@ -118,7 +126,7 @@ func (v pageTest) studyABusRoute() {
 	from, _ := time.Parse(time.DateTime+"-07:00", column("start"))
 	to, _ := time.Parse(time.DateTime+"-07:00", column("end"))
 	answers, err := v.apiClient.History(v.t.Context(), api.HistoryRequest{
-		Queries: []string{column("query")}, FromMS: from.UnixMilli(), ToMS: to.UnixMilli(), Days: "mon-fri", Hours: "7-10", TZ: "Asia/Kathmandu", Quantiles: []float64{0.5}, Partial: true,
+		Queries: []string{column("query")}, FromMS: from.UnixMilli(), ToMS: to.UnixMilli(), Days: "mon-fri", Hours: "7-10", TZ: oddZone, Quantiles: []float64{0.5}, Partial: true,
 	})
 	check(v.t, err)
 	if want := fmt.Sprintf("%.2f", 3.6*answers[0].Values[0].SpeedMPS); len(rows) != 12 || column("p50_kmh") != want {

@@ -80,9 +80,10 @@ func (t *workload) open(ctx context.Context) (err error) {
 	return nil
 }
 
-// watchTransfers notes when each cell was last seen in the plan.
+// watchTransfers notes when each cell was last seen in the plan. It asks as often as the plan can change, since a
+// transfer that is withdrawn at once still lends some seconds.
 func (t *workload) watchTransfers() {
-	for sleep(t.clientContext, 500*time.Millisecond) {
+	for sleep(t.clientContext, 20*time.Millisecond) {
 		plan, _ := t.clients[0].Plan(t.clientContext)
 		t.mu.Lock()
 		for _, c := range plan.Cells {
