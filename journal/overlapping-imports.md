@@ -20,8 +20,20 @@ That one rule covers strays, overlaps, the same file and a corrected file. Our f
 
 Two cases cannot be decided from the input. A file that lacks some readings of an import of the same time may have dropped them on purpose, or be another fleet's. A file that corrects only some of a part's readings would need those taken out of a rounded sum. Both are refused before anything is stored.
 
-The store has no locks. A gateway lets its batches take turns at an hour. Between gateways, each import looks for another's file after writing its own, and withdraws if it finds one.
-A gateway that crashes just between the two, while another imports to the same bin, can lose the other's part of that bin until its file is imported again.
+## Two gateways at once
+
+The store has no locks. A gateway lets its batches take turns. Between gateways, each import at first looked for another's file after writing its own, and withdrew if it found one.
+So a row stood before it had been checked, and a gateway that stopped between the two took the other's part out of the bin, though that import had succeeded.
+`TestAnImportCountsThoughAnotherToItsBinsCrashesAtAnyPoint` runs one import before each of the other's calls of the store, and crashes the other after each further call. A bin had 20 readings of 30.
+
+| option | |
+|---|---|
+| A lock, in the store or at the coordinators | It must expire, and a gateway that was paused then writes all the same. |
+| A numbered log of commits, by conditional writes | Not every S3-compatible server has them, and every reader, DuckDB too, would have to consult the log. |
+| Readers join two rows that stem from one | They cannot: the two may share readings, which only an importer can tell. |
+| **A row's date is a ballot, as in Paxos** | Chosen. An import claims its date before it checks what it read, and succeeds only if no later claim or row is there after it has written. |
+
+Nothing is withdrawn any more, and readers are unchanged. A batch costs an empty file, its removal and four more listings.
 
 ## Into the archive
 

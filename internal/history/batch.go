@@ -96,10 +96,7 @@ func (h *History) ImportedBins(ctx context.Context, q *view.Query, from, to read
 	return bins, err
 }
 
-// ImportBatch is Import for a batch, whose bins must ascend within one day.
-//
-// Two imports may build on the same bin at once. So each looks for the other's file after it has written its own, and withdraws if there is one.
-// At least one of them does.
+// ImportBatch is Import for a batch, whose bins must ascend within one day. After ErrChanged its rows may or may not stand.
 func (h *History) ImportBatch(ctx context.Context, batch *api.Batch, to *Destination) (recorded []Bin, bytes int, err error) {
 	want := importedOf(to.Queries, batch.Bins[0].StartMS, batch.Bins[len(batch.Bins)-1].StartMS+1000)
 	want.since = BeforeAllImports
@@ -122,15 +119,11 @@ func (h *History) ImportBatch(ctx context.Context, batch *api.Batch, to *Destina
 	if err != nil {
 		return nil, bytes, err
 	}
-	w, err := h.writeImport(ctx, m.bins, to.Token)
-	if err == nil && !batch.Replace {
-		err = m.checkUnchanged(ctx, midnight, want, before, w.written)
+	var unchanged func() error
+	if !batch.Replace {
+		unchanged = func() error { return m.checkUnchanged(ctx, midnight, want, before) }
 	}
-	if errors.Is(err, ErrChanged) {
-		for _, name := range w.written {
-			err = cmp.Or(h.Store.Remove(ctx, name), err)
-		}
-	}
+	w, err := h.writeImport(ctx, m.bins, to.Token, unchanged)
 	return recorded, bytes + w.bytes, err
 }
 
@@ -278,14 +271,15 @@ func (m *merging) writeManifests(ctx context.Context) (bytes int, _ error) {
 	return bytes, nil
 }
 
-// checkUnchanged returns ErrChanged if a file that is new, and not one of the batch's own, has a newer copy of one of its rows. They are in order by now.
-func (m *merging) checkUnchanged(ctx context.Context, midnight reading.Second, want *selection, before []file, own []string) error {
+// checkUnchanged returns ErrChanged if a file that is new has a newer copy of one of the batch's rows.
+func (m *merging) checkUnchanged(ctx context.Context, midnight reading.Second, want *selection, before []file) error {
+	slices.SortFunc(m.bins, func(a, b Bin) int { return compareBins(&a, &b) })
 	known := map[string]bool{}
 	for _, f := range before {
 		known[f.path] = true
 	}
 	return m.eachFile(ctx, midnight, func(f file) error {
-		if known[f.path] || slices.Contains(own, f.path) {
+		if known[f.path] {
 			return nil
 		}
 		return m.merge(ctx, []file{f}, want, true, func(other *Bin) error {

@@ -47,7 +47,7 @@ func (h *History) compactDay(ctx context.Context, midnight reading.Second, entri
 		}
 	}
 	if gone {
-		return errors.Join(err, h.sweepNotes(ctx, midnight, settled))
+		return errors.Join(err, h.sweepNotes(ctx, midnight, settled), h.removeClaims(ctx, midnight))
 	}
 	ended, span := reading.Second(settled.Unix()), day
 	if midnight+day+h.GrowsFor > ended {

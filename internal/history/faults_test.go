@@ -384,7 +384,7 @@ func TestALaterImportReplacesOneWhoseClockWasAhead(t *testing.T) {
 		speeds     []uint16
 		want       uint64
 	}{{later.UnixMilli(), []uint16{1}, 1}, {tuesday.UnixMilli(), []uint16{2, 2}, 2}, {tuesday.UnixMilli(), []uint16{3, 3, 3}, 3}, {BeforeAllImports, nil, 3}} {
-		_, err := f.writeImport(t.Context(), []Bin{f.bin(f.queries[0], saturday, c.importedMS, c.speeds)}, "")
+		_, err := f.writeImport(t.Context(), []Bin{f.bin(f.queries[0], saturday, c.importedMS, c.speeds)}, "", nil)
 		if f.check(err); f.ask(firstBin)[0][0].Count != c.want {
 			t.Errorf("after the import of %v: %+v", c.speeds, f.ask(firstBin)[0][0])
 		}

@@ -157,5 +157,5 @@ func compareBins(a, b *Bin) int {
 	if order := a.key().compare(b.key()); order != 0 {
 		return order
 	}
-	return cmp.Compare(uint64(-a.ImportedMS), uint64(-b.ImportedMS))
+	return cmp.Or(cmp.Compare(uint64(-a.ImportedMS), uint64(-b.ImportedMS)), cmp.Compare(a.Manifest, b.Manifest))
 }

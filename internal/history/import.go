@@ -68,7 +68,7 @@ func (h *History) Import(ctx context.Context, bins []Bin, to *Destination) (reco
 	if bins, recorded, err = h.unrecorded(ctx, bins, to); err != nil {
 		return nil, 0, err
 	}
-	w, err := h.writeImport(ctx, bins, to.Token)
+	w, err := h.writeImport(ctx, bins, to.Token, nil)
 	return recorded, w.bytes, err
 }
 
@@ -121,10 +121,12 @@ const LeastFileBytes = 4 << 10
 // ErrTooManyFiles is the refusal of an import.
 var ErrTooManyFiles = errors.New("one of these days has too many files")
 
-// writeImport is Write for a token.
+const mostDates = 20
+
+// writeImport is writeDated for a token.
 //
 // The hashes in the names of a token's files all begin alike, so every gateway can count those that have not been compacted yet.
-func (h *History) writeImport(ctx context.Context, bins []Bin, token string) (*writer, error) {
+func (h *History) writeImport(ctx context.Context, bins []Bin, token string, unchanged func() error) (*writer, error) {
 	w := &writer{History: h}
 	if token != "" {
 		w.mark = xxhash.Sum64String(token)>>markShift | 1
@@ -143,38 +145,12 @@ func (h *History) writeImport(ctx context.Context, bins []Bin, token string) (*w
 			}
 		}
 	}
-	if err := h.dateAfterEarlierImports(ctx, bins); err != nil {
-		return w, err
-	}
-	return w, w.writeAll(ctx, bins)
-}
-
-// dateAfterEarlierImports makes bins replace the imports that the store has, also those that were dated by a clock that was ahead.
-func (h *History) dateAfterEarlierImports(ctx context.Context, bins []Bin) error {
-	days := map[reading.Second]*selection{}
-	for i := range bins {
-		if b := &bins[i]; b.ImportedMS > BeforeAllImports {
-			midnight := b.Start() / day * day
-			if days[midnight] == nil {
-				days[midnight] = &selection{from: b.Start(), keysOnly: true, since: b.ImportedMS}
-			}
-			want := days[midnight]
-			want.from, want.to, want.generations = min(want.from, b.Start()), max(want.to, b.Start()+1), append(want.generations, b.Generation)
+	err := w.writeDated(ctx, bins, unchanged)
+	for tries := 1; errors.Is(err, ErrChanged) && unchanged == nil; tries++ { // These rows depend on no others, and only need a later date.
+		if tries == mostDates {
+			return w, errors.New("other imports keep changing these bins")
 		}
+		err = w.writeDated(ctx, bins, nil)
 	}
-	for midnight, want := range days {
-		slices.Sort(want.generations)
-		err := h.eachFile(ctx, midnight, func(f file) error {
-			return h.scan(ctx, f, want, func(b *Bin) { want.since = max(want.since, b.ImportedMS+1) })
-		})
-		if err != nil {
-			return err
-		}
-	}
-	for i := range bins {
-		if b := &bins[i]; b.ImportedMS > BeforeAllImports {
-			b.ImportedMS = max(b.ImportedMS, days[b.Start()/day*day].since)
-		}
-	}
-	return nil
+	return w, err
 }

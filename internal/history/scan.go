@@ -38,6 +38,11 @@ func (s *selection) hasAny(first, last uint64) bool {
 	return s.generations == nil || i < len(s.generations) && s.generations[i] <= last
 }
 
+// meets reports whether a file, by its name, may have a selected bin.
+func (s *selection) meets(f *file) bool {
+	return f.from < s.to && f.to > s.from && s.hasAny(f.first, f.last)
+}
+
 func (s *selection) has(b *Bin) bool {
 	return s.from <= b.Start() && b.Start() < s.to && s.hasAny(b.Generation, b.Generation) && (!s.recorded || b.ImportedMS == 0) && b.ImportedMS >= s.since
 }
@@ -108,7 +113,7 @@ func (h *History) merge(ctx context.Context, files []file, want *selection, skip
 		}
 	}()
 	for _, f := range files {
-		if f.from < want.to && f.to > want.from && want.hasAny(f.first, f.last) {
+		if want.meets(&f) {
 			// A file is opened only when this stand-in for its first bin comes to the top.
 			open = append(open, &cursor{history: h, ctx: ctx, file: f, want: want, bins: []Bin{{Generation: f.first}}})
 		}

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -229,5 +230,50 @@ func TestFingerprintsGoWithTheBinsThatReferToThem(t *testing.T) {
 	c.take(nil, drive(1, 0, 1800, 6))
 	if must(0, c.Compact(t.Context(), time.Now().Add(time.Hour), time.Time{})); len(c.files()) != once {
 		t.Errorf("the store has %q", slices.Sorted(maps.Keys(c.files())))
+	}
+}
+
+// The other import runs whole before each call that the first makes of the store, and the first then gets each number of further changes.
+func TestAnImportCountsThoughAnotherToItsBinsCrashesAtAnyPoint(t *testing.T) {
+	whole, crashing := drive(1, -600, 100, 10), drive(1, 100, 600, 5)
+	for name, prepare := range map[string]func(*Importer){"adding": nil, "replacing": covering(-10*time.Minute, 5*time.Minute)} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for pause, paused := 1, true; paused; pause++ {
+				for further, crashed := 0, true; crashed; further++ {
+					c, calls, changes := newCluster(t), 0, 0
+					c.chosen, paused, crashed = []string{"all"}, false, false
+					other := *c
+					other.clock = -time.Minute
+					files, aside := c.Store.(*memfiles.Store), false
+					files.Before = func(call, _ string) error {
+						if aside {
+							return nil
+						}
+						if calls++; calls == pause {
+							aside, paused = true, true
+							other.take(prepare, whole)
+							aside = false
+						}
+						if paused && (call == "write" || call == "remove") {
+							changes++
+						}
+						if crashed = changes > further; crashed {
+							return errors.New("crashed")
+						}
+						return nil
+					}
+					c.once = true
+					c.run(nil, fileOf(crashing))
+					if files.Before = nil; paused {
+						c.take(nil, crashing)
+						c.has("all", whole, crashing)
+					}
+					if t.Failed() {
+						t.Fatalf("with a pause before call %d, and a crash %d changes later", pause, further)
+					}
+				}
+			}
+		})
 	}
 }

@@ -66,6 +66,9 @@ type cluster struct {
 	city    *city.City
 	queries map[string]*view.Query
 	chosen  []string // the queries that files are imported for
+
+	clock time.Duration // by which the gateway's is ahead
+	once  bool          // a batch that meets another is not made again
 }
 
 func registered(id string) api.Registered {
@@ -100,9 +103,9 @@ func (c *cluster) Manifests(ctx context.Context, r api.ManifestRequest) ([]api.M
 }
 
 func (c *cluster) Import(ctx context.Context, b *api.Batch) (api.ImportResult, error) {
-	now := time.Now().UnixMilli()
+	now := time.Now().Add(c.clock).UnixMilli()
 	recorded, _, err := c.ImportBatch(ctx, b, &history.Destination{Queries: c.find(b.Queries), Bin: 300, Retained: reading.SecondOf(now), ImportedMS: now})
-	if errors.Is(err, history.ErrChanged) {
+	if errors.Is(err, history.ErrChanged) && !c.once {
 		err = &api.Problem{Status: http.StatusPreconditionFailed}
 	}
 	return history.ImportResult(recorded), err

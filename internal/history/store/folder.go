@@ -52,10 +52,7 @@ func (f Folder) ReadAt(_ context.Context, name string, b []byte, offset int64) e
 // Write implements Store.
 func (f Folder) Write(_ context.Context, name string, data []byte) error {
 	folder := filepath.Dir(f.path(name))
-	if err := makeFolder(folder); err != nil {
-		return err
-	}
-	file, err := os.Create(filepath.Join(folder, Unfinished+rand.Text()))
+	file, err := createIn(folder)
 	if err != nil {
 		return err
 	}
@@ -70,6 +67,20 @@ func (f Folder) Write(_ context.Context, name string, data []byte) error {
 		return err
 	}
 	return disk.SyncFolder(folder)
+}
+
+// createIn makes an unfinished file. Until it has, a Remove may take the empty folder away.
+func createIn(folder string) (file *os.File, err error) {
+	const mostTries = 10
+	for range mostTries {
+		if err = makeFolder(folder); err == nil {
+			file, err = os.Create(filepath.Join(folder, Unfinished+rand.Text()))
+		}
+		if !errors.Is(err, fs.ErrNotExist) {
+			break
+		}
+	}
+	return file, err
 }
 
 // copy makes a link. Its file counts as new, as a copy would.
