@@ -31,7 +31,7 @@ type benchCommand struct {
 
 // cityFlags choose a made-up city.
 type cityFlags struct {
-	Profile       string     `default:"town" enum:"town,city,stadium,crash,cellular,field,feeds,swift,overload,resends,tight,streets,country,backhaul,region" help:"The load: town, city, stadium, crash, cellular, field, feeds, swift, overload, resends, tight, streets, country, backhaul or region."`
+	Profile       string     `default:"town" enum:"town,city,stadium,crash,cellular,field,feeds,swift,overload,resends,tight,streets,country,backhaul,roadside,region" help:"The load: town, city, stadium, crash, cellular, field, feeds, swift, overload, resends, tight, streets, country, backhaul, roadside or region."`
 	Stations      int        `help:"Number of stations, in place of the profile's. Each has about 50 cells."`
 	Seed          uint64     `help:"Seed of the city, the traffic and the queries. By default a new one."`
 	CommitMS      int        `help:"Time between a station's commits."`
@@ -64,10 +64,10 @@ func (f *cityFlags) city() (*city.City, error) {
 
 // loadFlags change a profile's load.
 type loadFlags struct {
-	Rate           int        `group:"Changing the load" help:"Readings a second. By default 5,000 for each station."`
+	Rate           int        `group:"Changing the load" help:"Readings a second. By default 5,000 for each station, and 500 with roadside."`
 	Queries        int        `group:"Changing the load" help:"Number of standing queries. With country, of roads; a fiftieth as many more refresh every second."`
 	Streets        int        `group:"Changing the load" help:"Number of further queries about stretches of street."`
-	Seconds        int        `group:"Changing the load" help:"Length of the run. By default 120, 90 with overload and 60 with resends."`
+	Seconds        int        `group:"Changing the load" help:"Length of the run. By default 120, 90 with overload, 60 with resends and 300 with roadside."`
 	PeakRate       int        `group:"Changing the load" help:"Readings a second in the middle third of the run. With overload the default is 6,000,000."`
 	Churn          int        `group:"Changing the load" default:"2" help:"Queries that are added, and deleted, each second."`
 	AreaCells      float64    `group:"Changing the load" help:"Give every query an area of this many cells."`
@@ -237,7 +237,7 @@ func (c *benchCityFileCommand) Run() error {
 }
 
 type benchPartCommand struct {
-	Profile string `default:"city" enum:"town,city,stadium,crash,cellular,field,overload,tight,streets,country,region" help:"The load. With crash, the faults are yours to inject."`
+	Profile string `default:"city" enum:"town,city,stadium,crash,cellular,field,overload,tight,streets,country,roadside,region" help:"The load. With crash and roadside, the faults are yours to inject."`
 	Seed    uint64 `required:"" help:"Seed of the traffic and the queries, the same for all parts and new for each run."`
 	Part    string `placeholder:"I/N" help:"Send for part I (from 0) of N of the stations, as \"gridline machine\" divides them, and subscribe to that part of the queries. Without it, only watch the nodes in --dir."`
 	Out     string `required:"" type:"path" placeholder:"FILE" help:"Where to write the record."`

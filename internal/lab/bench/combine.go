@@ -39,6 +39,9 @@ func Combine(ctx context.Context, c *city.City, records []*Record) (*Report, err
 		checked.Add(audit.Contradicted(c.Reading, c.Statuses))
 	}
 	checked.Merge(combined.Answers.Audit)
+	if combined.Outage != nil {
+		combined.Outage.FarUnsavedFraction = unsavedOutsideDistrict(combined, model)
+	}
 
 	var machines []Machine
 	for _, r := range records {
@@ -65,6 +68,7 @@ func addUp(records []*Record) (*Record, error) {
 		}
 		combined.Attack = cmp.Or(combined.Attack, r.Attack)
 		combined.PlanResponse = cmp.Or(combined.PlanResponse, r.PlanResponse)
+		combined.Outage = cmp.Or(combined.Outage, r.Outage)
 		combined.Bulk.merge(r.Bulk)
 		combined.Recoveries = append(combined.Recoveries, r.Recoveries...)
 		combined.Notes = append(combined.Notes, r.Notes...)

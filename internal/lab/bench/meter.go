@@ -199,6 +199,11 @@ func (p *process) read() float64 {
 	return float64((pages.Resident-pages.Shared)*uint64(os.Getpagesize())) / 1e6
 }
 
+func (p *process) isFrozen() bool {
+	stat, _ := p.Stat()
+	return stat.State == "T"
+}
+
 func (m *meter) living() (living []*process) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -215,7 +220,7 @@ func (m *meter) scrape(ctx context.Context, name string) {
 	var scraping sync.WaitGroup
 	turns := make(chan struct{}, 4)
 	for _, p := range m.living() {
-		if name != "" && p.node.Name != name {
+		if name != "" && p.node.Name != name || p.isFrozen() {
 			continue
 		}
 		turns <- struct{}{}

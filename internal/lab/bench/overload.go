@@ -84,8 +84,12 @@ func (p Phase) print(w io.Writer) {
 		p.SavedPerS, p.OfferedPerS, 100*p.CompleteFraction, 100*p.InTimeFraction, p.P99)
 }
 
-// unsavedWithRoom is the part of the readings that were not saved, apart from those of the peak, which are meant to be shed.
+// unsavedWithRoom is the part of the readings that were not saved, apart from those of the peak, which are meant to be shed,
+// and those of a district that loses power.
 func unsavedWithRoom(combined *Record) float64 {
+	if combined.Outage != nil {
+		return combined.Outage.FarUnsavedFraction
+	}
 	var offered, saved uint64
 	for second, n := range combined.Sent.Offered {
 		if p := combined.Profile; p.PeakRate == 0 || p.phaseOf(second) != peakPhase {

@@ -79,6 +79,9 @@ func (p *Runner) Run(ctx context.Context, start reading.Second) (*Record, error)
 		working.Go(func() { p.queryLoad.runChurn(churning, start) })
 		working.Go(func() { p.showProgress(ctx, start) })
 	}
+	if p.leads() && p.Profile.Roadside {
+		working.Go(func() { r.Outage = watchOutage(ctx, p, start) })
+	}
 	working.Wait()
 	if unsubscribe(); p.Part.Count > 0 {
 		p.unsubscribe()

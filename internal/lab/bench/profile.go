@@ -45,6 +45,8 @@ type Profile struct {
 	Resends       bool `json:"resends,omitempty"`         // readings are repeated, and nodes fail in turn: see resends.go
 	NoRetryBudget bool `json:"no_retry_budget,omitempty"` // the senders resend without limit
 
+	Roadside bool `json:"roadside,omitempty"` // stations die, and a district loses power: see roadside.go
+
 	PeakRate  int `json:"peak_rate,omitempty"`  // readings a second in the middle third of the run; 0 for no peak
 	NodeCores int `json:"node_cores,omitempty"` // that the nodes share, while the senders have others; 0 for no division
 
@@ -112,12 +114,15 @@ func Named(name string) (Profile, error) {
 		p.Streets, p.Queries = 1_000_000, 1_000_000/RoadsPerPromptQuery
 	case "backhaul":
 		p.CentreMbit = 40
+	case "roadside":
+		p.Stations, p.Queries, p.Seconds = 4000, 20_000, 300
+		p.Roadside = true
 	case "region":
 		p.Stations = 4000
 		p.Rate = 20_000_000
 		p.Queries = 100_000
 	default:
-		return p, fmt.Errorf("no profile %q: want town, city, stadium, crash, cellular, field, feeds, swift, overload, resends, tight, streets, country, backhaul or region", name)
+		return p, fmt.Errorf("no profile %q: want town, city, stadium, crash, cellular, field, feeds, swift, overload, resends, tight, streets, country, backhaul, roadside or region", name)
 	}
 	return p, nil
 }
@@ -161,9 +166,11 @@ func (p Profile) model(c *city.City) *traffic.Model {
 // standing is the number of queries that exist at any one time.
 func (p Profile) standing() int { return p.StadiumQueries + p.Streets + p.Queries }
 
+func (p Profile) hasFaults() bool { return p.Crash || p.Resends || p.Roadside }
+
 // unsavedLimit is the part of the readings that may end unsaved.
 func (p Profile) unsavedLimit() float64 {
-	if p.Crash || p.Resends {
+	if p.hasFaults() {
 		return 0.01
 	}
 	return 0.001
@@ -179,7 +186,7 @@ func (p Profile) steadyFrom() int {
 
 // sealSlackMS is how long after its time a second may be sealed. Until then a copy that gets no reply may be saved in it.
 func (p Profile) sealSlackMS() int64 {
-	if p.Crash || p.Resends {
+	if p.hasFaults() {
 		return 2000
 	}
 	return 0

@@ -18,6 +18,7 @@ import (
 	"github.com/gridline/gridline/internal/lab/audit"
 	"github.com/gridline/gridline/internal/load"
 	"github.com/gridline/gridline/internal/load/traffic"
+	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
@@ -43,6 +44,8 @@ type queryLoad struct {
 	bulk    Bulk
 	bulkErr error // why roads were not added during the run
 
+	troubled []grid.Box // where the traffic surges, or the power fails
+
 	listening sync.WaitGroup
 }
 
@@ -57,6 +60,14 @@ func newQueryLoad(p Profile, part Part, m *traffic.Model, options client.Options
 			return nil, err
 		}
 		a.clients = append(a.clients, c)
+	}
+	if p.Surge {
+		for _, cell := range m.SurgeCells() {
+			a.troubled = append(a.troubled, m.City.Grid.Bounds(cell))
+		}
+	}
+	if p.Roadside {
+		a.troubled = append(a.troubled, districtBox(m.City))
 	}
 	graces := gracesOf(m.City)
 	for i, s := range p.lifetimes() {
@@ -128,18 +139,13 @@ func (a *queryLoad) ask(ctx context.Context, c *client.Client, f *trackedQuery) 
 	}
 	query, err := audit.NewQuery(asked, ack)
 	if err == nil {
-		f.score.admit(f, query, began, time.Now(), a.profile.Surge && a.touchesSurge(query.Area))
+		f.score.admit(f, query, began, time.Now(), a.isNear(query.Area))
 	}
 	return err
 }
 
-func (a *queryLoad) touchesSurge(area *audit.Area) bool {
-	for _, cell := range a.model.SurgeCells() {
-		if box := a.model.City.Grid.Bounds(cell); area.Touches(box.Min, box.Max) {
-			return true
-		}
-	}
-	return false
+func (a *queryLoad) isNear(area *audit.Area) bool {
+	return slices.ContainsFunc(a.troubled, func(box grid.Box) bool { return area.Touches(box.Min, box.Max) })
 }
 
 // subscribe receives some queries' answers from their first windows, in the background.

@@ -32,6 +32,7 @@ type Record struct {
 	Machine      *Machine      // nil if the part watched no nodes
 	PlanResponse *PlanResponse // nil unless the stations were limited and there was a surge
 	Attack       *AttackResult // nil unless there was one
+	Outage       *Outage       // nil but in the first part of roadside
 	Notes        []string      // things that a reader of the report should know
 	Void         []string      // reasons why the run is invalid
 }

@@ -20,6 +20,7 @@ type Report struct {
 	Machines     []Machine     `json:"machines"`
 	PlanResponse *PlanResponse `json:"plan_response,omitempty"`
 	Attack       *AttackResult `json:"attack,omitempty"`
+	Outage       *Outage       `json:"outage,omitempty"`
 
 	Profile       Profile `json:"profile"`
 	Cells         int     `json:"cells"`
@@ -80,7 +81,7 @@ func newReport(combined *Record, c *city.City, machines []Machine, checked audit
 	sent := &combined.Sent
 	seen := &combined.Answers
 	r := &Report{
-		Series: newSeries(combined, machines), Machines: machines, PlanResponse: combined.PlanResponse,
+		Series: newSeries(combined, machines), Machines: machines, PlanResponse: combined.PlanResponse, Outage: combined.Outage,
 		Profile: combined.Profile, Cells: c.Grid.Cells(), CommitMS: c.CommitMS, GraceMS: c.GraceMS, Parts: combined.Part.Count, StartMS: combined.Start.Millis(),
 		Outcomes: sent.Outcomes, Resent: sent.Resent, Unsettled: sent.Unsettled, Ack: sent.Acks.Summary(), SendLag: sent.Lag.Summary(),
 		IncompleteWindows: seen.Incomplete, GapWindows: seen.Gaps, GatewayMoves: seen.Moves,
@@ -215,7 +216,9 @@ func (r *Report) Print(w io.Writer) {
 	waits := func(name string, s latency.Summary) {
 		fmt.Fprintf(t, "%s\t%v\t%v\t%v\t%d\n", name, s.P50, s.P99, s.Max, s.Count)
 	}
-	if waits("window's end to answer", r.Latency); r.Profile.Surge {
+	if waits("window's end to answer", r.Latency); r.Profile.Roadside {
+		waits("  far from the district", r.FarLatency)
+	} else if r.Profile.Surge {
 		waits("  far from the stadium", r.FarLatency)
 	}
 	if r.AdaptedLatency != nil {
@@ -257,6 +260,9 @@ func (r *Report) Print(w io.Writer) {
 	}
 	if r.PlanResponse != nil {
 		r.PlanResponse.print(w)
+	}
+	if r.Outage != nil {
+		r.Outage.print(w)
 	}
 	if r.Attack != nil {
 		r.Attack.print(w)

@@ -105,6 +105,10 @@ func (o *Options) record(ctx context.Context) (*Record, error) {
 	if p.Resends {
 		beside.Go(func() { crashNote, crashErr = failInTurn(ctx, running, p, start) })
 	}
+	var dead []string
+	if p.Roadside {
+		beside.Go(func() { dead, crashNote, crashErr = failCabinets(ctx, running, o.Cluster.City, p, start) })
+	}
 	recoveries := make([]Recovery, len(o.Kill))
 	for i, role := range slices.Sorted(maps.Keys(o.Kill)) {
 		beside.Go(func() { recoveries[i] = killOne(ctx, running, runner, role, start+reading.Second(o.Kill[role])) })
@@ -177,7 +181,7 @@ func (o *Options) record(ctx context.Context) (*Record, error) {
 		record.Notes = append(record.Notes, "some profiles are missing: "+profileErr.Error())
 	}
 	for _, n := range running.Nodes() {
-		if !running.Running(n.Name) && len(record.Void) < mostNotes {
+		if !running.Running(n.Name) && !slices.Contains(dead, n.Name) && len(record.Void) < mostNotes {
 			record.Void = append(record.Void, fmt.Sprintf("%s died (see %s)", n.Name, n.Log))
 		}
 	}
