@@ -30,6 +30,7 @@ A kill loses nothing that was received. A Parquet file is brought up to date fro
 }
 
 func (c *exportCommand) Run(ctx context.Context) error {
+	c.columns = true
 	file, err := c.open(ctx)
 	if err != nil {
 		return err
@@ -40,12 +41,12 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	}
 	written := 0
 	shownAt := time.Now()
-	stopped := c.each(ctx, file.LastEndMS, func(a api.Answer) error {
-		if written++; time.Since(shownAt) > 10*time.Second {
+	stopped := c.each(ctx, file.LastEndMS, func(answers []api.Answer) error {
+		if written += len(answers); time.Since(shownAt) > 10*time.Second {
 			shownAt = time.Now()
-			fmt.Fprintf(os.Stderr, "%d answers so far, up to %s. Ctrl-C finishes the file.\n", written, timeOfDay(a.EndMS))
+			fmt.Fprintf(os.Stderr, "%d answers so far, up to %s. Ctrl-C finishes the file.\n", written, timeOfDay(answers[len(answers)-1].EndMS))
 		}
-		return file.Write(&a)
+		return file.Write(answers...)
 	})
 	done := showWaiting("Finishing " + c.Out)
 	err = file.Close()

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,6 +23,8 @@ type streamFlags struct {
 	For   flags.Span   `placeholder:"10m" help:"Stop after so long."`
 	Count int          `short:"n" help:"Stop after so many answers."`
 	flags.Cluster
+
+	columns bool // the answers need no area
 }
 
 // subscribe opens the stream. A query in lastEndMS starts after that window.
@@ -31,7 +34,7 @@ func (s *streamFlags) subscribe(ctx context.Context, lastEndMS map[string]int64)
 		return nil, err
 	}
 	var toldAt time.Time
-	return apiClient.Watch(ctx, client.WatchOptions{Queries: s.IDs, AfterMS: int64(s.After), AfterMSOf: lastEndMS, Moved: func(from string, why error) {
+	return apiClient.Watch(ctx, client.WatchOptions{Queries: s.IDs, AfterMS: int64(s.After), AfterMSOf: lastEndMS, Columns: s.columns, Moved: func(from string, why error) {
 		if time.Since(toldAt) > 10*time.Second {
 			toldAt = time.Now()
 			fmt.Fprintf(os.Stderr, "Lost %s (%v). Trying again; no window will be skipped.\n", from, why)
@@ -39,8 +42,8 @@ func (s *streamFlags) subscribe(ctx context.Context, lastEndMS map[string]int64)
 	}})
 }
 
-// each calls f with every answer until the flags, the user or the deletion of the queries end the stream.
-func (s *streamFlags) each(ctx context.Context, lastEndMS map[string]int64, f func(api.Answer) error) error {
+// each calls f with the answers as they come, until the flags, the user or the deletion of the queries end the stream.
+func (s *streamFlags) each(ctx context.Context, lastEndMS map[string]int64, f func([]api.Answer) error) error {
 	if s.For > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, time.Duration(s.For)*time.Second)
@@ -51,10 +54,10 @@ func (s *streamFlags) each(ctx context.Context, lastEndMS map[string]int64, f fu
 		return err
 	}
 	defer answers.Close()
-	for n := 0; err == nil && (s.Count == 0 || n < s.Count); n++ {
-		var a api.Answer
-		if a, err = answers.Next(); err == nil {
-			err = f(a)
+	var batch []api.Answer
+	for left := cmp.Or(s.Count, math.MaxInt); err == nil && left > 0; left -= len(batch) {
+		if batch, err = answers.NextBatch(batch[:0]); err == nil {
+			err = f(batch[:min(len(batch), left)])
 		} else if ctx.Err() != nil {
 			return nil
 		}
@@ -75,9 +78,12 @@ type watchCommand struct {
 func (c *watchCommand) Run(ctx context.Context) error {
 	go c.noteMixed(ctx)
 	width := 0
-	return c.each(ctx, nil, func(a api.Answer) error {
-		width = max(width, len(a.Query))
-		return c.say(a, "%s  %-*s  %s", timeOfDay(a.EndMS), width, a.Query, c.describe(&a))
+	return c.each(ctx, nil, func(answers []api.Answer) (err error) {
+		for _, a := range answers {
+			width = max(width, len(a.Query))
+			err = cmp.Or(err, c.say(a, "%s  %-*s  %s", timeOfDay(a.EndMS), width, a.Query, c.describe(&a)))
+		}
+		return err
 	})
 }
 

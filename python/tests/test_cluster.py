@@ -8,7 +8,7 @@ import geopandas
 import pandas as pd
 import pytest
 import shapely
-from conftest import BOX, wait_until
+from conftest import BOX, Cluster, wait_until
 
 import gridline
 
@@ -149,3 +149,39 @@ def test_a_place_that_nobody_watched_can_be_asked_about_and_given_its_past(city,
     city.add_query("town", BOX, backfill_from=start)
     wait_until(lambda: city.history("town", *period)["status"].tolist() == ["ok"])
     assert city.history("town", *period)["count"].tolist() == [120]
+
+
+def test_frames_have_what_answers_have_though_gateways_hang_and_die(city: gridline.Client, cluster: Cluster) -> None:
+    queries = [
+        city.add_query("plain", BOX, window_s=60, patience_s=120, quantiles=[0.5, 0.85], thresholds_mps=[0, 13.89], epsilon=0),
+        city.add_query("other", BOX, window_s=60, patience_s=120, quantiles=[0.85, 0.99], min_speed_mps=1),
+        city.add_query("withheld", BOX, window_s=60, patience_s=120, min_count=10**6),
+    ]
+    after = min(query.first_end for query in queries) - pd.Timedelta("1s")
+    first, second = cluster.manifest["api"]
+    frames, taken = city.watch_frames(*queries, after=after, unit="mph", tz="Asia/Kolkata"), []
+    with city.sender() as sender:
+        sender.send(vehicles(100))
+
+    def take_until_now() -> None:
+        now = pd.Timestamp.now("UTC")
+        while not taken or taken[-1].end.max() <= now:
+            taken.append(next(frames))
+
+    take_until_now()
+    cluster.signal(first, signal.SIGSTOP)
+    try:
+        take_until_now()
+    finally:
+        cluster.signal(first, signal.SIGCONT)
+    cluster.signal(second, signal.SIGKILL)
+    take_until_now()
+    table = pd.concat(taken)
+    assert {"ok", "withheld"} <= set(table.status)
+    for query in queries:
+        got = table[table["query"] == query.id].reset_index(drop=True)
+        want = gridline.to_frame(city.watch(query, after=after, count=len(got)), unit="mph", tz="Asia/Kolkata")
+        pd.testing.assert_frame_equal(got[want.columns], want, check_exact=True)
+        assert got.drop(columns=[*want.columns, "generation"]).isna().all(axis=None)
+        city.delete_query(query.id)
+    assert len(list(frames)) < 1000  # it ends

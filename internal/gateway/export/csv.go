@@ -1,19 +1,19 @@
 package export
 
 import (
+	"bufio"
+	"bytes"
 	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
-	"reflect"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/parquet-go/parquet-go"
-
-	"github.com/gridline/gridline/api"
 )
 
 var errOtherColumns = errors.New("its columns are not those that this version exports")
@@ -26,7 +26,9 @@ func columnsOf(schema *parquet.Schema) (names []string) {
 }
 
 // columns are in the order of a row's fields.
-var columns = columnsOf(parquet.SchemaOf(row{}))
+var columns = columnsOf(schema)
+
+var header = strings.Join(columns, ",") + "\n"
 
 // canResume reports whether a file with some columns is an export. New columns go last, so an older one has only the first few.
 func canResume(names []string) bool {
@@ -34,53 +36,73 @@ func canResume(names []string) bool {
 	return len(names) >= least && len(names) <= len(columns) && slices.Equal(names, columns[:len(names)])
 }
 
-type csvWriter struct{ rows *csv.Writer }
-
-func newCSV(w io.Writer) Writer { return newCSVWriter(w) }
-
-func newCSVWriter(w io.Writer) csvWriter {
-	c := csvWriter{csv.NewWriter(w)}
-	_ = c.rows.Write(columns) // flush reports any error
-	return c
+// A csvWriter remembers each column's last text, since most cells repeat the one above.
+type csvWriter struct {
+	to    io.Writer
+	lines []byte
+	last  cells
+	texts [width][]byte
 }
 
-func (c csvWriter) Write(a *api.Answer) error { return c.write(rowsOf(a)) }
+func newCSV(w io.Writer) Writer { return &answerWriter{rowWriter: newCSVWriter(w)} }
 
-func (c csvWriter) write(rows []row) error {
-	cells := make([]string, len(columns))
-	for i := range rows {
-		fields := reflect.ValueOf(&rows[i]).Elem()
-		for j := range cells {
-			cells[j] = formatCell(fields.Field(j))
+func newCSVWriter(w io.Writer) *csvWriter { return &csvWriter{to: w, lines: []byte(header)} }
+
+func (c *csvWriter) write(r *cells) error {
+	lines := c.lines
+	for i := range r {
+		if cell := &r[i]; cell.present {
+			if *cell != c.last[i] {
+				c.last[i], c.texts[i] = *cell, cell.appendTo(c.texts[i][:0], kinds[i])
+			}
+			lines = append(lines, c.texts[i]...)
 		}
-		if err := c.rows.Write(cells); err != nil {
-			return err
-		}
+		lines = append(lines, ',')
 	}
-	return nil
+	lines[len(lines)-1] = '\n'
+	if c.lines = lines; len(lines) < 64<<10 {
+		return nil
+	}
+	return c.flush()
 }
 
-func (c csvWriter) flush() error {
-	c.rows.Flush()
-	return c.rows.Error()
+func (c *csvWriter) flush() error {
+	_, err := c.to.Write(c.lines)
+	c.lines = c.lines[:0]
+	return err
 }
 
-func (c csvWriter) Close() error { return c.flush() }
+func (c *csvWriter) Close() error { return c.flush() }
 
-func formatCell(field reflect.Value) string {
-	if field = reflect.Indirect(field); !field.IsValid() {
-		return ""
+func (c *cell) appendTo(b []byte, k kind) []byte {
+	switch k {
+	case floatKind:
+		return appendFloat(b, math.Float64frombits(c.number))
+	case integerKind:
+		return strconv.AppendInt(b, int64(c.number), 10)
+	case timeKind:
+		return time.UnixMilli(int64(c.number)).UTC().AppendFormat(b, time.RFC3339Nano)
+	case flagKind:
+		return strconv.AppendBool(b, c.number != 0)
 	}
-	switch v := field.Interface().(type) {
-	case time.Time:
-		return v.UTC().Format(time.RFC3339Nano)
-	case float64:
-		return strconv.FormatFloat(v, 'f', -1, 64)
-	case string:
-		return AsText(v)
-	default:
-		return fmt.Sprint(v)
+	text := AsText(c.text)
+	if strings.ContainsAny(text, ",\"\r\n") || strings.HasPrefix(text, " ") {
+		text = `"` + strings.ReplaceAll(text, `"`, `""`) + `"`
 	}
+	return append(b, text...)
+}
+
+// appendFloat writes what strconv would, but is quicker for a speed, which has at most three decimals.
+func appendFloat(b []byte, v float64) []byte {
+	thousandths := uint64(v*1000 + 0.5)
+	if !(v > 0 && v < 1e6) || float64(thousandths)/1000 != v {
+		return strconv.AppendFloat(b, v, 'f', -1, 64)
+	}
+	b = strconv.AppendUint(b, thousandths/1000, 10)
+	if rest := thousandths % 1000; rest > 0 {
+		b = bytes.TrimRight(append(b, '.', byte('0'+rest/100), byte('0'+rest/10%10), byte('0'+rest%10)), "0")
+	}
+	return b
 }
 
 // AsText puts an apostrophe before a cell that a spreadsheet would otherwise run.
@@ -94,53 +116,57 @@ func AsText(cell string) string {
 // looksLikeFormula reports whether a spreadsheet would run a text. Apostrophes before it do not count, so that adding one can be undone.
 func looksLikeFormula(text string) bool {
 	text = strings.TrimLeft(text, "'")
+	if text == "" || !strings.ContainsRune("=+-@\t\r", rune(text[0])) {
+		return false
+	}
 	_, notNumber := strconv.ParseFloat(text, 64)
-	return text != "" && strings.ContainsRune("=+-@\t\r", rune(text[0])) && notNumber != nil
+	return notNumber != nil
 }
 
-func parseCell(cell string, field reflect.Value) (err error) {
-	if field.Kind() == reflect.Pointer {
-		if cell == "" {
-			return nil
-		}
-		field.Set(reflect.New(field.Type().Elem()))
-		field = field.Elem()
+func parseCell(s string, k kind) (cell, error) {
+	switch {
+	case s == "":
+		return cell{}, nil
+	case k == floatKind:
+		v, err := strconv.ParseFloat(s, 64)
+		return float(v), err
+	case k == integerKind:
+		v, err := strconv.ParseInt(s, 10, 64)
+		return integer(v), err
+	case k == timeKind:
+		v, err := time.Parse(time.RFC3339, s)
+		return integer(v.UnixMilli()), err
+	case k == flagKind:
+		v, err := strconv.ParseBool(s)
+		return flag(v), err
+	case looksLikeFormula(s):
+		s = strings.TrimPrefix(s, "'")
 	}
-	switch v := field.Addr().Interface().(type) {
-	case *time.Time:
-		*v, err = time.Parse(time.RFC3339, cell)
-	case *float64:
-		*v, err = strconv.ParseFloat(cell, 64)
-	case *bool:
-		*v, err = strconv.ParseBool(cell)
-	case *int64:
-		*v, err = strconv.ParseInt(cell, 10, 64)
-	default:
-		if looksLikeFormula(cell) {
-			cell = strings.TrimPrefix(cell, "'")
-		}
-		field.SetString(cell)
-	}
-	return err
+	return text(s), nil
 }
 
-// readCSV calls f with each row of a table, and the offset at which that row begins.
-func readCSV(table io.Reader, f func(r *row, offset int64) error) error {
-	lines := csv.NewReader(table)
+// readCSV calls f with each row of a table, which it must not change, and the offset at which that row begins.
+func readCSV(table io.Reader, f func(r *cells, offset int64) error) error {
+	lines := csv.NewReader(bufio.NewReaderSize(table, 64<<10))
 	lines.ReuseRecord = true
 	if header, err := lines.Read(); err != nil || !canResume(header) {
 		return errOtherColumns
 	}
+	var r cells
+	var last [width]string
 	for {
 		offset := lines.InputOffset()
-		cells, err := lines.Read()
+		texts, err := lines.Read()
 		if err == io.EOF {
 			return nil
 		}
-		var r row
-		fields := reflect.ValueOf(&r).Elem()
-		for i := 0; err == nil && i < len(cells); i++ {
-			err = parseCell(cells[i], fields.Field(i))
+		for i := 0; err == nil && i < len(texts); i++ {
+			if texts[i] == "" && !optional[i] {
+				err = fmt.Errorf("it has no %s", columns[i])
+			} else if texts[i] != last[i] {
+				last[i] = texts[i]
+				r[i], err = parseCell(texts[i], kinds[i])
+			}
 		}
 		if err != nil {
 			return fmt.Errorf("the row at byte %d: %w", offset, err)

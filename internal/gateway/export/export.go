@@ -7,9 +7,11 @@ package export
 import (
 	"fmt"
 	"io"
-	"slices"
+	"math"
 	"strings"
 	"time"
+
+	"github.com/parquet-go/parquet-go"
 
 	"github.com/gridline/gridline/api"
 )
@@ -32,6 +34,7 @@ var Formats = map[string]Format{
 	"parquet": {"application/vnd.apache.parquet", newParquet},
 }
 
+// A row states the table's columns.
 type row struct {
 	Query    string     `parquet:"query,dict"`
 	Status   string     `parquet:"status,dict"`
@@ -64,35 +67,132 @@ type row struct {
 	Final  *bool      `parquet:"final"`
 }
 
-func rowsOf(a *api.Answer) []row {
-	r := row{Query: a.Query, Status: a.Status, Start: time.UnixMilli(a.StartMS), End: time.UnixMilli(a.EndMS), Epsilon: a.Epsilon}
+// The places of a row's cells, which are those of its fields.
+const (
+	queryAt = iota
+	statusAt
+	startAt
+	endAt
+	quantileAt
+	speedAt
+	lowAt
+	highAt
+	countAt
+	errorAt
+	epsilonAt
+	coveredAt
+	missingAt
+	gapFromAt
+	reasonAt
+	observedAt
+	meanAt
+	thresholdAt
+	shareAt
+	shareLowAt
+	shareHighAt
+	standingAt
+	refusedAt
+	silentStationsAt
+	cutoffAt
+	finalAt
+	width
+)
+
+var schema = parquet.SchemaOf(row{})
+
+// A cell is one value of a row, or null if it is zero. Its column says what kind of number it has.
+type cell struct {
+	present bool
+	number  uint64
+	text    string
+}
+
+func float(v float64) cell { return cell{present: true, number: math.Float64bits(v)} }
+func text(v string) cell   { return cell{present: true, text: v} }
+
+func integer[T int | int64 | uint64](v T) cell { return cell{present: true, number: uint64(v)} }
+
+func flag(v bool) cell {
+	if v {
+		return integer(1)
+	}
+	return integer(0)
+}
+
+type cells [width]cell
+
+type kind uint8
+
+const (
+	floatKind kind = iota
+	textKind
+	integerKind
+	timeKind // Unix milliseconds
+	flagKind
+)
+
+var kinds, optional = func() (kinds [width]kind, optional [width]bool) {
+	for i, field := range schema.Fields() {
+		optional[i] = field.Optional()
+		kinds[i] = map[parquet.Kind]kind{parquet.ByteArray: textKind, parquet.Int64: integerKind, parquet.Boolean: flagKind}[field.Type().Kind()]
+		if parquet.EqualTypes(field.Type(), schema.Fields()[startAt].Type()) {
+			kinds[i] = timeKind
+		}
+	}
+	return kinds, optional
+}()
+
+// A rowWriter keeps nothing of a row but its texts.
+type rowWriter interface {
+	write(*cells) error
+	Close() error
+}
+
+// An answerWriter makes the rows of answers.
+type answerWriter struct {
+	rowWriter
+	row cells
+}
+
+func (w *answerWriter) Write(a *api.Answer) error {
+	r := &w.row
+	*r = cells{}
+	r[queryAt], r[statusAt], r[startAt], r[endAt], r[epsilonAt] = text(a.Query), text(a.Status), integer(a.StartMS), integer(a.EndMS), float(a.Epsilon)
 	if a.Status != api.Incomplete && a.Status != api.Gap {
-		r.Observed, r.Standing, r.Refused, r.SilentStations = &a.Observed, a.Standing, new(int64(a.Refused)), new(int64(a.SilentStations))
-		r.Cutoff, r.Final = new(time.UnixMilli(a.CutoffMS)), &a.Final
+		r[observedAt], r[refusedAt], r[silentStationsAt] = float(a.Observed), integer(a.Refused), integer(a.SilentStations)
+		r[cutoffAt], r[finalAt] = integer(a.CutoffMS), flag(a.Final)
+		if a.Standing != nil {
+			r[standingAt] = float(*a.Standing)
+		}
 	}
 	switch a.Status {
 	case api.OK:
-		r.Count = new(int64(a.Count))
-		r.Error = &a.Error
-		r.Mean = &a.MeanMPS
-		rows := slices.Repeat([]row{r}, len(a.Values)+len(a.Above))
-		for i := range a.Values {
-			r, v := &rows[i], &a.Values[i]
-			r.Quantile, r.Speed, r.Low, r.High = &v.Quantile, &v.SpeedMPS, &v.LowMPS, &v.HighMPS
-		}
-		for i := range a.Above {
-			r, s := &rows[len(a.Values)+i], &a.Above[i]
-			r.Threshold, r.Share, r.ShareLow, r.ShareHigh = &s.SpeedMPS, &s.Share, &s.Low, &s.High
-		}
-		return rows
+		r[countAt], r[errorAt], r[meanAt] = integer(a.Count), float(a.Error), float(a.MeanMPS)
+		return w.writeFigures(a)
 	case api.Empty:
-		r.Count = new(int64(a.Count))
+		r[countAt] = integer(a.Count)
 	case api.Incomplete:
-		r.Covered = &a.Covered
-		r.Missing = new(strings.Trim(fmt.Sprint(a.Missing), "[]"))
+		r[coveredAt], r[missingAt] = float(a.Covered), text(strings.Trim(fmt.Sprint(a.Missing), "[]"))
 	case api.Gap:
-		r.GapFrom = new(time.UnixMilli(a.FirstEndMS))
-		r.Reason = &a.Reason
+		r[gapFromAt], r[reasonAt] = integer(a.FirstEndMS), text(a.Reason)
 	}
-	return []row{r}
+	return w.write(r)
+}
+
+func (w *answerWriter) writeFigures(a *api.Answer) error {
+	r := &w.row
+	for _, v := range a.Values {
+		r[quantileAt], r[speedAt], r[lowAt], r[highAt] = float(v.Quantile), float(v.SpeedMPS), float(v.LowMPS), float(v.HighMPS)
+		if err := w.write(r); err != nil {
+			return err
+		}
+	}
+	clear(r[quantileAt : highAt+1])
+	for _, s := range a.Above {
+		r[thresholdAt], r[shareAt], r[shareLowAt], r[shareHighAt] = float(s.SpeedMPS), float(s.Share), float(s.Low), float(s.High)
+		if err := w.write(r); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -3,6 +3,7 @@ package export
 import (
 	"bytes"
 	"errors"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -67,9 +68,19 @@ func TestCSVHasNoFormulasAndItsIDsAreReadBackAsTheyWere(t *testing.T) {
 			t.Fatal(err)
 		}
 		text, read := file.String(), ""
-		err := readCSV(&file, func(r *row, _ int64) error { read = r.Query; return nil })
+		err := readCSV(&file, func(r *cells, _ int64) error { read = r[queryAt].text; return nil })
 		if err != nil || read != id || !strings.Contains(text, "\n"+want+",") {
 			t.Errorf("%s is read back as %s, %v, from %s", id, read, err, text)
+		}
+	}
+}
+
+func TestNumbersAreWrittenAsStrconvWould(t *testing.T) {
+	for n := -10; n < 170_000; n++ {
+		for _, v := range []float64{float64(n) / 100, float64(n) / 1000, float64(n) / 7, float64(n) * 1e15} {
+			if got, want := string(appendFloat(nil, v)), strconv.FormatFloat(v, 'f', -1, 64); got != want {
+				t.Fatalf("%s is written as %s", want, got)
+			}
 		}
 	}
 }

@@ -1,50 +1,199 @@
 package export
 
 import (
+	"bytes"
 	"cmp"
-	"context"
 	"io"
+	"math"
 	"os"
+	"runtime"
+	"slices"
+	"strings"
+	"time"
 
 	"github.com/parquet-go/parquet-go"
-
-	"github.com/gridline/gridline/api"
+	"github.com/parquet-go/parquet-go/compress/zstd"
+	"golang.org/x/sync/errgroup"
 )
 
-// rowGroup bounds the rows that wait in memory.
-const rowGroup = 100_000
+const (
+	// rowGroup bounds the rows that wait in memory.
+	rowGroup = 250_000
+	// rowBatch is how many rows are handed to the library at a time.
+	rowBatch = 512
+	// pieceBytes is how much of a log one thread converts at a time, which is about 100,000 rows.
+	pieceBytes = 16 << 20
+	// maxConverters is more than it takes to keep up with a stream.
+	maxConverters = 8
+)
 
-type parquetWriter struct{ rows *parquet.GenericWriter[row] }
+var compression = parquet.Compression(&zstd.Codec{Level: zstd.SpeedFastest})
 
-func newParquet(w io.Writer) Writer { return newParquetWriter(w) }
-
-func newParquetWriter(w io.Writer) parquetWriter {
-	return parquetWriter{parquet.NewGenericWriter[row](w, parquet.Compression(&parquet.Zstd), parquet.MaxRowsPerRowGroup(rowGroup))}
+type parquetWriter struct {
+	file    *parquet.GenericWriter[row]
+	batch   [width][]parquet.Value
+	texts   []byte               // of the batch
+	last    cells                // most repeat the one above
+	values  [width]parquet.Value // of those
+	grouped int                  // rows in the open row group
 }
 
-func (p parquetWriter) Write(a *api.Answer) error { return p.write(rowsOf(a)) }
+func newParquet(w io.Writer) Writer { return &answerWriter{rowWriter: newParquetWriter(w)} }
 
-func (p parquetWriter) write(rows []row) error {
-	_, err := p.rows.Write(rows)
-	return err
+func newParquetWriter(w io.Writer) *parquetWriter {
+	return &parquetWriter{file: parquet.NewGenericWriter[row](w, compression)}
 }
 
-func (p parquetWriter) Close() error { return p.rows.Close() }
-
-// rowBatch is how many rows are converted at a time.
-const rowBatch = 1000
-
-func csvToParquet(ctx context.Context, from io.Reader, to io.Writer) error {
-	table := newParquetWriter(to)
-	var rows []row
-	err := readCSV(from, func(r *row, _ int64) (err error) {
-		if rows = append(rows, *r); len(rows) == rowBatch {
-			err = cmp.Or(table.write(rows), ctx.Err())
-			rows = rows[:0]
+func (p *parquetWriter) write(r *cells) error {
+	for i := range r {
+		if r[i] != p.last[i] || len(p.batch[i]) == 0 {
+			p.remember(i, r[i])
 		}
+		p.batch[i] = append(p.batch[i], p.values[i])
+	}
+	if len(p.batch[0]) < rowBatch {
+		return nil
+	}
+	return p.flush()
+}
+
+func (p *parquetWriter) remember(column int, c cell) {
+	var v parquet.Value
+	defined := 0
+	if c.present {
+		if v = p.value(&c, kinds[column]); optional[column] {
+			defined = 1
+		}
+	}
+	p.last[column], p.values[column] = c, v.Level(0, defined, column)
+}
+
+func (p *parquetWriter) value(c *cell, k kind) parquet.Value {
+	switch k {
+	case floatKind:
+		return parquet.DoubleValue(math.Float64frombits(c.number))
+	case flagKind:
+		return parquet.BooleanValue(c.number != 0)
+	case textKind:
+		p.texts = append(p.texts, c.text...)
+		return parquet.ByteArrayValue(p.texts[len(p.texts)-len(c.text):])
+	}
+	return parquet.Int64Value(int64(c.number))
+}
+
+func cellOf(v parquet.Value) cell {
+	switch {
+	case v.IsNull():
+		return cell{}
+	case v.Kind() == parquet.ByteArray:
+		return text(v.String())
+	case v.Kind() == parquet.Double:
+		return float(v.Double())
+	case v.Kind() == parquet.Boolean:
+		return flag(v.Boolean())
+	}
+	return integer(v.Int64())
+}
+
+func (p *parquetWriter) flush() error {
+	if len(p.batch[0]) == 0 {
+		return nil
+	}
+	p.grouped += len(p.batch[0])
+	for i, column := range p.file.ColumnWriters() {
+		if _, err := column.WriteRowValues(p.batch[i]); err != nil {
+			return err
+		}
+		p.batch[i] = p.batch[i][:0]
+	}
+	if p.texts = p.texts[:0]; p.grouped < rowGroup {
+		return nil
+	}
+	p.grouped = 0
+	return p.file.Flush()
+}
+
+func (p *parquetWriter) Close() error { return cmp.Or(p.flush(), p.file.Close()) }
+
+// copyGroups appends row groups as they are, without decoding them.
+func (p *parquetWriter) copyGroups(groups []parquet.RowGroup) error {
+	for _, group := range groups {
+		if _, err := p.file.WriteRowGroup(group); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// A conversion is how far a growing log has been made into Parquet for good. Only the rest need be encoded again.
+type conversion struct {
+	logBytes int64 // after the header
+	groups   int   // of the Parquet file
+
+	repeated time.Duration // what the last one spent on work that the next will do again
+}
+
+// extend writes a Parquet file with all of a log, given the row groups of the file that the last call wrote.
+func (c *conversion) extend(to io.Writer, log *io.SectionReader, earlier []parquet.RowGroup, pieceBytes int64) error {
+	began := time.Now()
+	table := newParquetWriter(to)
+	if err := table.copyGroups(earlier[:c.groups]); err != nil {
 		return err
-	})
-	return cmp.Or(err, table.write(rows), table.Close())
+	}
+	c.repeated = time.Since(began)
+	rows := io.NewSectionReader(log, int64(len(header)), log.Size()-int64(len(header)))
+	for rows.Size()-c.logBytes >= pieceBytes {
+		if err := c.addPieces(table, rows, pieceBytes); err != nil {
+			return err
+		}
+	}
+	began = time.Now()
+	defer func() { c.repeated += time.Since(began) }()
+	rest, err := encode(io.NewSectionReader(rows, c.logBytes, pieceBytes))
+	return cmp.Or(err, table.copyGroups(rest), table.Close())
+}
+
+// addPieces encodes some whole pieces side by side.
+func (c *conversion) addPieces(table *parquetWriter, rows *io.SectionReader, pieceBytes int64) error {
+	var encoding errgroup.Group
+	pieces := make([][]parquet.RowGroup, min(runtime.GOMAXPROCS(0), maxConverters))
+	for i := 0; i < len(pieces) && rows.Size()-c.logBytes >= pieceBytes; i++ {
+		end, err := endOfLastLine(rows, c.logBytes+pieceBytes)
+		if err != nil || end <= c.logBytes {
+			return cmp.Or(encoding.Wait(), err, errOtherColumns)
+		}
+		piece := io.NewSectionReader(rows, c.logBytes, end-c.logBytes)
+		encoding.Go(func() (err error) { pieces[i], err = encode(piece); return err })
+		c.logBytes = end
+	}
+	if err := encoding.Wait(); err != nil {
+		return err
+	}
+	groups := slices.Concat(pieces...)
+	c.groups += len(groups)
+	return table.copyGroups(groups)
+}
+
+// encode makes lines of CSV into row groups in memory.
+func encode(lines io.Reader) ([]parquet.RowGroup, error) {
+	var encoded bytes.Buffer
+	table := newParquetWriter(&encoded)
+	err := readCSV(io.MultiReader(strings.NewReader(header), lines), func(r *cells, _ int64) error { return table.write(r) })
+	if err = cmp.Or(err, table.Close()); err != nil {
+		return nil, err
+	}
+	return groupsOf(bytes.NewReader(encoded.Bytes()), int64(encoded.Len()))
+}
+
+func groupsOf(file io.ReaderAt, size int64) ([]parquet.RowGroup, error) {
+	opened, err := parquet.OpenFile(file, size)
+	if err != nil {
+		return nil, err
+	}
+	if !canResume(columnsOf(opened.Schema())) {
+		return nil, errOtherColumns
+	}
+	return opened.RowGroups(), nil
 }
 
 func parquetToCSV(path string, to io.Writer) error {
@@ -53,23 +202,26 @@ func parquetToCSV(path string, to io.Writer) error {
 		return err
 	}
 	defer file.Close()
-	from, err := parquet.OpenFile(file, sizeOf(path))
-	if err != nil {
-		return err
-	}
-	if !canResume(columnsOf(from.Schema())) {
-		return errOtherColumns
-	}
-	reader := parquet.NewGenericReader[row](from)
-	defer reader.Close()
+	groups, err := groupsOf(file, sizeOf(path))
 	table := newCSVWriter(to)
-	for {
-		rows := make([]row, rowBatch)
-		n, err := reader.Read(rows)
-		if err = cmp.Or(table.write(rows[:n]), err); err == io.EOF {
-			return table.flush()
-		} else if err != nil {
-			return err
-		}
+	for i := 0; err == nil && i < len(groups); i++ {
+		err = copyRows(table, groups[i])
 	}
+	return cmp.Or(err, table.flush())
+}
+
+func copyRows(to rowWriter, group parquet.RowGroup) error {
+	reader := parquet.NewRowGroupReader(group, schema)
+	defer reader.Close()
+	var r cells
+	_, err := parquet.CopyRows(parquet.RowWriterFunc(func(rows []parquet.Row) (n int, err error) {
+		for ; err == nil && n < len(rows); n++ {
+			for i, v := range rows[n] {
+				r[i] = cellOf(v)
+			}
+			err = to.write(&r)
+		}
+		return n, err
+	}), reader)
+	return err
 }

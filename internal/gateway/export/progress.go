@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"os"
+	"strings"
 
 	"github.com/gridline/gridline/api"
 )
@@ -28,7 +29,9 @@ func readProgress(log *os.File) (Progress, error) {
 		return p, err
 	}
 	var last struct {
-		row
+		query  string
+		ok     bool
+		endMS  int64
 		offset int64
 		rows   int
 	}
@@ -37,25 +40,24 @@ func readProgress(log *os.File) (Progress, error) {
 		if last.rows == 0 {
 			return
 		}
-		if p.LastEndMS[last.Query] = last.End.UnixMilli(); last.Status == api.OK {
-			expectedRows[last.Query] = last.rows
+		if p.LastEndMS[last.query] = last.endMS; last.ok {
+			expectedRows[last.query] = last.rows
 		}
 	}
-	err = readCSV(io.NewSectionReader(log, 0, p.completeBytes), func(r *row, offset int64) error {
-		if end := r.End.UnixMilli(); p.FirstEndMS == 0 || end < p.FirstEndMS {
+	err = readCSV(io.NewSectionReader(log, 0, p.completeBytes), func(r *cells, offset int64) error {
+		query, end := r[queryAt].text, int64(r[endAt].number)
+		if p.FirstEndMS == 0 || end < p.FirstEndMS {
 			p.FirstEndMS = end
 		}
-		if r.Query != last.Query || !r.End.Equal(last.End) {
+		if query != last.query || end != last.endMS {
 			accept()
-			last.row = *r
-			last.offset = offset
-			last.rows = 0
+			last.query, last.ok, last.endMS, last.offset, last.rows = strings.Clone(query), r[statusAt].text == api.OK, end, offset, 0
 		}
 		last.rows++
 		return nil
 	})
-	expected, known := expectedRows[last.Query]
-	if last.Status == api.OK && (last.rows < expected || !known && p.completeBytes < size) {
+	expected, known := expectedRows[last.query]
+	if last.ok && (last.rows < expected || !known && p.completeBytes < size) {
 		p.completeBytes = last.offset
 	} else {
 		accept()

@@ -1,10 +1,10 @@
 package export
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/parquet-go/parquet-go"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/platform/disk"
@@ -36,7 +38,7 @@ const (
 	LogSuffix = ".partial.csv"
 
 	syncEvery = time.Second
-	// After a conversion to Parquet, the next waits pauseFactor times as long as that one took, since each takes longer than the last.
+	// After a conversion to Parquet, the next waits pauseFactor times as long as that one spent on rows that it will copy again, which grow ever more.
 	pauseFactor = 10
 )
 
@@ -51,9 +53,13 @@ type Recording struct {
 	parquet string // the path of the Parquet file, or ""
 	logPath string
 	log     *os.File
-	table   csvWriter
-	pending bytes.Buffer // the rows of one answer, so that they go in one write
+	table   answerWriter
+	lines   csvWriter
+	pending bytes.Buffer // the rows of whole answers, so that they go in one write
 	size    atomic.Int64 // of the log's complete answers
+
+	conversion
+	converted *os.File // the Parquet file that was made last
 
 	stop       context.CancelCauseFunc
 	running    context.Context // its cause is the first failure in the background
@@ -71,7 +77,8 @@ func Record(path string, mode Mode) (*Recording, error) {
 	default:
 		return nil, errors.New("its name ends in neither .csv nor .parquet")
 	}
-	r.table = csvWriter{csv.NewWriter(&r.pending)}
+	r.table = answerWriter{rowWriter: &r.lines}
+	r.lines.to = &r.pending
 	var err error
 	if r.log, err = openLocked(r.logPath); err != nil {
 		return nil, err
@@ -114,7 +121,8 @@ func (r *Recording) prepare(mode Mode) error {
 		return err
 	}
 	if r.size.Store(r.completeBytes); r.completeBytes == 0 {
-		err = cmp.Or(r.table.rows.Write(columns), r.appendPending())
+		r.pending.WriteString(header)
+		err = r.appendPending()
 	}
 	return cmp.Or(err, r.log.Sync(), disk.SyncFolder(filepath.Dir(r.logPath)))
 }
@@ -125,12 +133,12 @@ func (r *Recording) resumeLog() (err error) {
 		return err
 	}
 	complete := func() io.Reader { return io.NewSectionReader(r.log, 0, r.completeBytes) }
-	if header, _ := csv.NewReader(complete()).Read(); r.completeBytes == 0 || len(header) == len(columns) {
+	if first, _ := bufio.NewReader(complete()).ReadString('\n'); r.completeBytes == 0 || first == header {
 		return nil
 	}
 	err = r.replaceLog(func(w io.Writer) error {
 		table := newCSVWriter(w)
-		return cmp.Or(readCSV(complete(), func(old *row, _ int64) error { return table.write([]row{*old}) }), table.flush())
+		return cmp.Or(readCSV(complete(), func(old *cells, _ int64) error { return table.write(old) }), table.flush())
 	})
 	r.completeBytes = sizeOf(r.logPath)
 	return err
@@ -145,17 +153,20 @@ func (r *Recording) replaceLog(fill func(io.Writer) error) error {
 	return err
 }
 
-// Write adds an answer. Once it returns, killing the process cannot lose that answer.
-func (r *Recording) Write(a *api.Answer) error {
+// Write adds answers. Once it returns, killing the process cannot lose them.
+func (r *Recording) Write(answers ...api.Answer) error {
 	if err := context.Cause(r.running); err != nil {
 		return err
 	}
-	return cmp.Or(r.table.Write(a), r.appendPending())
+	for i := range answers {
+		_ = r.table.Write(&answers[i]) // to memory
+	}
+	return r.appendPending()
 }
 
 func (r *Recording) appendPending() error {
 	defer r.pending.Reset()
-	if err := r.table.flush(); err != nil {
+	if err := r.lines.flush(); err != nil {
 		return err
 	}
 	n, err := r.log.Write(r.pending.Bytes())
@@ -188,28 +199,38 @@ func (r *Recording) converter() func() error {
 	var converted int64
 	var due time.Time
 	return func() error {
-		began := time.Now()
 		size := r.size.Load()
-		if size == converted || began.Before(due) {
+		if size == converted || time.Now().Before(due) {
 			return nil
 		}
-		err := r.convert(r.running, size)
+		err := r.convert(size)
 		converted = size
-		due = time.Now().Add(pauseFactor * time.Since(began))
+		due = time.Now().Add(pauseFactor * r.repeated)
 		return err
 	}
 }
 
-func (r *Recording) convert(ctx context.Context, size int64) error {
+func (r *Recording) convert(size int64) error {
 	// A resumed recording continues from the log, so after a power cut the log must not be behind the Parquet file.
 	if err := r.log.Sync(); err != nil {
 		return err
 	}
-	file, err := replace(r.parquet, func(w io.Writer) error { return csvToParquet(ctx, io.NewSectionReader(r.log, 0, size), w) })
-	if err != nil {
-		return err
+	var earlier []parquet.RowGroup
+	if r.groups > 0 {
+		end, err := r.converted.Seek(0, io.SeekEnd)
+		if err == nil {
+			earlier, err = groupsOf(r.converted, end)
+		}
+		if err != nil || len(earlier) < r.groups {
+			return fmt.Errorf("%s has been changed: %w", r.parquet, cmp.Or(err, io.ErrUnexpectedEOF))
+		}
 	}
-	return file.Close()
+	file, err := replace(r.parquet, func(w io.Writer) error { return r.extend(w, io.NewSectionReader(r.log, 0, size), earlier, pieceBytes) })
+	if r.converted.Close(); err != nil {
+		r.conversion = conversion{}
+	}
+	r.converted = file
+	return err
 }
 
 var errClosed = errors.New("the recording is closed")
@@ -217,6 +238,7 @@ var errClosed = errors.New("the recording is closed")
 // Close finishes the file. The log of a Parquet file is removed only once that file has all of it.
 func (r *Recording) Close() error {
 	defer r.log.Close()
+	defer func() { r.converted.Close() }()
 	r.stop(errClosed)
 	r.background.Wait()
 	if err := context.Cause(r.running); err != errClosed {
@@ -225,7 +247,7 @@ func (r *Recording) Close() error {
 	if r.parquet == "" {
 		return r.log.Sync()
 	}
-	if err := r.convert(context.Background(), r.size.Load()); err != nil {
+	if err := r.convert(r.size.Load()); err != nil {
 		return err
 	}
 	return os.Remove(r.logPath)

@@ -3,9 +3,14 @@ package export
 import (
 	"bytes"
 	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/parquet-go/parquet-go"
 
 	"github.com/gridline/gridline/api"
 )
@@ -24,7 +29,7 @@ func record(t *testing.T, path string, mode Mode, answers []api.Answer) *Recordi
 	check(t, err)
 	for _, a := range answers {
 		if a.EndMS > r.LastEndMS[a.Query] {
-			check(t, r.Write(&a))
+			check(t, r.Write(a))
 		}
 	}
 	return r
@@ -116,5 +121,67 @@ func TestAFileThatIsNoExportIsLeftAsItIs(t *testing.T) {
 				t.Errorf("%s with %q: %v, and there are %v", name, text, err, files)
 			}
 		}
+	}
+}
+
+func TestAParquetFileThatGrowsPieceByPieceHasEachRowOfItsLogOnce(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	var log bytes.Buffer
+	var c conversion
+	var groups []parquet.RowGroup
+	table := newCSV(&log)
+	for range 12 {
+		for range random.IntN(3) * random.IntN(30) {
+			a := oneOfEach[random.IntN(len(oneOfEach))]
+			a.EndMS = random.Int64N(1e12)
+			check(t, table.Write(&a))
+		}
+		check(t, table.Close())
+		var file, got bytes.Buffer
+		err := c.extend(&file, io.NewSectionReader(bytes.NewReader(log.Bytes()), 0, int64(log.Len())), groups, 1000)
+		check(t, err)
+		groups, err = groupsOf(bytes.NewReader(file.Bytes()), int64(file.Len()))
+		check(t, err)
+		back := newCSVWriter(&got)
+		for _, group := range groups {
+			check(t, copyRows(back, group))
+		}
+		if check(t, back.Close()); got.String() != log.String() {
+			t.Fatalf("the file has\n%s\nand the log\n%s", &got, &log)
+		}
+	}
+	if c.groups < 10 {
+		t.Errorf("only %d row groups were kept", c.groups)
+	}
+}
+
+func BenchmarkRecording(b *testing.B) {
+	random := rand.New(rand.NewPCG(1, 0))
+	answers := make([]api.Answer, 100_000)
+	for i := range answers {
+		a := &answers[i]
+		*a = api.Answer{
+			Query: fmt.Sprintf("way-%d-forward", random.IntN(1e9)), Status: api.OK, StartMS: 1798761301000, EndMS: 1798761601000, CutoffMS: 1798761601500, Final: true,
+			Epsilon: 0.01, Error: random.Float64() / 100, Count: random.Uint64N(5000), Standing: new(random.Float64()), Observed: 1, MeanMPS: float64(random.IntN(30_000)) / 1000,
+		}
+		for _, q := range []float64{0.5, 0.85} {
+			speed := float64(20 + random.IntN(3000))
+			a.Values = append(a.Values, api.Value{Quantile: q, SpeedMPS: speed / 100, LowMPS: (speed - 9) / 100, HighMPS: (speed + 7) / 100})
+		}
+	}
+	for _, name := range []string{"a.csv", "a.parquet"} {
+		b.Run(name, func(b *testing.B) {
+			const rounds = 20
+			for b.Loop() {
+				r, err := Record(filepath.Join(b.TempDir(), name), Refuse)
+				for i := 0; err == nil && i < rounds*len(answers); i += 5000 {
+					err = r.Write(answers[i%len(answers):][:5000]...)
+				}
+				if err != nil || r.Close() != nil {
+					b.Fatal(err)
+				}
+			}
+			b.ReportMetric(float64(b.N*rounds*len(answers))/b.Elapsed().Seconds(), "answers/s")
+		})
 	}
 }

@@ -94,6 +94,7 @@ func (h *exportHandlers) export(ctx context.Context, in *struct {
 // copyTo writes what is settled of the windows that end by last. Making the table counts as the token's expensive work, and waiting for the reader does not.
 func (f *feed) copyTo(w io.Writer, newTable func(io.Writer) export.Writer, last reading.Second, principal *access.Principal) error {
 	var made bytes.Buffer
+	var converter converter
 	table := newTable(&made)
 	for more := true; more; {
 		var err error
@@ -102,7 +103,7 @@ func (f *feed) copyTo(w io.Writer, newTable func(io.Writer) export.Writer, last 
 			events, err = f.read()
 			for i := 0; err == nil && i < len(events); i++ {
 				if e := &events[i]; e.Answer.End <= last || e.Gap != "" && e.GapFrom <= last {
-					err = table.Write(new(answerOf(e)))
+					err = table.Write(converter.answer(e))
 				}
 			}
 			if more = f.full(events); !more && err == nil {

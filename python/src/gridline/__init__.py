@@ -12,12 +12,13 @@ from importlib.metadata import version
 from .answers import Answer, Share, Unit, Value, to_frame
 from .client import Client, Query, connect
 from .errors import Conflict, GridlineError, Invalid, NoRoom, NotAllowed, NotFound, Refused, Unavailable
+from .frames import FrameSubscription
 from .sender import Outcome, Reading, Sender
 from .subscription import Subscription
 
 __version__ = version("gridline")
 
 __all__ = [
-    "Answer", "Client", "Conflict", "GridlineError", "Invalid", "NoRoom", "NotAllowed", "NotFound", "Outcome", "Query", "Reading", "Refused",
-    "Sender", "Share", "Subscription", "Unavailable", "Unit", "Value", "connect", "to_frame",
+    "Answer", "Client", "Conflict", "FrameSubscription", "GridlineError", "Invalid", "NoRoom", "NotAllowed", "NotFound", "Outcome", "Query",
+    "Reading", "Refused", "Sender", "Share", "Subscription", "Unavailable", "Unit", "Value", "connect", "to_frame",
 ]

@@ -13,6 +13,7 @@ Unit = Literal["kmh", "mph", "mps"]
 STANDSTILL_SHARE = 0.9
 
 _PER_MPS = {"kmh": 3.6, "mph": 3600 / 1609.344, "mps": 1.0}
+_BAND = "", "_low", "_high"
 
 
 @dataclass(frozen=True, slots=True)
@@ -95,6 +96,22 @@ class Answer:
         )
 
 
+def per_mps(unit: Unit) -> float:
+    """Returns one metre a second in a unit."""
+    if unit not in _PER_MPS:
+        raise ValueError(f"unit must be kmh, mph or mps, not {unit!r}")
+    return _PER_MPS[unit]
+
+
+def percentile_columns(quantile: float, unit: Unit) -> list[str]:
+    return [f"p{100 * quantile:.10g}{end}_{unit}" for end in _BAND]
+
+
+def share_columns(threshold_mps: float, unit: Unit) -> list[str]:
+    speed = round(threshold_mps * per_mps(unit), 2 if unit == "mps" else 1)  # thresholds are rounded to 0.01 m/s, which would turn 50 km/h into 50.004
+    return [f"above_{speed:g}_{unit}{end}" for end in _BAND]
+
+
 def to_frame(answers: Iterable[Answer], *, unit: Unit = "kmh", tz: str = "UTC", quantiles: Iterable[float] = ()) -> pd.DataFrame:
     """Makes a table with a row for each answer. What an answer lacks is missing there, never zero.
 
@@ -103,29 +120,24 @@ def to_frame(answers: Iterable[Answer], *, unit: Unit = "kmh", tz: str = "UTC", 
     `imported`, `reason`, `standing`, `refused`, `silent_stations`, `cutoff` and `final`.
     Any `quantiles` get their columns even if no answer has a speed.
     """
-    if unit not in _PER_MPS:
-        raise ValueError(f"unit must be kmh, mph or mps, not {unit!r}")
-    scale = _PER_MPS[unit]
+    scale = per_mps(unit)
     rows = list(answers)
-
-    def with_band(name: str, suffix: str = f"_{unit}") -> tuple[str, ...]:
-        return name + suffix, f"{name}_low{suffix}", f"{name}_high{suffix}"
 
     def numbers(a: Answer) -> dict[str, float]:
         found: dict[str, float] = {}
         for v in a.values.values():
-            found.update(zip(with_band(f"p{100 * v.quantile:.10g}"), (v.speed_mps * scale, v.low_mps * scale, v.high_mps * scale)))
+            found.update(zip(percentile_columns(v.quantile, unit), (v.speed_mps * scale, v.low_mps * scale, v.high_mps * scale)))
         if a.mean_mps is not None:
             found[f"mean_{unit}"] = a.mean_mps * scale
-        for s in a.above:  # thresholds are rounded to 0.01 m/s, which would turn 50 km/h into 50.004
-            found.update(zip(with_band(f"above_{round(s.speed_mps * scale, 2 if unit == 'mps' else 1):g}_{unit}", ""), (s.share, s.low, s.high)))
+        for s in a.above:
+            found.update(zip(share_columns(s.speed_mps, unit), (s.share, s.low, s.high)))
         return found
 
     def column(name: str, dtype: str) -> "pd.Series[Any]":
         return pd.Series([getattr(a, name) for a in rows], dtype=dtype, name=name)
 
     speeds = pd.DataFrame([numbers(a) for a in rows], index=range(len(rows)), dtype=float)
-    wanted = [name for q in quantiles for name in with_band(f"p{100 * q:.10g}")]
+    wanted = [name for q in quantiles for name in percentile_columns(q, unit)]
     times = [column(name, "datetime64[ms, UTC]").dt.tz_convert(tz) for name in ("start", "end")]
     return pd.concat([
         column("query", "str"), column("status", "str"), *times, column("count", "Int64"),

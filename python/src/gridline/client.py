@@ -15,6 +15,7 @@ import pandas as pd
 from .answers import Answer, Unit, to_frame
 from .areas import Area, features_of, geometry_of
 from .errors import Unavailable
+from .frames import FrameSubscription
 from .gateways import Gateways
 from .sender import Sender, VehicleClass
 from .subscription import Subscription
@@ -207,6 +208,13 @@ class Client:
         A gateway that says nothing for `silence_s` is left for another, and no window is missed or repeated.
         """
         return Subscription(self._gateways, _ids(queries), None if after is None else millis(after), count, silence_s)
+
+    def watch_frames(self, *queries: str | Query, after: Time | None = None, unit: Unit = "kmh", tz: str = "UTC", silence_s: float = 2) -> FrameSubscription:
+        """Is `watch` for thousands of queries: it yields a table of the answers that came together.
+
+        The columns are those of `to_frame`, and `generation` and `first_end`.
+        """
+        return FrameSubscription(self._gateways, _ids(queries), None if after is None else millis(after, tz), silence_s, unit, tz)
 
     def history(
         self,

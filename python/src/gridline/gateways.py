@@ -3,7 +3,7 @@
 import contextlib
 import json
 import ssl
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 import httpx
@@ -46,14 +46,15 @@ class Gateways:
         return urls[urls.index(url) + 1:] + urls[:urls.index(url)]
 
     def open(
-        self, method: str, path: str, body: Any = None, *, timeout: float | None = None, stream: bool = False, urls: Sequence[str] | None = None
+        self, method: str, path: str, body: Any = None, *, timeout: float | None = None, stream: bool = False, urls: Sequence[str] | None = None,
+        headers: Mapping[str, str] | None = None,
     ) -> tuple[str, httpx.Response]:
         """Tries each gateway once, beginning with the one that served last. Returns the one that served, and its response."""
         content = None if body is None else encode(body)
         failures = []
         unknown_token = None  # a gateway may not have heard of a new token
         for url in self.urls if urls is None else urls:
-            request = self.http.build_request(method, url + path, content=content, timeout=httpx.Timeout(timeout or self.timeout, connect=2))
+            request = self.http.build_request(method, url + path, content=content, headers=headers, timeout=httpx.Timeout(timeout or self.timeout, connect=2))
             try:
                 response = self.http.send(request, stream=stream)
                 if response.is_success:

@@ -3,9 +3,10 @@
 import json
 import logging
 import time
+from abc import ABC, abstractmethod
 from collections import defaultdict
-from collections.abc import Generator, Sequence
-from typing import Any, Self
+from collections.abc import Generator, Iterator, Mapping, Sequence
+from typing import Any, Generic, Self, TypeVar
 
 import httpx
 
@@ -17,9 +18,12 @@ log = logging.getLogger("gridline")
 
 _RETRY_S = 0.25  # the pause after every gateway has been tried
 _PROBE_S = 1.0  # how often a subscription at an isolated gateway tries the others
+MAX_POSITIONS = 1 << 16  # fit in a request; with more, the gateway repeats some answers
+
+T = TypeVar("T")
 
 
-class _Position:
+class Position:
     """How far the answers under one id have been read."""
 
     def __init__(self) -> None:
@@ -29,19 +33,20 @@ class _Position:
         self._first_ms = 0  # the end of the first window that was read
         self._furthest_ms = 0  # the latest end in any generation
 
-    def advance(self, answer: dict[str, Any]) -> bool:
+    def advance(self, answer: dict[str, Any], stated: bool) -> bool:
         """Moves on to an answer, if it is new.
 
         A generation that is greater than all before starts afresh. Any other switch means that
         the coordinators have lost a generation. One that was read before goes on after all the windows that have been read.
         One that was not may be another query, which was made after the loss, so the gateway says where it begins.
+        It can do so only if this position was `stated` to it.
         """
         generation, end_ms = answer["generation"], answer["end_ms"]
         if generation <= self._greatest:
             read_ms = self._first_ms
             if generation == self.last[0]:
                 read_ms = self.last[1]
-            elif generation in self._generations:
+            elif not stated or generation in self._generations:
                 read_ms = self._furthest_ms
             if end_ms <= read_ms:
                 return False
@@ -55,31 +60,32 @@ class _Position:
         return True
 
 
-class Subscription:
-    """An iterator over every window of some queries, once and in order. `Client.watch` makes one.
+class Stream(ABC, Generic[T]):
+    """A stream of answers, in whichever format, that goes on at another gateway when one fails."""
 
-    While no gateway serves, it waits and logs a warning. It ends when all its queries have been deleted.
-    """
+    _HEADERS: Mapping[str, str] = {}
 
-    def __init__(self, gateways: Gateways, queries: Sequence[str], after_ms: int | None, count: int | None, silence_s: float) -> None:
+    def __init__(self, gateways: Gateways, queries: Sequence[str], after_ms: int | None, silence_s: float, **more: str) -> None:
         self._gateways = gateways
-        self._left = count
         self._silence_s = silence_s
-        self._request: dict[str, Any] = {"queries": list(queries), "keep_alive_ms": min(max(int(silence_s * 250), 20), 60_000)}
+        self._request: dict[str, Any] = {"queries": list(queries), "keep_alive_ms": min(max(int(silence_s * 250), 20), 60_000), **more}
         if after_ms is not None:
             self._request["after_ms"] = after_ms
-        self._positions: dict[str, _Position] = defaultdict(_Position)
         self._connect(gateways.urls)
         self._answers = self._follow()
+
+    @abstractmethod
+    def _last_windows(self) -> dict[str, tuple[int, int]] | None:
+        """Returns the generation and the end of each query's last answer, or None if there are over MAX_POSITIONS."""
+
+    @abstractmethod
+    def _decode(self, response: httpx.Response) -> Iterator[T | None]:
+        """Yields what is new, and None whenever the gateway says that it is isolated. It keeps the request's event id up to date."""
 
     def __iter__(self) -> Self:
         return self
 
-    def __next__(self) -> Answer:
-        if self._left is not None:
-            if self._left <= 0:
-                self.close()
-            self._left -= 1
+    def __next__(self) -> T:
         return next(self._answers)
 
     def __enter__(self) -> Self:
@@ -94,14 +100,16 @@ class Subscription:
         self._response.close()
 
     def _connect(self, urls: Sequence[str], **more: bool) -> None:
+        last = self._last_windows()
         request = self._request | more | {
-            "generation_of": {query: position.last[0] for query, position in self._positions.items()},
-            "after_ms_of": {query: position.last[1] for query, position in self._positions.items()},
+            "generation_of": {query: generation for query, (generation, _) in (last or {}).items()},
+            "after_ms_of": {query: end_ms for query, (_, end_ms) in (last or {}).items()},
         }
-        self._url, self._response = self._gateways.open("POST", "/v1/answers", request, timeout=self._silence_s, stream=True, urls=urls)
+        self._url, self._response = self._gateways.open("POST", "/v1/answers", request, timeout=self._silence_s, stream=True, urls=urls, headers=self._HEADERS)
         self._request["last_event_id"] = self._response.headers["Gridline-Start"]
+        self._positioned = last is not None
 
-    def _follow(self) -> Generator[Answer, None, None]:
+    def _follow(self) -> Generator[T, None, None]:
         while True:
             response = self._response
             try:
@@ -113,19 +121,13 @@ class Subscription:
             if self._response is response and not self._reconnect():
                 return
 
-    def _read(self, response: httpx.Response) -> Generator[Answer, None, None]:
+    def _read(self, response: httpx.Response) -> Generator[T, None, None]:
         """Reads one connection until it ends, or a better one has been made."""
-        event_id = self._request["last_event_id"]
         probed = -_PROBE_S
-        for line in _lines(response):
-            if line.startswith(b"id: "):
-                event_id = line[4:].decode()
-            elif line.startswith(b"data: "):
-                answer = json.loads(line[6:])
-                self._request["last_event_id"] = event_id
-                if self._positions[answer["query"]].advance(answer):
-                    yield Answer.from_json(answer)
-            elif line == b": isolated" and time.monotonic() - probed > _PROBE_S:
+        for item in self._decode(response):
+            if item is not None:
+                yield item
+            elif time.monotonic() - probed > _PROBE_S:
                 try:
                     self._connect(self._gateways.after(self._url), unless_isolated=True)
                     return
@@ -146,6 +148,41 @@ class Subscription:
                 if not warned:
                     log.warning("waiting for answers: %s", error)
                 warned = True
+
+
+class Subscription(Stream[Answer]):
+    """An iterator over every window of some queries, once and in order. `Client.watch` makes one.
+
+    While no gateway serves, it waits and logs a warning. It ends when all its queries have been deleted.
+    """
+
+    def __init__(self, gateways: Gateways, queries: Sequence[str], after_ms: int | None, count: int | None, silence_s: float) -> None:
+        self._left = count
+        self._positions: dict[str, Position] = defaultdict(Position)
+        super().__init__(gateways, queries, after_ms, silence_s)
+
+    def __next__(self) -> Answer:
+        if self._left is not None:
+            if self._left <= 0:
+                self.close()
+            self._left -= 1
+        return next(self._answers)
+
+    def _last_windows(self) -> dict[str, tuple[int, int]] | None:
+        return None if len(self._positions) > MAX_POSITIONS else {query: position.last for query, position in self._positions.items()}
+
+    def _decode(self, response: httpx.Response) -> Iterator[Answer | None]:
+        event_id = self._request["last_event_id"]
+        for line in _lines(response):
+            if line.startswith(b"id: "):
+                event_id = line[4:].decode()
+            elif line.startswith(b"data: "):
+                answer = json.loads(line[6:])
+                self._request["last_event_id"] = event_id
+                if self._positions[answer["query"]].advance(answer, self._positioned):
+                    yield Answer.from_json(answer)
+            elif line == b": isolated":
+                yield None
 
 
 def _lines(response: httpx.Response) -> Generator[bytes, None, None]:

@@ -1,6 +1,7 @@
 """Converts between pandas's times and the Unix milliseconds of the API."""
 
 from datetime import datetime
+from functools import lru_cache
 
 import pandas as pd
 
@@ -13,5 +14,6 @@ def millis(time: Time, tz: str = "UTC") -> int:
     return (stamp if stamp.tzinfo else stamp.tz_localize(tz)).value // 1_000_000
 
 
+@lru_cache(maxsize=4096)  # the answers of a second share their times
 def timestamp(ms: int) -> pd.Timestamp:
     return pd.Timestamp(ms, unit="ms", tz="UTC")
