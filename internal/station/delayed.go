@@ -75,18 +75,21 @@ func (g *group) answerDelayed(now node.Now, from acks.Origin, b packed.Batch) bo
 		g.station.replies.Return(from)
 		return true
 	}
-	arrival := w.closed + 1
+	arrival, contested := w.closed+1, w.contestedThrough()
 	switch second := g.past.seconds[at]; {
 	case b.Delayed():
 	case second == nil || at >= arrival:
 		return g.refuseIfLacking(from, at, at)
 	case arrival > lastDue(at, second.graces):
 		return g.lookUpFinal(now, from, b) || g.refuseIfLacking(from, at, lastDue(at, second.graces))
+	case at <= contested:
+		g.station.replies.Unknown(from)
+		return true
 	}
-	if !w.hasRoomForDelayed() || arrival > w.seat.Mark() || !w.keepsOrder(now, arrival) {
+	if !w.hasRoomForDelayed() || arrival > w.seat.Mark() || !w.keepsOrder(arrival) {
 		return false
 	}
-	accepted, reply := g.screen(b, arrival, from.Lent)
+	accepted, reply := g.screen(b, contested, arrival, from.Lent)
 	if accepted.Len() == 0 {
 		g.station.replies.Others(from, reply)
 	} else {
@@ -96,23 +99,29 @@ func (g *group) answerDelayed(now node.Now, from acks.Origin, b packed.Batch) bo
 	return true
 }
 
-// keepsOrder reports whether a reading that is logged in a second of arrival comes after all that have been acknowledged, and before
-// all that are sent once it has been. Of two copies, the one in the earlier second stands.
-//
-// So a writer waits until the epochs before its own have sealed their last seconds. One that is fenced may never say so. There the clocks
-// divide the time: its writer takes nothing once they are past its mark, and the next takes nothing before.
-func (w *writer) keepsOrder(now node.Now, arrival reading.Second) bool {
-	s, first := w.station, w.seat.First()
-	open := s.openSecond(now)
-	mayTakeMore := func(e epoch.Epoch) bool {
-		if e.Number >= w.seat.id.Number || e.Closed {
-			return false
-		} else if e.Fenced {
-			return open < first
+// Of two copies, the one with the earlier second of arrival stands. So a reading is acknowledged only once no copy of it can be logged
+// in an earlier second. Clocks cannot show that: a fenced writer may run on beyond a cut, and be any time behind.
+
+// mayTakeMore reports whether an epoch is before the writer's, and is not known to have sealed its last second.
+func (w *writer) mayTakeMore(e *epoch.Epoch) bool {
+	return e.Number < w.seat.id.Number && !e.Closed && w.station.anchor(e, ownership.Forever).Second+1 < cmp.Or(e.End, w.seat.First())
+}
+
+// keepsOrder reports false while delayed readings must wait for the seals that a switch or a hand-over has left to be made.
+func (w *writer) keepsOrder(arrival reading.Second) bool {
+	handsOver := func(e epoch.Epoch) bool { return !e.Fenced && w.mayTakeMore(&e) }
+	return arrival >= w.leastArrival && !slices.ContainsFunc(w.group.row().Epochs, handsOver)
+}
+
+// contestedThrough returns the newest second whose delayed readings a fenced epoch may still take. Those are unknown until its close,
+// like the readings of its seconds in doubt, which hold up their frames anyway.
+func (w *writer) contestedThrough() (through reading.Second) {
+	for _, e := range w.group.row().Epochs {
+		if e.Fenced && w.mayTakeMore(&e) {
+			through = cmp.Or(e.End, w.seat.First()) - 1
 		}
-		return s.anchor(&e, ownership.Forever).Second+1 < cmp.Or(e.End, first)
 	}
-	return arrival >= w.leastArrival && open <= w.seat.Mark() && !slices.ContainsFunc(w.group.row().Epochs, mayTakeMore)
+	return through
 }
 
 // refuseIfLacking says unknown, and reports true, if the past lacks one of some seconds and is not about to get it. One that is
@@ -141,7 +150,7 @@ func lastDue(at reading.Second, graces []reading.Second) reading.Second {
 
 // screen returns those of a batch's readings that can be saved in a second of arrival, and the reply that holds once they are durable.
 // The result is valid until the next call.
-func (g *group) screen(b packed.Batch, arrival reading.Second, lent bool) (packed.Batch, wire.Ack) {
+func (g *group) screen(b packed.Batch, contested, arrival reading.Second, lent bool) (packed.Batch, wire.Ack) {
 	s, block := g.station, b.Block()
 	accepted := packed.NewDelayedBatch(s.buffer, arrival, block)
 	reply := wire.Ack{Statuses: make([]reading.Status, b.Len()), Delays: s.view.City.Schedule.Delays()}
@@ -149,7 +158,7 @@ func (g *group) screen(b packed.Batch, arrival reading.Second, lent bool) (packe
 	for i := range reply.Statuses {
 		at, r := b.SecondOf(i), b.At(i)
 		second := g.past.seconds[at]
-		if second == nil || at >= arrival || arrival > lastDue(at, second.graces) {
+		if second == nil || at <= contested || at >= arrival || arrival > lastDue(at, second.graces) {
 			reply.Statuses[i] = ownership.BySecond
 			continue
 		}

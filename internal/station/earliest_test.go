@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/gridline/gridline/internal/lab/long"
+	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -72,4 +74,45 @@ func TestACopyThatIsSentAfterTheAckNeverReplacesADelayedReading(t *testing.T) {
 			})
 		}
 	}
+}
+
+// A cut has a group's pair on one side, with slow clocks and late seals. The coordinator is on the other, and opens the next epoch.
+func TestAWriterThatRunsOnBeyondACutNeverReplacesADelayedReading(t *testing.T) {
+	t.Parallel()
+	c := newRing(t, 1, func(f *city.File) { f.LaterGracesMS = []int{90_500} })
+	c.Run(2 * sec)
+	first := c.newVehicle(0, c.Millis())
+	second := first
+	first.Speed, second.Speed = 1, 2
+	c.Run(12 * sec)
+	beyond := func(name string) bool { return name == c.nodes[0].Name || name == c.nodes[1].Name }
+	heal := c.Impair(func(from, to string) bool { return beyond(from) != beyond(to) }, sim.Conditions{Cut: true})
+	c.nodes[0].Skew, c.nodes[1].Skew = -20*sec, -20*sec
+	opened := c.awaitEpoch(0, 2)
+	c.Run(time.Duration(opened+3-c.Second()) * sec)
+
+	var saved []reading.Speed
+	send := func(n *testNode, r reading.Reading) {
+		n.Do(func(now node.Now) {
+			n.Offer(now, []reading.Reading{r}, func(statuses []reading.Status) {
+				if statuses[0].Plain() == reading.Saved {
+					saved = append(saved, r.Speed)
+				}
+			})
+		})
+		c.Run(3 * sec)
+	}
+	send(c.nodes[3], first)
+	if send(c.nodes[0], second); !slices.Contains(saved, second.Speed) {
+		t.Fatal("the old writer has stopped")
+	}
+	c.nodes[3].want([]reading.Reading{c.newVehicle(0, opened.Millis())}, reading.SavedLater(0)) // The old writer cannot take this one.
+	heal()
+	c.nodes[0].Skew, c.nodes[1].Skew = 0, 0
+	c.Run(20 * sec)
+	if send(c.nodes[3], first); !slices.Contains(saved, first.Speed) {
+		t.Error("after the close, the reading is still not saved")
+	}
+	c.Run(time.Duration(first.Second()+95-c.Second()) * sec)
+	c.wantLater(first.Second(), 90, saved[0])
 }

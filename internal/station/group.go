@@ -152,7 +152,7 @@ func (seat *seat) stopWriting(now node.Now) {
 	if w := seat.writer; w != nil {
 		w.stop(now)
 		seat.writer = nil
-		w.passOnRefusals(now)
+		w.passOnNotes(now)
 	}
 }
 

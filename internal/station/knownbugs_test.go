@@ -38,12 +38,6 @@ func TestSecondsAreObservedWithinTwoOfAPairsReturn(t *testing.T) {
 	checkSecondsWithoutAPair(t, 0)
 }
 
-func TestAWriterThatDiesLosesNoCountOfAReadingThatItShedPastItsMark(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "a-writer-takes-a-count-past-its-mark-with-it")
-	shedAndLoseTheWriter(t, 0, 4*sec, 600*ms, (*testNode).kill)
-}
-
 func TestAReadingOfASecondInDoubtDoesNotHoldUpItsBatch(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "a-second-in-doubt-holds-up-a-batch")

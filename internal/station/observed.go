@@ -12,6 +12,8 @@ import (
 
 // A writer logs its tracker's notes in the seconds that they are about, so that a frame which is made again says the same.
 // It also logs that it has attended a second. One that lacks that entry is unobserved: the epoch was closed before a writer had seen it through.
+//
+// A reading may be stamped beyond the mark. A note about such a second is carried in the mark's second meanwhile, where the next writer finds it.
 
 // A pair is not working if a seal is this many milliseconds overdue.
 const sealOverdueMS = 500
@@ -19,12 +21,31 @@ const sealOverdueMS = 500
 // observing is what a writer knows of the traffic that its frames will not show.
 type observing struct {
 	tracker *observed.Tracker
-	notes   observed.Notes // taken from it, and not yet logged
+	notes   []heldNote
+}
+
+// A heldNote has been taken from the tracker, and is not yet in its own seconds.
+type heldNote struct {
+	observed.Note
+	carried bool
 }
 
 func (w *writer) startObserving(now node.Now) {
 	s := w.station
 	w.tracker = observed.New(now, observed.Config{Group: w.group.id, Self: s.ID, Env: s.Env, View: s.view, Schedule: s.schedule, Centre: &s.centre})
+	if replaced, _ := w.seat.Replaced(); w.term > 0 {
+		e := w.seat.Epoch()
+		w.tracker.NoteReplaced(now, replaced, e.Members[e.Seat(replaced)].Run)
+	}
+}
+
+// takeUpNotes keeps those that an earlier writer has carried. It may have logged them too, which errs on the safe side.
+func (w *writer) takeUpNotes(carried observed.Notes) {
+	for _, n := range carried {
+		if n.Through = min(n.Through, w.seat.Mark()+observed.MaxAhead); n.From <= n.Through {
+			w.notes = append(w.notes, heldNote{n, true})
+		}
+	}
 }
 
 // noteCounts takes a router's counts of the readings that it has shed or refused, or passes them on.
@@ -50,6 +71,11 @@ func (s *Station) noteCounts(now node.Now, router string, counts wire.Counts) {
 		if g := find(count.Group); g != nil {
 			count.Second = g.secondForRefusals(now, count.Second)
 			route(g, count.Second, wire.Counts{RefusedCounts: []wire.RefusedCount{count}})
+		}
+	}
+	for _, note := range counts.LeftNotes {
+		if g := s.findGroup(note.Group); g != nil {
+			route(g, note.Second, wire.Counts{LeftNotes: []wire.LeftNote{note}})
 		}
 	}
 }
@@ -80,15 +106,29 @@ func (s *Station) takeCounts(now node.Now, router string, counts wire.Counts) (t
 			taken = true
 		}
 	}
+	for _, note := range counts.LeftNotes {
+		if w := s.findGroup(note.Group).writerOf(note.Second); w != nil {
+			w.tracker.NoteLeft(now, note)
+			taken = true
+		}
+	}
 	return taken
 }
 
-// passOnRefusals gives the next writer those that one which has stopped could not log.
-func (w *writer) passOnRefusals(now node.Now) {
+// passOnNotes gives the next writer the refusals that one which has stopped could not log, and what it knew of seconds beyond its mark.
+func (w *writer) passOnNotes(now node.Now) {
 	var counts wire.Counts
-	for _, n := range append(w.tracker.TakeRefusals(), w.notes...) {
+	notes := w.tracker.TakeAll()
+	for _, n := range w.notes {
+		notes = append(notes, n.Note)
+	}
+	for _, n := range notes {
 		if len(n.Refused) > 0 {
 			counts.RefusedCounts = append(counts.RefusedCounts, wire.RefusedCount{Group: w.group.id, Second: n.From, Cells: n.Refused})
+		} else if w.seat.isOver() && !n.Unobserved { // After a switch, the next writer has the log.
+			for at := max(n.From, w.seat.End()); at <= min(n.Through, w.seat.End()+observed.MaxAhead); at++ {
+				counts.LeftNotes = append(counts.LeftNotes, wire.LeftNote{Group: w.group.id, Second: at, Shed: n.Shed, Silent: n.HomeSilent})
+			}
 		}
 	}
 	w.station.noteCounts(now, w.station.name, counts)
@@ -120,17 +160,22 @@ func (w *writer) observe(now node.Now, through reading.Second) bool {
 	}
 	w.tracker.NoteClosing(now, w.station.schedule.Clock(now), progress)
 	w.tracker.Offer(progress, through, func(n observed.Note) bool {
-		w.notes = append(w.notes, n)
+		w.notes = append(w.notes, heldNote{Note: n})
 		return true
 	})
-	withinMark := func(n observed.Note) bool { return n.From <= w.seat.Mark() }
+	withinMark := func(n heldNote) bool { return n.From <= w.seat.Mark() }
 	for i := slices.IndexFunc(w.notes, withinMark); i >= 0; i = slices.IndexFunc(w.notes, withinMark) {
 		n := &w.notes[i]
-		if second := w.second(n.From); second != nil && n.From > sealed && !second.Note(*n, w.append) {
+		if second := w.second(n.From); second != nil && n.From > sealed && !second.Note(n.Note, w.append) {
 			return false
 		}
 		if n.From++; n.From > n.Through {
 			w.notes = slices.Delete(w.notes, i, i+1)
+		}
+	}
+	for i := range w.notes {
+		if n, second := &w.notes[i], w.second(w.seat.Mark()); !n.carried && len(n.Refused) == 0 && second != nil {
+			n.carried = second.Carry(n.Note, w.append)
 		}
 	}
 	for at := sealed + 1; at <= min(through, w.seat.Mark()); at++ {

@@ -281,6 +281,19 @@ func TestNoWayOfLosingAWriterLosesACountOfShedReadings(t *testing.T) {
 	t.Run("the backup tells it", func(t *testing.T) { shedAndLoseTheWriter(t, 1, 0, 0, (*testNode).isolate) })
 }
 
+func TestAWriterThatDiesLosesNoCountOfAReadingThatItShedPastItsMark(t *testing.T) {
+	t.Parallel()
+	shedAndLoseTheWriter(t, 0, 4*sec, 600*ms, (*testNode).kill)
+}
+
+func TestAHandOverLosesNoCountOfAReadingThatWasShedPastItsEnd(t *testing.T) {
+	long.Only(t, "it tries many moments")
+	t.Parallel()
+	restart := func(n *testNode) { n.kill(); n.start() }
+	shedAndLoseTheWriter(t, 0, 5*sec, 600*ms, restart)
+	shedAndLoseTheWriter(t, 3, 5*sec, 0, func(n *testNode) { restart(n.cluster.nodes[2]) })
+}
+
 func shedAndLoseTheWriter(t *testing.T, router int, ahead, after time.Duration, lose func(*testNode)) {
 	for phase := time.Duration(0); phase < sec; phase += 70 * ms {
 		c := newRing(t, uint64(phase))

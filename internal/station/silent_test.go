@@ -1,14 +1,17 @@
 package station
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/gridline/gridline/internal/lab/long"
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
 )
 
 // expectHome requires each of a group's frames in [from, until) to say that its own station was silent, or that it was not.
@@ -90,11 +93,53 @@ func TestNoSecondOfAStationsAbsenceIsMissedWhateverTheGrace(t *testing.T) {
 		for phase := time.Duration(0); phase < sec; phase += 190 * ms {
 			c := newRing(t, uint64(phase), func(f *city.File) { f.GraceMS = graceMS })
 			c.Run(12*sec + phase)
-			died := c.Second()
+			died, open := c.Second(), c.city.Schedule.Open(c.Millis())
 			c.nodes[0].kill()
 			c.Run(20 * sec)
-			c.expectHome(0, false, died-5, died-1)
-			c.expectHome(0, true, died, died+10)
+			c.expectHome(0, false, open-3, open)
+			c.expectHome(0, true, open, died+10)
+		}
+	}
+}
+
+// Nobody else can know what a station has shed since its last round.
+func TestEverySecondWhoseCountsDieWithAStationSaysSo(t *testing.T) {
+	t.Parallel()
+	deaths := map[string]func(*testNode){
+		"killed":      (*testNode).kill,
+		"powered off": (*testNode).powerOff,
+		"restarted":   func(n *testNode) { n.kill(); n.start() },
+	}
+	for name, die := range deaths {
+		for _, role := range []string{"home and writer", "home", "writer"} {
+			for phase := 10 * ms; phase < sec; phase += long.Choose(450*ms, 90*ms) {
+				t.Run(fmt.Sprint(role, " ", name, " ", phase), func(t *testing.T) {
+					c := newRing(t, uint64(phase))
+					victim := c.nodes[0]
+					if role != "home and writer" {
+						c.ask(control.Request{Drain: &victim.Name})
+						c.Run(15 * sec)
+					}
+					if role == "writer" {
+						victim = c.members(0)[0]
+					}
+					c.Run(3 * sec)
+					c.runTo(phase)
+					oldest, newest := c.city.Schedule.Open(c.Millis()), reading.SecondOf(c.Millis()+limits.MaxReadingAheadMS)
+					for second := oldest; second <= newest; second++ {
+						victim.Do(func(now node.Now) { victim.Shed(now, c.lot(1, second.Millis())) })
+					}
+					if die(victim); role == "home" && name == "powered off" { // A second that has ended may be sealed before anyone can tell.
+						oldest = c.Second()
+					}
+					c.Run(10 * sec)
+					for second := oldest; second <= newest; second++ {
+						if c.missedBy(0, second) == 0 && !c.frames[groupSecond{0, second}].HomeSilent {
+							t.Errorf("second %d of %d through %d shows nothing", second, oldest, newest)
+						}
+					}
+				})
+			}
 		}
 	}
 }

@@ -270,7 +270,7 @@ func (s *Station) Lost(now node.Now, peer string) {
 			s.host.Lost(id)
 		}
 		for w := range s.writers {
-			w.tracker.NoteLost(peer)
+			w.tracker.NoteLost(now, peer)
 			w.home.NoteLost(peer)
 		}
 		s.router.Lost(now, peer)

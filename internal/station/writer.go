@@ -130,6 +130,7 @@ func (w *writer) takeUpLog() {
 		if w.open[at] = second; second.HasDelayed() {
 			w.leastArrival = at
 		}
+		w.takeUpNotes(second.Carried())
 	}
 }
 

@@ -242,7 +242,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 ## Misleading output
 
-- [A writer that dies loses the count of what it shed past its mark](a-writer-takes-a-count-past-its-mark-with-it.md) **Open.**
+- [A writer that dies loses the count of what it shed past its mark](a-writer-takes-a-count-past-its-mark-with-it.md)
 - [Old copies can call a saved reading late, if only a grantor knows better and it stays silent](a-silent-grantor-is-waited-for-only-briefly.md) **A limit.**
 - [A merger refused the frames that it had asked a former member for](a-former-members-reply-was-refused.md)
 - [`observed` was too low for one second, 10 s after all faults had healed](a-healthy-router-was-taken-to-be-held-up.md)

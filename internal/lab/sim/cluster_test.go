@@ -65,6 +65,7 @@ type machine struct {
 	self      view.Node
 	cluster   string // the cluster id in its folder
 	startedAt int64  // its last process, in Unix milliseconds
+	diedAt    int64  // likewise, in its last crash or power cut
 
 	disk     *memdisk.Disk
 	capacity float64 // how much work a station can do in a second

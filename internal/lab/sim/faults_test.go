@@ -54,6 +54,7 @@ func (c *cluster) announce(format string, args ...any) {
 func crash(c *cluster, m *machine) func() {
 	c.announce("%s is killed", m.Name)
 	m.Kill()
+	m.diedAt = c.Millis()
 	return func() { c.start(m) }
 }
 
@@ -65,6 +66,7 @@ func powerLoss(c *cluster, m *machine) func() {
 func (c *cluster) powerOff(machines ...*machine) (heal func()) {
 	for _, m := range machines {
 		m.PowerOff()
+		m.diedAt = c.Millis()
 		if m.disk != nil {
 			m.disk.PowerLoss()
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
@@ -34,7 +35,8 @@ func (c *cluster) checkObserved(q *query, a *api.Answer) string {
 	if a.SilentStations > 0 {
 		c.tally["answers with silent stations"]++
 		wasDown := func(m *machine) bool {
-			return m.self.Role == view.Station && (!m.Running() || m.startedAt > a.StartMS-2000)
+			mayHaveLostCounts := m.diedAt+limits.MaxReadingAheadMS+1000 > a.StartMS
+			return m.self.Role == view.Station && (!m.Running() || m.startedAt > a.StartMS-2000 || mayHaveLostCounts)
 		}
 		if faultFree && !slices.ContainsFunc(c.machines, wasDown) {
 			return fmt.Sprintf("and %d stations are silent, though all have run", a.SilentStations)

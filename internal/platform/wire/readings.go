@@ -34,6 +34,16 @@ type Forward struct {
 type Counts struct {
 	ShedCounts    []ShedCount    `cbor:",omitempty"`
 	RefusedCounts []RefusedCount `cbor:",omitempty"`
+	LeftNotes     []LeftNote     `cbor:",omitempty"`
+}
+
+// A LeftNote is what a writer that has stopped knew of a second beyond its mark.
+type LeftNote struct {
+	_      struct{} `cbor:",toarray"`
+	Group  city.StationID
+	Second reading.Second
+	Shed   uint32
+	Silent bool
 }
 
 // A RefusedCount tells a group's leader how many more of the group's readings the sender has called late, early or expired during a second.

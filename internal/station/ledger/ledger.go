@@ -135,6 +135,14 @@ func (s *Second) Note(n observed.Note, log Log) bool {
 	return true
 }
 
+// Carry adds a note about later seconds, which cannot have entries yet. It does not change the frame, and too fails without room.
+func (s *Second) Carry(n observed.Note, log Log) bool { return log(s.At, n.Append([]byte{noteEntry})) }
+
+// Carried returns such notes of a second that has been replayed.
+func (s *Second) Carried() observed.Notes {
+	return slices.DeleteFunc(slices.Clone(s.notes), func(n observed.Note) bool { return n.From <= s.At })
+}
+
 // Attend says that a writer has seen the second through, and has logged all that it knew of it. It too fails without room.
 func (s *Second) Attend(log Log) bool {
 	if !s.attended && log(s.At, []byte{attendedEntry, 0}) {

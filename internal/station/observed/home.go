@@ -4,6 +4,8 @@ import (
 	"maps"
 	"time"
 
+	"github.com/gridline/gridline/internal/limits"
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -11,6 +13,9 @@ import (
 
 // The senders near a station may be able to reach no other. Nobody can count their readings while it is gone, whether or not
 // others have taken its seats. So the writer of its group keeps in touch with it, and notes when it could not.
+//
+// A station that dies also takes its last round's counts with it. They may be of any second that was open, or that a reading could be stamped with.
+// So those seconds are noted too, and likewise if it was the group's writer in place of the home.
 
 const (
 	// The home is out of touch if it has not replied this long after a round's ping.
@@ -19,57 +24,92 @@ const (
 	firstReplyTime = 150 * time.Millisecond
 )
 
-// home is what a writer knows of its group's own station.
-type home struct {
-	name    string // empty if the writer is that station
+// A contact is what a writer knows of another station.
+type contact struct {
+	name    string // empty if there is none to watch
+	run     uint64 // of its process
 	heardAt time.Duration
-	lost    bool           // its connection has broken since, or it is yet to reply
+	lost    bool           // its connection has broken since, it has been silent, or it is yet to reply
 	dueAt   time.Duration  // of its first reply
+	ahead   reading.Second // the newest second that it can have had counts of, when it was last lost
 	noted   reading.Second // the newest second that has a note
 }
 
-func newHome(now node.Now, c Config) home {
-	if c.Group == c.Self {
-		return home{}
+func (c Config) newContact(now node.Now, id city.StationID) contact {
+	if id == c.Self {
+		return contact{}
 	}
-	return home{name: c.Group.Name(), heardAt: now.Mono - replyTime, lost: true, dueAt: now.Mono + firstReplyTime}
+	return contact{name: id.Name(), run: c.View.Nodes[id.Name()].Run, heardAt: now.Mono - replyTime, lost: true, dueAt: now.Mono + firstReplyTime}
+}
+
+// NoteReplaced is called if the writer has taken over from another, which is one run of a station.
+func (t *Tracker) NoteReplaced(now node.Now, writer city.StationID, run uint64) {
+	c := &t.home
+	if writer != t.Group {
+		c, t.former = &t.former, t.newContact(now, writer)
+		t.Env.Send(c.name, &wire.Ping{})
+	}
+	c.run, c.ahead = run, t.newestStamp(now)
+}
+
+func (t *Tracker) newestStamp(now node.Now) reading.Second {
+	return reading.SecondOf(t.Schedule.Clock(now) + limits.MaxReadingAheadMS)
 }
 
 // NoteHeard is called for each message that the station receives.
 func (t *Tracker) NoteHeard(now node.Now, from string) {
-	if h := &t.home; from == h.name {
-		t.checkHome(now)
-		h.heardAt, h.lost = now.Mono, false
+	for _, c := range t.contacts() {
+		if from == c.name {
+			t.check(now, c)
+			c.heardAt, c.lost = now.Mono, false
+		}
 	}
 }
 
 // NoteLost is called when the connection to a peer breaks.
-func (t *Tracker) NoteLost(peer string) {
-	t.home.lost = t.home.lost || peer == t.home.name
+func (t *Tracker) NoteLost(now node.Now, peer string) {
+	for _, c := range t.contacts() {
+		if peer == c.name && !c.lost {
+			c.lost, c.ahead = true, t.newestStamp(now)
+		}
+	}
 	maps.DeleteFunc(t.totals, func(key routerSecond, _ uint32) bool { return key.router == peer }) // After a restart it counts from 0.
 }
 
-// expectsHome reports whether the home is another station, which has joined the cluster and has not been forgotten.
-func (t *Tracker) expectsHome() bool {
-	_, joined := t.View.Nodes[t.home.name]
-	return joined
-}
+func (t *Tracker) contacts() [2]*contact { return [...]*contact{&t.home, &t.former} }
 
-func (t *Tracker) watchHome(now node.Now) {
-	if t.checkHome(now); t.expectsHome() {
-		t.Env.Send(t.home.name, &wire.Ping{})
+func (t *Tracker) watchContacts(now node.Now) {
+	t.checkContacts(now)
+	if t.Schedule.Second(now) > t.former.ahead {
+		t.former = contact{}
+	}
+	for _, c := range t.contacts() {
+		if _, joined := t.View.Nodes[c.name]; joined {
+			t.Env.Send(c.name, &wire.Ping{})
+		}
 	}
 }
 
-// checkHome notes the seconds since the home was last heard, if it is out of touch.
-func (t *Tracker) checkHome(now node.Now) {
-	h := &t.home
-	silence := now.Mono - h.heardAt
-	if !h.lost && silence <= t.Schedule.Interval()+replyTime || now.Mono < h.dueAt || !t.expectsHome() {
+func (t *Tracker) checkContacts(now node.Now) {
+	for _, c := range t.contacts() {
+		t.check(now, c)
+	}
+}
+
+// check notes all seconds that are open, if a station that has joined the cluster is out of touch or has restarted.
+func (t *Tracker) check(now node.Now, c *contact) {
+	n := Note{From: c.noted + 1, Through: t.Schedule.Second(now), HomeSilent: true}
+	switch station, joined := t.View.Nodes[c.name]; {
+	case !joined:
 		return
+	case station.Run != c.run:
+		c.run, n.Through = station.Run, max(n.Through, c.ahead)
+	case now.Mono < c.dueAt || !c.lost && now.Mono-c.heardAt <= t.Schedule.Interval()+replyTime:
+		return
+	case !c.lost:
+		c.lost, c.ahead = true, t.newestStamp(now)
 	}
-	since := reading.SecondOf(t.Schedule.Clock(now) - silence.Milliseconds())
-	if n := (Note{From: max(since, h.noted+1), Through: t.Schedule.Second(now), HomeSilent: true}); n.From <= n.Through {
-		t.notes, h.noted = append(t.notes, n), n.Through
+	if n.From <= n.Through {
+		t.notes, c.noted = append(t.notes, n), n.Through
 	}
 }

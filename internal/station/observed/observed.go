@@ -22,11 +22,12 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/clustertime"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/station/rounds"
 )
 
-// No router takes a reading that is more seconds ahead than this, even with a clock that is a little off.
-const maxAhead = limits.MaxReadingAheadMS/1000 + 2
+// MaxAhead is the most seconds by which a router takes a reading ahead, even with a clock that is a little off.
+const MaxAhead = limits.MaxReadingAheadMS/1000 + 2
 
 // Config is what a Tracker needs.
 type Config struct {
@@ -41,7 +42,8 @@ type Config struct {
 type Tracker struct {
 	Config
 	service service
-	home    home
+	home    contact
+	former  contact                 // the writer that it has replaced, while that can have had counts of the present second
 	totals  map[routerSecond]uint32 // of what was shed, as last told
 
 	// These are yet to be handed over.
@@ -57,8 +59,8 @@ type routerSecond struct {
 
 // New returns the tracker of a station that has just become a group's writer.
 func New(now node.Now, c Config) *Tracker {
-	t := &Tracker{Config: c, service: service{lastRound: now.Mono, resumed: now.Mono}, home: newHome(now, c), totals: map[routerSecond]uint32{}}
-	t.watchHome(now)
+	t := &Tracker{Config: c, service: service{lastRound: now.Mono, resumed: now.Mono}, home: c.newContact(now, c.Group), totals: map[routerSecond]uint32{}}
+	t.watchContacts(now)
 	return t
 }
 
@@ -66,13 +68,13 @@ func New(now node.Now, c Config) *Tracker {
 func (t *Tracker) NoteRound(now node.Now, writing bool) {
 	t.due = true
 	t.service.noteRound(now, t.Schedule.Interval(), writing)
-	t.watchHome(now)
+	t.watchContacts(now)
 }
 
 // NoteShed is called when readings of a second were turned away for lack of room.
 // They count even if there is time to send them again, since their sender may drop them.
 func (t *Tracker) NoteShed(now node.Now, second reading.Second, readings uint32) {
-	if second > t.Schedule.Second(now)+maxAhead {
+	if second > t.Schedule.Second(now)+MaxAhead {
 		return
 	}
 	if i := slices.IndexFunc(t.notes, func(n Note) bool { return n.From == second && n.Shed > 0 }); i >= 0 {
@@ -84,22 +86,33 @@ func (t *Tracker) NoteShed(now node.Now, second reading.Second, readings uint32)
 
 // NoteShedTotal takes a router's count of all that it has shed of a second.
 func (t *Tracker) NoteShedTotal(now node.Now, router string, second reading.Second, total uint32) {
-	if key := (routerSecond{router, second}); total > t.totals[key] && second <= t.Schedule.Second(now)+maxAhead {
+	if key := (routerSecond{router, second}); total > t.totals[key] && second <= t.Schedule.Second(now)+MaxAhead {
 		t.NoteShed(now, second, total-t.totals[key])
 		t.totals[key] = total
 	}
 }
 
-// TakeRefusals returns those that are yet to be handed over, and forgets them.
-func (t *Tracker) TakeRefusals() (refusals Notes) {
-	refusals, t.refusals = t.refusals, nil
-	return refusals
+// NoteLeft takes what the last epoch's writer knew of a second.
+func (t *Tracker) NoteLeft(now node.Now, n wire.LeftNote) {
+	if n.Shed > 0 {
+		t.NoteShed(now, n.Second, n.Shed)
+	}
+	if n.Silent && n.Second <= t.Schedule.Second(now)+MaxAhead {
+		t.notes = append(t.notes, Note{From: n.Second, Through: n.Second, HomeSilent: true})
+	}
+}
+
+// TakeAll returns the notes that are yet to be handed over, and forgets them.
+func (t *Tracker) TakeAll() Notes {
+	all := append(t.refusals, t.notes...)
+	t.refusals, t.notes = nil, nil
+	return all
 }
 
 // NoteRefused takes a router's counts of the readings that it has called late, early or expired during a second.
 func (t *Tracker) NoteRefused(now node.Now, second reading.Second, counts []frame.Refusal) {
 	present := t.Schedule.Second(now)
-	second = min(max(second, present-maxAhead), present) // The router's clock may be wrong.
+	second = min(max(second, present-MaxAhead), present) // The router's clock may be wrong.
 	i := slices.IndexFunc(t.refusals, func(n Note) bool { return n.From == second })
 	if i < 0 {
 		i, t.refusals = len(t.refusals), append(t.refusals, Note{From: second, Through: second})
@@ -134,7 +147,7 @@ func (t *Tracker) Offer(p Progress, through reading.Second, take func(Note) bool
 	if t.due {
 		t.refusals = slices.DeleteFunc(t.refusals, func(n Note) bool {
 			second := max(n.From, p.Closed+1, p.Announced+1)
-			return take(Note{From: second, Through: second, Refused: n.Refused}) || n.From < through-maxAhead
+			return take(Note{From: second, Through: second, Refused: n.Refused}) || n.From < through-MaxAhead
 		})
 	}
 	t.due = false

@@ -65,5 +65,5 @@ func (t *Tracker) NoteClosing(now node.Now, clock int64, p Progress) {
 	if outage.From <= outage.Through {
 		t.notes, s.noted = append(t.notes, outage), outage.Through
 	}
-	t.checkHome(now)
+	t.checkContacts(now)
 }

@@ -143,7 +143,7 @@ func (r *Router) sendShedCounts(now node.Now, q *sendQueue, out *outbox.Outbox[w
 	for i := range q.shed {
 		if total := &q.shed[i]; !total.told && q.leader != "" {
 			f := out.For(q.leader)
-			f.ShedCounts, total.told = append(f.ShedCounts, total.ShedCount), true
+			f.ShedCounts, total.told = append(f.ShedCounts, total.ShedCount), total.Second <= r.Schedule.Second(now) // A later one may be another epoch's.
 		}
 	}
 	settled := r.Schedule.Sealable(r.Schedule.Clock(now) - limits.RoutingTimeout.Milliseconds())
