@@ -31,7 +31,7 @@ type benchCommand struct {
 
 // cityFlags choose a made-up city.
 type cityFlags struct {
-	Profile       string     `default:"town" enum:"town,city,stadium,crash,cellular,field,feeds,swift,overload,resends,tight,streets,country,backhaul,roadside,region" help:"The load: town, city, stadium, crash, cellular, field, feeds, swift, overload, resends, tight, streets, country, backhaul, roadside or region."`
+	Profile       string     `default:"town" enum:"town,city,stadium,crash,cellular,field,relays,feeds,swift,overload,resends,tight,streets,country,backhaul,roadside,region" help:"The load: town, city, stadium, crash, cellular, field, relays, feeds, swift, overload, resends, tight, streets, country, backhaul, roadside or region."`
 	Stations      int        `help:"Number of stations, in place of the profile's. Each has about 50 cells."`
 	Seed          uint64     `help:"Seed of the city, the traffic and the queries. By default a new one."`
 	CommitMS      int        `help:"Time between a station's commits."`
@@ -170,6 +170,9 @@ type benchRunCommand struct {
 }
 
 func (c *benchRunCommand) Run(ctx context.Context) error {
+	if c.Faults && c.Profile == "feeds" && c.LaterGracesMS == nil {
+		c.LaterGracesMS = bench.GracesUnderFaults
+	}
 	place, err := c.city()
 	if err != nil {
 		return err

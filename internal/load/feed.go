@@ -28,6 +28,7 @@ type request struct {
 	indexes   []int32
 	due       time.Time
 	duplicate bool // it holds further copies, whose latency is not counted
+	confirms  bool // it is sent after the last grace
 	sheds     int  // how often its readings have been shed since their seal
 }
 
@@ -88,7 +89,9 @@ func (r request) settle(f *feed, statuses []client.ReadingStatus) {
 		if r.second.note(index, statuses[i]); statuses[i] == client.Unknown {
 			unknown++
 		}
-		if statuses[i] != client.Saved {
+		if r.confirms {
+			r.second.Unanswered[index] = statuses[i].Plain() != client.Saved
+		} else if statuses[i] != client.Saved {
 			late.Note(statuses[i], r.due.UnixMilli()-r.second.Readings[index].Time)
 		}
 		if statuses[i] == client.Shed && resends {

@@ -47,6 +47,9 @@ type Load struct {
 	// ResendShedFor is how long readings that were shed are sent again, which a client.Sender does only while a later grace can save them.
 	ResendShedFor time.Duration
 
+	// AskAgain, if set, picks saved readings to send once more after their last grace. That tells in which grace each was first saved.
+	AskAgain func(s *StationSecond, index int32) bool
+
 	// Done, if set, is given each StationSecond once no more acks will come for it. Calls may be concurrent, and must not
 	// keep their argument.
 	Done func(*StationSecond)
@@ -63,6 +66,8 @@ type Sender struct {
 	pending sync.WaitGroup // counts the StationSeconds that are not done
 
 	resendShedFor time.Duration
+	askAgain      func(*StationSecond, int32) bool
+	stopped       <-chan struct{}
 
 	mu     sync.Mutex
 	totals Totals
@@ -138,7 +143,7 @@ func (s *Sender) orAll(stations []int) []int {
 // ends first it sends nothing new, and waits a moment for outstanding acks.
 func (s *Sender) Run(ctx context.Context, load Load) {
 	s.done = load.Done
-	s.resendShedFor = load.ResendShedFor
+	s.resendShedFor, s.askAgain, s.stopped = load.ResendShedFor, load.AskAgain, ctx.Done()
 	stations := s.orAll(load.Stations)
 	pacers := make([]pacer, min(len(stations), maxPacers))
 	for i, station := range stations {

@@ -21,6 +21,7 @@ type StationSecond struct {
 	Repeats    [2][]Repeat // that the station receives, and that its nearest neighbour does
 	Statuses   []acks.Set
 	Graces     []uint8 // for each that was saved, the earliest grace that an ack named: 0 is the first
+	Unanswered []bool  // Load.AskAgain picked it, and its grace was not learnt; empty without that
 
 	sender     *Sender
 	own        timetable
@@ -58,6 +59,7 @@ func (s *Sender) newSecond(load Load, station int, second reading.Second, phase 
 	ss.Statuses = slices.Grow(ss.Statuses[:0], len(ss.Readings))[:len(ss.Readings)]
 	clear(ss.Statuses)
 	ss.Graces = append(ss.Graces[:0], make([]uint8, len(ss.Readings))...)
+	ss.Unanswered = ss.Unanswered[:0]
 
 	ss.first = time.UnixMilli((second - load.Ahead).Millis()).Add(phase)
 	const tickMS = int(tick / time.Millisecond)
@@ -124,11 +126,48 @@ func (ss *StationSecond) unref() {
 	if last { // otherwise another may already have reused ss
 		s := ss.sender
 		go func() { // the caller has other readings to send or acks to read
+			if ss.askAgain() {
+				return
+			}
 			s.addToTotals(ss)
 			secondPool.Put(ss)
 			s.pending.Done()
 		}()
 	}
+}
+
+// askAgain waits until the second's last grace has been sealed everywhere, and then sends the readings that the load picks.
+// It reports false if there is nothing more to ask.
+func (ss *StationSecond) askAgain() bool {
+	const sealedWithin, atOnce = 5 * time.Second, 1000
+	s := ss.sender
+	if s.askAgain == nil || len(ss.Unanswered) > 0 {
+		return false
+	}
+	ss.Unanswered = append(ss.Unanswered, make([]bool, len(ss.Readings))...)
+	var picked []int32
+	for i := range int32(len(ss.Readings)) {
+		if ss.Statuses[i].Saved() && s.askAgain(ss, i) {
+			picked, ss.Unanswered[i] = append(picked, i), true
+		}
+	}
+	if len(picked) == 0 {
+		return false
+	}
+	ss.refs = 1
+	defer ss.unref()
+	at := time.UnixMilli((ss.Second + 1).Millis()).Add(s.target.City.Schedule.Longest() + sealedWithin)
+	for indexes := range slices.Chunk(picked, atOnce) {
+		select {
+		case <-time.After(time.Until(at)):
+		case <-s.stopped:
+			return true
+		}
+		ss.enqueue(s.feeds[ss.Station], request{indexes: indexes, due: time.Now(), duplicate: true, confirms: true})
+		s.feeds[ss.Station].flush()
+		at = time.Now().Add(time.Second * atOnce / time.Duration(len(picked)))
+	}
+	return true
 }
 
 // A timetable is indexes of readings, sorted by the tick at which they are due. It lists only the ticks

@@ -25,6 +25,8 @@ type Exception struct {
 	Station, Second   int      // the second is counted from the run's start
 	Unsaved, Doubtful placeList
 	Moved             []placeList // by the grace in which they were saved
+	Asked             bool        // after the last grace, about each reading of which a copy may have been saved sooner
+	Unanswered        placeList   // of those
 	Unlisted          bool        // there are no lists, so all the readings are in doubt
 }
 
@@ -37,12 +39,17 @@ func exceptionOf(station, second int, order []int32, statuses []acks.Set) Except
 }
 
 func (e Exception) size() int {
-	return len(e.Unsaved) + len(e.Doubtful) + len(slices.Concat(e.Moved...))
+	return len(e.Unsaved) + len(e.Doubtful) + len(e.Unanswered) + len(slices.Concat(e.Moved...))
 }
 
 // plannedGrace returns the index of the grace in which a reading is first sent.
 func plannedGrace(graces audit.Graces, batch *load.StationSecond, i int32) uint8 {
-	return uint8(graces.OpenAfter(int64(batch.ReceivedMS[i]) - 1000))
+	return earliestGrace(graces, batch, i, 0)
+}
+
+// earliestGrace returns that of the first in which it may have been saved, if seals can be so late.
+func earliestGrace(graces audit.Graces, batch *load.StationSecond, i int32, slackMS int64) uint8 {
+	return uint8(graces.OpenAfter(int64(batch.ReceivedMS[i]) - 1000 - slackMS))
 }
 
 // sendingOrder sorts the indexes of a station's readings of one second by their home, and then by when they were sent. A group
@@ -122,7 +129,7 @@ func (s *Sent) note(lock *sync.Mutex, c *city.City, batch *load.StationSecond, s
 	}
 	// A reading that is sent in a later grace counts for the second of the run in which it is sent, as its cost does.
 	var counts []struct{ offered, saved uint64 }
-	asPlanned := true
+	asPlanned := len(batch.Unanswered) == 0
 	for i, replies := range batch.Statuses {
 		after := 0
 		if plannedGrace(graces, batch, int32(i)) > 0 {
@@ -142,6 +149,9 @@ func (s *Sent) note(lock *sync.Mutex, c *city.City, batch *load.StationSecond, s
 		e := exceptionOf(batch.Station, second, order, batch.Statuses)
 		for grace := 0; len(graces) > 1 && grace < len(graces); grace++ {
 			e.Moved = append(e.Moved, placesOf(order, func(i int32) bool { return int(batch.Graces[i]) == grace && moved(i) }))
+		}
+		if e.Asked = len(batch.Unanswered) > 0; e.Asked {
+			e.Unanswered = placesOf(order, func(i int32) bool { return batch.Unanswered[i] })
 		}
 		exceptions = append(exceptions, e)
 	}
@@ -197,6 +207,7 @@ func (s *readingSorter) sortBatch(c *city.City, e Exception) {
 	for i := 0; i < len(readings) && !e.Unlisted; i++ {
 		savedIn[i] = plannedGrace(graces, &s.batch, int32(i))
 	}
+	maybeSooner := slices.Repeat([]bool{!e.Asked}, len(readings))
 	if e.size() > 0 {
 		order := sendingOrder(c, &s.batch)
 		mark := func(places placeList, grace uint8) {
@@ -209,10 +220,16 @@ func (s *readingSorter) sortBatch(c *city.City, e Exception) {
 		for grace, places := range e.Moved {
 			mark(places, uint8(grace))
 		}
+		for place := range e.Unanswered.below(len(order)) {
+			maybeSooner[order[place]] = true
+		}
 	}
 	for i, r := range readings {
 		if last := savedIn[i]; last != notSaved {
-			first := min(last, uint8(graces.OpenAfter(int64(s.batch.ReceivedMS[i])-1000-s.slackMS)))
+			first := last
+			if maybeSooner[i] {
+				first = min(last, earliestGrace(graces, &s.batch, int32(i), s.slackMS))
+			}
 			s.sorted[first][last] = append(s.sorted[first][last], r)
 		}
 	}

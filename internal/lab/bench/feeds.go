@@ -18,7 +18,14 @@ const (
 	repeatIn  = 20 // one reading in this many comes again, in the next grace
 	drainPace = 4  // a supplier's backlog comes this many times as fast as it arose
 	waitingIn = 4  // one query in this many waits for a later grace
+
+	// Under faults, a copy that got no reply may have been saved in an earlier grace than the one that is acknowledged.
+	// Only a resend after the last grace can tell, so the senders wait for one that is no longer than this.
+	longestAwaitedGrace = 5 * time.Minute
 )
+
+// GracesUnderFaults are the later graces of feeds, but for the one that is too long to wait for.
+var GracesUnderFaults = []int{5500, 30_500, 120_500}
 
 // supplierDelays has points of the distribution of a supplier's delays. Between two of them the logarithm is uniform.
 // Of all the city's readings, two thirds are then over 0.5 s late, half over 5 s, 4% over a minute and 1% over two.
@@ -106,6 +113,9 @@ func (f *lateFeeds) make(byStation []load.StationSecond, second reading.Second) 
 	random, delays := rand.NewPCG(f.profile.Seed, uint64(second)), supplierDelayMS()
 	sinceStart := (second - f.start).Millis()
 	runEnds := 1000*int64(f.profile.Seconds+1) - sinceStart
+	if f.profile.Resends { // A fault must leave time to send a reading again.
+		runEnds = min(runEnds, f.graces[len(f.graces)-1].MS*9/10)
+	}
 	var heard load.StationSecond
 	for station := range byStation {
 		heard.Reset(station, second)

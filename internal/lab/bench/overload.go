@@ -29,6 +29,9 @@ func (p Profile) source(m *traffic.Model, start reading.Second) load.Source {
 	if p.Feeds {
 		return withLateFeeds(usual, p, m.City, start)
 	}
+	if p.Relays {
+		return withRelays(usual, p.Stations, p.Seed)
+	}
 	if p.Resends {
 		return withRepeats(usual, p.Seed)
 	}

@@ -107,8 +107,14 @@ func (p *Runner) send(ctx context.Context, r *Record) {
 	}
 	if p.Profile.Feeds {
 		// The senders would otherwise go on for as long as the last grace.
+		deadline := time.UnixMilli(l.End.Millis()).Add(time.Minute)
+		if c := p.Target.City; p.Profile.Resends && c.Schedule.Longest() <= longestAwaitedGrace {
+			graces, slackMS := gracesOf(c), p.Profile.sealSlackMS()
+			deadline = deadline.Add(c.Schedule.Longest())
+			l.AskAgain = func(s *load.StationSecond, i int32) bool { return earliestGrace(graces, s, i, slackMS) < s.Graces[i] }
+		}
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithDeadline(ctx, time.UnixMilli(l.End.Millis()).Add(time.Minute))
+		ctx, cancel = context.WithDeadline(ctx, deadline)
 		defer cancel()
 		l.ResendShedFor = resendShedFor
 	} else if p.Profile.Resends {

@@ -34,6 +34,7 @@ type Profile struct {
 	Crash          bool `json:"crash"`
 	Cellular       bool `json:"cellular,omitempty"` // some readings are delayed further: see traffic.Model
 	Untidy         bool `json:"untidy,omitempty"`   // ids change, and readings jitter and come in any order
+	Relays         bool `json:"relays,omitempty"`   // links stall, and some readings come in far from their homes: see relays.go
 
 	// The graces of the city that is made for the profile.
 	GraceMS       int   `json:"-" cbor:"-"`
@@ -91,6 +92,8 @@ func Named(name string) (Profile, error) {
 	case "field":
 		p.Cellular = true
 		p.Untidy = true
+	case "relays":
+		p.Cellular, p.Untidy, p.Relays = true, true, true
 	case "feeds":
 		p.Cellular, p.Untidy, p.Feeds = true, true, true
 		p.LaterGracesMS = []int{5500, 30_500, 120_500, 3_600_500}
@@ -122,7 +125,7 @@ func Named(name string) (Profile, error) {
 		p.Rate = 20_000_000
 		p.Queries = 100_000
 	default:
-		return p, fmt.Errorf("no profile %q: want town, city, stadium, crash, cellular, field, feeds, swift, overload, resends, tight, streets, country, backhaul, roadside or region", name)
+		return p, fmt.Errorf("no profile %q: want town, city, stadium, crash, cellular, field, relays, feeds, swift, overload, resends, tight, streets, country, backhaul, roadside or region", name)
 	}
 	return p, nil
 }
