@@ -19,6 +19,8 @@ const (
 	// Ticks are a little over a second apart, so a period is taken as over slightly early.
 	ceilingPeriod = epoch.CeilingPeriodMS*time.Millisecond - 100*time.Millisecond
 	recordPeriod  = epoch.RecordPeriod*time.Second - 100*time.Millisecond
+	// A running epoch's stored record can be this old: a period until it is reported, and another until it is written.
+	storedRecordLagMS = 2*epoch.RecordPeriod*1000 + 3000
 	// groupsPerShard is how many groups' records share a row of the store.
 	groupsPerShard = 256
 )
@@ -77,12 +79,15 @@ type records struct {
 
 func shardOf(id epoch.ID) int { return int(id.Group) / groupsPerShard }
 
+// loadRecords takes up the stored records. The ceilings are stored more often, so they tell how far the clocks had got since.
 func loadRecords(now node.Now, committed *state.Progress) records {
 	r := records{of: map[epoch.ID]epoch.Link{}, zero: map[city.StationID]int64{}, changed: map[int]bool{}}
+	ceilingsSetAt := committed.Ceilings.Short.Millis() - epoch.ShortCeilingMS
 	for _, shard := range committed.Records {
 		for _, record := range shard {
 			r.of[record.Epoch] = record.Link
-			r.zero[record.Epoch.Group] = max(r.zero[record.Epoch.Group], record.Link.Second.Millis()-now.Mono.Milliseconds())
+			recorded := record.Link.Second.Millis()
+			r.zero[record.Epoch.Group] = max(r.zero[record.Epoch.Group], max(recorded, min(recorded+storedRecordLagMS, ceilingsSetAt))-now.Mono.Milliseconds())
 		}
 	}
 	return r
