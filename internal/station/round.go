@@ -24,6 +24,11 @@ func (s *Station) advanceRound(now node.Now) {
 		s.schedule.Forwarded()
 		s.router.Dispatch(now, router.FlushRemote)
 	}
+	if now.Mono >= s.schedule.SweepAt {
+		s.collect(now)
+		s.schedule.Swept()
+		s.router.Sweep(now, s.schedule.Sealing())
+	}
 	if now.Mono >= s.schedule.CloseAt {
 		s.collect(now)
 		s.schedule.Closed()

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -107,6 +108,29 @@ func TestAReadingThatReachesAnyStationJustBeforeTheSealIsSaved(t *testing.T) {
 	c.audit(c.stop())
 }
 
+func TestAReadingThatReachesAnyStation150msBeforeItsSealIsSavedOverSlowLinks(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		c := newRing(t, seed)
+		far := c.nodes[c.Random.IntN(citySize)]
+		c.Impair(func(from, to string) bool { // to the one station with which it shares no group
+			return from == far.Name && to == c.nodes[(far.id+3)%citySize].Name
+		}, sim.Conditions{Delay: c.Between(60*ms, 140*ms)})
+		for phase := 10 * ms; phase < 350*ms; phase += 30 * ms {
+			c.runTo(phase + 9*ms)
+			for _, n := range c.nodes {
+				for cell := range grid.Cell(c.city.Grid.Cells()) {
+					n.offer(c.newVehicle(cell, c.Millis()-1000))
+				}
+			}
+			c.Run(600 * ms)
+		}
+		if c.audit(c.stop()); c.told[reading.Saved] != len(c.statuses) {
+			t.Errorf("seed %d: the statuses were %v", seed, c.told)
+		}
+	}
+}
+
 func TestTheSealIsARoundWhateverTheSettings(t *testing.T) {
 	t.Parallel()
 	for _, k := range [][2]int{{50, 10}, {500, 1000}, {730, 300}, {3200, 250}} {
@@ -163,7 +187,7 @@ func TestResendsCostAtMostOneMoreAcksMessageForEachForward(t *testing.T) {
 		sent := c.countMessages()
 		c.Run(sec)
 		forwards, acks := sent["*wire.Forward"], sent["*wire.Acks"]
-		most := inRounds + (1+c.lateRepeats)*(citySize-1) // the one is at the close
+		most := inRounds + (1+c.lateRepeats)*(citySize-1) // the one is at the sweep
 		if total += forwards; forwards > most || withFresh != inRounds || acks < inRounds || acks > forwards+withResends {
 			t.Errorf("seed %d: %d forwards, %d with fresh readings, %d with resends, and %d acks in two rounds and %d late repeats to %d peers",
 				seed, forwards, withFresh, withResends, acks, c.lateRepeats, citySize-1)
@@ -174,14 +198,14 @@ func TestResendsCostAtMostOneMoreAcksMessageForEachForward(t *testing.T) {
 	}
 }
 
-// canWaitForARound reports whether a batch's second has yet to be closed.
+// canWaitForARound reports whether a batch's second has yet to be swept.
 func (c *cluster) canWaitForARound(p wire.ForwardedBatch) bool {
 	return !c.isClosing(p.Batch.Second())
 }
 
-// isClosing reports whether a second is closing or closed.
+// isClosing reports whether a second has been swept.
 func (c *cluster) isClosing(second reading.Second) bool {
-	return (second+1).Millis()+int64(c.city.GraceMS)-rounds.CloseMargin.Milliseconds() <= c.Millis()
+	return (second+1).Millis()+int64(c.city.GraceMS)-rounds.SweepMargin.Milliseconds() <= c.Millis()
 }
 
 // isPastItsGrace reports whether a batch that is sent now is too late for its second.

@@ -304,7 +304,7 @@ func (s *Station) Advance(now node.Now) time.Duration {
 		wake = min(wake, s.suppliers.acksAt)
 	}
 	wake = min(wake, now.Mono+s.frames.Advance(now), now.Mono+s.arrivals.Advance(now))
-	wake = min(wake, s.schedule.ForwardAt, max(s.schedule.CommitAt, s.suppliers.readAt), s.schedule.CloseAt, s.schedule.SealAt, s.router.Wake())
+	wake = min(wake, s.schedule.ForwardAt, max(s.schedule.CommitAt, s.suppliers.readAt), s.schedule.SweepAt, s.schedule.CloseAt, s.schedule.SealAt, s.router.Wake())
 	s.wakeAt = max(wake, now.Mono)
 	return s.wakeAt - now.Mono
 }

@@ -21,8 +21,6 @@ import (
 )
 
 const (
-	// A batch that has just missed a round, or would hold up a frame, waits this long for others, and is committed between rounds.
-	extraCommitWait = 10 * time.Millisecond
 	// So many bytes do not wait for a round.
 	fullCommit = 256 << 10
 	// A seal cannot overtake the entries before it. So no batches are appended while this many bytes are not yet durable.
@@ -191,8 +189,10 @@ func (w *writer) enqueue(now node.Now, q queued, b packed.Batch) {
 	w.queue, w.queued = append(w.queue, b...), append(w.queued, q)
 	if len(w.queue) >= fullCommit {
 		w.extraCommitAt = now.Mono
-	} else if w.station.schedule.JustCommitted(now) || b.Second() <= w.speculated || now.Mono < w.firstSealAt {
-		w.extraCommitAt = min(w.extraCommitAt, now.Mono+extraCommitWait)
+	} else if now.Mono < w.firstSealAt {
+		w.extraCommitAt = min(w.extraCommitAt, now.Mono+rounds.ExtraCommitWait)
+	} else {
+		w.extraCommitAt = min(w.extraCommitAt, w.station.schedule.ExtraCommitAt(now, b.Second(), b.Second() <= w.speculated))
 	}
 }
 
@@ -249,7 +249,7 @@ func (w *writer) commit(now node.Now) {
 	}
 	if w.queue, w.queued = queue, queued; blocked && len(queued) > 0 {
 		w.blockedAt = cmp.Or(w.blockedAt, now.Mono)
-		w.extraCommitAt = now.Mono + extraCommitWait
+		w.extraCommitAt = now.Mono + rounds.ExtraCommitWait
 	}
 	if w.blockedAt != 0 && w.seat.Writing() {
 		w.station.admission.NoteWait(now.Mono - w.blockedAt)

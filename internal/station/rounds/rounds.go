@@ -4,11 +4,11 @@
 // work in rounds, by default two a second. A round has two steps: routers forward their batches, and a little later
 // leaders commit them. One round falls about half way through each grace, when nearly all of the second has arrived.
 //
-// The end of a grace has two steps of its own, which cost little unless readings have come since that round:
-// routers close the second by forwarding what is left of it, and leaders seal it. With the default settings:
+// The end of a grace has steps of its own, which cost little unless readings have come since that round. Routers sweep those on while
+// even a slow link has time, and close the second by forwarding what is left of it. Then leaders seal it. With the default settings:
 //
-//	ms after a second's end   215      250     450    500   715      750
-//	                          forward  commit  close  seal  forward  commit
+//	ms after a second's end   215      250     350    450    500   715      750
+//	                          forward  commit  sweep  close  seal  forward  commit
 //
 // Stations that share a machine would queue for its cores and its disk if they all committed at once. So each
 // round crosses the city from one end to the other, and neighbours, which forward to each other, are nearly in step.
@@ -29,6 +29,10 @@ const (
 	ForwardMargin = 35 * time.Millisecond
 	// CloseMargin is the same for a seal. It is longer, because a batch that misses a seal is late.
 	CloseMargin = 50 * time.Millisecond
+	// SweepMargin is how long before its seal a reading must reach a station, to be saved over a slow link or on a busy machine.
+	SweepMargin = 150 * time.Millisecond
+	// ExtraCommitWait is how long a batch that cannot wait for a round waits for others.
+	ExtraCommitWait = 10 * time.Millisecond
 	// Never is a time on the monotonic clock that does not come.
 	Never = time.Duration(1 << 62)
 )
@@ -46,7 +50,7 @@ const (
 
 // A Schedule knows the cluster's time, and when each step is next due.
 type Schedule struct {
-	ForwardAt, CommitAt, CloseAt, SealAt time.Duration // on the monotonic clock
+	ForwardAt, CommitAt, SweepAt, CloseAt, SealAt time.Duration // on the monotonic clock
 
 	self            city.StationID
 	view            *view.View
@@ -58,8 +62,8 @@ type Schedule struct {
 
 	committedAt time.Duration
 
-	sealing reading.Second // the second whose grace ends at SealAt
-	closed  reading.Second // the last for which Closed was called
+	sealing       reading.Second // the second whose grace ends at SealAt
+	swept, closed reading.Second // the last for which Swept and Closed were called
 }
 
 // New returns a station's schedule, which follows the wall clock until the first call of Next.
@@ -92,9 +96,19 @@ func (s *Schedule) ForwardInTimeFor(group city.StationID) {
 // Forwarded records that the round's first step is done.
 func (s *Schedule) Forwarded() { s.ForwardAt = Never }
 
-// JustCommitted reports whether a batch that arrives now was probably meant for the last round, and was held up on its way.
-func (s *Schedule) JustCommitted(now node.Now) bool {
-	return now.Mono-s.committedAt < (s.CommitAt-s.committedAt)/8
+// ExtraCommitAt returns when a batch that arrives now must be committed, or Never if it can wait for a round.
+// All that have missed their second's last round share one commit, half way from the close to the seal.
+func (s *Schedule) ExtraCommitAt(now node.Now, second reading.Second, missedLastRound bool) time.Duration {
+	// It was probably meant for the last round, and was held up on its way.
+	heldUp := now.Mono-s.committedAt < (s.CommitAt-s.committedAt)/8
+	closingCommit := s.SealAt - s.closeMargin()/2
+	switch {
+	case missedLastRound && second == s.sealing && now.Mono < closingCommit && (!heldUp || now.Mono >= s.SealAt-SweepMargin):
+		return closingCommit
+	case missedLastRound || heldUp:
+		return now.Mono + ExtraCommitWait
+	}
+	return Never
 }
 
 // NextCommit returns when a group's leader will commit a batch of the given second that is sent now, at the latest.
@@ -120,7 +134,7 @@ func (s *Schedule) NextIntake(now node.Now, margin time.Duration) time.Duration 
 	if at <= now.Mono {
 		at = s.nextRound(node.Now{Mono: s.CommitAt + margin}, s.lead(s.self), s.interval) - margin
 	}
-	if closing := s.SealAt - s.closeMargin()/2; now.Mono < closing {
+	if closing := s.SealAt - s.closeMargin()/2 - margin; now.Mono < closing {
 		return min(at, closing)
 	}
 	if now.Mono < s.SealAt { // A router closes a second again for each further reading.
@@ -151,11 +165,18 @@ func (s *Schedule) NextSeal(now node.Now) {
 	clock := s.Clock(now)
 	s.sealing = s.Sealable(clock) + 1
 	s.SealAt = now.Mono + s.UntilSeal(s.sealing, clock)
-	s.CloseAt = Never
+	s.SweepAt, s.CloseAt = Never, Never
 	if s.closed != s.sealing {
 		s.CloseAt = s.SealAt - s.closeMargin()
 	}
+	// A later grace saves what a slow link brings too late.
+	if s.swept != s.sealing && s.grace > SweepMargin.Milliseconds() && len(s.view.City.Schedule.Later()) == 0 {
+		s.SweepAt = s.SealAt - SweepMargin
+	}
 }
+
+// Swept records that the coming seal's sweep is done.
+func (s *Schedule) Swept() { s.SweepAt, s.swept = Never, s.sealing }
 
 func (s *Schedule) closeMargin() time.Duration {
 	return min(CloseMargin, time.Duration(s.grace)*time.Millisecond/4)
@@ -164,13 +185,13 @@ func (s *Schedule) closeMargin() time.Duration {
 // Sealing returns the second whose grace ends at SealAt.
 func (s *Schedule) Sealing() reading.Second { return s.sealing }
 
-// Closed records that the coming seal's first step is done.
+// Closed records that the coming seal's close is done.
 func (s *Schedule) Closed() {
 	s.CloseAt = Never
 	s.closed = s.sealing
 }
 
-// IsClosing reports whether a second is between the two steps at the end of its grace.
+// IsClosing reports whether a second is between its close and its seal.
 func (s *Schedule) IsClosing(second reading.Second) bool {
 	return second == s.sealing && second == s.closed
 }

@@ -151,6 +151,18 @@ func (r *Router) Advance(now node.Now) {
 	}
 }
 
+// Sweep sends the batches of a second, for the groups that other stations lead.
+func (r *Router) Sweep(now node.Now, second reading.Second) {
+	for _, q := range r.queues {
+		for _, b := range q.batches {
+			if b.stage == filling && b.second == second && q.leader != r.Self {
+				r.close(b)
+				r.wake = now.Mono
+			}
+		}
+	}
+}
+
 // FlushThrough sends the batches of a second and of all before it, and how much of it was shed, wherever their groups are led.
 func (r *Router) FlushThrough(now node.Now, second reading.Second) {
 	for _, q := range r.queues {
