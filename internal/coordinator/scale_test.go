@@ -26,18 +26,21 @@ import (
 // note the revision that they were sent. Simulated time advances by as long as the leader's calls really take, and what it sends
 // shares a link of 10 Gbit/s. Sockets, the decoding of heartbeats and etcd are left out. Run it with -benchtime 1x; it needs 8 GB.
 func BenchmarkLeader(b *testing.B) {
-	for _, stations := range []int{4000, 12_000, 40_000} {
+	for _, size := range [][2]int{{1000, 25_000}, {4000, 100_000}, {10_000, 1_000_000}, {40_000, 1_000_000}} {
+		stations, queries := size[0], size[1]
 		b.Run(fmt.Sprint(stations), func(b *testing.B) {
 			for b.Loop() {
 				w := newLargeCity(b, stations)
 				w.phase("bootstrap", w.bootstrap)
-				w.phase("queries", func() { w.register(25 * stations) })
+				w.phase("queries", func() { w.register(queries) })
 				w.run(10 * time.Second)
 				w.phase("quiet", func() { w.run(5 * time.Second) })
 				w.phase("surge", w.surge)
 				w.run(5 * time.Second)
 				w.phase("restart", w.restartStation)
 				w.phase("failover", w.failover)
+				w.run(5 * time.Second)
+				w.phase("power cut", w.powerCut)
 				b.ReportMetric(w.leaderHeap()/1e6, "heap-MB")
 			}
 		})
@@ -264,7 +267,7 @@ func (w *largeCity) run(span time.Duration) {
 
 // await runs until each of some nodes has been seen to pass a test.
 func (w *largeCity) await(nodes []*lightNode, test func(*lightNode) bool) {
-	for limit := w.now + 20*time.Minute; len(nodes) > 0; {
+	for limit := w.now + 2*time.Minute; len(nodes) > 0; {
 		if test(nodes[0]) {
 			nodes = nodes[1:]
 		} else if w.step(); w.now > limit {
@@ -396,17 +399,29 @@ func (w *largeCity) failover() {
 	w.register(1)
 }
 
+// powerCut restarts every node at once. It lasts until each has a view that lists its new process, and every group has a new epoch.
+func (w *largeCity) powerCut() {
+	epochs := map[city.StationID]int{}
+	for id, g := range w.view().Groups {
+		epochs[id] = len(g.Epochs)
+	}
+	for _, n := range w.nodes {
+		n.Run++
+		n.Incarnation, n.revision, n.arriving, n.heard = 0, 0, 0, false
+	}
+	w.leader = nil
+	w.elect(coordinatorNames[2])
+	w.await(w.nodes, func(n *lightNode) bool { return w.view().Nodes[n.Name].Run == n.Run && w.hasRow(n, state.NodeTopic, n.Name) })
+	w.await(w.nodes[:len(w.city.Stations)], func(n *lightNode) bool {
+		return len(w.view().Groups[n.Station].Epochs) > epochs[n.Station] && w.hasRow(n, state.GroupTopic, n.Station)
+	})
+}
+
 // leaderHeap returns the bytes that are freed with the leader.
 func (w *largeCity) leaderHeap() float64 {
 	w.run(5 * time.Second)
-	heap := func() float64 {
-		var m runtime.MemStats
-		runtime.GC()
-		runtime.ReadMemStats(&m)
-		return float64(m.HeapAlloc)
-	}
-	with := heap()
+	with := liveHeap()
 	w.leader, w.jobs = nil, nil
 	defer runtime.KeepAlive(w)
-	return with - heap()
+	return with - liveHeap()
 }
