@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -78,8 +79,39 @@ func (c *Client) Queries(ctx context.Context) ([]api.Registered, error) {
 
 // QueryList is Queries, and also says whether the newest changes may be missing.
 func (c *Client) QueryList(ctx context.Context) (list api.QueryList, err error) {
-	err = c.call(ctx, http.MethodGet, "/v1/queries", nil, &list)
-	return list, err
+	const firstPage = "/v1/queries?limit=10000"
+	list.Queries = []api.Registered{}
+	for path := firstPage; ; path = firstPage + "&after=" + url.QueryEscape(list.Queries[list.Total-1].ID) {
+		var page api.QueryList
+		if err := c.call(ctx, http.MethodGet, path, nil, &page); err != nil {
+			return api.QueryList{}, err
+		}
+		list.Queries = append(list.Queries, page.Queries...)
+		list.Total, list.Stale = len(list.Queries), list.Stale || page.Stale
+		if len(page.Queries) == 0 || len(page.Queries) >= page.Total {
+			return list, nil
+		}
+	}
+}
+
+// EditQueries deletes and registers up to api.MaxEdits queries each, and returns those that were refused.
+func (c *Client) EditQueries(ctx context.Context, edit api.Edit) ([]api.Refusal, error) {
+	var edited api.Edited
+	err := c.callWithin(ctx, c.options.Timeout+time.Minute, http.MethodPatch, "/v1/queries", edit, &edited)
+	return edited.Refused, err
+}
+
+// DeleteQueries ends any number of queries, and ignores those that do not exist. It stops after a refusal, which is a Problem.
+func (c *Client) DeleteQueries(ctx context.Context, ids []string) error {
+	for some := range slices.Chunk(ids, api.MaxEdits) {
+		refused, err := c.EditQueries(ctx, api.Edit{Delete: some})
+		if err != nil {
+			return err
+		} else if len(refused) > 0 {
+			return &api.Problem{Status: refused[0].Status, Title: http.StatusText(refused[0].Status), Detail: refused[0].Detail}
+		}
+	}
+	return nil
 }
 
 // DeleteQuery ends a query. One that does not exist is a Problem with status 404.

@@ -1203,6 +1203,36 @@ components:
         - error_budget
         - reason
       type: object
+    Edit:
+      additionalProperties: false
+      properties:
+        delete:
+          description: Ids. One that no query has is ignored.
+          items:
+            type: string
+          maxItems: 1000
+          type:
+            - array
+            - "null"
+        put:
+          description: Each is treated as by PUT /v1/queries/{id}.
+          items:
+            $ref: "#/components/schemas/QueryWithID"
+          maxItems: 1000
+          type:
+            - array
+            - "null"
+      type: object
+    Edited:
+      additionalProperties: false
+      properties:
+        refused:
+          items:
+            $ref: "#/components/schemas/Refusal"
+          type: array
+      required:
+        - refused
+      type: object
     ErrorDetail:
       additionalProperties: false
       properties:
@@ -2513,6 +2543,172 @@ components:
         - queries
         - total
       type: object
+    QueryWithID:
+      additionalProperties: false
+      properties:
+        area:
+          $ref: "#/components/schemas/Geometry"
+        backfill_from_ms:
+          description: Its history is made from the archive, back to the bin that has this time.
+          format: int64
+          maximum: 7258118400000
+          minimum: 0
+          type:
+            - integer
+            - "null"
+        classes:
+          description: Only readings of these classes are counted.
+          items:
+            enum:
+              - other
+              - car
+              - truck
+              - bus
+              - tram
+              - motorcycle
+              - bicycle
+            type: string
+          maxItems: 32
+          minItems: 1
+          type:
+            - array
+            - "null"
+        direction:
+          description: "For a corridor, in place of heading_deg: only readings whose heading is within 45 degrees of the nearest segment's bearing, or of its reverse, are counted."
+          enum:
+            - along
+            - against
+          type:
+            - string
+            - "null"
+        epsilon:
+          description: The rank error allowed. 0 is exact.
+          format: double
+          maximum: 0.5
+          minimum: 0
+          type: number
+        grace_ms:
+          description: One of the city's graces, by default the first. Each window is answered so long after its end, which is its cut-off.
+          format: int64
+          minimum: 1
+          type:
+            - integer
+            - "null"
+        heading_deg:
+          description: "Two whole degrees from 0 to 359. Only readings whose heading runs clockwise from the first to the second, both included, are counted: [315, 45] is northbound."
+          items:
+            format: int64
+            type: integer
+          maxItems: 2
+          minItems: 2
+          type:
+            - array
+            - "null"
+        history:
+          description: Whether its readings are summed in bins and kept. By default true.
+          type:
+            - boolean
+            - "null"
+        id:
+          type: string
+        limit_mps:
+          description: The posted speed limit, for maps and charts. It changes no answer.
+          format: double
+          maximum: 163.8
+          minimum: 0
+          type:
+            - number
+            - "null"
+        min_count:
+          description: An answer over fewer readings is withheld.
+          format: int64
+          minimum: 0
+          type:
+            - integer
+            - "null"
+        min_speed_mps:
+          description: Slower readings are left out.
+          format: double
+          maximum: 163.8
+          minimum: 0
+          type:
+            - number
+            - "null"
+        mixed_with:
+          description: The name of a road that is too close to be kept out of the area. The answers are of both roads' traffic, so they get no colour, rank or verdict.
+          maxLength: 300
+          pattern: ^[^\x00-\x1f\x7f-\x9f]*$
+          patternDescription: free of control characters
+          type:
+            - string
+            - "null"
+        name:
+          description: What people call it. It need not be unique.
+          maxLength: 300
+          pattern: ^[^\x00-\x1f\x7f-\x9f]*$
+          patternDescription: free of control characters
+          type:
+            - string
+            - "null"
+        patience_s:
+          description: How long after a window's end missing data is waited for. By default 5.
+          format: double
+          maximum: 3600
+          minimum: 0
+          type:
+            - number
+            - "null"
+        quantiles:
+          description: "Each from 0 to 1: 0.85 is the 85th percentile."
+          items:
+            format: double
+            type: number
+          maxItems: 128
+          minItems: 1
+          type: array
+        refresh_s:
+          description: Windows end at multiples of this.
+          format: int64
+          maximum: 3600
+          minimum: 1
+          type: integer
+        thresholds_mps:
+          description: Speeds from 0 to 163.8. Each answer gives the share above each.
+          items:
+            format: double
+            type: number
+          maxItems: 128
+          type:
+            - array
+            - "null"
+        weight:
+          description: By time, the default, each reading weighs 1. By distance it weighs its speed, which estimates what a roadside survey sees.
+          enum:
+            - time
+            - distance
+          type:
+            - string
+            - "null"
+        width_m:
+          description: The corridor's whole width, when the area is a LineString or a MultiLineString.
+          exclusiveMinimum: 0
+          format: double
+          type:
+            - number
+            - "null"
+        window_s:
+          format: int64
+          maximum: 3600
+          minimum: 1
+          type: integer
+      required:
+        - id
+        - area
+        - quantiles
+        - window_s
+        - refresh_s
+        - epsilon
+      type: object
     Question:
       additionalProperties: false
       properties:
@@ -2683,6 +2879,22 @@ components:
         - area
         - quantiles
         - epsilon
+      type: object
+    Refusal:
+      additionalProperties: false
+      properties:
+        detail:
+          type: string
+        id:
+          type: string
+        status:
+          description: The HTTP status that a request for this query alone would have had.
+          format: int64
+          type: integer
+      required:
+        - id
+        - status
+        - detail
       type: object
     Registered:
       additionalProperties: false
@@ -5449,6 +5661,14 @@ paths:
             format: int64
             minimum: 1
             type: integer
+        - description: Only those whose id comes later. Give the last id of one page to get the next.
+          explode: false
+          in: query
+          name: after
+          schema:
+            description: Only those whose id comes later. Give the last id of one page to get the next.
+            maxLength: 200
+            type: string
         - description: By id, which is the default, or with the largest boxes first, as suits a map that cannot show all. Names that begin with the search then come before the other matches.
           explode: false
           in: query
@@ -5992,6 +6212,14 @@ paths:
             format: int64
             minimum: 1
             type: integer
+        - description: Only those whose id comes later. Give the last id of one page to get the next.
+          explode: false
+          in: query
+          name: after
+          schema:
+            description: Only those whose id comes later. Give the last id of one page to get the next.
+            maxLength: 200
+            type: string
         - description: By id, which is the default, or with the largest boxes first, as suits a map that cannot show all. Names that begin with the search then come before the other matches.
           explode: false
           in: query
@@ -6049,6 +6277,86 @@ paths:
         - token:
             - read
       summary: List the queries
+    patch:
+      description: Each succeeds or is refused by itself. The same body again is harmless, and completes one that was cut short.
+      operationId: edit-queries
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/Edit"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Edited"
+          description: OK
+        "400":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Bad Request
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "408":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Request Timeout
+        "413":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Request Entity Too Large
+        "415":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unsupported Media Type
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      security:
+        - token:
+            - manage
+      summary: Delete and register many queries
     post:
       description: Every feature is checked before any is registered. The same body again is harmless, and completes one that was cut short.
       operationId: put-collection

@@ -115,10 +115,15 @@ func keepsOut(q api.Registered, s streets.Stretch) bool {
 
 // setAside marks the queries of some stretches as mixed, or with --replace deletes them.
 func (c *queryAddStreetsCommand) setAside(ctx context.Context, apiClient *client.Client, stretches []streets.Stretch, existing map[string]api.Registered) error {
+	if c.Replace {
+		ids := make([]string, len(stretches))
+		for i, s := range stretches {
+			ids[i] = c.Prefix + s.ID
+		}
+		return apiClient.DeleteQueries(ctx, ids)
+	}
 	return changeEach(ctx, stretches, func(ctx context.Context, s streets.Stretch) (err error) {
-		if q := existing[s.ID]; c.Replace {
-			err = apiClient.DeleteQuery(ctx, q.ID)
-		} else if q.MixedWith == "" {
+		if q := existing[s.ID]; q.MixedWith == "" {
 			_, err = apiClient.ChangeQuery(ctx, q.ID, api.Change{MixedWith: &s.Beside})
 		}
 		return err

@@ -7,7 +7,10 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
@@ -74,7 +77,7 @@ func linesOf(q api.Registered) (lines []streets.Line) {
 
 // register makes a query for each stretch that is in the city, and counts them.
 func (f *stretchFlags) register(ctx context.Context, apiClient *client.Client, told *stretchSummary, sets ...stretchSet) error {
-	const batch = 2000
+	const batch, batchesAtOnce = 2000, 4
 	place, err := apiClient.City(ctx)
 	if err != nil {
 		return err
@@ -85,6 +88,9 @@ func (f *stretchFlags) register(ctx context.Context, apiClient *client.Client, t
 		return err
 	}
 	defer showWaiting("Registering the queries")()
+	var registered atomic.Int64
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(batchesAtOnce)
 	for _, set := range sets {
 		var inside []streets.Stretch
 		for _, s := range set.stretches {
@@ -105,11 +111,18 @@ func (f *stretchFlags) register(ctx context.Context, apiClient *client.Client, t
 			if f.NoHeadings {
 				collection.Direction = ""
 			}
-			if err := putPatiently(ctx, apiClient, collection); err != nil {
-				return fmt.Errorf("after %d queries: %w", told.Registered, err)
-			}
-			told.Registered += len(part)
+			calls.Go(func() error {
+				err := putPatiently(ctx, apiClient, collection)
+				if err == nil {
+					registered.Add(int64(len(part)))
+				}
+				return err
+			})
 		}
+	}
+	err = calls.Wait()
+	if told.Registered += int(registered.Load()); err != nil {
+		return fmt.Errorf("after %d queries: %w", told.Registered, err)
 	}
 	if told.Registered+told.Existing == 0 && told.Outside > 0 {
 		return fmt.Errorf("all %d stretches are outside the city, whose box is %v", told.Outside, place.BBox)

@@ -137,8 +137,13 @@ func (b *Backup) Restore(ctx context.Context, apiClient *client.Client, o Option
 	if err = b.restoreGraces(ctx, apiClient, &r); err == nil && archiveFirst {
 		err = a.adoptArchive(ctx)
 	}
+	var left []string
 	if err == nil {
-		r.Queries, err = queries.restoreAll(ctx, b.Queries, b.inOrder(), &r.Refused)
+		left, err = b.putInBulk(ctx, apiClient)
+	}
+	if err == nil {
+		r.Queries, err = queries.restoreAll(ctx, b.Queries, left, &r.Refused)
+		r.Queries += len(b.Queries) - len(left)
 	}
 	if err == nil {
 		r.Rules, err = rules.restoreAll(ctx, b.Rules, slices.Sorted(maps.Keys(b.Rules)), &r.Refused)
@@ -151,6 +156,38 @@ func (b *Backup) Restore(ctx context.Context, apiClient *client.Client, o Option
 	}
 	slices.Sort(r.Refused)
 	return r, err
+}
+
+// putInBulk registers the queries, and returns the ids of those that were refused. They are to be tried one by one.
+func (b *Backup) putInBulk(ctx context.Context, apiClient *client.Client) (left []string, _ error) {
+	const editsAtOnce, coordinateBytes = 4, 256 << 10
+	var mu sync.Mutex
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(editsAtOnce)
+	for ids := b.inOrder(); len(ids) > 0; {
+		var edit api.Edit
+		for bytes := 0; len(edit.Put) < min(len(ids), api.MaxEdits) && bytes < coordinateBytes; {
+			id := ids[len(edit.Put)]
+			edit.Put = append(edit.Put, api.QueryWithID{ID: id, Query: b.Queries[id]})
+			bytes += len(b.Queries[id].Area.Coordinates)
+		}
+		sent := ids[:len(edit.Put)]
+		ids = ids[len(sent):]
+		calls.Go(func() error {
+			refused, err := apiClient.EditQueries(ctx, edit)
+			mu.Lock()
+			defer mu.Unlock()
+			for _, r := range refused {
+				left = append(left, r.ID)
+			}
+			if client.StatusOf(err)/100 == 4 { // One query does not fit the schema, or the token may not send so many.
+				left, err = append(left, sent...), nil
+			}
+			return err
+		})
+	}
+	err := calls.Wait()
+	return left, err
 }
 
 // restoreGraces adds only those that the cluster lacks, since that takes the right to administer.

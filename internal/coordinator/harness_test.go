@@ -214,7 +214,7 @@ func (w *simCluster) put(queries ...view.Query) []control.PutResult {
 }
 
 func (w *simCluster) remove(id string) {
-	w.expect(nil, control.Request{DeleteQuery: &control.QueryRef{ID: id, Key: w.view().Queries[id].Key}})
+	w.expect(nil, control.Request{DeleteQueries: []control.QueryRef{{ID: id, Key: w.view().Queries[id].Key}}})
 }
 
 // catchUpTime is how long a role takes to catch up with a group or a layout that it has joined.

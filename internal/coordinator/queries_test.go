@@ -39,7 +39,7 @@ func TestPuttingAQueryAgainIsHarmlessUnderAnyLeader(t *testing.T) {
 
 func TestARepeatedDeleteSparesANewerQuery(t *testing.T) {
 	w := bootstrappedCluster(t, 6)
-	remove := control.Request{DeleteQuery: &control.QueryRef{ID: "a", Key: w.put(testQuery("a"))[0].Key}}
+	remove := control.Request{DeleteQueries: []control.QueryRef{{ID: "a", Key: w.put(testQuery("a"))[0].Key}}}
 	w.expect(nil, remove)
 	w.expect(control.ErrNotFound, control.Request{GetQuery: new("a")})
 	w.put(testQuery("a"))

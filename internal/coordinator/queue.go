@@ -8,6 +8,7 @@ const (
 	maxWaitingCalls = 16_384
 	maxWaitingBytes = 256 << 20
 	batchBytes      = 4 << 20 // a commit takes no further request once it holds this much
+	deletionBytes   = 1 << 10 // what deleting a query counts for
 	batchCalls      = 2048
 )
 
@@ -33,7 +34,7 @@ func (q *writeQueue) add(request *control.Request, reply func(*control.Reply)) {
 		reply(&control.Reply{Failure: control.ErrUnavailable.WithDetail("too many requests are waiting for the leader")})
 		return
 	}
-	c := call{request: request, reply: reply}
+	c := call{request: request, reply: reply, bytes: deletionBytes * len(request.DeleteQueries)}
 	for i := range request.PutQueries {
 		c.bytes += control.Size(&request.PutQueries[i])
 	}

@@ -34,10 +34,8 @@ func (l *leader) serve(now node.Now, b *state.Batch, r *control.Request) *contro
 		reply.Puts, reply.Failure = l.catalog.PutQueries(now, b, r.PutQueries)
 	case r.GetQuery != nil:
 		reply.Query, reply.Failure = l.catalog.GetQuery(b, *r.GetQuery)
-	case r.DeleteQuery != nil:
-		if q, _ := l.catalog.GetQuery(b, r.DeleteQuery.ID); q != nil && q.FirstKey() <= r.DeleteQuery.Key && r.DeleteQuery.Key <= q.Key {
-			state.Drop(&b.Queries, q.ID)
-		}
+	case len(r.DeleteQueries) > 0:
+		l.catalog.DeleteQueries(b, r.DeleteQueries)
 	case r.GetRecord != nil:
 		reply.Record, _ = state.LookUp(l.state.View.Records, &b.Records, *r.GetRecord)
 		if reply.Record == nil {

@@ -85,7 +85,7 @@ func TestADeletionRemovesAQueryThatWasChangedSinceItWasRead(t *testing.T) {
 	if !w.put(changed)[0].IsNew {
 		t.Fatal("the change was refused")
 	}
-	deletion := control.Request{DeleteQuery: &control.QueryRef{ID: "a", Key: read.Key}}
+	deletion := control.Request{DeleteQueries: []control.QueryRef{{ID: "a", Key: read.Key}}}
 	if w.expect(nil, deletion); len(w.view().Queries) != 0 {
 		t.Fatal("the query outlived its deletion")
 	}

@@ -11,10 +11,12 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/coordinator/plan"
+	"github.com/gridline/gridline/internal/coordinator/publish"
 	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/lab/memstore"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
@@ -238,10 +240,18 @@ func (w *largeCity) heartbeat(n *lightNode) *wire.Heartbeat {
 	switch n.Role {
 	case view.Merger:
 		h.Merger = &wire.MergerLoad{Room: &wire.MergerRoom{Memory: 1 << 40}}
+		for _, home := range publish.HomesOf(v, n.Name) {
+			for e := range v.Groups[home].Closing {
+				seen := wire.SeenSeal{Group: home}
+				seen.Stamp.Number = e.Number
+				h.Merger.Seals = append(h.Merger.Seals, seen)
+			}
+		}
 	case view.Station:
 		h.Station = &wire.StationLoad{CPULimit: 1, Received: n.rate}
 		h.Epochs = w.handOvers.status(n.Node, v, n.groups, reading.SecondOf(h.Clock)-1)
 		for _, id := range n.groups {
+			h.Epochs.Reports = append(h.Epochs.Reports, evidenceOnDisk(n.Node, v.Groups[id])...)
 			g := wire.GroupLoad{Group: id, Voting: true, Sealed: reading.SecondOf(h.Clock) - 1}
 			if g.Leading = id == n.Station; g.Leading {
 				g.Members = v.Groups[id].Members
@@ -257,6 +267,20 @@ func (w *largeCity) heartbeat(n *lightNode) *wire.Heartbeat {
 		h.Station.CPU = (2.6*float64(n.rate) + 0.5*float64(h.Station.Replicated)) / (18 * normalRate)
 	}
 	return h
+}
+
+// evidenceOnDisk is what a station says of a group's fenced epochs in which an earlier process had its seat.
+func evidenceOnDisk(self view.Node, g view.Group) (reports []epoch.Report) {
+	for e := range g.Closing {
+		if seat := e.Seat(self.Station); seat >= 0 && e.Members[seat].Run != self.Run {
+			evidence := &epoch.Evidence{First: e.First, Mark: e.Record.Second + 3, Seen: e.Record}
+			if e.Copy != nil {
+				evidence.Attempt, evidence.Final = e.Copy.Attempt, epoch.Link{Second: e.Copy.Last}
+			}
+			reports = append(reports, epoch.Report{ID: e.ID, First: e.First, Role: epoch.Stopped, Evidence: evidence})
+		}
+	}
+	return reports
 }
 
 func (w *largeCity) run(span time.Duration) {
@@ -358,7 +382,11 @@ func (w *largeCity) surge() {
 	for _, n := range hot {
 		n.rate = 10 * normalRate
 	}
-	w.await(hot, func(n *lightNode) bool { return len(w.view().Plan[n.cells[0]].Transfers) > 0 })
+	// A station whose neighbours are all busy gets no plan.
+	unplanned := func(n *lightNode) bool { return len(w.view().Plan[n.cells[0]].Transfers) == 0 }
+	began := w.now
+	w.await(hot, func(n *lightNode) bool { return !unplanned(n) || w.now-began > 3*time.Second })
+	hot = slices.DeleteFunc(hot, unplanned)
 	needs := map[*lightNode]int64{}
 	var involved []*lightNode
 	for _, n := range hot {
@@ -371,7 +399,7 @@ func (w *largeCity) surge() {
 		}
 	}
 	w.await(involved, func(n *lightNode) bool { return w.receive(n) >= needs[n] })
-	for _, n := range hot {
+	for _, n := range w.nodes {
 		n.rate = normalRate
 	}
 }
@@ -411,7 +439,9 @@ func (w *largeCity) powerCut() {
 	}
 	w.leader = nil
 	w.elect(coordinatorNames[2])
-	w.await(w.nodes, func(n *lightNode) bool { return w.view().Nodes[n.Name].Run == n.Run && w.hasRow(n, state.NodeTopic, n.Name) })
+	w.await(w.nodes, func(n *lightNode) bool {
+		return w.view().Nodes[n.Name].Run == n.Run && w.hasRow(n, state.NodeTopic, n.Name)
+	})
 	w.await(w.nodes[:len(w.city.Stations)], func(n *lightNode) bool {
 		return len(w.view().Groups[n.Station].Epochs) > epochs[n.Station] && w.hasRow(n, state.GroupTopic, n.Station)
 	})

@@ -80,6 +80,15 @@ func (c *Catalog) GetQuery(b *state.Batch, id string) (*view.Query, *control.Fai
 	return nil, control.ErrNotFound.WithDetail("there is no query %q", id)
 }
 
+// DeleteQueries removes those of some queries that are still there.
+func (c *Catalog) DeleteQueries(b *state.Batch, refs []control.QueryRef) {
+	for _, ref := range refs {
+		if q, exists := state.LookUp(c.View.Queries, &b.Queries, ref.ID); exists && q.FirstKey() <= ref.Key && ref.Key <= q.Key {
+			state.Drop(&b.Queries, q.ID)
+		}
+	}
+}
+
 // putQuery registers a query, or puts a changed one in its place. Repeating an identical request returns the first result.
 func (c *Catalog) putQuery(now node.Now, b *state.Batch, q view.Query, quota *quota, created int64) control.PutResult {
 	old, exists := state.LookUp(c.View.Queries, &b.Queries, q.ID)

@@ -71,6 +71,7 @@ func (s *Search) Resolve(huma.Context) []error {
 
 type querySearch struct {
 	Search
+	After string `query:"after" maxLength:"200" doc:"Only those whose id comes later. Give the last id of one page to get the next."`
 	Order string `query:"order" enum:"id,size" doc:"By id, which is the default, or with the largest boxes first, as suits a map that cannot show all. Names that begin with the search then come before the other matches."`
 }
 
@@ -97,7 +98,7 @@ func (h *findHandlers) find(in *querySearch) (found []*gateway.Query, total int,
 	// Sorting all that match would take most of the time, so the list is cut back whenever it has grown to twice the limit.
 	var last *gateway.Query // of those that the last cut kept
 	for _, q := range all {
-		if q.BBox[0] > box[2] || q.BBox[2] < box[0] || q.BBox[1] > box[3] || q.BBox[3] < box[1] || !terms.Match(q.SearchText) {
+		if q.ID <= in.After || q.BBox[0] > box[2] || q.BBox[2] < box[0] || q.BBox[1] > box[3] || q.BBox[3] < box[1] || !terms.Match(q.SearchText) {
 			continue
 		}
 		if total++; last == nil || compare(q, last) < 0 {

@@ -174,8 +174,12 @@ func (r *harness) serveLeader(w http.ResponseWriter, request *http.Request) {
 		out.Puts = r.putQueries(in.PutQueries)
 	case in.GetQuery != nil && r.view.Queries[*in.GetQuery].Key != 0:
 		out.Query = new(r.view.Queries[*in.GetQuery])
-	case in.DeleteQuery != nil:
-		r.commit(&view.Update{Queries: view.Changes[string, view.Query]{Drop: []string{in.DeleteQuery.ID}}})
+	case in.DeleteQueries != nil:
+		var u view.Update
+		for _, ref := range in.DeleteQueries {
+			u.Queries.Drop = append(u.Queries.Drop, ref.ID)
+		}
+		r.commit(&u)
 	case in.GetRecord != nil && r.view.Records[*in.GetRecord] != nil:
 		out.Record = r.view.Records[*in.GetRecord]
 	case in.GetQuery != nil || in.GetRecord != nil:

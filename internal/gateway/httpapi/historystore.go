@@ -18,50 +18,66 @@ import (
 )
 
 // A deletedWriter stores the records of deleted queries, without holding up a deletion when the store fails.
-type deletedWriter struct{ waiting, writing chan struct{} } // semaphores
+type deletedWriter struct{ waiting, writing, bulk chan struct{} } // semaphores
 
 func newDeletedWriter() deletedWriter {
 	const mostWaiting, mostWriting = 10_000, 16
-	return deletedWriter{make(chan struct{}, mostWaiting), make(chan struct{}, mostWriting)}
+	return deletedWriter{make(chan struct{}, mostWaiting), make(chan struct{}, mostWriting), make(chan struct{}, 1)}
 }
 
-// keepDeleted stores the record of a query that is about to be deleted. It waits briefly for the first try, and repeats it in the background.
-func (h *historyHandlers) keepDeleted(q *view.Query) {
-	const firstTry, retryEvery = time.Second, 10 * time.Second
+// keepDeleted stores the records of queries that are about to be deleted. It waits for the first try of each
+// unless the store stalls, and repeats them in the background.
+func (h *historyHandlers) keepDeleted(queries []*view.Query) {
+	const stalledAfter = time.Second
 	kept, _, err := h.open()
-	if err != nil || !q.KeepsHistory() {
+	if err != nil {
 		return
 	}
-	d := &history.Deleted{BBox: area.Bounds(q.Area).Degrees()}
-	d.Registered, _ = registered(q, area.Digest(q.Area))
-	d.Area.Coordinates = []byte("[]") // they can be a megabyte, and reading the bins needs only the digest and the box
-	d.DeletedMS, _ = inspect(h.backend, h.backend.Millis)
-	select {
-	case h.deleted.waiting <- struct{}{}:
-	default:
-		h.log.Error("a deleted query's history can now be read only from its files, because the store is failing", "query", q.ID, "generation", q.FirstKey())
-		return
+	if len(queries) > 1 { // Behind other requests' records, these would take the store for stalled.
+		h.deleted.bulk <- struct{}{}
+		defer func() { <-h.deleted.bulk }()
 	}
-	tried := make(chan struct{}, 1)
-	go func() {
-		defer func() { <-h.deleted.waiting }()
-		for h.ctx.Err() == nil {
-			h.deleted.writing <- struct{}{}
-			err := kept.KeepDeleted(h.ctx, d)
-			<-h.deleted.writing
-			select {
-			case tried <- struct{}{}:
-			default:
-			}
-			if err == nil {
-				return
-			}
-			time.Sleep(retryEvery)
+	millis, _ := inspect(h.backend, h.backend.Millis)
+	tried, started := make(chan struct{}, len(queries)), 0
+	for _, q := range queries {
+		if !q.KeepsHistory() {
+			continue
 		}
-	}()
-	select {
-	case <-tried:
-	case <-time.After(firstTry):
+		d := &history.Deleted{BBox: area.Bounds(q.Area).Degrees()}
+		d.Registered, _ = registered(q, area.Digest(q.Area))
+		d.Area.Coordinates = []byte("[]") // they can be a megabyte, and reading the bins needs only the digest and the box
+		d.DeletedMS = millis
+		select {
+		case h.deleted.waiting <- struct{}{}:
+			started++
+			go h.deleted.write(h.ctx, kept, d, tried)
+		default:
+			h.log.Error("a deleted query's history can now be read only from its files, because the store is failing", "query", q.ID, "generation", q.FirstKey())
+		}
+	}
+	for range started {
+		select {
+		case <-tried:
+		case <-time.After(stalledAfter):
+			return
+		}
+	}
+}
+
+// write stores a record that holds a place among those waiting, and reports its first try.
+func (w deletedWriter) write(ctx context.Context, kept *history.History, d *history.Deleted, tried chan<- struct{}) {
+	const retryEvery = 10 * time.Second
+	defer func() { <-w.waiting }()
+	for first := true; ctx.Err() == nil; first = false {
+		w.writing <- struct{}{}
+		err := kept.KeepDeleted(ctx, d)
+		if <-w.writing; first {
+			tried <- struct{}{}
+		}
+		if err == nil {
+			return
+		}
+		time.Sleep(retryEvery)
 	}
 }
 

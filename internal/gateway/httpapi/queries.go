@@ -51,6 +51,11 @@ func (h *queryHandlers) register(rs *routes) {
 		details:  "Every feature is checked before any is registered. The same body again is harmless, and completes one that was cut short.",
 		refusals: []int{http.StatusConflict}, maxBody: maxCollectionBytes,
 	}, h.putCollection)
+	register(rs, operation{
+		route: "PATCH /v1/queries", right: Manage, id: "edit-queries", summary: "Delete and register many queries",
+		details: "Each succeeds or is refused by itself. The same body again is harmless, and completes one that was cut short.",
+		maxBody: maxCollectionBytes,
+	}, h.editQueries)
 }
 
 // Named is a request for the query or the rule whose id is in the path.
@@ -163,17 +168,26 @@ func (h *queryHandlers) getQuery(ctx context.Context, in *queryRequest) (*reply[
 
 func (h *queryHandlers) deleteQuery(ctx context.Context, in *Named) (*struct{}, error) {
 	q, err := h.backend.control.GetQuery(ctx, in.ID)
-	if err == nil && !access.PrincipalOf(ctx).Owns(q.Owner) {
-		return nil, notOwner(in.ID)
-	} else if err == nil {
-		h.history.keepDeleted(q)
-		_, err = h.backend.control.Call(ctx, &control.Request{DeleteQuery: &control.QueryRef{ID: q.ID, Key: q.Key}})
-	}
-	if errors.Is(err, control.ErrNotFound) {
+	switch {
+	case errors.Is(err, control.ErrNotFound):
 		return nil, unknownQuery("path.id", in.ID)
-	} else if err != nil {
+	case err != nil:
 		return nil, err
+	case !access.PrincipalOf(ctx).Owns(q.Owner):
+		return nil, notOwner(in.ID)
 	}
-	_ = h.backend.catchUp(ctx) // so that its answers end here before the reply; it is deleted either way
-	return nil, nil
+	return nil, h.deleteAll(ctx, q)
+}
+
+func (h *queryHandlers) deleteAll(ctx context.Context, queries ...*view.Query) error {
+	h.history.keepDeleted(queries)
+	var request control.Request
+	for _, q := range queries {
+		request.DeleteQueries = append(request.DeleteQueries, control.QueryRef{ID: q.ID, Key: q.Key})
+	}
+	if _, err := h.backend.control.Call(ctx, &request); err != nil {
+		return err
+	}
+	_ = h.backend.catchUp(ctx) // so that their answers end here before the reply; they are deleted either way
+	return nil
 }

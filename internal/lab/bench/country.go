@@ -149,7 +149,7 @@ func (a *queryLoad) runRoads(ctx context.Context, start reading.Second) {
 		leaving := a.roadsThat(func(l lifetime) bool { return l.goes == p.ReplaceAt })
 		a.awaitLastWindows(ctx, start, leaving...)
 		began := time.Now()
-		a.removeAll(ctx, leaving, 64)
+		a.removeAll(ctx, leaving)
 		err = a.registerRoads(ctx, a.roadsThat(func(l lifetime) bool { return l.comes == p.ReplaceAt }))
 		a.bulk.ReplaceS = rounded(time.Since(began).Seconds())
 	}

@@ -140,7 +140,7 @@ func (p *Runner) showProgress(ctx context.Context, start reading.Second) {
 // DeleteQueries deletes the part's queries, so that the cluster can be used again.
 func (p *Runner) DeleteQueries(ctx context.Context) {
 	if p.queryLoad != nil {
-		p.queryLoad.deleteAll(ctx, p.callsAtOnce())
+		p.queryLoad.deleteAll(ctx)
 	}
 	if p.leads() {
 		_ = p.queryLoad.client(0).DeleteQuery(ctx, p.startQueryID()) // if it stays, it costs next to nothing

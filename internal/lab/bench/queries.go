@@ -247,20 +247,18 @@ func (a *queryLoad) remove(ctx context.Context, c *client.Client, f *trackedQuer
 }
 
 // deleteAll deletes the queries that are left, so that the cluster can be used again.
-func (a *queryLoad) deleteAll(ctx context.Context, callsAtOnce int) {
-	a.removeAll(ctx, slices.DeleteFunc(slices.Clone(a.queries), func(f *trackedQuery) bool { return f.StreamChecker == nil || f.goes != a.profile.Seconds }), callsAtOnce)
+func (a *queryLoad) deleteAll(ctx context.Context) {
+	a.removeAll(ctx, slices.DeleteFunc(slices.Clone(a.queries), func(f *trackedQuery) bool { return f.StreamChecker == nil || f.goes != a.profile.Seconds }))
 }
 
-func (a *queryLoad) removeAll(ctx context.Context, queries []*trackedQuery, callsAtOnce int) {
-	var removing errgroup.Group
-	removing.SetLimit(callsAtOnce)
+func (a *queryLoad) removeAll(ctx context.Context, queries []*trackedQuery) {
+	ids := make([]string, len(queries))
 	for i, f := range queries {
-		removing.Go(func() error {
-			a.remove(ctx, a.client(i), f)
-			return nil
-		})
+		ids[i] = f.ID
 	}
-	removing.Wait()
+	if err := retry(ctx, func() error { return a.client(0).DeleteQueries(ctx, ids) }); err != nil && ctx.Err() == nil {
+		queries[0].score.note("deleting %d queries: %v", len(ids), err)
+	}
 }
 
 // retry repeats a call until it succeeds or is permanently refused.

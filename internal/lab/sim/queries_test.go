@@ -133,7 +133,7 @@ func (c *cluster) deleteAny() {
 
 func (c *cluster) delete(q *query, then func()) {
 	q.deleted = true
-	c.call(control.Request{DeleteQuery: &control.QueryRef{ID: q.row.ID, Key: q.row.Key}}, func(*control.Reply) {
+	c.call(control.Request{DeleteQueries: []control.QueryRef{{ID: q.row.ID, Key: q.row.Key}}}, func(*control.Reply) {
 		c.logf("%s is deleted", q.row.ID)
 		then()
 	})

@@ -89,7 +89,7 @@ func (c *Client) GetQuery(ctx context.Context, id string) (*view.Query, error) {
 func (c *Client) DeleteQuery(ctx context.Context, id string) error {
 	q, err := c.GetQuery(ctx, id)
 	if err == nil {
-		_, err = c.Call(ctx, &Request{DeleteQuery: &QueryRef{id, q.Key}})
+		_, err = c.Call(ctx, &Request{DeleteQueries: []QueryRef{{id, q.Key}}})
 	}
 	return err
 }

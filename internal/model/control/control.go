@@ -46,9 +46,9 @@ type Token struct{ Name, Digest string }
 type Request struct {
 	Origin Origin `cbor:",omitzero"`
 
-	PutQueries  []view.Query `cbor:",omitempty"`
-	GetQuery    *string      `cbor:",omitempty"`
-	DeleteQuery *QueryRef    `cbor:",omitempty"`
+	PutQueries    []view.Query `cbor:",omitempty"`
+	GetQuery      *string      `cbor:",omitempty"`
+	DeleteQueries []QueryRef   `cbor:",omitempty"`
 
 	GetRecord   *string      `cbor:",omitempty"`
 	WriteRecord *RecordWrite `cbor:",omitempty"`
@@ -69,7 +69,7 @@ type Request struct {
 
 // Writes reports whether the request may change anything.
 func (r *Request) Writes() bool {
-	return len(r.PutQueries) > 0 || r.DeleteQuery != nil || r.WriteRecord != nil ||
+	return len(r.PutQueries) > 0 || len(r.DeleteQueries) > 0 || r.WriteRecord != nil ||
 		r.Drain != nil || r.Undrain != nil || r.Forget != nil || r.Ban != nil || r.Mask != nil || len(r.AddGracesMS) > 0
 }
 

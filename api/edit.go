@@ -1,0 +1,28 @@
+package api
+
+// MaxEdits is how many queries an Edit may delete, and how many it may register.
+const MaxEdits = 1000
+
+// An Edit deletes some queries, and then registers others. Each succeeds or is refused by itself. No id may come twice.
+type Edit struct {
+	Delete []string      `json:"delete,omitempty" maxItems:"1000" doc:"Ids. One that no query has is ignored."`
+	Put    []QueryWithID `json:"put,omitempty" maxItems:"1000" doc:"Each is treated as by PUT /v1/queries/{id}."`
+}
+
+// A QueryWithID is a query to be registered.
+type QueryWithID struct {
+	ID string `json:"id"`
+	Query
+}
+
+// Edited is the outcome of an Edit. All that it does not list is durable.
+type Edited struct {
+	Refused []Refusal `json:"refused" nullable:"false"`
+}
+
+// A Refusal says why one query of an Edit was left as it was.
+type Refusal struct {
+	ID     string `json:"id"`
+	Status int    `json:"status" doc:"The HTTP status that a request for this query alone would have had."`
+	Detail string `json:"detail"`
+}

@@ -1,0 +1,104 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/access"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// refusals collects the queries of an api.Edit that are left as they were.
+type refusals []api.Refusal
+
+func (r *refusals) add(id string, why error) {
+	if problem, ok := errors.AsType[*huma.ErrorModel](asProblem(why)); ok {
+		_, _ = tidyProblem(nil, "", problem)
+		*r = append(*r, api.Refusal{ID: id, Status: problem.Status, Detail: problem.Detail})
+	} else {
+		*r = append(*r, api.Refusal{ID: id, Status: http.StatusServiceUnavailable, Detail: why.Error()})
+	}
+}
+
+func (h *queryHandlers) editQueries(ctx context.Context, in *struct{ Body api.Edit }) (*reply[api.Edited], error) {
+	refused := refusals{}
+	err := checkDistinct(&in.Body)
+	if err == nil && len(in.Body.Delete) > 0 {
+		err = h.deleteEach(ctx, in.Body.Delete, &refused)
+	}
+	if err == nil && len(in.Body.Put) > 0 {
+		err = h.putEach(ctx, in.Body.Put, &refused)
+	}
+	return &reply[api.Edited]{api.Edited{Refused: refused}}, err
+}
+
+// checkDistinct keeps an edit harmless to repeat: one that deleted and registered an id would end its own query.
+func checkDistinct(e *api.Edit) error {
+	seen := make(map[string]bool, len(e.Delete)+len(e.Put))
+	for i, id := range e.Delete {
+		if seen[id] {
+			return invalid(fmt.Sprintf("body.delete[%d]", i), "%.200q comes twice", id)
+		}
+		seen[id] = true
+	}
+	for i, q := range e.Put {
+		if seen[q.ID] {
+			return invalid(fmt.Sprintf("body.put[%d].id", i), "%.200q comes twice; to make a query again, delete it in an earlier request", q.ID)
+		}
+		seen[q.ID] = true
+	}
+	return nil
+}
+
+func (h *queryHandlers) deleteEach(ctx context.Context, ids []string, refused *refusals) error {
+	if err := h.backend.catchUp(ctx); err != nil {
+		return err
+	}
+	queries, err := inspect(h.backend, func(node.Now) (owned []*view.Query) {
+		for _, id := range ids {
+			if q := h.backend.standingQuery(id); q != nil && access.PrincipalOf(ctx).Owns(q.Owner) {
+				owned = append(owned, &q.Query)
+			} else if q != nil {
+				refused.add(id, notOwner(id))
+			}
+		}
+		return owned
+	})
+	if err != nil {
+		return err
+	}
+	return h.deleteAll(ctx, queries...)
+}
+
+func (h *queryHandlers) putEach(ctx context.Context, asked []api.QueryWithID, refused *refusals) error {
+	c, err := h.backend.city()
+	if err != nil {
+		return err
+	}
+	queries := make([]view.Query, 0, len(asked))
+	for _, a := range asked {
+		if err := checkID("body.id", a.ID); err != nil {
+			refused.add(a.ID, err)
+		} else if q, err := h.backend.compileWithinLimits(ctx, a.ID, a.Query, "body.area", c); err != nil {
+			refused.add(a.ID, err)
+		} else {
+			queries = append(queries, q)
+		}
+	}
+	if err := h.backend.chargeHistory(ctx, queries...); err != nil {
+		return err
+	}
+	puts, err := h.backend.control.PutQueries(ctx, queries)
+	for i, put := range puts {
+		if put.Failure != nil {
+			refused.add(queries[i].ID, put.Failure)
+		}
+	}
+	return err
+}

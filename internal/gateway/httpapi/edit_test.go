@@ -1,0 +1,61 @@
+package httpapi
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"testing"
+
+	"github.com/gridline/gridline/api"
+)
+
+func withID(id string, windowS int, quantile float64) api.QueryWithID {
+	return api.QueryWithID{ID: id, Query: api.Query{Area: api.Box(0, 0, 0.001, 0.001), Quantiles: []float64{quantile}, WindowS: windowS, RefreshS: 60, Epsilon: 0.1}}
+}
+
+func TestEachQueryOfAnEditSucceedsOrIsRefusedByItself(t *testing.T) {
+	r := newHarness(t, 2)
+	_, err := r.client(0).EditQueries(t.Context(), api.Edit{Put: []api.QueryWithID{withID("old", 60, 0), withID("taken", 60, 0)}})
+	r.must(err)
+	edit := api.Edit{Delete: []string{"old", "absent"}, Put: []api.QueryWithID{withID("", 60, 0), withID("bad", 60, 85), withID("taken", 30, 0), withID("new", 60, 0)}}
+	for range 2 {
+		refused, err := r.client(0).EditQueries(t.Context(), edit)
+		r.must(err)
+		all, err := r.client(1).Queries(t.Context())
+		r.must(err)
+		got := ""
+		for _, refusal := range refused {
+			got += fmt.Sprintf("%q %d, ", refusal.ID, refusal.Status)
+		}
+		for _, q := range all {
+			got += fmt.Sprint(q.ID, " ", q.WindowS, " s, ")
+		}
+		if got != `"" 422, "bad" 422, "taken" 409, new 60 s, taken 60 s, ` {
+			t.Error(got)
+		}
+	}
+	_, err = r.client(0).EditQueries(t.Context(), api.Edit{Delete: []string{"new"}, Put: edit.Put})
+	r.refused(err, http.StatusUnprocessableEntity, "comes twice")
+}
+
+func TestQueriesAreListedInPages(t *testing.T) {
+	r := newHarness(t, 1)
+	const queries = 11 * api.MaxEdits
+	for n := 0; n < queries; {
+		var edit api.Edit
+		for ; len(edit.Put) < api.MaxEdits; n++ {
+			edit.Put = append(edit.Put, withID(fmt.Sprintf("a&%05d", n), 60, 0))
+		}
+		_, err := r.client(0).EditQueries(t.Context(), edit)
+		r.must(err)
+	}
+	var page api.QueryList
+	r.must(json.Unmarshal([]byte(r.text(r.request("GET", "/v1/queries?limit=2&after=a%2600004", ""))), &page))
+	if len(page.Queries) != 2 || page.Queries[0].ID != "a&00005" || page.Total != queries-5 {
+		t.Errorf("%+v", page)
+	}
+	all, err := r.client(0).QueryList(t.Context())
+	if err != nil || len(all.Queries) != queries || all.Total != queries || all.Queries[queries-1].ID != "a&10999" {
+		t.Errorf("%d of %d, %v", len(all.Queries), all.Total, err)
+	}
+}
