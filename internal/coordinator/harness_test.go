@@ -288,7 +288,7 @@ func (r *role) FillHeartbeat(_ node.Now, heartbeat *wire.Heartbeat) {
 			}
 			heartbeat.Station.Groups = append(heartbeat.Station.Groups, load)
 		}
-		heartbeat.Epochs = r.simCluster.handOvers.status(r.self, r.seen, slices.Sorted(maps.Keys(r.named)), sealed)
+		heartbeat.Epochs = r.simCluster.handOvers.status(epoch.Process{Station: r.self.Station, Run: r.self.Run}, r.seen, slices.Sorted(maps.Keys(r.named)), sealed)
 	}
 }
 
@@ -296,8 +296,8 @@ func (r *role) FillHeartbeat(_ node.Now, heartbeat *wire.Heartbeat) {
 type handOvers map[epoch.ID]reading.Second
 
 // status reports on those epochs of some groups that name a process, as if all went well in them.
-func (ends handOvers) status(self view.Node, v *view.View, groups []city.StationID, sealed reading.Second) *epoch.Status {
-	status := &epoch.Status{Process: epoch.Process{Station: self.Station, Run: self.Run}}
+func (ends handOvers) status(self epoch.Process, v *view.View, groups []city.StationID, sealed reading.Second) *epoch.Status {
+	status := &epoch.Status{Process: self}
 	for _, id := range groups {
 		for _, e := range v.Groups[id].Epochs {
 			seat := slices.Index(e.Members, status.Process)

@@ -249,7 +249,9 @@ func (w *largeCity) heartbeat(n *lightNode) *wire.Heartbeat {
 		}
 	case view.Station:
 		h.Station = &wire.StationLoad{CPULimit: 1, Received: n.rate}
-		h.Epochs = w.handOvers.status(n.Node, v, n.groups, reading.SecondOf(h.Clock)-1)
+		self := epoch.Process{Station: n.Station, Run: n.Run, Folder: 1}
+		self.Machine.Hardware, self.Machine.Boot = 1+uint64(n.Station), n.Run
+		h.Epochs = w.handOvers.status(self, v, n.groups, reading.SecondOf(h.Clock)-1)
 		for _, id := range n.groups {
 			h.Epochs.Reports = append(h.Epochs.Reports, evidenceOnDisk(n.Node, v.Groups[id])...)
 			g := wire.GroupLoad{Group: id, Voting: true, Sealed: reading.SecondOf(h.Clock) - 1}
