@@ -31,7 +31,7 @@ type benchCommand struct {
 
 // cityFlags choose a made-up city.
 type cityFlags struct {
-	Profile       string     `default:"town" enum:"town,city,stadium,crash,cellular,field,relays,feeds,swift,overload,resends,tight,streets,country,backhaul,roadside,region" help:"The load: town, city, stadium, crash, cellular, field, relays, feeds, swift, overload, resends, tight, streets, country, backhaul, roadside or region."`
+	Profile       string     `default:"town" enum:"town,city,stadium,crash,cellular,field,relays,feeds,swift,centre,overload,resends,tight,streets,country,backhaul,roadside,region" help:"The load: town, city, stadium, crash, cellular, field, relays, feeds, swift, centre, overload, resends, tight, streets, country, backhaul, roadside or region."`
 	Stations      int        `help:"Number of stations, in place of the profile's. Each has about 50 cells."`
 	Seed          uint64     `help:"Seed of the city, the traffic and the queries. By default a new one."`
 	CommitMS      int        `help:"Time between a station's commits."`
@@ -48,7 +48,7 @@ func (f *cityFlags) city() (*city.City, error) {
 		return nil, cmp.Or(err, errors.New("--stations: at least 3 are needed"))
 	}
 	f.Seed = cmp.Or(f.Seed, 1+rand.Uint64N(1e9))
-	file := traffic.NewCity(f.Stations, f.Seed)
+	file := traffic.NewCityOf(cmp.Or(p.Gathered, f.Stations), f.Stations, f.Seed)
 	file.CommitMS = f.CommitMS
 	file.GraceMS = cmp.Or(f.GraceMS, p.GraceMS)
 	if file.LaterGracesMS = p.LaterGracesMS; f.LaterGracesMS != nil {
@@ -88,7 +88,10 @@ func (f *loadFlags) profile(name string, stations int, seed uint64) (bench.Profi
 	if err != nil {
 		return p, err
 	}
-	p.Rate = cmp.Or(f.Rate, p.Rate/p.Stations*stations)
+	if p.Gathered == 0 {
+		p.Rate = p.Rate / p.Stations * stations
+	}
+	p.Rate = cmp.Or(f.Rate, p.Rate)
 	p.Seed = seed
 	p.Stations = stations
 	if p.Queries = cmp.Or(f.Queries, p.Queries); p.Country && f.Queries > 0 {

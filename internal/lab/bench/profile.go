@@ -46,6 +46,8 @@ type Profile struct {
 	Resends       bool `json:"resends,omitempty"`         // readings are repeated, and nodes fail in turn: see resends.go
 	NoRetryBudget bool `json:"no_retry_budget,omitempty"` // the senders resend without limit
 
+	Gathered int `json:"gathered,omitempty"` // the traffic is that of a city of so many stations, and each station gets readings from all over it
+
 	Roadside bool `json:"roadside,omitempty"` // stations die, and a district loses power: see roadside.go
 
 	PeakRate  int `json:"peak_rate,omitempty"`  // readings a second in the middle third of the run; 0 for no peak
@@ -100,6 +102,8 @@ func Named(name string) (Profile, error) {
 	case "swift":
 		p.Cellular = true
 		p.GraceMS, p.LaterGracesMS = 150, []int{1150}
+	case "centre":
+		p.Gathered, p.Stations = p.Stations, 12
 	case "overload":
 		p.Seconds = 90
 		p.PeakRate = 6_000_000
@@ -125,7 +129,7 @@ func Named(name string) (Profile, error) {
 		p.Rate = 20_000_000
 		p.Queries = 100_000
 	default:
-		return p, fmt.Errorf("no profile %q: want town, city, stadium, crash, cellular, field, relays, feeds, swift, overload, resends, tight, streets, country, backhaul, roadside or region", name)
+		return p, fmt.Errorf("no profile %q: want town, city, stadium, crash, cellular, field, relays, feeds, swift, centre, overload, resends, tight, streets, country, backhaul, roadside or region", name)
 	}
 	return p, nil
 }
@@ -158,6 +162,12 @@ func (p Profile) Validate() error {
 func (p Profile) model(c *city.City) *traffic.Model {
 	if p.Tight {
 		return traffic.NewTight(c, p.Rate, p.Seed)
+	}
+	if p.Gathered > 0 {
+		roadside, _ := city.New(traffic.NewCity(p.Gathered, p.Seed)) // It has the grid of c.
+		m := traffic.New(roadside, p.Rate, p.Seed)
+		m.Gather(c)
+		return m
 	}
 	m := traffic.New(c, p.Rate, p.Seed)
 	m.Cellular = p.Cellular

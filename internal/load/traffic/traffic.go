@@ -15,6 +15,7 @@ package traffic
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
@@ -39,6 +40,7 @@ type Model struct {
 	seed     uint64
 	plane    plane
 	stations []station
+	entries  []station // where the readings come in: the same, unless they are gathered
 	streets  []street
 	stadium  stadium
 }
@@ -55,12 +57,28 @@ func New(c *city.City, rate int, seed uint64) *Model {
 	m := &Model{City: c, seed: seed, plane: newPlane(c)}
 	random := newRandom(seed, "streets")
 	m.stations = stationsOf(c, m.plane)
+	m.entries = m.stations
 	m.streets = layStreets(m.plane, random)
 	lanes := m.cutLanes(m.newRadio(), random)
 	m.weigh(lanes, random)
 	m.populate(lanes, rate, random)
 	m.buildStadium(lanes, rate, random)
 	return m
+}
+
+// Gather has the same readings come in at the stations of another city with the same grid, each of which gets some from everywhere.
+func (m *Model) Gather(c *city.City) {
+	m.City, m.entries = c, make([]station, len(c.Stations))
+	random := newRandom(m.seed, "entries")
+	for _, from := range m.stations {
+		for i, s := range slices.Concat(from.segments, from.crowd) {
+			if to := &m.entries[random.IntN(len(m.entries))]; i < len(from.segments) {
+				to.segments = append(to.segments, s)
+			} else {
+				to.crowd = append(to.crowd, s)
+			}
+		}
+	}
 }
 
 // A Reception is a reading as a station receives it by radio.
@@ -73,7 +91,7 @@ type Reception struct {
 // Received appends what a station receives of one second, in no order of time.
 // Crowd is how full the streets around the stadium are, from 0 to 1: see Surge.
 func (m *Model) Received(receptions []Reception, station int, second reading.Second, crowd float64) []Reception {
-	s := &m.stations[station]
+	s := &m.entries[station]
 	salt := mix(m.seed ^ mix(uint64(second)))
 	start := len(receptions)
 	for i := range s.segments {
@@ -105,7 +123,7 @@ func delayFurther(receptions []Reception, salt uint64) {
 // Readings appends every reading of one second, each once.
 func (m *Model) Readings(readings []reading.Reading, second reading.Second, crowd float64) []reading.Reading {
 	var receptions []Reception
-	for station := range m.stations {
+	for station := range m.entries {
 		receptions = m.Received(receptions[:0], station, second, crowd)
 		for i := range receptions {
 			readings = append(readings, receptions[i].Reading)
@@ -117,7 +135,7 @@ func (m *Model) Readings(readings []reading.Reading, second reading.Second, crow
 // Rate is the number of readings that a station receives each second when there is no surge.
 func (m *Model) Rate(station int) int {
 	total := 0
-	for _, s := range m.stations[station].segments {
+	for _, s := range m.entries[station].segments {
 		total += int(s.positions)
 	}
 	return total
@@ -139,7 +157,10 @@ func (m *Model) Fingerprint() uint64 {
 }
 
 // NewCity generates a city with cells of 100 m, about 50 for each station.
-func NewCity(stations int, seed uint64) city.File {
+func NewCity(stations int, seed uint64) city.File { return NewCityOf(stations, stations, seed) }
+
+// NewCityOf generates one with the grid that NewCity makes for some size, and any number of stations.
+func NewCityOf(size, stations int, seed uint64) city.File {
 	const (
 		cellMetres = 100
 		west       = -3.1
@@ -147,9 +168,10 @@ func NewCity(stations int, seed uint64) city.File {
 	)
 	random := newRandom(seed, "city")
 	spacing := cellMetres * math.Sqrt(50)
-	rows := max(1, int(math.Round(math.Sqrt(float64(stations)))))
-	height := float64(rows) * spacing / grid.MetresPerDegree
-	width := float64(stations) / float64(rows) * spacing / grid.MetresPerDegree / math.Cos((south+height/2)*math.Pi/180)
+	rowsFor := func(n int) int { return max(1, int(math.Round(math.Sqrt(float64(n))))) }
+	rows := rowsFor(stations)
+	height := float64(rowsFor(size)) * spacing / grid.MetresPerDegree
+	width := float64(size) / float64(rowsFor(size)) * spacing / grid.MetresPerDegree / math.Cos((south+height/2)*math.Pi/180)
 	round := func(degrees float64) float64 { return math.Round(degrees*1e6) / 1e6 }
 
 	f := city.File{BBox: []float64{west, south, round(west + width), round(south + height)}, CellM: cellMetres}
