@@ -8,6 +8,9 @@ const StartHeader = "Gridline-Start"
 // or that it holds a query back, because it is behind and reaches no leading coordinator.
 const IsolatedComment = ": isolated"
 
+// PauseComment begins a line in a stream of answers. The rest is the milliseconds for which the gateway will write no keep-alives.
+const PauseComment = ": pause "
+
 // ArrowFormat asks for a stream of answers in columns, whose media type is ArrowStream.
 const ArrowFormat, ArrowStream = "arrow", "application/vnd.apache.arrow.stream"
 
@@ -19,6 +22,7 @@ type WatchRequest struct {
 	AfterMSOf      map[string]int64  `json:"after_ms_of,omitempty" doc:"The end of the last window received of each query, so that none is repeated."`
 	GenerationOf   map[string]uint64 `json:"generation_of,omitempty" doc:"The generation of each of those windows. A query that has since been made again then starts with its first window."`
 	KeepAliveMS    int               `json:"keep_alive_ms,omitempty" minimum:"20" maximum:"60000" doc:"Write a comment after so much silence. By default 5000."`
+	Pauses         bool              `json:"pauses,omitempty" doc:"In a stream of events, write no keep-alives while no window is due, and announce each such pause."`
 	UnlessIsolated bool              `json:"unless_isolated,omitempty" doc:"Refuse with 503 if this gateway is out of touch with the mergers."`
 	Format         string            `json:"format,omitempty" enum:"events,arrow" doc:"Server-sent events, which is the default, or an Apache Arrow stream."`
 }

@@ -3,10 +3,12 @@ package client
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"strconv"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
@@ -22,24 +24,25 @@ var (
 
 // A link is one connection's stream of answers.
 type link struct {
-	ctx      context.Context
-	cancel   context.CancelCauseFunc
-	body     io.ReadCloser
-	opened   time.Time
-	silence  time.Duration
-	watchdog *time.Timer
+	ctx         context.Context
+	cancel      context.CancelCauseFunc
+	body        io.ReadCloser
+	opened      time.Time
+	silence     time.Duration
+	watchdog    *watchdog
+	pausedUntil time.Time // as the gateway has announced
 
 	resumed    bool
 	positioned bool    // its request had each query's position
 	lastID     *[]byte // the subscription's, from which it can resume
 
 	// The stream is of one kind or the other.
-	lines   *bufio.Reader
+	lines   *bufio.Scanner
 	id      []byte // of the event being read
 	columns *columns.Reader
 }
 
-func (l *link) begin(r reply) {
+func (l *link) begin(r reply, queries int) {
 	l.body, l.opened = r, time.Now()
 	var stream io.Reader = l
 	if r.header.Get("Content-Encoding") == "zstd" {
@@ -48,15 +51,20 @@ func (l *link) begin(r reply) {
 	if r.header.Get("Content-Type") == api.ArrowStream {
 		l.columns = columns.NewReader(stream)
 	} else {
-		l.lines = bufio.NewReaderSize(stream, 256<<10)
+		l.lines = bufio.NewScanner(stream)
+		l.lines.Buffer(make([]byte, min(queries, 128)<<11), 1<<20)
+		l.lines.Split(wholeLines)
 	}
 }
 
+// wholeLines drops a line that a failure has cut short.
+func wholeLines(text []byte, _ bool) (int, []byte, error) { return bufio.ScanLines(text, false) }
+
 // Read counts only the time spent waiting for the gateway as silence, not the time that the caller takes over its answers.
 func (l *link) Read(p []byte) (int, error) {
-	l.watchdog.Reset(l.silence)
+	l.watchdog.start(max(0, time.Until(l.pausedUntil)), l.silence)
 	n, err := l.body.Read(p)
-	l.watchdog.Stop()
+	l.watchdog.stop(n > 0)
 	if err != nil && l.ctx.Err() != nil {
 		err = context.Cause(l.ctx)
 	}
@@ -81,17 +89,19 @@ func (l *link) read(p *parser, a *api.Answer) (q *seenQuery, isolated bool, err 
 
 // readLine relies on a gateway writing an event as its id and then one line of data.
 func (l *link) readLine(p *parser, a *api.Answer) (q *seenQuery, isolated bool, err error) {
-	line, err := l.lines.ReadSlice('\n')
-	if err != nil {
-		return nil, false, fmt.Errorf("reading answers: %w", err)
+	if !l.lines.Scan() {
+		return nil, false, fmt.Errorf("reading answers: %w", cmp.Or(l.lines.Err(), io.EOF))
 	}
-	line = line[:len(line)-1]
+	line := l.lines.Bytes()
 	if id, ok := bytes.CutPrefix(line, []byte("id: ")); ok {
 		l.id = append(l.id[:0], id...)
 	} else if data, ok := bytes.CutPrefix(line, []byte("data: ")); ok {
 		if q, err = p.parse(data, a); err == nil {
 			*l.lastID = append((*l.lastID)[:0], l.id...)
 		}
+	} else if text, ok := bytes.CutPrefix(line, []byte(api.PauseComment)); ok {
+		millis, _ := strconv.Atoi(string(text))
+		l.pausedUntil = time.Now().Add(time.Duration(millis) * time.Millisecond)
 	}
 	return q, string(line) == api.IsolatedComment, err
 }

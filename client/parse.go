@@ -154,7 +154,7 @@ func (p *parser) parseFast(data []byte, a *api.Answer) *seenQuery {
 
 func (p *parser) keep(share float64) *float64 {
 	if len(p.shares) == 0 {
-		p.shares = make([]float64, 512)
+		p.shares = make([]float64, 64)
 	}
 	kept := &p.shares[0]
 	*kept, p.shares = share, p.shares[1:]
@@ -163,7 +163,7 @@ func (p *parser) keep(share float64) *float64 {
 
 func (p *parser) readValues(s *scanner) []api.Value {
 	if cap(p.values) < 16 {
-		p.values = make([]api.Value, 0, 512)
+		p.values = make([]api.Value, 0, 128)
 	}
 	values := p.values
 	for more := true; more; more = s.next() {

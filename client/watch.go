@@ -38,8 +38,8 @@ type WatchOptions struct {
 	// take a fifteenth of the bytes, and are read several times faster. They then have no Area.
 	Columns bool
 
-	// Silence is how long a gateway may say nothing before another is tried. The default is 200 ms. It should be
-	// well above the round trip; if it is not, it doubles until the subscription holds.
+	// Silence is how long a gateway may say nothing, while an answer is due, before another is tried. The default is 200 ms.
+	// It should be well above the round trip; if it is not, it doubles until the subscription holds.
 	Silence time.Duration
 	// Moved, if set, is told each time that the subscription leaves a gateway or fails to reach one, and why.
 	Moved func(from string, why error)
@@ -217,6 +217,7 @@ func (s *Subscription) request(unlessIsolated bool) ([]byte, error) {
 		Queries:        s.options.Queries,
 		LastEventID:    string(s.lastID),
 		KeepAliveMS:    int(min(max(s.silence.Milliseconds()/4, 20), 60000)),
+		Pauses:         len(s.client.options.API) > 1,
 		UnlessIsolated: unlessIsolated,
 	}
 	if s.options.Columns {
@@ -248,13 +249,15 @@ func (s *Subscription) connect(gatewayURL string, limit time.Duration, unlessIso
 	}
 	ctx, cancel := context.WithCancelCause(s.ctx)
 	l := &link{ctx: ctx, cancel: cancel, silence: s.silence, resumed: len(s.lastID) > 0, positioned: s.positioned(), lastID: &s.lastID}
-	l.watchdog = time.AfterFunc(limit, func() { cancel(errSilent) })
+	at := slices.Index(s.client.options.API, gatewayURL)
+	l.watchdog = &watchdog{heard: &s.client.heard[at], giveUp: func() { cancel(errSilent) }}
+	l.watchdog.start(0, limit)
 	reply, err := s.client.request(ctx, http.MethodPost, gatewayURL+"/v1/answers", body, "zstd")
-	if l.watchdog.Stop(); err != nil {
+	if l.watchdog.stop(err == nil); err != nil {
 		cancel(nil)
 		return err
 	}
-	l.begin(reply)
+	l.begin(reply, cmp.Or(len(s.options.Queries), maxPositions))
 	s.link = l
 	s.lastID = append(s.lastID[:0], reply.header.Get(api.StartHeader)...)
 	for s.client.options.API[s.at] != gatewayURL {

@@ -3561,6 +3561,11 @@ components:
           type:
             - string
             - "null"
+        pauses:
+          description: In a stream of events, write no keep-alives while no window is due, and announce each such pause.
+          type:
+            - boolean
+            - "null"
         queries:
           description: None means all of them, later ones too.
           items:

@@ -309,6 +309,16 @@ func (s *Subscriber) position(now node.Now) Position {
 	return p
 }
 
+// UntilDue returns how long it is until the grace ends of the first window that the subscriber has not read. It is negative once that has.
+func (s *Subscriber) UntilDue(now node.Now) time.Duration {
+	millis := s.gateway.clock.Millis(now)
+	first := reading.SecondOf(millis + time.Hour.Milliseconds())
+	for _, c := range s.cursors {
+		first = min(first, c.next+c.ring.Delay)
+	}
+	return time.Duration(s.gateway.view.City.Schedule.Cutoff(first, 0)-millis) * time.Millisecond
+}
+
 // Ended reports whether the subscriber named queries, and has read all there was of each before it was deleted.
 func (s *Subscriber) Ended() bool { return s.named != nil && len(s.cursors) == 0 }
 

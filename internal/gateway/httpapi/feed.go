@@ -27,6 +27,8 @@ type feed struct {
 	ended  bool
 	stuck  atomic.Bool // it holds a query back, and has failed to catch up
 
+	pacer *pacer // nil unless its stream pauses
+
 	release func() // gives back what it counts against a token's limits; may be nil
 }
 
@@ -109,6 +111,9 @@ func (f *feed) read() (events []gateway.Event, err error) {
 	err = f.backend.do(func(now node.Now) error {
 		f.offset = f.subscriber.Offset(now)
 		events = f.events[:f.subscriber.Read(f.events)]
+		if f.pacer != nil {
+			f.pacer.observe(time.Now(), len(events) > 0, f.subscriber.UntilDue(now))
+		}
 		f.ended = f.subscriber.Ended()
 		return nil
 	})

@@ -2,6 +2,8 @@ package httpapi
 
 import (
 	"net/http"
+	"strconv"
+	"time"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
@@ -25,7 +27,8 @@ func (f *eventFormat) begin() error {
 }
 
 func (f *eventFormat) showLife() error {
-	if f.warnIfIsolated(); len(f.text) == 0 {
+	f.warnIfIsolated()
+	if f.announcePause(); len(f.text) == 0 {
 		f.text = append(f.text, ":\n\n"...)
 	}
 	return f.write()
@@ -34,6 +37,13 @@ func (f *eventFormat) showLife() error {
 func (f *eventFormat) warnIfIsolated() {
 	if f.stream.isolated() {
 		f.text = append(f.text, api.IsolatedComment+"\n\n"...)
+	}
+}
+
+func (f *eventFormat) announcePause() {
+	if s := f.stream; s.pacer != nil {
+		s.pause = s.pacer.pause(time.Now())
+		f.text = append(strconv.AppendInt(append(f.text, api.PauseComment...), s.pause.Milliseconds(), 10), "\n\n"...)
 	}
 }
 
@@ -57,6 +67,7 @@ func (f *eventFormat) send(events []gateway.Event, _ bool) error {
 		f.text = append(append(append(f.text, "id: "...), id...), "\ndata: "...)
 		f.text = append(events[i].AppendJSON(f.text), "\n\n"...)
 	}
+	f.announcePause()
 	return f.write()
 }
 

@@ -21,6 +21,7 @@ type stream struct {
 	w         http.ResponseWriter
 	control   *http.ResponseController
 	keepAlive time.Duration
+	pause     time.Duration // the last that was announced
 }
 
 // A format is a way to write a stream.
@@ -40,6 +41,9 @@ func newStream(f *feed, w http.ResponseWriter, r *api.WatchRequest) *stream {
 		s.format = &columnFormat{stream: s, batches: columns.NewWriter(s)}
 	} else {
 		s.format = &eventFormat{stream: s, single: len(r.Queries) == 1}
+		if r.Pauses && len(r.Queries) > 0 && len(r.Queries) <= maxPaced {
+			f.pacer = new(pacer)
+		}
 	}
 	return s
 }
@@ -61,7 +65,7 @@ func (s *stream) run(ctx context.Context) {
 			return
 		}
 		if len(events) > 0 {
-			idleTimer.Reset(s.keepAlive)
+			idleTimer.Reset(s.pause + s.keepAlive)
 			checked = false
 		}
 		switch {
@@ -90,9 +94,10 @@ func (s *stream) idle(ctx context.Context, idleTimer *time.Timer) bool {
 		case <-ctx.Done():
 			return false
 		case <-idleTimer.C:
-			if idleTimer.Reset(s.keepAlive); cmp.Or(s.format.showLife(), s.control.Flush()) != nil {
+			if cmp.Or(s.format.showLife(), s.control.Flush()) != nil {
 				return false
 			}
+			idleTimer.Reset(s.pause + s.keepAlive)
 		}
 	}
 }
