@@ -48,7 +48,6 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	server := httpapi.New(ctx, p, httpapi.Options{Name: c.Name, Log: p.Log, Webhooks: webhooks, History: history, Streets: roads})
 	server.Memory = p.LimitMemory(c.MemoryMB) / 2 // the rest is for requests, subscribers and garbage
 	process.PreferHugePages(server.Memory)
-	server.FaultIn = process.FaultIn
 	server.Control.SetCredentials(p.CoordinatorCredentials())
 	server.Mount(p.Mux)
 	if c.Page.Demo = c.DemoControls != ""; c.Page.Demo {

@@ -36,8 +36,6 @@ const tick = 200 * time.Millisecond
 type Gateway struct {
 	// Memory is the bytes that queries and their answers may take, or 0 for no limit. The coordinators refuse queries beyond it.
 	Memory int
-	// FaultIn, if set, is given the memory of new rings in the background. Otherwise other answers would wait for their first.
-	FaultIn func([]byte)
 	// OnBlock, if set, is given the mergers' replies to requests for blocks.
 	OnBlock func(*wire.BlockReply)
 
@@ -66,6 +64,7 @@ type Gateway struct {
 	warmUpUntil time.Duration // until then, delayed answers may still arrive, so no window counts as overdue
 	isolated    atomic.Bool
 	chunk       [32]incoming
+	unpacked    answer.Answer
 	counts      Counts
 	slow        slowAnswers
 
@@ -109,7 +108,6 @@ func (g *Gateway) ApplyView(now node.Now, v *view.View, u *view.Update) {
 			g.dropRing(g.byID[id])
 		}
 	}
-	var fresh [][]byte
 	for _, id := range slices.Sorted(maps.Keys(u.Queries.Put)) {
 		q := u.Queries.Put[id]
 		old := g.byID[id]
@@ -118,15 +116,7 @@ func (g *Gateway) ApplyView(now node.Now, v *view.View, u *view.Update) {
 		}
 		if g.byID[id] == nil {
 			g.addRing(now, q, old)
-			fresh = append(fresh, g.byID[id].entries)
 		}
-	}
-	if g.FaultIn != nil && len(fresh) > 0 {
-		g.env.Background(func() {
-			for _, entries := range fresh {
-				g.FaultIn(entries)
-			}
-		}, func(node.Now) {})
 	}
 }
 
@@ -142,7 +132,7 @@ func (g *Gateway) addRing(now node.Now, q view.Query, old *windowRing) {
 		capacity = min(capacity, fewest)
 	}
 	r := newWindowRing(newQuery(q, g.view.City.Schedule), g.view.City.Schedule, capacity)
-	g.ringBytes += len(r.entries)
+	g.ringBytes += r.reservedBytes()
 	r.index = len(g.rings)
 	g.rings = append(g.rings, r)
 	g.byID[q.ID] = r
@@ -171,7 +161,7 @@ func (g *Gateway) dropRing(r *windowRing) {
 	g.rings = g.rings[:len(g.rings)-1]
 	delete(g.byID, r.ID)
 	delete(g.byKey, r.Key)
-	g.ringBytes -= len(r.entries)
+	g.ringBytes -= r.reservedBytes()
 	r.deleted = true
 	g.unread += r.unreadBytes()
 	r.wakeCursors()
@@ -225,9 +215,10 @@ func (g *Gateway) Receive(now node.Now, from string, m wire.Message) {
 // With many queries nearly every step from a key to its entry misses the CPU cache. So each step is done for a chunk of answers
 // before the next step, in loops short enough for the processor to overlap the misses.
 func (g *Gateway) applyBatch(now node.Now, from mergerID, batch []byte) {
+	var last answer.Packed
 	for len(batch) > 0 {
 		var n int
-		n, batch = g.unpack(batch)
+		n, batch = g.split(batch, &last)
 		chunk := g.chunk[:n]
 		for i := range chunk {
 			if chunk[i].ring = g.byKey[chunk[i].Query]; chunk[i].ring != nil {
@@ -236,11 +227,11 @@ func (g *Gateway) applyBatch(now node.Now, from mergerID, batch []byte) {
 		}
 		for i := range chunk {
 			in := &chunk[i]
-			in.fits = in.ring != nil && in.ring.fits(&in.Answer)
+			in.kept = in.ring != nil && in.ring.keeps(in.End)
 		}
 		for i := range chunk {
 			in := &chunk[i]
-			in.repeat = in.fits && in.ring.isComplete(in.End)
+			in.repeat = in.kept && in.ring.isComplete(in.End)
 		}
 		for i := range chunk {
 			g.applyAnswer(now, from, &chunk[i])
@@ -248,38 +239,42 @@ func (g *Gateway) applyBatch(now node.Now, from mergerID, batch []byte) {
 	}
 }
 
-// An incoming is a decoded answer, with what applyBatch has found out about it so far.
+// An incoming is an answer, with what applyBatch has found out about it so far.
 type incoming struct {
-	answer.Answer
+	answer.Packed
 	ring         *windowRing
-	fits, repeat bool
+	kept, repeat bool
 }
 
-// unpack decodes the next chunk of a batch.
-func (g *Gateway) unpack(batch []byte) (n int, rest []byte) {
+// split finds the next chunk of a batch's answers, which follow last.
+func (g *Gateway) split(batch []byte, last *answer.Packed) (n int, rest []byte) {
 	for ; n < len(g.chunk) && len(batch) > 0; n++ {
 		var err error
-		if batch, err = g.chunk[n].Read(batch); err != nil {
+		if batch, err = last.Next(batch); err != nil {
 			g.counts.Malformed++
 			return n, nil
 		}
+		g.chunk[n].Packed = *last
 	}
 	return n, batch
 }
 
-func (g *Gateway) applyAnswer(now node.Now, from mergerID, a *incoming) {
-	switch r := a.ring; {
+func (g *Gateway) applyAnswer(now node.Now, from mergerID, in *incoming) {
+	switch r, a := in.ring, &g.unpacked; {
 	case r == nil:
-		g.orphans.keep(now, from, &a.Answer)
-	case !a.fits || a.repeat || a.End < r.oldest: // an earlier answer of the chunk may have advanced the ring
+		g.orphans.keep(now, from, &in.Packed)
+	case !in.kept || in.repeat || in.End < r.oldest: // an earlier answer of the chunk may have advanced the ring
+	case in.Unpack(a) != nil:
+		g.counts.Malformed++
+	case !r.fits(a):
 	case a.Status == answer.Incomplete:
 		g.clock.WindowEnded(now, a.End+r.Delay)
-		r.hold(now, from, &a.Answer)
+		r.hold(now, from, a)
 	case a.Status == answer.Skipped:
-		if r.holdSkipped(now, from, &a.Answer, len(g.view.Layouts) <= 1) {
+		if r.holdSkipped(now, from, a, len(g.view.Layouts) <= 1) {
 			g.counts.Gaps++
 		}
-	case r.settle(&a.Answer):
+	case r.settle(&in.Packed):
 		g.counts.Complete++
 		if a.Observed < answer.WellObserved {
 			g.counts.PoorlyObserved++

@@ -36,9 +36,9 @@ type orphan struct {
 }
 
 // keep copies an answer, unless there is no room. Its window will then be a gap.
-func (o *orphans) keep(now node.Now, from mergerID, a *answer.Answer) {
+func (o *orphans) keep(now node.Now, from mergerID, a *answer.Packed) {
 	key := a.Query
-	encoded := a.Append(nil)
+	encoded := a.AppendAfter(nil, nil)
 	size := len(encoded) + orphanOverhead
 	if o.bytes+size > maxOrphanBytes {
 		return

@@ -24,8 +24,7 @@ type windowRing struct {
 	deleted bool
 	wait    int64 // milliseconds from a window's end plus the query's delay, to the end of its patience
 
-	entries  []byte
-	size     int // of an entry
+	entries  pages
 	capacity int
 	lists    []missingList
 
@@ -62,15 +61,17 @@ func MemoryFor(q *view.Query, times schedule.Schedule) int {
 
 func newWindowRing(q Query, times schedule.Schedule, capacity int) *windowRing {
 	// No answer can come before the seal, however little patience the query has.
-	r := &windowRing{Query: q, wait: times.Wait(q.Patience), size: entrySize(&q.Query), oldest: q.FirstEnd, firstUnsettled: q.FirstEnd}
+	r := &windowRing{Query: q, wait: times.Wait(q.Patience), oldest: q.FirstEnd, firstUnsettled: q.FirstEnd}
 	r.capacity = capacity
 	r.last = math.MaxInt64 / 2000 // never, yet small enough to convert to milliseconds
 	if q.Once {
 		r.last = q.FirstEnd
 	}
-	r.entries = make([]byte, r.capacity*r.size)
+	r.entries = newPages(capacity)
 	return r
 }
+
+func (r *windowRing) reservedBytes() int { return r.capacity * entrySize(&r.Query.Query) }
 
 // unreadBytes is the memory that only the cursors of a deleted query keep in use.
 func (r *windowRing) unreadBytes() int {
@@ -78,7 +79,7 @@ func (r *windowRing) unreadBytes() int {
 	if !r.deleted || len(r.cursors) == 0 {
 		return 0
 	}
-	return max(r.Kept, len(r.entries)) + perCursor*len(r.cursors)
+	return max(r.Kept, r.reservedBytes()) + perCursor*len(r.cursors)
 }
 
 // step is the time from one window's end to the next.
@@ -110,22 +111,28 @@ func (r *windowRing) firstUnallocated() reading.Second {
 	return r.oldest + reading.Second(r.capacity)*r.step()
 }
 
-func (r *windowRing) entry(end reading.Second) entry {
-	at := int((end-r.FirstEnd)/r.step()) % r.capacity * r.size
-	return r.entries[at : at+r.size]
+// number counts the query's windows from its key, so that queries which were made together begin their pages in different seconds.
+func (r *windowRing) number(end reading.Second) uint64 {
+	return uint64(uint8(r.Key)) + uint64((end-r.FirstEnd)/r.step())
+}
+
+func (r *windowRing) entry(end reading.Second) entry { return r.entries.at(r.number(end)) }
+
+func (r *windowRing) room(end reading.Second, size int) entry {
+	return r.entries.room(r.number(end), size)
 }
 
 func (r *windowRing) settled(end reading.Second) bool {
 	return end < r.firstUnsettled || end <= r.newest && r.entry(end).state().settled()
 }
 
-// isComplete reports whether a window that fits has a complete answer. For the other merger's copy of the last one, it need not read the entry.
+// isComplete reports whether a window that is kept has a complete answer. For the other merger's copy of the last one, it need not read the entry.
 func (r *windowRing) isComplete(end reading.Second) bool {
 	if end == r.lastComplete {
 		return true
 	}
 	prefetch.Line(unsafe.SliceData(r.cursors))
-	return r.entry(end).state().complete() && end < r.firstUnallocated()
+	return r.entry(end).state() == complete && end < r.firstUnallocated()
 }
 
 func (r *windowRing) prefetch() {
@@ -133,10 +140,14 @@ func (r *windowRing) prefetch() {
 	prefetch.At(&r.entries)
 }
 
-// fits reports whether a is about one of the windows that are still kept, and has the query's shape.
+// keeps reports whether a window is one of the query's, and not too old.
+func (r *windowRing) keeps(end reading.Second) bool {
+	return r.oldest <= end && end <= r.last && (end-r.FirstEnd)%r.step() == 0
+}
+
+// fits reports whether an answer has the query's shape.
 func (r *windowRing) fits(a *answer.Answer) bool {
-	return r.oldest <= a.End && a.End <= r.last && (a.End-r.FirstEnd)%r.step() == 0 &&
-		(a.Status != answer.OK || len(a.Values) == len(r.Quantiles) && len(a.Above) == len(r.Thresholds))
+	return a.Status != answer.OK || len(a.Values) == len(r.Quantiles) && len(a.Above) == len(r.Thresholds)
 }
 
 // makeRoom drops the oldest windows until the ring has an entry for end.
@@ -145,9 +156,7 @@ func (r *windowRing) makeRoom(end reading.Second) {
 		return
 	}
 	oldest := end - reading.Second(r.capacity-1)*r.step()
-	for old, stop := r.oldest, min(oldest, r.firstUnallocated()); old < stop; old += r.step() {
-		r.entry(old)[0] = byte(unanswered)
-	}
+	r.entries.drop(r.number(r.oldest), r.number(oldest))
 	r.oldest = oldest
 	if r.firstUnsettled < oldest {
 		r.firstUnsettled = oldest
@@ -156,13 +165,14 @@ func (r *windowRing) makeRoom(end reading.Second) {
 }
 
 // settle stores a complete answer, and reports whether it is the window's first.
-func (r *windowRing) settle(a *answer.Answer) bool {
+func (r *windowRing) settle(a *answer.Packed) bool {
 	r.makeRoom(a.End)
-	w := r.entry(a.End)
-	if w.state().complete() {
+	if r.entry(a.End).state() == complete {
 		return false
 	}
-	w.putComplete(a)
+	w := r.room(a.End, 1+len(a.Figures))
+	w[0] = byte(complete)
+	copy(w.figures(), a.Figures)
 	r.lastComplete = a.End
 	r.answered = max(r.answered, a.End)
 	r.newest = max(r.newest, a.End)
@@ -174,10 +184,10 @@ func (r *windowRing) settle(a *answer.Answer) bool {
 func (r *windowRing) hold(now node.Now, from mergerID, a *answer.Answer) {
 	r.makeRoom(a.End)
 	r.answered = max(r.answered, a.End)
-	w := r.entry(a.End)
+	w := r.room(a.End, heldSize)
 	was := w.state()
 	switch {
-	case was.complete():
+	case was == complete:
 		return
 	case was == unanswered:
 		w.hold(now.Mono, from)
@@ -196,7 +206,7 @@ func (r *windowRing) hold(now node.Now, from mergerID, a *answer.Answer) {
 func (r *windowRing) holdSkipped(now node.Now, from mergerID, a *answer.Answer, pair bool) (closed bool) {
 	r.makeRoom(a.End)
 	r.answered = max(r.answered, a.End)
-	w := r.entry(a.End)
+	w := r.room(a.End, heldSize)
 	switch w.state() {
 	case unanswered:
 		w.hold(now.Mono, from)
@@ -226,7 +236,7 @@ func (r *windowRing) listOf(a *answer.Answer) int {
 
 // close settles a window that has no complete answer.
 func (r *windowRing) close(end reading.Second, as state) {
-	r.entry(end)[0] = byte(as)
+	r.room(end, 1)[0] = byte(as)
 	r.newest = max(r.newest, end)
 	r.skipSettled()
 }
@@ -253,17 +263,10 @@ func (r *windowRing) read(end reading.Second, e *Event) {
 	*e = Event{Query: &r.Query, Answer: answer.Answer{Query: r.Key, End: end, Values: e.Answer.Values[:0], Above: e.Answer.Above[:0]}}
 	a := &e.Answer
 	w := r.entry(end)
-	if w.state().complete() {
-		w.readComplete(a)
-	}
 	switch w.state() {
-	case ok:
-		w.readOK(a, len(r.Quantiles))
-	case empty:
-		a.Status = answer.Empty
-		a.Count = w.count()
-	case withheld:
-		a.Status = answer.Withheld
+	case complete:
+		p := answer.Packed{Query: r.Key, End: end, Figures: w.figures()}
+		_ = p.Unpack(a) // as it did when it came
 	case incomplete:
 		a.Status = answer.Incomplete
 		a.Covered = w.fraction()

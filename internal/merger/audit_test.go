@@ -64,10 +64,14 @@ func (w *harness) gatewayReceives(from *host, m wire.Message) {
 		return
 	}
 	w.trace.Write(batch.Answers)
+	var p answer.Packed
 	for rest := batch.Answers; len(rest) > 0; {
 		h := received{from: from, turn: w.checked}
 		var err error
-		if rest, err = h.Read(rest); err != nil {
+		if rest, err = p.Next(rest); err == nil {
+			err = p.Unpack(&h.Answer)
+		}
+		if err != nil {
 			w.t.Fatal(err)
 		}
 		h.late = w.now - time.Duration(h.End+w.records[h.Query].Delay-origin)*time.Second

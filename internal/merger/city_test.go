@@ -373,8 +373,10 @@ func (c *benchCity) Send(_ string, m wire.Message) bool {
 	switch m := m.(type) {
 	case *wire.Answers:
 		var a answer.Answer
+		var p answer.Packed
 		for rest := m.Answers; len(rest) > 0; {
-			rest, _ = a.Read(rest)
+			rest, _ = p.Next(rest)
+			p.Unpack(&a)
 			if a.Status != answer.Incomplete {
 				c.endWait(a.Query)
 				c.complete++

@@ -105,9 +105,12 @@ func TestAnswers(t *testing.T) {
 	ok := answer.Answer{Query: 300, End: second, Observed: 0.5, Count: 5000, Error: 0.004, Values: []answer.Value{{Speed: 20, Low: 10, High: 30}},
 		Mean: 215, Above: []float64{0.25}}
 	incomplete := answer.Answer{Query: 301, End: second, Status: answer.Incomplete, Covered: 0.75, Missing: []city.StationID{4}}
-	readsAlike(t, "answers.4", incomplete.Append(ok.Append(nil)), func(b []byte) (both [2]answer.Answer, err error) {
-		if b, err = both[0].Read(b); err == nil {
-			_, err = both[1].Read(b)
+	readsAlike(t, "answers.8", incomplete.Append(ok.Append(nil)), func(b []byte) (both [2]answer.Answer, err error) {
+		var p answer.Packed
+		for i := 0; err == nil && i < len(both); i++ {
+			if b, err = p.Next(b); err == nil {
+				err = p.Unpack(&both[i])
+			}
 		}
 		return both, err
 	})

@@ -9,17 +9,18 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/limits"
+	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/trace"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// MostBytes is enough to keep five minutes of the answers of over 100,000 queries.
+// MostBytes is enough to keep five minutes of the answers of over 300,000 queries that refresh each second.
 const MostBytes = 2 << 30
 
 const (
-	batchBytes     = 128 << 10 // small enough that gateways start on one while the next is on its way
+	batchBytes     = 64 << 10 // small enough that gateways start on one while the next is on its way
 	replayBytes    = 1 << 20
 	maxSubscribers = 1024
 )
@@ -34,6 +35,7 @@ type Outbox struct {
 	newest      reading.Second // that any group has sealed
 	announced   reading.Second // the newest that the gateways have been told of
 	next        []byte         // answers for the next batch
+	last        answer.Packed  // of those
 	batches     []batch        // oldest first
 	number      uint64         // of the newest batch
 	size, limit int            // bytes
@@ -62,9 +64,16 @@ func New(env node.Env, run uint64, limit int) *Outbox {
 // Sealed notes a second that some group has sealed.
 func (o *Outbox) Sealed(s reading.Second) { o.newest = max(o.newest, s) }
 
-// Add copies encoded answers into the next batch.
+// Add copies encoded answers into the next batch, and shortens their headers.
 func (o *Outbox) Add(now node.Now, answers []byte) {
-	if o.next = append(o.next, answers...); len(o.next) >= batchBytes {
+	for p := (answer.Packed{}); len(answers) > 0; o.last.Query, o.last.End = p.Query, p.End {
+		var err error
+		if answers, err = p.Next(answers); err != nil {
+			panic(err) // the merger has just encoded them
+		}
+		o.next = p.AppendAfter(o.next, &o.last)
+	}
+	if len(o.next) >= batchBytes {
 		o.Flush(now)
 	}
 }
@@ -76,7 +85,7 @@ func (o *Outbox) Flush(now node.Now) {
 		o.number++
 		o.batches = append(o.batches, batch{now.Mono, o.newest, slices.Clone(o.next)})
 		o.size += len(o.next)
-		o.next = o.next[:0]
+		o.next, o.last = o.next[:0], answer.Packed{}
 		o.broadcast(now, o.withTrace(now, o.batch(o.number)))
 	case now.Mono-o.sent >= limits.AnswerKeepAlive || o.newest > o.announced: // gateways tell the time by when they hear of seals
 		o.broadcast(now, o.position())

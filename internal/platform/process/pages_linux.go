@@ -1,9 +1,7 @@
 package process
 
 import (
-	"os"
 	"runtime"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -24,13 +22,4 @@ func PreferHugePages(bytes int) {
 	}
 	clear(pieces)
 	runtime.GC()
-}
-
-// FaultIn has the kernel back some memory now, so that its first write need not wait for a huge page to be cleared.
-// It changes no byte, so the memory may be in use meanwhile.
-func FaultIn(b []byte) {
-	start := uintptr(unsafe.Pointer(unsafe.SliceData(b)))
-	before := start % uintptr(os.Getpagesize())
-	_, _, _ = unix.Syscall(unix.SYS_MADVISE, start-before, before+uintptr(len(b)), unix.MADV_POPULATE_WRITE) // failure costs only time
-	runtime.KeepAlive(b)
 }

@@ -4,6 +4,3 @@ package process
 
 // PreferHugePages does nothing: only Linux takes such advice.
 func PreferHugePages(int) {}
-
-// FaultIn does nothing either.
-func FaultIn([]byte) {}
