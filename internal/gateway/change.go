@@ -9,10 +9,21 @@ import (
 // generation that its subscriber has not read to the end. These gaps come from the query's row, so every gateway can give them,
 // even one that started after the change.
 
+// continues reports whether a ring is of the next generation of an old one, which may be nil. If so, it takes over that one's subscribers.
+func (r *windowRing) continues(old *windowRing) bool {
+	if old == nil || old.FirstKey() != r.FirstKey() {
+		return false
+	}
+	for _, c := range old.cursors {
+		c.successor = c.subscriber.attach(r, c.subscriber.start(r), c.position())
+	}
+	return true
+}
+
 // firstMissed returns the first window of the earlier generations that the subscriber has yet to hear of, or a nil generation.
 func (c *cursor) firstMissed() (*view.Generation, reading.Second) {
 	r := c.ring
-	if r.Changed == nil || c.next > r.FirstEnd {
+	if c.next > r.firstEnd || r.Changed == nil {
 		return nil, 0
 	}
 	earlier := r.Earlier()

@@ -3,8 +3,8 @@ package gateway
 import (
 	"bytes"
 	"encoding/json"
-	"fmt"
 	"strconv"
+	"unsafe"
 
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -12,6 +12,7 @@ import (
 	"github.com/gridline/gridline/internal/model/search"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/quantile/area"
+	"github.com/gridline/gridline/internal/quantile/prefetch"
 )
 
 // A Query is a query with the parts of its answers' JSON that never change. It is immutable.
@@ -59,13 +60,18 @@ func (q Query) Asking(quantiles []float64, thresholds []reading.Speed) Query {
 }
 
 func (q *Query) prepareText() {
+	var scratch, whole [256]byte
 	id, _ := json.Marshal(q.ID)
 	box, _ := json.Marshal(q.BBox)
-	q.text = addFragment(nil, fmt.Appendf(nil, `{"query":%s,"status":"`, id))
-	q.text = addFragment(q.text, appendFloat(fmt.Appendf(nil, `,"area":{"digest":%q,"bbox":%s},"generation":%d,"epsilon":`, q.Digest, box, q.Key), q.Epsilon))
+	text := addFragment(whole[:0], append(append(append(scratch[:0], `{"query":`...), id...), `,"status":"`...))
+	b := strconv.AppendQuote(append(scratch[:0], `,"area":{"digest":`...), q.Digest)
+	b = append(append(b, `,"bbox":`...), box...)
+	b = strconv.AppendUint(append(b, `},"generation":`...), q.Key, 10)
+	text = addFragment(text, appendFloat(append(b, `,"epsilon":`...), q.Epsilon))
 	for _, quantile := range q.Quantiles {
-		q.text = addFragment(q.text, append(appendFloat([]byte(`{"quantile":`), quantile), `,"speed_mps":`...))
+		text = addFragment(text, append(appendFloat(append(scratch[:0], `{"quantile":`...), quantile), `,"speed_mps":`...))
 	}
+	q.text = bytes.Clone(text)
 }
 
 func addFragment(fragments, fragment []byte) []byte {
@@ -96,6 +102,21 @@ type Event struct {
 	Gap     Reason
 	GapFrom reading.Second
 	Step    *Step // nil unless the answer is about a step of a period, and not a window
+}
+
+// Prefetch loads what it takes to write events, which is quicker for many at once than for each in its turn.
+func Prefetch(events []Event) {
+	for i := range events {
+		q := events[i].Query
+		prefetch.At(&q.ID)
+		prefetch.At(&q.Digest)
+	}
+	for i := range events {
+		q := events[i].Query
+		prefetch.Line(unsafe.StringData(q.ID))
+		prefetch.Line(unsafe.SliceData(q.Quantiles))
+		prefetch.Line(unsafe.SliceData(q.text))
+	}
 }
 
 // A Step is what an answer from history says besides.

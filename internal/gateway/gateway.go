@@ -44,8 +44,9 @@ type Gateway struct {
 	clock clustertime.Gateway
 
 	byID      map[string]*windowRing
-	byKey     map[uint64]*windowRing
+	byKey     keyIndex
 	rings     []*windowRing
+	checkAt   []int64        // for each ring, a time before which none of its windows is overdue
 	maxKey    uint64         // keys only grow, so a query with a greater one has not reached this gateway yet
 	lastMade  reading.Second // when the newest query that has reached it was made
 	orphans   orphans
@@ -83,13 +84,14 @@ type Counts struct {
 
 // New returns a gateway that knows nothing yet.
 func New(env node.Env) *Gateway {
-	return &Gateway{env: env, byID: map[string]*windowRing{}, byKey: map[uint64]*windowRing{}, warmUpUntil: warmUp}
+	return &Gateway{env: env, byID: map[string]*windowRing{}, byKey: keyIndex{}, warmUpUntil: warmUp}
 }
 
 // ApplyView adds and removes mergers and queries to match the view.
 func (g *Gateway) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	g.view = v
 	if u.Cluster != nil { // It may have new graces.
+		clear(g.checkAt)
 		for _, r := range g.rings {
 			r.wait = v.City.Schedule.Wait(r.Patience)
 		}
@@ -108,6 +110,7 @@ func (g *Gateway) ApplyView(now node.Now, v *view.View, u *view.Update) {
 			g.dropRing(g.byID[id])
 		}
 	}
+	var added []*windowRing
 	for _, id := range slices.Sorted(maps.Keys(u.Queries.Put)) {
 		q := u.Queries.Put[id]
 		old := g.byID[id]
@@ -115,16 +118,19 @@ func (g *Gateway) ApplyView(now node.Now, v *view.View, u *view.Update) {
 			g.dropRing(old)
 		}
 		if g.byID[id] == nil {
-			g.addRing(now, q, old)
+			if r := g.addRing(now, q); !r.continues(old) {
+				added = append(added, r)
+			}
 		}
 	}
+	g.offer(added)
 }
 
 // QueriesRevision changes whenever the queries do.
 func (g *Gateway) QueriesRevision() int64 { return g.queriesRevision }
 
-// addRing adds a query, which may take the id of an old one.
-func (g *Gateway) addRing(now node.Now, q view.Query, old *windowRing) {
+// addRing adds a query.
+func (g *Gateway) addRing(now node.Now, q view.Query) *windowRing {
 	capacity := capacityFor(&q, g.view.City.Schedule)
 	// This gateway has less memory than those that were up when the query was accepted. Keeping fewer answers is better than dying.
 	if g.Memory > 0 && g.ringBytes+capacity*entrySize(&q) > g.Memory {
@@ -133,34 +139,23 @@ func (g *Gateway) addRing(now node.Now, q view.Query, old *windowRing) {
 	}
 	r := newWindowRing(newQuery(q, g.view.City.Schedule), g.view.City.Schedule, capacity)
 	g.ringBytes += r.reservedBytes()
-	r.index = len(g.rings)
-	g.rings = append(g.rings, r)
+	r.index = int32(len(g.rings))
+	g.rings, g.checkAt = append(g.rings, r), append(g.checkAt, 0)
 	g.byID[q.ID] = r
-	g.byKey[q.Key] = r
+	g.byKey.set(q.Key, r)
 	g.maxKey = max(g.maxKey, q.Key)
 	g.lastMade = max(g.lastMade, reading.SecondOf(q.Created))
-	if old != nil && old.FirstKey() == q.FirstKey() {
-		for _, c := range old.cursors {
-			c.successor = c.subscriber.attach(r, c.subscriber.start(r), c.position())
-		}
-	} else {
-		for _, s := range g.subscribers {
-			s.attachIfSubscribed(r)
-		}
-	}
 	for _, o := range g.orphans.take(q.Key) {
 		g.applyBatch(now, o.from, o.answer)
 	}
+	return r
 }
 
 func (g *Gateway) dropRing(r *windowRing) {
-	last := g.rings[len(g.rings)-1]
-	g.rings[r.index] = last
-	last.index = r.index
-	g.rings[len(g.rings)-1] = nil
-	g.rings = g.rings[:len(g.rings)-1]
+	g.rings[len(g.rings)-1].index = r.index
+	g.rings, g.checkAt = swapOut(g.rings, r.index), swapOut(g.checkAt, r.index)
 	delete(g.byID, r.ID)
-	delete(g.byKey, r.Key)
+	g.byKey.set(r.Key, nil)
 	g.ringBytes -= r.reservedBytes()
 	r.deleted = true
 	g.unread += r.unreadBytes()
@@ -208,79 +203,6 @@ func (g *Gateway) Receive(now node.Now, from string, m wire.Message) {
 		}
 	}
 	s.requestReplay(now, g.env)
-}
-
-// applyBatch stores each answer of a batch in its query's ring.
-//
-// With many queries nearly every step from a key to its entry misses the CPU cache. So each step is done for a chunk of answers
-// before the next step, in loops short enough for the processor to overlap the misses.
-func (g *Gateway) applyBatch(now node.Now, from mergerID, batch []byte) {
-	var last answer.Packed
-	for len(batch) > 0 {
-		var n int
-		n, batch = g.split(batch, &last)
-		chunk := g.chunk[:n]
-		for i := range chunk {
-			if chunk[i].ring = g.byKey[chunk[i].Query]; chunk[i].ring != nil {
-				chunk[i].ring.prefetch()
-			}
-		}
-		for i := range chunk {
-			in := &chunk[i]
-			in.kept = in.ring != nil && in.ring.keeps(in.End)
-		}
-		for i := range chunk {
-			in := &chunk[i]
-			in.repeat = in.kept && in.ring.isComplete(in.End)
-		}
-		for i := range chunk {
-			g.applyAnswer(now, from, &chunk[i])
-		}
-	}
-}
-
-// An incoming is an answer, with what applyBatch has found out about it so far.
-type incoming struct {
-	answer.Packed
-	ring         *windowRing
-	kept, repeat bool
-}
-
-// split finds the next chunk of a batch's answers, which follow last.
-func (g *Gateway) split(batch []byte, last *answer.Packed) (n int, rest []byte) {
-	for ; n < len(g.chunk) && len(batch) > 0; n++ {
-		var err error
-		if batch, err = last.Next(batch); err != nil {
-			g.counts.Malformed++
-			return n, nil
-		}
-		g.chunk[n].Packed = *last
-	}
-	return n, batch
-}
-
-func (g *Gateway) applyAnswer(now node.Now, from mergerID, in *incoming) {
-	switch r, a := in.ring, &g.unpacked; {
-	case r == nil:
-		g.orphans.keep(now, from, &in.Packed)
-	case !in.kept || in.repeat || in.End < r.oldest: // an earlier answer of the chunk may have advanced the ring
-	case in.Unpack(a) != nil:
-		g.counts.Malformed++
-	case !r.fits(a):
-	case a.Status == answer.Incomplete:
-		g.clock.WindowEnded(now, a.End+r.Delay)
-		r.hold(now, from, a)
-	case a.Status == answer.Skipped:
-		if r.holdSkipped(now, from, a, len(g.view.Layouts) <= 1) {
-			g.counts.Gaps++
-		}
-	case r.settle(&in.Packed):
-		g.counts.Complete++
-		if a.Observed < answer.WellObserved {
-			g.counts.PoorlyObserved++
-		}
-		g.counts.Delays.observe(now, a.End+r.Delay, r.Created)
-	}
 }
 
 // Lost makes the gateway subscribe to a merger again at once, since the merger may have restarted.

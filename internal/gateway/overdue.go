@@ -80,25 +80,39 @@ func (g *Gateway) settleOverdue(now node.Now) {
 		return
 	}
 	check := overdueCheck{mono: now.Mono, millis: g.clock.Millis(now), gapAfter: gapAfterSilence.Milliseconds(), pair: len(g.view.Layouts) <= 1}
-	check.lostBefore = reading.SecondOf(check.millis) - reading.Second(min(limits.GatewayRetentionSeconds, g.view.City.RetentionS))
+	check.lostBefore = reading.SecondOf(check.millis) - g.retention()
 	for _, s := range g.sources {
 		check.replayUntil = max(check.replayUntil, reading.SecondOf(s.replayPendingUntil(now)))
 	}
 	if alive := g.alive(now); alive > 0 && alive == len(g.sources) {
 		check.gapAfter = gapAfterDelay.Milliseconds()
 	}
-	for _, r := range g.rings {
+	for i, at := range g.checkAt {
+		if at > check.millis {
+			continue
+		}
+		r := g.rings[i]
 		r.expireLost(&check)
 		if r.deadline(r.firstUnsettled) <= check.millis {
 			r.settleOverdue(&check, &g.counts)
 		}
+		g.scheduleCheck(r)
 	}
+}
+
+func (g *Gateway) retention() reading.Second {
+	return reading.Second(min(limits.GatewayRetentionSeconds, g.view.City.RetentionS))
+}
+
+// scheduleCheck puts off the next look at a ring, so that ticks do not touch one whose answers come in time.
+func (g *Gateway) scheduleCheck(r *windowRing) {
+	g.checkAt[r.index] = min(r.deadline(r.firstUnsettled), (r.firstUnsettled + r.delay + g.retention()).Millis())
 }
 
 // expireLost gives gaps for old windows that a merger has skipped, and whose answers can no longer be replayed. A query's patience
 // may be far longer than answers or readings are kept, and waiting it out would bring none back.
 func (r *windowRing) expireLost(check *overdueCheck) {
-	before := min(r.answered, check.lostBefore-r.Delay)
+	before := min(r.answered, check.lostBefore-r.delay)
 	if r.firstUnsettled >= before {
 		return
 	}
@@ -116,7 +130,7 @@ func (r *windowRing) settleOverdue(check *overdueCheck, counts *Counts) {
 	end := r.firstUnsettled
 	if !r.Once { // a one-off window is in the past, yet its answer is made now
 		end = max(end, r.afterDue(check.replayUntil))
-	} else if check.replayUntil.Millis() > r.Created {
+	} else if check.replayUntil.Millis() > r.created {
 		return
 	}
 	for ; end <= r.last && r.deadline(end) <= check.millis; end += r.step() {

@@ -121,6 +121,7 @@ func BenchmarkSecond(b *testing.B) {
 				h.g.applyBatch(h.clock(), 2, batch)
 				for read := s.Read(events); read > 0; read = s.Read(events) {
 					text = text[:0]
+					Prefetch(events[:read])
 					for i := range read {
 						text = events[i].AppendJSON(text)
 					}

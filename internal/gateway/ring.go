@@ -18,25 +18,32 @@ import (
 
 // A windowRing is a ring buffer of a query's recent windows, each identified by its end.
 // A window is settled once subscribers can read it: it has a complete answer, or the gateway has stopped waiting for one.
+//
+// Each answer is a cache miss for every line of this that it touches. So all that it needs comes first, with copies of some of the query's fields.
 type windowRing struct {
-	Query       // not a pointer, which would be one more cache miss for each answer
-	index   int // in Gateway.rings
-	deleted bool
-	wait    int64 // milliseconds from a window's end plus the query's delay, to the end of its patience
-
-	entries  pages
-	capacity int
-	lists    []missingList
-
+	lastComplete   reading.Second // the window whose first complete answer came last
 	oldest         reading.Second // the ring holds the windows from this one on
 	firstUnsettled reading.Second // the first of them that is not settled
 	newest         reading.Second // the last that is settled
 	answered       reading.Second // the last that any merger has answered
-	lastComplete   reading.Second // the window whose first complete answer came last
 	last           reading.Second // the query's final window, if it is a one-off query
 
-	cursors []*cursor // the offsets of the query's subscribers
-	usages  []usage   // by territory
+	key                      uint64
+	created                  int64
+	firstEnd, refresh, delay reading.Second
+	quantiles, thresholds    int32
+
+	entries  pages
+	capacity int
+	cursors  []*cursor  // the offsets of the query's subscribers
+	inline   [1]*cursor // holds those while there is only one
+	index    int32      // in Gateway.rings
+	deleted  bool
+	wait     int64 // milliseconds from a window's end plus the query's delay, to the end of its patience
+
+	Query
+	lists  []missingList
+	usages []usage // by territory
 }
 
 // A missingList is shared by all of a ring's incomplete windows that miss the same stations. It is never changed, only replaced.
@@ -62,7 +69,9 @@ func MemoryFor(q *view.Query, times schedule.Schedule) int {
 func newWindowRing(q Query, times schedule.Schedule, capacity int) *windowRing {
 	// No answer can come before the seal, however little patience the query has.
 	r := &windowRing{Query: q, wait: times.Wait(q.Patience), oldest: q.FirstEnd, firstUnsettled: q.FirstEnd}
-	r.capacity = capacity
+	r.key, r.created, r.firstEnd, r.refresh, r.delay = q.Key, q.Created, q.FirstEnd, reading.Second(q.Refresh), q.Delay
+	r.quantiles, r.thresholds = int32(len(q.Quantiles)), int32(len(q.Thresholds))
+	r.capacity, r.cursors = capacity, r.inline[:0]
 	r.last = math.MaxInt64 / 2000 // never, yet small enough to convert to milliseconds
 	if q.Once {
 		r.last = q.FirstEnd
@@ -83,11 +92,11 @@ func (r *windowRing) unreadBytes() int {
 }
 
 // step is the time from one window's end to the next.
-func (r *windowRing) step() reading.Second { return reading.Second(r.Refresh) }
+func (r *windowRing) step() reading.Second { return r.refresh }
 
 // after returns the query's first window that ends after s.
 func (r *windowRing) after(s reading.Second) reading.Second {
-	return endAfter(s, r.FirstEnd, r.Refresh)
+	return endAfter(s, r.firstEnd, int(r.refresh))
 }
 
 func endAfter(s, firstEnd reading.Second, refresh int) reading.Second {
@@ -99,11 +108,11 @@ func endAfter(s, firstEnd reading.Second, refresh int) reading.Second {
 }
 
 // afterDue returns the query's first window whose end, plus its delay, is after s.
-func (r *windowRing) afterDue(s reading.Second) reading.Second { return r.after(s - r.Delay) }
+func (r *windowRing) afterDue(s reading.Second) reading.Second { return r.after(s - r.delay) }
 
 // deadline is when a window's patience ends.
 func (r *windowRing) deadline(end reading.Second) int64 {
-	return max((end+r.Delay).Millis(), r.Created) + r.wait
+	return max((end+r.delay).Millis(), r.created) + r.wait
 }
 
 // firstUnallocated is the first window that the ring has no entry for yet.
@@ -113,7 +122,7 @@ func (r *windowRing) firstUnallocated() reading.Second {
 
 // number counts the query's windows from its key, so that queries which were made together begin their pages in different seconds.
 func (r *windowRing) number(end reading.Second) uint64 {
-	return uint64(uint8(r.Key)) + uint64((end-r.FirstEnd)/r.step())
+	return uint64(uint8(r.key)) + uint64((end-r.firstEnd)/r.step())
 }
 
 func (r *windowRing) entry(end reading.Second) entry { return r.entries.at(r.number(end)) }
@@ -126,28 +135,35 @@ func (r *windowRing) settled(end reading.Second) bool {
 	return end < r.firstUnsettled || end <= r.newest && r.entry(end).state().settled()
 }
 
-// isComplete reports whether a window that is kept has a complete answer. For the other merger's copy of the last one, it need not read the entry.
+// isComplete reports whether a window that is kept has a complete answer.
 func (r *windowRing) isComplete(end reading.Second) bool {
-	if end == r.lastComplete {
-		return true
-	}
-	prefetch.Line(unsafe.SliceData(r.cursors))
-	return r.entry(end).state() == complete && end < r.firstUnallocated()
+	return end <= r.newest && r.entry(end).state() == complete
 }
 
-func (r *windowRing) prefetch() {
-	prefetch.At(&r.Quantiles)
-	prefetch.At(&r.entries)
+const prefetchStages = 3
+
+// prefetch starts to load what it takes to write or read a window. Each stage follows the pointers that the one before has loaded.
+func (r *windowRing) prefetch(stage int, end reading.Second) {
+	switch stage {
+	case 0:
+		prefetch.At(r)
+	case 1:
+		if prefetch.Line(r.entries.page(r.number(end))); len(r.cursors) > 0 {
+			prefetch.Line(r.cursors[0])
+		}
+	case 2:
+		prefetch.Line(&r.entry(end)[0])
+	}
 }
 
 // keeps reports whether a window is one of the query's, and not too old.
 func (r *windowRing) keeps(end reading.Second) bool {
-	return r.oldest <= end && end <= r.last && (end-r.FirstEnd)%r.step() == 0
+	return r.oldest <= end && end <= r.last && (end-r.firstEnd)%r.step() == 0
 }
 
 // fits reports whether an answer has the query's shape.
 func (r *windowRing) fits(a *answer.Answer) bool {
-	return a.Status != answer.OK || len(a.Values) == len(r.Quantiles) && len(a.Above) == len(r.Thresholds)
+	return a.Status != answer.OK || len(a.Values) == int(r.quantiles) && len(a.Above) == int(r.thresholds)
 }
 
 // makeRoom drops the oldest windows until the ring has an entry for end.
@@ -260,12 +276,12 @@ func (r *windowRing) wakeCursors() {
 
 // read sets e to a settled window in the ring, reusing e's values.
 func (r *windowRing) read(end reading.Second, e *Event) {
-	*e = Event{Query: &r.Query, Answer: answer.Answer{Query: r.Key, End: end, Values: e.Answer.Values[:0], Above: e.Answer.Above[:0]}}
+	*e = Event{Query: &r.Query, Answer: answer.Answer{Query: r.key, End: end, Values: e.Answer.Values[:0], Above: e.Answer.Above[:0]}}
 	a := &e.Answer
 	w := r.entry(end)
 	switch w.state() {
 	case complete:
-		p := answer.Packed{Query: r.Key, End: end, Figures: w.figures()}
+		p := answer.Packed{Query: r.key, End: end, Figures: w.figures()}
 		_ = p.Unpack(a) // as it did when it came
 	case incomplete:
 		a.Status = answer.Incomplete

@@ -7,12 +7,15 @@ import (
 
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/quantile/prefetch"
 )
 
 const (
 	// MaxSubscribers and MaxCursors bound a gateway's subscribers, and their queries all added up.
 	MaxSubscribers = 20_000
 	MaxCursors     = 4_000_000
+	// However many queries there are, so many subscribers can follow all.
+	minFollowers = 10
 
 	// A subscriber that gives no starting time gets a query from its first window, if that was due less than newQueryAge ago. A
 	// client that makes a query and then subscribes therefore misses nothing.
@@ -48,7 +51,8 @@ type Subscriber struct {
 	named   map[string]bool
 
 	cursors []*cursor
-	ready   []*cursor // from head on, those with something to read, in turn
+	dues    []reading.Second // of each, apart so that they can be scanned quickly; see cursor.due
+	ready   []*cursor        // from head on, those with something to read, in turn
 	head    int
 
 	origin     Position // where the stream began, on whichever gateway
@@ -58,21 +62,29 @@ type Subscriber struct {
 
 // A cursor is a subscriber's next window of one query.
 type cursor struct {
-	subscriber *Subscriber
-	ring       *windowRing
-	next       reading.Second
-	queued     bool
-	held       bool // the subscriber has read another generation, which may have replaced this one
-	wentBack   bool // a greater key was known before, so only Position.Made can tell that the query is unread
+	subscriber           *Subscriber
+	ring                 *windowRing
+	next                 reading.Second
+	inSubscriber, inRing int32 // indexes in their cursors
+
+	queued   bool
+	held     bool // the subscriber has read another generation, which may have replaced this one
+	wentBack bool // a greater key was known before, so only Position.Made can tell that the query is unread
 
 	earlier   Position // how far the query's earlier generations have been read
 	successor *cursor  // on the next generation, once the query has been changed
-
-	inSubscriber, inRing int32 // indexes in their cursors
 }
 
 func (c *cursor) readable() bool { return !c.held && (c.ring.settled(c.next) || c.missedEarlier()) }
 func (c *cursor) ready() bool    { return c.readable() || c.ring.deleted }
+
+// due returns the end of the cursor's next window plus its delay. It is 0 if earlier generations may hold the subscriber's position further back.
+func (c *cursor) due() reading.Second {
+	if r := c.ring; c.next == r.firstEnd && (c.wentBack || r.Changed != nil) {
+		return 0
+	}
+	return c.next + c.ring.delay
+}
 
 // Subscribe starts a subscriber, which must be closed.
 func (g *Gateway) Subscribe(now node.Now, sub Subscription) (*Subscriber, error) {
@@ -80,18 +92,22 @@ func (g *Gateway) Subscribe(now node.Now, sub Subscription) (*Subscriber, error)
 	rings := g.rings
 	if len(sub.Queries) > 0 {
 		s.named = make(map[string]bool, len(sub.Queries))
-		rings = nil
+		rings, s.sub.Queries = nil, nil
 		for _, id := range sub.Queries {
-			if r := g.byID[id]; r != nil && !s.named[id] {
+			if s.named[id] {
+				continue
+			}
+			s.named[id], s.sub.Queries = true, append(s.sub.Queries, id)
+			if r := g.byID[id]; r != nil {
 				rings = append(rings, r)
 			}
-			s.named[id] = true
 		}
 	}
-	if len(g.subscribers) >= MaxSubscribers || g.cursors+len(rings) > MaxCursors {
+	if len(g.subscribers) >= MaxSubscribers || g.cursors+len(rings) > max(MaxCursors, minFollowers*len(g.rings)) {
 		return nil, ErrFull
 	}
 	g.subscribers = append(g.subscribers, s)
+	s.cursors, s.dues = make([]*cursor, 0, len(rings)), make([]reading.Second, 0, len(rings))
 	for _, r := range rings {
 		if !s.subscribes(r) {
 			continue
@@ -100,7 +116,7 @@ func (g *Gateway) Subscribe(now node.Now, sub Subscription) (*Subscriber, error)
 		if _, hasPosition := sub.AfterOf[r.ID]; sub.Live && !hasPosition {
 			millis := g.clock.Millis(now)
 			next = max(next, r.current(millis))
-			earlier = Position{After: min(next-1, reading.SecondOf(millis)), Key: r.Key}
+			earlier = Position{After: min(next-1, reading.SecondOf(millis)), Key: r.key}
 		}
 		s.attach(r, next, earlier)
 	}
@@ -113,8 +129,8 @@ func (g *Gateway) Subscribe(now node.Now, sub Subscription) (*Subscriber, error)
 // current returns the window at which a subscriber that names no time starts.
 func (r *windowRing) current(millis int64) reading.Second {
 	switch {
-	case millis <= (r.FirstEnd+r.Delay).Millis()+newQueryAge.Milliseconds() || r.Once:
-		return r.FirstEnd
+	case millis <= (r.firstEnd+r.delay).Millis()+newQueryAge.Milliseconds() || r.Once:
+		return r.firstEnd
 	case r.newest >= r.oldest:
 		return r.newest + r.step()
 	default: // nothing is settled here yet, so start with the windows that may still be waiting
@@ -123,11 +139,11 @@ func (r *windowRing) current(millis int64) reading.Second {
 }
 
 func (s *Subscriber) subscribes(r *windowRing) bool {
-	return s.named[r.ID] || s.named == nil && !r.Once
+	return s.named == nil && !r.Once || s.named[r.ID]
 }
 
 func (s *Subscriber) start(r *windowRing) reading.Second {
-	return r.after(s.wantsAfter(r, r.Key, r.Created))
+	return r.after(s.wantsAfter(r, r.key, r.created))
 }
 
 // wantsAfter returns the end after which the subscription wants the windows of one generation of a query.
@@ -138,25 +154,48 @@ func (s *Subscriber) wantsAfter(r *windowRing, key uint64, created int64) readin
 		own.Made = s.sub.Offset.Made
 		own = own.ofQueryMade(created)
 	}
-	return max(s.sub.After, shared.ofQueryMade(created).of(key)-r.Delay, own.of(key))
+	return max(s.sub.After, shared.ofQueryMade(created).of(key)-r.delay, own.of(key))
 }
 
-// attachIfSubscribed adds a cursor for a query that has just appeared, if the subscription includes it.
+// offer adds cursors for queries that have just appeared, to the subscribers that include them. Each goes through the shorter list, its own or theirs.
+func (g *Gateway) offer(added []*windowRing) {
+	if len(added) == 0 || len(g.subscribers) == 0 {
+		return
+	}
+	byID := make(map[string]*windowRing, len(added))
+	for _, r := range added {
+		byID[r.ID] = r
+	}
+	for _, s := range g.subscribers {
+		if s.named != nil && len(s.named) < len(added) {
+			for _, id := range s.sub.Queries {
+				s.attachIfSubscribed(byID[id])
+			}
+			continue
+		}
+		for _, r := range added {
+			s.attachIfSubscribed(r)
+		}
+	}
+}
+
 func (s *Subscriber) attachIfSubscribed(r *windowRing) {
-	if s.subscribes(r) {
+	if r != nil && s.subscribes(r) {
 		s.attach(r, s.start(r), Position{})
 	}
 }
 
 func (s *Subscriber) attach(r *windowRing, next reading.Second, earlier Position) *cursor {
 	c := &cursor{subscriber: s, ring: r, next: next, earlier: earlier, inSubscriber: int32(len(s.cursors)), inRing: int32(len(r.cursors))}
-	c.wentBack = r.Key < s.sub.AfterOf[r.ID].Key
+	c.wentBack = r.key < s.sub.AfterOf[r.ID].Key
 	c.held = s.sub.Ahead && c.wentBack
-	if r.Key < s.offset.Key { // Its first event must have an id that is later than a query of an earlier cluster.
+	if r.key < s.offset.Key { // Its first event must have an id that is later than a query of an earlier cluster.
 		s.nextOffset = 0
 	}
-	s.cursors = append(s.cursors, c)
-	r.cursors = append(r.cursors, c)
+	s.cursors, s.dues = append(s.cursors, c), append(s.dues, c.due())
+	if r.cursors = append(r.cursors, c); len(r.cursors) > len(r.inline) {
+		clear(r.inline[:])
+	}
 	s.gateway.cursors++
 	if c.ready() {
 		s.queue(c)
@@ -167,7 +206,7 @@ func (s *Subscriber) attach(r *windowRing, next reading.Second, earlier Position
 // MayBeBehind reports whether a subscriber has read a generation of some query that may be later than the gateway's.
 func (g *Gateway) MayBeBehind(sub *Subscription) bool {
 	for id, read := range sub.AfterOf {
-		if r := g.byID[id]; read.Key != 0 && (r == nil || r.Key < read.Key) {
+		if r := g.byID[id]; read.Key != 0 && (r == nil || r.key < read.Key) {
 			return true
 		}
 	}
@@ -195,7 +234,7 @@ func (s *Subscriber) detach(c *cursor) {
 	}
 	s.gateway.unread -= c.ring.unreadBytes()
 	s.cursors[len(s.cursors)-1].inSubscriber = c.inSubscriber
-	s.cursors = swapOut(s.cursors, c.inSubscriber)
+	s.cursors, s.dues = swapOut(s.cursors, c.inSubscriber), swapOut(s.dues, c.inSubscriber)
 	c.ring.cursors[len(c.ring.cursors)-1].inRing = c.inRing
 	c.ring.cursors = swapOut(c.ring.cursors, c.inRing)
 	s.gateway.cursors--
@@ -214,11 +253,10 @@ func (s *Subscriber) skipDeleted() {
 	s.head = 0
 }
 
-func swapOut(cursors []*cursor, i int32) []*cursor {
-	last := len(cursors) - 1
-	cursors[i] = cursors[last]
-	cursors[last] = nil
-	return cursors[:last]
+// swapOut puts the last item in the place of another.
+func swapOut[T any](items []T, i int32) []T {
+	items[i] = items[len(items)-1]
+	return slices.Delete(items, len(items)-1, len(items))
 }
 
 func (s *Subscriber) queue(c *cursor) {
@@ -233,9 +271,11 @@ func (s *Subscriber) queue(c *cursor) {
 // Queries take turns, so one with a backlog delays the others little.
 func (s *Subscriber) Read(events []Event) (n int) {
 	for n < len(events) && s.head < len(s.ready) {
+		s.prefetch()
 		c := s.ready[s.head]
 		if c.readable() {
 			s.read(c, &events[n])
+			s.dues[c.inSubscriber] = c.due()
 			n++
 		}
 		if c.ring.deleted && c.readable() {
@@ -257,6 +297,18 @@ func (s *Subscriber) Read(events []Event) (n int) {
 		s.head = 0
 	}
 	return n
+}
+
+// prefetch starts to load the windows of the cursors that come soon, each by one more stage.
+func (s *Subscriber) prefetch() {
+	const apart = 4
+	if soon := s.ready[s.head:]; len(soon) > apart*(prefetchStages+1) {
+		prefetch.Line(soon[apart*(prefetchStages+1)])
+		for stage := range prefetchStages {
+			c := soon[apart*(prefetchStages-stage)]
+			c.ring.prefetch(stage, c.next)
+		}
+	}
 }
 
 // read moves a cursor over one answer, or over a run of windows that have none.
@@ -297,13 +349,18 @@ func (s *Subscriber) position(now node.Now) Position {
 		return Position{} // no query is known, so nothing has been read of any
 	}
 	p := Position{After: reading.SecondOf(s.gateway.clock.Millis(now)), Made: s.gateway.lastMade, Key: s.gateway.maxKey}
-	for _, c := range s.cursors {
-		p.After = min(p.After, c.next-1+c.ring.Delay)
-		if c.wentBack && c.next == c.ring.FirstEnd {
-			p.Made = min(p.Made, reading.SecondOf(c.ring.Created)-1)
+	for i, due := range s.dues {
+		if due != 0 {
+			p.After = min(p.After, due-1)
+			continue
+		}
+		c := s.cursors[i]
+		p.After = min(p.After, c.next-1+c.ring.delay)
+		if c.wentBack && c.next == c.ring.firstEnd {
+			p.Made = min(p.Made, reading.SecondOf(c.ring.created)-1)
 		}
 		if g, first := c.firstMissed(); g != nil {
-			p.After = min(p.After, first-1+c.ring.Delay)
+			p.After = min(p.After, first-1+c.ring.delay)
 		}
 	}
 	return p
@@ -314,7 +371,7 @@ func (s *Subscriber) UntilDue(now node.Now) time.Duration {
 	millis := s.gateway.clock.Millis(now)
 	first := reading.SecondOf(millis + time.Hour.Milliseconds())
 	for _, c := range s.cursors {
-		first = min(first, c.next+c.ring.Delay)
+		first = min(first, c.next+c.ring.delay)
 	}
 	return time.Duration(s.gateway.view.City.Schedule.Cutoff(first, 0)-millis) * time.Millisecond
 }

@@ -18,7 +18,7 @@ type usage struct {
 // and each does all of a query's work, so their sum would count it twice.
 func (g *Gateway) recordUsages(m *wire.QueryUsages) {
 	for _, u := range m.Queries {
-		r := g.byKey[u.Key]
+		r := *g.byKey.place(u.Key)
 		if r == nil {
 			continue
 		}

@@ -117,6 +117,7 @@ func (f *feed) read() (events []gateway.Event, err error) {
 		f.ended = f.subscriber.Ended()
 		return nil
 	})
+	gateway.Prefetch(events)
 	return events, err
 }
 
