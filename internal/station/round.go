@@ -20,20 +20,22 @@ func (s *Station) knowsTime(now node.Now) bool {
 func (s *Station) advanceRound(now node.Now) {
 	if now.Mono >= s.schedule.ForwardAt {
 		s.adjustAdmission(now)
+	}
+	if now.Mono >= min(s.schedule.ForwardAt, s.schedule.SweepAt, s.schedule.CloseAt) {
 		s.collect(now)
+	}
+	if now.Mono >= s.schedule.ForwardAt {
 		s.schedule.Forwarded()
 		s.router.Dispatch(now, router.FlushRemote)
 	}
 	if now.Mono >= s.schedule.SweepAt {
-		s.collect(now)
 		s.schedule.Swept()
 		s.router.Sweep(now, s.schedule.Sealing())
 	}
 	if now.Mono >= s.schedule.CloseAt {
-		s.collect(now)
 		s.schedule.Closed()
 		s.suppliers.acksAt = s.schedule.CommitAt + ackWait
-		s.router.FlushThrough(now, s.schedule.Sealing())
+		s.router.FlushThrough(now, s.schedule.Sealing(), false)
 	}
 	if now.Mono >= s.schedule.SealAt {
 		for w := range s.writers {

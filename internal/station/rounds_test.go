@@ -238,3 +238,25 @@ func (c *cluster) countMessages() map[string]int {
 	}
 	return counts
 }
+
+func TestAShortFirstGraceBeforeALaterOneCostsNoMoreRounds(t *testing.T) {
+	t.Parallel()
+	c := newRing(t, 1, func(f *city.File) { f.GraceMS, f.LaterGracesMS = 150, []int{1150} })
+	c.Every(23*ms, func() {
+		for cell := range grid.Cell(c.city.Grid.Cells()) {
+			c.nodes[0].offer(c.newVehicle(cell, c.Millis()-c.Random.Int64N(300)))
+		}
+	})
+	c.Run(2 * sec)
+	sent := c.countMessages()
+	c.Run(3 * sec)
+	for _, kind := range []string{"*wire.Forward", "*wire.Acks"} {
+		if n := sent[kind]; n != 6*(citySize-1) {
+			t.Errorf("%d of %s in three seconds to %d peers", n, kind, citySize-1)
+		}
+	}
+	if len(c.told) != 2 || c.told[reading.Saved] < 10*c.told[reading.SavedLater(0)] || c.told[reading.SavedLater(0)] == 0 {
+		t.Errorf("the statuses were %v", c.told)
+	}
+	c.mustHaveBeenPrompt(175 * ms)
+}

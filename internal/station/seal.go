@@ -60,7 +60,7 @@ func (w *writer) seal(now node.Now) time.Duration {
 		if until, hold := w.home.Hold(now, w.closed+1); hold {
 			return until
 		}
-		s.router.FlushThrough(now, due)
+		s.router.FlushThrough(now, due, s.hasLaterGraces())
 		w.closed = due
 		if w.hasQueued(due) {
 			w.commit(now)

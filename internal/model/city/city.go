@@ -170,15 +170,19 @@ func (f *File) applyDefaults(box grid.Box) error {
 		return fmt.Errorf("autonomy_s: %d is not between %d and %d", f.AutonomyS, least, most)
 	}
 	// By default the grace holds two commits, which gives a reading that went to the wrong owner time to reach the right
-	// one.
+	// one. A later grace gives it that time anyway.
 	const defaultGraceMS = 500
+	commitMS := min(500, cmp.Or(f.GraceMS, defaultGraceMS))
+	if len(f.LaterGracesMS) > 0 {
+		commitMS = 500
+	}
 	for _, s := range []struct {
 		name                  string
 		value                 *int
 		fallback, least, most int
 	}{
 		{"grace_ms", &f.GraceMS, defaultGraceMS, 50, schedule.MaxFirstMS},
-		{"commit_ms", &f.CommitMS, min(500, cmp.Or(f.GraceMS, defaultGraceMS)), 10, 1000},
+		{"commit_ms", &f.CommitMS, commitMS, 10, 1000},
 		{"retention_s", &f.RetentionS, 3600, 1, 7 * 86400},
 		{"resend_horizon_s", &f.ResendHorizonS, 60 + f.GraceMS/1000, 2 + f.GraceMS/1000, 3600},
 		{"history_bin_s", &f.HistoryBinS, DefaultHistoryBinS, 5, 900},

@@ -12,6 +12,9 @@
 //
 // Stations that share a machine would queue for its cores and its disk if they all committed at once. So each
 // round crosses the city from one end to the other, and neighbours, which forward to each other, are nearly in step.
+//
+// A short first grace ends while readings are still pouring in, so a round within it would only be repeated at the close.
+// If a later grace can save what goes astray, the close and the seal are therefore themselves a round.
 package rounds
 
 import (
@@ -143,10 +146,23 @@ func (s *Schedule) NextIntake(now node.Now, margin time.Duration) time.Duration 
 	return at
 }
 
-func (s *Schedule) forwardMargin() time.Duration { return min(ForwardMargin, s.Interval()/4) }
+// sealIsRound reports whether the last round of a second is at its seal.
+func (s *Schedule) sealIsRound() bool {
+	return s.grace < fullGrace && len(s.view.City.Schedule.Later()) > 0
+}
+
+func (s *Schedule) forwardMargin() time.Duration {
+	if s.sealIsRound() {
+		return min(s.closeMargin(), s.Interval()/4)
+	}
+	return min(ForwardMargin, s.Interval()/4)
+}
 
 // lead returns how many milliseconds before each seal a group commits.
 func (s *Schedule) lead(group city.StationID) int64 {
+	if s.sealIsRound() {
+		return 0
+	}
 	c := s.view.City
 	along := c.Along(group)
 	crossing := min(maxCrossing, maxStep*math.Sqrt(float64(len(c.Stations))))
@@ -191,21 +207,18 @@ func (s *Schedule) Closed() {
 	s.closed = s.sealing
 }
 
-// IsClosing reports whether a second is between its close and its seal.
-func (s *Schedule) IsClosing(second reading.Second) bool {
-	return second == s.sealing && second == s.closed
-}
-
-// NoteBatch is called when a router begins a batch. It makes the close due again, if that
-// is done and a further reading of its second can still be saved.
-func (s *Schedule) NoteBatch(now node.Now, second reading.Second) {
-	if s.IsClosing(second) {
+// CloseAgain makes the close due again, if it is done and a second is not yet sealed. That is for a reading whose last grace ends then.
+func (s *Schedule) CloseAgain(now node.Now, due reading.Second) {
+	if due == s.sealing && due == s.closed {
 		s.CloseAt = now.Mono
 	}
 }
 
 // HadLastRound reports whether a second is the next to be closed, with no round before that.
 func (s *Schedule) HadLastRound(second reading.Second) bool {
+	if s.sealIsRound() {
+		return second == s.closed
+	}
 	return second == s.sealing && second != s.closed && s.CommitAt >= s.CloseAt
 }
 

@@ -55,6 +55,6 @@ type Offered struct {
 func (r *Router) noteAge(now node.Now, b *batch, second reading.Second) {
 	if _, ends := r.View.City.Schedule.Find(b.second + 1 - second); ends {
 		b.neededBy = b.second + 1
-		r.Schedule.NoteBatch(now, b.neededBy)
+		r.Schedule.CloseAgain(now, second+r.View.City.Schedule.Last().Delay)
 	}
 }

@@ -134,7 +134,7 @@ func (r *Router) batchFor(now node.Now, key batchKey) *batch {
 		r.filling[key] = b
 		q.batches = append(q.batches, b)
 		q.usedAt = now.Mono
-		r.Schedule.NoteBatch(now, key.second)
+		r.Schedule.CloseAgain(now, key.second+r.View.City.Schedule.Last().Delay)
 	}
 	r.cache[key.hash()] = b
 	return b

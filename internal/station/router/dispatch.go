@@ -163,17 +163,26 @@ func (r *Router) Sweep(now node.Now, second reading.Second) {
 	}
 }
 
-// FlushThrough sends the batches of a second and of all before it, and how much of it was shed, wherever their groups are led.
-func (r *Router) FlushThrough(now node.Now, second reading.Second) {
+// FlushThrough sends the batches of a second and of all before it, and how much of it was shed.
+// With localOnly it leaves out the groups that other stations lead.
+func (r *Router) FlushThrough(now node.Now, second reading.Second, localOnly bool) {
+	due := false
 	for _, q := range r.queues {
+		if localOnly && q.leader != r.Self {
+			continue
+		}
 		for _, b := range q.batches {
-			if b.neededBy <= second {
+			if b.stage <= ready && b.neededBy <= second {
 				r.close(b)
+				due = true
 			}
 		}
 		q.shedDue = q.shedDue || slices.ContainsFunc(q.shed, func(c shedTotal) bool { return c.Second == second && !c.told })
+		due = due || q.shedDue
 	}
-	r.Dispatch(now, flushNone)
+	if due {
+		r.Dispatch(now, flushNone)
+	}
 }
 
 // Dispatch sends all that is due, in one message to each peer, and gives up on the batches that have timed out.
