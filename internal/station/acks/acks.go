@@ -2,8 +2,6 @@
 package acks
 
 import (
-	"slices"
-
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -61,16 +59,9 @@ func (r *Replies) Announce(router string, leader wire.Leader) {
 }
 
 // Take returns the messages but for those that may wait, and forgets them.
-func (r *Replies) Take(mayWait func(router string, m *wire.Acks) bool) (due outbox.Outbox[wire.Acks]) {
-	r.out = slices.DeleteFunc(r.out, func(item outbox.Item[wire.Acks]) bool {
-		waits := mayWait(item.To, item.Message)
-		if !waits {
-			due = append(due, item)
-		}
-		return !waits
-	})
-	return due
+func (r *Replies) Take(mayWait func(router string, m *wire.Acks) bool) []outbox.Item[wire.Acks] {
+	return r.out.Take(mayWait)
 }
 
 // Waiting reports whether any are left.
-func (r *Replies) Waiting() bool { return len(r.out) > 0 }
+func (r *Replies) Waiting() bool { return len(r.out.Items) > 0 }

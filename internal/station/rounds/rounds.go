@@ -114,21 +114,9 @@ func (s *Schedule) ExtraCommitAt(now node.Now, second reading.Second, missedLast
 	return Never
 }
 
-// NextCommit returns when a group's leader will commit a batch of the given second that is sent now, at the latest.
-func (s *Schedule) NextCommit(now node.Now, group city.StationID, second reading.Second) time.Duration {
-	round := s.nextRound(now, s.lead(group), s.interval)
-	if second == s.sealing {
-		return min(round, s.SealAt)
-	}
-	return round
-}
-
-// NextAck is NextCommit, unless the writer acknowledges the router's batches only in rounds.
-func (s *Schedule) NextAck(now node.Now, group city.StationID, second reading.Second, inRounds bool) time.Duration {
-	if inRounds {
-		return s.nextRound(now, s.lead(group), s.interval)
-	}
-	return s.NextCommit(now, group, second)
+// NextRound returns when a group's leader next commits in a round.
+func (s *Schedule) NextRound(now node.Now, group city.StationID) time.Duration {
+	return s.nextRound(now, s.lead(group), s.interval)
 }
 
 // NextIntake returns when batches that arrive from now on must be read: some time before a commit, or half way from the close to the seal.

@@ -28,7 +28,7 @@ func (r *Router) ReceiveAcks(now node.Now, from string, acks *wire.Acks) {
 	}
 	for _, id := range acks.Returned {
 		if b := r.batches[id]; b != nil && b.queue.leader == from {
-			r.SetLeader(now, b.group, "")
+			r.SetLeader(now, b.queue.group, "")
 		}
 	}
 	for i := 0; len(acks.NotLed) > 0 && i < len(r.queues); i++ {
@@ -61,41 +61,45 @@ func (r *Router) ReceiveAcks(now node.Now, from string, acks *wire.Acks) {
 // mayAnswer reports whether a station's ack of a batch counts. A member of an earlier log may give it, and those of a distant group are not known.
 // There the proof is that the station knows the id.
 func (r *Router) mayAnswer(from string, b *batch) bool {
-	return b.queue.leader == from || b.queue.named == from || r.isDistant(b.group) || r.hasVote(from, b.group) || r.View.HasPartIn(from, b.group)
+	return b.queue.leader == from || b.queue.named == from || r.isDistant(b.queue.group) || r.hasVote(from, b.queue.group) || r.View.HasPartIn(from, b.queue.group)
 }
 
 // receiveStatuses takes the ack of a batch in which not every reading was saved, and corrects the routes by it.
 func (r *Router) receiveStatuses(now node.Now, b *batch, ack *wire.Ack) {
 	ownStatuses := r.laterStatuses(ack.Delays)
+	defined := len(ack.Statuses) > 0 && len(ack.Statuses) == len(b.origins)
 	for i, status := range ack.Statuses {
-		if status == ownership.NotTaken && b.lent {
-			ack.Statuses[i] = reading.Late
-		} else if status == ownership.NotTaken {
-			ack.Statuses[i] = ownership.NotOwner
-		} else if status == reading.Expired && !b.lent && !r.isAtHome(b, i) { // The second may have had longer graces at its owner.
-			ack.Statuses[i] = ownership.NotOwner
-		} else if grace, later := status.LaterGrace(); later {
+		switch grace, later := status.LaterGrace(); {
+		case later:
 			ack.Statuses[i] = ownStatuses[min(grace, schedule.MaxLater)]
+		case status == ownership.NotTaken && b.lent:
+			ack.Statuses[i] = reading.Late
+		case status == ownership.NotTaken:
+			ack.Statuses[i] = ownership.NotOwner
+		case status == reading.Expired && !b.lent && !r.isAtHome(b, i): // The second may have had longer graces at its owner.
+			ack.Statuses[i] = ownership.NotOwner
+		case status > reading.Expired && status != ownership.NotOwner && (status != ownership.BySecond || !b.delayed):
+			defined = false
 		}
 	}
-	undefined := func(s reading.Status) bool {
-		return s.Plain() > reading.Expired && s != ownership.NotOwner && (s != ownership.BySecond || !b.delayed)
-	}
-	if len(ack.Statuses) == 0 || len(ack.Statuses) != len(b.positions) || slices.ContainsFunc(ack.Statuses, undefined) {
+	if !defined {
 		r.finish(now, b, reading.Unknown, nil)
 		return
 	}
 	if ack.Delays != nil { // Loans of the past say nothing of the present.
-		r.pastRoutes.learn(r.View.City, b.group, ack.Transfers, r.oldBefore(now))
+		for _, t := range ack.Transfers {
+			r.routes.homeLanes.noteLent(t.Cell)
+		}
+		r.pastRoutes.learn(r.View.City, b.queue.group, ack.Transfers, r.oldBefore(now))
 		r.finish(now, b, reading.Unknown, ack)
 		return
 	}
 	c := r.View.City
 	for _, cell := range b.contents.CellsWith(&c.Grid, ack.Statuses, ownership.NotOwner) {
-		if c.Home(cell) == b.group {
+		if c.Home(cell) == b.queue.group {
 			r.LearnTransfers(cell, ack.Transfers)
 		} else {
-			r.routes.end(cell, b.group, b.second)
+			r.routes.end(cell, b.queue.group, b.second)
 		}
 	}
 	second, block := b.second, b.block
@@ -108,15 +112,15 @@ func (r *Router) receiveStatuses(now node.Now, b *batch, ack *wire.Ack) {
 // isAtHome reports false if a batch has an i'th reading, of another group's cell.
 func (r *Router) isAtHome(b *batch, i int) bool {
 	c := r.View.City
-	return i >= len(b.positions) || c.Home(b.contents.At(i).Cell(&c.Grid, b.block)) == b.group
+	return i >= len(b.origins) || c.Home(b.contents.At(i).Cell(&c.Grid, b.block)) == b.queue.group
 }
 
 // laterStatuses returns this station's status for each of a writer's graces. That of one which its view still lacks is unknown.
 func (r *Router) laterStatuses(delays []reading.Second) (statuses [schedule.MaxLater + 1]reading.Status) {
 	for i := range statuses {
 		statuses[i] = reading.Unknown
-		for own, grace := range r.View.City.Schedule.Later() {
-			if i < len(delays) && delays[i] == grace.Delay {
+		if i < len(delays) {
+			if own := slices.Index(r.View.City.Schedule.Delays(), delays[i]); own >= 0 {
 				statuses[i] = reading.SavedLater(own)
 			}
 		}
@@ -127,8 +131,8 @@ func (r *Router) laterStatuses(delays []reading.Second) (statuses [schedule.MaxL
 // hurry sends redirected readings on at once. If they waited for the seal, there would be no time to find their group's leader.
 func (r *Router) hurry(now node.Now, second reading.Second, block packed.Block) {
 	for _, q := range r.queues {
-		for _, lent := range []bool{false, true} {
-			if b := r.filling[batchKey{second: second, group: q.group, block: block, lent: lent}]; b != nil {
+		for _, b := range q.batches {
+			if b.stage == filling && b.second == second && b.block == block && !b.delayed {
 				r.close(b)
 				r.wake = now.Mono
 			}

@@ -1,9 +1,9 @@
 package router
 
 import (
-	"github.com/gridline/gridline/internal/model/city"
+	"slices"
+
 	"github.com/gridline/gridline/internal/model/epoch"
-	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -28,11 +28,11 @@ func (r *Router) ages(now node.Now) ages {
 func (a ages) isDelayed(second reading.Second) bool { return second < a.live && second >= a.delayed }
 
 // key returns that of the batch for a reading. Delayed readings of all seconds share one.
-func (a ages) key(second reading.Second, group city.StationID, block packed.Block) batchKey {
+func (a ages) key(second reading.Second, l *lane) batchKey {
 	if a.isDelayed(second) {
-		return batchKey{second: a.live, group: group, block: block, delayed: true}
+		return batchKey{second: a.live, lane: l, delayed: true}
 	}
-	return batchKey{second: second, group: group, block: block}
+	return batchKey{second: second, lane: l}
 }
 
 // NoteGrant learns up to when the view has all graces. One that is committed after a grant's ceilings begins well after they were set.
@@ -53,7 +53,7 @@ type Offered struct {
 
 // noteAge has a delayed batch sent before the coming seal, if that ends the grace of a reading in it. Otherwise it waits for a round.
 func (r *Router) noteAge(now node.Now, b *batch, second reading.Second) {
-	if _, ends := r.View.City.Schedule.Find(b.second + 1 - second); ends {
+	if slices.Contains(r.View.City.Schedule.Delays(), b.second+1-second) {
 		b.neededBy = b.second + 1
 		r.Schedule.CloseAgain(now, second+r.View.City.Schedule.Last().Delay)
 	}

@@ -6,52 +6,46 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/limits"
-	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/highwater"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-const (
-	// A batch of this many readings does not wait for a round.
-	fullBatch = 1 << 12
-	// maxSpares is how many batches each group keeps for reuse.
-	maxSpares = 8
-)
+// A batch of this many readings does not wait for a round.
+const fullBatch = 1 << 12
 
 // A batchKey is what the readings of one batch have in common.
 type batchKey struct {
+	*lane
 	second  reading.Second
-	group   city.StationID
-	block   packed.Block
 	lent    bool // the cells' home has said that the group has these slots in the readings' seconds
 	delayed bool // they are of earlier seconds
-}
-
-func (k batchKey) hash() uint8 {
-	return uint8((uint64(k.second) + uint64(k.group)<<8 + uint64(k.block)<<32) * 0x9e3779b97f4a7c15 >> 56)
 }
 
 // A batch is packed readings on their way to a group, and the request that each of them came in.
 // Once it has been sent it never changes, so an ack for any copy of it will do.
 type batch struct {
 	batchKey
-	id        uint64
-	queue     *sendQueue
-	contents  packed.Batch
-	positions []int32 // of each reading in its request
-	runs      []run
+	filler  packed.Filler
+	origins []origin // one for each reading
+	kind    kind
+	stage   stage
+	resent  bool // to the same leader
 
-	old      bool           // it was begun too late for its readings to be saved
+	id       uint64
+	contents packed.Batch   // once it is no longer being filled
 	neededBy reading.Second // it is sent before the seal of this
-	stage    stage
 	sentAt   time.Duration
 	ackDue   time.Duration
-	resent   bool // to the same leader
 	deadline time.Duration
+	use      highwater.Mark
 }
+
+// An origin is a request's number, and a reading's position in that.
+type origin struct{ request, position int32 }
 
 // newIDs returns a source of ids for batches. An ack needs the id, so only a station that was sent a batch may be able to tell it.
 // And an ack for a batch of an earlier run may still be on its way, and must match none of this run's.
@@ -62,11 +56,15 @@ func newIDs(run, secret uint64) *rand.ChaCha8 {
 	return rand.NewChaCha8(seed)
 }
 
-// A run is the readings of a batch that are from one request: from start to the next run's start.
-type run struct {
-	request *request
-	start   int
-}
+// A kind says what could still be done with a batch's readings when it was begun (see ages).
+type kind uint8
+
+const (
+	liveKind kind = iota
+	delayedKind
+	oldKind
+	kinds
+)
 
 type stage uint8
 
@@ -79,64 +77,73 @@ const (
 
 // add puts a reading in the batch for its key, or reports false if there is no room.
 func (r *Router) add(now node.Now, key batchKey, second reading.Second, record packed.Record, req *request, position int32) bool {
-	b := r.cache[key.hash()]
-	if b == nil || b.batchKey != key {
+	b, q := *key.slot(), key.queue
+	if b == nil || b.second != key.second || b.lent != key.lent {
 		b = r.batchFor(now, key)
 	}
-	if b == nil || b.queue.held >= MaxHeldPerGroup || r.held >= maxHeld {
+	if b == nil || q.held >= MaxHeldPerGroup || r.held >= maxHeld {
 		r.Counts.NoRoom++
 		return false
 	}
-	if len(b.runs) == 0 || b.runs[len(b.runs)-1].request != req {
-		b.runs = append(b.runs, run{req, len(b.positions)})
-	}
-	b.contents = b.contents.AppendOf(second, record)
-	b.positions = append(b.positions, position)
+	b.filler.Add(record, key.second-second)
+	b.origins = append(b.origins, origin{req.number, position})
 	req.pending++
-	b.queue.held++
-	if b.queue.added++; b.queue.added == burstShare {
-		r.crowded = append(r.crowded, b.queue)
-	}
 	r.held++
-	if b.old {
-		r.heldOld++
-	} else if b.delayed {
-		r.heldDelayed++
+	r.heldOf[b.kind]++
+	q.held++
+	if q.added++; q.added == burstShare {
+		r.crowded = append(r.crowded, q)
+	}
+	if key.delayed {
 		r.noteAge(now, b, second)
 	}
-	if len(b.positions) == fullBatch {
+	if len(b.origins) == fullBatch {
 		r.close(b)
 		r.wake = now.Mono
 	}
 	return true
 }
 
-// batchFor returns the batch that is being filled for a key, or nil if there is no room for one.
+// batchFor puts the batch that is being filled for a key in its lane's slot. It returns nil if there is no room for one.
 func (r *Router) batchFor(now node.Now, key batchKey) *batch {
-	b := r.filling[key]
-	if b == nil {
-		q := r.queueFor(key.group)
-		untilBegun := time.Duration(max(0, key.second.Millis()-r.Schedule.Clock(now))) * time.Millisecond
-		if len(r.batches) >= maxBatches || len(q.batches) >= maxBatchesPerGroup ||
-			untilBegun > 0 && q.held > MaxHeldPerGroup/2 {
-			return nil
-		}
-		b = q.spare()
-		*b = batch{
-			batchKey: key, id: r.ids.Uint64(), queue: q, old: key.second < r.oldBefore(now), deadline: now.Mono + untilBegun + limits.RoutingTimeout,
-			contents: packed.NewBatch(b.contents, key.second, key.block), positions: b.positions[:0], runs: b.runs[:0],
-		}
-		if b.neededBy = key.second; key.delayed {
-			b.contents, b.neededBy = packed.NewDelayedBatch(b.contents, key.second, key.block), key.second+2
-			q.suppliesUntil, r.lastDelayed = now.Mono+recentSpan, key.second
-		}
-		r.batches[b.id] = b
-		r.filling[key] = b
-		q.batches = append(q.batches, b)
-		q.usedAt = now.Mono
-		r.Schedule.CloseAgain(now, key.second+r.View.City.Schedule.Last().Delay)
+	b, slot := r.displaced[key], key.slot()
+	if b != nil {
+		delete(r.displaced, key)
+	} else if b = r.newBatch(now, key); b == nil {
+		return nil
 	}
-	r.cache[key.hash()] = b
+	if *slot != nil {
+		r.displaced[(*slot).batchKey] = *slot
+	}
+	*slot = b
+	return b
+}
+
+func (r *Router) newBatch(now node.Now, key batchKey) *batch {
+	q := key.queue
+	untilBegun := time.Duration(max(0, key.second.Millis()-r.Schedule.Clock(now))) * time.Millisecond
+	if len(r.batches) >= maxBatches || len(q.batches) >= maxBatchesPerGroup || untilBegun > 0 && q.held > MaxHeldPerGroup/2 {
+		return nil
+	}
+	b := key.spare()
+	*b = batch{
+		batchKey: key, id: r.ids.Uint64(), kind: liveKind, neededBy: key.second, deadline: now.Mono + untilBegun + limits.RoutingTimeout,
+		contents: packed.NewBatch(b.contents, key.second, key.block), origins: b.origins[:0], use: b.use,
+	}
+	if key.second < r.oldBefore(now) {
+		b.kind = oldKind
+	} else if key.delayed {
+		b.kind = delayedKind
+	}
+	if key.delayed {
+		b.contents, b.neededBy = packed.NewDelayedBatch(b.contents, key.second, key.block), key.second+2
+		q.suppliesUntil, r.lastDelayed = now.Mono+recentSpan, key.second
+	}
+	b.filler = b.contents.Fill()
+	r.batches[b.id] = b
+	q.batches = append(q.batches, b)
+	q.usedAt = now.Mono
+	r.Schedule.CloseAgain(now, key.second+r.View.City.Schedule.Last().Delay)
 	return b
 }
 
@@ -152,9 +159,12 @@ func (r *Router) setStage(b *batch, to stage) {
 // close stops a batch from taking more readings.
 func (r *Router) close(b *batch) {
 	if b.stage == filling {
-		b.stage = ready
-		delete(r.filling, b.batchKey)
-		r.cache[b.hash()] = nil
+		b.stage, b.contents = ready, b.filler.Batch()
+		if slot := b.slot(); *slot == b {
+			*slot = nil
+		} else {
+			delete(r.displaced, b.batchKey)
+		}
 	}
 }
 
@@ -168,41 +178,33 @@ func (r *Router) finish(now node.Now, b *batch, all reading.Status, ack *wire.Ac
 	r.close(b)
 	r.setStage(b, done)
 	delete(r.batches, b.id)
-	b.queue.held -= len(b.positions)
-	r.held -= len(b.positions)
-	if b.old {
-		r.heldOld -= len(b.positions)
-	} else if b.delayed {
-		r.heldDelayed -= len(b.positions)
-	}
+	b.queue.held -= len(b.origins)
+	r.held -= len(b.origins)
+	r.heldOf[b.kind] -= len(b.origins)
 	if statuses == nil && all == reading.Unknown {
-		for i := range b.positions {
+		for i := range b.origins {
 			r.keep(now, b.queue, keptReading{b.contents.SecondOf(i), b.block, b.contents.At(i)})
 		}
 	}
 
-	for i, run := range b.runs {
-		req := run.request
-		req.countGracesAs(r.View.City.Schedule.Later())
-		end := len(b.positions)
-		if i+1 < len(b.runs) {
-			end = b.runs[i+1].start
+	graces := r.View.City.Schedule.Later()
+	for i, from := range b.origins {
+		req, status := r.requests.all[from.request], all
+		if statuses != nil {
+			status = statuses[i]
 		}
-		for j := run.start; j < end; j++ {
-			switch position := b.positions[j]; {
-			case statuses == nil:
-				req.statuses[position] = all
-			case statuses[j] == ownership.NotOwner, statuses[j] == ownership.BySecond:
-				r.redirect(now, b, j, req, ack)
-			default:
-				if req.statuses[position] = statuses[j]; isMistimed(statuses[j]) && !req.own {
-					record := b.contents.At(j)
-					r.countRefused(now, record.Cell(&r.View.City.Grid, b.block), record.Vehicle, record.Attributes)
-				}
-			}
+		if len(req.graces) != len(graces) {
+			req.countGracesAs(graces)
 		}
-		req.pending -= end - run.start
-		r.answerIfDone(now, req)
+		if req.statuses[from.position] = status; status == ownership.NotOwner || status == ownership.BySecond {
+			r.redirect(now, b, i, req, ack)
+		} else if isMistimed(status) && !req.own {
+			record := b.contents.At(i)
+			r.countRefused(now, record.Cell(&r.View.City.Grid, b.block), record.Vehicle, record.Attributes)
+		}
+		if req.pending--; req.pending <= req.tellAt {
+			r.answerIfDone(now, req)
+		}
 	}
 }
 
@@ -210,45 +212,26 @@ func (r *Router) finish(now node.Now, b *batch, all reading.Status, ack *wire.Ac
 func (r *Router) redirect(now node.Now, b *batch, i int, req *request, ack *wire.Ack) {
 	second, record := b.contents.SecondOf(i), b.contents.At(i)
 	if now.Mono-req.offered > limits.RoutingTimeout && r.Schedule.Clock(now)-second.Millis() > limits.RoutingTimeout.Milliseconds() {
-		req.statuses[b.positions[i]] = reading.Unknown
+		req.statuses[b.origins[i].position] = reading.Unknown
 		r.keep(now, b.queue, keptReading{second, b.block, record})
 		return
 	}
 	r.Counts.Redirected++
-	key := batchKey{second: second, group: b.group, block: b.block, lent: b.lent}
+	key := batchKey{lane: b.lane, second: second, lent: b.lent}
 	if ack.Statuses[i] == ownership.NotOwner {
 		cell := record.Cell(&r.View.City.Grid, b.block)
 		home := r.View.City.Home(cell)
-		switch key = b.batchKey; {
-		case ack.Delays == nil:
-			key.group = r.routes.owner(cell, record.Vehicle, second)
-		case b.group == home:
-			key.group = r.pastRoutes.owner(r.View.City, cell, record.Vehicle, second)
-		default:
-			key.group = home
+		group := home
+		if ack.Delays == nil {
+			group = r.routes.owner(cell, record.Vehicle, second)
+		} else if b.queue.group == home {
+			group = r.pastRoutes.owner(r.View.City, cell, record.Vehicle, second)
 		}
-		key.lent = key.group != home && b.group == home
+		key = batchKey{r.laneOf(group, b.block), b.second, group != home && b.queue.group == home, b.delayed}
 	}
-	if !r.add(now, key, second, record, req, b.positions[i]) {
-		if req.statuses[b.positions[i]] = reading.Unknown; ack.Delays == nil {
-			r.countShed(key.group, second, 1)
+	if !r.add(now, key, second, record, req, b.origins[i].position) {
+		if req.statuses[b.origins[i].position] = reading.Unknown; ack.Delays == nil {
+			r.countShed(key.queue.group, second, 1)
 		}
 	}
-}
-
-// reuse keeps a batch to which nothing refers any more. A group's batches are of about one size, so each has its own spares.
-func (q *sendQueue) reuse(b *batch) {
-	clear(b.runs)
-	if len(q.spares) < maxSpares && cap(b.contents) < 8*len(b.contents)+4<<10 {
-		q.spares = append(q.spares, b)
-	}
-}
-
-func (q *sendQueue) spare() *batch {
-	if len(q.spares) == 0 {
-		return new(batch)
-	}
-	b := q.spares[len(q.spares)-1]
-	q.spares = q.spares[:len(q.spares)-1]
-	return b
 }

@@ -33,7 +33,7 @@ const (
 type sendQueue struct {
 	group         city.StationID
 	batches       []*batch // oldest first
-	spares        []*batch
+	lanes         []*lane
 	held          int           // readings
 	added         int           // readings since the last flush
 	lately        float64       // readings before that, of which each flush leaves a little less
@@ -226,7 +226,7 @@ func (r *Router) Dispatch(now node.Now, which Flush) {
 		}
 	}
 	r.lookUp(distant)
-	for _, item := range out {
+	for _, item := range out.Items {
 		if item.To == r.Self {
 			r.ForwardLocal(now, item.Message)
 		} else if !r.Env.Send(item.To, item.Message) {
@@ -244,7 +244,7 @@ func (r *Router) expire(now node.Now, q *sendQueue) {
 	}
 	q.batches = slices.DeleteFunc(q.batches, func(b *batch) bool {
 		if b.stage == done {
-			q.reuse(b)
+			b.reuse()
 		}
 		return b.stage == done
 	})
@@ -259,6 +259,7 @@ func (r *Router) sendBatches(now node.Now, q *sendQueue, out *outbox.Outbox[wire
 	}
 	// A batch is due if its second will have begun by the commit.
 	begun := reading.SecondOf(r.Schedule.Clock(now) + rounds.ForwardMargin.Milliseconds())
+	var round time.Duration // the leader's next
 	for _, b := range q.batches {
 		if b.second > begun {
 			continue
@@ -284,7 +285,13 @@ func (r *Router) sendBatches(now node.Now, q *sendQueue, out *outbox.Outbox[wire
 			room -= len(b.contents)
 			r.setStage(b, sent)
 			b.sentAt = now.Mono
-			b.ackDue = r.Schedule.NextAck(now, q.group, b.second, now.Mono < q.suppliesUntil) + ackTimeout
+			if round == 0 {
+				round = r.Schedule.NextRound(now, q.group)
+			}
+			// The seal has a commit too, but a writer acknowledges a supplier's batches only in rounds.
+			if b.ackDue = round + ackTimeout; b.second == r.Schedule.Sealing() && now.Mono >= q.suppliesUntil {
+				b.ackDue = min(round, r.Schedule.SealAt) + ackTimeout
+			}
 		}
 		if b.stage == sent && b.ackDue > now.Mono {
 			r.overdueAt = min(r.overdueAt, b.ackDue)

@@ -2,7 +2,6 @@ package router
 
 import (
 	"hash/maphash"
-	"slices"
 
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -61,13 +60,13 @@ func (r *Router) handOn(now node.Now, q *sendQueue) {
 		q.kept = nil
 		return
 	}
-	if q.handing || r.Strained() || r.heldDelayed > maxHeldDelayed/2 || now.Mono < q.sheddingUntil && q.shedding.Delayed > 0 {
+	if q.handing || r.Strained() || r.heldOf[delayedKind] > maxHeldDelayed/2 || now.Mono < q.sheddingUntil && q.shedding.Delayed > 0 {
 		return
 	}
 	n := min(len(q.kept), max(1, q.handed*handedGrowth), maxHanded)
 	handed := q.kept[:n]
 	q.kept, q.handing = q.kept[n:], true
-	req := &request{statuses: slices.Repeat([]reading.Status{reading.Unknown}, n), offered: now.Mono, own: true}
+	req := r.requests.add(&request{statuses: make([]reading.Status, n), offered: now.Mono, own: true})
 	req.done = func(statuses []reading.Status) {
 		q.handing, q.handed = false, 0
 		for i, k := range handed {
@@ -81,7 +80,9 @@ func (r *Router) handOn(now node.Now, q *sendQueue) {
 	}
 	ages := r.ages(now)
 	for i, k := range handed {
-		r.add(now, ages.key(k.second, q.group, k.block), k.second, k.record, req, int32(i))
+		if !r.add(now, ages.key(k.second, r.laneOf(q.group, k.block)), k.second, k.record, req, int32(i)) {
+			req.statuses[i] = reading.Unknown
+		}
 	}
 	r.answerIfDone(now, req)
 }

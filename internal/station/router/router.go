@@ -9,15 +9,11 @@ package router
 import (
 	"math"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/gridline/gridline/internal/limits"
-	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
-	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
-	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -69,6 +65,7 @@ type Router struct {
 	// UrgentAllowance is how many more urgent readings are taken while old ones are shed, but no live ones. The caller refills it.
 	UrgentAllowance int
 
+	requests  requests
 	routes    routes
 	queues    []*sendQueue    // in order of group
 	recent    [256]*sendQueue // of those, the last to be found under the low byte of its group
@@ -77,14 +74,12 @@ type Router struct {
 	wake      time.Duration
 	overdueAt time.Duration // when an ack is next overdue
 
-	batches     map[uint64]*batch   // all that are not done
-	filling     map[batchKey]*batch // those that can take more readings
-	cache       [256]*batch         // of those, the last to be found under each hash
-	ids         *rand.ChaCha8
-	held        int             // readings
-	heldOld     int             // of those, in batches that were too old to be saved
-	heldDelayed int             // and in delayed batches
-	kept        map[uint64]bool // the hashes of the kept readings
+	batches   map[uint64]*batch   // all that are not done
+	displaced map[batchKey]*batch // those that can take more readings, but are not in their lanes' slots
+	ids       *rand.ChaCha8
+	held      int // readings
+	heldOf    [kinds]int
+	kept      map[uint64]bool // the hashes of the kept readings
 
 	gracesKnownBefore reading.Second // a grace that the view lacks holds for no earlier second
 
@@ -95,17 +90,6 @@ type Router struct {
 	shedLive      shedSet
 }
 
-// A request is the readings of one call of Offer, while some of their statuses are pending.
-type request struct {
-	statuses []reading.Status
-	graces   []schedule.Grace // the later ones, as the statuses count them
-	pending  int
-	offered  time.Duration
-	own      bool              // they are kept readings, for which no sender waits
-	progress func(pending int) // may be nil
-	done     func([]reading.Status)
-}
-
 // New returns a router that holds no readings.
 func New(c Config) *Router {
 	return &Router{
@@ -114,7 +98,7 @@ func New(c Config) *Router {
 		wake:       rounds.Never,
 		overdueAt:  rounds.Never,
 		batches:    map[uint64]*batch{},
-		filling:    map[batchKey]*batch{},
+		displaced:  map[batchKey]*batch{},
 		shedLive:   shedSet{hashes: map[reading.Second]map[uint64]struct{}{}},
 		pastRoutes: pastRoutes{},
 		kept:       map[uint64]bool{},
@@ -128,10 +112,9 @@ func (r *Router) Offer(now node.Now, readings []reading.Reading, shedding wire.S
 	return r.OfferWithProgress(now, readings, shedding, nil, done)
 }
 
-// OfferWithProgress is Offer, and until it calls done also tells progress how many readings still wait for their status.
+// OfferWithProgress is Offer, and until it calls done also tells progress, to within an eighth, how many readings still wait for their status.
 func (r *Router) OfferWithProgress(now node.Now, readings []reading.Reading, shedding wire.Shedding, progress func(int), done func([]reading.Status)) (offered Offered) {
-	req := &request{statuses: make([]reading.Status, len(readings)), offered: now.Mono, progress: progress, done: done}
-	g := &r.View.City.Grid
+	req := r.requests.add(&request{statuses: make([]reading.Status, len(readings)), offered: now.Mono, progress: progress, done: done})
 	clock := r.Schedule.Clock(now)
 	oldest, newest := min(clock-r.View.City.Schedule.ExpiryMS(), r.gracesKnownBefore.Millis()), clock+limits.MaxReadingAheadMS
 	ages := r.ages(now)
@@ -142,9 +125,13 @@ func (r *Router) OfferWithProgress(now node.Now, readings []reading.Reading, she
 	if shedding.Vehicles == 0 {
 		liveFrom = math.MaxInt64
 	}
+	var ahead [locatedAtOnce]located
 	for i := range readings {
+		if i%locatedAtOnce == 0 {
+			r.locate(&ahead, readings[i:], ages)
+		}
 		switch in := &readings[i]; {
-		case !g.Box.Contains(in.Position) || in.Speed > reading.MaxSpeed || !in.Attributes.Valid():
+		case ahead[i%locatedAtOnce].key.lane == nil:
 			req.statuses[i] = reading.Invalid
 		case in.Time > newest && !r.KnowsTime(now): // If the clock is slow, this may be all the traffic that the road has.
 			req.statuses[i] = reading.Unknown
@@ -167,30 +154,23 @@ func (r *Router) OfferWithProgress(now node.Now, readings []reading.Reading, she
 				offered.ShedAgain++
 			}
 		default:
-			second := in.Second()
-			cell, block, record := packed.Pack(g, in, second)
-			var group city.StationID
-			if ages.isDelayed(second) {
-				group = r.pastRoutes.owner(r.View.City, cell, in.Vehicle, second)
-			} else {
-				group = r.routes.owner(cell, in.Vehicle, second)
-			}
-			key, old := ages.key(second, group, block), second < ages.delayed
+			at := &ahead[i%locatedAtOnce]
+			key, second, old := at.key, at.second, at.second < ages.delayed
 			if old {
 				offered.Old++
 			} else if key.delayed {
 				offered.Delayed++
 			}
-			if r.sheds(now, shedding, key, in.Vehicle, old, in.Time < urgentBefore) {
+			if (second < ages.live || now.Mono < r.sheddingUntil) && r.sheds(now, shedding, key, in.Vehicle, old, in.Time < urgentBefore) {
 				r.Counts.NotAdmitted++
-			} else if r.add(now, key, second, record, req, int32(i)) {
+			} else if r.add(now, key, second, at.record, req, int32(i)) {
 				continue
 			}
 			if req.statuses[i] = reading.Shed; key.delayed { // What was observed is about the first grace.
 				continue
 			}
 			if old || r.shedLive.add(in) {
-				r.countShed(group, max(second, oldBefore-1), 1)
+				r.countShed(key.queue.group, max(second, oldBefore-1), 1)
 			} else {
 				offered.ShedAgain++
 			}
@@ -207,27 +187,6 @@ func (r *Router) OfferWithProgress(now node.Now, readings []reading.Reading, she
 // oldBefore returns the newest second whose grace is over. A leader that is behind may still save readings of that one.
 func (r *Router) oldBefore(now node.Now) reading.Second {
 	return r.Schedule.Sealable(r.Schedule.Clock(now))
-}
-
-// countGracesAs changes the statuses so far, if the city has gained a grace while the request waits.
-func (req *request) countGracesAs(graces []schedule.Grace) {
-	for i := 0; len(req.graces) > 0 && len(req.graces) < len(graces) && i < len(req.statuses); i++ {
-		if grace, later := req.statuses[i].LaterGrace(); later {
-			req.statuses[i] = reading.SavedLater(slices.Index(graces, req.graces[grace]))
-		}
-	}
-	req.graces = graces
-}
-
-func (r *Router) answerIfDone(now node.Now, req *request) {
-	if req.pending == 0 {
-		if !req.own {
-			r.Answered(req.statuses, now.Mono-req.offered)
-		}
-		req.done(req.statuses)
-	} else if req.progress != nil {
-		req.progress(req.pending)
-	}
 }
 
 // Held returns how many readings wait for their status, and in how many batches.

@@ -2,13 +2,11 @@ package router
 
 import (
 	"math"
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/gridline/gridline/internal/model/city"
-	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
@@ -217,28 +215,4 @@ func TestAStationThatWasSentOneBatchCannotAcknowledgeTheNext(t *testing.T) {
 	if r.ReceiveAcks(now, "station-5", &wire.Acks{Saved: []uint64{own - 1, own, own + 1}}); !answered[5] || answered[0] {
 		t.Errorf("the groups whose readings are called saved: %v", answered)
 	}
-}
-
-// BenchmarkForwarding is a router's work for readings that other stations own, apart from sending them.
-func BenchmarkForwarding(b *testing.B) {
-	now := node.Now{Wall: 1_800_000_000_000}
-	r, c := newSpareRouter(b, now)
-	random := rand.New(rand.NewPCG(1, 2))
-	readings := make([]reading.Reading, 1000)
-	for i := range readings {
-		readings[i] = reading.Reading{Vehicle: uint64(i), Time: now.Wall, Position: c.Grid.Bounds(grid.Cell(random.IntN(c.Grid.Cells()))).Min}
-	}
-	b.ReportAllocs()
-	for b.Loop() {
-		for range 10 {
-			r.Offer(now, readings, wire.Shedding{}, func([]reading.Status) {})
-		}
-		for _, q := range r.queues {
-			for _, batch := range q.batches {
-				r.finish(now, batch, reading.Saved, nil)
-			}
-			r.expire(now, q)
-		}
-	}
-	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*10*len(readings)), "ns/reading")
 }

@@ -20,10 +20,11 @@ type routes struct {
 	view      *view.View
 	transfers map[grid.Cell][]ownership.Transfer
 	pruned    reading.Second
+	homeLanes homeLanes
 }
 
 func newRoutes(v *view.View) routes {
-	r := routes{view: v, transfers: map[grid.Cell][]ownership.Transfer{}}
+	r := routes{view: v, transfers: map[grid.Cell][]ownership.Transfer{}, homeLanes: newHomeLanes(&v.City.Grid)}
 	for cell := range v.Plan {
 		r.expect(cell, 0)
 	}
@@ -31,11 +32,7 @@ func newRoutes(v *view.View) routes {
 }
 
 func (r *routes) owner(cell grid.Cell, vehicle uint64, second reading.Second) city.StationID {
-	home := r.view.City.Home(cell)
-	if len(r.transfers) == 0 {
-		return home
-	}
-	return ownerBy(r.transfers[cell], home, vehicle, second)
+	return ownerBy(r.transfers[cell], r.view.City.Home(cell), vehicle, second)
 }
 
 // ownerBy returns the group to which a cell's transfers give a vehicle's slot, or else its home.
@@ -85,6 +82,8 @@ func (r *routes) set(cell grid.Cell, transfers []ownership.Transfer) {
 	r.transfers[cell] = slices.DeleteFunc(transfers, func(t ownership.Transfer) bool { return t.Slots == 0 || t.From >= t.Until })
 	if len(r.transfers[cell]) == 0 {
 		delete(r.transfers, cell)
+	} else {
+		r.homeLanes.noteLent(cell)
 	}
 }
 

@@ -32,18 +32,16 @@ const (
 // sheds reports whether a reading is to be shed for the sake of its group's leader, or because it is old.
 func (r *Router) sheds(now node.Now, own wire.Shedding, key batchKey, vehicle uint64, old, urgent bool) bool {
 	var leader wire.Shedding
-	if now.Mono < r.sheddingUntil {
-		if q := r.queueFor(key.group); now.Mono < q.sheddingUntil {
-			leader = q.shedding
-		}
+	if now.Mono < key.queue.sheddingUntil {
+		leader = key.queue.shedding
 	}
 	switch {
 	case key.delayed:
-		return r.heldDelayed >= maxHeldDelayed || r.held > MaxHeldPerGroup/2 && r.queueFor(key.group).held > MaxHeldPerGroup/2 ||
+		return r.heldOf[delayedKind] >= maxHeldDelayed || r.held > MaxHeldPerGroup/2 && key.queue.held > MaxHeldPerGroup/2 ||
 			max(own.Delayed, leader.Delayed).Includes(vehicle)
 	case !old:
 		return leader.Vehicles > 0 && leader.Vehicles.Includes(vehicle)
-	case r.heldOld >= maxHeldOld:
+	case r.heldOf[oldKind] >= maxHeldOld:
 		return true
 	case !own.Old && !leader.Old:
 		return false

@@ -1,0 +1,146 @@
+package router
+
+import (
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/packed"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// A station that is fed from the whole city fills thousands of batches in each round, with a few dozen readings each.
+// So a reading finds its batch through its cell, with no hashing, and a batch gets the memory of an earlier one like it.
+
+// maxSpares is how many batches of each kind a lane keeps for reuse.
+const maxSpares = 8
+
+// A lane is the batches for one group in one block.
+type lane struct {
+	// The last to be added to: of an even second, of an odd one, and a delayed one. Any others that can take more are in Router.displaced.
+	filling [3]*batch
+	queue   *sendQueue
+	block   packed.Block
+	spares  [2][]*batch // the second are for delayed readings
+}
+
+func (key batchKey) slot() **batch {
+	if key.delayed {
+		return &key.filling[2]
+	}
+	return &key.filling[key.second&1]
+}
+
+func (key batchKey) sparesLike() *[]*batch {
+	if key.delayed {
+		return &key.spares[1]
+	}
+	return &key.spares[0]
+}
+
+// reuse keeps a batch to which nothing refers any more, unless a burst has left it too large.
+func (b *batch) reuse() {
+	if spares := b.sparesLike(); len(*spares) < maxSpares && !b.use.Oversized(len(b.contents), cap(b.contents), 16) {
+		*spares = append(*spares, b)
+	}
+}
+
+// spare returns the oldest, so that all are used and none stays too large.
+func (key batchKey) spare() *batch {
+	spares := key.sparesLike()
+	if len(*spares) == 0 {
+		return new(batch)
+	}
+	b := (*spares)[0]
+	*spares = slices.Delete(*spares, 0, 1)
+	return b
+}
+
+func (r *Router) laneOf(group city.StationID, block packed.Block) *lane {
+	q := r.queueFor(group)
+	for _, l := range q.lanes {
+		if l.block == block {
+			return l
+		}
+	}
+	l := &lane{queue: q, block: block}
+	q.lanes = append(q.lanes, l)
+	return l
+}
+
+// A located reading is packed, and has the key of its batch. That has no lane if the reading is invalid.
+type located struct {
+	key    batchKey
+	second reading.Second
+	record packed.Record
+}
+
+// Each reading's way to its batch is one long chain of divisions and loads. In a loop of their own, the processor overlaps those of many.
+const locatedAtOnce = 64
+
+// locate locates the first of some readings.
+func (r *Router) locate(all *[locatedAtOnce]located, readings []reading.Reading, ages ages) {
+	g := &r.View.City.Grid
+	for i := range min(len(readings), len(all)) {
+		in, at := &readings[i], &all[i]
+		if !g.Box.Contains(in.Position) || in.Speed > reading.MaxSpeed || !in.Attributes.Valid() {
+			at.key.lane = nil
+			continue
+		}
+		second := reading.SecondOf(in.Time)
+		cell, block, record := packed.Pack(g, in, second)
+		l := r.routes.homeLanes.of(cell)
+		if l == nil {
+			l = r.findLane(cell, block, in.Vehicle, second, ages.isDelayed(second))
+		}
+		at.key, at.second, at.record = ages.key(second, l), second, record
+	}
+}
+
+// findLane returns the lane of the group that is thought to own a reading's slot.
+func (r *Router) findLane(cell grid.Cell, block packed.Block, vehicle uint64, second reading.Second, delayed bool) *lane {
+	switch {
+	case !r.routes.homeLanes.lent[cell]:
+		l := r.laneOf(r.View.City.Home(cell), block)
+		r.routes.homeLanes.set(cell, l)
+		return l
+	case delayed:
+		return r.laneOf(r.pastRoutes.owner(r.View.City, cell, vehicle, second), block)
+	}
+	return r.laneOf(r.routes.owner(cell, vehicle, second), block)
+}
+
+// homeLanes remembers the lanes of the cells that are not known ever to have been lent.
+type homeLanes struct {
+	pages []*[pageCells]*lane
+	lent  map[grid.Cell]bool
+}
+
+const pageCells = 64
+
+func newHomeLanes(g *grid.Grid) homeLanes {
+	return homeLanes{make([]*[pageCells]*lane, g.Cells()/pageCells+1), map[grid.Cell]bool{}}
+}
+
+// of returns nil if it does not have a cell's.
+func (h *homeLanes) of(cell grid.Cell) *lane {
+	if page := h.pages[cell/pageCells]; page != nil {
+		return page[cell%pageCells]
+	}
+	return nil
+}
+
+func (h *homeLanes) set(cell grid.Cell, l *lane) {
+	if h.pages[cell/pageCells] == nil {
+		h.pages[cell/pageCells] = new([pageCells]*lane)
+	}
+	h.pages[cell/pageCells][cell%pageCells] = l
+}
+
+// noteLent may be given a cell that the grid lacks.
+func (h *homeLanes) noteLent(cell grid.Cell) {
+	if int(cell/pageCells) < len(h.pages) {
+		h.lent[cell] = true
+		h.set(cell, nil)
+	}
+}
