@@ -36,6 +36,8 @@ type SendOptions struct {
 	// Backlog is how many readings may wait for an ack on one connection. The default is 2^20.
 	Backlog int
 	// ReportGrace makes each status say in which grace its reading was saved. Without it, all that are saved have the status Saved.
+	// It is off by default, since programs that compare a status with Saved would take the others for failures. Turn it on to
+	// learn which answers count a reading (journal/later-graces.md).
 	ReportGrace bool
 
 	// The rest are for a Sender only.

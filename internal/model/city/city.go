@@ -38,14 +38,18 @@ type File struct {
 	BBox     []float64 `json:"bbox"` // west, south, east, north
 	Stations []Station `json:"stations"`
 
-	CellM          float64 `json:"cell_m,omitempty"`           // side of a cell; by default about 50 cells a station
-	GraceMS        int     `json:"grace_ms,omitempty"`         // from a second's end to its seal
-	LaterGracesMS  []int   `json:"later_graces_ms,omitempty"`  // further graces, for readings that miss the first
-	CommitMS       int     `json:"commit_ms,omitempty"`        // between a station's commits
-	RetentionS     int     `json:"retention_s,omitempty"`      // how long frames are kept
-	ResendHorizonS int     `json:"resend_horizon_s,omitempty"` // how long a reading's status can be looked up
-	HistoryBinS    int     `json:"history_bin_s,omitempty"`    // the length of a bin of history
-	HistoryDays    int     `json:"history_days,omitempty"`     // how long bins are kept
+	CellM   float64 `json:"cell_m,omitempty"`   // side of a cell; by default about 50 cells a station
+	GraceMS int     `json:"grace_ms,omitempty"` // from a second's end to its seal
+
+	// LaterGracesMS are further graces, which save readings that miss the first. There are none by default, since they cost cores
+	// and bytes, and an answer's figures can then still grow. Add them when a feed is refused as late (journal/delayed-readings.md).
+	LaterGracesMS []int `json:"later_graces_ms,omitempty"`
+
+	CommitMS       int `json:"commit_ms,omitempty"`        // between a station's commits
+	RetentionS     int `json:"retention_s,omitempty"`      // how long frames are kept
+	ResendHorizonS int `json:"resend_horizon_s,omitempty"` // how long a reading's status can be looked up
+	HistoryBinS    int `json:"history_bin_s,omitempty"`    // the length of a bin of history
+	HistoryDays    int `json:"history_days,omitempty"`     // how long bins are kept
 
 	// AutonomyS is for how long pairs go on saving without a coordinator, and so how long a group waits that has lost all its members.
 	AutonomyS int `json:"autonomy_s,omitempty"`
