@@ -71,6 +71,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [What gives way first](capacity.md) | 7 M readings a second held on one machine, and 10 M did not, while stations kept a minute in memory. |
 | [Bytes for each reading](bytes.md) | A dictionary of vehicles halves what is sent and written, and costs CPU. |
 | [A station's memory](station-memory.md) | The last minute of readings is on disk alone, and is read back for a resend or a follower. |
+| [The mergers' cache of frames](frame-cache.md) | It keeps its minute of the city, but earns no garbage, and holds sparse frames compressed. |
 | [Frames on disk](frames-on-disk.md) | One file for each station, written in bulk, and repaired by comparing digests. |
 | [What feeds and files lack](missing-fields.md) | What has one meaning is worked out, what could be misread must be stated, and what is left out lowers `observed`. |
 | [Kafka and brokers' bridges](brokers.md) | A backlog is skipped, not replayed, and nothing that cannot count may hold up what can. |

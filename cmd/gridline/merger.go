@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
-	"os"
-	"runtime/debug"
 	"time"
 
 	"github.com/gridline/gridline/internal/merger"
@@ -32,9 +30,7 @@ func (c *mergerCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(merger.GCPercent)
-	}
+	limitGarbage, collect := process.GarbageLimiter(merger.GCPercent), process.EarlyCollector()
 	limit := p.LimitMemory(c.MemoryMB)
 	process.PreferHugePages(limit / 2)
 	m := merger.New(p, merger.Config{
@@ -49,7 +45,7 @@ func (c *mergerCommand) Run(ctx context.Context) error {
 		Cores:        min(process.Cores(), float64(cmp.Or(c.Workers, merger.MaxWorkers))),
 		Clock:        process.Stopwatch,
 		ThreadClock:  process.ThreadTime,
-		Lull:         process.EarlyCollector(),
+		Lull:         func(cached int) { limitGarbage(cached); collect() },
 		Wall:         func() int64 { return time.Now().UnixMilli() },
 	})
 	p.Ready(m.Ready)

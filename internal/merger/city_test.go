@@ -203,7 +203,7 @@ func framesOf(c *city.City, readings []reading.Reading, delay reading.Second) (e
 }
 
 func (c *benchCity) start() {
-	c.merger = New(c, Config{Name: "a", Clock: process.Stopwatch, ThreadClock: process.ThreadTime, Workers: *cityWorkers, HistoryBytes: *cityHistory << 20})
+	c.merger = New(c, Config{Name: "a", Clock: process.Stopwatch, ThreadClock: process.ThreadTime, Workers: *cityWorkers, HistoryBytes: *cityHistory << 20, Lull: process.GarbageLimiter(GCPercent)})
 	c.merger.ApplyView(c.clock(), &c.view, c.view.Snapshot())
 }
 

@@ -48,8 +48,8 @@ type Config struct {
 	Clock timebox.Clock
 	// ThreadClock, if set, reads the calling thread's CPU time, so that no query is charged for a wait for a core.
 	ThreadClock timebox.Clock
-	// Lull, if set, is called once a second, between one second's answers and the next second's work.
-	Lull func()
+	// Lull, if set, is called once a second, between one second's answers and the next second's work, with the size of the cache of frames.
+	Lull func(cached int)
 	// Wall reads the wall clock in Unix milliseconds, so that traces can include the time that a build takes.
 	Wall func() int64
 }

@@ -47,7 +47,7 @@ func (m *Merger) plan(now node.Now) bool {
 		e.reportUsage(changed)
 	}
 	if m.config.Lull != nil {
-		m.config.Lull()
+		m.config.Lull(m.cache.Size())
 	}
 	return true
 }

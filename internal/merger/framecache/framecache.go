@@ -4,6 +4,7 @@
 // it does not find.
 //
 // Frames are kept encoded. Decoded, a minute of a city is millions of pointers for the garbage collector to scan.
+// Those of sparse maps, which are mostly rows of empty cells, are kept compressed.
 package framecache
 
 import (
@@ -32,6 +33,29 @@ type entry struct {
 	parts     []form.Part
 	delay     reading.Second
 	delivered bool
+	sparse    bool // encoded is compressed
+}
+
+func newEntry(f *Frame) entry {
+	k := entry{encoded: f.Encoded, parts: f.Parts, delay: f.Delay, delivered: f.Delivered}
+	columns := 0
+	for i := range f.Shares {
+		columns += f.Shares[i].Size()
+	}
+	if 2*columns < len(f.Encoded) {
+		if compressed, err := frame.Compress(make([]byte, 0, len(f.Encoded)), f.Encoded); err == nil {
+			k.encoded, k.sparse = bytes.Clone(compressed), true
+		}
+	}
+	return k
+}
+
+func (k *entry) open() *Frame {
+	encoded := k.encoded
+	if k.sparse {
+		encoded, _ = frame.Decompress(nil, encoded)
+	}
+	return &Frame{Frame: &form.Frame{Frame: frame.Reopen(encoded), Encoded: encoded, Parts: k.parts}, Delivered: k.delivered}
 }
 
 // size is about the memory that the frame takes.
@@ -59,8 +83,11 @@ func NewStore(budget int) *Store {
 // Add keeps a frame, unless it is too old or is kept already.
 func (s *Store) Add(f *Frame) {
 	due := f.Due()
-	same := func(k entry) bool { return bytes.Equal(f.Encoded, k.encoded) }
-	if due < s.floor || slices.ContainsFunc(s.seconds[due][f.Group], same) {
+	if due < s.floor {
+		return
+	}
+	k := newEntry(f)
+	if slices.ContainsFunc(s.seconds[due][f.Group], func(kept entry) bool { return bytes.Equal(kept.encoded, k.encoded) }) {
 		return
 	}
 	groups := s.seconds[due]
@@ -70,7 +97,6 @@ func (s *Store) Add(f *Frame) {
 		i, _ := slices.BinarySearch(s.order, due)
 		s.order = slices.Insert(s.order, i, due)
 	}
-	k := entry{f.Encoded, f.Parts, f.Delay, f.Delivered}
 	groups[f.Group] = append(groups[f.Group], k)
 	s.size += k.size()
 	// The newest second stays, since a borrower's live frame waits here for its home's.
@@ -111,10 +137,9 @@ func (s *Store) Discard(group city.StationID, unwanted func(reading.Second) bool
 // Frames returns what is kept of one group's due second, in the grace with a delay.
 func (s *Store) Frames(due, delay reading.Second, group city.StationID) (frames []*Frame) {
 	for _, k := range s.seconds[due][group] {
-		if k.delay != delay {
-			continue
+		if k.delay == delay {
+			frames = append(frames, k.open())
 		}
-		frames = append(frames, &Frame{Frame: &form.Frame{Frame: frame.Reopen(k.encoded), Encoded: k.encoded, Parts: k.parts}, Delivered: k.delivered})
 	}
 	return frames
 }

@@ -2,6 +2,7 @@ package process
 
 import (
 	"cmp"
+	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
@@ -60,4 +61,27 @@ func EarlyCollector() func() {
 			go runtime.GC()
 		}
 	}
+}
+
+// GarbageLimiter returns a function that is told now and then how much of the heap is a cache without pointers. It lets garbage
+// grow to a percentage of the rest alone, since such a cache adds nothing to the cost of a collection. GOGC overrides it.
+func GarbageLimiter(percent int) func(cached int) {
+	if os.Getenv("GOGC") != "" {
+		return func(int) {}
+	}
+	current := percent
+	debug.SetGCPercent(current)
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	return func(cached int) {
+		metrics.Read(samples)
+		if wanted := percentOfAll(percent, int(samples[0].Value.Uint64()), cached); wanted != current {
+			current = wanted
+			debug.SetGCPercent(current)
+		}
+	}
+}
+
+// percentOfAll turns a percentage of what is not cached into one of all that is live. A tenth is left for the cache's own turnover.
+func percentOfAll(percent, live, cached int) int {
+	return max(percent-percent*cached/max(live, 1), 10)
 }

@@ -1,0 +1,33 @@
+package framecache
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/quantile/form"
+)
+
+func TestASparseFrameIsKeptSmallAndOnceAndComesBackWhole(t *testing.T) {
+	f := frame.Frame{Group: 3, Second: 100}
+	for cell := range grid.Cell(1000) {
+		f.Shares = append(f.Shares, frame.Share{Cell: (cell + 400) % 1000, Slots: reading.AllSlots}) // in order of home, as if packed
+	}
+	f.Shares[7].Speeds, f.Shares[7].X, f.Shares[7].Y = []reading.Speed{0, 900}, []uint16{1, 2}, []uint16{3, 4}
+	given := &Frame{Frame: &form.Frame{Frame: f, Encoded: f.Encode()}, Delivered: true}
+	s := NewStore(1 << 20)
+	s.Add(given)
+	s.Add(given)
+	if s.Size() > len(given.Encoded)/4 {
+		t.Errorf("a frame of %d bytes takes %d", len(given.Encoded), s.Size())
+	}
+	kept := s.Frames(100, 0, 3)
+	if len(kept) != 1 || !kept[0].Delivered || !bytes.Equal(kept[0].Encode(), given.Encoded) {
+		t.Errorf("%d frames are kept, or the frame has changed", len(kept))
+	}
+	if s.Forget(101); s.Size() != 0 {
+		t.Errorf("an empty store takes %d bytes", s.Size())
+	}
+}
