@@ -5746,6 +5746,37 @@ paths:
             type:
               - array
               - "null"
+        - description: "West, south, east, north: only those whose own box touches this one."
+          explode: false
+          in: query
+          name: bbox
+          schema:
+            description: "West, south, east, north: only those whose own box touches this one."
+            items:
+              format: double
+              type: number
+            maxItems: 4
+            minItems: 4
+            type:
+              - array
+              - "null"
+        - description: Only those whose name (or id, for a query) contains each of these words, whatever the case and accents.
+          explode: false
+          in: query
+          name: search
+          schema:
+            description: Only those whose name (or id, for a query) contains each of these words, whatever the case and accents.
+            maxLength: 200
+            type: string
+        - description: At most so many. By default all.
+          explode: false
+          in: query
+          name: limit
+          schema:
+            description: At most so many. By default all.
+            format: int64
+            minimum: 1
+            type: integer
       responses:
         "200":
           content:

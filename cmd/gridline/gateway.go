@@ -3,8 +3,11 @@ package main
 import (
 	"context"
 	"fmt"
+	"os"
+	"runtime/debug"
 
 	"github.com/gridline/gridline/internal/demo"
+	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/gateway/alert"
 	"github.com/gridline/gridline/internal/gateway/httpapi"
 	"github.com/gridline/gridline/internal/model/view"
@@ -46,6 +49,9 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 		return err
 	}
 	server := httpapi.New(ctx, p, httpapi.Options{Name: c.Name, Log: p.Log, Webhooks: webhooks, History: history, Streets: roads})
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gateway.GCPercent)
+	}
 	server.Memory = p.LimitMemory(c.MemoryMB) / 2 // the rest is for requests, subscribers and garbage
 	process.PreferHugePages(server.Memory)
 	server.Control.SetCredentials(p.CoordinatorCredentials())

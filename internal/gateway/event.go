@@ -9,7 +9,6 @@ import (
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
-	"github.com/gridline/gridline/internal/model/search"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/quantile/area"
 	"github.com/gridline/gridline/internal/quantile/prefetch"
@@ -22,18 +21,12 @@ type Query struct {
 	BBox   [4]float64
 	Mixed  bool // its request has mixed_with
 
-	SearchText string // its id and name, folded
-	SearchName string // the part of that by which people know it
-
 	graceMS int64  // from a window's end to its cut-off
 	text    []byte // length-prefixed JSON fragments: up to the status; the area, generation and epsilon; the start of each value
 }
 
 func newQuery(of view.Query, times schedule.Schedule) Query {
-	q := Query{Query: of, Digest: area.Digest(of.Area), BBox: area.Bounds(of.Area).Degrees(), SearchText: search.Fold(of.ID + " " + of.Name)}
-	if q.SearchName = q.SearchText; of.Name != "" {
-		q.SearchName = q.SearchText[len(search.Fold(of.ID+" ")):]
-	}
+	q := Query{Query: of, Digest: area.Digest(of.Area), BBox: area.Bounds(of.Area).Degrees()}
 	q.Mixed = bytes.Contains(of.Request, []byte(`"mixed_with":`)) // in a request's strings, quotes are escaped
 	q.graceMS = times.GraceMS(of.Delay)
 	q.prepareText()

@@ -29,6 +29,9 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
+// GCPercent suits a gateway's process. Its heap is mostly queries and answers that it keeps, and little garbage.
+const GCPercent = 30
+
 // tick is how often subscriptions to mergers are renewed and overdue windows are settled.
 const tick = 200 * time.Millisecond
 
@@ -46,6 +49,7 @@ type Gateway struct {
 	byID      map[string]*windowRing
 	byKey     keyIndex
 	rings     []*windowRing
+	listing   Listing
 	checkAt   []int64        // for each ring, a time before which none of its windows is overdue
 	maxKey    uint64         // keys only grow, so a query with a greater one has not reached this gateway yet
 	lastMade  reading.Second // when the newest query that has reached it was made
@@ -141,6 +145,7 @@ func (g *Gateway) addRing(now node.Now, q view.Query) *windowRing {
 	g.ringBytes += r.reservedBytes()
 	r.index = int32(len(g.rings))
 	g.rings, g.checkAt = append(g.rings, r), append(g.checkAt, 0)
+	*g.listing.row(r.index) = listed(&r.Query)
 	g.byID[q.ID] = r
 	g.byKey.set(q.Key, r)
 	g.maxKey = max(g.maxKey, q.Key)
@@ -154,6 +159,7 @@ func (g *Gateway) addRing(now node.Now, q view.Query) *windowRing {
 func (g *Gateway) dropRing(r *windowRing) {
 	g.rings[len(g.rings)-1].index = r.index
 	g.rings, g.checkAt = swapOut(g.rings, r.index), swapOut(g.checkAt, r.index)
+	g.listing.swapOut(r.index, int32(len(g.rings)))
 	delete(g.byID, r.ID)
 	g.byKey.set(r.Key, nil)
 	g.ringBytes -= r.reservedBytes()
@@ -271,25 +277,20 @@ func (g *Gateway) Query(id string) *Query {
 	return nil
 }
 
-// Queries returns the standing queries, in no order.
-func (g *Gateway) Queries() []*Query {
-	queries := make([]*Query, 0, len(g.rings))
-	for _, r := range g.rings {
-		if !r.Once {
-			queries = append(queries, &r.Query)
-		}
-	}
-	return queries
-}
-
 // Latest returns a query's newest settled window.
 func (g *Gateway) Latest(id string) (e Event, ok bool) {
+	ok = g.ReadLatest(id, &e)
+	return e, ok
+}
+
+// ReadLatest is Latest, but reuses an event's memory.
+func (g *Gateway) ReadLatest(id string, e *Event) bool {
 	r := g.byID[id]
 	if r == nil || r.newest < r.oldest {
-		return Event{}, false
+		return false
 	}
-	r.read(r.newest, &e)
-	return e, true
+	r.read(r.newest, e)
+	return true
 }
 
 // State is a snapshot of a gateway, for its status and metrics.

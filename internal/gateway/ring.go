@@ -91,6 +91,8 @@ func (r *windowRing) unreadBytes() int {
 	return max(r.Kept, r.reservedBytes()) + perCursor*len(r.cursors)
 }
 
+func (r *windowRing) once() bool { return r.last == r.firstEnd }
+
 // step is the time from one window's end to the next.
 func (r *windowRing) step() reading.Second { return r.refresh }
 

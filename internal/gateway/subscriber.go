@@ -108,7 +108,8 @@ func (g *Gateway) Subscribe(now node.Now, sub Subscription) (*Subscriber, error)
 	}
 	g.subscribers = append(g.subscribers, s)
 	s.cursors, s.dues = make([]*cursor, 0, len(rings)), make([]reading.Second, 0, len(rings))
-	for _, r := range rings {
+	for i, r := range rings {
+		prefetch.At(rings[min(i+8, len(rings)-1)])
 		if !s.subscribes(r) {
 			continue
 		}
@@ -139,7 +140,7 @@ func (r *windowRing) current(millis int64) reading.Second {
 }
 
 func (s *Subscriber) subscribes(r *windowRing) bool {
-	return s.named == nil && !r.Once || s.named[r.ID]
+	return s.named == nil && !r.once() || s.named[r.ID]
 }
 
 func (s *Subscriber) start(r *windowRing) reading.Second {

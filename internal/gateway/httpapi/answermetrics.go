@@ -101,11 +101,14 @@ func writeHeading(w io.Writer, name, help string) {
 func writeMetrics(w io.Writer, queries []*gateway.Query, answers []api.Answer, alerts []api.Alert) error {
 	var text []byte
 	var labels []string
+	ofQuery := make([]string, len(answers))
+	for i := range answers {
+		ofQuery[i] = `query="` + escapeLabel(answers[i].Query) + `"} `
+	}
 	for _, f := range families {
 		name := "gridline_answer_" + f.name
 		writeHeading(w, name, f.help)
 		for i := range answers {
-			query := escapeLabel(answers[i].Query)
 			text, labels = text[:0], labels[:0]
 			f.series(&answers[i], func(label string, value float64) {
 				if slices.Contains(labels, label) {
@@ -114,9 +117,9 @@ func writeMetrics(w io.Writer, queries []*gateway.Query, answers []api.Answer, a
 				labels = append(labels, label)
 				text = append(append(text, name...), '{')
 				if f.label != "" {
-					text = append(text, f.label+`="`+label+`",`...)
+					text = append(append(append(append(text, f.label...), `="`...), label...), `",`...)
 				}
-				text = append(text, `query="`+query+`"} `...)
+				text = append(text, ofQuery[i]...)
 				text = append(strconv.AppendFloat(text, value, 'g', -1, 64), '\n')
 			})
 			if _, err := w.Write(text); err != nil {

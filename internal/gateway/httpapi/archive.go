@@ -168,12 +168,16 @@ func (h *questionHandlers) keepBackfilling() {
 		if s == nil || err != nil {
 			continue
 		}
+		var changed *gateway.Listing
 		rank, _ := inspect(h.backend, func(node.Now) int {
 			if revision != h.backend.QueriesRevision() {
-				queries, revision = h.backend.queriesWhere(func(q *view.Query) bool { return q.BackfillFrom != 0 }), h.backend.QueriesRevision()
+				changed, revision = new(h.backend.Listing()), h.backend.QueriesRevision()
 			}
 			return h.backend.rank(h.history.name)
 		})
+		if changed != nil {
+			queries = rowsOf(changed.Where(func(q *gateway.Listed) bool { return q.Backfills }))
+		}
 		if more, err := backfiller.Advance(ctx, s, kept, queries, rank); err != nil && ctx.Err() == nil {
 			h.history.log.Error("cannot backfill history", "error", err)
 			wait = afterFailure
@@ -209,11 +213,11 @@ func (h *questionHandlers) keepArchiveTidy() {
 
 func (h *questionHandlers) mend(ctx context.Context, s *ask.Source) error {
 	kept, _, err := h.history.open()
-	queries, other := inspect(h.backend, func(node.Now) []*view.Query { return h.backend.queriesWhere((*view.Query).KeepsHistory) })
+	listing, other := h.backend.listing()
 	if err := cmp.Or(err, other); err != nil {
 		return err
 	}
-	return s.Mend(ctx, kept, queries)
+	return s.Mend(ctx, kept, rowsOf(listing.Where((*gateway.Listed).KeepsHistory)))
 }
 
 // sleep reports false if the context ends first.
@@ -249,13 +253,11 @@ func (b *backend) rank(gateway string) (rank int) {
 	return rank
 }
 
-func (b *backend) queriesWhere(wanted func(*view.Query) bool) (queries []*view.Query) {
-	for _, q := range b.Queries() {
-		if wanted(&q.Query) {
-			queries = append(queries, &q.Query)
-		}
+func rowsOf(queries []*gateway.Query) (rows []*view.Query) {
+	for _, q := range queries {
+		rows = append(rows, &q.Query)
 	}
-	return queries
+	return rows
 }
 
 // checkBackfill refuses a new query whose past cannot be made. One that exists may be repeated or changed, however old it is.

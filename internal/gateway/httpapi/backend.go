@@ -139,6 +139,10 @@ func (b *backend) city() (*city.City, error) {
 	return inspect(b, func(node.Now) *city.City { return b.View().City })
 }
 
+func (b *backend) listing() (gateway.Listing, error) {
+	return inspect(b, func(node.Now) gateway.Listing { return b.Listing() })
+}
+
 // standingQuery returns a query from the view, or nil if there is none or it is a one-off question.
 func (b *backend) standingQuery(id string) *gateway.Query {
 	if q := b.Query(id); q != nil && !q.Once {

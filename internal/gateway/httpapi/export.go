@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -121,22 +122,18 @@ func (f *feed) copyTo(w io.Writer, newTable func(io.Writer) export.Writer, last 
 }
 
 // answerMetrics is separate from /metrics, which is about the node, because it has several series for each query.
-func (h *exportHandlers) answerMetrics(ctx context.Context, in *struct{ QueryIDs }) (*huma.StreamResponse, error) {
+func (h *exportHandlers) answerMetrics(ctx context.Context, in *struct {
+	QueryIDs
+	Search
+}) (*huma.StreamResponse, error) {
 	if err := h.backend.requireQueries(ctx, "query.query", in.Queries...); err != nil {
 		return nil, err
 	}
 	ids := slices.Compact(slices.Sorted(slices.Values(in.Queries)))
-	queries, _ := inspect(h.backend, func(node.Now) (queries []*gateway.Query) {
-		if len(ids) == 0 {
-			return h.backend.Queries()
-		}
-		for _, id := range ids {
-			if q := h.backend.Query(id); q != nil {
-				queries = append(queries, q)
-			}
-		}
-		return queries
-	})
+	queries, err := h.backend.scraped(ids, in.Search)
+	if err != nil {
+		return nil, err
+	}
 	answers, err := h.backend.latestOf(ctx, queries)
 	if err != nil {
 		return nil, err
@@ -145,7 +142,10 @@ func (h *exportHandlers) answerMetrics(ctx context.Context, in *struct{ QueryIDs
 	if err != nil {
 		return nil, err
 	}
-	alerts = slices.DeleteFunc(alerts, func(a api.Alert) bool { return len(ids) > 0 && !slices.Contains(ids, a.Query) })
+	alerts = slices.DeleteFunc(alerts, func(a api.Alert) bool {
+		_, chosen := slices.BinarySearchFunc(queries, a.Query, func(q *gateway.Query, id string) int { return strings.Compare(q.ID, id) })
+		return !chosen && (len(ids) > 0 || in.narrows())
+	})
 	principal := access.PrincipalOf(ctx)
 	return &huma.StreamResponse{Body: func(ctx huma.Context) {
 		ctx.SetHeader("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
@@ -154,6 +154,26 @@ func (h *exportHandlers) answerMetrics(ctx context.Context, in *struct{ QueryIDs
 			_ = text.Flush()
 		}
 	}}, nil
+}
+
+// scraped returns the queries that are named or, if none is, those that a search finds. They are in order of id.
+func (b *backend) scraped(sortedIDs []string, s Search) (queries []*gateway.Query, err error) {
+	if len(sortedIDs) == 0 {
+		queries, _, err = b.find(&querySearch{Search: s})
+		return queries, err
+	}
+	if s.narrows() {
+		return nil, invalid("query.query", "give either ids or a search")
+	}
+	err = b.do(func(node.Now) error {
+		for _, id := range sortedIDs {
+			if q := b.Query(id); q != nil {
+				queries = append(queries, q)
+			}
+		}
+		return nil
+	})
+	return queries, err
 }
 
 // throttled counts text against a token's rate before it is compressed, since it is no less work to make.

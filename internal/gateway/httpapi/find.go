@@ -13,7 +13,6 @@ import (
 	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/search"
-	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/streets"
 )
 
@@ -26,10 +25,14 @@ type findHandlers struct {
 }
 
 func (h *findHandlers) register(rs *routes) {
-	register(rs, operation{route: "GET /v1/queries", right: Read, compress: true, id: "list-queries", summary: "List the queries"}, h.listQueries)
+	register(rs, operation{
+		route: "GET /v1/queries", right: Read, compress: true, id: "list-queries", summary: "List the queries",
+		replies: map[string]*huma.Response{"200": content[api.QueryList](rs, "OK", "application/json")},
+	}, h.listQueries)
 	register(rs, operation{
 		route: "GET /v1/latest", right: Read, compress: true, id: "list-latest", summary: "Show the newest answers of many queries",
 		details: "The queries are those that GET /v1/queries lists for the same parameters. One that has no answer yet is left out.",
+		replies: map[string]*huma.Response{"200": content[api.LatestAnswers](rs, "OK", "application/json")},
 	}, h.listLatest)
 	register(rs, operation{
 		route: "GET /v1/streets", right: Read, compress: true, id: "list-streets", summary: "List the streets, as GeoJSON",
@@ -69,6 +72,8 @@ func (s *Search) Resolve(huma.Context) []error {
 	return nil
 }
 
+func (s *Search) narrows() bool { return len(s.BBox) > 0 || s.Text != "" || s.Limit < math.MaxInt }
+
 type querySearch struct {
 	Search
 	After string `query:"after" maxLength:"200" doc:"Only those whose id comes later. Give the last id of one page to get the next."`
@@ -76,119 +81,92 @@ type querySearch struct {
 }
 
 // find returns the queries that a search chooses, and how many match it.
-func (h *findHandlers) find(in *querySearch) (found []*gateway.Query, total int, err error) {
-	all, err := inspect(h.backend, func(node.Now) []*gateway.Query { return h.backend.Queries() })
-	size := func(q *gateway.Query) float64 { return q.BBox[2] - q.BBox[0] + q.BBox[3] - q.BBox[1] }
-	prefix := search.ParsePrefix(in.Text)
-	rank := func(q *gateway.Query) int {
-		if prefix.Begins(q.SearchName) {
-			return 0
-		}
-		return 1
-	}
-	compare := func(a, b *gateway.Query) int {
-		if in.Order == "size" {
-			if order := cmp.Or(rank(a)-rank(b), cmp.Compare(size(b), size(a))); order != 0 {
-				return order
-			}
-		}
-		return strings.Compare(a.ID, b.ID)
-	}
-	terms, box := search.Parse(in.Text), in.box.Degrees()
+func (b *backend) find(in *querySearch) (queries []*gateway.Query, total int, err error) {
+	listing, err := b.listing()
+	prefix, terms := search.ParsePrefix(in.Text), search.Parse(in.Text)
 	// Sorting all that match would take most of the time, so the list is cut back whenever it has grown to twice the limit.
-	var last *gateway.Query // of those that the last cut kept
-	for _, q := range all {
-		if q.ID <= in.After || q.BBox[0] > box[2] || q.BBox[2] < box[0] || q.BBox[1] > box[3] || q.BBox[3] < box[1] || !terms.Match(q.SearchText) {
+	var found []match
+	var last match // of those that the last cut kept
+	for row := range listing.All() {
+		if !row.Box.Overlaps(in.box) || in.After != "" && row.ID <= in.After || !terms.Match(row.Text) {
 			continue
 		}
-		if total++; last == nil || compare(q, last) < 0 {
-			found = append(found, q)
+		m := match{Listed: row}
+		if in.Order == "size" {
+			m.rank = rankBySize(row, prefix)
+		}
+		if total++; last.Listed == nil || m.compare(last) < 0 {
+			found = append(found, m)
 		}
 		if len(found)/2 >= in.Limit {
-			slices.SortFunc(found, compare)
+			slices.SortFunc(found, match.compare)
 			found, last = found[:in.Limit], found[in.Limit-1]
 		}
 	}
-	slices.SortFunc(found, compare)
-	return found[:min(len(found), in.Limit)], total, err
+	slices.SortFunc(found, match.compare)
+	for _, m := range found[:min(len(found), in.Limit)] {
+		queries = append(queries, m.Query)
+	}
+	return queries, total, err
 }
 
-func (h *findHandlers) listQueries(ctx context.Context, in *querySearch) (*reply[api.QueryList], error) {
+// Matches are listed by rank, and then by id.
+type match struct {
+	*gateway.Listed
+	rank int64
+}
+
+func (m match) compare(other match) int {
+	if m.rank != other.rank {
+		return cmp.Compare(m.rank, other.rank)
+	}
+	return strings.Compare(m.ID, other.ID)
+}
+
+func rankBySize(row *gateway.Listed, prefix search.Prefix) int64 {
+	const beyondAnySize = 1 << 40
+	rank := int64(row.Box.Min.X) - int64(row.Box.Max.X) + int64(row.Box.Min.Y) - int64(row.Box.Max.Y)
+	if prefix.Begins(row.Name()) {
+		rank -= beyondAnySize
+	}
+	return rank
+}
+
+func (h *findHandlers) listQueries(ctx context.Context, in *querySearch) (*huma.StreamResponse, error) {
 	stale := h.backend.catchUp(ctx)
-	queries, total, err := h.find(in)
-	if err == nil {
-		err = reserveList(ctx, queries, func(q *gateway.Query) int { return len(q.Request) })
-	}
+	queries, total, err := h.backend.find(in)
 	if err != nil {
 		return nil, err
 	}
-	list := api.QueryList{Queries: make([]api.Registered, len(queries)), Total: total, Stale: stale != nil}
-	for i, q := range queries {
-		if list.Queries[i], err = registered(&q.Query, q.Digest); err != nil {
-			return nil, err
+	return streamList(ctx, api.QueryList{Queries: []api.Registered{}, Total: total, Stale: stale != nil}, queries, func(out *listWriter, some []*gateway.Query) error {
+		usages := make([]*api.Usage, len(some))
+		err := h.backend.inChunks(some, func(i int) { usages[i] = usageOf(h.backend.Usage(some[i].ID)) })
+		for i := 0; err == nil && i < len(some); i++ {
+			var q api.Registered
+			if q, err = registered(&some[i].Query, some[i].Digest); err == nil {
+				q.Usage = usages[i]
+				err = out.marshal(&q)
+			}
 		}
-	}
-	err = h.backend.inChunks(queries, func(i int) { list.Queries[i].Usage = usageOf(h.backend.Usage(queries[i].ID)) })
-	return &reply[api.QueryList]{list}, err
+		return err
+	})
 }
 
-func (h *findHandlers) listLatest(ctx context.Context, in *querySearch) (*reply[api.LatestAnswers], error) {
-	queries, total, err := h.find(in)
+func (h *findHandlers) listLatest(ctx context.Context, in *querySearch) (*huma.StreamResponse, error) {
+	queries, total, err := h.backend.find(in)
 	if err != nil {
 		return nil, err
 	}
-	answers, err := h.backend.latestOf(ctx, queries)
-	return &reply[api.LatestAnswers]{api.LatestAnswers{Answers: answers, Total: total}}, err
-}
-
-// latestOf returns the newest answers of those of some queries that have one.
-func (b *backend) latestOf(ctx context.Context, queries []*gateway.Query) ([]api.Answer, error) {
-	const perValue = 80
-	if err := reserveList(ctx, queries, func(q *gateway.Query) int { return perValue * (len(q.Quantiles) + len(q.Thresholds)) }); err != nil {
-		return nil, err
-	}
-	answers := make([]api.Answer, 0, len(queries))
-	events := make([]gateway.Event, 0, listChunk)
-	for some := range slices.Chunk(queries, listChunk) {
-		events = events[:0]
-		err := b.inChunks(some, func(i int) {
-			if e, ok := b.Latest(some[i].ID); ok {
-				events = append(events, e)
-			}
-		})
-		if err != nil {
-			return nil, err
+	var text []byte
+	events := make([]gateway.Event, min(len(queries), listChunk))
+	return streamList(ctx, api.LatestAnswers{Answers: []api.Answer{}, Total: total}, queries, func(out *listWriter, some []*gateway.Query) error {
+		latest, err := h.backend.readLatest(some, events)
+		for i := 0; err == nil && i < len(latest); i++ {
+			text = latest[i].AppendJSON(text[:0])
+			err = out.add(text)
 		}
-		for i := range events {
-			answers = append(answers, answerOf(&events[i]))
-		}
-	}
-	return answers, nil
-}
-
-// reserveList reserves the memory for a reply with an item for each query, given the part of its text that varies.
-func reserveList(ctx context.Context, queries []*gateway.Query, varying func(*gateway.Query) int) error {
-	const fixed, copies = 400, 3 // the item, and its text in a buffer that has grown by doubling
-	bytes := 0
-	for _, q := range queries {
-		bytes += fixed + varying(q)
-	}
-	return reserve(ctx, copies*bytes)
-}
-
-const listChunk = 500
-
-// inChunks calls f for each query with the node's lock held. It lets go of the lock often, so that a long list delays no answers.
-func (b *backend) inChunks(queries []*gateway.Query, f func(i int)) (err error) {
-	for first := 0; first < len(queries) && err == nil; first += listChunk {
-		err = b.do(func(node.Now) error {
-			for i := first; i < min(first+listChunk, len(queries)); i++ {
-				f(i)
-			}
-			return nil
-		})
-	}
-	return err
+		return err
+	})
 }
 
 func (h *findHandlers) listStreets(ctx context.Context, in *Search) (*reply[api.Streets], error) {

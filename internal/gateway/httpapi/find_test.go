@@ -59,3 +59,16 @@ func TestQueriesAndTheirNewestAnswersAreFoundByBoxAndName(t *testing.T) {
 		t.Errorf("got %+v, %v", latest, err)
 	}
 }
+
+func TestAScrapeCanChooseItsQueriesByASearch(t *testing.T) {
+	r := newHarness(t, 1)
+	r.add("north-1", "south-1")
+	r.request("GET", "/v1/queries", "") // waits until the gateway has seen them
+	r.send(r.ok("north-1", 1, 1000), r.ok("south-1", 1, 1000))
+	if metrics := r.text(r.request("GET", "/v1/metrics?search=NORTH", "")); !strings.Contains(metrics, "north-1") || strings.Contains(metrics, "south-1") {
+		t.Error(metrics)
+	}
+	if response := r.request("GET", "/v1/metrics?search=north&query=south-1", ""); response.StatusCode != 422 {
+		t.Errorf("with ids too: %s", response.Status)
+	}
+}

@@ -332,9 +332,6 @@ func hasHad(q *view.Query, generation uint64) bool {
 func (h *historyHandlers) standing(ctx context.Context, field string, ids []string) (found []gateway.Query, err error) {
 	stale := h.backend.catchUp(ctx) // or the history might be that of a query which has been replaced
 	queries, err := inspect(h.backend, func(node.Now) []*gateway.Query {
-		if len(ids) == 0 {
-			return slices.DeleteFunc(h.backend.Queries(), func(q *gateway.Query) bool { return q.NoHistory })
-		}
 		queries := make([]*gateway.Query, len(ids))
 		for i, id := range ids {
 			queries[i] = h.backend.standingQuery(id)
@@ -342,6 +339,9 @@ func (h *historyHandlers) standing(ctx context.Context, field string, ids []stri
 		return queries
 	})
 	if len(ids) == 0 {
+		var listing gateway.Listing
+		listing, err = h.backend.listing()
+		queries = listing.Where((*gateway.Listed).KeepsHistory)
 		slices.SortFunc(queries, func(a, b *gateway.Query) int { return strings.Compare(a.ID, b.ID) })
 	}
 	named := make(map[*gateway.Query]bool, len(queries))

@@ -95,10 +95,10 @@ func (h *historyHandlers) findDeleted(ctx context.Context, field, id string, gen
 
 // standingKeys returns the first key of each query that exists. Such a query has a record too if an attempt to delete it failed.
 func (h *historyHandlers) standingKeys() (map[uint64]bool, error) {
-	queries, err := inspect(h.backend, func(node.Now) []*gateway.Query { return h.backend.Queries() })
-	keys := make(map[uint64]bool, len(queries))
-	for _, q := range queries {
-		keys[q.FirstKey()] = true
+	listing, err := h.backend.listing()
+	keys := map[uint64]bool{}
+	for row := range listing.All() {
+		keys[row.Query.FirstKey()] = true
 	}
 	return keys, err
 }
