@@ -1,8 +1,8 @@
 // The list of alerts, and the dialog that adds one.
 
-import { pathOf, send } from "./api.js";
+import { get, pathOf, send } from "./api.js";
 import { $, attempt, h, onSubmit, show } from "./dom.js";
-import { alerts, chosen, chosenID, loadAlerts, reachable, unit, watch } from "./state.js";
+import { alerts, chosen, chosenID, chosenQuery, loadAlerts, reachable, unit, watch } from "./state.js";
 import { capital, percentile, hundredths, nameOf, span, threshold, toMPS, formatInt } from "./format.js";
 import { timeOfDay } from "./time.js";
 
@@ -25,8 +25,22 @@ export function startAlerts() {
       sorted.length > MAX_LISTED && h("li.hint", `… and ${formatInt(sorted.length - MAX_LISTED)} less urgent.`),
       sorted.length === 0 && h("li.hint", "There are none. Choose a street or area, and then “Add alert”."));
   });
+  watch([chosenQuery], () => chosen() && names.set(chosen().id, nameOf(chosen())));
   startDialog();
 }
+
+const names = new Map(); // of the listed alerts' places, by id
+
+// placeName is the id until the name has been loaded, or if the place has been removed.
+function placeName(id) {
+  if (!names.has(id)) {
+    names.set(id, id);
+    get(pathOf("queries", id)).then((query) => names.set(id, nameOf(query)), ({ status }) => status || names.delete(id));
+  }
+  return names.get(id);
+}
+
+const isTaken = (name) => alerts.value.some(({ id }) => id === name);
 
 // condition says when a rule is breached.
 export function condition(rule) {
@@ -48,7 +62,7 @@ function item(alert) {
   return h("li", { onclick: () => chosenID.set(alert.query) },
     h("button.item", h("b.clipped", alert.id), h(`span.state.${tone}`, title + since)),
     h("div.item.continued",
-      h("small", `${capital(condition(alert))}${hold}, at ${alert.query}`),
+      h("small", `${capital(condition(alert))}${hold}, at ${placeName(alert.query)}`),
       h("button.quiet", { onclick: remove }, "Remove"),
       alert.delivery_error && h("small.bad", `Its messages do not arrive: ${alert.delivery_error}`)));
 }
@@ -60,12 +74,15 @@ function startDialog() {
   $("add-alert").onclick = () => {
     query = chosen();
     form.elements.name.value = `${nameOf(query)}-slow`;
+    for (let n = 2; isTaken(form.elements.name.value); n++) form.elements.name.value = `${nameOf(query)}-slow-${n}`;
     form.elements.quantile.replaceChildren(...query.quantiles.map((value) => h("option", { value }, percentile(value))));
     form.querySelector(".problem").textContent = "";
     dialog.showModal();
   };
   form.elements.cancel.onclick = () => dialog.close();
   onSubmit(form, async ({ name, quantile, side, speed, hold, webhook }) => {
+    if (!name.value.trim()) throw new Error("Give it a name.");
+    if (isTaken(name.value.trim())) throw new Error("Another alert has that name.");
     await send("PUT", pathOf("alerts", name.value.trim()), {
       query: query.id, quantile: Number(quantile.value), [`${side.value}_mps`]: toMPS(Number(speed.value)),
       hold_s: Number(hold.value), webhook: webhook.value,

@@ -5,7 +5,7 @@ import { Chart, LINE_COLOURS } from "./chart.js";
 import { download, rowOf } from "./csv.js";
 import { $, attempt, h, show } from "./dom.js";
 import { overdue, reload } from "./finder.js";
-import { band, capital, counted, describeUsage, figureOf, graceSpan, measureName, nameOf, numberless, observedShare, span, standingShare, terms, unitOf } from "./format.js";
+import { band, capital, counted, describeUsage, figureOf, graceSpan, measureName, nameOf, numberless, observedShare, span, standingShare, terms, unitOf, wayOf } from "./format.js";
 import { askHistory } from "./history/request.js";
 import { alerts, choose, chosen, chosenID, chosenQuery, signal, now, reachable, status, unit, usage, view, watch, zone } from "./state.js";
 import { timeOfDay } from "./time.js";
@@ -67,7 +67,7 @@ const measuresOf = (query) => [...query.quantiles, "mean", ...(query.limit_mps ?
 function showFigures(query, pointedAt, newest) {
   const used = usage.value && (view.value === "cluster" ? describeUsage(usage.value) : usage.value.service === "suspended" && "paused, because the servers are full");
   $("chosen-name").textContent = nameOf(query);
-  $("chosen-terms").textContent = [capital(terms(query)), `last ${span(query.window_s)}`, query.refresh_s > 1 && `updated every ${span(query.refresh_s)}`,
+  $("chosen-terms").textContent = [capital(terms(query)), wayOf(query), `last ${span(query.window_s)}`, query.refresh_s > 1 && `updated every ${span(query.refresh_s)}`,
     query.grace_ms > 1000 && `waits ${graceSpan(query.grace_ms)} for late readings`, used].filter(Boolean).join(" · ");
   const answer = pointedAt ?? newest;
   if (!answer) return show($("readout"), h("p.state", "Waiting for the first figures"), query.first_end_ms > now() && h("p.hint", `They are due at ${timeOfDay(query.first_end_ms)}.`));
@@ -103,7 +103,13 @@ function figure(query, answer, measure, borderColor = "transparent") {
 }
 
 async function remove(query) {
-  if (!confirm(`Stop watching “${nameOf(query)}”? Its figures will stop for everyone who uses them.`)) return;
+  const rules = alerts.value.filter((alert) => alert.query === query.id).length;
+  const warning = [
+    `Stop watching “${nameOf(query)}”? Its figures will stop for everyone who uses them, and its history will leave this page.`,
+    rules > 0 && `Its ${counted(rules, "alert")} will have no data.`,
+    "To change its name or limit, use “Edit” instead.",
+  ];
+  if (!confirm(warning.filter(Boolean).join(" "))) return;
   await send("DELETE", pathOf("queries", query.id));
   choose(undefined);
   reload();

@@ -6,9 +6,8 @@ import { Districts, Drawing, isLine } from "./drawing.js";
 import { found, inView, reload } from "./finder.js";
 import { backfillFrom } from "./history/backfill.js";
 import { chosenID, status } from "./state.js";
-import { HEADINGS, asSaved, capital, counted, graceSpan, hundredths, ordinal, span, toMPS } from "./format.js";
+import { HEADINGS, SPANS, asSaved, capital, counted, graceSpan, hundredths, ordinal, span, toMPS } from "./format.js";
 
-const SPANS = [1, 5, 10, 30, 60, 300, 900, 1800, 3600];
 const FITTED_AT_ONCE = 100;
 
 const form = $("query-form");
@@ -134,7 +133,8 @@ async function register(city) {
     if (!id) throw new Error("Give it a name.");
     const [place] = await fit([{ area: drawnArea.geometry(), width_m: terms.width_m }]);
     await send("PUT", pathOf("queries", id), { ...terms, ...place, limit_mps: limit, thresholds_mps: limit && !place.mixed_with ? [limit] : undefined }).catch((error) => {
-      throw error.message.includes("self-crossing") ? new Error("The outline crosses itself. Drag a corner to untangle it.") : error;
+      if (error.message.includes("self-crossing")) throw new Error("The outline crosses itself. Drag a corner to untangle it.");
+      throw error.message.includes("outside the city") ? new Error("This is outside the city, so it would have no readings.") : error;
     });
   }
   reload();

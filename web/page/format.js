@@ -62,6 +62,8 @@ export function ordinal(n) {
 
 export const percentile = (quantile) => ({ 0: "slowest", 0.5: "median", 1: "fastest" })[quantile] ?? `${ordinal(hundredths(quantile))} percentile`;
 
+export const SPANS = [1, 5, 10, 30, 60, 300, 900, 1800, 3600]; // the windows and refreshes that forms offer
+
 export function span(seconds) {
   if (seconds % 3600 === 0 && seconds > 0) return `${seconds / 3600} h`;
   return seconds % 60 === 0 && seconds > 0 ? `${seconds / 60} min` : `${seconds} s`;
@@ -78,6 +80,16 @@ export const graceSpan = (ms) => span(Math.floor(ms / 1000));
 export const HEADINGS = { northbound: [315, 45], eastbound: [45, 135], southbound: [135, 225], westbound: [225, 315] };
 
 const headingName = (range) => Object.keys(HEADINGS).find((name) => String(HEADINGS[name]) === String(range)) ?? `heading ${range.join("° to ")}°`;
+
+// wayOf says roughly where the traffic of a road for one direction goes, unless its name does, or it ends where it began.
+export function wayOf(query) {
+  if (!query.direction || query.area.type !== "LineString" || /(north|east|south|west)bound/i.test(nameOf(query))) return undefined;
+  const line = query.direction === "against" ? query.area.coordinates.toReversed() : query.area.coordinates;
+  const [[x0, y0], [x1, y1]] = [line[0], line.at(-1)];
+  if (x0 === x1 && y0 === y1) return undefined;
+  const quarters = Math.atan2((x1 - x0) * Math.cos((y0 * Math.PI) / 180), y1 - y0) / (Math.PI / 2);
+  return Object.keys(HEADINGS).at(Math.round(quarters));
+}
 
 // terms says which traffic a query counts, and how.
 export function terms(query) {

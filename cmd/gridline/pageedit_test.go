@@ -1,0 +1,60 @@
+package main
+
+import (
+	"math"
+	"testing"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/harness"
+)
+
+func TestAPlaceIsEditedAndKeepsItsHistoryAndAlerts(t *testing.T) {
+	t.Parallel()
+	v := startPlaceTest(t, harness.City(3), "UTC")
+	place := func() api.Registered {
+		q, err := v.cluster.Gateways.Query(t.Context(), "place")
+		check(t, err)
+		return q
+	}
+	before := place()
+	for _, name := range []string{"place-slow", "place-slow-2"} {
+		v.click("#add-alert")
+		v.fill("#alert-dialog [name=speed]", "10")
+		v.click("#alert-dialog .primary")
+		v.sees("#alert-list", name)
+	}
+
+	v.click("#edit-query")
+	v.fill("#edit-dialog [name=name]", "  ")
+	v.click("#edit-dialog .primary")
+	v.sees("#edit-dialog .problem", "Give it a name")
+	v.fill("#edit-dialog [name=name]", "<b>School</b> Road")
+	v.click("#edit-dialog .primary")
+	v.sees("#chosen-name", "^<b>School</b> Road$")
+	v.sees("#alert-list", "at <b>School</b> Road")
+	if q := place(); q.LimitMPS != before.LimitMPS {
+		t.Errorf("a new name moved the limit from %v to %v", before.LimitMPS, q.LimitMPS)
+	}
+
+	v.click("#edit-query")
+	v.fill("#edit-dialog [name=limit]", "18")
+	v.fill("#edit-dialog [name=window]", "60")
+	v.click("#edit-dialog .primary")
+	v.sees("#chosen-terms", "limit 18 km/h.*last 1 min")
+	if q := place(); q.FirstGeneration != before.FirstGeneration || math.Abs(q.LimitMPS-5) > 0.01 || q.WindowS != 60 || q.RefreshS != before.RefreshS {
+		t.Errorf("the place went from %+v to %+v", before, q)
+	}
+
+	v.run("window.confirm = (words) => { window.asked = words; return false }")
+	v.click("#remove-query")
+	if asked := v.run(`/history will leave.*2 alerts will have no data/.test(window.asked)`); asked != "true" {
+		t.Errorf("removing it asks %q", v.run("window.asked"))
+	}
+
+	back := before.Query
+	back.Direction = "against"
+	_, err := v.cluster.Gateways.PutQuery(t.Context(), "back", back)
+	check(t, err)
+	v.run(`location.hash = "query=back"`)
+	v.sees("#chosen-terms", "westbound")
+}
