@@ -60,7 +60,7 @@ func TestAStoreThatHasGoneBackStopsEveryLeaderUntilItIsPutRight(t *testing.T) {
 
 		w.store.Rows = right
 		w.elect("coordinator-0")
-		if w.Run(10 * time.Second); restarted.role.seen == nil || restarted.role.seen.Queries["lost"].Key == 0 {
+		if w.Run(10 * time.Second); restarted.role.seen == nil || restarted.role.seen.Queries["lost"] == nil {
 			t.Error("a gateway does not get the query from the right store")
 		}
 	}

@@ -12,6 +12,7 @@
 // The leader (leader.go) is made of these parts:
 //
 //   - package state: the view as it is stored, and the batch of changes for the next commit;
+//   - package querylog: the queries as they are stored;
 //   - package nodes: which nodes exist, who holds each name, and what they last reported;
 //   - queue.go: requests that wait for a commit;
 //   - alarm.go: what happens if the store has gone back;
@@ -116,7 +117,7 @@ func (c *Coordinator) Lead(now node.Now, store Store, stored *state.State) {
 		return
 	}
 	c.leader = newLeader(now, &c.config, c.env, c, store, stored)
-	c.config.Log.Info("leading", "revision", stored.View.Revision, "queries", len(stored.View.Queries))
+	c.config.Log.Info("leading", "revision", stored.View.Revision, "queries", stored.Queries.Len())
 }
 
 // Follow ends this coordinator's term, if it has one, and notes who leads. The name is empty if that is not known.

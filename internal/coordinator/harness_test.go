@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/coordinator/plan"
+	"github.com/gridline/gridline/internal/coordinator/querylog"
 	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/lab/memstore"
 	"github.com/gridline/gridline/internal/lab/sim"
@@ -19,6 +20,7 @@ import (
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/querypack"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -45,6 +47,7 @@ type simCluster struct {
 	term   *memstore.Term
 
 	handOvers handOvers
+	onView    func(*role, *view.View, *view.Update)
 }
 
 func testCity(t testing.TB, stations int) *city.City {
@@ -173,6 +176,41 @@ func (w *simCluster) elect(name string, unaware ...string) {
 // view returns the leader's view.
 func (w *simCluster) view() *view.View { return &w.leader.coordinator.leader.state.View }
 
+// query returns one of the leader's queries, or the zero Query.
+func (w *simCluster) query(id string) view.Query {
+	return *cmp.Or(w.leader.coordinator.leader.state.Queries.Get(id), new(view.Query))
+}
+
+// queries returns all of them.
+func (w *simCluster) queries() map[string]*view.Query {
+	log, newest, all := w.leader.coordinator.leader.state.Queries, w.view().Revision, map[string]*view.Query{}
+	for after := int64(0); after < newest; {
+		var pages []querypack.Page
+		pages, after = log.Piece(querylog.Selection{AsOf: newest, Began: newest}, after)
+		for _, page := range pages {
+			queries, _ := page.Unpack()
+			for _, q := range slices.DeleteFunc(queries, func(q *view.Query) bool { return q == nil }) {
+				all[q.ID] = q
+			}
+		}
+	}
+	if len(all) != log.Len() {
+		w.Fatalf("found %d of %d queries", len(all), log.Len())
+	}
+	return all
+}
+
+// overwrite stores a query as it is, past the catalog.
+func (w *simCluster) overwrite(q view.Query) {
+	l := w.leader.coordinator.leader
+	for l.committing {
+		w.Run(time.Millisecond)
+	}
+	b := l.state.NewBatch()
+	b.Queries.Put(&q)
+	must(w, errors.Join(w.term.Commit(b.Rows()), l.state.Apply(b)))
+}
+
 // ask returns a coordinator's reply, or nil if it gives none.
 func (h *host) ask(r control.Request) *control.Reply {
 	var reply *control.Reply
@@ -214,7 +252,7 @@ func (w *simCluster) put(queries ...view.Query) []control.PutResult {
 }
 
 func (w *simCluster) remove(id string) {
-	w.expect(nil, control.Request{DeleteQueries: []control.QueryRef{{ID: id, Key: w.view().Queries[id].Key}}})
+	w.expect(nil, control.Request{DeleteQueries: []control.QueryRef{{ID: id, Key: w.query(id).Key}}})
 }
 
 // catchUpTime is how long a role takes to catch up with a group or a layout that it has joined.
@@ -240,7 +278,9 @@ func (*role) Lost(node.Now, string)                  {}
 func (*role) Advance(node.Now) time.Duration         { return time.Hour }
 
 func (r *role) ApplyView(_ node.Now, v *view.View, u *view.Update) {
-	r.seen = v
+	if r.seen = v; r.simCluster.onView != nil {
+		r.simCluster.onView(r, v, u)
+	}
 	for id, g := range u.Groups.Put {
 		if g.HasUnclosedEpochOn(r.self.Station) {
 			r.named[id] = true

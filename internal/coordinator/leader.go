@@ -74,7 +74,7 @@ func newLeader(now node.Now, config *Config, env node.Env, owner termOwner, stor
 		registry:  info.Registry, clock: info.Clock, topology: info.Topology,
 
 		publisher: publish.New(env, stored, info.Registry),
-		catalog:   catalog.New(info, store.MaxRowBytes()),
+		catalog:   catalog.New(info, stored.Queries, store.MaxRowBytes()),
 		epochs:    epochs.NewManager(now, info, &stored.Progress),
 		layouts:   layoutManager{Cluster: info, progress: map[string]map[int64]bool{}, archivedBy: map[string]map[int64]reading.Second{}},
 		planner:   plan.NewPlanner(config.Plan, config.City, info.Topology, info.View),
@@ -197,6 +197,7 @@ func (l *leader) decide(now node.Now, b *state.Batch) {
 		l.tendArchive(now, b)
 		l.confirmGraces(b)
 		l.catalog.ExpireQueries(now, b)
+		b.Queries.Clean()
 		b.Deliveries = l.planner.ChooseDeliveries(now.Mono)
 		// A leader that is new, or gets heartbeats from few stations, knows too little to move any work.
 		informed := now.Mono-l.registry.Started > limits.NodeTimeout && l.registry.Informed

@@ -15,7 +15,7 @@ var gauges = []struct {
 }{
 	{gauge("leading", "1 on the leading coordinator."), func(node.Now, *leader) int { return 1 }},
 	{gauge("revision", "Revision of the view."), func(_ node.Now, l *leader) int { return int(l.state.View.Revision) }},
-	{gauge("queries", "Registered queries."), func(_ node.Now, l *leader) int { return len(l.state.View.Queries) }},
+	{gauge("queries", "Registered queries."), func(_ node.Now, l *leader) int { return l.state.Queries.Len() }},
 	{gauge("layouts", "Layouts of mergers; 2 during a change."), func(_ node.Now, l *leader) int { return len(l.state.View.Layouts) }},
 	{gauge("waiting_requests", "Requests that wait for a commit."), func(_ node.Now, l *leader) int { return len(l.queue.waiting) }},
 	{gauge("planned_cells", "Cells that have slot transfers."), func(_ node.Now, l *leader) int { return len(l.state.View.Plan) }},

@@ -168,13 +168,13 @@ func TestAMergerHasTheQueriesOfItsTerritoriesAndFewOthers(t *testing.T) {
 		for i := range 6 {
 			h := w.hosts[fmt.Sprint("merger-", i)]
 			seen, homes := h.role.seen, publish.HomesOf(w.view(), h.Name)
-			for id, q := range w.view().Queries {
+			for id, q := range w.queries() {
 				cell, _, _ := w.city.Grid.Locate(box.Clamp(q.Area[0][0][0]))
-				if got, has := seen.Queries[id]; got.Key != q.Key && (has || slices.Contains(homes, w.city.Home(cell))) {
-					t.Fatalf("%s has query %s with key %d, and not %d", h.Name, id, got.Key, q.Key)
+				if got, has := seen.Queries[id]; has && got.Key != q.Key || !has && slices.Contains(homes, w.city.Home(cell)) {
+					t.Fatalf("%s has query %s as %+v, and not with key %d", h.Name, id, got, q.Key)
 				}
 			}
-			if len(seen.Queries) > len(w.view().Queries)*4/5 || seen.LastKey != w.leader.coordinator.leader.state.LastKey() {
+			if len(seen.Queries) > len(w.queries())*4/5 || seen.LastKey != w.leader.coordinator.leader.state.LastKey() {
 				t.Fatalf("%s has %d queries, and knows of key %d", h.Name, len(seen.Queries), seen.LastKey)
 			}
 		}

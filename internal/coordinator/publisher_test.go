@@ -25,10 +25,10 @@ func (w *simCluster) expectViewsInSync() {
 			continue
 		}
 		want, got := *w.view(), h.role.seen
-		want.Queries, want.Records = maps.Clone(want.Queries), maps.Clone(want.Records)
+		want.Queries, want.Records = w.queries(), maps.Clone(want.Records)
 		switch h.role.self.Role {
 		case view.Station:
-			want.Queries, want.Layouts = map[string]view.Query{}, map[int64]view.Layout{}
+			want.Queries, want.Layouts = map[string]*view.Query{}, map[int64]view.Layout{}
 			maps.DeleteFunc(want.Records, func(key string, _ []byte) bool { return !strings.HasPrefix(key, "token/") })
 		case view.Merger:
 			for id, q := range want.Queries {
@@ -79,7 +79,7 @@ func TestQueriesReachMergersAtOnceAndWakeNoStation(t *testing.T) {
 	before := station.updates
 	for _, q := range testQueries("a", 20) {
 		w.put(q)
-		if w.Run(10 * time.Millisecond); merger.role.seen.Queries[q.ID].Key == 0 {
+		if w.Run(10 * time.Millisecond); merger.role.seen.Queries[q.ID] == nil {
 			t.Fatalf("the merger has not received %s", q.ID)
 		}
 		w.Run(time.Second)
@@ -146,7 +146,7 @@ func FuzzLoad(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, key string, value []byte) {
 		if s, err := state.Load([]etcd.Row{{Key: key, Value: value}}); err == nil {
-			s.Update(state.Mergers, 0, state.Everywhere)
+			s.Update(state.Mergers, 0)
 		}
 	})
 }

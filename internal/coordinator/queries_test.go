@@ -208,12 +208,12 @@ func TestALeaderThatSharesTheWrongClockOfTheOnlyStationsThatItHearsDatesNoQuery(
 func TestAQueryThatWasDatedAheadIsDatedAgain(t *testing.T) {
 	w := bootstrappedCluster(t, 6)
 	w.put(testQuery("a"))
-	q := w.view().Queries["a"]
+	q := w.query("a")
 	q.Created, q.FirstEnd = q.Created+3600_000, q.FirstEnd+3600
 	q.Confirmed = false
-	w.view().Queries["a"] = q
+	w.overwrite(q)
 	w.Run(time.Minute)
-	if ahead := w.view().Queries["a"].FirstEnd.Millis() - w.Millis(); ahead > 0 {
+	if ahead := w.query("a").FirstEnd.Millis() - w.Millis(); ahead > 0 {
 		t.Errorf("its first window is still %d ms away", ahead)
 	}
 }
@@ -221,9 +221,9 @@ func TestAQueryThatWasDatedAheadIsDatedAgain(t *testing.T) {
 // putDatedAhead registers a query as version 0.3.0 did when the centre's clocks were an hour ahead.
 func (w *simCluster) putDatedAhead(id string) view.Query {
 	w.put(testQuery(id))
-	q := w.view().Queries[id]
+	q := w.query(id)
 	q.Created, q.FirstEnd, q.Confirmed = q.Created+3600_000, q.FirstEnd+3600, false
-	w.view().Queries[id] = q
+	w.overwrite(q)
 	return q
 }
 
@@ -231,7 +231,7 @@ func TestTheHistoryOfAQueryThatIsDatedAgainBeginsAtItsNewDate(t *testing.T) {
 	w := bootstrappedCluster(t, 6)
 	old := w.putDatedAhead("a")
 	w.Run(time.Minute)
-	if q := w.view().Queries["a"]; q.FirstKey() != old.Key || q.FirstCreated() > w.Millis() {
+	if q := w.query("a"); q.FirstKey() != old.Key || q.FirstCreated() > w.Millis() {
 		t.Errorf("it continues %+v", q.Changed)
 	}
 }
@@ -240,9 +240,9 @@ func TestAQueryIsNotDatedAgainBeforeWindowsThatAChangeHasMadeAGap(t *testing.T) 
 	w := bootstrappedCluster(t, 6)
 	q := w.putDatedAhead("a")
 	q.Changed = &view.Change{Replaces: 1, FirstKey: 1, FirstCreated: w.Millis()}
-	w.view().Queries["a"] = q
+	w.overwrite(q)
 	w.Run(time.Minute)
-	if gap, first := q.Earlier()[0], w.view().Queries["a"].FirstEnd; first <= gap.Until {
+	if gap, first := q.Earlier()[0], w.query("a").FirstEnd; first <= gap.Until {
 		t.Errorf("its subscribers get a gap until %d, and then windows from %d", gap.Until, first)
 	}
 }
@@ -254,7 +254,7 @@ func TestNoQueryIsDatedAgainWhileNoSealShowsHowFarTheTimeHadCome(t *testing.T) {
 	}
 	w.Run(5 * time.Second)
 	q := w.putDatedAhead("a") // or rightly, before the stations booted with clocks that are behind
-	if w.Run(time.Minute); w.view().Queries["a"].Key != q.Key {
+	if w.Run(time.Minute); w.query("a").Key != q.Key {
 		t.Error("it was dated again")
 	}
 }
@@ -263,15 +263,15 @@ func TestAQueryThatWasMadeBeforeTheClocksWereSetBackKeepsItsDate(t *testing.T) {
 	for _, byEarlierVersion := range []bool{false, true} {
 		w := bootstrappedCluster(t, 6)
 		w.put(testQuery("a"))
-		q := w.view().Queries["a"]
+		q := w.query("a")
 		q.Created, q.FirstEnd, q.Confirmed = q.Created+3600_000, q.FirstEnd+3600, q.Confirmed && !byEarlierVersion
-		w.view().Queries["a"] = q
+		w.overwrite(q)
 		if byEarlierVersion { // only a seal then shows that its time had come
 			w.kill("station-5")
 			w.Run(time.Second)
 			w.leader.coordinator.leader.registry.ByID[5].Load = &wire.StationLoad{Groups: []wire.GroupLoad{{Group: 5, Sealed: q.FirstEnd}}}
 		}
-		if w.Run(time.Minute); w.view().Queries["a"].Key != q.Key {
+		if w.Run(time.Minute); w.query("a").Key != q.Key {
 			t.Errorf("it was dated again; made by an earlier version: %v", byEarlierVersion)
 		}
 	}
@@ -410,9 +410,9 @@ func TestAQueryThatWasBothMadeAndChangedAheadHasWindowsMeanwhile(t *testing.T) {
 	w := bootstrappedCluster(t, 6)
 	q := w.putDatedAhead("a")
 	q.Changed = &view.Change{Replaces: 1, FirstKey: 1, FirstCreated: q.Created - 60_000}
-	w.view().Queries["a"] = q
+	w.overwrite(q)
 	w.Run(time.Minute)
-	if q = w.view().Queries["a"]; min(q.FirstEnd, q.Earlier()[0].FirstEnd) > w.Second() {
+	if q = w.query("a"); min(q.FirstEnd, q.Earlier()[0].FirstEnd) > w.Second() {
 		t.Error("it has had neither a window nor a gap")
 	}
 }

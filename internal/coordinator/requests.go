@@ -89,7 +89,6 @@ func (l *leader) stale(b *state.Batch, r *control.Request) bool {
 		return state.Touches(&b.Nodes, *subject) || l.state.MayHaveChanged(state.NodeTopic, *subject, seen)
 	}
 	return slices.ContainsFunc(r.PutQueries, func(q view.Query) bool {
-		_, exists := state.LookUp(l.state.View.Queries, &b.Queries, q.ID)
-		return !exists && (state.Touches(&b.Queries, q.ID) || l.state.MayHaveChanged(state.QueryTopic, q.ID, seen))
+		return (b.Queries.Touches(q.ID) || l.state.Queries.MayHaveChanged(q.ID, seen)) && b.Queries.Peek(q.ID) == nil
 	})
 }

@@ -28,7 +28,7 @@ func TestATryThatArrivesAfterItsEffectWasUndoneChangesNothing(t *testing.T) {
 		"query": {
 			control.Request{PutQueries: testQueries("q", 1)},
 			func() { w.remove("q0") },
-			func() bool { return len(w.view().Queries) > 0 },
+			func() bool { return len(w.queries()) > 0 },
 		},
 		"token": {
 			makeToken("t", "secret"),
@@ -86,11 +86,11 @@ func TestADeletionRemovesAQueryThatWasChangedSinceItWasRead(t *testing.T) {
 		t.Fatal("the change was refused")
 	}
 	deletion := control.Request{DeleteQueries: []control.QueryRef{{ID: "a", Key: read.Key}}}
-	if w.expect(nil, deletion); len(w.view().Queries) != 0 {
+	if w.expect(nil, deletion); len(w.queries()) != 0 {
 		t.Fatal("the query outlived its deletion")
 	}
 	w.put(testQuery("a"))
-	if w.expect(nil, deletion); len(w.view().Queries) != 1 {
+	if w.expect(nil, deletion); len(w.queries()) != 1 {
 		t.Error("the repeated deletion removed a newer query")
 	}
 }

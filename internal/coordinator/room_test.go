@@ -34,7 +34,7 @@ func TestEvenTheRootsQueriesAreRefusedWhenTheMergersHaveNoRoom(t *testing.T) {
 	if try("a", 40_000, false) != "" || !strings.Contains(try("b", 40_000, false), "short of memory") {
 		t.Error("a query that no merger has counted yet took no room")
 	}
-	report(wire.MergerRoom{Memory: 100_000, MemoryUsed: 35_000, Counted: w.view().Queries["a"].Key})
+	report(wire.MergerRoom{Memory: 100_000, MemoryUsed: 35_000, Counted: w.query("a").Key})
 	if try("b", 40_000, false) != "" || try("c", 1000, false) == "" || try("small", 100, false) != "" {
 		t.Error("the mergers' count did not replace the estimate, or large queries left no room for a small one")
 	}

@@ -350,7 +350,6 @@ func (w *largeCity) hasRow(n *lightNode, t state.Topic, id any) bool {
 func (w *largeCity) register(queries int) {
 	const perRequest, across = 1000, 100_000
 	box := w.city.Grid.Box
-	var last string
 	for i := 0; i < queries; i += perRequest {
 		request := &control.Request{PutQueries: testQueries(fmt.Sprint("q", w.now.Milliseconds(), "-"), min(perRequest, queries-i))}
 		for j := range request.PutQueries {
@@ -358,7 +357,6 @@ func (w *largeCity) register(queries int) {
 			x, y := box.Min.X+w.random.Int32N(box.Max.X-box.Min.X), box.Min.Y+w.random.Int32N(box.Max.Y-box.Min.Y)
 			q.Area = [][][]grid.Point{{{{X: x, Y: y}, {X: x + across, Y: y}, {X: x, Y: y + across}}}}
 			q.Request = make([]byte, 200)
-			last = q.ID
 		}
 		var reply *control.Reply
 		w.leader.Handle(request, func(r *control.Reply) { reply = r })
@@ -367,7 +365,7 @@ func (w *largeCity) register(queries int) {
 			w.Fatalf("%+v", reply)
 		}
 	}
-	w.await(w.nodes[len(w.city.Stations):], func(n *lightNode) bool { return w.hasRow(n, state.QueryTopic, last) })
+	w.await(w.nodes[len(w.city.Stations):], func(n *lightNode) bool { return w.receive(n) >= w.leader.leader.state.Queries.LastChange() })
 }
 
 // surge gives the stations around one place ten times their load. It lasts until each has a plan for its busiest cell, and

@@ -122,7 +122,7 @@ func (g *Gateway) ApplyView(now node.Now, v *view.View, u *view.Update) {
 			g.dropRing(old)
 		}
 		if g.byID[id] == nil {
-			if r := g.addRing(now, q); !r.continues(old) {
+			if r := g.addRing(now, *q); !r.continues(old) {
 				added = append(added, r)
 			}
 		}

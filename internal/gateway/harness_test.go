@@ -89,9 +89,9 @@ func (h *harness) newQuery(id string, first, refresh int) view.Query {
 
 func (h *harness) put(queries ...view.Query) {
 	u := &view.Update{}
-	u.Queries.Put = map[string]view.Query{}
+	u.Queries.Put = map[string]*view.Query{}
 	for _, q := range queries {
-		u.Queries.Put[q.ID] = q
+		u.Queries.Put[q.ID] = &q
 	}
 	h.applyView(u)
 }
@@ -103,7 +103,7 @@ func (h *harness) add(id string, first, refresh int) view.Query {
 }
 
 func (h *harness) drop(id string) {
-	h.applyView(&view.Update{Queries: view.Changes[string, view.Query]{Drop: []string{id}}})
+	h.applyView(&view.Update{Queries: view.Changes[string, *view.Query]{Drop: []string{id}}})
 }
 
 func (h *harness) Send(to string, m wire.Message) bool {

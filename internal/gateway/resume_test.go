@@ -53,10 +53,10 @@ func TestAVisitToAGatewayThatKnowsOfADeletionLeavesNoHole(t *testing.T) {
 
 	current.restart()
 	visit := current.subscribe(Subscription{After: testStart + 15, Offset: offset})
-	current.answer(21, 25, current.view.Queries["q"])
+	current.answer(21, 25, *current.view.Queries["q"])
 	current.expect(visit, "q ok 21-25")
 
-	behind.answer(21, 25, behind.view.Queries["gone"], behind.view.Queries["q"])
+	behind.answer(21, 25, *behind.view.Queries["gone"], *behind.view.Queries["q"])
 	back := behind.subscribe(Subscription{After: testStart + 15, Offset: current.offsetOf(visit)})
 	behind.expect(back, "gone ok 16-25, q ok 16-25")
 }

@@ -208,7 +208,7 @@ func (c *benchCity) start() {
 }
 
 func (c *benchCity) replaceQueries(n int) {
-	u := &view.Update{Since: 1, Revision: 1, Queries: view.Changes[string, view.Query]{Put: map[string]view.Query{}}}
+	u := &view.Update{Since: 1, Revision: 1, Queries: view.Changes[string, *view.Query]{Put: map[string]*view.Query{}}}
 	mix := traffic.Mix{Cells: *cityCells, Window: *cityWindow}
 	if *cityEpsilon >= 0 {
 		mix.Epsilon = cityEpsilon
@@ -218,7 +218,7 @@ func (c *benchCity) replaceQueries(n int) {
 		c.asked++
 		id := fmt.Sprint(c.asked % *cityQueries)
 		refresh := reading.Second(q.Refresh)
-		u.Queries.Put[id] = view.Query{
+		u.Queries.Put[id] = &view.Query{
 			ID: id, Key: uint64(c.asked), FirstEnd: (c.next/refresh + 1) * refresh,
 			Spec: view.Spec{Area: q.Area, Quantiles: q.Quantiles, Window: q.Window, Refresh: q.Refresh, Epsilon: q.Epsilon, Patience: 5000},
 		}
@@ -233,7 +233,7 @@ func (c *benchCity) replaceQueries(n int) {
 }
 
 func (c *benchCity) addStreets(n int) {
-	u := &view.Update{Since: 1, Revision: 1, Queries: view.Changes[string, view.Query]{Put: map[string]view.Query{}}}
+	u := &view.Update{Since: 1, Revision: 1, Queries: view.Changes[string, *view.Query]{Put: map[string]*view.Query{}}}
 	for i := range n {
 		q, lines := c.model.StreetQuery(i, traffic.Mix{}), make(area.Lines, 1)
 		lines[0] = q.Line
@@ -248,7 +248,7 @@ func (c *benchCity) addStreets(n int) {
 		if row.Headings, straight = area.CommonHeadings(lines, i%2 == 1); !straight {
 			row.Headings, row.Course, row.Against = reading.Headings{}, lines, i%2 == 1
 		}
-		u.Queries.Put[q.ID] = row
+		u.Queries.Put[q.ID] = &row
 	}
 	if err := c.view.Apply(u); err != nil {
 		c.b.Fatal(err)

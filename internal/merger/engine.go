@@ -84,7 +84,7 @@ func (m *Merger) newEngine(l *layout.Layout, index int) *engine {
 	e.answers = &answerer{clock: &m.clock, outbox: m.outbox, metrics: m.metrics, workers: workers}
 	e.answers.evict = func(q *query.State) { e.suspend(q, answer.ShortOfMemory) }
 	e.recorder, e.archiver = m.newRecorder(e), m.newArchiver(e)
-	e.applyQueries(view.Changes[string, view.Query]{Put: m.view.Queries})
+	e.applyQueries(view.Changes[string, *view.Query]{Put: m.view.Queries})
 	return e
 }
 
@@ -95,7 +95,7 @@ func (e *engine) stop() {
 	e.archiver.Stop()
 }
 
-func (e *engine) applyQueries(changes view.Changes[string, view.Query]) {
+func (e *engine) applyQueries(changes view.Changes[string, *view.Query]) {
 	for _, q := range e.queries.Apply(changes) {
 		e.standing.Remove(q)
 	}

@@ -189,12 +189,12 @@ func (w *harness) addQuery(q view.Query) *record {
 	if refresh := reading.Second(q.Refresh); q.FirstEnd == 0 {
 		q.FirstEnd = (w.second()/refresh + 1) * refresh
 	}
-	w.change(&view.Update{Queries: view.Changes[string, view.Query]{Put: map[string]view.Query{q.ID: q}}})
+	w.change(&view.Update{Queries: view.Changes[string, *view.Query]{Put: map[string]*view.Query{q.ID: new(q)}}})
 	return w.watch(q)
 }
 
 func (w *harness) drop(id string) {
-	w.change(&view.Update{Queries: view.Changes[string, view.Query]{Drop: []string{id}}})
+	w.change(&view.Update{Queries: view.Changes[string, *view.Query]{Drop: []string{id}}})
 }
 
 // A host is one run of a merger, and its node.Env.

@@ -61,7 +61,7 @@ func TestAQueryThatAMergerHearsOfLateGetsItsFirstBins(t *testing.T) {
 	w.run(124)
 	late := view.Query{ID: "late", Key: w.lastKey + 1, Spec: view.Spec{Area: everywhere, Window: 5, Refresh: 1, Patience: 1000, Quantiles: []float64{0.5}}}
 	late.Created, late.FirstEnd = (origin + 10).Millis(), origin+11
-	w.change(&view.Update{Queries: view.Changes[string, view.Query]{Put: map[string]view.Query{late.ID: late}}})
+	w.change(&view.Update{Queries: view.Changes[string, *view.Query]{Put: map[string]*view.Query{late.ID: new(late)}}})
 	w.watch(late)
 	w.run(30)
 	w.wantBins(late.Key, 15, 135)

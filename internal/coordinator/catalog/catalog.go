@@ -4,11 +4,12 @@ package catalog
 
 import (
 	"bytes"
-	"slices"
+	"cmp"
 	"strings"
 	"time"
 
 	"github.com/gridline/gridline/internal/coordinator/nodes"
+	"github.com/gridline/gridline/internal/coordinator/querylog"
 	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -17,7 +18,7 @@ import (
 )
 
 const (
-	maxQueries = 1 << 20
+	maxQueries = 1 << 21
 	maxRecords = 1 << 18
 	maxIDBytes = 1024
 	// A query's first window ends at most this long before its commit starts, however long the grace is.
@@ -30,18 +31,17 @@ const (
 type Catalog struct {
 	nodes.Cluster
 	maxRowBytes int
-	expiry      map[string]int64 // when each one-off query is to be removed, in milliseconds
-	owners      owners
+	queries     *querylog.Log
 	room        roomKeeper
 	writes      writeLimit
 	redateAt    time.Duration // when next to look for queries that were dated ahead
 }
 
 // New returns the catalog for one term, in a store that takes rows up to some size.
-func New(info nodes.Cluster, maxRowBytes int) *Catalog {
+func New(info nodes.Cluster, queries *querylog.Log, maxRowBytes int) *Catalog {
 	return &Catalog{
 		Cluster: info, maxRowBytes: min(maxRowBytes, control.MaxRowBytes),
-		expiry: map[string]int64{}, owners: owners{}, room: roomKeeper{Cluster: info}, writes: newWriteLimit(),
+		queries: queries, room: roomKeeper{Cluster: info}, writes: newWriteLimit(),
 	}
 }
 
@@ -59,23 +59,12 @@ func (c *Catalog) PutQueries(now node.Now, b *state.Batch, queries []view.Query)
 }
 
 // ApplyView updates the catalog's indexes after a commit.
-func (c *Catalog) ApplyView(u *view.Update) {
-	c.room.applyView(u)
-	for _, id := range u.Queries.Drop {
-		delete(c.expiry, id)
-	}
-	for id, q := range u.Queries.Put {
-		c.owners.add(&q)
-		if q.Once {
-			c.expiry[id] = max(q.Created, q.FirstEnd.Millis()) + c.City.Schedule.Wait(q.Patience) + KeepOnce.Milliseconds()
-		}
-	}
-}
+func (c *Catalog) ApplyView(u *view.Update) { c.room.applyView(u) }
 
 // GetQuery returns a query as it will be once b is committed.
 func (c *Catalog) GetQuery(b *state.Batch, id string) (*view.Query, *control.Failure) {
-	if q, exists := state.LookUp(c.View.Queries, &b.Queries, id); exists {
-		return &q, nil
+	if q := b.Queries.Get(id); q != nil {
+		return q, nil
 	}
 	return nil, control.ErrNotFound.WithDetail("there is no query %q", id)
 }
@@ -83,15 +72,18 @@ func (c *Catalog) GetQuery(b *state.Batch, id string) (*view.Query, *control.Fai
 // DeleteQueries removes those of some queries that are still there.
 func (c *Catalog) DeleteQueries(b *state.Batch, refs []control.QueryRef) {
 	for _, ref := range refs {
-		if q, exists := state.LookUp(c.View.Queries, &b.Queries, ref.ID); exists && q.FirstKey() <= ref.Key && ref.Key <= q.Key {
-			state.Drop(&b.Queries, q.ID)
+		if q := b.Queries.Peek(ref.ID); q != nil && q.FirstKey() <= ref.Key && ref.Key <= q.Key {
+			b.Queries.Drop(q.ID)
 		}
 	}
 }
 
+var noQuery = new(view.Query)
+
 // putQuery registers a query, or puts a changed one in its place. Repeating an identical request returns the first result.
 func (c *Catalog) putQuery(now node.Now, b *state.Batch, q view.Query, quota *quota, created int64) control.PutResult {
-	old, exists := state.LookUp(c.View.Queries, &b.Queries, q.ID)
+	old := cmp.Or(b.Queries.Get(q.ID), noQuery)
+	exists := old != noQuery
 	limit := c.maxRowBytes
 	if exists && q.Changed != nil && q.Changed.Replaces == old.Key {
 		q.Changed = old.ChangeAt(c.sealedAt(created) - old.Delay)
@@ -107,7 +99,7 @@ func (c *Catalog) putQuery(now node.Now, b *state.Batch, q view.Query, quota *qu
 		return control.PutResult{Failure: control.ErrInvalid.WithDetail("a query needs an id, a window and a refresh")}
 	case control.Size(&q) > limit:
 		return control.PutResult{Failure: control.ErrInvalid.WithDetail("area: the query takes more than the %d bytes that can be stored", limit)}
-	case len(c.View.Queries)+len(b.Queries.Put) >= maxQueries:
+	case !exists && b.Queries.Usage.Queries >= maxQueries:
 		return control.PutResult{Failure: control.ErrInvalid.WithDetail("the cluster has %d queries already", maxQueries)}
 	case q.Cost-old.Cost > quota.limit-quota.spent:
 		return control.PutResult{Failure: control.ErrOverLimit.WithDetail("token %q is at its limit: query_cost is %d, its queries cost %d, and this one costs %d",
@@ -122,14 +114,13 @@ func (c *Catalog) putQuery(now node.Now, b *state.Batch, q view.Query, quota *qu
 		}
 	}
 	quota.spent += q.Cost - old.Cost
-	c.owners.add(&q)
 	q.Key = b.NextKey()
 	c.room.add(now, &q)
 	q.Created, q.Confirmed = created, true
 	if !q.Once || q.FirstEnd == 0 {
 		q.FirstEnd = c.firstEnd(&q)
 	}
-	state.Put(&b.Queries, q.ID, q)
+	b.Queries.Put(&q)
 	return control.PutResult{IsNew: true, Key: q.Key, Created: q.Created, FirstEnd: q.FirstEnd}
 }
 
@@ -152,12 +143,11 @@ func (c *Catalog) sealedAt(millis int64) reading.Second {
 
 // ExpireQueries removes the one-off queries whose answers need no longer be kept.
 func (c *Catalog) ExpireQueries(now node.Now, b *state.Batch) {
-	for id, at := range c.expiry {
-		if at <= c.Clock.Millis(now) {
-			state.Drop(&b.Queries, id)
+	for id, q := range c.queries.Once() {
+		if max(q.Created, q.FirstEnd.Millis())+c.City.Schedule.Wait(q.Patience)+KeepOnce.Milliseconds() <= c.Clock.Millis(now) {
+			b.Queries.Drop(id)
 		}
 	}
-	slices.Sort(b.Queries.Drop)
 }
 
 // WriteRecord sets or removes a record.

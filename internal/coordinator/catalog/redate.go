@@ -5,11 +5,12 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/coordinator/state"
+	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
 const (
-	// redateEvery is long, since each time takes a look at every query.
+	// redateEvery is long, since each time takes a look at every query of version 0.3.0.
 	redateEvery = 30 * time.Second
 	// A query that is dated less than this many milliseconds ahead is left to wait.
 	minAheadMS = 10_000
@@ -35,19 +36,19 @@ func (c *Catalog) RedateQueries(now node.Now, b *state.Batch) {
 	}
 	reached := max(millis, sealed)
 	var ahead []string
-	for id, q := range c.View.Queries {
-		if !q.Confirmed && !q.Once && q.Changed == nil && q.Created > reached+minAheadMS {
+	for id, q := range c.queries.Unconfirmed() {
+		if q.Created > reached+minAheadMS {
 			ahead = append(ahead, id)
 		}
 	}
 	slices.Sort(ahead)
 	bytes := 0
 	for _, id := range ahead {
-		q, exists := state.LookUp(c.View.Queries, &b.Queries, id)
-		if !exists || q.Confirmed {
+		if q := b.Queries.Peek(id); q == nil || q.Confirmed || q.Changed != nil {
 			continue
 		}
-		if bytes += sizeOf(&q).stored; bytes > max(redatedBytes, c.maxRowBytes) {
+		q := *b.Queries.Get(id)
+		if bytes += control.Size(&q); bytes > max(redatedBytes, c.maxRowBytes) {
 			c.redateAt = now.Mono
 			return
 		}
@@ -55,7 +56,7 @@ func (c *Catalog) RedateQueries(now node.Now, b *state.Batch) {
 		q.Key = b.NextKey()
 		q.Created, q.Confirmed = millis, true
 		q.FirstEnd = c.firstEnd(&q)
-		state.Put(&b.Queries, id, q)
+		b.Queries.Put(&q)
 	}
 }
 

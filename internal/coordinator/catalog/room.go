@@ -19,9 +19,11 @@ import (
 // A merger that has not counted a query after this long never will: the query was deleted, or never committed.
 const uncountedFor = 10 * time.Second
 
-// All queries together, and all records, are bounded so that a whole view fits in a message. That is well within etcd's quota too.
 const (
-	maxStoredBytes = limits.MessageBytes / 8 * 5
+	// maxStoredBytes bounds the control.Size of all queries. Packed, they take a third of that
+	// in the leader's memory and in etcd, and at most twice as much with dead entries.
+	maxStoredBytes = 2560 << 20
+	// All records must fit in the message that has a whole view.
 	maxRecordBytes = limits.MessageBytes / 8
 )
 
@@ -33,14 +35,10 @@ type roomKeeper struct {
 	recent []registration // in order of key
 	total  int            // bytes, of all registrations in this term
 
-	sizes     map[string]querySize // of the committed queries
-	committed querySize            // their sum
-
 	recordSizes map[string]int // of the committed records
 	recordBytes int            // their sum
 
 	batch         *state.Batch // the newest that a query was offered to
-	added         querySize    // of its new queries
 	gatewayMemory int          // the least that any gateway had when it began
 
 	layout int64
@@ -53,19 +51,9 @@ type registration struct {
 	before int // the total before it
 }
 
-// A querySize is the bytes that queries take in the store, and at each gateway.
-type querySize struct{ stored, kept int }
-
-func sizeOf(q *view.Query) querySize { return querySize{control.Size(q), q.Kept} }
-
-func (s *querySize) add(other querySize, times int) {
-	s.stored += times * other.stored
-	s.kept += times * other.kept
-}
-
 func (k *roomKeeper) applyView(u *view.Update) {
-	if k.sizes == nil {
-		k.sizes, k.recordSizes = map[string]querySize{}, map[string]int{}
+	if k.recordSizes == nil {
+		k.recordSizes = map[string]int{}
 	}
 	for _, key := range u.Records.Drop {
 		k.recordBytes -= k.recordSizes[key]
@@ -75,19 +63,9 @@ func (k *roomKeeper) applyView(u *view.Update) {
 		k.recordBytes += len(key) + len(value) - k.recordSizes[key]
 		k.recordSizes[key] = len(key) + len(value)
 	}
-	for _, id := range u.Queries.Drop {
-		k.committed.add(k.sizes[id], -1)
-		delete(k.sizes, id)
-	}
-	for id, q := range u.Queries.Put {
-		k.committed.add(k.sizes[id], -1)
-		k.sizes[id] = sizeOf(&q)
-		k.committed.add(k.sizes[id], 1)
-	}
 }
 
 func (k *roomKeeper) add(now node.Now, q *view.Query) {
-	k.added.add(sizeOf(q), 1)
 	// A key is used again if the commit that gave it out has failed.
 	for n := len(k.recent); n > 0 && k.recent[n-1].key >= q.Key; n-- {
 		k.total = k.recent[n-1].before
@@ -146,20 +124,19 @@ const megabyte = 1e6
 // refusalBySize goes by the gateway with least memory, since every gateway keeps every query's answers.
 func (k *roomKeeper) refusalBySize(now node.Now, b *state.Batch, q *view.Query) *control.Failure {
 	if k.batch != b {
-		k.batch, k.added = b, querySize{}
+		k.batch = b
 		k.gatewayMemory = math.MaxInt
-		for _, m := range k.Registry.All {
+		for _, m := range k.Registry.Central {
 			if m.GatewayMemory > 0 && m.Alive(now) {
 				k.gatewayMemory = min(k.gatewayMemory, m.GatewayMemory)
 			}
 		}
 	}
-	used := k.committed
-	used.add(k.added, 1)
-	if used.stored+control.Size(q) > limits.RoomFor(control.Size(q), maxStoredBytes) {
-		return control.ErrOverLimit.WithDetail("the coordinators are short of room: the queries take %.0f MB. An area with fewer vertices needs less", float64(used.stored)/megabyte)
+	used := b.Queries.Usage
+	if used.Bytes+control.Size(q) > limits.RoomFor(control.Size(q), maxStoredBytes) {
+		return control.ErrOverLimit.WithDetail("the coordinators are short of room: the queries take %.0f MB. An area with fewer vertices needs less", float64(used.Bytes)/megabyte)
 	}
-	if free := limits.RoomFor(q.Kept, k.gatewayMemory) - used.kept; q.Kept > free {
+	if free := limits.RoomFor(q.Kept, k.gatewayMemory) - used.Kept; q.Kept > free {
 		return control.ErrOverLimit.WithDetail("the gateways are short of memory: this query and its answers need %.2f MB, and %.2f MB are left for one of its size. "+
 			"Fewer quantiles, a shorter patience_s or a longer refresh_s need less", float64(q.Kept)/megabyte, float64(max(0, free))/megabyte)
 	}

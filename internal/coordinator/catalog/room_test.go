@@ -19,19 +19,31 @@ func TestNoMoreIsAcceptedThanFitsInTheMessageWithAWholeView(t *testing.T) {
 	accepted := 0
 	for i := range limits.MessageBytes / len(body) {
 		var u view.Update
-		if q := (view.Query{ID: fmt.Sprint(i), Request: body}); k.refusalBySize(node.Now{}, &state.Batch{}, &q) == nil {
-			state.Put(&u.Queries, q.ID, q)
-		}
 		if key := fmt.Sprint("rule/", i); k.takesRecord(&control.RecordWrite{Key: key, Value: body}) {
 			state.Put(&u.Records, key, body)
 		}
 		k.applyView(&u)
-		accepted += (len(u.Queries.Put) + len(u.Records.Put)) * len(body)
+		accepted += len(u.Records.Put) * len(body)
 	}
 	if accepted > limits.MessageBytes/4*3 {
 		t.Errorf("it has accepted %d MB", accepted>>20)
 	}
 	if !k.takesRecord(&control.RecordWrite{Key: access.RecordPrefix + "new", Value: body}) {
 		t.Error("there is no room for a token")
+	}
+}
+
+func TestQueriesThatDoNotCompressFitInEtcdsQuotaThreeTimes(t *testing.T) {
+	const quota = 8 << 30
+	k := roomKeeper{Cluster: nodes.Cluster{Registry: &nodes.Registry{}}}
+	stored, _ := state.Load(nil)
+	b, body := stored.NewBatch(), make([]byte, 1<<20)
+	for i := range quota / len(body) {
+		if q := (&view.Query{ID: fmt.Sprint(i), Request: body}); k.refusalBySize(node.Now{}, b, q) == nil {
+			b.Queries.Put(q)
+		}
+	}
+	if accepted := b.Queries.Usage.Queries * len(body); accepted > quota/3 || accepted < 1<<30 {
+		t.Errorf("it has accepted %d MB", accepted>>20)
 	}
 }

@@ -23,6 +23,17 @@ type mergerAreas struct {
 	layouts  int64 // the revision of the layouts in byMerger
 }
 
+// wantedBy returns the test of a query's bounding box for a merger. That box is first
+// moved into the city, because a query outside it still needs a merger to answer it.
+func (a *mergerAreas) wantedBy(merger string) func(grid.Box) bool {
+	area, inCity := a.of(merger), a.state.View.City.Grid.Box
+	return func(box grid.Box) bool {
+		return area.Overlaps(grid.Box{Min: inCity.Clamp(box.Min), Max: inCity.Clamp(box.Max)})
+	}
+}
+
+func (a *mergerAreas) preparing() bool { return a.started && a.homes == nil }
+
 // of returns the box in which a merger needs the queries. It may be larger than necessary.
 func (a *mergerAreas) of(merger string) grid.Box {
 	if a.homes == nil {

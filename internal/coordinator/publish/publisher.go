@@ -1,6 +1,6 @@
 // Package publish sends each node the changes to its view.
 //
-// Mergers get only the queries near their territories (areas.go). In a large city, stations
+// Queries go in pieces (queries.go). Mergers get only those near their territories (areas.go). In a large city, stations
 // get only the rows that concern them (interest.go, scope.go, partial.go).
 package publish
 
@@ -11,7 +11,6 @@ import (
 
 	"github.com/gridline/gridline/internal/coordinator/nodes"
 	"github.com/gridline/gridline/internal/coordinator/state"
-	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -45,6 +44,8 @@ type delivery struct {
 	expectAt  time.Duration
 	lastSent  time.Duration
 
+	staged, expectedStaged wire.QueryTransfer // as sent and expected, for the pieces that go ahead of the next update
+
 	stale      bool // of a partial view: rows that concern it may have changed after sent
 	hasCluster bool // it has the cluster's row, so a partial snapshot is enough
 }
@@ -68,7 +69,7 @@ func (r recipients) of(m *nodes.Member) *recipient {
 }
 
 // A Publisher keeps the nodes' views up to date. It broadcasts to one audience at a time, and encodes an update once for all
-// nodes that are at the same revision and need the same queries. Stations with partial views are sent to one by one (partial.go).
+// nodes that are at the same revision. Stations with partial views are sent to one by one (partial.go).
 type Publisher struct {
 	env        node.Env
 	state      *state.State
@@ -111,13 +112,13 @@ type broadcast struct {
 type cacheKey struct {
 	audience state.Audience
 	since    int64
-	area     grid.Box // of the queries
 }
 
 // An encodedUpdate is a view update that is ready to send.
 type encodedUpdate struct {
 	revision  int64
-	message   wire.Encoded // nil while it is being encoded
+	needs     *wire.QueryTransfer // nil if no query has changed
+	message   wire.Encoded        // nil while it is being encoded
 	encodedAt time.Duration
 }
 
@@ -139,14 +140,14 @@ func (p *Publisher) Reply(now node.Now, to *nodes.Member, r *wire.Heartbeat) {
 	m.delivery.hasCluster = m.delivery.hasCluster || hasCluster
 	switch {
 	case !m.delivery.connected:
-		m.delivery = delivery{connected: true, sent: r.Revision, expected: r.Revision, lastSent: -never, stale: true, hasCluster: hasCluster}
+		m.delivery = delivery{connected: true, sent: r.Revision, expected: r.Revision, staged: r.Staged, lastSent: -never, stale: true, hasCluster: hasCluster}
 	case now.Mono >= m.delivery.expectAt && p.env.Queued(m.Name) == 0:
-		if r.Revision < m.delivery.expected {
-			m.delivery.sent = r.Revision
+		if r.Revision < m.delivery.expected || m.delivery.lostPiece(r.Staged) {
+			m.delivery.sent, m.delivery.staged = r.Revision, r.Staged
 			m.delivery.stale = true
 			m.delivery.hasCluster = hasCluster
 		}
-		m.delivery.expected = m.delivery.sent
+		m.delivery.expected, m.delivery.expectedStaged = m.delivery.sent, m.delivery.staged
 		m.delivery.expectAt = now.Mono + confirmWithin
 	}
 	m.delivery.sent = max(m.delivery.sent, r.Revision)
@@ -229,19 +230,20 @@ func (p *Publisher) broadcast(now node.Now, a state.Audience, newest int64) {
 }
 
 func (p *Publisher) send(now node.Now, m *recipient, a state.Audience, newest int64) bool {
-	key := cacheKey{a, m.delivery.sent, state.Everywhere}
-	if a == state.Mergers && p.state.HasQueriesFor(m.delivery.sent) { // otherwise all mergers share one update
-		key.area = p.areas.of(m.Name)
+	if staged := m.delivery.staged; staged.Through == staged.Since && p.env.Queued(m.Name) > backlogBytes {
+		return false
 	}
-	u := p.updateFrom(now, key, newest)
-	large := len(u.message) >= largeBytes
-	if u.message == nil || large && !p.roomFor(len(u.message)) || p.env.Queued(m.Name) > backlogBytes {
+	u := p.updateFrom(now, cacheKey{a, m.delivery.sent}, newest)
+	if u.needs != nil && !p.sendQueries(now, m, a, u) {
+		return false
+	}
+	if u.message == nil || len(u.message) >= largeBytes && !p.roomFor(len(u.message)) {
 		return false
 	}
 	if !p.transmit(now, m, u.message) {
 		return false
 	}
-	m.delivery.sent = u.revision
+	m.delivery.sent, m.delivery.staged = u.revision, wire.QueryTransfer{}
 	return true
 }
 
@@ -273,13 +275,16 @@ func (p *Publisher) updateFrom(now node.Now, key cacheKey, newest int64) *encode
 		key.since = 0
 	}
 	if u := p.cache[key]; u != nil {
-		if u.message == nil || u.revision == newest || len(u.message) >= largeBytes && u.revision >= oldestBase {
+		if u.message == nil || u.revision == newest || len(u.message) >= largeBytes && u.revision >= oldestBase && (u.needs == nil || u.revision >= p.state.Queries.WholeFrom()) {
 			return u
 		}
 	}
-	update, rows := p.state.Update(key.audience, key.since, key.area)
+	update, rows := p.state.Update(key.audience, key.since)
 	viewUpdate := &wire.ViewUpdate{Leading: true, Update: update}
-	u := &encodedUpdate{revision: update.Revision, encodedAt: now.Mono}
+	if last := p.state.Queries.LastChange(); key.audience != state.Stations && last > key.since {
+		viewUpdate.Needs = &wire.QueryTransfer{Since: key.since, Began: oldestBase, Through: last}
+	}
+	u := &encodedUpdate{revision: update.Revision, needs: viewUpdate.Needs, encodedAt: now.Mono}
 	p.cache[key] = u
 	if rows < largeRows {
 		u.message = wire.EncodeOnce(viewUpdate)

@@ -3,10 +3,8 @@ package state
 import (
 	"math"
 
-	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/view"
-	"github.com/gridline/gridline/internal/quantile/area"
 )
 
 // Everywhere is the area that contains every query.
@@ -54,8 +52,8 @@ func (s *State) Newest(a Audience) int64 {
 }
 
 // Update returns the changes that an audience needs after revision since, which must be 0 (a full view) or at least
-// OldestBase. Queries are left out unless they overlap an area. The result shares no mutable memory with the state.
-func (s *State) Update(a Audience, since int64, area grid.Box) (u *view.Update, rows int) {
+// OldestBase. Queries are left out. The result shares no mutable memory with the state.
+func (s *State) Update(a Audience, since int64) (u *view.Update, rows int) {
 	u = &view.Update{Since: since, Revision: s.Newest(a)}
 	for t := range topics {
 		if !a.sees(t) {
@@ -63,23 +61,14 @@ func (s *State) Update(a Audience, since int64, area grid.Box) (u *view.Update, 
 		}
 		h := &s.history[t]
 		for _, c := range h.after(since) {
-			elsewhere := t == QueryTopic && !c.box.Overlaps(area)
-			if elsewhere && !c.moved || since == 0 && (c.Removed || elsewhere) || h.newest[c.Id] != c {
-				continue
-			}
-			if rows++; elsewhere {
-				u.Queries.Drop = append(u.Queries.Drop, c.Id)
-			} else {
+			if h.newest[c.Id] == c && (since > 0 || !c.Removed) {
 				tables[t].copy(u, &s.View, c.Id)
+				rows++
 			}
 		}
 	}
 	if a == Mergers {
 		u.LastKey = s.head.LastKey
-		for id, q := range u.Queries.Put {
-			q.Name, q.Request = "", nil
-			u.Queries.Put[id] = q
-		}
 	}
 	return u, rows
 }
@@ -87,22 +76,4 @@ func (s *State) Update(a Audience, since int64, area grid.Box) (u *view.Update, 
 // PartialNewest is the revision that partial views should have. They depend on the layouts, without containing them.
 func (s *State) PartialNewest() int64 {
 	return max(s.Newest(Stations), s.history[LayoutTopic].last())
-}
-
-// HasQueriesFor reports whether the update for a merger at a revision could contain any query.
-func (s *State) HasQueriesFor(since int64) bool {
-	if since < s.OldestBase(Mergers) {
-		since = 0
-	}
-	return s.history[QueryTopic].last() > since
-}
-
-// boxOf returns a query's bounding box. It is moved into the city, because a query outside it still needs a merger to answer it.
-func boxOf(q *view.Query, c *city.City) grid.Box {
-	if c == nil {
-		return Everywhere
-	}
-	box := area.Bounds(q.Area)
-	least, most := c.Grid.Box.Clamp(box.Min), c.Grid.Box.Clamp(box.Max)
-	return grid.Box{Min: least, Max: least}.Union(grid.Box{Min: most, Max: most})
 }

@@ -17,11 +17,11 @@ func TestRowsOfThisFormatStayReadableAndOthersAreRefused(t *testing.T) {
 		{Key: "head", Value: []byte("\x81\x01\xa2\x66Format\x02\x67LastKey\x07")},
 	}
 	s, err := Load(rows)
-	if err != nil || s.View.Revision != 129 || s.head.LastKey != 7 || s.View.Groups[12].First != 3 || len(s.View.Queries) != 1 || s.View.Queries["harbor"].Key != 7 {
+	if err != nil || s.View.Revision != 129 || s.head.LastKey != 7 || s.View.Groups[12].First != 3 || s.Queries.Len() != 1 || s.Queries.Get("harbor").Key != 7 {
 		t.Fatalf("%+v, %v", s, err)
 	}
 	rows[0].Value = []byte("\x05something else")
-	for _, other := range []byte{4, 9} {
+	for _, other := range []byte{5, 9} {
 		rows[3].Value = append([]byte("\x81\x01\xa1\x66Format"), other)
 		if _, err := Load(rows); err == nil || !strings.Contains(err.Error(), fmt.Sprint("format ", other)) {
 			t.Errorf("format %d: got %v", other, err)

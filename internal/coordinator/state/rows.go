@@ -20,7 +20,7 @@ import (
 	"github.com/gridline/gridline/internal/upgrade"
 )
 
-// Each row of the view is one row of the store. Its key is "topic/id", and its value is the revision that wrote it, followed
+// Each row of the view, but for a query, is one row of the store. Its key is "topic/id", and its value is the revision that wrote it, followed
 // by CBOR. A removed row stays for a while as a tombstone, which has only the revision. So a new leader can tell a node what
 // it has missed without sending a full view.
 
@@ -65,9 +65,7 @@ var tables = [topics]table{
 	LayoutTopic: keyed[int64, view.Layout]{
 		func(u *view.Update) *view.Changes[int64, view.Layout] { return &u.Layouts },
 		func(v *view.View) map[int64]view.Layout { return v.Layouts }, nil},
-	QueryTopic: keyed[string, view.Query]{
-		func(u *view.Update) *view.Changes[string, view.Query] { return &u.Queries },
-		func(v *view.View) map[string]view.Query { return v.Queries }, nil},
+	QueryTopic: noRows{},
 	deliveryTopic: keyed[city.StationID, view.Delivery]{
 		func(u *view.Update) *view.Changes[city.StationID, view.Delivery] { return &u.Deliveries },
 		func(v *view.View) map[city.StationID]view.Delivery { return v.Deliveries }, nil},
@@ -153,6 +151,13 @@ func ParseKey[K key](id string) (k K) {
 	}
 	return k
 }
+
+// noRows is the table of the queries, which package querylog stores in its own way.
+type noRows struct{}
+
+func (noRows) each(*view.Update, func(string, any))      {}
+func (noRows) decode(*view.Update, string, []byte) error { return nil }
+func (noRows) copy(*view.Update, *view.View, string)     {}
 
 type clusterTable struct{}
 

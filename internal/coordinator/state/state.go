@@ -13,13 +13,13 @@ import (
 	"strings"
 
 	"github.com/gridline/gridline/internal/coordinator/etcd"
-	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/coordinator/querylog"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
 const (
 	// format is the version of the stored rows. Those of earlier versions can be read too.
-	format  = 3
+	format  = 4
 	headKey = "head"
 	// KeptTombstones is how many removed rows of a topic are remembered. A node that has missed more gets a full view.
 	KeptTombstones = 4096
@@ -42,6 +42,7 @@ type head struct {
 // A State is everything in the store: the view, and the revision at which each of its rows last changed.
 type State struct {
 	View     view.View
+	Queries  *querylog.Log
 	Progress Progress
 	head     head
 	history  [topics]history
@@ -60,19 +61,15 @@ type change struct {
 	Id       string
 	Revision int64
 	Removed  bool
-
-	// Of a query only.
-	moved bool     // an earlier query with this id may have been somewhere else
-	box   grid.Box // see boxOf
 }
 
 // Load decodes the rows of a store. It is slow for a large one, so it runs outside the event loop.
 func Load(rows []etcd.Row) (*State, error) {
 	s := &State{head: head{Format: format}}
-	var snapshot view.Update
+	var found loaded
 	var unreadable error
 	for _, row := range rows {
-		if err := s.load(&snapshot, row); err != nil && unreadable == nil {
+		if err := s.load(&found, row); err != nil && unreadable == nil {
 			unreadable = fmt.Errorf("stored row %q: %w", row.Key, err)
 		}
 	}
@@ -85,21 +82,35 @@ func Load(rows []etcd.Row) (*State, error) {
 	for t := range s.history {
 		slices.SortStableFunc(s.history[t].changes, func(a, b change) int { return cmp.Compare(a.Revision, b.Revision) })
 	}
-	err := s.View.Apply(&snapshot)
-	queries := &s.history[QueryTopic]
-	for i := range queries.changes {
-		c := &queries.changes[i]
-		q := s.View.Queries[c.Id]
-		c.box = boxOf(&q, s.View.City)
-		c.moved = true
-		queries.newest[c.Id] = *c
+	var err error
+	if s.Queries, err = querylog.Load(found.segments, found.singles, s.head.Horizons[QueryTopic]); err != nil {
+		return nil, err
 	}
-	return s, err
+	return s, s.View.Apply(&found.Update)
 }
 
-func (s *State) load(snapshot *view.Update, row etcd.Row) error {
+// loaded is what Load has found so far.
+type loaded struct {
+	view.Update
+	segments []etcd.Row
+	singles  []querylog.Change
+}
+
+func (l *loaded) addSingle(id string, revision int64, value []byte) (err error) {
+	q := view.Tombstone(id)
+	if len(value) > 0 {
+		err = decoding.Unmarshal(value, q)
+	}
+	l.singles = append(l.singles, querylog.Change{Revision: revision, Query: q})
+	return err
+}
+
+func (s *State) load(snapshot *loaded, row etcd.Row) error {
 	if slices.Contains(retiredKeys, row.Key) {
 		s.retired = append(s.retired, row.Key)
+		return nil
+	} else if strings.HasPrefix(row.Key, querylog.Prefix) {
+		snapshot.segments = append(snapshot.segments, row)
 		return nil
 	}
 	revision, value, err := splitRow(row)
@@ -113,6 +124,9 @@ func (s *State) load(snapshot *view.Update, row etcd.Row) error {
 	if taken, err := s.Progress.load(row.Key, value); taken {
 		return err
 	}
+	if id, isQuery := strings.CutPrefix(row.Key, querylog.SinglePrefix); isQuery {
+		return snapshot.addSingle(id, revision, value)
+	}
 	name, id, _ := strings.Cut(row.Key, "/")
 	t := slices.Index(topicNames[:], name)
 	if t < 0 {
@@ -122,7 +136,7 @@ func (s *State) load(snapshot *view.Update, row etcd.Row) error {
 	if len(value) == 0 {
 		return nil
 	}
-	return tables[t].decode(snapshot, id, value)
+	return tables[t].decode(&snapshot.Update, id, value)
 }
 
 // Bootstrapped reports whether the cluster has been created.
@@ -161,6 +175,7 @@ func (h *history) last() int64 {
 // A Batch is the changes of one commit.
 type Batch struct {
 	view.Update
+	Queries  *querylog.Batch
 	Progress Progress // the parts that change
 	head     head
 	expired  [topics][]string // the ids of tombstones to delete
@@ -169,7 +184,7 @@ type Batch struct {
 
 // NewBatch returns an empty batch for the next revision.
 func (s *State) NewBatch() *Batch {
-	return &Batch{Update: view.Update{Since: -1, Revision: s.View.Revision + 1}, head: s.head, retired: s.retired}
+	return &Batch{Update: view.Update{Since: -1, Revision: s.View.Revision + 1}, Queries: s.Queries.NewBatch(s.View.Revision + 1), head: s.head, retired: s.retired}
 }
 
 // ExpireTombstones makes a batch delete the oldest tombstones of any topic that has too many.
@@ -194,7 +209,7 @@ func (s *State) ExpireTombstones(b *Batch) {
 // Changes reports whether a batch has anything to write.
 func (s *State) Changes(b *Batch) bool {
 	return b.head.Alarm != s.head.Alarm || b.Cluster != nil || Touched(b.Nodes) || Touched(b.Groups) || Touched(b.Layouts) ||
-		Touched(b.Queries) || Touched(b.Plan) || Touched(b.Deliveries) || Touched(b.Records)
+		!b.Queries.Empty() || Touched(b.Plan) || Touched(b.Deliveries) || Touched(b.Records)
 }
 
 // Touched reports whether any row of a table is put or dropped.
@@ -202,6 +217,7 @@ func Touched[K comparable, V any](c view.Changes[K, V]) bool { return len(c.Put)
 
 // Rows returns what the store must write, in order.
 func (b *Batch) Rows() []etcd.Row {
+	b.head.Horizons[QueryTopic] = b.Queries.Horizon
 	rows := []etcd.Row{encodeRow(headKey, b.Revision, b.head)}
 	for _, key := range b.retired {
 		rows = append(rows, etcd.Row{Key: key})
@@ -211,6 +227,9 @@ func (b *Batch) Rows() []etcd.Row {
 			rows = append(rows, etcd.Row{Key: rowKey(t, id)})
 		}
 		tables[t].each(&b.Update, func(id string, value any) { rows = append(rows, encodeRow(rowKey(t, id), b.Revision, value)) })
+		if t == QueryTopic {
+			rows = append(rows, b.Queries.Rows()...)
+		}
 	}
 	return rows
 }
@@ -218,6 +237,7 @@ func (b *Batch) Rows() []etcd.Row {
 // Apply updates the state with a batch that has been committed.
 func (s *State) Apply(b *Batch) error {
 	s.head, s.retired = b.head, nil
+	s.Queries.Apply(b.Queries)
 	for t := range topics {
 		h := &s.history[t]
 		for _, id := range b.expired[t] {
@@ -225,17 +245,7 @@ func (s *State) Apply(b *Batch) error {
 			h.tombstones--
 		}
 		tables[t].each(&b.Update, func(id string, value any) {
-			c := change{Id: id, Revision: b.Revision, Removed: value == nil}
-			if t == QueryTopic {
-				old, known := h.newest[id]
-				c.box = old.box
-				c.moved = old.moved
-				if q, put := value.(view.Query); put {
-					c.box = boxOf(&q, s.View.City)
-					c.moved = known
-				}
-			}
-			h.record(c)
+			h.record(change{Id: id, Revision: b.Revision, Removed: value == nil})
 		})
 	}
 	return s.View.Apply(&b.Update)

@@ -280,9 +280,9 @@ func TestAWatchGetsEveryWindowOfAQueryThatIsMadeAgainUnderItsID(t *testing.T) {
 				r.gateways[0].kill()
 			}
 			r.mu.Lock()
-			again := r.view.Queries["q"]
+			again := *r.view.Queries["q"]
 			again.Key++
-			r.commit(&view.Update{Queries: view.Changes[string, view.Query]{Put: map[string]view.Query{"q": again}}})
+			r.commit(&view.Update{Queries: view.Changes[string, *view.Query]{Put: map[string]*view.Query{"q": &again}}})
 			r.mu.Unlock()
 			r.send(r.ok("q", 1, 200), r.ok("q", 2, 200), r.ok("q", 3, 200), r.ok("q", 4, 200))
 			for end := testStart + 1; end <= testStart+4; end++ {

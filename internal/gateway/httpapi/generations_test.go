@@ -35,7 +35,7 @@ func startBehind(t *testing.T) (r *harness, greater view.Query, letGo func()) {
 	r.send(r.ok("ahead", 1, 100), r.ok("ahead", 2, 100), r.ok("level", 1, 100))
 	silent := make(chan struct{})
 	r.mu.Lock()
-	greater = r.view.Queries["ahead"]
+	greater = *r.view.Queries["ahead"]
 	greater.Key += 1 << 30
 	r.arriving = func(*control.Request) {
 		r.mu.Unlock()
@@ -52,7 +52,7 @@ func startBehind(t *testing.T) (r *harness, greater view.Query, letGo func()) {
 func TestAGatewayThatIsBehindStreamsNoReplacedGeneration(t *testing.T) {
 	r, lines, greater, letGo := resumeAhead(t)
 	r.mu.Lock()
-	r.commit(&view.Update{Queries: view.Changes[string, view.Query]{Put: map[string]view.Query{"ahead": greater}}})
+	r.commit(&view.Update{Queries: view.Changes[string, *view.Query]{Put: map[string]*view.Query{"ahead": &greater}}})
 	r.mu.Unlock()
 	letGo()
 	r.must(r.gateways[0].backend.catchUp(t.Context()))

@@ -172,8 +172,8 @@ func (r *harness) serveLeader(w http.ResponseWriter, request *http.Request) {
 		out.Failure = control.ErrRevoked
 	case in.PutQueries != nil:
 		out.Puts = r.putQueries(in.PutQueries)
-	case in.GetQuery != nil && r.view.Queries[*in.GetQuery].Key != 0:
-		out.Query = new(r.view.Queries[*in.GetQuery])
+	case in.GetQuery != nil && r.view.Queries[*in.GetQuery] != nil:
+		out.Query = r.view.Queries[*in.GetQuery]
 	case in.DeleteQueries != nil:
 		var u view.Update
 		for _, ref := range in.DeleteQueries {
@@ -195,7 +195,7 @@ func (r *harness) serveLeader(w http.ResponseWriter, request *http.Request) {
 }
 
 func (r *harness) putQueries(queries []view.Query) (puts []control.PutResult) {
-	u := &view.Update{Queries: view.Changes[string, view.Query]{Put: map[string]view.Query{}}}
+	u := &view.Update{Queries: view.Changes[string, *view.Query]{Put: map[string]*view.Query{}}}
 	for i, q := range queries {
 		old, exists := r.view.Queries[q.ID]
 		if exists = exists && q.Changed == nil; exists && !bytes.Equal(old.Request, q.Request) {
@@ -203,14 +203,14 @@ func (r *harness) putQueries(queries []view.Query) (puts []control.PutResult) {
 			continue
 		}
 		if q.Key = uint64(r.view.Revision)<<20 + uint64(i); exists {
-			q = old
+			q = *old
 		} else if !q.Once {
 			q.FirstEnd = testStart + reading.Second(q.Refresh)
 		}
 		if q.BackfillFrom != 0 {
 			q.Created = testStart.Millis()
 		}
-		u.Queries.Put[q.ID] = q
+		u.Queries.Put[q.ID] = &q
 		puts = append(puts, control.PutResult{IsNew: !exists, Key: q.Key, FirstEnd: q.FirstEnd})
 	}
 	r.commit(u)
@@ -323,7 +323,8 @@ func await(done func() bool) {
 func (r *harness) asked() (q view.Query) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, q = range r.view.Queries {
+	for _, only := range r.view.Queries {
+		q = *only
 	}
 	return q
 }

@@ -195,7 +195,7 @@ func FuzzNoBodyMakesAQueryThatANodeCannotRun(f *testing.F) {
 		w := httptest.NewRecorder()
 		r.gateways[0].web.Config.Handler.ServeHTTP(w, httptest.NewRequest("PUT", "/v1/queries/q", strings.NewReader(body)))
 		q := r.view.Queries["q"]
-		sound := q.Refresh >= 1 && q.Window >= 1 && len(q.Quantiles) > 0 && len(q.Area) > 0 && q.Epsilon >= 0 && q.Epsilon <= 0.5 && q.Patience >= 0
+		sound := q != nil && q.Refresh >= 1 && q.Window >= 1 && len(q.Quantiles) > 0 && len(q.Area) > 0 && q.Epsilon >= 0 && q.Epsilon <= 0.5 && q.Patience >= 0
 		if w.Code/100 != 4 && !sound {
 			t.Fatalf("%d %s made %+v", w.Code, w.Body, q)
 		}

@@ -69,9 +69,9 @@ func TestAQueryThatIsAlreadyNamedSlashCanBeDeleted(t *testing.T) {
 	r := newHarness(t, 1)
 	r.add("q")
 	r.mu.Lock()
-	q := r.view.Queries["q"]
+	q := *r.view.Queries["q"]
 	q.ID, q.Key = "/", q.Key+1
-	r.commit(&view.Update{Queries: view.Changes[string, view.Query]{Put: map[string]view.Query{q.ID: q}}})
+	r.commit(&view.Update{Queries: view.Changes[string, *view.Query]{Put: map[string]*view.Query{q.ID: &q}}})
 	r.mu.Unlock()
 	r.must(r.client(0).DeleteQuery(t.Context(), q.ID))
 	if _, err := r.client(0).PutQuery(t.Context(), q.ID, someQuery()); err == nil {

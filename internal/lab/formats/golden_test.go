@@ -16,6 +16,7 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/querypack"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/quantile/form"
@@ -114,6 +115,20 @@ func TestAnswers(t *testing.T) {
 		}
 		return both, err
 	})
+}
+
+func TestAPageOfQueries(t *testing.T) {
+	line := []grid.Point{{X: -30596614, Y: 533271872}, {X: -30590000, Y: 533270000}, {X: -30580000, Y: 533280000}}
+	q := &view.Query{
+		ID: "harbor", Key: 9, Created: second.Millis(), FirstEnd: second + 60, Confirmed: true, Owner: "traffic", Cost: 2, Memory: 8000, Kept: 3000, Name: "Harbor Road", Request: []byte("{}"),
+		Changed: &view.Change{Replaces: 8, FirstKey: 7, FirstCreated: 6, Earlier: []view.Generation{{Key: 5, Window: 4, Refresh: 3, FirstEnd: 2, Until: 1}}},
+		Spec: view.Spec{
+			Area: [][][]grid.Point{{line}}, Course: [][]grid.Point{line[1:]}, Against: true, Quantiles: []float64{0.5, 0.85}, Thresholds: []reading.Speed{1389},
+			Window: 300, Refresh: 60, Delay: 30, Epsilon: 0.01, Patience: 5000, MinCount: 10, BackfillFrom: second - 900,
+			Filter: reading.Filter{MinSpeed: 100, Headings: reading.HeadingsOf(315, 45), Classes: 6, Weight: reading.ByDistance},
+		},
+	}
+	readsAlike(t, "queries.1", querypack.Pack([]*view.Query{view.Tombstone("gone"), q}), func(b []byte) ([]*view.Query, error) { return querypack.Page(b).Unpack() })
 }
 
 func TestOrdersAndPackedFrames(t *testing.T) {

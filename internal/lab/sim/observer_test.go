@@ -20,6 +20,7 @@ import (
 // An observer sees every message on the network, which no client can. That tells which incomplete answers the faults justify.
 type observer struct {
 	view              view.View                         // the newest that any gateway or merger was sent; it may lack queries
+	pieces            map[string][]*view.Query          // of the transfer that each node was last sent
 	gatewayView       view.View                         // the newest that any gateway was sent
 	destinations      map[grid.Cell][]city.StationID    // that any plan has named
 	regrouped         map[city.StationID]bool           // its members have changed
@@ -76,8 +77,11 @@ func (c *cluster) observe(from, to string, m wire.Message) {
 	}
 	switch m := m.(type) {
 	case *wire.ViewUpdate:
+		if m.Piece != nil {
+			c.observePiece(m.Piece, to)
+		}
 		if m.Update != nil {
-			c.observeUpdate(*m.Update, c.machine(to).self.Role)
+			c.observeUpdate(c.withQueries(m, to), c.machine(to).self.Role)
 		}
 	case *wire.Heartbeat:
 		if m.Station != nil {
@@ -345,4 +349,29 @@ func (c *cluster) answersFor(merger string, home city.StationID) bool {
 		}
 	}
 	return false
+}
+
+func (c *cluster) observePiece(p *wire.QueryPiece, to string) {
+	if c.pieces == nil {
+		c.pieces = map[string][]*view.Query{}
+	} else if p.After == p.Since {
+		delete(c.pieces, to)
+	}
+	c.pieces[to] = append(c.pieces[to], p.Changes.Queries...)
+}
+
+// withQueries returns an update with the queries that went ahead of it.
+func (c *cluster) withQueries(m *wire.ViewUpdate, to string) view.Update {
+	u := *m.Update
+	if m.Needs == nil {
+		return u
+	}
+	u.Queries.Put = map[string]*view.Query{}
+	for _, q := range c.pieces[to] {
+		if u.Queries.Put[q.ID] = q; q.IsTombstone() {
+			delete(u.Queries.Put, q.ID)
+			u.Queries.Drop = append(u.Queries.Drop, q.ID)
+		}
+	}
+	return u
 }

@@ -199,7 +199,7 @@ func (c *cluster) audit() {
 		if q.acked == nil {
 			continue
 		}
-		if kept := c.gatewayView.Queries[q.row.ID]; !q.deleted && !q.row.Once && (kept.Key != q.row.Key || kept.FirstEnd != q.row.FirstEnd) {
+		if kept := c.gatewayView.Queries[q.row.ID]; !q.deleted && !q.row.Once && (kept == nil || kept.Key != q.row.Key || kept.FirstEnd != q.row.FirstEnd) {
 			c.violation("%s was acknowledged with key %d, and is now %+v", q.row.ID, q.row.Key, kept)
 		}
 		for _, sub := range c.subscribers {

@@ -50,7 +50,7 @@ func (c *cluster) serves(m *machine) bool {
 
 // hasCaughtUp reports whether a gateway has the queries that the leader has, and can know that.
 func (c *cluster) hasCaughtUp(m *machine) bool {
-	sameKey := func(a, b view.Query) bool { return a.Key == b.Key }
+	sameKey := func(a, b *view.Query) bool { return a.Key == b.Key }
 	return c.Reaches(m.Name, c.leader().Name) && maps.EqualFunc(m.gateway.View().Queries, c.gatewayView.Queries, sameKey)
 }
 

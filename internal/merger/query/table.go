@@ -21,7 +21,7 @@ type Table struct {
 	quiet     []Quiet // of each later grace
 
 	keys       map[string]uint64 // by id, of every query whose bounding box overlaps the territory
-	uncompiled []view.Query
+	uncompiled []*view.Query
 	compiling  int
 	subjects   subjects
 	admitted   []*State // in order of key
@@ -65,7 +65,7 @@ func (t *Table) search(key uint64) (int, bool) {
 }
 
 // Apply applies changes to the view's queries, and returns the admitted queries that were dropped or replaced.
-func (t *Table) Apply(changes view.Changes[string, view.Query]) (dropped []*State) {
+func (t *Table) Apply(changes view.Changes[string, *view.Query]) (dropped []*State) {
 	drop := func(id string) {
 		key, known := t.keys[id]
 		delete(t.keys, id)
@@ -86,7 +86,7 @@ func (t *Table) Apply(changes view.Changes[string, view.Query]) (dropped []*Stat
 			continue
 		}
 		drop(id)
-		if t.tiles.Overlaps(t.layout.Bounds(&q)) {
+		if t.tiles.Overlaps(t.layout.Bounds(q)) {
 			t.keys[id] = q.Key
 			t.uncompiled = append(t.uncompiled, q)
 		}
@@ -117,7 +117,7 @@ func (t *Table) Compile(env node.Env, workers int, then func(node.Now, []*State)
 	t.compiling = len(rows)
 	compiled := make([]*State, len(rows))
 	env.Background(func() {
-		parallel.For(workers, len(rows), func(i int) { compiled[i] = t.compile(rows[i]) })
+		parallel.For(workers, len(rows), func(i int) { compiled[i] = t.compile(*rows[i]) })
 	}, func(now node.Now) {
 		t.compiling = 0
 		t.countedKey = lastKey

@@ -18,6 +18,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/model/querypack"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
@@ -46,9 +47,9 @@ type Token struct{ Name, Digest string }
 type Request struct {
 	Origin Origin `cbor:",omitzero"`
 
-	PutQueries    []view.Query `cbor:",omitempty"`
-	GetQuery      *string      `cbor:",omitempty"`
-	DeleteQueries []QueryRef   `cbor:",omitempty"`
+	PutQueries    querypack.List `cbor:",omitzero"`
+	GetQuery      *string        `cbor:",omitempty"`
+	DeleteQueries []QueryRef     `cbor:",omitempty"`
 
 	GetRecord   *string      `cbor:",omitempty"`
 	WriteRecord *RecordWrite `cbor:",omitempty"`

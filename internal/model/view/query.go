@@ -61,6 +61,12 @@ type Query struct {
 	Request []byte `cbor:",omitempty"` // the body that made it, in canonical JSON; sent to gateways only
 }
 
+// Tombstone returns what stands for a query's deletion in a list of changes.
+func Tombstone(id string) *Query { return &Query{ID: id} }
+
+// IsTombstone reports whether a query in a list of changes is one.
+func (q *Query) IsTombstone() bool { return q.Key == 0 }
+
 // A Change links a query to those that it continues, whose history it keeps.
 type Change struct {
 	Replaces     uint64 // the key of the query just before

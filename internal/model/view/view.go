@@ -26,7 +26,7 @@ type View struct {
 	Nodes      map[string]Node
 	Groups     map[city.StationID]Group
 	Layouts    map[int64]Layout
-	Queries    map[string]Query
+	Queries    map[string]*Query // empty at the coordinators, which keep them packed
 	Plan       map[grid.Cell]CellPlan
 	Deliveries map[city.StationID]Delivery // those that differ from UsualDelivery
 	Records    map[string][]byte           // whatever else is durable, such as alert rules, by "kind/id"
@@ -72,7 +72,7 @@ type Update struct {
 	Nodes      Changes[string, Node]             `cbor:",omitzero"`
 	Groups     Changes[city.StationID, Group]    `cbor:",omitzero"`
 	Layouts    Changes[int64, Layout]            `cbor:",omitzero"`
-	Queries    Changes[string, Query]            `cbor:",omitzero"`
+	Queries    Changes[string, *Query]           `cbor:",omitzero"`
 	Plan       Changes[grid.Cell, CellPlan]      `cbor:",omitzero"`
 	Deliveries Changes[city.StationID, Delivery] `cbor:",omitzero"`
 	Records    Changes[string, []byte]           `cbor:",omitzero"`
@@ -82,6 +82,9 @@ type Update struct {
 type Changes[K comparable, V any] struct {
 	Put  map[K]V
 	Drop []K
+
+	// Kept are further rows of a snapshot, which its receiver has found to be in its view already.
+	Kept map[K]bool `cbor:"-"`
 }
 
 // AppliesTo reports whether the update is right for a view at a revision.
@@ -180,8 +183,10 @@ func apply[K interface {
 	}
 	if snapshot {
 		c.Drop = nil
+	}
+	if snapshot && len(c.Kept) < len(*table) {
 		for k := range *table {
-			if _, kept := c.Put[k]; !kept {
+			if _, put := c.Put[k]; !put && !c.Kept[k] {
 				c.Drop = append(c.Drop, k)
 			}
 		}

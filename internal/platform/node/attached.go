@@ -32,6 +32,7 @@ type Attached struct {
 	coordinators []string
 	view         view.View
 	clusterRow   *view.Cluster // sent ahead of a partial snapshot
+	staged       stagedQueries
 	started      bool
 
 	leader        int           // index of the coordinator that gets the heartbeats
@@ -117,7 +118,7 @@ func (a *Attached) tryCoordinator(now Now, coordinator int) {
 
 func (a *Attached) sendHeartbeat(now Now) {
 	h := a.registration.FillHeartbeat(now)
-	h.Cluster, h.Revision = a.cluster, a.view.Revision
+	h.Cluster, h.Revision, h.Staged = a.cluster, a.view.Revision, a.staged.QueryTransfer
 	self := &a.registration.Self
 	listed := a.view.Nodes[self.Name]
 	listed.Draining, listed.Drained = false, false
@@ -160,8 +161,11 @@ func (a *Attached) receiveViewUpdate(now Now, from string, m *wire.ViewUpdate) {
 	if m.Holder != nil {
 		err = a.applyHolder(now, *m.Holder)
 	}
+	if m.Piece != nil {
+		a.staged.add(&a.view, m.Piece)
+	}
 	if err == nil && m.Update != nil {
-		err = a.update(now, m.Update)
+		err = a.update(now, m.Update, m.Needs)
 	}
 	if err != nil {
 		a.env.Fail(err)
@@ -184,7 +188,7 @@ func (a *Attached) knownCluster() *view.Cluster {
 	return a.clusterRow
 }
 
-func (a *Attached) update(now Now, u *view.Update) error {
+func (a *Attached) update(now Now, u *view.Update, needs *wire.QueryTransfer) error {
 	if u.Cluster != nil && len(u.Cluster.City.Stations) == 0 { // A partial view gets the city file by itself.
 		known := a.knownCluster()
 		if known == nil {
@@ -199,10 +203,11 @@ func (a *Attached) update(now Now, u *view.Update) error {
 	if u.Revision <= a.view.Revision {
 		return nil
 	}
-	if !u.AppliesTo(a.view.Revision) {
-		a.due = min(a.due, now.Mono+firstRetry) // the leader is wrong about our revision
+	if !u.AppliesTo(a.view.Revision) || needs != nil && !a.staged.complete(u, *needs) {
+		a.due = min(a.due, now.Mono+firstRetry) // the leader is wrong about what this node has
 		return nil
 	}
+	a.staged = stagedQueries{}
 	if err := a.view.Apply(u); err != nil {
 		return err
 	}

@@ -37,6 +37,8 @@ type Heartbeat struct {
 
 	OldLogs *OldLogs `cbor:",omitempty"` // of a station, while a row has an old log that is not settled
 
+	Staged QueryTransfer `cbor:",omitzero"` // the pieces that a merger or a gateway has set aside
+
 	GatewayMemory int `cbor:",omitempty"` // the bytes that a gateway has for queries and their answers
 
 	TurnedAway   TurnedAway `cbor:",omitzero"`  // from a coordinator
@@ -64,6 +66,9 @@ type ViewUpdate struct {
 	Cluster *view.Cluster `cbor:",omitempty"` // for the partial snapshot that follows, which leaves out its city file
 	Refusal string        `cbor:",omitempty"` // why the node may not join; it stops
 	Holder  *view.Node    `cbor:",omitempty"` // the process that holds the node's name, if the node may not know
+
+	Piece *QueryPiece    `cbor:",omitempty"`
+	Needs *QueryTransfer `cbor:",omitempty"` // the Update's queries; its Began and Through are the least that will do
 
 	Coordinators map[string]string `cbor:",omitempty"` // from a coordinator that does not lead: the addresses of all, by name
 }

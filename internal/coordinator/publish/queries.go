@@ -1,0 +1,50 @@
+package publish
+
+import (
+	"cmp"
+
+	"github.com/gridline/gridline/internal/coordinator/querylog"
+	"github.com/gridline/gridline/internal/coordinator/state"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+const (
+	// piecesPerPass bounds the time for which heartbeats wait.
+	piecesPerPass = 4
+	// Pieces are sent to a node until this much is queued for it.
+	pieceBacklogBytes = 4 << 20
+)
+
+// sendQueries sends a node some of the pieces that must go ahead of an update, and reports whether that was all.
+func (p *Publisher) sendQueries(now node.Now, m *recipient, a state.Audience, u *encodedUpdate) (all bool) {
+	staged := &m.delivery.staged
+	if staged.Since != u.needs.Since || staged.Began < max(1, u.needs.Began, p.state.OldestBase(a)) {
+		*staged = wire.QueryTransfer{Since: u.needs.Since, Began: cmp.Or(u.needs.Since, u.revision), Through: u.needs.Since}
+	}
+	selection := querylog.Selection{AsOf: u.revision, Began: staged.Began}
+	if a == state.Mergers {
+		if selection.Wants = p.areas.wantedBy(m.Name); staged.Since == 0 && p.areas.preparing() {
+			return false // or every merger would be sent every query
+		}
+	}
+	for n := 0; staged.Through < u.needs.Through; n++ {
+		if n == piecesPerPass || p.env.Queued(m.Name) > pieceBacklogBytes {
+			return false
+		}
+		piece := &wire.QueryPiece{QueryTransfer: *staged, After: staged.Through, AsOf: u.revision}
+		piece.Changes.Pages, piece.Through = p.state.Queries.Piece(selection, piece.After)
+		if !p.env.Send(m.Name, &wire.ViewUpdate{Leading: true, Piece: piece}) {
+			m.delivery.connected = false // until its next heartbeat
+			return false
+		}
+		*staged, m.delivery.lastSent = piece.QueryTransfer, now.Mono
+	}
+	return true
+}
+
+// lostPiece reports whether a node has less than it should by now of the transfer that is under way.
+func (d *delivery) lostPiece(has wire.QueryTransfer) bool {
+	due := d.expectedStaged
+	return due.Through > due.Since && due.Continues(d.staged) && (!has.Continues(due) || has.Through < due.Through)
+}

@@ -1,0 +1,140 @@
+package querylog
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/gridline/gridline/internal/coordinator/etcd"
+)
+
+// A query's entry is dead once a later one has its id, and may then be removed at any time. A tombstone is needed for longer:
+// by nodes that are behind, and for as long as the entry that it overrides is stored. So the horizon passes a revision
+// only when every query that had died by then is gone from the store. A node that is behind the horizon gets a full view.
+
+const (
+	// KeptTombstones is the least number that is kept. A large log keeps one for every queriesPerTombstone,
+	// since moving the horizon may rewrite all of it.
+	KeptTombstones      = 4096
+	queriesPerTombstone = 8
+
+	// So many neighbouring segments that fit in one are joined.
+	fragments = 16
+	// cleanedBytes bounds what one commit rewrites.
+	cleanedBytes = 4 << 20
+)
+
+// A rewrite puts one segment in the place of some neighbours, without their dead entries.
+type rewrite struct {
+	old []*segment
+	new *segment // nil if they have no others
+}
+
+// Clean adds to the batch some of the rewriting that is due.
+func (b *Batch) Clean() {
+	l := b.log
+	if len(l.leftOver.unsaved) > 0 { // a commit may write a row only once
+		return
+	}
+	l.planPurge()
+	budget, purged := cleanedBytes, true
+	for rest := l.segments; len(rest) > 0; {
+		n, live, dead, purge := 0, 0, 0, false
+		for ; n < len(rest) && (n == 0 || live+rest[n].liveBytes <= segmentBytes); n++ {
+			s := rest[n]
+			live, dead, purge = live+s.liveBytes, dead+s.deadBytes, purge || s.firstDeath != 0 && s.firstDeath <= l.purging
+		}
+		if budget > 0 && (purge || dead > live || n >= fragments) {
+			b.rewrites = append(b.rewrites, rewrite{old: slices.Clone(rest[:n])})
+			budget -= live
+		}
+		rest, purged = rest[n:], purged && !purge
+	}
+	if purged {
+		b.Horizon = max(b.Horizon, l.purging)
+	}
+}
+
+// planPurge chooses the next horizon, once there are too many tombstones.
+func (l *Log) planPurge() {
+	kept := max(KeptTombstones, l.Len()/queriesPerTombstone)
+	if l.purging > l.horizon || l.tombstones < kept*3/2 {
+		return
+	}
+	excess := l.tombstones - kept
+	for p := range l.liveTombstones {
+		if l.purging, excess = p.entry().revision, excess-1; excess == 0 {
+			return
+		}
+	}
+}
+
+func (l *Log) liveTombstones(yield func(place) bool) {
+	for _, s := range l.segments {
+		for i := range s.entries {
+			if e := &s.entries[i]; e.tombstone && e.died == 0 && !yield(place{s, i}) {
+				return
+			}
+		}
+	}
+}
+
+func (l *Log) moveHorizon(to int64) {
+	if to == l.horizon {
+		return
+	}
+	l.horizon = to
+	for p := range l.liveTombstones {
+		if p.entry().revision > to {
+			return
+		}
+		l.expire(p, p.peek().ID)
+	}
+}
+
+func (l *Log) expire(tombstone place, id string) {
+	tombstone.segment.kill(tombstone.entry(), l.horizon)
+	if l.tombstones--; l.newest[id] == tombstone {
+		delete(l.newest, id)
+	}
+}
+
+// rows writes the new segment over the first old one. It says how far it reaches, so the others no longer count if they stay.
+func (r *rewrite) rows() (rows []etcd.Row) {
+	var live []Change
+	for _, s := range r.old {
+		if rows = append(rows, etcd.Row{Key: s.key()}); s.liveBytes == 0 {
+			continue
+		}
+		for i, q := range must(s.page.Unpack()) {
+			if e := &s.entries[i]; e.died == 0 {
+				live = append(live, Change{e.revision, q})
+			}
+		}
+	}
+	if len(live) > 0 {
+		r.new = pack(r.old[0].first, r.old[len(r.old)-1].through, live)
+		rows[0] = r.new.row()
+	}
+	return rows
+}
+
+func (l *Log) replace(r rewrite) {
+	for _, s := range r.old {
+		for i := range s.entries {
+			l.wholeFrom = max(l.wholeFrom, s.entries[i].died)
+		}
+	}
+	from, _ := slices.BinarySearchFunc(l.segments, r.old[0], func(a, b *segment) int { return cmp.Compare(a.first, b.first) })
+	to := from + len(r.old)
+	if s := r.new; s != nil {
+		for i, q := range s.summaries {
+			// A tombstone stays when its id is used again, but is not the newest then.
+			if at := l.newest[q.id].segment.first; s.first <= at && at <= s.through {
+				l.newest[q.id] = place{s, i}
+			}
+		}
+		l.segments[from], s.summaries = s, nil
+		from++
+	}
+	l.segments = slices.Delete(l.segments, from, to)
+}

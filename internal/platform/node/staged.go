@@ -1,0 +1,62 @@
+package node
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// stagedQueries are the pieces that have come ahead of their update, as differences from the view. They are void once that changes.
+type stagedQueries struct {
+	wire.QueryTransfer
+	asOf int64 // the latest of any piece
+
+	put           map[string]*view.Query
+	kept, dropped map[string]bool
+}
+
+// add takes a piece that continues the transfer or begins another, and ignores any other.
+func (s *stagedQueries) add(v *view.View, p *wire.QueryPiece) {
+	switch {
+	case p.AsOf <= v.Revision || p.Since > v.Revision:
+		return
+	case p.Continues(s.QueryTransfer) && s.put != nil:
+		if p.After > s.Through || p.Through <= s.Through {
+			return
+		}
+	case p.After == p.Since:
+		*s = stagedQueries{put: map[string]*view.Query{}, kept: map[string]bool{}, dropped: map[string]bool{}}
+	default:
+		return
+	}
+	s.QueryTransfer, s.asOf = p.QueryTransfer, max(s.asOf, p.AsOf)
+	for _, q := range p.Changes.Queries {
+		switch old := v.Queries[q.ID]; {
+		case q.IsTombstone():
+			delete(s.put, q.ID)
+			delete(s.kept, q.ID)
+			if old != nil {
+				s.dropped[q.ID] = true
+			}
+		case old != nil && old.Key == q.Key:
+			delete(s.put, q.ID)
+			delete(s.dropped, q.ID)
+			s.kept[old.ID] = true
+		default:
+			delete(s.kept, q.ID)
+			delete(s.dropped, q.ID)
+			s.put[q.ID] = q
+		}
+	}
+}
+
+// complete gives an update the queries that it needs, and reports whether they are here.
+func (s *stagedQueries) complete(u *view.Update, needs wire.QueryTransfer) bool {
+	if s.Since != needs.Since || s.Began < needs.Began || s.Through < needs.Through || s.asOf > u.Revision {
+		return false
+	}
+	u.Queries = view.Changes[string, *view.Query]{Put: s.put, Drop: slices.Sorted(maps.Keys(s.dropped)), Kept: s.kept}
+	return true
+}
