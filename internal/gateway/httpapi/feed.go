@@ -22,6 +22,8 @@ type feed struct {
 	subscriber *gateway.Subscriber
 	wake       chan struct{}
 	events     []gateway.Event
+	filled     []gateway.Event // by the last read
+	fillFunc   func(node.Now)  // made once, so that thousands of streams leave no garbage
 
 	offset gateway.Offset // from before the events last read
 	ended  bool
@@ -44,6 +46,7 @@ func eventsPerRead(sub gateway.Subscription) int {
 
 func (b *backend) subscribe(sub gateway.Subscription) (*feed, error) {
 	f := &feed{backend: b, wake: make(chan struct{}, 1), events: make([]gateway.Event, eventsPerRead(sub))}
+	f.fillFunc = f.fill
 	sub.Wake = func() {
 		select {
 		case f.wake <- struct{}{}:
@@ -107,18 +110,22 @@ func (f *feed) confirm(ctx context.Context) {
 }
 
 // read returns events that are valid until the next call. Unless they fill the feed, there are no more until it wakes.
-func (f *feed) read() (events []gateway.Event, err error) {
-	err = f.backend.do(func(now node.Now) error {
-		f.offset = f.subscriber.Offset(now)
-		events = f.events[:f.subscriber.Read(f.events)]
-		if f.pacer != nil {
-			f.pacer.observe(time.Now(), len(events) > 0, f.subscriber.UntilDue(now))
-		}
-		f.ended = f.subscriber.Ended()
-		return nil
-	})
-	gateway.Prefetch(events)
-	return events, err
+func (f *feed) read() ([]gateway.Event, error) {
+	f.filled = nil
+	if f.backend.host.Do(f.fillFunc); f.filled == nil {
+		return nil, errStopping
+	}
+	gateway.Prefetch(f.filled)
+	return f.filled, nil
+}
+
+func (f *feed) fill(now node.Now) {
+	f.offset = f.subscriber.Offset(now)
+	f.filled = f.events[:f.subscriber.Read(f.events)]
+	if f.pacer != nil {
+		f.pacer.observe(time.Now(), len(f.filled) > 0, f.subscriber.UntilDue(now))
+	}
+	f.ended = f.subscriber.Ended()
 }
 
 func (f *feed) full(events []gateway.Event) bool { return len(events) == len(f.events) }
