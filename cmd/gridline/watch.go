@@ -11,6 +11,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/cmd/internal/flags"
@@ -49,18 +51,29 @@ func (s *streamFlags) each(ctx context.Context, lastEndMS map[string]int64, f fu
 		ctx, cancel = context.WithTimeout(ctx, time.Duration(s.For)*time.Second)
 		defer cancel()
 	}
+	var failure error // of f, which is then given nothing more
+	handling, ctx := errgroup.WithContext(ctx)
+	handling.SetLimit(1)
 	answers, err := s.subscribe(ctx, lastEndMS)
 	if err != nil {
 		return err
 	}
 	defer answers.Close()
-	var batch []api.Answer
-	for left := cmp.Or(s.Count, math.MaxInt); err == nil && left > 0; left -= len(batch) {
-		if batch, err = answers.NextBatch(batch[:0]); err == nil {
-			err = f(batch[:min(len(batch), left)])
-		} else if ctx.Err() != nil {
-			return nil
+	var batches [2][]api.Answer // one is read while f has the other
+	for turn, left := 0, cmp.Or(s.Count, math.MaxInt); err == nil && left > 0; turn = 1 - turn {
+		if batches[turn], err = answers.NextBatch(batches[turn][:0]); err == nil {
+			batch := batches[turn][:min(len(batches[turn]), left)]
+			left -= len(batch)
+			handling.Go(func() error {
+				if failure == nil {
+					failure = f(batch)
+				}
+				return failure
+			})
 		}
+	}
+	if stopped := ctx.Err() != nil; handling.Wait() != nil || stopped {
+		return failure
 	}
 	if errors.Is(err, io.EOF) {
 		fmt.Fprintln(os.Stderr, "The queries have been deleted.")
