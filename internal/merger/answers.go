@@ -23,8 +23,6 @@ const (
 	// maxCatchUp is how long a window that was missed during a restart or a pause waits for its data, once its
 	// patience has ended. If its incomplete answer came much later, the gateways would send a gap instead.
 	maxCatchUp = 5000
-	// minDeadlineGap is the least time between two checks of the deadlines, since each looks at every query.
-	minDeadlineGap = 20
 	// windowsAtOnce is how many of one query's windows are answered before the others have had their turn.
 	windowsAtOnce = 2
 )
@@ -41,7 +39,8 @@ type answerer struct {
 	backwards bool
 
 	resumed      node.Now        // when the merger last started or resumed after a pause
-	nextDeadline int64           // when to check the deadlines again
+	deadlines    map[block]int64 // when to look at each again
+	nextDeadline int64           // the least of those
 	behind       []*query.State  // those that have used up their turn with further windows due
 	buffers      []*answerBuffer // one for each chunk of queries
 }
@@ -77,7 +76,7 @@ func (a *answerer) count(now node.Now, in *build.Increment, newest reading.Secon
 		return
 	}
 	a.outbox.Flush(now)
-	slices.Sort(growing)
+	slices.SortFunc(growing, func(i, j int) int { return query.ByKey(in.Queries[i], in.Queries[j]) }) // the oldest get the room
 	queries := make([]*query.State, len(growing))
 	for j, i := range growing {
 		queries[j] = in.Queries[i]
@@ -131,7 +130,7 @@ func (a *answerer) pass(now node.Now, queries []*query.State, newest reading.Sec
 				b.evicted = append(b.evicted, q)
 			}
 			b.time = b.clock.Now()
-			q.Account.Spent += b.time - began
+			q.Account.Charge(b.time - began)
 		})
 		for _, b := range a.buffers[:chunks] {
 			a.outbox.Add(now, b.encoded)
@@ -185,32 +184,6 @@ func (a *answerer) catchUp(now node.Now, newest reading.Second) bool {
 	a.updateAndAnswer(now, queries, newest, func(int) {}, timebox.Clocks{})
 	a.watchDeadlines(queries)
 	return len(queries) > 0
-}
-
-// enforceDeadlines answers the windows that have waited long enough, and returns when it must next be called.
-func (a *answerer) enforceDeadlines(now node.Now, all []*query.State, newest reading.Second) time.Duration {
-	millis := a.clock.Millis(now)
-	if millis >= a.nextDeadline {
-		a.answerDue(now, all, newest)
-		a.nextDeadline = math.MaxInt64
-		a.watchDeadlines(all)
-		a.nextDeadline = max(a.nextDeadline, millis+minDeadlineGap)
-	}
-	return now.Mono + time.Duration(min(a.nextDeadline-millis, 1000))*time.Millisecond
-}
-
-// checkWithin has all queries looked at within some milliseconds, since some may have become complete.
-func (a *answerer) checkWithin(now node.Now, millis int64) {
-	a.nextDeadline = min(a.nextDeadline, a.clock.Millis(now)+millis)
-}
-
-// watchDeadlines brings the next check forward to the earliest deadline of some queries.
-func (a *answerer) watchDeadlines(queries []*query.State) {
-	for _, q := range queries {
-		if !q.Behind {
-			a.nextDeadline = min(a.nextDeadline, a.deadline(q))
-		}
-	}
 }
 
 // deadline returns when a query's next window must be answered even if it is incomplete.

@@ -121,20 +121,26 @@ func checkComplete(r *record, h *answer.Answer, speeds []reading.Speed, fail fun
 	if standing, _ := slices.BinarySearch(speeds, 1); h.Status != answer.Withheld && h.Standing != uint64(standing) {
 		fail("%d readings stand still", standing)
 	}
-	want := answer.OK
-	if n == 0 {
-		want = answer.Empty
-	} else if n < r.MinCount {
+	before := make([]float64, n+1) // the weight of the readings before each
+	for i, speed := range speeds {
+		if before[i+1] = before[i] + 1; r.Weight == reading.ByDistance {
+			before[i+1] = before[i] + float64(speed)
+		}
+	}
+	want, weight := answer.OK, before[n]
+	if n > 0 && n < r.MinCount {
 		want = answer.Withheld
+	} else if weight == 0 {
+		want = answer.Empty
 	}
 	if h.Status != want || want == answer.OK && (h.Count != n || h.Error > r.Epsilon || len(h.Values) != len(r.Quantiles)) {
 		fail("there are %d readings", n)
 	}
 	for i, v := range h.Values {
 		q := r.Quantiles[i]
-		below := float64(sort.Search(len(speeds), func(i int) bool { return speeds[i] >= v.Speed })) / float64(n)
-		upto := float64(sort.Search(len(speeds), func(i int) bool { return speeds[i] > v.Speed })) / float64(n)
-		exact := speeds[max(0, int(math.Ceil(q*float64(n)))-1)]
+		below := before[sort.Search(len(speeds), func(i int) bool { return speeds[i] >= v.Speed })] / weight
+		upto := before[sort.Search(len(speeds), func(i int) bool { return speeds[i] > v.Speed })] / weight
+		exact := speeds[sort.SearchFloat64s(before[1:], max(1, math.Ceil(q*weight)))]
 		if max(below-q, q-upto) > h.Error || exact < v.Low || exact > v.High {
 			fail("quantile %v is %d", q, exact)
 		}

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"runtime/debug"
+	"runtime/pprof"
 	"slices"
 	"strings"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
 
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/load/traffic"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/city"
@@ -33,6 +35,8 @@ var (
 	cityRate    = flag.Int("city.rate", 2_000_000, "readings a second")
 	cityQueries = flag.Int("city.queries", 5000, "standing queries")
 	cityStreets = flag.Int("city.streets", 0, "further queries, for one direction of a stretch of street")
+	cityRoads   = flag.Int("city.roads", 0, "further queries, as in the profile country; a fiftieth as many more refresh every second")
+	cityRefresh = flag.Int("city.refresh", 0, "give every road this refresh")
 	cityAge     = flag.Int("city.age", 100, "seconds to run before measuring")
 	cityWorkers = flag.Int("city.workers", 0, "the merger's workers")
 	cityHistory = flag.Int("city.history", 0, "the merger's memory for frames, in MB")
@@ -44,6 +48,8 @@ var (
 	cityLater   = flag.String("city.later", "", "later graces, as delay:percent of the readings, such as 5:20,30:45,120:0")
 )
 
+var profiled *benchCity // so that -memprofile sees it
+
 // BenchmarkCity is one second of a merger in the city, from encoded messages to encoded
 // answers, with everything but the sockets. Run it with -benchtime 30x.
 func BenchmarkCity(b *testing.B) {
@@ -52,9 +58,11 @@ func BenchmarkCity(b *testing.B) {
 		process.PreferHugePages(16 << 30)
 	}
 	c := newBenchCity(b)
+	profiled = c
 	for range *cityAge {
 		c.second()
 	}
+	pprof.SetGoroutineLabels(pprof.WithLabels(b.Context(), pprof.Labels("phase", "measured"))) // for pprof's -tagfocus
 	b.Run("steady", func(b *testing.B) { c.measure(b, func() {}) })
 	for _, late := range []int{1, 20, 200} {
 		b.Run(fmt.Sprintf("late-groups=%d", late), func(b *testing.B) {
@@ -157,7 +165,7 @@ func newBenchCity(b *testing.B) *benchCity {
 		b.Fatal(err)
 	}
 	c.model = traffic.New(c.view.City, *cityRate, 1)
-	c.model.Attributes = *cityStreets > 0
+	c.model.Attributes = *cityStreets+*cityRoads > 0
 	for s := range reading.Second(3) {
 		readings := c.model.Readings(nil, origin+s, 0)
 		if len(c.later) > 0 {
@@ -172,7 +180,9 @@ func newBenchCity(b *testing.B) *benchCity {
 	}
 	c.start()
 	c.replaceQueries(*cityQueries)
-	c.addStreets(*cityStreets)
+	c.addStreets(*cityStreets, func(i int) traffic.Query { return c.model.StreetQuery(i, traffic.Mix{}) })
+	c.addRoads("road", *cityRoads, *cityRefresh)
+	c.addRoads("prompt", *cityRoads/50, 1)
 	return c
 }
 
@@ -183,7 +193,7 @@ func framesOf(c *city.City, readings []reading.Reading, delay reading.Second) (e
 		cell, x, y := c.Grid.Locate(r.Position)
 		s := &shares[cell]
 		s.Speeds, s.X, s.Y = append(s.Speeds, r.Speed), append(s.X, x), append(s.Y, y)
-		if *cityStreets > 0 {
+		if *cityStreets+*cityRoads > 0 {
 			s.Attributes = append(s.Attributes, r.Attributes)
 		}
 	}
@@ -232,10 +242,16 @@ func (c *benchCity) replaceQueries(n int) {
 	c.merger.ApplyView(c.clock(), &c.view, u)
 }
 
-func (c *benchCity) addStreets(n int) {
+func (c *benchCity) addRoads(kind string, n, refresh int) {
+	c.addStreets(n, func(i int) traffic.Query {
+		return c.model.RoadQuery(kind, i, traffic.Mix{Window: *cityWindow, Refresh: refresh})
+	})
+}
+
+func (c *benchCity) addStreets(n int, street func(i int) traffic.Query) {
 	u := &view.Update{Since: 1, Revision: 1, Queries: view.Changes[string, *view.Query]{Put: map[string]*view.Query{}}}
 	for i := range n {
-		q, lines := c.model.StreetQuery(i, traffic.Mix{}), make(area.Lines, 1)
+		q, lines := street(i), make(area.Lines, 1)
 		lines[0] = q.Line
 		c.asked++
 		refresh := reading.Second(q.Refresh)
@@ -244,9 +260,12 @@ func (c *benchCity) addStreets(n int) {
 			Spec: view.Spec{Quantiles: q.Quantiles, Window: q.Window, Refresh: q.Refresh, Epsilon: q.Epsilon, Patience: 5000},
 		}
 		row.Area, _ = area.Around(lines, q.WidthM)
+		if q.Measures.Weight == api.ByDistance {
+			row.Weight, row.Thresholds = reading.ByDistance, []reading.Speed{reading.Speed(100 * q.LimitMPS)}
+		}
 		var straight bool
-		if row.Headings, straight = area.CommonHeadings(lines, i%2 == 1); !straight {
-			row.Headings, row.Course, row.Against = reading.Headings{}, lines, i%2 == 1
+		if row.Headings, straight = area.CommonHeadings(lines, q.Measures.Direction == api.Against); !straight {
+			row.Headings, row.Course, row.Against = reading.Headings{}, lines, q.Measures.Direction == api.Against
 		}
 		u.Queries.Put[q.ID] = &row
 	}
@@ -278,6 +297,7 @@ func (c *benchCity) measure(b *testing.B, before func()) {
 	var stats runtime.MemStats
 	runtime.ReadMemStats(&stats)
 	b.ReportMetric(float64((stats.Sys-stats.HeapReleased)>>20), "held-MB")
+	b.ReportMetric(float64(heapBytes()>>20), "live-MB")
 }
 
 func cpu(clock int32) time.Duration {

@@ -46,9 +46,13 @@ type engine struct {
 	budget  *budget.Scheduler
 	metrics *metrics
 	workers int
+	maxHeld int // bytes of frames in a growing span
 	clocks  timebox.Clocks
 
 	queries    *query.Table
+	served     [view.MaxStep + 1]query.Roster // by cadence, those that are not suspended
+	quickened  bool                           // some query with steps is built every second
+	reviews    reviews
 	standing   *orders.Book // the queries for which live frames are packed
 	pending    *pending.Table
 	graces     []grace // in order
@@ -65,7 +69,7 @@ func (m *Merger) newEngine(l *layout.Layout, index int) *engine {
 	workers := m.config.Workers
 	e := &engine{
 		layout: l, index: index, territory: territory,
-		env: m.env, view: m.view, clock: &m.clock, cache: m.cache, outbox: m.outbox, budget: m.budget, metrics: m.metrics, workers: workers, clocks: timebox.Clocks{Wall: m.config.Clock, Thread: m.config.ThreadClock},
+		env: m.env, view: m.view, clock: &m.clock, cache: m.cache, outbox: m.outbox, budget: m.budget, metrics: m.metrics, workers: workers, maxHeld: m.memory.unbuilt, clocks: timebox.Clocks{Wall: m.config.Clock, Thread: m.config.ThreadClock},
 	}
 	e.queries = query.NewTable(l, index)
 	e.standing = orders.NewBook(l.City, territory)
@@ -74,15 +78,15 @@ func (m *Merger) newEngine(l *layout.Layout, index int) *engine {
 		Standing: e.standing, Overlap: m.rejections.overlapping, Workers: workers,
 	})
 	for _, g := range l.City.Schedule.All() {
-		past := backfill.Config{View: m.view, Grace: g, Territory: territory, Pending: e.pending, Fetcher: m.fetcher, Cache: m.cache, MaxUnbuilt: m.memory.unbuilt}
-		e.graces = append(e.graces, grace{g, backfill.New(past), exchange.New(loopback{m.env, m.config.Name, m.Receive}, m.view, l, index, e.queries, g)})
+		past := backfill.Config{View: m.view, Grace: g, Territory: territory, Pending: e.pending, Fetcher: m.fetcher, Cache: m.cache, MaxUnbuilt: m.memory.unbuilt, Rebuilding: e.queries.Rebuilding}
+		e.graces = append(e.graces, grace{g, backfill.New(past), exchange.New(loopback{m.env, m.config.Name, m.Receive}, m.view, l, index, e.queries, g), map[reading.Second]*pending.Span{}})
 	}
 	builders := build.Config{Grid: &l.City.Grid, Workers: workers, Clocks: e.clocks, MaxBytes: m.memory.unbuilt}
 	e.live = build.NewLive(builders, territory.Size())
 	e.precompute = speculative.NewPrecomputer(m.speculative, territory, e.live)
-	e.background = build.NewBackground(m.env, builders)
-	e.answers = &answerer{clock: &m.clock, outbox: m.outbox, metrics: m.metrics, workers: workers}
-	e.answers.evict = func(q *query.State) { e.suspend(q, answer.ShortOfMemory) }
+	e.background = build.NewBackground(m.env, builders, e.live)
+	e.answers = &answerer{clock: &m.clock, outbox: m.outbox, metrics: m.metrics, workers: workers, deadlines: map[block]int64{}}
+	e.answers.evict = func(q *query.State) { e.empty(q, e.budget.Evict(&q.Account)) }
 	e.recorder, e.archiver = m.newRecorder(e), m.newArchiver(e)
 	e.applyQueries(view.Changes[string, *view.Query]{Put: m.view.Queries})
 	return e
@@ -93,42 +97,45 @@ func (e *engine) stop() {
 	e.stopped = true
 	e.pending.Stop()
 	e.archiver.Stop()
+	for _, q := range e.queries.All() {
+		e.budget.Close(&q.Account)
+	}
 }
 
 func (e *engine) applyQueries(changes view.Changes[string, *view.Query]) {
 	for _, q := range e.queries.Apply(changes) {
-		e.standing.Remove(q)
+		e.withdraw(q)
+		e.budget.Close(&q.Account)
 	}
 	e.queries.NoteLastKey(e.view.LastKey)
 }
 
 // admit starts those newly compiled queries for which there is room: they are backfilled up to the newest second, and built live after it.
-func (e *engine) admit(now node.Now, compiled []*query.State) {
-	if e.stopped {
-		return
-	}
-	e.openNewSeconds(now)
+func (e *engine) admit(now node.Now) {
 	newest := e.pending.Newest()
-	admitted := e.queries.Admit(compiled, &e.view.Cluster, newest, e.clock.Millis(now))
-	admitted = e.carryOut(now, e.budget.Admit(admitted))
+	admitted := e.queries.Admit(&e.view.Cluster, newest, e.clock.Millis(now))
+	admitted = e.carryOut(now, e.budget.Admit(newest, appendReviews(nil, admitted, newest, false)))
 	slices.SortFunc(admitted, query.ByKey)
 	e.reportUsage(admitted)
 	e.answers.answerDue(now, admitted, newest)
 	e.answers.watchDeadlines(admitted)
 }
 
-// openNewSeconds opens a pending second for each second that should have been sealed by now, or has been.
+// openNewSeconds opens a span for each second that should have been sealed by now, or has been.
 func (e *engine) openNewSeconds(now node.Now) {
 	opened, newest := e.pending.Newest(), max(e.clock.Newest(now), e.clock.NewestDelivered())
 	if !e.clock.Known() || newest <= opened {
 		return
 	}
-	prompt, deferred := e.moveOn(now, newest)
+	prompt, deferred := e.moveOn(now, e.served[1].All(), newest)
 	if newest-opened > pending.LiveSeconds { // The merger has just started, or was paused.
 		e.restartQuiet(now, newest)
-		for _, q := range slices.Concat(prompt, deferred) {
-			e.backfill(q, opened+1, newest)
+		for _, q := range slices.Concat(e.moveOn(now, e.queries.All(), newest)) {
+			for _, g := range e.graces {
+				g.backfill.Add(q, g.growingFrom(q, opened+1), newest)
+			}
 		}
+		e.abandonSpans()
 		e.answers.resumed = now
 		opened = newest - 1
 	}
@@ -143,33 +150,35 @@ func (e *engine) oldestRetained(now node.Now, newest reading.Second) reading.Sec
 	return oldestRetained(e.view, min(newest, e.clock.Newest(now)))
 }
 
-// moveOn skips the windows that can no longer be answered, and returns the queries that are served.
+// moveOn skips those windows of some queries that can no longer be answered, and returns the queries that are served.
 // The new second's answers wait for it, so it visits the queries in parallel.
-func (e *engine) moveOn(now node.Now, newest reading.Second) (prompt, deferred []*query.State) {
+func (e *engine) moveOn(now node.Now, queries []*query.State, newest reading.Second) (prompt, deferred []*query.State) {
 	type visit struct {
 		service           answer.Service
 		skipped, finished bool
 	}
-	all := e.queries.All()
 	oldest := e.oldestRetained(now, newest)
-	visits := parallel.Map(e.workers, all, func(q *query.State) visit {
+	visits := parallel.Map(e.workers, queries, func(q *query.State) visit {
 		q.SkipOld(newest)
 		skipped := e.answers.skipExpired(q, oldest)
-		return visit{q.Account.Service, skipped, !q.NeedsFrom(newest - pending.LiveSeconds)}
+		return visit{q.Account.Service(), skipped, !q.NeedsFrom(newest - pending.LiveSeconds)}
 	})
-	prompt = make([]*query.State, 0, len(all))
+	if !slices.ContainsFunc(visits, func(v visit) bool { return v != visit{} }) {
+		return queries, nil
+	}
+	prompt = make([]*query.State, 0, len(queries))
 	for i, v := range visits {
 		switch v.service {
 		case answer.Prompt:
-			prompt = append(prompt, all[i])
+			prompt = append(prompt, queries[i])
 		case answer.Deferred:
-			deferred = append(deferred, all[i])
+			deferred = append(deferred, queries[i])
 		}
 		if v.skipped {
-			e.answers.nextDeadline = 0 // the window that is now next may be due
+			e.answers.checkBy(blockOf(queries[i]), 0) // the window that is now next may be due
 		}
 		if v.finished {
-			e.standing.Remove(all[i])
+			e.standing.Remove(queries[i])
 		}
 	}
 	return prompt, deferred
@@ -182,19 +191,24 @@ func (e *engine) advance(now node.Now, ticked bool) time.Duration {
 	}
 	e.openNewSeconds(now)
 	newest := e.pending.Newest()
-	e.queries.Compile(e.env, e.workers, e.admit)
+	e.queries.Compile(e.env, e.workers)
 	wake := e.pending.BuildDue(now, e.build)
 	if e.precompute.Due(e.pending.NewestBuilt()) <= now.Mono {
 		e.buildEarly()
 	}
 	worked := e.catchUp(now)
+	if e.queries.Admitting() {
+		e.admit(now)
+		worked = true
+	}
 	// More may be left to count, and a second that was counted or opened just now may be due.
 	for _, g := range e.graces {
-		worked = g.backfill.Advance(now, ticked, e.oldestRetained(now, newest)) || worked
+		worked = g.backfill.Advance(now, ticked, e.queries.Admitting(), e.oldestRetained(now, newest)) || worked
 	}
-	if worked {
+	if e.pending.Search(now) || worked {
 		wake = now.Mono
 	}
+	e.background.Rebuilding = e.queries.Rebuilding()
 	e.background.Start(now)
 	if ticked {
 		overdue := e.clock.NewestFor(now, pending.FetchAfter)
@@ -206,7 +220,7 @@ func (e *engine) advance(now node.Now, ticked bool) time.Duration {
 		e.recorder.Tick(e.overduePanes(now))
 		e.archiver.Tick(now, e.overduePanes(now))
 	}
-	deadline := e.answers.enforceDeadlines(now, e.queries.All(), newest)
+	deadline := e.answers.enforceDeadlines(now, e.queries, newest)
 	for _, g := range e.graces {
 		g.exchange.Flush()
 	}
@@ -215,7 +229,7 @@ func (e *engine) advance(now node.Now, ticked bool) time.Duration {
 
 // buildEarly precomputes the next second.
 func (e *engine) buildEarly() {
-	in := e.precompute.Build(e.queries.All())
+	in := e.precompute.Build(e.served[1].All())
 	for i := range in.Results {
 		if r := &in.Results[i]; r.GivenUp {
 			e.overran(in.Queries[i], r.Took)
@@ -242,8 +256,8 @@ func (e *engine) catchUp(now node.Now) (worked bool) {
 	}
 }
 
-// build builds a pending second, or queues it. It returns false if the second holds its data for some of the queries.
-func (e *engine) build(now node.Now, p *pending.Second) bool {
+// build builds a span, or queues it. It returns false if the second holds its data for some of the queries.
+func (e *engine) build(now node.Now, p *pending.Span) bool {
 	if !e.pending.IsLive(p) {
 		e.background.Enqueue(now, p)
 		return true
@@ -251,19 +265,19 @@ func (e *engine) build(now node.Now, p *pending.Second) bool {
 	if !e.pending.Expects(now, p) {
 		e.buildLive(now, e.live.Take(p), false)
 		if p.Delay() == 0 {
-			e.precompute.Drop(p.Second())
+			e.precompute.Drop(p.From)
 		}
 		return true
 	}
 	complete, waiting := e.live.TakeComplete(p)
 	e.buildLive(now, complete, true)
 	p.Hold(waiting)
-	holdEnd := e.clock.Schedule.SealTime(p.Second()) + pending.MaxHold.Milliseconds()
+	holdEnd := e.clock.Schedule.SealTime(p.From) + pending.MaxHold.Milliseconds()
 	for _, q := range waiting {
 		// An incomplete answer says what is missing, and this query's may be due before the hold ends.
-		if e.answers.patienceEnd(q, p.Second()+1) < holdEnd+minWait && p.NeededBy(q) {
-			q.Local(p.Grace).Coverage.Set(p.Second(), p.Second()+1, p.Coverage.Missing(q.Footprint))
-			e.grace(p.Delay()).exchange.Publish(q, p.Second())
+		if e.answers.patienceEnd(q, p.From+1) < holdEnd+minWait && p.NeededBy(q) {
+			q.Local(p.Grace).Coverage.Set(p.From, p.From+1, p.Coverage().Missing(q.Footprint))
+			e.grace(p.Delay()).exchange.Publish(q, p.From)
 		}
 	}
 	return false
@@ -274,7 +288,7 @@ func (e *engine) buildLive(now node.Now, in *build.Increment, noneMissing bool) 
 		e.metrics.wastedPrecomputes.Inc()
 	}
 	e.live.Build(in)
-	e.traced(now, in.Pending.Second(), in.Pending.Last, func() { e.count(now, in) })
+	e.traced(now, in.Pending.From, in.Pending.Last, func() { e.count(now, in) })
 	e.live.Recycle(in)
 	e.metrics.builds.WithLabelValues("live").Inc()
 	e.metrics.buildWait.Observe(in.Pending.Waited(now).Seconds())
@@ -289,7 +303,7 @@ func (e *engine) traced(now node.Now, s reading.Second, last trace.Arrival, work
 
 // count adds an increment's panes to their queries, and sends the answers and panes that this completes.
 func (e *engine) count(now node.Now, in *build.Increment) {
-	g, s := e.grace(in.Pending.Delay()), in.Pending.Second()
+	g, s, to := e.grace(in.Pending.Delay()), in.Pending.From, in.Pending.To()
 	var clocks timebox.Clocks
 	if in.Timed {
 		clocks = e.clocks
@@ -300,11 +314,11 @@ func (e *engine) count(now node.Now, in *build.Increment) {
 		switch r := &in.Results[i]; {
 		case r.Unusable && q.Needs(g.Grace, s): // backfill takes only what the query can use
 			if r.GivenUp {
-				e.overran(q, r.Took)
+				e.overran(q, r.Took/time.Duration(to-s))
 			}
-			g.backfill.Add(q, s, s+1)
+			g.backfill.Add(q, s, to)
 			e.metrics.unusable.Inc()
-		case !r.Missing.None() && q.Needs(g.Grace, s):
+		case r.Lacks() && q.Needs(g.Grace, s):
 			remaining = append(remaining, q)
 		}
 		g.exchange.Publish(q, s)

@@ -109,6 +109,9 @@ func (w *harness) randomQuery() {
 	} else if len(delays) > 0 {
 		q.Delay, q.NoHistory = oneOf(w, 0, oneOf(w, delays...)), w.rand.IntN(4) == 0
 	}
+	if w.varyQuery != nil {
+		w.varyQuery(&q)
+	}
 	w.addQuery(q)
 }
 
@@ -188,14 +191,20 @@ func (w *harness) wantNothingLeftOver() {
 			}
 			first, later := 0, map[[2]reading.Second]int{}
 			for p := range e.pending.All() {
+				if p.Cadence > 1 {
+					if p.To() < e.pending.Newest() {
+						w.t.Errorf("%s has a span that ended %d s ago", name, e.pending.Newest()+1-p.To())
+					}
+					continue
+				}
 				if p.Delay() == 0 {
 					first++
 					continue
 				}
 				// A later grace opens a second for the queries that span territories and for the rest, each prompt and deferred.
-				key := [2]reading.Second{p.Delay(), p.Second()}
-				if later[key]++; later[key] > 4 || p.Second() < e.pending.Newest()-1 {
-					w.t.Errorf("%s has %d pending seconds of grace %d that are %d s old", name, later[key], p.Delay(), e.pending.Newest()-p.Second())
+				key := [2]reading.Second{p.Delay(), p.From}
+				if later[key]++; later[key] > 4 || p.From < e.pending.Newest()-1 {
+					w.t.Errorf("%s has %d pending seconds of grace %d that are %d s old", name, later[key], p.Delay(), e.pending.Newest()-p.From)
 				}
 			}
 			if unbuilt := e.pending.Unbuilt(); first > open || queries > 0 || ranges != 0 || unbuilt < 0 || unbuilt > 10_000 {

@@ -6,6 +6,7 @@ import (
 	"github.com/gridline/gridline/internal/merger/backfill"
 	"github.com/gridline/gridline/internal/merger/exchange"
 	"github.com/gridline/gridline/internal/merger/framecache"
+	"github.com/gridline/gridline/internal/merger/pending"
 	"github.com/gridline/gridline/internal/merger/query"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -21,6 +22,7 @@ type grace struct {
 	schedule.Grace
 	backfill *backfill.Scheduler
 	exchange *exchange.Exchange
+	growing  map[reading.Second]*pending.Span // by cadence
 }
 
 // grace returns nil if the city has no grace with that delay.
@@ -31,36 +33,30 @@ func (e *engine) grace(delay reading.Second) *grace {
 	return nil
 }
 
-// backfill schedules a range of due seconds for a query, in every grace.
-func (e *engine) backfill(q *query.State, from, to reading.Second) {
-	for _, g := range e.graces {
-		g.backfill.Add(q, from, to)
-	}
-}
-
 // openLive opens a new due second in every grace. For most queries a later grace waits until it turns out not to be quiet.
 func (e *engine) openLive(now node.Now, due reading.Second, prompt, deferred []*query.State) {
 	e.pending.OpenLive(now, schedule.Grace{}, due, prompt, deferred)
 	for i := range e.graces[1:] {
-		if len(e.layout.Territories) > 1 {
+		if len(e.layout.Territories) > 1 || e.quickened {
 			e.openLater(now, i, due, func(q *query.State) bool { return !q.SharesQuiet() })
 		}
 		e.expectQuiet(now, i, due)
 	}
+	e.extendSpans(now, due)
 }
 
 // openLater opens a due second of the ith later grace, for those of the served queries that choose is true of.
 // Where no window counts the grace it is built with the deferred queries, so that no answer waits for what only history needs.
 func (e *engine) openLater(now node.Now, i int, due reading.Second, choose func(*query.State) bool) {
-	g, all := e.graces[1+i].Grace, e.queries.All()
+	g, all := e.graces[1+i].Grace, e.served[1].All()
 	services := parallel.Map(e.workers, all, func(q *query.State) answer.Service {
 		switch {
 		case !choose(q):
 			return answer.Suspended
 		case q.InWindows(g):
-			return q.Account.Service
+			return q.Account.Service()
 		}
-		return max(q.Account.Service, answer.Deferred)
+		return max(q.Account.Service(), answer.Deferred)
 	})
 	var lists [answer.Suspended + 1][]*query.State
 	for i, service := range services {

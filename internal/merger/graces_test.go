@@ -28,14 +28,14 @@ func TestRandomFaultsWithLaterGraces(t *testing.T) {
 	for seed := range uint64(cmp.Or(*seeds, long.Choose(4, 40))) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			runFaultsWithLaterGraces(t, seed)
+			runFaultsWithLaterGraces(t, seed, []int{5, 10, 15}[seed%3], nil)
 		})
 	}
 }
 
-func runFaultsWithLaterGraces(t *testing.T, seed uint64) {
+func runFaultsWithLaterGraces(t *testing.T, seed uint64, bin int, configure func(*harness)) {
 	graces := [][]int{{2500, 9500, 33_500}, {1500, 5500, 6500, 20_500}, nil, {30_500}}[seed%4]
-	w := newHistoryHarness(t, options{seed: seed, history: 50_000 << (seed % 5), later: graces, bin: []int{5, 10, 15}[seed%3]})
+	w := newHistoryHarness(t, options{seed: seed, history: 50_000 << (seed % 5), later: graces, bin: bin, configure: configure})
 	w.hot, w.speculating, w.misspeculation = 150, seed%8 < 5, 0.1
 	for _, name := range allMergers[1:] {
 		w.start(name)
@@ -278,7 +278,7 @@ func TestAQuerysMemoryDoesNotGrowWithTheLongestGrace(t *testing.T) {
 		e, most := w.hosts["a"].merger.engines[0], 0
 		for range 100 {
 			w.run(1)
-			most = max(most, e.queries.All()[0].Account.Held)
+			most = max(most, e.queries.All()[0].Account.Held())
 		}
 		w.wantNothingLeftOver()
 		return most

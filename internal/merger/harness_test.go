@@ -45,6 +45,7 @@ type harness struct {
 
 	tick          time.Duration        // see newShortHarness
 	aroundAdvance func(advance func()) // if set, it is to make each call of Advance
+	varyQuery     func(*view.Query)    // if set, it may change each random query
 
 	stations
 	later

@@ -20,7 +20,12 @@ type historyHarness struct {
 
 func newHistoryHarness(t *testing.T, o options) historyHarness {
 	files := &memfiles.Store{}
-	o.configure = func(w *harness) { w.config.Store = files }
+	configure := o.configure
+	o.configure = func(w *harness) {
+		if w.config.Store = files; configure != nil {
+			configure(w)
+		}
+	}
 	return historyHarness{newHarness(t, o), files}
 }
 

@@ -130,7 +130,7 @@ func TestAQueryThatOneCoreCannotKeepUpWithIsSuspendedAndHoldsNoPanes(t *testing.
 	r := w.addQuery(view.Query{Spec: view.Spec{Area: w.intricate(4000), Window: 30}})
 	w.hot = 4000
 	w.run(9)
-	if q := w.hosts["a"].merger.engines[0].queries.Find(r.Key); !q.Suspended() || q.Account.Shortage != answer.ShortOfCPU || q.Account.Held > 0 {
+	if q := w.hosts["a"].merger.engines[0].queries.Find(r.Key); !q.Suspended() || q.Account.Shortage() != answer.ShortOfCPU || q.Account.Held() > 0 {
 		t.Errorf("its account is %+v", q.Account)
 	}
 }
@@ -281,17 +281,17 @@ func TestQueriesThatAllGrowInOneSecondNeverExceedTheMemory(t *testing.T) {
 		advance()
 		held := 0
 		for _, q := range m.engines[0].queries.All() {
-			held += q.Account.Fixed + q.Account.Held
+			held += q.Account.Usage().Bytes
 		}
 		if held > m.memory.queries {
 			t.Fatalf("the queries hold %d bytes of %d", held, m.memory.queries)
 		}
 	}
-	if m.services[answer.Suspended] > 0 {
+	if m.budget.Queries(answer.Suspended) > 0 {
 		t.Fatal("they do not fit on a quiet road")
 	}
 	w.hot = 3000
-	if w.run(6); m.services[answer.Suspended] == 0 {
+	if w.run(6); m.budget.Queries(answer.Suspended) == 0 {
 		t.Fatal("they fit on a busy road")
 	}
 	w.wantComplete(growing, 2, 25, prompt)
@@ -413,7 +413,7 @@ func TestANewerLayoutThatDoesNotFitTakesNoRoomFromTheOlder(t *testing.T) {
 	w.addQueries(20, view.Query{Spec: view.Spec{Area: everywhere, Epsilon: 0.009}})
 	w.run(12)
 	m := w.hosts["a"].merger
-	if m.services[answer.Suspended] == 0 {
+	if m.budget.Queries(answer.Suspended) == 0 {
 		t.Fatal("both layouts fit")
 	}
 	for _, q := range m.engines[0].queries.All() {

@@ -22,7 +22,6 @@ import (
 	"github.com/gridline/gridline/internal/merger/recorder"
 	"github.com/gridline/gridline/internal/merger/source"
 	"github.com/gridline/gridline/internal/merger/speculative"
-	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
@@ -110,9 +109,8 @@ type Merger struct {
 	maskChanges map[city.StationID]int // as last seen
 	unknownPast bool                   // as the engines take it
 
-	budget   *budget.Scheduler
-	planned  reading.Second            // after whose seal the queries were last placed
-	services [answer.Suspended + 1]int // how many then got each
+	budget  *budget.Scheduler
+	planned reading.Second // after whose seal the queries were last placed
 }
 
 // New returns a merger that waits for its first view.
@@ -228,6 +226,7 @@ func (m *Merger) applyLayouts() {
 				e = m.newEngine(l, index)
 			}
 			e.answers.backwards = t.Mergers[0] != m.config.Name
+			e.background.Backwards = e.answers.backwards
 			engines = append(engines, e)
 		}
 	}

@@ -94,7 +94,7 @@ func (m *Merger) setGauges(now node.Now, layouts []wire.LayoutProgress) {
 		}
 	}
 	for service, name := range [...]string{answer.Prompt: "prompt", answer.Deferred: "deferred", answer.Suspended: "suspended"} {
-		m.metrics.services.WithLabelValues(name).Set(float64(m.services[service]))
+		m.metrics.services.WithLabelValues(name).Set(float64(m.budget.Queries(answer.Service(service))))
 	}
 	used, capacity := m.budget.Cores()
 	m.metrics.cores.WithLabelValues("used").Set(used)

@@ -9,6 +9,7 @@ import (
 	"github.com/gridline/gridline/internal/merger/pending"
 	"github.com/gridline/gridline/internal/merger/query"
 	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
@@ -16,35 +17,66 @@ import (
 // planAfter is how long after a seal the queries are placed afresh: its answers have left by then, and the next second's work has not begun.
 const planAfter = 300 * time.Millisecond
 
-// plan has the budget place all queries, once a second, and carries out its decisions. It reports whether it was time to.
+// reviewSeconds is how long the budget may go without a look at a small query, when there are very many.
+const reviewSeconds = 60
+
+// reviews chooses the queries that the budget looks at in each second: all that may matter by themselves, and the others in turn.
+type reviews struct {
+	rota, reports query.Rota
+	watched       []uint64 // keys, in any order and with repeats
+}
+
+// due returns those of this second, in order of key.
+func (r *reviews) due(t *query.Table) []*query.State {
+	inTurn, _ := r.rota.Next(t, t.RotaShare(reviewSeconds))
+	slices.Sort(r.watched)
+	var before, after []*query.State
+	for _, key := range slices.Compact(r.watched) {
+		switch q := t.Find(key); {
+		case q == nil:
+		case len(inTurn) == 0 || key < inTurn[0].Key:
+			before = append(before, q)
+		case key > inTurn[len(inTurn)-1].Key:
+			after = append(after, q)
+		}
+	}
+	r.watched = r.watched[:0]
+	return slices.Concat(before, inTurn, after)
+}
+
+// watch has a query reviewed in the next second, unless it is small and cheap.
+func (e *engine) watch(q *query.State) {
+	if !q.Small || e.budget.Watches(&q.Account) {
+		e.reviews.watched = append(e.reviews.watched, q.Key)
+	}
+}
+
+// plan has the budget place the queries, once a second, and carries out its decisions. It reports whether it was time to.
 func (m *Merger) plan(now node.Now) bool {
 	if !m.clock.Known() || m.clock.NewestFor(now, planAfter) == m.planned {
 		return false
 	}
 	m.planned = m.clock.NewestFor(now, planAfter)
-	var queries []*query.State
-	for _, e := range m.engines {
-		queries = append(queries, e.queries.All()...)
+	var all []budget.Review
+	reviewed := make([][]*query.State, len(m.engines))
+	for i, e := range m.engines {
+		reviewed[i] = e.reviews.due(e.queries)
+		e.moveOn(now, reviewed[i], e.pending.Newest())
+		all = appendReviews(all, reviewed[i], m.planned, e.layout.ID != m.engines[0].layout.ID)
 	}
-	// Each query's usage is reported every few seconds, and less often when there are very many.
-	reportEvery := 4 * uint64(1+len(queries)/usagesPerMessage)
-	decisions := m.budget.Plan(m.planned, queries)
-	clear(m.services[:])
-	for _, e := range m.engines {
+	decisions := m.budget.Plan(m.planned, all)
+	for i, e := range m.engines {
 		changed := e.carryOut(now, decisions)
 		var suspended []*query.State
-		for _, q := range e.queries.All() {
-			q.Account.Redundant = e.layout.ID != m.engines[0].layout.ID
-			m.services[q.Account.Service]++
-			if (q.Key+uint64(m.planned))%reportEvery == 0 {
-				changed = append(changed, q)
-			}
-			if q.Suspended() {
-				suspended = append(suspended, q)
+		for _, q := range reviewed[i] {
+			if e.watch(q); q.Suspended() {
+				suspended = append(suspended, e.queries.Find(q.Key))
 			}
 		}
 		e.answers.answerDue(now, suspended, e.pending.Newest())
-		e.reportUsage(changed)
+		// Each query's usage is reported every few seconds, and less often when there are very many.
+		inTurn, _ := e.reviews.reports.Next(e.queries, (min(len(e.queries.All()), usagesPerMessage)+3)/4)
+		e.reportUsage(append(changed, inTurn...))
 	}
 	if m.config.Lull != nil {
 		m.config.Lull(m.cache.Size())
@@ -60,58 +92,73 @@ func (m *Merger) noteEstablished(from string, keys []uint64) {
 	for _, e := range m.engines {
 		for _, key := range keys {
 			if q := e.queries.Find(key); q != nil {
-				q.Account.Vouched = true
+				q.Account.Vouch()
 			}
 		}
 	}
 }
 
-// carryOut applies those of the decisions that are about this engine's queries, and returns these.
+// appendReviews appends what the budget needs to know of some queries.
+func appendReviews(list []budget.Review, queries []*query.State, second reading.Second, redundant bool) []budget.Review {
+	list = slices.Grow(list, len(queries))
+	for _, q := range queries {
+		list = append(list, budget.Review{Account: &q.Account, Backlog: q.Backlog(second), Done: q.Done(), Redundant: redundant})
+	}
+	return list
+}
+
+// carryOut acts on those of the decisions that are about this engine's queries, and returns these.
 func (e *engine) carryOut(now node.Now, decisions []budget.Decision) (changed []*query.State) {
 	for _, d := range decisions {
-		q := d.Query
-		if e.queries.Find(q.Key) != q {
+		q := e.queries.Find(d.Key())
+		switch {
+		case q == nil || &q.Account != d.Account:
 			continue
+		case q.Suspended():
+			q = e.empty(q, d)
+		case d.Was == answer.Suspended:
+			e.resume(now, q)
 		}
-		if d.Service == answer.Suspended {
-			q = e.suspend(q, d.Shortage)
-		} else {
-			e.serve(now, q, d.Service)
-		}
+		e.watch(q)
 		changed = append(changed, q)
 	}
 	return changed
 }
 
-// serve makes a query prompt or deferred. One that was suspended starts with an empty window, which is backfilled.
-func (e *engine) serve(now node.Now, q *query.State, service answer.Service) {
+// resume starts a query that was suspended. Its window is empty, and is backfilled.
+func (e *engine) resume(now node.Now, q *query.State) {
 	newest := e.pending.Newest()
-	if q.Suspended() {
-		e.backfill(q, 0, newest+1)
-		q.Account.Since = newest
-		q.Admitted = e.clock.Millis(now)
-		if q.NeedsFrom(newest - pending.LiveSeconds) {
-			e.standing.Add(q)
-		}
+	for _, g := range e.graces {
+		g.backfill.Add(q, 0, g.growingFrom(q, newest+1))
 	}
-	q.Account.Service = service
+	e.served[q.Cadence].Add(q)
+	q.Admitted = e.clock.Millis(now)
+	if q.NeedsFrom(newest - pending.LiveSeconds) {
+		e.standing.Add(q)
+	}
 }
 
 // overran puts a query behind the others, after a build has given up on it.
 func (e *engine) overran(q *query.State, after time.Duration) {
 	e.metrics.overruns.Inc()
-	q.Account.Overran(after)
-	q.Account.Service = answer.Deferred
+	e.budget.Overran(&q.Account, after)
+	e.quicken(q)
+	e.watch(q)
 }
 
-// suspend returns the empty State that takes the query's place.
-func (e *engine) suspend(q *query.State, shortage answer.Shortage) *query.State {
-	if !q.Suspended() || q.Done() {
-		e.standing.Remove(q)
-		q = e.queries.Reset(q, &e.view.Cluster, e.pending.Newest())
+// empty returns the empty State that takes the place of a query which has been suspended.
+func (e *engine) empty(q *query.State, d budget.Decision) *query.State {
+	if d.Was == answer.Suspended && !q.Done() {
+		return q
 	}
-	q.Account.Service, q.Account.Shortage = answer.Suspended, shortage
-	return q
+	e.withdraw(q)
+	return e.queries.Reset(q, &e.view.Cluster, e.pending.Newest())
+}
+
+// withdraw opens no more seconds for a query.
+func (e *engine) withdraw(q *query.State) {
+	e.standing.Remove(q)
+	e.served[q.Cadence].Remove(q)
 }
 
 // room says what is left for new queries.
@@ -131,12 +178,7 @@ func (e *engine) reportUsage(queries []*query.State) {
 	for chunk := range slices.Chunk(queries, usagesPerMessage) {
 		m := &wire.QueryUsages{Layout: e.layout.ID, Territory: e.index, Queries: make([]wire.QueryUsage, len(chunk))}
 		for i, q := range chunk {
-			a := &q.Account
-			full := a.Needed
-			if q.Suspended() {
-				full = a.Reserved
-			}
-			m.Queries[i] = wire.QueryUsage{Key: q.Key, Work: a.Work, Bytes: a.Fixed + a.Held, FullBytes: a.Fixed + full, Service: a.Service, Shortage: a.Shortage}
+			m.Queries[i] = q.Account.Usage()
 		}
 		e.outbox.Announce(m)
 	}

@@ -50,18 +50,22 @@ func heldSeconds(q *view.Query) int {
 // memoryOf estimates the bytes that a query will take at a merger, in a busy city.
 func memoryOf(q *view.Query, cover *area.Cover, c *city.City) int {
 	const (
-		fixed, perPane, perSpeed     = 8000, 32, 2
-		readingsInCell, commonSpeeds = 100, 5000
+		state, sum, perPane, perSpeed = 2000, 6000, 32, 2
+		readingsInCell, commonSpeeds  = 100, 5000
 	)
-	speeds := min(1/q.Epsilon, commonSpeeds, float64(readingsInCell*cellsUnder(&c.Grid, cover.Bounds())))
-	if q.Weight == reading.ByDistance {
+	fixed, step := state+sum, 1
+	if long := q.Step(reading.Second(c.HistoryBinS)); long > 1 && cover.Small() {
+		fixed, step = state, int(long)
+	}
+	speeds := min(1/q.Epsilon, commonSpeeds, float64(step*readingsInCell*cellsUnder(&c.Grid, cover.Bounds())))
+	if q.Weight == reading.ByDistance && speeds < 1/q.Epsilon {
 		speeds *= 3 // greater weights take longer entries
 	}
 	panes := 0
 	for _, g := range c.Schedule.All() {
 		panes += max(0, heldSeconds(q)+int(q.Delay-g.Delay))
 	}
-	return fixed + area.Size(q.Area) + 2*cover.Size() + cover.IndexSize() + panes*(perPane+perSpeed*int(speeds))
+	return fixed + area.Size(q.Area) + 2*cover.Size() + cover.IndexSize() + panes/step*(perPane+perSpeed*int(speeds))
 }
 
 // usageOf is a query's measured cost as the API shows it.

@@ -1,6 +1,6 @@
 // Package backfill schedules the past seconds that queries need after they are created, or after a restart or a pause.
 //
-// It opens pending seconds a range at a time, so that the past takes bounded memory. It goes newest
+// It opens spans a range at a time, so that the past takes bounded memory. It goes newest
 // first, because windows slide and the oldest seconds may never be needed. A single query reads only
 // its own cells, and the one with least left to read goes first. Many queries at once share one
 // scan, in which each second is read, and its tiles are summed, only once. Each kind of range has its own limit.
@@ -9,6 +9,7 @@ package backfill
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -59,83 +60,58 @@ type Config struct {
 	Fetcher    *fetch.Fetcher
 	Cache      *framecache.Store
 	MaxUnbuilt int
+	Rebuilding func() bool // few answers wait for the cores, so more of the past may be built at once
 }
 
 // A Scheduler backfills the queries of one territory, in one grace. Its seconds are due seconds.
 type Scheduler struct {
 	config Config
 
-	tasks  map[*query.State]*task // each is in single or in scan
-	single []*task
-	scan   []*task // in order of key
+	requests []request
+	crowds   map[crowdKey]*task     // those in scan that nothing has been done for, so that more queries can join them
+	tasks    map[*query.State]*task // of one query; each is in single or in scan
+	single   []*task
+	scan     []*task // in order of key
 
 	turns int // how many ranges the shared scan has had
 	// Many single tasks were found to need much the same frames. While they have the scan to themselves they fetch nothing alone,
 	// since the stations would pack those frames again for each.
 	sharing bool
 
-	rangeOf        map[*pending.Second]*openRange
+	rangeOf        map[*pending.Span]*openRange
 	ranges         [kinds]int // how many are open
 	changed        bool       // it may have become possible to open a range
 	oldestRetained reading.Second
 }
 
-// A task is the backfill of one query.
-type task struct {
-	query *query.State
-	todo  timeline.Timeline // set for the seconds that the query needs, and for which it is in no pending second
-}
-
-// end returns the second after the newest that is left to do.
-func (t *task) end() reading.Second {
-	run, _ := t.todo.Newest()
-	return run.To
-}
-
-// isHeavy is also true of a query whose area is so large that describing it to each station would hold up the merger.
-func (t *task) isHeavy() bool { return t.query.Account.Heavy() || t.query.Account.Large() }
-
-// An openRange is some consecutive pending seconds. It ends when each has been built
+// An openRange is some consecutive spans. It ends when each has been built
 // once. Whatever is still missing then is slow to arrive, and must not hold up other ranges.
 type openRange struct {
 	kind    kind
-	unbuilt int // pending seconds
+	unbuilt int // spans
 }
 
 // New returns an idle scheduler.
 func New(c Config) *Scheduler {
-	return &Scheduler{config: c, tasks: map[*query.State]*task{}, rangeOf: map[*pending.Second]*openRange{}}
+	return &Scheduler{config: c, crowds: map[crowdKey]*task{}, tasks: map[*query.State]*task{}, rangeOf: map[*pending.Span]*openRange{}}
 }
 
 // Queries is the number of queries with seconds that have not been opened yet.
-func (b *Scheduler) Queries() int { return len(b.tasks) }
+func (b *Scheduler) Queries() int {
+	n := len(b.requests) + len(b.single)
+	for _, t := range b.scan {
+		n += len(t.queries)
+	}
+	return n
+}
 
 // Ranges is the number of open ranges.
 func (b *Scheduler) Ranges() int {
 	return b.ranges[cached] + b.ranges[remote] + b.ranges[shared] + b.ranges[heavy]
 }
 
-// Add schedules some seconds for a query, which must be in no pending second for any of them.
-func (b *Scheduler) Add(q *query.State, from, to reading.Second) {
-	from = max(from, q.Oldest(b.config.Grace), b.config.View.Cluster.First)
-	if to = q.BeforeQuiet(b.config.Grace, to); q.Once {
-		_, to = q.Needed(b.config.Grace, to)
-	}
-	if from >= to || q.Done() || q.Footprint.Empty() {
-		return
-	}
-	t := b.tasks[q]
-	if t == nil {
-		t = &task{query: q}
-		b.tasks[q] = t
-		b.single = append(b.single, t)
-	}
-	t.todo.Set(from, to, timeline.Missing{})
-	b.changed = true
-}
-
-// Built notes that a pending second has been built, which may end its range.
-func (b *Scheduler) Built(p *pending.Second) {
+// Built notes that a span has been built, which may end its range.
+func (b *Scheduler) Built(p *pending.Span) {
 	r := b.rangeOf[p]
 	if r == nil {
 		return
@@ -148,33 +124,24 @@ func (b *Scheduler) Built(p *pending.Second) {
 }
 
 // Advance opens as many ranges as the limits allow, and reports whether it opened any.
-// Unless tick is set, it does nothing if nothing has changed.
-func (b *Scheduler) Advance(now node.Now, tick bool, oldestRetained reading.Second) (opened bool) {
-	if !b.changed && !tick || len(b.tasks) == 0 {
+// Unless tick is set, it does nothing if nothing has changed. With wait it opens none, since more queries are about to come.
+func (b *Scheduler) Advance(now node.Now, tick, wait bool, oldestRetained reading.Second) (opened bool) {
+	if !b.changed && !tick || len(b.requests)+len(b.single)+len(b.scan) == 0 {
 		return false
 	}
-	b.changed = false
+	b.makeTasks()
+	if b.changed = wait; wait {
+		return false
+	}
 	b.oldestRetained = b.config.Grace.Due(oldestRetained)
 	b.shareScan(cached)
 	b.shareScan(remote)
 	for k := range kinds {
-		for b.ranges[k] < maxRanges[k] && b.config.Pending.Unbuilt() < b.config.MaxUnbuilt && b.openRange(now, k) {
+		for b.ranges[k] < b.rangeLimit(k) && b.config.Pending.Unbuilt() < b.config.MaxUnbuilt && b.openRange(now, k) {
 			opened = true
 		}
 	}
 	return opened
-}
-
-// prune removes the tasks that have nothing left to do.
-func (b *Scheduler) prune(tasks []*task) []*task {
-	return slices.DeleteFunc(tasks, func(t *task) bool {
-		t.todo.Forget(max(t.query.Oldest(b.config.Grace), b.oldestRetained))
-		if _, left := t.todo.Newest(); left && !t.query.Done() {
-			return false
-		}
-		delete(b.tasks, t.query)
-		return true
-	})
 }
 
 // kindOf goes by how long a task's query takes, and by where its newest second is likely to be found.
@@ -202,7 +169,7 @@ func (b *Scheduler) shareScan(k kind) {
 	if len(matching) >= MinSharedScan {
 		b.single = others
 		b.scan = append(b.scan, matching...)
-		slices.SortFunc(b.scan, func(x, y *task) int { return query.ByKey(x.query, y.query) })
+		slices.SortFunc(b.scan, byKey)
 	}
 }
 
@@ -211,46 +178,82 @@ func (b *Scheduler) openRange(now node.Now, k kind) bool {
 	if len(tasks) == 0 {
 		return false
 	}
-	to := tasks[0].end()
+	lead, bytes := tasks[0], rangeBytes
 	if k == shared {
-		to = b.nextTurn(tasks).end()
+		lead = b.nextTurn(tasks)
 	}
+	if lead.crowd && lead.cadence > 1 { // each span takes some time for every query, however short it is
+		bytes = max(bytes, b.config.MaxUnbuilt/b.rangeLimit(shared))
+	}
+	to := lead.end()
 	footprint := b.footprint(tasks, to)
 	from := to - rangeSeconds
 	if k != remote { // remote seconds arrive as panes, which take little memory
-		from = max(from, to-1-reading.Second(rangeBytes/b.bytesPerSecond(footprint)))
+		from = max(from, to-1-reading.Second(bytes/b.bytesPerSecond(footprint)))
 	}
 	from = max(from, to-1-secondsWithinWork(tasks, to))
 	if oldest, _ := b.config.Cache.Oldest(); k == cached {
 		from = max(from, oldest)
 	}
-	book := orders.NewBook(b.config.View.City, b.config.Territory)
-	for _, t := range tasks {
-		if t.end() > from {
-			book.Add(t.query)
-		}
+	if first, end := b.stepAround(lead.cadence, from); first < from && end < to {
+		from = end
 	}
+	tasks = slices.DeleteFunc(slices.Clone(tasks), func(t *task) bool { return t.end() <= from })
+	lists := make([][]*query.State, len(tasks))
+	byCadence := map[reading.Second][]*task{}
+	for i, t := range tasks {
+		lists[i], byCadence[t.cadence] = t.queries, append(byCadence[t.cadence], t)
+	}
+	past := pending.Past{Grace: b.config.Grace, Priority: priority, Cells: footprint, Pushdown: k == cached || k == remote}
+	past.Book = orders.BookOf(b.config.View.City, b.config.Territory, lists)
 	r := &openRange{kind: k}
-	var queries []*query.State
-	for s := to - 1; s >= from; s-- {
-		queries = queries[:0]
-		for _, t := range tasks {
-			if !t.todo.At(s).Unknown {
-				queries = append(queries, t.query)
-			}
-		}
-		if p := b.config.Pending.OpenPast(now, b.config.Grace, s, priority, queries, book, footprint, k == cached || k == remote); p != nil {
-			b.rangeOf[p] = r
-			r.unbuilt++
-		}
+	for _, past.Cadence = range slices.Sorted(maps.Keys(byCadence)) {
+		b.openSpans(now, r, past, byCadence[past.Cadence], from, to)
 	}
 	for _, t := range tasks {
 		t.todo.Clear(from, to)
+	}
+	if k == shared {
+		clear(b.crowds)
 	}
 	if r.unbuilt > 0 {
 		b.ranges[k]++
 	}
 	return true
+}
+
+// openSpans opens a range for the tasks of one cadence, newest first. Each span is as long as their step and what they need allow.
+func (b *Scheduler) openSpans(now node.Now, r *openRange, past pending.Past, tasks []*task, from, to reading.Second) {
+	for to > from {
+		start, _ := b.stepAround(past.Cadence, to-1)
+		start = max(start, from)
+		var lists [][]*query.State
+		for _, t := range tasks {
+			var last timeline.Run
+			for last = range t.todo.Runs(start, to) {
+			}
+			if start = last.From; !last.Unknown {
+				lists = append(lists, t.queries)
+			}
+		}
+		if p := b.config.Pending.OpenPast(now, past, start, to, slices.Concat(lists...)); p != nil {
+			b.rangeOf[p] = r
+			r.unbuilt++
+		}
+		to = start
+	}
+}
+
+func (b *Scheduler) stepAround(cadence, due reading.Second) (from, to reading.Second) {
+	return query.StepAround(&b.config.View.City.Schedule, b.config.Grace, cadence, due)
+}
+
+// rangeLimit is how many ranges of a kind may be open.
+func (b *Scheduler) rangeLimit(k kind) int {
+	if k == shared && b.config.Rebuilding() {
+		return 2 * maxRanges[k]
+	}
+	return maxRanges[k]
 }
 
 // nextTurn returns the task with which the shared scan goes on. All others that need the same seconds take part.
@@ -265,7 +268,7 @@ func (b *Scheduler) nextTurn(tasks []*task) *task {
 	half := tasks[0].todo.Seconds() / 2
 	var next *task
 	for _, t := range tasks {
-		if (next == nil || next.query.Once && t.query.Once && t.end() > next.end()) && (t.query.Once || t.todo.Seconds() < half) {
+		if (next == nil || next.query().Once && t.query().Once && t.end() > next.end()) && (t.query().Once || t.todo.Seconds() < half) {
 			next = t
 		}
 	}
@@ -277,7 +280,7 @@ func secondsWithinWork(tasks []*task, to reading.Second) reading.Second {
 	work := time.Duration(1)
 	for _, t := range tasks {
 		if t.end() > to-rangeSeconds {
-			work += t.query.Account.Work
+			work += t.work()
 		}
 	}
 	return reading.Second(rangeWork / work)
@@ -302,7 +305,7 @@ func (b *Scheduler) choose(k kind) ([]*task, fetch.Priority) {
 		if b.kindOf(t) != k || k == remote && b.sharing {
 			continue
 		}
-		if left := t.todo.Seconds() * b.bytesPerSecond(t.query.Footprint); best == nil || left < least {
+		if left := t.todo.Seconds() * b.bytesPerSecond(t.footprint); best == nil || left < least {
 			best = []*task{t}
 			least = left
 		}
@@ -322,7 +325,7 @@ func (b *Scheduler) withRiders() []*task {
 	if b.sharing = len(b.scan) == 0 && len(riders) >= minRiders && (b.sharing || overlap); !b.sharing && !overlap && (len(b.scan) == 0 || len(riders) < minRiders) {
 		return b.scan
 	}
-	slices.SortFunc(riders, func(x, y *task) int { return query.ByKey(x.query, y.query) })
+	slices.SortFunc(riders, byKey)
 	return slices.Concat(b.scan, riders)
 }
 
@@ -333,8 +336,8 @@ func (b *Scheduler) overlap(tasks []*task) bool {
 	singly, longest := 0, 0
 	for _, t := range tasks {
 		if b.kindOf(t) == remote {
-			footprints = append(footprints, t.query.Footprint)
-			singly, longest = singly+t.todo.Seconds()*t.query.Footprint.Homes(), max(longest, t.todo.Seconds())
+			footprints = append(footprints, t.footprint)
+			singly, longest = singly+t.todo.Seconds()*t.footprint.Homes(), max(longest, t.todo.Seconds())
 		}
 	}
 	if len(footprints) < 2 {
@@ -349,7 +352,7 @@ func (b *Scheduler) footprint(tasks []*task, to reading.Second) coverage.Footpri
 	var footprints []coverage.Footprint
 	for _, t := range tasks {
 		if t.end() > to-rangeSeconds {
-			footprints = append(footprints, t.query.Footprint)
+			footprints = append(footprints, t.footprint)
 		}
 	}
 	if len(footprints) == 1 {

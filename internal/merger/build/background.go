@@ -9,7 +9,9 @@ import (
 	"github.com/gridline/gridline/internal/merger/fetch"
 	"github.com/gridline/gridline/internal/merger/pending"
 	"github.com/gridline/gridline/internal/merger/query"
+	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/quantile/pane"
 )
 
 const (
@@ -18,6 +20,12 @@ const (
 	// A job takes pieces until they have this many queries. The goroutine is idle between two jobs, for as long as the merger is busy
 	// with a live second. So with much less, a burst of new queries would wait mostly for that.
 	jobQueries = 8192
+	// A span is built for this many neighbours at a time. Their cells' readings are sorted by heading for each such job.
+	neighbours = 4096
+	// usualSpan is taken as what a span of a small query needs, so that no job has to look at the query's account.
+	usualSpan = time.Millisecond
+	// partShare is how much of its bound a query spends on a part of a step. The rest is for rounding the step's one pane.
+	partShare = 1.0 / 3
 	// A new second of deferred queries that has waited this long is left to backfill, so that its frames are freed.
 	maxWait = 5 * time.Second
 )
@@ -26,11 +34,13 @@ const (
 type method int
 
 const (
-	separately method = iota // a few queries, one by one
-	together                 // many queries, from tiles that they share
-	deferred                 // likewise, for the new seconds of the deferred queries
-	alone                    // a new second of one heavy query
-	pastAlone                // a past second of one
+	separately  method = iota // a few queries, one by one
+	together                  // many queries, from tiles that they share
+	deferred                  // likewise, for the new seconds of the deferred queries
+	alone                     // a new second of one heavy query
+	pastAlone                 // a past second of one
+	stepped                   // a new span of small queries, a neighbourhood at a time
+	pastStepped               // a past one
 	methods
 )
 
@@ -40,14 +50,18 @@ const maxSeparateQueries = 4
 // Background builds the seconds that are not live: backfill, data that came late, and the seconds of deferred queries.
 // They wait in one queue, in the order of their deadlines.
 type Background struct {
+	Backwards  bool // the queries of a span are taken from the last to the first
+	Rebuilding bool // few answers wait for the cores, so the past may have them all
+
 	env    node.Env
 	config Config
+	stock  func([][]frame.Share) *pane.Stock
 
 	queue   []piece
-	changed bool // a job may be able to start
-	idle    [methods]int
-	shared  [methods]*sharedBuilder // nil until they are needed
-	built   []*job                  // whose increments have yet to be counted
+	changed bool         // a job may be able to start
+	busy    [methods]int // jobs that have not been counted
+	spare   [methods][]*workbench
+	built   []*job // whose increments have yet to be counted
 }
 
 // A piece is an Increment in the queue: one second's new data, and the queries that are to be built from it.
@@ -65,26 +79,68 @@ func (p piece) compare(other piece) int {
 	if a.Priority != fetch.Live || b.Priority != fetch.Live {
 		return cmp.Compare(a.Priority, b.Priority)
 	}
-	return cmp.Or(cmp.Compare(a.Second(), b.Second()), cmp.Compare(p.work, other.work))
+	return cmp.Or(cmp.Compare(a.To(), b.To()), cmp.Compare(p.work, other.work))
 }
 
 // A job is some pieces of one method, which one goroutine builds in turn.
 type job struct {
 	method method
 	pieces []piece
+	*workbench
 }
 
-// NewBackground returns an idle builder. Work on the past gets few goroutines, since a live second would have to wait for its turn on their cores.
-func NewBackground(env node.Env, c Config) *Background {
-	share := func(part int) int { return (c.Workers + part - 1) / part }
-	return &Background{env: env, config: c, idle: [...]int{separately: share(4), together: 1, deferred: 1, alone: share(2), pastAlone: share(8)}}
+// A workbench is the memory that a job needs, and the next one uses again.
+type workbench struct {
+	builder *sharedBuilder // nil until it is needed
+	results []Result
 }
 
-// Enqueue queues the data that a pending second has collected. A heavy query, which takes over limits.HeavyWork,
+// NewBackground returns an idle builder.
+func NewBackground(env node.Env, c Config, live *Live) *Background {
+	return &Background{env: env, config: c, stock: live.builder.Stock}
+}
+
+// limit is how many jobs of a method may be under way. Work that no answer waits for
+// gets few goroutines, since a live second would have to wait for its turn on their cores.
+func (b *Background) limit(m method) int {
+	share := func(part int) int { return (b.config.Workers + part - 1) / part }
+	switch {
+	case m == together && b.Rebuilding:
+		return min(4, b.config.Workers) // each has a quarter of the workers
+	case m == pastStepped && b.Rebuilding:
+		return b.config.Workers
+	case m == stepped && slices.ContainsFunc(b.queue, func(p piece) bool { return p.method == m && !p.Pending.Early }):
+		return max(share(2), min(4, b.config.Workers))
+	}
+	return [...]int{separately: share(4), together: 1, deferred: 1, alone: share(2), pastAlone: share(8), stepped: share(4), pastStepped: share(4)}[m]
+}
+
+// arrange queues the increment of a span once its shares and its queries are in order of place.
+func (b *Background) arrange(now node.Now, in *Increment) {
+	m := pastStepped
+	if in.Timed = in.Pending.Priority == fetch.Live; in.Timed {
+		m = stepped
+	}
+	if len(in.Queries) <= neighbours { // its one job does that
+		b.insert(piece{in, m, 0, now.Mono})
+		return
+	}
+	b.env.Background(func() {
+		if in.stock = b.stock(in.Shares); m == pastStepped {
+			in.Queries = query.ByNeighbourhood(in.Queries)
+		}
+	}, func(now node.Now) { b.insert(piece{in, m, 0, now.Mono}) })
+}
+
+// Enqueue queues the data that a span has collected. A heavy query, which takes over limits.HeavyWork,
 // gets a piece to itself, so that the others do not wait for it.
-func (b *Background) Enqueue(now node.Now, p *pending.Second) {
+func (b *Background) Enqueue(now node.Now, p *pending.Span) {
 	p.Building = true
-	in := take(p, b.config.Workers, make([]Result, len(p.Queries)))
+	in := take(p, nil)
+	if p.Cadence > 1 && len(in.Queries) > 0 && (p.Priority == fetch.Live || len(in.Queries) > maxSeparateQueries) {
+		b.arrange(now, in)
+		return
+	}
 	in.Timed = p.Deferred
 	m, ifHeavy := separately, pastAlone
 	switch {
@@ -96,7 +152,7 @@ func (b *Background) Enqueue(now node.Now, p *pending.Second) {
 	if p.Deferred || len(in.Queries) == 1 {
 		for _, heavy := range in.extract(func(q *query.State) bool { return q.Account.Heavy() }) {
 			heavy.Timed = true
-			b.insert(piece{heavy, ifHeavy, heavy.Queries[0].Account.Work, now.Mono})
+			b.insert(piece{heavy, ifHeavy, heavy.Queries[0].Account.Work(), now.Mono})
 		}
 	}
 	if len(in.Queries) > 0 || in.whole.uncounted == 0 {
@@ -120,29 +176,33 @@ func (b *Background) Start(now node.Now) {
 	}
 	b.changed = false
 	for m := range methods {
-		for b.idle[m] > 0 && b.startJob(now, m) {
-			b.idle[m]--
+		for b.busy[m] < b.limit(m) && b.startJob(now, m) {
+			b.busy[m]++
 		}
 	}
 }
 
 // startJob reports false if no piece waits for the method.
 func (b *Background) startJob(now node.Now, m method) bool {
-	j := &job{method: m}
-	queries := 0
-	b.queue = slices.DeleteFunc(b.queue, func(p piece) bool {
-		if p.method != m || queries >= jobQueries || m >= alone && len(j.pieces) > 0 {
-			return false
-		}
-		b.leaveOut(now, p)
-		j.pieces = append(j.pieces, p)
-		queries += len(p.Queries)
-		return true
-	})
+	j := &job{method: m, pieces: b.takePieces(m), workbench: new(workbench)}
 	if len(j.pieces) == 0 {
 		return false
 	}
-	build, clock := b.builderFor(m), b.config.Clocks.Wall
+	if last := len(b.spare[m]) - 1; last >= 0 {
+		j.workbench, b.spare[m] = b.spare[m][last], b.spare[m][:last]
+	}
+	queries := 0
+	for _, p := range j.pieces {
+		queries += len(p.Queries)
+	}
+	clear(j.results)
+	j.results = slices.Grow(j.results[:0], queries)[:queries]
+	results := j.results
+	for _, p := range j.pieces {
+		p.Results, results = results[:len(p.Queries)], results[len(p.Queries):]
+		b.leaveOut(now, p)
+	}
+	build, clock := b.builderFor(j), b.config.Clocks.Wall
 	done := 0
 	b.env.Background(func() {
 		for began := clock.Now(); done == 0 || done < len(j.pieces) && clock.Now()-began < jobTime; done++ {
@@ -159,54 +219,103 @@ func (b *Background) startJob(now node.Now, m method) bool {
 	return true
 }
 
-// leaveOut marks the queries to skip in a piece: those that no longer need its second or have become heavy, or all if it has waited too long.
-func (b *Background) leaveOut(now node.Now, p piece) {
-	expired := p.Pending.Deferred && now.Mono-p.queued > maxWait
-	p.prepare(b.config.Workers, func(q *query.State) bool {
-		return expired || !p.Pending.NeededBy(q) || q.Account.Heavy() && p.method < alone
+// takePieces removes those of the next job from the queue.
+func (b *Background) takePieces(m method) (pieces []piece) {
+	queries := 0
+	b.queue = slices.DeleteFunc(b.queue, func(p piece) bool {
+		if p.method != m || queries >= jobQueries || len(pieces) > 0 && (m == alone || m == pastAlone || m >= stepped && queries+len(p.Queries) > neighbours) {
+			return false
+		}
+		rest := len(p.Queries) - neighbours
+		switch {
+		case m < stepped || rest <= 0:
+			rest = 0
+		case b.Backwards:
+			first := p.cut(rest)
+			first.Queries, p.Queries = p.Queries, first.Queries
+			p.Increment = first
+		default:
+			p.Increment = p.cut(neighbours)
+		}
+		pieces = append(pieces, p)
+		queries += len(p.Queries)
+		return rest == 0
 	})
+	return pieces
 }
 
-func (b *Background) builderFor(m method) func(*Increment) {
+// leaveOut marks the queries to skip in a piece: those that no longer need its span or have become heavy, or all if it has waited too long.
+// It does not look at the queries of a new span, since answers would wait for that, and nearly all need it.
+func (b *Background) leaveOut(now node.Now, p piece) {
+	patience := maxWait + time.Duration(p.Pending.Cadence-1)*time.Second/2
+	expired := (p.Pending.Deferred || p.method == stepped) && now.Mono-p.queued > patience
+	if p.method != stepped || expired {
+		p.prepare(b.config.Workers, func(q *query.State) bool {
+			return expired || !p.Pending.NeededBy(q) || q.Account.Heavy() && p.method != alone && p.method != pastAlone
+		})
+	}
+}
+
+func (b *Background) builderFor(j *job) func(*Increment) {
 	c := b.config
-	switch m {
+	switch j.method {
 	case separately:
 		return func(in *Increment) { in.buildEach(c.Clocks, maxShared) }
 	case alone, pastAlone:
 		return func(in *Increment) { in.buildEach(c.Clocks, limits.MaxWork) }
 	case together:
 		c.Workers /= 4
-	default:
+	case deferred:
 		c.Workers /= 2
+	default:
+		c.Workers = 1
 	}
-	if b.shared[m] == nil {
-		c.Workers = max(c.Workers, 1)
-		b.shared[m] = newSharedBuilder(c)
-		b.shared[m].Limits = c.limits(limits.MaxWork, false)
+	return func(in *Increment) {
+		if j.builder == nil {
+			c.Workers = max(c.Workers, 1)
+			j.builder = newSharedBuilder(c)
+			j.builder.Limits, j.builder.Untiled = c.limits(limits.MaxWork, false), j.method >= stepped
+		}
+		if j.method >= stepped {
+			j.builder.prepareSpan(in)
+		}
+		j.builder.build(in)
 	}
-	return b.shared[m].build
 }
 
-// sliceQueries is how many queries' results are counted at a time, while live seconds may be waiting.
+func (b *sharedBuilder) prepareSpan(in *Increment) {
+	if in.stock == nil {
+		in.stock = b.Stock(in.Shares)
+	}
+	if b.Share = 1; !in.Pending.Whole() {
+		b.Share = partShare
+	}
+	for i, q := range in.Queries {
+		in.Results[i].Assign(q.Compiled, usualSpan)
+	}
+}
+
+// sliceQueries is how many queries' results four goroutines count at a time, while live seconds may be waiting.
 const sliceQueries = 1024
 
-// Next returns a small part of what has been built, which the caller must count, or nil. The jobs take turns.
+// Next returns a small part of what has been built, which the caller must count before it calls Start, or nil. The jobs take turns.
 func (b *Background) Next() *Increment {
 	if len(b.built) == 0 {
 		return nil
 	}
 	j := b.built[0]
 	b.built = slices.Delete(b.built, 0, 1)
-	in := j.pieces[0].Increment
-	if len(in.Queries) > sliceQueries {
-		in = in.cut(sliceQueries)
+	in, n := j.pieces[0].Increment, max(sliceQueries, sliceQueries/4*b.config.Workers)
+	if len(in.Queries) > n {
+		in = in.cut(n)
 	} else {
 		j.pieces = j.pieces[1:]
 	}
 	if len(j.pieces) > 0 {
 		b.built = append(b.built, j)
 	} else {
-		b.idle[j.method]++
+		b.busy[j.method]--
+		b.spare[j.method] = append(b.spare[j.method], j.workbench)
 		b.changed = true
 	}
 	return in

@@ -1,4 +1,4 @@
-// Package build turns the data that pending seconds have taken into panes.
+// Package build turns the data that spans have taken into panes.
 //
 // A second may be built in several increments, as its data arrives. Live seconds are built
 // at once, since answers wait for them. All others are built in the background.
@@ -7,16 +7,18 @@
 package build
 
 import (
-	"slices"
 	"time"
 
 	"github.com/gridline/gridline/internal/limits"
+	"github.com/gridline/gridline/internal/merger/coverage"
 	"github.com/gridline/gridline/internal/merger/pending"
 	"github.com/gridline/gridline/internal/merger/query"
 	"github.com/gridline/gridline/internal/merger/timeline"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/observation"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/quantile/form"
 	"github.com/gridline/gridline/internal/quantile/pane"
 	"github.com/gridline/gridline/internal/quantile/parallel"
@@ -39,16 +41,24 @@ func (c Config) limits(slack time.Duration, urgent bool) pane.Limits {
 	return pane.Limits{Clocks: c.Clocks, Each: maxShared, Slack: slack, Bytes: c.MaxBytes, Urgent: urgent}
 }
 
-// An Increment is the data that a pending second has taken since its last build, and the panes that are built from it.
+// An Increment is the data that a span has taken since its last build, and the panes that are built from it.
 // Building touches only the increment and immutable values, so it may run on any goroutine.
 type Increment struct {
-	Pending *pending.Second
+	Pending *pending.Span
 	pending.Data
-	Queries []*query.State // in order of key, if the second is live
-	Results []Result       // one for each query
+	Queries []*query.State // in order of place, if the span is live
+	Results []Result       // one for each query, from when it is about to be built
 	Timed   bool           // its time counts as the queries' work, unlike that of backfill
 
-	whole *progress // shared with the increments that have its other queries
+	lacking []lackingSecond
+	stock   *pane.Stock // the shares, if it has been arranged to be built a neighbourhood at a time
+	whole   *progress   // shared with the increments that have its other queries
+}
+
+// A lackingSecond is one from which something was missing when the increment was taken.
+type lackingSecond struct {
+	second reading.Second
+	*coverage.Coverage
 }
 
 // progress is how far the counting of an increment has got, which may have been divided.
@@ -60,24 +70,46 @@ type progress struct {
 // A Result is what an increment adds to one query.
 type Result struct {
 	pane.Task
-	Prebuilt sketch.Pane      // of other readings, which were precomputed
-	Sketched sketch.Pane      // of others again, which the stations sent as panes
-	Missing  timeline.Missing // what the second is still missing after this increment
-	Unusable bool             // the panes lack some readings, so the query must start the second again
+	Prebuilt sketch.Pane       // of other readings, which were precomputed
+	Sketched sketch.Pane       // of others again, which the stations sent as panes
+	Missing  timeline.Timeline // set for the seconds from which something is still missing after this increment
+	Unusable bool              // the panes lack some readings, so the query must start the second again
 }
 
-func newIncrement(p *pending.Second, data pending.Data, queries []*query.State, results []Result) *Increment {
+// Lacks reports whether anything is still missing.
+func (r *Result) Lacks() bool {
+	_, some := r.Missing.Newest()
+	return some
+}
+
+func newIncrement(p *pending.Span, data pending.Data, queries []*query.State, results []Result) *Increment {
 	return &Increment{Pending: p, Data: data, Queries: queries, Results: results, whole: &progress{uncounted: len(queries)}}
 }
 
-// take moves a pending second's data into a new increment.
-func take(p *pending.Second, workers int, results []Result) *Increment {
+// take moves a span's data into a new increment.
+func take(p *pending.Span, results []Result) *Increment {
 	in := newIncrement(p, p.Data, p.Queries, results)
 	p.Data = pending.Data{}
-	if !p.Coverage.Complete() {
-		parallel.ForChunked(workers, len(in.Queries), func(_, i int) { in.Results[i].Missing = p.Coverage.Missing(in.Queries[i].Footprint) })
+	for _, s := range p.Seconds {
+		if !s.Coverage.Complete() {
+			in.lacking = append(in.lacking, lackingSecond{s.Second(), s.Coverage.Snapshot()})
+		}
 	}
 	return in
+}
+
+// findMissing notes in each result what its query is still missing.
+func (in *Increment) findMissing(workers int) {
+	if len(in.lacking) == 0 {
+		return
+	}
+	parallel.ForChunked(workers, len(in.Queries), func(_, i int) {
+		for _, s := range in.lacking {
+			if missing := s.Missing(in.Queries[i].Footprint); !missing.None() {
+				in.Results[i].Missing.Set(s.second, s.second+1, missing)
+			}
+		}
+	})
 }
 
 // prepare reads from the queries what building needs, and marks those that are to be left out.
@@ -94,39 +126,35 @@ func (in *Increment) prepare(workers int, leaves func(*query.State) bool) {
 func (in *Increment) cut(n int) *Increment {
 	first := *in
 	first.Queries, in.Queries = in.Queries[:n], in.Queries[n:]
-	first.Results, in.Results = in.Results[:n], in.Results[n:]
+	if in.Results != nil {
+		first.Results, in.Results = in.Results[:n], in.Results[n:]
+	}
 	return &first
 }
 
 // extract moves each of some queries to an increment of its own.
 func (in *Increment) extract(wanted func(*query.State) bool) (extracted []*Increment) {
-	if !slices.ContainsFunc(in.Queries, wanted) {
-		return nil
-	}
-	queries, results := in.Queries, in.Results
-	in.Queries, in.Results = nil, results[:0]
-	for i, q := range queries {
+	queries := in.Queries
+	in.Queries = nil
+	for _, q := range queries {
 		if wanted(q) {
 			one := *in
-			one.Queries, one.Results = []*query.State{q}, []Result{results[i]}
+			one.Queries = []*query.State{q}
 			extracted = append(extracted, &one)
 		} else {
-			in.Queries, in.Results = append(in.Queries, q), append(in.Results, results[i])
+			in.Queries = append(in.Queries, q)
 		}
 	}
 	return extracted
 }
 
 // Counted notes that the increment has been counted, and which of its queries are still missing data.
-// If that was the last part of the whole, it returns all such queries, in order of key.
+// If that was the last part of the whole, it returns all such queries.
 func (in *Increment) Counted(remaining []*query.State) (all []*query.State, last bool) {
 	w := in.whole
 	w.remaining = append(w.remaining, remaining...)
 	if w.uncounted -= len(in.Queries); w.uncounted > 0 {
 		return nil, false
-	}
-	if len(w.remaining) > len(remaining) {
-		slices.SortFunc(w.remaining, query.ByKey)
 	}
 	return w.remaining, true
 }
@@ -139,31 +167,42 @@ func (in *Increment) Grows(i int) bool {
 
 // Apply adds the result for the ith query to that query. It may be called for different queries in parallel.
 func (in *Increment) Apply(i int) {
-	q, r := in.Queries[i], &in.Results[i]
-	s := in.Pending.Second()
+	q, r, p := in.Queries[i], &in.Results[i], in.Pending
 	const ahead = 4
 	if i+ahead < len(in.Results) {
 		in.Results[i+ahead].Prebuilt.Prefetch()
+		in.Results[i+ahead].Pane.Prefetch()
 	}
-	if !in.Pending.NeededBy(q) || q.Footprint.Empty() { // an area outside the city is complete from the start, and is never filled again
+	if !p.NeededBy(q) || q.Footprint.Empty() { // an area outside the city is complete from the start, and is never filled again
 		return
 	}
-	local := q.Local(in.Pending.Grace)
+	local := q.Local(p.Grace)
 	if r.Unusable {
-		q.Discard(local, s)
+		q.Discard(local, p.From, p.To())
 		return
 	}
 	if in.Timed {
-		if q.Account.Spent += r.Took; local.Delay == 0 {
-			q.Account.Built(s)
+		if q.Account.Charge(r.Took); local.Delay == 0 {
+			q.Account.Built(p.From, p.To())
 		}
 	}
-	q.Add(local, s, r.Prebuilt, r.Pane, r.Sketched)
-	if r.Missing.None() {
-		local.MarkComplete(s, in.Pending.Coverage.Observation(q.Footprint, q.Classes))
-	} else {
-		local.Coverage.Set(s, s+1, r.Missing)
+	q.Add(local, p.From, r.Prebuilt, r.Pane, r.Sketched)
+	if r.Lacks() {
+		for run := range r.Missing.Runs(p.From, p.To()) {
+			local.Coverage.Set(run.From, run.To, run.Missing)
+		}
+		return
 	}
+	var refused observation.Facts
+	for _, s := range p.Seconds {
+		if !s.Coverage.AllObserved() {
+			facts := s.Coverage.Observation(q.Footprint, q.Classes)
+			refused.Refusals.Add(facts.Refusals)
+			local.Observe(s.Second(), observation.Facts{Unobserved: facts.Unobserved, Silent: facts.Silent})
+		}
+	}
+	local.Observe(p.From, refused)
+	q.MarkComplete(local, p.From, p.To())
 }
 
 // useReduced finds the queries that cannot use some reduced part, and gives the others their panes from the sketched ones.
@@ -175,7 +214,7 @@ func (in *Increment) useReduced(clocks timebox.Clocks, workers int) {
 	for _, part := range in.Reduced {
 		byHome[part.Home] = append(byHome[part.Home], part)
 	}
-	territory := in.Pending.Coverage.Territory()
+	territory := in.Pending.Coverage().Territory()
 	const queriesPerWorker = 200
 	stopwatches := make([]timebox.Clock, parallel.Chunks(len(in.Queries)))
 	parallel.ForChunked(min(workers, 1+len(in.Queries)/queriesPerWorker), len(in.Queries), func(chunk, i int) {
@@ -209,6 +248,7 @@ func (in *Increment) useReduced(clocks timebox.Clocks, workers int) {
 
 // buildEach builds each query's pane separately, within a limit.
 func (in *Increment) buildEach(clocks timebox.Clocks, limit time.Duration) {
+	in.findMissing(1)
 	in.useReduced(clocks, 1)
 	clock := clocks.Stopwatch()
 	for i, q := range in.Queries {
@@ -235,16 +275,21 @@ func newSharedBuilder(c Config) *sharedBuilder {
 }
 
 func (b *sharedBuilder) build(in *Increment) {
+	in.findMissing(b.workers)
 	in.useReduced(b.Limits.Clocks, b.workers)
 	for i := range in.Results {
 		if r := &in.Results[i]; !r.Unusable {
 			b.tasks = append(b.tasks, &r.Task)
 		}
 	}
-	for _, shares := range in.Shares {
-		b.shares = append(b.shares, shares...)
-	}
-	if len(b.tasks) > 0 && len(b.shares) > 0 {
+	switch {
+	case len(b.tasks) == 0 || len(in.Shares) == 0:
+	case in.stock != nil:
+		b.BuildFrom(b.tasks, in.stock)
+	default:
+		for _, shares := range in.Shares {
+			b.shares = append(b.shares, shares...)
+		}
 		b.Build(b.tasks, b.shares)
 	}
 	for i := range in.Results {

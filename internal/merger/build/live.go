@@ -37,15 +37,15 @@ func NewLive(c Config, cells int) *Live {
 	return l
 }
 
-// Take moves a pending second's data into a new increment, which should be recycled once it is counted.
-func (l *Live) Take(p *pending.Second) *Increment {
-	return take(p, l.config.Workers, l.results(len(p.Queries)))
+// Take moves a span's data into a new increment, which should be recycled once it is counted.
+func (l *Live) Take(p *pending.Span) *Increment {
+	return take(p, l.results(len(p.Queries)))
 }
 
 // TakeComplete returns an increment for only those queries of a second that are missing nothing. The second keeps its data for the others.
-func (l *Live) TakeComplete(p *pending.Second) (complete *Increment, waiting []*query.State) {
+func (l *Live) TakeComplete(p *pending.Span) (complete *Increment, waiting []*query.State) {
 	queries := make([]*query.State, 0, len(p.Queries))
-	for i, lacks := range parallel.Map(l.config.Workers, p.Queries, func(q *query.State) bool { return p.Coverage.Lacks(q.Footprint) }) {
+	for i, lacks := range parallel.Map(l.config.Workers, p.Queries, func(q *query.State) bool { return p.Coverage().Lacks(q.Footprint) }) {
 		if lacks {
 			waiting = append(waiting, p.Queries[i])
 		} else {
@@ -73,17 +73,21 @@ func (l *Live) Recycle(in *Increment) {
 func (l *Live) Build(in *Increment) {
 	in.Timed = true
 	if len(in.Shares) > 0 || len(in.Reduced) > 0 {
-		in.prepare(l.config.Workers, func(q *query.State) bool { return q.Account.Service != answer.Prompt })
+		in.prepare(l.config.Workers, func(q *query.State) bool { return q.Account.Service() != answer.Prompt || !in.Pending.NeededBy(q) })
 		l.builder.Limits = l.config.limits(slack, true)
 		l.builder.build(in)
+	} else {
+		in.findMissing(l.config.Workers)
 	}
 }
 
 // BuildEarly builds panes that no answer waits for yet, for those of the queries that are prompt and need the second.
-// The increment that it returns belongs to no pending second.
+// The increment that it returns belongs to no span.
 func (l *Live) BuildEarly(s reading.Second, shares []frame.Share, queries []*query.State) *Increment {
 	in := &Increment{Data: pending.Data{Shares: [][]frame.Share{shares}}, Queries: queries, Results: l.results(len(queries))}
-	in.prepare(l.config.Workers, func(q *query.State) bool { return q.Account.Service != answer.Prompt || !q.Needs(schedule.Grace{}, s) })
+	in.prepare(l.config.Workers, func(q *query.State) bool {
+		return q.Account.Service() != answer.Prompt || !q.Needs(schedule.Grace{}, s)
+	})
 	l.builder.Limits = l.config.limits(earlySlack, false)
 	l.builder.build(in)
 	return in

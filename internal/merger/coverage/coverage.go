@@ -47,6 +47,18 @@ func (t *Territory) Open(f Footprint) *Coverage {
 	return c
 }
 
+// Snapshot returns a copy of what is missing, which other goroutines may read while this Coverage goes on.
+func (c *Coverage) Snapshot() *Coverage {
+	copied := &Coverage{territory: c.territory, pending: slices.Clone(c.pending), open: c.open, transfers: slices.Clone(c.transfers)}
+	for home, p := range c.pending {
+		if p != nil {
+			copied.pending[home] = new(*p)
+			copied.pending[home].slots = slices.Clone(p.slots)
+		}
+	}
+	return copied
+}
+
 // Territory is the territory whose cells it tracks.
 func (c *Coverage) Territory() *Territory { return c.territory }
 

@@ -52,6 +52,9 @@ func (c *Coverage) ObserveShare(f *frame.Frame, cell grid.Cell, slots reading.Sl
 	}
 }
 
+// AllObserved reports whether Observation has no facts for any area.
+func (c *Coverage) AllObserved() bool { return c.unobserved == nil }
+
 // Observation returns the facts about an area's footprint, for some classes. Their unit is the cell.
 func (c *Coverage) Observation(f Footprint, classes reading.Classes) (facts observation.Facts) {
 	if c.unobserved == nil {

@@ -98,7 +98,8 @@ func (in *Incoming) applyRange(q *query.State, r wire.PaneRange) error {
 		}
 		if q.Needs(part.Grace, s) && !part.Coverage.At(s).Complete() && !in.isMasked(s-part.Delay) {
 			q.Add(part, s, pane)
-			part.MarkComplete(s, facts)
+			part.Observe(s, facts)
+			q.MarkComplete(part, s, s+1)
 		}
 	}
 	return nil

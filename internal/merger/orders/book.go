@@ -20,6 +20,7 @@ type Book struct {
 	city      *city.City
 	territory *coverage.Territory
 	members   map[*query.State]bool
+	fixed     [][]*query.State          // further members
 	homes     map[city.StationID]*needs // nil until it is first needed, which it never is with plain frames
 	additions int
 }
@@ -33,6 +34,17 @@ type needs struct {
 // NewBook returns a book without queries.
 func NewBook(c *city.City, t *coverage.Territory) *Book {
 	return &Book{city: c, territory: t, members: map[*query.State]bool{}}
+}
+
+// BookOf returns a book of some lists of queries, which must not change. It takes no time for each until the book is needed.
+func BookOf(c *city.City, t *coverage.Territory, lists [][]*query.State) *Book {
+	return &Book{city: c, territory: t, fixed: lists}
+}
+
+func (b *Book) sorted() []*query.State {
+	all := slices.AppendSeq(slices.Concat(b.fixed...), maps.Keys(b.members))
+	slices.SortFunc(all, query.ByKey)
+	return slices.CompactFunc(all, func(p, q *query.State) bool { return p.Key == q.Key })
 }
 
 // Add adds a query that is not in the book.
@@ -83,7 +95,7 @@ func (b *Book) Additions() int { return b.additions }
 func (b *Book) needsOf(home city.StationID) needs {
 	if b.homes == nil {
 		b.homes = map[city.StationID]*needs{}
-		for _, q := range slices.SortedFunc(maps.Keys(b.members), query.ByKey) {
+		for _, q := range b.sorted() {
 			b.index(q)
 		}
 	}

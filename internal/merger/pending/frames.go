@@ -35,19 +35,21 @@ func (t *Table) offerCached(now node.Now, p *Second, groups []city.StationID) {
 }
 
 func (t *Table) offer(now node.Now, p *Second, f *framecache.Frame) {
-	if f.Delay != p.Delay() || len(p.Queries) == 0 || p.Coverage.Complete() {
+	if f.Delay != p.Delay() || !p.span.wanted() || p.Coverage.Complete() {
 		return
 	}
 	p.Coverage.ObserveHome(&f.Frame.Frame)
-	before := p.Data.Bytes
+	before := p.span.Data.Bytes
 	took := f.Quiet && p.Coverage.TakeQuiet(f.Group) || len(f.Parts) == 0 && t.takeShares(now, p, f, f.Shares)
 	for i := range f.Parts {
 		took = t.takePart(now, p, f, &f.Parts[i]) || took
 	}
-	if took && p.Priority == fetch.Live {
-		p.Last = trace.Arrival{Wall: now.Wall, From: f.Group.Name(), Holdup: f.Holdup}
+	if took && p.span.Priority == fetch.Live {
+		p.span.Last = trace.Arrival{Wall: now.Wall, From: f.Group.Name(), Holdup: f.Holdup}
 	}
-	t.unbuilt += p.Data.Bytes - before
+	if p.span.Cadence == 1 {
+		t.unbuilt += p.span.Data.Bytes - before
+	}
 	t.finishOffer(now, p, f, took)
 	if f.Delivered && f.Delay > 0 { // Or each loan that a fault kept from its borrower would delay answers again at the end of every grace.
 		t.offerEmpty(now, p, f.Group, p.Coverage.Untaken(&f.Frame.Frame, allCells))
@@ -61,15 +63,15 @@ func (t *Table) takePart(now node.Now, p *Second, f *framecache.Frame, part *for
 	switch {
 	case !part.Reduced():
 		return t.takeShares(now, p, f, shares)
-	case !(f.Delivered && p.Priority == fetch.Live) && !p.book.Accepts(part):
+	case !(f.Delivered && p.span.Priority == fetch.Live) && !p.span.book.Accepts(part):
 	case part.Kind == form.Sketched:
 		took = t.takeSketched(p, f, shares)
 	default:
 		took = t.takeShares(now, p, f, shares)
 	}
 	if took {
-		p.Data.Reduced = append(p.Data.Reduced, part)
-		p.Data.Bytes += part.Size()
+		p.span.Data.Reduced = append(p.span.Data.Reduced, part)
+		p.span.Data.Bytes += part.Size()
 	}
 	return took
 }
@@ -82,11 +84,11 @@ func (t *Table) takeSketched(p *Second, f *framecache.Frame, shares []frame.Shar
 	hasReadings := false
 	for i := range shares {
 		p.Coverage.ObserveShare(&f.Frame.Frame, shares[i].Cell, shares[i].Slots)
-		p.Data.Bytes += shares[i].Size()
+		p.span.Data.Bytes += shares[i].Size()
 		hasReadings = hasReadings || len(shares[i].Speeds) > 0
 	}
 	if hasReadings {
-		p.Data.Shares = append(p.Data.Shares, shares)
+		p.span.Data.Shares = append(p.span.Data.Shares, shares)
 	}
 	return true
 }
@@ -101,12 +103,12 @@ func (t *Table) finishOffer(now node.Now, p *Second, f *framecache.Frame, took b
 		}
 	}
 	if took || len(destinations) > 0 {
-		t.markDirty(now, p)
+		t.markDirty(now, p.span)
 	}
 	t.offerCached(now, p, destinations)
 	if p.fetching {
 		for _, group := range destinations {
-			t.config.Fetcher.Ask(now, group, p.Priority, p)
+			t.config.Fetcher.Ask(now, group, p.span.Priority, p)
 		}
 	}
 }
@@ -116,11 +118,11 @@ func (t *Table) takeShares(now node.Now, p *Second, f *framecache.Frame, shares 
 	start := 0
 	for i := 0; i <= len(shares); i++ {
 		if i < len(shares) && t.take(now, p, f, shares[i].Cell, shares[i].Slots) {
-			p.Data.Bytes += shares[i].Size()
+			p.span.Data.Bytes += shares[i].Size()
 			continue
 		}
 		if start < i {
-			p.Data.Shares = append(p.Data.Shares, shares[start:i])
+			p.span.Data.Shares = append(p.span.Data.Shares, shares[start:i])
 			took = true
 		}
 		start = i + 1

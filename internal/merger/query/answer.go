@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
 // Answer sets a to the answer for the next window, complete or not, and moves on to the window after. It reuses a's slices.
@@ -13,9 +14,7 @@ func (q *State) Answer(a *answer.Answer) {
 	a.Reset(q.Key, q.end)
 	if q.Complete() {
 		q.answerComplete(a)
-		if !q.Suspended() {
-			q.Account.Shortage = answer.NoShortage
-		}
+		q.Account.CaughtUp()
 	} else {
 		q.answerLacking(a)
 	}
@@ -27,10 +26,14 @@ func (q *State) Answer(a *answer.Answer) {
 }
 
 func (q *State) answerComplete(a *answer.Answer) {
-	q.sum.Answer(&q.Spec, a)
+	var count uint64
+	q.withSum(func(sum *sketch.Window) {
+		sum.Answer(&q.Spec, a)
+		count = sum.Totals().Count
+	})
 	a.MayGrow = !q.times.Final(q.end, q.Delay)
 	facts := q.observation(q.Start(), q.end)
-	facts.Describe(a, float64(q.Window), q.sum.Totals().Count)
+	facts.Describe(a, float64(q.Window), count)
 }
 
 func (q *State) answerLacking(a *answer.Answer) {

@@ -46,6 +46,7 @@ type binning struct {
 	own       binSum
 	additions []binSum
 	finished  []Bin
+	turn      reading.Second // the last in which panes were added up
 }
 
 // A binSum makes, one after another, the rows that are due a fixed time after their bins. Each waits only for the graces that it has.
@@ -137,7 +138,7 @@ func (q *State) hasAll(r rowSpan) bool {
 
 func (q *State) appendPanes(panes []sketch.Pane, r rowSpan) []sketch.Pane {
 	for part := range q.busyParts {
-		for _, p := range part.panes.between(r.in(part.Grace)) {
+		for _, p := range part.panes.Between(r.in(part.Grace)) {
 			panes = append(panes, p)
 		}
 	}
@@ -156,18 +157,20 @@ func (q *State) bin(r rowSpan, panes []sketch.Pane, facts observation.Facts) Bin
 	return Bin{Row: r.Row, NextDue: q.times.NextDueBin(r.Start, r.Due, r.length), Query: q.ID, Key: q.FirstKey(), Panes: panes, Facts: facts, Bound: q.Epsilon}
 }
 
-// TakeBins returns the bins that have become complete. It must be called once a second, with the newest sealed one.
+// TakeBins returns the bins that have become complete. It must be called several times for each bin, with the newest sealed second.
 func (q *State) TakeBins(newest reading.Second) []Bin {
 	if q.done {
 		return nil
 	}
-	turn := (q.Key+uint64(newest))%sumEvery == 0
+	last, end := q.bins.turn, floorTo(newest+1, q.step)
+	q.bins.turn = (reading.Second(q.Key%sumEvery) + newest) / sumEvery
+	turn := q.bins.turn != last
 	for b := range q.bins.all {
-		if turn || (newest+1)/q.bins.length > b.next/q.bins.length {
-			q.takePanesFor(b, newest+1, min(newest+1-BinPatience, q.end+q.Delay-reading.Second(q.Refresh)))
+		if turn || end/q.bins.length > b.next/q.bins.length {
+			q.takePanesFor(b, end, min(newest+1-BinPatience, q.end+q.Delay-reading.Second(q.Refresh)))
 		}
-		if turn && len(b.panes) > 1 {
-			b.panes = []sketch.Pane{sketch.Merge(0, b.panes...)}
+		if turn && len(b.panes) > sumEvery/2 {
+			b.panes = []sketch.Pane{sketch.Join(0, b.panes...)}
 		}
 	}
 	finished := q.bins.finished

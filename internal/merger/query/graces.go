@@ -22,7 +22,7 @@ const unbinned = LastSecond
 func (q *State) useGraces(times *schedule.Schedule, binLength reading.Second) {
 	q.times, q.firstBin, q.binLead = times, q.FirstBin(binLength), unbinned
 	if q.KeepsHistory() && (len(times.Later()) > 0 || q.Refresh > q.Window) {
-		q.binLead = reading.Second(q.Window-q.Refresh) + q.Delay - binSlack
+		q.binLead = floorTo(reading.Second(q.Window-q.Refresh)+q.Delay-binSlack, q.step)
 	}
 }
 
@@ -83,5 +83,5 @@ func (q *State) Needed(g schedule.Grace, limit reading.Second) (from, to reading
 
 // isSummed reports whether the pane of a due second belongs in the sum as that is now.
 func (q *State) isSummed(g schedule.Grace, due reading.Second) bool {
-	return g.Due(q.kept) <= due && due < q.summed+min(g.Delay, q.Delay)
+	return q.keepsSum() && g.Due(q.kept) <= due && due < q.summed+min(g.Delay, q.Delay)
 }

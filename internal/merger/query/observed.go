@@ -22,8 +22,12 @@ type refusalsIn struct {
 	observation.Refusals
 }
 
-// set replaces what was known of a second, which may be counted again from the start.
-func (o *observations) set(s reading.Second, facts observation.Facts) {
+// Observe notes the facts about a complete second. The refusals of a whole span may be given with its first.
+func (p *Part) Observe(s reading.Second, facts observation.Facts) {
+	o := &p.observed
+	if p.Delay > 0 {
+		return
+	}
 	if facts.Unobserved > 0 || len(facts.Silent) > 0 {
 		o.missed.Set(s, s+1, timeline.Missing{Weight: facts.Unobserved, Stations: facts.Silent})
 	}

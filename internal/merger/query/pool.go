@@ -104,9 +104,10 @@ func (all subjects) remove(q *State) {
 func (q *State) join(pool *panePool) {
 	q.pool = pool
 	for i := range q.Parts {
-		panes := &q.Parts[i].panes
-		for s, p := range panes.between(q.kept+q.heldFrom(q.Parts[i].Grace), LastSecond) {
-			panes.set(s, pool.hold(p), false)
+		var pooled sketch.Series
+		for s, p := range q.Parts[i].panes.Between(0, LastSecond) {
+			pooled.Set(s, pool.hold(p), false)
 		}
+		q.Parts[i].panes = pooled
 	}
 }

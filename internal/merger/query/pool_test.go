@@ -24,7 +24,7 @@ func TestQueriesWithOneSubjectKeepEachPaneOnce(t *testing.T) {
 	all := subjects{}
 	var states []*State
 	for n := range queries {
-		q := &State{Query: view.Query{Spec: view.Spec{Window: seconds + n, Refresh: 1}}, Compiled: &pane.Query{Cover: &area.Cover{}}, Parts: make([]Part, 1), end: seconds}
+		q := &State{Query: view.Query{Spec: view.Spec{Window: seconds + n, Refresh: 1}}, Compiled: &pane.Query{Cover: &area.Cover{}}, Parts: make([]Part, 1), end: seconds, step: 1}
 		q.useGraces(&schedule.Schedule{}, 300)
 		q.kept, q.summed = q.Start(), q.Start()
 		all.add(q)
@@ -37,7 +37,7 @@ func TestQueriesWithOneSubjectKeepEachPaneOnce(t *testing.T) {
 	var reported int
 	for _, q := range states {
 		q.Weigh()
-		reported += q.Account.Held
+		reported += q.Account.Held()
 	}
 	pool := states[0].pool
 	if len(pool.panes) != seconds || reported < pool.bytes || reported > 3*pool.bytes {

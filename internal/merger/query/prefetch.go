@@ -23,18 +23,9 @@ func Prefetch(queries []*State) {
 	for _, q := range queries {
 		p := &q.Parts[0]
 		p.Coverage.Prefetch()
-		if chunks := p.panes.chunks; len(chunks) > 0 {
-			prefetch.Line(&chunks[0])
-			prefetch.Line(&chunks[len(chunks)-1])
-		}
+		p.panes.Prefetch()
 	}
 	for _, q := range queries {
-		if chunks := q.Parts[0].panes.chunks; len(chunks) > 0 {
-			chunks[0].bundle.Prefetch()
-			prefetch.At(chunks[len(chunks)-1].open)
-		}
-	}
-	for _, q := range queries {
-		q.Parts[0].panes.at(q.kept).Prefetch()
+		q.Parts[0].panes.PrefetchEnds()
 	}
 }

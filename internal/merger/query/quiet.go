@@ -40,7 +40,7 @@ func (q *State) CopyQuiet(i int) {
 	}
 	p, run := &q.Parts[1+i], &q.quiet[i]
 	held := q.kept + q.heldFrom(p.Grace)
-	p.panes.forget(held)
+	q.forget(p, held)
 	p.Coverage.Forget(held)
 	p.Coverage.Set(max(run.From, held), run.To, timeline.Missing{})
 }

@@ -1,13 +1,47 @@
 package query
 
 import (
+	"sync"
+
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
-// One call of Slide may add so many seconds to the sum or take them from it, or free freeSteps times as many.
+// One call of Slide may add so many steps to the sum or take them from it, or free freeSteps times as many.
 const slideSteps, freeSteps = 4, 16
 
-// Slide moves the sum a few seconds towards the next window, and reports whether it is there.
+// keepsSum reports whether the query has a running sum. A window of a few long steps is summed for each answer instead, since the sum would be larger than its panes.
+func (q *State) keepsSum() bool {
+	const fewSteps = 120
+	return q.step == 1 || reading.Second(q.Window) > fewSteps*q.step
+}
+
+var sums = sync.Pool{New: func() any { return new(sketch.Window) }}
+
+// withSum calls use with the sum of the next window, which Slide must have reached.
+func (q *State) withSum(use func(*sketch.Window)) {
+	if q.keepsSum() {
+		use(&q.sum)
+		return
+	}
+	sum := sums.Get().(*sketch.Window)
+	for p := range q.busyParts {
+		for _, pane := range p.panes.Between(q.window(p.Grace)) {
+			pane.Prefetch()
+		}
+		for _, pane := range p.panes.Between(q.window(p.Grace)) {
+			sum.Add(pane)
+		}
+	}
+	use(sum)
+	const usualSize = 32 << 10 // a larger one would be slow to clear for everyone after
+	if sum.Size() <= usualSize {
+		sum.Clear()
+		sums.Put(sum)
+	}
+}
+
+// Slide moves the sum a few steps towards the next window, and reports whether it is there.
 //
 // From then on each pane of that window is added as it comes. So a query whose window moves
 // by an hour at a time does no more in any second than one that is refreshed every second.
@@ -16,10 +50,15 @@ func (q *State) Slide() bool {
 	if q.kept == start && (q.summed == q.end || !q.Answers()) || q.done {
 		return true
 	}
+	if !q.keepsSum() {
+		q.keepFrom(start)
+		q.summed = q.end
+		return true
+	}
 	var end reading.Second // from here on, neither kept nor summed meets a pane
 	for p := range q.busyParts {
-		if len(p.panes.chunks) > 0 {
-			end = max(end, p.panes.end()-min(q.heldFrom(p.Grace), q.Delay))
+		if p.panes.Len() > 0 {
+			end = max(end, p.panes.End()-min(q.heldFrom(p.Grace), q.Delay))
 		}
 	}
 	if q.summed <= start && q.summed-q.kept > slideSteps { // no second stays
@@ -27,20 +66,17 @@ func (q *State) Slide() bool {
 		q.summed = q.kept
 	}
 	steps := slideSteps * freeSteps
-	for ; q.kept < min(start, end) && steps > 0; q.kept++ {
+	for q.kept < min(start, end) && steps > 0 {
 		steps -= q.leave()
 	}
 	if q.kept >= end {
 		q.kept = start
 	}
-	for p := range q.busyParts {
-		p.panes.forget(q.kept + q.heldFrom(p.Grace))
-	}
 	q.summed = max(q.summed, q.kept)
 	if q.kept < start || !q.Answers() {
 		return q.kept == start
 	}
-	for ; q.summed < min(q.end, end) && steps > 0; q.summed++ {
+	for ; q.summed < min(q.end, end) && steps > 0; q.summed += q.step {
 		steps -= q.enter()
 	}
 	if q.summed >= end {
@@ -49,40 +85,44 @@ func (q *State) Slide() bool {
 	return q.summed == q.end
 }
 
-// leave takes the second at kept out of the sum, and lets go of the panes that are held no longer than it. It returns the steps that this took.
+// leave takes the step at kept out of the sum. It returns the work that this took.
 func (q *State) leave() (steps int) {
 	for p := range q.busyParts {
-		if len(p.panes.chunks) == 0 {
-			continue
-		}
-		due, held := p.Due(q.kept), q.kept+q.heldFrom(p.Grace)
-		pane := p.panes.at(held)
-		if pane.Size() > 0 {
-			q.pool.release(pane)
-			steps = max(steps, 1)
-		}
-		if !q.isSummed(p.Grace, due) {
-			continue
-		}
-		if due != held {
-			pane = p.panes.at(due)
-		}
-		if pane.Size() > 0 {
+		for _, pane := range p.panes.Between(p.Due(q.kept), min(p.Due(q.kept+q.step), q.summed+min(p.Delay, q.Delay))) {
 			q.sum.Subtract(pane)
 			steps = freeSteps
 		}
 	}
-	return steps
+	return max(steps, min(q.keepFrom(q.kept+q.step), 1))
 }
 
-// enter adds to the sum what a window gains when its end moves on from summed. It returns the steps that this took.
+// keepFrom moves kept on, and lets go of the panes that are held no longer. It returns their number.
+func (q *State) keepFrom(kept reading.Second) (freed int) {
+	for p := range q.busyParts {
+		freed += q.forget(p, kept+q.heldFrom(p.Grace))
+	}
+	q.kept = kept
+	return freed
+}
+
+func (q *State) forget(p *Part, before reading.Second) (freed int) {
+	if q.pool != nil {
+		for _, pane := range p.panes.Between(0, before) {
+			q.pool.release(pane)
+		}
+	}
+	had := p.panes.Len()
+	p.panes.Forget(before)
+	return had - p.panes.Len()
+}
+
+// enter adds to the sum what a window gains when its end moves a step on from summed. It returns the work that this took.
 func (q *State) enter() (steps int) {
 	for p := range q.busyParts {
-		if due := q.summed + min(p.Delay, q.Delay); due >= p.Due(q.kept) {
-			if pane := p.panes.at(due); pane.Size() > 0 {
-				q.sum.Add(pane)
-				steps = freeSteps
-			}
+		due := q.summed + min(p.Delay, q.Delay)
+		for _, pane := range p.panes.Between(max(due, p.Due(q.kept)), due+q.step) {
+			q.sum.Add(pane)
+			steps = freeSteps
 		}
 	}
 	return steps

@@ -8,10 +8,10 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/gridline/gridline/internal/merger/budget"
 	"github.com/gridline/gridline/internal/merger/coverage"
 	"github.com/gridline/gridline/internal/merger/timeline"
 	"github.com/gridline/gridline/internal/model/city"
-	"github.com/gridline/gridline/internal/model/observation"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/model/view"
@@ -28,17 +28,20 @@ type State struct {
 	Footprint   coverage.Footprint // in this territory
 	Owner       int                // the territory that answers
 	Admitted    int64              // when it entered the Table, in milliseconds of cluster time
-	Account     Account
+	Account     budget.Account
+	place       uint64
 
 	// What follows is read for every query in every second, so it is kept together.
 
 	Parts    []Part // this territory's first, and each territory's in order of grace
+	Small    bool   // as area.Cover.Small
 	Owned    bool   // the owner is this territory
 	Behind   bool   // it has more windows due than are answered at a time, and is in the list of such queries
 	Outgrown bool   // it was finished for lack of memory, and must be Reset
 	done     bool   // no window is left
-	initial  bool   // it is older than the Table, and has not had all its history yet
 
+	Cadence  reading.Second // for how many seconds it is built at a time: its step, or 1 if that has taken too long
+	step     reading.Second // see steps.go
 	end      reading.Second // of the oldest window that is not answered yet
 	firstBin reading.Second
 	binLead  reading.Second // by how much the oldest due second that its bins may need is after Start
@@ -62,7 +65,7 @@ type Part struct {
 	Coverage  timeline.Timeline // what is missing from each second
 
 	all      timeline.Missing // what is missing from a second of which nothing has arrived
-	panes    series
+	panes    sketch.Series
 	observed observations
 }
 
@@ -81,6 +84,8 @@ func (t *Table) compile(row view.Query) *State {
 		return nil
 	}
 	q.Footprint = l.Territories[territory].Footprint(q.Compiled.Cover)
+	q.place, q.Small = q.Compiled.Place(), q.Compiled.Cover.Small()
+	q.chooseStep(&l.City.Schedule, t.binLength(), len(touched))
 	q.useGraces(&l.City.Schedule, t.binLength())
 	q.addParts(territory, l.Territories[territory].AllMissing(q.Footprint))
 	if !q.Owned {
@@ -91,7 +96,7 @@ func (t *Table) compile(row view.Query) *State {
 			q.addParts(other, theirs.AllMissing(theirs.Footprint(q.Compiled.Cover)))
 		}
 	}
-	if len(q.Parts) == 1+len(t.quiet) {
+	if len(q.Parts) == 1+len(t.quiet) && q.step == 1 {
 		q.quiet = t.quiet
 	}
 	return q
@@ -178,7 +183,7 @@ func (q *State) Homes(t *coverage.Territory) iter.Seq2[city.StationID, bool] {
 }
 
 // Pane returns what has been counted of a needed second.
-func (q *State) Pane(p *Part, s reading.Second) sketch.Pane { return p.panes.at(s) }
+func (q *State) Pane(p *Part, s reading.Second) sketch.Pane { return p.panes.At(s) }
 
 // Add counts more readings of a needed second. They are merged into the second's
 // one pane, which is exactly what is subtracted when the second leaves the window.
@@ -190,7 +195,7 @@ func (q *State) Add(p *Part, s reading.Second, more ...sketch.Pane) {
 		case sum.Size() == 0:
 			sum, changed = pane, true
 		default:
-			sum, changed = sketch.Merge(q.PaneEpsilon, sum, pane), true
+			sum, changed = sketch.Join(q.PaneEpsilon, sum, pane), true
 		}
 	}
 	if changed {
@@ -198,33 +203,32 @@ func (q *State) Add(p *Part, s reading.Second, more ...sketch.Pane) {
 	}
 }
 
-// MarkComplete records that all of a second has been added, and what was observed of it.
-func (p *Part) MarkComplete(s reading.Second, facts observation.Facts) {
-	p.Coverage.Set(s, s+1, timeline.Missing{})
-	if p.Delay == 0 {
-		p.observed.set(s, facts)
+// MarkComplete records that all of some seconds has been added. What was observed of them must be noted too.
+func (q *State) MarkComplete(p *Part, from, to reading.Second) {
+	if p.Coverage.Set(from, to, timeline.Missing{}); q.step > 1 {
+		q.condense(p, from)
 	}
 }
 
-// Discard forgets what has been counted of a needed second, so that it can be counted again from the start.
-func (q *State) Discard(p *Part, s reading.Second) {
-	q.replace(p, s, sketch.Pane{})
-	p.Coverage.Clear(s, s+1)
+// Discard forgets what has been counted of some needed seconds that have one pane, so that they can be counted again from the start.
+func (q *State) Discard(p *Part, from, to reading.Second) {
+	q.replace(p, from, sketch.Pane{})
+	p.Coverage.Clear(from, to)
 }
 
 func (q *State) replace(p *Part, s reading.Second, with sketch.Pane) {
-	if q.isSummed(p.Grace, s) {
-		if !q.Reserve(q.sum.Growth(with)) {
-			return
-		}
-		q.sum.Subtract(q.Pane(p, s))
+	summed := q.isSummed(p.Grace, s)
+	if q.done || summed && !q.Reserve(q.sum.Growth(with)) {
+		return
+	}
+	old := q.Pane(p, s)
+	if summed {
+		q.sum.Subtract(old)
 		q.sum.Add(with)
 	}
-	if len(p.panes.chunks) == 0 {
-		p.panes.first = q.Oldest(p.Grace) - reading.Second(q.Key%chunkSeconds) // so that queries bundle their panes in different seconds
-	}
-	q.pool.release(q.Pane(p, s))
-	p.panes.set(s, q.pool.hold(with), q.pool == nil) // a bundle would be a copy of the pool's panes
+	q.pool.release(old)
+	// Packing would copy the pool's panes, and a step's are replaced too often.
+	p.panes.Set(s, q.pool.hold(with), q.pool == nil && q.step == 1)
 }
 
 // Complete reports whether nothing is missing from the next window.
@@ -290,7 +294,7 @@ func (q *State) SkipTo(end reading.Second) {
 	}
 	refresh := reading.Second(q.Refresh)
 	step := (end - q.end + refresh - 1) / refresh * refresh
-	q.takePanes(q.Start()+step+q.heldFrom(q.times.Last()), LastSecond)
+	q.takePanes(floorTo(q.Start()+step+q.heldFrom(q.times.Last())+q.step-1, q.step), LastSecond)
 	q.end += step
 	for p := range q.busyParts {
 		p.Coverage.Forget(q.Start() + q.heldFrom(p.Grace))
@@ -303,11 +307,9 @@ func (p *Part) blank() Part { return Part{Grace: p.Grace, Territory: p.Territory
 
 // Finish ends the query and frees its memory at once, since pending seconds may point to it for a while yet.
 func (q *State) Finish() {
-	for i, p := range q.Parts {
-		for _, pane := range p.panes.between(q.kept+q.heldFrom(p.Grace), LastSecond) {
-			q.pool.release(pane)
-		}
-		q.Parts[i] = p.blank()
+	for i := range q.Parts {
+		q.forget(&q.Parts[i], LastSecond)
+		q.Parts[i] = q.Parts[i].blank()
 	}
 	q.done = true
 	q.sum = sketch.Window{}

@@ -2,7 +2,6 @@ package query
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"github.com/gridline/gridline/internal/merger/layout"
@@ -23,18 +22,16 @@ type Table struct {
 	keys       map[string]uint64 // by id, of every query whose bounding box overlaps the territory
 	uncompiled []*view.Query
 	compiling  int
+	compiled   []*State // in order of key
 	subjects   subjects
 	admitted   []*State // in order of key
+	sortedKeys []uint64 // theirs
+	owned      int      // how many of them this territory answers
+	initial    []*State // those of these that are older than the table, and may not have had all their history yet
 	loaded     bool     // the queries that were in the view at the start have been admitted
 
-	lastKey, countedKey uint64 // the greatest key in the view, and the one up to which all have been admitted
+	lastKey, compiledKey, countedKey uint64 // the greatest key in the view, and those up to which all have been compiled and admitted
 }
-
-// NewcomerSeconds is how long a query must have been served before it is established.
-const NewcomerSeconds = 15
-
-// inheritedSeconds is time enough after a start for the queries to fill their windows, and to become established.
-const inheritedSeconds = 300
 
 // NewTable returns an empty table for a territory of a layout.
 func NewTable(l *layout.Layout, territory int) *Table {
@@ -61,26 +58,30 @@ func (t *Table) Find(key uint64) *State {
 }
 
 func (t *Table) search(key uint64) (int, bool) {
-	return slices.BinarySearchFunc(t.admitted, key, func(q *State, key uint64) int { return cmp.Compare(q.Key, key) })
+	return slices.BinarySearch(t.sortedKeys, key)
+}
+
+// Between is All for a range of keys.
+func (t *Table) Between(from, to uint64) []*State {
+	first, _ := t.search(from)
+	end, _ := t.search(to)
+	return t.admitted[first:end]
 }
 
 // Apply applies changes to the view's queries, and returns the admitted queries that were dropped or replaced.
 func (t *Table) Apply(changes view.Changes[string, *view.Query]) (dropped []*State) {
+	var gone []int
 	drop := func(id string) {
 		key, known := t.keys[id]
 		delete(t.keys, id)
 		if i, found := t.search(key); known && found {
-			t.admitted[i].Finish()
-			t.subjects.remove(t.admitted[i])
-			dropped = append(dropped, t.admitted[i])
-			t.admitted = slices.Delete(t.admitted, i, i+1)
+			gone = append(gone, i)
 		}
 	}
 	for _, id := range changes.Drop {
 		drop(id)
 	}
-	for _, id := range slices.Sorted(maps.Keys(changes.Put)) {
-		q := changes.Put[id]
+	for id, q := range changes.Put {
 		t.lastKey = max(t.lastKey, q.Key)
 		if key, known := t.keys[id]; known && key == q.Key {
 			continue
@@ -91,73 +92,88 @@ func (t *Table) Apply(changes view.Changes[string, *view.Query]) (dropped []*Sta
 			t.uncompiled = append(t.uncompiled, q)
 		}
 	}
+	slices.Sort(gone)
+	for _, i := range gone {
+		q := t.admitted[i]
+		q.Finish()
+		t.subjects.remove(q)
+		if dropped = append(dropped, q); q.Owned {
+			t.owned--
+		}
+	}
+	t.admitted, t.sortedKeys = without(t.admitted, gone), without(t.sortedKeys, gone)
 	return dropped
+}
+
+// without deletes the elements at some ascending indexes.
+func without[T any](list []T, indexes []int) []T {
+	for n, i := range indexes {
+		end := len(list)
+		if n+1 < len(indexes) {
+			end = indexes[n+1]
+		}
+		copy(list[i-n:], list[i+1:end])
+	}
+	return slices.Delete(list, len(list)-len(indexes), len(list))
 }
 
 // NoteLastKey says that the table has been given all of its territory's queries up to a key.
 func (t *Table) NoteLastKey(key uint64) { t.lastKey = max(t.lastKey, key) }
 
-// Compile compiles all waiting queries in one background job, and passes them to then, which should Admit them.
-// After a restart they are thus admitted together, and one scan of history serves them all.
-func (t *Table) Compile(env node.Env, workers int, then func(node.Now, []*State)) {
-	if t.compiling > 0 {
+// Compile compiles all waiting queries in one background job, once the last have been admitted.
+func (t *Table) Compile(env node.Env, workers int) {
+	if t.compiling > 0 || len(t.compiled) > 0 {
 		return
 	}
 	rows := t.uncompiled
-	lastKey := t.lastKey
-	if len(rows) == 0 {
-		t.loaded = true
-		t.countedKey = lastKey
+	if t.compiledKey = t.lastKey; len(rows) == 0 {
+		t.loaded, t.countedKey = true, t.lastKey
 		return
 	}
 	if t.loaded { // live seconds must not have to wait for a core
-		workers = (workers + 1) / 2
+		workers = (workers + 3) / 4
 	}
-	t.uncompiled = nil
-	t.compiling = len(rows)
+	t.uncompiled, t.compiling = nil, len(rows)
 	compiled := make([]*State, len(rows))
 	env.Background(func() {
 		parallel.For(workers, len(rows), func(i int) { compiled[i] = t.compile(*rows[i]) })
-	}, func(now node.Now) {
-		t.compiling = 0
-		t.countedKey = lastKey
-		then(now, compiled)
-	})
+		compiled = slices.DeleteFunc(compiled, func(q *State) bool { return q == nil })
+		slices.SortFunc(compiled, ByKey)
+		compiled = slices.CompactFunc(compiled, func(a, b *State) bool { return a.Key == b.Key })
+	}, func(node.Now) { t.compiled, t.compiling = compiled, 0 })
 }
 
-// Admit adds those of the compiled queries that are still in the view, and returns them in order of key. They start suspended.
+// Admitting reports whether any compiled queries wait for Admit.
+func (t *Table) Admitting() bool { return len(t.compiled) > 0 }
+
+// Admit adds some of the compiled queries, if they are still in the view, and returns them in order of key. They start suspended.
 // It takes the cluster's row, the newest sealed second, and the cluster's time in milliseconds.
-func (t *Table) Admit(compiled []*State, cluster *view.Cluster, newest reading.Second, millis int64) []*State {
-	compiled = slices.DeleteFunc(compiled, func(q *State) bool {
-		if q == nil {
-			return true
-		}
+func (t *Table) Admit(cluster *view.Cluster, newest reading.Second, millis int64) []*State {
+	const atOnce = 1024 // a live second may be waiting
+	n := min(atOnce, len(t.compiled))
+	batch := slices.DeleteFunc(slices.Clone(t.compiled[:n]), func(q *State) bool {
 		key, wanted := t.keys[q.ID]
 		return !wanted || key != q.Key || t.Find(q.Key) != nil
 	})
-	slices.SortFunc(compiled, ByKey)
-	compiled = slices.CompactFunc(compiled, func(a, b *State) bool { return a.Key == b.Key })
-	for _, q := range compiled {
+	for _, q := range batch {
 		q.begin(cluster, newest)
 		q.beginBins(t.binLength())
 		t.subjects.add(q)
 		q.Admitted = millis
-		q.initial = !t.loaded
-		if q.Account = q.openAccount(); t.loaded { // Until it has been measured, it is taken to need what the coordinators allowed for.
-			q.Account.Reserved = max(q.Account.Reserved, q.Memory-q.Account.Fixed)
+		q.openAccount(newest, !t.loaded)
+		i, _ := t.search(q.Key)
+		t.admitted, t.sortedKeys = slices.Insert(t.admitted, i, q), slices.Insert(t.sortedKeys, i, q.Key)
+		if q.Owned {
+			t.owned++
 		}
-		if q.initial {
-			q.Account.Inherited = inheritedSeconds
-			q.Account.Old = millis-q.Created > NewcomerSeconds*1000
+		if q.Owned && !t.loaded {
+			t.initial = append(t.initial, q)
 		}
 	}
-	last := max(len(t.admitted)-1, 0)
-	t.admitted = append(t.admitted, compiled...)
-	if !slices.IsSortedFunc(t.admitted[last:], ByKey) {
-		slices.SortFunc(t.admitted, ByKey)
+	if t.compiled = t.compiled[n:]; len(t.compiled) == 0 {
+		t.compiled, t.loaded, t.countedKey = nil, true, t.compiledKey
 	}
-	t.loaded = true
-	return compiled
+	return batch
 }
 
 // Counted returns the key up to which every query of the view has been admitted, or is not this territory's.
@@ -169,24 +185,29 @@ func (t *Table) Loaded() bool { return t.loaded }
 // Idle reports whether the table has loaded the view's queries, and holds none.
 func (t *Table) Idle() bool { return t.loaded && len(t.admitted) == 0 }
 
-// Progress counts the queries that this territory owns, and those of them that still wait for history in a range of seconds.
+// Progress counts the queries that this territory owns, and those of them that may still wait for history in a range of seconds.
 // Queries that are newer than the table are not counted as waiting, since no other merger has their history either.
+// Each call looks at only so many, so the second figure may lag.
 func (t *Table) Progress(from, to reading.Second) (owned, backfilling int) {
 	if !t.loaded {
-		owned = len(t.uncompiled) + t.compiling
-		backfilling = owned
+		unadmitted := len(t.uncompiled) + t.compiling + len(t.compiled)
+		return t.owned + unadmitted, len(t.initial) + unadmitted
 	}
-	for _, q := range t.admitted {
-		if !q.Owned {
-			continue
-		}
-		owned++
-		q.initial = q.initial && !q.done && !q.Suspended() && q.hasUnknown(from, to)
-		if q.initial {
-			backfilling++
+	const mostWaiting, mostSeen = 8192, 1 << 17
+	var waiting []*State
+	n := len(t.initial)
+	for ; n > max(0, len(t.initial)-mostSeen) && len(waiting) < mostWaiting; n-- {
+		if q := t.initial[n-1]; !q.done && !q.Suspended() && q.hasUnknown(from, floorTo(to, q.step)) {
+			waiting = append(waiting, q)
 		}
 	}
-	return owned, backfilling
+	if t.initial = append(t.initial[:n], waiting...); len(t.initial) == 0 {
+		t.initial = nil
+	}
+	return t.owned, len(t.initial)
 }
+
+// Rebuilding reports whether most queries were found to wait for their history, so that few answers wait for the cores.
+func (t *Table) Rebuilding() bool { return 2*len(t.initial) > t.owned }
 
 func (t *Table) binLength() reading.Second { return reading.Second(t.layout.City.HistoryBinS) }

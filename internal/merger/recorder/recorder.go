@@ -10,6 +10,7 @@
 package recorder
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -53,6 +54,9 @@ type Config struct {
 	HasRoom   func() bool // for more bins to wait for the store
 }
 
+// roundsPerBin is how often each query is asked during a bin, at least. Very many bins are thus written over that part of the next.
+const roundsPerBin = 3
+
 // queriesPerWorker is how many queries are worth a goroutine, since some of them add up their panes in each second.
 const queriesPerWorker = 1000
 
@@ -62,6 +66,11 @@ type Recorder struct {
 	bin     reading.Second
 	offsets []reading.Second // as schedule.Schedule.BinOffsets
 	newest  reading.Second
+
+	// The queries are asked for their bins in turn.
+	rota        query.Rota
+	roundFrom   reading.Second // when this round began, or 0
+	roundLength reading.Second // from the first to the last second of the one before
 
 	remake      *remake        // nil unless one is at work
 	remade      []history.Bin  // by the last one, until they are written
@@ -106,7 +115,10 @@ func (r *Recorder) Tick(newest reading.Second) {
 		return
 	}
 	r.newest = newest
-	all := r.Queries.All()
+	all, last := r.rota.Next(r.Queries, r.Queries.RotaShare(int(r.bin)/roundsPerBin))
+	if r.roundFrom = cmp.Or(r.roundFrom, newest); last {
+		r.roundLength, r.roundFrom = newest-r.roundFrom, 0
+	}
 	taken := make([][]query.Bin, parallel.Chunks(len(all)))
 	parallel.ForChunked(min(r.Workers, 1+len(all)/queriesPerWorker), len(all), func(chunk, i int) { taken[chunk] = append(taken[chunk], all[i].TakeBins(newest)...) })
 	if r.History == nil {
@@ -139,12 +151,12 @@ type job struct {
 
 func (r *Recorder) startJob() {
 	mergers := r.View.Layouts[r.Layout].Territories[r.Territory].Mergers
-	due := r.newest - reading.Second(partnerLead*max(0, slices.Index(mergers, r.Name)))
+	due := r.newest - (partnerLead+r.roundLength)*reading.Second(max(0, slices.Index(mergers, r.Name)))
 	n := 0
 	for n < len(r.queue) && r.queue[n].second <= due {
 		n++
 	}
-	j := &job{batches: slices.Clone(r.queue[:n]), remade: r.remade, check: r.dueCheck(due)}
+	j := &job{batches: slices.Clone(r.queue[:n]), remade: r.remade, check: r.dueCheck(due - r.roundLength - min(r.roundLength, partnerLead))}
 	if n+len(j.remade) > 0 || j.check != nil {
 		r.start(j)
 	}

@@ -3,7 +3,6 @@ package speculative
 import (
 	"maps"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/gridline/gridline/internal/merger/build"
@@ -86,6 +85,7 @@ func (p *Precomputer) Due(built reading.Second) time.Duration {
 }
 
 // Build precomputes the queries' panes from the speculative frames that have arrived, and returns them.
+// The queries must be in order of place, and the slice must not change.
 func (p *Precomputer) Build(queries []*query.State) *build.Increment {
 	second := p.next.second
 	p.next.due = 0
@@ -104,7 +104,7 @@ func (p *Precomputer) Build(queries []*query.State) *build.Increment {
 			}
 		}
 	}
-	c.Increment = p.live.BuildEarly(second, c.shares, slices.Clone(queries))
+	c.Increment = p.live.BuildEarly(second, c.shares, queries)
 	p.built[second] = c
 	return c.Increment
 }
@@ -123,13 +123,13 @@ func (p *Precomputer) Drop(s reading.Second) {
 //
 // If none of the queries is missing anything, the cells from which something is missing do not matter, since none of them touches one.
 func (p *Precomputer) Use(in *build.Increment, noneMissing bool) (wasted bool) {
-	c := p.built[in.Pending.Second()]
+	c := p.built[in.Pending.From]
 	if c == nil || len(in.Queries) == 0 || in.Pending.Delay() > 0 {
 		return false
 	}
-	rest, ok := c.subtractFrom(in.Shares, func(cell grid.Cell) bool { return noneMissing && in.Pending.Coverage.Needs(cell) })
+	rest, ok := c.subtractFrom(in.Shares, func(cell grid.Cell) bool { return noneMissing && in.Pending.Coverage().Needs(cell) })
 	if !ok {
-		p.Drop(in.Pending.Second())
+		p.Drop(in.Pending.From)
 		return true
 	}
 	if in.Shares = nil; len(rest) > 0 {
@@ -137,7 +137,7 @@ func (p *Precomputer) Use(in *build.Increment, noneMissing bool) (wasted bool) {
 	}
 	at := 0
 	for i, q := range in.Queries {
-		for at < len(c.Queries) && c.Queries[at] != q && c.Queries[at].Key < q.Key { // comparing pointers first avoids cache misses
+		for at < len(c.Queries) && c.Queries[at] != q && query.ByPlace(c.Queries[at], q) < 0 { // comparing pointers first avoids cache misses
 			at++
 		}
 		if r := &in.Results[i]; at < len(c.Queries) && c.Queries[at] == q {

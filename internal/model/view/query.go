@@ -37,6 +37,22 @@ type Spec struct {
 // KeepsHistory reports whether the query's readings are summed in bins.
 func (s *Spec) KeepsHistory() bool { return !s.Once && !s.NoHistory }
 
+// Steps are the numbers of seconds, besides one, that a merger can count together. Shorter ones would save too little.
+var Steps = [...]reading.Second{MaxStep, 30, 20, 15, 10, 5}
+
+// MaxStep is the longest of the Steps.
+const MaxStep = 60
+
+// Step returns the longest of the Steps of which the query's windows and bins are made, or else 1.
+func (s *Spec) Step(binLength reading.Second) reading.Second {
+	for _, step := range Steps {
+		if !s.Once && s.Window%int(step) == 0 && s.Refresh%int(step) == 0 && (s.NoHistory || binLength%step == 0) {
+			return step
+		}
+	}
+	return 1
+}
+
 // A Query is a Spec with its registration: a standing query, or with Once a one-off question. It never changes: a query that
 // is changed, or made again under the same id, is a new one with a new Key. The API calls the key its generation.
 type Query struct {

@@ -158,3 +158,13 @@ func sizeOf[T any](list []T) int {
 	var element T
 	return cap(list) * int(unsafe.Sizeof(element))
 }
+
+// Small reports whether the area has few cells and edges, as a street or a junction has.
+func (c *Cover) Small() bool {
+	const innerCells, borderCells, edgesInCell = 32, 256, 1024
+	inner := 0
+	for _, span := range c.inner {
+		inner += int(span.Last-span.First) + 1
+	}
+	return inner <= innerCells && len(c.border) <= borderCells && c.MostEdges() <= edgesInCell
+}

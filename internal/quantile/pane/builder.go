@@ -12,11 +12,17 @@ import (
 // and is not safe for concurrent use.
 type Builder struct {
 	Limits Limits
+	// Share is the part of each query's bound that its pane may spend. It is 1 unless panes are to be merged and rounded again.
+	Share float64
+	// Untiled is for small areas, which gain less from tiles than those cost.
+	Untiled bool
 
 	workers  int
 	pyramid  *pyramid
 	subjects subjects
 	sectored sectored
+	leaves   []uint32
+	chosen   []frame.Share
 }
 
 // A Task is one query in a call of Build, and what comes of it.
@@ -42,7 +48,7 @@ func (t *Task) Assign(q *Query, usual time.Duration) {
 
 // NewBuilder returns a builder that uses up to the given number of goroutines.
 func NewBuilder(g *grid.Grid, workers int) *Builder {
-	return &Builder{workers: workers, pyramid: newPyramid(g)}
+	return &Builder{Share: 1, workers: workers, pyramid: newPyramid(g)}
 }
 
 // Reserve allocates and faults in the memory for so many readings now, so that the first call need not.
@@ -71,12 +77,12 @@ func (b *Builder) Panes(queries []*Query, shares []frame.Share) []sketch.Pane {
 // They are not kept.
 func (b *Builder) Build(tasks []*Task, shares []frame.Share) {
 	p := b.pyramid
-	roots := p.load(shares)
+	roots := p.load(shares, !b.Untiled)
 	defer p.unload(roots)
 	// Waking a goroutine costs about as much as this many readings do, or this many queries.
 	const readingsPerWorker, queriesPerWorker = 10_000, 200
 	readings := p.starts[len(p.shares)]
-	call := &call{pyramid: p, sectored: &b.sectored, roots: roots, workers: min(b.workers, 1+readings/readingsPerWorker+len(tasks)/queriesPerWorker)}
+	call := &call{pyramid: p, share: b.Share, untiled: b.Untiled, sectored: &b.sectored, roots: roots, workers: min(b.workers, 1+readings/readingsPerWorker+len(tasks)/queriesPerWorker)}
 	call.open(b.Limits, call.workers)
 	for i := range p.shares {
 		col, row := p.grid.ColRow(p.shares[i].Cell)
@@ -86,7 +92,7 @@ func (b *Builder) Build(tasks []*Task, shares []frame.Share) {
 	for _, t := range tasks {
 		reads += int(t.sectored)
 	}
-	if b.sectored.shares = b.sectored.shares[:0]; reads >= leastReadsOfCopy*len(p.shares) {
+	if b.sectored.shares = b.sectored.shares[:0]; reads >= leastReadsOfCopy*p.cells {
 		b.sectored.fill(p, call.workers)
 	}
 	rest, byFilter := byLayer(b.subjects.of(tasks), p.grid.Cells())

@@ -247,7 +247,7 @@ func TestAQueryForADirectionCountsTheSameReadingsAloneAndAmongMany(t *testing.T)
 	}
 	b := NewBuilder(g, 2)
 	for i, p := range b.Panes(queries, shares) {
-		if alone := queries[i].Pane(nil, shares); p != alone || len(b.sectored.shares) == 0 {
+		if alone := queries[i].Pane(nil, shares); p.Totals() != alone.Totals() || p.Slack() != alone.Slack() || !slices.Equal(p.Entries(), alone.Entries()) || len(b.sectored.shares) == 0 {
 			t.Fatalf("query %d counts %+v, and alone %+v", i, p.Totals(), alone.Totals())
 		}
 	}

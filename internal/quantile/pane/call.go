@@ -20,7 +20,9 @@ type call struct {
 	sectored *sectored
 	roots    []subtree
 	workers  int
-	extent   tile // around the shares
+	share    float64 // of each query's bound
+	untiled  bool    // inner cells are read one by one
+	extent   tile    // around the shares
 }
 
 // buildLayer fills the tiles that some subjects use with the readings that pass a filter on attributes, and returns the time that it took.
@@ -28,7 +30,7 @@ func (c *call) buildLayer(subjects []subject, filter reading.Filter) time.Durati
 	c.filter = filter
 	clear(c.uses)
 	for _, s := range subjects {
-		if t := s[0]; t.hasTiles && t.query.Filter.OfAttributes() == filter && t.query.extent.overlaps(c.extent) {
+		if t := s[0]; t.hasTiles && !c.untiled && t.query.Filter.OfAttributes() == filter && t.query.extent.overlaps(c.extent) {
 			c.use(t.query)
 		}
 	}
@@ -119,7 +121,7 @@ func (c *call) makePanes(w *worker, s subject) {
 	}
 	c.collectInner(w.Collector, q)
 	c.collectBorder(w.Collector, q)
-	if first.Pane = w.Pane(q.Epsilon, q.Filter.Weight); !c.end(w, first) {
+	if first.Pane = w.quickPane(c.share*q.Epsilon, q.Filter.Weight); !c.end(w, first) {
 		giveUp(s)
 		for _, t := range s[1:] {
 			t.Took = first.Took // since any of them would have taken as long
@@ -131,7 +133,7 @@ func (c *call) makePanes(w *worker, s subject) {
 		case t.query.Epsilon == before.query.Epsilon:
 			t.Pane = before.Pane
 		case c.begin(w, t):
-			if t.Pane = sketch.Merge(t.query.Epsilon, first.Pane); c.end(w, t) {
+			if t.Pane = sketch.Join(c.share*t.query.Epsilon, first.Pane); c.end(w, t) {
 				continue
 			}
 			fallthrough
@@ -149,7 +151,7 @@ func giveUp(tasks []*Task) {
 }
 
 func (c *call) collectInner(g *Collector, q *Query) {
-	shared, histograms := q.Filter.OfAttributes() == c.filter, q.usesHistograms()
+	shared, histograms := q.Filter.OfAttributes() == c.filter && !c.untiled, q.usesHistograms()
 	for _, number := range q.tiles {
 		switch t := &c.tiles[number]; {
 		case !shared:
@@ -157,7 +159,7 @@ func (c *call) collectInner(g *Collector, q *Query) {
 				g.Add(&c.shares[i], q.Filter)
 			}
 		case q.Filter.MinSpeed > 0:
-			fast := t.From(below(t.Moving(), q.Filter.MinSpeed))
+			fast := t.From(sketch.Below(t.Moving(), q.Filter.MinSpeed))
 			g.builder.AddRun(&fast)
 		case histograms && t.WorthCounting():
 			g.builder.AddHistogram(c.histograms[number])
@@ -183,17 +185,17 @@ func (c *call) collectBorder(g *Collector, q *Query) {
 			bend = &q.course.Bends()[b.clip]
 			clip, headings = q.course.Clip(bend), bend.Maybe
 		}
-		for i := shares.first; i < shares.last; i++ {
-			if !bySector {
+		if !bySector {
+			for i := shares.first; i < shares.last; i++ {
 				g.addMatching(&c.shares[i], clip, &q.Filter, q.course, bend)
-				continue
 			}
-			s := &c.sectored.shares[i]
-			one, other := s.within(headings)
-			g.unsorted.AddMatching(clip, &s.Share, int(one.first), int(one.last), &q.Filter, q.course, bend)
-			if other.first < other.last {
-				g.unsorted.AddMatching(clip, &s.Share, int(other.first), int(other.last), &q.Filter, q.course, bend)
-			}
+			continue
+		}
+		s := &c.sectored.shares[c.sectored.index[shares.first]]
+		one, other := s.within(headings)
+		g.unsorted.AddMatching(clip, &s.Share, int(one.first), int(one.last), &q.Filter, q.course, bend)
+		if other.first < other.last {
+			g.unsorted.AddMatching(clip, &s.Share, int(other.first), int(other.last), &q.Filter, q.course, bend)
 		}
 	}
 }

@@ -130,7 +130,7 @@ func (l *load) benchmarkPyramid(b *testing.B) {
 		p.use(q)
 	}
 	loop(b, func(i int) {
-		roots := p.load(l.seconds[i%len(l.seconds)])
+		roots := p.load(l.seconds[i%len(l.seconds)], true)
 		for _, root := range roots {
 			p.build(root, 0, false)
 		}

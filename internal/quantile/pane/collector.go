@@ -57,7 +57,7 @@ func (c *Collector) AddClipped(s *frame.Share, clip area.Clip, f reading.Filter)
 func (c *Collector) addMatching(s *frame.Share, clip area.Clip, f *reading.Filter, course *area.Course, bend *area.Bend) {
 	slow := 0
 	if f.MinSpeed > 0 {
-		slow = below(s.Speeds, f.MinSpeed)
+		slow = sketch.Below(s.Speeds, f.MinSpeed)
 	}
 	c.clipped.AddMatching(clip, s, slow, len(s.Speeds), f, course, bend)
 }
@@ -78,10 +78,24 @@ func (c *Collector) AddCovered(s *frame.Share, cell grid.Cell, cover *area.Cover
 
 // Pane returns the pane of what was added, and empties the collector. The added readings must not change until then.
 func (c *Collector) Pane(epsilon float64, weight reading.Weight) sketch.Pane {
+	c.selectReadings()
+	return c.round(epsilon, weight)
+}
+
+// quickPane is Pane, but lists few readings. Such a pane is quicker to make and to use, and may be larger.
+func (c *Collector) quickPane(epsilon float64, weight reading.Weight) sketch.Pane {
+	c.selectReadings()
+	if p, listed := c.builder.List(sketch.MostListed(epsilon), weight); listed {
+		return p
+	}
+	return c.round(epsilon, weight)
+}
+
+func (c *Collector) selectReadings() {
 	const ahead = 4
 	for i, u := range c.unclipped {
 		prefetch.Start(c.unclipped[min(i+ahead, len(c.unclipped)-1)].speeds)
-		slow := below(u.speeds, max(u.minSpeed, 1))
+		slow := sketch.Below(u.speeds, max(u.minSpeed, 1))
 		if u.minSpeed == 0 {
 			c.builder.AddStopped(slow)
 		}
@@ -90,23 +104,13 @@ func (c *Collector) Pane(epsilon float64, weight reading.Weight) sketch.Pane {
 	c.unclipped = c.unclipped[:0]
 	c.builder.AddStopped(c.clipped.Select(c.builder.AddSpeeds))
 	moving, stopped := c.unsorted.SelectAll()
-	c.builder.AddUnsorted(moving)
+	c.builder.AddMoving(moving)
 	c.builder.AddStopped(stopped)
+}
+
+func (c *Collector) round(epsilon float64, weight reading.Weight) sketch.Pane {
 	if weight == reading.ByDistance {
 		return c.builder.PaneByDistance(epsilon)
 	}
 	return c.builder.Pane(epsilon)
-}
-
-// below returns how many of some ascending speeds are less than limit. It has no branch to mispredict.
-func below(speeds []reading.Speed, limit reading.Speed) int {
-	if len(speeds) == 0 {
-		return 0
-	}
-	less := func(i int) int { return (int(speeds[i]) - int(limit)) >> 31 }
-	first := 0
-	for n := len(speeds); n > 1; n -= n / 2 {
-		first += n / 2 & less(first+n/2)
-	}
-	return first - less(first)
 }

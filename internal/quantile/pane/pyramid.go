@@ -26,6 +26,7 @@ type pyramid struct {
 	// The shares that have readings, in order of tile. Those of any tile are then consecutive.
 	keys   []uint64 // tile<<32 | index among those given
 	shares []frame.Share
+	cells  int   // that have any
 	starts []int // each share's offset within one depth of the buffer, and then the total
 
 	// For each depth of the pyramid, space for all readings. A tile writes at its own depth, from its first share's start.
@@ -96,7 +97,7 @@ type subtree struct {
 }
 
 // load takes in the shares, and returns the subtrees that can be built independently of each other.
-func (p *pyramid) load(shares []frame.Share) []subtree {
+func (p *pyramid) load(shares []frame.Share, tiled bool) []subtree {
 	p.keys = p.keys[:0]
 	for i := range shares {
 		if s := &shares[i]; len(s.Speeds) > 0 && int(s.Cell) < len(p.leaves) {
@@ -107,17 +108,21 @@ func (p *pyramid) load(shares []frame.Share) []subtree {
 
 	p.starts = append(p.starts[:0], 0)
 	total, inCell, mostInCell := 0, 0, 0
+	p.cells = 0
 	for i, key := range p.keys {
 		s := shares[uint32(key)]
-		if inCell++; i > 0 && p.shares[i-1].Cell != s.Cell {
+		if inCell++; i == 0 || p.shares[i-1].Cell != s.Cell {
 			inCell = 1
+			p.cells++
 		}
 		total += roundUp(len(s.Speeds))
 		mostInCell = max(mostInCell, inCell)
 		p.shares = append(p.shares, s)
 		p.starts = append(p.starts, total)
 	}
-	p.grow(total, mostInCell)
+	if tiled {
+		p.grow(total, mostInCell)
+	}
 	return p.roots(nil, subtree{wholeGrid(p.grid), 0, len(p.keys)})
 }
 
@@ -188,7 +193,7 @@ func (p *pyramid) joinShares(first, last, depth int) contents {
 			m.Set(&p.filter, nil, nil)
 			speeds = m.Append(p.buffer[p.offsetOf(depth, first):][:0], speeds, p.shares[first].Attributes)
 		}
-		stopped := below(speeds, 1)
+		stopped := sketch.Below(speeds, 1)
 		return contents{moving: speeds[stopped:], stopped: stopped, sum: sketch.SumOf(speeds[stopped:])}
 	}
 	middle := (first + last) / 2

@@ -143,5 +143,5 @@ func (q *Query) Pane(box *timebox.Box, shares ...[]frame.Share) sketch.Pane {
 			g.AddCovered(&list[i], list[i].Cell, q.Cover, q.course, q.Filter)
 		}
 	}
-	return g.Pane(q.Epsilon, q.Filter.Weight)
+	return g.quickPane(q.Epsilon, q.Filter.Weight)
 }

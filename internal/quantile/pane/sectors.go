@@ -4,10 +4,11 @@ import (
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/quantile/parallel"
+	"github.com/gridline/gridline/internal/quantile/prefetch"
 )
 
 // Where streets cross, about a quarter of a cell's readings head the way that one query asks for. If many queries ask for
-// a direction, each share is therefore copied in order of heading, and a query clips only the part that can count.
+// a direction, the shares of each cell are therefore copied into one, in order of heading, and a query clips only the part that can count.
 
 const (
 	sectorDegrees = 24
@@ -16,7 +17,7 @@ const (
 	leastReadsOfCopy = 4
 )
 
-func sectorOf(h reading.Heading) int { return int(h+sectorDegrees-1) / sectorDegrees % sectors }
+func sectorOf(h reading.Heading) int { return int(uint32(h+sectorDegrees-1) / sectorDegrees % sectors) }
 
 // A sectoredShare has its readings in order of sector, and not of speed.
 type sectoredShare struct {
@@ -26,7 +27,9 @@ type sectoredShare struct {
 
 // sectored is the copies of a call's shares.
 type sectored struct {
+	index   []int32         // for the first share of each cell, that of its copy
 	shares  []sectoredShare // empty if the call makes no copies
+	firsts  []int           // the inverse of index, and then the number of shares
 	columns frame.Share     // the memory for all of them
 }
 
@@ -36,29 +39,48 @@ func (s *sectored) fill(p *pyramid, workers int) {
 		n += n / 4
 		s.columns = frame.Share{Speeds: make([]reading.Speed, n), X: make([]uint16, n), Y: make([]uint16, n), Attributes: make([]reading.Attributes, n)}
 	}
-	s.shares = append(s.shares[:0], make([]sectoredShare, len(p.shares))...)
-	parallel.ForChunked(workers, len(p.shares), func(_, i int) {
-		all, first, n := &s.columns, p.starts[i], len(p.shares[i].Attributes)
+	s.shares, s.index, s.firsts = extended(s.shares[:0], p.cells), extended(s.index[:0], len(p.shares)), s.firsts[:0]
+	for i, key := range p.keys {
+		if i == 0 || key>>32 != p.keys[i-1]>>32 {
+			s.index[i], s.firsts = int32(len(s.firsts)), append(s.firsts, i)
+		}
+	}
+	s.firsts = append(s.firsts, len(p.shares))
+	parallel.ForChunked(workers, p.cells, func(_, i int) {
+		from, to := s.firsts[i], s.firsts[i+1]
+		all, first, n := &s.columns, p.starts[from], p.starts[to]-p.starts[from]
 		s.shares[i].Share = frame.Share{Speeds: all.Speeds[first:][:n], X: all.X[first:][:n], Y: all.Y[first:][:n], Attributes: all.Attributes[first:][:n]}
-		s.shares[i].copy(&p.shares[i])
+		s.shares[i].copy(p.shares[from:to])
 	})
 }
 
 // copy is a counting sort.
-func (s *sectoredShare) copy(from *frame.Share) {
+func (s *sectoredShare) copy(shares []frame.Share) {
 	var next [sectors]uint32
-	for _, a := range from.Attributes {
-		next[sectorOf(a.Heading())]++
+	for i := range shares {
+		from := &shares[i]
+		prefetch.Start(from.Attributes)
+		prefetch.Start(from.Speeds)
+		prefetch.Start(from.X)
+		prefetch.Start(from.Y)
+	}
+	for i := range shares {
+		for _, a := range shares[i].Attributes {
+			next[sectorOf(a.Heading())]++
+		}
 	}
 	for i, n := range next {
 		next[i], s.starts[i+1] = s.starts[i], s.starts[i]+n
 	}
 	speeds, x, y, attributes := s.Speeds, s.X, s.Y, s.Attributes
-	for i, a := range from.Attributes {
-		sector := sectorOf(a.Heading())
-		to := next[sector]
-		next[sector]++
-		speeds[to], x[to], y[to], attributes[to] = from.Speeds[i], from.X[i], from.Y[i], a
+	for i := range shares {
+		from := &shares[i]
+		for i, a := range from.Attributes {
+			sector := sectorOf(a.Heading())
+			to := next[sector]
+			next[sector]++
+			speeds[to], x[to], y[to], attributes[to] = from.Speeds[i], from.X[i], from.Y[i], a
+		}
 	}
 }
 

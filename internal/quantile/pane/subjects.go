@@ -97,3 +97,12 @@ func byLayer(all []subject, gridCells int) (rest []subject, byFilter [][]subject
 	})
 	return rest, byFilter
 }
+
+// Place orders queries so that neighbours are together.
+func (q *Query) Place() uint64 { return q.place }
+
+// Neighbourhood is a small number that the queries around the same few cells share. It ascends with Place.
+func Neighbourhood(place uint64) int {
+	const tileBits = 5
+	return int(place >> (indexBits + hashBits + tileBits))
+}

@@ -16,6 +16,8 @@ type Builder struct {
 	speedSum uint64          // of the speeds that were added without a sum of their own
 	runs     []Run
 	strides  []stride
+	unsorted []reading.Speed // from AddMoving, and not in counts yet
+	listed   []reading.Speed // a buffer
 }
 
 // samplingShare is the part of the allowed rank error that is spent on skipping readings, which
@@ -60,6 +62,14 @@ func (b *Builder) AddUnsorted(list []reading.Speed) {
 	}
 }
 
+// AddMoving is AddUnsorted for speeds above 0. They must not change until Pane is called.
+func (b *Builder) AddMoving(list []reading.Speed) {
+	if len(b.unsorted) > 0 {
+		b.AddUnsorted(b.unsorted)
+	}
+	b.unsorted = list
+}
+
 // AddRun counts the readings of a run.
 func (b *Builder) AddRun(r *Run) {
 	if b.stopped += uint64(r.stopped); r.length > 0 {
@@ -77,12 +87,17 @@ func (b *Builder) AddPane(p Pane) {
 // Pane returns the pane of all that was added, and empties the builder. If the panes
 // that were added are within epsilon, so is the result.
 func (b *Builder) Pane(epsilon float64) Pane {
-	sum := &b.sum
-	if b.count(epsilon); sum.Count == 0 {
+	if b.count(epsilon); b.sum.Count == 0 {
 		return Pane{}
 	}
+	return b.finish(epsilon, false)
+}
+
+// finish rounds the counts, which it may first multiply by their speeds, and makes a pane of them.
+func (b *Builder) finish(epsilon float64, timesSpeed bool) Pane {
+	sum := &b.sum
 	sum.unit = sum.spendRest(epsilon)
-	b.round()
+	b.round(timesSpeed)
 	b.rounded.fill(sum)
 	p := sum.encode()
 	sum.summary = summary{}
@@ -93,30 +108,46 @@ func (b *Builder) Pane(epsilon float64) Pane {
 //
 // A bound on ranks by count says nothing of ranks by weight, so it skips no reading, and spends all of the allowed error on rounding.
 func (b *Builder) PaneByDistance(epsilon float64) Pane {
-	if b.count(0); b.sum.Count == 0 {
+	stopped := b.stopped // left out, so that the least speed is usually that of a moving reading
+	b.stopped = 0
+	if b.count(0); b.sum.Count+stopped == 0 {
 		return Pane{}
+	}
+	first, last := b.sum.least, b.sum.greatest
+	for b.counts[0] = 0; first < last && b.counts[first] == 0; {
+		first++
+	}
+	totals := Totals{Count: b.sum.Count + stopped, Standing: b.sum.Standing + stopped, Weight: b.sum.Sum, Sum: sumOfSquares(&b.counts, first, last)}
+	if b.sum.summary = (summary{Totals: totals, least: first, greatest: last}); totals.Weight <= mostNarrow {
+		return b.finish(epsilon, true)
 	}
 	m := merging.Get().(*mergeSpace)
 	defer merging.Put(m)
-	first, last := max(b.sum.least, 1), b.sum.greatest
-	for first < last && b.counts[first] == 0 {
-		first++
-	}
-	s := summary{Totals: Totals{Count: b.sum.Count, Standing: b.sum.Standing, Weight: b.sum.Sum}, least: min(first, last), greatest: last}
 	for speed := first; speed <= last; speed++ {
-		weight := speed * uint64(b.counts[speed])
-		m.counts[speed] = weight
-		s.Sum += speed * weight
+		m.counts[speed], b.counts[speed] = speed*uint64(b.counts[speed]), 0
 	}
-	clear(b.counts[b.sum.least : last+1])
-	b.sum.summary = summary{}
-	m.sum.summary = s
+	m.sum.summary, b.sum.summary = b.sum.summary, summary{}
 	return m.pane(epsilon)
+}
+
+func sumOfSquares(counts *[speeds]uint32, first, last uint64) (sum uint64) {
+	for speed := first; speed <= last; speed++ {
+		sum += speed * speed * uint64(counts[speed])
+	}
+	return sum
+}
+
+func (b *Builder) roundPortable(timesSpeed bool) {
+	for speed := b.sum.least; timesSpeed && speed <= b.sum.greatest; speed++ {
+		b.counts[speed] *= uint32(speed)
+	}
+	b.rounded.round(&b.counts, b.sum.summary, b.sum.unit)
 }
 
 // count moves the readings that were added into counts and sum. It skips as many as samplingShare allows.
 func (b *Builder) count(epsilon float64) {
 	sum := &b.sum
+	b.AddUnsorted(b.unsorted)
 	sum.include(stoppedSummary(b.stopped))
 	b.counts[0] += uint32(b.stopped)
 	if len(b.runs) > 0 {
@@ -126,7 +157,11 @@ func (b *Builder) count(epsilon float64) {
 		sampled.slack = b.sample(int(float64(budget)*samplingShare), roots)
 		sum.include(sampled)
 	}
-	b.stopped, b.speedSum, b.unsummed, b.runs = 0, 0, nil, b.runs[:0]
+	b.forgetLists()
+}
+
+func (b *Builder) forgetLists() {
+	b.stopped, b.speedSum, b.unsummed, b.unsorted, b.runs = 0, 0, nil, nil, b.runs[:0]
 }
 
 func stoppedSummary(n uint64) summary {

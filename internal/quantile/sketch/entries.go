@@ -20,7 +20,13 @@ func (p Pane) Slack() uint64 { return p.decode().slack }
 // Entries returns the pane's entries, one for each speed, in ascending order.
 func (p Pane) Entries() []Entry {
 	c := p.decode()
-	all := make([]Entry, 0, len(c.heavy)+len(c.light))
+	all := make([]Entry, 0, len(c.heavy)+len(c.light)+len(c.listed.moving))
+	if weight := c.listed.stoppedWeight(); weight > 0 {
+		all = append(all, Entry{0, weight})
+	}
+	for _, speed := range c.listed.moving {
+		all = append(all, Entry{speed, c.listed.weight(speed)})
+	}
 	for _, e := range c.light {
 		all = append(all, Entry{reading.Speed(e.speed()), e.units() * c.unit})
 	}

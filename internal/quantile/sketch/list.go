@@ -6,72 +6,68 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// A list is speeds in ascending order, each as often as its weight.
+// A list is the speeds of a window's moving readings, in ascending order.
 type list []reading.Speed
 
-// maxList is the most weight that a window keeps in a list. Adding to a longer one would take longer than adding to a table.
-const maxList = 256
+const (
+	// A list takes any listed pane while it is this short, and a table that holds half as many readings becomes a list again.
+	shortList = 256
+	// A list of up to longList speeds takes panes of up to fewListed, each of which moves half of the list. A table takes 7 to 66 kB.
+	longList, fewListed = 3000, 16
+)
 
-// listOf appends to an empty buffer the list of a decoded pane, whichever of its three encodings holds each speed (see contents).
-func listOf(c *contents, buffer list) list {
-	repeat := func(speed uint, weight uint64) {
-		for range weight {
-			buffer = append(buffer, reading.Speed(speed))
-		}
-	}
-	for _, e := range c.heavy {
-		repeat(e.speed(), e.weight())
-	}
-	for _, e := range c.light {
-		repeat(e.speed(), e.units()*c.unit)
-	}
-	for speed, units := range c.packedCounts() {
-		repeat(speed, units*c.unit)
-	}
-	slices.Sort(buffer)
-	return buffer
+// takes reports whether a list is still better than a table once it has so many more speeds.
+func (l list) takes(more int) bool {
+	return len(l)+more <= shortList || more <= fewListed && len(l)+more <= longList
 }
 
-func (l *list) add(c *contents) {
-	var buffer [maxList]reading.Speed
-	more := listOf(c, buffer[:0])
-	i, j := len(*l), len(more)
-	all := append(*l, more...)
-	for j > 0 {
-		if i > 0 && all[i-1] > more[j-1] {
-			all[i+j-1] = all[i-1]
-			i--
-		} else {
-			all[i+j-1] = more[j-1]
-			j--
-		}
+// Below returns how many of some ascending speeds are less than limit. It has no branch to mispredict.
+func Below(speeds []reading.Speed, limit reading.Speed) int {
+	if len(speeds) == 0 {
+		return 0
+	}
+	less := func(i int) int { return (int(speeds[i]) - int(limit)) >> 31 }
+	first := 0
+	for n := len(speeds); n > 1; n -= n / 2 {
+		first += n / 2 & less(first+n/2)
+	}
+	return first - less(first)
+}
+
+func (l *list) add(speeds []reading.Speed) {
+	all := *l
+	if n := len(all) + len(speeds); n > cap(all) {
+		all = append(slices.Grow(list(nil), n+n/4+8), all...)
+	}
+	for _, speed := range speeds {
+		at := Below(all, speed)
+		all = all[:len(all)+1]
+		copy(all[at+1:], all[at:])
+		all[at] = speed
 	}
 	*l = all
 }
 
-func (l *list) subtract(c *contents) {
-	var buffer [maxList]reading.Speed
-	gone := listOf(c, buffer[:0])
-	kept := (*l)[:0]
-	for _, speed := range *l {
-		if len(gone) > 0 && gone[0] == speed {
-			gone = gone[1:]
-		} else {
-			kept = append(kept, speed)
-		}
+func (l *list) subtract(speeds []reading.Speed) {
+	all := *l
+	for _, speed := range speeds {
+		at := Below(all, speed)
+		copy(all[at:], all[at+1:])
+		all = all[:len(all)-1]
 	}
-	*l = kept
+	*l = all
 }
 
-func (l list) table() table[uint16] {
-	t := table[uint16]{}
-	if len(l) > 0 {
-		t.grow(uint64(l[len(l)-1]))
+// atDistance returns the speed at which the sum of the speeds reaches a rank.
+func (l list) atDistance(rank uint64) reading.Speed {
+	for _, block := range [...]int{128, 16, 1} {
+		for ; len(l) > block; l = l[block:] {
+			sum := SumOf(l[:block])
+			if rank <= sum {
+				break
+			}
+			rank -= sum
+		}
 	}
-	sums, weights := t.split()
-	for _, speed := range l {
-		weights[speed]++
-		sums[speed/blockSize]++
-	}
-	return t
+	return l[0]
 }

@@ -3,6 +3,7 @@ package sketch
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 	"unsafe"
 
 	"github.com/gridline/gridline/internal/model/reading"
@@ -13,7 +14,7 @@ type Pane struct{ data string }
 
 // contents is a decoded pane. A pane is stored as it is sent: a header of varints, the huge entries, the heavy ones, then the light
 // ones. Rounding leaves nearly all weights a small multiple of one unit, and those are light entries of two bytes.
-// A pane in which many of the speeds occur has packed counts in their place.
+// A pane in which many of the speeds occur has packed counts in their place, and one of few readings may be a listing.
 type contents struct {
 	summary
 	unit   uint64
@@ -21,6 +22,7 @@ type contents struct {
 	heavy  []heavy
 	light  []light
 	packed packed
+	listed listing
 }
 
 // A summary is what is known exactly of a sketch's readings.
@@ -123,6 +125,10 @@ func (p Pane) decode() contents {
 
 // parse returns contents that alias b, and their size: 0 if b is truncated.
 func parse(b []byte) (c contents, size int) {
+	if c.listed, size = parseListing(b); size > 0 {
+		c.summary = c.listed.summary()
+		return c, size
+	}
 	var header [longHeader]uint64
 	for i := 0; i < shortHeader || i < longHeader && header[1]&hasLongHeader != 0; i++ {
 		if size < len(b) && b[size] < 0x80 {
@@ -166,6 +172,9 @@ func parse(b []byte) (c contents, size int) {
 func (c *contents) consistent() bool {
 	if !c.possible() || c.slack > c.Weight || c.unit > maxWeight || c.greatest > uint64(reading.MaxSpeed) {
 		return false
+	}
+	if c.listed.count > 0 {
+		return !slices.Contains(c.listed.moving, 0)
 	}
 	var total uint64
 	for _, e := range c.huge {
@@ -225,6 +234,10 @@ type counter interface{ uint16 | uint32 | uint64 }
 
 // addEntries adds the entries to counts by speed.
 func addEntries[T counter](counts *[speeds]T, c *contents) {
+	counts[0] += T(c.listed.stoppedWeight())
+	for _, speed := range c.listed.moving {
+		counts[speed%speeds] += T(c.listed.weight(speed))
+	}
 	for _, e := range c.huge {
 		counts[e.speed()] += T(e.weight())
 	}
@@ -241,13 +254,13 @@ func addEntries[T counter](counts *[speeds]T, c *contents) {
 
 // Entries are read without copying, like the columns of a frame.
 
-func entries[T light | heavy | huge | uint64](b []byte) []T {
+func entries[T light | heavy | huge | uint64 | reading.Speed](b []byte) []T {
 	if len(b) == 0 {
 		return nil
 	}
 	return unsafe.Slice((*T)(unsafe.Pointer(&b[0])), len(b)/int(unsafe.Sizeof(T(0))))
 }
 
-func textOf[T light | heavy | huge | uint64](list []T) string {
+func textOf[T light | heavy | huge | uint64 | reading.Speed](list []T) string {
 	return unsafe.String((*byte)(unsafe.Pointer(unsafe.SliceData(list))), len(list)*int(unsafe.Sizeof(T(0))))
 }

@@ -1,8 +1,6 @@
 package sketch
 
 import (
-	"unsafe"
-
 	"github.com/gridline/gridline/internal/quantile/prefetch"
 )
 
@@ -13,8 +11,22 @@ func (p Pane) Prefetch() {
 	}
 }
 
-// Prefetch asks for what says where each of the bundle's panes is.
-func (b Bundle) Prefetch() { prefetch.Line(unsafe.StringData(b.data)) }
+// Prefetch asks for what says where the oldest and the newest panes are.
+func (r *Series) Prefetch() {
+	if n := len(r.chunks); n > 0 {
+		prefetch.Line(&r.chunks[0])
+		prefetch.Line(&r.chunks[n-1])
+	}
+}
+
+// PrefetchEnds asks for the oldest pane, and the room after the newest.
+func (r *Series) PrefetchEnds() {
+	if n := len(r.chunks); n > 0 {
+		first, last := &r.chunks[0], r.chunks[n-1].buffer
+		prefetch.Start(first.buffer[first.head:])
+		prefetch.Start(last[len(last)-1:])
+	}
+}
 
 // Prefetch asks for the part of the window that every pane and every quantile touches.
 func (w *Window) Prefetch() {

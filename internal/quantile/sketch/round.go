@@ -81,19 +81,27 @@ func (s *summary) spendRest(epsilon float64) (unit uint64) {
 
 // Merge returns one pane for the readings of all, rounded as coarsely as epsilon still allows.
 func Merge(epsilon float64, panes ...Pane) Pane {
-	var weight uint64
-	for _, p := range panes {
-		weight += p.Totals().Weight
-	}
-	if weight > math.MaxUint32/2 {
-		return mergeWide(epsilon, panes)
-	}
 	b := builders.Get().(*Builder)
 	defer builders.Put(b)
+	return b.merge(epsilon, panes)
+}
+
+// mostNarrow is the most weight that a Builder can count.
+const mostNarrow = math.MaxUint32 / 2
+
+func (b *Builder) merge(epsilon float64, panes []Pane) Pane {
+	for _, p := range panes {
+		p.Prefetch()
+	}
 	for _, p := range panes {
 		b.AddPane(p)
 	}
-	return b.Pane(epsilon)
+	if b.sum.Weight <= mostNarrow {
+		return b.Pane(epsilon)
+	}
+	clear(b.counts[:b.sum.greatest+1])
+	b.sum.summary = summary{}
+	return mergeWide(epsilon, panes)
 }
 
 var builders = sync.Pool{New: func() any { return NewBuilder() }}

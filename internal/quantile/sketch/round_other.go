@@ -4,4 +4,4 @@ package sketch
 
 const lanes = 0
 
-func (b *Builder) round() { b.rounded.round(&b.counts, b.sum.summary, b.sum.unit) }
+func (b *Builder) round(timesSpeed bool) { b.roundPortable(timesSpeed) }

@@ -150,7 +150,7 @@ func TestTheBuilderRoundsLikeThePortableCode(t *testing.T) {
 	b := NewBuilder()
 	rapid.Check(t, func(t *rapid.T) {
 		run := append(drawRun(t), reading.MaxSpeed)
-		weight := rapid.Uint32Range(1, 4000).Draw(t, "weight")
+		weight := rapid.Uint32Range(1, min(400_000, 1<<30/uint32(len(run)))).Draw(t, "weight")
 		for _, s := range run {
 			b.counts[s] += weight
 		}
@@ -159,7 +159,7 @@ func TestTheBuilderRoundsLikeThePortableCode(t *testing.T) {
 		b.sum = contents{summary: summary{Totals{Weight: count}, half, uint64(run[0]), uint64(reading.MaxSpeed)}, unit: 2*half + 1}
 		counts := b.counts
 		portable.round(&counts, b.sum.summary, b.sum.unit)
-		b.round()
+		b.round(false)
 		if !slices.Equal(b.rounded.speeds, portable.speeds) || !slices.Equal(b.rounded.levels, portable.levels) || b.counts != counts {
 			t.Fatalf("got %v, want %v", b.rounded, portable)
 		}
@@ -215,7 +215,7 @@ func TestAnExactPaneOfAllSpeedsTakesAtMostAByteForEach(t *testing.T) {
 
 func TestAWindowOfFewReadingsIsSmall(t *testing.T) {
 	builder.AddSpeeds([]reading.Speed{3, 900, reading.MaxSpeed})
-	p := builder.Pane(0)
+	p, _ := builder.List(MostListed(0), reading.ByTime)
 	var w Window
 	for range 10 {
 		w.Add(p)

@@ -1,6 +1,10 @@
 package sketch
 
-import "github.com/gridline/gridline/internal/model/reading"
+import (
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/reading"
+)
 
 // A table is weights by speed, as far as the fastest speed seen. Before them it has the sum of each block of speeds,
 // to find a rank quickly.
@@ -59,6 +63,47 @@ func (t *table[T]) apply(c *contents, sign uint64) {
 	}
 }
 
+// applyListed is apply for a listing.
+func (t *table[T]) applyListed(l *listing, sign uint64) {
+	t.grow(0)
+	sums, weights := t.split()
+	weights[0] += T(sign * l.stoppedWeight())
+	sums[0] += T(sign * l.stoppedWeight())
+	each, perSpeed := T(sign), T(0)
+	if l.byDistance {
+		each, perSpeed = 0, each
+	}
+	for _, speed := range l.moving {
+		if int(speed) >= len(weights) {
+			t.grow(uint64(slices.Max(l.moving)))
+			sums, weights = t.split()
+		}
+		weight := each + perSpeed*T(speed)
+		weights[speed] += weight
+		sums[speed/blockSize] += weight
+	}
+}
+
+// fullest returns the greatest sum of a block.
+func (t table[T]) fullest() (most uint64) {
+	sums, _ := t.split()
+	for _, sum := range sums {
+		most = max(most, uint64(sum))
+	}
+	return most
+}
+
+// list returns the moving readings of a table that has had only listings like the given one.
+func (t table[T]) list(like listing) (l list) {
+	_, weights := t.split()
+	for i := 1; i < len(weights); i++ {
+		for weight := uint64(weights[i]); weight > 0; weight -= like.weight(reading.Speed(i)) {
+			l = append(l, reading.Speed(i))
+		}
+	}
+	return l
+}
+
 func (t *table[T]) addEntries(ascending []int32, weights []int64) {
 	t.grow(uint64(ascending[len(ascending)-1]))
 	sums, all := t.split()
@@ -93,7 +138,7 @@ func find[T counter](weights []T, rank uint64) (int, uint64) {
 	i := 0
 	for ; i+4 <= len(weights); i += 4 {
 		four := weights[i : i+4 : i+4]
-		sum := uint64(four[0] + four[1] + four[2] + four[3])
+		sum := uint64(four[0]) + uint64(four[1]) + uint64(four[2]) + uint64(four[3])
 		if rank <= sum {
 			break
 		}

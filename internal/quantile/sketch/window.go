@@ -13,32 +13,45 @@ import (
 // A Window is a sum of panes. The zero Window is empty. It is not safe for concurrent use.
 //
 // Its weight is the number of its readings, or the sum of their speeds if they are weighted by distance.
-// It uses the smallest representation that its weight has needed so far: a sorted list of speeds, and then a table whose weights
-// have 16, 32 or 64 bits. Only one of these is in use.
+// While it has few readings, all from listed panes, it is a sorted list of their speeds. Otherwise it is a table
+// whose weights have 16, 32 or 64 bits, as it has needed so far.
 type Window struct {
 	totals Totals
 	slack  uint64 // the most by which any rank is wrong: the sum over the panes
 
+	list   list
 	small  table[uint16]
 	medium table[uint32]
 	large  table[uint64]
-	list   list
+
+	fullest    uint64 // no block of the table has more weight
+	unlisted   int32  // how many of the panes are not listings
+	byDistance bool   // as the listings are
 }
 
 // Add counts a pane's readings.
 func (w *Window) Add(p Pane) {
-	if c := p.decode(); c.Count > 0 {
+	if l, size := parseListing(p.bytes()); size > 0 {
+		totals := l.totals()
+		if w.byDistance = l.byDistance; w.isTable() || !w.list.takes(len(l.moving)) {
+			w.widen(totals.Weight)
+		}
+		w.totals.Add(totals)
+		w.applyListed(&l, 1)
+	} else if p.Size() > 0 {
+		c := p.decode()
+		w.widen(c.Weight)
 		w.totals.Add(c.Totals)
-		w.widen(w.totals.Weight)
 		w.apply(&c, 1)
 	}
 }
 
 // AddEntries is Add for a sketch that is given as its parts. The speeds must ascend, and the weights add up to the total.
 func (w *Window) AddEntries(speeds []int32, weights []int64, slack uint64, totals Totals) {
+	w.widen(totals.Weight)
 	w.totals.Add(totals)
 	w.slack += slack
-	switch w.widen(max(w.totals.Weight, maxList+1)); {
+	switch w.unlisted++; {
 	case len(speeds) == 0:
 	case w.small != nil:
 		w.small.addEntries(speeds, weights)
@@ -51,11 +64,20 @@ func (w *Window) AddEntries(speeds []int32, weights []int64, slack uint64, total
 
 // Subtract takes away a pane that was added.
 func (w *Window) Subtract(p Pane) {
-	if c := p.decode(); c.Count > 0 {
+	if l, size := parseListing(p.bytes()); size > 0 {
+		wasQuiet := w.totals.Count <= shortList/2
+		w.totals.subtract(l.totals())
+		if w.applyListed(&l, math.MaxUint64); wasQuiet && w.unlisted == 0 && w.isTable() {
+			*w = Window{totals: w.totals, byDistance: l.byDistance, list: slices.Concat(w.small.list(l), w.medium.list(l), w.large.list(l))}
+		}
+	} else if p.Size() > 0 {
+		c := p.decode()
 		w.totals.subtract(c.Totals)
 		w.apply(&c, math.MaxUint64)
 	}
 }
+
+func (w *Window) isTable() bool { return w.small != nil || w.medium != nil || w.large != nil }
 
 // Reset empties the window.
 func (w *Window) Reset() { *w = Window{} }
@@ -65,7 +87,7 @@ func (w *Window) Clear() {
 	clear(w.small)
 	clear(w.medium)
 	clear(w.large)
-	w.totals, w.slack, w.list = Totals{}, 0, w.list[:0]
+	w.totals, w.slack, w.list, w.fullest, w.unlisted = Totals{}, 0, w.list[:0], 0, 0
 }
 
 // Size is about the memory that the window takes.
@@ -151,8 +173,12 @@ func (w *Window) at(rank uint64) reading.Speed {
 		return w.medium.at(rank)
 	case w.large != nil:
 		return w.large.at(rank)
+	case w.byDistance:
+		return w.list.atDistance(rank)
+	case rank <= w.totals.Standing:
+		return 0
 	}
-	return w.list[rank-1]
+	return w.list[rank-w.totals.Standing-1]
 }
 
 // upTo returns the weight at or below a speed.
@@ -164,51 +190,91 @@ func (w *Window) upTo(speed reading.Speed) uint64 {
 		return w.medium.upTo(speed)
 	case w.large != nil:
 		return w.large.upTo(speed)
+	case w.byDistance:
+		return SumOf(w.list[:Below(w.list, speed+1)])
 	}
-	n, _ := slices.BinarySearch(w.list, speed+1)
-	return uint64(n)
+	return w.totals.Standing + uint64(Below(w.list, speed+1))
 }
 
-// Growth is the least by which Size would grow if a pane were added.
+// Growth is about how much Size would grow if a pane were added. For a listing it leaves out the small steps by which a list or a table gets longer.
 func (w *Window) Growth(p Pane) int {
-	c := p.decode()
-	weight := w.totals.Weight + c.Weight
-	if weight <= maxList {
-		return 0
+	if l, size := parseListing(p.bytes()); size > 0 {
+		most := l.count * l.weight(reading.MaxSpeed)
+		if !w.isTable() && w.list.takes(len(l.moving)) || w.isTable() && bytesFor(w.fullest+most) <= w.width() {
+			return 0
+		}
 	}
-	bytesPerSpeed := 2 << (bits.Len(uint(bits.Len64(weight)-1) / 16)) // 2, 4 or 8
-	return max(0, bytesPerSpeed*int(c.greatest)-w.Size())
+	c := p.decode()
+	return max(0, max(bytesFor(w.fullestWith(c.Weight)), w.width())*int(c.greatest)-w.Size())
 }
 
-// widen changes to a representation that can hold so much weight.
-func (w *Window) widen(weight uint64) {
-	if w.small == nil && w.medium == nil && w.large == nil && weight > maxList {
-		w.small = w.list.table()
+// bytesFor returns 2, 4 or 8.
+func bytesFor(weight uint64) int { return 2 << bits.Len(uint(bits.Len64(weight|1)-1)/16) }
+
+// width is the bytes of each weight in the table that the window has, or would have first.
+func (w *Window) width() int {
+	switch {
+	case w.medium != nil:
+		return 4
+	case w.large != nil:
+		return 8
+	}
+	return 2
+}
+
+// fullestWith returns the most weight that a block may have once some more is added.
+func (w *Window) fullestWith(more uint64) uint64 {
+	if !w.isTable() {
+		w.fullest = w.totals.Weight
+	} else if bytesFor(w.fullest+more) > w.width() {
+		w.fullest = max(w.small.fullest(), w.medium.fullest())
+	}
+	return w.fullest + more
+}
+
+// widen changes to a table that can hold some more weight.
+func (w *Window) widen(more uint64) {
+	w.fullest = w.fullestWith(more)
+	listed := !w.isTable()
+	if listed {
+		w.small = table[uint16]{}
+	}
+	if w.small != nil && w.fullest > math.MaxUint16 {
+		w.medium, w.small = widened[uint32](w.small), nil
+	}
+	if w.medium != nil && w.fullest > math.MaxUint32 {
+		w.large, w.medium = widened[uint64](w.medium), nil
+	}
+	if listed {
+		w.applyListed(&listing{w.totals.Count, w.list, w.byDistance}, 1)
 		w.list = nil
-	}
-	if w.small != nil && weight > math.MaxUint16 {
-		w.medium = widened[uint32](w.small)
-		w.small = nil
-	}
-	if w.medium != nil && weight > math.MaxUint32 {
-		w.large = widened[uint64](w.medium)
-		w.medium = nil
 	}
 }
 
 // apply adds the contents times sign, which is 1 or, modulo 2^64, -1.
 func (w *Window) apply(c *contents, sign uint64) {
 	w.slack += sign * c.slack
-	switch {
+	switch w.unlisted += int32(sign); {
 	case w.small != nil:
 		w.small.apply(c, sign)
 	case w.medium != nil:
 		w.medium.apply(c, sign)
-	case w.large != nil:
-		w.large.apply(c, sign)
-	case sign == 1:
-		w.list.add(c)
 	default:
-		w.list.subtract(c)
+		w.large.apply(c, sign)
+	}
+}
+
+func (w *Window) applyListed(l *listing, sign uint64) {
+	switch {
+	case w.small != nil:
+		w.small.applyListed(l, sign)
+	case w.medium != nil:
+		w.medium.applyListed(l, sign)
+	case w.large != nil:
+		w.large.applyListed(l, sign)
+	case sign == 1:
+		w.list.add(l.moving)
+	default:
+		w.list.subtract(l.moving)
 	}
 }

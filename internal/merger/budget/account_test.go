@@ -1,4 +1,4 @@
-package query
+package budget
 
 import (
 	"testing"
@@ -7,16 +7,16 @@ import (
 )
 
 func TestASlowDriftIsNotTakenForADoubling(t *testing.T) {
-	a := Account{Needed: 10_000}
+	a := Account{memory: memory{needed: 10_000}}
 	for second := range reading.Second(200) {
-		a.NoteGrowth(second)
-		a.Needed += a.Needed / 100
+		a.noteGrowth(second)
+		a.needed += a.needed / 100
 	}
-	if a.Grew != 0 {
-		t.Errorf("it doubled at %d", a.Grew)
+	if a.grew != 0 {
+		t.Errorf("it doubled at %d", a.grew)
 	}
-	a.Needed *= 2
-	if a.NoteGrowth(200); a.Grew != 200 {
+	a.needed *= 2
+	if a.noteGrowth(200); a.grew != 200 {
 		t.Error("a real doubling went unnoticed")
 	}
 }
@@ -30,13 +30,12 @@ func TestOnlyTheSmallStepsOfSteadyQueriesMayTakeTheLastOfTheRoom(t *testing.T) {
 	}{
 		{"a small step", Account{}, 100, true},
 		{"a doubling", Account{}, 1500, false},
-		{"a step after a doubling", Account{Grown: true}, 100, false},
-		{"a newcomer's step", Account{Newcomer: true}, 100, false},
+		{"a step after a doubling", Account{class: grown}, 100, false},
+		{"a newcomer's step", Account{class: newcomer}, 100, false},
 	} {
-		q := &State{Account: c.account}
-		a := &q.Account
-		a.Held, a.Reserved, a.usualBytes, a.Room = 1000, 1000, 1000, &Room{Floor: 2000}
-		if a.Room.Store(2000); q.Reserve(c.more) != c.want {
+		a := &c.account
+		a.held, a.reserved, a.usual.bytes, a.room = 1000, 1000, 1000, &room{floor: 2000}
+		if a.room.Store(2000); a.Reserve(c.more) != c.want {
 			t.Errorf("%s: got room: %v", c.name, !c.want)
 		}
 	}

@@ -1,0 +1,61 @@
+package budget
+
+import (
+	"sync/atomic"
+
+	"github.com/gridline/gridline/internal/model/answer"
+)
+
+// memory is a query's bytes.
+type memory struct {
+	held     int // now, besides the fixed ones
+	needed   int // likewise when its window is full, if the traffic stays as it is
+	lasting  int // likewise without the windows that it is behind with, as of when it was last served
+	reserved int // likewise, that no other query can take
+	indexes  int // of those needed
+	fixed    int // that it holds even when suspended
+	room     *room
+}
+
+// Large reports whether the query's area has thousands of edges.
+func (m *memory) Large() bool { return m.fixed > 256<<10 }
+
+// Weighed notes the bytes that the query's readings take now, and would take with exactly one full window.
+func (a *Account) Weighed(held, whenFull int) {
+	if a.held, a.needed = held, a.indexes+max(held, whenFull); a.service != answer.Suspended {
+		a.lasting = a.indexes + whenFull
+	}
+}
+
+// Held is the first of those.
+func (m *memory) Held() int { return m.held }
+
+// room is the bytes that no query has reserved. Queries take from it in parallel.
+type room struct {
+	atomic.Int64
+	floor int64 // what is left to the small steps of steady queries
+}
+
+func (r *room) take(bytes int64, steady bool) bool {
+	if left := r.Add(-bytes); left < 0 || !steady && left < r.floor {
+		r.Add(bytes)
+		return false
+	}
+	return true
+}
+
+// Reserve makes sure that the query has reserved what it held when it was last weighed, and some more.
+// If there is no room for that, the query must free its memory at once, and be evicted.
+func (a *Account) Reserve(more int) bool {
+	lacking := a.held + more - a.reserved
+	switch {
+	case lacking <= 0 || a.room == nil:
+	case a.room.take(int64(lacking), a.class == established && a.fixed+a.held+more <= 2*a.usual.bytes):
+		a.reserved += lacking
+		a.booked.taken += lacking
+	default:
+		a.needed = max(a.needed, a.held+more)
+		return false
+	}
+	return true
+}

@@ -1,0 +1,135 @@
+// Package pending collects the data of each second for the queries that still need it.
+//
+// A span is one second, or several that its queries count together. It takes each slot of each cell of each of them once, and each
+// second of each query belongs to at most one span at a time. Exactly-once counting in a merger rests on those two rules alone,
+// so frames may come from anywhere, in any order, any number of times.
+//
+// Each grace has spans of its own, which go by due second.
+//
+// A span that has new data is dirty. It is due to be built at once if nothing is missing, and otherwise after a
+// short wait. So a query waits only for the stations that it needs.
+//
+// While a live second's missing frames can still be expected, it is built only for the queries that have all their data, and
+// holds that data for the others. So each query is built once, however the frames trickle in. After that it is built for all
+// of them, and what comes later is added in increments, so that a station that stays away ties up no frames.
+package pending
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/merger/coverage"
+	"github.com/gridline/gridline/internal/merger/fetch"
+	"github.com/gridline/gridline/internal/merger/orders"
+	"github.com/gridline/gridline/internal/merger/query"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
+	"github.com/gridline/gridline/internal/model/trace"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/quantile/form"
+)
+
+// A Span is consecutive due seconds of one grace, of which some queries are still missing data. No window or bin of theirs divides it.
+type Span struct {
+	Grace    schedule.Grace
+	From     reading.Second
+	Seconds  []*Second
+	Cadence  reading.Second // its queries'
+	Priority fetch.Priority
+	Deferred bool // it is a new second of the deferred queries
+	Early    bool // it ends before its queries' step does, so no answer waits for it yet
+
+	// Queries may include some that do not need it. They are in order of place if it is live, and each leaves
+	// when its data is complete. Spans share such slices, so they are replaced and never changed.
+	Queries []*query.State
+	Data    Data          // taken since the last build
+	Last    trace.Arrival // of the last frame from which it took anything
+
+	// Building is set while a build is queued or running in the background.
+	// No other may start meanwhile, since builds must be counted in order.
+	Building bool
+
+	book     *orders.Book // has at least its queries
+	pushdown bool         // there is one query, and the stations may compute its panes
+	whole    bool         // it is all of its queries' step
+
+	// It is not built while it is growing by a second at a time, nor before the cache has been searched for all its seconds.
+	growing    bool
+	unsearched int
+
+	opened     time.Duration // its last second
+	dirty      bool
+	held       bool // it is dirty only because it holds data for some queries
+	dirtySince time.Duration
+	due        time.Duration // when to build, if it is dirty
+
+	shrunkAtAge reading.Second
+}
+
+// Data is what a span has taken.
+type Data struct {
+	Shares  [][]frame.Share
+	Reduced []*form.Part // of which shares or panes were taken, and that not every query can use
+	Bytes   int
+}
+
+// To is the end of the span.
+func (p *Span) To() reading.Second { return p.From + reading.Second(len(p.Seconds)) }
+
+// Delay names the grace.
+func (p *Span) Delay() reading.Second { return p.Grace.Delay }
+
+// Whole reports whether the span is all of its queries' step. If not, its panes will be merged with others.
+func (p *Span) Whole() bool { return p.whole }
+
+// Coverage is that of the first second, which is all that a live span has.
+func (p *Span) Coverage() *coverage.Coverage { return p.Seconds[0].Coverage }
+
+// NeededBy reports whether a query needs the span.
+func (p *Span) NeededBy(q *query.State) bool { return q.Needs(p.Grace, p.From) }
+
+func (p *Span) wanted() bool { return p.growing || len(p.Queries) > 0 }
+
+func (p *Span) complete() bool {
+	return !slices.ContainsFunc(p.Seconds, func(s *Second) bool { return !s.Coverage.Complete() })
+}
+
+// Waited returns how long the span has been dirty.
+func (p *Span) Waited(now node.Now) time.Duration { return now.Mono - p.dirtySince }
+
+// Hold leaves only the given queries, and puts off their build until more data comes, or is no longer expected.
+func (p *Span) Hold(queries []*query.State) {
+	p.Queries, p.held, p.due = queries, true, p.opened+MaxHold
+}
+
+// A Second is one of a span's. It is a fetch.Request.
+type Second struct {
+	Coverage *coverage.Coverage
+
+	span     *Span
+	second   reading.Second
+	fetching bool // the fetcher has been asked for what is missing
+}
+
+// Book implements fetch.Request.
+func (s *Second) Book() (_ fetch.Book, pushdown bool) { return s.span.book, s.span.pushdown }
+
+// Second implements fetch.Request.
+func (s *Second) Second() reading.Second { return s.second }
+
+// Delay implements fetch.Request.
+func (s *Second) Delay() reading.Second { return s.span.Delay() }
+
+// MissingFrom implements fetch.Request.
+func (s *Second) MissingFrom(group city.StationID) []grid.Cell {
+	if !s.span.wanted() {
+		return nil
+	}
+	return s.Coverage.MissingFrom(group)
+}
+
+// Denied implements fetch.Request. A second is waited for as long as a query needs it.
+func (s *Second) Denied(city.StationID, string) {}

@@ -1,0 +1,54 @@
+package query
+
+import (
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+)
+
+// Suspended reports whether no seconds are opened for the query.
+func (q *State) Suspended() bool { return q.Account.Service() == answer.Suspended }
+
+// shortage says what the merger was short of, if that is why the next window is not complete.
+func (q *State) shortage() answer.Shortage {
+	a := &q.Account
+	switch {
+	case q.Suspended():
+		return a.Shortage()
+	case a.Shortage() == answer.NoShortage && !a.Heavy() || !slices.ContainsFunc(q.Parts, func(p Part) bool { return p.hasUnknown(q.window(p.Grace)) }):
+		return answer.NoShortage
+	}
+	return max(a.Shortage(), answer.ShortOfCPU)
+}
+
+// Reset frees an admitted query's panes and indexes, and returns the empty State that takes its place. The old State is done,
+// so nothing that pending seconds and builds still have for it can be counted twice.
+func (t *Table) Reset(q *State, cluster *view.Cluster, newest reading.Second) *State {
+	q.Finish()
+	q.Compiled.Cover.DropIndexes()
+	fresh := q.blank()
+	fresh.begin(cluster, newest)
+	fresh.SkipTo(q.end)
+	fresh.beginBins(t.binLength())
+	fresh.Weigh()
+	t.subjects.remove(q)
+	t.subjects.add(fresh)
+	i, _ := t.search(q.Key)
+	t.admitted[i] = fresh
+	return fresh
+}
+
+// blank returns a State of the same query that has counted nothing.
+func (q *State) blank() *State {
+	fresh := &State{
+		Query: q.Query, Compiled: q.Compiled, Footprint: q.Footprint, Owner: q.Owner, Owned: q.Owned,
+		Admitted: q.Admitted, Account: q.Account, PaneEpsilon: q.PaneEpsilon,
+		Small: q.Small, place: q.place, Cadence: q.Cadence, step: q.step, times: q.times, firstBin: q.firstBin, binLead: q.binLead, quiet: q.quiet,
+	}
+	for i := range q.Parts {
+		fresh.Parts = append(fresh.Parts, q.Parts[i].blank())
+	}
+	return fresh
+}

@@ -1,0 +1,70 @@
+package merger
+
+import (
+	"github.com/gridline/gridline/internal/merger/query"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// The queries of each cadence above a second share one growing span in each grace. It collects the frames of
+// new seconds without looking at any query, and is built for those that are served when it ends.
+
+// finalSeconds is how much of a busy step is left to be built when its answers are due. The rest is built during that time.
+const finalSeconds = 5
+
+// extendSpans adds a new due second to the growing spans, and ends those that are long enough.
+func (e *engine) extendSpans(now node.Now, due reading.Second) {
+	for _, g := range e.graces {
+		for _, cadence := range view.Steps {
+			p, served := g.growing[cadence], &e.served[cadence]
+			if p == nil && (served.Len() == 0 || due < g.Due(g.From)) {
+				continue
+			}
+			if p == nil {
+				p = e.pending.Begin(g.Grace, due, cadence)
+				g.growing[cadence] = p
+			}
+			_, end := query.StepAround(&e.layout.City.Schedule, g.Grace, cadence, due)
+			left := end - due - 1
+			if left == 0 || left >= finalSeconds && p.Data.Bytes > e.maxHeld || left == finalSeconds && p.Data.Bytes > e.maxHeld/8 {
+				delete(g.growing, cadence)
+				e.pending.Finish(now, p, served.All())
+			} else {
+				e.pending.Extend(now, p)
+			}
+		}
+	}
+}
+
+// abandonSpans ends the growing spans, once their seconds have been left to backfill.
+func (e *engine) abandonSpans() {
+	for _, g := range e.graces {
+		for _, p := range g.growing {
+			p.Abandon()
+		}
+		clear(g.growing)
+	}
+}
+
+// growingFrom returns the first due second that a served query is still to get from a growing span, or else the given one.
+func (g *grace) growingFrom(q *query.State, otherwise reading.Second) reading.Second {
+	if p := g.growing[q.Cadence]; p != nil {
+		return p.From
+	}
+	return otherwise
+}
+
+// quicken has a served query built every second from now on, since many seconds at once take it too long.
+func (e *engine) quicken(q *query.State) {
+	if q.Cadence == 1 {
+		return
+	}
+	next := e.pending.Newest() + 1
+	for _, g := range e.graces {
+		g.backfill.Add(q, g.growingFrom(q, next), next)
+	}
+	e.served[q.Cadence].Remove(q)
+	q.Cadence, e.quickened = 1, true
+	e.served[1].Add(q)
+}

@@ -1,0 +1,135 @@
+package sketch
+
+import (
+	"encoding/binary"
+	"unsafe"
+
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// A listing is a pane of few readings, kept exactly and in any order. Making it, and adding it to a window, takes
+// a time that depends on their number and not on the range of their speeds.
+//
+// It is encoded as the count, a byte of flags in place of the second field of other panes, the number of the moving readings, and their speeds.
+type listing struct {
+	count      uint64
+	moving     []reading.Speed
+	byDistance bool
+}
+
+const (
+	isListed         = 1 << 6
+	listedByDistance = isListed | 1
+)
+
+// MostListed returns up to how many moving readings a listing is worth its memory, beside a pane that is rounded to a bound.
+func MostListed(epsilon float64) int {
+	const least, most = 32, 512
+	return int(max(least, min(1.25/epsilon, most)))
+}
+
+// parseListing returns a listing that aliases b, and its size: 0 if b is truncated, or is another kind of pane.
+func parseListing(b []byte) (l listing, size int) {
+	count, n := binary.Uvarint(b)
+	if n <= 0 || n+1 >= len(b) || b[n]|1 != listedByDistance {
+		return l, 0
+	}
+	moving, m := binary.Uvarint(b[n+1:])
+	if size = n + 1 + m; m <= 0 || moving > min(count, uint64(len(b)-size)/2) {
+		return l, 0
+	}
+	return listing{count, entries[reading.Speed](b[size:][:2*moving]), b[n] == listedByDistance}, size + 2*int(moving)
+}
+
+func (l listing) encode() Pane {
+	flags := byte(isListed)
+	if l.byDistance {
+		flags = listedByDistance
+	}
+	header := make([]byte, 0, 2*binary.MaxVarintLen64+1)
+	header = binary.AppendUvarint(append(binary.AppendUvarint(header, l.count), flags), uint64(len(l.moving)))
+	b := make([]byte, len(header)+2*len(l.moving))
+	copy(b[copy(b, header):], textOf(l.moving))
+	return paneAt(b)
+}
+
+// paneAt returns the pane that is encoded in some bytes, which must never change.
+func paneAt(b []byte) Pane { return Pane{unsafe.String(unsafe.SliceData(b), len(b))} }
+
+// weight is that of one moving reading.
+func (l *listing) weight(speed reading.Speed) uint64 {
+	if l.byDistance {
+		return uint64(speed)
+	}
+	return 1
+}
+
+// stoppedWeight is that of all the others together.
+func (l *listing) stoppedWeight() uint64 {
+	if l.byDistance {
+		return 0
+	}
+	return l.count - uint64(len(l.moving))
+}
+
+func (l *listing) totals() Totals {
+	t := Totals{Count: l.count, Standing: l.count - uint64(len(l.moving)), Weight: l.count, Sum: SumOf(l.moving)}
+	if l.byDistance {
+		var squares uint64
+		for _, speed := range l.moving {
+			squares += uint64(speed) * uint64(speed)
+		}
+		t.Weight, t.Sum = t.Sum, squares
+	}
+	return t
+}
+
+func (l *listing) summary() summary {
+	least, greatest := ^reading.Speed(0), reading.Speed(0)
+	for _, speed := range l.moving {
+		least, greatest = min(least, speed), max(greatest, speed)
+	}
+	if len(l.moving) == 0 || l.stoppedWeight() > 0 {
+		least = 0
+	}
+	return summary{Totals: l.totals(), least: uint64(least), greatest: uint64(greatest)}
+}
+
+// List is Pane or PaneByDistance without any error, if at most so many of the readings move. Otherwise it reports false, and changes nothing.
+func (b *Builder) List(most int, weight reading.Weight) (Pane, bool) {
+	n := len(b.unsorted)
+	for i := 0; i < len(b.runs) && n <= most; i++ {
+		n += int(b.runs[i].length)
+	}
+	if n > most || b.sum.Count > 0 {
+		return Pane{}, false
+	}
+	l := listing{uint64(n) + b.stopped, b.unsorted, weight == reading.ByDistance}
+	if len(b.runs) > 0 {
+		b.listed = append(b.listed[:0], b.unsorted...)
+		for i := range b.runs {
+			b.listed = append(b.listed, b.runs[i].Moving()...)
+		}
+		l.moving = b.listed
+	}
+	if b.forgetLists(); l.count == 0 {
+		return Pane{}, true
+	}
+	return l.encode(), true
+}
+
+// Join is Merge, but it keeps few readings as a list if they all came so.
+func Join(epsilon float64, panes ...Pane) Pane {
+	b := builders.Get().(*Builder)
+	defer builders.Put(b)
+	all, most := listing{moving: b.listed[:0]}, MostListed(epsilon)
+	for _, p := range panes {
+		l, size := parseListing(p.bytes())
+		if size == 0 || len(all.moving)+len(l.moving) > most {
+			return b.merge(epsilon, panes)
+		}
+		all = listing{all.count + l.count, append(all.moving, l.moving...), l.byDistance}
+		b.listed = all.moving
+	}
+	return all.encode()
+}
