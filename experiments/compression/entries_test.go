@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -131,27 +130,10 @@ func withColumns(*grid.Grid) codec {
 	return codec{encode, decode}
 }
 
-// withDictionary is the program's design, with a dictionary that lasts so many seconds.
-func withDictionary(span int) design {
-	return design{fmt.Sprintf("dictionary-%ds", span), func(g *grid.Grid) codec {
-		e, d := packed.NewEncoder(g, 1), packed.NewDecoder(g)
-		return codec{
-			func(dst, b []byte, round int) []byte {
-				if round%(span*rounds) == 0 {
-					e.Reset()
-				}
-				dst, _ = e.Append(dst, b)
-				return dst
-			},
-			func(dst, b []byte) []byte { return must(d.Append(dst, b)) },
-		}
-	}}
-}
-
+// BenchmarkEntries has the designs that lost. BenchmarkAReading in internal/station/ledger has the program's.
 func BenchmarkEntries(b *testing.B) {
 	designs := []design{
 		{"zstd", withZstd}, {"s2-previous-second", withS2}, {"columns", withColumns},
-		withDictionary(2), withDictionary(5), withDictionary(10), withDictionary(20),
 	}
 	for _, w := range workloads {
 		for _, d := range designs {

@@ -42,8 +42,8 @@ var replicationBugs = map[string][]mutants.Bug{
 	"PromisesHoldThroughAnyFaults": {
 		bug("the-log-is-not-synced", "station/pair/wal", "if _, err = l.file.WriteAt(l.buf, s.used); err == nil {",
 			"l.apply(l.buf[start+prefixSize:end], s, s.used+int64(end)); s.used += int64(len(l.buf)); l.release(needless); return nil"),
-		bug("the-log-is-read-without-its-headings", "model/packed", "*kept = reading.AttributesOf(heading, kept.Class()^reading.Class(changes[classField][at]))",
-			"*kept = reading.AttributesOf(reading.NoHeading, kept.Class())"),
+		bug("the-log-is-read-without-its-headings", "model/packed", "l.attributes = reading.AttributesOf(heading, l.attributes.Class()^reading.Class(c[classColumn][i]))",
+			"l.attributes = reading.AttributesOf(reading.NoHeading, l.attributes.Class())"),
 		bug("frames-are-not-synced", "station/framestore", "if err := w.Flush(); err != nil {\n\t\treturn nil, err\n\t}",
 			"added := records[len(s.records):]; s.size, s.records = size, records; return added, nil"),
 		bug("a-reading-is-saved-before-it-is-durable", "station", "func (w *writer) isDurable(index uint64) bool {", "return true"),

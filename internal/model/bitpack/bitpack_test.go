@@ -1,6 +1,7 @@
 package bitpack
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -46,5 +47,21 @@ func TestOneLargeValueDoesNotWidenTheOthers(t *testing.T) {
 	values[77] = 1 << 30
 	if size := len(Append(nil, values)); size > 3*MaxLen/8+8 {
 		t.Errorf("the column takes %d bytes", size)
+	}
+}
+
+func TestARankedColumnIsReadBackWhateverItsValuesSizes(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 3000 {
+		values, usual, rare := make([]uint32, random.IntN(1<<random.IntN(12))), random.IntN(RankedBits+1), 1<<random.IntN(10)
+		for i := range values {
+			if values[i] = random.Uint32N(1 << usual); random.IntN(rare) == 0 {
+				values[i] = 1<<random.IntN(RankedBits+1) - 1
+			}
+		}
+		r, got := Reader{Rest: AppendRanked(nil, values)}, make([]uint32, len(values))
+		if r.Ranked(got); r.Err != nil || len(r.Rest) > 0 || !slices.Equal(got, values) {
+			t.Fatalf("%v is read as %v: %v", values, got, r.Err)
+		}
 	}
 }

@@ -4,7 +4,9 @@ package packed
 import (
 	"encoding/binary"
 	"errors"
+	"iter"
 	"slices"
+	"unsafe"
 
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -85,7 +87,8 @@ type Batch []byte
 // A batch's header is its second, its block, its number of records in three bytes, and in one more the size of a
 // record's attributes and age. That is zero unless the batch is delayed, or one of the records has attributes.
 const (
-	headerSize       = 16
+	// HeaderSize is the bytes before the first record.
+	HeaderSize       = 16
 	countMask        = 1<<24 - 1
 	attributesSizeAt = 15
 )
@@ -94,7 +97,12 @@ var le = binary.LittleEndian
 
 // NewBatch returns an empty batch, in buf if that has room.
 func NewBatch(buf []byte, second reading.Second, b Block) Batch {
-	return le.AppendUint32(le.AppendUint32(le.AppendUint64(buf[:0], uint64(second)), uint32(b)), 0)
+	return AppendHeader(buf[:0], second, b, 0, RecordSize)
+}
+
+// AppendHeader appends that of a batch with so many rows of a size.
+func AppendHeader(dst []byte, second reading.Second, b Block, rows, rowSize int) []byte {
+	return le.AppendUint32(le.AppendUint32(le.AppendUint64(dst, uint64(second)), uint32(b)), uint32(rows|(rowSize-RecordSize)<<24))
 }
 
 // Append adds a record.
@@ -116,8 +124,8 @@ func (b Batch) widen() Batch {
 	b = append(b, make([]byte, attributesSize*n)...)
 	b[attributesSizeAt] = attributesSize
 	for i := n - 1; i >= 0; i-- {
-		to := b[headerSize+(RecordSize+attributesSize)*i:]
-		copy(to, b[headerSize+RecordSize*i:][:RecordSize])
+		to := b[HeaderSize+(RecordSize+attributesSize)*i:]
+		copy(to, b[HeaderSize+RecordSize*i:][:RecordSize])
 		le.PutUint16(to[RecordSize:], 0)
 	}
 	return b
@@ -136,21 +144,53 @@ func (b Batch) Block() Block { return Block(le.Uint32(b[8:])) }
 func (b Batch) Len() int { return int(le.Uint32(b[12:]) & countMask) }
 
 // At returns one record.
-func (b Batch) At(i int) Record { return recordIn(b.row(i)) }
+func (b Batch) At(i int) Record { return RecordIn(b.row(i)) }
 
-func (b Batch) rowSize() int { return RecordSize + int(b[attributesSizeAt]) }
-
-func (b Batch) row(i int) []byte {
-	size := b.rowSize()
-	return b[headerSize+size*i:][:size]
+// All yields the records.
+func (b Batch) All() iter.Seq[Record] {
+	return func(yield func(Record) bool) {
+		for at, size := HeaderSize, b.RowSize(); at+size <= len(b); at += size {
+			row := unsafe.Add(unsafe.Pointer(unsafe.SliceData(b)), at)
+			r := Record{Vehicle: *(*uint64)(row), Fields: (*[2]uint64)(row)[1]}
+			if size > RecordSize {
+				r.Attributes = *(*reading.Attributes)(unsafe.Add(row, RecordSize))
+			}
+			if !yield(r) {
+				return
+			}
+		}
+	}
 }
 
-func recordIn(row []byte) Record {
+func (b Batch) vehicleAt(i int) uint64 { return le.Uint64(b[HeaderSize+b.RowSize()*i:]) }
+
+// RowSize returns the bytes of each record.
+func (b Batch) RowSize() int { return RecordSize + int(b[attributesSizeAt]) }
+
+func (b Batch) row(i int) []byte {
+	size := b.RowSize()
+	return b[HeaderSize+size*i:][:size]
+}
+
+// RecordIn reads one of a batch's rows.
+func RecordIn(row []byte) Record {
 	r := Record{Vehicle: le.Uint64(row), Fields: le.Uint64(row[8:])}
 	if len(row) > RecordSize {
 		r.Attributes = reading.Attributes(le.Uint16(row[RecordSize:]))
 	}
 	return r
+}
+
+// Owned returns how many records, from the first on, are valid and in some slots.
+func (b Batch) Owned(slots *[BlockCells]reading.Slots) (n int) {
+	Warm(b)
+	for r := range b.All() {
+		if slots[r.Place()]&reading.SlotOf(r.Vehicle) == 0 || !r.Valid() {
+			break
+		}
+		n++
+	}
+	return n
 }
 
 // CellsWith returns, in order, the cells of the readings that have some status. Statuses has one for each record.
@@ -178,11 +218,11 @@ func (b Batch) Check() error {
 
 // CutBatch splits the first batch off b.
 func CutBatch(b []byte) (Batch, []byte, error) {
-	if len(b) < headerSize {
+	if len(b) < HeaderSize {
 		return nil, nil, errLength
 	}
-	each := Batch(b).rowSize()
-	size := headerSize + each*Batch(b).Len()
+	each := Batch(b).RowSize()
+	size := HeaderSize + each*Batch(b).Len()
 	if each != RecordSize && each != RecordSize+attributesSize && !Batch(b).Delayed() || size > len(b) {
 		return nil, nil, errLength
 	}

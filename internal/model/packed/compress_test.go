@@ -2,6 +2,8 @@ package packed
 
 import (
 	"bytes"
+	"cmp"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -10,15 +12,20 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// anyBatches draws batches of vehicles that recur, with any bits at all in some of their records.
-func anyBatches(g *grid.Grid, random *rand.Rand) (all []byte) {
-	for range random.IntN(4) {
-		b := NewBatch(nil, reading.Second(random.Uint64()>>random.IntN(64)), Block(random.Uint32()))
+// anyBatches draws batches of vehicles and readings that recur, with any bits at all in some of their records.
+func anyBatches(g *grid.Grid, random *rand.Rand, second reading.Second) (all []Batch) {
+	vehicles, wild := uint64(1)<<random.IntN(16), random.IntN(4) == 0
+	for range 1 + random.IntN(4) {
+		b := NewBatch(nil, second, Block(random.Uint32N(3)<<30))
 		withAttributes := random.IntN(2) == 0
-		for range random.IntN(1 << random.IntN(11)) {
-			r := Record{Vehicle: random.Uint64N(700) * 0x9e3779b97f4a7c15, Fields: random.Uint64()}
-			if random.IntN(50) > 0 {
-				x, y := random.Uint64N(uint64(g.Width)), random.Uint64N(uint64(g.Height))
+		for range random.IntN(1 << min(random.IntN(17), random.IntN(17))) {
+			r := Record{Vehicle: random.Uint64N(vehicles)}
+			if r.Vehicle%3 != 0 {
+				r.Vehicle *= 0x9e3779b97f4a7c15
+			}
+			draw := rand.NewPCG(r.Vehicle, random.Uint64N(r.Vehicle%16+1)).Uint64()
+			if r.Fields = draw ^ random.Uint64N(2)*(draw&speedMask); !wild || draw%50 > 0 {
+				x, y := draw>>XShift%uint64(g.Width), draw>>YShift%uint64(g.Height)
 				r.Fields = r.Fields&^((1<<32-1)<<YShift) | x<<XShift | y<<YShift
 			}
 			if withAttributes && random.IntN(9) == 0 {
@@ -26,60 +33,86 @@ func anyBatches(g *grid.Grid, random *rand.Rand) (all []byte) {
 			}
 			b = b.Append(r)
 		}
-		all = append(all, b...)
+		all = append(all, b)
 	}
 	return all
 }
 
-func TestAnyBatchesAreDecodedExactlyWithEachVehiclesRecordsInOrder(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 2))
-	for _, side := range []int32{1, 3, 8984, 15031, grid.MaxSide - 1, grid.MaxSide} {
-		g := &grid.Grid{Width: side, Height: side/2 + 1}
-		e, d := NewEncoder(g, random.Uint64()), NewDecoder(g)
-		for range 300 {
-			switch random.IntN(30) {
-			case 0:
-				e.Reset()
-			case 1:
-				e.Reset()
-				d = NewDecoder(g)
-			}
-			given := anyBatches(g, random)
-			compressed, order := e.Append(nil, given)
-			decoded, err := d.Append(nil, compressed)
-			if err != nil || len(decoded) != len(given) {
-				t.Fatalf("%d bytes were decoded as %d: %v", len(given), len(decoded), err)
-			}
-			for len(given) > 0 {
-				var want, got Batch
-				want, given, _ = CutBatch(given)
-				got, decoded, _ = CutBatch(decoded)
-				mustBeReordered(t, e, got, want, order[:want.Len()])
-				order = order[want.Len():]
-			}
-		}
-	}
+// firstCopies has the first copy of each reading of a second.
+type firstCopies map[[3]uint64]Record
+
+func identity(b Block, r Record) [3]uint64 {
+	return [...]uint64{uint64(b), r.Vehicle, r.Fields >> SpeedBits}
 }
 
-func mustBeReordered(t *testing.T, e *Encoder, got, want Batch, order []uint32) {
-	if !bytes.Equal(got[:headerSize], want[:headerSize]) || len(slices.Compact(slices.Sorted(slices.Values(order)))) != want.Len() {
-		t.Fatalf("header % x is decoded as % x, in order %v", want[:headerSize], got[:headerSize], order)
+func (c firstCopies) has(b Block, r Record) bool {
+	_, ok := c[identity(b, r)]
+	return ok
+}
+
+func (c firstCopies) add(batches []byte) (repeats int) {
+	for b, rest, err := CutBatch(batches); err == nil; b, rest, err = CutBatch(rest) {
+		for r := range b.All() {
+			if c.has(b.Block(), r) {
+				repeats++
+			} else {
+				c[identity(b.Block(), r)] = r
+			}
+		}
 	}
-	last := map[uint64]uint32{}
-	for i, from := range order {
-		r := got.At(i)
-		if r != want.At(int(from)) || e.inCell(r) && from < last[r.Vehicle] {
-			t.Fatalf("record %d, %+v, is decoded as record %d, %+v", from, want.At(int(from)), i, r)
+	return repeats
+}
+
+func encode(e *Encoder, before firstCopies, batches ...Batch) ([]byte, []Decoded) {
+	return e.Append(nil, make([]byte, DecodedSize(batches)), batches, before.has)
+}
+
+func TestTheFirstCopyOfAnyRecordIsDecodedExactlyAndNoRepeatIsCalledDistinct(t *testing.T) {
+	random, distinct := rand.New(rand.NewPCG(1, 2)), 0
+	for _, side := range []int32{1, 3, 8984, 15031, grid.MaxSide - 1, grid.MaxSide} {
+		g := &grid.Grid{Width: side, Height: side/2 + 1}
+		e, d := NewEncoder(g), NewDecoder(g)
+		second, want, got := reading.Second(0), firstCopies{}, firstCopies{}
+		for range 300 {
+			if draw := random.IntN(30); draw < 10 {
+				second, want, got = second+1<<random.IntN(10), firstCopies{}, firstCopies{}
+				if draw < 2 {
+					e.Reset()
+				}
+				if draw == 0 {
+					d = NewDecoder(g)
+				}
+			}
+			given := anyBatches(g, random, second)
+			want.add(slices.Concat(given...))
+			compressed, blocks := encode(e, got, given...)
+			var promised []byte
+			for _, block := range blocks {
+				if promised = append(promised, block.Batches...); got.add(block.Batches) > 0 && block.Distinct {
+					t.Fatal("a block with repeats is called distinct")
+				} else if block.Distinct {
+					distinct++
+				}
+			}
+			decoded, err := d.Append(nil, compressed, second, len(promised))
+			if err != nil || !bytes.Equal(decoded, promised) || !maps.Equal(got, want) {
+				t.Fatalf("%d readings in %d bytes were decoded as %d in %d: %v", len(want), len(promised), len(got), len(decoded), err)
+			}
+			for b, rest, err := CutBatch(decoded); err == nil; b, rest, err = CutBatch(rest) {
+				if !slices.IsSortedFunc(slices.Collect(b.All()), func(a, b Record) int { return cmp.Compare(a.Vehicle, b.Vehicle) }) {
+					t.Fatal("a batch is not in order of vehicle")
+				}
+			}
 		}
-		if e.inCell(r) {
-			last[r.Vehicle] = from
-		}
+	}
+	if distinct < 1000 {
+		t.Errorf("only %d blocks were called distinct", distinct)
 	}
 }
 
 func TestVehiclesThatMoveLittleTakeFewBytes(t *testing.T) {
 	g := &grid.Grid{Box: grid.Box{Max: grid.Point{X: 1e5, Y: 1e5}}, Width: 9000, Height: 9000, Cols: 12, Rows: 12}
-	e := NewEncoder(g, 0)
+	e := NewEncoder(g)
 	const vehicles = 1000
 	var compressed []byte
 	for second := range reading.Second(2) {
@@ -89,12 +122,12 @@ func TestVehiclesThatMoveLittleTakeFewBytes(t *testing.T) {
 			_, _, r := Pack(g, &reading.Reading{Vehicle: uint64(v) * 0x9e3779b97f4a7c15, Time: second.Millis() + int64(v), Position: at, Speed: 1100}, second)
 			b = b.Append(r)
 		}
-		compressed, _ = e.Append(nil, b)
+		compressed, _ = encode(e, nil, b)
 	}
 	if len(compressed) > 2*vehicles {
 		t.Errorf("%d readings take %d bytes", vehicles, len(compressed))
 	}
-	if _, err := NewDecoder(g).Append(nil, compressed); err == nil || StandsAlone(compressed) {
+	if _, err := NewDecoder(g).Append(nil, compressed, 1, 1<<20); err == nil || StandsAlone(compressed) {
 		t.Error("batches were decoded without their dictionary")
 	}
 }
@@ -103,12 +136,14 @@ func FuzzTheDecoderMakesWholeBatchesOrAnError(f *testing.F) {
 	g := &grid.Grid{Width: 15031, Height: 8984}
 	random := rand.New(rand.NewPCG(3, 4))
 	for range 8 {
-		compressed, _ := NewEncoder(g, 0).Append(nil, anyBatches(g, random))
-		f.Add(compressed)
+		e := NewEncoder(g)
+		first, _ := encode(e, nil, anyBatches(g, random, 0)...)
+		next, _ := encode(e, nil, anyBatches(g, random, 1)...)
+		f.Add(append(first, next[1:]...))
 	}
 	f.Fuzz(func(t *testing.T, compressed []byte) {
 		d := NewDecoder(g)
-		rest, err := d.Append(nil, compressed)
+		rest, err := d.Append(nil, compressed, 0, 1<<22)
 		for err == nil && len(rest) > 0 {
 			if _, rest, err = CutBatch(rest); err != nil {
 				t.Fatal(err)

@@ -18,8 +18,8 @@ func (t CellCounts) Add(b Batch) {
 		counts = new([BlockCells]int32)
 		t[b.Block()] = counts
 	}
-	for i := range b.Len() {
-		counts[b.At(i).Place()]++
+	for at, size := HeaderSize+RecordSize-1, b.RowSize(); at < len(b); at += size {
+		counts[b[at]]++ // The place is a record's last byte.
 	}
 }
 

@@ -1,7 +1,7 @@
 package packed
 
 import (
-	"fmt"
+	"errors"
 	"slices"
 
 	"github.com/gridline/gridline/internal/model/bitpack"
@@ -11,7 +11,7 @@ import (
 
 // A Decoder undoes the work of an Encoder.
 type Decoder struct {
-	dictionary
+	dictionaries
 	perWidth, perHeight reciprocal
 }
 
@@ -21,138 +21,86 @@ type reciprocal uint64
 func reciprocalOf(side int32) reciprocal    { return 1<<40/reciprocal(side) + 1 }
 func (r reciprocal) divide(n uint32) uint32 { return uint32(uint64(n) * uint64(r) >> 40) }
 
-// NewDecoder returns a decoder with an empty dictionary.
+// NewDecoder returns a decoder with empty dictionaries.
 func NewDecoder(g *grid.Grid) *Decoder {
-	return &Decoder{newDictionary(g), reciprocalOf(g.Width), reciprocalOf(g.Height)}
+	return &Decoder{newDictionaries(g), reciprocalOf(g.Width), reciprocalOf(g.Height)}
 }
 
 // StandsAlone reports whether compressed batches can be decoded without any that came before them.
 func StandsAlone(compressed []byte) bool { return len(compressed) > 0 && compressed[0] == 0 }
 
-// maxExpansion is above the ratio of a chunk of records to a chunk in which nothing differs.
-const maxExpansion = bitpack.MaxLen * RecordSize / 4
-
-// Append appends to dst the batches of one call of Encoder.Append, end to end. After an error the decoder is of no more use.
-func (d *Decoder) Append(dst, compressed []byte) ([]byte, error) {
-	r := bitpack.Reader{Rest: compressed}
-	vehicles, size, err := readSizes(&r)
-	if err != nil {
-		return nil, err
-	}
-	if vehicles != 0 && vehicles != uint64(d.Len()) {
-		return nil, fmt.Errorf("batches need a dictionary of %d vehicles, and this one has %d", vehicles, d.Len())
-	}
-	if vehicles == 0 {
+// Append appends to dst the batches of one call of Encoder.Append, end to end, and fails if they take more than limit bytes.
+// After an error the decoder is of use only for what stands alone.
+func (d *Decoder) Append(dst, compressed []byte, second reading.Second, limit int) ([]byte, error) {
+	r, end := bitpack.Reader{Rest: compressed}, len(dst)+limit
+	if r.Byte() == 0 {
 		d.empty()
 	}
-	dst = slices.Grow(dst, int(size))
-	out := dst[len(dst):][:size]
-	var second reading.Second
-	for len(out) > 0 {
-		second += reading.Second(r.Varint())
-		block, length := Block(r.Uvarint()), r.Uvarint()
-		if len(out) < headerSize || length/2 > countMask {
+	s := scratches.Get().(*scratch)
+	defer scratches.Put(s)
+	dst = slices.Grow(dst, min(limit, 4*len(compressed)))
+	for len(r.Rest) > 0 && len(dst) <= end {
+		block, size := Block(r.Uvarint()), RecordSize+int(r.Byte())
+		if size != sizeOf[narrowRow]() && size != sizeOf[wideRow]() {
 			return nil, bitpack.ErrMalformed
 		}
-		header := NewBatch(out, second, block)
-		le.PutUint32(header[12:], uint32(length/2))
-		header[attributesSizeAt] = byte(length % 2 * attributesSize)
-		b, rest, err := CutBatch(out)
-		if err != nil {
-			return nil, err
-		}
-		if d.readRecords(&r, b); r.Err != nil {
-			return nil, r.Err
-		}
-		out = rest
-	}
-	if len(r.Rest) > 0 {
-		return nil, bitpack.ErrMalformed
-	}
-	return dst[:len(dst)+int(size)], nil
-}
-
-// readSizes reads what comes before the first batch.
-func readSizes(r *bitpack.Reader) (vehicles, size uint64, err error) {
-	limit := maxExpansion * uint64(len(r.Rest))
-	if vehicles, size = r.Uvarint(), r.Uvarint(); size > limit {
-		r.Fail()
-	}
-	return vehicles, size, r.Err
-}
-
-// A chunk is up to bitpack.MaxLen records of a batch, as they were written.
-type chunk struct {
-	number  uint64 // of the batch's latest vehicle so far
-	numbers bitpack.Column
-	changes differences
-	news    []byte // the records of the vehicles that are not in the dictionary
-}
-
-// read reads a batch's next chunk, which follows a dictionary of so many vehicles.
-func (c *chunk) read(r *bitpack.Reader, count, rowSize int, vehicles uint64) {
-	numbers, number, known := c.numbers[:count], c.number, vehicles
-	r.Column(numbers)
-	for i, gap := range numbers {
-		if number += uint64(gap); number == known {
-			known++
-		} else if number > known {
-			r.Fail()
-		}
-		numbers[i] = uint32(number)
-	}
-	added := int(known - vehicles)
-	for field := range c.changes.columns(rowSize > RecordSize) {
-		r.Column(c.changes[field][:count-added])
-	}
-	c.number, c.news = number, r.Bytes(added*rowSize)
-}
-
-// readRecords fills a batch that has only its header.
-func (d *Decoder) readRecords(r *bitpack.Reader, b Batch) {
-	var c chunk
-	for first := 0; first < b.Len(); first += bitpack.MaxLen {
-		count := min(bitpack.MaxLen, b.Len()-first)
-		if c.read(r, count, b.rowSize(), uint64(d.Len())); r.Err != nil {
-			return
-		}
-		d.applyChunk(b[headerSize+first*b.rowSize():], b.rowSize(), c.numbers[:count], &c.changes, c.news)
-	}
-}
-
-// applyChunk writes a chunk's records to rows, and remembers them.
-func (d *Decoder) applyChunk(rows []byte, rowSize int, numbers []uint32, changes *differences, news []byte) {
-	var changed uint
-	for i, number := range numbers {
-		row := rows[i*rowSize:][:rowSize]
-		if int(number) == d.Len() {
-			news = news[copy(row, news):]
-			r := recordIn(row)
-			d.vehicles = append(d.vehicles, d.latestOf(r))
-			if rowSize > RecordSize {
-				*d.attributesOf(number) = r.Attributes
+		kept, start, known, place := d.of(block), len(dst), 0, uint64(0)
+		dst = append(dst, make([]byte, HeaderSize)...)
+		for length := r.Uvarint(); length > 0 && len(dst) <= end; length = r.Uvarint() {
+			n := int(min(length, chunkLen))
+			for i := range s.chunk.columns(size) {
+				r.Ranked(s.chunk[i][:n])
 			}
-			continue
+			for i, gap := range s.chunk[gapColumn][:n] {
+				place += uint64(gap)
+				s.chunk[gapColumn][i] = uint32(place)
+			}
+			if known += n; length > chunkLen || known > countMask || place >= uint64(len(kept.latest)) {
+				return nil, bitpack.ErrMalformed
+			}
+			dst = d.appendRows(dst, &s.chunk, n, size, kept)
 		}
-		at := changed % bitpack.MaxLen
-		changed++
-		v := &d.vehicles[number]
-		east := (v.east() + bitpack.Unzigzag(changes[eastField][at])) & positionMask
-		north := (v.north() + bitpack.Unzigzag(changes[northField][at])) & positionMask
-		millisecond := (v.millisecond() + bitpack.Unzigzag(changes[millisecondField][at])) & millisecondMask
-		speed := (v.speed() + bitpack.Unzigzag(changes[speedField][at])) & speedMask
-		low := uint64(millisecond<<SpeedBits | speed)
-		v.fields = uint64(east)<<eastShift | uint64(north)<<northShift | low
+		AppendHeader(dst[:start], second, block, known, size)
+		added := r.Uvarint()
+		rows := r.Bytes(int(added&countMask) * size)
+		if added > countMask || r.Err != nil {
+			return nil, bitpack.ErrMalformed
+		}
+		if dst = append(AppendHeader(dst, second, block, int(added), size), rows...); size > RecordSize {
+			insert(kept, rowsIn[wideRow](rows), d.cellSize, 0, 0)
+		} else {
+			insert(kept, rowsIn[narrowRow](rows), d.cellSize, 0, 0)
+		}
+	}
+	if len(dst) > end {
+		return nil, errors.New("it has too many readings")
+	}
+	return dst, r.Err
+}
+
+// appendRows appends the records of a chunk whose gaps have been made places, and remembers them.
+func (d *Decoder) appendRows(dst []byte, c *chunk, n, size int, kept *dictionary) []byte {
+	dst = slices.Grow(dst, n*size+attributesSize)
+	rows := dst[len(dst):cap(dst)]
+	for i, at := range c[gapColumn][:n] {
+		l := &kept.latest[at]
+		east := (l.east + bitpack.Unzigzag(c[eastColumn][i])) & positionMask
+		north := (l.north + bitpack.Unzigzag(c[northColumn][i])) & positionMask
+		millisecond := (l.east>>positionBits + bitpack.Unzigzag(c[millisecondColumn][i])) & millisecondMask
+		moves := uint32(-int32(c[speedColumn][i]) >> 31)
+		l.east, l.north = east|millisecond<<positionBits, north
+		l.speed += uint16(bitpack.Unzigzag(c[speedColumn][i] + moves))
 
 		col, line := d.perWidth.divide(east), d.perHeight.divide(north)
 		x, y := east-col*d.width, north-line*d.height
-		le.PutUint64(row[8:], uint64(line*blockSide+col)<<PlaceShift|uint64(x)<<XShift|uint64(y)<<YShift|low)
-		le.PutUint64(row, v.vehicle)
-		if rowSize > RecordSize {
-			kept := d.attributesOf(number)
-			heading := kept.Heading() + reading.Heading(bitpack.Unzigzag(changes[headingField][at]))
-			*kept = reading.AttributesOf(heading, kept.Class()^reading.Class(changes[classField][at]))
-			le.PutUint16(row[RecordSize:], uint16(*kept))
+		row := (*wideRow)(rows[i*size:])
+		le.PutUint64(row[:], kept.vehicles[at])
+		le.PutUint64(row[8:], uint64(line*blockSide+col)<<PlaceShift|uint64(x)<<XShift|uint64(y)<<YShift|uint64(millisecond<<SpeedBits|uint32(l.speed)&speedMask&moves))
+		if size > RecordSize {
+			heading := l.attributes.Heading() + reading.Heading(bitpack.Unzigzag(c[headingColumn][i]))
+			l.attributes = reading.AttributesOf(heading, l.attributes.Class()^reading.Class(c[classColumn][i]))
+			le.PutUint16(row[RecordSize:], uint16(l.attributes))
 		}
 	}
+	return dst[:len(dst)+n*size]
 }

@@ -1,101 +1,166 @@
 package packed
 
 import (
-	"github.com/gridline/gridline/internal/model/bitpack"
+	"math/bits"
+	"slices"
+
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// Batches are compressed for a log with a dictionary of vehicles. A record is one reading of a batch, and all of a batch's
-// records lie in one second and one block of 16 by 16 cells. Half of a record is its vehicle's id, which may be a
+// Batches are compressed for a log with a dictionary of vehicles. Half of a record is its vehicle's id, which may be a
 // hash that nothing can shorten. But the same vehicles report again and again, and move little in between. So a vehicle's
-// first record is written in full and gets the next number, and each later one is written as that number and its
-// differences from the one before. An Encoder and a Decoder that have seen the same batches have the same dictionary.
+// first record in a block is written in full, and each later one as its place in the dictionary and its differences from the one before.
 //
-// A batch's records are sorted by number, which leaves only small gaps to write. They go in chunks of bitpack.MaxLen.
-// The encoding is:
+// A station wakes with cold caches, where one lookup in a hash table costs more than all the rest of the work on a reading.
+// So a dictionary is in order of id, and is walked from end to end beside records that have been sorted likewise. The encoding is:
 //
-//	all:   the number of vehicles in the dictionary so far (0 tells the decoder to empty it); the decoded size; the batches
-//	batch: its second minus the previous batch's; its block; twice its length, plus 1 if it has attributes; and its chunks
-//	chunk: a column of the gaps between numbers; for the known vehicles, a column of differences for each
-//	       field; and then the records of the new vehicles
+//	all:   1, or 0 if the decoder is to empty its dictionaries; and the blocks
+//	block: its number; the size of its attributes; its chunks; a 0; the count of its new records; and those
+//	chunk: its length; a column of the gaps between places; and one for each field
 //
-// Columns are those of package bitpack. Every other number outside a record is a varint.
+// Columns are bitpack's ranked ones. Every other number outside a record is a varint.
 
-// The fields that have a column of differences. The last two have one only in a batch with attributes.
+// The columns of a chunk. The last two are only in a block with attributes.
 const (
-	eastField = iota
-	northField
-	millisecondField
-	speedField
-	headingField
-	classField
-	fieldCount
+	gapColumn = iota
+	eastColumn
+	northColumn
+	millisecondColumn
+	speedColumn // 0 for a vehicle that stands, and otherwise one more than the difference from its last speed above 0
+	headingColumn
+	classColumn
+	columnCount
 )
 
-type differences [fieldCount]bitpack.Column
+const chunkLen = 1024
 
-func (d *differences) columns(hasAttributes bool) []bitpack.Column {
-	if hasAttributes {
-		return d[:]
+type chunk [columnCount][chunkLen]uint32
+
+func (c *chunk) columns(rowSize int) [][chunkLen]uint32 {
+	if rowSize > RecordSize {
+		return c[:]
 	}
-	return d[:headingField]
+	return c[:headingColumn]
 }
 
-// A dictionary holds each vehicle's latest record, under its number.
+// A dictionary holds the latest record of each of a block's vehicles.
 type dictionary struct {
-	width, height uint32 // of a cell
-	vehicles      []latest
-	attributes    []reading.Attributes // by vehicle number too, but grown only when a batch has attributes
+	vehicles []uint64 // in order
+	latest   []latest
 }
 
-// A latest is a vehicle's most recent record. Its position is measured from the corner of the block, not of the cell,
+// A latest has a position that is measured from the corner of the block, not of the cell,
 // so that the difference stays small when the vehicle crosses into the next cell.
 type latest struct {
-	vehicle uint64
-	fields  uint64 // from the top: east 20 bits, north 20, millisecond 10, speed 14
+	east       uint32 // and above that the millisecond
+	north      uint32 // and above that the encoder's tally
+	speed      uint16
+	attributes reading.Attributes
 }
 
 const (
-	eastShift  = 44
-	northShift = YShift
-
-	positionMask    = 1<<20 - 1
+	positionBits    = 20
+	positionMask    = 1<<positionBits - 1
 	millisecondMask = 1<<(YShift-SpeedBits) - 1
 	speedMask       = 1<<SpeedBits - 1
 )
 
-func (l latest) east() uint32        { return uint32(l.fields >> eastShift) }
-func (l latest) north() uint32       { return uint32(l.fields>>northShift) & positionMask }
-func (l latest) millisecond() uint32 { return uint32(l.fields>>SpeedBits) & millisecondMask }
-func (l latest) speed() uint32       { return uint32(l.fields) & speedMask }
-
-func newDictionary(g *grid.Grid) dictionary {
-	return dictionary{width: uint32(g.Width), height: uint32(g.Height)}
+// dictionaries are the same in an Encoder and a Decoder that have seen the same batches.
+type dictionaries struct {
+	cellSize
+	blocks map[Block]*dictionary
 }
 
-// Len returns the number of vehicles in the dictionary.
-func (d *dictionary) Len() int { return len(d.vehicles) }
+type cellSize struct{ width, height uint32 }
+
+func newDictionaries(g *grid.Grid) dictionaries {
+	return dictionaries{cellSize{uint32(g.Width), uint32(g.Height)}, map[Block]*dictionary{}}
+}
+
+// Len returns the number of vehicles in the dictionaries.
+func (d *dictionaries) Len() (vehicles int) {
+	for _, block := range d.blocks {
+		vehicles += len(block.vehicles)
+	}
+	return vehicles
+}
+
+func (d *dictionaries) of(b Block) *dictionary {
+	if d.blocks[b] == nil {
+		d.blocks[b] = new(dictionary)
+	}
+	return d.blocks[b]
+}
 
 // empty removes all vehicles. It keeps their memory for reuse, unless most of it was unused.
-func (d *dictionary) empty() {
-	if used := len(d.vehicles); used > 0 && used < cap(d.vehicles)/4 {
-		d.vehicles, d.attributes = nil, nil
+func (d *dictionaries) empty() {
+	for b, block := range d.blocks {
+		if len(block.vehicles) <= cap(block.vehicles)/4 {
+			delete(d.blocks, b)
+		}
+		block.vehicles, block.latest = block.vehicles[:0], block.latest[:0]
 	}
-	d.vehicles, d.attributes = d.vehicles[:0], d.attributes[:0]
 }
 
-func (d *dictionary) latestOf(r Record) latest {
-	place := uint32(r.Place())
-	east := place%blockSide*d.width + uint32(uint16(r.Fields>>XShift))
-	north := place/blockSide*d.height + uint32(uint16(r.Fields>>YShift))
-	return latest{r.Vehicle, uint64(east)<<eastShift | uint64(north)<<northShift | r.Fields%(1<<YShift)}
+func (c cellSize) positionOf(fields uint64) (east, north uint32) {
+	place := uint32(fields >> PlaceShift)
+	return place%blockSide*c.width + uint32(uint16(fields>>XShift)), place/blockSide*c.height + uint32(uint16(fields>>YShift))
 }
 
-// attributesOf returns where a vehicle's attributes are kept. They are zero at first.
-func (d *dictionary) attributesOf(number uint32) *reading.Attributes {
-	if missing := int(number) + 1 - len(d.attributes); missing > 0 {
-		d.attributes = append(d.attributes, make([]reading.Attributes, missing)...)
+// holds is true of every record that a router makes. Differences could not express any other.
+func (c cellSize) holds(fields uint64) bool {
+	return uint32(uint16(fields>>XShift)) < c.width && uint32(uint16(fields>>YShift)) < c.height
+}
+
+// insert merges in the last row of each vehicle, of some that are sorted. Tallies are given to those with one row, and with more.
+func insert[R row](d *dictionary, rows []R, c cellSize, one, more uint32) {
+	added := 0
+	for i := range rows {
+		if i == 0 || vehicleOf(&rows[i]) != vehicleOf(&rows[i-1]) {
+			added++
+		}
 	}
-	return &d.attributes[number]
+	end := len(d.vehicles)
+	vehicles, kept := slices.Grow(d.vehicles, added)[:end+added], slices.Grow(d.latest, added)[:end+added]
+	for i := len(rows) - 1; i >= 0; i-- {
+		r, tally := &rows[i], one
+		vehicle, fields := vehicleOf(r), fieldsOf(r)
+		for ; i > 0 && vehicleOf(&rows[i-1]) == vehicle; i-- {
+			tally = more
+		}
+		if end > 0 {
+			at := end
+			for at > 8 && vehicles[at-8] >= vehicle {
+				at -= 8
+			}
+			at = placeAmong(vehicles[:at], max(0, at-8), vehicle)
+			copy(vehicles[at+added:], vehicles[at:end])
+			copy(kept[at+added:], kept[at:end])
+			end = at
+		}
+		added--
+		east, north := c.positionOf(fields)
+		l := latest{east: east | uint32(fields>>SpeedBits)&millisecondMask<<positionBits, north: north | tally<<positionBits, speed: uint16(fields) & speedMask}
+		if sizeOf[R]() > RecordSize {
+			l.attributes = attributesOf(r)
+		}
+		vehicles[end+added], kept[end+added] = vehicle, l
+	}
+	d.vehicles, d.latest = vehicles, kept
+}
+
+// placeAmong returns the first place whose vehicle is not before one, given that it is at most eight on from another.
+// A branch could not predict which, so they are counted.
+func placeAmong(vehicles []uint64, from int, vehicle uint64) int {
+	if from+8 > len(vehicles) {
+		at, _ := slices.BinarySearch(vehicles[from:], vehicle)
+		return from + at
+	}
+	v := (*[8]uint64)(vehicles[from:])
+	before := func(i int) uint64 {
+		_, borrow := bits.Sub64(v[i], vehicle, 0)
+		return -borrow
+	}
+	return from - int(before(0)+before(1)+(before(2)+before(3))+(before(4)+before(5)+(before(6)+before(7))))
 }

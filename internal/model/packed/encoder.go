@@ -1,223 +1,238 @@
 package packed
 
 import (
+	"cmp"
 	"encoding/binary"
-	"math/bits"
 	"slices"
+	"sync"
 
 	"github.com/gridline/gridline/internal/model/bitpack"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// maxVehicles bounds a dictionary's memory. One that has grown beyond it is emptied.
-const maxVehicles = 1 << 20
+// maxVehicles bounds the dictionaries' memory. If they have grown beyond it, they are emptied before the next second.
+const maxVehicles = 1 << 22
+
+// The dictionary also shows which records are repeats, at no cost for a vehicle that reports once a second.
+// A vehicle's tally is the second of its latest record, counted from the dictionary's first, and how many it has had in that second.
+const (
+	tallyCountBits = 3
+	// manyRecords is a count that is not known, or too high for each new record to be compared with the others.
+	manyRecords  = 1<<tallyCountBits - 1
+	tallySeconds = 1 << (32 - positionBits - tallyCountBits)
+)
 
 // An Encoder compresses batches. All that it makes must reach a Decoder in order, from the start or from a Reset on.
 type Encoder struct {
-	dictionary
-	salt  uint64
-	table []uint32 // open addressing: a vehicle's number plus one, or 0
-
-	keys, spare []uint64 // a record's vehicle's number, and in the low half its position in the batch
+	dictionaries
+	first, second reading.Second
+	begun         bool
 }
 
-// NewEncoder returns an encoder with an empty dictionary. The salt keeps senders from choosing
-// vehicles that hash alike, and changes no result.
-func NewEncoder(g *grid.Grid, salt uint64) *Encoder {
-	return &Encoder{dictionary: newDictionary(g), salt: salt}
+// NewEncoder returns an encoder with empty dictionaries.
+func NewEncoder(g *grid.Grid) *Encoder { return &Encoder{dictionaries: newDictionaries(g)} }
+
+// Reset empties the dictionaries. What is encoded next empties the decoder's too, and must be of a new second.
+func (e *Encoder) Reset() { e.begun = false }
+
+// Decoded is what a Decoder makes of one block: a batch of known vehicles and one of new ones, each in order of vehicle.
+// Some repeats are left out. The copies of a reading that remain are in their first order.
+type Decoded struct {
+	Batches []byte
+	// Distinct says that none is left: no record is the same as another, or as one that was encoded before.
+	Distinct bool
 }
 
-// Reset empties the dictionary. What is encoded next empties the decoder's too.
-func (e *Encoder) Reset() {
-	if e.empty(); cap(e.vehicles) == 0 {
-		e.table, e.keys, e.spare = nil, nil, nil
+// DecodedSize returns the most bytes that Append can fill.
+func DecodedSize(batches []Batch) int {
+	rows, rowSize := 0, 0
+	for _, b := range batches {
+		rows, rowSize = rows+b.Len(), max(rowSize, b.RowSize())
 	}
-	clear(e.table)
+	return rows*rowSize + 2*HeaderSize*len(batches)
 }
 
-// Append appends to dst the compressed form of any number of checked batches that lie end to end.
-//
-// It changes the order within a batch, though not among the copies of one reading. For each record that
-// will be decoded, order has its position in the batch that was given.
-func (e *Encoder) Append(dst, batches []byte) (_ []byte, order []uint32) {
-	if e.Len() > maxVehicles {
-		e.Reset()
+// Append appends to dst the compressed form of checked batches, which it reorders. They are of one second, which is none
+// before the last call's, and are not delayed. It fills room, of DecodedSize, as a Decoder would.
+// Encoded must be true of the records of this second that it has returned before.
+func (e *Encoder) Append(dst, room []byte, batches []Batch, encoded func(Block, Record) bool) (_ []byte, decoded []Decoded) {
+	second := batches[0].Second()
+	if !e.begun || second != e.second && (second-e.first >= tallySeconds || e.Len() > maxVehicles) {
+		e.empty()
+		dst, e.first, e.begun = append(dst, 0), second, true
+	} else {
+		dst = append(dst, 1)
 	}
-	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(e.Len())), uint64(len(batches)))
-	order = make([]uint32, 0, len(batches)/RecordSize)
-	var previous reading.Second
+	e.second = second
+	slices.SortStableFunc(batches, func(a, b Batch) int { return cmp.Compare(a.Block(), b.Block()) })
+	s := scratches.Get().(*scratch)
+	defer scratches.Put(s)
 	for len(batches) > 0 {
-		b, rest, err := CutBatch(batches)
-		if err != nil {
-			panic(err)
+		block, n := batches[0].Block(), 1
+		for n < len(batches) && batches[n].Block() == block {
+			n++
 		}
-		dst = binary.AppendVarint(dst, int64(b.Second()-previous))
-		dst = binary.AppendUvarint(dst, uint64(b.Block()))
-		length := 2 * uint64(b.Len())
-		if b.HasAttributes() {
-			length++
+		j := job{scratch: s, cellSize: e.cellSize, dictionary: e.of(block), batches: batches[:n], encoded: encoded, tally: uint32(second-e.first) << tallyCountBits}
+		if j.coded, j.Decoded = dst, (Decoded{room, true}); slices.ContainsFunc(j.batches, Batch.HasAttributes) {
+			encodeBlock[wideRow](&j)
+		} else {
+			encodeBlock[narrowRow](&j)
 		}
-		dst = e.appendRecords(binary.AppendUvarint(dst, length), b)
-		for _, key := range e.keys {
-			order = append(order, uint32(key))
-		}
-		previous = b.Second()
-		batches = rest
+		dst, decoded, room, batches = j.coded, append(decoded, j.Decoded), room[len(j.Batches):], batches[n:]
 	}
-	return dst, order
+	return dst, decoded
 }
 
-func (e *Encoder) appendRecords(dst []byte, b Batch) []byte {
-	known := uint32(e.Len())
-	e.number(b)
-	e.sortKeys()
-	var (
-		gaps     bitpack.Column
-		changes  differences
-		news     [bitpack.MaxLen]uint32
-		previous uint32
-	)
-	for chunk := range slices.Chunk(e.keys, bitpack.MaxLen) {
-		changed, added := 0, 0
-		for i, key := range chunk {
-			number, r := uint32(key>>32), b.At(int(uint32(key)))
-			gaps[i] = number - previous
-			previous = number
-			was, is := e.vehicles[number], e.latestOf(r)
-			e.vehicles[number] = is
-			if b.HasAttributes() {
-				kept := e.attributesOf(number)
-				changes[headingField][changed] = bitpack.Zigzag(uint32(r.Attributes.Heading()) - uint32(kept.Heading()))
-				changes[classField][changed] = uint32(r.Attributes.Class() ^ kept.Class())
-				*kept = r.Attributes
-			}
-			if number == known {
-				known++
-				news[added] = uint32(key)
-				added++
+// A scratch is memory that all of a station's groups share, and so the likeliest to be in a cache.
+type scratch struct {
+	sorter
+	chunk chunk
+}
+
+var scratches = sync.Pool{New: func() any { return new(scratch) }}
+
+// A job encodes one block.
+type job struct {
+	*scratch
+	cellSize
+	*dictionary
+	batches []Batch
+	encoded func(Block, Record) bool
+	tally   uint32 // of a vehicle without records in this second
+
+	coded []byte
+	Decoded
+}
+
+func encodeBlock[R row](j *job) {
+	second, block, size := j.batches[0].Second(), j.batches[0].Block(), sizeOf[R]()
+	parts, n := make([][]R, 0, 32), 0
+	for _, b := range j.batches {
+		if b.RowSize() < size {
+			b = slices.Clone(b).widen()
+		}
+		parts, n = append(parts, rowsIn[R](b[HeaderSize:])), n+b.Len()
+	}
+	rows := rowsIn[R](j.Batches[HeaderSize:][:n*size])
+	sortByVehicle(&j.sorter, rows, parts...)
+
+	j.coded = append(binary.AppendUvarint(j.coded, uint64(block)), byte(size-RecordSize))
+	known, news := encodeKnown(j, rows)
+	out := AppendHeader(j.Batches[:0], second, block, known, size)[:HeaderSize+known*size]
+	added := Batch(AppendHeader(out[len(out):], second, block, len(news), size)[:HeaderSize+len(news)*size])
+	copy(rowsIn[R](added[HeaderSize:]), news)
+	insert(j.dictionary, news, j.cellSize, j.tally+1, j.tally+manyRecords-1)
+	j.coded = append(binary.AppendUvarint(append(j.coded, 0), uint64(len(news))), added[HeaderSize:]...)
+	j.Batches = out[:len(out)+len(added)]
+}
+
+// encodeKnown makes the chunks. It moves their rows to the front and returns how many they are, and the rows that must be written in full.
+func encodeKnown[R row](j *job, rows []R) (known int, news []R) {
+	news = spareRows[R](&j.sorter, len(rows))
+	if len(j.vehicles) < 16*len(rows) {
+		Warm(j.vehicles)
+		Warm(j.latest)
+	}
+	var place, previous uint32
+	for start := 0; start < len(rows); start += chunkLen {
+		part := rows[start:min(start+chunkLen, len(rows))]
+		places := j.chunk[gapColumn][:len(part)]
+		place = findPlaces(j.vehicles, part, places, place)
+		n := 0
+		for i, at := range places {
+			r := &part[i]
+			if int(at) >= len(j.vehicles) || j.vehicles[at] != vehicleOf(r) || !j.holds(fieldsOf(r)) {
+				if j.Distinct = j.Distinct && j.holds(fieldsOf(r)); len(news) == 0 || vehicleOf(&news[len(news)-1]) != vehicleOf(r) || !endsWith(j, news, r) {
+					news = append(news, *r)
+				}
 				continue
 			}
-			changes[eastField][changed] = bitpack.Zigzag(is.east() - was.east())
-			changes[northField][changed] = bitpack.Zigzag(is.north() - was.north())
-			changes[millisecondField][changed] = bitpack.Zigzag(is.millisecond() - was.millisecond())
-			changes[speedField][changed] = bitpack.Zigzag(is.speed() - was.speed())
-			changed++
+			l := &j.latest[at]
+			if l.north>>positionBits <= j.tally {
+				l.north = l.north&positionMask | (j.tally+1)<<positionBits
+			} else if repeats(j, l, rows[:known+n], r) {
+				continue
+			}
+			rows[known+n], places[n] = *r, at
+			n++
 		}
-		dst = bitpack.Append(dst, gaps[:len(chunk)])
-		for field := range changes.columns(b.HasAttributes()) {
-			dst = bitpack.Append(dst, changes[field][:changed])
+		if n == 0 {
+			continue
 		}
-		for _, i := range news[:added] {
-			dst = append(dst, b.row(int(i))...)
+		previous = takeDifferences(&j.chunk, j.latest, rows[known:][:n], j.cellSize, previous)
+		j.coded = binary.AppendUvarint(j.coded, uint64(n))
+		for i := range j.chunk.columns(sizeOf[R]()) {
+			j.coded = bitpack.AppendRanked(j.coded, j.chunk[i][:n])
 		}
+		known += n
 	}
-	return dst
+	return known, news
 }
 
-// number makes a key for each record, and adds the new vehicles to the dictionary.
-func (e *Encoder) number(b Batch) {
-	e.makeRoom(e.Len() + b.Len())
-	e.keys = slices.Grow(e.keys[:0], b.Len())[:b.Len()]
-	e.spare = slices.Grow(e.spare[:0], b.Len())[:b.Len()]
-	// Most vehicles are in the first place that the table is searched. These loops try only that, and so
-	// have no branch that depends on a load, and many cache misses can be under way at once.
-	for i := range e.keys {
-		e.keys[i] = uint64(max(1, e.table[e.hash(b.At(i).Vehicle)])-1)<<32 | uint64(i)
-	}
-	for i, key := range e.keys {
-		if e.Len() == 0 {
-			e.spare[i] = 1
-		} else {
-			e.spare[i] = e.vehicles[key>>32].vehicle ^ b.At(i).Vehicle
+// findPlaces gives each row the first place, from some on, whose vehicle is not before its own. It returns the last.
+func findPlaces[R row](vehicles []uint64, rows []R, places []uint32, from uint32) uint32 {
+	at := int(from)
+	for i := range rows {
+		vehicle := vehicleOf(&rows[i])
+		for at+8 < len(vehicles) && vehicles[at+8] < vehicle {
+			at += 9
 		}
+		at = placeAmong(vehicles, at, vehicle)
+		places[i] = uint32(at)
 	}
-	for i, differs := range e.spare {
-		if r := b.At(i); differs != 0 || !e.inCell(r) {
-			e.keys[i] = uint64(e.numberOf(r))<<32 | uint64(i)
-		}
-	}
+	return uint32(at)
 }
 
-// inCell is true of every record that a router makes. Differences could not express any other.
-func (e *Encoder) inCell(r Record) bool {
-	return uint32(uint16(r.Fields>>XShift)) < e.width && uint32(uint16(r.Fields>>YShift)) < e.height
+// repeats reports whether a further row of a vehicle in one second is known to be a repeat, and otherwise counts it.
+func repeats[R row](j *job, l *latest, before []R, r *R) bool {
+	if l.north>>positionBits == j.tally+manyRecords {
+		j.Distinct = false
+		return false
+	}
+	if endsWith(j, before, r) || j.encoded(j.batches[0].Block(), Record{Vehicle: vehicleOf(r), Fields: fieldsOf(r)}) {
+		return true
+	}
+	l.north += 1 << positionBits
+	return false
 }
 
-// numberOf gives the next number to a record that must be written in full.
-func (e *Encoder) numberOf(r Record) uint32 {
-	at := e.find(r.Vehicle)
-	if *at != 0 && e.inCell(r) {
-		return *at - 1
-	}
-	e.vehicles = append(e.vehicles, latest{vehicle: r.Vehicle})
-	if *at == 0 {
-		*at = uint32(e.Len())
-	}
-	return uint32(e.Len() - 1)
-}
-
-func (e *Encoder) hash(vehicle uint64) int {
-	const odd = 0x9e3779b97f4a7c15
-	high, low := bits.Mul64(vehicle^e.salt, odd)
-	return int((high^low)*odd>>33) & (len(e.table) - 1)
-}
-
-// makeRoom keeps at least half of the table free with so many vehicles.
-func (e *Encoder) makeRoom(vehicles int) {
-	if 2*vehicles <= len(e.table) {
-		return
-	}
-	e.table = make([]uint32, 2<<bits.Len(uint(vehicles)))
-	for number, v := range e.vehicles {
-		*e.find(v.vehicle) = uint32(number + 1)
-	}
-}
-
-// find returns the table's entry for a vehicle, or the free one where it belongs.
-func (e *Encoder) find(vehicle uint64) *uint32 {
-	for i := e.hash(vehicle); ; i++ {
-		if at := &e.table[i&(len(e.table)-1)]; *at == 0 || e.vehicles[*at-1].vehicle == vehicle {
-			return at
+// endsWith looks for a reading among the last of some sorted rows. It gives up if its vehicle has many.
+func endsWith[R row](j *job, rows []R, r *R) bool {
+	for i := len(rows) - 1; i >= 0 && vehicleOf(&rows[i]) == vehicleOf(r); i-- {
+		if (fieldsOf(&rows[i])^fieldsOf(r))>>SpeedBits == 0 {
+			return true
+		} else if len(rows)-i == manyRecords {
+			j.Distinct = false
+			break
 		}
 	}
+	return false
 }
 
-// sortKeys is a radix sort on the vehicle's number, unless the keys are few.
-func (e *Encoder) sortKeys() {
-	if len(e.keys) < 32 {
-		slices.Sort(e.keys)
-		return
+// takeDifferences fills a chunk that has the rows' places, and makes the rows their vehicles' latest. It returns the last place.
+func takeDifferences[R row](c *chunk, kept []latest, rows []R, size cellSize, previous uint32) uint32 {
+	rows = rows[:min(len(rows), chunkLen)]
+	for i := range rows {
+		fields, at := fieldsOf(&rows[i]), c[gapColumn][i]
+		l := &kept[at]
+		c[gapColumn][i], previous = at-previous, at
+		east, north := size.positionOf(fields)
+		millisecond := uint32(fields>>SpeedBits) & millisecondMask
+		c[eastColumn][i] = bitpack.Zigzag(east - l.east&positionMask)
+		c[millisecondColumn][i] = bitpack.Zigzag(millisecond - l.east>>positionBits)
+		l.east = east | millisecond<<positionBits
+		c[northColumn][i] = bitpack.Zigzag(north - l.north&positionMask)
+		l.north = north | l.north&^positionMask
+		speed := uint32(fields) & speedMask
+		moves := uint32(-int32(speed) >> 31) // all ones or none, since a branch would often be mispredicted
+		change := (speed - uint32(l.speed)) & moves
+		c[speedColumn][i] = bitpack.Zigzag(change) - moves
+		if l.speed += uint16(change); sizeOf[R]() > RecordSize {
+			is := attributesOf(&rows[i])
+			c[headingColumn][i] = bitpack.Zigzag(uint32(is.Heading()) - uint32(l.attributes.Heading()))
+			c[classColumn][i], l.attributes = uint32(is.Class()^l.attributes.Class()), is
+		}
 	}
-	for shift := 32; e.Len()>>(shift-32) > 0; shift += 8 {
-		from, to := e.keys, e.spare
-		var starts [256]uint32
-		for _, key := range from {
-			starts[uint8(key>>(shift&63))]++
-		}
-		sum := uint32(0)
-		for digit, count := range &starts {
-			starts[digit] = sum
-			sum += count
-		}
-		for _, key := range from {
-			at := &starts[uint8(key>>(shift&63))]
-			to[*at] = key
-			*at++
-		}
-		e.keys, e.spare = to, from
-	}
-}
-
-// Reorder appends batches to dst as they will be decoded, given the order that Encoder.Append has returned for them.
-func Reorder(dst, batches []byte, order []uint32) []byte {
-	for len(batches) > 0 {
-		b, rest, _ := CutBatch(batches)
-		dst = append(dst, b[:headerSize]...)
-		for _, i := range order[:b.Len()] {
-			dst = append(dst, b.row(int(i))...)
-		}
-		batches, order = rest, order[b.Len():]
-	}
-	return dst
+	return previous
 }

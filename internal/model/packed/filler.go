@@ -13,7 +13,7 @@ type Filler struct {
 }
 
 // Fill returns a filler that goes on with a batch, and may overwrite all of its capacity.
-func (b Batch) Fill() Filler { return Filler{b, b.rowSize()} }
+func (b Batch) Fill() Filler { return Filler{b, b.RowSize()} }
 
 // Add adds a record that is so much older than the batch's second. That is 0 unless the batch is delayed.
 func (f *Filler) Add(r Record, age reading.Second) {
@@ -34,6 +34,6 @@ func (f *Filler) Add(r Record, age reading.Second) {
 
 // Batch returns the batch so far.
 func (f *Filler) Batch() Batch {
-	le.PutUint32(f.batch[12:], uint32((len(f.batch)-headerSize)/f.rowSize)|uint32(f.rowSize-RecordSize)<<24)
+	le.PutUint32(f.batch[12:], uint32((len(f.batch)-HeaderSize)/f.rowSize)|uint32(f.rowSize-RecordSize)<<24)
 	return f.batch
 }

@@ -1,14 +1,13 @@
 package ledger
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
-	"github.com/gridline/gridline/internal/platform/highwater"
 	"github.com/gridline/gridline/internal/station/observed"
 )
 
@@ -51,34 +50,37 @@ type Coder struct {
 	at      reading.Second // it codes no earlier second
 	begun   bool           // that second has an entry of this dictionary
 
-	accepted, coded []byte // reused
-	use             highwater.Mark
 }
+
+// buffers are for an entry whose size is not yet known.
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // NewCoder returns a coder with an empty dictionary. No second from first on may have a coded entry yet.
 func (g *Group) NewCoder(first reading.Second) *Coder {
-	return &Coder{group: g, encoder: packed.NewEncoder(&g.city.Grid, g.salt), at: first}
+	return &Coder{group: g, encoder: packed.NewEncoder(&g.city.Grid), at: first}
 }
 
 // Accept logs those readings of some checked batches of a second that the group can save, as one entry. It keeps no batch.
 // A batch's statuses are nil if all its readings were saved, and hold once the log is durable. It reports false if there is no room.
 // The dictionary is not moved on beyond the present second, since most readings would then have to do without it.
 func (c *Coder) Accept(s *Second, batches []packed.Batch, present reading.Second, log Log) (statuses [][]reading.Status, ok bool) {
-	if c.use.Oversized(len(c.accepted), cap(c.accepted), 64) {
-		c.accepted, c.coded = nil, nil
+	statuses, accepted := make([][]reading.Status, len(batches)), make([]packed.Batch, 0, len(batches))
+	for i, b := range batches {
+		if statuses[i] = s.screen(b); statuses[i] != nil {
+			b = savedOf(b, statuses[i])
+		}
+		if b.Len() > 0 {
+			accepted = append(accepted, b)
+		}
 	}
-	c.accepted = c.accepted[:0]
-	for _, b := range batches {
-		refused := s.screen(b)
-		statuses, c.accepted = append(statuses, refused), appendSaved(c.accepted, b, refused)
-	}
-	if len(c.accepted) == 0 {
+	if len(accepted) == 0 {
 		return statuses, true
 	}
 	if s.At < c.at || s.At > present {
-		return statuses, s.AddPlain([]packed.Batch{c.accepted}, log)
+		return statuses, s.AddPlain(accepted, log)
 	}
-	if s.bytes+len(c.accepted) > maxSecondBytes {
+	size := packed.DecodedSize(accepted)
+	if s.bytes+size > maxSecondBytes {
 		return nil, false
 	}
 	var back reading.Second
@@ -87,51 +89,68 @@ func (c *Coder) Accept(s *Second, batches []packed.Batch, present reading.Second
 	} else {
 		back = s.At - c.at
 	}
-	var order []uint32
-	c.coded, order = c.encoder.Append(append(c.coded[:0], codedEntry, byte(back)), c.accepted)
-	if c.at, c.begun = s.At, log(s.At, slices.Clone(c.coded)); !c.begun {
+	coded := buffers.Get().(*[]byte)
+	defer buffers.Put(coded)
+	var blocks []packed.Decoded
+	*coded, blocks = c.encoder.Append(append((*coded)[:0], codedEntry, byte(back)), s.buffer(size), accepted, s.readings.HasSorted)
+	if c.at, c.begun = s.At, log(s.At, slices.Clone(*coded)); !c.begun {
 		c.at++ // It has seen batches that the log lacks.
 		return nil, false
 	}
 	// The frame depends on the order of the readings, which must be the one in which they are decoded.
-	return statuses, s.add(packed.Reorder(s.buffer(len(c.accepted)), c.accepted, order), false) == nil
+	for _, block := range blocks {
+		known := screened
+		if block.Distinct {
+			known = distinct
+		}
+		if s.add(block.Batches, known) != nil {
+			return nil, false
+		}
+	}
+	return statuses, true
 }
 
 // AddPlain logs batches that have been screened, as they are. It keeps none, and reports false if there is no room.
 func (s *Second) AddPlain(batches []packed.Batch, log Log) bool {
 	entry := slices.Concat(append([]packed.Batch{{plainEntry}}, batches...)...)
-	return s.bytes+len(entry) <= maxSecondBytes && log(s.At, entry) && s.add(entry[1:], false) == nil
+	return s.bytes+len(entry) <= maxSecondBytes && log(s.At, entry) && s.add(entry[1:], screened) == nil
 }
 
-// appendSaved appends a batch without the readings that were refused, unless that is all of them.
-func appendSaved(dst []byte, b packed.Batch, statuses []reading.Status) []byte {
-	if statuses == nil {
-		return append(dst, b...)
-	}
-	rest := packed.NewBatch(nil, b.Second(), b.Block())
+// savedOf returns a batch without the readings that were refused.
+func savedOf(b packed.Batch, statuses []reading.Status) packed.Batch {
+	rest := packed.NewBatch(make([]byte, len(b)), b.Second(), b.Block())
 	for i, status := range statuses {
 		if status == reading.Saved {
 			rest = rest.Append(b.At(i))
 		}
 	}
-	if rest.Len() == 0 {
-		return dst
-	}
-	return append(dst, rest...)
+	return rest
 }
 
-// add keeps batches that lie end to end. Those that this process has not screened are checked.
-func (s *Second) add(batches []byte, check bool) error {
+// knowledge is what this process has found out about some batches.
+type knowledge uint8
+
+const (
+	unchecked knowledge = iota
+	screened
+	distinct // and as saved.Readings.AddSorted needs them
+)
+
+// add keeps batches that lie end to end.
+func (s *Second) add(batches []byte, known knowledge) error {
 	if s.bytes += len(batches); len(s.group.later) > 0 {
 		s.noteArrived(batches)
 	}
 	for len(batches) > 0 {
 		b, rest, err := packed.CutBatch(batches)
-		if err != nil || check && !s.couldAccept(b) {
+		if err != nil || known == unchecked && !s.couldAccept(b) {
 			return errors.New("it has readings that the group could not have accepted")
 		}
 		s.hasDelayed = s.hasDelayed || b.Delayed()
-		if batches = rest; !b.Delayed() {
+		if batches = rest; known == distinct {
+			s.readings.AddSorted(b)
+			s.frame = nil
+		} else if !b.Delayed() {
 			s.readings.Add(b, nil)
 			s.frame = nil
 		}
@@ -165,7 +184,7 @@ func (r *Reader) Replay(at reading.Second) (*Second, error) {
 	return s, r.each(at, func(kind byte, body []byte) (err error) {
 		switch kind {
 		case plainEntry:
-			return s.add(body, true)
+			return s.add(body, unchecked)
 		case loansEntry:
 			return s.replayLoans(body)
 		case noteEntry:
@@ -196,7 +215,7 @@ func (g *Group) ReplayAlone(at reading.Second, entries [][]byte) (*Second, error
 
 // each passes on a second's entries, with the coded ones made plain.
 func (r *Reader) each(at reading.Second, take func(kind byte, body []byte) error) error {
-	room, first := uint64(maxSecondBytes), true
+	room, first := maxSecondBytes, true
 	for i, entry := range r.entries(at) {
 		var err error
 		switch {
@@ -205,7 +224,7 @@ func (r *Reader) each(at reading.Second, take func(kind byte, body []byte) error
 		case entry[0] == codedEntry:
 			var batches []byte
 			if batches, err = r.decode(at, entry, first, room); err == nil {
-				room, first, err = room-uint64(len(batches)), false, take(plainEntry, batches)
+				room, first, err = room-len(batches), false, take(plainEntry, batches)
 			}
 		default:
 			err = take(entry[0], entry[1:])
@@ -218,7 +237,7 @@ func (r *Reader) each(at reading.Second, take func(kind byte, body []byte) error
 	return nil
 }
 
-func (r *Reader) decode(at reading.Second, entry []byte, first bool, room uint64) ([]byte, error) {
+func (r *Reader) decode(at reading.Second, entry []byte, first bool, room int) ([]byte, error) {
 	from, coded := at-reading.Second(entry[1]), entry[2:]
 	if start, _ := r.group.Period(at); first && !packed.StandsAlone(coded) {
 		if from == at || from < start {
@@ -230,10 +249,6 @@ func (r *Reader) decode(at reading.Second, entry []byte, first bool, room uint64
 			}
 		}
 	}
-	_, skip := binary.Uvarint(coded)
-	if size, _ := binary.Uvarint(coded[max(skip, 0):]); size > room {
-		return nil, errors.New("it has too many readings")
-	}
 	r.at = at
-	return r.decoder.Append(nil, coded)
+	return r.decoder.Append(nil, coded, at, room)
 }

@@ -99,7 +99,7 @@ func (g *Group) Open(at reading.Second) *Second { return &Second{At: at, group: 
 // screen returns the statuses that a batch would get, or nil if all its readings can be saved.
 func (s *Second) screen(b packed.Batch) (statuses []reading.Status) {
 	owned := s.slotsIn(b.Block())
-	for i := range b.Len() {
+	for i := b.Owned(owned); i < b.Len(); i++ {
 		if r := b.At(i); owned[r.Place()]&reading.SlotOf(r.Vehicle) == 0 || !r.Valid() {
 			if statuses == nil {
 				statuses = make([]reading.Status, b.Len())
@@ -209,7 +209,7 @@ func (s *Second) Lookup(b packed.Batch) []reading.Status {
 // maxSpares is about two seconds' buffers.
 const maxSpares = 4
 
-// buffer returns an empty one with room for so many bytes.
+// buffer returns so many bytes, of any content.
 func (s *Second) buffer(size int) (b []byte) {
 	g := s.group
 	if i := slices.IndexFunc(g.spares, func(b []byte) bool { return size <= cap(b) && cap(b) <= 2*size }); i >= 0 {
@@ -219,7 +219,7 @@ func (s *Second) buffer(size int) (b []byte) {
 		b = make([]byte, 0, size+size/8)
 	}
 	s.buffers = append(s.buffers, b)
-	return b
+	return b[:size]
 }
 
 // Release ends the use of the second.

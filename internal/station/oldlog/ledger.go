@@ -32,7 +32,7 @@ type ledger struct {
 	peers     []*peer
 	notes     observed.Notes
 	saved     map[reading.Second]saved.Readings
-	decoder   *packed.Decoder
+	decoder   *decoder
 }
 
 // replay returns the ledger after a copy's entries up to an index.
@@ -40,7 +40,7 @@ func replay(c *logCopy, through uint64, place *city.City, first, end reading.Sec
 	l := &ledger{
 		city: place, self: party{Group: c.Group, Number: c.Number, First: first}, format1: c.Format1, end: end, framed: framed,
 		sealed: first - 1, accepted: first - 1, begun: first, home: place.CellsOf(c.Group),
-		transfers: map[grid.Cell][]transfer{}, saved: map[reading.Second]saved.Readings{}, decoder: packed.NewDecoder(&place.Grid),
+		transfers: map[grid.Cell][]transfer{}, saved: map[reading.Second]saved.Readings{}, decoder: newDecoder(&place.Grid),
 	}
 	if c.Number > 0 && len(l.home) > 0 { // A successor had to wait until no other group had slots of its cells.
 		l.begun = ownership.Forever

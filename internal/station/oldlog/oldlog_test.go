@@ -73,7 +73,7 @@ func (w *world) extend(h history, term uint64, n int) (history, []sent) {
 			if s.Second() <= h.sealed {
 				s.status = reading.Late
 			}
-			data, _ = packed.NewEncoder(&town.Grid, 0).Append([]byte{kindBatches}, s.Batch)
+			data, _ = newEncoder(&town.Grid, 0).Append([]byte{kindBatches}, s.Batch)
 			readings = append(readings, s)
 		}
 		h.entries = append(h.entries, entry{Term: term, Data: data})

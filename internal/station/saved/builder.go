@@ -14,12 +14,15 @@ import (
 
 // A Builder turns saved readings into a frame's columns. It keeps its memory from one second to the next.
 type Builder struct {
-	distinct   recordSet
-	words      [2][]uint64
-	speeds     []reading.Speed
-	x, y       []uint16
-	attributes []reading.Attributes
-	use        highwater.Mark
+	distinct          recordSet
+	rest              packed.Batch                  // the distinct readings of a block's unsorted batches
+	starts            [1 << packed.SpeedBits]uint32 // by speed; all 0 between uses
+	bySpeed           []uint64
+	attributesBySpeed []reading.Attributes
+	speeds            []reading.Speed
+	x, y              []uint16
+	attributes        []reading.Attributes
+	use               highwater.Mark
 }
 
 // builders lets all of a station's groups share one.
@@ -45,14 +48,7 @@ func (b *Builder) Fill(shares []frame.Share, r Readings, g *grid.Grid, salt uint
 			at, _ := slices.BinarySearchFunc(shares, cell, func(s frame.Share, cell grid.Cell) int { return cmp.Compare(s.Cell, cell) })
 			return &shares[at]
 		}
-		b.distinct.fill(s, salt)
-		if r.Earlier != nil {
-			b.distinct.remove(func(drop func(packed.Record)) { r.Earlier(s.block, drop) })
-		}
-		b.sortInto(shareAt)
-		if s.hasAttributes {
-			b.addAttributes(shareAt)
-		}
+		b.sortInto(shareAt, b.distinctOf(s, r.Earlier, salt), s.hasAttributes)
 	}
 	return len(b.speeds)
 }
@@ -65,85 +61,99 @@ func (b *Builder) makeRoom(blocks []*block) {
 	b.speeds = slices.Grow(b.speeds[:0], total)
 	b.x = slices.Grow(b.x[:0], total)
 	b.y = slices.Grow(b.y[:0], total)
-	b.attributes = b.attributes[:0]
+	if b.attributes = b.attributes[:0]; slices.ContainsFunc(blocks, func(s *block) bool { return s.hasAttributes }) {
+		b.attributes = slices.Grow(b.attributes, total)
+	}
 }
 
-// sortBySpeed returns the fields of the distinct readings, after a stable radix sort on the low half
-// of the speed and then the high half. It also returns where each cell starts when they are ordered by cell.
-func (b *Builder) sortBySpeed() (_ []uint64, cells [packed.BlockCells]uint32) {
-	const digit = packed.SpeedBits / 2
-	records := b.distinct.records
-	var low, high [1 << digit]uint32
-	for _, r := range records {
-		low[r.Fields%(1<<digit)]++
-		high[r.Fields>>digit%(1<<digit)]++
-		cells[r.Place()]++
+// distinctOf returns batches with the first copy of each of a block's readings, in the order of the log.
+func (b *Builder) distinctOf(s *block, earlier func(packed.Block, func(packed.Record)), salt uint64) []packed.Batch {
+	if len(s.batches) == 0 {
+		return s.sorted
 	}
-	prefixSums(low[:])
-	prefixSums(high[:])
-	prefixSums(cells[:])
+	b.distinct.fill(s, salt)
+	for _, sorted := range s.sorted {
+		for r := range sorted.All() {
+			b.distinct.drop(r)
+		}
+	}
+	if earlier != nil {
+		earlier(s.block, b.distinct.drop)
+	}
+	b.rest = b.distinct.appendTo(packed.NewBatch(b.rest, 0, s.block))
+	return append(slices.Clip(s.sorted), b.rest)
+}
 
-	n := len(records)
-	byLow, bySpeed := slices.Grow(b.words[0][:0], n)[:n], slices.Grow(b.words[1][:0], n)[:n]
-	b.words = [2][]uint64{byLow, bySpeed}
-	for _, r := range records {
-		at := &low[r.Fields%(1<<digit)]
-		byLow[*at] = r.Fields
-		*at++
+// sortBySpeed orders the fields and attributes of some readings, with a stable counting sort. It returns where each cell starts when they are ordered by cell.
+func (b *Builder) sortBySpeed(batches []packed.Batch, hasAttributes bool) (cells [packed.BlockCells]uint32) {
+	var fastest reading.Speed
+	n := 0
+	for _, batch := range batches {
+		n, fastest = n+batch.Len(), max(fastest, count(batch, &b.starts, &cells))
 	}
-	for _, word := range byLow {
-		at := &high[word>>digit%(1<<digit)]
-		bySpeed[*at] = word
-		*at++
+	prefixSums(b.starts[:fastest+1])
+	prefixSums(cells[:])
+	b.bySpeed, b.attributesBySpeed = slices.Grow(b.bySpeed[:0], n)[:n], b.attributesBySpeed[:0]
+	if hasAttributes {
+		b.attributesBySpeed = append(b.attributesBySpeed, make([]reading.Attributes, n)...)
 	}
-	return bySpeed, cells
+	for _, batch := range batches {
+		scatter(batch, &b.starts, b.bySpeed, b.attributesBySpeed)
+	}
+	clear(b.starts[:fastest+1])
+	return cells
+}
+
+func count(batch packed.Batch, speeds *[1 << packed.SpeedBits]uint32, cells *[packed.BlockCells]uint32) (fastest reading.Speed) {
+	packed.Warm(batch)
+	for r := range batch.All() {
+		speeds[r.Speed()]++
+		cells[r.Place()]++
+		fastest = max(fastest, r.Speed())
+	}
+	return fastest
+}
+
+func scatter(batch packed.Batch, starts *[1 << packed.SpeedBits]uint32, fields []uint64, attributes []reading.Attributes) {
+	hasAttributes := batch.HasAttributes()
+	for r := range batch.All() {
+		at := starts[r.Speed()]
+		if starts[r.Speed()], fields[at] = at+1, r.Fields; hasAttributes {
+			attributes[at] = r.Attributes
+		}
+	}
 }
 
 // sortInto gives each share of one block its columns.
-func (b *Builder) sortInto(shareAt func(place int) *frame.Share) {
-	bySpeed, cells := b.sortBySpeed()
-	n := len(bySpeed)
-	speeds := extend(&b.speeds, n)
-	x, y := extend(&b.x, n), extend(&b.y, n)
-	for _, word := range bySpeed {
-		place := word >> packed.PlaceShift
-		at := cells[place]
-		cells[place] = at + 1
-		speeds[at] = reading.Speed(word % (1 << packed.SpeedBits))
-		x[at], y[at] = uint16(word>>packed.XShift), uint16(word>>packed.YShift)
-	}
+func (b *Builder) sortInto(shareAt func(place int) *frame.Share, batches []packed.Batch, hasAttributes bool) {
+	cells := b.sortBySpeed(batches, hasAttributes)
+	n := len(b.bySpeed)
+	all := frame.Share{Speeds: extend(&b.speeds, n), X: extend(&b.x, n), Y: extend(&b.y, n), Attributes: extend(&b.attributes, len(b.attributesBySpeed))}
+	b.sortByCell(&all, &cells)
 	start := uint32(0)
-	for place, end := range cells {
+	for place, end := range &cells {
 		if end > start {
 			share := shareAt(place)
-			share.Speeds = speeds[start:end]
-			share.X, share.Y = x[start:end], y[start:end]
+			share.Speeds, share.X, share.Y = all.Speeds[start:end], all.X[start:end], all.Y[start:end]
+			if hasAttributes && slices.ContainsFunc(all.Attributes[start:end], func(a reading.Attributes) bool { return a != 0 }) {
+				share.Attributes = all.Attributes[start:end]
+			}
 		}
 		start = end
 	}
 }
 
-// addAttributes gives that column to the shares of one block that need it. A record's fields have no room for the
-// attributes, so they take the place of x, and the same sort puts them in the same order as the other columns.
-func (b *Builder) addAttributes(shareAt func(place int) *frame.Share) {
-	for i := range b.distinct.records {
-		r := &b.distinct.records[i]
-		r.Fields = r.Fields&^(0xffff<<packed.XShift) | uint64(r.Attributes)<<packed.XShift
-	}
-	bySpeed, cells := b.sortBySpeed()
-	b.attributes = slices.Grow(b.attributes, len(bySpeed))
-	attributes := extend(&b.attributes, len(bySpeed))
-	for _, word := range bySpeed {
-		at := &cells[word>>packed.PlaceShift]
-		attributes[*at] = reading.Attributes(word >> packed.XShift)
-		*at++
-	}
-	start := uint32(0)
-	for place, end := range cells {
-		if column := attributes[start:end]; len(column) > 0 && slices.Max(column) != 0 {
-			shareAt(place).Attributes = column
+// sortByCell leaves each cell's start at its end.
+func (b *Builder) sortByCell(to *frame.Share, cells *[packed.BlockCells]uint32) {
+	speeds := to.Speeds
+	x, y := to.X[:len(speeds)], to.Y[:len(speeds)]
+	for i, word := range b.bySpeed {
+		at := cells[word>>packed.PlaceShift]
+		cells[word>>packed.PlaceShift] = at + 1
+		speeds[at] = reading.Speed(word % (1 << packed.SpeedBits))
+		if x[at], y[at] = uint16(word>>packed.XShift), uint16(word>>packed.YShift); i < len(b.attributesBySpeed) {
+			to.Attributes[at] = b.attributesBySpeed[i]
 		}
-		start = end
 	}
 }
 

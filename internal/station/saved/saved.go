@@ -3,6 +3,8 @@
 package saved
 
 import (
+	"slices"
+
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
 )
@@ -10,7 +12,7 @@ import (
 // Readings are batches of one second, repeats included. The zero value has none.
 type Readings struct {
 	blocks []*block
-	// Earlier, if set, passes on those of a block that an earlier frame has. A Builder leaves them out.
+	// Earlier, if set, passes on those of a block that an earlier frame has. A Builder leaves them out. It is not for use with AddSorted.
 	Earlier func(block packed.Block, drop func(packed.Record))
 }
 
@@ -19,8 +21,9 @@ type block struct {
 	block         packed.Block
 	count         int
 	hasAttributes bool
-	batches       []batch
-	index         *recordSet // made at the first lookup
+	sorted        []packed.Batch // the first batches, which have no repeats
+	batches       []batch        // the others
+	index         *recordSet     // of those, made at the first lookup
 }
 
 type batch struct {
@@ -36,18 +39,45 @@ func (r *Readings) Add(b packed.Batch, statuses []reading.Status) int {
 			count--
 		}
 	}
-	if count == 0 {
-		return 0
+	if count > 0 {
+		to := r.count(b, count)
+		to.batches = append(to.batches, batch{b, statuses})
 	}
+	return count
+}
+
+// AddSorted is Add for a batch that is in order of vehicle, and has no reading twice, and none of which HasSorted is true.
+// While a block has only such batches, it needs no hash table.
+func (r *Readings) AddSorted(b packed.Batch) {
+	if b.Len() == 0 {
+		return
+	}
+	if to := r.count(b, b.Len()); len(to.batches) > 0 {
+		to.batches = append(to.batches, batch{batch: b})
+	} else {
+		to.sorted = append(to.sorted, b)
+	}
+}
+
+func (r *Readings) count(b packed.Batch, readings int) *block {
 	to := r.find(b.Block())
 	if to == nil {
 		to = &block{block: b.Block()}
 		r.blocks = append(r.blocks, to)
 	}
-	to.batches = append(to.batches, batch{b, statuses})
-	to.count += count
+	to.count += readings
 	to.hasAttributes = to.hasAttributes || b.HasAttributes()
-	return count
+	return to
+}
+
+// HasSorted reports whether a record is among those that need no hash table.
+func (r Readings) HasSorted(id packed.Block, record packed.Record) bool {
+	b := r.find(id)
+	return b != nil && b.hasSorted(record)
+}
+
+func (b *block) hasSorted(r packed.Record) bool {
+	return slices.ContainsFunc(b.sorted, func(sorted packed.Batch) bool { return sorted.HasSorted(r) })
 }
 
 // Len returns the number of readings, repeats included.
@@ -59,7 +89,7 @@ func (r Readings) Len() (count int) {
 }
 
 // In returns the test of whether a record of a block is among the readings.
-// The first call for a block replaces its batches by an index, so the second must be sealed, and its frame made.
+// The first call for a block replaces its other batches by an index, so the second must be sealed, and its frame made.
 func (r Readings) In(id packed.Block, salt uint64) func(packed.Record) bool {
 	b := r.find(id)
 	if b == nil {
@@ -70,7 +100,7 @@ func (r Readings) In(id packed.Block, salt uint64) func(packed.Record) bool {
 		b.index.fill(b, salt)
 		b.batches = nil
 	}
-	return b.index.has
+	return func(r packed.Record) bool { return b.index.has(r) || b.hasSorted(r) }
 }
 
 func (r Readings) find(id packed.Block) *block {

@@ -16,11 +16,19 @@ type recordSet struct {
 	table   []uint32        // open addressing: a position in records plus one, or 0
 }
 
-// fill replaces the contents by a block's, and uses the same memory where it can.
+// A table up to this size is kept nearly empty, so that looking for a reading which it lacks takes no unpredictable branch.
+const sparseTable = 4096
+
+// fill replaces the contents by those of a block's unsorted batches, and uses the same memory where it can.
 func (set *recordSet) fill(s *block, salt uint64) {
-	size := 2 << bits.Len(uint(s.count))
+	count := s.count
+	for _, b := range s.sorted {
+		count -= b.Len()
+	}
+	size := 2 << bits.Len(uint(count))
+	size = max(size, min(sparseTable, 16*size))
 	set.salt = salt
-	set.records = slices.Grow(set.records[:0], s.count)
+	set.records = slices.Grow(set.records[:0], count)
 	set.table = slices.Grow(set.table[:0], size)[:size]
 	clear(set.table)
 	for _, b := range s.batches {
@@ -37,15 +45,22 @@ func (set *recordSet) fill(s *block, salt uint64) {
 	}
 }
 
-// remove drops some readings from the records. The table is of no use after that.
-func (set *recordSet) remove(each func(drop func(packed.Record))) {
-	const dropped = ^reading.Attributes(0) // which are not valid
-	each(func(r packed.Record) {
-		if at := *set.find(r); at != 0 {
-			set.records[at-1].Attributes = dropped
+const dropped = ^reading.Attributes(0) // which are not valid
+
+func (set *recordSet) drop(r packed.Record) {
+	if at := *set.find(r); at != 0 {
+		set.records[at-1].Attributes = dropped
+	}
+}
+
+// appendTo appends the records that have not been dropped.
+func (set *recordSet) appendTo(b packed.Batch) packed.Batch {
+	for _, r := range set.records {
+		if r.Attributes != dropped {
+			b = b.Append(r)
 		}
-	})
-	set.records = slices.DeleteFunc(set.records, func(r packed.Record) bool { return r.Attributes == dropped })
+	}
+	return b
 }
 
 func (set *recordSet) has(r packed.Record) bool { return len(set.table) > 0 && *set.find(r) != 0 }
