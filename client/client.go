@@ -40,6 +40,7 @@ type Client struct {
 	http    *http.Client
 	current atomic.Int64    // the index of the gateway that served last
 	heard   []atomic.Uint64 // how often subscriptions have heard from each gateway
+	moving  chan struct{}   // has an item for each subscription that is looking for a gateway
 }
 
 // New checks the options. It makes no connection.
@@ -57,7 +58,7 @@ func New(o Options) (*Client, error) {
 	}
 	o.API = urls
 	o.Timeout = cmp.Or(o.Timeout, 15*time.Second)
-	return &Client{options: o, heard: make([]atomic.Uint64, len(urls)), http: &http.Client{Transport: &http.Transport{
+	return &Client{options: o, moving: make(chan struct{}, maxMoving), heard: make([]atomic.Uint64, len(urls)), http: &http.Client{Transport: &http.Transport{
 		Proxy:               http.ProxyFromEnvironment,
 		DialContext:         (&net.Dialer{Timeout: 2 * time.Second}).DialContext,
 		TLSClientConfig:     o.TLS,

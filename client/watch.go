@@ -22,6 +22,8 @@ const (
 	retryPause     = 100 * time.Millisecond // after every gateway has been tried
 	// A query that has been silent for longer than the longest refresh, grace and patience was deleted.
 	forgetAfterMS = 9 * 3600 * 1000
+	// Thousands of connections at once would overflow a gateway's queue, and time out together.
+	maxMoving = 256
 	// So many positions fit in a request, with ids of 200 bytes.
 	maxPositions = 1 << 16
 )
@@ -185,8 +187,7 @@ func (s *Subscription) reconnect() error {
 	limit := s.timeToAccept()
 	refusals := 0
 	for tries := 1; s.ctx.Err() == nil; tries++ {
-		s.at = (s.at + 1) % len(gateways)
-		err := s.connect(gateways[s.at], limit, false)
+		err := s.tryNext(limit, tries == 1)
 		if StatusOf(err) == http.StatusNotFound {
 			return io.EOF
 		}
@@ -203,6 +204,27 @@ func (s *Subscription) reconnect() error {
 		}
 	}
 	return s.ctx.Err()
+}
+
+// tryNext waits its turn, and tries the next gateway. The first try goes to one that has meanwhile served the client, if there is one.
+func (s *Subscription) tryNext(limit time.Duration, first bool) error {
+	c := s.client
+	select {
+	case c.moving <- struct{}{}:
+		defer func() { <-c.moving }()
+	case <-s.ctx.Done():
+		return s.ctx.Err()
+	}
+	if served := int(c.current.Load()); first && served != s.at {
+		s.at = served
+	} else {
+		s.at = (s.at + 1) % len(c.options.API)
+	}
+	err := s.connect(c.options.API[s.at], limit, false)
+	if err == nil {
+		c.current.Store(int64(s.at))
+	}
+	return err
 }
 
 // positioned reports whether a request has room for the position of each query.
