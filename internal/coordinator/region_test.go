@@ -24,9 +24,9 @@ type fakeStation struct {
 
 func (e *fakeStation) Lost(string) { e.leader.Store(rand.Int64N(3)) }
 
-func (e *fakeStation) Receive(_, _ string, messages []wire.Message) {
-	for _, m := range messages {
-		switch b := m.(*wire.ViewUpdate); {
+func (e *fakeStation) Receive(arrivals []mesh.Arrival) {
+	for _, in := range arrivals {
+		switch b := in.Message.(*wire.ViewUpdate); {
 		case b.Update != nil:
 			if b.Update.Since == 0 {
 				e.snapshots.Add(1)
@@ -41,7 +41,8 @@ func (e *fakeStation) Receive(_, _ string, messages []wire.Message) {
 }
 
 func (e *fakeStation) run(id city.StationID, unused net.Listener) {
-	m := mesh.New(id.Name(), unused, 0, e, slog.New(slog.DiscardHandler))
+	m, err := mesh.New(id.Name(), unused, 0, e, slog.New(slog.DiscardHandler))
+	must(e, err)
 	defer m.Close()
 	self := &view.Node{Name: id.Name(), Role: view.Station, Station: id, Address: "192.0.2.1:40000", HTTP: "http://192.0.2.1:40001", Machine: "machine-123"}
 	for wait := rand.N(time.Second); ; wait = time.Second {

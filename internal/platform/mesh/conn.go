@@ -1,29 +1,23 @@
 package mesh
 
 import (
-	"context"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"net"
-	"sync/atomic"
 	"time"
 
-	"github.com/gridline/gridline/internal/platform/highwater"
-	"github.com/gridline/gridline/internal/platform/rawconn"
+	"github.com/gridline/gridline/internal/platform/poll"
 	"github.com/gridline/gridline/internal/platform/trust"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 // A connection opens with a greeting from each side. After that, each message is its length and its bytes.
 const (
-	magic         = "gridline"
-	lengthSize    = 4
-	minReadBuffer = 2 << 10
-	smallWrite    = 512     // such as an acknowledgement, which waits for no turn
-	pacedChunk    = 8 << 10 // small, so that peers share a limited uplink evenly
+	magic      = "gridline"
+	lengthSize = 4
 )
 
 var (
@@ -76,43 +70,55 @@ func readGreeting(r io.Reader) (greeting, error) {
 }
 
 type conn struct {
-	net.Conn
-	socket  net.Conn // under any TLS
+	transport
+	stream  io.ReadWriter // the transport, or TLS over it
 	remote  greeting
+	peer    *peer
 	dialled bool // by this side
 	named   bool // this side's greeting named its cluster
 	since   time.Time
+
+	// These belong to its reader.
+	ownsReader bool
+	begun      []byte // a message that has arrived in part, with its length
+	urgency    int    // for how many more messages it ends a nap
 }
 
-// Close skips TLS's closing alert, because sending it could block on the other side.
-func (c *conn) Close() error { return c.socket.Close() }
+// Close has the connection's reader release it, and tell the handler. It skips TLS's closing alert.
+func (c *conn) Close() { c.socket.Shutdown() }
+
+func (c *conn) superseded() bool {
+	return c.remote.Incarnation != 0 && c.remote.Incarnation < c.peer.incarnation.Load()
+}
 
 // greet exchanges greetings, and closes the socket if that fails.
 func (m *Mesh) greet(socket net.Conn, dialled bool) (*conn, error) {
 	giveUpWhenStalled(socket, stallTimeout)
-	c := &conn{Conn: rawconn.Conn(socket), socket: socket, dialled: dialled, since: time.Now()}
-	switch {
+	c := &conn{transport: transport{Conn: socket, sent: &m.Sent}, dialled: dialled, since: time.Now()}
+	switch c.stream = &c.transport; {
 	case m.TLS != nil && dialled:
-		c.Conn = tls.Client(c.Conn, m.TLS)
+		c.stream = tls.Client(&c.transport, m.TLS)
 	case m.TLS != nil:
-		c.Conn = tls.Server(c.Conn, m.TLS)
+		c.stream = tls.Server(&c.transport, m.TLS)
 	}
 	c.SetDeadline(c.since.Add(dialTimeout))
 	self := m.self
 	self.Incarnation = m.peer(self.Name).incarnation.Load()
 	self.Cluster = m.ownCluster()
 	c.named = self.Cluster != ""
-	_, err := c.Write(self.encode())
+	_, err := c.stream.Write(self.encode())
 	if err == nil {
-		c.remote, err = readGreeting(c)
+		c.remote, err = readGreeting(c.stream)
 	}
-	if secured, ok := c.Conn.(*tls.Conn); ok && err == nil {
+	if secured, ok := c.stream.(*tls.Conn); ok && err == nil {
 		if proved := trust.PeerName(new(secured.ConnectionState())); proved != c.remote.Name {
 			err = fmt.Errorf("%s claims to be %q", proved, c.remote.Name)
 		}
 	}
-	if err == nil && m.superseded(c) {
-		err = fmt.Errorf("this process of %s is superseded", c.remote.Name)
+	if err == nil {
+		if c.peer = m.peer(c.remote.Name); c.superseded() {
+			err = fmt.Errorf("this process of %s is superseded", c.remote.Name)
+		}
 	}
 	if err == nil && m.Foreign(c.remote.Cluster) {
 		err = fmt.Errorf("%w: %s has %s, and this one %s", errCluster, c.remote.Name, c.remote.Cluster, m.ownCluster())
@@ -121,105 +127,9 @@ func (m *Mesh) greet(socket net.Conn, dialled bool) (*conn, error) {
 		m.refusalWarning.Do(func() { m.log.Error("cannot talk to a node", "address", socket.RemoteAddr(), "error", err) })
 	}
 	if err != nil {
-		c.Close()
+		socket.Close()
 		return nil, err
 	}
-	c.SetDeadline(time.Time{})
-	return c, nil
-}
-
-// pace waits until the uplink has room for some bytes. The peers that are not urgent take turns, and together count as one that is.
-func (m *Mesh) pace(size int, urgent bool) error {
-	if !urgent {
-		m.turn <- struct{}{}
-		defer func() { <-m.turn }()
-	}
-	return m.uplink.WaitN(m.ctx, size)
-}
-
-func (m *Mesh) write(c *conn, b []byte, urgent *atomic.Bool) error {
-	for len(b) > 0 {
-		size := len(b)
-		if m.uplink != nil {
-			size = min(size, pacedChunk)
-			if err := m.pace(size, urgent.Load() || size <= smallWrite); err != nil {
-				return err
-			}
-		}
-		n, err := c.Write(b[:size])
-		m.Sent.Add(uint64(n))
-		if err != nil {
-			return err
-		}
-		b = b[n:]
-	}
-	return nil
-}
-
-// read delivers, in one call, all the messages that each read from the socket completes.
-func (m *Mesh) read(c *conn) error {
-	defer context.AfterFunc(m.ctx, func() { c.Close() })()
-	var messages []wire.Message
-	var use highwater.Mark
-	buf := make([]byte, 0, minReadBuffer)
-	for {
-		n, err := c.Read(buf[len(buf):cap(buf)])
-		if err != nil {
-			return err
-		}
-		m.Received.Add(uint64(n))
-		buf = buf[:len(buf)+n]
-		var rest []byte
-		if messages, rest, err = split(messages[:0], buf); err != nil {
-			m.log.Warn("bad message", "peer", c.remote.Name, "error", err)
-			return err
-		}
-		if m.superseded(c) {
-			return errors.New("its process is superseded")
-		}
-		if len(messages) > 0 {
-			m.handler.Receive(c.remote.Name, c.remote.Cluster, messages)
-			clear(messages)
-		}
-		if use.Oversized(len(buf), cap(buf), 64) {
-			buf = append(make([]byte, 0, len(rest)+minReadBuffer), rest...)
-		} else {
-			buf = nextBuffer(buf, rest)
-		}
-	}
-}
-
-// split decodes the complete messages at the start of b.
-func split(messages []wire.Message, b []byte) (_ []wire.Message, rest []byte, _ error) {
-	for len(b) >= lengthSize {
-		size := int(binary.LittleEndian.Uint32(b))
-		if size > maxMessage {
-			return nil, nil, fmt.Errorf("message of %d bytes", size)
-		}
-		if len(b) < lengthSize+size {
-			break
-		}
-		message, err := wire.Decode(b[lengthSize : lengthSize+size])
-		if err == nil {
-			messages = append(messages, message)
-		} else if !errors.Is(err, wire.ErrUnknownKind) {
-			return nil, nil, err
-		}
-		b = b[lengthSize+size:]
-	}
-	return messages, b, nil
-}
-
-// nextBuffer returns a buffer that starts with rest, the tail of buf, and has room to read more.
-// It grows with the bytes that arrive, not with the length that a message claims.
-func nextBuffer(buf, rest []byte) []byte {
-	switch {
-	case len(buf) == cap(buf) && (len(rest) == len(buf) || cap(buf) < maxKeptBuffer/4):
-		return append(make([]byte, 0, 2*cap(buf)), rest...)
-	case cap(buf) > 2*maxKeptBuffer && len(rest) < maxKeptBuffer/2:
-		return append(make([]byte, 0, maxKeptBuffer), rest...)
-	case len(rest) == len(buf):
-		return buf
-	}
-	return append(buf[:0], rest...)
+	c.socket, err = poll.Take(socket)
+	return c, err
 }

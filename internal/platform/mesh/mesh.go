@@ -4,6 +4,8 @@
 // can answer a peer whose address it does not know. Nothing is retried here: when a connection
 // breaks, what was queued for that peer is dropped, and both sides are told.
 //
+// One goroutine reads all connections to or from stations (read.go), and a connection has a goroutine for writing only while that must wait (write.go).
+//
 // Nodes of different clusters have the same names, and often the same addresses. So each greeting names its
 // node's cluster, and a connection between two clusters is refused.
 //
@@ -29,7 +31,6 @@ import (
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
-	"github.com/gridline/gridline/internal/platform/rawconn"
 	"github.com/gridline/gridline/internal/platform/trust"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
@@ -46,8 +47,8 @@ const (
 
 // A Handler is told what arrives. Its methods are called from many goroutines.
 type Handler interface {
-	// Receive is also told the sender's cluster. A handler that calls SetCluster while messages wait for it must drop those that are then Foreign.
-	Receive(from, cluster string, messages []wire.Message)
+	// Receive must not keep the slice. A handler that calls SetCluster while messages wait for it must drop those that are then Foreign.
+	Receive([]Arrival)
 	Lost(peer string)
 }
 
@@ -66,6 +67,8 @@ type Mesh struct {
 	turn            chan struct{} // held by the one ordinary write that waits for it
 	// A process with one thread gains nothing by writing from another goroutine, unless it has to wait.
 	writeInline bool
+	flusher     flusher
+	shared      *reader // of all connections to or from a station
 
 	refusalWarning rate.Sometimes
 
@@ -82,8 +85,8 @@ type Mesh struct {
 }
 
 // New returns the mesh of the node with that name. Uplink is in bytes a second, and 0 is no limit.
-func New(name string, listener net.Listener, uplink float64, handler Handler, log *slog.Logger) *Mesh {
-	m := &Mesh{
+func New(name string, listener net.Listener, uplink float64, handler Handler, log *slog.Logger) (m *Mesh, err error) {
+	m = &Mesh{
 		self:     greeting{Name: name, Run: rand.Uint64()},
 		listener: listener,
 		handler:  handler,
@@ -98,7 +101,8 @@ func New(name string, listener net.Listener, uplink float64, handler Handler, lo
 		m.turn = make(chan struct{}, 1)
 	}
 	m.ctx, m.close = context.WithCancel(context.Background())
-	return m
+	m.shared, err = m.startReader()
+	return m, err
 }
 
 // Accept takes connections from other nodes until Close.
@@ -121,7 +125,7 @@ func (m *Mesh) Accept() {
 				m.log.Debug("refused a connection", "from", socket.RemoteAddr(), "error", err)
 				return
 			}
-			m.peer(c.remote.Name).serve(c)
+			c.peer.serve(c)
 		}()
 	}
 }
@@ -158,14 +162,10 @@ func (m *Mesh) SetIncarnation(name string, incarnation int64) {
 	conns := slices.Clone(p.conns)
 	p.mu.Unlock()
 	for _, c := range conns {
-		if m.superseded(c) {
+		if c.superseded() {
 			c.Close() // its reader tells the handler
 		}
 	}
-}
-
-func (m *Mesh) superseded(c *conn) bool {
-	return c.remote.Incarnation != 0 && c.remote.Incarnation < m.peer(c.remote.Name).incarnation.Load()
 }
 
 // SetCluster says which cluster this node belongs to. It closes the connections that may be with another.
@@ -210,22 +210,12 @@ func (m *Mesh) Queued(to string) int {
 	return p.queued()
 }
 
-// heldBytes is how much may gather in a held connection before it is read after all.
-const heldBytes = 32 << 10
+// Nap lets the messages to or from stations wait in their sockets for some time, where they wake nobody. But a connection
+// that has lately brought an urgent message is read at once, and all the others with it.
+func (m *Mesh) Nap(d time.Duration) { m.shared.sockets.Nap(d) }
 
-// HoldInput lets a peer's messages wait in their socket, where they wake nobody, or ends that. It is only a hint.
-func (m *Mesh) HoldInput(from string, hold bool) {
-	bytes := 1
-	if hold {
-		bytes = heldBytes
-	}
-	p := m.peer(from)
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for _, c := range p.conns {
-		rawconn.WakeAt(c.socket, bytes)
-	}
-}
+// WakeAfter has those connections read after some time, and the handler called even if they have nothing. It replaces any earlier time.
+func (m *Mesh) WakeAfter(d time.Duration) { m.shared.sockets.WakeAfter(d) }
 
 // Close ends every connection.
 func (m *Mesh) Close() {

@@ -1,13 +1,19 @@
 package mesh
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
 	"log/slog"
 	"net"
+	"reflect"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/gridline/gridline/internal/limits"
+	"github.com/gridline/gridline/internal/platform/poll"
+	"github.com/gridline/gridline/internal/platform/trust"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
@@ -18,21 +24,26 @@ type testNode struct {
 	lost     chan string
 }
 
-func (n *testNode) Receive(_, _ string, messages []wire.Message) {
-	for _, m := range messages {
-		n.messages <- m
+func (n *testNode) Receive(arrivals []Arrival) {
+	for _, in := range arrivals {
+		n.messages <- in.Message
 	}
 }
 
 func (n *testNode) Lost(peer string) { n.lost <- peer }
 
-func start(t *testing.T, name string, uplink float64) *testNode {
+func start(t *testing.T, name string, uplink float64, prepare ...func(*Mesh)) *testNode {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	n := &testNode{address: l.Addr().String(), messages: make(chan wire.Message, 100), lost: make(chan string, 100)}
-	n.Mesh = New(name, l, uplink, n, slog.New(slog.DiscardHandler))
+	if n.Mesh, err = New(name, l, uplink, n, slog.New(slog.DiscardHandler)); err != nil {
+		t.Fatal(err)
+	}
+	for _, f := range prepare {
+		f(n.Mesh)
+	}
 	go n.Accept()
 	t.Cleanup(n.Close)
 	return n
@@ -154,7 +165,83 @@ func TestTheGreetingOfVersion8IsReadAndThatOfAnyOtherRefused(t *testing.T) {
 	}
 }
 
-func FuzzSplit(f *testing.F) {
-	f.Add([]byte{2, 0, 0, 0, 100, 0xa0, 9})
-	f.Fuzz(func(t *testing.T, b []byte) { split(nil, b) })
+// pieces is a stream that gives at most so many bytes at a time, and is drained after each.
+type pieces struct {
+	bytes.Buffer
+	size int
+}
+
+func (p *pieces) Read(b []byte) (int, error) {
+	n, _ := p.Buffer.Read(b[:min(len(b), p.size)])
+	return n, errDrained
+}
+
+func FuzzTheSameMessagesArriveHoweverTheBytesAreCut(f *testing.F) {
+	f.Add([]byte{2, 0, 0, 0, 100, 0xa0, 9}, uint8(0))
+	var stream []byte
+	for _, size := range []int{0, 1, 40, 300, 2} {
+		m := wire.EncodeOnce(&wire.Pair{Data: bytes.Repeat([]byte{byte(size)}, size)})
+		stream = append(binary.LittleEndian.AppendUint32(stream, uint32(len(m))), m...)
+	}
+	for size := range uint8(70) {
+		f.Add(stream, size)
+	}
+	sockets, err := poll.NewSet[*conn]()
+	if err != nil {
+		f.Fatal(err)
+	}
+	defer sockets.Close()
+	read := func(b []byte, size, buffer int) ([]Arrival, bool) {
+		r := reader{mesh: &Mesh{log: slog.New(slog.DiscardHandler)}, sockets: sockets, buf: make([]byte, buffer)}
+		p := &pieces{*bytes.NewBuffer(b), size}
+		for c := (&conn{stream: p, transport: transport{socket: new(poll.Socket)}}); p.Len() > 0; {
+			if r.read(c) != nil {
+				return r.arrivals, false
+			}
+		}
+		return r.arrivals, true
+	}
+	f.Fuzz(func(t *testing.T, b []byte, size uint8) {
+		want, good := read(b, len(b), len(b))
+		if got, ok := read(b, int(size)+1, 64); ok != good || !reflect.DeepEqual(got, want) || bytes.Equal(b, stream) && len(got) != 5 {
+			t.Errorf("got %v, want %v", got, want)
+		}
+	})
+}
+
+func TestAStationsMessagesArriveInOrderWithAndWithoutTLS(t *testing.T) {
+	secrets, names := trust.Secrets(t.TempDir()), []string{"station-0", "station-1", "merger-0"}
+	if err := errors.Join(secrets.MakeRootToken(), secrets.MakeAuthority(), secrets.Issue(secrets, names, nil, time.Hour)); err != nil {
+		t.Fatal(err)
+	}
+	sizes := []int{0, 1, 16 << 10, 12 << 20, 3, 70_000, 900_000, 900_000, 9}
+	for _, secure := range []bool{false, true} {
+		var nodes []*testNode
+		for i, name := range names {
+			nodes = append(nodes, start(t, name, 0, func(m *Mesh) {
+				if id, err := trust.Load(secrets.Of(name)); err != nil {
+					t.Fatal(err)
+				} else if m.writeInline = i == 0; secure {
+					m.TLS = id.PeerConfig()
+				}
+			}))
+		}
+		for i, size := range sizes {
+			for _, n := range nodes[:2] {
+				n.Send(names[2], nodes[2].address, &wire.Pair{Data: bytes.Repeat([]byte{byte(i)}, size)})
+			}
+		}
+		arrived := make([]int, len(sizes))
+		for range 2 * len(sizes) {
+			data, next := (<-nodes[2].messages).(*wire.Pair).Data, -1
+			for i, size := range sizes {
+				if bytes.Equal(data, bytes.Repeat([]byte{byte(i)}, size)) {
+					next = i
+				}
+			}
+			if arrived[next]++; arrived[next] > 2 || next > 0 && arrived[next] > arrived[next-1] {
+				t.Fatalf("with TLS %v, these have arrived: %v", secure, arrived)
+			}
+		}
+	}
 }

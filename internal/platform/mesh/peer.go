@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/limits"
-	"github.com/gridline/gridline/internal/platform/rawconn"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
@@ -60,7 +59,7 @@ func (p *peer) send(address string, m wire.Message) bool {
 	if p.queue == &emptyQueue {
 		p.queue = buffers.Get().(*bytes.Buffer)
 	}
-	if _, isPair := m.(*wire.Pair); isPair && p.mesh.uplink != nil {
+	if p.mesh.uplink != nil && wire.IsUrgent(m) {
 		p.urgent.Store(true)
 	}
 	start := p.queue.Len()
@@ -72,75 +71,10 @@ func (p *peer) send(address string, m wire.Message) bool {
 	return true
 }
 
-func (p *peer) startWriter() {
-	if p.hasWriter || !p.canWrite() {
-		return
-	}
-	var begun chunk
-	if p.mesh.writeInline {
-		begun = p.takeQueue()
-		n := rawconn.TryWrite(begun.conn.Conn, begun.bytes.Bytes())
-		p.mesh.Sent.Add(uint64(n))
-		begun.bytes.Next(n)
-		if p.writing -= n; p.writing == 0 {
-			begun.release()
-			return
-		}
-	}
-	p.hasWriter = true
-	go p.write(begun)
-}
-
-// A chunk is messages that have been taken from the queue. They must all go to one connection.
-type chunk struct {
-	conn  *conn
-	bytes *bytes.Buffer
-}
-
-func (c chunk) release() {
-	if c.bytes.Reset(); c.bytes.Cap() <= maxKeptBuffer {
-		buffers.Put(c.bytes)
-	}
-}
-
-func (p *peer) canWrite() bool { return p.queue.Len() > 0 && len(p.conns) > 0 }
-
-func (p *peer) takeQueue() chunk {
-	taken := chunk{p.conns[len(p.conns)-1], p.queue}
-	p.queue = &emptyQueue
-	p.writing = taken.bytes.Len()
-	return taken
-}
-
-// write finishes a chunk, if one is begun, and empties the queue. What is sent while it is busy leaves in one further write.
-func (p *peer) write(begun chunk) {
-	if begun.conn != nil {
-		p.writeChunk(begun)
-	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for p.canWrite() {
-		next := p.takeQueue()
-		p.mu.Unlock()
-		p.writeChunk(next)
-		p.mu.Lock()
-	}
-	p.hasWriter = false
-	p.writing = 0
-	p.urgent.Store(false)
-}
-
-func (p *peer) writeChunk(c chunk) {
-	if err := p.mesh.write(c.conn, c.bytes.Bytes(), &p.urgent); err != nil {
-		p.drop(c.conn)
-	}
-	c.release()
-}
-
 func (p *peer) dial(address string) {
 	c, err := p.connect(address)
 	if err == nil {
-		go p.serve(c)
+		p.serve(c)
 		return
 	}
 	p.mesh.log.Debug("cannot reach a node", "peer", p.name, "error", err)
@@ -165,13 +99,13 @@ func (p *peer) connect(address string) (*conn, error) {
 	}
 	c, err := p.mesh.greet(socket, true)
 	if err == nil && c.remote.Name != p.name {
-		c.Close()
+		c.socket.Close()
 		return nil, fmt.Errorf("the node at %s is %s", address, c.remote.Name)
 	}
 	return c, err
 }
 
-// serve starts to use c, and reads from it until it breaks.
+// serve starts to use c.
 func (p *peer) serve(c *conn) {
 	p.mu.Lock()
 	others := slices.Clone(p.conns)
@@ -183,9 +117,11 @@ func (p *peer) serve(c *conn) {
 		}
 	}
 	p.add(c)
-	err := p.mesh.read(c)
-	p.mesh.log.Debug("lost a connection", "peer", p.name, "error", err)
-	p.drop(c)
+	if err := p.mesh.startReading(c); err != nil {
+		p.mesh.log.Debug("cannot read a connection", "peer", p.name, "error", err)
+		c.socket.Close()
+		p.drop(c)
+	}
 }
 
 func (p *peer) add(c *conn) {

@@ -23,6 +23,7 @@ type Set[T any] struct {
 	system *system
 	look   func(uintptr) bool // lookOrArm, which is made a function only once
 	ready  []T
+	rang   bool
 
 	mu      sync.Mutex
 	members map[int32]member[T] // by descriptor; nil once the set is closed
@@ -158,14 +159,17 @@ func (s *Set[T]) Wait() (ready []T, open bool) {
 	return s.ready, true
 }
 
+// Rang reports whether the time of WakeAfter had come when Wait last returned. It is for the caller of that.
+func (s *Set[T]) Rang() bool { return s.rang }
+
 func (s *Set[T]) lookOrArm(uintptr) (done bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if done = now() >= s.wakeAt; done { // before the look, so that all that had arrived by then is returned
+	if s.rang = now() >= s.wakeAt; s.rang { // before the look, so that all that had arrived by then is returned
 		s.wakeAt = never
 	}
 	s.collect()
-	done = done || len(s.ready) > 0
+	done = s.rang || len(s.ready) > 0
 	s.parked = !done
 	s.arm()
 	return done

@@ -6,6 +6,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/gridline/gridline/internal/platform/mesh"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/trust"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -50,6 +51,9 @@ func (p *Process) advance(now node.Now) {
 	if p.waiting.Load() > 0 && now.Mono-p.advanced < maxAdvanceDelay {
 		return // the last waiting caller will call Advance
 	}
+	if p.naps && p.readAt < p.wake && now.Mono >= p.wake-timerTolerance {
+		return // The timer is about to bring the messages that have come during a nap.
+	}
 	wake := now.Mono + max(0, p.logic.Advance(now))
 	p.advanced = time.Since(p.startedAt)
 	if busy := p.advanced - now.Mono; busy > slowAdvance {
@@ -63,11 +67,12 @@ const (
 	slowAdvance = 20 * time.Millisecond
 	// Waiting callers put off an Advance for at most maxAdvanceDelay.
 	maxAdvanceDelay = 200 * time.Millisecond
+	// The wall clock has whole milliseconds, so repeated requests for one wall time differ by up to timerTolerance. Those do not reset the timer.
+	timerTolerance = time.Millisecond
 )
 
 func (p *Process) wakeAt(now node.Now, wake time.Duration) {
-	// The wall clock has whole milliseconds, so repeated requests for one wall time differ slightly. Those do not reset the timer.
-	if p.wake <= now.Mono || (wake-p.wake).Abs() > time.Millisecond {
+	if p.wake <= now.Mono || (wake-p.wake).Abs() > timerTolerance {
 		p.wake = wake
 		p.timer.Reset(wake - time.Since(p.startedAt))
 	}
@@ -96,8 +101,8 @@ func (p *Process) Send(to string, m wire.Message) bool {
 // Queued implements node.Env.
 func (p *Process) Queued(to string) int { return p.mesh.Queued(to) }
 
-// HoldInput is that of the mesh.
-func (p *Process) HoldInput(from string, hold bool) { p.mesh.HoldInput(from, hold) }
+// Nap is that of the mesh. It is for a station.
+func (p *Process) Nap(d time.Duration) { p.mesh.Nap(d) }
 
 // Background implements node.Env.
 func (p *Process) Background(work func(), then func(node.Now)) {
@@ -118,18 +123,18 @@ func (p *Process) Fail(err error) {
 // meshHandler passes the mesh's events (messages and lost connections) to the logic.
 type meshHandler Process
 
-func (a *meshHandler) Receive(from, cluster string, messages []wire.Message) {
+func (a *meshHandler) Receive(arrivals []mesh.Arrival) {
 	(*Process)(a).Do(func(now node.Now) {
-		if a.mesh.Foreign(cluster) {
-			return
-		}
-		for _, m := range messages {
-			if a.Identity == nil || maySend(trust.RoleOf(from), m) {
-				a.learnAddresses(m)
-				a.logic.Receive(now, from, m)
-			} else {
+		a.readAt = now.Mono
+		for _, in := range arrivals {
+			switch {
+			case a.mesh.Foreign(in.Cluster) || a.failed.Load():
+			case a.Identity == nil || maySend(trust.RoleOf(in.From), in.Message):
+				a.learnAddresses(in.Message)
+				a.logic.Receive(now, in.From, in.Message)
+			default:
 				a.roleWarning.Do(func() {
-					a.Log.Error("dropping a message that its sender's role may not send", "peer", from, "kind", fmt.Sprintf("%T", m))
+					a.Log.Error("dropping a message that its sender's role may not send", "peer", in.From, "kind", fmt.Sprintf("%T", in.Message))
 				})
 			}
 		}

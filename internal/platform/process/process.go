@@ -1,6 +1,6 @@
 // Package process runs a node's logic (its state machine) on a real machine: its sockets, clocks and HTTP server.
 //
-// There is no event loop. Whichever goroutine has something for the logic (a connection's
+// There is no event loop. Whichever goroutine has something for the logic (the mesh's
 // reader, an HTTP handler, the timer) takes one lock and calls it, so an event costs no goroutine switch.
 package process
 
@@ -63,6 +63,8 @@ type Process struct {
 	meter        meter
 	timer        alarm
 	wake         time.Duration // when the timer fires
+	naps         bool          // messages may wait in their sockets until then
+	readAt       time.Duration // when they were last read
 
 	oneThread       bool
 	waiting         atomic.Int32  // callers of Do that wait for the lock
@@ -123,7 +125,9 @@ func (p *Process) bind() error {
 		nodes.Close()
 		return err
 	}
-	p.mesh = mesh.New(p.Self.Name, nodes, o.uplink(), (*meshHandler)(p), p.Log)
+	if p.mesh, err = mesh.New(p.Self.Name, nodes, o.uplink(), (*meshHandler)(p), p.Log); err != nil {
+		return errors.Join(err, nodes.Close(), p.clients.Close())
+	}
 	scheme := "http://"
 	if p.Identity != nil {
 		scheme = "https://"
@@ -180,11 +184,11 @@ func (p *Process) Serve(ctx context.Context, role node.Role) error {
 func (p *Process) Run(ctx context.Context, logic node.Logic) error {
 	p.mu.Lock()
 	p.logic = logic
-	ring := func() { p.Do(func(node.Now) { p.wake = 0 }) }
-	if p.Self.Role == view.Station {
-		p.timer = newQuietAlarm(ring)
+	if p.naps = p.Self.Role == view.Station; p.naps {
+		p.timer = meshAlarm{p.mesh}
+		p.timer.Reset(0)
 	} else {
-		p.timer = time.AfterFunc(0, ring)
+		p.timer = time.AfterFunc(0, func() { p.Do(func(node.Now) { p.wake = 0 }) })
 	}
 	p.mu.Unlock()
 

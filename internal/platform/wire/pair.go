@@ -21,3 +21,9 @@ type Grant struct {
 	epoch.Grant
 	LaterGraces int `cbor:",omitempty"` // how many the city has
 }
+
+// IsUrgent reports whether acknowledgements and answers wait for a message.
+func IsUrgent(m Message) bool {
+	_, isPair := m.(*Pair)
+	return isPair
+}

@@ -15,8 +15,8 @@ import (
 // A message with any other field, or anything wrong with it, is left to the CBOR library, which defines the format.
 
 // decodeQuickly returns nil unless b is one of those forms.
-func decodeQuickly(b []byte) (m Message) {
-	r := reader{rest: b[1:]}
+func decodeQuickly(b []byte, owned bool) (m Message) {
+	r := reader{rest: b[1:], owned: owned}
 	switch b[0] {
 	case pairKind:
 		r.expect(majorArray, 1)
@@ -100,6 +100,7 @@ const (
 // A reader takes CBOR items from a message. Once it has failed, it returns only zeros.
 type reader struct {
 	rest   []byte
+	owned  bool // the message may keep the bytes
 	failed bool
 }
 
@@ -157,7 +158,13 @@ func (r *reader) uint(limit uint64) uint64 {
 
 func (r *reader) station() city.StationID { return city.StationID(r.uint(math.MaxInt32)) }
 
-func (r *reader) bytes() []byte { return bytes.Clone(r.take(r.head(majorBytes))) }
+func (r *reader) bytes() []byte {
+	b := r.take(r.head(majorBytes))
+	if r.owned {
+		return slices.Clip(b)
+	}
+	return bytes.Clone(b)
+}
 
 // names yields the names of a struct's fields, which must be some of those given, in that order. The caller reads each value.
 func (r *reader) names(known ...string) iter.Seq[string] {

@@ -14,7 +14,7 @@ var usualMessages = []Message{
 
 func TestTheUsualMessagesOfARoundAreDecodedByHand(t *testing.T) {
 	for _, m := range usualMessages {
-		if got := decodeQuickly(EncodeOnce(m)); !reflect.DeepEqual(got, m) {
+		if got := decodeQuickly(EncodeOnce(m), false); !reflect.DeepEqual(got, m) {
 			t.Errorf("%+v became %+v", m, got)
 		}
 	}
@@ -29,7 +29,7 @@ func FuzzDecodingByHandAgreesWithTheLibrary(f *testing.F) {
 		if len(b) == 0 {
 			return
 		}
-		if got := decodeQuickly(b); got != nil {
+		if got := decodeQuickly(b, true); got != nil {
 			if want, err := decodeByReflection(b); err != nil || !reflect.DeepEqual(got, want) {
 				t.Errorf("by hand %+v, by the library %+v, %v", got, want, err)
 			}

@@ -70,11 +70,16 @@ func Encode(buf *bytes.Buffer, m Message) {
 }
 
 // Decode reads one message, which shares no memory with b.
-func Decode(b []byte) (Message, error) {
+func Decode(b []byte) (Message, error) { return decode(b, false) }
+
+// DecodeOwned is Decode for bytes that the message may keep.
+func DecodeOwned(b []byte) (Message, error) { return decode(b, true) }
+
+func decode(b []byte, owned bool) (Message, error) {
 	if len(b) == 0 || typeOf[b[0]] == nil {
 		return nil, ErrUnknownKind
 	}
-	if m := decodeQuickly(b); m != nil {
+	if m := decodeQuickly(b, owned); m != nil {
 		return m, nil
 	}
 	return decodeByReflection(b)
