@@ -233,7 +233,7 @@ func (n *testNode) start() {
 		var err error
 		n.Station, err = Open(Config{
 			ID: n.id, Env: env, Disk: n.disk, Run: run, Secret: n.cluster.Random.Uint64(), Machine: machine.ID{Hardware: 1 + uint64(n.id), Boot: run},
-			Log: n.cluster.logger(n.Name), HeartbeatNow: attached.HeartbeatNow,
+			Log: n.cluster.logger(n.Name), HeartbeatNow: attached.HeartbeatNow, Nap: sim.NapOf(env),
 		})
 		if err != nil {
 			n.cluster.Fatal(err)

@@ -147,19 +147,17 @@ func TestSavedReadingsGetTheirFrameAfterAStopThatOutlastsTheHorizon(t *testing.T
 	c.wantLater(at, 40, 1)
 }
 
-func TestASuppliersConnectionIsHeldButNeverAcrossACommitOrASeal(t *testing.T) {
+func TestAWriterNapsButNeverAcrossACommitOrASeal(t *testing.T) {
 	c := newCluster(t, 1, withLaterGraces)
 	members := c.members(0)
 	writer, supplier := members[0], c.others(members...)[0]
-	holds, deadline := 0, time.Duration(0)
-	writer.HoldInput = func(peer string, hold bool) {
-		if next := min(writer.schedule.CommitAt, writer.schedule.SealAt); hold {
-			holds, deadline = holds+1, next
-		} else if next != deadline {
-			t.Errorf("at %v it has been held across a step of the schedule", c.Elapsed())
+	naps := 0
+	writer.Nap = func(until time.Duration) {
+		if until > 0 {
+			naps++
 		}
-		if peer != supplier.Name {
-			t.Errorf("%s is held", peer)
+		if until > min(writer.schedule.CommitAt, writer.schedule.SealAt) {
+			t.Errorf("at %v it naps across a step of the schedule", c.Elapsed())
 		}
 	}
 	c.Every(40*ms, func() {
@@ -167,7 +165,7 @@ func TestASuppliersConnectionIsHeldButNeverAcrossACommitOrASeal(t *testing.T) {
 			n.offer(c.reading(0, c.Millis()-5000), c.reading(0, c.Millis()-300))
 		}
 	})
-	if c.Run(10 * sec); holds < 20 || c.told[reading.Unknown] > 0 {
-		t.Errorf("it was held %d times, and senders were told %v", holds, c.told)
+	if c.Run(10 * sec); naps < 20 || c.told[reading.Unknown] > 0 {
+		t.Errorf("it napped %d times, and senders were told %v", naps, c.told)
 	}
 }

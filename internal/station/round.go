@@ -27,6 +27,7 @@ func (s *Station) advanceRound(now node.Now) {
 	if now.Mono >= s.schedule.ForwardAt {
 		s.schedule.Forwarded()
 		s.router.Dispatch(now, router.FlushRemote)
+		s.naps.expectBatches()
 	}
 	if now.Mono >= s.schedule.SweepAt {
 		s.schedule.Swept()
@@ -45,8 +46,10 @@ func (s *Station) advanceRound(now node.Now) {
 		}
 		s.schedule.NextSeal(now)
 	}
-	if now.Mono >= max(s.schedule.CommitAt, s.suppliers.readAt) {
+	if now.Mono >= s.schedule.CommitAt {
 		s.commitRound(now)
+		s.naps.wanted = 0
+		s.expectAcks()
 	}
 }
 

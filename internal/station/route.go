@@ -34,7 +34,7 @@ func (s *Station) receiveForward(now node.Now, sender string, f *wire.Forward) {
 		}
 	}
 	s.noteCounts(now, sender, f.Counts)
-	s.holdSupplier(now, sender, f)
+	s.noteSupplier(now, sender, f)
 	for _, id := range f.Seeking {
 		if g := s.findGroup(id); g != nil {
 			g.askedForWriter(now, sender)

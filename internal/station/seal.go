@@ -47,8 +47,8 @@ func (w *writer) seal(now node.Now) time.Duration {
 	s := w.station
 	clock := s.schedule.Clock(now)
 	if due := min(s.schedule.Sealable(clock), w.seat.Mark()); due > w.closed && w.seat.Writing() {
-		if at := max(w.firstSealAt, s.suppliers.readAt); now.Mono < at {
-			return at
+		if now.Mono < w.firstSealAt {
+			return w.firstSealAt
 		}
 		// The schedule follows the clocks only from round to round, and one that is fast would make good readings late.
 		if confirmed := s.host.Clock(now); !s.host.ClocksAgree(now, confirmed) || !clustertime.Agree(confirmed, clock) {

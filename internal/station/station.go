@@ -65,8 +65,8 @@ type Config struct {
 
 	// Collect, if set, is called at the start of each round and just before each seal, and may call Offer.
 	Collect func(node.Now)
-	// HoldInput, if set, keeps a peer's messages from waking the station, or ends that.
-	HoldInput func(peer string, hold bool)
+	// Nap, if set, keeps all but urgent messages from waking the station until a time. They must be received before its timer is served.
+	Nap func(until time.Duration)
 	// HeartbeatNow, if set, has the next heartbeat sent at once.
 	HeartbeatNow func()
 	// Usage, if set, lets the station refuse what it has no capacity for.
@@ -102,6 +102,7 @@ type Station struct {
 	groups    []*group // in order of id
 	replies   acks.Replies
 	suppliers suppliers
+	naps      naps
 	load      load
 
 	syncAt   time.Duration // when the store is next synced
@@ -222,10 +223,12 @@ func (s *Station) Receive(now node.Now, from string, m wire.Message) {
 		}
 	case *wire.Forward:
 		s.receiveForward(now, from, m)
+		s.naps.expectBatches()
 	case *wire.Lookup:
 		s.route(now, m)
 	case *wire.Acks:
 		s.router.ReceiveAcks(now, from, m)
+		s.expectAcks()
 	case *wire.DirectoryReply:
 		s.router.ReceiveDirectory(now, m)
 	case *wire.Ping:
@@ -285,7 +288,7 @@ func (s *Station) Advance(now node.Now) time.Duration {
 	}
 	s.noteDelay(now)
 	s.followSeats(now)
-	wake := s.releaseSuppliers(now)
+	wake := rounds.Never
 	s.advanceRound(now)
 	s.router.Advance(now)
 	for _, g := range s.groups {
@@ -304,8 +307,9 @@ func (s *Station) Advance(now node.Now) time.Duration {
 		wake = min(wake, s.suppliers.acksAt)
 	}
 	wake = min(wake, now.Mono+s.frames.Advance(now), now.Mono+s.arrivals.Advance(now))
-	wake = min(wake, s.schedule.ForwardAt, max(s.schedule.CommitAt, s.suppliers.readAt), s.schedule.SweepAt, s.schedule.CloseAt, s.schedule.SealAt, s.router.Wake())
+	wake = min(wake, s.schedule.ForwardAt, s.schedule.CommitAt, s.schedule.SweepAt, s.schedule.CloseAt, s.schedule.SealAt, s.router.Wake())
 	s.wakeAt = max(wake, now.Mono)
+	s.nap(now)
 	return s.wakeAt - now.Mono
 }
 

@@ -359,7 +359,7 @@ func (w *writer) follow(now node.Now) bool {
 			w.finish(now)
 		}
 		w.group.lookups.Retry(now)
-		s.holdSuppliers(now)
+		s.suppliers.prune(now)
 	}
 	return !seat.isOver() || len(w.pending) > 0
 }

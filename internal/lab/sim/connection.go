@@ -211,7 +211,7 @@ func (s *socket) deliver(c Conditions) {
 
 func (s *socket) receive(messages ...[]byte) {
 	p := s.owner
-	p.call(func(now node.Now) {
+	receive := func(now node.Now) {
 		for _, bytes := range messages {
 			m, err := wire.Decode(bytes)
 			if err != nil {
@@ -221,7 +221,12 @@ func (s *socket) receive(messages ...[]byte) {
 				p.logic.Receive(now, s.peer, m)
 			}
 		}
-	})
+	}
+	if p.sleepsThrough(messages) {
+		p.unread = append(p.unread, receive)
+	} else {
+		p.call(receive)
+	}
 }
 
 // vanish ends the connection on this side alone.

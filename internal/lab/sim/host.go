@@ -61,6 +61,9 @@ type process struct {
 
 	ready []func(node.Now) // what waits for the CPU
 
+	napUntil time.Duration
+	unread   []func(node.Now) // messages that have come during the nap
+
 	sockets     []*socket
 	byPeer      map[string]*socket
 	unreachable map[string]time.Duration // until when
@@ -227,7 +230,7 @@ func (p *process) callNow(f func(node.Now)) {
 		return
 	}
 	now := node.Now{Wall: StartTime.Millis() + (p.now + p.host.Skew).Milliseconds(), Mono: p.now - p.born}
-	if p.alive() {
+	if p.readUnread(now); p.alive() {
 		f(now)
 	}
 	if p.alive() {

@@ -101,8 +101,8 @@ func (p *Process) Send(to string, m wire.Message) bool {
 // Queued implements node.Env.
 func (p *Process) Queued(to string) int { return p.mesh.Queued(to) }
 
-// Nap is that of the mesh. It is for a station.
-func (p *Process) Nap(d time.Duration) { p.mesh.Nap(d) }
+// Nap is that of the mesh, until a time on the logic's monotonic clock. It is for a station.
+func (p *Process) Nap(until time.Duration) { p.mesh.Nap(until - time.Since(p.startedAt)) }
 
 // Background implements node.Env.
 func (p *Process) Background(work func(), then func(node.Now)) {

@@ -104,7 +104,7 @@ func (s *Schedule) Forwarded() { s.ForwardAt = Never }
 func (s *Schedule) ExtraCommitAt(now node.Now, second reading.Second, missedLastRound bool) time.Duration {
 	// It was probably meant for the last round, and was held up on its way.
 	heldUp := now.Mono-s.committedAt < (s.CommitAt-s.committedAt)/8
-	closingCommit := s.SealAt - s.closeMargin()/2
+	closingCommit := s.ClosingCommit()
 	switch {
 	case missedLastRound && second == s.sealing && now.Mono < closingCommit && (!heldUp || now.Mono >= s.SealAt-SweepMargin):
 		return closingCommit
@@ -119,20 +119,8 @@ func (s *Schedule) NextRound(now node.Now, group city.StationID) time.Duration {
 	return s.nextRound(now, s.lead(group), s.interval)
 }
 
-// NextIntake returns when batches that arrive from now on must be read: some time before a commit, or half way from the close to the seal.
-func (s *Schedule) NextIntake(now node.Now, margin time.Duration) time.Duration {
-	at := s.CommitAt - margin
-	if at <= now.Mono {
-		at = s.nextRound(node.Now{Mono: s.CommitAt + margin}, s.lead(s.self), s.interval) - margin
-	}
-	if closing := s.SealAt - s.closeMargin()/2 - margin; now.Mono < closing {
-		return min(at, closing)
-	}
-	if now.Mono < s.SealAt { // A router closes a second again for each further reading.
-		return now.Mono
-	}
-	return at
-}
+// ClosingCommit returns the time half way from the coming close to its seal.
+func (s *Schedule) ClosingCommit() time.Duration { return s.SealAt - s.closeMargin()/2 }
 
 // sealIsRound reports whether the last round of a second is at its seal.
 func (s *Schedule) sealIsRound() bool {

@@ -1,0 +1,60 @@
+package station
+
+import (
+	"time"
+
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/station/rounds"
+)
+
+// Each round brings batches from every neighbour, and then their acks. To wake for a message costs several times as much as to handle it.
+// So while more are likely to come the station naps: they wait in their sockets, and are all read when it next wakes.
+// A nap ends with the station's next timer at the latest, so it makes nothing miss a commit or a seal. The pairs' messages end it at once.
+const (
+	// batchNap covers the time from a round's first step to its commit.
+	batchNap = rounds.ForwardMargin + 15*time.Millisecond
+	// ackNap covers the neighbours' commits, which are a few milliseconds apart. A sender's ack is delayed by up to that.
+	ackNap = 20 * time.Millisecond
+	// With more readings a second than this, wake-ups cost little beside them, and a round's batches might not fit in the sockets.
+	mostForNaps = 100_000
+)
+
+type naps struct {
+	wanted time.Duration // since the last Advance
+	until  time.Duration
+}
+
+func (n *naps) expectBatches() { n.wanted = batchNap }
+
+func (s *Station) expectAcks() {
+	if _, batches := s.router.Held(); batches > 0 {
+		s.naps.wanted = max(s.naps.wanted, ackNap)
+	}
+}
+
+// nap is called at the end of each Advance.
+func (s *Station) nap(now node.Now) {
+	n := &s.naps
+	until := n.until
+	if until <= now.Mono {
+		until = now.Mono + n.wanted
+	}
+	if until = min(until, s.wakeAt, s.schedule.ClosingCommit()); until <= now.Mono || s.mustStayAwake(now) {
+		until = 0
+	}
+	if n.wanted = 0; until != n.until && max(until, n.until) > now.Mono && s.Nap != nil {
+		s.Nap(until)
+	}
+	n.until = until
+}
+
+// mustStayAwake reports whether a writer has too many readings, or a seal that is overdue and so may be waiting for a batch.
+func (s *Station) mustStayAwake(now node.Now) bool {
+	due := s.schedule.Sealable(s.schedule.Clock(now))
+	for w := range s.writers {
+		if w.closed < due || w.rates.Readings > mostForNaps {
+			return true
+		}
+	}
+	return false
+}
