@@ -18,8 +18,8 @@ import (
 // are pushed, proved and repaired as frames are. They name vehicles, so they go after the resend horizon: but only once two stations have
 // synced every later frame that could need them.
 
-// arrivalsMargin is how many seconds they outlive the horizon, since stations differ a little on where that is.
-const arrivalsMargin = 20
+// arrivalsMargin is how many seconds they outlive the horizon. A second needs those before it in its period, and repair covers half of the margin.
+const arrivalsMargin = 2 * (ledger.MaxPeriod + 2)
 
 // arrivalsKind is a framestore.Kind.
 type arrivalsKind struct{}
@@ -34,7 +34,7 @@ func (arrivalsKind) Digest(encoded []byte) ([sha256.Size]byte, bool) {
 	return a.Digest(), err == nil
 }
 
-// Compress changes nothing: ids and positions that come once each are nearly random.
+// Compress changes nothing: punctual readings are compressed already, and delayed ones are nearly random.
 func (arrivalsKind) Compress(dst, encoded []byte) ([]byte, error) {
 	return append(dst, encoded...), nil
 }

@@ -151,22 +151,29 @@ func lastDue(at reading.Second, graces []reading.Second) reading.Second {
 // screen returns those of a batch's readings that can be saved in a second of arrival, and the reply that holds once they are durable.
 // The result is valid until the next call.
 func (g *group) screen(b packed.Batch, contested, arrival reading.Second, lent bool) (packed.Batch, wire.Ack) {
-	s, block := g.station, b.Block()
-	accepted := packed.NewDelayedBatch(s.buffer, arrival, block)
+	s, p, block := g.station, g.past, b.Block()
+	accepted := packed.NewDelayedBatch(s.buffer, arrival, block).Fill()
 	reply := wire.Ack{Statuses: make([]reading.Status, b.Len()), Delays: s.view.City.Schedule.Delays()}
 	explained := map[reading.Second]bool{} // by second and place
+	var screen ledger.Screen
+	var screened *pastSecond
+	newest := p.seconds[p.newest]
 	for i := range reply.Statuses {
-		at, r := b.SecondOf(i), b.At(i)
-		second := g.past.seconds[at]
+		at, r, second := b.SecondOf(i), b.At(i), newest
+		if at < p.alikeFrom || at > p.newest {
+			second = p.seconds[at]
+		}
 		if second == nil || at <= contested || at >= arrival || arrival > lastDue(at, second.graces) {
 			reply.Statuses[i] = ownership.BySecond
 			continue
 		}
-		switch reply.Statuses[i] = second.owner.Screen(block, r, lent); reply.Statuses[i] {
+		if second != screened {
+			screen, screened = second.owner.In(block), second
+		}
+		switch reply.Statuses[i] = screen.Status(r, lent); reply.Statuses[i] {
 		case reading.Saved:
-			own, _ := slices.BinarySearch(second.graces, arrival-at)
-			reply.Statuses[i] = reading.SavedLater(slices.Index(reply.Delays, second.graces[own]))
-			accepted = accepted.AppendOf(at, r)
+			reply.Statuses[i] = second.savedAfter(arrival-at, reply.Delays)
+			accepted.Add(r, arrival-at)
 		case ownership.NotOwner:
 			if key := at<<8 | reading.Second(r.Place()); !explained[key] {
 				explained[key] = true
@@ -174,8 +181,22 @@ func (g *group) screen(b packed.Batch, contested, arrival reading.Second, lent b
 			}
 		}
 	}
-	s.buffer = accepted
-	return accepted, reply
+	s.buffer = accepted.Batch()
+	return s.buffer, reply
+}
+
+// savedAfter returns the status of a reading that is saved so many seconds after this one, given the delays of all the city's graces.
+func (second *pastSecond) savedAfter(lag reading.Second, all []reading.Second) reading.Status {
+	missed := 0
+	for _, delay := range second.graces {
+		if delay < lag {
+			missed++
+		}
+	}
+	if len(second.graces) < len(all) {
+		missed = slices.Index(all, second.graces[missed])
+	}
+	return reading.SavedLater(missed)
 }
 
 func (g *group) lookUpFinal(now node.Now, from acks.Origin, b packed.Batch) bool {
@@ -201,7 +222,7 @@ func (g *group) isFinalOnDisk(at reading.Second) bool {
 
 func (g *group) loadFinal(at reading.Second, done func(node.Now, [][]byte)) {
 	var final *ledger.Final
-	p, read := g.past, g.readPast(at)
+	p, read := g.past, g.readPast(at, g.ledger.NewReader(nil))
 	g.station.Env.Background(func() { read.run(func(second *ledger.Past) { final = second.Final() }) }, func(now node.Now) {
 		if g.finishRead(now, p, read); final == nil {
 			done(now, nil)

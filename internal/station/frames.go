@@ -20,7 +20,7 @@ const (
 	deliveredBack = 10
 	// A backup expects the writer's frame until so many later seconds are sealed. Then it makes the frame itself.
 	pushedWithin = 3
-	// Arrivals are left out if they would keep the uplink busy for longer than this. The backup has them in its log, and repair waits for room.
+	// Arrivals are left out if they would keep the uplink busy for longer than this. Repair then waits for room.
 	maxArrivalsWait = 100 * time.Millisecond
 )
 
@@ -80,11 +80,14 @@ func (seat *seat) keep(now node.Now, second sealed) {
 	_, at, _ := frame.Peek(second.frame)
 	if previous, _, ok := seat.sealOf(at); ok && seat.writer != nil {
 		receivers := seat.receivers()
-		if size := len(receivers) * len(second.arrivals); size > 0 && s.meter.UplinkWait(now, func() int { return size }) > maxArrivalsWait {
-			second.arrivals = nil
-		}
+		size := (len(receivers) - 1) * len(second.arrivals)
+		narrow := size > 0 && s.meter.UplinkWait(now, func() int { return size }) > maxArrivalsWait
 		for _, id := range receivers {
-			s.Env.Send(id.Name(), &wire.SealedFrame{Epoch: seat.id, Previous: previous, Compressed: compressed, Arrivals: second.arrivals})
+			m := &wire.SealedFrame{Epoch: seat.id, Previous: previous, Compressed: compressed}
+			if hasLogged := id == seat.Backup() && seat.Term() == seat.writer.term && at > seat.writer.closedBeforeTerm; !hasLogged && !narrow {
+				m.Arrivals = second.arrivals
+			}
+			s.Env.Send(id.Name(), m)
 		}
 	}
 }
@@ -136,6 +139,11 @@ func (s *Station) receiveFrame(now node.Now, from string, m *wire.SealedFrame) {
 	digest, _ := frame.Digest(plain)
 	if !ok || f.Group != g.id || f.Second != at || f.Delay != 0 || !belongTogether(&f, digest, m.Arrivals) {
 		return
+	}
+	if member := s.host.Member(e.ID); len(m.Arrivals) == 0 && member != nil && g.lacksArrivals(e, at) {
+		if logged := ledger.ArrivalsOf(plain, member.Entries(at)); belongTogether(&f, digest, logged) {
+			m.Arrivals = logged
+		}
 	}
 	g.lastSaved = 0
 	for i := range f.Shares {

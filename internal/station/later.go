@@ -33,8 +33,9 @@ type laterGrace struct {
 	schedule.Grace
 	firstDue reading.Second // earlier frames are no longer made
 	asked    reading.Second // a merger has asked for those up to here
-	held     spool.Seconds  // the store has had these
+	held     spool.Seconds  // the store has had these, or they cannot be made
 	synced   syncedThrough
+	reader   *ledger.Reader // of punctual readings. Each grace has its own, so that it reads the seconds in order.
 }
 
 // laterFrames is a group's part in the later graces.
@@ -52,7 +53,7 @@ type laterFrames struct {
 func (g *group) followGraces() {
 	for i, grace := range g.station.view.City.Schedule.Later() {
 		if i == len(g.graces) || g.graces[i].Grace != grace {
-			g.graces = slices.Insert(g.graces, i, &laterGrace{Grace: grace, firstDue: grace.Due(grace.From), synced: syncedThrough{}})
+			g.graces = slices.Insert(g.graces, i, &laterGrace{Grace: grace, firstDue: grace.Due(grace.From), synced: syncedThrough{}, reader: g.ledger.NewReader(nil)})
 		}
 	}
 }
@@ -158,7 +159,7 @@ func (g *group) planFrames(now node.Now, grace *laterGrace, retained, through re
 			g.keepLater(now, grace, due, plain, s.frames.Compress(plain))
 			steps++
 		} else if !full && g.canRead(at, due) {
-			jobs = append(jobs, &frameJob{pastRead: g.readPast(at), grace: grace})
+			jobs = append(jobs, &frameJob{pastRead: g.readPast(at, grace.reader), grace: grace})
 		}
 	}
 	return jobs
@@ -172,7 +173,7 @@ func (g *group) makeFrames(now node.Now, jobs []*frameJob) {
 	}
 	g.making = true
 	s.Env.Background(func() {
-		for _, job := range jobs {
+		for _, job := range slices.Backward(jobs) { // oldest first
 			job.run(func(second *ledger.Past) {
 				job.plain = second.Frame(job.grace.Delay)
 				job.compressed, _ = frame.Compress(make([]byte, 0, len(job.plain)), job.plain)
@@ -183,6 +184,8 @@ func (g *group) makeFrames(now node.Now, jobs []*frameJob) {
 		for _, job := range jobs {
 			if g.finishRead(now, p, job.pastRead); job.plain != nil {
 				g.keepLater(now, job.grace, job.grace.Due(job.At), job.plain, job.compressed)
+			} else if job.unreadable != nil {
+				job.grace.held.Add(job.grace.Due(job.At))
 			}
 		}
 		g.deliverLater(now)

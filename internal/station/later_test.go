@@ -169,3 +169,20 @@ func TestAWriterNapsButNeverAcrossACommitOrASeal(t *testing.T) {
 		t.Errorf("it napped %d times, and senders were told %v", naps, c.told)
 	}
 }
+
+func TestOnlyTheSpareIsSentArrivalsAndAllMembersHaveThem(t *testing.T) {
+	c := newRing(t, 1, withLaterGraces)
+	members, sentTo := c.members(0), map[string]bool{}
+	c.Tap = func(_, to string, m wire.Message) {
+		if f, is := m.(*wire.SealedFrame); is && f.Epoch.Group == 0 && len(f.Arrivals) > 0 {
+			sentTo[to] = true
+		}
+	}
+	c.drive(c.nodes...)
+	c.Run(5 * sec)
+	for i, n := range members {
+		if has := n.arrivals.Has(wire.Series{Delay: wire.ArrivalsDelay}, c.Second()-2); !has || sentTo[n.Name] != (i == 2) {
+			t.Errorf("member %d was sent arrivals: %v, and has them: %v", i, sentTo[n.Name], has)
+		}
+	}
+}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/gridline/gridline/internal/model/frame"
@@ -36,6 +35,9 @@ type past struct {
 	delayed *spool.Spool                      // the ledger.Rows that came in them, by their own seconds
 	lags    map[reading.Second]reading.Second // by second: how long after it the last of those came
 
+	// The newest seconds that are alike. Most delayed readings are of those.
+	alikeFrom, newest reading.Second
+
 	oldest  reading.Second // the rows of earlier seconds have been dropped
 	loading bool
 	loadAt  time.Duration
@@ -64,8 +66,13 @@ func (g *group) addToPast(owner ledger.Owner, a *ledger.Arrivals) {
 	}
 	p.seconds[a.Second], g.laterDue = second, true
 	p.known.Add(a.Second)
-	for at, row := range a.Delayed {
-		p.delayed.Append(at, row)
+	if a.Second > p.newest {
+		if p.newest = a.Second; p.seconds[a.Second-1] != second {
+			p.alikeFrom = a.Second
+		}
+	}
+	for at, rows := range a.Delayed {
+		p.delayed.Append(at, rows)
 		p.lags[at] = max(p.lags[at], a.Second-at)
 	}
 }
@@ -140,62 +147,6 @@ func (g *group) loadFrom(store *framestore.Store, series wire.Series, earliest, 
 	})
 }
 
-// A pastRead gets all that has been saved for one second from the disk.
-type pastRead struct {
-	ledger.Past
-	first   *framestore.Read // nil if the second had no epoch
-	delayed func([]byte) ([]byte, error)
-	err     error // of the spool
-}
-
-// pastOf returns a known second without its readings.
-func (p *past) pastOf(at reading.Second) ledger.Past {
-	return ledger.Past{At: at, Owner: p.seconds[at].owner, Graces: p.seconds[at].graces}
-}
-
-// canRead reports whether the station has all that was saved for a second, up to a due second.
-func (g *group) canRead(at, due reading.Second) bool {
-	return g.past.known.Covers(at, due) && (g.station.arrivals.Has(g.series(wire.ArrivalsDelay), at) || g.hasNoEpoch(at))
-}
-
-// readPast prepares a read for which canRead is true.
-func (g *group) readPast(at reading.Second) *pastRead {
-	r := &pastRead{Past: g.past.pastOf(at), delayed: g.past.delayed.Reader(at)}
-	if !g.hasNoEpoch(at) {
-		r.first = new(g.station.arrivals.Read(g.series(wire.ArrivalsDelay), at, at))
-	}
-	return r
-}
-
-var rowBuffers = sync.Pool{New: func() any { return new([]byte) }}
-
-// run calls use, unless something is damaged. It is for the background.
-func (r *pastRead) run(use func(*ledger.Past)) {
-	if r.first != nil {
-		encoded := r.first.Run()
-		if len(encoded) == 0 {
-			return
-		}
-		r.First, _ = ledger.ReadArrivals(encoded[0])
-	}
-	buffer := rowBuffers.Get().(*[]byte)
-	defer rowBuffers.Put(buffer)
-	if *buffer, r.err = r.delayed(*buffer); r.err == nil {
-		r.Delayed = *buffer
-		use(&r.Past)
-	}
-}
-
-// finishRead has any damage mended that a read of some past has found.
-func (g *group) finishRead(now node.Now, p *past, r *pastRead) {
-	if r.first != nil {
-		r.first.Finish()
-	}
-	if r.err != nil && g.past == p {
-		g.restartPast(now, r.err)
-	}
-}
-
 func (g *group) restartPast(now node.Now, cause error) {
 	g.station.Log.Warn("delayed readings must be sorted again", "group", g.id, "error", cause)
 	g.dropPast()
@@ -213,5 +164,5 @@ func (p *past) forget(before reading.Second) {
 	maps.DeleteFunc(p.lags, func(at, _ reading.Second) bool { return at < before })
 	p.known.Forget(before)
 	p.delayed.Forget(before)
-	p.oldest = max(p.oldest, before)
+	p.oldest, p.alikeFrom = max(p.oldest, before), max(p.alikeFrom, before)
 }

@@ -44,7 +44,8 @@ type writer struct {
 	closed   reading.Second                    // no reading is added up to here
 	finished reading.Second                    // the frames up to here are final, and have been delivered
 
-	leastArrival reading.Second // the newest second in which an earlier writer has logged delayed readings
+	closedBeforeTerm reading.Second // the backup has the entries of all later seconds
+	leastArrival     reading.Second // the newest second in which an earlier writer has logged delayed readings
 
 	queue         []byte   // the batches for the next commit, end to end
 	queued        []queued // one for each
@@ -88,7 +89,7 @@ func newWriter(now node.Now, seat *seat) *writer {
 	s := seat.group.station
 	w := &writer{
 		station: s, group: seat.group, seat: seat, term: seat.Term(),
-		open: map[reading.Second]*ledger.Second{}, closed: seat.Closed(), finished: seat.Sealed(),
+		open: map[reading.Second]*ledger.Second{}, closed: seat.Closed(), closedBeforeTerm: seat.Closed(), finished: seat.Sealed(),
 		extraCommitAt: rounds.Never, offered: packed.CellCounts{},
 	}
 	w.stragglers = stragglers.New(s.schedule, s.view.City.Schedule.First())
@@ -329,7 +330,7 @@ func (w *writer) isDurable(index uint64) bool {
 func (w *writer) follow(now node.Now) bool {
 	s, seat := w.station, w.seat
 	if seat.Writing() && seat.Term() == w.term+1 {
-		w.term++
+		w.term, w.closedBeforeTerm = w.term+1, seat.Closed()
 		w.noteSwitch(epoch.Backup)
 		w.resetCoder()
 	}

@@ -63,7 +63,7 @@ func TestNoReadingIsLostWhileTheWholeClusterIsStoppedForAMinute(t *testing.T) {
 
 var laterBugs = []mutants.Bug{
 	bug("a-repeat-counts-in-two-graces", "station/ledger", "take func(packed.Record)) {", "lag = 0"),
-	bug("a-later-frame-without-readings-has-no-loans", "station/ledger", "owned, untaken := p.savedIn(delay)", "if owned == nil { s = s.group.Open(s.At) }"),
+	bug("a-later-frame-without-readings-has-no-loans", "station/ledger", "owned, untaken := p.savedIn(delay, memory)", "if owned == nil { s = s.group.Open(s.At) }"),
 	bug("a-later-frame-does-not-wait-for-a-second-in-doubt", "station/spool", "func (s *Seconds) Covers(from, through reading.Second) bool {", "from = through"),
 	bug("a-second-in-doubt-is-taken-for-empty", "station", "graces, known := g.gracesOf(at)",
 		"if e := g.epochAt(at); e != nil && e.Fenced && at > e.Record.Second { g.addToPast(g.ledger.NoLoans(), &ledger.Arrivals{Second: at}) }"),

@@ -34,7 +34,7 @@ type SealedFrame struct {
 	Epoch      epoch.ID
 	Previous   epoch.Link // of the second before
 	Compressed []byte
-	Arrivals   []byte // if the epoch has later graces
+	Arrivals   []byte // if the epoch has later graces, and the receiver's log lacks them
 }
 
 // LaterCopies go from a station that has made frames of later graces to the members of their group.

@@ -8,26 +8,29 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/frame"
-	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// Arrivals are all that the later graces need of a sealed second: its loans, its own readings with their vehicles, and
-// the readings of earlier seconds that came in it. They outlive the log, and have the same digest as the second's frame.
+// Arrivals are a sealed second's entries, kept beyond the log for the later graces. Those need its loans, its own readings with their
+// vehicles, and the readings of earlier seconds that came in it. Arrivals have the same digest as the second's frame.
+//
+// Like any entries, those of its own readings can be read only with the earlier seconds of their period.
 type Arrivals struct {
-	Group  city.StationID
-	Second reading.Second
+	Group   city.StationID
+	Second  reading.Second
+	Entries [][]byte
 
-	frameDigest    epoch.Hash // without its trailer
-	loans, batches []byte
+	frameDigest epoch.Hash // without its trailer
+	hashed      []byte
 }
 
 // The encoding is little-endian:
 //
-//	version u32, group u32, second i64, the frame's digest, the number of loans u32, their rows, and the batches as they were logged
+//	version u32, group u32, second i64, the frame's digest, and for each entry its length u32 and its bytes
 const (
-	arrivalsVersion    = 1
-	arrivalsHeaderSize = 20 + sha256.Size
+	arrivalsVersion    = 2
+	arrivalsHeaderSize = 16 + sha256.Size
+	lengthSize         = 4
 )
 
 // Arrivals returns their encoding, or nil in an epoch without later graces.
@@ -35,32 +38,53 @@ func (s *Second) Arrivals() []byte {
 	if len(s.group.later) == 0 {
 		return nil
 	}
-	s.Frame()
-	b := make([]byte, 0, arrivalsHeaderSize+loanRowSize*len(s.loans)+s.bytes)
-	b = le.AppendUint64(le.AppendUint32(le.AppendUint32(b, arrivalsVersion), uint32(s.group.id)), uint64(s.At))
-	b = appendLoans(le.AppendUint32(append(b, s.digest[:]...), uint32(len(s.loans))), s.loans...)
-	for _, batches := range s.arrived {
-		b = append(b, batches...)
+	s.Digest()
+	return (&Arrivals{Group: s.group.id, Second: s.At, Entries: s.arrived, frameDigest: s.digest}).encode()
+}
+
+// ArrivalsOf returns the encoding of a second's arrivals, given its KeptFrame and the entries that any member has of it. It checks nothing.
+func ArrivalsOf(keptFrame []byte, entries [][]byte) []byte {
+	a := Arrivals{frameDigest: sha256.Sum256(keptFrame[:max(0, len(keptFrame)-sha256.Size)])}
+	a.Group, a.Second, _ = frame.Peek(keptFrame)
+	for _, entry := range entries {
+		original, _ := cutSpelled(entry)
+		a.Entries = append(a.Entries, original)
+	}
+	return a.encode()
+}
+
+func (a *Arrivals) encode() []byte {
+	size := arrivalsHeaderSize
+	for _, entry := range a.Entries {
+		size += lengthSize + len(entry)
+	}
+	b := le.AppendUint32(le.AppendUint32(make([]byte, 0, size), arrivalsVersion), uint32(a.Group))
+	b = append(le.AppendUint64(b, uint64(a.Second)), a.frameDigest[:]...)
+	for _, entry := range a.Entries {
+		b = append(le.AppendUint32(b, uint32(len(entry))), entry...)
 	}
 	return b
 }
 
-// noteArrived takes each entry's batches, which are hashed now so that the seal need not wait for that.
-func (s *Second) noteArrived(batches []byte) {
+// noteArrived takes each entry, which is hashed now so that the seal need not wait for that.
+func (s *Second) noteArrived(entry []byte) {
+	if len(s.group.later) == 0 {
+		return
+	}
 	if s.arrivedHash == nil {
 		s.arrivedHash = sha256.New()
 	}
-	s.arrivedHash.Write(batches)
-	s.arrived = append(s.arrived, batches)
+	s.arrivedHash.Write(le.AppendUint32(nil, uint32(len(entry))))
+	s.arrivedHash.Write(entry)
+	s.arrived = append(s.arrived, entry)
 }
 
 // trailer returns the hash of the arrivals with which the frame is kept.
 func (s *Second) trailer() epoch.Hash {
-	batchesSum := sha256.Sum256(nil)
-	if s.arrivedHash != nil {
-		s.arrivedHash.Sum(batchesSum[:0])
+	if s.arrivedHash == nil {
+		return sha256.Sum256(nil)
 	}
-	return sha256.Sum256(appendLoans(batchesSum[:], s.loans...))
+	return epoch.Hash(s.arrivedHash.Sum(nil))
 }
 
 // KeptFrame returns the frame as stations keep it, which has the second's digest.
@@ -79,60 +103,27 @@ func ReadArrivals(b []byte) (a Arrivals, err error) {
 	if len(b) < arrivalsHeaderSize || le.Uint32(b) != arrivalsVersion {
 		return a, errArrivals
 	}
-	rest, loans := b[arrivalsHeaderSize:], loanRowSize*int(le.Uint32(b[arrivalsHeaderSize-4:]))
-	if len(rest) < loans {
-		return a, errArrivals
+	a = Arrivals{city.StationID(le.Uint32(b[4:])), reading.Second(le.Uint64(b[8:])), make([][]byte, 0, 8), epoch.Hash(b[16:]), b[arrivalsHeaderSize:]}
+	for rest := a.hashed; len(rest) > 0; {
+		var entry []byte
+		if entry, rest = cutEntry(rest); entry == nil {
+			return a, errArrivals
+		}
+		a.Entries = append(a.Entries, entry)
 	}
-	a = Arrivals{city.StationID(le.Uint32(b[4:])), reading.Second(le.Uint64(b[8:])), epoch.Hash(b[16:]), rest[:loans], rest[loans:]}
-	for rest = a.batches; len(rest) > 0 && err == nil; {
-		_, rest, err = packed.CutBatch(rest)
+	return a, nil
+}
+
+// cutEntry splits off an entry that follows its length. That is nil if there is no whole one.
+func cutEntry(b []byte) (entry, rest []byte) {
+	if len(b) < lengthSize || le.Uint32(b) < minEntrySize || uint64(le.Uint32(b)) > uint64(len(b)-lengthSize) {
+		return nil, nil
 	}
-	return a, err
+	end := lengthSize + int(le.Uint32(b))
+	return b[lengthSize:end:end], b[end:]
 }
 
 // Digest returns that of the second.
 func (a *Arrivals) Digest() epoch.Hash {
-	batchesSum := sha256.Sum256(a.batches)
-	return frame.JoinDigests(a.frameDigest, sha256.Sum256(append(batchesSum[:], a.loans...)))
-}
-
-// all yields the batches.
-func (a *Arrivals) all(yield func(packed.Batch) bool) {
-	for b, rest, err := packed.CutBatch(a.batches); err == nil && yield(b); {
-		b, rest, err = packed.CutBatch(rest)
-	}
-}
-
-// Delayed yields each reading of an earlier second as Rows of one, which are valid until the next.
-func (a *Arrivals) Delayed(yield func(reading.Second, Rows) bool) {
-	row := make(Rows, rowSize)
-	for b := range a.all {
-		for i := 0; b.Delayed() && i < b.Len(); i++ {
-			second := b.SecondOf(i)
-			if row.set(b.At(i), b.Block(), a.Second-second); !yield(second, row) {
-				return
-			}
-		}
-	}
-}
-
-// Rows are readings of one second that came in later ones. Those that came in the same second are in the order of the log.
-type Rows []byte
-
-// A row is a record with its attributes, by how many seconds its arrival followed its own u16, and its block u32.
-const rowSize = 24
-
-func (r Rows) set(record packed.Record, block packed.Block, lag reading.Second) {
-	le.PutUint64(r, record.Vehicle)
-	le.PutUint64(r[8:], record.Fields)
-	le.PutUint64(r[16:], uint64(record.Attributes)|uint64(uint16(lag))<<16|uint64(block)<<32)
-}
-
-// These are of the first row.
-
-func (r Rows) lag() reading.Second { return reading.Second(le.Uint16(r[18:])) }
-func (r Rows) block() packed.Block { return packed.Block(le.Uint32(r[20:])) }
-
-func (r Rows) record() packed.Record {
-	return packed.Record{Vehicle: le.Uint64(r), Fields: le.Uint64(r[8:]), Attributes: reading.Attributes(le.Uint16(r[16:]))}
+	return frame.JoinDigests(a.frameDigest, sha256.Sum256(a.hashed))
 }

@@ -18,7 +18,19 @@ const (
 	loansEntry               // a row for each loan
 	noteEntry                // an observed.Note
 	attendedEntry            // a zero
+	spelledEntry             // a coded entry's length u32, that entry, and the batches that it stands for
 )
+
+const minEntrySize = 2
+
+// cutSpelled returns the entry that a writer has made, and its batches if they were spelled out for a new backup.
+// So both members have the same arrivals.
+func cutSpelled(entry []byte) (original, batches []byte) {
+	if len(entry) == 0 || entry[0] != spelledEntry {
+		return entry, nil
+	}
+	return cutEntry(entry[1:])
+}
 
 // The same vehicles report every second, so a dictionary of them halves the bytes of a reading. A second's first coded
 // entry goes on with the dictionary as the coded entries of an earlier second have left it, and from then on that second gets
@@ -42,6 +54,15 @@ func (g *Group) Period(at reading.Second) (first, last reading.Second) {
 
 // A Log appends an entry to a second's, and keeps it. It reports false if it has no room.
 type Log func(at reading.Second, entry []byte) bool
+
+// log appends an entry to the second's.
+func (s *Second) log(log Log, entry []byte) bool {
+	ok := log(s.At, entry)
+	if ok {
+		s.noteArrived(entry)
+	}
+	return ok
+}
 
 // A Coder makes a writer's entries of readings.
 type Coder struct {
@@ -93,7 +114,7 @@ func (c *Coder) Accept(s *Second, batches []packed.Batch, present reading.Second
 	defer buffers.Put(coded)
 	var blocks []packed.Decoded
 	*coded, blocks = c.encoder.Append(append((*coded)[:0], codedEntry, byte(back)), s.buffer(size), accepted, s.readings.HasSorted)
-	if c.at, c.begun = s.At, log(s.At, slices.Clone(*coded)); !c.begun {
+	if c.at, c.begun = s.At, s.log(log, slices.Clone(*coded)); !c.begun {
 		c.at++ // It has seen batches that the log lacks.
 		return nil, false
 	}
@@ -113,7 +134,7 @@ func (c *Coder) Accept(s *Second, batches []packed.Batch, present reading.Second
 // AddPlain logs batches that have been screened, as they are. It keeps none, and reports false if there is no room.
 func (s *Second) AddPlain(batches []packed.Batch, log Log) bool {
 	entry := slices.Concat(append([]packed.Batch{{plainEntry}}, batches...)...)
-	return s.bytes+len(entry) <= maxSecondBytes && log(s.At, entry) && s.add(entry[1:], screened) == nil
+	return s.bytes+len(entry) <= maxSecondBytes && s.log(log, entry) && s.add(entry[1:], screened) == nil
 }
 
 // savedOf returns a batch without the readings that were refused.
@@ -138,9 +159,7 @@ const (
 
 // add keeps batches that lie end to end.
 func (s *Second) add(batches []byte, known knowledge) error {
-	if s.bytes += len(batches); len(s.group.later) > 0 {
-		s.noteArrived(batches)
-	}
+	s.bytes += len(batches)
 	for len(batches) > 0 {
 		b, rest, err := packed.CutBatch(batches)
 		if err != nil || known == unchecked && !s.couldAccept(b) {
@@ -170,6 +189,7 @@ type Reader struct {
 	entries func(reading.Second) [][]byte
 
 	decoder *packed.Decoder
+	decoded *[]byte        // if set, the memory for all that it decodes
 	at      reading.Second // the decoder has read the coded entries of this second, and of no later one
 }
 
@@ -181,6 +201,10 @@ func (g *Group) NewReader(entries func(reading.Second) [][]byte) *Reader {
 // Replay returns the second that the log has, and keeps its entries.
 func (r *Reader) Replay(at reading.Second) (*Second, error) {
 	s := r.group.Open(at)
+	for _, entry := range r.entries(at) {
+		original, _ := cutSpelled(entry)
+		s.noteArrived(original)
+	}
 	return s, r.each(at, func(kind byte, body []byte) (err error) {
 		switch kind {
 		case plainEntry:
@@ -199,10 +223,30 @@ func (r *Reader) Replay(at reading.Second) (*Second, error) {
 	})
 }
 
+// Punctual returns the batches of a second's own readings, which are in the entries or the buffer.
+// They replace the reader's own. It asks for no earlier second's if it has just read the one before.
+func (r *Reader) Punctual(at reading.Second, entries func(reading.Second) [][]byte, buffer *[]byte) (batches []packed.Batch, err error) {
+	r.entries, r.decoded, *buffer = entries, buffer, (*buffer)[:0]
+	defer func() { r.entries, r.decoded = nil, nil }()
+	err = r.each(at, func(kind byte, body []byte) error {
+		for b, rest, err := packed.CutBatch(body); kind == plainEntry && err == nil; b, rest, err = packed.CutBatch(rest) {
+			if !b.Delayed() {
+				batches = append(batches, b)
+			}
+		}
+		return nil
+	})
+	return batches, err
+}
+
 // Standalone returns entries that lead to the same second, and need no other's.
 func (r *Reader) Standalone(at reading.Second) (entries [][]byte, err error) {
 	err = r.each(at, func(kind byte, body []byte) error {
-		entries = append(entries, append([]byte{kind}, body...))
+		head := []byte{kind}
+		if original, _ := cutSpelled(r.entries(at)[len(entries)]); original[0] == codedEntry && len(r.group.later) > 0 {
+			head = append(le.AppendUint32([]byte{spelledEntry}, uint32(len(original))), original...)
+		}
+		entries = append(entries, append(head, body...))
 		return nil
 	})
 	return entries, err
@@ -218,11 +262,12 @@ func (r *Reader) each(at reading.Second, take func(kind byte, body []byte) error
 	room, first := maxSecondBytes, true
 	for i, entry := range r.entries(at) {
 		var err error
-		switch {
-		case len(entry) < 2:
+		switch original, batches := cutSpelled(entry); {
+		case len(original) < minEntrySize:
 			err = errors.New("it is cut short")
+		case entry[0] == spelledEntry:
+			err = take(plainEntry, batches)
 		case entry[0] == codedEntry:
-			var batches []byte
 			if batches, err = r.decode(at, entry, first, room); err == nil {
 				room, first, err = room-len(batches), false, take(plainEntry, batches)
 			}
@@ -250,5 +295,14 @@ func (r *Reader) decode(at reading.Second, entry []byte, first bool, room int) (
 		}
 	}
 	r.at = at
-	return r.decoder.Append(nil, coded, at, room)
+	if r.decoded == nil {
+		return r.decoder.Append(nil, coded, at, room)
+	}
+	start := len(*r.decoded)
+	all, err := r.decoder.Append(*r.decoded, coded, at, room)
+	if err != nil {
+		return nil, err
+	}
+	*r.decoded = all
+	return all[start:], nil
 }

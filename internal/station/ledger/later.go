@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
@@ -26,7 +27,15 @@ func (g *Group) NoLoans() Owner { return Owner{g.Open(0)} }
 // OwnerIn returns the owner of a second, given its arrivals.
 func (g *Group) OwnerIn(a *Arrivals) (Owner, error) {
 	o := g.NoLoans()
-	return o, o.loans.replayLoans(a.loans)
+	for _, entry := range a.Entries {
+		if entry[0] != loansEntry {
+			continue
+		}
+		if err := o.loans.replayLoans(entry[1:]); err != nil {
+			return o, err
+		}
+	}
+	return o, nil
 }
 
 // OwnerInFrame returns the owner of a second, given its first frame.
@@ -37,7 +46,8 @@ func (g *Group) OwnerInFrame(f *frame.Frame) (Owner, error) {
 			loans = appendLoans(loans, frame.Transfer{Cell: s.Cell, Slots: s.Slots, To: g.id})
 		}
 	}
-	return g.OwnerIn(&Arrivals{loans: loans})
+	o := g.NoLoans()
+	return o, o.loans.replayLoans(loans)
 }
 
 // Equal reports whether two owners have the same loans.
@@ -58,12 +68,24 @@ func (o Owner) AppendLent(transfers []ownership.Transfer, cell grid.Cell, at rea
 	return transfers
 }
 
-// Screen returns reading.Saved if the group may save a delayed reading. Lent is the home's word that the group had its slot.
-func (o Owner) Screen(block packed.Block, r packed.Record, lent bool) reading.Status {
+// A Screen is an owner's slots in one block.
+type Screen struct {
+	group *Group
+	block packed.Block
+	slots *[packed.BlockCells]reading.Slots
+}
+
+// In returns the screen of a block.
+func (o Owner) In(block packed.Block) Screen {
+	return Screen{o.loans.group, block, o.loans.slotsIn(block)}
+}
+
+// Status returns reading.Saved if the group may save a delayed reading. Lent is the home's word that the group had its slot.
+func (s Screen) Status(r packed.Record, lent bool) reading.Status {
 	switch {
 	case !r.Valid():
 		return reading.Invalid
-	case o.loans.slotsIn(block)[r.Place()]&reading.SlotOf(r.Vehicle) != 0, lent && o.loans.group.mayBorrow(block, r.Place()):
+	case s.slots[r.Place()]&reading.SlotOf(r.Vehicle) != 0, lent && s.group.mayBorrow(s.block, r.Place()):
 		return reading.Saved
 	}
 	return ownership.NotOwner
@@ -81,18 +103,20 @@ func (g *Group) mayBorrow(block packed.Block, place uint8) bool {
 
 // A Past is what a group has saved for one second, up to the end of some grace or later. Its methods can run in the background.
 type Past struct {
-	At      reading.Second
-	Owner   Owner
-	Graces  []reading.Second // the delays of its later graces
-	First   Arrivals         // its own. Frame needs them only if the grace has readings.
-	Delayed Rows
+	At       reading.Second
+	Owner    Owner
+	Graces   []reading.Second // the delays of its later graces
+	Punctual []packed.Batch   // Frame needs them only if the grace has readings.
+	Delayed  Rows
 }
 
 // Frame returns the encoded frame of a later grace: the readings that came in it, but for those of which a copy came sooner.
 func (p *Past) Frame(delay reading.Second) []byte {
 	s := p.Owner.At(p.At)
 	f := frame.Frame{Group: s.group.id, Second: p.At, Graces: frame.Graces{Delay: delay}}
-	owned, untaken := p.savedIn(delay)
+	memory := sortings.Get().(*sorting)
+	defer sortings.Put(memory)
+	owned, untaken := p.savedIn(delay, memory)
 	if len(owned)+len(untaken)+len(s.loans) > 0 {
 		after := p.before(delay)
 		builder, other := saved.NewBuilder(), saved.NewBuilder()
@@ -133,8 +157,8 @@ func (p *Past) MayHave(delay, longestLag reading.Second) bool {
 
 // savedIn returns the readings that came in a grace, in the order of their arrival: those of the slots that the group owned, and those
 // of loans that it had not taken. A log that is not honest may have others, which are left out.
-func (p *Past) savedIn(delay reading.Second) (owned, untaken []packed.Batch) {
-	order := make([]uint64, 0, len(p.Delayed)/rowSize) // each row's lag, and its offset
+func (p *Past) savedIn(delay reading.Second, m *sorting) (owned, untaken []packed.Batch) {
+	order := m.order[:0] // each row's lag, and its offset
 	after := p.before(delay)
 	for at := 0; at < len(p.Delayed); at += rowSize {
 		if lag := p.Delayed[at:].lag(); after < lag && lag <= delay {
@@ -142,26 +166,54 @@ func (p *Past) savedIn(delay reading.Second) (owned, untaken []packed.Batch) {
 		}
 	}
 	slices.Sort(order)
-	for i, key := range order {
+	var screen Screen
+	for _, key := range order {
 		row := p.Delayed[key%(1<<48):]
-		if block, r := row.block(), row.record(); p.Owner.Screen(block, r, false) == reading.Saved {
-			owned = p.appendTo(owned, block, r, len(order)-i)
-		} else if p.Owner.Screen(block, r, true) == reading.Saved {
-			untaken = p.appendTo(untaken, block, r, 1)
+		if screen.slots == nil || screen.block != row.block() {
+			screen = p.Owner.In(row.block())
+		}
+		if r := row.record(); screen.Status(r, false) == reading.Saved {
+			m.owned.add(p.At, screen.block, r)
+		} else if screen.Status(r, true) == reading.Saved {
+			m.untaken.add(p.At, screen.block, r)
 		}
 	}
-	return owned, untaken
+	m.order = order
+	return m.owned.take(), m.untaken.take()
 }
 
-// appendTo adds a record to the batch of its block. A new batch gets room for so many.
-func (p *Past) appendTo(batches []packed.Batch, block packed.Block, r packed.Record, room int) []packed.Batch {
-	for i, b := range batches {
-		if b.Block() == block {
-			batches[i] = b.Append(r)
-			return batches
+// sorting is the memory of savedIn.
+type sorting struct {
+	order          []uint64
+	owned, untaken byBlock
+}
+
+var sortings = sync.Pool{New: func() any { return new(sorting) }}
+
+// byBlock fills a batch for each block.
+type byBlock struct {
+	blocks  []packed.Block
+	fillers []packed.Filler // Those beyond the blocks' have only their memory.
+}
+
+func (all *byBlock) add(at reading.Second, block packed.Block, r packed.Record) {
+	i := slices.Index(all.blocks, block)
+	if i < 0 {
+		if i, all.blocks = len(all.blocks), append(all.blocks, block); i == len(all.fillers) {
+			all.fillers = append(all.fillers, packed.NewBatch(nil, at, block).Fill())
 		}
+		all.fillers[i] = packed.NewBatch(all.fillers[i].Batch(), at, block).Fill()
 	}
-	return append(batches, packed.NewBatch(make([]byte, 0, rowSize*room>>len(batches)), p.At, block).Append(r))
+	all.fillers[i].Add(r, 0)
+}
+
+// take returns the batches, which are valid until the next add.
+func (all *byBlock) take() (batches []packed.Batch) {
+	for i := range all.blocks {
+		batches = append(batches, all.fillers[i].Batch())
+	}
+	all.blocks = all.blocks[:0]
+	return batches
 }
 
 func readingsOf(batches []packed.Batch) (readings saved.Readings) {
@@ -188,10 +240,10 @@ func sharesFor(batches []packed.Batch, g *grid.Grid) (shares []frame.Share) {
 
 // eachUpTo passes on a block's readings that came at most so many seconds after their own.
 func (p *Past) eachUpTo(lag reading.Second, block packed.Block, take func(packed.Record)) {
-	for b := range p.First.all {
-		if !b.Delayed() && b.Block() == block {
-			for i := range b.Len() {
-				take(b.At(i))
+	for _, b := range p.Punctual {
+		if b.Block() == block {
+			for r := range b.All() {
+				take(r)
 			}
 		}
 	}
@@ -213,13 +265,11 @@ type Final struct {
 // Final returns the second, given all that came up to the end of its last grace. It keeps none of the past's memory.
 func (p *Past) Final() *Final {
 	f := &Final{Second: p.Owner.At(p.At), Owner: p.Owner, Graces: p.Graces}
-	for b := range p.First.all {
-		if !b.Delayed() {
-			f.readings.Add(slices.Clone(b), nil)
-		}
+	for _, b := range p.Punctual {
+		f.readings.Add(slices.Clone(b), nil)
 	}
 	for _, delay := range p.Graces {
-		f.later = append(f.later, readingsOf(slices.Concat(p.savedIn(delay))))
+		f.later = append(f.later, readingsOf(slices.Concat(p.savedIn(delay, new(sorting)))))
 	}
 	return f
 }

@@ -27,9 +27,7 @@ func BenchmarkRepeats(b *testing.B) {
 			}
 		}
 	}
-	own := g.Open(at)
-	own.AddPlain([]packed.Batch{punctual}, func(reading.Second, []byte) bool { return true })
-	past.First, _ = ReadArrivals(own.Arrivals())
+	past.Punctual = []packed.Batch{punctual}
 
 	b.Run("all four frames, without their repeats", func(b *testing.B) {
 		for b.Loop() {

@@ -31,7 +31,7 @@ func TestTheFormatOfArrivalsStaysAsItIs(t *testing.T) {
 	s.AddLoans([]frame.Transfer{{Cell: 1, Slots: 6, To: 1}}, log)
 	r := packed.Record{Vehicle: 77, Fields: 1234}
 	s.AddPlain([]packed.Batch{packed.NewBatch(nil, s.At, 0).Append(r), packed.NewDelayedBatch(nil, s.At, 0).AppendOf(s.At-3, r)}, log)
-	if stored, err := os.ReadFile("testdata/arrivals.1"); err != nil || !bytes.Equal(s.Arrivals(), stored) {
+	if stored, err := os.ReadFile("testdata/arrivals.2"); err != nil || !bytes.Equal(s.Arrivals(), stored) {
 		t.Errorf("they are now % x: %v", s.Arrivals(), err)
 	}
 }
@@ -44,13 +44,13 @@ func TestABorrowerSavesTheDelayedReadingsOfALoanThatItHadNotTakenInAShareOfTheir
 	own := g.Open(at)
 	own.AddLoans([]frame.Transfer{{Cell: cell, Slots: reading.SlotOf(taken), To: 1}}, log)
 	past := Past{At: at, Graces: []reading.Second{5}}
-	past.First, _ = ReadArrivals(own.Arrivals())
-	past.Owner, _ = g.OwnerIn(&past.First)
+	first, _ := ReadArrivals(own.Arrivals())
+	past.Owner, _ = g.OwnerIn(&first)
 
 	arrival := g.Open(at + 2)
 	for vehicle, unlessLent := range map[uint64]reading.Status{taken: reading.Saved, untaken: ownership.NotOwner} {
 		_, block, r := packed.Pack(&c.Grid, &reading.Reading{Vehicle: vehicle, Time: 1000 * at, Position: c.Grid.Bounds(cell).Min}, at)
-		if past.Owner.Screen(block, r, false) != unlessLent || past.Owner.Screen(block, r, true) != reading.Saved || past.Owner.Screen(block+1, r, true) != ownership.NotOwner {
+		if past.Owner.In(block).Status(r, false) != unlessLent || past.Owner.In(block).Status(r, true) != reading.Saved || past.Owner.In(block+1).Status(r, true) != ownership.NotOwner {
 			t.Errorf("vehicle %d is screened wrongly", vehicle)
 		}
 		arrival.AddPlain([]packed.Batch{packed.NewDelayedBatch(nil, arrival.At, block).AppendOf(at, r)}, log)
@@ -75,6 +75,33 @@ func TestABorrowerSavesTheDelayedReadingsOfALoanThatItHadNotTakenInAShareOfTheir
 		}
 		if !slices.Equal(slots, []reading.Slots{reading.SlotOf(taken), reading.SlotOf(untaken)}) {
 			t.Errorf("%v: the shares with a reading have the slots %x", packing, slots)
+		}
+	}
+}
+
+func TestANewBackupHasTheWritersArrivalsAndTheyGiveBackThePunctualReadings(t *testing.T) {
+	g := NewGroup(threeHomes(t), 0, 7).In(&epoch.Epoch{GracesMS: []int{500, 5500}})
+	first, last := g.Period(1000)
+	coder, inOrder := g.NewCoder(first), g.NewReader(nil)
+	logged, kept := map[reading.Second][][]byte{}, map[reading.Second][][]byte{}
+	for at := first; at <= last; at++ {
+		s, r := g.Open(at), packed.Record{Vehicle: 77, Fields: uint64(at)}
+		coder.Accept(s, []packed.Batch{packed.NewBatch(nil, at, 0).Append(r)}, at, func(at reading.Second, entry []byte) bool {
+			logged[at] = append(logged[at], entry)
+			return true
+		})
+		standalone, _ := g.NewReader(func(at reading.Second) [][]byte { return logged[at] }).Standalone(at)
+		if alone, err := g.ReplayAlone(at, standalone); err != nil || alone.Digest() != s.Digest() || !bytes.Equal(ArrivalsOf(s.KeptFrame(), standalone), s.Arrivals()) {
+			t.Fatalf("second %d differs at a new backup: %v", at, err)
+		}
+		a, _ := ReadArrivals(s.Arrivals())
+		kept[at] = a.Entries
+		for reader, want := range map[*Reader]reading.Second{inOrder: 1, g.NewReader(nil): at + 1 - first} {
+			var read reading.Second
+			batches, err := reader.Punctual(at, func(at reading.Second) [][]byte { read++; return kept[at] }, new([]byte))
+			if all := readingsOf(batches); err != nil || all.Len() != 1 || !all.In(0, 7)(r) || read != want {
+				t.Errorf("second %d has %d readings, after reading %d seconds: %v", at, all.Len(), read, err)
+			}
 		}
 	}
 }

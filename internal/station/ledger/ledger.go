@@ -128,7 +128,7 @@ func (s *Second) Len() int { return s.readings.Len() }
 // Note adds a writer's note about the second, and reports false if the log has no room.
 func (s *Second) Note(n observed.Note, log Log) bool {
 	n.From, n.Through = s.At, s.At
-	if !log(s.At, n.Append([]byte{noteEntry})) {
+	if !s.log(log, n.Append([]byte{noteEntry})) {
 		return false
 	}
 	s.notes, s.frame = append(s.notes, n), nil
@@ -136,7 +136,7 @@ func (s *Second) Note(n observed.Note, log Log) bool {
 }
 
 // Carry adds a note about later seconds, which cannot have entries yet. It does not change the frame, and too fails without room.
-func (s *Second) Carry(n observed.Note, log Log) bool { return log(s.At, n.Append([]byte{noteEntry})) }
+func (s *Second) Carry(n observed.Note, log Log) bool { return s.log(log, n.Append([]byte{noteEntry})) }
 
 // Carried returns such notes of a second that has been replayed.
 func (s *Second) Carried() observed.Notes {
@@ -145,7 +145,7 @@ func (s *Second) Carried() observed.Notes {
 
 // Attend says that a writer has seen the second through, and has logged all that it knew of it. It too fails without room.
 func (s *Second) Attend(log Log) bool {
-	if !s.attended && log(s.At, []byte{attendedEntry, 0}) {
+	if !s.attended && s.log(log, []byte{attendedEntry, 0}) {
 		s.attended, s.frame = true, nil
 	}
 	return s.attended

@@ -33,7 +33,7 @@ func (s *Second) AddLoans(loans []frame.Transfer, log Log) bool {
 			entry = appendLoans(entry, loan)
 		}
 	}
-	return len(entry) > 1 && log(s.At, entry) && s.replayLoans(entry[1:]) == nil
+	return len(entry) > 1 && s.log(log, entry) && s.replayLoans(entry[1:]) == nil
 }
 
 func appendLoans(rows []byte, loans ...frame.Transfer) []byte {

@@ -59,6 +59,9 @@ func (m *Member) Term() uint32 { return m.term.number }
 // Writer is the writer of that term, which may be over.
 func (m *Member) Writer() city.StationID { return m.row.Members[m.term.writer].Station }
 
+// Backup returns the station of that term's backup.
+func (m *Member) Backup() city.StationID { return m.row.Members[m.term.backup].Station }
+
 // First is the epoch's first second, or 0 if it has not begun here.
 func (m *Member) First() reading.Second { return m.log.first }
 

@@ -103,9 +103,13 @@ type write struct {
 	bytes  []byte
 }
 
-func (w *write) add(before pointer, b []byte) pointer {
-	start, size := len(w.bytes), uint64(len(b))
-	w.bytes = before.append(append(w.bytes, b...))
+func (w *write) add(before pointer, parts [][]byte) pointer {
+	start := len(w.bytes)
+	for _, part := range parts {
+		w.bytes = append(w.bytes, part...)
+	}
+	size := uint64(len(w.bytes) - start)
+	w.bytes = before.append(w.bytes)
 	return pointer{w.file, uint64(w.offset) + uint64(start), size, before.total + size, xxhash.Sum64(w.bytes[start:])}
 }
 

@@ -29,10 +29,13 @@ type Spool struct {
 	err     error
 }
 
+const smallPart = 256
+
 type second struct {
 	at     reading.Second
-	buffer []byte
-	newest pointer // to the chunk before the buffer
+	parts  [][]byte // of its buffer, which would leave twice its size in garbage if it grew as one
+	size   int      // of those
+	newest pointer  // to the chunk before the buffer
 }
 
 // Append adds to the bytes of a second.
@@ -42,7 +45,12 @@ func (s *Spool) Append(at reading.Second, b []byte) {
 		sec = &second{at: at}
 		s.seconds[at] = sec
 	}
-	sec.buffer = append(sec.buffer, b...)
+	if last := len(sec.parts) - 1; last >= 0 && len(sec.parts[last])+len(b) <= smallPart {
+		sec.parts[last] = append(sec.parts[last], b...)
+	} else {
+		sec.parts = append(sec.parts, slices.Clone(b))
+	}
+	sec.size += len(b)
 	s.buffered += len(b)
 }
 
@@ -58,7 +66,7 @@ func (s *Spool) Spill(done func()) {
 		return
 	}
 	largest := slices.SortedFunc(maps.Values(s.seconds), func(a, b *second) int {
-		return cmp.Or(cmp.Compare(len(b.buffer), len(a.buffer)), cmp.Compare(a.at, b.at))
+		return cmp.Or(cmp.Compare(b.size, a.size), cmp.Compare(a.at, b.at))
 	})
 	f := s.activeFile()
 	w := &write{file: f.number, offset: f.size, bytes: make([]byte, 0, s.buffered-s.folder.memory/3)}
@@ -66,8 +74,8 @@ func (s *Spool) Spill(done func()) {
 		if s.buffered <= s.folder.memory/2 {
 			break
 		}
-		s.buffered -= len(sec.buffer)
-		sec.newest, sec.buffer = w.add(sec.newest, sec.buffer), nil
+		s.buffered -= sec.size
+		sec.newest, sec.parts, sec.size = w.add(sec.newest, sec.parts), nil, 0
 		f.note(sec.at)
 	}
 	f.size += int64(len(w.bytes))
@@ -85,10 +93,14 @@ func (s *Spool) Spill(done func()) {
 // It can run in the background.
 func (s *Spool) Reader(at reading.Second) func(buf []byte) ([]byte, error) {
 	sec, unwritten := *cmp.Or(s.seconds[at], &second{}), s.writing
+	sec.parts = slices.Clone(sec.parts)
 	return func(buf []byte) ([]byte, error) {
-		size := int(sec.newest.total) + len(sec.buffer)
+		size := int(sec.newest.total) + sec.size
 		b, err := readChunks(slices.Grow(buf[:0], size+pointerSize), s.folder.disk, unwritten, sec.newest)
-		return append(b, sec.buffer...), err
+		for _, part := range sec.parts {
+			b = append(b, part...)
+		}
+		return b, err
 	}
 }
 
@@ -96,7 +108,7 @@ func (s *Spool) Reader(at reading.Second) func(buf []byte) ([]byte, error) {
 func (s *Spool) Forget(before reading.Second) {
 	maps.DeleteFunc(s.seconds, func(at reading.Second, sec *second) bool {
 		if at < before {
-			s.buffered -= len(sec.buffer)
+			s.buffered -= sec.size
 		}
 		return at < before
 	})
