@@ -185,6 +185,14 @@ func (s *Station) standalone(m *pair.Member, at reading.Second) [][]byte {
 	return entries
 }
 
+// oldestNeeded is the start of a period, and leaves a backup the entries of the seconds whose frames it still expects.
+func (s *Station) oldestNeeded(m *pair.Member, at reading.Second) (first reading.Second) {
+	if g := s.findGroup(m.ID().Group); g != nil {
+		first, _ = g.ledger.Period(at)
+	}
+	return min(first, at-1-pushedWithin)
+}
+
 // digestOf returns the digest of a sealed second, if the member or its station knows that.
 func (seat *seat) digestOf(at reading.Second) (epoch.Hash, bool) {
 	if seal, ok := seat.SealOf(at); ok {
@@ -245,18 +253,26 @@ func (seat *seat) readBack(at reading.Second, wanted func(reading.Second) bool, 
 // rebuild makes from the log the frames that the store lacks: those that the writer has not sent, those that were not
 // yet on disk at a crash, and the last of an epoch that was closed.
 func (seat *seat) rebuild() {
-	last := min(seat.Mark(), seat.newestSeal())
+	last := seat.Mark()
 	if w := seat.writer; w != nil {
 		last = w.finished - reading.Second(len(w.unpushed))
-	} else if role := seat.Role(); role == epoch.Backup || role == epoch.Proposer { // which will deliver them too, if it wins
-		last -= pushedWithin
+	} else if role := seat.Role(); role == epoch.Backup {
+		last = seat.Sealed() - pushedWithin
+	} else if seat.framed < last {
+		if last = min(last, seat.newestSeal()); role == epoch.Proposer { // which will deliver them too, if it wins
+			last -= pushedWithin
+		}
 	}
+	if !seat.rebuilding && seat.framed < last {
+		seat.rebuildThrough(last)
+	}
+}
+
+func (seat *seat) rebuildThrough(last reading.Second) {
 	lacks := func(at reading.Second) bool {
 		return at > seat.framed && at <= last && seat.group.lacks(seat.Epoch(), at)
 	}
-	if seat.framed < last {
-		seat.framed = max(seat.framed, seat.Oldest()-1)
-	}
+	seat.framed = max(seat.framed, seat.Oldest()-1)
 	for !seat.rebuilding && seat.framed < last {
 		at := seat.framed + 1
 		if !lacks(at) || !seat.mayHave(at) {

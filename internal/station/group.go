@@ -29,13 +29,14 @@ type group struct {
 
 	lastSaved int // the readings in the newest frame that the station has made or been sent
 
-	sealed   map[reading.Second]*sealedSecond // those in memory
-	lookups  *lookups.Queue
-	watchers map[string]time.Duration                // the routers that want to be told of a new writer, and until when
-	offers   map[city.StationID][]ownership.Transfer // by home: the loans that it has last made to this group
-	chainAt  time.Duration                           // when to look for missing digests next
-	asked    int                                     // how often they have been asked for
-	lacking  []string                                // the stations that have replied without them
+	sealed       map[reading.Second]*sealedSecond // those in memory
+	resendsUntil time.Duration                    // they are expected to be asked about until then
+	lookups      *lookups.Queue
+	watchers     map[string]time.Duration                // the routers that want to be told of a new writer, and until when
+	offers       map[city.StationID][]ownership.Transfer // by home: the loans that it has last made to this group
+	chainAt      time.Duration                           // when to look for missing digests next
+	asked        int                                     // how often they have been asked for
+	lacking      []string                                // the stations that have replied without them
 
 	copiedLogs
 	laterFrames
@@ -106,7 +107,7 @@ func (s *Station) followGroups(now node.Now, changes view.Changes[city.StationID
 func (s *Station) addGroup(now node.Now, id city.StationID) *group {
 	g := &group{station: s, id: id, watchers: map[string]time.Duration{}, offers: map[city.StationID][]ownership.Transfer{}}
 	g.ledger, g.sealed = ledger.NewGroup(s.view.City, id, s.salt()), map[reading.Second]*sealedSecond{}
-	g.lookups = lookups.New(lookups.Config{Replies: &s.replies, Salt: s.salt(), Answer: g.lookUp, Evicted: g.isOnlyInLog, Load: g.load})
+	g.lookups = lookups.New(lookups.Config{Replies: &s.replies, Salt: s.salt(), Answer: g.lookUp, Evicted: g.isOnlyInLog, Recent: s.isJustSealed, Load: g.load})
 	g.delayed = lookups.New(lookups.Config{Replies: &s.replies, Salt: s.salt(), Answer: g.answerDelayed, Evicted: g.isFinalOnDisk, Load: g.loadFinal})
 	g.past, g.joinedAt, g.finals = s.newPast(), now.Mono, map[reading.Second]*finalSecond{}
 	g.copiedLogs = copiedLogs{map[epoch.ID]*logCopy{}, map[reading.Second][][]byte{}}

@@ -24,6 +24,8 @@ import (
 const (
 	// They stay until they are so many seconds older, which is more than a sender pauses before it asks about the same second again.
 	askedAgainWithin = 10
+	// Unless an older one has been asked about within this time, only the newest stays.
+	resendsLast = time.Minute
 	// maxCached bounds the readings that stay in memory for that reason, unless one second alone has more.
 	maxCached = 1 << 21
 )
@@ -61,6 +63,10 @@ func (g *group) isOnlyInLog(second reading.Second) bool {
 	return g.sealed[second] == nil && (g.hasCopied(second) || g.logOf(second) != nil)
 }
 
+func (s *Station) isJustSealed(now node.Now, second reading.Second) bool {
+	return second >= s.schedule.Sealable(s.schedule.Clock(now))-lookups.OlderInMemory
+}
+
 // lookUp answers a batch of a closed second, or reports false if that has yet to be sealed or read.
 func (g *group) lookUp(now node.Now, from acks.Origin, b packed.Batch) bool {
 	s, at := g.station, b.Second()
@@ -68,6 +74,9 @@ func (g *group) lookUp(now node.Now, from acks.Origin, b packed.Batch) bool {
 	switch w := g.writerOf(at); {
 	case kept != nil && kept.Second != nil:
 		kept.askedAtAge = s.schedule.Sealable(s.schedule.Clock(now)) - at
+		if kept.askedAtAge > 0 {
+			g.resendsUntil = now.Mono + resendsLast
+		}
 		statuses := kept.Lookup(b)
 		s.replies.Statuses(from, statuses, g.loansOf(kept.Second, b.CellsWith(&s.view.City.Grid, statuses, ownership.NotOwner)))
 	case g.isOnlyInLog(at) || w != nil && at > w.finished:
@@ -106,7 +115,10 @@ func (g *group) load(at reading.Second, done func(node.Now, [][]byte)) {
 // evict drops the seconds that are unlikely to be asked about, and those for which there is no room.
 func (g *group) evict(now node.Now) {
 	s, seconds := g.station, g.sealed
-	newest, keep := s.schedule.Sealable(s.schedule.Clock(now)), reading.Second(lookups.OlderInMemory)
+	newest, keep := s.schedule.Sealable(s.schedule.Clock(now)), reading.Second(0)
+	if now.Mono < g.resendsUntil {
+		keep = lookups.OlderInMemory
+	}
 	for _, kept := range seconds {
 		if kept.askedAtAge > lookups.OlderInMemory {
 			keep = max(keep, kept.askedAtAge+askedAgainWithin)

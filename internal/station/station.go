@@ -133,7 +133,7 @@ func Open(c Config) (*Station, error) {
 	}
 	s.host, err = pair.Open(pair.Config{
 		Folder: folder, Station: c.ID, Run: c.Run, Machine: c.Machine, Env: c.Env, HeartbeatNow: s.HeartbeatNow,
-		Digest: s.digest, Standalone: s.standalone, Keep: ledger.MaxPeriod,
+		Digest: s.digest, Standalone: s.standalone, Keep: ledger.MaxPeriod, Needs: s.oldestNeeded,
 	})
 	return s, err
 }

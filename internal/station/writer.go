@@ -21,8 +21,9 @@ import (
 )
 
 const (
-	// So many bytes do not wait for a round.
-	fullCommit = 256 << 10
+	// Each commit walks the whole dictionary, so few are best. But a round's must be durable before the seal.
+	// So batches wait for a round unless they would take about fullCommitTime, within these bounds in bytes.
+	minFullCommit, maxFullCommit, fullCommitTime = 256 << 10, 3 << 20, 40 * time.Millisecond
 	// A seal cannot overtake the entries before it. So no batches are appended while this many bytes are not yet durable.
 	maxInflight = 512 << 10
 	// Batches may wait for that, up to this many bytes and this much longer than a round.
@@ -54,6 +55,7 @@ type writer struct {
 
 	blockedAt   time.Duration // when they first found too much in flight, or 0
 	slowCommits int           // in a row
+	fullCommit  int
 
 	coder        *ledger.Coder
 	appended     uint64    // the index of its last entry
@@ -90,7 +92,7 @@ func newWriter(now node.Now, seat *seat) *writer {
 	w := &writer{
 		station: s, group: seat.group, seat: seat, term: seat.Term(),
 		open: map[reading.Second]*ledger.Second{}, closed: seat.Closed(), closedBeforeTerm: seat.Closed(), finished: seat.Sealed(),
-		extraCommitAt: rounds.Never, offered: packed.CellCounts{},
+		extraCommitAt: rounds.Never, fullCommit: minFullCommit, offered: packed.CellCounts{},
 	}
 	w.stragglers = stragglers.New(s.schedule, s.view.City.Schedule.First())
 	w.takeover, w.home = newTakeover(now, seat), seat.watchHome()
@@ -188,7 +190,7 @@ func (w *writer) admit(now node.Now, from acks.Origin, b packed.Batch) bool {
 func (w *writer) enqueue(now node.Now, q queued, b packed.Batch) {
 	q.at = now.Mono
 	w.queue, w.queued = append(w.queue, b...), append(w.queued, q)
-	if len(w.queue) >= fullCommit {
+	if len(w.queue) >= w.fullCommit {
 		w.extraCommitAt = now.Mono
 	} else if now.Mono < w.firstSealAt {
 		w.extraCommitAt = min(w.extraCommitAt, now.Mono+rounds.ExtraCommitWait)
@@ -307,8 +309,11 @@ func (w *writer) accept(now node.Now, at reading.Second, delayed bool, batches [
 // advance does what is due, and returns when more is.
 func (w *writer) advance(now node.Now) time.Duration {
 	// On a machine that is short of CPU every batch is a little late, and a commit for each would make that worse.
-	mayCommit := func() bool { return len(w.pending) == 0 || len(w.queue) >= fullCommit || w.blockedAt != 0 }
+	mayCommit := func() bool { return len(w.pending) == 0 || len(w.queue) >= w.fullCommit || w.blockedAt != 0 }
 	if now.Mono >= w.extraCommitAt && mayCommit() {
+		if s := w.station; len(w.queue) >= w.fullCommit { // Once the dictionary has moved on, the rest of the last second would take three times the bytes.
+			s.router.FlushThrough(now, s.schedule.Second(now)-1, true)
+		}
 		w.commit(now)
 	}
 	wake := w.seal(now)
@@ -370,6 +375,8 @@ func (w *writer) noteCommit(took time.Duration) {
 	large := w.pendingBytes > minQueue
 	if large {
 		w.station.admission.NoteWait(took - w.station.schedule.Interval()) // for so long it has kept the next round waiting
+		inTime := int(int64(w.pendingBytes) * int64(fullCommitTime) / int64(max(took, time.Millisecond)))
+		w.fullCommit = min(max(minFullCommit, (w.fullCommit+inTime)/2), maxFullCommit)
 	}
 	if w.slowCommits++; !large || took < slowCommit {
 		w.slowCommits = 0

@@ -18,7 +18,9 @@ import (
 
 // Compress appends to dst the compressed form of an encoded frame. Peek can read that too.
 func Compress(dst, encoded []byte) ([]byte, error) {
-	f, trailer, err := openWithTrailer(encoded)
+	buffer := newShareBuffer()
+	defer buffer.release()
+	f, trailer, err := openWithTrailer(encoded, buffer)
 	if err != nil {
 		return dst, err
 	}
@@ -81,7 +83,9 @@ func Decompress(dst, compressed []byte) ([]byte, error) {
 		return dst, bitpack.ErrMalformed
 	}
 	b = slices.Grow(b, size)[:len(b)+size]
-	f, err := open(b[len(dst):]) // its columns are b's own memory, and are filled in place
+	buffer := newShareBuffer()
+	defer buffer.release()
+	f, _, err := openWithTrailer(b[len(dst):], buffer) // its columns are b's own memory, and are filled in place
 	if err != nil {
 		return dst, err
 	}

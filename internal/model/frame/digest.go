@@ -9,7 +9,9 @@ const trailerSize = sha256.Size
 
 // Digest returns a hash of all that an encoded frame says, and false if the bytes are no frame.
 func Digest(encoded []byte) (digest [sha256.Size]byte, ok bool) {
-	_, trailer, err := openWithTrailer(encoded)
+	buffer := newShareBuffer()
+	defer buffer.release()
+	_, trailer, err := openWithTrailer(encoded, buffer)
 	if err != nil {
 		return digest, false
 	}

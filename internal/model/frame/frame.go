@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
@@ -174,11 +175,23 @@ func split(b []byte) (h head, rest []byte, err error) {
 }
 
 func open(b []byte) (Frame, error) {
-	f, _, err := openWithTrailer(b)
+	f, _, err := openWithTrailer(b, new(shareBuffer))
 	return f, err
 }
 
-func openWithTrailer(b []byte) (_ Frame, trailer []byte, _ error) {
+// A shareBuffer has the shares of a frame that is looked at only for a moment.
+type shareBuffer []Share
+
+var shareBuffers = sync.Pool{New: func() any { return new(shareBuffer) }}
+
+func newShareBuffer() *shareBuffer { return shareBuffers.Get().(*shareBuffer) }
+
+func (b *shareBuffer) release() {
+	clear(*b)
+	shareBuffers.Put(b)
+}
+
+func openWithTrailer(b []byte, buffer *shareBuffer) (_ Frame, trailer []byte, _ error) {
 	h, rows, err := split(b)
 	if err != nil {
 		return Frame{}, nil, err
@@ -201,7 +214,11 @@ func openWithTrailer(b []byte) (_ Frame, trailer []byte, _ error) {
 		return Frame{}, nil, errTruncated
 	}
 	columns := rows[rowSize*(shares+transfers):]
-	f.Shares = make([]Share, shares)
+	if *buffer == nil || cap(*buffer) < shares {
+		*buffer = make(shareBuffer, shares)
+	}
+	*buffer = (*buffer)[:shares]
+	f.Shares = *buffer
 	for i := range f.Shares {
 		cell, word, slots := readRow(rows[rowSize*i:])
 		sh := shape(word)

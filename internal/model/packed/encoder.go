@@ -1,6 +1,7 @@
 package packed
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"slices"
@@ -25,13 +26,22 @@ const (
 
 // An Encoder compresses batches. All that it makes must reach a Decoder in order, from the start or from a Reset on.
 type Encoder struct {
+	// EachBlock calls f with each number below blocks, which have so many readings. It may use several cores.
+	EachBlock func(readings, blocks int, f func(int))
+
 	dictionaries
 	first, second reading.Second
 	begun         bool
 }
 
 // NewEncoder returns an encoder with empty dictionaries.
-func NewEncoder(g *grid.Grid) *Encoder { return &Encoder{dictionaries: newDictionaries(g)} }
+func NewEncoder(g *grid.Grid) *Encoder {
+	return &Encoder{dictionaries: newDictionaries(g), EachBlock: func(_, blocks int, f func(int)) {
+		for i := range blocks {
+			f(i)
+		}
+	}}
+}
 
 // Reset empties the dictionaries. What is encoded next empties the decoder's too, and must be of a new second.
 func (e *Encoder) Reset() { e.begun = false }
@@ -53,7 +63,7 @@ func DecodedSize(batches []Batch) int {
 	return rows*rowSize + 2*HeaderSize*len(batches)
 }
 
-// Append appends to dst the compressed form of checked batches, which it reorders. They are of one second, which is none
+// Append returns a copy of dst and then the compressed form of checked batches, which it reorders. They are of one second, which is none
 // before the last call's, and are not delayed. It fills room, of DecodedSize, as a Decoder would.
 // Encoded must be true of the records of this second that it has returned before.
 func (e *Encoder) Append(dst, room []byte, batches []Batch, encoded func(Block, Record) bool) (_ []byte, decoded []Decoded) {
@@ -66,23 +76,34 @@ func (e *Encoder) Append(dst, room []byte, batches []Batch, encoded func(Block, 
 	}
 	e.second = second
 	slices.SortStableFunc(batches, func(a, b Batch) int { return cmp.Compare(a.Block(), b.Block()) })
-	s := scratches.Get().(*scratch)
-	defer scratches.Put(s)
-	for len(batches) > 0 {
+	buffer := buffers.Get().(*[]byte)
+	defer buffers.Put(buffer)
+	*buffer = slices.Grow((*buffer)[:0], len(room)+codedSlack*len(batches))
+	var jobs []job
+	for coded, rest := *buffer, room; len(batches) > 0; {
 		block, n := batches[0].Block(), 1
 		for n < len(batches) && batches[n].Block() == block {
 			n++
 		}
-		j := job{scratch: s, cellSize: e.cellSize, dictionary: e.of(block), batches: batches[:n], encoded: encoded, tally: uint32(second-e.first) << tallyCountBits}
-		if j.coded, j.Decoded = dst, (Decoded{room, true}); slices.ContainsFunc(j.batches, Batch.HasAttributes) {
-			encodeBlock[wideRow](&j)
-		} else {
-			encodeBlock[narrowRow](&j)
-		}
-		dst, decoded, room, batches = j.coded, append(decoded, j.Decoded), room[len(j.Batches):], batches[n:]
+		size := DecodedSize(batches[:n])
+		jobs = append(jobs, job{
+			cellSize: e.cellSize, dictionary: e.of(block), batches: batches[:n], encoded: encoded,
+			tally: uint32(second-e.first) << tallyCountBits, coded: coded[: 0 : size+codedSlack], Decoded: Decoded{rest[:size:size], true},
+		})
+		coded, rest, batches = coded[size+codedSlack:size+codedSlack], rest[size:], batches[n:]
 	}
-	return dst, decoded
+	e.EachBlock(len(room)/RecordSize, len(jobs), func(i int) { jobs[i].run() })
+	parts := append(make([][]byte, 0, 16), dst)
+	for i := range jobs {
+		parts, decoded = append(parts, jobs[i].coded), append(decoded, jobs[i].Decoded)
+	}
+	return bytes.Join(parts, nil), decoded
 }
+
+// buffers are for blocks whose compressed size is not yet known. Each gets codedSlack more bytes than its batches have.
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+const codedSlack = 1 << 10
 
 // A scratch is memory that all of a station's groups share, and so the likeliest to be in a cache.
 type scratch struct {
@@ -103,6 +124,16 @@ type job struct {
 
 	coded []byte
 	Decoded
+}
+
+func (j *job) run() {
+	j.scratch = scratches.Get().(*scratch)
+	defer scratches.Put(j.scratch)
+	if slices.ContainsFunc(j.batches, Batch.HasAttributes) {
+		encodeBlock[wideRow](j)
+	} else {
+		encodeBlock[narrowRow](j)
+	}
 }
 
 func encodeBlock[R row](j *job) {
@@ -190,11 +221,18 @@ func repeats[R row](j *job, l *latest, before []R, r *R) bool {
 		j.Distinct = false
 		return false
 	}
-	if endsWith(j, before, r) || j.encoded(j.batches[0].Block(), Record{Vehicle: vehicleOf(r), Fields: fieldsOf(r)}) {
+	if endsWith(j, before, r) || isLatest(j, l, before, r) || j.encoded(j.batches[0].Block(), Record{Vehicle: vehicleOf(r), Fields: fieldsOf(r)}) {
 		return true
 	}
 	l.north += 1 << positionBits
 	return false
+}
+
+// isLatest reports whether a row is the same as its vehicle's latest. That may be of an earlier second if a row before it is the vehicle's too.
+func isLatest[R row](j *job, l *latest, before []R, r *R) bool {
+	east, north := j.positionOf(fieldsOf(r))
+	return (len(before) == 0 || vehicleOf(&before[len(before)-1]) != vehicleOf(r)) &&
+		l.east == east|uint32(fieldsOf(r)>>SpeedBits)&millisecondMask<<positionBits && l.north&positionMask == north
 }
 
 // endsWith looks for a reading among the last of some sorted rows. It gives up if its vehicle has many.

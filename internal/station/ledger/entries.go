@@ -4,11 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/station/observed"
+	"github.com/gridline/gridline/internal/station/saved"
 )
 
 // The first byte of an entry is its kind.
@@ -73,12 +73,11 @@ type Coder struct {
 
 }
 
-// buffers are for an entry whose size is not yet known.
-var buffers = sync.Pool{New: func() any { return new([]byte) }}
-
 // NewCoder returns a coder with an empty dictionary. No second from first on may have a coded entry yet.
 func (g *Group) NewCoder(first reading.Second) *Coder {
-	return &Coder{group: g, encoder: packed.NewEncoder(&g.city.Grid), at: first}
+	c := &Coder{group: g, encoder: packed.NewEncoder(&g.city.Grid), at: first}
+	c.encoder.EachBlock = saved.EachBlock
+	return c
 }
 
 // Accept logs those readings of some checked batches of a second that the group can save, as one entry. It keeps no batch.
@@ -110,11 +109,8 @@ func (c *Coder) Accept(s *Second, batches []packed.Batch, present reading.Second
 	} else {
 		back = s.At - c.at
 	}
-	coded := buffers.Get().(*[]byte)
-	defer buffers.Put(coded)
-	var blocks []packed.Decoded
-	*coded, blocks = c.encoder.Append(append((*coded)[:0], codedEntry, byte(back)), s.buffer(size), accepted, s.readings.HasSorted)
-	if c.at, c.begun = s.At, s.log(log, slices.Clone(*coded)); !c.begun {
+	entry, blocks := c.encoder.Append([]byte{codedEntry, byte(back)}, s.buffer(size), accepted, s.readings.HasSorted)
+	if c.at, c.begun = s.At, s.log(log, entry); !c.begun {
 		c.at++ // It has seen batches that the log lacks.
 		return nil, false
 	}

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -76,3 +77,6 @@ func (a *Arrivals) delayedBatches(yield func(packed.Batch) bool) {
 		}
 	}
 }
+
+// buffers are for an entry whose size is not yet known.
+var buffers = sync.Pool{New: func() any { return new([]byte) }}

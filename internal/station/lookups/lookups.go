@@ -32,7 +32,7 @@ const (
 	// After a read that failed, the next waits for retryPause.
 	retryPause = 100 * time.Millisecond
 
-	// OlderInMemory is how many older seconds a leader's ledger should keep in memory. That covers the resends that follow a routing timeout.
+	// OlderInMemory is how many older seconds a writer should keep in memory, once any is asked about. That covers the resends that follow a routing timeout.
 	OlderInMemory = 4
 )
 
@@ -44,6 +44,8 @@ type Config struct {
 	Answer func(node.Now, acks.Origin, packed.Batch) bool
 	// Evicted reports whether a second's readings are only in the log.
 	Evicted func(reading.Second) bool
+	// Recent, if set, reports whether a second is within OlderInMemory. Such a one is searched for at once.
+	Recent func(node.Now, reading.Second) bool
 	// Load brings such a second into memory, in the background. Done gets the entries that were read, or nil after a failure.
 	Load func(second reading.Second, done func(node.Now, [][]byte))
 }
@@ -127,7 +129,7 @@ func (q *Queue) Search(now node.Now, idle float64) {
 	if first < 0 {
 		return
 	}
-	if q.resumeAt < q.waiting[first].since-lull {
+	if recent := q.config.Recent; q.resumeAt < q.waiting[first].since-lull && (recent == nil || !recent(now, q.waiting[first].batch.Second())) {
 		q.resumeAt = now.Mono + time.Duration(q.config.Salt%uint64(spread))
 		return
 	}

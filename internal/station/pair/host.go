@@ -32,7 +32,9 @@ type Config struct {
 
 	// Keep is for how many sealed seconds entries stay in memory, so that later ones can be compressed against them.
 	Keep int
-	// Standalone must be set if they are. It returns entries for an open second that lead to the same digest, need no other
+	// Needs, if set, returns the oldest second that one may be compressed against. Those before it then leave memory sooner.
+	Needs func(m *Member, s reading.Second) reading.Second
+	// Standalone must be set if entries are so compressed. It returns entries for an open second that lead to the same digest, need no other
 	// second, and can be followed by further entries as the originals can. A member that lacks the sealed seconds is sent those.
 	Standalone func(m *Member, s reading.Second) [][]byte
 }

@@ -85,7 +85,7 @@ func (m *Member) SealOf(s reading.Second) (Seal, bool) {
 	return m.log.seals[s-m.log.base.Second-1], true
 }
 
-// Entries returns a second's entries if they are in memory: those after Sealed, and of Config.Keep seconds before.
+// Entries returns a second's entries if they are in memory: those after Sealed, and of up to Config.Keep seconds before.
 // They must not be changed. A member has none for the seconds that were sealed while it was not in the pair.
 func (m *Member) Entries(s reading.Second) [][]byte {
 	if kept := m.log.seconds[s]; kept != nil {
@@ -193,7 +193,11 @@ func (m *Member) enter(now node.Now, t term) {
 func (m *Member) finalize(through reading.Second) {
 	if through > m.final {
 		m.final, m.dirty = through, true
-		m.log.forgetEntries(through - reading.Second(m.host.Keep))
+		needless := through - reading.Second(m.host.Keep)
+		if m.host.Needs != nil {
+			needless = max(needless, m.host.Needs(m, through+1)-1)
+		}
+		m.log.forgetEntries(needless)
 	}
 }
 

@@ -1,28 +1,47 @@
 package saved
 
 import (
-	"cmp"
+	"runtime"
 	"slices"
+	"sort"
 	"sync"
+	"sync/atomic"
 
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/highwater"
+	"github.com/gridline/gridline/internal/quantile/parallel"
 )
 
 // A Builder turns saved readings into a frame's columns. It keeps its memory from one second to the next.
 type Builder struct {
+	columns frame.Share // of all blocks, end to end
+	use     highwater.Mark
+}
+
+// A sorter has the memory that one block needs on the way.
+type sorter struct {
 	distinct          recordSet
-	rest              packed.Batch                  // the distinct readings of a block's unsorted batches
-	starts            [1 << packed.SpeedBits]uint32 // by speed; all 0 between uses
+	rest              packed.Batch // the distinct readings of the unsorted batches
 	bySpeed           []uint64
 	attributesBySpeed []reading.Attributes
-	speeds            []reading.Speed
-	x, y              []uint16
-	attributes        []reading.Attributes
-	use               highwater.Mark
+	starts            [1 << packed.SpeedBits]uint32 // by speed; all 0 between uses
+}
+
+var sorters = sync.Pool{New: func() any { return new(sorter) }}
+
+// readingsPerCore take long enough to be worth waking one.
+const readingsPerCore = 32 << 10
+
+// EachBlock calls f with each number below blocks, on as many cores as suit their readings.
+func EachBlock(readings, blocks int, f func(int)) {
+	cores := max(1, min(readings/readingsPerCore, blocks))
+	if cores > 1 {
+		cores = min(cores, runtime.GOMAXPROCS(0))
+	}
+	parallel.For(cores, blocks, f)
 }
 
 // builders lets all of a station's groups share one.
@@ -33,7 +52,7 @@ func NewBuilder() *Builder { return builders.Get().(*Builder) }
 
 // Release ends the use of the builder, and of the columns that it has filled.
 func (b *Builder) Release() {
-	if !b.use.Oversized(len(b.speeds)*packed.RecordSize, cap(b.speeds)*packed.RecordSize, 32) {
+	if !b.use.Oversized(len(b.columns.Speeds)*packed.RecordSize, cap(b.columns.Speeds)*packed.RecordSize, 32) {
 		builders.Put(b)
 	}
 }
@@ -41,42 +60,52 @@ func (b *Builder) Release() {
 // Fill gives shares their columns, and returns the number of distinct readings. Of a reading's copies the first counts.
 // The shares are in order of cell, and include every cell that has a reading. The salt changes no result.
 func (b *Builder) Fill(shares []frame.Share, r Readings, g *grid.Grid, salt uint64) int {
-	b.makeRoom(r.blocks)
-	for _, s := range r.blocks {
-		shareAt := func(place int) *frame.Share {
-			cell := s.block.Cell(g, place)
-			at, _ := slices.BinarySearchFunc(shares, cell, func(s frame.Share, cell grid.Cell) int { return cmp.Compare(s.Cell, cell) })
-			return &shares[at]
-		}
-		b.sortInto(shareAt, b.distinctOf(s, r.Earlier, salt), s.hasAttributes)
+	all, total := &b.columns, r.Len()
+	all.Speeds, all.X, all.Y = resize(all.Speeds, total), resize(all.X, total), resize(all.Y, total)
+	if slices.ContainsFunc(r.blocks, func(s *block) bool { return s.hasAttributes }) {
+		all.Attributes = resize(all.Attributes, total)
 	}
-	return len(b.speeds)
+	starts := make([]int, len(r.blocks))
+	for i := 1; i < len(starts); i++ {
+		starts[i] = starts[i-1] + r.blocks[i-1].count
+	}
+	if r.Earlier != nil { // It need not be safe for concurrent use.
+		total = 0
+	}
+	var distinct atomic.Int64
+	EachBlock(total, len(r.blocks), func(i int) {
+		s, sorter := r.blocks[i], sorters.Get().(*sorter)
+		defer sorters.Put(sorter)
+		cells := sorter.sortBySpeed(sorter.distinctOf(s, r.Earlier, salt), s.hasAttributes)
+		distinct.Add(int64(len(sorter.bySpeed)))
+		start := uint32(starts[i])
+		prefixSums(cells[:], start)
+		sorter.sortByCell(all, &cells)
+		for place, end := range &cells {
+			if end > start {
+				cell := s.block.Cell(g, place)
+				giveColumns(&shares[sort.Search(len(shares), func(i int) bool { return shares[i].Cell >= cell })], all, start, end, s.hasAttributes)
+			}
+			start = end
+		}
+	})
+	return int(distinct.Load())
 }
 
-func (b *Builder) makeRoom(blocks []*block) {
-	total := 0
-	for _, s := range blocks {
-		total += s.count
-	}
-	b.speeds = slices.Grow(b.speeds[:0], total)
-	b.x = slices.Grow(b.x[:0], total)
-	b.y = slices.Grow(b.y[:0], total)
-	if b.attributes = b.attributes[:0]; slices.ContainsFunc(blocks, func(s *block) bool { return s.hasAttributes }) {
-		b.attributes = slices.Grow(b.attributes, total)
+func giveColumns(share, all *frame.Share, start, end uint32, hasAttributes bool) {
+	share.Speeds, share.X, share.Y = all.Speeds[start:end], all.X[start:end], all.Y[start:end]
+	if hasAttributes && slices.ContainsFunc(all.Attributes[start:end], func(a reading.Attributes) bool { return a != 0 }) {
+		share.Attributes = all.Attributes[start:end]
 	}
 }
 
 // distinctOf returns batches with the first copy of each of a block's readings, in the order of the log.
-func (b *Builder) distinctOf(s *block, earlier func(packed.Block, func(packed.Record)), salt uint64) []packed.Batch {
+func (b *sorter) distinctOf(s *block, earlier func(packed.Block, func(packed.Record)), salt uint64) []packed.Batch {
 	if len(s.batches) == 0 {
 		return s.sorted
 	}
 	b.distinct.fill(s, salt)
-	for _, sorted := range s.sorted {
-		for r := range sorted.All() {
-			b.distinct.drop(r)
-		}
-	}
+	b.distinct.dropAll(s.sorted)
 	if earlier != nil {
 		earlier(s.block, b.distinct.drop)
 	}
@@ -84,16 +113,15 @@ func (b *Builder) distinctOf(s *block, earlier func(packed.Block, func(packed.Re
 	return append(slices.Clip(s.sorted), b.rest)
 }
 
-// sortBySpeed orders the fields and attributes of some readings, with a stable counting sort. It returns where each cell starts when they are ordered by cell.
-func (b *Builder) sortBySpeed(batches []packed.Batch, hasAttributes bool) (cells [packed.BlockCells]uint32) {
+// sortBySpeed orders the fields and attributes of some readings, with a stable counting sort. It returns how many each cell has.
+func (b *sorter) sortBySpeed(batches []packed.Batch, hasAttributes bool) (cells [packed.BlockCells]uint32) {
 	var fastest reading.Speed
 	n := 0
 	for _, batch := range batches {
 		n, fastest = n+batch.Len(), max(fastest, count(batch, &b.starts, &cells))
 	}
-	prefixSums(b.starts[:fastest+1])
-	prefixSums(cells[:])
-	b.bySpeed, b.attributesBySpeed = slices.Grow(b.bySpeed[:0], n)[:n], b.attributesBySpeed[:0]
+	prefixSums(b.starts[:fastest+1], 0)
+	b.bySpeed, b.attributesBySpeed = resize(b.bySpeed, n), b.attributesBySpeed[:0]
 	if hasAttributes {
 		b.attributesBySpeed = append(b.attributesBySpeed, make([]reading.Attributes, n)...)
 	}
@@ -124,27 +152,8 @@ func scatter(batch packed.Batch, starts *[1 << packed.SpeedBits]uint32, fields [
 	}
 }
 
-// sortInto gives each share of one block its columns.
-func (b *Builder) sortInto(shareAt func(place int) *frame.Share, batches []packed.Batch, hasAttributes bool) {
-	cells := b.sortBySpeed(batches, hasAttributes)
-	n := len(b.bySpeed)
-	all := frame.Share{Speeds: extend(&b.speeds, n), X: extend(&b.x, n), Y: extend(&b.y, n), Attributes: extend(&b.attributes, len(b.attributesBySpeed))}
-	b.sortByCell(&all, &cells)
-	start := uint32(0)
-	for place, end := range &cells {
-		if end > start {
-			share := shareAt(place)
-			share.Speeds, share.X, share.Y = all.Speeds[start:end], all.X[start:end], all.Y[start:end]
-			if hasAttributes && slices.ContainsFunc(all.Attributes[start:end], func(a reading.Attributes) bool { return a != 0 }) {
-				share.Attributes = all.Attributes[start:end]
-			}
-		}
-		start = end
-	}
-}
-
 // sortByCell leaves each cell's start at its end.
-func (b *Builder) sortByCell(to *frame.Share, cells *[packed.BlockCells]uint32) {
+func (b *sorter) sortByCell(to *frame.Share, cells *[packed.BlockCells]uint32) {
 	speeds := to.Speeds
 	x, y := to.X[:len(speeds)], to.Y[:len(speeds)]
 	for i, word := range b.bySpeed {
@@ -157,18 +166,13 @@ func (b *Builder) sortByCell(to *frame.Share, cells *[packed.BlockCells]uint32) 
 	}
 }
 
-// prefixSums replaces each count by the sum of those before it.
-func prefixSums(counts []uint32) {
-	sum := uint32(0)
+// prefixSums replaces each count by the sum of those before it, and a first sum.
+func prefixSums(counts []uint32, sum uint32) {
 	for i, count := range counts {
 		counts[i] = sum
 		sum += count
 	}
 }
 
-// extend lengthens a column within its capacity, and returns the new part.
-func extend[T any](column *[]T, n int) []T {
-	start := len(*column)
-	*column = (*column)[:start+n]
-	return (*column)[start:]
-}
+// resize returns n values of any content, in the column's memory if that is large enough.
+func resize[T any](column []T, n int) []T { return slices.Grow(column[:0], n)[:n] }

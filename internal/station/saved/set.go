@@ -11,9 +11,10 @@ import (
 // A recordSet is the distinct readings of a block. The hash only says
 // where to look: two readings are the same only if their vehicle, time and position are equal.
 type recordSet struct {
-	salt    uint64
-	records []packed.Record // the first copy of each, in the order of the log
-	table   []uint32        // open addressing: a position in records plus one, or 0
+	salt     uint64
+	records  []packed.Record // the first copy of each, in the order of the log
+	table    []uint32        // open addressing: a position in records plus one, or 0
+	vehicles []uint64        // for dropAll
 }
 
 // A table up to this size is kept nearly empty, so that looking for a reading which it lacks takes no unpredictable branch.
@@ -50,6 +51,28 @@ const dropped = ^reading.Attributes(0) // which are not valid
 func (set *recordSet) drop(r packed.Record) {
 	if at := *set.find(r); at != 0 {
 		set.records[at-1].Attributes = dropped
+	}
+}
+
+// dropAll drops the readings of some batches. Those are usually far more than the set's, so a bit for each vehicle rules most out.
+func (set *recordSet) dropAll(batches []packed.Batch) {
+	if len(batches) == 0 {
+		return
+	}
+	shift, odd := uint(64-6-bits.Len(uint(len(set.records))))&63, set.salt^0x9e3779b97f4a7c15|1
+	set.vehicles = append(set.vehicles[:0], make([]uint64, 1<<(64-6-shift))...)
+	vehicles := set.vehicles
+	for _, r := range set.records {
+		bit := r.Vehicle * odd >> shift
+		vehicles[bit/64] |= 1 << (bit % 64)
+	}
+	for _, b := range batches {
+		packed.Warm(b)
+		for r := range b.All() {
+			if bit := r.Vehicle * odd >> shift; vehicles[bit/64]&(1<<(bit%64)) != 0 {
+				set.drop(r)
+			}
+		}
 	}
 }
 
