@@ -26,11 +26,14 @@ const (
 
 // sealed is what stations keep of a sealed second.
 type sealed struct {
-	frame    []byte
-	arrivals []byte // nil without later graces
+	frame      []byte
+	arrivals   []byte // nil without later graces
+	compressed []byte // the frame; nil if that is yet to be done
 }
 
-func sealedOf(second *ledger.Second) sealed { return sealed{second.KeptFrame(), second.Arrivals()} }
+func sealedOf(second *ledger.Second) sealed {
+	return sealed{frame: second.KeptFrame(), arrivals: second.Arrivals()}
+}
 
 // finish is called when the backup has acknowledged the next second's seal.
 func (w *writer) finish(now node.Now) {
@@ -44,6 +47,9 @@ func (w *writer) finish(now node.Now) {
 			w.group.advanceLater(now)
 		}
 		w.deliver(now, second)
+		if sent := w.station.delivery.TakeCompressed(w.group.id, second.Frame()); sent != nil {
+			kept.compressed = append(sent, kept.frame[len(second.Frame()):]...) // with any trailer
+		}
 		w.unpushed = append(w.unpushed, kept)
 		w.group.lastSaved = second.Len()
 		w.group.remember(now, second)
@@ -75,15 +81,17 @@ func (w *writer) pushFrames(now node.Now) {
 // keep stores the frame of a sealed second. A writer also sends it to the other members, once: one that misses it rebuilds or repairs it.
 func (seat *seat) keep(now node.Now, second sealed) {
 	s := seat.group.station
-	compressed := s.frames.Compress(second.frame)
-	seat.group.store(now, second, compressed)
+	if second.compressed == nil {
+		second.compressed = s.frames.Compress(second.frame)
+	}
+	seat.group.store(now, second)
 	_, at, _ := frame.Peek(second.frame)
 	if previous, _, ok := seat.sealOf(at); ok && seat.writer != nil {
 		receivers := seat.receivers()
 		size := (len(receivers) - 1) * len(second.arrivals)
 		narrow := size > 0 && s.meter.UplinkWait(now, func() int { return size }) > maxArrivalsWait
 		for _, id := range receivers {
-			m := &wire.SealedFrame{Epoch: seat.id, Previous: previous, Compressed: compressed}
+			m := &wire.SealedFrame{Epoch: seat.id, Previous: previous, Compressed: second.compressed}
 			if hasLogged := id == seat.Backup() && seat.Term() == seat.writer.term && at > seat.writer.closedBeforeTerm; !hasLogged && !narrow {
 				m.Arrivals = second.arrivals
 			}
@@ -106,8 +114,8 @@ func (seat *seat) receivers() (stations []city.StationID) {
 	return stations
 }
 
-func (g *group) store(now node.Now, second sealed, compressed []byte) {
-	if g.station.frames.AddCompressed(now, second.frame, compressed); len(second.arrivals) > 0 {
+func (g *group) store(now node.Now, second sealed) {
+	if g.station.frames.AddCompressed(now, second.frame, second.compressed); len(second.arrivals) > 0 {
 		g.station.arrivals.AddCompressed(now, second.arrivals, second.arrivals)
 	}
 	g.laterDue = true
@@ -163,7 +171,7 @@ func (s *Station) receiveFrame(now node.Now, from string, m *wire.SealedFrame) {
 			g.chainAt = 0
 		}
 	}
-	g.store(now, sealed{plain, m.Arrivals}, m.Compressed)
+	g.store(now, sealed{plain, m.Arrivals, m.Compressed})
 }
 
 // digest is how the pair checks and seals the last seconds of an epoch that is being closed.

@@ -45,6 +45,14 @@ func compress(plain []byte) []byte {
 	return b
 }
 
+// Compressed returns what frame.Compress has made of a plain frame on its way, or nil if that travels in another form.
+func Compressed(packed []byte) []byte {
+	if len(packed) == 0 || packed[0] != compressedMark {
+		return nil
+	}
+	return packed[1:]
+}
+
 // models is what the two sides have learnt of one packed frame so far.
 type models struct {
 	header, cellGap, keyGap rangecode.Number

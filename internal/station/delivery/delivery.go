@@ -62,6 +62,7 @@ type group struct {
 	relay   string             // the partner that its packed frames go to, once it has proved the quicker
 
 	speculative []byte
+	packed      packings            // of that
 	copies      map[string]sentCopy // what each subscriber was sent of it
 
 	stamp  epoch.Stamp // for the next final frame
@@ -151,16 +152,28 @@ func (s *Sender) Speculate(now node.Now, id city.StationID, plain []byte) {
 	s.flush(now, g)
 	g.speculative = plain
 	g.copies = map[string]sentCopy{}
-	packed := packings{}
+	g.packed = packings{}
 	for _, r := range s.routes(now, g) {
 		if !g.window(r.to).hasRoom(now) {
 			continue
 		}
-		m := (*wire.SpeculativeFrame)(g.delivery(now, r, packed.of(s.packer, plain, r)))
+		m := (*wire.SpeculativeFrame)(g.delivery(now, r, g.packed.of(s.packer, plain, r)))
 		if s.send(r, m, m.Frame) {
 			g.copies[r.to] = sentCopy{m.Number, m.Sum(), r.Form, len(m.Frame), m.Relay}
 		}
 	}
+}
+
+// TakeCompressed returns what frame.Compress makes of a frame, if that was sent so as the speculative one, and otherwise nil.
+func (s *Sender) TakeCompressed(id city.StationID, plain []byte) (compressed []byte) {
+	g := s.group(id)
+	for subscription, packed := range g.packed {
+		if subscription.Form == view.Plain && bytes.Equal(plain, g.speculative) {
+			compressed = form.Compressed(packed)
+		}
+	}
+	g.packed = nil
+	return compressed
 }
 
 // Stamp says how far a pair's log is on both disks. It goes with the frames that are delivered next, so that a merger can show an old copy of the log.
