@@ -118,9 +118,10 @@ type job struct {
 	*scratch
 	cellSize
 	*dictionary
-	batches []Batch
-	encoded func(Block, Record) bool
-	tally   uint32 // of a vehicle without records in this second
+	batches  []Batch
+	encoded  func(Block, Record) bool
+	tally    uint32 // of a vehicle without records in this second
+	searches int    // how many more calls of encoded cost less than a hash table would
 
 	coded []byte
 	Decoded
@@ -149,6 +150,7 @@ func encodeBlock[R row](j *job) {
 	sortByVehicle(&j.sorter, rows, parts...)
 
 	j.coded = append(binary.AppendUvarint(j.coded, uint64(block)), byte(size-RecordSize))
+	j.searches = 32 + n/16
 	known, news := encodeKnown(j, rows)
 	out := AppendHeader(j.Batches[:0], second, block, known, size)[:HeaderSize+known*size]
 	added := Batch(AppendHeader(out[len(out):], second, block, len(news), size)[:HeaderSize+len(news)*size])
@@ -221,7 +223,12 @@ func repeats[R row](j *job, l *latest, before []R, r *R) bool {
 		j.Distinct = false
 		return false
 	}
-	if endsWith(j, before, r) || isLatest(j, l, before, r) || j.encoded(j.batches[0].Block(), Record{Vehicle: vehicleOf(r), Fields: fieldsOf(r)}) {
+	if endsWith(j, before, r) || isLatest(j, l, before, r) {
+		return true
+	}
+	if j.searches--; j.searches < 0 {
+		j.Distinct = false
+	} else if j.encoded(j.batches[0].Block(), Record{Vehicle: vehicleOf(r), Fields: fieldsOf(r)}) {
 		return true
 	}
 	l.north += 1 << positionBits

@@ -2,10 +2,12 @@ package ledger
 
 import (
 	"bytes"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
+	"github.com/gridline/gridline/internal/load/traffic"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
@@ -181,5 +183,49 @@ func TestAnImpossibleSpeedIsNotSaved(t *testing.T) {
 	second := w.Open(start)
 	if got := w.accept(second, packed.NewBatch(nil, start, block).Append(record)); !slices.Equal(got, []reading.Status{reading.Invalid}) || count(second.Frame()) != 0 {
 		t.Errorf("it is %v", got)
+	}
+}
+
+func TestLookupsAgreeBeforeAndAfterTheyAreWorthAnIndex(t *testing.T) {
+	w := newWriter(t)
+	s, vehicles := w.Open(start), w.random.Perm(3000)
+	w.accept(s, w.batch(start, homeCell, vehicles[:1000]...))
+	w.accept(w.Open(start+1), w.batch(start+1, homeCell, 1))
+	w.accept(s, w.batch(start, homeCell, vehicles[900:1100]...)) // which are not coded
+	if got := count(s.Frame()); got != 1100 {
+		t.Fatalf("the frame has %d readings", got)
+	}
+	for _, i := range w.random.Perm(len(vehicles)) {
+		if got := s.Lookup(w.batch(start, homeCell, vehicles[i]))[0]; got == reading.Saved != (i < 1100) {
+			t.Fatalf("reading %d is %v", i, got)
+		}
+	}
+}
+
+func TestABusySecondIsTheSameOnSeveralCoresAsWhenItIsReplayed(t *testing.T) {
+	c, _ := city.New(traffic.NewCityOf(64, 3, 1))
+	m, g := traffic.New(c, 300_000, 1), NewGroup(c, 0, 1)
+	m.Attributes = true
+	w := &writer{Group: g, coder: g.NewCoder(start), entries: map[reading.Second][][]byte{}}
+	w.slots = slotTable{}
+	w.home = nil
+	for cell := range grid.Cell(c.Grid.Cells()) { // It has the whole city.
+		block, _ := packed.PlaceOf(&c.Grid, cell)
+		w.home, w.slots[block] = append(w.home, cell), (*[packed.BlockCells]reading.Slots)(slices.Repeat([]reading.Slots{reading.AllSlots}, packed.BlockCells))
+	}
+	for at := start; at < start+2; at++ {
+		readings, blocks := m.Readings(nil, at, 0), map[packed.Block]packed.Batch{}
+		for _, r := range append(readings, readings[:5000]...) {
+			_, block, record := packed.Pack(&c.Grid, &r, at)
+			if blocks[block] == nil {
+				blocks[block] = packed.NewBatch(nil, at, block)
+			}
+			blocks[block] = blocks[block].Append(record)
+		}
+		s := w.Open(at)
+		w.coder.Accept(s, slices.Collect(maps.Values(blocks)), at, w.log)
+		if again, err := w.reader().Replay(at); err != nil || !bytes.Equal(again.Frame(), s.Frame()) || count(s.Frame()) != len(readings) {
+			t.Fatalf("%d of %d readings: %v", count(s.Frame()), len(readings), err)
+		}
 	}
 }

@@ -24,6 +24,7 @@ type block struct {
 	sorted        []packed.Batch // the first batches, which have no repeats
 	batches       []batch        // the others
 	index         *recordSet     // of those, made at the first lookup
+	searches      int            // of sorted batches, by lookups
 }
 
 type batch struct {
@@ -100,7 +101,25 @@ func (r Readings) In(id packed.Block, salt uint64) func(packed.Record) bool {
 		b.index.fill(b, salt)
 		b.batches = nil
 	}
-	return func(r packed.Record) bool { return b.index.has(r) || b.hasSorted(r) }
+	return func(r packed.Record) bool {
+		if b.searches += len(b.sorted); b.searches > b.count/indexedPerSearch && len(b.sorted) > 0 {
+			b.indexAll(salt)
+		}
+		return b.index.has(r) || b.hasSorted(r)
+	}
+}
+
+// A search of one sorted batch takes as long as it does to put so many readings in an index.
+const indexedPerSearch = 16
+
+func (b *block) indexAll(salt uint64) {
+	b.batches = []batch{{batch: b.index.appendTo(packed.NewBatch(nil, 0, b.block))}}
+	for _, sorted := range b.sorted {
+		b.batches = append(b.batches, batch{batch: sorted})
+	}
+	b.sorted = nil
+	b.index.fill(b, salt)
+	b.batches = nil
 }
 
 func (r Readings) find(id packed.Block) *block {
