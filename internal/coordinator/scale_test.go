@@ -67,6 +67,7 @@ type largeCity struct {
 	named     map[string]*lightNode
 	random    *rand.Rand
 
+	noted    int64 // the revision up to which the stations know their groups
 	now      time.Duration
 	beats    int // sent or skipped so far; the nodes take turns
 	linkFree time.Duration
@@ -197,7 +198,21 @@ func (w *largeCity) call(f func()) {
 	w.sending = w.sending[:0]
 }
 
+// noteGroups tells the stations of the groups whose rows name them.
+func (w *largeCity) noteGroups() {
+	for c := range w.leader.leader.state.ChangedAfter(state.GroupTopic, w.noted) {
+		id := state.ParseKey[city.StationID](c.Id)
+		for _, member := range w.view().Groups[id].Stations() {
+			if n := w.nodes[member]; !slices.Contains(n.groups, id) {
+				n.groups = append(n.groups, id)
+			}
+		}
+	}
+	w.noted = w.view().Revision
+}
+
 func (w *largeCity) step() {
+	w.noteGroups()
 	due := int(w.now.Seconds() * float64(len(w.nodes)))
 	w.beats = max(w.beats, due-len(w.nodes))
 	var from []*lightNode
@@ -333,11 +348,6 @@ func (w *largeCity) elect(name string) {
 func (w *largeCity) bootstrap() {
 	w.elect(coordinatorNames[0])
 	w.await(w.nodes[:1], func(*lightNode) bool { return w.view().City != nil })
-	for id, g := range w.view().Groups {
-		for _, member := range g.Members {
-			w.nodes[member].groups = append(w.nodes[member].groups, id)
-		}
-	}
 	w.await(w.nodes, func(n *lightNode) bool { return w.receive(n) > 0 && len(w.view().Groups[n.Station].Epochs) > 1 })
 	w.await(w.nodes, func(n *lightNode) bool { return n.Role != view.Station || w.hasRow(n, state.GroupTopic, n.Station) })
 }

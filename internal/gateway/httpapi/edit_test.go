@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/streets"
 )
 
 func withID(id string, windowS int, quantile float64) api.QueryWithID {
@@ -58,4 +59,22 @@ func TestQueriesAreListedInPages(t *testing.T) {
 	if err != nil || len(all.Queries) != queries || all.Total != queries || all.Queries[queries-1].ID != "a&10999" {
 		t.Errorf("%d of %d, %v", len(all.Queries), all.Total, err)
 	}
+}
+
+// BenchmarkRegisteringRoads includes the client, and a stand-in for the leader.
+func BenchmarkRegisteringRoads(b *testing.B) {
+	const roads = 2000
+	r := newHarness(b, 1)
+	stretches := make([]streets.Stretch, roads)
+	for i := range stretches {
+		lon, lat := 0.0012345*float64(i%50), 0.0012345*float64(i/50)
+		line := streets.Line{{lon, lat}, {lon + 0.0010001, lat + 0.0000123}, {lon + 0.0020002, lat + 0.0010003}}
+		stretches[i] = streets.Stretch{ID: fmt.Sprint("avenue-", i), Name: fmt.Sprint("Avenue ", i), LimitMPS: 13.89, Corridor: streets.Corridor{Parts: []streets.Line{line}, WidthM: 30}}
+	}
+	for n := 0; b.Loop(); n++ {
+		template := api.Collection{IDPrefix: fmt.Sprint(n), Quantiles: []float64{0.5, 0.85}, WindowS: 300, RefreshS: 60, Epsilon: 0.01}
+		_, err := r.client(0).PutCollection(b.Context(), streets.Collection(template, stretches))
+		r.must(err)
+	}
+	b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(roads*b.N), "µs/road")
 }
