@@ -121,3 +121,39 @@ func TestAMergerThatGetsAFullViewIsToldOnlyOfTheQueriesThatChanged(t *testing.T)
 		t.Errorf("it was told of %.100s", told)
 	}
 }
+
+func TestALargeCityFileComesFromAMergerOrElseFromTheLeader(t *testing.T) {
+	w := newSimCluster(t, 1000)
+	w.leader.coordinator.config.Neighbourhood, w.leader.coordinator.config.BootstrapAfter = 4, time.Second
+	var fromLeader, fromMergers int
+	w.Tap = func(_, _ string, m wire.Message) {
+		if u, ok := m.(*wire.ViewUpdate); ok && u.Cluster != nil {
+			fromLeader++
+		} else if _, ok := m.(*wire.CityReply); ok {
+			fromMergers++
+		}
+	}
+	w.start(view.Node{Name: "merger-0", Role: view.Merger}, "")
+	w.start(view.Node{Name: "merger-1", Role: view.Merger}, "")
+	start := func(wantFromLeader, wantFromMergers int) {
+		t.Helper()
+		fromLeader, fromMergers = 0, 0
+		for _, s := range w.city.Stations[:6] {
+			w.startStation(s.ID)
+		}
+		w.Run(8 * time.Second)
+		for _, s := range w.city.Stations[:6] {
+			if v := w.hosts[s.ID.Name()].role.seen; v == nil || len(v.City.Stations) != 1000 {
+				t.Fatalf("station %d has no city", s.ID)
+			}
+		}
+		if fromLeader != wantFromLeader || fromMergers != wantFromMergers {
+			t.Errorf("the leader sent %d, and the mergers %d", fromLeader, fromMergers)
+		}
+	}
+	start(0, 6)
+	w.cut(sim.To("merger-0"))
+	start(0, 6)
+	w.cut(sim.To("merger-1"))
+	start(6, 0)
+}

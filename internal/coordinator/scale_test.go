@@ -90,6 +90,8 @@ type lightNode struct {
 	cells    []grid.Cell
 	groups   []city.StationID
 	revision int64
+	staged   wire.QueryTransfer
+	hasCity  bool
 	heard    bool // from the present leader
 
 	arriving  int64 // the revision that is on the link
@@ -161,9 +163,23 @@ func (w *largeCity) Send(to string, m wire.Message) bool {
 		n.queued = w.Queued(to) + len(encoded)
 		n.arrivesAt = w.linkFree
 		n.heard = true
+		w.peek(n, m)
 		w.sending = append(w.sending, n)
 	}
 	return true
+}
+
+// peek notes a piece of the queries, or the name of a merger that has the city file.
+func (w *largeCity) peek(n *lightNode, m wire.Message) {
+	const longestReferral = 400
+	if encoded, ok := m.(wire.Encoded); ok && n.revision == 0 && len(encoded) < longestReferral {
+		m, _ = wire.Decode(encoded)
+	}
+	if u, ok := m.(*wire.ViewUpdate); ok {
+		if n.hasCity = n.hasCity || u.CityFrom != nil || u.Cluster != nil; u.Piece != nil {
+			n.staged = u.Piece.QueryTransfer
+		}
+	}
 }
 
 func (w *largeCity) Background(work func(), then func(node.Now)) {
@@ -240,7 +256,7 @@ func (w *largeCity) step() {
 
 func (w *largeCity) heartbeat(n *lightNode) *wire.Heartbeat {
 	v := w.view()
-	h := &wire.Heartbeat{Revision: w.receive(n), Clock: w.clock().Wall, Run: n.Run, Incarnation: n.Incarnation}
+	h := &wire.Heartbeat{Revision: w.receive(n), Clock: w.clock().Wall, Run: n.Run, Incarnation: n.Incarnation, Staged: n.staged, HasCity: n.hasCity}
 	if listed := v.Nodes[n.Name]; listed.Run == n.Run {
 		n.Incarnation = listed.Incarnation
 		h.Incarnation = listed.Incarnation
@@ -446,6 +462,7 @@ func (w *largeCity) powerCut() {
 	for _, n := range w.nodes {
 		n.Run++
 		n.Incarnation, n.revision, n.arriving, n.heard = 0, 0, 0, false
+		n.staged, n.hasCity = wire.QueryTransfer{}, false
 	}
 	w.leader = nil
 	w.elect(coordinatorNames[2])

@@ -23,13 +23,23 @@ type mergerAreas struct {
 	layouts  int64 // the revision of the layouts in byMerger
 }
 
-// wantedBy returns the test of a query's bounding box for a merger. That box is first
-// moved into the city, because a query outside it still needs a merger to answer it.
-func (a *mergerAreas) wantedBy(merger string) func(grid.Box) bool {
-	area, inCity := a.of(merger), a.state.View.City.Grid.Box
-	return func(box grid.Box) bool {
-		return area.Overlaps(grid.Box{Min: inCity.Clamp(box.Min), Max: inCity.Clamp(box.Max)})
+// reachOf is of, but endless where that is at the city's edge, because a query outside the city still needs a merger to answer it.
+func (a *mergerAreas) reachOf(merger string) grid.Box {
+	box, edge, all := a.of(merger), a.state.View.City.Grid.Box, state.Everywhere
+	least, most := edge.Clamp(all.Min), edge.Clamp(all.Max)
+	if box.Min.X <= least.X {
+		box.Min.X = all.Min.X
 	}
+	if box.Min.Y <= least.Y {
+		box.Min.Y = all.Min.Y
+	}
+	if box.Max.X >= most.X {
+		box.Max.X = all.Max.X
+	}
+	if box.Max.Y >= most.Y {
+		box.Max.Y = all.Max.Y
+	}
+	return box
 }
 
 func (a *mergerAreas) preparing() bool { return a.started && a.homes == nil }

@@ -68,7 +68,8 @@ func (p *Publisher) advancePartial(now node.Now) (wake time.Duration) {
 	for ; sent < stationsPerPass && len(q.starting) > 0 && p.roomFor(len(q.cluster)); sent++ {
 		m := q.starting[0]
 		q.starting = q.starting[1:]
-		if m.delivery.connected && m.Alive(now) && p.env.Queued(m.Name) <= backlogBytes && p.transmit(now, m, q.cluster) {
+		ready := m.delivery.connected && m.Alive(now) && p.env.Queued(m.Name) <= backlogBytes
+		if ready && !m.delivery.hasCluster && !p.referToMerger(now, m) && p.transmit(now, m, q.cluster) {
 			m.delivery.hasCluster = true
 		}
 		p.sendPartial(now, m)

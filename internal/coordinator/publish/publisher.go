@@ -46,8 +46,9 @@ type delivery struct {
 
 	staged, expectedStaged wire.QueryTransfer // as sent and expected, for the pieces that go ahead of the next update
 
-	stale      bool // of a partial view: rows that concern it may have changed after sent
-	hasCluster bool // it has the cluster's row, so a partial snapshot is enough
+	stale      bool          // of a partial view: rows that concern it may have changed after sent
+	hasCluster bool          // it has the cluster's row, so a partial snapshot is enough
+	referredAt time.Duration // since when it has been waiting for that
 }
 
 // A recipient is a node with the publisher's state for it.
@@ -136,7 +137,7 @@ var stillLeading = wire.EncodeOnce(&wire.ViewUpdate{Leading: true})
 // Reply answers a heartbeat, and schedules a resend if it shows that an update was lost.
 func (p *Publisher) Reply(now node.Now, to *nodes.Member, r *wire.Heartbeat) {
 	m := p.recipients.of(to)
-	hasCluster := r.Cluster != "" && r.Revision > 0
+	hasCluster := r.Cluster != "" && r.Revision > 0 || r.HasCity
 	m.delivery.hasCluster = m.delivery.hasCluster || hasCluster
 	switch {
 	case !m.delivery.connected:

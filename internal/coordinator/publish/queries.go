@@ -24,7 +24,7 @@ func (p *Publisher) sendQueries(now node.Now, m *recipient, a state.Audience, u 
 	}
 	selection := querylog.Selection{AsOf: u.revision, Began: staged.Began}
 	if a == state.Mergers {
-		if selection.Wants = p.areas.wantedBy(m.Name); staged.Since == 0 && p.areas.preparing() {
+		if selection.Area = new(p.areas.reachOf(m.Name)); staged.Since == 0 && p.areas.preparing() {
 			return false // or every merger would be sent every query
 		}
 	}
@@ -34,7 +34,11 @@ func (p *Publisher) sendQueries(now node.Now, m *recipient, a state.Audience, u 
 		}
 		piece := &wire.QueryPiece{QueryTransfer: *staged, After: staged.Through, AsOf: u.revision}
 		piece.Changes.Pages, piece.Through = p.state.Queries.Piece(selection, piece.After)
-		if !p.env.Send(m.Name, &wire.ViewUpdate{Leading: true, Piece: piece}) {
+		message := &wire.ViewUpdate{Leading: true, Piece: piece}
+		if piece.After == 0 && a == state.Mergers && p.state.View.Partial() {
+			message.Cluster = &p.state.View.Cluster // for it to pass on to stations meanwhile
+		}
+		if !p.env.Send(m.Name, message) {
 			m.delivery.connected = false // until its next heartbeat
 			return false
 		}

@@ -17,8 +17,8 @@ const (
 type Selection struct {
 	AsOf  int64 // at least WholeFrom
 	Began int64 // it has no query that was deleted up to this revision, which is at least the horizon
-	// Wants chooses queries by their bounding boxes. They then come without text. With nil, all come whole.
-	Wants func(grid.Box) bool
+	// Area chooses the queries whose bounding boxes overlap it. They then come without text. With nil, all come whole.
+	Area *grid.Box
 }
 
 // Every tombstone is needed, since an id may be used again in a place that the node does not want.
@@ -26,7 +26,12 @@ func (sel *Selection) has(e *entry) bool {
 	if e.tombstone {
 		return e.revision > sel.Began
 	}
-	return (e.died == 0 || e.died > sel.AsOf) && (sel.Wants == nil || sel.Wants(e.box))
+	return (sel.Area == nil || overlap(sel.Area, &e.box)) && (e.died == 0 || e.died > sel.AsOf)
+}
+
+// overlap is Box.Overlaps with one branch. Each of the four would be hard to predict, and every merger tests every query.
+func overlap(a, b *grid.Box) bool {
+	return (int64(a.Max.X)-int64(b.Min.X))|(int64(b.Max.X)-int64(a.Min.X))|(int64(a.Max.Y)-int64(b.Min.Y))|(int64(b.Max.Y)-int64(a.Min.Y)) >= 0
 }
 
 // WholeFrom is the oldest revision of this term as of which the queries are still known.
@@ -44,26 +49,26 @@ func (l *Log) Piece(sel Selection, after int64) (pages []querypack.Page, through
 		if s.entries[0].revision > through {
 			break
 		}
-		var text []byte
 		found := false
-		records = records[:0]
 		for i := range s.entries {
 			if e := &s.entries[i]; after < e.revision && e.revision <= through && sel.has(e) {
-				records, found = append(records, s.record(i)), true
-			} else if sel.Wants == nil {
+				records, found, bytes = append(records, s.record(i)), true, bytes+len(s.record(i))
+			} else if sel.Area == nil {
 				records = append(records, nil)
 			}
 		}
-		if sel.Wants == nil {
-			text = s.text()
-		}
-		if found {
-			pages = append(pages, querypack.Join(records, text))
-			bytes += len(pages[len(pages)-1])
+		if sel.Area == nil { // The text cannot be divided, so each segment makes a page.
+			if found {
+				pages, bytes = append(pages, querypack.Join(records, s.text())), bytes+len(s.text())
+			}
+			records = records[:0]
 		}
 		if entries += len(s.entries); entries >= pieceEntries || bytes >= pieceBytes {
 			through = min(through, s.entries[len(s.entries)-1].revision)
 		}
+	}
+	if len(records) > 0 {
+		pages = append(pages, querypack.Join(records, nil))
 	}
 	return pages, through
 }

@@ -32,6 +32,7 @@ type Attached struct {
 	coordinators []string
 	view         view.View
 	clusterRow   *view.Cluster // sent ahead of a partial snapshot
+	cityReply    wire.Encoded
 	staged       stagedQueries
 	started      bool
 
@@ -71,6 +72,10 @@ func (a *Attached) Receive(now Now, from string, m wire.Message) {
 		a.receiveViewUpdate(now, from, m)
 	case *wire.DirectoryRequest:
 		a.env.Send(from, &wire.DirectoryReply{Directory: a.view.LookUp(m.Groups)})
+	case *wire.CityRequest:
+		a.serveCity(from)
+	case *wire.CityReply:
+		a.takeCity(now, m)
 	case *wire.HolderRequest:
 		a.env.Send(from, &wire.HolderReply{Holder: a.view.Nodes[from]})
 	case *wire.HolderReply:
@@ -119,6 +124,7 @@ func (a *Attached) tryCoordinator(now Now, coordinator int) {
 func (a *Attached) sendHeartbeat(now Now) {
 	h := a.registration.FillHeartbeat(now)
 	h.Cluster, h.Revision, h.Staged = a.cluster, a.view.Revision, a.staged.QueryTransfer
+	h.HasCity = a.view.City == nil && a.clusterRow != nil
 	self := &a.registration.Self
 	listed := a.view.Nodes[self.Name]
 	listed.Draining, listed.Drained = false, false
@@ -157,6 +163,9 @@ func (a *Attached) receiveViewUpdate(now Now, from string, m *wire.ViewUpdate) {
 	if m.Cluster != nil && a.view.City == nil {
 		a.clusterRow = m.Cluster
 	}
+	if m.CityFrom != nil {
+		a.askForCity(*m.CityFrom)
+	}
 	var err error
 	if m.Holder != nil {
 		err = a.applyHolder(now, *m.Holder)
@@ -180,18 +189,11 @@ func (a *Attached) applyHolder(now Now, holder view.Node) error {
 	return err
 }
 
-// knownCluster returns the cluster's row from wherever the node has it, or nil.
-func (a *Attached) knownCluster() *view.Cluster {
-	if a.view.City != nil {
-		return &a.view.Cluster
-	}
-	return a.clusterRow
-}
-
 func (a *Attached) update(now Now, u *view.Update, needs *wire.QueryTransfer) error {
 	if u.Cluster != nil && len(u.Cluster.City.Stations) == 0 { // A partial view gets the city file by itself.
 		known := a.knownCluster()
-		if known == nil {
+		if known == nil || a.view.City == nil && known.ID != u.Cluster.ID {
+			a.clusterRow = nil
 			return nil // the next heartbeat shows that it was lost
 		}
 		u.Cluster.City = known.City

@@ -142,7 +142,7 @@ func maySend(from view.Role, m wire.Message) bool {
 		return true
 	case *wire.CentreTime, *wire.Grant, *wire.ViewUpdate:
 		return from == view.Coordinator
-	case *wire.DirectoryReply:
+	case *wire.DirectoryReply, *wire.CityReply:
 		return from == view.Merger || from == view.Coordinator
 	case *wire.SubscribeAnswers, *wire.ReplayRequest, *wire.CellSpeedsRequest, *wire.BlockRequest:
 		return from == view.Gateway

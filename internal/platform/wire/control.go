@@ -16,6 +16,8 @@ func init() {
 	register[CentreTime](39)
 	register[HolderRequest](140)
 	register[HolderReply](141)
+	register[CityRequest](171)
+	register[CityReply](172)
 }
 
 // A Heartbeat goes to the leader once a second. It is also how a node joins.
@@ -37,7 +39,8 @@ type Heartbeat struct {
 
 	OldLogs *OldLogs `cbor:",omitempty"` // of a station, while a row has an old log that is not settled
 
-	Staged QueryTransfer `cbor:",omitzero"` // the pieces that a merger or a gateway has set aside
+	HasCity bool          `cbor:",omitempty"` // it has the city file, though no view yet
+	Staged  QueryTransfer `cbor:",omitzero"`  // the pieces that a merger or a gateway has set aside
 
 	GatewayMemory int `cbor:",omitempty"` // the bytes that a gateway has for queries and their answers
 
@@ -67,11 +70,19 @@ type ViewUpdate struct {
 	Refusal string        `cbor:",omitempty"` // why the node may not join; it stops
 	Holder  *view.Node    `cbor:",omitempty"` // the process that holds the node's name, if the node may not know
 
+	CityFrom *view.Node `cbor:",omitempty"` // in place of Cluster: a merger to ask for that
+
 	Piece *QueryPiece    `cbor:",omitempty"`
 	Needs *QueryTransfer `cbor:",omitempty"` // the Update's queries; its Began and Through are the least that will do
 
 	Coordinators map[string]string `cbor:",omitempty"` // from a coordinator that does not lead: the addresses of all, by name
 }
+
+// A CityRequest is from a station that is starting, to a merger.
+type CityRequest struct{}
+
+// A CityReply answers a CityRequest. Only the cluster's id and its city file count.
+type CityReply struct{ Cluster view.Cluster }
 
 // A HolderRequest is from a station that hears no leader, to another. It asks which process holds the sender's name.
 type HolderRequest struct{}
