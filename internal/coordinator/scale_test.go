@@ -75,7 +75,7 @@ type largeCity struct {
 	jobs     []job
 
 	busy, background, longest time.Duration
-	bytes                     int
+	bytes, toStations         int
 }
 
 type job struct {
@@ -163,7 +163,9 @@ func (w *largeCity) Send(to string, m wire.Message) bool {
 		n.queued = w.Queued(to) + len(encoded)
 		n.arrivesAt = w.linkFree
 		n.heard = true
-		w.peek(n, m)
+		if w.peek(n, m); n.Role == view.Station {
+			w.toStations += len(encoded)
+		}
 		w.sending = append(w.sending, n)
 	}
 	return true
@@ -336,9 +338,21 @@ func (w *largeCity) await(nodes []*lightNode, test func(*lightNode) bool) {
 func (w *largeCity) phase(name string, f func()) {
 	began := w.now
 	w.busy, w.background, w.longest, w.bytes = 0, 0, 0, 0
+	w.toStations = 0
+	epochs := w.epochs()
 	f()
-	fmt.Printf("%-10s %7.2f s; CPU %6.2f s in the event loop and %6.2f s beside it; longest call %5d ms; sent %9.2f MB\n",
-		name, (w.now - began).Seconds(), w.busy.Seconds(), w.background.Seconds(), w.longest.Milliseconds(), float64(w.bytes)/1e6)
+	fmt.Printf("%-10s %7.2f s; CPU %6.2f s in the event loop and %6.2f s beside it; longest call %5d ms; sent %7.1f MB to stations and %6.1f MB to others; %d epochs opened\n",
+		name, (w.now - began).Seconds(), w.busy.Seconds(), w.background.Seconds(), w.longest.Milliseconds(),
+		float64(w.toStations)/1e6, float64(w.bytes-w.toStations)/1e6, w.epochs()-epochs)
+}
+
+func (w *largeCity) epochs() (opened int) {
+	if w.leader != nil {
+		for _, g := range w.view().Groups {
+			opened += len(g.Epochs) - 1
+		}
+	}
+	return opened
 }
 
 func (w *largeCity) elect(name string) {

@@ -28,9 +28,11 @@ type interests struct {
 	recipients recipients
 	indexed    int64 // the revision up to which the graph is complete
 
-	vertices     map[city.StationID]*vertex
-	coordinators []string
-	scopes       [scopeKinds]scope // reused for each station
+	vertices            map[city.StationID]*vertex
+	coordinators        []string
+	centreChanged       int64             // the last revision of any node but a station
+	scopes              [scopeKinds]scope // reused for each station
+	groupRows, nodeRows []byte            // likewise
 }
 
 // A vertex is a station and the group with the same id. Either may be missing from the view.
@@ -38,6 +40,8 @@ type vertex struct {
 	id          city.StationID
 	name        string
 	group, node int64 // the revisions of their rows
+
+	groupRow, nodeRow []byte // encoded; nil until needed
 
 	names, namedBy        []edge // the stations that the group's row names, and the groups whose rows name the station
 	destinations, sources []edge
@@ -120,6 +124,9 @@ func (x *interests) catchUp(note func(*recipient)) (all bool) {
 	}
 	for c := range s.ChangedAfter(state.NodeTopic, x.indexed) {
 		number, isStation := strings.CutPrefix(c.Id, "station-")
+		if !isStation {
+			x.centreChanged = c.Revision
+		}
 		switch role := v.Nodes[c.Id].Role; {
 		case slices.Contains(x.coordinators, c.Id):
 			all = true
@@ -132,7 +139,7 @@ func (x *interests) catchUp(note func(*recipient)) (all bool) {
 			}
 		case isStation && (role == view.Station || c.Removed):
 			station := x.vertex(state.ParseKey[city.StationID](number))
-			station.node = c.Revision
+			station.node, station.nodeRow = c.Revision, nil
 			noteStation(station)
 			noteFollowers(station)
 			for _, e := range station.namedBy {
@@ -152,7 +159,7 @@ func (x *interests) catchUp(note func(*recipient)) (all bool) {
 // addGroup takes a group's row.
 func (x *interests) addGroup(group *vertex, revision int64) {
 	row := x.state.View.Groups[group.id]
-	group.group = revision
+	group.group, group.groupRow = revision, nil
 	for _, station := range x.verticesOf(row.Recipients()) {
 		link(group, station, &group.names, &station.namedBy, revision)
 	}

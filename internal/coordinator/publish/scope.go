@@ -6,6 +6,7 @@ import (
 	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 // This file walks the graph of interests from one station, and makes that station's update.
@@ -97,35 +98,47 @@ func (x *interests) follow(m *recipient) {
 	m.follows = len(groups)
 }
 
+// encoded returns a row from a cache, which it fills. It returns nil if the row does not exist.
+func encoded[K comparable, V any](cache *[]byte, rows map[K]V, key K) []byte {
+	if *cache == nil {
+		if row, exists := rows[key]; exists {
+			*cache = wire.EncodeRow(key, row)
+		}
+	}
+	return *cache
+}
+
 // update is State.update for one station with a partial view. The cluster's row goes without the city file, which is large and never changes.
+// The result is valid until the next call.
 func (x *interests) update(m *recipient, since int64) *view.Update {
 	s, v := x.state, &x.state.View
 	x.walk(x.vertex(m.Station))
 	x.follow(m)
 	u := &view.Update{Since: since, Revision: s.PartialNewest()}
-	if since == 0 {
-		u.Groups.Put = make(map[city.StationID]view.Group, len(x.scopes[groupScope].vertices))
-		u.Nodes.Put = make(map[string]view.Node, len(x.scopes[stationScope].vertices)+8)
-	}
+	u.Groups.Encoded, u.Nodes.Encoded = x.groupRows[:0], x.nodeRows[:0]
 	if s.LastChange(state.ClusterTopic) > since {
 		u.Cluster = new(v.Cluster)
 		u.Cluster.City = city.File{}
 	}
 	for group, concerns := range x.scopes[groupScope].all {
 		if max(concerns, group.group) > since {
-			if row, exists := v.Groups[group.id]; exists {
-				state.Put(&u.Groups, group.id, row)
-			}
+			u.Groups.Encoded = append(u.Groups.Encoded, encoded(&group.groupRow, v.Groups, group.id)...)
 		}
 	}
 	for station, concerns := range x.scopes[stationScope].all {
 		if station.node > 0 && max(concerns, station.node) > since {
-			s.CopyRow(u, state.NodeTopic, station.name)
+			if u.Nodes.Encoded = append(u.Nodes.Encoded, encoded(&station.nodeRow, v.Nodes, station.name)...); station.nodeRow == nil {
+				u.Nodes.Drop = append(u.Nodes.Drop, station.name)
+			}
 		}
 	}
+	x.groupRows, x.nodeRows = u.Groups.Encoded, u.Nodes.Encoded
 	addNodes := func(names []string, concerns int64) {
+		if max(concerns, x.centreChanged) <= since {
+			return
+		}
 		for _, name := range names {
-			if max(concerns, s.RevisionOf(state.NodeTopic, name)) > since {
+			if _, added := u.Nodes.Put[name]; !added && max(concerns, s.RevisionOf(state.NodeTopic, name)) > since {
 				s.CopyRow(u, state.NodeTopic, name)
 			}
 		}

@@ -83,6 +83,8 @@ type Changes[K comparable, V any] struct {
 	Put  map[K]V
 	Drop []K
 
+	// Encoded are further rows, each encoded once for all who are sent it. They arrive in Put.
+	Encoded []byte `cbor:",omitempty"`
 	// Kept are further rows of a snapshot, which its receiver has found to be in its view already.
 	Kept map[K]bool `cbor:"-"`
 }

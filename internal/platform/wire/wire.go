@@ -87,7 +87,11 @@ func decode(b []byte, owned bool) (Message, error) {
 
 func decodeByReflection(b []byte) (Message, error) {
 	m := reflect.New(typeOf[b[0]]).Interface()
-	if err := decoding.Unmarshal(b[1:], m); err != nil {
+	err := decoding.Unmarshal(b[1:], m)
+	if update, is := m.(*ViewUpdate); is && err == nil {
+		err = update.decodeRows()
+	}
+	if err != nil {
 		return nil, fmt.Errorf("decoding %T: %w", m, err)
 	}
 	return m, nil
