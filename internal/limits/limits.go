@@ -56,7 +56,7 @@ const (
 	MaxWork = 500 * time.Millisecond
 )
 
-// MessageBytes is the size of the largest message between nodes. A gateway's whole view is one, so the coordinators keep that smaller.
+// MessageBytes is the size of the largest message between nodes. A gateway's whole view but for the queries is one, so the coordinators keep that smaller.
 const MessageBytes = 1 << 30
 
 // RoomFor returns how much of a merger's memory or CPU its queries may use in all, once a new query of some size is added.

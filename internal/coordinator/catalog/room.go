@@ -11,6 +11,7 @@ import (
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -163,6 +164,9 @@ func (k *roomKeeper) refusalBy(now node.Now, room *wire.MergerRoom, q *view.Quer
 // territoriesOf returns the territories of a layout that hold vertices of a query's area.
 func (k *roomKeeper) territoriesOf(q *view.Query, layout int64) (reached []*view.Territory) {
 	const samples = 16 // of each outline
+	if all := k.View.Layouts[layout].Territories; len(all) == 1 {
+		return []*view.Territory{&all[0]}
+	}
 	if k.byHome == nil || k.layout != layout {
 		k.layout = layout
 		k.byHome = map[city.StationID]*view.Territory{}
@@ -172,10 +176,14 @@ func (k *roomKeeper) territoriesOf(q *view.Query, layout int64) (reached []*view
 			}
 		}
 	}
-	g := &k.City.Grid
+	g, last := &k.City.Grid, grid.Cell(k.City.Grid.Cells())
 	for _, part := range q.Area {
 		for i := 0; len(part) > 0 && i < len(part[0]); i += 1 + len(part[0])/samples {
 			cell, _, _ := g.Locate(g.Box.Clamp(part[0][i]))
+			if cell == last {
+				continue
+			}
+			last = cell
 			if t := k.byHome[k.City.Home(cell)]; t != nil && !slices.Contains(reached, t) {
 				reached = append(reached, t)
 			}

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// An update with this many rows is encoded in the background. One of this many bytes counts as large.
+	// An update with this many rows is encoded and compressed in the background. One of this many bytes counts as large.
 	largeRows  = 512
 	largeBytes = 32 << 10
 	// Limits on the large updates that are in flight at once.
@@ -293,7 +293,7 @@ func (p *Publisher) updateFrom(now node.Now, key cacheKey, newest int64) *encode
 	}
 	var message wire.Encoded
 	p.env.Background(
-		func() { message = wire.EncodeOnce(viewUpdate) },
+		func() { message = wire.EncodeOnce(viewUpdate.Compress()) },
 		func(now node.Now) {
 			u.message = message
 			u.encodedAt = now.Mono

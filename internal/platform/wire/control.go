@@ -70,7 +70,8 @@ type ViewUpdate struct {
 	Refusal string        `cbor:",omitempty"` // why the node may not join; it stops
 	Holder  *view.Node    `cbor:",omitempty"` // the process that holds the node's name, if the node may not know
 
-	CityFrom *view.Node `cbor:",omitempty"` // in place of Cluster: a merger to ask for that
+	Compressed []byte     `cbor:",omitempty"` // in place of Update
+	CityFrom   *view.Node `cbor:",omitempty"` // in place of Cluster: a merger to ask for that
 
 	Piece *QueryPiece    `cbor:",omitempty"`
 	Needs *QueryTransfer `cbor:",omitempty"` // the Update's queries; its Began and Through are the least that will do

@@ -1,6 +1,9 @@
 package wire
 
 import (
+	"errors"
+
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/querypack"
 	"github.com/gridline/gridline/internal/model/view"
 )
@@ -43,6 +46,7 @@ func (c *QueryChanges) UnmarshalCBOR(b []byte) error {
 	if err := decoding.Unmarshal(b, &pages); err != nil {
 		return err
 	}
+	text := 0
 	for _, page := range pages {
 		queries, err := page.Unpack()
 		if err != nil {
@@ -50,8 +54,11 @@ func (c *QueryChanges) UnmarshalCBOR(b []byte) error {
 		}
 		for _, q := range queries {
 			if q != nil {
-				c.Queries = append(c.Queries, q)
+				c.Queries, text = append(c.Queries, q), text+len(q.Name)+len(q.Request)
 			}
+		}
+		if text > limits.MessageBytes {
+			return errors.New("the queries are too large")
 		}
 	}
 	return nil

@@ -2,20 +2,50 @@ package wire
 
 import (
 	"errors"
+	"sync"
 
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
 // EncodeRow returns a row as it goes in view.Changes.Encoded.
-func EncodeRow[K comparable, V any](key K, row V) []byte {
-	encoded, err := encoding.Marshal(map[K]V{key: row})
+func EncodeRow[K comparable, V any](key K, row V) []byte { return encodeView(map[K]V{key: row}) }
+
+func encodeView(part any) []byte {
+	encoded, err := encoding.Marshal(part)
 	if err != nil {
 		panic(err) // every type in a view can be encoded
 	}
 	return encoded
 }
 
+var (
+	compressor = sync.OnceValue(func() *zstd.Encoder {
+		e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(2))
+		return e
+	})
+	decompressor = sync.OnceValue(func() *zstd.Decoder {
+		d, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(limits.MessageBytes), zstd.WithDecoderConcurrency(1))
+		return d
+	})
+)
+
+// Compress is for a large update that goes to many nodes. It arrives as it was before.
+func (m *ViewUpdate) Compress() *ViewUpdate {
+	m.Compressed, m.Update = compressor().EncodeAll(encodeView(m.Update), nil), nil
+	return m
+}
+
 func (m *ViewUpdate) decodeRows() error {
+	if m.Compressed != nil {
+		encoded, err := decompressor().DecodeAll(m.Compressed, nil)
+		if err := errors.Join(err, decoding.Unmarshal(encoded, &m.Update)); err != nil {
+			return err
+		}
+		m.Compressed = nil
+	}
 	if m.Update == nil {
 		return nil
 	}
