@@ -24,7 +24,7 @@ const (
 	// pieceBytes is how much of a log one thread converts at a time, which is about 100,000 rows.
 	pieceBytes = 16 << 20
 	// maxConverters is more than it takes to keep up with a stream.
-	maxConverters = 8
+	maxConverters = 16
 )
 
 var compression = parquet.Compression(&zstd.Codec{Level: zstd.SpeedFastest})

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/parquet-go/parquet-go"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/platform/disk"
@@ -211,10 +212,6 @@ func (r *Recording) converter() func() error {
 }
 
 func (r *Recording) convert(size int64) error {
-	// A resumed recording continues from the log, so after a power cut the log must not be behind the Parquet file.
-	if err := r.log.Sync(); err != nil {
-		return err
-	}
 	var earlier []parquet.RowGroup
 	if r.groups > 0 {
 		end, err := r.converted.Seek(0, io.SeekEnd)
@@ -225,7 +222,12 @@ func (r *Recording) convert(size int64) error {
 			return fmt.Errorf("%s has been changed: %w", r.parquet, cmp.Or(err, io.ErrUnexpectedEOF))
 		}
 	}
-	file, err := replace(r.parquet, func(w io.Writer) error { return r.extend(w, io.NewSectionReader(r.log, 0, size), earlier, pieceBytes) })
+	file, err := replace(r.parquet, func(w io.Writer) error {
+		// A resumed recording continues from the log, so after a power cut the log must not be behind the Parquet file.
+		var syncing errgroup.Group
+		syncing.Go(r.log.Sync)
+		return cmp.Or(r.extend(w, io.NewSectionReader(r.log, 0, size), earlier, pieceBytes), syncing.Wait())
+	})
 	if r.converted.Close(); err != nil {
 		r.conversion = conversion{}
 	}

@@ -29,6 +29,9 @@ type backend struct {
 	control *control.Client
 	changed chan struct{} // closed and replaced when the view changes; guarded by the node's lock
 
+	receiving bool    // a message, under the node's lock
+	woken     []*feed // by that message
+
 	diskNearlyFull atomic.Bool // of the store of history
 }
 

@@ -24,6 +24,8 @@ type feed struct {
 	events     []gateway.Event
 	filled     []gateway.Event // by the last read
 	fillFunc   func(node.Now)  // made once, so that thousands of streams leave no garbage
+	handoff    handoff
+	prefilled  bool
 
 	offset gateway.Offset // from before the events last read
 	ended  bool
@@ -47,12 +49,7 @@ func eventsPerRead(sub gateway.Subscription) int {
 func (b *backend) subscribe(sub gateway.Subscription) (*feed, error) {
 	f := &feed{backend: b, wake: make(chan struct{}, 1), events: make([]gateway.Event, eventsPerRead(sub))}
 	f.fillFunc = f.fill
-	sub.Wake = func() {
-		select {
-		case f.wake <- struct{}{}:
-		default:
-		}
-	}
+	sub.Wake = f.onWake
 	return f, b.do(func(now node.Now) (err error) {
 		if err = b.Ready(now); err != nil && sub.Live {
 			return err
@@ -111,8 +108,11 @@ func (f *feed) confirm(ctx context.Context) {
 
 // read returns events that are valid until the next call. Unless they fill the feed, there are no more until it wakes.
 func (f *feed) read() ([]gateway.Event, error) {
-	f.filled = nil
-	if f.backend.host.Do(f.fillFunc); f.filled == nil {
+	if !f.prefilled {
+		f.filled = nil
+		f.backend.host.Do(f.fillFunc)
+	}
+	if f.prefilled = false; f.filled == nil {
 		return nil, errStopping
 	}
 	gateway.Prefetch(f.filled)

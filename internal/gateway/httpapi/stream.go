@@ -88,17 +88,21 @@ func (s *stream) run(ctx context.Context) {
 // idle waits for more to read, and meanwhile shows the subscriber and any proxy that the stream is alive.
 func (s *stream) idle(ctx context.Context, idleTimer *time.Timer) bool {
 	for {
-		select {
-		case <-s.wake:
-			return true
-		case <-ctx.Done():
-			return false
-		case <-idleTimer.C:
-			if cmp.Or(s.format.showLife(), s.control.Flush()) != nil {
-				return false
+		var woken bool
+		filled := s.whileWaiting(func() {
+			select {
+			case _, woken = <-s.wake:
+			case <-ctx.Done():
+			case <-idleTimer.C:
 			}
-			idleTimer.Reset(s.pause + s.keepAlive)
+		})
+		if filled || woken || ctx.Err() != nil {
+			return ctx.Err() == nil
 		}
+		if cmp.Or(s.format.showLife(), s.control.Flush()) != nil {
+			return false
+		}
+		idleTimer.Reset(s.pause + s.keepAlive)
 	}
 }
 
