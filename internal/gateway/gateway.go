@@ -15,7 +15,6 @@ package gateway
 
 import (
 	"errors"
-	"maps"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -114,69 +113,11 @@ func (g *Gateway) ApplyView(now node.Now, v *view.View, u *view.Update) {
 			g.dropRing(g.byID[id])
 		}
 	}
-	var added []*windowRing
-	for _, id := range slices.Sorted(maps.Keys(u.Queries.Put)) {
-		q := u.Queries.Put[id]
-		old := g.byID[id]
-		if old != nil && old.Key != q.Key {
-			g.dropRing(old)
-		}
-		if g.byID[id] == nil {
-			if r := g.addRing(now, *q); !r.continues(old) {
-				added = append(added, r)
-			}
-		}
-	}
-	g.offer(added)
+	g.putQueries(now, u.Queries.Put)
 }
 
 // QueriesRevision changes whenever the queries do.
 func (g *Gateway) QueriesRevision() int64 { return g.queriesRevision }
-
-// addRing adds a query.
-func (g *Gateway) addRing(now node.Now, q view.Query) *windowRing {
-	capacity := capacityFor(&q, g.view.City.Schedule)
-	// This gateway has less memory than those that were up when the query was accepted. Keeping fewer answers is better than dying.
-	if g.Memory > 0 && g.ringBytes+capacity*entrySize(&q) > g.Memory {
-		const fewest = 16
-		capacity = min(capacity, fewest)
-	}
-	r := newWindowRing(newQuery(q, g.view.City.Schedule), g.view.City.Schedule, capacity)
-	g.ringBytes += r.reservedBytes()
-	r.index = int32(len(g.rings))
-	g.rings, g.checkAt = append(g.rings, r), append(g.checkAt, 0)
-	*g.listing.row(r.index) = listed(&r.Query)
-	g.byID[q.ID] = r
-	g.byKey.set(q.Key, r)
-	g.maxKey = max(g.maxKey, q.Key)
-	g.lastMade = max(g.lastMade, reading.SecondOf(q.Created))
-	for _, o := range g.orphans.take(q.Key) {
-		g.applyBatch(now, o.from, o.answer)
-	}
-	return r
-}
-
-func (g *Gateway) dropRing(r *windowRing) {
-	g.rings[len(g.rings)-1].index = r.index
-	g.rings, g.checkAt = swapOut(g.rings, r.index), swapOut(g.checkAt, r.index)
-	g.listing.swapOut(r.index, int32(len(g.rings)))
-	delete(g.byID, r.ID)
-	g.byKey.set(r.Key, nil)
-	g.ringBytes -= r.reservedBytes()
-	r.deleted = true
-	g.unread += r.unreadBytes()
-	r.wakeCursors()
-}
-
-// limitUnread lets go of the deleted queries once they take too much memory. The coordinators have given
-// their room to new queries, so a subscriber that reads nothing could otherwise hold any number of them.
-func (g *Gateway) limitUnread() {
-	if g.Memory > 0 && g.unread > g.Memory/4 {
-		for _, s := range g.subscribers {
-			s.skipDeleted()
-		}
-	}
-}
 
 // Receive handles a merger's message.
 func (g *Gateway) Receive(now node.Now, from string, m wire.Message) {

@@ -1,0 +1,102 @@
+package gateway
+
+import (
+	"cmp"
+	"runtime"
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/quantile/parallel"
+)
+
+// An arrival is a query that is new to the gateway.
+type arrival struct {
+	key      uint64
+	row      *view.Query
+	old      *windowRing // that had its id, if any
+	capacity int
+
+	ring   *windowRing
+	listed Listed
+}
+
+// putQueries adds the queries that are new, in order of key. A gateway that starts is given all at once, so their rings are made side by side.
+func (g *Gateway) putQueries(now node.Now, put map[string]*view.Query) {
+	arrivals := make([]arrival, 0, len(put))
+	for id, q := range put {
+		if old := g.byID[id]; old == nil || old.Key != q.Key {
+			arrivals = append(arrivals, arrival{key: q.Key, row: q, old: old})
+		}
+	}
+	slices.SortFunc(arrivals, func(a, b arrival) int { return cmp.Compare(a.key, b.key) })
+	for i := range arrivals {
+		a := &arrivals[i]
+		if a.old != nil {
+			g.dropRing(a.old)
+		}
+		a.capacity = g.reserve(a.row)
+	}
+	const perWorker = 1000
+	parallel.For(min(runtime.GOMAXPROCS(0), 1+len(arrivals)/perWorker), len(arrivals), func(i int) {
+		a, times := &arrivals[i], g.view.City.Schedule
+		a.ring = newWindowRing(newQuery(*a.row, times), times, a.capacity)
+		a.listed = listed(&a.ring.Query)
+	})
+	var added []*windowRing
+	for i := range arrivals {
+		a := &arrivals[i]
+		if g.addRing(now, a.ring, a.listed); !a.ring.continues(a.old) {
+			added = append(added, a.ring)
+		}
+	}
+	g.offer(added)
+}
+
+// reserve returns how many of a new query's windows will be kept, and counts their memory.
+func (g *Gateway) reserve(q *view.Query) (capacity int) {
+	capacity = capacityFor(q, g.view.City.Schedule)
+	// This gateway has less memory than those that were up when the query was accepted. Keeping fewer answers is better than dying.
+	if g.Memory > 0 && g.ringBytes+capacity*entrySize(q) > g.Memory {
+		const fewest = 16
+		capacity = min(capacity, fewest)
+	}
+	g.ringBytes += capacity * entrySize(q)
+	return capacity
+}
+
+func (g *Gateway) addRing(now node.Now, r *windowRing, listed Listed) {
+	r.index = int32(len(g.rings))
+	g.rings, g.checkAt = append(g.rings, r), append(g.checkAt, 0)
+	*g.listing.row(r.index) = listed
+	g.byID[r.ID] = r
+	g.byKey.set(r.key, r)
+	g.maxKey = max(g.maxKey, r.key)
+	g.lastMade = max(g.lastMade, reading.SecondOf(r.created))
+	for _, o := range g.orphans.take(r.key) {
+		g.applyBatch(now, o.from, o.answer)
+	}
+}
+
+func (g *Gateway) dropRing(r *windowRing) {
+	g.rings[len(g.rings)-1].index = r.index
+	g.rings, g.checkAt = swapOut(g.rings, r.index), swapOut(g.checkAt, r.index)
+	g.listing.swapOut(r.index, int32(len(g.rings)))
+	delete(g.byID, r.ID)
+	g.byKey.set(r.Key, nil)
+	g.ringBytes -= r.reservedBytes()
+	r.deleted = true
+	g.unread += r.unreadBytes()
+	r.wakeCursors()
+}
+
+// limitUnread lets go of the deleted queries once they take too much memory. The coordinators have given
+// their room to new queries, so a subscriber that reads nothing could otherwise hold any number of them.
+func (g *Gateway) limitUnread() {
+	if g.Memory > 0 && g.unread > g.Memory/4 {
+		for _, s := range g.subscribers {
+			s.skipDeleted()
+		}
+	}
+}
