@@ -26,14 +26,14 @@ const (
 	overfull      = 30_000 // of a station with maxSeats, or a zone of one station would be given every group
 	sharedZone    = 10_000
 	withinRadio   = 1000
-	sameDistrict  = 30
+	sameDistrict  = 30 // at most, for each direction
 	perSeat       = 6
 )
 
 const (
 	maxSeats = 3 * city.GroupSize
-	// districtWidth is the part of the city's length that one power cut is assumed to cover.
-	districtWidth = 0.25
+	// districtWidth is the part of the stations that one power cut is assumed to cover, in a strip that runs along the city or across it.
+	districtWidth = 1.0 / city.GroupSize
 	// maxCandidates bounds the stations that are compared for one seat, so that an outage costs time in proportion to its size.
 	maxCandidates = 96
 )
@@ -49,10 +49,12 @@ func (s *site) sharedFate(t *site) (cost int) {
 	if s.near(t) {
 		cost += withinRadio
 	}
-	if math.Abs(s.along-t.along) < districtWidth {
-		cost += sameDistrict
-	}
-	return cost
+	return cost + int(sameDistrict*s.sharedDistrict(t))
+}
+
+// sharedDistrict adds up, for both directions, the part of the strips with one station that also have another.
+func (s *site) sharedDistrict(t *site) float64 {
+	return max(0, 1-math.Abs(s.along-t.along)/districtWidth) + max(0, 1-math.Abs(s.across-t.across)/districtWidth)
 }
 
 // A Seating gives out seats to some stations, and counts them.
@@ -131,7 +133,7 @@ func (s *Seating) cost(candidate *site, members []city.StationID, seats int) int
 func (top *Topology) FirstSeats(present []city.StationID) map[city.StationID][]city.StationID {
 	s := top.NewSeating(present)
 	third := len(s.available) / city.GroupSize
-	sharing := s.available[:third*city.GroupSize]
+	sharing := staggered(s.available[:third*city.GroupSize])
 	groups := map[city.StationID][]city.StationID{}
 	for i, own := range sharing {
 		groups[own.id] = []city.StationID{own.id, sharing[(i+third)%len(sharing)].id, sharing[(i+2*third)%len(sharing)].id}
@@ -151,6 +153,26 @@ func (top *Topology) FirstSeats(present []city.StationID) map[city.StationID][]c
 		}
 	}
 	return groups
+}
+
+// staggered swaps sites that are close in the list, so that those which are a third of it apart are also far apart across the city.
+func staggered(sites []*site) []*site {
+	const passes, reach = 2, 48
+	sites = slices.Clone(sites)
+	n, third := len(sites), len(sites)/city.GroupSize
+	risk := func(s *site, at int) float64 {
+		return s.sharedDistrict(sites[(at+third)%n]) + s.sharedDistrict(sites[(at+2*third)%n])
+	}
+	for range passes {
+		for i := range sites {
+			for j := i + 1; j < i+reach && j/third == i/third; j++ {
+				if a, b := sites[i], sites[j]; a.zone == b.zone && risk(a, j)+risk(b, i) < risk(a, i)+risk(b, j) {
+					sites[i], sites[j] = b, a
+				}
+			}
+		}
+	}
+	return sites
 }
 
 // separate replaces each member but the first if it shares a machine or a zone with another, and some station would not.

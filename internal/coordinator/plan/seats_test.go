@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -105,6 +106,43 @@ func TestEveryStationWritesItsOwnGroupAndHasFewOtherSeats(t *testing.T) {
 		}
 		if most := mostSeats(groups); most > city.GroupSize+n%city.GroupSize {
 			t.Errorf("%d stations: one has %d seats", n, most)
+		}
+	}
+}
+
+// losingTwo returns the greatest part of the groups that have two members in one strip of a city, of some width.
+func losingTwo(c *city.City, groups map[city.StationID][]city.StationID, width float64, position func(city.Station) float64) (worst float64) {
+	stations := slices.SortedFunc(slices.Values(c.Stations), func(a, b city.Station) int { return cmp.Compare(position(a), position(b)) })
+	rank := map[city.StationID]float64{}
+	for i, s := range stations {
+		rank[s.ID] = float64(i) / float64(len(stations))
+	}
+	for from := 0.0; from+width <= 1; from += 0.01 {
+		stopped := 0
+		for _, members := range groups {
+			if len(slices.DeleteFunc(slices.Clone(members), func(id city.StationID) bool { return rank[id] < from || rank[id] >= from+width })) > 1 {
+				stopped++
+			}
+		}
+		worst = max(worst, float64(stopped)/float64(len(groups)))
+	}
+	return worst
+}
+
+func TestFewGroupsHaveTwoMembersInAnyStripOfTheCityWhicheverWayItRuns(t *testing.T) {
+	for n, most := range map[int]float64{24: 0.25, 60: 0.2, 400: 0.05, 4000: 0.02} {
+		c, _ := testCity(t, n)
+		top, ids := topologyWith(t, n, func(int) int { return 0 })
+		groups := top.FirstSeats(ids)
+		for way, position := range map[string]func(city.Station) float64{
+			"north": func(s city.Station) float64 { return s.Lon },
+			"east":  func(s city.Station) float64 { return s.Lat },
+		} {
+			part := losingTwo(c, groups, 0.25, position)
+			t.Logf("%d stations, a strip that runs %s: %.3f for a quarter of them, %.3f for a third", n, way, part, losingTwo(c, groups, 1.0/3, position))
+			if part > most {
+				t.Errorf("%d stations: %.3f of the groups have two members in a strip that runs %s", n, part, way)
+			}
 		}
 	}
 }
