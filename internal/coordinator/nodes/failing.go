@@ -1,6 +1,7 @@
 package nodes
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -108,6 +109,8 @@ func (r *Registry) Trouble(now node.Now, m *Member) (problem string, replacedIn 
 		return "It keeps restarting.", r.replaceAfter - t.timer
 	case !m.Alive(now):
 		return "It is down.", r.replaceAfter - m.silentFor
+	case m.flaps.flapping:
+		return fmt.Sprintf("It keeps falling silent, and gets no seat until it has been heard for another %v.", (r.quietSpan() - m.flaps.heardFor).Round(time.Second)), 0
 	case t.lagging() || t.failing:
 		return "It has not kept up with its groups.", r.replaceAfter - t.timer
 	}

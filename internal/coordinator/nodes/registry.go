@@ -1,6 +1,6 @@
 // Package nodes is what the leading coordinator knows of the other nodes from their heartbeats. None of it outlives a term.
 //
-// The Registry says which process holds each name (join.go), which nodes are healthy (registry.go, failing.go) or
+// The Registry says which process holds each name (join.go), which nodes are healthy (registry.go, failing.go, flapping.go) or
 // being drained (drain.go), what stations report of their logs (progress.go), and what their clocks say (clock.go).
 package nodes
 
@@ -48,6 +48,7 @@ type Member struct {
 	reported  bool          // it has sent a heartbeat in this term
 	silentFor time.Duration // how long it has been silent while most stations were alive
 	troubles  troubles      // of a station
+	flaps     flaps         // likewise
 
 	steadyOffset int64 // with which every ClockOffset has agreed since steadySince
 	steadySince  time.Duration
@@ -58,9 +59,9 @@ func (m *Member) Alive(now node.Now) bool {
 	return m.reported && now.Mono-m.LastSeen <= limits.NodeTimeout
 }
 
-// Troubled reports whether a station keeps restarting, or does not keep up with its groups.
+// Troubled reports whether a station keeps restarting or falling silent, or does not keep up with its groups.
 func (m *Member) Troubled() bool {
-	return m.troubles.lagging() || m.troubles.keepsRestarting() || m.troubles.failing
+	return m.troubles.lagging() || m.troubles.keepsRestarting() || m.troubles.failing || m.flaps.flapping
 }
 
 // A Registry tracks the health and last heartbeat of every node that is in the view or has asked to join.
@@ -153,6 +154,7 @@ func (r *Registry) Tick(now node.Now) {
 	}
 	if r.Informed {
 		r.trackTroubles(now, elapsed)
+		r.trackFlaps(now, elapsed)
 	}
 }
 
@@ -169,7 +171,7 @@ func (r *Registry) Present(now node.Now, role view.Role) (present []*Member) {
 // Health says whether a node can be given work.
 func (r *Registry) Health(now node.Now, m *Member) plan.Health {
 	switch {
-	case m.silentFor >= r.replaceAfter || m.troubles.failing || m.Banned:
+	case m.silentFor >= r.replaceAfter || m.troubles.failing || m.flaps.flapping || m.Banned:
 		return plan.Dead
 	case m.Draining:
 		return plan.Draining
