@@ -57,7 +57,7 @@ func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 func (l *leader) takeReport(now node.Now, m *nodes.Member, h *wire.Heartbeat) {
 	switch {
 	case m.Role == view.Station:
-		l.epochs.RecordStation(m.Station, m.Run, h.Revision, h.Epochs)
+		l.epochs.RecordStation(now, m.Station, m.Run, h.Revision, h.Epochs)
 		l.epochs.Upgrade.Record(m.Station, h.OldLogs)
 		if h.Station != nil {
 			l.planner.RecordLoad(now.Mono, m.Station, h.Station)

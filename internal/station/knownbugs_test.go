@@ -32,18 +32,6 @@ func TestAFrameDoesNotWaitForASilentBackup(t *testing.T) {
 	checkSilentMembers(t, 503*ms)
 }
 
-func TestSecondsAreObservedWithinTwoOfAPairsReturn(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "an-outage-outlasts-its-members-return")
-	checkSecondsWithoutAPair(t, 0)
-}
-
-func TestAReadingOfASecondInDoubtDoesNotHoldUpItsBatch(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "a-second-in-doubt-holds-up-a-batch")
-	checkResendsToAFencedEpoch(t, sec)
-}
-
 func TestARestartedMemberIsHealthyWithinASecond(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "a-restarted-member-waits-for-a-hand-over")

@@ -239,10 +239,6 @@ func checkLookupsBesideASlowPartner(t *testing.T, uplink int) {
 
 func TestAResendIsAnsweredByWhicheverMemberOfAFencedEpochKnowsItsSecond(t *testing.T) {
 	t.Parallel()
-	checkResendsToAFencedEpoch(t, limits.RoutingTimeout+500*ms) // and a round
-}
-
-func checkResendsToAFencedEpoch(t *testing.T, inDoubtWithin time.Duration) {
 	for emptied := range 2 {
 		c := newRing(t, 1)
 		c.Run(sec)
@@ -259,7 +255,7 @@ func checkResendsToAFencedEpoch(t *testing.T, inDoubtWithin time.Duration) {
 		c.Run(sec)
 		expect(t, got, reading.Saved, reading.Saved, reading.Late)
 		got = c.nodes[3].offer(c.newVehicle(0, c.Millis()), saved, neverSent, inDoubt)
-		c.Run(inDoubtWithin)
+		c.Run(sec)
 		expect(t, got, reading.Saved, reading.Saved, reading.Late, reading.Unknown)
 	}
 }

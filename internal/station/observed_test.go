@@ -15,10 +15,6 @@ import (
 
 func TestTheSecondsWithoutAPairAreUnobservedOnEveryMember(t *testing.T) {
 	t.Parallel()
-	checkSecondsWithoutAPair(t, 4)
-}
-
-func checkSecondsWithoutAPair(t *testing.T, opensWithin reading.Second) {
 	for phase := time.Duration(0); phase < sec; phase += 170 * ms {
 		for _, down := range [][]int{{0, 1}, {1, 2}} { // with the writer, and without
 			c := newRing(t, uint64(phase))
@@ -37,7 +33,6 @@ func checkSecondsWithoutAPair(t *testing.T, opensWithin reading.Second) {
 			c.audit(last)
 			c.mustHaveObservedOnlyWhatItSaved()
 			got := c.unobservedOf(0)
-			ended = min(max(ended, c.row(0).Epochs[2].First-1), ended+opensWithin) // which may have been opened just before they returned
 			if n := len(got); n == 0 || got[0] < began-1 || got[0] > began+1 || got[n-1] < ended || got[n-1] > ended+2 || int(got[n-1]-got[0]) != n-1 {
 				t.Fatalf("down from %d to %d, and unobserved in %v", began, ended, got)
 			}

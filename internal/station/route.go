@@ -181,12 +181,20 @@ func (g *group) holders(now node.Now, second reading.Second) (stations []city.St
 			stations = append(stations, writer)
 		}
 		for i := range e.Members {
-			if id := e.Members[(i+turn)%len(e.Members)].Station; !slices.Contains(stations, id) {
+			if id := e.Members[(i+turn)%len(e.Members)].Station; !slices.Contains(stations, id) && !g.isAwaited(&e, id) {
 				stations = append(stations, id)
 			}
 		}
 	}
 	return stations
+}
+
+// isAwaited reports whether an epoch is in doubt, and the group has gone on without one of its stations. That is most likely
+// still away, and a batch that it was sent would hold up its sender's other readings until the router gave up.
+func (g *group) isAwaited(e *epoch.Epoch, id city.StationID) bool {
+	epochs := g.row().Epochs
+	newest := &epochs[len(epochs)-1]
+	return e.Fenced && !e.Closed && newest.Seat(id) < 0
 }
 
 // askedForWriter names the writer to a router, which is also told if this station becomes that:

@@ -204,8 +204,8 @@ Those that are not marked are fixed. The others are among the [known issues](../
 ## Late answers
 
 - [A restarted member is of no use to its group for 5 s](a-restarted-member-waits-for-a-hand-over.md) **Open.**
-- [A group can save nothing for 6 s after its members have returned](an-outage-outlasts-its-members-return.md) **Open.**
-- [A reading of a second in doubt holds up the acknowledgement of its batch](a-second-in-doubt-holds-up-a-batch.md) **Open.**
+- [A group can save nothing for 6 s after its members have returned](an-outage-outlasts-its-members-return.md)
+- [A reading of a second in doubt holds up the acknowledgement of its batch](a-second-in-doubt-holds-up-a-batch.md)
 - [A frame waits for one particular backup](a-frame-waits-for-the-backup.md) **Open.**
 - [A writer that heard nothing kept its place](a-deaf-writer-kept-its-place.md)
 - [A writer took more than its uplink carries](a-writer-took-more-than-its-uplink-carries.md)

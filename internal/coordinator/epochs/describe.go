@@ -76,12 +76,12 @@ func (g *group) describeNewest() string {
 	case !e.Closed && !e.Frozen:
 		return ""
 	}
-	first, near := epoch.Open(g.row.Epochs, g.replies, g.millis(g.now), g.View.City.GraceMS)
-	if near || first == 0 {
+	first, _ := epoch.Open(g.row.Epochs, g.replies, g.millis(g.now), g.View.City.GraceMS)
+	if first <= reading.SecondOf(g.millis(g.now)+noticeMS) {
 		return "It saves nothing, and waits for two stations that can take its seats."
 	}
 	for e := range g.unclosed {
-		if e.End == 0 && first > e.Ceilings.Long && first > e.Ceilings.Short+1 {
+		if e.End == 0 && first > e.Ceilings.Long && first > max(e.Ceilings.Short, reading.SecondOf(g.millis(g.now)+2*epoch.MaxLeadMS))+1 {
 			return fmt.Sprintf("It has no word from the machines of %s, which may still be saving readings beyond a cut. Start a station on one of them, "+
 				"even with an empty folder. Otherwise other stations take over at %s, when autonomy_s has passed.", names(g.away(e)), clock(first))
 		}

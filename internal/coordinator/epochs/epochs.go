@@ -40,6 +40,7 @@ type Manager struct {
 	seen     map[string]map[epoch.ID]epoch.Position // by merger: how far the epochs that are being closed had got
 	mergers  map[city.StationID][]string            // by home
 	watches  map[epoch.ID]*watch                    // of the epochs that are not closed
+	movedAt  map[city.StationID]time.Duration       // by group: when its seats last changed, while its frames are being copied
 	records  records
 	news     map[city.StationID]bool // the groups that should not wait for the next tick
 
@@ -58,7 +59,7 @@ func NewManager(now node.Now, c nodes.Cluster, committed *state.Progress) *Manag
 		Cluster: c, Upgrade: upgrade.NewSettler(c.View), committed: committed, records: loadRecords(now, committed), lastTick: now.Mono,
 		stations: map[city.StationID]*station{}, seen: map[string]map[epoch.ID]epoch.Position{},
 		awaited: map[city.StationID]awaited{}, seatsOf: map[city.StationID][]city.StationID{},
-		watches: map[epoch.ID]*watch{}, news: map[city.StationID]bool{},
+		watches: map[epoch.ID]*watch{}, news: map[city.StationID]bool{}, movedAt: map[city.StationID]time.Duration{},
 	}
 }
 

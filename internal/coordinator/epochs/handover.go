@@ -56,7 +56,10 @@ func (g *group) reasonToHandOver(e *epoch.Epoch, members []epoch.Process) string
 	if len(e.LaterDelays()) < len(g.View.City.Schedule.Later()) {
 		return "the city has a new grace"
 	}
-	if writer, known := g.writer(e); known && writer != members[0].Station {
+	if term, _ := g.pairOf(e); term > g.watch(e.ID).term { // The member that this term has left out is yet to be benched, and may be dead.
+		return ""
+	}
+	if writer, known := g.writer(e); known && writer != members[0].Station && g.isFresh(members[0].Station) {
 		return members[0].Station.Name() + " takes the lead"
 	}
 	for r := range g.fromMembers(e) {

@@ -254,6 +254,8 @@ type station struct {
 	hardware uint64
 	lie      func(*epoch.Status) // if set, changes each status that it sends
 
+	copiesSlowly bool // it does not finish copying the frames of a group in which it is a substitute
+
 	pair    *pair.Host
 	view    *view.View
 	roundAt time.Duration
@@ -352,7 +354,9 @@ func (st *station) FillHeartbeat(_ node.Now, h *wire.Heartbeat) {
 	h.Epochs, h.Station = st.pair.Status(), &wire.StationLoad{CPULimit: 1}
 	for _, r := range h.Epochs.Reports {
 		if r.Role != epoch.Stopped {
-			h.Station.Groups = append(h.Station.Groups, wire.GroupLoad{Group: r.Group, Leading: r.Role == epoch.Writer, Voting: true, Sealed: r.Sealed})
+			g := st.view.Groups[r.Group]
+			copying := st.copiesSlowly && slices.Contains(g.Members, st.id) && !slices.Contains(g.InitialMembers, st.id)
+			h.Station.Groups = append(h.Station.Groups, wire.GroupLoad{Group: r.Group, Leading: r.Role == epoch.Writer, Voting: true, Copying: copying, Sealed: r.Sealed})
 		}
 	}
 	if st.lie != nil {

@@ -21,8 +21,10 @@ const (
 	endingWithin = 30 * time.Second
 	// An epoch that is this far behind, as after a leap of the clocks, is not left to make a frame of each second that it has missed.
 	maxBehind = 2 * time.Minute
-	// With all the evidence, the next epoch starts sooner. So the leader waits this long for the rest after the first.
-	evidenceWait = 2 * time.Second
+	// An epoch is opened only this long before it starts, which lets its members hear of it. Until then one that returns can bring it nearer.
+	noticeMS = 2000
+	// Once the mergers have vouched for the members' disks, the next epoch starts sooner. So the leader waits this long for them.
+	mergersWait = 2 * time.Second
 )
 
 // A watch is what the leader has seen in this term of an epoch that is not closed.
@@ -56,7 +58,7 @@ func (g *group) census(e *epoch.Epoch) (c census) {
 		member := g.Registry.ByID[p.Station]
 		heard, listed := g.heard(g.now, p.Station) != nil, member != nil && member.Run == p.Run
 		c.heard += count(heard)
-		c.fresh += count(heard && g.now.Mono-member.LastSeen <= limits.MaxHeartbeatInterval*3/2)
+		c.fresh += count(g.isFresh(p.Station))
 		c.running += count(heard && listed)
 		c.possible += count(listed)
 		c.banned += count(member != nil && member.Banned)
@@ -205,11 +207,15 @@ func (g *group) openNext() {
 	}
 	now := max(g.millis(g.now), g.records.millis(g.now, g.id))
 	first, ok := epoch.Open(g.row.Epochs, g.replies, now, g.View.City.GraceMS)
-	if g.doubtsDisks() {
-		first = max(first, reading.SecondOf(now+epoch.MaxLeadMS)+2)
-	}
-	if !ok || first > reading.SecondOf(now+epoch.MaxLeadMS)+1 && g.expectsEvidence() {
+	if first > reading.SecondOf(now+noticeMS) {
+		g.lowerCeilings(first)
 		return
+	}
+	if !ok || g.doubtsDisks() && g.evidenceIsNew() {
+		return
+	}
+	if g.doubtsDisks() {
+		first = reading.SecondOf(now+epoch.MaxLeadMS) + 2
 	}
 	seats, members := g.choose()
 	if members == nil || g.expectsStatus(seats) {
@@ -230,6 +236,15 @@ func (g *group) openNext() {
 	}
 }
 
+// lowerCeilings records that the fenced epochs cannot reach a second. The member that has shown this may be lost too before that is near.
+func (g *group) lowerCeilings(past reading.Second) {
+	for e := range g.row.Closing {
+		if long := max(e.Ceilings.Short, past-1); e.End == 0 && long < e.Ceilings.Long {
+			e.Ceilings.Long, g.changed = long, true
+		}
+	}
+}
+
 // doubtsDisks reports whether the mergers may show, or have shown, that the marks in an open epoch's evidence are from old copies.
 func (g *group) doubtsDisks() bool {
 	for e := range g.row.Closing {
@@ -240,14 +255,11 @@ func (g *group) doubtsDisks() bool {
 	return false
 }
 
-// expectsEvidence reports whether the first evidence on some epoch has only just come, and more is likely to: from a station that is heard,
-// or from any if none of the members runs, as when the power returns.
-func (g *group) expectsEvidence() bool {
+// evidenceIsNew reports whether the first evidence on some epoch has only just come.
+func (g *group) evidenceIsNew() bool {
 	for e := range g.row.Closing {
-		if at := g.watch(e.ID).evidenceAt; e.End == 0 && at != 0 && g.now.Mono-at < evidenceWait {
-			if c := g.census(e); c.running == 0 || g.testified(e) < c.heard {
-				return true
-			}
+		if at := g.watch(e.ID).evidenceAt; e.End == 0 && at != 0 && g.now.Mono-at < mergersWait {
+			return true
 		}
 	}
 	return false

@@ -1,7 +1,9 @@
 package epochs
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"github.com/gridline/gridline/internal/coordinator/plan"
 	"github.com/gridline/gridline/internal/model/city"
@@ -16,13 +18,15 @@ type station struct {
 	epoch.Status
 	bench bench
 
+	testifiedAt map[epoch.ID]time.Duration // when this process first gave evidence
+
 	revision int64 // of its view
 	unaware  bool  // It has been given up, and its view has not moved since. One that can only send would otherwise be tried again and again.
 }
 
 // RecordStation takes the status in a heartbeat from the process that holds a station's name.
 // The station may have been stolen, so only one report is kept on each epoch that names it, and none on any other.
-func (m *Manager) RecordStation(id city.StationID, run uint64, revision int64, status *epoch.Status) {
+func (m *Manager) RecordStation(now node.Now, id city.StationID, run uint64, revision int64, status *epoch.Status) {
 	if status == nil || status.Process.Station != id || status.Process.Run != run {
 		return
 	}
@@ -36,6 +40,7 @@ func (m *Manager) RecordStation(id city.StationID, run uint64, revision int64, s
 	case s.Process.Run == run: // A process stays where it is. A stolen one could otherwise cause one hand-over after another.
 		return
 	default:
+		s.testifiedAt = nil
 		for _, group := range m.seatsOf[id] {
 			m.news[group] = true
 		}
@@ -51,9 +56,15 @@ func (m *Manager) RecordStation(id city.StationID, run uint64, revision int64, s
 		if isNews(e, &r, s.report(r.ID)) {
 			m.news[r.Group] = true
 		}
+		if r.Evidence != nil {
+			if next.testifiedAt == nil {
+				next.testifiedAt = map[epoch.ID]time.Duration{}
+			}
+			next.testifiedAt[r.ID] = cmp.Or(s.testifiedAt[r.ID], now.Mono)
+		}
 		next.Reports = append(next.Reports, r)
 	}
-	s.Status = next.Status
+	s.Status, s.testifiedAt = next.Status, next.testifiedAt
 }
 
 // maxLinks is more than a true report has.
@@ -87,7 +98,7 @@ func (m *Manager) appendReplies(replies []epoch.Reply, now node.Now, e *epoch.Ep
 	for _, p := range e.Members {
 		if s := m.heard(now, p.Station); s != nil {
 			if r := s.report(e.ID); r != nil {
-				replies = append(replies, epoch.Reply{From: s.Process, Report: *r})
+				replies = append(replies, epoch.Reply{From: s.Process, Report: *r, KnownForMS: (now.Mono - cmp.Or(s.testifiedAt[e.ID], now.Mono)).Milliseconds()})
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package epochs
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -44,7 +45,7 @@ func (m *Manager) addGroups(now node.Now, b *state.Batch) {
 type seating struct {
 	available *plan.Seating
 	anyone    *plan.Seating // even a station that is slow or failing is better than one that is away
-	moves     int           // how many more seats may move that need not. Each starts a copy of the group's frames.
+	moves     int           // in how many more groups seats may move that need not at once. Each starts a copy of the group's frames.
 }
 
 func (m *Manager) seatingAt(now node.Now) *seating {
@@ -61,12 +62,28 @@ func (m *Manager) seatingAt(now node.Now) *seating {
 			available = append(available, id)
 		}
 	}
-	m.seating = &seating{m.Topology.NewSeating(available), m.Topology.NewSeating(anyone), 16 + len(m.View.Groups)/20}
+	m.seating = &seating{m.Topology.NewSeating(available), m.Topology.NewSeating(anyone), 16 + len(m.View.Groups)/20 - m.countCopies(now)}
 	for _, g := range m.View.Groups {
 		m.seating.count(nil, g.Members)
 		m.seating.count(nil, g.Leaving)
 	}
 	return m.seating
+}
+
+// copyCountsFor bounds the time for which a copy keeps others from starting, since it may wait for a station that is away.
+const copyCountsFor = 2 * time.Minute
+
+// countCopies returns in how many groups a station that has been given a seat is still copying the frames.
+// After a district's outage nearly every group needs a copy, and all at once they would take the links and cores that live readings need.
+func (m *Manager) countCopies(now node.Now) int {
+	maps.DeleteFunc(m.movedAt, func(group city.StationID, at time.Duration) bool {
+		copies := func(id city.StationID) bool {
+			r := m.Registry.Report(now, id, group)
+			return m.heard(now, id) != nil && (r == nil || r.Copying)
+		}
+		return now.Mono-at > copyCountsFor || !slices.ContainsFunc(m.View.Groups[group].Members, copies)
+	})
+	return len(m.movedAt)
 }
 
 func (s *seating) count(before, after []city.StationID) {
@@ -85,6 +102,11 @@ func addWhile(stations, from []city.StationID, test func(city.StationID) bool) [
 }
 
 func (g *group) isHeard(id city.StationID) bool { return g.heard(g.now, id) != nil }
+
+// isFresh reports whether a station is heard, and has not missed a heartbeat.
+func (g *group) isFresh(id city.StationID) bool {
+	return g.isHeard(id) && g.now.Mono-g.Registry.ByID[id].LastSeen <= limits.MaxHeartbeatInterval*3/2
+}
 
 // isAvailable reports whether a station may be given a new seat.
 func (m *Manager) isAvailable(now node.Now, id city.StationID) bool {
@@ -121,7 +143,11 @@ func (g *group) health(id city.StationID) plan.Health {
 
 // wantedSeats returns the group's seats with the changes that are due.
 func (g *group) wantedSeats() []city.StationID {
-	seats := g.substitute(g.row.Members, func(id city.StationID) bool { return g.health(id) == plan.Dead })
+	isDead := func(id city.StationID) bool { return g.health(id) == plan.Dead }
+	if slices.ContainsFunc(g.row.Members, isDead) && g.canWait() && g.seatingAt(g.now).moves <= 0 {
+		return g.row.Members
+	}
+	seats := g.substitute(g.row.Members, isDead)
 	if e := g.newest(); e.Closed || e.Frozen {
 		if len(slices.DeleteFunc(slices.Clone(seats), func(id city.StationID) bool { return !g.steady(id) })) < 2 && !g.expectsStatus(seats) {
 			seats = g.substitute(seats, func(id city.StationID) bool { return !g.steady(id) && id != g.id || g.heard(g.now, id) == nil })
@@ -137,6 +163,19 @@ func (g *group) wantedSeats() []city.StationID {
 		}
 	}
 	return g.goHome(seats)
+}
+
+// canWait reports whether the group runs, and two stations that may be trusted have its frames.
+func (g *group) canWait() bool {
+	holders := 0
+	for _, id := range g.row.Members {
+		if member := g.Registry.ByID[id]; member != nil && member.Banned {
+			return false
+		}
+		r := g.Registry.Report(g.now, id, g.id)
+		holders += count(r != nil && !r.Copying)
+	}
+	return holders >= epoch.Copies && !g.newest().Closed && !g.newest().Frozen
 }
 
 // An awaited is a process that has sent heartbeats, but no status yet.
@@ -205,6 +244,7 @@ func (g *group) take(seats []city.StationID) {
 	s := g.seatingAt(g.now)
 	s.count(g.row.Members, seats)
 	s.moves--
+	g.movedAt[g.id] = g.now.Mono
 	for _, id := range g.row.Members {
 		if left := g.stations[id]; left != nil && !slices.Contains(seats, id) && g.health(id) == plan.Dead {
 			left.unaware = true

@@ -75,6 +75,7 @@ type Epoch struct {
 	Ending bool `cbor:",omitempty"`
 
 	// Ceilings are a first grant. While the epoch is Frozen, they are the highest that it has been granted.
+	// Once it is Fenced, Long may be lowered to the second before one that [Open] has returned.
 	Ceilings Ceilings
 	// Frozen says that the epoch gets no more grants. Members take no notice, and it can be undone while End is 0.
 	Frozen bool `cbor:",omitempty"`

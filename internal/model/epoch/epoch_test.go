@@ -21,7 +21,7 @@ func fenced(members int) Epoch {
 // replies has a letter for each seat: live, disk, emptied, stranger, or a dash for silence.
 func replies(e *Epoch, kinds string, evidence ...Evidence) (all []Reply) {
 	for seat, kind := range kinds {
-		r := Reply{e.Members[seat], Report{ID: e.ID, Evidence: &evidence[min(seat, len(evidence)-1)]}}
+		r := Reply{From: e.Members[seat], Report: Report{ID: e.ID, Evidence: &evidence[min(seat, len(evidence)-1)]}}
 		switch kind {
 		case '-':
 			continue
@@ -115,7 +115,7 @@ func TestALogThatLacksWhatAMergerHasSeenClosesNothing(t *testing.T) {
 func TestTheRecordNeedsTwoMembersAlike(t *testing.T) {
 	e, link := fenced(3), Link{55, Hash{1}}
 	report := func(seat int, run uint64, links ...Link) Reply {
-		return Reply{Process{Station: city.StationID(seat), Run: run}, Report{ID: e.ID, Links: links}}
+		return Reply{From: Process{Station: city.StationID(seat), Run: run}, Report: Report{ID: e.ID, Links: links}}
 	}
 	all := []Reply{report(0, 1, link, link), report(0, 1, link), report(1, 99, link), report(2, 3, Link{55, Hash{2}})}
 	if e.Advance(all, 200) {

@@ -38,7 +38,8 @@ func (e *Epoch) pastLastMark(all []testimony, now int64) reading.Second {
 			mark, note = max(mark, t.Mark), max(note, t.Note)
 		}
 	}
-	// An old or empty disk understates both, but its process accepted none that was far ahead of the clocks.
+	// An old or empty disk understates both, but its process accepted none that was far ahead of the clocks, and none since it stopped.
+	now -= stoppedForMS(all)
 	byClock := reading.SecondOf(now + clockLeadMS)
 	past := e.Ceilings.Long + 1
 	switch {

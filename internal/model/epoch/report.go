@@ -2,6 +2,7 @@ package epoch
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/gridline/gridline/internal/model/reading"
@@ -83,6 +84,7 @@ type Copy struct {
 type Reply struct {
 	From Process
 	Report
+	KnownForMS int64 // for how long the coordinator has had evidence from this process, at least
 }
 
 // member returns the seat of the reply's process, or -1 if that is not a member.
@@ -134,6 +136,7 @@ type testimony struct {
 	*Evidence       // nil unless the member has provably stopped
 	live, disk bool // the evidence is the member's memory; or its disk, which may be old. With neither, it is none.
 	replied    bool // some process has, if only on another machine
+	knownForMS int64
 }
 
 func (t testimony) counts() bool { return t.live || t.disk }
@@ -151,7 +154,9 @@ func (e *Epoch) testimonies(replies []Reply) []testimony {
 		} else if r.From.Machine.ProvesEnded(member.Machine) && !all[seat].live {
 			all[seat] = testimony{Evidence: r.Evidence, disk: r.From.Folder == member.Folder}
 		}
-		all[seat].replied = true
+		if all[seat].replied = true; all[seat].Evidence == r.Evidence {
+			all[seat].knownForMS = r.KnownForMS
+		}
 	}
 	return all
 }
@@ -181,4 +186,15 @@ func whole(all []testimony) bool {
 
 func anyStopped(all []testimony) bool {
 	return slices.ContainsFunc(all, func(t testimony) bool { return t.Evidence != nil })
+}
+
+// stoppedForMS returns for how long all the members that have stopped are known to have.
+func stoppedForMS(all []testimony) int64 {
+	least := int64(math.MaxInt32)
+	for _, t := range all {
+		if t.Evidence != nil {
+			least = min(least, t.knownForMS)
+		}
+	}
+	return least
 }

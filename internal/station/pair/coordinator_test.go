@@ -1,6 +1,7 @@
 package pair_test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -33,6 +34,7 @@ type coordinator struct {
 
 	heard    []heard
 	progress map[epoch.ID]progress
+	evidence map[witness]time.Duration // when each first came
 	waits    map[epoch.ID]epoch.Wait
 	raiseAt  time.Duration
 	upSince  time.Duration
@@ -44,6 +46,11 @@ type heard struct {
 	clock int64
 }
 
+type witness struct {
+	epoch.ID
+	run uint64
+}
+
 type progress struct {
 	mark, sealed reading.Second
 	at           time.Duration
@@ -51,6 +58,7 @@ type progress struct {
 
 func newCoordinator(w *world, groups int) *coordinator {
 	c := &coordinator{world: w, autonomy: 45, rows: make([][]epoch.Epoch, groups), progress: map[epoch.ID]progress{}, waits: map[epoch.ID]epoch.Wait{}}
+	c.evidence = map[witness]time.Duration{}
 	var tick func()
 	tick = func() {
 		c.step()
@@ -128,7 +136,12 @@ func (c *coordinator) step() {
 	var replies []epoch.Reply
 	for _, h := range c.heard {
 		for _, r := range h.Reports {
-			replies = append(replies, epoch.Reply{From: h.Process, Report: r})
+			reply, of := epoch.Reply{From: h.Process, Report: r}, witness{r.ID, h.Process.Run}
+			if r.Evidence != nil {
+				c.evidence[of] = cmp.Or(c.evidence[of], w.now)
+				reply.KnownForMS = (w.now - c.evidence[of]).Milliseconds()
+			}
+			replies = append(replies, reply)
 		}
 	}
 	for group := range c.rows {
@@ -197,6 +210,11 @@ func (c *coordinator) decide(group city.StationID, rows []epoch.Epoch, replies [
 	}
 	var ok bool
 	if next.First, ok = epoch.Open(rows, replies, c.time(), graceMS); !ok {
+		for i := range rows {
+			if e := &rows[i]; e.Fenced && !e.Closed && e.End == 0 && next.First != 0 {
+				e.Ceilings.Long = min(e.Ceilings.Long, max(e.Ceilings.Short, next.First-1))
+			}
+		}
 		return rows
 	}
 	for i := range rows {
