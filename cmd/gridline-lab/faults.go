@@ -1,6 +1,9 @@
 package main
 
-import "errors"
+import (
+	"errors"
+	"slices"
+)
 
 type faultsCommand struct {
 	Faults   int      `default:"20" help:"How many faults to inject."`
@@ -11,11 +14,12 @@ type faultsCommand struct {
 	Timed    bool     `help:"Inject faults one at a time, and check the latency guarantees too. The machine needs cores to spare."`
 	JSON     bool     `help:"Print the report as one line of JSON, and the progress to standard error."`
 
-	Stations     int  `group:"Changing the cluster" default:"9" help:"Number of stations."`
-	Mergers      int  `group:"Changing the cluster" default:"2" help:"Number of mergers. Each pair has a territory."`
-	Coordinators int  `group:"Changing the cluster" default:"3" enum:"3,5" help:"Number of coordinators."`
-	Rate         int  `group:"Changing the cluster" default:"1800" help:"Readings a second. A surge multiplies those of three stations by 50."`
-	TLS          bool `name:"tls" group:"Changing the cluster" help:"Use TLS between nodes and with clients."`
+	Stations      int   `group:"Changing the cluster" default:"9" help:"Number of stations."`
+	Mergers       int   `group:"Changing the cluster" default:"2" help:"Number of mergers. Each pair has a territory."`
+	Coordinators  int   `group:"Changing the cluster" default:"3" enum:"3,5" help:"Number of coordinators."`
+	Rate          int   `group:"Changing the cluster" default:"1800" help:"Readings a second. A surge multiplies those of three stations by 50."`
+	TLS           bool  `name:"tls" group:"Changing the cluster" help:"Use TLS between nodes and with clients."`
+	LaterGracesMS []int `group:"Changing the cluster" placeholder:"MS" help:"The city's later graces. The faults of a district's links then last for the longest less 45 s, and may lose no reading."`
 	nodeBinaryFlag
 	Dir  string `group:"Changing the cluster" type:"existingdir" help:"Where to make the folder for the nodes' logs. By default among temporary files."`
 	Keep bool   `group:"Changing the cluster" help:"Keep the logs even if no promise is broken."`
@@ -33,6 +37,8 @@ func (c *faultsCommand) Validate() error {
 		return errors.New("--faults cannot be negative, and --together is from 1 to 5")
 	case c.Stations < 5 || c.Mergers < 2:
 		return errors.New("at least 5 --stations and 2 --mergers are needed, so that some can be lost")
+	case len(c.LaterGracesMS) > 0 && slices.Max(c.LaterGracesMS) < 60_000:
+		return errors.New("--later-graces-ms: the last must be at least 60000")
 	case c.Rate < 100*c.Stations:
 		return errors.New("--rate must be at least 100 for each station")
 	}

@@ -50,6 +50,15 @@ func TestHistoryIsKeptThroughFaultsOfItsStore(t *testing.T) {
 	}
 }
 
+func TestADistrictThatIsCutOffLosesNoReadingWithLaterGraces(t *testing.T) {
+	long.Only(t, "it waits for a grace of a minute")
+	t.Parallel()
+	report, succeeded := injectFaults(t, "--faults 1 --only cut-backhaul --later-graces-ms 5500,60500")
+	if !succeeded || report.HandedOn == 0 {
+		t.Errorf("%d readings were handed on: %v", report.HandedOn, report.Err())
+	}
+}
+
 // Each bug that only faults expose, how often which fault is injected, and the violations that it may cause.
 var bugsUnderFaults = []struct {
 	mutants.Bug

@@ -20,11 +20,7 @@ const takeoverLimit = 30 * time.Second
 // must save again in time. The stations then return, so the audit of history at the end of the run requires every second to be complete.
 func darken(parts int) func(*injection) {
 	return func(s *injection) {
-		stations := slices.SortedFunc(slices.Values(s.city.Stations), func(a, b city.Station) int { return cmp.Compare(a.Lon, b.Lon) })
-		var dark []string
-		for _, station := range stations[:len(stations)/parts] {
-			dark = append(dark, station.ID.Name())
-		}
+		dark := s.westernmost(parts)
 		s.powerOff(dark...)
 		began := time.Now()
 		s.burstOfQueries()
@@ -36,6 +32,14 @@ func darken(parts int) func(*injection) {
 		s.restart(dark...)
 		s.awaitSettledSeconds()
 	}
+}
+
+func (s *injection) westernmost(parts int) (names []string) {
+	stations := slices.SortedFunc(slices.Values(s.city.Stations), func(a, b city.Station) int { return cmp.Compare(a.Lon, b.Lon) })
+	for _, station := range stations[:len(stations)/parts] {
+		names = append(names, station.ID.Name())
+	}
+	return names
 }
 
 // awaitTakeovers waits until every group that had a member besides some lost stations has sealed a second from after their loss.

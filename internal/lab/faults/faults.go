@@ -41,6 +41,7 @@ type Options struct {
 	Stations, Mergers int
 	Coordinators      int // 3 or 5; 0 for 3
 	Rate              int // readings a second, without the surge
+	LaterGracesMS     []int
 	TLS               bool
 	Binary            string
 	Dir               string // where to make the folder for the nodes' logs

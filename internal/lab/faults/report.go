@@ -18,6 +18,7 @@ import (
 // The ways to break a promise that only a run with faults can show.
 const (
 	LostReadings    audit.Kind = "lost readings"    // the stations no longer have the data of some past second
+	DroppedReading  audit.Kind = "dropped reading"  // a running station heard one in time for a later grace, and it was not saved
 	ForgottenStatus audit.Kind = "forgotten status" // a reading was called expired within the resend horizon
 	LostQuery       audit.Kind = "lost query"       // an acknowledged creation or deletion was undone, or a good one refused
 	Coverage        audit.Kind = "coverage"         // an answer is incomplete without need, or misstates how much it covers
@@ -38,7 +39,7 @@ var promises = []Promise{
 	{Text: "An answer is within its bound, or says how much is missing", kinds: []audit.Kind{audit.WrongRank, audit.WrongBand, audit.WrongMean, audit.WrongShare, audit.Malformed, Coverage}},
 	{Text: "Answers come in order, and normally on time", kinds: []audit.Kind{audit.Disorder, Slow}},
 	{Text: "An acknowledged query lasts, and no window is skipped", kinds: []audit.Kind{audit.Missing, LostQuery}},
-	{Text: "The cluster recovers once the faults are removed", kinds: []audit.Kind{Stuck, Crash}},
+	{Text: "The cluster recovers once the faults are removed", kinds: []audit.Kind{Stuck, Crash, DroppedReading}},
 }
 
 // A Report is the outcome of a run.
@@ -50,6 +51,7 @@ type Report struct {
 	audit.Result
 
 	Outcomes        load.Outcomes `json:"outcomes"`
+	HandedOn        int           `json:"handed_on"` // readings that were sent once, called unknown, and saved all the same
 	Queries         int           `json:"queries"`
 	CoverageChecked int           `json:"coverage_checked"`
 	HistorySeconds  int           `json:"history_seconds"` // that were asked for again after the faults
@@ -80,6 +82,9 @@ func (r *Report) Print(w io.Writer) {
 	withTransfers := len(slices.DeleteFunc(slices.Clone(r.Episodes), func(e Episode) bool { return !e.Transfers }))
 	fmt.Fprintf(table, "\nSeed %d: %d faults in %d episodes and %d s, %d of the episodes with slot transfers.\n", r.Seed, r.Faults, len(r.Episodes), r.Seconds, withTransfers)
 	fmt.Fprintf(table, "%d readings: %d saved, %d late. %d queries. The median answer took %d ms.\n", r.Outcomes.Readings, r.Outcomes.Saved, r.Outcomes.Late, r.Queries, r.MedianMS)
+	if r.HandedOn > 0 {
+		fmt.Fprintf(table, "Stations kept %d readings that were sent only once, and saved them in a later grace.\n", r.HandedOn)
+	}
 	fmt.Fprintf(table, "%d answers were checked exactly, %d only loosely, and %d for their coverage. %d s of readings and %d bins of history were read back.\n\n",
 		r.Checked, r.Undecided, r.CoverageChecked, r.HistorySeconds, r.Bins)
 	for _, p := range r.Promises {

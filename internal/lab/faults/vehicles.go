@@ -44,6 +44,7 @@ func newVehicles(t *workload) (v *vehicles, err error) {
 		urls = append(urls, t.run.cluster.Node(s.ID.Name()).HTTP)
 	}
 	options := client.SendOptions{Token: t.run.options.Token, TLS: t.run.options.TLS}
+	options.ReportGrace = true
 	options.NoRetryBudget = true // the promises must not depend on senders that hold back
 	v = &vehicles{workload: t, sender: load.NewSender(load.NewTarget(t.run.city, urls), options), first: reading.SecondOf(time.Now().UnixMilli()) + 2}
 	if v.resender, err = client.NewSender(urls, options); err != nil {
@@ -74,7 +75,9 @@ func (v *vehicles) fill(batch *load.StationSecond) {
 func (v *vehicles) recordStatuses(batch *load.StationSecond) {
 	for i, replies := range batch.Statuses {
 		for outcome := range client.ReadingStatus(8) {
-			if replies.Has(outcome) {
+			if grace := int(batch.Graces[i]); outcome == client.Saved && grace > 0 {
+				v.recordAck(batch.Readings[i], reading.SavedLater(grace-1))
+			} else if replies.Has(outcome) {
 				v.recordAck(batch.Readings[i], outcome)
 			}
 		}
@@ -90,6 +93,10 @@ func (v *vehicles) recordStatuses(batch *load.StationSecond) {
 // recordAck records a reading's status. The cluster must remember it for ResendHorizonS seconds,
 // unless the log that held it was lost or abandoned.
 func (v *vehicles) recordAck(r client.Reading, outcome client.ReadingStatus) {
+	if grace, later := outcome.LaterGrace(); later {
+		v.record.SavedIn(r, v.record.Graces[1+grace].MS)
+		return
+	}
 	if v.record.Ack(r, outcome); outcome != client.Expired || r.Time < v.lostBeforeMS.Load() {
 		return
 	}

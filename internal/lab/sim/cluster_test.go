@@ -46,6 +46,7 @@ type cluster struct {
 	replaceAfter  time.Duration
 	neighbourhood int  // see view.Cluster
 	firstCluster  bool // an operator has said so, and that has not been used yet
+	asDeployed    bool // no form of delivery is forced, and no merger is short of memory
 	machines      []*machine
 	hardware      []hardwarePlace
 
@@ -195,6 +196,9 @@ func (c *cluster) saysFirst() bool {
 // formOf returns the form of delivery that a coordinator forces, if any. In some seeds all agree, and in
 // others the form changes with the leader. It draws no random number, so it does not change a seed's faults.
 func (c *cluster) formOf(coordinator *machine) *view.Form {
+	if c.asDeployed {
+		return nil
+	}
 	forms := []*view.Form{nil, new(view.Compact), new(view.Panes)}
 	if c.seed%4 < 3 {
 		return forms[c.seed%4]
@@ -210,6 +214,9 @@ func (c *cluster) role(m *machine, env node.Env, attached func() *node.Attached)
 		return m.gateway
 	case view.Merger:
 		config := merger.Config{Name: m.Name, Run: run, Workers: 1, HistoryBytes: pick(c, 8<<10, 64<<20), Log: c.logOf(m)}
+		if c.asDeployed {
+			config.HistoryBytes = 64 << 20
+		}
 		if c.files != nil {
 			config.Store = c.files
 		}
