@@ -96,3 +96,14 @@ A small trial at 5b102a9 had enough memory. It had 240 stations on twelve machin
 
 **Needless successor logs at the first start.** The 4,000 stations took over ten seconds to be running with their first views. For 273 groups in one run and 438 in the other, two members waited long enough for the third that they were given a
 [successor](successor-logs.md). All had settled about a minute later, before the load began. It was left as it is.
+
+## A machine for each station
+
+Written before the runs. No version with pairs has run on separate machines, and one machine cannot answer these:
+
+1. A pair's seal waits for a round trip, and both of its clocks must agree that the second is over. With a clock and a link for each station,
+   and 20 ms each way to the centre, how much does the slowest pair add, and how does that grow with the number of machines? The aim is a p99 of 750 ms, with 99.9% saved.
+2. Killed processes keep their page cache, and our fault injector's disks are our own model. When a third of the machines lose power at the peak,
+   and a real kernel drops what was not synced, is every answer right, and does every group save again within 30 s?
+
+We start with 24 stations, to find faults cheaply, and then take 12, 30 and 60 for the curve.

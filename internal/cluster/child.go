@@ -139,7 +139,7 @@ func exitLine(log string) string {
 	text, _ := os.ReadFile(log)
 	lines := strings.Split(strings.TrimSpace(string(text)), "\n")
 	for _, line := range slices.Backward(lines) {
-		if strings.HasPrefix(line, "panic:") || strings.HasPrefix(line, "gridline: error:") {
+		if slices.ContainsFunc([]string{"panic:", "fatal error:", "runtime/cgo:", "gridline: error:"}, func(start string) bool { return strings.HasPrefix(line, start) }) {
 			return line
 		}
 	}

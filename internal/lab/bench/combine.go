@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 	"sync"
@@ -40,7 +41,7 @@ func Combine(ctx context.Context, c *city.City, records []*Record) (*Report, err
 	}
 	checked.Merge(combined.Answers.Audit)
 	if combined.Outage != nil {
-		combined.Outage.FarUnsavedFraction = unsavedOutsideDistrict(combined, model)
+		combined.Outage.FarUnsavedFraction = unsavedOutsideDistrict(&combined.Sent, c)
 	}
 
 	var machines []Machine
@@ -106,6 +107,7 @@ func (s *Sent) merge(other *Sent) {
 		s.Saved[second] += n
 		s.Offered[second] += other.Offered[second]
 	}
+	maps.Copy(s.ByStation, other.ByStation)
 	s.Exceptions = append(s.Exceptions, other.Exceptions...)
 }
 

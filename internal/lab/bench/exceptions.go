@@ -160,6 +160,7 @@ func (s *Sent) note(lock *sync.Mutex, c *city.City, batch *load.StationSecond, s
 	for after, n := range counts {
 		s.Offered[second+after] += n.offered
 		s.Saved[second+after] += n.saved
+		s.ByStation[batch.Station] = s.ByStation[batch.Station].plus(Heard{n.offered, n.saved})
 	}
 	s.Exceptions = append(s.Exceptions, exceptions...)
 }

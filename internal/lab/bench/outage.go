@@ -40,6 +40,7 @@ type watchedGroup struct {
 	last     api.GroupStatus
 	members  []int32 // when it last saved
 	sinceMS  int64   // when it last saved, or last had none of those
+	stopped  bool
 	orphaned bool
 }
 
@@ -93,10 +94,14 @@ func (w *outageWatcher) see(second int, status api.ClusterStatus) {
 		w.Epochs[second] += int(now.Epoch) - int(g.last.Epoch)
 		g.last = now
 
-		// A seal comes each second, and is reported within another. An epoch that has yet to begin reports a seal in the future.
+		// A seal comes each second, and is reported within another. An epoch that has yet to begin reports one in the future,
+		// whether it follows a hand-over or a stop.
 		const usualLagMS = 2500
-		if lag := status.TimeMS - now.SealedMS - w.graceMS; now.Leader != "" && -w.graceMS <= lag && lag <= usualLagMS {
-			g.members, g.sinceMS = now.Members, now.SealedMS
+		if now.SealedMS <= status.TimeMS {
+			g.stopped = status.TimeMS-now.SealedMS > w.graceMS+usualLagMS
+		}
+		if !g.stopped {
+			g.members, g.sinceMS = now.Members, min(now.SealedMS, status.TimeMS)
 			continue
 		}
 		w.Stopped[second]++

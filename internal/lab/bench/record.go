@@ -44,11 +44,19 @@ type Part struct{ Index, Count int }
 type Sent struct {
 	load.Totals
 	Offered, Saved []uint64 // in each second of the run
+	ByStation      map[int]Heard
 	Exceptions     []Exception
 }
 
+// Heard counts the readings that were first sent to one station.
+type Heard struct{ Offered, Saved uint64 }
+
+func (h Heard) plus(other Heard) Heard {
+	return Heard{h.Offered + other.Offered, h.Saved + other.Saved}
+}
+
 func newSent(seconds int) Sent {
-	return Sent{Totals: load.Totals{Acks: latency.Histogram{}, Lag: latency.Histogram{}}, Offered: make([]uint64, seconds), Saved: make([]uint64, seconds)}
+	return Sent{Totals: load.Totals{Acks: latency.Histogram{}, Lag: latency.Histogram{}}, Offered: make([]uint64, seconds), Saved: make([]uint64, seconds), ByStation: map[int]Heard{}}
 }
 
 // Answers is the subscribers' record.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"syscall"
@@ -14,7 +13,6 @@ import (
 
 	"github.com/gridline/gridline/internal/cluster"
 	"github.com/gridline/gridline/internal/load"
-	"github.com/gridline/gridline/internal/load/traffic"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -97,24 +95,13 @@ func failCabinets(ctx context.Context, running *cluster.Cluster, c *city.City, p
 }
 
 // unsavedOutsideDistrict is the part of the readings that were not saved, among those that are heard where the power stays on.
-func unsavedOutsideDistrict(combined *Record, m *traffic.Model) float64 {
-	dark := district(m.City)
-	var unsaved, offered float64
-	for i := range m.City.Stations {
-		if !dark[i] {
-			offered += float64(m.Rate(i)) * float64(combined.Profile.Seconds)
+func unsavedOutsideDistrict(sent *Sent, c *city.City) float64 {
+	dark := district(c)
+	var outside Heard
+	for station, heard := range sent.ByStation {
+		if !dark[station] {
+			outside = outside.plus(heard)
 		}
 	}
-	for _, e := range combined.Sent.Exceptions {
-		if dark[e.Station] {
-			continue
-		}
-		if e.Unlisted {
-			unsaved += float64(m.Rate(e.Station))
-		}
-		for range e.Unsaved.below(math.MaxInt32) {
-			unsaved++
-		}
-	}
-	return unsaved / max(1, offered)
+	return ratio(outside.Offered-outside.Saved, outside.Offered)
 }
