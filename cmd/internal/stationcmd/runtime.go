@@ -16,13 +16,17 @@ import (
 // slimProgram is the name of the program that has only this command.
 const slimProgram = "gridline-station"
 
+// elasticVariable is set in the environment if its GOMAXPROCS is not the operator's.
+const elasticVariable = "GRIDLINE_ADDS_THREADS"
+
 // AfterApply, which the parser calls, changes to the slim program and sets up Go's runtime, except where the environment has.
 func (*Command) AfterApply() error {
-	// The logic runs on one thread, and idle ones would only spin looking for work.
+	// A station starts with one thread, since idle ones would only spin looking for work.
 	// Set in the environment, this also saves the memory that the runtime sets aside for each core at its start.
 	var environment []string
 	if os.Getenv("GOMAXPROCS") == "" {
 		environment = append(environment, "GOMAXPROCS=1")
+		os.Setenv(elasticVariable, "1")
 		runtime.GOMAXPROCS(1)
 	}
 	if self, err := os.Executable(); err == nil {

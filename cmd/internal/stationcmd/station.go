@@ -4,6 +4,7 @@ package stationcmd
 import (
 	"context"
 	"math/rand/v2"
+	"os"
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
@@ -28,6 +29,9 @@ func (c *Command) Run(ctx context.Context) error {
 		return err
 	}
 	p.FitMemory()
+	if os.Getenv(elasticVariable) != "" {
+		p.AddThreadsWhenBusy()
+	}
 	folder, err := disk.OS(c.Dir)
 	if err != nil {
 		return err

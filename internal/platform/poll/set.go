@@ -7,6 +7,7 @@ package poll
 
 import (
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -23,6 +24,7 @@ type Set[T any] struct {
 	system *system
 	look   func(uintptr) bool // lookOrArm, which is made a function only once
 	ready  []T
+	awake  int // calls of Wait since one slept
 	rang   bool
 
 	mu      sync.Mutex
@@ -153,6 +155,9 @@ func (s *Set[T]) collect() {
 
 // Wait is Ready, but sleeps until there are some, or until the time of WakeAfter. It reports false once the set is closed.
 func (s *Set[T]) Wait() (ready []T, open bool) {
+	if s.awake++; s.awake > 2 { // A caller that never sleeps would keep a single thread to itself.
+		runtime.Gosched()
+	}
 	if s.system.wait(s.look) != nil {
 		return nil, false
 	}
@@ -170,7 +175,9 @@ func (s *Set[T]) lookOrArm(uintptr) (done bool) {
 	}
 	s.collect()
 	done = s.rang || len(s.ready) > 0
-	s.parked = !done
+	if s.parked = !done; s.parked {
+		s.awake = 0
+	}
 	s.arm()
 	return done
 }

@@ -14,9 +14,11 @@ import (
 
 // Do calls f under the lock that guards the node's state machine (its logic), and waits for f to return. HTTP handlers
 // use it to reach that state; they are not served before the first view has been applied. Once the node has stopped, f is not called.
-func (p *Process) Do(f func(node.Now)) {
+func (p *Process) Do(f func(node.Now)) { p.do(f, p.oneThread.Load()) }
+
+func (p *Process) do(f func(node.Now), yield bool) {
 	p.waiting.Add(1)
-	if p.oneThread {
+	if yield {
 		// Callers that were woken together would otherwise never wait for the lock, and each would cause an Advance.
 		// A station that gets its core late would then commit before it had read the batches in its sockets.
 		runtime.Gosched()
@@ -28,9 +30,13 @@ func (p *Process) Do(f func(node.Now)) {
 	if p.logic == nil || p.failed.Load() {
 		return
 	}
-	if f(p.now()); !p.failed.Load() {
+	sharpenTimers()
+	now := p.now()
+	if f(now); !p.failed.Load() {
 		p.advance(p.now())
 	}
+	p.meter.threads.locked += time.Since(p.startedAt) - now.Mono
+	p.adjustThreads(now)
 }
 
 // failOnPanic stops the node. Otherwise net/http would swallow a panic of the logic, and leave that running half changed.
@@ -107,7 +113,9 @@ func (p *Process) Nap(until time.Duration) { p.mesh.Nap(until - time.Since(p.sta
 // Background implements node.Env.
 func (p *Process) Background(work func(), then func(node.Now)) {
 	go func() {
-		runtime.Gosched() // let queued messages be written first: an fsync blocks a node that has one thread
+		if p.oneThread.Load() {
+			runtime.Gosched() // Let queued messages be written first, since a sync holds the thread for a while.
+		}
 		work()
 		p.Do(then)
 	}()
@@ -124,7 +132,7 @@ func (p *Process) Fail(err error) {
 type meshHandler Process
 
 func (a *meshHandler) Receive(arrivals []mesh.Arrival) {
-	(*Process)(a).Do(func(now node.Now) {
+	(*Process)(a).do(func(now node.Now) {
 		a.readAt = now.Mono
 		for _, in := range arrivals {
 			switch {
@@ -138,7 +146,7 @@ func (a *meshHandler) Receive(arrivals []mesh.Arrival) {
 				})
 			}
 		}
-	})
+	}, false)
 }
 
 func (a *meshHandler) learnAddresses(m wire.Message) {

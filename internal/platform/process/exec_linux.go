@@ -11,7 +11,7 @@ import (
 
 const (
 	defaultSlack = 50 * time.Microsecond
-	coarseSlack  = time.Millisecond
+	coarseSlack  = 4 * time.Millisecond
 )
 
 // parentDeathSignal is the signal that this process gets when its parent dies, if any. Only
@@ -24,9 +24,10 @@ var parentDeathSignal = func() (signal int32) {
 // Exec replaces this process's program, and keeps its arguments. It does nothing if that would change nothing.
 // It must be called before anything is opened, and returns if it fails.
 //
-// It also lets the kernel fire the new program's timers up to a millisecond late.
+// It also lets the kernel fire the new program's timers some milliseconds late.
 // Whenever a Go program wakes, the runtime's monitor thread polls every 20 µs until it sleeps again. For
-// a station, which wakes often and briefly, that is a sixth of all its work. A thread can set only
+// a station, which wakes often and briefly, that is a sixth of all its work. The monitor also wakes another thread for
+// any sync that outlasts its nap. A thread can set only
 // its own timer slack, and the monitor is started before main, but the setting is inherited across exec.
 // A slack that the operator has set (TimerSlackNSec in systemd) is left alone.
 func Exec(program string, addedEnvironment []string) {
@@ -45,4 +46,13 @@ func Exec(program string, addedEnvironment []string) {
 func timerSlack() time.Duration {
 	ns, _ := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0)
 	return time.Duration(ns)
+}
+
+var hasCoarseTimers = timerSlack() == coarseSlack
+
+// sharpenTimers undoes that for the calling thread, which is not the monitor.
+func sharpenTimers() {
+	if hasCoarseTimers {
+		_, _, _ = unix.RawSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(defaultSlack), 0)
+	}
 }

@@ -4,3 +4,5 @@ package process
 
 // Exec does nothing: it only saves resources, and is tuned for Linux.
 func Exec(string, []string) {}
+
+func sharpenTimers() {}

@@ -16,6 +16,7 @@ import (
 type meter struct {
 	cores       float64 // that the process may use
 	coresExpiry time.Duration
+	threads     threads
 
 	cpu, cpuSpent time.Duration // at the last call of Usage: the CPU time, and that divided by the cores allowed
 	replyBytes    uint64        // bytes that were queued in replies to fetches
@@ -24,7 +25,10 @@ type meter struct {
 func (m *meter) limit(now node.Now) float64 {
 	if now.Mono >= m.coresExpiry {
 		m.cores = Cores()
-		m.coresExpiry = now.Mono + 10*time.Second
+		m.coresExpiry = now.Mono + 30*time.Second
+	}
+	if m.threads.gain > 0 {
+		return min(m.cores, max(m.threads.gain, 1))
 	}
 	return m.cores
 }

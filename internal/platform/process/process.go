@@ -66,7 +66,7 @@ type Process struct {
 	naps         bool          // messages may wait in their sockets until then
 	readAt       time.Duration // when they were last read
 
-	oneThread       bool
+	oneThread       atomic.Bool
 	waiting         atomic.Int32  // callers of Do that wait for the lock
 	advanced        time.Duration // when the last Advance ended
 	noAdvanceBefore time.Duration // there is no Advance before this
@@ -87,10 +87,10 @@ func Open(o Options, self view.Node) (_ *Process, err error) {
 		Metrics: prometheus.NewRegistry(),
 		options: o, roleWarning: rate.Sometimes{Interval: time.Minute},
 		startedAt:    time.Now(),
-		oneThread:    runtime.GOMAXPROCS(0) == 1,
 		coordinators: newCoordinatorAddresses(o.Coordinators),
 		failure:      make(chan error, 1),
 	}
+	p.oneThread.Store(runtime.GOMAXPROCS(0) == 1)
 	if err := p.loadSecrets(); err != nil {
 		return nil, err
 	}
