@@ -16,22 +16,10 @@ import (
 // slimProgram is the name of the program that has only this command.
 const slimProgram = "gridline-station"
 
-// elasticVariable is set in the environment if its GOMAXPROCS is not the operator's.
-const elasticVariable = "GRIDLINE_ADDS_THREADS"
-
 // AfterApply, which the parser calls, changes to the slim program and sets up Go's runtime, except where the environment has.
 func (*Command) AfterApply() error {
-	// A station starts with one thread, since idle ones would only spin looking for work.
-	// Set in the environment, this also saves the memory that the runtime sets aside for each core at its start.
-	var environment []string
-	if os.Getenv("GOMAXPROCS") == "" {
-		environment = append(environment, "GOMAXPROCS=1")
-		os.Setenv(elasticVariable, "1")
-		runtime.GOMAXPROCS(1)
-	}
-	if self, err := os.Executable(); err == nil {
-		process.Exec(chooseProgram(self), environment)
-	}
+	self, _ := os.Executable()
+	process.Exec(chooseProgram(self), true)
 	if os.Getenv("GOGC") == "" {
 		warmHeapUp()
 	}
@@ -45,7 +33,7 @@ func (*Command) AfterApply() error {
 // chooseProgram returns the slim program if it lies beside this one, and was built from the same source in the same way.
 func chooseProgram(self string) string {
 	slim := filepath.Join(filepath.Dir(self), slimProgram)
-	if slim == self {
+	if slim == self || self == "" {
 		return self
 	}
 	theirs, err := buildinfo.ReadFile(slim)

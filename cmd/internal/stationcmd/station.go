@@ -4,7 +4,6 @@ package stationcmd
 import (
 	"context"
 	"math/rand/v2"
-	"os"
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
@@ -29,9 +28,6 @@ func (c *Command) Run(ctx context.Context) error {
 		return err
 	}
 	p.FitMemory()
-	if os.Getenv(elasticVariable) != "" {
-		p.AddThreadsWhenBusy()
-	}
 	folder, err := disk.OS(c.Dir)
 	if err != nil {
 		return err

@@ -20,7 +20,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -65,7 +64,7 @@ type Mesh struct {
 	log             *slog.Logger
 	uplink          *rate.Limiter // nil without a limit
 	turn            chan struct{} // held by the one ordinary write that waits for it
-	// A process with one thread gains nothing by writing from another goroutine, unless it has to wait.
+	// A station, which usually has one thread, gains nothing by writing from another goroutine, unless it has to wait.
 	writeInline bool
 	flusher     flusher
 	shared      *reader // of all connections to or from a station
@@ -93,7 +92,7 @@ func New(name string, listener net.Listener, uplink float64, handler Handler, lo
 		log:      log,
 		peers:    map[string]*peer{},
 
-		writeInline:    uplink == 0 && runtime.GOMAXPROCS(0) == 1,
+		writeInline:    trust.RoleOf(name) == view.Station,
 		refusalWarning: rate.Sometimes{Interval: 10 * time.Second},
 	}
 	if uplink > 0 {

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"runtime"
 
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/poll"
@@ -14,7 +13,7 @@ import (
 )
 
 const (
-	// A process with one thread is a station, of which a machine may have hundreds.
+	// The small one is for stations, of which a machine may have hundreds.
 	smallReadBuffer, largeReadBuffer = 32 << 10, 1 << 20
 	// readBudget is about the most that is read from one connection before the others have their turn.
 	readBudget = 4 << 20
@@ -44,7 +43,7 @@ func (m *Mesh) startReader() (*reader, error) {
 		return nil, err
 	}
 	r := &reader{mesh: m, sockets: sockets}
-	if r.buf = make([]byte, smallReadBuffer); runtime.GOMAXPROCS(0) > 1 {
+	if r.buf = make([]byte, smallReadBuffer); trust.RoleOf(m.self.Name) != view.Station {
 		r.buf = make([]byte, largeReadBuffer)
 	}
 	go r.run()

@@ -6,6 +6,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/mesh"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/trust"
@@ -128,6 +129,8 @@ func (p *Process) Fail(err error) {
 	}
 }
 
+const heartbeatNap = 5 * time.Millisecond
+
 // meshHandler passes the mesh's events (messages and lost connections) to the logic.
 type meshHandler Process
 
@@ -147,6 +150,9 @@ func (a *meshHandler) Receive(arrivals []mesh.Arrival) {
 			}
 		}
 	}, false)
+	if a.Self.Role == view.Coordinator && len(arrivals) > 0 && trust.RoleOf(arrivals[0].From) == view.Station {
+		a.mesh.Nap(heartbeatNap) // The stations' heartbeats come close together.
+	}
 }
 
 func (a *meshHandler) learnAddresses(m wire.Message) {

@@ -21,16 +21,13 @@ var parentDeathSignal = func() (signal int32) {
 	return signal
 }()
 
-// Exec replaces this process's program, and keeps its arguments. It does nothing if that would change nothing.
-// It must be called before anything is opened, and returns if it fails.
-//
-// It also lets the kernel fire the new program's timers some milliseconds late.
+// execCoarsely replaces this process's program, if that is needed anyway or lets the kernel fire the new program's timers some milliseconds late.
 // Whenever a Go program wakes, the runtime's monitor thread polls every 20 µs until it sleeps again. For
 // a station, which wakes often and briefly, that is a sixth of all its work. The monitor also wakes another thread for
 // any sync that outlasts its nap. A thread can set only
 // its own timer slack, and the monitor is started before main, but the setting is inherited across exec.
 // A slack that the operator has set (TimerSlackNSec in systemd) is left alone.
-func Exec(program string, addedEnvironment []string) {
+func execCoarsely(program string, needed bool) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	// This thread alone survives the exec, and it need not be the first.
@@ -38,8 +35,8 @@ func Exec(program string, addedEnvironment []string) {
 		return
 	}
 	coarsened := timerSlack() == defaultSlack && unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(coarseSlack), 0, 0, 0) == nil && timerSlack() == coarseSlack
-	if self, _ := os.Executable(); coarsened || program != self || len(addedEnvironment) > 0 {
-		_ = unix.Exec(program, os.Args, append(os.Environ(), addedEnvironment...))
+	if coarsened || needed {
+		_ = unix.Exec(program, os.Args, os.Environ())
 	}
 }
 

@@ -2,7 +2,7 @@
 
 package process
 
-// Exec does nothing: it only saves resources, and is tuned for Linux.
-func Exec(string, []string) {}
+// execCoarsely does nothing: it only saves resources, and is tuned for Linux.
+func execCoarsely(string, bool) {}
 
 func sharpenTimers() {}

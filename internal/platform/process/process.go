@@ -90,6 +90,7 @@ func Open(o Options, self view.Node) (_ *Process, err error) {
 		coordinators: newCoordinatorAddresses(o.Coordinators),
 		failure:      make(chan error, 1),
 	}
+	p.meter.threads.elastic = os.Getenv(elasticVariable) != ""
 	p.oneThread.Store(runtime.GOMAXPROCS(0) == 1)
 	if err := p.loadSecrets(); err != nil {
 		return nil, err

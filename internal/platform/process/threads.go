@@ -1,7 +1,9 @@
 package process
 
 import (
+	"cmp"
 	"math"
+	"os"
 	"runtime"
 	"time"
 
@@ -30,8 +32,25 @@ type threads struct {
 	gain float64
 }
 
-// AddThreadsWhenBusy lets a node that has started with one thread use more, as many as it needs and has cores for.
-func (p *Process) AddThreadsWhenBusy() { p.meter.threads.elastic = true }
+// elasticVariable is set in the environment if its GOMAXPROCS is not the operator's.
+const elasticVariable = "GRIDLINE_ADDS_THREADS"
+
+// Exec sets Go's runtime up for a node, and runs a program in place of this one, with the same arguments. The empty name is this program's own.
+// It must be called before anything is opened, and returns if there is nothing to change, or it cannot.
+//
+// A frugal node starts with one thread, and gets more while it is busy, unless the operator has set GOMAXPROCS.
+func Exec(program string, frugal bool) {
+	// Set in the environment, this also saves the memory that the runtime sets aside for each core at its start.
+	if frugal = frugal && os.Getenv("GOMAXPROCS") == ""; frugal {
+		os.Setenv("GOMAXPROCS", "1")
+		os.Setenv(elasticVariable, "1")
+		runtime.GOMAXPROCS(1)
+	}
+	if self, err := os.Executable(); err == nil {
+		program = cmp.Or(program, self)
+		execCoarsely(program, frugal || program != self)
+	}
+}
 
 func (p *Process) adjustThreads(now node.Now) {
 	t := &p.meter.threads
