@@ -60,21 +60,20 @@ type PartnerAlive struct {
 
 // A Delivery is one live frame, in any of the forms of package form.
 type Delivery struct {
-	Group  city.StationID
-	Frame  []byte
-	Number uint64        `cbor:",omitempty"` // for its FrameAck; 0 if it was relayed
-	Relay  bool          `cbor:",omitempty"` // the receiver is to pass the message on to its partner
-	Holdup *trace.Holdup `cbor:",omitempty"`
-	Stamp  epoch.Stamp   `cbor:",omitzero"`
+	Group  city.StationID `cbor:"-"`
+	Frame  []byte         `cbor:"-"`
+	Number uint64         `cbor:"-"` // for its FrameAck; 0 if it was relayed
+	Relay  bool           `cbor:"-"` // the receiver is to pass the message on to its partner
+	Holdup *trace.Holdup  `cbor:",omitempty"`
+	Stamp  epoch.Stamp    `cbor:"-"`
 }
 
 // LaterFrames are live frames of later graces, in any of the forms of package form. Package frame says when they are sent.
 type LaterFrames struct {
-	_      struct{} `cbor:",toarray"`
-	Group  city.StationID
-	Frames [][]byte
-	Number uint64 // as in a Delivery; 0 if it needs no FrameAck
-	Relay  bool
+	Group  city.StationID `cbor:"-"`
+	Frames [][]byte       `cbor:"-"`
+	Number uint64         `cbor:"-"` // as in a Delivery; 0 if it needs no FrameAck
+	Relay  bool           `cbor:"-"`
 }
 
 // Blocked says that a group's frames are waiting for room in its send window. The merger acknowledges it like a frame.
@@ -87,9 +86,8 @@ type Blocked struct {
 
 // A FrameAck says that a group's frames up to a number have been read, or lost. It makes room in the group's window.
 type FrameAck struct {
-	_      struct{} `cbor:",toarray"`
-	Group  city.StationID
-	Number uint64
+	Group  city.StationID `cbor:"-"`
+	Number uint64         `cbor:"-"`
 }
 
 // A SpeculativeFrame is what a frame will be, unless more is saved before its seal. No answer uses it until it is confirmed.
@@ -100,14 +98,13 @@ func (d *SpeculativeFrame) Sum() uint64 { return xxhash.Sum64(d.Frame) }
 
 // A ConfirmFrame replaces the Delivery of a frame that was sent as a SpeculativeFrame.
 type ConfirmFrame struct {
-	_      struct{} `cbor:",toarray"`
-	Group  city.StationID
-	Second reading.Second
-	Sum    uint64 // of the SpeculativeFrame
-	More   []byte // the form.Difference between the two, if there is any
-	Relay  bool
+	Group  city.StationID `cbor:"-"`
+	Second reading.Second `cbor:"-"`
+	Sum    uint64         `cbor:"-"` // of the SpeculativeFrame
+	More   []byte         `cbor:"-"` // the form.Difference between the two, if there is any
+	Relay  bool           `cbor:"-"`
 	Holdup *trace.Holdup
-	Stamp  epoch.Stamp
+	Stamp  epoch.Stamp `cbor:"-"`
 }
 
 // FetchRequest asks any member for a group's frames of the seconds From to To inclusive.

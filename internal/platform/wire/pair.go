@@ -3,22 +3,19 @@ package wire
 import "github.com/gridline/gridline/internal/model/epoch"
 
 func init() {
-	register[Pair](pairKind)
+	register[Pair](21)
 	register[Grant](22)
 }
-
-const pairKind = 21
 
 // Pair carries everything that one station currently has to send another about the epochs that they share.
 // Its fields have fixed widths, and package station/pair reads them in place.
 type Pair struct {
-	_    struct{} `cbor:",toarray"`
-	Data []byte
+	Data []byte `cbor:"-"`
 }
 
 // Grant goes from the leading coordinator to a station.
 type Grant struct {
-	epoch.Grant
+	epoch.Grant `cbor:"-"`
 	LaterGraces int `cbor:",omitempty"` // how many the city has
 }
 

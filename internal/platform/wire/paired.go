@@ -30,17 +30,15 @@ type Loans struct {
 
 // A SealedFrame goes from a writer to the other members of its epoch, for their stores.
 type SealedFrame struct {
-	_          struct{} `cbor:",toarray"`
-	Epoch      epoch.ID
-	Previous   epoch.Link // of the second before
-	Compressed []byte
-	Arrivals   []byte // if the epoch has later graces, and the receiver's log lacks them
+	Epoch      epoch.ID   `cbor:"-"`
+	Previous   epoch.Link `cbor:"-"` // of the second before
+	Compressed []byte     `cbor:"-"`
+	Arrivals   []byte     `cbor:"-"` // if the epoch has later graces, and the receiver's log lacks them
 }
 
 // LaterCopies go from a station that has made frames of later graces to the members of their group.
 type LaterCopies struct {
-	_          struct{} `cbor:",toarray"`
-	Compressed [][]byte
+	Compressed [][]byte `cbor:"-"`
 }
 
 // A ChainRequest asks for the digests that lead to a link.

@@ -10,21 +10,16 @@ import (
 
 // Between a station and the leader of another group: kinds 40 to 59.
 func init() {
-	register[Forward](forwardKind)
-	register[Acks](acksKind)
+	register[Forward](40)
+	register[Acks](41)
 	register[Lookup](44)
 	register[Ping](58)
 	register[Pong](59)
 }
 
-const (
-	forwardKind = 40
-	acksKind    = 41
-)
-
 // Forward is all that one station has for another in a round. Each batch is answered in an Acks.
 type Forward struct {
-	Batches []ForwardedBatch `cbor:",omitempty"`
+	Batches []ForwardedBatch `cbor:"-"`
 	// Seeking asks a member to reply if it leads one of these groups, now or in the next few seconds.
 	Seeking []city.StationID `cbor:",omitempty"`
 	Counts
@@ -87,8 +82,8 @@ type ForwardedBatch struct {
 
 // Acks answers any number of Forwards.
 type Acks struct {
-	Saved    []uint64         `cbor:",omitempty"` // the batches in which every reading was saved
-	Others   []Ack            `cbor:",omitempty"`
+	Saved    []uint64         `cbor:"-"` // the batches in which every reading was saved
+	Others   []Ack            `cbor:"-"`
 	Returned []uint64         `cbor:",omitempty"` // the batches whose group this station does not lead, or no longer does
 	NotLed   []city.StationID `cbor:",omitempty"` // the groups of counts, likewise
 	Leaders  []Leader         `cbor:",omitempty"` // the sender, or the writer that it knows of

@@ -1,6 +1,6 @@
 // Package wire defines the messages between nodes, one file for each protocol.
 //
-// A message is a byte that gives its kind and then its fields in CBOR, by name. A reader
+// A message is a byte that gives its kind and then its fields in CBOR, by name, but for the usual ones of frequent messages (coder.go). A reader
 // skips fields and kinds that it does not know, so nodes of consecutive versions can
 // run together. Any message may be lost, duplicated or reordered, so each protocol retries.
 package wire
@@ -11,6 +11,8 @@ import (
 	"fmt"
 	"math"
 	"reflect"
+	"slices"
+	"sync"
 
 	"github.com/fxamacker/cbor/v2"
 )
@@ -24,18 +26,30 @@ type Message any
 // ErrUnknownKind marks a message from a newer version.
 var ErrUnknownKind = errors.New("unknown kind of message")
 
+type kind struct {
+	number byte
+	new    func() Message
+	named  []int // the fields that are left to CBOR
+}
+
 var (
-	typeOf [256]reflect.Type
-	kindOf = map[reflect.Type]byte{}
+	kinds  [256]*kind
+	kindOf = map[reflect.Type]*kind{}
+	coders = sync.Pool{New: func() any { return new(coder) }}
 )
 
 // register gives M its kind. A kind is never reused.
-func register[M any](kind byte) {
-	if typeOf[kind] != nil {
-		panic(fmt.Sprintf("wire: kind %d is taken", kind))
+func register[M any](number byte) {
+	if kinds[number] != nil {
+		panic(fmt.Sprintf("wire: kind %d is taken", number))
 	}
-	typeOf[kind] = reflect.TypeFor[M]()
-	kindOf[reflect.TypeFor[*M]()] = kind
+	k := &kind{number: number, new: func() Message { return new(M) }}
+	for field := range reflect.TypeFor[M]().Fields() {
+		if field.Tag.Get("cbor") != "-" {
+			k.named = append(k.named, field.Index[0])
+		}
+	}
+	kinds[number], kindOf[reflect.TypeFor[*M]()] = k, k
 }
 
 var (
@@ -59,13 +73,33 @@ func Encode(buf *bytes.Buffer, m Message) {
 		buf.Write(encoded)
 		return
 	}
-	kind, ok := kindOf[reflect.TypeOf(m)]
-	if !ok {
+	k := kindOf[reflect.TypeOf(m)]
+	if k == nil {
 		panic(fmt.Sprintf("wire: %T is not a message", m))
 	}
-	buf.WriteByte(kind)
-	if err := encoding.MarshalToBuffer(m, buf); err != nil {
-		panic(fmt.Sprintf("wire: encoding %T: %v", m, err))
+	buf.WriteByte(k.number)
+	if f, ok := m.(frequent); ok {
+		code(f, coder{out: buf})
+		fields := reflect.ValueOf(m).Elem()
+		if !slices.ContainsFunc(k.named, func(i int) bool { return !fields.Field(i).IsZero() }) {
+			return
+		}
+	}
+	marshal(buf, m)
+}
+
+func code(m frequent, before coder) (after coder) {
+	c := coders.Get().(*coder)
+	*c = before
+	m.code(c)
+	after, *c = *c, coder{}
+	coders.Put(c)
+	return after
+}
+
+func marshal(buf *bytes.Buffer, v any) {
+	if err := encoding.MarshalToBuffer(v, buf); err != nil {
+		panic(fmt.Sprintf("wire: encoding %T: %v", v, err))
 	}
 }
 
@@ -76,23 +110,22 @@ func Decode(b []byte) (Message, error) { return decode(b, false) }
 func DecodeOwned(b []byte) (Message, error) { return decode(b, true) }
 
 func decode(b []byte, owned bool) (Message, error) {
-	if len(b) == 0 || typeOf[b[0]] == nil {
+	if len(b) == 0 || kinds[b[0]] == nil {
 		return nil, ErrUnknownKind
 	}
-	if m := decodeQuickly(b, owned); m != nil {
-		return m, nil
+	m, c := kinds[b[0]].new(), coder{in: b[1:], owned: owned}
+	f, isFrequent := m.(frequent)
+	if isFrequent {
+		c = code(f, c)
 	}
-	return decodeByReflection(b)
-}
-
-func decodeByReflection(b []byte) (Message, error) {
-	m := reflect.New(typeOf[b[0]]).Interface()
-	err := decoding.Unmarshal(b[1:], m)
-	if update, is := m.(*ViewUpdate); is && err == nil {
-		err = update.decodeRows()
+	if c.err == nil && (len(c.in) > 0 || !isFrequent) {
+		c.err = decoding.Unmarshal(c.in, m)
 	}
-	if err != nil {
-		return nil, fmt.Errorf("decoding %T: %w", m, err)
+	if update, is := m.(*ViewUpdate); is && c.err == nil {
+		c.err = update.decodeRows()
+	}
+	if c.err != nil {
+		return nil, fmt.Errorf("decoding %T: %w", m, c.err)
 	}
 	return m, nil
 }

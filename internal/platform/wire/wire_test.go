@@ -10,17 +10,17 @@ import (
 
 func TestFieldsFromANewerVersionAreSkipped(t *testing.T) {
 	body, _ := cbor.Marshal(map[string]any{"Leader": "coordinator-1", "Novelty": 5})
-	m, err := Decode(append([]byte{kindOf[reflect.TypeFor[*ViewUpdate]()]}, body...))
+	m, err := Decode(append([]byte{kindOf[reflect.TypeFor[*ViewUpdate]()].number}, body...))
 	if err != nil || m.(*ViewUpdate).Leader != "coordinator-1" {
 		t.Fatalf("got %+v, %v", m, err)
 	}
 }
 
 func FuzzDecode(f *testing.F) {
-	for _, kind := range typeOf {
+	for _, kind := range kinds {
 		if kind != nil {
 			var buf bytes.Buffer
-			Encode(&buf, reflect.New(kind).Interface())
+			Encode(&buf, kind.new())
 			f.Add(buf.Bytes())
 		}
 	}

@@ -1,0 +1,142 @@
+package wire
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"slices"
+)
+
+// A station sends and receives some fifty messages a second, and each finds the processor's caches cold. Reflection then takes
+// several times as long as it should. So the usual fields of the frequent messages come first, in a fixed order, and are tagged `cbor:"-"`.
+// Their CBOR follows only if another field is set.
+
+// A frequent message lists its usual fields once, for both directions.
+type frequent interface{ code(*coder) }
+
+// A coder either writes fields or reads them.
+type coder struct {
+	out *bytes.Buffer // nil while it reads
+
+	in    []byte
+	owned bool  // the message may keep those bytes
+	err   error // after which it reads only zeros
+}
+
+var errMalformed = errors.New("malformed")
+
+func (c *coder) fail() { c.in, c.err = nil, errMalformed }
+
+func (c *coder) uvarint(v uint64) uint64 {
+	if c.out != nil {
+		c.out.Grow(binary.MaxVarintLen64)
+		c.out.Write(binary.AppendUvarint(c.out.AvailableBuffer(), v))
+		return v
+	}
+	v, n := binary.Uvarint(c.in)
+	if n <= 0 {
+		c.fail()
+		return 0
+	}
+	c.in = c.in[n:]
+	return v
+}
+
+// length is that of some items, of at least a byte each.
+func (c *coder) length(n int) int {
+	v := c.uvarint(uint64(n))
+	if c.out == nil && v > uint64(len(c.in)) {
+		c.fail()
+		return 0
+	}
+	return int(v)
+}
+
+func (c *coder) take(n int) (b []byte) {
+	b, c.in = c.in[:n:n], c.in[n:]
+	return b
+}
+
+// has returns a condition that the writer knows.
+func (c *coder) has(condition bool) bool {
+	if condition {
+		return c.uvarint(1) != 0
+	}
+	return c.uvarint(0) != 0
+}
+
+func (c *coder) bool(p *bool) {
+	if c.has(*p) && c.out == nil {
+		*p = true
+	}
+}
+
+func number[T ~int32 | ~int64 | ~uint32 | ~uint64](c *coder, p *T) {
+	if v := c.uvarint(uint64(*p)); c.out == nil {
+		if *p = T(v); uint64(*p) != v {
+			c.fail()
+		}
+	}
+}
+
+// blob tells nil from empty.
+func (c *coder) blob(p *[]byte) {
+	if !c.has(*p != nil) {
+		return
+	}
+	switch n := c.length(len(*p)); {
+	case c.out != nil:
+		c.out.Write(*p)
+	case c.owned:
+		*p = c.take(n)
+	default:
+		*p = bytes.Clone(c.take(n))
+	}
+}
+
+func (c *coder) array(b []byte) {
+	if c.out != nil {
+		c.out.Write(b)
+	} else if copy(b, c.take(min(len(b), len(c.in)))) < len(b) {
+		c.fail()
+	}
+}
+
+func octets[T ~uint8](c *coder, p *[]T) {
+	if n := c.length(len(*p)); c.out != nil {
+		c.out.Grow(n)
+		b := c.out.AvailableBuffer()[:n]
+		for i, item := range *p {
+			b[i] = byte(item)
+		}
+		c.out.Write(b)
+	} else if n > 0 {
+		items := make([]T, n)
+		for i, b := range c.take(n) {
+			items[i] = T(b)
+		}
+		*p = items
+	}
+}
+
+// list allocates for a long one only as its items prove to be there.
+func list[T any](c *coder, p *[]T, item func(*coder, *T)) {
+	const trusted = 1 << 10
+	for i, n := 0, c.length(len(*p)); i < n && c.err == nil; i++ {
+		if c.out == nil {
+			*p = slices.Grow(*p, min(n-i, trusted))[:i+1]
+		}
+		item(c, &(*p)[i])
+	}
+}
+
+// seldom leaves a field to the CBOR library, if it is set.
+func (c *coder) seldom(p any, set bool) {
+	switch {
+	case !c.has(set):
+	case c.out != nil:
+		marshal(c.out, p)
+	default:
+		c.in, c.err = decoding.UnmarshalFirst(c.in, p)
+	}
+}

@@ -1,0 +1,83 @@
+package wire
+
+import "github.com/gridline/gridline/internal/model/epoch"
+
+func (m *Pair) code(c *coder) { c.blob(&m.Data) }
+
+func (m *Grant) code(c *coder) {
+	number(c, &m.Ceilings.Short)
+	number(c, &m.Ceilings.Long)
+	list(c, &m.Epochs, codeEpoch)
+	number(c, &m.Time)
+}
+
+func (m *Forward) code(c *coder) {
+	list(c, &m.Batches, func(c *coder, b *ForwardedBatch) {
+		number(c, &b.ID)
+		number(c, &b.Group)
+		c.blob((*[]byte)(&b.Batch))
+		c.bool(&b.Lent)
+	})
+}
+
+func (m *Acks) code(c *coder) {
+	list(c, &m.Saved, number)
+	list(c, &m.Others, func(c *coder, a *Ack) {
+		number(c, &a.ID)
+		octets(c, &a.Statuses)
+		c.seldom(&a.Transfers, len(a.Transfers) > 0)
+		list(c, &a.Delays, number)
+	})
+}
+
+func (m *SealedFrame) code(c *coder) {
+	codeEpoch(c, &m.Epoch)
+	number(c, &m.Previous.Second)
+	c.array(m.Previous.Head[:])
+	c.blob(&m.Compressed)
+	c.blob(&m.Arrivals)
+}
+
+func (m *LaterCopies) code(c *coder) { list(c, &m.Compressed, (*coder).blob) }
+
+func (m *Delivery) code(c *coder) {
+	number(c, &m.Group)
+	c.blob(&m.Frame)
+	number(c, &m.Number)
+	c.bool(&m.Relay)
+	codeStamp(c, &m.Stamp)
+}
+
+func (d *SpeculativeFrame) code(c *coder) { (*Delivery)(d).code(c) }
+
+func (m *ConfirmFrame) code(c *coder) {
+	number(c, &m.Group)
+	number(c, &m.Second)
+	number(c, &m.Sum)
+	c.blob(&m.More)
+	c.bool(&m.Relay)
+	codeStamp(c, &m.Stamp)
+}
+
+func (m *LaterFrames) code(c *coder) {
+	number(c, &m.Group)
+	list(c, &m.Frames, (*coder).blob)
+	number(c, &m.Number)
+	c.bool(&m.Relay)
+}
+
+func (m *FrameAck) code(c *coder) {
+	number(c, &m.Group)
+	number(c, &m.Number)
+}
+
+func codeEpoch(c *coder, id *epoch.ID) {
+	number(c, &id.Group)
+	number(c, &id.Number)
+}
+
+func codeStamp(c *coder, s *epoch.Stamp) {
+	number(c, &s.Number)
+	number(c, &s.Term)
+	number(c, &s.Index)
+}
