@@ -17,6 +17,7 @@ import (
 	"github.com/gridline/gridline/internal/merger/pending"
 	"github.com/gridline/gridline/internal/merger/query"
 	"github.com/gridline/gridline/internal/merger/recorder"
+	"github.com/gridline/gridline/internal/merger/restore"
 	"github.com/gridline/gridline/internal/merger/speculative"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -36,6 +37,7 @@ type engine struct {
 	index     int // of the territory, in the layout
 	territory *coverage.Territory
 	stopped   bool
+	restoring bool // the queries that are being admitted are older than the engine, so the partner should have their windows
 
 	// Shared with the merger's other engines.
 	env     node.Env
@@ -44,6 +46,7 @@ type engine struct {
 	cache   *framecache.Store
 	outbox  *outbox.Outbox
 	budget  *budget.Scheduler
+	partner *partner
 	metrics *metrics
 	workers int
 	maxHeld int // bytes of frames in a growing span
@@ -60,6 +63,7 @@ type engine struct {
 	live       *build.Live
 	background *build.Background
 	answers    *answerer
+	restorer   *restore.Restorer
 	recorder   *recorder.Recorder
 	archiver   *recorder.Archiver
 }
@@ -69,7 +73,7 @@ func (m *Merger) newEngine(l *layout.Layout, index int) *engine {
 	workers := m.config.Workers
 	e := &engine{
 		layout: l, index: index, territory: territory,
-		env: m.env, view: m.view, clock: &m.clock, cache: m.cache, outbox: m.outbox, budget: m.budget, metrics: m.metrics, workers: workers, maxHeld: m.memory.unbuilt, clocks: timebox.Clocks{Wall: m.config.Clock, Thread: m.config.ThreadClock},
+		env: m.env, view: m.view, clock: &m.clock, cache: m.cache, outbox: m.outbox, budget: m.budget, partner: &m.partner, metrics: m.metrics, workers: workers, maxHeld: m.memory.unbuilt, clocks: timebox.Clocks{Wall: m.config.Clock, Thread: m.config.ThreadClock},
 	}
 	e.queries = query.NewTable(l, index)
 	e.standing = orders.NewBook(l.City, territory)
@@ -87,6 +91,7 @@ func (m *Merger) newEngine(l *layout.Layout, index int) *engine {
 	e.background = build.NewBackground(m.env, builders, e.live)
 	e.answers = &answerer{clock: &m.clock, outbox: m.outbox, metrics: m.metrics, workers: workers, deadlines: map[block]int64{}}
 	e.answers.evict = func(q *query.State) { e.empty(q, e.budget.Evict(&q.Account)) }
+	e.restorer = m.newRestorer(e)
 	e.recorder, e.archiver = m.newRecorder(e), m.newArchiver(e)
 	e.applyQueries(view.Changes[string, *view.Query]{Put: m.view.Queries})
 	return e
@@ -113,8 +118,10 @@ func (e *engine) applyQueries(changes view.Changes[string, *view.Query]) {
 // admit starts those newly compiled queries for which there is room: they are backfilled up to the newest second, and built live after it.
 func (e *engine) admit(now node.Now) {
 	newest := e.pending.Newest()
+	e.restoring = !e.queries.Loaded()
 	admitted := e.queries.Admit(&e.view.Cluster, newest, e.clock.Millis(now))
 	admitted = e.carryOut(now, e.budget.Admit(newest, appendReviews(nil, admitted, newest, false)))
+	e.restoring = false
 	slices.SortFunc(admitted, query.ByKey)
 	e.reportUsage(admitted)
 	e.answers.answerDue(now, admitted, newest)
@@ -201,9 +208,10 @@ func (e *engine) advance(now node.Now, ticked bool) time.Duration {
 		e.admit(now)
 		worked = true
 	}
+	e.restorer.Advance(now, e.partner.alive(now))
 	// More may be left to count, and a second that was counted or opened just now may be due.
 	for _, g := range e.graces {
-		worked = g.backfill.Advance(now, ticked, e.queries.Admitting(), e.oldestRetained(now, newest)) || worked
+		worked = g.backfill.Advance(now, ticked, e.queries.Admitting() || e.restorer.Busy(), e.oldestRetained(now, newest)) || worked
 	}
 	if e.pending.Search(now) || worked {
 		wake = now.Mono

@@ -175,8 +175,8 @@ func (w *harness) dropLayout(layout int64) {
 	w.change(&view.Update{Layouts: view.Changes[int64, view.Layout]{Drop: []int64{layout}}})
 }
 
-// addQuery fills in a query's defaults as a coordinator would, and adds it to the view.
-func (w *harness) addQuery(q view.Query) *record {
+// withDefaults fills in what a coordinator would.
+func (w *harness) withDefaults(q view.Query) view.Query {
 	w.lastKey++
 	q.Key = w.lastKey
 	q.ID = cmp.Or(q.ID, fmt.Sprint("q", w.lastKey))
@@ -190,6 +190,11 @@ func (w *harness) addQuery(q view.Query) *record {
 	if refresh := reading.Second(q.Refresh); q.FirstEnd == 0 {
 		q.FirstEnd = (w.second()/refresh + 1) * refresh
 	}
+	return q
+}
+
+func (w *harness) addQuery(q view.Query) *record {
+	q = w.withDefaults(q)
 	w.change(&view.Update{Queries: view.Changes[string, *view.Query]{Put: map[string]*view.Query{q.ID: new(q)}}})
 	return w.watch(q)
 }

@@ -4,9 +4,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gridline/gridline/internal/merger/query"
+	"github.com/gridline/gridline/internal/merger/restore"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/quantile/timebox"
 )
 
 // partnerTimeout is how long the other merger may be silent before this one has all frames sent to itself.
@@ -57,4 +61,37 @@ func (p *partner) send(env node.Env, m wire.Message) {
 	if p.name != "" {
 		env.Send(p.name, m)
 	}
+}
+
+func (m *Merger) newRestorer(e *engine) *restore.Restorer {
+	basis := wire.WindowsBasis{Layout: e.layout.ID, Territory: e.index, Graces: len(e.graces), UnknownPast: m.unknownPast}
+	for _, changes := range m.maskChanges {
+		basis.MaskChanges += changes
+	}
+	return &restore.Restorer{Config: restore.Config{
+		Env: m.env, Basis: basis, Graces: e.layout.City.Schedule.All(), Queries: e.queries, Workers: e.workers,
+		Backfill: func(grace int, q *query.State, from, to reading.Second) { e.graces[grace].backfill.Add(q, from, to) },
+	}}
+}
+
+// serveWindows helps a merger that has just started.
+func (m *Merger) serveWindows(from string, r *wire.WindowsRequest) {
+	if e := m.engine(r.Basis.Layout, r.Basis.Territory); e != nil {
+		e.restorer.Serve(from, r)
+	} else {
+		m.env.Send(from, &wire.WindowsReply{Basis: r.Basis})
+	}
+}
+
+// receiveWindows counts what the partner has sent, and answers the windows that this completes.
+func (m *Merger) receiveWindows(now node.Now, from string, r *wire.WindowsReply) {
+	e := m.engine(r.Basis.Layout, r.Basis.Territory)
+	if e == nil || from != m.partner.name {
+		return
+	}
+	changed, err := e.restorer.Receive(now, r)
+	if err != nil {
+		m.rejections.malformed(now, from, err)
+	}
+	e.answers.updateAndAnswer(now, changed, e.pending.Newest(), func(int) {}, timebox.Clocks{})
 }

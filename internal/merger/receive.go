@@ -43,6 +43,10 @@ func (m *Merger) Receive(now node.Now, from string, message wire.Message) {
 	case *wire.PartnerAlive:
 		m.partner.heard(now, from)
 		m.noteEstablished(from, message.Established)
+	case *wire.WindowsRequest:
+		m.serveWindows(from, message)
+	case *wire.WindowsReply:
+		m.receiveWindows(now, from, message)
 	case *wire.Panes:
 		if e := m.engine(message.Layout, message.To); e != nil {
 			if err := e.receivePanes(now, from, message); err != nil {

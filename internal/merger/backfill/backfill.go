@@ -129,7 +129,9 @@ func (b *Scheduler) Advance(now node.Now, tick, wait bool, oldestRetained readin
 	if !b.changed && !tick || len(b.requests)+len(b.single)+len(b.scan) == 0 {
 		return false
 	}
-	b.makeTasks()
+	if !wait || len(b.requests) >= minCrowding {
+		b.makeTasks()
+	}
 	if b.changed = wait; wait {
 		return false
 	}

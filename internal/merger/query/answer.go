@@ -37,7 +37,7 @@ func (q *State) answerComplete(a *answer.Answer) {
 }
 
 func (q *State) answerLacking(a *answer.Answer) {
-	q.copyAllQuiet()
+	q.CopyAllQuiet()
 	if a.Shortage = q.shortage(); a.Shortage != answer.NoShortage {
 		a.Status = answer.Skipped
 	} else {

@@ -45,8 +45,8 @@ func (q *State) CopyQuiet(i int) {
 	p.Coverage.Set(max(run.From, held), run.To, timeline.Missing{})
 }
 
-// copyAllQuiet is for those who read the timelines' runs, which only a query that lacks something needs.
-func (q *State) copyAllQuiet() {
+// CopyAllQuiet is for those who read the timelines' runs, which only a query that lacks something needs.
+func (q *State) CopyAllQuiet() {
 	for i := range q.quiet {
 		q.CopyQuiet(i)
 	}

@@ -185,6 +185,11 @@ func (q *State) Homes(t *coverage.Territory) iter.Seq2[city.StationID, bool] {
 // Pane returns what has been counted of a needed second.
 func (q *State) Pane(p *Part, s reading.Second) sketch.Pane { return p.panes.At(s) }
 
+// Panes yields those of a range of seconds that are not empty.
+func (p *Part) Panes(from, to reading.Second) iter.Seq2[reading.Second, sketch.Pane] {
+	return p.panes.Between(from, to)
+}
+
 // Add counts more readings of a needed second. They are merged into the second's
 // one pane, which is exactly what is subtracted when the second leaves the window.
 func (q *State) Add(p *Part, s reading.Second, more ...sketch.Pane) {
@@ -210,9 +215,11 @@ func (q *State) MarkComplete(p *Part, from, to reading.Second) {
 	}
 }
 
-// Discard forgets what has been counted of some needed seconds that have one pane, so that they can be counted again from the start.
+// Discard forgets what has been counted of some needed seconds, so that they can be counted again from the start.
 func (q *State) Discard(p *Part, from, to reading.Second) {
-	q.replace(p, from, sketch.Pane{})
+	for s := from; s < min(to, p.panes.End()); s++ {
+		q.replace(p, s, sketch.Pane{})
+	}
 	p.Coverage.Clear(from, to)
 }
 
@@ -255,7 +262,7 @@ func (q *State) Lacks(s reading.Second) bool {
 
 // hasUnknown reports whether nothing is known of some needed second, not even what is missing, among those from one on that are due before another.
 func (q *State) hasUnknown(from, to reading.Second) bool {
-	q.copyAllQuiet()
+	q.CopyAllQuiet()
 	for i := range q.Parts {
 		p := &q.Parts[i]
 		if first, end := q.Needed(p.Grace, to); p.hasUnknown(max(first, p.Due(from)), end) {

@@ -33,6 +33,13 @@ func StepAround(times *schedule.Schedule, g schedule.Grace, step, due reading.Se
 	return from, to
 }
 
+// WholeSteps returns the largest part of a range of a grace's due seconds that divides no step.
+func (q *State) WholeSteps(g schedule.Grace, from, to reading.Second) (first, end reading.Second) {
+	_, first = StepAround(q.times, g, q.step, from-1)
+	end, _ = StepAround(q.times, g, q.step, to)
+	return first, end
+}
+
 func floorTo(s, step reading.Second) reading.Second {
 	if step == 1 {
 		return s

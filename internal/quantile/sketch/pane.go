@@ -92,6 +92,9 @@ func (p Pane) Size() int { return len(p.data) }
 
 // Within reports whether the pane's error is small enough for a query with this bound.
 func (p Pane) Within(epsilon float64) bool {
+	if _, size := parseListing(p.bytes()); size > 0 {
+		return true
+	}
 	c := p.decode()
 	return c.slack <= Budget(c.Weight, epsilon)
 }

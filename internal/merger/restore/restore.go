@@ -1,0 +1,160 @@
+// Package restore fills the windows of a merger that has just started from those of its partner.
+//
+// That is far quicker than counting the frames again. The partner sends only seconds that are complete, and
+// a query takes only those that are in none of its spans. Whatever it does not get this way is left to backfill.
+package restore
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/merger/query"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/quantile/parallel"
+)
+
+const (
+	requestKeys    = 1024
+	requestsAtOnce = 4
+	replyBytes     = 1 << 20
+	// A request is repeated after retryAfter, and all is left to backfill when the partner has not replied for giveUpAfter.
+	retryAfter, giveUpAfter = 700 * time.Millisecond, 2 * time.Second
+)
+
+// Config is what a Restorer depends on.
+type Config struct {
+	Env      node.Env
+	Basis    wire.WindowsBasis
+	Graces   []schedule.Grace
+	Queries  *query.Table
+	Workers  int
+	Backfill func(grace int, q *query.State, from, to reading.Second)
+}
+
+// A Restorer is one territory's end of both sides.
+type Restorer struct {
+	Config
+	waiting  []need
+	requests []request
+	heard    time.Duration // when the partner last replied, or was first asked
+	givenUp  bool
+}
+
+// A need is a query, and for each grace the due second from which on it gets its data in other ways.
+type need struct {
+	query *query.State
+	until []reading.Second
+}
+
+type request struct {
+	needs []need
+	sent  time.Duration // 0 if it is yet to be
+}
+
+// Busy reports whether any query waits for the partner.
+func (r *Restorer) Busy() bool { return len(r.waiting)+len(r.requests) > 0 }
+
+// Add has a query filled up to a due second of each grace. It must be in no span for any earlier one.
+func (r *Restorer) Add(now node.Now, q *query.State, until []reading.Second) {
+	if !r.Busy() {
+		r.heard = now.Mono
+	}
+	if n := (need{q, until}); r.givenUp || q.Once {
+		r.leaveToBackfill(n)
+	} else {
+		r.waiting = append(r.waiting, n)
+	}
+}
+
+// Advance sends the requests that are due, given the partner's name if it is alive.
+func (r *Restorer) Advance(now node.Now, partner string) {
+	if r.Busy() && (partner == "" || now.Mono > r.heard+giveUpAfter) {
+		r.giveUp()
+	}
+	for len(r.waiting) > 0 && len(r.requests) < requestsAtOnce {
+		n := min(len(r.waiting), requestKeys)
+		r.requests = append(r.requests, request{needs: r.waiting[:n]})
+		if r.waiting = r.waiting[n:]; len(r.waiting) == 0 {
+			r.waiting = nil
+		}
+	}
+	for i := range r.requests {
+		if q := &r.requests[i]; q.sent == 0 || now.Mono > q.sent+retryAfter {
+			m := &wire.WindowsRequest{Basis: r.Basis}
+			for _, n := range q.needs {
+				m.Keys = append(m.Keys, n.query.Key)
+			}
+			r.Env.Send(partner, m)
+			q.sent = now.Mono
+		}
+	}
+}
+
+func (r *Restorer) giveUp() {
+	for _, q := range append(r.requests, request{needs: r.waiting}) {
+		for _, n := range q.needs {
+			r.leaveToBackfill(n)
+		}
+	}
+	r.waiting, r.requests, r.givenUp = nil, nil, true
+}
+
+func (r *Restorer) leaveToBackfill(n need) {
+	if n.query.Done() {
+		return
+	}
+	for i, g := range r.Graces {
+		for run := range n.query.Local(g).Coverage.Runs(n.query.Oldest(g), n.until[i]) {
+			if run.Unknown {
+				r.Backfill(i, n.query, run.From, run.To)
+			}
+		}
+	}
+}
+
+// Receive counts a reply. It returns the queries that this has changed, and what was malformed.
+func (r *Restorer) Receive(now node.Now, m *wire.WindowsReply) (changed []*query.State, _ error) {
+	if m.Basis != r.Basis || !r.Busy() {
+		return nil, nil
+	}
+	if len(m.Queries) == 0 {
+		r.giveUp()
+		return nil, nil
+	}
+	at := slices.IndexFunc(r.requests, func(q request) bool {
+		return slices.EqualFunc(q.needs[:min(len(q.needs), len(m.Queries))], m.Queries, func(n need, c wire.CountedQuery) bool { return n.query.Key == c.Key })
+	})
+	if at < 0 {
+		return nil, nil
+	}
+	needs := r.requests[at].needs[:len(m.Queries)]
+	if r.requests[at] = (request{needs: r.requests[at].needs[len(needs):]}); len(r.requests[at].needs) == 0 {
+		r.requests = slices.Delete(r.requests, at, at+1)
+	}
+	r.heard = now.Mono
+	failures := make([]error, len(needs))
+	parallel.For(r.Workers, len(needs), func(i int) { failures[i] = r.count(needs[i], &m.Queries[i]) })
+	for _, n := range needs {
+		r.leaveToBackfill(n)
+		changed = append(changed, n.query)
+	}
+	return changed, errors.Join(failures...)
+}
+
+// Serve replies to the partner's request.
+func (r *Restorer) Serve(partner string, m *wire.WindowsRequest) {
+	reply := &wire.WindowsReply{Basis: m.Basis}
+	usable := m.Basis == r.Basis && r.Queries.Loaded() && !r.Busy()
+	for i, bytes := 0, 0; usable && i < len(m.Keys) && bytes < replyBytes; i++ {
+		counted := r.counted(m.Keys[i])
+		for _, run := range counted.Runs {
+			bytes += sizeOf(&run)
+		}
+		reply.Queries = append(reply.Queries, counted)
+	}
+	r.Env.Send(partner, reply)
+}

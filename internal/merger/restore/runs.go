@@ -1,0 +1,105 @@
+package restore
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/gridline/gridline/internal/merger/query"
+	"github.com/gridline/gridline/internal/model/observation"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
+	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/quantile/sketch"
+)
+
+// mostQueryBytes is how much of one query is sent. A longer message would hold up the frames that are relayed behind it.
+const mostQueryBytes = 2 * replyBytes
+
+func sizeOf(run *wire.CountedRun) int {
+	const perFact = 32
+	return len(run.Panes) + perFact*(1+len(run.Facts))
+}
+
+// counted returns the whole steps that are complete of a query.
+func (r *Restorer) counted(key uint64) wire.CountedQuery {
+	q := r.Queries.Find(key)
+	if q == nil || q.Done() || q.Suspended() || q.Account.Held() > mostQueryBytes {
+		return wire.CountedQuery{Key: key}
+	}
+	c := wire.CountedQuery{Key: key, End: q.End()}
+	q.CopyAllQuiet()
+	for _, g := range r.Graces {
+		part := q.Local(g)
+		for run := range part.Coverage.Runs(q.Oldest(g), query.LastSecond) {
+			if from, to := q.WholeSteps(g, run.From, run.To); run.Complete() && from < to {
+				c.Runs = append(c.Runs, runOf(part, from, to))
+			}
+		}
+	}
+	return c
+}
+
+func runOf(p *query.Part, from, to reading.Second) wire.CountedRun {
+	run := wire.CountedRun{Delay: p.Delay, From: from, To: to}
+	for s, pane := range p.Panes(from, to) {
+		run.Panes = pane.Append(binary.AppendUvarint(run.Panes, uint64(s-from)))
+	}
+	for o := range p.Observed(from, to) {
+		if o.Unobserved > 0 || o.Refused > 0 || len(o.Silent) > 0 {
+			run.Facts = append(run.Facts, wire.ObservedRun{From: o.From, To: o.To, Unobserved: o.Unobserved, Refused: o.Refused, Saved: o.Saved, Silent: o.Silent})
+		}
+	}
+	return run
+}
+
+// count adds to a query what it needs of the partner's. The windows that the partner has answered meanwhile are skipped, since it has let go of their seconds.
+func (r *Restorer) count(n need, c *wire.CountedQuery) error {
+	q := n.query
+	q.SkipTo(min(c.End, query.LastSecond))
+	for i := range c.Runs {
+		run := &c.Runs[i]
+		at := slices.IndexFunc(r.Graces, func(g schedule.Grace) bool { return g.Delay == run.Delay })
+		if at < 0 || q.Done() {
+			break
+		}
+		g := r.Graces[at]
+		from, to := q.WholeSteps(g, max(run.From, q.Oldest(g)), min(run.To, n.until[at]))
+		for _, own := range slices.Collect(q.Local(g).Coverage.Runs(from, to)) {
+			if !own.Unknown { // those before the cluster's first second
+				continue
+			}
+			if err := countRun(q, q.Local(g), run, own.From, own.To); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// countRun counts a range of a run, or nothing if the run is malformed.
+func countRun(q *query.State, p *query.Part, run *wire.CountedRun, from, to reading.Second) error {
+	if slices.ContainsFunc(run.Facts, func(o wire.ObservedRun) bool { return !(o.Unobserved >= 0 && o.Unobserved < math.MaxFloat32) }) {
+		return errors.New("the unobserved area is out of range")
+	}
+	for rest := run.Panes; len(rest) > 0; {
+		offset, n := binary.Uvarint(rest)
+		pane, after, err := sketch.ReadPane(rest[max(n, 0):])
+		if rest = after; n <= 0 || err != nil || !pane.Within(q.PaneEpsilon) {
+			q.Discard(p, from, to)
+			return errors.New("a pane is malformed, or exceeds its query's error bound")
+		}
+		if s := run.From + reading.Second(offset); from <= s && s < to {
+			q.Add(p, s, pane)
+		}
+	}
+	for _, o := range run.Facts {
+		facts := observation.Facts{Unobserved: o.Unobserved, Refusals: observation.Refusals{Refused: o.Refused, Saved: o.Saved}, Silent: o.Silent}
+		for s := max(o.From, from); s < min(o.To, to); s++ {
+			p.Observe(s, facts)
+		}
+	}
+	q.MarkComplete(p, from, to)
+	return nil
+}

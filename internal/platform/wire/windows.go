@@ -1,0 +1,59 @@
+package wire
+
+import (
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// Between the mergers of a pair, when one has just started.
+func init() {
+	register[WindowsRequest](82)
+	register[WindowsReply](83)
+}
+
+// A WindowsBasis is all that two mergers must agree on, if one is to count what the other has counted.
+type WindowsBasis struct {
+	Layout      int64
+	Territory   int
+	MaskChanges int // of all groups
+	Graces      int
+	UnknownPast bool
+}
+
+// A WindowsRequest asks for what the partner has counted for some queries. The reply is a WindowsReply.
+type WindowsRequest struct {
+	Basis WindowsBasis
+	Keys  []uint64
+}
+
+// A WindowsReply has the first few of those queries, or none if the partner cannot help with any.
+type WindowsReply struct {
+	Basis   WindowsBasis // the request's
+	Queries []CountedQuery
+}
+
+// A CountedQuery is the complete seconds that a merger has of one query.
+type CountedQuery struct {
+	_    struct{} `cbor:",toarray"`
+	Key  uint64
+	End  reading.Second // of the oldest window that it has not answered; 0 if it does not serve the query
+	Runs []CountedRun
+}
+
+// A CountedRun is consecutive due seconds of one grace.
+type CountedRun struct {
+	_        struct{} `cbor:",toarray"`
+	Delay    reading.Second
+	From, To reading.Second
+	Panes    []byte // those that are not empty, each after a varint of its second less From
+	Facts    []ObservedRun
+}
+
+// An ObservedRun is seconds of which the same is known to have gone unobserved, as in observation.Facts.
+type ObservedRun struct {
+	_              struct{} `cbor:",toarray"`
+	From, To       reading.Second
+	Unobserved     float64
+	Refused, Saved uint64
+	Silent         []city.StationID
+}
