@@ -52,7 +52,12 @@ const mostListings = 10
 
 // Recorded calls visit at least once for each row that the cluster has recorded, of the bins that start in a span. It reads only their keys.
 func (h *History) Recorded(ctx context.Context, from, to reading.Second, visit func(*Bin)) error {
-	want := selection{from: from, to: to, keysOnly: true, recorded: true}
+	return h.RecordedOf(ctx, 0, math.MaxUint64, from, to, visit)
+}
+
+// RecordedOf is Recorded for the generations from first to last.
+func (h *History) RecordedOf(ctx context.Context, first, last uint64, from, to reading.Second, visit func(*Bin)) error {
+	want := selection{from: from, to: to, least: first, beyond: last + 1, keysOnly: true, recorded: true}
 	for midnight := from / day * day; midnight < to; midnight += day {
 		err := h.eachFile(ctx, midnight, func(f file) error {
 			return h.scan(ctx, f, &want, visit)

@@ -18,6 +18,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/history/store"
+	"github.com/gridline/gridline/internal/lab/memfiles"
 	"github.com/gridline/gridline/internal/load/traffic"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/city"
@@ -37,6 +39,7 @@ var (
 	cityStreets = flag.Int("city.streets", 0, "further queries, for one direction of a stretch of street")
 	cityRoads   = flag.Int("city.roads", 0, "further queries, as in the profile country; a fiftieth as many more refresh every second")
 	cityRefresh = flag.Int("city.refresh", 0, "give every road this refresh")
+	cityBin     = flag.Int("city.bin", 0, "seconds in a bin of history")
 	cityAge     = flag.Int("city.age", 100, "seconds to run before measuring")
 	cityWorkers = flag.Int("city.workers", 0, "the merger's workers")
 	cityHistory = flag.Int("city.history", 0, "the merger's memory for frames, in MB")
@@ -103,6 +106,7 @@ type benchCity struct {
 	model    *traffic.Model
 	frames   [][][]byte // by second and group
 	later    []benchGrace
+	store    store.Store
 	view     view.View
 	merger   *Merger
 	now      time.Duration
@@ -144,8 +148,9 @@ func (c *benchCity) endWait(key uint64) {
 }
 
 func newBenchCity(b *testing.B) *benchCity {
-	c := &benchCity{b: b, next: origin}
+	c := &benchCity{b: b, next: origin, store: &memfiles.Store{}}
 	u := &view.Update{Revision: 1, Cluster: &view.Cluster{City: traffic.NewCity(400, 1), First: origin}}
+	u.Cluster.City.HistoryBinS = *cityBin
 	for text := range strings.FieldsFuncSeq(*cityLater, func(r rune) bool { return r == ',' }) {
 		var g benchGrace
 		if _, err := fmt.Sscanf(text, "%d:%d", &g.delay, &g.percent); err != nil {
@@ -213,7 +218,7 @@ func framesOf(c *city.City, readings []reading.Reading, delay reading.Second) (e
 }
 
 func (c *benchCity) start() {
-	c.merger = New(c, Config{Name: "a", Clock: process.Stopwatch, ThreadClock: process.ThreadTime, Workers: *cityWorkers, HistoryBytes: *cityHistory << 20, Lull: process.GarbageLimiter(GCPercent)})
+	c.merger = New(c, Config{Name: "a", Clock: process.Stopwatch, ThreadClock: process.ThreadTime, Workers: *cityWorkers, Store: c.store, HistoryBytes: *cityHistory << 20, Lull: process.GarbageLimiter(GCPercent)})
 	c.merger.ApplyView(c.clock(), &c.view, c.view.Snapshot())
 }
 
@@ -229,7 +234,7 @@ func (c *benchCity) replaceQueries(n int) {
 		id := fmt.Sprint(c.asked % *cityQueries)
 		refresh := reading.Second(q.Refresh)
 		u.Queries.Put[id] = &view.Query{
-			ID: id, Key: uint64(c.asked), FirstEnd: (c.next/refresh + 1) * refresh,
+			ID: id, Created: c.next.Millis() - 1, Key: uint64(c.asked), FirstEnd: (c.next/refresh + 1) * refresh,
 			Spec: view.Spec{Area: q.Area, Quantiles: q.Quantiles, Window: q.Window, Refresh: q.Refresh, Epsilon: q.Epsilon, Patience: 5000},
 		}
 		if c.waiting != nil && q.Refresh == 1 && slices.Contains(timedWindows, q.Window) {
@@ -256,7 +261,7 @@ func (c *benchCity) addStreets(n int, street func(i int) traffic.Query) {
 		c.asked++
 		refresh := reading.Second(q.Refresh)
 		row := view.Query{
-			ID: q.ID, Key: uint64(c.asked), FirstEnd: (c.next/refresh + 1) * refresh,
+			ID: q.ID, Created: c.next.Millis() - 1, Key: uint64(c.asked), FirstEnd: (c.next/refresh + 1) * refresh,
 			Spec: view.Spec{Quantiles: q.Quantiles, Window: q.Window, Refresh: q.Refresh, Epsilon: q.Epsilon, Patience: 5000},
 		}
 		row.Area, _ = area.Around(lines, q.WidthM)

@@ -18,7 +18,7 @@ type block uint64
 
 const (
 	blockKeys    = 1024
-	blocksAtOnce = 8
+	blocksAtOnce = 4
 	// minDeadlineGap is the least time between two looks at a block.
 	minDeadlineGap = 20
 )

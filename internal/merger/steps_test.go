@@ -116,7 +116,12 @@ func TestVeryManyQueriesAreAllAnsweredAndRecorded(t *testing.T) {
 	}
 	w.change(&view.Update{Queries: view.Changes[string, *view.Query]{Put: rows}})
 	w.holdLittle()
-	w.run(35)
+	w.run(47)
+	if missing := w.hosts["a"].merger.historyStatus().Missing; missing > 0 {
+		t.Errorf("%v bins were found missing", missing)
+	}
+	w.wantBins(records[9999].Key, 20, 40)
+	w.run(8)
 	w.outage("a", 1)
 	w.run(15)
 	w.kill("b")
@@ -124,10 +129,10 @@ func TestVeryManyQueriesAreAllAnsweredAndRecorded(t *testing.T) {
 	w.start("b")
 	w.run(30)
 	for _, r := range records {
-		w.wantComplete(r, 0, 80, normal)
+		w.wantComplete(r, 0, 100, normal)
 	}
 	for _, r := range []*record{records[0], records[9999]} {
-		w.wantBins(r.Key, 20, 80)
+		w.wantBins(r.Key, 20, 100)
 	}
 }
 

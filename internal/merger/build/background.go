@@ -20,8 +20,8 @@ const (
 	// A job takes pieces until they have this many queries. The goroutine is idle between two jobs, for as long as the merger is busy
 	// with a live second. So with much less, a burst of new queries would wait mostly for that.
 	jobQueries = 8192
-	// A span is built for this many neighbours at a time. Their cells' readings are sorted by heading for each such job.
-	neighbours = 4096
+	// A span is built for up to this many neighbours at a time, with about so many bytes of its readings, which the job copies.
+	fewNeighbours, neighbours, neighbourBytes = 32, 4096, 8 << 20
 	// usualSpan is taken as what a span of a small query needs, so that no job has to look at the query's account.
 	usualSpan = time.Millisecond
 	// partShare is how much of its bound a query spends on a part of a step. The rest is for rounding the step's one pane.
@@ -121,7 +121,7 @@ func (b *Background) arrange(now node.Now, in *Increment) {
 	if in.Timed = in.Pending.Priority == fetch.Live; in.Timed {
 		m = stepped
 	}
-	if len(in.Queries) <= neighbours { // its one job does that
+	if in.atOnce = min(neighbours, fewNeighbours+len(in.Queries)*neighbourBytes/(1+in.Bytes)); len(in.Queries) <= in.atOnce { // its one job does that
 		b.insert(piece{in, m, 0, now.Mono})
 		return
 	}
@@ -223,10 +223,10 @@ func (b *Background) startJob(now node.Now, m method) bool {
 func (b *Background) takePieces(m method) (pieces []piece) {
 	queries := 0
 	b.queue = slices.DeleteFunc(b.queue, func(p piece) bool {
-		if p.method != m || queries >= jobQueries || len(pieces) > 0 && (m == alone || m == pastAlone || m >= stepped && queries+len(p.Queries) > neighbours) {
+		if p.method != m || queries >= jobQueries || len(pieces) > 0 && (m == alone || m == pastAlone || m >= stepped && queries+len(p.Queries) > p.atOnce) {
 			return false
 		}
-		rest := len(p.Queries) - neighbours
+		rest := len(p.Queries) - p.atOnce
 		switch {
 		case m < stepped || rest <= 0:
 			rest = 0
@@ -235,7 +235,7 @@ func (b *Background) takePieces(m method) (pieces []piece) {
 			first.Queries, p.Queries = p.Queries, first.Queries
 			p.Increment = first
 		default:
-			p.Increment = p.cut(neighbours)
+			p.Increment = p.cut(p.atOnce)
 		}
 		pieces = append(pieces, p)
 		queries += len(p.Queries)
@@ -291,6 +291,7 @@ func (b *sharedBuilder) prepareSpan(in *Increment) {
 		b.Share = partShare
 	}
 	for i, q := range in.Queries {
+		in.prefetchAfter(i)
 		in.Results[i].Assign(q.Compiled, usualSpan)
 	}
 }

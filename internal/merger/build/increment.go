@@ -22,6 +22,7 @@ import (
 	"github.com/gridline/gridline/internal/quantile/form"
 	"github.com/gridline/gridline/internal/quantile/pane"
 	"github.com/gridline/gridline/internal/quantile/parallel"
+	"github.com/gridline/gridline/internal/quantile/prefetch"
 	"github.com/gridline/gridline/internal/quantile/sketch"
 	"github.com/gridline/gridline/internal/quantile/timebox"
 )
@@ -52,6 +53,7 @@ type Increment struct {
 
 	lacking []lackingSecond
 	stock   *pane.Stock // the shares, if it has been arranged to be built a neighbourhood at a time
+	atOnce  int         // how many of its queries one job then builds
 	whole   *progress   // shared with the increments that have its other queries
 }
 
@@ -116,10 +118,17 @@ func (in *Increment) findMissing(workers int) {
 func (in *Increment) prepare(workers int, leaves func(*query.State) bool) {
 	parallel.Each(workers, len(in.Queries), func(i int) {
 		q, r := in.Queries[i], &in.Results[i]
+		in.prefetchAfter(i)
 		if r.Unusable = r.Unusable || leaves(q); !r.Unusable {
 			r.Assign(q.Compiled, q.Account.Usual())
 		}
 	})
+}
+
+func (in *Increment) prefetchAfter(i int) {
+	const ahead = 4
+	query.PrefetchAfter(in.Queries, i)
+	prefetch.At(in.Queries[min(i+ahead, len(in.Queries)-1)].Compiled)
 }
 
 // cut moves the first n queries to an increment of their own.

@@ -1,10 +1,12 @@
 package query
 
 import (
+	"encoding/binary"
 	"math"
 	"slices"
 
 	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
@@ -28,7 +30,7 @@ func (q *State) Answer(a *answer.Answer) {
 func (q *State) answerComplete(a *answer.Answer) {
 	var count uint64
 	q.withSum(func(sum *sketch.Window) {
-		sum.Answer(&q.Spec, a)
+		sum.Answer(q.measures, a)
 		count = sum.Totals().Count
 	})
 	a.MayGrow = !q.times.Final(q.end, q.Delay)
@@ -66,4 +68,25 @@ func (q *State) answerIncomplete(a *answer.Answer) {
 	if covered > 0 {
 		a.Covered = min(covered/total, math.Nextafter(1, 0))
 	}
+}
+
+// measures keeps one copy of what many queries' answers state, which then stays in the CPU cache.
+type measures map[string]*view.Spec
+
+func (m measures) like(s *view.Spec) *view.Spec {
+	const most = 4096
+	key := binary.AppendUvarint(binary.AppendUvarint(make([]byte, 0, 64), s.MinCount), uint64(len(s.Quantiles)))
+	for _, quantile := range s.Quantiles {
+		key = binary.AppendUvarint(key, math.Float64bits(quantile))
+	}
+	for _, speed := range s.Thresholds {
+		key = binary.AppendUvarint(key, uint64(speed))
+	}
+	if m[string(key)] == nil {
+		if len(m) >= most {
+			clear(m)
+		}
+		m[string(key)] = &view.Spec{Quantiles: s.Quantiles, Thresholds: s.Thresholds, MinCount: s.MinCount}
+	}
+	return m[string(key)]
 }

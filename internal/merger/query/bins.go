@@ -1,6 +1,8 @@
 package query
 
 import (
+	"slices"
+
 	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/model/observation"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -13,7 +15,7 @@ const (
 	// which would otherwise have an entry for nearly every speed.
 	paneShare = 7.0 / 8
 	// sumEvery is how many seconds apart a bin's panes are added up. Each time costs about as much as the sum has entries.
-	sumEvery = 32
+	sumEvery = 64
 	// BinPatience is for how many seconds after its end a bin waits for missing data, at least. It also waits
 	// while the query's own windows do. After that it has to be remade.
 	BinPatience = 5
@@ -28,6 +30,14 @@ type Bin struct {
 	Panes   []sketch.Pane
 	Facts   observation.Facts // in seconds of the whole area
 	Bound   float64           // to which the sum of the panes may be rounded
+}
+
+// Sum returns one pane for the bin, as small as its bound allows.
+func (b *Bin) Sum() sketch.Pane {
+	if len(b.Panes) == 1 && b.Panes[0].Slack() == sketch.Budget(b.Panes[0].Totals().Weight, b.Bound) {
+		return b.Panes[0]
+	}
+	return sketch.Merge(b.Bound, b.Panes...)
 }
 
 // Size is about the memory that the bin takes.
@@ -90,7 +100,10 @@ func (q *State) beginBins(length reading.Second) {
 // But if the bin in which that was due had ended by giveUp, it skips the whole row, which the recorder remakes later.
 func (q *State) takePanes(end, giveUp reading.Second) {
 	for b := range q.bins.all {
-		q.takePanesFor(b, end, giveUp)
+		if b.next < end {
+			q.takePanesFor(b, end, giveUp)
+			q.takePanesFor(b, q.end, 0) // as many as there are, so that a short window need not do this each time that it moves
+		}
 	}
 }
 
@@ -170,7 +183,7 @@ func (q *State) TakeBins(newest reading.Second) []Bin {
 			q.takePanesFor(b, end, min(newest+1-BinPatience, q.end+q.Delay-reading.Second(q.Refresh)))
 		}
 		if turn && len(b.panes) > sumEvery/2 {
-			b.panes = []sketch.Pane{sketch.Join(0, b.panes...)}
+			b.panes = slices.Replace(b.panes, 0, len(b.panes), sketch.Join(0, b.panes...))
 		}
 	}
 	finished := q.bins.finished

@@ -11,7 +11,7 @@ import (
 )
 
 // EmptySize is about the memory of a query without its area and its panes. It includes its entries in the view and in the merger's tables.
-const EmptySize = 600 + int(unsafe.Sizeof(State{}))
+const EmptySize = 950 + int(unsafe.Sizeof(State{}))
 
 // openAccount opens the account of a query that is being admitted.
 func (q *State) openAccount(newest reading.Second, initial bool) {

@@ -24,7 +24,8 @@ func TestQueriesWithOneSubjectKeepEachPaneOnce(t *testing.T) {
 	all := subjects{}
 	var states []*State
 	for n := range queries {
-		q := &State{Query: view.Query{Spec: view.Spec{Window: seconds + n, Refresh: 1}}, Compiled: &pane.Query{Cover: &area.Cover{}}, Parts: make([]Part, 1), end: seconds, step: 1}
+		q := newState(&view.Query{Spec: view.Spec{Window: seconds + n, Refresh: 1}})
+		q.Compiled, q.Parts, q.end = &pane.Query{Cover: &area.Cover{}}, make([]Part, 1), seconds
 		q.useGraces(&schedule.Schedule{}, 300)
 		q.kept, q.summed = q.Start(), q.Start()
 		all.add(q)

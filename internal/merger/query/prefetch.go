@@ -11,21 +11,28 @@ import (
 func Prefetch(queries []*State) {
 	for _, q := range queries {
 		prefetch.At(q)
-		prefetch.At(&q.Parts)
-		prefetch.At(&q.kept)
+		prefetch.At((*byte)(unsafe.Add(unsafe.Pointer(q), prefetch.Bytes)))
+		prefetch.At(&q.bins)
 	}
 	for _, q := range queries {
 		prefetch.Start(q.Parts)
-		prefetch.Line(unsafe.SliceData(q.Quantiles))
 		q.sum.Prefetch()
-		prefetch.Line(unsafe.SliceData(q.bins.own.panes))
 	}
 	for _, q := range queries {
 		p := &q.Parts[0]
 		p.Coverage.Prefetch()
+		p.observed.missed.Prefetch()
 		p.panes.Prefetch()
 	}
 	for _, q := range queries {
 		q.Parts[0].panes.PrefetchEnds()
+	}
+}
+
+// PrefetchAfter asks for what it takes to schedule a query that comes a little after the ith.
+func PrefetchAfter(queries []*State, i int) {
+	const ahead = 8
+	if i+ahead < len(queries) {
+		prefetch.At(queries[i+ahead])
 	}
 }

@@ -11,7 +11,8 @@ import (
 func TestAWindowThatMovesFarAtATimeIsSummedAFewSecondsAtATime(t *testing.T) {
 	one := paneOf(1)
 	for _, refresh := range []int{1, 30, 200, 500} {
-		q := &State{Query: view.Query{FirstEnd: 1000, Spec: view.Spec{Window: 200, Refresh: refresh}}, Owned: true, step: 1, Parts: make([]Part, 1), pool: &panePool{panes: map[sketch.Pane]pooled{}}}
+		q := newState(&view.Query{FirstEnd: 1000, Spec: view.Spec{Window: 200, Refresh: refresh}})
+		q.Owned, q.Parts, q.pool = true, make([]Part, 1), &panePool{panes: map[sketch.Pane]pooled{}}
 		q.useGraces(&schedule.Schedule{}, 300)
 		q.begin(&view.Cluster{}, 0)
 		for s := q.Start(); s < 2000; s++ {

@@ -22,32 +22,34 @@ import (
 // A State is one query's state in one territory. The territory that owns the query sums the panes of all
 // territories, and answers. Any other keeps only its own panes, in case the owner asks for them again.
 type State struct {
-	view.Query
-	PaneEpsilon float64 // the part of its bound that its panes may spend
-	Compiled    *pane.Query
-	Footprint   coverage.Footprint // in this territory
-	Owner       int                // the territory that answers
-	Admitted    int64              // when it entered the Table, in milliseconds of cluster time
-	Account     budget.Account
-	place       uint64
+	// The fields are in the order of how often they are read, since many queries do not fit in the CPU cache.
 
-	// What follows is read for every query in every second, so it is kept together.
+	// Copies of the row's.
+	Key             uint64
+	Window, Refresh int
+	Delay           reading.Second
+	Patience        int64
+	Once            bool
 
-	Parts    []Part // this territory's first, and each territory's in order of grace
-	Small    bool   // as area.Cover.Small
-	Owned    bool   // the owner is this territory
-	Behind   bool   // it has more windows due than are answered at a time, and is in the list of such queries
-	Outgrown bool   // it was finished for lack of memory, and must be Reset
-	done     bool   // no window is left
-
-	Cadence  reading.Second // for how many seconds it is built at a time: its step, or 1 if that has taken too long
-	step     reading.Second // see steps.go
 	end      reading.Second // of the oldest window that is not answered yet
+	Small    bool           // as area.Cover.Small
+	Owned    bool           // the owner is this territory
+	Behind   bool           // it has more windows due than are answered at a time, and is in the list of such queries
+	Outgrown bool           // it was finished for lack of memory, and must be Reset
+	done     bool           // no window is left
+
 	firstBin reading.Second
 	binLead  reading.Second // by how much the oldest due second that its bins may need is after Start
-	lostEnd  reading.Second // the seconds before it are missing for good
+	step     reading.Second // see steps.go
+	Admitted int64          // when it was last resumed, or entered the Table, in milliseconds of cluster time
+	Compiled *pane.Query
+	Parts    []Part // this territory's first, and each territory's in order of grace
+	Account  budget.Account
+
 	times    *schedule.Schedule
-	quiet    []Quiet // the table's, unless the query spans territories
+	quiet    []Quiet    // the table's, unless the query has steps or spans territories
+	measures *view.Spec // what its answers state, shared with the queries that ask the same
+	pool     *panePool  // nil unless another query has had the same subject
 
 	// sum is the sum of the panes that a window from kept up to summed counts. Slide moves these to the start and the end of the next window.
 	// Later panes are added only when that has been answered, since it may still be waiting for data.
@@ -55,7 +57,21 @@ type State struct {
 	sum          sketch.Window
 
 	bins binning
-	pool *panePool // nil unless another query has had the same subject
+
+	*view.Query
+	PaneEpsilon float64            // the part of its bound that its panes may spend
+	Cadence     reading.Second     // for how many seconds it is built at a time: its step, or 1 if that has taken too long
+	Footprint   coverage.Footprint // in this territory
+	Owner       int                // the territory that answers
+	place       uint64
+	lostEnd     reading.Second // the seconds before it are missing for good
+}
+
+func newState(row *view.Query) *State {
+	return &State{
+		Key: row.Key, Window: row.Window, Refresh: row.Refresh, Delay: row.Delay, Patience: row.Patience, Once: row.Once,
+		Query: row, measures: &row.Spec, PaneEpsilon: row.Epsilon, step: 1,
+	}
 }
 
 // A Part is what one territory contributes to a query, in one grace. Its seconds are due seconds.
@@ -70,14 +86,14 @@ type Part struct {
 }
 
 // compile returns nil if the territory neither owns the query nor is touched by it.
-func (t *Table) compile(row view.Query) *State {
+func (t *Table) compile(row *view.Query) *State {
 	l, territory := t.layout, t.territory
-	q := &State{Query: row, PaneEpsilon: row.Epsilon}
+	q := newState(row)
 	if row.KeepsHistory() {
 		q.PaneEpsilon *= paneShare
 	}
 	q.Compiled = pane.Compile(&l.City.Grid, q.ForPanes(), t.tiles)
-	touched, owner := l.Assign(&row, q.Compiled.Cover)
+	touched, owner := l.Assign(row, q.Compiled.Cover)
 	q.Owner = owner
 	q.Owned = owner == territory
 	if !q.Owned && !slices.Contains(touched, territory) {
@@ -111,14 +127,16 @@ func (q *State) addParts(territory int, all timeline.Missing) {
 
 // ForPanes returns the query as those who build its panes need it, with their part of the bound.
 func (q *State) ForPanes() *view.Query {
-	row := q.Query
+	row := *q.Query
 	row.Epsilon = q.PaneEpsilon
 	return &row
 }
 
 // Outline returns a copy of what the query is, without any of what it has counted. Other goroutines may use that.
 func (q *State) Outline() *State {
-	return &State{Query: q.Query, PaneEpsilon: q.PaneEpsilon, Compiled: q.Compiled}
+	outline := newState(q.Query)
+	outline.PaneEpsilon, outline.Compiled = q.PaneEpsilon, q.Compiled
+	return outline
 }
 
 // begin chooses the first window to answer. Seconds before the cluster's first are complete and unobserved,

@@ -13,7 +13,6 @@ import (
 
 // chooseStep is called once, before useGraces. Large areas share tiles that are made for each second, and territories exchange single seconds.
 func (q *State) chooseStep(times *schedule.Schedule, binLength reading.Second, territories int) {
-	q.step = 1
 	if _, waitsForAGrace := times.Find(q.Delay); waitsForAGrace && territories == 1 && q.Small && q.FirstEnd%reading.Second(q.Refresh) == 0 {
 		q.step = q.Step(binLength)
 	}

@@ -40,15 +40,10 @@ func (t *Table) Reset(q *State, cluster *view.Cluster, newest reading.Second) *S
 	return fresh
 }
 
-// blank returns a State of the same query that has counted nothing.
+// blank returns a State of a finished query that has counted nothing.
 func (q *State) blank() *State {
-	fresh := &State{
-		Query: q.Query, Compiled: q.Compiled, Footprint: q.Footprint, Owner: q.Owner, Owned: q.Owned,
-		Admitted: q.Admitted, Account: q.Account, PaneEpsilon: q.PaneEpsilon,
-		Small: q.Small, place: q.place, Cadence: q.Cadence, step: q.step, times: q.times, firstBin: q.firstBin, binLead: q.binLead, quiet: q.quiet,
-	}
-	for i := range q.Parts {
-		fresh.Parts = append(fresh.Parts, q.Parts[i].blank())
-	}
+	fresh := new(*q)
+	fresh.Parts, fresh.pool = slices.Clone(q.Parts), nil
+	fresh.done, fresh.Behind, fresh.Outgrown = false, false, false
 	return fresh
 }

@@ -24,6 +24,7 @@ type Table struct {
 	compiling  int
 	compiled   []*State // in order of key
 	subjects   subjects
+	measures   measures
 	admitted   []*State // in order of key
 	sortedKeys []uint64 // theirs
 	owned      int      // how many of them this territory answers
@@ -36,7 +37,7 @@ type Table struct {
 // NewTable returns an empty table for a territory of a layout.
 func NewTable(l *layout.Layout, territory int) *Table {
 	tiles := pane.NewTerritory(&l.City.Grid, l.Territories[territory].Cells())
-	t := &Table{layout: l, territory: territory, tiles: tiles, keys: map[string]uint64{}, subjects: subjects{}}
+	t := &Table{layout: l, territory: territory, tiles: tiles, keys: map[string]uint64{}, subjects: subjects{}, measures: measures{}}
 	for _, g := range l.City.Schedule.Later() {
 		t.quiet = append(t.quiet, Quiet{Grace: g})
 	}
@@ -136,7 +137,7 @@ func (t *Table) Compile(env node.Env, workers int) {
 	t.uncompiled, t.compiling = nil, len(rows)
 	compiled := make([]*State, len(rows))
 	env.Background(func() {
-		parallel.For(workers, len(rows), func(i int) { compiled[i] = t.compile(*rows[i]) })
+		parallel.For(workers, len(rows), func(i int) { compiled[i] = t.compile(rows[i]) })
 		compiled = slices.DeleteFunc(compiled, func(q *State) bool { return q == nil })
 		slices.SortFunc(compiled, ByKey)
 		compiled = slices.CompactFunc(compiled, func(a, b *State) bool { return a.Key == b.Key })
@@ -159,7 +160,7 @@ func (t *Table) Admit(cluster *view.Cluster, newest reading.Second, millis int64
 		q.begin(cluster, newest)
 		q.beginBins(t.binLength())
 		t.subjects.add(q)
-		q.Admitted = millis
+		q.Admitted, q.measures = millis, t.measures.like(&q.Spec)
 		q.openAccount(newest, !t.loaded)
 		i, _ := t.search(q.Key)
 		t.admitted, t.sortedKeys = slices.Insert(t.admitted, i, q), slices.Insert(t.sortedKeys, i, q.Key)

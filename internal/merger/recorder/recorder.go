@@ -69,8 +69,9 @@ type Recorder struct {
 
 	// The queries are asked for their bins in turn.
 	rota        query.Rota
-	roundFrom   reading.Second // when this round began, or 0
-	roundLength reading.Second // from the first to the last second of the one before
+	roundOf     reading.Second // the end of the bin for which it last began afresh
+	roundLength reading.Second // how long after that end the round was still going on
+	roundOver   bool
 
 	remake      *remake        // nil unless one is at work
 	remade      []history.Bin  // by the last one, until they are written
@@ -115,10 +116,7 @@ func (r *Recorder) Tick(newest reading.Second) {
 		return
 	}
 	r.newest = newest
-	all, last := r.rota.Next(r.Queries, r.Queries.RotaShare(int(r.bin)/roundsPerBin))
-	if r.roundFrom = cmp.Or(r.roundFrom, newest); last {
-		r.roundLength, r.roundFrom = newest-r.roundFrom, 0
-	}
+	all := r.inTurn()
 	taken := make([][]query.Bin, parallel.Chunks(len(all)))
 	parallel.ForChunked(min(r.Workers, 1+len(all)/queriesPerWorker), len(all), func(chunk, i int) { taken[chunk] = append(taken[chunk], all[i].TakeBins(newest)...) })
 	if r.History == nil {
@@ -131,6 +129,29 @@ func (r *Recorder) Tick(newest reading.Second) {
 	if !r.running && (r.failure == nil || newest >= r.began+retryAfter) {
 		r.startJob()
 	}
+}
+
+// inTurn returns the queries to ask for their bins in this second. If there are too many to ask all, a round begins
+// once a bin should be complete. Both mergers of a pair then come to each query at the same time, so that the first writes it.
+func (r *Recorder) inTurn() []*query.State {
+	share := r.Queries.RotaShare(int(r.bin) / roundsPerBin)
+	end := (r.newest + 1) / r.bin * r.bin
+	if share >= len(r.Queries.All()) {
+		r.roundLength = 0
+		return r.Queries.All()
+	}
+	if r.roundOf != end {
+		r.rota, r.roundOf, r.roundOver = query.Rota{}, end, false
+	}
+	if !r.roundOver {
+		r.roundLength = r.newest + 2 - end
+	}
+	if r.newest < end+min(query.BinPatience, r.bin/roundsPerBin) {
+		return nil
+	}
+	queries, last := r.rota.Next(r.Queries, share)
+	r.roundOver = r.roundOver || last
+	return queries
 }
 
 func newBatch(second reading.Second, bins []query.Bin) batch {
@@ -146,12 +167,13 @@ type job struct {
 	batches []batch
 	remade  []history.Bin
 	check   *check
+	workers int
 	err     error
 }
 
 func (r *Recorder) startJob() {
 	mergers := r.View.Layouts[r.Layout].Territories[r.Territory].Mergers
-	due := r.newest - (partnerLead+r.roundLength)*reading.Second(max(0, slices.Index(mergers, r.Name)))
+	due := r.newest - reading.Second(partnerLead*max(0, slices.Index(mergers, r.Name)))
 	n := 0
 	for n < len(r.queue) && r.queue[n].second <= due {
 		n++
@@ -180,17 +202,18 @@ func (r *Recorder) Drain(now node.Now) (empty bool) {
 
 func (r *Recorder) start(j *job) {
 	r.running, r.began = true, r.newest
+	j.workers = max(1, r.Workers/4)
 	h, bin := r.History, r.bin
 	r.Env.Background(func() { j.run(h, bin) }, func(node.Now) { r.finishJob(j) })
 }
 
 func (j *job) run(h *history.History, length reading.Second) {
 	ctx := context.Background()
-	for i, b := range j.batches {
-		j.batches[i] = b.round()
-	}
 	if j.err = j.write(ctx, h, length); j.err == nil && j.check != nil {
 		j.err = j.check.run(ctx, h)
+	}
+	for i := 0; j.err != nil && i < len(j.batches); i++ { // They stay in memory.
+		j.batches[i] = j.batches[i].round()
 	}
 }
 
@@ -199,7 +222,7 @@ func (b batch) round() batch {
 	if !b.rounded {
 		bins := slices.Clone(b.bins)
 		for i := range bins {
-			bins[i].Panes = []sketch.Pane{sketch.Merge(bins[i].Bound, bins[i].Panes...)}
+			bins[i].Panes = []sketch.Pane{bins[i].Sum()}
 		}
 		b = newBatch(b.second, bins)
 		b.rounded = true
@@ -218,42 +241,40 @@ func (j *job) write(ctx context.Context, h *history.History, length reading.Seco
 		}
 	}
 	for _, offset := range slices.Sorted(maps.Keys(byOffset)) {
-		if err := writeNew(ctx, h, byOffset[offset], length); err != nil {
+		if err := j.writeNew(ctx, h, byOffset[offset], length); err != nil {
 			return err
 		}
 	}
 	return h.Write(ctx, j.remade)
 }
 
-func writeNew(ctx context.Context, h *history.History, all []*query.Bin, length reading.Second) error {
-	const mostRows = 1 << 17 // at a time, since a row takes several times the memory of its pane
-	unwritten := map[binKey]*query.Bin{}
-	from, to := query.LastSecond, reading.Second(0)
+func (j *job) writeNew(ctx context.Context, h *history.History, all []*query.Bin, length reading.Second) error {
+	const mostRows = 1 << 14 // at a time on each goroutine, since a row takes several times the memory of its pane
+	unwritten := make(map[binKey]*query.Bin, len(all))
+	from, to, first, last := query.LastSecond, reading.Second(0), all[0].Key, all[0].Key
 	for _, b := range all {
 		unwritten[binKey{b.Key, b.Row}] = b
-		from, to = min(from, b.Start), max(to, b.Start+length)
+		from, to, first, last = min(from, b.Start), max(to, b.Start+length), min(first, b.Key), max(last, b.Key)
 	}
-	if err := h.Recorded(ctx, from, to, func(b *history.Bin) { delete(unwritten, keyOf(b)) }); err != nil {
+	if err := h.RecordedOf(ctx, first, last, from, to, func(b *history.Bin) { delete(unwritten, keyOf(b)) }); err != nil {
 		return err
 	}
-	for bins := range slices.Chunk(all, mostRows) {
-		var rows []history.Bin
-		for _, b := range bins {
-			if unwritten[binKey{b.Key, b.Row}] == b {
-				rows = append(rows, rowOf(b, length))
-			}
+	chunks := slices.Collect(slices.Chunk(slices.DeleteFunc(all, func(b *query.Bin) bool { return unwritten[binKey{b.Key, b.Row}] != b }), mostRows))
+	failures := make([]error, len(chunks))
+	parallel.For(j.workers, len(chunks), func(i int) {
+		rows := make([]history.Bin, len(chunks[i]))
+		for n, b := range chunks[i] {
+			rows[n] = rowOf(b, length)
 		}
-		if err := h.Write(ctx, rows); err != nil {
-			return err
-		}
-	}
-	return nil
+		failures[i] = h.Write(ctx, rows)
+	})
+	return cmp.Or(failures...)
 }
 
 func rowOf(b *query.Bin, length reading.Second) history.Bin {
 	row := b.Bin(b.Query, b.Key, length, b.NextDue)
 	row.Observe(b.Facts)
-	row.Fill(b.Panes[0])
+	row.Fill(b.Sum())
 	return row
 }
 

@@ -137,7 +137,7 @@ func (m *remake) prepare(c *city.City, everywhere *coverage.Territory) {
 	m.book, m.touched = orders.NewBook(c, everywhere), map[city.StationID][]touch{}
 	rows, compiled := make([]*view.Query, len(m.queries)), make([]*pane.Query, len(m.queries))
 	for i, q := range m.queries {
-		rows[i], compiled[i], q.Footprint = &q.Query, q.Compiled, everywhere.Footprint(q.Compiled.Cover)
+		rows[i], compiled[i], q.Footprint = q.Query, q.Compiled, everywhere.Footprint(q.Compiled.Cover)
 		m.book.Add(q)
 		for home, needsAll := range q.Homes(everywhere) {
 			m.touched[home] = append(m.touched[home], touch{i, needsAll})

@@ -9,7 +9,6 @@ import (
 	"iter"
 	"slices"
 	"sort"
-	"unsafe"
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -143,7 +142,11 @@ func (t *Timeline) Seconds() (n int) {
 }
 
 // Prefetch asks for the first run, which is usually the only one.
-func (t *Timeline) Prefetch() { prefetch.Line(unsafe.SliceData(t.runs)) }
+func (t *Timeline) Prefetch() {
+	if len(t.runs) > 0 {
+		prefetch.Line(&t.runs[0])
+	}
+}
 
 // find returns the index of the first run that ends after s.
 func (t *Timeline) find(s reading.Second) int {

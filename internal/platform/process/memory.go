@@ -82,6 +82,8 @@ func GarbageLimiter(percent int) func(cached int) {
 }
 
 // percentOfAll turns a percentage of what is not cached into one of all that is live. A tenth is left for the cache's own turnover.
+// A large heap is mostly queries that seldom change, and gets no more garbage than makes collections rare.
 func percentOfAll(percent, live, cached int) int {
-	return max(percent-percent*cached/max(live, 1), 10)
+	const mostGarbage = 2 << 30
+	return max(min(percent-percent*cached/max(live, 1), 100*mostGarbage/max(live, 1)), 10)
 }

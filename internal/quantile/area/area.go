@@ -36,7 +36,7 @@ func Digest(a Area) string {
 // Sum is a hash of an area's rounded vertices that is long enough to stand for them.
 func Sum(a Area) [sha256.Size]byte {
 	le := binary.LittleEndian
-	var b []byte
+	b := make([]byte, 0, 1024)
 	for _, part := range a {
 		b = le.AppendUint32(b, uint32(len(part)))
 		for _, ring := range part {

@@ -73,13 +73,14 @@ func (c Clip) corner() grid.Point { return c.cover.grid.Bounds(c.cover.border[c.
 
 // Contains reports whether a point is in the area.
 func (c Clip) Contains(x, y uint16) bool {
-	corner := c.corner()
-	p := grid.Point{X: corner.X + int32(x), Y: corner.Y + int32(y)}
+	scaledX, scaledY := int32(x<<c.cover.scaleBits.x)-middle, int32(y<<c.cover.scaleBits.y)-middle
 	odd := false
 	for _, t := range c.terms {
-		east := true
-		if t.edge != noEdge {
-			e := c.cover.edges[t.edge]
+		d := int32(t.a)*scaledX>>16 + int32(t.b)*scaledY>>16 - int32(t.offset)
+		east := d >= uncertainWidth
+		if d >= 0 && !east {
+			e, corner := c.cover.edge(t.edge), c.corner()
+			p := grid.Point{X: corner.X + int32(x), Y: corner.Y + int32(y)}
 			side := orientation(e.low, e.high, p)
 			if side == 0 && e.spans(p) {
 				return true

@@ -14,22 +14,46 @@ import (
 
 // A Cover is the cells of a grid that an area touches. It is safe for concurrent use, and what it says never changes.
 type Cover struct {
-	grid      *grid.Grid
 	scaleBits scaleBits
-	bounds    grid.Box
-	spans     []grid.Span
-	inner     []grid.Span
+	starts    []uint32 // border[i] has terms[starts[i]:starts[i+1]]
+	terms     []term
 
+	grid   *grid.Grid
+	bounds grid.Box
+	spans  []grid.Span
+	inner  []grid.Span
 	border []grid.Cell
-	starts []uint32 // border[i] has terms[starts[i]:starts[i+1]]
-	terms  []term
-	edges  []edge
+
+	// One of these has the edges that the terms name.
+	edges []edge
+	area  Area
 
 	weighed sync.Once
 	weights []float64 // of each border cell
 
 	crowded    map[int32]*crowdedCell // by index in border
 	indexBytes int
+}
+
+func (c *Cover) allEdges() []edge {
+	all := c.edges
+	for _, part := range c.area {
+		for range part[0] {
+			all = append(all, c.edge(uint32(len(all))))
+		}
+	}
+	return all
+}
+
+func (c *Cover) edge(index uint32) edge {
+	i := int(index)
+	for _, part := range c.area {
+		if ring := part[0]; i < len(ring) {
+			return edgeOf(ring[i], ring[(i+1)%len(ring)])
+		}
+		i -= len(part[0])
+	}
+	return c.edges[i]
 }
 
 // Spans returns, in order, the cells that the area touches: none if it lies outside the city.
@@ -110,14 +134,23 @@ type lattice struct {
 
 const latticePoints, latticeStep = 610, 377
 
+// latticeAt is the points, as fractions of a box in 32 bits.
+var latticeAt = func() (points [latticePoints]struct{ x, y uint64 }) {
+	fraction := func(i int) uint64 { return uint64(2*i+1)<<32/(2*latticePoints) + 1 }
+	for i := range points {
+		points[i].x, points[i].y = fraction(i), fraction(i*latticeStep%latticePoints)
+	}
+	return points
+}()
+
 var lattices = sync.Pool{New: func() any { return new(lattice) }}
 
 // fractionOf estimates the fraction of a box that is in a clip, and is never 0.
 func (l *lattice) fractionOf(c Clip, box grid.Box, corner grid.Point) float64 {
-	width, height := int(box.Max.X-box.Min.X)+1, int(box.Max.Y-box.Min.Y)+1
+	width, height := uint64(box.Max.X-box.Min.X)+1, uint64(box.Max.Y-box.Min.Y)+1
 	for i := range latticePoints {
-		l.x[i] = uint16(box.Min.X-corner.X) + uint16((2*i+1)*width/(2*latticePoints))
-		l.y[i] = uint16(box.Min.Y-corner.Y) + uint16((2*(i*latticeStep%latticePoints)+1)*height/(2*latticePoints))
+		l.x[i] = uint16(box.Min.X-corner.X) + uint16(latticeAt[i].x*width>>32)
+		l.y[i] = uint16(box.Min.Y-corner.Y) + uint16(latticeAt[i].y*height>>32)
 	}
 	l.selection.Box = new(timebox.Box) // which builds no index
 	l.selection.Add(c, l.stopped[:], l.x[:], l.y[:])

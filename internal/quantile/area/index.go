@@ -104,7 +104,7 @@ func (in *index) build(c Clip, box *timebox.Box) bool {
 	size := 0
 	for terms := c.terms; len(terms) > 0; {
 		var tree segmentTree
-		tree, terms = newSegmentTree(terms, c.cover.edges, in.corner)
+		tree, terms = newSegmentTree(terms, c.cover.allEdges(), in.corner)
 		in.trees = append(in.trees, tree)
 		size += tree.size()
 	}
@@ -118,7 +118,7 @@ func (in *index) build(c Clip, box *timebox.Box) bool {
 	in.raster = make([]pixel, 1<<(2*in.bits))
 	for _, t := range c.terms {
 		if t.edge != noEdge && box.Spend(batch<<in.bits) {
-			in.markMixed(c.cover.edges[t.edge])
+			in.markMixed(c.cover.edge(t.edge))
 		}
 	}
 	in.fillRaster(c.cover.grid, box)

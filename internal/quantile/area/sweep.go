@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/gridline/gridline/internal/model/grid"
 )
@@ -11,7 +12,13 @@ import (
 // NewCover finds the cells that an area touches. The time and memory that it takes grow with the length of the
 // border in cells, which Cost tells beforehand.
 func NewCover(g *grid.Grid, a Area) *Cover {
-	s := sweep{Cover: &Cover{grid: g, scaleBits: scaleBitsOf(g), bounds: Bounds(a), starts: []uint32{0}}}
+	s := sweeps.Get().(*sweep)
+	defer sweeps.Put(s)
+	s.parts, s.events = s.parts[:0], s.events[:0]
+	s.Cover = Cover{
+		grid: g, scaleBits: scaleBitsOf(g), bounds: Bounds(a),
+		spans: s.spans[:0], inner: s.inner[:0], border: s.border[:0], starts: append(s.starts[:0], 0), terms: s.terms[:0], edges: s.edges[:0],
+	}
 	for p, part := range a {
 		for _, ring := range part {
 			for i, vertex := range ring {
@@ -23,16 +30,25 @@ func NewCover(g *grid.Grid, a Area) *Cover {
 	for events := s.events; len(events) > 0; {
 		events = s.sweepRow(events)
 	}
-	c := s.Cover
-	c.spans = slices.Clone(c.spans)
-	c.inner = slices.Clone(c.inner)
-	c.border = slices.Clone(c.border)
-	c.starts = slices.Clone(c.starts)
-	c.terms = slices.Clone(c.terms)
-	c.edges = slices.Clone(c.edges)
-	c.findCrowdedCells()
+	c := &Cover{
+		grid: g, scaleBits: s.scaleBits, bounds: s.bounds,
+		spans: copyOf(s.spans), inner: copyOf(s.inner), border: copyOf(s.border), starts: copyOf(s.starts), terms: copyOf(s.terms),
+	}
+	if c.findCrowdedCells(); c.crowded == nil && len(a) <= fewParts && !slices.ContainsFunc(a, func(part [][]grid.Point) bool { return len(part) != 1 }) {
+		c.edges, c.area = nil, a
+	} else {
+		c.edges = copyOf(s.edges)
+	}
 	return c
 }
+
+// fewParts is how many parts without holes an area may have, for its cover to look its edges up there. That halves a street's cover.
+const fewParts = 16
+
+var sweeps = sync.Pool{New: func() any { return new(sweep) }}
+
+// copyOf is slices.Clone, except that an empty copy does not keep the original alive.
+func copyOf[T any](list []T) []T { return append([]T(nil), list...) }
 
 // Cost is at least the number of times that an edge of the area passes through a cell.
 func Cost(g *grid.Grid, a Area) int {
@@ -53,7 +69,7 @@ func Cost(g *grid.Grid, a Area) int {
 // parity from each end northwards. Where two such edges meet, their flips cancel. So few flips
 // are left at any cell, and in a cell that no edge touches only those at the bottom of the row.
 type sweep struct {
-	*Cover
+	Cover
 	parts  []uint32 // by edge
 	events []event
 	flips  []flip // of the edges that the sweep has passed, in order
@@ -99,7 +115,7 @@ func indexOf(v int64, first, last, side int32, count int) int {
 
 func (s *sweep) addEdge(e edge, part uint32) {
 	g := s.grid
-	index, before := event(len(s.edges)), len(s.events)
+	index := event(len(s.edges))
 	for row := max(rowOf(g, e.low.Y), 0); row <= min(rowOf(g, e.high.Y), g.Rows-1); row++ {
 		bottom := int64(g.Box.Min.Y) + int64(row)*int64(g.Height)
 		west, east := e.lonRange(bottom, min(bottom+int64(g.Height)-1, int64(g.Box.Max.Y)))
@@ -111,10 +127,7 @@ func (s *sweep) addEdge(e edge, part uint32) {
 			s.events = append(s.events, event(g.At(last+1, row))<<33|passed|index)
 		}
 	}
-	if len(s.events) > before {
-		s.edges = append(s.edges, e)
-		s.parts = append(s.parts, part)
-	}
+	s.edges, s.parts = append(s.edges, e), append(s.parts, part)
 }
 
 // lonRange returns the least and greatest whole longitude within the edge's extent between two

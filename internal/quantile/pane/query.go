@@ -2,9 +2,9 @@ package pane
 
 import (
 	"crypto/sha256"
-	"fmt"
 	"slices"
 	"sort"
+	"strconv"
 	"unsafe"
 
 	"github.com/gridline/gridline/internal/model/frame"
@@ -25,13 +25,13 @@ type Query struct {
 
 	course *area.Course // nil unless the direction follows a line that bends
 
-	areaSum [sha256.Size]byte // of the area and the course
-	place   uint64
-
+	place     uint64
 	extent    tile         // the cells of the area's bounding box, with the tile number of its middle cell
 	tiles     []uint32     // that are wholly in the area
 	border    []borderCell // and with a course, which no tile can follow, the inner cells too
 	tileCells int          // in all the tiles
+
+	areaSum [sha256.Size]byte // of the area and the course
 }
 
 type borderCell struct {
@@ -54,7 +54,8 @@ func Compile(g *grid.Grid, q *view.Query, t *Territory) *Query {
 		for _, b := range c.course.Bends() {
 			cells = append(cells, b.Cell)
 		}
-		c.areaSum = sha256.Sum256(fmt.Append(c.areaSum[:], q.Course, q.Against))
+		lines := area.Sum(area.Area{q.Course})
+		c.areaSum = sha256.Sum256(strconv.AppendBool(append(c.areaSum[:], lines[:]...), q.Against))
 	}
 	for i, cell := range cells {
 		if col, row := g.ColRow(cell); t.intersects(tile{col: col, row: row, cols: 1, rows: 1}) {

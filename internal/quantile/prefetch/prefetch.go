@@ -3,6 +3,9 @@ package prefetch
 
 import "unsafe"
 
+// Bytes is how much Start and At ask for.
+const Bytes = 4 * 64
+
 // Start prefetches the first four cache lines of a list. They need not all be part of it.
 func Start[T any](list []T) { lines(unsafe.Pointer(unsafe.SliceData(list))) }
 

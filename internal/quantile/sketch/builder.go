@@ -11,6 +11,8 @@ type Builder struct {
 	sum     contents
 	rounded roundedCounts[uint32]
 
+	squared, squares uint64 // how many readings have come unsorted, and the sum of the squares of their speeds
+
 	stopped  uint64
 	unsummed []reading.Speed // the last speeds that were added, which are not in speedSum yet
 	speedSum uint64          // of the speeds that were added without a sum of their own
@@ -52,11 +54,14 @@ func (b *Builder) AddSpeeds(ascending []reading.Speed) {
 // AddUnsorted counts speeds that are in any order. None of them can be skipped.
 func (b *Builder) AddUnsorted(list []reading.Speed) {
 	least, greatest, stoppedBefore := reading.MaxSpeed, reading.Speed(0), b.counts[0]
+	var squares uint64
 	for _, speed := range list {
 		b.counts[speed%speeds]++
+		squares += uint64(speed) * uint64(speed)
 		least, greatest = min(least, speed), max(greatest, speed)
 	}
 	if n := uint64(len(list)); n > 0 {
+		b.squared, b.squares = b.squared+n, b.squares+squares
 		totals := Totals{Count: n, Standing: uint64(b.counts[0] - stoppedBefore), Weight: n, Sum: SumOf(list)}
 		b.sum.include(summary{Totals: totals, least: uint64(least), greatest: uint64(greatest)})
 	}
@@ -100,7 +105,7 @@ func (b *Builder) finish(epsilon float64, timesSpeed bool) Pane {
 	b.round(timesSpeed)
 	b.rounded.fill(sum)
 	p := sum.encode()
-	sum.summary = summary{}
+	sum.summary, b.squared, b.squares = summary{}, 0, 0
 	return p
 }
 
@@ -117,7 +122,11 @@ func (b *Builder) PaneByDistance(epsilon float64) Pane {
 	for b.counts[0] = 0; first < last && b.counts[first] == 0; {
 		first++
 	}
-	totals := Totals{Count: b.sum.Count + stopped, Standing: b.sum.Standing + stopped, Weight: b.sum.Sum, Sum: sumOfSquares(&b.counts, first, last)}
+	totals := Totals{Count: b.sum.Count + stopped, Standing: b.sum.Standing + stopped, Weight: b.sum.Sum, Sum: b.squares}
+	if b.squared < b.sum.Count {
+		totals.Sum = sumOfSquares(&b.counts, first, last)
+	}
+	b.squared, b.squares = 0, 0
 	if b.sum.summary = (summary{Totals: totals, least: first, greatest: last}); totals.Weight <= mostNarrow {
 		return b.finish(epsilon, true)
 	}

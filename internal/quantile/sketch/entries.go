@@ -39,7 +39,7 @@ func (p Pane) Entries() []Entry {
 	for _, e := range c.huge {
 		all = append(all, Entry{reading.Speed(e.speed()), e.weight()})
 	}
-	slices.SortFunc(all, func(a, b Entry) int { return cmp.Compare(a.Speed, b.Speed) })
+	sortEntries(all)
 	distinct := all[:0]
 	for _, e := range all {
 		if n := len(distinct); n > 0 && distinct[n-1].Speed == e.Speed {
@@ -49,6 +49,33 @@ func (p Pane) Entries() []Entry {
 		}
 	}
 	return distinct
+}
+
+// sortEntries merges ascending runs, of which a pane that was rounded has few.
+func sortEntries(all []Entry) {
+	const fewRuns = 6
+	bySpeed := func(a, b Entry) int { return cmp.Compare(a.Speed, b.Speed) }
+	for sorted, runs := 0, 0; sorted < len(all); runs++ {
+		if runs == fewRuns {
+			slices.SortFunc(all, bySpeed)
+			return
+		}
+		end := sorted + 1
+		for end < len(all) && all[end-1].Speed <= all[end].Speed {
+			end++
+		}
+		if sorted > 0 {
+			i, run := sorted, slices.Clone(all[sorted:end])
+			for j := len(run); j > 0; {
+				if i > 0 && all[i-1].Speed > run[j-1].Speed {
+					all[i+j-1], i = all[i-1], i-1
+				} else {
+					all[i+j-1], j = run[j-1], j-1
+				}
+			}
+		}
+		sorted = end
+	}
 }
 
 // PaneOf is the inverse of Entries, Slack and Totals. The pane is smallest if the weights are multiples of 2·slack + 1.

@@ -36,6 +36,8 @@ func (w *Window) Prefetch() {
 	case w.medium != nil:
 		prefetch.Start(w.medium)
 	default:
-		prefetch.Start(w.list)
+		for i := 0; i < min(len(w.list), 1024); i += prefetch.Bytes / 2 {
+			prefetch.Start(w.list[i:])
+		}
 	}
 }
