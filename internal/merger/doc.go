@@ -7,7 +7,8 @@
 //     The two mergers of a pair share this work, and relay what they get to each other.
 //   - orders tells the stations which queries their frames must serve, where the plan has them packed.
 //   - pending collects each second's shares, using coverage to take each slot exactly once.
-//     Every new second is opened for all queries.
+//     Every new second is opened for all queries: by itself, or in a span with others for those that are refreshed seldom (spans.go).
+//   - restore copies the partner's windows after a restart.
 //   - backfill opens the past seconds that queries need after they are created, or after a restart or a pause.
 //   - budget goes by the time and memory that each query takes, and defers or suspends those that would hurt the others.
 //   - build turns what has been collected into panes. speculative does most of that work ahead of the seal.
@@ -20,6 +21,8 @@
 //
 // In a city with later graces, each seal ends one grace of each of several seconds. Every grace passes through these parts by itself,
 // keyed by that due second, and a query keeps its panes apart until it adds them to a window or a bin (graces.go).
+//
+// There may be a million queries, so no call visits all of them, except at a start or after a pause.
 //
 // A merger keeps no readings or answers on disk. It can fetch everything again, and the other merger of its pair answers meanwhile.
 package merger

@@ -165,10 +165,13 @@ func (e *engine) moveOn(now node.Now, queries []*query.State, newest reading.Sec
 		skipped, finished bool
 	}
 	oldest := e.oldestRetained(now, newest)
-	visits := parallel.Map(e.workers, queries, func(q *query.State) visit {
+	visits := make([]visit, len(queries))
+	parallel.Each(e.workers, len(queries), func(i int) {
+		q := queries[i]
+		query.PrefetchAfter(queries, i)
 		q.SkipOld(newest)
 		skipped := e.answers.skipExpired(q, oldest)
-		return visit{q.Account.Service(), skipped, !q.NeedsFrom(newest - pending.LiveSeconds)}
+		visits[i] = visit{q.Account.Service(), skipped, !q.NeedsFrom(newest - pending.LiveSeconds)}
 	})
 	if !slices.ContainsFunc(visits, func(v visit) bool { return v != visit{} }) {
 		return queries, nil

@@ -31,7 +31,7 @@ func (e *engine) expectQuiet(now node.Now, i int, due reading.Second) {
 	}
 }
 
-// offerQuiet takes note of a frame, before it is offered to the pending seconds.
+// offerQuiet takes note of a frame, before it is offered to the spans.
 func (e *engine) offerQuiet(now node.Now, f *form.Frame) {
 	i := slices.IndexFunc(e.graces[1:], func(g grace) bool { return g.Delay == f.Delay })
 	if i < 0 || !e.territory.IsHome(f.Group) {

@@ -151,7 +151,7 @@ func (x *Exchange) request(territory int, wanted []wire.QueryRange, peers []stri
 // incomplete returns, for each territory, the needed seconds up to overdue that are not complete.
 func (x *Exchange) incomplete(overdue reading.Second) [][]wire.QueryRange {
 	wanted := make([][]wire.QueryRange, len(x.outgoing))
-	for _, q := range x.queries.All() {
+	for _, q := range x.queries.Spanning() {
 		for i := 1; i < len(q.Parts) && !q.Suspended() && !q.Done(); i++ {
 			p := &q.Parts[i]
 			if p.Territory == x.territory || p.Delay != x.grace.Delay {

@@ -61,10 +61,11 @@ type binning struct {
 
 // A binSum makes, one after another, the rows that are due a fixed time after their bins. Each waits only for the graces that it has.
 type binSum struct {
-	offset reading.Second
-	next   reading.Second // the first due second that has not been taken
-	panes  []sketch.Pane  // of the row's due seconds before next
-	facts  observation.Facts
+	offset   reading.Second
+	next     reading.Second // the first due second that has not been taken
+	panes    []sketch.Pane  // of the row's due seconds before next
+	sumBytes int            // of the first of those, if it is a sum; the few after it are mostly in the window too
+	facts    observation.Facts
 }
 
 func (b *binning) all(yield func(*binSum) bool) {
@@ -150,6 +151,7 @@ func (q *State) hasAll(r rowSpan) bool {
 }
 
 func (q *State) appendPanes(panes []sketch.Pane, r rowSpan) []sketch.Pane {
+	panes = slices.Grow(panes, min(int((r.to-r.from)/q.step), q.Parts[0].panes.Len()))
 	for part := range q.busyParts {
 		for _, p := range part.panes.Between(r.in(part.Grace)) {
 			panes = append(panes, p)
@@ -183,7 +185,8 @@ func (q *State) TakeBins(newest reading.Second) []Bin {
 			q.takePanesFor(b, end, min(newest+1-BinPatience, q.end+q.Delay-reading.Second(q.Refresh)))
 		}
 		if turn && len(b.panes) > sumEvery/2 {
-			b.panes = slices.Replace(b.panes, 0, len(b.panes), sketch.Join(0, b.panes...))
+			b.panes = []sketch.Pane{sketch.Join(0, b.panes...)}
+			b.sumBytes = b.panes[0].Size()
 		}
 	}
 	finished := q.bins.finished

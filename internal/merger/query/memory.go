@@ -32,9 +32,7 @@ func (q *State) openAccount(newest reading.Second, initial bool) {
 func (q *State) Weigh() {
 	rest, panes, steps := q.sum.Size(), 0, 0
 	for b := range q.bins.all {
-		if len(b.panes) > 0 {
-			rest += b.panes[0].Size() // their sum; the few after it are mostly in the window too
-		}
+		rest += b.sumBytes
 	}
 	for p := range q.busyParts {
 		list, bytes := p.panes.Size()
@@ -47,7 +45,7 @@ func (q *State) Weigh() {
 	q.Account.Weighed(rest+panes, rest+panes*(q.Window+int(q.Delay))/max(steps*int(q.step), 1))
 }
 
-// Backlog is the bytes that a standing query takes in the lists of the pending seconds while it waits for a window that has ended.
+// Backlog is the bytes that a standing query takes in the lists of the spans while it waits for a window that has ended.
 func (q *State) Backlog(now reading.Second) int {
 	if q.Once || q.done {
 		return 0

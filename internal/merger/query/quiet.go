@@ -13,7 +13,7 @@ import (
 // readings takes no work for each query. When the run ends, each query copies it into its own timeline.
 type Quiet struct {
 	schedule.Grace
-	From, To reading.Second     // no such query has a pane or a pending second from From on
+	From, To reading.Second     // no such query has a pane or a span from From on
 	Next     *coverage.Coverage // which groups have yet to say that the second To is quiet; nil until that is due
 }
 

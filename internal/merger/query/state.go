@@ -330,7 +330,7 @@ func (q *State) SkipTo(end reading.Second) {
 
 func (p *Part) blank() Part { return Part{Grace: p.Grace, Territory: p.Territory, all: p.all} }
 
-// Finish ends the query and frees its memory at once, since pending seconds may point to it for a while yet.
+// Finish ends the query and frees its memory at once, since spans may point to it for a while yet.
 func (q *State) Finish() {
 	for i := range q.Parts {
 		q.forget(&q.Parts[i], LastSecond)

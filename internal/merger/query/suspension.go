@@ -24,7 +24,7 @@ func (q *State) shortage() answer.Shortage {
 }
 
 // Reset frees an admitted query's panes and indexes, and returns the empty State that takes its place. The old State is done,
-// so nothing that pending seconds and builds still have for it can be counted twice.
+// so nothing that spans and builds still have for it can be counted twice.
 func (t *Table) Reset(q *State, cluster *view.Cluster, newest reading.Second) *State {
 	q.Finish()
 	q.Compiled.Cover.DropIndexes()

@@ -31,13 +31,27 @@ type Table struct {
 	initial    []*State // those of these that are older than the table, and may not have had all their history yet
 	loaded     bool     // the queries that were in the view at the start have been admitted
 
-	lastKey, compiledKey, countedKey uint64 // the greatest key in the view, and those up to which all have been compiled and admitted
+	spanning []uint64 // the keys of those that it answers with other territories' panes, and of some that are gone
+
+	inView, inCompiled, counted mark // of the queries that it has been given, has begun to compile, and has admitted
+}
+
+// A mark says how far the table has got with the view's queries.
+type mark struct {
+	key      uint64         // the greatest
+	firstBin reading.Second // the earliest of any query whose history is new to the table, or LastSecond
+}
+
+// moveOn adds all that has been noted in an earlier stage.
+func (m *mark) moveOn(earlier *mark) {
+	m.key, m.firstBin, earlier.firstBin = earlier.key, min(m.firstBin, earlier.firstBin), LastSecond
 }
 
 // NewTable returns an empty table for a territory of a layout.
 func NewTable(l *layout.Layout, territory int) *Table {
 	tiles := pane.NewTerritory(&l.City.Grid, l.Territories[territory].Cells())
 	t := &Table{layout: l, territory: territory, tiles: tiles, keys: map[string]uint64{}, subjects: subjects{}, measures: measures{}}
+	t.inView.firstBin, t.inCompiled.firstBin = LastSecond, LastSecond
 	for _, g := range l.City.Schedule.Later() {
 		t.quiet = append(t.quiet, Quiet{Grace: g})
 	}
@@ -83,9 +97,13 @@ func (t *Table) Apply(changes view.Changes[string, *view.Query]) (dropped []*Sta
 		drop(id)
 	}
 	for id, q := range changes.Put {
-		t.lastKey = max(t.lastKey, q.Key)
-		if key, known := t.keys[id]; known && key == q.Key {
+		t.inView.key = max(t.inView.key, q.Key)
+		key, known := t.keys[id]
+		if known && key == q.Key {
 			continue
+		}
+		if continues := known && key >= q.FirstKey(); q.KeepsHistory() && !continues {
+			t.inView.firstBin = min(t.inView.firstBin, q.FirstBin(t.binLength()))
 		}
 		drop(id)
 		if t.tiles.Overlaps(t.layout.Bounds(q)) {
@@ -119,7 +137,7 @@ func without[T any](list []T, indexes []int) []T {
 }
 
 // NoteLastKey says that the table has been given all of its territory's queries up to a key.
-func (t *Table) NoteLastKey(key uint64) { t.lastKey = max(t.lastKey, key) }
+func (t *Table) NoteLastKey(key uint64) { t.inView.key = max(t.inView.key, key) }
 
 // Compile compiles all waiting queries in one background job, once the last have been admitted.
 func (t *Table) Compile(env node.Env, workers int) {
@@ -127,8 +145,9 @@ func (t *Table) Compile(env node.Env, workers int) {
 		return
 	}
 	rows := t.uncompiled
-	if t.compiledKey = t.lastKey; len(rows) == 0 {
-		t.loaded, t.countedKey = true, t.lastKey
+	if t.inCompiled.moveOn(&t.inView); len(rows) == 0 {
+		t.loaded = true
+		t.counted.moveOn(&t.inCompiled)
 		return
 	}
 	if t.loaded { // live seconds must not have to wait for a core
@@ -167,18 +186,38 @@ func (t *Table) Admit(cluster *view.Cluster, newest reading.Second, millis int64
 		if q.Owned {
 			t.owned++
 		}
+		if len(q.Parts) > 1+len(t.quiet) {
+			t.spanning = append(t.spanning, q.Key)
+		}
 		if q.Owned && !t.loaded {
 			t.initial = append(t.initial, q)
 		}
 	}
 	if t.compiled = t.compiled[n:]; len(t.compiled) == 0 {
-		t.compiled, t.loaded, t.countedKey = nil, true, t.compiledKey
+		t.compiled, t.loaded = nil, true
+		t.counted.moveOn(&t.inCompiled)
 	}
 	return batch
 }
 
 // Counted returns the key up to which every query of the view has been admitted, or is not this territory's.
-func (t *Table) Counted() uint64 { return t.countedKey }
+func (t *Table) Counted() uint64 { return t.counted.key }
+
+// TakeFirstNewBin returns the start of the earliest bin of the queries that have been admitted since the last call, or LastSecond.
+// It leaves out those that go on with the history of a query that the table had.
+func (t *Table) TakeFirstNewBin() (first reading.Second) {
+	first, t.counted.firstBin = t.counted.firstBin, LastSecond
+	return first
+}
+
+// Spanning returns the queries that this territory answers with the panes of others.
+func (t *Table) Spanning() (queries []*State) {
+	t.spanning = slices.DeleteFunc(t.spanning, func(key uint64) bool { return t.Find(key) == nil })
+	for _, key := range t.spanning {
+		queries = append(queries, t.Find(key))
+	}
+	return queries
+}
 
 // Loaded reports whether the queries that were in the view at the start have been admitted.
 func (t *Table) Loaded() bool { return t.loaded }

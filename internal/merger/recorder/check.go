@@ -2,6 +2,8 @@ package recorder
 
 import (
 	"context"
+	"math/bits"
+	"slices"
 
 	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/merger/query"
@@ -14,8 +16,9 @@ type check struct {
 	from, to, bin reading.Second
 	offsets       []reading.Second
 	times         schedule.Schedule
-	queries       []expected // in order of key
+	queries       []*query.State // in order of key; it reads only what never changes
 	lacking       []expected
+	missing       int // rows
 }
 
 // expected is the bins that one query should have.
@@ -29,41 +32,27 @@ type expected struct {
 // dueCheck returns a check of the bins that should have been written by a second, or nil if none is due.
 func (r *Recorder) dueCheck(due reading.Second) *check {
 	to := (due - query.BinPatience) / r.bin * r.bin
-	r.lookBackForNewQueries()
+	r.checkFrom = min(r.checkFrom, r.Queries.TakeFirstNewBin()) // A merger may hear of a query late.
 	if !r.Queries.Loaded() || to <= r.checkedTo && (r.checkFrom >= to || r.newest < r.checkedAt+retryAfter) {
 		return nil
 	}
 	// The check begins one bin early. If that one is gone, the store has lost files.
 	retained := (r.oldestRetained() + r.bin) / r.bin * r.bin
 	c := &check{from: max(r.checkFrom-r.bin, retained, r.View.Cluster.First/r.bin*r.bin), to: to, bin: r.bin, offsets: r.offsets, times: r.View.City.Schedule}
-	for _, q := range r.Queries.All() {
-		if from := max(c.from, q.FirstBin(r.bin)); q.Owned && q.KeepsHistory() && from < to {
-			c.queries = append(c.queries, expected{key: q.Key, firstKey: q.FirstKey(), from: from, firstBin: q.FirstBin(r.bin)})
-		}
-	}
+	c.queries = slices.Clone(r.Queries.All())
 	return c
 }
 
-// lookBackForNewQueries makes the next check begin with the first bin of each query that no check has covered. A merger may hear of one late.
-func (r *Recorder) lookBackForNewQueries() {
-	if r.Queries.Counted() == r.knownUpTo {
-		return
-	}
-	known := make(map[uint64]bool, len(r.known))
-	for _, q := range r.Queries.All() {
-		if q.Owned && q.KeepsHistory() {
-			if known[q.FirstKey()] = true; !r.known[q.FirstKey()] {
-				r.checkFrom = min(r.checkFrom, q.FirstBin(r.bin))
-			}
+func (c *check) run(ctx context.Context, h *history.History) error {
+	all := make([]expected, 0, len(c.queries))
+	for _, q := range c.queries {
+		if from := max(c.from, q.FirstBin(c.bin)); q.Owned && q.KeepsHistory() && from < c.to {
+			all = append(all, expected{key: q.Key, firstKey: q.FirstKey(), from: from, firstBin: q.FirstBin(c.bin)})
 		}
 	}
-	r.known, r.knownUpTo = known, r.Queries.Counted()
-}
-
-func (c *check) run(ctx context.Context, h *history.History) error {
-	byFirstKey := make(map[uint64]*expected, len(c.queries))
-	for i := range c.queries {
-		e := &c.queries[i]
+	byFirstKey := make(map[uint64]*expected, len(all))
+	for i := range all {
+		e := &all[i]
 		e.absent = make([]uint16, (c.to-e.from)/c.bin)
 		for i := range e.absent {
 			for bit, offset := range c.offsets {
@@ -84,12 +73,15 @@ func (c *check) run(ctx context.Context, h *history.History) error {
 			return err
 		}
 	}
-	for _, e := range c.queries {
+	for _, e := range all {
 		for len(e.absent) > 0 && e.absent[0] == 0 {
 			e.from, e.absent = e.from+c.bin, e.absent[1:]
 		}
 		if len(e.absent) > 0 {
 			c.lacking = append(c.lacking, e)
+		}
+		for _, absent := range e.absent {
+			c.missing += bits.OnesCount16(absent)
 		}
 	}
 	return nil

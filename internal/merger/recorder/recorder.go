@@ -88,9 +88,6 @@ type Recorder struct {
 	checkedAt reading.Second
 	missing   int // bins, at the last check
 
-	known     map[uint64]bool // the first keys of the queries for which checkFrom holds
-	knownUpTo uint64          // the table's greatest key when they were noted
-
 	retired bool
 	retryAt time.Duration // of a retired recorder's next job
 }

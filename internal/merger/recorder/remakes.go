@@ -60,9 +60,17 @@ const (
 // for longer than the stations retain them. So that ends after a quarter of the retention.
 func (r *Recorder) remakeMissing(c *check) {
 	verified := r.checkFrom
-	r.checkFrom, r.checkedTo, r.checkedAt, r.missing = c.to, c.to, r.newest, 0
+	r.checkFrom, r.checkedTo, r.checkedAt, r.missing = c.to, c.to, r.newest, c.missing
 	if len(c.lacking) == 0 {
 		clear(r.failedHomes)
+		return
+	}
+	for i := range c.lacking {
+		if r.checkFrom = min(r.checkFrom, c.lacking[i].from); r.checkFrom < verified {
+			r.checkFrom = 0
+		}
+	}
+	if r.remake != nil || len(r.remade) > 0 {
 		return
 	}
 	queued := map[binKey]bool{}
@@ -73,11 +81,8 @@ func (r *Recorder) remakeMissing(c *check) {
 	}
 	m := &remake{}
 	for _, e := range c.lacking {
-		if r.checkFrom = min(r.checkFrom, e.from); e.from < verified {
-			r.checkFrom = 0
-		}
 		q, rows := r.Queries.Find(e.key), c.absentRows(&e)
-		if r.missing += len(rows); q == nil || q.Suspended() {
+		if q == nil || q.Suspended() {
 			continue
 		}
 		live := r.isLive(q)
@@ -86,7 +91,7 @@ func (r *Recorder) remakeMissing(c *check) {
 		})
 		m.queries, m.wanted = append(m.queries, q), append(m.wanted, rows)
 	}
-	if r.remake == nil && len(r.remade) == 0 && r.narrow(m) {
+	if r.narrow(m) {
 		r.startRemake(m)
 	}
 }
@@ -110,7 +115,7 @@ func (r *Recorder) narrow(m *remake) bool {
 	end, n := min(m.from+max(1, remakeSpan/r.bin)*r.bin, past.HourOf(m.from)+past.Hour), 0
 	for i, rows := range m.wanted {
 		if rows = slices.DeleteFunc(rows, func(row history.Row) bool { return row.Due < m.from || row.Due >= end }); len(rows) > 0 {
-			m.queries[n], m.wanted[n], m.to = m.queries[i].Outline(), rows, max(m.to, rows[len(rows)-1].Due+r.bin)
+			m.queries[n], m.wanted[n], m.to = m.queries[i], rows, max(m.to, rows[len(rows)-1].Due+r.bin)
 			n++
 		}
 	}
@@ -137,6 +142,7 @@ func (m *remake) prepare(c *city.City, everywhere *coverage.Territory) {
 	m.book, m.touched = orders.NewBook(c, everywhere), map[city.StationID][]touch{}
 	rows, compiled := make([]*view.Query, len(m.queries)), make([]*pane.Query, len(m.queries))
 	for i, q := range m.queries {
+		q = q.Outline()
 		rows[i], compiled[i], q.Footprint = q.Query, q.Compiled, everywhere.Footprint(q.Compiled.Cover)
 		m.book.Add(q)
 		for home, needsAll := range q.Homes(everywhere) {

@@ -3,8 +3,8 @@
 // Most of a second's readings are committed a round before its seal, and each group sends them early as a speculative
 // frame. The merger precomputes panes from these frames, so that little is left to do when the grace ends.
 //
-// None of this decides what is counted. A speculative frame reaches a pending second only once its group has confirmed
-// it, and precomputed panes are used only if the pending second has taken every reading that went into them.
+// None of this decides what is counted. A speculative frame reaches a span only once its group has confirmed
+// it, and precomputed panes are used only if the span has taken every reading that went into them.
 package speculative
 
 import (

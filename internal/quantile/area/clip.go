@@ -41,6 +41,11 @@ func flipTerm(bottom uint16) term {
 	return term{offset: -uncertainWidth, bottom: bottom, top: math.MaxUint16, edge: noEdge}
 }
 
+// mayReach reports whether the term's edge may have a point at a height. Its upper end, and all of a level edge, flip nothing.
+func (t term) mayReach(y uint16) bool {
+	return t.bottom > t.top || t.bottom <= y && int(y) <= int(t.top)+1
+}
+
 // scaleBits is how many bits the offsets within a grid's cells can be shifted up and still fit in 16.
 type scaleBits struct{ x, y uint64 }
 
@@ -78,7 +83,7 @@ func (c Clip) Contains(x, y uint16) bool {
 	for _, t := range c.terms {
 		d := int32(t.a)*scaledX>>16 + int32(t.b)*scaledY>>16 - int32(t.offset)
 		east := d >= uncertainWidth
-		if d >= 0 && !east {
+		if d >= 0 && !east && t.mayReach(y) {
 			e, corner := c.cover.edge(t.edge), c.corner()
 			p := grid.Point{X: corner.X + int32(x), Y: corner.Y + int32(y)}
 			side := orientation(e.low, e.high, p)

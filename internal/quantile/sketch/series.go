@@ -41,9 +41,9 @@ const (
 
 const (
 	recordHeader = 3 // the low byte of the second, and the pane's size
-	mostPacked   = 512
+	mostPacked   = 320
 	// A chunk has room for this many bytes, or panes, if they are all like its first.
-	chunkBytes, chunkPanes = 2048, 32
+	chunkBytes, chunkPanes = 1280, 32
 )
 
 func (c *chunk) end() reading.Second { return c.first + reading.Second(c.last) + 1 }
