@@ -2,6 +2,7 @@ package sketch
 
 import (
 	"math/big"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -109,4 +110,50 @@ func TestTheMeanOfAVeryLongHistoryIsExact(t *testing.T) {
 	if got := p.Totals(); got.SumHigh == 0 || got.Count != 2<<44 || got.Mean() != want || want != 139615 {
 		t.Errorf("%+v has the mean %d, and at first it was %d", got, got.Mean(), want)
 	}
+}
+
+func TestAWindowOfListedPanesIsExactAsAListAndAsATable(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		weight := rapid.SampledFrom([]reading.Weight{reading.ByTime, reading.ByDistance}).Draw(t, "weight")
+		spec := &view.Spec{Quantiles: []float64{0, 0.2, 0.5, 0.99, 1}, Thresholds: []reading.Speed{0, 700}}
+		var listed, counted Window
+		var panes [][2]Pane
+		t.Repeat(map[string]func(*rapid.T){
+			"add": func(t *rapid.T) {
+				least := rapid.SampledFrom([]int{0, 0, 10, 200}).Draw(t, "least")
+				speeds := rapid.SliceOfN(rapid.Map(rapid.Uint16Max(uint16(reading.MaxSpeed)), func(s uint16) reading.Speed { return reading.Speed(s) }), least, least+6).Draw(t, "speeds")
+				moving := slices.DeleteFunc(slices.Clone(speeds), func(s reading.Speed) bool { return s == 0 })
+				builder.AddMoving(moving)
+				builder.AddStopped(len(speeds) - len(moving))
+				p, _ := builder.List(len(speeds), weight)
+				builder.AddUnsorted(speeds)
+				var exact Pane
+				if weight == reading.ByDistance {
+					exact = builder.PaneByDistance(0)
+				} else {
+					exact = builder.Pane(0)
+				}
+				if read, _, err := ReadPane(p.Append(nil)); read != p || Merge(0, p) != exact {
+					t.Fatalf("it has %v, and not %v (%v)", p.Entries(), exact.Entries(), err)
+				}
+				listed.Add(p)
+				counted.Add(exact)
+				panes = append(panes, [2]Pane{p, exact})
+			},
+			"subtract": func(t *rapid.T) {
+				if len(panes) > 0 {
+					listed.Subtract(panes[0][0])
+					counted.Subtract(panes[0][1])
+					panes = panes[1:]
+				}
+			},
+			"": func(t *rapid.T) {
+				var got, want answer.Answer
+				listed.Answer(spec, &got)
+				if counted.Answer(spec, &want); !reflect.DeepEqual(got, want) {
+					t.Fatalf("got %+v, want %+v", got, want)
+				}
+			},
+		})
+	})
 }
