@@ -23,6 +23,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [Border cells](clipping.md) | Query by query with vectors. Going cell by cell lost, and so did sub-cells. |
 | [Clips with many edges](many-edges.md) | A raster decides most points, and a segment tree the rest. |
 | [Compact windows](compact-windows.md) | Each window and pane takes the smallest form that holds it, and queries with one area share their panes. |
+| [Steps](steps.md) | A small query that is refreshed seldom is built for many seconds at a time, no call visits every query, and a restarted merger copies its partner. |
 | [Both mergers answer every query](sharing-a-pair.md) | Sharing the work would save 2% of the cores, and cost latency and failover time. |
 | [When a merger stops waiting](waiting.md) | Build each query when its frames have come. If some stay away, build what is there and add the rest as an instalment. |
 | [Later graces](later-graces.md) | Each grace is counted by itself, by the second in which it is due. Each one with readings costs a merger 0.15 cores, and speculative frames did not help. |

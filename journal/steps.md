@@ -1,0 +1,46 @@
+# Steps: a million queries in a merger
+
+**Problem.** A merger's cost was queries times seconds. 100,000 of `country`'s roads took it 1.5 cores and 2.8 GB, though they are answered about once a minute. A million did not fit.
+Each query had a pane built, added, planned and checked in every second, a table of all speeds for its sum, and some fourteen loops visited it.
+
+Unless it says otherwise, a figure is from `go test ./internal/merger -run - -bench City/steady`, which is one merger without sockets. Those marked *busy* are from four cores of a machine that many others were loading.
+
+## The roofline
+
+A million roads of 100 to 500 m lie on the 5,600 km of lanes of the benchmark's city, so each reading is in about 50 of them, and a road gets 85 readings a second.
+
+| a second of `country` | work | at best |
+|---|---|---|
+| Clipping: 4.8 cells a road, 17 edges in each, a third of a cell's readings by heading | 85 M tests of 32 points against an edge, about 1 ns each | 0.09 cores |
+| Counting | 70 M moving readings, 0.7 ns each | 0.05 |
+| Rounding, summing and answering | 17,000 steps, about 5 µs each | 0.09 |
+| The 20,000 that refresh every second | 2.5 µs each, mostly 70 cache lines of table | 0.05 |
+| Memory | 1 kB of area, 1 kB of clips, and 12 panes of 150 bytes | 4 kB a road |
+
+## The design
+
+- **A step** is the longest of 60, 30, 20, 15, 10 and 5 s that divides a query's window, refresh and bin. No boundary falls inside it, so one pane serves. In a later grace the delays cut it into up to a few parts.
+- **A span** takes the place of the pending second. It has a coverage for each of its seconds, so slots are still counted once and `covered` is as exact as before. A second is the span of length one: there is one data path.
+  A growing span knows no queries. It is handed the roster when it ends, so a newcomer joins for nothing, and is backfilled only up to the span's start.
+- **The minute.** A busy step ends a span five seconds early, which a quarter of the workers build. The last five seconds get half of the workers, after the one-second queries have been answered. The second merger starts from the other end of the city.
+- **Parts of a step spend a third of the bound,** and the step's pane the rest. With all of it spent on each part, their sum could not be rounded, and would have as many entries as all of them.
+- **No sum is kept** for up to 120 steps. Twelve panes are added in about 2 µs, and a table takes 14 kB.
+- **A listed pane** is the speeds as the clip left them, after three bytes. A window of only such panes is a sorted list, by distance too.
+- **By distance,** the vector code that rounds a pane multiplies by the speed itself, and corrects its division in integers. It used to be limited to a weight of 2 million, which is 1,400 readings.
+- **No call visits all queries.** The budget keeps a ledger, and reviews small queries in turn. Deadlines go by blocks of 1,024 keys. Bins are taken in turn. Queries are admitted 1,024 at a time, and backfilled as crowds.
+- **One private account** has a query's scheduling. Its six flags became a class and an origin, and only package `budget` changes them. An independent review also proposed dropping the rank that is inherited across a restart. We kept it, since four tests hold that promise.
+
+Large areas have no steps, because a second class of them would build all the tiles again. Nor have queries that span territories: the two mergers of a pair end their spans at different seconds, so their panes would not be interchangeable.
+A query whose span overruns is built every second from then on, which keeps the rules for expensive queries as they were.
+
+## A restart
+
+A merger that starts asks its partner for the complete steps of 1,024 queries at a time, and backfills only what is left: the current step, and whatever the partner lacks.
+It skips the windows that the partner has answered meanwhile. Both must agree on the layout, the masks and the graces. When most queries wait for their past, backfill gets all the workers, and not a quarter.
+
+## Wrong guesses
+
+- *The merger on a sparse map leaks.* It was the cache of frames filling: a frame has 16 bytes for each cell, even an empty one. With 20,000 cells and 1,000 readings a second the heap went from 111 to 591 MB in 20 minutes, and the cache was 419 of that.
+- *`streets` is slow because its queries lie scattered in memory.* With all of them allocated in the order in which they are visited, it took 0.75 cores in place of 0.88 (busy). The rest is flat: no function has a tenth.
+- *Prefetching the table's lines for the next query's pane hides their misses.* Adding took 0.52 s in place of 1.73, and the prefetches 0.61. That is 2% of the whole, and was dropped.
+- *A smaller state cannot break a test of memory.* It showed that a restarted merger counted the windows that it was behind with as a lasting need, concluded that its queries had never all fitted, and left six of 40 suspended. It now goes by one window.
