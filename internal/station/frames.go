@@ -130,8 +130,8 @@ func (g *group) lacks(e *epoch.Epoch, at reading.Second) bool {
 func (s *Station) decompress(compressed []byte) (f frame.Frame, plain []byte, ok bool) {
 	plain, err := frame.Decompress(s.buffer[:0], compressed)
 	if err == nil {
-		s.buffer = plain
-		f, err = frame.Decode(plain)
+		f, err = frame.DecodeIn(s.shares, plain)
+		s.buffer, s.shares = plain, f.Shares
 	}
 	return f, plain, err == nil
 }

@@ -226,7 +226,7 @@ func (w *writer) hasRoom(bytes int) bool {
 // commit appends the queued batches, one entry for each second. While too much is in flight they wait, unless their second is closing.
 func (w *writer) commit(now node.Now) {
 	w.extraCommitAt = rounds.Never
-	var batches []packed.Batch
+	batches := make([]packed.Batch, 0, len(w.queued))
 	for rest := w.queue; len(rest) > 0; {
 		var b packed.Batch
 		b, rest, _ = packed.CutBatch(rest)
@@ -278,11 +278,10 @@ func (w *writer) accept(now node.Now, at reading.Second, delayed bool, batches [
 	if second == nil && at > w.closed && w.seat.End() == 0 {
 		return
 	}
-	var own []packed.Batch
-	var origins []queued
+	own, places := make([]packed.Batch, 0, 32), make([]int, 0, 32)
 	for i, b := range batches {
 		if b != nil && b.Second() == at && b.Delayed() == delayed {
-			own, origins, batches[i] = append(own, b), append(origins, w.queued[i]), nil
+			own, places, batches[i] = append(own, b), append(places, i), nil
 		}
 	}
 	var statuses [][]reading.Status
@@ -293,15 +292,16 @@ func (w *writer) accept(now node.Now, at reading.Second, delayed bool, batches [
 		statuses, ok = w.coder.Accept(second, own, w.station.schedule.Second(now), w.append)
 	}
 	for i, b := range own {
+		q := &w.queued[places[i]]
 		if !ok {
-			w.refuse(now, origins[i].from, b)
+			w.refuse(now, q.from, b)
 			continue
 		}
-		reply := origins[i].reply
+		reply := q.reply
 		if !delayed {
 			reply = wire.Ack{Statuses: statuses[i], Transfers: w.group.loansOf(second, b.CellsWith(w.grid(), statuses[i], ownership.NotOwner))}
 		}
-		w.pending = append(w.pending, pending{w.appended, origins[i].from, reply, len(b), now.Mono})
+		w.pending = append(w.pending, pending{w.appended, q.from, reply, len(b), now.Mono})
 		w.pendingBytes += len(b)
 	}
 }

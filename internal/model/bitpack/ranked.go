@@ -17,6 +17,8 @@ const (
 	RankedBits = 26
 
 	maxRanks = 12
+	// partBytes is more than MaxLen values take.
+	partBytes = 1024
 	// sampled is about how many values decide the ranks.
 	sampled = 96
 )
@@ -48,7 +50,7 @@ func AppendRanked(b []byte, values []uint32) []byte {
 		codes[length%32] = code{(1 | 1<<length) << rank, uint32(rank + 1), uint32(rank) + uint32(max(length, 1))}
 	}
 	for part := range slices.Chunk(values, MaxLen) {
-		b = slices.Grow(b, MaxLen*(maxRanks+1+RankedBits)/8+16)
+		b = slices.Grow(b, partBytes)
 		b = b[:len(b)+putCodes(b[len(b):cap(b)], part, &codes)]
 	}
 	return b
@@ -102,7 +104,7 @@ func (r *Reader) Ranked(values []uint32) {
 	if clear(values); len(ranked) == 0 || r.Err != nil {
 		return
 	}
-	var shapes [16]struct{ size, mask, top, _ uint32 }
+	var shapes [16]shape
 	for rank := range shapes {
 		s := &shapes[rank]
 		if s.size, s.mask = uint32(rank+1+RankedBits), 1<<RankedBits-1; rank < len(ranked) {
@@ -110,18 +112,29 @@ func (r *Reader) Ranked(values []uint32) {
 			s.size, s.mask = uint32(rank)+uint32(max(ranked[rank], 1)), max(s.top, 1)-1
 		}
 	}
-	var padded [1024 + 8]byte // longer than any part
-	for part := range slices.Chunk(values, MaxLen) {
+	var padded [partBytes + 8]byte
+	for ; len(values) > 0; values = values[min(len(values), MaxLen):] {
+		part := values[:min(len(values), MaxLen)]
 		copy(padded[:len(part)*(len(shapes)+RankedBits)/8+1], r.Rest)
-		var bit uint32
-		for i := range part {
-			at := bit / 8 % 1024
-			word := le.Uint64(padded[at:at+8]) >> (bit % 8)
-			rank := bits.TrailingZeros64(word|1<<15) & 15
-			s := &shapes[rank]
-			part[i] = uint32(word>>(rank+1))&s.mask | s.top
-			bit += s.size
-		}
-		r.Bytes(int(bit+7) / 8)
+		r.Bytes(getCodes(part, &padded, &shapes))
 	}
+}
+
+// A shape turns the bits after one rank into a value.
+type shape struct{ size, mask, top, _ uint32 }
+
+// getCodes returns how many bytes it has read.
+func getCodes(values []uint32, in *[partBytes + 8]byte, shapes *[16]shape) int {
+	var used uint32
+	next := le.Uint64(in[:])
+	for i := range values {
+		// The rank comes from what is left of the last load, so that no load has to wait for another.
+		word := le.Uint64(in[used/8%partBytes:]) >> (used % 8)
+		rank := bits.TrailingZeros64(next|1<<15) & 15
+		s := &shapes[rank]
+		values[i] = uint32(word>>(rank+1))&s.mask | s.top
+		next = word >> (s.size & 63)
+		used += s.size
+	}
+	return int(used+7) / 8
 }

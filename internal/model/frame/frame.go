@@ -114,8 +114,11 @@ func (f *Frame) Encode() []byte {
 
 // Decode reads a frame whose columns alias b. It checks the structure and that each share's speeds are in
 // order, and they and the attributes in range; whether the cells exist is for the caller, who knows the grid.
-func Decode(b []byte) (Frame, error) {
-	f, err := open(b)
+func Decode(b []byte) (Frame, error) { return DecodeIn(nil, b) }
+
+// DecodeIn is Decode, and uses the memory of some shares if that is enough.
+func DecodeIn(shares []Share, b []byte) (Frame, error) {
+	f, _, err := openWithTrailer(b, (*shareBuffer)(&shares))
 	for i := range f.Shares {
 		if !ascending(f.Shares[i].Speeds) {
 			return Frame{}, fmt.Errorf("frame has speeds out of order or range in cell %d", f.Shares[i].Cell)

@@ -103,7 +103,7 @@ func (e *Encoder) Append(dst, room []byte, batches []Batch, encoded func(Block, 
 // buffers are for blocks whose compressed size is not yet known. Each gets codedSlack more bytes than its batches have.
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
-const codedSlack = 1 << 10
+const codedSlack = 2 << 10
 
 // A scratch is memory that all of a station's groups share, and so the likeliest to be in a cache.
 type scratch struct {

@@ -156,10 +156,11 @@ func (s *Second) Frame() []byte {
 	if s.frame != nil {
 		return s.frame
 	}
-	f := frame.Frame{Group: s.group.id, Second: s.At, Shares: s.shares(), Transfers: s.Lent()}
-	f.Unobserved, f.Later = !s.attended, s.group.later
 	builder := saved.NewBuilder()
 	defer builder.Release()
+	builder.Shares = s.appendShares(builder.Shares[:0])
+	f := frame.Frame{Group: s.group.id, Second: s.At, Shares: builder.Shares, Transfers: s.Lent()}
+	f.Unobserved, f.Later = !s.attended, s.group.later
 	builder.Fill(f.Shares, s.readings, &s.group.city.Grid, s.group.salt)
 	s.notes.Fill(&f)
 	s.frame = f.Encode()
@@ -168,8 +169,10 @@ func (s *Second) Frame() []byte {
 }
 
 // shares returns one without readings for each cell in which the group has slots.
-func (s *Second) shares() []frame.Share {
-	shares := make([]frame.Share, 0, len(s.group.home)+len(s.loans))
+func (s *Second) shares() []frame.Share { return s.appendShares(nil) }
+
+func (s *Second) appendShares(shares []frame.Share) []frame.Share {
+	shares = slices.Grow(shares, len(s.group.home)+len(s.loans))
 	for _, cell := range s.Cells() {
 		if slots := s.Owned(cell); slots != 0 {
 			shares = append(shares, frame.Share{Cell: cell, Slots: slots})

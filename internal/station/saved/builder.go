@@ -17,6 +17,8 @@ import (
 
 // A Builder turns saved readings into a frame's columns. It keeps its memory from one second to the next.
 type Builder struct {
+	Shares []frame.Share // memory that the caller may use for those which it has filled
+
 	columns frame.Share // of all blocks, end to end
 	use     highwater.Mark
 }
