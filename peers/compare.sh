@@ -6,10 +6,15 @@
 #   peers/compare.sh install          only fetches and builds
 #
 # JAVA_HOME must name Java 25. STATIONS (400), QUERIES (5000) and SEED (a new one for each pair) change the load,
-# and RIVAL holds further flags for the referee.
+# and LENGTH (80) the seconds of a run. PROFILE is Gridline's: centre, or city, which alone can have other STATIONS.
+# RIVAL holds further flags for the referee.
 set -euo pipefail
 cd "$(dirname "$0")"
 : "${JAVA_HOME:?set it to a JDK of version 25 or later}"
+profile=${PROFILE:-centre}
+if [[ $profile == centre && -n ${STATIONS:-} ]]; then
+	echo "STATIONS needs PROFILE=city" >&2 && exit 2
+fi
 
 go -C .. build -o peers/.cache/ ./cmd/...
 go build -o .cache/referee ./referee
@@ -44,9 +49,10 @@ for kind; do
 	kill) ours=(--kill=merger=30 --kill=station=55) theirs=(--kill=taskmanager-1=30 --kill=broker-1=55) ;;
 	*) echo "want steady, kill or install" >&2 && exit 2 ;;
 	esac
-	load=(--stations "${STATIONS:-400}" --queries "${QUERIES:-5000}" --seed "${SEED:-$((1 + SRANDOM % 1000000000))}" --seconds 80)
+	load=(--queries "${QUERIES:-5000}" --seed "${SEED:-$((1 + SRANDOM % 1000000000))}" --seconds "${LENGTH:-80}")
+	[[ $profile == centre ]] || load+=(--stations "${STATIONS:-400}")
 	# A void run fails, but its report counts too.
-	.cache/gridline-lab bench --profile city "${load[@]}" --churn 0 --no-history --json "${ours[@]}" >.cache/gridline.json || true
+	.cache/gridline-lab bench --profile "$profile" "${load[@]}" --churn 0 --no-history --json "${ours[@]}" >.cache/gridline.json || true
 	summary gridline "$kind" "${ours[@]}" <.cache/gridline.json
 	origin=$(grep -o '"start_ms":[0-9]*' .cache/gridline.json | cut -d: -f2)
 	# shellcheck disable=SC2086 # RIVAL is a list of words
