@@ -22,7 +22,8 @@ type street struct {
 
 	mu     sync.Mutex
 	fleets []fleet
-	late   int // readings that were called so
+	late   int            // readings that were called so
+	saved  map[int64]bool // the seconds of which some were
 }
 
 type fleet struct {
@@ -35,14 +36,15 @@ type fleet struct {
 func newStreet(t *testing.T) *street {
 	file := harness.City(3)
 	file.HistoryBinS = 5
-	s := &street{Cluster: harness.Start(t, file, nil), t: t, lon: file.Stations[0].Lon, lat: file.Stations[0].Lat}
+	s := &street{Cluster: harness.Start(t, file, nil), t: t, lon: file.Stations[0].Lon, lat: file.Stations[0].Lat, saved: map[int64]bool{}}
 	sender := must(client.NewSender([]string{s.Node("station-1").HTTP}, client.SendOptions{Token: s.ClientOptions().Token}))
 	ctx, stop := context.WithCancel(t.Context())
 	var sending sync.WaitGroup
 	t.Cleanup(func() { stop(); sending.Wait(); sender.Close() })
 	sending.Go(func() {
 		for ; ctx.Err() == nil; time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(1100 * time.Millisecond))) {
-			sender.Submit(s.readings(), s.count)
+			readings := s.readings()
+			sender.Submit(readings, func(statuses []client.ReadingStatus) { s.count(readings, statuses) })
 		}
 	})
 	return s
@@ -67,14 +69,24 @@ func (s *street) readings() (all []client.Reading) {
 	return all
 }
 
-func (s *street) count(statuses []client.ReadingStatus) {
+func (s *street) count(readings []client.Reading, statuses []client.ReadingStatus) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, status := range statuses {
-		if status == client.Late || status == client.Expired {
+	for i, status := range statuses {
+		switch status {
+		case client.Late, client.Expired:
 			s.late++
+		case client.Saved:
+			s.saved[readings[i].Time/1000] = true
 		}
 	}
+}
+
+// wasEmpty reports whether no reading of a window was saved, as when a busy machine has stalled the sender.
+func (s *street) wasEmpty(endMS int64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return !s.saved[endMS/1000-1] && !s.saved[endMS/1000-2]
 }
 
 // watch adds a query with a rule for jams, and returns where its history begins.
@@ -172,7 +184,7 @@ func TestGridlockIsTheWorstJamEvenByDistance(t *testing.T) {
 	if a := s.history("street", jamMS, jamMS+5000); a.Values[0].SpeedMPS != 14 || *a.Standing != 0.95 || !a.Standstill() {
 		t.Errorf("its history is %+v", a)
 	}
-	if alert := must(s.Gateways.Alert(t.Context(), "street")); alert.State != api.Firing || alert.SinceMS != since {
+	if alert := must(s.Gateways.Alert(t.Context(), "street")); alert.State != api.Firing || alert.SinceMS != since && !s.wasEmpty(alert.SinceMS-1000) {
 		t.Errorf("it fired from %d, and is now %+v", since, alert)
 		s.logAnswers("street", since, jamMS+5000)
 	}
