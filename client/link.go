@@ -101,7 +101,7 @@ func (l *link) readLine(p *parser, a *api.Answer) (q *seenQuery, isolated bool, 
 		}
 	} else if text, ok := bytes.CutPrefix(line, []byte(api.PauseComment)); ok {
 		millis, _ := strconv.Atoi(string(text))
-		l.pausedUntil = time.Now().Add(time.Duration(millis) * time.Millisecond)
+		l.pausedUntil = time.Now().Add(time.Duration(millis)*time.Millisecond - l.silence/4) // when a keep-alive would last have come
 	}
 	return q, string(line) == api.IsolatedComment, err
 }
