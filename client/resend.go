@@ -188,7 +188,7 @@ func (s *Sender) acknowledged(a *attempt, link *stationLink, statuses []ReadingS
 	now := time.Now()
 	delete(link.unacked, a)
 	a.copies--
-	link.noteAck(now, statuses)
+	link.noteAck(now, statuses, a.tries == 0 && a.newest >= s.savableFrom(a.began))
 	s.checkGraces(now, link, statuses)
 	if a.ended || a.settled == nil {
 		return
@@ -269,7 +269,7 @@ func (s *Sender) hedge(silent *stationLink) {
 		}
 	}
 	other := s.pick(now, silent)
-	hedging := other != nil && other != silent && readings > 0 && s.afford(now, readings, readings <= smallHedge)
+	hedging := other != nil && other != silent && readings > 0 && now.After(silent.busyUntil) && s.afford(now, readings, readings <= smallHedge)
 	if silent.silences++; hedging || silent.silences >= mostSilences {
 		silent.avoidUntil = now.Add(avoidSpan)
 	}

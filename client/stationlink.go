@@ -15,6 +15,9 @@ const (
 	dialPatience = time.Second
 	// A station that falls silent or answers Unknown is avoided for this long, or until it gives a better answer.
 	avoidSpan = 10 * time.Second
+	// For this long after a station has shed a part of a batch, it is taken to be busy rather than broken. Another station
+	// would have to forward the same readings to the same groups, which costs more just when there is no room.
+	busySpan = 5 * time.Second
 	// If this many are avoided, the trouble is one that they share, and a station further off would do no better.
 	mostAvoided = 3
 	// So many stations that refuse a token speak for all, unless one has taken it.
@@ -28,6 +31,7 @@ type stationLink struct {
 	unacked    map[*attempt]bool
 	window     backlogWindow
 	avoidUntil time.Time
+	busyUntil  time.Time
 	silences   int // how many times SendOptions.Silence has passed since the last ack
 
 	dialling  bool
@@ -35,9 +39,15 @@ type stationLink struct {
 	failure   error // of the last dial
 }
 
-func (l *stationLink) noteAck(now time.Time, statuses []ReadingStatus) {
+// noteAck takes the statuses of a batch. That old readings are Unknown says nothing of how the station does with live ones.
+func (l *stationLink) noteAck(now time.Time, statuses []ReadingStatus, live bool) {
 	l.silences = 0
-	if l.avoidUntil = (time.Time{}); !slices.ContainsFunc(statuses, func(s ReadingStatus) bool { return s != Unknown }) {
+	if live && slices.Contains(statuses, Shed) && slices.Contains(statuses, Saved) {
+		l.busyUntil = now.Add(busySpan)
+	}
+	if slices.ContainsFunc(statuses, func(s ReadingStatus) bool { return s != Unknown }) {
+		l.avoidUntil = time.Time{}
+	} else if live {
 		l.avoidUntil = now.Add(avoidSpan)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/gridline/gridline/internal/limits"
+	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -20,6 +21,7 @@ func (s *Station) newRouter() *router.Router {
 		ForwardLocal: func(now node.Now, f *wire.Forward) { s.receiveForward(now, s.name, f) },
 		QueueLimit:   func() int { return limits.ForwardQueueBytes },
 		Strained:     func() bool { return !s.admission.HasRoomForThePast() },
+		Quota:        s.admission.Quota(),
 		KnowsTime:    s.knowsTime,
 		Answered:     s.metrics.Answered,
 	})
@@ -38,15 +40,10 @@ func (s *Station) OfferWithProgress(now node.Now, readings []reading.Reading, pr
 	}
 	s.noteDelay(now)
 	shedding := s.shedding(now)
-	shedding.Old = shedding.Old || s.admission.HasTakenEnoughOld()
-	if s.admission.Flooded() { // Other routers are not asked to do the same, since they would go on for several rounds.
-		shedding = shedAll
-	}
-	n := s.router.OfferWithProgress(now, readings, shedding, progress, done)
-	s.admission.NoteDelayed(n.Delayed)
-	if s.admission.NoteOffered(len(readings)-n.Delayed-n.Old-n.ShedAgain, n.Old); !shedding.Old {
-		s.admission.NoteOldTaken(n.Old)
-	}
+	s.admission.Admit(now, s.meter.RoomForOld(s.meter.UplinkWait(now, s.unsent), packed.RecordSize), func() admission.Offer {
+		n := s.router.OfferWithProgress(now, readings, shedding, progress, done)
+		return admission.Offer{Live: len(readings) - n.Delayed - n.Old - n.ShedAgain, Delayed: n.Delayed, Old: n.Old}
+	})
 }
 
 // Shed implements ingest.Station.
@@ -61,7 +58,7 @@ func (s *Station) Shed(now node.Now, readings []reading.Reading) []reading.Statu
 func (s *Station) Refused(now node.Now, readings int) {
 	if s.view != nil {
 		s.router.Refused(now, s.ID, readings)
-		s.admission.NoteUnread(readings)
+		s.admission.NoteUnread(now, readings)
 	}
 }
 
@@ -69,7 +66,7 @@ func (s *Station) Refused(now node.Now, readings int) {
 func (s *Station) Invalid(readings int) { s.metrics.Invalid(readings) }
 
 // MayDecode implements ingest.Station.
-func (s *Station) MayDecode(readings int) bool { return s.decoding.Take(readings) }
+func (s *Station) MayDecode(readings int) bool { return s.admission.MayDecode(readings) }
 
 // LiveFrom implements ingest.Station.
 func (s *Station) LiveFrom(now node.Now) int64 {

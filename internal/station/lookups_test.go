@@ -155,19 +155,19 @@ func TestAResendThatNearsItsHorizonIsSettledAmongManyThatAreShed(t *testing.T) {
 	expect(t, got, reading.Shed)
 }
 
-func TestAResendThatNearsItsHorizonIsShedBesideLiveReadings(t *testing.T) {
+func TestAResendThatNearsItsHorizonIsSettledThoughLiveReadingsAreShed(t *testing.T) {
 	t.Parallel()
 	c := newRing(t, 1)
 	old := c.newVehicle(0, c.Millis())
 	c.nodes[0].offer(old)
+	c.Every(100*ms, func() { c.nodes[3].admission.NoteOffered(100, 0) })
 	c.Run(25 * sec)
 	got, s := new([]reading.Status), c.nodes[3]
 	s.Do(func(now node.Now) {
-		s.router.UrgentAllowance = 1000
 		s.router.Offer(now, []reading.Reading{old}, wire.Shedding{Vehicles: 1, Old: true}, func(statuses []reading.Status) { *got = statuses })
 	})
 	c.Run(limits.RoutingTimeout)
-	expect(t, got, reading.Shed)
+	expect(t, got, reading.Saved)
 }
 
 // Shedding them for a moment makes a lull. That must not delay the next search so much that they are shed again.

@@ -176,28 +176,20 @@ func (c *cluster) neighbour(name string) func(work time.Duration, done func()) {
 	}
 }
 
-func TestAFloodedStationShedsAllThatItIsOffered(t *testing.T) {
+func TestAStationThatIsBehindShedsMostOfAHeapThatComesInOneBatch(t *testing.T) {
 	t.Parallel()
+	const heap = 20_000
 	l := newSharedLoad(t, 1)
-	work := l.neighbour("host")
-	l.Run(6 * sec)
-	l.perTick *= 2
-	l.Every(1300*ms, func() { work(1300*ms, func() {}) })
-	s, offered, shed := l.nodes[0], 0, 0
-	l.Every(loadTick, func() {
-		s.Do(func(now node.Now) {
-			if s.admission.Flooded() {
-				offered++
-				s.Offer(now, l.newVehicles(1), func(statuses []reading.Status) {
-					if statuses[0] == reading.Shed {
-						shed++
-					}
-				})
-			}
-		})
+	l.Run(8 * sec)
+	s, held := l.nodes[0], 0
+	s.Do(func(now node.Now) {
+		s.admission.IdleTime = func() time.Duration { return 0 }
+		s.admission.NoteDelay(now, sec)
+		s.Offer(now, l.newVehicles(heap), func([]reading.Status) {})
+		held, _ = s.router.Held()
 	})
-	if l.Run(10 * sec); offered == 0 || shed < offered {
-		t.Errorf("it shed %d of the %d readings that came while it was flooded", shed, offered)
+	if l.Run(sec); held == 0 || held > heap/5 {
+		t.Errorf("it holds %d readings", held)
 	}
 }
 

@@ -56,11 +56,9 @@ func (s *Station) advanceRound(now node.Now) {
 func (s *Station) adjustAdmission(now node.Now) {
 	s.admission.NoteWait(s.meter.UplinkWait(now, s.router.Blocked))
 	s.admission.NoteLateRound(now.Mono - s.schedule.ForwardAt)
-	s.admission.Light = s.meter.Light(now)
+	s.admission.Light, s.admission.Thread = s.meter.Light(now), s.meter.Thread()
 	s.admission.EndRound(now)
-	s.router.UrgentAllowance = s.admission.UrgentAllowance(s.router.UrgentAllowance)
 	s.router.SetIntake(max(s.admission.UsualDemand(), s.admission.Limit()))
-	s.decoding.Refill(now, s.admission.DecodingLimit())
 	if s.CPUTime != nil {
 		s.roundCPU = s.CPUTime()
 	}

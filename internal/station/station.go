@@ -98,7 +98,6 @@ type Station struct {
 	router    *router.Router
 	admission admission.Controller
 	meter     admission.Meter
-	decoding  admission.Bucket // of readings in JSON
 
 	groups    []*group // in order of id
 	replies   acks.Replies

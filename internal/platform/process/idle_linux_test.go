@@ -12,7 +12,10 @@ func TestOnlyTheProcessesOwnCoresCountAsIdle(t *testing.T) {
 	var cores unix.CPUSet
 	cores.Set(0)
 	cores.Set(2)
-	if got := idleTicks([]byte(stat), &cores); got != 550 {
+	if got := idleTicks([]byte(stat), &cores, true); got != 552 {
+		t.Errorf("got %d ticks with those of niced programs, want 552", got)
+	}
+	if got := idleTicks([]byte(stat), &cores, false); got != 550 {
 		t.Errorf("got %d ticks, want 550", got)
 	}
 }

@@ -10,8 +10,9 @@
 //
 // A shortage is met in three steps. Readings that are too old to be saved are shed. The station takes little more each second
 // than it did before the shortage. And if the shortage goes on, it lowers that limit in each round, and raises it when there is room.
-// A station that has fallen far behind on full cores, and is offered more than usual, takes nothing until it has caught up.
 // Afterwards old readings are let in by degrees, since their senders all ask again at once.
+//
+// The Controller sets those limits, and every way in is held to them by one Quota (quota.go).
 package admission
 
 import (
@@ -35,6 +36,8 @@ const (
 
 	// The first limit is margin times the demand before the shortage. It is lifted when it is that much above the demand.
 	margin = 1.2
+	// If the demand is this much above the limit, JSON is refused undecoded until the limit is lifted.
+	floodMargin = 1.5
 	// It is lowered only once the shortage has lasted for patience, or if demand has surged to margin times that.
 	patience = 1500 * time.Millisecond
 	// Where the cores are short, their idle share says how far to move the limit, and it rises by at least the factor creep.
@@ -44,8 +47,10 @@ const (
 	ampleRoom = 2
 	// leastLimit is so few readings a second that a station's cost hardly depends on them, so shedding more would not help.
 	leastLimit = 1000
-	// Where the cores are full and work still waits floodWait, the station is flooded, and to shed a share of the decoded readings is not enough.
-	floodWait = 500 * time.Millisecond
+	// A station's own thread is full when it works for this share of the time. Its timers are then punctual, and readings wait in its sockets.
+	fullThread = 0.95
+	// The steps below suit two rounds a second. Where a station has more, several count as one.
+	leastSpan = 400 * time.Millisecond
 	// Rounds that keep waiting hopelessWait make answers late, so even a light station then sheds its usual load.
 	hopelessWait = 1500 * time.Millisecond
 	// Traffic begins with a trickle from vehicles whose clocks are fast, so the demand of its first rounds says nothing of the usual.
@@ -53,10 +58,7 @@ const (
 	// The usual demand is an average over about so many rounds.
 	usualRounds = 20
 	// A round's allowance of old readings is halved by a shortage, down to leastOld, and grows by margin while it is used in full or is more than enough.
-	leastOld = 500
-	// The further allowance for those that are nearing the resend horizon is this share of the usual demand.
-	// What was shed together comes back together, so it adds up for as long as a sender pauses.
-	urgentShare, urgentSpan = 0.1, 8 * time.Second
+	leastOld, mostOld = 500, 1 << 30
 )
 
 // A round is what happened between two calls of EndRound.
@@ -67,13 +69,13 @@ type round struct {
 	delay      time.Duration // the longest of any timer
 	live, old  int           // readings that were offered
 	delayed    int           // of the live ones, those that only a later grace can save
+	own        int           // of the live ones, those from the station's own senders
 	unread     int           // about so many more were refused before they were decoded
 	oldTaken   int           // of those, from the station's own senders
 	demand     float64       // live readings a second, in this round and the one before
 	pressure   float64       // the demand, with the unread ones
 	taken      float64       // of those, what the limit allowed
 	oldDemand  float64       // old readings a second, likewise
-	flooded    bool          // the station began it so far behind that it takes nothing
 }
 
 // sendersAreBehind reports whether most readings came too late to be saved. The live ones then say nothing of the real demand.
@@ -85,6 +87,8 @@ type Controller struct {
 	IdleTime func() time.Duration
 	// Light says that the station's own work is too little to be why it waits for a core.
 	Light bool
+	// Thread is the share of the last second for which the station worked, of the time that it may.
+	Thread float64
 
 	present           round
 	began, idleBefore time.Duration
@@ -98,6 +102,10 @@ type Controller struct {
 	usual      float64 // the demand while there is no limit
 
 	decodingLimit float64 // readings a second; 0 for none
+
+	quota      Quota
+	decoding   decoding
+	refilledAt time.Duration
 
 	oldAllowance float64 // readings in a round; 0 for any number
 
@@ -162,10 +170,10 @@ func (c *Controller) Split(shed reading.Share) (punctual, delayed reading.Share)
 }
 
 // NoteUnread counts readings that were refused before they were decoded.
-func (c *Controller) NoteUnread(readings int) { c.present.unread += readings }
-
-// NoteOldTaken counts old readings that the station has taken from senders.
-func (c *Controller) NoteOldTaken(readings int) { c.present.oldTaken += readings }
+func (c *Controller) NoteUnread(now node.Now, readings int) {
+	c.present.unread += readings
+	c.refill(now)
+}
 
 // NoteLead says that the station has taken the lead of a group, and how many readings a second all that it leads usually save.
 // A small station would otherwise take a busy group's usual load for a surge, and shed nearly all of it.
@@ -178,6 +186,9 @@ func (c *Controller) NoteLead(usual int) {
 
 // EndRound adjusts what is shed.
 func (c *Controller) EndRound(now node.Now) {
+	if now.Mono-c.began < leastSpan {
+		return
+	}
 	copy(c.ended[1:], c.ended[:])
 	c.ended[0], c.present = c.present, round{}
 	last, before := &c.ended[0], &c.ended[1]
@@ -201,8 +212,10 @@ func (c *Controller) EndRound(now node.Now) {
 	heldUp := c.isOnlyHeldUp(now)
 	surged := c.limit > 0 && !heldUp && last.pressure > margin*c.firstLimit
 	c.surged = c.surged || surged || c.limit > 0 && last.sendersAreBehind()
-	full := room < 1 && (delay > mediumWait || surged && delay > shortWait)
-	short := wait > longWait || full && (surged || delay > longWait || last.taken > c.firstLimit)
+	saturated := c.Thread > fullThread
+	full := saturated || room < 1 && (delay > mediumWait || surged && delay > shortWait)
+	room = min(room, fullThread/max(c.Thread, 0.01))
+	short := wait > longWait || saturated && last.sendersAreBehind() || full && (surged || delay > longWait || last.taken > c.firstLimit)
 	if !short {
 		c.calmAt = now.Mono
 	}
@@ -223,8 +236,10 @@ func (c *Controller) EndRound(now node.Now) {
 		c.followDemand()
 		c.surged = false
 	}
-	c.present.flooded = c.limit > 0 && full && !heldUp && c.hasExcess() && (wait > floodWait || surged && last.wait > floodWait)
-	c.limitDecoding(now, full && !heldUp && wait > floodWait, room)
+	flood := c.decodingLimit > 0 || c.ofCores && (last.pressure > floodMargin*c.limit || full && last.sendersAreBehind())
+	if c.decodingLimit = 0; c.limit > 0 && !heldUp && flood { // What other stations forward has been decoded already, so it goes first.
+		c.decodingLimit = max(c.limit-last.demand+float64(last.own+before.own)/seconds, c.limit/4)
+	}
 	if full || wait > shortWait {
 		c.noPastUntil = now.Mono + pastSpan
 	}
@@ -233,14 +248,15 @@ func (c *Controller) EndRound(now node.Now) {
 	case full || short || c.shedsLive():
 		c.oldAllowance = max(min(cmp.Or(c.oldAllowance, math.Inf(1)), float64(last.oldTaken+before.oldTaken)/2)/2, leastOld)
 	case !c.noPast && (float64(last.oldTaken) >= c.oldAllowance || last.oldDemand < c.oldAllowance):
-		c.oldAllowance *= margin
+		c.oldAllowance = min(margin*c.oldAllowance, mostOld)
 	}
+	c.carryQuota()
 }
 
 // isOnlyHeldUp reports whether a light station with its usual load waits for a core that others have. Shedding would not get it one sooner.
 // Its readings come in heaps between its turns, which would pass for a surge, so this goes by all the rounds that are remembered.
 func (c *Controller) isOnlyHeldUp(now node.Now) bool {
-	if !c.Light || c.limit < c.firstLimit || min(c.ended[0].wait, c.ended[1].wait) > hopelessWait || min(c.ended[0].queued, c.ended[1].queued) > longWait {
+	if c.limit < c.firstLimit || !c.waitsForOthers() {
 		return false
 	}
 	live, old, span := c.present.live+c.present.unread, c.present.old, now.Mono-c.began
@@ -253,10 +269,10 @@ func (c *Controller) isOnlyHeldUp(now node.Now) bool {
 	return float64(live) <= allowed && float64(live+old) <= 2*allowed
 }
 
-// hasExcess reports whether the station is offered enough for that to be why it is behind.
-// If it is only held up by another program, it gains nothing by shedding everything.
-func (c *Controller) hasExcess() bool {
-	return c.ended[0].pressure+c.ended[0].oldDemand > max(margin*c.usual, leastLimit)
+// waitsForOthers reports whether the station's usual load is too small a part of the cores' work for shedding it to help.
+// Most of what a light station costs is its rounds, and those cost the same when they carry only counts of what was shed.
+func (c *Controller) waitsForOthers() bool {
+	return c.Light && min(c.ended[0].wait, c.ended[1].wait) <= hopelessWait && min(c.ended[0].queued, c.ended[1].queued) <= longWait
 }
 
 // followDemand moves the usual demand towards the present one. Over the first rounds of traffic it is their plain mean.
@@ -272,13 +288,11 @@ func (c *Controller) beginLimit(ofCores bool) {
 	if c.withTraffic >= firstRounds {
 		c.limit = max(margin*max(c.ended[2].demand, c.ended[3].demand, c.ended[4].demand, c.usual), leastLimit)
 		c.firstLimit, c.untroubled, c.ofCores = c.limit, c.limit, ofCores
+		c.quota.live = c.earned(max(c.present.delay, c.ended[0].delay, c.ended[0].wait, mediumWait))
 	}
 }
 
 func (c *Controller) raiseLimit(room float64) {
-	if c.ended[0].flooded || c.ended[1].flooded { // The room was made by taking nothing.
-		return
-	}
 	before := c.limit
 	// Cores that stay full while nothing waits are being used by a program that gives way, so they say nothing.
 	if c.ofCores && room > 1 {
@@ -291,7 +305,8 @@ func (c *Controller) raiseLimit(room float64) {
 	if c.ended[0].wait <= shortWait && (room > ampleRoom || room > margin && !c.surged) {
 		c.limit = max(c.limit, min(margin*before, before+(before-c.untroubled)/2))
 	}
-	if c.limit > margin*max(c.ended[0].pressure, c.ended[0].oldDemand) {
+	// A station that has just waited has not yet read what came meanwhile.
+	if c.limit > margin*max(c.ended[0].pressure, c.ended[0].oldDemand) && max(c.ended[0].delay, c.ended[0].wait) <= longWait {
 		c.limit = 0
 	}
 }
@@ -305,24 +320,15 @@ func (c *Controller) lowerLimit(room float64) {
 			factor = cut * cut
 		}
 	}
-	c.limit = max(min(c.limit, factor*taken), leastLimit)
+	least := float64(leastLimit)
+	if c.waitsForOthers() {
+		least = max(least, min(c.limit, c.usual))
+	}
+	c.limit = max(min(c.limit, factor*taken), least)
 	c.ofCores = room < margin
 	shortageIsNew := c.calmAt == c.began-c.ended[0].span
 	if shortageIsNew || c.untroubled > c.ended[0].demand {
 		c.untroubled = cut * c.limit
-	}
-}
-
-func (c *Controller) limitDecoding(now node.Now, flooded bool, room float64) {
-	switch {
-	case c.limit == 0:
-		c.decodingLimit = 0
-	case flooded:
-		c.decodingLimit = max(cmp.Or(c.decodingLimit/2, c.limit), leastLimit)
-	case c.calmAt == now.Mono:
-		c.decodingLimit *= min(max(room, creep), margin)
-	case c.decodingLimit > 0:
-		c.decodingLimit = max(cut*c.decodingLimit, leastLimit)
 	}
 }
 
@@ -353,34 +359,16 @@ func (c *Controller) Shedding(now node.Now) reading.Share {
 	return reading.Share(max(0, 1-c.limit/demand) * float64(reading.Whole))
 }
 
-// Flooded reports whether the station is to take nothing from its own senders in this round, so that it can catch up with them.
-// A share would not do. It is reckoned from what the station reads, so the further behind the station was, the less it would shed.
-func (c *Controller) Flooded() bool { return c.present.flooded }
-
 // ShedsOld reports whether readings that are too old to be saved are now shed. A few are shed only if live ones are too.
 // Their senders would ask again, and on a machine that stays busy they would never learn what became of them.
 func (c *Controller) ShedsOld() bool {
 	return c.shedsLive() || c.noPast && max(c.ended[0].oldDemand, float64(c.present.old)) > leastLimit
 }
 
-// HasTakenEnoughOld reports whether the station's own senders have had this round's allowance of old readings.
-func (c *Controller) HasTakenEnoughOld() bool {
-	return c.oldAllowance > 0 && float64(c.present.oldTaken) >= c.oldAllowance
-}
-
-// UrgentAllowance returns how many readings that are nearing the resend horizon may be taken in the next round, although old ones are shed.
-// Where shortages come and go, some would otherwise meet one at every try. Those that are shed count against it too, so
-// a backlog leaves a debt and gets no room: it would have the logs searched while the cores are short.
-func (c *Controller) UrgentAllowance(left int) int {
-	rate := urgentShare * c.usual
-	most := rate * urgentSpan.Seconds()
-	return int(min(max(float64(left), -most)+rate*c.ended[0].span.Seconds(), most))
-}
-
 func (c *Controller) shedsLive() bool { return c.limit > 0 && c.limit < c.ended[0].demand }
 
 // DecodingLimit returns how many readings a second may be decoded from JSON, or 0 for any number.
-// To shed a reading by its vehicle it must be decoded first, and a flood would leave the cores no time for anything else.
+// To shed a reading by its vehicle it must be decoded first, which costs more than to save it. So that is done only in a mild overload.
 func (c *Controller) DecodingLimit() float64 { return c.decodingLimit }
 
 // HasRoomForThePast reports whether work that no live answer needs may be done.

@@ -296,42 +296,72 @@ func TestALimitThatFellWhileSendersWereBehindEndsWithTheShortage(t *testing.T) {
 	}
 }
 
-func TestAStationThatIsFarBehindOnFullCoresTakesNothingUntilItHasCaughtUp(t *testing.T) {
+// admit offers one batch from the station's own senders, and returns how many of its readings are taken.
+func (s *server) admit(batch Offer, roomForOld int) (taken int) {
+	shed, old := s.Shedding(s.now), s.ShedsOld()
+	s.Admit(s.now, roomForOld, func() Offer {
+		for i := range batch.Live + batch.Old {
+			if i < batch.Live && s.Quota().TakeLive(shed, uint64(i)) || i >= batch.Live && s.Quota().TakeOld(old, false) {
+				taken++
+			}
+		}
+		return batch
+	})
+	return taken
+}
+
+// behind is a round in which all work waits a second on full cores, and the station reads so many readings. It returns how many it takes.
+func (s *server) behind(readings int) int {
+	s.NoteWait(time.Second)
+	s.now.Mono += 500 * time.Millisecond
+	s.NoteDelay(s.now, time.Second)
+	s.EndRound(s.now)
+	return s.admit(Offer{Live: readings}, 0)
+}
+
+func TestAStationThatIsFarBehindTakesLittleMoreThanUsualHoweverMuchWaitsInItsSockets(t *testing.T) {
 	t.Parallel()
 	s := &server{capacity: 100_000}
 	s.offer(60_000, 30)
-	// It has time to read little more than usual, however much waits in its sockets.
-	behind := func() {
-		s.NoteWait(time.Second)
-		s.NoteOffered(40_000, 0)
-		s.now.Mono += 500 * time.Millisecond
-		s.NoteDelay(s.now, time.Second)
-		s.EndRound(s.now)
-	}
-	if behind(); s.Flooded() {
-		t.Error("one stall is taken for a flood")
-	}
-	if behind(); !s.Flooded() {
-		t.Errorf("it sheds only %.2f", s.Shedding(s.now).Fraction())
-	}
-	limit := s.limit
-	s.idle += 500 * time.Millisecond
-	if s.crowd(600_000, 1, 0); s.Flooded() || s.limit > limit {
-		t.Errorf("once it has caught up, its limit goes from %.0f to %.0f, and it is flooded: %v", limit, s.limit, s.Flooded())
+	s.admit(Offer{}, 0)
+	taken := 0
+	for round := range 10 {
+		if taken += s.behind(1_000_000); taken > 45_000*(round+3) { // It is two rounds behind.
+			t.Errorf("by round %d it has taken %d, where 30000 are usual in each", round, taken)
+		}
 	}
 }
 
-func TestInASurgeOneLongWaitOnFullCoresIsAFlood(t *testing.T) {
+func TestALightStationTakesItsUsualLoadInASurgeThoughTheCoresStayFull(t *testing.T) {
 	t.Parallel()
 	s := &server{capacity: 100_000}
-	s.offer(60_000, 30)
-	s.crowd(360_000, 2, 100*time.Millisecond)
-	s.NoteWait(time.Second)
-	s.NoteOffered(180_000, 0)
-	s.now.Mono += 500 * time.Millisecond
-	s.NoteDelay(s.now, time.Second)
-	if s.EndRound(s.now); !s.Flooded() {
-		t.Error("it is not flooded")
+	s.offer(5000, 30)
+	s.Light = true
+	if s.crowd(15_000, 30, 300*time.Millisecond); s.Limit() < 4900 || s.Limit() > 5000 {
+		t.Errorf("its limit is %d, where 5000 are usual", s.Limit())
+	}
+}
+
+func TestOfALargeBatchOfOldReadingsOnlyWhatTheUplinkHasRoomForIsTaken(t *testing.T) {
+	t.Parallel()
+	s := &server{capacity: 100_000}
+	if s.offer(500, 10); s.admit(Offer{Old: 5000}, 700) != 700 {
+		t.Error("it takes another number")
+	}
+}
+
+func TestAStationWhoseOwnThreadIsFullRefusesJSONUntilItHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	s := &server{capacity: 1_000_000}
+	s.offer(100_000, 30)
+	s.Thread = 1
+	for range 8 { // The machine is idle, timers are punctual, and all that it reads has waited too long.
+		s.NoteOffered(0, 75_000)
+		s.now.Mono, s.idle = s.now.Mono+500*time.Millisecond, s.idle+400*time.Millisecond
+		s.EndRound(s.now)
+	}
+	if limit := s.DecodingLimit(); limit == 0 || limit > 50_000 {
+		t.Errorf("it decodes %.0f a second", limit)
 	}
 }
 
@@ -353,17 +383,13 @@ func TestALimitIsNotLiftedWhileSendersAreBehind(t *testing.T) {
 	}
 }
 
-func TestAStationThatIsOnlyHeldUpByAnotherProgramIsNotFlooded(t *testing.T) {
+func TestAStationThatIsOnlyHeldUpByAnotherProgramTakesReadingsInEveryRound(t *testing.T) {
 	t.Parallel()
 	for _, load := range []struct{ usual, present int }{{20, 20}, {20, 800}, {60_000, 60_000}} {
 		s := &server{capacity: 100_000}
 		s.offer(float64(load.usual), 30)
 		for round := range 20 {
-			s.NoteWait(time.Second)
-			s.NoteOffered(load.present/2, 0)
-			s.now.Mono += 500 * time.Millisecond
-			s.NoteDelay(s.now, time.Second)
-			if s.EndRound(s.now); s.Flooded() {
+			if s.behind(load.present/2) == 0 {
 				t.Errorf("in round %d it takes none of %d readings a second, where %d are usual", round, load.present, load.usual)
 				break
 			}
@@ -402,8 +428,9 @@ func TestALightStationThatWaitsForOthersWorkShedsOnlyWhatIsUnusualOrHopeless(t *
 			s.NoteDelay(s.now, c.wait)
 			s.NoteLateRound(c.wait)
 			s.EndRound(s.now)
-			s.NoteOffered(int(c.factor*7000*c.wait.Seconds()), 0)
-			sheds = sheds || s.Flooded() || s.Shedding(s.now) > 0
+			offered := int(c.factor * 7000 * c.wait.Seconds())
+			taken := s.admit(Offer{Live: offered}, 0)
+			sheds = sheds || s.Shedding(s.now) > 0 || taken < offered
 		}
 		if sheds != c.sheds {
 			t.Errorf("%+v: it sheds: %v", c, sheds)

@@ -95,6 +95,17 @@ func (m *Meter) Busy(now node.Now) bool {
 	return max(m.cpu, m.uplink) > busyFraction
 }
 
+// Thread returns the share of its CPU limit that the station has lately used.
+func (m *Meter) Thread() float64 { return m.cpu }
+
+// RoomForOld returns how many old readings of some size the uplink has room for, while new ones would wait so long.
+func (m *Meter) RoomForOld(wait time.Duration, bytes int) int {
+	if m.used.UplinkLimit == 0 {
+		return mostOld
+	}
+	return int(max(MaxUplinkWaitForOld-wait, 0).Seconds() * m.used.UplinkLimit / float64(bytes))
+}
+
 // Light reports whether the station uses little of its CPU limit, and little of one core.
 func (m *Meter) Light(now node.Now) bool {
 	m.sample(now)

@@ -7,6 +7,7 @@
 package router
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/station/admission"
 	"github.com/gridline/gridline/internal/station/rounds"
 )
 
@@ -36,6 +38,7 @@ type Config struct {
 	Env      node.Env
 	View     *view.View
 	Schedule *rounds.Schedule
+	Quota    *admission.Quota // optional
 
 	// ForwardLocal is called in place of Env.Send for the groups that are led by this station.
 	ForwardLocal func(node.Now, *wire.Forward)
@@ -62,8 +65,6 @@ type Counts struct {
 type Router struct {
 	Config
 	Counts Counts // the caller may reset them
-	// UrgentAllowance is how many more urgent readings are taken while old ones are shed, but no live ones. The caller refills it.
-	UrgentAllowance int
 
 	requests  requests
 	routes    routes
@@ -92,6 +93,7 @@ type Router struct {
 
 // New returns a router that holds no readings.
 func New(c Config) *Router {
+	c.Quota = cmp.Or(c.Quota, new(admission.Quota))
 	return &Router{
 		Config:     c,
 		routes:     newRoutes(c.View),
@@ -122,7 +124,7 @@ func (r *Router) OfferWithProgress(now node.Now, readings []reading.Reading, she
 	urgentBefore := clock - (ages.live - ages.delayed).Millis() - 1000*int64(r.View.City.ResendHorizonS)/urgentDivisor
 	r.shedLive.keep(oldBefore, reading.SecondOf(newest))
 	liveFrom := oldBefore.Millis()
-	if shedding.Vehicles == 0 {
+	if r.Quota.TakesAllLive(shedding.Vehicles) {
 		liveFrom = math.MaxInt64
 	}
 	var ahead [locatedAtOnce]located
@@ -145,7 +147,7 @@ func (r *Router) OfferWithProgress(now node.Now, readings []reading.Reading, she
 		case in.Time < 0 || in.Time < oldest && r.KnowsTime(now): // Otherwise the leader decides: a station in no group has no clock but its own.
 			req.statuses[i] = reading.Expired
 			r.refuse(now, in)
-		case in.Time >= liveFrom && shedding.Vehicles.Includes(in.Vehicle):
+		case in.Time >= liveFrom && !r.Quota.TakeLive(shedding.Vehicles, in.Vehicle):
 			req.statuses[i] = reading.Shed
 			r.Counts.NotAdmitted++
 			if r.shedLive.add(in) {

@@ -41,15 +41,8 @@ func (r *Router) sheds(now node.Now, own wire.Shedding, key batchKey, vehicle ui
 			max(own.Delayed, leader.Delayed).Includes(vehicle)
 	case !old:
 		return leader.Vehicles > 0 && leader.Vehicles.Includes(vehicle)
-	case r.heldOf[oldKind] >= maxHeldOld:
-		return true
-	case !own.Old && !leader.Old:
-		return false
-	case !urgent:
-		return true
 	}
-	r.UrgentAllowance--
-	return r.UrgentAllowance < 0 || own.Vehicles > 0 || leader.Vehicles > 0
+	return r.heldOf[oldKind] >= maxHeldOld || !r.Quota.TakeOld(own.Old || leader.Old, urgent)
 }
 
 // noteShedding takes what a station has asked for in its acks.
