@@ -22,6 +22,7 @@ func (s *Station) newRouter() *router.Router {
 		QueueLimit:   func() int { return limits.ForwardQueueBytes },
 		Strained:     func() bool { return !s.admission.HasRoomForThePast() },
 		Quota:        s.admission.Quota(),
+		Crowded:      s.admission.Crowded,
 		KnowsTime:    s.knowsTime,
 		Answered:     s.metrics.Answered,
 	})

@@ -109,11 +109,12 @@ type Controller struct {
 
 	oldAllowance float64 // readings in a round; 0 for any number
 
-	surged      bool          // demand has been well above the first limit, or senders behind, and it has not been calm since without a surge
-	ofCores     bool          // the last shortage was
-	calmAt      time.Duration // when there last was none
-	noPastUntil time.Duration
-	noPast      bool
+	surged       bool          // demand has been well above the first limit, or senders behind, and it has not been calm since without a surge
+	ofCores      bool          // the last shortage was
+	calmAt       time.Duration // when there last was none
+	crowdedUntil time.Duration
+	noPastUntil  time.Duration
+	noPast       bool
 }
 
 // NoteWait says that some work has waited in a queue for so long.
@@ -129,6 +130,7 @@ func (c *Controller) NoteLateRound(d time.Duration) { c.present.wait = max(c.pre
 func (c *Controller) NoteDelay(now node.Now, d time.Duration) {
 	if c.present.delay = max(c.present.delay, d); d > longWait && c.limit == 0 && isLow(c.idleSoFar(now), now.Mono-c.began) {
 		c.beginLimit(true)
+		c.crowdedUntil = now.Mono + pastSpan
 	}
 }
 
@@ -239,6 +241,9 @@ func (c *Controller) EndRound(now node.Now) {
 	flood := c.decodingLimit > 0 || c.ofCores && (last.pressure > floodMargin*c.limit || full && last.sendersAreBehind())
 	if c.decodingLimit = 0; c.limit > 0 && !heldUp && flood { // What other stations forward has been decoded already, so it goes first.
 		c.decodingLimit = max(c.limit-last.demand+float64(last.own+before.own)/seconds, c.limit/4)
+	}
+	if full {
+		c.crowdedUntil = now.Mono + pastSpan
 	}
 	if full || wait > shortWait {
 		c.noPastUntil = now.Mono + pastSpan
@@ -370,6 +375,9 @@ func (c *Controller) shedsLive() bool { return c.limit > 0 && c.limit < c.ended[
 // DecodingLimit returns how many readings a second may be decoded from JSON, or 0 for any number.
 // To shed a reading by its vehicle it must be decoded first, which costs more than to save it. So that is done only in a mild overload.
 func (c *Controller) DecodingLimit() float64 { return c.decodingLimit }
+
+// Crowded reports whether work has lately waited on cores that were full. A peer that is slow is then probably short of them too.
+func (c *Controller) Crowded() bool { return c.began < c.crowdedUntil }
 
 // HasRoomForThePast reports whether work that no live answer needs may be done.
 func (c *Controller) HasRoomForThePast() bool {

@@ -29,6 +29,8 @@ type Config struct {
 	Digest func(m *Member, s reading.Second) (epoch.Hash, bool)
 	// HeartbeatNow, if set, is called when the coordinator is waiting for something that Status now has.
 	HeartbeatNow func()
+	// Crowded, if set, reports whether the machine is short of cores.
+	Crowded func() bool
 
 	// Keep is for how many sealed seconds entries stay in memory, so that later ones can be compressed against them.
 	Keep int

@@ -17,6 +17,9 @@ const (
 	// For calmPeriod after a term has begun it may be later by calmPatience, so that switches on busy machines do not feed on each other.
 	calmPeriod   = 5 * time.Second
 	calmPatience = 550 * time.Millisecond
+	// On a machine that is short of cores it may be later by crowdedPatience. An idle spare always seems quicker there, but a switch
+	// only moves the load to it, and has the open seconds decoded and sent again.
+	crowdedPatience = time.Second
 
 	// probeDelay is how long after a round or seal was due a writer that has sent neither shows that it is alive.
 	probeDelay = minPatience / 2
@@ -120,6 +123,9 @@ func (m *Member) watchPartner(now node.Now) time.Duration {
 	}
 	if w.overdue(now) < 0 {
 		return w.deadline
+	}
+	if crowded := m.host.Crowded; crowded != nil && w.overdue(now) < crowdedPatience && crowded() {
+		return w.deadline + crowdedPatience
 	}
 	if now.Mono >= w.retryAt {
 		w.retryAt = now.Mono + min(max(retry, (now.Mono-min(w.deadline, now.Mono))/4), maxSilence)

@@ -269,6 +269,7 @@ func (r *Router) sendBatches(now node.Now, q *sendQueue, out *outbox.Outbox[wire
 		}
 		if b.stage == sent {
 			overdue = overdue || b.resent || now.Mono >= b.ackDue
+			r.spareIfStuck(now, q, b)
 			if now.Mono-b.sentAt > r.Schedule.Interval()+resendAfter && queued == 0 && !r.Strained() {
 				r.setStage(b, ready)
 				b.resent = true

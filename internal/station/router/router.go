@@ -46,6 +46,8 @@ type Config struct {
 	QueueLimit func() int
 	// Strained reports whether the station's work has lately had to wait.
 	Strained func() bool
+	// Crowded, if set, reports whether that was for cores that were full.
+	Crowded func() bool
 	// KnowsTime reports whether the clock is reliable enough to call a reading early or expired.
 	KnowsTime func(node.Now) bool
 	// Answered is told the statuses of each request, and how long they took.

@@ -25,6 +25,8 @@ const (
 	urgentDivisor = 3
 	// What a leader has asked for lapses after this long, since a router that sheds everything gets no more acks.
 	sheddingLease = 1500 * time.Millisecond
+	// A writer on crowded cores whose ack is this much overdue is too far behind to ask for anything.
+	stuckAfter = 750 * time.Millisecond
 	// A group that has had less than this share of a router's last readings is taken to have none among those that were refused unread.
 	minRefusedShare = 1e-4
 )
@@ -57,6 +59,15 @@ func (r *Router) noteShedding(now node.Now, from string, asked wire.Shedding) {
 			q.shedding = asked
 			q.sheddingUntil = now.Mono + sheddingLease
 		}
+	}
+}
+
+// spareIfStuck sheds all of a group's readings until its writer answers, or a batch that it has long had is given up.
+// More would only put it further behind, and come back unknown, to be sent again.
+func (r *Router) spareIfStuck(now node.Now, q *sendQueue, b *batch) {
+	if now.Mono > b.ackDue+stuckAfter && r.Crowded != nil && r.Crowded() {
+		q.shedding, q.sheddingUntil = wire.Shedding{Vehicles: reading.Whole, Delayed: reading.Whole, Old: true}, b.deadline
+		r.sheddingUntil = max(r.sheddingUntil, b.deadline)
 	}
 }
 
