@@ -69,6 +69,9 @@ func (s *Station) Invalid(readings int) { s.metrics.Invalid(readings) }
 // MayDecode implements ingest.Station.
 func (s *Station) MayDecode(readings int) bool { return s.admission.MayDecode(readings) }
 
+// Decoded implements ingest.Station.
+func (s *Station) Decoded(fewer int) { s.admission.Decoded(fewer) }
+
 // LiveFrom implements ingest.Station.
 func (s *Station) LiveFrom(now node.Now) int64 {
 	if s.view == nil {

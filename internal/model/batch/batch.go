@@ -90,8 +90,14 @@ func Append(b []byte, number uint32, readings []reading.Reading) []byte {
 
 // Readings decodes a batch, in buffer's memory if that is large enough.
 func (m Message) Readings(buffer []reading.Reading) []reading.Reading {
-	n := len(m.rows) / m.rowSize
-	readings := slices.Grow(buffer[:0], n)[:n]
+	return m.AppendReadings(buffer[:0])
+}
+
+// AppendReadings decodes a batch, after some other readings.
+func (m Message) AppendReadings(all []reading.Reading) []reading.Reading {
+	before, n := len(all), len(m.rows)/m.rowSize
+	all = slices.Grow(all, n)[:before+n]
+	readings := all[before:]
 	for i := range readings {
 		r, row := &readings[i], (*[firstReadingSize]byte)(m.rows[m.rowSize*i:])
 		r.Vehicle = le.Uint64(row[0:])
@@ -104,7 +110,7 @@ func (m Message) Readings(buffer []reading.Reading) []reading.Reading {
 			r.Attributes = attributesOf(le.Uint16(rest), reading.Class(rest[2]))
 		}
 	}
-	return readings
+	return all
 }
 
 // attributesOf returns attributes that are not valid if either field is out of range.

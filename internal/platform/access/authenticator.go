@@ -101,6 +101,14 @@ func (c *connState) assign(p *Principal) error {
 	return err
 }
 
+// Leave gives up the place of a request's hijacked connection, which is to outlast its handler and must take another.
+func Leave(r *http.Request) {
+	if c := connStateOf(r); c != nil {
+		c.leave()
+		c.leave = func() {}
+	}
+}
+
 // SocketOf returns what lies under any TLS. Closing that never waits for the other side.
 func SocketOf(conn net.Conn) net.Conn {
 	if secured, ok := conn.(*tls.Conn); ok {
@@ -114,3 +122,15 @@ func SocketOf(conn net.Conn) net.Conn {
 
 // UnderTLS is a socket that a handler can replace, beneath TLS, once it has hijacked the connection.
 type UnderTLS struct{ net.Conn }
+
+// An UnderTLSListener makes an UnderTLS of each connection.
+type UnderTLSListener struct{ net.Listener }
+
+// Accept implements net.Listener.
+func (l UnderTLSListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &UnderTLS{conn}, nil
+}

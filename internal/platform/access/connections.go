@@ -11,6 +11,8 @@ import (
 const (
 	// connectionBytes is about the most that a connection holds outside any other limit: its buffers, its stack, a header and a small body.
 	connectionBytes = 100 << 10
+	// So many that have no goroutine and no buffers count as one.
+	polledPerPlace = 4
 	// A token that has only fewConnections loses none to another.
 	fewConnections = 8
 	// mostClosing is how many connections may have lost their places and still hold their memory.
@@ -71,13 +73,14 @@ type connectionPool struct {
 	mu            sync.Mutex
 	most          int // 0 for no limit
 	open, closing int
+	polled        int                       // of the open ones
 	byToken       map[*Principal]*list.List // of *place, the oldest first
 }
 
 // A place is one connection's.
 type place struct {
-	conn io.Closer
-	lost bool
+	conn         io.Closer
+	polled, lost bool
 }
 
 // LimitConnections keeps the tokens' connections to as many as fit in so many bytes.
@@ -98,13 +101,13 @@ func (k *Keyring) MostConnections() int {
 }
 
 // take gives a connection a place until leave is called.
-func (c *connectionPool) take(p *Principal, conn io.Closer) (leave func(), _ error) {
+func (c *connectionPool) take(p *Principal, conn io.Closer, polled bool) (leave func(), _ error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.most > 0 && c.open >= c.most {
+	for c.most > 0 && c.open-c.polled+c.polled/polledPerPlace >= c.most {
 		other := c.yieldingTo(p)
 		if other == nil || c.closing >= mostClosing {
-			return nil, refuse(http.StatusTooManyRequests, "this node has memory for only %d connections of all tokens together", c.most)
+			return nil, refuse(http.StatusTooManyRequests, "this node has memory for only %d connections of all tokens together", c.open)
 		}
 		newest := c.remove(other, c.byToken[other].Back())
 		newest.lost = true
@@ -114,7 +117,10 @@ func (c *connectionPool) take(p *Principal, conn io.Closer) (leave func(), _ err
 	if c.byToken[p] == nil {
 		c.byToken[p] = list.New()
 	}
-	own := &place{conn: conn}
+	own := &place{conn: conn, polled: polled}
+	if polled {
+		c.polled++
+	}
 	element := c.byToken[p].PushBack(own)
 	c.open++
 	return func() {
@@ -150,6 +156,8 @@ func (c *connectionPool) remove(p *Principal, element *list.Element) *place {
 	if places.Len() == 1 {
 		delete(c.byToken, p)
 	}
-	c.open--
+	if c.open--; element.Value.(*place).polled {
+		c.polled--
+	}
 	return places.Remove(element).(*place)
 }

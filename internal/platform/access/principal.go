@@ -128,14 +128,21 @@ func (p *Principal) Release(q Quota, amount int) {
 }
 
 // Connect counts a connection as the token's until leave is called, and closes it if the token is revoked, or must give way to another.
-func (p *Principal) Connect(conn io.Closer) (leave func(), err error) {
+func (p *Principal) Connect(conn io.Closer) (leave func(), err error) { return p.connect(conn, false) }
+
+// ConnectPolled is Connect for a connection that has no goroutine and no buffers, and so takes less of the node's memory.
+func (p *Principal) ConnectPolled(conn io.Closer) (leave func(), err error) {
+	return p.connect(conn, true)
+}
+
+func (p *Principal) connect(conn io.Closer, polled bool) (leave func(), err error) {
 	if !p.Limited() {
 		return func() {}, nil
 	}
 	if err := p.Acquire(Connections, 1); err != nil {
 		return nil, err
 	}
-	leavePool, err := p.connections.take(p, conn)
+	leavePool, err := p.connections.take(p, conn, polled)
 	if err != nil {
 		p.Release(Connections, 1)
 		return nil, err

@@ -23,6 +23,7 @@ func now() time.Duration { return time.Since(start) }
 type Set[T any] struct {
 	system *system
 	look   func(uintptr) bool // lookOrArm, which is made a function only once
+	peek   func(uintptr) bool // likewise for peekOrArm
 	ready  []T
 	awake  int // calls of Wait since one slept
 	rang   bool
@@ -50,7 +51,7 @@ func NewSet[T any]() (*Set[T], error) {
 		return nil, err
 	}
 	s := &Set[T]{system: system, members: map[int32]member[T]{}, wakeAt: never, armedAt: never}
-	s.look = s.lookOrArm
+	s.look, s.peek = s.lookOrArm, s.peekOrArm
 	return s, nil
 }
 
@@ -178,6 +179,21 @@ func (s *Set[T]) lookOrArm(uintptr) (done bool) {
 	if s.parked = !done; s.parked {
 		s.awake = 0
 	}
+	s.arm()
+	return done
+}
+
+// Await sleeps as Wait does, and for the whole of a nap. But it leaves the sockets for Ready, which another goroutine may call meanwhile.
+func (s *Set[T]) Await() (open bool) { return s.system.wait(s.peek) == nil }
+
+func (s *Set[T]) peekOrArm(uintptr) (done bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if done = now() >= s.wakeAt; done {
+		s.wakeAt = never
+	}
+	done = done || s.added != nil || now() >= s.napUntil && len(s.members) > 0 && len(s.system.ready(len(s.members))) > 0
+	s.parked = !done
 	s.arm()
 	return done
 }

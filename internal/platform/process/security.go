@@ -106,7 +106,7 @@ func (p *Process) ListenForClients(flag, address string) (net.Listener, error) {
 	if err != nil || p.clientTLS == nil {
 		return l, err
 	}
-	return tls.NewListener(l, p.clientTLS), nil
+	return tls.NewListener(access.UnderTLSListener{Listener: l}, p.clientTLS), nil
 }
 
 // viewWatcher wraps a role, and passes each change of the view on to the process's keyring, mesh and neighbours.

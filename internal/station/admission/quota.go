@@ -127,3 +127,10 @@ func (c *Controller) MayDecode(readings int) bool {
 	}
 	return true
 }
+
+// Decoded gives back what MayDecode has taken too much.
+func (c *Controller) Decoded(fewer int) {
+	if c.decoding.limited.Load() {
+		c.decoding.left.Add(int64(fewer))
+	}
+}

@@ -31,17 +31,24 @@ type reservation struct {
 	server     *Server
 	principal  *access.Principal // whose quota is only a part of the budget
 	used, held int64
-	admitted   bool // the station has time to decode it
+	admitted   int  // readings that the station has time to decode
+	hasty      bool // it does not wait for memory
 }
 
 // admit asks the station, once, whether it has time to decode a body of some size.
 func (a *reservation) admit(size int64) error {
-	if a.admitted = a.admitted || a.server.station.MayDecode(1+int(size)/jsonReadingBytes); !a.admitted {
+	if a.admitted > 0 {
+		return nil
+	}
+	if a.admitted = mostReadings(int(size)); !a.server.station.MayDecode(a.admitted) {
 		a.noteUnread(errOverloaded, size)
 		return errOverloaded
 	}
 	return nil
 }
+
+// mostReadings returns about how many readings so much JSON can have.
+func mostReadings(bytes int) int { return 1 + bytes/jsonReadingBytes }
 
 func (a *reservation) take(bytes int) error {
 	a.used += int64(bytes)
@@ -56,7 +63,7 @@ func (a *reservation) take(bytes int) error {
 	if more > 0 && !a.server.bodies.TryAcquire(more) {
 		ctx, cancel := context.WithTimeout(context.Background(), reserveTimeout)
 		defer cancel()
-		if a.server.bodies.Acquire(ctx, more) != nil {
+		if a.hasty || a.server.bodies.Acquire(ctx, more) != nil {
 			a.releaseShare(more)
 			return errOverloaded
 		}
@@ -87,6 +94,7 @@ func (a *reservation) decode(body []byte, decode func([]byte) (submission, error
 		a.server.station.Invalid(1)
 		return submission{}, err
 	}
+	a.server.noteDecoded(a.admitted, len(sent.readings))
 	if len(sent.invalid) > 0 {
 		a.server.station.Invalid(len(sent.invalid))
 	}
@@ -99,10 +107,15 @@ func (a *reservation) decode(body []byte, decode func([]byte) (submission, error
 	return sent, nil
 }
 
+// noteDecoded corrects a guess at a body's readings, but not so far that padding would be decoded for nothing.
+func (s *Server) noteDecoded(guessed, readings int) {
+	s.station.Decoded(min(guessed-readings, guessed*3/4))
+}
+
 // noteUnread tells the station of a body that there was no room to read, so that it is not mistaken for little traffic. Its size may be unknown.
 func (a *reservation) noteUnread(err error, size int64) {
 	if errors.Is(err, errOverloaded) {
-		a.server.do(func(now node.Now) { a.server.station.Refused(now, 1+int(max(size, a.used))/jsonReadingBytes) })
+		a.server.do(func(now node.Now) { a.server.station.Refused(now, mostReadings(int(max(size, a.used)))) })
 	}
 }
 

@@ -1,129 +1,212 @@
 package ingest
 
 import (
-	"cmp"
-	"maps"
+	"runtime"
 	"slices"
+	"sync/atomic"
 	"time"
 
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/poll"
+	"github.com/gridline/gridline/internal/quantile/parallel"
 )
 
-const (
-	// A stream is busy, and is polled by Collect, from when it wakes the station twice within busyGap until it has been
-	// silent for idleGap. Polling an empty socket costs little, but thousands would add up.
-	busyGap = 300 * time.Millisecond
-	idleGap = time.Second
+// Connections are read in passes. In each, workers on as many cores as there is work for read and decode what has arrived,
+// and the station's logic is then offered all of it at once.
 
+const (
+	// A stream is busy, and is polled by Collect, from when it wakes the station twice between two rounds until it has been
+	// silent for idleGap. Polling an empty socket costs little, but thousands would add up.
+	idleGap      = time.Second
+	maxCollected = 1024
 	// collectBytes is how much may gather in a collected stream's socket before it wakes the
 	// station after all. The system keeps the socket's buffer larger, so the sender is not held up.
 	collectBytes = 256 << 10
+	// Once other connections have woken the station twice within nap, they do not for as long again.
+	nap = 20 * time.Millisecond
+
+	// A worker's part of a pass ends with so much work, in bytes of a stream. That is a few milliseconds.
+	passWork = 1 << 20
+	// A read is as much work as so many bytes, and a byte of JSON as jsonCost.
+	readWork = 2 << 10
+	// Collect makes at most so many passes.
+	maxPasses = 32
 )
 
-// Collect polls the sockets of busy streams, and offers their batches to the station. Only the station's logic may
-// call it. A station that never does is woken by every batch. One that has called it must do so before each round.
+// reader is the part of a Server that makes passes. The server's lock guards it.
+type reader struct {
+	collected   []*conn
+	round       uint32 // how often Collect has been called
+	collectedAt time.Duration
+
+	unread, reading []*conn    // for the next pass, and those of the present one
+	harvested, idle []*harvest // those that wait for the logic, in order; and for reuse
+	offering        []*harvest // the logic's own
+}
+
+// A harvest is what one worker has decoded in a pass.
+type harvest struct {
+	now      time.Duration
+	buffer   []byte
+	readings []reading.Reading // of the offers, end to end
+	offers   []*offer
+	refused  int // about so many more were not decoded
+}
+
+// serve makes a pass whenever a connection has something, until there are no connections.
+func (s *Server) serve(set *poll.Set[*conn]) {
+	offer, wokenAt := s.offerHarvests, -nap
+	for more := false; more || set.Await(); {
+		s.serving.Lock()
+		if s.keepTime(); s.adopted == 0 {
+			s.set, s.wakeAt = nil, 0
+			s.serving.Unlock()
+			set.Close()
+			return
+		}
+		more = s.pass(true)
+		if now := clock(); !more {
+			if s.round > 0 && now-wokenAt < 2*nap && len(s.harvested) > 0 {
+				set.Nap(nap)
+			}
+			wokenAt = now
+		}
+		harvested := len(s.harvested) > 0
+		if s.serving.Unlock(); harvested {
+			s.do(offer)
+		}
+	}
+}
+
+// Collect offers the station all that has arrived. Only the station's logic may call it.
+// A station that never does is woken by every message. One that has called it must do so before each round.
 func (s *Server) Collect(now node.Now) {
-	s.collecting = true
-	s.collected = slices.DeleteFunc(s.collected, func(st *stream) bool {
-		if st.drain(now) > 0 {
-			st.activeAt = now.Mono
+	s.serving.Lock()
+	s.round, s.collectedAt = s.round+1, now.Mono
+	s.unread = append(s.unread, s.collected...)
+	for passes, more := 0, true; more && passes < maxPasses; passes++ {
+		more = s.set != nil && s.pass(passes == 0)
+		s.serving.Unlock()
+		s.offerHarvests(now)
+		s.serving.Lock()
+	}
+	s.collected = slices.DeleteFunc(s.collected, func(c *conn) bool {
+		if c.ended || now.Mono-c.activeAt >= idleGap {
+			c.collected = false
+			c.wakeAt(1)
 		}
-		// Bytes that TLS has already taken from the socket would wake nobody.
-		if st.ended || now.Mono-st.activeAt >= idleGap && !st.unread {
-			st.collected = false
-			st.socket.wakeAt(1)
-		}
-		return !st.collected
+		return !c.collected
 	})
+	s.serving.Unlock()
 }
 
-// readSocket drains the socket whenever the system says that it is readable. All reading is
-// done as part of the logic, so that this and Collect cannot put the bytes out of order.
-func (st *stream) readSocket() {
-	var ended, full bool
-	woken := func(now node.Now) {
-		if st.drain(now) > 0 {
-			st.noteWake(now)
-			// An end that arrived with the last bytes would not wake the handler again.
-			st.drain(now)
+// pass reads the connections that the last pass left, and perhaps those that have become ready. It reports whether it has left any.
+func (s *Server) pass(look bool) (more bool) {
+	conns := s.reading[:0]
+	for _, c := range s.unread {
+		conns = enlist(conns, c)
+	}
+	if look && len(conns) < passWork/readWork {
+		for _, c := range s.set.Ready() {
+			conns = enlist(conns, c)
 		}
-		ended, full = st.ended, st.unread
 	}
-	for !ended && st.awaitWindow(streamWindow) {
-		st.principal.ThrottleInput(st.client, 0)
-		err := st.socket.onReadable(func() (stop bool) {
-			ended = true // woken overwrites this, unless the logic has stopped
-			st.server.do(woken)
-			return ended || full
-		})
-		ended = ended || err != nil
+	done := s.readAll(conns)
+	clear(s.unread)
+	s.unread = append(s.unread[:0], conns[done:]...)
+	for i, c := range conns {
+		if c.listed = false; i < done {
+			s.review(c)
+			s.noteBusy(c)
+			if (c.unread || c.stalled) && !c.paused && !c.closed {
+				s.unread = append(s.unread, c)
+			}
+		}
 	}
-	st.server.do(func(now node.Now) {
-		st.ended, st.in = true, nil
-		st.countBuffer(now)
+	s.limitBuffers()
+	clear(conns)
+	s.reading = conns
+	return len(s.unread) > 0
+}
+
+// readAll reads the first so many of some connections.
+func (s *Server) readAll(conns []*conn) (done int) {
+	work := 0
+	for _, c := range conns {
+		if work++; c.readSize > minReadBytes {
+			work += connsPerWorker - 1
+		}
+	}
+	first := len(s.harvested)
+	for range min(runtime.GOMAXPROCS(0), (work+connsPerWorker-1)/connsPerWorker) {
+		if len(s.idle) == 0 {
+			s.idle = append(s.idle, &harvest{buffer: make([]byte, maxReadBytes)})
+		}
+		last := len(s.idle) - 1
+		s.harvested, s.idle = append(s.harvested, s.idle[last]), s.idle[:last]
+	}
+	var next atomic.Int64
+	harvests := s.harvested[first:]
+	parallel.For(len(harvests), len(harvests), func(worker int) {
+		h := harvests[worker]
+		h.now = clock()
+		for work := 0; work < passWork; {
+			i := int(next.Add(1)) - 1
+			if i >= len(conns) {
+				return
+			}
+			c := conns[i]
+			n := c.read(h)
+			if c.hadBytes = n > 0; c.partTimeout > 0 {
+				n *= jsonCost
+			}
+			work += readWork + n
+		}
 	})
+	s.harvested = slices.DeleteFunc(s.harvested, func(h *harvest) bool {
+		empty := len(h.offers)+h.refused == 0
+		if empty {
+			s.idle = append(s.idle, h)
+		}
+		return empty
+	})
+	return min(int(next.Load()), len(conns))
 }
 
-func (st *stream) noteWake(now node.Now) {
-	s := st.server
-	if s.collecting && now.Mono-st.activeAt < busyGap && !st.collected && st.socket.wakeAt(collectBytes) {
-		st.collected = true
-		s.collected = append(s.collected, st)
-	}
-	st.activeAt = now.Mono
-}
-
-func (st *stream) mayRead() bool {
-	return !st.windowIsFull() && !st.principal.InputExhausted()
-}
-
-// drain offers what is in the socket, without waiting, and returns how many bytes that was.
-func (st *stream) drain(now node.Now) (total int) {
-	for st.unread = true; st.unread && !st.ended && total < maxDrainBytes && st.mayRead(); {
-		n, err := st.readNow(st.freeSpace())
-		// The process may have been paused since now was taken, and what it has just read would then seem early.
-		now.Wall = time.Now().UnixMilli()
-		total += n
-		st.principal.ChargeInput(n)
-		st.unread = st.filled(n)
-		st.offerBatches(now)
-		st.ended = st.ended || err != nil
-	}
-	if st.ended {
-		st.socket.closeRead()
-	}
-	st.countBuffer(now)
-	st.server.limitBuffers(now)
-	return total
-}
-
-// countBuffer brings the server's sum of large buffers up to date.
-func (st *stream) countBuffer(now node.Now) {
-	s := st.server
-	s.buffered -= st.buffered
-	if cap(st.in) <= smallBufferBytes {
-		st.buffered = 0
-		delete(s.buffering, st)
+// noteBusy leaves a stream to Collect if it has had bytes twice since the last round. On other systems than Linux that would keep them from being read.
+func (s *Server) noteBusy(c *conn) {
+	if _, isStream := c.protocol.(*stream); !c.hadBytes || !isStream || runtime.GOOS != "linux" {
 		return
 	}
-	if st.buffered == 0 {
-		st.batchAt = now.Mono
-		s.buffering[st] = true
+	if s.round > 0 && c.readInRound == s.round && !c.collected && len(s.collected) < maxCollected && c.wakeAt(collectBytes) {
+		c.collected = true
+		s.collected = append(s.collected, c)
 	}
-	st.buffered = cap(st.in)
-	s.buffered += st.buffered
+	c.readInRound, c.activeAt = s.round, s.collectedAt
 }
 
-// limitBuffers takes the buffers of the streams that have gone longest without completing a batch. One that needs its buffer is ended.
-func (s *Server) limitBuffers(now node.Now) {
-	for s.buffered > maxBufferedBytes && len(s.buffering) > 0 {
-		st := slices.MinFunc(slices.Collect(maps.Keys(s.buffering)), func(a, b *stream) int { return cmp.Compare(a.batchAt, b.batchAt) })
-		if len(st.in) <= minReadBytes {
-			st.in = slices.Clone(st.in)
-		} else {
-			st.ended, st.in = true, nil
-			go st.fail() // closing waits for the handler, which may be waiting for the logic
+// offerHarvests is part of the station's logic.
+func (s *Server) offerHarvests(now node.Now) {
+	s.serving.Lock()
+	s.offering, s.harvested = s.harvested, s.offering[:0]
+	s.serving.Unlock()
+	// The process may have been paused since now was taken, and what it has just read would then seem early.
+	now.Wall = time.Now().UnixMilli()
+	for _, h := range s.offering {
+		rest := h.readings
+		for _, o := range h.offers {
+			readings := rest[:o.size]
+			rest = rest[o.size:]
+			o.start(now, readings, o.bytes)
 		}
-		st.countBuffer(now)
+		if h.refused > 0 {
+			s.station.Refused(now, h.refused)
+		}
+		clear(h.offers)
+		h.readings, h.offers, h.refused = h.readings[:0], h.offers[:0], 0
 	}
+	s.serving.Lock()
+	s.idle = append(s.idle, s.offering...)
+	s.serving.Unlock()
 }

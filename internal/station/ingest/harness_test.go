@@ -72,6 +72,8 @@ func (s *fakeStation) Invalid(readings int) { s.invalid.Add(int64(readings)) }
 
 func (s *fakeStation) MayDecode(int) bool { return !s.noTime.Load() }
 
+func (s *fakeStation) Decoded(int) {}
+
 func (s *fakeStation) Refused(_ node.Now, readings int) { s.refused += readings }
 
 func (s *fakeStation) LiveFrom(node.Now) int64 { return s.liveFrom }
@@ -118,6 +120,16 @@ func (s *fakeStation) await(t testing.TB, what string, holds func() bool) {
 		}
 	}
 	t.Fatalf("timed out waiting until %s", what)
+}
+
+// awaitConns is await for a condition on the connections.
+func (s *fakeStation) awaitConns(t testing.TB, what string, holds func() bool) {
+	t.Helper()
+	s.await(t, what, func() bool {
+		s.serving.Lock()
+		defer s.serving.Unlock()
+		return holds()
+	})
 }
 
 func (s *fakeStation) awaitOffered(t testing.TB, n int) {

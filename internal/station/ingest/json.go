@@ -63,20 +63,23 @@ type decoder struct {
 var decoderPool = sync.Pool{New: func() any { return new(decoder) }}
 
 // decodeRequest reads {"readings": [...]}.
-func decodeRequest(body []byte) (submission, error) { return decode(body, false, (*decoder).request) }
+func decodeRequest(body []byte) (submission, error) {
+	return decode(body, make([]reading.Reading, 0, len(body)/90+1), false, (*decoder).request)
+}
 
-// decodeMessage also takes one reading by itself, as a vehicle would publish it.
-func decodeMessage(body []byte) (submission, error) {
-	sent, err := decode(body, true, (*decoder).request)
-	if err == errNoReadings {
-		return decode(body, true, (*decoder).element)
+// decodeMessage also takes one reading by itself, as a vehicle would publish it. The readings are in buffer's memory if that is large enough.
+func decodeMessage(body []byte, buffer []reading.Reading) (submission, error) {
+	if mayBeList := !bytes.HasPrefix(body, []byte("{")) || bytes.Contains(body, []byte("readings")) || bytes.IndexByte(body, '\\') >= 0; mayBeList {
+		if sent, err := decode(body, buffer, true, (*decoder).request); err != errNoReadings {
+			return sent, err
+		}
 	}
-	return sent, err
+	return decode(body, buffer, true, (*decoder).element)
 }
 
 // Decode reads a message that holds one reading or {"readings": [...]}. It returns the good readings, and an error for each of the others.
 func Decode(message []byte) (readings []reading.Reading, problems []error) {
-	sent, err := decodeMessage(message)
+	sent, err := decodeMessage(message, nil)
 	if err != nil {
 		return nil, []error{err}
 	}
@@ -86,7 +89,7 @@ func Decode(message []byte) (readings []reading.Reading, problems []error) {
 	return sent.readings, problems
 }
 
-func decode(body []byte, isMessage bool, top func(*decoder) error) (submission, error) {
+func decode(body []byte, buffer []reading.Reading, isMessage bool, top func(*decoder) error) (submission, error) {
 	if bytes.HasPrefix(body, []byte("\x1f\x8b")) {
 		return submission{}, errCompressed
 	}
@@ -95,7 +98,7 @@ func decode(body []byte, isMessage bool, top func(*decoder) error) (submission, 
 	// A repeated name or a stray byte in one reading must not fail the others.
 	d.json.Reset(bytes.NewBuffer(body), jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
 	d.body, d.isMessage = body, isMessage
-	d.sent = submission{readings: make([]reading.Reading, 0, len(body)/90+1)}
+	d.sent = submission{readings: buffer[:0]}
 	defer func() { d.body, d.sent = nil, submission{} }()
 
 	err := top(d)

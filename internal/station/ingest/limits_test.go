@@ -1,8 +1,6 @@
 package ingest
 
 import (
-	"bufio"
-	"bytes"
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
@@ -238,15 +236,17 @@ func TestJSONThatTheStationHasNoTimeForIsRefusedAndCounted(t *testing.T) {
 	}
 }
 
-func TestTheStationIsToldOfAnMQTTPacketThatIsRefusedUnread(t *testing.T) {
-	s := limitedStation(api.Limits{})
-	s.bodies.TryAcquire(maxBodiesBytes)
-	var packet bytes.Buffer
-	(&packets.Publish{Topic: "readings", Payload: make([]byte, 1000*jsonReadingBytes)}).WriteTo(&packet)
-	c := &mqttClient{in: bufio.NewReader(&packet), principal: s.limited(t)}
-	if _, err := c.read(&reservation{server: s.Server, principal: c.principal}); err != violation(packets.DisconnectServerBusy) || s.refused != 1001 {
-		t.Errorf("got %v, and the station was told of %d readings", err, s.refused)
-	}
+func TestTheStationIsToldOfAnMQTTPacketThatIsRefusedUndecoded(t *testing.T) {
+	s := newStation()
+	s.noTime.Store(true)
+	d := s.connect5(t)
+	(&packets.Publish{PacketID: 1, QoS: 1, Topic: ReadingsTopic, Payload: make([]byte, 1000*jsonReadingBytes)}).WriteTo(d)
+	ack := expect5[*packets.Puback](d)
+	s.do(func(node.Now) {
+		if ack.ReasonCode != sendAgain || s.refused != 1001 {
+			t.Errorf("got %v, and the station was told of %d readings", ack, s.refused)
+		}
+	})
 }
 
 func TestATokenPaysForTheWholeOfABodyThatItOnlyAnnounces(t *testing.T) {

@@ -1,18 +1,16 @@
 package ingest
 
 import (
-	"bufio"
+	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
 	"net"
+	"net/netip"
 	"slices"
-	"strings"
-	"sync"
 	"time"
 
 	"github.com/eclipse/paho.golang/packets"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/gridline/gridline/internal/platform/access"
 )
@@ -25,7 +23,6 @@ const (
 	// RefusalsTopic is the one topic that can be subscribed to. It carries a connection's own refusals.
 	RefusalsTopic = "gridline/refusals"
 
-	maxMQTTClients   = 1 << 14
 	maxPacketBytes   = 256 << 10
 	maxConnectBytes  = 8 << 10
 	maxUnacked       = 256  // messages on one connection; it is not read beyond that
@@ -35,6 +32,9 @@ const (
 	maxHoldUp    = 400 * time.Millisecond
 	maxOvertaken = 8192
 
+	// A connection is not read while so many bytes of replies wait for its sender to read them.
+	maxUnread = 64 << 10
+
 	connectTimeout = 10 * time.Second
 )
 
@@ -42,75 +42,65 @@ const (
 // A client gives its token as the password.
 func (s *Server) ServeMQTT(ctx context.Context, listener net.Listener, keyring *access.Keyring) {
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
-	// Tokens must meet their own limit first, which is fair. At this one nobody is heard.
-	clients := semaphore.NewWeighted(int64(max(maxMQTTClients, keyring.MostConnections()+maxMQTTClients/4)))
+	defer s.closeMQTT()
 	var unauthenticated access.Unauthenticated
-	for clients.Acquire(ctx, 1) == nil {
-		conn, err := listener.Accept()
-		if errors.Is(err, net.ErrClosed) {
+	for {
+		from, err := listener.Accept()
+		switch {
+		case errors.Is(err, net.ErrClosed):
 			return
-		}
-		if err != nil { // such as too many open files
-			clients.Release(1)
+		case err != nil:
+			s.acceptLog.Do(func() {
+				s.Log.Error("cannot take more MQTT connections: each needs an open file, so check ulimit -Hn", "error", err)
+			})
 			time.Sleep(100 * time.Millisecond)
-			continue
+		case !s.reserve():
+			access.SocketOf(from).Close()
+		default:
+			go func() {
+				socket := access.SocketOf(from)
+				defer socket.Close()
+				defer unauthenticated.Add(socket)()
+				if c := s.newMQTTClient(); c.connect(ctx, from, keyring) == nil {
+					s.adopt(&c.conn)
+				} else {
+					s.open.Add(-1)
+				}
+			}()
 		}
-		go func() {
-			defer clients.Release(1)
-			defer context.AfterFunc(ctx, func() { conn.Close() })()
-			defer conn.Close()
-			c := &mqttClient{server: s, conn: conn, in: bufio.NewReaderSize(conn, 1024), out: bufio.NewWriterSize(conn, 256)}
-			c.leave = unauthenticated.Add(access.SocketOf(conn))
-			defer func() { c.leave() }()
-			if c.connect(ctx, keyring) == nil {
-				c.run()
-			}
-		}()
 	}
 }
 
-// An mqttClient is one connection. One goroutine reads it, and another acknowledges its messages.
+func (s *Server) closeMQTT() {
+	s.serving.Lock()
+	defer s.serving.Unlock()
+	for c := range s.timed {
+		if _, ok := c.protocol.(*mqttClient); ok {
+			s.drop(c)
+		}
+	}
+}
+
+// An mqttClient is one connection. It has a goroutine only until its CONNECT is answered.
 type mqttClient struct {
-	server *Server
-	conn   net.Conn
-	in     *bufio.Reader
-	leave  func() // releases its place among the unauthenticated connections, or later in its token's quota
+	conn
+	acks
 
 	// Fixed by the CONNECT.
-	principal     *access.Principal
-	client        *access.Conn
+	address       netip.AddrPort
 	version       byte
-	bridge        bool          // it is a broker that forwards its own clients' messages
-	idleTimeout   time.Duration // after which the client counts as gone; 0 for never
-	maxPacketSize int           // the largest that the client accepts
+	bridge        bool // it is a broker that forwards its own clients' messages
 	wantsReasons  bool
+	maxPacketSize int // the largest that the client accepts
 
-	subscribed bool // to RefusalsTopic; only the reading goroutine uses it
-
-	changed chan struct{} // tells sendAcks that a message has arrived, or that one which was overtaken is finished
-
-	mu  sync.Mutex
-	out *bufio.Writer
+	subscribed bool      // to RefusalsTopic
+	violation  violation // of which it is told after its last ack, if not 0
 }
 
-func (c *mqttClient) run() {
-	limit := maxUnacked
-	if c.bridge {
-		limit = maxBridgeUnacked
-	}
-	messages := make(chan *message, limit)
-	c.changed = make(chan struct{}, 1)
-	var acking sync.WaitGroup
-	acking.Go(func() { c.sendAcks(messages) })
-	var err error
-	for err == nil {
-		err = c.next(messages)
-	}
-	close(messages)
-	acking.Wait()
-	if reason, ok := errors.AsType[violation](err); ok {
-		c.sendNow(&packets.Disconnect{ReasonCode: byte(reason)})
-	}
+func (s *Server) newMQTTClient() *mqttClient {
+	c := new(mqttClient)
+	c.server, c.protocol, c.partTimeout, c.leave = s, c, senderTimeout, func() {}
+	return c
 }
 
 // A violation ends a connection. It is the reason code of the DISCONNECT.
@@ -118,27 +108,63 @@ type violation byte
 
 func (violation) Error() string { return "the client broke the protocol" }
 
-func (c *mqttClient) connect(ctx context.Context, keyring *access.Keyring) error {
-	_ = c.conn.SetDeadline(time.Now().Add(connectTimeout))
-	b, _, err := readPacket(c.in, c.in, maxConnectBytes) // an unauthenticated client gets none of the memory budget
+// connect waits for the CONNECT, and detaches the connection. If the client is refused, that is left ended, with the reply that says so.
+func (c *mqttClient) connect(ctx context.Context, from net.Conn, keyring *access.Keyring) error {
+	_ = from.SetDeadline(time.Now().Add(connectTimeout))
+	var b, packet []byte
+	for packet == nil {
+		b = slices.Grow(b, 256)
+		n, err := from.Read(b[len(b):cap(b)])
+		if b = b[:len(b)+n]; n > 0 {
+			packet, _, err = cutPacket(b, maxConnectBytes)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	c.in = append(c.in, b[len(packet):]...)
+	c.address, _ = netip.ParseAddrPort(from.RemoteAddr().String())
+	hello, err := c.decodeConnect(packet)
+	if err == nil {
+		c.principal, err = keyring.Find(ctx, string(hello.Password))
+	}
+	if err == nil {
+		err = c.principal.Admit(access.Send)
+	}
+	if err := c.detach(from); err != nil {
+		return err
+	}
+	if err == nil {
+		err = c.accept(hello)
+	}
+	if refusal, refused := errors.AsType[*access.Refusal](err); refused {
+		c.send(&packets.Connack{ReasonCode: connectRefusal(refusal.Status, c.version), Properties: &packets.Properties{ReasonString: refusal.Detail}})
+	}
+	c.ended = err != nil
+	return nil
+}
+
+func (c *mqttClient) decodeConnect(packet []byte) (*packets.Connect, error) {
+	version := versionOf(packet)
+	c.bridge = version&bridgeFlag != 0
+	if c.version = version &^ bridgeFlag; c.version < mqtt31 || c.version > mqtt5 {
+		c.send(&packets.Connack{ReasonCode: unacceptableVersion})
+		return nil, violation(packets.DisconnectProtocolError)
+	}
+	p, _ := decodePacket(packet, c.version)
+	if hello, ok := p.(*packets.Connect); ok {
+		return hello, nil
+	}
+	return nil, violation(packets.DisconnectProtocolError)
+}
+
+// accept takes a place in the token's quota, and answers the CONNECT.
+func (c *mqttClient) accept(hello *packets.Connect) error {
+	leave, err := c.principal.ConnectPolled(&c.conn)
 	if err != nil {
 		return err
 	}
-	version := versionOf(b)
-	c.bridge = version&bridgeFlag != 0
-	if c.version = version &^ bridgeFlag; c.version < mqtt31 || c.version > mqtt5 {
-		c.sendNow(&packets.Connack{ReasonCode: unacceptableVersion})
-		return violation(packets.DisconnectProtocolError)
-	}
-	p, err := decodePacket(b, c.version)
-	hello, ok := p.(*packets.Connect)
-	if err != nil || !ok {
-		return violation(packets.DisconnectProtocolError)
-	}
-	if refusal, refused := errors.AsType[*access.Refusal](c.admit(ctx, keyring, string(hello.Password))); refused {
-		c.sendNow(&packets.Connack{ReasonCode: connectRefusal(refusal.Status, c.version), Properties: &packets.Properties{ReasonString: refusal.Detail}})
-		return refusal
-	}
+	c.leave = leave
 	c.idleTimeout = time.Duration(hello.KeepAlive) * 1500 * time.Millisecond
 	c.maxPacketSize = 1 << 28
 	c.wantsReasons = true
@@ -155,67 +181,49 @@ func (c *mqttClient) connect(ctx context.Context, keyring *access.Keyring) error
 	if hello.ClientID == "" {
 		properties.AssignedClientID = rand.Text()
 	}
-	c.sendNow(&packets.Connack{Properties: properties})
+	c.send(&packets.Connack{Properties: properties})
 	return nil
 }
 
-func (c *mqttClient) admit(ctx context.Context, keyring *access.Keyring, token string) (err error) {
-	if c.principal, err = keyring.Find(ctx, token); err != nil {
-		return err
+func (c *mqttClient) take(b []byte, h *harvest) []byte {
+	for {
+		packet, body, err := cutPacket(b, maxPacketBytes)
+		if packet != nil {
+			if c.stalled = packet[0]>>4 == packets.PUBLISH && c.hasMostUnacked(); c.stalled {
+				return b
+			}
+			c.principal.ChargeInput(batchBytes)
+			err = c.handle(packet, body, h)
+		}
+		if c.ended = err != nil; c.ended {
+			c.violation, _ = err.(violation)
+		}
+		if b = b[len(packet):]; packet == nil || c.ended {
+			return b
+		}
 	}
-	if err := c.principal.Admit(access.Send); err != nil {
-		return err
-	}
-	c.client = access.NewConn(access.SocketOf(c.conn))
-	leave, err := c.principal.Connect(c.client)
-	if err == nil {
-		c.leave()
-		c.leave = leave
-	}
-	return err
 }
 
-// next handles one packet. An error ends the connection.
-func (c *mqttClient) next(messages chan<- *message) error {
-	var deadline time.Time
-	if c.idleTimeout > 0 {
-		deadline = time.Now().Add(c.idleTimeout)
+// handle acts on one packet. An error ends the connection.
+func (c *mqttClient) handle(packet, body []byte, h *harvest) error {
+	if p, ok := plainPublish(packet[0], body, c.version); ok {
+		return c.publish(p, h)
 	}
-	_ = c.conn.SetReadDeadline(deadline)
-	if _, err := c.in.Peek(1); err != nil {
-		return err
-	}
-	c.principal.ThrottleInput(c.client, 0) // before the packet takes any memory
-	_ = c.conn.SetReadDeadline(time.Now().Add(senderTimeout))
-	memory := &reservation{server: c.server, principal: c.principal}
-	p, err := c.read(memory)
-	if publish, ok := p.(*packets.Publish); ok {
-		if c.cannotBeRefused(publish) {
-			memory.release()
-			c.logRefusedBridge(publish)
-			return violation(packets.DisconnectQoSNotSupported)
-		}
-		if publish.QoS == 0 && !c.subscribed {
-			c.takeWithoutReply(publish, memory)
-		} else {
-			messages <- c.take(publish, memory)
-			c.wakeAcks()
-		}
-		return nil
-	}
-	memory.release()
+	p, err := decodePacket(packet, c.version)
 	switch p := p.(type) {
 	case nil:
 		return err
+	case *packets.Publish:
+		return c.publish(publish{p.PacketID, p.QoS, []byte(p.Topic), p.Payload}, h)
 	case *packets.Pingreq:
-		c.sendNow(&packets.Pingresp{})
+		c.send(&packets.Pingresp{})
 	case *packets.Pubrel:
-		c.sendNow(&packets.Pubcomp{PacketID: p.PacketID})
+		c.send(&packets.Pubcomp{PacketID: p.PacketID})
 	case *packets.Subscribe:
 		c.subscribe(p)
 	case *packets.Unsubscribe:
 		c.subscribed = c.subscribed && !slices.Contains(p.Topics, RefusalsTopic)
-		c.sendNow(&packets.Unsuback{PacketID: p.PacketID, Reasons: make([]byte, len(p.Topics))})
+		c.send(&packets.Unsuback{PacketID: p.PacketID, Reasons: make([]byte, len(p.Topics))})
 	case *packets.Disconnect:
 		return net.ErrClosed
 	default:
@@ -224,18 +232,8 @@ func (c *mqttClient) next(messages chan<- *message) error {
 	return nil
 }
 
-func (c *mqttClient) read(memory *reservation) (packets.Packet, error) {
-	b, length, err := readPacket(c.in, reservingReader{memory, c.in}, maxPacketBytes)
-	if err == errOverloaded {
-		c.principal.ChargeInput(int(length))
-		memory.noteUnread(err, int64(length))
-		return nil, violation(packets.DisconnectServerBusy)
-	}
-	if err != nil {
-		return nil, err
-	}
-	c.principal.ChargeInput(batchBytes + len(b))
-	return decodePacket(b, c.version)
+func (c *mqttClient) full() bool {
+	return c.stalled && c.hasMostUnacked() || len(c.out)+c.writing > maxUnread
 }
 
 func (c *mqttClient) subscribe(p *packets.Subscribe) {
@@ -248,38 +246,20 @@ func (c *mqttClient) subscribe(p *packets.Subscribe) {
 			reply.Reasons = append(reply.Reasons, packets.SubackUnspecifiederror)
 		}
 	}
-	c.sendNow(reply)
+	c.send(reply)
 }
 
-func takesReadings(topic string) bool {
-	return topic == ReadingsTopic || strings.HasPrefix(topic, ReadingsTopic+"/")
+func takesReadings(topic []byte) bool {
+	rest, ok := bytes.CutPrefix(topic, []byte(ReadingsTopic))
+	return ok && (len(rest) == 0 || rest[0] == '/')
 }
 
-// send buffers a packet. It reports false if that is larger than the client takes.
+// send adds a packet to the replies. It reports false if that is larger than the client takes.
 func (c *mqttClient) send(p packets.Packet) bool {
 	b := encodePacket(p, c.version)
 	if c.maxPacketSize > 0 && len(b) > c.maxPacketSize {
 		return false
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if len(b) > c.out.Available() {
-		_ = c.conn.SetWriteDeadline(time.Now().Add(senderTimeout))
-	}
-	c.out.Write(b) // an error is kept for Flush
+	c.replies = append(c.replies, b...)
 	return true
-}
-
-func (c *mqttClient) flush() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	_ = c.conn.SetWriteDeadline(time.Now().Add(senderTimeout))
-	if c.out.Flush() != nil {
-		c.conn.Close()
-	}
-}
-
-func (c *mqttClient) sendNow(p packets.Packet) {
-	c.send(p)
-	c.flush()
 }

@@ -1,11 +1,12 @@
 package ingest
 
 import (
-	"bufio"
 	"bytes"
+	"errors"
 	"io"
 	"log/slog"
 	"net"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -269,15 +270,6 @@ func TestMQTTRefusesAnOversizedPacketUnread(t *testing.T) {
 	}
 }
 
-// A recording is a connection on which the client has already said all that it will.
-type recording struct{ net.Conn }
-
-func (recording) SetReadDeadline(time.Time) error  { return nil }
-func (recording) SetWriteDeadline(time.Time) error { return nil }
-func (recording) RemoteAddr() net.Addr             { return nil }
-func (recording) Close() error                     { return nil }
-func (recording) SetDeadline(time.Time) error      { return nil }
-
 func FuzzAnyMQTTConversationEndsAndReleasesItsMemory(f *testing.F) {
 	var b bytes.Buffer
 	(&packets.Connect{ProtocolName: "MQTT", ProtocolVersion: 5, Properties: &packets.Properties{}}).WriteTo(&b)
@@ -287,13 +279,13 @@ func FuzzAnyMQTTConversationEndsAndReleasesItsMemory(f *testing.F) {
 	f.Add([]byte("\x10\x0c\x00\x04MQTT\x04\x02\x00\x00\x00\x00" + "\x34\x17\x00\x11gridline/readings\x00\x01{}" + "\x62\x02\x00\x01\xc0\x00\xe0\x00"))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		s := newStation()
-		c := &mqttClient{leave: func() {}, server: s.Server, conn: recording{}, in: bufio.NewReader(bytes.NewReader(b)), out: bufio.NewWriter(io.Discard)}
-		if c.connect(t.Context(), s.mux.Keyring()) == nil {
-			c.run()
+		d := s.connectDevice(t)
+		d.Write(b)
+		d.Conn.(*net.TCPConn).CloseWrite()
+		if _, err := io.Copy(io.Discard, d); errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Fatal("it did not end")
 		}
-		if !s.bodies.TryAcquire(maxBodiesBytes) {
-			t.Fatal("memory was not released")
-		}
+		s.await(t, "all memory was released", func() bool { return s.open.Load() == 0 && s.bodies.TryAcquire(maxBodiesBytes) })
 	})
 }
 

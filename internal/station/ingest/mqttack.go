@@ -1,77 +1,107 @@
 package ingest
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/eclipse/paho.golang/packets"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/gridline/gridline/internal/model/reading"
-	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// A message is a PUBLISH that waits for its ack.
+// A message is the part of an offer that only a PUBLISH has.
 type message struct {
-	id         uint16
-	qos        byte
-	topic      string
-	subscribed bool // the client was subscribed to RefusalsTopic when it sent this
-	memory     *reservation
-	arrived    time.Time
+	id          uint16
+	qos         byte
+	subscribed  bool // the client was subscribed to RefusalsTopic when it sent this
+	bridgeState bool
+	settled     bool
+	topic       string       // only if it was subscribed
+	memory      *reservation // nil unless it holds a topic, or what is wrong with its readings
+	arrived     time.Duration
+	err         error // why nothing was offered
+}
 
-	pending *pendingRequest // nil if nothing was offered
-	err     error           // why nothing was offered
+// acks is the messages of one connection that wait for theirs.
+type acks struct {
+	queue     []*offer // in the order of their arrival
+	ready     int      // how many of those are settled
+	overtaken int      // messages that have left the queue, and are acknowledged as soon as they are settled
+	hungUp    bool     // no more are sent
 }
 
 var errTopic = errors.New("publish to " + ReadingsTopic + ", or to a topic below it")
 
-func (c *mqttClient) take(p *packets.Publish, memory *reservation) *message {
-	m := &message{id: p.PacketID, qos: p.QoS, topic: p.Topic, subscribed: c.subscribed, memory: memory, arrived: time.Now()}
-	var sent submission
-	if sent, m.err = c.decode(p, memory); m.err == nil {
-		m.pending = c.server.submit(sent)
+func (c *mqttClient) publish(p publish, h *harvest) error {
+	if c.cannotBeRefused(p) {
+		c.logRefusedBridge(p)
+		return violation(packets.DisconnectQoSNotSupported)
 	}
-	return m
+	o := c.newOffer(batchBytes + len(p.payload))
+	o.message = message{id: p.id, qos: p.qos, subscribed: c.subscribed, bridgeState: c.isBridgeState(p.topic), arrived: h.now}
+	if c.subscribed && (len(p.topic) <= batchBytes || o.hold(len(p.topic))) {
+		o.topic = string(p.topic)
+	}
+	if p.qos > 0 || c.subscribed { // Otherwise nothing need be kept, so it holds up no other.
+		o.conn, c.queue = &c.conn, append(c.queue, o)
+	}
+	// What is wrong with it is also logged, since most devices are not told, or do not listen.
+	if o.err = c.decode(p, o, h); o.err != nil && o.err != errOverloaded && !o.bridgeState {
+		c.logInvalid(p, o.err.Error())
+	} else if len(o.invalid) > 0 {
+		c.logInvalid(p, o.invalid[0].detail)
+	}
+	h.offers = append(h.offers, o)
+	return nil
 }
 
-// takeWithoutReply offers a message of which nothing need be kept, so it holds up no other.
-func (c *mqttClient) takeWithoutReply(p *packets.Publish, memory *reservation) {
-	defer memory.release()
-	if sent, err := c.decode(p, memory); err == nil {
-		c.server.do(func(now node.Now) {
-			c.server.newOffer(c.principal).start(now, sent.readings, batchBytes+len(p.Payload))
-		})
-	}
-}
-
-// decode returns a message's readings. What is wrong with it is also logged, since most devices are not told, or do not listen.
-func (c *mqttClient) decode(p *packets.Publish, memory *reservation) (sent submission, err error) {
+// decode adds a message's readings to the harvest.
+func (c *mqttClient) decode(p publish, o *offer, h *harvest) error {
+	station, guessed := c.server.station, mostReadings(len(p.payload))
 	switch {
-	case c.isBridgeState(p.Topic):
-		return sent, errTopic
-	case takesReadings(p.Topic):
-		sent, err = memory.decode(p.Payload, decodeMessage)
-	default:
-		c.server.station.Invalid(1)
-		err = errTopic
+	case o.bridgeState:
+		return errTopic
+	case !takesReadings(p.topic):
+		station.Invalid(1)
+		return errTopic
+	case !station.MayDecode(guessed):
+		h.refused += guessed
+		return errOverloaded
 	}
-	if err != nil && err != errOverloaded {
-		c.logInvalid(p, err.Error())
-	} else if len(sent.invalid) > 0 {
-		c.logInvalid(p, sent.invalid[0].detail)
+	h.readings = slices.Grow(h.readings, guessed)
+	sent, err := decodeMessage(p.payload, h.readings[len(h.readings):])
+	if err != nil {
+		station.Invalid(1)
+		return err
 	}
-	return sent, err
+	c.server.noteDecoded(guessed, len(sent.readings))
+	h.readings, o.size, o.hints = append(h.readings, sent.readings...), len(sent.readings), timeUnitHints(sent.readings)
+	if charge := invalidReadingBytes * len(sent.invalid); charge > 0 {
+		station.Invalid(len(sent.invalid))
+		c.principal.ChargeInput(charge)
+		if o.noRoom = !o.hold(charge); o.noRoom {
+			return errOverloaded
+		}
+	}
+	o.invalid = sent.invalid
+	return nil
 }
 
-func (c *mqttClient) logInvalid(p *packets.Publish, detail string) {
+// hold reserves memory until the offer is freed, and reports whether there was any.
+func (o *offer) hold(bytes int) bool {
+	if o.memory == nil {
+		o.memory = &reservation{server: o.server, principal: o.principal, hasty: true}
+	}
+	return o.memory.take(bytes) == nil
+}
+
+func (c *mqttClient) logInvalid(p publish, detail string) {
 	c.server.invalidLog.Do(func() {
-		c.server.Log.Warn("an MQTT message is invalid", "detail", detail, "address", c.conn.RemoteAddr(), "token", c.principal.Name, "topic", fmt.Sprintf("%.80s", p.Topic))
+		c.server.Log.Warn("an MQTT message is invalid", "detail", detail, "address", c.address, "token", c.principal.Name, "topic", fmt.Sprintf("%.80s", p.topic))
 	})
 }
 
@@ -83,82 +113,80 @@ type refusal struct {
 	result
 }
 
-// sendAcks acknowledges messages in the order of their arrival, except those that take long. It writes only when it would otherwise wait.
-func (c *mqttClient) sendAcks(messages <-chan *message) {
-	var overtaken errgroup.Group
-	overtaken.SetLimit(maxOvertaken)
-	defer overtaken.Wait()
-	var outstanding atomic.Int32 // of those
-	for m := range messages {
+func (c *mqttClient) hasMostUnacked() bool {
+	return len(c.queue) >= maxBridgeUnacked || len(c.queue) >= maxUnacked && !c.bridge
+}
+
+func (c *mqttClient) owed() bool { return !c.hungUp && len(c.queue)+c.overtaken > 0 }
+
+func (c *mqttClient) settle(o *offer) {
+	if o.settled = true; o.arrived == overtaken {
+		c.overtaken--
+		c.finish(o)
+	} else if c.ready++; c.closed {
+		c.reply(0)
+	}
+}
+
+// overtaken takes the place of a message's time of arrival once it has left the queue.
+const overtaken = -1
+
+// reply acknowledges messages in the order of their arrival, except those that take long.
+func (c *mqttClient) reply(now time.Duration) (waiting bool) {
+	done := 0
+	for ; done < len(c.queue); done++ {
 		// The newest message overtakes none, since some clients take its ack for that of all, and leave.
-		for outstanding.Load() > 0 && len(messages) == 0 {
-			c.flush()
-			<-c.changed
-		}
-		if m.pending == nil || m.pending.isDone() || c.await(m) {
-			c.finish(m)
+		o, newest := c.queue[done], done == len(c.queue)-1 && !c.closed
+		if o.settled && (!newest || c.overtaken == 0) {
+			c.ready--
+			c.finish(o)
+		} else if !o.settled && (c.closed || !newest && now-o.arrived >= c.server.maxHoldUp && c.overtaken < maxOvertaken) {
+			o.arrived = overtaken
+			c.overtaken++
 		} else {
-			outstanding.Add(1)
-			overtaken.Go(func() error {
-				c.finish(m)
-				c.flush()
-				outstanding.Add(-1)
-				c.wakeAcks()
-				return nil
-			})
-		}
-		if len(messages) == 0 {
-			c.flush()
+			break
 		}
 	}
+	if c.queue = slices.Delete(c.queue, 0, done); c.violation != 0 && !c.owed() {
+		c.send(&packets.Disconnect{ReasonCode: byte(c.violation)})
+		c.violation = 0
+	}
+	return len(c.queue) > 1 && c.ready > 0
 }
 
-func (c *mqttClient) wakeAcks() {
-	select {
-	case c.changed <- struct{}{}:
-	default:
+func (c *mqttClient) finish(o *offer) {
+	if !c.hungUp && !c.closed && !c.acknowledge(o) {
+		c.hungUp, c.ended = true, true
 	}
-}
-
-// await reports whether a message got its statuses before it had held up the others for too long.
-func (c *mqttClient) await(m *message) bool {
-	c.flush()
-	select {
-	case <-m.pending.done:
-		return true
-	case <-time.After(c.server.maxHoldUp - time.Since(m.arrived)):
-		return false
-	}
-}
-
-func (c *mqttClient) finish(m *message) {
-	if !c.acknowledge(m) {
-		c.flush()
-		c.conn.Close()
-	}
-	m.memory.release()
+	o.free()
 }
 
 // acknowledge reports false if the only way to tell the client of a failure is to disconnect.
 //
 // Before version 5 an acknowledgement has no room for a reason. So a message that was not saved gets none, even if the
 // client has been told why on RefusalsTopic: its library would report success, perhaps before it hands over the refusal.
-func (c *mqttClient) acknowledge(m *message) bool {
+func (c *mqttClient) acknowledge(m *offer) bool {
+	if m.err == nil && len(m.invalid) == 0 && !slices.ContainsFunc(m.statuses, func(s reading.Status) bool { return s.Plain() != reading.Saved }) {
+		if m.qos > 0 {
+			c.replies = appendSuccess(c.replies, m.qos, m.id)
+		}
+		return true
+	}
 	r := refusal{PacketID: m.id, Topic: m.topic, result: result{Others: []unsavedReading{}}}
-	if m.pending != nil {
-		r.result = m.pending.result()
+	if m.err == nil {
+		r.result = m.result()
 	} else {
 		r.Error = m.err.Error()
 	}
 	code, reason := r.reason(m.err)
-	if code != packets.PubackSuccess && m.subscribed {
+	if m.subscribed {
 		payload, _ := json.Marshal(r)
 		c.send(&packets.Publish{Topic: RefusalsTopic, Payload: payload})
 	}
 	if m.qos == 0 {
 		return true
 	}
-	if c.version < mqtt5 && !c.isBridgeState(m.topic) && code != packets.PubackSuccess {
+	if c.version < mqtt5 && !m.bridgeState {
 		return false
 	}
 	if !c.wantsReasons || !c.send(acknowledgement(m, code, reason)) {
@@ -170,24 +198,24 @@ func (c *mqttClient) acknowledge(m *message) bool {
 // cannotBeRefused reports whether a message asks for an ack, and its sender has no way to take no for an answer. That is
 // so of a bridge before version 5: it cannot drop a message, so it would offer a late one for ever, and hold back all
 // behind it. It is turned away at its first message, where its operator will notice, and not at its first late one.
-func (c *mqttClient) cannotBeRefused(p *packets.Publish) bool {
-	return c.bridge && c.version < mqtt5 && p.QoS > 0 && !c.isBridgeState(p.Topic)
+func (c *mqttClient) cannotBeRefused(p publish) bool {
+	return c.bridge && c.version < mqtt5 && p.qos > 0 && !c.isBridgeState(p.topic)
 }
 
 // isBridgeState reports whether a topic is one on which a bridge says that it is connected. Such a message holds no reading.
-func (c *mqttClient) isBridgeState(topic string) bool {
-	return c.bridge && strings.HasPrefix(topic, "$SYS/")
+func (c *mqttClient) isBridgeState(topic []byte) bool {
+	return c.bridge && bytes.HasPrefix(topic, []byte("$SYS/"))
 }
 
-func (c *mqttClient) logRefusedBridge(p *packets.Publish) {
+func (c *mqttClient) logRefusedBridge(p publish) {
 	c.server.bridgeLog.Do(func() {
 		c.server.Log.Error("refusing an MQTT bridge that asks for acknowledgements, since before version 5 it cannot be told that a reading was not saved: "+
 			"set the QoS in its topic line to 0, or add bridge_protocol_version mqttv50",
-			"address", c.conn.RemoteAddr(), "token", c.principal.Name, "topic", fmt.Sprintf("%.80s", p.Topic), "qos", p.QoS)
+			"address", c.address, "token", c.principal.Name, "topic", fmt.Sprintf("%.80s", p.topic), "qos", p.qos)
 	})
 }
 
-func acknowledgement(m *message, code byte, reason string) packets.Packet {
+func acknowledgement(m *offer, code byte, reason string) packets.Packet {
 	properties := &packets.Properties{ReasonString: reason}
 	if m.qos == 1 {
 		return &packets.Puback{PacketID: m.id, ReasonCode: code, Properties: properties}

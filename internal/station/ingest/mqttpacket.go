@@ -1,10 +1,8 @@
 package ingest
 
 import (
-	"bufio"
 	"bytes"
 	"encoding/binary"
-	"io"
 	"net/http"
 
 	"github.com/eclipse/paho.golang/packets"
@@ -21,24 +19,54 @@ const (
 	unacceptableVersion = old.ErrRefusedBadProtocolVersion
 )
 
-// readPacket returns a packet's bytes, and the length of its body even if that cannot be read. It checks the length first,
-// since the codecs would allocate any length that is claimed.
-func readPacket(r *bufio.Reader, body io.Reader, limit uint64) (packet []byte, length uint64, err error) {
-	kind, err := r.ReadByte()
-	if err != nil {
-		return nil, 0, err
+// cutPacket returns the packet at the start of b, and the part of it after the fixed header, or nil if it is not complete.
+// It checks the length first, since the codecs would allocate any length that is claimed.
+func cutPacket(b []byte, limit uint64) (packet, body []byte, err error) {
+	const longestHeader = 5
+	if len(b) < 2 {
+		return nil, nil, nil
 	}
-	if length, err = binary.ReadUvarint(r); err != nil {
-		return nil, 0, err
+	length, n := binary.Uvarint(b[1:min(len(b), longestHeader)])
+	switch end := 1 + n + int(length); {
+	case n == 0 && len(b) >= longestHeader:
+		return nil, nil, violation(packets.DisconnectMalformedPacket)
+	case length > limit:
+		return nil, nil, violation(packets.DisconnectPacketTooLarge)
+	case n == 0 || len(b) < end:
+		return nil, nil, nil
+	default:
+		return b[:end], b[1+n : end], nil
 	}
-	if length > limit {
-		return nil, length, violation(packets.DisconnectPacketTooLarge)
+}
+
+// A publish is what a station needs of a PUBLISH. Its slices are good only until the next read.
+type publish struct {
+	id             uint16
+	qos            byte
+	topic, payload []byte
+}
+
+// plainPublish decodes a PUBLISH that has no properties, and reports false for anything else. The codecs allocate a dozen times for each.
+func plainPublish(first byte, body []byte, version byte) (p publish, ok bool) {
+	if p.qos = first >> 1 & 3; first>>4 != packets.PUBLISH || p.qos == 3 || len(body) < 2 {
+		return p, false
 	}
-	b := bytes.NewBuffer(binary.AppendUvarint([]byte{kind}, length))
-	if _, err := io.CopyN(b, body, int64(length)); err != nil {
-		return nil, length, err
+	end := 2 + int(binary.BigEndian.Uint16(body))
+	if len(body) < end+3 {
+		return p, false
 	}
-	return b.Bytes(), length, nil
+	if p.topic, p.payload = body[2:end], body[end:]; p.qos > 0 {
+		p.id, p.payload = binary.BigEndian.Uint16(p.payload), p.payload[2:]
+	}
+	if ok = true; version == mqtt5 {
+		p.payload, ok = p.payload[1:], p.payload[0] == 0
+	}
+	return p, ok
+}
+
+// appendSuccess appends the PUBACK or PUBREC of a message that was saved, which is the same in all versions.
+func appendSuccess(b []byte, qos byte, id uint16) []byte {
+	return binary.BigEndian.AppendUint16(append(b, (packets.PUBACK+qos-1)<<4, 2), id)
 }
 
 // connectRefusal is the code of a CONNACK that says the same as an HTTP status.

@@ -21,15 +21,20 @@ const (
 	staleDiscount            = 4
 )
 
-// An offer is a stream's batch, or an MQTT message that wants no reply, while it waits for its statuses.
-// Offers are reused, so that a stream makes no garbage. Only the station's logic uses them.
+// An offer is a stream's batch or an MQTT message, from when it is decoded until it is acknowledged. It belongs to the station's
+// logic from start to complete. Offers are reused, so that a connection makes no garbage.
 type offer struct {
 	server    *Server
 	principal *access.Principal
+	conn      *conn   // nil if no reply is wanted
 	stream    *stream // nil for a message
 	number    uint32  // of the batch
+	message
+	outcome
 
-	size, weight int
+	size, bytes      int
+	weight, inWindow int  // its part of what waits at the server, and of its stream's window
+	noRoom           bool // its readings are shed, whatever the station has room for
 
 	// These are methods, bound once.
 	progress func(int)
@@ -38,32 +43,47 @@ type offer struct {
 
 var offerPool sync.Pool
 
+func (c *conn) newOffer(bytes int) *offer {
+	o := c.server.newOffer(c.principal)
+	o.bytes = bytes
+	return o
+}
+
 func (s *Server) newOffer(p *access.Principal) *offer {
 	o, _ := offerPool.Get().(*offer)
 	if o == nil {
 		o = new(offer)
 		o.progress, o.done = o.lighten, o.complete
 	}
-	o.server, o.principal, o.weight = s, p, 0
+	o.server, o.principal = s, p
 	return o
+}
+
+func (o *offer) free() {
+	if o.memory != nil {
+		o.memory.release()
+	}
+	*o = offer{outcome: outcome{statuses: o.statuses[:0]}, progress: o.progress, done: o.done}
+	offerPool.Put(o)
 }
 
 // start gives the station some readings, which came in so many bytes.
 func (o *offer) start(now node.Now, readings []reading.Reading, bytes int) {
 	s := o.server
-	o.size = len(readings)
-	switch weight := o.size + batchWeight; {
-	case o.size == 0:
+	if o.conn != nil && o.stream == nil {
+		o.times = s.schedule()
+	}
+	switch weight := len(readings) + batchWeight; {
+	case len(readings) == 0:
 		o.complete(nil)
-	case o.principal.InputIsScarce() && mostlyBefore(readings, s.station.LiveFrom(now)):
+	case o.principal.Limited() && mostlyBefore(readings, s.station.LiveFrom(now)) && o.principal.InputIsScarce():
 		// A token is slowed down by not reading. If its backlog were worked off at its rate, all that is behind it would be late too.
 		o.principal.ChargeInput(o.staleCharge(now, bytes) - bytes)
 		o.complete(s.station.Shed(now, readings))
-	case !s.waiting.take(o.principal, weight):
+	case o.noRoom || !s.waiting.take(o.principal, weight):
 		o.complete(s.station.Shed(now, readings))
 	default:
 		o.weight = weight
-		o.stream.addToWindow(weight)
 		s.station.OfferWithProgress(now, readings, o.progress, o.done)
 	}
 }
@@ -97,27 +117,21 @@ func (o *offer) lighten(waiting int) {
 	if less := o.weight - batchWeight - max(waiting, o.size/settledPerWeight); less > 0 {
 		o.weight -= less
 		o.server.waiting.give(o.principal, less)
-		o.stream.addToWindow(-less)
+		if o.stream != nil {
+			o.inWindow -= less
+			o.stream.window.Add(-int64(less))
+		}
 	}
 }
 
-// complete queues a batch's ack for the writer, which runs when the logic has finished, and so sends all the acks of a round together.
 func (o *offer) complete(statuses []reading.Status) {
-	o.server.waiting.give(o.principal, o.weight)
-	if st := o.stream; st != nil {
-		// Until it is written, an ack weighs one for each run of statuses.
-		st.mu.Lock()
-		before := len(st.acks)
-		st.acks = st.appendAck(st.acks, o.number, statuses)
-		weight := batchWeight + (len(st.acks)-before)/ackRunBytes
-		st.acked += weight
-		st.window += weight - o.weight
-		st.mu.Unlock()
-		select {
-		case st.wake <- struct{}{}:
-		default:
-		}
+	s := o.server
+	if s.waiting.give(o.principal, o.weight); o.conn == nil {
+		o.free()
+		return
 	}
-	o.server, o.principal, o.stream = nil, nil, nil
-	offerPool.Put(o)
+	if o.statuses = append(o.statuses, statuses...); o.stream == nil {
+		o.latest = s.schedule()
+	}
+	s.settle(o)
 }

@@ -56,9 +56,9 @@ func (s *Server) post(w http.ResponseWriter, r *http.Request) {
 		refuse(w, http.StatusBadRequest, err.Error())
 	default:
 		_ = control.SetReadDeadline(time.Time{})
-		pending := s.submit(sent)
-		reply := pending.result()
-		batch.SetGraces(w.Header(), pending.times)
+		outcome := s.submit(sent)
+		reply := outcome.result()
+		batch.SetGraces(w.Header(), *outcome.times)
 		_ = control.SetWriteDeadline(time.Now().Add(senderTimeout))
 		w.Header().Set("Content-Type", "application/json")
 		_ = json.NewEncoder(w).Encode(reply)

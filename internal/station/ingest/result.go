@@ -35,37 +35,48 @@ type unsavedReading struct {
 	Detail string `json:"detail,omitempty"`
 }
 
-// A pendingRequest is a submission that has been offered to the station, and waits for its statuses.
-type pendingRequest struct {
+// An outcome is what became of a submission.
+type outcome struct {
 	invalid  []invalidReading
-	hints    map[int]string   // by index among those offered, for readings whose time seems to be in another unit
-	statuses []reading.Status // only the logic may use it until done is closed
-	done     chan struct{}
+	hints    map[int]string // by index among those offered, for readings whose time seems to be in another unit
+	statuses []reading.Status
 
-	// times is the schedule when the readings were offered, and latest that when the last got its status. Like statuses, that one is the logic's.
-	times, latest schedule.Schedule
+	// times is the schedule when the readings were offered, and latest that when the last got its status.
+	times, latest *schedule.Schedule
 }
 
-// submit offers readings in batches of the largest size.
-func (s *Server) submit(sent submission) *pendingRequest {
+// schedule returns the station's, in a copy that is shared until a grace is added. Only the logic may call it.
+func (s *Server) schedule() *schedule.Schedule {
+	if times := s.station.Schedule(); s.times == nil || times.First() != s.times.First() || !slices.Equal(times.Later(), s.times.Later()) {
+		s.times = new(times)
+	}
+	return s.times
+}
+
+// submit offers readings in batches of the largest size, and waits for their statuses.
+func (s *Server) submit(sent submission) *outcome {
 	readings := sent.readings
-	left := len(readings)
-	offered := false
-	p := &pendingRequest{invalid: sent.invalid, hints: timeUnitHints(readings), statuses: slices.Repeat([]reading.Status{reading.Unknown}, left), done: make(chan struct{})}
+	left, offered, done := len(readings), false, make(chan struct{})
+	unknown := func() []reading.Status { return slices.Repeat([]reading.Status{reading.Unknown}, len(readings)) }
+	p := &outcome{invalid: sent.invalid, hints: timeUnitHints(readings), statuses: unknown(), times: new(schedule.Schedule)}
 	s.do(func(now node.Now) {
-		p.times = s.station.Schedule()
+		p.times = s.schedule()
 		for first := 0; first < len(readings); first += batch.MaxReadings {
 			offered = true
 			s.station.OfferWithProgress(now, readings[first:min(first+batch.MaxReadings, len(readings))], nil, func(statuses []reading.Status) {
 				if left -= copy(p.statuses[first:], statuses); left == 0 {
-					p.latest = s.station.Schedule()
-					close(p.done)
+					p.latest = s.schedule()
+					close(done)
 				}
 			})
 		}
 	})
-	if !offered { // there are no readings, or the station is not running
-		close(p.done)
+	if offered { // Otherwise there are no readings, or the station is not running.
+		select {
+		case <-done:
+		case <-time.After(limits.AckTimeout):
+			return &outcome{invalid: p.invalid, hints: p.hints, statuses: unknown(), times: p.times}
+		}
 	}
 	return p
 }
@@ -80,24 +91,10 @@ func timeUnitHints(readings []reading.Reading) (hints map[int]string) {
 	return nil
 }
 
-func (p *pendingRequest) isDone() bool {
-	select {
-	case <-p.done:
-		return true
-	default:
-		return false
-	}
-}
-
-// result waits for the statuses, and puts the invalid readings back among them.
-func (p *pendingRequest) result() result {
+// result puts the invalid readings back among the statuses.
+func (p *outcome) result() result {
 	out := result{Others: []unsavedReading{}}
 	statuses, invalid := p.statuses, p.invalid
-	select {
-	case <-p.done:
-	case <-time.After(limits.AckTimeout):
-		statuses = slices.Repeat([]reading.Status{reading.Unknown}, len(statuses))
-	}
 	for index := range len(statuses) + len(invalid) {
 		if len(invalid) > 0 && invalid[0].index == index {
 			out.Others = append(out.Others, unsavedReading{index, reading.Invalid.String(), invalid[0].detail})
@@ -122,7 +119,7 @@ func (p *pendingRequest) result() result {
 
 // graceMS returns the length of a later grace, given its place in the list. Graces may have been added while the request waited.
 // That can only shorten the grace at any place, so the earlier list gives an upper bound, which is what a sender is promised.
-func (p *pendingRequest) graceMS(i int) int64 {
+func (p *outcome) graceMS(i int) int64 {
 	grace := p.latest.Last()
 	if later := p.times.Later(); i < len(later) {
 		grace = later[i]

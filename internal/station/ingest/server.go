@@ -6,9 +6,10 @@
 // reading that cannot be converted to integers is invalid, and one for which the server itself has no room is refused.
 // Each protocol bounds its memory, and a sender that is slow to write or to read holds up nobody else.
 //
-// A station's costs are its wake-ups and system calls far more than its readings. So a busy stream does not wake the
-// station when a batch arrives: the batches wait in the socket until the station polls it for its next round
-// (collect.go), and all of a round's acks leave in one write.
+// A station's costs are its wake-ups and system calls far more than its readings, and it may have a connection for each vehicle.
+// So streams and MQTT connections have no goroutines (conn.go). One poller keeps them all (connections.go), and they are read in
+// passes, on several cores if need be (collect.go). A busy stream's batches wait in its socket for the station's next round,
+// and all of a round's acks leave in one write.
 package ingest
 
 import (
@@ -41,6 +42,8 @@ type Station interface {
 	Invalid(readings int)
 	// MayDecode reports whether the station's cores have time for about so many readings of JSON. Any goroutine may call it.
 	MayDecode(readings int) bool
+	// Decoded says by how many readings the number that MayDecode was given proved too high. Any goroutine may call it.
+	Decoded(fewer int)
 	// LiveFrom returns the oldest time, in Unix milliseconds, of a reading that can still be saved, in any grace.
 	LiveFrom(now node.Now) int64
 	// Schedule returns the city's graces, or the zero Schedule while they are not known.
@@ -54,42 +57,39 @@ type Server struct {
 	do      func(func(node.Now))
 	station Station
 
-	bodies     *semaphore.Weighted // bytes of the JSON requests and MQTT messages that are being handled
+	bodies     *semaphore.Weighted // bytes of the JSON requests that are being handled, and of what is kept to refuse MQTT messages
 	bodyShares shares              // of those bytes
 	decoding   *semaphore.Weighted // large bodies
-	streams    *semaphore.Weighted
-	waiting    shares // the weight of the offers that wait for their statuses
+	waiting    shares              // the weight of the offers that wait for their statuses
 
 	maxHoldUp time.Duration // how long an MQTT message may keep the acks of later ones waiting
 
 	// Senders repeat their mistakes, so each kind is logged once a minute.
-	bridgeLog, invalidLog rate.Sometimes
+	acceptLog, bridgeLog, invalidLog rate.Sometimes
+
+	connections
+	reader
 
 	// Only the station's logic uses these.
-	collecting bool              // the station calls Collect
-	collected  []*stream         // the streams that Collect reads
-	decoded    []reading.Reading // the memory of the last batch, for reuse
-	buffering  map[*stream]bool  // the streams that have a large buffer
-	buffered   int               // the bytes of those buffers
-
+	times       *schedule.Schedule
 	staleFreeAt time.Duration // when freeStaleBytes a second will have paid for all that was shed at no charge
 }
 
 // New returns a server that reaches the station's logic through do.
 func New(do func(func(node.Now)), station Station) *Server {
 	return &Server{
-		Log:        slog.Default(),
-		do:         do,
-		station:    station,
-		bodies:     semaphore.NewWeighted(maxBodiesBytes),
-		bodyShares: shares{limit: maxBodiesBytes},
-		decoding:   semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))),
-		streams:    semaphore.NewWeighted(maxStreams),
-		waiting:    shares{limit: maxWaiting},
-		maxHoldUp:  maxHoldUp,
-		bridgeLog:  rate.Sometimes{Interval: time.Minute},
-		invalidLog: rate.Sometimes{Interval: time.Minute},
-		buffering:  map[*stream]bool{},
+		Log:         slog.Default(),
+		do:          do,
+		station:     station,
+		bodies:      semaphore.NewWeighted(maxBodiesBytes),
+		bodyShares:  shares{limit: maxBodiesBytes},
+		decoding:    semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))),
+		waiting:     shares{limit: maxWaiting},
+		maxHoldUp:   maxHoldUp,
+		acceptLog:   rate.Sometimes{Interval: time.Minute},
+		bridgeLog:   rate.Sometimes{Interval: time.Minute},
+		invalidLog:  rate.Sometimes{Interval: time.Minute},
+		connections: connections{timed: map[*conn]bool{}, ticking: map[*conn]bool{}, buffering: map[*conn]bool{}},
 	}
 }
 

@@ -58,20 +58,13 @@ func sendChecked(t *testing.T, stream *client.Stream, done *sync.WaitGroup, n in
 // newCollectableTLSServer wraps its sockets as a node does.
 func newCollectableTLSServer(h http.Handler) *httptest.Server {
 	server := httptest.NewUnstartedServer(h)
-	server.Listener = underTLS{server.Listener}
+	server.Listener = access.UnderTLSListener{Listener: server.Listener}
 	server.StartTLS()
 	return server
 }
 
-type underTLS struct{ net.Listener }
-
-func (l underTLS) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	return &access.UnderTLS{Conn: conn}, err
-}
-
 func TestEveryBatchGetsItsOwnAckWhileRoundsGoOn(t *testing.T) {
-	for _, start := range []func(http.Handler) *httptest.Server{httptest.NewServer, httptest.NewTLSServer, newCollectableTLSServer} {
+	for _, start := range []func(http.Handler) *httptest.Server{httptest.NewServer, newCollectableTLSServer} {
 		s := newStation()
 		server := start(s.mux)
 		defer server.Close()
@@ -119,7 +112,7 @@ func collectUntilIdle(t *testing.T, s *fakeStation, stream *client.Stream) {
 	s.do(func(node.Now) {}) // or one wake-up could read both batches
 	sendChecked(t, stream, &done, 1)
 	done.Wait()
-	s.await(t, "the stream was collected", func() bool { return len(s.collected) == 1 })
+	s.awaitConns(t, "the stream was collected", func() bool { return len(s.collected) == 1 })
 
 	sendChecked(t, stream, &done, 1)
 	time.Sleep(20 * time.Millisecond)
@@ -127,7 +120,7 @@ func collectUntilIdle(t *testing.T, s *fakeStation, stream *client.Stream) {
 	done.Wait()
 
 	s.do(func(node.Now) { s.Collect(node.Now{Mono: idleGap}) })
-	s.await(t, "the idle stream was let go", func() bool { return len(s.collected) == 0 })
+	s.awaitConns(t, "the idle stream was let go", func() bool { return len(s.collected) == 0 })
 	sendChecked(t, stream, &done, 1)
 	done.Wait()
 }
@@ -200,10 +193,10 @@ func TestTheStreamThatHasLongestLeftABatchUnfinishedIsEndedForLackOfMemory(t *te
 		t.Fatal(err)
 	}
 	conn.Write(full[:len(full)-1])
-	s.await(t, "all but the last byte were read", func() bool {
+	s.awaitConns(t, "all but the last byte were read", func() bool {
 		for st := range s.buffering {
 			if len(st.in) == len(full)-1 {
-				st.batchAt = -time.Second
+				st.heardAt = -time.Second
 				s.buffered += maxBufferedBytes - 3*len(full)/2 // as if other streams had the rest
 				return true
 			}

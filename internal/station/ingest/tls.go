@@ -5,64 +5,50 @@ import (
 	"errors"
 	"net"
 	"os"
-	"sync"
 
 	"github.com/gridline/gridline/internal/platform/access"
-	"github.com/gridline/gridline/internal/platform/rawconn"
 )
 
 const (
-	// maxUnsent is far more than a window's acks. Only a sender that provokes TLS replies and never reads them reaches
-	// it.
-	maxUnsent = 8 << 20
 	// Rate limits count plaintext bytes, so the TLS records must not be many times larger than their plaintext.
 	maxOverheadRatio = 4
 	maxExcessBytes   = 256 << 10
+	// An MQTT ping is far smaller than its record, so one record in each read is not held to that.
+	recordOverhead = 32
 )
 
 var errOverhead = errors.New("the sender's TLS records hold almost nothing")
 
-// nonblockingTLS lets the logic read a TLS connection without blocking, so that Collect can poll it like any other.
+// polledTLS lies between package tls and a socket, so that neither reading nor writing ever waits.
 //
-// Package tls keeps a partial record when a read times out, which is all that reading needs. But a read may also
-// write, to answer a key update, and would then wait for a writer that is itself waiting for the sender. So package
-// tls writes only to memory here, and the method write does the waiting, with no lock held.
-type nonblockingTLS struct {
-	net.Conn // the socket
-	socket   socket
+// Package tls keeps a partial record when a read times out, which is all that reading needs. It writes only to memory here.
+type polledTLS struct {
+	net.Conn // which is closed, and has only its addresses left
+	conn     *conn
 	tls      *tls.Conn
 
-	// Only the station's logic uses these.
 	drained bool // the last read emptied the socket
 	excess  int  // bytes read beyond maxOverheadRatio
-
-	mu            sync.Mutex
-	unsent, spare []byte
 }
 
-// newNonblockingTLS puts itself between a TLS connection and its socket. It returns nil if it cannot. Nobody else
-// may be using conn.
-func newNonblockingTLS(conn net.Conn) *nonblockingTLS {
-	over, ok := conn.(*tls.Conn)
-	if !ok {
-		return nil
-	}
-	under, ok := over.NetConn().(*access.UnderTLS)
-	if !ok || !socketOf(under.Conn).usable() {
-		return nil
-	}
-	s := &nonblockingTLS{Conn: under.Conn, socket: socketOf(under.Conn), tls: over}
+// newPolledTLS needs a connection that has an access.UnderTLS beneath it.
+func newPolledTLS(c *conn, over *tls.Conn) *polledTLS {
+	under := over.NetConn().(*access.UnderTLS)
+	s := &polledTLS{Conn: under.Conn, conn: c, tls: over}
 	under.Conn = s
 	return s
 }
 
-// read is socket.read for the plaintext.
-func (s *nonblockingTLS) read(b []byte) (total int, err error) {
+// read returns the plaintext that has arrived, which may be none.
+func (s *polledTLS) read(b []byte) (total int, err error) {
 	for s.drained = false; total < len(b) && err == nil; {
 		var n int
 		n, err = s.tls.Read(b[total:])
 		total += n
 		s.excess = max(0, s.excess-maxOverheadRatio*n)
+	}
+	if total > 0 {
+		s.excess = max(0, s.excess-recordOverhead)
 	}
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		err = nil
@@ -70,13 +56,18 @@ func (s *nonblockingTLS) read(b []byte) (total int, err error) {
 	return total, err
 }
 
+func (s *polledTLS) write(b []byte) error {
+	_, err := s.tls.Write(b)
+	return err
+}
+
 // Read is for package tls.
-func (s *nonblockingTLS) Read(b []byte) (n int, err error) {
+func (s *polledTLS) Read(b []byte) (n int, err error) {
 	if s.excess > maxExcessBytes {
 		return 0, errOverhead
 	}
 	if !s.drained {
-		n, err = s.socket.read(b)
+		n, err = s.conn.socket.Read(b)
 		s.drained = n < len(b)
 		s.excess += n
 	}
@@ -87,24 +78,7 @@ func (s *nonblockingTLS) Read(b []byte) (n int, err error) {
 }
 
 // Write is for package tls.
-func (s *nonblockingTLS) Write(b []byte) (int, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if len(s.unsent) > maxUnsent {
-		return 0, net.ErrClosed
-	}
-	s.unsent = append(s.unsent, b...)
+func (s *polledTLS) Write(b []byte) (int, error) {
+	s.conn.out = append(s.conn.out, b...)
 	return len(b), nil
-}
-
-// write sends bytes through TLS, and waits until the socket has taken them. Only one goroutine calls it.
-func (s *nonblockingTLS) write(b []byte) (int, error) {
-	if n, err := s.tls.Write(b); err != nil {
-		return n, err
-	}
-	s.mu.Lock()
-	s.spare, s.unsent = s.unsent, s.spare[:0]
-	s.mu.Unlock()
-	_, err := rawconn.Conn(s.Conn).Write(s.spare)
-	return len(b), err
 }
