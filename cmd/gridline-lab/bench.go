@@ -17,6 +17,7 @@ import (
 	"github.com/gridline/gridline/cmd/internal/flags"
 	"github.com/gridline/gridline/internal/cluster"
 	"github.com/gridline/gridline/internal/lab/bench"
+	"github.com/gridline/gridline/internal/lab/fleet"
 	"github.com/gridline/gridline/internal/load/traffic"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
@@ -31,7 +32,7 @@ type benchCommand struct {
 
 // cityFlags choose a made-up city.
 type cityFlags struct {
-	Profile       string     `default:"town" enum:"town,city,stadium,crash,cellular,field,relays,feeds,swift,centre,overload,resends,tight,streets,country,backhaul,roadside,region" help:"The load: town, city, stadium, crash, cellular, field, relays, feeds, swift, centre, overload, resends, tight, streets, country, backhaul, roadside or region."`
+	Profile       string     `default:"town" enum:"town,city,stadium,crash,cellular,field,relays,feeds,swift,centre,vehicles,overload,resends,tight,streets,country,backhaul,roadside,region" help:"The load: town, city, stadium, crash, cellular, field, relays, feeds, swift, centre, vehicles, overload, resends, tight, streets, country, backhaul, roadside or region."`
 	Stations      int        `help:"Number of stations, in place of the profile's. Each has about 50 cells."`
 	Seed          uint64     `help:"Seed of the city, the traffic and the queries. By default a new one."`
 	CommitMS      int        `help:"Time between a station's commits."`
@@ -68,6 +69,9 @@ type loadFlags struct {
 	Queries        int        `group:"Changing the load" help:"Number of standing queries. With country, of roads; a fiftieth as many more refresh every second."`
 	Streets        int        `group:"Changing the load" help:"Number of further queries about stretches of street."`
 	Seconds        int        `group:"Changing the load" help:"Length of the run. By default 120, 90 with overload, 60 with resends and 300 with roadside."`
+	Way            string     `group:"Changing the load" enum:",stream,http,mqtt" default:"" help:"Send each reading first by this way: stream, http or mqtt."`
+	Vehicles       int        `group:"Changing the load" placeholder:"N" help:"Send readings one by one, on so many connections in turn. With vehicles the default is 100,000."`
+	AtOne          float64    `group:"Changing the load" placeholder:"SHARE" help:"The share of those connections that go to one station. With vehicles the default is 0.5."`
 	PeakRate       int        `group:"Changing the load" help:"Readings a second in the middle third of the run. With overload the default is 6,000,000."`
 	Churn          int        `group:"Changing the load" default:"2" help:"Queries that are added, and deleted, each second."`
 	AreaCells      float64    `group:"Changing the load" help:"Give every query an area of this many cells."`
@@ -101,6 +105,7 @@ func (f *loadFlags) profile(name string, stations int, seed uint64) (bench.Profi
 	p.Streets = cmp.Or(f.Streets, p.Streets)
 	p.Seconds = cmp.Or(f.Seconds, p.Seconds)
 	p.PeakRate = cmp.Or(f.PeakRate, p.PeakRate)
+	p.Way, p.Vehicles, p.AtOne = cmp.Or(fleet.Way(f.Way), p.Way), cmp.Or(f.Vehicles, p.Vehicles), cmp.Or(f.AtOne, p.AtOne)
 	p.Churn = f.Churn
 	p.SupplierOutage = int(f.SupplierOutage)
 	p.Surge = p.Surge || f.Surge

@@ -13,8 +13,9 @@ import (
 
 // A feed sends what one station hears by radio, as a program beside that station would.
 type feed struct {
-	sender *client.Sender // to the station, and then its neighbours; nil if none of them has joined the cluster
-	paced  atomic.Bool    // a pacer flushes it at every tick
+	sender *client.Sender                                       // to the station, and then its neighbours; nil if none of them has joined the cluster
+	first  func([]client.Reading, func([]client.ReadingStatus)) // if set, sends each reading the first time
+	paced  atomic.Bool                                          // a pacer flushes it at every tick
 
 	seconds []*StationSecond // that are being sent, oldest first; only the pacer uses them
 
@@ -71,11 +72,38 @@ func (f *feed) flush() {
 			statuses = statuses[len(r.indexes):]
 		}
 	}
+	if f.first != nil {
+		f.first(readings, func(statuses []client.ReadingStatus) { f.settleUnknown(readings, statuses, settled) })
+		return
+	}
 	if f.sender == nil {
 		settled(slices.Repeat([]client.ReadingStatus{client.Shed}, len(readings)))
 		return
 	}
 	f.sender.Submit(readings, settled)
+}
+
+// settleUnknown has the sender resend the readings that another way has left unknown.
+func (f *feed) settleUnknown(readings []client.Reading, statuses []client.ReadingStatus, settled func([]client.ReadingStatus)) {
+	var unknown []client.Reading
+	var places []int
+	for i, status := range statuses {
+		if status == client.Unknown {
+			unknown, places = append(unknown, readings[i]), append(places, i)
+		}
+	}
+	if len(unknown) == 0 {
+		settled(statuses)
+		return
+	}
+	f.sender.Submit(unknown, func(again []client.ReadingStatus) {
+		for i, status := range again {
+			if status != client.Shed && status != client.Early { // Those speak only of the resend.
+				statuses[places[i]] = status
+			}
+		}
+		settled(statuses)
+	})
 }
 
 func (r request) settle(f *feed, statuses []client.ReadingStatus) {

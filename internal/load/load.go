@@ -103,6 +103,13 @@ func Dial(ctx context.Context, options client.Options) (*Sender, error) {
 	return s, nil
 }
 
+// SendFirstBy has every reading go by another way, and only its resends by the binary stream. It must be called before Run.
+func (s *Sender) SendFirstBy(submit func(station int, readings []client.Reading, settled func([]client.ReadingStatus))) {
+	for i, f := range s.feeds {
+		f.first = func(readings []client.Reading, settled func([]client.ReadingStatus)) { submit(i, readings, settled) }
+	}
+}
+
 // City is the city of the cluster that s sends to.
 func (s *Sender) City() *city.City { return s.target.City }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/cluster"
+	"github.com/gridline/gridline/internal/lab/fleet"
 	"github.com/gridline/gridline/internal/load"
 	"github.com/gridline/gridline/internal/load/traffic"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -26,6 +27,7 @@ type Runner struct {
 	model       *traffic.Model
 	stations    []int
 	sender      *load.Sender
+	fleet       *fleet.Fleet // or nil
 	queryLoad   *queryLoad
 	meter       *meter
 	unsubscribe context.CancelFunc // ends the standing queries' subscriptions
@@ -47,6 +49,9 @@ func (p *Runner) Prepare(ctx context.Context) (err error) {
 	}
 	p.sender = load.NewSender(p.Target, client.SendOptions{Token: p.Cluster.Token, TLS: p.Cluster.TLS, NoRetryBudget: p.Profile.NoRetryBudget})
 	if err := p.sender.Connect(p.stations); err != nil {
+		return err
+	}
+	if err := p.connectFleet(ctx); err != nil {
 		return err
 	}
 	if p.queryLoad, err = newQueryLoad(p.Profile, p.Part, p.model, p.Cluster); err != nil {
@@ -155,6 +160,9 @@ func (p *Runner) Close() {
 		for _, c := range p.queryLoad.clients {
 			c.Close()
 		}
+	}
+	if p.fleet != nil {
+		p.fleet.Close()
 	}
 	if p.sender != nil {
 		p.sender.Close()

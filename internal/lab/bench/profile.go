@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/gridline/gridline/internal/lab/fleet"
 	"github.com/gridline/gridline/internal/load/traffic"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -49,6 +50,11 @@ type Profile struct {
 	Gathered int `json:"gathered,omitempty"` // the traffic is that of a city of so many stations, and each station gets readings from all over it
 
 	Roadside bool `json:"roadside,omitempty"` // stations die, and a district loses power: see roadside.go
+
+	// See fleet.Config for these. With no Way, each station's readings go in batches, by a client.Sender.
+	Way      fleet.Way `json:"way,omitempty"`
+	Vehicles int       `json:"vehicles,omitempty"`
+	AtOne    float64   `json:"at_one,omitempty"`
 
 	PeakRate  int `json:"peak_rate,omitempty"`  // readings a second in the middle third of the run; 0 for no peak
 	NodeCores int `json:"node_cores,omitempty"` // that the nodes share, while the senders have others; 0 for no division
@@ -104,6 +110,9 @@ func Named(name string) (Profile, error) {
 		p.GraceMS, p.LaterGracesMS = 150, []int{1150}
 	case "centre":
 		p.Gathered, p.Stations = p.Stations, 12
+	case "vehicles":
+		p.Stations, p.Rate, p.Queries = 11, 100_000, 250
+		p.Way, p.Vehicles, p.AtOne = fleet.MQTT, 100_000, 0.5
 	case "overload":
 		p.Seconds = 90
 		p.PeakRate = 6_000_000
@@ -129,7 +138,7 @@ func Named(name string) (Profile, error) {
 		p.Rate = 20_000_000
 		p.Queries = 100_000
 	default:
-		return p, fmt.Errorf("no profile %q: want town, city, stadium, crash, cellular, field, relays, feeds, swift, centre, overload, resends, tight, streets, country, backhaul, roadside or region", name)
+		return p, fmt.Errorf("no profile %q: want town, city, stadium, crash, cellular, field, relays, feeds, swift, centre, vehicles, overload, resends, tight, streets, country, backhaul, roadside or region", name)
 	}
 	return p, nil
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/cluster"
+	"github.com/gridline/gridline/internal/lab/fleet"
 	"github.com/gridline/gridline/internal/load"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -60,6 +61,7 @@ func (o *Options) record(ctx context.Context) (*Record, error) {
 		return nil, err
 	}
 	defer release()
+	o.Cluster.MQTT = p.Way == fleet.MQTT
 	slow := &slowStations{how: o.SlowStations}
 	slow.prepare(&o.Cluster)
 	if p.NodeCores > 0 {

@@ -183,7 +183,7 @@ func (s *Set[T]) lookOrArm(uintptr) (done bool) {
 	return done
 }
 
-// Await sleeps as Wait does, and for the whole of a nap. But it leaves the sockets for Ready, which another goroutine may call meanwhile.
+// Await sleeps as Wait does, or for just the whole of a nap. But it leaves the sockets for Ready, which another goroutine may call meanwhile.
 func (s *Set[T]) Await() (open bool) { return s.system.wait(s.peek) == nil }
 
 func (s *Set[T]) peekOrArm(uintptr) (done bool) {
@@ -192,7 +192,7 @@ func (s *Set[T]) peekOrArm(uintptr) (done bool) {
 	if done = now() >= s.wakeAt; done {
 		s.wakeAt = never
 	}
-	done = done || s.added != nil || now() >= s.napUntil && len(s.members) > 0 && len(s.system.ready(len(s.members))) > 0
+	done = done || s.added != nil || now() >= s.napUntil && (s.parked && s.armedNap || len(s.members) > 0 && len(s.system.ready(len(s.members))) > 0)
 	s.parked = !done
 	s.arm()
 	return done

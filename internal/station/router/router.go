@@ -173,6 +173,9 @@ func (r *Router) OfferWithProgress(now node.Now, readings []reading.Reading, she
 			if req.statuses[i] = reading.Shed; key.delayed { // What was observed is about the first grace.
 				continue
 			}
+			if second < oldBefore-countedSeconds {
+				continue
+			}
 			if old || r.shedLive.add(in) {
 				r.countShed(key.queue.group, max(second, oldBefore-1), 1)
 			} else {

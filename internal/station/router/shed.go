@@ -27,6 +27,9 @@ const (
 	sheddingLease = 1500 * time.Millisecond
 	// A writer on crowded cores whose ack is this much overdue is too far behind to ask for anything.
 	stuckAfter = 750 * time.Millisecond
+	// Old readings that are shed are counted only if they are of so many last seconds, which a writer that is behind may still have open.
+	// A count takes a message to the group, so to shed a resend would otherwise cost as much as to forward it.
+	countedSeconds = 3
 	// A group that has had less than this share of a router's last readings is taken to have none among those that were refused unread.
 	minRefusedShare = 1e-4
 )
