@@ -197,3 +197,29 @@ def test_a_sender_that_holds_too_much_gives_up_the_oldest(station):
         assert outcomes[0].result().statuses[0] in ("shed", "unknown")
         down.code = 200
     assert [o.result().statuses for o in outcomes[1:]] == [["saved"], ["saved"]]
+
+
+def test_single_readings_share_requests_and_none_waits_for_another(station, monkeypatch):
+    monkeypatch.setattr(gridline.sender, "_GATHER_S", 1)
+    stuck = threading.Event()
+    only = station(lambda r: "unknown" if r["vehicle"] == "0" and not stuck.is_set() else "late" if r["vehicle"] == "1" else "saved")
+    began = time.monotonic()
+    with sender(only) as s:
+        first, *others = [s.submit([reading(n)]) for n in range(500)]
+        requests = 1 + time.monotonic() - began
+        assert [o.result().statuses for o in others] == [["late"]] + [["saved"]] * 498
+        assert not first.done() and sum(len(batch) > 1 for batch in only.got) <= requests
+        stuck.set()
+    assert first.result().statuses == ["saved"]
+
+
+@pytest.mark.parametrize("column", [
+    {}, {"vehicle": [7, 2**63 + 5]}, {"vehicle": [7, None]}, {"vehicle": [2.0**60, 1.5]}, {"vehicle": ['a"\\\n', "é"]}, {"vehicle": ["", None]},
+    {"vehicle": [7, "bus"]}, {"vehicle": [2**70, 1]}, {"vehicle": pd.Categorical([3, None])}, {"class": pd.Categorical(["bus", None])},
+    {"class": [None, None]}, {"heading_deg": [float("inf"), 1e-7]}, {"heading_deg": pd.array([1, None], dtype="Int16")},
+    {"time_ms": [1_800_000_000_999, None]}, {"time_ms": ["soon", "1"]}, {"lon": pd.array([5.1, 1e30], dtype="float32")}, {"lat": [True, False]},
+], ids=str)
+def test_a_dataframe_is_sent_as_its_rows_would_be(column):
+    frame = pd.concat([pd.DataFrame([reading()] * 2).assign(colour="red", **column)] * 50)
+    whole, rows = (gridline.readings.encode_readings(each) for each in (frame, frame.to_dict("records")))
+    assert [*map(json.loads, whole.texts)] == [*map(json.loads, rows.texts)] and whole.ends == rows.ends

@@ -13,7 +13,8 @@ from .answers import Answer, Share, Unit, Value, to_frame
 from .client import Client, Query, connect
 from .errors import Conflict, GridlineError, Invalid, NoRoom, NotAllowed, NotFound, Refused, Unavailable
 from .frames import FrameSubscription
-from .sender import Outcome, Reading, Sender
+from .readings import Reading
+from .sender import Outcome, Sender
 from .subscription import Subscription
 
 __version__ = version("gridline")

@@ -17,7 +17,8 @@ from .areas import Area, features_of, geometry_of
 from .errors import Unavailable
 from .frames import FrameSubscription
 from .gateways import Gateways
-from .sender import Sender, VehicleClass
+from .readings import VehicleClass
+from .sender import Sender
 from .subscription import Subscription
 from .times import Time, millis, timestamp
 

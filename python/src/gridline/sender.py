@@ -10,27 +10,23 @@ import random
 import threading
 import time
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import Any, Literal, NotRequired, Self, TypedDict
+from typing import Any, Literal, Self
 
 import httpx
 import pandas as pd
 
 from .errors import refusal_in
-from .gateways import connection_settings, encode
+from .gateways import connection_settings
+from .readings import Encoded, Reading, encode_readings
 
 log = logging.getLogger("gridline")
 
 Status = Literal["saved", "late", "early", "invalid", "unknown", "expired", "shed"]
-VehicleClass = Literal["other", "car", "truck", "bus", "tram", "motorcycle", "bicycle"]
-
-Reading = TypedDict("Reading", {
-    "vehicle": str | int, "time_ms": int, "lon": float, "lat": float, "speed_mps": float,
-    "heading_deg": NotRequired[float | None], "class": NotRequired[VehicleClass | None],
-})
 
 _BATCH = 4096
+_GATHER_S = 0.02  # small submissions wait so long for others, since a request costs far more than its readings
 _ACK_TIMEOUT_S = 10
 _AVOID_S = 10  # how long a station that failed is passed over
 _FIRST_PAUSE_S, _LONGEST_PAUSE_S = 0.25, 8
@@ -42,6 +38,7 @@ _OLD_BATCHES = 4  # requests with readings that are not live, under way at once
 # "shed" and "early" speak only of one request, so they do not undo an "unknown" from another. Every other status is final.
 _CERTAINTY = {"shed": 0, "early": 1, "unknown": 2}
 _FINAL = 3
+_SAVED, _UNKNOWN = {"status": "saved"}, {"status": "unknown"}
 
 
 @dataclass
@@ -107,18 +104,64 @@ class _Station:
 
 
 @dataclass(eq=False)
+class _Submission:
+    """The readings of one call, or of several small ones end to end."""
+
+    readings: Encoded = field(default_factory=Encoded)
+    calls: list[tuple[range, concurrent.futures.Future[Outcome]]] = field(default_factory=list)  # that have no result yet
+    outcome: Outcome = field(default_factory=lambda: Outcome([]))
+
+    def add(self, readings: Encoded) -> concurrent.futures.Future[Outcome]:
+        first = len(self.readings.texts)
+        result: concurrent.futures.Future[Outcome] = concurrent.futures.Future()
+        self.readings.texts += readings.texts
+        self.readings.ends += readings.ends
+        self.calls.append((range(first, len(self.readings.texts)), result))
+        return result
+
+    def report(self, *, unsettled_too: bool) -> None:
+        """Gives calls their results. None waits for another's readings."""
+        calls, self.calls, whole = self.calls, [], self.outcome
+        for own, result in calls:
+            part = Outcome(whole.statuses[own.start:own.stop])
+            if not unsettled_too and not _CERTAINTY.keys().isdisjoint(part.statuses):
+                self.calls.append((own, result))
+                continue
+            if whole.details or whole.delayed:
+                part.details = {i - own.start: whole.details[i] for i in own if i in whole.details}
+                part.delayed = {i - own.start: whole.delayed[i] for i in own if i in whole.delayed}
+            if result.set_running_or_notify_cancel():
+                result.set_result(part)
+
+
+@dataclass(eq=False)
 class _Batch:
-    readings: list[dict[str, Any]]  # the whole submission's
-    outcome: Outcome
-    indexes: list[int]  # of those that this batch has still to settle
+    submission: _Submission
+    indexes: list[int]  # of the submission's readings that this batch has still to settle
     station: _Station | None = None  # that it was last sent to
     resend: bool = False  # a station may have taken it before
     under_way: bool = False  # in a request that it may share with others
     given_up: bool = False
 
-    def note(self, replies: Iterator[Mapping[str, Any]]) -> int:
-        """Takes a reply for each of its readings, and returns how many they settled."""
-        return sum(not self.given_up and self.outcome._note(i, reply) for i, reply in zip(self.indexes, replies, strict=False))
+    @property
+    def outcome(self) -> Outcome:
+        return self.submission.outcome
+
+    def ends(self) -> set[float]:
+        return set(map(self.submission.readings.ends.__getitem__, self.indexes))
+
+    def note(self, others: Mapping[int, Mapping[str, Any]], first: int = 0) -> int:
+        """Takes a request's replies for all but the readings that were simply saved. Its own begin at first. Returns how many it settled."""
+        if self.given_up:
+            return 0
+        statuses, settled, own = self.outcome.statuses, len(self.indexes), slice(self.indexes[0], self.indexes[-1] + 1)
+        if not others and not self.outcome.details and statuses[own].count("shed") == settled == own.stop - own.start:
+            statuses[own] = ["saved"] * settled
+        else:
+            settled = sum(self.outcome._note(i, others.get(j, _SAVED)) for j, i in enumerate(self.indexes, first))
+        if len(self.submission.calls) > 1:
+            self.submission.report(unsettled_too=False)
+        return settled
 
 
 class Sender:
@@ -141,6 +184,9 @@ class Sender:
         self._silence_s, self._horizon_s, self._give_up_s = silence_s, horizon_s, give_up_s
         self._held: dict[asyncio.Future[None], int] = {}  # the size of each submission, oldest first, by what gives it up
         self._room = max_held
+        self._most_gathered = min(_BATCH, max_held // 100)  # They are given up together.
+        self._gathering = threading.Lock()
+        self._gathered = _Submission()
         self._budget = _RetryBudget()
         self._backlog: list[tuple[tuple[float, ...], _Batch, asyncio.Future[bool]]] = []  # a heap
         self._arrivals = itertools.count()
@@ -157,15 +203,44 @@ class Sender:
 
     def send(self, readings: Iterable[Reading] | pd.DataFrame) -> Outcome:
         """Sends readings, and waits until they are settled or given up. Those that no station took are then "shed" or "unknown"."""
-        return self._start(readings, bounded=False).result()
+        return self._start(encode_readings(readings), bounded=False).result()
 
     def submit(self, readings: Iterable[Reading] | pd.DataFrame) -> concurrent.futures.Future[Outcome]:
-        """Sends without waiting. A live feed should use this, so that trouble with one batch does not make the next one late."""
-        return self._start(readings, bounded=True)
+        """Sends without waiting. A live feed should use this, so that trouble with one batch does not make the next one late.
 
-    def _start(self, readings: Iterable[Reading] | pd.DataFrame, *, bounded: bool) -> concurrent.futures.Future[Outcome]:
-        rows: Iterable[Mapping[Any, Any]] = readings.to_dict("records") if isinstance(readings, pd.DataFrame) else readings
-        return asyncio.run_coroutine_threadsafe(self._submit([_plain(row) for row in rows], bounded), self._loop)
+        It may be called for each reading as it comes: small calls share their requests.
+        """
+        encoded = encode_readings(readings)
+        if len(encoded.texts) >= self._most_gathered:
+            return self._start(encoded, bounded=True)
+        with self._gathering:
+            if len(self._gathered.readings.texts) + len(encoded.texts) > self._most_gathered:
+                self._send_gathered()
+            if not self._gathered.calls:
+                asyncio.run_coroutine_threadsafe(self._gather(self._gathered), self._loop)
+            return self._gathered.add(encoded)
+
+    async def _gather(self, submission: _Submission) -> None:
+        await asyncio.sleep(_GATHER_S)
+        with self._gathering:
+            if self._gathered is not submission:
+                return
+            self._gathered = _Submission()
+        await self._submit(submission, bounded=True)
+
+    def _send_gathered(self) -> None:
+        if self._gathered.calls:
+            asyncio.run_coroutine_threadsafe(self._submit(self._gathered, bounded=True), self._loop)
+            self._gathered = _Submission()
+
+    def _start(self, readings: Encoded, *, bounded: bool) -> concurrent.futures.Future[Outcome]:
+        submission = _Submission()
+        result = submission.add(readings)
+        with self._gathering:
+            self._send_gathered()
+            work = asyncio.run_coroutine_threadsafe(self._submit(submission, bounded=bounded), self._loop)
+        result.add_done_callback(lambda _: result.cancelled() and work.cancel())
+        return result
 
     def close(self) -> None:
         """Waits for what was submitted, and ends the connections."""
@@ -180,27 +255,31 @@ class Sender:
             self._thread.join()
             self._loop.close()
 
-    async def _submit(self, readings: list[dict[str, Any]], bounded: bool) -> Outcome:
-        outcome = Outcome(["shed"] * len(readings))
-        live: list[int] = []
-        old: list[int] = []
-        for i, reading in enumerate(readings):
-            (live if self._is_live(reading) else old).append(i)
-        batches = [_Batch(readings, outcome, part[first:first + _BATCH]) for part in (live, old) for first in range(0, len(part), _BATCH)]
+    async def _submit(self, submission: _Submission, *, bounded: bool) -> None:
+        ends, sealed = submission.readings.ends, self._sealed()
+        submission.outcome.statuses = ["shed"] * len(ends)
+        old = [i for i, end in enumerate(ends) if end <= sealed] if ends and min(ends) <= sealed else []
+        live = [i for i, end in enumerate(ends) if end > sealed] if old else list(range(len(ends)))
+        batches = [_Batch(submission, part[first:first + _BATCH]) for part in (live, old) for first in range(0, len(part), _BATCH)]
         tasks = [asyncio.create_task(self._settle(batch)) for batch in batches]
         began, settled, crowded_out = time.monotonic(), asyncio.gather(*tasks), self._loop.create_future()
         if bounded:
-            self._hold(crowded_out, len(readings))
+            self._hold(crowded_out, len(ends))
         try:
             # The limit grows if a station tells of a longer grace meanwhile.
             while not settled.done() and not crowded_out.done() and (left := began + self._patience_s() - time.monotonic()) > 0:
                 await asyncio.wait([settled, crowded_out], timeout=left, return_when=asyncio.FIRST_COMPLETED)
             if settled.done():
                 settled.result()
+        except Exception as error:
+            calls, submission.calls = submission.calls, []
+            for _, result in calls:
+                if result.set_running_or_notify_cancel():
+                    result.set_exception(error)
         finally:
             self._room += self._held.pop(crowded_out, 0)
             await _cancel([*tasks, settled])
-        return outcome
+        submission.report(unsettled_too=True)
 
     def _hold(self, crowded_out: asyncio.Future[None], readings: int) -> None:
         while self._held and self._room < readings:
@@ -213,16 +292,13 @@ class Sender:
     def _patience_s(self) -> float:
         return self._graces_s[-1] - self._graces_s[0] + self._horizon_s if self._give_up_s is None else self._give_up_s
 
-    def _deadline(self, reading: Mapping[str, Any], now: float) -> float:
-        """Returns when the grace ends in which a reading would now be saved, or infinity if its last has ended."""
-        if not isinstance(ms := reading.get("time_ms"), int | float):
-            return math.inf
-        return next((end for grace in self._graces_s if (end := ms // 1000 + 1 + grace) > now), math.inf)
+    def _deadline(self, end: float, now: float) -> float:
+        """Returns when the grace ends in which a reading whose second has this end would now be saved, or infinity if its last has ended."""
+        return next((end + grace for grace in self._graces_s if end + grace > now), math.inf)
 
-    def _is_live(self, reading: Mapping[str, Any]) -> bool:
-        """A reading is live while its second is not sealed. One without a proper time is too, so that the station soon says what is wrong."""
-        ms = reading.get("time_ms")
-        return not isinstance(ms, int | float) or ms // 1000 + 1 + self._graces_s[0] > time.time()
+    def _sealed(self) -> float:
+        """A reading is live if its second ends after this."""
+        return time.time() - self._graces_s[0]
 
     def _pick(self, but: _Station | None = None) -> _Station:
         """Returns the first station that has not failed lately, or else the one that failed longest ago."""
@@ -235,13 +311,14 @@ class Sender:
 
     async def _settle(self, batch: _Batch) -> None:
         for failures in itertools.count(1):
-            live = any(self._is_live(batch.readings[i]) for i in batch.indexes)
+            live = max(batch.ends()) > self._sealed()
             taken = await (self._attempt(batch) if live else self._queue(batch))
             # What no station took is sent elsewhere free of charge, since that adds no load.
             if taken:
                 # One station may be overloaded by itself, so live readings that it shed get one more chance.
                 again = {"unknown", "shed"} if live and not batch.resend and len(self._stations) > 1 else {"unknown"}
-                batch.indexes = [i for i in batch.indexes if batch.outcome.statuses[i] in again or self._is_worth_resending(batch, i)]
+                statuses = batch.outcome.statuses
+                batch.indexes = [i for i in batch.indexes if statuses[i] in _CERTAINTY and (statuses[i] in again or self._is_worth_resending(batch, i))]
                 batch.resend = True
             if not batch.indexes:
                 return
@@ -257,14 +334,14 @@ class Sender:
     async def _queue(self, batch: _Batch) -> bool:
         """Sends a batch behind the live ones, by the end of its present grace. Returns whether a station may have taken it."""
         now, taken = time.time(), self._loop.create_future()
-        deadline = min(self._deadline(batch.readings[i], now) for i in batch.indexes)
+        deadline = min(self._deadline(end, now) for end in batch.ends())
         heapq.heappush(self._backlog, ((deadline, not batch.resend, next(self._arrivals)), batch, taken))
         self._send_backlog()
         try:
             return bool(await taken)
         finally:
             if batch.under_way:  # It is given up, but the station may have the readings even so.
-                batch.note(itertools.repeat({"status": "unknown"}))
+                batch.note(dict.fromkeys(range(len(batch.indexes)), _UNKNOWN))
                 batch.given_up = True
 
     def _send_backlog(self) -> None:
@@ -294,13 +371,12 @@ class Sender:
 
     def _is_worth_resending(self, batch: _Batch, index: int) -> bool:
         """A reading that was shed is so while a later grace can save it."""
-        status = batch.outcome.statuses[index]
-        return status == "unknown" or status == "shed" and len(self._graces_s) > 1 and self._deadline(batch.readings[index], time.time()) < math.inf
+        status, end = batch.outcome.statuses[index], batch.submission.readings.ends[index]
+        return status == "unknown" or status == "shed" and len(self._graces_s) > 1 and self._deadline(end, time.time()) < math.inf
 
     def _is_nearly_late(self, batch: _Batch) -> bool:
         now = time.time()
-        readings = (batch.readings[i] for i in batch.indexes)
-        return any(self._deadline(r, now) < self._deadline(r, now + 2 * _LONGEST_PAUSE_S) == math.inf for r in readings)
+        return any(self._deadline(end, now) < self._deadline(end, now + 2 * _LONGEST_PAUSE_S) == math.inf for end in batch.ends())
 
     async def _attempt(self, batch: _Batch) -> bool:
         """Sends a live batch, and to a second station too if the first falls silent. Returns whether any may have taken it."""
@@ -315,7 +391,7 @@ class Sender:
             taken = False
             for post in asyncio.as_completed(posts):
                 taken |= await post
-                if not any(batch.outcome.statuses[i] in _CERTAINTY for i in batch.indexes):
+                if _CERTAINTY.keys().isdisjoint(map(batch.outcome.statuses.__getitem__, batch.indexes)):
                     break
             return taken
         finally:
@@ -323,10 +399,12 @@ class Sender:
 
     async def _post(self, batches: Sequence[_Batch], station: _Station, *, hedge: bool = False) -> bool:
         """Makes one request, and notes the statuses. Returns False if the station could not be reached, or refused the token."""
-        readings = [batch.readings[i] for batch in batches for i in batch.indexes]
-        others: dict[int, dict[str, Any]] = dict.fromkeys(range(len(readings)), {"status": "unknown"})
+        readings: list[bytes] = []
+        for batch in batches:
+            readings += map(batch.submission.readings.texts.__getitem__, batch.indexes)
+        others: dict[int, dict[str, Any]] = dict.fromkeys(range(len(readings)), _UNKNOWN)
         try:
-            response = await self._http.post(station.url, content=encode({"readings": readings}))
+            response = await self._http.post(station.url, content=b'{"readings":[%s]}' % b",".join(readings))
             station.refuses_token = response.status_code in (401, 403)
             if response.is_success:
                 reply = response.json()
@@ -348,12 +426,12 @@ class Sender:
         except httpx.TransportError as error:
             log.info("no reply from %s: %r", station.url, error)
         finally:  # also when the wait is given up, for the station may have the readings even so
-            saved = {"status": "saved"}
-            replies = (others.get(j, saved) for j in range(len(readings)))
+            first = 0
             for batch in batches:
                 batch.station = batch.station if hedge else station
                 # A resend that settles a reading is refunded, so only resends in vain are limited.
-                self._budget.add(batch.note(replies) * (1.1 if batch.resend or hedge else 0.1))
+                self._budget.add(batch.note(others, first) * (1.1 if batch.resend or hedge else 0.1))
+                first += len(batch.indexes)
             station.failed = time.monotonic() if any(other["status"] in ("unknown", "shed") for other in others.values()) else -math.inf
         return True
 
@@ -362,17 +440,3 @@ async def _cancel(tasks: Sequence[asyncio.Future[Any]]) -> None:
     for task in tasks:
         task.cancel()
     await asyncio.gather(*tasks, return_exceptions=True)
-
-
-def _plain(reading: Mapping[str, Any]) -> dict[str, Any]:
-    """Keeps a reading's own fields, as plain values. What is missing or not a finite number is left out, and the station names it if it is needed."""
-    plain = {}
-    for name in Reading.__annotations__:
-        value = reading.get(name)
-        value = value.item() if value is not None and hasattr(value, "item") else value
-        if value is not None and value is not pd.NA and not (isinstance(value, float) and not math.isfinite(value)):
-            plain[name] = value
-    if isinstance(vehicle := plain.pop("vehicle", None), float) and vehicle.is_integer():
-        # One missing id makes pandas hold all the others as floats. Beyond 2**53 they have lost digits, and would name other vehicles.
-        vehicle = int(vehicle) if abs(vehicle) < 2**53 else None
-    return plain if vehicle is None else {"vehicle": str(vehicle), **plain}

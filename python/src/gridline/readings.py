@@ -1,0 +1,102 @@
+"""Turns readings into JSON once, however often they are sent: a DataFrame by whole columns, and anything else row by row."""
+
+import json
+import math
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, field
+from typing import Any, Literal, NotRequired, TypedDict
+
+import pandas as pd
+import pyarrow as pa
+import pyarrow.compute as pc
+
+VehicleClass = Literal["other", "car", "truck", "bus", "tram", "motorcycle", "bicycle"]
+
+Reading = TypedDict("Reading", {
+    "vehicle": str | int, "time_ms": int, "lon": float, "lat": float, "speed_mps": float,
+    "heading_deg": NotRequired[float | None], "class": NotRequired[VehicleClass | None],
+})
+
+_FIELDS = tuple(Reading.__annotations__)
+_FEW_ROWS = 20  # are quicker one by one
+_to_json = json.JSONEncoder(separators=(",", ":"), allow_nan=False).encode
+
+
+@dataclass
+class Encoded:
+    """Each reading's JSON, and the end of its second in Unix time. That is infinite without a proper time, so that a station soon says what is wrong."""
+
+    texts: list[bytes] = field(default_factory=list)
+    ends: list[float] = field(default_factory=list)
+
+
+def encode_readings(readings: Iterable[Reading] | pd.DataFrame) -> Encoded:
+    rows: Iterable[Mapping[Any, Any]]
+    if not isinstance(readings, pd.DataFrame):
+        rows = readings
+    elif len(readings) > _FEW_ROWS and (by_columns := _encode_columns(readings)):
+        return by_columns
+    else:
+        rows = readings.to_dict("records")
+    encoded = Encoded()
+    for row in [_plain(each) for each in rows]:
+        encoded.texts.append(_to_json(row).encode())
+        encoded.ends.append(ms // 1000 + 1 if isinstance(ms := row.get("time_ms"), int | float) else math.inf)
+    return encoded
+
+
+def _plain(reading: Mapping[str, Any]) -> dict[str, Any]:
+    """Keeps a reading's own fields, as plain values. What is missing or not a finite number is left out, and the station names it if it is needed."""
+    plain = {}
+    for name in _FIELDS:
+        if (value := reading.get(name)) is not None and value is not pd.NA:
+            value = value.item() if hasattr(value, "item") else value
+            if not isinstance(value, float) or math.isfinite(value):
+                plain[name] = value
+    if (vehicle := _name(plain.pop("vehicle", None))) is not None:
+        plain["vehicle"] = vehicle
+    return plain
+
+
+def _name(vehicle: object) -> str | None:
+    if isinstance(vehicle, float) and (vehicle.is_integer() or not math.isfinite(vehicle)):
+        # One missing id makes pandas hold all the others as floats. Beyond 2**53 they have lost digits, and would name other vehicles.
+        vehicle = int(vehicle) if abs(vehicle) < 2**53 else None
+    return None if vehicle is None else str(vehicle)
+
+
+def _encode_columns(frame: pd.DataFrame) -> Encoded | None:
+    """Returns None if there are no times, or a column has values of an unusual kind or of several."""
+    try:
+        columns = {name: _tidy(name, pa.array(frame[name], from_pandas=True)) for name in _FIELDS if name in frame}
+        members = [_members(name, column) for name, column in columns.items()]
+        seconds = pc.floor(pc.divide(columns["time_ms"], 1000.0))
+    except (pa.ArrowException, OverflowError, TypeError, KeyError):
+        return None
+    inside = pc.utf8_ltrim(pc.binary_join_element_wise(*members, "", null_handling="replace"), ",")
+    texts = pc.binary_join_element_wise("{", inside, "}", "").cast(pa.binary())
+    ends = pc.add(seconds, 1).fill_null(math.inf)
+    return Encoded(texts.to_numpy(zero_copy_only=False).tolist(), ends.to_numpy(zero_copy_only=False).tolist())
+
+
+def _tidy(name: str, column: pa.Array) -> pa.Array:
+    """Does for a column what _plain does for a value."""
+    if pa.types.is_dictionary(column.type):
+        column = column.cast(column.type.value_type)
+    if pa.types.is_floating(column.type):
+        column = column.cast(pa.float64())
+        return pa.array(map(_name, column.to_pylist()), pa.string()) if name == "vehicle" else pc.if_else(pc.is_finite(column), column, None)
+    if pa.types.is_integer(column.type) or pa.types.is_null(column.type):
+        return column.cast(pa.string()) if name == "vehicle" else column
+    if column.type in (pa.string(), pa.large_string()):
+        return column.cast(pa.string())
+    raise TypeError(column.type)
+
+
+def _members(name: str, column: pa.Array) -> pa.Array:
+    """Returns a comma, the name and the value for each row, or null where there is no value."""
+    if column.type != pa.string():
+        return pc.binary_join_element_wise(f',"{name}":', column.cast(pa.string()), "")
+    if pc.any(pc.match_substring_regex(column, r'["\\\x00-\x1f]')).as_py():
+        column = pa.array([text and _to_json(text)[1:-1] for text in column.to_pylist()], pa.string())
+    return pc.binary_join_element_wise(f',"{name}":"', column, '"', "")
