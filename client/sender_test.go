@@ -48,6 +48,7 @@ func startStation(t *testing.T, status func(client.Reading) client.ReadingStatus
 func (*scriptedStation) Shed(node.Now, []client.Reading) []client.ReadingStatus { panic("shed") }
 func (*scriptedStation) Invalid(int)                                            {}
 func (*scriptedStation) MayDecode(int) bool                                     { return true }
+func (*scriptedStation) Decoded(int)                                            {}
 func (*scriptedStation) Refused(node.Now, int)                                  { panic("refused") }
 func (*scriptedStation) LiveFrom(node.Now) int64                                { return 0 }
 

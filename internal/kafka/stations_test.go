@@ -29,6 +29,7 @@ type busyStation struct {
 // The server sheds nothing in these tests.
 func (*busyStation) Shed(node.Now, []reading.Reading) []reading.Status { panic("shed") }
 func (*busyStation) MayDecode(int) bool                                { return true }
+func (*busyStation) Decoded(int)                                       {}
 func (*busyStation) Refused(node.Now, int)                             {}
 func (*busyStation) Invalid(int)                                       {}
 func (*busyStation) Schedule() schedule.Schedule                       { return schedule.Schedule{} }

@@ -64,17 +64,12 @@ var decoderPool = sync.Pool{New: func() any { return new(decoder) }}
 
 // decodeRequest reads {"readings": [...]}.
 func decodeRequest(body []byte) (submission, error) {
-	return decode(body, make([]reading.Reading, 0, len(body)/90+1), false, (*decoder).request)
+	return decode(body, make([]reading.Reading, 0, len(body)/90+1), false)
 }
 
 // decodeMessage also takes one reading by itself, as a vehicle would publish it. The readings are in buffer's memory if that is large enough.
 func decodeMessage(body []byte, buffer []reading.Reading) (submission, error) {
-	if mayBeList := !bytes.HasPrefix(body, []byte("{")) || bytes.Contains(body, []byte("readings")) || bytes.IndexByte(body, '\\') >= 0; mayBeList {
-		if sent, err := decode(body, buffer, true, (*decoder).request); err != errNoReadings {
-			return sent, err
-		}
-	}
-	return decode(body, buffer, true, (*decoder).element)
+	return decode(body, buffer, true)
 }
 
 // Decode reads a message that holds one reading or {"readings": [...]}. It returns the good readings, and an error for each of the others.
@@ -89,32 +84,48 @@ func Decode(message []byte) (readings []reading.Reading, problems []error) {
 	return sent.readings, problems
 }
 
-func decode(body []byte, buffer []reading.Reading, isMessage bool, top func(*decoder) error) (submission, error) {
+func decode(body []byte, buffer []reading.Reading, isMessage bool) (submission, error) {
 	if bytes.HasPrefix(body, []byte("\x1f\x8b")) {
 		return submission{}, errCompressed
 	}
 	d := decoderPool.Get().(*decoder)
 	defer decoderPool.Put(d)
-	// A repeated name or a stray byte in one reading must not fail the others.
-	d.json.Reset(bytes.NewBuffer(body), jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
-	d.body, d.isMessage = body, isMessage
-	d.sent = submission{readings: buffer[:0]}
+	d.body, d.isMessage, d.sent = body, isMessage, submission{readings: buffer[:0]}
 	defer func() { d.body, d.sent = nil, submission{} }()
+	if !d.plain() {
+		if err := d.general(); err != nil {
+			return submission{}, err
+		}
+	}
+	return d.sent, nil
+}
 
+func (d *decoder) general() error {
+	err := d.whole((*decoder).request)
+	if err == errNoReadings && d.isMessage {
+		return d.whole((*decoder).element)
+	}
+	return err
+}
+
+func (d *decoder) whole(top func(*decoder) error) error {
+	// A repeated name or a stray byte in one reading must not fail the others.
+	d.json.Reset(bytes.NewBuffer(d.body), jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+	d.sent = submission{readings: d.sent.readings[:0]}
 	err := top(d)
 	if err == nil {
 		if _, err = d.json.ReadToken(); err == io.EOF {
-			return d.sent, nil
+			return nil
 		}
-		return submission{}, errors.New("malformed JSON: there is more after the end of the first value")
+		return errors.New("malformed JSON: there is more after the end of the first value")
 	}
 	if err == io.EOF {
-		return submission{}, errors.New("malformed JSON: the body is empty")
+		return errors.New("malformed JSON: the body is empty")
 	}
 	if syntax, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
-		return submission{}, fmt.Errorf("malformed JSON at byte %d, in %.100q: %w", syntax.ByteOffset, syntax.JSONPointer, syntax.Err)
+		return fmt.Errorf("malformed JSON at byte %d, in %.100q: %w", syntax.ByteOffset, syntax.JSONPointer, syntax.Err)
 	}
-	return submission{}, err
+	return err
 }
 
 func (d *decoder) request() error {
@@ -167,7 +178,7 @@ func (d *decoder) list() error {
 
 // element reads one reading. Its error is for malformed JSON, not for a bad reading.
 func (d *decoder) element() error {
-	index := len(d.sent.readings) + len(d.sent.invalid)
+	index := d.count()
 	if index == maxRequestReadings {
 		return errTooMany
 	}
@@ -179,15 +190,21 @@ func (d *decoder) element() error {
 	if err := d.object(&f); err != nil {
 		return err
 	}
+	d.add(&f)
+	return nil
+}
+
+func (d *decoder) count() int { return len(d.sent.readings) + len(d.sent.invalid) }
+
+func (d *decoder) add(f *fields) {
 	if d.isMessage && (string(f[headingField]) == "-1" || string(f[headingField]) == "-1.0") {
 		f[headingField] = nil
 	}
 	if r, detail := f.reading(); detail != "" {
-		d.sent.invalid = append(d.sent.invalid, invalidReading{index, detail})
+		d.sent.invalid = append(d.sent.invalid, invalidReading{d.count(), detail})
 	} else {
 		d.sent.readings = append(d.sent.readings, r)
 	}
-	return nil
 }
 
 func (d *decoder) object(f *fields) error {
@@ -215,8 +232,8 @@ func (d *decoder) object(f *fields) error {
 }
 
 func fieldOf(name []byte) int {
-	for field, known := range fieldNames {
-		if string(name) == known {
+	for field, known := range &fieldNames {
+		if len(name) == len(known) && name[1] == known[1] && string(name) == known {
 			return field
 		}
 	}
