@@ -39,7 +39,7 @@ type stationLink struct {
 	failure   error // of the last dial
 }
 
-// noteAck takes the statuses of a batch. That old readings are Unknown says nothing of how the station does with live ones.
+// noteAck takes the statuses of a batch. That a busy station leaves resends Unknown says nothing of how it does with live readings.
 func (l *stationLink) noteAck(now time.Time, statuses []ReadingStatus, live bool) {
 	l.silences = 0
 	if live && slices.Contains(statuses, Shed) && slices.Contains(statuses, Saved) {
@@ -47,7 +47,7 @@ func (l *stationLink) noteAck(now time.Time, statuses []ReadingStatus, live bool
 	}
 	if slices.ContainsFunc(statuses, func(s ReadingStatus) bool { return s != Unknown }) {
 		l.avoidUntil = time.Time{}
-	} else if live {
+	} else if live || now.After(l.busyUntil) {
 		l.avoidUntil = now.Add(avoidSpan)
 	}
 }

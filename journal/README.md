@@ -111,6 +111,9 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [The planner](planner.md) | It acts on measured load at the first steep report, and takes loans back slowly. |
 | [What was observed](observed.md) | Frames say what their leader measured: outages, shed and refused readings, and a silent home. Nothing is estimated. |
 | [Overload](overload.md) | Stations move no load without the coordinator. The admission control described there has been replaced. |
+| [One quota](one-quota.md) | Why the pair collapsed under overload, and what now bounds every way in. |
+| [Many connections](many-connections.md) | Streams and MQTT have no goroutines: one poller reads them in passes, on several cores. |
+| [The Python sender](python-sender.md) | Small calls share requests, and DataFrames are encoded by columns. |
 | [Admission by waiting time](admission.md) | One controller sheds whole vehicles when work keeps waiting, senders have one retry budget, and the other remedies were switched off one at a time. |
 | [Admission on a shared machine](idle-cores.md) | Stations also read their cores' idle share, so that all of a machine's shed alike. Shedding works only above what the cluster costs with no readings. |
 

@@ -16,8 +16,8 @@ const (
 	maxBodiesBytes      = 128 << 20
 	minBodyBytes        = 2 << 10
 	invalidReadingBytes = 256
-	// Decoding can take many times a body's size, so bodies of more than this take turns.
-	smallBodyBytes = 4 << 10
+	// Decoding can take many times a body's size, so bodies of more than this take turns, mostDecoding at a time.
+	smallBodyBytes, mostDecoding = 4 << 10, 4
 	// A body that has waited this long for memory is refused.
 	reserveTimeout = time.Second
 	// jsonReadingBytes is about the least that a reading takes in JSON.

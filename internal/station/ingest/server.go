@@ -83,7 +83,7 @@ func New(do func(func(node.Now)), station Station) *Server {
 		station:     station,
 		bodies:      semaphore.NewWeighted(maxBodiesBytes),
 		bodyShares:  shares{limit: maxBodiesBytes},
-		decoding:    semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))),
+		decoding:    semaphore.NewWeighted(int64(min(runtime.NumCPU(), mostDecoding))),
 		waiting:     shares{limit: maxWaiting},
 		maxHoldUp:   maxHoldUp,
 		acceptLog:   rate.Sometimes{Interval: time.Minute},

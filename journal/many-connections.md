@@ -1,0 +1,3 @@
+# many-connections
+
+## Results

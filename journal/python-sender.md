@@ -1,0 +1,3 @@
+# python-sender
+
+## Results
