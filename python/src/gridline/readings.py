@@ -18,6 +18,7 @@ Reading = TypedDict("Reading", {
 })
 
 _FIELDS = tuple(Reading.__annotations__)
+_PLAIN = {int, float, str, type(None)}
 _FEW_ROWS = 20  # are quicker one by one
 _to_json = json.JSONEncoder(separators=(",", ":"), allow_nan=False).encode
 
@@ -38,24 +39,28 @@ def encode_readings(readings: Iterable[Reading] | pd.DataFrame) -> Encoded:
         return by_columns
     else:
         rows = readings.to_dict("records")
-    encoded = Encoded()
-    for row in [_plain(each) for each in rows]:
-        encoded.texts.append(_to_json(row).encode())
-        encoded.ends.append(ms // 1000 + 1 if isinstance(ms := row.get("time_ms"), int | float) else math.inf)
+    encoded = Encoded([], [])
+    for row in rows:
+        _encode_row(row, encoded)
     return encoded
 
 
-def _plain(reading: Mapping[str, Any]) -> dict[str, Any]:
-    """Keeps a reading's own fields, as plain values. What is missing or not a finite number is left out, and the station names it if it is needed."""
-    plain = {}
+def _encode_row(reading: Mapping[Any, Any], encoded: Encoded) -> None:
+    """Keeps a reading's own fields. What is missing or not a finite number is left out, and the station names it if it is needed."""
+    members, end = [], math.inf
     for name in _FIELDS:
-        if (value := reading.get(name)) is not None and value is not pd.NA:
-            value = value.item() if hasattr(value, "item") else value
-            if not isinstance(value, float) or math.isfinite(value):
-                plain[name] = value
-    if (vehicle := _name(plain.pop("vehicle", None))) is not None:
-        plain["vehicle"] = vehicle
-    return plain
+        value = reading.get(name)
+        if type(value) not in _PLAIN:
+            value = None if value is pd.NA else value.item() if value is not None and hasattr(value, "item") else value
+        if name == "vehicle":
+            value = _name(value)
+        if type(value) is int or type(value) is float and math.isfinite(value):
+            members.append(f'"{name}":{value}')
+            end = value // 1000 + 1 if name == "time_ms" else end
+        elif value is not None and type(value) is not float:
+            members.append(f'"{name}":{_to_json(value)}')
+    encoded.texts.append(f"{{{','.join(members)}}}".encode())
+    encoded.ends.append(end)
 
 
 def _name(vehicle: object) -> str | None:
@@ -80,7 +85,7 @@ def _encode_columns(frame: pd.DataFrame) -> Encoded | None:
 
 
 def _tidy(name: str, column: pa.Array) -> pa.Array:
-    """Does for a column what _plain does for a value."""
+    """Does for a column what _encode_row does for a value."""
     if pa.types.is_dictionary(column.type):
         column = column.cast(column.type.value_type)
     if pa.types.is_floating(column.type):

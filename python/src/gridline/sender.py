@@ -18,6 +18,7 @@ import httpx
 import pandas as pd
 
 from .errors import refusal_in
+from .futures import LightFuture
 from .gateways import connection_settings
 from .readings import Encoded, Reading, encode_readings
 
@@ -101,6 +102,15 @@ class _Station:
     heard: float = -math.inf
     failed: float = -math.inf
     refuses_token: bool = False
+    idle: list[httpx.AsyncClient] = field(default_factory=list)
+
+    async def post(self, body: bytes, settings: Mapping[str, Any]) -> httpx.Response:
+        """Each request under way has a client of its own, since one client's time for a request grows with the square of its connections."""
+        client = self.idle.pop() if self.idle else httpx.AsyncClient(**settings, timeout=_ACK_TIMEOUT_S)
+        try:
+            return await client.post(self.url, content=body)
+        finally:
+            self.idle.append(client)
 
 
 @dataclass(eq=False)
@@ -113,7 +123,7 @@ class _Submission:
 
     def add(self, readings: Encoded) -> concurrent.futures.Future[Outcome]:
         first = len(self.readings.texts)
-        result: concurrent.futures.Future[Outcome] = concurrent.futures.Future()
+        result: LightFuture[Outcome] = LightFuture()
         self.readings.texts += readings.texts
         self.readings.ends += readings.ends
         self.calls.append((range(first, len(self.readings.texts)), result))
@@ -178,7 +188,7 @@ class Sender:
         self, stations: Sequence[str], *, token: str | None = None, ca: str | None = None, grace_s: float = 0.5, later_graces_s: Sequence[float] = (),
         silence_s: float = 0.65, horizon_s: float = 60, give_up_s: float | None = None, max_held: int = 1_000_000,
     ) -> None:
-        self._http = httpx.AsyncClient(**connection_settings(stations, token, ca), timeout=_ACK_TIMEOUT_S, limits=httpx.Limits(max_connections=None))
+        self._settings = connection_settings(stations, token, ca)
         self._stations = [_Station(url.rstrip("/") + "/v1/readings") for url in stations]
         self._graces_s = [grace_s, *later_graces_s]
         self._silence_s, self._horizon_s, self._give_up_s = silence_s, horizon_s, give_up_s
@@ -247,7 +257,7 @@ class Sender:
 
         async def finish() -> None:
             await asyncio.gather(*asyncio.all_tasks() - {asyncio.current_task()}, return_exceptions=True)
-            await self._http.aclose()
+            await asyncio.gather(*(client.aclose() for station in self._stations for client in station.idle))
 
         if not self._loop.is_closed():
             asyncio.run_coroutine_threadsafe(finish(), self._loop).result()
@@ -404,7 +414,7 @@ class Sender:
             readings += map(batch.submission.readings.texts.__getitem__, batch.indexes)
         others: dict[int, dict[str, Any]] = dict.fromkeys(range(len(readings)), _UNKNOWN)
         try:
-            response = await self._http.post(station.url, content=b'{"readings":[%s]}' % b",".join(readings))
+            response = await station.post(b'{"readings":[%s]}' % b",".join(readings), self._settings)
             station.refuses_token = response.status_code in (401, 403)
             if response.is_success:
                 reply = response.json()
