@@ -74,12 +74,12 @@ def _encode_columns(frame: pd.DataFrame) -> Encoded | None:
     """Returns None if there are no times, or a column has values of an unusual kind or of several."""
     try:
         columns = {name: _tidy(name, pa.array(frame[name], from_pandas=True)) for name in _FIELDS if name in frame}
-        members = [_members(name, column) for name, column in columns.items()]
+        first, *rest = [piece for name, column in columns.items() for piece in _members(name, column)]
         seconds = pc.floor(pc.divide(columns["time_ms"], 1000.0))
     except (pa.ArrowException, OverflowError, TypeError, KeyError):
         return None
-    inside = pc.utf8_ltrim(pc.binary_join_element_wise(*members, "", null_handling="replace"), ",")
-    texts = pc.binary_join_element_wise("{", inside, "}", "").cast(pa.binary())
+    inside = [first[1:], *rest] if isinstance(first, str) else [pc.utf8_ltrim(_join(first, *rest), ",")]
+    texts = _join("{", *inside, "}").cast(pa.binary())
     ends = pc.add(seconds, 1).fill_null(math.inf)
     return Encoded(texts.to_numpy(zero_copy_only=False).tolist(), ends.to_numpy(zero_copy_only=False).tolist())
 
@@ -98,10 +98,16 @@ def _tidy(name: str, column: pa.Array) -> pa.Array:
     raise TypeError(column.type)
 
 
-def _members(name: str, column: pa.Array) -> pa.Array:
-    """Returns a comma, the name and the value for each row, or null where there is no value."""
+def _members(name: str, column: pa.Array) -> list[str | pa.Array]:
+    """Returns pieces that join to a comma, the name and the value for each row, or to null where there is no value."""
     if column.type != pa.string():
-        return pc.binary_join_element_wise(f',"{name}":', column.cast(pa.string()), "")
-    if pc.any(pc.match_substring_regex(column, r'["\\\x00-\x1f]')).as_py():
-        column = pa.array([text and _to_json(text)[1:-1] for text in column.to_pylist()], pa.string())
-    return pc.binary_join_element_wise(f',"{name}":"', column, '"', "")
+        pieces = [f',"{name}":', column.cast(pa.string())]
+    elif pc.any(pc.match_substring_regex(column, r'["\\\x00-\x1f]')).as_py():
+        pieces = [f',"{name}":', pa.array([None if text is None else _to_json(text) for text in column.to_pylist()], pa.string())]
+    else:
+        pieces = [f',"{name}":"', column, '"']
+    return [pc.binary_join_element_wise(*pieces, "")] if column.null_count else pieces
+
+
+def _join(*pieces: str | pa.Array) -> pa.Array:
+    return pc.binary_join_element_wise(*pieces, "", null_handling="replace")
