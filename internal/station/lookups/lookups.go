@@ -57,6 +57,7 @@ type Queue struct {
 	bytes   int
 
 	searching bool
+	passed    int           // so many of the oldest have been found to need no search, since the last Retry
 	resumeAt  time.Duration // no search starts before this
 }
 
@@ -83,6 +84,7 @@ func (q *Queue) Add(now node.Now, from acks.Origin, b packed.Batch) {
 
 // Retry answers those that it can, and drops those that their routers have given up on.
 func (q *Queue) Retry(now node.Now) {
+	q.passed = 0
 	q.waiting = slices.DeleteFunc(q.waiting, func(w *lookup) bool {
 		if !q.config.Answer(now, w.from, w.batch) {
 			if now.Mono-w.since < limits.RoutingTimeout {
@@ -100,7 +102,7 @@ func (q *Queue) ReturnAll() {
 	for _, w := range q.waiting {
 		q.config.Replies.Return(w.from)
 	}
-	q.waiting, q.bytes = nil, 0
+	q.waiting, q.bytes, q.passed = nil, 0, 0
 }
 
 // Behind reports whether a further lookup would probably time out.
@@ -125,16 +127,19 @@ func (q *Queue) Search(now node.Now, idle float64) {
 	if len(q.waiting) == 0 || q.searching || now.Mono < q.resumeAt {
 		return
 	}
-	first := slices.IndexFunc(q.waiting, func(w *lookup) bool { return q.config.Evicted(w.batch.Second()) })
-	if first < 0 {
+	for q.passed < len(q.waiting) && !q.config.Evicted(q.waiting[q.passed].batch.Second()) {
+		q.passed++
+	}
+	if q.passed == len(q.waiting) {
 		return
 	}
-	if recent := q.config.Recent; q.resumeAt < q.waiting[first].since-lull && (recent == nil || !recent(now, q.waiting[first].batch.Second())) {
+	first := q.waiting[q.passed]
+	if recent := q.config.Recent; q.resumeAt < first.since-lull && (recent == nil || !recent(now, first.batch.Second())) {
 		q.resumeAt = now.Mono + time.Duration(q.config.Salt%uint64(spread))
 		return
 	}
 	q.searching = true
-	q.config.Load(q.waiting[first].batch.Second(), func(now node.Now, entries [][]byte) {
+	q.config.Load(first.batch.Second(), func(now node.Now, entries [][]byte) {
 		q.searching, q.resumeAt = false, now.Mono+retryPause
 		if entries != nil {
 			q.resumeAt = now.Mono + pauseAfter(entries, idle)
