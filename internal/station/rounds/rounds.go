@@ -14,7 +14,7 @@
 // round crosses the city from one end to the other, and neighbours, which forward to each other, are nearly in step.
 //
 // A short first grace ends while readings are still pouring in, so a round within it would only be repeated at the close.
-// If a later grace can save what goes astray, the close and the seal are therefore themselves a round.
+// If a later grace can save what goes astray, the close is therefore itself a round.
 package rounds
 
 import (
@@ -122,22 +122,22 @@ func (s *Schedule) NextRound(now node.Now, group city.StationID) time.Duration {
 // ClosingCommit returns the time half way from the coming close to its seal.
 func (s *Schedule) ClosingCommit() time.Duration { return s.SealAt - s.closeMargin()/2 }
 
-// sealIsRound reports whether the last round of a second is at its seal.
-func (s *Schedule) sealIsRound() bool {
+// closeIsRound reports whether the last round of a second is between its close and its seal.
+func (s *Schedule) closeIsRound() bool {
 	return s.grace < fullGrace && len(s.view.City.Schedule.Later()) > 0
 }
 
 func (s *Schedule) forwardMargin() time.Duration {
-	if s.sealIsRound() {
-		return min(s.closeMargin(), s.Interval()/4)
+	if s.closeIsRound() {
+		return min(s.closeMargin(), CloseMargin/2, s.Interval()/4)
 	}
 	return min(ForwardMargin, s.Interval()/4)
 }
 
 // lead returns how many milliseconds before each seal a group commits.
 func (s *Schedule) lead(group city.StationID) int64 {
-	if s.sealIsRound() {
-		return 0
+	if s.closeIsRound() {
+		return max(0, s.closeMargin()-CloseMargin/2).Milliseconds()
 	}
 	c := s.view.City
 	along := c.Along(group)
@@ -171,7 +171,7 @@ func (s *Schedule) NextSeal(now node.Now) {
 func (s *Schedule) Swept() { s.SweepAt, s.swept = Never, s.sealing }
 
 func (s *Schedule) closeMargin() time.Duration {
-	return min(CloseMargin, time.Duration(s.grace)*time.Millisecond/4)
+	return min(CloseMargin, time.Duration(s.grace/4)*time.Millisecond)
 }
 
 // Sealing returns the second whose grace ends at SealAt.
@@ -192,7 +192,7 @@ func (s *Schedule) CloseAgain(now node.Now, due reading.Second) {
 
 // HadLastRound reports whether a second is the next to be closed, with no round before that.
 func (s *Schedule) HadLastRound(second reading.Second) bool {
-	if s.sealIsRound() {
+	if s.closeIsRound() {
 		return second == s.closed
 	}
 	return second == s.sealing && second != s.closed && s.CommitAt >= s.CloseAt
