@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
@@ -36,6 +35,8 @@ type laterGrace struct {
 	held     spool.Seconds  // the store has had these, or they cannot be made
 	synced   syncedThrough
 	reader   *ledger.Reader // of punctual readings. Each grace has its own, so that it reads the seconds in order.
+	lastUsed reading.Second // the newest that had readings
+	ahead    *pastRead      // for the next frame
 }
 
 // laterFrames is a group's part in the later graces.
@@ -46,7 +47,7 @@ type laterFrames struct {
 	making      bool
 	joinedAt    time.Duration
 	undelivered [][]byte
-	unpushed    [][]byte // compressed
+	unkept      [][]byte // Storing them waits for a round, since all answers are being made just after a seal.
 }
 
 // followGraces takes up those that are new to the view.
@@ -123,14 +124,13 @@ func (g *group) advanceLater(now node.Now) {
 		}
 		g.delayed.Retry(now)
 	}
-	g.past.delayed.Spill(func() { g.laterDue = true })
 }
 
 // A frameJob makes one later frame that may have readings.
 type frameJob struct {
 	*pastRead
-	grace             *laterGrace
-	plain, compressed []byte
+	grace *laterGrace
+	plain []byte
 }
 
 // planFrames goes through a grace's missing frames, newest first. It makes those without readings at once, and adds jobs for others.
@@ -155,11 +155,17 @@ func (g *group) planFrames(now node.Now, grace *laterGrace, retained, through re
 		}
 		full := g.making || len(jobs) == framesAtOnce || len(jobs) > 0 && jobs[0].grace.Delay <= shortDelay && grace.Delay > shortDelay
 		if second := p.pastOf(at); !second.MayHave(grace.Delay, p.lags[at]) {
-			plain := second.Frame(grace.Delay)
-			g.keepLater(now, grace, due, plain, s.frames.Compress(plain))
+			g.keepLater(now, grace, due, second.Frame(grace.Delay))
 			steps++
 		} else if !full && g.canRead(at, due) {
-			jobs = append(jobs, &frameJob{pastRead: g.readPast(at, grace.reader), grace: grace})
+			job := &frameJob{grace: grace}
+			if grace.ahead != nil && grace.ahead.At == at {
+				job.pastRead, grace.ahead = grace.ahead, nil
+				job.delayed = p.delayed.Reader(at)
+			} else {
+				job.pastRead = g.readPast(at, grace.reader)
+			}
+			jobs, grace.lastUsed = append(jobs, job), max(grace.lastUsed, due)
 		}
 	}
 	return jobs
@@ -174,16 +180,13 @@ func (g *group) makeFrames(now node.Now, jobs []*frameJob) {
 	g.making = true
 	s.Env.Background(func() {
 		for _, job := range slices.Backward(jobs) { // oldest first
-			job.run(func(second *ledger.Past) {
-				job.plain = second.Frame(job.grace.Delay)
-				job.compressed, _ = frame.Compress(make([]byte, 0, len(job.plain)), job.plain)
-			})
+			job.run(func(second *ledger.Past) { job.plain = second.Frame(job.grace.Delay) })
 		}
 	}, func(now node.Now) {
 		g.making, g.laterDue = false, true
 		for _, job := range jobs {
 			if g.finishRead(now, p, job.pastRead); job.plain != nil {
-				g.keepLater(now, job.grace, job.grace.Due(job.At), job.plain, job.compressed)
+				g.keepLater(now, job.grace, job.grace.Due(job.At), job.plain)
 			} else if job.unreadable != nil {
 				job.grace.held.Add(job.grace.Due(job.At))
 			}
@@ -192,15 +195,52 @@ func (g *group) makeFrames(now node.Now, jobs []*frameJob) {
 	})
 }
 
-func (g *group) keepLater(now node.Now, grace *laterGrace, due reading.Second, plain, compressed []byte) {
+// readAhead loads the punctual readings that the frames of a due second will probably need, so that those are made sooner after its seal.
+func (g *group) readAhead(now node.Now, due reading.Second) {
+	var reads []*pastRead
+	for _, grace := range g.graces {
+		if grace.ahead != nil {
+			g.finishRead(now, g.past, grace.ahead)
+			grace.ahead = nil
+		}
+		if at := due - grace.Delay; grace.lastUsed == due-1 && g.canRead(at, at) {
+			grace.ahead = g.readPast(at, grace.reader)
+			reads = append(reads, grace.ahead)
+		}
+	}
+	if g.making = len(reads) > 0; g.making {
+		g.station.Env.Background(func() {
+			for _, read := range reads {
+				read.loadPunctual()
+			}
+		}, func(node.Now) { g.making, g.laterDue = false, true })
+	}
+}
+
+func (g *group) keepLater(now node.Now, grace *laterGrace, due reading.Second, plain []byte) {
 	s := g.station
-	grace.held.Add(due)
-	s.frames.AddCompressed(now, plain, compressed)
-	if s.isRecent(now, due) {
-		g.undelivered, g.unpushed = append(g.undelivered, plain), append(g.unpushed, compressed)
+	if grace.held.Add(due); s.isRecent(now, due) {
+		g.undelivered, g.unkept = append(g.undelivered, plain), append(g.unkept, plain)
 	} else {
+		s.frames.Add(now, plain)
 		s.frames.Advertise(g.id)
 	}
+}
+
+// pushLater stores the frames that have been delivered, and sends them to the other members.
+func (g *group) pushLater(now node.Now) {
+	s, copies := g.station, new(wire.LaterCopies)
+	for _, plain := range g.unkept {
+		compressed := s.frames.Compress(plain)
+		s.frames.AddCompressed(now, plain, compressed)
+		copies.Compressed = append(copies.Compressed, compressed)
+	}
+	for _, id := range g.row().Members {
+		if id != s.ID && len(g.unkept) > 0 {
+			s.Env.Send(id.Name(), copies)
+		}
+	}
+	g.unkept = nil
 }
 
 func (g *group) deliverLater(now node.Now) {
@@ -212,13 +252,12 @@ func (g *group) deliverLater(now node.Now) {
 
 // laterRound is a round's work for the later graces.
 func (g *group) laterRound(now node.Now) {
-	s := g.station
-	for _, id := range g.row().Members {
-		if id != s.ID && len(g.unpushed) > 0 {
-			s.Env.Send(id.Name(), &wire.LaterCopies{Compressed: g.unpushed})
-		}
+	g.pushLater(now)
+	g.spill()
+	if times := g.station.schedule; times.CommitAt >= times.CloseAt && !g.making {
+		g.readAhead(now, times.Sealing())
 	}
-	g.unpushed, g.laterDue = nil, true
+	g.laterDue = true
 	g.delayed.Retry(now)
 	g.evictFinals(now)
 }
@@ -247,10 +286,13 @@ func (s *Station) receiveLater(now node.Now, from string, m *wire.LaterCopies) {
 }
 
 // noteFetch has the station make the later frames that a merger wants, unless the writer's may still come.
-func (s *Station) noteFetch(m *wire.FetchRequest) {
+func (s *Station) noteFetch(now node.Now, m *wire.FetchRequest) {
 	g := s.findGroup(m.Group)
 	if g == nil {
 		return
+	}
+	if m.Delay > 0 && s.isRecent(now, m.To+m.Delay+1) {
+		g.pushLater(now)
 	}
 	for _, grace := range g.graces {
 		if through := min(grace.Due(m.To), s.schedule.Sealing()-pushedWithin); grace.Delay == m.Delay && through > grace.asked {

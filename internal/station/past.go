@@ -116,6 +116,7 @@ func (g *group) loadPast(now node.Now, from, through reading.Second) {
 				return
 			}
 		case p.loading || p.delayed.Full() || now.Mono < p.loadAt:
+			g.spill()
 			return
 		case s.arrivals.Has(g.series(wire.ArrivalsDelay), at):
 			g.loadFrom(s.arrivals, g.series(wire.ArrivalsDelay), from, at, g.addArrivals)
@@ -127,6 +128,8 @@ func (g *group) loadPast(now node.Now, from, through reading.Second) {
 		}
 	}
 }
+
+func (g *group) spill() { g.past.delayed.Spill(func() { g.laterDue = true }) }
 
 // loadFrom reads a second, and some of the missing ones between it and an earlier one.
 func (g *group) loadFrom(store *framestore.Store, series wire.Series, earliest, last reading.Second, add func([]byte)) {

@@ -15,9 +15,10 @@ type pastRead struct {
 	ledger.Past
 	reader   *ledger.Reader
 	arrivals map[reading.Second]framestore.Read // of those that its punctual readings may depend on
-	ran      []framestore.Read
+	buffer   *[]byte                            // of the punctual readings
 	delayed  func([]byte) ([]byte, error)
 
+	damaged    []framestore.Read
 	spoolErr   error
 	unreadable error // The arrivals are intact, and yet make no sense.
 }
@@ -53,36 +54,52 @@ func (g *group) readPast(at reading.Second, reader *ledger.Reader) *pastRead {
 	return r
 }
 
-var pastBuffers = sync.Pool{New: func() any { return new([2][]byte) }}
+var punctualBuffers, rowBuffers = sync.Pool{New: newBuffer}, sync.Pool{New: newBuffer}
 
-// run calls use, unless something is damaged. It is for the background.
-func (r *pastRead) run(use func(*ledger.Past)) {
-	buffers, damaged := pastBuffers.Get().(*[2][]byte), false
-	defer pastBuffers.Put(buffers)
+func newBuffer() any { return new([]byte) }
+
+// loadPunctual does the part of run that needs no more than the second's own seal.
+func (r *pastRead) loadPunctual() {
+	if r.buffer != nil {
+		return
+	}
+	r.buffer = punctualBuffers.Get().(*[]byte)
 	r.Punctual, r.unreadable = r.reader.Punctual(r.At, func(at reading.Second) [][]byte {
 		read, exists := r.arrivals[at]
 		if !exists {
 			return nil
 		}
 		encoded := read.Run()
-		if r.ran = append(r.ran, read); len(encoded) == 0 {
-			damaged = true
+		if len(encoded) == 0 {
+			r.damaged = append(r.damaged, read)
 			return nil
 		}
+		defer read.Release()
 		a, _ := ledger.ReadArrivals(encoded[0])
-		return a.Entries
-	}, &buffers[0])
-	if damaged {
+		return a.PunctualEntries()
+	}, r.buffer)
+	if len(r.damaged) > 0 {
 		r.unreadable = nil
-	} else if buffers[1], r.spoolErr = r.delayed(buffers[1]); r.spoolErr == nil && r.unreadable == nil {
-		r.Delayed = buffers[1]
+	}
+}
+
+// run calls use, unless something is damaged. It is for the background.
+func (r *pastRead) run(use func(*ledger.Past)) {
+	if r.loadPunctual(); len(r.damaged) > 0 || r.unreadable != nil {
+		return
+	}
+	rows := rowBuffers.Get().(*[]byte)
+	defer rowBuffers.Put(rows)
+	if *rows, r.spoolErr = r.delayed(*rows); r.spoolErr == nil {
+		r.Delayed = *rows
 		use(&r.Past)
 	}
 }
 
 // finishRead has any damage mended that a read of some past has found.
 func (g *group) finishRead(now node.Now, p *past, r *pastRead) {
-	for _, read := range r.ran {
+	punctualBuffers.Put(r.buffer)
+	for _, read := range r.damaged {
 		read.Finish()
 	}
 	if r.unreadable != nil {

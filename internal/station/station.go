@@ -248,7 +248,7 @@ func (s *Station) Receive(now node.Now, from string, m wire.Message) {
 				w.pushFrames(now)
 			}
 		}
-		s.noteFetch(m)
+		s.noteFetch(now, m)
 		s.frames.Receive(now, from, m)
 	case *wire.ChainRequest:
 		s.sendChain(from, m)

@@ -155,6 +155,9 @@ func (r Read) Run() [][]byte {
 	return r.job.frames
 }
 
+// Release is Finish for a read that has found all its frames intact. It can run in the background.
+func (r Read) Release() { r.job.release() }
+
 // Finish ends the use of those frames, and has any that were damaged repaired.
 func (r Read) Finish() {
 	r.job.release()

@@ -8,6 +8,7 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
@@ -126,4 +127,14 @@ func cutEntry(b []byte) (entry, rest []byte) {
 // Digest returns that of the second.
 func (a *Arrivals) Digest() epoch.Hash {
 	return frame.JoinDigests(a.frameDigest, sha256.Sum256(a.hashed))
+}
+
+// PunctualEntries returns copies of the entries that have the second's own readings. A writer puts no delayed ones in those.
+func (a *Arrivals) PunctualEntries() (entries [][]byte) {
+	for _, entry := range a.Entries {
+		if b, _, err := packed.CutBatch(entry[1:]); entry[0] == codedEntry || entry[0] == plainEntry && err == nil && !b.Delayed() {
+			entries = append(entries, slices.Clone(entry))
+		}
+	}
+	return entries
 }

@@ -219,7 +219,7 @@ func (r *Reader) Replay(at reading.Second) (*Second, error) {
 	})
 }
 
-// Punctual returns the batches of a second's own readings, which are in the entries or the buffer.
+// Punctual returns the batches of a second's own readings, in the entries or the buffer.
 // They replace the reader's own. It asks for no earlier second's if it has just read the one before.
 func (r *Reader) Punctual(at reading.Second, entries func(reading.Second) [][]byte, buffer *[]byte) (batches []packed.Batch, err error) {
 	r.entries, r.decoded, *buffer = entries, buffer, (*buffer)[:0]
