@@ -18,7 +18,7 @@ import (
 
 const (
 	// An update with this many rows is encoded and compressed in the background. One of this many bytes counts as large.
-	largeRows  = 512
+	largeRows  = 64
 	largeBytes = 32 << 10
 	// Limits on the large updates that are in flight at once.
 	maxInFlightBytes = 32 << 20
