@@ -1,11 +1,13 @@
 package api
 
+import "net/http"
+
 // MaxEdits is how many queries an Edit may delete, and how many it may register.
 const MaxEdits = 1000
 
 // An Edit deletes some queries, and then registers others. Each succeeds or is refused by itself. No id may come twice.
 type Edit struct {
-	Delete []string      `json:"delete,omitempty" maxItems:"1000" doc:"Ids. One that no query has is ignored."`
+	Delete []string      `json:"delete,omitempty" maxItems:"1000" doc:"Ids of queries."`
 	Put    []QueryWithID `json:"put,omitempty" maxItems:"1000" doc:"Each is treated as by PUT /v1/queries/{id}."`
 }
 
@@ -18,6 +20,7 @@ type QueryWithID struct {
 // Edited is the outcome of an Edit. All that it does not list is durable.
 type Edited struct {
 	Refused []Refusal `json:"refused" nullable:"false"`
+	Absent  []string  `json:"absent,omitempty" doc:"The ids to delete that no query had."`
 }
 
 // A Refusal says why one query of an Edit was left as it was.
@@ -25,4 +28,13 @@ type Refusal struct {
 	ID     string `json:"id"`
 	Status int    `json:"status" doc:"The HTTP status that a request for this query alone would have had."`
 	Detail string `json:"detail"`
+}
+
+// Err returns the first refusal as a Problem, or nil.
+func (e Edited) Err() error {
+	if len(e.Refused) == 0 {
+		return nil
+	}
+	first := e.Refused[0]
+	return &Problem{Status: first.Status, Title: http.StatusText(first.Status), Detail: first.Detail}
 }

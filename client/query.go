@@ -94,24 +94,22 @@ func (c *Client) QueryList(ctx context.Context) (list api.QueryList, err error) 
 	}
 }
 
-// EditQueries deletes and registers up to api.MaxEdits queries each, and returns those that were refused.
-func (c *Client) EditQueries(ctx context.Context, edit api.Edit) ([]api.Refusal, error) {
-	var edited api.Edited
-	err := c.callWithin(ctx, c.options.Timeout+time.Minute, http.MethodPatch, "/v1/queries", edit, &edited)
-	return edited.Refused, err
+// EditQueries deletes and registers up to api.MaxEdits queries each.
+func (c *Client) EditQueries(ctx context.Context, edit api.Edit) (edited api.Edited, err error) {
+	err = c.callWithin(ctx, c.options.Timeout+time.Minute, http.MethodPatch, "/v1/queries", edit, &edited)
+	return edited, err
 }
 
-// DeleteQueries ends any number of queries, and ignores those that do not exist. It stops after a refusal, which is a Problem.
-func (c *Client) DeleteQueries(ctx context.Context, ids []string) error {
-	for some := range slices.Chunk(ids, api.MaxEdits) {
-		refused, err := c.EditQueries(ctx, api.Edit{Delete: some})
+// DeleteQueries ends any number of queries, and says which were absent or refused.
+func (c *Client) DeleteQueries(ctx context.Context, ids []string) (all api.Edited, _ error) {
+	for some := range slices.Chunk(slices.Compact(slices.Sorted(slices.Values(ids))), api.MaxEdits) {
+		edited, err := c.EditQueries(ctx, api.Edit{Delete: some})
 		if err != nil {
-			return err
-		} else if len(refused) > 0 {
-			return &api.Problem{Status: refused[0].Status, Title: http.StatusText(refused[0].Status), Detail: refused[0].Detail}
+			return all, err
 		}
+		all.Absent, all.Refused = append(all.Absent, edited.Absent...), append(all.Refused, edited.Refused...)
 	}
-	return nil
+	return all, nil
 }
 
 // DeleteQuery ends a query. One that does not exist is a Problem with status 404.

@@ -1207,7 +1207,7 @@ components:
       additionalProperties: false
       properties:
         delete:
-          description: Ids. One that no query has is ignored.
+          description: Ids of queries.
           items:
             type: string
           maxItems: 1000
@@ -1226,6 +1226,13 @@ components:
     Edited:
       additionalProperties: false
       properties:
+        absent:
+          description: The ids to delete that no query had.
+          items:
+            type: string
+          type:
+            - array
+            - "null"
         refused:
           items:
             $ref: "#/components/schemas/Refusal"

@@ -120,7 +120,8 @@ func (c *queryAddStreetsCommand) setAside(ctx context.Context, apiClient *client
 		for i, s := range stretches {
 			ids[i] = c.Prefix + s.ID
 		}
-		return apiClient.DeleteQueries(ctx, ids)
+		edited, err := apiClient.DeleteQueries(ctx, ids)
+		return cmp.Or(err, edited.Err())
 	}
 	return changeEach(ctx, stretches, func(ctx context.Context, s streets.Stretch) (err error) {
 		if q := existing[s.ID]; q.MixedWith == "" {

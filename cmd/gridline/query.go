@@ -1,11 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"slices"
 	"strings"
@@ -318,7 +320,27 @@ type queryRemoveCommand struct {
 }
 
 func (c *queryRemoveCommand) Run(ctx context.Context, apiClient *client.Client) error {
-	return c.deleteEach(ctx, c.IDs, apiClient.DeleteQuery)
+	edited, err := apiClient.DeleteQueries(ctx, c.IDs)
+	left := map[string]bool{}
+	for _, id := range edited.Absent {
+		left[id] = true
+	}
+	for _, r := range edited.Refused {
+		left[r.ID] = true
+	}
+	for i := 0; err == nil && i < len(c.IDs); i++ {
+		if !left[c.IDs[i]] {
+			err = c.sayDeleted(c.IDs[i])
+		}
+	}
+	if err == nil && len(edited.Absent) > 0 {
+		err = &api.Problem{Status: http.StatusNotFound, Detail: fmt.Sprintf("there is no query %q", edited.Absent[0])}
+	}
+	return cmp.Or(err, edited.Err())
+}
+
+func (f jsonFlag) sayDeleted(id string) error {
+	return f.say(map[string]string{"deleted": id}, "Deleted %s.", id)
 }
 
 func (f jsonFlag) deleteEach(ctx context.Context, ids []string, remove func(context.Context, string) error) error {
@@ -326,7 +348,7 @@ func (f jsonFlag) deleteEach(ctx context.Context, ids []string, remove func(cont
 		if err := remove(ctx, id); err != nil {
 			return err
 		}
-		if err := f.say(map[string]string{"deleted": id}, "Deleted %s.", id); err != nil {
+		if err := f.sayDeleted(id); err != nil {
 			return err
 		}
 	}

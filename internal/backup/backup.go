@@ -174,10 +174,10 @@ func (b *Backup) putInBulk(ctx context.Context, apiClient *client.Client) (left 
 		sent := ids[:len(edit.Put)]
 		ids = ids[len(sent):]
 		calls.Go(func() error {
-			refused, err := apiClient.EditQueries(ctx, edit)
+			edited, err := apiClient.EditQueries(ctx, edit)
 			mu.Lock()
 			defer mu.Unlock()
-			for _, r := range refused {
+			for _, r := range edited.Refused {
 				left = append(left, r.ID)
 			}
 			if client.StatusOf(err)/100 == 4 { // One query does not fit the schema, or the token may not send so many.

@@ -84,6 +84,16 @@ func BenchmarkCountry(b *testing.B) {
 					r.stops[r.leader()]()
 					r.leader()
 				})
+				phase("restart", func() { // of all three, one with an empty disk
+					for _, name := range coordinatorNames {
+						r.stops[name]()
+					}
+					must(b, os.RemoveAll(filepath.Join(r.dir, coordinatorNames[2])))
+					for _, name := range coordinatorNames {
+						r.startCoordinator(name)
+					}
+					r.await("a leader", func() bool { s, err := r.client.Status(b.Context()); return err == nil && s.Queries == queries })
+				})
 				database, err := os.Stat(filepath.Join(r.dir, coordinatorNames[0], "etcd", "member", "snap", "db"))
 				must(b, err)
 				b.ReportMetric(float64(database.Size())/float64(queries), "stored-B/query")

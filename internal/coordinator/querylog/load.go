@@ -3,7 +3,6 @@ package querylog
 import (
 	"cmp"
 	"fmt"
-	"runtime"
 	"slices"
 	"strings"
 
@@ -36,9 +35,10 @@ func (o leftOver) rows() (rows []etcd.Row) {
 
 // Load makes the log from the rows of its segments, any single rows, and the Horizon of the last commit.
 func Load(rows []etcd.Row, singles []Change, horizon int64) (*Log, error) {
+	const workers = 8
 	slices.SortFunc(rows, func(a, b etcd.Row) int { return strings.Compare(a.Key, b.Key) })
 	segments, failures := make([]*segment, len(rows)), make([]error, len(rows))
-	parallel.For(min(runtime.GOMAXPROCS(0), 8), len(rows), func(i int) { segments[i], failures[i] = readSegment(rows[i]) })
+	parallel.For(workers, len(rows), func(i int) { segments[i], failures[i] = readSegment(rows[i]) })
 	entries := len(singles)
 	for i, err := range failures {
 		if err != nil {

@@ -27,15 +27,16 @@ func (r *refusals) add(id string, why error) {
 }
 
 func (h *queryHandlers) editQueries(ctx context.Context, in *struct{ Body api.Edit }) (*reply[api.Edited], error) {
+	var absent []string
 	refused := refusals{}
 	err := checkDistinct(&in.Body)
 	if err == nil && len(in.Body.Delete) > 0 {
-		err = h.deleteEach(ctx, in.Body.Delete, &refused)
+		absent, err = h.deleteEach(ctx, in.Body.Delete, &refused)
 	}
 	if err == nil && len(in.Body.Put) > 0 {
 		err = h.putEach(ctx, in.Body.Put, &refused)
 	}
-	return &reply[api.Edited]{api.Edited{Refused: refused}}, err
+	return &reply[api.Edited]{api.Edited{Refused: refused, Absent: absent}}, err
 }
 
 // checkDistinct keeps an edit harmless to repeat: one that deleted and registered an id would end its own query.
@@ -56,9 +57,9 @@ func checkDistinct(e *api.Edit) error {
 	return nil
 }
 
-func (h *queryHandlers) deleteEach(ctx context.Context, ids []string, refused *refusals) error {
+func (h *queryHandlers) deleteEach(ctx context.Context, ids []string, refused *refusals) (absent []string, _ error) {
 	if err := h.backend.catchUp(ctx); err != nil {
-		return err
+		return nil, err
 	}
 	queries, err := inspect(h.backend, func(node.Now) (owned []*view.Query) {
 		for _, id := range ids {
@@ -66,14 +67,16 @@ func (h *queryHandlers) deleteEach(ctx context.Context, ids []string, refused *r
 				owned = append(owned, &q.Query)
 			} else if q != nil {
 				refused.add(id, notOwner(id))
+			} else {
+				absent = append(absent, id)
 			}
 		}
 		return owned
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return h.deleteAll(ctx, queries...)
+	return absent, h.deleteAll(ctx, queries...)
 }
 
 func (h *queryHandlers) putEach(ctx context.Context, asked []api.QueryWithID, refused *refusals) error {

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"testing"
 
 	"github.com/gridline/gridline/api"
@@ -20,19 +21,19 @@ func TestEachQueryOfAnEditSucceedsOrIsRefusedByItself(t *testing.T) {
 	r.must(err)
 	edit := api.Edit{Delete: []string{"old", "absent"}, Put: []api.QueryWithID{withID("", 60, 0), withID("bad", 60, 85), withID("taken", 30, 0), withID("new", 60, 0)}}
 	for range 2 {
-		refused, err := r.client(0).EditQueries(t.Context(), edit)
+		edited, err := r.client(0).EditQueries(t.Context(), edit)
 		r.must(err)
 		all, err := r.client(1).Queries(t.Context())
 		r.must(err)
 		got := ""
-		for _, refusal := range refused {
+		for _, refusal := range edited.Refused {
 			got += fmt.Sprintf("%q %d, ", refusal.ID, refusal.Status)
 		}
 		for _, q := range all {
 			got += fmt.Sprint(q.ID, " ", q.WindowS, " s, ")
 		}
-		if got != `"" 422, "bad" 422, "taken" 409, new 60 s, taken 60 s, ` {
-			t.Error(got)
+		if got != `"" 422, "bad" 422, "taken" 409, new 60 s, taken 60 s, ` || !slices.Contains(edited.Absent, "absent") {
+			t.Error(got, edited.Absent)
 		}
 	}
 	_, err = r.client(0).EditQueries(t.Context(), api.Edit{Delete: []string{"new"}, Put: edit.Put})

@@ -256,7 +256,11 @@ func (a *queryLoad) removeAll(ctx context.Context, queries []*trackedQuery) {
 	for i, f := range queries {
 		ids[i] = f.ID
 	}
-	if err := retry(ctx, func() error { return a.client(0).DeleteQueries(ctx, ids) }); err != nil && ctx.Err() == nil {
+	err := retry(ctx, func() error {
+		edited, err := a.client(0).DeleteQueries(ctx, ids)
+		return cmp.Or(err, edited.Err())
+	})
+	if err != nil && ctx.Err() == nil {
 		queries[0].score.note("deleting %d queries: %v", len(ids), err)
 	}
 }
