@@ -64,7 +64,7 @@ type Query struct {
 	GraceMS     int      `json:"grace_ms,omitempty" minimum:"1" doc:"One of the city's graces, by default the first. Each window is answered so long after its end, which is its cut-off."`
 	PatienceS   *float64 `json:"patience_s,omitempty" minimum:"0" maximum:"3600" doc:"How long after a window's end missing data is waited for. By default 5."`
 	MinSpeedMPS float64  `json:"min_speed_mps,omitempty" minimum:"0" maximum:"163.8" doc:"Slower readings are left out."`
-	MinCount    uint64   `json:"min_count,omitempty" doc:"An answer over fewer readings is withheld."`
+	MinCount    uint64   `json:"min_count,omitempty" exclusiveMaximum:"9223372036854775808" doc:"An answer over fewer readings is withheld."`
 	Measures
 
 	History        *bool `json:"history,omitempty" doc:"Whether its readings are summed in bins and kept. By default true."`

@@ -1076,6 +1076,7 @@ components:
             - "null"
         min_count:
           description: An answer over fewer readings is withheld.
+          exclusiveMaximum: 9223372036854776000
           format: int64
           minimum: 0
           type:
@@ -2433,6 +2434,7 @@ components:
             - "null"
         min_count:
           description: An answer over fewer readings is withheld.
+          exclusiveMaximum: 9223372036854776000
           format: int64
           minimum: 0
           type:
@@ -2628,6 +2630,7 @@ components:
             - "null"
         min_count:
           description: An answer over fewer readings is withheld.
+          exclusiveMaximum: 9223372036854776000
           format: int64
           minimum: 0
           type:
@@ -3005,6 +3008,7 @@ components:
             - "null"
         min_count:
           description: An answer over fewer readings is withheld.
+          exclusiveMaximum: 9223372036854776000
           format: int64
           minimum: 0
           type:

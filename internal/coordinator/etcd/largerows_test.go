@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -29,14 +30,29 @@ func TestALargeWriteTakesItsShareOfTheEntriesThatEtcdKeeps(t *testing.T) {
 	}
 }
 
+// commitUnpadded writes a row as an earlier version did. A slow disk ends the term, so it begins new ones as a coordinator would.
+func commitUnpadded(t *testing.T, e *Embedded, term *Term, row Row) *Term {
+	for term.entryBytes = 0; term.Commit([]Row{row}) != nil; term.entryBytes = 0 {
+		t.Log(term.Err())
+		next, err := e.Campaign(t.Context(), func(string) {})
+		if err == nil {
+			term = next
+			_, err = term.Load()
+		}
+		if errors.Is(err, ErrStopped) || errors.Is(err, ErrDamaged) {
+			t.Fatal(err)
+		}
+	}
+	return term
+}
+
 func TestAMemberStartsWithoutReadingAllOfAVeryLargeLog(t *testing.T) {
 	config := testConfig(t, "alone", map[string]string{})
 	e, term, _ := leadAlone(t, config)
-	term.entryBytes = 0 // as an earlier version wrote
 	var last string
 	for i := range maxLogBytes>>22 + 1 {
 		last = fmt.Sprint(i, strings.Repeat("x", 4<<20))
-		must(t, term.Commit([]Row{{"large", []byte(last)}}))
+		term = commitUnpadded(t, e, term, Row{"large", []byte(last)})
 	}
 	e.Close()
 	log, err := memberFolder(config.Dir).readLog(false)
@@ -49,7 +65,7 @@ func TestAMemberStartsWithoutReadingAllOfAVeryLargeLog(t *testing.T) {
 			t.Error("the last write is lost")
 		}
 		last = "small"
-		must(t, term.Commit([]Row{{"large", []byte(last)}}))
+		commitUnpadded(t, e, term, Row{"large", []byte(last)})
 		e.Close()
 	}
 }
