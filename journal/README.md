@@ -101,6 +101,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [Coordinators that wedged](coordinator-recovery.md) | A simulation of their recovery found two wedges. One vote now begins a generation, whether two members are up or three. |
 | [Views on disk](saved-views.md) | After 8 s without a leader a node started from its saved view. It has been replaced. |
 | [Three coordinators or five](three-or-five.md) | A start hears a majority and one more, the store never goes back, and no node starts without it. A new cluster's past is unknown until an operator says otherwise. |
+| [A million queries at the coordinators](query-log.md) | They are stored as a log of packed segments, and sent in pieces. Mergers pass on the city file. |
 | [The control plane](control-plane.md) | A station is sent only its neighbourhood and looks up the rest, and a merger only the queries near it. |
 | [Two processes under one name](duplicate-nodes.md) | The leader numbers the processes of each name, and etcd's peers register a member at every start. |
 | [Hand-overs](hand-overs.md) | Slots move as loans: only a cell's home lends, and a borrower only gives back. |
