@@ -163,15 +163,16 @@ func encodeBlock[R row](j *job) {
 // encodeKnown makes the chunks. It moves their rows to the front and returns how many they are, and the rows that must be written in full.
 func encodeKnown[R row](j *job, rows []R) (known int, news []R) {
 	news = spareRows[R](&j.sorter, len(rows))
-	if len(j.vehicles) < 16*len(rows) {
-		Warm(j.vehicles)
-		Warm(j.latest)
-	}
 	var place, previous uint32
 	for start := 0; start < len(rows); start += chunkLen {
 		part := rows[start:min(start+chunkLen, len(rows))]
 		places := j.chunk[gapColumn][:len(part)]
-		place = findPlaces(j.vehicles, part, places, place)
+		if span := len(part) * len(j.vehicles) / len(rows); span < 16*len(part) { // that these rows will about cover
+			Warm(j.vehicles[place:min(int(place)+span, len(j.vehicles))])
+		}
+		if place = findPlaces(j.vehicles, part, places, place); int(place-places[0]) < 16*len(part) {
+			Warm(j.latest[places[0]:place])
+		}
 		n := 0
 		for i, at := range places {
 			r := &part[i]
