@@ -70,6 +70,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [Starved hosts](starved-hosts.md) | Stations shed readings for waits that others caused, and a stand-in sealed without its paused home. Both are mended. |
 | [Slow machines](slow-machines.md) | A seal waits for a late router, and senders leave a silent station within a round. A slow leader once resigned, which is deleted. |
 | [What gives way first](capacity.md) | 7 M readings a second held on one machine, and 10 M did not, while stations kept a minute in memory. |
+| [What a reading costs a station](cost-of-a-reading.md) | Sorted dictionaries in place of hash tables, since caches are cold. |
 | [Bytes for each reading](bytes.md) | A dictionary of vehicles halves what is sent and written, and costs CPU. |
 | [A station's memory](station-memory.md) | The last minute of readings is on disk alone, and is read back for a resend or a follower. |
 | [The mergers' cache of frames](frame-cache.md) | It keeps its minute of the city, but earns no garbage, and holds sparse frames compressed. |

@@ -380,6 +380,8 @@ func (w *writer) noteCommit(took time.Duration) {
 	}
 	if w.slowCommits++; !large || took < slowCommit {
 		w.slowCommits = 0
+	} else {
+		w.fullCommit = minFullCommit // There may soon be no room for more.
 	}
 }
 
