@@ -21,7 +21,7 @@ type commit struct {
 }
 
 // commitsOf returns those of a period. Each second has three, since its last readings miss a round.
-func commitsOf(m *traffic.Model) (commits []commit) {
+func commitsOf(m *traffic.Model, id func(*traffic.Reception, int) uint64) (commits []commit) {
 	type key struct {
 		round int
 		group city.StationID
@@ -38,7 +38,10 @@ func commitsOf(m *traffic.Model) (commits []commit) {
 				*to = append(*to, filling[k])
 				delete(filling, k)
 			}
-			for _, r := range m.Received(nil, station, at, 0) {
+			for i, r := range m.Received(nil, station, at, 0) {
+				if id != nil {
+					r.Vehicle = id(&r, station<<20|i)
+				}
 				cell, block, record := packed.Pack(&m.City.Grid, &r.Reading, at)
 				k := key{int(r.Time-at.Millis()+int64(r.Delay)+50) / 500, m.City.Home(cell), block}
 				if filling[k] == nil {
@@ -59,9 +62,16 @@ func commitsOf(m *traffic.Model) (commits []commit) {
 	return commits
 }
 
+// otherIDs give a city's n'th reading the id that it would have in another kind of feed.
+var otherIDs = map[string]func(r *traffic.Reception, n int) uint64{
+	"anonymous":    func(r *traffic.Reception, _ int) uint64 { return r.Vehicle * uint64(2*r.Second()+1) },
+	"every-5s":     func(r *traffic.Reception, _ int) uint64 { return r.Vehicle * uint64(r.Second()%5*2+1) },
+	"ten-a-second": func(_ *traffic.Reception, n int) uint64 { return uint64(n / 10) },
+}
+
 // BenchmarkAReading takes all of a city's groups in turn, so that each finds its memory as cold as a station does.
 func BenchmarkAReading(b *testing.B) {
-	for _, name := range []string{"city", "field", "centre"} {
+	for _, name := range []string{"city", "field", "centre", "anonymous", "every-5s", "ten-a-second"} {
 		b.Run(name, func(b *testing.B) {
 			c, _ := city.New(traffic.NewCity(400, 1))
 			m := traffic.New(c, 2_000_000, 1)
@@ -69,7 +79,7 @@ func BenchmarkAReading(b *testing.B) {
 				c, _ = city.New(traffic.NewCityOf(400, 12, 1))
 				m.Gather(c)
 			}
-			commits, spent, readings := commitsOf(m), map[string]float64{}, 0
+			commits, spent, readings := commitsOf(m, otherIDs[name]), map[string]float64{}, 0
 			timed := func(step string, f func()) {
 				began := time.Now()
 				f()
