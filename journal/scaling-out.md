@@ -107,3 +107,5 @@ Written before the runs. No version with pairs has run on separate machines, and
    and a real kernel drops what was not synced, is every answer right, and does every group save again within 30 s?
 
 We start with 24 stations, to find faults cheaply, and then take 12, 30 and 60 for the curve.
+
+The first cluster left one more: the centre's clocks seemed to be 80 ms ahead of the stations', where the link explains 20. How much of the p99 is clocks? So the second measures them, and runs its largest size before and after setting them.
