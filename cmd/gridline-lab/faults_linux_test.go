@@ -44,6 +44,7 @@ func TestPromisesAreKeptThroughFaultsWithFiveCoordinators(t *testing.T) {
 
 func TestHistoryIsKeptThroughFaultsOfItsStore(t *testing.T) {
 	long.Only(t, "a cluster is broken for a minute")
+	t.Parallel()
 	report, succeeded := injectFaults(t, "--faults 5 --together 1 --only full-store,slow-store,lost-store,no-mergers,lose-two")
 	if !succeeded || report.Faults != 5 || report.Bins == 0 {
 		t.Errorf("%d faults, %d bins checked: %v", report.Faults, report.Bins, report.Err())

@@ -75,8 +75,11 @@ func (s *injection) troubleDistrict(how string, trouble func(ctx context.Context
 	ctx, cancel := context.WithTimeout(s.ctx, span)
 	defer cancel()
 	var hearing sync.WaitGroup
-	for _, station := range s.city.Stations {
-		if lastGrace > 0 {
+	if lastGrace > 0 {
+		// The surges are more than the uplinks can carry. All that is shed is sent again, so they would never have room for a backlog.
+		s.vehicles.calm.Store(true)
+		defer s.vehicles.calm.Store(false)
+		for _, station := range s.city.Stations {
 			hearing.Go(func() { s.hearOnce(ctx, station.ID, lastGrace) })
 		}
 	}
@@ -121,7 +124,7 @@ func (s *injection) strayReadings(station city.StationID) (batch []client.Readin
 	return batch
 }
 
-// sendOnce returns the readings that the station has taken, by their statuses. A surge makes it shed some, and it then says so.
+// sendOnce returns the readings that the station has taken, by their statuses. It has not taken any that it sheds.
 func (s *injection) sendOnce(stream *client.Stream, batch []client.Reading) map[client.Reading]client.ReadingStatus {
 	taken, acked := map[client.Reading]client.ReadingStatus{}, make(chan []client.ReadingStatus, 1)
 	if stream.Send(batch, func(statuses []client.ReadingStatus) { acked <- slices.Clone(statuses) }) != nil {

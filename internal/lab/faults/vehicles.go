@@ -32,6 +32,7 @@ type vehicles struct {
 	sender       *load.Sender
 	resender     *client.Sender
 	first        reading.Second
+	calm         atomic.Bool  // there is no surge meanwhile
 	lostBeforeMS atomic.Int64 // readings older than this may have been in a lost log, so their statuses may be forgotten
 
 	mu       sync.Mutex
@@ -60,7 +61,11 @@ func (v *vehicles) drive() {
 
 func (v *vehicles) fill(batch *load.StationSecond) {
 	start := batch.Second - (batch.Second-v.first)%surgeEvery + 2
-	load.Synthetic(v.model, func() traffic.Surge { return traffic.Surge{Start: start, End: start + surgeSeconds} })(batch)
+	surge := traffic.Surge{Start: start, End: start + surgeSeconds}
+	if v.calm.Load() {
+		surge = traffic.Surge{}
+	}
+	load.Synthetic(v.model, func() traffic.Surge { return surge })(batch)
 	if batch.Second%3 == 0 { // logs and frames have another form for readings without headings and classes
 		for i := range batch.Readings {
 			batch.Readings[i].Attributes = 0
