@@ -6,6 +6,13 @@ import (
 	"github.com/gridline/gridline/api"
 )
 
+// Asked records the answer to a question about one window of the past, which takes a recent cut-off.
+func (r *Record) Asked(q *Query, a api.Answer) {
+	question := *q
+	question.past = true
+	r.Subscribe(&question, 0).Got(a)
+}
+
 // History records the reply to a request for a query's history, without days or hours. Its steps are checked
 // as the windows of a query whose window and refresh are the step: each must come once, in order, and within the bound.
 func (r *Record) History(q *Query, request api.HistoryRequest, answers []api.Answer) {

@@ -49,7 +49,7 @@ func (r *run) askPast(ctx context.Context, endMS int64, seconds int) error {
 	}
 	q, err := audit.NewQuery(asked, api.Registered{ID: a.Query, FirstEndMS: endMS})
 	if err == nil {
-		r.record.Subscribe(q, 0).Got(a)
+		r.record.Asked(q, a)
 	}
 	return err
 }
