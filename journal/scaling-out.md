@@ -109,3 +109,15 @@ Written before the runs. No version with pairs has run on separate machines, and
 We start with 24 stations, to find faults cheaply, and then take 12, 30 and 60 for the curve.
 
 The first cluster left one more: the centre's clocks seemed to be 80 ms ahead of the stations', where the link explains 20. How much of the p99 is clocks? So the second measures them, and runs its largest size before and after setting them.
+
+[docs/deployment.md](../docs/deployment.md#a-machine-for-each-station) has the second cluster's figures. Both clusters together took 14 core-hours.
+
+**The first p99 measured the clocks.** With 24 stations it was 660 ms, and the median 639, and we first took that for the price of the round trips. But the machines' clocks were up to 100 ms apart, and the subscriber's error goes
+straight into the figure, either way. With the clocks set, the median is 55 ms over the grace at every size: 20 for the pair, 20 to the centre, and the rest for the work. The slowest of 60 pairs adds about 5 ms to that of 12.
+
+**A power cut on 24 machines** gave no wrong answer among 2,709. Three groups lost two members, and saved again after 21 s. The benchmark called the run void, with 9.7% unsaved outside the district.
+That figure left the surge out of the readings that were offered, which is mended; but 2.7% of all readings were unsaved, so it would probably have been void anyway. Half of all queries needed those three groups, and were `incomplete` until the power returned.
+
+**On 60 machines** the surge reached into the district, and 8.7% of all readings were unsaved, nearly all of them there. The return took 3.1 cores for four seconds, where the outage had taken 1.7. The fullest station had 460 MB.
+
+The curve that this one replaces had four stations on each machine, and Raft: 564 ms and 0.78 cores for [10 machines](measurements/curve-10.json), and 610 ms and 2.13 for [30](measurements/curve-30.json).

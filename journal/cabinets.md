@@ -1,0 +1,60 @@
+# The failures of real cabinets
+
+Cabinets die one by one, share feeders and cables with their neighbours, and have links that flap. The faults that we injected were short, and struck clusters of a dozen stations.
+The profile `roadside` and [its simulation](../internal/lab/sim/roadside_test.go) have the long ones, with the default settings. This is what they found.
+
+## Members were apart in one direction only
+
+A group's members were a third of the city apart along its longer side. The benchmark's city is square, and its dark third lay the other way.
+These are the parts of the groups that have two members in the worst strip with a third of the stations, for strips that run across the longer side and along it:
+
+| stations | before | columns, each turned by a third | swaps |
+|---|---|---|---|
+| 24 | 0 and 38% | 38 and 25% | 25 and 13% |
+| 60 | 0 and 40% | 35 and 25% | 15 and 15% |
+| 400 | 1 and 31% | 11 and 18% | 8 and 8% |
+| 4,000 | 0 and 27% | 2 and 7% | 2 and 5% |
+
+The first idea was to cut each third into columns, and to turn the second and the last across the city. Short columns are unlike each other, and long ones are too near along it.
+Chosen: swap stations that are close in the list while that lowers the number of strips that hold two members. It takes 0.2 s for 10,000 stations, once. Twice the passes gained little.
+For a strip with a quarter of 400 stations, the worst falls from 20% to 2%. The price is that the direction which used to be safe no longer quite is. Zones still come first, and are the remedy where the feeders are known.
+
+No placement brings it to nothing, and one such group makes a query over the whole city `incomplete` until its members return, or its window has moved on.
+
+## Seats moved at every flap
+
+24 simulated stations, of which a third flap for five minutes. These are changes of a group's seats, and epochs, for all 24 groups. "Before" is the mean of three seeds, and "after" one seed.
+
+| | before | after |
+|---|---|---|
+| Each link is down for 1 to 8 s, and up for 3 to 20 | 25 and 218 | 24 and 170 |
+| The backhaul is down for 2 to 15 s, and up for 5 to 15 | 45 and 206 | 24 and 169 |
+| It is down for 40 s, and up for 20 | 208 and 267 | 72 and 101 |
+
+A station that had been replaced came back with a clean record. Now its lapses are counted, and from the fourth it has no seats until it has been calm for five minutes. So the figures no longer grow with the time.
+
+- **Leaving it in its epochs as the spare** would need no hand-over at all, but its groups would have no spare for much of the time.
+- **Leaving it its seats, but naming it in no epoch,** would need no copy, but it would be unhealthy for minutes after its link was mended.
+- **Without a limit,** a city in which every link hiccups would put all seats on its few calm stations. So at most a third are treated so.
+
+## Every group copied its frames at once
+
+Thirty seconds after a third went dark, nearly every group gave a seat away in the same tick. With 225 stations on four busy cores, 204 seats moved in a second, half of the readings were shed for 15 s, and dozens of groups stalled.
+Only the way home was paced, and that by the second, which bounds nothing when a copy takes a minute. Now the copies that are under way are counted. In a like run at most 25 seats moved in a second,
+a fifth of the readings were shed for 5 s, and no group stalled. Both are single runs on a machine that others used.
+
+The price is that some groups have two copies of their older frames for longer: twenty copies' time, or about a quarter of an hour for an hour of `city`. One that is down to a single copy does not wait.
+
+## The lead was handed to the dead
+
+A writer died, the spare took over, and the coordinator heard that from the new writer a tick before it heard it from the new backup. It benched the dead one only on both reports, and so handed it the lead back.
+That cost a second switch. It now waits for both, and for a heartbeat that is on time. Four seeds of the simulation showed it as a `silent_stations` that lasted too long.
+
+## A district's links
+
+Under Raft and with one grace, a flapping district lost 5 to 18% of its readings, and one that was cut off for five minutes 46%. With later graces the routers keep what they cannot hand on.
+We send every station readings that nobody sends again, and ask after the last grace what became of each. With 20 ms to the centre, the simulation loses none in any of the four scenarios.
+
+On real processes the first runs failed. The fault injector's surges are more than its uplinks of 2.4 Mbit/s can carry, and with later graces all that is shed comes again. After a cut of five minutes,
+with 45 s of the last grace left, 0.3% of all readings ended `late`, and in each run hundreds of our questions were shed until they expired. Without the limit on the uplinks, a flapping backhaul lost none.
+These faults now hold the surges off, and keep the narrow uplinks. The overloaded case is a known limit.
