@@ -1,9 +1,8 @@
 package station
 
 import (
-	"sync"
-
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/highwater"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/station/framestore"
@@ -15,7 +14,7 @@ type pastRead struct {
 	ledger.Past
 	reader   *ledger.Reader
 	arrivals map[reading.Second]framestore.Read // of those that its punctual readings may depend on
-	buffer   *[]byte                            // of the punctual readings
+	buffer   *highwater.Pooled[[]byte]          // of the punctual readings
 	delayed  func([]byte) ([]byte, error)
 
 	damaged    []framestore.Read
@@ -54,16 +53,14 @@ func (g *group) readPast(at reading.Second, reader *ledger.Reader) *pastRead {
 	return r
 }
 
-var punctualBuffers, rowBuffers = sync.Pool{New: newBuffer}, sync.Pool{New: newBuffer}
-
-func newBuffer() any { return new([]byte) }
+var punctualBuffers, rowBuffers highwater.Pool[[]byte]
 
 // loadPunctual does the part of run that needs no more than the second's own seal.
 func (r *pastRead) loadPunctual() {
 	if r.buffer != nil {
 		return
 	}
-	r.buffer = punctualBuffers.Get().(*[]byte)
+	r.buffer = punctualBuffers.Get()
 	r.Punctual, r.unreadable = r.reader.Punctual(r.At, func(at reading.Second) [][]byte {
 		read, exists := r.arrivals[at]
 		if !exists {
@@ -77,7 +74,7 @@ func (r *pastRead) loadPunctual() {
 		defer read.Release()
 		a, _ := ledger.ReadArrivals(encoded[0])
 		return a.PunctualEntries()
-	}, r.buffer)
+	}, &r.buffer.Memory)
 	if len(r.damaged) > 0 {
 		r.unreadable = nil
 	}
@@ -88,17 +85,17 @@ func (r *pastRead) run(use func(*ledger.Past)) {
 	if r.loadPunctual(); len(r.damaged) > 0 || r.unreadable != nil {
 		return
 	}
-	rows := rowBuffers.Get().(*[]byte)
-	defer rowBuffers.Put(rows)
-	if *rows, r.spoolErr = r.delayed(*rows); r.spoolErr == nil {
-		r.Delayed = *rows
+	rows := rowBuffers.Get()
+	defer func() { rowBuffers.Put(rows, len(rows.Memory), cap(rows.Memory)) }()
+	if rows.Memory, r.spoolErr = r.delayed(rows.Memory); r.spoolErr == nil {
+		r.Delayed = rows.Memory
 		use(&r.Past)
 	}
 }
 
 // finishRead has any damage mended that a read of some past has found.
 func (g *group) finishRead(now node.Now, p *past, r *pastRead) {
-	punctualBuffers.Put(r.buffer)
+	punctualBuffers.Put(r.buffer, len(r.buffer.Memory), cap(r.buffer.Memory))
 	for _, read := range r.damaged {
 		read.Finish()
 	}

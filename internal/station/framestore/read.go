@@ -8,6 +8,7 @@ import (
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/disk"
+	"github.com/gridline/gridline/internal/platform/highwater"
 )
 
 // chunkBytes is about the most that is read in one call.
@@ -44,11 +45,18 @@ type readJob struct {
 }
 
 // buffers are pooled because replies are large and frequent, and an idle station should hold none.
-type buffers struct{ chunk, encoded, selected, reply []byte }
+type buffers struct {
+	chunk, encoded, selected, reply []byte
+	use                             highwater.Mark
+}
 
 var bufferPool = sync.Pool{New: func() any { return new(buffers) }}
 
-func (j *readJob) release() { bufferPool.Put(j.buffers) }
+func (j *readJob) release() {
+	if !j.use.Oversized(len(j.chunk)+len(j.encoded)+len(j.reply)+chunkBytes, cap(j.chunk)+cap(j.encoded)+cap(j.reply), 64) {
+		bufferPool.Put(j.buffers)
+	}
+}
 
 func (j *readJob) run(folder disk.Folder) {
 	j.buffers = bufferPool.Get().(*buffers)

@@ -3,13 +3,13 @@ package ledger
 import (
 	"cmp"
 	"slices"
-	"sync"
 
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/highwater"
 	"github.com/gridline/gridline/internal/station/saved"
 )
 
@@ -114,8 +114,9 @@ type Past struct {
 func (p *Past) Frame(delay reading.Second) []byte {
 	s := p.Owner.At(p.At)
 	f := frame.Frame{Group: s.group.id, Second: p.At, Graces: frame.Graces{Delay: delay}}
-	memory := sortings.Get().(*sorting)
-	defer sortings.Put(memory)
+	pooled := sortings.Get()
+	memory := &pooled.Memory
+	defer func() { sortings.Put(pooled, len(memory.order)*rowSize, cap(memory.order)*rowSize) }()
 	owned, untaken := p.savedIn(delay, memory)
 	if len(owned)+len(untaken)+len(s.loans) > 0 {
 		after := p.before(delay)
@@ -188,7 +189,7 @@ type sorting struct {
 	owned, untaken byBlock
 }
 
-var sortings = sync.Pool{New: func() any { return new(sorting) }}
+var sortings highwater.Pool[sorting]
 
 // byBlock fills a batch for each block.
 type byBlock struct {

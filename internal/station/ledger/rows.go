@@ -2,10 +2,10 @@ package ledger
 
 import (
 	"slices"
-	"sync"
 
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/highwater"
 )
 
 // Rows are readings of one second that came in later ones. Those that came in the same second are in the order of the log.
@@ -42,10 +42,10 @@ func (a *Arrivals) Delayed(yield func(reading.Second, Rows) bool) {
 	for lag, size := range &ends {
 		ends[lag], total = total, total+size
 	}
-	buffer := buffers.Get().(*[]byte)
-	defer buffers.Put(buffer)
-	*buffer = slices.Grow((*buffer)[:0], total)
-	rows := Rows((*buffer)[:total])
+	buffer := rowBuffers.Get()
+	rows := slices.Grow(buffer.Memory[:0], total)[:total]
+	buffer.Memory = rows
+	defer rowBuffers.Put(buffer, total, cap(rows))
 	for b := range a.delayedBatches {
 		for i := range b.Len() {
 			lag := a.Second - b.SecondOf(i)
@@ -78,5 +78,4 @@ func (a *Arrivals) delayedBatches(yield func(packed.Batch) bool) {
 	}
 }
 
-// buffers are for an entry whose size is not yet known.
-var buffers = sync.Pool{New: func() any { return new([]byte) }}
+var rowBuffers highwater.Pool[Rows]

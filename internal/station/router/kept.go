@@ -43,6 +43,9 @@ func (r *Router) keep(now node.Now, q *sendQueue, k keptReading) {
 		r.Counts.NotKept++
 		return
 	}
+	if r.kept == nil {
+		r.kept = map[uint64]bool{}
+	}
 	r.kept[k.hash()], q.kept = true, append(q.kept, k)
 }
 
@@ -57,7 +60,9 @@ func (r *Router) handOn(now node.Now, q *sendQueue) {
 		r.Counts.NotKept++
 	}
 	if len(q.kept) == 0 {
-		q.kept = nil
+		if q.kept = nil; len(r.kept) == 0 {
+			r.kept = nil // A map never shrinks.
+		}
 		return
 	}
 	if q.handing || r.Strained() || r.heldOf[delayedKind] > maxHeldDelayed/2 || now.Mono < q.sheddingUntil && q.shedding.Delayed > 0 {

@@ -105,7 +105,6 @@ func New(c Config) *Router {
 		displaced:  map[batchKey]*batch{},
 		shedLive:   shedSet{hashes: map[reading.Second]map[uint64]struct{}{}},
 		pastRoutes: pastRoutes{},
-		kept:       map[uint64]bool{},
 		ids:        newIDs(c.Run, c.Secret),
 	}
 }
