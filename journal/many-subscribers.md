@@ -31,6 +31,7 @@ Answers with bands took 38 bytes, and ones with random figures 42.
 An export remembers each column's last text, and writes a batch at a time. Writing speeds without `strconv` took `BenchmarkRecording` from 708,000 to 906,000 a second, on busy cores.
 Parquet is still made from the log in CSV, so that a kill loses nothing and there is one path. But the row groups that it has are copied as they are, and new ones are encoded side by side.
 That takes 11 µs of CPU an answer, over a third of it to parse the log again. The log keeps up with the stream whatever the converters do. Encoding from the answers in memory would save the parsing, and was not tried.
+Those runs had 8 converters, which waited for the log's sync. There are now 16, beside the sync. That has not been timed on idle cores.
 
 ## Keep-alives
 
@@ -57,4 +58,5 @@ And only 256 move at a time: on three busy cores, that alone took the reconnecti
 Two rows got worse, and each led to a change that those runs do not have.
 
 - Keep-alives had kept the cores awake. Without them, 10,000 streams passed the gateway's lock from one sleeping core to the next, as plain ones always had. Now the goroutine that receives a batch reads for the streams that it wakes.
-- Silence used to count from the last keep-alive, up to 50 ms before the answer was due. Now it counts from 50 ms before a pause ends.
+  On three busy cores, one run each, the p99 of plain subscribers went from 843 to 669 ms, and that of Go ones from 794 to 835. So the cause is not proved.
+- Silence used to count from the last keep-alive, up to 50 ms before the answer was due. Now it counts from 50 ms before a pause ends. On the same cores that took 760 ms to 708.

@@ -27,7 +27,7 @@ for a million queries that refresh each minute, with 1,000 other subscribers.
 
 - **Small answers.** The merger encodes the figures once, and leaves out what is usual: a full observation, no error, no shares. The outbox turns keys and ends into steps.
   A gateway copies those bytes into pages of 32 entries, each as wide as its longest. That saved memory and no time.
-  With `add-streets`' shares and bands, a merger's outbox went from 45 to 37 bytes an answer, since an error and a share are 8 bytes each. It halved once small windows were exact.
+  With `add-streets`' shares and bands, a merger's outbox went from 45 to 37 bytes an answer, since an error and a share are 8 bytes each. The table below has more, probably because the mergers had meanwhile made small windows exact.
 - **Dense arrays.** A tick visited every ring, and an offset every cursor: half a core at a million, with nothing due. Each now scans 8 bytes a query.
 - **Prefetching.** Go's map cannot be fetched ahead, so keys are kept in blocks of 32. A ring's hot fields are together, and each pointer is followed for many answers before the next.
 - **New queries** were offered one by one to every subscriber. Now each subscriber goes through the shorter of the two lists.
@@ -35,7 +35,7 @@ for a million queries that refresh each minute, with 1,000 other subscribers.
   and the whole of `/v1/latest`, `/v1/queries` and `/v1/metrics` 1.3, 4.4 and 2.3 s. They were not timed before on those cores.
 - **The collector** runs at 30% growth, and not 100%. It was not measured by itself.
 
-All together, on an idle 32-core machine, alternately with `70d65cd7`: 50,000 streets that refresh each second, 32 s after they were registered.
+All together, with other changes to the mergers, on an idle 32-core machine, alternately with `70d65cd7`: 50,000 streets that refresh each second, 32 s after they were registered.
 
 | | before | after |
 |---|---|---|
