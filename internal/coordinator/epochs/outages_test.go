@@ -38,11 +38,7 @@ func TestAGroupSavesSoonAfterTwoMembersReturnWheneverTheyDo(t *testing.T) {
 func TestAWriterThatHasJustDiedIsNotHandedTheLeadBack(t *testing.T) {
 	for phase := time.Duration(0); phase < s; phase += s / 10 {
 		c := newCluster(t, 6)
-		for _, st := range c.membersOf(0) { // so that their heartbeats are out of step
-			c.Run(c.Between(0, s))
-			st.start()
-			c.await(15*s, "the hand-over", c.settled)
-		}
+		c.Impair(sim.Across(c.membersOf(0)[2].Name, leaderName), sim.Conditions{Delay: s}) // so that the new backup reports after the new writer
 		c.Run(6*s + phase)
 		epochs := len(c.row(0).Epochs)
 		c.stations[0].Kill()

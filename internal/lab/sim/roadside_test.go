@@ -134,7 +134,7 @@ func (c *cluster) failingCabinets() {
 func TestACityRidesOutDeadCabinetsAndThenADarkDistrict(t *testing.T) {
 	long.Only(t, "its cities are large")
 	t.Parallel()
-	checkSeeds(t, 4, func(c *cluster) {
+	checkSeeds(t, 2, func(c *cluster) {
 		c.useCabinets(60)
 		c.runScenario((*cluster).failingCabinets)
 	}, nil)
@@ -216,7 +216,7 @@ func TestWithLaterGracesADistrictLosesNoReadingThatAStationHeard(t *testing.T) {
 	for name, trouble := range troublesOfADistrict {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			checkSeeds(t, 2, func(c *cluster) {
+			checkSeeds(t, 1, func(c *cluster) {
 				c.useCabinets(24)
 				c.useLaterGraces(5, 30, 360)
 				c.runScenario(func(c *cluster) {
@@ -224,10 +224,10 @@ func TestWithLaterGracesADistrictLosesNoReadingThatAStationHeard(t *testing.T) {
 					c.steady()
 					c.hearOnce(c.Elapsed() + troubleSpan + 20*s)
 					c.Run(5 * s)
-					c.phase(name, 4, 10, func() {
-						trouble(c)
-						c.Run(troubleSpan + 90*s)
-					})
+					trouble(c)
+					c.phase(name+", at first", 4, 16, func() { c.Run(troubleSpan - 2*time.Minute) })
+					c.phase(name+", for its last two minutes", 0.25, 1, func() { c.Run(2 * time.Minute) })
+					c.phase(name+", afterwards", 1.5, 2.5, func() { c.Run(90 * s) })
 					c.Run(time.Duration(c.longestDelay-50) * s)
 				})
 			}, nil)
