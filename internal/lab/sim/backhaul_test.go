@@ -137,7 +137,7 @@ func (b *backhaul) watch(d time.Duration) (in interval) {
 		for _, q := range b.standing() {
 			got := b.subscribers[0].got[q]
 			// The next window ends a second after the last one, and is due within two more.
-			if len(got) == 0 || got[len(got)-1].Status != api.OK || b.Millis()-got[len(got)-1].EndMS > 3000 {
+			if len(got) == 0 || !slices.Contains([]string{api.OK, api.Empty}, got[len(got)-1].Status) || b.Millis()-got[len(got)-1].EndMS > 3000 {
 				late[q] = true
 			}
 		}
