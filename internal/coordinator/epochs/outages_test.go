@@ -36,16 +36,16 @@ func TestAGroupSavesSoonAfterTwoMembersReturnWheneverTheyDo(t *testing.T) {
 }
 
 func TestAWriterThatHasJustDiedIsNotHandedTheLeadBack(t *testing.T) {
-	for phase := time.Duration(0); phase < s; phase += s / 10 {
+	for i := range time.Duration(25) {
+		delay, death := i/5*s/5, i%5*s/5
 		c := newCluster(t, 6)
-		c.Run(phase)
-		c.elect() // which shifts its ticks against the heartbeats
+		c.Impair(sim.Across(c.stations[0].Name, leaderName), sim.Conditions{Delay: delay})
 		c.Impair(sim.Across(c.membersOf(0)[2].Name, leaderName), sim.Conditions{Delay: s}) // so that the new backup reports after the new writer
-		c.Run(15 * s)
+		c.Run(15*s + death)
 		epochs := len(c.row(0).Epochs)
 		c.stations[0].Kill()
 		if c.Run(2 * s); len(c.row(0).Epochs) != epochs {
-			t.Errorf("with ticks at %v, its group has become %+v", phase, c.row(0))
+			t.Errorf("with heartbeats %v late and its death at %v, its group has become %+v", delay, death, c.row(0))
 		}
 	}
 }
