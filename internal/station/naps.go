@@ -1,6 +1,7 @@
 package station
 
 import (
+	"slices"
 	"time"
 
 	"github.com/gridline/gridline/internal/platform/node"
@@ -22,14 +23,26 @@ const (
 type naps struct {
 	wanted time.Duration // since the last Advance
 	until  time.Duration
+
+	roundsAt [4]time.Duration // when the last rounds began
 }
 
 func (n *naps) expectBatches() { n.wanted = batchNap }
 
 func (s *Station) expectAcks() {
-	if _, batches := s.router.Held(); batches > 0 {
+	if s.router.AwaitsAcks() {
 		s.naps.wanted = max(s.naps.wanted, ackNap)
 	}
+}
+
+// alignHeartbeat moves the heartbeats to the start of a round, so that the replies come during a nap.
+func (s *Station) alignHeartbeat(now node.Now) {
+	began := s.naps.roundsAt[:]
+	if last := s.load.since; now.Mono-last >= minSpan && !slices.Contains(began, last) {
+		s.HeartbeatNow()
+	}
+	copy(began[1:], began)
+	began[0] = now.Mono
 }
 
 // nap is called at the end of each Advance.

@@ -28,6 +28,7 @@ func (s *Station) advanceRound(now node.Now) {
 		s.schedule.Forwarded()
 		s.router.Dispatch(now, router.FlushRemote)
 		s.naps.expectBatches()
+		s.alignHeartbeat(now)
 	}
 	if now.Mono >= s.schedule.SweepAt {
 		s.schedule.Swept()

@@ -225,6 +225,7 @@ func (s *Station) Receive(now node.Now, from string, m wire.Message) {
 	case *wire.Forward:
 		s.receiveForward(now, from, m)
 		s.naps.expectBatches()
+		s.schedule.JoinNeighbours(now)
 	case *wire.Lookup:
 		s.route(now, m)
 	case *wire.Acks:

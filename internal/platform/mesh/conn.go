@@ -130,6 +130,9 @@ func (m *Mesh) greet(socket net.Conn, dialled bool) (*conn, error) {
 		socket.Close()
 		return nil, err
 	}
+	if c.remote.Name = c.peer.name; c.remote.Cluster == self.Cluster { // Strings that share their bytes are compared without reading them.
+		c.remote.Cluster = self.Cluster
+	}
 	c.socket, err = poll.Take(socket)
 	return c, err
 }

@@ -131,7 +131,12 @@ func (m *Mesh) Accept() {
 
 // Send queues a message, and dials address if there is no connection. Address may be empty.
 func (m *Mesh) Send(to, address string, message wire.Message) bool {
-	queued := m.peer(to).send(address, message)
+	return m.SendVia(to, func(string) string { return address }, message)
+}
+
+// SendVia is Send, but asks for the peer's address only if it must dial.
+func (m *Mesh) SendVia(to string, addressOf func(string) string, message wire.Message) bool {
+	queued := m.peer(to).send(addressOf, message)
 	if !queued {
 		m.Dropped.Add(1)
 	}

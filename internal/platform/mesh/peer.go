@@ -43,13 +43,14 @@ func newPeer(m *Mesh, name string) *peer {
 
 func (p *peer) queued() int { return p.queue.Len() + p.writing }
 
-func (p *peer) send(address string, m wire.Message) bool {
+func (p *peer) send(addressOf func(string) string, m wire.Message) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.queued() >= limits.PeerQueueBytes {
 		return false
 	}
 	if len(p.conns) == 0 && !p.dialling {
+		address := addressOf(p.name)
 		if address == "" || time.Now().Before(p.redialAt) {
 			return false
 		}

@@ -92,17 +92,20 @@ func (p *Process) now() node.Now {
 
 // Send implements node.Env.
 func (p *Process) Send(to string, m wire.Message) bool {
-	address, ok := p.coordinators.inUse[to]
-	if !ok && p.attached != nil {
-		address = p.attached.View().AddressOf(to)
-	}
 	before := p.mesh.QueuedBytes.Load()
-	queued := p.mesh.Send(to, address, m)
+	queued := p.mesh.SendVia(to, p.addressOf, m)
 	switch m.(type) {
 	case *wire.FetchReply, *wire.RepairReply:
 		p.meter.replyBytes += p.mesh.QueuedBytes.Load() - before
 	}
 	return queued
+}
+
+func (p *Process) addressOf(name string) string {
+	if address, ok := p.coordinators.inUse[name]; ok || p.attached == nil {
+		return address
+	}
+	return p.attached.View().AddressOf(name)
 }
 
 // Queued implements node.Env.

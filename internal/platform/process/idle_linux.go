@@ -6,6 +6,7 @@ import (
 	"os"
 	"strconv"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -16,22 +17,60 @@ import (
 func IdleClock() func() time.Duration {
 	const tick = 10 * time.Millisecond // the unit of /proc/stat
 	var cores unix.CPUSet
-	file, err := os.Open("/proc/stat")
-	if err != nil || unix.SchedGetaffinity(0, &cores) != nil {
+	stat := openProc("/proc/stat", "\nintr")
+	if stat == nil || unix.SchedGetaffinity(0, &cores) != nil {
 		return nil
 	}
 	priority, _ := unix.Getpriority(unix.PRIO_PROCESS, 0) // 20 less its niceness
-	var text []byte
-	return func() time.Duration {
-		if text == nil {
-			whole, _ := os.ReadFile(file.Name())
-			lines, _, _ := bytes.Cut(whole, []byte("\nintr"))
-			text = make([]byte, 2*len(lines))
-		}
+	count := time.Duration(cores.Count())
+	exact := func() time.Duration { return time.Duration(idleTicks(stat(), &cores, priority >= 20)) * tick / count }
+	uptime := openProc("/proc/uptime", "\n")
+	if uptime == nil || bytes.Count(stat(), []byte("\ncpu")) != cores.Count() { // That has only the sum of all cores.
+		return exact
+	}
+	c := &idleClock{exact: exact, least: func() time.Duration {
+		_, idle, _ := bytes.Cut(bytes.TrimSpace(uptime()), []byte(" "))
+		seconds, _ := strconv.ParseFloat(string(idle), 64)
+		return time.Duration(seconds / float64(count) * float64(time.Second))
+	}}
+	return func() time.Duration { return c.read(Stopwatch()) }
+}
+
+// An idleClock goes by a lower bound while that shows the cores to be mostly idle, since the exact figure takes the kernel 0.1 ms.
+type idleClock struct {
+	exact, least func() time.Duration
+
+	total          time.Duration
+	bound, boundAt time.Duration
+	rest, restAt   time.Duration // by how much the exact figure was last found to be above the bound
+}
+
+func (c *idleClock) read(now time.Duration) time.Duration {
+	bound, span := c.least(), now-c.boundAt
+	if c.total += bound - c.bound; bound-c.bound < span/2 || c.restAt == 0 {
+		rest := c.exact() - bound
+		c.total += time.Duration(float64(rest-c.rest) * float64(span) / float64(max(now-c.restAt, 1)))
+		c.rest, c.restAt = rest, now
+	}
+	c.bound, c.boundAt = bound, now
+	return c.total
+}
+
+// openProc returns a function that reads one of the kernel's files afresh, at least up to some text, or nil if there is no such file.
+// It does not tell Go's scheduler, which would wake its monitor thread.
+func openProc(name, upTo string) func() []byte {
+	whole, _ := os.ReadFile(name)
+	fd, err := unix.Open(name, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil
+	}
+	wanted, _, _ := bytes.Cut(whole, []byte(upTo))
+	text := make([]byte, 2*len(wanted)+32)
+	return func() []byte {
 		// This is not pread, which the benchmark takes for a read from a disk, and may stall.
-		_, _ = file.Seek(0, io.SeekStart)
-		n, _ := file.Read(text)
-		return time.Duration(idleTicks(text[:n], &cores, priority >= 20)) * tick / time.Duration(cores.Count())
+		_, _, _ = unix.RawSyscall(unix.SYS_LSEEK, uintptr(fd), 0, io.SeekStart)
+		n, _, _ := unix.RawSyscall(unix.SYS_READ, uintptr(fd), uintptr(unsafe.Pointer(&text[0])), uintptr(len(text)))
+		return text[:max(int(n), 0)]
 	}
 }
 

@@ -2,6 +2,7 @@ package process
 
 import (
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -17,5 +18,18 @@ func TestOnlyTheProcessesOwnCoresCountAsIdle(t *testing.T) {
 	}
 	if got := idleTicks([]byte(stat), &cores, false); got != 550 {
 		t.Errorf("got %d ticks, want 550", got)
+	}
+}
+
+func TestTheIdleTimeIsExactFromTheFirstSecondInWhichTheCoresAreBusy(t *testing.T) {
+	const ms = time.Millisecond
+	var now, idle, waiting, before time.Duration
+	c := idleClock{exact: func() time.Duration { return idle + waiting }, least: func() time.Duration { return idle }}
+	for i, second := range []struct{ idle, want time.Duration }{{800 * ms, 900 * ms}, {800 * ms, 800 * ms}, {600 * ms, 600 * ms}, {0, 100 * ms}, {300 * ms, 400 * ms}} {
+		now, idle, waiting = now+time.Second, idle+second.idle, waiting+100*ms
+		got := c.read(now) - before
+		if before += got; got != second.want {
+			t.Errorf("second %d has %v, want %v", i, got, second.want)
+		}
 	}
 }

@@ -96,6 +96,13 @@ func (s *Schedule) ForwardInTimeFor(group city.StationID) {
 	s.ForwardAt = min(s.ForwardAt, s.CommitAt-earlier-s.forwardMargin())
 }
 
+// JoinNeighbours is called when a batch has woken the station. It brings the round's first step forward, if that would soon wake it again.
+func (s *Schedule) JoinNeighbours(now node.Now) {
+	if s.ForwardAt-now.Mono < time.Duration(2*maxStep*min(s.grace, fullGrace)/fullGrace)*time.Millisecond {
+		s.ForwardAt = min(s.ForwardAt, now.Mono)
+	}
+}
+
 // Forwarded records that the round's first step is done.
 func (s *Schedule) Forwarded() { s.ForwardAt = Never }
 

@@ -140,6 +140,9 @@ const (
 // Wake returns when Advance next has something to do.
 func (r *Router) Wake() time.Duration { return min(r.wake, r.overdueAt) }
 
+// AwaitsAcks reports whether any batch has been sent and not answered.
+func (r *Router) AwaitsAcks() bool { return r.awaited > 0 }
+
 // Advance does what cannot wait for a round.
 func (r *Router) Advance(now node.Now) {
 	switch {
