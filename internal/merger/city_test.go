@@ -93,6 +93,9 @@ func BenchmarkCity(b *testing.B) {
 			}
 		}
 	})
+	b.Run("new-roads", func(b *testing.B) {
+		c.measure(b, func() { c.addRoads(fmt.Sprint("new", c.next), *cityRoads/10, *cityRefresh) })
+	})
 	b.Run("restart", func(b *testing.B) {
 		c.start()
 		c.measure(b, func() {})
@@ -119,6 +122,7 @@ type benchCity struct {
 	late     int             // groups whose frames come after the others' have been built
 	bursts   int             // in which the frames come, 40 ms apart; 0 for all at once
 	latency  []time.Duration // from a second's first frame, or its first late one, until its answers are sent
+	calls    []time.Duration // of Advance
 	fetched  int
 	complete int                     // answers
 	stations time.Duration           // CPU time that the stations spent on fetches
@@ -281,7 +285,7 @@ func (c *benchCity) addStreets(n int, street func(i int) traffic.Query) {
 }
 
 func (c *benchCity) measure(b *testing.B, before func()) {
-	c.latency = nil
+	c.latency, c.calls = nil, nil
 	c.fetched, c.complete = 0, 0
 	c.stations = 0
 	start := cpu(unix.CLOCK_PROCESS_CPUTIME_ID)
@@ -298,6 +302,7 @@ func (c *benchCity) measure(b *testing.B, before func()) {
 	slices.Sort(c.latency)
 	b.ReportMetric(c.latency[len(c.latency)/2].Seconds()*1000, "median-ms")
 	b.ReportMetric(c.latency[len(c.latency)-1].Seconds()*1000, "worst-ms")
+	b.ReportMetric(slices.Max(c.calls).Seconds()*1000, "longest-call-ms")
 	b.ReportMetric(float64(c.fetched>>20)/float64(b.N), "fetched-MB/op")
 	var stats runtime.MemStats
 	runtime.ReadMemStats(&stats)
@@ -329,12 +334,12 @@ func (c *benchCity) second() {
 	for i := range groups {
 		if i == groups-c.late {
 			c.now += 200 * time.Millisecond
-			c.merger.Advance(c.clock())
+			c.advance()
 			began = time.Now()
 		}
 		if c.bursts > 0 && i > 0 && i%(groups/c.bursts) == 0 {
 			c.now += 40 * time.Millisecond
-			c.merger.Advance(c.clock())
+			c.advance()
 			began = time.Now()
 		}
 		const scatter = 173 // shares no factor with the number of groups
@@ -350,7 +355,7 @@ func (c *benchCity) second() {
 			c.pending[0] = nil
 		}
 		c.now += tick
-		c.merger.Advance(c.clock())
+		c.advance()
 	}
 }
 
@@ -389,7 +394,16 @@ func (c *benchCity) receiveEncoded(from city.StationID) {
 		c.b.Fatal(err)
 	}
 	c.merger.Receive(c.clock(), from.Name(), m)
-	c.merger.Advance(c.clock())
+	c.advance()
+}
+
+// advance calls Advance until nothing is due.
+func (c *benchCity) advance() {
+	for sleep := time.Duration(0); sleep == 0; {
+		began := time.Now()
+		sleep = c.merger.Advance(c.clock())
+		c.calls = append(c.calls, time.Since(began))
+	}
 }
 
 func (c *benchCity) clock() node.Now { return node.Now{Mono: c.now} }
@@ -441,7 +455,7 @@ func (c *benchCity) Background(work func(), then func(node.Now)) {
 	c.pending = append(c.pending, func() {
 		work()
 		then(c.clock())
-		c.merger.Advance(c.clock())
+		c.advance()
 	})
 }
 

@@ -123,6 +123,20 @@ func (c *Coverage) TakeAll(group city.StationID, shares []frame.Share) bool {
 	return true
 }
 
+// TakeHome is a quick TakeAll for the usual frame: one that has every slot of its home's cells, all of which are missing. It refuses any other.
+func (c *Coverage) TakeHome(id city.StationID, shares []frame.Share) bool {
+	home, ok := c.territory.index[id]
+	if !ok || c.pending[home] == nil || c.pending[home].slots != nil || len(c.pending[home].cells) != len(shares) {
+		return false
+	}
+	for i, cell := range c.pending[home].cells {
+		if shares[i].Cell != cell || shares[i].Slots != reading.AllSlots {
+			return false
+		}
+	}
+	return c.TakeQuiet(id)
+}
+
 // TakeQuiet takes all that is missing of a home's cells, which have no readings. It reports whether there was any.
 func (c *Coverage) TakeQuiet(id city.StationID) bool {
 	home, ok := c.territory.index[id]

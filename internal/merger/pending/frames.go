@@ -81,16 +81,21 @@ func (t *Table) takeSketched(p *Second, f *framecache.Frame, shares []frame.Shar
 	if !p.Coverage.TakeAll(f.Group, shares) {
 		return false
 	}
+	p.keep(f, shares)
+	return true
+}
+
+// keep adds shares that have all been taken to the span's data.
+func (s *Second) keep(f *framecache.Frame, shares []frame.Share) {
 	hasReadings := false
 	for i := range shares {
-		p.Coverage.ObserveShare(&f.Frame.Frame, shares[i].Cell, shares[i].Slots)
-		p.span.Data.Bytes += shares[i].Size()
+		s.Coverage.ObserveShare(&f.Frame.Frame, shares[i].Cell, shares[i].Slots)
+		s.span.Data.Bytes += shares[i].Size()
 		hasReadings = hasReadings || len(shares[i].Speeds) > 0
 	}
 	if hasReadings {
-		p.span.Data.Shares = append(p.span.Data.Shares, shares)
+		s.span.Data.Shares = append(s.span.Data.Shares, shares)
 	}
-	return true
 }
 
 // finishOffer marks a pending second dirty if it has learnt anything, and
@@ -115,6 +120,10 @@ func (t *Table) finishOffer(now node.Now, p *Second, f *framecache.Frame, took b
 
 // takeShares copies nothing: it keeps subslices of some of a frame's shares, and usually just one, of them all.
 func (t *Table) takeShares(now node.Now, p *Second, f *framecache.Frame, shares []frame.Share) (took bool) {
+	if p.Coverage.TakeHome(f.Group, shares) {
+		p.keep(f, shares)
+		return true
+	}
 	start := 0
 	for i := 0; i <= len(shares); i++ {
 		if i < len(shares) && t.take(now, p, f, shares[i].Cell, shares[i].Slots) {

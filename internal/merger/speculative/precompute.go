@@ -1,6 +1,7 @@
 package speculative
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"time"
@@ -28,6 +29,7 @@ type Precomputer struct {
 	territory *coverage.Territory
 	live      *build.Live
 	next      precompute
+	spare     *precomputed                    // empty
 	built     map[reading.Second]*precomputed // until their seconds are built for all queries
 }
 
@@ -41,13 +43,27 @@ type precompute struct {
 // precomputed is the panes of one second.
 type precomputed struct {
 	*build.Increment
-	shares []frame.Share    // what they were built from
-	index  map[shareKey]int // into shares
+	shares []frame.Share // what they were built from
+	// For each cell, and each share, one more than the index of the share of that cell that was added before; 0 if there is none.
+	last, before []int32
 }
 
-type shareKey struct {
-	cell  grid.Cell
-	slots reading.Slots
+// find returns the index of the share with the same cell and slots, or -1.
+func (c *precomputed) find(s *frame.Share) int {
+	if int(s.Cell) >= len(c.last) {
+		return -1
+	}
+	i := int(c.last[s.Cell]) - 1
+	for i >= 0 && c.shares[i].Slots != s.Slots {
+		i = int(c.before[i]) - 1
+	}
+	return i
+}
+
+func (c *precomputed) add(s *frame.Share) {
+	c.last = append(c.last, make([]int32, max(0, int(s.Cell)+1-len(c.last)))...)
+	c.shares, c.before = append(c.shares, *s), append(c.before, c.last[s.Cell])
+	c.last[s.Cell] = int32(len(c.shares))
 }
 
 // NewPrecomputer returns a precomputer that reads the given frames.
@@ -90,17 +106,16 @@ func (p *Precomputer) Build(queries []*query.State) *build.Increment {
 	second := p.next.second
 	p.next.due = 0
 	maps.DeleteFunc(p.built, func(s reading.Second, _ *precomputed) bool { return s < second-pending.LiveSeconds })
-	c := &precomputed{shares: make([]frame.Share, 0, p.territory.Size()), index: make(map[shareKey]int, p.territory.Size())}
+	c := cmp.Or(p.spare, new(precomputed))
+	p.spare = nil
 	for _, home := range p.territory.Homes() {
 		f, held := p.frames[home]
 		if !held || f.Second != second {
 			continue
 		}
-		for _, s := range f.Shares {
-			key := shareKey{s.Cell, s.Slots}
-			if _, twice := c.index[key]; !twice && len(s.Speeds) > 0 && p.territory.Has(s.Cell) {
-				c.index[key] = len(c.shares)
-				c.shares = append(c.shares, s)
+		for i := range f.Shares {
+			if s := &f.Shares[i]; len(s.Speeds) > 0 && p.territory.Has(s.Cell) && c.find(s) < 0 {
+				c.add(s)
 			}
 		}
 	}
@@ -114,6 +129,9 @@ func (p *Precomputer) Drop(s reading.Second) {
 	if c := p.built[s]; c != nil {
 		p.live.Recycle(c.Increment)
 		delete(p.built, s)
+		clear(c.shares)
+		clear(c.last)
+		p.spare = &precomputed{shares: c.shares[:0], last: c.last, before: c.before[:0]}
 	}
 }
 
@@ -156,7 +174,7 @@ func (c *precomputed) subtractFrom(final [][]frame.Share, ignored func(grid.Cell
 	found := make([]bool, len(c.shares))
 	for _, shares := range final {
 		for _, s := range shares {
-			if i, precomputed := c.index[shareKey{s.Cell, s.Slots}]; precomputed {
+			if i := c.find(&s); i >= 0 {
 				s, found[i] = s.Without(&c.shares[i])
 			}
 			if len(s.Speeds) > 0 {

@@ -153,6 +153,9 @@ func giveUp(tasks []*Task) {
 func (c *call) collectInner(g *Collector, q *Query) {
 	shared, histograms := q.Filter.OfAttributes() == c.filter && !c.untiled, q.usesHistograms()
 	for _, number := range q.tiles {
+		prefetch.Line(&c.tiles[number])
+	}
+	for _, number := range q.tiles {
 		switch t := &c.tiles[number]; {
 		case !shared:
 			for i := c.tileShares[number].first; i < c.tileShares[number].last; i++ {
@@ -171,7 +174,13 @@ func (c *call) collectInner(g *Collector, q *Query) {
 
 func (c *call) collectBorder(g *Collector, q *Query) {
 	bySector := len(c.sectored.shares) > 0 && q.readsSectors()
-	for _, b := range q.border {
+	for n, b := range q.border {
+		const ahead = 6
+		if n+ahead < len(q.border) && !bySector {
+			next := &c.shares[c.tileShares[q.border[n+ahead].tile].first]
+			prefetch.Line(&next.Speeds)
+			prefetch.Line(&next.Attributes)
+		}
 		shares := c.tileShares[b.tile]
 		if shares.first == shares.last {
 			continue
