@@ -96,8 +96,15 @@ func BenchmarkCity(b *testing.B) {
 	b.Run("new-roads", func(b *testing.B) {
 		c.measure(b, func() { c.addRoads(fmt.Sprint("new", c.next), *cityRoads/10, *cityRefresh) })
 	})
+	b.Run("from-partner", func(b *testing.B) {
+		c.partner = c.merger
+		c.start("b")
+		c.measure(b, func() {})
+		b.ReportMetric(float64(c.merger.engines[0].progress().Backfilling), "still-backfilling")
+		c.partner = nil
+	})
 	b.Run("restart", func(b *testing.B) {
-		c.start()
+		c.start("a")
 		c.measure(b, func() {})
 		b.ReportMetric(float64(c.merger.engines[0].progress().Backfilling), "still-backfilling")
 	})
@@ -112,6 +119,7 @@ type benchCity struct {
 	store    store.Store
 	view     view.View
 	merger   *Merger
+	partner  *Merger // if set, it only replies to the other
 	now      time.Duration
 	next     reading.Second
 	asked    int
@@ -164,7 +172,7 @@ func newBenchCity(b *testing.B) *benchCity {
 		u.Cluster.City.LaterGracesMS = append(u.Cluster.City.LaterGracesMS, 500+int(g.delay.Millis()))
 	}
 	u.Groups.Put = map[city.StationID]view.Group{}
-	territory := view.Territory{Mergers: []string{"a"}}
+	territory := view.Territory{Mergers: []string{"a", "b"}}
 	for _, s := range u.Cluster.City.Stations {
 		u.Groups.Put[s.ID] = view.Group{Members: []city.StationID{s.ID}}
 		territory.Homes = append(territory.Homes, s.ID)
@@ -187,7 +195,7 @@ func newBenchCity(b *testing.B) *benchCity {
 		}
 		c.frames = append(c.frames, framesOf(c.view.City, readings, 0))
 	}
-	c.start()
+	c.start("a")
 	c.replaceQueries(*cityQueries)
 	c.addStreets(*cityStreets, func(i int) traffic.Query { return c.model.StreetQuery(i, traffic.Mix{}) })
 	c.addRoads("road", *cityRoads, *cityRefresh)
@@ -221,8 +229,8 @@ func framesOf(c *city.City, readings []reading.Reading, delay reading.Second) (e
 	return encoded
 }
 
-func (c *benchCity) start() {
-	c.merger = New(c, Config{Name: "a", Clock: process.Stopwatch, ThreadClock: process.ThreadTime, Workers: *cityWorkers, Store: c.store, HistoryBytes: *cityHistory << 20, Lull: process.GarbageLimiter(GCPercent)})
+func (c *benchCity) start(name string) {
+	c.merger = New(c, Config{Name: name, Clock: process.Stopwatch, ThreadClock: process.ThreadTime, Workers: *cityWorkers, Store: c.store, HistoryBytes: *cityHistory << 20, Lull: process.GarbageLimiter(GCPercent)})
 	c.merger.ApplyView(c.clock(), &c.view, c.view.Snapshot())
 }
 
@@ -385,20 +393,23 @@ func (c *benchCity) frame(group city.StationID, s, delay reading.Second) []byte 
 func (c *benchCity) receive(from city.StationID, m wire.Message) {
 	c.buf.Reset()
 	wire.Encode(&c.buf, m)
-	c.receiveEncoded(from)
+	c.receiveEncoded(from.Name())
 }
 
-func (c *benchCity) receiveEncoded(from city.StationID) {
+func (c *benchCity) receiveEncoded(from string) {
 	m, err := wire.Decode(c.buf.Bytes())
 	if err != nil {
 		c.b.Fatal(err)
 	}
-	c.merger.Receive(c.clock(), from.Name(), m)
+	c.merger.Receive(c.clock(), from, m)
 	c.advance()
 }
 
 // advance calls Advance until nothing is due.
 func (c *benchCity) advance() {
+	if c.partner != nil {
+		c.merger.Receive(c.clock(), "a", &wire.PartnerAlive{})
+	}
 	for sleep := time.Duration(0); sleep == 0; {
 		began := time.Now()
 		sleep = c.merger.Advance(c.clock())
@@ -421,6 +432,12 @@ func (c *benchCity) Send(_ string, m wire.Message) bool {
 				c.complete++
 			}
 		}
+	case *wire.WindowsRequest:
+		c.pending = append(c.pending, func() { c.partner.Receive(c.clock(), "b", m) })
+	case *wire.WindowsReply:
+		c.buf.Reset()
+		wire.Encode(&c.buf, m)
+		c.receiveEncoded("a")
 	case *wire.FetchRequest:
 		c.pending = append(c.pending, func() { c.serve(m) })
 	}
@@ -446,7 +463,7 @@ func (c *benchCity) serve(m *wire.FetchRequest) {
 	c.fetched += c.buf.Len()
 	c.stations += cpu(unix.CLOCK_THREAD_CPUTIME_ID) - began
 	runtime.UnlockOSThread()
-	c.receiveEncoded(m.Group)
+	c.receiveEncoded(m.Group.Name())
 }
 
 func (c *benchCity) Queued(string) int { return 0 }

@@ -37,7 +37,8 @@ type engine struct {
 	index     int // of the territory, in the layout
 	territory *coverage.Territory
 	stopped   bool
-	restoring bool // the queries that are being admitted are older than the engine, so the partner should have their windows
+	openedAt  time.Duration // the newest second
+	restoring bool          // the queries that are being admitted are older than the engine, so the partner should have their windows
 
 	// Shared with the merger's other engines.
 	env     node.Env
@@ -146,6 +147,7 @@ func (e *engine) openNewSeconds(now node.Now) {
 		e.answers.resumed = now
 		opened = newest - 1
 	}
+	e.openedAt = now.Mono
 	e.pending.Sweep(e.oldestRetained(now, opened))
 	for s := opened + 1; s <= newest; s++ {
 		e.openLive(now, s, prompt, deferred)
@@ -207,16 +209,13 @@ func (e *engine) advance(now node.Now, ticked bool) time.Duration {
 		e.buildEarly()
 	}
 	worked := e.catchUp(now)
-	if e.queries.Admitting() {
-		e.admit(now)
-		worked = true
-	}
-	e.restorer.Advance(now, e.partner.alive(now))
 	// More may be left to count, and a second that was counted or opened just now may be due.
-	for _, g := range e.graces {
-		worked = g.backfill.Advance(now, ticked, e.queries.Admitting() || e.restorer.Busy(), e.oldestRetained(now, newest)) || worked
+	if sealing := e.openedAt + sealTime; e.pending.NewestBuilt() < newest && now.Mono < sealing {
+		wake = min(wake, sealing)
+	} else {
+		worked = e.workOnThePast(now, ticked) || worked
 	}
-	if e.pending.Search(now) || worked {
+	if worked {
 		wake = now.Mono
 	}
 	e.background.Rebuilding = e.queries.Rebuilding()
@@ -236,6 +235,21 @@ func (e *engine) advance(now node.Now, ticked bool) time.Duration {
 		g.exchange.Flush()
 	}
 	return min(wake, e.precompute.Due(e.pending.NewestBuilt()), deadline)
+}
+
+// sealTime is for how long after a second's first frame the others are coming in, and work on the past would hold them up.
+const sealTime = 60 * time.Millisecond
+
+// workOnThePast does a few milliseconds of what new queries need, and reports whether there was any.
+func (e *engine) workOnThePast(now node.Now, ticked bool) (worked bool) {
+	if worked = e.queries.Admitting(); worked {
+		e.admit(now)
+	}
+	e.restorer.Advance(now, e.partner.alive(now))
+	for _, g := range e.graces {
+		worked = g.backfill.Advance(now, ticked, e.queries.Admitting() || e.restorer.Busy(), e.oldestRetained(now, e.pending.Newest())) || worked
+	}
+	return e.pending.Search(now) || worked
 }
 
 // buildEarly precomputes the next second.

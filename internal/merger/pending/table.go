@@ -62,6 +62,7 @@ type Table struct {
 	open       []*Span // in the order of opening
 	dirty      []*Span
 	unsearched []*Second // past ones, which have not been looked for in the cache
+	unasked    []*Second // those that have, and are yet to be fetched
 	unfetched  []*Second // live ones, whose frames should arrive by subscription
 
 	newest      reading.Second

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"iter"
 	"sync"
 
 	"github.com/gridline/gridline/internal/model/reading"
@@ -126,4 +127,18 @@ func (q *State) enter() (steps int) {
 		}
 	}
 	return steps
+}
+
+// Fill counts the panes of some needed seconds of which nothing is counted yet. They may be borrowed, and should come in order.
+func (q *State) Fill(p *Part, from, to reading.Second, panes iter.Seq2[reading.Second, sketch.Pane]) {
+	packing := q.packs()
+	for s, pane := range panes {
+		if !packing || !pane.Packable() {
+			pane = pane.Clone()
+		}
+		p.panes.Set(s, q.pool.hold(pane), packing)
+	}
+	if q.keepsSum() {
+		q.sum.AddAll(p.panes.Between(max(from, p.Due(q.kept)), min(to, q.summed+min(p.Delay, q.Delay))))
+	}
 }

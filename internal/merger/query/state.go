@@ -208,6 +208,12 @@ func (p *Part) Panes(from, to reading.Second) iter.Seq2[reading.Second, sketch.P
 	return p.panes.Between(from, to)
 }
 
+// Bytes is about the size of all its panes and facts.
+func (p *Part) Bytes() int {
+	_, bytes := p.panes.Size()
+	return bytes + p.observed.size()
+}
+
 // Add counts more readings of a needed second. They are merged into the second's
 // one pane, which is exactly what is subtracted when the second leaves the window.
 func (q *State) Add(p *Part, s reading.Second, more ...sketch.Pane) {
@@ -252,9 +258,11 @@ func (q *State) replace(p *Part, s reading.Second, with sketch.Pane) {
 		q.sum.Add(with)
 	}
 	q.pool.release(old)
-	// Packing would copy the pool's panes, and a step's are replaced too often.
-	p.panes.Set(s, q.pool.hold(with), q.pool == nil && q.step == 1)
+	p.panes.Set(s, q.pool.hold(with), q.packs())
 }
+
+// packs reports whether small panes are packed together. That would copy a pool's, and a step's are replaced too often.
+func (q *State) packs() bool { return q.pool == nil && q.step == 1 }
 
 // Complete reports whether nothing is missing from the next window.
 func (q *State) Complete() bool { return q.completeWithin(q.Start(), q.end) }

@@ -20,7 +20,7 @@ import (
 const (
 	requestKeys    = 1024
 	requestsAtOnce = 4
-	replyBytes     = 1 << 20
+	replyBytes     = 2 << 20
 	// A request is repeated after retryAfter, and all is left to backfill when the partner has not replied for giveUpAfter.
 	retryAfter, giveUpAfter = 700 * time.Millisecond, 2 * time.Second
 )
@@ -149,12 +149,20 @@ func (r *Restorer) Receive(now node.Now, m *wire.WindowsReply) (changed []*query
 func (r *Restorer) Serve(partner string, m *wire.WindowsRequest) {
 	reply := &wire.WindowsReply{Basis: m.Basis}
 	usable := m.Basis == r.Basis && r.Queries.Loaded() && !r.Busy()
-	for i, bytes := 0, 0; usable && i < len(m.Keys) && bytes < replyBytes; i++ {
-		counted := r.counted(m.Keys[i])
-		for _, run := range counted.Runs {
-			bytes += sizeOf(&run)
+	var served []*query.State // nil for those that it cannot send
+	for i, bytes := 0, 0; usable && i < len(m.Keys) && bytes < replyBytes && (i == 0 || m.Keys[i-1] < m.Keys[i]); i++ {
+		q := r.Queries.Find(m.Keys[i])
+		if q == nil || q.Done() || q.Suspended() || r.bytesOf(q) > mostQueryBytes {
+			q = nil
+		} else {
+			bytes += r.bytesOf(q)
 		}
-		reply.Queries = append(reply.Queries, counted)
+		reply.Queries, served = append(reply.Queries, wire.CountedQuery{Key: m.Keys[i]}), append(served, q)
 	}
+	parallel.For((r.Workers+3)/4, len(served), func(i int) {
+		if served[i] != nil {
+			reply.Queries[i] = r.counted(served[i])
+		}
+	})
 	r.Env.Send(partner, reply)
 }

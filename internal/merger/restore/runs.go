@@ -15,20 +15,11 @@ import (
 )
 
 // mostQueryBytes is how much of one query is sent. A longer message would hold up the frames that are relayed behind it.
-const mostQueryBytes = 2 * replyBytes
-
-func sizeOf(run *wire.CountedRun) int {
-	const perFact = 32
-	return len(run.Panes) + perFact*(1+len(run.Facts))
-}
+const mostQueryBytes = replyBytes
 
 // counted returns the whole steps that are complete of a query.
-func (r *Restorer) counted(key uint64) wire.CountedQuery {
-	q := r.Queries.Find(key)
-	if q == nil || q.Done() || q.Suspended() || q.Account.Held() > mostQueryBytes {
-		return wire.CountedQuery{Key: key}
-	}
-	c := wire.CountedQuery{Key: key, End: q.End()}
+func (r *Restorer) counted(q *query.State) wire.CountedQuery {
+	c := wire.CountedQuery{Key: q.Key, End: q.End()}
 	q.CopyAllQuiet()
 	for _, g := range r.Graces {
 		part := q.Local(g)
@@ -42,7 +33,8 @@ func (r *Restorer) counted(key uint64) wire.CountedQuery {
 }
 
 func runOf(p *query.Part, from, to reading.Second) wire.CountedRun {
-	run := wire.CountedRun{Delay: p.Delay, From: from, To: to}
+	const usualPane = 256
+	run := wire.CountedRun{Delay: p.Delay, From: from, To: to, Panes: make([]byte, 0, min(p.Bytes(), usualPane*int(to-from)))}
 	for s, pane := range p.Panes(from, to) {
 		run.Panes = pane.Append(binary.AppendUvarint(run.Panes, uint64(s-from)))
 	}
@@ -83,16 +75,20 @@ func countRun(q *query.State, p *query.Part, run *wire.CountedRun, from, to read
 	if slices.ContainsFunc(run.Facts, func(o wire.ObservedRun) bool { return !(o.Unobserved >= 0 && o.Unobserved < math.MaxFloat32) }) {
 		return errors.New("the unobserved area is out of range")
 	}
-	for rest := run.Panes; len(rest) > 0; {
-		offset, n := binary.Uvarint(rest)
-		pane, after, err := sketch.ReadPane(rest[max(n, 0):])
-		if rest = after; n <= 0 || err != nil || !pane.Within(q.PaneEpsilon) {
-			q.Discard(p, from, to)
-			return errors.New("a pane is malformed, or exceeds its query's error bound")
+	malformed := false
+	q.Fill(p, from, to, func(yield func(reading.Second, sketch.Pane) bool) {
+		for rest := run.Panes; len(rest) > 0; {
+			offset, n := binary.Uvarint(rest)
+			pane, after, err := sketch.BorrowPane(rest[max(n, 0):])
+			rest, malformed = after, n <= 0 || err != nil || !pane.Within(q.PaneEpsilon)
+			if s := run.From + reading.Second(offset); malformed || from <= s && s < to && !yield(s, pane) {
+				return
+			}
 		}
-		if s := run.From + reading.Second(offset); from <= s && s < to {
-			q.Add(p, s, pane)
-		}
+	})
+	if malformed {
+		q.Discard(p, from, to)
+		return errors.New("a pane is malformed, or exceeds its query's error bound")
 	}
 	for _, o := range run.Facts {
 		facts := observation.Facts{Unobserved: o.Unobserved, Refusals: observation.Refusals{Refused: o.Refused, Saved: o.Saved}, Silent: o.Silent}
@@ -102,4 +98,12 @@ func countRun(q *query.State, p *query.Part, run *wire.CountedRun, from, to read
 	}
 	q.MarkComplete(p, from, to)
 	return nil
+}
+
+// bytesOf is about the size of what counted returns.
+func (r *Restorer) bytesOf(q *query.State) (bytes int) {
+	for _, g := range r.Graces {
+		bytes += q.Local(g).Bytes()
+	}
+	return bytes
 }

@@ -23,7 +23,7 @@ type WindowsBasis struct {
 // A WindowsRequest asks for what the partner has counted for some queries. The reply is a WindowsReply.
 type WindowsRequest struct {
 	Basis WindowsBasis
-	Keys  []uint64
+	Keys  []uint64 // ascending
 }
 
 // A WindowsReply has the first few of those queries, or none if the partner cannot help with any.

@@ -71,3 +71,26 @@ func (l list) atDistance(rank uint64) reading.Speed {
 	}
 	return l[0]
 }
+
+// sorted returns a copy of speeds that are in any order. It is a radix sort, in two passes.
+func (l list) sorted() list {
+	const digit = speedBits / 2
+	for shift := 0; shift < speedBits && len(l) > 0; shift += digit {
+		var next [1 << digit]int32
+		for _, speed := range l {
+			next[speed>>shift%(1<<digit)]++
+		}
+		start := int32(0)
+		for i, n := range next {
+			next[i], start = start, start+n
+		}
+		to := make(list, len(l), len(l)+len(l)/8)
+		for _, speed := range l {
+			at := &next[speed>>shift%(1<<digit)]
+			to[*at] = speed
+			*at++
+		}
+		l = to
+	}
+	return l
+}

@@ -2,6 +2,7 @@ package sketch
 
 import (
 	"encoding/binary"
+	"slices"
 	"unsafe"
 
 	"github.com/gridline/gridline/internal/model/reading"
@@ -24,12 +25,16 @@ const (
 
 // MostListed returns up to how many moving readings a listing is worth its memory, beside a pane that is rounded to a bound.
 func MostListed(epsilon float64) int {
-	const least, most = 32, 512
+	const least, most = 96, 512
 	return int(max(least, min(1.25/epsilon, most)))
 }
 
 // parseListing returns a listing that aliases b, and its size: 0 if b is truncated, or is another kind of pane.
 func parseListing(b []byte) (l listing, size int) {
+	if len(b) >= 3 && b[1]|1 == listedByDistance && b[0] < 0x80 && b[2] <= b[0] && 3+2*int(b[2]) <= len(b) { // as most are
+		size = 3 + 2*int(b[2])
+		return listing{uint64(b[0]), entries[reading.Speed](b[3:size]), b[1] == listedByDistance}, size
+	}
 	count, n := binary.Uvarint(b)
 	if n <= 0 || n+1 >= len(b) || b[n]|1 != listedByDistance {
 		return l, 0
@@ -39,6 +44,10 @@ func parseListing(b []byte) (l listing, size int) {
 		return l, 0
 	}
 	return listing{count, entries[reading.Speed](b[size:][:2*moving]), b[n] == listedByDistance}, size + 2*int(moving)
+}
+
+func (l *listing) consistent() bool {
+	return l.count > 0 && l.count <= maxWeight && !slices.ContainsFunc(l.moving, func(s reading.Speed) bool { return s == 0 || s > reading.MaxSpeed })
 }
 
 func (l listing) encode() Pane {

@@ -3,7 +3,7 @@ package sketch
 import (
 	"encoding/binary"
 	"errors"
-	"slices"
+	"strings"
 	"unsafe"
 
 	"github.com/gridline/gridline/internal/model/reading"
@@ -109,15 +109,30 @@ func (p Pane) Append(b []byte) []byte {
 
 // ReadPane checks and copies the first pane in b, and returns the bytes after it.
 func ReadPane(b []byte) (p Pane, rest []byte, err error) {
+	p, rest, err = BorrowPane(b)
+	return p.Clone(), rest, err
+}
+
+// BorrowPane is ReadPane without the copy. The bytes must never change.
+func BorrowPane(b []byte) (p Pane, rest []byte, err error) {
 	if len(b) > 0 && b[0] == 0 {
 		return Pane{}, b[1:], nil
 	}
-	c, size := parse(b)
-	if size == 0 || !c.consistent() {
+	l, size := parseListing(b)
+	ok := l.consistent()
+	if size == 0 {
+		var c contents
+		c, size = parse(b)
+		ok = size > 0 && c.consistent()
+	}
+	if !ok {
 		return Pane{}, nil, errors.New("malformed pane")
 	}
-	return Pane{string(b[:size])}, b[size:], nil
+	return paneAt(b[:size]), b[size:], nil
 }
+
+// Clone returns a copy that keeps no other memory alive.
+func (p Pane) Clone() Pane { return Pane{strings.Clone(p.data)} }
 
 func (p Pane) bytes() []byte { return unsafe.Slice(unsafe.StringData(p.data), len(p.data)) }
 
@@ -175,9 +190,6 @@ func parse(b []byte) (c contents, size int) {
 func (c *contents) consistent() bool {
 	if !c.possible() || c.slack > c.Weight || c.unit > maxWeight || c.greatest > uint64(reading.MaxSpeed) {
 		return false
-	}
-	if c.listed.count > 0 {
-		return !slices.Contains(c.listed.moving, 0)
 	}
 	var total uint64
 	for _, e := range c.huge {

@@ -78,8 +78,11 @@ func (c *chunk) put(s reading.Second, p Pane) bool {
 	return true
 }
 
+// Packable reports whether a series that may pack the pane keeps only a copy of it.
+func (p Pane) Packable() bool { return p.Size() <= mostPacked }
+
 func newChunk(s reading.Second, p Pane, kind chunkKind) chunk {
-	if kind == lone || p.Size() > mostPacked {
+	if kind == lone || !p.Packable() {
 		return chunk{buffer: p.bytes(), first: s}
 	}
 	size := recordHeader + p.Size()
@@ -162,13 +165,22 @@ func (r *Series) Set(s reading.Second, p Pane, packing bool) {
 	case !packing:
 	case i > 0 && r.chunks[i-1].put(s, p), i < len(r.chunks) && r.chunks[i].put(s, p):
 		return
-	case i < len(r.chunks): // the past is filled backwards
+	case r.growsBackwards(i, s):
 		kind = prepending
 	default:
 		kind = appending
 	}
 	r.chunks = slices.Insert(r.chunks, i, newChunk(s, p, kind))
 	r.bytes += cap(r.chunks[i].buffer)
+}
+
+// growsBackwards guesses, for a second that lies before the ith chunk, whether the next to be set will be an earlier one.
+func (r *Series) growsBackwards(i int, s reading.Second) bool {
+	if i == len(r.chunks) {
+		return false
+	}
+	gap := r.chunks[i].first - s
+	return gap <= chunkPanes && (i == 0 || gap <= s-r.chunks[i-1].end())
 }
 
 // rewrite is Set for a second within the ith chunk, which it makes anew.

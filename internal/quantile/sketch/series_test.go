@@ -51,3 +51,18 @@ func TestAnHourOfOneReadingASecondTakesFewBytesForEach(t *testing.T) {
 		t.Errorf("%d panes take %d bytes, and their lists %d", r.Len(), bytes, lists)
 	}
 }
+
+func TestThePastIsPackedInWhicheverOrderItIsFilled(t *testing.T) {
+	builder.AddSpeeds([]reading.Speed{1388})
+	p, _ := builder.List(1, reading.ByTime)
+	for _, direction := range []reading.Second{1, -1} {
+		var r Series
+		r.Set(5000, p, true)
+		for i := range reading.Second(1999) {
+			r.Set(4000+direction*(i-999), p, true)
+		}
+		if list, bytes := r.Size(); r.Len() != 2000 || list+bytes > 12*2000 {
+			t.Errorf("going by %d, %d panes take %d bytes, and their list %d", direction, r.Len(), bytes, list)
+		}
+	}
+}

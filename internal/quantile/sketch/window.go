@@ -1,6 +1,7 @@
 package sketch
 
 import (
+	"iter"
 	"math"
 	"math/bits"
 	"slices"
@@ -44,6 +45,20 @@ func (w *Window) Add(p Pane) {
 		w.totals.Add(c.Totals)
 		w.apply(&c, 1)
 	}
+}
+
+// AddAll is Add for many panes. It sorts a list only once.
+func (w *Window) AddAll(panes iter.Seq2[reading.Second, Pane]) {
+	for _, p := range panes {
+		l, size := parseListing(p.bytes())
+		if size > 0 && !w.isTable() && w.list.takes(len(l.moving)) {
+			w.totals.Add(l.totals())
+			w.list, w.byDistance = append(w.list, l.moving...), l.byDistance
+		} else {
+			w.Add(p) // which makes a table, for which the list need not be in order
+		}
+	}
+	w.list = w.list.sorted()
 }
 
 // AddEntries is Add for a sketch that is given as its parts. The speeds must ascend, and the weights add up to the total.
