@@ -21,6 +21,8 @@ type arrival struct {
 	frames   []*form.Frame // those that are well formed
 	err      error         // of one that is not
 	unpacked bool
+
+	confirmed *form.Frame // the final frame, if the message confirms a speculative one
 }
 
 func (a *arrival) unpack(c *city.City) {
@@ -36,6 +38,13 @@ func (a *arrival) unpack(c *city.City) {
 	}
 }
 
+// confirm adds an unpacked confirmation's difference, if it has one, to a speculative frame, if there is one.
+func (a *arrival) confirm(speculative *form.Frame) {
+	if a.confirmed = speculative; speculative != nil && len(a.frames) > 0 {
+		a.confirmed = speculative.With(a.frames[0])
+	}
+}
+
 func (m *Merger) enqueue(now node.Now, from string, message wire.Message, encoded ...[]byte) {
 	a := &arrival{from: from, message: message, encoded: encoded}
 	done := func(now node.Now) { m.receiveFrames(now, a) }
@@ -47,11 +56,20 @@ func (m *Merger) enqueue(now node.Now, from string, message wire.Message, encode
 		}
 	}
 	c := m.view.City
-	if slices.ContainsFunc(encoded, form.IsPacked) {
-		m.env.Background(func() { a.unpack(c) }, done)
+	var speculative *form.Frame
+	if confirmation, is := message.(*wire.ConfirmFrame); is {
+		speculative = m.speculative.Confirmed(confirmation)
+	}
+	work := func() {
+		a.unpack(c)
+		a.confirm(speculative)
+	}
+	// Adding a difference copies the frame. On untidy feeds nearly every group sends one, all at the seal.
+	if slices.ContainsFunc(encoded, form.IsPacked) || speculative != nil && len(encoded) > 0 {
+		m.env.Background(work, done)
 		return
 	}
-	a.unpack(c)
+	work()
 	done(now)
 }
 

@@ -104,7 +104,10 @@ func (m *Merger) receiveFrames(now node.Now, a *arrival) {
 			m.receiveSpeculative(now, only, message.Sum())
 		}
 	case *wire.ConfirmFrame:
-		if f := m.speculative.Confirmed(message, only); f != nil && a.err == nil && (only != nil || len(message.More) == 0) {
+		if a.confirmed == nil { // Its speculative frame was still being unpacked.
+			a.confirm(m.speculative.Confirmed(message))
+		}
+		if f := a.confirmed; f != nil && a.err == nil && (only != nil || len(message.More) == 0) {
 			m.noteStamp(f.Group, message.Stamp)
 			m.receiveLive(now, f, message.Holdup, relayed)
 		}

@@ -80,7 +80,7 @@ func compileAreaAndMeasures(row *view.Query, asked api.Query) {
 // These show only in queries with filters, weights or thresholds, or in the mean. Most need a packed form of delivery too.
 var measureBugs = []mutants.Bug{
 	bug("no-heading-is-north", "quantile/area", "uint16(sure.First), uint16(sure.Last-sure.First)", "m.least = 0"),
-	bug("a-difference-has-no-attributes", "model/frame", "sum := Share{Cell: s.Cell, Slots: s.Slots}", "more = &Share{Speeds: more.Speeds, X: more.X, Y: more.Y}"),
+	bug("a-difference-has-no-attributes", "model/frame", "func (s *Share) With(more *Share) Share {", "more = &Share{Speeds: more.Speeds, X: more.X, Y: more.Y}"),
 	bug("a-compact-share-ignores-bends", "quantile/form", "d.bends = b.bends(i, d.bends[:0])", "d.bends = nil"),
 	bug("an-order-forgets-the-way-of-travel", "quantile/form", "shape: &shape{area: a, against: q.Against}}", "c.shape.against = false"),
 	bug("a-station-weighs-by-time", "quantile/form", "finish := func(epsilon float64, weight reading.Weight) {", "weight = reading.ByTime"),

@@ -37,6 +37,9 @@ func NewLive(c Config, cells int) *Live {
 	return l
 }
 
+// Workers returns over how many threads a build is spread.
+func (l *Live) Workers() int { return l.config.Workers }
+
 // Take moves a span's data into a new increment, which should be recycled once it is counted.
 func (l *Live) Take(p *pending.Span) *Increment {
 	return take(p, l.results(len(p.Queries)))

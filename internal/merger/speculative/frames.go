@@ -32,19 +32,15 @@ func (frames Frames) Put(f *form.Frame, sum uint64) {
 	frames[f.Group] = next
 }
 
-// Confirmed returns the frame that a group has confirmed, or nil if it never arrived.
-// In that case it is later fetched, like any other missing frame. more is the confirmation's difference, or nil.
-func (frames Frames) Confirmed(c *wire.ConfirmFrame, more *form.Frame) *form.Frame {
+// Confirmed returns the frame that a group has confirmed, without the confirmation's difference, or nil if it never arrived.
+// In that case it is later fetched, like any other missing frame.
+func (frames Frames) Confirmed(c *wire.ConfirmFrame) *form.Frame {
 	f, held := frames[c.Group]
 	if f.rival != nil && f.rival.sum == c.Sum {
 		f = *f.rival
 	}
-	switch {
-	case !held || f.Second != c.Second || f.sum != c.Sum:
+	if !held || f.Second != c.Second || f.sum != c.Sum {
 		return nil
-	case more != nil:
-		return f.With(more)
-	default:
-		return f.Frame
 	}
+	return f.Frame
 }

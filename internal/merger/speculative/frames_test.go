@@ -14,7 +14,7 @@ func TestEitherOfTwoWritersCanConfirmItsFrame(t *testing.T) {
 		frames.Put(f, uint64(sum))
 	}
 	for sum, want := range append(sent, nil) {
-		if got := frames.Confirmed(&wire.ConfirmFrame{Group: 1, Second: 9, Sum: uint64(sum)}, nil); got != want {
+		if got := frames.Confirmed(&wire.ConfirmFrame{Group: 1, Second: 9, Sum: uint64(sum)}); got != want {
 			t.Errorf("sum %d confirms the wrong frame", sum)
 		}
 	}

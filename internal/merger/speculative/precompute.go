@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/gridline/gridline/internal/merger/build"
@@ -15,6 +16,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/quantile/form"
+	"github.com/gridline/gridline/internal/quantile/parallel"
 )
 
 const (
@@ -145,14 +147,12 @@ func (p *Precomputer) Use(in *build.Increment, noneMissing bool) (wasted bool) {
 	if c == nil || len(in.Queries) == 0 || in.Pending.Delay() > 0 {
 		return false
 	}
-	rest, ok := c.subtractFrom(in.Shares, func(cell grid.Cell) bool { return noneMissing && in.Pending.Coverage().Needs(cell) })
+	rest, ok := c.subtractFrom(in.Shares, p.live.Workers(), func(cell grid.Cell) bool { return noneMissing && in.Pending.Coverage().Needs(cell) })
 	if !ok {
 		p.Drop(in.Pending.From)
 		return true
 	}
-	if in.Shares = nil; len(rest) > 0 {
-		in.Shares = [][]frame.Share{rest}
-	}
+	in.Shares = rest
 	at := 0
 	for i, q := range in.Queries {
 		for at < len(c.Queries) && c.Queries[at] != q && query.ByPlace(c.Queries[at], q) < 0 { // comparing pointers first avoids cache misses
@@ -170,22 +170,24 @@ func (p *Precomputer) Use(in *build.Increment, noneMissing bool) (wasted bool) {
 
 // subtractFrom returns the final readings that were not precomputed, and
 // whether every precomputed reading, outside the ignored cells, is among the final ones.
-func (c *precomputed) subtractFrom(final [][]frame.Share, ignored func(grid.Cell) bool) (rest []frame.Share, ok bool) {
+func (c *precomputed) subtractFrom(final [][]frame.Share, workers int, ignored func(grid.Cell) bool) (rest [][]frame.Share, ok bool) {
 	found := make([]bool, len(c.shares))
-	for _, shares := range final {
-		for _, s := range shares {
-			if i := c.find(&s); i >= 0 {
+	rest = make([][]frame.Share, len(final))
+	const framesPerWorker = 50
+	parallel.For(min(workers, 1+len(final)/framesPerWorker), len(final), func(f int) {
+		for _, s := range final[f] {
+			if i := c.find(&s); i >= 0 { // A span takes each slot once, so no other share finds it.
 				s, found[i] = s.Without(&c.shares[i])
 			}
 			if len(s.Speeds) > 0 {
-				rest = append(rest, s)
+				rest[f] = append(rest[f], s)
 			}
 		}
-	}
+	})
 	for i := range found {
 		if !found[i] && !ignored(c.shares[i].Cell) {
 			return nil, false
 		}
 	}
-	return rest, true
+	return slices.DeleteFunc(rest, func(shares []frame.Share) bool { return len(shares) == 0 }), true
 }

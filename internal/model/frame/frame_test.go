@@ -2,6 +2,8 @@ package frame
 
 import (
 	"bytes"
+	"maps"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
@@ -101,6 +103,37 @@ func TestSpeedsOutOfOrderOrRangeAreRefusedWhereverTheyAre(t *testing.T) {
 					t.Fatalf("%v is taken: %v, want %v", speeds, !want, want)
 				}
 			}
+		}
+	}
+}
+
+func TestWithoutUndoesWith(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	draw := func(most int) (s Share) {
+		hasAttributes := random.IntN(2) == 0
+		for range random.IntN(most) {
+			s.Speeds, s.X, s.Y = append(s.Speeds, reading.Speed(random.IntN(4))), append(s.X, uint16(random.IntN(2))), append(s.Y, uint16(random.IntN(2)))
+			if hasAttributes {
+				s.Attributes = append(s.Attributes, reading.Attributes(random.IntN(2)))
+			}
+		}
+		slices.Sort(s.Speeds)
+		return s
+	}
+	count := func(shares ...Share) map[[4]uint16]int {
+		counts := map[[4]uint16]int{}
+		for _, s := range shares {
+			for i, speed := range s.Speeds {
+				counts[[4]uint16{uint16(speed), s.X[i], s.Y[i], uint16(s.AttributesAt(i))}]++
+			}
+		}
+		return counts
+	}
+	for range 2000 {
+		first, more := draw(40), draw(6)
+		sum := first.With(&more)
+		if rest, ok := sum.Without(&first); !ok || !slices.IsSorted(sum.Speeds) || !maps.Equal(count(sum), count(first, more)) || !maps.Equal(count(rest), count(more)) {
+			t.Fatalf("%v with %v is %v, which leaves %v", first, more, sum, rest)
 		}
 	}
 }

@@ -78,43 +78,74 @@ func (s *Share) Without(earlier *Share) (rest Share, ok bool) {
 	if n := len(s.Speeds); n == len(earlier.Speeds) && (n == 0 || &s.Speeds[0] == &earlier.Speeds[0]) {
 		return rest, true
 	}
+	rest = s.withRoom(max(0, len(s.Speeds)-len(earlier.Speeds)), len(s.Attributes) > 0)
 	next := 0
-	for i, speed := range s.Speeds {
-		if next < len(earlier.Speeds) && earlier.Speeds[next] == speed && earlier.X[next] == s.X[i] && earlier.Y[next] == s.Y[i] &&
-			earlier.AttributesAt(next) == s.AttributesAt(i) {
-			next++
-		} else {
-			rest.Speeds = append(rest.Speeds, speed)
-			rest.X, rest.Y = append(rest.X, s.X[i]), append(rest.Y, s.Y[i])
-			if len(s.Attributes) > 0 {
-				rest.Attributes = append(rest.Attributes, s.Attributes[i])
-			}
+	for i := 0; i < len(s.Speeds); i++ {
+		alike := s.alike(i, earlier, next)
+		if i, next = i+alike, next+alike; i < len(s.Speeds) {
+			rest.appendRun(s, i, i+1)
 		}
 	}
 	return rest, next == len(earlier.Speeds)
 }
 
+// alike returns how many readings in a row are the same, from a place in each of two shares on.
+func (s *Share) alike(i int, other *Share, j int) int {
+	n := commonPrefix(s.X[i:], other.X[j:])
+	n = commonPrefix(s.Y[i:i+n], other.Y[j:])
+	n = commonPrefix(s.Speeds[i:i+n], other.Speeds[j:])
+	for k := 0; k < n && len(s.Attributes)+len(other.Attributes) > 0; k++ {
+		if s.AttributesAt(i+k) != other.AttributesAt(j+k) {
+			return k
+		}
+	}
+	return n
+}
+
+func commonPrefix[T ~uint16](a, b []T) (n int) {
+	most := min(len(a), len(b))
+	for n+4 <= most && [4]T(a[n:]) == [4]T(b[n:]) {
+		n += 4
+	}
+	for n < most && a[n] == b[n] {
+		n++
+	}
+	return n
+}
+
 // With returns the share with more readings merged in. Among equal speeds, the share's own come first.
 func (s *Share) With(more *Share) Share {
-	sum := Share{Cell: s.Cell, Slots: s.Slots}
-	take := func(from *Share, i int) {
-		sum.Speeds = append(sum.Speeds, from.Speeds[i])
-		sum.X, sum.Y = append(sum.X, from.X[i]), append(sum.Y, from.Y[i])
-		if len(s.Attributes)+len(more.Attributes) > 0 {
-			sum.Attributes = append(sum.Attributes, from.AttributesAt(i))
-		}
-	}
-	next := 0
+	sum, next := s.withRoom(len(s.Speeds)+len(more.Speeds), len(s.Attributes)+len(more.Attributes) > 0), 0
 	for i, speed := range more.Speeds {
-		for ; next < len(s.Speeds) && s.Speeds[next] <= speed; next++ {
-			take(s, next)
+		end := next
+		for end < len(s.Speeds) && s.Speeds[end] <= speed {
+			end++
 		}
-		take(more, i)
+		sum.appendRun(s, next, end)
+		sum.appendRun(more, i, i+1)
+		next = end
 	}
-	for ; next < len(s.Speeds); next++ {
-		take(s, next)
-	}
+	sum.appendRun(s, next, len(s.Speeds))
 	return sum
+}
+
+// withRoom returns an empty share of the same slots, with room for so many readings.
+func (s *Share) withRoom(n int, hasAttributes bool) Share {
+	room := make([]byte, 3*2*n)
+	empty := Share{Cell: s.Cell, Slots: s.Slots, Speeds: column[reading.Speed](room, n)[:0], X: column[uint16](room[2*n:], n)[:0], Y: column[uint16](room[4*n:], n)[:0]}
+	if hasAttributes {
+		empty.Attributes = make([]reading.Attributes, 0, n)
+	}
+	return empty
+}
+
+// appendRun appends some readings of another share to one that withRoom has made.
+func (s *Share) appendRun(from *Share, start, end int) {
+	s.Speeds = append(s.Speeds, from.Speeds[start:end]...)
+	s.X, s.Y = append(s.X, from.X[start:end]...), append(s.Y, from.Y[start:end]...)
+	for i := start; i < end && s.Attributes != nil; i++ {
+		s.Attributes = append(s.Attributes, from.AttributesAt(i))
+	}
 }
 
 // Columns are read and written without copying, which needs a little-endian machine that allows unaligned loads.

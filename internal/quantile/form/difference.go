@@ -52,7 +52,7 @@ func (f *Frame) With(more *Frame) *Frame {
 		}
 		sum.Parts[i].include(&added)
 	}
-	sum.flatten()
+	sum.Encoded = sum.Encode() // Unchanged shares keep their columns, by which Share.Without knows them at once.
 	return sum
 }
 

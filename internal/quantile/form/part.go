@@ -12,7 +12,7 @@ import (
 // A Frame is a frame as a merger has it. It is immutable.
 type Frame struct {
 	frame.Frame        // if it was packed, its shares are in order of home, and then of cell
-	Encoded     []byte // what its columns point into
+	Encoded     []byte // what its columns point into, unless With has made it
 	Parts       []Part // none if it was plain
 }
 
