@@ -7,7 +7,7 @@ queries beyond 600 MB, which is about 400,000 roads. A new leader decoded every 
 
 Two benchmarks in `internal/coordinator` showed the rest. `BenchmarkCountry` has three real coordinators with etcd in one process.
 `BenchmarkLeader` simulates one leader among light nodes ([its limits](control-plane.md#the-figures-in-simulation)).
-**Their figures here are single runs on three cores of a busy machine, and vary up to twofold.** Bytes do not.
+**Unless it says otherwise, their figures here are single runs on three cores of a busy machine, and vary up to twofold.** Bytes do not.
 
 ## The roofline
 
@@ -37,6 +37,16 @@ The text is compressed apart from the rest, so a new leader decompresses nothing
 | the leader is stopped, until the next serves | 11.0 s | 1.3 s | 1.3 to 1.4 s |
 | all three restart, one with an empty disk | | 5.3 s | 16.7 s |
 
+On 32 quiet cores, three alternating runs of 300,000 at c80575a1 and ea8bf9cf gave, in seconds:
+
+| | before | after |
+|---|---|---|
+| registering | 13.2, 10.6, 9.8 | 3.1, 3.0, 3.0 |
+| its CPU | 44, 36, 34 | 7.7, 7.5, 7.1 |
+| a new merger | 8.1, 6.4, 5.6 | 0.74, 0.67, 0.72 |
+| a new gateway | 8.4, 6.9, 6.0 | 1.13, 1.12, 1.15 |
+| the leader is stopped | 6.4, 6.9, 6.9 | 0.71, 0.31, 0.36 |
+
 The packing, the segments and the pieces came in one commit. The stored bytes are the packing's gain, and the failover is the segments'. A new node's time is both the packing's and the pieces'.
 
 ## How they are sent
@@ -45,6 +55,17 @@ Pieces could have been applied as they come. But a merger must have all the quer
 So a node sets the pieces aside and applies them with their update. It compares each with its view as it comes, so a running merger that gets a full view hears only of the queries that differ.
 
 A large update is encoded in the background, and is out of date by then if queries keep coming. So pieces are cut as of that update's revision, which is why an entry knows when it died.
+
+## The whole of `country`
+
+One run each at ea8bf9cf, on 32 cores. No checked answer was wrong.
+
+| `gridline-lab bench --profile country` | |
+|---|---|
+| `--seconds 80 --register-at 10` | A million registered under load in 62 s. The one-second queries meanwhile had a p99 of 732 ms, and 824 ms in their worst second. Their slowest answer took 5.0 s. The roads' p99 was 5.7 s. |
+| `--seconds 130 --replace-at 70 --kill coordinator=92 --kill gateway=102 --kill merger=112` | Registering took 69 s, and replacing 3% 14 s. A new query was acknowledged 5.7 s after the leader was killed. The coordinators took 0.31 cores and 1.9 GB. No one-second window was lost, but **28% of the roads' were incomplete**, and their median took 6 s. Other work disturbed the machine, and 0.14% of the readings were not saved, so the run is void. |
+
+We did not find out which of the roads' windows those were. The work of each minute went on for longer than their patience of 5 s.
 
 ## Ten thousand stations
 
