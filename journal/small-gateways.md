@@ -48,7 +48,9 @@ The host was disturbed in the first old run and the last new one. The first row 
 ## Why the gateways do not divide the queries
 
 With real streets a query takes 3 kB at a gateway (606 MB of heap for 200,000 at a refresh of 15 s), and about a tenth of that is its answers. A gateway took 0.02 cores, or 0.05 with a subscriber of everything.
-So a million need about 4 GB and a quarter of a core on each.
+From that we expected 4 GB and a quarter of a core on each at a million.
+One run of `country`, on a disturbed host and with three nodes killed, took 9.4 GB and **1.9 cores** for the two. It has a hundred streams of columns, and each of their 2,000 keep-alives
+a second was encoded anew, in about 200 µs. The last one's bytes are now reused. Whether that explains the difference has not been measured.
 
 - **Dividing only the kept answers** saves a tenth for such queries. With two gateways, of which either may die, it saves nothing, or else failover waits for a replay.
 - **Dividing the definitions too** would save up to 4 GB of the 48 that the cluster may take. Every stream, list, alert and request for history would then merge its parts from several gateways,

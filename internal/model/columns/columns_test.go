@@ -62,7 +62,7 @@ func TestAnswersOfEveryStatusComeBackAsTheyWere(t *testing.T) {
 			want = append(want, anyAnswer(random))
 			w.Add(&want[len(want)-1])
 		}
-		mark := Mark{EventID: fmt.Sprint(batch), Isolated: batch%3 == 0}
+		mark := Mark{EventID: fmt.Sprint(batch / 4), Isolated: batch%7 == 0}
 		if err := w.Flush(mark); err != nil {
 			t.Fatal(err)
 		}
@@ -126,4 +126,15 @@ func BenchmarkStreets(b *testing.B) {
 	}
 	b.ReportMetric(float64(size)/float64(len(answers)), "B/answer")
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(answers)), "ns/answer")
+}
+
+func BenchmarkKeepAlive(b *testing.B) {
+	for _, repeats := range []bool{false, true} {
+		b.Run(fmt.Sprint("repeats=", repeats), func(b *testing.B) {
+			w := NewWriter(io.Discard)
+			for i := 0; b.Loop(); i++ {
+				w.Flush(Mark{Isolated: repeats || i%2 == 0})
+			}
+		})
+	}
 }

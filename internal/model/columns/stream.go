@@ -24,13 +24,31 @@ var schema = sync.OnceValue(func() *arrow.Schema {
 // A Writer gathers answers into batches.
 type Writer struct {
 	table
-	columns structs
-	stream  *ipc.Writer
+	columns   structs
+	stream    *ipc.Writer
+	to        copier
+	began     bool
+	emptyMark Mark // of the batch that the copier has
+}
+
+// A copier can keep what passes through it.
+type copier struct {
+	io.Writer
+	on     bool
+	copied []byte
+}
+
+func (c *copier) Write(b []byte) (int, error) {
+	if c.on {
+		c.copied = append(c.copied, b...)
+	}
+	return c.Writer.Write(b)
 }
 
 // NewWriter writes nothing until the first Flush.
 func NewWriter(to io.Writer) *Writer {
-	w := &Writer{stream: ipc.NewWriter(to, ipc.WithSchema(schema()))}
+	w := &Writer{to: copier{Writer: to}}
+	w.stream = ipc.NewWriter(&w.to, ipc.WithSchema(schema()))
 	w.columns = w.layout()
 	w.columns.reset()
 	return w
@@ -43,8 +61,15 @@ func (w *Writer) Add(a *api.Answer) (bytes int) {
 	return row + len(a.Query) + len(a.Reason) + item*(len(a.Values)+len(a.Above)+len(a.Missing))
 }
 
-// Flush writes a batch, even if it has no answers.
+// Flush writes a batch, even if it has no answers. Those are keep-alives, mostly the same as the last, which is then not encoded again.
 func (w *Writer) Flush(m Mark) error {
+	empty := w.query.rows() == 0
+	if empty && w.to.on && m == w.emptyMark {
+		_, err := w.to.Writer.Write(w.to.copied)
+		return err
+	}
+	w.to.on, w.to.copied, w.emptyMark = empty && w.began, w.to.copied[:0], m // the first batch comes with the schema
+	w.began = true
 	defer w.columns.reset()
 	arrays := make([]arrow.Array, len(w.columns))
 	for i, c := range w.columns {
