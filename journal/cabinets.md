@@ -31,7 +31,7 @@ No placement brings it to nothing, and one such group makes a query over the who
 | The backhaul is down for 2 to 15 s, and up for 5 to 15 | 45 and 206 | 24 and 169 |
 | It is down for 40 s, and up for 20 | 208 and 267 | 72 and 101 |
 
-A station that had been replaced came back with a clean record. Now its lapses are counted, and from the fourth it has no seats until it has been calm for five minutes. So the figures no longer grow with the time.
+A station that had been replaced came back with a clean record. Now its lapses are counted, and from the fourth it has no seats until it has been calm for five minutes. In six seeds of each, the last two minutes then cause no change at all.
 
 - **Leaving it in its epochs as the spare** would need no hand-over at all, but its groups would have no spare for much of the time.
 - **Leaving it its seats, but naming it in no epoch,** would need no copy, but it would be unhealthy for minutes after its link was mended.
@@ -58,3 +58,6 @@ We send every station readings that nobody sends again, and ask after the last g
 On real processes the first runs failed. The fault injector's surges are more than its uplinks of 2.4 Mbit/s can carry, and with later graces all that is shed comes again. After a cut of five minutes,
 with 45 s of the last grace left, 0.3% of all readings ended `late`, and in each run hundreds of our questions were shed until they expired. Without the limit on the uplinks, a flapping backhaul lost none.
 These faults now hold the surges off, and keep the narrow uplinks. The overloaded case is a known limit.
+
+With 12 stations, all such readings were then saved: 4,771 were handed on after the cut of five minutes, and 594 and 469 after 90 s of the two kinds of flapping.
+Ten other faults with later graces, among them a blackout, dark districts and a lost centre, broke no promise in 42,000 checked answers. Each is one run.
