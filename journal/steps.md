@@ -31,7 +31,7 @@ A million roads of 100 to 500 m lie on the 5,600 km of lanes of the benchmark's 
 - **One private account** has a query's scheduling. Its six flags became a class and an origin, and only package `budget` changes them. An independent review also proposed dropping the rank that is inherited across a restart. We kept it, since four tests hold that promise.
 
 Large areas have no steps, because a second class of them would build all the tiles again. Nor have queries that span territories: the two mergers of a pair end their spans at different seconds, so their panes would not be interchangeable.
-A query whose span overruns is built every second from then on, which keeps the rules for expensive queries as they were.
+A query whose span overruns is built every second until it is measured to be cheap, which keeps the rules for expensive queries as they were.
 
 ## A restart
 

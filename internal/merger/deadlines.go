@@ -25,7 +25,7 @@ const (
 
 func blockOf(q *query.State) block {
 	b := block(q.Key / blockKeys * blockKeys)
-	if q.HasSteps() {
+	if q.StepLength() > 1 {
 		b++
 	}
 	return b

@@ -218,7 +218,7 @@ func (e *engine) advance(now node.Now, ticked bool) time.Duration {
 	if worked {
 		wake = now.Mono
 	}
-	e.background.Rebuilding = e.queries.Rebuilding()
+	e.background.SetRebuilding(e.queries.Rebuilding())
 	e.background.Start(now)
 	if ticked {
 		overdue := e.clock.NewestFor(now, pending.FetchAfter)

@@ -46,7 +46,7 @@ func (r *reviews) due(t *query.Table) []*query.State {
 
 // watch has a query reviewed in the next second, unless it is small and cheap.
 func (e *engine) watch(q *query.State) {
-	if !q.Small || e.budget.Watches(&q.Account) {
+	if !q.Small || q.Cadence < q.StepLength() || e.budget.Watches(&q.Account) {
 		e.reviews.watched = append(e.reviews.watched, q.Key)
 	}
 }
@@ -69,6 +69,7 @@ func (m *Merger) plan(now node.Now) bool {
 		changed := e.carryOut(now, decisions)
 		var suspended []*query.State
 		for _, q := range reviewed[i] {
+			e.slacken(q)
 			if e.watch(q); q.Suspended() {
 				suspended = append(suspended, e.queries.Find(q.Key))
 			}

@@ -1,7 +1,11 @@
 package merger
 
 import (
+	"time"
+
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/merger/query"
+	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -55,7 +59,7 @@ func (g *grace) growingFrom(q *query.State, otherwise reading.Second) reading.Se
 	return otherwise
 }
 
-// quicken has a served query built every second from now on, since many seconds at once take it too long.
+// quicken has a served query built every second, since many seconds at once take it too long.
 func (e *engine) quicken(q *query.State) {
 	if q.Cadence == 1 {
 		return
@@ -67,4 +71,15 @@ func (e *engine) quicken(q *query.State) {
 	e.served[q.Cadence].Remove(q)
 	q.Cadence, e.quickened = 1, true
 	e.served[1].Add(q)
+}
+
+// slacken undoes quicken, once the query has been measured to be cheap. It can do so only between two steps.
+func (e *engine) slacken(q *query.State) {
+	step := q.StepLength()
+	if q.Cadence == step || q.Done() || q.Account.Service() != answer.Prompt || q.Account.Work()*time.Duration(step) > limits.HeavyWork/2 || (e.pending.Newest()+1)%step != 0 {
+		return
+	}
+	e.served[1].Remove(q)
+	q.Cadence = step
+	e.served[step].Add(q)
 }

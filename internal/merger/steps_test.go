@@ -87,7 +87,10 @@ func TestARestartedMergerTakesItsWindowsFromItsPartner(t *testing.T) {
 func TestAQueryWithALongRefreshIsNotTouchedBetweenItsSteps(t *testing.T) {
 	w := newHarness(t, options{})
 	r := w.addQuery(view.Query{Spec: view.Spec{Area: southWest, Window: 120, Refresh: 60}})
-	w.run(62)
+	w.run(20)
+	e := w.hosts["a"].merger.engines[0]
+	e.overran(e.queries.Find(r.Key), 0) // as if its thread had stalled once
+	w.run(42)
 	builds := w.hosts["a"].merger.metrics.builds
 	count := func() float64 {
 		return testutil.ToFloat64(builds.WithLabelValues("live")) + testutil.ToFloat64(builds.WithLabelValues("background"))

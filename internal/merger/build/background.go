@@ -20,12 +20,6 @@ const (
 	// A job takes pieces until they have this many queries. The goroutine is idle between two jobs, for as long as the merger is busy
 	// with a live second. So with much less, a burst of new queries would wait mostly for that.
 	jobQueries = 8192
-	// A span is built for up to this many neighbours at a time, with about so many bytes of its readings, which the job copies.
-	fewNeighbours, neighbours, neighbourBytes = 32, 4096, 8 << 20
-	// usualSpan is taken as what a span of a small query needs, so that no job has to look at the query's account.
-	usualSpan = time.Millisecond
-	// partShare is how much of its bound a query spends on a part of a step. The rest is for rounding the step's one pane.
-	partShare = 1.0 / 3
 	// A new second of deferred queries that has waited this long is left to backfill, so that its frames are freed.
 	maxWait = 5 * time.Second
 )
@@ -47,24 +41,24 @@ const (
 // With more queries than this, it is cheaper to build tiles that they share.
 const maxSeparateQueries = 4
 
-// Background builds the seconds that are not live: backfill, data that came late, and the seconds of deferred queries.
+// Background builds all but the live seconds: spans of many seconds, backfill, data that came late, and the seconds of deferred queries.
 // They wait in one queue, in the order of their deadlines.
 type Background struct {
-	Backwards  bool // the queries of a span are taken from the last to the first
-	Rebuilding bool // few answers wait for the cores, so the past may have them all
+	Backwards bool // the queries of a span are taken from the last to the first
 
 	env    node.Env
 	config Config
 	stock  func([][]frame.Share) *pane.Stock
 
-	queue   []piece
-	changed bool         // a job may be able to start
-	busy    [methods]int // jobs that have not been counted
-	spare   [methods][]*workbench
-	built   []*job // whose increments have yet to be counted
+	rebuilding bool
+	queue      []piece
+	changed    bool         // a job may be able to start
+	busy       [methods]int // jobs that have not been counted
+	spare      [methods][]*workbench
+	built      []*job // whose increments have yet to be counted
 }
 
-// A piece is an Increment in the queue: one second's new data, and the queries that are to be built from it.
+// A piece is an Increment in the queue: one span's new data, and the queries that are to be built from it.
 type piece struct {
 	*Increment
 	method method
@@ -100,36 +94,27 @@ func NewBackground(env node.Env, c Config, live *Live) *Background {
 	return &Background{env: env, config: c, stock: live.builder.Stock}
 }
 
+// SetRebuilding says whether few answers wait for the cores, so that the past may have them all.
+func (b *Background) SetRebuilding(rebuilding bool) {
+	if b.rebuilding && !rebuilding {
+		b.spare[together], b.spare[pastStepped] = nil, nil
+	}
+	b.rebuilding = rebuilding
+}
+
 // limit is how many jobs of a method may be under way. Work that no answer waits for
 // gets few goroutines, since a live second would have to wait for its turn on their cores.
 func (b *Background) limit(m method) int {
 	share := func(part int) int { return (b.config.Workers + part - 1) / part }
 	switch {
-	case m == together && b.Rebuilding:
+	case m == together && b.rebuilding:
 		return min(4, b.config.Workers) // each has a quarter of the workers
-	case m == pastStepped && b.Rebuilding:
+	case m == pastStepped && b.rebuilding:
 		return b.config.Workers
 	case m == stepped && slices.ContainsFunc(b.queue, func(p piece) bool { return p.method == m && !p.Pending.Early }):
 		return max(share(2), min(4, b.config.Workers))
 	}
 	return [...]int{separately: share(4), together: 1, deferred: 1, alone: share(2), pastAlone: share(8), stepped: share(4), pastStepped: share(4)}[m]
-}
-
-// arrange queues the increment of a span once its shares and its queries are in order of place.
-func (b *Background) arrange(now node.Now, in *Increment) {
-	m := pastStepped
-	if in.Timed = in.Pending.Priority == fetch.Live; in.Timed {
-		m = stepped
-	}
-	if in.atOnce = min(neighbours, fewNeighbours+len(in.Queries)*neighbourBytes/(1+in.Bytes)); len(in.Queries) <= in.atOnce { // its one job does that
-		b.insert(piece{in, m, 0, now.Mono})
-		return
-	}
-	b.env.Background(func() {
-		if in.stock = b.stock(in.Shares); m == pastStepped {
-			in.Queries = query.ByNeighbourhood(in.Queries)
-		}
-	}, func(now node.Now) { b.insert(piece{in, m, 0, now.Mono}) })
 }
 
 // Enqueue queues the data that a span has collected. A heavy query, which takes over limits.HeavyWork,
@@ -280,19 +265,6 @@ func (b *Background) builderFor(j *job) func(*Increment) {
 			j.builder.prepareSpan(in)
 		}
 		j.builder.build(in)
-	}
-}
-
-func (b *sharedBuilder) prepareSpan(in *Increment) {
-	if in.stock == nil {
-		in.stock = b.Stock(in.Shares)
-	}
-	if b.Share = 1; !in.Pending.Whole() {
-		b.Share = partShare
-	}
-	for i, q := range in.Queries {
-		in.prefetchAfter(i)
-		in.Results[i].Assign(q.Compiled, usualSpan)
 	}
 }
 

@@ -65,8 +65,12 @@ func (c *Coverage) Observation(f Footprint, classes reading.Classes) (facts obse
 		if u.silent {
 			facts.Silent = append(facts.Silent, c.territory.homes[part.home])
 		}
+		if len(u.refused)+len(u.cells) == 0 {
+			continue
+		}
+		first, last := part.cells[0], part.cells[len(part.cells)-1]
 		for _, r := range u.refused {
-			if classes.Has(r.Class) && (part.whole || f.cover.Touches(r.Cell)) {
+			if first <= r.Cell && r.Cell <= last && classes.Has(r.Class) && (part.whole || f.cover.Touches(r.Cell)) {
 				facts.Refusals.Add(observation.Refusals{Refused: uint64(r.Readings), Saved: uint64(r.Saved)})
 			}
 		}

@@ -65,5 +65,5 @@ func (q *State) condense(p *Part, due reading.Second) {
 	q.replace(p, seconds[0], sketch.Join(q.PaneEpsilon, panes...))
 }
 
-// HasSteps reports whether the query counts several seconds together.
-func (q *State) HasSteps() bool { return q.step > 1 }
+// StepLength is how many seconds the query counts together.
+func (q *State) StepLength() reading.Second { return q.step }

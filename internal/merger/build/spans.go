@@ -1,0 +1,50 @@
+package build
+
+import (
+	"time"
+
+	"github.com/gridline/gridline/internal/merger/fetch"
+	"github.com/gridline/gridline/internal/merger/query"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// A span of many seconds may have a million queries and half a gigabyte of readings. It is divided by place, so that many jobs share the work, and each copies little.
+
+const (
+	// A span is built for up to this many neighbours at a time, with about so many bytes of its readings, which the job copies.
+	fewNeighbours, neighbours, neighbourBytes = 32, 4096, 8 << 20
+	// usualSpan is taken as what a span of a small query needs, so that no job has to look at the query's account.
+	usualSpan = time.Millisecond
+	// partShare is how much of its bound a query spends on a part of a step. The rest is for rounding the step's one pane.
+	partShare = 1.0 / 3
+)
+
+// arrange queues the increment of a span once its shares and its queries are in order of place.
+func (b *Background) arrange(now node.Now, in *Increment) {
+	m := pastStepped
+	if in.Timed = in.Pending.Priority == fetch.Live; in.Timed {
+		m = stepped
+	}
+	if in.atOnce = min(neighbours, fewNeighbours+len(in.Queries)*neighbourBytes/(1+in.Bytes)); len(in.Queries) <= in.atOnce { // its one job does that
+		b.insert(piece{in, m, 0, now.Mono})
+		return
+	}
+	b.env.Background(func() {
+		if in.stock = b.stock(in.Shares); m == pastStepped {
+			in.Queries = query.ByNeighbourhood(in.Queries)
+		}
+	}, func(now node.Now) { b.insert(piece{in, m, 0, now.Mono}) })
+}
+
+func (b *sharedBuilder) prepareSpan(in *Increment) {
+	if in.stock == nil {
+		in.stock = b.Stock(in.Shares)
+	}
+	if b.Share = 1; !in.Pending.Whole() {
+		b.Share = partShare
+	}
+	for i, q := range in.Queries {
+		in.prefetchAfter(i)
+		in.Results[i].Assign(q.Compiled, usualSpan)
+	}
+}
