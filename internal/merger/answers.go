@@ -1,7 +1,6 @@
 package merger
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -38,11 +37,12 @@ type answerer struct {
 	// Queries are answered in slices. The second merger of a pair takes those from the last to the first, so that between them they answer all in half the time.
 	backwards bool
 
-	resumed      node.Now        // when the merger last started or resumed after a pause
-	deadlines    map[block]int64 // when to look at each again
-	nextDeadline int64           // the least of those
-	behind       []*query.State  // those that have used up their turn with further windows due
-	buffers      []*answerBuffer // one for each chunk of queries
+	resumed      node.Now          // when the merger last started or resumed after a pause
+	blocks       map[uint64]*block // by key, divided by blockKeys
+	nextDeadline int64             // the earliest of them all
+	nextCheck    int64             // see checkWithin
+	behind       []*query.State    // those that have used up their turn with further windows due
+	buffers      []*answerBuffer   // one for each chunk of queries
 }
 
 // An answerBuffer collects the answers that one goroutine produces.
@@ -168,6 +168,9 @@ func (a *answerer) answer(q *query.State, b *answerBuffer, newest reading.Second
 		q.Answer(&b.scratch)
 		b.encoded = b.scratch.Append(b.encoded)
 		b.counts[b.scratch.Status]++
+		if q.Deadline != nil {
+			*q.Deadline = a.deadline(q)
+		}
 	}
 }
 
@@ -190,7 +193,7 @@ func (a *answerer) catchUp(now node.Now, newest reading.Second) bool {
 // Data is not missing before it can have been sealed, nor before this merger has had time to fetch it.
 func (a *answerer) deadline(q *query.State) int64 {
 	if !q.Answers() {
-		return math.MaxInt64
+		return never
 	}
 	catchUp := q.Patience // A one-off query's window is usually long past, and its patience is meant for this wait.
 	if !q.Once {

@@ -10,85 +10,92 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// Nearly every window is answered long before its deadline, so no query has a timer. The answerer keeps a time for each
-// block of queries before which none of them has a deadline, and looks at the whole block when that has come.
+// Nearly every window is answered long before its deadline, so no query has a timer. Each notes its next deadline in a
+// block when it answers, and the blocks are searched now and then. That touches only the queries which may be overdue.
 
-// A block is the queries with a range of keys that are built every second, or those that are not. The lowest bit says which.
-type block uint64
+// A block has, for each of a range of keys, a time before which that query has no deadline.
+type block struct {
+	earliest int64 // no time is before it
+	times    [blockKeys]int64
+}
 
 const (
-	blockKeys    = 1024
-	blocksAtOnce = 4
-	// minDeadlineGap is the least time between two looks at a block.
+	blockKeys = 255
+	never     = math.MaxInt64
+	// overdueAtOnce is about how many queries one search looks at.
+	overdueAtOnce = 8192
+	// minDeadlineGap is the least time between two looks at a query.
 	minDeadlineGap = 20
 )
 
-func blockOf(q *query.State) block {
-	b := block(q.Key / blockKeys * blockKeys)
-	if q.StepLength() > 1 {
-		b++
-	}
-	return b
-}
-
 // enforceDeadlines answers the windows that have waited long enough, and returns when it must next be called.
-func (a *answerer) enforceDeadlines(now node.Now, all *query.Table, newest reading.Second) time.Duration {
+func (a *answerer) enforceDeadlines(now node.Now, all *query.Table, everySecond *query.Roster, newest reading.Second) time.Duration {
 	millis := a.clock.Millis(now)
+	if millis >= a.nextCheck {
+		a.nextCheck = never
+		a.answerDue(now, everySecond.All(), newest)
+	}
 	if millis >= a.nextDeadline {
-		var due []block
-		for b, deadline := range a.deadlines {
-			if deadline <= millis {
-				due = append(due, b)
-			}
-		}
-		slices.Sort(due)
-		var queries []*query.State
-		for _, b := range due[:min(len(due), blocksAtOnce)] {
-			delete(a.deadlines, b)
-			for _, q := range all.Between(uint64(b&^1), uint64(b&^1)+blockKeys) {
-				if blockOf(q) == b {
-					queries = append(queries, q)
-				}
-			}
-		}
-		a.answerDue(now, slices.DeleteFunc(slices.Clone(queries), func(q *query.State) bool { return q.End()+q.Delay > newest+1 }), newest)
-		a.watch(queries, millis+minDeadlineGap)
-		a.nextDeadline = math.MaxInt64
-		for _, deadline := range a.deadlines {
-			a.nextDeadline = min(a.nextDeadline, deadline)
+		queries := a.takeOverdue(all, millis)
+		a.answerDue(now, queries, newest)
+		for _, q := range queries {
+			a.lookAt(q, max(a.deadline(q), millis+minDeadlineGap))
 		}
 	}
-	return now.Mono + time.Duration(min(max(a.nextDeadline, millis)-millis, 1000))*time.Millisecond
+	return now.Mono + time.Duration(min(max(min(a.nextDeadline, a.nextCheck), millis)-millis, 1000))*time.Millisecond
 }
 
-// checkWithin has the queries without steps looked at within some milliseconds, since some may have become complete.
-func (a *answerer) checkWithin(now node.Now, millis int64) {
-	at := a.clock.Millis(now) + millis
-	for b := range a.deadlines {
-		if b&1 == 0 {
-			a.checkBy(b, at)
+// takeOverdue returns queries whose times have come, and clears those.
+func (a *answerer) takeOverdue(all *query.Table, millis int64) (queries []*query.State) {
+	var due []uint64
+	a.nextDeadline = never
+	for number, b := range a.blocks {
+		if b.earliest <= millis {
+			due = append(due, number)
+		} else {
+			a.nextDeadline = min(a.nextDeadline, b.earliest)
 		}
 	}
+	slices.Sort(due)
+	for _, number := range due {
+		b, first := a.blocks[number], number*blockKeys
+		for i := 0; i < blockKeys && len(queries) < overdueAtOnce; i++ {
+			if b.times[i] > millis {
+				continue
+			}
+			b.times[i] = never
+			queries = append(queries, all.Between(first+uint64(i), first+uint64(i)+1)...)
+		}
+		b.earliest = slices.Min(b.times[:])
+		if a.nextDeadline = min(a.nextDeadline, b.earliest); len(all.Between(first, first+blockKeys)) == 0 {
+			delete(a.blocks, number)
+		}
+	}
+	return queries
+}
+
+// checkWithin has the queries that are built every second looked at within some milliseconds, since some may have become complete.
+func (a *answerer) checkWithin(now node.Now, millis int64) {
+	a.nextCheck = min(a.nextCheck, a.clock.Millis(now)+millis)
 }
 
 // watchDeadlines makes sure that some queries are looked at by their deadlines.
-func (a *answerer) watchDeadlines(queries []*query.State) { a.watch(queries, math.MinInt64) }
-
-func (a *answerer) watch(queries []*query.State, notBefore int64) {
-	earliest := int64(math.MaxInt64)
-	for i, q := range queries {
-		if !q.Behind {
-			earliest = min(earliest, max(a.deadline(q), notBefore))
-		}
-		if earliest < math.MaxInt64 && (i+1 == len(queries) || blockOf(queries[i+1]) != blockOf(q)) {
-			a.checkBy(blockOf(q), earliest)
-			earliest = math.MaxInt64
-		}
+func (a *answerer) watchDeadlines(queries []*query.State) {
+	for _, q := range queries {
+		a.lookAt(q, a.deadline(q))
 	}
 }
 
-func (a *answerer) checkBy(b block, at int64) {
-	if deadline, watched := a.deadlines[b]; !watched || at < deadline {
-		a.deadlines[b], a.nextDeadline = at, min(a.nextDeadline, at)
+// lookAt sets a query's time. One that has been dropped must be looked at too, so that its block can be freed.
+func (a *answerer) lookAt(q *query.State, at int64) {
+	b := a.blocks[q.Key/blockKeys]
+	if b == nil && at == never {
+		return
 	}
+	if b == nil {
+		b = &block{never, [blockKeys]int64(slices.Repeat([]int64{never}, blockKeys))}
+		a.blocks[q.Key/blockKeys] = b
+	}
+	q.Deadline = &b.times[q.Key%blockKeys]
+	*q.Deadline, b.earliest, a.nextDeadline = at, min(b.earliest, at), min(a.nextDeadline, at)
 }

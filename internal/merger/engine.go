@@ -90,7 +90,7 @@ func (m *Merger) newEngine(l *layout.Layout, index int) *engine {
 	e.live = build.NewLive(builders, territory.Size())
 	e.precompute = speculative.NewPrecomputer(m.speculative, territory, e.live)
 	e.background = build.NewBackground(m.env, builders, e.live)
-	e.answers = &answerer{clock: &m.clock, outbox: m.outbox, metrics: m.metrics, workers: workers, deadlines: map[block]int64{}}
+	e.answers = &answerer{clock: &m.clock, outbox: m.outbox, metrics: m.metrics, workers: workers, blocks: map[uint64]*block{}}
 	e.answers.evict = func(q *query.State) { e.empty(q, e.budget.Evict(&q.Account)) }
 	e.restorer = m.newRestorer(e)
 	e.recorder, e.archiver = m.newRecorder(e), m.newArchiver(e)
@@ -111,6 +111,7 @@ func (e *engine) stop() {
 func (e *engine) applyQueries(changes view.Changes[string, *view.Query]) {
 	for _, q := range e.queries.Apply(changes) {
 		e.withdraw(q)
+		e.answers.lookAt(q, 0)
 		e.budget.Close(&q.Account)
 	}
 	e.queries.NoteLastKey(e.view.LastKey)
@@ -187,7 +188,7 @@ func (e *engine) moveOn(now node.Now, queries []*query.State, newest reading.Sec
 			deferred = append(deferred, queries[i])
 		}
 		if v.skipped {
-			e.answers.checkBy(blockOf(queries[i]), 0) // the window that is now next may be due
+			e.answers.lookAt(queries[i], 0) // the window that is now next may be due
 		}
 		if v.finished {
 			e.standing.Remove(queries[i])
@@ -230,7 +231,7 @@ func (e *engine) advance(now node.Now, ticked bool) time.Duration {
 		e.recorder.Tick(e.overduePanes(now))
 		e.archiver.Tick(now, e.overduePanes(now))
 	}
-	deadline := e.answers.enforceDeadlines(now, e.queries, newest)
+	deadline := e.answers.enforceDeadlines(now, e.queries, &e.served[1], newest)
 	for _, g := range e.graces {
 		g.exchange.Flush()
 	}

@@ -1,9 +1,11 @@
 package merger
 
 import (
+	"slices"
 	"time"
 
 	"github.com/gridline/gridline/internal/limits"
+	"github.com/gridline/gridline/internal/merger/build"
 	"github.com/gridline/gridline/internal/merger/query"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -15,7 +17,23 @@ import (
 // new seconds without looking at any query, and is built for those that are served when it ends.
 
 // finalSeconds is how much of a busy step is left to be built when its answers are due. The rest is built during that time.
-const finalSeconds = 5
+const (
+	// With more than crowdedWorker queries for each worker, half a step would not be built during its final seconds. So another span ends leadSeconds before the step.
+	crowdedWorker = 16_000
+	leadSeconds   = 3 * build.FinalSeconds
+)
+
+func (e *engine) isCrowded(cadence reading.Second) bool {
+	return e.served[cadence].Len() > crowdedWorker*e.workers
+}
+
+// rushFollows reports whether a second is the last in which there is time to spare before very many answers are due.
+func (e *engine) rushFollows(s reading.Second) bool {
+	const spare = 4
+	return slices.ContainsFunc(view.Steps[:], func(cadence reading.Second) bool {
+		return e.isCrowded(cadence) && cadence-(s+1)%cadence == leadSeconds+spare
+	})
+}
 
 // extendSpans adds a new due second to the growing spans, and ends those that are long enough.
 func (e *engine) extendSpans(now node.Now, due reading.Second) {
@@ -31,7 +49,8 @@ func (e *engine) extendSpans(now node.Now, due reading.Second) {
 			}
 			_, end := query.StepAround(&e.layout.City.Schedule, g.Grace, cadence, due)
 			left := end - due - 1
-			if left == 0 || left >= finalSeconds && p.Data.Bytes > e.maxHeld || left == finalSeconds && p.Data.Bytes > e.maxHeld/8 {
+			prepares := left == build.FinalSeconds || left == leadSeconds && e.isCrowded(cadence)
+			if left == 0 || left >= build.FinalSeconds && p.Data.Bytes > e.maxHeld || prepares && p.Data.Bytes > e.maxHeld/8 {
 				delete(g.growing, cadence)
 				e.pending.Finish(now, p, served.All())
 			} else {

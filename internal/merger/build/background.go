@@ -111,8 +111,10 @@ func (b *Background) limit(m method) int {
 		return min(4, b.config.Workers) // each has a quarter of the workers
 	case m == pastStepped && b.rebuilding:
 		return b.config.Workers
-	case m == stepped && slices.ContainsFunc(b.queue, func(p piece) bool { return p.method == m && !p.Pending.Early }):
-		return max(share(2), min(4, b.config.Workers))
+	case m == stepped && b.dueWithin(0):
+		return max(b.config.Workers*3/4, min(4, b.config.Workers))
+	case m == stepped && b.dueWithin(FinalSeconds):
+		return share(2)
 	}
 	return [...]int{separately: share(4), together: 1, deferred: 1, alone: share(2), pastAlone: share(8), stepped: share(4), pastStepped: share(4)}[m]
 }

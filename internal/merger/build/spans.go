@@ -1,14 +1,19 @@
 package build
 
 import (
+	"slices"
 	"time"
 
 	"github.com/gridline/gridline/internal/merger/fetch"
 	"github.com/gridline/gridline/internal/merger/query"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
 // A span of many seconds may have a million queries and half a gigabyte of readings. It is divided by place, so that many jobs share the work, and each copies little.
+
+// FinalSeconds is how much of a busy step is left to be built when its answers are due. The rest must be built by then.
+const FinalSeconds = 4
 
 const (
 	// A span is built for up to this many neighbours at a time, with about so many bytes of its readings, which the job copies.
@@ -47,4 +52,9 @@ func (b *sharedBuilder) prepareSpan(in *Increment) {
 		in.prefetchAfter(i)
 		in.Results[i].Assign(q.Compiled, usualSpan)
 	}
+}
+
+// dueWithin reports whether a span is queued that ended at most so long before its step.
+func (b *Background) dueWithin(seconds reading.Second) bool {
+	return slices.ContainsFunc(b.queue, func(p piece) bool { return p.method == stepped && p.Pending.Left <= seconds })
 }

@@ -59,7 +59,7 @@ func (p *Span) Abandon() { p.growing = false }
 
 func (t *Table) compareWithStep(p *Span, to reading.Second) {
 	first, end := query.StepAround(&t.times, p.Grace, p.Cadence, p.From)
-	p.whole, p.Early = first == p.From && end == to, to < end
+	p.whole, p.Left = first == p.From && end == to, end-to
 }
 
 func (t *Table) addLive(now node.Now, p *Span, f coverage.Footprint) {

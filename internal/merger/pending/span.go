@@ -39,8 +39,8 @@ type Span struct {
 	Seconds  []*Second
 	Cadence  reading.Second // its queries'
 	Priority fetch.Priority
-	Deferred bool // it is a new second of the deferred queries
-	Early    bool // it ends before its queries' step does, so no answer waits for it yet
+	Deferred bool           // it is a new second of the deferred queries
+	Left     reading.Second // from its end to that of its queries' step, when answers may be due
 
 	// Queries may include some that do not need it. They are in order of place if it is live, and each leaves
 	// when its data is complete. Spans share such slices, so they are replaced and never changed.

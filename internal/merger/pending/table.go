@@ -131,7 +131,7 @@ func (t *Table) markDirty(now node.Now, p *Span) {
 	case p.complete():
 	case t.IsLive(p) && now.Mono < p.opened+MaxHold, !t.awaits(now, p):
 		wait = liveWait
-	case p.Priority == fetch.Live && p.Cadence > 1 && !p.Early && now.Mono < p.opened+MaxHold:
+	case p.Priority == fetch.Live && p.Cadence > 1 && p.Left == 0 && now.Mono < p.opened+MaxHold:
 		wait = stepWait
 	case p.Priority == fetch.Live:
 		wait = lateWait

@@ -103,7 +103,7 @@ func (q *State) takePanes(end, giveUp reading.Second) {
 	for b := range q.bins.all {
 		if b.next < end {
 			q.takePanesFor(b, end, giveUp)
-			q.takePanesFor(b, q.end, 0) // as many as there are, so that a short window need not do this each time that it moves
+			q.takePanesFor(b, q.end-q.step, 0) // as many as there are, so that a short window need not do this each time that it moves
 		}
 	}
 }
@@ -114,6 +114,9 @@ func (q *State) takePanesFor(b *binSum, end, giveUp reading.Second) {
 		span := rowSpan{history.Row{Start: due - b.offset, Due: due}, length, b.next, min(end, due+length)}
 		switch {
 		case q.hasAll(span):
+			if q.loose < span.to {
+				q.tidy()
+			}
 			b.panes = q.appendPanes(b.panes, span)
 			b.facts.Add(q.factsOf(span))
 			if b.next = span.to; span.to < due+length {

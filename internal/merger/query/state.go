@@ -49,6 +49,7 @@ type State struct {
 	times    *schedule.Schedule
 	quiet    []Quiet    // the table's, unless the query has steps or spans territories
 	measures *view.Spec // what its answers state, shared with the queries that ask the same
+	Deadline *int64     // where whoever answers it notes the next
 	pool     *panePool  // nil unless another query has had the same subject
 
 	// sum is the sum of the panes that a window from kept up to summed counts. Slide moves these to the start and the end of the next window.
@@ -64,6 +65,7 @@ type State struct {
 	Footprint   coverage.Footprint // in this territory
 	Owner       int                // the territory that answers
 	place       uint64
+	loose       reading.Second // if not 0, a second of the first grace whose step is yet to be condensed
 	lostEnd     reading.Second // the seconds before it are missing for good
 }
 
@@ -234,8 +236,15 @@ func (q *State) Add(p *Part, s reading.Second, more ...sketch.Pane) {
 
 // MarkComplete records that all of some seconds has been added. What was observed of them must be noted too.
 func (q *State) MarkComplete(p *Part, from, to reading.Second) {
-	if p.Coverage.Set(from, to, timeline.Missing{}); q.step > 1 {
+	switch p.Coverage.Set(from, to, timeline.Missing{}); {
+	case q.step == 1:
+	case p.Delay > 0:
 		q.condense(p, from)
+	default:
+		q.tidy()
+		if q.loose = from; to != q.end || q.keepsSum() { // or else very many answers may be waiting
+			q.tidy()
+		}
 	}
 }
 

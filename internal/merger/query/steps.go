@@ -46,6 +46,14 @@ func floorTo(s, step reading.Second) reading.Second {
 	return s - (s%step+step)%step
 }
 
+// tidy condenses the step for which that was put off.
+func (q *State) tidy() {
+	if q.loose != 0 && !q.done {
+		q.condense(&q.Parts[0], q.loose)
+		q.loose = 0
+	}
+}
+
 // condense makes one pane of those of the step around a second, if that is complete.
 func (q *State) condense(p *Part, due reading.Second) {
 	from, to := StepAround(q.times, p.Grace, q.step, due)

@@ -48,16 +48,17 @@ func connectionMemory(available int) int {
 
 // EarlyCollector returns a function to call once a second, at a moment when nothing waits for the process.
 // It begins a garbage collection if the runtime might otherwise begin one before the next call.
-func EarlyCollector() func() {
+// Before a rush of work it begins one much sooner, so that none falls into that.
+func EarlyCollector() func(beforeRush bool) {
 	// The runtime starts no collection before the heap has grown this part of the way from its live size to its goal.
 	const leastRunway = 0.7
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	var allocated float64
-	return func() {
+	return func(beforeRush bool) {
 		metrics.Read(samples)
 		value := func(i int) float64 { return float64(samples[i].Value.Uint64()) }
 		live, goal, used, perSecond := value(0), value(1), value(2), value(3)-allocated
-		if allocated += perSecond; used+perSecond > live+leastRunway*(goal-live) {
+		if allocated += perSecond; used+perSecond > live+leastRunway*(goal-live) || beforeRush && used > live+(goal-live)/8 {
 			go runtime.GC()
 		}
 	}
@@ -84,6 +85,6 @@ func GarbageLimiter(percent int) func(cached int) {
 // percentOfAll turns a percentage of what is not cached into one of all that is live. A tenth is left for the cache's own turnover.
 // A large heap is mostly queries that seldom change, and gets no more garbage than makes collections rare.
 func percentOfAll(percent, live, cached int) int {
-	const mostGarbage = 2 << 30
+	const mostGarbage = 3 << 30
 	return max(min(percent-percent*cached/max(live, 1), 100*mostGarbage/max(live, 1)), 10)
 }
