@@ -35,12 +35,13 @@ A query whose span overruns is built every second until it is measured to be che
 
 ## A restart
 
-A merger that starts asks its partner for the complete steps of 1,024 queries at a time, and backfills only what is left: the current step, and whatever the partner lacks.
-It skips the windows that the partner has answered meanwhile. Both must agree on the layout, the masks and the graces. When most queries wait for their past, backfill gets all the workers, and not a quarter.
+A merger that starts asks its partner for the complete steps of 1,024 queries at a time, and backfills only what is left: the current step, the start of the last minute's windows, and whatever else the partner lacks.
+Both must agree on the layout, the masks and the graces. When most queries wait for their past, backfill gets all the workers, and not a quarter.
 
 ## Wrong guesses
 
 - *The merger on a sparse map leaks.* It was the cache of frames filling: a frame has 16 bytes for each cell, even an empty one. With 20,000 cells and 1,000 readings a second the heap went from 111 to 591 MB in 20 minutes, and the cache was 419 of that.
 - *`streets` is slow because its queries lie scattered in memory.* With all of them allocated in the order in which they are visited, it took 0.75 cores in place of 0.88 (busy). The rest is flat: no function has a tenth.
 - *Prefetching the table's lines for the next query's pane hides their misses.* Adding took 0.52 s in place of 1.73, and the prefetches 0.61. That is 2% of the whole, and was dropped.
+- *A restarted merger can skip the windows that its partner has answered.* An independent check restarted both mergers and both gateways in turn, and got gaps for the last minute, which the guarantees say is computed again. It no longer skips them, though that minute is now most of a restart's work. Copying the partner's answers would save it.
 - *A smaller state cannot break a test of memory.* It showed that a restarted merger counted the windows that it was behind with as a lasting need, concluded that its queries had never all fitted, and left six of 40 suspended. It now goes by one window.

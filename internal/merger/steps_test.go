@@ -3,6 +3,7 @@ package merger
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -70,7 +71,7 @@ func TestARestartedMergerTakesItsWindowsFromItsPartner(t *testing.T) {
 		records = append(records, w.addQuery(view.Query{Spec: spec}))
 	}
 	w.run(83)
-	for s := origin; s < origin+70; s++ {
+	for s := origin + 35; s < origin+70; s++ {
 		for _, archive := range w.archives {
 			delete(archive, s)
 		}
@@ -81,6 +82,9 @@ func TestARestartedMergerTakesItsWindowsFromItsPartner(t *testing.T) {
 	w.run(40)
 	for _, r := range records {
 		w.wantComplete(r, 2, 120, normal)
+		if !slices.ContainsFunc(r.received, func(h received) bool { return h.from == w.hosts["a"] && h.End == origin+40 && h.Complete() }) {
+			t.Errorf("it did not answer the last minute of %s again", r.ID)
+		}
 	}
 }
 

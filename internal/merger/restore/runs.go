@@ -19,7 +19,7 @@ const mostQueryBytes = replyBytes
 
 // counted returns the whole steps that are complete of a query.
 func (r *Restorer) counted(q *query.State) wire.CountedQuery {
-	c := wire.CountedQuery{Key: q.Key, End: q.End()}
+	c := wire.CountedQuery{Key: q.Key}
 	q.CopyAllQuiet()
 	for _, g := range r.Graces {
 		part := q.Local(g)
@@ -46,10 +46,9 @@ func runOf(p *query.Part, from, to reading.Second) wire.CountedRun {
 	return run
 }
 
-// count adds to a query what it needs of the partner's. The windows that the partner has answered meanwhile are skipped, since it has let go of their seconds.
+// count adds to a query what it needs of the partner's.
 func (r *Restorer) count(n need, c *wire.CountedQuery) error {
 	q := n.query
-	q.SkipTo(min(c.End, query.LastSecond))
 	for i := range c.Runs {
 		run := &c.Runs[i]
 		at := slices.IndexFunc(r.Graces, func(g schedule.Grace) bool { return g.Delay == run.Delay })

@@ -36,7 +36,6 @@ type WindowsReply struct {
 type CountedQuery struct {
 	_    struct{} `cbor:",toarray"`
 	Key  uint64
-	End  reading.Second // of the oldest window that it has not answered; 0 if it does not serve the query
 	Runs []CountedRun
 }
 
